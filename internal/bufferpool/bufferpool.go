@@ -1,0 +1,75 @@
+// Package bufferpool provides reference-counted byte buffers in size classes, so that video bytes
+// cause no garbage collection. A buffer that is never released is collected normally.
+package bufferpool
+
+import (
+	"math/bits"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	minSizeLog2 = 10
+	// Each power of two has 1<<stepsLog2 classes, so a buffer wastes at most a quarter of its size.
+	stepsLog2 = 2
+)
+
+var pools [(bits.UintSize - minSizeLog2) << stepsLog2]sync.Pool
+
+// Buffer is a pooled byte slice with a reference count.
+type Buffer struct {
+	// Bytes may be resliced freely. It must not be used after the last Release.
+	Bytes      []byte
+	storage    []byte
+	class      int
+	references atomic.Int32
+}
+
+// Get returns a buffer of the given length, with unspecified contents and one reference.
+func Get(size int) *Buffer {
+	class, capacity := findClass(size)
+	buffer, _ := pools[class].Get().(*Buffer)
+	if buffer == nil {
+		buffer = &Buffer{storage: make([]byte, capacity), class: class}
+	}
+	buffer.Bytes = buffer.storage[:size]
+	buffer.references.Store(1)
+	return buffer
+}
+
+// Copy returns a buffer that holds a copy of data.
+func Copy(data []byte) *Buffer {
+	buffer := Get(len(data))
+	copy(buffer.Bytes, data)
+	return buffer
+}
+
+// Retain adds a reference and returns b.
+func (b *Buffer) Retain() *Buffer {
+	if b.references.Add(1) <= 1 {
+		panic("bufferpool: Retain called on a released buffer")
+	}
+	return b
+}
+
+// Release drops a reference. The last one returns the buffer to its pool. A nil buffer is ignored.
+func (b *Buffer) Release() {
+	if b == nil {
+		return
+	}
+	switch remaining := b.references.Add(-1); {
+	case remaining == 0:
+		b.Bytes = nil
+		pools[b.class].Put(b)
+	case remaining < 0:
+		panic("bufferpool: Release called on a released buffer")
+	}
+}
+
+func findClass(size int) (class, capacity int) {
+	last := max(size-1, 1<<minSizeLog2)
+	log2 := bits.Len(uint(last)) - 1
+	shift := log2 - stepsLog2
+	step := last >> shift
+	return (log2-minSizeLog2)<<stepsLog2 + step - 1<<stepsLog2, (step + 1) << shift
+}

@@ -1,0 +1,113 @@
+// Package cluster defines the plain data that roles exchange. The types travel as CBOR maps keyed by
+// field name, so adding a field is compatible and renaming one is not.
+package cluster
+
+import "github.com/faircam/faircam/internal/clock"
+
+// Priority is a camera's importance for analysis and failover.
+type Priority string
+
+// Camera priorities. A critical camera also has a standby capture node.
+const (
+	PriorityNormal   Priority = "normal"
+	PriorityHigh     Priority = "high"
+	PriorityCritical Priority = "critical"
+)
+
+// Weight returns the priority's scheduling weight.
+func (p Priority) Weight() int {
+	switch p {
+	case PriorityCritical:
+		return 4
+	case PriorityHigh:
+		return 2
+	default:
+		return 1
+	}
+}
+
+// Detector names an intrusion detection method.
+type Detector string
+
+// Detectors.
+const (
+	DetectorMotion    Detector = "motion"
+	DetectorInference Detector = "inference"
+	DetectorSynthetic Detector = "synthetic"
+)
+
+// Zone is a polygon of [x, y] points in 0..1.
+type Zone [][2]float64
+
+// DetectionOptions tunes a camera's detector. A zero field selects the detector's default.
+type DetectionOptions struct {
+	MinObjectArea float64 // share of the frame, 0..1
+	DwellMillis   int
+	Classes       []int // inference class indexes that count as an intrusion
+	MinConfidence float64
+}
+
+// CameraSpec is what an operator declares about a camera.
+type CameraSpec struct {
+	MainURL     string // without credentials
+	SubURL      string // without credentials; empty disables analysis
+	Username    string
+	Password    string
+	Name        string
+	Site        string
+	BitrateMbps float64
+	Priority    Priority
+	Detector    Detector
+	Zones       []Zone // empty means one zone, index 0, that covers the frame
+	Detection   DetectionOptions
+}
+
+// Camera is the durable control state of an admitted camera. Values from a view are read-only.
+type Camera struct {
+	ID       string
+	Spec     CameraSpec
+	Revision int64 // increases with every change
+	// AdmittedAt is the first admission. RemovedAt is non-zero while the camera is removed, and
+	// Removals lists the earlier intervals in which it was.
+	AdmittedAt clock.Time
+	RemovedAt  clock.Time
+	Removals   []clock.Interval
+	// Owner is the capture node that should record the camera. It becomes the writer by opening an
+	// epoch and fencing the earlier ones; the previous writer continues until then.
+	Owner   string
+	Standby string
+	// Epochs lists the epochs that may still have stored segments, in ascending order.
+	Epochs []Epoch
+	Holds  []Hold
+	// DisarmedUntil maps a zone index to the time until which it raises no alerts.
+	DisarmedUntil map[int]clock.Time
+}
+
+// Epoch is one writer's tenure of a camera's log.
+type Epoch struct {
+	Number   uint32
+	Owner    string
+	Nodeset  []string // record node names, on distinct machines
+	OpenedAt clock.Time
+	// Import marks an epoch that fills gaps with video that a fenced owner still held. It neither
+	// fences nor is fenced by other epochs, and readers ignore it until it is sealed.
+	Import bool
+	Seal   *Seal // nil while the epoch is open
+}
+
+// Seal is the write-once end of an epoch.
+type Seal struct {
+	LastSequence uint64 // zero for an epoch without segments
+	// Start is the first segment's Start, or zero when unknown. End is the last segment's End.
+	Start, End clock.Time
+	SealedAt   clock.Time
+}
+
+// Hold keeps an interval of a camera's video past retention.
+type Hold struct {
+	ID        string
+	Interval  clock.Interval
+	Reason    string
+	CreatedBy string
+	CreatedAt clock.Time
+}

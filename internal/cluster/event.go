@@ -1,0 +1,55 @@
+package cluster
+
+import (
+	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/segment"
+)
+
+// EventType selects the payload of an Event.
+type EventType string
+
+// Event types.
+const (
+	EventAlert       EventType = "alert"
+	EventAlertUpdate EventType = "alert_update" // an operator's action; uses Data
+	EventSegment     EventType = "segment"      // an acknowledgement; not stored
+	EventGap         EventType = "gap"
+	EventHealth      EventType = "health" // uses Data; not stored
+	EventAudit       EventType = "audit"  // uses Data
+)
+
+// Event is an immutable fact. Type, Camera and ID identify it, so storing it twice has no effect.
+type Event struct {
+	Type   EventType
+	ID     string
+	Camera string
+	// Time orders queries: an alert's capture time, a gap's start, a segment's start.
+	Time    clock.Time
+	Alert   *Alert        `cbor:",omitempty"`
+	Gap     *Gap          `cbor:",omitempty"`
+	Segment *SegmentEvent `cbor:",omitempty"`
+	Data    []byte        `cbor:",omitempty"` // JSON, defined by the gateway
+}
+
+// Alert reports one intrusion.
+type Alert struct {
+	Detector   Detector
+	Zone       int
+	Box        [4]float64 // x, y, width and height in 0..1
+	Confidence float64
+}
+
+// Gap states that video missing from Event.Time onward, up to the next recorded frame or the next
+// Gap event, has the given cause. A second event with End set announces that recording resumed.
+type Gap struct {
+	Cause   GapCause
+	Message string
+	End     clock.Time
+}
+
+// SegmentEvent reports that a segment is durable on two machines.
+type SegmentEvent struct {
+	Header         segment.Header
+	Machines       []string
+	AcknowledgedAt clock.Time
+}

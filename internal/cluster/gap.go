@@ -1,0 +1,27 @@
+package cluster
+
+// GapCause explains why an interval of a camera has no video.
+type GapCause string
+
+// Causes on the camera's side.
+const (
+	CauseCameraUnreachable    GapCause = "camera_unreachable"
+	CauseCameraStalled        GapCause = "camera_stalled" // connected, but it sent no frames or skipped some
+	CauseAuthenticationFailed GapCause = "authentication_failed"
+	CauseUnsupportedStream    GapCause = "unsupported_stream" // wrong path, or no H.264 or H.265 track
+	CauseOverRate             GapCause = "over_rate"
+	CauseCorruptStream        GapCause = "corrupt_stream"
+)
+
+// Causes on the cluster's side.
+const (
+	CauseStarting           GapCause = "starting" // from admission or reconfiguration to the first keyframe
+	CauseCaptureFailover    GapCause = "capture_failover"
+	CauseCaptureStalled     GapCause = "capture_stalled" // the owner was paused and kept the camera
+	CauseStorageUnavailable GapCause = "storage_unavailable"
+	CauseExpired            GapCause = "expired"
+	CauseDiskFull           GapCause = "disk_full"   // deleted before its retention ended
+	CauseUnavailable        GapCause = "unavailable" // stored on nodes that are unreachable now
+	CauseDataLost           GapCause = "data_lost"
+	CauseCameraRemoved      GapCause = "camera_removed"
+)

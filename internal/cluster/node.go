@@ -1,0 +1,63 @@
+package cluster
+
+import "time"
+
+// Role is the job of one process.
+type Role string
+
+// Roles.
+const (
+	RoleControl Role = "control"
+	RoleCapture Role = "capture"
+	RoleRecord  Role = "record"
+	RoleDetect  Role = "detect"
+	RoleGateway Role = "gateway"
+)
+
+// NodeState is a node's durable administrative state.
+type NodeState string
+
+// Node states.
+const (
+	NodeActive          NodeState = "active"
+	NodeDraining        NodeState = "draining"        // takes no new work and keeps its data
+	NodeDecommissioning NodeState = "decommissioning" // its data is being copied to other nodes
+	NodeRemoved         NodeState = "removed"         // gone for good; it holds no data
+)
+
+// Node is the durable registration of a process.
+type Node struct {
+	Name     string
+	Role     Role
+	Machine  string // failure domain
+	Address  string // host:port of the node's RPC listener
+	State    NodeState
+	Capacity Capacity
+}
+
+// Capacity is what a node measured or was configured to offer. Admission reserves against it.
+type Capacity struct {
+	Cores                 float64
+	NetworkBytesPerSecond float64
+	EncodeBytesPerSecond  float64 // capture; zero means unlimited (passthrough)
+	DiskBytesPerSecond    float64 // record
+	DiskBytes             int64   // record
+	FramesPerSecond       float64 // detect
+}
+
+// Settings are cluster-wide.
+type Settings struct {
+	// Retention is how long video is kept. Zero keeps whatever the disks hold.
+	Retention time.Duration
+}
+
+// NodeReport is the volatile status that a node sends with each heartbeat. Its size does not depend
+// on the number of cameras. Only the section of the node's role is set.
+type NodeReport struct {
+	// Stopping is true after SIGTERM: the node asks for its work to be moved.
+	Stopping bool
+	Capture  *CaptureReport
+	Analysis *AnalysisReport // capture nodes
+	Record   *RecordReport
+	Detect   *DetectReport
+}

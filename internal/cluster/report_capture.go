@@ -1,0 +1,58 @@
+package cluster
+
+import (
+	"time"
+
+	"github.com/faircam/faircam/internal/clock"
+)
+
+// CaptureReport is a capture node's progress.
+type CaptureReport struct {
+	CameraCount int
+	// StreamingCount cameras deliver main-stream frames, and UnreachableCount cannot be connected.
+	StreamingCount   int
+	UnreachableCount int
+	// UnacknowledgedCount cameras hold video and have had no acknowledgement for 2 s.
+	UnacknowledgedCount  int
+	MaxRecordingLag      time.Duration
+	IngestBytesPerSecond float64
+	SpoolBytes           int64
+	// SlowRecordNodes are the record nodes that this node avoids.
+	SlowRecordNodes []string
+}
+
+// CameraState summarizes whether a camera is being recorded.
+type CameraState string
+
+// Camera states.
+const (
+	CameraConnecting CameraState = "connecting"
+	CameraRecording  CameraState = "recording"
+	CameraSpooling   CameraState = "spooling" // frames arrive and wait for storage
+	CameraOffline    CameraState = "offline"  // CameraStatus.Cause says why
+	CameraRemoved    CameraState = "removed"
+)
+
+// CameraStatus is the live state of one camera at its owner.
+type CameraStatus struct {
+	Camera            string
+	State             CameraState
+	Cause             GapCause   // set while no frames are recorded
+	Message           string     // what failed and what to do; never contains credentials
+	Since             clock.Time // start of the current state
+	AcknowledgedUntil clock.Time
+	RecordingLag      time.Duration
+	MeasuredMbps      float64
+	Stages            []StageStatus
+	Analysis          LaneStatus
+}
+
+// StageStatus describes one camera's queue at one shared stage.
+type StageStatus struct {
+	Stage      string
+	QueueDepth int
+	InFlight   int
+	// Wait is the age of the oldest queued item, or the last item's wait when the queue is empty.
+	Wait  time.Duration
+	Skips map[string]uint64 // by reason
+}
