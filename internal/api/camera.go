@@ -1,0 +1,113 @@
+package api
+
+import "time"
+
+// MaxBatchSize is the largest number of cameras in one CameraBatch.
+const MaxBatchSize = 25000
+
+// CameraSpec is what an administrator declares about a camera.
+type CameraSpec struct {
+	MainURL  string `json:"main_url" doc:"RTSP URL of the recorded stream. Credentials in it are moved to username and password."`
+	SubURL   string `json:"sub_url" required:"false" doc:"RTSP URL of the analyzed stream. Without it there is no analysis."`
+	Username string `json:"username" required:"false"`
+	// Password is nil in every reply. In a request, nil keeps the stored password.
+	Password    *string           `json:"password,omitempty" writeOnly:"true" doc:"When omitted, the stored password is kept, provided that username and the hosts are unchanged."`
+	Name        string            `json:"name" required:"false"`
+	Site        string            `json:"site" required:"false"`
+	BitrateMbps float64           `json:"bitrate_mbps,omitempty" exclusiveMinimum:"0" doc:"The main stream's average rate. Default 4."`
+	Priority    string            `json:"priority,omitempty" doc:"normal (default), high or critical."`
+	Detector    string            `json:"detector,omitempty" doc:"motion (default), inference or synthetic."`
+	Zones       []Zone            `json:"zones" required:"false" doc:"Polygons of [x, y] in 0..1. An empty list is the whole frame."`
+	Detection   *DetectionOptions `json:"detection,omitempty"`
+}
+
+// Zone is a polygon of [x, y] points in 0..1.
+type Zone [][2]float64
+
+// DetectionOptions tunes a camera's detector. A zero field selects the detector's default.
+type DetectionOptions struct {
+	MinObjectArea float64 `json:"min_object_area,omitempty" minimum:"0" maximum:"1" doc:"Share of the frame."`
+	DwellMillis   int     `json:"dwell_ms,omitempty" minimum:"0" maximum:"60000"`
+	Classes       []int   `json:"classes,omitempty" maxItems:"256" doc:"Inference class indexes that count as an intrusion."`
+	MinConfidence float64 `json:"min_confidence,omitempty" minimum:"0" maximum:"1"`
+}
+
+// Camera is a camera's declaration and live state. A reply can be edited and sent back to
+// PUT /cameras/{id}, which ignores the read-only fields.
+type Camera struct {
+	ID string `json:"id" readOnly:"true"`
+	CameraSpec
+	State             string         `json:"state" readOnly:"true" doc:"connecting, recording, spooling, offline or removed."`
+	Cause             string         `json:"cause,omitempty" readOnly:"true" doc:"The gap cause while the camera is not recorded."`
+	Message           string         `json:"message,omitempty" readOnly:"true"`
+	StateSince        *time.Time     `json:"state_since" readOnly:"true"`
+	Owner             string         `json:"owner" readOnly:"true"`
+	Standby           string         `json:"standby,omitempty" readOnly:"true"`
+	AdmittedAt        time.Time      `json:"admitted_at" readOnly:"true"`
+	AcknowledgedUntil *time.Time     `json:"acknowledged_until" readOnly:"true"`
+	RecordingLagMS    float64        `json:"recording_lag_ms" readOnly:"true"`
+	MeasuredMbps      float64        `json:"measured_mbps" readOnly:"true"`
+	AnalysisState     string         `json:"analysis_state" readOnly:"true" doc:"healthy, unhealthy or disabled."`
+	AnalysisMessage   string         `json:"analysis_message,omitempty" readOnly:"true"`
+	SamplingFPS       float64        `json:"sampling_fps" readOnly:"true"`
+	FramesAnalyzed    uint64         `json:"frames_analyzed" readOnly:"true"`
+	FramesSkipped     uint64         `json:"frames_skipped" readOnly:"true"`
+	NewestAnalyzed    *time.Time     `json:"newest_analyzed" readOnly:"true" doc:"Capture time of the newest analyzed frame."`
+	DisarmedZones     []DisarmedZone `json:"disarmed_zones,omitempty" readOnly:"true"`
+	// Stages is set by GET /cameras/{id}, and by GET /cameras with stages=true.
+	Stages []Stage `json:"stages,omitempty" readOnly:"true"`
+}
+
+// Values of Camera.AnalysisState.
+const (
+	AnalysisHealthy   = "healthy"
+	AnalysisUnhealthy = "unhealthy"
+	AnalysisDisabled  = "disabled"
+)
+
+// Stage describes one camera's queue at one shared stage.
+type Stage struct {
+	Stage      string            `json:"stage"`
+	QueueDepth int               `json:"queue_depth"`
+	InFlight   int               `json:"in_flight"`
+	WaitMS     float64           `json:"wait_ms"`
+	Skips      map[string]uint64 `json:"skips,omitempty" doc:"Skipped frames by reason."`
+}
+
+// DisarmedZone is a zone that raises no alerts until the given time.
+type DisarmedZone struct {
+	Zone  int       `json:"zone"`
+	Until time.Time `json:"until"`
+}
+
+// DisarmRequest is the body of PUT /cameras/{id}/zones/{zone}/disarm.
+type DisarmRequest struct {
+	DurationSeconds float64 `json:"duration_seconds" exclusiveMinimum:"0" maximum:"28800"`
+}
+
+// CameraBatch is the body of PUT /cameras.
+type CameraBatch struct {
+	Items []CameraInput `json:"items" maxItems:"25000"`
+}
+
+// CameraInput is one camera of a CameraBatch.
+type CameraInput struct {
+	ID string `json:"id"`
+	CameraSpec
+}
+
+// Values of CameraResult.Outcome.
+const (
+	OutcomeCreated   = "created"
+	OutcomeUpdated   = "updated"
+	OutcomeUnchanged = "unchanged"
+	OutcomeFailed    = "failed"
+)
+
+// CameraResult is the outcome for one camera of a CameraBatch, at the same index.
+type CameraResult struct {
+	ID      string `json:"id"`
+	Outcome string `json:"outcome" enum:"created,updated,unchanged,failed"`
+	// Problem is what PUT /cameras/{id} would have replied. It is set when Outcome is failed.
+	Problem *Problem `json:"problem,omitempty"`
+}

@@ -1,0 +1,64 @@
+package api
+
+import "time"
+
+// Event types of GET /events, with the type of each event's data.
+const (
+	EventAlert       = "alert"        // Alert
+	EventAlertUpdate = "alert_update" // AlertUpdate
+	EventSegment     = "segment"      // Segment
+	EventGap         = "gap"          // Gap
+	EventHealth      = "health"       // Health
+)
+
+// StaleAge is the age of an alert's frame above which a delivery marks the alert stale.
+const StaleAge = 10 * time.Second
+
+// Alert states, in the order in which an alert passes through them.
+const (
+	AlertOpen         = "open"
+	AlertAcknowledged = "acknowledged"
+	AlertResolved     = "resolved"
+)
+
+// Alert reports one intrusion.
+type Alert struct {
+	ID          string        `json:"id"`
+	Camera      string        `json:"camera"`
+	CaptureTime time.Time     `json:"capture_time"`
+	Stale       bool          `json:"stale" doc:"The frame was older than 10 s at this delivery."`
+	CameraName  string        `json:"camera_name"`
+	Site        string        `json:"site"`
+	Priority    string        `json:"priority"`
+	Detector    string        `json:"detector"`
+	Zone        int           `json:"zone" doc:"Index in the camera's zones."`
+	Box         [4]float64    `json:"box" doc:"x, y, width and height in 0..1."`
+	Confidence  float64       `json:"confidence"`
+	SnapshotURL string        `json:"snapshot_url" doc:"Path of the JPEG snapshot."`
+	State       string        `json:"state" enum:"open,acknowledged,resolved"`
+	Updates     []AlertUpdate `json:"updates,omitempty" doc:"Oldest first."`
+}
+
+// AlertUpdate is an operator's action on an alert.
+type AlertUpdate struct {
+	AlertID string    `json:"alert_id"`
+	Camera  string    `json:"camera"`
+	State   string    `json:"state" enum:"acknowledged,resolved"`
+	Note    string    `json:"note,omitempty"`
+	User    string    `json:"user"`
+	Time    time.Time `json:"time"`
+}
+
+// AlertNote is the body of POST /alerts/{alert_id}/acknowledge and /resolve.
+type AlertNote struct {
+	Note string `json:"note,omitempty" maxLength:"2000"`
+}
+
+// Health reports that a problem of the cluster began or ended.
+type Health struct {
+	Time    time.Time `json:"time"`
+	Kind    string    `json:"kind" doc:"Such as node_down, slow_disk, slow_detector, storage_alarm or control_unavailable."`
+	Node    string    `json:"node,omitempty"`
+	Healthy bool      `json:"healthy" doc:"True when the problem has ended."`
+	Message string    `json:"message"`
+}

@@ -1,0 +1,72 @@
+package api
+
+import "time"
+
+// Segment describes about one second of acknowledged video.
+type Segment struct {
+	ID       string    `json:"id"`
+	Camera   string    `json:"camera"`
+	Start    time.Time `json:"start"`
+	End      time.Time `json:"end"`
+	Size     int64     `json:"size"`
+	CRC32C   uint32    `json:"crc32c" format:"int64"`
+	Machines []string  `json:"machines" doc:"The machines that are known to hold a copy."`
+	// AcknowledgedAt is set in segment events only.
+	AcknowledgedAt *time.Time `json:"acknowledged_at,omitempty"`
+}
+
+// Gap is an interval without video.
+type Gap struct {
+	Camera  string     `json:"camera"`
+	Start   time.Time  `json:"start"`
+	End     *time.Time `json:"end" doc:"Null while the gap is open."`
+	Cause   string     `json:"cause"`
+	Message string     `json:"message,omitempty"`
+}
+
+// Interval is the half-open range [Start, End).
+type Interval struct {
+	Start time.Time `json:"start"`
+	End   time.Time `json:"end"`
+}
+
+// Timeline is everything that happened to one camera in an interval.
+type Timeline struct {
+	Interval
+	Recorded []Interval `json:"recorded"`
+	Gaps     []Gap      `json:"gaps"`
+	Holds    []Hold     `json:"holds"`
+	Alerts   []Alert    `json:"alerts" doc:"Newest first."`
+	// AlertsTruncated is true when the interval has older alerts than those in Alerts.
+	AlertsTruncated bool `json:"alerts_truncated"`
+}
+
+// HoldRequest is the body of POST /cameras/{id}/holds.
+type HoldRequest struct {
+	Start  time.Time `json:"start"`
+	End    time.Time `json:"end"`
+	Reason string    `json:"reason" required:"false" maxLength:"1000"`
+}
+
+// Hold keeps an interval of a camera's video past retention until it is released.
+type Hold struct {
+	ID     string `json:"id"`
+	Camera string `json:"camera"`
+	HoldRequest
+	CreatedBy string    `json:"created_by"`
+	CreatedAt time.Time `json:"created_at"`
+}
+
+// PlaybackLinkRequest is the body of POST /cameras/{id}/playback-links.
+type PlaybackLinkRequest struct {
+	Start      *time.Time `json:"start,omitempty" doc:"Without start and end, the link is a live view."`
+	End        *time.Time `json:"end,omitempty"`
+	TTLSeconds int        `json:"ttl_seconds,omitempty" minimum:"1" maximum:"86400" doc:"Default 3600."`
+}
+
+// PlaybackLink holds URLs that need no Authorization header until they expire.
+type PlaybackLink struct {
+	HLSURL    string    `json:"hls_url"`
+	MP4URL    string    `json:"mp4_url,omitempty" doc:"Absent for a live view."`
+	ExpiresAt time.Time `json:"expires_at"`
+}

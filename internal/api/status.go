@@ -1,0 +1,131 @@
+package api
+
+import "time"
+
+// Status is the state of the whole cluster, as one gateway sees it.
+type Status struct {
+	Time    time.Time `json:"time"`
+	Gateway string    `json:"gateway" doc:"The node that replied."`
+	Healthy bool      `json:"healthy" doc:"True when problems is empty."`
+	// ControlLeader is empty while the control nodes have no leader or cannot be reached.
+	ControlLeader     string       `json:"control_leader"`
+	Problems          []Health     `json:"problems"`
+	Cameras           CameraCounts `json:"cameras"`
+	MaxRecordingLagMS float64      `json:"max_recording_lag_ms"`
+	MaxFrameAgeMS     float64      `json:"max_frame_age_ms"`
+	IngestMbps        float64      `json:"ingest_mbps"`
+	DetectionFPS      float64      `json:"detection_fps"`
+	Storage           Storage      `json:"storage"`
+	Nodes             []Node       `json:"nodes"`
+}
+
+// CameraCounts counts the admitted cameras that the caller may see.
+type CameraCounts struct {
+	Total     int `json:"total"`
+	Recording int `json:"recording"`
+	// Analyzable cameras have a substream, and Analyzed ones also have a healthy analysis lane.
+	Analyzable int `json:"analyzable"`
+	Analyzed   int `json:"analyzed"`
+}
+
+// Storage sums the record nodes.
+type Storage struct {
+	UsedBytes     int64      `json:"used_bytes"`
+	CapacityBytes int64      `json:"capacity_bytes"`
+	OldestVideo   *time.Time `json:"oldest_video"`
+	// RetentionSeconds is the configured retention. Zero keeps whatever the disks hold.
+	RetentionSeconds float64 `json:"retention_seconds"`
+	// CapacitySeconds is how much video the disks hold at the cameras' current rates.
+	CapacitySeconds float64 `json:"capacity_seconds"`
+	Repair          Repair  `json:"repair"`
+}
+
+// Repair is the progress of restoring two copies.
+type Repair struct {
+	SingleCopyBytes  int64   `json:"single_copy_bytes"`
+	RepairedBytes    int64   `json:"repaired_bytes"`
+	BytesPerSecond   float64 `json:"bytes_per_second"`
+	RemainingSeconds float64 `json:"remaining_seconds"`
+}
+
+// Node is one process of the cluster. Only the section of its role is set.
+type Node struct {
+	Name    string       `json:"name"`
+	Role    string       `json:"role"`
+	Machine string       `json:"machine"`
+	Address string       `json:"address"`
+	State   string       `json:"state" doc:"active, draining, decommissioning or removed."`
+	Alive   bool         `json:"alive"`
+	Capture *CaptureNode `json:"capture,omitempty"`
+	Record  *RecordNode  `json:"record,omitempty"`
+	Detect  *DetectNode  `json:"detect,omitempty"`
+	// CameraCount is the number of cameras that the node captures or takes writes for. A draining
+	// node may be stopped once it is zero.
+	CameraCount int `json:"camera_count"`
+}
+
+// CaptureNode is a capture node's load.
+type CaptureNode struct {
+	StreamingCount    int     `json:"streaming_count"`
+	IngestMbps        float64 `json:"ingest_mbps"`
+	MaxRecordingLagMS float64 `json:"max_recording_lag_ms"`
+	MaxFrameAgeMS     float64 `json:"max_frame_age_ms"`
+	SpoolBytes        int64   `json:"spool_bytes"`
+}
+
+// RecordNode is a record node's storage state.
+type RecordNode struct {
+	UsedBytes     int64      `json:"used_bytes"`
+	CapacityBytes int64      `json:"capacity_bytes"`
+	OldestVideo   *time.Time `json:"oldest_video"`
+	SyncLatencyMS float64    `json:"sync_latency_ms"`
+	Slow          bool       `json:"slow" doc:"At least one capture node avoids this node."`
+	Alarms        []string   `json:"alarms,omitempty"`
+}
+
+// DetectNode is a detect node's load.
+type DetectNode struct {
+	WorkerCount int     `json:"worker_count"`
+	FPS         float64 `json:"fps"`
+	CapacityFPS float64 `json:"capacity_fps"`
+	Slow        bool    `json:"slow" doc:"At least one capture node avoids this node."`
+}
+
+// StatusSample is one point of GET /status/history. It holds the worst values of its interval.
+type StatusSample struct {
+	Time              time.Time `json:"time"`
+	MaxRecordingLagMS float64   `json:"max_recording_lag_ms"`
+	MaxFrameAgeMS     float64   `json:"max_frame_age_ms"`
+	IngestMbps        float64   `json:"ingest_mbps"`
+	DetectionFPS      float64   `json:"detection_fps"`
+}
+
+// Coverage lists the cameras that are not recorded or not analyzed now.
+type Coverage struct {
+	Time    time.Time       `json:"time"`
+	Cameras CameraCounts    `json:"cameras"`
+	Groups  []CoverageGroup `json:"groups" doc:"Recording problems first, then by descending camera count."`
+	Sites   []SiteCoverage  `json:"sites" doc:"Every site, by name."`
+}
+
+// Values of CoverageGroup.Kind.
+const (
+	NotRecording = "not_recording"
+	NotAnalyzed  = "not_analyzed"
+)
+
+// CoverageGroup is the cameras of one site that have the same problem.
+type CoverageGroup struct {
+	Site    string     `json:"site"`
+	Kind    string     `json:"kind" enum:"not_recording,not_analyzed"`
+	Cause   string     `json:"cause"`
+	Message string     `json:"message" doc:"The message of the first camera."`
+	Since   *time.Time `json:"since" doc:"When the first camera entered this state."`
+	Cameras []string   `json:"cameras"`
+}
+
+// SiteCoverage counts one site's cameras.
+type SiteCoverage struct {
+	Site string `json:"site"`
+	CameraCounts
+}

@@ -1,0 +1,27 @@
+package apiclient
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/faircam/faircam/internal/api"
+)
+
+// ListAlerts returns the alerts captured in [start, end), oldest first, of one camera or of every
+// camera when camera is empty.
+func (c *Client) ListAlerts(ctx context.Context, camera string, start, end time.Time) ([]api.Alert, error) {
+	query := BuildRangeQuery(start, end)
+	query.Set("camera", camera)
+	return ListAll[api.Alert](ctx, c, "/alerts", query)
+}
+
+// AcknowledgeAlert tells the other operators that the caller is handling an alert.
+func (c *Client) AcknowledgeAlert(ctx context.Context, id, note string) (api.Alert, error) {
+	return Fetch[api.Alert](ctx, c, http.MethodPost, BuildPath("alerts", id, "acknowledge"), nil, api.AlertNote{Note: note})
+}
+
+// ResolveAlert closes an alert.
+func (c *Client) ResolveAlert(ctx context.Context, id, note string) (api.Alert, error) {
+	return Fetch[api.Alert](ctx, c, http.MethodPost, BuildPath("alerts", id, "resolve"), nil, api.AlertNote{Note: note})
+}

@@ -1,0 +1,45 @@
+package apiclient
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+
+	"github.com/faircam/faircam/internal/api"
+)
+
+// PutCamera admits or updates a camera. A refusal is a problem with status 503 and a Resource.
+func (c *Client) PutCamera(ctx context.Context, id string, spec api.CameraSpec) (api.Camera, error) {
+	return Fetch[api.Camera](ctx, c, http.MethodPut, BuildPath("cameras", id), nil, spec)
+}
+
+// PutCameras admits or updates up to api.MaxBatchSize cameras. Each camera succeeds or fails by
+// itself: check the Problem of every result.
+func (c *Client) PutCameras(ctx context.Context, cameras []api.CameraInput) ([]api.CameraResult, error) {
+	return c.putBatch(ctx, cameras, nil)
+}
+
+// ValidateCameras returns what PutCameras would, and changes nothing.
+func (c *Client) ValidateCameras(ctx context.Context, cameras []api.CameraInput) ([]api.CameraResult, error) {
+	return c.putBatch(ctx, cameras, url.Values{"dry_run": {"true"}})
+}
+
+func (c *Client) putBatch(ctx context.Context, cameras []api.CameraInput, query url.Values) ([]api.CameraResult, error) {
+	page, err := Fetch[api.Page[api.CameraResult]](ctx, c, http.MethodPut, "/cameras", query, api.CameraBatch{Items: cameras})
+	return page.Items, err
+}
+
+// GetCamera returns one camera with its stage statistics.
+func (c *Client) GetCamera(ctx context.Context, id string) (api.Camera, error) {
+	return Fetch[api.Camera](ctx, c, http.MethodGet, BuildPath("cameras", id), nil, nil)
+}
+
+// ListCameras returns every admitted camera, ordered by ID.
+func (c *Client) ListCameras(ctx context.Context) ([]api.Camera, error) {
+	return ListAll[api.Camera](ctx, c, "/cameras", nil)
+}
+
+// RemoveCamera stops recording a camera. Its video stays readable until it expires.
+func (c *Client) RemoveCamera(ctx context.Context, id string) error {
+	return c.Call(ctx, http.MethodDelete, BuildPath("cameras", id), nil, nil, nil)
+}

@@ -1,0 +1,253 @@
+// Package apiclient is the Go client of the public HTTP API. Errors that a gateway reports are
+// *api.Problem values.
+package apiclient
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/faircam/faircam/internal/api"
+)
+
+const (
+	defaultResponseTimeout = 60 * time.Second
+	dialTimeout            = 3 * time.Second
+	maxIdleConnections     = 256
+	maxProblemSize         = 1 << 20
+)
+
+// Options configures a Client.
+type Options struct {
+	// URLs are the gateways, such as https://gateway-0:8080. The client uses the first one and moves
+	// to the next when a gateway cannot be reached.
+	URLs  []string
+	Token string
+	// CAFile is a PEM file with certificates to trust in addition to the system's.
+	CAFile string
+	// ResponseTimeout bounds the wait for a reply's headers. The default is 60 s.
+	ResponseTimeout time.Duration
+}
+
+// Client calls the API. It is safe for concurrent use.
+type Client struct {
+	urls         []string
+	token        string
+	httpClient   *http.Client
+	gatewayIndex atomic.Int64
+}
+
+// New validates options and returns a client. It opens no connection.
+func New(options Options) (*Client, error) {
+	if len(options.URLs) == 0 {
+		return nil, errors.New("no gateway URL: set FAIRCAM_URL, such as http://127.0.0.1:8080")
+	}
+	client := &Client{token: strings.TrimSpace(options.Token)}
+	for _, rawURL := range options.URLs {
+		parsed, err := url.Parse(strings.TrimSpace(rawURL))
+		if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+			return nil, fmt.Errorf("gateway URL %q is invalid: use http://HOST:PORT or https://HOST:PORT", rawURL)
+		}
+		client.urls = append(client.urls, strings.TrimSuffix(strings.TrimRight(parsed.String(), "/"), api.BasePath))
+	}
+	tlsConfig, err := loadTLSConfig(options.CAFile)
+	if err != nil {
+		return nil, err
+	}
+	if options.ResponseTimeout == 0 {
+		options.ResponseTimeout = defaultResponseTimeout
+	}
+	client.httpClient = &http.Client{Transport: &http.Transport{
+		DialContext:           (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		TLSClientConfig:       tlsConfig,
+		TLSHandshakeTimeout:   options.ResponseTimeout,
+		ResponseHeaderTimeout: options.ResponseTimeout,
+		MaxIdleConnsPerHost:   maxIdleConnections,
+		IdleConnTimeout:       time.Minute,
+		ReadBufferSize:        64 << 10,
+	}}
+	return client, nil
+}
+
+func loadTLSConfig(caFile string) (*tls.Config, error) {
+	config := &tls.Config{MinVersion: tls.VersionTLS12}
+	if caFile == "" {
+		return config, nil
+	}
+	certificates, err := os.ReadFile(caFile)
+	if err != nil {
+		return nil, fmt.Errorf("read the CA file: %w", err)
+	}
+	if config.RootCAs, err = x509.SystemCertPool(); err != nil {
+		config.RootCAs = x509.NewCertPool()
+	}
+	if !config.RootCAs.AppendCertsFromPEM(certificates) {
+		return nil, fmt.Errorf("CA file %s has no PEM certificate: use the cluster's CA certificate", caFile)
+	}
+	return config, nil
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+
+// GetURL returns the URL of the gateway in use.
+func (c *Client) GetURL() string { return c.urls[c.gatewayIndex.Load()] }
+
+// Call sends request as JSON to path, which is relative to api.BasePath, and decodes the reply into
+// reply. Each of query, request and reply may be nil.
+func (c *Client) Call(ctx context.Context, method, path string, query url.Values, request, reply any) error {
+	var body []byte
+	header := http.Header{}
+	if request != nil {
+		var err error
+		if body, err = json.Marshal(request); err != nil {
+			return fmt.Errorf("encode the body of %s %s: %w", method, path, err)
+		}
+		header.Set("Content-Type", "application/json")
+	}
+	response, err := c.send(ctx, method, appendQuery(path, query), header, body)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	data, err := io.ReadAll(response.Body)
+	if err == nil && reply != nil {
+		err = json.Unmarshal(data, reply)
+	}
+	if err != nil {
+		return fmt.Errorf("read the reply of %s %s: %w", method, path, err)
+	}
+	return nil
+}
+
+// Open sends GET to path and returns the successful response. The caller closes its body.
+func (c *Client) Open(ctx context.Context, path string, query url.Values) (*http.Response, error) {
+	return c.send(ctx, http.MethodGet, appendQuery(path, query), http.Header{}, nil)
+}
+
+// send tries each gateway once. POST is not idempotent, so it moves on only when it was never sent.
+func (c *Client) send(ctx context.Context, method, target string, header http.Header, body []byte) (*http.Response, error) {
+	var failures []error
+	for range c.urls {
+		index := c.gatewayIndex.Load()
+		response, err := c.sendTo(ctx, index, method, target, header, body)
+		if err == nil || GetStatusCode(err) != 0 || ctx.Err() != nil {
+			return response, err
+		}
+		c.skipGateway(index)
+		failures = append(failures, err)
+		if networkError, ok := errors.AsType[*net.OpError](err); method == http.MethodPost && (!ok || networkError.Op != "dial") {
+			break
+		}
+	}
+	return nil, errors.Join(failures...)
+}
+
+func (c *Client) sendTo(ctx context.Context, index int64, method, target string, header http.Header, body []byte) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, c.urls[index]+api.BasePath+target, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header = header.Clone()
+	if c.token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	response, err := c.httpClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode >= http.StatusBadRequest {
+		defer response.Body.Close()
+		return nil, readProblem(response)
+	}
+	return response, nil
+}
+
+func (c *Client) skipGateway(index int64) {
+	c.gatewayIndex.CompareAndSwap(index, (index+1)%int64(len(c.urls)))
+}
+
+func readProblem(response *http.Response) *api.Problem {
+	problem := &api.Problem{}
+	data, _ := io.ReadAll(io.LimitReader(response.Body, maxProblemSize))
+	if json.Unmarshal(data, problem) != nil || problem.Detail == "" {
+		problem.Detail = fmt.Sprintf("%s %s failed without problem details: check that the URL is a faircam gateway",
+			response.Request.Method, response.Request.URL.Redacted())
+	}
+	problem.Status = response.StatusCode
+	return problem
+}
+
+// GetStatusCode returns the HTTP status of the problem in err, or zero when no gateway replied.
+func GetStatusCode(err error) int {
+	if problem, ok := errors.AsType[*api.Problem](err); ok {
+		return problem.Status
+	}
+	return 0
+}
+
+// Fetch is Call with a typed reply.
+func Fetch[T any](ctx context.Context, c *Client, method, path string, query url.Values, request any) (T, error) {
+	var reply T
+	err := c.Call(ctx, method, path, query, request, &reply)
+	return reply, err
+}
+
+// ListAll returns the items of every page of the list at path.
+func ListAll[T any](ctx context.Context, c *Client, path string, query url.Values) ([]T, error) {
+	pageQuery := url.Values{"limit": {fmt.Sprint(api.MaxPageSize)}}
+	for name, values := range query {
+		pageQuery[name] = values
+	}
+	items := []T{}
+	for {
+		page, err := Fetch[api.Page[T]](ctx, c, http.MethodGet, path, pageQuery, nil)
+		if err != nil {
+			return nil, err
+		}
+		items = append(items, page.Items...)
+		if page.NextCursor == "" {
+			return items, nil
+		}
+		pageQuery.Set("cursor", page.NextCursor)
+	}
+}
+
+// BuildRangeQuery returns the start and end parameters. A zero time leaves its bound open.
+func BuildRangeQuery(start, end time.Time) url.Values {
+	query := url.Values{}
+	for name, value := range map[string]time.Time{"start": start, "end": end} {
+		if !value.IsZero() {
+			query.Set(name, value.UTC().Format(time.RFC3339Nano))
+		}
+	}
+	return query
+}
+
+// BuildPath joins path elements and escapes each of them.
+func BuildPath(elements ...string) string {
+	var path strings.Builder
+	for _, element := range elements {
+		path.WriteString("/" + url.PathEscape(element))
+	}
+	return path.String()
+}
+
+func appendQuery(path string, query url.Values) string {
+	if len(query) == 0 {
+		return path
+	}
+	return path + "?" + query.Encode()
+}

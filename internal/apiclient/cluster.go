@@ -1,0 +1,34 @@
+package apiclient
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/faircam/faircam/internal/api"
+)
+
+// GetStatus returns the nodes, the control leader and the cluster's totals.
+func (c *Client) GetStatus(ctx context.Context) (api.Status, error) {
+	return Fetch[api.Status](ctx, c, http.MethodGet, "/status", nil, nil)
+}
+
+// GetCoverage returns the cameras that are not recorded or not analyzed, by site and cause.
+func (c *Client) GetCoverage(ctx context.Context) (api.Coverage, error) {
+	return Fetch[api.Coverage](ctx, c, http.MethodGet, "/coverage", nil, nil)
+}
+
+// DrainNode starts to move a node's work away and returns at once. The node is drained when its
+// CameraCount in GetStatus is zero.
+func (c *Client) DrainNode(ctx context.Context, name string) error {
+	return c.Call(ctx, http.MethodPost, BuildPath("nodes", name, "drain"), nil, nil, nil)
+}
+
+// UndrainNode lets a drained node take work again.
+func (c *Client) UndrainNode(ctx context.Context, name string) error {
+	return c.Call(ctx, http.MethodPost, BuildPath("nodes", name, "undrain"), nil, nil, nil)
+}
+
+// DecommissionNode starts to copy a node's data to other nodes, after which the node is removed.
+func (c *Client) DecommissionNode(ctx context.Context, name string) error {
+	return c.Call(ctx, http.MethodPost, BuildPath("nodes", name, "decommission"), nil, nil, nil)
+}

@@ -1,0 +1,71 @@
+package apiclient
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/faircam/faircam/internal/api"
+)
+
+const maxSegmentPreallocation = 16 << 20
+
+// ListSegments returns the acknowledged segments that overlap [start, end), in order. A zero time
+// leaves its bound open, here and in the other range queries.
+func (c *Client) ListSegments(ctx context.Context, camera string, start, end time.Time) ([]api.Segment, error) {
+	return ListAll[api.Segment](ctx, c, BuildPath("cameras", camera, "segments"), BuildRangeQuery(start, end))
+}
+
+// ReadSegment appends a segment's bytes to buffer, which may be nil, and returns the result.
+func (c *Client) ReadSegment(ctx context.Context, camera, segmentID string, buffer []byte) ([]byte, error) {
+	response, err := c.Open(ctx, BuildPath("cameras", camera, "segments", segmentID), nil)
+	if err != nil {
+		return buffer, err
+	}
+	defer response.Body.Close()
+	output := bytes.NewBuffer(buffer)
+	output.Grow(int(min(response.ContentLength, maxSegmentPreallocation)) + bytes.MinRead)
+	if _, err := output.ReadFrom(response.Body); err != nil {
+		return buffer, fmt.Errorf("read segment %s of camera %s: %w", segmentID, camera, err)
+	}
+	return output.Bytes(), nil
+}
+
+// ListGaps returns the gaps in [start, end), in order.
+func (c *Client) ListGaps(ctx context.Context, camera string, start, end time.Time) ([]api.Gap, error) {
+	return ListAll[api.Gap](ctx, c, BuildPath("cameras", camera, "gaps"), BuildRangeQuery(start, end))
+}
+
+// GetTimeline returns the recorded intervals, gaps, holds and alerts in [start, end).
+func (c *Client) GetTimeline(ctx context.Context, camera string, start, end time.Time) (api.Timeline, error) {
+	return Fetch[api.Timeline](ctx, c, http.MethodGet, BuildPath("cameras", camera, "timeline"), BuildRangeQuery(start, end), nil)
+}
+
+// OpenVideo streams [start, end) as an MP4 file. A read returns an error other than io.EOF when the
+// gateway could not complete the file.
+func (c *Client) OpenVideo(ctx context.Context, camera string, start, end time.Time) (io.ReadCloser, error) {
+	response, err := c.Open(ctx, BuildPath("cameras", camera, "video.mp4"), BuildRangeQuery(start, end))
+	if err != nil {
+		return nil, err
+	}
+	return response.Body, nil
+}
+
+// CreateHold keeps an interval of a camera's video past retention.
+func (c *Client) CreateHold(ctx context.Context, camera string, request api.HoldRequest) (api.Hold, error) {
+	return Fetch[api.Hold](ctx, c, http.MethodPost, BuildPath("cameras", camera, "holds"), nil, request)
+}
+
+// ListHolds returns the holds of one camera, or of every camera when camera is empty.
+func (c *Client) ListHolds(ctx context.Context, camera string) ([]api.Hold, error) {
+	return ListAll[api.Hold](ctx, c, "/holds", url.Values{"camera": {camera}})
+}
+
+// ReleaseHold lets the video of a hold expire.
+func (c *Client) ReleaseHold(ctx context.Context, camera, holdID string) error {
+	return c.Call(ctx, http.MethodDelete, BuildPath("cameras", camera, "holds", holdID), nil, nil, nil)
+}
