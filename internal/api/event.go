@@ -9,6 +9,7 @@ const (
 	EventSegment     = "segment"      // Segment
 	EventGap         = "gap"          // Gap
 	EventHealth      = "health"       // Health
+	EventAnalysis    = "analysis"     // AnalysisProgress; sent only when it is requested by name
 )
 
 // StaleAge is the age of an alert's frame above which a delivery marks the alert stale.
@@ -61,4 +62,12 @@ type Health struct {
 	Node    string    `json:"node,omitempty"`
 	Healthy bool      `json:"healthy" doc:"True when the problem has ended."`
 	Message string    `json:"message"`
+}
+
+// AnalysisProgress is what one capture node reports every 100 ms. Frame age follows from it.
+type AnalysisProgress struct {
+	Node string    `json:"node"`
+	Time time.Time `json:"time"`
+	// NewestAnalyzedMS maps a camera ID to the capture time of its newest analyzed frame, in Unix ms.
+	NewestAnalyzedMS map[string]int64 `json:"newest_analyzed_ms"`
 }

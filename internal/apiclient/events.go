@@ -40,8 +40,8 @@ func DecodeEvent[T any](event Event) (T, error) {
 
 // EventOptions selects the events of StreamEvents.
 type EventOptions struct {
-	Types  []string // empty selects every type
-	Camera string   // empty selects every camera
+	Types   []string // empty selects every type except api.EventAnalysis
+	Cameras []string // empty selects every camera
 	// LastEventID resumes after the event with this ID.
 	LastEventID string
 	// IdleTimeout is the silence after which the client changes gateway. The default is 2 s.
@@ -98,7 +98,7 @@ func (c *Client) streamFrom(ctx context.Context, index int64, options *EventOpti
 	if options.LastEventID != "" {
 		header.Set("Last-Event-ID", options.LastEventID)
 	}
-	query := url.Values{"type": {strings.Join(options.Types, ",")}, "camera": {options.Camera}}
+	query := url.Values{"type": {strings.Join(options.Types, ",")}, "camera": {strings.Join(options.Cameras, ",")}}
 	response, err := c.sendTo(ctx, index, http.MethodGet, appendQuery("/events", query), header, nil)
 	if err != nil {
 		return err
