@@ -1,0 +1,117 @@
+package rpc
+
+import (
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/faircam/faircam/internal/bufferpool"
+)
+
+const (
+	writeBatchSize        = 256 << 10
+	partitionPollInterval = 10 * time.Millisecond
+)
+
+// socket is the TCP connection under TLS. It batches TLS records into large writes and applies the
+// partition fault.
+type socket struct {
+	*net.TCPConn
+	partition *Partition
+	peerName  string
+
+	closed                      atomic.Bool
+	readDeadline, writeDeadline atomic.Pointer[time.Time]
+
+	writeMutex sync.Mutex
+	batch      *bufferpool.Buffer // non-nil between beginBatch and endBatch
+}
+
+func newSocket(conn *net.TCPConn) *socket {
+	setUserTimeout(conn, keepaliveInterval)
+	return &socket{TCPConn: conn}
+}
+
+func (s *socket) Read(output []byte) (int, error) {
+	count, err := s.TCPConn.Read(output)
+	if blockErr := s.waitWhileBlocked(inbound, &s.readDeadline); blockErr != nil {
+		return 0, blockErr
+	}
+	return count, err
+}
+
+func (s *socket) Write(data []byte) (int, error) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.batch == nil {
+		return s.writeDirectly(data)
+	}
+	if len(s.batch.Bytes)+len(data) > writeBatchSize {
+		if _, err := s.writeDirectly(s.batch.Bytes); err != nil {
+			return 0, err
+		}
+		s.batch.Bytes = s.batch.Bytes[:0]
+	}
+	s.batch.Bytes = append(s.batch.Bytes, data...)
+	return len(data), nil
+}
+
+func (s *socket) writeDirectly(data []byte) (int, error) {
+	if err := s.waitWhileBlocked(outbound, &s.writeDeadline); err != nil {
+		return 0, err
+	}
+	return s.TCPConn.Write(data)
+}
+
+func (s *socket) beginBatch() {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.batch = bufferpool.Get(writeBatchSize)
+	s.batch.Bytes = s.batch.Bytes[:0]
+}
+
+func (s *socket) endBatch() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	_, err := s.writeDirectly(s.batch.Bytes)
+	s.batch.Release()
+	s.batch = nil
+	return err
+}
+
+func (s *socket) Close() error {
+	s.closed.Store(true)
+	return s.TCPConn.Close()
+}
+
+func (s *socket) SetDeadline(deadline time.Time) error {
+	s.readDeadline.Store(&deadline)
+	s.writeDeadline.Store(&deadline)
+	return s.TCPConn.SetDeadline(deadline)
+}
+
+func (s *socket) SetReadDeadline(deadline time.Time) error {
+	s.readDeadline.Store(&deadline)
+	return s.TCPConn.SetReadDeadline(deadline)
+}
+
+func (s *socket) SetWriteDeadline(deadline time.Time) error {
+	s.writeDeadline.Store(&deadline)
+	return s.TCPConn.SetWriteDeadline(deadline)
+}
+
+// waitWhileBlocked delays bytes until the partition heals, as TCP retransmission does.
+func (s *socket) waitWhileBlocked(flow direction, deadline *atomic.Pointer[time.Time]) error {
+	for s.partition.isBlocked(s.peerName, flow) {
+		if s.closed.Load() {
+			return net.ErrClosed
+		}
+		if limit := deadline.Load(); limit != nil && !limit.IsZero() && time.Now().After(*limit) {
+			return os.ErrDeadlineExceeded
+		}
+		time.Sleep(partitionPollInterval)
+	}
+	return nil
+}
