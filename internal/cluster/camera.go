@@ -2,7 +2,11 @@
 // field name, so adding a field is compatible and renaming one is not.
 package cluster
 
-import "github.com/faircam/faircam/internal/clock"
+import (
+	"slices"
+
+	"github.com/faircam/faircam/internal/clock"
+)
 
 // Priority is a camera's importance for analysis and failover.
 type Priority string
@@ -76,31 +80,64 @@ type Camera struct {
 	// epoch and fencing the earlier ones; the previous writer continues until then.
 	Owner   string
 	Standby string
-	// Epochs lists the epochs that may still have stored segments, in ascending order.
+	// Epochs lists the epochs that may still have stored segments, in ascending order. Their numbers
+	// need not be consecutive.
 	Epochs []Epoch
-	Holds  []Hold
+	// LastEpoch is the highest epoch number ever allocated.
+	LastEpoch uint32
+	// ExpiredBefore is the end of the newest epoch that was pruned from Epochs. Video missing before
+	// it has expired.
+	ExpiredBefore clock.Time
+	Holds         []Hold
 	// DisarmedUntil maps a zone index to the time until which it raises no alerts.
 	DisarmedUntil map[int]clock.Time
 }
 
-// Epoch is one writer's tenure of a camera's log.
+// GetEpoch returns the epoch with the given number.
+func (c *Camera) GetEpoch(number uint32) (Epoch, bool) {
+	for _, epoch := range slices.Backward(c.Epochs) {
+		if epoch.Number == number {
+			return epoch, true
+		}
+	}
+	return Epoch{}, false
+}
+
+// GetLatestEpoch returns the newest epoch that is not an import.
+func (c *Camera) GetLatestEpoch() (Epoch, bool) {
+	for _, epoch := range slices.Backward(c.Epochs) {
+		if !epoch.Import {
+			return epoch, true
+		}
+	}
+	return Epoch{}, false
+}
+
+// Epoch is one writer's tenure of a camera's log. Epochs dominate the size of the control state, so
+// their fields have integer keys.
 type Epoch struct {
-	Number   uint32
-	Owner    string
-	Nodeset  []string // record node names, on distinct machines
-	OpenedAt clock.Time
+	Number uint32 `cbor:"1,keyasint"`
+	Owner  string `cbor:"2,keyasint"`
+	// Nodeset lists record nodes on distinct machines, in order of preference: record load is even
+	// when writers use the first two.
+	Nodeset  []string   `cbor:"3,keyasint"`
+	OpenedAt clock.Time `cbor:"4,keyasint"`
 	// Import marks an epoch that fills gaps with video that a fenced owner still held. It neither
 	// fences nor is fenced by other epochs, and readers ignore it until it is sealed.
-	Import bool
-	Seal   *Seal // nil while the epoch is open
+	Import bool  `cbor:"5,keyasint,omitempty"`
+	Seal   *Seal `cbor:"6,keyasint,omitempty"` // nil while the epoch is open
+	// Outdated asks the writer to continue in a new epoch, which gets a better nodeset.
+	Outdated bool `cbor:"7,keyasint,omitempty"`
+	// RequestID identifies the call that opened the epoch, so that its retry opens no second one.
+	RequestID uint64 `cbor:"8,keyasint,omitempty"`
 }
 
 // Seal is the write-once end of an epoch.
 type Seal struct {
-	LastSequence uint64 // zero for an epoch without segments
-	// Start is the first segment's Start, or zero when unknown. End is the last segment's End.
-	Start, End clock.Time
-	SealedAt   clock.Time
+	LastSequence uint64     `cbor:"1,keyasint"` // zero for an epoch without segments
+	Start        clock.Time `cbor:"2,keyasint"` // the first segment's Start, or zero when unknown
+	End          clock.Time `cbor:"3,keyasint"` // the last segment's End
+	SealedAt     clock.Time `cbor:"4,keyasint"`
 }
 
 // Hold keeps an interval of a camera's video past retention.

@@ -1,6 +1,10 @@
 package cluster
 
-import "time"
+import (
+	"time"
+
+	"github.com/faircam/faircam/internal/clock"
+)
 
 // Role is the job of one process.
 type Role string
@@ -33,9 +37,17 @@ type Node struct {
 	Address  string // host:port of the node's RPC listener
 	State    NodeState
 	Capacity Capacity
+	// DownSince is non-zero while the controller receives no heartbeats from the node. It is a hint:
+	// it does not change while the control nodes have no quorum.
+	DownSince clock.Time
+	Revision  int64 // increases with every change
 }
 
-// Capacity is what a node measured or was configured to offer. Admission reserves against it.
+// IsAvailable reports whether the node is up and takes new work.
+func (n Node) IsAvailable() bool { return n.State == NodeActive && n.DownSince == 0 }
+
+// Capacity is what a node measured or was configured to offer. Admission reserves against it. A zero
+// field sets no limit.
 type Capacity struct {
 	Cores                 float64
 	NetworkBytesPerSecond float64
