@@ -1,0 +1,116 @@
+// Package bitstream reads the few H.264 and H.265 syntax elements that ingest and playback need,
+// behind one interface for both codecs.
+package bitstream
+
+import (
+	"github.com/bluenviron/mediacommon/v2/pkg/bits"
+
+	"github.com/faircam/faircam/internal/media"
+)
+
+// Kind is the codec-independent type of a NAL unit.
+type Kind uint8
+
+// NAL unit kinds.
+const (
+	KindOther        Kind = iota
+	KindSlice             // a slice that may refer to earlier frames
+	KindRefreshSlice      // IDR or BLA: resets the decoder
+	KindOpenGOPSlice      // CRA: decoding can start here, without the leading frames that follow
+	KindVPS
+	KindSPS
+	KindPPS
+	KindSEI
+	KindDelimiter
+)
+
+const seiRecoveryPoint = 6
+
+// Table 7-1 of ITU-T H.264 and of H.265.
+var (
+	h264Kinds = [32]Kind{1: KindSlice, 2: KindSlice, 5: KindRefreshSlice, 6: KindSEI, 7: KindSPS, 8: KindPPS, 9: KindDelimiter}
+	h265Kinds = [64]Kind{
+		KindSlice, KindSlice, KindSlice, KindSlice, KindSlice, KindSlice, KindSlice, KindSlice, KindSlice, KindSlice,
+		16: KindRefreshSlice, KindRefreshSlice, KindRefreshSlice, KindRefreshSlice, KindRefreshSlice, KindOpenGOPSlice,
+		32: KindVPS, KindSPS, KindPPS, KindDelimiter, 39: KindSEI,
+	}
+)
+
+// IsSlice reports whether the unit carries picture data.
+func (k Kind) IsSlice() bool { return KindSlice <= k && k <= KindOpenGOPSlice }
+
+// GetKind classifies a NAL unit by its first byte.
+func GetKind(codec media.Codec, header byte) Kind {
+	if codec == media.H265 {
+		return h265Kinds[header>>1&0x3f]
+	}
+	return h264Kinds[header&0x1f]
+}
+
+// GetHeaderSize returns the size of the codec's NAL unit header in bytes.
+func GetHeaderSize(codec media.Codec) int {
+	if codec == media.H265 {
+		return 2
+	}
+	return 1
+}
+
+// SliceType is slice_type of H.264, modulo 5.
+type SliceType uint8
+
+// H.264 slice types.
+const (
+	SliceP SliceType = iota
+	SliceB
+	SliceI
+)
+
+// GetH264SliceType returns the type of a non-empty slice NAL unit, or SliceP if it is truncated.
+func GetH264SliceType(nalUnit []byte) SliceType {
+	position := 0
+	if _, err := bits.ReadGolombUnsigned(nalUnit[1:], &position); err != nil {
+		return SliceP
+	}
+	sliceType, _ := bits.ReadGolombUnsigned(nalUnit[1:], &position)
+	return SliceType(sliceType % 5)
+}
+
+// IsH264RecoveryPoint reports whether an SEI NAL unit starts with a recovery point message.
+func IsH264RecoveryPoint(nalUnit []byte) bool {
+	return len(nalUnit) > 1 && nalUnit[1] == seiRecoveryPoint
+}
+
+// GetPPSID returns the identifier of a picture parameter set, or false if it is malformed.
+func GetPPSID(codec media.Codec, nalUnit []byte) (uint8, bool) {
+	position := 0
+	id, err := bits.ReadGolombUnsigned(nalUnit[min(GetHeaderSize(codec), len(nalUnit)):], &position)
+	return uint8(id), err == nil && id <= 255
+}
+
+// AppendSelfContained appends frame.Data to output. If the frame is a keyframe that lacks a parameter
+// set, it inserts frame.Parameters, so that a decoder can start there.
+func AppendSelfContained(output []byte, frame media.Frame) []byte {
+	if !frame.Keyframe {
+		return append(output, frame.Data...)
+	}
+	parameters := frame.Parameters
+	var present [KindDelimiter + 1]bool
+	for nalUnit := range media.NALUnits(frame.Data) {
+		present[GetKind(parameters.Codec, nalUnit[0])] = true
+	}
+	complete := present[KindSPS] && present[KindPPS] && (present[KindVPS] || len(parameters.VPS) == 0)
+	for nalUnit := range media.NALUnits(frame.Data) {
+		kind := GetKind(parameters.Codec, nalUnit[0])
+		// A delimiter must stay first, and a repeated VPS or SPS invalidates the sets that refer to it.
+		if !complete && kind != KindDelimiter && kind != KindVPS && kind != KindSPS {
+			for _, set := range [][]byte{parameters.VPS, parameters.SPS, parameters.PPS} {
+				if len(set) > 0 {
+					output = media.AppendNALUnit(output, set)
+				}
+			}
+			complete = true
+		}
+		output = media.AppendNALUnit(output, nalUnit)
+	}
+	return output
+}
