@@ -14,9 +14,19 @@ const (
 	EventAlertUpdate EventType = "alert_update" // an operator's action; uses Data
 	EventSegment     EventType = "segment"      // an acknowledgement; not stored
 	EventGap         EventType = "gap"
-	EventHealth      EventType = "health" // uses Data; not stored
-	EventAudit       EventType = "audit"  // uses Data
+	EventHealth      EventType = "health"    // uses Data; not stored
+	EventAudit       EventType = "audit"     // uses Data; stored, but not on the feed
+	EventAnalysis    EventType = "analysis"  // a capture node's analysis progress; uses Data; not stored
+	EventIntrusion   EventType = "intrusion" // alert state for a successor; stored, but not on the feed
 )
+
+// IsStored reports whether events of this type are kept on record nodes.
+func (t EventType) IsStored() bool { return t.IsResumable() || t == EventAudit || t == EventIntrusion }
+
+// IsResumable reports whether a feed cursor replays events of this type.
+func (t EventType) IsResumable() bool {
+	return t == EventAlert || t == EventAlertUpdate || t == EventGap
+}
 
 // Event is an immutable fact. Type, Camera and ID identify it, so storing it twice has no effect.
 type Event struct {
@@ -24,19 +34,33 @@ type Event struct {
 	ID     string
 	Camera string
 	// Time orders queries: an alert's capture time, a gap's start, a segment's start.
-	Time    clock.Time
-	Alert   *Alert        `cbor:",omitempty"`
-	Gap     *Gap          `cbor:",omitempty"`
-	Segment *SegmentEvent `cbor:",omitempty"`
-	Data    []byte        `cbor:",omitempty"` // JSON, defined by the gateway
+	Time      clock.Time
+	Alert     *Alert        `cbor:",omitempty"`
+	Gap       *Gap          `cbor:",omitempty"`
+	Segment   *SegmentEvent `cbor:",omitempty"`
+	Data      []byte        `cbor:",omitempty"` // JSON, defined by the gateway
+	Intrusion *Intrusion    `cbor:",omitempty"`
+	// Snapshot is an alert's JPEG image. It is stored apart, and is absent from feeds and queries.
+	Snapshot []byte `cbor:",omitempty"`
 }
 
 // Alert reports one intrusion.
 type Alert struct {
-	Detector   Detector
-	Zone       int
-	Box        [4]float64 // x, y, width and height in 0..1
-	Confidence float64
+	Detector    Detector
+	Zone        int
+	Box         [4]float64 // x, y, width and height in 0..1
+	Confidence  float64
+	HasSnapshot bool
+	Node        string // the capture node that raised the alert
+	RaisedAt    clock.Time
+}
+
+// Intrusion is the state at Event.Time of an intrusion that has been alerted.
+type Intrusion struct {
+	AlertID  string
+	Zone     int
+	ObjectID uint64 // zero when the detector does not identify objects
+	Open     bool
 }
 
 // Gap states that video missing from Event.Time onward, up to the next recorded frame or the next

@@ -6,10 +6,56 @@ import (
 	"github.com/faircam/faircam/internal/clock"
 )
 
+// Sampling rates of a camera, in frames per second.
+const (
+	MaxSamplingFPS = 5.0
+	MinSamplingFPS = 1.0
+)
+
+// samplingOvercommit keeps a backlog at overloaded detectors, so that their batches are full.
+const samplingOvercommit = 1.05
+
+// ComputeSamplingRate returns the frames per second that a sampling share gives to one camera.
+// A share of zero means unknown and does not limit the rate.
+func ComputeSamplingRate(share float64, priority Priority) float64 {
+	if share <= 0 {
+		return MaxSamplingFPS
+	}
+	return min(max(share*float64(priority.Weight()), MinSamplingFPS), MaxSamplingFPS)
+}
+
+// ComputeSamplingShare returns the weighted max-min fair share of capacityFPS, in frames per second
+// per unit of priority weight. It is always positive, and MaxSamplingFPS without overload.
+func ComputeSamplingShare(laneCounts map[Priority]int, capacityFPS float64) float64 {
+	fits := func(share float64) bool {
+		demand := 0.0
+		for priority, laneCount := range laneCounts {
+			demand += float64(laneCount) * ComputeSamplingRate(share, priority)
+		}
+		return demand <= capacityFPS*samplingOvercommit
+	}
+	low, high := MinSamplingFPS/float64(PriorityCritical.Weight()), MaxSamplingFPS
+	if fits(high) {
+		return high
+	}
+	for high-low > 0.001 {
+		if middle := (low + high) / 2; fits(middle) {
+			low = middle
+		} else {
+			high = middle
+		}
+	}
+	return low
+}
+
 // AnalysisReport summarizes the analysis lanes of one capture node.
 type AnalysisReport struct {
 	LaneCounts  map[Priority]int // lanes that receive frames
 	MaxFrameAge time.Duration
+	// SlowDetectNodes are the detect nodes that this node avoids or cannot reach.
+	SlowDetectNodes []string
+	// UsableDetectCount is the number of detect nodes that this node sends frames to.
+	UsableDetectCount int
 }
 
 // DetectReport is a detect node's load.
