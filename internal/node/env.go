@@ -9,12 +9,10 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"path/filepath"
 	"runtime"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sys/unix"
 
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
@@ -100,22 +98,6 @@ func (e *Env) Close() {
 	e.Client.Close()
 	e.Server.Close()
 	_ = e.lockFile.Close()
-}
-
-// LockDirectory creates directory and locks it against other processes until the file is closed.
-func LockDirectory(directory string) (*os.File, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return nil, fmt.Errorf("--data-dir: %w", err)
-	}
-	file, err := os.OpenFile(filepath.Join(directory, "process.lock"), os.O_CREATE|os.O_RDWR, 0o600)
-	if err != nil {
-		return nil, fmt.Errorf("--data-dir: %w", err)
-	}
-	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		_ = file.Close()
-		return nil, fmt.Errorf("--data-dir %s is in use by another process: stop it or choose another directory (%w)", directory, err)
-	}
-	return file, nil
 }
 
 func applyDefaults(config Config, bound *net.TCPAddr) Config {

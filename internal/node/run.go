@@ -14,6 +14,10 @@ import (
 	"github.com/faircam/faircam/internal/pki"
 )
 
+// ErrInterrupted is the cause of a role's context after SIGINT: the role saves its data and exits
+// without waiting for another node to take over, as it does after SIGTERM.
+var ErrInterrupted = fmt.Errorf("interrupted: %w", context.Canceled)
+
 // Run opens the environment, serves monitoring and runs a role. The role stops when ctx ends, and
 // RPC keeps working until it returns, so that it can hand over its work.
 func Run(ctx context.Context, config Config, runRole func(context.Context, *Env) error) error {

@@ -1,0 +1,5 @@
+package subprocess
+
+import "syscall"
+
+func setParentDeathSignal(attributes *syscall.SysProcAttr) { attributes.Pdeathsig = syscall.SIGKILL }
