@@ -32,7 +32,7 @@ type Store interface {
 	Read(ctx context.Context, camera string, epoch uint32, sequence uint64) (segment.Segment, error)
 	ListHeaders(ctx context.Context, camera string, epoch uint32, firstSequence uint64, interval clock.Interval, limit int) ([]segment.Header, error)
 	ListRuns(ctx context.Context, camera string, epoch uint32, interval clock.Interval) ([]segment.Run, error)
-	GetHorizon(camera string) (clock.Time, cluster.GapCause)
+	GetHorizon(camera string) (segment.Run, cluster.GapCause)
 }
 
 // VerifySegment checks the stored form of s against its header without changing it.
