@@ -20,7 +20,7 @@ const (
 	maxClassCount  = 100
 	maxReaderCount = 10_000
 	maxEntryCount  = 2000
-	maxDuration    = 24 * time.Hour
+	maxDuration    = 6 * time.Hour
 	// maxCameraSeconds bounds the checker's memory, which is about 200 bytes per camera-second.
 	maxCameraSeconds = 50_000_000
 )

@@ -1,0 +1,176 @@
+package checker
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/apiclient"
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+const (
+	// gapVisibilityLimit is the time within which an open gap must be in the gap index.
+	gapVisibilityLimit = 5 * time.Second
+	// expiryTolerance allows for a segment that straddles the retention horizon.
+	expiryTolerance = 2 * time.Second
+)
+
+// startAudit reports whether an audit is due, and from when it must list. The range starts with a
+// segment, so that no gap is clipped, and overlaps the last audit, so that late causes are seen.
+func (w *cameraWatcher) startAudit() (from time.Duration, due bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	now := w.observer.getElapsed()
+	if now < w.nextAudit {
+		return 0, false
+	}
+	w.nextAudit = now + auditPeriod
+	from = w.auditedUntil - auditPeriod
+	for tracked := range w.pending {
+		if tracked.needsList {
+			from = min(from, tracked.Start)
+		}
+	}
+	for _, tracked := range slices.Backward(w.segments) {
+		if tracked.Start <= from {
+			return tracked.Start, true
+		}
+	}
+	if len(w.segments) > 0 {
+		return min(w.segments[0].Start, -maxTimestampError), true
+	}
+	return -maxTimestampError, true
+}
+
+// auditIndex compares the camera's segment list and gap index with the known acknowledgements.
+func (w *cameraWatcher) auditIndex(ctx context.Context, from time.Duration) {
+	o := w.observer
+	query := Interval{from, o.getElapsed()}
+	items, err := FetchReply(ctx, o.config.Gateways, func(ctx context.Context, client *apiclient.Client) ([]api.Segment, error) {
+		return client.ListSegments(ctx, w.camera.ID, o.config.ClusterStart.Add(from), time.Time{})
+	})
+	listedAt := o.getElapsed()
+	var gaps []api.Gap
+	if err == nil {
+		gaps, err = w.fetchGaps(ctx, from)
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	listed := w.mergeListing(items, listedAt)
+	if err == nil {
+		err = w.mergeGaps(gaps, listed, query)
+	}
+	if err != nil {
+		o.countRetry("list "+w.camera.ID, err)
+		w.auditError, w.nextAudit = err, o.getElapsed()+2*retryDelay
+		return
+	}
+	w.findOmittedSegments(listed, query)
+	w.auditedUntil = query.End
+}
+
+func (w *cameraWatcher) fetchGaps(ctx context.Context, from time.Duration) ([]api.Gap, error) {
+	config := &w.observer.config
+	return FetchReply(ctx, config.Gateways, func(ctx context.Context, client *apiclient.Client) ([]api.Gap, error) {
+		return client.ListGaps(ctx, w.camera.ID, config.ClusterStart.Add(from), time.Time{})
+	})
+}
+
+func (w *cameraWatcher) mergeListing(items []api.Segment, listedAt time.Duration) []*trackedSegment {
+	listed := make([]*trackedSegment, len(items))
+	for index, item := range items {
+		tracked := w.trackSegment(item, listedAt)
+		tracked.needsList, listed[index] = false, tracked
+		if index > 0 && tracked.Start < listed[index-1].End {
+			previous := listed[index-1]
+			w.addViolation(OutOfOrder, tracked.Start, "the list has segment %s %s after segment %s %s",
+				tracked.ID, formatInterval(tracked.Interval), previous.ID, formatInterval(previous.Interval))
+		}
+	}
+	return listed
+}
+
+// findOmittedSegments reports acknowledged segments that a listing skipped. A listing may end early,
+// at the watermark that the gateway knows; those segments stay pending.
+func (w *cameraWatcher) findOmittedSegments(listed []*trackedSegment, query Interval) {
+	if len(listed) == 0 {
+		return
+	}
+	unexpired := w.observer.getElapsed() - w.observer.config.Retention + expiryTolerance
+	covered := Interval{max(query.Start, unexpired), listed[len(listed)-1].Start}
+	for _, tracked := range slices.Backward(w.segments) {
+		if tracked.Start < covered.Start {
+			break
+		}
+		if covered.Contains(tracked.Start) && tracked.AcknowledgedAt < query.End && !slices.Contains(listed, tracked) {
+			tracked.needsList = false
+			w.addViolation(SegmentLost, query.End, "the list omits acknowledged segment %s %s", tracked.ID, formatInterval(tracked.Interval))
+		}
+	}
+}
+
+// mergeGaps replaces the stored gaps in the unexpired part of query. It fails when part of the range
+// is unavailable, since the answer is then incomplete.
+func (w *cameraWatcher) mergeGaps(items []api.Gap, listed []*trackedSegment, query Interval) error {
+	o := w.observer
+	var current []Gap
+	for _, item := range items {
+		gap := Gap{Interval: Interval{o.convertClusterTime(item.Start), o.getElapsed()}, Cause: cluster.GapCause(item.Cause)}
+		if item.End != nil {
+			gap.End = o.convertClusterTime(*item.End)
+		}
+		switch gap.Cause {
+		case cluster.CauseUnavailable:
+			return fmt.Errorf("the gap index reports %s as unavailable", formatInterval(gap.Interval))
+		case cluster.CauseExpired, cluster.CauseDiskFull:
+			query.Start = max(query.Start, gap.End)
+			if age := o.getElapsed() - gap.End; age < o.config.Retention-expiryTolerance {
+				w.addViolation(ExpiredEarly, query.End, "video of age %v is %s, but retention is %v", age, gap.Cause, o.config.Retention)
+			}
+			continue
+		case cluster.CauseDataLost:
+			w.addViolation(SegmentLost, query.End, "the gap index reports %s as %s", formatInterval(gap.Interval), gap.Cause)
+		}
+		if index := slices.IndexFunc(listed, func(s *trackedSegment) bool { return s.Overlaps(gap.Interval) }); index >= 0 && item.End != nil {
+			w.addViolation(FalseGap, query.End, "gap %s (%s) overlaps segment %s", formatInterval(gap.Interval), gap.Cause, listed[index].ID)
+		}
+		current = append(current, gap)
+	}
+	w.gaps = slices.DeleteFunc(w.gaps, func(gap Gap) bool { return gap.Start >= query.Start })
+	if last := len(w.gaps) - 1; last >= 0 {
+		w.gaps[last].End = min(w.gaps[last].End, query.Start)
+	}
+	w.gaps = append(w.gaps, slices.DeleteFunc(current, func(gap Gap) bool { return gap.End <= query.Start })...)
+	return nil
+}
+
+// probeSilences queries the gap index whenever nothing was acknowledged for gapVisibilityLimit.
+func (w *cameraWatcher) probeSilences(ctx context.Context) error {
+	o := w.observer
+	probedStart := -time.Hour
+	for next := time.Duration(0); o.sleepUntil(ctx, next); {
+		w.mutex.Lock()
+		silence := Interval{w.getRecordedUntil(), o.getElapsed()}
+		w.mutex.Unlock()
+		next = silence.End + retryDelay
+		if silence.Length() < gapVisibilityLimit {
+			next = silence.Start + gapVisibilityLimit
+			continue
+		}
+		if silence.Start == probedStart || silence.Start >= o.config.Duration {
+			continue
+		}
+		gaps, err := w.fetchGaps(ctx, silence.Start)
+		if err != nil {
+			o.countRetry("list gaps of "+w.camera.ID, err)
+			continue
+		}
+		if probedStart = silence.Start; len(gaps) == 0 {
+			w.silences = append(w.silences, silence)
+		}
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,159 @@
+// Package checker decides whether a run kept the five promises, from the public API and the
+// simulator's log alone.
+//
+// It has two halves. An Observer runs during the scenario: it reads every segment as it is
+// acknowledged, verifies every frame and keeps a summary but no video. It knows nothing about faults,
+// so observers on many machines can each take a share of the cameras. Evaluate is a pure function
+// that compares the merged observations with the simulator's log and the faults that were injected.
+//
+// Every time in this package is a duration since the start of the run.
+package checker
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+// frameAgePeriod is the sampling period of frame age.
+const frameAgePeriod = 100 * time.Millisecond
+
+// Interval is the half-open range [Start, End).
+type Interval struct {
+	Start, End time.Duration
+}
+
+// Contains reports whether t is in the interval.
+func (i Interval) Contains(t time.Duration) bool { return i.Start <= t && t < i.End }
+
+// Overlaps reports whether the intervals share a time.
+func (i Interval) Overlaps(other Interval) bool { return i.Start < other.End && other.Start < i.End }
+
+// Length returns End minus Start.
+func (i Interval) Length() time.Duration { return i.End - i.Start }
+
+func formatInterval(i Interval) string {
+	return fmt.Sprintf("[%.3f s, %.3f s)", i.Start.Seconds(), i.End.Seconds())
+}
+
+// Observations is what the API returned during a run.
+type Observations struct {
+	Cameras   []CameraObservation
+	Consumers []ConsumerObservation
+	// Alerts holds every alert that was delivered or listed, by ID.
+	Alerts map[string]Alert
+	// MachineSegmentCounts counts the acknowledged segments on each machine, by second.
+	MachineSegmentCounts map[string][]int
+	// Violations are those that need no knowledge of the simulator's log.
+	Violations []Violation
+	Counters   Counters
+}
+
+// Counters describes the observers' work.
+type Counters struct {
+	VerifiedSegmentCount int64 `json:"verified_segments"`
+	VerifiedFrameCount   int64 `json:"verified_frames"`
+	VerifiedBytes        int64 `json:"verified_bytes"`
+	RereadSegmentCount   int64 `json:"reread_segments"`
+	RetriedRequestCount  int64 `json:"retried_requests"`
+}
+
+// CameraObservation is what the API returned about one camera.
+type CameraObservation struct {
+	ID       string
+	Segments []Segment // in order of Start
+	Gaps     []Gap     // in order; an open gap ends when it was last listed
+	// UnindexedSilences each run from the end of the acknowledged video to a gap query that showed
+	// no gap after it.
+	UnindexedSilences []Interval
+	// FrameAgesMS has one sample per frameAgePeriod, and AnalyzedCounts one count per second.
+	FrameAgesMS    []uint16
+	AnalyzedCounts []uint8
+	Tenures        []Tenure
+}
+
+// Segment summarizes one acknowledged segment.
+type Segment struct {
+	_ struct{} `cbor:",toarray"`
+	Interval
+	ID string
+	// AcknowledgedAt is when the observer first learned of the segment.
+	AcknowledgedAt time.Duration
+	// FrameCount is the number of verified frames. It is zero when the segment was never read.
+	FrameCount                  int
+	FirstSequence, LastSequence uint64
+	// FirstFrameTime is the time that the system gave to the first verified frame.
+	FirstFrameTime time.Duration
+}
+
+// Gap is one entry of a camera's gap index.
+type Gap struct {
+	Interval
+	Cause cluster.GapCause
+}
+
+// Tenure is an interval in which a capture node reported on a camera.
+type Tenure struct {
+	Interval
+	Node string
+}
+
+// Alert is the part of an alert that is the same in every delivery.
+type Alert struct {
+	Camera      string
+	CaptureTime time.Duration
+	Stored      bool // GET /alerts returned it
+}
+
+// ConsumerObservation is what one client of the alert feed received.
+type ConsumerObservation struct {
+	// Roaming consumers disconnect on purpose, so their latency is not judged.
+	Roaming     bool
+	Connections []Connection
+	Deliveries  []Delivery
+}
+
+// Connection is the start of a subscription, which lasts until the next one.
+type Connection struct {
+	Time       time.Duration
+	GatewayURL string
+}
+
+// Delivery is one receipt of an alert.
+type Delivery struct {
+	_          struct{} `cbor:",toarray"`
+	AlertID    string
+	ReceivedAt time.Duration
+	Stale      bool
+}
+
+// Merge adds the observations of another share of the cameras.
+func (o *Observations) Merge(other *Observations) {
+	o.Cameras = append(o.Cameras, other.Cameras...)
+	o.Consumers = append(o.Consumers, other.Consumers...)
+	o.Violations = append(o.Violations, other.Violations...)
+	for id, alert := range other.Alerts {
+		alert.Stored = alert.Stored || o.Alerts[id].Stored
+		o.Alerts[id] = alert
+	}
+	for machine, counts := range other.MachineSegmentCounts {
+		for second, count := range counts {
+			o.addMachineSegments(machine, second, count)
+		}
+	}
+	o.Counters.VerifiedSegmentCount += other.Counters.VerifiedSegmentCount
+	o.Counters.VerifiedFrameCount += other.Counters.VerifiedFrameCount
+	o.Counters.VerifiedBytes += other.Counters.VerifiedBytes
+	o.Counters.RereadSegmentCount += other.Counters.RereadSegmentCount
+	o.Counters.RetriedRequestCount += other.Counters.RetriedRequestCount
+}
+
+func (o *Observations) addMachineSegments(machine string, second, count int) {
+	counts := o.MachineSegmentCounts[machine]
+	for len(counts) <= second {
+		counts = append(counts, 0)
+	}
+	counts[second] += count
+	o.MachineSegmentCounts[machine] = counts
+}

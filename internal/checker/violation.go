@@ -1,0 +1,71 @@
+package checker
+
+import (
+	"fmt"
+	"time"
+)
+
+// Kind names one way to break a promise.
+type Kind string
+
+// Kinds of violation. docs/scenarios.md describes each.
+const (
+	SegmentLost    Kind = "segment_lost"
+	SegmentChanged Kind = "segment_changed"
+	FrameChanged   Kind = "frame_changed"
+	SingleCopy     Kind = "single_copy"
+	ExpiredEarly   Kind = "expired_early"
+
+	OutOfOrder     Kind = "out_of_order"
+	DuplicateFrame Kind = "duplicate_frame"
+	SilentHole     Kind = "silent_hole"
+	FalseGap       Kind = "false_gap"
+	WrongGapCause  Kind = "wrong_gap_cause"
+	GapShownLate   Kind = "gap_shown_late"
+	WrongTimestamp Kind = "wrong_timestamp"
+
+	MissedIntrusion   Kind = "missed_intrusion"
+	LateAlert         Kind = "late_alert"
+	AlertNotDelivered Kind = "alert_not_delivered"
+	AlertNotStored    Kind = "alert_not_stored"
+	DuplicateAlert    Kind = "duplicate_alert"
+	FalseAlert        Kind = "false_alert"
+	WrongStaleMark    Kind = "wrong_stale_mark"
+
+	RecordingLag Kind = "recording_lag"
+	FrameAge     Kind = "frame_age"
+
+	FramesLost     Kind = "frames_lost"
+	UnclearRefusal Kind = "unclear_refusal"
+)
+
+var promises = map[Kind]string{
+	SegmentLost: "P1", SegmentChanged: "P1", FrameChanged: "P1", SingleCopy: "P1", ExpiredEarly: "P1",
+	OutOfOrder: "P2", DuplicateFrame: "P2", SilentHole: "P2", FalseGap: "P2", WrongGapCause: "P2",
+	GapShownLate: "P2", WrongTimestamp: "P2",
+	MissedIntrusion: "P3", LateAlert: "P3", AlertNotDelivered: "P3", AlertNotStored: "P3",
+	DuplicateAlert: "P3", FalseAlert: "P3", WrongStaleMark: "P3",
+	RecordingLag: "P4", FrameAge: "P4",
+	FramesLost: "P5", UnclearRefusal: "P5",
+}
+
+// Violation is one broken promise.
+type Violation struct {
+	Promise string  `json:"promise"`
+	Kind    Kind    `json:"kind"`
+	Camera  string  `json:"camera,omitempty"`
+	Seconds float64 `json:"time_s"` // since the start of the run
+	Message string  `json:"message"`
+	// Faults names the timeline entries that were active at that time or shortly before it.
+	Faults []string `json:"faults,omitempty"`
+}
+
+// NewViolation returns a violation with a formatted message.
+func NewViolation(kind Kind, camera string, at time.Duration, format string, arguments ...any) Violation {
+	return Violation{
+		Promise: promises[kind], Kind: kind, Camera: camera,
+		Seconds: float64(at.Milliseconds()) / 1000, Message: fmt.Sprintf(format, arguments...),
+	}
+}
+
+func (v Violation) getTime() time.Duration { return time.Duration(v.Seconds * float64(time.Second)) }
