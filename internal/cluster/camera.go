@@ -53,17 +53,20 @@ type DetectionOptions struct {
 
 // CameraSpec is what an operator declares about a camera.
 type CameraSpec struct {
-	MainURL     string // without credentials
-	SubURL      string // without credentials; empty disables analysis
-	Username    string
-	Password    string
-	Name        string
-	Site        string
-	BitrateMbps float64
-	Priority    Priority
-	Detector    Detector
-	Zones       []Zone // empty means one zone, index 0, that covers the frame
-	Detection   DetectionOptions
+	MainURL  string // without credentials
+	SubURL   string // without credentials; empty disables analysis
+	Username string
+	Password string
+	// TLSFingerprint is the hex SHA-256 of an rtsps camera's certificate. Empty verifies the
+	// certificate against the system roots.
+	TLSFingerprint string
+	Name           string
+	Site           string
+	BitrateMbps    float64
+	Priority       Priority
+	Detector       Detector
+	Zones          []Zone // empty means one zone, index 0, that covers the frame
+	Detection      DetectionOptions
 }
 
 // Camera is the durable control state of an admitted camera. Values from a view are read-only.
@@ -138,6 +141,9 @@ type Seal struct {
 	Start        clock.Time `cbor:"2,keyasint"` // the first segment's Start, or zero when unknown
 	End          clock.Time `cbor:"3,keyasint"` // the last segment's End
 	SealedAt     clock.Time `cbor:"4,keyasint"`
+	// ExtendableUntil is non-zero while the seal is provisional: an unreachable record node may hold
+	// acknowledged segments after End, up to this time. A final seal in that range replaces it once.
+	ExtendableUntil clock.Time `cbor:"5,keyasint,omitempty"`
 }
 
 // Hold keeps an interval of a camera's video past retention.

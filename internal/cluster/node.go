@@ -37,6 +37,7 @@ type Node struct {
 	Address  string // host:port of the node's RPC listener
 	State    NodeState
 	Capacity Capacity
+	JoinedAt clock.Time // the first registration of this name; increases in commit order
 	// DownSince is non-zero while the controller receives no heartbeats from the node. It is a hint:
 	// it does not change while the control nodes have no quorum.
 	DownSince clock.Time

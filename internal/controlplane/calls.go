@@ -130,9 +130,10 @@ func (c *Client) CommitSeal(ctx context.Context, cameraID string, epochNumber ui
 }
 
 // ExtendNodeset appends available record nodes to a sealed epoch's nodeset until three of its members
-// are available, or no other machine is. Repair calls it when it has too few destinations.
-func (c *Client) ExtendNodeset(ctx context.Context, cameraID string, epochNumber uint32) (cluster.Epoch, error) {
-	_, epoch, err := c.callForEpoch(ctx, Request{ExtendNodeset: &NodesetRequest{Camera: cameraID, Epoch: epochNumber}})
+// are available and not in unusable, or no other machine is. Repair calls it when it has too few
+// destinations.
+func (c *Client) ExtendNodeset(ctx context.Context, cameraID string, epochNumber uint32, unusable ...string) (cluster.Epoch, error) {
+	_, epoch, err := c.callForEpoch(ctx, Request{ExtendNodeset: &NodesetRequest{Camera: cameraID, Epoch: epochNumber, Unusable: unusable}})
 	return epoch, err
 }
 

@@ -89,9 +89,10 @@ type SealRequest struct {
 
 // NodesetRequest changes the nodeset of a sealed epoch.
 type NodesetRequest struct {
-	Camera string
-	Epoch  uint32
-	Member string // to remove
+	Camera   string
+	Epoch    uint32
+	Member   string // to remove
+	Unusable []string
 }
 
 // NodeStateRequest changes a node's administrative state.
