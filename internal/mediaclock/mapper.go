@@ -1,0 +1,143 @@
+// Package mediaclock maps RTP timestamps to capture times on the cluster clock.
+//
+// It works in two stages. The timeline turns timestamps into media time: it unwraps them, removes
+// clock steps, orders B-frames, and recognizes missing and resent frames. The anchor estimates the
+// offset from media time to cluster time from the least-delayed frame or sender report. A delay can
+// only make an arrival later, so a backlog or a batched read does not move that estimate.
+package mediaclock
+
+import (
+	"time"
+
+	"github.com/faircam/faircam/internal/clock"
+)
+
+const (
+	minFrameSpacing = 100 * time.Microsecond
+	// maxAnchorError bounds the difference between the times that two sessions give to one frame.
+	maxAnchorError = 400 * time.Millisecond
+)
+
+// Sample describes one received frame.
+type Sample struct {
+	Timestamp    uint32     // RTP timestamp, 90 kHz
+	Arrival      clock.Time // when its first packet was read
+	Fingerprint  uint32     // hash of its contents
+	Keyframe     bool
+	ReorderDepth int // see bitstream.Format
+}
+
+// Position locates a frame in its session's media time.
+type Position struct {
+	// LossBefore is true when the timestamps show that frames are missing before this one.
+	LossBefore           bool
+	sample               Sample
+	decode, presentation time.Duration
+}
+
+// GetPresentationOffset returns the frame's presentation time minus its decode time.
+func (p Position) GetPresentationOffset() time.Duration { return p.presentation - p.decode }
+
+// Mapper keeps one camera stream's capture times strictly increasing across its sessions. The zero
+// value is ready. A Mapper and its sessions are not safe for concurrent use.
+type Mapper struct {
+	lastTime                clock.Time
+	lastKeyframeTime        clock.Time
+	lastKeyframeFingerprint uint32
+	lastSession             *Session
+}
+
+// Session maps the timestamps of one RTP session.
+type Session struct {
+	mapper     *Mapper
+	timeline   timeline
+	anchor     anchor
+	lastDecode time.Duration
+	// earlyReport is a sender report that arrived before the first frame.
+	earlyReport SenderReport
+}
+
+// SenderReport is the camera's statement that an RTP timestamp corresponds to a time on its clock.
+type SenderReport struct {
+	Timestamp  uint32
+	CameraTime clock.Time
+	Arrival    clock.Time
+}
+
+// StartSession begins a session whose PLAY request is sent at now.
+func (m *Mapper) StartSession(now clock.Time) *Session {
+	return &Session{mapper: m, anchor: anchor{startedAt: now}}
+}
+
+// ObserveFrame locates the next received frame. It returns false for a frame received before.
+func (s *Session) ObserveFrame(sample Sample) (Position, bool) {
+	if s.timeline.isResent(sample) {
+		return Position{}, false
+	}
+	position := s.timeline.locateFrame(sample, s.anchor.getMediaTimeLimit(sample.Arrival))
+	s.anchor.observeFrame(position)
+	if report := s.earlyReport; report.Arrival != 0 {
+		s.earlyReport = SenderReport{}
+		s.ObserveSenderReport(report)
+	}
+	return position, true
+}
+
+// ObserveSenderReport refines the mapping with an RTCP sender report.
+func (s *Session) ObserveSenderReport(report SenderReport) {
+	if s.timeline.frameCount == 0 {
+		s.earlyReport = report
+		return
+	}
+	mediaTime, lead := s.timeline.locateTimestamp(report.Timestamp)
+	s.anchor.observeReport(report, mediaTime, lead)
+}
+
+// IsAnchored reports whether AssignTime may be called. A session can open with a backlog, whose age
+// is known only once it has drained, so the caller holds frames until then.
+func (s *Session) IsAnchored() bool { return s.anchor.anchored }
+
+// ObserveIdle records that the caller has read everything that had arrived by now.
+func (s *Session) ObserveIdle(now clock.Time) { s.anchor.observeIdle(now) }
+
+// ForceAnchor anchors the session on the frames observed so far, of which there must be at least one.
+func (s *Session) ForceAnchor() { s.anchor.anchored = true }
+
+// AdjustClock accounts for a step of the clock that arrival times are read from.
+func (s *Session) AdjustClock(step time.Duration) {
+	s.anchor.adjustClock(step)
+	s.timeline.lastArrival = s.timeline.lastArrival.Add(step)
+}
+
+// GetFrameInterval returns the usual time between frames, or zero while it is unknown.
+func (s *Session) GetFrameInterval() time.Duration {
+	usual, _ := s.timeline.advances.getUsual()
+	return usual
+}
+
+// AssignTime returns the capture time of a frame that is about to be delivered. It returns false if an
+// earlier session already delivered the video up to that frame.
+func (s *Session) AssignTime(position Position) (clock.Time, bool) {
+	mapper, sample := s.mapper, position.sample
+	captureTime := s.anchor.origin.Add(position.decode)
+	if mapper.lastSession == s {
+		// A correction toward the past is spread over the next frames, at half their spacing.
+		captureTime = max(captureTime, min(mapper.lastTime.Add((position.decode-s.lastDecode)/2), sample.Arrival))
+	} else if mapper.wasDelivered(captureTime, sample) {
+		return 0, false
+	}
+	captureTime = max(captureTime, mapper.lastTime.Add(minFrameSpacing))
+	mapper.lastTime, mapper.lastSession, s.lastDecode = captureTime, s, position.decode
+	if sample.Keyframe {
+		mapper.lastKeyframeTime, mapper.lastKeyframeFingerprint = captureTime, sample.Fingerprint
+	}
+	return captureTime, true
+}
+
+func (m *Mapper) wasDelivered(captureTime clock.Time, sample Sample) bool {
+	if sample.Arrival <= m.lastTime { // The cluster clock stepped back.
+		return false
+	}
+	return captureTime <= m.lastTime ||
+		sample.Fingerprint == m.lastKeyframeFingerprint && captureTime.Sub(m.lastKeyframeTime) < maxAnchorError
+}

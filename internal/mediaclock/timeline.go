@@ -1,0 +1,193 @@
+package mediaclock
+
+import (
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/clock"
+)
+
+const (
+	// historySize is how many frames are remembered to recognize a resent one: 68 s at 30 fps.
+	historySize           = 2048
+	defaultDecodeInterval = 40 * time.Millisecond
+	// maxReorderRun bounds, in frame intervals, how far reordering moves a timestamp.
+	maxReorderRun = 9
+	// A longer advance before a frame that is not a keyframe is a loss; a shorter one is a variable frame rate.
+	minLossBeforeInterFrame = 500 * time.Millisecond
+	// maxTimestampJitter applies to cameras whose timestamps are irregular.
+	maxTimestampJitter = 150 * time.Millisecond
+	// A step after this much silence is a restart of the camera's encoder, which loses frames.
+	minRestartSilence = time.Second
+)
+
+// timeline converts one session's RTP timestamps to media time, which is zero at the first frame.
+type timeline struct {
+	frameCount int
+	// The frame with the latest presentation time, as received and in unwrapped ticks without steps.
+	newestTimestamp uint32
+	newestTicks     int64
+	lastArrival     clock.Time
+	advances        advanceHistory
+	order           decodeOrder
+	history         [historySize]uint64
+}
+
+func convertToDuration(ticks int64) time.Duration { return time.Duration(ticks * 100_000 / 9) }
+
+func convertToTicks(duration time.Duration) int64 { return (int64(duration)*9 + 50_000) / 100_000 }
+
+func getIdentity(sample Sample) uint64 {
+	return uint64(sample.Timestamp)<<32 | uint64(sample.Fingerprint)
+}
+
+func (t *timeline) getAdvanceTicks(timestamp uint32) int64 {
+	return int64(int32(timestamp - t.newestTimestamp))
+}
+
+func (t *timeline) isResent(sample Sample) bool {
+	// A frame resent from before a backward step appears to be far ahead.
+	if advance := convertToDuration(t.getAdvanceTicks(sample.Timestamp)); advance > 0 && advance < time.Second {
+		return false
+	}
+	return slices.Contains(t.history[:min(t.frameCount, historySize)], getIdentity(sample))
+}
+
+// locateTimestamp returns the media time of timestamp, and how far that is ahead of the newest frame.
+func (t *timeline) locateTimestamp(timestamp uint32) (mediaTime, lead time.Duration) {
+	advanceTicks := t.getAdvanceTicks(timestamp)
+	return convertToDuration(t.newestTicks + advanceTicks), convertToDuration(advanceTicks)
+}
+
+// locateFrame adds a frame. mediaTimeLimit is the media time of a frame captured just as it arrived.
+func (t *timeline) locateFrame(sample Sample, mediaTimeLimit time.Duration) Position {
+	position := Position{sample: sample}
+	var advanceTicks int64
+	if t.frameCount > 0 {
+		advanceTicks, position.LossBefore = t.classifyAdvance(sample, mediaTimeLimit)
+	}
+	position.presentation = convertToDuration(t.newestTicks + advanceTicks)
+	if advanceTicks >= 0 {
+		t.newestTimestamp, t.newestTicks = sample.Timestamp, t.newestTicks+advanceTicks
+	}
+	if advanceTicks > 0 {
+		t.advances.addAdvance(convertToDuration(advanceTicks))
+	}
+	position.decode = t.order.assignDecodeTime(position)
+	t.history[t.frameCount%historySize] = getIdentity(sample)
+	t.frameCount++
+	t.lastArrival = sample.Arrival
+	return position
+}
+
+// classifyAdvance returns the frame's distance from the newest one with any clock step removed.
+func (t *timeline) classifyAdvance(sample Sample, mediaTimeLimit time.Duration) (advanceTicks int64, lossBefore bool) {
+	advanceTicks = t.getAdvanceTicks(sample.Timestamp)
+	mediaTime, advance := t.locateTimestamp(sample.Timestamp)
+	if sample.ReorderDepth > 0 && advance != 0 {
+		withinRun := advance.Abs() <= maxReorderRun*t.order.getInterval()
+		if advance > 0 && withinRun || advance < 0 && !sample.Keyframe && (withinRun || mediaTime > t.order.lastDecode) {
+			return advanceTicks, false
+		}
+	}
+	if advance > 0 {
+		if !t.advances.isJump(advance, sample.Keyframe) {
+			return advanceTicks, false
+		}
+		// Discarded frames took real time. A step did not, so it would put the frame in the future.
+		if mediaTime-mediaTimeLimit < advance/2 {
+			return advanceTicks, true
+		}
+	}
+	usual, _ := t.advances.getUsual()
+	elapsed := mediaTimeLimit - convertToDuration(t.newestTicks)
+	if silence := min(sample.Arrival.Sub(t.lastArrival), elapsed); silence > minRestartSilence+usual {
+		return convertToTicks(silence), true
+	}
+	if sample.ReorderDepth > 0 && !sample.Keyframe {
+		return convertToTicks(max(usual, t.order.getInterval())), false
+	}
+	return convertToTicks(t.order.getInterval()), false
+}
+
+// advanceHistory remembers the latest increases of the presentation time.
+type advanceHistory struct {
+	recent [16]time.Duration
+	latest time.Duration
+	count  int
+}
+
+func (h *advanceHistory) addAdvance(advance time.Duration) {
+	h.recent[h.count%len(h.recent)], h.latest = advance, advance
+	h.count++
+}
+
+// getUsual returns the second largest advance, which ignores one loss, and whether the smallest is
+// within 5% of it.
+func (h *advanceHistory) getUsual() (usual time.Duration, regular bool) {
+	if h.count == 0 {
+		return 0, false
+	}
+	recent := h.recent
+	sorted := recent[:min(h.count, len(recent))]
+	slices.Sort(sorted)
+	usual = sorted[max(len(sorted)-2, 0)]
+	return usual, len(sorted) == len(recent) && usual-sorted[0] <= usual/20
+}
+
+// isJump reports whether advance is too long for consecutive frames. A camera that discards encoded
+// frames resumes at a keyframe, so the threshold is lower there.
+func (h *advanceHistory) isJump(advance time.Duration, keyframe bool) bool {
+	const maxFirstAdvance = 2500 * time.Millisecond
+	if advance <= h.latest*3/2 || h.count == 0 && advance <= maxFirstAdvance {
+		return false
+	}
+	switch usual, regular := h.getUsual(); {
+	case !keyframe:
+		return advance > max(3*usual, minLossBeforeInterFrame)
+	case regular:
+		return advance > usual*7/4
+	default:
+		return advance > usual*7/4+maxTimestampJitter
+	}
+}
+
+// decodeOrder derives decode times, which RTP does not carry: they are the sorted presentation times,
+// delayed by the reorder depth.
+type decodeOrder struct {
+	pending    []time.Duration // sorted presentation times not yet used as a decode time
+	lastDecode time.Duration
+	interval   time.Duration
+	started    bool
+}
+
+func (o *decodeOrder) getInterval() time.Duration {
+	if o.interval < time.Millisecond {
+		return defaultDecodeInterval
+	}
+	return o.interval
+}
+
+func (o *decodeOrder) assignDecodeTime(position Position) time.Duration {
+	if position.LossBefore {
+		o.pending = o.pending[:0]
+	}
+	index, _ := slices.BinarySearch(o.pending, position.presentation)
+	o.pending = slices.Insert(o.pending, index, position.presentation)
+	var decode time.Duration
+	if surplus := len(o.pending) - position.sample.ReorderDepth; surplus > 0 {
+		decode = o.pending[surplus-1]
+		o.pending = slices.Delete(o.pending, 0, surplus)
+		if o.started && !position.LossBefore {
+			o.interval = decode - o.lastDecode
+		}
+	} else {
+		missingCount := time.Duration(1 - surplus)
+		decode = o.pending[0] - missingCount*o.getInterval()
+		if o.started {
+			decode = max(decode, o.lastDecode+(o.pending[0]-o.lastDecode)/(missingCount+1))
+		}
+	}
+	o.lastDecode, o.started = decode, true
+	return decode
+}

@@ -1,0 +1,110 @@
+package rtsp
+
+import (
+	"context"
+	"time"
+
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+const (
+	// DialTimeout is the longest that Client.Dial blocks.
+	DialTimeout = 600 * time.Millisecond
+	// slowHandshakeTimeout limits the one handshake per client that continues after Dial has returned.
+	slowHandshakeTimeout = 15 * time.Second
+
+	minAuthenticationBackoff = 2 * time.Second
+	maxAuthenticationBackoff = time.Minute
+)
+
+type dialResult struct {
+	negotiated *negotiation
+	err        error
+}
+
+// dialAttempt is a handshake in progress. The zero value is none.
+type dialAttempt struct {
+	result chan dialResult
+	cancel context.CancelFunc
+}
+
+func startDialAttempt(options Options) dialAttempt {
+	ctx, cancel := context.WithTimeout(context.Background(), slowHandshakeTimeout)
+	result := make(chan dialResult, 1)
+	go func() {
+		defer cancel()
+		negotiated, err := negotiateStream(ctx, options)
+		result <- dialResult{negotiated, err}
+	}()
+	return dialAttempt{result: result, cancel: cancel}
+}
+
+// abort cancels the handshake and waits for its goroutine.
+func (a *dialAttempt) abort() {
+	if a.result == nil {
+		return
+	}
+	a.cancel()
+	if result := <-a.result; result.negotiated != nil {
+		result.negotiated.tearDown()
+	}
+	*a = dialAttempt{}
+}
+
+// dialer gives every dial a fresh socket and a short timeout, so that a camera that returns is found at
+// once. The oldest unfinished handshake continues in the background, so that a slow camera connects too.
+type dialer struct {
+	slowAttempt       dialAttempt
+	authenticationErr error
+	backoff           time.Duration
+	retryAt           time.Time
+}
+
+func (d *dialer) dial(ctx context.Context, options Options) (*negotiation, error) {
+	if time.Now().Before(d.retryAt) {
+		return nil, d.authenticationErr
+	}
+	result := d.awaitResult(ctx, options)
+	switch {
+	case result.err == nil:
+		d.slowAttempt.abort()
+		d.backoff = 0
+	case GetCause(result.err) == cluster.CauseAuthenticationFailed:
+		d.slowAttempt.abort()
+		d.backoff = min(max(2*d.backoff, minAuthenticationBackoff), maxAuthenticationBackoff)
+		d.authenticationErr, d.retryAt = result.err, time.Now().Add(d.backoff)
+	}
+	return result.negotiated, result.err
+}
+
+func (d *dialer) awaitResult(ctx context.Context, options Options) dialResult {
+	var attempt dialAttempt
+	if len(d.slowAttempt.result) == 0 {
+		attempt = startDialAttempt(options)
+	}
+	defer attempt.abort()
+	timeout := time.After(DialTimeout)
+	for {
+		select {
+		case result := <-attempt.result:
+			attempt = dialAttempt{}
+			return result
+		case result := <-d.slowAttempt.result:
+			d.slowAttempt = dialAttempt{}
+			if result.err == nil || GetCause(result.err) != cluster.CauseCameraUnreachable {
+				return result
+			}
+			if attempt.result == nil {
+				attempt = startDialAttempt(options)
+			}
+		case <-timeout:
+			if d.slowAttempt.result == nil {
+				d.slowAttempt, attempt = attempt, dialAttempt{}
+			}
+			return dialResult{err: newError(cluster.CauseCameraUnreachable,
+				"camera did not complete the RTSP handshake within %v: check its address, port and network", DialTimeout)}
+		case <-ctx.Done():
+			return dialResult{err: ctx.Err()}
+		}
+	}
+}

@@ -1,0 +1,182 @@
+package rtsp
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/bluenviron/gortsplib/v5/pkg/base"
+	"github.com/bluenviron/gortsplib/v5/pkg/description"
+
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+const (
+	maxRedirectCount             = 3
+	defaultSessionTimeoutSeconds = 60
+)
+
+// negotiation is a connection whose video track is set up and not yet playing.
+type negotiation struct {
+	*connection
+	track          track
+	controlURL     *base.URL
+	videoChannel   int
+	sessionTimeout time.Duration
+	publicMethods  string
+}
+
+// negotiateStream runs the handshake up to SETUP. Credentials go only to the configured host and port.
+func negotiateStream(ctx context.Context, options Options) (*negotiation, error) {
+	configured, err := base.ParseURL(options.URL)
+	if err != nil || configured.Hostname() == "" { // err would quote the URL, which may hold a secret.
+		return nil, newError(cluster.CauseUnsupportedStream, "stream URL is invalid: use rtsp://HOST[:PORT]/PATH or rtsps://HOST[:PORT]/PATH")
+	}
+	target := configured.CloneWithoutCredentials()
+	for range maxRedirectCount + 1 {
+		var credentials authenticator
+		if strings.EqualFold(getAddress(target), getAddress(configured)) {
+			credentials = authenticator{username: options.Username, password: options.Password}
+		}
+		result, location, err := negotiateWithHost(ctx, target, credentials, options.TLSFingerprint)
+		if location == "" {
+			return result, err
+		}
+		next := resolveURL(target, location)
+		if next == nil || target.Scheme == "rtsps" && next.Scheme != "rtsps" {
+			return nil, newError(cluster.CauseUnsupportedStream, "camera redirects to an invalid or unencrypted URL: configure the final URL")
+		}
+		target = next
+	}
+	return nil, newError(cluster.CauseUnsupportedStream, "camera redirects more than %d times: configure the final URL", maxRedirectCount)
+}
+
+// negotiateWithHost returns either a result, the location of a redirect, or an error.
+func negotiateWithHost(ctx context.Context, target *base.URL, credentials authenticator, fingerprint string) (*negotiation, string, error) {
+	socket, err := dialSocket(ctx, getAddress(target))
+	if err != nil {
+		return nil, "", err
+	}
+	stopClosing := context.AfterFunc(ctx, func() { _ = socket.Close() })
+	result := &negotiation{connection: &connection{socket: socket, conn: socket, authenticator: credentials}}
+	if target.Scheme == "rtsps" {
+		result.conn, err = startTLS(ctx, socket, target.Hostname(), fingerprint)
+	}
+	var location string
+	if err == nil {
+		location, err = result.exchangeRequests(target)
+	}
+	if !stopClosing() {
+		location, err = "", newError(cluster.CauseCameraUnreachable, "camera at %s did not finish the handshake: %w", target.Host, ctx.Err())
+	}
+	if err != nil || location != "" {
+		result.close()
+		return nil, location, err
+	}
+	return result, "", nil
+}
+
+func (n *negotiation) exchangeRequests(target *base.URL) (location string, err error) {
+	reply, err := n.roundTrip(base.Options, target, nil)
+	if err != nil {
+		return "", err
+	}
+	n.publicMethods = reply.header.Get("Public")
+	// A camera that does not implement OPTIONS can still play.
+	if reply.status != base.StatusUnauthorized && getRedirectLocation(reply) == "" {
+		if reply, err = n.roundTrip(base.Describe, target, base.Header{"Accept": {"application/sdp"}}); err != nil {
+			return "", err
+		}
+	}
+	if err := checkStatus(base.Describe, reply); err != nil {
+		return getRedirectLocation(reply), err
+	}
+	if n.track, err = findVideoTrack(reply.body); err != nil {
+		return "", err
+	}
+	n.controlURL = findControlURL(target, reply, n.track)
+	return "", n.setUpTrack()
+}
+
+func (n *negotiation) setUpTrack() error {
+	trackURL, err := description.Media{Control: n.track.control}.URL(n.controlURL)
+	if err != nil || trackURL == nil {
+		trackURL = n.controlURL
+	}
+	reply, err := n.roundTrip(base.Setup, trackURL, base.Header{"Transport": {"RTP/AVP/TCP;unicast;interleaved=0-1"}})
+	if err != nil {
+		return err
+	}
+	session := reply.header.Get("Session")
+	sessionID, _, _ := strings.Cut(session, ";")
+	n.sessionID = strings.TrimSpace(sessionID)
+	n.sessionTimeout = time.Duration(cmp.Or(parseLeadingInteger(findParameter(session, "timeout"), 0), defaultSessionTimeoutSeconds)) * time.Second
+	n.videoChannel = parseLeadingInteger(findParameter(reply.header.Get("Transport"), "interleaved"), 0)
+	return checkStatus(base.Setup, reply)
+}
+
+// tearDown ends the session without waiting for the response, and closes the connection.
+func (n *negotiation) tearDown() {
+	_ = n.sendRequest(base.Teardown, n.controlURL, nil)
+	n.close()
+}
+
+// findControlURL follows RFC 2326 appendix C.1.1. A camera behind NAT names its private address, so the
+// host always stays that of the request.
+func findControlURL(target *base.URL, reply *response, video track) *base.URL {
+	reference := cmp.Or(reply.header.Get("Content-Base"), reply.header.Get("Content-Location"))
+	if strings.Contains(video.sessionControl, "://") {
+		reference = video.sessionControl
+	}
+	control := resolveURL(target, reference)
+	if control == nil || !strings.Contains(reference, "://") && !strings.HasPrefix(reference, "/") {
+		return target
+	}
+	control.Scheme, control.Host = target.Scheme, target.Host
+	return control
+}
+
+// resolveURL returns the RTSP URL that reference names, without credentials, or nil.
+func resolveURL(origin *base.URL, reference string) *base.URL {
+	resolved, err := (*url.URL)(origin).Parse(reference)
+	if err != nil || resolved.Hostname() == "" || resolved.Scheme != "rtsp" && resolved.Scheme != "rtsps" {
+		return nil
+	}
+	return (*base.URL)(resolved).CloneWithoutCredentials()
+}
+
+func getAddress(target *base.URL) string {
+	defaultPort := "554"
+	if target.Scheme == "rtsps" {
+		defaultPort = "322"
+	}
+	return net.JoinHostPort(target.Hostname(), cmp.Or(target.Port(), defaultPort))
+}
+
+func getRedirectLocation(reply *response) string {
+	if reply.status/100 != 3 {
+		return ""
+	}
+	return reply.header.Get("Location")
+}
+
+// checkStatus never quotes the camera's text, which could echo a credential.
+func checkStatus(method base.Method, reply *response) error {
+	const prefix = "camera answered %s with %d %s: "
+	status, text := reply.status, base.StatusMessages[reply.status]
+	switch {
+	case status/100 == 2:
+		return nil
+	case status == base.StatusUnauthorized || status == base.StatusForbidden:
+		return newError(cluster.CauseAuthenticationFailed, prefix+"check username and password, which are sent only to the host and port of the URL", method, status, text)
+	case status == base.StatusNotEnoughBandwidth || status == base.StatusServiceUnavailable || status == base.StatusInternalServerError:
+		return newError(cluster.CauseCameraUnreachable, prefix+"%w", method, status, text, errSessionLimit)
+	case status == base.StatusUnsupportedTransport:
+		return newError(cluster.CauseUnsupportedStream, prefix+"enable RTP over TCP on the camera", method, status, text)
+	default:
+		return newError(cluster.CauseUnsupportedStream, prefix+"check the path of the stream URL", method, status, text)
+	}
+}

@@ -1,0 +1,124 @@
+package rtsp
+
+import (
+	"bytes"
+	"encoding/binary"
+	"net/textproto"
+	"strconv"
+	"strings"
+
+	"github.com/bluenviron/gortsplib/v5/pkg/base"
+
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+const (
+	interleavedMagic      = '$'
+	interleavedHeaderSize = 4
+	maxHeaderSize         = 16 << 10
+	maxBodySize           = 64 << 10
+)
+
+// message is one item of an RTSP connection. With neither packet nor response it is to be ignored.
+type message struct {
+	channel  int
+	packet   []byte // points into the read buffer
+	response *response
+}
+
+type response struct {
+	status base.StatusCode
+	header textproto.MIMEHeader
+	body   string
+}
+
+// parseMessage decodes the message at the start of data. A size of zero means that it is incomplete.
+func parseMessage(data []byte) (parsed message, size int, err error) {
+	switch {
+	case len(data) == 0:
+		return message{}, 0, nil
+	case data[0] == interleavedMagic:
+		if len(data) < interleavedHeaderSize {
+			return message{}, 0, nil
+		}
+		size = interleavedHeaderSize + int(binary.BigEndian.Uint16(data[2:]))
+		if len(data) < size {
+			return message{}, 0, nil
+		}
+		return message{channel: int(data[1]), packet: data[interleavedHeaderSize:size]}, size, nil
+	case data[0] <= ' ': // a line ending or NUL that Content-Length did not count
+		return message{}, 1, nil
+	default:
+		return parseTextMessage(data)
+	}
+}
+
+// parseTextMessage accepts bare line feeds, any letter case and lines that are not header fields.
+func parseTextMessage(data []byte) (parsed message, size int, err error) {
+	if data[0] < 'A' || data[0] > 'Z' {
+		return message{}, 0, newError(cluster.CauseCorruptStream, "camera sent byte %#02x where an RTSP message or packet must start", data[0])
+	}
+	headerSize := findHeaderEnd(data[:min(len(data), maxHeaderSize)])
+	if headerSize == 0 {
+		if len(data) >= maxHeaderSize {
+			err = newError(cluster.CauseCorruptStream, "camera sent an RTSP header above the limit of %d bytes", maxHeaderSize)
+		}
+		return message{}, 0, err
+	}
+	startLine, fields, _ := strings.Cut(string(data[:headerSize]), "\n")
+	header := textproto.MIMEHeader{}
+	for line := range strings.Lines(fields) {
+		if name, value, found := strings.Cut(line, ":"); found {
+			header.Add(strings.TrimSpace(name), strings.TrimSpace(value))
+		}
+	}
+	bodySize := parseLeadingInteger(header.Get("Content-Length"), 0)
+	if bodySize > maxBodySize {
+		return message{}, 0, newError(cluster.CauseCorruptStream, "camera sent Content-Length %d, above the limit of %d", bodySize, maxBodySize)
+	}
+	if size = headerSize + bodySize; len(data) < size {
+		return message{}, 0, nil
+	}
+	protocol, status, _ := strings.Cut(startLine, " ")
+	if strings.HasPrefix(protocol, "HTTP/") {
+		return message{}, 0, newError(cluster.CauseUnsupportedStream, "the port answers HTTP, not RTSP: use the camera's RTSP port, usually 554")
+	}
+	if strings.HasPrefix(protocol, "RTSP/") { // Requests from the camera need no answer.
+		parsed.response = &response{
+			status: base.StatusCode(parseLeadingInteger(status, 0)), header: header, body: string(data[headerSize:size]),
+		}
+	}
+	return parsed, size, nil
+}
+
+// findHeaderEnd returns the offset after the first empty line, or zero.
+func findHeaderEnd(data []byte) int {
+	offset := 0
+	for line := range bytes.Lines(data) {
+		offset += len(line)
+		if string(line) == "\r\n" || string(line) == "\n" {
+			return offset
+		}
+	}
+	return 0
+}
+
+// parseLeadingInteger returns the unsigned number at the start of text, or fallback.
+func parseLeadingInteger(text string, fallback int) int {
+	text = strings.TrimSpace(text)
+	value, err := strconv.ParseUint(text[:len(text)-len(strings.TrimLeft(text, "0123456789"))], 10, 31)
+	if err != nil {
+		return fallback
+	}
+	return int(value)
+}
+
+// findParameter returns the value of name in a list such as "id; timeout=60", ignoring letter case.
+func findParameter(list, name string) string {
+	for parameter := range strings.SplitSeq(list, ";") {
+		if key, value, _ := strings.Cut(parameter, "="); strings.EqualFold(strings.TrimSpace(key), name) {
+			return strings.TrimSpace(value)
+		}
+	}
+	return ""
+}
