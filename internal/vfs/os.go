@@ -86,15 +86,13 @@ func (OS) SyncDirectory(path string) error {
 // GetSpace implements FS.
 func (OS) GetSpace(path string) (Space, error) {
 	var fileSystem unix.Statfs_t
-	var file unix.Stat_t
-	if err := errors.Join(unix.Statfs(path, &fileSystem), unix.Stat(path, &file)); err != nil {
+	if err := unix.Statfs(path, &fileSystem); err != nil {
 		return Space{}, &fs.PathError{Op: "statfs", Path: path, Err: err}
 	}
 	blockSize := uint64(fileSystem.Bsize)
 	return Space{
 		TotalBytes:     int64(fileSystem.Blocks * blockSize),
 		AvailableBytes: int64(fileSystem.Bavail * blockSize),
-		Device:         uint64(file.Dev), //nolint:unconvert // Dev is an int32 on macOS.
 	}, nil
 }
 

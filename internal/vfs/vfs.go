@@ -61,8 +61,6 @@ type File interface {
 type Space struct {
 	TotalBytes     int64
 	AvailableBytes int64
-	// Device is equal for paths on the same file system.
-	Device uint64
 }
 
 // AllocateAligned returns size zero bytes whose address is a multiple of BlockSize.
