@@ -3,79 +3,123 @@ package volume
 import (
 	"context"
 	"errors"
-	"log/slog"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/faircam/faircam/internal/clock"
-	"github.com/faircam/faircam/internal/segment"
-	"github.com/faircam/faircam/internal/vfs"
 )
 
-// Options configure a Store. Only Directories is required.
-type Options struct {
-	// Directories has one directory per disk.
-	Directories []string
-	// QuotaBytes bounds all directories together.
-	QuotaBytes int64
-	FS         vfs.FS
-	Now        func() clock.Time
-	Logger     *slog.Logger
+const (
+	// lateDiskTimeout is how long Open waits for the other disks once one is usable.
+	lateDiskTimeout = 4 * time.Second
+	// blockCacheLength is the number of decoded entry blocks kept, each at most 24 KiB.
+	blockCacheLength = 256
+)
+
+// Store holds a node's segments. It is safe for concurrent use.
+type Store struct {
+	options    Options
+	disks      []*disk
+	blockCache *lru.Cache[*extent, []entry]
+	ctx        context.Context // ends at Close
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	lossSignal signal
+
+	// mutex guards the fields below, and all in-memory state of disks, volumes and write queues.
+	mutex    sync.Mutex
+	streams  map[streamKey]*stream
+	horizons map[string]horizon
+	routes   map[string]route
+	policy   *Policy // nil until SetPolicy
+	// newestVideo is the latest End in the index, and newestVideoAt is when it was added.
+	newestVideo   clock.Time
+	newestVideoAt time.Time
 }
 
-// Store is safe for concurrent use.
-type Store struct{}
+// signal wakes one goroutine. Notifications that arrive while it is busy are coalesced.
+type signal chan struct{}
 
-// Open recovers the store in options.Directories.
-func Open(options Options) (*Store, error) { return nil, errors.ErrUnsupported }
+func newSignal() signal { return make(signal, 1) }
 
-// Close commits the queued writes and stops the store.
-func (s *Store) Close() error { return nil }
-
-// Append queues a segment and takes over the caller's reference to its body, which must not change
-// afterwards. It never blocks. It calls done exactly once, possibly before it returns, and with nil
-// only when the segment is fsynced and visible to queries. A segment that is already stored succeeds
-// without a write, unless it is fenced. done must not block; it may call the store.
-func (s *Store) Append(item segment.Segment, class Class, done func(error)) {}
-
-// Fence refuses, from now on, ClassLive appends of the camera with an epoch of at most throughEpoch.
-// It calls done as Append does, with nil once the fence is fsynced and every ClassLive append that
-// was accepted before it has completed. GetInventory then includes all that this node acknowledged.
-func (s *Store) Fence(camera string, throughEpoch uint32, done func(error)) {}
-
-// GetFence returns the camera's highest fenced epoch, or zero.
-func (s *Store) GetFence(camera string) uint32 { return 0 }
-
-// ListCameras returns the sorted IDs of the cameras that have stored segments.
-func (s *Store) ListCameras() []string { return nil }
-
-// ListEpochs returns the camera's epochs that have stored segments, in ascending order.
-func (s *Store) ListEpochs(camera string) []uint32 { return nil }
-
-// GetInventory returns what the store holds of one epoch.
-func (s *Store) GetInventory(camera string, epoch uint32) Inventory { return Inventory{} }
-
-// ListRuns returns runs that cover the selected segments. They are not clipped to the query: the
-// first and last run of an epoch can extend past it, though not necessarily to their full length.
-func (s *Store) ListRuns(query Query) []Run { return nil }
-
-// ListDeletions returns what retention has deleted of a camera, ordered by epoch and sequence.
-func (s *Store) ListDeletions(camera string) []Deletion { return nil }
-
-// ListSegments returns the headers of the selected segments, without duplicates.
-func (s *Store) ListSegments(ctx context.Context, query Query) ([]segment.Header, error) {
-	return nil, errors.ErrUnsupported
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
 }
 
-// FindKeyframe returns the selected segment with the latest FirstKeyframe that is at or before
-// target, or ErrNotFound. Bound the search with query.Interval.Start.
-func (s *Store) FindKeyframe(ctx context.Context, query Query, target clock.Time) (segment.Header, error) {
-	return segment.Header{}, errors.ErrUnsupported
+// Open recovers the store in options.Directories. It fails only when no disk is usable. A disk that
+// is much slower than the first usable one joins the store after Open returns.
+func Open(options Options) (*Store, error) {
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	options.applyDefaults()
+	s := &Store{
+		options: options, lossSignal: newSignal(), newestVideoAt: time.Now(),
+		streams: map[streamKey]*stream{}, horizons: map[string]horizon{}, routes: map[string]route{},
+	}
+	s.blockCache, _ = lru.New[*extent, []entry](blockCacheLength) // It fails only for a length below 1.
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	results := make(chan recoveredDisk, len(options.Directories))
+	for _, directory := range options.Directories {
+		d := newDisk(s, directory)
+		s.disks = append(s.disks, d)
+		go func() { results <- d.readDisk() }()
+	}
+	recovered, err := collectDisks(results, len(s.disks))
+	if err != nil {
+		s.cancel()
+		return nil, err
+	}
+	s.attachDisks(recovered...)
+	for range len(s.disks) - len(recovered) {
+		s.goroutines.Go(func() {
+			select {
+			case late := <-results:
+				s.attachDisks(late)
+			case <-s.ctx.Done():
+			}
+		})
+	}
+	return s, nil
 }
 
-// Read returns a segment as it was appended, after checking its CRC32C. The caller holds the only
-// reference to the body. A corrupt segment is removed from the index, so that repair replaces it.
-func (s *Store) Read(ctx context.Context, camera string, epoch uint32, sequence uint64, class Class) (segment.Segment, error) {
-	return segment.Segment{}, errors.ErrUnsupported
+func collectDisks(results <-chan recoveredDisk, diskCount int) (recovered []recoveredDisk, err error) {
+	var deadline <-chan time.Time
+	for len(recovered) < diskCount {
+		select {
+		case result := <-results:
+			recovered, err = append(recovered, result), errors.Join(err, result.err)
+			if result.err == nil && deadline == nil {
+				deadline = time.After(lateDiskTimeout)
+			}
+		case <-deadline:
+			return recovered, nil
+		}
+	}
+	if deadline == nil {
+		return nil, err
+	}
+	return recovered, nil
 }
 
-// SetPolicy replaces the retention policy. Nothing is deleted before the first call.
-func (s *Store) SetPolicy(policy Policy) {}
+// Close commits the queued writes, indexes the open volumes and stops the store. It blocks while a
+// disk is hung. An error means only that the next Open has to scan a volume.
+func (s *Store) Close() error {
+	s.mutex.Lock()
+	s.cancel() // Under the mutex, so that no write is queued after the writers' last check.
+	s.mutex.Unlock()
+	s.goroutines.Wait()
+	var failure error
+	for _, d := range s.disks {
+		failure = errors.Join(failure, d.closeError)
+	}
+	return failure
+}
+
+// Losses receives a value after segments have been found corrupt, unreadable or missing.
+func (s *Store) Losses() <-chan struct{} { return s.lossSignal }

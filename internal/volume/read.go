@@ -1,0 +1,162 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/faircam/faircam/internal/bufferpool"
+	"github.com/faircam/faircam/internal/segment"
+	"github.com/faircam/faircam/internal/vfs"
+)
+
+// errStaleExtent means that an extent left the index after it was looked up. The lookup is repeated.
+var errStaleExtent = errors.New("index changed during the read")
+
+// loadedExtent is an extent with a snapshot of its entries.
+type loadedExtent struct {
+	extent  *extent
+	entries []entry
+}
+
+// locatedSegment is one entry of a loaded extent.
+type locatedSegment struct {
+	loaded loadedExtent
+	entry  entry
+}
+
+// Read returns a segment as it was appended, after checking its CRC32C, or ErrNotFound. The caller
+// holds the only reference to the body. A corrupt segment leaves the index, so that repair replaces it.
+func (s *Store) Read(ctx context.Context, camera string, epoch uint32, sequence uint64) (segment.Segment, error) {
+	return s.findAndRead(ctx, streamKey{camera, epoch}, sequence, classPlayback)
+}
+
+// ReadForRepair is Read with the repair share of the disk.
+func (s *Store) ReadForRepair(ctx context.Context, camera string, epoch uint32, sequence uint64) (segment.Segment, error) {
+	return s.findAndRead(ctx, streamKey{camera, epoch}, sequence, classRepair)
+}
+
+func (s *Store) findAndRead(ctx context.Context, key streamKey, sequence uint64, class ioClass) (item segment.Segment, err error) {
+	for ctx.Err() == nil {
+		s.mutex.Lock()
+		found := s.findExtent(key, sequence)
+		s.mutex.Unlock()
+		if found == nil {
+			return item, fmt.Errorf("%w: segment %s of camera %q", ErrNotFound, segment.FormatID(key.epoch, sequence), key.camera)
+		}
+		loaded, err := s.loadExtent(ctx, found, class)
+		if err == nil {
+			item, err = s.readSegment(ctx, locatedSegment{loaded, loaded.entries[sequence-found.first]}, class)
+		}
+		if !errors.Is(err, errStaleExtent) {
+			return item, err
+		}
+	}
+	return item, ctx.Err()
+}
+
+// readSegment reads a body and records what the result says about the index.
+func (s *Store) readSegment(ctx context.Context, located locatedSegment, class ioClass) (segment.Segment, error) {
+	e, stored := located.loaded.extent, located.entry
+	d := e.volume.disk
+	release, err := d.gate.acquire(ctx, class, stored.header.Camera, int64(stored.size))
+	if err != nil {
+		return segment.Segment{}, err
+	}
+	var body *bufferpool.Buffer
+	file, err := d.fs.Open(e.volume.getPath(volumeSuffix), vfs.Direct)
+	if err == nil {
+		body, err = readBody(file, stored)
+		_ = file.Close() // Nothing was written.
+	}
+	release()
+	if errors.Is(err, fs.ErrNotExist) && d.handleMissingVolume(e.volume) {
+		return segment.Segment{}, errStaleExtent
+	}
+	isCorrupt := errors.Is(err, segment.ErrCorrupt)
+	s.mutex.Lock()
+	d.counters.ReadBytes += int64(stored.size)
+	if e.unreadable = e.unreadable || err != nil && !isCorrupt; isCorrupt {
+		s.removeEntry(located)
+	}
+	s.mutex.Unlock()
+	if err != nil {
+		d.reportCorruption("reading a segment failed", "error", err)
+		return segment.Segment{}, err
+	}
+	return segment.Segment{Header: stored.header, Body: body}, nil
+}
+
+// handleMissingVolume removes a volume without a file from the index, unless it is still open.
+func (d *disk) handleMissingVolume(v *volume) (isRemoved bool) {
+	v.fileMutex.Lock()
+	defer v.fileMutex.Unlock()
+	d.store.mutex.Lock()
+	state := v.state
+	d.store.mutex.Unlock()
+	if state != volumeOpen && state != volumeDeleted {
+		_ = d.discardVolume(v) // The next Open removes a leftover index file.
+	}
+	return state != volumeOpen
+}
+
+// loadExtent returns the entries of an extent, from memory or from its index file.
+func (s *Store) loadExtent(ctx context.Context, e *extent, class ioClass) (loadedExtent, error) {
+	s.mutex.Lock()
+	if e.entries != nil {
+		defer s.mutex.Unlock()
+		return loadedExtent{e, *e.entries}, nil
+	}
+	snapshot := *e
+	s.mutex.Unlock()
+	if entries, found := s.blockCache.Get(e); found {
+		return loadedExtent{e, entries}, nil
+	}
+	d := e.volume.disk
+	release, err := d.gate.acquire(ctx, class, e.stream.camera, int64(snapshot.block.size))
+	if err != nil {
+		return loadedExtent{}, err
+	}
+	entries, err := readEntryBlock(snapshot)
+	release()
+	if errors.Is(err, errInvalidMetadata) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
+		if err = d.rebuildIndex(e); err == nil {
+			err = errStaleExtent
+		}
+	}
+	if err != nil {
+		return loadedExtent{}, err
+	}
+	s.blockCache.Add(e, entries)
+	return loadedExtent{e, entries}, nil
+}
+
+func readEntryBlock(e extent) ([]entry, error) {
+	file, err := e.volume.disk.fs.Open(e.volume.getPath(indexSuffix), 0)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data := make([]byte, e.block.size)
+	if _, err := file.ReadAt(data, int64(e.block.offset)); err != nil {
+		return nil, err
+	}
+	entries, err := parseEntryBlock(data)
+	if err != nil {
+		return nil, err
+	}
+	// A split extent covers only part of its block.
+	if entries = e.selectEntries(entries); entries == nil {
+		return nil, errInvalidMetadata
+	}
+	return entries, nil
+}
+
+func (s *Store) isLinked(e *extent) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Contains(e.volume.extents, e)
+}
