@@ -1,0 +1,101 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A link is slow when its oldest outstanding request is older than minSlowAge and slowFactor
+	// times the delay of the typical other link, so a slowdown of all nodes graylists none.
+	minSlowAge = 400 * time.Millisecond
+	maxSlowAge = 3 * time.Second
+	slowFactor = 3
+
+	// A graylisted link receives a third copy of a segment as a probe, one at a time.
+	requiredFastProbes = 3
+	probeInterval      = 250 * time.Millisecond
+	// The wait before the first probe doubles when a link is graylisted again within relapseWindow.
+	minGraylistDuration = time.Second
+	maxGraylistDuration = 8 * time.Second
+	relapseWindow       = 30 * time.Second
+
+	latencyLifetime = 2 * time.Second
+)
+
+type linkHealth struct {
+	lastLatency      time.Duration
+	lastLatencyAt    time.Duration
+	isGraylisted     bool
+	graylistDuration time.Duration
+	recoveredAt      time.Duration
+	nextProbe        time.Duration
+	fastProbeCount   int
+}
+
+func (l *link) getOldestAge() time.Duration {
+	if len(l.outstandingSince) == 0 {
+		return 0
+	}
+	return l.sender.runtime.GetUptime() - l.outstandingSince[0]
+}
+
+// estimateDelay returns how long a write sent now is expected to take.
+func (l *link) estimateDelay() time.Duration {
+	if l.sender.runtime.GetUptime()-l.lastLatencyAt > latencyLifetime {
+		return l.getOldestAge()
+	}
+	return max(l.getOldestAge(), l.lastLatency)
+}
+
+// getSlowAge returns the request age above which l is slow.
+func (l *link) getSlowAge() time.Duration {
+	var delays []time.Duration
+	for _, other := range l.sender.links {
+		if other != l && other.isReachable() {
+			delays = append(delays, other.estimateDelay())
+		}
+	}
+	if len(delays) == 0 {
+		return maxSlowAge
+	}
+	slices.Sort(delays)
+	return min(max(minSlowAge, slowFactor*delays[(len(delays)-1)/2]), maxSlowAge)
+}
+
+func (s *Sender) graylistSlowLinks() {
+	if s.config.DisableGraylisting {
+		return
+	}
+	now := s.runtime.GetUptime()
+	for _, l := range s.links {
+		if age := l.getOldestAge(); l.isGraylisted || !l.isReachable() || age <= minSlowAge || age <= l.getSlowAge() {
+			continue
+		}
+		if now-l.recoveredAt > relapseWindow {
+			l.graylistDuration = 0
+		}
+		l.graylistDuration = min(max(2*l.graylistDuration, minGraylistDuration), maxGraylistDuration)
+		l.isGraylisted, l.fastProbeCount, l.nextProbe = true, 0, now+l.graylistDuration
+		s.counters.Graylistings++
+	}
+}
+
+func (l *link) isProbeDue() bool {
+	return l.isGraylisted && l.inFlightBytes == 0 && l.sender.runtime.GetUptime() >= l.nextProbe
+}
+
+// recordLatency accounts for a successful write.
+func (l *link) recordLatency(sentAt time.Duration) {
+	now := l.sender.runtime.GetUptime()
+	l.lastLatency, l.lastLatencyAt = now-sentAt, now
+	if !l.isGraylisted {
+		return
+	}
+	l.nextProbe = max(l.nextProbe, now+probeInterval)
+	if l.estimateDelay() > l.getSlowAge()/2 {
+		l.fastProbeCount = 0
+	} else if l.fastProbeCount++; l.fastProbeCount >= requiredFastProbes {
+		l.isGraylisted, l.recoveredAt = false, now
+	}
+}

@@ -1,0 +1,142 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/fairqueue"
+)
+
+const (
+	// A write is in flight until the replica answers, even after its segment has been acknowledged
+	// through other replicas, so these limits also bound abandoned writes.
+	maxInFlightBytesPerLink    = 32 << 20
+	maxInFlightWritesPerCamera = 4
+	// maxUnsentBytes bounds the FIFO between the link's scheduler and its socket.
+	maxUnsentBytes = 512 << 10
+	linkQuantum    = 512 << 10
+
+	pingInterval = 500 * time.Millisecond
+)
+
+// link is the path from the sender to one record node, shared by all cameras through DRR.
+type link struct {
+	sender      *Sender
+	node        string
+	memberCount int
+	queue       *fairqueue.Scheduler[*write]
+
+	// incarnation is the replica's, or zero while it is unreachable. generation increases with each
+	// change of it. Only an answer to a request of the current generation counts.
+	incarnation uint64
+	generation  uint64
+
+	inFlightBytes, unsentBytes int64
+	outstandingSince           []time.Duration // send times of unanswered writes and pings, ascending
+	isPinging                  bool
+	nextPing                   time.Duration
+	linkHealth
+}
+
+func (s *Sender) getLink(node string) *link {
+	if index := slices.IndexFunc(s.links, func(l *link) bool { return l.node == node }); index >= 0 {
+		return s.links[index]
+	}
+	l := &link{sender: s, node: node, queue: fairqueue.NewScheduler[*write](fairqueue.Config{
+		Policy: s.config.Policy, Quantum: linkQuantum, Now: s.runtime.GetUptime,
+		Flow: fairqueue.FlowConfig{MaxInFlight: maxInFlightWritesPerCamera},
+	})}
+	s.links = append(s.links, l)
+	l.pingIfIdle()
+	return l
+}
+
+func (l *link) isReachable() bool { return l.incarnation != 0 }
+
+func (l *link) isUnused() bool { return l.memberCount == 0 && len(l.outstandingSince) == 0 }
+
+// pingIfIdle notices the restart of a replica that receives no writes, and the return of a failed one.
+func (l *link) pingIfIdle() {
+	if l.isPinging || l.sender.runtime.GetUptime() < l.nextPing {
+		return
+	}
+	l.isPinging = true
+	generation, sentAt := l.generation, l.beginRequest()
+	l.sender.runtime.Call(l.node, Request{Kind: KindPing}, func(response Response) {
+		l.isPinging = false
+		l.endRequest(sentAt)
+		l.acceptResponse(generation, response)
+	})
+}
+
+func (l *link) beginRequest() (sentAt time.Duration) {
+	sentAt = l.sender.runtime.GetUptime()
+	l.outstandingSince = append(l.outstandingSince, sentAt)
+	return sentAt
+}
+
+func (l *link) endRequest(sentAt time.Duration) {
+	index := slices.Index(l.outstandingSince, sentAt)
+	l.outstandingSince = slices.Delete(l.outstandingSince, index, index+1)
+}
+
+// acceptResponse reports whether response comes from the incarnation that its request addressed.
+// When the incarnation has changed, the link's copies of unacknowledged segments no longer count.
+func (l *link) acceptResponse(generation uint64, response Response) bool {
+	if generation != l.generation {
+		return false
+	}
+	l.nextPing = l.sender.runtime.GetUptime() + pingInterval
+	if response.Status == StatusUnavailable {
+		response.Incarnation = 0
+		l.nextPing = l.sender.runtime.GetUptime() + retryInterval
+	}
+	if response.Incarnation == l.incarnation && l.generation > 0 {
+		return l.isReachable()
+	}
+	l.incarnation = response.Incarnation
+	l.generation++
+	for _, w := range l.sender.writers {
+		w.advance()
+	}
+	l.dispatchWrites()
+	return false
+}
+
+// dispatchWrites sends queued writes while the link has credit.
+func (l *link) dispatchWrites() {
+	for l.inFlightBytes < maxInFlightBytesPerLink && l.unsentBytes < maxUnsentBytes {
+		ticket, found := l.queue.TryPop()
+		if !found {
+			return
+		}
+		if ticket.Item.isObsolete() {
+			l.queue.Done(ticket, 0)
+		} else {
+			l.sendWrite(ticket)
+		}
+	}
+}
+
+func (l *link) sendWrite(ticket fairqueue.Ticket[*write]) {
+	l.inFlightBytes += ticket.Cost
+	l.unsentBytes += ticket.Cost
+	l.sender.counters.Writes++
+	write, sentAt := ticket.Item, l.beginRequest()
+	onSent := func() {
+		l.unsentBytes -= ticket.Cost
+		l.dispatchWrites()
+	}
+	l.sender.runtime.Send(l.node, write.buildRequest(), onSent, func(response Response) {
+		l.inFlightBytes -= ticket.Cost
+		l.endRequest(sentAt)
+		l.queue.Done(ticket, ticket.Cost)
+		if l.acceptResponse(write.generation, response) {
+			if response.Status == StatusOK {
+				l.recordLatency(sentAt)
+			}
+			write.applyStatus(response.Status)
+		}
+		l.dispatchWrites()
+	})
+}

@@ -1,0 +1,167 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	hedgeDelay = 250 * time.Millisecond
+	// Each appended segment earns hedgeRatio hedges. The bucket holds one hedge for every two cameras.
+	hedgeRatio    = 0.1
+	minHedgeBurst = 8
+)
+
+// write is one copy of an entry on one member: queued, in flight or durable.
+type write struct {
+	entry       *entry
+	member      *member
+	generation  uint64 // of the link
+	queuedAt    time.Duration
+	isDurable   bool
+	isCancelled bool
+}
+
+func (w *write) isObsolete() bool { return w.isCancelled || w.generation != w.member.link.generation }
+
+func (w *write) buildRequest() Request {
+	request := w.member.buildRequest(KindWrite)
+	if w.member.writer.options.Import {
+		request.Kind = KindCopy
+	}
+	request.Segment = w.entry.Segment
+	request.Segment.Body.Retain()
+	return request
+}
+
+func (w *write) applyStatus(status Status) {
+	if !w.member.isCurrent() {
+		return
+	}
+	w.isDurable = status == StatusOK
+	w.isCancelled = w.isCancelled || !w.isDurable
+	w.member.applyStatus(status)
+	w.member.writer.advance()
+}
+
+func (e *entry) cancelWrites() {
+	for _, w := range e.writes {
+		w.isCancelled = true
+	}
+	e.writes = nil
+}
+
+func (e *entry) countDurableCopies() (count int) {
+	e.writes = slices.DeleteFunc(e.writes, (*write).isObsolete)
+	for _, w := range e.writes {
+		if w.isDurable {
+			count++
+		}
+	}
+	return count
+}
+
+func (e *entry) listMachines() []string {
+	machines := make([]string, 0, CopyCount)
+	for _, w := range e.writes {
+		if w.isDurable {
+			machines = append(machines, w.member.machine)
+		}
+	}
+	return machines
+}
+
+func (s *Sender) earnHedgeTokens() {
+	s.hedgeTokens = min(s.hedgeTokens+hedgeRatio, max(minHedgeBurst, float64(len(s.writers))/2))
+}
+
+// placeCopies queues the further writes that e needs.
+func (w *Writer) placeCopies(e *entry) {
+	if e.countDurableCopies() >= w.sender.copyCount {
+		return
+	}
+	isNew := len(e.writes) == 0
+	for {
+		candidate := w.selectMember(e)
+		if candidate == nil || !w.admitCopy(e, candidate.link) || !w.queueWrite(e, candidate) {
+			break
+		}
+	}
+	if isNew {
+		w.probeGraylistedMembers(e)
+	}
+}
+
+// admitCopy decides whether e is also written through candidate, and charges the hedge budget.
+func (w *Writer) admitCopy(e *entry, candidate *link) bool {
+	s := w.sender
+	if len(e.writes) < s.copyCount {
+		return true
+	}
+	// A viable write is durable or on a link that is not graylisted; a timely one is also not overdue.
+	viableCount, timelyCount, longestWait := 0, 0, time.Duration(0)
+	for _, write := range e.writes {
+		wait := time.Duration(0)
+		if !write.isDurable {
+			wait = s.runtime.GetUptime() - write.queuedAt
+			longestWait = max(longestWait, wait, write.member.link.getOldestAge())
+		}
+		if write.isDurable || !write.member.link.isGraylisted {
+			viableCount++
+			if wait < hedgeDelay {
+				timelyCount++
+			}
+		}
+	}
+	switch {
+	case timelyCount >= s.copyCount || candidate.estimateDelay() > longestWait/2:
+		return false
+	case viableCount < s.copyCount && (!candidate.isGraylisted || longestWait > maxSlowAge):
+		return true // leaving a graylisted node is exempt from the budget
+	case s.config.DisableHedging || s.hedgeTokens < 1 || candidate.isGraylisted:
+		return false
+	}
+	s.hedgeTokens--
+	s.counters.Hedges++
+	return true
+}
+
+// selectMember returns the first healthy member that can take e, or else the fastest of the others.
+func (w *Writer) selectMember(e *entry) (selected *member) {
+	now := w.sender.runtime.GetUptime()
+	for _, m := range w.members {
+		switch {
+		case !m.canTake(e):
+		case !m.link.isGraylisted && now >= m.failedAt+m.backoff:
+			return m
+		case selected == nil || m.backoff+m.link.estimateDelay() < selected.backoff+selected.link.estimateDelay():
+			selected = m
+		}
+	}
+	return selected
+}
+
+func (m *member) canTake(e *entry) bool {
+	return m.link.isReachable() &&
+		m.writer.sender.runtime.GetUptime() >= m.failedAt+min(m.backoff, retryInterval) &&
+		!slices.ContainsFunc(e.writes, func(w *write) bool { return w.member.machine == m.machine })
+}
+
+func (w *Writer) probeGraylistedMembers(e *entry) {
+	for _, m := range w.members {
+		if m.link.isProbeDue() && m.canTake(e) && w.queueWrite(e, m) {
+			m.link.nextProbe = w.sender.runtime.GetUptime() + probeInterval
+			w.sender.counters.Probes++
+		}
+	}
+}
+
+func (w *Writer) queueWrite(e *entry, m *member) bool {
+	queued := &write{entry: e, member: m, generation: m.link.generation, queuedAt: w.sender.runtime.GetUptime()}
+	if !m.link.queue.TryPush(w.getFlowKey(), queued, int64(e.Size)+1) {
+		return false
+	}
+	e.writes = append(e.writes, queued)
+	m.link.dispatchWrites()
+	return true
+}

@@ -1,0 +1,189 @@
+package protocol
+
+import (
+	"errors"
+	"time"
+
+	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+const (
+	// A handover stops waiting for an owner that does not answer or whose watermark does not advance.
+	handoverReplyTimeout    = 300 * time.Millisecond
+	handoverProgressTimeout = 2 * time.Second
+	maxHandoverDuration     = 30 * time.Second
+
+	// drainTimeout bounds how long a rollover waits for the old epoch's writes.
+	drainTimeout = 500 * time.Millisecond
+)
+
+// transition is the state of a writer on its way into an epoch, by takeover or by rollover.
+type transition struct {
+	isRolloverDue bool
+	isOpening     bool
+	nextOpen      time.Duration
+	deadline      time.Duration // of the handover or the drain
+
+	// previousOwnerEnd is the watermark of the previous owner, which last advanced at progressAt.
+	previousOwnerEnd clock.Time
+	progressAt       time.Duration
+	isPolling        bool
+	polledAt         time.Duration
+
+	nextEpoch     cluster.Epoch
+	earlierEpochs []cluster.Epoch // of the same kind as nextEpoch, as of its opening
+}
+
+func (w *Writer) advanceTransition() {
+	if w.state == stateHandover && w.pollPreviousOwner() {
+		w.state = stateOpening
+	}
+	switch {
+	case w.state == stateOpening, w.state == stateActive && w.isRolloverDue:
+		w.openEpoch()
+	case w.state == stateDraining:
+		w.finishRollover()
+	}
+}
+
+// pollPreviousOwner reports whether the handover is over.
+func (w *Writer) pollPreviousOwner() bool {
+	runtime := w.sender.runtime
+	now := runtime.GetUptime()
+	camera, _ := runtime.GetCamera(w.camera)
+	epoch, found := camera.GetLatestEpoch()
+	if !found || epoch.Seal != nil || epoch.Owner == w.sender.config.Name || w.previousOwnerEnd >= w.options.WaitUntil ||
+		now >= w.deadline || now-w.progressAt > handoverProgressTimeout {
+		return true
+	}
+	if w.isPolling {
+		// An owner that has answered before gets until handoverProgressTimeout.
+		return w.previousOwnerEnd == 0 && now-w.polledAt > handoverReplyTimeout
+	}
+	w.isPolling, w.polledAt = true, now
+	runtime.Call(epoch.Owner, Request{Kind: KindGetWatermark, Camera: w.camera, Epoch: epoch.Number}, func(response Response) {
+		w.isPolling = false
+		if response.Watermark.End > w.previousOwnerEnd {
+			w.previousOwnerEnd, w.progressAt = response.Watermark.End, runtime.GetUptime()
+		}
+		if w.state == stateHandover && (response.Status != StatusOK || w.previousOwnerEnd >= w.options.WaitUntil) {
+			w.state = stateOpening
+			w.advance()
+		}
+	})
+	return false
+}
+
+// pollView stops a writer whose epoch is sealed, and starts a rollover when control asks for one.
+func (w *Writer) pollView() {
+	if w.state != stateActive {
+		return
+	}
+	camera, _ := w.sender.runtime.GetCamera(w.camera)
+	epoch, found := camera.GetEpoch(w.epoch.Number)
+	latest, _ := camera.GetLatestEpoch()
+	if epoch.Seal != nil || !found && camera.LastEpoch >= w.epoch.Number {
+		w.stop(ErrFenced)
+	}
+	w.isRolloverDue = !w.options.Import && camera.Owner == w.sender.config.Name && (epoch.Outdated || latest.Number > w.epoch.Number)
+}
+
+func (w *Writer) openEpoch() {
+	runtime := w.sender.runtime
+	if w.isOpening || runtime.GetUptime() < w.nextOpen {
+		return
+	}
+	w.isOpening = true
+	runtime.OpenEpoch(w.camera, w.options.Import, func(camera cluster.Camera, epoch cluster.Epoch, err error) {
+		w.isOpening, w.isRolloverDue, w.nextOpen = false, false, runtime.GetUptime()+retryInterval
+		switch {
+		case err == nil && w.state == stateStopped:
+			w.sender.commitKnownSeal(w.camera, epoch, cluster.Seal{})
+		case err == nil:
+			w.beginTransition(camera, epoch)
+		case errors.Is(err, ErrRejected) && w.state == stateOpening:
+			w.stop(err)
+		}
+	})
+}
+
+func (w *Writer) beginTransition(camera cluster.Camera, next cluster.Epoch) {
+	w.nextEpoch, w.earlierEpochs = next, nil
+	for _, epoch := range camera.Epochs {
+		if epoch.Number < next.Number && epoch.Import == next.Import {
+			w.earlierEpochs = append(w.earlierEpochs, epoch)
+		}
+	}
+	for _, name := range next.Nodeset {
+		w.sender.getLink(name) // connects while the earlier epochs are sealed
+	}
+	if w.state == stateOpening {
+		w.sealEarlierEpochs()
+		return
+	}
+	w.state, w.deadline = stateDraining, w.sender.runtime.GetUptime()+drainTimeout
+	w.advance()
+}
+
+// finishRollover seals the writer's own epoch at its watermark, beyond which no reader has seen.
+func (w *Writer) finishRollover() {
+	isDrained := len(w.window) == 0 || w.window[0].Sequence == 0
+	if !isDrained && w.sender.runtime.GetUptime() < w.deadline {
+		return
+	}
+	w.sender.counters.Rollovers++
+	w.sealOwnEpoch()
+	w.leaveEpoch()
+	count := len(w.earlierEpochs)
+	if isDrained && count > 0 && w.earlierEpochs[count-1].Number == w.epoch.Number {
+		// Any recovery would reach the same seal, so recording need not wait for control.
+		w.enterEpoch(w.nextEpoch)
+	} else {
+		w.sealEarlierEpochs()
+	}
+}
+
+func (w *Writer) sealOwnEpoch() *sealer {
+	return w.sender.commitKnownSeal(w.camera, w.epoch, w.watermark.toSeal())
+}
+
+// sealEarlierEpochs enters nextEpoch once every earlier epoch has a stored seal.
+func (w *Writer) sealEarlierEpochs() {
+	w.state = stateSealing
+	pendingCount := len(w.earlierEpochs) + 1
+	var sealedEnd, closedEnd clock.Time
+	onSealed := func(seal cluster.Seal, err error) {
+		if err != nil {
+			w.stop(err)
+		}
+		sealedEnd, closedEnd = max(sealedEnd, seal.End), max(closedEnd, seal.End, seal.ExtendableUntil)
+		if pendingCount--; pendingCount == 0 && w.state == stateSealing {
+			w.finishSealing(sealedEnd, closedEnd)
+		}
+	}
+	for _, epoch := range w.earlierEpochs {
+		if epoch.Seal == nil {
+			w.sender.sealForeignEpoch(w.camera, epoch, w.nextEpoch.Nodeset).addWaiter(onSealed)
+			continue
+		}
+		if epoch.Seal.ExtendableUntil != 0 {
+			w.sender.sealForeignEpoch(w.camera, epoch, w.nextEpoch.Nodeset)
+		}
+		onSealed(*epoch.Seal, nil)
+	}
+	onSealed(cluster.Seal{}, nil)
+}
+
+func (w *Writer) finishSealing(sealedEnd, closedEnd clock.Time) {
+	switch {
+	case w.options.Import:
+	case !w.IsReady():
+		w.previousEnd, w.acknowledgedEnd = closedEnd, sealedEnd
+	case closedEnd > max(w.previousEnd, w.acknowledgedEnd):
+		w.stop(ErrFenced) // another node has extended the log during the rollover
+		return
+	}
+	w.enterEpoch(w.nextEpoch)
+	w.advance()
+}

@@ -1,0 +1,158 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/controlplane"
+	"github.com/faircam/faircam/internal/node"
+	"github.com/faircam/faircam/internal/replication/protocol"
+	"github.com/faircam/faircam/internal/replication/transport"
+	"github.com/faircam/faircam/internal/segment"
+)
+
+const (
+	cachedEpochCount = 1 << 17
+
+	// requiredAnswerTimeout is the wait for a node without which a result is incomplete,
+	// usefulAnswerTimeout for one that makes it more precise, and optionalAnswerTimeout for one that
+	// rarely adds anything.
+	requiredAnswerTimeout = 5 * time.Second
+	usefulAnswerTimeout   = 500 * time.Millisecond
+	optionalAnswerTimeout = 100 * time.Millisecond
+	// A node that was already silent before a query gets at least this fraction of its timeout.
+	silentTimeoutDivisor = 20
+
+	fetchTimeout = 2 * time.Second
+)
+
+// Reader reads acknowledged segments on any node. It is safe for concurrent use.
+type Reader struct {
+	control Control
+	cipher  *segment.Cipher
+	client  *transport.Client
+
+	mutex  sync.Mutex
+	epochs *simplelru.LRU[epochKey, epochState]
+}
+
+type epochKey struct {
+	camera string
+	number uint32
+}
+
+// epochState is what earlier reads have learned about an epoch.
+type epochState struct {
+	watermark protocol.Watermark
+	source    string // the node that served the last segment
+}
+
+// NewReader returns a reader, which the caller closes.
+func NewReader(env *node.Env, control Control) *Reader {
+	epochs, _ := simplelru.NewLRU[epochKey, epochState](cachedEpochCount, nil) // fails only for a size below 1
+	return &Reader{control: control, cipher: env.Cipher, client: transport.NewClient(env.Client, control), epochs: epochs}
+}
+
+// Close closes the reader's connections.
+func (r *Reader) Close() { r.client.Close() }
+
+// mergeEpochState adds what update knows to the cache and returns the result.
+func (r *Reader) mergeEpochState(key epochKey, update epochState) epochState {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	state, _ := r.epochs.Get(key)
+	state.watermark = state.watermark.Merge(update.watermark)
+	if update.source != "" {
+		state.source = update.source
+	}
+	r.epochs.Add(key, state)
+	return state
+}
+
+func (r *Reader) getEpochState(key epochKey) epochState { return r.mergeEpochState(key, epochState{}) }
+
+// getCamera reads a camera from the view, or from control when the view lacks it or the given epoch.
+func (r *Reader) getCamera(ctx context.Context, id string, epoch uint32) (cluster.Camera, error) {
+	if camera, found := r.control.GetCamera(id); found && camera.LastEpoch >= epoch {
+		return camera, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	camera, err := r.control.FetchCamera(ctx, id)
+	switch {
+	case errors.Is(err, controlplane.ErrNotFound):
+		return camera, fmt.Errorf("camera %q: %w", id, ErrNotFound)
+	case err != nil:
+		return camera, fmt.Errorf("%w: fetch camera %q: %w", ErrUnavailable, id, err)
+	}
+	return camera, nil
+}
+
+type answer struct {
+	node string
+	protocol.Response
+}
+
+// queryNodes sends request to nodes. It passes each answer to accept, which returns the timeout for
+// the remaining nodes. A node's silence before the query counts toward its timeout, so that a paused
+// node delays only the first queries.
+func (r *Reader) queryNodes(ctx context.Context, nodes []string, request protocol.Request, timeout time.Duration, accept func(answer) time.Duration) {
+	answers := make(chan answer, len(nodes))
+	for _, name := range nodes {
+		r.client.Call(name, request, func(response protocol.Response) { answers <- answer{name, response} })
+	}
+	startedAt, pending := time.Now(), slices.Clone(nodes)
+	for len(pending) > 0 && timeout > 0 {
+		silence := timeout
+		for _, name := range pending {
+			silence = min(silence, r.client.GetSilence(name))
+		}
+		select {
+		case received := <-answers:
+			pending = slices.DeleteFunc(pending, func(name string) bool { return name == received.node })
+			timeout = accept(received)
+		case <-time.After(max(timeout-max(silence, time.Since(startedAt)), timeout/silentTimeoutDivisor)):
+			if len(answers) == 0 {
+				return
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// fetchWatermark returns the acknowledged prefix of an open epoch. It is exact when the owner
+// answers, and otherwise the lower bound that the record nodes have stored.
+func (r *Reader) fetchWatermark(ctx context.Context, camera string, epoch cluster.Epoch) (watermark protocol.Watermark, isExact bool) {
+	key := epochKey{camera, epoch.Number}
+	request := protocol.Request{Kind: protocol.KindGetWatermark, Camera: camera, Epoch: epoch.Number}
+	r.queryNodes(ctx, []string{epoch.Owner}, request, usefulAnswerTimeout, func(received answer) time.Duration {
+		watermark, isExact = received.Watermark, received.Status == protocol.StatusOK
+		return 0
+	})
+	watermark = r.mergeEpochState(key, epochState{watermark: watermark}).watermark
+	if isExact {
+		return watermark, true
+	}
+	members := protocol.ListMembers(r.control, epoch)
+	var tails []protocol.Response
+	request.Kind = protocol.KindGetTail
+	r.queryNodes(ctx, members, request, usefulAnswerTimeout, func(received answer) time.Duration {
+		if tails = append(tails, received.Response); len(tails) < len(members)-1 {
+			return usefulAnswerTimeout
+		}
+		return optionalAnswerTimeout
+	})
+	watermark, hasExactEnd := protocol.MergeWatermarks(watermark, tails)
+	if hasExactEnd {
+		r.mergeEpochState(key, epochState{watermark: watermark})
+	}
+	return watermark, false
+}

@@ -1,0 +1,72 @@
+package replication
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/replication/protocol"
+)
+
+// extent is the visible part of an epoch.
+type extent struct {
+	epoch cluster.Epoch
+	bound protocol.Watermark
+	// isExact means that nothing beyond bound had been acknowledged when it was obtained.
+	isExact bool
+}
+
+// resolveExtent returns the seal of an epoch, or its watermark. It makes no request when
+// isSufficient accepts the cached watermark.
+func (r *Reader) resolveExtent(ctx context.Context, camera string, epoch cluster.Epoch, isSufficient func(protocol.Watermark) bool) extent {
+	switch {
+	case epoch.Seal != nil:
+		return extent{epoch, protocol.GetSealWatermark(*epoch.Seal), epoch.Seal.ExtendableUntil == 0}
+	case epoch.Import:
+		return extent{epoch: epoch, isExact: true}
+	}
+	if cached := r.getEpochState(epochKey{camera, epoch.Number}).watermark; isSufficient(cached) {
+		return extent{epoch: epoch, bound: cached}
+	}
+	watermark, isExact := r.fetchWatermark(ctx, camera, epoch)
+	return extent{epoch, watermark, isExact}
+}
+
+// resolveExtents returns the extents that overlap interval, ordered by start, and the part of the
+// coverage that follows from the epochs alone.
+func (r *Reader) resolveExtents(ctx context.Context, camera cluster.Camera, interval clock.Interval) ([]extent, Coverage) {
+	coverage := Coverage{AcknowledgedUntil: camera.ExpiredBefore, Exact: true, isSealed: true}
+	coverage.Missing = protocol.AppendMissing(nil, clock.Interval{End: camera.ExpiredBefore}, interval, cluster.CauseExpired)
+	var extents []extent
+	var previousEnd clock.Time
+	isPreviousEndExact := true
+	for _, epoch := range camera.Epochs {
+		e := r.resolveExtent(ctx, camera.ID, epoch, func(cached protocol.Watermark) bool {
+			return max(previousEnd, cached.End) >= interval.End
+		})
+		if !epoch.Import {
+			unknown := clock.Interval{Start: previousEnd}
+			if e.bound.Sequence > 0 {
+				if !isPreviousEndExact {
+					unknown.End = cmp.Or(e.bound.Start, e.bound.End)
+				}
+				e.bound.Start, previousEnd, isPreviousEndExact = max(e.bound.Start, previousEnd), max(previousEnd, e.bound.End), true
+			}
+			coverage.Missing = protocol.AppendMissing(coverage.Missing, unknown, interval, cluster.CauseUnavailable)
+			if epoch.Seal != nil {
+				unknown = clock.Interval{Start: cmp.Or(previousEnd, epoch.OpenedAt), End: epoch.Seal.ExtendableUntil}
+				coverage.Missing = protocol.AppendMissing(coverage.Missing, unknown, interval, cluster.CauseUnavailable)
+			} else {
+				isPreviousEndExact = isPreviousEndExact && e.isExact
+				coverage.isSealed = false
+			}
+		}
+		if e.bound.Sequence > 0 && interval.Overlaps(clock.Interval{Start: e.bound.Start, End: e.bound.End}) {
+			extents = append(extents, e)
+		}
+	}
+	coverage.AcknowledgedUntil, coverage.Exact = max(coverage.AcknowledgedUntil, previousEnd), isPreviousEndExact
+	sortByStart(extents, func(e extent) clock.Time { return e.bound.Start })
+	return extents, coverage
+}

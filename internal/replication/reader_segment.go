@@ -1,0 +1,126 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/replication/protocol"
+	"github.com/faircam/faircam/internal/segment"
+)
+
+const (
+	// readHedgeDelay is how long a read waits for one node before it also asks the next.
+	readHedgeDelay = 100 * time.Millisecond
+	// sealTimeout is how long a read of a failed owner's newest segments waits for the epoch's seal.
+	sealTimeout = 5 * time.Second
+)
+
+// ReadSegment returns the verified plaintext of an acknowledged segment. The caller releases Body.
+func (r *Reader) ReadSegment(ctx context.Context, camera string, epoch uint32, sequence uint64) (segment.Segment, error) {
+	return r.ReadListedSegment(ctx, SegmentInfo{Header: segment.Header{Camera: camera, Epoch: epoch, Sequence: sequence, End: clock.MaxTime}})
+}
+
+// ReadListedSegment is ReadSegment for a segment whose locations are known.
+func (r *Reader) ReadListedSegment(ctx context.Context, info SegmentInfo) (result segment.Segment, err error) {
+	e, err := r.waitUntilVisible(ctx, info.Header)
+	if err == nil {
+		info.End = min(info.End, e.bound.End)
+		result, err = r.readFromNodes(ctx, info.Header, r.orderSources(info, e))
+	}
+	if err != nil {
+		err = fmt.Errorf("segment %s of camera %q: %w", segment.FormatID(info.Epoch, info.Sequence), info.Camera, err)
+	}
+	return result, err
+}
+
+// waitUntilVisible returns the extent that contains a segment.
+func (r *Reader) waitUntilVisible(ctx context.Context, id segment.Header) (extent, error) {
+	isVisible := func(bound protocol.Watermark) bool { return id.Sequence <= bound.Sequence }
+	for deadline := time.Now().Add(sealTimeout); time.Now().Before(deadline); {
+		camera, err := r.getCamera(ctx, id.Camera, id.Epoch)
+		if err != nil {
+			return extent{}, err
+		}
+		epoch, found := camera.GetEpoch(id.Epoch)
+		switch {
+		case id.Epoch == 0 || id.Sequence == 0 || id.Epoch > camera.LastEpoch || !found && camera.ExpiredBefore == 0:
+			return extent{}, ErrNotFound
+		case !found:
+			return extent{}, ErrExpired
+		}
+		switch e := r.resolveExtent(ctx, id.Camera, epoch, isVisible); {
+		case isVisible(e.bound):
+			return e, nil
+		case e.isExact:
+			return extent{}, ErrNotFound
+		case epoch.Seal != nil:
+			return extent{}, ErrUnavailable
+		}
+		if err := waitForRetry(ctx); err != nil {
+			return extent{}, err
+		}
+	}
+	return extent{}, ErrUnavailable
+}
+
+// orderSources returns the epoch's members, the likeliest holders of the segment first.
+func (r *Reader) orderSources(info SegmentInfo, e extent) []string {
+	previous := r.getEpochState(epochKey{info.Camera, info.Epoch}).source
+	getScore := func(node string) (score int) {
+		if slices.Contains(info.Nodes, node) {
+			score += 2
+		}
+		if node == previous {
+			score++
+		}
+		return score
+	}
+	nodes := protocol.ListMembers(r.control, e.epoch)
+	slices.SortStableFunc(nodes, func(a, b string) int { return getScore(b) - getScore(a) })
+	return nodes
+}
+
+// readFromNodes asks nodes in turn until one returns a valid copy. It moves on when a node fails,
+// lacks the segment or exceeds readHedgeDelay.
+func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, nodes []string) (segment.Segment, error) {
+	request := protocol.Request{Kind: protocol.KindRead, Camera: id.Camera, Epoch: id.Epoch, Sequence: id.Sequence}
+	// The body of an answer that arrives after the return is left to the garbage collector.
+	answers := make(chan answer, len(nodes))
+	var horizon protocol.Horizon
+	failure := ErrDataLost
+	for askedCount, answerCount := 0, 0; answerCount < len(nodes); {
+		if askedCount < len(nodes) {
+			name := nodes[askedCount]
+			r.client.Call(name, request, func(response protocol.Response) { answers <- answer{name, response} })
+			askedCount++
+		}
+		select {
+		case received := <-answers:
+			answerCount++
+			if r.openSegment(&received.Segment, id) {
+				r.mergeEpochState(epochKey{id.Camera, id.Epoch}, epochState{source: received.node})
+				return received.Segment, nil
+			}
+			received.Segment.Body.Release()
+			horizon = horizon.Merge(received.Horizon)
+			if received.Status != protocol.StatusOK && received.Status != protocol.StatusNotFound {
+				failure = ErrUnavailable
+			}
+		case <-time.After(readHedgeDelay):
+		case <-ctx.Done():
+			return segment.Segment{}, ctx.Err()
+		}
+	}
+	if horizon.Covers(id.Epoch, id.Sequence, id.End) {
+		failure = ErrExpired
+	}
+	return segment.Segment{}, failure
+}
+
+// openSegment makes s plaintext and reports whether it is an intact copy of the segment id.
+func (r *Reader) openSegment(s *segment.Segment, id segment.Header) bool {
+	return s.Body != nil && s.Camera == id.Camera && s.Epoch == id.Epoch && s.Sequence == id.Sequence && r.cipher.Open(s) == nil
+}

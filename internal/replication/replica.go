@@ -1,0 +1,100 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/node"
+	"github.com/faircam/faircam/internal/replication/protocol"
+	"github.com/faircam/faircam/internal/replication/transport"
+	"github.com/faircam/faircam/internal/rpc"
+)
+
+const retryDelay = 100 * time.Millisecond
+
+// Replica serves a record node's store to writers and readers.
+type Replica struct {
+	env     *node.Env
+	control Control
+	core    *protocol.Replica
+	ready   chan struct{}
+}
+
+// NewReplica starts serving store, which must have recovered its index.
+func NewReplica(env *node.Env, control Control, store Store) *Replica {
+	startedAt := time.Now()
+	r := &Replica{env: env, control: control, ready: make(chan struct{}), core: protocol.NewReplica(protocol.ReplicaConfig{
+		Store: store, Cipher: env.Cipher, Incarnation: rand.Uint64() | 1,
+		GetUptime: func() time.Duration { return time.Since(startedAt) },
+	})}
+	transport.Serve(env.Server, r.handleRequest)
+	return r
+}
+
+// Run relearns the fences from control and returns when ctx ends.
+func (r *Replica) Run(ctx context.Context) {
+	logLimit := rate.Sometimes{Interval: 10 * time.Second}
+	for err := r.control.SyncView(ctx); err != nil; err = r.control.SyncView(ctx) {
+		if waitForRetry(ctx) != nil {
+			return
+		}
+		logLimit.Do(func() {
+			r.env.Logger.Warn("cannot relearn fences from control; accepting only epochs that other record nodes accept", "error", err)
+		})
+	}
+	r.core.LearnFences(r.control.ListCameras())
+	close(r.ready)
+	<-ctx.Done()
+}
+
+// Ready is closed once the replica has relearned its fences from control.
+func (r *Replica) Ready() <-chan struct{} { return r.ready }
+
+// Drain refuses new writes, which moves the writers to other nodes, and waits for the pending ones.
+func (r *Replica) Drain(ctx context.Context) {
+	drained := make(chan struct{})
+	go func() {
+		r.core.Drain()
+		close(drained)
+	}()
+	select {
+	case <-drained:
+	case <-ctx.Done():
+	}
+}
+
+func (r *Replica) handleRequest(ctx context.Context, peer rpc.Peer, request protocol.Request, reply func(protocol.Response)) {
+	if isPermitted(peer.Role, request.Kind) {
+		r.core.Handle(ctx, request, reply)
+	} else {
+		rejectRequest(peer, request, reply)
+	}
+}
+
+// isPermitted lets only capture nodes change a log, and keeps recorded video from detect nodes.
+func isPermitted(role cluster.Role, kind protocol.Kind) bool {
+	isReadOnly := kind == protocol.KindGetTail || kind == protocol.KindList || kind == protocol.KindRead
+	return role == cluster.RoleCapture || isReadOnly && (role == cluster.RoleGateway || role == cluster.RoleRecord)
+}
+
+func rejectRequest(peer rpc.Peer, request protocol.Request, reply func(protocol.Response)) {
+	request.Segment.Body.Release()
+	reply(protocol.Response{
+		Status:  protocol.StatusFailed,
+		Message: fmt.Sprintf("this node does not serve request kind %d to role %q", request.Kind, peer.Role),
+	})
+}
+
+func waitForRetry(ctx context.Context) error {
+	select {
+	case <-time.After(retryDelay):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
