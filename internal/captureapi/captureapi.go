@@ -20,7 +20,7 @@ type StatusRequest struct {
 
 // ProbeRequest names a stream.
 type ProbeRequest struct {
-	URL, Username, Password string
+	URL, Username, Password, TLSFingerprint string
 }
 
 // ProbeResult describes a stream, or why it does not work.

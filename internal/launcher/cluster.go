@@ -38,6 +38,7 @@ type Cluster struct {
 	API *apiclient.Client `json:"-"`
 
 	options   Options
+	stored    *state
 	rpcClient *rpc.Client
 	lockFile  *os.File
 }
@@ -91,6 +92,15 @@ func (c *Cluster) InjectFault(ctx context.Context, name, fault string, parameter
 	return node.InjectFault(ctx, c.rpcClient, target.Address, fault, parameters)
 }
 
+// ReserveAddress returns a free loopback address that stays the same between runs where possible.
+func (c *Cluster) ReserveAddress(purpose string) (string, error) {
+	address, err := c.stored.allocateAddress(purpose)
+	if err != nil {
+		return "", err
+	}
+	return address, writePrivateJSON(filepath.Join(c.options.DataDir, stateFileName), c.stored)
+}
+
 // Stop stops the nodes in an order that lets capture nodes save what they hold.
 func (c *Cluster) Stop() {
 	c.API.Close()
@@ -120,7 +130,7 @@ func (c *Cluster) prepare() error {
 	if err := stored.setNodes(c.options.Nodes); err != nil {
 		return err
 	}
-	c.AdminToken = stored.AdminToken
+	c.stored, c.AdminToken = stored, stored.AdminToken
 	if err := c.planNodes(stored); err != nil {
 		return err
 	}

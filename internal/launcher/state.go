@@ -76,14 +76,14 @@ func (s *state) setNodes(specs []NodeSpec) error {
 // allocateAddress returns the loopback address that key had in the last run while that is free, and
 // otherwise a new one.
 func (s *state) allocateAddress(key string) (string, error) {
-	if address := s.Addresses[key]; address != "" && checkAddress(address) == nil {
+	if address := s.Addresses[key]; address != "" && CheckAddress(address) == nil {
 		return address, nil
 	}
 	allocated := slices.Collect(maps.Values(s.Addresses))
 	for range portCount {
 		s.nextPort = (s.nextPort + 1) % portCount
 		address := fmt.Sprintf("127.0.0.1:%d", firstPort+s.nextPort)
-		if !slices.Contains(allocated, address) && checkAddress(address) == nil {
+		if !slices.Contains(allocated, address) && CheckAddress(address) == nil {
 			s.Addresses[key] = address
 			return address, nil
 		}
@@ -91,7 +91,8 @@ func (s *state) allocateAddress(key string) (string, error) {
 	return "", fmt.Errorf("no loopback port from %d to %d is free", firstPort, firstPort+portCount-1)
 }
 
-func checkAddress(address string) error {
+// CheckAddress returns an error unless a listener can bind address now.
+func CheckAddress(address string) error {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return err
