@@ -1,0 +1,28 @@
+package bufferpool
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestEachClassHasOneCapacityWithBoundedWaste(t *testing.T) {
+	capacities := map[int]int{}
+	for size := 0; size < 20<<20; size += 1 + size/999 {
+		class, capacity := findClass(size)
+		require.GreaterOrEqual(t, capacity, size)
+		require.LessOrEqual(t, capacity, max(size, 1<<minSizeLog2)*5/4)
+		if previous, found := capacities[class]; found {
+			require.Equal(t, previous, capacity)
+		}
+		capacities[class] = capacity
+	}
+}
+
+func TestBufferLivesUntilTheLastRelease(t *testing.T) {
+	buffer := Copy([]byte("frame"))
+	buffer.Retain().Release()
+	require.Equal(t, "frame", string(buffer.Bytes))
+	buffer.Release()
+	require.Panics(t, buffer.Release)
+}
