@@ -1,0 +1,31 @@
+# Where the spool and the splice sit
+
+## Problem
+
+A capture node can hold video that it cannot write yet: record nodes are unreachable, control is
+down so it has no epoch, it is a standby, or it has been fenced.
+
+## Options for the spool
+
+1. **Inside the replication writer, after numbering.** Covers only the first case; a standby's ring
+   and a successor's buffer would be two more mechanisms.
+2. **Before numbering (chosen).** One per-camera backlog of unnumbered segments covers all four. The
+   writer keeps only a small window. A fenced owner's backlog goes to the importer unchanged.
+
+The spool has one file per segment. A log would need fewer fsyncs, but cameras drain at different
+speeds and a file frees its space at once. Traffic above the rate contract never spools, so one
+node-wide quota is enough and no camera can take the others' share.
+
+## The standby's ring
+
+A fixed 10 s ring loses frames when the owner dies while control has no leader. The standby instead
+asks the owner for its watermark every 200 ms and drops only what the owner has acknowledged. When
+the owner is silent the ring grows into the spool, and the same missing answer starts analysis.
+
+## The splice
+
+Cutting by time alone duplicates or loses a frame whenever two sessions differ by half a frame
+interval. The successor therefore aligns its frames with the log's last segment by the size and
+CRC32C of each frame's last NAL unit. Requiring a keyframe in the match would mean reading back up
+to 60 s of a long GOP; the smallest time offset resolves repeated frames instead. A property test
+joins sessions that differ by up to 1.5 s either way with no gap and no duplicate.
