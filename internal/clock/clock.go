@@ -1,31 +1,96 @@
 package clock
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
+)
+
+const (
+	// maxSlew is the largest backward correction that is applied gradually.
+	maxSlew = time.Second
+	// slewDivisor sets the speed of a backward correction: 1 ms for each 20 ms of elapsed time.
+	slewDivisor = 20
 )
 
 // Clock is one node's estimate of the cluster clock. It advances with the monotonic clock, so a
 // step of the machine's wall clock does not move it.
 type Clock struct {
-	origin     time.Time
-	offset     atomic.Int64
-	errorBound atomic.Int64
+	origin   time.Time
+	wallSkew atomic.Int64
+
+	adjustMutex sync.Mutex
+	adjustment  atomic.Pointer[adjustment]
+}
+
+// adjustment is the immutable result of the latest correction.
+type adjustment struct {
+	offset       time.Duration
+	slewStart    time.Duration // since origin
+	slewAmount   time.Duration // subtracted gradually from slewStart
+	errorBound   time.Duration
+	synchronized bool
+}
+
+func (a *adjustment) getAppliedSlew(elapsed time.Duration) time.Duration {
+	return min(a.slewAmount, (elapsed-a.slewStart)/slewDivisor)
 }
 
 // New returns a clock that starts at the machine's wall time.
-func New() *Clock { return &Clock{origin: time.Now()} }
+func New() *Clock {
+	c := &Clock{origin: time.Now()}
+	c.adjustment.Store(&adjustment{})
+	return c
+}
 
 // Now returns the current cluster time.
 func (c *Clock) Now() Time {
-	return Time(c.origin.UnixNano() + int64(time.Since(c.origin)) + c.offset.Load())
+	current := c.adjustment.Load()
+	elapsed := time.Since(c.origin)
+	return Time(c.origin.UnixNano()).Add(elapsed + current.offset - current.getAppliedSlew(elapsed))
 }
 
-// ErrorBound returns the largest possible difference between Now and the cluster clock.
-func (c *Clock) ErrorBound() time.Duration { return time.Duration(c.errorBound.Load()) }
+// ErrorBound returns the largest possible difference between Now and the cluster clock, as of the
+// latest measurement.
+func (c *Clock) ErrorBound() time.Duration {
+	current := c.adjustment.Load()
+	return current.errorBound + current.slewAmount - current.getAppliedSlew(time.Since(c.origin))
+}
 
-// Adjust moves the clock by a measured correction and records the measurement's error bound.
+// IsSynchronized reports whether Adjust has been called.
+func (c *Clock) IsSynchronized() bool { return c.adjustment.Load().synchronized }
+
+// Adjust moves the clock by a correction measured against Now, and records the measurement's error
+// bound. After the first call, a backward correction of up to 1 s slows the clock instead of
+// stepping it.
 func (c *Clock) Adjust(correction, errorBound time.Duration) {
-	c.offset.Add(int64(correction))
-	c.errorBound.Store(int64(errorBound))
+	c.adjustMutex.Lock()
+	defer c.adjustMutex.Unlock()
+	current := c.adjustment.Load()
+	elapsed := time.Since(c.origin)
+	next := &adjustment{offset: current.offset - current.getAppliedSlew(elapsed), errorBound: errorBound, synchronized: true}
+	if current.synchronized && correction < 0 && correction >= -maxSlew {
+		next.slewStart, next.slewAmount = elapsed, -correction
+	} else {
+		next.offset += correction
+	}
+	c.adjustment.Store(next)
 }
+
+// GetWallOffset returns the machine's wall clock minus Now.
+func (c *Clock) GetWallOffset() time.Duration {
+	return Time(time.Now().UnixNano() + c.wallSkew.Load()).Sub(c.Now())
+}
+
+// AssumeWallOffset steps the clock so that GetWallOffset returns offset. It has no effect on a
+// synchronized clock.
+func (c *Clock) AssumeWallOffset(offset time.Duration) {
+	c.adjustMutex.Lock()
+	defer c.adjustMutex.Unlock()
+	if current := c.adjustment.Load(); !current.synchronized {
+		c.adjustment.Store(&adjustment{offset: current.offset + c.GetWallOffset() - offset})
+	}
+}
+
+// SetWallSkew adds skew to every later reading of the machine's wall clock, for fault injection.
+func (c *Clock) SetWallSkew(skew time.Duration) { c.wallSkew.Store(int64(skew)) }

@@ -135,6 +135,9 @@ type Epoch struct {
 	RequestID uint64 `cbor:"8,keyasint,omitempty"`
 }
 
+// IsFinal reports whether the epoch has a seal that cannot change.
+func (e *Epoch) IsFinal() bool { return e.Seal != nil && e.Seal.ExtendableUntil == 0 }
+
 // Seal is the write-once end of an epoch.
 type Seal struct {
 	LastSequence uint64     `cbor:"1,keyasint"` // zero for an epoch without segments

@@ -47,6 +47,11 @@ type Node struct {
 // IsAvailable reports whether the node is up and takes new work.
 func (n Node) IsAvailable() bool { return n.State == NodeActive && n.DownSince == 0 }
 
+// HasRegistration reports whether the fields that a node declares about itself equal those of other.
+func (n Node) HasRegistration(other Node) bool {
+	return n.Role == other.Role && n.Machine == other.Machine && n.Address == other.Address && n.Capacity == other.Capacity
+}
+
 // Capacity is what a node measured or was configured to offer. Admission reserves against it. A zero
 // field sets no limit.
 type Capacity struct {

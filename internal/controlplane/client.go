@@ -19,10 +19,18 @@ package controlplane
 
 import (
 	"context"
-	"io"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/node"
+	"github.com/faircam/faircam/internal/rpc"
 )
+
+// persistedViewTimeout is how long Connect waits for a leader before it uses the persisted view.
+const persistedViewTimeout = 3 * time.Second
 
 // Options configures a Client.
 type Options struct {
@@ -39,33 +47,113 @@ type Options struct {
 
 // Client is a node's connection to the control plane. It is safe for concurrent use.
 type Client struct {
-	role cluster.Role
-	view *view
+	env     *node.Env
+	role    cluster.Role
+	options Options
+	view    *view
+	router  *router
+
+	registration atomic.Pointer[cluster.Node]
+	lastReply    atomic.Pointer[receivedReply]
+	cancelWatch  atomic.Pointer[context.CancelFunc]
+
+	cancel context.CancelFunc
+	group  sync.WaitGroup
+}
+
+// Connect registers the node and returns once its clock is synchronized and its view is current. If no
+// leader answers for 3 s and the node has a persisted view, Connect returns with that view. ctx bounds
+// only this wait: the client runs until Close, so that a stopping node can hand over its work.
+func Connect(ctx context.Context, env *node.Env, options Options) (*Client, error) {
+	if len(env.Config.Control) == 0 && env.Config.Role != cluster.RoleControl {
+		return nil, errors.New("--control is empty: list the host:port of the control nodes")
+	}
+	c := &Client{env: env, role: env.Config.Role, options: options, view: newView()}
+	c.lastReply.Store(&receivedReply{})
+	c.SetCapacity(options.Capacity)
+	c.serveProbes()
+	RegisterClockFault(env)
+	persistedWallOffset := c.loadView()
+	persistedRevision := c.GetRevision()
+
+	lifetime, cancel := context.WithCancel(context.Background())
+	c.cancel, c.router = cancel, newRouter(lifetime, c.listControlAddresses)
+	c.group.Go(func() { c.sendHeartbeats(lifetime) })
+	c.group.Go(func() { c.watchView(lifetime) })
+	c.group.Go(func() { c.persistView(lifetime, persistedRevision, persistedWallOffset) })
+
+	waitContext := ctx
+	if persistedRevision != 0 {
+		var cancelWait context.CancelFunc
+		waitContext, cancelWait = context.WithTimeout(ctx, persistedViewTimeout)
+		defer cancelWait()
+	}
+	if err := c.waitForView(waitContext, c.isRegistered); ctx.Err() != nil {
+		c.Close()
+		return nil, ctx.Err()
+	} else if err != nil {
+		env.Clock.AssumeWallOffset(persistedWallOffset)
+		env.Logger.Warn("no control leader is reachable; starting from the persisted view")
+	}
+	return c, nil
 }
 
 // Close stops the heartbeats and the watch, and persists the view.
-func (c *Client) Close() {}
+func (c *Client) Close() {
+	c.cancel()
+	c.group.Wait()
+}
 
 // SetCapacity replaces the capacity that the node offers. Each change is a durable write.
-func (c *Client) SetCapacity(cluster.Capacity) {}
+func (c *Client) SetCapacity(capacity cluster.Capacity) {
+	config := c.env.Config
+	c.registration.Store(&cluster.Node{
+		Name: config.Name, Role: config.Role, Machine: config.Machine, Address: config.Advertise, Capacity: capacity,
+	})
+}
 
-// IsConnected reports whether a leader has answered a recent heartbeat.
-func (c *Client) IsConnected() bool { return false }
+func (c *Client) isRegistered() bool {
+	stored, _ := c.GetNode(c.env.Config.Name)
+	return c.view.isWatched() && stored.DownSince == 0 && stored.HasRegistration(*c.registration.Load())
+}
 
-// HasSuccessor reports whether another capture node can take this node's cameras now.
-func (c *Client) HasSuccessor() bool { return false }
+// waitForView evaluates condition after each update of the view until it holds.
+func (c *Client) waitForView(ctx context.Context, condition func() bool) error {
+	for {
+		_, updated := c.view.getRevision()
+		if condition() {
+			return nil
+		}
+		select {
+		case <-updated:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
 
-// GetSamplingShare returns the cluster-wide sampling rate per unit of priority weight, in frames per
-// second: a camera samples at min(5, max(1, share*weight)).
-func (c *Client) GetSamplingShare() float64 { return 5 }
+func (c *Client) serveProbes() {
+	if c.options.ListSilentCameras == nil || c.options.ProbeCamera == nil {
+		return
+	}
+	ListSilentCamerasMethod.Handle(c.env.Server, func(context.Context, rpc.Empty) ([]string, error) {
+		return c.options.ListSilentCameras(), nil
+	})
+	ProbeCameraMethod.Handle(c.env.Server, func(ctx context.Context, spec cluster.CameraSpec) (bool, error) {
+		if role := rpc.GetPeer(ctx).Role; role != cluster.RoleControl {
+			return false, ErrInvalid.WithMessage("a %s node may not request a probe", role)
+		}
+		ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
+		defer cancel()
+		return c.options.ProbeCamera(ctx, spec) == nil, nil
+	})
+}
 
-// SyncView returns once the view includes every change committed before the call.
-func (c *Client) SyncView(context.Context) error { return ErrUnavailable }
-
-// WriteBackup writes a consistent copy of the control state, camera passwords included.
-func (c *Client) WriteBackup(context.Context, io.Writer) error { return ErrUnavailable }
-
-// RestoreBackup merges a backup into the control state.
-func (c *Client) RestoreBackup(context.Context, io.Reader) error { return ErrUnavailable }
-
-func (c *Client) call(context.Context, Request) (Response, error) { return Response{}, ErrUnavailable }
+// sleepContext waits for duration and reports whether ctx is still active.
+func sleepContext(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

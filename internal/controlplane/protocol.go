@@ -5,15 +5,48 @@ import (
 
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/rpc"
 )
 
 // The types in this file are the wire protocol between Client and the control role. Other roles use
 // Client's methods.
 
+// Methods that control nodes serve.
+const (
+	ExecuteMethod   rpc.Method[Request, Response]         = "control.v1/Execute"
+	HeartbeatMethod rpc.Method[Heartbeat, HeartbeatReply] = "control.v1/Heartbeat"
+	WatchStream     rpc.Stream[WatchRequest, ViewUpdate]  = "control.v1/Watch"
+)
+
+// Methods that a capture node's Client serves for the controller.
+const (
+	ListSilentCamerasMethod rpc.Method[rpc.Empty, []string] = "control.v1/ListSilentCameras"
+	// ProbeCameraMethod reports whether the node reached the camera within ProbeTimeout.
+	ProbeCameraMethod rpc.Method[cluster.CameraSpec, bool] = "control.v1/ProbeCamera"
+)
+
+// ProbeTimeout bounds one call of Options.ProbeCamera.
+const ProbeTimeout = 500 * time.Millisecond
+
+// GetHeartbeatInterval returns the time between the heartbeats of a role. Only the failure of a
+// capture node needs a fast reaction from the controller.
+func GetHeartbeatInterval(role cluster.Role) time.Duration {
+	switch role {
+	case cluster.RoleCapture:
+		return 250 * time.Millisecond
+	case cluster.RoleDetect:
+		return 500 * time.Millisecond
+	default:
+		return time.Second
+	}
+}
+
 // Request is one linearizable operation. Exactly one operation field is set.
 type Request struct {
-	Caller    string
-	Forwarded bool `cbor:",omitempty"` // a follower relayed it
+	// The control node that receives the request sets the caller from its certificate.
+	Caller     string       `cbor:",omitempty"`
+	CallerRole cluster.Role `cbor:",omitempty"`
+	Forwarded  bool         `cbor:",omitempty"` // a follower relayed it
 
 	FetchCameras   *FetchCamerasRequest `cbor:",omitempty"`
 	FetchNodes     bool                 `cbor:",omitempty"`
@@ -104,15 +137,18 @@ type NodeStateRequest struct {
 // RecoverRequest merges objects from a backup, or from a view that is newer than the control state.
 type RecoverRequest struct {
 	FromBackup bool
-	Cameras    []*cluster.Camera
-	Nodes      []cluster.Node
-	Documents  []Document
+	LostAfter  int64 // from ViewUpdate
+	// HasAllDocuments means that a document which is absent from Documents was deleted.
+	HasAllDocuments bool
+	Cameras         []*cluster.Camera
+	Nodes           []cluster.Node
+	Documents       []Document
 }
 
 // Heartbeat registers a node and reports its progress.
 type Heartbeat struct {
-	Name        string
-	Incarnation uint64
+	Name        string `cbor:",omitempty"` // set by the receiver, from the certificate
+	Incarnation string
 	Forwarded   bool `cbor:",omitempty"`
 	// Registration is set when the previous reply asked for it.
 	Registration *cluster.Node `cbor:",omitempty"`
@@ -129,6 +165,7 @@ type HeartbeatReply struct {
 	Err               *Error `cbor:",omitempty"`
 	NeedsRegistration bool   `cbor:",omitempty"`
 	LeaderAddress     string `cbor:",omitempty"` // set when a follower relayed the heartbeat
+	IsLeader          bool   `cbor:",omitempty"` // the caller is the leader, whose clock is the reference
 	// Time is the cluster clock, or zero while a cold cluster has not chosen it.
 	Time          clock.Time
 	SamplingShare float64 `cbor:",omitempty"`
@@ -137,13 +174,11 @@ type HeartbeatReply struct {
 
 // WatchRequest subscribes to the part of the control state that a node needs.
 type WatchRequest struct {
-	Name string
-	Role cluster.Role
 	// Revision is that of the caller's view. Cameras that have not changed since are sent by ID only.
 	Revision int64
 }
 
-// ViewUpdate is one message of a watch. An update spans messages up to one without More.
+// ViewUpdate is one message of a watch. A message with More carries only Cameras of the next one.
 type ViewUpdate struct {
 	More bool `cbor:",omitempty"`
 	// Snapshot marks an update that lists the whole view. Objects that it omits are deleted.

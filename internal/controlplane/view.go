@@ -14,6 +14,7 @@ type documentKey struct{ kind, key string }
 type view struct {
 	mutex     sync.RWMutex
 	revision  int64
+	watched   bool // a control node has sent the whole view since the process started
 	settings  cluster.Settings
 	subset    Subset
 	cameras   map[string]*cluster.Camera
@@ -44,8 +45,14 @@ func (v *view) getRevision() (int64, <-chan struct{}) {
 	return v.revision, v.updated
 }
 
+func (v *view) isWatched() bool {
+	v.mutex.RLock()
+	defer v.mutex.RUnlock()
+	return v.watched
+}
+
 // applyUpdate applies a complete update atomically.
-func (v *view) applyUpdate(update *ViewUpdate) {
+func (v *view) applyUpdate(update *ViewUpdate, fromWatch bool) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	changes := Changes{
@@ -54,7 +61,7 @@ func (v *view) applyUpdate(update *ViewUpdate) {
 		Documents: v.applyDocuments(update),
 		Settings:  v.settings != update.Settings,
 	}
-	v.revision, v.settings = update.Revision, update.Settings
+	v.revision, v.settings, v.watched = update.Revision, update.Settings, fromWatch
 	close(v.updated)
 	v.updated = make(chan struct{})
 	for subscription := range v.subscriptions {

@@ -1,0 +1,207 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/node"
+	"github.com/faircam/faircam/internal/rpc"
+)
+
+const (
+	// exchangeStateMethod takes the RPC addresses of the control nodes that the caller knows.
+	exchangeStateMethod rpc.Method[[]string, peerState] = "consensus.v1/ExchangeState"
+	// joinMethod takes the caller's peer address, and returns every member's by name.
+	joinMethod rpc.Method[string, map[string]string] = "consensus.v1/Join"
+
+	// MaintenanceInterval is the time between calls of Manager.Maintain.
+	MaintenanceInterval = 250 * time.Millisecond
+)
+
+var errNotControlNode = errors.New("only a control node may call this method")
+
+// peerState is what a control node tells another that is starting.
+type peerState struct {
+	Name string
+	// IsFresh means that the node has never seen a leader.
+	IsFresh  bool
+	IsVoting bool // running, and not a learner
+	IsLeader bool
+	// VoterCount is the number of voters in the node's configuration.
+	VoterCount int
+}
+
+// Manager starts this node's etcd member safely, and lets other control nodes join.
+type Manager struct {
+	env            *node.Env
+	config         Config
+	initialMembers map[string]string
+	mayJoin        func(name string) bool
+	member         atomic.Pointer[Member]
+	peerAddresses  sync.Map // RPC addresses of the other control nodes, as keys
+	joinMutex      sync.Mutex
+}
+
+// NewManager validates config and starts answering the other control nodes. mayJoin reports whether the
+// named node may become a member.
+func NewManager(env *node.Env, config Config, mayJoin func(name string) bool) (*Manager, error) {
+	hasOthers := slices.ContainsFunc(env.Config.Control, func(address string) bool { return address != env.Config.Advertise })
+	initialMembers, err := config.resolve(env.Config.Name, hasOthers)
+	if err != nil {
+		return nil, err
+	}
+	m := &Manager{env: env, config: config, initialMembers: initialMembers, mayJoin: mayJoin}
+	m.addPeerAddresses(env.Config.Control)
+	exchangeStateMethod.Handle(env.Server, m.exchangeState)
+	joinMethod.Handle(env.Server, m.addLearner)
+	return m, nil
+}
+
+func (m *Manager) addPeerAddresses(addresses []string) {
+	for _, address := range addresses {
+		if address != m.env.Config.Advertise {
+			m.peerAddresses.Store(address, nil)
+		}
+	}
+}
+
+func (m *Manager) exchangeState(ctx context.Context, addresses []string) (peerState, error) {
+	if rpc.GetPeer(ctx).Role != cluster.RoleControl {
+		return peerState{}, errNotControlNode
+	}
+	m.addPeerAddresses(addresses)
+	state := peerState{Name: m.env.Config.Name}
+	member := m.member.Load()
+	if member == nil {
+		state.IsFresh = !m.hasLog()
+		return state, nil
+	}
+	// With pre-vote, the term leaves 1 only when a quorum is present.
+	state.IsVoting, state.IsLeader = member.isVoting(), member.IsLeader()
+	state.IsFresh = state.IsVoting && member.server.Term() <= 1
+	for _, isVoter := range member.ListMembers() {
+		if isVoter {
+			state.VoterCount++
+		}
+	}
+	return state, nil
+}
+
+// addLearner replaces the caller's membership, if any, with a learner that has a new member ID. No vote
+// or acknowledgement of the old ID can then be attributed to a disk that has forgotten it.
+func (m *Manager) addLearner(ctx context.Context, peerAddress string) (map[string]string, error) {
+	caller, member := rpc.GetPeer(ctx), m.member.Load()
+	switch {
+	case caller.Role != cluster.RoleControl:
+		return nil, errNotControlNode
+	case member == nil:
+		return nil, errors.New("etcd is not running on this node")
+	case caller.Name == m.env.Config.Name:
+		return nil, fmt.Errorf("control node %q is already running: choose another --name", caller.Name)
+	case !m.mayJoin(caller.Name):
+		return nil, fmt.Errorf("control node %q is decommissioned: undrain it to let it join again", caller.Name)
+	}
+	m.joinMutex.Lock()
+	defer m.joinMutex.Unlock()
+	if err := member.server.LinearizableReadNotify(ctx); err != nil {
+		return nil, fmt.Errorf("confirm the quorum: %w", err)
+	}
+	if err := member.RemoveMember(ctx, caller.Name); err != nil {
+		return nil, err
+	}
+	if len(member.ListMembers()) >= maxMemberCount {
+		return nil, fmt.Errorf("the cluster has the limit of %d control nodes: decommission one first", maxMemberCount)
+	}
+	// The member ID is a hash that includes the third argument, so a timestamp there makes it unique.
+	learner := membership.NewMemberAsLearner(caller.Name, []url.URL{{Scheme: "https", Host: peerAddress}}, time.Now().String(), nil)
+	members, err := member.server.AddMember(ctx, *learner)
+	if err != nil {
+		return nil, fmt.Errorf("add etcd learner %q: %w", caller.Name, err)
+	}
+	addresses := map[string]string{}
+	for _, member := range members {
+		addresses[member.Name] = strings.TrimPrefix(member.PeerURLs[0], "https://")
+	}
+	return addresses, nil
+}
+
+// Maintain does the periodic work of a started member. The leader promotes learners that have caught up
+// and contacts controlAddresses, so that a node which has lost its disk finds the cluster.
+func (m *Manager) Maintain(ctx context.Context, controlAddresses []string) {
+	m.addPeerAddresses(controlAddresses)
+	member := m.member.Load()
+	if !member.IsLeader() {
+		return
+	}
+	for _, learner := range member.server.Cluster().Members() {
+		if learner.IsLearner {
+			attempt, cancel := context.WithTimeout(ctx, joinTimeout)
+			_, _ = member.server.PromoteMember(attempt, uint64(learner.ID)) // fails until the learner has caught up
+			cancel()
+		}
+	}
+	m.queryPeers(ctx, controlAddresses)
+}
+
+// queryPeers returns the state of each other control node that answers, by RPC address.
+func (m *Manager) queryPeers(ctx context.Context, addresses []string) map[string]peerState {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	knownAddresses := append([]string{m.env.Config.Advertise}, addresses...)
+	var mutex sync.Mutex
+	var group sync.WaitGroup
+	states, names := map[string]peerState{}, map[string]bool{m.env.Config.Name: true}
+	for _, address := range addresses {
+		if address == m.env.Config.Advertise {
+			continue
+		}
+		group.Go(func() {
+			state, err := exchangeStateMethod.Call(ctx, m.env.Client, address, knownAddresses)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err == nil && !names[state.Name] {
+				states[address], names[state.Name] = state, true
+			}
+		})
+	}
+	group.Wait()
+	return states
+}
+
+// Stop stops the member, if it is running.
+func (m *Manager) Stop() {
+	if member := m.member.Swap(nil); member != nil {
+		member.close()
+	}
+}
+
+func (m *Member) isVoting() bool {
+	self := m.server.Cluster().Member(m.server.MemberID())
+	return self != nil && !self.IsLearner
+}
+
+// ApplyPartition extends the injected partition fault to raft traffic. etcd can only cut a link in both
+// directions, so a one-way rule does that.
+func (m *Member) ApplyPartition() {
+	if m.env.Partition == nil {
+		return
+	}
+	rules := m.env.Partition.Rules()
+	for _, peer := range m.server.Cluster().Members() {
+		if slices.Contains(rules.BlockFrom, peer.Name) || slices.Contains(rules.BlockTo, peer.Name) {
+			m.server.CutPeer(peer.ID)
+		} else {
+			m.server.MendPeer(peer.ID)
+		}
+	}
+}

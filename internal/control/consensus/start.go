@@ -1,0 +1,198 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"golang.org/x/time/rate"
+)
+
+const (
+	queryTimeout = 400 * time.Millisecond
+	joinTimeout  = 5 * time.Second
+	pollInterval = 50 * time.Millisecond
+	// electionTimeout is how long a starting member waits for running peers to elect a leader without it.
+	electionTimeout = 10 * time.Second
+	// readyTimeout is how long a started member waits for a leader before it asks its peers again.
+	readyTimeout = 15 * time.Second
+)
+
+// errRetry marks a failed start that a later attempt may fix.
+var errRetry = errors.New("control node cannot join yet")
+
+// startAction is what a starting member does next.
+type startAction int
+
+const (
+	actionWait      startAction = iota
+	actionRejoin                // discard the local log and catch up as a learner
+	actionResume                // vote with the local log
+	actionBootstrap             // create the cluster
+)
+
+// startFacts is what a starting member knows.
+type startFacts struct {
+	peers              map[string]peerState
+	hasLog             bool
+	isInitialMember    bool
+	initialMemberCount int
+	// hasDiscovered means that every known peer has answered, or the discovery timeout has passed.
+	hasDiscovered bool
+	// electionOverdue means that the running voters have had electionTimeout to elect a leader.
+	electionOverdue bool
+}
+
+// hasQuorumWithoutSelf reports whether the running peers are enough to elect a leader.
+func (f startFacts) hasQuorumWithoutSelf() bool {
+	var runningCount, voterCount int
+	for _, peer := range f.peers {
+		if peer.IsVoting && !peer.IsFresh {
+			runningCount, voterCount = runningCount+1, max(voterCount, peer.VoterCount)
+		}
+	}
+	return runningCount > voterCount/2
+}
+
+// chooseAction never trusts the local log while the peers have a quorum, because a member cannot tell
+// that its own disk was rolled back. For actionRejoin it also returns the leader's address.
+func (f startFacts) chooseAction() (startAction, string) {
+	freshCount := 1
+	for address, peer := range f.peers {
+		// A leader of two voters may depend on this node's vote, and has then not yet stepped down.
+		if peer.IsLeader && (peer.VoterCount != 2 || f.hasQuorumWithoutSelf()) {
+			return actionRejoin, address
+		}
+		if peer.IsFresh {
+			freshCount++
+		}
+	}
+	isClusterFresh := freshCount == len(f.peers)+1
+	switch {
+	case !f.hasDiscovered, f.hasQuorumWithoutSelf() && !f.electionOverdue:
+		return actionWait, ""
+	case f.hasLog:
+		return actionResume, ""
+	case f.isInitialMember && isClusterFresh && freshCount > f.initialMemberCount/2:
+		return actionBootstrap, ""
+	}
+	return actionWait, ""
+}
+
+// Start returns once the member is a voter of a cluster that has a leader.
+func (m *Manager) Start(ctx context.Context) (*Member, error) {
+	startedAt, lastWithoutQuorum := time.Now(), time.Now()
+	logLimit := rate.Sometimes{Interval: 10 * time.Second}
+	for {
+		facts := m.collectFacts(ctx, startedAt)
+		if !facts.hasQuorumWithoutSelf() {
+			lastWithoutQuorum = time.Now()
+		}
+		facts.electionOverdue = time.Since(lastWithoutQuorum) > electionTimeout
+		member, err := m.executeAction(ctx, facts)
+		if err == nil {
+			m.member.Store(member)
+			if err = member.waitUntilVoting(ctx); err == nil {
+				return member, os.RemoveAll(m.getDiscardedDirectory())
+			}
+			m.Stop()
+		}
+		if !errors.Is(err, errRetry) {
+			return nil, err
+		}
+		if time.Since(startedAt) > joinTimeout {
+			logLimit.Do(func() { m.env.Logger.Warn("waiting for other control nodes", "error", err) })
+		}
+		select {
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (m *Manager) collectFacts(ctx context.Context, startedAt time.Time) startFacts {
+	timedOut := time.Since(startedAt) >= m.config.DiscoveryTimeout
+	var addresses []string
+	for address := range m.peerAddresses.Range {
+		addresses = append(addresses, address.(string))
+	}
+	peers := m.queryPeers(ctx, addresses)
+	return startFacts{
+		peers: peers, hasLog: m.hasLog(), hasDiscovered: timedOut || len(peers) > 0 && len(peers) == len(addresses),
+		isInitialMember: m.initialMembers[m.env.Config.Name] != "", initialMemberCount: len(m.initialMembers),
+	}
+}
+
+func (m *Manager) executeAction(ctx context.Context, facts startFacts) (*Member, error) {
+	switch action, leaderAddress := facts.chooseAction(); action {
+	case actionRejoin:
+		member, err := m.rejoinAsLearner(ctx, leaderAddress)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", errRetry, err)
+		}
+		return member, nil
+	case actionResume:
+		return startMember(m.env, m.config, map[string]string{m.env.Config.Name: m.config.PeerAdvertise}, embed.ClusterStateFlagExisting)
+	case actionBootstrap:
+		if err := os.RemoveAll(getDataDirectory(m.env)); err != nil {
+			return nil, err
+		}
+		return startMember(m.env, m.config, m.initialMembers, embed.ClusterStateFlagNew)
+	default:
+		return nil, fmt.Errorf("%w: %d other nodes of --control answer, and none is a leader", errRetry, len(facts.peers))
+	}
+}
+
+func (m *Manager) rejoinAsLearner(ctx context.Context, leaderAddress string) (*Member, error) {
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	peers, err := joinMethod.Call(ctx, m.env.Client, leaderAddress, m.config.PeerAdvertise)
+	if err != nil {
+		return nil, err
+	}
+	m.env.Logger.Info("joining the control cluster as a learner")
+	if m.hasLog() { // Keep the old log until the new one is complete.
+		if err := errors.Join(os.RemoveAll(m.getDiscardedDirectory()), os.Rename(getDataDirectory(m.env), m.getDiscardedDirectory())); err != nil {
+			return nil, err
+		}
+	} else if err := os.RemoveAll(getDataDirectory(m.env)); err != nil {
+		return nil, err
+	}
+	return startMember(m.env, m.config, peers, embed.ClusterStateFlagExisting)
+}
+
+func (m *Manager) hasLog() bool {
+	return wal.Exist(filepath.Join(getDataDirectory(m.env), "member", "wal"))
+}
+
+func (m *Manager) getDiscardedDirectory() string { return getDataDirectory(m.env) + ".discarded" }
+
+func (m *Member) waitUntilVoting(ctx context.Context) error {
+	ticker := time.NewTicker(pollInterval)
+	defer ticker.Stop()
+	ready, lastWithLeader := m.server.ReadyNotify(), time.Now()
+	for ready != nil || !m.isVoting() {
+		select {
+		case <-ready:
+			ready = nil
+		case <-ticker.C:
+			m.ApplyPartition()
+		case <-m.Stopped():
+			return fmt.Errorf("%w: its peers have removed its etcd member", errRetry)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if m.server.Leader() != 0 {
+			lastWithLeader = time.Now()
+		} else if time.Since(lastWithLeader) > readyTimeout {
+			return fmt.Errorf("%w: no quorum for %s", errRetry, readyTimeout)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,232 @@
+package control
+
+import (
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/controlplane"
+)
+
+const (
+	// missedHeartbeatLimit is the number of heartbeat intervals after which a node is suspected.
+	missedHeartbeatLimit = 4
+	// electionGracePeriod lets nodes find a new leader, or one that was stalled, before timeouts start.
+	electionGracePeriod = time.Second
+	// stallThreshold is the time between two checks that means the leader itself was not running.
+	stallThreshold = 500 * time.Millisecond
+	// massFailureTimeout applies when many capture machines are silent at once. The likely causes are a
+	// cold start and the leader's own network, and moving cameras helps with neither.
+	massFailureTimeout = 5 * time.Second
+)
+
+// nodeHealth is what the leader knows about a node from its heartbeats.
+type nodeHealth struct {
+	role         cluster.Role
+	machine      string
+	registration *cluster.Node // nil until this leader has heard from the node
+	incarnation  string
+	report       cluster.NodeReport
+	heardAt      time.Time
+	// healthySince is the last time at which the node started, returned or had a problem.
+	healthySince    time.Time
+	isSuspected     bool
+	wallClockOffset time.Duration
+	clockErrorBound time.Duration
+
+	storage      storageHealth
+	reachability reachabilityHealth
+}
+
+func (h *nodeHealth) isAlive() bool { return h.registration != nil && !h.isSuspected }
+
+func (h *nodeHealth) isStable() bool {
+	return h.isAlive() && time.Since(h.healthySince) >= stablePeriod
+}
+
+// monitor is the leader's failure detector. Its state is volatile: heartbeats cause no etcd write.
+type monitor struct {
+	leaderName, leaderMachine string
+	clock                     *clock.Clock
+	logger                    *slog.Logger
+	// changed is signaled when the controller has something to store or cameras to move.
+	changed chan struct{}
+	// clockChosen is closed once the leader's clock is the cluster clock.
+	clockChosen chan struct{}
+
+	mutex         sync.Mutex
+	nodes         map[string]*nodeHealth
+	candidates    []cluster.Node // capture nodes that take new cameras
+	samplingShare float64
+	checkedAt     time.Time
+	// timeoutsStart is the earliest time from which silence counts.
+	timeoutsStart time.Time
+	timekeeping   timekeeping
+}
+
+func newMonitor(leaderName, leaderMachine string, clusterClock *clock.Clock, logger *slog.Logger) *monitor {
+	m := &monitor{
+		leaderName: leaderName, leaderMachine: leaderMachine, clock: clusterClock, logger: logger,
+		changed: make(chan struct{}, 1), clockChosen: make(chan struct{}), nodes: map[string]*nodeHealth{},
+		checkedAt: time.Now(), timeoutsStart: time.Now().Add(electionGracePeriod),
+	}
+	if clusterClock.IsSynchronized() {
+		m.chooseClock(0)
+	}
+	return m
+}
+
+// expectNodes starts the timeouts of stored nodes that have not sent a heartbeat yet.
+func (m *monitor) expectNodes(nodes map[string]cluster.Node) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for name, node := range nodes {
+		if m.nodes[name] == nil {
+			m.nodes[name] = &nodeHealth{
+				role: node.Role, machine: node.Machine, heardAt: time.Now().Add(electionGracePeriod), isSuspected: node.DownSince != 0,
+			}
+		}
+	}
+	sendSignal(m.changed)
+}
+
+func (m *monitor) getHealth(name string) nodeHealth {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if health := m.nodes[name]; health != nil {
+		return *health
+	}
+	return nodeHealth{}
+}
+
+func (m *monitor) listHealth() map[string]nodeHealth {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	copies := make(map[string]nodeHealth, len(m.nodes))
+	for name, health := range m.nodes {
+		copies[name] = *health
+	}
+	return copies
+}
+
+func (m *monitor) setCandidates(candidates []cluster.Node) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.candidates = candidates
+}
+
+func (m *monitor) getSamplingShare() float64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.samplingShare
+}
+
+func (m *monitor) recordHeartbeat(heartbeat *controlplane.Heartbeat) controlplane.HeartbeatReply {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	health := m.nodes[heartbeat.Name]
+	if health == nil && len(m.nodes) >= controlplane.MaxNodeCount {
+		return controlplane.HeartbeatReply{Err: controlplane.ErrRefused.WithMessage("the cluster has the limit of %d node names: reuse the name of a removed node", controlplane.MaxNodeCount)}
+	}
+	if heartbeat.Registration != nil {
+		health = m.registerNode(heartbeat)
+	}
+	reply := controlplane.HeartbeatReply{IsLeader: heartbeat.Name == m.leaderName}
+	if reply.NeedsRegistration = health == nil || health.incarnation != heartbeat.Incarnation; reply.NeedsRegistration {
+		return reply
+	}
+	if health.isSuspected || health.report.Stopping != heartbeat.Report.Stopping {
+		health.isSuspected, health.healthySince = false, time.Now()
+		sendSignal(m.changed)
+	}
+	health.report, health.heardAt = heartbeat.Report, time.Now()
+	reply.Time = m.recordClockSample(health, heartbeat)
+	if health.role == cluster.RoleCapture {
+		reply.SamplingShare = m.samplingShare
+		reply.HasSuccessor = slices.ContainsFunc(m.candidates, func(node cluster.Node) bool { return node.Name != heartbeat.Name })
+	}
+	return reply
+}
+
+func (m *monitor) registerNode(heartbeat *controlplane.Heartbeat) *nodeHealth {
+	health, registration := m.nodes[heartbeat.Name], heartbeat.Registration
+	if health == nil || health.incarnation != heartbeat.Incarnation {
+		now := time.Now()
+		health = &nodeHealth{incarnation: heartbeat.Incarnation, healthySince: now, storage: storageHealth{changedAt: now, startedAt: now}}
+		m.nodes[heartbeat.Name] = health
+	}
+	if health.registration == nil || !health.registration.HasRegistration(*registration) {
+		health.registration, health.role, health.machine = registration, registration.Role, registration.Machine
+		sendSignal(m.changed)
+	}
+	return health
+}
+
+// checkNodes runs once per tickInterval, and returns the reachability checks that are due.
+func (m *monitor) checkNodes() []reachabilityCheck {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	now := time.Now()
+	if now.Sub(m.checkedAt) > stallThreshold {
+		m.timeoutsStart = now.Add(electionGracePeriod)
+	}
+	m.checkedAt = now
+	m.suspectSilentNodes(now)
+	m.steerClock(now)
+
+	var captures []*nodeHealth
+	laneCounts, detectCapacity := map[cluster.Priority]int{}, 0.0
+	for _, health := range m.nodes {
+		if !health.isAlive() {
+			continue
+		}
+		if health.report.Capture != nil && !health.report.Stopping {
+			captures = append(captures, health)
+		}
+		if report := health.report.Analysis; report != nil {
+			for priority, count := range report.LaneCounts {
+				laneCounts[priority] += count
+			}
+		}
+		if report := health.report.Detect; report != nil && !health.report.Stopping {
+			detectCapacity += report.CapacityFramesPerSecond
+		}
+	}
+	if now.Before(m.timeoutsStart) {
+		return nil // The reports are incomplete.
+	}
+	m.samplingShare = cluster.ComputeSamplingShare(laneCounts, detectCapacity)
+	m.checkStorageIsolation(now, captures)
+	return scheduleReachabilityChecks(now, captures)
+}
+
+func (m *monitor) suspectSilentNodes(now time.Time) {
+	getSilence := func(health *nodeHealth) time.Duration { return min(now.Sub(health.heardAt), now.Sub(m.timeoutsStart)) }
+	for _, health := range m.nodes {
+		silence := getSilence(health)
+		if health.isSuspected || silence < missedHeartbeatLimit*controlplane.GetHeartbeatInterval(health.role) {
+			continue
+		}
+		if health.role != cluster.RoleCapture || silence >= massFailureTimeout || !m.isMassFailure(getSilence) {
+			health.isSuspected = true
+			sendSignal(m.changed)
+		}
+	}
+}
+
+// isMassFailure reports whether several capture machines, and more than a third of them, are late.
+func (m *monitor) isMassFailure(getSilence func(*nodeHealth) time.Duration) bool {
+	machines, lateMachines := map[string]bool{}, map[string]bool{}
+	for _, health := range m.nodes {
+		if health.role == cluster.RoleCapture && !health.isSuspected {
+			machines[health.machine] = true
+			if getSilence(health) > missedHeartbeatLimit*controlplane.GetHeartbeatInterval(health.role)/2 {
+				lateMachines[health.machine] = true
+			}
+		}
+	}
+	return len(lateMachines) > max(1, len(machines)/3)
+}

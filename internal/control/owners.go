@@ -1,0 +1,170 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+const (
+	// stablePeriod is how long a node must be healthy, and an epoch open, before rebalancing involves it.
+	stablePeriod = 10 * time.Second
+	// maxRebalanceMoves bounds the cameras that one maintenance pass moves between healthy owners.
+	maxRebalanceMoves = 4
+)
+
+// Reasons for which a camera leaves its owner.
+const (
+	moveFailover  = "failover"
+	moveDrain     = "drain"
+	moveIsolation = "isolation"
+	moveRebalance = "rebalance"
+)
+
+// captureNodes classifies the capture nodes at one instant.
+type captureNodes struct {
+	// candidates take new cameras. Without any, lastResorts take the cameras of nodes that are down.
+	candidates, lastResorts []cluster.Node
+	// stable candidates take part in rebalancing.
+	stable []cluster.Node
+	// moveReasons has an entry for each running node, which is empty if the node keeps its cameras.
+	moveReasons map[string]string
+	// unreachable holds the cameras that their owner cannot reach and another node can.
+	unreachable map[string]map[string]bool
+}
+
+func (c *controller) classifyCaptureNodes() *captureNodes {
+	captures := &captureNodes{moveReasons: map[string]string{}, unreachable: map[string]map[string]bool{}}
+	for _, node := range c.getLayout().ListNodes(cluster.RoleCapture) {
+		if node.DownSince != 0 {
+			continue
+		}
+		health := c.monitor.getHealth(node.Name)
+		reason := ""
+		if node.State != cluster.NodeActive || health.report.Stopping {
+			reason = moveDrain
+		} else if health.storage.isIsolated {
+			reason = moveIsolation
+		}
+		captures.moveReasons[node.Name], captures.unreachable[node.Name] = reason, health.reachability.unreachable
+		switch {
+		case reason == "" && health.reachability.evidence == nil:
+			captures.candidates = append(captures.candidates, node)
+			if health.isStable() {
+				captures.stable = append(captures.stable, node)
+			}
+		case !health.report.Stopping:
+			captures.lastResorts = append(captures.lastResorts, node)
+		}
+	}
+	c.monitor.setCandidates(captures.candidates)
+	return captures
+}
+
+// getMoveReason returns why a camera needs another owner, or "" if it does not.
+func (n *captureNodes) getMoveReason(camera *cluster.Camera) string {
+	reason, isRunning := n.moveReasons[camera.Owner]
+	if !isRunning {
+		return moveFailover
+	}
+	if n.unreachable[camera.Owner][camera.ID] {
+		return moveIsolation
+	}
+	return reason
+}
+
+func containsNode(nodes []cluster.Node, name string) bool {
+	return slices.ContainsFunc(nodes, func(node cluster.Node) bool { return node.Name == name })
+}
+
+// assignOwners replaces every owner and standby that cannot do its work.
+func (c *controller) assignOwners(captures *captureNodes) {
+	var affected []*cluster.Camera
+	for _, camera := range c.cameras {
+		if camera.RemovedAt == 0 && (captures.getMoveReason(camera) != "" || c.needsStandby(camera, captures)) {
+			affected = append(affected, camera)
+		}
+	}
+	// Important cameras get the remaining capacity first, and placing large ones first balances better.
+	slices.SortFunc(affected, func(a, b *cluster.Camera) int {
+		return cmp.Or(b.Spec.Priority.Weight()-a.Spec.Priority.Weight(), cmp.Compare(b.Spec.BitrateMbps, a.Spec.BitrateMbps), cmp.Compare(a.ID, b.ID))
+	})
+	moveCounts := map[[2]string]int{}
+	for _, stored := range affected {
+		camera := *stored
+		c.placeCamera(&camera, captures)
+		if camera.Owner != stored.Owner {
+			moveCounts[[2]string{stored.Owner, captures.getMoveReason(stored)}]++
+		}
+		if camera.Owner != stored.Owner || camera.Standby != stored.Standby {
+			c.storeCamera(camera)
+		}
+	}
+	for key, count := range moveCounts {
+		owner, reason := key[0], key[1]
+		c.metrics.cameraMoves.WithLabelValues(reason).Add(float64(count))
+		c.logger.Info("moving cameras", "from", owner, "reason", reason, "camera_count", count)
+	}
+}
+
+// placeCamera sets the Owner and Standby of a camera that needs them. The old owner stays when no other
+// node has the capacity, because overloading the remaining nodes would lose their cameras too.
+func (c *controller) placeCamera(camera *cluster.Camera, captures *captureNodes) {
+	if reason := captures.getMoveReason(camera); reason != "" {
+		listWithCapacity := func(nodes []cluster.Node) []cluster.Node {
+			return slices.DeleteFunc(slices.Clone(nodes), func(node cluster.Node) bool { return !c.load.HasCapacity(node, &camera.Spec) })
+		}
+		candidates := listWithCapacity(captures.candidates)
+		if len(candidates) == 0 && reason == moveFailover {
+			candidates = listWithCapacity(captures.lastResorts)
+		}
+		if containsNode(candidates, camera.Standby) {
+			camera.Owner = camera.Standby
+		} else if len(candidates) > 0 {
+			camera.Owner = c.load.ChooseOwner(&camera.Spec, candidates).Name
+		}
+	}
+	if camera.Spec.Priority != cluster.PriorityCritical {
+		camera.Standby = ""
+	} else if c.needsStandby(camera, captures) {
+		camera.Standby = c.load.ChooseStandby(c.nodes[camera.Owner], captures.candidates)
+	}
+}
+
+func (c *controller) needsStandby(camera *cluster.Camera, captures *captureNodes) bool {
+	return camera.Spec.Priority == cluster.PriorityCritical &&
+		(!containsNode(captures.candidates, camera.Standby) || c.nodes[camera.Standby].Machine == c.nodes[camera.Owner].Machine)
+}
+
+// rebalanceOwners moves a few cameras from the most to the least utilized stable node.
+func (c *controller) rebalanceOwners(captures *captureNodes) {
+	for range maxRebalanceMoves {
+		donor, receiver, found := c.load.FindImbalance(captures.stable)
+		if !found {
+			return
+		}
+		var movable []*cluster.Camera
+		for _, camera := range c.cameras {
+			if camera.Owner == donor.Name && c.isSettled(camera) {
+				movable = append(movable, camera)
+			}
+		}
+		chosen := c.load.ChooseMove(movable, donor, receiver)
+		if chosen == nil {
+			return
+		}
+		camera := *chosen
+		camera.Owner = receiver.Name
+		c.placeCamera(&camera, captures)
+		c.storeCamera(camera)
+		c.metrics.cameraMoves.WithLabelValues(moveRebalance).Inc()
+	}
+}
+
+// isSettled reports whether a camera's owner has been writing the same epoch for stablePeriod.
+func (c *controller) isSettled(camera *cluster.Camera) bool {
+	epoch, exists := camera.GetLatestEpoch()
+	return exists && epoch.Owner == camera.Owner && epoch.Seal == nil && !epoch.Outdated && c.clock.Now().Sub(epoch.OpenedAt) >= stablePeriod
+}

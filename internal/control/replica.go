@@ -1,0 +1,158 @@
+package control
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/control/consensus"
+	"github.com/faircam/faircam/internal/controlplane"
+	"github.com/faircam/faircam/internal/placement"
+)
+
+const camerasPerMessage = 250
+
+// replica is the committed state as the local etcd member has applied it, and the watches it serves.
+type replica struct {
+	member  *consensus.Member
+	stopped <-chan struct{}
+
+	mutex        sync.RWMutex
+	state        state
+	topology     *placement.Topology
+	etcdRevision int64
+	updated      chan struct{}         // closed and replaced by each change
+	watchers     map[string][]*watcher // by node name
+}
+
+func newReplica(member *consensus.Member, stopped <-chan struct{}) *replica {
+	return &replica{
+		member: member, stopped: stopped, state: newState(), topology: placement.NewTopology(nil),
+		updated: make(chan struct{}), watchers: map[string][]*watcher{},
+	}
+}
+
+func (r *replica) getNode(name string) cluster.Node {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.state.nodes[name]
+}
+
+func (r *replica) getCamera(id string) *cluster.Camera {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.state.cameras[id]
+}
+
+func (r *replica) listControlAddresses() (addresses []string) {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	for _, node := range r.topology.ListNodes(cluster.RoleControl) {
+		addresses = append(addresses, node.Address)
+	}
+	return addresses
+}
+
+// cloneState waits until the replica has applied etcdRevision, and returns a copy of its state.
+func (r *replica) cloneState(ctx context.Context, etcdRevision int64) (state, error) {
+	for {
+		r.mutex.RLock()
+		if r.etcdRevision >= etcdRevision {
+			defer r.mutex.RUnlock()
+			return r.state.clone(), nil
+		}
+		updated := r.updated
+		r.mutex.RUnlock()
+		select {
+		case <-updated:
+		case <-ctx.Done():
+			return state{}, ctx.Err()
+		}
+	}
+}
+
+// applyChanges stores committed entries and wakes the watchers that they concern.
+func (r *replica) applyChanges(changes consensus.Changes) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	previousSettings, nodesChanged := r.state.header.Settings, false
+	for _, entry := range changes.Entries {
+		r.markCameraChanged(entry.Key) // for the nodes that lose the camera
+		if err := r.state.applyEntry(entry); err != nil {
+			return err
+		}
+		r.markCameraChanged(entry.Key)
+		prefix, _ := splitKey(entry.Key)
+		nodesChanged = nodesChanged || prefix == nodePrefix
+	}
+	if nodesChanged {
+		r.topology = placement.NewTopology(maps.Clone(r.state.nodes))
+	}
+	for _, watchers := range r.watchers {
+		for _, watcher := range watchers {
+			if watcher.role == cluster.RoleGateway {
+				for _, entry := range changes.Entries {
+					watcher.changedKeys[entry.Key] = struct{}{}
+				}
+			}
+			if len(watcher.changedKeys) > 0 || !watcher.hasSnapshot || nodesChanged || previousSettings != r.state.header.Settings {
+				sendSignal(watcher.wake)
+			}
+		}
+	}
+	r.etcdRevision = max(r.etcdRevision, changes.Revision)
+	close(r.updated)
+	r.updated = make(chan struct{})
+	return nil
+}
+
+func (r *replica) markCameraChanged(key string) {
+	if prefix, id := splitKey(key); prefix == cameraPrefix && len(r.watchers) > 0 {
+		for name := range listCameraNodes(r.state.cameras[id]) {
+			for _, watcher := range r.watchers[name] {
+				watcher.changedKeys[key] = struct{}{}
+			}
+		}
+	}
+}
+
+// serveWatch sends a snapshot of the watcher's view and then its changes. A slow receiver gets fewer,
+// larger updates, and holds at most one key for each object.
+func (r *replica) serveWatch(ctx context.Context, w *watcher, send func(controlplane.ViewUpdate) error) error {
+	r.mutex.Lock()
+	r.watchers[w.name] = append(r.watchers[w.name], w)
+	r.mutex.Unlock()
+	defer func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.watchers[w.name] = slices.DeleteFunc(r.watchers[w.name], func(other *watcher) bool { return other == w })
+	}()
+	for {
+		r.mutex.RLock()
+		update := w.buildUpdate(&r.state, r.topology)
+		r.mutex.RUnlock()
+		if update != nil {
+			if err := sendUpdate(update, send); err != nil || update.NeedsRecovery {
+				return err
+			}
+		}
+		select {
+		case <-w.wake:
+		case <-r.stopped:
+			return controlplane.ErrUnavailable
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func sendUpdate(update *controlplane.ViewUpdate, send func(controlplane.ViewUpdate) error) error {
+	for ; len(update.Cameras) > camerasPerMessage; update.Cameras = update.Cameras[camerasPerMessage:] {
+		if err := send(controlplane.ViewUpdate{More: true, Cameras: update.Cameras[:camerasPerMessage]}); err != nil {
+			return err
+		}
+	}
+	return send(*update)
+}

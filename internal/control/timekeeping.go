@@ -1,0 +1,122 @@
+package control
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/controlplane"
+)
+
+const (
+	// wallClockTolerance is the difference up to which the wall clocks of two machines agree.
+	wallClockTolerance = 250 * time.Millisecond
+	// clockChoiceTimeout is how long a cold cluster waits for two machines that agree.
+	clockChoiceTimeout = time.Second
+	// The cluster clock follows the wall clocks by maxSteeringStep per steeringInterval, which is 500 ppm.
+	steeringInterval = time.Second
+	maxSteeringStep  = 500 * time.Microsecond
+	steeringDeadband = 5 * time.Millisecond
+	// forwardStepThreshold is the lag behind the wall clocks, as after a suspend, that is corrected at once.
+	forwardStepThreshold = 10 * time.Second
+)
+
+// timekeeping is the leader's state for choosing and steering the cluster clock.
+type timekeeping struct {
+	isChosen      bool
+	firstSampleAt time.Time // from another node
+	steeredAt     time.Time
+}
+
+// recordClockSample notes a node's wall clock, and returns the cluster time or zero if it is not chosen.
+// A node that is already synchronized carries the cluster clock over a restart of every control node.
+func (m *monitor) recordClockSample(health *nodeHealth, heartbeat *controlplane.Heartbeat) clock.Time {
+	difference := heartbeat.Time.Sub(m.clock.Now())
+	health.wallClockOffset, health.clockErrorBound = difference+heartbeat.WallClockOffset, heartbeat.ClockErrorBound
+	if !m.timekeeping.isChosen && heartbeat.Name != m.leaderName {
+		if m.timekeeping.firstSampleAt.IsZero() {
+			m.timekeeping.firstSampleAt = time.Now()
+		}
+		if heartbeat.Synchronized {
+			m.chooseClock(difference)
+		} else if offset, found := findAgreement(m.listWallClockOffsets()); found {
+			m.chooseClock(offset)
+		}
+	}
+	if !m.timekeeping.isChosen {
+		return 0
+	}
+	return m.clock.Now()
+}
+
+func (m *monitor) chooseClock(correction time.Duration) {
+	m.adjustClock(correction)
+	m.timekeeping.isChosen = true
+	close(m.clockChosen)
+}
+
+func (m *monitor) adjustClock(correction time.Duration) {
+	m.clock.Adjust(correction, 0)
+	for _, health := range m.nodes {
+		health.wallClockOffset -= correction
+	}
+}
+
+// listWallClockOffsets returns each live machine's wall clock minus the leader's clock, ascending.
+func (m *monitor) listWallClockOffsets() []time.Duration {
+	offsets := map[string]time.Duration{}
+	for _, health := range m.nodes {
+		if health.isAlive() {
+			offsets[health.machine] = health.wallClockOffset
+		}
+	}
+	offsets[m.leaderMachine] = m.clock.GetWallOffset()
+	return slices.Sorted(maps.Values(offsets))
+}
+
+// findAgreement returns an offset that two machines share, which one wrong clock cannot produce. Network
+// delay only lowers an offset, so it is the higher of the two.
+func findAgreement(offsets []time.Duration) (time.Duration, bool) {
+	for index := len(offsets) - 1; index > 0; index-- {
+		if offsets[index]-offsets[index-1] <= wallClockTolerance {
+			return offsets[index], true
+		}
+	}
+	return 0, false
+}
+
+// steerClock moves the cluster clock toward the wall clocks, by as much as a strict majority of the
+// machines agrees on. It never steps backward.
+func (m *monitor) steerClock(now time.Time) {
+	state := &m.timekeeping
+	if !state.isChosen {
+		if !state.firstSampleAt.IsZero() && now.Sub(state.firstSampleAt) >= clockChoiceTimeout {
+			offsets := m.listWallClockOffsets()
+			m.chooseClock(offsets[(len(offsets)-1)/2]) // of two, the earlier, because a forward step can correct it
+		}
+		return
+	}
+	if now.Sub(state.steeredAt) < steeringInterval || now.Before(m.timeoutsStart.Add(steeringInterval)) {
+		return
+	}
+	state.steeredAt = now
+	offsets := m.listWallClockOffsets()
+	// An isolated leader must not follow its own wall clock.
+	machines := map[string]bool{m.leaderMachine: true}
+	for _, health := range m.nodes {
+		machines[health.machine] = true
+	}
+	if len(offsets) == 1 && len(machines) > 1 {
+		return
+	}
+	switch lower, upper := offsets[(len(offsets)-1)/2], offsets[len(offsets)/2]; {
+	case lower > forwardStepThreshold:
+		m.logger.Warn("stepping the cluster clock forward to the wall clock of most machines", "step", lower)
+		m.adjustClock(lower)
+	case lower > steeringDeadband:
+		m.adjustClock(maxSteeringStep)
+	case upper < -steeringDeadband:
+		m.adjustClock(-maxSteeringStep)
+	}
+}

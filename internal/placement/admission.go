@@ -1,0 +1,143 @@
+package placement
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+const (
+	// decodeCoresPerCamera is the measured cost of decoding one substream with ffmpeg.
+	decodeCoresPerCamera = 0.032
+	// rateHeadroom lets every camera exceed its declared bitrate by half.
+	rateHeadroom = 2.0 / 3
+)
+
+// resource is one dimension of admission.
+type resource struct {
+	name, unit  string
+	role        cluster.Role
+	usableShare float64
+	getSupply   func(cluster.Capacity) float64
+	getUsage    func(demand Demand, retention time.Duration) float64
+}
+
+func getNetworkSupply(c cluster.Capacity) float64 { return c.NetworkBytesPerSecond }
+
+func getReplicatedRate(d Demand, _ time.Duration) float64 {
+	return CopyCount * float64(d.MainBytesPerSecond)
+}
+
+var resources = []resource{
+	{
+		"capture_network", "B/s", cluster.RoleCapture, rateHeadroom, getNetworkSupply,
+		func(d Demand, _ time.Duration) float64 { return getReplicatedRate(d, 0) + float64(d.SubBytesPerSecond) },
+	},
+	{
+		"encoder_cpu", "B/s", cluster.RoleCapture, rateHeadroom,
+		func(c cluster.Capacity) float64 { return c.EncodeBytesPerSecond },
+		func(d Demand, _ time.Duration) float64 { return float64(d.MainBytesPerSecond) },
+	},
+	{
+		"decode_cpu", "cores", cluster.RoleCapture, 0.75,
+		func(c cluster.Capacity) float64 { return c.Cores },
+		func(d Demand, _ time.Duration) float64 { return float64(d.DecoderCount) * decodeCoresPerCamera },
+	},
+	{"record_network", "B/s", cluster.RoleRecord, rateHeadroom, getNetworkSupply, getReplicatedRate},
+	{
+		"disk_bandwidth", "B/s", cluster.RoleRecord, rateHeadroom,
+		func(c cluster.Capacity) float64 { return c.DiskBytesPerSecond }, getReplicatedRate,
+	},
+	{
+		"disk_space", "B", cluster.RoleRecord, 0.95,
+		func(c cluster.Capacity) float64 { return float64(c.DiskBytes) },
+		func(d Demand, retention time.Duration) float64 { return getReplicatedRate(d, 0) * retention.Seconds() },
+	},
+	{
+		"detection", "frames/s", cluster.RoleDetect, 0.9,
+		func(c cluster.Capacity) float64 { return c.FramesPerSecond },
+		func(d Demand, _ time.Duration) float64 { return float64(d.LaneCount) }, // the 1 fps floor
+	},
+}
+
+// Limit is how much of one resource admission may reserve.
+type Limit struct {
+	Name, Unit string
+	Role       cluster.Role
+	Amount     float64
+	// Unlimited is true when no node declares a capacity for the resource.
+	Unlimited bool
+	// HasSlack is true when Amount remains after the failure of any one machine that is up.
+	HasSlack bool
+	// GetUsage returns the amount that a demand reserves.
+	GetUsage func(Demand) float64
+}
+
+// Limits has one Limit for each resource.
+type Limits []Limit
+
+// FindExhausted returns the first resource that a change from the current to the proposed demand would
+// take further above its limit. A change that reserves no more than before always fits.
+func (l Limits) FindExhausted(current, proposed Demand) (Limit, bool) {
+	for _, limit := range l {
+		if usage := limit.GetUsage(proposed); !limit.Unlimited && usage > limit.Amount && usage > limit.GetUsage(current) {
+			return limit, true
+		}
+	}
+	return Limit{}, false
+}
+
+// GetMinMachineCount returns the number of machines without which a data role cannot work.
+func GetMinMachineCount(role cluster.Role) int {
+	if role == cluster.RoleRecord {
+		return CopyCount
+	}
+	return 1
+}
+
+// ComputeLimits returns the limits of admission. Each is the capacity of the active nodes without the
+// largest machine, or without the machines that are down if that is less. A role that has only its
+// minimum number of machines is admitted without slack.
+func (t *Topology) ComputeLimits(retention time.Duration) Limits {
+	limits := make(Limits, len(resources))
+	for index, resource := range resources {
+		active, available := map[string]float64{}, map[string]float64{}
+		for _, node := range t.byRole[resource.role] {
+			if node.State == cluster.NodeActive {
+				active[node.Machine] += resource.getSupply(node.Capacity)
+			}
+			if node.IsAvailable() {
+				available[node.Machine] += resource.getSupply(node.Capacity)
+			}
+		}
+		minMachineCount := GetMinMachineCount(resource.role)
+		supplies := slices.Sorted(maps.Values(active))
+		limit := Limit{
+			Name: resource.name, Unit: resource.unit, Role: resource.role, HasSlack: len(available) > minMachineCount,
+			Unlimited: len(available) >= minMachineCount && slices.Max(supplies) == 0,
+			GetUsage:  func(demand Demand) float64 { return resource.getUsage(demand, retention) },
+		}
+		if len(supplies) > minMachineCount {
+			supplies = supplies[:len(supplies)-1]
+		}
+		availableSupply := sumSupplies(slices.Sorted(maps.Values(available)), resource.role)
+		limit.Amount = resource.usableShare * min(sumSupplies(supplies, resource.role), availableSupply)
+		limits[index] = limit
+	}
+	return limits
+}
+
+// sumSupplies returns the usable sum of the machines' supplies, which are in ascending order. A record
+// machine holds at most one copy, so it cannot contribute more than all the others together.
+func sumSupplies(supplies []float64, role cluster.Role) float64 {
+	var sum float64
+	for index, supply := range supplies {
+		if role == cluster.RoleRecord && index == len(supplies)-1 {
+			supply = min(supply, sum)
+		}
+		sum += supply
+	}
+	return sum
+}

@@ -1,0 +1,144 @@
+package placement
+
+import (
+	"math"
+
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+const (
+	// CopyCount is the number of copies of each segment.
+	CopyCount = 2
+	// A substream is assumed to have a quarter of the main stream's bitrate, up to 1 Mbit/s.
+	substreamDivisor           = 4
+	maxSubstreamBytesPerSecond = 125_000
+)
+
+// Demand is what cameras consume. Its fields are integers, so sums are exact.
+type Demand struct {
+	CameraCount        int64
+	MainBytesPerSecond int64
+	SubBytesPerSecond  int64
+	LaneCount          int64 // cameras with analysis
+	DecoderCount       int64 // cameras whose substream ffmpeg decodes
+}
+
+// GetDemand returns the demand of one camera.
+func GetDemand(spec *cluster.CameraSpec) Demand {
+	demand := Demand{CameraCount: 1, MainBytesPerSecond: max(1, int64(math.Round(spec.BitrateMbps*1e6/8)))}
+	if spec.SubURL != "" {
+		demand.LaneCount = 1
+		demand.SubBytesPerSecond = min(demand.MainBytesPerSecond/substreamDivisor, maxSubstreamBytesPerSecond)
+		if spec.Detector != cluster.DetectorSynthetic {
+			demand.DecoderCount = 1
+		}
+	}
+	return demand
+}
+
+// Add returns d + factor*other.
+func (d Demand) Add(other Demand, factor int64) Demand {
+	d.CameraCount += factor * other.CameraCount
+	d.MainBytesPerSecond += factor * other.MainBytesPerSecond
+	d.SubBytesPerSecond += factor * other.SubBytesPerSecond
+	d.LaneCount += factor * other.LaneCount
+	d.DecoderCount += factor * other.DecoderCount
+	return d
+}
+
+// counter is a map of sums that holds no zero.
+type counter[Key comparable] map[Key]int64
+
+func (c counter[Key]) add(key Key, amount int64) {
+	if c[key] += amount; c[key] == 0 {
+		delete(c, key)
+	}
+}
+
+// ownerKey qualifies a site or a node by a capture node.
+type ownerKey struct{ owner, name string }
+
+// Load is the sum of the cameras' demand, in total and by node.
+type Load struct {
+	Total Demand
+
+	owned         map[string]Demand
+	siteCounts    counter[ownerKey]
+	standbyCounts counter[ownerKey]
+	cameraCounts  counter[string]
+	epochCounts   counter[string]
+	recordBytes   counter[string]   // per second, as one of the first CopyCount members of a nodeset
+	pairBytes     counter[ownerKey] // the same by writer
+	spareBytes    counter[ownerKey] // as a later member
+}
+
+// NewLoad returns the load of no cameras.
+func NewLoad() *Load {
+	return &Load{
+		owned: map[string]Demand{}, siteCounts: counter[ownerKey]{}, standbyCounts: counter[ownerKey]{},
+		cameraCounts: counter[string]{}, epochCounts: counter[string]{}, recordBytes: counter[string]{},
+		pairBytes: counter[ownerKey]{}, spareBytes: counter[ownerKey]{},
+	}
+}
+
+// ReplaceCamera accounts for a change from previous to next. Either may be nil.
+func (l *Load) ReplaceCamera(previous, next *cluster.Camera) {
+	l.addCamera(previous, -1)
+	l.addCamera(next, 1)
+}
+
+// GetOwnedCount returns the number of admitted cameras whose Owner is name.
+func (l *Load) GetOwnedCount(name string) int { return int(l.owned[name].CameraCount) }
+
+// GetCameraCount returns the number of admitted cameras that a capture node owns or still writes, or
+// whose current epoch includes a record node.
+func (l *Load) GetCameraCount(name string) int { return int(l.cameraCounts[name]) }
+
+// GetEpochCount returns the number of epochs whose nodeset includes a record node.
+func (l *Load) GetEpochCount(name string) int { return int(l.epochCounts[name]) }
+
+func (l *Load) addCamera(camera *cluster.Camera, sign int64) {
+	if camera == nil {
+		return
+	}
+	dependencies := map[string]bool{camera.Owner: true}
+	for _, epoch := range camera.Epochs {
+		for _, member := range epoch.Nodeset {
+			l.epochCounts.add(member, sign)
+			if epoch.Seal == nil && !epoch.Import {
+				dependencies[member], dependencies[epoch.Owner] = true, true
+			}
+		}
+	}
+	if camera.RemovedAt != 0 {
+		return
+	}
+	for name := range dependencies {
+		l.cameraCounts.add(name, sign)
+	}
+	demand := GetDemand(&camera.Spec)
+	l.Total = l.Total.Add(demand, sign)
+	l.owned[camera.Owner] = l.owned[camera.Owner].Add(demand, sign)
+	l.siteCounts.add(ownerKey{camera.Owner, camera.Spec.Site}, sign)
+	if camera.Standby != "" {
+		l.standbyCounts.add(ownerKey{camera.Owner, camera.Standby}, sign)
+		l.standbyCounts.add(ownerKey{name: camera.Standby}, sign)
+	}
+	l.addRecordLoad(camera, sign)
+}
+
+func (l *Load) addRecordLoad(camera *cluster.Camera, sign int64) {
+	epoch, _ := camera.GetLatestEpoch()
+	if camera.RemovedAt != 0 || epoch.Seal != nil {
+		return
+	}
+	bytes := sign * GetDemand(&camera.Spec).MainBytesPerSecond
+	for index, member := range epoch.Nodeset {
+		if index < CopyCount {
+			l.recordBytes.add(member, bytes)
+			l.pairBytes.add(ownerKey{epoch.Owner, member}, bytes)
+		} else {
+			l.spareBytes.add(ownerKey{epoch.Owner, member}, bytes)
+		}
+	}
+}
