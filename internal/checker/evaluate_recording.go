@@ -17,13 +17,13 @@ type hole struct {
 // evaluateRecording accounts for every frame that the camera captured during the run.
 func (e *evaluation) evaluateRecording(camera *cameraEvaluation) {
 	excess := excessTracker{evaluation: e, kind: RecordingLag, camera: camera.ID, limit: RecordingLagLimit}
-	nextSequence := camera.findSequence(0)
+	nextSequence := camera.findSequence(camera.CheckedFrom)
 	var previous *Segment
 	// After a segment without verified frames, which has its own violation, nextSequence is unknown.
 	isSequenceKnown := true
 	getRecordedUntil := func() time.Duration {
 		if previous == nil {
-			return 0
+			return camera.CheckedFrom
 		}
 		return previous.End
 	}
@@ -81,7 +81,7 @@ func (e *evaluation) evaluateSegmentTimes(camera *cameraEvaluation, segment *Seg
 
 func (e *evaluation) evaluateHole(camera *cameraEvaluation, h hole) {
 	missing := Interval{camera.getCaptureTime(h.firstSequence), camera.getCaptureTime(h.endSequence)}
-	if !missing.Overlaps(e.run) {
+	if !missing.Overlaps(Interval{camera.CheckedFrom, e.run.End}) {
 		return
 	}
 	causes, isCovered := findCauses(camera.observed.Gaps, h.recorded)

@@ -20,20 +20,24 @@ type CameraTruth struct {
 	ID       string
 	Priority cluster.Priority
 	Analyzed bool
-	// The main-stream frame with sequence n was captured at Origin + n/FPS.
-	Origin     time.Duration
-	FPS        int
-	GOP        time.Duration
-	Intrusions []Interval // in order
+	// CheckedFrom is zero unless the camera was admitted during the run.
+	CheckedFrom time.Duration
+	// The main-stream frame with sequence OriginSequence+n was captured at Origin + n/FPS. Origin is
+	// before the run.
+	OriginSequence uint64
+	Origin         time.Duration
+	FPS            int
+	GOP            time.Duration
+	Intrusions     []Interval // in order
 }
 
 func (c *CameraTruth) getCaptureTime(sequence uint64) time.Duration {
-	return c.Origin + time.Duration(sequence)*time.Second/time.Duration(c.FPS)
+	return c.Origin + time.Duration(sequence-c.OriginSequence)*time.Second/time.Duration(c.FPS)
 }
 
 // findSequence returns the first frame captured at or after t.
 func (c *CameraTruth) findSequence(t time.Duration) uint64 {
-	return uint64(max(0, ((t-c.Origin)*time.Duration(c.FPS)+time.Second-1)/time.Second))
+	return c.OriginSequence + uint64(max(0, ((t-c.Origin)*time.Duration(c.FPS)+time.Second-1)/time.Second))
 }
 
 // Fault is a timeline entry as it was performed.
@@ -103,6 +107,11 @@ func (list exemptions) overlaps(s scope, interval Interval) bool {
 // cameraFaultCauses has an entry for each fault that makes its cameras unhealthy.
 var cameraFaultCauses = map[scenario.Fault][]cluster.GapCause{
 	scenario.Vanish:          {cluster.CauseCameraUnreachable, cluster.CauseCameraStalled},
+	scenario.Disconnect:      {cluster.CauseCameraUnreachable},
+	scenario.Reboot:          {cluster.CauseCameraUnreachable},
+	scenario.FreezeVideo:     {cluster.CauseCameraStalled},
+	scenario.PacketLoss:      {cluster.CauseCorruptStream},
+	scenario.EndlessFrame:    {cluster.CauseCorruptStream, cluster.CauseCameraStalled},
 	scenario.Flap:            {cluster.CauseCameraUnreachable},
 	scenario.HangHandshake:   {cluster.CauseCameraUnreachable, cluster.CauseCameraStalled},
 	scenario.Freeze:          {cluster.CauseCameraStalled},
@@ -121,6 +130,9 @@ var clusterCauses = []cluster.GapCause{cluster.CauseCaptureFailover, cluster.Cau
 // control node or gateway exempts no camera, and neither does a drain or a graceful restart.
 func listExemptions(faults []Fault, camera *CameraTruth, tenures []Tenure) exemptions {
 	var list exemptions
+	if camera.CheckedFrom > 0 {
+		list = append(list, exemption{Interval: Interval{0, camera.CheckedFrom}, scope: scopeLag | scopeAnalysis, fault: &Fault{}})
+	}
 	for index := range faults {
 		fault := &faults[index]
 		addExemption := func(start, end time.Duration, s scope, causes []cluster.GapCause) {

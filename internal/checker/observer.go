@@ -47,8 +47,10 @@ type Config struct {
 	Start, ClusterStart time.Time
 	Duration            time.Duration
 	Retention           time.Duration
-	// ConsumerCount clients follow the alerts of the whole cluster. One roaming client is added.
+	// ConsumerCount clients follow the alerts of the whole cluster.
 	ConsumerCount int
+	// HasRoamingConsumer adds a client that keeps disconnecting and resuming on another gateway.
+	HasRoamingConsumer bool
 	// ListsAlerts makes this observer query the stored alerts. One observer of a run must do so.
 	ListsAlerts bool
 	// RecheckTimes are the times, in ascending order, at which stored segments are verified again.
@@ -100,8 +102,10 @@ func (o *Observer) Run(ctx context.Context) (*Observations, error) {
 	for _, client := range clients[:min(liveGatewayCount, len(clients))] {
 		startTask(func(ctx context.Context) error { return o.followLiveEvents(ctx, client) })
 	}
-	consumers := make([]ConsumerObservation, o.config.ConsumerCount+1)
-	consumers[o.config.ConsumerCount].Roaming = true
+	consumers := make([]ConsumerObservation, o.config.ConsumerCount)
+	if o.config.HasRoamingConsumer {
+		consumers = append(consumers, ConsumerObservation{Roaming: true})
+	}
 	for index := range consumers {
 		startTask(func(ctx context.Context) error { return o.consumeAlerts(ctx, index, &consumers[index]) })
 	}

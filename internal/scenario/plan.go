@@ -13,6 +13,7 @@ import (
 
 const (
 	camerasPerSite = 50
+	minBitrateMbps = 0.01
 	// chaosTail is how long a run without a duration continues after its last random fault.
 	chaosTail = 15 * time.Second
 )
@@ -43,7 +44,6 @@ type Node struct {
 type Camera struct {
 	ID          string
 	Site        string
-	Seed        uint64
 	BitrateMbps float64
 	Class       Class
 }
@@ -100,9 +100,9 @@ func GenerateCameras(s Scenario, prefix string, count int) []Camera {
 	for index, class := range classes {
 		bitrate := class.BitrateMbps * (1 + class.BitrateVariation*(2*random.Float64()-1))
 		cameras[index] = Camera{
-			ID:   fmt.Sprintf("%s-%05d", prefix, index),
-			Site: fmt.Sprintf("site-%03d", index/camerasPerSite),
-			Seed: random.Uint64(), BitrateMbps: math.Round(bitrate*1000) / 1000, Class: class,
+			ID:          fmt.Sprintf("%s-%05d", prefix, index),
+			Site:        fmt.Sprintf("site-%03d", index/camerasPerSite),
+			BitrateMbps: max(minBitrateMbps, math.Round(bitrate*1000)/1000), Class: class,
 		}
 	}
 	return cameras
@@ -142,7 +142,7 @@ func drawChaos(s Scenario) []Entry {
 		entry.Name = fmt.Sprintf("%03d-%s", index, cmp.Or(entry.Name, string(entry.Fault)))
 		entry.At = at
 		entry.Duration = time.Duration(float64(entry.Duration) * (0.5 + random.Float64())).Round(time.Millisecond)
-		entries[index], at = entry, entry.End()+s.Chaos.Interval
+		entries[index], at = entry, entry.End()+entry.Cooldown+s.Chaos.Interval
 	}
 	return entries
 }
@@ -161,6 +161,11 @@ func (p *Plan) addSteps(entries []Entry) {
 		step := Step{Entry: entry, Seed: random.Uint64()}
 		if entry.Fault.Category() == CategoryCamera {
 			step.CameraIndexes, order = p.selectCameras(entry.Cameras, order)
+		}
+		if entry.Fault == Vanish {
+			for _, index := range step.CameraIndexes {
+				p.Cameras[index].Class.Behavior.DedicatedPort = true // so that it can drop SYN packets
+			}
 		}
 		p.Steps = append(p.Steps, step)
 	}

@@ -15,6 +15,7 @@ import (
 	"go.yaml.in/yaml/v4"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/simulator"
 )
 
 // Scenario is the contents of a scenario file. docs/scenarios.md describes every field.
@@ -60,7 +61,8 @@ type Class struct {
 	Name        string  `yaml:"name"`
 	Share       float64 `yaml:"share"`
 	BitrateMbps float64 `yaml:"bitrate_mbps"`
-	// BitrateVariation spreads the cameras' bitrates uniformly by this fraction in each direction.
+	// BitrateVariation is the fraction, in each direction, by which the bitrate differs between
+	// cameras and from one second to the next.
 	BitrateVariation float64          `yaml:"bitrate_variation"`
 	SubBitrateMbps   float64          `yaml:"sub_bitrate_mbps"`
 	FPS              int              `yaml:"fps"`
@@ -72,8 +74,8 @@ type Class struct {
 	IntrusionDuration time.Duration `yaml:"intrusion_duration"`
 	// RecordOnly admits the cameras without a substream, and so without analysis.
 	RecordOnly bool `yaml:"record_only"`
-	// PacketWrites makes the cameras write one RTP packet at a time.
-	PacketWrites bool `yaml:"packet_writes"`
+	// Behavior holds the permanent deviations of the camera model.
+	Behavior simulator.Behavior `yaml:"behavior"`
 }
 
 // Readers describes the API clients that run for the whole scenario.

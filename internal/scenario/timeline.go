@@ -15,13 +15,15 @@ type Entry struct {
 	Duration time.Duration  `yaml:"duration"`
 	Cameras  CameraSelector `yaml:"cameras"`
 	Nodes    NodeSelector   `yaml:"nodes"`
+	// Cooldown adds to Chaos.Interval after this fault.
+	Cooldown time.Duration `yaml:"cooldown"`
 
 	// External leaves the fault to another program in an attached run, which may be early or late by
 	// Tolerance. A local run performs the fault itself.
 	External  bool          `yaml:"external"`
 	Tolerance time.Duration `yaml:"tolerance"`
 
-	Factor    float64       `yaml:"factor"`     // burst, trickle, bitrate_increase, slow_detector
+	Factor    float64       `yaml:"factor"`     // camera faults, slow_detector
 	Count     int           `yaml:"count"`      // reader faults, offer_cameras, flip_bit
 	Spread    time.Duration `yaml:"spread"`     // camera faults end uniformly within this time
 	Step      time.Duration `yaml:"step"`       // camera_clock_step, clock_step
@@ -89,7 +91,13 @@ type Fault string
 // Faults. docs/scenarios.md describes each.
 const (
 	Vanish          Fault = "vanish"
+	Disconnect      Fault = "disconnect"
+	Reboot          Fault = "reboot"
 	Freeze          Fault = "freeze"
+	FreezeVideo     Fault = "freeze_video"
+	PacketLoss      Fault = "packet_loss"
+	EndlessFrame    Fault = "endless_frame"
+	Resolution      Fault = "resolution"
 	Burst           Fault = "burst"
 	Trickle         Fault = "trickle"
 	Flap            Fault = "flap"
@@ -151,7 +159,8 @@ var categories = map[Fault]Category{
 	Vanish: CategoryCamera, Freeze: CategoryCamera, Burst: CategoryCamera, Trickle: CategoryCamera,
 	Flap: CategoryCamera, HangHandshake: CategoryCamera, Malformed: CategoryCamera, ResendOld: CategoryCamera,
 	CameraClockStep: CategoryCamera, Backlog: CategoryCamera, RejectAuth: CategoryCamera,
-	BitrateIncrease: CategoryCamera, Intrusion: CategoryCamera,
+	BitrateIncrease: CategoryCamera, Intrusion: CategoryCamera, Disconnect: CategoryCamera, Reboot: CategoryCamera,
+	FreezeVideo: CategoryCamera, PacketLoss: CategoryCamera, EndlessFrame: CategoryCamera, Resolution: CategoryCamera,
 
 	Kill: CategoryProcess, Terminate: CategoryProcess, Pause: CategoryProcess, PowerLoss: CategoryProcess,
 	OldDisk: CategoryProcess, EmptyDisk: CategoryProcess, RollingRestart: CategoryProcess, ColdRestart: CategoryProcess,
@@ -175,8 +184,6 @@ func (f Fault) TargetsNodes() bool {
 	return f.Category() != CategoryCamera && f.Category() != CategoryClient
 }
 
-var defaultFactors = map[Fault]float64{Burst: 10, Trickle: 0.1, BitrateIncrease: 1.5, SlowDetector: 20}
-
 // getRequiredRole returns the only role that the entry can act on, or "" when any role will do.
 func (e Entry) getRequiredRole() cluster.Role {
 	switch {
@@ -193,7 +200,9 @@ func (e Entry) getRequiredRole() cluster.Role {
 }
 
 func (e *Entry) setDefaults() {
-	setDefault(&e.Factor, defaultFactors[e.Fault])
+	if e.Fault == SlowDetector {
+		setDefault(&e.Factor, 20)
+	}
 	setDefault(&e.Count, 1)
 	setDefault(&e.Step, time.Minute)
 	setDefault(&e.SyncDelay, 2*time.Second)

@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/simulator"
 )
 
 const (
@@ -110,15 +111,18 @@ func checkCluster(l *errorList, c Cluster) {
 
 func checkClass(l *errorList, prefix string, c Class) {
 	checkRange(l, prefix+"share", c.Share, 0, 1e6)
-	checkRange(l, prefix+"bitrate_mbps", c.BitrateMbps, 0.01, 64)
+	checkRange(l, prefix+"bitrate_mbps", c.BitrateMbps, minBitrateMbps, 64)
 	checkRange(l, prefix+"bitrate_variation", c.BitrateVariation, 0, 0.9)
-	checkRange(l, prefix+"sub_bitrate_mbps", c.SubBitrateMbps, 0.01, 16)
+	checkRange(l, prefix+"sub_bitrate_mbps", c.SubBitrateMbps, minBitrateMbps, 16)
 	checkRange(l, prefix+"fps", c.FPS, 5, 60)
 	checkRange(l, prefix+"gop", c.GOP, 200*time.Millisecond, time.Minute)
 	checkRange(l, prefix+"keyframe_ratio", c.KeyframeRatio, 1, 100)
 	checkChoice(l, prefix+"priority", c.Priority, cluster.PriorityNormal, cluster.PriorityHigh, cluster.PriorityCritical)
 	checkRange(l, prefix+"intrusion_duration", c.IntrusionDuration, 400*time.Millisecond, time.Hour)
-	checkRange(l, prefix+"intrusion_interval", c.IntrusionInterval, c.IntrusionDuration, maxDuration)
+	checkRange(l, prefix+"intrusion_interval", c.IntrusionInterval, c.IntrusionDuration+simulator.MinIntrusionGap, maxDuration)
+	if err := (simulator.CameraConfig{ID: "example", Behavior: c.Behavior}).Validate(); err != nil {
+		l.addf("%sbehavior: %w", prefix, err)
+	}
 }
 
 func checkEntry(l *errorList, prefix string, e Entry, classNames []string) {
@@ -132,6 +136,7 @@ func checkEntry(l *errorList, prefix string, e Entry, classNames []string) {
 	e.setDefaults()
 	checkRange(l, prefix+"at", e.At, 0, maxDuration)
 	checkRange(l, prefix+"duration", e.Duration, 0, maxDuration)
+	checkRange(l, prefix+"cooldown", e.Cooldown, 0, time.Hour)
 	checkRange(l, prefix+"spread", e.Spread, 0, time.Hour)
 	checkRange(l, prefix+"tolerance", e.Tolerance, 0, time.Minute)
 	checkRange(l, prefix+"factor", e.Factor, 0, 100)

@@ -1,0 +1,44 @@
+description: >
+  The reference load on the reference layout, for an attached run. Steady state; F1, F2 and F3 in
+  turn; all three together; then four machine failures, which the operator performs.
+seed: 1
+duration: 360s
+cluster:
+  retention: 80s
+  machines:
+    - {count: 3, roles: [control, gateway]}
+    - {count: 27, roles: [capture]}
+    - {count: 80, roles: [record]}
+    - {count: 50, roles: [detect]}
+  arguments:
+    detect: [--workers=4]
+cameras:
+  count: 6000
+readers:
+  alert_consumers: 200
+  playbacks: 500
+timeline:
+  - {name: steady, at: 0s, duration: 25s, fault: observe}
+  - {name: F1, at: 30s, duration: 15s, fault: vanish, cameras: {share: 0.1334}, spread: 2s}
+  - {name: F2, at: 60s, duration: 20s, fault: slow_disk, nodes: {select: busiest_disk}}
+  - {name: F3, at: 95s, duration: 20s, fault: freeze, cameras: {share: 0.01}}
+  - {name: F3-slow, at: 95s, duration: 20s, fault: slow_detector, factor: 20}
+  - {name: F3-hung, at: 100s, duration: 15s, fault: hang_detector}
+  - {name: together, at: 130s, duration: 35s, fault: observe}
+  - {name: all-F1, at: 130s, duration: 15s, fault: vanish, cameras: {share: 0.1334}, spread: 2s}
+  - {name: all-F2, at: 140s, duration: 20s, fault: slow_disk, nodes: {select: busiest_disk}}
+  - {name: all-F3, at: 140s, duration: 20s, fault: freeze, cameras: {share: 0.01}}
+  - {name: all-F3-slow, at: 140s, duration: 20s, fault: slow_detector, factor: 20}
+  - {name: all-F3-hung, at: 145s, duration: 15s, fault: hang_detector}
+  - {name: record-power-loss, at: 190s, duration: 20s, fault: power_loss, nodes: {role: record, whole_machine: true}, external: true}
+  - {name: capture-kill, at: 230s, duration: 20s, fault: kill, nodes: {role: capture, whole_machine: true}, external: true}
+  - {name: detect-pause, at: 270s, duration: 20s, fault: pause, nodes: {role: detect, whole_machine: true}, external: true}
+  - {name: leader-partition, at: 310s, duration: 20s, fault: partition, nodes: {select: control_leader, whole_machine: true}, external: true}
+targets:
+  - {measure: onset_to_alert_ms.max, during: together, max: 1000}
+  - {measure: onset_to_alert_ms.p99, during: together, max: 400}
+  - {measure: recording_lag_ms.max, during: together, max: 2000}
+  - {measure: resume_ms.max, during: all-F1, max: 3000}
+  - {measure: rss_growth_mib, during: F2, max: 128}
+  - {measure: failover_gap_ms.max, during: capture-kill, max: 4000}
+  - {measure: startup_ms, max: 15000}
