@@ -19,6 +19,8 @@ type CameraSpec struct {
 	Detector    string            `json:"detector,omitempty" doc:"motion (default), inference or synthetic."`
 	Zones       []Zone            `json:"zones" required:"false" doc:"Polygons of [x, y] in 0..1. An empty list is the whole frame."`
 	Detection   *DetectionOptions `json:"detection,omitempty"`
+	// TLSFingerprint pins a self-signed certificate.
+	TLSFingerprint string `json:"tls_fingerprint,omitempty" doc:"Hex SHA-256 of an rtsps camera's certificate. Without it the certificate must be trusted by the system."`
 }
 
 // Zone is a polygon of [x, y] points in 0..1.
@@ -110,4 +112,18 @@ type CameraResult struct {
 	Outcome string `json:"outcome" enum:"created,updated,unchanged,failed"`
 	// Problem is what PUT /cameras/{id} would have replied. It is set when Outcome is failed.
 	Problem *Problem `json:"problem,omitempty"`
+}
+
+// ProbeResult describes one stream of a camera, or says why it does not work.
+type ProbeResult struct {
+	Stream  string  `json:"stream" enum:"main,sub"`
+	URL     string  `json:"url"`
+	Node    string  `json:"node" doc:"The capture node that connected."`
+	OK      bool    `json:"ok"`
+	Cause   string  `json:"cause,omitempty"`
+	Message string  `json:"message,omitempty"`
+	Codec   string  `json:"codec,omitempty"`
+	Width   int     `json:"width,omitempty"`
+	Height  int     `json:"height,omitempty"`
+	FPS     float64 `json:"fps,omitempty"`
 }

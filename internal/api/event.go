@@ -35,7 +35,7 @@ type Alert struct {
 	Zone        int           `json:"zone" doc:"Index in the camera's zones."`
 	Box         [4]float64    `json:"box" doc:"x, y, width and height in 0..1."`
 	Confidence  float64       `json:"confidence"`
-	SnapshotURL string        `json:"snapshot_url" doc:"Path of the JPEG snapshot."`
+	SnapshotURL string        `json:"snapshot_url,omitempty" doc:"Path of the JPEG snapshot, if there is one."`
 	State       string        `json:"state" enum:"open,acknowledged,resolved"`
 	Updates     []AlertUpdate `json:"updates,omitempty" doc:"Oldest first."`
 }

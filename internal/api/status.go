@@ -16,7 +16,20 @@ type Status struct {
 	IngestMbps        float64      `json:"ingest_mbps"`
 	DetectionFPS      float64      `json:"detection_fps"`
 	Storage           Storage      `json:"storage"`
-	Nodes             []Node       `json:"nodes"`
+	// SamplingFPS is the analysis rate of a camera with normal priority. It is below 5 under overload.
+	SamplingFPS float64    `json:"sampling_fps"`
+	Resources   []Resource `json:"resources"`
+	Nodes       []Node     `json:"nodes"`
+}
+
+// Resource is what admission has reserved of one resource.
+type Resource struct {
+	Name      string  `json:"name"`
+	Unit      string  `json:"unit"`
+	Reserved  float64 `json:"reserved"`
+	Limit     float64 `json:"limit"`
+	Unlimited bool    `json:"unlimited"`
+	HasSlack  bool    `json:"has_slack" doc:"The limit leaves room for the failure of any one machine."`
 }
 
 // CameraCounts counts the admitted cameras that the caller may see.

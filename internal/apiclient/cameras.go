@@ -43,3 +43,15 @@ func (c *Client) ListCameras(ctx context.Context) ([]api.Camera, error) {
 func (c *Client) RemoveCamera(ctx context.Context, id string) error {
 	return c.Call(ctx, http.MethodDelete, BuildPath("cameras", id), nil, nil, nil)
 }
+
+// ProbeCamera connects to the streams of an admitted camera from a capture node.
+func (c *Client) ProbeCamera(ctx context.Context, id string) ([]api.ProbeResult, error) {
+	page, err := Fetch[api.Page[api.ProbeResult]](ctx, c, http.MethodPost, BuildPath("cameras", id, "probe"), nil, nil)
+	return page.Items, err
+}
+
+// ProbeSpec is ProbeCamera for a camera that is not admitted.
+func (c *Client) ProbeSpec(ctx context.Context, spec api.CameraSpec) ([]api.ProbeResult, error) {
+	page, err := Fetch[api.Page[api.ProbeResult]](ctx, c, http.MethodPost, "/probe", nil, spec)
+	return page.Items, err
+}

@@ -1,0 +1,78 @@
+package api
+
+import "time"
+
+// SignIn is the body of POST /session. It has either Token, or Username and Password.
+type SignIn struct {
+	Username string `json:"username,omitempty" maxLength:"128"`
+	Password string `json:"password,omitempty" maxLength:"1024"`
+	Token    string `json:"token,omitempty" maxLength:"1024"`
+}
+
+// Session describes the caller.
+type Session struct {
+	Name  string   `json:"name" doc:"The caller's name in the audit log."`
+	User  string   `json:"user,omitempty" doc:"Absent for a token that belongs to no user."`
+	Role  string   `json:"role" enum:"viewer,operator,admin"`
+	Sites []string `json:"sites" doc:"An empty list means every site."`
+}
+
+// PasswordChange is the body of PUT /session/password.
+type PasswordChange struct {
+	CurrentPassword string `json:"current_password" maxLength:"1024"`
+	NewPassword     string `json:"new_password" minLength:"8" maxLength:"1024"`
+}
+
+// UserSpec is the body of PUT /users/{name}.
+type UserSpec struct {
+	Role     string   `json:"role" enum:"viewer,operator,admin"`
+	Sites    []string `json:"sites,omitempty" maxItems:"250" doc:"Without sites, the user has every site."`
+	Password *string  `json:"password,omitempty" maxLength:"1024" doc:"At least 8 characters. Omit it to keep the current one. An empty one allows tokens only."`
+}
+
+// User is a person or a service account.
+type User struct {
+	Name        string    `json:"name"`
+	Role        string    `json:"role"`
+	Sites       []string  `json:"sites" doc:"An empty list means every site."`
+	HasPassword bool      `json:"has_password"`
+	CreatedAt   time.Time `json:"created_at"`
+}
+
+// TokenRequest is the body of POST /tokens.
+type TokenRequest struct {
+	Name       string   `json:"name" minLength:"1" maxLength:"128" doc:"What the token is for."`
+	User       string   `json:"user,omitempty" maxLength:"128" doc:"The token acts as this user and never has more access."`
+	Role       string   `json:"role,omitempty" enum:"viewer,operator,admin" doc:"Default: the user's. Required without user."`
+	Sites      []string `json:"sites,omitempty" maxItems:"250" doc:"Default: the user's, or every site without user."`
+	TTLSeconds int64    `json:"ttl_seconds,omitempty" minimum:"1" maximum:"315360000" doc:"Default: the token does not expire."`
+}
+
+// Token describes an API token.
+type Token struct {
+	ID        string     `json:"id"`
+	Name      string     `json:"name"`
+	User      string     `json:"user,omitempty"`
+	Role      string     `json:"role"`
+	Sites     []string   `json:"sites" doc:"An empty list means every site."`
+	CreatedBy string     `json:"created_by"`
+	CreatedAt time.Time  `json:"created_at"`
+	ExpiresAt *time.Time `json:"expires_at"`
+	Token     string     `json:"token,omitempty" doc:"The secret. Only the reply to POST /tokens has it."`
+}
+
+// AuditEntry records who viewed, exported or changed what, or was refused.
+type AuditEntry struct {
+	ID      string    `json:"id"`
+	Time    time.Time `json:"time"`
+	User    string    `json:"user"`
+	TokenID string    `json:"token_id,omitempty"`
+	ViaLink bool      `json:"via_link,omitempty" doc:"The caller used a link that the user had signed."`
+	Address string    `json:"address" doc:"The caller's IP address."`
+	Gateway string    `json:"gateway"`
+	Action  string    `json:"action" doc:"The operation ID."`
+	Path    string    `json:"path"`
+	Camera  string    `json:"camera,omitempty"`
+	Status  int       `json:"status" doc:"The HTTP status of the reply."`
+	Detail  string    `json:"detail,omitempty"`
+}

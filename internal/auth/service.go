@@ -1,0 +1,104 @@
+package auth
+
+import (
+	"context"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"time"
+)
+
+const (
+	documentVersion = 1
+
+	userKind           = "user"
+	tokenKind          = "token"
+	revokedSessionKind = "revoked_session"
+)
+
+// Documents is the replicated store of users and tokens. Reads come from a local cache.
+type Documents interface {
+	// Get returns a document and its revision, which is zero when the document does not exist.
+	Get(kind, key string) (value []byte, revision int64)
+	// ListKeys returns the keys of a kind, in order.
+	ListKeys(kind string) []string
+	// Put fails unless the document still has expectedRevision.
+	Put(ctx context.Context, kind, key string, value []byte, expectedRevision int64) error
+	Delete(ctx context.Context, kind, key string) error
+}
+
+// Options configures a Service.
+type Options struct {
+	Documents Documents
+	// ClusterSecret is the same on every gateway. The signing key is derived from it.
+	ClusterSecret []byte
+	// BootstrapTokenHash is the SHA-256 of the admin token that was created with the cluster.
+	BootstrapTokenHash []byte
+	Now                func() time.Time
+}
+
+// Service authenticates callers and manages users and tokens. It is safe for concurrent use.
+type Service struct {
+	documents          Documents
+	signingKey         []byte
+	bootstrapTokenHash []byte
+	now                func() time.Time
+	hasher             passwordHasher
+	throttle           *loginThrottle
+}
+
+// NewService returns a service.
+func NewService(options Options) (*Service, error) {
+	if len(options.ClusterSecret) < sha256.Size {
+		return nil, fmt.Errorf("cluster secret has %d bytes: at least %d are required", len(options.ClusterSecret), sha256.Size)
+	}
+	signingKey, err := hkdf.Key(sha256.New, options.ClusterSecret, nil, "faircam api signatures", sha256.Size)
+	if err != nil {
+		return nil, err
+	}
+	return &Service{
+		documents: options.Documents, signingKey: signingKey, bootstrapTokenHash: options.BootstrapTokenHash,
+		now: options.Now, hasher: newPasswordHasher(), throttle: newLoginThrottle(),
+	}, nil
+}
+
+type envelope[T any] struct {
+	Version int
+	Value   T
+}
+
+// loadDocument treats a document of an unknown version as absent, so it grants nothing.
+func loadDocument[T any](documents Documents, kind, key string) (value T, revision int64, found bool) {
+	data, revision := documents.Get(kind, key)
+	var stored envelope[T]
+	if revision == 0 || json.Unmarshal(data, &stored) != nil || stored.Version != documentVersion {
+		return value, revision, false
+	}
+	return stored.Value, revision, true
+}
+
+func listDocuments[T any](documents Documents, kind string) []T {
+	var values []T
+	for _, key := range documents.ListKeys(kind) {
+		if value, _, found := loadDocument[T](documents, kind, key); found {
+			values = append(values, value)
+		}
+	}
+	return values
+}
+
+func storeDocument[T any](ctx context.Context, documents Documents, kind, key string, value T, expectedRevision int64) error {
+	data, err := json.Marshal(envelope[T]{Version: documentVersion, Value: value})
+	if err != nil {
+		return err
+	}
+	return documents.Put(ctx, kind, key, data, expectedRevision)
+}
+
+func (s *Service) checkCount(kind string, limit int) error {
+	if len(s.documents.ListKeys(kind)) >= limit {
+		return fmt.Errorf("%w: the cluster has %d %ss: delete some first", ErrLimitReached, limit, kind)
+	}
+	return nil
+}

@@ -1,0 +1,79 @@
+package monitor
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/controlplane"
+)
+
+type problemKey struct {
+	kind, node string
+}
+
+// listProblems returns the leader's warnings and those that follow from the nodes' reports, with
+// one problem for each kind and node.
+func listProblems(warnings []controlplane.Warning, status api.Status) []api.Health {
+	var problems []api.Health
+	addProblem := func(kind, node, message string) {
+		problems = append(problems, api.Health{Time: status.Time, Kind: kind, Node: node, Message: message})
+	}
+	for _, warning := range warnings {
+		addProblem(warning.Code, warning.Node, warning.Message)
+	}
+	for _, node := range status.Nodes {
+		if node.Record != nil && node.Record.Slow {
+			addProblem("slow_disk", node.Name, fmt.Sprintf("writes avoid record node %s, whose fsync takes %.0f ms: check its disks and network",
+				node.Name, node.Record.SyncLatencyMS))
+		}
+		if node.Record != nil && len(node.Record.Alarms) > 0 {
+			addProblem("storage_alarm", node.Name, node.Name+": "+strings.Join(node.Record.Alarms, "; "))
+		}
+		if node.Detect != nil && node.Detect.Slow {
+			addProblem("slow_detector", node.Name, fmt.Sprintf("frames avoid detect node %s, which is slow or hung: check or restart it", node.Name))
+		}
+	}
+	if status.SamplingFPS < cluster.MaxSamplingFPS {
+		addProblem("detection_overload", "", fmt.Sprintf("cameras of normal priority are sampled at %.1f fps: add detect nodes", status.SamplingFPS))
+	}
+	return mergeProblems(problems, nil)
+}
+
+// mergeProblems returns a new list with the first problem of each kind and node.
+func mergeProblems(first, second []api.Health) []api.Health {
+	merged, indexes := []api.Health{}, map[problemKey]int{}
+	for _, problem := range slices.Concat(first, second) {
+		findOrAppend(&merged, indexes, problemKey{problem.Kind, problem.Node}, problem)
+	}
+	return merged
+}
+
+// reconcileProblems returns the problems that began or ended. It gives each problem in current that
+// continues the time at which it began.
+func reconcileProblems(previous, current []api.Health, now time.Time) []api.Health {
+	startTimes := map[problemKey]time.Time{}
+	for _, problem := range previous {
+		startTimes[problemKey{problem.Kind, problem.Node}] = problem.Time
+	}
+	var changes []api.Health
+	for index, problem := range current {
+		key := problemKey{problem.Kind, problem.Node}
+		if startTime, continues := startTimes[key]; continues {
+			current[index].Time = startTime
+		} else {
+			changes = append(changes, problem)
+		}
+		delete(startTimes, key)
+	}
+	for _, problem := range previous {
+		if _, ended := startTimes[problemKey{problem.Kind, problem.Node}]; ended {
+			problem.Time, problem.Healthy, problem.Message = now, true, "ended: "+problem.Message
+			changes = append(changes, problem)
+		}
+	}
+	return changes
+}
