@@ -175,13 +175,16 @@ func (d *disk) hasTimedOut() bool {
 func (d *disk) recordFailure(err error, now time.Time) {
 	if d.lastError == nil {
 		d.failingSince = now
+		time.AfterFunc(d.store.options.DiskFailureTimeout, d.store.lossSignal.notify)
 	}
 	d.lastError, d.refuseUntil, d.avoidUntil = err, now.Add(failureBackoff), now.Add(slowDiskPenalty)
 	d.counters.WriteErrors++
 }
 
 func (d *disk) reportCorruption(message string, attributes ...any) {
-	d.updateCounters(func(counters *Counters) { counters.Corruptions++ })
+	d.updateCounters(func(counters *Counters) {
+		counters.Corruptions, counters.LastCorruptionAt = counters.Corruptions+1, time.Now()
+	})
 	d.logError(message, attributes...)
 	d.store.lossSignal.notify()
 }

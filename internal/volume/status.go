@@ -18,7 +18,8 @@ type Counters struct {
 	WriteErrors                   int64
 	ReadBytes, ScrubbedBytes      int64
 	// Corruptions counts checksum mismatches, read errors and missing files.
-	Corruptions int64
+	Corruptions      int64
+	LastCorruptionAt time.Time
 	// ExpiredBytes were deleted with the cause expired, and EvictedBytes with the cause disk_full.
 	ExpiredBytes, EvictedBytes int64
 }
@@ -28,6 +29,8 @@ type DiskStatus struct {
 	Counters
 	Directory string
 	UsedBytes int64
+	// LimitBytes is the quota, or what the file system has room for if that is less.
+	LimitBytes int64
 	// CapacityBytes is how much video the disk is certain to keep: its limit without the headroom and
 	// without the one volume that retention deletes at a time.
 	CapacityBytes int64
@@ -60,7 +63,7 @@ func (s *Store) GetStatus() []DiskStatus {
 
 func (d *disk) getStatus(now time.Time) DiskStatus {
 	status := DiskStatus{
-		Counters: d.counters, Directory: d.directory, UsedBytes: d.usedBytes,
+		Counters: d.counters, Directory: d.directory, UsedBytes: d.usedBytes, LimitBytes: d.spaceLimit,
 		CapacityBytes: max(d.spaceLimit-(headroomVolumes+1)*d.volumeSize, 0),
 		QueuedBytes:   d.liveWriter.queuedBytes + d.repairWriter.queuedBytes,
 		VolumeCount:   len(d.volumes), CommitLatency: d.liveWriter.getRecentCommitTime(now), Failure: d.lastError,

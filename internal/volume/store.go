@@ -121,5 +121,5 @@ func (s *Store) Close() error {
 	return failure
 }
 
-// Losses receives a value after segments have been found corrupt, unreadable or missing.
+// Losses receives a value when segments may have left GetInventory for a reason other than retention.
 func (s *Store) Losses() <-chan struct{} { return s.lossSignal }
