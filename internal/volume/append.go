@@ -139,10 +139,12 @@ func (s *Store) selectDisk(now time.Time, isEligible func(*disk, time.Time) bool
 		}
 	}
 	if selected != nil {
+		selected.routingPass += 1 / float64(max(selected.spaceLimit, selected.quota/volumesPerQuota))
 		for _, d := range s.disks {
-			d.routingPass = max(d.routingPass, selected.routingPass) // An avoided disk earns no credit.
+			if !isEligible(d, now) {
+				d.routingPass = selected.routingPass // An avoided disk earns no credit.
+			}
 		}
-		selected.routingPass += 1 / float64(max(selected.spaceLimit, 1))
 	}
 	return selected
 }

@@ -12,6 +12,10 @@ import (
 
 const (
 	preallocationStep = 64 << 20
+	// On a new disk, volumes grow with the space used. If the file system fills far below the quota,
+	// deleting the oldest volume then takes only a small part of the video.
+	firstVolumeSize     = 8 << 20
+	volumesPerUsedSpace = 8
 	// maxVolumeSegments bounds the entries that an open volume keeps in memory.
 	maxVolumeSegments = 1 << 16
 	// A volume is closed after this fraction of the retention, or after maxVolumeAge.
@@ -28,10 +32,10 @@ type appender struct {
 	// file system where deleting frees no space.
 	isOutOfSpace bool
 
-	volume              *volume // nil between volumes
-	file                vfs.File
-	openedAt            time.Time
-	size, allocatedSize int64
+	volume                          *volume // nil between volumes
+	file                            vfs.File
+	openedAt                        time.Time
+	size, allocatedSize, targetSize int64
 }
 
 // commit makes the writes durable and then adds them to the index.
@@ -51,7 +55,7 @@ func (a *appender) commit(writes []*write) error {
 func (a *appender) writeBatch(writes []*write) (err error) {
 	defer func() {
 		// After a failed write or sync the file's state is unknown, so the volume is retired.
-		if err != nil || a.size >= a.disk.volumeSize {
+		if err != nil || a.size >= a.targetSize {
 			a.closeVolume()
 		}
 	}()
@@ -95,6 +99,7 @@ func (a *appender) createVolume() error {
 	d, s := a.disk, a.disk.store
 	s.mutex.Lock()
 	d.volumeCounter++
+	a.targetSize = min(d.getFullVolumeSize(), max(vfs.RoundUp(d.usedBytes/volumesPerUsedSpace), firstVolumeSize))
 	v := &volume{disk: d, id: uint64(d.volumeCounter)<<32 | uint64(rand.Uint32())}
 	s.mutex.Unlock()
 	file, err := d.fs.Open(v.getPath(volumeSuffix), vfs.Create|vfs.Direct)
@@ -113,7 +118,7 @@ func (a *appender) preallocate(requiredSize int64) error {
 	if requiredSize <= a.allocatedSize {
 		return nil
 	}
-	newSize := max(requiredSize, min(a.allocatedSize+preallocationStep, a.disk.volumeSize))
+	newSize := max(requiredSize, min(a.allocatedSize+preallocationStep, a.targetSize))
 	if !a.reserveSpace(newSize) {
 		if a.disk.reclaimSpace(newSize - a.allocatedSize); !a.reserveSpace(newSize) {
 			return ErrDiskFull

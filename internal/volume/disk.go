@@ -44,9 +44,9 @@ type disk struct {
 	catalogFrameCount int
 	closeError        error
 
-	// Store.mutex guards the remaining fields. quota and volumeSize are constant once started is set.
-	started           bool
-	quota, volumeSize int64
+	// Store.mutex guards the remaining fields.
+	started bool
+	quota   int64
 	// spaceLimit is below quota while the file system has less space than the quota allows.
 	spaceLimit     int64
 	isShortOfSpace bool
@@ -79,7 +79,6 @@ func (d *disk) start(space vfs.Space) {
 		d.quota = max((d.usedBytes+space.AvailableBytes)/100*defaultQuotaPercent, MinDiskQuota)
 	}
 	d.spaceLimit = min(d.quota, d.usedBytes+space.AvailableBytes)
-	d.volumeSize = vfs.RoundUp(min(max(d.spaceLimit, MinDiskQuota)/volumesPerQuota, maxVolumeSize))
 	d.started = true
 	d.indexerSignal.notify()
 	s.goroutines.Go(func() {
@@ -90,6 +89,11 @@ func (d *disk) start(space vfs.Space) {
 		tasks.Wait()
 		d.closeError = d.indexVolumes()
 	})
+}
+
+// getFullVolumeSize returns the size of a volume on the filled disk. The caller holds Store.mutex.
+func (d *disk) getFullVolumeSize() int64 {
+	return vfs.RoundUp(min(max(d.spaceLimit, MinDiskQuota)/volumesPerQuota, maxVolumeSize))
 }
 
 func (d *disk) runIndexer() {

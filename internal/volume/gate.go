@@ -46,7 +46,7 @@ func newGate(policy fairqueue.Policy, isLiveBehind func() bool) *gate {
 	config := fairqueue.Config{Policy: policy, Quantum: 2 * seekCost, Flow: fairqueue.FlowConfig{MaxItems: maxWaitersPerCamera}}
 	g := &gate{
 		isLiveBehind: isLiveBehind,
-		classes:      fairqueue.NewScheduler[struct{}](fairqueue.Config{Quantum: 2 * seekCost}),
+		classes:      fairqueue.NewScheduler[struct{}](fairqueue.Config{Quantum: seekCost}),
 		waiters: map[ioClass]*fairqueue.Scheduler[*waiter]{
 			classPlayback: fairqueue.NewScheduler[*waiter](config),
 			classRepair:   fairqueue.NewScheduler[*waiter](config),

@@ -34,7 +34,8 @@ type extent struct {
 	start, end clock.Time
 	bytes      uint32
 	length     uint16
-	unreadable bool // the last read gave an I/O error
+	// unreadable is one more than the position of a segment whose last read gave an I/O error, or zero.
+	unreadable uint16
 	// The entries are in memory until the volume has an index file, and then in a block of that file.
 	entries *[]entry
 	block   blockHandle
@@ -50,7 +51,7 @@ func (e *extent) getRun() segment.Run {
 }
 
 // isReliable reports whether the extent counts as a copy.
-func (e *extent) isReliable() bool { return !e.unreadable && !e.volume.disk.hasTimedOut() }
+func (e *extent) isReliable() bool { return e.unreadable == 0 && !e.volume.disk.hasTimedOut() }
 
 // summarizeEntries returns an unlinked extent for contiguous entries.
 func summarizeEntries(entries []entry) *extent {
@@ -217,4 +218,5 @@ func (s *Store) splitExtent(original *extent, entries []entry, sequence uint64) 
 		}
 	}
 	v.state = min(v.state, volumeIndexed)
+	v.disk.indexerSignal.notify()
 }

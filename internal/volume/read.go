@@ -40,20 +40,26 @@ func (s *Store) ReadForRepair(ctx context.Context, camera string, epoch uint32, 
 }
 
 func (s *Store) findAndRead(ctx context.Context, key streamKey, sequence uint64, class ioClass) (item segment.Segment, err error) {
+	var failed *extent // After one failure, another local copy is tried if there is one.
 	for ctx.Err() == nil {
 		s.mutex.Lock()
 		found := s.findExtent(key, sequence)
 		s.mutex.Unlock()
-		if found == nil {
+		if failed != nil && (found == nil || found == failed) {
+			return item, err
+		} else if found == nil {
 			return item, fmt.Errorf("%w: segment %s of camera %q", ErrNotFound, segment.FormatID(key.epoch, sequence), key.camera)
 		}
-		loaded, err := s.loadExtent(ctx, found, class)
-		if err == nil {
+		var loaded loadedExtent
+		if loaded, err = s.loadExtent(ctx, found, class); err == nil {
 			item, err = s.readSegment(ctx, locatedSegment{loaded, loaded.entries[sequence-found.first]}, class)
 		}
-		if !errors.Is(err, errStaleExtent) {
+		if errors.Is(err, errStaleExtent) {
+			continue
+		} else if err == nil || failed != nil {
 			return item, err
 		}
+		failed = found
 	}
 	return item, ctx.Err()
 }
@@ -76,18 +82,26 @@ func (s *Store) readSegment(ctx context.Context, located locatedSegment, class i
 	if errors.Is(err, fs.ErrNotExist) && d.handleMissingVolume(e.volume) {
 		return segment.Segment{}, errStaleExtent
 	}
-	isCorrupt := errors.Is(err, segment.ErrCorrupt)
-	s.mutex.Lock()
-	d.counters.ReadBytes += int64(stored.size)
-	if e.unreadable = e.unreadable || err != nil && !isCorrupt; isCorrupt {
-		s.removeEntry(located)
-	}
-	s.mutex.Unlock()
-	if err != nil {
+	if s.recordRead(located, err); err != nil {
 		d.reportCorruption("reading a segment failed", "error", err)
 		return segment.Segment{}, err
 	}
 	return segment.Segment{Header: stored.header, Body: body}, nil
+}
+
+func (s *Store) recordRead(located locatedSegment, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	e := located.loaded.extent
+	e.volume.disk.counters.ReadBytes += int64(located.entry.size)
+	switch number := uint16(located.entry.header.Sequence-e.first) + 1; {
+	case errors.Is(err, segment.ErrCorrupt):
+		s.removeEntry(located)
+	case err != nil:
+		e.unreadable = number
+	case e.unreadable == number:
+		e.unreadable = 0
+	}
 }
 
 // handleMissingVolume removes a volume without a file from the index, unless it is still open.

@@ -50,7 +50,7 @@ func (d *disk) runRetention() {
 
 // getExcessBytes returns how much must be deleted to restore the headroom. The caller holds Store.mutex.
 func (d *disk) getExcessBytes() int64 {
-	return d.usedBytes + headroomVolumes*d.volumeSize - d.spaceLimit
+	return d.usedBytes + headroomVolumes*d.getFullVolumeSize() - d.spaceLimit
 }
 
 // refreshSpaceLimit follows the file system's free space. Once the limit has fallen into the headroom,
@@ -61,7 +61,7 @@ func (d *disk) refreshSpaceLimit() {
 	d.store.mutex.Lock()
 	defer d.store.mutex.Unlock()
 	limit := min(d.quota, d.usedBytes+space.AvailableBytes)
-	isShort := space.AvailableBytes < headroomVolumes*d.volumeSize
+	isShort := space.AvailableBytes < headroomVolumes*d.getFullVolumeSize()
 	if err == nil && (limit > d.spaceLimit || !isShort || !d.isShortOfSpace) {
 		d.spaceLimit, d.isShortOfSpace = limit, isShort
 	}
@@ -154,6 +154,7 @@ func (d *disk) deleteVolumes(deletions []deletion, policy *Policy) {
 		for _, deleted := range deletions {
 			err = errors.Join(err, d.deleteVolume(deleted, policy))
 		}
+		err = errors.Join(err, d.fs.SyncDirectory(d.directory))
 	}
 	if isFull {
 		err = errors.Join(err, d.writeHorizons(horizons))

@@ -64,7 +64,7 @@ func (s *Store) GetStatus() []DiskStatus {
 func (d *disk) getStatus(now time.Time) DiskStatus {
 	status := DiskStatus{
 		Counters: d.counters, Directory: d.directory, UsedBytes: d.usedBytes, LimitBytes: d.spaceLimit,
-		CapacityBytes: max(d.spaceLimit-(headroomVolumes+1)*d.volumeSize, 0),
+		CapacityBytes: max(d.spaceLimit-(headroomVolumes+1)*d.getFullVolumeSize(), 0),
 		QueuedBytes:   d.liveWriter.queuedBytes + d.repairWriter.queuedBytes,
 		VolumeCount:   len(d.volumes), CommitLatency: d.liveWriter.getRecentCommitTime(now), Failure: d.lastError,
 	}

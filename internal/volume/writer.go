@@ -53,11 +53,12 @@ func newWriter(d *disk, isRepair bool) *writer {
 	}
 }
 
+// getBatchLimit is called under Store.mutex.
 func (w *writer) getBatchLimit() int64 {
 	if w.isRepair {
-		return min(maxRepairBatchBytes, w.disk.volumeSize)
+		return min(maxRepairBatchBytes, w.disk.getFullVolumeSize())
 	}
-	return min(maxLiveBatchBytes, w.disk.volumeSize)
+	return min(maxLiveBatchBytes, w.disk.getFullVolumeSize())
 }
 
 // tryPush queues a write if there is room. The caller holds Store.mutex.
