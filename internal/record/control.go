@@ -1,0 +1,98 @@
+package record
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/controlplane"
+	"github.com/faircam/faircam/internal/volume"
+)
+
+const (
+	// liveBandwidthShare of the measured rate is offered for recording. The rest is for reads and repair.
+	liveBandwidthShare = 0.6
+	measurementTimeout = time.Second
+	// assumedDiskBandwidth, a hard disk's rate, stands in when the measurement fails or times out.
+	assumedDiskBandwidth = 100e6
+	// Each change of capacity is a write to the control state, so small ones are not published.
+	capacityTolerance     = 0.05
+	capacityCheckInterval = 10 * time.Second
+)
+
+// followControl applies changes of the view, and publishes changes of capacity, until ctx ends.
+func (r *role) followControl(ctx context.Context, control *controlplane.Client, replicaReady <-chan struct{}) {
+	subscription := control.Subscribe()
+	defer subscription.Close()
+	ticker := time.NewTicker(capacityCheckInterval)
+	defer ticker.Stop()
+	published := r.getCapacity()
+	var nodesRevision int64
+	for {
+		select {
+		case <-replicaReady:
+			r.env.SetReady(true)
+			replicaReady = nil
+		case <-subscription.Ready():
+			subscription.TakeChanges()
+			r.applyPolicy(control)
+			if revision := sumRecordNodeRevisions(control); revision != nodesRevision {
+				nodesRevision = revision
+				r.repairer.Load().RequestRound()
+			}
+		case <-ticker.C:
+			if current := r.getCapacity(); math.Abs(float64(current.DiskBytes-published.DiskBytes)) > capacityTolerance*float64(published.DiskBytes) {
+				published = current
+				control.SetCapacity(current)
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// sumRecordNodeRevisions returns a value that changes whenever a record node of the view does.
+func sumRecordNodeRevisions(control *controlplane.Client) (sum int64) {
+	for _, member := range control.ListNodes(cluster.RoleRecord) {
+		sum += member.Revision
+	}
+	return sum
+}
+
+func (r *role) applyPolicy(control *controlplane.Client) {
+	policy := volume.Policy{Retention: control.GetSettings().Retention, Holds: map[string][]clock.Interval{}}
+	for _, camera := range control.ListCameras() {
+		for _, hold := range camera.Holds {
+			policy.Holds[camera.ID] = append(policy.Holds[camera.ID], hold.Interval)
+		}
+	}
+	r.store.SetPolicy(policy)
+}
+
+func (r *role) measureBandwidth(ctx context.Context) float64 {
+	if r.config.DiskBandwidth > 0 {
+		return float64(r.config.DiskBandwidth)
+	}
+	ctx, cancel := context.WithTimeout(ctx, measurementTimeout)
+	defer cancel()
+	measured := r.store.MeasureBandwidth(ctx)
+	if measured == 0 {
+		measured = assumedDiskBandwidth * float64(len(r.store.GetStatus()))
+		r.env.Logger.Warn("measuring the disk write rate failed; set --disk-bandwidth", "assumed_bytes_per_second", measured)
+	}
+	return liveBandwidthShare * measured
+}
+
+func (r *role) getCapacity() cluster.Capacity {
+	capacity := r.env.GetBaseCapacity()
+	capacity.DiskBytesPerSecond = r.bytesPerSecond
+	for _, disk := range r.store.GetStatus() {
+		if disk.Failure == nil {
+			capacity.DiskBytes += disk.CapacityBytes - disk.HeldBytes
+		}
+	}
+	capacity.DiskBytes = max(capacity.DiskBytes, 1) // Zero would mean unlimited.
+	return capacity
+}

@@ -1,0 +1,129 @@
+// Package record is the record role. It wires the volume store, the replica, repair and the event
+// store to the control plane, and reports their state.
+package record
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/faircam/faircam/internal/controlplane"
+	"github.com/faircam/faircam/internal/eventlog"
+	"github.com/faircam/faircam/internal/node"
+	"github.com/faircam/faircam/internal/repair"
+	"github.com/faircam/faircam/internal/replication"
+	"github.com/faircam/faircam/internal/vfs"
+	"github.com/faircam/faircam/internal/volume"
+)
+
+// stopTimeout bounds each step of a shutdown that waits for a disk.
+const stopTimeout = 5 * time.Second
+
+// role is a running record node.
+type role struct {
+	env    *node.Env
+	config Config
+	faulty *vfs.Faulty // nil without fault injection
+	store  *volume.Store
+	// bytesPerSecond is the disk bandwidth offered to admission.
+	bytesPerSecond float64
+	// Heartbeats start before these exist.
+	events   atomic.Pointer[eventlog.Store]
+	repairer atomic.Pointer[repair.Repairer]
+}
+
+// Run runs a record node until ctx ends.
+func Run(ctx context.Context, env *node.Env, config Config) error {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	for _, directory := range slices.Compact(slices.Sorted(slices.Values(config.Disk))) {
+		if filepath.Clean(directory) == filepath.Clean(env.Config.DataDir) {
+			continue // The environment holds this lock.
+		}
+		lock, err := node.LockDirectory(directory)
+		if err != nil {
+			return fmt.Errorf("--disk %s: %w", directory, err)
+		}
+		defer lock.Close()
+	}
+	r := &role{env: env, config: config}
+	if err := r.openStore(); err != nil {
+		return err
+	}
+	defer r.closeWithTimeout("volume store", r.store)
+	r.bytesPerSecond = r.measureBandwidth(ctx)
+	control, err := controlplane.Connect(ctx, env, controlplane.Options{Capacity: r.getCapacity(), Report: r.newReporter(ctx)})
+	if err != nil {
+		return err
+	}
+	defer control.Close()
+	return r.serve(ctx, control)
+}
+
+func (r *role) openStore() (err error) {
+	var fileSystem vfs.FS = vfs.OS{Buffered: r.config.BufferedIO}
+	if r.env.Config.EnableFaultInjection {
+		r.faulty = vfs.NewFaulty(fileSystem)
+		fileSystem = r.faulty
+	}
+	start := time.Now()
+	r.store, err = volume.Open(volume.Options{
+		Directories: r.config.getDirectories(r.env.Config.DataDir), QuotaBytes: int64(r.config.DiskQuota),
+		CommitInterval: r.config.CommitInterval, ScrubPeriod: r.config.ScrubPeriod, DiskFailureTimeout: r.config.RepairDelay,
+		Scheduler: r.env.Config.Scheduler, FS: fileSystem, Now: r.env.Clock.Now, Logger: r.env.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	r.env.Logger.Info("opened the volume store", "duration", time.Since(start))
+	r.registerFaults()
+	return r.env.Metrics.Register(collector{r})
+}
+
+func (r *role) serve(ctx context.Context, control *controlplane.Client) error {
+	r.applyPolicy(control)
+	eventsDirectory := filepath.Join(r.env.Config.DataDir, "events")
+	events, err := eventlog.OpenStore(r.env, control, eventlog.StoreOptions{Directory: eventsDirectory, BeforeSync: r.newSyncHook(eventsDirectory)})
+	if err != nil {
+		return err
+	}
+	defer r.closeWithTimeout("event store", events)
+	replica := replication.NewReplica(r.env, control, r.store)
+	repairer := repair.New(r.env, control, r.store, repair.Options{
+		DownTimeout: r.config.RepairDelay, BytesPerSecond: float64(r.config.RepairRate), CanLeave: events.IsEvacuated,
+	})
+	r.events.Store(events)
+	r.repairer.Store(repairer)
+
+	var tasks sync.WaitGroup
+	tasks.Go(func() { replica.Run(ctx) })
+	tasks.Go(func() { repairer.Run(ctx) })
+	r.followControl(ctx, control, replica.Ready())
+
+	r.env.SetReady(false)
+	drainContext, cancel := context.WithTimeout(context.Background(), stopTimeout)
+	defer cancel()
+	replica.Drain(drainContext)
+	tasks.Wait()
+	return nil
+}
+
+// closeWithTimeout closes a store, and gives up on a hung disk: everything acknowledged is durable.
+func (r *role) closeWithTimeout(name string, store io.Closer) {
+	result := make(chan error, 1)
+	go func() { result <- store.Close() }()
+	select {
+	case err := <-result:
+		if err != nil {
+			r.env.Logger.Warn("closing failed; the next start recovers it", "store", name, "error", err)
+		}
+	case <-time.After(stopTimeout):
+		r.env.Logger.Warn("closing timed out; the next start recovers it", "store", name, "timeout", stopTimeout)
+	}
+}
