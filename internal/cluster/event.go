@@ -57,10 +57,8 @@ type Alert struct {
 
 // Intrusion is the state at Event.Time of an intrusion that has been alerted.
 type Intrusion struct {
-	AlertID  string
-	Zone     int
-	ObjectID uint64 // zero when the detector does not identify objects
-	Open     bool
+	AlertEvent Event // without its snapshot
+	Open       bool
 }
 
 // Gap states that video missing from Event.Time onward, up to the next recorded frame or the next

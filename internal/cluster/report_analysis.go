@@ -68,11 +68,14 @@ type DetectReport struct {
 
 // LaneStatus is the live state of one camera's analysis.
 type LaneStatus struct {
-	Healthy        bool
-	Message        string // why the lane is unhealthy and what to do
-	SamplingFPS    float64
-	FramesAnalyzed uint64
-	FramesSkipped  uint64
-	NewestAnalyzed clock.Time // capture time
-	Stages         []StageStatus
+	Healthy     bool
+	Message     string // why the lane is unhealthy and what to do
+	SamplingFPS float64
+	// Each received frame is analyzed, skipped, not sampled, or still in a stage.
+	FramesReceived   uint64
+	FramesNotSampled uint64
+	FramesAnalyzed   uint64
+	FramesSkipped    uint64
+	NewestAnalyzed   clock.Time // capture time
+	Stages           []StageStatus
 }

@@ -32,8 +32,6 @@ type Detection struct {
 	Zone       int
 	Box        [4]float64 // x, y, width and height in 0..1
 	Confidence float64
-	// ObjectID tells consecutive objects in a zone apart. Zero means that the method cannot.
-	ObjectID uint64
 }
 
 // Result is the outcome for one Input. A frame with Err set counts as skipped, never as empty, and

@@ -9,6 +9,8 @@ package eventlog
 import (
 	"context"
 	"errors"
+	"slices"
+	"time"
 
 	"github.com/faircam/faircam/internal/cluster"
 )
@@ -29,12 +31,39 @@ var (
 // Membership is the node's view of the cluster. *controlplane.Client implements it.
 type Membership interface {
 	ListNodes(role cluster.Role) []cluster.Node
+	ListSubset(role cluster.Role) []cluster.Node
 }
 
 // Control is what a Store needs from the control plane. *controlplane.Client implements it.
 type Control interface {
 	Membership
 	GetSettings() cluster.Settings
+	FetchNodes(ctx context.Context) ([]cluster.Node, error)
+	FetchCameras(ctx context.Context, ids []string) ([]cluster.Camera, error)
 }
 
-var _ context.Context
+// notify makes a one-slot channel ready.
+func notify(ready chan<- struct{}) {
+	select {
+	case ready <- struct{}{}:
+	default:
+	}
+}
+
+// sleepContext reports whether duration passed before ctx ended.
+func sleepContext(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
+
+func findNode(nodes []cluster.Node, name string) (cluster.Node, bool) {
+	index := slices.IndexFunc(nodes, func(candidate cluster.Node) bool { return candidate.Name == name })
+	if index < 0 {
+		return cluster.Node{}, false
+	}
+	return nodes[index], true
+}

@@ -1,0 +1,157 @@
+package analysis
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/detection"
+)
+
+const (
+	intrusionSaveInterval = time.Second
+	// recoveryTimeout bounds the lookup of an intrusion that was already present in the first frame.
+	recoveryTimeout = 150 * time.Millisecond
+	// overlapTimeout bounds the lookup of an intrusion whose onset this node saw, while another node
+	// may analyze the camera too. That is assumed for overlapDuration after analysis starts.
+	overlapTimeout  = 15 * time.Millisecond
+	overlapDuration = 5 * time.Second
+	// onsetTolerance is how much later another node may have alerted the same onset.
+	onsetTolerance = time.Second
+)
+
+// makeAlertID depends only on what two nodes that analyze the same frames agree on.
+func makeAlertID(cameraID string, zone int, firstSlot int64) string {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%d/%s", zone, cameraID))
+	return fmt.Sprintf("%010x-%x", firstSlot, digest[:8])
+}
+
+// applyDetections runs under the dispatcher's mutex.
+func (l *Lane) applyDetections(frame analysisFrame, detections []detection.Detection) {
+	detections = slices.DeleteFunc(detections, func(detected detection.Detection) bool {
+		return frame.time < l.camera.DisarmedUntil[detected.Zone]
+	})
+	confirmed, ended := l.tracker.observeFrame(frame.time, detections)
+	for _, tracked := range confirmed {
+		l.raiseAlert(tracked, analysisFrame{frame.time, frame.data.Retain()})
+	}
+	for _, tracked := range ended {
+		l.saveIntrusion(tracked)
+	}
+	for _, tracked := range l.tracker.intrusions {
+		if tracked.lastSeen.Sub(tracked.savedAt) >= intrusionSaveInterval {
+			l.saveIntrusion(tracked)
+		}
+	}
+}
+
+// raiseAlert publishes in the background, and releases frame. If another node has alerted the same
+// intrusion, it publishes that alert again, in case that node died before it was delivered.
+func (l *Lane) raiseAlert(tracked *intrusion, frame analysisFrame) {
+	d, detected := l.dispatcher, tracked.detection
+	event := cluster.Event{
+		Type: cluster.EventAlert, Camera: l.camera.ID, Time: frame.time,
+		ID: makeAlertID(l.camera.ID, detected.Zone, l.sampler.getSlot(tracked.firstSeen)),
+		Alert: &cluster.Alert{
+			Detector: l.camera.Spec.Detector, Zone: detected.Zone, Box: detected.Box, Confidence: detected.Confidence,
+			Node: d.env.Config.Name, RaisedAt: d.env.Clock.Now(),
+		},
+	}
+	lookupTimeout, firstSeen, decoder := l.getLookupTimeout(tracked), tracked.firstSeen, l.getDecoder()
+	d.group.Go(func() {
+		defer frame.data.Release()
+		if earlier := d.lookUpAlert(event, firstSeen, lookupTimeout); earlier != nil {
+			event = *earlier
+			d.publisher.Publish(event)
+		} else {
+			withSnapshot := event
+			withSnapshot.Snapshot = d.encodeSnapshot(decoder, frame)
+			event.Alert.HasSnapshot = len(withSnapshot.Snapshot) > 0
+			d.publisher.Publish(withSnapshot)
+			d.metrics.alerts.Inc()
+		}
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		tracked.alert = &event
+		l.saveIntrusion(tracked)
+	})
+}
+
+// getLookupTimeout returns zero when no other node can have alerted the intrusion.
+func (l *Lane) getLookupTimeout(tracked *intrusion) time.Duration {
+	switch observed := tracked.firstSeen.Sub(l.tracker.observedSince); {
+	case observed <= 0:
+		return recoveryTimeout
+	case observed < overlapDuration || l.camera.Standby != "" || l.camera.Owner != l.dispatcher.env.Config.Name:
+		return overlapTimeout
+	default:
+		return 0
+	}
+}
+
+// lookUpAlert returns the alert of a logged intrusion that the one of event continues, or nil.
+func (d *Dispatcher) lookUpAlert(event cluster.Event, firstSeen clock.Time, timeout time.Duration) *cluster.Event {
+	if timeout == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(d.ctx, timeout)
+	defer cancel()
+	states := d.intrusions.Load(ctx, d.getCamera(event.Camera), firstSeen.Add(-maxUnobservedDuration))
+	return findContinuedAlert(states, event.Alert.Zone, clock.Interval{Start: firstSeen, End: event.Time})
+}
+
+// findContinuedAlert applies the tracker's rules to logged states, whose Time is their last detection.
+func findContinuedAlert(states []cluster.Event, zone int, seen clock.Interval) *cluster.Event {
+	ended := map[string]bool{}
+	for _, state := range states {
+		ended[state.Intrusion.AlertEvent.ID] = ended[state.Intrusion.AlertEvent.ID] || !state.Intrusion.Open
+	}
+	for _, state := range slices.Backward(states) {
+		alert, maxAbsence := &state.Intrusion.AlertEvent, maxUnobservedDuration
+		if ended[alert.ID] {
+			maxAbsence = clearDuration
+		}
+		if alert.Alert.Zone == zone && alert.Time.Sub(seen.End) <= onsetTolerance && seen.Start.Sub(state.Time) < maxAbsence {
+			return alert
+		}
+	}
+	return nil
+}
+
+func (d *Dispatcher) encodeSnapshot(decoder detection.Decoder, frame analysisFrame) []byte {
+	if decoder == nil {
+		return nil
+	}
+	snapshot, err := decoder.EncodeSnapshot(frame.time, frame.data.Bytes)
+	if err != nil {
+		d.metrics.snapshotErrors.Inc()
+		d.metrics.snapshotErrorLog.Do(func() { d.env.Logger.Warn("alert has no snapshot", "error", err) })
+		return nil
+	}
+	return slices.Clone(snapshot) // it may alias the frame
+}
+
+// saveIntrusion logs the state for the camera's next analyzer. It runs under the dispatcher's mutex.
+func (l *Lane) saveIntrusion(tracked *intrusion) {
+	if tracked.alert == nil {
+		return
+	}
+	tracked.savedAt = tracked.lastSeen
+	d, state := l.dispatcher, cluster.Event{
+		Type: cluster.EventIntrusion, Camera: tracked.alert.Camera, Time: tracked.lastSeen,
+		ID:        fmt.Sprintf("%s/%d/%t", tracked.alert.ID, tracked.lastSeen, tracked.ended),
+		Intrusion: &cluster.Intrusion{AlertEvent: *tracked.alert, Open: !tracked.ended},
+	}
+	d.group.Go(func() { d.intrusions.Save(d.getCamera(state.Camera), state) })
+}
+
+// getCamera returns the camera with its current epochs, which a lane's copy may lack.
+func (d *Dispatcher) getCamera(id string) cluster.Camera {
+	camera, _ := d.control.GetCamera(id)
+	camera.ID = id
+	return camera
+}

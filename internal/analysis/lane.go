@@ -1,0 +1,254 @@
+package analysis
+
+import (
+	"reflect"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/faircam/faircam/internal/bufferpool"
+	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/detection"
+	"github.com/faircam/faircam/internal/media"
+)
+
+// Reasons for skipping a frame. A decoder can add its own.
+const (
+	skipOverload        = "overload"   // above the camera's fair share
+	skipSuperseded      = "superseded" // the next sample arrived before a detector had credit
+	skipDetectorTimeout = "detector_timeout"
+	skipDetectorLost    = "detector_lost"
+	skipDetectorError   = "detector_error"
+	skipTooLarge        = "too_large"
+	skipReconfigured    = "reconfigured"
+)
+
+// floorDueAfter is the time without a dispatch after which a camera is served before weighted shares.
+const floorDueAfter = time.Second/cluster.MinSamplingFPS - slotDuration*3/2
+
+// analysisFrame owns one reference to its data. The zero value is no frame.
+type analysisFrame struct {
+	time clock.Time
+	data *bufferpool.Buffer
+}
+
+// Lane is one camera's analysis. Keep it open across reconnects.
+type Lane struct {
+	dispatcher    *Dispatcher
+	decoder       atomic.Pointer[detection.Decoder] // nil for a method that takes compressed frames
+	receivedCount atomic.Uint64
+	updateMutex   sync.Mutex // serializes Update and Close
+
+	// The dispatcher's mutex protects the rest.
+	camera  cluster.Camera
+	pool    *pool // nil before the first Update and after Close
+	closed  bool
+	sampler sampler
+	tracker tracker
+	// mailbox is the newest frame, sampled or not, so that a resend carries the newest picture.
+	mailbox analysisFrame
+	// mailboxReason accounts for the mailbox frame if it is replaced while no sample is due.
+	mailboxReason string
+	due           bool // the mailbox is to be analyzed
+	queued        bool // in the pool's scheduler
+	inFlight      *request
+	emittedAt     time.Time
+	dispatchedAt  time.Time
+
+	analyzedCount  uint64
+	skipCounts     map[string]uint64 // includes detection.NotSampled
+	newestAnalyzed clock.Time
+	lastResultID   uint64 // of the request that newestAnalyzed is from
+	rate           rateWindow
+	// detectorError is set from a failed frame until the next analyzed one.
+	detectorError string
+	failedLink    *link
+	failedAt      time.Time
+}
+
+// Offer takes a substream frame. It never blocks and does not retain frame.Data.
+func (l *Lane) Offer(frame media.Frame) {
+	l.receivedCount.Add(1)
+	if decoder := l.getDecoder(); decoder != nil {
+		decoder.Decode(frame)
+	} else {
+		laneSink{l}.Emit(frame.Time, frame.Data)
+	}
+}
+
+// Update applies a changed camera.
+func (l *Lane) Update(camera cluster.Camera) {
+	l.updateMutex.Lock()
+	defer l.updateMutex.Unlock()
+	if l.closed {
+		return
+	}
+	d, previous, next := l.dispatcher, &l.camera.Spec, &camera.Spec
+	restart := l.pool == nil || previous.Detector != next.Detector ||
+		!reflect.DeepEqual(previous.Zones, next.Zones) || !reflect.DeepEqual(previous.Detection, next.Detection)
+	if restart {
+		l.stopAnalysis()
+		if newDecoder := decoders[next.Detector]; newDecoder != nil {
+			l.decoder.Store(new(newDecoder(detection.DecoderOptions{Camera: camera, Logger: d.env.Logger.With("camera", camera.ID), Sink: laneSink{l}})))
+		} else {
+			l.decoder.Store(nil)
+		}
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	l.camera = camera
+	if restart {
+		l.tracker, l.lastResultID = newTracker(camera.Spec), d.lastRequestID
+		l.pool = d.getPool(next.Detector)
+		l.pool.laneCounts[camera.ID]++
+		d.lanes[l] = struct{}{}
+	}
+	l.pool.configureFlow(camera)
+}
+
+// Close stops the lane.
+func (l *Lane) Close() {
+	l.updateMutex.Lock()
+	defer l.updateMutex.Unlock()
+	l.stopAnalysis()
+	l.closed = true
+}
+
+func (l *Lane) getDecoder() detection.Decoder {
+	if decoder := l.decoder.Load(); decoder != nil {
+		return *decoder
+	}
+	return nil
+}
+
+func (l *Lane) stopAnalysis() {
+	if l.pool == nil {
+		return
+	}
+	if decoder := l.getDecoder(); decoder != nil {
+		decoder.Close()
+	}
+	l.dispatcher.mutex.Lock()
+	defer l.dispatcher.mutex.Unlock()
+	if l.inFlight != nil {
+		l.finishRequest()
+		l.countSkips(skipReconfigured, 1)
+	}
+	l.discardMailbox(skipReconfigured)
+	l.pool.removeLane(l.camera.ID)
+	l.pool, l.due, l.queued, l.detectorError = nil, false, false, ""
+	delete(l.dispatcher.lanes, l)
+}
+
+// laneSink implements detection.Sink.
+type laneSink struct{ lane *Lane }
+
+func (s laneSink) Emit(captureTime clock.Time, data []byte) {
+	if len(data) > detection.MaxFrameSize {
+		s.Skip(skipTooLarge, 1)
+		return
+	}
+	frame := analysisFrame{captureTime, bufferpool.Copy(data)}
+	s.lane.dispatcher.mutex.Lock()
+	defer s.lane.dispatcher.mutex.Unlock()
+	s.lane.fillMailbox(frame, time.Now())
+}
+
+func (s laneSink) Skip(reason string, frameCount int) {
+	s.lane.dispatcher.mutex.Lock()
+	defer s.lane.dispatcher.mutex.Unlock()
+	s.lane.countSkips(reason, frameCount)
+}
+
+// The methods below run under the dispatcher's mutex.
+
+func (l *Lane) getSamplingRate() float64 {
+	return cluster.ComputeSamplingRate(l.pool.share, l.camera.Spec.Priority)
+}
+
+func (l *Lane) fillMailbox(frame analysisFrame, now time.Time) {
+	if l.pool == nil {
+		l.mailbox = frame
+		l.discardMailbox(skipReconfigured)
+		return
+	}
+	decision := l.sampler.classifyFrame(frame.time, l.getSamplingRate())
+	reason := [...]string{betweenSamples: detection.NotSampled, aboveShare: skipOverload, sampled: skipSuperseded}[decision]
+	if l.due {
+		l.discardMailbox(reason) // the new frame takes over the waiting sample, and the two swap roles
+	} else {
+		l.discardMailbox(l.mailboxReason)
+	}
+	l.mailbox, l.mailboxReason, l.emittedAt = frame, reason, now
+	if l.due = l.due || decision == sampled; l.due {
+		l.scheduleMailbox(now)
+		l.pool.dispatchFrames(now)
+	}
+}
+
+func (l *Lane) discardMailbox(reason string) {
+	if l.mailbox.data != nil {
+		l.mailbox.data.Release()
+		l.mailbox = analysisFrame{}
+		l.countSkips(reason, 1)
+	}
+}
+
+func (l *Lane) countSkips(reason string, frameCount int) {
+	l.skipCounts[reason] += uint64(frameCount)
+	if reason != detection.NotSampled {
+		l.dispatcher.metrics.skipped.WithLabelValues(reason).Add(float64(frameCount))
+	}
+}
+
+// scheduleMailbox queues a due sample. A camera has one frame in flight, so it holds one credit.
+func (l *Lane) scheduleMailbox(now time.Time) {
+	if !l.due || l.inFlight != nil {
+		return
+	}
+	l.queued = l.queued || l.pool.scheduler.TryPush(l.camera.ID, l, 1)
+	if l.isFloorDue(now) {
+		l.pool.scheduler.Expedite(l.camera.ID)
+	}
+}
+
+func (l *Lane) isFloorDue(now time.Time) bool { return now.Sub(l.dispatchedAt) >= floorDueAfter }
+
+func (l *Lane) finishRequest() {
+	l.pool.scheduler.Done(l.inFlight.ticket, l.inFlight.ticket.Cost)
+	l.inFlight = nil
+}
+
+// abandonRequest stops waiting for the frame in flight and makes the newest frame due at once. That
+// is the same frame when no other has arrived.
+func (l *Lane) abandonRequest(reason string, now time.Time) {
+	if l.mailbox.data == nil {
+		l.mailbox = analysisFrame{l.inFlight.frame.time, l.inFlight.frame.data.Retain()}
+	} else {
+		l.countSkips(reason, 1)
+	}
+	l.finishRequest()
+	l.due = true
+	l.scheduleMailbox(now)
+	l.pool.scheduler.Expedite(l.camera.ID)
+}
+
+// receiveResult also uses the late result of an abandoned request, unless a newer one has arrived.
+func (l *Lane) receiveResult(from *link, answered *request, result detection.FrameResult, now time.Time) {
+	if l.inFlight == answered {
+		l.finishRequest()
+		if l.detectorError = result.Error; result.Error != "" {
+			l.failedLink, l.failedAt = from, now
+			l.countSkips(skipDetectorError, 1)
+		} else {
+			l.analyzedCount++
+			l.dispatcher.metrics.latency.Observe(now.Sub(answered.sentAt).Seconds())
+		}
+		l.scheduleMailbox(now)
+	}
+	if result.Error == "" && l.pool == from.pool && answered.header.ID > l.lastResultID {
+		l.lastResultID, l.newestAnalyzed = answered.header.ID, answered.frame.time
+		l.applyDetections(answered.frame, result.Detections)
+	}
+}

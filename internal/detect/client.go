@@ -1,0 +1,84 @@
+package detect
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/faircam/faircam/internal/detection"
+	"github.com/faircam/faircam/internal/rpc"
+)
+
+// client is one capture node's connection to a stage. Each unanswered request holds a slot, and
+// results has room for all of them, so a worker never waits for a paused capture node.
+type client struct {
+	ctx          context.Context
+	stage        *stage
+	slots        chan struct{}
+	results      chan detection.FrameResult
+	resultsReady chan struct{}
+}
+
+func (s *stage) addClient(ctx context.Context) *client {
+	maxWindow := s.workerCount * windowPerWorker
+	return &client{
+		ctx: ctx, stage: s, slots: make(chan struct{}, maxWindow),
+		results: make(chan detection.FrameResult, maxWindow), resultsReady: make(chan struct{}, 1),
+	}
+}
+
+func (c *client) readRequests(conn *rpc.FrameConn) error {
+	for {
+		kind, payload, err := conn.ReadFrame()
+		if err != nil {
+			return err
+		}
+		if kind != detection.KindRequest {
+			return fmt.Errorf("detection frame kind is %d, expected %d", kind, detection.KindRequest)
+		}
+		header, data, err := detection.ParseRequest(payload.Bytes)
+		if err != nil {
+			return err
+		}
+		select {
+		case c.slots <- struct{}{}:
+		case <-c.ctx.Done():
+			return c.ctx.Err()
+		}
+		c.stage.setDemand(c, header.DemandFPS)
+		input := detection.Input{Camera: header.Camera, Data: data, Zones: header.Zones, Options: header.Options}
+		if err := c.stage.queue.Push(c.ctx, header.Camera, job{header.ID, input, payload, c}, 1); err != nil {
+			return err
+		}
+		if header.Urgent {
+			c.stage.queue.Expedite(header.Camera)
+		}
+	}
+}
+
+func (c *client) notifyWriter() {
+	select {
+	case c.resultsReady <- struct{}{}:
+	default:
+	}
+}
+
+// writeReplies sends the initial credit, then results until the connection fails.
+func (c *client) writeReplies(conn *rpc.FrameConn) {
+	for {
+		reply := c.stage.makeReply(c)
+		for len(c.results) > 0 {
+			reply.Results = append(reply.Results, <-c.results)
+			<-c.slots
+		}
+		if detection.WriteReply(conn, &reply) != nil {
+			return
+		}
+		for waiting := true; waiting; waiting = len(c.results) == 0 {
+			select {
+			case <-c.resultsReady:
+			case <-c.ctx.Done():
+				return
+			}
+		}
+	}
+}

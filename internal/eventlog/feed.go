@@ -1,0 +1,168 @@
+package eventlog
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/node"
+)
+
+const (
+	// maxRecentEvents resumable events are kept in memory, so that most resumes read no disk.
+	maxRecentEvents = 1 << 14
+	// maxSourceLag is how far a source may lag and still bound the cursor's shared position.
+	maxSourceLag = time.Second
+	// maxLeadingSources bounds the cursor during a burst. The recent events of further sources are
+	// delivered again after a resume.
+	maxLeadingSources = 32
+)
+
+// Delivery is one event and the cursor that resumes after it.
+type Delivery struct {
+	Event  *cluster.Event // shared between consumers; read-only
+	Cursor string
+}
+
+type recentEvent struct {
+	Delivery
+	source   *source
+	position clock.Time
+}
+
+// Feed merges the events of all publishers on a gateway.
+type Feed struct {
+	env            *node.Env
+	membership     Membership
+	query          *Query
+	replicator     *replicator
+	startTime      clock.Time
+	ctx            context.Context
+	cancel         context.CancelFunc
+	group          sync.WaitGroup
+	writeBackReady chan struct{}
+
+	mutex            sync.Mutex
+	sources          map[string]*source
+	recent           []recentEvent // in delivery order
+	recentIdentities map[identity]struct{}
+	subscriptions    map[*Subscription]struct{}
+}
+
+// NewFeed starts following every capture and gateway node.
+func NewFeed(env *node.Env, membership Membership) *Feed {
+	f := &Feed{
+		env: env, membership: membership, query: NewQuery(env, membership), replicator: newReplicator(env.Client),
+		startTime: env.Clock.Now(), writeBackReady: make(chan struct{}, 1),
+		sources: map[string]*source{}, recentIdentities: map[identity]struct{}{}, subscriptions: map[*Subscription]struct{}{},
+	}
+	f.ctx, f.cancel = context.WithCancel(context.Background())
+	f.updateSources()
+	f.group.Go(func() {
+		for sleepContext(f.ctx, heartbeatInterval) {
+			f.updateSources()
+		}
+	})
+	f.group.Go(f.runBackfill)
+	f.group.Go(f.runWriteBack)
+	return f
+}
+
+// Subscribe starts after cursorText, or now when it is empty. Its error wraps ErrInvalidCursor.
+func (f *Feed) Subscribe(filter Filter, cursorText string) (*Subscription, error) {
+	start, err := parseCursor(cursorText)
+	if cursorText != "" && err != nil {
+		return nil, err
+	}
+	defer f.updateSources() // opens the streams of transient types
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.ctx.Err() != nil {
+		return nil, ErrClosed
+	}
+	subscription := newSubscription(f, filter, cursorText)
+	f.subscriptions[subscription] = struct{}{}
+	if cursorText == "" {
+		subscription.cursor = f.encodeCursor()
+	} else {
+		f.startReplay(subscription, start)
+	}
+	return subscription, nil
+}
+
+// Broadcast delivers an event that is not stored, such as health, to this gateway's consumers.
+func (f *Feed) Broadcast(event cluster.Event) { f.deliverTransient([]cluster.Event{event}) }
+
+// Close ends all subscriptions, and waits up to 2 s to store the delivered events that no publisher
+// has confirmed.
+func (f *Feed) Close() {
+	f.mutex.Lock()
+	f.cancel()
+	for subscription := range f.subscriptions {
+		subscription.terminate(ErrClosed)
+	}
+	f.mutex.Unlock()
+	f.group.Wait()
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	f.writeBack(ctx, 0)
+	f.replicator.close()
+	f.query.Close()
+}
+
+func (f *Feed) deliverTransient(events []cluster.Event) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for subscription := range f.subscriptions {
+		for index := range events {
+			subscription.offerTransient(&events[index])
+		}
+	}
+}
+
+// deliverRecord passes a resumable event to the consumers unless they already have it. The caller
+// holds the mutex and has updated the source's watermark.
+func (f *Feed) deliverRecord(source *source, delivered record) {
+	source.lastEvent = max(source.lastEvent, delivered.Position)
+	if _, duplicate := f.recentIdentities[getIdentity(&delivered.Event)]; duplicate {
+		return
+	}
+	// The cursor is encoded once for all consumers.
+	delivery := Delivery{Event: &delivered.Event, Cursor: f.encodeCursor()}
+	for subscription := range f.subscriptions {
+		subscription.offerResumable(delivery)
+	}
+	f.recentIdentities[getIdentity(delivery.Event)] = struct{}{}
+	if f.recent = append(f.recent, recentEvent{delivery, source, delivered.Position}); len(f.recent) > maxRecentEvents {
+		oldest := f.recent[0]
+		oldest.source.recentStart = max(oldest.source.recentStart, oldest.position)
+		delete(f.recentIdentities, getIdentity(oldest.Event))
+		f.recent[0], f.recent = recentEvent{}, f.recent[1:]
+	}
+}
+
+// encodeCursor returns the position of a consumer that has everything delivered so far. Any
+// position from a source's last event to its watermark is equivalent, so the lowest watermark of
+// the punctual sources stands for all but those that lag or have a later event.
+func (f *Feed) encodeCursor() string {
+	now := f.env.Clock.Now()
+	current := cursor{shared: now}
+	for _, source := range f.sources {
+		current.newestJoin = max(current.newestJoin, source.node.JoinedAt)
+		if now.Sub(source.watermark) < maxSourceLag {
+			current.shared = min(current.shared, source.watermark)
+		}
+	}
+	leadingCount := 0
+	for _, source := range f.sources {
+		if source.watermark < current.shared {
+			current.exceptions = append(current.exceptions, cursorException{source.hash, source.watermark})
+		} else if source.lastEvent > current.shared && leadingCount < maxLeadingSources {
+			current.exceptions = append(current.exceptions, cursorException{source.hash, source.watermark})
+			leadingCount++
+		}
+	}
+	return current.encode()
+}

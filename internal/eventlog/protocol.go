@@ -1,0 +1,106 @@
+package eventlog
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/rpc"
+)
+
+// Calls to a Store.
+const (
+	writeMethod     rpc.Method[writeRequest, rpc.Empty]             = "eventlog.v1/Write"
+	listMethod      rpc.Method[ListOptions, readResponse]           = "eventlog.v1/List"
+	getMethod       rpc.Method[getRequest, readResponse]            = "eventlog.v1/Get"
+	replayMethod    rpc.Method[replayRequest, readResponse]         = "eventlog.v1/Replay"
+	inventoryMethod rpc.Method[inventoryRequest, inventoryResponse] = "eventlog.v1/Inventory"
+)
+
+// Streams from a Publisher.
+const (
+	resumableStream rpc.Stream[resumableRequest, streamBatch]      = "eventlog.v1/FollowResumable"
+	transientStream rpc.Stream[cluster.EventType, []cluster.Event] = "eventlog.v1/FollowTransient"
+)
+
+// record is an event and its position in the stream of its publisher.
+type record struct {
+	Event  cluster.Event `cbor:"1,keyasint"`
+	Source string        `cbor:"2,keyasint,omitempty"`
+	// Position is the time of publication, which increases strictly within a source. Unlike
+	// Event.Time, it places a late alert after everything that was delivered before it.
+	Position clock.Time `cbor:"3,keyasint,omitempty"`
+	// Previous is the Position of the source's previous resumable event, or its start time.
+	Previous clock.Time `cbor:"4,keyasint,omitempty"`
+}
+
+// estimateSize returns roughly the record's encoded size in bytes.
+func (r *record) estimateSize() int { return 256 + len(r.Event.Data) + len(r.Event.Snapshot) }
+
+func comparePositions(a, b record) int {
+	return cmp.Or(cmp.Compare(a.Position, b.Position), strings.Compare(a.Source, b.Source))
+}
+
+// identity is equal for all copies of an event, whichever node published them.
+type identity struct {
+	eventType  cluster.EventType
+	camera, id string
+}
+
+func getIdentity(event *cluster.Event) identity { return identity{event.Type, event.Camera, event.ID} }
+
+type writeRequest struct {
+	Partner string // the record node that receives the other copy
+	Records []record
+}
+
+type getRequest struct {
+	Type         cluster.EventType
+	ID           string
+	WithSnapshot bool
+}
+
+// positionRange is the positions in (After, Through].
+type positionRange struct {
+	After, Through clock.Time
+}
+
+// replayRequest selects resumable events by source and position.
+type replayRequest struct {
+	Sources map[string]positionRange
+	Others  positionRange // applies to the sources that Sources omits
+	// LastPosition and LastSource are those of the previous page's last record.
+	LastPosition clock.Time
+	LastSource   string
+}
+
+type readResponse struct {
+	Records []record
+	More    bool // the limit cut the result
+	// Restoring means that the node may lack events that it once acknowledged.
+	Restoring bool
+}
+
+// inventoryRequest asks for the events whose other copy was written to the caller.
+type inventoryRequest struct {
+	Since    clock.Time // of the write
+	AfterKey []byte
+}
+
+type inventoryResponse struct {
+	Records []record
+	LastKey []byte // nil after the last page
+}
+
+type resumableRequest struct {
+	Machine string // of the gateway
+}
+
+// streamBatch states that the stream has now carried every resumable event in (From, Through].
+type streamBatch struct {
+	Records       []record `cbor:",omitempty"`
+	From, Through clock.Time
+	// StoredThrough is the position up to which every event has two durable copies.
+	StoredThrough clock.Time
+}

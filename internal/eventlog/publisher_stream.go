@@ -1,0 +1,174 @@
+package eventlog
+
+import (
+	"context"
+	"time"
+
+	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+const (
+	heartbeatInterval = 250 * time.Millisecond
+	// transientBatchInterval limits the messages that segment events cause.
+	transientBatchInterval = 20 * time.Millisecond
+	maxFollowerBacklog     = 1 << 15
+	// colocatedHoldTimeout bounds how long an event is withheld from a gateway on the publisher's
+	// machine. It is ample for the write to reach another machine, and never waits for a slow fsync.
+	colocatedHoldTimeout = 30 * time.Millisecond
+)
+
+// follower is the queue of one gateway's stream. The publisher's mutex protects it.
+type follower[T any] struct {
+	items      []T
+	overflowed bool
+	ready      chan struct{}
+}
+
+func newFollower[T any]() *follower[T] { return &follower[T]{ready: make(chan struct{}, 1)} }
+
+func (f *follower[T]) push(item T) {
+	if len(f.items) < maxFollowerBacklog {
+		f.items = append(f.items, item)
+	} else {
+		f.overflowed = true
+	}
+	notify(f.ready)
+}
+
+func (f *follower[T]) takeItems() ([]T, error) {
+	items := f.items
+	f.items = nil
+	if f.overflowed {
+		return nil, ErrOverflow
+	}
+	return items, nil
+}
+
+// runStream calls sendBatch now, whenever ready fires, and at each heartbeat.
+func (p *Publisher) runStream(ctx context.Context, ready <-chan struct{}, sendBatch func() error) error {
+	ticker := time.NewTicker(heartbeatInterval)
+	defer ticker.Stop()
+	for {
+		if err := sendBatch(); err != nil {
+			return err
+		}
+		select {
+		case <-ready:
+		case <-ticker.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-p.ctx.Done():
+			return ErrClosed
+		}
+	}
+}
+
+// serveResumable streams the events that are not yet stored, then all later ones. The gateway reads
+// anything earlier from the record nodes.
+func (p *Publisher) serveResumable(ctx context.Context, request resumableRequest, send func(streamBatch) error) error {
+	follower, from := p.addResumableFollower()
+	defer func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		delete(p.resumableFollowers, follower)
+	}()
+	return p.runStream(ctx, follower.ready, func() error {
+		entries, batch, err := p.takeStreamBatch(follower)
+		if err != nil {
+			return err
+		}
+		if request.Machine == p.env.Config.Machine {
+			p.waitForOtherMachine(entries)
+		}
+		batch.From = from
+		for _, entry := range entries {
+			withoutSnapshot := entry.record
+			withoutSnapshot.Event.Snapshot = nil
+			batch.Records = append(batch.Records, withoutSnapshot)
+		}
+		return send(batch)
+	})
+}
+
+func (p *Publisher) addResumableFollower() (*follower[*pendingEvent], clock.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	follower := newFollower[*pendingEvent]()
+	for _, entry := range p.pending {
+		if entry.record.Event.Type.IsResumable() {
+			follower.items = append(follower.items, entry)
+		}
+	}
+	p.resumableFollowers[follower] = struct{}{}
+	return follower, p.streamStart
+}
+
+func (p *Publisher) takeStreamBatch(follower *follower[*pendingEvent]) ([]*pendingEvent, streamBatch, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	through := p.advancePosition()
+	batch := streamBatch{Through: through, StoredThrough: through}
+	if len(p.pending) > 0 {
+		batch.StoredThrough = p.pending[0].record.Position - 1
+	}
+	entries, err := follower.takeItems()
+	return entries, batch, err
+}
+
+// waitForOtherMachine keeps a consumer from seeing an event that exists on one machine only. A
+// gateway on another machine needs no wait, because it stores the event if the publisher dies.
+func (p *Publisher) waitForOtherMachine(entries []*pendingEvent) {
+	timeout := time.After(colocatedHoldTimeout)
+	for _, entry := range entries {
+		select {
+		case <-entry.stored:
+		case <-timeout:
+			return
+		}
+	}
+}
+
+// HasSubscriber reports whether any gateway asks for a type that is not stored.
+func (p *Publisher) HasSubscriber(eventType cluster.EventType) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, followedType := range p.transientFollowers {
+		if followedType == eventType {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *Publisher) publishTransient(event cluster.Event) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for follower, followedType := range p.transientFollowers {
+		if followedType == event.Type {
+			follower.push(event)
+		}
+	}
+}
+
+func (p *Publisher) serveTransient(ctx context.Context, eventType cluster.EventType, send func([]cluster.Event) error) error {
+	follower := newFollower[cluster.Event]()
+	p.mutex.Lock()
+	p.transientFollowers[follower] = eventType
+	p.mutex.Unlock()
+	defer func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		delete(p.transientFollowers, follower)
+	}()
+	return p.runStream(ctx, follower.ready, func() error {
+		p.mutex.Lock()
+		events, err := follower.takeItems()
+		p.mutex.Unlock()
+		if err != nil {
+			return err
+		}
+		defer sleepContext(ctx, transientBatchInterval)
+		return send(events)
+	})
+}

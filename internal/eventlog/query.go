@@ -1,0 +1,158 @@
+package eventlog
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/node"
+	"github.com/faircam/faircam/internal/rpc"
+)
+
+const (
+	defaultPageSize = 1000
+	maxPageSize     = 10000
+	// An alert is on the feed before it is stored, so a lookup that finds nothing is repeated.
+	lookupAttemptCount = 3
+	lookupInterval     = 50 * time.Millisecond
+)
+
+// Key is an event's position in query order.
+type Key struct {
+	Time   clock.Time
+	Camera string
+	ID     string
+}
+
+func getKey(event *cluster.Event) Key { return Key{event.Time, event.Camera, event.ID} }
+
+// ListOptions selects a page of events.
+type ListOptions struct {
+	Type       cluster.EventType
+	Cameras    []string       // empty selects all
+	Interval   clock.Interval // of Event.Time; a zero End is unbounded
+	Descending bool
+	Limit      int  // zero means 1,000; at most 10,000
+	After      *Key // Page.Next of the previous page
+}
+
+func (o ListOptions) getLimit() int {
+	if o.Limit <= 0 {
+		return defaultPageSize
+	}
+	return min(o.Limit, maxPageSize)
+}
+
+func (o ListOptions) compareRecords(a, b record) int {
+	order := cmp.Or(cmp.Compare(a.Event.Time, b.Event.Time),
+		strings.Compare(a.Event.Camera, b.Event.Camera), strings.Compare(a.Event.ID, b.Event.ID))
+	if o.Descending {
+		return -order
+	}
+	return order
+}
+
+// Page is a list of events in Key order.
+type Page struct {
+	Events []cluster.Event
+	Next   *Key // nil on the last page
+}
+
+// Query reads stored events.
+type Query struct {
+	client     *rpc.Client
+	membership Membership
+}
+
+// NewQuery returns a reader of all the record nodes in membership.
+func NewQuery(env *node.Env, membership Membership) *Query {
+	return &Query{client: env.Client.Clone(), membership: membership}
+}
+
+// Close ends the query's connections.
+func (q *Query) Close() { q.client.Close() }
+
+// List returns one page, or an error that wraps ErrIncomplete.
+func (q *Query) List(ctx context.Context, options ListOptions) (Page, error) {
+	nodes, limit := q.membership.ListNodes(cluster.RoleRecord), options.getLimit()
+	options.Limit = limit
+	if len(options.Cameras) == 0 {
+		// A node holds 2/len(nodes) of a page on average. Ask for three times that, then for more.
+		options.Limit = min(limit, 8+6*limit/max(len(nodes), 1))
+	}
+	var page Page
+	listed := map[identity]bool{} // two analyzers can store one alert with slightly different times
+	for {
+		responses, err := gatherResponses(ctx, q.client, nodes, listMethod, options)
+		if err != nil {
+			return Page{}, err
+		}
+		records, more := mergeResponses(responses, options.compareRecords)
+		for index := range records {
+			event := &records[index].Event
+			if !listed[getIdentity(event)] {
+				if len(page.Events) == limit {
+					more = true
+					break
+				}
+				listed[getIdentity(event)] = true
+				page.Events = append(page.Events, *event)
+			}
+			options.After = new(getKey(event))
+		}
+		if !more {
+			return page, nil
+		}
+		if len(page.Events) == limit {
+			page.Next = options.After
+			return page, nil
+		}
+		options.Limit = min(limit, 4*options.Limit)
+	}
+}
+
+// Get returns the event with the given ID, or ErrNotFound or ErrIncomplete.
+func (q *Query) Get(ctx context.Context, eventType cluster.EventType, id string) (cluster.Event, error) {
+	return q.findEvent(ctx, getRequest{Type: eventType, ID: id})
+}
+
+// GetSnapshot returns an alert's JPEG, or ErrNotFound or ErrIncomplete.
+func (q *Query) GetSnapshot(ctx context.Context, alertID string) ([]byte, error) {
+	event, err := q.findEvent(ctx, getRequest{Type: cluster.EventAlert, ID: alertID, WithSnapshot: true})
+	return event.Snapshot, err
+}
+
+func (q *Query) findEvent(ctx context.Context, request getRequest) (cluster.Event, error) {
+	for attempt := 1; ; attempt++ {
+		responses, err := gatherResponses(ctx, q.client, q.membership.ListNodes(cluster.RoleRecord), getMethod, request)
+		for _, response := range responses {
+			if len(response.Records) > 0 {
+				return response.Records[0].Event, nil
+			}
+		}
+		if err != nil {
+			return cluster.Event{}, err
+		}
+		if attempt == lookupAttemptCount || !sleepContext(ctx, lookupInterval) {
+			return cluster.Event{}, ErrNotFound
+		}
+	}
+}
+
+// replayEvents passes the selected events to receive, page by page in position order, until receive
+// returns false. complete is false for a page that may lack events; replay then ends with an error.
+func (q *Query) replayEvents(ctx context.Context, request *replayRequest, receive func(records []record, complete bool) bool) error {
+	for {
+		responses, err := gatherResponses(ctx, q.client, q.membership.ListNodes(cluster.RoleRecord), replayMethod, *request)
+		records, more := mergeResponses(responses, comparePositions)
+		if !receive(records, err == nil) || err != nil || !more {
+			return err
+		}
+		last := records[len(records)-1]
+		request.LastPosition, request.LastSource = last.Position, last.Source
+	}
+}

@@ -1,0 +1,221 @@
+package eventlog
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/rpc"
+)
+
+const (
+	controlTimeout = time.Second
+	// reconcileMargin covers clock error and the time between the two writes of a pair.
+	reconcileMargin    = time.Minute
+	reconcileInterval  = time.Minute
+	restoreConcurrency = 8
+	relocationInterval = 500 * time.Millisecond
+	// fetchNodesInterval is how often a store asks control about partners outside its view.
+	fetchNodesInterval = time.Minute
+)
+
+var processStart = time.Now()
+
+// isFirstStart reports whether this process registered the node's name, which then has no history.
+func (s *Store) isFirstStart() bool {
+	self, _ := findNode(s.control.ListNodes(cluster.RoleRecord), s.env.Config.Name)
+	return self.JoinedAt >= s.env.Clock.Now().Add(-time.Since(processStart))
+}
+
+// runRestore fetches what an empty or rolled-back disk lacks. Neither is visible locally, so every
+// restart asks all record nodes for the events they share with this one since it was last complete.
+func (s *Store) runRestore(ctx context.Context) {
+	if s.restoring.Load() {
+		since := s.loadReconciledTime()
+		restored := map[string]bool{s.env.Config.Name: true}
+		for backoff := 50 * time.Millisecond; s.restoreFromPeers(ctx, since, restored) != nil; backoff = min(2*backoff, 5*time.Second) {
+			if since != 0 {
+				// Otherwise one dead node would keep a whole restarted cluster from answering queries.
+				s.restoring.Store(false)
+			}
+			if !sleepContext(ctx, backoff) {
+				return
+			}
+		}
+		s.restoring.Store(false)
+	}
+	for running := true; running; running = sleepContext(ctx, reconcileInterval) {
+		// A failed commit raises the store's alarm.
+		_ = s.database.commitBatch(func(batch *pebble.Batch) error {
+			return batch.Set(reconciledKey, databaseKey{}.addTime(s.env.Clock.Now().Add(-reconcileMargin)), nil)
+		})
+	}
+}
+
+// loadReconciledTime returns zero, which restores everything, when the time is absent or unreadable.
+func (s *Store) loadReconciledTime() (reconciled clock.Time) {
+	_ = s.database.runOperation(func() error {
+		value, err := s.database.getValue(reconciledKey)
+		if len(value) == encodedTimeSize {
+			reconciled = decodeTime(value)
+		}
+		return err
+	})
+	return reconciled
+}
+
+// fetchRecordNodes returns all record nodes, or those of the view and an error.
+func (s *Store) fetchRecordNodes(ctx context.Context) ([]cluster.Node, error) {
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	nodes, err := s.control.FetchNodes(ctx)
+	if err != nil {
+		return s.control.ListNodes(cluster.RoleRecord), err
+	}
+	return slices.DeleteFunc(nodes, func(node cluster.Node) bool { return node.Role != cluster.RoleRecord }), nil
+}
+
+// restoreFromPeers copies from each peer that is not in restored, and adds those that succeed.
+func (s *Store) restoreFromPeers(ctx context.Context, since clock.Time, restored map[string]bool) error {
+	peers, fetchError := s.fetchRecordNodes(ctx)
+	peers = slices.DeleteFunc(slices.Clone(peers), func(peer cluster.Node) bool {
+		return restored[peer.Name] || peer.State == cluster.NodeRemoved
+	})
+	var mutex sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(restoreConcurrency)
+	for _, peer := range peers {
+		group.Go(func() error {
+			err := s.restoreFromPeer(ctx, peer, since)
+			mutex.Lock()
+			defer mutex.Unlock()
+			restored[peer.Name] = err == nil
+			return err
+		})
+	}
+	return errors.Join(fetchError, group.Wait())
+}
+
+func (s *Store) restoreFromPeer(ctx context.Context, peer cluster.Node, since clock.Time) error {
+	client := s.env.Client.Clone() // closed afterwards, so that connections do not grow with the cluster
+	defer client.Close()
+	for request := (inventoryRequest{Since: since}); ; {
+		callContext, cancel := context.WithTimeout(ctx, readTimeout)
+		response, err := inventoryMethod.Call(callContext, client, peer.Address, request)
+		cancel()
+		if err != nil || response.LastKey == nil {
+			return err
+		}
+		if err := s.writeRecords(peer.Name, response.Records); err != nil {
+			return err
+		}
+		request.AfterKey = response.LastKey
+	}
+}
+
+func (s *Store) handleInventory(ctx context.Context, request inventoryRequest) (inventoryResponse, error) {
+	response, _, err := s.readInventory(rpc.GetPeer(ctx).Name, request)
+	return response, err
+}
+
+// readInventory returns a page of the events shared with partner, and their keys in partnerTable.
+func (s *Store) readInventory(partner string, request inventoryRequest) (response inventoryResponse, keys [][]byte, err error) {
+	prefix := makePartnerPrefix(partner)
+	lower := prefix.addTime(request.Since)
+	if request.AfterKey != nil {
+		lower = prefix.addBytes(request.AfterKey).getSuccessor()
+	}
+	size := 0
+	err = s.database.runOperation(func() error {
+		return s.database.scanRange(lower, prefix.getPrefixEnd(), false, func(key, _ []byte) error {
+			if size += len(key); size > maxBatchSize && len(keys) > 0 {
+				return errStopScan
+			}
+			keys = append(keys, slices.Clone(key))
+			response.LastKey = keys[len(keys)-1][len(prefix):]
+			shared, err := s.loadRecord(getPartnerTarget(partner, key), true)
+			if shared != nil {
+				response.Records = append(response.Records, *shared)
+				size += shared.estimateSize()
+			}
+			return err
+		})
+	})
+	return response, keys, err
+}
+
+// runRelocation gives a new pair of copies to events that have one on a node that is leaving.
+func (s *Store) runRelocation(ctx context.Context) {
+	var fetchedAt time.Time
+	for sleepContext(ctx, relocationInterval) {
+		partners, err := s.listNames(partnerTable)
+		if err != nil {
+			continue
+		}
+		nodes := s.control.ListNodes(cluster.RoleRecord)
+		isOutsideView := func(name string) bool { _, found := findNode(nodes, name); return !found }
+		if time.Since(fetchedAt) > fetchNodesInterval && (slices.ContainsFunc(partners, isOutsideView) || isOutsideView(s.env.Config.Name)) {
+			nodes, _ = s.fetchRecordNodes(ctx)
+			fetchedAt = time.Now()
+		}
+		self, found := findNode(nodes, s.env.Config.Name)
+		if found {
+			s.evacuated.Store(isLeaving(self) && len(partners) == 0 && !s.restoring.Load())
+		}
+		for _, name := range partners {
+			if partner, _ := findNode(nodes, name); isLeaving(partner) || isLeaving(self) {
+				if err := s.relocateEvents(ctx, name); err != nil && ctx.Err() == nil {
+					s.env.Logger.Warn("events not relocated yet", "partner", name, "error", err)
+					break
+				}
+			}
+		}
+	}
+}
+
+func (s *Store) listNames(table byte) (names []string, err error) {
+	err = s.database.runOperation(func() error {
+		names, err = s.database.listNames(table)
+		return err
+	})
+	return names, err
+}
+
+func (s *Store) relocateEvents(ctx context.Context, partner string) error {
+	listCandidates := func() []cluster.Node { return s.control.ListNodes(cluster.RoleRecord) }
+	for request := (inventoryRequest{}); ; {
+		response, keys, err := s.readInventory(partner, request)
+		if err != nil || len(keys) == 0 {
+			return err
+		}
+		storeContext, cancel := context.WithTimeout(ctx, writeTimeout)
+		err = s.replicator.storeRecords(storeContext, response.Records, listCandidates)
+		cancel()
+		if err != nil {
+			return err
+		}
+		if err := s.deleteKeys(keys); err != nil {
+			return err
+		}
+		request.AfterKey = response.LastKey
+	}
+}
+
+func (s *Store) deleteKeys(keys [][]byte) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	return s.database.commitBatch(func(batch *pebble.Batch) (err error) {
+		for _, key := range keys {
+			err = errors.Join(err, batch.Delete(key, nil))
+		}
+		return err
+	})
+}
