@@ -6,7 +6,6 @@ import (
 
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/rpc"
 )
 
 const (

@@ -3,7 +3,6 @@ package eventlog
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"strings"
 	"time"
 
