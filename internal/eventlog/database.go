@@ -28,6 +28,7 @@ type database struct {
 	logger    *slog.Logger
 	errorLog  rate.Sometimes
 	failure   atomic.Pointer[error]
+	corrupt   atomic.Bool
 	// closeMutex is held for reading during each use of pebble.
 	closeMutex sync.RWMutex
 	closed     bool
@@ -55,6 +56,7 @@ func (d *database) open(fileSystem vfs.FS) (err error) {
 	options := &pebble.Options{
 		FS: fileSystem, Logger: d, FormatMajorVersion: pebble.FormatTableFormatV6,
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+			d.corrupt.CompareAndSwap(false, d.getFailure() == nil)
 			d.markFailed(errors.Join(info.Details, os.WriteFile(filepath.Join(d.directory, corruptionMarker), nil, 0o600)))
 		}},
 	}
@@ -148,9 +150,9 @@ func (d *database) applyBatch(batch *pebble.Batch, fill func(*pebble.Batch) erro
 	return d.pebble.ApplyNoSyncWait(batch, pebble.Sync)
 }
 
-// close leaves a failed database open, because Pebble may still hold its locks.
+// close leaves the database open after a write failure, because Pebble may still hold its locks.
 func (d *database) close() error {
-	if err := d.getFailure(); err != nil {
+	if err := d.getFailure(); err != nil && !d.corrupt.Load() {
 		return err
 	}
 	d.closeMutex.Lock()
