@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/apiclient"
+	"github.com/faircam/faircam/internal/controlplane"
 	"github.com/faircam/faircam/internal/launcher"
 	"github.com/faircam/faircam/internal/node"
 	"github.com/faircam/faircam/internal/rpc"
@@ -22,7 +23,6 @@ const (
 
 	diskFault     = "disk"     // vfs.Faults
 	detectorFault = "detector" // detection.Fault
-	clockFault    = "clock"
 )
 
 // injectedState holds the faults in force on one node. An injection replaces all of a fault's
@@ -54,7 +54,7 @@ func (t *timeline) performInjectedFault(ctx context.Context, step scenario.Step,
 	case scenario.HangDetector:
 		return holdParameter(detectorFault, "Hang", true)
 	case scenario.ClockStep:
-		return holdParameter(clockFault, "Step", step.Step)
+		return holdParameter(controlplane.ClockFault, "Skew", step.Step)
 	case scenario.CrashDetector:
 		return t.crashDetector(ctx, step, target)
 	case scenario.FlipBit:
