@@ -58,9 +58,10 @@ type AlertNote struct {
 // Health reports that a problem of the cluster began or ended.
 type Health struct {
 	Time    time.Time `json:"time"`
-	Kind    string    `json:"kind" doc:"Such as node_down, slow_disk, slow_detector, storage_alarm or control_unavailable."`
+	Kind    string    `json:"kind" doc:"Such as node_down, slow_record_node, slow_detector, storage_alarm or control_unavailable."`
 	Node    string    `json:"node,omitempty"`
 	Healthy bool      `json:"healthy" doc:"True when the problem has ended."`
+	Notice  bool      `json:"notice" doc:"True when nothing has failed, but the cluster lacks redundancy."`
 	Message string    `json:"message"`
 }
 

@@ -6,7 +6,7 @@ import "time"
 type Status struct {
 	Time    time.Time `json:"time"`
 	Gateway string    `json:"gateway" doc:"The node that replied."`
-	Healthy bool      `json:"healthy" doc:"True when problems is empty."`
+	Healthy bool      `json:"healthy" doc:"True when every problem is only a notice."`
 	// ControlLeader is empty while the control nodes have no leader or cannot be reached.
 	ControlLeader     string       `json:"control_leader"`
 	Problems          []Health     `json:"problems"`
@@ -48,7 +48,7 @@ type Storage struct {
 	OldestVideo   *time.Time `json:"oldest_video"`
 	// RetentionSeconds is the configured retention. Zero keeps whatever the disks hold.
 	RetentionSeconds float64 `json:"retention_seconds"`
-	// CapacitySeconds is how much video the disks hold at the cameras' current rates.
+	// CapacitySeconds is how much video the disks hold at the cameras' declared rates.
 	CapacitySeconds float64 `json:"capacity_seconds"`
 	Repair          Repair  `json:"repair"`
 }

@@ -24,14 +24,14 @@ const (
 // alertCache holds recent alerts and snapshots. Every console asks for a new alert's snapshot at the
 // same moment, and each lookup by ID would otherwise ask every record node.
 type alertCache struct {
-	query         eventQuery
+	query         *eventlog.Query
 	clock         *clock.Clock
 	alerts        *lru.Cache[string, *cluster.Event]
 	snapshots     *lru.Cache[string, []byte]
 	snapshotReads singleflight.Group
 }
 
-func newAlertCache(query eventQuery, clusterClock *clock.Clock) *alertCache {
+func newAlertCache(query *eventlog.Query, clusterClock *clock.Clock) *alertCache {
 	cache := &alertCache{query: query, clock: clusterClock}
 	cache.alerts, _ = lru.New[string, *cluster.Event](cachedAlertCount) // fails only for a size below 1
 	cache.snapshots, _ = lru.New[string, []byte](cachedSnapshotCount)

@@ -15,6 +15,7 @@ import (
 	"github.com/faircam/faircam/internal/auth"
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/eventlog"
 	"github.com/faircam/faircam/internal/node"
 )
 
@@ -68,7 +69,7 @@ func (s *server) listAuditEntries(call *request, input *listAuditInput) (*jsonRe
 // auditor writes the audit log. It sees every call, so a new route cannot forget to log its changes.
 type auditor struct {
 	env       *node.Env
-	publisher eventPublisher
+	publisher *eventlog.Publisher
 	recent    *lru.Cache[auditKey, clock.Time]
 }
 
@@ -77,7 +78,7 @@ type auditKey struct {
 	status                                         int
 }
 
-func newAuditor(env *node.Env, publisher eventPublisher) *auditor {
+func newAuditor(env *node.Env, publisher *eventlog.Publisher) *auditor {
 	recent, _ := lru.New[auditKey, clock.Time](recentAuditCount) // fails only for a size below 1
 	return &auditor{env: env, publisher: publisher, recent: recent}
 }

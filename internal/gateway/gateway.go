@@ -9,13 +9,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"sync"
 	"time"
 
-	"github.com/faircam/faircam/internal/controlplane"
-	"github.com/faircam/faircam/internal/eventlog"
 	"github.com/faircam/faircam/internal/node"
-	"github.com/faircam/faircam/internal/replication"
 )
 
 // Config holds the gateway's settings.
@@ -55,31 +51,22 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 		return err
 	}
 	defer listener.Close()
-	control, err := controlplane.Connect(ctx, env, controlplane.Options{Capacity: env.GetBaseCapacity()})
+	services, err := connectDependencies(ctx, env)
 	if err != nil {
 		return err
 	}
-	defer control.Close()
-	reader := replication.NewReader(env, control)
-	defer reader.Close()
-	events := eventlog.NewQuery(env, control)
-	defer events.Close()
-	publisher := eventlog.NewPublisher(env, control)
-	defer publisher.Close()
-	feed := eventlog.NewFeed(env, control)
-	defer feed.Close()
+	defer services.close()
 
-	var background sync.WaitGroup
-	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	s, err := newServer(ctx, env, config, dependencies{
-		control: control, reader: reader, capture: captureClient{env.Client}, events: events, publisher: publisher, feed: feed,
-	})
+	s, err := newServer(ctx, env, config, services)
 	if err != nil {
 		return err
 	}
 	s.monitor.Refresh(ctx)
-	background.Go(func() { s.monitor.Run(ctx) })
-	return serveHTTP(ctx, env, listener, s)
+	s.background.Go(func() { s.monitor.Run(ctx) })
+	err = serveHTTP(ctx, env, listener, s)
+	cancel()
+	s.background.Wait()
+	return err
 }

@@ -59,7 +59,7 @@ func (s *server) probeStreams(call *request, spec cluster.CameraSpec) (*probeRep
 	group, ctx := errgroup.WithContext(call)
 	for index, stream := range results {
 		group.Go(func() error {
-			result, err := s.capture.Probe(ctx, node.Address, captureapi.ProbeRequest{
+			result, err := captureapi.Probe.Call(ctx, s.env.Client, node.Address, captureapi.ProbeRequest{
 				URL: stream.URL, Username: spec.Username, Password: spec.Password,
 			})
 			results[index] = api.ProbeResult{

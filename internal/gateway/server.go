@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -53,7 +54,8 @@ type server struct {
 	env    *node.Env
 	config Config
 	// lifetime ends when the gateway stops. Event streams and background work end with it.
-	lifetime context.Context
+	lifetime   context.Context
+	background sync.WaitGroup
 
 	mux         *http.ServeMux
 	api         huma.API
@@ -90,7 +92,7 @@ func newServer(lifetime context.Context, env *node.Env, config Config, services 
 		mux: http.NewServeMux(), crossOrigin: http.NewCrossOriginProtection(),
 		auth: authService, cookieName: authService.GetCookieName(),
 		auditor:         newAuditor(env, services.publisher),
-		cameras:         monitor.NewCameras(services.control, services.capture.FetchStatuses),
+		cameras:         monitor.NewCameras(services.control, env.Client),
 		library:         video.NewLibrary(services.reader, int64(config.PlaybackCache), env.Metrics),
 		alertCache:      newAlertCache(services.events, env.Clock),
 		videoSlots:      newSlotLimit(env.Metrics, "video", config.MaxVideoStreams),

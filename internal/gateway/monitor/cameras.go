@@ -7,6 +7,7 @@ import (
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/rpc"
 )
 
 // Camera is a camera with its live state. Both parts are shared and read-only.
@@ -56,9 +57,9 @@ type Cameras struct {
 	sorted   []cluster.Camera
 }
 
-// NewCameras returns a reader that asks capture nodes with fetch.
-func NewCameras(control Control, fetch FetchFunc) *Cameras {
-	return &Cameras{control: control, reports: newReportCache(control, fetch), revision: -1}
+// NewCameras returns a reader that asks capture nodes through client.
+func NewCameras(control Control, client *rpc.Client) *Cameras {
+	return &Cameras{control: control, reports: newReportCache(control, client), revision: -1}
 }
 
 // List returns every camera of the view, ordered by ID. The slice is shared and read-only.

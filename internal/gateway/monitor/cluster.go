@@ -110,8 +110,19 @@ func buildReportFromView(control Control) controlplane.Status {
 		Message: "no control leader answers. Recording, alerts and playback continue, but changes and failover do not, " +
 			"and node states are the last known ones: restore a majority of the control nodes",
 	}}}
+	cameraCounts := map[string]int{}
+	for _, camera := range control.ListCameras() {
+		if epoch, found := camera.GetLatestEpoch(); found && epoch.Seal == nil {
+			cameraCounts[epoch.Owner]++
+			for _, member := range epoch.Nodeset {
+				cameraCounts[member]++
+			}
+		}
+	}
 	for _, node := range control.ListNodes("") {
-		report.Nodes = append(report.Nodes, controlplane.NodeStatus{Node: node, Alive: node.DownSince == 0 && node.Role != cluster.RoleControl})
+		report.Nodes = append(report.Nodes, controlplane.NodeStatus{
+			Node: node, Alive: node.DownSince == 0 && node.Role != cluster.RoleControl, CameraCount: cameraCounts[node.Name],
+		})
 	}
 	return report
 }

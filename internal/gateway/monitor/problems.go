@@ -15,32 +15,31 @@ type problemKey struct {
 	kind, node string
 }
 
+// noticeKinds describe how the cluster is built, not something that has failed.
+var noticeKinds = []string{"no_slack", "no_disk_isolation", "no_control_redundancy"}
+
 // listProblems returns the leader's warnings and those that follow from the nodes' reports, with
 // one problem for each kind and node.
 func listProblems(warnings []controlplane.Warning, status api.Status) []api.Health {
-	var problems []api.Health
+	problems, indexes := []api.Health{}, map[problemKey]int{}
 	addProblem := func(kind, node, message string) {
-		problems = append(problems, api.Health{Time: status.Time, Kind: kind, Node: node, Message: message})
+		problem := findOrAppend(&problems, indexes, problemKey{kind, node}, api.Health{
+			Time: status.Time, Kind: kind, Node: node, Notice: slices.Contains(noticeKinds, kind),
+		})
+		problem.Message = strings.TrimPrefix(problem.Message+"; "+message, "; ")
 	}
 	for _, warning := range warnings {
 		addProblem(warning.Code, warning.Node, warning.Message)
 	}
 	for _, node := range status.Nodes {
-		if node.Record != nil && node.Record.Slow {
-			addProblem("slow_disk", node.Name, fmt.Sprintf("writes avoid record node %s, whose fsync takes %.0f ms: check its disks and network",
-				node.Name, node.Record.SyncLatencyMS))
-		}
-		if node.Record != nil && len(node.Record.Alarms) > 0 {
-			addProblem("storage_alarm", node.Name, node.Name+": "+strings.Join(node.Record.Alarms, "; "))
-		}
 		if node.Detect != nil && node.Detect.Slow {
-			addProblem("slow_detector", node.Name, fmt.Sprintf("frames avoid detect node %s, which is slow or hung: check or restart it", node.Name))
+			addProblem("slow_detector", node.Name, fmt.Sprintf("frames avoid %s because it is slow or hung: check or restart it", node.Name))
 		}
 	}
 	if status.SamplingFPS < cluster.MaxSamplingFPS {
 		addProblem("detection_overload", "", fmt.Sprintf("cameras of normal priority are sampled at %.1f fps: add detect nodes", status.SamplingFPS))
 	}
-	return mergeProblems(problems, nil)
+	return problems
 }
 
 // mergeProblems returns a new list with the first problem of each kind and node.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/faircam/faircam/internal/captureapi"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/rpc"
 )
 
 const (
@@ -20,9 +21,6 @@ const (
 	responsiveWait = 700 * time.Millisecond
 	suspectWait    = 50 * time.Millisecond
 )
-
-// FetchFunc asks the capture node at address for the state of its cameras.
-type FetchFunc func(ctx context.Context, address string, request captureapi.StatusRequest) ([]cluster.CameraStatus, error)
 
 // nodeReport maps camera IDs to their state at one capture node.
 type nodeReport map[string]*cluster.CameraStatus
@@ -46,15 +44,15 @@ type reportFetch struct {
 // consoles, and bounds the time that requests wait for a paused node.
 type reportCache struct {
 	control Control
-	fetch   FetchFunc
+	client  *rpc.Client
 
 	mutex        sync.Mutex
 	fetches      map[reportKey]*reportFetch
 	suspectNodes map[string]bool
 }
 
-func newReportCache(control Control, fetch FetchFunc) *reportCache {
-	return &reportCache{control: control, fetch: fetch, fetches: map[reportKey]*reportFetch{}, suspectNodes: map[string]bool{}}
+func newReportCache(control Control, client *rpc.Client) *reportCache {
+	return &reportCache{control: control, client: client, fetches: map[reportKey]*reportFetch{}, suspectNodes: map[string]bool{}}
 }
 
 func (c *reportCache) startFetch(key reportKey) *reportFetch {
@@ -92,7 +90,7 @@ func (c *reportCache) runFetch(key reportKey, fetch *reportFetch, address string
 	if key.camera != "" {
 		request.Cameras = []string{key.camera}
 	}
-	statuses, err := c.fetch(ctx, address, request)
+	statuses, err := captureapi.GetCameraStatus.Call(ctx, c.client, address, request)
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

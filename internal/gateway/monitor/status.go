@@ -1,6 +1,8 @@
 package monitor
 
 import (
+	"slices"
+
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
@@ -30,9 +32,12 @@ func convertStatus(report controlplane.Status, now clock.Time) api.Status {
 	}
 	for _, resource := range report.Resources {
 		status.Resources = append(status.Resources, api.Resource(resource))
+		if resource.Name == "disk_bandwidth" && resource.Reserved > 0 {
+			status.Storage.CapacitySeconds = float64(status.Storage.CapacityBytes) / resource.Reserved
+		}
 	}
 	status.Problems = listProblems(report.Warnings, status)
-	status.Healthy = len(status.Problems) == 0
+	status.Healthy = !slices.ContainsFunc(status.Problems, func(problem api.Health) bool { return !problem.Notice })
 	return status
 }
 
