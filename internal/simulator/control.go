@@ -2,7 +2,6 @@ package simulator
 
 import (
 	"cmp"
-	"crypto/subtle"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -87,7 +86,7 @@ func requireToken(token string, next http.Handler) http.Handler {
 		host := getRequestHost(request)
 		allowed := host == "localhost" || net.ParseIP(host).IsLoopback()
 		if token != "" {
-			allowed = subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+token)) == 1
+			allowed = isEqualSecret(request.Header.Get("Authorization"), "Bearer "+token)
 		}
 		if !allowed {
 			http.Error(writer, "send the simulator's token as Authorization: Bearer TOKEN, or use a loopback host if it has none",

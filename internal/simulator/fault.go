@@ -29,6 +29,8 @@ const (
 	// FaultHangHandshake closes the camera's sessions. New connections get no reply, until the fault
 	// ends, to their first request, their DESCRIBE, their SETUP or their PLAY, in rotation.
 	FaultHangHandshake FaultKind = "hang_handshake"
+	// FaultRejectAuth closes the camera's sessions and answers every request with 401.
+	FaultRejectAuth FaultKind = "reject_auth"
 	// FaultFreeze stops all output in the middle of a packet, with the connection open.
 	FaultFreeze FaultKind = "freeze"
 	// FaultFreezeVideo stops the video between frames. RTCP and keepalive replies continue.
@@ -93,6 +95,7 @@ var faultDefaults = map[FaultKind]Fault{
 	FaultReboot:        {Duration: time.Second},
 	FaultFlap:          {},
 	FaultHangHandshake: {},
+	FaultRejectAuth:    {},
 	FaultFreeze:        {},
 	FaultFreezeVideo:   {},
 	FaultBacklog:       {Duration: 15 * time.Second},

@@ -26,10 +26,11 @@ const (
 	EntryFault EntryType = "fault"
 	// EntrySessionStart is logged at PLAY, at time Start. The session begins with FirstSequence.
 	EntrySessionStart EntryType = "session_start"
-	// EntrySessionEnd reports that a session lasted for [Start, End) and ended for Reason. Apart
-	// from its discards, it wrote the frames [FirstSequence, EndSequence) to its socket.
+	// EntrySessionEnd reports that a session lasted for [Start, End) and ended for Reason, with Fault
+	// set if that is "fault". Apart from its discards, it wrote the frames
+	// [FirstSequence, EndSequence) to its socket.
 	EntrySessionEnd EntryType = "session_end"
-	// EntryDiscard reports that a session did not send the frames [FirstSequence, EndSequence),
+	// EntryDiscard reports that a session omitted or damaged the frames [FirstSequence, EndSequence),
 	// captured in [Start, End). Fault is the cause. If it is empty, the client read too slowly.
 	EntryDiscard EntryType = "discard"
 	// EntryBehind reports that the simulator itself ran late: work due at Start began at End.
@@ -83,6 +84,12 @@ func (l *entryLog) appendEntry(entry Entry) {
 	l.endCursor++
 }
 
+func (l *entryLog) getEndCursor() uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.endCursor
+}
+
 func (l *entryLog) readPage(cursor uint64) (LogPage, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -98,3 +105,6 @@ func (l *entryLog) readPage(cursor uint64) (LogPage, error) {
 	nextCursor := cursor + uint64(len(entries))
 	return LogPage{Entries: entries, NextCursor: nextCursor, HasMore: nextCursor < l.endCursor}, nil
 }
+
+// ReadLog returns the page of log entries that starts at cursor. The first cursor is 0.
+func (s *Simulator) ReadLog(cursor uint64) (LogPage, error) { return s.log.readPage(cursor) }

@@ -40,13 +40,13 @@ type Options struct {
 }
 
 // NewDemoCameras returns cameraCount default cameras named cam-001, cam-002 and so on, with an
-// intrusion on one of them about every 4 s.
+// intrusion on one of them about every 3 s.
 func NewDemoCameras(cameraCount int) []CameraConfig {
 	configs := make([]CameraConfig, cameraCount)
 	for index := range configs {
 		configs[index] = CameraConfig{
 			ID:         fmt.Sprintf("cam-%03d", index+1),
-			Intrusions: IntrusionConfig{MeanInterval: time.Duration(cameraCount) * 4 * time.Second},
+			Intrusions: IntrusionConfig{MeanInterval: time.Duration(cameraCount) * 3 * time.Second},
 		}
 	}
 	return configs

@@ -1,76 +1,158 @@
 package simulator
 
 import (
+	"cmp"
 	"context"
-	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/faircam/faircam/internal/clock"
-	"github.com/faircam/faircam/internal/marker"
+	"github.com/faircam/faircam/internal/simulator/content"
 )
 
-var errPending = errors.New("the simulator's RTSP server is not implemented yet")
-
-type camera struct{}
+const maintenanceInterval = 100 * time.Millisecond
 
 // Simulator is a running RTSP server. Its methods are safe for concurrent use.
 type Simulator struct {
-	options Options
-	log     entryLog
+	options       Options
+	startedAt     time.Time
+	address       *net.TCPAddr
+	certificate   certificate
+	controlServer *http.Server
+	controlURL    string
+	ctx           context.Context
+	cancel        context.CancelFunc
+	goroutines    sync.WaitGroup
+
+	log           entryLog
+	lateness      latenessTracker
+	counters      counters
+	lastSessionID atomic.Uint64
+	errorLimiter  rate.Sometimes
+
+	mutex         sync.RWMutex
+	seed          uint64
+	generator     *content.Generator
+	cameras       []*camera
+	cameraIndexes map[string]int
 }
 
 // Start opens the listeners and serves options.Cameras until Close.
-func Start(options Options) (*Simulator, error) { return nil, errPending }
+func Start(options Options) (*Simulator, error) {
+	s := &Simulator{options: options, startedAt: time.Now(), errorLimiter: rate.Sometimes{Interval: time.Second}}
+	s.lateness.limit = cmp.Or(options.LatenessLimit, DefaultLatenessLimit)
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.Reset(options.Seed)
+	if err := s.startServers(); err != nil {
+		s.Close()
+		return nil, err
+	}
+	s.goroutines.Go(s.runMaintenance)
+	return s, nil
+}
+
+func (s *Simulator) startServers() (err error) {
+	if s.certificate, err = generateCertificate(s.options); err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", cmp.Or(s.options.ListenAddress, "127.0.0.1:0"))
+	if err != nil {
+		return fmt.Errorf("open the simulator's RTSP address: %w", err)
+	}
+	s.address = listener.Addr().(*net.TCPAddr)
+	// The cameras come first, so that a client that reconnects after a restart never gets a 404.
+	if _, err := s.putCameras(s.options.Cameras); err != nil {
+		listener.Close()
+		return err
+	}
+	s.goroutines.Go(func() { s.acceptConnections(listener.(*net.TCPListener)) })
+	if s.options.ControlAddress == "" {
+		return nil
+	}
+	controlListener, err := listenControl(s.options.ControlAddress, s.options.ControlToken)
+	if err != nil {
+		return err
+	}
+	controlAddress := *controlListener.Addr().(*net.TCPAddr)
+	if controlAddress.IP.IsUnspecified() {
+		controlAddress.IP = net.IPv4(127, 0, 0, 1)
+	}
+	s.controlURL = "http://" + controlAddress.String()
+	s.controlServer = &http.Server{Handler: s.newControlHandler(), ReadTimeout: clientTimeout, IdleTimeout: 10 * time.Minute}
+	s.goroutines.Go(func() {
+		if err := s.controlServer.Serve(controlListener); s.ctx.Err() == nil {
+			s.logError("serve the control API", err)
+		}
+	})
+	return nil
+}
 
 // Close stops the simulator and waits for its goroutines.
-func (s *Simulator) Close() {}
+func (s *Simulator) Close() {
+	s.cancel()
+	if s.controlServer != nil {
+		s.controlServer.Close()
+	}
+	s.goroutines.Wait()
+}
 
 // GetAddress returns the bound RTSP address. Pass it as ListenAddress after a restart.
-func (s *Simulator) GetAddress() string { return "" }
+func (s *Simulator) GetAddress() string { return s.address.String() }
 
 // GetControlURL returns the base URL of the control API, or "" if it is disabled.
-func (s *Simulator) GetControlURL() string { return "" }
+func (s *Simulator) GetControlURL() string { return s.controlURL }
 
-// Now returns the time on the simulator's clock.
-func (s *Simulator) Now() clock.Time { return 0 }
-
-// PutCameras adds cameras, or replaces those with the same ID, and describes them in order.
-func (s *Simulator) PutCameras(configs []CameraConfig) ([]CameraInfo, error) { return nil, errPending }
-
-// ListCameras describes all cameras in the order in which they were added.
-func (s *Simulator) ListCameras() []CameraInfo { return nil }
-
-// Reset removes all cameras, sets the seed, clears MaxLateness and returns the log's end cursor.
-func (s *Simulator) Reset(seed uint64) (logCursor uint64) { return 0 }
-
-// InjectFault applies fault to the given cameras and returns the log entry of each.
-func (s *Simulator) InjectFault(fault Fault, cameraIDs ...string) ([]Entry, error) {
-	return nil, errPending
+// Now returns the time on the simulator's clock: the wall time of its start plus monotonic time.
+func (s *Simulator) Now() clock.Time {
+	return clock.Time(s.startedAt.UnixNano()).Add(time.Since(s.startedAt))
 }
 
-// GetStatus returns the current counters.
-func (s *Simulator) GetStatus() Status { return Status{} }
-
-// ReadLog returns the page of log entries that starts at cursor. The first cursor is 0.
-func (s *Simulator) ReadLog(cursor uint64) (LogPage, error) { return s.log.readPage(cursor) }
-
-func (s *Simulator) listCameras() []*camera                         { return nil }
-func (s *Simulator) putCameras([]CameraConfig) ([]*camera, error)   { return nil, errPending }
-func (s *Simulator) describeCameras([]*camera, string) []CameraInfo { return nil }
-
-// Verifier checks recorded frames. It is safe for concurrent use.
-type Verifier struct{}
-
-// NewVerifier returns a verifier for the frames of simulators with the given seed.
-func NewVerifier(seed uint64) *Verifier { return &Verifier{} }
-
-// VerifyFrame checks that frameData, in the format of media.Frame.Data, is byte for byte a frame
-// of the camera cameraID, and returns its marker. A keyframe's SPS and PPS may be absent.
-func (v *Verifier) VerifyFrame(cameraID string, frameData []byte) (marker.Marker, error) {
-	return marker.Marker{}, errPending
+func (s *Simulator) logError(operation string, err error) {
+	s.counters.errors.Add(1)
+	s.errorLimiter.Do(func() { slog.Warn("simulator operation failed", "operation", operation, "error", err) })
 }
 
-// Command is the `faircam simulate` subcommand.
-type Command struct{}
+// acceptConnections serves listener, and closes it when the simulator closes.
+func (s *Simulator) acceptConnections(listener *net.TCPListener) {
+	defer listener.Close()
+	context.AfterFunc(s.ctx, func() { _ = listener.SetDeadline(time.Now()) })
+	for s.ctx.Err() == nil {
+		socket, err := listener.AcceptTCP()
+		if err == nil {
+			s.counters.connectionsAccepted.Add(1)
+			s.goroutines.Go(func() { s.serveConnection(socket) })
+		} else if s.ctx.Err() == nil {
+			s.logError("accept an RTSP connection", err)
+			time.Sleep(maintenanceInterval)
+		}
+	}
+}
 
-// Run serves cameras until ctx ends.
-func (c *Command) Run(ctx context.Context) error { return errPending }
+// runMaintenance schedules the random intrusions and logs lateness.
+func (s *Simulator) runMaintenance() {
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		now := s.Now()
+		s.mutex.RLock()
+		for _, candidate := range s.cameras {
+			candidate.scheduleRandomIntrusion(now, 3*maintenanceInterval)
+		}
+		s.mutex.RUnlock()
+		if interval := s.lateness.takeInterval(); interval.End != 0 {
+			s.log.appendEntry(Entry{Type: EntryBehind, Start: interval.Start, End: interval.End})
+		}
+	}
+}

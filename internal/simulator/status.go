@@ -1,6 +1,8 @@
 package simulator
 
 import (
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/faircam/faircam/internal/clock"
@@ -34,6 +36,8 @@ type Status struct {
 	FramesSent             uint64 `json:"frames_sent"`
 	FramesDiscarded        uint64 `json:"frames_discarded"`
 	BytesSent              uint64 `json:"bytes_sent"`
+	// ErrorCount counts the simulator's own failures, such as running out of file descriptors.
+	ErrorCount uint64 `json:"error_count"`
 	// MaxLateness is the longest delay between a frame's due time and the start of its transmission
 	// that the simulator caused. Time blocked on a client's socket is excluded.
 	MaxLateness time.Duration `json:"max_lateness"`
@@ -45,4 +49,38 @@ type Status struct {
 	// hexadecimal. Each start generates a new one.
 	CertificatePEM    string `json:"certificate_pem"`
 	CertificateSHA256 string `json:"certificate_sha256"`
+}
+
+type counters struct {
+	sessions                                                         atomic.Int64
+	connectionsAccepted, credentialsReceived, authenticationFailures atomic.Uint64
+	framesSent, framesDiscarded, bytesSent, errors                   atomic.Uint64
+}
+
+// GetStatus returns the current counters.
+func (s *Simulator) GetStatus() Status {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	maxLateness := time.Duration(s.lateness.maximum.Load())
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return Status{
+		Seed:                   s.seed,
+		StartedAt:              clock.FromStd(s.startedAt),
+		Time:                   s.Now(),
+		CameraCount:            len(s.cameras),
+		SessionCount:           s.counters.sessions.Load(),
+		ConnectionsAccepted:    s.counters.connectionsAccepted.Load(),
+		CredentialsReceived:    s.counters.credentialsReceived.Load(),
+		AuthenticationFailures: s.counters.authenticationFailures.Load(),
+		FramesSent:             s.counters.framesSent.Load(),
+		FramesDiscarded:        s.counters.framesDiscarded.Load(),
+		BytesSent:              s.counters.bytesSent.Load(),
+		ErrorCount:             s.counters.errors.Load(),
+		MaxLateness:            maxLateness,
+		FellBehind:             maxLateness > s.lateness.limit,
+		CPUTime:                time.Duration(usage.Utime.Nano() + usage.Stime.Nano()),
+		CertificatePEM:         s.certificate.encodedPEM,
+		CertificateSHA256:      s.certificate.fingerprint,
+	}
 }
