@@ -14,12 +14,12 @@ import (
 
 const (
 	intrusionSaveInterval = time.Second
-	// recoveryTimeout bounds the lookup of an intrusion that was already present in the first frame.
-	recoveryTimeout = 150 * time.Millisecond
-	// overlapTimeout bounds the lookup of an intrusion whose onset this node saw, while another node
+	// defaultRecoveryTimeout bounds the lookup of an intrusion that was already present in the first frame.
+	defaultRecoveryTimeout = 150 * time.Millisecond
+	// defaultOverlapTimeout bounds the lookup of an intrusion whose onset this node saw, while another node
 	// may analyze the camera too. That is assumed for overlapDuration after analysis starts.
-	overlapTimeout  = 15 * time.Millisecond
-	overlapDuration = 5 * time.Second
+	defaultOverlapTimeout = 15 * time.Millisecond
+	overlapDuration       = 5 * time.Second
 	// onsetTolerance is how much later another node may have alerted the same onset.
 	onsetTolerance = time.Second
 )
@@ -85,9 +85,9 @@ func (l *Lane) raiseAlert(tracked *intrusion, frame analysisFrame) {
 func (l *Lane) getLookupTimeout(tracked *intrusion) time.Duration {
 	switch observed := tracked.firstSeen.Sub(l.tracker.observedSince); {
 	case observed <= 0:
-		return recoveryTimeout
+		return l.dispatcher.recoveryTimeout
 	case observed < overlapDuration || l.camera.Standby != "" || l.camera.Owner != l.dispatcher.env.Config.Name:
-		return overlapTimeout
+		return l.dispatcher.overlapTimeout
 	default:
 		return 0
 	}

@@ -39,6 +39,8 @@ type Dispatcher struct {
 	cancel     context.CancelFunc
 	group      sync.WaitGroup
 
+	recoveryTimeout, overlapTimeout time.Duration
+
 	// mutex protects the fields below and those of every pool, link and lane. No I/O, frame copy or
 	// call to control happens under it.
 	mutex         sync.Mutex
@@ -52,6 +54,7 @@ func NewDispatcher(env *node.Env, control Control, publisher *eventlog.Publisher
 	d := &Dispatcher{
 		env: env, control: control, publisher: publisher, intrusions: eventlog.NewIntrusionLog(env, control),
 		metrics: newMetrics(env.Metrics), pools: map[cluster.Detector]*pool{}, lanes: map[*Lane]struct{}{},
+		recoveryTimeout: defaultRecoveryTimeout, overlapTimeout: defaultOverlapTimeout,
 	}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	omitted := false

@@ -12,7 +12,7 @@ import (
 
 const (
 	slotDuration = time.Second / cluster.MaxSamplingFPS
-	// A frame that follows the last candidate by jitterThreshold is a candidate even in the same
+	// A frame that follows the previous one by jitterThreshold is a candidate even in the same
 	// slot. Otherwise a 5 fps stream whose frames jitter around a slot boundary would lose some.
 	jitterThreshold = slotDuration * 95 / 100
 	// floorMargin keeps the rate at the floor when an occasional sample is late.
@@ -32,7 +32,7 @@ const (
 // analyze one camera select the same frames.
 type sampler struct {
 	phase         time.Duration
-	lastCandidate clock.Time
+	previousFrame clock.Time
 	credit        float64 // in frames
 }
 
@@ -49,11 +49,12 @@ func (s *sampler) getSlot(captureTime clock.Time) int64 {
 }
 
 func (s *sampler) classifyFrame(captureTime clock.Time, rateFPS float64) samplingDecision {
-	slotCount := s.getSlot(captureTime) - s.getSlot(s.lastCandidate)
-	if slotCount == 0 && captureTime.Sub(s.lastCandidate) < jitterThreshold {
+	slotCount := s.getSlot(captureTime) - s.getSlot(s.previousFrame)
+	interval := captureTime.Sub(s.previousFrame)
+	s.previousFrame = captureTime
+	if slotCount == 0 && interval < jitterThreshold {
 		return betweenSamples
 	}
-	s.lastCandidate = captureTime
 	rateFPS = max(rateFPS, cluster.MinSamplingFPS*floorMargin)
 	if s.credit += float64(max(slotCount, 1)) * rateFPS / cluster.MaxSamplingFPS; s.credit < 1 {
 		return aboveShare
