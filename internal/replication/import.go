@@ -1,19 +1,16 @@
 package replication
 
 import (
-	"bytes"
 	"context"
+	"errors"
 	"fmt"
-	"time"
 
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/controlplane"
 	"github.com/faircam/faircam/internal/replication/protocol"
 	"github.com/faircam/faircam/internal/segment"
 )
-
-// maxSessionSkew bounds the difference between the capture times that two sessions give one frame.
-const maxSessionSkew = 400 * time.Millisecond
 
 // Import stores the frames of the ordered plaintext segments that lie in gaps of the camera. They
 // become visible together. The caller keeps its references. After any error, including
@@ -25,6 +22,9 @@ func (s *Sender) Import(ctx context.Context, camera string, segments []segment.S
 	// Most fenced owners hold nothing that the successor lacks, and then no epoch is opened.
 	trimmed, err := s.trimToGaps(ctx, camera, segments)
 	releaseSegments(trimmed)
+	if errors.Is(err, controlplane.ErrNotFound) {
+		return nil // the camera was removed and its video has expired
+	}
 	if err != nil || len(trimmed) == 0 {
 		return err
 	}
@@ -73,23 +73,16 @@ func (s *Sender) trimToGaps(ctx context.Context, id string, segments []segment.S
 		occupied = append(occupied, missing.Interval)
 	}
 	sortByStart(occupied, func(interval clock.Interval) clock.Time { return interval.Start })
-	bounds.End = min(bounds.End.Add(maxSessionSkew), max(bounds.End, coverage.AcknowledgedUntil))
-	for _, gap := range subtractIntervals(bounds, occupied) {
-		cut, err := s.findSplicePoint(ctx, segments, gap, coverage.Runs)
+	for _, gap := range subtractIntervals(addSessionSkew(bounds), occupied) {
+		if !gap.Overlaps(bounds) {
+			continue
+		}
+		sourceGap, err := s.alignGap(ctx, segments, gap, coverage.Runs)
+		if err == nil {
+			trimmed, err = appendParts(trimmed, segments, sourceGap, gap)
+		}
 		if err != nil {
 			return trimmed, err
-		}
-		for _, source := range segments {
-			part, found, err := segment.Trim(source, clock.Interval{Start: gap.Start, End: cut})
-			if err != nil {
-				return trimmed, err
-			}
-			if found {
-				if part.End == cut {
-					part.End = gap.End
-				}
-				trimmed = append(trimmed, part)
-			}
 		}
 	}
 	return trimmed, nil
@@ -101,7 +94,7 @@ func (s *Sender) fetchFinalCoverage(ctx context.Context, id string, bounds clock
 	if err != nil {
 		return Coverage{}, err
 	}
-	coverage, err := s.reader.listCameraRuns(ctx, camera, clock.Interval{Start: bounds.Start, End: bounds.End.Add(maxSessionSkew)})
+	coverage, err := s.reader.listCameraRuns(ctx, camera, addSessionSkew(bounds))
 	if err != nil {
 		return Coverage{}, err
 	}
@@ -109,39 +102,11 @@ func (s *Sender) fetchFinalCoverage(ctx context.Context, id string, bounds clock
 		return Coverage{}, ErrImportTooEarly
 	}
 	for _, missing := range coverage.Missing {
-		if missing.Cause == cluster.CauseUnavailable {
+		if missing.Cause == cluster.CauseUnavailable && missing.Overlaps(bounds) {
 			return Coverage{}, fmt.Errorf("list the gaps of camera %q from %s: %w", id, missing.Start, ErrUnavailable)
 		}
 	}
 	return coverage, nil
-}
-
-// findSplicePoint returns the time in segments of the frame with which the log resumes after gap,
-// if that time lies in the gap, and otherwise gap.End.
-func (s *Sender) findSplicePoint(ctx context.Context, segments []segment.Segment, gap clock.Interval, runs []segment.Run) (clock.Time, error) {
-	window := clock.Interval{Start: max(gap.Start, gap.End.Add(-maxSessionSkew)), End: gap.End}
-	cut := gap.End
-	for _, run := range runs {
-		if run.Start != gap.End {
-			continue
-		}
-		next, err := s.reader.ReadSegment(ctx, segments[0].Camera, run.Epoch, run.First)
-		if err != nil {
-			return 0, err
-		}
-		// A body that does not parse has no frames to match. Trim reports that error for a source.
-		nextFrames, _ := segment.ParseFrames(next.Body.Bytes)
-		for _, source := range segments {
-			frames, _ := segment.ParseFrames(source.Body.Bytes)
-			for _, frame := range frames {
-				if len(nextFrames) > 0 && window.Contains(frame.Time) && bytes.Equal(frame.Data, nextFrames[0].Data) {
-					cut = frame.Time
-				}
-			}
-		}
-		next.Body.Release()
-	}
-	return cut, nil
 }
 
 func releaseSegments(segments []segment.Segment) {

@@ -31,8 +31,8 @@ type transition struct {
 	isPolling        bool
 	polledAt         time.Duration
 
-	nextEpoch     cluster.Epoch
-	earlierEpochs []cluster.Epoch // of the same kind as nextEpoch, as of its opening
+	newestEpoch   cluster.Epoch
+	earlierEpochs []cluster.Epoch // of the same kind as newestEpoch, as of its opening
 }
 
 func (w *Writer) advanceTransition() {
@@ -75,18 +75,21 @@ func (w *Writer) pollPreviousOwner() bool {
 	return false
 }
 
-// pollView stops a writer whose epoch is sealed, and starts a rollover when control asks for one.
+// pollView stops a writer whose newest epoch is sealed, and opens another when control asks for it.
 func (w *Writer) pollView() {
-	if w.state != stateActive {
+	if w.state != stateActive && w.state != stateSealing {
 		return
 	}
 	camera, _ := w.sender.runtime.GetCamera(w.camera)
-	epoch, found := camera.GetEpoch(w.epoch.Number)
+	epoch, found := camera.GetEpoch(w.newestEpoch.Number)
 	latest, _ := camera.GetLatestEpoch()
-	if epoch.Seal != nil || !found && camera.LastEpoch >= w.epoch.Number {
+	w.isRolloverDue = !w.options.Import && camera.Owner == w.sender.config.Name && (epoch.Outdated || latest.Number > w.newestEpoch.Number)
+	if epoch.Seal != nil || !found && camera.LastEpoch >= w.newestEpoch.Number {
 		w.stop(ErrFenced)
+	} else if w.state == stateSealing && w.isRolloverDue {
+		w.sender.commitKnownSeal(w.camera, w.newestEpoch, cluster.Seal{})
+		w.state = stateOpening
 	}
-	w.isRolloverDue = !w.options.Import && camera.Owner == w.sender.config.Name && (epoch.Outdated || latest.Number > w.epoch.Number)
 }
 
 func (w *Writer) openEpoch() {
@@ -109,7 +112,7 @@ func (w *Writer) openEpoch() {
 }
 
 func (w *Writer) beginTransition(camera cluster.Camera, next cluster.Epoch) {
-	w.nextEpoch, w.earlierEpochs = next, nil
+	w.newestEpoch, w.earlierEpochs = next, nil
 	for _, epoch := range camera.Epochs {
 		if epoch.Number < next.Number && epoch.Import == next.Import {
 			w.earlierEpochs = append(w.earlierEpochs, epoch)
@@ -138,7 +141,7 @@ func (w *Writer) finishRollover() {
 	count := len(w.earlierEpochs)
 	if isDrained && count > 0 && w.earlierEpochs[count-1].Number == w.epoch.Number {
 		// Any recovery would reach the same seal, so recording need not wait for control.
-		w.enterEpoch(w.nextEpoch)
+		w.enterEpoch(w.newestEpoch)
 	} else {
 		w.sealEarlierEpochs()
 	}
@@ -148,27 +151,27 @@ func (w *Writer) sealOwnEpoch() *sealer {
 	return w.sender.commitKnownSeal(w.camera, w.epoch, w.watermark.toSeal())
 }
 
-// sealEarlierEpochs enters nextEpoch once every earlier epoch has a stored seal.
+// sealEarlierEpochs enters newestEpoch once every earlier epoch has a stored seal.
 func (w *Writer) sealEarlierEpochs() {
 	w.state = stateSealing
-	pendingCount := len(w.earlierEpochs) + 1
+	number, pendingCount := w.newestEpoch.Number, len(w.earlierEpochs)+1
 	var sealedEnd, closedEnd clock.Time
 	onSealed := func(seal cluster.Seal, err error) {
 		if err != nil {
 			w.stop(err)
 		}
 		sealedEnd, closedEnd = max(sealedEnd, seal.End), max(closedEnd, seal.End, seal.ExtendableUntil)
-		if pendingCount--; pendingCount == 0 && w.state == stateSealing {
+		if pendingCount--; pendingCount == 0 && w.state == stateSealing && w.newestEpoch.Number == number {
 			w.finishSealing(sealedEnd, closedEnd)
 		}
 	}
 	for _, epoch := range w.earlierEpochs {
 		if epoch.Seal == nil {
-			w.sender.sealForeignEpoch(w.camera, epoch, w.nextEpoch.Nodeset).addWaiter(onSealed)
+			w.sender.sealForeignEpoch(w.camera, epoch, w.newestEpoch.Nodeset).addWaiter(onSealed)
 			continue
 		}
 		if epoch.Seal.ExtendableUntil != 0 {
-			w.sender.sealForeignEpoch(w.camera, epoch, w.nextEpoch.Nodeset)
+			w.sender.sealForeignEpoch(w.camera, epoch, w.newestEpoch.Nodeset)
 		}
 		onSealed(*epoch.Seal, nil)
 	}
@@ -184,6 +187,6 @@ func (w *Writer) finishSealing(sealedEnd, closedEnd clock.Time) {
 		w.stop(ErrFenced) // another node has extended the log during the rollover
 		return
 	}
-	w.enterEpoch(w.nextEpoch)
+	w.enterEpoch(w.newestEpoch)
 	w.advance()
 }

@@ -24,9 +24,9 @@ type writerState int
 const (
 	stateHandover writerState = iota // waiting for the previous owner to pass WaitUntil
 	stateOpening                     // waiting for the first epoch
-	stateSealing                     // waiting for the seals of the epochs before nextEpoch
+	stateSealing                     // waiting for the seals of the epochs before newestEpoch
 	stateActive
-	stateDraining // finishing the numbered segments before a rollover to nextEpoch
+	stateDraining // finishing the numbered segments before a rollover to newestEpoch
 	stateStopped
 )
 

@@ -1,0 +1,203 @@
+package replication_test
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.uber.org/goleak"
+
+	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/controlplane"
+	"github.com/faircam/faircam/internal/node"
+	"github.com/faircam/faircam/internal/node/nodetest"
+	"github.com/faircam/faircam/internal/replication"
+	"github.com/faircam/faircam/internal/replication/replicationtest"
+	"github.com/faircam/faircam/internal/segment"
+)
+
+const cameraID = "platform-1"
+
+var allTime = clock.Interval{End: clock.MaxTime}
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// testCluster has real nodes and connections, in-memory stores, and implements replication.Control.
+type testCluster struct {
+	t       testing.TB
+	records []*recordNode
+	reader  *replication.Reader
+
+	mutex   sync.Mutex
+	cameras map[string]cluster.Camera
+	nodes   map[string]cluster.Node
+}
+
+type recordNode struct {
+	replicationtest.Store
+	env *node.Env
+}
+
+func (n *recordNode) Append(s segment.Segment, done func(error)) {
+	n.Insert(s)
+	done(nil)
+}
+
+// captureNode is a sender with its connection to control.
+type captureNode struct {
+	*testCluster
+	*replication.Sender
+	env *node.Env
+}
+
+func startCluster(t testing.TB, recordCount int) *testCluster {
+	c := &testCluster{t: t, cameras: map[string]cluster.Camera{cameraID: {ID: cameraID}}, nodes: map[string]cluster.Node{}}
+	for range recordCount {
+		record := &recordNode{env: c.addNode(cluster.RoleRecord)}
+		replica := replication.NewReplica(record.env, &captureNode{testCluster: c}, record)
+		go replica.Run(t.Context())
+		<-replica.Ready()
+		c.records = append(c.records, record)
+	}
+	c.reader = c.startReader(cluster.RoleGateway)
+	return c
+}
+
+func (c *testCluster) addNode(role cluster.Role) *node.Env {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	name := fmt.Sprint(role, "-", len(c.nodes))
+	env := nodetest.NewEnv(c.t, name, role)
+	c.nodes[name] = cluster.Node{Name: name, Role: role, Machine: "machine-" + name, Address: env.Config.Advertise}
+	return env
+}
+
+func (c *testCluster) startReader(role cluster.Role) *replication.Reader {
+	reader := replication.NewReader(c.addNode(role), &captureNode{testCluster: c})
+	c.t.Cleanup(reader.Close)
+	return reader
+}
+
+func (c *testCluster) startCapture(config replication.SenderConfig) *captureNode {
+	capture := &captureNode{testCluster: c, env: c.addNode(cluster.RoleCapture)}
+	capture.Sender = replication.NewSender(capture.env, capture, config)
+	c.t.Cleanup(capture.Close)
+	return capture
+}
+
+func (n *captureNode) crash() {
+	n.env.Close()
+	n.Close()
+}
+
+// recordSeconds takes over the test camera and writes the one-second segments with the given starts.
+func (n *captureNode) recordSeconds(seconds ...int) *replication.Writer {
+	writer, err := n.TakeOver(n.t.Context(), cameraID, replication.TakeoverOptions{})
+	require.NoError(n.t, err)
+	// Until every link is connected, a writer may use other nodes than the first two.
+	require.Eventually(n.t, func() bool {
+		status := n.GetStatus()
+		return status.ReachableCount+len(status.UnreachableNodes) == len(n.records)
+	}, 20*time.Second, time.Millisecond)
+	appendSeconds(n.t, writer, seconds...)
+	return writer
+}
+
+func appendSeconds(t testing.TB, writer *replication.Writer, seconds ...int) {
+	for _, second := range seconds {
+		require.NoError(t, writer.Append(t.Context(), buildSecond(cameraID, second, 40_000)))
+	}
+	require.NoError(t, writer.Flush(t.Context()))
+}
+
+func toTime(second int) clock.Time { return clock.Time(time.Duration(1000+second) * time.Second) }
+
+func toInterval(start, end int) clock.Interval {
+	return clock.Interval{Start: toTime(start), End: toTime(end)}
+}
+
+func buildSecond(camera string, second, size int) segment.Segment {
+	payload := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{byte(second)}).Read(payload)
+	return replicationtest.BuildSegment(camera, toInterval(second, second+1), payload)
+}
+
+// requireSeconds checks that the log holds exactly the given segments, byte for byte.
+func (c *testCluster) requireSeconds(seconds ...int) {
+	c.t.Helper()
+	list, err := c.reader.ListSegments(c.t.Context(), cameraID, allTime, 0)
+	require.NoError(c.t, err)
+	require.Empty(c.t, list.Missing)
+	require.Len(c.t, list.Segments, len(seconds))
+	for index, info := range list.Segments {
+		stored, err := c.reader.ReadListedSegment(c.t.Context(), info)
+		require.NoError(c.t, err)
+		require.Equal(c.t, buildSecond(cameraID, seconds[index], 40_000).Body.Bytes, stored.Body.Bytes)
+	}
+}
+
+func (c *testCluster) GetCamera(id string) (cluster.Camera, bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	camera, found := c.cameras[id]
+	return camera, found
+}
+
+func (c *testCluster) GetNode(name string) (cluster.Node, bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	registration, found := c.nodes[name]
+	return registration, found
+}
+
+func (c *testCluster) ListCameras() []cluster.Camera {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Collect(maps.Values(c.cameras))
+}
+
+func (c *testCluster) SyncView(context.Context) error { return nil }
+
+func (c *testCluster) FetchCamera(_ context.Context, id string) (cluster.Camera, error) {
+	if camera, found := c.GetCamera(id); found {
+		return camera, nil
+	}
+	return cluster.Camera{}, controlplane.ErrNotFound
+}
+
+func (c *testCluster) CommitSeal(_ context.Context, id string, epoch uint32, seal cluster.Seal) (stored cluster.Seal, _ error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.cameras[id], stored = replicationtest.CommitSeal(c.cameras[id], epoch, seal)
+	return stored, nil
+}
+
+func (n *captureNode) OpenEpoch(_ context.Context, id string) (cluster.Camera, cluster.Epoch, error) {
+	return n.appendEpoch(id, cluster.Epoch{})
+}
+
+func (n *captureNode) OpenImportEpoch(_ context.Context, id string) (cluster.Camera, cluster.Epoch, error) {
+	return n.appendEpoch(id, cluster.Epoch{Import: true})
+}
+
+func (n *captureNode) appendEpoch(id string, epoch cluster.Epoch) (cluster.Camera, cluster.Epoch, error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	camera, found := n.cameras[id]
+	if !found {
+		return camera, epoch, controlplane.ErrNotOwner
+	}
+	epoch.Owner = n.env.Config.Name
+	for _, record := range n.records {
+		epoch.Nodeset = append(epoch.Nodeset, record.env.Config.Name)
+	}
+	n.cameras[id], epoch = replicationtest.AppendEpoch(camera, epoch)
+	return n.cameras[id], epoch, nil
+}

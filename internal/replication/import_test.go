@@ -1,0 +1,97 @@
+package replication_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/replication"
+	"github.com/faircam/faircam/internal/segment"
+)
+
+func buildSeconds(first, last int) (segments []segment.Segment) {
+	for second := first; second <= last; second++ {
+		segments = append(segments, buildSecond(cameraID, second, 40_000))
+	}
+	return segments
+}
+
+func TestImportFillsOnlyFinalGaps(t *testing.T) {
+	c := startCluster(t, 3)
+	writer := c.startCapture(replication.SenderConfig{}).recordSeconds(0, 3)
+	importer := c.startCapture(replication.SenderConfig{})
+	require.ErrorIs(t, importer.Import(t.Context(), cameraID, buildSeconds(0, 5)), replication.ErrImportTooEarly)
+
+	appendSeconds(t, writer, 5, 6)
+	for range 2 {
+		require.NoError(t, importer.Import(t.Context(), cameraID, buildSeconds(0, 5)))
+		c.requireSeconds(0, 1, 2, 3, 4, 5, 6)
+	}
+	camera, _ := c.GetCamera(cameraID)
+	require.Len(t, camera.Epochs, 2, "an import without a gap opens no epoch")
+	require.NoError(t, importer.Import(t.Context(), "expired-camera", buildSeconds(0, 0)))
+}
+
+func TestConcurrentImportsStoreEachFrameOnce(t *testing.T) {
+	c := startCluster(t, 3)
+	c.startCapture(replication.SenderConfig{}).recordSeconds(0, 4)
+	var group errgroup.Group
+	for _, importer := range []*captureNode{c.startCapture(replication.SenderConfig{}), c.startCapture(replication.SenderConfig{})} {
+		group.Go(func() (err error) {
+			for range 20 {
+				if err = importer.Import(t.Context(), cameraID, buildSeconds(1, 3)); err == nil {
+					break
+				}
+				time.Sleep(200 * time.Millisecond)
+			}
+			return err
+		})
+	}
+	require.NoError(t, group.Wait())
+	c.requireSeconds(0, 1, 2, 3, 4)
+}
+
+// buildFrames returns the frames first to last of a 25 fps camera, as a session with skew times them.
+func buildFrames(first, last int, skew time.Duration) segment.Segment {
+	getTime := func(index int) clock.Time { return toTime(0).Add(time.Duration(index)*40*time.Millisecond + skew) }
+	var builder segment.Builder
+	for index := first; index <= last; index++ {
+		builder.AddFrame(media.Frame{
+			Time: getTime(index), Keyframe: index%250 == 0, Parameters: &media.Parameters{}, Data: media.AppendNALUnit(nil, []byte{byte(index)}),
+		})
+	}
+	return builder.Finish(cameraID, clock.Interval{Start: getTime(first), End: getTime(last + 1)})
+}
+
+func TestImportSplicesSessionsWithDifferentTimes(t *testing.T) {
+	for _, skew := range []time.Duration{-7 * time.Millisecond, 7 * time.Millisecond} {
+		c := startCluster(t, 2)
+		capture := c.startCapture(replication.SenderConfig{})
+		writer := capture.recordSeconds()
+		require.NoError(t, writer.Append(t.Context(), buildFrames(0, 9, 0)))
+		require.NoError(t, writer.Append(t.Context(), buildFrames(20, 39, 0)))
+		require.NoError(t, writer.Flush(t.Context()))
+		require.NoError(t, capture.Import(t.Context(), cameraID, []segment.Segment{buildFrames(5, 14, skew), buildFrames(15, 24, skew)}))
+
+		list, err := c.reader.ListSegments(t.Context(), cameraID, allTime, 0)
+		require.NoError(t, err)
+		frameCount, previousEnd := 0, toTime(0)
+		for _, info := range list.Segments {
+			require.Equal(t, previousEnd, info.Start)
+			previousEnd = info.End
+			stored, err := c.reader.ReadListedSegment(t.Context(), info)
+			require.NoError(t, err)
+			frames, err := segment.ParseFrames(stored.Body.Bytes)
+			require.NoError(t, err)
+			for _, frame := range frames {
+				require.EqualValues(t, frameCount, frame.Data[len(frame.Data)-1])
+				frameCount++
+			}
+		}
+		require.Equal(t, 40, frameCount)
+	}
+}

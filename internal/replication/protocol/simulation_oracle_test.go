@@ -1,0 +1,164 @@
+package protocol_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/replication/protocol"
+	"github.com/faircam/faircam/internal/segment"
+)
+
+type segmentID struct {
+	camera   string
+	epoch    uint32
+	sequence uint64
+}
+
+func getSegmentID(header segment.Header) segmentID {
+	return segmentID{header.Camera, header.Epoch, header.Sequence}
+}
+
+// oracle knows what has happened, independently of the protocol's own state.
+type oracle struct {
+	violation error
+	written   map[segmentID]segment.Header
+	holders   map[segmentID][]string // every node that has ever stored the segment
+	// promised lists the segments that a writer has acknowledged or a reader has seen.
+	promised          []segment.Header
+	acknowledgedUntil map[string]clock.Time
+	maxLag            time.Duration
+	// allowsSingleCopy leaves only an actual loss to reveal a missing second copy.
+	allowsSingleCopy bool
+}
+
+func (s *simulation) requireTrue(condition bool, format string, arguments ...any) {
+	if !condition && s.violation == nil {
+		s.violation = fmt.Errorf("at %s: %s", s.now, fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (s *simulation) recordCopy(header segment.Header, node string) {
+	id := getSegmentID(header)
+	previous, found := s.written[id]
+	s.requireTrue(!found || previous == header, "segment %v has two contents", id)
+	s.written[id] = header
+	if !slices.Contains(s.holders[id], node) {
+		s.holders[id] = append(s.holders[id], node)
+	}
+}
+
+func (s *simulation) recordAcknowledgement(header segment.Header) {
+	s.writeTrace("%v is acknowledged", getSegmentID(header))
+	s.promised = append(s.promised, header)
+	s.acknowledgedUntil[header.Camera] = max(s.acknowledgedUntil[header.Camera], header.End)
+	s.maxLag = max(s.maxLag, s.GetClusterTime().Sub(header.End))
+}
+
+// readRandomEpoch lists a random interval, bounded by a seal, the owner or the stored watermarks.
+func (p *process) readRandomEpoch() {
+	camera := p.cameras[drawItem(p.simulation, p.cameraIDs)]
+	if len(camera.Epochs) == 0 {
+		return
+	}
+	epoch := drawItem(p.simulation, camera.Epochs[max(len(camera.Epochs)-3, 0):])
+	request := protocol.Request{Kind: protocol.KindGetWatermark, Camera: camera.ID, Epoch: epoch.Number}
+	switch {
+	case epoch.Seal != nil:
+		p.checkListing(camera.ID, epoch, protocol.GetSealWatermark(*epoch.Seal))
+	case p.drawBool(0.5):
+		p.Call(epoch.Owner, request, func(response protocol.Response) { p.checkListing(camera.ID, epoch, response.Watermark) })
+	default:
+		request.Kind = protocol.KindGetTail
+		var tails []protocol.Response
+		for _, node := range epoch.Nodeset {
+			p.Call(node, request, func(response protocol.Response) {
+				if tails = append(tails, response); len(tails) == len(epoch.Nodeset)-1 {
+					bound, _ := protocol.MergeWatermarks(protocol.Watermark{}, tails)
+					p.checkListing(camera.ID, epoch, bound)
+				}
+			})
+		}
+	}
+}
+
+// checkListing verifies, after each answer, that every segment is listed or reported as missing.
+func (p *process) checkListing(camera string, epoch cluster.Epoch, bound protocol.Watermark) {
+	start := bound.End.Add(-p.drawDuration(3 * time.Second))
+	interval := clock.Interval{Start: start, End: start.Add(p.drawDuration(5*time.Second) + 1)}
+	request := protocol.Request{Kind: protocol.KindList, Camera: camera, Epoch: epoch.Number, Interval: interval, Limit: 100}
+	listing := protocol.NewListing(request, bound, len(epoch.Nodeset))
+	for _, node := range epoch.Nodeset {
+		p.Call(node, request, func(response protocol.Response) {
+			listing.AddResponse(node, response)
+			listed, missing, runs := listing.ListSegments(), listing.ListMissing(), listing.ListRuns()
+			for sequence := uint64(1); sequence <= bound.Sequence; sequence++ {
+				header := p.written[segmentID{camera, epoch.Number, sequence}]
+				if !header.Interval().Overlaps(interval) {
+					continue
+				}
+				isListed := len(listed) > 0 && listed[0].Header == header
+				isInRun := slices.ContainsFunc(runs, func(run segment.Run) bool { return run.Interval().Overlaps(header.Interval()) })
+				isMissing := slices.ContainsFunc(missing, func(r protocol.MissingRange) bool { return r.Overlaps(header.Interval()) })
+				p.requireTrue(isListed == isInRun && isListed != isMissing, "%v: listed %t, in a run %t, missing %t", getSegmentID(header), isListed, isInRun, isMissing)
+				if isListed {
+					p.promised, listed = append(p.promised, header), listed[1:]
+				}
+			}
+			p.requireTrue(len(listed) == 0, "a listing of %s epoch %d has %d unexpected segments", camera, epoch.Number, len(listed))
+			for _, r := range missing {
+				p.requireTrue(r.Cause == cluster.CauseUnavailable, "lost: a listing of %s epoch %d reports %s", camera, epoch.Number, r.Cause)
+			}
+		})
+	}
+}
+
+// checkFinalState verifies durability, order and progress once all faults have ended.
+func (s *simulation) checkFinalState() {
+	visible := map[segment.Header]bool{}
+	for _, id := range s.cameraIDs {
+		s.checkLog(s.cameras[id], visible)
+	}
+	for _, header := range s.promised {
+		s.requireTrue(visible[header], "lost: %v was acknowledged or read and is not in the log", getSegmentID(header))
+	}
+	for _, id := range s.cameraIDs {
+		lag := s.GetClusterTime().Sub(s.acknowledgedUntil[id])
+		s.requireTrue(lag < time.Second, "%s has had no acknowledgement for %s", id, lag)
+	}
+}
+
+func (s *simulation) checkLog(camera cluster.Camera, visible map[segment.Header]bool) {
+	var previousEnd clock.Time
+	for _, epoch := range camera.Epochs {
+		var bound protocol.Watermark
+		if epoch.Seal != nil {
+			bound = protocol.GetSealWatermark(*epoch.Seal)
+			s.requireTrue(epoch.Seal.ExtendableUntil == 0, "the seal of %s epoch %d stays provisional", camera.ID, epoch.Number)
+		} else {
+			s.requireTrue(epoch.Number == camera.LastEpoch, "%s epoch %d stays unsealed", camera.ID, epoch.Number)
+			s.processes[epoch.Owner].handleRequest(protocol.Request{Camera: camera.ID, Epoch: epoch.Number},
+				func(response protocol.Response) { bound = response.Watermark })
+		}
+		for sequence := uint64(1); sequence <= bound.Sequence; sequence++ {
+			id := segmentID{camera.ID, epoch.Number, sequence}
+			header := s.written[id]
+			s.requireTrue(s.isReadable(header), "lost: no node holds %v", id)
+			s.requireTrue(len(s.holders[id]) >= protocol.CopyCount || s.allowsSingleCopy, "%v never had two copies", id)
+			s.requireTrue(header.Start >= previousEnd, "%v overlaps the previous segment", id)
+			s.requireTrue(sequence < bound.Sequence || header.End == bound.End, "the bound of %v ends at %s", id, bound.End)
+			visible[header], previousEnd = true, header.End
+		}
+	}
+}
+
+func (s *simulation) isReadable(header segment.Header) bool {
+	return slices.ContainsFunc(s.records, func(record *recordNode) bool {
+		stored, err := record.Read(context.Background(), header.Camera, header.Epoch, header.Sequence)
+		defer stored.Body.Release()
+		return err == nil && stored.Header == header && protocol.VerifySegment(nil, stored) == nil
+	})
+}

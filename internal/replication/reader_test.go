@@ -1,0 +1,145 @@
+package replication_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/replication"
+	"github.com/faircam/faircam/internal/rpc"
+	"github.com/faircam/faircam/internal/segment"
+)
+
+func (c *testCluster) requireMissing(interval clock.Interval, expected ...replication.MissingRange) {
+	c.t.Helper()
+	coverage, err := c.reader.ListRuns(c.t.Context(), cameraID, interval)
+	require.NoError(c.t, err)
+	require.Equal(c.t, expected, coverage.Missing)
+}
+
+func (c *testCluster) requireReadError(epoch uint32, sequence uint64, expected error) {
+	c.t.Helper()
+	_, err := c.reader.ReadSegment(c.t.Context(), cameraID, epoch, sequence)
+	require.ErrorIs(c.t, err, expected)
+}
+
+func TestReaderPagesAcrossEpochs(t *testing.T) {
+	c := startCluster(t, 4)
+	c.startCapture(replication.SenderConfig{}).recordSeconds(0, 1, 3)
+	c.startCapture(replication.SenderConfig{}).recordSeconds(4, 5)
+	var starts []clock.Time
+	for interval, hasMore := toInterval(1, 100), true; hasMore; {
+		list, err := c.reader.ListSegments(t.Context(), cameraID, interval, 2)
+		require.NoError(t, err)
+		require.Len(t, list.Segments, 2)
+		for _, info := range list.Segments {
+			require.GreaterOrEqual(t, len(info.Machines), 2)
+			starts, interval.Start = append(starts, info.Start), info.End
+		}
+		hasMore = list.Truncated
+	}
+	require.Equal(t, []clock.Time{toTime(1), toTime(3), toTime(4), toTime(5)}, starts)
+
+	coverage, err := c.reader.ListRuns(t.Context(), cameraID, toInterval(2, 100))
+	require.NoError(t, err)
+	require.Equal(t, []segment.Run{
+		{Epoch: 1, First: 3, Last: 3, Start: toTime(3), End: toTime(4)},
+		{Epoch: 2, First: 1, Last: 2, Start: toTime(4), End: toTime(6)},
+	}, coverage.Runs)
+	require.True(t, coverage.Exact)
+	require.Equal(t, toTime(6), coverage.AcknowledgedUntil)
+	c.requireReadError(1, 4, replication.ErrNotFound)
+	c.requireReadError(3, 1, replication.ErrNotFound)
+}
+
+func TestReaderClassifiesMissingSegments(t *testing.T) {
+	c := startCluster(t, 3)
+	c.startCapture(replication.SenderConfig{}).recordSeconds(0, 1, 5, 6, 7, 8)
+	for _, record := range c.records {
+		record.ExpireSegments(toTime(2))
+		record.DeleteSegments(func(header segment.Header) bool { return header.Start == toTime(7) })
+	}
+	expired := replication.MissingRange{Interval: toInterval(0, 5), Cause: cluster.CauseExpired}
+	c.requireMissing(allTime, expired, replication.MissingRange{Interval: toInterval(7, 8), Cause: cluster.CauseDataLost})
+	c.requireMissing(toInterval(5, 7))
+	c.requireReadError(1, 2, replication.ErrExpired)
+	c.requireReadError(1, 5, replication.ErrDataLost)
+
+	c.records[2].env.Close()
+	c.requireMissing(allTime, expired, replication.MissingRange{Interval: toInterval(7, 8), Cause: cluster.CauseUnavailable})
+	c.requireReadError(1, 5, replication.ErrUnavailable)
+}
+
+func TestReaderUsesOtherCopyOfCorruptSegment(t *testing.T) {
+	c := startCluster(t, 2)
+	c.startCapture(replication.SenderConfig{}).recordSeconds(0, 1)
+	c.records[0].CorruptSegments()
+	c.requireSeconds(0, 1)
+	c.records[1].CorruptSegments()
+	c.requireReadError(1, 1, replication.ErrDataLost)
+}
+
+func TestReaderAndWriterDoNotDependOnSilentNode(t *testing.T) {
+	c := startCluster(t, 4)
+	capture := c.startCapture(replication.SenderConfig{})
+	writer := capture.recordSeconds(0, 1)
+	c.records[0].env.Partition.SetRules(rpc.PartitionRules{BlockTo: []string{"gateway-4", capture.env.Config.Name}})
+	appendSeconds(t, writer, 4, 5)
+	c.requireSeconds(0, 1, 4, 5)
+
+	// The timeout is below the 5 s for which an incomplete listing would wait.
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	coverage, err := c.reader.ListRuns(ctx, cameraID, toInterval(3, 5))
+	require.NoError(t, err)
+	require.Len(t, coverage.Runs, 1)
+	require.Empty(t, coverage.Missing)
+}
+
+func TestReaderStopsAtStoredWatermarkUntilSeal(t *testing.T) {
+	c := startCluster(t, 3)
+	previous := c.startCapture(replication.SenderConfig{})
+	appendSeconds(t, previous.recordSeconds(0, 1), 2)
+	previous.crash()
+	coverage, err := c.reader.ListRuns(t.Context(), cameraID, allTime)
+	require.NoError(t, err)
+	require.False(t, coverage.Exact)
+	require.Equal(t, toTime(2), coverage.AcknowledgedUntil)
+
+	readErrors := make(chan error)
+	go func() {
+		_, err := c.reader.ReadSegment(t.Context(), cameraID, 1, 3)
+		readErrors <- err
+	}()
+	c.startCapture(replication.SenderConfig{}).recordSeconds()
+	require.NoError(t, <-readErrors)
+	c.requireSeconds(0, 1, 2)
+}
+
+func TestFindKeyframe(t *testing.T) {
+	c := startCluster(t, 2)
+	writer := c.startCapture(replication.SenderConfig{}).recordSeconds()
+	for second := range 16 { // keyframes at 0 s and 10 s
+		if second != 13 {
+			require.NoError(t, writer.Append(t.Context(), buildFrames(25*second, 25*second+24, 0)))
+		}
+	}
+	require.NoError(t, writer.Flush(t.Context()))
+	for second, expected := range map[int]clock.Time{0: toTime(0), 9: toTime(0), 10: toTime(10), 12: toTime(10), 13: 0, 15: 0, 30: 0} {
+		info, found, err := c.reader.FindKeyframe(t.Context(), cameraID, toTime(second))
+		require.NoError(t, err)
+		require.Equal(t, expected != 0, found, "second %d", second)
+		require.Equal(t, expected, info.FirstKeyframe, "second %d", second)
+	}
+}
+
+func TestDetectNodeCannotReadVideo(t *testing.T) {
+	c := startCluster(t, 2)
+	c.startCapture(replication.SenderConfig{}).recordSeconds(0)
+	_, err := c.startReader(cluster.RoleDetect).ReadSegment(t.Context(), cameraID, 1, 1)
+	require.ErrorIs(t, err, replication.ErrUnavailable)
+}
