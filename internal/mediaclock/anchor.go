@@ -53,12 +53,13 @@ type anchor struct {
 	lateWindowLimit int
 	// cameraClockOffset is arrival minus camera time of the latest punctual sender report.
 	cameraClockOffset time.Duration
+	reportBound       clock.Time
 }
 
 // getMediaTimeLimit returns the latest media time that a frame arriving at arrival can have.
 func (a *anchor) getMediaTimeLimit(arrival clock.Time) time.Duration {
 	if !a.anchored {
-		return maxBacklog / 2
+		return arrival.Sub(a.origin) + maxBacklog/2
 	}
 	return arrival.Sub(a.origin)
 }
@@ -82,8 +83,9 @@ func (a *anchor) observeFrame(position Position) {
 	a.windowHasLoss = a.windowHasLoss || position.LossBefore
 	a.applyBound(bound, arrival)
 	if elapsed := position.presentation - a.slewedUntil; elapsed > 0 {
-		limit := elapsed / driftDivisor
-		a.origin = a.origin.Add(min(max(slices.Min(a.windowBounds[:]).Sub(a.origin), -limit), limit))
+		if drift, limit := slices.Min(a.windowBounds[:]).Sub(a.origin), elapsed/driftDivisor; drift < minLateness {
+			a.origin = a.origin.Add(min(max(drift, -limit), limit))
+		}
 		a.slewedUntil = position.presentation
 	}
 }
@@ -124,11 +126,24 @@ func (a *anchor) observeReport(report SenderReport, mediaTime, lead time.Duratio
 		return // The report belongs to a clock step whose first frame has not been observed yet.
 	}
 	a.cameraClockOffset = clockOffset
-	sentAt := report.Arrival
-	if !a.anchored && a.startedAt <= report.CameraTime && report.CameraTime < sentAt {
-		sentAt = report.CameraTime // The camera's clock is synchronized, so our read delay drops out.
+	bound, previousBound := report.Arrival.Add(-mediaTime), a.reportBound
+	a.reportBound = bound
+	switch {
+	case a.anchored && previousBound != 0: // Two reports must agree, since one can precede a small step.
+		a.windowBounds[0] = min(a.windowBounds[0], max(bound, previousBound))
+	case a.anchored:
+	case a.startedAt <= report.CameraTime && report.CameraTime < report.Arrival:
+		// The camera's clock is synchronized, so our own read delay drops out.
+		a.applyBound(report.CameraTime.Add(-mediaTime), max(report.Arrival, a.firstArrival))
+	default:
+		a.applyBound(bound, max(report.Arrival, a.firstArrival))
 	}
-	a.applyBound(sentAt.Add(-mediaTime), max(report.Arrival, a.firstArrival))
+}
+
+// reopen makes the caller hold frames again until their delay has settled.
+func (a *anchor) reopen(now clock.Time) {
+	a.anchored, a.improvedOrigin = false, a.origin
+	a.startedAt, a.firstArrival, a.improvedAt = now, now, now
 }
 
 // checkLateness runs at the end of a window. A stream that catches up, loses frames or hardly advances
@@ -162,5 +177,5 @@ func (a *anchor) adjustClock(step time.Duration) {
 	for index, bound := range a.windowBounds {
 		a.windowBounds[index] = bound.Add(step)
 	}
-	a.cameraClockOffset += step
+	a.cameraClockOffset, a.reportBound = a.cameraClockOffset+step, 0
 }

@@ -33,6 +33,16 @@ type Position struct {
 	LossBefore           bool
 	sample               Sample
 	decode, presentation time.Duration
+	steppedBack          bool
+	checkpoint           *checkpoint
+}
+
+// checkpoint is a session's state before a backward step. The step may be the start of resent video that
+// this session never received, which shows only when the burst reaches a frame that it did.
+type checkpoint struct {
+	timeline timeline
+	anchor   anchor
+	restored bool
 }
 
 // GetPresentationOffset returns the frame's presentation time minus its decode time.
@@ -55,6 +65,7 @@ type Session struct {
 	lastDecode time.Duration
 	// earlyReport is a sender report that arrived before the first frame.
 	earlyReport SenderReport
+	checkpoint  *checkpoint
 }
 
 // SenderReport is the camera's statement that an RTP timestamp corresponds to a time on its clock.
@@ -66,15 +77,27 @@ type SenderReport struct {
 
 // StartSession begins a session whose PLAY request is sent at now.
 func (m *Mapper) StartSession(now clock.Time) *Session {
-	return &Session{mapper: m, anchor: anchor{startedAt: now}}
+	return &Session{mapper: m, anchor: anchor{startedAt: now}, timeline: timeline{history: new([historySize]uint64)}}
 }
 
 // ObserveFrame locates the next received frame. It returns false for a frame received before.
 func (s *Session) ObserveFrame(sample Sample) (Position, bool) {
-	if s.timeline.isResent(sample) {
+	if s.anchor.anchored {
+		s.checkpoint = nil
+	}
+	if s.timeline.isResent(sample, s.checkpoint != nil) {
+		if saved := s.checkpoint; saved != nil {
+			s.timeline, s.anchor, saved.restored = saved.timeline, saved.anchor, true
+		}
 		return Position{}, false
 	}
+	previous := s.timeline
 	position := s.timeline.locateFrame(sample, s.anchor.getMediaTimeLimit(sample.Arrival))
+	if position.steppedBack && s.anchor.anchored {
+		s.checkpoint = &checkpoint{timeline: previous, anchor: s.anchor}
+		s.anchor.reopen(sample.Arrival)
+	}
+	position.checkpoint = s.checkpoint
 	s.anchor.observeFrame(position)
 	if report := s.earlyReport; report.Arrival != 0 {
 		s.earlyReport = SenderReport{}
@@ -94,7 +117,8 @@ func (s *Session) ObserveSenderReport(report SenderReport) {
 }
 
 // IsAnchored reports whether AssignTime may be called. A session can open with a backlog, whose age
-// is known only once it has drained, so the caller holds frames until then.
+// is known only once it has drained, so the caller holds frames until then. The same applies for a
+// moment after a backward step.
 func (s *Session) IsAnchored() bool { return s.anchor.anchored }
 
 // ObserveIdle records that the caller has read everything that had arrived by now.
@@ -115,9 +139,12 @@ func (s *Session) GetFrameInterval() time.Duration {
 	return usual
 }
 
-// AssignTime returns the capture time of a frame that is about to be delivered. It returns false if an
-// earlier session already delivered the video up to that frame.
+// AssignTime returns the capture time of a frame that is about to be delivered. It returns false if the
+// video up to that frame was delivered already.
 func (s *Session) AssignTime(position Position) (clock.Time, bool) {
+	if position.checkpoint != nil && position.checkpoint.restored {
+		return 0, false
+	}
 	mapper, sample := s.mapper, position.sample
 	captureTime := s.anchor.origin.Add(position.decode)
 	if mapper.lastSession == s {

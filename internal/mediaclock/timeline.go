@@ -11,12 +11,14 @@ const (
 	// historySize is how many frames are remembered to recognize a resent one: 68 s at 30 fps.
 	historySize           = 2048
 	defaultDecodeInterval = 40 * time.Millisecond
+	maxReorderDepth       = 8
 	// maxReorderRun bounds, in frame intervals, how far reordering moves a timestamp.
 	maxReorderRun = 9
 	// A longer advance before a frame that is not a keyframe is a loss; a shorter one is a variable frame rate.
 	minLossBeforeInterFrame = 500 * time.Millisecond
 	// maxTimestampJitter applies to cameras whose timestamps are irregular.
 	maxTimestampJitter = 150 * time.Millisecond
+	minForwardStep     = 100 * time.Millisecond
 	// A step after this much silence is a restart of the camera's encoder, which loses frames.
 	minRestartSilence = time.Second
 )
@@ -30,7 +32,7 @@ type timeline struct {
 	lastArrival     clock.Time
 	advances        advanceHistory
 	order           decodeOrder
-	history         [historySize]uint64
+	history         *[historySize]uint64
 }
 
 func convertToDuration(ticks int64) time.Duration { return time.Duration(ticks * 100_000 / 9) }
@@ -45,9 +47,10 @@ func (t *timeline) getAdvanceTicks(timestamp uint32) int64 {
 	return int64(int32(timestamp - t.newestTimestamp))
 }
 
-func (t *timeline) isResent(sample Sample) bool {
+// isResent searches the history, unless the frame simply follows the newest and afterStep is false.
+func (t *timeline) isResent(sample Sample, afterStep bool) bool {
 	// A frame resent from before a backward step appears to be far ahead.
-	if advance := convertToDuration(t.getAdvanceTicks(sample.Timestamp)); advance > 0 && advance < time.Second {
+	if advance := convertToDuration(t.getAdvanceTicks(sample.Timestamp)); !afterStep && advance > 0 && advance < time.Second {
 		return false
 	}
 	return slices.Contains(t.history[:min(t.frameCount, historySize)], getIdentity(sample))
@@ -65,6 +68,7 @@ func (t *timeline) locateFrame(sample Sample, mediaTimeLimit time.Duration) Posi
 	var advanceTicks int64
 	if t.frameCount > 0 {
 		advanceTicks, position.LossBefore = t.classifyAdvance(sample, mediaTimeLimit)
+		position.steppedBack = t.getAdvanceTicks(sample.Timestamp) < min(advanceTicks, 0)
 	}
 	position.presentation = convertToDuration(t.newestTicks + advanceTicks)
 	if advanceTicks >= 0 {
@@ -90,14 +94,9 @@ func (t *timeline) classifyAdvance(sample Sample, mediaTimeLimit time.Duration) 
 			return advanceTicks, false
 		}
 	}
-	if advance > 0 {
-		if !t.advances.isJump(advance, sample.Keyframe) {
-			return advanceTicks, false
-		}
-		// Discarded frames took real time. A step did not, so it would put the frame in the future.
-		if mediaTime-mediaTimeLimit < advance/2 {
-			return advanceTicks, true
-		}
+	// Discarded frames took real time. A forward step did not, so it puts the frame in the future.
+	if advance > 0 && (advance <= t.advances.latest*3/2 || mediaTime-mediaTimeLimit < minForwardStep) {
+		return advanceTicks, t.advances.isJump(advance, sample.Keyframe)
 	}
 	usual, _ := t.advances.getUsual()
 	elapsed := mediaTimeLimit - convertToDuration(t.newestTicks)
@@ -155,10 +154,12 @@ func (h *advanceHistory) isJump(advance time.Duration, keyframe bool) bool {
 // decodeOrder derives decode times, which RTP does not carry: they are the sorted presentation times,
 // delayed by the reorder depth.
 type decodeOrder struct {
-	pending    []time.Duration // sorted presentation times not yet used as a decode time
-	lastDecode time.Duration
-	interval   time.Duration
-	started    bool
+	// pending holds the sorted presentation times that are not yet used as a decode time.
+	pending      [maxReorderDepth + 1]time.Duration
+	pendingCount int
+	lastDecode   time.Duration
+	interval     time.Duration
+	started      bool
 }
 
 func (o *decodeOrder) getInterval() time.Duration {
@@ -170,14 +171,15 @@ func (o *decodeOrder) getInterval() time.Duration {
 
 func (o *decodeOrder) assignDecodeTime(position Position) time.Duration {
 	if position.LossBefore {
-		o.pending = o.pending[:0]
+		o.pendingCount = 0
 	}
-	index, _ := slices.BinarySearch(o.pending, position.presentation)
-	o.pending = slices.Insert(o.pending, index, position.presentation)
+	pending := append(o.pending[:o.pendingCount], position.presentation)
+	slices.Sort(pending)
+	o.pendingCount++
 	var decode time.Duration
-	if surplus := len(o.pending) - position.sample.ReorderDepth; surplus > 0 {
-		decode = o.pending[surplus-1]
-		o.pending = slices.Delete(o.pending, 0, surplus)
+	if surplus := len(pending) - min(position.sample.ReorderDepth, maxReorderDepth); surplus > 0 {
+		decode = pending[surplus-1]
+		o.pendingCount = copy(pending, pending[surplus:])
 		if o.started && !position.LossBefore {
 			o.interval = decode - o.lastDecode
 		}

@@ -23,8 +23,6 @@ var (
 	ErrNoFrames = errors.New("no decodable video frames")
 	// ErrCodecChanged means that a frame's codec differs from the file's. The file is valid after Close.
 	ErrCodecChanged = errors.New("an MP4 track cannot change codec")
-
-	h265EndOfSequence = []byte{36 << 1, 1}
 )
 
 // MP4Writer streams frames as one fragmented MP4 file in constant memory. Media time is capture time
@@ -63,10 +61,6 @@ func (w *MP4Writer) WriteFrame(frame media.Frame) error {
 	}
 	w.leadingUntil = 0
 	interval := frame.Time.Sub(w.previousTime)
-	if interval > 3*w.frameInterval && isOpenGOPKeyframe(frame) {
-		// Otherwise the decoder derives picture order counts from the frames before the gap.
-		w.builder.payload = media.AppendNALUnit(w.builder.payload, h265EndOfSequence)
-	}
 	if frame.Keyframe || w.isFragmentFull(frame.Time) {
 		if err := w.flushFragment(frame.Time); err != nil {
 			return err
@@ -74,6 +68,9 @@ func (w *MP4Writer) WriteFrame(frame media.Frame) error {
 	}
 	w.parametersChanged = w.parametersChanged || frame.Keyframe && !frame.Parameters.Equal(w.parameters)
 	w.builder.addFrame(frame, w.parametersChanged)
+	if frame.Keyframe && interval > 3*w.frameInterval {
+		markBrokenLink(frame.Parameters.Codec, w.builder.payload)
+	}
 	w.previousTime, w.frameInterval = frame.Time, min(interval, time.Second)
 	return nil
 }
@@ -116,13 +113,15 @@ func (w *MP4Writer) flushFragment(end clock.Time) error {
 	return w.builder.flush(&w.output, w.sequence, end)
 }
 
-func isOpenGOPKeyframe(frame media.Frame) bool {
-	for nalUnit := range media.NALUnits(frame.Data) {
-		if bitstream.GetKind(frame.Parameters.Codec, nalUnit[0]) == bitstream.KindOpenGOPSlice {
-			return true
+// markBrokenLink relabels an H.265 CRA picture after a gap as BLA, the standard's type for a splice point.
+// Otherwise a decoder derives its picture order count from the frames before the gap.
+func markBrokenLink(codec media.Codec, data []byte) {
+	const typeBLA = 16
+	for nalUnit := range media.NALUnits(data) {
+		if bitstream.GetKind(codec, nalUnit[0]) == bitstream.KindOpenGOPSlice {
+			nalUnit[0] = nalUnit[0]&1 | typeBLA<<1
 		}
 	}
-	return false
 }
 
 type countingWriter struct {

@@ -1,6 +1,7 @@
 package rtsp
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/faircam/faircam/internal/bitstream"
@@ -90,10 +91,37 @@ func (a *assembler) addFragment(flags byte, header, body []byte) bool {
 	}
 	a.appendBytes(body)
 	a.inFragment = flags&fragmentEndFlag == 0
-	if !a.inFragment && !a.unit.corrupt {
-		binary.BigEndian.PutUint32(a.unit.data[a.fragmentStart:], uint32(len(a.unit.data)-a.fragmentStart-nalLengthSize))
+	return a.inFragment || a.unit.corrupt || a.endNALUnit()
+}
+
+func (a *assembler) addNALUnit(nalUnit []byte) bool {
+	headerSize := bitstream.GetHeaderSize(a.codec)
+	return len(nalUnit) >= headerSize && a.addFragment(fragmentStartFlag|fragmentEndFlag, nalUnit[:headerSize], nalUnit[headerSize:])
+}
+
+// addByteStream handles cameras that send NAL units with the Annex B start codes still between them.
+func (a *assembler) addByteStream(data []byte) bool {
+	for nalUnit := range splitByteStream(data) {
+		if !a.addNALUnit(nalUnit) {
+			return false
+		}
 	}
 	return true
+}
+
+func (a *assembler) endNALUnit() bool {
+	nalUnit := a.unit.data[a.fragmentStart+nalLengthSize:]
+	if isUnitPrefix(bitstream.GetKind(a.codec, nalUnit[0])) && bytes.Contains(nalUnit, startCode) {
+		a.unit.data = a.unit.data[:a.fragmentStart]
+		return a.addByteStream(bytes.Clone(nalUnit))
+	}
+	binary.BigEndian.PutUint32(a.unit.data[a.fragmentStart:], uint32(len(nalUnit)))
+	return true
+}
+
+// isUnitPrefix reports whether a NAL unit of this kind always precedes the slices of its access unit.
+func isUnitPrefix(kind bitstream.Kind) bool {
+	return kind == bitstream.KindDelimiter || kind == bitstream.KindVPS || kind == bitstream.KindSPS
 }
 
 func (a *assembler) beginNALUnit(header, body []byte) {
@@ -102,7 +130,7 @@ func (a *assembler) beginNALUnit(header, body []byte) {
 	}
 	kind := bitstream.GetKind(a.codec, header[0])
 	startsPicture := kind.IsSlice() && len(body) > 0 && body[0]&firstSliceFlag != 0
-	if a.hasSlice && (startsPicture || kind == bitstream.KindDelimiter || kind == bitstream.KindVPS || kind == bitstream.KindSPS) {
+	if a.hasSlice && (startsPicture || isUnitPrefix(kind)) {
 		a.finishUnit()
 	}
 	if kind.IsSlice() {

@@ -47,7 +47,7 @@ func (d *depacketizer) unpackPayload(payload []byte) bool {
 	case len(payload) < bitstream.GetHeaderSize(d.codec) || payload[0]&forbiddenBit != 0:
 		return false
 	case len(payload) > 1 && payload[0] == 0 && payload[1] == 0:
-		return d.unpackByteStream(payload)
+		return bytes.HasPrefix(bytes.TrimLeft(payload, "\x00"), []byte{1}) && d.addByteStream(payload)
 	case d.codec == media.H265:
 		return d.unpackH265(payload)
 	default:
@@ -90,24 +90,6 @@ func (d *depacketizer) unpackAggregation(units []byte) bool {
 		units = units[size:]
 	}
 	return len(units) == 0 || units[0] == 0
-}
-
-// unpackByteStream handles cameras that leave Annex B start codes in a payload.
-func (d *depacketizer) unpackByteStream(payload []byte) bool {
-	if unpadded := bytes.TrimLeft(payload, "\x00"); len(unpadded) == 0 || unpadded[0] != 1 {
-		return false
-	}
-	for nalUnit := range splitByteStream(payload) {
-		if !d.addNALUnit(nalUnit) {
-			return false
-		}
-	}
-	return true
-}
-
-func (d *depacketizer) addNALUnit(nalUnit []byte) bool {
-	headerSize := bitstream.GetHeaderSize(d.codec)
-	return len(nalUnit) >= headerSize && d.addFragment(fragmentStartFlag|fragmentEndFlag, nalUnit[:headerSize], nalUnit[headerSize:])
 }
 
 // splitByteStream iterates over the NAL units of data that are separated by start codes.

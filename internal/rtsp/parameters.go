@@ -43,9 +43,6 @@ func (t *parameterTracker) inspectFrame(data []byte) (_ []byte, keyframe bool) {
 	for nalUnit := range media.NALUnits(data) {
 		switch kind := bitstream.GetKind(codec, nalUnit[0]); kind {
 		case bitstream.KindVPS, bitstream.KindSPS, bitstream.KindPPS:
-			if bytes.Contains(nalUnit, startCode) {
-				return t.inspectFrame(splitJoinedUnits(data))
-			}
 			if kind == bitstream.KindPPS && !t.ppsInStream {
 				clear(t.ppsByID)
 				t.ppsInStream = true
@@ -116,15 +113,4 @@ func (t *parameterTracker) insertAllSets(data []byte) []byte {
 		extended = media.AppendNALUnit(extended, nalUnit)
 	}
 	return extended
-}
-
-// splitJoinedUnits separates NAL units that a camera sent as one, with start codes between them.
-func splitJoinedUnits(data []byte) []byte {
-	var separated []byte
-	for joined := range media.NALUnits(data) {
-		for nalUnit := range splitByteStream(joined) {
-			separated = media.AppendNALUnit(separated, nalUnit)
-		}
-	}
-	return separated
 }

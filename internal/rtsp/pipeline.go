@@ -75,6 +75,7 @@ func (p *pipeline) handleUnit(unit *accessUnit) {
 	p.brokenBy = ""
 	p.validCount++
 	if p.timing.IsAnchored() {
+		p.deliverHeldFrames()
 		p.deliverFrame(&pending)
 	} else {
 		p.holdFrame(pending)

@@ -1,0 +1,110 @@
+package rtsp
+
+import (
+	"context"
+	"io"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/media"
+)
+
+func TestWrongPasswordBacksOffAndIsNotDisclosed(t *testing.T) {
+	server, options := startCamera(t, stream{}, behavior{Username: "operator", Password: "correct"})
+	options.Password, options.URL = "secret", options.URL+"?token=secret"
+	client := NewClient(options)
+	defer client.Close()
+	for rejectedCount := 0; rejectedCount < 20; {
+		_, err := client.Dial(t.Context())
+		require.Error(t, err)
+		require.NotContains(t, err.Error(), "secret")
+		if GetCause(err) != cluster.CauseCameraUnreachable {
+			require.Equal(t, cluster.CauseAuthenticationFailed, GetCause(err))
+			rejectedCount++
+		}
+	}
+	require.LessOrEqual(t, server.GetStatus().AuthenticationFailures, uint64(2))
+}
+
+func TestRedirectToAnotherHostCarriesNoCredentials(t *testing.T) {
+	other, target := startCamera(t, stream{}, behavior{Username: "operator", Password: specialPassword})
+	_, options := startCamera(t, stream{}, behavior{Username: "operator", Password: specialPassword, RedirectURL: target.URL})
+	_, err := Probe(t.Context(), options)
+	require.Equal(t, cluster.CauseAuthenticationFailed, GetCause(err))
+	require.NotZero(t, other.GetStatus().ConnectionsAccepted)
+	require.Zero(t, other.GetStatus().CredentialsReceived)
+}
+
+func TestHandshakeErrorsNameTheFix(t *testing.T) {
+	_, secured := startCamera(t, stream{}, behavior{TLS: true})
+	_, redirecting := startCamera(t, stream{}, behavior{RedirectCount: 10})
+	for expected, options := range map[string]Options{
+		"set tls_fingerprint to " + secured.TLSFingerprint: {URL: secured.URL},
+		"not tls_fingerprint 00":                           {URL: secured.URL, TLSFingerprint: "00"},
+		"redirects more than 3 times":                      redirecting,
+		"check the path":                                   {URL: strings.Replace(redirecting.URL, testCameraID, "other", 1)},
+		"use rtsp://HOST":                                  {URL: "camera/stream"},
+	} {
+		_, err := Probe(t.Context(), options)
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestProbeMeasuresStream(t *testing.T) {
+	t.Parallel()
+	_, options := startCamera(t, stream{Height: 90, FPS: 20, BitrateMbps: 0.5}, behavior{})
+	info, err := Probe(t.Context(), options)
+	require.NoError(t, err)
+	require.Equal(t, []any{media.H264, 160, 90}, []any{info.Codec, info.Width, info.Height})
+	require.InEpsilon(t, 20, info.FramesPerSecond, 0.2)
+	require.InEpsilon(t, 0.5, info.BitrateMbps, 0.2)
+}
+
+func TestBlockedHandlerDoesNotTriggerWatchdog(t *testing.T) {
+	t.Parallel()
+	runConcurrently(t, map[string]bool{"batched": true, "immediate": false}, func(t *testing.T, batchReads bool) {
+		_, options := startCamera(t, stream{}, behavior{BufferDuration: 10 * time.Second})
+		options.BatchReads = batchReads
+		result := recordCamera(t, options, 4*time.Second, func() { time.Sleep(3 * time.Second) })
+		require.Empty(t, result.failures)
+		require.Empty(t, result.losses)
+	})
+}
+
+func TestCameraSlowerThanDialTimeoutConnects(t *testing.T) {
+	t.Parallel()
+	server, options := startCamera(t, stream{}, behavior{})
+	options.URL = strings.Replace(options.URL, server.GetAddress(), startDelayingProxy(t, server.GetAddress(), 3*DialTimeout), 1)
+	require.NotEmpty(t, recordCamera(t, options, 0, func() {}).failures)
+}
+
+// startDelayingProxy forwards each connection after delay, and returns its own address.
+func startDelayingProxy(t *testing.T, target string, delay time.Duration) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	context.AfterFunc(t.Context(), func() { _ = listener.Close() })
+	var group sync.WaitGroup
+	t.Cleanup(group.Wait)
+	forwardBytes := func(destination, source net.Conn) {
+		_, _ = io.Copy(destination, source)
+		_ = destination.Close()
+	}
+	group.Go(func() {
+		for downstream, err := listener.Accept(); err == nil; downstream, err = listener.Accept() {
+			group.Go(func() {
+				time.Sleep(delay)
+				if upstream, err := net.Dial("tcp", target); err == nil {
+					group.Go(func() { forwardBytes(upstream, downstream) })
+					forwardBytes(downstream, upstream)
+				}
+			})
+		}
+	})
+	return listener.Addr().String()
+}

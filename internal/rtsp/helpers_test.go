@@ -1,0 +1,114 @@
+package rtsp
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.uber.org/goleak"
+
+	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/simulator"
+)
+
+const (
+	testSeed     = 7
+	testCameraID = "camera"
+	// timeTolerance allows for a loaded machine. The tests of mediaclock check the exact mapping.
+	timeTolerance = 500 * time.Millisecond
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// runConcurrently runs all cases at once. They mostly wait, and t.Parallel would run one per core.
+func runConcurrently[Case any](t *testing.T, cases map[string]Case, run func(*testing.T, Case)) {
+	var group sync.WaitGroup
+	for name, test := range cases {
+		group.Go(func() { t.Run(name, func(t *testing.T) { run(t, test) }) })
+	}
+	group.Wait()
+}
+
+// receiveUntilCanceled redials as a capture node does until handler returns context.Canceled. It appends
+// the other errors to failures, and closes client.
+func receiveUntilCanceled(ctx context.Context, client *Client, failures *[]error, handler FrameHandler) error {
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, 45*time.Second)
+	defer cancel()
+	for previous := error(nil); ; time.Sleep(100 * time.Millisecond) {
+		session, err := client.Dial(ctx)
+		if err == nil {
+			err = session.Run(ctx, handler)
+		}
+		switch {
+		case ctx.Err() != nil:
+			return fmt.Errorf("timeout after: %w", previous)
+		case errors.Is(err, context.Canceled):
+			return nil
+		case failures != nil:
+			*failures = append(*failures, err)
+		}
+		previous = err
+	}
+}
+
+func startCamera(t testing.TB, stream simulator.StreamConfig, behavior simulator.Behavior) (*simulator.Simulator, Options) {
+	stream.BitrateMbps = max(stream.BitrateMbps, 0.3)
+	behavior.BufferDuration = cmp.Or(behavior.BufferDuration, 3*time.Second)
+	server, err := simulator.Start(simulator.Options{Seed: testSeed, Cameras: []simulator.CameraConfig{
+		{ID: testCameraID, Main: stream, Sub: stream, Behavior: behavior},
+	}})
+	require.NoError(t, err)
+	t.Cleanup(server.Close)
+	return server, Options{
+		URL: server.ListCameras()[0].MainURL, Username: behavior.Username, Password: behavior.Password,
+		TLSFingerprint: server.GetStatus().CertificateSHA256,
+	}
+}
+
+// recording is a stream whose every frame was verified against the simulator.
+type recording struct {
+	frames   []media.Frame
+	losses   []cluster.GapCause
+	failures []error
+	maxAge   time.Duration
+}
+
+// recordCamera receives duration of video, calling atFirstFrame from the handler. Every frame must be
+// intact, in order and correctly timed, with lossBefore set exactly where frames are missing.
+func recordCamera(t *testing.T, options Options, duration time.Duration, atFirstFrame func()) recording {
+	var result recording
+	var previousSequence uint64
+	verifier := simulator.NewVerifier(testSeed)
+	require.NoError(t, receiveUntilCanceled(t.Context(), NewClient(options), &result.failures, func(frame media.Frame, lossBefore cluster.GapCause) error {
+		truth, err := verifier.VerifyFrame(testCameraID, frame.Data)
+		require.NoError(t, err)
+		require.Less(t, frame.Time.Add(frame.PresentationOffset).Sub(truth.CaptureTime).Abs(), timeTolerance)
+		if count := len(result.frames); count == 0 {
+			require.True(t, frame.Keyframe)
+			atFirstFrame()
+		} else {
+			require.Greater(t, frame.Time, result.frames[count-1].Time)
+			require.Greater(t, truth.Sequence, previousSequence)
+			require.Equal(t, truth.Sequence > previousSequence+1, lossBefore != "", "lossBefore is %q at frame %d", lossBefore, count)
+		}
+		if lossBefore != "" {
+			result.losses = append(result.losses, lossBefore)
+		}
+		frame.Data, previousSequence = append([]byte(nil), frame.Data...), truth.Sequence
+		result.frames = append(result.frames, frame)
+		result.maxAge = max(result.maxAge, clock.FromStd(time.Now()).Sub(frame.Time))
+		if frame.Time.Sub(result.frames[0].Time) >= duration {
+			return context.Canceled
+		}
+		return nil
+	}))
+	return result
+}
