@@ -1,0 +1,77 @@
+package motion
+
+import (
+	"cmp"
+	"context"
+	"image"
+	"math"
+	"slices"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/detection"
+)
+
+// DefaultMinObjectArea is the share of the frame that an object must cover: 460 pixels of 640x360.
+const DefaultMinObjectArea = 0.002
+
+// Detector finds the objects of a foreground mask that lie in a zone, largest first.
+type Detector struct{}
+
+// Detect implements detection.Detector.
+func (Detector) Detect(_ context.Context, inputs []detection.Input) []detection.Result {
+	results := make([]detection.Result, len(inputs))
+	for index, input := range inputs {
+		results[index].Detections, results[index].Err = detectObjects(input)
+	}
+	return results
+}
+
+func detectObjects(input detection.Input) ([]detection.Detection, error) {
+	foreground, err := decodeMask(input.Data)
+	if err != nil {
+		return nil, err
+	}
+	minCellCount := int(math.Ceil(cmp.Or(input.Options.MinObjectArea, DefaultMinObjectArea) * cellCount))
+	var detections []detection.Detection
+	for cells := range findObjects(foreground) {
+		if len(cells) < minCellCount {
+			continue
+		}
+		box := computeBoundingBox(cells)
+		confidence := float64(len(cells)) / float64(len(cells)+minCellCount)
+		for _, zone := range detection.FindOverlappingZones(input.Zones, box) {
+			if len(input.Zones) == 0 || isInsideZone(cells, input.Zones[zone]) {
+				detections = append(detections, detection.Detection{Zone: zone, Box: box, Confidence: confidence})
+			}
+		}
+	}
+	slices.SortStableFunc(detections, func(a, b detection.Detection) int { return cmp.Compare(b.Confidence, a.Confidence) })
+	return detections, nil
+}
+
+// isInsideZone requires several cells wholly inside, so that an object that touches the border is outside.
+func isInsideZone(cells []image.Point, zone cluster.Zone) bool {
+	remaining := min(4, len(cells))
+	for _, cell := range cells {
+		left, top := float64(cell.X)/gridWidth, float64(cell.Y)/gridHeight
+		right, bottom := left+1.0/gridWidth, top+1.0/gridHeight
+		if detection.ContainsPoint(zone, left, top) && detection.ContainsPoint(zone, right, bottom) &&
+			detection.ContainsPoint(zone, right, top) && detection.ContainsPoint(zone, left, bottom) {
+			if remaining--; remaining == 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func computeBoundingBox(cells []image.Point) [4]float64 {
+	var bounds image.Rectangle
+	for _, cell := range cells {
+		bounds = bounds.Union(getCellBounds(cell))
+	}
+	return [4]float64{
+		float64(bounds.Min.X) / gridWidth, float64(bounds.Min.Y) / gridHeight,
+		float64(bounds.Dx()) / gridWidth, float64(bounds.Dy()) / gridHeight,
+	}
+}
