@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/time/rate"
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/controlplane"
@@ -35,9 +36,10 @@ const (
 
 // Reader reads acknowledged segments on any node. It is safe for concurrent use.
 type Reader struct {
-	control Control
-	cipher  *segment.Cipher
-	client  *transport.Client
+	control     Control
+	cipher      *segment.Cipher
+	client      *transport.Client
+	hedgeBudget *rate.Limiter
 
 	mutex  sync.Mutex
 	epochs *simplelru.LRU[epochKey, epochState]
@@ -57,7 +59,10 @@ type epochState struct {
 // NewReader returns a reader, which the caller closes.
 func NewReader(env *node.Env, control Control) *Reader {
 	epochs, _ := simplelru.NewLRU[epochKey, epochState](cachedEpochCount, nil) // fails only for a size below 1
-	return &Reader{control: control, cipher: env.Cipher, client: transport.NewClient(env.Client, control), epochs: epochs}
+	return &Reader{
+		control: control, cipher: env.Cipher, client: transport.NewClient(env.Client, control),
+		hedgeBudget: rate.NewLimiter(readHedgesPerSecond, readHedgeBurst), epochs: epochs,
+	}
 }
 
 // Close closes the reader's connections.

@@ -13,7 +13,12 @@ import (
 
 const (
 	// readHedgeDelay is how long a read waits for one node before it also asks the next.
-	readHedgeDelay = 100 * time.Millisecond
+	// Past the budget of such hedges, which keeps overloaded disks from doubling their own load, it
+	// waits maxReadHedgeDelay.
+	readHedgeDelay      = 100 * time.Millisecond
+	maxReadHedgeDelay   = time.Second
+	readHedgesPerSecond = 20
+	readHedgeBurst      = 200
 	// sealTimeout is how long a read of a failed owner's newest segments waits for the epoch's seal.
 	sealTimeout = 5 * time.Second
 )
@@ -91,12 +96,16 @@ func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, nodes []s
 	answers := make(chan answer, len(nodes))
 	var horizon protocol.Horizon
 	failure := ErrDataLost
-	for askedCount, answerCount := 0, 0; answerCount < len(nodes); {
+	askedCount, askedAt := 0, time.Now()
+	askNextNode := func() {
 		if askedCount < len(nodes) {
 			name := nodes[askedCount]
 			r.client.Call(name, request, func(response protocol.Response) { answers <- answer{name, response} })
-			askedCount++
+			askedCount, askedAt = askedCount+1, time.Now()
 		}
+	}
+	askNextNode()
+	for answerCount := 0; answerCount < len(nodes); {
 		select {
 		case received := <-answers:
 			answerCount++
@@ -109,7 +118,14 @@ func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, nodes []s
 			if received.Status != protocol.StatusOK && received.Status != protocol.StatusNotFound {
 				failure = ErrUnavailable
 			}
+			askNextNode()
 		case <-time.After(readHedgeDelay):
+			if answerCount == len(nodes)-1 && horizon.Covers(id.Epoch, id.Sequence, id.End) {
+				return segment.Segment{}, ErrExpired
+			}
+			if askedCount < len(nodes) && (time.Since(askedAt) >= maxReadHedgeDelay || r.hedgeBudget.Allow()) {
+				askNextNode()
+			}
 		case <-ctx.Done():
 			return segment.Segment{}, ctx.Err()
 		}
