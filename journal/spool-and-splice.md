@@ -25,7 +25,11 @@ the owner is silent the ring grows into the spool, and the same missing answer s
 ## The splice
 
 Cutting by time alone duplicates or loses a frame whenever two sessions differ by half a frame
-interval. The successor therefore aligns its frames with the log's last segment by the size and
+interval. The successor therefore aligns its frames with the log's last 2.2 s by the size and
 CRC32C of each frame's last NAL unit. Requiring a keyframe in the match would mean reading back up
 to 60 s of a long GOP; the smallest time offset resolves repeated frames instead. A property test
 joins sessions that differ by up to 1.5 s either way with no gap and no duplicate.
+
+Wrong guess: that the last segment is enough. The property test duplicated 18 frames when the
+successor's clock was ahead and its first segment lay wholly before that segment. The tail now spans
+the largest tolerated offset.

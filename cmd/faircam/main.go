@@ -1,0 +1,59 @@
+// Command faircam runs the nodes of a faircam cluster and its client tools.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/faircam/faircam/internal/bench"
+	"github.com/faircam/faircam/internal/node"
+	"github.com/faircam/faircam/internal/simulator"
+	"github.com/faircam/faircam/internal/up"
+)
+
+// version is set by the linker in release builds.
+var version = "development"
+
+type commandLine struct {
+	Version  kong.VersionFlag  `help:"Print the version."`
+	Up       up.Command        `cmd:"" help:"Start a whole cluster on this machine."`
+	Node     nodeCommand       `cmd:"" help:"Run one role on this machine."`
+	Simulate simulator.Command `cmd:"" help:"Serve simulated RTSP cameras."`
+	Bench    bench.Command     `cmd:"" help:"Run a scenario and check the five promises."`
+}
+
+func main() {
+	parsed := kong.Parse(&commandLine{}, buildParserOptions(newSignalContext())...)
+	parsed.FatalIfErrorf(parsed.Run())
+}
+
+func buildParserOptions(ctx context.Context) []kong.Option {
+	return []kong.Option{
+		kong.Name("faircam"),
+		kong.Description("Records RTSP cameras on two machines each and raises intrusion alerts."),
+		kong.Vars{"version": version},
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.Configuration(node.LoadConfigFile),
+		kong.PostBuild(addNodeEnvironmentVariables),
+	}
+}
+
+// newSignalContext returns a context that the first SIGINT or SIGTERM ends. Later ones are ignored,
+// because wrappers such as `go run` and `timeout` can deliver one signal twice.
+func newSignalContext() context.Context {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM)
+	go func() {
+		if <-signals == syscall.SIGINT {
+			cancel(node.ErrInterrupted)
+		}
+		cancel(nil)
+	}()
+	return ctx
+}

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"context"
+	"strings"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/faircam/faircam/internal/capture"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/control"
+	"github.com/faircam/faircam/internal/detect"
+	"github.com/faircam/faircam/internal/gateway"
+	"github.com/faircam/faircam/internal/node"
+	"github.com/faircam/faircam/internal/record"
+)
+
+type nodeCommand struct {
+	Config  kong.ConfigFlag `placeholder:"FILE" help:"YAML file whose keys are these flags' names. Flags and environment variables override it."`
+	Common  node.Config     `embed:""`
+	Control control.Config  `embed:"" group:"Control"`
+	Capture capture.Config  `embed:"" group:"Capture"`
+	Record  record.Config   `embed:"" group:"Record"`
+	Detect  detect.Config   `embed:"" group:"Detect"`
+	Gateway gateway.Config  `embed:"" group:"Gateway"`
+}
+
+type roleFunction = func(context.Context, *node.Env) error
+
+func bindConfig[Config any](run func(context.Context, *node.Env, Config) error, config Config) roleFunction {
+	return func(ctx context.Context, env *node.Env) error { return run(ctx, env, config) }
+}
+
+func (c *nodeCommand) Run(ctx context.Context) error {
+	roles := map[cluster.Role]roleFunction{
+		cluster.RoleControl: bindConfig(control.Run, c.Control),
+		cluster.RoleCapture: bindConfig(capture.Run, c.Capture),
+		cluster.RoleRecord:  bindConfig(record.Run, c.Record),
+		cluster.RoleDetect:  bindConfig(detect.Run, c.Detect),
+		cluster.RoleGateway: bindConfig(gateway.Run, c.Gateway),
+	}
+	return node.Run(ctx, c.Common, roles[c.Common.Role])
+}
+
+// addNodeEnvironmentVariables lets FAIRCAM_DATA_DIR set --data-dir, and so on for each flag of node.
+func addNodeEnvironmentVariables(parser *kong.Kong) error {
+	for _, command := range parser.Model.Children {
+		if command.Name != "node" {
+			continue
+		}
+		for _, flag := range command.Flags {
+			flag.Envs = append(flag.Envs, "FAIRCAM_"+strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_")))
+			flag.Tag.Envs = flag.Envs
+		}
+	}
+	return nil
+}

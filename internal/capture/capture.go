@@ -1,0 +1,103 @@
+// Package capture is the role that pulls cameras. Each camera has a pipeline:
+//
+//	main stream -> segmenter -> encoder slot -> backlog (memory, then spool) -> splicer -> replication
+//	substream   -> analysis lane
+package capture
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/faircam/faircam/internal/analysis"
+	"github.com/faircam/faircam/internal/captureapi"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/controlplane"
+	"github.com/faircam/faircam/internal/eventlog"
+	"github.com/faircam/faircam/internal/node"
+	"github.com/faircam/faircam/internal/replication"
+	"github.com/faircam/faircam/internal/vfs"
+	"github.com/faircam/faircam/internal/workload"
+)
+
+// Config holds the flags of the capture role.
+type Config struct {
+	EncoderSlots    int           `help:"Concurrent encodings and session setups. Default: two thirds of --cores."`
+	SpoolQuota      node.ByteSize `default:"10GB" help:"Disk space for video that waits for two record nodes."`
+	SegmentDuration time.Duration `default:"1s" help:"Longest segment, from 100ms to 2s."`
+}
+
+// services are the components that all pipelines of a node share.
+type services struct {
+	env        *node.Env
+	config     Config
+	control    *controlplane.Client
+	sender     *replication.Sender
+	reader     *replication.Reader
+	publisher  *eventlog.Publisher
+	dispatcher *analysis.Dispatcher
+	encoder    *encoder
+	spool      *spool
+	pauses     pauseDetector
+	counters   *counters
+}
+
+// Run captures the cameras that control assigns to this node, until ctx ends.
+func Run(ctx context.Context, env *node.Env, config Config) error {
+	if config.SegmentDuration < 100*time.Millisecond || config.SegmentDuration > 2*time.Second {
+		return fmt.Errorf("--segment-duration is %s: use 100ms to 2s", config.SegmentDuration)
+	}
+	slotCount := max(cmp.Or(config.EncoderSlots, int(env.Config.Cores*2/3)), 1)
+	shared := &services{
+		env: env, config: config, counters: newCounters(env.Metrics), encoder: newEncoder(slotCount, env.Config.Scheduler, env.Work),
+		spool: newSpool(vfs.OS{}, filepath.Join(env.Config.DataDir, "spool"), int64(config.SpoolQuota), env.Cipher, env.Logger),
+	}
+	recovered, err := shared.spool.recoverBacklogs()
+	if err != nil {
+		return err
+	}
+	cameras := newSupervisor(shared)
+	shared.control, err = controlplane.Connect(ctx, env, controlplane.Options{
+		Capacity: computeCapacity(env, slotCount), Report: cameras.getReport,
+		ListSilentCameras: cameras.listSilentCameras, ProbeCamera: shared.checkReachability,
+	})
+	if err != nil {
+		return err
+	}
+	defer shared.control.Close()
+	shared.publisher = eventlog.NewPublisher(env, shared.control)
+	defer shared.publisher.Close()
+	shared.dispatcher = analysis.NewDispatcher(env, shared.control, shared.publisher)
+	defer shared.dispatcher.Close()
+	shared.reader = replication.NewReader(env, shared.control)
+	defer shared.reader.Close()
+	shared.sender = replication.NewSender(env, shared.control, replication.SenderConfig{})
+	defer shared.sender.Close()
+
+	// The workers outlive ctx, because recording continues during the handover.
+	workerContext, stopWorkers := context.WithCancel(context.WithoutCancel(ctx))
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer stopWorkers()
+	workers.Go(func() { shared.encoder.run(workerContext) })
+	workers.Go(func() { shared.spool.run(workerContext) })
+
+	captureapi.GetCameraStatus.Handle(env.Server, cameras.getCameraStatus)
+	captureapi.Probe.Handle(env.Server, shared.probeStream)
+	cameras.registerMetrics()
+	env.SetReady(true)
+	cameras.run(ctx, recovered)
+	return nil
+}
+
+// computeCapacity offers the half of the slots that session setups cannot take.
+func computeCapacity(env *node.Env, slotCount int) cluster.Capacity {
+	capacity := env.GetBaseCapacity()
+	if cost := env.Work.ScaleCost(workload.EncodeCostPerMegabyte); cost > 0 {
+		capacity.EncodeBytesPerSecond = float64(slotCount) / 2 * 1e6 / cost.Seconds()
+	}
+	return capacity
+}

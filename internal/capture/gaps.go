@@ -1,0 +1,78 @@
+package capture
+
+import (
+	"cmp"
+	"fmt"
+	"sync"
+
+	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+// gapState is a camera's open gap. Cause is empty while frames are recorded.
+type gapState struct {
+	cluster.Gap
+	since       clock.Time
+	isPublished bool
+}
+
+// gapTracker publishes the cause of each interval in which a camera's frames are missing.
+type gapTracker struct {
+	camera  string
+	publish func(cluster.Event) bool // returns false while another node is responsible for the camera
+
+	mutex sync.Mutex
+	state gapState
+}
+
+// setCause notes why frames are missing. videoEnd is the end of the recorded video, or zero. A cause
+// that is not yet published is replaced from its start; a published one ends at now.
+func (g *gapTracker) setCause(gap cluster.Gap, videoEnd, now clock.Time) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	switch {
+	case g.state.Cause == "":
+		g.state = gapState{since: cmp.Or(videoEnd, g.state.since)}
+	case g.state.Cause != gap.Cause && g.state.isPublished:
+		g.publishState(now)
+		g.state = gapState{since: now}
+	}
+	g.state.Gap = gap
+}
+
+// publishCause publishes the open gap, once.
+func (g *gapTracker) publishCause() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.state.Cause != "" && !g.state.isPublished {
+		g.state.isPublished = g.publishState(0)
+	}
+}
+
+// closeGap notes that recording resumed with a frame captured at end.
+func (g *gapTracker) closeGap(end clock.Time) {
+	g.publishCause()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.state.Cause != "" {
+		g.publishState(max(end, g.state.since))
+		g.state = gapState{since: end}
+	}
+}
+
+func (g *gapTracker) getState() gapState {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.state
+}
+
+func (g *gapTracker) publishState(end clock.Time) bool {
+	gap := g.state.Gap
+	gap.End = end
+	return g.publish(newGapEvent(g.camera, g.state.since, gap))
+}
+
+func newGapEvent(camera string, start clock.Time, gap cluster.Gap) cluster.Event {
+	id := fmt.Sprintf("%x-%x-%s", int64(start), int64(gap.End), gap.Cause)
+	return cluster.Event{Type: cluster.EventGap, ID: id, Camera: camera, Time: start, Gap: &gap}
+}

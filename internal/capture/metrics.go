@@ -1,0 +1,47 @@
+package capture
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+type counters struct {
+	ingestBytes, sessions, gaps atomic.Uint64
+	recordingLag                prometheus.Histogram
+	gapLogLimiter               rate.Sometimes
+}
+
+func newCounters(registry prometheus.Registerer) *counters {
+	return &counters{
+		gapLogLimiter: rate.Sometimes{Interval: time.Second},
+		recordingLag: promauto.With(registry).NewHistogram(prometheus.HistogramOpts{
+			Name: "faircam_capture_recording_lag_seconds", Help: "Acknowledgement time minus the start of each segment.",
+			Buckets: []float64{0.5, 1, 1.1, 1.25, 1.5, 2, 3, 5, 10, 60},
+		}),
+	}
+}
+
+func (s *supervisor) registerMetrics() {
+	factory := promauto.With(s.env.Metrics)
+	addCounter := func(name, help string, value *atomic.Uint64) {
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: "faircam_capture_" + name, Help: help}, func() float64 { return float64(value.Load()) })
+	}
+	addGauge := func(name, help string, getValue func(*cluster.CaptureReport) float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "faircam_capture_" + name, Help: help}, func() float64 { return getValue(s.report.Load().Capture) })
+	}
+	addCounter("ingest_bytes_total", "Main-stream bytes accepted for recording.", &s.counters.ingestBytes)
+	addCounter("sessions_total", "Main-stream sessions set up.", &s.counters.sessions)
+	addCounter("gaps_total", "Gaps opened.", &s.counters.gaps)
+	addCounter("spool_errors_total", "Failed spool operations, including those on a full spool.", &s.spool.errorCount)
+	addGauge("cameras", "Owned cameras.", func(r *cluster.CaptureReport) float64 { return float64(r.CameraCount) })
+	addGauge("streaming_cameras", "Owned cameras that deliver frames.", func(r *cluster.CaptureReport) float64 { return float64(r.StreamingCount) })
+	addGauge("spooling_cameras", "Owned cameras whose video waits for storage.", func(r *cluster.CaptureReport) float64 { return float64(r.UnacknowledgedCount) })
+	addGauge("max_recording_lag_seconds", "Recording lag of the worst streaming camera.", func(r *cluster.CaptureReport) float64 { return r.MaxRecordingLag.Seconds() })
+	addGauge("spool_bytes", "Disk space that the spool uses.", func(r *cluster.CaptureReport) float64 { return float64(r.SpoolBytes) })
+}

@@ -1,0 +1,28 @@
+package capture
+
+import (
+	"context"
+
+	"github.com/faircam/faircam/internal/captureapi"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/rtsp"
+)
+
+func (s *services) probeStream(ctx context.Context, request captureapi.ProbeRequest) (captureapi.ProbeResult, error) {
+	info, err := rtsp.Probe(ctx, s.buildClientOptions(streamSource{request.URL, request.Username, request.Password, request.TLSFingerprint}))
+	if err != nil {
+		return captureapi.ProbeResult{Cause: rtsp.GetCause(err), Message: err.Error()}, nil
+	}
+	return captureapi.ProbeResult{OK: true, Codec: info.Codec.String(), Width: info.Width, Height: info.Height, FPS: info.FramesPerSecond}, nil
+}
+
+// checkReachability completes a handshake with the camera's main stream, without playing it.
+func (s *services) checkReachability(ctx context.Context, spec cluster.CameraSpec) error {
+	client := rtsp.NewClient(s.buildClientOptions(newStreamSource(spec.MainURL, spec)))
+	defer client.Close()
+	session, err := client.Dial(ctx)
+	if err == nil {
+		session.Close()
+	}
+	return err
+}

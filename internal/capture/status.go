@@ -1,0 +1,158 @@
+package capture
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/faircam/faircam/internal/captureapi"
+	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/fairqueue"
+)
+
+const (
+	silenceThreshold = time.Second
+	// storageWaitThreshold is the wait of a finished segment at which its camera counts as spooling.
+	storageWaitThreshold = 2 * time.Second
+)
+
+// rateMeter turns a counter into a rate over at least one second.
+type rateMeter struct {
+	lastTotal uint64
+	lastTime  clock.Time
+	perSecond float64
+}
+
+func (m *rateMeter) updateRate(total uint64, now clock.Time) float64 {
+	if elapsed := now.Sub(m.lastTime); elapsed >= time.Second {
+		*m = rateMeter{total, now, float64(total-m.lastTotal) / elapsed.Seconds()}
+	}
+	return m.perSecond
+}
+
+func (s *supervisor) getReport() cluster.NodeReport {
+	report := *s.report.Load()
+	report.Stopping = s.isStopping.Load()
+	return report
+}
+
+func (s *supervisor) updateReport(pipelines []*pipeline, now clock.Time) {
+	report := &cluster.CaptureReport{
+		IngestBytesPerSecond: s.ingestRate.updateRate(s.counters.ingestBytes.Load(), now),
+		SpoolBytes:           s.spool.usedBytes.Load(),
+		SlowRecordNodes:      s.sender.GetStatus().SlowNodes,
+	}
+	for _, owned := range pipelines {
+		if !owned.isOwner() {
+			continue
+		}
+		report.CameraCount++
+		wait := owned.getStorageWait(now)
+		if wait > storageWaitThreshold {
+			report.UnacknowledgedCount++
+		}
+		if !owned.isSilent(now) {
+			report.StreamingCount++
+			report.MaxRecordingLag = max(report.MaxRecordingLag, wait, time.Duration(owned.recordingLag.Load()))
+		} else if owned.gaps.getState().Cause == cluster.CauseCameraUnreachable {
+			report.UnreachableCount++
+		}
+	}
+	s.report.Store(&cluster.NodeReport{Capture: report, Analysis: s.dispatcher.GetReport()})
+}
+
+func (s *supervisor) listSilentCameras() (ids []string) {
+	now := s.env.Clock.Now()
+	for _, owned := range s.listPipelines() {
+		// A camera that waits for its first keyframe is not silent.
+		hasStarted := owned.lastArrival.load() != 0 || owned.gaps.getState().Cause != ""
+		if owned.isOwner() && hasStarted && owned.isSilent(now) {
+			ids = append(ids, owned.id)
+		}
+	}
+	return ids
+}
+
+func (s *supervisor) getCameraStatus(_ context.Context, request captureapi.StatusRequest) ([]cluster.CameraStatus, error) {
+	var selected []*pipeline
+	if len(request.Cameras) == 0 {
+		selected = s.listPipelines()
+	}
+	for _, id := range request.Cameras {
+		selected = append(selected, s.getPipeline(id))
+	}
+	now := s.env.Clock.Now()
+	statuses := make([]cluster.CameraStatus, 0, len(selected))
+	for _, running := range selected {
+		if running != nil && running.isResponsible() {
+			statuses = append(statuses, running.getStatus(now, request.IncludeStages))
+		}
+	}
+	return statuses, nil
+}
+
+// isSilent is false under backpressure, where the silence is this node's own.
+func (p *pipeline) isSilent(now clock.Time) bool {
+	return now.Sub(p.lastArrival.load()) > silenceThreshold && p.backlog.hasCredit()
+}
+
+// getStorageWait returns how long the oldest finished segment has waited for its acknowledgement.
+func (p *pipeline) getStorageWait(now clock.Time) (wait time.Duration) {
+	if count, span := p.backlog.describe(); count > 1 {
+		wait = now.Sub(span.Start) - p.config.SegmentDuration
+	}
+	if writer := p.writer.Load(); writer != nil {
+		if status := writer.GetStatus(); status.UnacknowledgedCount > 0 {
+			wait = max(wait, status.Wait)
+		}
+	}
+	return wait
+}
+
+func (p *pipeline) getStatus(now clock.Time, includeStages bool) cluster.CameraStatus {
+	gap, wait := p.gaps.getState(), p.getStorageWait(now)
+	status := cluster.CameraStatus{
+		Camera: p.id, State: cluster.CameraRecording, Cause: gap.Cause, Message: gap.Message, Since: gap.since,
+		AcknowledgedUntil: p.acknowledgedUntil.load(), ReceivedUntil: p.segmenter.getReceivedUntil(),
+		RecordingLag: max(wait, time.Duration(p.recordingLag.Load())),
+	}
+	status.MeasuredMbps, _ = p.contract.getState()
+	switch since := p.streamingSince.load(); {
+	case gap.Cause != "":
+		status.State, status.MeasuredMbps = cluster.CameraOffline, 0
+	case wait > storageWaitThreshold:
+		status.State = cluster.CameraSpooling
+	case since == 0 || status.AcknowledgedUntil <= since:
+		status.State = cluster.CameraConnecting
+	}
+	if lane := p.lane.Load(); lane != nil {
+		status.Analysis = lane.GetStatus()
+		if err := p.substreamError.Load(); err != nil {
+			status.Analysis.Healthy, status.Analysis.Message = false, fmt.Sprint("sub_url: ", *err)
+		}
+	}
+	if includeStages {
+		status.Stages = p.describeStages(now)
+	} else {
+		status.Analysis.Stages = nil
+	}
+	return status
+}
+
+func (p *pipeline) describeStages(now clock.Time) []cluster.StageStatus {
+	describeQueue := func(name string, stats fairqueue.Stats) cluster.StageStatus {
+		return cluster.StageStatus{Stage: name, QueueDepth: stats.QueuedItems, InFlight: stats.InFlight, Wait: stats.Wait}
+	}
+	waiting, writing := cluster.StageStatus{Stage: "backlog"}, cluster.StageStatus{Stage: "replication"}
+	if count, span := p.backlog.describe(); count > 0 {
+		waiting.QueueDepth, waiting.Wait = count, max(now.Sub(span.Start)-p.config.SegmentDuration, 0)
+	}
+	if writer := p.writer.Load(); writer != nil {
+		status := writer.GetStatus()
+		writing.InFlight, writing.Wait = status.UnacknowledgedCount, status.Wait
+	}
+	return []cluster.StageStatus{
+		describeQueue("setup", p.encoder.setupQueue.Stats(p.id)), describeQueue("encode", p.encoder.encodeQueue.Stats(p.id)), waiting, writing,
+	}
+}

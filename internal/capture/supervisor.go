@@ -1,0 +1,135 @@
+package capture
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/controlplane"
+	"github.com/faircam/faircam/internal/node"
+)
+
+const (
+	tickInterval = 100 * time.Millisecond
+	// handoverTimeout lets a successor wait for the keyframe of the longest supported GOP.
+	handoverTimeout = maxKeyframeWait + 10*time.Second
+)
+
+// supervisor runs one pipeline for each camera that this node owns, stands by for or still writes.
+type supervisor struct {
+	*services
+	importer *importer
+	standbys *standbyMonitor
+	finished chan *pipeline
+
+	isStopping atomic.Bool
+	report     atomic.Pointer[cluster.NodeReport]
+	ingestRate rateMeter
+
+	mutex     sync.Mutex
+	pipelines map[string]*pipeline // changed only by run's goroutine
+}
+
+func newSupervisor(shared *services) *supervisor {
+	s := &supervisor{
+		services: shared, importer: newImporter(shared), standbys: &standbyMonitor{services: shared},
+		finished: make(chan *pipeline), pipelines: map[string]*pipeline{},
+	}
+	s.report.Store(&cluster.NodeReport{Capture: &cluster.CaptureReport{}})
+	return s
+}
+
+func (s *supervisor) run(ctx context.Context, recovered map[string]*backlog) {
+	for _, remaining := range recovered {
+		s.importer.start(remaining)
+	}
+	changes := s.control.Subscribe()
+	defer changes.Close()
+	s.superviseWhile(changes, func() bool { return ctx.Err() == nil })
+
+	s.isStopping.Store(true)
+	s.env.SetReady(false)
+	if !errors.Is(context.Cause(ctx), node.ErrInterrupted) {
+		deadline := time.Now().Add(handoverTimeout)
+		s.superviseWhile(changes, func() bool {
+			return time.Now().Before(deadline) && s.control.HasSuccessor() && slices.ContainsFunc(s.listPipelines(), (*pipeline).isResponsible)
+		})
+	}
+	for _, running := range s.listPipelines() {
+		running.stop()
+	}
+	for range s.listPipelines() {
+		s.removePipeline(<-s.finished)
+	}
+	s.importer.close()
+}
+
+func (s *supervisor) superviseWhile(changes *controlplane.Subscription, condition func() bool) {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for condition() {
+		select {
+		case <-changes.Ready():
+			for _, id := range changes.TakeChanges().CameraIDs {
+				s.reconcileCamera(id)
+			}
+		case finished := <-s.finished:
+			s.removePipeline(finished)
+			s.reconcileCamera(finished.id)
+		case <-ticker.C:
+			s.handleTick()
+		}
+	}
+}
+
+func (s *supervisor) handleTick() {
+	now := s.env.Clock.Now()
+	s.pauses.recordTick(now)
+	pipelines := s.listPipelines()
+	for _, running := range pipelines {
+		running.segmenter.finishOverdueSegment(now)
+	}
+	s.standbys.pollOwners(pipelines)
+	s.updateReport(pipelines, now)
+}
+
+func (s *supervisor) reconcileCamera(id string) {
+	camera, found := s.control.GetCamera(id)
+	isAdmitted := found && camera.RemovedAt == 0
+	name := s.env.Config.Name
+	switch running := s.getPipeline(id); {
+	case running != nil && isAdmitted:
+		running.update(camera)
+	case running != nil:
+		running.stop()
+	case isAdmitted && (camera.Owner == name || camera.Standby == name) && !s.isStopping.Load():
+		started := startPipeline(s.services, camera, s.finished)
+		s.mutex.Lock()
+		s.pipelines[id] = started
+		s.mutex.Unlock()
+	}
+}
+
+func (s *supervisor) removePipeline(finished *pipeline) {
+	s.mutex.Lock()
+	delete(s.pipelines, finished.id)
+	s.mutex.Unlock()
+	s.importer.start(finished.backlog)
+}
+
+func (s *supervisor) getPipeline(id string) *pipeline {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.pipelines[id]
+}
+
+func (s *supervisor) listPipelines() []*pipeline {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.AppendSeq(make([]*pipeline, 0, len(s.pipelines)), maps.Values(s.pipelines))
+}

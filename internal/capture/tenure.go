@@ -1,0 +1,167 @@
+package capture
+
+import (
+	"context"
+	"time"
+
+	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/replication"
+	"github.com/faircam/faircam/internal/segment"
+)
+
+const (
+	// maxKeyframeWait covers the longest supported GOP.
+	maxKeyframeWait = 65 * time.Second
+	// failedKeyframeWait applies when the camera refuses this node or the predecessor is down. A camera
+	// that allows one session accepts this node only after the predecessor has been fenced.
+	failedKeyframeWait = 2 * time.Second
+	// spliceOverlap is how far past this node's first keyframe a live predecessor keeps writing.
+	spliceOverlap   = 300 * time.Millisecond
+	tailReadTimeout = 5 * time.Second
+	maxTailSegments = 64
+)
+
+// runTenures writes the camera's log whenever this node is its owner. It returns when the node is
+// neither owner nor standby, or when ctx ends. writeContext outlives ctx for the final flush.
+func (p *pipeline) runTenures(ctx, writeContext context.Context, inputEnded <-chan struct{}) {
+	for ctx.Err() == nil && (p.isOwner() || p.isStandby()) {
+		if p.isOwner() {
+			writer, err := p.sender.TakeOver(ctx, p.id, replication.TakeoverOptions{
+				WaitUntil: p.waitForOverlap(ctx), OnAcknowledge: p.handleAcknowledgement,
+			})
+			if err == nil {
+				p.writeLog(writeContext, writer, inputEnded)
+			}
+		}
+		// After a fence or a refusal, the view may not show the new owner yet.
+		select {
+		case <-p.assignmentChanged:
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// waitForOverlap waits for this node's first keyframe while a predecessor may be writing, and
+// returns the time up to which the predecessor should continue.
+func (p *pipeline) waitForOverlap(ctx context.Context) clock.Time {
+	for start := time.Now(); ctx.Err() == nil && p.isOwner(); time.Sleep(tickInterval / 2) {
+		name, found := p.findPredecessor()
+		if since := p.streamingSince.load(); found && since != 0 {
+			return since.Add(spliceOverlap)
+		}
+		timeout := maxKeyframeWait
+		if predecessor, _ := p.control.GetNode(name); predecessor.DownSince != 0 || p.gaps.getState().Cause != "" {
+			timeout = failedKeyframeWait
+		}
+		if !found || time.Since(start) > timeout {
+			break
+		}
+	}
+	return 0
+}
+
+// writeLog moves the backlog into the log until the writer is fenced or the input has ended.
+func (p *pipeline) writeLog(ctx context.Context, writer *replication.Writer, inputEnded <-chan struct{}) {
+	p.acknowledgedUntil.store(writer.PreviousEnd())
+	p.writer.Store(writer)
+	defer func() {
+		p.writer.Store(nil)
+		p.backlog.putBack(writer.Close()...)
+	}()
+	joiner := splicer{logEnd: writer.PreviousEnd(), tail: p.readTail(ctx, writer.PreviousEnd())}
+	for inputEnded != nil || !p.backlog.isEmpty() {
+		if next, found := p.backlog.take(); found {
+			if p.appendSegment(ctx, writer, &joiner, next) != nil {
+				return
+			}
+			continue
+		}
+		select {
+		case <-p.backlog.available:
+		case <-inputEnded:
+			inputEnded = nil
+		case <-writer.Fenced():
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+	_ = writer.Flush(ctx) // Close returns whatever was not acknowledged.
+}
+
+func (p *pipeline) appendSegment(ctx context.Context, writer *replication.Writer, joiner *splicer, source segment.Segment) error {
+	logEnd := joiner.logEnd
+	if source.Body == nil {
+		p.publishGap(newGapEvent(p.id, source.Start, cluster.Gap{Cause: cluster.CauseStorageUnavailable, Message: "a spool file is unreadable"}))
+		*joiner = splicer{logEnd: logEnd}
+		return nil
+	}
+	spliced, found := joiner.splice(source)
+	if !found {
+		return nil
+	}
+	if logEnd != 0 && logEnd == writer.PreviousEnd() && spliced.Start > logEnd {
+		// The predecessor could not announce this gap.
+		p.publishGap(newGapEvent(p.id, logEnd, cluster.Gap{Cause: cluster.CauseCaptureFailover, End: spliced.Start}))
+	}
+	err := writer.Append(ctx, spliced)
+	if err != nil {
+		p.backlog.putBack(spliced)
+	}
+	return err
+}
+
+// readTail returns the signatures of the log's last frames, or nil when they cannot be read or this
+// node has no frames near them.
+func (p *pipeline) readTail(ctx context.Context, logEnd clock.Time) (tail []frameSignature) {
+	if logEnd < p.startedAt.Add(-maxKeyframeWait) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, tailReadTimeout)
+	defer cancel()
+	repeatAttempts(ctx, func() {
+		var err error
+		if tail, err = p.readSignatures(ctx, computeTailInterval(logEnd)); err == nil {
+			cancel()
+		}
+	})
+	return tail
+}
+
+func (p *pipeline) readSignatures(ctx context.Context, interval clock.Interval) (signatures []frameSignature, err error) {
+	list, err := p.reader.ListSegments(ctx, p.id, interval, maxTailSegments)
+	if err != nil {
+		return nil, err
+	}
+	if len(list.Missing) > 0 && list.Missing[0].Cause == cluster.CauseUnavailable {
+		return nil, replication.ErrUnavailable
+	}
+	if len(list.Segments) == 0 || list.Segments[len(list.Segments)-1].End != interval.End {
+		return nil, nil
+	}
+	for _, listed := range list.Segments {
+		stored, err := p.reader.ReadListedSegment(ctx, listed)
+		if err != nil {
+			return nil, err
+		}
+		frames, _ := segment.ParseFrames(stored.Body.Bytes) // verified by the reader
+		signatures = append(signatures, computeSignatures(frames)...)
+		stored.Body.Release()
+	}
+	return signatures, nil
+}
+
+func (p *pipeline) handleAcknowledgement(header segment.Header, machines []string) {
+	now := p.env.Clock.Now()
+	p.acknowledgedUntil.store(header.End)
+	p.recordingLag.Store(int64(now.Sub(header.Start)))
+	p.counters.recordingLag.Observe(now.Sub(header.Start).Seconds())
+	if p.publisher.HasSubscriber(cluster.EventSegment) {
+		p.publisher.Publish(cluster.Event{
+			Type: cluster.EventSegment, ID: segment.FormatID(header.Epoch, header.Sequence), Camera: p.id, Time: header.Start,
+			Segment: &cluster.SegmentEvent{Header: header, Machines: machines, AcknowledgedAt: now},
+		})
+	}
+}
