@@ -120,9 +120,7 @@ func (c *Command) startSimulator(ctx context.Context, p *simulatorPool, director
 		return "", fmt.Errorf("start %s: %w", name, err)
 	}
 	p.processes = append(p.processes, process)
-	var ready struct {
-		ControlURL string `json:"control_url"`
-	}
+	var ready simulator.ReadyFile
 	if err := pollUntil(ctx, simulatorTimeout, 20*time.Millisecond, func() error { return readJSONFile(readyPath, &ready) }); err != nil {
 		return "", fmt.Errorf("%s did not become ready: %w", name, err)
 	}

@@ -162,11 +162,6 @@ func (p *Plan) addSteps(entries []Entry) {
 		if entry.Fault.Category() == CategoryCamera {
 			step.CameraIndexes, order = p.selectCameras(entry.Cameras, order)
 		}
-		if entry.Fault == Vanish {
-			for _, index := range step.CameraIndexes {
-				p.Cameras[index].Class.Behavior.DedicatedPort = true // so that it can drop SYN packets
-			}
-		}
 		p.Steps = append(p.Steps, step)
 	}
 	slices.SortStableFunc(p.Steps, func(a, b Step) int { return cmp.Compare(a.At, b.At) })
