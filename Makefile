@@ -1,0 +1,17 @@
+TOOLS := $(CURDIR)/.tools
+export PATH := $(TOOLS)/bin:$(PATH)
+
+.PHONY: build tools test lint
+
+build:
+	CGO_ENABLED=0 go build -o bin/faircam ./cmd/faircam
+
+tools:
+	scripts/install-tools $(TOOLS)
+
+test: tools build
+	FAIRCAM_TEST_EXECUTABLE=$(CURDIR)/bin/faircam go test -race -p 2 -timeout 60m ./...
+
+lint: tools
+	golangci-lint run
+	shellcheck .ci/run scripts/*
