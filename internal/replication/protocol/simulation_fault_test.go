@@ -40,6 +40,7 @@ var faults = []func(s *simulation, duration time.Duration){
 	(*simulation).slowDownDisk,
 	(*simulation).stopControl,
 	(*simulation).isolateOwner,
+	(*simulation).splitNodeset,
 	(*simulation).restartBehindPausedOwner,
 	func(s *simulation, _ time.Duration) { s.assignOwner(drawItem(s, s.cameraIDs), drawItem(s, s.captures)) },
 	func(s *simulation, _ time.Duration) { s.markOutdated(drawItem(s, s.cameraIDs)) },
@@ -157,6 +158,27 @@ func (s *simulation) restartBehindPausedOwner(duration time.Duration) {
 		}
 		if s.drawBool(0.8) {
 			s.scheduleEvent(duration/3, func() { record.crashFor(s.drawDuration(100 * time.Millisecond)) })
+		}
+	}
+}
+
+// splitNodeset leaves a replaced owner two record nodes: one that its successor cannot reach, and
+// one that restarts after the takeover and cannot reach control.
+func (s *simulation) splitNodeset(duration time.Duration) {
+	id, successor := drawItem(s, s.cameraIDs), drawItem(s, s.captures)
+	owner := s.cameras[id].Owner
+	s.blockPath(controlName, owner, maxFaultDuration)
+	s.assignOwner(id, successor)
+	for rank, index := range s.random.Perm(len(s.records)) {
+		switch record := s.records[index]; rank {
+		case 0:
+			s.blockPath(successor.name, record.name, maxFaultDuration)
+		case 1:
+			s.blockPath(record.name, controlName, maxFaultDuration)
+			s.blockPath(owner, record.name, duration/3)
+			s.scheduleEvent(duration/4, func() { record.crashFor(0) })
+		default:
+			s.blockPath(owner, record.name, maxFaultDuration)
 		}
 	}
 }
