@@ -46,6 +46,7 @@ type Storage struct {
 	UsedBytes     int64      `json:"used_bytes"`
 	CapacityBytes int64      `json:"capacity_bytes"`
 	OldestVideo   *time.Time `json:"oldest_video"`
+	HeldBytes     int64      `json:"held_bytes"`
 	// RetentionSeconds is the configured retention. Zero keeps whatever the disks hold.
 	RetentionSeconds float64 `json:"retention_seconds"`
 	// CapacitySeconds is how much video the disks hold at the cameras' declared rates.
@@ -56,7 +57,8 @@ type Storage struct {
 // Repair is the progress of restoring two copies.
 type Repair struct {
 	SingleCopyBytes  int64   `json:"single_copy_bytes"`
-	RepairedBytes    int64   `json:"repaired_bytes"`
+	PendingBytes     int64   `json:"pending_bytes" doc:"Still to copy, including the data of decommissioning nodes."`
+	CopiedBytes      int64   `json:"copied_bytes"`
 	BytesPerSecond   float64 `json:"bytes_per_second"`
 	RemainingSeconds float64 `json:"remaining_seconds"`
 }

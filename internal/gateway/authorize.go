@@ -24,18 +24,21 @@ func (s *server) authorizeCall(call *request) error {
 	if err := s.authenticateCall(call); err != nil {
 		return err
 	}
-	if err := checkRouteAccess(call.principal, call.route); err != nil {
+	id, namesCamera := call.httpRequest.PathValue("id"), strings.HasPrefix(call.route.path, cameraPathPrefix)
+	if namesCamera {
+		call.camera, _ = s.control.GetCamera(id) // the audit entry of a refusal names it too
+	}
+	err := checkRouteAccess(call.principal, call.route)
+	if err == nil && namesCamera && (call.camera.ID != "" || !call.route.createsCamera) {
+		call.camera, err = s.findCamera(call, id)
+	}
+	if err != nil {
 		return err
 	}
-	if strings.HasPrefix(call.route.path, cameraPathPrefix) {
-		id := call.httpRequest.PathValue("id")
-		if _, exists := s.control.GetCamera(id); exists || !call.route.createsCamera {
-			camera, err := s.findCamera(call, id)
-			if call.camera = camera; err != nil {
-				return err
-			}
-		}
-	}
+	return s.checkCameraFilter(call)
+}
+
+func (s *server) checkCameraFilter(call *request) error {
 	cameraIDs := call.getQueryList("camera")
 	if len(cameraIDs) > maxFilterCameras {
 		return newFieldProblem("query.camera", nil, fmt.Sprintf("it lists %d cameras: list at most %d, or omit it", len(cameraIDs), maxFilterCameras))

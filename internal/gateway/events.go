@@ -106,7 +106,7 @@ func (e *eventStream) run() error {
 			}
 		case <-e.call.Done():
 			return nil
-		case <-e.server.lifetime.Done():
+		case <-e.server.stopping:
 			return nil
 		}
 	}

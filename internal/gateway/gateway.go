@@ -9,6 +9,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
+	"sync"
 	"time"
 
 	"github.com/faircam/faircam/internal/node"
@@ -56,17 +58,23 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 		return err
 	}
 	defer services.close()
-
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	s, err := newServer(ctx, env, config, services)
+	s, err := newServer(env, config, services)
 	if err != nil {
 		return err
 	}
+	return s.run(ctx, listener)
+}
+
+// run serves HTTP and runs the background tasks until ctx ends.
+func (s *server) run(ctx context.Context, listener net.Listener) error {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.stopping = ctx.Done()
 	s.monitor.Refresh(ctx)
-	s.background.Go(func() { s.monitor.Run(ctx) })
-	err = serveHTTP(ctx, env, listener, s)
-	cancel()
-	s.background.Wait()
-	return err
+	for _, task := range s.backgroundTasks {
+		tasks.Go(func() { task(ctx) })
+	}
+	return serveHTTP(ctx, s.env, listener, s)
 }

@@ -60,7 +60,7 @@ func (s *server) probeStreams(call *request, spec cluster.CameraSpec) (*probeRep
 	for index, stream := range results {
 		group.Go(func() error {
 			result, err := captureapi.Probe.Call(ctx, s.env.Client, node.Address, captureapi.ProbeRequest{
-				URL: stream.URL, Username: spec.Username, Password: spec.Password,
+				URL: stream.URL, Username: spec.Username, Password: spec.Password, TLSFingerprint: spec.TLSFingerprint,
 			})
 			results[index] = api.ProbeResult{
 				Stream: stream.Stream, URL: cameraspec.RedactURL(stream.URL), Node: node.Name,

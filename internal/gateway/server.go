@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -53,9 +52,10 @@ type server struct {
 	dependencies
 	env    *node.Env
 	config Config
-	// lifetime ends when the gateway stops. Event streams and background work end with it.
-	lifetime   context.Context
-	background sync.WaitGroup
+	// backgroundTasks run until the gateway stops. A route group may add its own.
+	backgroundTasks []func(context.Context)
+	// stopping is closed when the gateway stops, which ends the event streams.
+	stopping <-chan struct{}
 
 	mux         *http.ServeMux
 	api         huma.API
@@ -79,7 +79,7 @@ type server struct {
 	errorLogThrottle rate.Sometimes
 }
 
-func newServer(lifetime context.Context, env *node.Env, config Config, services dependencies) (*server, error) {
+func newServer(env *node.Env, config Config, services dependencies) (*server, error) {
 	authService, err := auth.NewService(auth.Options{
 		Documents: controlDocuments{services.control}, ClusterSecret: env.Credentials.SigningKey,
 		BootstrapTokenHash: env.Credentials.AdminTokenHash, Now: func() time.Time { return env.Clock.Now().Std() },
@@ -88,7 +88,7 @@ func newServer(lifetime context.Context, env *node.Env, config Config, services 
 		return nil, err
 	}
 	s := &server{
-		dependencies: services, env: env, config: config, lifetime: lifetime,
+		dependencies: services, env: env, config: config,
 		mux: http.NewServeMux(), crossOrigin: http.NewCrossOriginProtection(),
 		auth: authService, cookieName: authService.GetCookieName(),
 		auditor:         newAuditor(env, services.publisher),
@@ -105,6 +105,7 @@ func newServer(lifetime context.Context, env *node.Env, config Config, services 
 		errorLogThrottle: rate.Sometimes{Interval: time.Second},
 	}
 	s.monitor = monitor.NewCluster(services.control, env.Clock, s.broadcastHealth)
+	s.backgroundTasks = append(s.backgroundTasks, s.monitor.Run)
 	s.api = humago.NewWithPrefix(s.mux, api.BasePath, newAPIConfig())
 	for _, addRoutes := range routeGroups {
 		addRoutes(s)

@@ -25,7 +25,7 @@ const (
 	maxZonePoints = 64
 	minZoneArea   = 1e-6
 	// Admission refuses a rate that the cluster cannot hold long before maxBitrateMbps.
-	maxBitrateMbps     = 1e6
+	maxBitrateMbps     = 100_000
 	defaultBitrateMbps = 4
 )
 
@@ -63,7 +63,7 @@ func Parse(input api.CameraInput, stored cluster.CameraSpec) (cluster.CameraSpec
 		p.spec.Detection = cluster.DetectionOptions(*input.Detection)
 	}
 	if input.BitrateMbps < 0 || input.BitrateMbps > maxBitrateMbps {
-		p.addError("body.bitrate_mbps", input.BitrateMbps, "use the main stream's rate in Mbit/s, above 0 and at most 1000000, such as 4")
+		p.addError("body.bitrate_mbps", input.BitrateMbps, "use the main stream's rate in Mbit/s, above 0 and at most 100000, such as 4")
 	}
 	p.spec.MainURL = p.parseURL("body.main_url", input.MainURL, stored.MainURL)
 	if strings.TrimSpace(input.SubURL) != "" {

@@ -85,6 +85,12 @@ func addRecordReport(storage *api.Storage, report *cluster.RecordReport, isSlow 
 	}
 	storage.UsedBytes += report.UsedBytes
 	storage.CapacityBytes += report.CapacityBytes
+	storage.HeldBytes += report.HeldBytes
+	storage.Repair.SingleCopyBytes += report.Repair.SingleCopyBytes
+	storage.Repair.PendingBytes += report.Repair.PendingBytes
+	storage.Repair.CopiedBytes += report.Repair.CopiedBytes
+	storage.Repair.BytesPerSecond += report.Repair.BytesPerSecond
+	storage.Repair.RemainingSeconds = max(storage.Repair.RemainingSeconds, report.Repair.TimeLeft.Seconds())
 	if node.OldestVideo != nil && (storage.OldestVideo == nil || node.OldestVideo.Before(*storage.OldestVideo)) {
 		storage.OldestVideo = node.OldestVideo
 	}
