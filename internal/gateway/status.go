@@ -29,6 +29,7 @@ func (s *server) addStatusRoutes() {
 func (s *server) getStatus(call *request, _ *noInput) (*jsonReply[api.Status], error) {
 	status := s.monitor.GetStatus()
 	status.Gateway, status.Cameras = s.env.Config.Name, s.computeCoverage(call).Cameras
+	status.Time = s.env.Clock.Now().Std()
 	return replyWith(status)
 }
 

@@ -39,9 +39,9 @@ func findTailHoles(facts Facts) []hole {
 func findOpenStart(facts Facts, logEnd clock.Time) clock.Time {
 	status := facts.Status
 	switch {
-	case status != nil && isReceiving(status):
+	case status != nil && isReceiving(status, logEnd):
 		return clock.MaxTime
-	case status != nil && status.ReceivedUntil >= logEnd:
+	case status != nil && status.Cause != "" && status.ReceivedUntil >= logEnd:
 		return status.ReceivedUntil
 	case status != nil && status.State == cluster.CameraOffline && logEnd == facts.Camera.AdmittedAt,
 		facts.Camera.RemovedAt != 0 && isSealed(facts.Camera, logEnd),
@@ -52,8 +52,8 @@ func findOpenStart(facts Facts, logEnd clock.Time) clock.Time {
 	}
 }
 
-func isReceiving(status *cluster.CameraStatus) bool {
-	return status.Cause == "" && (status.State == cluster.CameraRecording || status.State == cluster.CameraSpooling)
+func isReceiving(status *cluster.CameraStatus, logEnd clock.Time) bool {
+	return status.Cause == "" && (status.State != cluster.CameraConnecting || status.ReceivedUntil > logEnd)
 }
 
 func isSealed(camera cluster.Camera, logEnd clock.Time) bool {

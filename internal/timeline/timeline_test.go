@@ -65,6 +65,9 @@ func TestFindGaps(t *testing.T) {
 	}{
 		"the wait for the first keyframe": {Facts{Log: Log{Runs: []segment.Run{newRun(1, 1, 2, 99)}}}, []string{"0-2 starting"}},
 		"video in flight":                 {Facts{Log: untilTen, Status: recording}, nil},
+		"a new owner's first segment in flight": {Facts{Log: untilTen, Status: &cluster.CameraStatus{
+			State: cluster.CameraConnecting, ReceivedUntil: toTime(11),
+		}}, nil},
 		"spooled video with an outage in it": {Facts{
 			Log: untilTen, Status: &cluster.CameraStatus{State: cluster.CameraSpooling, ReceivedUntil: toTime(100)},
 			Events: []cluster.Event{newEvent(20, cluster.CauseCameraStalled, 0), newEvent(20, cluster.CauseCameraStalled, toTime(30))},
