@@ -37,6 +37,8 @@ type Node struct {
 	Address  string // host:port of the node's RPC listener
 	State    NodeState
 	Capacity Capacity
+	// Settings are the flags of a control node, from which the leader derives the cluster's settings.
+	Settings Settings   `cbor:",omitzero"`
 	JoinedAt clock.Time // the first registration of this name; increases in commit order
 	// DownSince is non-zero while the controller receives no heartbeats from the node. It is a hint:
 	// it does not change while the control nodes have no quorum.
@@ -49,7 +51,8 @@ func (n Node) IsAvailable() bool { return n.State == NodeActive && n.DownSince =
 
 // HasRegistration reports whether the fields that a node declares about itself equal those of other.
 func (n Node) HasRegistration(other Node) bool {
-	return n.Role == other.Role && n.Machine == other.Machine && n.Address == other.Address && n.Capacity == other.Capacity
+	return n.Role == other.Role && n.Machine == other.Machine && n.Address == other.Address &&
+		n.Capacity == other.Capacity && n.Settings == other.Settings
 }
 
 // Capacity is what a node measured or was configured to offer. Admission reserves against it. A zero
@@ -74,8 +77,10 @@ type Settings struct {
 type NodeReport struct {
 	// Stopping is true after SIGTERM: the node asks for its work to be moved.
 	Stopping bool
-	Capture  *CaptureReport
-	Analysis *AnalysisReport // capture nodes
-	Record   *RecordReport
-	Detect   *DetectReport
+	// Evacuated is true once a decommissioning record node's events have two copies elsewhere.
+	Evacuated bool `cbor:",omitempty"`
+	Capture   *CaptureReport
+	Analysis  *AnalysisReport // capture nodes
+	Record    *RecordReport
+	Detect    *DetectReport
 }

@@ -22,15 +22,26 @@ type testCluster struct {
 	clients map[string]*controlplane.Client
 }
 
+func newTestCluster(t *testing.T, control *controltest.Cluster) *testCluster {
+	return &testCluster{Cluster: control, t: t, envs: map[string]*node.Env{}, clients: map[string]*controlplane.Client{}}
+}
+
 func startCluster(t *testing.T, controlCount, captureCount, recordCount int) *testCluster {
-	c := &testCluster{Cluster: controltest.StartCluster(t, controlCount), t: t, envs: map[string]*node.Env{}, clients: map[string]*controlplane.Client{}}
+	c := newTestCluster(t, controltest.StartCluster(t, controlCount))
+	for _, control := range c.Nodes {
+		waitUntil(t, control.Name+" is ready", control.Env.IsReady)
+	}
+	c.addDataNodes(captureCount, recordCount)
+	return c
+}
+
+func (c *testCluster) addDataNodes(captureCount, recordCount int) {
 	for index := range captureCount {
 		c.addNode(fmt.Sprintf("capture-%d", index), cluster.RoleCapture, controlplane.Options{})
 	}
 	for index := range recordCount {
 		c.addNode(fmt.Sprintf("record-%d", index), cluster.RoleRecord, controlplane.Options{})
 	}
-	return c
 }
 
 func (c *testCluster) addNode(name string, role cluster.Role, clientOptions controlplane.Options, options ...func(*node.Config)) *controlplane.Client {

@@ -102,7 +102,7 @@ func (s *server) serveMember(ctx context.Context, member *consensus.Member) erro
 		return runPeriodically(ctx, consensus.MaintenanceInterval, func() { s.manager.Maintain(ctx, replica.listControlAddresses()) })
 	})
 	group.Go(func() error {
-		client, err := controlplane.Connect(ctx, s.env, controlplane.Options{Capacity: s.env.GetBaseCapacity()})
+		client, err := controlplane.Connect(ctx, s.env, controlplane.Options{Capacity: s.env.GetBaseCapacity(), Settings: cluster.Settings{Retention: s.config.Retention}})
 		if err == nil {
 			<-ctx.Done()
 			client.Close()

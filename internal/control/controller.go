@@ -30,6 +30,7 @@ type controller struct {
 	load        *placement.Load
 	layout      *layout // nil after a node changed
 	lastScan    time.Time
+	nextPruning time.Time
 	// hasPendingWork is set when a scan stopped at its rate limit.
 	hasPendingWork bool
 }
@@ -45,6 +46,7 @@ func newController(loaded state, config Config, monitor *monitor, metrics *metri
 	c := &controller{
 		state: loaded, config: config, clock: monitor.clock, logger: monitor.logger, monitor: monitor, metrics: metrics,
 		listMembers: listMembers, changedKeys: map[string]struct{}{}, load: placement.NewLoad(),
+		nextPruning: time.Now().Add(scanInterval), // after every record node has reported
 	}
 	for _, camera := range c.cameras {
 		c.load.ReplaceCamera(nil, camera)
@@ -52,7 +54,7 @@ func newController(loaded state, config Config, monitor *monitor, metrics *metri
 	lastRevision := c.header.Revision
 	skipped := c.header.Skipped[max(0, len(c.header.Skipped)-maxSkippedRanges+1):]
 	c.header.Skipped = append(slices.Clone(skipped), revisionRange{After: lastRevision, Before: c.markChanged(headerKey)})
-	c.header.Settings.Retention = config.Retention
+	c.updateSettings()
 	monitor.expectNodes(c.nodes)
 	return c
 }
@@ -99,12 +101,15 @@ func (c *controller) storeNode(node cluster.Node) {
 	node.Revision = c.markChanged(nodePrefix + node.Name)
 	c.nodes[node.Name] = node
 	c.layout, c.hasPendingWork = nil, true
+	if node.Role == cluster.RoleControl {
+		c.updateSettings()
+	}
 }
 
 func (c *controller) getLayout() *layout {
 	if c.layout == nil {
 		topology := placement.NewTopology(maps.Clone(c.nodes))
-		c.layout = &layout{Topology: topology, limits: topology.ComputeLimits(c.config.Retention), recordSubsets: map[string][]placement.Member{}}
+		c.layout = &layout{Topology: topology, limits: topology.ComputeLimits(c.header.Settings.Retention), recordSubsets: map[string][]placement.Member{}}
 	}
 	return c.layout
 }
@@ -114,11 +119,13 @@ func (c *controller) runMaintenance() {
 	captures := c.classifyCaptureNodes()
 	c.rebalanceOwners(captures)
 	c.completeDecommissions()
+	if time.Now().After(c.nextPruning) && c.pruneCameras() {
+		c.nextPruning = time.Now().Add(pruningInterval)
+	}
 	if c.hasPendingWork || time.Since(c.lastScan) >= scanInterval {
 		c.hasPendingWork, c.lastScan = false, time.Now()
 		c.assignOwners(captures)
 		c.markOutdatedNodesets()
-		c.pruneCameras()
 		c.metrics.publishStatus(c.buildStatus())
 	}
 }

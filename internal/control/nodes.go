@@ -14,7 +14,7 @@ func (c *controller) reconcileNodes() {
 		node := stored
 		if registration := health.registration; registration != nil {
 			node.Name, node.Role, node.Machine = name, registration.Role, registration.Machine
-			node.Address, node.Capacity = registration.Address, registration.Capacity
+			node.Address, node.Capacity, node.Settings = registration.Address, registration.Capacity, registration.Settings
 		}
 		if !exists {
 			node.State, node.JoinedAt = cluster.NodeActive, c.getNextJoinTime()
@@ -31,6 +31,18 @@ func (c *controller) reconcileNodes() {
 		}
 	}
 	c.assignOwners(c.classifyCaptureNodes())
+}
+
+// updateSettings applies the longest retention of any control node, so that a wrong flag on one of them
+// deletes no video. It must be part of a transaction.
+func (c *controller) updateSettings() {
+	retention := c.config.Retention
+	for _, node := range c.nodes {
+		if other := node.Settings.Retention; node.Role == cluster.RoleControl && !isLeaving(node) && retention != 0 && (other == 0 || other > retention) {
+			retention = other
+		}
+	}
+	c.header.Settings.Retention = retention
 }
 
 func (c *controller) getNextJoinTime() clock.Time {
@@ -90,7 +102,10 @@ func (c *controller) checkRemainingMachines(leaving cluster.Node) *controlplane.
 // completeDecommissions marks the decommissioning nodes on which nothing depends as removed.
 func (c *controller) completeDecommissions() {
 	for name, node := range c.nodes {
-		if node.State == cluster.NodeDecommissioning && c.load.GetCameraCount(name) == 0 && c.load.GetEpochCount(name) == 0 {
+		if node.State != cluster.NodeDecommissioning || c.load.GetCameraCount(name)+c.load.GetEpochCount(name) > 0 {
+			continue
+		}
+		if node.Role != cluster.RoleRecord || node.DownSince != 0 || c.monitor.getHealth(name).report.Evacuated {
 			node.State = cluster.NodeRemoved
 			c.storeNode(node)
 			c.logger.Info("node is decommissioned", "peer", name)

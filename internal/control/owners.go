@@ -13,6 +13,8 @@ const (
 	stablePeriod = 10 * time.Second
 	// maxRebalanceMoves bounds the cameras that one maintenance pass moves between healthy owners.
 	maxRebalanceMoves = 4
+	// maxBalancedEpochCount keeps a flapping node from giving cameras an unbounded number of epochs.
+	maxBalancedEpochCount = 200
 )
 
 // Reasons for which a camera leaves its owner.
@@ -163,8 +165,9 @@ func (c *controller) rebalanceOwners(captures *captureNodes) {
 	}
 }
 
-// isSettled reports whether a camera's owner has been writing the same epoch for stablePeriod.
+// isSettled reports whether a camera may get a new epoch only for the sake of balance.
 func (c *controller) isSettled(camera *cluster.Camera) bool {
 	epoch, exists := camera.GetLatestEpoch()
-	return exists && epoch.Owner == camera.Owner && epoch.Seal == nil && !epoch.Outdated && c.clock.Now().Sub(epoch.OpenedAt) >= stablePeriod
+	return exists && len(camera.Epochs) < maxBalancedEpochCount &&
+		epoch.Owner == camera.Owner && epoch.Seal == nil && !epoch.Outdated && c.clock.Now().Sub(epoch.OpenedAt) >= stablePeriod
 }

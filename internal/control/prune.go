@@ -12,18 +12,19 @@ import (
 const (
 	// minEpochLifetime keeps a sealed epoch, or a removed camera, until a paused writer has seen it.
 	minEpochLifetime = time.Hour
-	// maxPrunedCameras bounds the cameras that one scan rewrites.
+	// pruningInterval is long because each change makes every gateway persist its whole view.
+	pruningInterval = 10 * time.Minute
+	// maxPrunedCameras bounds the cameras that one transaction rewrites.
 	maxPrunedCameras = 500
 )
 
 // pruneCameras deletes the epochs whose video has expired and is not held, and then removed cameras.
-func (c *controller) pruneCameras() {
+func (c *controller) pruneCameras() (isComplete bool) {
 	now, horizons := c.clock.Now(), c.computeHorizons()
 	prunedCount := 0
 	for _, stored := range c.cameras {
 		if prunedCount == maxPrunedCameras {
-			c.hasPendingWork = true
-			return
+			return false
 		}
 		if camera, isChanged := pruneEpochs(stored, now, horizons); isChanged {
 			c.storeCamera(camera)
@@ -34,6 +35,7 @@ func (c *controller) pruneCameras() {
 			prunedCount++
 		}
 	}
+	return true
 }
 
 // computeHorizons returns, for each record node, the time before which it keeps only held video.

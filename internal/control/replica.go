@@ -79,12 +79,18 @@ func (r *replica) applyChanges(changes consensus.Changes) error {
 	defer r.mutex.Unlock()
 	previousSettings, nodesChanged := r.state.header.Settings, false
 	for _, entry := range changes.Entries {
-		r.markCameraChanged(entry.Key) // for the nodes that lose the camera
+		prefix, id := splitKey(entry.Key)
+		previousCamera := r.state.cameras[id]
 		if err := r.state.applyEntry(entry); err != nil {
 			return err
 		}
-		r.markCameraChanged(entry.Key)
-		prefix, _ := splitKey(entry.Key)
+		if prefix == cameraPrefix && len(r.watchers) > 0 {
+			for _, name := range listAffectedNodes(previousCamera, r.state.cameras[id]) {
+				for _, watcher := range r.watchers[name] {
+					watcher.changedKeys[entry.Key] = struct{}{}
+				}
+			}
+		}
 		nodesChanged = nodesChanged || prefix == nodePrefix
 	}
 	if nodesChanged {
@@ -106,16 +112,6 @@ func (r *replica) applyChanges(changes consensus.Changes) error {
 	close(r.updated)
 	r.updated = make(chan struct{})
 	return nil
-}
-
-func (r *replica) markCameraChanged(key string) {
-	if prefix, id := splitKey(key); prefix == cameraPrefix && len(r.watchers) > 0 {
-		for name := range listCameraNodes(r.state.cameras[id]) {
-			for _, watcher := range r.watchers[name] {
-				watcher.changedKeys[key] = struct{}{}
-			}
-		}
-	}
 }
 
 // serveWatch sends a snapshot of the watcher's view and then its changes. A slow receiver gets fewer,

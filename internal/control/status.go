@@ -31,6 +31,9 @@ func (c *controller) buildStatus() *controlplane.Status {
 		health := c.monitor.getHealth(node.Name)
 		c.addNodeStatus(status, node, &health)
 		addNodeWarnings(status, node, &health)
+		if node.Role == cluster.RoleControl && !isLeaving(node) && node.Settings != status.Settings {
+			status.addWarning("settings_mismatch", node.Name, "%s has --retention %s and the cluster uses %s: set the same value on every control node", node.Name, node.Settings.Retention, status.Settings.Retention)
+		}
 		if report := health.report.Capture; report != nil && health.isAlive() {
 			for _, name := range report.SlowRecordNodes {
 				slowReportCounts[name]++

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"iter"
 	"maps"
 	"slices"
 
@@ -32,48 +31,6 @@ func newWatcher(name string, role cluster.Role, knownRevision int64) *watcher {
 		name: name, role: role, knownRevision: knownRevision, wake: make(chan struct{}, 1),
 		changedKeys: map[string]struct{}{}, referencedNodes: map[string]struct{}{name: {}}, sentNodes: map[string]int64{},
 	}
-}
-
-// listCameraNodes yields, with repeats, the nodes whose views include a camera, other than gateways.
-func listCameraNodes(camera *cluster.Camera) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		if camera == nil || !yield(camera.Owner) || !yield(camera.Standby) {
-			return
-		}
-		for index := range camera.Epochs {
-			epoch := &camera.Epochs[index]
-			if !epoch.IsFinal() && !yield(epoch.Owner) {
-				return
-			}
-			for _, member := range epoch.Nodeset {
-				if !yield(member) {
-					return
-				}
-			}
-		}
-	}
-}
-
-func (w *watcher) isVisible(camera *cluster.Camera) bool {
-	if w.role == cluster.RoleGateway {
-		return camera != nil
-	}
-	for name := range listCameraNodes(camera) {
-		if name == w.name {
-			return true
-		}
-	}
-	return false
-}
-
-// redactCamera removes the address and credentials of a camera for roles that do not connect to it.
-func redactCamera(camera *cluster.Camera, role cluster.Role) *cluster.Camera {
-	if role != cluster.RoleRecord && role != cluster.RoleDetect {
-		return camera
-	}
-	redacted := *camera
-	redacted.Spec = cluster.CameraSpec{Site: camera.Spec.Site, BitrateMbps: camera.Spec.BitrateMbps, Priority: camera.Spec.Priority}
-	return &redacted
 }
 
 // buildUpdate returns the next update, or nil if there is none.
@@ -113,8 +70,8 @@ func (w *watcher) addAllObjects(update *controlplane.ViewUpdate, current *state)
 		update.Documents = slices.Collect(maps.Values(current.documents))
 	}
 	for _, camera := range current.cameras {
-		if w.isVisible(camera) {
-			w.addCamera(update, camera)
+		if visible := projectCamera(camera, w.name, w.role); visible != nil {
+			w.addCamera(update, visible)
 		}
 	}
 }
@@ -123,7 +80,7 @@ func (w *watcher) addChangedObjects(update *controlplane.ViewUpdate, current *st
 	for key := range w.changedKeys {
 		switch prefix, id := splitKey(key); prefix {
 		case cameraPrefix:
-			if camera := current.cameras[id]; w.isVisible(camera) {
+			if camera := projectCamera(current.cameras[id], w.name, w.role); camera != nil {
 				w.addCamera(update, camera)
 			} else {
 				update.DeletedCameras = append(update.DeletedCameras, id)
@@ -142,7 +99,7 @@ func (w *watcher) addCamera(update *controlplane.ViewUpdate, camera *cluster.Cam
 	if camera.Revision <= w.knownRevision {
 		update.UnchangedCameras = append(update.UnchangedCameras, camera.ID)
 	} else {
-		update.Cameras = append(update.Cameras, redactCamera(camera, w.role))
+		update.Cameras = append(update.Cameras, camera)
 	}
 	if w.role != cluster.RoleGateway {
 		for name := range listCameraNodes(camera) {

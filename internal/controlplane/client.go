@@ -10,7 +10,9 @@
 //	detect   none                                         none
 //	gateway  all, and the documents                       all
 //
-// Every view also has the node itself, the control nodes and the gateways.
+// Every view also has the node itself, the control nodes and the gateways. In a record node's view a
+// camera has only ID, Revision, AdmittedAt, RemovedAt, ExpiredBefore, Holds and the epochs whose nodeset
+// includes the node.
 //
 // Methods that take a context are linearizable calls to the leader. They retry across leader changes
 // for at most 10 s and then fail with ErrUnavailable. A call waits briefly for the view to include its
@@ -35,6 +37,7 @@ const persistedViewTimeout = 3 * time.Second
 // Options configures a Client.
 type Options struct {
 	Capacity cluster.Capacity
+	Settings cluster.Settings // of a control node
 	// Report is called for each heartbeat, from before Connect returns. It must not block.
 	Report func() cluster.NodeReport
 	// ListSilentCameras returns the IDs of the cameras that this capture node owns and that have sent
@@ -108,7 +111,8 @@ func (c *Client) Close() {
 func (c *Client) SetCapacity(capacity cluster.Capacity) {
 	config := c.env.Config
 	c.registration.Store(&cluster.Node{
-		Name: config.Name, Role: config.Role, Machine: config.Machine, Address: config.Advertise, Capacity: capacity,
+		Name: config.Name, Role: config.Role, Machine: config.Machine, Address: config.Advertise,
+		Capacity: capacity, Settings: c.options.Settings,
 	})
 }
 

@@ -3,6 +3,7 @@ package controlplane
 import (
 	"context"
 	"fmt"
+	"reflect"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -125,6 +126,11 @@ func (c *Client) waitForResult(ctx context.Context, response *Response) {
 		}
 		return !slices.ContainsFunc(response.Cameras, func(camera *cluster.Camera) bool {
 			cached, ok := c.GetCamera(camera.ID)
+			if ok && c.role == cluster.RoleRecord { // Its view omits changes to the epochs of other nodes.
+				cachedEpoch, isMember := cached.GetEpoch(response.EpochNumber)
+				epoch, _ := camera.GetEpoch(response.EpochNumber)
+				ok = isMember && !reflect.DeepEqual(cachedEpoch, epoch)
+			}
 			return ok && cached.Revision < camera.Revision
 		})
 	})

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"log/slog"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,11 +17,15 @@ func newEtcdLogger(logger *slog.Logger) *zap.Logger {
 	return zap.New(zapcore.NewSamplerWithOptions(core, time.Second, 1, 0))
 }
 
+// expectedErrors are normal events that etcd reports as errors: the closing of its own listener, and two
+// checks that are retried.
+var expectedErrors = []string{"use of closed network connection", "missing term information", "learner is not ready"}
+
 type logWriter struct{ logger *slog.Logger }
 
 func (w logWriter) Write(line []byte) (int, error) {
-	// etcd reports the closing of its own listener as an error.
-	if message := string(line); !strings.Contains(message, "use of closed network connection") {
+	message := string(line)
+	if !slices.ContainsFunc(expectedErrors, func(text string) bool { return strings.Contains(message, text) }) {
 		w.logger.Warn("etcd reported an error", "error", message)
 	}
 	return len(line), nil

@@ -189,19 +189,3 @@ func (m *Member) isVoting() bool {
 	self := m.server.Cluster().Member(m.server.MemberID())
 	return self != nil && !self.IsLearner
 }
-
-// ApplyPartition extends the injected partition fault to raft traffic. etcd can only cut a link in both
-// directions, so a one-way rule does that.
-func (m *Member) ApplyPartition() {
-	if m.env.Partition == nil {
-		return
-	}
-	rules := m.env.Partition.Rules()
-	for _, peer := range m.server.Cluster().Members() {
-		if slices.Contains(rules.BlockFrom, peer.Name) || slices.Contains(rules.BlockTo, peer.Name) {
-			m.server.CutPeer(peer.ID)
-		} else {
-			m.server.MendPeer(peer.ID)
-		}
-	}
-}

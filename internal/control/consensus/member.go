@@ -14,11 +14,13 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/node"
+	"github.com/faircam/faircam/internal/rpc"
 )
 
 const (
@@ -36,6 +38,8 @@ type Member struct {
 	env    *node.Env
 	etcd   *embed.Etcd
 	server *etcdserver.EtcdServer
+	// cutPeers maps the members that the partition fault has cut off to their names.
+	cutPeers map[types.ID]string
 }
 
 // startMember starts etcd. peers maps member names to peer addresses, and matters only without a log.
@@ -68,7 +72,7 @@ func startMember(env *node.Env, config Config, peers map[string]string, clusterS
 	if err != nil {
 		return nil, fmt.Errorf("start etcd on --peer-listen %s: %w", config.PeerListen, err)
 	}
-	return &Member{env: env, etcd: etcd, server: etcd.Server}, nil
+	return &Member{env: env, etcd: etcd, server: etcd.Server, cutPeers: map[types.ID]string{}}, nil
 }
 
 func getDataDirectory(env *node.Env) string { return filepath.Join(env.Config.DataDir, "etcd") }
@@ -94,6 +98,7 @@ func writePeerCredentials(env *node.Env) (transport.TLSInfo, error) {
 }
 
 func (m *Member) close() {
+	m.applyRules(rpc.PartitionRules{})
 	timer := time.AfterFunc(leaderTransferTimeout, m.server.HardStop)
 	defer timer.Stop()
 	m.etcd.Close()

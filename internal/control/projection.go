@@ -1,0 +1,97 @@
+package control
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+// listCameraNodes yields, with repeats, the nodes that the holder of a camera may need to contact.
+func listCameraNodes(camera *cluster.Camera) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for _, name := range listCaptureNodes(camera) {
+			if !yield(name) {
+				return
+			}
+		}
+		for index := range camera.Epochs {
+			for _, member := range camera.Epochs[index].Nodeset {
+				if !yield(member) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// listCaptureNodes returns, with repeats, the capture nodes whose views include a camera.
+func listCaptureNodes(camera *cluster.Camera) []string {
+	names := []string{camera.Owner, camera.Standby}
+	for index := range camera.Epochs {
+		if epoch := &camera.Epochs[index]; !epoch.IsFinal() && epoch.Owner != camera.Owner {
+			names = append(names, epoch.Owner)
+		}
+	}
+	return names
+}
+
+// projectCamera returns what the view of a node holds of a camera, or nil. A record node gets only its
+// own epochs: over a retention period it is in some nodeset of almost every camera, so whole cameras
+// would make its view as large as a gateway's.
+func projectCamera(camera *cluster.Camera, name string, role cluster.Role) *cluster.Camera {
+	if camera == nil || role == cluster.RoleGateway || role == cluster.RoleCapture && slices.Contains(listCaptureNodes(camera), name) {
+		return camera
+	}
+	if role != cluster.RoleRecord {
+		return nil
+	}
+	var epochs []cluster.Epoch
+	for index := range camera.Epochs {
+		if epoch := &camera.Epochs[index]; slices.Contains(epoch.Nodeset, name) {
+			epochs = append(epochs, *epoch)
+		}
+	}
+	if epochs == nil {
+		return nil
+	}
+	return &cluster.Camera{
+		ID: camera.ID, Revision: camera.Revision, AdmittedAt: camera.AdmittedAt, RemovedAt: camera.RemovedAt,
+		ExpiredBefore: camera.ExpiredBefore, Holds: camera.Holds, Epochs: epochs,
+	}
+}
+
+// redactCamera removes the address and credentials of a camera for roles that do not connect to it.
+func redactCamera(camera *cluster.Camera, role cluster.Role) *cluster.Camera {
+	if role != cluster.RoleRecord && role != cluster.RoleDetect {
+		return camera
+	}
+	redacted := *camera
+	redacted.Spec = cluster.CameraSpec{Site: camera.Spec.Site, BitrateMbps: camera.Spec.BitrateMbps, Priority: camera.Spec.Priority}
+	return &redacted
+}
+
+// listAffectedNodes returns, with repeats, the capture and record nodes that must learn of a change of a
+// camera. previous or next may be nil.
+func listAffectedNodes(previous, next *cluster.Camera) []string {
+	previous, next = cmp.Or(previous, &cluster.Camera{}), cmp.Or(next, &cluster.Camera{})
+	names := append(listCaptureNodes(previous), listCaptureNodes(next)...)
+	affectsAllEpochs := previous.RemovedAt != next.RemovedAt || !slices.Equal(previous.Holds, next.Holds)
+	for before, after := previous.Epochs, next.Epochs; len(before)+len(after) > 0; {
+		switch {
+		case len(before) > 0 && len(after) > 0 && !affectsAllEpochs && areEpochsEqual(&before[0], &after[0]):
+			before, after = before[1:], after[1:]
+		case len(after) == 0 || len(before) > 0 && before[0].Number <= after[0].Number:
+			names, before = append(names, before[0].Nodeset...), before[1:]
+		default:
+			names, after = append(names, after[0].Nodeset...), after[1:]
+		}
+	}
+	return names
+}
+
+// areEpochsEqual compares the fields that can change and that record nodes use.
+func areEpochsEqual(a, b *cluster.Epoch) bool {
+	return a.Number == b.Number && slices.Equal(a.Nodeset, b.Nodeset) && (a.Seal == nil) == (b.Seal == nil) && (a.Seal == nil || *a.Seal == *b.Seal)
+}
