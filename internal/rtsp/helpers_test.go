@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"testing"
 	"time"
@@ -25,7 +26,13 @@ const (
 	timeTolerance = 500 * time.Millisecond
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	if os.Getenv(simulatorVariable) != "" {
+		serveSimulator()
+		return
+	}
+	goleak.VerifyTestMain(m)
+}
 
 // runConcurrently runs all cases at once. They mostly wait, and t.Parallel would run one per core.
 func runConcurrently[Case any](t *testing.T, cases map[string]Case, run func(*testing.T, Case)) {
