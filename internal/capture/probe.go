@@ -13,7 +13,7 @@ func (s *services) probeStream(ctx context.Context, request captureapi.ProbeRequ
 	if err != nil {
 		return captureapi.ProbeResult{Cause: rtsp.GetCause(err), Message: err.Error()}, nil
 	}
-	return captureapi.ProbeResult{OK: true, Codec: info.Codec.String(), Width: info.Width, Height: info.Height, FPS: info.FramesPerSecond}, nil
+	return captureapi.ProbeResult{OK: true, Codec: info.Codec.String(), Width: info.Width, Height: info.Height, FPS: info.FramesPerSecond, BitrateMbps: info.BitrateMbps}, nil
 }
 
 // checkReachability completes a handshake with the camera's main stream, without playing it.

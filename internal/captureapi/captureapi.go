@@ -31,4 +31,5 @@ type ProbeResult struct {
 	Codec         string
 	Width, Height int
 	FPS           float64
+	BitrateMbps   float64
 }
