@@ -24,6 +24,10 @@ import (
 // stopTimeout bounds each step of a shutdown that waits for a disk.
 const stopTimeout = 5 * time.Second
 
+// Alert snapshots take up to 1% of the quota. They are in the data directory, which may be on a small
+// system disk, so they also have a fixed limit.
+const maxSnapshotBytes = 4 << 30
+
 // role is a running record node.
 type role struct {
 	env    *node.Env
@@ -89,7 +93,10 @@ func (r *role) openStore() (err error) {
 func (r *role) serve(ctx context.Context, control *controlplane.Client) error {
 	r.applyPolicy(control)
 	eventsDirectory := filepath.Join(r.env.Config.DataDir, "events")
-	events, err := eventlog.OpenStore(r.env, control, eventlog.StoreOptions{Directory: eventsDirectory, BeforeSync: r.newSyncHook(eventsDirectory)})
+	events, err := eventlog.OpenStore(r.env, control, eventlog.StoreOptions{
+		Directory: eventsDirectory, BeforeSync: r.newSyncHook(eventsDirectory),
+		MaxSnapshotBytes: min(summarizeDisks(r.store.GetStatus()).CapacityBytes/100, maxSnapshotBytes),
+	})
 	if err != nil {
 		return err
 	}

@@ -35,10 +35,11 @@ type survey struct {
 	hasSilentMember bool
 }
 
-// deficit is a range that this node has to copy.
+// deficit is a range of this node's segments that needs another copy.
 type deficit struct {
 	span
 	holders []string
+	source  string // the holder that makes the copy
 	isHeld  bool
 }
 
@@ -61,8 +62,8 @@ func findRun(runs []segment.Run, sequence uint64) (segment.Run, bool) {
 	return runs[index], true
 }
 
-// listDeficits returns the acknowledged ranges that have fewer than two copies on members that stay,
-// and whose source is this node. The source is the holder that stays, or else the first holder.
+// listDeficits returns this node's acknowledged ranges that have fewer than two copies on members that
+// stay. The source is the holder that stays, or else the first holder.
 func (s *survey) listDeficits() (deficits []deficit) {
 	var boundaries []uint64
 	for _, answer := range s.holdings {
@@ -82,7 +83,8 @@ func (s *survey) listDeficits() (deficits []deficit) {
 				}
 			}
 		}
-		if sources := append(stayingHolders, current.holders...); len(stayingHolders) < 2 && len(sources) > 0 && sources[0] == s.self {
+		if len(stayingHolders) < 2 && slices.Contains(current.holders, s.self) {
+			current.source = append(stayingHolders, current.holders...)[0]
 			deficits = append(deficits, current)
 		}
 	}
@@ -108,7 +110,7 @@ func clipDeficits(deficits []deficit, heldSpans []span, firstUnexpired uint64) (
 	for _, remaining := range deficits {
 		keep := func(bounds span, isHeld bool) {
 			if part := remaining.intersect(bounds); part.getLength() > 0 {
-				clipped, remaining.first = append(clipped, deficit{part, remaining.holders, isHeld}), part.end
+				clipped, remaining.first = append(clipped, deficit{part, remaining.holders, remaining.source, isHeld}), part.end
 			}
 		}
 		for _, held := range heldSpans {

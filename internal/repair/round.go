@@ -51,6 +51,9 @@ func (r *Repairer) planEpoch(ctx context.Context, s *survey, work *round) error 
 	local := s.holdings[s.self]
 	lacksDestination := false
 	for _, missing := range deficits {
+		if missing.source != s.self {
+			continue
+		}
 		size := missing.getLength() * max(local.MeanSegmentBytes, 1)
 		if work.pendingBytes += size; len(missing.holders) == 1 {
 			work.singleCopyBytes += size
@@ -65,13 +68,14 @@ func (r *Repairer) planEpoch(ctx context.Context, s *survey, work *round) error 
 	if s.epoch.Seal == nil || s.epoch.Seal.ExtendableUntil != 0 {
 		return nil
 	}
-	if unusable := s.listUnusableMembers(); lacksDestination && len(unusable) > 0 {
+	lacksSuccessor := local.isLeaving() && len(s.epoch.Nodeset) <= 2
+	if unusable := s.listUnusableMembers(); lacksSuccessor || lacksDestination && len(unusable) > 0 {
 		work.nodesetChanges = append(work.nodesetChanges, func(ctx context.Context) error {
 			_, err := r.control.ExtendNodeset(ctx, s.camera.ID, s.epoch.Number, unusable...)
 			return err
 		})
 	}
-	if local.isLeaving() && len(deficits) == 0 && (r.options.CanLeave == nil || r.options.CanLeave()) {
+	if local.isLeaving() && !lacksSuccessor && len(deficits) == 0 && (r.options.CanLeave == nil || r.options.CanLeave()) {
 		work.nodesetChanges = append(work.nodesetChanges, func(ctx context.Context) error {
 			_, err := r.control.ShrinkNodeset(ctx, s.camera.ID, s.epoch.Number, s.self)
 			return err
@@ -97,7 +101,7 @@ func (r *Repairer) removeExpired(ctx context.Context, s *survey, deficits []defi
 	defer cancel()
 	var heldSpans []span
 	for _, hold := range s.camera.Holds {
-		held, err := r.findSpan(ctx, s, hold.Interval)
+		held, err := r.findHeldSpan(ctx, s, hold.Interval)
 		if err != nil {
 			return nil, err
 		}
@@ -108,6 +112,20 @@ func (r *Repairer) removeExpired(ctx context.Context, s *survey, deficits []defi
 	slices.SortFunc(heldSpans, func(a, b span) int { return cmp.Compare(a.first, b.first) })
 	unexpired, err := r.findSpan(ctx, s, clock.Interval{Start: s.getExpiryTime(r.getRetentionCutoff()), End: clock.MaxTime})
 	return clipDeficits(deficits, heldSpans, unexpired.first), err
+}
+
+// findHeldSpan is findSpan for a hold, with the contiguous segments back to the preceding keyframe.
+func (r *Repairer) findHeldSpan(ctx context.Context, s *survey, hold clock.Interval) (span, error) {
+	for _, run := range s.holdings[s.self].Runs {
+		if run.Interval().Contains(hold.Start) {
+			extended, err := r.store.ExtendToKeyframe(ctx, s.camera.ID, s.epoch.Number, hold)
+			if err != nil {
+				return span{}, err
+			}
+			hold.Start = max(extended.Start, run.Start)
+		}
+	}
+	return r.findSpan(ctx, s, hold)
 }
 
 // findSpan returns a span that contains exactly those local segments of an epoch that overlap interval.

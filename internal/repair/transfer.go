@@ -14,6 +14,7 @@ import (
 	"github.com/faircam/faircam/internal/replication"
 	"github.com/faircam/faircam/internal/rpc"
 	"github.com/faircam/faircam/internal/segment"
+	"github.com/faircam/faircam/internal/volume"
 )
 
 // copyProtocol carries one job: any number of segment frames and an end frame, answered by one result.
@@ -159,7 +160,9 @@ func (r *Repairer) checkPlacement(header segment.Header) error {
 		return fmt.Errorf("node %q is not in the nodeset of epoch %d", r.env.Config.Name, header.Epoch)
 	}
 	horizon, _ := r.store.GetHorizon(header.Camera)
-	isHeld := slices.ContainsFunc(camera.Holds, func(hold cluster.Hold) bool { return hold.Interval.Overlaps(header.Interval()) })
+	isHeld := slices.ContainsFunc(camera.Holds, func(hold cluster.Hold) bool {
+		return volume.GetHoldBounds(hold.Interval).Overlaps(header.Interval())
+	})
 	if !isHeld && header.End <= max(horizon.End, r.getRetentionCutoff()) {
 		return fmt.Errorf("segment %s has expired", segment.FormatID(header.Epoch, header.Sequence))
 	}

@@ -13,6 +13,8 @@ import (
 
 const memoryCapacity = 1 << 40
 
+var zeroBlock [BlockSize]byte
+
 // Memory is an in-memory FS that tracks what has been synced. It rejects unaligned Direct I/O.
 type Memory struct {
 	mutex        sync.Mutex
@@ -211,7 +213,7 @@ func (f *memoryFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	for remaining := buffer[:length]; len(remaining) > 0; {
 		block := f.inode.current.blocks[offset/BlockSize]
 		if block == nil {
-			block = new([BlockSize]byte)
+			block = &zeroBlock
 		}
 		count := copy(remaining, block[offset%BlockSize:])
 		remaining, offset = remaining[count:], offset+int64(count)

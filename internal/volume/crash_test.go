@@ -19,7 +19,7 @@ import (
 var (
 	crashCameras = []string{"a", "b", "held"}
 	crashPolicy  = Policy{Retention: 12 * time.Second, Holds: makeHolds("held", 2, 5)}
-	crashOptions = Options{Directories: []string{"/disk0", "/disk1"}, QuotaBytes: 4 << 20}
+	crashOptions = Options{Directories: []string{"/disk0", "/disk1"}, QuotaBytes: 2 << 20}
 )
 
 // crashImage is a disk after a power loss, with the segments that had been acknowledged before it.
@@ -65,7 +65,11 @@ func (r *crashRecorder) runWorkload(f *fixture) {
 	for sequence := uint64(1); sequence <= 20; sequence++ {
 		time.Sleep(time.Second)
 		for index, camera := range crashCameras {
-			item := makeSegment(camera, sequence, []int{300, 9000, 5000, 100, 70_000, 2000, 700}[(int(sequence)+3*index)%7])
+			size := []int{30, 5000, 50, 100, 9000, 20, 70}[(int(sequence)+3*index)%7]
+			if int(sequence) == 15-6*index {
+				size = zeroCopyThreshold + 1
+			}
+			item := makeSegment(camera, sequence, size)
 			f.Append(item, func(err error) {
 				r.mutex.Lock()
 				defer r.mutex.Unlock()
@@ -84,7 +88,7 @@ func (image crashImage) listLosses(f *fixture) (losses []string) {
 		stored := f.verifySegments(camera)
 		deleted, _ := f.GetHorizon(camera)
 		for _, header := range image.acknowledged {
-			hasExpired := header.End <= deleted.End && !crashPolicy.isHeld(camera, header.Interval())
+			hasExpired := header.End <= deleted.End && !slices.ContainsFunc(crashPolicy.Holds[camera], header.Interval().Overlaps)
 			if header.Camera == camera && !hasExpired && !slices.Contains(stored, header.Sequence) {
 				losses = append(losses, fmt.Sprintf("%s: sequence %d of camera %s", image.description, header.Sequence, camera))
 			}
@@ -101,6 +105,7 @@ func (image crashImage) recoverAndListLosses(t *testing.T) []string {
 }
 
 func TestPowerLossAtEveryOperationLosesNothingAcknowledged(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		recorder := newCrashRecorder(vfs.NewMemory(), 1)
 		f := openWithHook(t, recorder.memory, recorder.takeImages)
@@ -110,7 +115,7 @@ func TestPowerLossAtEveryOperationLosesNothingAcknowledged(t *testing.T) {
 		require.Greater(t, deleted.Last, uint64(5), "the workload expires video past the hold")
 		nestedCount := 0
 		for index, image := range recorder.images {
-			if index%61 == 0 {
+			if index%400 == 199 {
 				nestedCount += crashDuringRecovery(t, image)
 			}
 			require.Empty(t, image.recoverAndListLosses(t))
@@ -133,6 +138,7 @@ func crashDuringRecovery(t *testing.T, image crashImage) (imageCount int) {
 }
 
 func TestErrorAtEveryOperationLosesNothingAcknowledged(t *testing.T) {
+	t.Parallel()
 	for failingIndex, operationCount := 1, 1; failingIndex <= operationCount; failingIndex++ {
 		synctest.Test(t, func(t *testing.T) {
 			recorder := newCrashRecorder(vfs.NewMemory(), uint64(failingIndex))

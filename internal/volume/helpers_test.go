@@ -145,9 +145,9 @@ func (f *fixture) verifySegments(camera string) (sequences []uint64) {
 		expected := makeSegment(camera, header.Sequence, int(header.Size))
 		actual, err := f.Read(f.t.Context(), camera, testEpoch, header.Sequence)
 		require.NoError(f.t, err)
-		require.Equal(f.t, expected.Header, header)
-		require.Equal(f.t, expected.Header, actual.Header)
-		require.True(f.t, bytes.Equal(expected.Body.Bytes, actual.Body.Bytes), "body of sequence %d", header.Sequence)
+		if header != expected.Header || header != actual.Header || !bytes.Equal(expected.Body.Bytes, actual.Body.Bytes) {
+			f.t.Fatalf("segment differs: appended %+v, listed %+v, read %+v", expected.Header, header, actual.Header)
+		}
 		actual.Body.Release()
 		expected.Body.Release()
 		sequences, runs = append(sequences, header.Sequence), append(runs, header.Run())

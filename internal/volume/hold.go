@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/segment"
 )
 
@@ -39,26 +40,40 @@ func (d *disk) copyHeldSegments(v *volume, policy *Policy) (copiedBytes int64, i
 func (d *disk) listHeldSegments(v *volume, policy *Policy) (held []locatedSegment, segmentCount int, err error) {
 	s := d.store
 	var overlapping []*extent
+	holds := map[*extent][]clock.Interval{}
 	s.mutex.Lock()
 	for _, e := range v.extents {
 		segmentCount += int(e.length)
-		if policy.isHeld(e.stream.camera, e.getRun().Interval()) {
+		if holds[e] = e.listHolds(policy); len(holds[e]) > 0 {
 			overlapping = append(overlapping, e)
 		}
 	}
 	s.mutex.Unlock()
 	for _, e := range overlapping {
 		loaded, err := s.loadExtent(s.ctx, e, classRepair)
+		for index := 0; index < len(holds[e]) && err == nil; index++ {
+			holds[e][index], err = s.ExtendToKeyframe(s.ctx, e.stream.camera, e.stream.epoch, holds[e][index])
+		}
 		if err != nil {
 			return nil, 0, err
 		}
 		for _, stored := range loaded.entries {
-			if policy.isHeld(stored.header.Camera, stored.header.Interval()) && !s.hasNewerCopy(e, stored.header.Sequence) {
+			if slices.ContainsFunc(holds[e], stored.header.Interval().Overlaps) && !s.hasNewerCopy(e, stored.header.Sequence) {
 				held = append(held, locatedSegment{loaded, stored})
 			}
 		}
 	}
 	return held, segmentCount, nil
+}
+
+// listHolds returns the holds that may keep segments of the extent. The caller holds Store.mutex.
+func (e *extent) listHolds(policy *Policy) (holds []clock.Interval) {
+	for _, hold := range policy.Holds[e.stream.camera] {
+		if GetHoldBounds(hold).Overlaps(e.getRun().Interval()) {
+			holds = append(holds, hold)
+		}
+	}
+	return holds
 }
 
 // hasNewerCopy reports whether a newer volume on the same disk has a segment of an extent, as after
@@ -91,8 +106,8 @@ func (d *disk) copyBatch(held []locatedSegment, destination *appender) error {
 // policy lacks. The caller holds Store.mutex.
 func (s *Store) hasNewHold(v *volume, earlier *Policy) bool {
 	for _, e := range v.extents {
-		for _, hold := range s.policy.Holds[e.stream.camera] {
-			if hold.Overlaps(e.getRun().Interval()) && !slices.Contains(earlier.Holds[e.stream.camera], hold) {
+		for _, hold := range e.listHolds(s.policy) {
+			if !slices.Contains(earlier.Holds[e.stream.camera], hold) {
 				return true
 			}
 		}

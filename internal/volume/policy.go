@@ -1,7 +1,9 @@
 package volume
 
 import (
+	"context"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -13,12 +15,29 @@ type Policy struct {
 	// Retention is how long video is kept. With zero, video is kept until the quota is reached, and
 	// its deletion then counts as expiry.
 	Retention time.Duration
-	// Holds lists, by camera, the intervals whose segments are never deleted.
+	// Holds lists, by camera, the intervals whose segments are never deleted. See ExtendToKeyframe.
 	Holds map[string][]clock.Interval
 }
 
-func (p *Policy) isHeld(camera string, interval clock.Interval) bool {
-	return slices.ContainsFunc(p.Holds[camera], interval.Overlaps)
+// maxKeyframeDistance is how far a hold reaches back for a keyframe.
+const maxKeyframeDistance = time.Minute
+
+// GetHoldBounds returns the widest interval that ExtendToKeyframe can return for a hold.
+func GetHoldBounds(hold clock.Interval) clock.Interval {
+	return clock.Interval{Start: hold.Start.Add(-maxKeyframeDistance), End: hold.End}
+}
+
+// ExtendToKeyframe returns what a hold keeps of an epoch: its first frame needs the video from the
+// preceding keyframe on. When this node has no such keyframe, it keeps the preceding minute.
+func (s *Store) ExtendToKeyframe(ctx context.Context, camera string, epoch uint32, hold clock.Interval) (clock.Interval, error) {
+	extended := GetHoldBounds(hold)
+	headers, err := s.ListHeaders(ctx, camera, epoch, 0, clock.Interval{Start: extended.Start, End: hold.Start + 1}, math.MaxInt)
+	for _, header := range headers {
+		if header.FirstKeyframe <= hold.Start {
+			extended.Start = max(extended.Start, header.FirstKeyframe)
+		}
+	}
+	return extended, err
 }
 
 // SetPolicy replaces the retention policy, which the caller must not modify afterwards. Nothing is

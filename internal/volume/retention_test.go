@@ -87,12 +87,12 @@ func TestHeldVideoOutlivesRetentionUntilItIsReleased(t *testing.T) {
 		restarted.SetPolicy(policy)
 		time.Sleep(time.Minute)
 		for _, current := range []*fixture{f, restarted} {
-			current.requireRuns("a", makeRun(5, 14))
+			current.requireRuns("a", makeRun(4, 14)) // Sequence 4 has the preceding keyframe.
 			current.requireRuns("b")
-			require.InEpsilon(t, 10*70_000, current.GetStatus()[0].HeldBytes, 0.1)
+			require.InEpsilon(t, 11*70_000, current.GetStatus()[0].HeldBytes, 0.1)
 			require.Zero(t, current.GetStatus()[0].OldestVideo)
 		}
-		require.EqualValues(t, 70, f.GetStatus()[0].WrittenSegments, "each held segment is copied once")
+		require.EqualValues(t, 71, f.GetStatus()[0].WrittenSegments, "each held segment is copied once")
 		require.Zero(t, restarted.GetStatus()[0].WrittenSegments)
 		f.SetPolicy(Policy{Retention: 20 * time.Second})
 		synctest.Wait()
@@ -113,7 +113,7 @@ func TestHoldPlacedDuringADeletionIsHonored(t *testing.T) {
 		}
 		f.faulty.SetFaults(vfs.Faults{}) // Its mutex publishes the hook.
 		time.Sleep(time.Minute)
-		f.requireRuns("a", makeRun(2, 2))
+		f.requireRuns("a", makeRun(1, 2))
 	})
 }
 
