@@ -2,10 +2,10 @@ package record
 
 import (
 	"context"
+	"maps"
 	"math"
 	"time"
 
-	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/controlplane"
 	"github.com/faircam/faircam/internal/volume"
@@ -36,8 +36,7 @@ func (r *role) followControl(ctx context.Context, control *controlplane.Client, 
 			r.env.SetReady(true)
 			replicaReady = nil
 		case <-subscription.Ready():
-			subscription.TakeChanges()
-			r.applyPolicy(control)
+			r.applyPolicy(control, subscription.TakeChanges().CameraIDs) // The first changes are the whole view.
 			if revision := sumRecordNodeRevisions(control); revision != nodesRevision {
 				nodesRevision = revision
 				r.repairer.Load().RequestRound()
@@ -61,14 +60,16 @@ func sumRecordNodeRevisions(control *controlplane.Client) (sum int64) {
 	return sum
 }
 
-func (r *role) applyPolicy(control *controlplane.Client) {
-	policy := volume.Policy{Retention: control.GetSettings().Retention, Holds: map[string][]clock.Interval{}}
-	for _, camera := range control.ListCameras() {
+// applyPolicy gives the store the current retention and holds.
+func (r *role) applyPolicy(control *controlplane.Client, changedCameraIDs []string) {
+	for _, id := range changedCameraIDs {
+		delete(r.holds, id)
+		camera, _ := control.GetCamera(id)
 		for _, hold := range camera.Holds {
-			policy.Holds[camera.ID] = append(policy.Holds[camera.ID], hold.Interval)
+			r.holds[id] = append(r.holds[id], hold.Interval)
 		}
 	}
-	r.store.SetPolicy(policy)
+	r.store.SetPolicy(volume.Policy{Retention: control.GetSettings().Retention, Holds: maps.Clone(r.holds)})
 }
 
 func (r *role) measureBandwidth(ctx context.Context) float64 {
@@ -82,7 +83,13 @@ func (r *role) measureBandwidth(ctx context.Context) float64 {
 		measured = assumedDiskBandwidth * float64(len(r.store.GetStatus()))
 		r.env.Logger.Warn("measuring the disk write rate failed; set --disk-bandwidth", "assumed_bytes_per_second", measured)
 	}
-	return liveBandwidthShare * measured
+	return roundToTwoDigits(liveBandwidthShare * measured)
+}
+
+// roundToTwoDigits keeps measurement noise from changing the published capacity at each restart.
+func roundToTwoDigits(value float64) float64 {
+	unit := math.Pow10(int(math.Log10(value)) - 1)
+	return math.Floor(value/unit) * unit
 }
 
 func (r *role) getCapacity() cluster.Capacity {

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/controlplane"
 	"github.com/faircam/faircam/internal/eventlog"
 	"github.com/faircam/faircam/internal/node"
@@ -36,6 +37,8 @@ type role struct {
 	store  *volume.Store
 	// bytesPerSecond is the disk bandwidth offered to admission.
 	bytesPerSecond float64
+	// holds lists the held intervals by camera. Only followControl uses it.
+	holds map[string][]clock.Interval
 	// Heartbeats start before these exist.
 	events   atomic.Pointer[eventlog.Store]
 	repairer atomic.Pointer[repair.Repairer]
@@ -56,7 +59,7 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 		}
 		defer lock.Close()
 	}
-	r := &role{env: env, config: config}
+	r := &role{env: env, config: config, holds: map[string][]clock.Interval{}}
 	if err := r.openStore(); err != nil {
 		return err
 	}
@@ -91,7 +94,6 @@ func (r *role) openStore() (err error) {
 }
 
 func (r *role) serve(ctx context.Context, control *controlplane.Client) error {
-	r.applyPolicy(control)
 	eventsDirectory := filepath.Join(r.env.Config.DataDir, "events")
 	events, err := eventlog.OpenStore(r.env, control, eventlog.StoreOptions{
 		Directory: eventsDirectory, BeforeSync: r.newSyncHook(eventsDirectory),
@@ -103,7 +105,7 @@ func (r *role) serve(ctx context.Context, control *controlplane.Client) error {
 	defer r.closeWithTimeout("event store", events)
 	replica := replication.NewReplica(r.env, control, r.store)
 	repairer := repair.New(r.env, control, r.store, repair.Options{
-		DownTimeout: r.config.RepairDelay, BytesPerSecond: float64(r.config.RepairRate), CanLeave: events.IsEvacuated,
+		DownTimeout: r.config.RepairDelay, BytesPerSecond: float64(r.config.RepairRate),
 	})
 	r.events.Store(events)
 	r.repairer.Store(repairer)

@@ -15,13 +15,14 @@ import (
 func (r *role) newReporter(ctx context.Context) func() cluster.NodeReport {
 	return func() cluster.NodeReport {
 		report := summarizeDisks(r.store.GetStatus())
-		if events := r.events.Load(); events != nil {
+		events := r.events.Load()
+		if events != nil {
 			if alarm := events.GetAlarm(); alarm != "" {
 				report.Alarms = append(report.Alarms, alarm)
 			}
 		}
 		report.Repair = r.getRepairReport()
-		return cluster.NodeReport{Stopping: ctx.Err() != nil, Record: &report}
+		return cluster.NodeReport{Stopping: ctx.Err() != nil, Evacuated: events != nil && events.IsEvacuated(), Record: &report}
 	}
 }
 

@@ -50,8 +50,6 @@ type Options struct {
 	DownTimeout time.Duration
 	// BytesPerSecond limits what this node sends.
 	BytesPerSecond float64
-	// CanLeave, if set, must return true before a decommissioning node leaves its nodesets.
-	CanLeave func() bool
 }
 
 // Repairer is one record node's part of repair.

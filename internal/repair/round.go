@@ -75,7 +75,7 @@ func (r *Repairer) planEpoch(ctx context.Context, s *survey, work *round) error 
 			return err
 		})
 	}
-	if local.isLeaving() && !lacksSuccessor && len(deficits) == 0 && (r.options.CanLeave == nil || r.options.CanLeave()) {
+	if local.isLeaving() && !lacksSuccessor && len(deficits) == 0 {
 		work.nodesetChanges = append(work.nodesetChanges, func(ctx context.Context) error {
 			_, err := r.control.ShrinkNodeset(ctx, s.camera.ID, s.epoch.Number, s.self)
 			return err

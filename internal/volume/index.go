@@ -24,6 +24,8 @@ type stream struct {
 	// segment is stored twice.
 	extents   []*extent
 	watermark uint64
+	// inventory caches the result of GetInventory until an extent changes.
+	inventory *Inventory
 }
 
 // extent is a run of segments in one volume. Store.mutex guards it.
@@ -122,7 +124,7 @@ func (s *Store) linkExtent(v *volume, key streamKey, added *extent, watermark ui
 
 func (s *Store) extendBounds(changed *extent, watermark uint64) {
 	v := changed.volume
-	changed.stream.watermark = max(changed.stream.watermark, watermark)
+	changed.stream.watermark, changed.stream.inventory = max(changed.stream.watermark, watermark), nil
 	v.interval = clock.Interval{Start: min(cmp.Or(v.interval.Start, changed.start), changed.start), End: max(v.interval.End, changed.end)}
 	s.newestVideo = max(s.newestVideo, changed.end)
 }
@@ -137,7 +139,7 @@ func (s *Store) unlinkExtent(removed *extent) bool {
 	}
 	// Expiry removes extents near the front, so shifting the prefix takes constant time.
 	copy(t.extents[1:], t.extents[:start+offset])
-	t.extents[0] = nil
+	t.extents[0], t.inventory = nil, nil
 	if t.extents = t.extents[1:]; len(t.extents) == 0 {
 		delete(s.streams, t.streamKey)
 	}

@@ -168,7 +168,8 @@ func BenchmarkColdIndex(b *testing.B) {
 		reportPercentiles(b, name, durations)
 		b.ReportMetric(float64(readCount.Load())/float64(len(durations)), name+"-reads")
 	}
-	measureInventory(b, store)
+	measureInventory(b, store, "first-inventory-ms")
+	measureInventory(b, store, "next-inventory-ms")
 	readCount.Store(0)
 	measureExpiry(b, store)
 	b.ReportMetric(float64(readCount.Load()), "expiry-reads")
@@ -212,7 +213,7 @@ func startPlayback(b *testing.B, store *Store, feed, second int) {
 	item.Body.Release()
 }
 
-func measureInventory(b *testing.B, store *Store) {
+func measureInventory(b *testing.B, store *Store, unit string) {
 	start := time.Now()
 	var segmentCount uint64
 	for index := range referenceFeedCount * *indexDays {
@@ -220,7 +221,7 @@ func measureInventory(b *testing.B, store *Store) {
 			segmentCount += run.Last - run.First + 1
 		}
 	}
-	b.ReportMetric(time.Since(start).Seconds()*1e3, "inventory-ms")
+	b.ReportMetric(time.Since(start).Seconds()*1e3, unit)
 	b.ReportMetric(float64(segmentCount), "segments")
 }
 

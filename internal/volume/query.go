@@ -3,6 +3,7 @@ package volume
 import (
 	"context"
 	"errors"
+	"slices"
 	"sort"
 
 	"github.com/faircam/faircam/internal/clock"
@@ -19,7 +20,7 @@ type Inventory struct {
 	MeanSegmentBytes int64
 }
 
-// GetInventory returns the inventory of one epoch, from memory.
+// GetInventory returns the inventory of one epoch, from memory. Its Runs are read-only.
 func (s *Store) GetInventory(camera string, epoch uint32) Inventory {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -27,6 +28,17 @@ func (s *Store) GetInventory(camera string, epoch uint32) Inventory {
 	if t == nil {
 		return Inventory{}
 	}
+	if slices.ContainsFunc(s.disks, (*disk).hasTimedOut) {
+		t.inventory = nil
+		return t.computeInventory()
+	}
+	if t.inventory == nil {
+		t.inventory = new(t.computeInventory())
+	}
+	return *t.inventory
+}
+
+func (t *stream) computeInventory() Inventory {
 	result := Inventory{Watermark: t.watermark}
 	var totalBytes, segmentCount int64
 	for _, e := range t.extents {

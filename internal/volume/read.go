@@ -98,9 +98,9 @@ func (s *Store) recordRead(located locatedSegment, err error) {
 	case errors.Is(err, segment.ErrCorrupt):
 		s.removeEntry(located)
 	case err != nil:
-		e.unreadable = number
+		e.unreadable, e.stream.inventory = number, nil
 	case e.unreadable == number:
-		e.unreadable = 0
+		e.unreadable, e.stream.inventory = 0, nil
 	}
 }
 
