@@ -64,8 +64,6 @@ type Behavior struct {
 	BufferDuration time.Duration `json:"buffer_duration,omitzero" yaml:"buffer_duration"`
 	// SessionStart selects the first frame of a session.
 	SessionStart SessionStart `json:"session_start,omitzero" yaml:"session_start"`
-	// DedicatedPort has no effect and is being removed.
-	DedicatedPort bool `json:"-" yaml:"-"`
 
 	// WrapTimestamp makes the RTP timestamp wrap 2 s into each session.
 	WrapTimestamp bool `json:"wrap_timestamp,omitzero" yaml:"wrap_timestamp"`

@@ -21,7 +21,7 @@ const (
 	// maxQueuedRequestCount limits unanswered requests. Further ones are dropped.
 	maxQueuedRequestCount = 64
 	// pollInterval is the longest time for which a session ignores a newly injected fault.
-	pollInterval = 100 * time.Millisecond
+	pollInterval = 250 * time.Millisecond
 
 	tlsHandshakeRecordType = 22
 )

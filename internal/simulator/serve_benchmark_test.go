@@ -1,11 +1,14 @@
 package simulator
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,7 +18,10 @@ import (
 
 const readyFileVariable = "FAIRCAM_BENCHMARK_READY_FILE"
 
-var serverThreadCount = flag.String("server-threads", "2", "GOMAXPROCS of the simulator in BenchmarkServe")
+var (
+	serverThreadCount   = flag.String("server-threads", "1", "GOMAXPROCS of the simulator in BenchmarkServe")
+	cameraCountOverride = flag.Int("cameras", 0, "number of cameras in BenchmarkServe, instead of each case's own")
+)
 
 // BenchmarkServe measures the cameras per core of a simulator process. Each iteration is 1 s.
 func BenchmarkServe(b *testing.B) {
@@ -58,6 +64,8 @@ func drainStream(b *testing.B, streamURL string, byteCount *atomic.Uint64) {
 }
 
 func measureServer(b *testing.B, cameraCount int, template CameraConfig) {
+	cameraCount = cmp.Or(*cameraCountOverride, cameraCount)
+	template.Behavior.SessionTimeout = time.Hour
 	client, configs := startServerProcess(b), NewDemoCameras(cameraCount)
 	template = template.applyDefaults()
 	for index := range configs {
@@ -70,10 +78,16 @@ func measureServer(b *testing.B, cameraCount int, template CameraConfig) {
 	infos, err := client.PutCameras(b.Context(), configs)
 	require.NoError(b, err)
 	var byteCount atomic.Uint64
-	for _, info := range infos {
-		drainStream(b, info.MainURL, &byteCount)
-		drainStream(b, info.SubURL, &byteCount)
+	var connectors sync.WaitGroup
+	for batch := range slices.Chunk(infos, 25) {
+		connectors.Go(func() {
+			for _, info := range batch {
+				drainStream(b, info.MainURL, &byteCount)
+				drainStream(b, info.SubURL, &byteCount)
+			}
+		})
 	}
+	connectors.Wait()
 	before, err := client.GetStatus(b.Context())
 	require.NoError(b, err)
 	byteCount.Store(0)

@@ -74,7 +74,8 @@ func (e *macroblockEncoder) encodeMacroblock(column, row int) {
 	current := macroblock{left: e.getNeighbor(column-1, row), top: e.getNeighbor(column, row-1), coded: &codedMacroblock{}}
 	for index := range current.components {
 		source, adjacent := e.readSource(index, column, row), current.getEdges(index)
-		prediction, size := samples{}, 16
+		var prediction samples
+		size := 16
 		if index == 0 {
 			current.lumaMode, prediction = adjacent.predictLuma(source)
 		} else {
