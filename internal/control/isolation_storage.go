@@ -4,8 +4,9 @@ import "time"
 
 const (
 	// A node whose writes have stalled is replaced after majorStallTimeout if that affects most of its
-	// cameras, and otherwise after minorStallTimeout. Its report already implies 2 s without progress.
-	majorStallTimeout = 500 * time.Millisecond
+	// cameras, and otherwise after minorStallTimeout. Its report already implies 2 s without progress. The
+	// shorter timeout exceeds a segment, which is how far apart nodes notice a cluster-wide outage.
+	majorStallTimeout = 1250 * time.Millisecond
 	minorStallTimeout = 5 * time.Second
 	// witnessPeriod is how long another node must have stored all its video to prove that storage works.
 	// It covers the different times at which nodes recover from a cluster-wide outage.

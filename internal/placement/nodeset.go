@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
 )
 
@@ -31,7 +32,7 @@ func (l *Load) ChooseNodeset(camera *cluster.Camera, writer string, subset []Mem
 			return (float64(bytes[ownerKey{writer, member.Node.Name}]) + halfDemand) / member.Share
 		}
 		best := slices.MinFunc(remaining, func(a, b Member) int {
-			if order := cmp.Or(cmp.Compare(getScore(&a), getScore(&b)), cmp.Compare(b.Node.DownSince, a.Node.DownSince)); order != 0 {
+			if order := cmp.Or(cmp.Compare(getScore(&a), getScore(&b)), cmp.Compare(getLastAlive(&b), getLastAlive(&a))); order != 0 {
 				return order
 			}
 			return cmp.Compare(hashNames(camera.ID, a.Node.Name), hashNames(camera.ID, b.Node.Name))
@@ -45,6 +46,8 @@ func (l *Load) ChooseNodeset(camera *cluster.Camera, writer string, subset []Mem
 	}
 	return nodeset
 }
+
+func getLastAlive(member *Member) clock.Time { return cmp.Or(member.Node.DownSince, clock.MaxTime) }
 
 // ExtendNodeset returns nodeset with available record nodes appended until CopyCount+1 members are
 // available and not in unusable. A new member shares no machine with one that may hold data.

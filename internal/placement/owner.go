@@ -43,13 +43,11 @@ func (l *Load) HasCapacity(node cluster.Node, spec *cluster.CameraSpec) bool {
 // is close to the lowest, it picks the one with the fewest cameras of the same site, so that the
 // reconnect storm of one switch is shared. candidates must not be empty.
 func (l *Load) ChooseOwner(spec *cluster.CameraSpec, candidates []cluster.Node) cluster.Node {
-	demand := GetDemand(spec)
 	utilizations := make([]float64, len(candidates))
 	for index := range candidates {
-		utilizations[index] = l.getUtilization(&candidates[index], demand)
+		utilizations[index] = l.getUtilization(&candidates[index], Demand{})
 	}
-	lowest := slices.Min(utilizations)
-	limit := max(lowest, min(1, lowest*(1+balanceTolerance/2)))
+	limit := slices.Min(utilizations) * (1 + balanceTolerance/2)
 	bestIndex, bestSiteLoad := 0, math.Inf(1)
 	for index, utilization := range utilizations {
 		if utilization > limit {

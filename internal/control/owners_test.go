@@ -1,0 +1,162 @@
+package control
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+func TestIdleClusterWritesNothing(t *testing.T) {
+	runHarness(t, 3, 7, 50, func(t *testing.T, h *harness) {
+		expected := h.commitCount
+		h.advanceTime(2 * pruningInterval)
+		assert.Equal(t, expected, h.commitCount)
+	})
+}
+
+func TestFailedOwnerIsScatteredAndRefilledGradually(t *testing.T) {
+	runHarness(t, 4, 2, 120, func(t *testing.T, h *harness) {
+		delete(h.running, "capture-0")
+		h.advanceTime(900 * time.Millisecond)
+		require.Equal(t, 30, h.load.GetOwnedCount("capture-0"))
+		h.advanceTime(tickInterval)
+		for _, name := range []string{"capture-1", "capture-2", "capture-3"} {
+			require.Equal(t, 40, h.load.GetOwnedCount(name))
+		}
+
+		h.startNode("capture-0", cluster.RoleCapture)
+		h.advanceTime(stablePeriod)
+		require.Zero(t, h.load.GetOwnedCount("capture-0"))
+		h.advanceTime(maintenanceInterval)
+		require.Equal(t, maxRebalanceMoves, h.load.GetOwnedCount("capture-0"))
+		h.advanceTime(time.Minute)
+		assert.InDelta(t, 30, h.load.GetOwnedCount("capture-0"), 2)
+	})
+}
+
+func TestNewOrStalledLeaderSuspectsOnlyNodesThatStaySilent(t *testing.T) {
+	for name, interrupt := range map[string]func(*harness){
+		"new":     func(h *harness) { h.electLeader(h.clone()) },
+		"stalled": func(*harness) { time.Sleep(time.Minute) },
+	} {
+		runHarness(t, 3, 2, 30, func(t *testing.T, h *harness) {
+			running := h.running
+			delete(running, "capture-0")
+			interrupt(h)
+			h.running = nil
+			h.advanceTime(1500 * time.Millisecond)
+			for _, node := range h.nodes {
+				require.Zero(t, node.DownSince, name)
+			}
+			h.running = running
+			h.advanceTime(700 * time.Millisecond)
+			assert.Equal(t, 15, h.load.GetOwnedCount("capture-1"), name)
+		})
+	}
+}
+
+func TestMassFailureWaitsAndNeverOverloadsTheSurvivor(t *testing.T) {
+	runHarness(t, 0, 2, 0, func(t *testing.T, h *harness) {
+		for index := range 4 {
+			h.startNode(fmt.Sprint("capture-", index), cluster.RoleCapture).Registration.Capacity.EncodeBytesPerSecond = 10.1e6
+		}
+		h.advanceTime(time.Second)
+		for index := range 40 {
+			h.putCamera(fmt.Sprint(index), cluster.CameraSpec{BitrateMbps: 4})
+		}
+		for index := range 3 {
+			delete(h.running, fmt.Sprint("capture-", index))
+		}
+		h.advanceTime(massFailureTimeout - tickInterval)
+		require.Equal(t, 10, h.load.GetOwnedCount("capture-3"))
+		h.advanceTime(time.Second)
+		assert.Equal(t, 20, h.load.GetOwnedCount("capture-3"))
+		assert.Equal(t, 20, h.buildStatus().UnassignedCount)
+	})
+}
+
+func TestStandbyIsOnAnotherMachineAndSucceedsTheOwner(t *testing.T) {
+	runHarness(t, 0, 2, 0, func(t *testing.T, h *harness) {
+		for index := range 6 {
+			h.startNode(fmt.Sprint("capture-", index), cluster.RoleCapture).Registration.Machine = fmt.Sprint(index / 2)
+		}
+		h.advanceTime(time.Second)
+		for index := range 30 {
+			h.putCamera(fmt.Sprint(index), cluster.CameraSpec{BitrateMbps: 4, Priority: cluster.PriorityCritical})
+		}
+		before := h.clone()
+		delete(h.running, "capture-0")
+		delete(h.running, "capture-1")
+		h.advanceTime(time.Second)
+		for id, camera := range h.cameras {
+			expectedOwner := before.cameras[id].Owner
+			if h.running[expectedOwner] == nil {
+				expectedOwner = before.cameras[id].Standby
+			}
+			assert.Equal(t, expectedOwner, camera.Owner)
+			assert.Contains(t, h.running, camera.Standby)
+			assert.NotEqual(t, h.nodes[camera.Owner].Machine, h.nodes[camera.Standby].Machine)
+		}
+		assert.Empty(t, h.putCamera("0", cluster.CameraSpec{BitrateMbps: 4}).Camera.Standby)
+	})
+}
+
+func TestDrainedNodeTakesCamerasOnlyAsTheLastOneRunning(t *testing.T) {
+	runHarness(t, 2, 2, 10, func(t *testing.T, h *harness) {
+		h.changeNodeState("capture-0", cluster.NodeDraining)
+		require.Equal(t, 5, h.load.GetCameraCount("capture-0"), "it writes until its epochs are sealed")
+		h.advanceTime(time.Minute)
+		require.Zero(t, h.load.GetCameraCount("capture-0"))
+		delete(h.running, "capture-1")
+		h.advanceTime(time.Second)
+		assert.Equal(t, 10, h.load.GetOwnedCount("capture-0"))
+	})
+}
+
+func TestStorageOutageMovesNoCameraButIsolationDoes(t *testing.T) {
+	runHarness(t, 3, 3, 30, func(t *testing.T, h *harness) {
+		setStalled := func(index, count int) {
+			report := h.running[fmt.Sprint("capture-", index)].Report.Capture
+			report.UnacknowledgedCount, report.SpoolBytes = count, int64(count)
+		}
+		expectedCommitCount := h.commitCount
+		for _, count := range []int{10, 0} {
+			for index := range 3 { // The nodes notice the outage, and recover from it, at different times.
+				setStalled(index, count)
+				h.advanceTime(500 * time.Millisecond)
+			}
+			h.advanceTime(time.Minute)
+		}
+		require.Equal(t, expectedCommitCount, h.commitCount)
+
+		setStalled(0, 10)
+		h.advanceTime(majorStallTimeout + 3*tickInterval)
+		require.Zero(t, h.load.GetOwnedCount("capture-0"))
+		h.running["capture-0"].Report.Capture.UnacknowledgedCount = 0
+		h.advanceTime(time.Minute)
+		require.Zero(t, h.load.GetOwnedCount("capture-0"), "its spool is not empty")
+		setStalled(0, 0)
+		h.advanceTime(time.Minute)
+		assert.Equal(t, 10, h.load.GetOwnedCount("capture-0"))
+	})
+}
+
+func TestSamplingShareFollowsLiveDetectors(t *testing.T) {
+	runHarness(t, 2, 0, 0, func(t *testing.T, h *harness) {
+		h.running["capture-0"].Report.Analysis = &cluster.AnalysisReport{LaneCounts: map[cluster.Priority]int{cluster.PriorityNormal: 90}}
+		h.running["capture-1"].Report.Analysis = &cluster.AnalysisReport{LaneCounts: map[cluster.Priority]int{cluster.PriorityNormal: 10}}
+		for _, name := range []string{"detect-0", "detect-1"} {
+			h.startNode(name, cluster.RoleDetect).Report.Detect = &cluster.DetectReport{CapacityFramesPerSecond: 200}
+		}
+		h.advanceTime(time.Second)
+		assert.InEpsilon(t, 4, h.monitor.recordHeartbeat(h.running["capture-1"]).SamplingShare, 0.1)
+		delete(h.running, "detect-0")
+		h.advanceTime(3 * time.Second)
+		assert.InEpsilon(t, 2, h.monitor.recordHeartbeat(h.running["capture-1"]).SamplingShare, 0.1)
+	})
+}
