@@ -89,11 +89,7 @@ func (l *Lane) Update(camera cluster.Camera) {
 		!reflect.DeepEqual(previous.Zones, next.Zones) || !reflect.DeepEqual(previous.Detection, next.Detection)
 	if restart {
 		l.stopAnalysis()
-		if newDecoder := decoders[next.Detector]; newDecoder != nil {
-			l.decoder.Store(new(newDecoder(detection.DecoderOptions{Camera: camera, Logger: d.env.Logger.With("camera", camera.ID), Sink: laneSink{l}})))
-		} else {
-			l.decoder.Store(nil)
-		}
+		l.startDecoder(camera)
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -120,6 +116,17 @@ func (l *Lane) getDecoder() detection.Decoder {
 		return *decoder
 	}
 	return nil
+}
+
+func (l *Lane) startDecoder(camera cluster.Camera) {
+	newDecoder := decoders[camera.Spec.Detector]
+	if newDecoder == nil {
+		l.decoder.Store(nil)
+		return
+	}
+	l.decoder.Store(new(newDecoder(detection.DecoderOptions{
+		Camera: camera, Logger: l.dispatcher.env.Logger.With("camera", camera.ID), Sink: laneSink{l}, SamplingPhase: l.sampler.phase,
+	})))
 }
 
 func (l *Lane) stopAnalysis() {

@@ -6,6 +6,7 @@ package detection
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
@@ -79,6 +80,9 @@ type DecoderOptions struct {
 	Camera cluster.Camera
 	Logger *slog.Logger
 	Sink   Sink
+	// SamplingPhase places the lane's sampling slots: one starts wherever the capture time plus
+	// SamplingPhase is a multiple of 200 ms, and its first frame is sampled.
+	SamplingPhase time.Duration
 }
 
 // NewDecoderFunc creates a Decoder without blocking. Failures are reported by GetError.
