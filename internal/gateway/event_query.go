@@ -11,8 +11,14 @@ import (
 	"github.com/faircam/faircam/internal/eventlog"
 )
 
-// maxJoinedEvents bounds the events that one request reads in order to explain or annotate others.
-const maxJoinedEvents = 500_000
+const (
+	// maxJoinedEvents bounds the events that one request reads in order to explain or annotate others.
+	maxJoinedEvents = 500_000
+	// A query by camera costs one index seek for each camera on each record node. Above
+	// maxIndexedCameras, a scan by time of scanPageFactor pages is tried first.
+	maxIndexedCameras = 200
+	scanPageFactor    = 4
+)
 
 // EventQuery selects a page of stored events.
 type EventQuery struct {
@@ -50,7 +56,31 @@ func (s *server) listEvents(ctx context.Context, options eventlog.ListOptions) (
 	if options.Interval.Start >= options.Interval.End {
 		return eventlog.Page{}, nil
 	}
+	if len(options.Cameras) > maxIndexedCameras {
+		if page, isComplete, err := s.scanEvents(ctx, options); isComplete || err != nil {
+			return page, err
+		}
+	}
 	return s.events.List(ctx, options)
+}
+
+// scanEvents filters one larger page of all cameras' events by options.Cameras, which is sorted.
+// isComplete is false when too few of them match to fill the page.
+func (s *server) scanEvents(ctx context.Context, options eventlog.ListOptions) (page eventlog.Page, isComplete bool, err error) {
+	scan := options
+	scan.Cameras, scan.Limit = nil, min(options.Limit*scanPageFactor, api.MaxPageSize)
+	if page, err = s.events.List(ctx, scan); err != nil {
+		return page, false, err
+	}
+	page.Events = slices.DeleteFunc(page.Events, func(event cluster.Event) bool {
+		_, isListed := slices.BinarySearch(options.Cameras, event.Camera)
+		return !isListed
+	})
+	if len(page.Events) <= options.Limit {
+		return page, page.Next == nil, nil
+	}
+	last := page.Events[options.Limit-1]
+	return eventlog.Page{Events: page.Events[:options.Limit], Next: &eventlog.Key{Time: last.Time, Camera: last.Camera, ID: last.ID}}, true, nil
 }
 
 func (s *server) listAllEvents(ctx context.Context, options eventlog.ListOptions) ([]cluster.Event, error) {

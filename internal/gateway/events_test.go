@@ -135,3 +135,23 @@ func TestOperatorsShareAlertState(t *testing.T) {
 		require.Equal(t, expected, convertSlice(alerts, func(alert api.Alert) string { return alert.ID }), query)
 	}
 }
+
+func TestFilterOnManyCamerasListsEveryMatch(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	batch := newCameraBatch(maxIndexedCameras + 2)
+	batch[0].Priority = "high"
+	_, err := f.client.PutCameras(t.Context(), batch)
+	require.NoError(t, err)
+	var expected []string
+	for index := range 30 {
+		if index < 5 || index > 25 {
+			expected = append(expected, f.storeAlert(batch[index+1].ID, f.getTime()))
+		} else {
+			f.storeAlert(batch[0].ID, f.getTime())
+		}
+	}
+	alerts, err := apiclient.ListAll[api.Alert](t.Context(), f.client, "/alerts", url.Values{"limit": {"2"}, "priority": {"normal"}})
+	require.NoError(t, err)
+	require.Equal(t, expected, convertSlice(alerts, func(alert api.Alert) string { return alert.ID }))
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,6 +15,7 @@ import (
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/eventlog"
+	"github.com/faircam/faircam/internal/gateway/monitor"
 	"github.com/faircam/faircam/internal/replication"
 	"github.com/faircam/faircam/internal/segment"
 	"github.com/faircam/faircam/internal/timeline"
@@ -95,13 +97,17 @@ func (s *server) readCoverage(ctx context.Context, camera *cluster.Camera, inter
 	if interval.Start = max(interval.Start, camera.AdmittedAt); interval.Start >= min(interval.End, facts.Now) {
 		return nil, nil, nil
 	}
+	getLiveCamera := sync.OnceValue(func() monitor.Camera { return s.cameras.GetStatus(ctx, camera) })
+	if interval.End >= facts.Now.Add(-initialWindowMargin) {
+		go getLiveCamera() // in parallel, so that a paused owner costs one timeout and not two
+	}
 	var err error
 	if facts.Log, err = s.readLogAround(ctx, facts, interval); err != nil {
 		return nil, nil, fmt.Errorf("list the video of camera %q: %w", camera.ID, err)
 	}
 	recorded := joinRuns(facts.Log.Runs, interval)
 	if facts.Log.Window.End > facts.Log.AcknowledgedUntil {
-		if live := s.cameras.GetStatus(ctx, camera); live.IsReported {
+		if live := getLiveCamera(); live.IsReported {
 			facts.Status = live.Status
 		}
 	}

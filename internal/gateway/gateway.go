@@ -22,7 +22,7 @@ type Config struct {
 	APITLSCertificate string        `name:"api-tls-certificate" group:"Gateway" type:"path" help:"PEM certificate chain for HTTPS, reloaded when it changes. Default: the node's own certificate."`
 	APITLSKey         string        `name:"api-tls-key" group:"Gateway" type:"path" help:"PEM private key of --api-tls-certificate."`
 	APIWriteTimeout   time.Duration `name:"api-write-timeout" group:"Gateway" default:"60s" help:"Disconnect a client that accepts no data for this long."`
-	PlaybackCache     node.ByteSize `group:"Gateway" default:"64MiB" help:"Memory for recently played segments, which viewers of one camera share."`
+	PlaybackCache     node.ByteSize `group:"Gateway" default:"32MiB" help:"Memory for recently played segments, which viewers of one camera share."`
 	VideoStreamMbps   float64       `group:"Gateway" default:"1000" help:"Highest rate of one video download, in Mbit/s. 0 is unlimited."`
 	MaxVideoStreams   int           `group:"Gateway" default:"1024" help:"Most concurrent video responses."`
 	MaxEventStreams   int           `group:"Gateway" default:"4096" help:"Most concurrent event feed consumers."`

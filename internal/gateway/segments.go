@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"strconv"
 
@@ -76,7 +75,7 @@ func (s *server) readSegment(call *request, input *readSegmentInput) error {
 		defer cancel()
 		stored, err := s.reader.ReadSegment(ctx, call.camera.ID, epoch, sequence)
 		if err != nil {
-			return fmt.Errorf("segment %s of camera %q: %w", input.SegmentID, call.camera.ID, err)
+			return err
 		}
 		defer stored.Body.Release()
 		call.writer.Header().Set("Content-Length", strconv.Itoa(len(stored.Body.Bytes)))

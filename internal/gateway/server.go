@@ -92,7 +92,7 @@ func newServer(env *node.Env, config Config, services dependencies) (*server, er
 		mux: http.NewServeMux(), crossOrigin: http.NewCrossOriginProtection(),
 		auth: authService, cookieName: authService.GetCookieName(),
 		auditor:         newAuditor(env, services.publisher),
-		cameras:         monitor.NewCameras(services.control, env.Client),
+		cameras:         monitor.NewCameras(services.control, env.Clock, env.Client),
 		library:         video.NewLibrary(services.reader, int64(config.PlaybackCache), env.Metrics),
 		alertCache:      newAlertCache(services.events, env.Clock),
 		videoSlots:      newSlotLimit(env.Metrics, "video", config.MaxVideoStreams),

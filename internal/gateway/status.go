@@ -5,8 +5,6 @@ import (
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/auth"
-	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/gateway/monitor"
 )
 
 func (s *server) addStatusRoutes() {
@@ -22,13 +20,13 @@ func (s *server) addStatusRoutes() {
 		id: "get_coverage", method: http.MethodGet, path: "/coverage", role: auth.RoleViewer,
 		summary: "List the cameras that are not recorded or not analyzed now, grouped by site and cause",
 	}, func(call *request, _ *noInput) (*jsonReply[api.Coverage], error) {
-		return replyWith(s.computeCoverage(call))
+		return replyWith(s.cameras.GetCoverage(call.principal.HasSite))
 	})
 }
 
 func (s *server) getStatus(call *request, _ *noInput) (*jsonReply[api.Status], error) {
 	status := s.monitor.GetStatus()
-	status.Gateway, status.Cameras = s.env.Config.Name, s.computeCoverage(call).Cameras
+	status.Gateway, status.Cameras = s.env.Config.Name, s.cameras.GetCoverage(call.principal.HasSite).Cameras
 	status.Time = s.env.Clock.Now().Std()
 	return replyWith(status)
 }
@@ -44,9 +42,4 @@ func (s *server) getStatusHistory(_ *request, input *statusHistoryInput) (*jsonR
 		return nil, err
 	}
 	return replyWith(api.Page[api.StatusSample]{Items: s.monitor.ListHistory(interval, input.Points)})
-}
-
-func (s *server) computeCoverage(call *request) api.Coverage {
-	cameras := s.selectCameras(call, func(camera *cluster.Camera) bool { return camera.RemovedAt == 0 })
-	return monitor.ComputeCoverage(s.cameras.GetStatuses(call, cameras, false), s.env.Clock.Now())
 }

@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/rpc"
 )
@@ -50,16 +52,21 @@ func (c Camera) GetAnalysisState() string {
 // concurrent use.
 type Cameras struct {
 	control Control
+	clock   *clock.Clock
 	reports *reportCache
 
 	mutex    sync.Mutex
 	revision int64
 	sorted   []cluster.Camera
+
+	coverageMutex sync.Mutex
+	coverage      api.Coverage
+	coverageTime  time.Time
 }
 
 // NewCameras returns a reader that asks capture nodes through client.
-func NewCameras(control Control, client *rpc.Client) *Cameras {
-	return &Cameras{control: control, reports: newReportCache(control, client), revision: -1}
+func NewCameras(control Control, clusterClock *clock.Clock, client *rpc.Client) *Cameras {
+	return &Cameras{control: control, clock: clusterClock, reports: newReportCache(control, client), revision: -1}
 }
 
 // List returns every camera of the view, ordered by ID. The slice is shared and read-only.

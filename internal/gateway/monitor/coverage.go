@@ -2,7 +2,9 @@ package monitor
 
 import (
 	"cmp"
+	"context"
 	"slices"
+	"time"
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/clock"
@@ -16,15 +18,47 @@ type groupKey struct {
 	site, kind, cause string
 }
 
-// ComputeCoverage counts cameras and groups those with a problem. A camera is in at most one group:
+// GetCoverage returns the coverage of the sites that includesSite accepts. All callers within
+// reuseAge share one pass over the cameras.
+func (c *Cameras) GetCoverage(includesSite func(string) bool) api.Coverage {
+	coverage := c.getClusterCoverage()
+	coverage.Groups = slices.DeleteFunc(slices.Clone(coverage.Groups), func(group api.CoverageGroup) bool { return !includesSite(group.Site) })
+	coverage.Sites = slices.DeleteFunc(slices.Clone(coverage.Sites), func(site api.SiteCoverage) bool { return !includesSite(site.Site) })
+	for _, site := range coverage.Sites {
+		coverage.Cameras.Total += site.Total
+		coverage.Cameras.Recording += site.Recording
+		coverage.Cameras.Analyzable += site.Analyzable
+		coverage.Cameras.Analyzed += site.Analyzed
+	}
+	return coverage
+}
+
+func (c *Cameras) getClusterCoverage() api.Coverage {
+	c.coverageMutex.Lock()
+	defer c.coverageMutex.Unlock()
+	if time.Since(c.coverageTime) < reuseAge {
+		return c.coverage
+	}
+	all := c.List()
+	admitted := make([]*cluster.Camera, 0, len(all))
+	for index := range all {
+		if all[index].RemovedAt == 0 {
+			admitted = append(admitted, &all[index])
+		}
+	}
+	c.coverage = computeCoverage(c.GetStatuses(context.Background(), admitted, false), c.clock.Now())
+	c.coverageTime = time.Now()
+	return c.coverage
+}
+
+// computeCoverage counts each site's cameras and groups those with a problem. A camera is in at most one group:
 // one that is not recorded is not listed again as not analyzed.
-func ComputeCoverage(cameras []Camera, now clock.Time) api.Coverage {
+func computeCoverage(cameras []Camera, now clock.Time) api.Coverage {
 	coverage := api.Coverage{Time: now.Std(), Groups: []api.CoverageGroup{}, Sites: []api.SiteCoverage{}}
 	siteIndexes, groupIndexes := map[string]int{}, map[groupKey]int{}
 	for _, camera := range cameras {
 		site := findOrAppend(&coverage.Sites, siteIndexes, camera.Spec.Site, api.SiteCoverage{Site: camera.Spec.Site})
 		countCamera(&site.CameraCounts, camera)
-		countCamera(&coverage.Cameras, camera)
 		key, message, since := classifyProblem(camera)
 		if key.kind == "" {
 			continue

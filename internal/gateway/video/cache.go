@@ -34,32 +34,39 @@ type cacheEntry struct {
 	loaded chan struct{}
 	body   *bufferpool.Buffer
 	err    error
-	// references counts the users, the running read and the cache itself. cache.mutex guards it.
+	// references counts the users and the running read. cache.mutex guards it.
 	references int
 }
 
-// cache holds recently played segments up to a size, and coalesces concurrent reads of one segment.
-// Segments are immutable, so an entry is never invalid.
+// cache shares the segments that are in use, which coalesces concurrent reads of one segment, and
+// keeps idle ones up to capacity. Segments are immutable, so an entry is never invalid.
 type cache struct {
 	reader       Reader
 	capacity     int64
 	hits, misses prometheus.Counter
 
-	mutex   sync.Mutex
-	entries *simplelru.LRU[segmentKey, *cacheEntry]
-	size    int64
+	mutex               sync.Mutex
+	entries             map[segmentKey]*cacheEntry
+	idle                *simplelru.LRU[segmentKey, *cacheEntry]
+	inUseSize, idleSize int64
 }
 
 func newCache(reader Reader, capacity int64, registry prometheus.Registerer) *cache {
 	lookups := promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
 		Name: "faircam_gateway_segment_cache_lookups_total", Help: "Segment reads for playback, by cache result.",
 	}, []string{"result"})
-	c := &cache{reader: reader, capacity: capacity, hits: lookups.WithLabelValues("hit"), misses: lookups.WithLabelValues("miss")}
-	c.entries, _ = simplelru.NewLRU(math.MaxInt, func(_ segmentKey, entry *cacheEntry) { // fails only for a size below 1
-		c.size -= entry.cost
-		entry.dropReference()
-	})
-	return c
+	idle, _ := simplelru.NewLRU[segmentKey, *cacheEntry](math.MaxInt, nil) // fails only for a size below 1
+	return &cache{
+		reader: reader, capacity: capacity, entries: map[segmentKey]*cacheEntry{}, idle: idle,
+		hits: lookups.WithLabelValues("hit"), misses: lookups.WithLabelValues("miss"),
+	}
+}
+
+// allowsReadAhead is false when many players hold segments. Each then holds only the one it sends.
+func (c *cache) allowsReadAhead() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.inUseSize < c.capacity/2
 }
 
 // acquireEntry starts to read a segment unless it is cached or being read. It does not block. The
@@ -68,18 +75,19 @@ func (c *cache) acquireEntry(info replication.SegmentInfo) *cacheEntry {
 	key := segmentKey{info.Camera, info.Epoch, info.Sequence}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if entry, found := c.entries.Get(key); found {
+	entry, found := c.entries[key]
+	if found {
 		c.hits.Inc()
-		entry.references++
-		return entry
+	} else {
+		c.misses.Inc()
+		entry = &cacheEntry{key: key, cost: int64(info.Size) + entryOverhead, loaded: make(chan struct{}), references: 1}
+		c.entries[key] = entry
+		c.inUseSize += entry.cost
+		go c.loadEntry(entry, info)
 	}
-	c.misses.Inc()
-	entry := &cacheEntry{key: key, cost: int64(info.Size) + entryOverhead, loaded: make(chan struct{}), references: 3}
-	c.entries.Add(key, entry)
-	for c.size += entry.cost; c.size > c.capacity; {
-		c.entries.RemoveOldest()
+	if entry.references++; c.idle.Remove(key) {
+		c.idleSize, c.inUseSize = c.idleSize-entry.cost, c.inUseSize+entry.cost
 	}
-	go c.loadEntry(entry, info)
 	return entry
 }
 
@@ -88,25 +96,30 @@ func (c *cache) loadEntry(entry *cacheEntry, info replication.SegmentInfo) {
 	ctx, cancel := context.WithTimeout(context.Background(), readTimeout)
 	defer cancel()
 	stored, err := c.reader.ReadListedSegment(ctx, info)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	entry.body, entry.err = stored.Body, err
-	if cached, _ := c.entries.Peek(entry.key); err != nil && cached == entry {
-		c.entries.Remove(entry.key)
+	if entry.body, entry.err = stored.Body, err; err != nil {
+		c.mutex.Lock()
+		delete(c.entries, entry.key)
+		c.mutex.Unlock()
 	}
+	c.releaseEntry(entry)
 	close(entry.loaded)
-	entry.dropReference()
 }
 
 func (c *cache) releaseEntry(entry *cacheEntry) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	entry.dropReference()
-}
-
-func (e *cacheEntry) dropReference() {
-	if e.references--; e.references == 0 {
-		e.body.Release()
+	if entry.references--; entry.references > 0 {
+		return
+	}
+	if c.inUseSize -= entry.cost; entry.err != nil {
+		return
+	}
+	c.idle.Add(entry.key, entry)
+	for c.idleSize += entry.cost; c.idleSize > max(c.capacity, 0); {
+		key, oldest, _ := c.idle.RemoveOldest()
+		delete(c.entries, key)
+		c.idleSize -= oldest.cost
+		oldest.body.Release()
 	}
 }
 

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// readAheadCount segments are read while one is sent. It bounds what a stalled player holds.
+	// readAheadCount segments are read while one is sent.
 	readAheadCount = 2
 	listPageSize   = 256
 )
@@ -149,12 +149,12 @@ func (l *Library) readSegments(ctx context.Context, segments []replication.Segme
 		}
 	}()
 	for index, info := range segments {
-		for len(window) <= readAheadCount && index+len(window) < len(segments) {
+		for len(window) == 0 || len(window) <= readAheadCount && index+len(window) < len(segments) && l.cache.allowsReadAhead() {
 			window = append(window, l.cache.acquireEntry(segments[index+len(window)]))
 		}
 		chunk, err := readChunk(ctx, window[0], clock.Interval{Start: max(info.Start, interval.Start), End: min(info.End, interval.End)})
 		if err != nil {
-			return fmt.Errorf("segment %s of camera %q: %w", segment.FormatID(info.Epoch, info.Sequence), info.Camera, err)
+			return err
 		}
 		if len(chunk.Frames) > 0 {
 			if err := handle(chunk); err != nil {
