@@ -42,12 +42,13 @@ type pipeline struct {
 	// isOwnerFailing is set on a standby whose owner does not analyze the camera.
 	isOwnerFailing atomic.Bool
 
-	lastArrival       atomicTime // of a main-stream frame
-	lastBackpressure  atomicTime
-	streamingSince    atomicTime // capture time of the first frame after the last gap; zero during a gap
-	acknowledgedUntil atomicTime
-	recordingLag      atomic.Int64 // of the last acknowledged segment, in nanoseconds
-	wasLastFrameUsed  bool         // by the segmenter; belongs to the main stream's goroutine
+	lastArrival         atomicTime // of a main-stream frame
+	lastAcknowledgement atomicTime
+	lastBackpressure    atomicTime
+	streamingSince      atomicTime // capture time of the first frame after the last gap; zero during a gap
+	acknowledgedUntil   atomicTime
+	recordingLag        atomic.Int64 // of the last acknowledged segment, in nanoseconds
+	wasLastFrameUsed    bool         // by the segmenter; belongs to the main stream's goroutine
 }
 
 // startPipeline sends the pipeline to finished once it has stopped. Its backlog then holds the video

@@ -49,7 +49,7 @@ func (s *supervisor) updateReport(pipelines []*pipeline, now clock.Time) {
 		}
 		report.CameraCount++
 		wait := owned.getStorageWait(now)
-		if wait > storageWaitThreshold {
+		if wait > storageWaitThreshold && now.Sub(owned.lastAcknowledgement.load()) > storageWaitThreshold {
 			report.UnacknowledgedCount++
 		}
 		if !owned.isSilent(now) {

@@ -156,6 +156,7 @@ func (p *pipeline) readSignatures(ctx context.Context, interval clock.Interval) 
 func (p *pipeline) handleAcknowledgement(header segment.Header, machines []string) {
 	now := p.env.Clock.Now()
 	p.acknowledgedUntil.store(header.End)
+	p.lastAcknowledgement.store(now)
 	p.recordingLag.Store(int64(now.Sub(header.Start)))
 	p.counters.recordingLag.Observe(now.Sub(header.Start).Seconds())
 	if p.publisher.HasSubscriber(cluster.EventSegment) {
