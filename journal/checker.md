@@ -31,3 +31,9 @@ exemptions need no further API.
 
 A segment event has `acknowledged_at`, but that is the system's own report. The checker uses its receipt time instead, from
 whichever of two gateways is first, so that a killed gateway does not look like lag.
+
+## Mistakes
+
+- The first run passed with a frame age of exactly 0. The cluster clock's offset was measured from `GET /status`, whose time
+  came from a cached snapshot 493 ms old, and negative ages were clamped. Now the bounds from the status replies must be
+  consistent, and an analyzed frame more than 100 ms in the future is a violation.

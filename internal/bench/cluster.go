@@ -32,6 +32,7 @@ const (
 
 	statusTimeout    = 2 * time.Minute
 	clockSampleCount = 9
+	maxClockJitter   = 5 * time.Millisecond
 )
 
 // testCluster is the cluster under test.
@@ -249,6 +250,9 @@ func (t *testCluster) measureClock(ctx context.Context) (clockOffset, error) {
 			return clockOffset{}, fmt.Errorf("measure the cluster clock: %w", err)
 		}
 		lowest, highest = max(lowest, time.Until(status.Time)), min(highest, status.Time.Sub(sentAt))
+	}
+	if lowest > highest+maxClockJitter {
+		return clockOffset{}, fmt.Errorf("measure the cluster clock: the times of %d status replies disagree by %v", clockSampleCount, lowest-highest)
 	}
 	offset := min(max(0, lowest), highest)
 	return clockOffset{Source: "cluster", Offset: offset, ErrorBound: max(highest-offset, offset-lowest)}, nil

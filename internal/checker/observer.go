@@ -165,7 +165,7 @@ func (o *Observer) handleAnalysisEvent(event apiclient.Event, receivedAt time.Du
 	progress, err := apiclient.DecodeEvent[api.AnalysisProgress](event)
 	for id, newestMS := range progress.NewestAnalyzedMS {
 		if watcher := o.watchers[id]; watcher != nil {
-			watcher.analysis.addReport(progress.Node, o.convertClusterTime(time.UnixMilli(newestMS)), receivedAt)
+			watcher.addAnalysisReport(progress.Node, o.convertClusterTime(time.UnixMilli(newestMS)), receivedAt)
 		}
 	}
 	return err

@@ -131,6 +131,17 @@ func (w *cameraWatcher) addAcknowledgement(item api.Segment, receivedAt time.Dur
 	return true
 }
 
+// addAnalysisReport rejects a capture time in the future, which would hide the frame age.
+func (w *cameraWatcher) addAnalysisReport(node string, newest, receivedAt time.Duration) {
+	if newest <= receivedAt+frameAgePeriod {
+		w.analysis.addReport(node, newest, receivedAt)
+		return
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.addViolation(WrongTimestamp, receivedAt, "%s reports an analyzed frame %v in the future", node, newest-receivedAt)
+}
+
 // trackSegment returns the state of item, which it adds when it is new. The mutex must be held.
 func (w *cameraWatcher) trackSegment(item api.Segment, learnedAt time.Duration) *trackedSegment {
 	interval := Interval{w.observer.convertClusterTime(item.Start), w.observer.convertClusterTime(item.End)}
