@@ -133,7 +133,7 @@ func (d *Decoder) writeFrames(ctx context.Context, running *process) error {
 				continue
 			}
 		}
-		err := running.writeFrame(frame.Frame)
+		err := running.writeFrame(frame.Frame, d.options.SamplingPhase)
 		frame.buffer.Release()
 		if err != nil {
 			return err

@@ -67,6 +67,8 @@ func startProcess(ctx context.Context, format Format) (*process, error) {
 	}
 	p := &process{command: command, format: format}
 	subprocess.BindToParent(command)
+	// It parses untrusted video, so it does not get the node's tokens.
+	command.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "FAIRCAM_") })
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
 	command.Stderr, command.WaitDelay = &p.stderr, time.Second
 	childInput, input, inputErr := os.Pipe()
@@ -92,11 +94,11 @@ func closeFiles(files ...*os.File) {
 	}
 }
 
-func (p *process) writeFrame(frame media.Frame) error {
+func (p *process) writeFrame(frame media.Frame, samplingPhase time.Duration) error {
 	if p.codec == 0 {
-		// Media time zero is a whole second, so that ffmpeg samples on the same grid after a restart.
+		// Media time zero starts a sampling slot, so that ffmpeg selects the frames that the lane would.
 		p.codec = frame.Parameters.Codec
-		p.origin.Store(int64(frame.Time - frame.Time%clock.Time(time.Second)))
+		p.origin.Store(int64(frame.Time - frame.Time.Add(samplingPhase)%clock.Time(time.Second/PicturesPerSecond)))
 		if err := playback.WriteInit(p.input, frame.Parameters); err != nil {
 			return err
 		}

@@ -14,6 +14,7 @@ import (
 const (
 	maxQueuedSize     = media.MaxFrameSize
 	maxInFlightCount  = 1024
+	minInterruption   = 500 * time.Millisecond
 	timestampRounding = 50 * time.Microsecond
 )
 
@@ -26,11 +27,13 @@ type queuedFrame struct {
 type frameQueue struct {
 	ready chan struct{}
 
-	mutex      sync.Mutex
-	open       bool
-	decodable  bool
-	frames     []queuedFrame
-	queuedSize int
+	mutex            sync.Mutex
+	open             bool
+	decodable        bool
+	frames           []queuedFrame
+	queuedSize       int
+	previousTime     clock.Time
+	previousInterval time.Duration
 	// inFlight holds the sorted presentation times of the frames that are queued or inside ffmpeg.
 	inFlight []clock.Time
 }
@@ -39,6 +42,10 @@ type frameQueue struct {
 func (q *frameQueue) pushFrame(frame media.Frame) (skipReason string) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	// After an interruption the references are missing, and the decoding errors would look like motion.
+	interval := frame.Time.Sub(q.previousTime)
+	q.decodable = q.decodable && interval <= max(minInterruption, 3*q.previousInterval)
+	q.previousTime, q.previousInterval = frame.Time, min(interval, time.Minute)
 	switch {
 	case !q.open:
 		return SkipFailed
@@ -92,7 +99,7 @@ func (q *frameQueue) isPictureDue() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	count := len(q.inFlight)
-	return count >= maxInFlightCount || count > 0 && !q.decodable ||
+	return count >= maxInFlightCount || len(q.frames) > 0 ||
 		count > maxDelayedCount && q.inFlight[count-1].Sub(q.inFlight[0]) > time.Second
 }
 

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -31,20 +32,21 @@ type receiveFunc func(ctx context.Context, url string, handler FrameHandler)
 
 // BenchmarkReceive measures one window of each variant, whatever -benchtime says. Use -benchtime 1x -cpu 8.
 func BenchmarkReceive(b *testing.B) {
-	for _, load := range []string{"main", "main_per_packet", "substream"} {
-		for _, batchReads := range []bool{false, true} {
-			b.Run(fmt.Sprintf("%s/batch=%t", load, batchReads), func(b *testing.B) {
-				measureReceiver(b, load, func(ctx context.Context, url string, handler FrameHandler) {
-					_ = receiveUntilCanceled(ctx, NewClient(Options{URL: url, BatchReads: batchReads}), nil, handler)
-				})
+	for _, name := range strings.Fields("main/immediate main/batched main_per_packet/immediate main_per_packet/batched substream/immediate substream/sampled") {
+		load, mode, _ := strings.Cut(name, "/")
+		b.Run(name, func(b *testing.B) {
+			measureReceiver(b, load, func(ctx context.Context, url string, handler FrameHandler) {
+				options := Options{URL: url}
+				readModes[mode](&options)
+				_ = receiveUntilCanceled(ctx, NewClient(options), nil, handler)
 			})
-		}
+		})
 	}
 }
 
 func measureReceiver(b *testing.B, load string, receive receiveFunc) {
-	const warmup, window = 3 * time.Second, 6 * time.Second
-	var frameCount, maxTimeError atomic.Int64
+	const warmup, window = 4 * time.Second, 4 * time.Second
+	var frameCount, maxTimeError, sampleCount, sampleDelay atomic.Int64
 	var group sync.WaitGroup
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(b.Context())
@@ -55,9 +57,10 @@ func measureReceiver(b *testing.B, load string, receive receiveFunc) {
 		if load == "substream" {
 			url = camera.SubURL
 		}
+		phase := getSamplingPhase(url)
 		handler := func(frame media.Frame, _ cluster.GapCause) error {
 			truth, found := marker.Find(frame.Data)
-			if frameCount.Add(1)%500 == 0 {
+			if frameCount.Add(1)%500 == 0 || previous == 0 {
 				_, err := verifier.VerifyFrame(camera.ID, frame.Data)
 				found = err == nil
 			}
@@ -67,6 +70,10 @@ func measureReceiver(b *testing.B, load string, receive receiveFunc) {
 			if timeError := int64(frame.Time.Sub(truth.CaptureTime).Abs()); frame.Time != 0 && timeError > maxTimeError.Load() {
 				maxTimeError.Store(timeError)
 			}
+			if time.Duration(truth.CaptureTime.Add(phase))%samplingInterval < time.Second/25 {
+				sampleCount.Add(1)
+				sampleDelay.Add(int64(time.Since(truth.CaptureTime.Std())))
+			}
 			previous = truth.Sequence
 			return nil
 		}
@@ -74,13 +81,26 @@ func measureReceiver(b *testing.B, load string, receive receiveFunc) {
 	}
 	time.Sleep(warmup)
 	startCount, startCPU := frameCount.Load(), getCPUTime()
+	sampleCount.Store(0)
+	sampleDelay.Store(0)
 	time.Sleep(window)
 	b.ReportMetric(benchmarkCameraCount*float64(window)/float64(getCPUTime()-startCPU), "cameras/core")
 	require.InEpsilon(b, benchmarkCameraCount*25*window.Seconds(), frameCount.Load()-startCount, 0.02)
+	b.ReportMetric(float64(maxTimeError.Load())/1e6, "max-time-error-ms")
+	b.ReportMetric(float64(sampleDelay.Load()/sampleCount.Load())/1e6, "mean-sample-delay-ms")
+	liveBytes := measureLiveBytes()
+	cancel()
+	group.Wait()
+	b.ReportMetric((liveBytes-measureLiveBytes())/benchmarkCameraCount/1e3, "kB/camera")
+	runtime.KeepAlive(verifier)
+}
+
+func measureLiveBytes() float64 {
+	runtime.GC()
+	runtime.GC() // The second cycle empties the buffer pools.
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
-	b.ReportMetric(float64(memory.HeapInuse+memory.StackInuse)/benchmarkCameraCount/1e3, "kB/camera")
-	b.ReportMetric(float64(maxTimeError.Load())/1e6, "max-time-error-ms")
+	return float64(memory.HeapAlloc + memory.StackInuse)
 }
 
 func getCPUTime() time.Duration {

@@ -32,9 +32,9 @@ type cameraCase struct {
 
 func runCameraCases(t *testing.T, cases map[string]cameraCase) {
 	runConcurrently(t, cases, func(t *testing.T, test cameraCase) {
-		runConcurrently(t, map[string]bool{"batched": true, "immediate": false}, func(t *testing.T, batchReads bool) {
+		runConcurrently(t, readModes, func(t *testing.T, setMode func(*Options)) {
 			server, options := startCamera(t, test.stream, test.behavior)
-			options.BatchReads = batchReads
+			setMode(&options)
 			result := recordCamera(t, options, 5*time.Second+test.fault.Duration+test.behavior.SessionTimeout, func() {
 				if injected := test.fault; injected.Kind != "" {
 					injected.Start = server.Now().Add(time.Second)

@@ -35,6 +35,10 @@ type Options struct {
 	// the CPU time and delays frames by up to 100 ms plus one frame interval, so use it for recording and
 	// not for analysis. See journal/rtsp-receive-loop.md.
 	BatchReads bool
+	// A non-zero SamplingInterval says that only the first frame of each slot is urgent. Slots start where
+	// capture time plus SamplingPhase is a multiple of the interval. The socket is then read when that
+	// frame is due, which delays it by at most 6 ms and saves the wakeups for the others.
+	SamplingInterval, SamplingPhase time.Duration
 }
 
 // Client connects to one stream repeatedly and keeps its timeline continuous. Its methods and those of

@@ -68,9 +68,9 @@ func TestProbeMeasuresStream(t *testing.T) {
 
 func TestBlockedHandlerDoesNotTriggerWatchdog(t *testing.T) {
 	t.Parallel()
-	runConcurrently(t, map[string]bool{"batched": true, "immediate": false}, func(t *testing.T, batchReads bool) {
+	runConcurrently(t, readModes, func(t *testing.T, setMode func(*Options)) {
 		_, options := startCamera(t, stream{}, behavior{BufferDuration: 10 * time.Second})
-		options.BatchReads = batchReads
+		setMode(&options)
 		result := recordCamera(t, options, 4*time.Second, func() { time.Sleep(3 * time.Second) })
 		require.Empty(t, result.failures)
 		require.Empty(t, result.losses)

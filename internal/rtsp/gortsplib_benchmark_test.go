@@ -49,11 +49,11 @@ func (c *batchingConn) Read(destination []byte) (int, error) {
 	}
 	if c.buffer == nil {
 		c.buffer, c.nonBlocking = make([]byte, batchReadSize), true
-		c.suppressWakeups()
+		c.suppressWakeups(true)
 	}
 	for len(c.unread) == 0 {
 		if c.drained {
-			time.Sleep(batchInterval - (time.Since(batchEpoch)+c.phase)%batchInterval)
+			time.Sleep(batchInterval - (time.Duration(time.Now().UnixNano())+c.phase)%batchInterval)
 		}
 		count, err := c.socket.Read(c.buffer)
 		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {

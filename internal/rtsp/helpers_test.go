@@ -20,11 +20,24 @@ import (
 )
 
 const (
-	testSeed     = 7
-	testCameraID = "camera"
+	testSeed         = 7
+	testCameraID     = "camera"
+	samplingInterval = 200 * time.Millisecond
 	// timeTolerance allows for a loaded machine. The tests of mediaclock check the exact mapping.
 	timeTolerance = 500 * time.Millisecond
 )
+
+var readModes = map[string]func(*Options){
+	"immediate": func(*Options) {},
+	"batched":   func(options *Options) { options.BatchReads = true },
+	"sampled": func(options *Options) {
+		options.SamplingInterval, options.SamplingPhase = samplingInterval, getSamplingPhase(options.URL)
+	},
+}
+
+func getSamplingPhase(url string) time.Duration {
+	return time.Duration(computeFingerprint([]byte(url))) % samplingInterval
+}
 
 func TestMain(m *testing.M) {
 	if os.Getenv(simulatorVariable) != "" {

@@ -49,6 +49,8 @@ type pipeline struct {
 	// leadingUntil is the presentation time of the keyframe that decoding started at, until a later frame.
 	leadingUntil clock.Time
 
+	recentTimes [3]clock.Time // of the delivered frames, newest first
+
 	// The watchdog reads these.
 	validCount, deliveredCount int
 }
@@ -132,6 +134,7 @@ func (p *pipeline) deliverFrame(pending *pendingFrame) {
 	}
 	p.handlerErr = p.handler(frame, p.lossBefore)
 	p.lossBefore = ""
+	p.recentTimes = [3]clock.Time{frame.Time, p.recentTimes[0], p.recentTimes[1]}
 	p.deliveredCount++
 }
 

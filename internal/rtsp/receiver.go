@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"os"
 	"time"
 
@@ -14,34 +13,19 @@ import (
 )
 
 const (
-	// batchInterval is no multiple of a common frame interval, so some frames are always read just after
-	// they arrive, which keeps the least-delay estimate of mediaclock unbiased.
-	batchInterval = 97 * time.Millisecond
-	// Sessions wake in this many groups: few thread wakeups, and no single burst for the encoder slots.
-	batchPhaseCount = 8
-	batchReadSize   = 128 << 10
-	// After a batch of this many bytes the next one follows sooner, so the socket buffer does not limit the rate.
-	largeBatchSize     = 384 << 10
-	largeBatchInterval = 5 * time.Millisecond
-	maxBatchSize       = 4 << 20
-
+	batchReadSize     = 128 << 10
+	maxBatchSize      = 4 << 20
 	blockingReadSize  = 16 << 10
 	idleCheckInterval = 125 * time.Millisecond
 	// After this much silence a frame that has its marker bit no longer waits for the next frame.
 	markerFlushSilence = 150 * time.Millisecond
-	minClockStep       = 2 * time.Millisecond
 )
-
-var batchEpoch = time.Now()
 
 // receiver reads one playing session on the caller's goroutine. It allocates nothing per packet or frame.
 type receiver struct {
 	sessionControl
-	clock        *clock.Clock
-	batchReads   bool
-	batching     bool
-	batchSize    int
-	batchPhase   time.Duration
+	clockTracker clockTracker
+	schedule     readSchedule
 	readDeadline time.Time
 	// now and arrival are the same instant, just after the latest read, on the two clocks.
 	now     time.Time
@@ -58,9 +42,9 @@ type receiver struct {
 func newReceiver(negotiated *negotiation, options Options, mapper *mediaclock.Mapper) *receiver {
 	r := &receiver{
 		sessionControl: sessionControl{negotiation: negotiated},
-		clock:          options.Clock, now: time.Now(), arrival: options.Clock.Now(),
-		batchReads: options.BatchReads, batchPhase: batchInterval / batchPhaseCount * rand.N[time.Duration](batchPhaseCount),
+		clockTracker:   clockTracker{clock: options.Clock}, schedule: newReadSchedule(options),
 	}
+	r.now, r.arrival, _ = r.clockTracker.readClocks()
 	r.pipeline = pipeline{parameters: newParameterTracker(r.track), timing: mapper.StartSession(r.arrival)}
 	r.depacketizer.assembler = assembler{
 		codec: r.track.codec, lowLatency: !options.BatchReads, handleUnit: r.pipeline.handleUnit, markerProbation: initialMarkerProbation,
@@ -101,8 +85,13 @@ func (r *receiver) receiveFrames(ctx context.Context, handler FrameHandler) erro
 func (r *receiver) receiveOnce() (err error) {
 	var waited time.Duration
 	// Reads are not batched while the clock is being anchored, so that arrival times are exact.
-	if r.batchReads && r.pipeline.timing.IsAnchored() {
-		waited, err = r.receiveBatch()
+	if r.pipeline.timing.IsAnchored() {
+		waited = r.schedule.getSleepDuration(r.clockTracker.clock.Now(), r.pipeline.recentTimes)
+	}
+	r.socket.suppressWakeups(waited > 0)
+	if waited > 0 {
+		time.Sleep(waited)
+		err = r.receiveBatch()
 	} else {
 		waited, err = r.receiveNext()
 	}
@@ -143,26 +132,17 @@ func (r *receiver) waitForData() (waited time.Duration, err error) {
 	return r.now.Sub(start), err
 }
 
-// receiveBatch sleeps, then drains the socket through a pooled buffer that it does not keep.
-func (r *receiver) receiveBatch() (waited time.Duration, err error) {
-	if !r.batching {
-		r.socket.suppressWakeups()
-		r.batching = true
-	}
-	waited = batchInterval - (time.Since(batchEpoch)+r.batchPhase)%batchInterval
-	if r.batchSize >= largeBatchSize {
-		waited = largeBatchInterval
-	}
-	time.Sleep(waited)
-	r.socket.nonBlocking, r.batchSize = true, 0
-	for drained := false; !drained && err == nil && r.pipeline.handlerErr == nil && r.batchSize < maxBatchSize; {
+// receiveBatch drains the socket through a pooled buffer that it does not keep.
+func (r *receiver) receiveBatch() (err error) {
+	r.socket.nonBlocking, r.schedule.batchSize = true, 0
+	for drained := false; !drained && err == nil && r.pipeline.handlerErr == nil && r.schedule.batchSize < maxBatchSize; {
 		if drained, err = r.readSocket(batchReadSize); err == nil {
-			r.batchSize += len(r.unread)
+			r.schedule.batchSize += len(r.unread)
 			_, err = r.processMessages(true)
 		}
 	}
 	r.replaceBuffer(len(r.unread))
-	return waited, err
+	return err
 }
 
 // pollVideo reports without blocking whether a video packet is waiting. It keeps the session alive.
@@ -185,21 +165,11 @@ func (r *receiver) readSocket(readSize int) (drained bool, err error) {
 	if drained, err = r.fillBuffer(readSize); err != nil && errors.Is(err, os.ErrDeadlineExceeded) {
 		err = nil
 	}
-	r.readClocks()
-	return drained, err
-}
-
-// readClocks updates now and arrival, and passes a correction of the cluster clock on to the mapping.
-func (r *receiver) readClocks() {
-	now, arrival := time.Now(), r.clock.Now()
-	if step := arrival.Sub(r.arrival) - now.Sub(r.now); step.Abs() >= minClockStep {
-		if time.Since(now) >= minClockStep/4 { // The goroutine was preempted between the two readings.
-			r.readClocks()
-			return
-		}
-		r.pipeline.timing.AdjustClock(step)
+	var correction time.Duration
+	if r.now, r.arrival, correction = r.clockTracker.readClocks(); correction != 0 {
+		r.pipeline.timing.AdjustClock(correction)
 	}
-	r.now, r.arrival = now, arrival
+	return drained, err
 }
 
 // processMessages handles the complete messages in the buffer. Without consumeVideo it stops before the

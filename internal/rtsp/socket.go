@@ -26,7 +26,8 @@ type socket struct {
 	*net.TCPConn
 	raw syscall.RawConn
 	// nonBlocking makes Read return os.ErrDeadlineExceeded at once when there is no data.
-	nonBlocking bool
+	nonBlocking       bool
+	wakeupsSuppressed bool
 
 	// readOnce is bound once, with its argument and results in fields, so that Read does not allocate.
 	readOnce    func(descriptor uintptr)
@@ -70,14 +71,19 @@ func (s *socket) Read(destination []byte) (int, error) {
 	}
 }
 
-// suppressWakeups raises SO_RCVLOWAT. Only Linux still returns fewer bytes to a non-blocking read.
-// A failure costs CPU time only.
-func (s *socket) suppressWakeups() {
-	if runtime.GOOS == "linux" {
-		_ = s.raw.Control(func(descriptor uintptr) {
-			_ = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, batchLowWatermark)
-		})
+// suppressWakeups raises or restores SO_RCVLOWAT. Only Linux still returns fewer bytes to a non-blocking read.
+func (s *socket) suppressWakeups(suppressed bool) {
+	if suppressed == s.wakeupsSuppressed || runtime.GOOS != "linux" {
+		return
 	}
+	s.wakeupsSuppressed = suppressed
+	_ = s.raw.Control(func(descriptor uintptr) {
+		watermark := 1
+		if suppressed {
+			watermark = batchLowWatermark
+		}
+		_ = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, watermark)
+	})
 }
 
 // startTLS verifies the camera's certificate against fingerprint, or else against the system roots.

@@ -1,0 +1,73 @@
+package rtsp
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/faircam/faircam/internal/clock"
+)
+
+const (
+	// batchInterval is no multiple of a common frame interval, so some frames are always read just after
+	// they arrive, which keeps the least-delay estimate of mediaclock unbiased.
+	batchInterval = 97 * time.Millisecond
+	// Sessions wake in this many groups: few thread wakeups, and no single burst for the encoder slots.
+	batchPhaseCount = 8
+	// After a batch of this many bytes the next one follows sooner, so the socket buffer does not limit the rate.
+	largeBatchSize     = 384 << 10
+	largeBatchInterval = 5 * time.Millisecond
+
+	// A sampled frame is read at the first tick after its capture time plus sampleTransitTime. Sessions
+	// share the ticks, and so the thread wakeups.
+	sampleTransitTime  = 2 * time.Millisecond
+	sampleTickInterval = 4 * time.Millisecond
+)
+
+// readSchedule decides when a session reads its socket. Wakeups cost far more than bytes.
+type readSchedule struct {
+	batchReads                      bool
+	batchPhase                      time.Duration
+	batchSize                       int // bytes in the latest batch
+	samplingInterval, samplingPhase time.Duration
+}
+
+func newReadSchedule(options Options) readSchedule {
+	return readSchedule{
+		batchReads: options.BatchReads, batchPhase: batchInterval / batchPhaseCount * rand.N[time.Duration](batchPhaseCount),
+		samplingInterval: options.SamplingInterval, samplingPhase: options.SamplingPhase,
+	}
+}
+
+// getSleepDuration returns how long to leave the socket unread, or zero to read data as it arrives.
+// recentTimes are the capture times of the latest frames, newest first.
+func (s *readSchedule) getSleepDuration(now clock.Time, recentTimes [3]clock.Time) time.Duration {
+	switch {
+	case s.batchReads && s.batchSize >= largeBatchSize:
+		return largeBatchInterval
+	case s.batchReads:
+		return getTimeToNextMultiple(now.Add(s.batchPhase), batchInterval)
+	case s.samplingInterval == 0:
+		return 0
+	}
+	due := s.predictSampleTime(recentTimes).Add(sampleTransitTime)
+	if due <= now {
+		return 0
+	}
+	return min(due.Sub(now), s.samplingInterval+sampleTransitTime) + getTimeToNextMultiple(due, sampleTickInterval)
+}
+
+// predictSampleTime returns the capture time of the first frame of the next slot, or with an irregular
+// frame rate the start of that slot.
+func (s *readSchedule) predictSampleTime(recentTimes [3]clock.Time) clock.Time {
+	const tolerance = 200 * time.Microsecond
+	newest, interval := recentTimes[0], recentTimes[0].Sub(recentTimes[1])
+	untilSlot := getTimeToNextMultiple(newest.Add(s.samplingPhase), s.samplingInterval)
+	if interval <= 0 || (interval-recentTimes[1].Sub(recentTimes[2])).Abs() > tolerance {
+		return newest.Add(untilSlot)
+	}
+	return newest.Add((untilSlot - tolerance).Truncate(interval) + interval)
+}
+
+func getTimeToNextMultiple(instant clock.Time, period time.Duration) time.Duration {
+	return period - time.Duration(instant)%period
+}
