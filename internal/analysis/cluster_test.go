@@ -51,12 +51,12 @@ func (d *testDetector) Detect(_ context.Context, inputs []detection.Input) []det
 
 type testCluster struct {
 	eventlogtest.Control
-	t         *testing.T
+	t         testing.TB
 	detectors []*testDetector
 	query     *eventlog.Query
 }
 
-func newTestCluster(t *testing.T, detectorCount int) *testCluster {
+func newTestCluster(t testing.TB, detectorCount int) *testCluster {
 	c := &testCluster{t: t}
 	for index := range 2 {
 		store, err := eventlog.OpenStore(c.AddNode(t, fmt.Sprint("record-", index), cluster.RoleRecord), c, eventlog.StoreOptions{Directory: t.TempDir()})

@@ -16,6 +16,9 @@ type syntheticDetector struct {
 	work *workload.Runner
 }
 
+// NewSyntheticDetector returns the detector for simulated cameras.
+func NewSyntheticDetector(work *workload.Runner) detection.Detector { return syntheticDetector{work} }
+
 // Detect implements detection.Detector.
 func (d syntheticDetector) Detect(_ context.Context, inputs []detection.Input) []detection.Result {
 	results := make([]detection.Result, len(inputs))
