@@ -46,6 +46,15 @@ func TestEachIntrusionRaisesOneAlertWithSnapshot(t *testing.T) {
 	}
 }
 
+func TestMutedLaneDecodesWithoutSampling(t *testing.T) {
+	c := newTestCluster(t, 1)
+	lane := c.openLane(c.startDispatcher("capture-0"), "camera", decodingDetector)
+	lane.OfferMuted(media.Frame{Time: lane.captureTime, Data: []byte(intrusionPicture)})
+	lane.analyzeFrames(1, emptyPicture)
+	status := lane.GetStatus()
+	require.Equal(t, []uint64{2, 1, 1}, []uint64{status.FramesReceived, status.FramesNotSampled, status.FramesAnalyzed})
+}
+
 func TestDisarmedZoneAlertsWhenItIsArmedAgain(t *testing.T) {
 	c := newTestCluster(t, 1)
 	lane := c.openLane(c.startDispatcher("capture-0"), "camera", cluster.DetectorSynthetic)

@@ -38,6 +38,7 @@ type Lane struct {
 	dispatcher    *Dispatcher
 	decoder       atomic.Pointer[detection.Decoder] // nil for a method that takes compressed frames
 	receivedCount atomic.Uint64
+	muted         atomic.Bool
 	updateMutex   sync.Mutex // serializes Update and Close
 
 	// The dispatcher's mutex protects the rest.
@@ -69,6 +70,7 @@ type Lane struct {
 
 // Offer takes a substream frame. It never blocks and does not retain frame.Data.
 func (l *Lane) Offer(frame media.Frame) {
+	l.muted.Store(false)
 	l.receivedCount.Add(1)
 	if decoder := l.getDecoder(); decoder != nil {
 		decoder.Decode(frame)
@@ -76,6 +78,19 @@ func (l *Lane) Offer(frame media.Frame) {
 		laneSink{l}.Emit(frame.Time, frame.Data)
 	}
 }
+
+// OfferMuted is Offer for a standby. It keeps the decoder and its background model current, and
+// samples nothing until the next Offer.
+func (l *Lane) OfferMuted(frame media.Frame) {
+	if decoder := l.getDecoder(); decoder != nil {
+		l.muted.Store(true)
+		l.receivedCount.Add(1)
+		decoder.Decode(frame)
+	}
+}
+
+// GetSamplingPhase returns the lane's detection.DecoderOptions.SamplingPhase.
+func (l *Lane) GetSamplingPhase() time.Duration { return l.sampler.phase }
 
 // Update applies a changed camera.
 func (l *Lane) Update(camera cluster.Camera) {
@@ -152,6 +167,10 @@ func (l *Lane) stopAnalysis() {
 type laneSink struct{ lane *Lane }
 
 func (s laneSink) Emit(captureTime clock.Time, data []byte) {
+	if s.lane.muted.Load() {
+		s.Skip(detection.NotSampled, 1)
+		return
+	}
 	if len(data) > detection.MaxFrameSize {
 		s.Skip(skipTooLarge, 1)
 		return
