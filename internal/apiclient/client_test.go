@@ -4,7 +4,6 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -50,7 +49,7 @@ func TestPostThatMayHaveArrivedIsNotRepeated(t *testing.T) {
 
 func TestStreamResumesAfterTheLastCompleteEventOfASilentGateway(t *testing.T) {
 	client := startServers(t, func(writer http.ResponseWriter, request *http.Request) {
-		io.WriteString(writer, "id: 1\nevent: alert\ndata: first\n\nid: 2\nevent: alert\ndata: trunc")
+		fmt.Fprint(writer, "id: 1\nevent: alert\ndata: first\n\nid: 2\nevent: alert\ndata: trunc")
 		http.NewResponseController(writer).Flush()
 		<-request.Context().Done()
 	}, func(writer http.ResponseWriter, request *http.Request) {

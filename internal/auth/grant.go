@@ -67,7 +67,7 @@ func (g Grant) intersect(other Grant) (Grant, bool) {
 
 // Principal is an authenticated caller.
 type Principal struct {
-	// Name identifies the caller in the audit log: a user name, "token:NAME" or BootstrapName.
+	// Name identifies the caller in the audit log: a user name or "token:NAME".
 	Name string
 	// User is the caller's user name. It is empty for a token that belongs to no user.
 	User string

@@ -12,9 +12,10 @@ import (
 const (
 	documentVersion = 1
 
-	userKind           = "user"
-	tokenKind          = "token"
-	revokedSessionKind = "revoked_session"
+	userKind             = "user"
+	tokenKind            = "token"
+	revokedSessionKind   = "revoked_session"
+	revokedBootstrapKind = "revoked_bootstrap_token"
 )
 
 // Documents is the replicated store of users and tokens. Reads come from a local cache.
@@ -53,7 +54,8 @@ func NewService(options Options) (*Service, error) {
 	if len(options.ClusterSecret) < sha256.Size {
 		return nil, fmt.Errorf("cluster secret has %d bytes: at least %d are required", len(options.ClusterSecret), sha256.Size)
 	}
-	signingKey, err := hkdf.Key(sha256.New, options.ClusterSecret, nil, "faircam api signatures", sha256.Size)
+	// With the bootstrap token's hash as salt, replacing that token ends every session and link.
+	signingKey, err := hkdf.Key(sha256.New, options.ClusterSecret, options.BootstrapTokenHash, "faircam api signatures", sha256.Size)
 	if err != nil {
 		return nil, err
 	}

@@ -7,13 +7,14 @@ import (
 	"crypto/subtle"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 )
 
 const (
-	// BootstrapName is the Principal.Name of the admin token that was created with the cluster.
-	BootstrapName = "token:bootstrap"
+	// BootstrapTokenID is the ID and the name of the admin token that was created with the cluster.
+	BootstrapTokenID = "bootstrap"
 	// MaxTokenCount is the largest number of tokens.
 	MaxTokenCount = 10000
 
@@ -79,27 +80,47 @@ func (s *Service) bindToUser(token *Token) error {
 // GetToken returns the token with the given ID.
 func (s *Service) GetToken(id string) (Token, error) {
 	token, _, found := loadDocument[Token](s.documents, tokenKind, id)
+	if id == BootstrapTokenID {
+		token, found = s.getBootstrapToken()
+	}
 	if !found {
 		return Token{}, fmt.Errorf("token %q: %w", id, ErrNotFound)
 	}
 	return token, nil
 }
 
-// ListTokens returns every token except the bootstrap token, ordered by ID.
-func (s *Service) ListTokens() []Token { return listDocuments[Token](s.documents, tokenKind) }
+// getBootstrapToken returns false once the token is revoked. Its hash is in the node's credentials
+// and the revocation is stored under that hash, so replacing the hash restores access to a cluster.
+func (s *Service) getBootstrapToken() (Token, bool) {
+	_, revision := s.documents.Get(revokedBootstrapKind, hex.EncodeToString(s.bootstrapTokenHash))
+	return Token{ID: BootstrapTokenID, Name: BootstrapTokenID, Grant: Grant{Role: RoleAdmin}, Hash: s.bootstrapTokenHash}, revision == 0
+}
 
-// RevokeToken deletes a token, which also ends the sessions and links derived from it.
+// ListTokens returns every token, ordered by ID.
+func (s *Service) ListTokens() []Token {
+	tokens := listDocuments[Token](s.documents, tokenKind)
+	if token, found := s.getBootstrapToken(); found {
+		tokens = append(tokens, token)
+	}
+	slices.SortFunc(tokens, func(a, b Token) int { return strings.Compare(a.ID, b.ID) })
+	return tokens
+}
+
+// RevokeToken ends a token, and the sessions and links derived from it.
 func (s *Service) RevokeToken(ctx context.Context, id string) error {
+	if id == BootstrapTokenID {
+		return storeDocument(ctx, s.documents, revokedBootstrapKind, hex.EncodeToString(s.bootstrapTokenHash), s.now(), 0)
+	}
 	return s.documents.Delete(ctx, tokenKind, id)
 }
 
 // AuthenticateToken verifies the text of a bearer token.
 func (s *Service) AuthenticateToken(text string) (Principal, error) {
-	hash := sha256.Sum256([]byte(text))
-	if subtle.ConstantTimeCompare(hash[:], s.bootstrapTokenHash) == 1 {
-		return s.resolveSubject(subject{TokenID: s.getBootstrapTokenID()})
+	id := BootstrapTokenID
+	if rest, hasID := strings.CutPrefix(text, tokenTextPrefix); hasID {
+		id, _, _ = strings.Cut(rest, "_")
 	}
-	id, _, _ := strings.Cut(strings.TrimPrefix(text, tokenTextPrefix), "_")
+	hash := sha256.Sum256([]byte(text))
 	token, err := s.GetToken(id)
 	if err != nil || subtle.ConstantTimeCompare(hash[:], token.Hash) != 1 {
 		return Principal{}, errInvalidToken
@@ -107,16 +128,7 @@ func (s *Service) AuthenticateToken(text string) (Principal, error) {
 	return s.resolveSubject(subject{TokenID: id})
 }
 
-// getBootstrapTokenID depends on the token, so that replacing the token ends its sessions.
-func (s *Service) getBootstrapTokenID() string {
-	digest := sha256.Sum256(s.bootstrapTokenHash)
-	return "bootstrap-" + hex.EncodeToString(digest[:4])
-}
-
 func (s *Service) resolveToken(credential subject) (Principal, error) {
-	if credential.TokenID == s.getBootstrapTokenID() {
-		return Principal{Name: BootstrapName, Grant: Grant{Role: RoleAdmin}, subject: credential}, nil
-	}
 	token, err := s.GetToken(credential.TokenID)
 	if err != nil || !token.ExpiresAt.IsZero() && !s.now().Before(token.ExpiresAt) {
 		return Principal{}, errInvalidToken

@@ -189,3 +189,16 @@ func TestAuditLogRecordsChangesViewsAndRefusals(t *testing.T) {
 	require.Contains(t, entries[0].Detail, `site="east"`)
 	require.Contains(t, entries[3].Detail, start.String())
 }
+
+func TestAnotherAdminRevokesTheBootstrapToken(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	require.Equal(t, http.StatusConflict, f.send(getAdminToken(), http.MethodDelete, "/tokens/bootstrap", "").status)
+	admin := f.newClient(f.createToken("admin").Token)
+	require.NoError(t, admin.RevokeToken(t.Context(), "bootstrap"))
+	require.Equal(t, http.StatusUnauthorized, f.get("/status").status)
+	tokens, err := admin.ListTokens(t.Context())
+	require.NoError(t, err)
+	require.Len(t, tokens, 1)
+	require.Empty(t, tokens[0].Token)
+}

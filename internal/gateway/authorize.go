@@ -10,6 +10,7 @@ import (
 	"github.com/faircam/faircam/internal/auth"
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/eventlog"
 )
 
 const (
@@ -152,9 +153,18 @@ func (r *request) checkLinkScope(interval clock.Interval) error {
 func (s *server) findFilterCameras(call *request) ([]string, error) {
 	cameraIDs := call.getQueryList("camera")
 	for _, id := range cameraIDs {
-		if _, err := s.findCamera(call, id); err != nil {
+		if _, err := s.findCamera(call, id); err != nil && !s.isFormerCamera(call, id) {
 			return nil, err
 		}
 	}
 	return cameraIDs, nil
+}
+
+// isFormerCamera reports whether id has audit entries, which outlive a removed camera and its site.
+func (s *server) isFormerCamera(call *request, id string) bool {
+	if !call.principal.HasAllSites() {
+		return false
+	}
+	page, _ := s.events.List(call, eventlog.ListOptions{Type: cluster.EventAudit, Cameras: []string{id}, Limit: 1})
+	return len(page.Events) > 0
 }

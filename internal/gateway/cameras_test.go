@@ -39,7 +39,7 @@ func TestCameraRoundTripsWithoutItsPassword(t *testing.T) {
 	})
 	require.NotContains(t, fields, "password")
 
-	resent := f.send(getAdminToken(), http.MethodPut, "/cameras/gate.1", fetched.body)
+	resent := f.send(getAdminToken(), http.MethodPut, "/cameras/gate.1", "\ufeff"+fetched.body)
 	require.Equal(t, http.StatusOK, resent.status, resent.body)
 	results, err := f.client.ProbeCamera(t.Context(), "gate.1")
 	require.NoError(t, err)

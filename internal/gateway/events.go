@@ -46,7 +46,7 @@ func (s *server) streamEvents(call *request, input *streamEventsInput) error {
 	if cursor == "" {
 		location, cursor = "query.cursor", input.Cursor
 	}
-	return s.eventSlots.runInSlot(func() error {
+	return s.eventSlots.runInSlot(call, func() error {
 		subscription, err := s.feed.Subscribe(eventlog.Filter{Types: types, Cameras: call.getQueryList("camera")}, cursor)
 		if errors.Is(err, eventlog.ErrInvalidCursor) {
 			return newFieldProblem(location, cursor, "use the id line of the last event received, or omit it to start now")

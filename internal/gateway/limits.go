@@ -3,6 +3,7 @@ package gateway
 import (
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,38 +13,69 @@ import (
 
 const (
 	// videoNetworkShare of the gateway's bandwidth is for playback, so that alerts never queue behind it.
-	videoNetworkShare = 0.6
-	bandwidthBurst    = 8 << 20
+	videoNetworkShare      = 0.6
+	reservedSlotsPerClient = 8
+	bandwidthBurst         = 8 << 20
 	// principalRefreshInterval is how soon a stream ends after its credential is revoked.
 	principalRefreshInterval = 500 * time.Millisecond
 )
 
 // slotLimit bounds the concurrent streams of one kind. Past the limit it refuses instead of queueing.
+// The last quarter of the slots is for clients with few streams, so one client cannot take them all.
 type slotLimit struct {
 	kind  string
-	slots chan struct{}
+	limit int
+	gauge prometheus.Gauge
+
+	mutex        sync.Mutex
+	totalCount   int
+	clientCounts map[clientKey]int
+}
+
+type clientKey struct {
+	principal, address string
 }
 
 func newSlotLimit(registry prometheus.Registerer, kind string, limit int) *slotLimit {
-	l := &slotLimit{kind: kind, slots: make(chan struct{}, limit)}
-	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
+	return &slotLimit{kind: kind, limit: limit, clientCounts: map[clientKey]int{}, gauge: promauto.With(registry).NewGauge(prometheus.GaugeOpts{
 		Name: "faircam_gateway_streams", Help: "Responses that are being streamed.", ConstLabels: prometheus.Labels{"kind": kind},
-	}, func() float64 { return float64(len(l.slots)) })
-	return l
+	})}
 }
 
 // runInSlot calls serve while it holds a slot.
-func (l *slotLimit) runInSlot(serve func() error) error {
-	select {
-	case l.slots <- struct{}{}:
-		defer func() { <-l.slots }()
-		return serve()
-	default:
+func (l *slotLimit) runInSlot(call *request, serve func() error) error {
+	client := clientKey{call.principal.Name, call.getClientAddress()}
+	if !l.acquireSlot(client) {
 		problem := newProblem(http.StatusServiceUnavailable,
-			"this gateway serves %d %s streams, which is its limit: retry, use another gateway or raise --max-%[2]s-streams", cap(l.slots), l.kind)
+			"this gateway serves at most %d %s streams, and three quarters of them to one client: close some, use another gateway or raise --max-%[2]s-streams",
+			l.limit, l.kind)
 		problem.Resource = l.kind + "_streams"
 		return problem
 	}
+	defer l.releaseSlot(client)
+	return serve()
+}
+
+func (l *slotLimit) acquireSlot(client clientKey) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.totalCount >= l.limit || l.totalCount >= l.limit*3/4 && l.clientCounts[client] >= reservedSlotsPerClient {
+		return false
+	}
+	l.totalCount++
+	l.clientCounts[client]++
+	l.gauge.Inc()
+	return true
+}
+
+func (l *slotLimit) releaseSlot(client clientKey) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.totalCount--
+	if l.clientCounts[client]--; l.clientCounts[client] == 0 {
+		delete(l.clientCounts, client)
+	}
+	l.gauge.Dec()
 }
 
 // newBandwidthLimiter returns a limiter of bytes. A rate of zero is unlimited.
@@ -68,6 +100,9 @@ func (s *server) newVideoWriter(call *request) *videoWriter {
 }
 
 func (w *videoWriter) Write(data []byte) (int, error) {
+	if w.call.httpRequest.Method == http.MethodHead {
+		return 0, http.ErrBodyNotAllowed
+	}
 	writtenSize := 0
 	for chunk := range slices.Chunk(data, writeChunkSize) {
 		if err := w.waitForCredit(len(chunk)); err != nil {

@@ -112,6 +112,7 @@ func TestRemovedCameraKeepsItsVideoAndHolds(t *testing.T) {
 	require.Contains(t, f.get("/cameras?include_removed=true").body, `"state":"removed"`)
 	require.Equal(t, http.StatusOK, f.get("/cameras/a/video.mp4").status)
 
+	require.Equal(t, http.StatusOK, f.send(getAdminToken(), http.MethodHead, "/cameras/a/video.mp4", "").status)
 	hold, err := f.client.CreateHold(t.Context(), "a", api.HoldRequest{Start: admission.Std(), End: admission.Add(time.Minute).Std(), Reason: "case 7"})
 	require.NoError(t, err)
 	holds, err := f.client.ListHolds(t.Context(), "")

@@ -70,7 +70,7 @@ func (s *server) readSegment(call *request, input *readSegmentInput) error {
 	if err != nil {
 		return newProblem(http.StatusNotFound, "%.300s", err.Error())
 	}
-	return s.videoSlots.runInSlot(func() error {
+	return s.videoSlots.runInSlot(call, func() error {
 		ctx, cancel := context.WithTimeout(call, defaultRouteTimeout)
 		defer cancel()
 		stored, err := s.reader.ReadSegment(ctx, call.camera.ID, epoch, sequence)

@@ -138,11 +138,7 @@ func (s *server) ServeHTTP(output http.ResponseWriter, httpRequest *http.Request
 		writeProblem(writer, newProblem(http.StatusForbidden, "%v: call the API from the console's own origin or outside a browser", err))
 		return
 	}
-	if httpRequest.ContentLength != 0 {
-		// Every body is JSON, whatever type the client declares: curl -d declares a form.
-		httpRequest.Header.Set("Content-Type", "application/json")
-	}
-	s.mux.ServeHTTP(writer, httpRequest)
+	s.mux.ServeHTTP(writer, prepareBody(writer, httpRequest))
 }
 
 func (s *server) serveUnknownRoute(writer http.ResponseWriter, httpRequest *http.Request) {

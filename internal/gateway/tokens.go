@@ -75,6 +75,9 @@ func (s *server) revokeToken(call *request, input *revokeTokenInput) (*noContent
 	if err != nil {
 		return nil, fmt.Errorf("%w: use an ID from GET /tokens", err)
 	}
+	if token.ID == auth.BootstrapTokenID && call.principal.GetTokenID() == token.ID {
+		return nil, newProblem(http.StatusConflict, "the bootstrap token cannot revoke itself: create another admin, and revoke it as that admin")
+	}
 	call.auditDetail = describeToken(token)
 	return nil, s.auth.RevokeToken(call, token.ID)
 }

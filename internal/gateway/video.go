@@ -38,7 +38,9 @@ func (s *server) parseVideoInterval(call *request, query RangeQuery) (clock.Inte
 	}
 	interval.Start = max(interval.Start, call.camera.AdmittedAt)
 	interval.End = max(min(interval.End, s.env.Clock.Now()), interval.Start)
-	call.auditDetail = describeInterval(interval)
+	if call.auditDetail = describeInterval(interval); interval.Start == interval.End {
+		return interval, nil
+	}
 	return interval, call.checkLinkScope(interval)
 }
 
@@ -57,7 +59,10 @@ func (s *server) writeVideo(call *request, input *VideoQuery) error {
 
 // streamVideo calls write within the limits of a video stream, and explains an interval without video.
 func (s *server) streamVideo(call *request, interval clock.Interval, write func(*videoWriter) error) error {
-	err := s.videoSlots.runInSlot(func() error { return write(s.newVideoWriter(call)) })
+	err := s.videoSlots.runInSlot(call, func() error { return write(s.newVideoWriter(call)) })
+	if errors.Is(err, http.ErrBodyNotAllowed) {
+		return nil // HEAD stops at the first byte
+	}
 	if errors.Is(err, playback.ErrNoFrames) {
 		return newProblem(http.StatusNotFound, "camera %q has no video from %s: see GET /cameras/%[1]s/gaps for the cause, and choose another start and end",
 			call.camera.ID, describeInterval(interval))
