@@ -172,6 +172,10 @@ func (c *testCluster) FetchCamera(_ context.Context, id string) (cluster.Camera,
 	return cluster.Camera{}, controlplane.ErrNotFound
 }
 
+func (c *testCluster) FetchCameras(_ context.Context, ids []string) ([]cluster.Camera, error) {
+	return slices.DeleteFunc(c.ListCameras(), func(camera cluster.Camera) bool { return !slices.Contains(ids, camera.ID) }), nil
+}
+
 func (c *testCluster) CommitSeal(_ context.Context, id string, epoch uint32, seal cluster.Seal) (stored cluster.Seal, _ error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -155,9 +155,5 @@ func (r *Reader) fetchWatermark(ctx context.Context, camera string, epoch cluste
 		}
 		return optionalAnswerTimeout
 	})
-	watermark, hasExactEnd := protocol.MergeWatermarks(watermark, tails)
-	if hasExactEnd {
-		r.mergeEpochState(key, epochState{watermark: watermark})
-	}
-	return watermark, false
+	return r.mergeEpochState(key, epochState{watermark: protocol.MergeWatermarks(watermark, tails)}).watermark, false
 }

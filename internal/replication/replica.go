@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -15,7 +16,10 @@ import (
 	"github.com/faircam/faircam/internal/rpc"
 )
 
-const retryDelay = 100 * time.Millisecond
+const (
+	retryDelay         = 100 * time.Millisecond
+	fetchedCameraLimit = 500 // per call
+)
 
 // Replica serves a record node's store to writers and readers.
 type Replica struct {
@@ -39,7 +43,7 @@ func NewReplica(env *node.Env, control Control, store Store) *Replica {
 // Run relearns the fences from control and returns when ctx ends.
 func (r *Replica) Run(ctx context.Context) {
 	logLimit := rate.Sometimes{Interval: 10 * time.Second}
-	for err := r.control.SyncView(ctx); err != nil; err = r.control.SyncView(ctx) {
+	for err := r.learnFences(ctx); err != nil; err = r.learnFences(ctx) {
 		if waitForRetry(ctx) != nil {
 			return
 		}
@@ -47,9 +51,31 @@ func (r *Replica) Run(ctx context.Context) {
 			r.env.Logger.Warn("cannot relearn fences from control; accepting only epochs that other record nodes accept", "error", err)
 		})
 	}
-	r.core.LearnFences(r.control.ListCameras())
 	close(r.ready)
 	<-ctx.Done()
+}
+
+func (r *Replica) learnFences(ctx context.Context) error {
+	if err := r.control.SyncView(ctx); err != nil {
+		return err
+	}
+	// The view omits the epochs whose nodeset lacks this node, such as an open epoch's successor.
+	cameras := r.control.ListCameras()
+	var openIDs []string
+	for _, camera := range cameras {
+		if slices.ContainsFunc(camera.Epochs, func(epoch cluster.Epoch) bool { return epoch.Seal == nil }) {
+			openIDs = append(openIDs, camera.ID)
+		}
+	}
+	for ids := range slices.Chunk(openIDs, fetchedCameraLimit) {
+		fetched, err := r.control.FetchCameras(ctx, ids)
+		if err != nil {
+			return err
+		}
+		cameras = append(cameras, fetched...)
+	}
+	r.core.LearnFences(cameras)
+	return nil
 }
 
 // Ready is closed once the replica has relearned its fences from control.

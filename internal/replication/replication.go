@@ -46,6 +46,7 @@ type Control interface {
 	ListCameras() []cluster.Camera
 	SyncView(ctx context.Context) error
 	FetchCamera(ctx context.Context, id string) (cluster.Camera, error)
+	FetchCameras(ctx context.Context, ids []string) ([]cluster.Camera, error)
 	OpenEpoch(ctx context.Context, camera string) (cluster.Camera, cluster.Epoch, error)
 	OpenImportEpoch(ctx context.Context, camera string) (cluster.Camera, cluster.Epoch, error)
 	CommitSeal(ctx context.Context, camera string, epoch uint32, seal cluster.Seal) (cluster.Seal, error)

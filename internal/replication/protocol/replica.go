@@ -86,7 +86,7 @@ func (r *Replica) LearnFences(cameras []cluster.Camera) {
 			if epoch.Import {
 				continue
 			}
-			state.newestAtStart = epoch.Number
+			state.newestAtStart = max(state.newestAtStart, epoch.Number)
 			if epoch.Seal != nil {
 				state.fencedThrough = max(state.fencedThrough, epoch.Number)
 			}

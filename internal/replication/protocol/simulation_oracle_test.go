@@ -77,8 +77,7 @@ func (p *process) readRandomEpoch() {
 		for _, node := range epoch.Nodeset {
 			p.Call(node, request, func(response protocol.Response) {
 				if tails = append(tails, response); len(tails) == len(epoch.Nodeset)-1 {
-					bound, _ := protocol.MergeWatermarks(protocol.Watermark{}, tails)
-					p.checkListing(camera.ID, epoch, bound)
+					p.checkListing(camera.ID, epoch, protocol.MergeWatermarks(protocol.Watermark{}, tails))
 				}
 			})
 		}

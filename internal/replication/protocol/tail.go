@@ -36,28 +36,49 @@ func listNodes(tails []tail) []string {
 	return nodes
 }
 
-// MergeWatermarks returns the longest prefix that answers to KindGetTail prove to be acknowledged.
-// If no answer knows its End, the Start of the next listed segment stands in, and isExact is false.
-func MergeWatermarks(known Watermark, responses []Response) (merged Watermark, isExact bool) {
-	merged = known
+// MergeWatermarks returns the longest prefix that answers to KindGetTail prove to be acknowledged
+// and whose End they know.
+func MergeWatermarks(known Watermark, responses []Response) Watermark {
+	acknowledged := findHighestWatermark(responses)
 	for _, response := range responses {
-		merged = merged.Merge(response.Watermark)
-	}
-	nextStart := clock.MaxTime
-	for _, response := range responses {
+		if response.Watermark.End != 0 {
+			known = known.Merge(response.Watermark)
+		}
 		for _, header := range response.Headers {
-			if header.Sequence == merged.Sequence {
-				merged = merged.extendTo(header)
-			} else if header.Sequence > merged.Sequence {
-				nextStart = min(nextStart, header.Start)
+			if header.Sequence <= acknowledged {
+				known = known.Merge(Watermark{}.extendTo(header))
 			}
 		}
 	}
-	isExact = merged.Sequence == 0 || merged.End != 0
-	if !isExact && nextStart != clock.MaxTime {
-		merged.End = nextStart
+	return known
+}
+
+func findHighestWatermark(responses []Response) (sequence uint64) {
+	for _, response := range responses {
+		sequence = max(sequence, response.Watermark.Sequence)
 	}
-	return merged, isExact
+	return sequence
+}
+
+// findAcknowledgedPrefix is MergeWatermarks for a seal, which must also include segments whose copies
+// have all expired or been lost. The Start of the next listed segment then stands in for the End.
+func findAcknowledgedPrefix(known Watermark, tails []tail, haveAllAnswered bool) Watermark {
+	responses := make([]Response, len(tails))
+	for index, t := range tails {
+		responses[index] = t.Response
+	}
+	prefix, acknowledged := MergeWatermarks(known, responses), findHighestWatermark(responses)
+	if prefix.Sequence >= acknowledged || !haveAllAnswered {
+		return prefix
+	}
+	for _, response := range responses {
+		for _, header := range response.Headers {
+			if header.Sequence > acknowledged && (prefix.Sequence < acknowledged || header.Start < prefix.End) {
+				prefix.Sequence, prefix.End = acknowledged, header.Start
+			}
+		}
+	}
+	return prefix
 }
 
 type sealDecision struct {
@@ -74,11 +95,7 @@ func decideSeal(epoch cluster.Epoch, tails []tail, haveAllAnswered bool, now clo
 	if epoch.Seal != nil {
 		known, endLimit = GetSealWatermark(*epoch.Seal), epoch.Seal.ExtendableUntil
 	}
-	responses := make([]Response, len(tails))
-	for index, t := range tails {
-		responses[index] = t.Response
-	}
-	watermark, _ := MergeWatermarks(known, responses)
+	watermark := findAcknowledgedPrefix(known, tails, haveAllAnswered)
 	if watermark.End > endLimit {
 		watermark = known // the next epoch already holds that time; only a clock fault leads here
 	}
