@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
-	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,16 +49,6 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	if err := config.validate(); err != nil {
 		return err
 	}
-	for _, directory := range slices.Compact(slices.Sorted(slices.Values(config.Disk))) {
-		if filepath.Clean(directory) == filepath.Clean(env.Config.DataDir) {
-			continue // The environment holds this lock.
-		}
-		lock, err := node.LockDirectory(directory)
-		if err != nil {
-			return fmt.Errorf("--disk %s: %w", directory, err)
-		}
-		defer lock.Close()
-	}
 	r := &role{env: env, config: config, holds: map[string][]clock.Interval{}}
 	if err := r.openStore(); err != nil {
 		return err
@@ -79,18 +69,29 @@ func (r *role) openStore() (err error) {
 		r.faulty = vfs.NewFaulty(fileSystem)
 		fileSystem = r.faulty
 	}
-	start := time.Now()
+	start, directories := time.Now(), r.config.getDirectories(r.env.Config.DataDir)
 	r.store, err = volume.Open(volume.Options{
-		Directories: r.config.getDirectories(r.env.Config.DataDir), QuotaBytes: int64(r.config.DiskQuota),
+		Directories: directories, QuotaBytes: int64(r.config.DiskQuota),
 		CommitInterval: r.config.CommitInterval, ScrubPeriod: r.config.ScrubPeriod, DiskFailureTimeout: r.config.RepairDelay,
-		Scheduler: r.env.Config.Scheduler, FS: fileSystem, Now: r.env.Clock.Now, Logger: r.env.Logger,
+		Scheduler: r.env.Config.Scheduler, FS: fileSystem, Now: r.env.Clock.Now, Logger: r.env.Logger, LockDirectory: lockDisk,
 	})
 	if err != nil {
-		return err
+		return fmt.Errorf("--disk %s: %w", strings.Join(directories, ","), err)
 	}
-	r.env.Logger.Info("opened the volume store", "duration", time.Since(start))
+	r.env.Logger.Info("opened the volume store", "duration", time.Since(start).String())
 	r.registerFaults()
 	return r.env.Metrics.Register(collector{r})
+}
+
+func lockDisk(directory string) (io.Closer, error) {
+	lock, err := node.LockDirectory(directory)
+	if err == nil {
+		return lock, nil
+	}
+	if holder := node.FindLockHolder(directory); holder != 0 {
+		return nil, fmt.Errorf("it is in use by process %d: stop that process or choose another directory", holder)
+	}
+	return nil, getRootCause(err) // The full message names --data-dir.
 }
 
 func (r *role) serve(ctx context.Context, control *controlplane.Client) error {

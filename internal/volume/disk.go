@@ -1,6 +1,8 @@
 package volume
 
 import (
+	"errors"
+	"io"
 	"slices"
 	"sync"
 	"time"
@@ -42,6 +44,7 @@ type disk struct {
 	// Only the indexer uses these fields once the disk has started.
 	catalogSize       int64
 	catalogFrameCount int
+	directoryLock     io.Closer
 	closeError        error
 
 	// Store.mutex guards the remaining fields.
@@ -87,7 +90,7 @@ func (d *disk) start(space vfs.Space) {
 			tasks.Go(task)
 		}
 		tasks.Wait()
-		d.closeError = d.indexVolumes()
+		d.closeError = errors.Join(d.indexVolumes(), d.directoryLock.Close())
 	})
 }
 

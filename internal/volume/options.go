@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"path/filepath"
 	"time"
@@ -45,16 +46,21 @@ type Options struct {
 	// DiskFailureTimeout is how long a disk may fail or hang before its segments stop counting as
 	// copies in GetInventory. Zero means one minute.
 	DiskFailureTimeout time.Duration
-	Scheduler          fairqueue.Policy
-	FS                 vfs.FS
-	Now                func() clock.Time
-	Logger             *slog.Logger
+	// LockDirectory, if set, runs before a directory is read. Its error makes that disk unusable.
+	LockDirectory func(directory string) (io.Closer, error)
+	Scheduler     fairqueue.Policy
+	FS            vfs.FS
+	Now           func() clock.Time
+	Logger        *slog.Logger
 }
 
 func (o *Options) applyDefaults() {
 	o.CommitInterval = cmp.Or(o.CommitInterval, DefaultCommitInterval)
 	o.DiskFailureTimeout = cmp.Or(o.DiskFailureTimeout, time.Minute)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	if o.LockDirectory == nil {
+		o.LockDirectory = func(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+	}
 	if o.FS == nil {
 		o.FS = vfs.OS{}
 	}

@@ -22,9 +22,13 @@ const (
 // A disk that fails, or has not finished when ctx ends, counts as zero.
 func (s *Store) MeasureBandwidth(ctx context.Context) (total float64) {
 	results := make(chan float64, len(s.disks))
-	for _, d := range s.disks {
+	for index, status := range s.GetStatus() {
+		if status.Failure != nil {
+			results <- 0
+			continue
+		}
 		s.goroutines.Go(func() {
-			bytesPerSecond, _ := d.writeProbe("bandwidth.probe", bandwidthProbeSize, bandwidthProbeCount)
+			bytesPerSecond, _ := s.disks[index].writeProbe("bandwidth.probe", bandwidthProbeSize, bandwidthProbeCount)
 			results <- bytesPerSecond
 		})
 	}

@@ -42,6 +42,9 @@ type recoveredDisk struct {
 func (d *disk) readDisk() (result recoveredDisk) {
 	result.disk = d
 	if result.err = d.fs.MakeDirectory(d.directory); result.err == nil {
+		d.directoryLock, result.err = d.store.options.LockDirectory(d.directory)
+	}
+	if result.err == nil {
 		result.space, result.err = d.fs.GetSpace(d.directory)
 	}
 	if result.err == nil {
@@ -52,6 +55,9 @@ func (d *disk) readDisk() (result recoveredDisk) {
 	}
 	if result.err != nil {
 		result.err = fmt.Errorf("open disk directory %q: %w", d.directory, result.err)
+		if d.directoryLock != nil {
+			_ = d.directoryLock.Close() // The first error is the one to report.
+		}
 	}
 	return result
 }
