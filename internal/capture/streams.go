@@ -86,7 +86,9 @@ func (p *pipeline) runSubstream(ctx context.Context, source streamSource) {
 	lane := p.lane.Load()
 	defer lane.Close()
 	defer p.lane.Store(nil)
-	client := rtsp.NewClient(p.buildClientOptions(source))
+	options := p.buildClientOptions(source)
+	options.SamplingInterval, options.SamplingPhase = 200*time.Millisecond, lane.GetSamplingPhase()
+	client := rtsp.NewClient(options)
 	defer client.Close()
 	repeatAttempts(ctx, func() {
 		session, err := client.Dial(ctx)
@@ -95,6 +97,8 @@ func (p *pipeline) runSubstream(ctx context.Context, source streamSource) {
 				p.substreamError.Store(nil)
 				if p.isResponsible() || p.isOwnerFailing.Load() {
 					lane.Offer(frame)
+				} else {
+					lane.OfferMuted(frame)
 				}
 				return nil
 			})
