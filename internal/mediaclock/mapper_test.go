@@ -186,6 +186,26 @@ func TestBFramesGetEvenDecodeTimes(t *testing.T) {
 	}
 }
 
+func TestStepAmongBFramesKeepsPresentationTimes(t *testing.T) {
+	indexes := []int{0}
+	for index := 0; index < 120; index += 4 {
+		indexes = append(indexes, index+4, index+2, index+1, index+3)
+	}
+	for stepIndex := 80; stepIndex < 88; stepIndex++ {
+		session := new(Mapper).StartSession(start)
+		for decodeIndex, index := range indexes {
+			sample := buildSample(index)
+			sample.ReorderDepth, sample.Keyframe, sample.Arrival = 2, index == 0, buildSample(decodeIndex+3).Arrival
+			if decodeIndex >= stepIndex {
+				sample.Timestamp += uint32(stepIndex/84*2-1) * 900_000
+			}
+			position, _ := session.ObserveFrame(sample)
+			session.ForceAnchor()
+			require.Equal(t, time.Duration(index)*interval, position.presentation, "step at %d", stepIndex)
+		}
+	}
+}
+
 func TestClusterClockCorrectionMovesCaptureTimes(t *testing.T) {
 	session := new(Mapper).StartSession(start)
 	session.ObserveFrame(buildSample(0))

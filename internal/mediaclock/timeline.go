@@ -31,6 +31,7 @@ type timeline struct {
 	newestTicks     int64
 	lastArrival     clock.Time
 	advances        advanceHistory
+	recentAdvances  [16]int32 // in ticks, including the negative ones of reordered frames
 	order           decodeOrder
 	history         *[historySize]uint64
 }
@@ -71,9 +72,8 @@ func (t *timeline) locateFrame(sample Sample, mediaTimeLimit time.Duration) Posi
 		position.steppedBack = t.getAdvanceTicks(sample.Timestamp) < min(advanceTicks, 0)
 	}
 	position.presentation = convertToDuration(t.newestTicks + advanceTicks)
-	if advanceTicks >= 0 {
-		t.newestTimestamp, t.newestTicks = sample.Timestamp, t.newestTicks+advanceTicks
-	}
+	t.newestTimestamp, t.newestTicks = sample.Timestamp-uint32(min(advanceTicks, 0)), t.newestTicks+max(advanceTicks, 0)
+	t.recentAdvances[t.frameCount%len(t.recentAdvances)] = int32(advanceTicks)
 	if advanceTicks > 0 {
 		t.advances.addAdvance(convertToDuration(advanceTicks))
 	}
@@ -103,10 +103,28 @@ func (t *timeline) classifyAdvance(sample Sample, mediaTimeLimit time.Duration) 
 	if silence := min(sample.Arrival.Sub(t.lastArrival), elapsed); silence > minRestartSilence+usual {
 		return convertToTicks(silence), true
 	}
-	if sample.ReorderDepth > 0 && !sample.Keyframe {
-		return convertToTicks(max(usual, t.order.getInterval())), false
+	if sample.ReorderDepth > 0 && !sample.Keyframe && t.frameCount > len(t.recentAdvances) {
+		return t.predictAdvanceTicks(), false
 	}
 	return convertToTicks(t.order.getInterval()), false
+}
+
+// predictAdvanceTicks continues the pattern of reordered frames: it repeats what followed the longest
+// earlier match of the latest advances.
+func (t *timeline) predictAdvanceTicks() int64 {
+	const size = len(t.recentAdvances)
+	getAdvance := func(age int) int32 { return t.recentAdvances[(t.frameCount-age)%size] }
+	bestPeriod, bestLength := 1, 0
+	for period := 1; period <= maxReorderRun; period++ {
+		length := 0
+		for length+period < size && convertToDuration(int64(getAdvance(length+1)-getAdvance(length+1+period))).Abs() < t.order.getInterval()/2 {
+			length++
+		}
+		if length > bestLength {
+			bestPeriod, bestLength = period, length
+		}
+	}
+	return int64(getAdvance(bestPeriod))
 }
 
 // advanceHistory remembers the latest increases of the presentation time.

@@ -38,6 +38,9 @@ func detectObjects(input detection.Input) ([]detection.Detection, error) {
 			continue
 		}
 		box := computeBoundingBox(cells)
+		if len(input.Zones) == 0 && isTextOverlay(box) {
+			continue
+		}
 		confidence := float64(len(cells)) / float64(len(cells)+minCellCount)
 		for _, zone := range detection.FindOverlappingZones(input.Zones, box) {
 			if len(input.Zones) == 0 || isInsideZone(cells, input.Zones[zone]) {
@@ -47,6 +50,13 @@ func detectObjects(input detection.Input) ([]detection.Detection, error) {
 	}
 	slices.SortStableFunc(detections, func(a, b detection.Detection) int { return cmp.Compare(b.Confidence, a.Confidence) })
 	return detections, nil
+}
+
+// isTextOverlay reports whether box is one line of text at the top or bottom, such as the camera's clock.
+func isTextOverlay(box [4]float64) bool {
+	const maxLineHeight, margin = 0.07, 0.12
+	top, height := box[1], box[3]
+	return height <= maxLineHeight && (top+height <= margin || top >= 1-margin)
 }
 
 // isInsideZone requires several cells wholly inside, so that an object that touches the border is outside.

@@ -72,6 +72,12 @@ func TestMinObjectArea(t *testing.T) {
 	require.Len(t, detectScenes(t, detection.Input{Options: cluster.DetectionOptions{MinObjectArea: 0.0005}}, scene{}, small)[1], 1)
 }
 
+func TestOnScreenClockCountsOnlyInsideExplicitZone(t *testing.T) {
+	digits := scene{object: image.Rect(500, 336, 620, 352)}
+	require.Empty(t, detectScenes(t, detection.Input{}, scene{}, digits)[1])
+	require.Len(t, detectScenes(t, detection.Input{Zones: []cluster.Zone{lowerRightTriangle}}, scene{}, digits)[1], 1)
+}
+
 func TestNoiseAndLightingHideNoObjectAndAreNone(t *testing.T) {
 	for name, changed := range map[string]scene{
 		"noise": {noiseAmplitude: 45}, "brighter": {offset: 60}, "darker": {offset: -50}, "dimmed": {gainChange: -0.55, noiseAmplitude: 10},

@@ -1,6 +1,7 @@
 package rtsp
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/faircam/faircam/internal/bitstream"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/playback"
 	"github.com/faircam/faircam/internal/simulator"
 )
 
@@ -75,11 +77,23 @@ var clockCases = map[string]cameraCase{
 	"step_backward":     {fault: fault{Kind: simulator.FaultClockStep, Offset: -time.Hour}},
 	"step_rtp_and_back": {fault: fault{Kind: simulator.FaultClockStep, Offset: -3 * time.Second, Clock: simulator.ClockRTP, Duration: 2 * time.Second}},
 	"step_wall":         {fault: fault{Kind: simulator.FaultClockStep, Offset: -30 * time.Second, Clock: simulator.ClockWall}},
-	"step_b_frames":     {stream: stream{BFrames: true}, fault: fault{Kind: simulator.FaultClockStep, Duration: 2 * time.Second}},
+	"step_b_frames":     {stream: stream{BFrames: true}, fault: fault{Kind: simulator.FaultClockStep, Duration: 2 * time.Second}, check: expectDecodableExport},
 	"reboot":            {fault: fault{Kind: simulator.FaultReboot}, expectedCauses: disconnected},
 	"resend":            {fault: fault{Kind: simulator.FaultResend, Offset: time.Second, Period: 2 * time.Second, Duration: 5 * time.Second}},
 	"resend_unseen":     {fault: fault{Kind: simulator.FaultResend, Offset: 5 * time.Second}},
 	"opening_backlog":   {stream: stream{GOP: 20 * time.Second}, behavior: behavior{SessionStart: simulator.StartAtLastKeyframe, NoSenderReports: true, BufferDuration: time.Minute}},
+}
+
+func expectDecodableExport(t *testing.T, result recording) {
+	var output bytes.Buffer
+	writer := playback.NewMP4Writer(&output)
+	for _, frame := range result.frames {
+		require.NoError(t, writer.WriteFrame(frame))
+	}
+	require.NoError(t, writer.Close())
+	_, times := mediatest.DecodeBytes(t, output.Bytes())
+	require.Len(t, times, len(result.frames))
+	require.IsIncreasing(t, times)
 }
 
 func expectHeights(heights ...int) func(*testing.T, recording) {
@@ -89,6 +103,7 @@ func expectHeights(heights ...int) func(*testing.T, recording) {
 			actual = append(actual, bitstream.ParseFormat(media.H264, frame.Parameters.SPS).Height)
 		}
 		require.Equal(t, heights, slices.Compact(actual))
+		expectDecodableExport(t, result)
 	}
 }
 
@@ -102,9 +117,9 @@ var handshakeCases = map[string]cameraCase{
 
 var codecCases = map[string]cameraCase{
 	"resolution":  {stream: stream{Height: 90}, fault: fault{Kind: simulator.FaultResolution}, check: expectHeights(90, 180)},
-	"b_frames":    {stream: stream{BFrames: true}},
+	"b_frames":    {stream: stream{BFrames: true}, check: expectDecodableExport},
 	"long_gop":    {stream: stream{GOP: 15 * time.Second}, behavior: behavior{SessionStart: simulator.StartAtNextKeyframe}},
-	"many_slices": {stream: stream{Height: 180, SliceCount: 200, BitrateMbps: 1}, behavior: behavior{AggregateNALUnits: true}},
+	"many_slices": {stream: stream{Height: 180, SliceCount: 200, BitrateMbps: 1}, behavior: behavior{AggregateNALUnits: true}, check: expectDecodableExport},
 	"1_fps":       {stream: stream{FPS: 1}, check: func(t *testing.T, result recording) { require.Empty(t, result.failures) }},
 }
 
@@ -116,7 +131,7 @@ var packetizationCases = map[string]cameraCase{
 	"marker_every_packet": {behavior: behavior{MarkerBits: simulator.MarkerBitsEveryPacket}},
 	"malformed":           {fault: fault{Kind: simulator.FaultMalformed, Duration: 4 * time.Second}, expectedCauses: corrupt},
 	"endless_frame":       {fault: fault{Kind: simulator.FaultEndlessFrame, Duration: 3 * time.Second}, expectedCauses: corrupt},
-	"packet_loss":         {fault: fault{Kind: simulator.FaultPacketLoss, Factor: 0.2, Duration: 4 * time.Second}, expectedCauses: slices.Concat(corrupt, stalled)},
+	"packet_loss":         {fault: fault{Kind: simulator.FaultPacketLoss, Factor: 0.2, Duration: 4 * time.Second}, expectedCauses: slices.Concat(corrupt, stalled), check: expectDecodableExport},
 }
 
 var credentialCases = map[string]cameraCase{
