@@ -124,7 +124,7 @@ func (d *Dispatcher) refreshPools() {
 	}
 	for _, pool := range d.pools {
 		pool.updateLinks(nodes)
-		pool.updateShare(share, demandFPS[pool])
+		pool.updateShare(share, demandFPS[pool], now)
 		pool.dispatchFrames(now)
 	}
 }

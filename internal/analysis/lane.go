@@ -234,12 +234,10 @@ func (l *Lane) scheduleMailbox(now time.Time) {
 		return
 	}
 	l.queued = l.queued || l.pool.scheduler.TryPush(l.camera.ID, l, 1)
-	if l.isFloorDue(now) {
+	if now.Sub(l.dispatchedAt) >= floorDueAfter {
 		l.pool.scheduler.Expedite(l.camera.ID)
 	}
 }
-
-func (l *Lane) isFloorDue(now time.Time) bool { return now.Sub(l.dispatchedAt) >= floorDueAfter }
 
 func (l *Lane) finishRequest() {
 	l.pool.scheduler.Done(l.inFlight.ticket, l.inFlight.ticket.Cost)

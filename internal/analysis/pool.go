@@ -15,6 +15,11 @@ const (
 	timeoutFactor   = 3
 	minFrameTimeout = 80 * time.Millisecond
 	maxFrameTimeout = 1500 * time.Millisecond
+	// minOverloadTimeout applies under overload, when queues are longer and suspending a working
+	// detector would waste capacity.
+	minOverloadTimeout = 250 * time.Millisecond
+	// saturationHoldTime is how long overload is assumed after a detector last reported saturation.
+	saturationHoldTime = time.Second
 	// connectionTimeout is the age of an unanswered request at which its connection is replaced.
 	connectionTimeout = 5 * time.Second
 	// errorAvoidance is how long a lane prefers other links after one returned an error.
@@ -23,13 +28,14 @@ const (
 
 // pool schedules the lanes of one detection method onto its links. The dispatcher's mutex protects it.
 type pool struct {
-	dispatcher *Dispatcher
-	detector   cluster.Detector
-	scheduler  *fairqueue.Scheduler[*Lane]
-	laneCounts map[string]int // by camera, which can have two lanes while one is closing
-	links      []*link
-	share      float64 // the sampling share in force; zero when there is no limit
-	demandFPS  float64 // per usable link
+	dispatcher  *Dispatcher
+	detector    cluster.Detector
+	scheduler   *fairqueue.Scheduler[*Lane]
+	laneCounts  map[string]int // by camera, which can have two lanes while one is closing
+	links       []*link
+	share       float64 // the sampling share in force; zero under overload when control has sent none
+	saturatedAt time.Time
+	demandFPS   float64 // per usable link
 	// lastHeader and lastFrame are those of the last request, which probes repeat.
 	lastHeader detection.RequestHeader
 	lastFrame  analysisFrame
@@ -75,18 +81,20 @@ func (p *pool) updateLinks(nodes []cluster.Node) {
 
 // updateShare applies control's share only while a detector is saturated. A share that is stale or
 // too low therefore never idles detectors, and recovery does not wait for control.
-func (p *pool) updateShare(share, demandFPS float64) {
+func (p *pool) updateShare(share, demandFPS float64, now time.Time) {
 	usableCount := 0
-	p.share = 0
 	for _, link := range p.links {
 		if link.isUsable() {
 			usableCount++
 			if link.credit.Saturated {
-				p.share = share
+				p.saturatedAt = now
 			}
 		}
 	}
-	p.demandFPS = demandFPS / float64(max(usableCount, 1))
+	p.share, p.demandFPS = cluster.MaxSamplingFPS, demandFPS/float64(max(usableCount, 1))
+	if now.Sub(p.saturatedAt) < saturationHoldTime {
+		p.share = share
+	}
 }
 
 // dispatchFrames sends due mailboxes while any link has credit.
@@ -119,7 +127,7 @@ func (p *pool) takeMailbox(ticket fairqueue.Ticket[*Lane], now time.Time) *reque
 	lane := ticket.Item
 	p.dispatcher.lastRequestID++
 	p.lastHeader = detection.RequestHeader{
-		ID: p.dispatcher.lastRequestID, Camera: lane.camera.ID, Urgent: lane.isFloorDue(now), DemandFPS: p.demandFPS,
+		ID: p.dispatcher.lastRequestID, Camera: lane.camera.ID, DemandFPS: p.demandFPS,
 		Zones: lane.camera.Spec.Zones, Options: lane.camera.Spec.Detection,
 	}
 	p.lastFrame.data.Release()
@@ -170,7 +178,11 @@ func (p *pool) computeFrameTimeout() (time.Duration, int) {
 		return maxFrameTimeout, 0
 	}
 	slices.Sort(latencies)
-	return min(max(timeoutFactor*latencies[(len(latencies)-1)/2], minFrameTimeout), maxFrameTimeout), len(latencies)
+	timeout := max(timeoutFactor*latencies[(len(latencies)-1)/2], minFrameTimeout)
+	if p.share < cluster.MaxSamplingFPS {
+		timeout = max(timeout, minOverloadTimeout)
+	}
+	return min(timeout, maxFrameTimeout), len(latencies)
 }
 
 // checkTimeouts suspends each link that holds a frame past the timeout and resends its frames. The

@@ -49,9 +49,6 @@ func (c *client) readRequests(conn *rpc.FrameConn) error {
 		if err := c.stage.queue.Push(c.ctx, header.Camera, job{header.ID, input, payload, c}, 1); err != nil {
 			return err
 		}
-		if header.Urgent {
-			c.stage.queue.Expedite(header.Camera)
-		}
 	}
 }
 

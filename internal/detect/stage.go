@@ -123,7 +123,9 @@ func (s *stage) runBatch(ctx context.Context, batch []fairqueue.Ticket[job]) {
 		return // the connections are closing, and the results may be cancellation errors
 	}
 	for index, ticket := range batch {
-		s.queue.Done(ticket, ticket.Cost)
+		// Refunding the cost makes DRR share concurrent frames only. Capture nodes set the rates, and
+		// a lasting charge would hold a camera's next frame behind new flows until it times out.
+		s.queue.Done(ticket, 0)
 		ticket.Item.payload.Release()
 		ticket.Item.client.results <- makeFrameResult(ticket.Item.id, results[index])
 	}

@@ -26,8 +26,6 @@ const (
 type RequestHeader struct {
 	ID     uint64 `cbor:"1,keyasint"`
 	Camera string `cbor:"2,keyasint"`
-	// Urgent marks a camera that is due its minimum sampling rate.
-	Urgent bool `cbor:"3,keyasint,omitempty"`
 	// DemandFPS is the rate that the sender's cameras are due from this connection.
 	DemandFPS float64                  `cbor:"4,keyasint,omitempty"`
 	Zones     []cluster.Zone           `cbor:"5,keyasint,omitempty"`
