@@ -84,9 +84,6 @@ func (m *member) applyStatus(status Status) {
 	default:
 		m.failedAt = m.writer.sender.runtime.GetUptime()
 		m.backoff = min(max(2*m.backoff, retryInterval), maxFailureBackoff)
-		if status == StatusUnknownFences {
-			m.proveUnfenced()
-		}
 	}
 }
 
@@ -99,20 +96,24 @@ func (w *Writer) announceEpoch() {
 			continue
 		}
 		m.isAnnouncing = true
-		m.sendAnnouncement(func(bool) {
+		m.sendAnnouncement(func(status Status) {
 			m.isAnnouncing, m.nextAnnouncement = false, w.sender.runtime.GetUptime()+m.backoff
+			if status == StatusUnknownFences {
+				m.proveUnfenced()
+			}
 		})
 	}
 }
 
-func (m *member) sendAnnouncement(done func(isAccepted bool)) {
+func (m *member) sendAnnouncement(done func(Status)) {
 	generation := m.link.generation
 	m.writer.sender.runtime.Call(m.link.node, m.buildRequest(KindAnnounce), func(response Response) {
-		isValid := m.link.acceptResponse(generation, response) && m.isCurrent()
-		if isValid {
-			m.applyStatus(response.Status)
+		if !m.link.acceptResponse(generation, response) || !m.isCurrent() {
+			done(StatusUnavailable)
+			return
 		}
-		done(isValid && response.Status == StatusOK)
+		m.applyStatus(response.Status)
+		done(response.Status)
 	})
 }
 
@@ -131,10 +132,10 @@ func (m *member) proveUnfenced() {
 		}
 		m.isProving = true
 		pendingCount++
-		other.sendAnnouncement(func(isAccepted bool) {
+		other.sendAnnouncement(func(status Status) {
 			pendingCount--
 			m.isProving = pendingCount > 0
-			if isAccepted {
+			if status == StatusOK {
 				if missingCount--; missingCount == 0 {
 					m.unfencedGeneration, m.nextAnnouncement = generation, 0
 				}

@@ -110,7 +110,7 @@ func decideSeal(epoch cluster.Epoch, tails []tail, haveAllAnswered bool, now clo
 		}
 		decision.seal = watermark.toSeal()
 		if !isUnacknowledged && !haveAllAnswered {
-			decision.seal.ExtendableUntil = max(watermark.End, boundLostCopies(epoch, tails, now), 1)
+			decision.seal.ExtendableUntil = max(watermark.End, computeEndLimit(epoch, tails, now), 1)
 		}
 		return decision
 	}
@@ -128,14 +128,19 @@ func locateSegment(tails []tail, sequence uint64) (header segment.Header, isFoun
 	return header, isFound, absentCount
 }
 
-// boundLostCopies returns a time after which no copy was written that a member may have lost.
-func boundLostCopies(epoch cluster.Epoch, tails []tail, now clock.Time) (bound clock.Time) {
+// computeEndLimit returns a time that no acknowledged segment ends after. Each has had a copy on
+// one of the members, which lists it or a later one, or has lost it before it restarted.
+func computeEndLimit(epoch cluster.Epoch, tails []tail, now clock.Time) (bound clock.Time) {
 	if len(tails) < len(epoch.Nodeset)-1 {
 		return now // a member has been removed
 	}
 	for _, t := range tails {
 		if !t.Reconciled {
 			bound = max(bound, t.startedAt)
+		}
+		bound = max(bound, t.Watermark.End)
+		for _, header := range t.Headers {
+			bound = max(bound, header.End)
 		}
 	}
 	return bound

@@ -111,6 +111,17 @@ func TestRollingRestartWithoutControl(t *testing.T) {
 	}
 }
 
+func TestReplicasWithoutFencesAreRetriedAtBoundedRate(t *testing.T) {
+	s := startRecording(3, 1)
+	healthyEventCount := s.eventCount
+	s.stopControl(forever)
+	for _, record := range s.records {
+		record.crashFor(0)
+	}
+	s.runFor(3 * time.Second)
+	require.Less(t, s.eventCount-healthyEventCount, 4*healthyEventCount)
+}
+
 func TestDrainedReplicaCostsNoLag(t *testing.T) {
 	s := startRecording(3, 20)
 	s.runFor(20 * time.Millisecond) // lets the pending writes finish, because Drain would wait for them
