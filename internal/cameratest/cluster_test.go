@@ -84,7 +84,9 @@ func exportRecording(t testing.TB, client *apiclient.Client, id string, duration
 	require.NoError(t, err)
 	require.NotEmpty(t, segments)
 	start, end := segments[0].Start, segments[0].Start.Add(duration-frameInterval/2)
-	waitForCamera(t, client, id, func(camera api.Camera) bool { return camera.AcknowledgedUntil != nil && camera.AcknowledgedUntil.After(end) })
+	waitForCamera(t, client, id, func(camera api.Camera) bool {
+		return camera.AcknowledgedUntil != nil && camera.AcknowledgedUntil.After(end)
+	})
 	gaps, err := client.ListGaps(t.Context(), id, start, end)
 	require.NoError(t, err)
 	require.Empty(t, gaps)

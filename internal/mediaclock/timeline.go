@@ -31,7 +31,7 @@ type timeline struct {
 	newestTicks     int64
 	lastArrival     clock.Time
 	advances        advanceHistory
-	recentAdvances  [16]int32 // in ticks, including the negative ones of reordered frames
+	pattern         reorderPattern
 	order           decodeOrder
 	history         *[historySize]uint64
 }
@@ -73,7 +73,10 @@ func (t *timeline) locateFrame(sample Sample, mediaTimeLimit time.Duration) Posi
 	}
 	position.presentation = convertToDuration(t.newestTicks + advanceTicks)
 	t.newestTimestamp, t.newestTicks = sample.Timestamp-uint32(min(advanceTicks, 0)), t.newestTicks+max(advanceTicks, 0)
-	t.recentAdvances[t.frameCount%len(t.recentAdvances)] = int32(advanceTicks)
+	// The keyframe of a closed GOP interrupts the pattern, which continues after it.
+	if !sample.Keyframe || convertToDuration(advanceTicks) > t.order.getInterval()*3/2 {
+		t.pattern.addAdvance(advanceTicks)
+	}
 	if advanceTicks > 0 {
 		t.advances.addAdvance(convertToDuration(advanceTicks))
 	}
@@ -103,28 +106,10 @@ func (t *timeline) classifyAdvance(sample Sample, mediaTimeLimit time.Duration) 
 	if silence := min(sample.Arrival.Sub(t.lastArrival), elapsed); silence > minRestartSilence+usual {
 		return convertToTicks(silence), true
 	}
-	if sample.ReorderDepth > 0 && !sample.Keyframe && t.frameCount > len(t.recentAdvances) {
-		return t.predictAdvanceTicks(), false
+	if sample.ReorderDepth > 0 && !sample.Keyframe && t.pattern.count >= patternSize {
+		return t.pattern.predictAdvance(t.order.getInterval() / 2), false
 	}
 	return convertToTicks(t.order.getInterval()), false
-}
-
-// predictAdvanceTicks continues the pattern of reordered frames: it repeats what followed the longest
-// earlier match of the latest advances.
-func (t *timeline) predictAdvanceTicks() int64 {
-	const size = len(t.recentAdvances)
-	getAdvance := func(age int) int32 { return t.recentAdvances[(t.frameCount-age)%size] }
-	bestPeriod, bestLength := 1, 0
-	for period := 1; period <= maxReorderRun; period++ {
-		length := 0
-		for length+period < size && convertToDuration(int64(getAdvance(length+1)-getAdvance(length+1+period))).Abs() < t.order.getInterval()/2 {
-			length++
-		}
-		if length > bestLength {
-			bestPeriod, bestLength = period, length
-		}
-	}
-	return int64(getAdvance(bestPeriod))
 }
 
 // advanceHistory remembers the latest increases of the presentation time.
@@ -167,47 +152,4 @@ func (h *advanceHistory) isJump(advance time.Duration, keyframe bool) bool {
 	default:
 		return advance > usual*7/4+maxTimestampJitter
 	}
-}
-
-// decodeOrder derives decode times, which RTP does not carry: they are the sorted presentation times,
-// delayed by the reorder depth.
-type decodeOrder struct {
-	// pending holds the sorted presentation times that are not yet used as a decode time.
-	pending      [maxReorderDepth + 1]time.Duration
-	pendingCount int
-	lastDecode   time.Duration
-	interval     time.Duration
-	started      bool
-}
-
-func (o *decodeOrder) getInterval() time.Duration {
-	if o.interval < time.Millisecond {
-		return defaultDecodeInterval
-	}
-	return o.interval
-}
-
-func (o *decodeOrder) assignDecodeTime(position Position) time.Duration {
-	if position.LossBefore {
-		o.pendingCount = 0
-	}
-	pending := append(o.pending[:o.pendingCount], position.presentation)
-	slices.Sort(pending)
-	o.pendingCount++
-	var decode time.Duration
-	if surplus := len(pending) - min(position.sample.ReorderDepth, maxReorderDepth); surplus > 0 {
-		decode = pending[surplus-1]
-		o.pendingCount = copy(pending, pending[surplus:])
-		if o.started && !position.LossBefore {
-			o.interval = decode - o.lastDecode
-		}
-	} else {
-		missingCount := time.Duration(1 - surplus)
-		decode = o.pending[0] - missingCount*o.getInterval()
-		if o.started {
-			decode = max(decode, o.lastDecode+(o.pending[0]-o.lastDecode)/(missingCount+1))
-		}
-	}
-	o.lastDecode, o.started = decode, true
-	return decode
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/faircam/faircam/internal/bitstream"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/mediatest"
 	"github.com/faircam/faircam/internal/playback"
 	"github.com/faircam/faircam/internal/simulator"
 )

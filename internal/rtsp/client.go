@@ -45,7 +45,7 @@ type Options struct {
 // its sessions must not be called concurrently.
 //
 // When the watchdog ends a Run, the client keeps that connection suspended while the caller redials. If
-// it has video before a new connection does, the next Run continues it with the very next frame, so a
+// it has video before a new connection delivers a frame, Run continues it with the very next frame, so a
 // backlog is recorded with its true capture times.
 type Client struct {
 	options     Options
@@ -142,11 +142,12 @@ func (c *Client) runReceiver(ctx context.Context, active *receiver, handler Fram
 		err = active.startRequest(base.Play, time.Now())
 	}
 	if err == nil {
-		err = active.awaitVideo(ctx, c.pollSuspended)
-	}
-	if err == nil {
-		c.closeSuspended()
-		err = active.receiveFrames(ctx, handler)
+		err = active.receiveFrames(ctx, handler, func() error {
+			if active.pipeline.deliveredCount > 0 {
+				c.closeSuspended()
+			}
+			return c.pollSuspended()
+		})
 	}
 	c.hasFrames = c.hasFrames || active.pipeline.deliveredCount > 0
 	if errors.Is(err, errSilent) && c.suspended == nil {

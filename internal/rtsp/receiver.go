@@ -52,30 +52,16 @@ func newReceiver(negotiated *negotiation, options Options, mapper *mediaclock.Ma
 	return r
 }
 
-// awaitVideo returns nil once a video packet is waiting. It calls checkAbort after every read, and stops
-// at its error.
-func (r *receiver) awaitVideo(ctx context.Context, checkAbort func() error) error {
-	found, err := r.processMessages(false)
-	for !found && err == nil {
-		var waited time.Duration
-		if waited, err = r.waitForData(); err == nil {
-			found, err = r.processMessages(false)
-		}
-		if err = cmp.Or(ctx.Err(), checkAbort(), err); err == nil && !found {
-			err = r.superviseSession(waited)
-		}
-	}
-	return err
-}
-
-// receiveFrames delivers frames until an error.
-func (r *receiver) receiveFrames(ctx context.Context, handler FrameHandler) error {
+// receiveFrames delivers frames until an error. It calls checkAbort between reads, and after an error
+// from it delivers nothing more.
+func (r *receiver) receiveFrames(ctx context.Context, handler FrameHandler, checkAbort func() error) error {
 	r.pipeline.handler, r.watchdog = handler, watchdog{}
 	_, err := r.processMessages(true)
 	for err == nil && r.pipeline.handlerErr == nil {
 		if err = ctx.Err(); err == nil {
 			err = r.receiveOnce()
 		}
+		r.pipeline.handlerErr = cmp.Or(r.pipeline.handlerErr, checkAbort())
 	}
 	r.depacketizer.flushMarked()
 	r.pipeline.deliverHeldFrames()

@@ -1,0 +1,82 @@
+package mediaclock
+
+import (
+	"slices"
+	"time"
+)
+
+const patternSize = 16
+
+// decodeOrder derives decode times, which RTP does not carry: they are the sorted presentation times,
+// delayed by the reorder depth.
+type decodeOrder struct {
+	// pending holds the sorted presentation times that are not yet used as a decode time.
+	pending      [maxReorderDepth + 1]time.Duration
+	pendingCount int
+	lastDecode   time.Duration
+	interval     time.Duration
+	started      bool
+}
+
+func (o *decodeOrder) getInterval() time.Duration {
+	if o.interval < time.Millisecond {
+		return defaultDecodeInterval
+	}
+	return o.interval
+}
+
+func (o *decodeOrder) assignDecodeTime(position Position) time.Duration {
+	if position.LossBefore {
+		o.pendingCount = 0
+	}
+	pending := append(o.pending[:o.pendingCount], position.presentation)
+	slices.Sort(pending)
+	o.pendingCount++
+	var decode time.Duration
+	if surplus := len(pending) - min(position.sample.ReorderDepth, maxReorderDepth); surplus > 0 {
+		decode = pending[surplus-1]
+		o.pendingCount = copy(pending, pending[surplus:])
+		if o.started && !position.LossBefore {
+			o.interval = decode - o.lastDecode
+		}
+	} else {
+		missingCount := time.Duration(1 - surplus)
+		decode = o.pending[0] - missingCount*o.getInterval()
+		if o.started {
+			decode = max(decode, o.lastDecode+(o.pending[0]-o.lastDecode)/(missingCount+1))
+		}
+	}
+	o.lastDecode, o.started = decode, true
+	return decode
+}
+
+// reorderPattern holds the latest advances in ticks, including the negative ones of B-frames. It locates a
+// frame whose own timestamp is lost to a clock step.
+type reorderPattern struct {
+	advances [patternSize]int32
+	count    int
+}
+
+func (p *reorderPattern) addAdvance(ticks int64) {
+	p.advances[p.count%patternSize] = int32(ticks)
+	p.count++
+}
+
+func (p *reorderPattern) getAdvance(age int) int64 {
+	return int64(p.advances[(p.count-age)%patternSize])
+}
+
+// predictAdvance repeats what followed the longest earlier match of the latest advances.
+func (p *reorderPattern) predictAdvance(tolerance time.Duration) int64 {
+	bestPeriod, bestLength := 1, 0
+	for period := 1; period <= maxReorderRun; period++ {
+		length := 0
+		for length+period < patternSize && convertToDuration(p.getAdvance(length+1)-p.getAdvance(length+1+period)).Abs() < tolerance {
+			length++
+		}
+		if length > bestLength {
+			bestPeriod, bestLength = period, length
+		}
+	}
+	return p.getAdvance(bestPeriod)
+}
