@@ -33,3 +33,12 @@ joins sessions that differ by up to 1.5 s either way with no gap and no duplicat
 Wrong guess: that the last segment is enough. The property test duplicated 18 frames when the
 successor's clock was ahead and its first segment lay wholly before that segment. The tail now spans
 the largest tolerated offset.
+
+Second wrong guess: that the last NAL unit identifies a frame and that the smallest offset is always
+the true one. In `failover.yaml` about half of all takeovers lost exactly 2 s without a gap entry. A
+static scene's slices repeat every two GOPs, and when the sessions did not overlap at all, the repeat
+at 1.999 s was the only match. The signature now covers every NAL unit except parameter sets and
+delimiters, the first match is kept, and an offset above 200 ms needs a keyframe in the match, as
+the starting design said. Lowering the tolerated offset to 400 ms was the other option; it would
+duplicate frames of cameras that open a session with a backlog. What remains ambiguous is a source
+whose keyframes are also byte-identical.

@@ -17,26 +17,6 @@ const (
 	maxUnmatchedOverlap = 200 * time.Millisecond
 )
 
-// frameSignature identifies a frame across sessions.
-type frameSignature struct {
-	time     clock.Time
-	size     int
-	checksum uint32
-}
-
-func computeSignatures(frames []media.Frame) []frameSignature {
-	signatures := make([]frameSignature, len(frames))
-	for index, frame := range frames {
-		// A session may add parameter sets before its first frame, so only the last NAL unit counts.
-		var last []byte
-		for last = range media.NALUnits(frame.Data) {
-			continue
-		}
-		signatures[index] = frameSignature{frame.Time, len(last), segment.ComputeChecksum(last)}
-	}
-	return signatures
-}
-
 // computeTailInterval returns the part of the log that holds every recorded frame which a session
 // could time as new.
 func computeTailInterval(logEnd clock.Time) clock.Interval {
@@ -88,7 +68,7 @@ func (s *splicer) findContinuation(frames []media.Frame) ([]media.Frame, clock.T
 		last := s.tail[len(s.tail)-1]
 		tolerance = s.logEnd.Sub(last.time) / 2
 		earliest = s.logEnd.Add(-maxUnmatchedOverlap)
-		if offset, found := findSessionOffset(s.tail, computeSignatures(frames)); found {
+		if offset, found := findSessionOffset(s.tail, computeSignatures(frames)); found && s.lastRecorded == 0 {
 			s.lastRecorded = last.time.Add(offset)
 		}
 	}
@@ -111,25 +91,4 @@ func (s *splicer) findContinuation(frames []media.Frame) ([]media.Frame, clock.T
 		return frames[index:], max(next.Time, s.logEnd)
 	}
 	return frames[index:], s.logEnd
-}
-
-// findSessionOffset returns how much later the session times a frame than the log does. The two
-// sequences must agree wherever they overlap. A static scene can repeat its frames in every GOP, so
-// the smallest offset wins.
-func findSessionOffset(tail, session []frameSignature) (best time.Duration, found bool) {
-	best = maxSessionOffset
-	for shift := 1 - len(session); shift < len(tail); shift++ {
-		recorded, received := tail[max(shift, 0):], session[max(-shift, 0):]
-		count := min(len(recorded), len(received))
-		if count == 0 {
-			continue
-		}
-		offset := received[count-1].time.Sub(recorded[count-1].time)
-		if offset.Abs() < best.Abs() && slices.EqualFunc(recorded[:count], received[:count], func(a, b frameSignature) bool {
-			return a.size == b.size && a.checksum == b.checksum
-		}) {
-			best, found = offset, true
-		}
-	}
-	return best, found
 }

@@ -110,3 +110,19 @@ func TestUnknownTailResumesAtTheNextKeyframe(t *testing.T) {
 	require.Equal(t, append(listRange(0, 60), listRange(75, 100)...), indexes)
 	require.Equal(t, 1, gapCount)
 }
+
+func TestRepeatedFramesOfAStaticSceneDoNotHideAGap(t *testing.T) {
+	computeStaticSignatures := func(first, end int) []frameSignature {
+		var frames []media.Frame
+		for index := first; index < end; index++ {
+			frame := newTestFrame(index, 0)
+			if !frame.Keyframe {
+				frame.Data = newTestFrame(index%testGOPLength, 0).Data
+			}
+			frames = append(frames, frame)
+		}
+		return computeSignatures(frames)
+	}
+	_, found := findSessionOffset(computeStaticSignatures(0, 40), computeStaticSignatures(55, 70))
+	require.False(t, found)
+}

@@ -1,0 +1,68 @@
+package capture
+
+import (
+	"hash/maphash"
+	"slices"
+	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
+
+	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/media"
+)
+
+var signatureSeed = maphash.MakeSeed()
+
+// frameSignature identifies a frame across sessions.
+type frameSignature struct {
+	time       clock.Time
+	hash       uint64
+	isKeyframe bool
+}
+
+func computeSignatures(frames []media.Frame) []frameSignature {
+	signatures := make([]frameSignature, len(frames))
+	var hash maphash.Hash
+	for index, frame := range frames {
+		hash.SetSeed(signatureSeed)
+		for nalUnit := range media.NALUnits(frame.Data) {
+			if !isSessionSpecific(frame.Parameters.Codec, nalUnit) {
+				_, _ = hash.Write(nalUnit) // never fails
+			}
+		}
+		signatures[index] = frameSignature{frame.Time, hash.Sum64(), frame.Keyframe}
+	}
+	return signatures
+}
+
+// isSessionSpecific is true for parameter sets and delimiters, which a camera may add to the first
+// frame of a session.
+func isSessionSpecific(codec media.Codec, nalUnit []byte) bool {
+	if codec == media.H265 {
+		unitType := h265.NALUType(nalUnit[0] >> 1 & 0x3f)
+		return unitType >= h265.NALUType_VPS_NUT && unitType <= h265.NALUType_AUD_NUT
+	}
+	unitType := h264.NALUType(nalUnit[0] & 0x1f)
+	return unitType >= h264.NALUTypeSPS && unitType <= h264.NALUTypeAccessUnitDelimiter
+}
+
+// findSessionOffset returns how much later the session times a frame than the log does. The two
+// sequences must agree wherever they overlap. A static scene repeats its predicted frames in every
+// GOP, so the smallest offset wins, and a large one counts only when the match includes a keyframe.
+func findSessionOffset(tail, session []frameSignature) (best time.Duration, found bool) {
+	best = maxSessionOffset
+	for shift := 1 - len(session); shift < len(tail); shift++ {
+		recorded, received := tail[max(shift, 0):], session[max(-shift, 0):]
+		count := min(len(recorded), len(received))
+		if count == 0 || !slices.EqualFunc(recorded[:count], received[:count], func(a, b frameSignature) bool { return a.hash == b.hash }) {
+			continue
+		}
+		offset := received[count-1].time.Sub(recorded[count-1].time)
+		hasKeyframe := slices.ContainsFunc(received[:count], func(s frameSignature) bool { return s.isKeyframe })
+		if offset.Abs() < best.Abs() && (hasKeyframe || offset.Abs() <= maxUnmatchedOverlap) {
+			best, found = offset, true
+		}
+	}
+	return best, found
+}
