@@ -58,7 +58,9 @@ func (r *Repairer) sendCopies(ctx context.Context, j job) error {
 }
 
 func (r *Repairer) sendSegment(ctx context.Context, conn *rpc.FrameConn, j job, sequence uint64) error {
-	item, err := r.store.ReadForRepair(ctx, j.Camera, j.Epoch, sequence)
+	readContext, cancel := context.WithTimeout(ctx, frameTimeout)
+	defer cancel()
+	item, err := r.store.ReadForRepair(readContext, j.Camera, j.Epoch, sequence)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -226,5 +227,34 @@ func TestDeletionStopsWhenItFreesNoSpace(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		require.Greater(t, len(f.verifySegments("a")), 80)
+	})
+}
+
+func TestReadsOfAHungDiskEndWithTheirContext(t *testing.T) {
+	runWithStore(t, Options{}, func(t *testing.T, f *fixture) {
+		f.appendRange(1, 1, 1000, "a")
+		f.faulty.SetFaults(vfs.Faults{Hang: true})
+		for range 2 * gateSlotCount {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			_, err := f.Read(ctx, "a", testEpoch, 1)
+			cancel()
+			require.ErrorIs(t, err, context.DeadlineExceeded)
+		}
+		require.Zero(t, f.GetStatus()[0].Corruptions)
+		f.faulty.SetFaults(vfs.Faults{})
+		f.requireRuns("a", makeRun(1, 1))
+	})
+}
+
+func TestUnreadableVolumeIsKeptAndDoesNotPreventStartup(t *testing.T) {
+	runWithStore(t, Options{QuotaBytes: 2 << 20}, func(t *testing.T, f *fixture) {
+		f.recordRange(1, 20, 1000, "a")
+		memory := f.memory.Crash(nil)
+		unreadablePath, faulty := f.listFiles(volumeSuffix)[1], vfs.NewFaulty(memory)
+		faulty.SetFaults(vfs.Faults{ReadError: true, PathPrefix: unreadablePath})
+		restarted := openFixture(t, memory, Options{FS: faulty})
+		restarted.requireRuns("a", makeRun(1, 16))
+		require.NoError(t, restarted.Close())
+		f.openOn(memory).requireRuns("a", makeRun(1, 20))
 	})
 }

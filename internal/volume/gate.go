@@ -61,6 +61,28 @@ func newGate(policy fairqueue.Policy, isLiveBehind func() bool) *gate {
 	return g
 }
 
+// runGated runs an operation of size bytes in a slot of the gate. It returns when ctx ends even if
+// the disk is hung; the operation then keeps its slot, which bounds the blocked threads.
+func runGated[T any](ctx context.Context, g *gate, class ioClass, camera string, size int64, operation func() (T, error)) (T, error) {
+	var result, zero T
+	release, err := g.acquire(ctx, class, camera, size)
+	if err != nil {
+		return zero, err
+	}
+	finished := make(chan struct{})
+	go func() {
+		result, err = operation()
+		release()
+		close(finished)
+	}()
+	select {
+	case <-finished:
+		return result, err
+	case <-ctx.Done():
+		return zero, ctx.Err()
+	}
+}
+
 // acquire waits for a slot for an operation of size bytes. The caller calls release once afterwards.
 func (g *gate) acquire(ctx context.Context, class ioClass, camera string, size int64) (release func(), err error) {
 	self := &waiter{granted: make(chan struct{})}

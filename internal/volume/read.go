@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,17 +69,17 @@ func (s *Store) findAndRead(ctx context.Context, key streamKey, sequence uint64,
 func (s *Store) readSegment(ctx context.Context, located locatedSegment, class ioClass) (segment.Segment, error) {
 	e, stored := located.loaded.extent, located.entry
 	d := e.volume.disk
-	release, err := d.gate.acquire(ctx, class, stored.header.Camera, int64(stored.size))
-	if err != nil {
-		return segment.Segment{}, err
+	body, err := runGated(ctx, d.gate, class, stored.header.Camera, int64(stored.size), func() (*bufferpool.Buffer, error) {
+		file, err := d.fs.Open(e.volume.getPath(volumeSuffix), vfs.Direct)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		return readBody(file, stored)
+	})
+	if err != nil && (ctx.Err() != nil || errors.Is(err, ErrQueueFull)) {
+		return segment.Segment{}, err // These say nothing about the stored bytes.
 	}
-	var body *bufferpool.Buffer
-	file, err := d.fs.Open(e.volume.getPath(volumeSuffix), vfs.Direct)
-	if err == nil {
-		body, err = readBody(file, stored)
-		_ = file.Close() // Nothing was written.
-	}
-	release()
 	if errors.Is(err, fs.ErrNotExist) && d.handleMissingVolume(e.volume) {
 		return segment.Segment{}, errStaleExtent
 	}
@@ -130,16 +131,11 @@ func (s *Store) loadExtent(ctx context.Context, e *extent, class ioClass) (loade
 		return loadedExtent{e, entries}, nil
 	}
 	d := e.volume.disk
-	release, err := d.gate.acquire(ctx, class, e.stream.camera, int64(snapshot.block.size))
-	if err != nil {
-		return loadedExtent{}, err
-	}
-	entries, err := readEntryBlock(snapshot)
-	release()
+	entries, err := runGated(ctx, d.gate, class, e.stream.camera, int64(snapshot.block.size), snapshot.readEntryBlock)
 	if errors.Is(err, errInvalidMetadata) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
-		if err = d.rebuildIndex(e); err == nil {
-			err = errStaleExtent
-		}
+		_, err = runGated(ctx, d.gate, classRepair, e.stream.camera, 0, func() (struct{}, error) {
+			return struct{}{}, cmp.Or(d.rebuildIndex(e), errStaleExtent)
+		})
 	}
 	if err != nil {
 		return loadedExtent{}, err
@@ -148,7 +144,8 @@ func (s *Store) loadExtent(ctx context.Context, e *extent, class ioClass) (loade
 	return loadedExtent{e, entries}, nil
 }
 
-func readEntryBlock(e extent) ([]entry, error) {
+// readEntryBlock is called on a copy of the extent, without Store.mutex.
+func (e *extent) readEntryBlock() ([]entry, error) {
 	file, err := e.volume.disk.fs.Open(e.volume.getPath(indexSuffix), 0)
 	if err != nil {
 		return nil, err

@@ -83,8 +83,11 @@ func (d *disk) readVolumes() ([]recoveredVolume, error) {
 		case match[2] == volumeSuffix:
 			id, _ := strconv.ParseUint(match[1], 16, 64) // The pattern admits only valid numbers.
 			recovered, err := d.readVolume(id, hasFile(match[1]+indexSuffix), summaries[id])
-			if err != nil {
+			if errors.Is(err, errUnsupportedVersion) {
 				return nil, fmt.Errorf("recover %s: %w", name, err)
+			} else if err != nil {
+				d.reportCorruption("volume is unreadable and is ignored until the next start; delete it if this recurs", "name", name, "error", err)
+				continue
 			}
 			volumes = append(volumes, recovered)
 		}

@@ -31,8 +31,8 @@ type DiskStatus struct {
 	UsedBytes int64
 	// LimitBytes is the quota, or what the file system has room for if that is less.
 	LimitBytes int64
-	// CapacityBytes is how much video the disk is certain to keep: its limit without the headroom and
-	// without the one volume that retention deletes at a time.
+	// CapacityBytes is how much video the disk is certain to keep: its limit without the headroom,
+	// the preallocated space and the one volume that retention deletes at a time.
 	CapacityBytes int64
 	// HeldBytes is the size of the volumes that remain only because of holds.
 	HeldBytes   int64
@@ -62,9 +62,10 @@ func (s *Store) GetStatus() []DiskStatus {
 }
 
 func (d *disk) getStatus(now time.Time) DiskStatus {
+	volumeSize := d.getFullVolumeSize()
 	status := DiskStatus{
 		Counters: d.counters, Directory: d.directory, UsedBytes: d.usedBytes, LimitBytes: d.spaceLimit,
-		CapacityBytes: max(d.spaceLimit-(headroomVolumes+1)*d.getFullVolumeSize(), 0),
+		CapacityBytes: max(d.spaceLimit-(headroomVolumes+1)*volumeSize-min(volumeSize, preallocationStep), 0),
 		QueuedBytes:   d.liveWriter.queuedBytes + d.repairWriter.queuedBytes,
 		VolumeCount:   len(d.volumes), CommitLatency: d.liveWriter.getRecentCommitTime(now), Failure: d.lastError,
 	}
