@@ -22,8 +22,11 @@ import (
 	"github.com/faircam/faircam/internal/placement"
 )
 
-// tickInterval is the period of failure detection and of the leadership check.
-const tickInterval = 100 * time.Millisecond
+const (
+	// tickInterval is the period of failure detection.
+	tickInterval           = 100 * time.Millisecond
+	leadershipPollInterval = 200 * time.Millisecond
+)
 
 // Config holds the flags of the control role.
 type Config struct {
@@ -99,9 +102,6 @@ func (s *server) serveMember(ctx context.Context, member *consensus.Member) erro
 	group.Go(func() error { return member.Watch(ctx, replica.applyChanges) })
 	group.Go(func() error { return s.followElections(ctx, replica) })
 	group.Go(func() error {
-		return runPeriodically(ctx, consensus.MaintenanceInterval, func() { s.manager.Maintain(ctx, replica.listControlAddresses()) })
-	})
-	group.Go(func() error {
 		client, err := controlplane.Connect(ctx, s.env, controlplane.Options{Capacity: s.env.GetBaseCapacity(), Settings: cluster.Settings{Retention: s.config.Retention}})
 		if err == nil {
 			<-ctx.Done()
@@ -115,7 +115,7 @@ func (s *server) serveMember(ctx context.Context, member *consensus.Member) erro
 // followElections runs a leader while this member is the raft leader.
 func (s *server) followElections(ctx context.Context, replica *replica) error {
 	member := replica.member
-	ticker := time.NewTicker(tickInterval)
+	ticker := time.NewTicker(leadershipPollInterval)
 	defer ticker.Stop()
 	defer s.stopLeader()
 	for {
@@ -125,6 +125,12 @@ func (s *server) followElections(ctx context.Context, replica *replica) error {
 			s.stopLeader()
 		} else if s.leader.Load() == nil {
 			s.leader.Store(startLeader(ctx, s, replica))
+		}
+		// etcd announces a new leader but not the loss of one, so only a leader has to poll.
+		if s.leader.Load() == nil && s.env.Partition == nil {
+			ticker.Stop()
+		} else {
+			ticker.Reset(leadershipPollInterval)
 		}
 		select {
 		case <-leaderChanged:
@@ -153,7 +159,7 @@ func isLeaving(node cluster.Node) bool {
 }
 
 // runPeriodically calls task once per interval until ctx ends.
-func runPeriodically(ctx context.Context, interval time.Duration, task func()) error {
+func runPeriodically(ctx context.Context, interval time.Duration, task func()) {
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
 	for {
@@ -161,7 +167,7 @@ func runPeriodically(ctx context.Context, interval time.Duration, task func()) e
 		case <-ticker.C:
 			task()
 		case <-ctx.Done():
-			return ctx.Err()
+			return
 		}
 	}
 }

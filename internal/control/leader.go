@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/faircam/faircam/internal/control/consensus"
 	"github.com/faircam/faircam/internal/controlplane"
 )
 
@@ -51,11 +52,14 @@ func startLeader(ctx context.Context, s *server, replica *replica) *leader {
 	}
 	prober := &prober{monitor: l.monitor, replica: replica, client: s.env.Client}
 	l.group.Go(func() {
-		_ = runPeriodically(ctx, tickInterval, func() {
+		runPeriodically(ctx, tickInterval, func() {
 			for _, check := range l.monitor.checkNodes() {
 				l.group.Go(func() { prober.runCheck(ctx, check) })
 			}
 		})
+	})
+	l.group.Go(func() {
+		runPeriodically(ctx, consensus.MaintenanceInterval, func() { s.manager.Maintain(ctx, replica.listControlAddresses()) })
 	})
 	l.group.Go(func() {
 		for {

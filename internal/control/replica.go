@@ -18,6 +18,9 @@ const camerasPerMessage = 250
 type replica struct {
 	member  *consensus.Member
 	stopped <-chan struct{}
+	// recordSnapshotMutex serializes the snapshots of record nodes, each of which reads every epoch. All
+	// of them reconnect when a control node fails, and must not delay a capture failover.
+	recordSnapshotMutex sync.Mutex
 
 	mutex        sync.RWMutex
 	state        state
@@ -126,10 +129,7 @@ func (r *replica) serveWatch(ctx context.Context, w *watcher, send func(controlp
 		r.watchers[w.name] = slices.DeleteFunc(r.watchers[w.name], func(other *watcher) bool { return other == w })
 	}()
 	for {
-		r.mutex.RLock()
-		update := w.buildUpdate(&r.state, r.topology)
-		r.mutex.RUnlock()
-		if update != nil {
+		if update := r.buildUpdate(ctx, w); update != nil {
 			if err := sendUpdate(update, send); err != nil || update.NeedsRecovery {
 				return err
 			}
@@ -142,6 +142,19 @@ func (r *replica) serveWatch(ctx context.Context, w *watcher, send func(controlp
 			return ctx.Err()
 		}
 	}
+}
+
+func (r *replica) buildUpdate(ctx context.Context, w *watcher) *controlplane.ViewUpdate {
+	if !w.hasSnapshot && w.role == cluster.RoleRecord {
+		r.recordSnapshotMutex.Lock()
+		defer r.recordSnapshotMutex.Unlock()
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return w.buildUpdate(&r.state, r.topology)
 }
 
 func sendUpdate(update *controlplane.ViewUpdate, send func(controlplane.ViewUpdate) error) error {

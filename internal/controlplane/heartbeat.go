@@ -16,7 +16,8 @@ const (
 	// heartbeatTimeout lets a capture node try a second control node before the leader suspects it.
 	heartbeatTimeout    = 400 * time.Millisecond
 	heartbeatRetryDelay = 50 * time.Millisecond
-	// fastRetryPeriod is how long failed heartbeats are retried faster than their interval.
+	slowRetryDelay      = 250 * time.Millisecond
+	// fastRetryPeriod is how long failed heartbeats are retried after heartbeatRetryDelay.
 	fastRetryPeriod = 10 * time.Second
 	// connectedTimeout is the age of the last reply up to which the client counts as connected.
 	connectedTimeout = 3 * time.Second
@@ -67,8 +68,10 @@ func (c *Client) sendHeartbeats(ctx context.Context) {
 		} else if start.Sub(lastSuccess) > connectedTimeout {
 			logLimit.Do(func() { c.env.Logger.Warn("no control leader answers heartbeats", "error", err) })
 		}
-		if start.Sub(lastSuccess) > fastRetryPeriod {
-			delay = GetHeartbeatInterval(cluster.RoleCapture)
+		// Only capture nodes are urgent during an election, and hundreds of others would slow it down.
+		isUrgent := c.role == cluster.RoleCapture || !c.env.Clock.IsSynchronized()
+		if err != nil && (!isUrgent || start.Sub(lastSuccess) > fastRetryPeriod) {
+			delay = slowRetryDelay
 		} else if err != nil || sender.registered == nil || !c.env.Clock.IsSynchronized() {
 			delay = heartbeatRetryDelay
 		}

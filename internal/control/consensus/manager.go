@@ -25,7 +25,8 @@ const (
 	joinMethod rpc.Method[string, map[string]string] = "consensus.v1/Join"
 
 	// MaintenanceInterval is the time between calls of Manager.Maintain.
-	MaintenanceInterval = 250 * time.Millisecond
+	MaintenanceInterval = 200 * time.Millisecond
+	fullQueryInterval   = 10 * time.Second
 )
 
 var errNotControlNode = errors.New("only a control node may call this method")
@@ -39,6 +40,8 @@ type peerState struct {
 	IsLeader bool
 	// VoterCount is the number of voters in the node's configuration.
 	VoterCount int
+	// HasPeerFlags means that the node's --control names another node.
+	HasPeerFlags bool
 }
 
 // Manager starts this node's etcd member safely, and lets other control nodes join.
@@ -50,13 +53,16 @@ type Manager struct {
 	member         atomic.Pointer[Member]
 	peerAddresses  sync.Map // RPC addresses of the other control nodes, as keys
 	joinMutex      sync.Mutex
+
+	// Only Maintain uses these.
+	hasPeerFlags  map[string]bool // by RPC address
+	lastFullQuery time.Time
 }
 
 // NewManager validates config and starts answering the other control nodes. mayJoin reports whether the
 // named node may become a member.
 func NewManager(env *node.Env, config Config, mayJoin func(name string) bool) (*Manager, error) {
-	hasOthers := slices.ContainsFunc(env.Config.Control, func(address string) bool { return address != env.Config.Advertise })
-	initialMembers, err := config.resolve(env.Config.Name, hasOthers)
+	initialMembers, err := config.resolve(env.Config.Name, hasPeerFlags(env))
 	if err != nil {
 		return nil, err
 	}
@@ -65,6 +71,17 @@ func NewManager(env *node.Env, config Config, mayJoin func(name string) bool) (*
 	exchangeStateMethod.Handle(env.Server, m.exchangeState)
 	joinMethod.Handle(env.Server, m.addLearner)
 	return m, nil
+}
+
+func hasPeerFlags(env *node.Env) bool {
+	return slices.ContainsFunc(env.Config.Control, func(address string) bool { return address != env.Config.Advertise })
+}
+
+func (m *Manager) listPeerAddresses() (addresses []string) {
+	for address := range m.peerAddresses.Range {
+		addresses = append(addresses, address.(string))
+	}
+	return addresses
 }
 
 func (m *Manager) addPeerAddresses(addresses []string) {
@@ -80,7 +97,7 @@ func (m *Manager) exchangeState(ctx context.Context, addresses []string) (peerSt
 		return peerState{}, errNotControlNode
 	}
 	m.addPeerAddresses(addresses)
-	state := peerState{Name: m.env.Config.Name}
+	state := peerState{Name: m.env.Config.Name, HasPeerFlags: hasPeerFlags(m.env)}
 	member := m.member.Load()
 	if member == nil {
 		state.IsFresh = !m.hasLog()
@@ -135,14 +152,11 @@ func (m *Manager) addLearner(ctx context.Context, peerAddress string) (map[strin
 	return addresses, nil
 }
 
-// Maintain does the periodic work of a started member. The leader promotes learners that have caught up
-// and contacts controlAddresses, so that a node which has lost its disk finds the cluster.
+// Maintain does the leader's periodic work. It promotes learners that have caught up, and contacts the
+// control nodes whose flags name no peer, so that one which loses its disk does not create a new cluster.
 func (m *Manager) Maintain(ctx context.Context, controlAddresses []string) {
 	m.addPeerAddresses(controlAddresses)
 	member := m.member.Load()
-	if !member.IsLeader() {
-		return
-	}
 	for _, learner := range member.server.Cluster().Members() {
 		if learner.IsLearner {
 			attempt, cancel := context.WithTimeout(ctx, joinTimeout)
@@ -150,14 +164,20 @@ func (m *Manager) Maintain(ctx context.Context, controlAddresses []string) {
 			cancel()
 		}
 	}
-	m.queryPeers(ctx, controlAddresses)
+	if time.Since(m.lastFullQuery) > fullQueryInterval {
+		m.lastFullQuery, m.hasPeerFlags = time.Now(), map[string]bool{}
+	}
+	addresses := slices.DeleteFunc(slices.Clone(controlAddresses), func(address string) bool { return m.hasPeerFlags[address] })
+	for address, state := range m.queryPeers(ctx, addresses) {
+		m.hasPeerFlags[address] = state.HasPeerFlags
+	}
 }
 
 // queryPeers returns the state of each other control node that answers, by RPC address.
 func (m *Manager) queryPeers(ctx context.Context, addresses []string) map[string]peerState {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	knownAddresses := append([]string{m.env.Config.Advertise}, addresses...)
+	knownAddresses := append(m.listPeerAddresses(), m.env.Config.Advertise)
 	var mutex sync.Mutex
 	var group sync.WaitGroup
 	states, names := map[string]peerState{}, map[string]bool{m.env.Config.Name: true}

@@ -58,6 +58,8 @@ func startMember(env *node.Env, config Config, peers map[string]string, clusterS
 	options.AutoCompactionMode, options.AutoCompactionRetention = embed.CompactorModePeriodic, "1m"
 	// Entries are batches of up to a few megabytes, so etcd's default counts would hold gigabytes.
 	options.SnapshotCount, options.SnapshotCatchUpEntries = 1000, 100
+	// Idle CPU is timer wakeups. The election timeout stays at 1 s, and durability comes from the log.
+	options.TickMs, options.BackendBatchInterval = 200, time.Second
 	options.MaxLearners = maxMemberCount
 	// The strict check refuses a rejoin for 5 s after each election. Removing a voter that is not running
 	// and adding a learner cannot break a quorum.

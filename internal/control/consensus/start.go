@@ -118,10 +118,7 @@ func (m *Manager) Start(ctx context.Context) (*Member, error) {
 
 func (m *Manager) collectFacts(ctx context.Context, startedAt time.Time) startFacts {
 	timedOut := time.Since(startedAt) >= m.config.DiscoveryTimeout
-	var addresses []string
-	for address := range m.peerAddresses.Range {
-		addresses = append(addresses, address.(string))
-	}
+	addresses := m.listPeerAddresses()
 	peers := m.queryPeers(ctx, addresses)
 	return startFacts{
 		peers: peers, hasLog: m.hasLog(), hasDiscovered: timedOut || len(peers) > 0 && len(peers) == len(addresses),
