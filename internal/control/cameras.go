@@ -74,7 +74,9 @@ func (c *controller) admitCamera(put controlplane.CameraPut, total *admission) c
 		result.Created = false
 		proposed.demand = proposed.demand.Add(placement.GetDemand(&camera.Spec), -1)
 	}
-	if err := c.checkCapacity(put.ID, *total, proposed); err != nil {
+	if resource, reason := c.findShortage(&put.Spec, *total, proposed); resource != "" {
+		err := controlplane.ErrRefused.WithMessage("camera %q is refused: %s", put.ID, reason)
+		err.Resource = resource
 		return controlplane.PutResult{Err: err}
 	}
 	if put.KeepPassword {
@@ -92,17 +94,22 @@ func normalizeSpec(spec cluster.CameraSpec) cluster.CameraSpec {
 	return spec
 }
 
-func (c *controller) checkCapacity(cameraID string, current, proposed admission) *controlplane.Error {
-	resource, reason := "camera_count", fmt.Sprintf("the cluster has the limit of %d cameras", controlplane.MaxCameraCount)
+// findShortage returns the resource for which admission refuses a camera, or "".
+func (c *controller) findShortage(spec *cluster.CameraSpec, current, proposed admission) (resource, reason string) {
 	if limit, isExhausted := c.getLayout().limits.FindExhausted(current.demand, proposed.demand); isExhausted {
-		resource = limit.Name
-		reason = describeShortage(limit, proposed.demand)
-	} else if proposed.cameraCount <= max(current.cameraCount, controlplane.MaxCameraCount) {
-		return nil
+		return limit.Name, describeShortage(limit, proposed.demand)
 	}
-	err := controlplane.ErrRefused.WithMessage("camera %q is refused: %s", cameraID, reason)
-	err.Resource = resource
-	return err
+	if proposed.cameraCount > max(current.cameraCount, controlplane.MaxCameraCount) {
+		return "camera_count", fmt.Sprintf("the cluster has the limit of %d cameras", controlplane.MaxCameraCount)
+	}
+	for _, node := range c.getLayout().ListNodes(cluster.RoleCapture) {
+		if node.IsAvailable() && proposed.demand.CameraCount > current.demand.CameraCount {
+			if resource = c.load.FindExhaustedResource(node, spec); resource == "" {
+				break
+			}
+		}
+	}
+	return resource, "no single capture node has enough " + resource + " left: lower bitrate_mbps or add a capture machine"
 }
 
 func describeShortage(limit placement.Limit, demand placement.Demand) string {

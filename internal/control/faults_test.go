@@ -46,6 +46,19 @@ func TestPartitionsOfTheLeaderMoveNoCamera(t *testing.T) {
 	}
 }
 
+func TestOwnerThatSendsButDoesNotReceiveIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 2, 2)
+	c.putCameras(4)
+	partition := c.envs["capture-0"].Partition
+	partition.SetRules(rpc.PartitionRules{BlockFrom: []string{"control-0"}})
+	waitUntil(t, "the cameras have moved", func() bool { return c.countOwned("capture-1") == 4 })
+	partition.SetRules(rpc.PartitionRules{})
+	waitUntil(t, "the node is up and has no cameras", func() bool {
+		return !c.hasWarning("node_down") && len(c.clients["capture-0"].ListCameras()) == 0
+	})
+}
+
 // addProbingCaptureNode adds a capture node whose cameras stream while isReachable is true for them.
 func (c *testCluster) addProbingCaptureNode(name string, isReachable func(name, site string) bool) {
 	var client atomic.Pointer[controlplane.Client]

@@ -21,6 +21,11 @@ const (
 	// massFailureTimeout applies when many capture machines are silent at once. The likely causes are a
 	// cold start and the leader's own network, and moving cameras helps with neither.
 	massFailureTimeout = 5 * time.Second
+	// retryTimeout is how long heartbeats count although their replies are lost.
+	retryTimeout = 600 * time.Millisecond
+	// handoverDelay lets every node of a cluster-wide shutdown report it. Otherwise the last to report
+	// would get all cameras.
+	handoverDelay = 500 * time.Millisecond
 )
 
 // nodeHealth is what the leader knows about a node from its heartbeats.
@@ -34,6 +39,8 @@ type nodeHealth struct {
 	// healthySince is the last time at which the node started, returned or had a problem.
 	healthySince    time.Time
 	isSuspected     bool
+	isHandingOver   bool // it has been stopping for handoverDelay
+	retryingSince   time.Time
 	wallClockOffset time.Duration
 	clockErrorBound time.Duration
 
@@ -59,9 +66,12 @@ type monitor struct {
 
 	mutex         sync.Mutex
 	nodes         map[string]*nodeHealth
-	candidates    []cluster.Node // capture nodes that take new cameras
+	candidates    []cluster.Node  // capture nodes that take new cameras
+	inactiveNodes map[string]bool // drained or leaving
 	samplingShare float64
 	checkedAt     time.Time
+	// lastCaptureReturn is when a capture node that was down last came back.
+	lastCaptureReturn clock.Time
 	// timeoutsStart is the earliest time from which silence counts.
 	timeoutsStart time.Time
 	timekeeping   timekeeping
@@ -70,7 +80,7 @@ type monitor struct {
 func newMonitor(leaderName, leaderMachine string, clusterClock *clock.Clock, logger *slog.Logger) *monitor {
 	m := &monitor{
 		leaderName: leaderName, leaderMachine: leaderMachine, clock: clusterClock, logger: logger,
-		changed: make(chan struct{}, 1), clockChosen: make(chan struct{}), nodes: map[string]*nodeHealth{},
+		changed: make(chan struct{}, 1), clockChosen: make(chan struct{}), nodes: map[string]*nodeHealth{}, inactiveNodes: map[string]bool{},
 		checkedAt: time.Now(), timeoutsStart: time.Now().Add(electionGracePeriod),
 	}
 	if clusterClock.IsSynchronized() {
@@ -79,11 +89,13 @@ func newMonitor(leaderName, leaderMachine string, clusterClock *clock.Clock, log
 	return m
 }
 
-// expectNodes starts the timeouts of stored nodes that have not sent a heartbeat yet.
+// expectNodes notes the states of the stored nodes, and starts the timeouts of those that have not sent a
+// heartbeat yet.
 func (m *monitor) expectNodes(nodes map[string]cluster.Node) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for name, node := range nodes {
+		m.inactiveNodes[name] = node.State != cluster.NodeActive
 		if m.nodes[name] == nil {
 			m.nodes[name] = &nodeHealth{
 				role: node.Role, machine: node.Machine, heardAt: time.Now().Add(electionGracePeriod), isSuspected: node.DownSince != 0,
@@ -138,11 +150,7 @@ func (m *monitor) recordHeartbeat(heartbeat *controlplane.Heartbeat) controlplan
 	if reply.NeedsRegistration = health == nil || health.incarnation != heartbeat.Incarnation; reply.NeedsRegistration {
 		return reply
 	}
-	if health.isSuspected || health.report.Stopping != heartbeat.Report.Stopping {
-		health.isSuspected, health.healthySince = false, time.Now()
-		sendSignal(m.changed)
-	}
-	health.report, health.heardAt = heartbeat.Report, time.Now()
+	m.recordProgress(health, heartbeat)
 	reply.Time = m.recordClockSample(health, heartbeat)
 	if health.role == cluster.RoleCapture {
 		reply.SamplingShare = m.samplingShare
@@ -151,11 +159,41 @@ func (m *monitor) recordHeartbeat(heartbeat *controlplane.Heartbeat) controlplan
 	return reply
 }
 
+func (m *monitor) recordProgress(health *nodeHealth, heartbeat *controlplane.Heartbeat) {
+	now := time.Now()
+	if !heartbeat.IsRetry {
+		health.retryingSince = time.Time{}
+	} else if health.retryingSince.IsZero() || now.Before(m.timeoutsStart) {
+		health.retryingSince = now
+	}
+	// A node that sends but does not receive cannot learn of its cameras, so it counts as silent.
+	if heartbeat.IsRetry && (health.isSuspected || now.Sub(health.retryingSince) > retryTimeout) {
+		return
+	}
+	if health.isSuspected && health.role == cluster.RoleCapture {
+		m.lastCaptureReturn = m.clock.Now()
+	}
+	if health.isSuspected || health.report.Stopping != heartbeat.Report.Stopping {
+		health.isSuspected, health.isHandingOver, health.healthySince = false, false, now
+		sendSignal(m.changed)
+	}
+	health.report, health.heardAt = heartbeat.Report, now
+}
+
+func (m *monitor) getLastCaptureReturn() clock.Time {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.lastCaptureReturn
+}
+
 func (m *monitor) registerNode(heartbeat *controlplane.Heartbeat) *nodeHealth {
 	health, registration := m.nodes[heartbeat.Name], heartbeat.Registration
 	if health == nil || health.incarnation != heartbeat.Incarnation {
 		now := time.Now()
-		health = &nodeHealth{incarnation: heartbeat.Incarnation, healthySince: now, storage: storageHealth{changedAt: now, startedAt: now}}
+		health = &nodeHealth{
+			incarnation: heartbeat.Incarnation, heardAt: now, healthySince: now, isSuspected: health != nil && health.isSuspected,
+			storage: storageHealth{changedAt: now, startedAt: now},
+		}
 		m.nodes[heartbeat.Name] = health
 	}
 	if health.registration == nil || !health.registration.HasRegistration(*registration) {
@@ -178,29 +216,39 @@ func (m *monitor) checkNodes() []reachabilityCheck {
 	m.steerClock(now)
 
 	var captures []*nodeHealth
-	laneCounts, detectCapacity := map[cluster.Priority]int{}, 0.0
 	for _, health := range m.nodes {
 		if !health.isAlive() {
 			continue
 		}
+		if health.report.Stopping && !health.isHandingOver && now.Sub(health.healthySince) >= handoverDelay {
+			health.isHandingOver = true
+			sendSignal(m.changed)
+		}
 		if health.report.Capture != nil && !health.report.Stopping {
 			captures = append(captures, health)
-		}
-		if report := health.report.Analysis; report != nil {
-			for priority, count := range report.LaneCounts {
-				laneCounts[priority] += count
-			}
-		}
-		if report := health.report.Detect; report != nil && !health.report.Stopping {
-			detectCapacity += report.CapacityFramesPerSecond
 		}
 	}
 	if now.Before(m.timeoutsStart) {
 		return nil // The reports are incomplete.
 	}
-	m.samplingShare = cluster.ComputeSamplingShare(laneCounts, detectCapacity)
+	m.samplingShare = m.computeSamplingShare()
 	m.checkStorageIsolation(now, captures)
 	return scheduleReachabilityChecks(now, captures)
+}
+
+func (m *monitor) computeSamplingShare() float64 {
+	laneCounts, detectCapacity := map[cluster.Priority]int{}, 0.0
+	for name, health := range m.nodes {
+		if report := health.report.Analysis; report != nil && health.isAlive() {
+			for priority, count := range report.LaneCounts {
+				laneCounts[priority] += count
+			}
+		}
+		if report := health.report.Detect; report != nil && health.isAlive() && !health.report.Stopping && !m.inactiveNodes[name] {
+			detectCapacity += report.CapacityFramesPerSecond
+		}
+	}
+	return cluster.ComputeSamplingShare(laneCounts, detectCapacity)
 }
 
 func (m *monitor) suspectSilentNodes(now time.Time) {

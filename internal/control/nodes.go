@@ -73,6 +73,7 @@ func (c *controller) setNodeState(request *controlplane.NodeStateRequest) *contr
 	if err == nil {
 		node.State = request.State
 		c.storeNode(node)
+		c.monitor.expectNodes(c.nodes)
 		c.assignOwners(c.classifyCaptureNodes())
 	}
 	return err

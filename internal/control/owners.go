@@ -11,6 +11,10 @@ import (
 const (
 	// stablePeriod is how long a node must be healthy, and an epoch open, before rebalancing involves it.
 	stablePeriod = 10 * time.Second
+	// returnPeriod is how long cameras without a running owner wait for it after another node returns. The
+	// first node of a cold start would otherwise get all of them.
+	returnPeriod     = 3 * time.Second
+	minFailoverQuota = 8
 	// maxRebalanceMoves bounds the cameras that one maintenance pass moves between healthy owners.
 	maxRebalanceMoves = 4
 	// maxBalancedEpochCount keeps a flapping node from giving cameras an unbounded number of epochs.
@@ -35,29 +39,34 @@ type captureNodes struct {
 	moveReasons map[string]string
 	// unreachable holds the cameras that their owner cannot reach and another node can.
 	unreachable map[string]map[string]bool
+	// failoverQuota bounds receivedCounts. An empty node would otherwise get every camera of a failed one,
+	// and their gaps would last until it had set up all the sessions.
+	failoverQuota  int
+	receivedCounts map[string]int
 }
 
 func (c *controller) classifyCaptureNodes() *captureNodes {
-	captures := &captureNodes{moveReasons: map[string]string{}, unreachable: map[string]map[string]bool{}}
+	captures := &captureNodes{moveReasons: map[string]string{}, unreachable: map[string]map[string]bool{}, receivedCounts: map[string]int{}}
 	for _, node := range c.getLayout().ListNodes(cluster.RoleCapture) {
 		if node.DownSince != 0 {
 			continue
 		}
 		health := c.monitor.getHealth(node.Name)
 		reason := ""
-		if node.State != cluster.NodeActive || health.report.Stopping {
+		if node.State != cluster.NodeActive || health.isHandingOver {
 			reason = moveDrain
 		} else if health.storage.isIsolated {
 			reason = moveIsolation
 		}
 		captures.moveReasons[node.Name], captures.unreachable[node.Name] = reason, health.reachability.unreachable
 		switch {
+		case health.report.Stopping:
 		case reason == "" && health.reachability.evidence == nil:
 			captures.candidates = append(captures.candidates, node)
 			if health.isStable() {
 				captures.stable = append(captures.stable, node)
 			}
-		case !health.report.Stopping:
+		default:
 			captures.lastResorts = append(captures.lastResorts, node)
 		}
 	}
@@ -77,18 +86,23 @@ func (n *captureNodes) getMoveReason(camera *cluster.Camera) string {
 	return reason
 }
 
+// applyFailoverQuota returns the candidates that are below the quota, or all of them if none is.
+func (n *captureNodes) applyFailoverQuota(candidates []cluster.Node) []cluster.Node {
+	isFull := func(node cluster.Node) bool { return n.receivedCounts[node.Name] >= n.failoverQuota }
+	if slices.ContainsFunc(candidates, func(node cluster.Node) bool { return !isFull(node) }) {
+		return slices.DeleteFunc(candidates, isFull)
+	}
+	return candidates
+}
+
 func containsNode(nodes []cluster.Node, name string) bool {
 	return slices.ContainsFunc(nodes, func(node cluster.Node) bool { return node.Name == name })
 }
 
 // assignOwners replaces every owner and standby that cannot do its work.
 func (c *controller) assignOwners(captures *captureNodes) {
-	var affected []*cluster.Camera
-	for _, camera := range c.cameras {
-		if camera.RemovedAt == 0 && (captures.getMoveReason(camera) != "" || c.needsStandby(camera, captures)) {
-			affected = append(affected, camera)
-		}
-	}
+	affected := c.listAffectedCameras(captures)
+	captures.failoverQuota = max(minFailoverQuota, 3*len(affected)/max(2*len(captures.candidates), 1))
 	// Important cameras get the remaining capacity first, and placing large ones first balances better.
 	slices.SortFunc(affected, func(a, b *cluster.Camera) int {
 		return cmp.Or(b.Spec.Priority.Weight()-a.Spec.Priority.Weight(), cmp.Compare(b.Spec.BitrateMbps, a.Spec.BitrateMbps), cmp.Compare(a.ID, b.ID))
@@ -111,12 +125,28 @@ func (c *controller) assignOwners(captures *captureNodes) {
 	}
 }
 
+func (c *controller) listAffectedCameras(captures *captureNodes) (affected []*cluster.Camera) {
+	lastReturn := c.monitor.getLastCaptureReturn()
+	isRecovering := c.clock.Now().Sub(lastReturn) < returnPeriod
+	for _, camera := range c.cameras {
+		if camera.RemovedAt != 0 || captures.getMoveReason(camera) == "" && !c.needsStandby(camera, captures) {
+			continue
+		}
+		if downSince := c.nodes[camera.Owner].DownSince; isRecovering && downSince != 0 && downSince < lastReturn {
+			c.hasPendingWork = true
+		} else {
+			affected = append(affected, camera)
+		}
+	}
+	return affected
+}
+
 // placeCamera sets the Owner and Standby of a camera that needs them. The old owner stays when no other
 // node has the capacity, because overloading the remaining nodes would lose their cameras too.
 func (c *controller) placeCamera(camera *cluster.Camera, captures *captureNodes) {
 	if reason := captures.getMoveReason(camera); reason != "" {
 		listWithCapacity := func(nodes []cluster.Node) []cluster.Node {
-			return slices.DeleteFunc(slices.Clone(nodes), func(node cluster.Node) bool { return !c.load.HasCapacity(node, &camera.Spec) })
+			return slices.DeleteFunc(slices.Clone(nodes), func(node cluster.Node) bool { return c.load.FindExhaustedResource(node, &camera.Spec) != "" })
 		}
 		candidates := listWithCapacity(captures.candidates)
 		if len(candidates) == 0 && reason == moveFailover {
@@ -125,7 +155,11 @@ func (c *controller) placeCamera(camera *cluster.Camera, captures *captureNodes)
 		if containsNode(candidates, camera.Standby) {
 			camera.Owner = camera.Standby
 		} else if len(candidates) > 0 {
+			if reason != moveDrain {
+				candidates = captures.applyFailoverQuota(candidates)
+			}
 			camera.Owner = c.load.ChooseOwner(&camera.Spec, candidates).Name
+			captures.receivedCounts[camera.Owner]++
 		}
 	}
 	if camera.Spec.Priority != cluster.PriorityCritical {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/controlplane"
 )
 
 func TestIdleClusterWritesNothing(t *testing.T) {
@@ -77,6 +78,55 @@ func TestMassFailureWaitsAndNeverOverloadsTheSurvivor(t *testing.T) {
 		h.advanceTime(time.Second)
 		assert.Equal(t, 20, h.load.GetOwnedCount("capture-3"))
 		assert.Equal(t, 20, h.buildStatus().UnassignedCount)
+	})
+}
+
+func TestUnansweredHeartbeatsDoNotKeepAnOwner(t *testing.T) {
+	runHarness(t, 2, 2, 10, func(t *testing.T, h *harness) {
+		h.running["capture-0"].IsRetry = true
+		h.advanceTime(2 * time.Second)
+		assert.Equal(t, 10, h.load.GetOwnedCount("capture-1"))
+		h.advanceTime(time.Minute)
+		assert.NotZero(t, h.nodes["capture-0"].DownSince)
+	})
+}
+
+func TestFailoverIsSharedEvenWithAnEmptyNode(t *testing.T) {
+	runHarness(t, 5, 2, 500, func(t *testing.T, h *harness) {
+		h.startNode("empty", cluster.RoleCapture)
+		delete(h.running, "capture-0")
+		h.advanceTime(2 * time.Second)
+		assert.Zero(t, h.load.GetOwnedCount("capture-0"))
+		assert.Equal(t, 30, h.load.GetOwnedCount("empty"))
+	})
+}
+
+func TestStaggeredShutdownAndColdStartMoveNoCamera(t *testing.T) {
+	runHarness(t, 3, 2, 30, func(t *testing.T, h *harness) {
+		before := h.clone()
+		for index := range 3 {
+			h.running[fmt.Sprint("capture-", index)].Report.Stopping = true
+			h.advanceTime(2 * tickInterval)
+		}
+		clear(h.running)
+		h.advanceTime(time.Minute)
+		for index := range 3 {
+			h.startNode(fmt.Sprint("capture-", index), cluster.RoleCapture)
+			h.advanceTime(2 * time.Second)
+		}
+		assert.Equal(t, before.cameras, h.cameras)
+	})
+}
+
+func TestCameraThatFitsOnNoSingleNodeIsRefused(t *testing.T) {
+	runHarness(t, 0, 2, 0, func(t *testing.T, h *harness) {
+		for index := range 10 {
+			h.startNode(fmt.Sprint("capture-", index), cluster.RoleCapture).Registration.Capacity.EncodeBytesPerSecond = 1e6
+		}
+		h.advanceTime(time.Second)
+		result := h.admitCamera(controlplane.CameraPut{ID: "a", Spec: cluster.CameraSpec{BitrateMbps: 9}}, &admission{})
+		require.ErrorIs(t, result.Err, controlplane.ErrRefused)
+		assert.Equal(t, "encoder_cpu", result.Err.Resource)
 	})
 }
 

@@ -59,10 +59,11 @@ func (c *Client) sendHeartbeats(ctx context.Context) {
 	defer sender.connection.Close()
 	logLimit := rate.Sometimes{Interval: 10 * time.Second}
 	lastSuccess := time.Now()
+	var err error
 	for {
 		start := time.Now()
 		delay := GetHeartbeatInterval(c.role)
-		err := sender.sendHeartbeat()
+		err = sender.sendHeartbeat(err != nil)
 		if err == nil {
 			lastSuccess = start
 		} else if start.Sub(lastSuccess) > connectedTimeout {
@@ -81,9 +82,9 @@ func (c *Client) sendHeartbeats(ctx context.Context) {
 	}
 }
 
-func (s *heartbeatSender) sendHeartbeat() error {
+func (s *heartbeatSender) sendHeartbeat(isRetry bool) error {
 	heartbeat := Heartbeat{
-		Incarnation: s.env.Incarnation, Synchronized: s.env.Clock.IsSynchronized(),
+		Incarnation: s.env.Incarnation, IsRetry: isRetry, Synchronized: s.env.Clock.IsSynchronized(),
 		WallClockOffset: s.env.Clock.GetWallOffset(), ClockErrorBound: s.env.Clock.ErrorBound(),
 	}
 	if s.options.Report != nil {

@@ -150,7 +150,9 @@ type Heartbeat struct {
 	Name        string `cbor:",omitempty"` // set by the receiver, from the certificate
 	Incarnation string
 	Forwarded   bool `cbor:",omitempty"`
-	// Registration is set when the previous reply asked for it.
+	// IsRetry means that the node got no reply to its previous heartbeat.
+	IsRetry bool `cbor:",omitempty"`
+	// Registration is set unless the previous reply confirmed it.
 	Registration *cluster.Node `cbor:",omitempty"`
 	Report       cluster.NodeReport
 	// Time is the node's estimate of the cluster clock, which is Synchronized once a leader has set it.

@@ -15,28 +15,31 @@ const (
 	balanceTolerance = 0.1
 )
 
-// getSaturation returns the largest share of a capture node's declared resources that demand uses.
-func getSaturation(node *cluster.Node, demand Demand) float64 {
-	var saturation float64
+// getSaturation returns the declared resource of a capture node of which demand uses the largest share.
+func getSaturation(node *cluster.Node, demand Demand) (saturation float64, resourceName string) {
 	for index := range resources {
 		if resource := &resources[index]; resource.role == cluster.RoleCapture {
-			if supply := resource.getSupply(node.Capacity); supply > 0 {
-				saturation = max(saturation, resource.getUsage(demand, 0)/supply)
+			if supply := resource.getSupply(node.Capacity); supply > 0 && resource.getUsage(demand, 0) > saturation*supply {
+				saturation, resourceName = resource.getUsage(demand, 0)/supply, resource.name
 			}
 		}
 	}
-	return saturation
+	return saturation, resourceName
 }
 
 // getUtilization returns the utilization of a capture node after adding extra to its load.
 func (l *Load) getUtilization(node *cluster.Node, extra Demand) float64 {
 	demand := l.owned[node.Name].Add(extra, 1)
-	return max(getSaturation(node, demand), float64(demand.MainBytesPerSecond)/ingestBytesPerCore/getWeight(*node))
+	saturation, _ := getSaturation(node, demand)
+	return max(saturation, float64(demand.MainBytesPerSecond)/ingestBytesPerCore/getWeight(*node))
 }
 
-// HasCapacity reports whether a capture node can take a camera without exceeding a declared resource.
-func (l *Load) HasCapacity(node cluster.Node, spec *cluster.CameraSpec) bool {
-	return getSaturation(&node, l.owned[node.Name].Add(GetDemand(spec), 1)) <= 1
+// FindExhaustedResource returns the resource that another camera would exceed on a capture node, or "".
+func (l *Load) FindExhaustedResource(node cluster.Node, spec *cluster.CameraSpec) string {
+	if saturation, resourceName := getSaturation(&node, l.owned[node.Name].Add(GetDemand(spec), 1)); saturation > 1 {
+		return resourceName
+	}
+	return ""
 }
 
 // ChooseOwner returns the candidate that should own a camera. Among the candidates whose utilization
