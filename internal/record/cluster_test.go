@@ -168,7 +168,7 @@ func TestHeldVideoIsRepairedAfterItsRetentionAndSurvivesAFullDisk(t *testing.T) 
 // BenchmarkRepairUnderLoad kills one of 8 record nodes under 300 cameras, and reports the time from the
 // first copy to the last and the worst recording lag. It writes up to 20 GB.
 func BenchmarkRepairUnderLoad(b *testing.B) {
-	for _, megabytesPerSecond := range []int{10, 50, 1000} {
+	for _, megabytesPerSecond := range []int{50, 150, 1000} {
 		b.Run(fmt.Sprintf("%dMB", megabytesPerSecond), func(b *testing.B) {
 			c := startCluster(b, launcher.Options{DiskQuota: 40e9}, 8, 300, 4, fmt.Sprintf("--repair-rate=%dMB", megabytesPerSecond))
 			segments := c.recordFor(15 * time.Second)

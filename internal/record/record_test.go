@@ -13,7 +13,6 @@ import (
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/node/nodetest"
-	"github.com/faircam/faircam/internal/repair"
 	"github.com/faircam/faircam/internal/volume"
 )
 
@@ -27,7 +26,6 @@ func TestFlagDefaultsEqualThePackageDefaults(t *testing.T) {
 	config := parseFlags(t)
 	require.NoError(t, config.validate())
 	require.Equal(t, volume.DefaultCommitInterval, config.CommitInterval)
-	require.EqualValues(t, repair.DefaultBytesPerSecond, config.RepairRate)
 }
 
 func TestInvalidFlagsAreNamedInTheError(t *testing.T) {

@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	// DefaultBytesPerSecond is the default of Options.BytesPerSecond. See journal/repair-time.md.
-	DefaultBytesPerSecond = 50e6
+	// defaultNetworkShare of the node's network bandwidth is used for repair. See journal/repair-time.md.
+	defaultNetworkShare = 0.12
 
 	// Rounds start on events. idleInterval bounds the delay when a notification is lost.
 	idleInterval = time.Minute
@@ -48,30 +48,33 @@ type Control interface {
 type Options struct {
 	// DownTimeout is how long a node must be down before its copies are replaced.
 	DownTimeout time.Duration
-	// BytesPerSecond limits what this node sends.
+	// BytesPerSecond limits what this node sends, and separately what it receives. Zero means 12% of
+	// the node's network bandwidth.
 	BytesPerSecond float64
 }
 
 // Repairer is one record node's part of repair.
 type Repairer struct {
-	env           *node.Env
-	control       Control
-	store         *volume.Store
-	options       Options
-	sendLimiter   *rate.Limiter
-	receiveWindow *semaphore.Weighted
-	roundRequests chan struct{}
-	logLimiter    rate.Sometimes
-	progress      progress
+	env            *node.Env
+	control        Control
+	store          *volume.Store
+	options        Options
+	sendLimiter    *rate.Limiter
+	receiveLimiter *rate.Limiter
+	receiveWindow  *semaphore.Weighted
+	roundRequests  chan struct{}
+	logLimiter     rate.Sometimes
+	progress       progress
 	// watermarks holds the highest watermark of each open epoch that the previous round saw.
 	watermarks map[epochID]uint64
 }
 
 // New registers the RPC handlers of repair. Run does the repairing.
 func New(env *node.Env, control Control, store *volume.Store, options Options) *Repairer {
+	limit := rate.Limit(cmp.Or(options.BytesPerSecond, defaultNetworkShare*env.GetBaseCapacity().NetworkBytesPerSecond, float64(rate.Inf)))
 	r := &Repairer{
 		env: env, control: control, store: store, options: options,
-		sendLimiter:   rate.NewLimiter(rate.Limit(cmp.Or(options.BytesPerSecond, DefaultBytesPerSecond)), sendBurstBytes),
+		sendLimiter: rate.NewLimiter(limit, burstBytes), receiveLimiter: rate.NewLimiter(limit, burstBytes),
 		receiveWindow: semaphore.NewWeighted(receiveWindowBytes),
 		roundRequests: make(chan struct{}, 1), logLimiter: rate.Sometimes{Interval: 10 * time.Second},
 	}

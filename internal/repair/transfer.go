@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/faircam/faircam/internal/bufferpool"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/replication"
@@ -27,8 +29,8 @@ const (
 )
 
 const (
-	frameTimeout   = 10 * time.Second
-	sendBurstBytes = 1 << 20
+	frameTimeout = 10 * time.Second
+	burstBytes   = 1 << 20
 	// receiveWindowBytes bounds the received segments that are not yet durable, over all senders. A
 	// segment counts as at least minSegmentWeight, which bounds their number too.
 	receiveWindowBytes = 16 << 20
@@ -65,16 +67,21 @@ func (r *Repairer) sendSegment(ctx context.Context, conn *rpc.FrameConn, j job, 
 		return err
 	}
 	defer item.Body.Release()
-	for remaining := len(item.Body.Bytes); remaining > 0; remaining -= sendBurstBytes {
-		if err := r.sendLimiter.WaitN(ctx, min(remaining, sendBurstBytes)); err != nil {
-			return err
-		}
+	if err := waitForBytes(ctx, r.sendLimiter, len(item.Body.Bytes)); err != nil {
+		return err
 	}
 	if err := writeFrame(conn, frameSegment, segment.AppendHeader(nil, item.Header), item.Body.Bytes); err != nil {
 		return err
 	}
 	r.progress.recordCopy(int64(len(item.Body.Bytes)), len(j.holders) == 1)
 	return nil
+}
+
+func waitForBytes(ctx context.Context, limiter *rate.Limiter, size int) (err error) {
+	for ; size > 0 && err == nil; size -= burstBytes {
+		err = limiter.WaitN(ctx, min(size, burstBytes))
+	}
+	return err
 }
 
 func finishJob(conn *rpc.FrameConn) error {
@@ -139,7 +146,7 @@ func (r *Repairer) storeCopy(ctx context.Context, payload *bufferpool.Buffer, do
 	payload.Bytes = body
 	item, weight := segment.Segment{Header: header, Body: payload}, int64(max(len(body), minSegmentWeight))
 	if err == nil {
-		err = errors.Join(r.checkPlacement(header), replication.VerifySegment(r.env.Cipher, item))
+		err = errors.Join(r.checkPlacement(header), replication.VerifySegment(r.env.Cipher, item), waitForBytes(ctx, r.receiveLimiter, len(body)))
 	}
 	if err == nil {
 		err = r.receiveWindow.Acquire(ctx, weight)

@@ -43,7 +43,7 @@ func reportPercentiles(b *testing.B, name string, durations []time.Duration) {
 }
 
 // BenchmarkReferenceLoad writes one record node's load, 150 feeds and 75 MB/s, to a real disk in real
-// time with retention running. One iteration is one second: use -benchtime 20x.
+// time with retention running. One iteration is one second: use -benchtime 10x.
 func BenchmarkReferenceLoad(b *testing.B) {
 	for _, interval := range []time.Duration{1, 10, 25, 50, 100, 200} {
 		b.Run(fmt.Sprintf("direct/%dms", interval), func(b *testing.B) {
