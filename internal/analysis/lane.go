@@ -25,7 +25,8 @@ const (
 )
 
 // floorDueAfter is the time without a dispatch after which a camera is served before weighted shares.
-const floorDueAfter = time.Second/cluster.MinSamplingFPS - slotDuration*3/2
+// A shorter one would let cameras that are paced at the floor displace those of higher priority.
+const floorDueAfter = time.Second / cluster.MinSamplingFPS
 
 // analysisFrame owns one reference to its data. The zero value is no frame.
 type analysisFrame struct {
