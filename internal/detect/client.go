@@ -8,6 +8,10 @@ import (
 	"github.com/faircam/faircam/internal/rpc"
 )
 
+// maxAbandonedFrames bounds the queue beyond one full window. Without it a hung stage would
+// accumulate the frames of each connection that times out.
+const maxAbandonedFrames = 256
+
 // client is one capture node's connection to a stage. Each unanswered request holds a slot, and
 // results has room for all of them, so a worker never waits for a paused capture node.
 type client struct {
@@ -38,6 +42,9 @@ func (c *client) readRequests(conn *rpc.FrameConn) error {
 		header, data, err := detection.ParseRequest(payload.Bytes)
 		if err != nil {
 			return err
+		}
+		if length := c.stage.queue.Len(); length > cap(c.slots)+maxAbandonedFrames {
+			return fmt.Errorf("%d frames are queued because the workers are stalled", length)
 		}
 		select {
 		case c.slots <- struct{}{}:

@@ -124,7 +124,7 @@ func (d *database) runOperation(operation func() error) error {
 func (d *database) commitBatch(fill func(*pebble.Batch) error) error {
 	return d.runOperation(func() error {
 		batch := d.pebble.NewBatch()
-		if err := d.applyBatch(batch, fill); err != nil {
+		if err := d.applyBatch(batch, fill, pebble.Sync); err != nil {
 			return err
 		}
 		if err := batch.SyncWait(); err != nil {
@@ -135,7 +135,12 @@ func (d *database) commitBatch(fill func(*pebble.Batch) error) error {
 	})
 }
 
-func (d *database) applyBatch(batch *pebble.Batch, fill func(*pebble.Batch) error) (err error) {
+// commitUnsynced is commitBatch without the fsync.
+func (d *database) commitUnsynced(fill func(*pebble.Batch) error) error {
+	return d.runOperation(func() error { return d.applyBatch(d.pebble.NewBatch(), fill, pebble.NoSync) })
+}
+
+func (d *database) applyBatch(batch *pebble.Batch, fill func(*pebble.Batch) error, options *pebble.WriteOptions) (err error) {
 	d.writeMutex.Lock()
 	defer d.writeMutex.Unlock()
 	if err := errors.Join(d.getFailure(), fill(batch)); err != nil {
@@ -147,7 +152,10 @@ func (d *database) applyBatch(batch *pebble.Batch, fill func(*pebble.Batch) erro
 			err = d.getFailure()
 		}
 	}()
-	return d.pebble.ApplyNoSyncWait(batch, pebble.Sync)
+	if !options.Sync {
+		return d.pebble.Apply(batch, options)
+	}
+	return d.pebble.ApplyNoSyncWait(batch, options)
 }
 
 // close leaves the database open after a write failure, because Pebble may still hold its locks.

@@ -82,6 +82,7 @@ func NewPublisher(env *node.Env, membership Membership) *Publisher {
 	for range writerCount {
 		p.group.Go(p.runWriter)
 	}
+	p.group.Go(p.runProvisionalWriter)
 	resumableStream.Handle(env.Server, p.serveResumable)
 	transientStream.Handle(env.Server, p.serveTransient)
 	return p
@@ -201,6 +202,36 @@ func (p *Publisher) takeBatch() (entries []*pendingEvent, records []record) {
 		notify(p.writeReady)
 	}
 	return entries, records
+}
+
+// runProvisionalWriter makes one attempt for events that wait because every writer is blocked. When
+// one of only two record machines is down, that puts them on the other, where queries find them.
+func (p *Publisher) runProvisionalWriter() {
+	var writtenThrough clock.Time
+	for sleepContext(p.ctx, hedgeInterval) {
+		records := p.listUnsent(writtenThrough)
+		if len(records) == 0 {
+			continue
+		}
+		if pair, found := p.replicator.choosePair(p.membership.ListSubset(cluster.RoleRecord)); found {
+			ctx, cancel := context.WithTimeout(p.ctx, time.Second)
+			_ = p.replicator.writePair(ctx, pair, &writeBatch{records: records}) // a writer stores them later
+			cancel()
+			writtenThrough = records[len(records)-1].Position
+		}
+	}
+}
+
+func (p *Publisher) listUnsent(after clock.Time) (records []record) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	size := 0
+	for _, entry := range p.pending[len(p.pending)-p.unsentCount:] {
+		if entry.record.Position > after && size < maxBatchSize {
+			records, size = append(records, entry.record), size+entry.record.estimateSize()
+		}
+	}
+	return records
 }
 
 func (p *Publisher) markStored(entries []*pendingEvent) {

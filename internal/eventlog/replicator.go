@@ -46,6 +46,13 @@ func newReplicator(client *rpc.Client) *replicator {
 
 func (r *replicator) close() { r.client.Close() }
 
+// writeBatch is the state that all attempts to store some records share.
+type writeBatch struct {
+	records []record
+	// acknowledged has the key [2]string{node, partner} for each copy that need not be sent again.
+	acknowledged sync.Map
+}
+
 // storeRecords tries pairs of nodes until both nodes of one pair have acknowledged, or ctx ends.
 // Acknowledgements from different attempts are not combined, because each copy must name the node
 // that holds the other for repair to find it.
@@ -55,6 +62,7 @@ func (r *replicator) storeRecords(ctx context.Context, records []record, listCan
 	results := make(chan error, maxAttempts)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	batch := &writeBatch{records: records}
 	var lastError error
 	for runningCount, backoff := 0, retryInterval; ; {
 		select {
@@ -74,7 +82,7 @@ func (r *replicator) storeRecords(ctx context.Context, records []record, listCan
 				lastError = errTooFewMachines
 			} else if runningCount < maxAttempts {
 				runningCount++
-				go func() { results <- r.writePair(ctx, pair, records) }()
+				go func() { results <- r.writePair(ctx, pair, batch) }()
 			}
 		}
 	}
@@ -117,22 +125,27 @@ func isLeaving(node cluster.Node) bool {
 	return node.State == cluster.NodeDecommissioning || node.State == cluster.NodeRemoved
 }
 
-func (r *replicator) writePair(ctx context.Context, pair [2]cluster.Node, records []record) error {
+func (r *replicator) writePair(ctx context.Context, pair [2]cluster.Node, batch *writeBatch) error {
 	second := make(chan error, 1)
-	go func() { second <- r.writeCopy(ctx, pair[1], writeRequest{pair[0].Name, records}) }()
-	return errors.Join(r.writeCopy(ctx, pair[0], writeRequest{pair[1].Name, records}), <-second)
+	go func() { second <- r.writeCopy(ctx, pair[1], pair[0].Name, batch) }()
+	return errors.Join(r.writeCopy(ctx, pair[0], pair[1].Name, batch), <-second)
 }
 
-func (r *replicator) writeCopy(ctx context.Context, node cluster.Node, request writeRequest) error {
+func (r *replicator) writeCopy(ctx context.Context, node cluster.Node, partner string, batch *writeBatch) error {
+	key := [2]string{node.Name, partner}
+	if _, acknowledged := batch.acknowledged.Load(key); acknowledged {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
 	defer time.AfterFunc(slowWriteThreshold, func() { r.penalizeNode(node.Name) }).Stop()
-	if _, err := writeMethod.Call(ctx, r.client, node.Address, request); err != nil {
+	if _, err := writeMethod.Call(ctx, r.client, node.Address, writeRequest{partner, batch.records}); err != nil {
 		if !errors.Is(ctx.Err(), context.Canceled) {
 			r.penalizeNode(node.Name)
 		}
 		return fmt.Errorf("%s: %w", node.Name, err)
 	}
+	batch.acknowledged.Store(key, true)
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -104,18 +105,26 @@ func (s *Store) handleWrite(ctx context.Context, request writeRequest) (rpc.Empt
 		return rpc.Empty{}, ctx.Err()
 	}
 	err := s.writeRecords(request.Partner, request.Records)
-	if err == nil && s.options.BeforeSync != nil {
+	if err == nil && s.options.BeforeSync != nil && slices.ContainsFunc(request.Records, isDurable) {
 		err = s.options.BeforeSync()
 	}
 	return rpc.Empty{}, err
 }
+
+// isDurable is false for intrusion state, which is obsolete within seconds and is therefore neither
+// synced nor repaired.
+func isDurable(written record) bool { return written.Event.Type != cluster.EventIntrusion }
 
 func (s *Store) writeRecords(partner string, records []record) error {
 	if len(records) == 0 {
 		return nil
 	}
 	partnerPrefix := makePartnerPrefix(partner).addTime(s.env.Clock.Now())
-	return s.database.commitBatch(func(batch *pebble.Batch) error {
+	commit := s.database.commitUnsynced
+	if slices.ContainsFunc(records, isDurable) {
+		commit = s.database.commitBatch
+	}
+	return commit(func(batch *pebble.Batch) error {
 		for _, written := range records {
 			if err := s.addRecord(batch, partnerPrefix, written); err != nil {
 				return err
@@ -151,7 +160,7 @@ func (s *Store) addRecord(batch *pebble.Batch, partnerPrefix databaseKey, writte
 	if written.Event.Type.IsResumable() {
 		set(makeSourcePrefix(written.Source).addTime(written.Position), value)
 	}
-	if written.Event.Type != cluster.EventIntrusion { // obsolete within seconds, so never repaired
+	if isDurable(written) {
 		set(partnerPrefix.addBytes(keys.time), nil)
 	}
 	return err

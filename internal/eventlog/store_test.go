@@ -87,6 +87,22 @@ func TestStoreAvoidsHungDisksAndNeedsTwoMachines(t *testing.T) {
 	require.NoError(t, publisher.Store(t.Context(), makeAlert("second", 2)))
 }
 
+func TestAlertsAreListedWhileOneOfTwoRecordNodesIsDown(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 2)
+	publisher := c.startPublisher("capture-0")
+	stopStore(c.stores[1])
+	var expected []string
+	for index := range writerCount + 2 {
+		expected = append(expected, fmt.Sprint(index))
+		publisher.Publish(makeAlert(expected[index], clock.Time(1+index)))
+		c.waitUntilListed(expected...)
+	}
+	require.Equal(t, len(expected), publisher.countPending())
+	c.startStore("record-1", c.stores[1].options)
+	c.waitUntil(func() bool { return publisher.countPending() == 0 })
+}
+
 func TestAcknowledgedEventSurvivesPowerLoss(t *testing.T) {
 	t.Parallel()
 	c, fileSystem := newTestCluster(t, 0), vfs.NewCrashableMem()
