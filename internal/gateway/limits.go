@@ -13,7 +13,9 @@ import (
 
 const (
 	// videoNetworkShare of the gateway's bandwidth is for playback, so that alerts never queue behind it.
-	videoNetworkShare      = 0.6
+	videoNetworkShare = 0.6
+	// A response sends its first startupSize bytes without waiting behind the others.
+	startupSize            = 256 << 10
 	reservedSlotsPerClient = 8
 	bandwidthBurst         = 8 << 20
 	// principalRefreshInterval is how soon a stream ends after its credential is revoked.
@@ -93,6 +95,7 @@ type videoWriter struct {
 	call        *request
 	bandwidth   *rate.Limiter
 	refreshedAt time.Time
+	sentSize    int64
 }
 
 func (s *server) newVideoWriter(call *request) *videoWriter {
@@ -122,6 +125,11 @@ func (w *videoWriter) waitForCredit(size int) error {
 		if err := w.server.refreshPrincipal(w.call); err != nil {
 			return err
 		}
+	}
+	isStarting := w.sentSize < startupSize
+	if w.sentSize += int64(size); isStarting {
+		w.server.videoBandwidth.ReserveN(time.Now(), size)
+		return nil
 	}
 	if err := w.bandwidth.WaitN(w.call, size); err != nil {
 		return err
