@@ -13,7 +13,7 @@ The memory was the cache, plus segments that were evicted but still held by play
 ## Options
 
 One gateway, 40 cameras, 50 Zipf players, 20 consumers, 20 s; seeds 1 to 3, versions alternated, on a shared 32-core
-AMD EPYC with a load average of 25 to 60. Each row adds to the one above.
+AMD EPYC with a load average of 25 or more. Each row adds to the one above.
 
 | version | peak RSS, MiB | RSS growth, MiB | cores |
 | --- | --- | --- | --- |
