@@ -29,8 +29,12 @@ timeline:
   - {name: clock-forward, at: 18s, duration: 15s, fault: camera_clock_step, step: 1h, cameras: {share: 0.01}}
   - {name: clock-backward, at: 18s, duration: 15s, fault: camera_clock_step, step: -1h, cameras: {share: 0.01}}
   - {at: 20s, duration: 15s, fault: backlog, cameras: {share: 0.08}}
+  - {name: backlog-intrusion, at: 20s, duration: 3s, fault: intrusion, cameras: {same_as: backlog}}
+  - {at: 22s, duration: 10s, fault: reject_auth, cameras: {share: 0.01}}
+  - {at: 22s, duration: 10s, fault: resolution, cameras: {share: 0.01}}
   - {at: 22s, duration: 5s, fault: reboot, cameras: {share: 0.01}}
 targets:
+  - {measure: stale_alerts, during: backlog, min: 1}
   - {measure: onset_to_alert_ms.max, max: 1000}
   - {measure: onset_to_alert_ms.p99, max: 400}
   - {measure: recording_lag_ms.max, max: 2000}

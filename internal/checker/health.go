@@ -110,7 +110,7 @@ var cameraFaultCauses = map[scenario.Fault][]cluster.GapCause{
 	scenario.Disconnect:      {cluster.CauseCameraUnreachable},
 	scenario.Reboot:          {cluster.CauseCameraUnreachable},
 	scenario.FreezeVideo:     {cluster.CauseCameraStalled},
-	scenario.PacketLoss:      {cluster.CauseCorruptStream},
+	scenario.PacketLoss:      {cluster.CauseCorruptStream, cluster.CauseCameraStalled}, // a one-packet frame is skipped whole
 	scenario.EndlessFrame:    {cluster.CauseCorruptStream, cluster.CauseCameraStalled},
 	scenario.Flap:            {cluster.CauseCameraUnreachable},
 	scenario.HangHandshake:   {cluster.CauseCameraUnreachable, cluster.CauseCameraStalled},

@@ -159,7 +159,9 @@ func (p *Plan) addSteps(entries []Entry) {
 			entry.Name = fmt.Sprintf("%s-%d", entry.Name, nameCounts[entry.Name])
 		}
 		step := Step{Entry: entry, Seed: random.Uint64()}
-		if entry.Fault.Category() == CategoryCamera {
+		if index := slices.IndexFunc(p.Steps, func(earlier Step) bool { return earlier.Name == entry.Cameras.SameAs }); index >= 0 {
+			step.CameraIndexes = p.Steps[index].CameraIndexes
+		} else if entry.Fault.Category() == CategoryCamera && entry.Cameras.SameAs == "" {
 			step.CameraIndexes, order = p.selectCameras(entry.Cameras, order)
 		}
 		p.Steps = append(p.Steps, step)

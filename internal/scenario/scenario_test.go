@@ -60,13 +60,15 @@ func TestCameraFaultsSelectDisjointCameras(t *testing.T) {
 	plan, err := expandText(minimalScenario + `timeline:
 - {fault: vanish, cameras: {share: 0.6}}
 - {fault: freeze, cameras: {count: 40}}
-- {fault: burst, cameras: {class: tunnel}, at: 10s}`)
+- {fault: burst, cameras: {class: tunnel}, at: 10s}
+- {fault: intrusion, cameras: {same_as: freeze}, at: 20s}`)
 	require.NoError(t, err)
 	require.Len(t, plan.Steps[0].CameraIndexes, 60)
 	require.Len(t, plan.Steps[1].CameraIndexes, 40)
 	for _, index := range plan.Steps[1].CameraIndexes {
 		assert.NotContains(t, plan.Steps[0].CameraIndexes, index)
 	}
+	assert.Equal(t, plan.Steps[1].CameraIndexes, plan.Steps[3].CameraIndexes)
 	assert.Len(t, plan.Steps[2].CameraIndexes, 2)
 	assert.Equal(t, 50*time.Second, plan.Steps[2].Duration)
 }

@@ -42,6 +42,8 @@ type CameraSelector struct {
 	Class string  `yaml:"class"`
 	Share float64 `yaml:"share"`
 	Count int     `yaml:"count"`
+	// SameAs names an entry, earlier in the file, whose cameras are used instead.
+	SameAs string `yaml:"same_as"`
 }
 
 // NodeSelector chooses nodes when the fault starts. Role, Name and Machine filter the candidates, and

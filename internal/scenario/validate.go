@@ -167,6 +167,9 @@ func validatePlan(p *Plan) error {
 	var names []string
 	for _, step := range p.Steps {
 		names = append(names, step.Name)
+		if step.Cameras.SameAs != "" && len(step.CameraIndexes) == 0 {
+			l.addf("cameras.same_as of timeline entry %q is %q: use the name of a camera fault above it", step.Name, step.Cameras.SameAs)
+		}
 		if step.Duration <= 0 || step.End() > s.Duration {
 			l.addf("timeline entry %q at %v does not fit in the duration of %v: move it or raise duration", step.Name, step.At, s.Duration)
 		}
