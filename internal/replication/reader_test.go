@@ -63,7 +63,8 @@ func TestReaderClassifiesMissingSegments(t *testing.T) {
 		record.ExpireSegments(toTime(2))
 		record.DeleteSegments(func(header segment.Header) bool { return header.Start == toTime(7) })
 	}
-	expired := replication.MissingRange{Interval: toInterval(0, 5), Cause: cluster.CauseExpired}
+	// The camera was offline from 2 s to 5 s, which is neither expired nor lost.
+	expired := replication.MissingRange{Interval: toInterval(0, 2), Cause: cluster.CauseExpired}
 	c.requireMissing(allTime, expired, replication.MissingRange{Interval: toInterval(7, 8), Cause: cluster.CauseDataLost})
 	c.requireMissing(toInterval(5, 7))
 	c.requireReadError(1, 2, replication.ErrExpired)

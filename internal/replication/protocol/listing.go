@@ -123,15 +123,15 @@ func (l *Listing) ListMissing() []MissingRange {
 	for _, run := range append(slices.Clip(l.runs), segment.Run{First: l.bound.Sequence + 1, Start: l.bound.End}) {
 		if run.First > previous.Last+1 {
 			deletedUntil := min(max(previous.End, l.horizon.Run.End), run.Start)
-			if l.horizon.Covers(l.request.Epoch, run.First-1, run.Start) {
-				deletedUntil = run.Start
-			}
 			cause := cluster.CauseUnavailable
 			if l.pendingCount == 0 {
 				cause = cluster.CauseDataLost
 			}
 			missing = AppendMissing(missing, clock.Interval{Start: previous.End, End: deletedUntil}, l.request.Interval, l.horizon.Cause)
-			missing = AppendMissing(missing, clock.Interval{Start: deletedUntil, End: run.Start}, l.request.Interval, cause)
+			// If deletion accounts for every missing sequence, the rest was never recorded.
+			if !l.horizon.Covers(l.request.Epoch, run.First-1, run.Start) {
+				missing = AppendMissing(missing, clock.Interval{Start: deletedUntil, End: run.Start}, l.request.Interval, cause)
+			}
 		}
 		previous = run
 	}
