@@ -13,6 +13,8 @@ import (
 
 const (
 	silenceThreshold = time.Second
+	// stallThreshold is the time without a frame after which a connected camera is shown as stalled.
+	stallThreshold = 3 * time.Second
 	// storageWaitThreshold is the wait of a finished segment at which its camera counts as spooling.
 	storageWaitThreshold = 2 * time.Second
 )
@@ -110,8 +112,19 @@ func (p *pipeline) getStorageWait(now clock.Time) (wait time.Duration) {
 	return wait
 }
 
+// describeOpenGap also reports a session that receives bytes but no complete frame, which its
+// watchdog ends only later.
+func (p *pipeline) describeOpenGap(now clock.Time) gapState {
+	gap, videoEnd := p.gaps.getState(), p.segmenter.getReceivedUntil()
+	silence := now.Sub(max(p.lastArrival.load(), p.lastBackpressure.load()))
+	if gap.Cause != "" || videoEnd == 0 || silence < stallThreshold || !p.backlog.hasCredit() || p.pauses.hasPausedSince(now.Add(-stallThreshold), now) {
+		return gap
+	}
+	return gapState{Gap: cluster.Gap{Cause: cluster.CauseCameraStalled, Message: "the camera sends no complete frame"}, since: videoEnd}
+}
+
 func (p *pipeline) getStatus(now clock.Time, includeStages bool) cluster.CameraStatus {
-	gap, wait := p.gaps.getState(), p.getStorageWait(now)
+	gap, wait := p.describeOpenGap(now), p.getStorageWait(now)
 	status := cluster.CameraStatus{
 		Camera: p.id, State: cluster.CameraRecording, Cause: gap.Cause, Message: gap.Message, Since: gap.since,
 		AcknowledgedUntil: p.acknowledgedUntil.load(), ReceivedUntil: p.segmenter.getReceivedUntil(),
