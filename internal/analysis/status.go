@@ -20,7 +20,7 @@ const (
 	maxHealthyFrameAge = 3 * time.Second
 	// receiveTimeout is the time without frames after which a lane has no demand.
 	receiveTimeout = 1500 * time.Millisecond
-	// A link is reported as slow once it has been suspended for slowReportDelay.
+	// A link is reported as slow once it has been suspended or silent for slowReportDelay.
 	slowReportDelay = time.Second
 )
 
@@ -158,10 +158,10 @@ func (d *Dispatcher) GetReport() *cluster.AnalysisReport {
 	usable, slow := map[string]bool{}, map[string]bool{}
 	for _, pool := range d.pools {
 		for _, link := range pool.links {
-			if link.isUsable() {
-				usable[link.name] = true
-			} else if link.suspended && now.Sub(link.suspendedAt) > slowReportDelay {
+			if link.getOldestAge(now) > slowReportDelay || link.suspended && now.Sub(link.suspendedAt) > slowReportDelay {
 				slow[link.name] = true
+			} else if link.isUsable() {
+				usable[link.name] = true
 			}
 		}
 	}

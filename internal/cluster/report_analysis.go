@@ -52,9 +52,9 @@ func ComputeSamplingShare(laneCounts map[Priority]int, capacityFPS float64) floa
 type AnalysisReport struct {
 	LaneCounts  map[Priority]int // lanes that receive frames
 	MaxFrameAge time.Duration
-	// SlowDetectNodes are the detect nodes that this node avoids or cannot reach.
+	// SlowDetectNodes are the detect nodes that this node has avoided or waited on for 1 s.
 	SlowDetectNodes []string
-	// UsableDetectCount is the number of detect nodes that this node sends frames to.
+	// UsableDetectCount is the number of detect nodes that this node is connected to and that are not slow.
 	UsableDetectCount int
 }
 

@@ -15,6 +15,7 @@ import (
 
 const (
 	maxWorkers = 1024
+	maxNice    = 19
 	// minCostScale bounds the capacity that admission assumes when there is little calibrated work.
 	minCostScale = 0.05
 )
@@ -23,7 +24,7 @@ const (
 type Config struct {
 	Workers        int     `help:"Batches that a detect node analyzes at once. Default: one per core."`
 	DetectFPS      float64 `name:"detect-fps" help:"Frames per second that admission counts for this detect node. Default: 400 per worker at the reference cost, 8,000 without calibrated work."`
-	DetectNice     int     `default:"10" help:"Nice value of a detect node's threads, 0 to 19, so that recording wins on a shared machine."`
+	DetectNice     int     `default:"10" help:"Increment of the nice value of a detect node's threads, 0 to 19, so that recording wins on a shared machine."`
 	DetectorConfig `embed:""`
 }
 
@@ -31,8 +32,8 @@ func (c *Config) applyDefaults(common node.Config) error {
 	switch {
 	case c.Workers < 0 || c.Workers > maxWorkers:
 		return fmt.Errorf("--workers is %d; use 1 to %d, or omit it for one per core", c.Workers, maxWorkers)
-	case c.DetectNice < 0 || c.DetectNice > 19:
-		return fmt.Errorf("--detect-nice is %d; use 0 to 19", c.DetectNice)
+	case c.DetectNice < 0 || c.DetectNice > maxNice:
+		return fmt.Errorf("--detect-nice is %d; use 0 to %d", c.DetectNice, maxNice)
 	case c.DetectFPS < 0 || math.IsNaN(c.DetectFPS) || math.IsInf(c.DetectFPS, 0):
 		return fmt.Errorf("--detect-fps is %g; use a positive number, or omit it", c.DetectFPS)
 	}

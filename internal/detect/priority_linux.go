@@ -8,10 +8,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// lowerPriority raises the nice value of every thread to at least nice. On Linux the value belongs
-// to a thread and new threads inherit it, so it repeats until a pass changes nothing.
-func lowerPriority(nice int) error {
-	for changed := nice > 0; changed; {
+// lowerPriority adds increment to the nice value of every thread. On Linux the value belongs to a
+// thread and new threads inherit it, so it repeats until a pass changes nothing.
+func lowerPriority(increment int) error {
+	inherited, err := getNice(0)
+	if err != nil {
+		return err
+	}
+	nice := min(inherited+increment, maxNice)
+	for changed := true; changed; {
 		threads, err := os.ReadDir("/proc/self/task")
 		if err != nil {
 			return err
@@ -22,9 +27,8 @@ func lowerPriority(nice int) error {
 			if err != nil {
 				return err
 			}
-			// The system call returns 20 minus the nice value.
-			priority, err := unix.Getpriority(unix.PRIO_PROCESS, threadID)
-			if err == nil && 20-priority < nice {
+			current, err := getNice(threadID)
+			if err == nil && current < nice {
 				changed, err = true, unix.Setpriority(unix.PRIO_PROCESS, threadID, nice)
 			}
 			if err != nil && !errors.Is(err, unix.ESRCH) {
@@ -33,4 +37,9 @@ func lowerPriority(nice int) error {
 		}
 	}
 	return nil
+}
+
+func getNice(threadID int) (int, error) {
+	priority, err := unix.Getpriority(unix.PRIO_PROCESS, threadID)
+	return 20 - priority, err // the system call returns 20 minus the nice value
 }

@@ -21,8 +21,8 @@ func TestLowerPriorityAppliesToEveryThread(t *testing.T) {
 	}
 	priority, err := unix.Getpriority(unix.PRIO_PROCESS, 0)
 	require.NoError(t, err)
-	expectedNice := min(max(20-priority+1, 1), 19)
-	require.NoError(t, lowerPriority(expectedNice))
+	expectedNice := min(20-priority+3, maxNice)
+	require.NoError(t, lowerPriority(3))
 	threads, err := os.ReadDir("/proc/self/task")
 	require.NoError(t, err)
 	require.Greater(t, len(threads), 1)

@@ -4,10 +4,11 @@ package detect
 
 import "golang.org/x/sys/unix"
 
-// lowerPriority sets the nice value of the process, which applies to all its threads.
-func lowerPriority(nice int) error {
-	if nice == 0 {
-		return nil
+// lowerPriority adds increment to the nice value of the process, which applies to all its threads.
+func lowerPriority(increment int) error {
+	inherited, err := unix.Getpriority(unix.PRIO_PROCESS, 0)
+	if err != nil {
+		return err
 	}
-	return unix.Setpriority(unix.PRIO_PROCESS, 0, nice)
+	return unix.Setpriority(unix.PRIO_PROCESS, 0, min(inherited+increment, maxNice))
 }
