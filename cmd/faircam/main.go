@@ -10,6 +10,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/faircam/faircam/internal/bench"
+	"github.com/faircam/faircam/internal/install"
 	"github.com/faircam/faircam/internal/node"
 	"github.com/faircam/faircam/internal/simulator"
 	"github.com/faircam/faircam/internal/up"
@@ -24,6 +25,12 @@ type commandLine struct {
 	Node     nodeCommand       `cmd:"" help:"Run one role on this machine."`
 	Simulate simulator.Command `cmd:"" help:"Serve simulated RTSP cameras."`
 	Bench    bench.Command     `cmd:"" help:"Run a scenario and check the five promises."`
+
+	Init      install.InitCommand  `cmd:"" group:"Machines" help:"Create a cluster on its first machine."`
+	Join      install.JoinCommand  `cmd:"" group:"Machines" help:"Add this machine to a cluster."`
+	JoinToken install.TokenCommand `cmd:"" group:"Machines" help:"Print a new join token, on a control machine."`
+	Start     install.StartCommand `cmd:"" group:"Machines" help:"Start this machine's nodes and wait until they are ready."`
+	Stop      install.StopCommand  `cmd:"" group:"Machines" help:"Stop this machine's nodes, which first hand over their work."`
 }
 
 func main() {

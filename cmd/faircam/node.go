@@ -10,19 +10,21 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/control"
 	"github.com/faircam/faircam/internal/detect"
+	"github.com/faircam/faircam/internal/enrollment"
 	"github.com/faircam/faircam/internal/gateway"
 	"github.com/faircam/faircam/internal/node"
 	"github.com/faircam/faircam/internal/record"
 )
 
 type nodeCommand struct {
-	Config  kong.ConfigFlag `placeholder:"FILE" help:"YAML file whose keys are these flags' names. Flags and environment variables override it."`
-	Common  node.Config     `embed:""`
-	Control control.Config  `embed:"" group:"Control"`
-	Capture capture.Config  `embed:"" group:"Capture"`
-	Record  record.Config   `embed:"" group:"Record"`
-	Detect  detect.Config   `embed:"" group:"Detect"`
-	Gateway gateway.Config  `embed:"" group:"Gateway"`
+	Config  kong.ConfigFlag   `placeholder:"FILE" help:"YAML file whose keys are these flags' names. Flags and environment variables override it."`
+	Common  node.Config       `embed:""`
+	Control control.Config    `embed:"" group:"Control"`
+	Join    enrollment.Config `embed:"" group:"Control"`
+	Capture capture.Config    `embed:"" group:"Capture"`
+	Record  record.Config     `embed:"" group:"Record"`
+	Detect  detect.Config     `embed:"" group:"Detect"`
+	Gateway gateway.Config    `embed:"" group:"Gateway"`
 }
 
 type roleFunction = func(context.Context, *node.Env) error
@@ -33,13 +35,22 @@ func bindConfig[Config any](run func(context.Context, *node.Env, Config) error, 
 
 func (c *nodeCommand) Run(ctx context.Context) error {
 	roles := map[cluster.Role]roleFunction{
-		cluster.RoleControl: bindConfig(control.Run, c.Control),
+		cluster.RoleControl: c.runControl,
 		cluster.RoleCapture: bindConfig(capture.Run, c.Capture),
 		cluster.RoleRecord:  bindConfig(record.Run, c.Record),
 		cluster.RoleDetect:  bindConfig(detect.Run, c.Detect),
 		cluster.RoleGateway: bindConfig(gateway.Run, c.Gateway),
 	}
 	return node.Run(ctx, c.Common, roles[c.Common.Role])
+}
+
+func (c *nodeCommand) runControl(ctx context.Context, env *node.Env) error {
+	stopJoinServer, err := enrollment.StartServer(env, c.Join)
+	if err != nil {
+		return err
+	}
+	defer stopJoinServer()
+	return control.Run(ctx, env, c.Control)
 }
 
 // addNodeEnvironmentVariables lets FAIRCAM_DATA_DIR set --data-dir, and so on for each flag of node.

@@ -1,0 +1,60 @@
+package install
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/faircam/faircam/deploy"
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+const (
+	packagedExecutable = "/usr/bin/faircam"
+	packagedUnitPath   = "/usr/lib/systemd/system/" + unitTemplateName
+	unitTemplateName   = "faircam@.service"
+	unitDirectory      = "/etc/systemd/system"
+
+	// captureOrdering makes a machine that shuts down stop its capture node first, which needs the
+	// others to hand over its cameras.
+	captureOrdering = "[Unit]\nAfter=faircam@control.service faircam@record.service\n"
+)
+
+// usesSystemd makes the test that sd_booted(3) documents.
+func (l Layout) usesSystemd() bool { return l.isSystem() && fileExists("/run/systemd/system") }
+
+func getUnitName(role cluster.Role) string { return "faircam@" + string(role) + ".service" }
+
+// buildUnitFiles returns the content of the files that belong in unitDirectory, by relative path.
+func buildUnitFiles(executable string) map[string]string {
+	files := map[string]string{getUnitName(cluster.RoleCapture) + ".d/ordering.conf": captureOrdering}
+	if executable != packagedExecutable || !fileExists(packagedUnitPath) {
+		quoted := strings.ReplaceAll(strconv.Quote(executable), "%", "%%")
+		files[unitTemplateName] = strings.Replace(deploy.SystemdUnit, packagedExecutable, quoted, 1)
+	}
+	return files
+}
+
+func enableUnits(ctx context.Context, executable string, roles []cluster.Role) error {
+	for name, content := range buildUnitFiles(executable) {
+		path := filepath.Join(unitDirectory, name)
+		if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+			return err
+		}
+		if err := renameio.WriteFile(path, []byte(content), 0o644); err != nil {
+			return err
+		}
+	}
+	if err := runProgram(ctx, "systemctl", "daemon-reload"); err != nil {
+		return err
+	}
+	arguments := []string{"enable", "--now"}
+	for _, role := range roles {
+		arguments = append(arguments, getUnitName(role))
+	}
+	return runProgram(ctx, "systemctl", arguments...)
+}
