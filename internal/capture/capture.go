@@ -93,11 +93,12 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	return nil
 }
 
-// computeCapacity offers the half of the slots that session setups cannot take.
+// computeCapacity offers three quarters of the slots. Admission reserves 1.5 times each declared
+// bitrate, so the declared bitrates fit in the half that session setups cannot take.
 func computeCapacity(env *node.Env, slotCount int) cluster.Capacity {
 	capacity := env.GetBaseCapacity()
 	if cost := env.Work.ScaleCost(workload.EncodeCostPerMegabyte); cost > 0 {
-		capacity.EncodeBytesPerSecond = float64(slotCount) / 2 * 1e6 / cost.Seconds()
+		capacity.EncodeBytesPerSecond = float64(slotCount) * 0.75 * 1e6 / cost.Seconds()
 	}
 	return capacity
 }
