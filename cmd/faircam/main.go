@@ -10,6 +10,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/faircam/faircam/internal/bench"
+	"github.com/faircam/faircam/internal/cli"
 	"github.com/faircam/faircam/internal/install"
 	"github.com/faircam/faircam/internal/node"
 	"github.com/faircam/faircam/internal/simulator"
@@ -26,6 +27,11 @@ type commandLine struct {
 	Simulate simulator.Command `cmd:"" help:"Serve simulated RTSP cameras."`
 	Bench    bench.Command     `cmd:"" help:"Run a scenario and check the five promises."`
 
+	Export      cli.ExportCommand      `cmd:"" group:"Evidence" help:"Write an interval of video as an MP4 file with a signed manifest."`
+	Verify      cli.VerifyCommand      `cmd:"" group:"Evidence" help:"Check an export against the cluster's public key."`
+	EvidenceKey cli.EvidenceKeyCommand `cmd:"" group:"Evidence" help:"Print the cluster's public key."`
+	Hold        cli.HoldCommand        `cmd:"" group:"Evidence" help:"Keep video past retention."`
+
 	Init      install.InitCommand  `cmd:"" group:"Machines" help:"Create a cluster on its first machine."`
 	Join      install.JoinCommand  `cmd:"" group:"Machines" help:"Add this machine to a cluster."`
 	JoinToken install.TokenCommand `cmd:"" group:"Machines" help:"Print a new join token, on a control machine."`
@@ -35,7 +41,7 @@ type commandLine struct {
 
 func main() {
 	parsed := kong.Parse(&commandLine{}, buildParserOptions(newSignalContext())...)
-	parsed.FatalIfErrorf(parsed.Run())
+	parsed.FatalIfErrorf(cli.ExplainError(parsed.Run()))
 }
 
 func buildParserOptions(ctx context.Context) []kong.Option {

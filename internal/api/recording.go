@@ -2,6 +2,9 @@ package api
 
 import "time"
 
+// EstimatedSizeHeader gives the approximate number of bytes of an evidence download.
+const EstimatedSizeHeader = "Faircam-Estimated-Size"
+
 // Segment describes about one second of acknowledged video.
 type Segment struct {
 	ID       string    `json:"id"`

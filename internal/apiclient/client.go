@@ -29,6 +29,9 @@ const (
 	maxProblemSize         = 1 << 20
 )
 
+// ErrNoReply wraps the connection errors of a request that no gateway answered.
+var ErrNoReply = errors.New("no gateway replied")
+
 // Options configures a Client.
 type Options struct {
 	// URLs are the gateways, such as https://gateway-0:8080. The client uses the first one and moves
@@ -152,7 +155,7 @@ func (c *Client) send(ctx context.Context, method, target string, header http.He
 			break
 		}
 	}
-	return nil, errors.Join(failures...)
+	return nil, fmt.Errorf("%w: %w", ErrNoReply, errors.Join(failures...))
 }
 
 func (c *Client) sendTo(ctx context.Context, index int64, method, target string, header http.Header, body []byte) (*http.Response, error) {

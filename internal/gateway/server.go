@@ -37,6 +37,7 @@ var routeGroups = []func(*server){
 	(*server).addHLSRoutes,
 	(*server).addLinkRoutes,
 	(*server).addHoldRoutes,
+	(*server).addEvidenceRoutes,
 	(*server).addAlertRoutes,
 	(*server).addEventRoutes,
 	(*server).addStatusRoutes,

@@ -49,12 +49,16 @@ func (s *server) writeVideo(call *request, input *VideoQuery) error {
 	if err != nil {
 		return err
 	}
-	// A camera ID has only characters that are safe in a header and in a file name.
-	fileName := call.camera.ID + "_" + interval.Start.Std().Format("20060102T150405Z") + ".mp4"
-	call.writer.Header().Set("Content-Disposition", `inline; filename="`+fileName+`"`)
+	call.writer.Header().Set("Content-Disposition", `inline; filename="`+buildExportName(call.camera.ID, interval)+`.mp4"`)
 	return s.streamVideo(call, interval, func(output *videoWriter) error {
-		return s.library.WriteMP4(call, output, call.camera.ID, interval)
+		_, err := s.library.WriteMP4(call, output, call.camera.ID, interval)
+		return err
 	})
+}
+
+// buildExportName needs no escaping: a camera ID is safe in a header and in a file name.
+func buildExportName(cameraID string, interval clock.Interval) string {
+	return cameraID + "_" + interval.Start.Std().Format("20060102T150405Z")
 }
 
 // streamVideo calls write within the limits of a video stream, and explains an interval without video.

@@ -50,7 +50,7 @@ func Parse(input api.CameraInput, stored cluster.CameraSpec) (cluster.CameraSpec
 		p.addError("path.id", input.ID, "use 1 to 64 letters, digits, dots, dashes and underscores, starting with a letter or digit")
 	}
 	p.spec = cluster.CameraSpec{
-		Username: input.Username, Name: input.Name, Site: strings.TrimSpace(input.Site),
+		Username: input.Username, Name: strings.TrimSpace(input.Name), Site: strings.TrimSpace(input.Site),
 		BitrateMbps: cmp.Or(input.BitrateMbps, defaultBitrateMbps), Zones: p.parseZones(input.Zones),
 		Priority:       parseChoice(p, "body.priority", input.Priority, cluster.PriorityNormal, cluster.PriorityHigh, cluster.PriorityCritical),
 		Detector:       parseChoice(p, "body.detector", input.Detector, cluster.DetectorMotion, cluster.DetectorInference, cluster.DetectorSynthetic),

@@ -1,39 +1,56 @@
 package video
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 
 	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/playback"
 )
 
+// Content lists the intervals of video in a file, in order. The first starts at media time zero.
+type Content []clock.Interval
+
+// addFrame extends the content over the time in which frame shows.
+func (c *Content) addFrame(frame media.Frame, shown clock.Interval) {
+	if last := len(*c) - 1; last >= 0 && (*c)[last].End == shown.Start {
+		(*c)[last].End = shown.End
+	} else if frame.Keyframe {
+		*c = append(*c, clock.Interval{Start: frame.Time, End: shown.End})
+	}
+}
+
 // WriteMP4 writes the video from the keyframe at or before interval.Start as one file. It returns
-// playback.ErrNoFrames, and writes nothing, when interval has no video.
-func (l *Library) WriteMP4(ctx context.Context, output io.Writer, camera string, interval clock.Interval) (err error) {
+// playback.ErrNoFrames, and writes nothing, when interval has no video. After playback.ErrCodecChanged
+// the file is valid and has the returned content.
+func (l *Library) WriteMP4(ctx context.Context, output io.Writer, camera string, interval clock.Interval) (content Content, err error) {
 	if interval.Start >= interval.End {
-		return playback.ErrNoFrames
+		return nil, playback.ErrNoFrames
 	}
 	if interval.Start, err = l.FindStart(ctx, camera, interval.Start); err != nil {
-		return err
+		return nil, err
 	}
 	writer := playback.NewMP4Writer(output)
 	err = l.ReadChunks(ctx, camera, interval, func(chunk Chunk) error {
-		for _, frame := range chunk.Frames {
-			if err := writer.WriteFrame(frame); errors.Is(err, playback.ErrCodecChanged) {
-				return errors.Join(fmt.Errorf("%w: request the video from %s separately", err, frame.Time), writer.Close())
-			} else if err != nil {
+		shown := clock.Interval{End: chunk.Start}
+		for index, frame := range chunk.Frames {
+			if err := writer.WriteFrame(frame); err != nil {
 				return err
 			}
+			if shown.Start, shown.End = shown.End, chunk.End; index+1 < len(chunk.Frames) {
+				shown.End = chunk.Frames[index+1].Time
+			}
+			content.addFrame(frame, shown)
 		}
 		return nil
 	})
-	if err != nil {
-		return err
+	if err != nil && !errors.Is(err, playback.ErrCodecChanged) {
+		return nil, err
 	}
-	return writer.Close()
+	return content, cmp.Or(writer.Close(), err)
 }
 
 // WriteInit writes the HLS initialization section for the first frame in interval.

@@ -1,0 +1,152 @@
+package cli
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"mime"
+	"mime/multipart"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"github.com/schollz/progressbar/v3"
+	"golang.org/x/term"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/apiclient"
+	"github.com/faircam/faircam/internal/evidence"
+)
+
+// ExportCommand is `faircam export`.
+type ExportCommand struct {
+	VideoRange `embed:""`
+	Output     string `short:"o" default:"." placeholder:"PATH" help:"MP4 file to write, or a directory for CAMERA_START.mp4. The manifest goes beside it."`
+	Force      bool   `help:"Overwrite existing files."`
+	Options    `embed:""`
+}
+
+type exportResult struct {
+	VideoFile    string            `json:"video_file"`
+	ManifestFile string            `json:"manifest_file"`
+	Manifest     evidence.Manifest `json:"manifest"`
+}
+
+// Run downloads the two files. They get their names only after they have been verified.
+func (c *ExportCommand) Run(ctx context.Context, s *Session) error {
+	key, err := fetchEvidenceKey(ctx, s)
+	if err != nil {
+		return err
+	}
+	response, err := s.Open(ctx, apiclient.BuildPath("cameras", c.Camera, "evidence"), apiclient.BuildRangeQuery(c.Start.value, c.getEnd()))
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	_, parameters, _ := mime.ParseMediaType(response.Header.Get("Content-Type"))
+	estimatedSize, _ := strconv.ParseInt(response.Header.Get(api.EstimatedSizeHeader), 10, 64)
+	progress := newDownloadProgress(estimatedSize)
+	result, err := c.saveParts(multipart.NewReader(io.TeeReader(response.Body, progress), parameters["boundary"]), key)
+	if progress.finish(err); errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("the gateway could not complete the export, and no file was written: repeat the command (%w)", err)
+	} else if err != nil {
+		return err
+	}
+	if s.asJSON {
+		return printJSON(result)
+	}
+	fmt.Printf("Wrote %s and %s\n", result.VideoFile, result.ManifestFile)
+	return printManifest(result.Manifest)
+}
+
+func (c *ExportCommand) saveParts(parts *multipart.Reader, key ed25519.PublicKey) (result exportResult, err error) {
+	part, err := parts.NextRawPart()
+	if err != nil {
+		return result, err
+	}
+	result.VideoFile = c.chooseVideoPath(part.FileName())
+	result.ManifestFile = getManifestPath(result.VideoFile)
+	var files [2]*renameio.PendingFile
+	for index, path := range []string{result.VideoFile, result.ManifestFile} {
+		if files[index], err = c.createFile(path); err != nil {
+			return result, err
+		}
+		defer func() { _ = files[index].Cleanup() }()
+	}
+	videoFile, manifestFile, digester := files[0], files[1], evidence.NewDigester()
+	if _, err := io.Copy(io.MultiWriter(videoFile, digester), part); err != nil {
+		return result, err
+	}
+	if part, err = parts.NextRawPart(); err != nil {
+		return result, err
+	}
+	if result.Manifest, err = evidence.ReadManifest(io.TeeReader(part, manifestFile), key); err != nil {
+		return result, err
+	}
+	if err := result.Manifest.CheckVideo(digester.GetDigest()); err != nil {
+		return result, err
+	}
+	return result, errors.Join(videoFile.CloseAtomicallyReplace(), manifestFile.CloseAtomicallyReplace())
+}
+
+func (c *ExportCommand) chooseVideoPath(defaultName string) string {
+	if info, err := os.Stat(c.Output); err == nil && info.IsDir() || strings.HasSuffix(c.Output, "/") {
+		return filepath.Join(c.Output, defaultName)
+	}
+	return trimVideoSuffix(c.Output) + evidence.VideoSuffix
+}
+
+func (c *ExportCommand) createFile(path string) (*renameio.PendingFile, error) {
+	if _, err := os.Lstat(path); err == nil && !c.Force {
+		return nil, fmt.Errorf("%s exists: choose another --output, or add --force to overwrite it", path)
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
+		return nil, fmt.Errorf("--output: %w", err)
+	}
+	return renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)))
+}
+
+func trimVideoSuffix(path string) string {
+	if extension := filepath.Ext(path); strings.EqualFold(extension, evidence.VideoSuffix) {
+		return strings.TrimSuffix(path, extension)
+	}
+	return path
+}
+
+func getManifestPath(videoPath string) string {
+	return trimVideoSuffix(videoPath) + evidence.ManifestSuffix
+}
+
+// downloadProgress is a progress bar whose total is an estimate.
+type downloadProgress struct {
+	bar          *progressbar.ProgressBar
+	receivedSize int64
+}
+
+func newDownloadProgress(estimatedSize int64) *downloadProgress {
+	interval := 10 * time.Second // for a log file
+	if term.IsTerminal(int(os.Stderr.Fd())) {
+		interval = 100 * time.Millisecond
+	}
+	return &downloadProgress{bar: progressbar.NewOptions64(max(estimatedSize, 1),
+		progressbar.OptionSetWriter(os.Stderr), progressbar.OptionSetDescription("Exporting"), progressbar.OptionSetWidth(30),
+		progressbar.OptionShowBytes(true), progressbar.OptionShowCount(), progressbar.OptionThrottle(interval))}
+}
+
+func (p *downloadProgress) Write(data []byte) (int, error) {
+	p.receivedSize += int64(len(data))
+	_ = p.bar.Set64(min(p.receivedSize, p.bar.GetMax64()-1)) // a failure to draw must not end the download
+	return len(data), nil
+}
+
+func (p *downloadProgress) finish(failure error) {
+	if failure == nil {
+		_ = p.bar.Finish()
+	}
+	fmt.Fprintln(os.Stderr)
+}
