@@ -27,16 +27,29 @@ type commandLine struct {
 	Simulate simulator.Command `cmd:"" help:"Serve simulated RTSP cameras."`
 	Bench    bench.Command     `cmd:"" help:"Run a scenario and check the five promises."`
 
+	Status cli.StatusCommand `cmd:"" group:"Operation" help:"Show the cluster's health, load, storage and repair."`
+	Camera cli.CameraCommand `cmd:"" group:"Operation" help:"Add, inspect, probe, import and remove cameras."`
+	Alert  cli.AlertCommand  `cmd:"" group:"Operation" aliases:"alerts" help:"List, watch, acknowledge and resolve alerts."`
+	Output cli.OutputCommand `cmd:"" group:"Operation" help:"Send events to webhooks and MQTT brokers."`
+	User   cli.UserCommand   `cmd:"" group:"Operation" help:"Manage users."`
+	Token  cli.TokenCommand  `cmd:"" group:"Operation" help:"Manage API tokens."`
+	Audit  cli.AuditCommand  `cmd:"" group:"Operation" help:"List who viewed, exported or changed what."`
+
 	Export      cli.ExportCommand      `cmd:"" group:"Evidence" help:"Write an interval of video as an MP4 file with a signed manifest."`
 	Verify      cli.VerifyCommand      `cmd:"" group:"Evidence" help:"Check an export against the cluster's public key."`
 	EvidenceKey cli.EvidenceKeyCommand `cmd:"" group:"Evidence" help:"Print the cluster's public key."`
 	Hold        cli.HoldCommand        `cmd:"" group:"Evidence" help:"Keep video past retention."`
 
-	Init      install.InitCommand  `cmd:"" group:"Machines" help:"Create a cluster on its first machine."`
-	Join      install.JoinCommand  `cmd:"" group:"Machines" help:"Add this machine to a cluster."`
-	JoinToken install.TokenCommand `cmd:"" group:"Machines" help:"Print a new join token, on a control machine."`
-	Start     install.StartCommand `cmd:"" group:"Machines" help:"Start this machine's nodes and wait until they are ready."`
-	Stop      install.StopCommand  `cmd:"" group:"Machines" help:"Stop this machine's nodes, which first hand over their work."`
+	Init         install.InitCommand     `cmd:"" group:"Machines" help:"Create a cluster on its first machine."`
+	Join         install.JoinCommand     `cmd:"" group:"Machines" help:"Add this machine to a cluster."`
+	JoinToken    install.TokenCommand    `cmd:"" group:"Machines" help:"Print a new join token, on a control machine."`
+	Start        install.StartCommand    `cmd:"" group:"Machines" help:"Start this machine's nodes and wait until they are ready."`
+	Stop         install.StopCommand     `cmd:"" group:"Machines" help:"Stop this machine's nodes, which first hand over their work."`
+	Drain        cli.DrainCommand        `cmd:"" group:"Machines" help:"Move the work of a node or a machine away, and wait for it."`
+	Undrain      cli.UndrainCommand      `cmd:"" group:"Machines" help:"Let a node or a machine take work again."`
+	Decommission cli.DecommissionCommand `cmd:"" group:"Machines" help:"Remove a node or a machine for good, and wait until its video is copied away."`
+	Backup       install.BackupCommand   `cmd:"" group:"Machines" help:"Write the keys and the control state to a file, on a control machine."`
+	Restore      install.RestoreCommand  `cmd:"" group:"Machines" help:"Create a new first control machine from a backup."`
 }
 
 func main() {

@@ -36,6 +36,7 @@ var expectedAccess = map[string]string{
 	"release_hold":         "admin",
 	"list_audit_entries":   "admin",
 	"list_users":           "admin of all sites",
+	"list_outputs":         "admin of all sites",
 	"list_tokens":          "admin of all sites",
 }
 

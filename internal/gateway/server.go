@@ -46,6 +46,7 @@ var routeGroups = []func(*server){
 	(*server).addUserRoutes,
 	(*server).addTokenRoutes,
 	(*server).addAuditRoutes,
+	(*server).addOutputRoutes,
 }
 
 // server handles the HTTP requests of one gateway.

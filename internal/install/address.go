@@ -6,6 +6,9 @@ import (
 	"strings"
 )
 
+// allInterfaces also covers IPv6 in Go. An empty host would too, but etcd refuses it.
+const allInterfaces = "0.0.0.0"
+
 // findLocalAddress returns this machine's address on the route to server, or without a server its only
 // address, IPv4 first.
 func findLocalAddress(server string) (string, error) {
@@ -41,7 +44,7 @@ func listInterfaceAddresses() (addresses []net.IP) {
 }
 
 // chooseListenHost returns host if it is an address of this machine, which keeps the nodes off a camera
-// network. For a DNS name or a translated address it returns "", which is every interface.
+// network. For a DNS name or a translated address it returns allInterfaces.
 func chooseListenHost(host string) string {
 	if strings.EqualFold(host, "localhost") {
 		return "127.0.0.1"
@@ -52,7 +55,7 @@ func chooseListenHost(host string) string {
 			return host
 		}
 	}
-	return ""
+	return allInterfaces
 }
 
 // getReachableAddress returns the address at which the listener of flag is reached.

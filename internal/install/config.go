@@ -52,6 +52,29 @@ func (c nodeConfig) encode() ([]byte, error) {
 	return append([]byte(configHeader), data...), err
 }
 
+// replaceControlAddresses returns the file's content, with its comments, and with addresses as control.
+func replaceControlAddresses(path string, addresses []string) ([]byte, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var document yaml.Node
+	if err := yaml.Unmarshal(data, &document); err != nil {
+		return nil, fmt.Errorf("parse %s: %w", path, err)
+	}
+	for _, mapping := range document.Content {
+		for pair := range slices.Chunk(mapping.Content, 2) {
+			if normalizeFlagName(pair[0].Value) != "control" {
+				continue
+			}
+			if err := pair[1].Encode(addresses); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return yaml.Marshal(&document)
+}
+
 // setting is one --set. An empty role means every role.
 type setting struct {
 	role  cluster.Role

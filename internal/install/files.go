@@ -87,8 +87,12 @@ func (o *MachineOptions) writeNodeFiles(role cluster.Role, membership enrollment
 		return err
 	}
 	if fileExists(configPath) {
-		fmt.Fprintf(os.Stderr, "Keeping %s. To change it, edit it, or delete it and repeat this command.\n", configPath)
-		return nil
+		fmt.Fprintf(os.Stderr, "Keeping %s except for its control addresses. To change it, edit it, or delete it and repeat this command.\n", configPath)
+		content, err := replaceControlAddresses(configPath, membership.ControlAddresses)
+		if err != nil {
+			return err
+		}
+		return writeConfigFile(configPath, content, owner)
 	}
 	config := o.buildConfig(role, membership)
 	disks, _ := config["disk"].([]string)
@@ -106,6 +110,10 @@ func (o *MachineOptions) writeNodeFiles(role cluster.Role, membership enrollment
 	if err = errors.Join(err, os.Chmod(config.getValue("data-dir"), 0o700)); err != nil {
 		return err
 	}
+	return writeConfigFile(configPath, content, owner)
+}
+
+func writeConfigFile(configPath string, content []byte, owner account) error {
 	if err := renameio.WriteFile(configPath, content, 0o640, renameio.IgnoreUmask()); err != nil {
 		return err
 	}

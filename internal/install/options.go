@@ -117,7 +117,7 @@ func (o *MachineOptions) buildConfig(role cluster.Role, membership enrollment.Me
 	case role == cluster.RoleGateway && net.ParseIP(listenHost).IsLoopback():
 		config["api-listen"] = o.buildAddress(listenHost, role, apiPortOffset)
 	case role == cluster.RoleGateway: // Operators are often on another network than the nodes.
-		config["api-listen"] = o.buildAddress("", role, apiPortOffset)
+		config["api-listen"] = o.buildAddress(allInterfaces, role, apiPortOffset)
 	}
 	for _, setting := range o.settings {
 		if setting.role == "" || setting.role == role {

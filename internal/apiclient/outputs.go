@@ -1,0 +1,28 @@
+package apiclient
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/faircam/faircam/internal/api"
+)
+
+// PutOutput creates or replaces an output. The reply has a webhook's secret only if it is new.
+func (c *Client) PutOutput(ctx context.Context, name string, spec api.OutputSpec) (api.Output, error) {
+	return Fetch[api.Output](ctx, c, http.MethodPut, BuildPath("outputs", name), nil, spec)
+}
+
+// ListOutputs returns every output with the state of its deliveries, ordered by name.
+func (c *Client) ListOutputs(ctx context.Context) ([]api.Output, error) {
+	return ListAll[api.Output](ctx, c, "/outputs", nil)
+}
+
+// DeleteOutput stops an output and drops its undelivered events.
+func (c *Client) DeleteOutput(ctx context.Context, name string) error {
+	return c.Call(ctx, http.MethodDelete, BuildPath("outputs", name), nil, nil, nil)
+}
+
+// TestOutput sends one message of type test and returns the receiver's failure.
+func (c *Client) TestOutput(ctx context.Context, name string) error {
+	return c.Call(ctx, http.MethodPost, BuildPath("outputs", name, "test"), nil, nil, nil)
+}

@@ -1,0 +1,157 @@
+// Package cameracsv reads camera lists as spreadsheets save them, and writes them so that a
+// spreadsheet evaluates no cell.
+package cameracsv
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/faircam/faircam/internal/api"
+)
+
+const (
+	idColumn       = "id"
+	mainURLColumn  = "main_url"
+	passwordColumn = "password"
+	maxClassCount  = 256
+)
+
+// fields is a camera whose detection options are always present.
+type fields struct {
+	api.CameraInput
+	api.DetectionOptions
+}
+
+// column converts one field. Empty text is the field's default.
+type column struct {
+	name string
+	// aliases are further header names, in the form that normalizeName returns.
+	aliases []string
+	parse   func(camera *fields, text string) error
+	format  func(camera *fields) string // nil if the column is never exported
+}
+
+var columns = []column{
+	newTextColumn(idColumn, func(c *fields) *string { return &c.ID }, "cameraid"),
+	newTextColumn("name", func(c *fields) *string { return &c.Name }, "cameraname"),
+	newTextColumn("site", func(c *fields) *string { return &c.Site }, "sitename"),
+	newTextColumn(mainURLColumn, func(c *fields) *string { return &c.MainURL }, "mainstream", "mainstreamurl"),
+	newTextColumn("sub_url", func(c *fields) *string { return &c.SubURL }, "substream", "substreamurl"),
+	newTextColumn("username", func(c *fields) *string { return &c.Username }, "user"),
+	{name: passwordColumn, parse: parsePassword},
+	newNumberColumn("bitrate_mbps", math.SmallestNonzeroFloat64, 100_000, func(c *fields) *float64 { return &c.BitrateMbps }, "bitrate", "bitratembits"),
+	newTextColumn("priority", func(c *fields) *string { return &c.Priority }),
+	newTextColumn("detector", func(c *fields) *string { return &c.Detector }),
+	{name: "zones", parse: parseZones, format: func(c *fields) string { return formatList(c.Zones) }},
+	newNumberColumn("min_object_area", 0, 1, func(c *fields) *float64 { return &c.MinObjectArea }),
+	newNumberColumn("dwell_ms", 0, 60_000, func(c *fields) *int { return &c.DwellMillis }),
+	{name: "classes", parse: parseClasses, format: func(c *fields) string { return formatList(c.Classes) }},
+	newNumberColumn("min_confidence", 0, 1, func(c *fields) *float64 { return &c.MinConfidence }),
+	newTextColumn("tls_fingerprint", func(c *fields) *string { return &c.TLSFingerprint }),
+}
+
+var (
+	// formulaPrefix also matches escaped text, so that escaping it again is reversible.
+	formulaPrefix = regexp.MustCompile(`^'*[-=+@＝＋－＠\s]`)
+	// groupedNumber could have a thousands separator or a decimal comma.
+	groupedNumber = regexp.MustCompile(`^[1-9]\d{0,2},\d{3}$`)
+	megabitSuffix = regexp.MustCompile(`(?i)\s*(mbps|mbit/s)$`)
+)
+
+func newTextColumn(name string, getField func(*fields) *string, aliases ...string) column {
+	return column{name, aliases, func(camera *fields, text string) error {
+		if formulaPrefix.MatchString(text) {
+			text = strings.TrimPrefix(text, "'")
+		}
+		*getField(camera) = text
+		return nil
+	}, func(camera *fields) string {
+		if text := *getField(camera); formulaPrefix.MatchString(text) {
+			return "'" + text
+		}
+		return *getField(camera)
+	}}
+}
+
+func newNumberColumn[T int | float64](name string, minimum, maximum float64, getField func(*fields) *T, aliases ...string) column {
+	return column{name, aliases, func(camera *fields, text string) error {
+		if *getField(camera) = 0; text == "" {
+			return nil
+		}
+		if strings.HasSuffix(name, "_mbps") {
+			text = megabitSuffix.ReplaceAllString(text, "")
+		}
+		_, isInteger := any(T(0)).(int)
+		if groupedNumber.MatchString(text) || isInteger && groupedNumber.MatchString(strings.Replace(text, ".", ",", 1)) {
+			return errors.New("its separator could mark thousands or decimals: write it without a thousands separator and with at most two decimals")
+		}
+		value, err := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
+		switch {
+		case err == nil && value == 0 && minimum > 0:
+			return errors.New("use a number above 0, or leave it empty for the default")
+		case err != nil || math.IsNaN(value) || value < minimum || value > maximum:
+			return fmt.Errorf("use a number between 0 and %g", maximum)
+		case float64(T(value)) != value:
+			return errors.New("use a whole number")
+		}
+		*getField(camera) = T(value)
+		return nil
+	}, func(camera *fields) string {
+		if *getField(camera) == 0 {
+			return ""
+		}
+		return strconv.FormatFloat(float64(*getField(camera)), 'f', -1, 64)
+	}}
+}
+
+// parsePassword keeps the stored password for an empty cell.
+func parsePassword(camera *fields, text string) error {
+	if text != "" {
+		camera.Password = &text
+	}
+	return nil
+}
+
+func parseZones(camera *fields, text string) error {
+	invalid := errors.New("use a JSON list of polygons of [x, y] points, such as [[[0,0],[1,0],[1,0.5]]]")
+	var polygons [][][]float64
+	if camera.Zones = nil; text != "" && json.Unmarshal([]byte(text), &polygons) != nil {
+		return invalid
+	}
+	for _, polygon := range polygons {
+		zone := make(api.Zone, len(polygon))
+		for index, point := range polygon {
+			if len(point) != 2 {
+				return invalid
+			}
+			zone[index] = [2]float64(point)
+		}
+		camera.Zones = append(camera.Zones, zone)
+	}
+	return nil
+}
+
+func parseClasses(camera *fields, text string) error {
+	camera.Classes = nil
+	for item := range strings.FieldsFuncSeq(text, func(character rune) bool { return strings.ContainsRune("[],; ", character) }) {
+		class, err := strconv.ParseUint(item, 10, 16)
+		if err != nil || len(camera.Classes) == maxClassCount {
+			return fmt.Errorf("use at most %d class indexes, such as [0,2]", maxClassCount)
+		}
+		camera.Classes = append(camera.Classes, int(class))
+	}
+	return nil
+}
+
+func formatList[T any](items []T) string {
+	if len(items) == 0 {
+		return ""
+	}
+	data, _ := json.Marshal(items) // the items were decoded from JSON
+	return string(data)
+}

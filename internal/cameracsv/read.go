@@ -1,0 +1,131 @@
+package cameracsv
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/faircam/faircam/internal/api"
+)
+
+const (
+	maxFileSize = 32 << 20
+	// maxHeaderRow is the last row in which the header is searched.
+	maxHeaderRow = 100
+	delimiters   = ",;\t|"
+)
+
+type row struct {
+	number int
+	cells  []string
+}
+
+func (r row) getCell(index int) string {
+	if index >= len(r.cells) {
+		return ""
+	}
+	return r.cells[index]
+}
+
+// Read parses a file in the named encoding, which a byte order mark overrides.
+func Read(input io.Reader, encodingName string) (*Table, error) {
+	text, err := decodeText(input, encodingName)
+	if err != nil {
+		return nil, err
+	}
+	names, delimiter := findHeader(text)
+	if names.countKnownColumns() < 2 {
+		return nil, fmt.Errorf("none of the first %d rows is a header: name the columns, such as id,main_url,sub_url,site, separated by commas, semicolons or tabs", maxHeaderRow)
+	}
+	table := &Table{header: names}
+	for data, err := range iterateRows(text, delimiter) {
+		switch {
+		case data.number <= names.number:
+		case err != nil:
+			return nil, err
+		case len(data.cells) == 0, slices.Equal(data.cells, names.cells), len(data.cells) == 1 && strings.HasPrefix(data.cells[0], "#"):
+		case len(table.rows) == api.MaxBatchSize:
+			return nil, fmt.Errorf("the file has more than %d cameras: split it", api.MaxBatchSize)
+		default:
+			table.rows = append(table.rows, data)
+		}
+	}
+	table.IgnoredColumns, err = names.checkColumns(table.rows)
+	return table, err
+}
+
+func decodeText(input io.Reader, encodingName string) (string, error) {
+	encoding, err := htmlindex.Get(encodingName)
+	if err != nil {
+		return "", fmt.Errorf("--encoding %q is unknown: use a name such as utf-8, windows-1252 or gbk", encodingName)
+	}
+	data, err := io.ReadAll(io.LimitReader(input, maxFileSize+1))
+	switch {
+	case err != nil:
+		return "", err
+	case len(data) > maxFileSize:
+		return "", fmt.Errorf("the file exceeds %d MiB: split it", maxFileSize>>20)
+	case bytes.HasPrefix(data, []byte("PK\x03\x04")), bytes.HasPrefix(data, []byte("\xd0\xcf\x11\xe0")):
+		return "", errors.New("the file is a workbook or an archive: save the sheet as CSV UTF-8")
+	}
+	decoded, _, err := transform.Bytes(unicode.BOMOverride(encoding.NewDecoder()), data)
+	text := strings.NewReplacer("\r\r\n", "\n", "\r\n", "\n", "\r", "\n").Replace(string(decoded))
+	if index := strings.IndexAny(text, "\uFFFD\x00"); index >= 0 {
+		return "", fmt.Errorf("line %d is not %s text: save the sheet as CSV UTF-8, or give --encoding, such as windows-1252 or gbk", strings.Count(text[:index], "\n")+1, encodingName)
+	}
+	return text, err
+}
+
+// findHeader returns the row and the delimiter that give the most known column names.
+func findHeader(text string) (best header, bestDelimiter rune) {
+	for _, delimiter := range delimiters {
+		for names := range iterateRows(text, delimiter) {
+			if names.number > maxHeaderRow {
+				break
+			}
+			if candidate := newHeader(names); candidate.countKnownColumns() > best.countKnownColumns() {
+				best, bestDelimiter = candidate, delimiter
+			}
+		}
+	}
+	return best, bestDelimiter
+}
+
+// iterateRows yields trimmed cells, without the empty ones at the end of a row. It numbers the rows as a
+// spreadsheet does, where a line break inside a cell starts no row.
+func iterateRows(text string, delimiter rune) iter.Seq2[row, error] {
+	return func(yield func(row, error) bool) {
+		reader := csv.NewReader(strings.NewReader(text))
+		reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = delimiter, -1, delimiter != '\t'
+		for innerLineCount, proceed := 0, true; proceed; {
+			cells, err := reader.Read()
+			if parseError, ok := errors.AsType[*csv.ParseError](err); ok {
+				number := parseError.StartLine - innerLineCount
+				proceed = yield(row{number: number}, &CellError{
+					Row: number, Column: len(cells) + 1, Message: `a quotation mark is unmatched: enclose the whole cell in " and write each inner one as ""`,
+				})
+				continue
+			} else if err != nil {
+				return
+			}
+			line, _ := reader.FieldPos(0)
+			number, cellCount := line-innerLineCount, 0
+			for index, cell := range cells {
+				innerLineCount += strings.Count(cell, "\n")
+				if cells[index] = strings.Trim(strings.TrimSpace(cell), "\u200B\uFEFF"); cells[index] != "" {
+					cellCount = index + 1
+				}
+			}
+			proceed = yield(row{number, cells[:cellCount]}, nil)
+		}
+	}
+}

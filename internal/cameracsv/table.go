@@ -1,0 +1,91 @@
+package cameracsv
+
+import (
+	"encoding/csv"
+	"fmt"
+	"io"
+
+	"github.com/faircam/faircam/internal/api"
+)
+
+// Table is a parsed camera list.
+type Table struct {
+	// IgnoredColumns are the header names that are no camera fields.
+	IgnoredColumns []string
+
+	header header
+	rows   []row
+}
+
+// Entry is the camera of one row.
+type Entry struct {
+	Row    int
+	Camera api.CameraInput
+}
+
+func newFields(camera api.Camera) *fields {
+	converted := &fields{CameraInput: api.CameraInput{ID: camera.ID, CameraSpec: camera.CameraSpec}}
+	if camera.Detection != nil {
+		converted.DetectionOptions = *camera.Detection
+	}
+	converted.Detection = &converted.DetectionOptions
+	return converted
+}
+
+// BuildEntries converts the rows that have no error. A field without a column keeps its value in
+// existing, so importing a list without zones does not erase those drawn in the console.
+func (t *Table) BuildEntries(existing []api.Camera) (entries []Entry, cellErrors []*CellError) {
+	existingByID := make(map[string]api.Camera, len(existing))
+	for _, camera := range existing {
+		existingByID[camera.ID] = camera
+	}
+	idIndex, firstRows := t.header.findIndex(idColumn), map[string]int{}
+	for _, data := range t.rows {
+		camera := newFields(existingByID[data.getCell(idIndex)])
+		rowErrors := t.parseRow(data, camera)
+		if firstRow, isDuplicate := firstRows[camera.ID]; isDuplicate && camera.ID != "" {
+			rowErrors = append(rowErrors, t.NewError(data.number, idColumn, camera.ID, fmt.Sprintf("row %d has the same ID: give each camera its own", firstRow)))
+		} else {
+			firstRows[camera.ID] = data.number
+		}
+		if cellErrors = append(cellErrors, rowErrors...); len(rowErrors) == 0 {
+			entries = append(entries, Entry{data.number, camera.CameraInput})
+		}
+	}
+	return entries, cellErrors
+}
+
+func (t *Table) parseRow(data row, camera *fields) (cellErrors []*CellError) {
+	if len(data.cells) > len(t.header.cells) {
+		return []*CellError{{Row: data.number, Column: len(data.cells), Message: "the header does not name this column: name it, or enclose a cell that contains the separator in quotation marks"}}
+	}
+	for index, known := range t.header.columns {
+		if known == nil {
+			continue
+		}
+		if err := known.parse(camera, data.getCell(index)); err != nil {
+			cellErrors = append(cellErrors, t.NewError(data.number, known.name, data.getCell(index), err.Error()))
+		}
+	}
+	return cellErrors
+}
+
+// NewError locates a problem with a camera's field.
+func (t *Table) NewError(row int, field, value, message string) *CellError {
+	return &CellError{Row: row, Column: t.header.findIndex(field) + 1, Field: field, Value: value, Message: message}
+}
+
+// Write writes every field except the password, in a form that Read converts back exactly.
+func Write(output io.Writer, cameras []api.Camera) error {
+	records := make([][]string, len(cameras)+1)
+	for _, exported := range columns {
+		if exported.format == nil {
+			continue
+		}
+		records[0] = append(records[0], exported.name)
+		for index, camera := range cameras {
+			records[index+1] = append(records[index+1], exported.format(newFields(camera)))
+		}
+	}
+	return csv.NewWriter(output).WriteAll(records)
+}

@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+const (
+	nodeActive  = string(cluster.NodeActive)
+	nodeRemoved = string(cluster.NodeRemoved)
+
+	statusPollInterval = 250 * time.Millisecond
+	progressInterval   = 5 * time.Second
+)
+
+// NodeTransition is what the commands that change the state of nodes share.
+type NodeTransition struct {
+	Target  string   `arg:"" help:"A node, or a machine for all its nodes."`
+	NoWait  bool     `help:"Return at once."`
+	Timeout Duration `placeholder:"DURATION" help:"Fail after this long. The cluster continues regardless. Default: no limit."`
+	Options `embed:""`
+}
+
+// DrainCommand is `faircam drain`.
+type DrainCommand struct{ NodeTransition }
+
+// Run waits until the nodes capture no camera and take no writes.
+func (c *DrainCommand) Run(ctx context.Context, s *Session) error {
+	return c.runTransition(ctx, s, s.DrainNode, "drained and can be stopped", func(node api.Node) bool { return node.State != nodeActive && node.CameraCount == 0 })
+}
+
+// UndrainCommand is `faircam undrain`.
+type UndrainCommand struct{ NodeTransition }
+
+// Run lets the nodes take work again.
+func (c *UndrainCommand) Run(ctx context.Context, s *Session) error {
+	return c.runTransition(ctx, s, s.UndrainNode, "active", func(node api.Node) bool { return node.State == nodeActive })
+}
+
+// DecommissionCommand is `faircam decommission`.
+type DecommissionCommand struct{ NodeTransition }
+
+// Run waits until the nodes' data has two copies elsewhere.
+func (c *DecommissionCommand) Run(ctx context.Context, s *Session) error {
+	return c.runTransition(ctx, s, s.DecommissionNode, "removed and can be erased", func(node api.Node) bool { return node.State == nodeRemoved })
+}
+
+func (t *NodeTransition) runTransition(ctx context.Context, s *Session, begin func(context.Context, string) error, outcome string, isDone func(api.Node) bool) error {
+	status, err := s.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	nodes := t.selectNodes(status)
+	if len(nodes) == 0 {
+		return fmt.Errorf("%q is no node and no machine: use a name from `faircam status --nodes`", t.Target)
+	}
+	for index, node := range nodes {
+		if err := begin(ctx, node.Name); err != nil && index > 0 {
+			return fmt.Errorf("%w; the nodes before %s were changed, which `faircam undrain %s` reverts", err, node.Name, t.Target)
+		} else if err != nil {
+			return err
+		}
+	}
+	if t.NoWait {
+		outcome, isDone = "changing its state; see `faircam status`", func(api.Node) bool { return true }
+	}
+	if nodes, err = t.waitForNodes(ctx, s, isDone); err != nil {
+		return err
+	}
+	return s.printResult(nodes, "%s is %s.", t.Target, outcome)
+}
+
+// selectNodes prefers a node's name, because a machine can be named after one of its nodes.
+func (t *NodeTransition) selectNodes(status api.Status) []api.Node {
+	if index := slices.IndexFunc(status.Nodes, func(node api.Node) bool { return node.Name == t.Target }); index >= 0 {
+		return []api.Node{status.Nodes[index]}
+	}
+	return slices.DeleteFunc(slices.Clone(status.Nodes), func(node api.Node) bool { return node.Machine != t.Target })
+}
+
+func (t *NodeTransition) waitForNodes(ctx context.Context, s *Session, isDone func(api.Node) bool) ([]api.Node, error) {
+	startTime, progressThrottle := time.Now(), rate.Sometimes{Interval: progressInterval}
+	for ; ; time.Sleep(statusPollInterval) {
+		status, err := s.GetStatus(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("%w; the cluster continues, so repeat the command to keep waiting", err)
+		}
+		pending := slices.DeleteFunc(t.selectNodes(status), isDone)
+		progress := "a control leader" // without one, the camera counts are unknown
+		if len(pending) > 0 {
+			progress = fmt.Sprintf("%s: %d cameras left; %s", pending[0].Name, pending[0].CameraCount, describeRepair(status.Storage.Repair))
+		} else if status.ControlLeader != "" {
+			return t.selectNodes(status), nil
+		}
+		if t.Timeout.Duration > 0 && time.Since(startTime) > t.Timeout.Duration {
+			return nil, fmt.Errorf("--timeout %s has passed while waiting for %s", t.Timeout, progress)
+		}
+		progressThrottle.Do(func() { printNote("Waiting for %s", progress) })
+	}
+}

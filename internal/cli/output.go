@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"context"
+	"slices"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/faircam/faircam/internal/api"
+)
+
+// OutputCommand is `faircam output`.
+type OutputCommand struct {
+	Add     outputAddCommand    `cmd:"" aliases:"set" help:"Send events to a webhook or an MQTT broker, or change the given fields of an output."`
+	List    outputListCommand   `cmd:"" help:"List outputs with the state of their deliveries."`
+	Test    outputTestCommand   `cmd:"" help:"Send one test message."`
+	Remove  outputRemoveCommand `cmd:"" help:"Delete an output with its undelivered events."`
+	Options `embed:""`
+}
+
+// OutputArgument names one output.
+type OutputArgument struct {
+	Name string `arg:"" help:"Output name."`
+}
+
+type outputAddCommand struct {
+	OutputArgument
+	Receiver string   `arg:"" help:"http(s)://HOST/PATH of a webhook, or mqtt(s)://HOST:PORT/TOPIC_PREFIX of a broker."`
+	Type     []string `help:"Event types, from alert, alert_update, gap and health. Default: alert."`
+	Site     []string `xor:"sites" sep:"none" help:"Only this site's events. Repeat it for several."`
+	AllSites bool     `xor:"sites" help:"Remove the site limit."`
+	Username *string  `help:"For the broker, or for HTTP Basic authentication."`
+	PasswordOptions
+	Secret     string               `env:"FAIRCAM_WEBHOOK_SECRET" help:"Signing secret of a webhook. Default: a new one, printed once."`
+	ReceiverCA kong.FileContentFlag `name:"receiver-ca" placeholder:"FILE" help:"PEM certificates with which to verify the receiver. Default: the system's."`
+}
+
+func (c *outputAddCommand) Run(ctx context.Context, s *Session) error {
+	outputs, err := s.ListOutputs(ctx)
+	if err != nil {
+		return err
+	}
+	var spec api.OutputSpec
+	if index := slices.IndexFunc(outputs, func(output api.Output) bool { return output.Name == c.Name }); index >= 0 {
+		spec = outputs[index].OutputSpec
+	}
+	if spec.Password, err = c.readPassword(ctx); err != nil {
+		return err
+	}
+	spec.URL, spec.Secret = c.Receiver, c.Secret
+	setIfGiven(&spec.Username, c.Username)
+	if len(c.Type) > 0 {
+		spec.Types = c.Type
+	}
+	if len(c.Site) > 0 || c.AllSites {
+		spec.Sites = c.Site
+	}
+	if len(c.ReceiverCA) > 0 {
+		spec.CACertificate = string(c.ReceiverCA)
+	}
+	output, err := s.PutOutput(ctx, c.Name, spec)
+	if err != nil {
+		return err
+	} else if output.Secret != "" {
+		return s.printResult(output, "Saved %s. Its signing secret is not shown again: %s", c.Name, output.Secret)
+	}
+	return s.printResult(output, "Saved %s.", c.Name)
+}
+
+type outputListCommand struct{}
+
+func (*outputListCommand) Run(ctx context.Context, s *Session) error {
+	outputs, err := s.ListOutputs(ctx)
+	if err != nil {
+		return err
+	}
+	return printList(s, outputs, "NAME URL TYPES SITES GATEWAY DELIVERED REJECTED STATE", func(output api.Output) []any {
+		state := "ok"
+		if output.FailingSince != nil {
+			state = "FAILING since " + formatValue(output.FailingSince) + ": " + output.LastError
+		}
+		return []any{output.Name, output.URL, output.Types, formatSites(output.Sites), output.Gateway, output.DeliveredCount, output.RejectedCount, state}
+	})
+}
+
+type outputTestCommand struct{ OutputArgument }
+
+func (c *outputTestCommand) Run(ctx context.Context, s *Session) error {
+	if err := s.TestOutput(ctx, c.Name); err != nil {
+		return err
+	}
+	return s.printResult(map[string]bool{"delivered": true}, "%s accepted the test message.", c.Name)
+}
+
+type outputRemoveCommand struct{ OutputArgument }
+
+func (c *outputRemoveCommand) Run(ctx context.Context, s *Session) error {
+	if err := s.DeleteOutput(ctx, c.Name); err != nil {
+		return err
+	}
+	return s.printResult(removal{c.Name}, "Deleted %s.", c.Name)
+}

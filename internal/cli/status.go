@@ -1,0 +1,136 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/faircam/faircam/internal/api"
+)
+
+// maxListedNodes is the size of the largest cluster whose healthy nodes are listed without --nodes.
+const maxListedNodes = 30
+
+// StatusCommand is `faircam status`.
+type StatusCommand struct {
+	Nodes   bool `help:"List every node. Default: above 30 nodes, only those that are down or not active."`
+	Check   bool `help:"Fail unless the cluster is healthy and every camera is recorded and analyzed."`
+	Options `embed:""`
+}
+
+// Run prints the cluster's totals, nodes and problems.
+func (c *StatusCommand) Run(ctx context.Context, s *Session) error {
+	status, err := s.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	coverage, err := s.GetCoverage(ctx)
+	if err != nil {
+		return err
+	}
+	if s.asJSON {
+		err = printJSON(struct {
+			api.Status
+			Coverage []api.CoverageGroup `json:"coverage"`
+		}{status, coverage.Groups})
+	} else {
+		err = errors.Join(printRows(buildStatusRows(status)), c.printNodes(status.Nodes), printProblems(status.Problems, coverage.Groups))
+	}
+	if err == nil && c.Check && (!status.Healthy || len(coverage.Groups) > 0) {
+		return errors.New("the cluster or a camera has a problem")
+	}
+	return err
+}
+
+func buildStatusRows(status api.Status) [][]any {
+	health, cameras, storage := "DEGRADED", status.Cameras, status.Storage
+	if status.Healthy {
+		health = "healthy"
+	}
+	retention := "whatever the disks hold"
+	if storage.RetentionSeconds > 0 {
+		retention = formatSeconds(storage.RetentionSeconds)
+	}
+	if storage.CapacitySeconds > 0 {
+		retention += "; space for " + formatSeconds(storage.CapacitySeconds)
+	}
+	var reservations []string
+	for _, resource := range status.Resources {
+		if !resource.Unlimited && resource.Limit > 0 {
+			reservations = append(reservations, fmt.Sprintf("%s %.0f%%", resource.Name, 100*resource.Reserved/resource.Limit))
+		}
+	}
+	return [][]any{
+		{"Cluster", health + ", control leader " + cmp.Or(status.ControlLeader, "NONE")},
+		{"Recording", fmt.Sprintf("%d of %d cameras, %.0f Mbit/s, worst lag %.0f ms", cameras.Recording, cameras.Total, status.IngestMbps, status.MaxRecordingLagMS)},
+		{"Analysis", fmt.Sprintf("%d of %d cameras at %.1f fps, worst frame age %.0f ms", cameras.Analyzed, cameras.Analyzable, status.SamplingFPS, status.MaxFrameAgeMS)},
+		{"Storage", fmt.Sprintf("%s of %s, %s held", formatBytes(storage.UsedBytes), formatBytes(storage.CapacityBytes), formatBytes(storage.HeldBytes))},
+		{"Retention", retention}, {"Oldest video", storage.OldestVideo}, {"Repair", describeRepair(storage.Repair)}, {"Reserved", reservations},
+	}
+}
+
+func describeRepair(repair api.Repair) string {
+	if repair.PendingBytes == 0 && repair.SingleCopyBytes == 0 {
+		return "nothing to copy"
+	}
+	timeLeft := "time left unknown"
+	if repair.BytesPerSecond > 0 && repair.RemainingSeconds > 0 {
+		timeLeft = formatSeconds(max(repair.RemainingSeconds, 1)) + " left"
+	}
+	return fmt.Sprintf("%d%% done, %s to copy at %s/s, %s; %s has one copy", 100*repair.CopiedBytes/max(repair.CopiedBytes+repair.PendingBytes, 1),
+		formatBytes(repair.PendingBytes), formatBytes(repair.BytesPerSecond), timeLeft, formatBytes(repair.SingleCopyBytes))
+}
+
+func (c *StatusCommand) printNodes(nodes []api.Node) error {
+	if totalCount := len(nodes); !c.Nodes && totalCount > maxListedNodes {
+		nodes = slices.DeleteFunc(nodes, func(node api.Node) bool { return node.Alive && node.State == nodeActive })
+		fmt.Printf("\n%d of %d nodes are up and active. --nodes lists them.\n", totalCount-len(nodes), totalCount)
+	}
+	return printSection(nodes, "NODE ROLE MACHINE STATE LOAD", func(node api.Node) []any {
+		if !node.Alive {
+			return []any{node.Name, node.Role, node.Machine, node.State + ", DOWN", ""}
+		}
+		return []any{node.Name, node.Role, node.Machine, node.State, describeLoad(node)}
+	})
+}
+
+func describeLoad(node api.Node) string {
+	switch {
+	case node.Capture != nil:
+		return fmt.Sprintf("%d cameras, %.0f Mbit/s, %s spooled", node.CameraCount, node.Capture.IngestMbps, formatBytes(node.Capture.SpoolBytes))
+	case node.Record != nil:
+		return fmt.Sprintf("%s of %s, fsync %.0f ms", formatBytes(node.Record.UsedBytes), formatBytes(node.Record.CapacityBytes), node.Record.SyncLatencyMS)
+	case node.Detect != nil:
+		return fmt.Sprintf("%.0f of %.0f frames/s", node.Detect.FPS, node.Detect.CapacityFPS)
+	default:
+		return ""
+	}
+}
+
+func printProblems(problems []api.Health, groups []api.CoverageGroup) error {
+	return errors.Join(printSection(problems, "LEVEL KIND MESSAGE", func(problem api.Health) []any {
+		if problem.Notice {
+			return []any{"notice", problem.Kind, problem.Message}
+		}
+		return []any{"PROBLEM", problem.Kind, problem.Message}
+	}), printSection(groups, "SITE PROBLEM SINCE COUNT CAMERAS", func(group api.CoverageGroup) []any {
+		const maxListedCameras = 3
+		ids := strings.Join(group.Cameras[:min(len(group.Cameras), maxListedCameras)], ", ")
+		if len(group.Cameras) > maxListedCameras {
+			ids += ", ..."
+		}
+		return []any{group.Site, joinNonEmpty(group.Kind, group.Cause), group.Since, len(group.Cameras), ids}
+	}))
+}
+
+// printSection prints an empty line and a table, unless there are no items.
+func printSection[T any](items []T, header string, buildRow func(T) []any) error {
+	if len(items) == 0 {
+		return nil
+	}
+	fmt.Println()
+	return printTable(items, header, buildRow)
+}

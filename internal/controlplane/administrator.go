@@ -1,0 +1,19 @@
+package controlplane
+
+import (
+	"context"
+
+	"github.com/faircam/faircam/internal/node"
+)
+
+// ConnectAdministrator returns a client for a short-lived tool, such as backup. It uses only the control
+// node at address, and neither registers a node, sends heartbeats nor persists its view. Of env it
+// needs Config.Role, Client, Logger and a synchronized Clock.
+func ConnectAdministrator(env *node.Env, address string) *Client {
+	lifetime, cancel := context.WithCancel(context.Background())
+	c := &Client{env: env, role: env.Config.Role, view: newView(), cancel: cancel}
+	c.router = newRouter(lifetime, func() []string { return []string{address} })
+	c.lastReply.Store(&receivedReply{route: c.router.current.Load()})
+	c.group.Go(func() { c.watchView(lifetime) })
+	return c
+}

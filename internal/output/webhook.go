@@ -1,0 +1,95 @@
+package output
+
+import (
+	"bytes"
+	"context"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/faircam/faircam/internal/api"
+)
+
+const (
+	secretPrefix  = "whsec_"
+	minSecretSize = 24
+	maxReplySize  = 64 << 10
+)
+
+// webhookSender signs requests as the Standard Webhooks specification does.
+type webhookSender struct {
+	spec   api.OutputSpec
+	client *http.Client
+}
+
+func newWebhookSender(spec api.OutputSpec) *webhookSender {
+	return &webhookSender{spec: spec, client: &http.Client{
+		Transport: &http.Transport{
+			Proxy: http.ProxyFromEnvironment, TLSClientConfig: buildTLSConfig(spec), TLSHandshakeTimeout: attemptTimeout,
+			MaxConnsPerHost: laneCount, MaxIdleConnsPerHost: laneCount, IdleConnTimeout: time.Minute,
+		},
+		// A redirect would turn the POST into a GET, or send the event to a server that nobody configured.
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}}
+}
+
+func (w *webhookSender) sendMessage(ctx context.Context, outgoing message) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, w.spec.URL, bytes.NewReader(outgoing.body))
+	if err != nil {
+		return err
+	}
+	timestamp := strconv.FormatInt(time.Now().Unix(), 10)
+	request.Header = http.Header{
+		"Content-Type": {"application/json"}, "User-Agent": {"faircam"}, "Webhook-Id": {outgoing.id}, "Webhook-Timestamp": {timestamp},
+		"Webhook-Signature": {computeSignature(w.spec.Secret, timestamp, outgoing)},
+	}
+	if w.spec.Username != "" {
+		request.SetBasicAuth(w.spec.Username, getPassword(w.spec))
+	}
+	response, err := w.client.Do(request)
+	if err != nil {
+		return errors.Unwrap(err) // the outer *url.Error repeats the URL, which may hold a secret
+	}
+	defer response.Body.Close()
+	_, _ = io.Copy(io.Discard, io.LimitReader(response.Body, maxReplySize)) // lets the connection be reused
+	switch status := response.StatusCode; {
+	case status >= http.StatusOK && status < http.StatusMultipleChoices:
+		return nil
+	case status == http.StatusRequestEntityTooLarge, status == http.StatusUnprocessableEntity:
+		return fmt.Errorf("%w with HTTP %d", errRejected, status)
+	default:
+		return fmt.Errorf("the receiver replied with HTTP %d", status)
+	}
+}
+
+func (w *webhookSender) close() { w.client.CloseIdleConnections() }
+
+func computeSignature(secret, timestamp string, outgoing message) string {
+	mac := hmac.New(sha256.New, decodeSecret(secret))
+	_, _ = fmt.Fprintf(mac, "%s.%s.%s", outgoing.id, timestamp, outgoing.body)
+	return "v1," + base64.StdEncoding.EncodeToString(mac.Sum(nil))
+}
+
+func generateSecret() string {
+	key := make([]byte, sha256.Size)
+	_, _ = rand.Read(key) // never fails
+	return secretPrefix + base64.StdEncoding.EncodeToString(key)
+}
+
+// decodeSecret returns nil for an invalid secret.
+func decodeSecret(secret string) []byte {
+	encoded, hasPrefix := strings.CutPrefix(secret, secretPrefix)
+	key, err := base64.StdEncoding.DecodeString(encoded)
+	if !hasPrefix || err != nil || len(key) < minSecretSize {
+		return nil
+	}
+	return key
+}
