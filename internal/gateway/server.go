@@ -17,6 +17,7 @@ import (
 	"github.com/faircam/faircam/internal/gateway/monitor"
 	"github.com/faircam/faircam/internal/gateway/video"
 	"github.com/faircam/faircam/internal/node"
+	"github.com/faircam/faircam/web"
 )
 
 const (
@@ -113,6 +114,7 @@ func newServer(env *node.Env, config Config, services dependencies) (*server, er
 		addRoutes(s)
 	}
 	s.mux.HandleFunc("/api/", s.serveUnknownRoute)
+	s.mux.Handle("/", web.NewHandler())
 	s.addMonitoringRoutes()
 	return s, nil
 }

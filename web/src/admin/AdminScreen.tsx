@@ -1,0 +1,26 @@
+import { useState } from 'preact/hooks';
+import { isClusterAdmin, hasRole } from '../state/session';
+import { SegmentedControl } from '../ui/fields';
+import { EmptyState } from '../ui/indicators';
+import { AuditPanel } from './AuditPanel';
+import { CameraPanel } from './CameraPanel';
+import { TokenPanel } from './TokenPanel';
+import { UserPanel } from './UserPanel';
+
+const PANELS = { cameras: CameraPanel, users: UserPanel, tokens: TokenPanel, audit_log: AuditPanel };
+type Tab = keyof typeof PANELS;
+
+export function AdminScreen() {
+  const [tab, setTab] = useState<Tab>('cameras');
+  if (!hasRole('admin')) return <EmptyState title="This screen needs the admin role" />;
+  const tabs: Tab[] = isClusterAdmin.value ? ['cameras', 'users', 'tokens', 'audit_log'] : ['cameras', 'audit_log'];
+  const ActivePanel = PANELS[tab];
+  return (
+    <main class="screen tabbed-screen">
+      <nav>
+        <SegmentedControl label="Section" options={tabs} value={tab} onChange={setTab} />
+      </nav>
+      <ActivePanel />
+    </main>
+  );
+}

@@ -1,0 +1,99 @@
+import { Plus } from 'lucide-preact';
+import { useState } from 'preact/hooks';
+import { deleteUser, putUser, type Grant } from '../api/commands';
+import { queryUsers } from '../api/queries';
+import type { User } from '../api/types';
+import { formatDateTime, formatIdentifier, formatSiteLimit } from '../lib/format';
+import { useQuery } from '../state/polling';
+import { Button } from '../ui/Button';
+import { ConfirmButton, Dialog, openDialog } from '../ui/Dialog';
+import { TextField } from '../ui/fields';
+import { ErrorMessage } from '../ui/indicators';
+import { Panel } from '../ui/Panel';
+import { Table, type Column } from '../ui/Table';
+import { GrantFields } from './GrantFields';
+
+const COLUMNS: Column<User>[] = [
+  { title: 'Name', width: '1fr', render: (user) => <strong>{user.name}</strong> },
+  { title: 'Role', width: '100px', render: (user) => formatIdentifier(user.role) },
+  { title: 'Sites', width: '2fr', render: (user) => formatSiteLimit(user.sites) },
+  { title: 'Signs in with', width: '120px', render: (user) => (user.has_password ? 'Password' : 'Tokens only') },
+  { title: 'Created', width: '150px', render: (user) => formatDateTime(user.created_at) },
+  {
+    title: '',
+    width: '120px',
+    isRightAligned: true,
+    render: (user) => (
+      <>
+        <Button variant="plain" onClick={() => openDialog(<UserDialog user={user} />)}>
+          Edit
+        </Button>
+        <ConfirmButton
+          label="Delete"
+          target={`user ${user.name}`}
+          consequence="The user's sessions, tokens and playback links stop working."
+          onConfirm={() => deleteUser(user.name)}
+        />
+      </>
+    ),
+  },
+];
+
+export function UserPanel() {
+  const { data, error } = useQuery(queryUsers());
+  return (
+    <Panel
+      title="Users"
+      toolbar={
+        <Button icon={Plus} variant="primary" onClick={() => openDialog(<UserDialog />)}>
+          Add user
+        </Button>
+      }
+    >
+      <ErrorMessage error={error} />
+      <Table
+        columns={COLUMNS}
+        items={data}
+        getKey={(user) => user.name}
+        emptyTitle="No users. Add one for each person, so that the audit log names them."
+      />
+    </Panel>
+  );
+}
+
+function UserDialog({ user }: { user?: User }) {
+  const [name, setName] = useState(user?.name ?? '');
+  const [password, setPassword] = useState('');
+  const [grant, setGrant] = useState<Grant>({ role: user?.role ?? 'viewer', sites: user?.sites ?? [] });
+
+  async function saveUser() {
+    if (!user && (await queryUsers().load()).some((existing) => existing.name.toLowerCase() === name.toLowerCase())) {
+      throw new Error(`Username "${name}" exists: enter another name, or edit that user.`);
+    }
+    await putUser(name, { ...grant, password: password || undefined });
+  }
+
+  return (
+    <Dialog title={user ? `Edit user ${user.name}` : 'Add user'} submitLabel="Save" onSubmit={saveUser}>
+      <div class="columns">
+        <TextField
+          label="Username"
+          required
+          disabled={!!user}
+          value={name}
+          onChange={(value) => setName(value.trim())}
+        />
+        <TextField
+          label="Password"
+          type="password"
+          autocomplete="new-password"
+          required={!user}
+          placeholder={user ? 'Unchanged' : 'At least 8 characters'}
+          value={password}
+          onChange={setPassword}
+        />
+      </div>
+      <GrantFields grant={grant} onChange={setGrant} />
+    </Dialog>
+  );
+}

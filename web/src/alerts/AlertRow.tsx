@@ -1,0 +1,51 @@
+import { Play } from 'lucide-preact';
+import { formatIdentifier, formatSite, formatTime } from '../lib/format';
+import { Age } from '../ui/indicators';
+import type { TrackedAlert } from './alert-set';
+import { AlertBadges, PRIORITY_SEVERITIES } from './AlertBadges';
+import { buildPlaybackLink } from './playback-link';
+import { Snapshot } from './Snapshot';
+import { selectAlert } from './view-state';
+
+export function AlertRow({ alert, isSelected }: { alert: TrackedAlert; isSelected: boolean }) {
+  const stateUpdate = alert.updates.find((update) => update.state === alert.state);
+  const latestNote = alert.updates.findLast((update) => update.note)?.note;
+  return (
+    <article
+      class="list-row alert-row"
+      aria-current={isSelected}
+      data-alert-id={alert.id}
+      data-state={alert.state}
+      data-severity={PRIORITY_SEVERITIES[alert.priority]}
+      onClick={() => selectAlert(alert)}
+    >
+      <Snapshot alert={alert} />
+      <div>
+        <div class="row">
+          <span class="truncate alert-title">
+            <strong>{formatSite(alert.site)}</strong> · {alert.camera_name || alert.camera}
+          </span>
+          <AlertBadges alert={alert} />
+        </div>
+        <div class="truncate muted">
+          Intrusion in zone {alert.zone + 1} · {alert.camera}
+        </div>
+      </div>
+      <div>
+        <div class="truncate">
+          {formatIdentifier(alert.state)}
+          {stateUpdate && ` by ${stateUpdate.user}`}
+        </div>
+        <div class="truncate muted">{latestNote}</div>
+      </div>
+      <div class="align-right">
+        <Age since={alert.time} />
+        <div class="muted">{formatTime(alert.time)}</div>
+      </div>
+      <a class="button" href={buildPlaybackLink(alert)} title="Play from 10 s before">
+        <Play size={13} />
+        Video
+      </a>
+    </article>
+  );
+}

@@ -1,0 +1,61 @@
+/** The API's read requests. */
+import { encodeInterval, encodeTime, type Interval } from '../lib/time';
+import { buildUrl, encodePath, requestJson, type QueryParameters } from './http';
+import type * as api from './types';
+
+const MAX_PAGE_SIZE = 10_000;
+
+/** A repeatable read. Queries with equal keys return the same data. */
+export interface Query<Data> {
+  key: string;
+  load: (signal?: AbortSignal) => Promise<Data>;
+}
+
+function queryJson<Data>(path: string, parameters?: QueryParameters): Query<Data> {
+  return { key: buildUrl(path, parameters), load: (signal) => requestJson<Data>('GET', path, { parameters, signal }) };
+}
+
+function queryAllPages<Item>(path: string, parameters?: QueryParameters): Query<Item[]> {
+  async function load(signal?: AbortSignal) {
+    const pages: Item[][] = [];
+    let cursor: string | undefined;
+    do {
+      const page = await queryJson<api.Page<Item>>(path, { ...parameters, limit: MAX_PAGE_SIZE, cursor }).load(signal);
+      pages.push(page.items);
+      cursor = page.next_cursor;
+    } while (cursor);
+    return pages.flat();
+  }
+  return { key: buildUrl(path, parameters), load };
+}
+
+export const querySession = () => queryJson<api.Session>('/session');
+export const queryStatus = () => queryJson<api.Status>('/status');
+export const queryCoverage = () => queryJson<api.Coverage>('/coverage');
+export const queryCameras = () => queryAllPages<api.Camera>('/cameras', { include_removed: true });
+export const queryCamera = (id: string) => queryJson<api.Camera>(encodePath`/cameras/${id}`);
+export const queryAlert = (id: string) => queryJson<api.Alert>(encodePath`/alerts/${id}`);
+export const queryHolds = () => queryAllPages<api.Hold>('/holds');
+export const queryUsers = () => queryAllPages<api.User>('/users');
+export const queryTokens = () => queryAllPages<api.Token>('/tokens');
+
+export const queryNewestAlerts = (priority: api.Priority, start: number, limit: number) =>
+  queryJson<api.Page<api.Alert>>('/alerts', { priority, start: encodeTime(start), limit, order: 'desc' });
+
+export const queryAuditPage = (parameters: QueryParameters) =>
+  queryJson<api.Page<api.AuditEntry>>('/audit', { ...parameters, order: 'desc' });
+
+export const queryTimeline = (id: string, interval: Interval) =>
+  queryJson<api.Timeline>(encodePath`/cameras/${id}/timeline`, encodeInterval(interval));
+
+export const queryStatusHistory = (start: number, points: number) =>
+  queryJson<api.Page<api.StatusSample>>('/status/history', { start: encodeTime(start), points });
+
+/** Returns the URL of a camera's playlist or download. */
+export function buildMediaUrl(
+  id: string,
+  file: 'live.m3u8' | 'video.m3u8' | 'video.mp4' | 'evidence.zip',
+  interval?: Interval,
+): string {
+  return buildUrl(encodePath`/cameras/${id}/${file}`, interval && encodeInterval(interval));
+}

@@ -1,0 +1,83 @@
+import { useState } from 'preact/hooks';
+import { updateNode, type NodeAction } from '../api/commands';
+import type { ClusterNode, Status } from '../api/types';
+import { formatCount, formatIdentifier } from '../lib/format';
+import { isClusterAdmin } from '../state/session';
+import { ConfirmButton } from '../ui/Dialog';
+import { SegmentedControl } from '../ui/fields';
+import { StatusLabel } from '../ui/indicators';
+import { Panel } from '../ui/Panel';
+import { Table, type Column } from '../ui/Table';
+import { describeLoad, getNodeHealth, sortNodes } from './node-summary';
+
+const ROLE_FILTERS = ['all', 'capture', 'record', 'detect', 'control', 'gateway'];
+const DRAINABLE_ROLES = ['capture', 'record', 'detect'];
+const CONSEQUENCES: Record<NodeAction, string> = {
+  drain: 'Its work moves to the other nodes. It may be stopped once it shows Drained.',
+  undrain: 'It takes work again.',
+  decommission: 'Its stored video is copied to other nodes, and then it is removed from the cluster.',
+};
+
+export function NodePanel({ status }: { status: Status }) {
+  const [role, setRole] = useState('all');
+  const selectNodes = (filter: string) => status.nodes.filter((node) => filter === 'all' || node.role === filter);
+  const columns: Column<ClusterNode>[] = [
+    { title: 'Node', width: '1fr', render: (node) => <strong>{node.name}</strong> },
+    { title: 'State', width: '132px', render: (node) => <StatusLabel {...getNodeHealth(node)} /> },
+    { title: 'Machine', width: '1fr', render: (node) => node.machine },
+    {
+      title: 'Cameras',
+      width: '56px',
+      isRightAligned: true,
+      render: (node) => (node.capture ?? node.record) && formatCount(node.camera_count),
+    },
+    { title: 'Load', width: '3fr', render: (node) => describeLoad(node, status.control_leader) },
+  ];
+  if (isClusterAdmin.value)
+    columns.push({ title: '', width: '180px', isRightAligned: true, render: (node) => <NodeActions node={node} /> });
+  const formatFilter = (filter: string) => (
+    <>
+      {formatIdentifier(filter)} <small>{selectNodes(filter).length}</small>
+    </>
+  );
+  return (
+    <Panel
+      title="Nodes"
+      toolbar={
+        <SegmentedControl
+          label="Role"
+          options={ROLE_FILTERS}
+          formatOption={formatFilter}
+          value={role}
+          onChange={setRole}
+        />
+      }
+    >
+      <Table
+        columns={columns}
+        items={sortNodes(selectNodes(role))}
+        getKey={(node) => node.name}
+        emptyTitle="No nodes"
+      />
+    </Panel>
+  );
+}
+
+function NodeActions({ node }: { node: ClusterNode }) {
+  if (!DRAINABLE_ROLES.includes(node.role) || node.state === 'removed') return null;
+  const renderAction = (action: NodeAction) => (
+    <ConfirmButton
+      label={formatIdentifier(action)}
+      target={node.name}
+      consequence={CONSEQUENCES[action]}
+      onConfirm={() => updateNode(node.name, action)}
+    />
+  );
+  const canDecommission = node.state === 'draining' || (node.state === 'active' && !node.alive);
+  return (
+    <>
+      {canDecommission && renderAction('decommission')}
+      {renderAction(node.state === 'active' ? 'drain' : 'undrain')}
+    </>
+  );
+}

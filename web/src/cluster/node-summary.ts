@@ -1,0 +1,62 @@
+import type { ClusterNode } from '../api/types';
+import {
+  formatBitrate,
+  formatBytes,
+  formatCount,
+  formatIdentifier,
+  formatLatency,
+  formatQuantity,
+  formatShare,
+} from '../lib/format';
+import { compareNames } from '../lib/search';
+import type { Severity } from '../ui/indicators';
+
+const SEVERITY_ORDER: Severity[] = ['danger', 'warning', 'info', 'ok', 'neutral'];
+
+export function getNodeHealth(node: ClusterNode): { severity: Severity; title: string } {
+  if (node.state === 'removed') return { severity: 'neutral', title: 'Removed' };
+  if (!node.alive) return { severity: 'danger', title: 'Down' };
+  if (node.record?.alarms?.length) return { severity: 'danger', title: 'Storage alarm' };
+  if (node.record?.slow) return { severity: 'warning', title: 'Slow disk' };
+  if (node.detect?.slow) return { severity: 'warning', title: 'Slow detector' };
+  if (node.state === 'draining' && node.camera_count === 0) return { severity: 'info', title: 'Drained' };
+  if (node.state !== 'active') return { severity: 'info', title: formatIdentifier(node.state) };
+  return { severity: 'ok', title: 'Up' };
+}
+
+/** Returns the nodes that need attention first. */
+export function sortNodes(nodes: ClusterNode[]): ClusterNode[] {
+  const getRank = (node: ClusterNode) => SEVERITY_ORDER.indexOf(getNodeHealth(node).severity);
+  return nodes.toSorted((first, second) => getRank(first) - getRank(second) || compareNames(first.name, second.name));
+}
+
+export function describeLoad(
+  { name, role, alive, capture, record, detect }: ClusterNode,
+  controlLeader: string,
+): string {
+  if (!alive) return '';
+  if (role === 'control') return name === controlLeader ? 'Leader' : 'Follower';
+  const parts: string[] = [];
+  if (capture) {
+    parts.push(
+      formatBitrate(capture.ingest_mbps),
+      `lag ${formatLatency(capture.max_recording_lag_ms)}`,
+      `frame age ${formatLatency(capture.max_frame_age_ms)}`,
+    );
+    if (capture.spool_bytes > 0) parts.push(`${formatBytes(capture.spool_bytes)} spooled`);
+  }
+  if (record) {
+    parts.push(
+      `${formatBytes(record.used_bytes)} of ${formatBytes(record.capacity_bytes)}`,
+      `fsync ${formatLatency(record.sync_latency_ms)}`,
+      ...(record.alarms ?? []),
+    );
+  }
+  if (detect)
+    parts.push(
+      `${formatCount(detect.fps)} frames/s`,
+      `${formatShare(detect.fps, detect.capacity_fps)} of capacity`,
+      formatQuantity(detect.worker_count, 'worker'),
+    );
+  return parts.join(' · ');
+}

@@ -1,0 +1,39 @@
+import { useState } from 'preact/hooks';
+import { formatInputTime, formatTimeZone } from '../lib/format';
+import type { Interval } from '../lib/time';
+import { TextField } from '../ui/fields';
+import { ErrorMessage } from '../ui/indicators';
+
+/** The properties of a dialog that acts on an interval of one camera. */
+export interface ClipProps {
+  camera: string;
+  interval: Interval;
+}
+
+export function IntervalFields({ interval, onChange }: { interval: Interval; onChange: (interval: Interval) => void }) {
+  // An incomplete input has an empty value, which is kept here and blocks the form's submission.
+  const [texts, setTexts] = useState({ start: formatInputTime(interval.start), end: formatInputTime(interval.end) });
+  const renderField = (label: string, bound: keyof Interval) => (
+    <TextField
+      label={`${label} (${formatTimeZone(interval[bound])})`}
+      type="datetime-local"
+      required
+      value={texts[bound]}
+      onChange={(text) => {
+        setTexts({ ...texts, [bound]: text });
+        if (!Number.isNaN(Date.parse(text))) onChange({ ...interval, [bound]: Date.parse(text) });
+      }}
+    />
+  );
+  return (
+    <>
+      <div class="columns">
+        {renderField('Start', 'start')}
+        {renderField('End', 'end')}
+      </div>
+      {interval.end <= interval.start && (
+        <ErrorMessage error="End is not after start: enter a later end or an earlier start." />
+      )}
+    </>
+  );
+}

@@ -1,0 +1,67 @@
+import './shell.css';
+import type { FunctionComponent } from 'preact';
+import { useEffect, useErrorBoundary } from 'preact/hooks';
+import { AdminScreen } from '../admin/AdminScreen';
+import { AlertsScreen } from '../alerts/AlertsScreen';
+import { runAlertFeed } from '../alerts/feed';
+import { describeError } from '../api/http';
+import { CameraScreen } from '../camera/CameraScreen';
+import { ClusterScreen } from '../cluster/ClusterScreen';
+import { CoverageScreen } from '../coverage/CoverageScreen';
+import { HoldsScreen } from '../evidence/HoldsScreen';
+import { startTask } from '../lib/async';
+import { pollCluster } from '../state/cluster';
+import { pollDirectory } from '../state/directory';
+import { route } from '../state/router';
+import { session } from '../state/session';
+import { Button } from '../ui/Button';
+import { DialogOutlet } from '../ui/Dialog';
+import { EmptyState } from '../ui/indicators';
+import { ConnectionBanner } from './ConnectionBanner';
+import { SignInScreen } from './SignInScreen';
+import { TopBar } from './TopBar';
+
+const SCREENS: Record<string, FunctionComponent> = {
+  '/alerts': AlertsScreen,
+  '/coverage': CoverageScreen,
+  '/cameras': CameraScreen,
+  '/holds': HoldsScreen,
+  '/cluster': ClusterScreen,
+  '/admin': AdminScreen,
+};
+
+export function App() {
+  if (session.value === undefined) return null;
+  return session.value ? <Console /> : <SignInScreen />;
+}
+
+function Console() {
+  useEffect(
+    () => startTask((signal) => Promise.all([runAlertFeed(signal), pollCluster(signal), pollDirectory(signal)])),
+    [],
+  );
+  const { path } = route.value;
+  return (
+    <>
+      <TopBar />
+      <ConnectionBanner />
+      <ScreenBoundary key={path} path={path} />
+      <DialogOutlet />
+    </>
+  );
+}
+
+/** Keeps the top bar and the alert feed running when a screen throws. */
+function ScreenBoundary({ path }: { path: string }) {
+  const [error, resetError] = useErrorBoundary() as [unknown, () => void];
+  const Screen = SCREENS[path];
+  if (error) {
+    return (
+      <EmptyState title="This screen failed">
+        {describeError(error)}
+        <Button onClick={resetError}>Retry</Button>
+      </EmptyState>
+    );
+  }
+  return Screen ? <Screen /> : <EmptyState title={`There is no screen ${path}`}>Select one in the top bar.</EmptyState>;
+}

@@ -1,0 +1,92 @@
+import { Bell, Cctv, Lock, Server, Settings, ShieldCheck, UserRound, type LucideIcon } from 'lucide-preact';
+import { useEffect } from 'preact/hooks';
+import { feedStatus } from '../alerts/feed';
+import { PRIORITY_SEVERITIES } from '../alerts/AlertBadges';
+import { NewAlertNotice } from '../alerts/NewAlertNotice';
+import { SoundButton } from '../alerts/SoundButton';
+import { openAlerts } from '../alerts/store';
+import { formatCount, formatDay, formatTime, formatTimeZone } from '../lib/format';
+import { currentTime } from '../state/clock';
+import { cameraProblems, clusterStatus } from '../state/cluster';
+import { route } from '../state/router';
+import { hasRole, session } from '../state/session';
+import { Button } from '../ui/Button';
+import { openDialog } from '../ui/Dialog';
+import { Badge, StatusLabel, type Severity } from '../ui/indicators';
+import { AccountDialog } from './AccountDialog';
+import { Logo } from './Logo';
+
+const FEED_INDICATORS = {
+  connecting: { severity: 'warning', title: 'Connecting' },
+  connected: { severity: 'ok', title: 'Feed live' },
+  disconnected: { severity: 'danger', title: 'Feed down' },
+} as const;
+
+export function TopBar() {
+  const openCount = openAlerts.value.length;
+  const highestPriority = openAlerts.value[0]?.priority ?? 'normal';
+  const failureCount = clusterStatus.value.data?.problems.filter((problem) => !problem.notice).length;
+  const feedState = feedStatus.value.state;
+
+  useEffect(() => {
+    const prefix = feedState === 'disconnected' ? 'DISCONNECTED · ' : openCount > 0 ? `(${openCount}) ` : '';
+    document.title = `${prefix}faircam`;
+    return () => void (document.title = 'Signed out · faircam');
+  }, [feedState, openCount]);
+
+  return (
+    <header class="top-bar">
+      <Logo />
+      <nav>
+        <NavigationLink
+          path="/alerts"
+          icon={Bell}
+          label="Alerts"
+          count={openCount}
+          severity={PRIORITY_SEVERITIES[highestPriority]}
+        />
+        <NavigationLink path="/coverage" icon={ShieldCheck} label="Coverage" count={cameraProblems.value.size} />
+        <NavigationLink path="/cameras" icon={Cctv} label="Cameras" />
+        <NavigationLink path="/holds" icon={Lock} label="Holds" />
+        <NavigationLink path="/cluster" icon={Server} label="Cluster" count={failureCount} />
+        {hasRole('admin') && <NavigationLink path="/admin" icon={Settings} label="Admin" />}
+      </nav>
+      <NewAlertNotice />
+      <span role="status">
+        <StatusLabel {...FEED_INDICATORS[feedState]} />
+      </span>
+      <SoundButton />
+      <Clock />
+      <Button icon={UserRound} variant="plain" title="Account" onClick={() => openDialog(<AccountDialog />)}>
+        {session.value?.name}
+      </Button>
+    </header>
+  );
+}
+
+interface NavigationLinkProps {
+  path: string;
+  icon: LucideIcon;
+  label: string;
+  count?: number;
+  severity?: Severity;
+}
+
+function NavigationLink({ path, icon: Icon, label, count = 0, severity = 'danger' }: NavigationLinkProps) {
+  return (
+    <a href={`#${path}`} aria-current={route.value.path === path ? 'page' : undefined}>
+      <Icon size={15} />
+      {label}
+      {count > 0 && <Badge severity={severity}>{formatCount(count)}</Badge>}
+    </a>
+  );
+}
+
+function Clock() {
+  const now = currentTime.value;
+  return (
+    <time class="muted" title="The cluster's clock, in this workstation's time zone">
+      {formatDay(now)} <strong class="clock-time">{formatTime(now)}</strong> {formatTimeZone(now)}
+    </time>
+  );
+}

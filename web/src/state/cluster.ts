@@ -1,0 +1,32 @@
+/** The cluster's status and coverage, which every screen shows in the top bar. */
+import { computed, signal, type Signal } from '@preact/signals';
+import { queryCoverage, queryStatus, type Query } from '../api/queries';
+import type { Coverage, CoverageGroup, Status } from '../api/types';
+import { SECOND } from '../lib/time';
+import { adjustClock } from './clock';
+import { pollQuery, type QueryState } from './polling';
+
+export const clusterStatus = signal<QueryState<Status>>({});
+export const coverage = signal<QueryState<Coverage>>({});
+
+/** Maps the ID of each camera that has a problem to its group. */
+export const cameraProblems = computed(() => {
+  const problems = new Map<string, CoverageGroup>();
+  for (const group of coverage.value.data?.groups ?? []) {
+    for (const id of group.cameras) problems.set(id, group);
+  }
+  return problems;
+});
+
+async function loadStatus(signal?: AbortSignal): Promise<Status> {
+  const requestTime = Date.now();
+  const status = await queryStatus().load(signal);
+  adjustClock(Date.parse(status.time), requestTime, Date.now());
+  return status;
+}
+
+export async function pollCluster(signal: AbortSignal): Promise<void> {
+  const pollInto = <Data>(state: Signal<QueryState<Data>>, load: Query<Data>['load']) =>
+    pollQuery(load, SECOND, (change) => (state.value = { ...state.value, ...change }), signal);
+  await Promise.all([pollInto(clusterStatus, loadStatus), pollInto(coverage, queryCoverage().load)]);
+}

@@ -1,0 +1,57 @@
+/**
+ * Every camera's name and site. The list is 3 MB at 6,000 cameras, so it is loaded rarely and live
+ * state comes from the coverage instead.
+ */
+import { computed, signal } from '@preact/signals';
+import { queryCameras } from '../api/queries';
+import type { Camera } from '../api/types';
+import { compareNames, createMatcher } from '../lib/search';
+import { MINUTE, SECOND } from '../lib/time';
+import { clusterStatus } from './cluster';
+import { pollQuery } from './polling';
+
+const MAX_AGE_MS = 5 * MINUTE;
+const CHECK_INTERVAL_MS = 5 * SECOND;
+
+/** Ordered by site and name, including removed cameras that still have video. Undefined until loaded. */
+export const cameraDirectory = signal<Camera[] | undefined>(undefined);
+export const directoryError = signal<string | undefined>(undefined);
+export const camerasById = computed(() => new Map(cameraDirectory.value?.map((camera) => [camera.id, camera])));
+
+export const getCameraName = (camera: Camera) => camera.name || camera.id;
+
+/** Returns "site · name", or id for a camera that is not in the directory. */
+export function getCameraTitle(id: string): string {
+  const camera = camerasById.value.get(id);
+  return camera ? [camera.site, getCameraName(camera)].filter(Boolean).join(' · ') : id;
+}
+
+export function searchCameras(cameras: Camera[], search: string): Camera[] {
+  const matches = createMatcher(search);
+  return cameras.filter((camera) => matches(camera.site, camera.name, camera.id));
+}
+
+function setDirectory(cameras: Camera[]): void {
+  cameraDirectory.value = cameras.sort(
+    (first, second) =>
+      compareNames(first.site, second.site) || compareNames(getCameraName(first), getCameraName(second)),
+  );
+}
+
+/** Applies this console's own change without loading the whole list. */
+export function storeCamera(camera: Camera): void {
+  setDirectory([...(cameraDirectory.value ?? []).filter(({ id }) => id !== camera.id), camera]);
+}
+
+/** Loads the directory when it is older than MAX_AGE_MS or its size differs from the cluster's camera count. */
+export async function pollDirectory(signal: AbortSignal): Promise<void> {
+  let loadTime = -Infinity;
+  async function loadIfOutdated() {
+    const admittedCount = cameraDirectory.value?.filter((camera) => camera.state !== 'removed').length;
+    const expectedCount = clusterStatus.value.data?.cameras.total ?? admittedCount;
+    if (admittedCount === expectedCount && performance.now() - loadTime < MAX_AGE_MS) return;
+    setDirectory(await queryCameras().load(signal));
+    loadTime = performance.now();
+  }
+  await pollQuery(loadIfOutdated, CHECK_INTERVAL_MS, ({ error }) => (directoryError.value = error), signal);
+}

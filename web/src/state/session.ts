@@ -1,0 +1,76 @@
+import { computed, signal } from '@preact/signals';
+import { createSession, deleteSession, type Credentials } from '../api/commands';
+import { describeError, hasStatus, unauthorizedCount } from '../api/http';
+import { querySession } from '../api/queries';
+import { ROLES, type Role, type Session } from '../api/types';
+import { MINUTE } from '../lib/time';
+
+/** Undefined until the first reply, and null while signed out. */
+export const session = signal<Session | null | undefined>(undefined);
+
+/** Why the sign-in form is shown, if not by the user's choice. */
+export const signInNotice = signal<string | undefined>(undefined);
+
+/** Users, tokens and nodes are managed by admins without a site limit. */
+export const isClusterAdmin = computed(() => hasRole('admin') && session.value?.sites.length === 0);
+
+let hasEndedSession = false;
+
+export function hasRole(role: Role): boolean {
+  return !!session.value && ROLES.indexOf(session.value.role) >= ROLES.indexOf(role);
+}
+
+export async function signIn(credentials: Credentials): Promise<void> {
+  setSession(await createSession(credentials));
+}
+
+export async function signOut(): Promise<void> {
+  await deleteSession();
+  location.reload();
+}
+
+/** Reloads the page if it holds data of another user or of other sites. */
+function setSession(next: Session): void {
+  const getScope = ({ name, sites }: Session) => JSON.stringify([name, sites]);
+  const previous = session.value;
+  if (hasEndedSession || (previous && getScope(previous) !== getScope(next))) location.reload();
+  else if (previous?.role !== next.role) session.value = next;
+}
+
+/** Renews the cookie and reads the current role. A network failure does not end a session. */
+async function renewSession(): Promise<void> {
+  try {
+    setSession(await querySession().load());
+  } catch (error) {
+    if (!session.value) {
+      if (!hasStatus(error, 401)) signInNotice.value = describeError(error);
+      session.value = null;
+    } else if (hasStatus(error, 401)) {
+      hasEndedSession = true;
+      signInNotice.value = 'Your session has ended, and no alerts are being received. Sign in again.';
+      session.value = null;
+    }
+  }
+}
+
+/** Signs in with the token of a /#token=TOKEN link, and removes it from the address bar. Returns false without one. */
+function consumeLinkToken(): boolean {
+  const token = new URLSearchParams(location.hash.slice(1)).get('token');
+  if (token === null) return false;
+  history.replaceState(null, '', '#/alerts');
+  signIn({ token }).catch((error: unknown) => {
+    signInNotice.value = `The link did not sign you in: ${describeError(error)}`;
+    session.value ??= null;
+  });
+  return true;
+}
+
+export function startSession(): void {
+  const renewIfSignedIn = () => {
+    if (session.peek()) void renewSession();
+  };
+  if (!consumeLinkToken()) void renewSession();
+  addEventListener('hashchange', consumeLinkToken);
+  unauthorizedCount.subscribe(renewIfSignedIn);
+  setInterval(renewIfSignedIn, MINUTE);
+}

@@ -1,0 +1,84 @@
+/** Converts a timeline reply to the entries that are drawn and listed. */
+import type { Gap, Timeline } from '../api/types';
+import { formatIdentifier } from '../lib/format';
+import { hasOverlap, parseInterval, type Interval } from '../lib/time';
+import type { Severity } from '../ui/indicators';
+
+/** Gaps with these causes are not failures. */
+const EXPECTED_CAUSES = ['expired', 'starting', 'camera_removed'];
+
+export interface TimelineEntry extends Interval {
+  key: string;
+  kind: 'recorded' | 'gap' | 'hold' | 'alert';
+  severity: Severity;
+  title: string;
+  detail?: string;
+}
+
+export function convertGap(gap: Gap): TimelineEntry {
+  return {
+    ...parseInterval(gap),
+    key: `gap ${gap.start}`,
+    kind: 'gap',
+    severity: EXPECTED_CAUSES.includes(gap.cause) ? 'neutral' : 'danger',
+    title: `Gap: ${formatIdentifier(gap.cause).toLowerCase()}`,
+    detail: gap.message,
+  };
+}
+
+/** Returns the entries in drawing order. */
+export function convertTimeline({ recorded, gaps, holds, alerts }: Timeline): TimelineEntry[] {
+  return [
+    ...recorded.map((interval): TimelineEntry => ({
+      ...parseInterval(interval),
+      key: interval.start,
+      kind: 'recorded',
+      severity: 'info',
+      title: 'Recorded',
+    })),
+    ...gaps.map(convertGap),
+    ...holds.map((hold): TimelineEntry => ({
+      ...parseInterval(hold),
+      key: hold.id,
+      kind: 'hold',
+      severity: 'neutral',
+      title: `Hold by ${hold.created_by}`,
+      detail: hold.reason,
+    })),
+    ...alerts.map((alert): TimelineEntry => ({
+      ...parseInterval({ start: alert.capture_time, end: alert.capture_time }),
+      key: alert.id,
+      kind: 'alert',
+      severity: alert.state === 'resolved' ? 'neutral' : 'warning',
+      title: `Intrusion in zone ${alert.zone + 1}`,
+      detail: formatIdentifier(alert.state),
+    })),
+  ];
+}
+
+/** Returns the visible entries, merging neighbors of one appearance that are less than resolutionMs apart. */
+export function mergeEntries(entries: TimelineEntry[], viewport: Interval, resolutionMs: number): TimelineEntry[] {
+  const merged: TimelineEntry[] = [];
+  for (const entry of entries) {
+    if (!hasOverlap(entry, viewport)) continue;
+    const previous = merged.at(-1);
+    const reach = { start: entry.start - resolutionMs, end: entry.end + resolutionMs };
+    if (previous?.kind === entry.kind && previous.severity === entry.severity && hasOverlap(previous, reach)) {
+      // An alert is a point, so a run of alerts becomes one marker for each resolutionMs.
+      if (entry.kind === 'alert') continue;
+      previous.start = Math.min(previous.start, entry.start);
+      previous.end = Math.max(previous.end, entry.end);
+      if (entry.kind === 'gap') previous.title = 'Several gaps';
+    } else {
+      merged.push({ ...entry });
+    }
+  }
+  return merged;
+}
+
+/** Returns the alerts, holds and gaps that overlap interval, newest first. */
+export function listEvents(entries: TimelineEntry[], interval: Interval): TimelineEntry[] {
+  return entries
+    .filter((entry) => entry.kind !== 'recorded' && hasOverlap(entry, interval))
+    .sort((first, second) => second.start - first.start);
+}

@@ -1,0 +1,41 @@
+import { useComputed, type ReadonlySignal } from '@preact/signals';
+import { describeError } from '../api/http';
+import { queryTimeline } from '../api/queries';
+import { clamp } from '../lib/math';
+import { getDuration, SECOND, type Interval } from '../lib/time';
+import { useQuery } from '../state/polling';
+import { convertTimeline, type TimelineEntry } from './entries';
+
+/** One camera's row of the timeline. */
+export interface Track {
+  camera: string;
+  entries: TimelineEntry[];
+  /** Says why entries are missing. */
+  warning?: string;
+}
+
+async function loadTrack(camera: string, interval: Interval, signal?: AbortSignal): Promise<Track> {
+  try {
+    const timeline = await queryTimeline(camera, interval).load(signal);
+    const warning = timeline.alerts_truncated
+      ? 'Only the newest alerts are shown. Zoom in to see older ones.'
+      : undefined;
+    return { camera, entries: convertTimeline(timeline), warning };
+  } catch (error) {
+    return { camera, entries: [], warning: describeError(error) };
+  }
+}
+
+/** Polls the cameras' timelines. The interval is viewport rounded outward, so small movements send no request. */
+export function useTracks(cameras: string[], viewport: ReadonlySignal<Interval>): Track[] {
+  const step = useComputed(() => 2 ** Math.floor(Math.log2(getDuration(viewport.value) / 2)));
+  const start = useComputed(() => Math.floor(viewport.value.start / step.value) * step.value).value;
+  const end = useComputed(() => Math.ceil(viewport.value.end / step.value) * step.value).value;
+  const load = (signal?: AbortSignal) =>
+    Promise.all(cameras.map((camera) => loadTrack(camera, { start, end }, signal)));
+  const { data } = useQuery(
+    { key: [...cameras, start, end].join(), load },
+    clamp(step.value / 200, 2 * SECOND, 30 * SECOND),
+  );
+  return cameras.map((camera) => data?.find((track) => track.camera === camera) ?? { camera, entries: [] });
+}

@@ -1,0 +1,132 @@
+import { Search } from 'lucide-preact';
+import type { ComponentChildren } from 'preact';
+import { formatIdentifier } from '../lib/format';
+
+interface FieldProps<Value> {
+  label: string;
+  hint?: string;
+  value: Value;
+  onChange: (value: Value) => void;
+}
+
+export function Field({ label, hint, children }: { label: string; hint?: string; children: ComponentChildren }) {
+  return (
+    <div class="field">
+      <label>
+        <span>{label}</span>
+        {children}
+      </label>
+      {hint && <small>{hint}</small>}
+    </div>
+  );
+}
+
+interface TextFieldProps extends FieldProps<string> {
+  type?: 'text' | 'password' | 'number' | 'datetime-local';
+  required?: boolean;
+  disabled?: boolean;
+  placeholder?: string;
+  autocomplete?: string;
+}
+
+export function TextField({
+  label,
+  hint,
+  onChange,
+  type = 'text',
+  autocomplete = 'off',
+  ...attributes
+}: TextFieldProps) {
+  // Preact's input attributes are a union by type, which a variable of several types does not match.
+  const typeAttributes = { type: type as 'text', step: type === 'number' ? 'any' : 1 };
+  return (
+    <Field label={label} hint={hint}>
+      <input
+        {...attributes}
+        {...typeAttributes}
+        autocomplete={autocomplete}
+        spellcheck={false}
+        onInput={(event) => onChange(event.currentTarget.value)}
+      />
+    </Field>
+  );
+}
+
+interface ChoiceProps<Value> extends FieldProps<Value> {
+  options: readonly Value[];
+  formatOption?: (option: Value) => ComponentChildren;
+}
+
+const formatDefaultOption = (option: string | number) => formatIdentifier(String(option));
+
+export function Select<Value extends string | number>({
+  label,
+  value,
+  options,
+  onChange,
+  formatOption = formatDefaultOption,
+}: ChoiceProps<Value>) {
+  return (
+    <select
+      aria-label={label}
+      value={value}
+      onChange={(event) => onChange(options[event.currentTarget.selectedIndex] ?? value)}
+    >
+      {options.map((option) => (
+        <option key={option} value={option}>
+          {formatOption(option)}
+        </option>
+      ))}
+    </select>
+  );
+}
+
+export function SelectField<Value extends string | number>(props: ChoiceProps<Value>) {
+  return (
+    <Field label={props.label} hint={props.hint}>
+      <Select {...props} />
+    </Field>
+  );
+}
+
+export function SegmentedControl<Value extends string | number>({
+  label,
+  value,
+  options,
+  onChange,
+  formatOption = formatDefaultOption,
+}: ChoiceProps<Value>) {
+  return (
+    <div class="segmented-control" role="group" aria-label={label}>
+      {options.map((option) => (
+        <button key={option} type="button" aria-pressed={option === value} onClick={() => onChange(option)}>
+          {formatOption(option)}
+        </button>
+      ))}
+    </div>
+  );
+}
+
+export function SearchBox({ label, value, onChange }: FieldProps<string>) {
+  return (
+    <span class="search-box">
+      <Search size={14} />
+      <input
+        type="search"
+        aria-label={label}
+        placeholder={label}
+        value={value}
+        onInput={(event) => onChange(event.currentTarget.value)}
+      />
+    </span>
+  );
+}
+
+/** Read-only text that is selected on focus, for copying. */
+export function CopyField({ label, hint, value }: Omit<FieldProps<string>, 'onChange'>) {
+  return (
+    <Field label={label} hint={hint}>
+      <input class="monospace" readOnly value={value} onFocus={(event) => event.currentTarget.select()} />
+    </Field>
+  );
+}

@@ -1,0 +1,63 @@
+/** Edits of a camera's zones. Each function returns a new draft. */
+import type { Point, Zone } from '../api/types';
+import { clamp } from '../lib/math';
+
+export const MAX_ZONE_COUNT = 16;
+export const MIN_VERTEX_COUNT = 3;
+export const MAX_VERTEX_COUNT = 64;
+
+export interface ZoneDraft {
+  camera: string;
+  zones: Zone[];
+  /** The vertices of the polygon that is being drawn. */
+  openPath: Point[];
+}
+
+export interface VertexIndex {
+  zone: number;
+  vertex: number;
+}
+
+const normalizeCoordinate = (value: number) => Math.round(clamp(value, 0, 1) * 10_000) / 10_000;
+const normalizePoint = ([x, y]: Point): Point => [normalizeCoordinate(x), normalizeCoordinate(y)];
+
+function updateZone(draft: ZoneDraft, index: number, update: (zone: Zone) => Zone): ZoneDraft {
+  return { ...draft, zones: draft.zones.map((zone, other) => (other === index ? update(zone) : zone)) };
+}
+
+export function extendPath(draft: ZoneDraft, point: Point): ZoneDraft {
+  if (draft.zones.length >= MAX_ZONE_COUNT || draft.openPath.length >= MAX_VERTEX_COUNT) return draft;
+  return { ...draft, openPath: [...draft.openPath, normalizePoint(point)] };
+}
+
+/** Turns the open path into a zone if it has enough vertices. */
+export function closePath(draft: ZoneDraft): ZoneDraft {
+  return draft.openPath.length < MIN_VERTEX_COUNT
+    ? draft
+    : { ...draft, zones: [...draft.zones, draft.openPath], openPath: [] };
+}
+
+export function moveVertex(draft: ZoneDraft, index: VertexIndex, point: Point): ZoneDraft {
+  return updateZone(draft, index.zone, (zone) => zone.with(index.vertex, normalizePoint(point)));
+}
+
+export function insertVertex(draft: ZoneDraft, index: VertexIndex, point: Point): ZoneDraft {
+  return updateZone(draft, index.zone, (zone) =>
+    zone.length < MAX_VERTEX_COUNT ? zone.toSpliced(index.vertex, 0, normalizePoint(point)) : zone,
+  );
+}
+
+export function removeVertex(draft: ZoneDraft, index: VertexIndex): ZoneDraft {
+  return updateZone(draft, index.zone, (zone) =>
+    zone.length > MIN_VERTEX_COUNT ? zone.toSpliced(index.vertex, 1) : zone,
+  );
+}
+
+export function removeZone(draft: ZoneDraft, index: number): ZoneDraft {
+  return { ...draft, zones: draft.zones.toSpliced(index, 1) };
+}
+
+export function getMeanPoint(points: Point[]): Point {
+  const getMean = (axis: 0 | 1) => points.reduce((sum, point) => sum + point[axis], 0) / points.length;
+  return [getMean(0), getMean(1)];
+}
