@@ -127,6 +127,8 @@ type Response struct {
 	Uptime     time.Duration `cbor:"7,keyasint,omitzero"`
 	Runs       []segment.Run `cbor:"8,keyasint,omitzero"`
 	Horizon    Horizon       `cbor:"9,keyasint,omitzero"`
+	// StallDuration is how long a writer has held segments without acknowledging any.
+	StallDuration time.Duration `cbor:"10,keyasint,omitzero"`
 	// Segment travels in binary form. The reference to its body moves with the response.
 	Segment segment.Segment `cbor:"-"`
 }

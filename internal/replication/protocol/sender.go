@@ -125,7 +125,7 @@ func (s *Sender) Tick() {
 func (s *Sender) GetWatermark(request Request) Response {
 	if w := s.writersByCamera[request.Camera]; w != nil && w.epoch.Number == request.Epoch {
 		if w.isWriting() {
-			return Response{Status: StatusOK, Watermark: w.watermark}
+			return Response{Status: StatusOK, Watermark: w.watermark, StallDuration: w.getStallDuration()}
 		}
 		return Response{Status: StatusFenced, Watermark: w.watermark}
 	}

@@ -11,6 +11,7 @@ import (
 const (
 	// A handover stops waiting for an owner that does not answer or whose watermark does not advance.
 	handoverReplyTimeout    = 300 * time.Millisecond
+	handoverStallLimit      = time.Second
 	handoverProgressTimeout = 2 * time.Second
 	maxHandoverDuration     = 30 * time.Second
 
@@ -67,7 +68,8 @@ func (w *Writer) pollPreviousOwner() bool {
 		if response.Watermark.End > w.previousOwnerEnd {
 			w.previousOwnerEnd, w.progressAt = response.Watermark.End, runtime.GetUptime()
 		}
-		if w.state == stateHandover && (response.Status != StatusOK || w.previousOwnerEnd >= w.options.WaitUntil) {
+		isProgressing := response.Status == StatusOK && response.StallDuration < handoverStallLimit
+		if w.state == stateHandover && (!isProgressing || w.previousOwnerEnd >= w.options.WaitUntil) {
 			w.state = stateOpening
 			w.advance()
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/replication/protocol"
 )
 
 const forever = time.Hour
@@ -58,6 +59,18 @@ func TestTakeoverWaitsForNeitherDeadMachineNorHungDisk(t *testing.T) {
 	s.runFor(2 * time.Second)
 	requireRecording(t, s)
 	requireValidLogs(t, s)
+}
+
+func TestHandoverDoesNotWaitForOwnerWithoutStorage(t *testing.T) {
+	s := startRecording(3, 1)
+	for _, record := range s.records {
+		s.blockPath(s.captures[0].name, record.name, forever)
+	}
+	s.runFor(2 * time.Second)
+	s.assignOwner(s.cameraIDs[0], s.captures[1])
+	writer := s.captures[1].sender.OpenWriter(s.cameraIDs[0], protocol.WriterOptions{WaitUntil: s.GetClusterTime(), OnChange: func() {}})
+	s.runFor(90 * time.Millisecond)
+	require.True(t, writer.IsReady())
 }
 
 func TestRestartedReplicaCountsTowardSealOnceReconciled(t *testing.T) {

@@ -68,6 +68,7 @@ type Writer struct {
 	windowBytes     int
 	previousEnd     clock.Time
 	acknowledgedEnd clock.Time
+	acknowledgedAt  time.Duration
 	lastLatency     time.Duration
 }
 
@@ -115,6 +116,13 @@ func (w *Writer) GetStatus() WriterStatus {
 		status.Wait = w.sender.runtime.GetUptime() - w.window[0].appendedAt
 	}
 	return status
+}
+
+func (w *Writer) getStallDuration() time.Duration {
+	if len(w.window) == 0 {
+		return 0
+	}
+	return w.sender.runtime.GetUptime() - max(w.window[0].appendedAt, w.acknowledgedAt)
 }
 
 // Append adds a plaintext segment to a ready writer with credit. It takes the reference to the body
@@ -226,7 +234,8 @@ func (w *Writer) acknowledgeEntries() {
 		w.window = slices.Delete(w.window, 0, 1)
 		w.windowBytes -= int(e.Size)
 		w.watermark = w.watermark.extendTo(e.Header)
-		w.acknowledgedEnd, w.lastLatency = e.End, w.sender.runtime.GetUptime()-e.appendedAt
+		w.acknowledgedEnd, w.acknowledgedAt = e.End, w.sender.runtime.GetUptime()
+		w.lastLatency = w.acknowledgedAt - e.appendedAt
 		w.sender.counters.Acknowledged++
 		if w.options.OnAcknowledge != nil {
 			w.options.OnAcknowledge(e.Header, e.listMachines())
