@@ -153,6 +153,9 @@ func (r *coordinator) measureScenario(ctx context.Context, record *runRecord) er
 			record.Errors = append(record.Errors, err.Error())
 		}
 	}
+	if count := record.Observations.Counters.UnreadSegmentCount; count > 0 {
+		record.Errors = append(record.Errors, fmt.Sprintf("reads were too slow to verify %d segments before they expired: raise cluster.retention or add shards", count))
+	}
 	return ctx.Err()
 }
 

@@ -129,7 +129,7 @@ func (r *Report) addRunMeasures(record *runRecord) {
 	}
 	var overheadCores, totalRSS float64
 	for role, usage := range r.Roles {
-		if role != roleSimulator && role != roleChecker {
+		if role != roleSimulator && role != roleChecker && role != roleMachine {
 			overheadCores, totalRSS = overheadCores+usage.Cores-usage.CalibratedCores, totalRSS+usage.TotalPeakRSSMiB
 		}
 	}

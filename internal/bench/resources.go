@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -27,6 +28,8 @@ const (
 	// The load generators appear in the report beside the roles, but not in its totals.
 	roleSimulator cluster.Role = "simulator"
 	roleChecker   cluster.Role = "checker"
+	// roleMachine is everything on the coordinator's machine. It shows a run that other work disturbed.
+	roleMachine cluster.Role = "whole_machine"
 )
 
 // processHistory holds the samples of one node, across its restarts.
@@ -59,7 +62,7 @@ func (r *coordinator) sampleProcesses(ctx context.Context) []processHistory {
 	period := time.Duration(1+len(r.cluster.nodes)/nodesPerSampleSecond) * time.Second
 	client := &http.Client{Transport: &http.Transport{DisableCompression: true}}
 	defer client.CloseIdleConnections()
-	histories := make([]processHistory, 0, len(r.cluster.nodes)+len(r.simulators.links)+1)
+	histories := make([]processHistory, 0, len(r.cluster.nodes)+len(r.simulators.links)+2) // never reallocated
 	var group sync.WaitGroup
 	startSampler := func(member checker.Node, fetch func(context.Context) (processSample, error)) {
 		histories = append(histories, processHistory{Node: member})
@@ -91,8 +94,21 @@ func (r *coordinator) sampleProcesses(ctx context.Context) []processHistory {
 		err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
 		return processSample{CPUSeconds: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()}, err
 	})
+	startSampler(checker.Node{Name: "machine", Role: roleMachine}, func(context.Context) (processSample, error) { return readMachineCPU() })
 	group.Wait()
 	return histories
+}
+
+// readMachineCPU returns the time that the CPUs were busy or stolen. It fails without Linux's /proc.
+func readMachineCPU() (processSample, error) {
+	const ticksPerSecond = 100
+	data, err := os.ReadFile("/proc/stat")
+	if err != nil {
+		return processSample{}, err
+	}
+	var user, nice, system, idle, ioWait, interrupt, softInterrupt, steal float64
+	_, err = fmt.Sscanf(string(data), "cpu %f %f %f %f %f %f %f %f", &user, &nice, &system, &idle, &ioWait, &interrupt, &softInterrupt, &steal)
+	return processSample{CPUSeconds: (user + nice + system + interrupt + softInterrupt + steal) / ticksPerSecond}, err
 }
 
 func fetchMetrics(ctx context.Context, client *http.Client, url string) (processSample, error) {

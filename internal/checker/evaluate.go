@@ -65,9 +65,10 @@ type evaluation struct {
 	cameras      map[string]*cameraEvaluation
 	violations   []Violation
 
-	onsetToAlert, recordingLag, frameAge timeSeries
-	timestampError                       Distribution
-	resumeTimes, failoverGaps            map[*Fault]*Distribution
+	onsetToAlert, sampleToAlert timeSeries
+	recordingLag, frameAge      timeSeries
+	timestampError              Distribution
+	resumeTimes, failoverGaps   map[*Fault]*Distribution
 	// counts holds the totals of each counted measure, by second.
 	counts map[string][]int
 }
@@ -107,7 +108,8 @@ func newEvaluation(truth *Truth, observations *Observations) *evaluation {
 	e := &evaluation{
 		truth: truth, observations: observations, run: Interval{0, truth.Duration},
 		cameras: map[string]*cameraEvaluation{}, counts: map[string][]int{},
-		onsetToAlert: make(timeSeries, secondCount), recordingLag: make(timeSeries, secondCount), frameAge: make(timeSeries, secondCount),
+		onsetToAlert: make(timeSeries, secondCount), sampleToAlert: make(timeSeries, secondCount),
+		recordingLag: make(timeSeries, secondCount), frameAge: make(timeSeries, secondCount),
 		resumeTimes: map[*Fault]*Distribution{}, failoverGaps: map[*Fault]*Distribution{},
 	}
 	for _, name := range []string{measureLostFrames, measureUnrecordedFrames, measureIntrusions, measureMissedIntrusions, measureDuplicateAlerts, measureStaleAlerts} {

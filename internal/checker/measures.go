@@ -21,6 +21,7 @@ const (
 func (e *evaluation) measureWindow(window Interval) Measures {
 	measures := Measures{}
 	measures.AddPercentiles("onset_to_alert_ms", e.onsetToAlert.getPercentiles(window))
+	measures.AddPercentiles("sample_to_alert_ms", e.sampleToAlert.getPercentiles(window))
 	measures.AddPercentiles("recording_lag_ms", e.recordingLag.getPercentiles(window))
 	measures.AddPercentiles("frame_age_ms", e.frameAge.getPercentiles(window))
 	for name, counts := range e.counts {

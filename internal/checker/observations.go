@@ -57,6 +57,8 @@ type Counters struct {
 	VerifiedBytes        int64 `json:"verified_bytes"`
 	RereadSegmentCount   int64 `json:"reread_segments"`
 	RetriedRequestCount  int64 `json:"retried_requests"`
+	// UnreadSegmentCount segments expired while they waited behind other reads.
+	UnreadSegmentCount int64 `json:"unread_segments"`
 }
 
 // CameraObservation is what the API returned about one camera.
@@ -146,6 +148,7 @@ func (o *Observations) Merge(other *Observations) {
 	o.Counters.VerifiedFrameCount += other.Counters.VerifiedFrameCount
 	o.Counters.VerifiedBytes += other.Counters.VerifiedBytes
 	o.Counters.RereadSegmentCount += other.Counters.RereadSegmentCount
+	o.Counters.UnreadSegmentCount += other.Counters.UnreadSegmentCount
 	o.Counters.RetriedRequestCount += other.Counters.RetriedRequestCount
 }
 

@@ -46,10 +46,10 @@ func (w *cameraWatcher) handleReadError(tracked *trackedSegment, err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	now, status := w.observer.getElapsed(), apiclient.GetStatusCode(err)
-	if status != http.StatusNotFound && status != http.StatusGone || tracked.readError == nil {
-		tracked.readError = err
+	if now >= tracked.Start+w.observer.config.Retention-expiryTolerance {
+		return
 	}
-	if (status == http.StatusNotFound || status == http.StatusGone) && now < tracked.Start+w.observer.config.Retention-expiryTolerance {
+	if tracked.readError = err; status == http.StatusNotFound || status == http.StatusGone {
 		tracked.needsRead = false
 		w.addViolation(SegmentLost, now, "segment %s, acknowledged at %.3f s, was reported absent: %v", tracked.ID, tracked.AcknowledgedAt.Seconds(), err)
 	}

@@ -26,7 +26,7 @@ type trackedSegment struct {
 	announced bool // a segment event named it
 	needsRead bool
 	needsList bool
-	readError error
+	readError error // of the last attempt before expiry
 }
 
 // cameraWatcher verifies the recording of one camera.
@@ -98,6 +98,8 @@ func (w *cameraWatcher) finishIteration() bool {
 		case !tracked.needsRead && !tracked.needsList:
 		case !timedOut && now < tracked.End+config.Retention:
 			continue
+		case tracked.needsRead && tracked.readError == nil:
+			w.observer.updateCounters(func(c *Counters) { c.UnreadSegmentCount++ })
 		case tracked.needsRead:
 			w.addViolation(SegmentLost, tracked.Start, "acknowledged segment %s could not be read: %v", tracked.ID, tracked.readError)
 		default:
