@@ -9,9 +9,11 @@ build:
 tools:
 	scripts/install-tools $(TOOLS)
 
-test: tools build
+include web.mk
+
+test: tools build web-test
 	FAIRCAM_TEST_EXECUTABLE=$(CURDIR)/bin/faircam go test -race -p 2 -timeout 60m ./...
 
-lint: tools
+lint: tools web-lint web-check-bundle
 	golangci-lint run
 	shellcheck .ci/run scripts/*

@@ -42,3 +42,10 @@ delimiters, the first match is kept, and an offset above 200 ms needs a keyframe
 the starting design said. Lowering the tolerated offset to 400 ms was the other option; it would
 duplicate frames of cameras that open a session with a backlog. What remains ambiguous is a source
 whose keyframes are also byte-identical.
+
+## A fenced owner that becomes the standby
+
+Only a stopped pipeline used to hand its backlog to the importer. After an 8 s partition, four
+critical cameras lost 0.2 to 0.8 s: their old owner returned as their standby and trimmed its ring to
+the new owner's watermark, including video from before the new owner's first frame. The backlog now
+goes to the importer at the end of every tenure.

@@ -117,6 +117,24 @@ func (b *backlog) discardUntil(limit clock.Time) {
 	}
 }
 
+// split moves the available segments to a new backlog. Copies of the newest ones stay, as far as they
+// are in memory, so that a standby's video remains contiguous.
+func (b *backlog) split() *backlog {
+	moved := newBacklog(b.camera, b.spool)
+	var copies []segment.Segment
+	for entry, found := b.removeOldest(clock.MaxTime); found; entry, found = b.removeOldest(clock.MaxTime) {
+		moved.entries = append(moved.entries, &entry)
+		if entry.Body == nil {
+			copies = nil
+			continue
+		}
+		moved.memoryBytes.Add(int64(entry.Size))
+		copies = append(copies, segment.Segment{Header: entry.Header, Body: bufferpool.Copy(entry.Body.Bytes)})
+	}
+	b.putBack(copies...)
+	return moved
+}
+
 // moveAllToSpool frees the backlog's memory as far as the spool has room.
 func (b *backlog) moveAllToSpool() {
 	b.mutex.Lock()

@@ -87,3 +87,13 @@ func TestContractAllowsBurstsButNotASustainedExcess(t *testing.T) {
 	require.Zero(t, countExcess(2, 4))
 	require.InDelta(t, 80, countExcess(5, 100), 2)
 }
+
+func TestSplitHandsOverEverythingAndKeepsTheNewestVideo(t *testing.T) {
+	original := newBacklog("camera", nil)
+	original.putBack(recordSession(0, 75, 0)...)
+	for _, part := range []*backlog{original.split(), original} {
+		indexes, _ := readLog(t, takeAll(part))
+		require.Equal(t, listRange(0, 75), indexes)
+		require.Zero(t, part.memoryBytes.Load())
+	}
+}

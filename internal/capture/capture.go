@@ -41,6 +41,7 @@ type services struct {
 	dispatcher *analysis.Dispatcher
 	encoder    *encoder
 	spool      *spool
+	importer   *importer
 	pauses     pauseDetector
 	counters   *counters
 }
@@ -55,6 +56,7 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 		env: env, config: config, counters: newCounters(env.Metrics), encoder: newEncoder(slotCount, env.Config.Scheduler, env.Work),
 		spool: newSpool(vfs.OS{}, filepath.Join(env.Config.DataDir, "spool"), int64(config.SpoolQuota), env.Cipher, env.Logger),
 	}
+	shared.importer = newImporter(shared)
 	recovered, err := shared.spool.recoverBacklogs()
 	if err != nil {
 		return err

@@ -23,7 +23,6 @@ const (
 // supervisor runs one pipeline for each camera that this node owns, stands by for or still writes.
 type supervisor struct {
 	*services
-	importer *importer
 	standbys *standbyMonitor
 	finished chan *pipeline
 
@@ -37,7 +36,7 @@ type supervisor struct {
 
 func newSupervisor(shared *services) *supervisor {
 	s := &supervisor{
-		services: shared, importer: newImporter(shared), standbys: &standbyMonitor{services: shared},
+		services: shared, standbys: &standbyMonitor{services: shared},
 		finished: make(chan *pipeline), pipelines: map[string]*pipeline{},
 	}
 	s.report.Store(&cluster.NodeReport{Capture: &cluster.CaptureReport{}})

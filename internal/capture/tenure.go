@@ -32,6 +32,8 @@ func (p *pipeline) runTenures(ctx, writeContext context.Context, inputEnded <-ch
 			})
 			if err == nil {
 				p.writeLog(writeContext, writer, inputEnded)
+				// What this node still holds may fill the gap before the successor's first frame.
+				p.importer.start(p.backlog.split())
 			}
 		}
 		// After a fence or a refusal, the view may not show the new owner yet.
