@@ -1,0 +1,50 @@
+# Repair time against loss on a double failure
+
+**Problem.** With two copies, losing a node leaves 91 TB on single disks. Spreading pairs over more partners shortens
+repair, but makes more second failures fatal.
+
+## Model
+
+This is arithmetic, not measurement. A partner that shares `w` bytes per second with the lost node holds `w × 14 days`. It
+copies the newest at rate `r` while the oldest expires at `w`, so it finishes after `14 days × w / (r + w)`. I assume that
+a node loses all its data at 2% a year, independently of the others, and that partners have equal shares.
+
+| partners | rate | repair time | chance of loss per node lost | mean loss if it happens | two given nodes share video |
+| --- | --- | --- | --- | --- | --- |
+| 1 (fixed pairs) | 150 MB/s | 4.7 days | 0.026% | 45 TB | 1% |
+| 14 | 50 MB/s | 33 h | 0.104% | 3.2 TB | 18% |
+| **14** | **150 MB/s** | 12 h | 0.037% | 3.2 TB | 18% |
+| 14 | 500 MB/s | 3.6 h | 0.011% | 3.2 TB | 18% |
+| 79 (random pairs) | 150 MB/s | 2.1 h | 0.038% | 0.6 TB | 100% |
+
+More partners do not lower the chance of a loss: the exposure is shorter, on proportionally more nodes. They make each loss
+smaller, and a simultaneous double failure more likely to lose something. Only the rate lowers the chance.
+
+**Wrong guess.** The first default was 50 MB/s, from assuming 79 partners and 6 hours. Running the real placement for
+6,000 equal cameras, 27 capture and 80 record nodes gave 8 to 17 partners (median 14), because each capture node writes to
+a bounded subset. Shares are uneven too: a node's largest partner has 24 to 65 of its 150 feeds (median 36). That partner
+needs 3.7 days at 50 MB/s and 1.5 days at 150 MB/s; the worst needs 5.5 and 2.5. The default is now 12% of the declared
+network, and receivers are limited too, because their link also carries live video. Placement that balanced pairs as well
+as nodes would bring 1.5 days down to 12 hours. It is not built.
+
+## Measured
+
+`BenchmarkRepairUnderLoad`: 300 uneven cameras, 8 record processes on one disk, one killed, load average about 32. After
+repair a second node is killed and the two nodes' segments are verified. Times come from the status, in steps of 1 s, and
+the backlog is small, so these runs show the effect on lag and not a sustained rate.
+
+| `--repair-rate` | copied | time | worst lag before | during |
+| --- | --- | --- | --- | --- |
+| 50 MB | 821 MB | 7 s | 1,285 ms | 1,306 ms |
+| 150 MB | 804 MB | 3 s | 1,283 ms | 1,330 ms |
+| 1,000 MB | 816 MB | 2 s | 1,253 ms | 1,280 ms |
+
+## Other choices
+
+- **The holder pushes.** A single-copy segment has exactly one holder, so no coordinator is needed and the nodes' backlogs
+  add up. Refilling a replacement node instead would take 4.7 days through its one link.
+- **A 15 s delay.** A five-minute reboot causes at most 0.6 TB of needless copies, under 0.01% of the cluster.
+- **Newest first**, because the oldest video expires by itself before repair reaches it.
+- **Separate volumes for repaired video.** In a live volume, 13-day-old video would stay for 27 days.
+- **A bug that a test found.** A decommissioning node looked only at the ranges that it had to send. When its partner was
+  the sender, it left the nodeset while that partner had the only other copy.
