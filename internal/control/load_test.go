@@ -228,7 +228,7 @@ func (c *loadCluster) getLeader() *controlProcess {
 }
 
 func (c *loadCluster) reportIdleCost() {
-	const period = 20 * time.Second
+	const period = 10 * time.Second
 	time.Sleep(6 * time.Second) // until every view is persisted
 	leader := c.getLeader()
 	follower := c.processes[(slices.Index(c.processes, leader)+1)%len(c.processes)]
