@@ -15,7 +15,9 @@ const (
 	// missedHeartbeatLimit is the number of heartbeat intervals after which a node is suspected.
 	missedHeartbeatLimit = 4
 	// electionGracePeriod lets nodes find a new leader, or one that was stalled, before timeouts start.
-	electionGracePeriod = time.Second
+	electionGracePeriod = 400 * time.Millisecond
+	// coldStartGracePeriod replaces it for a leader that has just started, as other nodes may be doing.
+	coldStartGracePeriod = 4 * time.Second
 	// stallThreshold is the time between two checks that means the leader itself was not running.
 	stallThreshold = 500 * time.Millisecond
 	// massFailureTimeout applies when many capture machines are silent at once. The likely causes are a
@@ -34,6 +36,7 @@ type nodeHealth struct {
 	machine      string
 	registration *cluster.Node // nil until this leader has heard from the node
 	incarnation  string
+	registeredAt time.Time
 	report       cluster.NodeReport
 	heardAt      time.Time
 	// healthySince is the last time at which the node started, returned or had a problem.
@@ -44,7 +47,7 @@ type nodeHealth struct {
 	wallClockOffset time.Duration
 	clockErrorBound time.Duration
 
-	storage      storageHealth
+	links        [len(links)]linkHealth
 	reachability reachabilityHealth
 }
 
@@ -74,7 +77,9 @@ type monitor struct {
 	lastCaptureReturn clock.Time
 	// timeoutsStart is the earliest time from which silence counts.
 	timeoutsStart time.Time
-	timekeeping   timekeeping
+	// firstHeartbeatDue is the time from which the silence of a node that was never heard counts.
+	firstHeartbeatDue time.Time
+	timekeeping       timekeeping
 }
 
 func newMonitor(leaderName, leaderMachine string, clusterClock *clock.Clock, logger *slog.Logger) *monitor {
@@ -85,6 +90,8 @@ func newMonitor(leaderName, leaderMachine string, clusterClock *clock.Clock, log
 	}
 	if clusterClock.IsSynchronized() {
 		m.chooseClock(0)
+	} else {
+		m.firstHeartbeatDue = time.Now().Add(coldStartGracePeriod)
 	}
 	return m
 }
@@ -98,7 +105,7 @@ func (m *monitor) expectNodes(nodes map[string]cluster.Node) {
 		m.inactiveNodes[name] = node.State != cluster.NodeActive
 		if m.nodes[name] == nil {
 			m.nodes[name] = &nodeHealth{
-				role: node.Role, machine: node.Machine, heardAt: time.Now().Add(electionGracePeriod), isSuspected: node.DownSince != 0,
+				role: node.Role, machine: node.Machine, heardAt: m.firstHeartbeatDue, isSuspected: node.DownSince != 0,
 			}
 		}
 	}
@@ -163,7 +170,7 @@ func (m *monitor) recordProgress(health *nodeHealth, heartbeat *controlplane.Hea
 	now := time.Now()
 	if !heartbeat.IsRetry {
 		health.retryingSince = time.Time{}
-	} else if health.retryingSince.IsZero() || now.Before(m.timeoutsStart) {
+	} else if health.retryingSince.IsZero() {
 		health.retryingSince = now
 	}
 	// A node that sends but does not receive cannot learn of its cameras, so it counts as silent.
@@ -192,7 +199,7 @@ func (m *monitor) registerNode(heartbeat *controlplane.Heartbeat) *nodeHealth {
 		now := time.Now()
 		health = &nodeHealth{
 			incarnation: heartbeat.Incarnation, heardAt: now, healthySince: now, isSuspected: health != nil && health.isSuspected,
-			storage: storageHealth{changedAt: now, startedAt: now},
+			registeredAt: now,
 		}
 		m.nodes[heartbeat.Name] = health
 	}
@@ -232,7 +239,9 @@ func (m *monitor) checkNodes() []reachabilityCheck {
 		return nil // The reports are incomplete.
 	}
 	m.samplingShare = m.computeSamplingShare()
-	m.checkStorageIsolation(now, captures)
+	for index := range links {
+		m.checkLink(now, captures, index)
+	}
 	return scheduleReachabilityChecks(now, captures)
 }
 
@@ -265,16 +274,16 @@ func (m *monitor) suspectSilentNodes(now time.Time) {
 	}
 }
 
-// isMassFailure reports whether several capture machines, and more than a third of them, are late.
+// isMassFailure reports whether several capture machines, and more than a tenth of them, are late.
 func (m *monitor) isMassFailure(getSilence func(*nodeHealth) time.Duration) bool {
 	machines, lateMachines := map[string]bool{}, map[string]bool{}
 	for _, health := range m.nodes {
 		if health.role == cluster.RoleCapture && !health.isSuspected {
 			machines[health.machine] = true
-			if getSilence(health) > missedHeartbeatLimit*controlplane.GetHeartbeatInterval(health.role)/2 {
+			if !health.retryingSince.IsZero() || getSilence(health) > missedHeartbeatLimit*controlplane.GetHeartbeatInterval(health.role)/2 {
 				lateMachines[health.machine] = true
 			}
 		}
 	}
-	return len(lateMachines) > max(1, len(machines)/3)
+	return len(lateMachines) > max(1, len(machines)/10)
 }

@@ -55,7 +55,7 @@ func (c *controller) classifyCaptureNodes() *captureNodes {
 		reason := ""
 		if node.State != cluster.NodeActive || health.isHandingOver {
 			reason = moveDrain
-		} else if health.storage.isIsolated {
+		} else if health.isIsolated() {
 			reason = moveIsolation
 		}
 		captures.moveReasons[node.Name], captures.unreachable[node.Name] = reason, health.reachability.unreachable
@@ -86,13 +86,16 @@ func (n *captureNodes) getMoveReason(camera *cluster.Camera) string {
 	return reason
 }
 
-// applyFailoverQuota returns the candidates that are below the quota, or all of them if none is.
-func (n *captureNodes) applyFailoverQuota(candidates []cluster.Node) []cluster.Node {
-	isFull := func(node cluster.Node) bool { return n.receivedCounts[node.Name] >= n.failoverQuota }
-	if slices.ContainsFunc(candidates, func(node cluster.Node) bool { return !isFull(node) }) {
-		return slices.DeleteFunc(candidates, isFull)
+func (n *captureNodes) hasReachedQuota(node cluster.Node) bool {
+	return n.receivedCounts[node.Name] >= n.failoverQuota
+}
+
+// excludeUnlessAll returns the nodes for which isExcluded is false, or all of them if there is none.
+func excludeUnlessAll(nodes []cluster.Node, isExcluded func(cluster.Node) bool) []cluster.Node {
+	if remaining := slices.DeleteFunc(slices.Clone(nodes), isExcluded); len(remaining) > 0 {
+		return remaining
 	}
-	return candidates
+	return nodes
 }
 
 func containsNode(nodes []cluster.Node, name string) bool {
@@ -152,11 +155,14 @@ func (c *controller) placeCamera(camera *cluster.Camera, captures *captureNodes)
 		if len(candidates) == 0 && reason == moveFailover {
 			candidates = listWithCapacity(captures.lastResorts)
 		}
+		if reason == moveDrain {
+			candidates = excludeUnlessAll(candidates, func(node cluster.Node) bool { return c.displacesStandby(camera, node) })
+		}
 		if containsNode(candidates, camera.Standby) {
 			camera.Owner = camera.Standby
 		} else if len(candidates) > 0 {
 			if reason != moveDrain {
-				candidates = captures.applyFailoverQuota(candidates)
+				candidates = excludeUnlessAll(candidates, captures.hasReachedQuota)
 			}
 			camera.Owner = c.load.ChooseOwner(&camera.Spec, candidates).Name
 			captures.receivedCounts[camera.Owner]++
@@ -167,6 +173,11 @@ func (c *controller) placeCamera(camera *cluster.Camera, captures *captureNodes)
 	} else if c.needsStandby(camera, captures) {
 		camera.Standby = c.load.ChooseStandby(c.nodes[camera.Owner], captures.candidates)
 	}
+}
+
+// displacesStandby reports whether a move to owner would need a new standby, which has no buffered video.
+func (c *controller) displacesStandby(camera *cluster.Camera, owner cluster.Node) bool {
+	return camera.Standby != "" && c.nodes[camera.Standby].Machine == owner.Machine
 }
 
 func (c *controller) needsStandby(camera *cluster.Camera, captures *captureNodes) bool {
@@ -183,7 +194,7 @@ func (c *controller) rebalanceOwners(captures *captureNodes) {
 		}
 		var movable []*cluster.Camera
 		for _, camera := range c.cameras {
-			if camera.Owner == donor.Name && c.isSettled(camera) {
+			if camera.Owner == donor.Name && !c.displacesStandby(camera, receiver) && c.isSettled(camera) {
 				movable = append(movable, camera)
 			}
 		}

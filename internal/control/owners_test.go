@@ -156,6 +156,25 @@ func TestStandbyIsOnAnotherMachineAndSucceedsTheOwner(t *testing.T) {
 	})
 }
 
+func TestPlannedMovesKeepAHealthyStandby(t *testing.T) {
+	runHarness(t, 3, 2, 0, func(t *testing.T, h *harness) {
+		for index := range 30 {
+			h.putCamera(fmt.Sprint(index), cluster.CameraSpec{BitrateMbps: 4, Priority: cluster.PriorityCritical})
+		}
+		for _, state := range []cluster.NodeState{cluster.NodeDraining, cluster.NodeActive} {
+			before := h.clone()
+			h.changeNodeState("capture-0", state)
+			h.advanceTime(time.Minute)
+			for id, camera := range before.cameras {
+				if camera.Standby != "capture-0" {
+					assert.Equal(t, camera.Standby, h.cameras[id].Standby)
+				}
+			}
+		}
+		assert.Equal(t, 10, h.load.GetOwnedCount("capture-0"))
+	})
+}
+
 func TestDrainedNodeTakesCamerasOnlyAsTheLastOneRunning(t *testing.T) {
 	runHarness(t, 2, 2, 10, func(t *testing.T, h *harness) {
 		h.changeNodeState("capture-0", cluster.NodeDraining)
@@ -193,6 +212,23 @@ func TestStorageOutageMovesNoCameraButIsolationDoes(t *testing.T) {
 		setStalled(0, 0)
 		h.advanceTime(time.Minute)
 		assert.Equal(t, 10, h.load.GetOwnedCount("capture-0"))
+	})
+}
+
+func TestDetectorOutageMovesNoCameraButIsolationDoes(t *testing.T) {
+	runHarness(t, 2, 2, 10, func(t *testing.T, h *harness) {
+		for _, step := range []struct {
+			usableCounts       [2]int
+			expectedOwnedCount int
+		}{{[2]int{0, 0}, 5}, {[2]int{2, 2}, 5}, {[2]int{0, 2}, 0}, {[2]int{2, 2}, 5}} {
+			for index, usableCount := range step.usableCounts {
+				h.running[fmt.Sprint("capture-", index)].Report.Analysis = &cluster.AnalysisReport{
+					LaneCounts: map[cluster.Priority]int{cluster.PriorityNormal: 5}, UsableDetectCount: usableCount,
+				}
+			}
+			h.advanceTime(30 * time.Second)
+			require.Equal(t, step.expectedOwnedCount, h.load.GetOwnedCount("capture-0"))
+		}
 	})
 }
 

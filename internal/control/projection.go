@@ -26,6 +26,32 @@ func listCameraNodes(camera *cluster.Camera) iter.Seq[string] {
 	}
 }
 
+// cameraIndex maps the name of a capture or record node to the IDs of the cameras in its view.
+type cameraIndex map[string]map[string]struct{}
+
+// replaceCamera accounts for a change from previous to next. Either may be nil.
+func (i cameraIndex) replaceCamera(previous, next *cluster.Camera) {
+	for _, name := range listAffectedNodes(previous, next) {
+		if next == nil || previous != nil && !isInView(next, name) {
+			delete(i[name], cmp.Or(previous, &cluster.Camera{}).ID)
+			continue
+		}
+		if i[name] == nil {
+			i[name] = map[string]struct{}{}
+		}
+		i[name][next.ID] = struct{}{}
+	}
+}
+
+func isInView(camera *cluster.Camera, nodeName string) bool {
+	for name := range listCameraNodes(camera) {
+		if name == nodeName {
+			return true
+		}
+	}
+	return false
+}
+
 // listCaptureNodes returns, with repeats, the capture nodes whose views include a camera.
 func listCaptureNodes(camera *cluster.Camera) []string {
 	names := []string{camera.Owner, camera.Standby}

@@ -18,7 +18,7 @@ const camerasPerMessage = 250
 type replica struct {
 	member  *consensus.Member
 	stopped <-chan struct{}
-	// recordSnapshotMutex serializes the snapshots of record nodes, each of which reads every epoch. All
+	// recordSnapshotMutex serializes the snapshots of record nodes, each of which may read most epochs. All
 	// of them reconnect when a control node fails, and must not delay a capture failover.
 	recordSnapshotMutex sync.Mutex
 
@@ -26,14 +26,18 @@ type replica struct {
 	state        state
 	topology     *placement.Topology
 	etcdRevision int64
-	updated      chan struct{}         // closed and replaced by each change
-	watchers     map[string][]*watcher // by node name
+	updated      chan struct{} // closed and replaced by each change
+	cameraIndex  cameraIndex
+
+	// watchersMutex is separate, so that a new watch does not wait for the snapshots of the others.
+	watchersMutex sync.Mutex
+	watchers      map[string][]*watcher // by node name
 }
 
 func newReplica(member *consensus.Member, stopped <-chan struct{}) *replica {
 	return &replica{
 		member: member, stopped: stopped, state: newState(), topology: placement.NewTopology(nil),
-		updated: make(chan struct{}), watchers: map[string][]*watcher{},
+		updated: make(chan struct{}), cameraIndex: cameraIndex{}, watchers: map[string][]*watcher{},
 	}
 }
 
@@ -80,6 +84,8 @@ func (r *replica) cloneState(ctx context.Context, etcdRevision int64) (state, er
 func (r *replica) applyChanges(changes consensus.Changes) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.watchersMutex.Lock()
+	defer r.watchersMutex.Unlock()
 	previousSettings, nodesChanged := r.state.header.Settings, false
 	for _, entry := range changes.Entries {
 		prefix, id := splitKey(entry.Key)
@@ -87,7 +93,8 @@ func (r *replica) applyChanges(changes consensus.Changes) error {
 		if err := r.state.applyEntry(entry); err != nil {
 			return err
 		}
-		if prefix == cameraPrefix && len(r.watchers) > 0 {
+		if prefix == cameraPrefix {
+			r.cameraIndex.replaceCamera(previousCamera, r.state.cameras[id])
 			for _, name := range listAffectedNodes(previousCamera, r.state.cameras[id]) {
 				for _, watcher := range r.watchers[name] {
 					watcher.changedKeys[entry.Key] = struct{}{}
@@ -120,12 +127,12 @@ func (r *replica) applyChanges(changes consensus.Changes) error {
 // serveWatch sends a snapshot of the watcher's view and then its changes. A slow receiver gets fewer,
 // larger updates, and holds at most one key for each object.
 func (r *replica) serveWatch(ctx context.Context, w *watcher, send func(controlplane.ViewUpdate) error) error {
-	r.mutex.Lock()
+	r.watchersMutex.Lock()
 	r.watchers[w.name] = append(r.watchers[w.name], w)
-	r.mutex.Unlock()
+	r.watchersMutex.Unlock()
 	defer func() {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
+		r.watchersMutex.Lock()
+		defer r.watchersMutex.Unlock()
 		r.watchers[w.name] = slices.DeleteFunc(r.watchers[w.name], func(other *watcher) bool { return other == w })
 	}()
 	for {
@@ -154,7 +161,7 @@ func (r *replica) buildUpdate(ctx context.Context, w *watcher) *controlplane.Vie
 	}
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	return w.buildUpdate(&r.state, r.topology)
+	return w.buildUpdate(&r.state, r.topology, r.cameraIndex)
 }
 
 func sendUpdate(update *controlplane.ViewUpdate, send func(controlplane.ViewUpdate) error) error {

@@ -85,10 +85,12 @@ func addNodeWarnings(status *statusBuilder, node cluster.Node, health *nodeHealt
 	if health.wallClockOffset.Abs() > clockSkewWarningThreshold {
 		status.addWarning("clock_skew", name, "the wall clock of %s differs from the cluster clock by %s: check NTP on machine %s", name, health.wallClockOffset.Round(time.Second), node.Machine)
 	}
-	if health.storage.isIsolated {
-		status.addWarning("capture_isolated", name, "%s gets no cameras because it could not store video while other nodes could: check its network", name)
-	} else if health.storage.isStalled {
-		status.addWarning("storage_unavailable", name, "%s holds video that two record nodes have not acknowledged: check the record nodes", name)
+	for index, link := range links {
+		if state := health.links[index]; state.isIsolated {
+			status.addWarning("capture_isolated", name, "%s gets no cameras because it was cut off from the %s nodes: check its network", name, link.role)
+		} else if state.isStalled {
+			status.addWarning(link.warningCode, name, "%s gets no replies from the %s nodes: check them and the network", name, link.role)
+		}
 	}
 	if evidence := health.reachability.evidence; evidence != nil {
 		status.addWarning("capture_isolated", name, "%s gets no cameras because it cannot reach cameras that other nodes can: check its network", name)

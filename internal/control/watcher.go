@@ -34,7 +34,7 @@ func newWatcher(name string, role cluster.Role, knownRevision int64) *watcher {
 }
 
 // buildUpdate returns the next update, or nil if there is none.
-func (w *watcher) buildUpdate(current *state, topology *placement.Topology) *controlplane.ViewUpdate {
+func (w *watcher) buildUpdate(current *state, topology *placement.Topology, index cameraIndex) *controlplane.ViewUpdate {
 	if current.header.Revision < max(w.knownRevision, 1) {
 		return nil // This replica is behind the node's view.
 	}
@@ -46,7 +46,7 @@ func (w *watcher) buildUpdate(current *state, topology *placement.Topology) *con
 	update := &controlplane.ViewUpdate{Snapshot: !w.hasSnapshot, Revision: current.header.Revision, Settings: current.header.Settings}
 	referencedCount := len(w.referencedNodes)
 	if update.Snapshot {
-		w.addAllObjects(update, current)
+		w.addAllObjects(update, current, index)
 	} else {
 		w.addChangedObjects(update, current)
 	}
@@ -62,15 +62,14 @@ func (w *watcher) buildUpdate(current *state, topology *placement.Topology) *con
 	return update
 }
 
-func (w *watcher) addAllObjects(update *controlplane.ViewUpdate, current *state) {
-	switch w.role {
-	case cluster.RoleDetect, cluster.RoleControl:
-		return
-	case cluster.RoleGateway:
+func (w *watcher) addAllObjects(update *controlplane.ViewUpdate, current *state, index cameraIndex) {
+	ids := maps.Keys(index[w.name])
+	if w.role == cluster.RoleGateway {
+		ids = maps.Keys(current.cameras)
 		update.Documents = slices.Collect(maps.Values(current.documents))
 	}
-	for _, camera := range current.cameras {
-		if visible := projectCamera(camera, w.name, w.role); visible != nil {
+	for id := range ids {
+		if visible := projectCamera(current.cameras[id], w.name, w.role); visible != nil {
 			w.addCamera(update, visible)
 		}
 	}

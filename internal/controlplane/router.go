@@ -8,12 +8,16 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/faircam/faircam/internal/cluster"
 )
 
 const (
 	callTimeout = 10 * time.Second
 	retryDelay  = 100 * time.Millisecond
+	// maxConcurrentCalls keeps the calls of a cold start from delaying heartbeats at the leader.
+	maxConcurrentCalls = 16
 	// viewUpdateTimeout bounds the wait of a call for the view to include its result.
 	viewUpdateTimeout = time.Second
 	// leaderRetryInterval is how long a node stays with a follower after it failed to reach the leader.
@@ -34,10 +38,11 @@ type router struct {
 	listAddresses func() []string
 	current       atomic.Pointer[route]
 	unreachableAt map[string]time.Time
+	callSlots     *semaphore.Weighted
 }
 
 func newRouter(lifetime context.Context, listAddresses func() []string) *router {
-	r := &router{lifetime: lifetime, listAddresses: listAddresses, unreachableAt: map[string]time.Time{}}
+	r := &router{lifetime: lifetime, listAddresses: listAddresses, unreachableAt: map[string]time.Time{}, callSlots: semaphore.NewWeighted(maxConcurrentCalls)}
 	r.selectAddress(listAddresses()[0])
 	return r
 }
@@ -112,6 +117,10 @@ func (c *Client) callOnce(ctx context.Context, request Request) (Response, error
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(current.ctx, cancel)()
+	if err := c.router.callSlots.Acquire(ctx, 1); err != nil {
+		return Response{}, err
+	}
+	defer c.router.callSlots.Release(1)
 	return ExecuteMethod.Call(ctx, c.env.Client, current.address, request)
 }
 

@@ -170,14 +170,19 @@ func (m *Manager) hasLog() bool {
 
 func (m *Manager) getDiscardedDirectory() string { return getDataDirectory(m.env) + ".discarded" }
 
+// hasCaughtUp replaces etcd's ReadyNotify, which takes 7 s longer whenever its one proposal is dropped.
+func (m *Member) hasCaughtUp(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	return m.server.Leader() != 0 && m.server.LinearizableReadNotify(ctx) == nil
+}
+
 func (m *Member) waitUntilVoting(ctx context.Context) error {
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
-	ready, lastWithLeader := m.server.ReadyNotify(), time.Now()
-	for ready != nil || !m.isVoting() {
+	lastWithLeader := time.Now()
+	for !m.hasCaughtUp(ctx) || !m.isVoting() {
 		select {
-		case <-ready:
-			ready = nil
 		case <-ticker.C:
 			m.ApplyPartition()
 		case <-m.Stopped():

@@ -82,12 +82,12 @@ func (c *Cluster) AddNode(t testing.TB, options ...func(*control.Config)) *Node 
 	return added
 }
 
-// ChooseAddress returns a free loopback address. Its port is below the ephemeral range, so no outgoing
-// connection takes it while a node restarts.
+// ChooseAddress returns a free loopback address. Its port is below the ephemeral range and the launcher's,
+// so nothing else takes it while a node restarts.
 func ChooseAddress(t testing.TB) string {
 	t.Helper()
 	for range 1000 {
-		address := fmt.Sprintf("127.0.0.1:%d", 10_000+rand.IntN(10_000))
+		address := fmt.Sprintf("127.0.0.1:%d", 2000+rand.IntN(5000))
 		if _, isChosen := chosenAddresses.LoadOrStore(address, nil); isChosen {
 			continue
 		}
