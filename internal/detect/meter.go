@@ -11,7 +11,8 @@ import (
 
 const (
 	meterTimeConstant = 500 * time.Millisecond
-	// A node with batches in progress that finishes none for stallThreshold has no capacity.
+	// A node with batches in progress that finishes none for stallThreshold has no capacity. A
+	// longer batch counts as that long, so that the estimate recovers quickly after a pause.
 	stallThreshold = time.Second
 )
 
@@ -51,7 +52,7 @@ func (m *loadMeter) finishBatch(now time.Time, batchSize int, elapsed time.Durat
 	defer m.mutex.Unlock()
 	decay := m.computeDecay(now)
 	m.frameCount = m.frameCount*decay + float64(batchSize)
-	m.elapsedSeconds = m.elapsedSeconds*decay + max(elapsed, time.Microsecond).Seconds()
+	m.elapsedSeconds = m.elapsedSeconds*decay + min(max(elapsed, time.Microsecond), stallThreshold).Seconds()
 	m.referenceSeconds = m.referenceSeconds*decay + computeReferenceCost(batchSize).Seconds()
 	m.capacityFPS = computeCapacity(m.workerCount, m.elapsedSeconds/m.referenceSeconds)
 	m.updatedAt, m.progressAt = now, now
