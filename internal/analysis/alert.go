@@ -14,20 +14,29 @@ import (
 
 const (
 	intrusionSaveInterval = time.Second
-	// defaultRecoveryTimeout bounds the lookup of an intrusion that was already present in the first frame.
+	// defaultRecoveryTimeout bounds the lookup of an intrusion that was already present in the first
+	// frame, or that began while the lane was muted.
 	defaultRecoveryTimeout = 150 * time.Millisecond
 	// defaultOverlapTimeout bounds the lookup of an intrusion whose onset this node saw, while another node
 	// may analyze the camera too. That is assumed for overlapDuration after analysis starts.
-	defaultOverlapTimeout = 15 * time.Millisecond
+	defaultOverlapTimeout = 60 * time.Millisecond
 	overlapDuration       = 5 * time.Second
 	// onsetTolerance is how much later another node may have alerted the same onset.
 	onsetTolerance = time.Second
 )
 
-// makeAlertID depends only on what two nodes that analyze the same frames agree on.
+// unraisedAlert is an alert and the analysis frame for its snapshot.
+type unraisedAlert struct {
+	event     cluster.Event
+	frameData []byte
+}
+
+// makeAlertID depends only on what two nodes that analyze the same frames agree on. Distinct
+// intrusions begin at least clearDuration apart, so periods of that length tell them apart, and
+// usually absorb a difference of one slot between the nodes.
 func makeAlertID(cameraID string, zone int, firstSlot int64) string {
 	digest := sha256.Sum256(fmt.Appendf(nil, "%d/%s", zone, cameraID))
-	return fmt.Sprintf("%010x-%x", firstSlot, digest[:8])
+	return fmt.Sprintf("%010x-%x", firstSlot/int64(clearDuration/slotDuration), digest[:8])
 }
 
 // applyDetections runs under the dispatcher's mutex.
@@ -37,39 +46,46 @@ func (l *Lane) applyDetections(frame analysisFrame, detections []detection.Detec
 	})
 	confirmed, ended := l.tracker.observeFrame(frame.time, detections)
 	for _, tracked := range confirmed {
-		l.raiseAlert(tracked, analysisFrame{frame.time, frame.data.Retain()})
+		tracked.unraised = &unraisedAlert{event: l.makeAlert(tracked), frameData: slices.Clone(frame.data.Bytes)}
 	}
 	for _, tracked := range ended {
 		l.saveIntrusion(tracked)
 	}
 	for _, tracked := range l.tracker.intrusions {
-		if tracked.lastSeen.Sub(tracked.savedAt) >= intrusionSaveInterval {
+		if tracked.unraised != nil && !l.muted.Load() {
+			l.raiseAlert(tracked)
+		} else if tracked.lastSeen.Sub(tracked.savedAt) >= intrusionSaveInterval {
 			l.saveIntrusion(tracked)
 		}
 	}
 }
 
-// raiseAlert publishes in the background, and releases frame. If another node has alerted the same
-// intrusion, it publishes that alert again, in case that node died before it was delivered.
-func (l *Lane) raiseAlert(tracked *intrusion, frame analysisFrame) {
-	d, detected := l.dispatcher, tracked.detection
-	event := cluster.Event{
-		Type: cluster.EventAlert, Camera: l.camera.ID, Time: frame.time,
+func (l *Lane) makeAlert(tracked *intrusion) cluster.Event {
+	detected := tracked.detection
+	return cluster.Event{
+		Type: cluster.EventAlert, Camera: l.camera.ID, Time: tracked.lastSeen,
 		ID: makeAlertID(l.camera.ID, detected.Zone, l.sampler.getSlot(tracked.firstSeen)),
 		Alert: &cluster.Alert{
 			Detector: l.camera.Spec.Detector, Zone: detected.Zone, Box: detected.Box, Confidence: detected.Confidence,
-			Node: d.env.Config.Name, RaisedAt: d.env.Clock.Now(),
+			Node: l.dispatcher.env.Config.Name,
 		},
 	}
-	lookupTimeout, firstSeen, decoder := l.getLookupTimeout(tracked), tracked.firstSeen, l.getDecoder()
+}
+
+// raiseAlert publishes in the background. If another node has alerted the same intrusion, it
+// publishes that alert again, in case that node died before it was delivered.
+func (l *Lane) raiseAlert(tracked *intrusion) {
+	d, event, frameData := l.dispatcher, tracked.unraised.event, tracked.unraised.frameData
+	lookupTimeout, decoder := l.getLookupTimeout(tracked), l.getDecoder()
+	seen := clock.Interval{Start: tracked.firstSeen, End: tracked.lastSeen}
+	tracked.unraised, event.Alert.RaisedAt = nil, d.env.Clock.Now()
 	d.group.Go(func() {
-		defer frame.data.Release()
-		if earlier := d.lookUpAlert(event, firstSeen, lookupTimeout); earlier != nil {
+		if earlier := d.lookUpAlert(event, seen, lookupTimeout); earlier != nil {
 			event = *earlier
 			d.publisher.Publish(event)
 		} else {
 			withSnapshot := event
-			withSnapshot.Snapshot = d.encodeSnapshot(decoder, frame)
+			withSnapshot.Snapshot = d.encodeSnapshot(decoder, event.Time, frameData)
 			event.Alert.HasSnapshot = len(withSnapshot.Snapshot) > 0
 			d.publisher.Publish(withSnapshot)
 			d.metrics.alerts.Inc()
@@ -84,7 +100,7 @@ func (l *Lane) raiseAlert(tracked *intrusion, frame analysisFrame) {
 // getLookupTimeout returns zero when no other node can have alerted the intrusion.
 func (l *Lane) getLookupTimeout(tracked *intrusion) time.Duration {
 	switch observed := tracked.firstSeen.Sub(l.tracker.observedSince); {
-	case observed <= 0:
+	case observed <= 0 || tracked.unraised.event.Time < tracked.lastSeen:
 		return l.dispatcher.recoveryTimeout
 	case observed < overlapDuration || l.camera.Standby != "" || l.camera.Owner != l.dispatcher.env.Config.Name:
 		return l.dispatcher.overlapTimeout
@@ -94,14 +110,14 @@ func (l *Lane) getLookupTimeout(tracked *intrusion) time.Duration {
 }
 
 // lookUpAlert returns the alert of a logged intrusion that the one of event continues, or nil.
-func (d *Dispatcher) lookUpAlert(event cluster.Event, firstSeen clock.Time, timeout time.Duration) *cluster.Event {
+func (d *Dispatcher) lookUpAlert(event cluster.Event, seen clock.Interval, timeout time.Duration) *cluster.Event {
 	if timeout == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(d.ctx, timeout)
 	defer cancel()
-	states := d.intrusions.Load(ctx, d.getCamera(event.Camera), firstSeen.Add(-maxUnobservedDuration))
-	return findContinuedAlert(states, event.Alert.Zone, clock.Interval{Start: firstSeen, End: event.Time})
+	states := d.intrusions.Load(ctx, d.getCamera(event.Camera), seen.Start.Add(-maxUnobservedDuration))
+	return findContinuedAlert(states, event.Alert.Zone, seen)
 }
 
 // findContinuedAlert applies the tracker's rules to logged states, whose Time is their last detection.
@@ -122,17 +138,17 @@ func findContinuedAlert(states []cluster.Event, zone int, seen clock.Interval) *
 	return nil
 }
 
-func (d *Dispatcher) encodeSnapshot(decoder detection.Decoder, frame analysisFrame) []byte {
+func (d *Dispatcher) encodeSnapshot(decoder detection.Decoder, captureTime clock.Time, frameData []byte) []byte {
 	if decoder == nil {
 		return nil
 	}
-	snapshot, err := decoder.EncodeSnapshot(frame.time, frame.data.Bytes)
+	snapshot, err := decoder.EncodeSnapshot(captureTime, frameData)
 	if err != nil {
 		d.metrics.snapshotErrors.Inc()
 		d.metrics.snapshotErrorLog.Do(func() { d.env.Logger.Warn("alert has no snapshot", "error", err) })
 		return nil
 	}
-	return slices.Clone(snapshot) // it may alias the frame
+	return snapshot
 }
 
 // saveIntrusion logs the state for the camera's next analyzer. It runs under the dispatcher's mutex.

@@ -46,13 +46,26 @@ func TestEachIntrusionRaisesOneAlertWithSnapshot(t *testing.T) {
 	}
 }
 
-func TestMutedLaneDecodesWithoutSampling(t *testing.T) {
+func TestMutedLaneHoldsItsAlertAndKeepsTheOnset(t *testing.T) {
 	c := newTestCluster(t, 1)
 	lane := c.openLane(c.startDispatcher("capture-0"), "camera", decodingDetector)
-	lane.OfferMuted(media.Frame{Time: lane.captureTime, Data: []byte(intrusionPicture)})
+	analyzeMuted := func(frameCount int, picture string) {
+		for range frameCount {
+			lane.captureTime = lane.captureTime.Add(slotDuration)
+			lane.OfferMuted(media.Frame{Time: lane.captureTime, Data: []byte(picture)})
+			lane.waitUntilAnalyzed()
+		}
+	}
+	analyzeMuted(2, intrusionPicture)
+	analyzeMuted(12, emptyPicture)
+	onset := lane.captureTime.Add(slotDuration)
+	analyzeMuted(3, intrusionPicture)
+	unmutedAt := lane.dispatcher.env.Clock.Now()
 	lane.analyzeFrames(1, emptyPicture)
-	status := lane.GetStatus()
-	require.Equal(t, []uint64{2, 1, 1}, []uint64{status.FramesReceived, status.FramesNotSampled, status.FramesAnalyzed})
+	alerts := c.waitForEvents(cluster.EventAlert, 1)
+	require.Len(t, alerts, 1)
+	require.Equal(t, onset, alerts[0].Time)
+	require.Greater(t, alerts[0].Alert.RaisedAt, unmutedAt)
 }
 
 func TestDisarmedZoneAlertsWhenItIsArmedAgain(t *testing.T) {
@@ -101,6 +114,15 @@ func TestParallelAnalyzersAndSuccessorAgreeOnTheAlert(t *testing.T) {
 	successor.analyzeFrames(2, intrusionPicture)
 	require.Equal(t, owner.waitForAlertID(), successor.waitForAlertID())
 	require.Len(t, c.waitForEvents(cluster.EventAlert, 1), 1)
+}
+
+func TestDistinctIntrusionsHaveDistinctIDs(t *testing.T) {
+	for slot := range int64(20) {
+		id := makeAlertID("camera", 0, slot)
+		require.NotContains(t, []string{
+			makeAlertID("camera", 0, slot+int64(clearDuration/slotDuration)), makeAlertID("camera", 1, slot), makeAlertID("other", 0, slot),
+		}, id)
+	}
 }
 
 func TestFindContinuedAlert(t *testing.T) {

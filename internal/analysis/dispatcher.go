@@ -118,7 +118,7 @@ func (d *Dispatcher) refreshPools() {
 	defer d.mutex.Unlock()
 	now, demandFPS := time.Now(), map[*pool]float64{}
 	for lane := range d.lanes {
-		if lane.isReceiving(now) {
+		if lane.hasDemand(now) {
 			demandFPS[lane.pool] += lane.getSamplingRate()
 		}
 	}

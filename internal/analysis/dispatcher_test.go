@@ -65,7 +65,8 @@ func TestFIFOControlWaitsForHungDetectorAndResendsAfterCrash(t *testing.T) {
 	c.detectors[0].gate.Lock()
 	defer c.detectors[0].gate.Unlock()
 	offerUntilHeld(c, lane)
-	require.Never(t, func() bool { return lane.GetStatus().NewestAnalyzed == lane.captureTime }, 4*minFrameTimeout, time.Millisecond)
+	heldTime := lane.captureTime
+	require.Never(t, func() bool { return lane.GetStatus().NewestAnalyzed == heldTime }, 4*minFrameTimeout, time.Millisecond)
 	lane.offerFrame(time.Millisecond, emptyPicture)
 	c.detectors[0].env.Close()
 	lane.waitUntilAnalyzed()

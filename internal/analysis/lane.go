@@ -28,6 +28,9 @@ const (
 // A shorter one would let cameras that are paced at the floor displace those of higher priority.
 const floorDueAfter = time.Second / cluster.MinSamplingFPS
 
+// mutedBackoff is how long muted lanes stop sampling after a detector was saturated.
+const mutedBackoff = 10 * time.Second
+
 // analysisFrame owns one reference to its data. The zero value is no frame.
 type analysisFrame struct {
 	time clock.Time
@@ -70,23 +73,20 @@ type Lane struct {
 }
 
 // Offer takes a substream frame. It never blocks and does not retain frame.Data.
-func (l *Lane) Offer(frame media.Frame) {
-	l.muted.Store(false)
+func (l *Lane) Offer(frame media.Frame) { l.receiveFrame(frame, false) }
+
+// OfferMuted is Offer for a standby. The lane decodes, and analyzes while detectors have spare
+// capacity, but holds its alerts until the next Offer. It therefore takes over with a current
+// background model, and knows the onset, and so the alert ID, of each open intrusion.
+func (l *Lane) OfferMuted(frame media.Frame) { l.receiveFrame(frame, true) }
+
+func (l *Lane) receiveFrame(frame media.Frame, muted bool) {
+	l.muted.Store(muted)
 	l.receivedCount.Add(1)
 	if decoder := l.getDecoder(); decoder != nil {
 		decoder.Decode(frame)
 	} else {
 		laneSink{l}.Emit(frame.Time, frame.Data)
-	}
-}
-
-// OfferMuted is Offer for a standby. It keeps the decoder and its background model current, and
-// samples nothing until the next Offer.
-func (l *Lane) OfferMuted(frame media.Frame) {
-	if decoder := l.getDecoder(); decoder != nil {
-		l.muted.Store(true)
-		l.receivedCount.Add(1)
-		decoder.Decode(frame)
 	}
 }
 
@@ -168,10 +168,6 @@ func (l *Lane) stopAnalysis() {
 type laneSink struct{ lane *Lane }
 
 func (s laneSink) Emit(captureTime clock.Time, data []byte) {
-	if s.lane.muted.Load() {
-		s.Skip(detection.NotSampled, 1)
-		return
-	}
 	if len(data) > detection.MaxFrameSize {
 		s.Skip(skipTooLarge, 1)
 		return
@@ -186,94 +182,4 @@ func (s laneSink) Skip(reason string, frameCount int) {
 	s.lane.dispatcher.mutex.Lock()
 	defer s.lane.dispatcher.mutex.Unlock()
 	s.lane.countSkips(reason, frameCount)
-}
-
-// The methods below run under the dispatcher's mutex.
-
-func (l *Lane) getSamplingRate() float64 {
-	return cluster.ComputeSamplingRate(l.pool.share, l.camera.Spec.Priority)
-}
-
-func (l *Lane) fillMailbox(frame analysisFrame, now time.Time) {
-	if l.pool == nil {
-		l.mailbox = frame
-		l.discardMailbox(skipReconfigured)
-		return
-	}
-	decision := l.sampler.classifyFrame(frame.time, l.getSamplingRate())
-	reason := [...]string{betweenSamples: detection.NotSampled, aboveShare: skipOverload, sampled: skipSuperseded}[decision]
-	if l.due {
-		l.discardMailbox(reason) // the new frame takes over the waiting sample, and the two swap roles
-	} else {
-		l.discardMailbox(l.mailboxReason)
-	}
-	l.mailbox, l.mailboxReason, l.emittedAt = frame, reason, now
-	if l.due = l.due || decision == sampled; l.due {
-		l.scheduleMailbox(now)
-		l.pool.dispatchFrames(now)
-	}
-}
-
-func (l *Lane) discardMailbox(reason string) {
-	if l.mailbox.data != nil {
-		l.mailbox.data.Release()
-		l.mailbox = analysisFrame{}
-		l.countSkips(reason, 1)
-	}
-}
-
-func (l *Lane) countSkips(reason string, frameCount int) {
-	l.skipCounts[reason] += uint64(frameCount)
-	if reason != detection.NotSampled {
-		l.dispatcher.metrics.skipped.WithLabelValues(reason).Add(float64(frameCount))
-	}
-}
-
-// scheduleMailbox queues a due sample. A camera has one frame in flight, so it holds one credit.
-func (l *Lane) scheduleMailbox(now time.Time) {
-	if !l.due || l.inFlight != nil {
-		return
-	}
-	l.queued = l.queued || l.pool.scheduler.TryPush(l.camera.ID, l, 1)
-	if now.Sub(l.dispatchedAt) >= floorDueAfter {
-		l.pool.scheduler.Expedite(l.camera.ID)
-	}
-}
-
-func (l *Lane) finishRequest() {
-	l.pool.scheduler.Done(l.inFlight.ticket, l.inFlight.ticket.Cost)
-	l.inFlight = nil
-}
-
-// abandonRequest stops waiting for the frame in flight and makes the newest frame due at once. That
-// is the same frame when no other has arrived.
-func (l *Lane) abandonRequest(reason string, now time.Time) {
-	if l.mailbox.data == nil {
-		l.mailbox = analysisFrame{l.inFlight.frame.time, l.inFlight.frame.data.Retain()}
-	} else {
-		l.countSkips(reason, 1)
-	}
-	l.finishRequest()
-	l.due = true
-	l.scheduleMailbox(now)
-	l.pool.scheduler.Expedite(l.camera.ID)
-}
-
-// receiveResult also uses the late result of an abandoned request, unless a newer one has arrived.
-func (l *Lane) receiveResult(from *link, answered *request, result detection.FrameResult, now time.Time) {
-	if l.inFlight == answered {
-		l.finishRequest()
-		if l.detectorError = result.Error; result.Error != "" {
-			l.failedLink, l.failedAt = from, now
-			l.countSkips(skipDetectorError, 1)
-		} else {
-			l.analyzedCount++
-			l.dispatcher.metrics.latency.Observe(now.Sub(answered.sentAt).Seconds())
-		}
-		l.scheduleMailbox(now)
-	}
-	if result.Error == "" && l.pool == from.pool && answered.header.ID > l.lastResultID {
-		l.lastResultID, l.newestAnalyzed = answered.header.ID, answered.frame.time
-		l.applyDetections(answered.frame, result.Detections)
-	}
 }

@@ -115,6 +115,9 @@ func (l *Lane) GetStatus() cluster.LaneStatus {
 
 func (l *Lane) isReceiving(now time.Time) bool { return now.Sub(l.emittedAt) < receiveTimeout }
 
+// hasDemand reports whether the lane counts toward fair shares.
+func (l *Lane) hasDemand(now time.Time) bool { return l.isReceiving(now) && !l.muted.Load() }
+
 func (l *Lane) getFrameAge() time.Duration {
 	clock := l.dispatcher.env.Clock
 	return clock.Now().Sub(l.newestAnalyzed) + clock.ErrorBound()
@@ -148,7 +151,7 @@ func (d *Dispatcher) GetReport() *cluster.AnalysisReport {
 	defer d.mutex.Unlock()
 	now, report := time.Now(), &cluster.AnalysisReport{LaneCounts: map[cluster.Priority]int{}}
 	for lane := range d.lanes {
-		if lane.isReceiving(now) {
+		if lane.hasDemand(now) {
 			report.LaneCounts[lane.camera.Spec.Priority]++
 			if lane.newestAnalyzed != 0 {
 				report.MaxFrameAge = max(report.MaxFrameAge, lane.getFrameAge())
@@ -183,7 +186,7 @@ func (d *Dispatcher) publishProgress() {
 	d.mutex.Lock()
 	now, newest := d.env.Clock.Now(), make(map[string]int64, len(d.lanes))
 	for lane := range d.lanes {
-		if lane.newestAnalyzed != 0 {
+		if lane.newestAnalyzed != 0 && !lane.muted.Load() {
 			newest[lane.camera.ID] = max(newest[lane.camera.ID], lane.newestAnalyzed.Std().UnixMilli())
 		}
 	}

@@ -30,7 +30,9 @@ type intrusion struct {
 	confirmed           bool // it has lasted the dwell time
 	ended               bool
 	alert               *cluster.Event // nil until the alert is published
-	savedAt             clock.Time     // lastSeen as of the last write to the intrusion log
+	// unraised is the alert from confirmation until it is raised, which a muted lane postpones.
+	unraised *unraisedAlert
+	savedAt  clock.Time // lastSeen as of the last write to the intrusion log
 }
 
 // tracker turns one camera's detections into intrusions. It uses capture times only.
