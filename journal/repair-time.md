@@ -29,7 +29,7 @@ as nodes would bring 1.5 days down to 12 hours. It is not built.
 
 ## Measured
 
-`BenchmarkRepairUnderLoad`: 300 uneven cameras, 8 record processes on one disk, one killed, load average about 32. After
+`BenchmarkRepairUnderLoad`: 300 uneven cameras, 8 record processes on one disk, one killed, load average about 32, one run per rate. After
 repair a second node is killed and the two nodes' segments are verified. Times come from the status, in steps of 1 s, and
 the backlog is small, so these runs show the effect on lag and not a sustained rate.
 
