@@ -83,6 +83,10 @@ func (c *controller) admitCamera(put controlplane.CameraPut, total *admission) c
 		put.Spec.Password = camera.Spec.Password
 	}
 	result.Changed = result.Created || !reflect.DeepEqual(normalizeSpec(camera.Spec), normalizeSpec(put.Spec))
+	// DisarmedUntil is keyed by zone index, which could now select another zone.
+	if !reflect.DeepEqual(normalizeSpec(camera.Spec).Zones, normalizeSpec(put.Spec).Zones) {
+		camera.DisarmedUntil = nil
+	}
 	camera.Spec, *total = put.Spec, proposed
 	return result
 }

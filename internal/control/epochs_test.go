@@ -137,6 +137,16 @@ func TestCameraLifecycle(t *testing.T) {
 	})
 }
 
+func TestChangingZonesArmsThem(t *testing.T) {
+	runHarness(t, 1, 2, 0, func(t *testing.T, h *harness) {
+		zones := []cluster.Zone{{{0, 0}, {1, 0}, {1, 1}}, {{0, 0}, {0, 1}, {1, 1}}}
+		h.putCamera("a", cluster.CameraSpec{Zones: zones})
+		require.Nil(t, h.disarmZone(&controlplane.DisarmRequest{Camera: "a", Until: h.clock.Now().Add(time.Hour)}))
+		assert.Len(t, h.putCamera("a", cluster.CameraSpec{Name: "renamed", Zones: zones}).Camera.DisarmedUntil, 1)
+		assert.Empty(t, h.putCamera("a", cluster.CameraSpec{Zones: zones[1:]}).Camera.DisarmedUntil)
+	})
+}
+
 func TestLongestRetentionOfAnyControlNodeApplies(t *testing.T) {
 	runHarness(t, 0, 0, 0, func(t *testing.T, h *harness) {
 		h.config.Retention = time.Hour

@@ -82,6 +82,7 @@ func (l *leader) stop() {
 }
 
 func (l *leader) submitRequest(ctx context.Context, request *controlplane.Request) controlplane.Response {
+	l.monitor.requireClock()
 	pending := &pendingRequest{ctx: ctx, request: request, done: make(chan struct{})}
 	for queue := l.requests; ; {
 		select {

@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -196,12 +197,17 @@ func (n *loadNode) followView(ctx context.Context) {
 	}
 }
 
-// takeOver ignores errors, because waitUntilRecording fails for a camera that is not taken over.
+// takeOver retries, as a capture node does, while no leader answers.
 func (n *loadNode) takeOver(ctx context.Context, id string) {
-	camera, opened, _ := n.client.OpenEpoch(ctx, id)
-	for _, epoch := range camera.Epochs {
-		if epoch.Seal == nil && epoch.Number < opened.Number {
-			_, _ = n.client.CommitSeal(ctx, id, epoch.Number, cluster.Seal{LastSequence: 1, End: n.env.Clock.Now()})
+	for {
+		camera, opened, err := n.client.OpenEpoch(ctx, id)
+		for _, epoch := range camera.Epochs {
+			if err == nil && epoch.Seal == nil && epoch.Number < opened.Number {
+				_, err = n.client.CommitSeal(ctx, id, epoch.Number, cluster.Seal{LastSequence: 1, End: n.env.Clock.Now()})
+			}
+		}
+		if !errors.Is(err, context.DeadlineExceeded) {
+			return
 		}
 	}
 }

@@ -108,6 +108,18 @@ func TestControlNodesJoinAndLeave(t *testing.T) {
 	assert.True(t, c.hasDocument("without-the-first"))
 }
 
+func TestControlNodeAnswersBeforeAnyNodeJoins(t *testing.T) {
+	t.Parallel()
+	control := (&controltest.Cluster{}).AddNode(t)
+	startAndWait(t, control)
+	waitUntil(t, "the node answers", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		response, err := controlplane.ExecuteMethod.Call(ctx, control.Env.Client, control.Address, controlplane.Request{FetchNodes: true})
+		return err == nil && response.Err == nil
+	})
+}
+
 func TestPeerPortRefusesOtherRoles(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 1, 0)

@@ -24,9 +24,22 @@ const (
 
 // timekeeping is the leader's state for choosing and steering the cluster clock.
 type timekeeping struct {
-	isChosen      bool
-	firstSampleAt time.Time // from another node
-	steeredAt     time.Time
+	isChosen       bool
+	choiceDeadline time.Time // zero until something needs the clock
+	steeredAt      time.Time
+}
+
+func (t *timekeeping) setChoiceDeadline() {
+	if t.choiceDeadline.IsZero() {
+		t.choiceDeadline = time.Now().Add(clockChoiceTimeout)
+	}
+}
+
+// requireClock lets a control node that no other node has joined yet answer requests.
+func (m *monitor) requireClock() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.timekeeping.setChoiceDeadline()
 }
 
 // recordClockSample notes a node's wall clock, and returns the cluster time or zero if it is not chosen.
@@ -35,9 +48,7 @@ func (m *monitor) recordClockSample(health *nodeHealth, heartbeat *controlplane.
 	difference := heartbeat.Time.Sub(m.clock.Now())
 	health.wallClockOffset, health.clockErrorBound = difference+heartbeat.WallClockOffset, heartbeat.ClockErrorBound
 	if !m.timekeeping.isChosen && heartbeat.Name != m.leaderName {
-		if m.timekeeping.firstSampleAt.IsZero() {
-			m.timekeeping.firstSampleAt = time.Now()
-		}
+		m.timekeeping.setChoiceDeadline()
 		if heartbeat.Synchronized {
 			m.chooseClock(difference)
 		} else if offset, found := findAgreement(m.listWallClockOffsets()); found {
@@ -91,7 +102,7 @@ func findAgreement(offsets []time.Duration) (time.Duration, bool) {
 func (m *monitor) steerClock(now time.Time) {
 	state := &m.timekeeping
 	if !state.isChosen {
-		if !state.firstSampleAt.IsZero() && now.Sub(state.firstSampleAt) >= clockChoiceTimeout {
+		if !state.choiceDeadline.IsZero() && now.After(state.choiceDeadline) {
 			offsets := m.listWallClockOffsets()
 			m.chooseClock(offsets[(len(offsets)-1)/2]) // of two, the earlier, because a forward step can correct it
 		}

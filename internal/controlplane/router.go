@@ -17,7 +17,7 @@ const (
 	callTimeout = 10 * time.Second
 	retryDelay  = 100 * time.Millisecond
 	// maxConcurrentCalls keeps the calls of a cold start from delaying heartbeats at the leader.
-	maxConcurrentCalls = 16
+	maxConcurrentCalls = 64
 	// viewUpdateTimeout bounds the wait of a call for the view to include its result.
 	viewUpdateTimeout = time.Second
 	// leaderRetryInterval is how long a node stays with a follower after it failed to reach the leader.
