@@ -18,7 +18,7 @@ func addSessionSkew(interval clock.Interval) clock.Interval {
 }
 
 // alignGap returns the interval that, in the times of segments, holds exactly the frames between
-// the runs adjacent to gap. An edge without a matching frame stays as it is.
+// the runs adjacent to gap.
 func (s *Sender) alignGap(ctx context.Context, segments []segment.Segment, gap clock.Interval, runs []segment.Run) (clock.Interval, error) {
 	aligned := gap
 	for _, run := range runs {
@@ -35,10 +35,12 @@ func (s *Sender) alignGap(ctx context.Context, segments []segment.Segment, gap c
 		switch frames, _ := segment.ParseFrames(neighbor.Body.Bytes); {
 		case len(frames) == 0:
 		case isBefore:
+			aligned.Start = snapToBoundary(segments, gap.Start)
 			if match, found := locateFrame(segments, frames[len(frames)-1]); found {
 				aligned.Start = match.End
 			}
 		default:
+			aligned.End = snapToBoundary(segments, gap.End)
 			if match, found := locateFrame(segments, frames[0]); found {
 				aligned.End = match.Start
 			}
@@ -46,6 +48,22 @@ func (s *Sender) alignGap(ctx context.Context, segments []segment.Segment, gap c
 		neighbor.Body.Release()
 	}
 	return aligned, nil
+}
+
+// snapToBoundary returns the Start or End of a segment within half a frame interval of edge, or else
+// edge. It aligns segments that are adjacent to a run and therefore share no frame with it.
+func snapToBoundary(segments []segment.Segment, edge clock.Time) clock.Time {
+	for _, source := range segments {
+		for _, boundary := range []clock.Time{source.Start, source.End} {
+			if distance := boundary.Sub(edge).Abs(); distance < maxSessionSkew {
+				frames, _ := segment.ParseFrames(source.Body.Bytes) // appendParts reports an invalid body
+				if 2*distance*time.Duration(len(frames)) < source.End.Sub(source.Start) {
+					return boundary
+				}
+			}
+		}
+	}
+	return edge
 }
 
 // locateFrame returns the interval of the frame of segments that equals target and is nearest to it
@@ -56,7 +74,7 @@ func locateFrame(segments []segment.Segment, target media.Frame) (match clock.In
 		if !source.Interval().Overlaps(window) {
 			continue
 		}
-		frames, _ := segment.ParseFrames(source.Body.Bytes) // segment.Trim reports an invalid body
+		frames, _ := segment.ParseFrames(source.Body.Bytes) // appendParts reports an invalid body
 		for index, frame := range frames {
 			distance := frame.Time.Sub(target.Time).Abs()
 			if distance >= nearest || !bytes.Equal(getLastUnit(frame), getLastUnit(target)) {

@@ -68,14 +68,16 @@ func buildFrames(first, last int, skew time.Duration) segment.Segment {
 }
 
 func TestImportSplicesSessionsWithDifferentTimes(t *testing.T) {
-	for _, skew := range []time.Duration{-7 * time.Millisecond, 7 * time.Millisecond} {
+	for variant := range 4 {
+		// The imported frames either overlap the log on both sides or are only adjacent to it.
+		skew, overlap := []time.Duration{-7 * time.Millisecond, 7 * time.Millisecond}[variant%2], 5*(variant/2)
 		c := startCluster(t, 2)
 		capture := c.startCapture(replication.SenderConfig{})
 		writer := capture.recordSeconds()
 		require.NoError(t, writer.Append(t.Context(), buildFrames(0, 9, 0)))
 		require.NoError(t, writer.Append(t.Context(), buildFrames(20, 39, 0)))
 		require.NoError(t, writer.Flush(t.Context()))
-		require.NoError(t, capture.Import(t.Context(), cameraID, []segment.Segment{buildFrames(5, 14, skew), buildFrames(15, 24, skew)}))
+		require.NoError(t, capture.Import(t.Context(), cameraID, []segment.Segment{buildFrames(10-overlap, 14, skew), buildFrames(15, 19+overlap, skew)}))
 
 		list, err := c.reader.ListSegments(t.Context(), cameraID, allTime, 0)
 		require.NoError(t, err)
