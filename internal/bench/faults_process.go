@@ -42,6 +42,9 @@ func (t *timeline) performProcessFault(ctx context.Context, step scenario.Step, 
 				return err
 			}
 		}
+		if elapsed := t.schedule.getElapsed(); elapsed > step.End()+checker.FaultTail {
+			return fmt.Errorf("restarting %d nodes took %v, so later entries may have overlapped it: raise its duration", len(nodes), elapsed-step.At)
+		}
 		return nil
 	}
 	stopError := applyToNodes(nodes, func(target *launcher.Node) error { return t.stopNode(ctx, step.Fault, target) })

@@ -14,6 +14,7 @@ import (
 const (
 	// gapVisibilityLimit is the time within which an open gap must be in the gap index.
 	gapVisibilityLimit = 5 * time.Second
+	usualRecordingLag  = 2 * time.Second
 	// expiryTolerance allows for a segment that straddles the retention horizon.
 	expiryTolerance = 2 * time.Second
 )
@@ -154,10 +155,15 @@ func (w *cameraWatcher) probeSilences(ctx context.Context) error {
 	for next := time.Duration(0); o.sleepUntil(ctx, next); {
 		w.mutex.Lock()
 		silence := Interval{w.getRecordedUntil(), o.getElapsed()}
+		deadline := silence.Start + gapVisibilityLimit
+		if count := len(w.segments); count > 0 {
+			// A gap cannot be known before the video that precedes it has arrived.
+			deadline = max(deadline, w.segments[count-1].AcknowledgedAt-usualRecordingLag+gapVisibilityLimit)
+		}
 		w.mutex.Unlock()
 		next = silence.End + retryDelay
-		if silence.Length() < gapVisibilityLimit {
-			next = silence.Start + gapVisibilityLimit
+		if silence.End < deadline {
+			next = deadline
 			continue
 		}
 		if silence.Start == probedStart || silence.Start >= o.config.Duration {

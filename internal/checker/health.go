@@ -73,6 +73,12 @@ const (
 	gatewayRecoveryTime  = 5 * time.Second
 )
 
+// Cameras lock an account after repeated failed logins, so the wait between those doubles in this range.
+const (
+	minLoginBackoff = 2 * time.Second
+	maxLoginBackoff = time.Minute
+)
+
 // scope is a set of promises that do not apply.
 type scope uint8
 
@@ -143,6 +149,9 @@ func listExemptions(faults []Fault, camera *CameraTruth, tenures []Tenure) exemp
 			s := scopeUnhealthy
 			if fault.Type == scenario.Malformed || fault.Type == scenario.ResendOld {
 				s |= scopeContent
+			}
+			if fault.Type == scenario.RejectAuth {
+				own.End += min(own.Length()+minLoginBackoff, maxLoginBackoff)
 			}
 			addExemption(own.Start-cameraFaultMargin, own.End+cameraRecoveryTime, s, cameraFaultCauses[fault.Type])
 		}
