@@ -70,16 +70,21 @@ func (r *coordinator) checkTimeline() error {
 
 // performSteps returns when every step is over. A step that fails makes the run invalid.
 func (t *timeline) performSteps(ctx context.Context) {
-	var group sync.WaitGroup
+	var group, randomGroup sync.WaitGroup
 	for index, step := range t.plan.Steps {
 		fault := &t.faults[index]
 		*fault = checker.Fault{Name: step.Name, Type: step.Fault, Interval: checker.Interval{Start: step.At, End: step.End()}}
 		if !t.schedule.sleepUntil(ctx, step.At-preparationTime) {
 			break
 		}
+		stepGroup := &group
+		if step.IsRandom {
+			randomGroup.Wait() // a node that is slow to become ready must not cause a double fault
+			stepGroup, step.At = &randomGroup, max(step.At, t.schedule.getElapsed())
+		}
 		// Nodes are chosen in timeline order, so that simultaneous steps choose reproducibly.
 		nodes, err := t.selectNodes(ctx, step)
-		group.Go(func() {
+		stepGroup.Go(func() {
 			if err == nil {
 				err = t.performStep(ctx, step, nodes, fault)
 			}
@@ -95,6 +100,7 @@ func (t *timeline) performSteps(ctx context.Context) {
 		})
 	}
 	group.Wait()
+	randomGroup.Wait()
 }
 
 func (t *timeline) performStep(ctx context.Context, step scenario.Step, nodes []*launcher.Node, fault *checker.Fault) (err error) {

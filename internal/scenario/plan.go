@@ -53,6 +53,8 @@ type Step struct {
 	Entry
 	// CameraIndexes index Plan.Cameras. They are set for faults of CategoryCamera.
 	CameraIndexes []int
+	// IsRandom marks a step of Scenario.Chaos. It starts only after the previous one is over.
+	IsRandom bool
 	// Seed drives the choices that are made when the step starts.
 	Seed uint64
 }
@@ -151,14 +153,14 @@ func (p *Plan) addSteps(entries []Entry) {
 	random := rand.New(rand.NewPCG(p.Scenario.Seed, streamSelection))
 	order := random.Perm(len(p.Cameras))
 	nameCounts := map[string]int{}
-	for _, entry := range entries {
+	for entryIndex, entry := range entries {
 		entry.setDefaults()
 		setDefault(&entry.Duration, p.Scenario.Duration-entry.At-entry.Spread)
 		setDefault(&entry.Name, string(entry.Fault))
 		if nameCounts[entry.Name]++; nameCounts[entry.Name] > 1 {
 			entry.Name = fmt.Sprintf("%s-%d", entry.Name, nameCounts[entry.Name])
 		}
-		step := Step{Entry: entry, Seed: random.Uint64()}
+		step := Step{Entry: entry, IsRandom: entryIndex >= len(p.Scenario.Timeline), Seed: random.Uint64()}
 		if index := slices.IndexFunc(p.Steps, func(earlier Step) bool { return earlier.Name == entry.Cameras.SameAs }); index >= 0 {
 			step.CameraIndexes = p.Steps[index].CameraIndexes
 		} else if entry.Fault.Category() == CategoryCamera && entry.Cameras.SameAs == "" {
