@@ -1,5 +1,5 @@
 TOOLS := $(CURDIR)/.tools
-export PATH := $(TOOLS)/bin:$(PATH)
+export PATH := $(TOOLS)/bin:$(PATH):/usr/sbin
 
 .PHONY: build tools test lint
 
@@ -9,11 +9,11 @@ build:
 tools:
 	scripts/install-tools $(TOOLS)
 
-include web.mk
+include web.mk dist.mk
 
 test: tools build web-test
 	FAIRCAM_TEST_EXECUTABLE=$(CURDIR)/bin/faircam go test -race -p 2 -timeout 60m ./...
 
 lint: tools web-lint web-check-bundle
 	golangci-lint run
-	shellcheck .ci/run scripts/*
+	shellcheck .ci/run scripts/* deploy/debian/postinst deploy/debian/prerm

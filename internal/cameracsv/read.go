@@ -88,11 +88,11 @@ func decodeText(input io.Reader, encodingName string) (string, error) {
 // findHeader returns the row and the delimiter that give the most known column names.
 func findHeader(text string) (best header, bestDelimiter rune) {
 	for _, delimiter := range delimiters {
-		for names := range iterateRows(text, delimiter) {
+		for names, err := range iterateRows(text, delimiter) {
 			if names.number > maxHeaderRow {
 				break
 			}
-			if candidate := newHeader(names); candidate.countKnownColumns() > best.countKnownColumns() {
+			if candidate := newHeader(names); err == nil && candidate.countKnownColumns() > best.countKnownColumns() {
 				best, bestDelimiter = candidate, delimiter
 			}
 		}

@@ -1,9 +1,11 @@
 package cameracsv
 
 import (
+	"cmp"
 	"encoding/csv"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/faircam/faircam/internal/api"
 )
@@ -36,8 +38,10 @@ func newFields(camera api.Camera) *fields {
 // existing, so importing a list without zones does not erase those drawn in the console.
 func (t *Table) BuildEntries(existing []api.Camera) (entries []Entry, cellErrors []*CellError) {
 	existingByID := make(map[string]api.Camera, len(existing))
+	sites := siteSpellings{}
 	for _, camera := range existing {
 		existingByID[camera.ID] = camera
+		sites.findOtherSpelling(camera.Site)
 	}
 	idIndex, firstRows := t.header.findIndex(idColumn), map[string]int{}
 	for _, data := range t.rows {
@@ -48,11 +52,26 @@ func (t *Table) BuildEntries(existing []api.Camera) (entries []Entry, cellErrors
 		} else {
 			firstRows[camera.ID] = data.number
 		}
+		if other := sites.findOtherSpelling(camera.Site); other != "" && camera.Site != existingByID[camera.ID].Site {
+			rowErrors = append(rowErrors, t.NewError(data.number, "site", camera.Site, fmt.Sprintf("other cameras have site %q, and access is granted by the exact name: use one spelling", other)))
+		}
 		if cellErrors = append(cellErrors, rowErrors...); len(rowErrors) == 0 {
 			entries = append(entries, Entry{data.number, camera.CameraInput})
 		}
 	}
 	return entries, cellErrors
+}
+
+// siteSpellings maps a site's name in lower case to its first spelling.
+type siteSpellings map[string]string
+
+// findOtherSpelling records site and returns an earlier name that differs only in letter case or spaces.
+func (s siteSpellings) findOtherSpelling(site string) string {
+	key := strings.ToLower(strings.Join(strings.Fields(site), " "))
+	if s[key] = cmp.Or(s[key], site); s[key] != site {
+		return s[key]
+	}
+	return ""
 }
 
 func (t *Table) parseRow(data row, camera *fields) (cellErrors []*CellError) {

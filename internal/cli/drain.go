@@ -95,7 +95,7 @@ func (t *NodeTransition) waitForNodes(ctx context.Context, s *Session, isDone fu
 		pending := slices.DeleteFunc(t.selectNodes(status), isDone)
 		progress := "a control leader" // without one, the camera counts are unknown
 		if len(pending) > 0 {
-			progress = fmt.Sprintf("%s: %d cameras left; %s", pending[0].Name, pending[0].CameraCount, describeRepair(status.Storage.Repair))
+			progress = fmt.Sprintf("%s: %d cameras left; repair: %s", pending[0].Name, pending[0].CameraCount, describeRepair(status.Storage.Repair))
 		} else if status.ControlLeader != "" {
 			return t.selectNodes(status), nil
 		}

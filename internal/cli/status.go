@@ -104,7 +104,7 @@ func describeLoad(node api.Node) string {
 	case node.Record != nil:
 		return fmt.Sprintf("%s of %s, fsync %.0f ms", formatBytes(node.Record.UsedBytes), formatBytes(node.Record.CapacityBytes), node.Record.SyncLatencyMS)
 	case node.Detect != nil:
-		return fmt.Sprintf("%.0f of %.0f frames/s", node.Detect.FPS, node.Detect.CapacityFPS)
+		return fmt.Sprintf("%.0f frames/s, %.0f%% of capacity", node.Detect.FPS, 100*node.Detect.FPS/max(node.Detect.CapacityFPS, 1))
 	default:
 		return ""
 	}

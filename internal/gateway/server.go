@@ -109,6 +109,7 @@ func newServer(env *node.Env, config Config, services dependencies) (*server, er
 	}
 	s.monitor = monitor.NewCluster(services.control, env.Clock, s.broadcastHealth)
 	s.backgroundTasks = append(s.backgroundTasks, s.monitor.Run)
+	env.Metrics.MustRegister(monitor.NewCollector(s.monitor, s.cameras))
 	s.api = humago.NewWithPrefix(s.mux, api.BasePath, newAPIConfig())
 	for _, addRoutes := range routeGroups {
 		addRoutes(s)

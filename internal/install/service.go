@@ -88,7 +88,10 @@ func (l Layout) startNode(ctx context.Context, executable string, role cluster.R
 		if err != nil {
 			return fmt.Errorf("start the %s node: %w", role, err)
 		}
-		go func() { cancel(fmt.Errorf("it has exited (%v)", process.Wait())) }()
+		go func() {
+			_ = process.Wait() // ProcessState has the result
+			cancel(fmt.Errorf("it has exited (%s)", process.ProcessState))
+		}()
 	}
 	if err := waitUntil(ctx, config.isReady); err != nil {
 		return fmt.Errorf("the node of %s is not ready: %w; fix the cause and run `faircam start`; %s", l.getConfigPath(role), err, l.describeLog(role))

@@ -26,6 +26,9 @@ func parseSpec(name string, spec, stored api.OutputSpec) (api.OutputSpec, error)
 	if err != nil || !slices.Contains(schemes, target.Scheme) || target.Hostname() == "" {
 		return spec, &api.FieldError{Location: "body.url", Message: "use an http, https, mqtt or mqtts URL, such as https://example.org/hook or mqtt://broker:1883/faircam"}
 	}
+	if strings.Contains(spec.URL, "#") {
+		return spec, &api.FieldError{Location: "body.url", Message: "remove the #, or write it as %23 in a password"}
+	}
 	if target.User != nil {
 		if password, found := target.User.Password(); found {
 			spec.Password = &password
@@ -58,7 +61,7 @@ func checkSpec(name string, spec api.OutputSpec, target *url.URL) error {
 		return &api.FieldError{Location: "body.username", Value: "", Message: "a password needs a username: add it, or omit the password"}
 	case spec.CACertificate != "" && !x509.NewCertPool().AppendCertsFromPEM([]byte(spec.CACertificate)):
 		return &api.FieldError{Location: "body.ca_certificate", Message: "use one or more certificates in PEM"}
-	case isBroker(target) && (strings.ContainsAny(target.Path, "+#$") || strings.ContainsAny(spec.URL, "#?") || strings.ContainsFunc(target.Path, unicode.IsControl)):
+	case isBroker(target) && (strings.ContainsAny(target.Path, "+#$") || target.RawQuery != "" || strings.ContainsFunc(target.Path, unicode.IsControl)):
 		return &api.FieldError{Location: "body.url", Message: "its path is the topic prefix: remove +, #, $, ? and control characters"}
 	case isBroker(target) && spec.Secret != "":
 		return &api.FieldError{Location: "body.secret", Message: "only webhooks are signed: omit it"}

@@ -1,0 +1,88 @@
+# Every gateway reports the same faircam_cluster_* values, hence max().
+groups:
+  - name: faircam-cameras
+    rules:
+      - alert: FaircamCamerasNotRecording
+        expr: max by (site) (faircam_cluster_cameras_not_recording) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $value }} cameras of site "{{ $labels.site }}" are not recorded. See faircam camera list --failing.'
+      - alert: FaircamCamerasNotAnalyzed
+        expr: max by (site) (faircam_cluster_cameras_not_analyzed) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $value }} cameras of site "{{ $labels.site }}" raise no alerts. See faircam camera list --failing.'
+      - alert: FaircamRecordingLagHigh
+        expr: max(faircam_cluster_max_recording_lag_seconds) > 5
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Video takes more than 5 s to reach two machines. Check the record nodes and the network.
+      - alert: FaircamFrameAgeHigh
+        expr: max(faircam_cluster_max_frame_age_seconds) > 3
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Analysis is more than 3 s behind, so alerts are late. Check the detect nodes.
+      - alert: FaircamOutputFailing
+        expr: max by (output) (faircam_output_failing_seconds) > 30
+        labels: {severity: critical}
+        annotations:
+          summary: Output {{ $labels.output }} receives no events. See faircam output list.
+      - alert: FaircamOutputRejectsEvents
+        expr: max by (output) (increase(faircam_output_rejected_total[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Output {{ $labels.output }} called events invalid, and they were dropped.
+  - name: faircam-storage
+    rules:
+      - alert: FaircamSingleCopyVideo
+        expr: sum(faircam_repair_single_copy_bytes) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Some video has one copy. Stop no record node until faircam status shows nothing to copy.
+      - alert: FaircamDiskFailed
+        expr: faircam_disk_failed == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Disk {{ $labels.directory }} on {{ $labels.instance }} has failed or hangs. Replace it.
+      - alert: FaircamDiskFull
+        expr: faircam_disk_full == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Disk {{ $labels.directory }} on {{ $labels.instance }} deletes video before its retention ends. Add space.
+      - alert: FaircamDiskCorruption
+        expr: increase(faircam_disk_corruptions_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Disk {{ $labels.directory }} on {{ $labels.instance }} returned corrupt data. Plan to replace it.
+      - alert: FaircamEventsDropped
+        expr: increase(faircam_events_dropped_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $labels.instance }} could not store events, such as alerts. Check the record nodes.'
+  - name: faircam-cluster
+    rules:
+      - alert: FaircamNoControlLeader
+        expr: absent(faircam_control_is_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Recording continues, but failover and changes do not. Restore a majority of the control nodes.
+      - alert: FaircamNoGateway
+        expr: absent(faircam_cluster_sampling_fps)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No gateway reports, so operators get no alerts and the camera rules have no data.
+      - alert: FaircamClusterProblem
+        expr: max by (kind, node) (faircam_cluster_problem{notice="false"})
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The cluster reports {{ $labels.kind }} {{ $labels.node }}. faircam status names the fix.

@@ -1,0 +1,7 @@
+# `make dist` writes a static binary, a tarball and a Debian package to dist/.
+# Example: make dist VERSION=1.2.0 GOARCH=arm64
+DIST_DIRECTORY ?= dist
+
+.PHONY: dist
+dist:
+	VERSION='$(VERSION)' GOARCH='$(GOARCH)' scripts/build-dist '$(DIST_DIRECTORY)'

@@ -1,0 +1,98 @@
+package cameracsv
+
+import (
+	"encoding/csv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/faircam/faircam/internal/api"
+)
+
+func parseCameras(text, encodingName string, existing ...api.Camera) (cameras []api.CameraInput, err error) {
+	table, err := Read(strings.NewReader(text), encodingName)
+	if err != nil {
+		return nil, err
+	}
+	entries, cellErrors := table.BuildEntries(existing)
+	if len(cellErrors) > 0 {
+		return nil, cellErrors[0]
+	}
+	for _, entry := range entries {
+		cameras = append(cameras, entry.Camera)
+	}
+	return cameras, nil
+}
+
+func TestSpreadsheetVariantsGiveTheSameCamera(t *testing.T) {
+	const clean = "id,name,main_url,bitrate_mbps\n007,Café,rtsp://a/1,2.5\n"
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(clean, ",", "\t"))
+	require.NoError(t, err)
+	expected := []api.CameraInput{{ID: "007", CameraSpec: api.CameraSpec{Name: "Café", MainURL: "rtsp://a/1", BitrateMbps: 2.5, Detection: &api.DetectionOptions{}}}}
+	for _, text := range []string{
+		clean, utf16, "\uFEFF" + clean, strings.ReplaceAll(clean, "\n", "\r"), clean + "id,name,main_url,bitrate_mbps\n# end",
+		"sep=;\r\nID;Name;Main URL;Bitrate (Mbps);;\r\n;;;;;\r\n007;Café;rtsp://a/1;2,5;;\r\n",
+		"The 5\" domes, by id\nSite,Harbor\n\n,Camera ID, NAME ,Notes,main-url,bitrate\n,007, \"Café\",\"two\nlines\",\u00a0rtsp://a/1 ,2.5 Mbps",
+	} {
+		cameras, err := parseCameras(text, "utf-8")
+		require.NoError(t, err, "%q", text)
+		require.Equal(t, expected, cameras, "%q", text)
+	}
+	cameras, err := parseCameras(strings.ReplaceAll(clean, "é", "\xe9"), "windows-1252")
+	require.NoError(t, err)
+	require.Equal(t, expected, cameras)
+}
+
+func TestErrorsNameTheRowAndColumn(t *testing.T) {
+	for text, expected := range map[string]string{
+		"":                                    "none of the first 100 rows is a header",
+		"PK\x03\x04":                          "save the sheet as CSV",
+		"id,name\na,Caf\xe9":                  "line 2 is not utf-8 text",
+		"name,main_url\n":                     "row 1: the header has no id column",
+		"id,name,Name\n":                      `row 1, column C is "Name": column B is also name`,
+		"id,name,sub_ulr\n":                   "rename it to sub_url",
+		"id,name,low res\na,b,rtsp://a":       `column C is "low res": it is no camera field but has stream URLs`,
+		"id,name\na,\"b\nc\"\n\na,d":          `row 4, column A (id) is "a": row 2 has the same ID`,
+		"id,name\na,Gate, north":              "row 2, column C: the header does not name this column",
+		"id,name\na,\"Gate\nb,Hall":           "row 2, column B: a quotation mark is unmatched",
+		"id,site\na,Harbor\nb,harbor":         `row 3, column B (site) is "harbor": other cameras have site "Harbor"`,
+		"id;bitrate_mbps\na;2,500":            "could mark thousands or decimals",
+		"id;dwell_ms\na;2.000":                "could mark thousands or decimals",
+		"id,bitrate_mbps\na,NaN":              `row 2, column B (bitrate_mbps) is "NaN"`,
+		"id,bitrate_mbps\na,0":                "use a number above 0",
+		"id;zones\na;[[[0,0],[1],[1,1,0.5]]]": "row 2, column B (zones)",
+		"id,name\n" + strings.Repeat("a,b\n", api.MaxBatchSize+1): "more than 25000 cameras",
+	} {
+		_, err := parseCameras(text, "utf-8")
+		require.ErrorContains(t, err, expected, "%.50q", text)
+	}
+}
+
+func TestExportRoundTripsWithoutFormulas(t *testing.T) {
+	for _, name := range []string{"=HYPERLINK(\"x\")", "+1", "-1 level", "@A1", "'=kept", "'s-Hertogenbosch", "\t=1", "a,b;\"c\"\nd", "站台"} {
+		camera := api.Camera{ID: "a", CameraSpec: api.CameraSpec{
+			Name: name, Site: name, Username: name, MainURL: "rtsp://a/1", BitrateMbps: 1.125, Zones: []api.Zone{{{0, 0}, {1, 0}, {1, 1.0 / 3}}},
+			Detection: &api.DetectionOptions{MinObjectArea: 1e-7, DwellMillis: 1500, Classes: []int{0, 2}, MinConfidence: 0.5},
+		}}
+		var text strings.Builder
+		require.NoError(t, Write(&text, []api.Camera{camera}))
+		records, err := csv.NewReader(strings.NewReader(text.String())).ReadAll()
+		require.NoError(t, err)
+		for _, cell := range records[1] {
+			require.NotRegexp(t, `^\s*[-=+@]`, cell)
+		}
+		cameras, err := parseCameras(text.String(), "utf-8")
+		require.NoError(t, err)
+		require.Equal(t, camera.CameraSpec, cameras[0].CameraSpec)
+	}
+}
+
+func FuzzRead(f *testing.F) {
+	f.Add("title\nid;name;zones;classes;dwell_ms\na;\"b\nc\";[[[0,1]]];1 2;5\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		cameras, _ := parseCameras(text, "utf-8")
+		require.LessOrEqual(t, len(cameras), strings.Count(text, "\n")+strings.Count(text, "\r"))
+	})
+}

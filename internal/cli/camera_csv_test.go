@@ -1,0 +1,75 @@
+package cli_test
+
+import (
+	"fmt"
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/cli/clitest"
+	"github.com/faircam/faircam/internal/launcher"
+)
+
+// listenWithoutReplying returns the URL of a camera that never answers.
+func listenWithoutReplying(t testing.TB) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	return "rtsp://" + listener.Addr().String()
+}
+
+func TestImportIsRepeatableAndRoundTrips(t *testing.T) {
+	t.Parallel()
+	_, admin := clitest.StartCluster(t, launcher.Options{})
+	cameraURL := listenWithoutReplying(t)
+	writeList := func(content string) { admin.WriteFile("list.csv", strings.ReplaceAll(content, "CAMERA", cameraURL)) }
+	const valid = "Line 1 cameras\r\n\r\nID;Name;Main URL;Username;Password;Bitrate (Mbps);Priority\r\na;=1+1;CAMERA/a?password=hunter2;root;hunter2;2,5;High\r\nb;Entrée;CAMERA/b;;;;\r\n"
+
+	writeList(valid + "c;;CAMERA/c;;;;urgent\r\nd;;rtps://root:hunter2@camera/d;;;fast;\r\ne;;rtps://root:hunter2@camera/e\r\nf;;CAMERA/f;;;90000\r\n")
+	failure := admin.RunFailing("camera", "import", "list.csv")
+	require.Regexp(t, `(?s)row 6, column G \(priority\) is "urgent".*row 7, column F \(bitrate_mbps\) is "fast".*row 8, column C \(main_url\).*row 9: `, failure)
+	require.NotContains(t, failure, "hunter2")
+	require.Empty(t, clitest.RunJSON[[]api.Camera](admin, "camera", "list"))
+
+	writeList(valid)
+	require.Contains(t, admin.Run("camera", "import", "list.csv", "--dry-run"), "would give 2 created")
+	require.Equal(t, "2 created, 0 updated, 0 unchanged.\n", admin.Run("camera", "import", "list.csv"))
+	admin.Run("camera", "set", "a", "--zones", "[[[0,0],[1,0],[1,0.5]]]")
+	require.Equal(t, "0 created, 0 updated, 2 unchanged.\n", admin.Run("camera", "import", "list.csv"))
+
+	admin.Run("camera", "export", "exported.csv")
+	require.Contains(t, admin.ReadFile("exported.csv"), "a,'=1+1,")
+	require.NotContains(t, admin.ReadFile("exported.csv")+admin.Run("camera", "export", "--json"), "hunter2")
+	require.Equal(t, "0 created, 0 updated, 2 unchanged.\n", admin.Run("camera", "import", "exported.csv"))
+
+	writeList(valid + "c;;CAMERA/c\r\nd;;missing\r\n")
+	require.Contains(t, admin.RunFailing("camera", "import", "list.csv", "--partial"), "row 7, column C")
+	require.Len(t, clitest.RunJSON[[]api.Camera](admin, "camera", "list"), 3)
+}
+
+func BenchmarkImport6000Cameras(b *testing.B) {
+	nodes := launcher.NodeCounts{Control: 3, Capture: 4, Record: 4, Detect: 2, Gateway: 1}.BuildSpecs()
+	for index := range nodes {
+		nodes[index].Args = []string{"--network-mbps=1000000", "--disk-bandwidth=100GB", "--detect-fps=100000"}
+	}
+	list, cameraURL := []byte("id,name,site,main_url,sub_url,username,password,detector\n"), listenWithoutReplying(b)
+	for index := range 6000 {
+		list = fmt.Appendf(list, "cam-%d,Platform %[1]d,Station %d,%s/%[1]d/main,%[3]s/%[1]d/sub,root,secret,synthetic\n", index, index/40, cameraURL)
+	}
+	b.StopTimer()
+	b.ResetTimer()
+	for range b.N {
+		started, admin := clitest.StartCluster(b, launcher.Options{Nodes: nodes})
+		b.StartTimer()
+		output := admin.WithInput(string(list)).Run("camera", "import", "-")
+		b.StopTimer()
+		require.Contains(b, output, "6000 created")
+		require.Len(b, clitest.RunJSON[[]api.Camera](admin, "camera", "list"), 6000)
+		for _, node := range started.Nodes {
+			node.Kill()
+		}
+	}
+}

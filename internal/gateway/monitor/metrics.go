@@ -1,0 +1,57 @@
+package monitor
+
+import (
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+func newClusterMetric(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("faircam_cluster_"+name, help, labels, nil)
+}
+
+var (
+	camerasMetric      = newClusterMetric("cameras", "Admitted cameras.", "site")
+	notRecordingMetric = newClusterMetric("cameras_not_recording", "Admitted cameras that are not recorded now.", "site")
+	notAnalyzedMetric  = newClusterMetric("cameras_not_analyzed", "Cameras with a substream that are not analyzed now.", "site")
+	problemMetric      = newClusterMetric("problem", "1 for each entry of problems in the status.", "kind", "node", "notice")
+	recordingLagMetric = newClusterMetric("max_recording_lag_seconds", "Recording lag of the worst streaming camera.")
+	frameAgeMetric     = newClusterMetric("max_frame_age_seconds", "Frame age of the worst analyzed camera.")
+	samplingMetric     = newClusterMetric("sampling_fps", "Analysis rate of a camera with normal priority.")
+)
+
+type collector struct {
+	cluster *Cluster
+	cameras *Cameras
+}
+
+// NewCollector exports the status of the whole cluster. Every gateway reports the same values.
+func NewCollector(cluster *Cluster, cameras *Cameras) prometheus.Collector {
+	return collector{cluster, cameras}
+}
+
+// Describe sends nothing, which makes the collector unchecked.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(metrics chan<- prometheus.Metric) {
+	addGauge := func(description *prometheus.Desc, value float64, labels ...string) {
+		if metric, err := prometheus.NewConstMetric(description, prometheus.GaugeValue, value, labels...); err == nil { // a label may be invalid UTF-8
+			metrics <- metric
+		}
+	}
+	status := c.cluster.GetStatus()
+	if status.Time.IsZero() {
+		return
+	}
+	addGauge(recordingLagMetric, status.MaxRecordingLagMS/1000)
+	addGauge(frameAgeMetric, status.MaxFrameAgeMS/1000)
+	addGauge(samplingMetric, status.SamplingFPS)
+	for _, problem := range status.Problems {
+		addGauge(problemMetric, 1, problem.Kind, problem.Node, strconv.FormatBool(problem.Notice))
+	}
+	for _, site := range c.cameras.getClusterCoverage().Sites {
+		addGauge(camerasMetric, float64(site.Total), site.Site)
+		addGauge(notRecordingMetric, float64(site.Total-site.Recording), site.Site)
+		addGauge(notAnalyzedMetric, float64(site.Analyzable-site.Analyzed), site.Site)
+	}
+}
