@@ -119,6 +119,26 @@ func TestIsolatedOwnerIsDistinguishedFromACameraOutage(t *testing.T) {
 	}
 }
 
+func TestCameraThatReturnsBetweenTwoProbesIsNotMoved(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 0, 2)
+	var probeCount atomic.Int32
+	c.addNode("owner", cluster.RoleCapture, controlplane.Options{
+		Report:            func() cluster.NodeReport { return cluster.NodeReport{Capture: &cluster.CaptureReport{CameraCount: 1}} },
+		ListSilentCameras: func() []string { return []string{"camera"} },
+		ProbeCamera: func(context.Context, cluster.CameraSpec) error {
+			if probeCount.Add(1) == 1 {
+				return errors.New("unreachable")
+			}
+			return nil
+		},
+	})
+	c.PutCamera(t, "camera")
+	c.addProbingCaptureNode("witness", func(string, string) bool { return true })
+	waitUntil(t, "a later check has run", func() bool { return probeCount.Load() >= 3 || c.countOwned("witness") > 0 })
+	assert.Equal(t, 1, c.countOwned("owner"))
+}
+
 func TestClusterClockIgnoresTheSkewOfTheOnlyControlNode(t *testing.T) {
 	t.Parallel()
 	for _, skew := range []time.Duration{time.Hour, -time.Hour} {

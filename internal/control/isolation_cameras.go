@@ -48,6 +48,9 @@ func getSilentCount(health *nodeHealth) int {
 func scheduleReachabilityChecks(now time.Time, captures []*nodeHealth) (checks []reachabilityCheck) {
 	for _, health := range captures {
 		state, silentCount := &health.reachability, getSilentCount(health)
+		if 4*silentCount > health.report.Capture.CameraCount {
+			health.healthySince = now // Rebalancing must not add to the coming reconnect storm.
+		}
 		if silentCount > state.silentCount || state.evidence != nil {
 			state.interval = minCheckInterval
 		}
@@ -107,15 +110,12 @@ func (p *prober) runCheck(ctx context.Context, check reachabilityCheck) {
 	if check.evidence != nil {
 		sample = append(sample, check.evidence)
 	}
-	confirmed := p.filterUnreachable(ctx, check, sample)
+	// A camera that returns between two concurrent probes passes one round, but not a second.
+	confirmed := p.filterUnreachable(ctx, check, p.filterUnreachable(ctx, check, sample))
 	if len(confirmed) > 0 {
 		silent = p.listSilentCameras(ctx, check.suspect)
 	}
-	// One camera that flaps between two probes must not count, so a partial loss is confirmed twice.
 	isTotal := len(silent) >= check.cameraCount
-	if !isTotal {
-		confirmed = p.filterUnreachable(ctx, check, confirmed)
-	}
 	var evidence *cluster.Camera
 	unreachable := map[string]bool{}
 	for _, evidence = range confirmed {
