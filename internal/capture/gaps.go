@@ -21,8 +21,9 @@ type gapTracker struct {
 	camera  string
 	publish func(cluster.Event) bool // returns false while another node is responsible for the camera
 
-	mutex sync.Mutex
-	state gapState
+	mutex      sync.Mutex
+	state      gapState
+	lastClosed gapState
 }
 
 // setCause notes why frames are missing. videoEnd is the end of the recorded video, or zero. A cause
@@ -56,8 +57,22 @@ func (g *gapTracker) closeGap(end clock.Time) {
 	defer g.mutex.Unlock()
 	if g.state.Cause != "" {
 		g.publishState(max(end, g.state.since))
-		g.state = gapState{since: end}
+		g.lastClosed, g.state = g.state, gapState{since: end}
+		g.lastClosed.End = end
 	}
+}
+
+// explainTakeoverGap returns the cause of the gap between a predecessor's video and this node's. It
+// is the failover, unless this node had the same gap in a session of its own.
+func (g *gapTracker) explainTakeoverGap(interval clock.Interval) cluster.Gap {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	gap := g.lastClosed.Gap
+	if gap.End != interval.End || g.lastClosed.since.Sub(interval.Start) > maxFrameInterval {
+		return cluster.Gap{Cause: cluster.CauseCaptureFailover, End: interval.End}
+	}
+	gap.IsConfirmed = true
+	return gap
 }
 
 func (g *gapTracker) getState() gapState {

@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -22,7 +23,8 @@ const (
 )
 
 // standbyMonitor asks the owners of this node's standby cameras for their progress, without control.
-// A standby keeps the video that its owner has not acknowledged, and analyzes while its owner does not.
+// A standby keeps the video that its owner has not acknowledged, and raises alerts while its owner
+// does not analyze. A successor likewise leaves the alerts to a predecessor that still works.
 type standbyMonitor struct {
 	*services
 	activePolls sync.Map // by owner name
@@ -31,10 +33,10 @@ type standbyMonitor struct {
 func (m *standbyMonitor) pollOwners(pipelines []*pipeline) {
 	byOwner := map[string]map[string]*pipeline{}
 	for _, standby := range pipelines {
-		if standby.isResponsible() {
+		owner, found := standby.findActiveNode()
+		if !found {
 			continue
 		}
-		owner := standby.camera.Load().Owner
 		if byOwner[owner] == nil {
 			byOwner[owner] = map[string]*pipeline{}
 		}
@@ -71,10 +73,25 @@ func (m *standbyMonitor) pollOwner(name string, standbys map[string]*pipeline) {
 	}
 }
 
-func (p *pipeline) followOwner(status cluster.CameraStatus, now clock.Time) {
-	if p.isResponsible() {
-		return // promoted during the poll
+// findActiveNode returns the other node that records the camera for now.
+func (p *pipeline) findActiveNode() (name string, found bool) {
+	if p.writer.Load() != nil {
+		return "", false
 	}
-	p.isOwnerFailing.Store(now.Sub(max(status.Analysis.NewestAnalyzed, p.startedAt)) > maxOwnerFrameAge)
-	p.backlog.discardUntil(status.AcknowledgedUntil.Add(-minRingDuration))
+	if name, found := p.findPredecessor(); found {
+		return name, true
+	}
+	return p.camera.Load().Owner, !p.isOwner()
+}
+
+func (p *pipeline) shouldRaiseAlerts() bool {
+	_, isActiveElsewhere := p.findActiveNode()
+	return !isActiveElsewhere || p.isOwnerFailing.Load()
+}
+
+func (p *pipeline) followOwner(status cluster.CameraStatus, now clock.Time) {
+	p.isOwnerFailing.Store(now.Sub(cmp.Or(status.Analysis.NewestAnalyzed, p.startedAt)) > maxOwnerFrameAge)
+	if !p.isResponsible() {
+		p.backlog.discardUntil(status.AcknowledgedUntil.Add(-minRingDuration))
+	}
 }

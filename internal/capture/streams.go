@@ -95,7 +95,7 @@ func (p *pipeline) runSubstream(ctx context.Context, source streamSource) {
 		if err == nil {
 			err = session.Run(ctx, func(frame media.Frame, _ cluster.GapCause) error {
 				p.substreamError.Store(nil)
-				if p.isResponsible() || p.isOwnerFailing.Load() {
+				if p.shouldRaiseAlerts() {
 					lane.Offer(frame)
 				} else {
 					lane.OfferMuted(frame)

@@ -106,7 +106,7 @@ func (p *pipeline) appendSegment(ctx context.Context, writer *replication.Writer
 	}
 	if logEnd != 0 && logEnd == writer.PreviousEnd() && spliced.Start > logEnd {
 		// The predecessor could not announce this gap.
-		p.publishGap(newGapEvent(p.id, logEnd, cluster.Gap{Cause: cluster.CauseCaptureFailover, End: spliced.Start}))
+		p.publishGap(newGapEvent(p.id, logEnd, p.gaps.explainTakeoverGap(clock.Interval{Start: logEnd, End: spliced.Start})))
 	}
 	err := writer.Append(ctx, spliced)
 	if err != nil {

@@ -67,6 +67,8 @@ type Gap struct {
 	Cause   GapCause
 	Message string
 	End     clock.Time
+	// IsConfirmed is true when a second capture node had the same gap, so it is not the owner's fault.
+	IsConfirmed bool `cbor:",omitempty"`
 }
 
 // SegmentEvent reports that a segment is durable on two machines.

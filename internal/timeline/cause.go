@@ -71,7 +71,7 @@ func collectMarkers(facts Facts, h hole) []marker {
 	for _, event := range selectEvents(facts.Events, clock.Interval{Start: eventStart, End: h.End}) {
 		isConnectivity := event.Gap.Cause == cluster.CauseCameraUnreachable || event.Gap.Cause == cluster.CauseCameraStalled
 		isRetraction := event.Gap.End != 0 && event.Gap.End <= h.Start
-		if !isRetraction && (!ownerWasReplaced || !isConnectivity) {
+		if !isRetraction && (!ownerWasReplaced || !isConnectivity || event.Gap.IsConfirmed) {
 			markers = append(markers, marker{max(event.Time, h.Start), event.Gap.Cause, event.Gap.Message, rankEvent(event.Gap)})
 		}
 	}
