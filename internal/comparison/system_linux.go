@@ -1,0 +1,75 @@
+package comparison
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+func listAllowedCPUs() (cpus []int, err error) {
+	var set unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &set); err != nil {
+		return nil, fmt.Errorf("read the CPU affinity: %w", err)
+	}
+	for cpu := 0; len(cpus) < set.Count(); cpu++ {
+		if set.IsSet(cpu) {
+			cpus = append(cpus, cpu)
+		}
+	}
+	return cpus, nil
+}
+
+// pinOwnThreads repeats until no thread needs a change, because threads start meanwhile.
+func pinOwnThreads(cpus []int) error {
+	var expected unix.CPUSet
+	for _, cpu := range cpus {
+		expected.Set(cpu)
+	}
+	for hasChanged := true; hasChanged; {
+		threads, err := procfs.AllThreads(os.Getpid())
+		if err != nil {
+			return err
+		}
+		hasChanged = false
+		for _, thread := range threads {
+			var actual unix.CPUSet
+			if err = unix.SchedGetaffinity(thread.PID, &actual); err == nil && actual != expected {
+				hasChanged, err = true, unix.SchedSetaffinity(thread.PID, &expected)
+			}
+			if err != nil && !errors.Is(err, unix.ESRCH) {
+				return fmt.Errorf("pin thread %d to CPUs %v: %w", thread.PID, cpus, err)
+			}
+		}
+	}
+	return nil
+}
+
+// readCPUTime returns the user and system time of all threads of a process.
+func readCPUTime(processID int) (time.Duration, error) {
+	const schedulerClock = 2
+	var value unix.Timespec
+	// This is the ID that clock_getcpuclockid(3) returns. /proc would round to 10 ms.
+	err := unix.ClockGettime(int32(^processID<<3|schedulerClock), &value)
+	return time.Duration(value.Nano()), err
+}
+
+func readMemory(processID int) (usage, error) {
+	process, err := procfs.NewProc(processID)
+	if err != nil {
+		return usage{}, err
+	}
+	totals, err := process.ProcSMapsRollup()
+	return usage{rssBytes: float64(totals.Rss), pssBytes: float64(totals.Pss)}, err
+}
+
+// evictFile starts the writeback of a file's dirty pages and drops its clean ones.
+func evictFile(path string) {
+	if file, err := os.Open(path); err == nil {
+		_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // only advice
+		_ = file.Close()
+	}
+}
