@@ -8,14 +8,18 @@ import (
 )
 
 const (
-	// A session is anchored once its estimate has improved by less than settleTolerance for
-	// settleDuration, or maxOpeningDuration after its first frame.
-	settleDuration     = 150 * time.Millisecond
-	settleTolerance    = 30 * time.Millisecond
-	maxOpeningDuration = 3 * time.Second
+	// A session is anchored once its estimate has improved by less than settleTolerance for settleDuration,
+	// with minPacedFrameCount frames that came in real time: a burst can stall for a moment. Without those
+	// it takes unpacedSettleDuration, and at most maxOpeningDuration from its first frame.
+	minPacedFrameCount    = 3
+	unpacedSettleDuration = time.Second
+	settleDuration        = 150 * time.Millisecond
+	settleTolerance       = 30 * time.Millisecond
+	maxOpeningDuration    = 3 * time.Second
 	// maxBacklog is the largest age that a sender report or a jump can give to a session's first frames.
-	maxBacklog    = time.Minute
-	maxReportLead = 250 * time.Millisecond
+	maxBacklog          = time.Minute
+	maxReportLead       = 250 * time.Millisecond
+	maxCameraClockError = time.Second
 
 	driftDivisor = 2000 // limits drift correction to 500 ppm
 	// maxFutureTime is how far a capture time may exceed the arrival before it is corrected at once.
@@ -24,13 +28,18 @@ const (
 	minLateness    = 500 * time.Millisecond
 )
 
-// A stream that stays late either is delayed in transit or has an RTP clock that paused or runs slow.
-// These are the numbers of late windows before it is anchored again, by what its sender reports say.
+// A stream that stays late without loss either is delayed in transit or has an RTP clock that paused or
+// runs slow. Unless a sender report proves the latter, it is anchored again after this many windows.
 const (
-	lateWindowsIfReportIsPunctual = 1
-	lateWindowsWithoutReport      = 15
-	lateWindowsIfReportIsDelayed  = 150
+	lateWindowsWithoutReport     = 15
+	lateWindowsIfReportIsDelayed = 150
 )
+
+// cameraClock relates the camera's wall clock to the cluster's. It outlives a session.
+type cameraClock struct {
+	known  bool
+	offset time.Duration // cluster time minus camera time
+}
 
 // anchor estimates origin, the cluster time of media time zero. Each arrival minus its media time is an
 // upper bound of it.
@@ -39,9 +48,12 @@ type anchor struct {
 	anchored  bool
 	startedAt clock.Time
 
-	firstArrival   clock.Time
-	improvedAt     clock.Time
-	improvedOrigin clock.Time
+	firstArrival    clock.Time
+	improvedAt      clock.Time
+	improvedOrigin  clock.Time
+	pacedFrameCount int
+	previousArrival clock.Time
+	previousDecode  time.Duration
 
 	// windowBounds holds the least upper bound of each recent window, the current one first.
 	windowBounds  [8]clock.Time
@@ -51,9 +63,10 @@ type anchor struct {
 
 	lateWindowCount int
 	lateWindowLimit int
-	// cameraClockOffset is arrival minus camera time of the latest punctual sender report.
-	cameraClockOffset time.Duration
-	reportBound       clock.Time
+	// provenLag is how far the RTP clock has fallen behind the camera's wall clock.
+	provenLag   time.Duration
+	cameraClock *cameraClock
+	reportBound clock.Time // of the previous sender report
 }
 
 // getMediaTimeLimit returns the latest media time that a frame arriving at arrival can have.
@@ -81,6 +94,10 @@ func (a *anchor) observeFrame(position Position) {
 		a.windowBounds[0], a.windowStart, a.windowHasLoss = bound, arrival, false
 	}
 	a.windowHasLoss = a.windowHasLoss || position.LossBefore
+	if arrival.Sub(a.previousArrival) > (position.decode-a.previousDecode)/2 {
+		a.pacedFrameCount++
+	}
+	a.previousArrival, a.previousDecode = arrival, position.decode
 	a.applyBound(bound, arrival)
 	if elapsed := position.presentation - a.slewedUntil; elapsed > 0 {
 		if drift, limit := slices.Min(a.windowBounds[:]).Sub(a.origin), elapsed/driftDivisor; drift < minLateness {
@@ -98,12 +115,16 @@ func (a *anchor) applyBound(bound, arrival clock.Time) {
 	}
 	a.origin = min(a.origin, bound)
 	if a.improvedOrigin.Sub(a.origin) > settleTolerance {
-		a.improvedOrigin, a.improvedAt = a.origin, arrival
+		a.improvedOrigin, a.improvedAt, a.pacedFrameCount = a.origin, arrival, 0
 	}
 }
 
 func (a *anchor) observeIdle(now clock.Time) {
-	if a.origin != 0 && (now.Sub(a.improvedAt) >= settleDuration || now.Sub(a.firstArrival) >= maxOpeningDuration) {
+	required := unpacedSettleDuration
+	if a.pacedFrameCount >= minPacedFrameCount {
+		required = settleDuration
+	}
+	if a.origin != 0 && (now.Sub(a.improvedAt) >= required || now.Sub(a.firstArrival) >= maxOpeningDuration) {
 		a.anchored = true
 	}
 }
@@ -111,38 +132,42 @@ func (a *anchor) observeIdle(now clock.Time) {
 // observeReport uses a report whose timestamp has the given media time and lead over the newest frame.
 // The report's timestamp is the camera's "now", so its bound is free of encoding and queueing delay.
 func (a *anchor) observeReport(report SenderReport, mediaTime, lead time.Duration) {
-	clockOffset := report.Arrival.Sub(report.CameraTime)
-	lateness := report.Arrival.Add(-mediaTime).Sub(a.origin)
-	if lateness > minLateness {
-		switch transitDelay := clockOffset - a.cameraClockOffset; {
-		case transitDelay.Abs() < minLateness/2:
-			a.lateWindowLimit = lateWindowsIfReportIsPunctual
-		case (transitDelay - lateness).Abs() < minLateness/2:
-			a.lateWindowLimit = lateWindowsIfReportIsDelayed
-		}
-		return
-	}
-	if lead > maxBacklog || a.anchored && lateness < -maxReportLead {
-		return // The report belongs to a clock step whose first frame has not been observed yet.
-	}
-	a.cameraClockOffset = clockOffset
 	bound, previousBound := report.Arrival.Add(-mediaTime), a.reportBound
 	a.reportBound = bound
-	switch {
-	case a.anchored && previousBound != 0: // Two reports must agree, since one can precede a small step.
-		a.windowBounds[0] = min(a.windowBounds[0], max(bound, previousBound))
-	case a.anchored:
-	case a.startedAt <= report.CameraTime && report.CameraTime < report.Arrival:
-		// The camera's clock is synchronized, so our own read delay drops out.
-		a.applyBound(report.CameraTime.Add(-mediaTime), max(report.Arrival, a.firstArrival))
-	default:
+	if lead > maxBacklog {
+		return // The report belongs to a clock step whose first frame has not been observed yet.
+	}
+	// The camera's clock, if it is plausible, dates the first report however long that was in transit.
+	// Before any measurement it is assumed to be synchronized.
+	sentAt := report.CameraTime.Add(a.cameraClock.offset)
+	if previousBound == 0 && (a.cameraClock.known || !a.anchored) && a.startedAt.Sub(sentAt) < maxCameraClockError {
+		a.applyBound(min(max(sentAt, a.startedAt).Add(-mediaTime), bound), max(report.Arrival, a.firstArrival))
+	} else if !a.anchored {
 		a.applyBound(bound, max(report.Arrival, a.firstArrival))
+	} else if previousBound != 0 && a.origin.Sub(bound) < maxReportLead {
+		// Two reports must agree, since one can precede a small step.
+		a.windowBounds[0] = min(a.windowBounds[0], max(bound, previousBound))
+	}
+	a.compareClocks(a.origin.Add(mediaTime).Sub(report.CameraTime), bound.Sub(a.origin))
+}
+
+// compareClocks takes the camera's clock offset that a report implies, which no delay can change, and the
+// report's lateness.
+func (a *anchor) compareClocks(offset, lateness time.Duration) {
+	switch lag := a.cameraClock.offset - offset; {
+	case lateness.Abs() < maxReportLead:
+		*a.cameraClock = cameraClock{known: true, offset: offset}
+	case lateness < minLateness || !a.cameraClock.known:
+	case lag.Abs() < maxReportLead:
+		a.lateWindowLimit = lateWindowsIfReportIsDelayed
+	case lag > 0 && lag < lateness+maxReportLead:
+		a.provenLag = lag + maxReportLead // The reference offset can include that much lag.
 	}
 }
 
 // reopen makes the caller hold frames again until their delay has settled.
 func (a *anchor) reopen(now clock.Time) {
-	a.anchored, a.improvedOrigin = false, a.origin
+	a.anchored, a.improvedOrigin, a.pacedFrameCount = false, a.origin, 0
 	a.startedAt, a.firstArrival, a.improvedAt = now, now, now
 }
 
@@ -152,14 +177,17 @@ func (a *anchor) checkLateness() {
 	lateness, growth := a.windowBounds[0].Sub(a.origin), a.windowBounds[0].Sub(a.windowBounds[1])
 	switch {
 	case lateness < minLateness:
-		a.lateWindowCount, a.lateWindowLimit = 0, lateWindowsWithoutReport
+		a.lateWindowCount, a.lateWindowLimit, a.provenLag = 0, lateWindowsWithoutReport, 0
 	case a.windowHasLoss || growth < -windowDuration/10 || growth > windowDuration*6/10:
 		a.lateWindowCount = 0
 	default:
 		a.lateWindowCount++
 	}
 	if a.lateWindowCount >= a.lateWindowLimit {
-		a.origin, a.lateWindowCount = a.windowBounds[0], 0
+		a.provenLag = lateness
+	}
+	if a.provenLag > 0 && a.lateWindowCount > 0 {
+		a.origin, a.lateWindowCount, a.provenLag = a.origin.Add(min(lateness, a.provenLag)), 0, 0
 		for index := range a.windowBounds {
 			a.windowBounds[index] = a.origin
 		}
@@ -177,5 +205,8 @@ func (a *anchor) adjustClock(step time.Duration) {
 	for index, bound := range a.windowBounds {
 		a.windowBounds[index] = bound.Add(step)
 	}
-	a.cameraClockOffset, a.reportBound = a.cameraClockOffset+step, 0
+	a.cameraClock.offset += step
+	if a.reportBound != 0 {
+		a.reportBound = a.reportBound.Add(step)
+	}
 }

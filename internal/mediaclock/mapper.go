@@ -7,6 +7,7 @@
 package mediaclock
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/faircam/faircam/internal/clock"
@@ -20,11 +21,12 @@ const (
 
 // Sample describes one received frame.
 type Sample struct {
-	Timestamp    uint32     // RTP timestamp, 90 kHz
-	Arrival      clock.Time // when its first packet was read
-	Fingerprint  uint32     // hash of its contents
-	Keyframe     bool
-	ReorderDepth int // see bitstream.Format
+	Timestamp     uint32     // RTP timestamp, 90 kHz
+	Arrival       clock.Time // when its first packet was read
+	Fingerprint   uint32     // hash of its contents
+	Keyframe      bool
+	ReorderDepth  int  // see bitstream.Format
+	FramesMissing bool // packets before it are known to be lost or malformed
 }
 
 // Position locates a frame in its session's media time.
@@ -55,6 +57,7 @@ type Mapper struct {
 	lastKeyframeTime        clock.Time
 	lastKeyframeFingerprint uint32
 	lastSession             *Session
+	cameraClock             cameraClock
 }
 
 // Session maps the timestamps of one RTP session.
@@ -63,7 +66,7 @@ type Session struct {
 	timeline   timeline
 	anchor     anchor
 	lastDecode time.Duration
-	// earlyReport is a sender report that arrived before the first frame.
+	// earlyReport is the first sender report that arrived before the first frame.
 	earlyReport SenderReport
 	checkpoint  *checkpoint
 }
@@ -77,7 +80,7 @@ type SenderReport struct {
 
 // StartSession begins a session whose PLAY request is sent at now.
 func (m *Mapper) StartSession(now clock.Time) *Session {
-	return &Session{mapper: m, anchor: anchor{startedAt: now}, timeline: timeline{history: new([historySize]uint64)}}
+	return &Session{mapper: m, anchor: anchor{startedAt: now, cameraClock: &m.cameraClock}, timeline: timeline{history: new([historySize]uint64)}}
 }
 
 // ObserveFrame locates the next received frame. It returns false for a frame received before.
@@ -109,7 +112,7 @@ func (s *Session) ObserveFrame(sample Sample) (Position, bool) {
 // ObserveSenderReport refines the mapping with an RTCP sender report.
 func (s *Session) ObserveSenderReport(report SenderReport) {
 	if s.timeline.frameCount == 0 {
-		s.earlyReport = report
+		s.earlyReport = cmp.Or(s.earlyReport, report)
 		return
 	}
 	mediaTime, lead := s.timeline.locateTimestamp(report.Timestamp)

@@ -126,6 +126,28 @@ func TestDelayedReportsKeepStreamOld(t *testing.T) {
 	simulation{duration: 4 * time.Minute, delay: buildStep(20*time.Second, 15*time.Second)}.run(t, true)
 }
 
+func TestGrowingCongestionDoesNotMoveCaptureTimes(t *testing.T) {
+	for _, delay := range []time.Duration{300, 450, 600} {
+		first, second := buildStep(18*time.Second, delay*time.Millisecond), buildStep(23*time.Second, 220*time.Millisecond)
+		simulation{delay: func(elapsed time.Duration) time.Duration { return first(elapsed) + second(elapsed) }, tolerance: 10 * time.Millisecond}.run(t, true)
+	}
+}
+
+func TestCongestedReconnectKeepsCameraClockOffset(t *testing.T) {
+	var mapper Mapper
+	for index, delay := range []time.Duration{0, 2 * time.Second, 900 * time.Millisecond} {
+		sample := buildSample(250 * index)
+		truth := sample.Arrival
+		session := mapper.StartSession(truth)
+		sample.Arrival = truth.Add(delay)
+		session.ObserveSenderReport(SenderReport{sample.Timestamp, truth.Add(-time.Hour), sample.Arrival})
+		position, _ := session.ObserveFrame(sample)
+		session.ForceAnchor()
+		actual, _ := session.AssignTime(position)
+		require.Equal(t, truth, actual)
+	}
+}
+
 func TestResentFramesAreRejected(t *testing.T) {
 	session := new(Mapper).StartSession(start)
 	for index := 100; index < 300; index++ {

@@ -77,7 +77,7 @@ func (t *timeline) locateFrame(sample Sample, mediaTimeLimit time.Duration) Posi
 	if !sample.Keyframe || convertToDuration(advanceTicks) > t.order.getInterval()*3/2 {
 		t.pattern.addAdvance(advanceTicks)
 	}
-	if advanceTicks > 0 {
+	if advanceTicks > 0 && !sample.FramesMissing {
 		t.advances.addAdvance(convertToDuration(advanceTicks))
 	}
 	position.decode = t.order.assignDecodeTime(position)
@@ -98,6 +98,9 @@ func (t *timeline) classifyAdvance(sample Sample, mediaTimeLimit time.Duration) 
 		}
 	}
 	// Discarded frames took real time. A forward step did not, so it puts the frame in the future.
+	if advance > 0 && sample.FramesMissing && mediaTime-mediaTimeLimit < maxBacklog/2 {
+		return advanceTicks, true // If it is in the future, the earlier frames were delayed.
+	}
 	if advance > 0 && (advance <= t.advances.latest*3/2 || mediaTime-mediaTimeLimit < minForwardStep) {
 		return advanceTicks, t.advances.isJump(advance, sample.Keyframe)
 	}

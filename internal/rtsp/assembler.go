@@ -46,6 +46,7 @@ type assembler struct {
 	inFragment    bool
 	fragmentStart int // offset of the length of the fragmented NAL unit
 	largestSize   int
+	lastAdvance   int32 // between the timestamps of the latest consecutive frames
 
 	marked          bool // the latest packet had the marker bit and could end the unit
 	endedAtMarker   bool // the latest unit was ended by its marker bit, and no slice has followed
@@ -55,11 +56,18 @@ type assembler struct {
 // beginPacket ends the current unit if the next packet cannot belong to it.
 func (a *assembler) beginPacket(timestamp uint32, arrival clock.Time, discontinuous, skipped bool) {
 	a.arrival = arrival
-	if discontinuous && !a.marked && a.hasSlice && (skipped || timestamp == a.unit.timestamp) {
+	advance := int32(timestamp - a.unit.timestamp)
+	wasComplete := a.marked || a.endedAtMarker
+	if discontinuous && !a.marked && len(a.unit.data) > 0 && (skipped || advance == 0) {
 		a.markCorrupt()
 	}
-	if timestamp != a.unit.timestamp && (a.hasSlice || a.unit.corrupt) {
+	if advance != 0 && (a.hasSlice || a.unit.corrupt) {
 		a.finishUnit()
+	}
+	if skipped && wasComplete && advance > 0 && advance-a.lastAdvance <= a.lastAdvance/2 {
+		a.markCorrupt() // No whole frame fits in between, so the missing packets began this one.
+	} else if !discontinuous && advance != 0 {
+		a.lastAdvance = max(advance, -advance)
 	}
 	if !a.hasSlice {
 		a.unit.timestamp, a.unit.arrival = timestamp, arrival

@@ -2,10 +2,10 @@ package rtsp
 
 import (
 	"context"
-	"io"
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +13,7 @@ import (
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/simulator"
 )
 
 func TestWrongPasswordBacksOffAndIsNotDisclosed(t *testing.T) {
@@ -80,19 +81,50 @@ func TestBlockedHandlerDoesNotTriggerWatchdog(t *testing.T) {
 func TestCameraSlowerThanDialTimeoutConnects(t *testing.T) {
 	t.Parallel()
 	server, options := startCamera(t, stream{}, behavior{})
-	options.URL = strings.Replace(options.URL, server.GetAddress(), startDelayingProxy(t, server.GetAddress(), 3*DialTimeout), 1)
-	require.NotEmpty(t, recordCamera(t, options, 0, func() {}).failures)
+	options.URL = strings.Replace(options.URL, server.GetAddress(), startProxy(t, server.GetAddress(), 3*DialTimeout, func() {}), 1)
+	require.NotEmpty(t, recordCamera(t, options, 0, func() {}).frames)
 }
 
-// startDelayingProxy forwards each connection after delay, and returns its own address.
-func startDelayingProxy(t *testing.T, target string, delay time.Duration) string {
+func TestCongestionCostsFramesButNotCorrectness(t *testing.T) {
+	t.Parallel()
+	runConcurrently(t, readModes, func(t *testing.T, setMode func(*Options)) {
+		server, options := startCamera(t, stream{Height: 90, BitrateMbps: 2}, behavior{ClockOffset: -time.Hour, BufferDuration: time.Second})
+		setMode(&options)
+		var congested atomic.Bool
+		var chunkCount atomic.Int64
+		options.URL = strings.Replace(options.URL, server.GetAddress(), startProxy(t, server.GetAddress(), 0, func() {
+			if congested.Load() { // 0.8 Mbit/s, with stalls that exceed the watchdog's timeout
+				time.Sleep(40 * time.Millisecond)
+				if chunkCount.Add(1)%100 == 0 {
+					time.Sleep(2500 * time.Millisecond)
+				}
+			}
+		}), 1)
+		result := recordCamera(t, options, 20*time.Second, func() {
+			congested.Store(true)
+			time.AfterFunc(18*time.Second, func() { congested.Store(false) })
+			_, err := server.InjectFault(fault{Kind: simulator.FaultDisconnect, Start: server.Now().Add(6 * time.Second)}, testCameraID)
+			require.NoError(t, err)
+		})
+		require.NotEmpty(t, result.losses)
+		require.Greater(t, result.maxAge, 2*time.Second)
+	})
+}
+
+// startProxy forwards each connection after delay, calls beforeChunk before it forwards up to 4 KiB, and
+// returns its own address.
+func startProxy(t *testing.T, target string, delay time.Duration, beforeChunk func()) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	context.AfterFunc(t.Context(), func() { _ = listener.Close() })
 	var group sync.WaitGroup
 	t.Cleanup(group.Wait)
 	forwardBytes := func(destination, source net.Conn) {
-		_, _ = io.Copy(destination, source)
+		chunk := make([]byte, 4096)
+		for size, err := source.Read(chunk); err == nil; size, err = source.Read(chunk) {
+			beforeChunk()
+			_, _ = destination.Write(chunk[:size])
+		}
 		_ = destination.Close()
 	}
 	group.Go(func() {

@@ -97,7 +97,7 @@ func startCamera(t testing.TB, stream simulator.StreamConfig, behavior simulator
 type recording struct {
 	frames   []media.Frame
 	losses   []cluster.GapCause
-	failures []error
+	failures []error // after the first frame
 	maxAge   time.Duration
 }
 
@@ -113,6 +113,7 @@ func recordCamera(t *testing.T, options Options, duration time.Duration, atFirst
 		require.Less(t, frame.Time.Add(frame.PresentationOffset).Sub(truth.CaptureTime).Abs(), timeTolerance)
 		if count := len(result.frames); count == 0 {
 			require.True(t, frame.Keyframe)
+			result.failures = nil
 			atFirstFrame()
 		} else {
 			require.Greater(t, frame.Time, result.frames[count-1].Time)

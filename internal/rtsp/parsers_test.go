@@ -100,6 +100,26 @@ func TestOversizedFrameBecomesGap(t *testing.T) {
 	require.Equal(t, corrupt, f.losses)
 }
 
+func TestFrameThatLostAnyPacketIsDiscarded(t *testing.T) {
+	keyframe := []string{"\x06\x05\x01", "\x7c\x86\x05", "\x7c\x06\x02", "\x7c\x46\x03", "\x06\x05\x04", "\x7c\x85\x88", "\x7c\x45\x84"}
+	for lostIndex := range keyframe {
+		f := newPacketFeeder(media.H264, []byte(testSPS), []byte(testPPS))
+		f.sendPacket(0, true, testIDR)
+		f.sendPacket(1, true, testInter)
+		for index, payload := range keyframe {
+			if index == lostIndex {
+				f.sequence++
+			} else {
+				f.sendPacket(2, index == len(keyframe)-1, payload)
+			}
+		}
+		f.sendPacket(3, true, testIDR)
+		f.sendPacket(4, false, testInter)
+		require.Equal(t, [][]string{{testIDR}, {testInter}, {testIDR}}, f.frames, "packet %d", lostIndex)
+		require.Equal(t, cluster.CauseCorruptStream, f.losses[2])
+	}
+}
+
 func TestConstantSequenceNumberDoesNotStopRecording(t *testing.T) {
 	f := newPacketFeeder(media.H264, []byte(testSPS), []byte(testPPS))
 	for index := range uint32(100) {

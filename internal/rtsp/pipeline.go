@@ -66,7 +66,7 @@ func (p *pipeline) handleUnit(unit *accessUnit) {
 	data, keyframe := p.parameters.inspectFrame(unit.data)
 	position, isNew := p.timing.ObserveFrame(mediaclock.Sample{
 		Timestamp: unit.timestamp, Arrival: unit.arrival, Fingerprint: computeFingerprint(data),
-		Keyframe: keyframe, ReorderDepth: p.parameters.reorderDepth,
+		Keyframe: keyframe, ReorderDepth: p.parameters.reorderDepth, FramesMissing: p.brokenBy != "",
 	})
 	if !isNew {
 		return

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net"
 	"os"
 	"time"
 
@@ -100,21 +101,19 @@ func (r *receiver) superviseSession(waited time.Duration) error {
 
 // receiveNext processes data as soon as it arrives.
 func (r *receiver) receiveNext() (waited time.Duration, err error) {
-	if waited, err = r.waitForData(); err == nil {
-		_, err = r.processMessages(true)
-		r.pipeline.observeIdle(r.arrival)
-	}
-	return waited, err
-}
-
-func (r *receiver) waitForData() (waited time.Duration, err error) {
 	start := time.Now()
 	if r.readDeadline.Sub(start) < idleCheckInterval {
 		r.readDeadline = start.Add(2 * idleCheckInterval)
 		_ = r.socket.SetReadDeadline(r.readDeadline)
 	}
 	r.socket.nonBlocking = false
-	_, err = r.readSocket(blockingReadSize)
+	drained, err := r.readSocket(blockingReadSize)
+	if err == nil {
+		_, err = r.processMessages(true)
+	}
+	if drained || r.now.Sub(start) > time.Millisecond && r.conn != net.Conn(r.socket) { // TLS never reports drained.
+		r.pipeline.observeIdle(r.arrival)
+	}
 	return r.now.Sub(start), err
 }
 
