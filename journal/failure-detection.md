@@ -15,6 +15,13 @@ A stalled node is replaced only while another has made progress for 3 s. With a 
 test showed the first node to notice a cluster-wide outage being evacuated, because the others still counted as
 witnesses. The timeout is now longer than a segment, 1.25 s.
 
+The first version also evacuated a node when any of its cameras had stalled for 5 s. On separate machines, with 600
+cameras on three capture nodes, one node was only short of uplink. Its evacuation overloaded the next, which was
+evacuated too, until one node owned 596 cameras. Congested nodes also failed their probes and passed single cameras
+back and forth. I had treated every stall as a partition. Evacuation now needs 90% of the cameras stalled and no other
+machine out, receivers must have no lag, and a congested node's failed probes count only if all its cameras are silent.
+Fake-clock tests cover the evacuation rules; the run on separate machines was not repeated for this entry.
+
 ## The grace period of a new leader
 
 It began as 1 s on top of the 1 s timeout. In chaos runs that cut the leader's machine together with a capture node, the

@@ -26,11 +26,12 @@ type controller struct {
 	metrics     *metrics
 	listMembers func() map[string]bool
 
-	changedKeys map[string]struct{} // since the last commit
-	load        *placement.Load
-	layout      *layout // nil after a node changed
-	lastScan    time.Time
-	nextPruning time.Time
+	changedKeys  map[string]struct{} // since the last commit
+	load         *placement.Load
+	layout       *layout // nil after a node changed
+	lastScan     time.Time
+	nextPruning  time.Time
+	lastShedding map[string]time.Time // by capture node
 	// hasPendingWork is set when a scan stopped at its rate limit.
 	hasPendingWork bool
 }
@@ -45,7 +46,7 @@ type layout struct {
 func newController(loaded state, config Config, monitor *monitor, metrics *metrics, listMembers func() map[string]bool) *controller {
 	c := &controller{
 		state: loaded, config: config, clock: monitor.clock, logger: monitor.logger, monitor: monitor, metrics: metrics,
-		listMembers: listMembers, changedKeys: map[string]struct{}{}, load: placement.NewLoad(),
+		listMembers: listMembers, changedKeys: map[string]struct{}{}, load: placement.NewLoad(), lastShedding: map[string]time.Time{},
 		nextPruning: time.Now().Add(scanInterval), // after every record node has reported
 	}
 	for _, camera := range c.cameras {
@@ -117,6 +118,7 @@ func (c *controller) getLayout() *layout {
 // runMaintenance does the periodic work. An idle cluster costs one pass over its cameras per scanInterval.
 func (c *controller) runMaintenance() {
 	captures := c.classifyCaptureNodes()
+	c.shedBlockedCameras(captures)
 	c.rebalanceOwners(captures)
 	c.completeDecommissions()
 	if time.Now().After(c.nextPruning) && c.pruneCameras() {

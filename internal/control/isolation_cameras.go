@@ -38,6 +38,7 @@ type reachabilityHealth struct {
 type reachabilityCheck struct {
 	suspect, witness cluster.Node
 	cameraCount      int
+	isCongested      bool
 	evidence         *cluster.Camera
 }
 
@@ -69,7 +70,7 @@ func scheduleReachabilityChecks(now time.Time, captures []*nodeHealth) (checks [
 			state.isChecking, state.silentCount = true, silentCount
 			checks = append(checks, reachabilityCheck{
 				suspect: *health.registration, witness: *witnesses[rand.IntN(len(witnesses))].registration,
-				cameraCount: health.report.Capture.CameraCount, evidence: state.evidence,
+				cameraCount: health.report.Capture.CameraCount, evidence: state.evidence, isCongested: health.isCongested(),
 			})
 		}
 	}
@@ -116,6 +117,9 @@ func (p *prober) runCheck(ctx context.Context, check reachabilityCheck) {
 		silent = p.listSilentCameras(ctx, check.suspect)
 	}
 	isTotal := len(silent) >= check.cameraCount
+	if check.isCongested && !isTotal {
+		confirmed = nil // A congested node's probes time out although it has a route.
+	}
 	var evidence *cluster.Camera
 	unreachable := map[string]bool{}
 	for _, evidence = range confirmed {

@@ -7,11 +7,11 @@ import (
 )
 
 const (
-	// A stalled node is replaced after majorStallTimeout if most of its cameras are affected, and otherwise
-	// after minorStallTimeout. The shorter timeout exceeds a segment, which is how far apart nodes notice
-	// a cluster-wide outage.
+	// A node is replaced after majorStallTimeout if practically none of its cameras makes progress. The
+	// timeout exceeds a segment, which is how far apart nodes notice a cluster-wide outage.
 	majorStallTimeout = 1250 * time.Millisecond
-	minorStallTimeout = 5 * time.Second
+	// lagThreshold is the recording lag above which a capture node counts as congested.
+	lagThreshold = 2 * time.Second
 	// witnessPeriod is how long another node must have made progress to prove that the other role works.
 	// It covers the different times at which nodes recover from a cluster-wide outage.
 	witnessPeriod = 3 * time.Second
@@ -25,7 +25,7 @@ const (
 // linkReport is what a heartbeat says about a capture node's traffic to another role.
 type linkReport struct {
 	isStalled   bool
-	isMajor     bool // the stall affects most cameras
+	isMajor     bool // the stall affects at least 90% of the cameras
 	hasTraffic  bool
 	isRecovered bool // the link works although the node has no cameras
 }
@@ -37,15 +37,17 @@ type link struct {
 	readReport  func(*cluster.NodeReport) linkReport
 }
 
+const recordLinkIndex = 0
+
 var links = [...]link{
-	{cluster.RoleRecord, "storage_unavailable", readRecordLink},
+	recordLinkIndex: {cluster.RoleRecord, "storage_unavailable", readRecordLink},
 	{cluster.RoleDetect, "detection_unavailable", readDetectLink},
 }
 
 func readRecordLink(report *cluster.NodeReport) linkReport {
 	capture := report.Capture
 	return linkReport{
-		isStalled: capture.UnacknowledgedCount > 0, isMajor: 2*capture.UnacknowledgedCount > capture.CameraCount,
+		isStalled: capture.UnacknowledgedCount > 0, isMajor: 10*capture.UnacknowledgedCount >= 9*max(capture.StreamingCount, 1),
 		hasTraffic: capture.StreamingCount > 0, isRecovered: capture.SpoolBytes == 0,
 	}
 }
@@ -58,15 +60,13 @@ func readDetectLink(report *cluster.NodeReport) linkReport {
 	for _, count := range report.Analysis.LaneCounts {
 		laneCount += count
 	}
-	// Recording comes before analysis, so a node that cannot store video is no alternative.
-	canStore := report.Capture.UnacknowledgedCount == 0
-	return linkReport{isStalled: laneCount > 0 && !isUsable, isMajor: true, hasTraffic: isUsable && laneCount > 0 && canStore, isRecovered: isUsable}
+	return linkReport{isStalled: laneCount > 0 && !isUsable, isMajor: true, hasTraffic: isUsable && laneCount > 0, isRecovered: isUsable}
 }
 
 // linkHealth is the history of one link of one capture node.
 type linkHealth struct {
 	linkReport
-	changedAt  time.Time // of isStalled
+	changedAt  time.Time // of isStalled or isMajor
 	isIsolated bool
 	isolatedAt time.Time
 	quarantine time.Duration
@@ -81,40 +81,55 @@ func (h *nodeHealth) isIsolated() bool {
 	return false
 }
 
+func (h *nodeHealth) isCongested() bool {
+	report := h.report.Capture
+	return report != nil && (report.UnacknowledgedCount > 0 || report.MaxRecordingLag > lagThreshold)
+}
+
+// hasSlackWithout reports whether few enough other capture machines are down or isolated to take machine
+// out too. Otherwise each evacuation could overload the next node and cause another.
+func (m *monitor) hasSlackWithout(machine string) bool {
+	machines, impaired := map[string]bool{}, map[string]bool{machine: true}
+	for name, health := range m.nodes {
+		if health.role == cluster.RoleCapture && !m.inactiveNodes[name] {
+			machines[health.machine] = true
+			if health.isSuspected || health.isIsolated() || health.report.Stopping {
+				impaired[health.machine] = true
+			}
+		}
+	}
+	return len(impaired) <= max(1, len(machines)/10)
+}
+
 // checkLink finds capture nodes whose link is stalled while that of others works. Without such a witness
 // the other role is at fault, and a move would only separate cameras from their spools.
 func (m *monitor) checkLink(now time.Time, captures []*nodeHealth, index int) {
-	witnessCount, stalledCount := 0, 0
+	witnessCount := 0
 	for _, health := range captures {
 		state, report := &health.links[index], links[index].readReport(&health.report)
-		if report.isStalled != state.isStalled || state.changedAt.IsZero() {
+		if report.isStalled != state.isStalled || report.isMajor != state.isMajor || state.changedAt.IsZero() {
 			state.changedAt = now
 		}
 		state.linkReport = report
-		if state.isStalled || state.isIsolated || health.report.Capture.SpoolBytes > 0 {
+		if state.isStalled || state.isIsolated || health.isCongested() || health.report.Capture.SpoolBytes > 0 {
 			health.healthySince = now
 		}
 		switch {
-		case health.isIsolated():
-		case state.isStalled:
-			stalledCount++
+		case health.isIsolated(), health.isCongested(), state.isStalled:
 		case state.hasTraffic && now.Sub(state.changedAt) >= witnessPeriod:
 			witnessCount++
 		}
 	}
 	for _, health := range captures {
 		state := &health.links[index]
-		timeout, hasWitnesses := minorStallTimeout, witnessCount >= max(stalledCount, 1)
-		if state.isMajor {
-			timeout, hasWitnesses = majorStallTimeout, witnessCount > 0
-		}
 		switch {
 		case state.isIsolated:
 			if elapsed := now.Sub(state.isolatedAt); !state.isStalled && (elapsed >= maxQuarantine || elapsed >= state.quarantine && state.isRecovered) {
 				state.isIsolated = false
 				sendSignal(m.changed)
 			}
-		case state.isStalled && hasWitnesses && now.Sub(state.changedAt) >= timeout && now.Sub(health.registeredAt) >= startupPeriod:
+		case !state.isStalled, !state.isMajor, witnessCount == 0:
+		case now.Sub(state.changedAt) >= majorStallTimeout && now.Sub(health.registeredAt) >= startupPeriod && m.hasSlackWithout(health.machine):
 			state.startQuarantine(now)
 			m.logger.Warn("capture node is cut off from a role that others reach", "peer", health.registration.Name, "role", links[index].role)
 			sendSignal(m.changed)

@@ -39,6 +39,7 @@ type captureNodes struct {
 	moveReasons map[string]string
 	// unreachable holds the cameras that their owner cannot reach and another node can.
 	unreachable map[string]map[string]bool
+	congested   map[string]bool
 	// failoverQuota bounds receivedCounts. An empty node would otherwise get every camera of a failed one,
 	// and their gaps would last until it had set up all the sessions.
 	failoverQuota  int
@@ -46,12 +47,16 @@ type captureNodes struct {
 }
 
 func (c *controller) classifyCaptureNodes() *captureNodes {
-	captures := &captureNodes{moveReasons: map[string]string{}, unreachable: map[string]map[string]bool{}, receivedCounts: map[string]int{}}
+	captures := &captureNodes{
+		moveReasons: map[string]string{}, unreachable: map[string]map[string]bool{},
+		congested: map[string]bool{}, receivedCounts: map[string]int{},
+	}
 	for _, node := range c.getLayout().ListNodes(cluster.RoleCapture) {
 		if node.DownSince != 0 {
 			continue
 		}
 		health := c.monitor.getHealth(node.Name)
+		captures.congested[node.Name] = health.isCongested()
 		reason := ""
 		if node.State != cluster.NodeActive || health.isHandingOver {
 			reason = moveDrain
@@ -63,7 +68,7 @@ func (c *controller) classifyCaptureNodes() *captureNodes {
 		case health.report.Stopping:
 		case reason == "" && health.reachability.evidence == nil:
 			captures.candidates = append(captures.candidates, node)
-			if health.isStable() {
+			if health.isStable() && time.Since(c.lastShedding[node.Name]) > sheddingBackoff {
 				captures.stable = append(captures.stable, node)
 			}
 		default:
@@ -155,6 +160,11 @@ func (c *controller) placeCamera(camera *cluster.Camera, captures *captureNodes)
 		if len(candidates) == 0 && reason == moveFailover {
 			candidates = listWithCapacity(captures.lastResorts)
 		}
+		if reason == moveIsolation { // The owner still runs, so a move must not endanger the receiver.
+			candidates = slices.DeleteFunc(candidates, func(node cluster.Node) bool {
+				return captures.congested[node.Name] || !c.load.HasHeadroom(node, &camera.Spec)
+			})
+		}
 		if reason == moveDrain {
 			candidates = excludeUnlessAll(candidates, func(node cluster.Node) bool { return c.displacesStandby(camera, node) })
 		}
@@ -183,36 +193,4 @@ func (c *controller) displacesStandby(camera *cluster.Camera, owner cluster.Node
 func (c *controller) needsStandby(camera *cluster.Camera, captures *captureNodes) bool {
 	return camera.Spec.Priority == cluster.PriorityCritical &&
 		(!containsNode(captures.candidates, camera.Standby) || c.nodes[camera.Standby].Machine == c.nodes[camera.Owner].Machine)
-}
-
-// rebalanceOwners moves a few cameras from the most to the least utilized stable node.
-func (c *controller) rebalanceOwners(captures *captureNodes) {
-	for range maxRebalanceMoves {
-		donor, receiver, found := c.load.FindImbalance(captures.stable)
-		if !found {
-			return
-		}
-		var movable []*cluster.Camera
-		for _, camera := range c.cameras {
-			if camera.Owner == donor.Name && !c.displacesStandby(camera, receiver) && c.isSettled(camera) {
-				movable = append(movable, camera)
-			}
-		}
-		chosen := c.load.ChooseMove(movable, donor, receiver)
-		if chosen == nil {
-			return
-		}
-		camera := *chosen
-		camera.Owner = receiver.Name
-		c.placeCamera(&camera, captures)
-		c.storeCamera(camera)
-		c.metrics.cameraMoves.WithLabelValues(moveRebalance).Inc()
-	}
-}
-
-// isSettled reports whether a camera may get a new epoch only for the sake of balance.
-func (c *controller) isSettled(camera *cluster.Camera) bool {
-	epoch, exists := camera.GetLatestEpoch()
-	return exists && len(camera.Epochs) < maxBalancedEpochCount &&
-		epoch.Owner == camera.Owner && epoch.Seal == nil && !epoch.Outdated && c.clock.Now().Sub(epoch.OpenedAt) >= stablePeriod
 }

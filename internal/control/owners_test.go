@@ -215,6 +215,30 @@ func TestStorageOutageMovesNoCameraButIsolationDoes(t *testing.T) {
 	})
 }
 
+func TestCongestionShedsFewCamerasAndOnlyToNodesWithoutLag(t *testing.T) {
+	runHarness(t, 3, 2, 300, func(t *testing.T, h *harness) {
+		congested := h.running["capture-0"].Report.Capture
+		*congested = cluster.CaptureReport{CameraCount: 100, StreamingCount: 100, UnacknowledgedCount: 80}
+		h.running["capture-1"].Report.Capture.MaxRecordingLag = 3 * time.Second
+		h.advanceTime(time.Minute)
+		require.Equal(t, 100, h.load.GetOwnedCount("capture-0"))
+		congested.SlowRecordNodes = []string{"record-0"}
+		h.advanceTime(sheddingInterval)
+		assert.Equal(t, 95, h.load.GetOwnedCount("capture-0"))
+		assert.Equal(t, 105, h.load.GetOwnedCount("capture-2"))
+	})
+}
+
+func TestEvacuationsDoNotCascade(t *testing.T) {
+	runHarness(t, 3, 2, 30, func(t *testing.T, h *harness) {
+		for _, name := range []string{"capture-0", "capture-1"} {
+			h.running[name].Report.Capture.UnacknowledgedCount = 10
+			h.advanceTime(time.Minute)
+			require.Equal(t, 15, h.load.GetOwnedCount("capture-2"))
+		}
+	})
+}
+
 func TestDetectorOutageMovesNoCameraButIsolationDoes(t *testing.T) {
 	runHarness(t, 2, 2, 10, func(t *testing.T, h *harness) {
 		for _, step := range []struct {

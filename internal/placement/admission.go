@@ -13,6 +13,8 @@ const (
 	decodeCoresPerCamera = 0.032
 	// rateHeadroom lets every camera exceed its declared bitrate by half.
 	rateHeadroom = 2.0 / 3
+	// maxCaptureShare is the largest share of any capture resource that admission reserves.
+	maxCaptureShare = 0.75
 )
 
 // resource is one dimension of admission.
@@ -41,7 +43,7 @@ var resources = []resource{
 		func(d Demand, _ time.Duration) float64 { return float64(d.MainBytesPerSecond) },
 	},
 	{
-		"decode_cpu", "cores", cluster.RoleCapture, 0.75,
+		"decode_cpu", "cores", cluster.RoleCapture, maxCaptureShare,
 		func(c cluster.Capacity) float64 { return c.Cores },
 		func(d Demand, _ time.Duration) float64 { return float64(d.DecoderCount) * decodeCoresPerCamera },
 	},

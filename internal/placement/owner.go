@@ -42,6 +42,12 @@ func (l *Load) FindExhaustedResource(node cluster.Node, spec *cluster.CameraSpec
 	return ""
 }
 
+// HasHeadroom reports whether a capture node with another camera stays within what admission would reserve.
+func (l *Load) HasHeadroom(node cluster.Node, spec *cluster.CameraSpec) bool {
+	saturation, _ := getSaturation(&node, l.owned[node.Name].Add(GetDemand(spec), 1))
+	return saturation <= maxCaptureShare
+}
+
 // ChooseOwner returns the candidate that should own a camera. Among the candidates whose utilization
 // is close to the lowest, it picks the one with the fewest cameras of the same site, so that the
 // reconnect storm of one switch is shared. candidates must not be empty.

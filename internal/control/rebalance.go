@@ -1,0 +1,82 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/placement"
+)
+
+const (
+	// A node gives away at most one in sheddingDivisor of its cameras per sheddingInterval, and is not
+	// refilled for sheddingBackoff.
+	sheddingDivisor  = 20
+	sheddingInterval = 5 * time.Second
+	sheddingBackoff  = 5 * time.Minute
+)
+
+// rebalanceOwners moves a few cameras from the most to the least utilized stable node.
+func (c *controller) rebalanceOwners(captures *captureNodes) {
+	for range maxRebalanceMoves {
+		donor, receiver, found := c.load.FindImbalance(captures.stable)
+		if !found {
+			return
+		}
+		var movable []*cluster.Camera
+		for _, camera := range c.cameras {
+			if camera.Owner == donor.Name && !c.displacesStandby(camera, receiver) && c.isSettled(camera) {
+				movable = append(movable, camera)
+			}
+		}
+		chosen := c.load.ChooseMove(movable, donor, receiver)
+		if chosen == nil {
+			return
+		}
+		c.moveCamera(*chosen, receiver, captures, moveRebalance)
+	}
+}
+
+// isSettled reports whether a camera may get a new epoch only for the sake of balance.
+func (c *controller) isSettled(camera *cluster.Camera) bool {
+	epoch, exists := camera.GetLatestEpoch()
+	return exists && len(camera.Epochs) < maxBalancedEpochCount &&
+		epoch.Owner == camera.Owner && epoch.Seal == nil && !epoch.Outdated && c.clock.Now().Sub(epoch.OpenedAt) >= stablePeriod
+}
+
+func (c *controller) moveCamera(camera cluster.Camera, receiver cluster.Node, captures *captureNodes, reason string) {
+	camera.Owner = receiver.Name
+	c.placeCamera(&camera, captures)
+	c.storeCamera(camera)
+	c.metrics.cameraMoves.WithLabelValues(reason).Inc()
+}
+
+// shedBlockedCameras moves a few cameras off each node that stores some of its video but not all.
+func (c *controller) shedBlockedCameras(captures *captureNodes) {
+	for _, donor := range captures.candidates {
+		health := c.monitor.getHealth(donor.Name)
+		storage, report := health.links[recordLinkIndex], health.report.Capture
+		if !storage.isStalled || storage.isMajor || min(time.Since(storage.changedAt), time.Since(c.lastShedding[donor.Name])) < sheddingInterval {
+			continue
+		}
+		remainingCount := min(report.UnacknowledgedCount, max(1, report.CameraCount/sheddingDivisor))
+		for _, camera := range c.cameras {
+			if remainingCount == 0 || camera.Owner != donor.Name || !isBlocked(camera, report.SlowRecordNodes) {
+				continue
+			}
+			receivers := slices.DeleteFunc(slices.Clone(captures.stable), func(node cluster.Node) bool { return !c.load.HasHeadroom(node, &camera.Spec) })
+			if len(receivers) > 0 {
+				c.moveCamera(*camera, c.load.ChooseOwner(&camera.Spec, receivers), captures, moveIsolation)
+				c.lastShedding[donor.Name] = time.Now()
+				remainingCount--
+			}
+		}
+	}
+}
+
+// isBlocked reports whether too few members of a camera's nodeset are outside slowNodes.
+func isBlocked(camera *cluster.Camera, slowNodes []string) bool {
+	epoch, _ := camera.GetLatestEpoch()
+	usable := slices.DeleteFunc(slices.Clone(epoch.Nodeset), func(member string) bool { return slices.Contains(slowNodes, member) })
+	return len(usable) < placement.CopyCount
+}
