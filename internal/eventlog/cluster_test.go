@@ -1,6 +1,7 @@
 package eventlog
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -101,14 +102,17 @@ func (c *testCluster) waitUntilFollowing(feed *Feed) {
 	})
 }
 
-func (c *testCluster) subscribeAlerts(feed *Feed, cursor string) *Subscription {
+// consumer holds a subscription that receiveUntil replaces when its gateway ends it, as a client would.
+type consumer struct{ *Subscription }
+
+func (c *testCluster) subscribeAlerts(feed *Feed, cursor string) *consumer {
 	subscription, err := feed.Subscribe(Filter{Types: []cluster.EventType{cluster.EventAlert}}, cursor)
 	require.NoError(c.t, err)
-	return subscription
+	return &consumer{subscription}
 }
 
 // receiveUntil returns the IDs that subscription delivers until it has delivered all of expected.
-func (c *testCluster) receiveUntil(subscription *Subscription, expected ...string) (ids []string, cursor string) {
+func (c *testCluster) receiveUntil(subscription *consumer, expected ...string) (ids []string, cursor string) {
 	c.t.Helper()
 	missing := map[string]bool{}
 	for _, id := range expected {
@@ -121,6 +125,10 @@ func (c *testCluster) receiveUntil(subscription *Subscription, expected ...strin
 			require.FailNow(c.t, "events not delivered", "%d of %d are missing", len(missing), len(expected))
 		}
 		deliveries, err := subscription.Drain(nil)
+		if errors.Is(err, errIsolated) {
+			*subscription = *c.subscribeAlerts(subscription.feed, subscription.GetCursor())
+			continue
+		}
 		require.NoError(c.t, err)
 		for _, delivery := range deliveries {
 			require.Nil(c.t, delivery.Event.Snapshot)

@@ -27,9 +27,9 @@ type Delivery struct {
 }
 
 type recentEvent struct {
-	Delivery
-	source   *source
-	position clock.Time
+	record *record
+	cursor string
+	source *source
 }
 
 // Feed merges the events of all publishers on a gateway.
@@ -63,10 +63,13 @@ func NewFeed(env *node.Env, membership Membership) *Feed {
 	f.group.Go(func() {
 		for sleepContext(f.ctx, heartbeatInterval) {
 			f.updateSources()
+			f.shedConsumersIfIsolated()
 		}
 	})
 	f.group.Go(f.runBackfill)
 	f.group.Go(f.runWriteBack)
+	f.group.Go(f.runRelay)
+	relayMethod.Handle(env.Server, f.handleRelay)
 	return f
 }
 
@@ -122,12 +125,12 @@ func (f *Feed) deliverTransient(events []cluster.Event) {
 	}
 }
 
-// deliverRecord passes a resumable event to the consumers unless they already have it. The caller
+// deliverRecord passes a resumable event to the consumers and reports whether it was new. The caller
 // holds the mutex and has updated the source's watermark.
-func (f *Feed) deliverRecord(source *source, delivered record) {
+func (f *Feed) deliverRecord(source *source, delivered record) bool {
 	source.lastEvent = max(source.lastEvent, delivered.Position)
 	if _, duplicate := f.recentIdentities[getIdentity(&delivered.Event)]; duplicate {
-		return
+		return false
 	}
 	// The cursor is encoded once for all consumers.
 	delivery := Delivery{Event: &delivered.Event, Cursor: f.encodeCursor()}
@@ -135,12 +138,13 @@ func (f *Feed) deliverRecord(source *source, delivered record) {
 		subscription.offerResumable(delivery)
 	}
 	f.recentIdentities[getIdentity(delivery.Event)] = struct{}{}
-	if f.recent = append(f.recent, recentEvent{delivery, source, delivered.Position}); len(f.recent) > maxRecentEvents {
+	if f.recent = append(f.recent, recentEvent{&delivered, delivery.Cursor, source}); len(f.recent) > maxRecentEvents {
 		oldest := f.recent[0]
-		oldest.source.recentStart = max(oldest.source.recentStart, oldest.position)
-		delete(f.recentIdentities, getIdentity(oldest.Event))
+		oldest.source.recentStart = max(oldest.source.recentStart, oldest.record.Position)
+		delete(f.recentIdentities, getIdentity(&oldest.record.Event))
 		f.recent[0], f.recent = recentEvent{}, f.recent[1:]
 	}
+	return true
 }
 
 // encodeCursor returns the position of a consumer that has everything delivered so far. Any

@@ -52,7 +52,7 @@ func BenchmarkFeed(b *testing.B) {
 	}
 }
 
-func consumeDeliveries(subscription *Subscription, undelivered *sync.WaitGroup) {
+func consumeDeliveries(subscription *consumer, undelivered *sync.WaitGroup) {
 	var deliveries []Delivery
 	for err := error(nil); err == nil; {
 		<-subscription.Ready()

@@ -36,6 +36,9 @@ func (f *Feed) runBackfill() {
 			continue
 		}
 		f.mutex.Lock()
+		for name := range request.Sources {
+			f.sources[name].coveredAt = time.Now()
+		}
 		for source, streamStart := range streamStarts {
 			if source.watermark = max(source.watermark, streamStart); source.watermark >= source.streamStart {
 				source.watermark = max(source.watermark, source.streamEnd)
@@ -52,9 +55,8 @@ func (f *Feed) planBackfill() (replayRequest, map[*source]clock.Time) {
 	now := time.Now()
 	request, streamStarts := replayRequest{Sources: map[string]positionRange{}}, map[*source]clock.Time{}
 	for name, source := range f.sources {
-		silent := !source.connected || now.Sub(source.receivedAt) > silenceThreshold
 		idle := !source.listed || source.node.DownSince != 0 && f.env.Clock.Now().Sub(source.node.DownSince) > idlePollDelay
-		if source.watermark < source.streamStart || silent && (!idle || now.Sub(source.polledAt) > idlePollInterval) {
+		if source.watermark < source.streamStart || source.isSilent(now) && (!idle || now.Sub(source.polledAt) > idlePollInterval) {
 			source.polledAt = now
 			request.Sources[name] = positionRange{source.watermark, clock.MaxTime}
 			if now.After(source.settledAt) {
@@ -65,16 +67,13 @@ func (f *Feed) planBackfill() (replayRequest, map[*source]clock.Time) {
 	return request, streamStarts
 }
 
-// receiveBackfill delivers records even from an incomplete answer. A publisher's writes finish out
-// of order, so the watermark follows only an unbroken chain of Previous positions.
+// receiveBackfill delivers records even from an incomplete answer.
 func (f *Feed) receiveBackfill(records []record, _ bool) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, found := range records {
 		source := f.getSource(found.Source)
-		if found.Previous <= source.watermark {
-			source.watermark = max(source.watermark, found.Position)
-		}
+		source.advanceChain(found)
 		f.deliverRecord(source, found)
 	}
 	return true

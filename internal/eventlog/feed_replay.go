@@ -26,8 +26,8 @@ func (f *Feed) startReplay(subscription *Subscription, start cursor) {
 		needsStores = needsStores || positions.After < positions.Through
 	}
 	for _, recent := range f.recent {
-		if recent.position > request.Sources[recent.source.node.Name].After {
-			subscription.offerResumable(recent.Delivery)
+		if recent.record.Position > request.Sources[recent.record.Source].After {
+			subscription.offerResumable(Delivery{&recent.record.Event, recent.cursor})
 		}
 	}
 	if needsStores && slices.ContainsFunc(subscription.types, cluster.EventType.IsResumable) {

@@ -33,9 +33,11 @@ type source struct {
 	// settledAt is when the record nodes are expected to have all events up to streamStart.
 	settledAt  time.Time
 	receivedAt time.Time // of the last batch
-	polledAt   time.Time
-	connected  bool
-	listed     bool // in the membership
+	// coveredAt is the last time that a complete backfill or a relay stood in for the stream.
+	coveredAt time.Time
+	polledAt  time.Time
+	connected bool
+	listed    bool // in the membership
 	// unconfirmed are delivered events that are not known to be stored.
 	unconfirmed map[clock.Time]unconfirmedRecord
 	// streams cancels each running stream. The resumable stream has the empty type.
@@ -76,7 +78,7 @@ func (f *Feed) updateSources() {
 func (f *Feed) getSource(name string) *source {
 	if f.sources[name] == nil {
 		f.sources[name] = &source{
-			node: cluster.Node{Name: name}, hash: hashSource(name), watermark: f.startTime, recentStart: f.startTime,
+			node: cluster.Node{Name: name}, hash: hashSource(name), watermark: f.startTime, recentStart: f.startTime, coveredAt: time.Now(),
 			unconfirmed: map[clock.Time]unconfirmedRecord{}, streams: map[cluster.EventType]context.CancelFunc{},
 		}
 	}
@@ -141,9 +143,7 @@ func (f *Feed) receiveBatch(source *source, batch streamBatch) {
 	}
 	source.connected, source.receivedAt, source.streamStart = true, now, batch.From
 	for _, received := range batch.Records {
-		if len(source.unconfirmed) < maxUnconfirmedCount {
-			source.unconfirmed[received.Position] = unconfirmedRecord{received, now}
-		}
+		source.addUnconfirmed(received, now)
 		source.advanceStream(received.Position)
 		f.deliverRecord(source, received)
 	}
@@ -153,6 +153,24 @@ func (f *Feed) receiveBatch(source *source, batch streamBatch) {
 		if batch.From < position && position <= batch.StoredThrough {
 			delete(source.unconfirmed, position)
 		}
+	}
+}
+
+func (s *source) addUnconfirmed(received record, now time.Time) {
+	if len(s.unconfirmed) < maxUnconfirmedCount {
+		s.unconfirmed[received.Position] = unconfirmedRecord{received, now}
+	}
+}
+
+func (s *source) isSilent(now time.Time) bool {
+	return !s.connected || now.Sub(s.receivedAt) > silenceThreshold
+}
+
+// advanceChain accounts for a record that did not come from the stream. Such records arrive out of
+// order, so the watermark follows only an unbroken chain of Previous positions.
+func (s *source) advanceChain(found record) {
+	if found.Previous <= s.watermark {
+		s.watermark = max(s.watermark, found.Position)
 	}
 }
 

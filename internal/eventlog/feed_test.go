@@ -1,6 +1,7 @@
 package eventlog
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -115,6 +116,30 @@ func TestGatewayPartitionedFromSourceReadsRecordNodes(t *testing.T) {
 	require.Equal(t, []string{"after"}, ids)
 }
 
+func TestGatewayRelaysForPeerThatReachesNeitherSourceNorStorage(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 2)
+	publisher := c.startPublisher("capture-0")
+	feed, _ := c.startFeed("gateway-0"), c.startFeed("gateway-1")
+	cursor := c.subscribeAlerts(feed, "").GetCursor()
+	blockTraffic(feed.env, "capture-0", "record-0", "record-1")
+	defer blockTraffic(feed.env)
+	c.receiveUntil(c.subscribeAlerts(feed, cursor), c.storeAlerts(publisher, "relayed", 3)...)
+}
+
+func TestIsolatedGatewayEndsItsStreams(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 2)
+	c.startPublisher("capture-0")
+	feed, _ := c.startFeed("gateway-0"), c.startFeed("gateway-1")
+	subscription := c.subscribeAlerts(feed, "")
+	blockTraffic(feed.env, "capture-0", "record-0", "record-1", "gateway-1")
+	c.waitUntil(func() bool {
+		_, err := subscription.Drain(nil)
+		return errors.Is(err, errIsolated)
+	})
+}
+
 func TestCursorOfIsolatedGatewayDoesNotSkipUnreachableSource(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 2)
@@ -122,7 +147,7 @@ func TestCursorOfIsolatedGatewayDoesNotSkipUnreachableSource(t *testing.T) {
 	isolated, other := c.startFeed("gateway-0"), c.startFeed("gateway-1")
 	c.waitUntilFollowing(isolated)
 	subscription := c.subscribeAlerts(isolated, "")
-	blockTraffic(isolated.env, "capture-0", "record-0", "record-1")
+	blockTraffic(isolated.env, "capture-0", "record-0", "record-1", "gateway-1")
 	defer blockTraffic(isolated.env)
 	missed := c.storeAlerts(unreachable, "missed", 1)
 	time.Sleep(maxSourceLag + 2*heartbeatInterval)
@@ -168,7 +193,7 @@ func TestStalledConsumerOverflowsAlone(t *testing.T) {
 	require.NoError(t, err)
 	for index := range maxQueuedEvents + 1 {
 		feed.Broadcast(cluster.Event{Type: cluster.EventHealth, ID: fmt.Sprint(index)})
-		c.receiveUntil(active, fmt.Sprint(index))
+		c.receiveUntil(&consumer{active}, fmt.Sprint(index))
 	}
 	_, err = stalled.Drain(nil)
 	require.ErrorIs(t, err, ErrOverflow)
@@ -187,7 +212,7 @@ func TestSegmentEventsFlowOnlyWhileSubscribed(t *testing.T) {
 	for _, camera := range []string{"other", "selected"} {
 		publisher.Publish(cluster.Event{Type: cluster.EventSegment, Camera: camera, ID: camera})
 	}
-	ids, _ := c.receiveUntil(subscription, "selected")
+	ids, _ := c.receiveUntil(&consumer{subscription}, "selected")
 	require.Equal(t, []string{"selected"}, ids)
 	subscription.Close()
 	c.waitUntil(func() bool { return !publisher.HasSubscriber(cluster.EventSegment) })

@@ -18,6 +18,9 @@ const (
 	inventoryMethod rpc.Method[inventoryRequest, inventoryResponse] = "eventlog.v1/Inventory"
 )
 
+// relayMethod is a call to another gateway's Feed. The request maps a source to the caller's watermark.
+const relayMethod rpc.Method[map[string]clock.Time, relayResponse] = "eventlog.v1/Relay"
+
 // Streams from a Publisher.
 const (
 	resumableStream rpc.Stream[resumableRequest, streamBatch]      = "eventlog.v1/FollowResumable"
@@ -91,6 +94,12 @@ type inventoryRequest struct {
 type inventoryResponse struct {
 	Records []record
 	LastKey []byte // nil after the last page
+}
+
+type relayResponse struct {
+	Records []record
+	// Following lists the requested sources whose streams the callee receives.
+	Following []string
 }
 
 type resumableRequest struct {

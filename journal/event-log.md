@@ -1,0 +1,67 @@
+# Storing and delivering alerts
+
+## Problem
+
+The starting design replicated alerts like segments, in the camera's ordered log. Three requirements argue against that.
+An alert must not wait for a fence, and a standby raises alerts before it has an epoch. A cluster-wide query would have to
+merge 6,000 logs. And alerts must outlive video whose retention may be minutes.
+
+## Options
+
+Only the chosen options were built. The others were rejected by reasoning.
+
+| option | outcome |
+| --- | --- |
+| The camera's ordered log | Rejected, as above. |
+| etcd | Alerts must continue with control down. |
+| Deliver from record nodes after two fsyncs | Simplest cursor, but a slow disk adds the hedge delay of 250 ms to a budget that has 200 ms left after sampling. |
+| **Stream from the publisher, store in parallel as a grow-only set** | Chosen. It opens a window in which a consumer has an alert that no disk has. Gateways close it by storing what the publisher has not confirmed. |
+
+| cursor | size at 108 sources | outcome |
+| --- | --- | --- |
+| Capture time | 1 number | Skips late alerts. |
+| One publication time minus a margin | 1 number | Skips the events of a source from which the gateway is partitioned for longer than the margin, and repeats the margin at every resume. |
+| A sequence number and incarnation per source | over 1 kB by arithmetic, on every event | Exact but large. |
+| **Publication time per source, with one shared value and exceptions** | 31 characters idle, at most 420 (`TestCursorLengthWith108Sources`) | Chosen. Clock error only makes it longer. |
+
+## Delivery
+
+`go test ./internal/eventlog -run '^$' -bench Feed -benchtime 3000x -count 3`: from `Publish` until the last of 200
+in-process consumers has the alert, on a shared 32-vCPU AMD EPYC VM.
+
+| case | p50 ms | p99 ms | max ms |
+| --- | --- | --- | --- |
+| steady | 0.85, 0.87, 0.85 | 5.1, 4.9, 4.5 | 13, 15, 9 |
+| 200 more consumers that never read | 1.04, 1.12, 0.97 | 4.9, 4.2, 4.6 | 29, 19, 19 |
+| every fsync takes 2 s | 0.66, 0.69, 0.61 | 2.9, 1.9, 1.5 | 7, 7, 5 |
+
+Slow disks make delivery faster here, presumably because blocked writers use no CPU.
+
+## Fourteen days
+
+`go test ./internal/eventlog -run '^$' -bench History -benchtime 200x` writes 5.04 million events (50 alerts and 10 gap
+events per camera and day for 6,000 cameras, no snapshots) through the real write path to 80 stores in one process, and
+restarts them. It evicts the page cache before every operation; each store keeps its 8 MB block cache. One run, on a
+virtual SSD, at a load average near 50.
+
+| operation | p50 ms | p99 ms |
+| --- | --- | --- |
+| cluster-wide page of 100 alerts | 12 | 54 |
+| cluster-wide page of 1,000 | 83 | 145 |
+| one camera's gap events for a day | 10 | 25 |
+| alert by ID | 9 | 24 |
+| one node's 5-minute expiry pass | 17 | 85 |
+
+A node holds 61 MB, and the slowest opened in 0.93 s. Every query contacts all 80 nodes. Placing events by camera would
+cut that for per-camera queries, but the placement would have to be kept for longer than the camera's epochs are.
+
+## Mistakes found
+
+- Combining acknowledgements from different hedged attempts looked harmless. It leaves the first node naming a partner
+  that never got the event, so wiping the real partner would go unrepaired. An attempt now counts only as a pair.
+- With one of two record machines down, all four writers blocked on their first batches. Later alerts reached no disk,
+  while queries, which tolerate one machine, reported a complete history. Waiting events now get one provisional write.
+- Intrusion state was first fsynced like alerts: one fsync a second per open intrusion, on disks shared with video. Its
+  loss only repeats an alert, and it is on two machines, so it is no longer synced.
+- Pebble panics or calls `Fatalf` on a log error and on a bad checksum. Either would have taken video recording down with
+  the event store.
