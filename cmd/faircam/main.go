@@ -11,6 +11,7 @@ import (
 
 	"github.com/faircam/faircam/internal/bench"
 	"github.com/faircam/faircam/internal/cli"
+	"github.com/faircam/faircam/internal/comparison"
 	"github.com/faircam/faircam/internal/install"
 	"github.com/faircam/faircam/internal/node"
 	"github.com/faircam/faircam/internal/simulator"
@@ -21,11 +22,12 @@ import (
 var version = "development"
 
 type commandLine struct {
-	Version  kong.VersionFlag  `help:"Print the version."`
-	Up       up.Command        `cmd:"" help:"Start a whole cluster on this machine."`
-	Node     nodeCommand       `cmd:"" help:"Run one role on this machine."`
-	Simulate simulator.Command `cmd:"" help:"Serve simulated RTSP cameras."`
-	Bench    bench.Command     `cmd:"" help:"Run a scenario and check the five promises."`
+	Version  kong.VersionFlag   `help:"Print the version."`
+	Up       up.Command         `cmd:"" help:"Start a whole cluster on this machine."`
+	Node     nodeCommand        `cmd:"" help:"Run one role on this machine."`
+	Simulate simulator.Command  `cmd:"" help:"Serve simulated RTSP cameras."`
+	Bench    bench.Command      `cmd:"" help:"Run a scenario and check the five promises."`
+	Compare  comparison.Command `cmd:"" help:"Measure cameras per core and memory beside MediaMTX."`
 
 	Status cli.StatusCommand `cmd:"" group:"Operation" help:"Show the cluster's health, load, storage and repair."`
 	Camera cli.CameraCommand `cmd:"" group:"Operation" help:"Add, inspect, probe, import and remove cameras."`
