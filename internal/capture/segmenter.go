@@ -48,7 +48,8 @@ func (s *segmenter) addFrame(frame media.Frame, now clock.Time) bool {
 	defer s.mutex.Unlock()
 	if s.isContiguous {
 		frame.Time = max(frame.Time, s.start, s.lastFrame+1)
-		s.frameInterval = min(max(frame.Time.Sub(s.lastFrame), minFrameInterval), maxFrameInterval)
+		// The estimate grows slowly, because a segment that ends too late would hide the gap after it.
+		s.frameInterval = min(max(frame.Time.Sub(s.lastFrame), s.frameInterval*3/4, minFrameInterval), s.frameInterval*5/4, maxFrameInterval)
 	} else {
 		if !frame.Keyframe || frame.Time < s.start {
 			return false

@@ -40,3 +40,10 @@ func TestOnlyLostFramesMakeAGap(t *testing.T) {
 	require.Equal(t, []int{0, 1, 2, 25}, indexes)
 	require.Equal(t, 1, gapCount)
 }
+
+func TestTimestampJumpDoesNotHideTheNextGap(t *testing.T) {
+	s := newSegmenter("camera", time.Second, func(segment.Segment) {})
+	s.addFrame(newTestFrame(0, 0), 0)
+	s.addFrame(newTestFrame(1, 2*time.Second), 0)
+	require.Less(t, s.markDiscontinuity(), newTestFrame(3, 2*time.Second).Time)
+}
