@@ -69,12 +69,37 @@ Seed numbers shift whenever the faults change. Longer runs then found real defec
 | 13,242 | **An acknowledged segment was lost.** A provisional seal's limit was the restart time of the uncertain node. A writer that has not yet seen the restart acknowledges later segments too, and the final seal cut them off. | The limit also covers every listed segment. |
 | 13,242 | The trace showed two restarted nodes triggering each other's announcements once per round trip. | Only the rate-limited announcement starts a proof. |
 
+After these fixes 60,000 seeds passed.
+
 Scripted tests found two more: a takeover on two record machines never noticed a replacement node,
 and an import dropped a frame that its session timed 7 ms before the gap. One came from review, not
 from a test: when control trimmed record nodes' views to their own epochs, a restarted node could no
 longer see a successor epoch on other nodes. The simulation models control, so it could not notice.
 
+## How long to wait for a live owner
+
+Fencing early loses nothing, because the old owner imports what it holds, but it shows a gap until
+then. Waiting delays the successor's own frames. One timeout of 2 s was wrong in both directions:
+
+- An owner cut off from storage still answered, so the successor waited the full 2 s. A critical
+  camera's lag reached 4.7 s. The owner now reports how long its writes have been stuck, and 1 s ends
+  the wait.
+- On overloaded machines, owners that were 10 s behind but advancing were fenced. An owner that has
+  advanced during the handover now gets 5 s for each further advance.
+
+## Imports at the edges of a gap
+
+Two sessions time the same frame a few milliseconds apart. Trimming by time alone dropped or repeated
+a frame. Matching the neighbor's frame by content fixed that, but a run on separate machines still
+showed false gaps of 5 us to 6 ms: an import that is only adjacent to its neighbor shares no frame with
+it. Edges within half a frame interval now count as the same instant.
+
 ## Speed
 
 `BenchmarkTakeOver`, 300 cameras, the dead machine holding a copy of every tail (150 MB to copy),
 in-memory stores and control, 4 cores of a busy machine: 0.54 s to the last first acknowledgement.
+
+Real processes at cost scale 0.1: `failover.yaml` with 40 cameras passed, with gaps of 2.7 s for a
+killed capture node, 4.9 s with the control leader, and none for a drain or rolling restart. 50 faults
+of `chaos.yaml` with 30 cameras (seed 102) gave no recording violation; that run failed on two late
+alerts while the control leader's machine was partitioned.

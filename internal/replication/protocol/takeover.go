@@ -13,7 +13,9 @@ const (
 	handoverReplyTimeout    = 300 * time.Millisecond
 	handoverStallLimit      = time.Second
 	handoverProgressTimeout = 2 * time.Second
-	maxHandoverDuration     = 30 * time.Second
+	// An owner that has advanced during the handover is working through a backlog, and gets longer.
+	laggingOwnerTimeout = 5 * time.Second
+	maxHandoverDuration = 5 * time.Minute
 
 	// drainTimeout bounds how long a rollover waits for the old epoch's writes.
 	drainTimeout = 500 * time.Millisecond
@@ -29,6 +31,7 @@ type transition struct {
 	// previousOwnerEnd is the watermark of the previous owner, which last advanced at progressAt.
 	previousOwnerEnd clock.Time
 	progressAt       time.Duration
+	hasAdvanced      bool
 	isPolling        bool
 	polledAt         time.Duration
 
@@ -54,21 +57,26 @@ func (w *Writer) pollPreviousOwner() bool {
 	now := runtime.GetUptime()
 	camera, _ := runtime.GetCamera(w.camera)
 	epoch, found := camera.GetLatestEpoch()
+	progressTimeout := handoverProgressTimeout
+	if w.hasAdvanced {
+		progressTimeout = laggingOwnerTimeout
+	}
 	if !found || epoch.Seal != nil || epoch.Owner == w.sender.config.Name || w.previousOwnerEnd >= w.options.WaitUntil ||
-		now >= w.deadline || now-w.progressAt > handoverProgressTimeout {
+		now >= w.deadline || now-w.progressAt > progressTimeout {
 		return true
 	}
 	if w.isPolling {
-		// An owner that has answered before gets until handoverProgressTimeout.
+		// An owner that has answered before gets until progressTimeout.
 		return w.previousOwnerEnd == 0 && now-w.polledAt > handoverReplyTimeout
 	}
 	w.isPolling, w.polledAt = true, now
 	runtime.Call(epoch.Owner, Request{Kind: KindGetWatermark, Camera: w.camera, Epoch: epoch.Number}, func(response Response) {
 		w.isPolling = false
 		if response.Watermark.End > w.previousOwnerEnd {
+			w.hasAdvanced = w.previousOwnerEnd != 0
 			w.previousOwnerEnd, w.progressAt = response.Watermark.End, runtime.GetUptime()
 		}
-		isProgressing := response.Status == StatusOK && response.StallDuration < handoverStallLimit
+		isProgressing := response.Status == StatusOK && (w.hasAdvanced || response.StallDuration < handoverStallLimit)
 		if w.state == stateHandover && (!isProgressing || w.previousOwnerEnd >= w.options.WaitUntil) {
 			w.state = stateOpening
 			w.advance()

@@ -73,6 +73,20 @@ func TestHandoverDoesNotWaitForOwnerWithoutStorage(t *testing.T) {
 	require.True(t, writer.IsReady())
 }
 
+func TestHandoverWaitsForLaggingOwnerThatAdvances(t *testing.T) {
+	s := startRecording(3, 1)
+	waitUntil := s.GetClusterTime().Add(40 * time.Second)
+	writer := s.captures[1].sender.OpenWriter(s.cameraIDs[0], protocol.WriterOptions{WaitUntil: waitUntil, OnChange: func() {}})
+	s.captures[1].feeds[s.cameraIDs[0]] = &feed{writer: writer}
+	s.assignOwner(s.cameraIDs[0], s.captures[1])
+	for range 14 {
+		s.runFor(time.Second)
+		s.captures[0].pausedUntil = s.now + 2500*time.Millisecond
+		s.runFor(2500 * time.Millisecond)
+	}
+	require.GreaterOrEqual(t, writer.PreviousEnd(), waitUntil)
+}
+
 func TestRestartedReplicaCountsTowardSealOnceReconciled(t *testing.T) {
 	s := startRecording(4, 1)
 	s.getMember(2).crashFor(0)
