@@ -2,8 +2,6 @@ package replication
 
 import (
 	"context"
-	"os"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -73,11 +71,6 @@ func NewSender(env *node.Env, control Control, config SenderConfig) *Sender {
 		DisableHedging:     config.DisableHedging || env.Config.IsFIFO(),
 		DisableGraylisting: config.DisableGraylisting || env.Config.IsFIFO(),
 	}
-	// The experiment of journal/replica-selection.md.
-	variant := os.Getenv("FAIRCAM_REPLICATION_VARIANT")
-	coreConfig.FixedPairs = strings.Contains(variant, "fixed-pairs")
-	coreConfig.DisableHedging = coreConfig.DisableHedging || strings.Contains(variant, "no-hedging")
-	coreConfig.DisableGraylisting = coreConfig.DisableGraylisting || strings.Contains(variant, "no-graylisting")
 	if config.EncryptBodies {
 		coreConfig.Cipher = env.Cipher
 	}

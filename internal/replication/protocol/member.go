@@ -15,7 +15,6 @@ type member struct {
 	writer  *Writer
 	link    *link
 	machine string
-	isSpare bool // outside the epoch's fixed pair
 
 	// After a failed request the member is unusable for retryInterval and a last resort for backoff.
 	failedAt, backoff time.Duration
@@ -43,7 +42,6 @@ func (w *Writer) enterEpoch(epoch cluster.Epoch) {
 		m.link.memberCount++
 		w.members = append(w.members, m)
 	}
-	w.selectFixedPair()
 	w.options.OnChange()
 }
 

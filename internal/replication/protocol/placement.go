@@ -131,7 +131,7 @@ func (w *Writer) selectMember(e *entry) (selected *member) {
 	now := w.sender.runtime.GetUptime()
 	for _, m := range w.members {
 		switch {
-		case m.isSpare || !m.canTake(e):
+		case !m.canTake(e):
 		case !m.link.isGraylisted && now >= m.failedAt+m.backoff:
 			return m
 		case selected == nil || m.backoff+m.link.estimateDelay() < selected.backoff+selected.link.estimateDelay():

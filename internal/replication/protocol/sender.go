@@ -51,8 +51,6 @@ type SenderConfig struct {
 	Cipher             *segment.Cipher
 	DisableHedging     bool
 	DisableGraylisting bool
-	// FixedPairs selects the design in fixed_pair.go.
-	FixedPairs bool
 }
 
 // Counters count events since the Sender started.

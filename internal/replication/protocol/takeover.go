@@ -44,7 +44,7 @@ func (w *Writer) advanceTransition() {
 		w.state = stateOpening
 	}
 	switch {
-	case w.state == stateOpening, w.state == stateActive && (w.isRolloverDue || w.isPairChangeDue()):
+	case w.state == stateOpening, w.state == stateActive && w.isRolloverDue:
 		w.openEpoch()
 	case w.state == stateDraining:
 		w.finishRollover()
@@ -142,7 +142,7 @@ func (w *Writer) beginTransition(camera cluster.Camera, next cluster.Epoch) {
 // finishRollover seals the writer's own epoch at its watermark, beyond which no reader has seen.
 func (w *Writer) finishRollover() {
 	isDrained := len(w.window) == 0 || w.window[0].Sequence == 0
-	if !isDrained && !w.sender.config.FixedPairs && w.sender.runtime.GetUptime() < w.deadline {
+	if !isDrained && w.sender.runtime.GetUptime() < w.deadline {
 		return
 	}
 	w.sender.counters.Rollovers++
