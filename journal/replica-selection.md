@@ -1,0 +1,67 @@
+# Leaving a slow record node
+
+## Problem
+
+When one record node's fsync goes from 5 ms to 2 s, the cameras that write to it must keep a recording
+lag under 2 s. Its heartbeats stay healthy, so only the writers can see it.
+
+## Options
+
+- **Nodeset.** Each segment goes to any two of 4 to 6 nodes. Leaving a node is a local decision.
+  Readers ask the whole nodeset, and a takeover fences all but one of it.
+- **Fixed pairs.** Each epoch uses one pair, and leaving a node takes two etcd writes a camera: a new
+  epoch and a seal. Readers and takeovers would need only two nodes. Built in the commit "Add fixed
+  pairs as an experiment" and removed by the next one. It uses the same slowness detection and
+  probes, and cannot hedge.
+
+## Measurement
+
+Real processes: 3 control, 2 capture and 4 record nodes, 80 uneven cameras, passthrough. One 48 s run
+has three faults, each on another node: a sudden 2 s fsync for 8 s, a gradual one over 12 s, and a
+sudden one for 8 s while every control node is down. The variants ran alternately with seeds 11, 12
+and 13. The machine was shared, with a load average of 24 to 295 on 32 cores; seed 13 met the worst of
+it, and the runs marked * were invalid.
+
+Worst recording lag in ms. Without a fault it is about 1,200, because a segment lasts 1 s.
+
+| variant | sudden | gradual | sudden, control down |
+| --- | --- | --- | --- |
+| **nodeset, graylisting and hedging** | 1542, 1461, 1697 | 1548, 1421, 1976 | 1250, 1288, 1955 |
+| nodeset, graylisting only | 1588, 1572, 1575* | 1623, 1628, 3376* | 1292, 1268, 2366* |
+| nodeset, hedging only | 8834, 7586, 11766* | 10264, 9886, 14855* | 8127, 8062, 12556* |
+| nodeset, neither | 10726, 10899, 8116 | 10726, 10899, 9529 | 8090, 8094, 8098 |
+| fixed pairs | 1737, 1703, 1680 | 3212, 5137, 5156 | 8570, 8168, 8174 |
+
+The simulation shows the same without noise (`BenchmarkSlowDisk`: 100 cameras, 4 nodes, 250 ms
+segments). The figure is the longest wait from a segment's end to its acknowledgement.
+
+| variant | fsync of 1.4 to 2.8 s | fsync of 180 to 360 ms | writes a segment in the second case |
+| --- | --- | --- | --- |
+| graylisting and hedging | 312 ms | 413 ms | 2.12 |
+| graylisting only | 511 ms | 416 ms | 2.01 |
+| hedging only | 11,783 ms | 413 ms | 2.12 |
+| neither | 11,477 ms | 416 ms | 2.01 |
+
+## Conclusions
+
+- **Graylisting does nearly all the work.** I expected hedging to hold the promise by itself. It
+  cannot: with four nodes half of all segments touch the slow one, and the budget covers a tenth.
+  Acknowledgements are in order, so one unhedged segment delays the camera anyway.
+- **Hedging gains 50 to 200 ms** before the graylist starts, which is within the noise of some runs.
+  On a disk that stays just under the graylist threshold it costs 5% more writes and does not improve
+  the worst case. It stays on because it is the only help for one stuck write on a link that is not
+  slow relative to the others.
+- **Fixed pairs are close while control is up and the fault is sudden**, about 200 ms worse. They
+  fail the 5 s promise when control is down, and did in two of three gradual runs. I did not trace
+  the gradual result. A likely cause is that pairs never move back, so load piles up on fewer nodes.
+- The nodeset's price is a takeover that needs all but one member: two members down block it, even
+  when neither holds the tail.
+
+The slowness threshold is relative to the other links, so a slowdown of every node graylists none.
+With all fsyncs at 0.5 to 1 s the simulation stays under 2.1 writes a segment.
+
+## A run that proves nothing
+
+`slow-disk.yaml` at 600 cameras ran once, while other work kept all 32 cores busy. It was invalid: the
+simulator fell behind and a third of the segments expired unread. Lag was 2.4 s in the sudden fault and
+16 s later on, and RSS grew by up to 498 MiB. A recovered disk was in use again after 3.0 s each time.
