@@ -143,4 +143,5 @@ type CoverageGroup struct {
 type SiteCoverage struct {
 	Site string `json:"site"`
 	CameraCounts
+	DisarmedCameras []string `json:"disarmed_cameras,omitempty" doc:"Cameras with a zone that is disarmed now."`
 }

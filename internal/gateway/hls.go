@@ -43,6 +43,10 @@ func (s *server) writePlaylist(call *request, input *VideoQuery) error {
 	if duration := interval.End.Sub(interval.Start); duration > maxPlaylistDuration {
 		return newFieldProblem("query.end", input.End, fmt.Sprintf("the interval lasts %s: use an end at most %s after start", duration, maxPlaylistDuration))
 	}
+	// A player reloads a playlist whose end is in the future. The requested end gives every reload the same entry.
+	if requested, err := input.parseInterval(); err == nil && requested.End != clock.MaxTime {
+		call.auditDetail = describeInterval(clock.Interval{Start: interval.Start, End: requested.End})
+	}
 	return s.streamVideo(call, interval, func(output *videoWriter) error {
 		playlist, err := s.library.BuildPlaylist(call, call.camera.ID, interval)
 		if err != nil {

@@ -59,6 +59,9 @@ func computeCoverage(cameras []Camera, now clock.Time) api.Coverage {
 	for _, camera := range cameras {
 		site := findOrAppend(&coverage.Sites, siteIndexes, camera.Spec.Site, api.SiteCoverage{Site: camera.Spec.Site})
 		countCamera(&site.CameraCounts, camera)
+		if hasDisarmedZone(camera, now) {
+			site.DisarmedCameras = append(site.DisarmedCameras, camera.ID)
+		}
 		key, message, since := classifyProblem(camera)
 		if key.kind == "" {
 			continue
@@ -74,6 +77,15 @@ func computeCoverage(cameras []Camera, now clock.Time) api.Coverage {
 		return cmp.Or(cmp.Compare(b.Kind, a.Kind), len(b.Cameras)-len(a.Cameras), cmp.Compare(a.Site, b.Site), cmp.Compare(a.Cause, b.Cause))
 	})
 	return coverage
+}
+
+func hasDisarmedZone(camera Camera, now clock.Time) bool {
+	for _, until := range camera.DisarmedUntil {
+		if until > now {
+			return true
+		}
+	}
+	return false
 }
 
 func findOrAppend[Key comparable, T any](items *[]T, indexes map[Key]int, key Key, initial T) *T {

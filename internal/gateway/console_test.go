@@ -1,0 +1,52 @@
+package gateway
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/api"
+)
+
+func TestConsoleIsServedWithoutAToken(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	reply := f.send("", http.MethodGet, "/../../", "")
+	require.Equal(t, http.StatusOK, reply.status)
+	require.Contains(t, reply.body, "<title>faircam</title>")
+}
+
+func TestCoverageListsDisarmedCameras(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.putCamera("platform", "east")
+	f.putCamera("tunnel", "east")
+	f.send(getAdminToken(), http.MethodPut, "/cameras/tunnel/zones/0/disarm", `{"duration_seconds":60}`)
+	waitUntil(t, "the camera is listed", func() bool { return strings.Contains(f.get("/coverage").body, `"disarmed_cameras":["tunnel"]`) })
+	f.advanceClock(2 * time.Minute)
+	waitUntil(t, "the camera is not listed", func() bool { return !strings.Contains(f.get("/coverage").body, "disarmed_cameras") })
+}
+
+func TestReloadsOfAGrowingPlaylistAreAuditedOnce(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	start := f.putCamera("platform", "east")
+	f.advanceClock(time.Minute)
+	f.recordFrames("platform", newOpaqueFrames(start, 2*time.Second, 100), 25)
+	for range 3 {
+		require.Equal(t, http.StatusOK, f.get("/cameras/platform/video.m3u8?end="+start.Add(time.Hour).String()).status)
+	}
+	f.createToken("viewer")
+
+	var actions []string
+	waitUntil(t, "the entries are stored", func() bool {
+		entries, err := f.client.ListAuditEntries(t.Context(), time.Time{}, time.Time{})
+		actions = convertSlice(entries, func(entry api.AuditEntry) string { return entry.Action })
+		return err == nil && slices.Contains(actions, "view_recording") && slices.Contains(actions, "create_token")
+	})
+	require.Equal(t, []string{"put_camera", "view_recording", "create_token"}, actions)
+}
