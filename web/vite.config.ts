@@ -21,5 +21,11 @@ export default defineConfig({
       },
     },
   },
-  test: { env: { TZ: 'UTC' }, testTimeout: 120_000, hookTimeout: 300_000 },
+  test: {
+    include: ['**/*.{test,benchmark}.ts'],
+    expect: { poll: { timeout: 30_000 } },
+    env: { TZ: 'UTC' },
+    testTimeout: 120_000,
+    hookTimeout: 300_000,
+  },
 });

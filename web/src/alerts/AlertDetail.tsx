@@ -15,7 +15,7 @@ export function AlertDetail({ alert }: { alert: TrackedAlert }) {
   return (
     <>
       <header class="toolbar">
-        <h1 class="grow truncate">
+        <h1 class="grow">
           {formatSite(alert.site)} · {alert.camera_name || alert.camera}
         </h1>
         <AlertBadges alert={alert} />

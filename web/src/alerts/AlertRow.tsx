@@ -31,7 +31,7 @@ export function AlertRow({ alert, isSelected }: { alert: TrackedAlert; isSelecte
           Intrusion in zone {alert.zone + 1} · {alert.camera}
         </div>
       </div>
-      <div>
+      <div class="truncate align-right">
         <div class="truncate">
           {formatIdentifier(alert.state)}
           {stateUpdate && ` by ${stateUpdate.user}`}

@@ -57,7 +57,7 @@ function AlertListFooter() {
       <span class="grow">
         {isAlertListTruncated.value
           ? 'The list is full: older alerts are only on the camera timelines.'
-          : 'Open alerts first, by priority, then newest.'}
+          : 'The last 24 hours, by state, priority and age.'}
       </span>
       <kbd>↑</kbd>
       <kbd>↓</kbd> select <kbd>V</kbd> video

@@ -1,6 +1,6 @@
-import { fetchResponse } from '../api/http';
+import { fetchResponse, hasStatus } from '../api/http';
 import { createLimiter, sleep } from '../lib/async';
-import { SECOND } from '../lib/time';
+import { MINUTE, SECOND } from '../lib/time';
 import { decodeRecordedFrame } from '../player/recorded-frame';
 import { getNow } from '../state/clock';
 import type { TrackedAlert } from './alert-set';
@@ -35,6 +35,8 @@ export async function loadSnapshot(source: SnapshotSource, signal: AbortSignal):
         async () => cachedUrls.get(source.id) ?? cacheImage(source.id, await fetchImage(source, signal)),
       );
     } catch (error) {
+      const hasExpired = hasStatus(error, 404, 410) && getNow() - source.time > MINUTE;
+      if (hasExpired) throw error;
       lastError = error;
     }
   }

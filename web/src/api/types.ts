@@ -175,6 +175,7 @@ export interface CoverageGroup {
 
 export interface SiteCoverage extends CameraCounts {
   site: string;
+  disarmed_cameras?: string[];
 }
 
 export interface Coverage {
@@ -224,7 +225,6 @@ export interface AdmissionResource {
   reserved: number;
   limit: number;
   unlimited: boolean;
-  has_slack: boolean;
 }
 
 export interface StatusSample {

@@ -1,11 +1,12 @@
 import './camera.css';
 import { Cctv } from 'lucide-preact';
 import { useEffect, useLayoutEffect, useState } from 'preact/hooks';
-import { route } from '../state/router';
+import { getCameraIds, route } from '../state/router';
 import { Timeline } from '../timeline/Timeline';
 import { TimelineFooter } from '../timeline/TimelineFooter';
 import { useTracks } from '../timeline/use-tracks';
 import { EmptyState } from '../ui/indicators';
+import { inspectedCamera } from '../zones/ZoneOverlay';
 import { CameraPicker } from './CameraPicker';
 import { Inspector } from './Inspector';
 import { TransportBar } from './TransportBar';
@@ -14,13 +15,13 @@ import { MAX_CAMERA_COUNT, Workspace } from './workspace';
 
 export function CameraScreen() {
   const { parameters } = route.value;
-  const ids = [...new Set(parameters.get('ids')?.split(',').filter(Boolean))].slice(0, MAX_CAMERA_COUNT);
+  const ids = getCameraIds(route.value).slice(0, MAX_CAMERA_COUNT);
   const [workspace] = useState(() => new Workspace());
   const [requestedFocus, setRequestedFocus] = useState<string>();
   const tracks = useTracks(ids, workspace.viewport);
   const focusedTrack = tracks.find((track) => track.camera === requestedFocus) ?? tracks[0];
   const focusedId = focusedTrack?.camera;
-  const isEditingZones = focusedId !== undefined && workspace.zoneDraft.value?.camera === focusedId;
+  const isEditingZones = inspectedCamera.value !== undefined && workspace.zoneDraft.value?.camera === focusedId;
 
   useEffect(() => workspace.startPlayback(), [workspace]);
   useLayoutEffect(

@@ -24,7 +24,8 @@ export function ClusterStatistics({ status }: { status: Status }) {
       </Statistic>
       <Statistic label="Storage" value={formatBytes(storage.used_bytes)}>
         <Meter value={storage.used_bytes} limit={storage.capacity_bytes} />
-        of {formatBytes(storage.capacity_bytes)}, {formatBytes(storage.held_bytes)} on hold
+        of {formatBytes(storage.capacity_bytes)}
+        {storage.held_bytes > 0 && `, ${formatBytes(storage.held_bytes)} held past retention`}
       </Statistic>
       <RetentionStatistic storage={storage} />
       <RepairStatistic repair={storage.repair} />

@@ -17,7 +17,7 @@ export function CameraStatistics({ counts: { total, recording, analyzable, analy
         value={formatCount(analyzable - analyzed)}
         severity={analyzed < analyzable ? 'warning' : undefined}
       >
-        {formatCount(analyzed)} of {formatCount(analyzable)} cameras with a substream are analyzed
+        {formatCount(analyzed)} of {formatCount(analyzable)} substreams are analyzed
       </Statistic>
       <Statistic label="Without a substream" value={formatCount(total - analyzable)}>
         Recorded only: these never raise alerts

@@ -1,5 +1,6 @@
 import './coverage.css';
 import { useState } from 'preact/hooks';
+import type { CoverageGroup, SiteCoverage } from '../api/types';
 import { formatCount, formatQuantity } from '../lib/format';
 import { createMatcher } from '../lib/search';
 import { coverage } from '../state/cluster';
@@ -10,22 +11,37 @@ import { CameraStatistics } from './CameraStatistics';
 import { ProblemGroups } from './ProblemGroups';
 import { SiteTable } from './SiteTable';
 
+function groupDisarmedCameras({ site, disarmed_cameras: cameras }: SiteCoverage): CoverageGroup[] {
+  const message = "an operator suspended a zone's alerts: see the camera's Zones tab";
+  return cameras ? [{ site, kind: 'not_analyzed', cause: 'zone_disarmed', message, since: null, cameras }] : [];
+}
+
 export function CoverageScreen() {
   const [search, setSearch] = useState('');
   const { data } = coverage.value;
   if (!data) return <EmptyState title="Loading…" />;
   const matches = createMatcher(search);
-  const affectedSiteCount = new Set(data.groups.map((group) => group.site)).size;
+  const disarmedGroups = data.sites.flatMap(groupDisarmedCameras);
+  const groups = [...data.groups, ...disarmedGroups];
+  const disarmedCount = disarmedGroups.reduce((sum, group) => sum + group.cameras.length, 0);
+  const affectedSiteCount = new Set(groups.map((group) => group.site)).size;
   return (
     <main class="screen coverage-screen">
       <div class="columns full-width">
         <CameraStatistics counts={data.cameras} />
+        <Statistic
+          label="Disarmed"
+          value={formatCount(disarmedCount)}
+          severity={disarmedCount > 0 ? 'warning' : undefined}
+        >
+          Cameras with a disarmed zone
+        </Statistic>
         <Statistic label="Sites affected" value={formatCount(affectedSiteCount)}>
           of {formatQuantity(data.sites.length, 'site')}
         </Statistic>
       </div>
       <Panel title="Problems by site and cause">
-        <ProblemGroups groups={data.groups} />
+        <ProblemGroups groups={groups} />
       </Panel>
       <Panel title="Sites" toolbar={<SearchBox label="Site" value={search} onChange={setSearch} />}>
         <SiteTable sites={data.sites.filter(({ site }) => matches(site))} />

@@ -3,7 +3,12 @@ import { DAY, encodeTime, getZoneOffset, HOUR, MINUTE, SECOND } from './time';
 
 const BYTE_UNITS = ['B', 'kB', 'MB', 'GB', 'TB', 'PB'];
 const countFormat = new Intl.NumberFormat('en', { maximumFractionDigits: 0 });
-const dayFormat = new Intl.DateTimeFormat('en-GB', { weekday: 'short', day: 'numeric', month: 'short' });
+const dayFormat = new Intl.DateTimeFormat('en-GB', {
+  weekday: 'short',
+  day: 'numeric',
+  month: 'short',
+  timeZone: 'UTC',
+});
 
 /** Returns YYYY-MM-DDTHH:MM:SS, which is the value format of a datetime-local input. */
 export function formatInputTime(time: number | string): string {
@@ -13,7 +18,7 @@ export function formatInputTime(time: number | string): string {
 
 export const formatDateTime = (time: number | string) => formatInputTime(time).replace('T', ' ');
 export const formatTime = (time: number | string) => formatInputTime(time).slice(11);
-export const formatDay = (time: number) => dayFormat.format(time);
+export const formatDay = (time: number) => dayFormat.format(time + getZoneOffset(time));
 export const formatCount = (count: number) => countFormat.format(count);
 export const formatQuantity = (count: number, noun: string) => `${formatCount(count)} ${noun}${count === 1 ? '' : 's'}`;
 

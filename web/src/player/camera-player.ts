@@ -91,6 +91,8 @@ export class CameraPlayer {
       this.video.pause();
       return position;
     }
+    // A seek beyond the buffer makes hls.js skip live segments, and with them the keyframe of a long GOP.
+    if (this.playhead.isLive.value && position >= getBufferedEnd(this.video)) return 'loading';
     this.correctDrift(position);
     const isPaused = this.playhead.isPaused.value;
     if (isPaused || isGroupBuffering) this.video.pause();
@@ -129,4 +131,8 @@ export class CameraPlayer {
       Math.abs(drift) < IGNORED_DRIFT_SECONDS ? 0 : clamp(drift / speed, -MAX_RATE_CORRECTION, MAX_RATE_CORRECTION);
     video.playbackRate = Math.min(speed * (1 - correction), MAX_PLAYBACK_RATE);
   }
+}
+
+function getBufferedEnd({ buffered }: HTMLVideoElement): number {
+  return buffered.length > 0 ? buffered.end(buffered.length - 1) : 0;
 }

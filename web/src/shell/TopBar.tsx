@@ -8,7 +8,7 @@ import { openAlerts } from '../alerts/store';
 import { formatCount, formatDay, formatTime, formatTimeZone } from '../lib/format';
 import { currentTime } from '../state/clock';
 import { cameraProblems, clusterStatus } from '../state/cluster';
-import { route } from '../state/router';
+import { buildCameraLink, lastCameraIds, route } from '../state/router';
 import { hasRole, session } from '../state/session';
 import { Button } from '../ui/Button';
 import { openDialog } from '../ui/Dialog';
@@ -46,7 +46,7 @@ export function TopBar() {
           severity={PRIORITY_SEVERITIES[highestPriority]}
         />
         <NavigationLink path="/coverage" icon={ShieldCheck} label="Coverage" count={cameraProblems.value.size} />
-        <NavigationLink path="/cameras" icon={Cctv} label="Cameras" />
+        <NavigationLink path="/cameras" href={buildCameraLink(lastCameraIds.value)} icon={Cctv} label="Cameras" />
         <NavigationLink path="/holds" icon={Lock} label="Holds" />
         <NavigationLink path="/cluster" icon={Server} label="Cluster" count={failureCount} />
         {hasRole('admin') && <NavigationLink path="/admin" icon={Settings} label="Admin" />}
@@ -66,15 +66,23 @@ export function TopBar() {
 
 interface NavigationLinkProps {
   path: string;
+  href?: string;
   icon: LucideIcon;
   label: string;
   count?: number;
   severity?: Severity;
 }
 
-function NavigationLink({ path, icon: Icon, label, count = 0, severity = 'danger' }: NavigationLinkProps) {
+function NavigationLink({
+  path,
+  href = `#${path}`,
+  icon: Icon,
+  label,
+  count = 0,
+  severity = 'danger',
+}: NavigationLinkProps) {
   return (
-    <a href={`#${path}`} aria-current={route.value.path === path ? 'page' : undefined}>
+    <a href={href} aria-current={route.value.path === path ? 'page' : undefined}>
       <Icon size={15} />
       {label}
       {count > 0 && <Badge severity={severity}>{formatCount(count)}</Badge>}

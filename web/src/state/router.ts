@@ -14,8 +14,17 @@ function parseRoute(fragment: string): Route {
 
 export const route = signal(parseRoute(''));
 
+/** The cameras that the Cameras screen showed last. */
+export const lastCameraIds = signal<string[]>([]);
+
+export const getCameraIds = ({ parameters }: Route) => [...new Set(parameters.get('ids')?.split(',').filter(Boolean))];
+
+function readLocation(): void {
+  route.value = parseRoute(location.hash);
+  if (route.value.path === '/cameras') lastCameraIds.value = getCameraIds(route.value);
+}
+
 export function startRouter(): void {
-  const readLocation = () => (route.value = parseRoute(location.hash));
   addEventListener('hashchange', readLocation);
   readLocation();
 }

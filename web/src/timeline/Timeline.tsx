@@ -4,7 +4,7 @@ import { formatDateTime, formatDay } from '../lib/format';
 import { toPercent } from '../lib/math';
 import { containsTime, getDuration, getFraction, hasOverlap, type Interval } from '../lib/time';
 import { currentTime } from '../state/clock';
-import { getCameraTitle } from '../state/directory';
+import { camerasById, getCameraName } from '../state/directory';
 import { useElementSize } from '../ui/use-element-size';
 import { listEvents } from './entries';
 import { EntrySummary } from './EntrySummary';
@@ -26,9 +26,7 @@ export function Timeline({ workspace, tracks }: { workspace: Workspace; tracks: 
       <div class="timeline-labels">
         <small>{formatDay(viewport.start)}</small>
         {tracks.map(({ camera }) => (
-          <div key={camera} class="truncate" title={camera}>
-            {getCameraTitle(camera)}
-          </div>
+          <TrackLabel key={camera} id={camera} />
         ))}
       </div>
       <div ref={ref} class="timeline-tracks" {...handlers}>
@@ -56,6 +54,16 @@ export function Timeline({ workspace, tracks }: { workspace: Workspace; tracks: 
             </small>
           ),
       )}
+    </div>
+  );
+}
+
+function TrackLabel({ id }: { id: string }) {
+  const camera = camerasById.value.get(id);
+  return (
+    <div title={id}>
+      <div class="truncate">{camera ? getCameraName(camera) : id}</div>
+      <div class="truncate muted">{camera?.site}</div>
     </div>
   );
 }

@@ -34,7 +34,7 @@ export function ZoneDraftForm({ draft, onChange }: ZoneDraftFormProps) {
     <>
       <p class="muted">
         Click in the picture to draw a zone, and click its first point to close it. Drag a point to move it, drag the
-        middle of an edge to add one, and right-click to delete one.
+        middle of an edge to add one, and right-click to delete one. Saving a change arms every zone.
       </p>
       {draft.zones.map((zone, index) => (
         <div key={index} class="row">

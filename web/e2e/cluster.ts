@@ -1,0 +1,135 @@
+/** A real `faircam up` cluster and a camera simulator, in a temporary directory. */
+import { spawn, type ChildProcess } from 'node:child_process';
+import { once } from 'node:events';
+import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
+import { tmpdir } from 'node:os';
+import { join } from 'node:path';
+import { expect, vi } from 'vitest';
+import type { CameraSpec, Coverage, Page } from '../src/api/types';
+
+export const EXECUTABLE = process.env.FAIRCAM_TEST_EXECUTABLE ?? join(import.meta.dirname, '../../bin/faircam');
+const STARTUP_TIMEOUT = { timeout: 60_000, interval: 500 };
+const SIGN_IN_LINK_PATTERN = /http\S+#token=\S+(?=\s)/;
+
+interface ClusterFile {
+  api_url: string;
+  admin_token: string;
+  nodes: { name: string; pid: number; command: [string, ...string[]] }[];
+}
+
+interface SimulatorFile {
+  control_url: string;
+  rtsp_address: string;
+}
+
+export interface TestCamera extends Partial<CameraSpec> {
+  id: string;
+}
+
+export class TestCluster {
+  readonly directory = mkdtempSync(join(tmpdir(), 'faircam-console-'));
+  /** The link that `faircam up` printed. */
+  signInLink = '';
+  private readonly processes: ChildProcess[] = [];
+  private output = '';
+
+  async startNodes(...flags: string[]): Promise<void> {
+    this.startProcess(EXECUTABLE, 'up', `--data-dir=${this.directory}/data`, '--listen=127.0.0.1:0', ...flags);
+    await vi.waitFor(() => expect(this.output).toMatch(SIGN_IN_LINK_PATTERN), STARTUP_TIMEOUT);
+    this.signInLink = SIGN_IN_LINK_PATTERN.exec(this.output)?.[0] ?? '';
+  }
+
+  /** Serves and admits cameras. streamSettings are fields of the simulator's camera file. */
+  async startCameras(cameras: TestCamera[], streamSettings: object): Promise<void> {
+    const [cameraFile, readyFile] = [join(this.directory, 'cameras.yaml'), join(this.directory, 'simulator.json')];
+    writeFileSync(
+      cameraFile,
+      JSON.stringify(
+        cameras.map(({ id }) => ({ id, ...streamSettings })),
+        null,
+        1,
+      ),
+    );
+    this.startProcess(
+      EXECUTABLE,
+      'simulate',
+      `--camera-file=${cameraFile}`,
+      `--ready-file=${readyFile}`,
+      '--listen=127.0.0.1:0',
+    );
+    await vi.waitFor(() => expect(existsSync(readyFile), this.output).toBe(true), STARTUP_TIMEOUT);
+
+    const address = (this.readJson('simulator.json') as SimulatorFile).rtsp_address;
+    const items = cameras.map((camera) => ({
+      main_url: `rtsp://${address}/${camera.id}/main`,
+      sub_url: `rtsp://${address}/${camera.id}/sub`,
+      detector: 'synthetic',
+      ...camera,
+    }));
+    const results = await this.requestJson<Page<{ outcome: string }>>('PUT', '/cameras', { items });
+    expect(results.items.find((result) => result.outcome !== 'created')).toBeUndefined();
+    await vi.waitFor(async () => {
+      const coverage = await this.requestJson<Coverage>('GET', '/coverage');
+      expect(coverage.cameras, coverage.groups[0]?.message).toMatchObject({
+        recording: cameras.length,
+        analyzed: cameras.length,
+      });
+    }, STARTUP_TIMEOUT);
+  }
+
+  async injectCameraFault(kind: string, cameras: string[], durationSeconds: number): Promise<void> {
+    const url = `${(this.readJson('simulator.json') as SimulatorFile).control_url}/v1/faults`;
+    const response = await fetch(url, {
+      method: 'POST',
+      body: JSON.stringify({ kind, cameras, duration: durationSeconds * 1e9 }),
+    });
+    expect(response.ok, await response.text()).toBe(true);
+  }
+
+  /** Calls the API with the admin token. */
+  async requestJson<Reply>(method: string, path: string, body?: unknown): Promise<Reply> {
+    const { api_url, admin_token } = this.readClusterFile();
+    const response = await fetch(`${api_url}/api/v1${path}`, {
+      method,
+      headers: { Authorization: `Bearer ${admin_token}`, 'Content-Type': 'application/json' },
+      body: JSON.stringify(body),
+    });
+    const text = await response.text();
+    expect(response.ok, text).toBe(true);
+    return JSON.parse(text || 'null') as Reply;
+  }
+
+  signalNode(name: string, signal: NodeJS.Signals): void {
+    process.kill(this.findNode(name).pid, signal);
+  }
+
+  restartNode(name: string): void {
+    this.startProcess(...this.findNode(name).command);
+  }
+
+  readClusterFile(): ClusterFile {
+    return this.readJson('data/cluster.json') as ClusterFile;
+  }
+
+  async close(): Promise<void> {
+    const running = this.processes.filter((child) => child.kill('SIGTERM'));
+    await Promise.all(running.map((child) => once(child, 'exit')));
+    rmSync(this.directory, { recursive: true });
+  }
+
+  private findNode(name: string) {
+    const node = this.readClusterFile().nodes.find((candidate) => candidate.name === name);
+    if (!node) throw new Error(`cluster.json has no node ${name}`);
+    return node;
+  }
+
+  private readJson(name: string): unknown {
+    return JSON.parse(readFileSync(join(this.directory, name), 'utf8'));
+  }
+
+  private startProcess(command: string, ...args: string[]): void {
+    const child = spawn(command, args);
+    for (const stream of [child.stdout, child.stderr]) stream.on('data', (chunk) => (this.output += String(chunk)));
+    this.processes.push(child);
+  }
+}

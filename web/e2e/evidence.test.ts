@@ -1,0 +1,65 @@
+import { spawnSync } from 'node:child_process';
+import { readFileSync, writeFileSync } from 'node:fs';
+import { join } from 'node:path';
+import type { Locator } from 'playwright-core';
+import { afterAll, beforeAll, expect, test, vi } from 'vitest';
+import type { Alert, Page, Timeline } from '../src/api/types';
+import { containsTime, encodeTime, parseInterval, SECOND } from '../src/lib/time';
+import { getButton, openPage, readPlayheadTime, waitForPlayback } from './browser';
+import { EXECUTABLE, TestCluster } from './cluster';
+
+const cluster = new TestCluster();
+beforeAll(() => cluster.startNodes('--simulate=2', '--disk-quota=2GB'));
+afterAll(() => cluster.close());
+
+async function downloadFile(control: Locator): Promise<string> {
+  const [download] = await Promise.all([control.page().waitForEvent('download'), control.click()]);
+  const path = join(cluster.directory, download.suggestedFilename());
+  await download.saveAs(path);
+  return path;
+}
+
+test('an alert leads to playing video and to an export that verifies', async () => {
+  const page = await openPage(cluster.signInLink);
+  await page.getByText('Feed live').waitFor();
+  expect(page.url()).not.toContain('token');
+
+  // The first alerts have less than 10 s of video before them.
+  const alertsPath = `/alerts?start=${encodeTime(Date.now() + 12 * SECOND)}`;
+  const alert = await vi.waitUntil(
+    async () => (await cluster.requestJson<Page<Alert>>('GET', alertsPath)).items[0],
+    60 * SECOND,
+  );
+  const captureTime = Date.parse(alert.capture_time);
+  const row = page.locator(`[data-alert-id="${alert.id}"]`);
+  await expect
+    .poll(() => row.getByAltText('Snapshot').evaluate((image: HTMLImageElement) => image.naturalWidth))
+    .toBeGreaterThan(0);
+  expect(await row.innerText()).toMatch(new RegExp(`${alert.site} · ${alert.camera_name}\\s+Intrusion`));
+
+  await row.getByRole('link', { name: 'Video' }).click();
+  expect(page.url()).toContain(`ids=${alert.camera}&time=${encodeTime(captureTime - 10 * SECOND)}`);
+  const clickTime = Date.now();
+  await waitForPlayback(page, 1);
+  expect(await readPlayheadTime(page)).toBeLessThan(captureTime);
+  // Playback continues into video that was not recorded when it began.
+  await expect.poll(() => readPlayheadTime(page)).toBeGreaterThan(clickTime);
+  await waitForPlayback(page, 1);
+
+  await getButton(page, 'Export').click();
+  const keyPath = await downloadFile(page.getByRole('link', { name: 'public key' }));
+  const exportPath = await downloadFile(getButton(page, 'Download'));
+  const verifyExport = () =>
+    spawnSync(EXECUTABLE, ['verify', exportPath, '--key', keyPath, '--json'], { encoding: 'utf8', env: {} });
+  const result = verifyExport();
+  expect(result.status, result.stderr).toBe(0);
+  const { manifest } = JSON.parse(result.stdout) as { manifest: { camera: string } & Pick<Timeline, 'recorded'> };
+  expect(manifest.camera).toBe(alert.camera);
+  expect(manifest.recorded.some((interval) => containsTime(parseInterval(interval), captureTime))).toBe(true);
+
+  const bytes = readFileSync(exportPath);
+  const index = Math.floor(bytes.length / 2);
+  bytes.writeUInt8(bytes.readUInt8(index) ^ 1, index);
+  writeFileSync(exportPath, bytes);
+  expect(verifyExport().status).toBe(1);
+});
