@@ -15,3 +15,5 @@
 Of 69 generated variants of a three-camera sheet, 39 gave the same result, 10 gave the changed result that they should, 15 were
 refused with a message, and 5 kept text as typed. One of those 5 was a real fault that the design had missed: `central` beside
 `Central` makes a second site, whose cameras an operator of the first cannot see. It is now an error.
+
+6,000 cameras took 5.7, 6.1 and 5.0 s, check and commit together, at a load average above 130 on 32 cores.

@@ -25,3 +25,6 @@ client would have left a node named "backup" down for ever.
   restore test both hung.
 - Repeating `join` was going to rewrite the configuration. A repeat without `--disk` would then hide a machine's video, so it
   changes only the control addresses.
+- The default address is the one on the route to the control node. On the control machine itself, Debian resolves the host name to
+  127.0.1.1, so a role added there advertised loopback. A run of the package under systemd, in an emulated Debian 12 machine,
+  showed it. Added roles now take the address of the installed ones. That run also covered restart after SIGKILL, upgrade and purge.

@@ -23,3 +23,6 @@ alerts, the default, avoids it.
 Dropping on any 4xx was rejected: an expired credential (401), a deployment (404) or a wrong secret (often 400) would lose alerts.
 Only 413 and 422, which are about the message, drop it. The MQTT library's own reconnection is off, because it queues messages in
 memory where the cursor cannot account for them.
+
+Measured with 16 cameras and three gateways, signaling the delivering one six times: takeover after SIGKILL 0.17, 0.24 and 0.21 s,
+after SIGSTOP 1.12, 1.15 and 1.17 s. All 26 alerts arrived, none twice, and the slowest 0.94 s after capture.

@@ -58,6 +58,7 @@ func (c *outputAddCommand) Run(ctx context.Context, s *Session) error {
 	if len(c.ReceiverCA) > 0 {
 		spec.CACertificate = string(c.ReceiverCA)
 	}
+	warnAboutUnknownSites(ctx, s, c.Site)
 	output, err := s.PutOutput(ctx, c.Name, spec)
 	if err != nil {
 		return err
@@ -65,6 +66,16 @@ func (c *outputAddCommand) Run(ctx context.Context, s *Session) error {
 		return s.printResult(output, "Saved %s. Its signing secret is not shown again: %s", c.Name, output.Secret)
 	}
 	return s.printResult(output, "Saved %s.", c.Name)
+}
+
+// warnAboutUnknownSites does not refuse, because a site's cameras may be admitted later.
+func warnAboutUnknownSites(ctx context.Context, s *Session, sites []string) {
+	coverage, err := s.GetCoverage(ctx)
+	for _, site := range sites {
+		if err == nil && !slices.ContainsFunc(coverage.Sites, func(known api.SiteCoverage) bool { return known.Site == site }) {
+			printNote("No camera has site %q yet. Sites are compared exactly.", site)
+		}
+	}
 }
 
 type outputListCommand struct{}

@@ -102,7 +102,7 @@ func TestBackupRestoresKeysAndStateIntoANewControlPlane(t *testing.T) {
 	m.Run(m.buildArguments(3, "join", first.JoinToken, "--roles", "record")...)
 	admin := m.WithGateway(first.APIURL, first.AdminToken)
 	waitForAliveCount(t, admin, 6)
-	admin.AddCameras("Harbor")
+	simulated := admin.AddCameras("Harbor")[0]
 	admin.WaitForVideo(2 * time.Second)
 	viewerToken := admin.Run("token", "create", "wall", "--role", "viewer")
 	hold := clitest.RunJSON[api.Hold](admin, "hold", clitest.FirstCamera, "--start", "1m")
@@ -110,7 +110,10 @@ func TestBackupRestoresKeysAndStateIntoANewControlPlane(t *testing.T) {
 	admin.Run(append(export, "before.mp4")...)
 	require.Contains(t, m.Run("backup", "cluster.backup", "--directory", "m1"), "with 1 cameras")
 	m.RequirePrivateFile("cluster.backup")
-	m.killMachine("m1") // with every view from which the cameras and tokens could be recovered
+	m.Run(m.buildArguments(3, "join", first.JoinToken, "--roles", "capture")...)
+	waitForAliveCount(t, admin, 7)
+	require.Equal(t, "m3-capture", clitest.RunJSON[api.Camera](admin, "camera", "add", "later", "--main-url", simulated.MainURL).Owner)
+	m.killMachine("m1") // with every view from which the first camera and the token could be recovered
 	require.NoError(t, os.RemoveAll(m.GetPath("m1")))
 
 	backup := m.ReadFile("cluster.backup")
@@ -118,15 +121,16 @@ func TestBackupRestoresKeysAndStateIntoANewControlPlane(t *testing.T) {
 	restore := m.buildArguments(4, "restore", "cluster.backup", "--roles", "gateway,capture,detect")
 	restored := clitest.RunJSON[installation](m.Shell, restore...)
 	require.Contains(t, m.RunFailing(restore...), "add --merge")
-	for _, index := range []int{2, 3} {
+	for index, roles := range map[int]string{2: "record", 3: "record,capture"} {
 		m.Run("stop", "--directory", fmt.Sprint("m", index))
-		m.Run(m.buildArguments(index, "join", m.Run("join-token", "--directory", "m4"), "--roles", "record")...)
+		m.Run(m.buildArguments(index, "join", m.Run("join-token", "--directory", "m4"), "--roles", roles)...)
 	}
 	viewer := m.WithGateway(restored.APIURL, viewerToken)
 	viewer.WaitForVideo(time.Second)
 	viewer.Run(append(export, "after.mp4")...)
 	viewer.Run("verify", "after.mp4", "before.manifest.json")
 	require.Equal(t, []api.Hold{hold}, clitest.RunJSON[[]api.Hold](viewer, "hold", "list"))
+	viewer.Run("camera", "show", "later")
 	m.WithGateway(restored.APIURL, first.AdminToken).Run("decommission", "m1", "--timeout", "1m")
 }
 
@@ -157,6 +161,7 @@ func TestManyMachinesJoinAtOnceAndBadInputWritesNothing(t *testing.T) {
 		require.Contains(t, m.RunFailing(append(m.buildArguments(2, "join", "--roles", "record"), arguments...)...), expected)
 		require.NoDirExists(t, m.GetPath("m2"))
 	}
+	require.Regexp(t, "m1-detect +false +"+m.subnet+".1:7330", m.Run("join", token, "--directory", "m1", "--roles", "detect", "--no-start"))
 	m.Run(m.buildArguments(3, "init", "--no-start")...)
 	require.Contains(t, m.RunFailing(m.buildArguments(3, "join", token, "--roles", "control")...), "belongs to another cluster")
 	require.Regexp(t, "(?s)has exited.*--workers is -1", m.RunFailing(m.buildArguments(2, "join", token, "--roles", "detect", "--set", "workers=-1")...))

@@ -64,7 +64,7 @@ func (o *MachineOptions) prepare(roles []cluster.Role, server string, applicatio
 	if o.settings, err = parseSettings(o.Set, application); err != nil {
 		return err
 	}
-	if err := o.chooseMachineName(); err != nil {
+	if err := o.adoptInstalledIdentity(); err != nil {
 		return err
 	}
 	if o.Address == "" {
@@ -75,13 +75,15 @@ func (o *MachineOptions) prepare(roles []cluster.Role, server string, applicatio
 	return o.describeMachine().Validate()
 }
 
-// chooseMachineName keeps the name of nodes that are already installed, since they share a failure domain.
-func (o *MachineOptions) chooseMachineName() error {
+// adoptInstalledIdentity takes the machine's name and address from nodes that are already installed.
+func (o *MachineOptions) adoptInstalledIdentity() error {
 	for _, role := range o.listRoles() {
 		config, err := loadNodeConfig(o.getConfigPath(role))
 		if err != nil {
 			return err
 		}
+		host, _, _ := net.SplitHostPort(config.getValue("advertise"))
+		o.Address = cmp.Or(o.Address, host)
 		installed := config.getValue("machine")
 		if o.Machine = cmp.Or(o.Machine, installed); o.Machine != installed {
 			return fmt.Errorf("--machine is %q but %s belongs to machine %q: omit --machine", o.Machine, o.getConfigPath(role), installed)

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -28,6 +29,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/launcher"
 	"github.com/faircam/faircam/internal/mediatest"
+	"github.com/faircam/faircam/internal/pki"
 	"github.com/faircam/faircam/internal/subprocess"
 )
 
@@ -193,11 +195,22 @@ func TestMosquittoReceivesEveryAlertAcrossARestart(t *testing.T) {
 	require.NoError(t, err)
 	host, port, _ := net.SplitHostPort(address)
 	require.NoError(t, exec.Command("mosquitto_passwd", "-b", "-c", admin.GetPath("passwords"), "metro", "hunter2").Run())
-	admin.WriteFile("broker.conf", fmt.Sprintf("listener %s %s\npassword_file passwords\npersistence true\nuser root\n", port, host))
+	tlsAddress, err := started.ReserveAddress("broker with TLS")
+	require.NoError(t, err)
+	credentials, err := pki.LoadCredentials(filepath.Join(filepath.Dir(started.CAFile), "credentials", "detect-0.json"))
+	require.NoError(t, err)
+	admin.WriteFile("tls.pem", credentials.Node.Certificate+credentials.Node.PrivateKey)
+	admin.WriteFile("broker.conf", fmt.Sprintf("password_file passwords\npersistence true\nuser root\nlistener %s %s\nlistener %s %[2]s\ncertfile tls.pem\nkeyfile tls.pem\n",
+		port, host, strings.TrimPrefix(tlsAddress, host+":")))
 	_, stopBroker := startProgram(t, admin.Directory, "mosquitto", "-c", "broker.conf")
 	admin.Run("output", "add", "bus", "mqtt://metro:wrong@"+address+"/soc/video")
 	clitest.WaitUntil(t, "the broker refuses the password", func() bool { return strings.Contains(admin.RunFailing("output", "test", "bus"), "not Authorized") })
 	admin.Run("output", "set", "bus", "mqtt://"+address+"/soc/video", "--password", "hunter2")
+
+	admin.Run("output", "add", "secure", "mqtts://metro:hunter2@"+tlsAddress)
+	require.Contains(t, admin.RunFailing("output", "test", "secure"), "unknown authority")
+	admin.Run("output", "set", "secure", "mqtts://"+tlsAddress, "--receiver-ca", started.CAFile)
+	admin.Run("output", "test", "secure")
 
 	subscriber := &receiver{t: t}
 	lines, _ := startProgram(t, admin.Directory, "mosquitto_sub", "-h", host, "-p", port, "-u", "metro", "-P", "hunter2", "-t", "soc/#", "-q", "1", "-c", "-i", "test", "-F", "%t|%p")
