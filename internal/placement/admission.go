@@ -10,7 +10,7 @@ import (
 
 const (
 	// decodeCoresPerCamera is the measured cost of decoding one substream with ffmpeg.
-	decodeCoresPerCamera = 0.032
+	decodeCoresPerCamera = 0.06
 	// rateHeadroom lets every camera exceed its declared bitrate by half.
 	rateHeadroom = 2.0 / 3
 	// maxCaptureShare is the largest share of any capture resource that admission reserves.

@@ -39,7 +39,7 @@ func TestEachResourceKeepsOneMachineInReserve(t *testing.T) {
 	}{
 		"capture_network": {cluster.RoleCapture, cluster.Capacity{NetworkBytesPerSecond: 1e8}, 118},
 		"encoder_cpu":     {cluster.RoleCapture, cluster.Capacity{EncodeBytesPerSecond: 1e8}, 266},
-		"decode_cpu":      {cluster.RoleCapture, cluster.Capacity{Cores: 6}, 281},
+		"decode_cpu":      {cluster.RoleCapture, cluster.Capacity{Cores: 6}, 150},
 		"record_network":  {cluster.RoleRecord, cluster.Capacity{NetworkBytesPerSecond: 1e8}, 133},
 		"disk_bandwidth":  {cluster.RoleRecord, cluster.Capacity{DiskBytesPerSecond: 1e8}, 133},
 		"disk_space":      {cluster.RoleRecord, cluster.Capacity{DiskBytes: 101e9}, 191},
