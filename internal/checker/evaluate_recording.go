@@ -2,9 +2,11 @@ package checker
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/scenario"
 )
 
 // hole is a run of captured frames that no segment holds.
@@ -12,6 +14,8 @@ type hole struct {
 	firstSequence, endSequence uint64
 	// recorded is the time between the neighboring segments, which the gap index must cover.
 	recorded Interval
+	// isBetweenEpochs is true when no epoch has segments on both sides of the hole.
+	isBetweenEpochs bool
 }
 
 // evaluateRecording accounts for every frame that the camera captured during the run.
@@ -27,6 +31,11 @@ func (e *evaluation) evaluateRecording(camera *cameraEvaluation) {
 		}
 		return previous.End
 	}
+	lastIndexByEpoch := map[string]int{}
+	for index := range camera.observed.Segments {
+		lastIndexByEpoch[camera.observed.Segments[index].getEpoch()] = index
+	}
+	epochsEndIndex := 0 // the last segment of any epoch that has begun
 	for index := range camera.observed.Segments {
 		current := &camera.observed.Segments[index]
 		if previous != nil && current.Start < previous.End {
@@ -36,7 +45,7 @@ func (e *evaluation) evaluateRecording(camera *cameraEvaluation) {
 		switch {
 		case current.FrameCount == 0 || !isSequenceKnown:
 		case current.FirstSequence > nextSequence:
-			e.evaluateHole(camera, hole{nextSequence, current.FirstSequence, Interval{getRecordedUntil(), current.Start}})
+			e.evaluateHole(camera, hole{nextSequence, current.FirstSequence, Interval{getRecordedUntil(), current.Start}, index > epochsEndIndex})
 		case previous == nil:
 		case current.FirstSequence < nextSequence:
 			e.addViolation(NewViolation(DuplicateFrame, camera.ID, current.Start, "segment %s starts at frame %d, but frame %d was already recorded",
@@ -52,11 +61,17 @@ func (e *evaluation) evaluateRecording(camera *cameraEvaluation) {
 			}
 		}
 		previous, isSequenceKnown = current, current.FrameCount > 0
+		epochsEndIndex = max(epochsEndIndex, lastIndexByEpoch[current.getEpoch()])
 	}
 	excess.flushViolation()
 	if endSequence := camera.findSequence(e.run.End); isSequenceKnown && nextSequence < endSequence {
-		e.evaluateHole(camera, hole{nextSequence, endSequence, Interval{getRecordedUntil(), e.run.End}})
+		e.evaluateHole(camera, hole{nextSequence, endSequence, Interval{getRecordedUntil(), e.run.End}, false})
 	}
+}
+
+func (s *Segment) getEpoch() string {
+	epoch, _, _ := strings.Cut(s.ID, "-")
+	return epoch
 }
 
 func (e *evaluation) evaluateSegmentTimes(camera *cameraEvaluation, segment *Segment, excess *excessTracker) {
@@ -89,7 +104,7 @@ func (e *evaluation) evaluateHole(camera *cameraEvaluation, h hole) {
 		e.addViolation(NewViolation(SilentHole, camera.ID, missing.Start, "frames %d to %d are missing, and the gap index does not cover %s",
 			h.firstSequence, h.endSequence-1, formatInterval(h.recorded)))
 	} else {
-		e.evaluateCauses(camera, missing, causes)
+		e.evaluateCauses(camera, missing, causes, h.isBetweenEpochs)
 	}
 	for _, silence := range camera.observed.UnindexedSilences {
 		if h.recorded.Start <= silence.Start && silence.End <= h.recorded.End {
@@ -137,11 +152,15 @@ func (e *evaluation) countLostFrames(camera *cameraEvaluation, h hole, causes []
 
 // evaluateCauses requires one of the causes that the injected faults explain, and rejects a
 // camera-side cause when the camera had no fault.
-func (e *evaluation) evaluateCauses(camera *cameraEvaluation, missing Interval, causes []cluster.GapCause) {
+func (e *evaluation) evaluateCauses(camera *cameraEvaluation, missing Interval, causes []cluster.GapCause, isBetweenEpochs bool) {
 	var expected []cluster.GapCause
 	for _, exempt := range camera.exemptions {
 		if exempt.Overlaps(missing) {
 			expected = append(expected, exempt.causes...)
+			// A change of owner abandons the frames that a congested connection has not delivered yet.
+			if isBetweenEpochs && exempt.fault.Type == scenario.Congest {
+				expected = append(expected, cluster.CauseCaptureFailover)
+			}
 		}
 	}
 	isExpected := func(cause cluster.GapCause) bool { return slices.Contains(expected, cause) }

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -92,6 +93,13 @@ func TestHealthFollowsFromInjectedFaults(t *testing.T) {
 		{"camera never resumes", loseFrames(scenario.Vanish, 60, cluster.CauseCameraUnreachable), []Kind{FramesLost}},
 		{"wrong camera-side cause", loseFrames(scenario.RejectAuth, 22, cluster.CauseCameraUnreachable), []Kind{WrongGapCause}},
 		{"raised bitrate is healthy", loseFrames(scenario.BitrateIncrease, 12, cluster.CauseOverRate), []Kind{FramesLost, WrongGapCause}},
+		{"congestion blamed on a failover", loseFrames(scenario.Congest, 12, cluster.CauseCaptureFailover), []Kind{WrongGapCause}},
+		{"congested camera changes owner", func(r *testRun) {
+			loseFrames(scenario.Congest, 12, cluster.CauseCaptureFailover)(r)
+			for index := range 10 {
+				r.camera.Segments[index].ID = fmt.Sprint("1-", index+1)
+			}
+		}, nil},
 		{"open gap shown late", func(r *testRun) {
 			loseFrames(scenario.Vanish, 22, cluster.CauseCameraUnreachable)(r)
 			r.camera.UnindexedSilences = []Interval{newInterval(10, 15)}

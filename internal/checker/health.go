@@ -122,6 +122,7 @@ var cameraFaultCauses = map[scenario.Fault][]cluster.GapCause{
 	scenario.HangHandshake:   {cluster.CauseCameraUnreachable, cluster.CauseCameraStalled},
 	scenario.Freeze:          {cluster.CauseCameraStalled},
 	scenario.Trickle:         {cluster.CauseCameraStalled},
+	scenario.Congest:         {cluster.CauseCameraStalled, cluster.CauseCameraUnreachable},
 	scenario.Backlog:         {cluster.CauseCameraStalled},
 	scenario.Burst:           {cluster.CauseOverRate},
 	scenario.Malformed:       {cluster.CauseCorruptStream},

@@ -102,6 +102,7 @@ const (
 	Resolution      Fault = "resolution"
 	Burst           Fault = "burst"
 	Trickle         Fault = "trickle"
+	Congest         Fault = "congest"
 	Flap            Fault = "flap"
 	HangHandshake   Fault = "hang_handshake"
 	Malformed       Fault = "malformed"
@@ -163,6 +164,7 @@ var categories = map[Fault]Category{
 	CameraClockStep: CategoryCamera, Backlog: CategoryCamera, RejectAuth: CategoryCamera,
 	BitrateIncrease: CategoryCamera, Intrusion: CategoryCamera, Disconnect: CategoryCamera, Reboot: CategoryCamera,
 	FreezeVideo: CategoryCamera, PacketLoss: CategoryCamera, EndlessFrame: CategoryCamera, Resolution: CategoryCamera,
+	Congest: CategoryCamera,
 
 	Kill: CategoryProcess, Terminate: CategoryProcess, Pause: CategoryProcess, PowerLoss: CategoryProcess,
 	OldDisk: CategoryProcess, EmptyDisk: CategoryProcess, RollingRestart: CategoryProcess, ColdRestart: CategoryProcess,

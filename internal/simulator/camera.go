@@ -29,6 +29,7 @@ const (
 	randomIntrusion
 	randomSpread
 	randomDefect
+	randomCongestion
 )
 
 // camera is one simulated camera. A new configuration replaces the whole value.

@@ -57,6 +57,7 @@ type connection struct {
 	behavior      *Behavior
 	hangMethod    base.Method
 	authenticator authenticator
+	congestion    congestion
 	session       *session // nil before SETUP
 	// describedChangedFormat is true if FaultResolution was active at DESCRIBE.
 	describedChangedFormat bool
@@ -150,7 +151,7 @@ func (c *connection) waitUntil(deadline clock.Time, requests <-chan *base.Reques
 	}
 }
 
-func (c *connection) writeBytes(data []byte) error {
+func (c *connection) writeSocket(data []byte) error {
 	if len(data) == 0 {
 		return nil
 	}

@@ -44,6 +44,9 @@ const (
 	FaultBitrate FaultKind = "bitrate"
 	// FaultTrickle limits each session to Factor (0.05) times the stream's bitrate.
 	FaultTrickle FaultKind = "trickle"
+	// FaultCongest stalls and throttles each connection independently, handshakes included, in seeded
+	// random phases of 0.2 to 8 s.
+	FaultCongest FaultKind = "congest"
 	// FaultMalformed makes the RTP packets of a share Factor (0.2) of the frames invalid.
 	FaultMalformed FaultKind = "malformed"
 	// FaultPacketLoss omits one RTP packet from a share Factor (0.05) of the frames.
@@ -102,6 +105,7 @@ var faultDefaults = map[FaultKind]Fault{
 	FaultBurst:         {Factor: 15},
 	FaultBitrate:       {Factor: 1.5},
 	FaultTrickle:       {Factor: 0.05},
+	FaultCongest:       {},
 	FaultMalformed:     {Factor: 0.2},
 	FaultPacketLoss:    {Factor: 0.05},
 	FaultEndlessFrame:  {Factor: 10},

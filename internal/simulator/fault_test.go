@@ -81,6 +81,14 @@ func TestStallsOverflowTheBuffer(t *testing.T) {
 	}
 }
 
+func TestCongestionOverflowsTheBuffer(t *testing.T) {
+	simulator, info := startCamera(t, CameraConfig{Behavior: Behavior{BufferDuration: time.Second}})
+	client := playStream(t, info.MainURL)
+	frames := []testFrame{client.readFrame()}
+	fault := injectFault(t, simulator, Fault{Kind: FaultCongest, Duration: 8 * time.Second})
+	requireLoggedDiscards(t, simulator, append(frames, client.readUntil(fault.End)...), FaultCongest)
+}
+
 func TestFreezeStopsInsideAPacket(t *testing.T) {
 	simulator, info := startCamera(t, CameraConfig{})
 	injectFault(t, simulator, Fault{Kind: FaultFreeze, Duration: time.Hour})

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -49,6 +51,7 @@ func (c *connection) handleRequest(request *base.Request) error {
 		if err != nil {
 			return err
 		}
+		c.congestion.fault = state.findFault(state.now, FaultCongest)
 		response = c.buildResponse(request, &state)
 		c.addCommonHeaders(response, &state)
 	} else if request.Method == base.Options {
@@ -81,7 +84,9 @@ func (c *connection) bindStream(requestURL *base.URL) bool {
 		c.stream = target.streams[1]
 	}
 	c.authenticator.behavior = c.behavior
-	c.hangMethod = hangMethods[(target.connectionCount.Add(1)-1)%uint64(len(hangMethods))]
+	connectionIndex := target.connectionCount.Add(1) - 1
+	c.hangMethod = hangMethods[connectionIndex%uint64(len(hangMethods))]
+	c.congestion.random = rand.New(rand.NewPCG(math.Float64bits(target.getRandom(randomCongestion, connectionIndex)), connectionIndex))
 	stopWatch := context.AfterFunc(target.ctx, func() { c.cancel(errCameraRemoved) })
 	context.AfterFunc(c.ctx, func() { stopWatch() })
 	return true

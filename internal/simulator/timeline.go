@@ -80,7 +80,7 @@ func (t *timeline) findOutage(since clock.Time) *scheduledFault {
 func (t *timeline) findDelayCause(since clock.Time) FaultKind {
 	for _, fault := range t.faults {
 		if fault.Start <= t.now && fault.end > since &&
-			slices.Contains([]FaultKind{FaultFreeze, FaultFreezeVideo, FaultBacklog, FaultTrickle}, fault.Kind) {
+			slices.Contains([]FaultKind{FaultFreeze, FaultFreezeVideo, FaultBacklog, FaultTrickle, FaultCongest}, fault.Kind) {
 			return fault.Kind
 		}
 	}
