@@ -20,7 +20,8 @@ const (
 )
 
 // startAudit reports whether an audit is due, and from when it must list. The range starts with a
-// segment, so that no gap is clipped, and overlaps the last audit, so that late causes are seen.
+// segment, so that no gap is clipped, and overlaps the last audit, so that late causes are seen. It
+// includes the gap before every unlisted segment, however late that segment arrived.
 func (w *cameraWatcher) startAudit() (from time.Duration, due bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -32,7 +33,7 @@ func (w *cameraWatcher) startAudit() (from time.Duration, due bool) {
 	from = w.auditedUntil - auditPeriod
 	for tracked := range w.pending {
 		if tracked.needsList {
-			from = min(from, tracked.Start)
+			from = min(from, tracked.Start-1)
 		}
 	}
 	for _, tracked := range slices.Backward(w.segments) {
@@ -46,13 +47,28 @@ func (w *cameraWatcher) startAudit() (from time.Duration, due bool) {
 	return -maxTimestampError, true
 }
 
-// auditIndex compares the camera's segment list and gap index with the known acknowledgements.
+// auditIndex compares the camera's segment list and gap index with the known acknowledgements. An
+// import between the two requests is in neither reply, so the segments of a hole are listed again.
 func (w *cameraWatcher) auditIndex(ctx context.Context, from time.Duration) {
+	clusterStart := w.observer.config.ClusterStart
+	for _, uncovered := range w.compareListings(ctx, from) {
+		items, err := w.fetchSegments(ctx, uncovered.Start, clusterStart.Add(uncovered.End))
+		w.mutex.Lock()
+		if err != nil {
+			w.scheduleAuditRetry(from, err)
+		}
+		for _, item := range items {
+			w.trackSegment(item, w.observer.getElapsed())
+		}
+		w.mutex.Unlock()
+	}
+}
+
+// compareListings returns the intervals between listed segments that no gap covers.
+func (w *cameraWatcher) compareListings(ctx context.Context, from time.Duration) (uncovered []Interval) {
 	o := w.observer
 	query := Interval{from, o.getElapsed()}
-	items, err := FetchReply(ctx, o.config.Gateways, func(ctx context.Context, client *apiclient.Client) ([]api.Segment, error) {
-		return client.ListSegments(ctx, w.camera.ID, o.config.ClusterStart.Add(from), time.Time{})
-	})
+	items, err := w.fetchSegments(ctx, from, time.Time{})
 	listedAt := o.getElapsed()
 	var gaps []api.Gap
 	if err == nil {
@@ -65,12 +81,33 @@ func (w *cameraWatcher) auditIndex(ctx context.Context, from time.Duration) {
 		err = w.mergeGaps(gaps, listed, query)
 	}
 	if err != nil {
-		o.countRetry("list "+w.camera.ID, err)
-		w.auditError, w.nextAudit = err, o.getElapsed()+2*retryDelay
-		return
+		w.scheduleAuditRetry(from, err)
+		return nil
 	}
 	w.findOmittedSegments(listed, query)
 	w.auditedUntil = query.End
+	for index := 1; index < len(listed); index++ {
+		if between := (Interval{listed[index-1].End, listed[index].Start}); between.Length() > 0 {
+			if _, isCovered := findCauses(w.gaps, between); !isCovered {
+				uncovered = append(uncovered, between)
+			}
+		}
+	}
+	return uncovered
+}
+
+// scheduleAuditRetry makes the next audit start at from again. The mutex must be held.
+func (w *cameraWatcher) scheduleAuditRetry(from time.Duration, err error) {
+	w.observer.countRetry("list "+w.camera.ID, err)
+	w.auditError, w.nextAudit = err, w.observer.getElapsed()+2*retryDelay
+	w.auditedUntil = min(w.auditedUntil, from+auditPeriod)
+}
+
+func (w *cameraWatcher) fetchSegments(ctx context.Context, from time.Duration, end time.Time) ([]api.Segment, error) {
+	config := &w.observer.config
+	return FetchReply(ctx, config.Gateways, func(ctx context.Context, client *apiclient.Client) ([]api.Segment, error) {
+		return client.ListSegments(ctx, w.camera.ID, config.ClusterStart.Add(from), end)
+	})
 }
 
 func (w *cameraWatcher) fetchGaps(ctx context.Context, from time.Duration) ([]api.Gap, error) {

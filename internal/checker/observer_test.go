@@ -12,6 +12,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -65,6 +66,9 @@ type mockGateway struct {
 	alerts   []api.Alert
 	// replacedBody replaces the bodies of the first three segments from 3 s into the run, when it is set.
 	replacedBody []byte
+	// imported is first listed when, after the end of the run, the gap index is requested.
+	imported   *mockSegment
+	isImported atomic.Bool
 }
 
 func newMockGateway() *mockGateway {
@@ -109,11 +113,12 @@ func (g *mockGateway) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	case api.BasePath + "/alerts":
 		_ = encoder.Encode(api.Page[api.Alert]{Items: g.alerts})
 	case cameraPath + "/gaps":
+		g.isImported.Store(time.Since(g.start) >= 4*time.Second)
 		_ = encoder.Encode(api.Page[api.Gap]{Items: g.gaps})
 	case cameraPath + "/segments":
 		var page api.Page[api.Segment]
 		for _, stored := range g.segments {
-			if stored.isListed && time.Now().After(stored.End) {
+			if stored.isListed && (stored != g.imported || g.isImported.Load()) && time.Now().After(stored.End) {
 				page.Items = append(page.Items, stored.Segment)
 			}
 		}
@@ -190,6 +195,9 @@ func TestCheckerDetectsDefects(t *testing.T) {
 	}{
 		{"no defect", func(*mockGateway) {}, nil},
 		{"segment without an event", func(g *mockGateway) { g.segments[2].isAnnounced = false }, nil},
+		{"import between the two lists of an audit", func(g *mockGateway) {
+			g.imported, g.segments[4].isAnnounced = g.segments[4], false
+		}, nil},
 		{"acknowledged segment is unreadable", func(g *mockGateway) { g.segments[2].body = nil }, []Kind{SegmentLost}},
 		{"acknowledged segment is not listed", func(g *mockGateway) { g.segments[2].isListed = false }, []Kind{SegmentLost}},
 		{"byte changed on disk", func(g *mockGateway) { g.segments[2].body[50] ^= 1 }, []Kind{SegmentChanged, FrameChanged, SilentHole, FramesLost}},
