@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/rtsp"
@@ -63,6 +64,8 @@ func (p *pipeline) receiveFrame(ctx context.Context, frame media.Frame, lossBefo
 		isResuming = true
 	case lossBefore == "" && isResuming && p.wasLastFrameUsed:
 		p.segmenter.cancelDiscontinuity() // a silent connection has released its backlog
+	case isResuming && frame.Keyframe && p.segmenter.isNextFrameTime(frame.Time):
+		p.segmenter.cancelDiscontinuity() // a new session starts where the last one ended
 	}
 	if !p.segmenter.addFrame(frame, now) {
 		p.wasLastFrameUsed = false
@@ -77,6 +80,13 @@ func (p *pipeline) receiveFrame(ctx context.Context, frame media.Frame, lossBefo
 		return nil
 	}
 	return p.applyBackpressure(ctx)
+}
+
+// isNextFrameTime reports whether captureTime is that of the frame that follows a discontinuity's last.
+func (s *segmenter) isNextFrameTime(captureTime clock.Time) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return captureTime.Sub(s.lastFrame.Add(s.frameInterval)).Abs() < s.frameInterval/2
 }
 
 // applyBackpressure stops reading this camera's socket until its backlog has credit again.

@@ -47,22 +47,39 @@ func isSessionSpecific(codec media.Codec, nalUnit []byte) bool {
 	return unitType >= h264.NALUTypeSPS && unitType <= h264.NALUTypeAccessUnitDelimiter
 }
 
-// findSessionOffset returns how much later the session times a frame than the log does. The two
-// sequences must agree wherever they overlap. A static scene repeats its predicted frames in every
-// GOP, so the smallest offset wins, and a large one counts only when the match includes a keyframe.
+// findSessionOffset returns how much later the session times a frame than the log does. session is
+// contiguous, but tail can have a gap before any keyframe, so each of its GOPs is matched separately.
+// A static scene repeats its predicted frames in every GOP, so the smallest offset wins.
 func findSessionOffset(tail, session []frameSignature) (best time.Duration, found bool) {
 	best = maxSessionOffset
-	for shift := 1 - len(session); shift < len(tail); shift++ {
-		recorded, received := tail[max(shift, 0):], session[max(-shift, 0):]
+	for start := len(tail) - 1; start >= 0; start-- {
+		if start > 0 && !tail[start].isKeyframe {
+			continue
+		}
+		for _, offset := range listMatchOffsets(tail[start:], session) {
+			if offset.Abs() < best.Abs() {
+				best, found = offset, true
+			}
+		}
+		tail = tail[:start]
+	}
+	return best, found
+}
+
+// listMatchOffsets returns the time offsets at which two contiguous sequences agree wherever they
+// overlap. A large one counts only when the match includes a keyframe.
+func listMatchOffsets(gop, session []frameSignature) (offsets []time.Duration) {
+	for shift := 1 - len(session); shift < len(gop); shift++ {
+		recorded, received := gop[max(shift, 0):], session[max(-shift, 0):]
 		count := min(len(recorded), len(received))
 		if count == 0 || !slices.EqualFunc(recorded[:count], received[:count], func(a, b frameSignature) bool { return a.hash == b.hash }) {
 			continue
 		}
 		offset := received[count-1].time.Sub(recorded[count-1].time)
 		hasKeyframe := slices.ContainsFunc(received[:count], func(s frameSignature) bool { return s.isKeyframe })
-		if offset.Abs() < best.Abs() && (hasKeyframe || offset.Abs() <= maxUnmatchedOverlap) {
-			best, found = offset, true
+		if hasKeyframe || offset.Abs() <= maxUnmatchedOverlap {
+			offsets = append(offsets, offset)
 		}
 	}
-	return best, found
+	return offsets
 }

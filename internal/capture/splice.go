@@ -68,9 +68,7 @@ func (s *splicer) findContinuation(frames []media.Frame) ([]media.Frame, clock.T
 		last := s.tail[len(s.tail)-1]
 		tolerance = s.logEnd.Sub(last.time) / 2
 		earliest = s.logEnd.Add(-maxUnmatchedOverlap)
-		if offset, found := findSessionOffset(s.tail, computeSignatures(frames)); found && s.lastRecorded == 0 {
-			s.lastRecorded = last.time.Add(offset)
-		}
+		s.locateLastRecorded(computeSignatures(frames))
 	}
 	isMatched := s.lastRecorded != 0
 	index := slices.IndexFunc(frames, func(frame media.Frame) bool {
@@ -86,9 +84,23 @@ func (s *splicer) findContinuation(frames []media.Frame) ([]media.Frame, clock.T
 	if isMatched {
 		expected = s.lastRecorded.Add(2 * tolerance)
 	}
-	// A session resumes only at a keyframe, so no frame is missing before any other frame.
-	if next.Keyframe && next.Time > expected.Add(tolerance) {
-		return frames[index:], max(next.Time, s.logEnd)
+	// A session resumes only at a keyframe that starts a segment, so no frame is missing before another.
+	if next.Keyframe && (index == 0 || !isMatched) && next.Time > expected.Add(tolerance) {
+		return frames[index:], max(next.Time, s.logEnd.Add(tolerance))
 	}
 	return frames[index:], s.logEnd
+}
+
+// locateLastRecorded updates lastRecorded. The tail's GOPs can come from sessions with different
+// offsets, so a match of the last frame itself replaces an estimate from earlier frames.
+func (s *splicer) locateLastRecorded(session []frameSignature) {
+	last := s.tail[len(s.tail)-1]
+	if offset, found := findSessionOffset(s.tail, session); found && s.lastRecorded == 0 {
+		s.lastRecorded = last.time.Add(offset)
+	}
+	if last.time = s.lastRecorded; last.time != 0 {
+		if offset, found := findSessionOffset([]frameSignature{last}, session); found {
+			s.lastRecorded = last.time.Add(offset)
+		}
+	}
 }

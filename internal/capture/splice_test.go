@@ -105,6 +105,18 @@ func TestOneMissingFrameIsAGap(t *testing.T) {
 	require.Equal(t, 1, gapCount)
 }
 
+func TestGapInTheTailCausesNoDuplicate(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		gapStart, logLength := rapid.IntRange(51, 74).Draw(t, "gapStart"), rapid.IntRange(76, 110).Draw(t, "logLength")
+		logOffset := time.Duration(rapid.IntRange(0, 150).Draw(t, "logOffsetMillis")) * time.Millisecond
+		offset := time.Duration(rapid.IntRange(-1000, 1000).Draw(t, "offsetMillis")) * time.Millisecond
+		log := append(recordSession(0, gapStart, 0), recordSession(75, logLength, logOffset)...)
+		indexes, gapCount := readLog(t, spliceSession(log, recordSession(50, 200, offset), true))
+		require.Equal(t, append(listRange(0, gapStart), listRange(75, 200)...), indexes)
+		require.Equal(t, 1, gapCount)
+	})
+}
+
 func TestUnknownTailResumesAtTheNextKeyframe(t *testing.T) {
 	indexes, gapCount := readLog(t, spliceSession(recordSession(0, 60, 0), recordSession(25, 100, 0), false))
 	require.Equal(t, append(listRange(0, 60), listRange(75, 100)...), indexes)

@@ -81,6 +81,9 @@ func locateFrame(segments []segment.Segment, target media.Frame) (match clock.In
 				continue
 			}
 			nearest, match, found = distance, clock.Interval{Start: frame.Time, End: source.End}, true
+			if index == 0 { // After a stall, a segment starts slightly before its first frame.
+				match.Start = source.Start
+			}
 			if index+1 < len(frames) {
 				match.End = frames[index+1].Time
 			}

@@ -66,7 +66,7 @@ func (a *assembler) beginPacket(timestamp uint32, arrival clock.Time, discontinu
 	}
 	if skipped && wasComplete && advance > 0 && advance-a.lastAdvance <= a.lastAdvance/2 {
 		a.markCorrupt() // No whole frame fits in between, so the missing packets began this one.
-	} else if !discontinuous && advance != 0 {
+	} else if !discontinuous && wasComplete && advance != 0 {
 		a.lastAdvance = max(advance, -advance)
 	}
 	if !a.hasSlice {

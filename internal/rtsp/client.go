@@ -149,7 +149,11 @@ func (c *Client) runReceiver(ctx context.Context, active *receiver, handler Fram
 			return c.pollSuspended()
 		})
 	}
-	c.hasFrames = c.hasFrames || active.pipeline.deliveredCount > 0
+	// A session that ends delivers its held frames, which the suspended session's video precedes.
+	if active.pipeline.deliveredCount > 0 {
+		c.hasFrames = true
+		c.closeSuspended()
+	}
 	if errors.Is(err, errSilent) && c.suspended == nil {
 		c.suspended, c.suspendedAt = active, time.Now()
 		return err

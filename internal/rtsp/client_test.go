@@ -111,6 +111,26 @@ func TestCongestionCostsFramesButNotCorrectness(t *testing.T) {
 	})
 }
 
+func TestFramesHeldUntilSessionEndCloseTheSuspendedSession(t *testing.T) {
+	_, options := startCamera(t, stream{}, behavior{})
+	client := NewClient(options)
+	defer client.Close()
+	openReceiver := func() *receiver {
+		negotiated, err := negotiateStream(t.Context(), client.options)
+		require.NoError(t, err)
+		return client.createReceiver(negotiated)
+	}
+	client.suspended, client.suspendedAt = openReceiver(), time.Now()
+	active := openReceiver()
+	active.pipeline.handleUnit(&accessUnit{data: media.AppendNALUnit(nil, []byte(testIDR)), arrival: active.arrival})
+	require.Len(t, active.pipeline.held, 1)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.ErrorIs(t, client.runReceiver(ctx, active, func(media.Frame, cluster.GapCause) error { return nil }), context.Canceled)
+	require.Equal(t, 1, active.pipeline.deliveredCount)
+	require.True(t, client.suspended == nil, "the suspended session could deliver older frames")
+}
+
 // startProxy forwards each connection after delay, calls beforeChunk before it forwards up to 4 KiB, and
 // returns its own address.
 func startProxy(t *testing.T, target string, delay time.Duration, beforeChunk func()) string {

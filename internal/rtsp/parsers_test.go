@@ -120,6 +120,15 @@ func TestFrameThatLostAnyPacketIsDiscarded(t *testing.T) {
 	}
 }
 
+func TestDiscardAfterTheFirstFrameIsNotCorruption(t *testing.T) {
+	f := newPacketFeeder(media.H264, []byte(testSPS), []byte(testPPS))
+	f.sendPacket(1000, true, testIDR)
+	f.sequence += 24
+	f.sendPacket(1025, true, testIDR)
+	f.sendPacket(1026, false, testInter)
+	require.Equal(t, []cluster.GapCause{"", cluster.CauseCameraStalled}, f.losses)
+}
+
 func TestConstantSequenceNumberDoesNotStopRecording(t *testing.T) {
 	f := newPacketFeeder(media.H264, []byte(testSPS), []byte(testPPS))
 	for index := range uint32(100) {
