@@ -3,11 +3,15 @@ package capture
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
 )
+
+// maxClosedGapCount covers a minute of unwritten video with a gap in every second.
+const maxClosedGapCount = 64
 
 // gapState is a camera's open gap. Cause is empty while frames are recorded.
 type gapState struct {
@@ -21,9 +25,9 @@ type gapTracker struct {
 	camera  string
 	publish func(cluster.Event) bool // returns false while another node is responsible for the camera
 
-	mutex      sync.Mutex
-	state      gapState
-	lastClosed gapState
+	mutex  sync.Mutex
+	state  gapState
+	closed []gapState // the latest ones, oldest first
 }
 
 // setCause notes why frames are missing. videoEnd is the end of the recorded video, or zero. A cause
@@ -56,9 +60,21 @@ func (g *gapTracker) closeGap(end clock.Time) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.state.Cause != "" {
-		g.publishState(max(end, g.state.since))
-		g.lastClosed, g.state = g.state, gapState{since: end}
-		g.lastClosed.End = end
+		g.state.End = max(end, g.state.since)
+		g.state.isPublished = g.publishState(g.state.End)
+		g.closed = append(g.closed[max(len(g.closed)+1-maxClosedGapCount, 0):], g.state)
+		g.state = gapState{since: end}
+	}
+}
+
+// publishClosedGaps publishes the gaps after logEnd that ended before this node became the writer.
+func (g *gapTracker) publishClosedGaps(logEnd clock.Time) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for index, gap := range g.closed {
+		if !gap.isPublished && gap.since > logEnd {
+			g.closed[index].isPublished = g.publish(newGapEvent(g.camera, gap.since, gap.Gap))
+		}
 	}
 }
 
@@ -67,10 +83,11 @@ func (g *gapTracker) closeGap(end clock.Time) {
 func (g *gapTracker) explainTakeoverGap(interval clock.Interval) cluster.Gap {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	gap := g.lastClosed.Gap
-	if gap.End != interval.End || g.lastClosed.since.Sub(interval.Start) > maxFrameInterval {
+	index := slices.IndexFunc(g.closed, func(gap gapState) bool { return gap.End == interval.End })
+	if index < 0 || g.closed[index].since.Sub(interval.Start) > maxFrameInterval {
 		return cluster.Gap{Cause: cluster.CauseCaptureFailover, End: interval.End}
 	}
+	gap := g.closed[index].Gap
 	gap.IsConfirmed = true
 	return gap
 }

@@ -40,3 +40,19 @@ func TestTakeoverGapIsTheCamerasOnlyWhenTheStandbySawItBegin(t *testing.T) {
 	require.Equal(t, cluster.Gap{Cause: cluster.CauseCaptureFailover, End: end},
 		gaps.explainTakeoverGap(clock.Interval{Start: start.Add(-3 * time.Second), End: end}))
 }
+
+func TestNewWriterPublishesTheGapsInItsUnwrittenVideo(t *testing.T) {
+	tracker := gapTracker{publish: func(cluster.Event) bool { return false }}
+	for _, start := range []clock.Time{10, 30, 50} {
+		tracker.setCause(cluster.Gap{Cause: cluster.CauseCameraStalled}, start, start)
+		tracker.closeGap(start + 5)
+	}
+	var published []clock.Interval
+	tracker.publish = func(event cluster.Event) bool {
+		published = append(published, clock.Interval{Start: event.Time, End: event.Gap.End})
+		return true
+	}
+	tracker.publishClosedGaps(20)
+	tracker.publishClosedGaps(20)
+	require.Equal(t, []clock.Interval{{Start: 30, End: 35}, {Start: 50, End: 55}}, published)
+}

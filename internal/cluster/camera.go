@@ -133,6 +133,8 @@ type Epoch struct {
 	Outdated bool `cbor:"7,keyasint,omitempty"`
 	// RequestID identifies the call that opened the epoch, so that its retry opens no second one.
 	RequestID uint64 `cbor:"8,keyasint,omitempty"`
+	// IsPlanned is true when the previous writer was running and not isolated, as in a drain.
+	IsPlanned bool `cbor:"9,keyasint,omitempty"`
 }
 
 // IsFinal reports whether the epoch has a seal that cannot change.

@@ -63,7 +63,7 @@ func collectMarkers(facts Facts, h hole) []marker {
 			markers = append(markers, marker{time: removal.End, cause: cluster.CauseStarting})
 		}
 	}
-	eventStart := h.Start.Add(-eventTolerance)
+	eventStart := h.getEventStart()
 	if h.before != nil {
 		eventStart = max(eventStart, h.before.Start)
 	}
@@ -110,7 +110,7 @@ func deriveMarker(camera cluster.Camera, h hole) marker {
 	return derived
 }
 
-// isOwnerReplacement reports whether a short hole ended because the camera moved to another node.
+// isOwnerReplacement reports whether a short hole ended because the camera left a failed node.
 // An owner that is cut off from the camera network reports its cameras as unreachable, and the
 // successor's success shows that the fault was not the camera's.
 func isOwnerReplacement(camera cluster.Camera, h hole) bool {
@@ -119,7 +119,7 @@ func isOwnerReplacement(camera cluster.Camera, h hole) bool {
 	}
 	before, _ := camera.GetEpoch(h.before.Epoch)
 	after, _ := camera.GetEpoch(h.after.Epoch)
-	return before.Owner != after.Owner
+	return before.Owner != after.Owner && !after.IsPlanned
 }
 
 func rankEvent(gap *cluster.Gap) int {

@@ -6,6 +6,8 @@ package timeline
 import (
 	"cmp"
 	"slices"
+	"sort"
+	"time"
 
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
@@ -49,7 +51,12 @@ type Facts struct {
 type hole struct {
 	clock.Interval
 	before, after *segment.Run
+	// importedLength is how much earlier the hole began before imports filled its start.
+	importedLength time.Duration
 }
+
+// getEventStart returns the earliest time of an event that can explain the hole.
+func (h hole) getEventStart() clock.Time { return h.Start.Add(-h.importedLength - eventTolerance) }
 
 // FindGaps returns the gaps in facts.Log.Window, in time order. Adjacent gaps have different causes.
 func FindGaps(facts Facts) []Gap {
@@ -82,7 +89,7 @@ func FindEventInterval(facts Facts, interval clock.Interval) (clock.Interval, bo
 	if len(holes) == 0 {
 		return clock.Interval{}, false
 	}
-	return clock.Interval{Start: holes[0].Start.Add(-eventTolerance), End: holes[len(holes)-1].End}, true
+	return clock.Interval{Start: holes[0].getEventStart(), End: holes[len(holes)-1].End}, true
 }
 
 // FindCutEdges reports whether a gap that overlaps interval may continue beyond the start or the end
@@ -125,13 +132,43 @@ func findHoles(camera cluster.Camera, log Log) []hole {
 	previous := span{Interval: clock.Interval{End: max(camera.AdmittedAt, log.Window.Start)}}
 	for _, next := range append(spans, span{Interval: clock.Interval{Start: end, End: end}}) {
 		if previous.End < next.Start {
-			holes = append(holes, hole{clock.Interval{Start: previous.End, End: next.Start}, previous.run, next.run})
+			found := hole{Interval: clock.Interval{Start: previous.End, End: next.Start}, before: previous.run, after: next.run}
+			holes = append(holes, skipImports(camera, log.Runs, found))
 		}
 		if next.End > previous.End {
 			previous = next
 		}
 	}
 	return holes
+}
+
+// isContinuation reports whether after follows before without a failure of the writer.
+func isContinuation(camera cluster.Camera, before, after *segment.Run) bool {
+	if before.Epoch == after.Epoch {
+		return before.Last+1 == after.First
+	}
+	previous, _ := camera.GetEpoch(before.Epoch)
+	next, _ := camera.GetEpoch(after.Epoch)
+	return next.IsPlanned && next.Owner != previous.Owner && after.First == 1
+}
+
+// skipImports gives the remainder of a partly imported gap the writer's runs as its neighbors, so that
+// it keeps the cause of the whole gap.
+func skipImports(camera cluster.Camera, runs []segment.Run, h hole) hole {
+	findOwnerRun := func(index, step int) *segment.Run {
+		for ; index >= 0 && index < len(runs); index += step {
+			if epoch, _ := camera.GetEpoch(runs[index].Epoch); !epoch.Import {
+				return &runs[index]
+			}
+		}
+		return nil
+	}
+	nextIndex := sort.Search(len(runs), func(index int) bool { return runs[index].Start >= h.End })
+	before, after := findOwnerRun(nextIndex-1, -1), findOwnerRun(nextIndex, 1)
+	if before != nil && after != nil && isContinuation(camera, before, after) {
+		h.before, h.after, h.importedLength = before, after, h.Start.Sub(before.End)
+	}
+	return h
 }
 
 func mergeGaps(gaps []Gap) []Gap {

@@ -86,6 +86,15 @@ func TestFindGaps(t *testing.T) {
 		"a cause that changes": {Facts{Log: oneEpoch, Events: []cluster.Event{
 			newEvent(5, cluster.CauseOverRate, 0), newEvent(10, cluster.CauseCameraStalled, 0), newEvent(20, cluster.CauseCameraUnreachable, 0),
 		}}, []string{"10-20 camera_stalled", "20-50 camera_unreachable"}},
+		"a gap that an import partly fills": {Facts{
+			Camera: cluster.Camera{Epochs: []cluster.Epoch{{Number: 1, Owner: "capture-0"}, {Number: 2, Owner: "capture-1", Import: true}}},
+			Log:    Log{Runs: []segment.Run{newRun(1, 1, 0, 10), newRun(2, 1, 10, 12), newRun(1, 2, 13, 99)}},
+			Events: []cluster.Event{newEvent(10, cluster.CauseCameraStalled, toTime(13))},
+		}, []string{"12-13 camera_stalled"}},
+		"a stall during a drain": {Facts{
+			Camera: cluster.Camera{Epochs: []cluster.Epoch{{Number: 1, Owner: "capture-0"}, {Number: 2, Owner: "capture-1", IsPlanned: true}}},
+			Log:    shortFailover, Events: []cluster.Event{newEvent(10, cluster.CauseCameraStalled, 0)},
+		}, []string{"10-13 camera_stalled"}},
 		"a lost event":    {Facts{Log: oneEpoch}, []string{"10-50 capture_stalled"}},
 		"a crashed owner": {Facts{Log: shortFailover}, []string{"10-13 capture_failover"}},
 		"an owner cut off from the cameras": {
