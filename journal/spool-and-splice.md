@@ -49,3 +49,15 @@ Only a stopped pipeline used to hand its backlog to the importer. After an 8 s p
 critical cameras lost 0.2 to 0.8 s: their old owner returned as their standby and trimmed its ring to
 the new owner's watermark, including video from before the new owner's first frame. The backlog now
 goes to the importer at the end of every tenure.
+
+## Findings of 250 random faults on ten machines
+
+- **A critical camera lost 5 s, twice.** Its owner died with the control leader and restarted before
+  the new leader suspected it. It kept the camera, and the standby trimmed its ring across the gap.
+  Control now promotes the standby of a restarted owner, and a standby imports its ring whenever the
+  owner resumes after any gap.
+- **A critical camera's lag reached 5.3 to 5.7 s, four times,** when its owner was cut off from the
+  record nodes only. Each camera needed 2 s without an acknowledgement to count as stalled, so the
+  move came 5.0 s after the cut. A node with no acknowledgement at all for 750 ms now reports all.
+- **Three runs were invalid** because those machines' ephemeral ports reach below 32768 and an outgoing
+  connection took a stopped node's port. Local clusters now use ports below 16384.

@@ -91,7 +91,11 @@ func (p *pipeline) shouldRaiseAlerts() bool {
 
 func (p *pipeline) followOwner(status cluster.CameraStatus, now clock.Time) {
 	p.isOwnerFailing.Store(now.Sub(cmp.Or(status.Analysis.NewestAnalyzed, p.startedAt)) > maxOwnerFrameAge)
-	if !p.isResponsible() {
-		p.backlog.discardUntil(status.AcknowledgedUntil.Add(-minRingDuration))
+	if p.isResponsible() {
+		return
 	}
+	if _, ring := p.backlog.describe(); ring.Start < status.Since && status.Since < status.AcknowledgedUntil {
+		p.importer.start(p.backlog.split()) // The owner has resumed after a gap that the ring may cover.
+	}
+	p.backlog.discardUntil(status.AcknowledgedUntil.Add(-minRingDuration))
 }

@@ -17,7 +17,14 @@ const (
 	stallThreshold = 3 * time.Second
 	// storageWaitThreshold is the wait of a finished segment at which its camera counts as spooling.
 	storageWaitThreshold = 2 * time.Second
+	// nodeStallThreshold is the wait without an acknowledgement for any camera at which all count as stalled.
+	nodeStallThreshold = 750 * time.Millisecond
 )
+
+var processStart = time.Now()
+
+// computeProcessStart follows corrections of the cluster clock.
+func computeProcessStart(now clock.Time) clock.Time { return now.Add(-time.Since(processStart)) }
 
 // rateMeter turns a counter into a rate over at least one second.
 type rateMeter struct {
@@ -41,16 +48,20 @@ func (s *supervisor) getReport() cluster.NodeReport {
 
 func (s *supervisor) updateReport(pipelines []*pipeline, now clock.Time) {
 	report := &cluster.CaptureReport{
+		StartedAt:            computeProcessStart(now),
 		IngestBytesPerSecond: s.ingestRate.updateRate(s.counters.ingestBytes.Load(), now),
 		SpoolBytes:           s.spool.usedBytes.Load(),
 		SlowRecordNodes:      s.sender.GetStatus().SlowNodes,
 	}
+	var longestWait time.Duration
+	var lastAcknowledgement clock.Time
 	for _, owned := range pipelines {
 		if !owned.isOwner() {
 			continue
 		}
 		report.CameraCount++
 		wait := owned.getStorageWait(now)
+		longestWait, lastAcknowledgement = max(longestWait, wait), max(lastAcknowledgement, owned.lastAcknowledgement.load())
 		if wait > storageWaitThreshold && now.Sub(owned.lastAcknowledgement.load()) > storageWaitThreshold {
 			report.UnacknowledgedCount++
 		}
@@ -60,6 +71,9 @@ func (s *supervisor) updateReport(pipelines []*pipeline, now clock.Time) {
 		} else if owned.gaps.getState().Cause == cluster.CauseCameraUnreachable {
 			report.UnreachableCount++
 		}
+	}
+	if min(longestWait, now.Sub(lastAcknowledgement)) > nodeStallThreshold {
+		report.UnacknowledgedCount = report.CameraCount
 	}
 	s.report.Store(&cluster.NodeReport{Capture: report, Analysis: s.dispatcher.GetReport()})
 }

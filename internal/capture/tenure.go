@@ -72,6 +72,9 @@ func (p *pipeline) writeLog(ctx context.Context, writer *replication.Writer, inp
 		p.writer.Store(nil)
 		p.backlog.putBack(writer.Close()...)
 	}()
+	if p.camera.Load().Spec.Priority == cluster.PriorityCritical && writer.PreviousEnd() != 0 {
+		p.importer.start(p.backlog.split()) // A standby's ring may cover a gap before the log's end.
+	}
 	joiner := splicer{logEnd: writer.PreviousEnd(), tail: p.readTail(ctx, writer.PreviousEnd())}
 	for inputEnded != nil || !p.backlog.isEmpty() {
 		if next, found := p.backlog.take(); found {

@@ -8,11 +8,13 @@ import (
 
 // CaptureReport is a capture node's progress.
 type CaptureReport struct {
+	StartedAt   clock.Time // of the process
 	CameraCount int
 	// StreamingCount cameras deliver main-stream frames, and UnreachableCount cannot be connected.
 	StreamingCount   int
 	UnreachableCount int
-	// UnacknowledgedCount cameras hold video and have had no acknowledgement for 2 s.
+	// UnacknowledgedCount cameras hold video and have had no acknowledgement for 2 s. It is
+	// CameraCount when video waits and no camera has had one for 750 ms.
 	UnacknowledgedCount  int
 	MaxRecordingLag      time.Duration
 	IngestBytesPerSecond float64

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
 )
 
@@ -15,6 +16,8 @@ const (
 	// first node of a cold start would otherwise get all of them.
 	returnPeriod     = 3 * time.Second
 	minFailoverQuota = 8
+	// restartPeriod is how long after an owner's restart its standbys replace it.
+	restartPeriod = 3 * time.Second
 	// maxRebalanceMoves bounds the cameras that one maintenance pass moves between healthy owners.
 	maxRebalanceMoves = 4
 	// maxBalancedEpochCount keeps a flapping node from giving cameras an unbounded number of epochs.
@@ -40,6 +43,8 @@ type captureNodes struct {
 	// unreachable holds the cameras that their owner cannot reach and another node can.
 	unreachable map[string]map[string]bool
 	congested   map[string]bool
+	// restartTimes has the nodes that started within restartPeriod.
+	restartTimes map[string]clock.Time
 	// failoverQuota bounds receivedCounts. An empty node would otherwise get every camera of a failed one,
 	// and their gaps would last until it had set up all the sessions.
 	failoverQuota  int
@@ -49,7 +54,7 @@ type captureNodes struct {
 func (c *controller) classifyCaptureNodes() *captureNodes {
 	captures := &captureNodes{
 		moveReasons: map[string]string{}, unreachable: map[string]map[string]bool{},
-		congested: map[string]bool{}, receivedCounts: map[string]int{},
+		congested: map[string]bool{}, receivedCounts: map[string]int{}, restartTimes: map[string]clock.Time{},
 	}
 	for _, node := range c.getLayout().ListNodes(cluster.RoleCapture) {
 		if node.DownSince != 0 {
@@ -57,6 +62,9 @@ func (c *controller) classifyCaptureNodes() *captureNodes {
 		}
 		health := c.monitor.getHealth(node.Name)
 		captures.congested[node.Name] = health.isCongested()
+		if report := health.report.Capture; report != nil && c.clock.Now().Sub(report.StartedAt) < restartPeriod {
+			captures.restartTimes[node.Name], c.hasPendingWork = report.StartedAt, true
+		}
 		reason := ""
 		if node.State != cluster.NodeActive || health.isHandingOver {
 			reason = moveDrain
@@ -82,13 +90,22 @@ func (c *controller) classifyCaptureNodes() *captureNodes {
 // getMoveReason returns why a camera needs another owner, or "" if it does not.
 func (n *captureNodes) getMoveReason(camera *cluster.Camera) string {
 	reason, isRunning := n.moveReasons[camera.Owner]
-	if !isRunning {
+	if !isRunning || n.hasOwnerRestarted(camera) && containsNode(n.candidates, camera.Standby) {
 		return moveFailover
 	}
 	if n.unreachable[camera.Owner][camera.ID] {
 		return moveIsolation
 	}
 	return reason
+}
+
+// hasOwnerRestarted reports whether the owner crashed during its epoch and returned before it was
+// suspected. Only the standby then has the video since the crash.
+func (n *captureNodes) hasOwnerRestarted(camera *cluster.Camera) bool {
+	restartTime, found := n.restartTimes[camera.Owner]
+	return found && n.restartTimes[camera.Standby] == 0 && slices.ContainsFunc(camera.Epochs, func(epoch cluster.Epoch) bool {
+		return epoch.Owner == camera.Owner && epoch.OpenedAt < restartTime && (epoch.Seal == nil || epoch.Seal.SealedAt > restartTime)
+	})
 }
 
 func (n *captureNodes) hasReachedQuota(node cluster.Node) bool {

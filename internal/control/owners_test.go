@@ -270,3 +270,16 @@ func TestSamplingShareFollowsLiveDetectors(t *testing.T) {
 		assert.InEpsilon(t, 2, h.monitor.recordHeartbeat(h.running["capture-1"]).SamplingShare, 0.1)
 	})
 }
+
+func TestStandbyReplacesAnOwnerThatRestartsBeforeItIsSuspected(t *testing.T) {
+	runHarness(t, 3, 2, 0, func(t *testing.T, h *harness) {
+		h.putCamera("tunnel", cluster.CameraSpec{BitrateMbps: 4, Priority: cluster.PriorityCritical})
+		before := *h.cameras["tunnel"]
+		before.Epochs = []cluster.Epoch{{Number: 1, Owner: before.Owner, OpenedAt: h.clock.Now()}}
+		h.storeCamera(before)
+		h.advanceTime(time.Second)
+		h.running[before.Owner].Report.Capture = &cluster.CaptureReport{StartedAt: h.clock.Now()}
+		h.advanceTime(time.Second)
+		assert.Equal(t, before.Standby, h.cameras["tunnel"].Owner)
+	})
+}

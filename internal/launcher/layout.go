@@ -66,7 +66,7 @@ func (c *Cluster) addNode(stored *state, spec NodeSpec) error {
 	case spec.Role == cluster.RoleControl:
 		node.roleAddress = allocate("peer")
 	case spec.Role == cluster.RoleGateway && c.APIURL == "" && c.options.Listen != "":
-		if err := node.setAPIAddress(c.options.Listen); err != nil {
+		if err := node.setAPIAddress(c.options.Listen, allocate("api")); err != nil {
 			return err
 		}
 	case spec.Role == cluster.RoleGateway:
@@ -77,8 +77,13 @@ func (c *Cluster) addNode(stored *state, spec NodeSpec) error {
 	return failure
 }
 
-// setAPIAddress resolves the address that the user chose. Beyond loopback a gateway serves HTTPS.
-func (n *Node) setAPIAddress(listen string) error {
+// setAPIAddress resolves the address that the user chose, in which port 0 stands for the port of
+// allocated. Beyond loopback a gateway serves HTTPS.
+func (n *Node) setAPIAddress(listen, allocated string) error {
+	if host, port, _ := net.SplitHostPort(listen); port == "0" {
+		_, port, _ = net.SplitHostPort(allocated)
+		listen = net.JoinHostPort(host, port)
+	}
 	listener, err := net.Listen("tcp", listen)
 	if err != nil {
 		return fmt.Errorf("--listen %s cannot be used: choose a free HOST:PORT (%w)", listen, err)

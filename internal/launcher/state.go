@@ -21,9 +21,10 @@ import (
 const (
 	stateFileName = "launcher.json"
 	stateVersion  = 1
-	// Ports lie below the ephemeral range, so that no outgoing connection takes a stopped node's port.
-	firstPort = 10000
-	portCount = 22000
+	// Ports lie below the ephemeral range, which tuned systems start at 16384, so that no outgoing
+	// connection takes a stopped node's port.
+	firstPort = 2048
+	portCount = 16384 - firstPort
 )
 
 // state is what a cluster keeps between runs, outside its nodes' data directories.
