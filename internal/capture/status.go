@@ -126,15 +126,25 @@ func (p *pipeline) getStorageWait(now clock.Time) (wait time.Duration) {
 	return wait
 }
 
-// describeOpenGap also reports a session that receives bytes but no complete frame, which its
+// describeOpenGap also reports a session that receives bytes but no new frame, which its
 // watchdog ends only later.
 func (p *pipeline) describeOpenGap(now clock.Time) gapState {
 	gap, videoEnd := p.gaps.getState(), p.segmenter.getReceivedUntil()
 	silence := now.Sub(max(p.lastArrival.load(), p.lastBackpressure.load()))
-	if gap.Cause != "" || videoEnd == 0 || silence < stallThreshold || !p.backlog.hasCredit() || p.pauses.hasPausedSince(now.Add(-stallThreshold), now) {
+	isStalled := silence >= stallThreshold || p.isLogStalled(now)
+	if gap.Cause != "" || videoEnd == 0 || !isStalled || !p.backlog.hasCredit() || p.pauses.hasPausedSince(now.Add(-stallThreshold), now) {
 		return gap
 	}
-	return gapState{Gap: cluster.Gap{Cause: cluster.CauseCameraStalled, Message: "the camera sends no complete frame"}, since: videoEnd}
+	return gapState{Gap: cluster.Gap{Cause: cluster.CauseCameraStalled, Message: "the camera sends no new, complete frame"}, since: videoEnd}
+}
+
+// isLogStalled reports whether the session had nothing to append to the log for stallThreshold. Its
+// frames are older than a predecessor's, or a stall has only just ended.
+func (p *pipeline) isLogStalled(now clock.Time) bool {
+	writer, logEnd := p.writer.Load(), p.acknowledgedUntil.load()
+	return writer != nil && p.streamingSince.load() < logEnd.Add(maxUnmatchedOverlap) &&
+		now.Sub(max(logEnd, p.lastAcknowledgement.load())) >= stallThreshold &&
+		p.backlog.isEmpty() && writer.GetStatus().UnacknowledgedCount == 0
 }
 
 func (p *pipeline) getStatus(now clock.Time, includeStages bool) cluster.CameraStatus {

@@ -68,6 +68,7 @@ func (p *pipeline) waitForOverlap(ctx context.Context) clock.Time {
 func (p *pipeline) writeLog(ctx context.Context, writer *replication.Writer, inputEnded <-chan struct{}) {
 	p.acknowledgedUntil.store(writer.PreviousEnd())
 	p.writer.Store(writer)
+	p.gaps.publishClosedGaps(writer.PreviousEnd())
 	defer func() {
 		p.writer.Store(nil)
 		p.backlog.putBack(writer.Close()...)

@@ -39,9 +39,20 @@ func (c *controller) openEpoch(caller string, request *controlplane.OpenEpochReq
 	camera.LastEpoch++
 	camera.Epochs = slices.Concat(camera.Epochs, []cluster.Epoch{{
 		Number: camera.LastEpoch, Owner: caller, Nodeset: nodeset, OpenedAt: c.clock.Now(), Import: request.Import, RequestID: request.RequestID,
+		IsPlanned: !request.Import && c.isWriterHealthy(&camera),
 	}})
 	c.storeCamera(camera)
 	return camera.LastEpoch, nil
+}
+
+// isWriterHealthy reports whether the owner of camera's latest epoch is running and not isolated.
+func (c *controller) isWriterHealthy(camera *cluster.Camera) bool {
+	epoch, _ := camera.GetLatestEpoch()
+	if node, found := c.nodes[epoch.Owner]; !found || node.DownSince != 0 {
+		return false
+	}
+	health := c.monitor.getHealth(epoch.Owner)
+	return !health.isSuspected && !health.isIsolated() && health.reachability.evidence == nil
 }
 
 // copyEpoch returns a copy of a camera and a pointer to one of its epochs, which the caller may change.

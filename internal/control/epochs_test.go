@@ -26,6 +26,21 @@ func TestRetriedOpenEpochOpensOneEpoch(t *testing.T) {
 	})
 }
 
+func TestEpochIsPlannedAfterADrainButNotAfterACrash(t *testing.T) {
+	runHarness(t, 3, 2, 1, func(t *testing.T, h *harness) {
+		getLatestEpoch := func() cluster.Epoch {
+			h.advanceTime(time.Minute)
+			camera, _ := h.copyCamera("0")
+			epoch, _ := camera.GetLatestEpoch()
+			return epoch
+		}
+		h.changeNodeState(getLatestEpoch().Owner, cluster.NodeDraining)
+		assert.True(t, getLatestEpoch().IsPlanned)
+		delete(h.running, getLatestEpoch().Owner)
+		assert.False(t, getLatestEpoch().IsPlanned)
+	})
+}
+
 func TestOnlyAFinalSealInRangeReplacesAProvisionalOne(t *testing.T) {
 	provisional := &cluster.Seal{LastSequence: 5, End: 50, ExtendableUntil: 80}
 	assert.True(t, canReplaceSeal(provisional, &cluster.Seal{LastSequence: 8, End: 80}))
