@@ -22,7 +22,7 @@ Only the chosen options were built. The others were rejected by reasoning.
 | Capture time | 1 number | Skips late alerts. |
 | One publication time minus a margin | 1 number | Skips the events of a source from which the gateway is partitioned for longer than the margin, and repeats the margin at every resume. |
 | A sequence number and incarnation per source | over 1 kB by arithmetic, on every event | Exact but large. |
-| **Publication time per source, with one shared value and exceptions** | 31 characters idle, at most 420 (`TestCursorLengthWith108Sources`) | Chosen. Clock error only makes it longer. |
+| **Publication time per source, with one shared value and exceptions** | 31 characters idle, 42 with one busy source, 372 with all busy (`TestCursorLengthWith108Sources`) | Chosen. Clock error only makes it longer. |
 
 ## Delivery
 
@@ -63,5 +63,10 @@ cut that for per-camera queries, but the placement would have to be kept for lon
   while queries, which tolerate one machine, reported a complete history. Waiting events now get one provisional write.
 - Intrusion state was first fsynced like alerts: one fsync a second per open intrusion, on disks shared with video. Its
   loss only repeats an alert, and it is on two machines, so it is no longer synced.
+- A gateway whose machine was partitioned kept sending keepalives, so its consumers stayed; a chaos run had alerts 3.1 and
+  4.1 s late. Gateways now relay for each other, and one that no path reaches ends its streams. Refusing new streams
+  instead was rejected: if every gateway judged itself isolated, nobody would get any alert. Afterwards, with the control
+  leader's whole machine cut in each direction, killed and paused, the worst of 509 intrusions took 344 ms (another
+  scenario, not that chaos seed). A capture node cut from all gateways delivered through the record nodes in at most 558 ms.
 - Pebble panics or calls `Fatalf` on a log error and on a bad checksum. Either would have taken video recording down with
   the event store.

@@ -43,10 +43,11 @@ type Dispatcher struct {
 
 	// mutex protects the fields below and those of every pool, link and lane. No I/O, frame copy or
 	// call to control happens under it.
-	mutex         sync.Mutex
-	pools         map[cluster.Detector]*pool
-	lanes         map[*Lane]struct{}
-	lastRequestID uint64
+	mutex           sync.Mutex
+	pools           map[cluster.Detector]*pool
+	lanes           map[*Lane]struct{}
+	lastRequestID   uint64
+	detectNodeCount int
 }
 
 // NewDispatcher starts a dispatcher.
@@ -116,6 +117,7 @@ func (d *Dispatcher) refreshPools() {
 	nodes, share := d.control.ListSubset(cluster.RoleDetect), d.control.GetSamplingShare()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.detectNodeCount = len(nodes)
 	now, demandFPS := time.Now(), map[*pool]float64{}
 	for lane := range d.lanes {
 		if lane.hasDemand(now) {

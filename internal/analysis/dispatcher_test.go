@@ -73,6 +73,12 @@ func TestFIFOControlWaitsForHungDetectorAndResendsAfterCrash(t *testing.T) {
 	require.Equal(t, map[string]uint64{skipDetectorLost: 1}, lane.GetStatus().Stages[0].Skips)
 }
 
+func TestNodeWithoutLanesIsNotReportedAsCutOff(t *testing.T) {
+	c := newTestCluster(t, 2)
+	dispatcher := c.startDispatcher("capture-0")
+	c.waitUntil(func() bool { return dispatcher.GetReport().UsableDetectCount == 2 })
+}
+
 func TestCreditBoundsFramesInFlight(t *testing.T) {
 	c := newTestCluster(t, 1)
 	dispatcher := c.startDispatcher("capture-0")

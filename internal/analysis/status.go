@@ -169,6 +169,9 @@ func (d *Dispatcher) GetReport() *cluster.AnalysisReport {
 		}
 	}
 	report.UsableDetectCount, report.SlowDetectNodes = len(usable), slices.Sorted(maps.Keys(slow))
+	if len(d.pools) == 0 { // nothing has been dialed, and zero would keep control from assigning cameras
+		report.UsableDetectCount = d.detectNodeCount
+	}
 	return report
 }
 

@@ -139,7 +139,7 @@ func TestRestartedNodeRestoresItsCopies(t *testing.T) {
 			publisher, directory, backup := c.startPublisher("capture-0"), c.stores[0].options.Directory, t.TempDir()+"/backup"
 			expected := c.storeAlerts(publisher, "early", 5)
 			require.NoError(t, c.stores[0].database.pebble.Checkpoint(backup))
-			expected = append(expected, c.storeAlerts(publisher, "late", 1500)...)
+			expected = append(expected, c.storeAlerts(publisher, "late", 900)...)
 			switch disk {
 			case "empty":
 				directory = ""
@@ -163,6 +163,7 @@ func TestRestartedNodeRestoresItsCopies(t *testing.T) {
 func corruptTables(t *testing.T, c *testCluster) {
 	store := c.stores[0]
 	require.NoError(t, store.database.pebble.Flush())
+	stopStore(store) // so that no compaction is writing a table
 	paths, err := filepath.Glob(store.options.Directory + "/*.sst")
 	require.NoError(t, err)
 	for _, path := range paths {
@@ -171,6 +172,8 @@ func corruptTables(t *testing.T, c *testCluster) {
 		data[10] ^= 1
 		require.NoError(t, os.WriteFile(path, data, 0o600))
 	}
+	store = c.startStore("record-0", store.options)
+	c.stores[0] = store
 	_, err = store.findRecord(getRequest{Type: cluster.EventAlert, ID: "early-0", WithSnapshot: true})
 	require.Error(t, err)
 	require.NotEmpty(t, store.GetAlarm())

@@ -1,0 +1,37 @@
+# One alert per intrusion across nodes
+
+## Problem
+
+A standby, a successor and a partitioned former owner can all see one intrusion. Waiting for agreement would delay alerts,
+and suppressing on a guess could hide one.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| An intrusion number from the detector | Only the simulator could supply it. Not built. |
+| Gateways drop alerts that resemble a recent one | Two gateways can keep different ones, and the history must have both. Not built. |
+| An ID from the 200 ms slot of the first detection, and a lookup of logged open intrusions | First version. |
+| That, with standbys that track intrusions, IDs from 2 s periods, and a 60 ms instead of a 15 ms lookup | Current. |
+
+## Measurements
+
+90 cameras, half of them critical, each showing an 8 s intrusion every 16 s. In 130 s the busiest capture node is killed,
+paused, drained, and partitioned from everything, from gateways, from detectors and from record nodes. One run each.
+
+| version | intrusions | missed | duplicates | on healthy cameras |
+| --- | --- | --- | --- | --- |
+| first version | 605 | 0 | 10 | 3 |
+| standbys track intrusions | 598 | 0 | 5 | 0 |
+
+The three came from an owner that was cut off from the record nodes: it alerted, could not log the intrusion, and its
+successor first saw the object seconds later. A standby that analyzes without publishing knows the onset. That doubles the
+detection work of critical cameras, so it stops for 10 s whenever a detector is saturated. The other five were on cameras that
+the checker exempts because their owner had failed and they have no standby.
+
+A run on separate machines then gave two IDs in adjacent slots while a detector was paused. Confirmed intrusions begin at
+least 2 s apart, so IDs now use 2 s periods, which hides nine in ten such differences by arithmetic. The lookup covers the
+rest unless both nodes alert within one round trip.
+
+The 5.5 s across which an open intrusion continues is a trade. A failover takes up to 4 s and the logged state is up to 1 s
+old. A longer value would suppress the alert of a second object that enters during an outage.

@@ -1,0 +1,56 @@
+# Sharing detectors
+
+## Problem
+
+DRR inside one capture node cannot make cameras on different nodes equal, and with one-frame mailboxes a node with few
+cameras takes more per camera. A slow or hung detector must also cost a camera less than the 200 ms that sampling leaves
+of the 400 ms target.
+
+Unless noted, figures are from `go test ./internal/analysis -run '^$' -bench . -benchtime 1x`: real connections and the
+reference cost in one process, 8 s a run, three runs each, on a shared 32-vCPU AMD EPYC VM at load averages of 25 to 100.
+Throughput varies with that load. Each mechanism was removed by a one-line patch.
+
+## Overload
+
+320 cameras placed 240, 64 and 16 on three capture nodes, with two workers: twice the capacity. The Jain index is that of
+the normal-priority cameras.
+
+| version | Jain index | frames/s per worker |
+| --- | --- | --- |
+| first version | 0.843, 0.858, 0.825 | 297, 292, 321 |
+| the detector neither keeps DRR charges nor expedites | 0.999, 0.999, 0.999 | 370, 366, 397 |
+| plus a 250 ms timeout under overload and 1 s of hysteresis (**current**) | 0.999, 0.999, 0.999 | 382, 360, 383 |
+| current without control's share | 0.976, 0.980, 0.980 | 374, 319, 328 |
+| current with equal credit per connection | 0.992, 0.993, 0.993 | 345, 355, 299 |
+| current with neither | 0.656, 0.656, 0.660 | 330, 303, 373 |
+
+The first version's miss looked like machine noise. A dump of link states showed otherwise: about half of the links were
+suspended at any time. The detector's DRR kept a camera's charge after its frame was done, so the next frame waited in the
+old list behind every new flow, and expedited frames passed it too. Latency on one healthy detector ranged from 6 to
+244 ms, and capture nodes took the tail for a slow detector. Rates are set at the capture node; the detector should only
+share concurrent frames. The longer timeout under overload showed no gain of its own and stays as a margin.
+
+Either fairness mechanism does most of the job. Control's share is the exact one, and proportional credit is the one that
+works without control. Applying the share only under saturation makes a wrong capacity estimate harmless.
+
+**The floor.** At four times the capacity, expediting cameras that had waited 700 ms cut high-priority cameras to 1.35, 1.07
+and 1.00 fps, against 2.09, 2.07 and 1.85 without expediting: every camera that is paced at 1 fps qualified. The lowest rate
+was the same either way (7 or 8 frames in 8 s). The threshold is now a full second.
+
+## Slow and hung detectors
+
+120 cameras on four one-worker detectors, one of which gets the fault. Frame age is in ms.
+
+| version | fault | p99 | max |
+| --- | --- | --- | --- |
+| current | none | 210, 221, 224 | 248, 269, 270 |
+| current | 20 times slower | 214, 222, 221 | 316, 321, 323 |
+| current | hung | 213, 214, 229 | 303, 304, 316 |
+| no frame timeout | 20 times slower | 276, 240, 262 | 1070, 656, 680 |
+| no frame timeout (the 5 s connection timeout remains) | hung | 3633, 2821, 3306 | 5227, 5236, 5239 |
+| round robin instead of least expected delay | 20 times slower | 212, 212, 217 | 298, 314, 326 |
+| round robin instead of least expected delay | hung | 212, 211, 219 | 308, 311, 332 |
+| all cameras in phase | none | 235, 236, 258 | 257, 259, 303 |
+
+The timeout is the whole gain. Choosing by expected delay gains nothing among equal detectors; it stays for detectors of
+different sizes, which were not measured.
