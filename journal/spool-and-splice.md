@@ -61,3 +61,8 @@ goes to the importer at the end of every tenure.
   move came 5.0 s after the cut. A node with no acknowledgement at all for 750 ms now reports all.
 - **Three runs were invalid** because those machines' ephemeral ports reach below 32768 and an outgoing
   connection took a stopped node's port. Local clusters now use ports below 16384.
+
+The first fix for the restarted owner made it worse in `standby.yaml` (lag 7 to 12 s, up to 25 frames
+lost): the promoted standby waited for the restarted owner's progress, and its import missed the
+segment that was still open. A warm standby now fences at once and imports whatever its splice drops.
+Lag in those two faults is 1.2 s.

@@ -129,7 +129,7 @@ func (b *backlog) split() *backlog {
 			continue
 		}
 		moved.memoryBytes.Add(int64(entry.Size))
-		copies = append(copies, segment.Segment{Header: entry.Header, Body: bufferpool.Copy(entry.Body.Bytes)})
+		copies = append(copies, cloneSegment(entry.Segment))
 	}
 	b.putBack(copies...)
 	return moved
@@ -188,7 +188,7 @@ func (b *backlog) moveToSpool(entry *backlogEntry) {
 		b.mutex.Unlock()
 		return
 	}
-	duplicate := segment.Segment{Header: entry.Header, Body: bufferpool.Copy(entry.Body.Bytes)}
+	duplicate := cloneSegment(entry.Segment)
 	b.mutex.Unlock()
 
 	path, err := b.spool.writeSegment(duplicate)
@@ -204,4 +204,8 @@ func (b *backlog) moveToSpool(entry *backlogEntry) {
 		b.spool.removeSegment(path, duplicate.Header)
 	}
 	body.Release()
+}
+
+func cloneSegment(s segment.Segment) segment.Segment {
+	return segment.Segment{Header: s.Header, Body: bufferpool.Copy(s.Body.Bytes)}
 }

@@ -29,6 +29,7 @@ type pipeline struct {
 	startedAt clock.Time
 	segmenter *segmenter
 	backlog   *backlog
+	overlap   []segment.Segment // for importOverlap; belongs to the goroutine of runTenures
 	contract  rateContract
 	gaps      gapTracker
 	stop      context.CancelFunc
@@ -43,6 +44,7 @@ type pipeline struct {
 	isOwnerFailing atomic.Bool
 
 	lastArrival         atomicTime // of a main-stream frame
+	ownerWatermark      atomicTime // the AcknowledgedUntil that a standby last saw
 	lastAcknowledgement atomicTime
 	lastBackpressure    atomicTime
 	streamingSince      atomicTime // capture time of the first frame after the last gap; zero during a gap

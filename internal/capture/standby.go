@@ -94,6 +94,7 @@ func (p *pipeline) followOwner(status cluster.CameraStatus, now clock.Time) {
 	if p.isResponsible() {
 		return
 	}
+	p.ownerWatermark.store(max(p.ownerWatermark.load(), status.AcknowledgedUntil))
 	if _, ring := p.backlog.describe(); ring.Start < status.Since && status.Since < status.AcknowledgedUntil {
 		p.importer.start(p.backlog.split()) // The owner has resumed after a gap that the ring may cover.
 	}

@@ -48,6 +48,9 @@ func (p *pipeline) runTenures(ctx, writeContext context.Context, inputEnded <-ch
 // waitForOverlap waits for this node's first keyframe while a predecessor may be writing, and
 // returns the time up to which the predecessor should continue.
 func (p *pipeline) waitForOverlap(ctx context.Context) clock.Time {
+	if since := p.streamingSince.load(); since != 0 && p.ownerWatermark.load() > since.Add(spliceOverlap) {
+		return 0 // This standby's ring overlaps the log already.
+	}
 	for start := time.Now(); ctx.Err() == nil && p.isOwner(); time.Sleep(tickInterval / 2) {
 		name, found := p.findPredecessor()
 		if since := p.streamingSince.load(); found && since != 0 {
@@ -73,9 +76,6 @@ func (p *pipeline) writeLog(ctx context.Context, writer *replication.Writer, inp
 		p.writer.Store(nil)
 		p.backlog.putBack(writer.Close()...)
 	}()
-	if p.camera.Load().Spec.Priority == cluster.PriorityCritical && writer.PreviousEnd() != 0 {
-		p.importer.start(p.backlog.split()) // A standby's ring may cover a gap before the log's end.
-	}
 	joiner := splicer{logEnd: writer.PreviousEnd(), tail: p.readTail(ctx, writer.PreviousEnd())}
 	for inputEnded != nil || !p.backlog.isEmpty() {
 		if next, found := p.backlog.take(); found {
@@ -104,6 +104,9 @@ func (p *pipeline) appendSegment(ctx context.Context, writer *replication.Writer
 		*joiner = splicer{logEnd: logEnd}
 		return nil
 	}
+	if !joiner.isJoined && source.Start < logEnd && p.camera.Load().Spec.Priority == cluster.PriorityCritical {
+		p.overlap = append(p.overlap, cloneSegment(source))
+	}
 	spliced, found := joiner.splice(source)
 	if !found {
 		return nil
@@ -112,11 +115,23 @@ func (p *pipeline) appendSegment(ctx context.Context, writer *replication.Writer
 		// The predecessor could not announce this gap.
 		p.publishGap(newGapEvent(p.id, logEnd, p.gaps.explainTakeoverGap(clock.Interval{Start: logEnd, End: spliced.Start})))
 	}
+	p.importOverlap()
 	err := writer.Append(ctx, spliced)
 	if err != nil {
 		p.backlog.putBack(spliced)
 	}
 	return err
+}
+
+// importOverlap offers the video that the splice has dropped, because a standby's ring may cover a
+// gap before the log's end.
+func (p *pipeline) importOverlap() {
+	if len(p.overlap) > 0 {
+		dropped := newBacklog(p.id, p.spool)
+		dropped.putBack(p.overlap...)
+		p.importer.start(dropped)
+		p.overlap = nil
+	}
 }
 
 // readTail returns the signatures of the log's last frames, or nil when they cannot be read or this

@@ -21,7 +21,7 @@ const (
 // Command is the `faircam up` subcommand.
 type Command struct {
 	DataDir   string              `default:"faircam-data" type:"path" help:"Directory for the cluster's state and recordings."`
-	Listen    string              `placeholder:"HOST:PORT" help:"Address of the first gateway. Default: 127.0.0.1:8080, or a free loopback port if that is taken."`
+	Listen    string              `placeholder:"HOST:PORT" help:"Address of the first gateway. Default: a free loopback port, kept between runs."`
 	Counts    launcher.NodeCounts `embed:""`
 	Simulate  int                 `placeholder:"N" help:"Add N simulated cameras, with an intrusion somewhere every few seconds."`
 	DiskQuota node.ByteSize       `placeholder:"SIZE" help:"Disk space of the whole cluster, such as 40GB. Default: a quarter of the free space, at most 20GB."`
@@ -41,7 +41,7 @@ func (c *Command) Run(ctx context.Context) error {
 	}
 	specs := c.Counts.BuildSpecs()
 	fmt.Printf("Starting %d nodes in %s\n", len(specs), c.DataDir)
-	cluster, err := launcher.Start(ctx, launcher.Options{DataDir: c.DataDir, Nodes: specs, Listen: c.chooseListenAddress(), DiskQuota: int64(quota)})
+	cluster, err := launcher.Start(ctx, launcher.Options{DataDir: c.DataDir, Nodes: specs, Listen: c.Listen, DiskQuota: int64(quota)})
 	if err != nil {
 		return ignoreAfterSignal(ctx, err)
 	}
@@ -68,14 +68,6 @@ func ignoreAfterSignal(ctx context.Context, err error) error {
 		return nil
 	}
 	return err
-}
-
-func (c *Command) chooseListenAddress() string {
-	const defaultAddress = "127.0.0.1:8080"
-	if c.Listen == "" && launcher.CheckAddress(defaultAddress) == nil {
-		return defaultAddress
-	}
-	return c.Listen
 }
 
 // chooseQuota returns --disk-quota, or else the quota of the last run, so that omitting the flag
