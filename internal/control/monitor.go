@@ -24,7 +24,7 @@ const (
 	// cold start and the leader's own network, and moving cameras helps with neither.
 	massFailureTimeout = 5 * time.Second
 	// retryTimeout is how long heartbeats count although their replies are lost.
-	retryTimeout = 600 * time.Millisecond
+	retryTimeout = 100 * time.Millisecond
 	// handoverDelay lets every node of a cluster-wide shutdown report it. Otherwise the last to report
 	// would get all cameras.
 	handoverDelay = 500 * time.Millisecond

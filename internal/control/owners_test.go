@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -282,4 +283,16 @@ func TestStandbyReplacesAnOwnerThatRestartsBeforeItIsSuspected(t *testing.T) {
 		h.advanceTime(time.Second)
 		assert.Equal(t, before.Standby, h.cameras["tunnel"].Owner)
 	})
+}
+
+func TestRecordNodeDrainsWhileTwoOthersRemain(t *testing.T) {
+	for recordCount, expectedCameraCount := range map[int]int{2: 10, 3: 0, 4: 0, 6: 0} {
+		runHarness(t, 2, recordCount, 10, func(t *testing.T, h *harness) {
+			h.changeNodeState("record-0", cluster.NodeDraining)
+			h.advanceTime(10 * time.Second)
+			nodes := h.buildStatus().Nodes
+			index := slices.IndexFunc(nodes, func(status controlplane.NodeStatus) bool { return status.Node.Name == "record-0" })
+			assert.Equal(t, expectedCameraCount, nodes[index].CameraCount, "%d record nodes", recordCount)
+		})
+	}
 }

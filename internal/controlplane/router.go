@@ -127,7 +127,11 @@ func (c *Client) callOnce(ctx context.Context, request Request) (Response, error
 // waitForResult waits until the view is at least as new as response. The call has succeeded, so a
 // timeout is not an error.
 func (c *Client) waitForResult(ctx context.Context, response *Response) {
-	ctx, cancel := context.WithTimeout(ctx, viewUpdateTimeout)
+	timeout := viewUpdateTimeout
+	if c.role == cluster.RoleGateway {
+		timeout = callTimeout // API clients must read their own writes, also while the watch restarts.
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	_ = c.waitForView(ctx, func() bool {
 		if c.role == cluster.RoleGateway {

@@ -94,6 +94,9 @@ func (l *Load) GetOwnedCount(name string) int { return int(l.owned[name].CameraC
 // whose current epoch includes a record node.
 func (l *Load) GetCameraCount(name string) int { return int(l.cameraCounts[name]) }
 
+// IsOnlySpare reports whether no current epoch prefers a record node for its copies.
+func (l *Load) IsOnlySpare(name string) bool { return l.recordBytes[name] == 0 }
+
 // GetEpochCount returns the number of epochs whose nodeset includes a record node.
 func (l *Load) GetEpochCount(name string) int { return int(l.epochCounts[name]) }
 
