@@ -33,3 +33,20 @@ func TestReconnectLeavesAGapOnlyForMissingFrames(t *testing.T) {
 		}
 	}
 }
+
+func TestSessionBehindTheLogStallsIt(t *testing.T) {
+	p := &pipeline{backlog: newBacklog("camera", nil)}
+	logEnd := testOrigin.Add(time.Minute)
+	now := logEnd.Add(stallThreshold)
+	p.acknowledgedUntil.store(logEnd)
+	p.streamingSince.store(testOrigin)
+	require.True(t, p.isLogStalled(now))
+	require.False(t, p.isLogStalled(now-1))
+
+	p.streamingSince.store(logEnd.Add(time.Second))
+	require.False(t, p.isLogStalled(now), "the first segment after a gap is in flight")
+
+	p.streamingSince.store(testOrigin)
+	p.lastAcknowledgement.store(now.Add(-time.Second))
+	require.False(t, p.isLogStalled(now), "late video is being recorded")
+}

@@ -131,7 +131,8 @@ func (p *pipeline) getStorageWait(now clock.Time) (wait time.Duration) {
 func (p *pipeline) describeOpenGap(now clock.Time) gapState {
 	gap, videoEnd := p.gaps.getState(), p.segmenter.getReceivedUntil()
 	silence := now.Sub(max(p.lastArrival.load(), p.lastBackpressure.load()))
-	isStalled := silence >= stallThreshold || p.isLogStalled(now)
+	writer := p.writer.Load()
+	isStalled := silence >= stallThreshold || writer != nil && p.isLogStalled(now) && writer.GetStatus().UnacknowledgedCount == 0
 	if gap.Cause != "" || videoEnd == 0 || !isStalled || !p.backlog.hasCredit() || p.pauses.hasPausedSince(now.Add(-stallThreshold), now) {
 		return gap
 	}
@@ -141,10 +142,9 @@ func (p *pipeline) describeOpenGap(now clock.Time) gapState {
 // isLogStalled reports whether the session had nothing to append to the log for stallThreshold. Its
 // frames are older than a predecessor's, or a stall has only just ended.
 func (p *pipeline) isLogStalled(now clock.Time) bool {
-	writer, logEnd := p.writer.Load(), p.acknowledgedUntil.load()
-	return writer != nil && p.streamingSince.load() < logEnd.Add(maxUnmatchedOverlap) &&
-		now.Sub(max(logEnd, p.lastAcknowledgement.load())) >= stallThreshold &&
-		p.backlog.isEmpty() && writer.GetStatus().UnacknowledgedCount == 0
+	logEnd := p.acknowledgedUntil.load()
+	return p.streamingSince.load() < logEnd.Add(maxUnmatchedOverlap) &&
+		now.Sub(max(logEnd, p.lastAcknowledgement.load())) >= stallThreshold && p.backlog.isEmpty()
 }
 
 func (p *pipeline) getStatus(now clock.Time, includeStages bool) cluster.CameraStatus {

@@ -39,7 +39,7 @@ func findTailHoles(facts Facts) []hole {
 func findOpenStart(facts Facts, logEnd clock.Time) clock.Time {
 	status := facts.Status
 	switch {
-	case status != nil && isReceiving(status, logEnd):
+	case status != nil && isReceiving(status, logEnd) && !isAwaitingTakeover(facts, logEnd):
 		return clock.MaxTime
 	case status != nil && status.Cause != "" && status.ReceivedUntil >= logEnd:
 		return status.ReceivedUntil
@@ -54,6 +54,13 @@ func findOpenStart(facts Facts, logEnd clock.Time) clock.Time {
 
 func isReceiving(status *cluster.CameraStatus, logEnd clock.Time) bool {
 	return status.Cause == "" && (status.State != cluster.CameraConnecting || status.ReceivedUntil > logEnd)
+}
+
+// isAwaitingTakeover reports whether facts.Status is from a successor that does not write yet. Its
+// video need not continue the log.
+func isAwaitingTakeover(facts Facts, logEnd clock.Time) bool {
+	epoch, found := facts.Camera.GetLatestEpoch()
+	return found && facts.Camera.Owner != "" && epoch.Owner != facts.Camera.Owner && facts.Status.AcknowledgedUntil < logEnd
 }
 
 func isSealed(camera cluster.Camera, logEnd clock.Time) bool {

@@ -68,6 +68,10 @@ func TestFindGaps(t *testing.T) {
 		"a new owner's first segment in flight": {Facts{Log: untilTen, Status: &cluster.CameraStatus{
 			State: cluster.CameraConnecting, ReceivedUntil: toTime(11),
 		}}, nil},
+		"a stalled writer whose successor has video": {Facts{
+			Camera: cluster.Camera{Owner: "capture-1", Epochs: []cluster.Epoch{{Number: 1, Owner: "capture-0"}}},
+			Log:    untilTen, Status: &cluster.CameraStatus{State: cluster.CameraConnecting, ReceivedUntil: toTime(100)},
+		}, []string{"10-open capture_failover"}},
 		"spooled video with an outage in it": {Facts{
 			Log: untilTen, Status: &cluster.CameraStatus{State: cluster.CameraSpooling, ReceivedUntil: toTime(100)},
 			Events: []cluster.Event{newEvent(20, cluster.CauseCameraStalled, 0), newEvent(20, cluster.CauseCameraStalled, toTime(30))},
