@@ -1,0 +1,210 @@
+//go:build linux
+
+package audit
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	faultyCameraCount = 2
+	readersPerGateway = 4
+)
+
+// audit is one cluster with its cameras, its clients and their history.
+type audit struct {
+	*cluster
+	history
+	simulator       *simulator
+	gateways        []client
+	random          *rand.Rand
+	registers       map[string]*register
+	subscribedCount atomic.Int32
+	// window is the capture time that is checked.
+	window interval
+}
+
+// TestFixedFaults is the short audit. Late answers are logged and do not fail it.
+func TestFixedFaults(t *testing.T) {
+	t.Parallel()
+	a := startAudit(t, layout{3, 2, 3, 2, 2}, 6)
+	names := []string{
+		"terminate/capture", "kill/gateway", "pause/record", "kill/capture", "wipe/record",
+		"disconnect/camera", "outage/control", "kill/cluster",
+	}
+	a.runFaults(func(yield func(string, time.Duration) bool) {
+		for _, name := range names {
+			if !yield(name, 4*time.Second) {
+				return
+			}
+		}
+	})
+	a.reportFindings(t, false)
+}
+
+// TestRandomFaults is the long audit. It repeats all faults in seeded order for -duration.
+func TestRandomFaults(t *testing.T) {
+	if *durationFlag == 0 {
+		t.Skip("needs -duration; see docs/audit.md")
+	}
+	var counts layout
+	_, err := fmt.Sscanf(*layoutFlag, "%d,%d,%d,%d,%d", &counts.control, &counts.capture, &counts.record, &counts.detect, &counts.gateway)
+	require.NoError(t, err, "-layout %q must be five counts, such as 3,3,4,2,2", *layoutFlag)
+	pattern, err := regexp.Compile(*faultsFlag)
+	require.NoError(t, err, "-faults")
+	a := startAudit(t, counts, *cameraCountFlag)
+	names := slices.DeleteFunc(a.listFaultNames(), func(name string) bool { return !pattern.MatchString(name) })
+	require.NotEmpty(t, names, "-faults %q matches none of %v", *faultsFlag, a.listFaultNames())
+	a.runFaults(func(yield func(string, time.Duration) bool) {
+		for deadline := time.Now().Add(*durationFlag); ; {
+			for _, index := range a.random.Perm(len(names)) {
+				if time.Now().After(deadline) || !yield(names[index], time.Duration(1000+a.random.IntN(11000))*time.Millisecond) {
+					return
+				}
+			}
+		}
+	})
+	a.reportFindings(t, true)
+}
+
+func startAudit(t *testing.T, counts layout, cameraCount int) *audit {
+	require.Greater(t, cameraCount, faultyCameraCount, "-cameras")
+	a := &audit{
+		cluster: startCluster(t, counts), simulator: startSimulator(t, cameraCount, 0.25),
+		random: rand.New(rand.NewPCG(*seedFlag, 0)), registers: map[string]*register{},
+	}
+	a.gateways = a.getClients()
+	a.counts, a.cameraFrames = map[string]int{}, map[string]map[uint64]uint32{}
+	a.alertEvents = make([][]observation[alert], len(a.gateways)+1)
+	if *namespaceFlag {
+		// Each node needs its own group ID before it can be partitioned.
+		a.blockLinks()
+		a.stopNodesFor(0, syscall.SIGKILL, a.Nodes...)
+		require.NoError(t, waitUntil(processTimeout, a.checkReadiness))
+	}
+	for _, id := range a.simulator.cameraIDs[faultyCameraCount:] {
+		checksums := map[uint64]uint32{}
+		a.cameraFrames[id] = checksums
+		a.simulator.pullCamera(t, id, func(received frame) {
+			a.mutex.Lock()
+			defer a.mutex.Unlock()
+			checksums[received.sequence] = received.checksum
+		})
+	}
+	a.simulator.admitCameras(t, a.gateways[0])
+	admittedAt := time.Now()
+	require.NoError(t, waitUntil(processTimeout, func() error { return a.checkRecovery(admittedAt) }))
+	return a
+}
+
+// runFaults runs the clients during faults, and then checks their history.
+func (a *audit) runFaults(faults func(yield func(name string, duration time.Duration) bool)) {
+	var clients, consumers sync.WaitGroup
+	consumersCtx, stopConsumers := context.WithCancel(a.t.Context())
+	defer stopConsumers()
+	faultsCtx, stopClients := context.WithCancel(consumersCtx)
+	defer stopClients()
+	for index := range a.gateways {
+		consumers.Go(func() { a.consumeEvents(consumersCtx, index) })
+	}
+	consumers.Go(func() { a.consumeEventsIntermittently(consumersCtx, faultsCtx, len(a.gateways)) })
+	require.Eventually(a.t, func() bool { return int(a.subscribedCount.Load()) == len(a.alertEvents) }, processTimeout, 50*time.Millisecond)
+	a.window.Start = time.Now()
+	for index := range readersPerGateway * len(a.gateways) {
+		clients.Go(func() {
+			a.readRandomly(faultsCtx, a.gateways[index%len(a.gateways)], rand.New(rand.NewPCG(*seedFlag, uint64(2+index))))
+		})
+	}
+	clients.Go(func() { a.writeRandomly(faultsCtx, rand.New(rand.NewPCG(*seedFlag, 1))) })
+	clients.Go(func() { a.measureStalls(faultsCtx) })
+
+	for name, duration := range faults {
+		if err := a.runFault(name, duration); err != nil {
+			a.addFinding("no-recovery", time.Now(), "after %s: %v", processTimeout, err)
+			break
+		}
+	}
+	a.window.End = time.Now()
+	stopClients()
+	clients.Wait()
+	time.Sleep(6 * time.Second) // The lag limit, so that all events of the window arrive.
+	stopConsumers()
+	consumers.Wait()
+	a.checkHistory()
+}
+
+// checkRecovery returns nil once all nodes are ready, and every camera has recorded 2 s past since
+// and has two copies of every segment. The next fault is then a single failure again.
+func (a *audit) checkRecovery(since time.Time) error {
+	if err := a.checkReadiness(); err != nil {
+		return err
+	}
+	for _, gateway := range a.gateways {
+		if err := gateway.getJSON("alerts?limit=1", &object{}); err != nil {
+			return err
+		}
+	}
+	for _, id := range a.simulator.cameraIDs {
+		segments, err := listItems[segment](a.gateways[0], "cameras/"+id+"/segments?")
+		if err != nil {
+			return err
+		}
+		if len(segments) == 0 || segments[len(segments)-1].End.Before(since.Add(2*time.Second)) {
+			return fmt.Errorf("%s has no recent segment", id)
+		}
+		for _, listed := range segments {
+			if !listed.hasTwoMachines() {
+				return fmt.Errorf("%s segment %s %s is on machines %v", id, listed.ID, listed.interval, listed.Machines)
+			}
+		}
+	}
+	return nil
+}
+
+func (s segment) hasTwoMachines() bool {
+	return len(slices.Compact(slices.Sorted(slices.Values(s.Machines)))) >= 2
+}
+
+func (a *audit) checkHistory() {
+	intrusions := a.simulator.listIntrusions(a.t)
+	for index, id := range a.simulator.cameraIDs {
+		gateway := a.gateways[index%len(a.gateways)]
+		if err := a.checkRecording(gateway, id); err != nil {
+			a.addFinding("recording-unreadable", time.Now(), "%s: %v", id, err)
+		}
+		if err := a.checkAlerts(gateway, id, intrusions[id]); err != nil {
+			a.addFinding("alerts-unreadable", time.Now(), "%s: %v", id, err)
+		}
+	}
+	a.checkWrites()
+	a.checkAvailability()
+	a.checkSecrets()
+	for _, name := range []string{"compared_frames", "segment_events", "segment_lists", "gap_lists", "videos", "intrusions", "writes"} {
+		if a.counts[name] == 0 {
+			a.addFinding("nothing-checked", time.Now(), "the count of %s is 0", name)
+		}
+	}
+}
+
+// checkAvailability requires reads to succeed while control, record or detect nodes fail.
+func (a *audit) checkAvailability() {
+	for _, read := range a.failedReads {
+		if !a.hasFault(read.call, func(fault faultRecord) bool {
+			return fault.stopsService || strings.Contains(fault.target, read.gateway) || strings.HasSuffix(fault.name, "/capture")
+		}) {
+			a.addFinding("late/read-failed", read.call.End, "%s, called %s: %v", read.gateway, read.call, read.value)
+		}
+	}
+}

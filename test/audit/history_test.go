@@ -1,0 +1,124 @@
+//go:build linux
+
+package audit
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+// observation is a successful reply or an event.
+type observation[Value any] struct {
+	gateway, cameraID string
+	// query is the requested interval, and call runs from the request to the reply.
+	query, call interval
+	value       Value
+}
+
+// faultRecord is an injected fault, from its start until the cluster has recovered, and what it may cost.
+type faultRecord struct {
+	interval
+	name, target string
+	// lossyCameras may have gaps with one of causes, and may miss intrusions.
+	lossyCameras, causes []string
+	// stopsAnalysis permits missed intrusions, and stopsService permits failed and late replies.
+	stopsAnalysis, stopsService bool
+}
+
+// finding is a broken promise. A kind that starts with "late/" is about time alone, and one that
+// starts with "note/" is behavior that the documents permit.
+type finding struct {
+	kind, detail string
+	time         time.Time
+}
+
+// history is everything that the clients sent and received.
+type history struct {
+	mutex         sync.Mutex
+	cameraFrames  map[string]map[uint64]uint32 // checksums by camera and sequence, from the audit's RTSP sessions
+	segmentEvents []observation[segment]
+	gapEvents     []observation[gap]
+	alertEvents   [][]observation[alert] // by consumer
+	segmentLists  []observation[[]segment]
+	gapLists      []observation[[]gap]
+	alertLists    []observation[[]alert]
+	cameraReads   []observation[camera]
+	videos        []observation[[]frame]
+	failedReads   []observation[error]
+	faults        []faultRecord
+	findings      []finding
+	counts        map[string]int
+}
+
+func appendLocked[Item any](h *history, items *[]Item, item Item) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	*items = append(*items, item)
+}
+
+func (h *history) addFinding(kind string, at time.Time, format string, arguments ...any) {
+	appendLocked(h, &h.findings, finding{kind, fmt.Sprintf(format, arguments...), at})
+}
+
+func (h *history) addCount(name string, count int) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.counts[name] += count
+}
+
+// hasFault extends during by the time for which video can be unacknowledged when a fault starts.
+func (h *history) hasFault(during interval, matches func(faultRecord) bool) bool {
+	if !during.End.IsZero() {
+		during.End = during.End.Add(1500 * time.Millisecond)
+	}
+	return slices.ContainsFunc(h.faults, func(fault faultRecord) bool { return fault.overlaps(during) && matches(fault) })
+}
+
+// getLatestFault returns the last fault that started before the given time.
+func (h *history) getLatestFault(at time.Time) faultRecord {
+	for _, fault := range slices.Backward(h.faults) {
+		if fault.Start.Before(at) {
+			return fault
+		}
+	}
+	return faultRecord{name: "start"}
+}
+
+// reportFindings prints the first findings of each kind after each fault.
+func (h *history) reportFindings(t *testing.T, requireTiming bool) {
+	const examplesPerGroup = 2
+	groups := map[string][]finding{}
+	for _, found := range h.findings {
+		fault := h.getLatestFault(found.time)
+		if strings.HasPrefix(found.kind, "late/") && fault.stopsService {
+			continue
+		}
+		key := fmt.Sprintf("%s after %s %s %s", found.kind, formatTime(fault.Start), fault.name, fault.target)
+		groups[key] = append(groups[key], found)
+	}
+	for _, key := range slices.Sorted(maps.Keys(groups)) {
+		text := fmt.Sprintf("FINDING %s (%d times)", key, len(groups[key]))
+		for _, found := range groups[key][:min(examplesPerGroup, len(groups[key]))] {
+			text += "\n" + formatTime(found.time) + " " + strings.TrimSpace(found.detail)
+		}
+		t.Log(text)
+		if !strings.HasPrefix(key, "note/") && (requireTiming || !strings.HasPrefix(key, "late/")) {
+			t.Fail()
+		}
+	}
+	t.Logf("CHECKED %d faults, %v", len(h.faults), h.counts)
+}
+
+func filterByCamera[Value any](observations []observation[Value], cameraID string) (matching []observation[Value]) {
+	for _, observed := range observations {
+		if observed.cameraID == cameraID {
+			matching = append(matching, observed)
+		}
+	}
+	return matching
+}

@@ -1,0 +1,189 @@
+//go:build linux
+
+package audit
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"time"
+)
+
+// eventSilenceTimeout is when docs/api.md tells a consumer to change gateway.
+const eventSilenceTimeout = 2 * time.Second
+
+// consumeEvents follows the feed and resumes on the next gateway after each failure.
+func (a *audit) consumeEvents(ctx context.Context, consumerIndex int) {
+	lastEventID := ""
+	for attempt := consumerIndex; sleepContext(ctx, 50*time.Millisecond); attempt++ {
+		lastEventID = a.readEventStream(ctx, a.gateways[attempt%len(a.gateways)], consumerIndex, lastEventID)
+	}
+}
+
+// consumeEventsIntermittently stays disconnected for long enough that replayed alerts are stale.
+func (a *audit) consumeEventsIntermittently(ctx, faultsCtx context.Context, consumerIndex int) {
+	lastEventID := ""
+	for attempt := 0; sleepContext(ctx, 50*time.Millisecond); attempt++ {
+		streamCtx, cancel := context.WithTimeout(ctx, 4*time.Second)
+		lastEventID = a.readEventStream(streamCtx, a.gateways[attempt%len(a.gateways)], consumerIndex, lastEventID)
+		cancel()
+		if lastEventID != "" {
+			sleepContext(faultsCtx, 14*time.Second)
+		}
+	}
+}
+
+func (a *audit) readEventStream(ctx context.Context, gateway client, consumerIndex int, lastEventID string) string {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(eventSilenceTimeout, cancel)
+	defer watchdog.Stop()
+	request, _ := http.NewRequestWithContext(ctx, "GET", gateway.url+"/api/v1/events?type=alert,segment,gap", nil)
+	request.Header.Set("Authorization", "Bearer "+gateway.token)
+	if lastEventID != "" {
+		request.Header.Set("Last-Event-ID", lastEventID)
+	}
+	connectedAt := time.Now()
+	response, err := httpClient.Transport.RoundTrip(request)
+	if err != nil {
+		return lastEventID
+	}
+	defer response.Body.Close()
+	fields := map[string]string{}
+	for lines := bufio.NewScanner(response.Body); lines.Scan(); watchdog.Reset(eventSilenceTimeout) {
+		if name, value, _ := strings.Cut(lines.Text(), ": "); lines.Text() != "" {
+			fields[name] = value
+			continue
+		}
+		if id, ok := fields["id"]; ok {
+			if lastEventID == "" {
+				a.subscribedCount.Add(1)
+			}
+			lastEventID = id
+		}
+		call := interval{connectedAt, time.Now()}
+		switch fields["event"] {
+		case "alert":
+			recordEvent(a, &a.alertEvents[consumerIndex], gateway, call, fields["data"])
+		case "segment":
+			recordEvent(a, &a.segmentEvents, gateway, call, fields["data"])
+		case "gap":
+			recordEvent(a, &a.gapEvents, gateway, call, fields["data"])
+		}
+		clear(fields)
+	}
+	return lastEventID
+}
+
+func recordEvent[Value any](a *audit, events *[]observation[Value], gateway client, call interval, data string) {
+	var value Value
+	var common struct{ Camera string }
+	if json.Unmarshal([]byte(data), &value) != nil || json.Unmarshal([]byte(data), &common) != nil {
+		a.addFinding("event-malformed", call.End, "%s: %s", gateway.name, data)
+	} else if a.simulator.specs[common.Camera] != nil {
+		appendLocked(&a.history, events, observation[Value]{gateway: gateway.name, cameraID: common.Camera, call: call, value: value})
+	}
+}
+
+// readRandomly sends random reads to one gateway.
+func (a *audit) readRandomly(ctx context.Context, gateway client, random *rand.Rand) {
+	for sleepContext(ctx, 60*time.Millisecond) {
+		cameraID := pickRandom(random, a.simulator.cameraIDs)
+		query := interval{Start: time.Now().Add(-time.Duration(random.Int64N(int64(40 * time.Second))))}
+		if random.IntN(3) == 0 {
+			query.Start = a.window.Start.Add(time.Duration(random.Int64N(int64(time.Since(a.window.Start)))))
+			query.End = query.Start.Add(30 * time.Second)
+		}
+		parameters := fmt.Sprintf("?%s&limit=%d", query.getQuery(), pickRandom(random, []int{2, 7, 1000, 1000}))
+		switch random.IntN(8) {
+		case 0, 1:
+			recordList(a, &a.segmentLists, gateway, cameraID, query, "cameras/"+cameraID+"/segments"+parameters)
+		case 2, 3:
+			recordList(a, &a.gapLists, gateway, cameraID, query, "cameras/"+cameraID+"/gaps"+parameters)
+		case 4:
+			recordList(a, &a.alertLists, gateway, cameraID, query, "alerts"+parameters+"&camera="+cameraID)
+		case 5:
+			recordRead(a, &a.cameraReads, gateway, cameraID, query, func() (read camera, err error) {
+				err = gateway.getJSON("cameras/"+cameraID, &read)
+				return read, err
+			})
+		default:
+			a.readAcknowledgedVideo(gateway, random)
+		}
+	}
+}
+
+func recordList[Item any](a *audit, lists *[]observation[[]Item], gateway client, cameraID string, query interval, path string) {
+	recordRead(a, lists, gateway, cameraID, query, func() ([]Item, error) { return listItems[Item](gateway, path) })
+}
+
+func recordRead[Value any](a *audit, reads *[]observation[Value], gateway client, cameraID string, query interval, read func() (Value, error)) {
+	sentAt := time.Now()
+	value, err := read()
+	if err != nil {
+		a.addCount("failed_reads", 1)
+		if text := err.Error(); !strings.Contains(text, "status 0:") && !strings.Contains(text, "status 503:") {
+			a.addFinding("read-wrong-reply", time.Now(), "%s %s %s sent at %s: %v", gateway.name, cameraID, query, formatTime(sentAt), err)
+		} else {
+			appendLocked(&a.history, &a.failedReads, observation[error]{gateway.name, cameraID, query, interval{sentAt, time.Now()}, err})
+		}
+		return
+	}
+	if reads != nil {
+		appendLocked(&a.history, reads, observation[Value]{gateway.name, cameraID, query, interval{sentAt, time.Now()}, value})
+	}
+}
+
+// readAcknowledgedVideo reads an acknowledged segment, or an MP4 file that ends with it.
+func (a *audit) readAcknowledgedVideo(gateway client, random *rand.Rand) {
+	a.mutex.Lock()
+	events := a.segmentEvents
+	a.mutex.Unlock()
+	if len(events) == 0 {
+		return
+	}
+	if random.IntN(2) == 0 {
+		events = events[max(0, len(events)-4*len(a.simulator.cameraIDs)):]
+	}
+	acknowledged := pickRandom(random, events).value
+	path := "cameras/" + acknowledged.Camera
+	if random.IntN(2) == 0 {
+		recordRead(a, nil, gateway, acknowledged.Camera, acknowledged.interval, func() ([]frame, error) {
+			return readSegment(gateway, acknowledged)
+		})
+		return
+	}
+	query := interval{acknowledged.Start.Add(-time.Duration(random.Int64N(int64(6 * time.Second)))), acknowledged.End}
+	recordRead(a, &a.videos, gateway, acknowledged.Camera, query, func() ([]frame, error) {
+		response := gateway.sendRequest("GET", path+"/video.mp4?"+query.getQuery(), nil)
+		if !response.isSuccess() {
+			return nil, fmt.Errorf("video.mp4: %s", response)
+		}
+		return parseMP4(response.body)
+	})
+}
+
+func readSegment(gateway client, listed segment) ([]frame, error) {
+	response := gateway.sendRequest("GET", "cameras/"+listed.Camera+"/segments/"+listed.ID, nil)
+	if !response.isSuccess() {
+		return nil, fmt.Errorf("segment %s: %s", listed.ID, response)
+	}
+	return parseSegment(listed, response.body)
+}
+
+// measureStalls notes when this machine was too loaded for times to be meaningful.
+func (a *audit) measureStalls(ctx context.Context) {
+	for previous := time.Now(); sleepContext(ctx, 20*time.Millisecond); previous = time.Now() {
+		if elapsed := time.Since(previous); elapsed > 400*time.Millisecond {
+			a.addFinding("note/machine-stalled", time.Now(), "a 20 ms sleep took %s", elapsed)
+		}
+	}
+}
+
+func pickRandom[Item any](random *rand.Rand, items []Item) Item {
+	return items[random.IntN(len(items))]
+}

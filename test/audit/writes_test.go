@@ -1,0 +1,137 @@
+//go:build linux
+
+package audit
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+)
+
+const absent = "absent"
+
+// register is one value that the API changes. A failed write may take effect at any later time.
+type register struct {
+	name         string
+	acknowledged string
+	uncertain    []string
+	writtenAt    time.Time
+	readValue    func(client) (string, error)
+}
+
+// writeRandomly changes cameras, holds and alert states, one request at a time.
+func (a *audit) writeRandomly(ctx context.Context, random *rand.Rand) {
+	for revision := 0; sleepContext(ctx, 300*time.Millisecond); revision++ {
+		gateway, name := pickRandom(random, a.gateways), fmt.Sprint("revision ", revision)
+		cameraID := pickRandom(random, a.simulator.cameraIDs)
+		extraPath := fmt.Sprint("cameras/extra-", random.IntN(6))
+		switch random.IntN(5) {
+		case 0:
+			spec := maps.Clone(a.simulator.specs[cameraID])
+			spec["name"] = name
+			a.recordWrite(gateway, a.getFieldRegister("cameras/"+cameraID, "name", ""), name, gateway.sendRequest("PUT", "cameras/"+cameraID, spec))
+		case 1:
+			spec := object{"name": name, "main_url": "rtsp://" + a.simulator.RTSPAddress + "/missing/main", "bitrate_mbps": 0.1}
+			a.recordWrite(gateway, a.getFieldRegister(extraPath, "name", absent), name, gateway.sendRequest("PUT", extraPath, spec))
+		case 2:
+			if response := gateway.sendRequest("DELETE", extraPath, nil); response.status != http.StatusNotFound {
+				a.recordWrite(gateway, a.getFieldRegister(extraPath, "name", absent), absent, response)
+			}
+		case 3:
+			a.writeHold(gateway, cameraID, random.IntN(2) == 0)
+		case 4:
+			a.acknowledgeNewestAlert(gateway)
+		}
+	}
+}
+
+// getFieldRegister returns the register for a field of the resource at path.
+func (a *audit) getFieldRegister(path, field, initialValue string) *register {
+	if a.registers[path] == nil {
+		a.registers[path] = &register{name: path, acknowledged: initialValue, readValue: func(gateway client) (string, error) {
+			var resource object
+			response := gateway.sendRequest("GET", path, nil)
+			err := response.decodeJSON(&resource)
+			if response.status == http.StatusNotFound || resource["state"] == "removed" {
+				return absent, nil
+			}
+			value, _ := resource[field].(string)
+			return value, err
+		}}
+	}
+	return a.registers[path]
+}
+
+func (a *audit) writeHold(gateway client, cameraID string, release bool) {
+	type hold struct{ ID string }
+	var created hold
+	response := gateway.sendRequest("POST", "cameras/"+cameraID+"/holds", object{"start": time.Now().Add(-5 * time.Second), "end": time.Now()})
+	if response.decodeJSON(&created) != nil {
+		return
+	}
+	path := "cameras/" + cameraID + "/holds/" + created.ID
+	a.registers[path] = &register{name: path, readValue: func(gateway client) (string, error) {
+		holds, err := listItems[hold](gateway, "holds?limit=5&camera="+cameraID)
+		if slices.Contains(holds, created) {
+			return "held", nil
+		}
+		return absent, err
+	}}
+	a.recordWrite(gateway, a.registers[path], "held", response)
+	if release {
+		a.recordWrite(gateway, a.registers[path], absent, gateway.sendRequest("DELETE", path, nil))
+	}
+}
+
+func (a *audit) acknowledgeNewestAlert(gateway client) {
+	a.mutex.Lock()
+	events := a.alertEvents[0]
+	a.mutex.Unlock()
+	if len(events) == 0 {
+		return
+	}
+	newest := events[len(events)-1]
+	path := "alerts/" + newest.value.ID
+	response := gateway.sendRequest("POST", path+"/acknowledge", object{})
+	if response.status == http.StatusNotFound {
+		a.addFinding("late/alert-not-found", time.Now(), "%s: acknowledge %s, delivered at %s: %s", gateway.name, path, formatTime(newest.call.End), response)
+		return
+	}
+	a.recordWrite(gateway, a.getFieldRegister(path, "state", "open"), "acknowledged", response)
+}
+
+// recordWrite also checks that the gateway that acknowledged a write shows it at once.
+func (a *audit) recordWrite(gateway client, target *register, value string, response reply) {
+	if !response.isSuccess() {
+		target.uncertain = append(target.uncertain, value)
+		if response.status != 0 && response.status != http.StatusServiceUnavailable && response.status != http.StatusConflict {
+			a.addFinding("write-wrong-reply", time.Now(), "%s %s = %q: %s", gateway.name, target.name, value, response)
+		}
+		return
+	}
+	a.addCount("writes", 1)
+	target.acknowledged, target.writtenAt = value, time.Now()
+	if read, err := target.readValue(gateway); err == nil && !target.permitsValue(read) {
+		a.addFinding("write-not-visible", time.Now(), "%s %s is %q after it acknowledged %q", gateway.name, target.name, read, value)
+	}
+}
+
+func (r *register) permitsValue(value string) bool {
+	return value == r.acknowledged || slices.Contains(r.uncertain, value)
+}
+
+func (a *audit) checkWrites() {
+	for _, target := range a.registers {
+		for _, gateway := range a.gateways {
+			if read, err := target.readValue(gateway); err != nil {
+				a.addFinding("write-unreadable", time.Now(), "%s %s: %v", gateway.name, target.name, err)
+			} else if !target.permitsValue(read) {
+				a.addFinding("write-lost", target.writtenAt, "%s %s is %q, expected %q", gateway.name, target.name, read, target.acknowledged)
+			}
+		}
+	}
+}
