@@ -1,7 +1,9 @@
 package checker
 
 import (
+	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -14,7 +16,7 @@ type hole struct {
 	firstSequence, endSequence uint64
 	// recorded is the time between the neighboring segments, which the gap index must cover.
 	recorded Interval
-	// isBetweenEpochs is true when no epoch has segments on both sides of the hole.
+	// isBetweenEpochs is true when the hole lies between two writers' epochs.
 	isBetweenEpochs bool
 }
 
@@ -31,11 +33,7 @@ func (e *evaluation) evaluateRecording(camera *cameraEvaluation) {
 		}
 		return previous.End
 	}
-	lastIndexByEpoch := map[string]int{}
-	for index := range camera.observed.Segments {
-		lastIndexByEpoch[camera.observed.Segments[index].getEpoch()] = index
-	}
-	epochsEndIndex := 0 // the last segment of any epoch that has begun
+	isBetweenEpochs := findEpochBoundaries(camera.observed.Segments)
 	for index := range camera.observed.Segments {
 		current := &camera.observed.Segments[index]
 		if previous != nil && current.Start < previous.End {
@@ -45,7 +43,7 @@ func (e *evaluation) evaluateRecording(camera *cameraEvaluation) {
 		switch {
 		case current.FrameCount == 0 || !isSequenceKnown:
 		case current.FirstSequence > nextSequence:
-			e.evaluateHole(camera, hole{nextSequence, current.FirstSequence, Interval{getRecordedUntil(), current.Start}, index > epochsEndIndex})
+			e.evaluateHole(camera, hole{nextSequence, current.FirstSequence, Interval{getRecordedUntil(), current.Start}, isBetweenEpochs[index]})
 		case previous == nil:
 		case current.FirstSequence < nextSequence:
 			e.addViolation(NewViolation(DuplicateFrame, camera.ID, current.Start, "segment %s starts at frame %d, but frame %d was already recorded",
@@ -61,7 +59,6 @@ func (e *evaluation) evaluateRecording(camera *cameraEvaluation) {
 			}
 		}
 		previous, isSequenceKnown = current, current.FrameCount > 0
-		epochsEndIndex = max(epochsEndIndex, lastIndexByEpoch[current.getEpoch()])
 	}
 	excess.flushViolation()
 	if endSequence := camera.findSequence(e.run.End); isSequenceKnown && nextSequence < endSequence {
@@ -69,9 +66,23 @@ func (e *evaluation) evaluateRecording(camera *cameraEvaluation) {
 	}
 }
 
-func (s *Segment) getEpoch() string {
-	epoch, _, _ := strings.Cut(s.ID, "-")
-	return epoch
+// findEpochBoundaries reports for each segment whether its start lies between two epochs that are not
+// imports. An import is an epoch that a lower-numbered one follows.
+func findEpochBoundaries(segments []Segment) []bool {
+	isBetweenEpochs := make([]bool, len(segments))
+	nextEpoch, nextIndex := math.MaxInt, len(segments)-1
+	for index := len(segments) - 1; index >= 0; index-- {
+		prefix, _, _ := strings.Cut(segments[index].ID, "-")
+		epoch, _ := strconv.Atoi(prefix)
+		if epoch > nextEpoch {
+			continue
+		}
+		for ; nextIndex > index; nextIndex-- {
+			isBetweenEpochs[nextIndex] = epoch < nextEpoch
+		}
+		nextEpoch = epoch
+	}
+	return isBetweenEpochs
 }
 
 func (e *evaluation) evaluateSegmentTimes(camera *cameraEvaluation, segment *Segment, excess *excessTracker) {

@@ -56,6 +56,12 @@ func (r *testRun) addGap(startSecond, endSecond int, cause cluster.GapCause) {
 	r.camera.Gaps = append(r.camera.Gaps, Gap{newInterval(float64(startSecond), float64(endSecond)), cause})
 }
 
+func (r *testRun) setEpoch(firstIndex, endIndex, epoch int) {
+	for index := firstIndex; index < endIndex; index++ {
+		r.camera.Segments[index].ID = fmt.Sprint(epoch, "-", index)
+	}
+}
+
 func (r *testRun) addNodeFault(fault scenario.Fault, startSeconds float64, nodes ...Node) {
 	r.Faults = append(r.Faults, Fault{Interval: newInterval(startSeconds, startSeconds+15), Type: fault, Nodes: nodes})
 }
@@ -96,10 +102,13 @@ func TestHealthFollowsFromInjectedFaults(t *testing.T) {
 		{"congestion blamed on a failover", loseFrames(scenario.Congest, 12, cluster.CauseCaptureFailover), []Kind{WrongGapCause}},
 		{"congested camera changes owner", func(r *testRun) {
 			loseFrames(scenario.Congest, 12, cluster.CauseCaptureFailover)(r)
-			for index := range 10 {
-				r.camera.Segments[index].ID = fmt.Sprint("1-", index+1)
-			}
+			r.setEpoch(10, 58, 1)
+			r.setEpoch(9, 11, 2)
 		}, nil},
+		{"import in a congested epoch blamed on a failover", func(r *testRun) {
+			loseFrames(scenario.Congest, 12, cluster.CauseCaptureFailover)(r)
+			r.setEpoch(9, 10, 2)
+		}, []Kind{WrongGapCause}},
 		{"open gap shown late", func(r *testRun) {
 			loseFrames(scenario.Vanish, 22, cluster.CauseCameraUnreachable)(r)
 			r.camera.UnindexedSilences = []Interval{newInterval(10, 15)}
