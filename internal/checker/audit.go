@@ -35,6 +35,9 @@ func (w *cameraWatcher) startAudit() (from time.Duration, due bool) {
 		if tracked.needsList {
 			from = min(from, tracked.Start-1)
 		}
+		if tracked.needsList && now < tracked.Start+w.observer.config.Retention-expiryTolerance {
+			tracked.listAttemptCount++
+		}
 	}
 	for _, tracked := range slices.Backward(w.segments) {
 		if tracked.Start <= from {
@@ -121,7 +124,7 @@ func (w *cameraWatcher) mergeListing(items []api.Segment, listedAt time.Duration
 	listed := make([]*trackedSegment, len(items))
 	for index, item := range items {
 		tracked := w.trackSegment(item, listedAt)
-		tracked.needsList, listed[index] = false, tracked
+		tracked.needsList, tracked.listAttemptCount, listed[index] = false, 0, tracked
 		if index > 0 && tracked.Start < listed[index-1].End {
 			previous := listed[index-1]
 			w.addViolation(OutOfOrder, tracked.Start, "the list has segment %s %s after segment %s %s",

@@ -57,6 +57,8 @@ func (e *evaluation) evaluateRecording(camera *cameraEvaluation) {
 			if previous == nil || !isSequenceKnown || current.LastSequence >= nextSequence {
 				nextSequence = current.LastSequence + 1
 			}
+		} else {
+			e.addLagSample(camera, current.Start, current, &excess)
 		}
 		previous, isSequenceKnown = current, current.FrameCount > 0
 	}
@@ -98,10 +100,14 @@ func (e *evaluation) evaluateSegmentTimes(camera *cameraEvaluation, segment *Seg
 		return // the camera sent these frames a second time
 	}
 	for sequence := segment.FirstSequence; sequence <= segment.LastSequence; sequence++ {
-		if at := camera.getCaptureTime(sequence); e.run.Contains(at) && !camera.exemptions.covers(scopeLag, at) {
-			e.recordingLag.addSample(camera.ID, at, segment.AcknowledgedAt-at)
-			excess.addSample(at, segment.AcknowledgedAt-at)
-		}
+		e.addLagSample(camera, camera.getCaptureTime(sequence), segment, excess)
+	}
+}
+
+func (e *evaluation) addLagSample(camera *cameraEvaluation, captureTime time.Duration, segment *Segment, excess *excessTracker) {
+	if e.run.Contains(captureTime) && !camera.exemptions.covers(scopeLag, captureTime) {
+		e.recordingLag.addSample(camera.ID, captureTime, segment.AcknowledgedAt-captureTime)
+		excess.addSample(captureTime, segment.AcknowledgedAt-captureTime)
 	}
 }
 

@@ -55,7 +55,9 @@ type Config struct {
 	ListsAlerts bool
 	// RecheckTimes are the times, in ascending order, at which stored segments are verified again.
 	RecheckTimes []time.Duration
-	Logger       *slog.Logger
+	// In QuietIntervals, reads and listings are postponed, because the disks could not serve them.
+	QuietIntervals []Interval
+	Logger         *slog.Logger
 }
 
 // Observer collects the observations of one share of the cameras.

@@ -16,6 +16,8 @@ const (
 	// most likely to lose, and one older segment. Cameras start theirs within recheckSpread.
 	recheckSpan   = 2 * time.Second
 	recheckSpread = 3 * time.Second
+	// One listing may end at an outdated watermark, so a segment is lost only after it has missed two.
+	minListAttemptCount = 2
 )
 
 // trackedSegment is a segment with the checks that it still needs.
@@ -26,7 +28,9 @@ type trackedSegment struct {
 	announced bool // a segment event named it
 	needsRead bool
 	needsList bool
-	readError error // of the last attempt before expiry
+	// listAttemptCount counts the audits before expiry that should have listed the segment.
+	listAttemptCount int
+	readError        error // of the last attempt before expiry
 }
 
 // cameraWatcher verifies the recording of one camera.
@@ -78,12 +82,20 @@ func (w *cameraWatcher) verifyRecording(ctx context.Context) {
 			w.scheduleRecheck(recheckTimes[0])
 			recheckTimes = recheckTimes[1:]
 		}
-		if from, due := w.startAudit(); due {
-			w.auditIndex(ctx, from)
+		if slices.ContainsFunc(config.QuietIntervals, func(quiet Interval) bool { return quiet.Contains(w.observer.getElapsed()) }) {
+			continue
 		}
+		w.auditIndexIfDue(ctx)
 		for _, tracked := range w.listUnreadSegments() {
 			w.readSegment(ctx, tracked)
+			w.auditIndexIfDue(ctx)
 		}
+	}
+}
+
+func (w *cameraWatcher) auditIndexIfDue(ctx context.Context) {
+	if from, due := w.startAudit(); due {
+		w.auditIndex(ctx, from)
 	}
 }
 
@@ -98,7 +110,9 @@ func (w *cameraWatcher) finishIteration() bool {
 		case !tracked.needsRead && !tracked.needsList:
 		case !timedOut && now < tracked.End+config.Retention:
 			continue
-		case tracked.needsRead && tracked.readError == nil:
+		case tracked.AcknowledgedAt > tracked.Start+config.Retention-expiryTolerance-auditPeriod:
+			// It arrived too late to be verified. For a healthy camera, that is a violation of its own.
+		case tracked.needsRead && tracked.readError == nil, !tracked.needsRead && tracked.listAttemptCount < minListAttemptCount:
 			w.observer.updateCounters(func(c *Counters) { c.UnreadSegmentCount++ })
 		case tracked.needsRead:
 			w.addViolation(SegmentLost, tracked.Start, "acknowledged segment %s could not be read: %v", tracked.ID, tracked.readError)
