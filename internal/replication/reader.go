@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -40,6 +41,8 @@ type Reader struct {
 	cipher      *segment.Cipher
 	client      *transport.Client
 	hedgeBudget *rate.Limiter
+
+	refreshFailedAt atomic.Pointer[time.Time]
 
 	mutex  sync.Mutex
 	epochs *simplelru.LRU[epochKey, epochState]
@@ -85,17 +88,18 @@ func (r *Reader) getEpochState(key epochKey) epochState { return r.mergeEpochSta
 
 // getCamera reads a camera from the view, or from control when the view lacks it or the given epoch.
 func (r *Reader) getCamera(ctx context.Context, id string, epoch uint32) (cluster.Camera, error) {
-	if camera, found := r.control.GetCamera(id); found && camera.LastEpoch >= epoch {
+	camera, isInView := r.control.GetCamera(id)
+	if isInView && camera.LastEpoch >= epoch {
 		return camera, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	camera, err := r.control.FetchCamera(ctx, id)
 	switch {
-	case errors.Is(err, controlplane.ErrNotFound):
+	case errors.Is(err, controlplane.ErrNotFound) && !isInView: // otherwise control may have lost its state
 		return camera, fmt.Errorf("camera %q: %w", id, ErrNotFound)
 	case err != nil:
-		return camera, fmt.Errorf("%w: fetch camera %q: %w", ErrUnavailable, id, err)
+		return camera, fmt.Errorf("%w: fetch camera %q: %s", ErrUnavailable, id, err.Error())
 	}
 	return camera, nil
 }
@@ -131,29 +135,4 @@ func (r *Reader) queryNodes(ctx context.Context, nodes []string, request protoco
 			return
 		}
 	}
-}
-
-// fetchWatermark returns the acknowledged prefix of an open epoch. It is exact when the owner
-// answers, and otherwise the lower bound that the record nodes have stored.
-func (r *Reader) fetchWatermark(ctx context.Context, camera string, epoch cluster.Epoch) (watermark protocol.Watermark, isExact bool) {
-	key := epochKey{camera, epoch.Number}
-	request := protocol.Request{Kind: protocol.KindGetWatermark, Camera: camera, Epoch: epoch.Number}
-	r.queryNodes(ctx, []string{epoch.Owner}, request, usefulAnswerTimeout, func(received answer) time.Duration {
-		watermark, isExact = received.Watermark, received.Status == protocol.StatusOK
-		return 0
-	})
-	watermark = r.mergeEpochState(key, epochState{watermark: watermark}).watermark
-	if isExact {
-		return watermark, true
-	}
-	members := protocol.ListMembers(r.control, epoch)
-	var tails []protocol.Response
-	request.Kind = protocol.KindGetTail
-	r.queryNodes(ctx, members, request, usefulAnswerTimeout, func(received answer) time.Duration {
-		if tails = append(tails, received.Response); len(tails) < len(members)-1 {
-			return usefulAnswerTimeout
-		}
-		return optionalAnswerTimeout
-	})
-	return r.mergeEpochState(key, epochState{watermark: protocol.MergeWatermarks(watermark, tails)}).watermark, false
 }

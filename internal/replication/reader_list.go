@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -35,12 +36,16 @@ type Coverage struct {
 	// Missing is in time order, is clipped to the interval, and overlaps no run.
 	Missing []MissingRange
 	// AcknowledgedUntil is the End of the camera's newest visible segment. It is only a lower bound
-	// unless Exact is set, which means that the owner answered or that every epoch is sealed. The
-	// owner is not asked when the log is already known to extend past the interval.
+	// unless Exact is set, which means that nothing later was acknowledged before the query. No
+	// node is asked when the log is already known to extend past the interval.
 	AcknowledgedUntil clock.Time
 	Exact             bool
 
 	isSealed bool
+	// hasWriter describes the newest epoch, and isFenced any unsealed one.
+	hasWriter, isFenced bool
+	// hasUncertainTail means that Missing includes the unknown end of an unsealed epoch.
+	hasUncertainTail bool
 }
 
 // SegmentList is one page of segments. When Truncated, continue from the last segment's End.
@@ -48,25 +53,33 @@ type SegmentList struct {
 	Segments  []SegmentInfo
 	Missing   []MissingRange
 	Truncated bool
+
+	hasUncertainTail bool
 }
 
-// ListRuns returns the coverage of interval.
+// ListRuns returns the coverage of interval. It reports an uncertain end of the log as unavailable
+// and does not wait for a seal.
 func (r *Reader) ListRuns(ctx context.Context, camera string, interval clock.Interval) (Coverage, error) {
-	state, err := r.getCamera(ctx, camera, 0)
+	extents, coverage, err := r.resolveCurrentExtents(ctx, camera, interval)
 	if err != nil {
 		return Coverage{}, err
 	}
-	return r.listCameraRuns(ctx, state, interval)
+	return r.listExtentRuns(ctx, camera, interval, extents, coverage)
 }
 
+// listCameraRuns returns the coverage of a camera that was read linearizably, up to the known end of its log.
 func (r *Reader) listCameraRuns(ctx context.Context, camera cluster.Camera, interval clock.Interval) (Coverage, error) {
-	extents, coverage := r.resolveExtents(ctx, camera, interval)
+	extents, coverage := r.resolveExtents(ctx, camera, interval, true)
+	return r.listExtentRuns(ctx, camera.ID, interval, extents, coverage)
+}
+
+func (r *Reader) listExtentRuns(ctx context.Context, camera string, interval clock.Interval, extents []extent, coverage Coverage) (Coverage, error) {
 	listings := make([]*protocol.Listing, len(extents))
 	var group errgroup.Group
 	group.SetLimit(concurrentEpochCount)
 	for index, e := range extents {
 		group.Go(func() error {
-			listings[index] = r.listEpoch(ctx, camera.ID, e, interval, 0)
+			listings[index] = r.listEpoch(ctx, camera, e, interval, 0)
 			return nil
 		})
 	}
@@ -76,16 +89,28 @@ func (r *Reader) listCameraRuns(ctx context.Context, camera cluster.Camera, inte
 }
 
 // ListSegments returns the first limit acknowledged segments that overlap interval, in time order.
-// A limit outside 1 to MaxListLimit means MaxListLimit.
+// A limit outside 1 to MaxListLimit means MaxListLimit. A page that reaches an uncertain end of the
+// log waits up to sealTimeout for it to become known, and then reports it as unavailable.
 func (r *Reader) ListSegments(ctx context.Context, camera string, interval clock.Interval, limit int) (SegmentList, error) {
-	state, err := r.getCamera(ctx, camera, 0)
-	if err != nil {
-		return SegmentList{}, err
-	}
 	if limit < 1 || limit > MaxListLimit {
 		limit = MaxListLimit
 	}
-	extents, coverage := r.resolveExtents(ctx, state, interval)
+	for deadline := time.Now().Add(sealTimeout); ; {
+		list, err := r.listPage(ctx, camera, interval, limit)
+		if err != nil || !list.hasUncertainTail || time.Now().After(deadline) {
+			return list, err
+		}
+		if err := waitForRetry(ctx); err != nil {
+			return SegmentList{}, err
+		}
+	}
+}
+
+func (r *Reader) listPage(ctx context.Context, camera string, interval clock.Interval, limit int) (SegmentList, error) {
+	extents, coverage, err := r.resolveCurrentExtents(ctx, camera, interval)
+	if err != nil {
+		return SegmentList{}, err
+	}
 	var listings []*protocol.Listing
 	var segments []SegmentInfo
 	for _, e := range extents {
@@ -101,6 +126,8 @@ func (r *Reader) ListSegments(ctx context.Context, camera string, interval clock
 	if list.Truncated {
 		list.Missing = slices.DeleteFunc(list.Missing, func(missing MissingRange) bool { return missing.Start >= segments[limit-1].End })
 	}
+	list.hasUncertainTail = coverage.hasUncertainTail &&
+		slices.ContainsFunc(list.Missing, func(missing MissingRange) bool { return missing.Cause == cluster.CauseUnavailable })
 	for index := range list.Segments {
 		info := &list.Segments[index]
 		slices.Sort(info.Nodes)
@@ -118,6 +145,9 @@ func (r *Reader) FindKeyframe(ctx context.Context, camera string, t clock.Time) 
 	for _, window := range keyframeSearchWindows {
 		interval := clock.Interval{Start: t.Add(-window), End: min(t, clock.MaxTime-1) + 1}
 		list, err := r.ListSegments(ctx, camera, interval, MaxListLimit)
+		if err == nil && list.hasUncertainTail && list.Missing[len(list.Missing)-1].End == interval.End {
+			err = fmt.Errorf("video of camera %q at %s: %w", camera, t, ErrUnavailable)
+		}
 		if err != nil {
 			return SegmentInfo{}, false, err
 		}

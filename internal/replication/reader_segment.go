@@ -19,7 +19,7 @@ const (
 	maxReadHedgeDelay   = time.Second
 	readHedgesPerSecond = 20
 	readHedgeBurst      = 200
-	// sealTimeout is how long a read of a failed owner's newest segments waits for the epoch's seal.
+	// sealTimeout is how long a read waits for the uncertain end of an epoch to become known.
 	sealTimeout = 5 * time.Second
 )
 
@@ -59,7 +59,7 @@ func (r *Reader) waitUntilVisible(ctx context.Context, id segment.Header) (exten
 		switch e := r.resolveExtent(ctx, id.Camera, epoch, isVisible); {
 		case isVisible(e.bound):
 			return e, nil
-		case e.isExact:
+		case e.isExact && !e.isFenced:
 			return extent{}, ErrNotFound
 		case epoch.Seal != nil:
 			return extent{}, ErrUnavailable

@@ -101,23 +101,67 @@ func TestReaderAndWriterDoNotDependOnSilentNode(t *testing.T) {
 	require.Empty(t, coverage.Missing)
 }
 
-func TestReaderStopsAtStoredWatermarkUntilSeal(t *testing.T) {
-	c := startCluster(t, 3)
+func TestReaderListsAcknowledgedSegmentsWithoutOwnerOrSeal(t *testing.T) {
+	for recordCount := 2; recordCount <= 4; recordCount++ {
+		c := startCluster(t, recordCount)
+		owner := c.startCapture(replication.SenderConfig{})
+		appendSeconds(t, owner.recordSeconds(0, 1), 2)
+		owner.crash()
+		c.records[0].env.Close()
+		c.requireSeconds(0, 1, 2)
+	}
+}
+
+func TestReaderReportsUncertainTailUntilSeal(t *testing.T) {
+	c := startCluster(t, 4)
 	previous := c.startCapture(replication.SenderConfig{})
 	appendSeconds(t, previous.recordSeconds(0, 1), 2)
 	previous.crash()
-	coverage, err := c.reader.ListRuns(t.Context(), cameraID, allTime)
+	for _, record := range c.records[2:] {
+		record.env.Partition.SetRules(rpc.PartitionRules{BlockTo: []string{"gateway-4"}})
+	}
+	c.requireMissing(toInterval(0, 3))
+	uncertain := replication.MissingRange{Interval: toInterval(3, 9), Cause: cluster.CauseUnavailable}
+	c.requireMissing(toInterval(0, 9), uncertain)
+	list, err := c.reader.ListSegments(t.Context(), cameraID, toInterval(0, 9), 0)
 	require.NoError(t, err)
-	require.False(t, coverage.Exact)
-	require.Equal(t, toTime(2), coverage.AcknowledgedUntil)
+	require.Equal(t, []replication.MissingRange{uncertain}, list.Missing)
 
-	readErrors := make(chan error)
+	// The timeout is below the 5 s for which a page that reaches the tail waits.
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+	defer cancel()
+	list, err = c.reader.ListSegments(ctx, cameraID, allTime, 2)
+	require.NoError(t, err)
+	require.Empty(t, list.Missing)
+
+	lists := make(chan replication.SegmentList)
 	go func() {
-		_, err := c.reader.ReadSegment(t.Context(), cameraID, 1, 3)
-		readErrors <- err
+		list, _ := c.reader.ListSegments(t.Context(), cameraID, allTime, 0)
+		lists <- list
 	}()
 	c.startCapture(replication.SenderConfig{}).recordSeconds()
-	require.NoError(t, <-readErrors)
+	list = <-lists
+	require.Len(t, list.Segments, 3)
+	require.Empty(t, list.Missing)
+}
+
+// staleView is a connection to control whose view of the camera has stopped.
+type staleView struct {
+	*captureNode
+	camera cluster.Camera
+}
+
+func (v staleView) GetCamera(string) (cluster.Camera, bool) { return v.camera, true }
+
+func TestReaderFindsEpochThatViewLacks(t *testing.T) {
+	c := startCluster(t, 3)
+	previous := c.startCapture(replication.SenderConfig{})
+	previous.recordSeconds(0, 1)
+	camera, _ := c.GetCamera(cameraID)
+	previous.crash()
+	c.startCapture(replication.SenderConfig{}).recordSeconds(2)
+	c.reader = replication.NewReader(c.addNode(cluster.RoleGateway), staleView{&captureNode{testCluster: c}, camera})
+	t.Cleanup(c.reader.Close)
 	c.requireSeconds(0, 1, 2)
 }
 

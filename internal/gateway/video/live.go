@@ -1,6 +1,7 @@
 package video
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -31,7 +32,7 @@ func (l *Library) FindLiveAnchor(ctx context.Context, camera string, earliest cl
 	if err != nil {
 		return LiveAnchor{}, err
 	} else if len(coverage.Runs) == 0 {
-		return LiveAnchor{}, playback.ErrNoFrames
+		return LiveAnchor{}, cmp.Or(checkAvailable(coverage.Missing), playback.ErrNoFrames)
 	}
 	run := coverage.Runs[len(coverage.Runs)-1]
 	origin, err := l.FindPlaylistStart(ctx, camera, max(run.Start, run.End.Add(-liveStartOffset)))
@@ -56,7 +57,7 @@ func (l *Library) BuildLivePlaylist(ctx context.Context, camera *cluster.Camera,
 		return !isNumbered
 	})
 	if len(segments) == 0 {
-		return Playlist{}, playback.ErrNoFrames
+		return Playlist{}, cmp.Or(checkAvailable(coverage.Missing), playback.ErrNoFrames)
 	}
 	playlist := Playlist{Origin: anchor.Origin, IsLive: true, MediaSequence: offsets[segments[0].Epoch] + segments[0].Sequence}
 	for _, info := range segments {

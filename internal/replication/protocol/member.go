@@ -24,11 +24,15 @@ type member struct {
 	announcedGeneration, unfencedGeneration uint64
 	isAnnouncing, isProving                 bool
 	nextAnnouncement                        time.Duration
+
+	// publishedSequence is the highest watermark that the replica has confirmed.
+	publishedSequence uint64
+	isPublishing      bool
 }
 
 // enterEpoch starts writing to epoch.
 func (w *Writer) enterEpoch(epoch cluster.Epoch) {
-	w.state, w.epoch, w.watermark = stateActive, epoch, Watermark{}
+	w.state, w.epoch, w.watermark, w.acknowledged = stateActive, epoch, Watermark{}, Watermark{}
 	names := slices.Clone(epoch.Nodeset)
 	if len(names) > CopyCount {
 		// The first two are the steady pair. Rotating the others by camera spreads the load that

@@ -31,7 +31,8 @@ const (
 	KindCopy
 	// KindFence ends all writes to the epoch and to earlier ones, and then acts as KindGetTail.
 	KindFence
-	// KindGetTail asks for the highest known watermark and the headers from it onwards.
+	// KindGetTail asks for the highest known watermark and the newest headers. The replica keeps
+	// the request's Watermark for other readers; no seal depends on it.
 	KindGetTail
 	// KindList asks for the runs around Interval and for at most Limit headers in it.
 	KindList
@@ -60,7 +61,7 @@ const (
 	StatusNotFound
 )
 
-// Watermark is the acknowledged prefix of an epoch: the sequences 1 to Sequence.
+// Watermark is a committed prefix of an epoch: the sequences 1 to Sequence.
 type Watermark struct {
 	_        struct{} `cbor:",toarray"`
 	Sequence uint64
@@ -129,6 +130,11 @@ type Response struct {
 	Horizon    Horizon       `cbor:"9,keyasint,omitzero"`
 	// StallDuration is how long a writer has held segments without acknowledging any.
 	StallDuration time.Duration `cbor:"10,keyasint,omitzero"`
+	// Committed is a watermark that too few members may know: an owner's, whose Watermark is the
+	// acknowledged prefix, or the highest that readers have given a replica.
+	Committed Watermark `cbor:"11,keyasint,omitzero"`
+	// Fenced states that the replica accepts no more writes of the epoch.
+	Fenced bool `cbor:"12,keyasint,omitzero"`
 	// Segment travels in binary form. The reference to its body moves with the response.
 	Segment segment.Segment `cbor:"-"`
 }

@@ -146,8 +146,9 @@ func (r *recovery) evaluateTails(mayCopy bool) {
 		return
 	}
 	isReplicated := true
-	for sequence := decision.acknowledged + 1; sequence <= decision.seal.LastSequence; sequence++ {
-		if holders := r.listHolders(sequence); len(holders) < requiredCount {
+	for sequence := decision.tailStart; sequence <= decision.seal.LastSequence; sequence++ {
+		// Only a committed segment can lack a holder here, and repair restores its copies.
+		if holders := r.listHolders(sequence); len(holders) > 0 && len(holders) < requiredCount {
 			isReplicated = false
 			if mayCopy {
 				r.copySegment(sequence, holders)

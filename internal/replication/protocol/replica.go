@@ -65,6 +65,8 @@ type replicaCamera struct {
 
 type replicaEpoch struct {
 	watermark Watermark
+	// readerWatermark is the highest that a reader has written back.
+	readerWatermark Watermark
 	// isAnnounced means that the writer has seen this incarnation, and therefore counts no copy above
 	// watermark that an earlier incarnation confirmed.
 	isAnnounced bool
@@ -138,6 +140,15 @@ func (r *Replica) getCamera(id string) *replicaCamera {
 	return state
 }
 
+// prepareEpoch returns the state of an epoch for an update. A new epoch evicts the oldest ones.
+func (c *replicaCamera) prepareEpoch(number uint32) replicaEpoch {
+	epoch, found := c.epochs[number]
+	if !found {
+		maps.DeleteFunc(c.epochs, func(other uint32, _ replicaEpoch) bool { return other+retainedEpochCount <= number })
+	}
+	return epoch
+}
+
 func (r *Replica) fenceEpoch(camera string, epoch uint32) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -175,12 +186,7 @@ func (r *Replica) applyAnnouncement(request Request) Status {
 	if request.Incarnation != r.config.Incarnation {
 		return StatusFailed
 	}
-	epoch, found := camera.epochs[request.Epoch]
-	if !found {
-		maps.DeleteFunc(camera.epochs, func(number uint32, _ replicaEpoch) bool {
-			return number+retainedEpochCount <= request.Epoch
-		})
-	}
+	epoch := camera.prepareEpoch(request.Epoch)
 	epoch.watermark = epoch.watermark.Merge(request.Watermark)
 	epoch.isAnnounced = true
 	epoch.isUnfenced = epoch.isUnfenced || request.Unfenced || r.knowsFences && request.Epoch >= camera.newestAtStart

@@ -21,6 +21,12 @@ func (r *Replica) getTail(ctx context.Context, request Request) Response {
 	r.mutex.Lock()
 	camera := r.getCamera(request.Camera)
 	epoch := camera.epochs[request.Epoch]
+	if request.Watermark.Sequence > epoch.readerWatermark.Sequence {
+		epoch = camera.prepareEpoch(request.Epoch)
+		epoch.readerWatermark = request.Watermark
+		camera.epochs[request.Epoch] = epoch
+	}
+	isFenced := request.Epoch <= camera.fencedThrough
 	isReconciled := epoch.isAnnounced || r.knowsFences && request.Epoch > camera.newestAtStart
 	r.mutex.Unlock()
 
@@ -29,11 +35,14 @@ func (r *Replica) getTail(ctx context.Context, request Request) Response {
 		return describeFailure(err)
 	}
 	watermark := epoch.watermark.Merge(stored)
-	headers, err := r.config.Store.ListHeaders(ctx, request.Camera, request.Epoch, watermark.Sequence, allTime, MaxListedHeaders)
+	headers, err := r.config.Store.ListHeaders(ctx, request.Camera, request.Epoch, stored.Sequence, allTime, MaxListedHeaders)
 	if err != nil {
 		return describeFailure(err)
 	}
-	return Response{Status: StatusOK, Watermark: watermark, Headers: headers, Reconciled: isReconciled, Uptime: r.config.GetUptime()}
+	return Response{
+		Status: StatusOK, Watermark: watermark, Committed: epoch.readerWatermark, Headers: headers,
+		Reconciled: isReconciled, Fenced: isFenced, Uptime: r.config.GetUptime(),
+	}
 }
 
 // readStoredWatermark returns the watermark in the header of the epoch's last local segment.

@@ -125,12 +125,12 @@ func (s *Sender) Tick() {
 func (s *Sender) GetWatermark(request Request) Response {
 	if w := s.writersByCamera[request.Camera]; w != nil && w.epoch.Number == request.Epoch {
 		if w.isWriting() {
-			return Response{Status: StatusOK, Watermark: w.watermark, StallDuration: w.getStallDuration()}
+			return Response{Status: StatusOK, Watermark: w.acknowledged, Committed: w.watermark, StallDuration: w.getStallDuration()}
 		}
-		return Response{Status: StatusFenced, Watermark: w.watermark}
+		return Response{Status: StatusFenced, Watermark: w.acknowledged, Committed: w.watermark}
 	}
 	if job := s.findSealer(request.Camera, request.Epoch); job != nil && job.recovery == nil {
-		return Response{Status: StatusFenced, Watermark: GetSealWatermark(*job.proposal)}
+		return Response{Status: StatusFenced, Committed: GetSealWatermark(*job.proposal)}
 	}
 	return Response{Status: StatusNotFound}
 }

@@ -19,11 +19,16 @@ const (
 	withoutSecondCopy     mutation = "second copy"
 	withoutRelearning     mutation = "relearning of fences"
 	withoutReconciliation mutation = "reconciliation"
+	withoutPublication    mutation = "publication"
+	withoutWriteBack      mutation = "write-back"
 )
 
 func (m mutation) changeRequest(request *protocol.Request) {
 	if m == withoutFence && request.Kind == protocol.KindFence {
 		request.Kind = protocol.KindGetTail
+	}
+	if m == withoutPublication && request.Kind == protocol.KindAnnounce {
+		request.Watermark = protocol.Watermark{}
 	}
 	request.Unfenced = request.Unfenced || m == withoutRelearning
 }

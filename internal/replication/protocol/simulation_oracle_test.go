@@ -31,6 +31,9 @@ type oracle struct {
 	promised          []segment.Header
 	acknowledgedUntil map[string]clock.Time
 	maxLag            time.Duration
+	// visibleSequence is the highest acknowledged or shown sequence, by camera and epoch.
+	visibleSequence map[segmentID]uint64
+	exactReadAt     time.Duration
 	// allowsSingleCopy leaves only an actual loss to reveal a missing second copy.
 	allowsSingleCopy bool
 }
@@ -54,33 +57,90 @@ func (s *simulation) recordCopy(header segment.Header, node string) {
 func (s *simulation) recordAcknowledgement(header segment.Header) {
 	s.writeTrace("%v is acknowledged", getSegmentID(header))
 	s.promised = append(s.promised, header)
+	key := segmentID{camera: header.Camera, epoch: header.Epoch}
+	s.visibleSequence[key] = max(s.visibleSequence[key], header.Sequence)
 	s.acknowledgedUntil[header.Camera] = max(s.acknowledgedUntil[header.Camera], header.End)
 	s.maxLag = max(s.maxLag, s.GetClusterTime().Sub(header.End))
 }
 
-// readRandomEpoch lists a random interval, bounded by a seal, the owner or the stored watermarks.
+// readRandomEpoch lists a random interval, bounded by a seal or by a query with or without the owner.
 func (p *process) readRandomEpoch() {
 	camera := p.cameras[drawItem(p.simulation, p.cameraIDs)]
 	if len(camera.Epochs) == 0 {
 		return
 	}
 	epoch := drawItem(p.simulation, camera.Epochs[max(len(camera.Epochs)-3, 0):])
-	request := protocol.Request{Kind: protocol.KindGetWatermark, Camera: camera.ID, Epoch: epoch.Number}
-	switch {
-	case epoch.Seal != nil:
+	if epoch.Seal != nil {
 		p.checkListing(camera.ID, epoch, protocol.GetSealWatermark(*epoch.Seal))
-	case p.drawBool(0.5):
-		p.Call(epoch.Owner, request, func(response protocol.Response) { p.checkListing(camera.ID, epoch, response.Watermark) })
-	default:
-		request.Kind = protocol.KindGetTail
-		var tails []protocol.Response
-		for _, node := range epoch.Nodeset {
-			p.Call(node, request, func(response protocol.Response) {
-				if tails = append(tails, response); len(tails) == len(epoch.Nodeset)-1 {
-					p.checkListing(camera.ID, epoch, protocol.MergeWatermarks(protocol.Watermark{}, tails))
-				}
-			})
+		epoch = camera.Epochs[len(camera.Epochs)-1]
+	}
+	// The second query stands for another gateway, which must show what the first one did.
+	p.checkBound(camera.ID, epoch.Number, func(bound protocol.Watermark) {
+		p.checkListing(camera.ID, epoch, bound)
+		p.checkBound(camera.ID, epoch.Number, func(protocol.Watermark) {})
+	})
+}
+
+// checkBound verifies read-after-acknowledge for an unsealed epoch: an exact bound includes every
+// segment that was acknowledged or shown before the query.
+func (p *process) checkBound(cameraID string, number uint32, done func(protocol.Watermark)) {
+	camera := p.cameras[cameraID]
+	epoch, _ := camera.GetEpoch(number)
+	if epoch.Seal != nil {
+		return
+	}
+	key := segmentID{camera: cameraID, epoch: number}
+	expected := p.visibleSequence[key]
+	query := protocol.NewBoundQuery(cameraID, epoch, len(epoch.Nodeset), protocol.Watermark{})
+	finishQuery := func() {
+		bound, isExact := query.GetBound()
+		p.requireTrue(!isExact || bound.Sequence >= expected, "stale: a read of %s epoch %d ends at sequence %d, before %d", cameraID, number, bound.Sequence, expected)
+		p.visibleSequence[key] = max(p.visibleSequence[key], bound.Sequence)
+		if bound.Sequence > 0 {
+			p.promised = append(p.promised, p.written[segmentID{cameraID, number, bound.Sequence}])
 		}
+		if isExact {
+			p.exactReadAt = p.now
+		}
+		done(bound)
+	}
+	queryMembers := func(ownerResponse protocol.Response) {
+		query.AddOwnerResponse(ownerResponse)
+		p.queryTails(epoch, query, func() { p.queryTails(epoch, query, finishQuery) })
+	}
+	if p.drawBool(0.5) {
+		p.Call(epoch.Owner, protocol.Request{Kind: protocol.KindGetWatermark, Camera: cameraID, Epoch: number}, queryMembers)
+	} else {
+		queryMembers(protocol.Response{})
+	}
+}
+
+// queryTails runs one round of query, which often omits a member, until the bound is exact.
+func (p *process) queryTails(epoch cluster.Epoch, query *protocol.BoundQuery, done func()) {
+	if _, isExact := query.GetBound(); isExact {
+		done()
+		return
+	}
+	members := slices.Clone(epoch.Nodeset)
+	if index := p.random.IntN(2 * len(members)); index < len(members) {
+		members = slices.Delete(members, index, index+1)
+	}
+	pendingCount, request := len(members), query.BuildTailRequest()
+	for _, node := range members {
+		p.Call(node, request, func(response protocol.Response) {
+			if pendingCount == 0 {
+				return
+			}
+			if p.mutation == withoutWriteBack {
+				response.Committed = request.Watermark
+			}
+			pendingCount--
+			query.AddTail(node, response)
+			if _, isExact := query.GetBound(); isExact || pendingCount == 0 {
+				pendingCount = 0
+				done()
+			}
+		})
 	}
 }
 
@@ -128,6 +188,7 @@ func (s *simulation) checkFinalState() {
 		lag := s.GetClusterTime().Sub(s.acknowledgedUntil[id])
 		s.requireTrue(lag < time.Second, "%s has had no acknowledgement for %s", id, lag)
 	}
+	s.requireTrue(s.now-s.exactReadAt < 2*time.Second, "no read has been exact since %s", s.exactReadAt)
 }
 
 func (s *simulation) checkLog(camera cluster.Camera, visible map[segment.Header]bool) {

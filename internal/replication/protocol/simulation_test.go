@@ -37,7 +37,7 @@ func newSimulation(seed uint64, l layout) *simulation {
 		random: rand.New(rand.NewPCG(seed, 0)), mutation: l.mutation, nodesetSize: l.nodesetSize,
 		processes: map[string]*process{}, cameras: map[string]cluster.Camera{}, blockedUntil: map[[2]string]time.Duration{},
 		oracle: oracle{
-			written: map[segmentID]segment.Header{}, holders: map[segmentID][]string{},
+			written: map[segmentID]segment.Header{}, holders: map[segmentID][]string{}, visibleSequence: map[segmentID]uint64{},
 			acknowledgedUntil: map[string]clock.Time{}, allowsSingleCopy: l.mutation == withoutSecondCopy,
 		},
 	}
@@ -136,15 +136,18 @@ func TestSimulationIsDeterministic(t *testing.T) {
 }
 
 func TestSimulationDetectsRemovedMechanism(t *testing.T) {
-	for _, m := range []mutation{withoutFsync, withoutFence, withoutSecondCopy, withoutRelearning, withoutReconciliation} {
+	for m, expected := range map[mutation]string{
+		withoutFsync: "lost:", withoutFence: "lost:", withoutSecondCopy: "lost:", withoutRelearning: "lost:", withoutReconciliation: "lost:",
+		withoutPublication: "stale:", withoutWriteBack: "stale:",
+	} {
 		t.Run(string(m), func(t *testing.T) {
 			for seed := uint64(1); seed <= 200; seed++ {
-				if err := newRandomSimulation(seed, m).runRandomFaults(); err != nil && strings.Contains(err.Error(), "lost:") {
+				if err := newRandomSimulation(seed, m).runRandomFaults(); err != nil && strings.Contains(err.Error(), expected) {
 					t.Logf("seed %d: %v", seed, err)
 					return
 				}
 			}
-			t.Fatal("no seed up to 200 lost an acknowledged segment")
+			t.Fatalf("no seed up to 200 has a %q violation", expected)
 		})
 	}
 }

@@ -36,7 +36,15 @@ func listNodes(tails []tail) []string {
 	return nodes
 }
 
-// MergeWatermarks returns the longest prefix that answers to KindGetTail prove to be acknowledged
+func listResponses(tails []tail) []Response {
+	responses := make([]Response, len(tails))
+	for index, t := range tails {
+		responses[index] = t.Response
+	}
+	return responses
+}
+
+// MergeWatermarks returns the longest prefix that answers to KindGetTail prove to be committed
 // and whose End they know.
 func MergeWatermarks(known Watermark, responses []Response) Watermark {
 	acknowledged := findHighestWatermark(responses)
@@ -60,13 +68,20 @@ func findHighestWatermark(responses []Response) (sequence uint64) {
 	return sequence
 }
 
+// findStoredWatermark returns the highest watermark in the listed headers.
+func findStoredWatermark(tails []tail) (sequence uint64) {
+	for _, t := range tails {
+		for _, header := range t.Headers {
+			sequence = max(sequence, header.Watermark)
+		}
+	}
+	return sequence
+}
+
 // findAcknowledgedPrefix is MergeWatermarks for a seal, which must also include segments whose copies
 // have all expired or been lost. The Start of the next listed segment then stands in for the End.
 func findAcknowledgedPrefix(known Watermark, tails []tail, haveAllAnswered bool) Watermark {
-	responses := make([]Response, len(tails))
-	for index, t := range tails {
-		responses[index] = t.Response
-	}
+	responses := listResponses(tails)
 	prefix, acknowledged := MergeWatermarks(known, responses), findHighestWatermark(responses)
 	if prefix.Sequence >= acknowledged || !haveAllAnswered {
 		return prefix
@@ -83,8 +98,8 @@ func findAcknowledgedPrefix(known Watermark, tails []tail, haveAllAnswered bool)
 
 type sealDecision struct {
 	seal cluster.Seal
-	// acknowledged is the sequence up to which the segments are known to have had two copies.
-	acknowledged uint64
+	// tailStart is the first sequence that needs two copies on the answering members.
+	tailStart uint64
 }
 
 // decideSeal returns the seal that includes every segment that the epoch's writer can have
@@ -99,7 +114,10 @@ func decideSeal(epoch cluster.Epoch, tails []tail, haveAllAnswered bool, now clo
 	if watermark.End > endLimit {
 		watermark = known // the next epoch already holds that time; only a clock fault leads here
 	}
-	decision := sealDecision{acknowledged: watermark.Sequence}
+	decision := sealDecision{tailStart: watermark.Sequence + 1}
+	if slices.ContainsFunc(tails, func(t tail) bool { return len(t.Headers) > 0 }) {
+		decision.tailStart = min(watermark.Sequence, max(known.Sequence, findStoredWatermark(tails))) + 1
+	}
 	for {
 		header, isFound, absentCount := locateSegment(tails, watermark.Sequence+1)
 		// With two copies, an acknowledged segment is absent from at most all but two members.

@@ -189,6 +189,9 @@ func (w *Writer) sealEarlierEpochs() {
 }
 
 func (w *Writer) finishSealing(sealedEnd, closedEnd clock.Time) {
+	for w.hasCommittedEntry() {
+		w.acknowledgeOldestEntry() // the stored seal has published it
+	}
 	switch {
 	case w.options.Import:
 	case !w.IsReady():

@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/faircam/faircam/internal/bufferpool"
@@ -62,6 +61,8 @@ type Writer struct {
 	epoch     cluster.Epoch // zero until the takeover is complete
 	members   []*member
 	watermark Watermark
+	// acknowledged is the part of watermark that has been published.
+	acknowledged Watermark
 	transition
 
 	window          []*entry
@@ -77,6 +78,7 @@ type entry struct {
 	segment.Segment
 	appendedAt time.Duration
 	writes     []*write
+	commit     *commit // nil until the watermark includes the entry
 }
 
 // OpenWriter starts the takeover of a camera. It fences this sender's previous writer of the camera.
@@ -199,16 +201,16 @@ func (w *Writer) advance() {
 	w.announceEpoch()
 	for index, e := range w.window {
 		if e.Sequence == 0 && w.state == stateActive {
-			w.numberEntry(e, w.watermark.Sequence+uint64(index)+1)
+			w.numberEntry(e, w.acknowledged.Sequence+uint64(index)+1)
 		}
-		if e.Sequence != 0 {
+		if e.Sequence != 0 && e.commit == nil {
 			w.placeCopies(e)
 		}
 	}
 }
 
 func (w *Writer) numberEntry(e *entry, sequence uint64) {
-	e.Epoch, e.Sequence, e.Watermark = w.epoch.Number, sequence, w.watermark.Sequence
+	e.Epoch, e.Sequence, e.Watermark = w.epoch.Number, sequence, w.acknowledged.Sequence
 	if cipher := w.sender.config.Cipher; cipher != nil {
 		cipher.Seal(&e.Segment)
 	}
@@ -225,24 +227,4 @@ func (w *Writer) resetEntry(e *entry) {
 		_ = w.sender.config.Cipher.Open(&e.Segment)
 	}
 	e.Epoch, e.Sequence, e.Watermark = 0, 0, 0
-}
-
-// acknowledgeEntries advances the watermark over the oldest entries that have enough durable copies.
-func (w *Writer) acknowledgeEntries() {
-	for len(w.window) > 0 && w.window[0].countDurableCopies() >= w.sender.copyCount {
-		e := w.window[0]
-		w.window = slices.Delete(w.window, 0, 1)
-		w.windowBytes -= int(e.Size)
-		w.watermark = w.watermark.extendTo(e.Header)
-		w.acknowledgedEnd, w.acknowledgedAt = e.End, w.sender.runtime.GetUptime()
-		w.lastLatency = w.acknowledgedAt - e.appendedAt
-		w.sender.counters.Acknowledged++
-		if w.options.OnAcknowledge != nil {
-			w.options.OnAcknowledge(e.Header, e.listMachines())
-		}
-		e.cancelWrites()
-		e.Body.Release()
-		e.Body = nil
-		w.options.OnChange()
-	}
 }
