@@ -9,6 +9,7 @@ import (
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/replication"
+	"github.com/faircam/faircam/internal/replication/replicationtest"
 )
 
 // BenchmarkReadSegment includes both ends of the connection. Run it with -cpu 1 for bytes per core.
@@ -61,4 +62,14 @@ func (n *captureNode) recordAllCameras(second, size int) {
 		})
 	}
 	require.NoError(n.t, group.Wait())
+}
+
+// BenchmarkAcknowledgeSegment includes the writer and in-memory replicas. Run it with -cpu 1 for the CPU cost.
+func BenchmarkAcknowledgeSegment(b *testing.B) {
+	writer := startCluster(b, 4).startCapture(replication.SenderConfig{}).recordSeconds()
+	payload := make([]byte, 500_000)
+	for second := 0; b.Loop(); second++ {
+		require.NoError(b, writer.Append(b.Context(), replicationtest.BuildSegment(cameraID, toInterval(second, second+1), payload)))
+		require.NoError(b, writer.Flush(b.Context()))
+	}
 }

@@ -201,7 +201,7 @@ func (s *simulation) checkLog(camera cluster.Camera, visible map[segment.Header]
 		} else {
 			s.requireTrue(epoch.Number == camera.LastEpoch, "%s epoch %d stays unsealed", camera.ID, epoch.Number)
 			s.processes[epoch.Owner].handleRequest(protocol.Request{Camera: camera.ID, Epoch: epoch.Number},
-				func(response protocol.Response) { bound = response.Watermark })
+				func(response protocol.Response) { bound = response.Committed })
 		}
 		for sequence := uint64(1); sequence <= bound.Sequence; sequence++ {
 			id := segmentID{camera.ID, epoch.Number, sequence}

@@ -1,0 +1,50 @@
+# Reading the tail without its owner
+
+## Problem
+
+An audit killed, paused and partitioned a camera's owner. For 1 to 3 s, and without a successor
+indefinitely, listings and exports answered 200 without a segment whose event a client had received.
+Record nodes learned a watermark only with the next write, and the gateway served that lower bound
+as complete. The simulation checked that shown segments stay, not that acknowledged ones are shown.
+
+## Options
+
+| option | result |
+| --- | --- |
+| Wait for the seal, then 503 | Correct, but no seal comes with one capture node or without control. Kept as the last resort. |
+| Show what two members hold | Rejected on paper. A rollover seals at the writer's watermark without a fence and renumbers the rest; a copy can land after a fence; and when the owner's machine holds one copy, only one is visible. |
+| Announce the watermark after acknowledging | Rejected on paper. A kill right after the event races with the announcement, and without a seal the tail then stays uncertain. |
+| Announce to two members, then acknowledge | Chosen. All but one member intersect any two. Every seal already includes every watermark, so the seal rule is unchanged. |
+
+A watermark that only one member knows could be shown by one gateway and missed by the next, so the
+reader writes it back first, as in an ABD register. Replicas keep that value apart from the writer's,
+so a gateway cannot influence a seal.
+
+## Cost
+
+Two more small round trips a segment, in parallel and without disk access. `BenchmarkAcknowledgeSegment`
+(500 kB, in-memory stores, `-cpu 1`, alternating, on an overloaded machine), in ms a segment:
+
+| version | runs |
+| --- | --- |
+| before | 10.3, 5.2, 6.0, 8.3, 8.3 |
+| after | 7.2, 7.2, 6.4, 7.7, 6.7 |
+
+The noise exceeds any difference, so the effect on cameras per core is not established.
+
+One listing each with real processes: 8 ms after `kill -9` of the only capture node, 0.54 s behind a
+partition, and 1.0 s with the owner, a holder and control all dead. The last two are the timeouts
+for the owner and for control. Timeline and playback start were not measured through the API on a
+14-day index: the generated index has no decodable bodies and no epochs in control.
+
+## What failed on the way
+
+- A draining holder refused the publication, and the acknowledgement waited for the 250 ms hedge: a
+  lag of 320 ms against a limit of 100 ms. A failed holder now sends it to all members at once.
+- The published watermark covered the newest segment, so a takeover no longer copied it from a dead
+  machine's partner. The copy now starts at the watermark in the stored headers.
+- Seed 7,845 reported a loss that was the oracle's error: the run ended between a publication and its
+  confirmation, and the oracle took the acknowledged prefix for the end of the log. It reads the
+  writer's watermark again, as it did before the two were separate.
+
+Without the publication the simulation reports a stale read at seed 1, and without the write-back at seed 2.
