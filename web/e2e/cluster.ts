@@ -39,8 +39,8 @@ export class TestCluster {
     this.signInLink = SIGN_IN_LINK_PATTERN.exec(this.output)?.[0] ?? '';
   }
 
-  /** Serves and admits cameras. streamSettings are fields of the simulator's camera file. */
-  async startCameras(cameras: TestCamera[], streamSettings: object): Promise<void> {
+  /** Serves cameras. streamSettings are fields of the simulator's camera file. */
+  async startSimulator(cameras: TestCamera[], streamSettings: object): Promise<void> {
     const [cameraFile, readyFile] = [join(this.directory, 'cameras.yaml'), join(this.directory, 'simulator.json')];
     writeFileSync(
       cameraFile,
@@ -58,7 +58,10 @@ export class TestCluster {
       '--listen=127.0.0.1:0',
     );
     await vi.waitFor(() => expect(existsSync(readyFile), this.output).toBe(true), STARTUP_TIMEOUT);
+  }
 
+  /** Admits cameras to a cluster that has none, and waits until they are recorded and analyzed. */
+  async admitCameras(cameras: TestCamera[]): Promise<void> {
     const address = (this.readJson('simulator.json') as SimulatorFile).rtsp_address;
     const items = cameras.map((camera) => ({
       main_url: `rtsp://${address}/${camera.id}/main`,

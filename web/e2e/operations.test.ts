@@ -19,14 +19,16 @@ const HARBOR_IDS = ['harbor-1', 'harbor-2', 'harbor-3'];
 const cluster = new TestCluster();
 beforeAll(async () => {
   await cluster.startNodes('--disk-quota=2GB');
-  await cluster.startCameras(
-    [
-      { id: 'central-1', site: 'Central', name: MARKUP },
-      { id: 'central-2', site: 'Central' },
-      ...HARBOR_IDS.map((id) => ({ id, site: 'Harbor' })),
-    ],
-    { main: { bitrate_mbps: 0.3, height: 180, gop: '4s', b_frames: true }, sub: { bitrate_mbps: 0.1 } },
-  );
+  const cameras = [
+    { id: 'central-1', site: 'Central', name: MARKUP },
+    { id: 'central-2', site: 'Central' },
+    ...HARBOR_IDS.map((id) => ({ id, site: 'Harbor' })),
+  ];
+  await cluster.startSimulator(cameras, {
+    main: { bitrate_mbps: 0.3, height: 180, gop: '4s', b_frames: true },
+    sub: { bitrate_mbps: 0.1 },
+  });
+  await cluster.admitCameras(cameras);
 });
 afterAll(() => cluster.close());
 

@@ -1,18 +1,24 @@
-/** Measures the console against a real cluster of low-bitrate cameras. */
+/**
+ * Measures the console against a real cluster. So that the cluster leaves CPU time for the browser,
+ * cameras are admitted in groups, raise one alert each, and are removed again, except the last
+ * group. The console lists removed cameras too.
+ */
 import type { Page } from 'playwright-core';
 import { afterAll, beforeAll, expect, test } from 'vitest';
+import { createLimiter } from '../src/lib/async';
 import { getAlertRows, openPage, openScreen } from './browser';
 import { TestCluster } from './cluster';
 
-const CAMERA_COUNT = Number(process.env.CAMERA_COUNT ?? 6000);
-const OUTAGE_COUNT = Math.round((CAMERA_COUNT * 800) / 6000);
+const CAMERA_COUNT = 6000;
+const GROUP_SIZE = 1000;
+const OUTAGE_COUNT = 800;
 const REPETITION_COUNT = 3;
 const STREAM = { bitrate_mbps: 0.03, fps: 5 };
 
 const cameras = Array.from({ length: CAMERA_COUNT }, (_, index) => ({
   id: `camera-${index}`,
   name: `Platform ${index}`,
-  site: index < OUTAGE_COUNT ? 'Central' : `Station ${Math.floor(index / 26)}`,
+  site: index >= CAMERA_COUNT - OUTAGE_COUNT ? 'Central' : `Station ${Math.floor(index / 26)}`,
   bitrate_mbps: 0.05,
 }));
 const ids = cameras.map((camera) => camera.id);
@@ -21,10 +27,13 @@ const recordResult = (name: string, value: number) => (results[name] ??= []).pus
 
 const cluster = new TestCluster();
 beforeAll(async () => {
-  await cluster.startNodes('--disk-quota=8GB', '--capture=4');
-  await cluster.startCameras(cameras, { main: STREAM, sub: STREAM });
+  await cluster.startNodes('--disk-quota=4GB');
+  await cluster.startSimulator(cameras, { main: STREAM, sub: STREAM });
 });
-afterAll(() => cluster.close());
+afterAll(async () => {
+  console.table(results);
+  await cluster.close();
+});
 
 /** Records the intervals between animation frames for durationMs, optionally while scrolling the first list. */
 async function measureFrames(page: Page, name: string, durationMs: number, scrollStepPx = 0): Promise<void> {
@@ -62,14 +71,21 @@ function measureInput(page: Page, input: { fragment: string } | { search: string
   }, input);
 }
 
-async function measureAlertBurst(page: Page): Promise<void> {
-  await page.getByText('No unresolved alerts').waitFor();
-  const frames = measureFrames(page, 'an alert on every camera', 5000);
-  const start = performance.now();
-  await cluster.injectCameraFault('intrusion', ids, 4);
-  await expect.poll(() => page.title()).toBe(`(${CAMERA_COUNT}) faircam`);
-  recordResult('an alert on every camera: until all are listed, ms', performance.now() - start);
+async function measureAlertBurst(page: Page, start: number, end: number): Promise<void> {
+  await cluster.admitCameras(cameras.slice(start, end));
+  const frames = measureFrames(page, 'alert burst', 2000);
+  const startTime = performance.now();
+  await cluster.injectCameraFault('intrusion', ids.slice(start, end), 4);
+  await expect.poll(() => page.title()).toBe(`(${end}) faircam`);
+  recordResult('alert burst: until all are listed, ms', performance.now() - startTime);
   await frames;
+}
+
+async function removeCameras(start: number, end: number): Promise<void> {
+  const limitRequests = createLimiter(32);
+  await Promise.all(
+    ids.slice(start, end).map((id) => limitRequests(() => cluster.requestJson('DELETE', `/cameras/${id}`))),
+  );
 }
 
 async function measureScreens(page: Page): Promise<void> {
@@ -91,16 +107,19 @@ async function measureScreens(page: Page): Promise<void> {
   }
 }
 
-test(`the console with ${CAMERA_COUNT} cameras`, async () => {
+test(`the console with ${CAMERA_COUNT} cameras`, { timeout: 300_000 }, async () => {
   const page = await openPage(cluster.signInLink);
-  await measureAlertBurst(page);
+  await page.getByText('No unresolved alerts').waitFor();
+  for (let start = 0; start < CAMERA_COUNT; start += GROUP_SIZE) {
+    if (start > 0) await removeCameras(start - GROUP_SIZE, start);
+    await measureAlertBurst(page, start, start + GROUP_SIZE);
+  }
   for (let count = 0; count < REPETITION_COUNT; count++) await measureScreens(page);
 
   await openScreen(page, 'Coverage');
-  await cluster.injectCameraFault('disconnect', ids.slice(0, OUTAGE_COUNT), 30);
+  await cluster.injectCameraFault('disconnect', ids.slice(-OUTAGE_COUNT), 30);
   await measureFrames(page, 'site outage', 5000);
   await expect
     .poll(() => page.locator('.coverage-group').allInnerTexts())
     .toEqual([expect.stringContaining(`${OUTAGE_COUNT} cameras`)]);
-  console.table(results);
 });

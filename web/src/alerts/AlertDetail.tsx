@@ -1,4 +1,5 @@
 import { Play, Radio } from 'lucide-preact';
+import type { AlertUpdate } from '../api/types';
 import { formatDateTime, formatIdentifier, formatSite, formatTime } from '../lib/format';
 import { buildCameraLink } from '../state/router';
 import { hasRole } from '../state/session';
@@ -9,6 +10,12 @@ import { AlertActions } from './AlertActions';
 import { AlertBadges } from './AlertBadges';
 import { buildPlaybackLink } from './playback-link';
 import { Snapshot } from './Snapshot';
+
+/** An update that repeats a state only carries a note. */
+function describeUpdate(alert: TrackedAlert, update: AlertUpdate): string {
+  const isRepetition = alert.updates.find(({ state }) => state === update.state) !== update;
+  return isRepetition && update.note ? 'added a note' : update.state;
+}
 
 export function AlertDetail({ alert }: { alert: TrackedAlert }) {
   useShortcuts({ v: () => location.assign(buildPlaybackLink(alert)) });
@@ -55,7 +62,7 @@ export function AlertDetail({ alert }: { alert: TrackedAlert }) {
             <li key={update.time}>
               <div class="row">
                 <span class="grow">
-                  <strong>{update.user}</strong> {update.state}
+                  <strong>{update.user}</strong> {describeUpdate(alert, update)}
                 </span>
                 <time class="muted" title={formatDateTime(update.time)}>
                   {formatTime(update.time)}

@@ -9,7 +9,7 @@ import { selectAlert } from './view-state';
 
 export function AlertRow({ alert, isSelected }: { alert: TrackedAlert; isSelected: boolean }) {
   const stateUpdate = alert.updates.find((update) => update.state === alert.state);
-  const latestNote = alert.updates.findLast((update) => update.note)?.note;
+  const noteUpdate = alert.updates.findLast((update) => update.note);
   return (
     <article
       class="list-row alert-row"
@@ -36,7 +36,10 @@ export function AlertRow({ alert, isSelected }: { alert: TrackedAlert; isSelecte
           {formatIdentifier(alert.state)}
           {stateUpdate && ` by ${stateUpdate.user}`}
         </div>
-        <div class="truncate muted">{latestNote}</div>
+        <div class="truncate muted">
+          {noteUpdate && noteUpdate.user !== stateUpdate?.user && `${noteUpdate.user}: `}
+          {noteUpdate?.note}
+        </div>
       </div>
       <div class="align-right">
         <Age since={alert.time} />

@@ -9,11 +9,9 @@ import { createLimiter, sleep } from '../lib/async';
 import { DAY, SECOND } from '../lib/time';
 import { getNow } from '../state/clock';
 import { playSound } from './sound';
-import { isAlertListTruncated, storeAlert, storeUpdate } from './store';
+import { isAlertListTruncated, MAX_ALERT_COUNT, storeAlert, storeUpdate } from './store';
 
 const HISTORY_DURATION_MS = DAY;
-/** Each priority has its own limit, so that normal alerts never displace a critical one. */
-const HISTORY_LIMIT_PER_PRIORITY = 3000;
 const RETRY_DELAY_MS = 3 * SECOND;
 
 interface FeedStatus {
@@ -33,10 +31,9 @@ function setFeedState(state: FeedStatus['state']): void {
 async function loadHistory(signal: AbortSignal): Promise<void> {
   while (!signal.aborted) {
     try {
+      // One query for each priority, so that normal alerts never displace a critical one.
       for (const priority of PRIORITIES.toReversed()) {
-        const page = await queryNewestAlerts(priority, getNow() - HISTORY_DURATION_MS, HISTORY_LIMIT_PER_PRIORITY).load(
-          signal,
-        );
+        const page = await queryNewestAlerts(priority, getNow() - HISTORY_DURATION_MS, MAX_ALERT_COUNT).load(signal);
         page.items.forEach(storeAlert);
         if (page.next_cursor) isAlertListTruncated.value = true;
       }

@@ -3,7 +3,7 @@ import { updateAlert } from '../api/commands';
 import type { Alert, AlertAction, AlertUpdate } from '../api/types';
 import { AlertSet, type TrackedAlert } from './alert-set';
 
-const MAX_ALERT_COUNT = 10_000;
+export const MAX_ALERT_COUNT = 10_000;
 /** A burst of events causes one sort and one render in each such interval. */
 const PUBLISH_INTERVAL_MS = 100;
 
