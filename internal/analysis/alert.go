@@ -21,6 +21,8 @@ const (
 	// may analyze the camera too. That is assumed for overlapDuration after analysis starts.
 	defaultOverlapTimeout = 60 * time.Millisecond
 	overlapDuration       = 5 * time.Second
+	// A frame older than lateFrameAge may come from the backlog of a paused node that has been replaced.
+	lateFrameAge = time.Second
 	// onsetTolerance is how much later another node may have alerted the same onset.
 	onsetTolerance = time.Second
 )
@@ -78,16 +80,20 @@ func (l *Lane) raiseAlert(tracked *intrusion) {
 	d, event, frameData := l.dispatcher, tracked.unraised.event, tracked.unraised.frameData
 	lookupTimeout, decoder := l.getLookupTimeout(tracked), l.getDecoder()
 	seen := clock.Interval{Start: tracked.firstSeen, End: tracked.lastSeen}
+	coversFrom := tracked.firstSeen.Add(-clearDuration)
+	if !tracked.hasOnset {
+		coversFrom = tracked.firstSeen.Add(-maxUnobservedDuration)
+	}
 	tracked.unraised, event.Alert.RaisedAt = nil, d.env.Clock.Now()
 	d.group.Go(func() {
 		if earlier := d.lookUpAlert(event, seen, lookupTimeout); earlier != nil {
 			event = *earlier
-			d.publisher.Publish(event)
+			d.publisher.PublishAlert(event, event.Time.Add(-clearDuration))
 		} else {
 			withSnapshot := event
 			withSnapshot.Snapshot = d.encodeSnapshot(decoder, event.Time, frameData)
 			event.Alert.HasSnapshot = len(withSnapshot.Snapshot) > 0
-			d.publisher.Publish(withSnapshot)
+			d.publisher.PublishAlert(withSnapshot, coversFrom)
 			d.metrics.alerts.Inc()
 		}
 		d.mutex.Lock()
@@ -99,8 +105,9 @@ func (l *Lane) raiseAlert(tracked *intrusion) {
 
 // getLookupTimeout returns zero when no other node can have alerted the intrusion.
 func (l *Lane) getLookupTimeout(tracked *intrusion) time.Duration {
+	wasMuted, isLate := tracked.unraised.event.Time < tracked.lastSeen, l.getFrameAge() > lateFrameAge
 	switch observed := tracked.firstSeen.Sub(l.tracker.observedSince); {
-	case observed <= 0 || tracked.unraised.event.Time < tracked.lastSeen:
+	case !tracked.hasOnset || wasMuted || isLate:
 		return l.dispatcher.recoveryTimeout
 	case observed < overlapDuration || l.camera.Standby != "" || l.camera.Owner != l.dispatcher.env.Config.Name:
 		return l.dispatcher.overlapTimeout

@@ -15,8 +15,6 @@ const (
 	// A frame that follows the previous one by jitterThreshold is a candidate even in the same
 	// slot. Otherwise a 5 fps stream whose frames jitter around a slot boundary would lose some.
 	jitterThreshold = slotDuration * 95 / 100
-	// floorMargin keeps the rate at the floor when an occasional sample is late.
-	floorMargin = 1.05
 )
 
 type samplingDecision int
@@ -55,7 +53,6 @@ func (s *sampler) classifyFrame(captureTime clock.Time, rateFPS float64) samplin
 	if slotCount == 0 && interval < jitterThreshold {
 		return betweenSamples
 	}
-	rateFPS = max(rateFPS, cluster.MinSamplingFPS*floorMargin)
 	if s.credit += float64(max(slotCount, 1)) * rateFPS / cluster.MaxSamplingFPS; s.credit < 1 {
 		return aboveShare
 	}

@@ -16,7 +16,7 @@ func TestSamplerMeetsRateAndFloor(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const seconds = 100
 		sampler := newSampler(rapid.String().Draw(t, "camera"))
-		streamFPS, rateFPS := rapid.IntRange(5, 60).Draw(t, "stream fps"), rapid.Float64Range(1, 5).Draw(t, "rate")
+		streamFPS, rateFPS := rapid.IntRange(5, 60).Draw(t, "stream fps"), rapid.Float64Range(1.1, 5).Draw(t, "rate")
 		interval := time.Second / time.Duration(streamFPS)
 		var sampleTimes []clock.Time
 		for index := range seconds * streamFPS {
@@ -25,7 +25,7 @@ func TestSamplerMeetsRateAndFloor(t *testing.T) {
 				sampleTimes = append(sampleTimes, captureTime)
 			}
 		}
-		require.InDelta(t, max(rateFPS, floorMargin)*seconds, len(sampleTimes), 2)
+		require.InDelta(t, rateFPS*seconds, len(sampleTimes), 2)
 		for index := 1; index < len(sampleTimes); index++ {
 			require.LessOrEqual(t, sampleTimes[index].Sub(sampleTimes[index-1]), time.Second+interval)
 		}
@@ -52,7 +52,7 @@ func TestSamplerSpreadsPhases(t *testing.T) {
 
 func TestSamplingShareFillsCapacityByPriority(t *testing.T) {
 	laneCounts := map[cluster.Priority]int{cluster.PriorityNormal: 100, cluster.PriorityHigh: 50, cluster.PriorityCritical: 4}
-	for capacityFPS, expected := range map[float64][]float64{0: {1, 1, 1}, 180: {1, 1.534, 3.069}, 400: {2, 4, 5}, 800: {5, 5, 5}} {
+	for capacityFPS, expected := range map[float64][]float64{0: {1.1, 1.1, 1.1}, 180: {1.1, 1.362, 2.724}, 400: {2, 4, 5}, 800: {5, 5, 5}} {
 		share := cluster.ComputeSamplingShare(laneCounts, capacityFPS)
 		for index, priority := range []cluster.Priority{cluster.PriorityNormal, cluster.PriorityHigh, cluster.PriorityCritical} {
 			require.InDelta(t, expected[index], cluster.ComputeSamplingRate(share, priority), 0.01, "%s at %g frames/s", priority, capacityFPS)

@@ -27,6 +27,7 @@ const (
 type intrusion struct {
 	detection           detection.Detection // the latest
 	firstSeen, lastSeen clock.Time
+	hasOnset            bool // the previous frame was analyzed too
 	confirmed           bool // it has lasted the dwell time
 	ended               bool
 	alert               *cluster.Event // nil until the alert is published
@@ -80,7 +81,7 @@ func (t *tracker) getIntrusion(zone int, captureTime clock.Time) *intrusion {
 			return tracked
 		}
 	}
-	t.intrusions = append(t.intrusions, &intrusion{firstSeen: captureTime})
+	t.intrusions = append(t.intrusions, &intrusion{firstSeen: captureTime, hasOnset: captureTime != t.observedSince})
 	return t.intrusions[len(t.intrusions)-1]
 }
 

@@ -15,13 +15,16 @@ const (
 // samplingOvercommit keeps a backlog at overloaded detectors, so that their batches are full.
 const samplingOvercommit = 1.05
 
+// minOfferedFPS exceeds the floor by more than the overcommit, so that the analyzed rate stays above it.
+const minOfferedFPS = 1.1 * MinSamplingFPS
+
 // ComputeSamplingRate returns the frames per second that a sampling share gives to one camera.
 // A share of zero means unknown and does not limit the rate.
 func ComputeSamplingRate(share float64, priority Priority) float64 {
 	if share <= 0 {
 		return MaxSamplingFPS
 	}
-	return min(max(share*float64(priority.Weight()), MinSamplingFPS), MaxSamplingFPS)
+	return min(max(share*float64(priority.Weight()), minOfferedFPS), MaxSamplingFPS)
 }
 
 // ComputeSamplingShare returns the weighted max-min fair share of capacityFPS, in frames per second

@@ -47,6 +47,7 @@ type Feed struct {
 	mutex            sync.Mutex
 	sources          map[string]*source
 	recent           []recentEvent // in delivery order
+	deliveredAlerts  alertIndex
 	recentIdentities map[identity]struct{}
 	subscriptions    map[*Subscription]struct{}
 }
@@ -55,7 +56,7 @@ type Feed struct {
 func NewFeed(env *node.Env, membership Membership) *Feed {
 	f := &Feed{
 		env: env, membership: membership, query: NewQuery(env, membership), replicator: newReplicator(env.Client),
-		startTime: env.Clock.Now(), writeBackReady: make(chan struct{}, 1),
+		startTime: env.Clock.Now(), writeBackReady: make(chan struct{}, 1), deliveredAlerts: alertIndex{},
 		sources: map[string]*source{}, recentIdentities: map[identity]struct{}{}, subscriptions: map[*Subscription]struct{}{},
 	}
 	f.ctx, f.cancel = context.WithCancel(context.Background())
@@ -134,8 +135,13 @@ func (f *Feed) deliverRecord(source *source, delivered record) bool {
 	}
 	// The cursor is encoded once for all consumers.
 	delivery := Delivery{Event: &delivered.Event, Cursor: f.encodeCursor()}
-	for subscription := range f.subscriptions {
-		subscription.offerResumable(delivery)
+	if delivered.SupersededBy = f.deliveredAlerts.findOrAdd(&delivered); delivered.SupersededBy != "" {
+		source.addUnconfirmed(delivered, time.Time{}) // stores the mark without delay
+		notify(f.writeBackReady)
+	} else {
+		for subscription := range f.subscriptions {
+			subscription.offerResumable(delivery)
+		}
 	}
 	f.recentIdentities[getIdentity(delivery.Event)] = struct{}{}
 	if f.recent = append(f.recent, recentEvent{&delivered, delivery.Cursor, source}); len(f.recent) > maxRecentEvents {
@@ -144,7 +150,7 @@ func (f *Feed) deliverRecord(source *source, delivered record) bool {
 		delete(f.recentIdentities, getIdentity(&oldest.record.Event))
 		f.recent[0], f.recent = recentEvent{}, f.recent[1:]
 	}
-	return true
+	return delivered.SupersededBy == ""
 }
 
 // encodeCursor returns the position of a consumer that has everything delivered so far. Any

@@ -26,7 +26,7 @@ func (f *Feed) startReplay(subscription *Subscription, start cursor) {
 		needsStores = needsStores || positions.After < positions.Through
 	}
 	for _, recent := range f.recent {
-		if recent.record.Position > request.Sources[recent.record.Source].After {
+		if recent.record.SupersededBy == "" && recent.record.Position > request.Sources[recent.record.Source].After {
 			subscription.offerResumable(Delivery{&recent.record.Event, recent.cursor})
 		}
 	}

@@ -148,9 +148,9 @@ func (f *Feed) receiveBatch(source *source, batch streamBatch) {
 		f.deliverRecord(source, received)
 	}
 	source.advanceStream(batch.Through)
-	for position := range source.unconfirmed {
+	for position, entry := range source.unconfirmed {
 		// A restarted publisher confirms nothing that its predecessor sent.
-		if batch.From < position && position <= batch.StoredThrough {
+		if batch.From < position && position <= batch.StoredThrough && entry.record.SupersededBy == "" {
 			delete(source.unconfirmed, position)
 		}
 	}

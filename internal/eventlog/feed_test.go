@@ -169,6 +169,40 @@ func TestAlertFromTwoSourcesIsDeliveredAndListedOnce(t *testing.T) {
 	c.waitUntilListed("shared", "owner", "standby")
 }
 
+func TestSecondIDOfOneIntrusionIsNeitherDeliveredNorListed(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 4)
+	successor, formerOwner := c.startPublisher("capture-0"), c.startPublisher("capture-1")
+	feed := c.startFeed("gateway-0")
+	subscription := c.subscribeAlerts(feed, "")
+	cursor := subscription.GetCursor()
+	successor.PublishAlert(makeAlert("first", 100), 45)
+	c.receiveUntil(subscription, "first")
+
+	otherZone := makeAlert("other zone", 101)
+	otherZone.Alert.Zone = 1
+	formerOwner.PublishAlert(makeAlert("earlier intrusion", 40), 20)
+	formerOwner.PublishAlert(makeAlert("duplicate", 70), 50)
+	formerOwner.PublishAlert(otherZone, 81)
+	formerOwner.PublishAlert(makeAlert("later intrusion", 130), 110)
+	expected := []string{"earlier intrusion", "first", "other zone", "later intrusion"}
+	ids, _ := c.receiveUntil(subscription, expected[0], expected[2], expected[3])
+	require.Len(t, ids, 3)
+	ids, _ = c.receiveUntil(c.subscribeAlerts(feed, cursor), expected...)
+	require.ElementsMatch(t, expected, ids)
+	c.waitUntil(func() bool { return formerOwner.countPending() == 0 })
+	c.waitUntilListed(expected...)
+}
+
+func TestAlertsThatSupersedeEachOtherAreBothListed(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1)
+	require.NoError(t, c.stores[0].writeRecords("record-1", []record{
+		{Event: makeAlert("a", 1), SupersededBy: "b"}, {Event: makeAlert("b", 2), SupersededBy: "a"}, {Event: makeAlert("c", 3), SupersededBy: "lost"},
+	}))
+	c.waitUntilListed("a", "b", "c")
+}
+
 func TestAlertIsDeliveredAndReplayedAfterClockStepsBack(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 2)

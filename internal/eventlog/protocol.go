@@ -36,6 +36,10 @@ type record struct {
 	Position clock.Time `cbor:"3,keyasint,omitempty"`
 	// Previous is the Position of the source's previous resumable event, or its start time.
 	Previous clock.Time `cbor:"4,keyasint,omitempty"`
+	// CoversFrom is the argument of Publisher.PublishAlert.
+	CoversFrom clock.Time `cbor:"5,keyasint,omitempty"`
+	// SupersededBy is the ID of the alert that a gateway delivered instead of this one.
+	SupersededBy string `cbor:"6,keyasint,omitempty"`
 }
 
 // estimateSize returns roughly the record's encoded size in bytes.
@@ -87,13 +91,15 @@ type readResponse struct {
 
 // inventoryRequest asks for the events whose other copy was written to the caller.
 type inventoryRequest struct {
-	Since    clock.Time // of the write
+	// Written bounds the time of the write. The callee sets a zero End after its newest write.
+	Written  clock.Interval
 	AfterKey []byte
 }
 
 type inventoryResponse struct {
 	Records []record
-	LastKey []byte // nil after the last page
+	End     clock.Time // for the later pages
+	LastKey []byte     // nil after the last page
 }
 
 type relayResponse struct {

@@ -92,7 +92,19 @@ func NewPublisher(env *node.Env, membership Membership) *Publisher {
 func (p *Publisher) Publish(event cluster.Event) {
 	if !event.Type.IsStored() {
 		p.publishTransient(event)
-	} else if _, err := p.enqueueEvent(event); err != nil {
+	} else {
+		p.publishStored(event, 0)
+	}
+}
+
+// PublishAlert is Publish for an alert that reports the same intrusion as any other node's alert for
+// its zone from after coversFrom until event.Time. Gateways deliver the first of them to arrive.
+func (p *Publisher) PublishAlert(event cluster.Event, coversFrom clock.Time) {
+	p.publishStored(event, coversFrom)
+}
+
+func (p *Publisher) publishStored(event cluster.Event, coversFrom clock.Time) {
+	if _, err := p.enqueueEvent(event, coversFrom); err != nil {
 		p.dropLog.Do(func() {
 			p.env.Logger.Error("event not stored", "type", event.Type, "camera", event.Camera, "error", err)
 		})
@@ -104,7 +116,7 @@ func (p *Publisher) Store(ctx context.Context, event cluster.Event) error {
 	if !event.Type.IsStored() {
 		return fmt.Errorf("event type %q is not stored; use Publish", event.Type)
 	}
-	entry, err := p.enqueueEvent(event)
+	entry, err := p.enqueueEvent(event, 0)
 	if err != nil {
 		return err
 	}
@@ -146,7 +158,7 @@ func (p *Publisher) advancePosition() clock.Time {
 }
 
 // enqueueEvent streams event even when it cannot queue it for storage: gateways then store it.
-func (p *Publisher) enqueueEvent(event cluster.Event) (*pendingEvent, error) {
+func (p *Publisher) enqueueEvent(event cluster.Event, coversFrom clock.Time) (*pendingEvent, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if event.Alert != nil && p.pendingSize > maxPendingSize/2 {
@@ -154,7 +166,7 @@ func (p *Publisher) enqueueEvent(event cluster.Event) (*pendingEvent, error) {
 		alert.HasSnapshot, event.Alert, event.Snapshot = false, &alert, nil
 	}
 	entry := &pendingEvent{
-		record: record{Event: event, Source: p.env.Config.Name, Position: p.advancePosition(), Previous: p.lastResumable},
+		record: record{Event: event, Source: p.env.Config.Name, Position: p.advancePosition(), Previous: p.lastResumable, CoversFrom: coversFrom},
 		stored: make(chan struct{}),
 	}
 	if event.Type.IsResumable() {

@@ -91,9 +91,10 @@ func (q *Query) List(ctx context.Context, options ListOptions) (Page, error) {
 			return Page{}, err
 		}
 		records, more := mergeResponses(responses, options.compareRecords)
+		hidden := findSupersededAlerts(responses)
 		for index := range records {
 			event := &records[index].Event
-			if !listed[getIdentity(event)] {
+			if !listed[getIdentity(event)] && !hidden[event.ID] {
 				if len(page.Events) == limit {
 					more = true
 					break

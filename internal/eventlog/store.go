@@ -1,6 +1,7 @@
 package eventlog
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -134,7 +135,7 @@ func (s *Store) writeRecords(partner string, records []record) error {
 	})
 }
 
-// addRecord keeps the first version of an event, and adds only index entries for later ones.
+// addRecord keeps the first version of an event, except that a later one can mark it as superseded.
 func (s *Store) addRecord(batch *pebble.Batch, partnerPrefix databaseKey, written record) error {
 	snapshot, keys := written.Event.Snapshot, makeEventKeys(&written.Event)
 	written.Event.Snapshot = nil
@@ -147,7 +148,7 @@ func (s *Store) addRecord(batch *pebble.Batch, partnerPrefix databaseKey, writte
 		return err
 	}
 	set := func(key databaseKey, value []byte) { err = errors.Join(err, batch.Set(key, value, nil)) }
-	if existingKey != nil {
+	if existingKey != nil && (written.SupersededBy == "" || !bytes.Equal(existingKey, keys.time)) {
 		keys.time = existingKey
 	} else {
 		set(keys.time, value)

@@ -106,7 +106,7 @@ func (s *Store) restoreFromPeers(ctx context.Context, since clock.Time, restored
 func (s *Store) restoreFromPeer(ctx context.Context, peer cluster.Node, since clock.Time) error {
 	client := s.env.Client.Clone() // closed afterwards, so that connections do not grow with the cluster
 	defer client.Close()
-	for request := (inventoryRequest{Since: since}); ; {
+	for request := (inventoryRequest{Written: clock.Interval{Start: since}}); ; {
 		callContext, cancel := context.WithTimeout(ctx, readTimeout)
 		response, err := inventoryMethod.Call(callContext, client, peer.Address, request)
 		cancel()
@@ -116,7 +116,7 @@ func (s *Store) restoreFromPeer(ctx context.Context, peer cluster.Node, since cl
 		if err := s.writeRecords(peer.Name, response.Records); err != nil {
 			return err
 		}
-		request.AfterKey = response.LastKey
+		request.AfterKey, request.Written.End = response.LastKey, response.End
 	}
 }
 
@@ -128,13 +128,19 @@ func (s *Store) handleInventory(ctx context.Context, request inventoryRequest) (
 // readInventory returns a page of the events shared with partner, and their keys in partnerTable.
 func (s *Store) readInventory(partner string, request inventoryRequest) (response inventoryResponse, keys [][]byte, err error) {
 	prefix := makePartnerPrefix(partner)
-	lower := prefix.addTime(request.Since)
+	// Without a fixed end, two nodes that restore from each other would read each other's writes forever.
+	if response.End = request.Written.End; response.End == 0 {
+		if response.End, err = s.findInventoryEnd(prefix); err != nil {
+			return response, nil, err
+		}
+	}
+	lower := prefix.addTime(request.Written.Start)
 	if request.AfterKey != nil {
 		lower = prefix.addBytes(request.AfterKey).getSuccessor()
 	}
 	size := 0
 	err = s.database.runOperation(func() error {
-		return s.database.scanRange(lower, prefix.getPrefixEnd(), false, func(key, _ []byte) error {
+		return s.database.scanRange(lower, prefix.addTime(response.End), false, func(key, _ []byte) error {
 			if size += len(key); size > maxBatchSize && len(keys) > 0 {
 				return errStopScan
 			}
@@ -149,6 +155,17 @@ func (s *Store) readInventory(partner string, request inventoryRequest) (respons
 		})
 	})
 	return response, keys, err
+}
+
+// findInventoryEnd returns the time after the newest write under a prefix of partnerTable.
+func (s *Store) findInventoryEnd(prefix databaseKey) (end clock.Time, err error) {
+	err = s.database.runOperation(func() error {
+		return s.database.scanRange(prefix, prefix.getPrefixEnd(), true, func(key, _ []byte) error {
+			end = decodeTime(key[len(prefix):]) + 1
+			return errStopScan
+		})
+	})
+	return end, err
 }
 
 // runRelocation gives a new pair of copies to events that have one on a node that is leaving.
@@ -204,7 +221,7 @@ func (s *Store) relocateEvents(ctx context.Context, partner string) error {
 		if err := s.deleteKeys(keys); err != nil {
 			return err
 		}
-		request.AfterKey = response.LastKey
+		request.AfterKey, request.Written.End = response.LastKey, response.End
 	}
 }
 

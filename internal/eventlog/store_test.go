@@ -179,6 +179,29 @@ func corruptTables(t *testing.T, c *testCluster) {
 	require.NotEmpty(t, store.GetAlarm())
 }
 
+func TestAllNodesFinishRestoringAfterColdRestart(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 2)
+	expected := c.storeAlerts(c.startPublisher("capture-0"), "alert", 900)
+	var envs []*node.Env
+	for _, store := range c.stores {
+		stopStore(store)
+		envs = append(envs, c.AddNode(t, store.env.Config.Name, cluster.RoleRecord))
+	}
+	blockTraffic(envs[0], "record-1") // so that both start restoring at the same time
+	for index, env := range envs {
+		store, err := OpenStore(env, c, c.stores[index].options)
+		require.NoError(t, err)
+		defer stopStore(store)
+		c.stores[index] = store
+	}
+	blockTraffic(envs[0])
+	for _, store := range c.stores {
+		c.waitUntilRestored(store)
+	}
+	c.waitUntilListed(expected...)
+}
+
 func TestEmptyNodeDoesNotCountUntilRestored(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 2)

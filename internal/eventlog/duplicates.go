@@ -1,0 +1,43 @@
+package eventlog
+
+// maxIndexedAlerts is the number of each camera's latest alerts that a new one is compared with.
+const maxIndexedAlerts = 8
+
+// alertIndex has a feed's latest delivered alerts by camera.
+type alertIndex map[string][]*record
+
+// findOrAdd returns the ID of a delivered alert for the same intrusion from another node. If there
+// is none, it adds candidate and returns "".
+func (index alertIndex) findOrAdd(candidate *record) string {
+	if candidate.Event.Alert == nil || candidate.CoversFrom == 0 {
+		return ""
+	}
+	alerts := index[candidate.Event.Camera]
+	for _, delivered := range alerts {
+		if delivered.Source != candidate.Source && delivered.Event.Alert.Zone == candidate.Event.Alert.Zone &&
+			delivered.Event.Time > candidate.CoversFrom && candidate.Event.Time > delivered.CoversFrom {
+			return delivered.Event.ID
+		}
+	}
+	index[candidate.Event.Camera] = append(alerts[max(len(alerts)+1-maxIndexedAlerts, 0):], candidate)
+	return ""
+}
+
+// findSupersededAlerts returns the IDs to omit from a list: those whose replacement is in it. When
+// two gateways chose differently, each alert supersedes the other, and both stay.
+func findSupersededAlerts(responses []readResponse) map[string]bool {
+	replacements := map[string]string{} // has every listed ID
+	for _, response := range responses {
+		for index := range response.Records {
+			listed := &response.Records[index]
+			replacements[listed.Event.ID] = max(replacements[listed.Event.ID], listed.SupersededBy)
+		}
+	}
+	hidden := map[string]bool{}
+	for id, replacement := range replacements {
+		if next, isListed := replacements[replacement]; replacement != "" && isListed && next == "" {
+			hidden[id] = true
+		}
+	}
+	return hidden
+}
