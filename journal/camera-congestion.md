@@ -1,0 +1,74 @@
+# Correct answers on a congested camera network
+
+## Problem
+
+Two 600-camera runs on separate machines had a congested camera network. Lost frames were expected, but P2 failed too:
+
+| violation | first run | second run |
+| --- | --- | --- |
+| `silent_hole` | 32 | 7 |
+| `gap_shown_late` | 105 | 41 |
+| `false_gap` | 3 | 2 |
+| `duplicate_frame` | 2 | 0 |
+
+No simulated fault showed this, because each one treats all sessions of a camera alike. Under congestion the owner, the
+standby and the successor have different delays and different gaps. The `congest` fault therefore stalls and throttles
+each connection independently. The late timestamps of the first run are in [capture-time.md](capture-time.md).
+
+## Runs of `scenarios/congestion.yaml`
+
+All ran at low priority on a shared 32-vCPU VM with a load average of 120 to 620.
+
+| build | cameras, seed | violations |
+| --- | --- | --- |
+| no fix, no class with a 10 s buffer | 60, 1 | 15 `wrong_gap_cause` |
+| no fix | 250, 2 | 62 `wrong_gap_cause`; 1 each of `duplicate_frame`, `false_gap`, `gap_shown_late` |
+| fixes 1 to 6, and the checker rule below | 250, 2 | 5 `wrong_gap_cause`, 1 `false_gap`, 1 `silent_hole` |
+| 1 to 10 | 250, 2 | 5 `wrong_gap_cause`, 2 `frame_age`; invalid, the simulator was 289 ms late |
+| 1 to 11, two runs at once | 100, 3 and 4 | None of P2. Both failed P3 and P4 from second 0, before any fault, with 29.7 cores busy. |
+| 1 to 11 | 100, 3 | None |
+| 1 to 11 | 100, 4 | 1 `gap_shown_late`; invalid, the simulator was 274 ms late |
+| 1 to 11, with wrong camera clocks, a class without sender reports, 20 s retention | 140, 6 | See "Still open". |
+| 1 to 12 | 100, 4 and 7 | 1 `wrong_gap_cause` each, next to an import between two owners. None under the final checker rule. |
+| all, beside race tests | 100, 8 and 9 | Invalid: the simulators were late and control lost its leader. Hundreds of violations, among them 196 `segment_lost` (not listed in time) and 35 `silent_hole`. A simultaneous run logged a hung disk. |
+| all, repeated | 100, 8 and 9 | None |
+
+## Causes
+
+The original runs saved no observations. "Seen" means found in a run above; the others come from reading the code and
+are reproduced by their tests only.
+
+| fix | symptom | seen | cause and change |
+| --- | --- | --- | --- |
+| 1 | `duplicate_frame` at a takeover | yes | The splice matched the log's tail as one sequence. A gap in it prevented any match, and the fallback accepted the recorded keyframe again. Each GOP is now matched separately. |
+| 2 | `duplicate_frame` in one epoch | no | A session that delivered its first frames only as it ended left the suspended connection open, which then resumed with older frames. It is now closed. |
+| 3 | `false_gap` at a reconnect | no | A new session that began with the very next frame always started a gap. Within half a frame interval it is now contiguous. |
+| 4 | `gap_shown_late` | yes | A stall was measured from the last arrival, even of frames that never reached the log. It is now also measured from the last acknowledgement. |
+| 5 | `silent_hole` (checker) | no | The audit of a segment more than 5 s late began after the gap before it. It now begins one segment earlier. |
+| 6 | `capture_failover` without a failover | yes | An import filled the start of a gap, so the gap's event lay before the remainder. The timeline now looks past imports. |
+| 7 | `silent_hole` (checker) | yes | An import between the segment list and the gap list was in neither. The checker lists that interval's segments again. |
+| 8 | `false_gap` of 2 ns to 20 µs after an import | yes | After a stall a segment starts just before its first frame, and the import ended at that start. The match now includes it. |
+| 9 | `corrupt_stream` and a lost GOP | yes | The first packet's random timestamp was taken as a frame interval, so a discard right after it looked like a lost packet. |
+| 10 | `capture_failover` in a drain | yes | Every change of owner overrode the old owner's cause. Control now marks planned epochs, which do not. |
+| 11 | `capture_stalled` after a takeover | yes | A successor never published the gaps in the video that it held. |
+| 12 | `gap_shown_late` in a drain | yes | Video of a successor that did not write yet counted as in flight. |
+
+For 7, listing the gaps again would also have passed, but would have excused a wrong gap list.
+
+**Checker rule.** The first version of `congest` required a camera-side cause for every gap. That is wrong between two
+epochs: a fence abandons frames that the old connection would still have delivered. `capture_failover` is now accepted
+there. Accepting it wherever the two neighboring segments differ in epoch would have hidden fix 6, so the rule applies
+only between two owners' epochs. Its second version counted imports as such epochs, and was changed after it rejected a
+gap between two owners in three runs.
+
+**Wrong guesses.** `cancelDiscontinuity` and the gateway's gap list were suspected of the duplicates and silent holes.
+No run implicated either.
+
+## Still open
+
+- A camera without sender reports that reconnects during congestion is stamped late until its backlog drains: 1.1 s for
+  about 6 s, on 2 of 140 cameras. The session has nothing else that dates it.
+- An import carries no causes, so a stall inside video that is imported between two owners is listed as `capture_failover`.
+- Why acknowledged segments stayed unlisted in the invalid runs was not traced.
+- One successor missed its 600 ms handshake timeout in a drain and fenced the old owner before it had video. An import
+  recovered every frame, with a recording lag of 6.3 s.
