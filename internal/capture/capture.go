@@ -28,6 +28,10 @@ type Config struct {
 	EncoderSlots    int           `help:"Concurrent encodings and session setups. Default: two thirds of --cores."`
 	SpoolQuota      node.ByteSize `default:"10GB" help:"Disk space for video that waits for two record nodes."`
 	SegmentDuration time.Duration `default:"1s" help:"Longest segment, from 100ms to 2s."`
+	// StorePlaintext lets video be salvaged from a disk without the cluster's data key. It is off because
+	// it exposes the disks and costs a TLS pass on every hop. Turn it on only where the disks are
+	// encrypted underneath and recovery must not depend on a backup (journal/encrypt-once.md).
+	StorePlaintext bool `help:"Store new segments unencrypted on the record nodes. They still cross the network inside TLS, which costs more CPU."`
 }
 
 // services are the components that all pipelines of a node share.
@@ -76,7 +80,7 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	defer shared.dispatcher.Close()
 	shared.reader = replication.NewReader(env, shared.control)
 	defer shared.reader.Close()
-	shared.sender = replication.NewSender(env, shared.control, replication.SenderConfig{})
+	shared.sender = replication.NewSender(env, shared.control, replication.SenderConfig{StorePlaintext: config.StorePlaintext})
 	defer shared.sender.Close()
 
 	// The workers outlive ctx, because recording continues during the handover.

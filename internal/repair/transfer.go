@@ -13,7 +13,6 @@ import (
 
 	"github.com/faircam/faircam/internal/bufferpool"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/replication"
 	"github.com/faircam/faircam/internal/rpc"
 	"github.com/faircam/faircam/internal/segment"
 	"github.com/faircam/faircam/internal/volume"
@@ -146,7 +145,7 @@ func (r *Repairer) storeCopy(ctx context.Context, payload *bufferpool.Buffer, do
 	payload.Bytes = body
 	item, weight := segment.Segment{Header: header, Body: payload}, int64(max(len(body), minSegmentWeight))
 	if err == nil {
-		err = errors.Join(r.checkPlacement(header), replication.VerifySegment(r.env.Cipher, item), waitForBytes(ctx, r.receiveLimiter, len(body)))
+		err = errors.Join(r.checkPlacement(header), r.env.Cipher.Verify(item), waitForBytes(ctx, r.receiveLimiter, len(body)))
 	}
 	if err == nil {
 		err = r.receiveWindow.Acquire(ctx, weight)

@@ -11,7 +11,6 @@ import (
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/replication/protocol"
-	"github.com/faircam/faircam/internal/segment"
 )
 
 // Errors of the Reader.
@@ -50,9 +49,4 @@ type Control interface {
 	OpenEpoch(ctx context.Context, camera string) (cluster.Camera, cluster.Epoch, error)
 	OpenImportEpoch(ctx context.Context, camera string) (cluster.Camera, cluster.Epoch, error)
 	CommitSeal(ctx context.Context, camera string, epoch uint32, seal cluster.Seal) (cluster.Seal, error)
-}
-
-// VerifySegment checks the stored form of s against its header without changing it.
-func VerifySegment(cipher *segment.Cipher, s segment.Segment) error {
-	return protocol.VerifySegment(cipher, s)
 }

@@ -26,9 +26,8 @@ type SenderConfig struct {
 	// scheduler implies both.
 	DisableHedging     bool
 	DisableGraylisting bool
-	// EncryptBodies encrypts each segment once, at capture, which also encrypts the record nodes'
-	// disks. It is off because the links use TLS, so it adds three AES passes to each segment.
-	EncryptBodies bool
+	// StorePlaintext sends bodies inside TLS instead of encrypting them once. See capture.Config.
+	StorePlaintext bool
 }
 
 // SenderStatus describes the links to the record nodes that the sender uses.
@@ -71,7 +70,7 @@ func NewSender(env *node.Env, control Control, config SenderConfig) *Sender {
 		DisableHedging:     config.DisableHedging || env.Config.IsFIFO(),
 		DisableGraylisting: config.DisableGraylisting || env.Config.IsFIFO(),
 	}
-	if config.EncryptBodies {
+	if !config.StorePlaintext {
 		coreConfig.Cipher = env.Cipher
 	}
 	s.core = protocol.NewSender(coreConfig, senderRuntime{s, control})

@@ -60,7 +60,7 @@ func TestChangedSegmentIsNeverAcknowledged(t *testing.T) {
 }
 
 func TestTakeoverFencesRunningOwner(t *testing.T) {
-	for _, config := range []replication.SenderConfig{{}, {EncryptBodies: true}} {
+	for _, config := range []replication.SenderConfig{{}, {StorePlaintext: true}} {
 		c := startCluster(t, 4)
 		previous := c.startCapture(config)
 		previousWriter := previous.recordSeconds(0, 1)
@@ -78,7 +78,7 @@ func TestTakeoverFencesRunningOwner(t *testing.T) {
 		c.requireSeconds(0, 1, 2, 4, 5)
 		stored, err := c.records[0].Read(t.Context(), cameraID, 1, 1)
 		require.NoError(t, err)
-		require.Equal(t, config.EncryptBodies, stored.Encrypted)
+		require.Equal(t, !config.StorePlaintext, stored.Encrypted)
 	}
 }
 

@@ -71,11 +71,22 @@ func (c *FrameConn) LimitSocketBuffers(size int) error {
 
 // WriteFrame sends one frame whose payload is the concatenation of parts. It does not retain them.
 func (c *FrameConn) WriteFrame(kind byte, parts ...[]byte) error {
+	return c.writeFrame(kind, parts, nil)
+}
+
+// WriteFrameWithCiphertext sends a frame and then ciphertext, which bypasses TLS and is not copied.
+// The caller must have encrypted it with an AEAD that binds it to payload, and payload must give
+// its size.
+func (c *FrameConn) WriteFrameWithCiphertext(kind byte, payload, ciphertext []byte) error {
+	return c.writeFrame(kind, [][]byte{payload}, ciphertext)
+}
+
+func (c *FrameConn) writeFrame(kind byte, parts [][]byte, ciphertext []byte) error {
 	size := 0
 	for _, part := range parts {
 		size += len(part)
 	}
-	if err := checkFrameSize(size); err != nil {
+	if err := checkFrameSize(max(size, len(ciphertext))); err != nil {
 		return err
 	}
 	prefix := bufferpool.Get(smallFrameSize)
@@ -87,7 +98,7 @@ func (c *FrameConn) WriteFrame(kind byte, parts ...[]byte) error {
 
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	if len(parts) == 0 {
+	if len(parts) == 0 && len(ciphertext) == 0 {
 		_, err := c.conn.Write(prefix.Bytes)
 		return err
 	}
@@ -96,12 +107,26 @@ func (c *FrameConn) WriteFrame(kind byte, parts ...[]byte) error {
 	for ; err == nil && len(parts) > 0; parts = parts[1:] {
 		_, err = c.conn.Write(parts[0])
 	}
-	return errors.Join(err, c.conn.socket.endBatch())
+	return errors.Join(err, c.conn.socket.endBatch(ciphertext))
 }
 
 // ReadFrame returns the next frame. The caller releases payload.
 func (c *FrameConn) ReadFrame() (kind byte, payload *bufferpool.Buffer, err error) {
 	return readFrame(c.conn, &c.header)
+}
+
+// ReadCiphertext returns the size bytes that WriteFrameWithCiphertext sent after the frame just read.
+// TLS has not authenticated them, so the caller must. It also releases them.
+func (c *FrameConn) ReadCiphertext(size int) (*bufferpool.Buffer, error) {
+	if err := checkFrameSize(size); err != nil {
+		return nil, err
+	}
+	ciphertext := bufferpool.Get(size)
+	if err := c.conn.socket.readCiphertext(ciphertext.Bytes); err != nil {
+		ciphertext.Release()
+		return nil, err
+	}
+	return ciphertext, nil
 }
 
 func readFrame(input io.Reader, header *[frameHeaderSize]byte) (byte, *bufferpool.Buffer, error) {

@@ -1,10 +1,13 @@
 package rpc
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -104,6 +107,54 @@ func TestFramesRoundTrip(t *testing.T) {
 		require.Equal(t, append([]byte("header"), body...), payload.Bytes)
 	}
 	require.ErrorContains(t, conn.WriteFrame(0, make([]byte, MaxFrameSize+1)), "exceeds the limit")
+}
+
+func TestCiphertextInterleavesWithFrames(t *testing.T) {
+	server, client := startServer(t, nil)
+	sizes := []int{1, 0, 4, 5, 100, readBufferSize - 30, readBufferSize, 1 << 20, 3}
+	echoProtocol.Handle(server, func(_ context.Context, conn *FrameConn) {
+		for kind, payload, err := conn.ReadFrame(); err == nil; kind, payload, err = conn.ReadFrame() {
+			if ciphertext, err := conn.ReadCiphertext(sizes[kind]); err == nil {
+				_ = conn.WriteFrameWithCiphertext(kind, payload.Bytes, ciphertext.Bytes)
+			}
+		}
+	})
+	conn, err := echoProtocol.Dial(t.Context(), client, server.Address())
+	require.NoError(t, err)
+	defer conn.Close()
+	// 21 is the type of a TLS alert, which crypto/tls reads ahead for.
+	data := bytes.Repeat([]byte{21, 3, 3, 0, 2}, 1<<18)
+	go func() {
+		for index, size := range sizes {
+			_ = conn.WriteFrameWithCiphertext(byte(index), data[:index*5000], data[:size])
+		}
+	}()
+	for index, size := range sizes {
+		_, payload, err := conn.ReadFrame()
+		require.NoError(t, err)
+		require.Equal(t, data[:index*5000], payload.Bytes)
+		ciphertext, err := conn.ReadCiphertext(size)
+		require.NoError(t, err)
+		require.Equal(t, data[:size], ciphertext.Bytes)
+	}
+	_, err = conn.ReadCiphertext(MaxFrameSize + 1)
+	require.ErrorContains(t, err, "exceeds the limit")
+}
+
+func FuzzRecordReader(f *testing.F) {
+	f.Add([]byte("record"), []byte("ciphertext"), uint8(3))
+	f.Fuzz(func(t *testing.T, content, following []byte, readSize uint8) {
+		content = content[:uint16(len(content))]
+		expected := append(binary.BigEndian.AppendUint16([]byte{23, 3, 3}, uint16(len(content))), content...)
+		reader := recordReader{input: bufio.NewReaderSize(bytes.NewReader(slices.Concat(expected, following)), 16)}
+		var actual []byte
+		for output := make([]byte, int(readSize)+1); len(actual) < len(expected); {
+			count, err := reader.Read(output)
+			require.NoError(t, err)
+			actual = append(actual, output[:count]...)
+		}
+		require.Equal(t, expected, actual)
+	})
 }
 
 func TestOneWayPartitionSilencesCallsUntilHealed(t *testing.T) {

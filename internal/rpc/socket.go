@@ -1,6 +1,8 @@
 package rpc
 
 import (
+	"bufio"
+	"io"
 	"net"
 	"os"
 	"sync"
@@ -11,14 +13,16 @@ import (
 )
 
 const (
+	readBufferSize        = 16 << 10
 	writeBatchSize        = 256 << 10
 	partitionPollInterval = 10 * time.Millisecond
 )
 
-// socket is the TCP connection under TLS. It batches TLS records into large writes and applies the
-// partition fault.
+// socket is the TCP connection under TLS. It batches TLS records into large writes, carries
+// ciphertext between TLS records, and applies the partition fault.
 type socket struct {
 	*net.TCPConn
+	records   recordReader
 	partition *Partition
 	peerName  string
 
@@ -31,15 +35,23 @@ type socket struct {
 
 func newSocket(conn *net.TCPConn) *socket {
 	setUserTimeout(conn, keepaliveInterval)
-	return &socket{TCPConn: conn}
+	return &socket{TCPConn: conn, records: recordReader{input: bufio.NewReaderSize(conn, readBufferSize)}}
 }
 
 func (s *socket) Read(output []byte) (int, error) {
-	count, err := s.TCPConn.Read(output)
+	count, err := s.records.Read(output)
 	if blockErr := s.waitWhileBlocked(inbound, &s.readDeadline); blockErr != nil {
 		return 0, blockErr
 	}
 	return count, err
+}
+
+// readCiphertext fills output with the bytes that follow the last TLS record.
+func (s *socket) readCiphertext(output []byte) error {
+	if _, err := io.ReadFull(s.records.input, output); err != nil {
+		return err
+	}
+	return s.waitWhileBlocked(inbound, &s.readDeadline)
 }
 
 func (s *socket) Write(data []byte) (int, error) {
@@ -72,10 +84,14 @@ func (s *socket) beginBatch() {
 	s.batch.Bytes = s.batch.Bytes[:0]
 }
 
-func (s *socket) endBatch() error {
+// endBatch sends the collected TLS records and then ciphertext, in one vectored write.
+func (s *socket) endBatch(ciphertext []byte) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	_, err := s.writeDirectly(s.batch.Bytes)
+	err := s.waitWhileBlocked(outbound, &s.writeDeadline)
+	if err == nil {
+		_, err = (&net.Buffers{s.batch.Bytes, ciphertext}).WriteTo(s.TCPConn)
+	}
 	s.batch.Release()
 	s.batch = nil
 	return err

@@ -7,6 +7,8 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+
+	"github.com/faircam/faircam/internal/bufferpool"
 )
 
 const (
@@ -48,22 +50,38 @@ func (c *Cipher) Seal(s *Segment) {
 // Open makes the body of s plaintext, in place, and verifies it against the header. The caller must
 // hold the only reference to an encrypted body. After an error the body's contents are unspecified.
 func (c *Cipher) Open(s *Segment) error {
-	body := s.Body.Bytes
 	if !s.Encrypted {
-		if len(body) != int(s.Size) || ComputeChecksum(body) != s.CRC32C {
-			return describeMismatch(s.Header, "checksum")
-		}
-		return nil
+		return c.Verify(*s)
 	}
+	if err := c.decryptBody(s.Body.Bytes, *s); err != nil {
+		return err
+	}
+	s.Body.Bytes, s.Encrypted = s.Body.Bytes[:s.Size], false
+	return nil
+}
+
+// Verify checks the stored form of s against its header without changing it.
+func (c *Cipher) Verify(s Segment) error {
+	if s.Encrypted {
+		scratch := bufferpool.Get(len(s.Body.Bytes))
+		defer scratch.Release()
+		return c.decryptBody(scratch.Bytes, s)
+	}
+	if len(s.Body.Bytes) != int(s.Size) || ComputeChecksum(s.Body.Bytes) != s.CRC32C {
+		return describeMismatch(s.Header, "checksum")
+	}
+	return nil
+}
+
+func (c *Cipher) decryptBody(output []byte, s Segment) error {
+	body := s.Body.Bytes
 	if len(body) != int(s.Size)+CipherOverhead {
 		return describeMismatch(s.Header, "size")
 	}
 	ciphertext, nonce := body[:len(body)-nonceSize], body[len(body)-nonceSize:]
-	plaintext, err := c.deriveAEAD(s.Header).Open(ciphertext[:0], nonce, ciphertext, encodeAssociatedData(s.Header))
-	if err != nil {
+	if _, err := c.deriveAEAD(s.Header).Open(output[:0], nonce, ciphertext, encodeAssociatedData(s.Header)); err != nil {
 		return describeMismatch(s.Header, "authentication tag")
 	}
-	s.Body.Bytes, s.Encrypted = plaintext, false
 	return nil
 }
 

@@ -40,6 +40,7 @@ func TestSegmentRoundTrip(t *testing.T) {
 	require.Equal(t, "rest", string(rest))
 
 	built.Watermark++
+	require.NoError(t, cipher.Verify(built))
 	require.NoError(t, cipher.Open(&built))
 	require.Equal(t, built.CRC32C, ComputeChecksum(built.Body.Bytes))
 	parsed, err := ParseFrames(built.Body.Bytes)
@@ -60,6 +61,7 @@ func TestOpenRejectsChangedSegments(t *testing.T) {
 		built, _ := buildTestSegment()
 		cipher.Seal(&built)
 		change(&built)
+		require.ErrorIs(t, cipher.Verify(built), ErrCorrupt, name)
 		require.ErrorIs(t, cipher.Open(&built), ErrCorrupt, name)
 	}
 }

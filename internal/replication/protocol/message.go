@@ -7,7 +7,6 @@ package protocol
 import (
 	"time"
 
-	"github.com/faircam/faircam/internal/bufferpool"
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/segment"
@@ -168,13 +167,4 @@ func GetMachine(directory Directory, name string) string {
 		return node.Machine
 	}
 	return name
-}
-
-// VerifySegment checks the stored form of s against its header without changing it.
-func VerifySegment(cipher *segment.Cipher, s segment.Segment) error {
-	if s.Encrypted {
-		s.Body = bufferpool.Copy(s.Body.Bytes)
-		defer s.Body.Release()
-	}
-	return cipher.Open(&s)
 }

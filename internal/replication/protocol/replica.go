@@ -231,7 +231,7 @@ func (r *Replica) validateSegment(request Request) error {
 	if s.Camera != request.Camera || s.Epoch != request.Epoch || s.Sequence <= s.Watermark || s.End <= s.Start {
 		return fmt.Errorf("%w: header %+v is invalid for camera %q, epoch %d", segment.ErrCorrupt, s.Header, request.Camera, request.Epoch)
 	}
-	return VerifySegment(r.config.Cipher, s)
+	return r.config.Cipher.Verify(s)
 }
 
 func describeFailure(err error) Response {

@@ -219,6 +219,6 @@ func (s *simulation) isReadable(header segment.Header) bool {
 	return slices.ContainsFunc(s.records, func(record *recordNode) bool {
 		stored, err := record.Read(context.Background(), header.Camera, header.Epoch, header.Sequence)
 		defer stored.Body.Release()
-		return err == nil && stored.Header == header && protocol.VerifySegment(nil, stored) == nil
+		return err == nil && stored.Header == header && new(segment.Cipher).Verify(stored) == nil
 	})
 }

@@ -211,7 +211,8 @@ func (w *Writer) advance() {
 
 func (w *Writer) numberEntry(e *entry, sequence uint64) {
 	e.Epoch, e.Sequence, e.Watermark = w.epoch.Number, sequence, w.acknowledged.Sequence
-	if cipher := w.sender.config.Cipher; cipher != nil {
+	// A body that no longer matches its checksum gets no authentication tag, so replicas reject it.
+	if cipher := w.sender.config.Cipher; cipher != nil && cipher.Verify(e.Segment) == nil {
 		cipher.Seal(&e.Segment)
 	}
 }

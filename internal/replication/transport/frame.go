@@ -1,6 +1,7 @@
 // Package transport carries the requests of the replication protocol over rpc.FrameConn. Calls are
 // multiplexed by ID, answered in any order, and batched into one frame when several are queued.
-// Segment bodies are sent and received without a copy.
+// Segment bodies are sent and received without a copy. An encrypted body bypasses TLS, so whoever
+// receives one must pass it through segment.Cipher's Verify or Open.
 package transport
 
 import (
@@ -16,10 +17,11 @@ import (
 	"github.com/faircam/faircam/internal/segment"
 )
 
-const replicationProtocol rpc.Protocol = "replication/1"
+const replicationProtocol rpc.Protocol = "replication/2"
 
 // A frame's payload is size:u32 (big-endian) and then size bytes of consecutive CBOR messages. In a
-// frameWithSegment, the header and the body of the last message's segment follow.
+// frameWithSegment, the header of the last message's segment follows, and then its body unless that
+// is encrypted. An encrypted body follows the frame.
 const (
 	frameWithoutSegment byte = 1
 	frameWithSegment    byte = 2
@@ -65,6 +67,9 @@ func parseFrame[T any](kind byte, payload *bufferpool.Buffer) ([]message[T], seg
 	if err != nil {
 		return nil, segment.Segment{}, err
 	}
+	if header.Encrypted && len(body) > 0 {
+		return nil, segment.Segment{}, fmt.Errorf("frame has %d bytes after the header of an encrypted segment", len(body))
+	}
 	payload.Bytes = body
 	return messages, segment.Segment{Header: header, Body: payload}, nil
 }
@@ -77,8 +82,11 @@ func receiveMessages[T any](conn *rpc.FrameConn, deliver func(message[T], segmen
 			return err
 		}
 		messages, attached, err := parseFrame[T](kind, payload)
-		if attached.Body == nil {
+		if attached.Body == nil || attached.Encrypted {
 			payload.Release()
+		}
+		if attached.Encrypted {
+			attached.Body, err = conn.ReadCiphertext(int(attached.Size) + segment.CipherOverhead)
 		}
 		if err != nil {
 			return err

@@ -96,7 +96,11 @@ func writeItem[T any](conn *rpc.FrameConn, encoded *bytes.Buffer, item *outgoing
 	if item.segment.Body == nil {
 		return conn.WriteFrame(frameWithoutSegment, encoded.Bytes())
 	}
-	return conn.WriteFrame(frameWithSegment, segment.AppendHeader(encoded.Bytes(), item.segment.Header), item.segment.Body.Bytes)
+	payload := segment.AppendHeader(encoded.Bytes(), item.segment.Header)
+	if item.segment.Encrypted {
+		return conn.WriteFrameWithCiphertext(frameWithSegment, payload, item.segment.Body.Bytes)
+	}
+	return conn.WriteFrame(frameWithSegment, payload, item.segment.Body.Bytes)
 }
 
 // close drops the queued items and refuses further ones.
