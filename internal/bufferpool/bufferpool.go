@@ -11,10 +11,16 @@ import (
 const (
 	minSizeLog2 = 10
 	// Each power of two has 1<<stepsLog2 classes, so a buffer wastes at most a quarter of its size.
-	stepsLog2 = 2
+	stepsLog2  = 2
+	classCount = (bits.UintSize - minSizeLog2) << stepsLog2
+	// Buffers up to maxSmallCapacity are kept in pools, and larger ones in freeLists.
+	maxSmallCapacity = 64 << 10
 )
 
-var pools [(bits.UintSize - minSizeLog2) << stepsLog2]sync.Pool
+var (
+	pools     [classCount]sync.Pool
+	freeLists [classCount]freeList
+)
 
 // Buffer is a pooled byte slice with a reference count.
 type Buffer struct {
@@ -28,7 +34,12 @@ type Buffer struct {
 // Get returns a buffer of the given length, with unspecified contents and one reference.
 func Get(size int) *Buffer {
 	class, capacity := findClass(size)
-	buffer, _ := pools[class].Get().(*Buffer)
+	var buffer *Buffer
+	if capacity > maxSmallCapacity {
+		buffer = freeLists[class].pop()
+	} else {
+		buffer, _ = pools[class].Get().(*Buffer)
+	}
 	if buffer == nil {
 		buffer = &Buffer{storage: make([]byte, capacity), class: class}
 	}
@@ -60,7 +71,11 @@ func (b *Buffer) Release() {
 	switch remaining := b.references.Add(-1); {
 	case remaining == 0:
 		b.Bytes = nil
-		pools[b.class].Put(b)
+		if len(b.storage) > maxSmallCapacity {
+			freeLists[b.class].push(b)
+		} else {
+			pools[b.class].Put(b)
+		}
 	case remaining < 0:
 		panic("bufferpool: Release called on a released buffer")
 	}

@@ -26,3 +26,14 @@ func TestBufferLivesUntilTheLastRelease(t *testing.T) {
 	buffer.Release()
 	require.Panics(t, buffer.Release)
 }
+
+func TestOnlyIdleBuffersAreDropped(t *testing.T) {
+	idle, busy := Get(1<<20), Get(1<<20)
+	idle.Release()
+	busy.Release()
+	DropIdleBuffers()
+	Get(1 << 20).Release()
+	DropIdleBuffers()
+	require.Same(t, busy, Get(1<<20))
+	require.NotSame(t, idle, Get(1<<20))
+}

@@ -34,6 +34,9 @@ func Run(ctx context.Context, config Config, runRole func(context.Context, *Env)
 		return err
 	}
 	defer env.Close()
+	memoryContext, stopManagingMemory := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopManagingMemory()
+	go manageMemory(memoryContext)
 
 	listener, err := net.Listen("tcp", config.MetricsListen)
 	if err != nil {
