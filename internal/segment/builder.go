@@ -1,6 +1,8 @@
 package segment
 
 import (
+	"hash/crc32"
+
 	"github.com/faircam/faircam/internal/bufferpool"
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/media"
@@ -11,7 +13,9 @@ import (
 type Builder struct {
 	body          *bufferpool.Buffer
 	firstKeyframe clock.Time
-	previousSize  int
+	checksum      uint32
+	// peakSize is the size of recent segments, as a slowly decaying maximum.
+	peakSize int
 }
 
 // Size returns the body's current size in bytes, which is zero before the first frame.
@@ -26,13 +30,16 @@ func (b *Builder) Size() int {
 func (b *Builder) AddFrame(frame media.Frame) {
 	// The spare capacity lets Cipher.Seal work in place.
 	required := frameHeaderSize + len(frame.Data) + CipherOverhead
+	previousSize := b.Size()
 	if b.body == nil {
-		b.body = bufferpool.Get(max(b.previousSize+b.previousSize/16, required+getPreambleSize(frame.Parameters)))
+		b.body = bufferpool.Get(max(b.peakSize+CipherOverhead, required+getPreambleSize(frame.Parameters)))
 		b.body.Bytes = appendPreamble(b.body.Bytes[:0], frame.Parameters)
-	} else if size := b.Size() + required; size > cap(b.body.Bytes) {
-		b.body = growBuffer(b.body, size+size/2)
+	} else if size := previousSize + required; size > cap(b.body.Bytes) {
+		b.body = growBuffer(b.body, size+size/4)
 	}
 	b.body.Bytes = appendFrame(b.body.Bytes, frame)
+	// The frame is in the CPU cache now, and will not be at Finish.
+	b.checksum = crc32.Update(b.checksum, castagnoli, b.body.Bytes[previousSize:])
 	if frame.Keyframe && b.firstKeyframe == 0 {
 		b.firstKeyframe = frame.Time
 	}
@@ -42,9 +49,9 @@ func (b *Builder) AddFrame(frame media.Frame) {
 func (b *Builder) Finish(camera string, interval clock.Interval) Segment {
 	result := Segment{Body: b.body, Header: Header{
 		Camera: camera, Start: interval.Start, End: interval.End, FirstKeyframe: b.firstKeyframe,
-		Size: uint32(b.Size()), CRC32C: ComputeChecksum(b.body.Bytes),
+		Size: uint32(b.Size()), CRC32C: b.checksum,
 	}}
-	*b = Builder{previousSize: b.Size()}
+	*b = Builder{peakSize: max(b.Size(), b.peakSize-b.peakSize/32)}
 	return result
 }
 
