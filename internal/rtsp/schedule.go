@@ -11,8 +11,6 @@ const (
 	// batchInterval is no multiple of a common frame interval, so some frames are always read just after
 	// they arrive, which keeps the least-delay estimate of mediaclock unbiased.
 	batchInterval = 97 * time.Millisecond
-	// Sessions wake in this many groups: few thread wakeups, and no single burst for the encoder slots.
-	batchPhaseCount = 8
 	// After a batch of this many bytes the next one follows sooner, so the socket buffer does not limit the rate.
 	largeBatchSize     = 384 << 10
 	largeBatchInterval = 5 * time.Millisecond
@@ -23,18 +21,20 @@ const (
 	sampleTickInterval = 4 * time.Millisecond
 )
 
+// batchPhase is common to all sessions of a process, so that they and the stages after them share
+// thread wakeups (journal/wakeups.md). It is random, so that capture nodes do not send together.
+var batchPhase = rand.N(batchInterval)
+
 // readSchedule decides when a session reads its socket. Wakeups cost far more than bytes.
 type readSchedule struct {
 	batchReads                      bool
-	batchPhase                      time.Duration
 	batchSize                       int // bytes in the latest batch
 	samplingInterval, samplingPhase time.Duration
 }
 
 func newReadSchedule(options Options) readSchedule {
 	return readSchedule{
-		batchReads: options.BatchReads, batchPhase: batchInterval / batchPhaseCount * rand.N[time.Duration](batchPhaseCount),
-		samplingInterval: options.SamplingInterval, samplingPhase: options.SamplingPhase,
+		batchReads: options.BatchReads, samplingInterval: options.SamplingInterval, samplingPhase: options.SamplingPhase,
 	}
 }
 
@@ -45,7 +45,7 @@ func (s *readSchedule) getSleepDuration(now clock.Time, recentTimes [3]clock.Tim
 	case s.batchReads && s.batchSize >= largeBatchSize:
 		return largeBatchInterval
 	case s.batchReads:
-		return getTimeToNextMultiple(now.Add(s.batchPhase), batchInterval)
+		return getTimeToNextMultiple(now.Add(batchPhase), batchInterval)
 	case s.samplingInterval == 0:
 		return 0
 	}
