@@ -15,8 +15,9 @@ const (
 	// KeySize is the size of the cluster's data key, in bytes.
 	KeySize = 32
 	// CipherOverhead is what Seal adds to a body: the GCM tag, then the nonce.
-	CipherOverhead = 16 + nonceSize
+	CipherOverhead = tagSize + nonceSize
 
+	tagSize   = 16
 	nonceSize = 12
 )
 
@@ -44,52 +45,73 @@ func (c *Cipher) Seal(s *Segment) {
 	_, _ = rand.Read(nonce) // never fails
 	s.Encrypted = true
 	plaintext := s.Body.Bytes
-	s.Body.Bytes = append(c.deriveAEAD(s.Header).Seal(plaintext[:0], nonce, plaintext, encodeAssociatedData(s.Header)), nonce...)
+	s.Body.Bytes = append(newAEAD(c.deriveKey(s.Header)).Seal(plaintext[:0], nonce, plaintext, encodeAssociatedData(s.Header)), nonce...)
 }
 
 // Open makes the body of s plaintext, in place, and verifies it against the header. The caller must
 // hold the only reference to an encrypted body. After an error the body's contents are unspecified.
 func (c *Cipher) Open(s *Segment) error {
 	if !s.Encrypted {
-		return c.Verify(*s)
+		return verifyChecksum(*s)
 	}
-	if err := c.decryptBody(s.Body.Bytes, *s); err != nil {
+	sealed, nonce, err := splitBody(*s)
+	if err != nil {
 		return err
 	}
-	s.Body.Bytes, s.Encrypted = s.Body.Bytes[:s.Size], false
+	plaintext, err := newAEAD(c.deriveKey(s.Header)).Open(sealed[:0], nonce, sealed, encodeAssociatedData(s.Header))
+	if err != nil {
+		return describeMismatch(s.Header, "authentication tag")
+	}
+	s.Body.Bytes, s.Encrypted = plaintext, false
 	return nil
 }
 
 // Verify checks the stored form of s against its header without changing it.
 func (c *Cipher) Verify(s Segment) error {
-	if s.Encrypted {
-		scratch := bufferpool.Get(len(s.Body.Bytes))
-		defer scratch.Release()
-		return c.decryptBody(scratch.Bytes, s)
+	if !s.Encrypted {
+		return verifyChecksum(s)
 	}
+	sealed, nonce, err := splitBody(s)
+	if err != nil {
+		return err
+	}
+	key, associatedData := c.deriveKey(s.Header), encodeAssociatedData(s.Header)
+	if confirmTag(key, nonce, sealed, associatedData) {
+		return nil
+	}
+	scratch := bufferpool.Get(len(sealed))
+	defer scratch.Release()
+	if _, err := newAEAD(key).Open(scratch.Bytes[:0], nonce, sealed, associatedData); err != nil {
+		return describeMismatch(s.Header, "authentication tag")
+	}
+	return nil
+}
+
+func verifyChecksum(s Segment) error {
 	if len(s.Body.Bytes) != int(s.Size) || ComputeChecksum(s.Body.Bytes) != s.CRC32C {
 		return describeMismatch(s.Header, "checksum")
 	}
 	return nil
 }
 
-func (c *Cipher) decryptBody(output []byte, s Segment) error {
+// splitBody returns an encrypted body's ciphertext with its tag, and its nonce.
+func splitBody(s Segment) (sealed, nonce []byte, err error) {
 	body := s.Body.Bytes
 	if len(body) != int(s.Size)+CipherOverhead {
-		return describeMismatch(s.Header, "size")
+		return nil, nil, describeMismatch(s.Header, "size")
 	}
-	ciphertext, nonce := body[:len(body)-nonceSize], body[len(body)-nonceSize:]
-	if _, err := c.deriveAEAD(s.Header).Open(output[:0], nonce, ciphertext, encodeAssociatedData(s.Header)); err != nil {
-		return describeMismatch(s.Header, "authentication tag")
-	}
-	return nil
+	return body[:len(body)-nonceSize], body[len(body)-nonceSize:], nil
 }
 
-func (c *Cipher) deriveAEAD(h Header) cipher.AEAD {
+func (c *Cipher) deriveKey(h Header) cipher.Block {
 	// These calls fail only for invalid key sizes, and the sizes here are constant.
 	key, _ := hkdf.Expand(sha256.New, c.dataKey, fmt.Sprintf("faircam segment v1 %d %s", h.Epoch, h.Camera), KeySize)
 	block, _ := aes.NewCipher(key)
-	aead, _ := cipher.NewGCM(block)
+	return block
+}
+
+func newAEAD(key cipher.Block) cipher.AEAD {
+	aead, _ := cipher.NewGCM(key) // fails only for a block size other than AES's
 	return aead
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/bufferpool"
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/media"
 )
@@ -106,4 +107,16 @@ func FuzzParseSegment(f *testing.F) {
 		}
 		require.Len(t, encoded, len(data))
 	})
+}
+
+// BenchmarkVerify measures the standard library's decryption when built with -tags purego.
+func BenchmarkVerify(b *testing.B) {
+	const size = 500_000
+	cipher, _ := NewCipher(make([]byte, KeySize))
+	sealed := Segment{Header: Header{Size: size}, Body: bufferpool.Get(size)}
+	cipher.Seal(&sealed)
+	b.SetBytes(size)
+	for b.Loop() {
+		require.NoError(b, cipher.Verify(sealed))
+	}
 }
