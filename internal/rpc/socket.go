@@ -48,7 +48,9 @@ func (s *socket) Read(output []byte) (int, error) {
 
 // readCiphertext fills output with the bytes that follow the last TLS record.
 func (s *socket) readCiphertext(output []byte) error {
-	if _, err := io.ReadFull(s.records.input, output); err != nil {
+	// Reading bytes that are already buffered cannot fail.
+	count, _ := io.ReadFull(s.records.input, output[:min(len(output), s.records.input.Buffered())])
+	if err := readFully(s.TCPConn, output[count:]); err != nil {
 		return err
 	}
 	return s.waitWhileBlocked(inbound, &s.readDeadline)

@@ -1,7 +1,11 @@
 package rpc
 
 import (
+	"cmp"
+	"errors"
+	"io"
 	"net"
+	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -15,4 +19,41 @@ func setUserTimeout(conn *net.TCPConn, timeout time.Duration) {
 			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 		})
 	}
+}
+
+// readFully is io.ReadFull with one wakeup instead of one for each packet: SO_RCVLOWAT holds back the
+// poller until the remaining bytes have arrived or the receive window is full.
+func readFully(conn *net.TCPConn, output []byte) error {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var readErr error
+	watermark := 1
+	err = raw.Read(func(descriptor uintptr) (isDone bool) {
+		output, readErr = readAvailable(int(descriptor), output)
+		if required := max(len(output), 1); readErr == nil && required != watermark {
+			watermark = required
+			readErr = os.NewSyscallError("setsockopt", unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVLOWAT, watermark))
+		}
+		return len(output) == 0 || readErr != nil
+	})
+	return cmp.Or(err, readErr)
+}
+
+// readAvailable reads until the socket would block, and returns the unfilled part of output.
+func readAvailable(descriptor int, output []byte) ([]byte, error) {
+	for len(output) > 0 {
+		switch count, err := unix.Read(descriptor, output); {
+		case count > 0:
+			output = output[count:]
+		case err == nil:
+			return output, io.ErrUnexpectedEOF
+		case errors.Is(err, unix.EAGAIN):
+			return output, nil
+		case !errors.Is(err, unix.EINTR):
+			return output, os.NewSyscallError("read", err)
+		}
+	}
+	return nil, nil
 }

@@ -3,9 +3,15 @@
 package rpc
 
 import (
+	"io"
 	"net"
 	"time"
 )
 
 // setUserTimeout does nothing: TCP_USER_TIMEOUT exists only on Linux.
 func setUserTimeout(*net.TCPConn, time.Duration) {}
+
+func readFully(conn *net.TCPConn, output []byte) error {
+	_, err := io.ReadFull(conn, output)
+	return err
+}
