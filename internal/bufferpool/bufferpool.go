@@ -42,9 +42,6 @@ func Get(size int) *Buffer {
 	}
 	if buffer == nil {
 		buffer = &Buffer{storage: make([]byte, capacity), class: class}
-		if capacity > maxSmallCapacity {
-			adviseHugePages(buffer.storage)
-		}
 	}
 	buffer.Bytes = buffer.storage[:size]
 	buffer.references.Store(1)
