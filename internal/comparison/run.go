@@ -104,9 +104,12 @@ func (c *Command) runVariant(ctx context.Context, candidate variant, seed uint64
 	}
 	interval.End = source.Now()
 	sleepFor(ctx, flushDelay)
+	status := source.GetStatus()
 	source.Reset(seed)
-	measured.verifiedFrameCount, err = verifyRecordings(ctx, running, simulator.NewVerifier(seed), setup.cameras, interval)
-	return err
+	if measured.verifiedFrameCount, err = verifyRecordings(ctx, running, simulator.NewVerifier(seed), setup.cameras, interval); err != nil {
+		return fmt.Errorf("%w (the cameras were up to %s late and discarded %d frames)", err, status.MaxLateness.Round(time.Millisecond), status.FramesDiscarded)
+	}
+	return nil
 }
 
 func waitForSessions(ctx context.Context, source *simulator.Simulator, expectedCount int) error {
