@@ -9,6 +9,7 @@ cluster:
     - {count: 1, roles: [capture, record, detect]}
     - {count: 2, roles: [record, detect]}
   arguments:
+    capture: [--encoder-slots=4]
     detect: [--workers=1]
 cameras:
   count: 60

@@ -10,6 +10,7 @@ cluster:
     - {count: 5, roles: [record]}
     - {count: 3, roles: [detect]}
   arguments:
+    capture: [--encoder-slots=4]
     detect: [--workers=2]
 cameras:
   count: 100

@@ -12,6 +12,7 @@ cluster:
     - {count: 80, roles: [record]}
     - {count: 50, roles: [detect]}
   arguments:
+    capture: [--encoder-slots=4]
     detect: [--workers=1]
 cameras:
   count: 6000

@@ -11,6 +11,7 @@ cluster:
     - {count: 80, roles: [record]}
     - {count: 50, roles: [detect]}
   arguments:
+    capture: [--encoder-slots=4]
     detect: [--workers=4]
 cameras:
   count: 6000

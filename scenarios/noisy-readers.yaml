@@ -12,6 +12,7 @@ cluster:
     - {count: 8, roles: [record]}
     - {count: 4, roles: [detect]}
   arguments:
+    capture: [--encoder-slots=4]
     detect: [--workers=3]
 cameras:
   count: 600

@@ -11,6 +11,7 @@ cluster:
     - {count: 6, roles: [record]}
     - {count: 7, roles: [detect]}
   arguments:
+    capture: [--encoder-slots=4]
     detect: [--workers=1]
 cameras:
   count: 320

@@ -7,10 +7,11 @@ cluster:
   retention: 15s
   machines:
     - {count: 3, roles: [control, gateway]}
-    - {count: 5, roles: [capture]}
+    - {count: 6, roles: [capture]}
     - {count: 12, roles: [record]}
     - {count: 4, roles: [detect]}
   arguments:
+    capture: [--encoder-slots=4]
     detect: [--workers=4]
 cameras:
   count: 1000

@@ -11,6 +11,7 @@ cluster:
     - {count: 6, roles: [record]}
     - {count: 3, roles: [detect]}
   arguments:
+    capture: [--encoder-slots=4]
     detect: [--workers=2]
 cameras:
   count: 100
