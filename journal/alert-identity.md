@@ -10,9 +10,9 @@ and suppressing on a guess could hide one.
 | option | outcome |
 | --- | --- |
 | An intrusion number from the detector | Only the simulator could supply it. Not built. |
-| Gateways drop alerts that resemble a recent one | Two gateways can keep different ones, and the history must have both. Not built. |
+| Gateways drop alerts that resemble a recent one | First rejected, because two gateways can keep different ones. Built last: the withheld alert is stored with a mark, and lists have both when the marks are mutual. |
 | An ID from the 200 ms slot of the first detection, and a lookup of logged open intrusions | First version. |
-| That, with standbys that track intrusions, IDs from 2 s periods, and a 60 ms instead of a 15 ms lookup | Current. |
+| That, with standbys that track intrusions, IDs from 2 s periods, and a 60 ms instead of a 15 ms lookup | Current, together with merging at gateways. |
 
 ## Measurements
 
@@ -23,6 +23,7 @@ paused, drained, and partitioned from everything, from gateways, from detectors 
 | --- | --- | --- | --- | --- |
 | first version | 605 | 0 | 10 | 3 |
 | standbys track intrusions | 598 | 0 | 5 | 0 |
+| plus 2 s periods, muted successors and merging at gateways | 581 | 0 | 0 | 0 |
 
 The three came from an owner that was cut off from the record nodes: it alerted, could not log the intrusion, and its
 successor first saw the object seconds later. A standby that analyzes without publishing knows the onset. That doubles the
@@ -30,8 +31,9 @@ detection work of critical cameras, so it stops for 10 s whenever a detector is 
 the checker exempts because their owner had failed and they have no standby.
 
 A run on separate machines then gave two IDs in adjacent slots while a detector was paused. Confirmed intrusions begin at
-least 2 s apart, so IDs now use 2 s periods, which hides nine in ten such differences by arithmetic. The lookup covers the
-rest unless both nodes alert within one round trip.
+least 2 s apart, so IDs now use 2 s periods, which hides nine in ten such differences by arithmetic. The guess that the lookup covers
+the rest was wrong: an audit found two IDs 4 ms apart across a period boundary after a partition, and a woken owner that alerted
+from its socket backlog. Only gateways see both alerts in those cases.
 
 The 5.5 s across which an open intrusion continues is a trade. A failover takes up to 4 s and the logged state is up to 1 s
 old. A longer value would suppress the alert of a second object that enters during an outage.

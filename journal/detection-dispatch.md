@@ -35,7 +35,9 @@ works without control. Applying the share only under saturation makes a wrong ca
 
 **The floor.** At four times the capacity, expediting cameras that had waited 700 ms cut high-priority cameras to 1.35, 1.07
 and 1.00 fps, against 2.09, 2.07 and 1.85 without expediting: every camera that is paced at 1 fps qualified. The lowest rate
-was the same either way (7 or 8 frames in 8 s). The threshold is now a full second.
+was the same either way (7 or 8 frames in 8 s). With a threshold of 1 s they got 1.75, 1.61 and 2.07 fps, but in the first
+two runs normal cameras averaged 0.95 and 0.94 fps although the capacity covered the floor: the 5% overcommit came out of the floor
+too. Cameras are now offered at least 1.1 fps; that change was not measured.
 
 ## Slow and hung detectors
 
@@ -54,3 +56,20 @@ was the same either way (7 or 8 frames in 8 s). The threshold is now a full seco
 
 The timeout is the whole gain. Choosing by expected delay gains nothing among equal detectors; it stays for detectors of
 different sizes, which were not measured.
+
+## Whole cluster
+
+On the shared machine, low-priority detectors starve first. `stalled-feed` gave an alert p99 of 614 ms at a load average of
+84, with no difference before and after the faults, and an invalid run at 200. `overload` gave 315 frames/s per core and
+`detection-latency` a p99 of 470 ms. On a machine that ran nothing else, `stalled-feed` gave 208 ms and `overload` 349 frames/s
+per core, one run each.
+
+**349 misses 360.** In a profile of nearly saturated detect nodes, 96.1% of the samples are the calibrated loop, which would allow
+384. The calibration keeps the fastest of 50 short trials, and 1 s of nominal work took 1.107, 1.096 and 1.098 s of thread CPU
+time on the shared machine. 384 / 1.10 is 349. The ratio was not measured on the idle machine.
+
+**Overhead misses 10%.** With 224 cameras and no calibrated work, adding substreams raised capture from 0.32 to 0.72 cores and
+detect from 0.01 to 0.27: 590 microseconds a frame in batches of one. With the reference cost, 1,000 frames/s took 0.27 more capture cores and 0.11
+detect cores outside the loop, 15% of the 2.54 cores of work (one run each, on the loaded machine, with the checker's progress
+events on). The profile is flat: 86 microseconds a frame to receive the substream, 50 to send the request and handle the
+result, and most of the rest in scheduler wakeups. Coalescing requests was not tried, since at 16 connections a node few would coincide.

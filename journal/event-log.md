@@ -68,5 +68,8 @@ cut that for per-camera queries, but the placement would have to be kept for lon
   instead was rejected: if every gateway judged itself isolated, nobody would get any alert. Afterwards, with the control
   leader's whole machine cut in each direction, killed and paused, the worst of 509 intrusions took 344 ms (another
   scenario, not that chaos seed). A capture node cut from all gateways delivered through the record nodes in at most 558 ms.
+- After a cold restart, queries failed for over 27 s. A restore writes new partner index entries, which the other restoring
+  node then read, and so on. An inventory now has a fixed end. A two-node restart test did not reproduce it, so
+  `TestInventoryEndsWhileWritesContinue` checks the bound directly.
 - Pebble panics or calls `Fatalf` on a log error and on a bad checksum. Either would have taken video recording down with
   the event store.

@@ -134,6 +134,7 @@ func TestIsolatedGatewayEndsItsStreams(t *testing.T) {
 	feed, _ := c.startFeed("gateway-0"), c.startFeed("gateway-1")
 	subscription := c.subscribeAlerts(feed, "")
 	blockTraffic(feed.env, "capture-0", "record-0", "record-1", "gateway-1")
+	defer blockTraffic(feed.env)
 	c.waitUntil(func() bool {
 		_, err := subscription.Drain(nil)
 		return errors.Is(err, errIsolated)

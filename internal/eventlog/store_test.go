@@ -202,6 +202,19 @@ func TestAllNodesFinishRestoringAfterColdRestart(t *testing.T) {
 	c.waitUntilListed(expected...)
 }
 
+func TestInventoryEndsWhileWritesContinue(t *testing.T) {
+	t.Parallel()
+	store := newTestCluster(t, 1).stores[0]
+	var request inventoryRequest
+	for _, expectedCount := range []int{1, 0} {
+		require.NoError(t, store.writeRecords("record-1", []record{{Event: makeAlert("first", 1)}}))
+		response, _, err := store.readInventory("record-1", request)
+		require.NoError(t, err)
+		require.Len(t, response.Records, expectedCount)
+		request.AfterKey, request.Written.End = response.LastKey, response.End
+	}
+}
+
 func TestEmptyNodeDoesNotCountUntilRestored(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 2)
