@@ -62,6 +62,9 @@ func (s *supervisor) updateReport(pipelines []*pipeline, now clock.Time) {
 		report.CameraCount++
 		wait := owned.getStorageWait(now)
 		longestWait, lastAcknowledgement = max(longestWait, wait), max(lastAcknowledgement, owned.lastAcknowledgement.load())
+		if wait > nodeStallThreshold && owned.writer.Load() != nil {
+			report.LaggingCount++
+		}
 		if wait > storageWaitThreshold && now.Sub(owned.lastAcknowledgement.load()) > storageWaitThreshold {
 			report.UnacknowledgedCount++
 		}

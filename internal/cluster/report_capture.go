@@ -15,7 +15,9 @@ type CaptureReport struct {
 	UnreachableCount int
 	// UnacknowledgedCount cameras hold video and have had no acknowledgement for 2 s. It is
 	// CameraCount when video waits and no camera has had one for 750 ms.
-	UnacknowledgedCount  int
+	UnacknowledgedCount int
+	// LaggingCount cameras have a finished segment that has waited 750 ms for its acknowledgement.
+	LaggingCount         int
 	MaxRecordingLag      time.Duration
 	IngestBytesPerSecond float64
 	SpoolBytes           int64

@@ -32,6 +32,7 @@ type controller struct {
 	lastScan     time.Time
 	nextPruning  time.Time
 	lastShedding map[string]time.Time // by capture node
+	laggingSince map[string]time.Time // by capture node
 	// hasPendingWork is set when a scan stopped at its rate limit.
 	hasPendingWork bool
 }
@@ -47,7 +48,8 @@ func newController(loaded state, config Config, monitor *monitor, metrics *metri
 	c := &controller{
 		state: loaded, config: config, clock: monitor.clock, logger: monitor.logger, monitor: monitor, metrics: metrics,
 		listMembers: listMembers, changedKeys: map[string]struct{}{}, load: placement.NewLoad(), lastShedding: map[string]time.Time{},
-		nextPruning: time.Now().Add(scanInterval), // after every record node has reported
+		laggingSince: map[string]time.Time{},
+		nextPruning:  time.Now().Add(scanInterval), // after every record node has reported
 	}
 	for _, camera := range c.cameras {
 		c.load.ReplaceCamera(nil, camera)
@@ -119,6 +121,7 @@ func (c *controller) getLayout() *layout {
 func (c *controller) runMaintenance() {
 	captures := c.classifyCaptureNodes()
 	c.shedBlockedCameras(captures)
+	c.relieveLaggingNodes(captures)
 	c.rebalanceOwners(captures)
 	c.completeDecommissions()
 	if time.Now().After(c.nextPruning) && c.pruneCameras() {

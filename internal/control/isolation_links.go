@@ -83,7 +83,13 @@ func (h *nodeHealth) isIsolated() bool {
 
 func (h *nodeHealth) isCongested() bool {
 	report := h.report.Capture
-	return report != nil && (report.UnacknowledgedCount > 0 || report.MaxRecordingLag > lagThreshold)
+	return report != nil && (report.UnacknowledgedCount > 0 || report.MaxRecordingLag > lagThreshold || h.isLagging())
+}
+
+// isLagging reports whether so many cameras wait for storage that the node itself is the bottleneck.
+func (h *nodeHealth) isLagging() bool {
+	report := h.report.Capture
+	return report != nil && report.LaggingCount > 1 && 4*report.LaggingCount >= report.CameraCount
 }
 
 // hasSlackWithout reports whether few enough other capture machines are down or isolated to take machine

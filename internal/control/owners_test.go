@@ -296,3 +296,21 @@ func TestRecordNodeDrainsWhileTwoOthersRemain(t *testing.T) {
 		})
 	}
 }
+
+func TestLaggingNodeShedsCamerasOnlyToNodesThatKeepUp(t *testing.T) {
+	runHarness(t, 3, 2, 150, func(t *testing.T, h *harness) {
+		h.advanceTime(2 * stablePeriod)
+		setLaggingCounts := func(counts ...int) {
+			for index, count := range counts {
+				h.running[fmt.Sprint("capture-", index)].Report.Capture = &cluster.CaptureReport{CameraCount: 50, StreamingCount: 50, LaggingCount: count}
+			}
+			h.advanceTime(4 * time.Second)
+		}
+		setLaggingCounts(5, 0, 0)
+		require.Equal(t, 50, h.load.GetOwnedCount("capture-0"), "a few slow cameras")
+		setLaggingCounts(30, 0, 0)
+		require.Equal(t, 45, h.load.GetOwnedCount("capture-0"))
+		setLaggingCounts(30, 30, 30)
+		require.Equal(t, 45, h.load.GetOwnedCount("capture-0"), "a cluster-wide slowdown")
+	})
+}

@@ -14,6 +14,9 @@ const (
 	sheddingDivisor  = 20
 	sheddingInterval = 5 * time.Second
 	sheddingBackoff  = 5 * time.Minute
+	// A lagging node gives away one in reliefDivisor of its cameras after each reliefInterval of lag.
+	reliefDivisor  = 10
+	reliefInterval = 1500 * time.Millisecond
 )
 
 // rebalanceOwners moves a few cameras from the most to the least utilized stable node.
@@ -59,17 +62,41 @@ func (c *controller) shedBlockedCameras(captures *captureNodes) {
 		if !storage.isStalled || storage.isMajor || min(time.Since(storage.changedAt), time.Since(c.lastShedding[donor.Name])) < sheddingInterval {
 			continue
 		}
-		remainingCount := min(report.UnacknowledgedCount, max(1, report.CameraCount/sheddingDivisor))
-		for _, camera := range c.cameras {
-			if remainingCount == 0 || camera.Owner != donor.Name || !isBlocked(camera, report.SlowRecordNodes) {
-				continue
-			}
-			receivers := slices.DeleteFunc(slices.Clone(captures.stable), func(node cluster.Node) bool { return !c.load.HasHeadroom(node, &camera.Spec) })
-			if len(receivers) > 0 {
-				c.moveCamera(*camera, c.load.ChooseOwner(&camera.Spec, receivers), captures, moveIsolation)
-				c.lastShedding[donor.Name] = time.Now()
-				remainingCount--
-			}
+		c.shedCameras(donor.Name, min(report.UnacknowledgedCount, max(1, report.CameraCount/sheddingDivisor)), captures,
+			func(camera *cluster.Camera) bool { return isBlocked(camera, report.SlowRecordNodes) })
+	}
+}
+
+// relieveLaggingNodes moves cameras off each node that stores video more slowly than it arrives, such as
+// one whose network is slower than declared, until the node keeps up.
+func (c *controller) relieveLaggingNodes(captures *captureNodes) {
+	for _, donor := range captures.candidates {
+		health := c.monitor.getHealth(donor.Name)
+		since, wasLagging := c.laggingSince[donor.Name]
+		switch {
+		case !health.isLagging() || health.links[recordLinkIndex].isMajor:
+			delete(c.laggingSince, donor.Name)
+		case !wasLagging:
+			c.laggingSince[donor.Name] = time.Now()
+		case time.Since(since) >= reliefInterval:
+			c.laggingSince[donor.Name] = time.Now()
+			c.shedCameras(donor.Name, max(1, health.report.Capture.CameraCount/reliefDivisor), captures,
+				func(camera *cluster.Camera) bool { return camera.Standby == "" })
+		}
+	}
+}
+
+// shedCameras moves up to count of donor's cameras to stable nodes that have headroom.
+func (c *controller) shedCameras(donor string, count int, captures *captureNodes, isEligible func(*cluster.Camera) bool) {
+	for _, camera := range c.cameras {
+		if count == 0 || camera.Owner != donor || !isEligible(camera) {
+			continue
+		}
+		receivers := slices.DeleteFunc(slices.Clone(captures.stable), func(node cluster.Node) bool { return !c.load.HasHeadroom(node, &camera.Spec) })
+		if len(receivers) > 0 {
+			c.moveCamera(*camera, c.load.ChooseOwner(&camera.Spec, receivers), captures, moveIsolation)
+			c.lastShedding[donor] = time.Now()
+			count--
 		}
 	}
 }

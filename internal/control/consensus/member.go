@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage/wal"
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/node"
@@ -41,6 +42,9 @@ type Member struct {
 	// cutPeers maps the members that the partition fault has cut off to their names.
 	cutPeers map[types.ID]string
 }
+
+// etcd preallocates two log files of 64 MB each by default, which would exceed a small disk quota.
+func init() { wal.SegmentSizeBytes = 2 << 20 }
 
 // startMember starts etcd. peers maps member names to peer addresses, and matters only without a log.
 func startMember(env *node.Env, config Config, peers map[string]string, clusterState string) (*Member, error) {
