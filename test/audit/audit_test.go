@@ -64,13 +64,14 @@ func TestRandomFaults(t *testing.T) {
 	require.NoError(t, err, "-layout %q must be five counts, such as 3,3,4,2,2", *layoutFlag)
 	pattern, err := regexp.Compile(*faultsFlag)
 	require.NoError(t, err, "-faults")
+	require.Greater(t, *maxFaultFlag, time.Second, "-max-fault-duration")
 	a := startAudit(t, counts, *cameraCountFlag)
 	names := slices.DeleteFunc(a.listFaultNames(), func(name string) bool { return !pattern.MatchString(name) })
 	require.NotEmpty(t, names, "-faults %q matches none of %v", *faultsFlag, a.listFaultNames())
 	a.runFaults(func(yield func(string, time.Duration) bool) {
 		for deadline := time.Now().Add(*durationFlag); ; {
 			for _, index := range a.random.Perm(len(names)) {
-				if time.Now().After(deadline) || !yield(names[index], time.Duration(1000+a.random.IntN(11000))*time.Millisecond) {
+				if time.Now().After(deadline) || !yield(names[index], time.Second+time.Duration(a.random.Int64N(int64(*maxFaultFlag-time.Second)))) {
 					return
 				}
 			}
@@ -129,6 +130,7 @@ func (a *audit) runFaults(faults func(yield func(name string, duration time.Dura
 	}
 	clients.Go(func() { a.writeRandomly(faultsCtx, rand.New(rand.NewPCG(*seedFlag, 1))) })
 	clients.Go(func() { a.measureStalls(faultsCtx) })
+	clients.Go(func() { a.measureDiskStalls(faultsCtx) })
 
 	for name, duration := range faults {
 		if err := a.runFault(name, duration); err != nil {

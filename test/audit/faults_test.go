@@ -30,7 +30,7 @@ var (
 // listFaultNames returns every ACTION/TARGET that the cluster's layout supports.
 func (a *audit) listFaultNames() []string {
 	names := []string{
-		"kill/cluster", "terminate/cluster", "outage/control", "outage/record", "outage/gateway", "outage/detect",
+		"kill/cluster", "terminate/cluster", "outage/control", "outage/capture", "outage/record", "outage/gateway", "outage/detect",
 		"disconnect/camera", "vanish/camera", "freeze_video/camera", "reject_auth/camera", "kill/storage",
 	}
 	actions := []string{"kill", "restart", "pause", "terminate", "wipe", "rollback"}
@@ -204,6 +204,10 @@ func (a *audit) runControlOutage(fault *faultRecord, role string, duration time.
 	if role != "control" {
 		target := pickRandom(a.random, a.getNodes(role))
 		a.setPermittedEffects(fault, "kill", target)
+		if role == "capture" {
+			// No other node can take over without control.
+			fault.lossyCameras, fault.stopsService = a.simulator.cameraIDs, true
+		}
 		a.stopNodesFor(2*time.Second, syscall.SIGKILL, target)
 	}
 	time.Sleep(duration)

@@ -24,6 +24,7 @@ const (
 var (
 	seedFlag        = flag.Uint64("seed", 1, "seed of the faults, the requests and the simulator")
 	durationFlag    = flag.Duration("duration", 0, "how long TestRandomFaults starts new faults; 0 skips it")
+	maxFaultFlag    = flag.Duration("max-fault-duration", 12*time.Second, "longest fault of TestRandomFaults")
 	faultsFlag      = flag.String("faults", "", "regular expression for the fault names of TestRandomFaults")
 	layoutFlag      = flag.String("layout", "3,3,4,2,2", "control, capture, record, detect and gateway counts of TestRandomFaults")
 	cameraCountFlag = flag.Int("cameras", 24, "camera count of TestRandomFaults")

@@ -6,11 +6,16 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"time"
+
+	"github.com/stretchr/testify/assert"
 )
 
 // eventSilenceTimeout is when docs/api.md tells a consumer to change gateway.
@@ -182,6 +187,18 @@ func (a *audit) measureStalls(ctx context.Context) {
 			a.addFinding("note/machine-stalled", time.Now(), "a 20 ms sleep took %s", elapsed)
 		}
 	}
+}
+
+// measureDiskStalls notes when this machine's disk, which all nodes share, was slow.
+func (a *audit) measureDiskStalls(ctx context.Context) {
+	file, err := os.OpenFile(filepath.Join(a.directory, "probe"), os.O_CREATE|os.O_WRONLY|os.O_SYNC, 0o600)
+	for err == nil && sleepContext(ctx, 250*time.Millisecond) {
+		start := time.Now()
+		if _, err = file.WriteString("x"); time.Since(start) > time.Second {
+			a.addFinding("note/disk-stalled", time.Now(), "a synchronous write took %s", time.Since(start))
+		}
+	}
+	assert.NoError(a.t, errors.Join(err, file.Close()))
 }
 
 func pickRandom[Item any](random *rand.Rand, items []Item) Item {
