@@ -7,12 +7,13 @@ cluster:
   cost_scale: 0.01
   retention: 40s
   machines:
-    - {count: 3, roles: [control, gateway]}
-    - {count: 27, roles: [capture]}
-    - {count: 80, roles: [record]}
-    - {count: 50, roles: [detect]}
+    - {count: 3, roles: [control, gateway], cores: 8}
+    - {count: 27, roles: [capture], cores: 2}
+    - {count: 80, roles: [record], cores: 1}
+    - {count: 50, roles: [detect], cores: 1}
   arguments:
     capture: [--encoder-slots=4]
+    record: [--disk-bandwidth=100MB] # 80 nodes cannot measure one disk at once
     detect: [--workers=1]
 cameras:
   count: 6000

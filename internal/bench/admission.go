@@ -72,9 +72,12 @@ func (r *coordinator) admitCameras(ctx context.Context, cameras []*simulatedCame
 		inputs[index] = api.CameraInput{ID: camera.ID, CameraSpec: camera.buildSpec()}
 	}
 	var results []api.CameraResult
-	err := r.cluster.gateways.SendRequest(func(client *apiclient.Client) (err error) {
-		results, err = client.PutCameras(ctx, inputs)
-		return err
+	// A batch is idempotent, and one that spans a change of control leader must be sent again.
+	err := pollUntil(ctx, cameraStartTimeout, time.Second, func() error {
+		return r.cluster.gateways.SendRequest(func(client *apiclient.Client) (err error) {
+			results, err = client.PutCameras(ctx, inputs)
+			return err
+		})
 	})
 	for index, result := range slices.Backward(results) {
 		if cameras[index].isAdmitted = result.Problem == nil; result.Problem != nil {

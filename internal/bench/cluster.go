@@ -78,9 +78,11 @@ func (c *Command) startLocalCluster(ctx context.Context, t *testCluster, plan *s
 		Scheduler: c.Scheduler, CostScale: settings.CostScale, EnableFaultInjection: true,
 	}
 	for _, member := range plan.Nodes {
-		options.Nodes = append(options.Nodes, launcher.NodeSpec{
-			Name: member.Name, Role: member.Role, Machine: member.Machine, Args: settings.Arguments[member.Role],
-		})
+		spec := launcher.NodeSpec{Name: member.Name, Role: member.Role, Machine: member.Machine, Args: settings.Arguments[member.Role]}
+		if member.Cores > 0 {
+			spec.Environment = []string{fmt.Sprintf("GOMAXPROCS=%d", member.Cores)}
+		}
+		options.Nodes = append(options.Nodes, spec)
 	}
 	c.logger.Info("starting the cluster", "node_count", len(plan.Nodes), "disk_quota", humanize.Bytes(uint64(quota)), "directory", directory)
 	started, err := launcher.Start(ctx, options)

@@ -38,6 +38,7 @@ type Node struct {
 	Name    string
 	Role    cluster.Role
 	Machine string
+	Cores   int
 }
 
 // Camera is one simulated camera.
@@ -84,7 +85,7 @@ func listNodes(groups []MachineGroup) []Node {
 		for range group.Count {
 			for _, role := range group.Roles {
 				name := fmt.Sprintf("%s-%d", role, roleCounts[role])
-				nodes = append(nodes, Node{Name: name, Role: role, Machine: fmt.Sprintf("machine-%d", machineCount)})
+				nodes = append(nodes, Node{Name: name, Role: role, Machine: fmt.Sprintf("machine-%d", machineCount), Cores: group.Cores})
 				roleCounts[role]++
 			}
 			machineCount++

@@ -18,6 +18,7 @@ const (
 	maxFileSize    = 1 << 20
 	maxCameraCount = 50_000
 	maxNodeCount   = 1000
+	maxCoreCount   = 1024
 	maxClassCount  = 100
 	maxReaderCount = 10_000
 	maxEntryCount  = 2000
@@ -95,6 +96,7 @@ func checkCluster(l *errorList, c Cluster) {
 	for index, group := range c.Machines {
 		prefix := fmt.Sprintf("cluster.machines[%d].", index)
 		checkRange(l, prefix+"count", group.Count, 1, maxNodeCount)
+		checkRange(l, prefix+"cores", group.Cores, 0, maxCoreCount)
 		for _, role := range group.Roles {
 			checkChoice(l, prefix+"roles", role, roles...)
 			roleCounts[role] += group.Count
