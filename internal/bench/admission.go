@@ -116,6 +116,10 @@ func (r *coordinator) checkCamerasStarted(ctx context.Context, cameras []*simula
 
 // removeCameras stops an attached cluster from recording after the run. Retention deletes the video.
 func (r *coordinator) removeCameras(ctx context.Context) {
+	if r.KeepCameras {
+		return
+	}
+	r.logger.Info("removing the cameras of the run")
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	var group errgroup.Group

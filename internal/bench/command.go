@@ -49,6 +49,7 @@ type Command struct {
 	MetricsPortOffset int               `group:"Attached runs" default:"1" help:"A node's metrics port minus its RPC port."`
 	External          map[string]string `group:"Attached runs" placeholder:"ENTRY=MACHINE[@TIME]" help:"Machine of an external timeline entry, and optionally its actual RFC 3339 time."`
 	StartAt           time.Time         `group:"Attached runs" help:"RFC 3339 start of the timeline. Default: as soon as every camera is recorded."`
+	KeepCameras       bool              `group:"Attached runs" help:"Leave the cameras admitted at the end."`
 	ShardCount        int               `group:"Attached runs" default:"1" help:"Number of checker shards."`
 	ShardIndex        int               `group:"Attached runs" help:"Index of this shard. Shard 0 is the coordinator."`
 	Coordinator       string            `group:"Attached runs" placeholder:"HOST:PORT" help:"Address on which shard 0 listens and to which the other shards connect."`

@@ -26,15 +26,12 @@ func (c *Command) runCoordinator(ctx context.Context, plan *scenario.Plan) error
 	if err := os.Mkdir(logDirectory, 0o700); err != nil {
 		return err
 	}
-	record, err := c.performRun(ctx, plan, directory)
+	err = c.performRun(ctx, plan, directory)
 	entries, _ := os.ReadDir(directory)
 	for _, entry := range entries {
 		if entry.Name() != logDirectoryName {
 			_ = os.RemoveAll(filepath.Join(directory, entry.Name()))
 		}
-	}
-	if err == nil {
-		err = c.publishReport(plan, record)
 	}
 	if logs, _ := os.ReadDir(logDirectory); err != nil && len(logs) > 0 {
 		return fmt.Errorf("%w; the logs are in %s", err, logDirectory)
@@ -53,27 +50,28 @@ type coordinator struct {
 	schedule   schedule
 }
 
-func (c *Command) performRun(ctx context.Context, plan *scenario.Plan, directory string) (*runRecord, error) {
+// performRun publishes the report before it cleans up, so that a slow cleanup cannot delay it.
+func (c *Command) performRun(ctx context.Context, plan *scenario.Plan, directory string) error {
 	r := &coordinator{Command: c, plan: plan}
 	var err error
 	if r.shards, err = c.startShardServer(plan); err != nil {
-		return nil, err
+		return err
 	}
 	defer r.shards.close()
 	if r.simulators, err = c.openSimulators(ctx, plan, directory); err != nil {
-		return nil, err
+		return err
 	}
 	defer r.simulators.close()
 	if r.cluster, err = c.openCluster(ctx, plan, directory); err != nil {
-		return nil, err
+		return err
 	}
 	defer r.cluster.close()
 	if err := r.checkTimeline(); err != nil {
-		return nil, err
+		return err
 	}
 	if c.isAttached() {
 		if err := r.checkCameraIDs(ctx); err != nil {
-			return nil, err
+			return err
 		}
 		defer r.removeCameras(context.WithoutCancel(ctx))
 	}
@@ -82,12 +80,15 @@ func (c *Command) performRun(ctx context.Context, plan *scenario.Plan, directory
 		Attached: c.isAttached(), CPUCount: runtime.NumCPU(),
 	}
 	if record.StartupTime, err = r.startCameras(ctx); err != nil {
-		return nil, err
+		return err
 	}
 	if err := r.chooseStart(ctx); err != nil {
-		return nil, err
+		return err
 	}
-	return record, r.measureScenario(ctx, record)
+	if err := r.measureScenario(ctx, record); err != nil {
+		return err
+	}
+	return c.publishReport(plan, record)
 }
 
 // chooseStart waits for the shards and tells them when the timeline starts.
@@ -136,6 +137,7 @@ func (r *coordinator) measureScenario(ctx context.Context, record *runRecord) er
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	r.logger.Info("timeline over and last segments verified", "elapsed", r.schedule.getElapsed().Round(time.Second))
 	record.Start, record.Errors, record.StepMeasures = r.schedule.start, steps.errors, steps.measures
 	for _, observations := range steps.offeredObservations {
 		record.Observations.Merge(observations)
@@ -153,6 +155,7 @@ func (r *coordinator) measureScenario(ctx context.Context, record *runRecord) er
 			record.Errors = append(record.Errors, err.Error())
 		}
 	}
+	r.logger.Info("shard results merged", "camera_count", len(record.Observations.Cameras))
 	if count := record.Observations.Counters.UnreadSegmentCount; count > 0 {
 		record.Errors = append(record.Errors, fmt.Sprintf("reads were too slow to verify %d segments before they expired: raise cluster.retention or add shards", count))
 	}

@@ -63,7 +63,9 @@ func (c *Command) publishReport(plan *scenario.Plan, record *runRecord) error {
 		return err
 	}
 	record.applyExternalFaults(external)
+	startedAt := time.Now()
 	report := buildReport(plan.Scenario, record)
+	c.logger.Info("run evaluated", "elapsed", time.Since(startedAt).Round(time.Millisecond))
 	writeSummary(cmp.Or[io.Writer](c.Output, os.Stdout), report)
 	reportError := writeOutput(c.Report, func(file io.Writer) error {
 		encoder := json.NewEncoder(file)
