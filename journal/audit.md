@@ -1,0 +1,97 @@
+# Independent audit
+
+A model that wrote none of the product wrote `test/audit` from the public documents, and read product code only to find
+causes. All runs shared a 32-vCPU machine with other work (load average 120 to 500), so they say little about latency.
+
+## Design
+
+- The central rule is real-time order: a reply must contain whatever any client had seen before the request was sent.
+  This found A1, which a comparison of final states cannot see.
+- Partitions use nftables, not the product's in-process fault, so they include etcd's traffic and TCP's retransmission
+  backoff. On loopback a port identifies only the receiver, so each node runs under its own group ID.
+- Frames are numbered by the simulator's marker and compared with a second RTSP session. Numbering by that session alone
+  was rejected, because it can lose frames too.
+
+## Runs
+
+Layouts count control, capture, record, detect and gateway nodes.
+
+| commit | seed | layout | cameras | faults | findings |
+| --- | --- | --- | --- | --- | --- |
+| db60954 | 1 | 3,3,4,2,2 | 15 | 14 capture | A1, A2 |
+| | 2 | 3,3,4,2,2 | 15 | 7 record | A1, A4 |
+| | 3 | 3,3,4,2,2 | 15 | 13 control, cluster | none |
+| | 4 | 3,3,4,2,2 | 15 | 13 gateway, detect, camera | A1 |
+| | | acceptance tests | | | A3 |
+| | 5 | 3,2,3,2,2 | 9 | 14 record | A4, lag |
+| | 6 | 1,1,2,1,1 | 6 | 19 of any kind | A1 |
+| | 7 | 1,1,3,1,1 | 6 | 13 record, capture, control | A1, A4, A7 |
+| | 8 | 3,3,4,2,2 | 15 | 15 capture, gateway | A1, A6, lag |
+| | 9 | 3,2,4,2,2 | 9 | 14 camera, handover, cluster | A1, A5; A5 prevented the final check |
+| | 10 | 1,2,2,2,2 | 6 | 23 record, control | A7 |
+| f1377e0 | 20 | 3,3,4,2,2 | 24 | 17 capture | A2 once |
+| | 21 | 3,2,3,2,2 | 15 | 12 record, cluster | A4, A5 |
+| | 22 | 3,3,4,2,2 | 9 | 16 control, camera | A7 |
+| | 23 | 3,3,4,2,2 | 15 | 20 gateway, detect | A1, as in most runs of this commit |
+| | 24 | 1,1,2,1,1 | 6 | 17 of any kind | A1 |
+| | 25 | short tests | 6 | 8 | A1, A8 |
+| b49b648 | 30 | 3,3,4,2,2 | 30 | 19 capture, drain, control | A1, lag, one 503 from a drain during that lag |
+| 5463ff4 | 31 | 3,3,4,2,2 | 12 | 8 of up to 45 s | none |
+| 9e9e038 | 1 | short tests, 2 cores, -race | 6 | 8 | A8; 75 s |
+| | 40 | 1,1,2,1,1 | 6 | 9 capture, control, cluster | A7 once |
+| | 41 | 3,3,4,2,2 | 15 | 9 capture, gateway | A9 |
+| 7ff45cb | 1 | short tests | 6 | 8 | none; 72 s |
+| ee902cb | 50 to 54 | the five of `test/audit/run`, 8 s each | 6 to 24 | 6 | none |
+
+No completed check found a lost or changed acknowledged segment, a changed or repeated frame, a hole without a gap, a missed
+intrusion, an undelivered alert, a wrong stale flag, a lost API write or a leaked password.
+
+"Lag" is a recording lag over 5 s, of 5.2 to 8.5 s in the printed examples. Seeds 5 and 8 had it within the same seconds
+in separate clusters, so the shared disk is the likely cause. A probe that was added afterwards measured synchronous writes of
+4 s. Seed 30's lag lasted about 50 s and is unexplained; repeat it on an idle machine.
+
+## Findings
+
+| | finding | cause | state |
+| --- | --- | --- | --- |
+| A1 | When a gateway could not reach the owner, listings and MP4 files returned 200 without the newest acknowledged segments. Some requests gave 404, or an open gap over stored video. | The reader served the record nodes' lagging watermark as if it were exact. | Fixed in 4a182e9; not seen since. |
+| A2 | `critical` cameras lost up to 1.8 s when their owner was killed and restarted at once. | The node was never suspected, so the standby's buffer went unused. | Seen once after f1377e0, not after 5eda5dc. |
+| A3 | Of two simultaneous `faircam up`, one exited. | Both found port 8080 free. | Reported fixed; not retested. |
+| A4 | A record node's drain never ended with 3 or 4 record nodes. | New nodesets were padded with the draining node. | Fixed in 3f25a66; takes 2 s. |
+| A5 | Alerts and gaps gave 503 for 18 s, and for over 27 s, after all record nodes restarted. | Probably: the event restore followed the live tail. | Changed in b707d34; too rare for the later runs to confirm. |
+| A6 | Two alerts for one intrusion, twice: after a pause, and when two analyzers dated one frame 4 ms apart. | The ID depends on a 2 s period. | The same. |
+| A7 | A gateway acknowledged a change and then showed the old value, after control faults. Once, a listing gave 404. | The wait for its view was short. | Rarer after 3f25a66. Open after a lone control node's rollback. |
+| A8 | `up --disk-quota 300MB` used 490 MB. | etcd preallocated 124 MB for each control node. | Fixed in 4f90bc7; retested with one control node. |
+| A9 | An MP4 file started at the keyframe after `start`, once, as a partition healed. | Probably: `FindKeyframe` takes an unavailable range for a gap. | Open. |
+
+The audit's own false findings, all corrected: it read the simulator's log before the last alerts; it rejected a gap that
+began just before a kill, although unacknowledged video is older than the kill; and it rejected 140 ms of
+`camera_unreachable` before `authentication_failed`, although that camera closes its sessions first.
+
+## Review of changed tests
+
+"No diff" means that the change preceded the test's first commit, so only the result could be judged.
+
+| test | as strict? | verdict |
+| --- | --- | --- |
+| `owners_test.go`, longer wait | No diff | Accepted. It runs on a fake clock, and the failover bounds are asserted from both sides. |
+| Control load benchmark, retries (df5c1b6) | Yes | Justified. Only timeouts are retried, and they count in the measured time. |
+| `splice_test.go`, longer tail | No diff | Accepted. It uses the product's own tail interval and requires every frame once. |
+| Simulator, keyframe ratio | No diff | Accepted. 15 ± 5 is wide, but covers 30 kbit/s streams; another test holds the ratio to 1%. |
+| Simulator, ffmpeg | No diff | Accepted. The decoder tests allow no warning, and the RTSP test needs an exact byte count. |
+| `TestReadErrorKeepsTheSegmentsButDiscountsThem` | No diff | Accepted. Discounting the whole extent errs toward more repair, and all segments must return. |
+| Hold tests (07867dd) | Yes | Justified. The counts stay exact and now include the preceding keyframe. |
+| Crash during recovery (07867dd) | **No** | Not justified. It samples 1 image in 400 instead of 1 in 61, and the commit gives no reason. |
+| Camera tests, dial errors before the first frame | No | Acceptable under load, but a handshake that always fails once would pass. |
+| Slow camera (f795402) | Slightly less | Follows from that. It no longer shows that the first dial timed out; the delay is still three timeouts. |
+| Packet loss and marker bits | Yes | Every delivered frame is verified, and a loss must be reported exactly when frames are missing. |
+| `packet_loss` accepts `camera_stalled` (55fba05) | No | Justified: a frame of one packet is omitted whole. Both causes are the camera's. |
+| `detect-pause` 1 s earlier (5475606) | Yes | Same length and targets. Neither the commit nor the journal gave a reason. |
+| `overload` with 7 detectors, 5 paused (5475606) | During the fault | Justified: two remain as before. The recovery target is easier. |
+| Checker: unread expired segments invalidate a run (5475606) | Yes | The run still fails. |
+| Checker: login backoff and late video (cc58b6a) | No | Justified by the documented backoff, and limited to that fault and to late segments. |
+| Random faults wait for recovery (3e48d52) | No | Justified: the promise covers one failure at a time. |
+| Checker: late gaps and imports (4fa9167) | Stricter | Justified. |
+| Checker: `capture_failover` under `congest` (51779b8, 9f4259b) | No | Widened twice after failures. Accepted: it applies to one fault, and only between epochs. |
+| Checker: two listings before a loss (a437970) | **No** | One stale listing is a wrong answer (A1). Segments that arrive near expiry are skipped without being counted. |
+| `noisy-readers` (a437970) | **No** | Postponing the checker's own reads is justified. The IOPS cap also went from 38 s to 25 s and the exports from 25 s to 20 s, which is a weaker workload. |
