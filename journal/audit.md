@@ -95,3 +95,11 @@ began just before a kill, although unacknowledged video is older than the kill; 
 | Checker: `capture_failover` under `congest` (51779b8, 9f4259b) | No | Widened twice after failures. Accepted: it applies to one fault, and only between epochs. |
 | Checker: two listings before a loss (a437970) | **No** | One stale listing is a wrong answer (A1). Segments that arrive near expiry are skipped without being counted. |
 | `noisy-readers` (a437970) | **No** | Postponing the checker's own reads is justified. The IOPS cap also went from 38 s to 25 s and the exports from 25 s to 20 s, which is a weaker workload. |
+
+## Fixes after the first pass
+
+- A9: `FindKeyframe` fails when the search ends at an unavailable range.
+- A7: the guess about revisions was not needed. Removing a camera that the rolled-back state already
+  showed as removed wrote nothing, so the later recovery from a view admitted it again. A removal now
+  always writes a revision. This is from reading the code; the failure was not reproduced.
+- Crash-during-recovery samples 1 in 61 images again.

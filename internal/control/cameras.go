@@ -133,11 +133,14 @@ func describeShortage(limit placement.Limit, demand placement.Demand) string {
 
 func (c *controller) removeCamera(id string) *controlplane.Error {
 	camera, err := c.copyCamera(id)
-	if err == nil && camera.RemovedAt == 0 {
-		camera.RemovedAt, camera.Owner, camera.Standby, camera.DisarmedUntil = c.clock.Now(), "", "", nil
-		c.storeCamera(camera)
+	if err != nil {
+		return err
 	}
-	return err
+	if camera.RemovedAt == 0 {
+		camera.RemovedAt, camera.Owner, camera.Standby, camera.DisarmedUntil = c.clock.Now(), "", "", nil
+	}
+	c.storeCamera(camera) // The new revision outranks an admission that is recovered from a view later.
+	return nil
 }
 
 func deleteHold(holds []cluster.Hold, id string) []cluster.Hold {

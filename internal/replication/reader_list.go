@@ -145,9 +145,6 @@ func (r *Reader) FindKeyframe(ctx context.Context, camera string, t clock.Time) 
 	for _, window := range keyframeSearchWindows {
 		interval := clock.Interval{Start: t.Add(-window), End: min(t, clock.MaxTime-1) + 1}
 		list, err := r.ListSegments(ctx, camera, interval, MaxListLimit)
-		if err == nil && list.hasUncertainTail && list.Missing[len(list.Missing)-1].End == interval.End {
-			err = fmt.Errorf("video of camera %q at %s: %w", camera, t, ErrUnavailable)
-		}
 		if err != nil {
 			return SegmentInfo{}, false, err
 		}
@@ -160,6 +157,11 @@ func (r *Reader) FindKeyframe(ctx context.Context, camera string, t clock.Time) 
 				return info, true, nil
 			}
 			contiguousFrom = info.Start
+		}
+		if slices.ContainsFunc(list.Missing, func(missing MissingRange) bool {
+			return missing.Cause == cluster.CauseUnavailable && missing.Contains(contiguousFrom-1)
+		}) {
+			return SegmentInfo{}, false, fmt.Errorf("video of camera %q at %s: %w", camera, t, ErrUnavailable)
 		}
 		if contiguousFrom > interval.Start {
 			break

@@ -73,6 +73,8 @@ func TestReaderClassifiesMissingSegments(t *testing.T) {
 	c.records[2].env.Close()
 	c.requireMissing(allTime, expired, replication.MissingRange{Interval: toInterval(7, 8), Cause: cluster.CauseUnavailable})
 	c.requireReadError(1, 5, replication.ErrUnavailable)
+	_, _, err := c.reader.FindKeyframe(t.Context(), cameraID, toTime(7))
+	require.ErrorIs(t, err, replication.ErrUnavailable)
 }
 
 func TestReaderUsesOtherCopyOfCorruptSegment(t *testing.T) {

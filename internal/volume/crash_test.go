@@ -115,7 +115,7 @@ func TestPowerLossAtEveryOperationLosesNothingAcknowledged(t *testing.T) {
 		require.Greater(t, deleted.Last, uint64(5), "the workload expires video past the hold")
 		nestedCount := 0
 		for index, image := range recorder.images {
-			if index%400 == 199 {
+			if index%61 == 0 {
 				nestedCount += crashDuringRecovery(t, image)
 			}
 			require.Empty(t, image.recoverAndListLosses(t))
