@@ -4,8 +4,7 @@ description: >
 seed: 1
 duration: 50s
 cluster:
-  retention: 40s # the checker reads the segments only after limit_iops
-  disk_quota: 38GB
+  retention: 20s
   machines:
     - {count: 3, roles: [control, gateway]}
     - {count: 3, roles: [capture]}
@@ -20,12 +19,12 @@ readers:
   alert_consumers: 20
   playbacks: 50
 timeline:
-  - {at: 5s, duration: 25s, fault: limit_iops, iops: 150, nodes: {select: all}}
-  - {at: 5s, duration: 35s, fault: stalled_consumers, count: 50}
-  - {at: 7s, duration: 33s, fault: stalled_players, count: 100}
-  - {at: 10s, duration: 20s, fault: unpaced_exports, count: 8}
-  - {at: 15s, duration: 3s, fault: intrusion, cameras: {share: 0.2}}
-  - {at: 17s, duration: 16s, fault: incident_playback, count: 200}
+  - {at: 5s, duration: 38s, fault: limit_iops, iops: 150, nodes: {select: all}}
+  - {at: 8s, duration: 35s, fault: stalled_consumers, count: 50}
+  - {at: 10s, duration: 30s, fault: stalled_players, count: 100}
+  - {at: 15s, duration: 25s, fault: unpaced_exports, count: 8}
+  - {at: 22s, duration: 3s, fault: intrusion, cameras: {share: 0.2}}
+  - {at: 24s, duration: 16s, fault: incident_playback, count: 200}
 targets:
   - {measure: onset_to_alert_ms.max, max: 1000}
   - {measure: onset_to_alert_ms.p99, max: 400}

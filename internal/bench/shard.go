@@ -56,9 +56,6 @@ func (c *Command) newShard(plan *scenario.Plan, gateways *checker.Gateways, time
 	config.ConsumerCount = len(s.listOwnIndexes(plan.Scenario.Readers.AlertConsumers))
 	config.HasRoamingConsumer, config.ListsAlerts = s.index == 0, s.index == 0
 	for _, step := range plan.Steps {
-		if step.Fault == scenario.LimitIOPS {
-			config.QuietIntervals = append(config.QuietIntervals, checker.Interval{Start: step.At, End: step.End()})
-		}
 		if step.Fault.TargetsNodes() && step.Fault.Category() != scenario.CategoryDetector {
 			config.RecheckTimes = append(config.RecheckTimes, step.At+recheckDelay, step.End()+recheckDelay)
 		}

@@ -27,6 +27,9 @@ func writeSummary(output io.Writer, r *Report) {
 	fmt.Fprintf(table, "Verified %s frames (%s) and %.0f intrusions. Read %d segments again and retried %d requests.\n",
 		humanize.Comma(r.Checked.VerifiedFrameCount), humanize.Bytes(uint64(r.Checked.VerifiedBytes)), r.Measures["intrusions"],
 		r.Checked.RereadSegmentCount, r.Checked.RetriedRequestCount)
+	if r.Checked.LateSegmentCount > 0 {
+		fmt.Fprintf(table, "%d segments arrived too near their expiry for every check.\n", r.Checked.LateSegmentCount)
+	}
 	fmt.Fprintln(table, "\nhealthy cameras\tp50 ms\tp99 ms\tmax ms\tworst camera")
 	for _, measure := range latencyMeasures {
 		p := measure.getTotal(r)

@@ -134,19 +134,15 @@ func (w *cameraWatcher) mergeListing(items []api.Segment, listedAt time.Duration
 	return listed
 }
 
-// findOmittedSegments reports acknowledged segments that a listing skipped. A listing may end early,
-// at the watermark that the gateway knows; those segments stay pending.
+// findOmittedSegments reports acknowledged segments that a listing lacks although it was requested
+// after their acknowledgement.
 func (w *cameraWatcher) findOmittedSegments(listed []*trackedSegment, query Interval) {
-	if len(listed) == 0 {
-		return
-	}
 	unexpired := w.observer.getElapsed() - w.observer.config.Retention + expiryTolerance
-	covered := Interval{max(query.Start, unexpired), listed[len(listed)-1].Start}
 	for _, tracked := range slices.Backward(w.segments) {
-		if tracked.Start < covered.Start {
+		if tracked.Start < max(query.Start, unexpired) {
 			break
 		}
-		if covered.Contains(tracked.Start) && tracked.AcknowledgedAt < query.End && !slices.Contains(listed, tracked) {
+		if tracked.AcknowledgedAt < query.End && !slices.Contains(listed, tracked) {
 			tracked.needsList = false
 			w.addViolation(SegmentLost, query.End, "the list omits acknowledged segment %s %s", tracked.ID, formatInterval(tracked.Interval))
 		}

@@ -59,6 +59,8 @@ type Counters struct {
 	RetriedRequestCount  int64 `json:"retried_requests"`
 	// UnreadSegmentCount segments expired while they waited behind other reads.
 	UnreadSegmentCount int64 `json:"unread_segments"`
+	// LateSegmentCount segments were acknowledged so near their expiry that a check was skipped.
+	LateSegmentCount int64 `json:"late_segments"`
 }
 
 // CameraObservation is what the API returned about one camera.
@@ -149,6 +151,7 @@ func (o *Observations) Merge(other *Observations) {
 	o.Counters.VerifiedBytes += other.Counters.VerifiedBytes
 	o.Counters.RereadSegmentCount += other.Counters.RereadSegmentCount
 	o.Counters.UnreadSegmentCount += other.Counters.UnreadSegmentCount
+	o.Counters.LateSegmentCount += other.Counters.LateSegmentCount
 	o.Counters.RetriedRequestCount += other.Counters.RetriedRequestCount
 }
 

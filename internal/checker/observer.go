@@ -25,9 +25,10 @@ const (
 	MaxSettleTime = 20 * time.Second
 
 	// Segment and analysis events are not replayed, so they are taken from this many gateways.
-	liveGatewayCount   = 2
-	maxFilteredCameras = 500
-	maxConcurrentReads = 128
+	liveGatewayCount    = 2
+	maxFilteredCameras  = 500
+	maxConcurrentAudits = 128
+	maxConcurrentReads  = 128
 	// maxViolationsPerKind bounds the violations that one camera's watcher keeps of each kind.
 	maxViolationsPerKind = 1000
 )
@@ -55,9 +56,7 @@ type Config struct {
 	ListsAlerts bool
 	// RecheckTimes are the times, in ascending order, at which stored segments are verified again.
 	RecheckTimes []time.Duration
-	// In QuietIntervals, reads and listings are postponed, because the disks could not serve them.
-	QuietIntervals []Interval
-	Logger         *slog.Logger
+	Logger       *slog.Logger
 }
 
 // Observer collects the observations of one share of the cameras.
@@ -65,6 +64,7 @@ type Observer struct {
 	config      Config
 	watchers    map[string]*cameraWatcher
 	readBuffers chan []byte
+	auditSlots  chan struct{}
 	retryLog    rate.Sometimes
 
 	mutex  sync.Mutex
@@ -76,7 +76,8 @@ func NewObserver(config Config) *Observer {
 	o := &Observer{
 		config: config, watchers: map[string]*cameraWatcher{},
 		readBuffers: make(chan []byte, maxConcurrentReads), retryLog: rate.Sometimes{Interval: time.Second},
-		result: Observations{Alerts: map[string]Alert{}, MachineSegmentCounts: map[string][]int{}},
+		auditSlots: make(chan struct{}, maxConcurrentAudits),
+		result:     Observations{Alerts: map[string]Alert{}, MachineSegmentCounts: map[string][]int{}},
 	}
 	for range maxConcurrentReads {
 		o.readBuffers <- nil

@@ -17,7 +17,9 @@ func (w *cameraWatcher) readSegment(ctx context.Context, tracked *trackedSegment
 		return client.ReadSegment(ctx, w.camera.ID, tracked.ID, buffer[:0])
 	})
 	if err != nil {
-		w.handleReadError(tracked, err)
+		if ctx.Err() == nil {
+			w.handleReadError(tracked, err)
+		}
 		return
 	}
 	buffer = data

@@ -16,8 +16,6 @@ const (
 	// most likely to lose, and one older segment. Cameras start theirs within recheckSpread.
 	recheckSpan   = 2 * time.Second
 	recheckSpread = 3 * time.Second
-	// One listing may end at an outdated watermark, so a segment is lost only after it has missed two.
-	minListAttemptCount = 2
 )
 
 // trackedSegment is a segment with the checks that it still needs.
@@ -71,10 +69,12 @@ func (w *cameraWatcher) verifyRecording(ctx context.Context) {
 	recheckTimes, recheckDelay := config.RecheckTimes, time.Duration(w.phase*float64(recheckSpread))
 	ticker := time.NewTicker(retryDelay)
 	defer ticker.Stop()
-	for !w.finishIteration() {
+	ctx, cancel := context.WithDeadline(ctx, config.Start.Add(config.Duration+MaxSettleTime))
+	defer cancel()
+	for !w.finishIteration() && ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
-			return
+			continue
 		case <-w.wakeup:
 		case <-ticker.C:
 		}
@@ -82,11 +82,11 @@ func (w *cameraWatcher) verifyRecording(ctx context.Context) {
 			w.scheduleRecheck(recheckTimes[0])
 			recheckTimes = recheckTimes[1:]
 		}
-		if slices.ContainsFunc(config.QuietIntervals, func(quiet Interval) bool { return quiet.Contains(w.observer.getElapsed()) }) {
-			continue
-		}
 		w.auditIndexIfDue(ctx)
 		for _, tracked := range w.listUnreadSegments() {
+			if now := w.observer.getElapsed(); now > min(tracked.End+config.Retention, config.Duration+MaxSettleTime) {
+				break // finishIteration gives up on it
+			}
 			w.readSegment(ctx, tracked)
 			w.auditIndexIfDue(ctx)
 		}
@@ -95,6 +95,8 @@ func (w *cameraWatcher) verifyRecording(ctx context.Context) {
 
 func (w *cameraWatcher) auditIndexIfDue(ctx context.Context) {
 	if from, due := w.startAudit(); due {
+		w.observer.auditSlots <- struct{}{}
+		defer func() { <-w.observer.auditSlots }()
 		w.auditIndex(ctx, from)
 	}
 }
@@ -104,15 +106,16 @@ func (w *cameraWatcher) finishIteration() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	config, now := &w.observer.config, w.observer.getElapsed()
-	timedOut := now > config.Duration+MaxSettleTime
+	timedOut := now >= config.Duration+MaxSettleTime
 	for tracked := range w.pending {
 		switch {
 		case !tracked.needsRead && !tracked.needsList:
 		case !timedOut && now < tracked.End+config.Retention:
 			continue
 		case tracked.AcknowledgedAt > tracked.Start+config.Retention-expiryTolerance-auditPeriod:
-			// It arrived too late to be verified. For a healthy camera, that is a violation of its own.
-		case tracked.needsRead && tracked.readError == nil, !tracked.needsRead && tracked.listAttemptCount < minListAttemptCount:
+			// For a healthy camera, so late an acknowledgement is a violation of its own.
+			w.observer.updateCounters(func(c *Counters) { c.LateSegmentCount++ })
+		case tracked.needsRead && tracked.readError == nil, !tracked.needsRead && tracked.listAttemptCount == 0:
 			w.observer.updateCounters(func(c *Counters) { c.UnreadSegmentCount++ })
 		case tracked.needsRead:
 			w.addViolation(SegmentLost, tracked.Start, "acknowledged segment %s could not be read: %v", tracked.ID, tracked.readError)

@@ -116,7 +116,7 @@ func checkClass(l *errorList, prefix string, c Class) {
 	checkRange(l, prefix+"bitrate_mbps", c.BitrateMbps, minBitrateMbps, 64)
 	checkRange(l, prefix+"bitrate_variation", c.BitrateVariation, 0, 0.9)
 	checkRange(l, prefix+"sub_bitrate_mbps", c.SubBitrateMbps, minBitrateMbps, 16)
-	checkRange(l, prefix+"fps", c.FPS, 5, 60)
+	checkRange(l, prefix+"fps", c.FPS, 1, 60)
 	checkRange(l, prefix+"gop", c.GOP, 200*time.Millisecond, time.Minute)
 	checkRange(l, prefix+"keyframe_ratio", c.KeyframeRatio, 1, 100)
 	checkChoice(l, prefix+"priority", c.Priority, cluster.PriorityNormal, cluster.PriorityHigh, cluster.PriorityCritical)
