@@ -3,6 +3,8 @@ package fairqueue
 import (
 	"context"
 	"sync"
+
+	"github.com/faircam/faircam/internal/concurrency"
 )
 
 // Queue is a Scheduler that is safe for concurrent use and can block.
@@ -22,9 +24,6 @@ func NewQueue[T any](config Config) *Queue[T] {
 		creditSignals: map[string]chan struct{}{},
 	}
 }
-
-// Ready receives a value when TryPop may succeed. It lets a consumer wait in a select statement.
-func (q *Queue[T]) Ready() <-chan struct{} { return q.ready }
 
 // Push appends an item, waiting until the flow has credit. Only this flow's producer waits.
 func (q *Queue[T]) Push(ctx context.Context, key string, item T, cost int64) error {
@@ -84,41 +83,11 @@ func (q *Queue[T]) TryPush(key string, item T, cost int64) bool {
 	return q.scheduler.TryPush(key, item, cost)
 }
 
-// Replace is [Scheduler.Replace].
-func (q *Queue[T]) Replace(key string, item T, cost int64) (dropped T, wasDropped bool) {
-	q.mutex.Lock()
-	defer q.signalAndUnlock()
-	return q.scheduler.Replace(key, item, cost)
-}
-
 // Done is [Scheduler.Done].
 func (q *Queue[T]) Done(ticket Ticket[T], actualCost int64) {
 	q.mutex.Lock()
 	defer q.signalAndUnlock()
 	q.scheduler.Done(ticket, actualCost)
-}
-
-// Configure is [Scheduler.Configure].
-func (q *Queue[T]) Configure(key string, config FlowConfig) {
-	q.mutex.Lock()
-	defer q.signalAndUnlock()
-	q.scheduler.Configure(key, config)
-	q.signalCredit(key)
-}
-
-// Expedite is [Scheduler.Expedite].
-func (q *Queue[T]) Expedite(key string) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.scheduler.Expedite(key)
-}
-
-// Remove is [Scheduler.Remove].
-func (q *Queue[T]) Remove(key string) []T {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.signalCredit(key)
-	return q.scheduler.Remove(key)
 }
 
 // Stats is [Scheduler.Stats].
@@ -155,9 +124,6 @@ func (q *Queue[T]) signalAndUnlock() {
 	hasItems := q.scheduler.Len() > 0
 	q.mutex.Unlock()
 	if hasItems {
-		select {
-		case q.ready <- struct{}{}:
-		default:
-		}
+		concurrency.SendSignal(q.ready)
 	}
 }
