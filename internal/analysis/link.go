@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/concurrency"
 	"github.com/faircam/faircam/internal/detection"
 	"github.com/faircam/faircam/internal/fairqueue"
 	"github.com/faircam/faircam/internal/rpc"
@@ -62,10 +63,8 @@ func startLink(pool *pool, node cluster.Node) *link {
 	pool.dispatcher.group.Go(func() {
 		for {
 			l.handleDisconnect(l.runConnection(ctx))
-			select {
-			case <-ctx.Done():
+			if !concurrency.Sleep(ctx, redialInterval) {
 				return
-			case <-time.After(redialInterval):
 			}
 		}
 	})

@@ -12,6 +12,8 @@ import (
 	"net/url"
 	"strings"
 	"time"
+
+	"github.com/faircam/faircam/internal/concurrency"
 )
 
 const (
@@ -79,10 +81,7 @@ func (c *Client) StreamEvents(ctx context.Context, options EventOptions, handle 
 			options.OnDisconnect(err)
 		}
 		c.skipGateway(index)
-		select {
-		case <-ctx.Done():
-		case <-time.After(reconnectDelay):
-		}
+		concurrency.Sleep(ctx, reconnectDelay)
 	}
 }
 

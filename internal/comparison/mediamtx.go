@@ -13,6 +13,8 @@ import (
 	"go.yaml.in/yaml/v4"
 
 	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/concurrency"
+	"github.com/faircam/faircam/internal/measure"
 	"github.com/faircam/faircam/internal/subprocess"
 )
 
@@ -79,10 +81,10 @@ func (r *mediaMTXRecorder) writeConfig(path string, setup runSetup) error {
 }
 
 func (r *mediaMTXRecorder) evictRecordings(ctx context.Context, setup runSetup) {
-	for ; ctx.Err() == nil; sleepFor(ctx, evictionInterval) {
+	for ; ctx.Err() == nil; concurrency.Sleep(ctx, evictionInterval) {
 		for _, camera := range setup.cameras {
 			for _, path := range r.listFiles(camera.ID) {
-				evictFile(path)
+				measure.EvictFile(path)
 			}
 		}
 	}

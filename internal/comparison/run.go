@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/concurrency"
 	"github.com/faircam/faircam/internal/simulator"
 )
 
@@ -97,13 +98,13 @@ func (c *Command) runVariant(ctx context.Context, candidate variant, seed uint64
 	if err := waitForSessions(ctx, source, measured.cameraCount); err != nil {
 		return err
 	}
-	sleepFor(ctx, c.WarmUp)
+	concurrency.Sleep(ctx, c.WarmUp)
 	interval := clock.Interval{Start: source.Now()}
 	if measured.usageByRole, err = measureUsage(ctx, running.listProcesses(), c.Duration); err != nil {
 		return err
 	}
 	interval.End = source.Now()
-	sleepFor(ctx, flushDelay)
+	concurrency.Sleep(ctx, flushDelay)
 	status := source.GetStatus()
 	source.Reset(seed)
 	if measured.verifiedFrameCount, err = verifyRecordings(ctx, running, simulator.NewVerifier(seed), setup.cameras, interval); err != nil {
@@ -113,7 +114,7 @@ func (c *Command) runVariant(ctx context.Context, candidate variant, seed uint64
 }
 
 func waitForSessions(ctx context.Context, source *simulator.Simulator, expectedCount int) error {
-	for deadline := time.Now().Add(connectTimeout); ; sleepFor(ctx, 50*time.Millisecond) {
+	for deadline := time.Now().Add(connectTimeout); ; concurrency.Sleep(ctx, 50*time.Millisecond) {
 		count := int(source.GetStatus().SessionCount)
 		if count >= expectedCount {
 			return nil
@@ -121,13 +122,5 @@ func waitForSessions(ctx context.Context, source *simulator.Simulator, expectedC
 		if ctx.Err() != nil || time.Now().After(deadline) {
 			return fmt.Errorf("%d of %d cameras are connected after %s", count, expectedCount, connectTimeout)
 		}
-	}
-}
-
-// sleepFor returns early when ctx ends.
-func sleepFor(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -48,15 +47,6 @@ func pinOwnThreads(cpus []int) error {
 	return nil
 }
 
-// readCPUTime returns the user and system time of all threads of a process.
-func readCPUTime(processID int) (time.Duration, error) {
-	const schedulerClock = 2
-	var value unix.Timespec
-	// This is the ID that clock_getcpuclockid(3) returns. /proc would round to 10 ms.
-	err := unix.ClockGettime(int32(^processID<<3|schedulerClock), &value)
-	return time.Duration(value.Nano()), err
-}
-
 func readMemory(processID int) (usage, error) {
 	process, err := procfs.NewProc(processID)
 	if err != nil {
@@ -64,12 +54,4 @@ func readMemory(processID int) (usage, error) {
 	}
 	totals, err := process.ProcSMapsRollup()
 	return usage{rssBytes: float64(totals.Rss), pssBytes: float64(totals.Pss)}, err
-}
-
-// evictFile starts the writeback of a file's dirty pages and drops its clean ones.
-func evictFile(path string) {
-	if file, err := os.Open(path); err == nil {
-		_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // only advice
-		_ = file.Close()
-	}
 }

@@ -4,6 +4,9 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"github.com/faircam/faircam/internal/concurrency"
+	"github.com/faircam/faircam/internal/measure"
 )
 
 // usage is the mean CPU use of some processes over the measurement, and their memory at its end.
@@ -20,7 +23,7 @@ func measureUsage(ctx context.Context, processes map[string][]int, duration time
 	if err != nil {
 		return nil, err
 	}
-	sleepFor(ctx, duration)
+	concurrency.Sleep(ctx, duration)
 	elapsed := time.Since(start)
 	after, err := sumCPUTimes(processes)
 	if err != nil {
@@ -44,7 +47,7 @@ func sumCPUTimes(processes map[string][]int) (map[string]time.Duration, error) {
 	totals := map[string]time.Duration{}
 	for role, ids := range processes {
 		for _, id := range ids {
-			cpuTime, err := readCPUTime(id)
+			cpuTime, err := measure.ReadCPUTime(id)
 			if err != nil {
 				return nil, fmt.Errorf("read the CPU time of %s process %d: %w", role, id, err)
 			}

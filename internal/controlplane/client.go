@@ -152,12 +152,3 @@ func (c *Client) serveProbes() {
 		return c.options.ProbeCamera(ctx, spec) == nil, nil
 	})
 }
-
-// sleepContext waits for duration and reports whether ctx is still active.
-func sleepContext(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}

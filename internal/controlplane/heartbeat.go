@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/concurrency"
 	"github.com/faircam/faircam/internal/rpc"
 )
 
@@ -76,7 +77,7 @@ func (c *Client) sendHeartbeats(ctx context.Context) {
 		} else if err != nil || sender.registered == nil || !c.env.Clock.IsSynchronized() {
 			delay = heartbeatRetryDelay
 		}
-		if !sleepContext(ctx, delay-time.Since(start)) {
+		if !concurrency.Sleep(ctx, delay-time.Since(start)) {
 			return
 		}
 	}

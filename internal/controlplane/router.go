@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/concurrency"
 )
 
 const (
@@ -103,7 +104,7 @@ func (c *Client) call(ctx context.Context, request Request) (Response, error) {
 			return Response{}, response.Err
 		case c.router.lifetime.Err() != nil:
 			return Response{}, ErrUnavailable.WithMessage("the control plane client is closed")
-		case !sleepContext(ctx, retryDelay):
+		case !concurrency.Sleep(ctx, retryDelay):
 			return Response{}, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/concurrency"
 )
 
 const (
@@ -105,7 +106,7 @@ func (c *Client) persistView(ctx context.Context, savedRevision int64, savedOffs
 				savedRevision, savedOffset = revision, offset
 				delay = min(delay, max(minPersistInterval, time.Since(start)*persistDutyDivisor))
 			}
-			sleepContext(ctx, delay)
+			concurrency.Sleep(ctx, delay)
 		}
 		if isClosing {
 			return

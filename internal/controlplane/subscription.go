@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
+
+	"github.com/faircam/faircam/internal/concurrency"
 )
 
 // Changes lists what changed in the view since the previous call of TakeChanges.
@@ -64,8 +66,5 @@ func (s *Subscription) addChanges(changes Changes) {
 	s.pending.Nodes = s.pending.Nodes || changes.Nodes
 	s.pending.Documents = s.pending.Documents || changes.Documents
 	s.pending.Settings = s.pending.Settings || changes.Settings
-	select {
-	case s.ready <- struct{}{}:
-	default:
-	}
+	concurrency.SendSignal(s.ready)
 }

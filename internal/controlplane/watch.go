@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/concurrency"
 )
 
 var errViewRecovered = errors.New("the view was merged into the control state")
@@ -40,14 +41,14 @@ func (c *Client) watchView(lifetime context.Context) {
 	for lifetime.Err() == nil {
 		current := c.router.current.Load()
 		if c.lastReply.Load().route != current || !c.env.Clock.IsSynchronized() {
-			sleepContext(lifetime, heartbeatRetryDelay/2)
+			concurrency.Sleep(lifetime, heartbeatRetryDelay/2)
 			continue
 		}
 		ctx, cancel := context.WithCancel(current.ctx)
 		c.cancelWatch.Store(&cancel)
 		err := c.receiveUpdates(ctx, current.address, &knownRevision)
 		c.env.Logger.Debug("control watch ended", "error", err)
-		sleepContext(ctx, retryDelay)
+		concurrency.Sleep(ctx, retryDelay)
 		cancel()
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/faircam/faircam/internal/concurrency"
 	"github.com/faircam/faircam/internal/detection"
 	"github.com/faircam/faircam/internal/media"
 )
@@ -95,12 +96,10 @@ func (d *Decoder) superviseProcess(ctx context.Context) {
 			d.options.Logger.Warn("video decoder failed", "error", err)
 			delay = minRestartDelay
 		}
-		select {
-		case <-ctx.Done():
+		if !concurrency.Sleep(ctx, delay) {
 			return
-		case <-time.After(delay):
-			d.queue.reset(true)
 		}
+		d.queue.reset(true)
 	}
 }
 
@@ -161,12 +160,10 @@ func (d *Decoder) readPictures(running *process) error {
 func (d *Decoder) detectHang(ctx context.Context) error {
 	var previousCount int64
 	for overdue := time.Duration(0); overdue < hangTimeout; {
-		select {
-		case <-ctx.Done():
+		if !concurrency.Sleep(ctx, hangCheckInterval) {
 			return ctx.Err()
-		case <-time.After(hangCheckInterval):
-			overdue += hangCheckInterval
 		}
+		overdue += hangCheckInterval
 		if count := d.pictureCount.Load(); count != previousCount || !d.queue.isPictureDue() {
 			previousCount, overdue = count, 0
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/faircam/faircam/internal/bufferpool"
 	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/concurrency"
 	"github.com/faircam/faircam/internal/media"
 )
 
@@ -61,10 +62,7 @@ func (q *frameQueue) pushFrame(frame media.Frame) (skipReason string) {
 	presentation := frame.Time.Add(frame.PresentationOffset)
 	index, _ := slices.BinarySearch(q.inFlight, presentation)
 	q.inFlight = slices.Insert(q.inFlight, index, presentation)
-	select {
-	case q.ready <- struct{}{}:
-	default:
-	}
+	concurrency.SendSignal(q.ready)
 	return ""
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/faircam/faircam/internal/concurrency"
 	"github.com/faircam/faircam/internal/detection"
 	"github.com/faircam/faircam/internal/rpc"
 )
@@ -60,10 +61,7 @@ func (c *client) readRequests(conn *rpc.FrameConn) error {
 }
 
 func (c *client) notifyWriter() {
-	select {
-	case c.resultsReady <- struct{}{}:
-	default:
-	}
+	concurrency.SendSignal(c.resultsReady)
 }
 
 // writeReplies sends the initial credit, then results until the connection fails.

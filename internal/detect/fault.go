@@ -6,6 +6,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/faircam/faircam/internal/concurrency"
 	"github.com/faircam/faircam/internal/detection"
 )
 
@@ -27,10 +28,7 @@ func (s *Server) setFault(fault detection.Fault) error {
 func (s *Server) applyFault(ctx context.Context, elapsed time.Duration) {
 	fault := s.fault.Load()
 	if fault.Slowdown > 1 {
-		select {
-		case <-time.After(time.Duration(float64(elapsed) * (fault.Slowdown - 1))):
-		case <-ctx.Done():
-		}
+		concurrency.Sleep(ctx, time.Duration(float64(elapsed)*(fault.Slowdown-1)))
 	}
 	for ; fault.Hang && !fault.Crash && ctx.Err() == nil; fault = s.fault.Load() {
 		time.Sleep(hangPollInterval)

@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/faircam/faircam/internal/cluster"
 )
@@ -40,24 +39,6 @@ type Control interface {
 	GetSettings() cluster.Settings
 	FetchNodes(ctx context.Context) ([]cluster.Node, error)
 	FetchCameras(ctx context.Context, ids []string) ([]cluster.Camera, error)
-}
-
-// notify makes a one-slot channel ready.
-func notify(ready chan<- struct{}) {
-	select {
-	case ready <- struct{}{}:
-	default:
-	}
-}
-
-// sleepContext reports whether duration passed before ctx ended.
-func sleepContext(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }
 
 func findNode(nodes []cluster.Node, name string) (cluster.Node, bool) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/concurrency"
 	"github.com/faircam/faircam/internal/node"
 )
 
@@ -62,7 +63,7 @@ func NewFeed(env *node.Env, membership Membership) *Feed {
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	f.updateSources()
 	f.group.Go(func() {
-		for sleepContext(f.ctx, heartbeatInterval) {
+		for concurrency.Sleep(f.ctx, heartbeatInterval) {
 			f.updateSources()
 			f.shedConsumersIfIsolated()
 		}
@@ -137,7 +138,7 @@ func (f *Feed) deliverRecord(source *source, delivered record) bool {
 	delivery := Delivery{Event: &delivered.Event, Cursor: f.encodeCursor()}
 	if delivered.SupersededBy = f.deliveredAlerts.findOrAdd(&delivered); delivered.SupersededBy != "" {
 		source.addUnconfirmed(delivered, time.Time{}) // stores the mark without delay
-		notify(f.writeBackReady)
+		concurrency.SendSignal(f.writeBackReady)
 	} else {
 		for subscription := range f.subscriptions {
 			subscription.offerResumable(delivery)

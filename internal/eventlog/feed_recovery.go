@@ -6,6 +6,7 @@ import (
 
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/concurrency"
 )
 
 const (
@@ -30,7 +31,7 @@ type unconfirmedRecord struct {
 // runBackfill reads from the record nodes the events that streams have not carried: those of a dead
 // or unreachable publisher, and those from before a reconnect.
 func (f *Feed) runBackfill() {
-	for sleepContext(f.ctx, pollInterval) {
+	for concurrency.Sleep(f.ctx, pollInterval) {
 		request, streamStarts := f.planBackfill()
 		if len(request.Sources) == 0 || f.query.replayEvents(f.ctx, &request, f.receiveBackfill) != nil {
 			continue

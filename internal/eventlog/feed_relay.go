@@ -8,6 +8,7 @@ import (
 
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/concurrency"
 )
 
 const (
@@ -24,7 +25,7 @@ var errIsolated = fmt.Errorf("%w: this gateway cannot reach every publisher; res
 // runRelay asks other gateways for the events of running sources whose streams are silent. Unlike
 // backfill, it works when the publisher or this gateway is cut off from the record nodes too.
 func (f *Feed) runRelay() {
-	for sleepContext(f.ctx, pollInterval) {
+	for concurrency.Sleep(f.ctx, pollInterval) {
 		watermarks, peerAddresses := f.planRelay()
 		if len(watermarks) == 0 {
 			continue

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/concurrency"
 )
 
 const (
@@ -52,7 +53,7 @@ func (f *Feed) replayStored(ctx context.Context, request replayRequest, start cu
 			progress.setPosition(found.Source, found.Position)
 			select {
 			case replayed <- Delivery{Event: &found.Event, Cursor: progress.encode()}:
-				notify(subscription.ready)
+				concurrency.SendSignal(subscription.ready)
 			case <-ctx.Done():
 				return false
 			}
@@ -60,12 +61,12 @@ func (f *Feed) replayStored(ctx context.Context, request replayRequest, start cu
 		return true
 	}
 	for f.query.replayEvents(ctx, &request, sendRecords) != nil {
-		if !sleepContext(ctx, replayRetryInterval) {
+		if !concurrency.Sleep(ctx, replayRetryInterval) {
 			return
 		}
 	}
 	if ctx.Err() == nil {
 		close(replayed)
-		notify(subscription.ready)
+		concurrency.SendSignal(subscription.ready)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/concurrency"
 )
 
 const (
@@ -94,7 +95,7 @@ func (f *Feed) setStream(source *source, eventType cluster.EventType, enabled bo
 		ctx, cancel := context.WithCancel(f.ctx)
 		source.streams[eventType] = cancel
 		f.group.Go(func() {
-			for following := true; following; following = sleepContext(ctx, reconnectInterval) {
+			for following := true; following; following = concurrency.Sleep(ctx, reconnectInterval) {
 				f.followStream(ctx, source, eventType)
 			}
 		})
@@ -130,7 +131,7 @@ func (f *Feed) followStream(ctx context.Context, source *source, eventType clust
 	defer f.mutex.Unlock()
 	if source.connected {
 		source.connected = false
-		notify(f.writeBackReady)
+		concurrency.SendSignal(f.writeBackReady)
 	}
 }
 

@@ -3,18 +3,16 @@ package eventlog
 import (
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/eventlog/eventlogtest"
+	"github.com/faircam/faircam/internal/measure"
 )
 
 // The history has 50 alerts and 10 gap events per camera and day.
@@ -64,26 +62,12 @@ func generateHistory(c *testCluster, start clock.Time) {
 	require.NoError(c.t, group.Wait())
 }
 
-// evictPageCache returns the size of the directory's files.
-func evictPageCache(directory string) (byteCount int64) {
-	paths, _ := filepath.Glob(directory + "/*")
-	for _, path := range paths {
-		if file, err := os.Open(path); err == nil {
-			size, _ := file.Seek(0, unix.SEEK_END)
-			byteCount += size
-			_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
-			_ = file.Close()
-		}
-	}
-	return byteCount
-}
-
 func restartStores(b *testing.B, c *testCluster) {
 	var byteCount int64
 	var slowestOpen time.Duration
 	for index, store := range c.stores {
 		stopStore(store)
-		byteCount += evictPageCache(store.options.Directory)
+		byteCount += measure.EvictDirectory(store.options.Directory)
 		opening := time.Now()
 		c.stores[index] = c.startStore(store.env.Config.Name, store.options)
 		slowestOpen = max(slowestOpen, time.Since(opening))
@@ -106,7 +90,7 @@ func BenchmarkHistory(b *testing.B) {
 			for b.Loop() {
 				b.StopTimer()
 				for _, store := range c.stores {
-					evictPageCache(store.options.Directory)
+					measure.EvictDirectory(store.options.Directory)
 				}
 				b.StartTimer()
 				started := time.Now()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/concurrency"
 	"github.com/faircam/faircam/internal/node"
 )
 
@@ -135,7 +136,7 @@ func (p *Publisher) Close() {
 	ctx, cancel := context.WithTimeout(p.ctx, closeTimeout)
 	defer cancel()
 	for p.countPending() > 0 {
-		if !sleepContext(ctx, 5*time.Millisecond) {
+		if !concurrency.Sleep(ctx, 5*time.Millisecond) {
 			p.env.Logger.Warn("stopping with events that are not stored", "event_count", p.countPending())
 			break
 		}
@@ -183,7 +184,7 @@ func (p *Publisher) enqueueEvent(event cluster.Event, coversFrom clock.Time) (*p
 	p.pendingSize += entry.record.estimateSize()
 	p.pendingGauge.Inc()
 	p.unsentCount++
-	notify(p.writeReady)
+	concurrency.SendSignal(p.writeReady)
 	return entry, nil
 }
 
@@ -211,7 +212,7 @@ func (p *Publisher) takeBatch() (entries []*pendingEvent, records []record) {
 		size += entry.record.estimateSize()
 	}
 	if p.unsentCount > 0 {
-		notify(p.writeReady)
+		concurrency.SendSignal(p.writeReady)
 	}
 	return entries, records
 }
@@ -220,7 +221,7 @@ func (p *Publisher) takeBatch() (entries []*pendingEvent, records []record) {
 // one of only two record machines is down, that puts them on the other, where queries find them.
 func (p *Publisher) runProvisionalWriter() {
 	var writtenThrough clock.Time
-	for sleepContext(p.ctx, hedgeInterval) {
+	for concurrency.Sleep(p.ctx, hedgeInterval) {
 		records := p.listUnsent(writtenThrough)
 		if len(records) == 0 {
 			continue

@@ -6,6 +6,7 @@ import (
 
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/concurrency"
 )
 
 const (
@@ -33,7 +34,7 @@ func (f *follower[T]) push(item T) {
 	} else {
 		f.overflowed = true
 	}
-	notify(f.ready)
+	concurrency.SendSignal(f.ready)
 }
 
 func (f *follower[T]) takeItems() ([]T, error) {
@@ -168,7 +169,7 @@ func (p *Publisher) serveTransient(ctx context.Context, eventType cluster.EventT
 		if err != nil {
 			return err
 		}
-		defer sleepContext(ctx, transientBatchInterval)
+		defer concurrency.Sleep(ctx, transientBatchInterval)
 		return send(events)
 	})
 }

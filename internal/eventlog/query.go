@@ -8,6 +8,7 @@ import (
 
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/concurrency"
 	"github.com/faircam/faircam/internal/node"
 	"github.com/faircam/faircam/internal/rpc"
 )
@@ -137,7 +138,7 @@ func (q *Query) findEvent(ctx context.Context, request getRequest) (cluster.Even
 		if err != nil {
 			return cluster.Event{}, err
 		}
-		if attempt == lookupAttemptCount || !sleepContext(ctx, lookupInterval) {
+		if attempt == lookupAttemptCount || !concurrency.Sleep(ctx, lookupInterval) {
 			return cluster.Event{}, ErrNotFound
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/concurrency"
 )
 
 const (
@@ -36,7 +37,7 @@ func computeRetention(eventType cluster.EventType, videoRetention time.Duration)
 }
 
 func (s *Store) runExpiry(ctx context.Context) {
-	for sleepContext(ctx, expiryInterval) {
+	for concurrency.Sleep(ctx, expiryInterval) {
 		if err := s.expireAll(ctx, s.env.Clock.Now()); err != nil && ctx.Err() == nil {
 			s.env.Logger.Warn("event expiry postponed", "error", err)
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/concurrency"
 	"github.com/faircam/faircam/internal/rpc"
 )
 
@@ -45,13 +46,13 @@ func (s *Store) runRestore(ctx context.Context) {
 				// Otherwise one dead node would keep a whole restarted cluster from answering queries.
 				s.restoring.Store(false)
 			}
-			if !sleepContext(ctx, backoff) {
+			if !concurrency.Sleep(ctx, backoff) {
 				return
 			}
 		}
 		s.restoring.Store(false)
 	}
-	for running := true; running; running = sleepContext(ctx, reconcileInterval) {
+	for running := true; running; running = concurrency.Sleep(ctx, reconcileInterval) {
 		// A failed commit raises the store's alarm.
 		_ = s.database.commitBatch(func(batch *pebble.Batch) error {
 			return batch.Set(reconciledKey, databaseKey{}.addTime(s.env.Clock.Now().Add(-reconcileMargin)), nil)
@@ -171,7 +172,7 @@ func (s *Store) findInventoryEnd(prefix databaseKey) (end clock.Time, err error)
 // runRelocation gives a new pair of copies to events that have one on a node that is leaving.
 func (s *Store) runRelocation(ctx context.Context) {
 	var fetchedAt time.Time
-	for sleepContext(ctx, relocationInterval) {
+	for concurrency.Sleep(ctx, relocationInterval) {
 		partners, err := s.listNames(partnerTable)
 		if err != nil {
 			continue

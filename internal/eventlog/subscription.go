@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/concurrency"
 )
 
 const (
@@ -76,7 +77,7 @@ func (s *Subscription) Drain(buffer []Delivery) ([]Delivery, error) {
 		buffer = append(buffer, Delivery{event, s.cursor})
 	}
 	if len(s.resumable)+len(s.transient)+len(s.replayed) > 0 {
-		notify(s.ready)
+		concurrency.SendSignal(s.ready)
 	}
 	return buffer, nil
 }
@@ -112,7 +113,7 @@ func (s *Subscription) drainReplayed(buffer []Delivery) []Delivery {
 			return buffer
 		}
 	}
-	notify(s.ready)
+	concurrency.SendSignal(s.ready)
 	return buffer
 }
 
@@ -142,7 +143,7 @@ func (s *Subscription) announceQueue(length int) {
 	if length > maxQueuedEvents {
 		s.terminate(ErrOverflow)
 	} else if length == 1 {
-		notify(s.ready)
+		concurrency.SendSignal(s.ready)
 	}
 }
 
@@ -155,5 +156,5 @@ func (s *Subscription) terminate(err error) {
 		s.cancelReplay()
 	}
 	delete(s.feed.subscriptions, s)
-	notify(s.ready)
+	concurrency.SendSignal(s.ready)
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/concurrency"
 	"github.com/faircam/faircam/internal/node"
 )
 
@@ -159,10 +160,8 @@ func (c nodeConfig) isReady() bool {
 
 func waitUntil(ctx context.Context, condition func() bool) error {
 	for !condition() {
-		select {
-		case <-ctx.Done():
+		if !concurrency.Sleep(ctx, pollInterval) {
 			return context.Cause(ctx)
-		case <-time.After(pollInterval):
 		}
 	}
 	return nil

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/concurrency"
 	"github.com/faircam/faircam/internal/controlplane"
 	"github.com/faircam/faircam/internal/eventlog"
 	"github.com/faircam/faircam/internal/node"
@@ -57,7 +58,7 @@ func (s *Service) Run(ctx context.Context) {
 	defer group.Wait()
 	group.Go(func() { s.runCheckpoints(ctx) })
 	workers := map[string]*worker{}
-	for sleepContext(ctx, pollInterval) {
+	for concurrency.Sleep(ctx, pollInterval) {
 		definitions := s.listDefinitions()
 		if s.isDelivering.Store(len(definitions) > 0 && s.shouldDeliver(ctx)); !s.isDelivering.Load() {
 			definitions = nil
@@ -116,7 +117,7 @@ func (s *Service) mergeProgress(name string, reported progress) {
 func (s *Service) runCheckpoints(ctx context.Context) {
 	saved := map[string]progress{}
 	for isRunning := true; isRunning; {
-		isRunning = sleepContext(ctx, checkpointInterval)
+		isRunning = concurrency.Sleep(ctx, checkpointInterval)
 		writeContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), checkpointInterval)
 		for _, stored := range s.listDefinitions() {
 			current, previous := s.getProgress(stored), saved[stored.Name]
@@ -127,13 +128,4 @@ func (s *Service) runCheckpoints(ctx context.Context) {
 		}
 		cancel()
 	}
-}
-
-// sleepContext waits for duration and reports whether ctx is still active.
-func sleepContext(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/concurrency"
 	"github.com/faircam/faircam/internal/eventlog"
 )
 
@@ -64,7 +65,7 @@ func (w *worker) run() {
 	for _, eventType := range w.Spec.Types {
 		filter.Types = append(filter.Types, cluster.EventType(eventType))
 	}
-	for isRunning := true; isRunning; isRunning = sleepContext(w.ctx, pollInterval) {
+	for isRunning := true; isRunning; isRunning = concurrency.Sleep(w.ctx, pollInterval) {
 		subscription, err := w.service.feed.Subscribe(filter, w.progress.Cursor)
 		if err != nil {
 			w.recordFailure(err)
@@ -118,7 +119,7 @@ func (w *worker) deliverEvent(event *cluster.Event) {
 	}
 	policy := backoff.NewExponentialBackOff()
 	policy.InitialInterval, policy.MaxInterval = firstRetryInterval, maxRetryInterval
-	for rejectionCount := 0; w.ctx.Err() == nil; sleepContext(w.ctx, policy.NextBackOff()) {
+	for rejectionCount := 0; w.ctx.Err() == nil; concurrency.Sleep(w.ctx, policy.NextBackOff()) {
 		err := w.sendEvent(event, camera.Spec.Site)
 		if err == nil {
 			w.updateProgress(func(current *progress) {

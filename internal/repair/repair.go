@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/concurrency"
 	"github.com/faircam/faircam/internal/node"
 	"github.com/faircam/faircam/internal/volume"
 )
@@ -86,10 +87,7 @@ func New(env *node.Env, control Control, store *volume.Store, options Options) *
 
 // RequestRound makes Run compare inventories soon. Call it when a node's state has changed.
 func (r *Repairer) RequestRound() {
-	select {
-	case r.roundRequests <- struct{}{}:
-	default:
-	}
+	concurrency.SendSignal(r.roundRequests)
 }
 
 // Run repairs until ctx ends.

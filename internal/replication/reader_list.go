@@ -10,6 +10,7 @@ import (
 
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/concurrency"
 	"github.com/faircam/faircam/internal/replication/protocol"
 	"github.com/faircam/faircam/internal/segment"
 )
@@ -100,8 +101,8 @@ func (r *Reader) ListSegments(ctx context.Context, camera string, interval clock
 		if err != nil || !list.hasUncertainTail || time.Now().After(deadline) {
 			return list, err
 		}
-		if err := waitForRetry(ctx); err != nil {
-			return SegmentList{}, err
+		if !concurrency.Sleep(ctx, retryDelay) {
+			return SegmentList{}, ctx.Err()
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/concurrency"
 	"github.com/faircam/faircam/internal/replication/protocol"
 	"github.com/faircam/faircam/internal/segment"
 )
@@ -64,8 +65,8 @@ func (r *Reader) waitUntilVisible(ctx context.Context, id segment.Header) (exten
 		case epoch.Seal != nil:
 			return extent{}, ErrUnavailable
 		}
-		if err := waitForRetry(ctx); err != nil {
-			return extent{}, err
+		if !concurrency.Sleep(ctx, retryDelay) {
+			return extent{}, ctx.Err()
 		}
 	}
 	return extent{}, ErrUnavailable

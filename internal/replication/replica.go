@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/concurrency"
 	"github.com/faircam/faircam/internal/node"
 	"github.com/faircam/faircam/internal/replication/protocol"
 	"github.com/faircam/faircam/internal/replication/transport"
@@ -44,7 +45,7 @@ func NewReplica(env *node.Env, control Control, store Store) *Replica {
 func (r *Replica) Run(ctx context.Context) {
 	logLimit := rate.Sometimes{Interval: 10 * time.Second}
 	for err := r.learnFences(ctx); err != nil; err = r.learnFences(ctx) {
-		if waitForRetry(ctx) != nil {
+		if !concurrency.Sleep(ctx, retryDelay) {
 			return
 		}
 		logLimit.Do(func() {
@@ -114,13 +115,4 @@ func rejectRequest(peer rpc.Peer, request protocol.Request, reply func(protocol.
 		Status:  protocol.StatusFailed,
 		Message: fmt.Sprintf("this node does not serve request kind %d to role %q", request.Kind, peer.Role),
 	})
-}
-
-func waitForRetry(ctx context.Context) error {
-	select {
-	case <-time.After(retryDelay):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

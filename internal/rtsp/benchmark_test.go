@@ -10,7 +10,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -18,6 +17,7 @@ import (
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/marker"
+	"github.com/faircam/faircam/internal/measure"
 	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/simulator"
 )
@@ -80,11 +80,11 @@ func measureReceiver(b *testing.B, load string, receive receiveFunc) {
 		group.Go(func() { receive(ctx, url, handler) })
 	}
 	time.Sleep(warmup)
-	startCount, startCPU := frameCount.Load(), getCPUTime()
+	startCount, startCPU := frameCount.Load(), measure.GetOwnCPUTime()
 	sampleCount.Store(0)
 	sampleDelay.Store(0)
 	time.Sleep(window)
-	b.ReportMetric(benchmarkCameraCount*float64(window)/float64(getCPUTime()-startCPU), "cameras/core")
+	b.ReportMetric(benchmarkCameraCount*float64(window)/float64(measure.GetOwnCPUTime()-startCPU), "cameras/core")
 	require.InEpsilon(b, benchmarkCameraCount*25*window.Seconds(), frameCount.Load()-startCount, 0.02)
 	b.ReportMetric(float64(maxTimeError.Load())/1e6, "max-time-error-ms")
 	b.ReportMetric(float64(sampleDelay.Load()/sampleCount.Load())/1e6, "mean-sample-delay-ms")
@@ -101,12 +101,6 @@ func measureLiveBytes() float64 {
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
 	return float64(memory.HeapAlloc + memory.StackInuse)
-}
-
-func getCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // startSimulatorProcess serves main streams that average 4 Mbit/s: one in 25 has 16 and the others 3.5.

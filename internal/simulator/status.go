@@ -2,10 +2,11 @@ package simulator
 
 import (
 	"sync/atomic"
-	"syscall"
+
 	"time"
 
 	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/measure"
 )
 
 // CameraInfo describes a camera that is being served.
@@ -59,8 +60,6 @@ type counters struct {
 
 // GetStatus returns the current counters.
 func (s *Simulator) GetStatus() Status {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	maxLateness := time.Duration(s.lateness.maximum.Load())
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
@@ -79,7 +78,7 @@ func (s *Simulator) GetStatus() Status {
 		ErrorCount:             s.counters.errors.Load(),
 		MaxLateness:            maxLateness,
 		FellBehind:             maxLateness > s.lateness.limit,
-		CPUTime:                time.Duration(usage.Utime.Nano() + usage.Stime.Nano()),
+		CPUTime:                measure.GetOwnCPUTime(),
 		CertificatePEM:         s.certificate.encodedPEM,
 		CertificateSHA256:      s.certificate.fingerprint,
 	}

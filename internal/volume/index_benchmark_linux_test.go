@@ -4,10 +4,8 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -17,9 +15,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/measure"
 	"github.com/faircam/faircam/internal/segment"
 	"github.com/faircam/faircam/internal/vfs"
 )
@@ -108,23 +106,12 @@ func BenchmarkGenerateIndex(b *testing.B) {
 		workers.Go(func() error { return g.writeVolume(second, min(second+secondsPerVolume, end)) })
 	}
 	require.NoError(b, workers.Wait())
-	evictPageCache(b)
+	measure.EvictDirectory(*indexDirectory)
 	start := time.Now()
 	store, err := Open(options)
 	require.NoError(b, err)
 	b.ReportMetric(time.Since(start).Seconds(), "open-without-catalog-s")
 	require.NoError(b, store.Close())
-}
-
-// evictPageCache drops the index's files from the page cache.
-func evictPageCache(b *testing.B) {
-	require.NoError(b, filepath.WalkDir(*indexDirectory, func(path string, _ fs.DirEntry, _ error) error {
-		file, err := os.Open(path)
-		if err != nil {
-			return nil // The store has removed it.
-		}
-		return errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close())
-	}))
 }
 
 // sparseFS reports the free space that a disk holding the sparse volumes would have.
@@ -144,7 +131,7 @@ func BenchmarkColdIndex(b *testing.B) {
 		return nil
 	}
 	options.FS = faulty
-	evictPageCache(b)
+	measure.EvictDirectory(*indexDirectory)
 	start := time.Now()
 	store, err := Open(options)
 	require.NoError(b, err)
@@ -158,7 +145,7 @@ func BenchmarkColdIndex(b *testing.B) {
 		readCount.Store(0)
 		for index := range 300 {
 			if index%10 == 0 {
-				evictPageCache(b)
+				measure.EvictDirectory(*indexDirectory)
 			}
 			store.blockCache.Purge()
 			start = time.Now()

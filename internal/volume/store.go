@@ -9,6 +9,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/concurrency"
 )
 
 const (
@@ -45,10 +46,7 @@ type signal chan struct{}
 func newSignal() signal { return make(signal, 1) }
 
 func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
+	concurrency.SendSignal(s)
 }
 
 // Open recovers the store in options.Directories. It fails only when no disk is usable. A disk that

@@ -5,12 +5,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/measure"
 	"github.com/faircam/faircam/internal/segment"
 	"github.com/faircam/faircam/internal/vfs"
 )
@@ -29,12 +29,6 @@ func getFeedSegmentBytes(feed int) int {
 }
 
 func getFeedName(feed int) string { return fmt.Sprintf("station-%03d-platform-%d", feed/4, feed%4) }
-
-func getCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It cannot fail with these arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
 
 func reportPercentiles(b *testing.B, name string, durations []time.Duration) {
 	slices.Sort(durations)
@@ -68,7 +62,7 @@ func runReferenceLoad(b *testing.B, options Options) {
 	var pending sync.WaitGroup
 	var latencies []time.Duration // Only the disk's writer appends to it.
 	var sequence uint64
-	start, startCPU := time.Now(), getCPUTime()
+	start, startCPU := time.Now(), measure.GetOwnCPUTime()
 	for b.Loop() {
 		sequence++
 		for feed, item := range feeds {
@@ -88,7 +82,7 @@ func runReferenceLoad(b *testing.B, options Options) {
 	}
 	pending.Wait()
 	status := store.GetStatus()[0]
-	b.ReportMetric((getCPUTime()-startCPU).Seconds()*1e3/(float64(status.WrittenBytes)/1e9), "cpu-ms/GB")
+	b.ReportMetric((measure.GetOwnCPUTime()-startCPU).Seconds()*1e3/(float64(status.WrittenBytes)/1e9), "cpu-ms/GB")
 	b.ReportMetric(float64(status.Commits)/float64(sequence), "commits/s")
 	reportPercentiles(b, "latency", latencies)
 	for _, expected := range feeds {

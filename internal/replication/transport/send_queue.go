@@ -8,6 +8,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/faircam/faircam/internal/concurrency"
 	"github.com/faircam/faircam/internal/rpc"
 	"github.com/faircam/faircam/internal/segment"
 )
@@ -49,10 +50,7 @@ func (q *sendQueue[T]) tryPush(item outgoing[T]) bool {
 		return false
 	}
 	q.items = append(q.items, item)
-	select {
-	case q.ready <- struct{}{}:
-	default:
-	}
+	concurrency.SendSignal(q.ready)
 	return true
 }
 
