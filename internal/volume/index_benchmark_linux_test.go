@@ -1,12 +1,9 @@
 package volume
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -14,7 +11,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/measure"
@@ -29,67 +25,6 @@ var (
 	indexIOPS      = flag.Int("index.iops", 0, "cap on disk operations per second, such as 120 for a hard disk")
 )
 
-const (
-	secondsPerDay    = 86_400
-	secondsPerVolume = maxVolumeSize / (referenceFeedCount * referenceSegmentBytes)
-	// Each feed has a new epoch every day, and lacks one segment, hedged to another node, every hour.
-	secondsPerHole = 3600
-	sizeClassCount = 16
-)
-
-// generator produces entries whose bodies are holes in a sparse file, with the checksums of zeros.
-type generator struct{ checksums map[uint32]uint32 }
-
-func getGeneratedSize(feed, sizeClass int) uint32 {
-	return uint32(getFeedSegmentBytes(feed) + (sizeClass-sizeClassCount/2)*4999)
-}
-
-func newGenerator() generator {
-	g := generator{map[uint32]uint32{}}
-	for index := range 2 * sizeClassCount {
-		size := getGeneratedSize(index%2, index/2)
-		g.checksums[size] = segment.ComputeChecksum(make([]byte, size))
-	}
-	return g
-}
-
-// getBoundary returns the start of a feed's segment, with up to 40 ms of jitter.
-func getBoundary(feed, second int) clock.Time {
-	return origin.Add(time.Duration(second)*time.Second + time.Duration(uint64(second*referenceFeedCount+feed)*0x9e3779b97f4a7c15%40e6))
-}
-
-func (g generator) makeEntry(feed, second int, offset int64) entry {
-	size, sequence := getGeneratedSize(feed, rand.IntN(sizeClassCount)), uint64(second%secondsPerDay+1)
-	header := segment.Header{
-		Epoch: uint32(second/secondsPerDay + 1), Sequence: sequence, Watermark: sequence - 1, Encrypted: true,
-		Start: getBoundary(feed, second), End: getBoundary(feed, second+1), Size: size - segment.CipherOverhead, CRC32C: rand.Uint32(),
-	}
-	header.FirstKeyframe = header.Start.Add(rand.N(900 * time.Millisecond))
-	return entry{header, location{offset, size, g.checksums[size]}}
-}
-
-// writeVolume makes a sparse volume, and its index file with the store's own indexer.
-func (g generator) writeVolume(firstSecond, endSecond int) error {
-	s := &Store{options: Options{FS: vfs.OS{}}, streams: map[streamKey]*stream{}}
-	v := &volume{disk: newDisk(s, *indexDirectory), id: uint64(firstSecond+1) << 32, state: volumeClosed}
-	entries := make([]entry, referenceFeedCount)
-	for feed := range entries {
-		entries[feed].header.Camera = getFeedName(feed)
-	}
-	for second := firstSecond; second < endSecond; second++ {
-		for feed := range entries {
-			camera := entries[feed].header.Camera
-			entries[feed] = g.makeEntry(feed, second, v.size)
-			if entries[feed].header.Camera = camera; (second+23*feed)%secondsPerHole != secondsPerHole/2 {
-				v.size += int64(entries[feed].size)
-				s.addEntries(v, entries[feed:feed+1])
-			}
-		}
-	}
-	v.size = vfs.RoundUp(v.size)
-	return errors.Join(os.WriteFile(v.getPath(volumeSuffix), nil, 0o600), v.disk.indexVolume(v))
-}
-
 func getIndexOptions(b *testing.B) Options {
 	if *indexDirectory == "" {
 		b.Skip("set -index.directory")
@@ -98,14 +33,8 @@ func getIndexOptions(b *testing.B) Options {
 }
 
 func BenchmarkGenerateIndex(b *testing.B) {
-	options, g := getIndexOptions(b), newGenerator()
-	require.NoError(b, os.Mkdir(*indexDirectory, 0o700))
-	var workers errgroup.Group
-	workers.SetLimit(min(runtime.GOMAXPROCS(0), 4))
-	for second, end := 0, *indexDays*secondsPerDay; second < end; second += secondsPerVolume {
-		workers.Go(func() error { return g.writeVolume(second, min(second+secondsPerVolume, end)) })
-	}
-	require.NoError(b, workers.Wait())
+	options := getIndexOptions(b)
+	require.NoError(b, newGenerator(*indexDirectory, origin).writeVolumes())
 	measure.EvictDirectory(*indexDirectory)
 	start := time.Now()
 	store, err := Open(options)
@@ -166,7 +95,7 @@ func BenchmarkColdIndex(b *testing.B) {
 }
 
 func queryCameraDay(b *testing.B, store *Store, feed, second int) {
-	interval := clock.Interval{Start: getBoundary(feed, second), End: getBoundary(feed, second+secondsPerDay)}
+	interval := clock.Interval{Start: getBoundary(origin, feed, second), End: getBoundary(origin, feed, second+secondsPerDay)}
 	var covered time.Duration
 	for epoch := range uint32(2) {
 		runs, err := store.ListRuns(b.Context(), getFeedName(feed), uint32(second/secondsPerDay+1)+epoch, interval)
@@ -180,7 +109,7 @@ func queryCameraDay(b *testing.B, store *Store, feed, second int) {
 
 func listHeadersFrom(b *testing.B, store *Store, feed, second, limit int) []segment.Header {
 	second -= max(second%secondsPerDay+limit+2-secondsPerDay, 0) // It stays within one epoch.
-	interval := clock.Interval{Start: getBoundary(feed, second), End: clock.MaxTime}
+	interval := clock.Interval{Start: getBoundary(origin, feed, second), End: clock.MaxTime}
 	headers, err := store.ListHeaders(b.Context(), getFeedName(feed), uint32(second/secondsPerDay+1), 0, interval, limit)
 	require.NoError(b, err)
 	require.Len(b, headers, limit)
@@ -214,7 +143,7 @@ func measureInventory(b *testing.B, store *Store, unit string) {
 
 func measureExpiry(b *testing.B, store *Store) {
 	before, start := store.GetStatus()[0], time.Now()
-	store.SetPolicy(Policy{Retention: getBoundary(0, *indexDays*secondsPerDay).Sub(before.OldestVideo) - time.Hour})
+	store.SetPolicy(Policy{Retention: getBoundary(origin, 0, *indexDays*secondsPerDay).Sub(before.OldestVideo) - time.Hour})
 	store.disks[0].reclaimSpace(0)
 	deletedCount := before.VolumeCount - store.GetStatus()[0].VolumeCount
 	require.True(b, slices.Contains([]int{0, 1}, deletedCount-3600/secondsPerVolume), "deleted %d volumes", deletedCount)
