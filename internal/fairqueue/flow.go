@@ -18,8 +18,7 @@ type Stats struct {
 	QueuedCost  int64
 	InFlight    int
 	// Wait is the age of the oldest waiting item, or the last item's wait when none is waiting.
-	Wait     time.Duration
-	Replaced uint64
+	Wait time.Duration
 }
 
 // Ticket is a dispatched item. Pass it to Done exactly once.
@@ -50,7 +49,6 @@ type flow[T any] struct {
 	queuedCost        int64
 	inFlight          int
 	lastWait          time.Duration
-	replaced          uint64
 }
 
 func (f *flow[T]) isDispatchable() bool {

@@ -82,23 +82,6 @@ func (s *Scheduler[T]) TryPush(key string, item T, cost int64) bool {
 	return true
 }
 
-// Replace appends an item. When the flow has no credit, it drops and returns the oldest waiting
-// item, and the flow keeps its position. Under FIFO the dropped item can be the new one.
-func (s *Scheduler[T]) Replace(key string, item T, cost int64) (dropped T, wasDropped bool) {
-	if s.TryPush(key, item, cost) {
-		return dropped, false
-	}
-	f := s.flows[key]
-	f.replaced++
-	if f.entries.length == 0 {
-		return item, true
-	}
-	oldest := f.entries.pop()
-	f.entries.push(entry[T]{item, cost, s.config.Now()})
-	f.queuedCost += cost - oldest.cost
-	return oldest.item, true
-}
-
 // Expedite serves the flow's next item ahead of all weighted shares. It has no effect unless the
 // flow has a waiting item and is below MaxInFlight.
 func (s *Scheduler[T]) Expedite(key string) {
@@ -155,7 +138,7 @@ func (s *Scheduler[T]) Stats(key string) Stats {
 	if f == nil {
 		return Stats{}
 	}
-	stats := Stats{QueuedItems: f.entries.length, QueuedCost: f.queuedCost, InFlight: f.inFlight, Wait: f.lastWait, Replaced: f.replaced}
+	stats := Stats{QueuedItems: f.entries.length, QueuedCost: f.queuedCost, InFlight: f.inFlight, Wait: f.lastWait}
 	if f.entries.length > 0 {
 		stats.Wait = s.config.Now() - f.entries.peek().enqueuedAt
 	}

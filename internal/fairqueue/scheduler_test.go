@@ -115,18 +115,16 @@ func TestStuckJobHoldsOneSlot(t *testing.T) {
 	require.Equal(t, []string{"stuck"}, popKeys(s))
 }
 
-func TestReplaceKeepsTheNewestItemAndThePosition(t *testing.T) {
+func TestStatsDescribeOneFlow(t *testing.T) {
 	now := time.Duration(0)
 	s := NewScheduler[int](Config{Flow: FlowConfig{MaxItems: 1}, Now: func() time.Duration { return now }})
-	s.Replace("a", 1, 1)
-	s.Replace("b", 2, 1)
-	dropped, wasDropped := s.Replace("a", 3, 1)
-	require.True(t, wasDropped)
-	require.Equal(t, 1, dropped)
+	require.True(t, s.TryPush("a", 1, 1))
+	require.True(t, s.TryPush("b", 2, 1))
+	require.False(t, s.TryPush("a", 3, 1))
 	now = time.Second
-	require.Equal(t, Stats{QueuedItems: 1, QueuedCost: 1, Wait: time.Second, Replaced: 1}, s.Stats("a"))
+	require.Equal(t, Stats{QueuedItems: 1, QueuedCost: 1, Wait: time.Second}, s.Stats("a"))
 	ticket, _ := s.TryPop()
-	require.Equal(t, 3, ticket.Item)
+	require.Equal(t, 1, ticket.Item)
 }
 
 func TestExpediteAndRemove(t *testing.T) {

@@ -1,11 +1,8 @@
 package playback
 
 import (
-	"bytes"
 	"encoding/binary"
-	"fmt"
 	"io"
-	"math/bits"
 	"slices"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
@@ -46,20 +43,6 @@ func WriteInit(output io.Writer, parameters *media.Parameters) error {
 			track,
 			encodeBox("mvex", encodeBox("trex", encodeWords(0, trackID, 1, 0, 0, 0))))))
 	return err
-}
-
-// GetCodecString returns the RFC 6381 codec name, for an HLS CODECS attribute or a MIME type.
-func GetCodecString(parameters *media.Parameters) string {
-	profile := getProfile(parameters)
-	if parameters.Codec != media.H265 {
-		return fmt.Sprintf("avc1.%x", profile)
-	}
-	name := fmt.Sprintf("hvc1.%s%d.%X.%c%d", []string{"", "A", "B", "C"}[profile[0]>>6], profile[0]&0x1f,
-		bits.Reverse32(binary.BigEndian.Uint32(profile[1:])), "LH"[profile[0]>>5&1], profile[11])
-	for _, constraint := range bytes.TrimRight(profile[5:11], "\x00") {
-		name += fmt.Sprintf(".%X", constraint)
-	}
-	return name
 }
 
 // getProfile returns the profile, constraint and level bytes, which have a fixed offset in an SPS.

@@ -89,7 +89,6 @@ func TestFragmentsPlayAsHLS(t *testing.T) {
 		files := map[string]*bytes.Buffer{"init.mp4": {}}
 		require.NoError(t, WriteInit(files["init.mp4"], frames[0].Parameters))
 		require.NoError(t, new(fmp4.Init).Unmarshal(bytes.NewReader(files["init.mp4"].Bytes())))
-		require.Contains(t, []string{"avc1.64000c", "hvc1.1.6.L60.90"}, GetCodecString(frames[0].Parameters))
 		playlist := "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:1\n#EXT-X-MAP:URI=\"init.mp4\"\n"
 		for chunk := range slices.Chunk(frames, 20) {
 			name := fmt.Sprintf("%d.m4s", len(files))
