@@ -10,6 +10,7 @@ import (
 	"context"
 	"crypto/rand"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -60,6 +61,9 @@ func (s *Service) Run(ctx context.Context) {
 	workers := map[string]*worker{}
 	for concurrency.Sleep(ctx, pollInterval) {
 		definitions := s.listDefinitions()
+		s.mutex.Lock()
+		pruneProgress(s.progress, definitions)
+		s.mutex.Unlock()
 		if s.isDelivering.Store(len(definitions) > 0 && s.shouldDeliver(ctx)); !s.isDelivering.Load() {
 			definitions = nil
 		}
@@ -113,13 +117,22 @@ func (s *Service) mergeProgress(name string, reported progress) {
 	}
 }
 
+// pruneProgress removes the entries of deleted outputs.
+func pruneProgress(byName map[string]progress, definitions []definition) {
+	maps.DeleteFunc(byName, func(name string, _ progress) bool {
+		return !slices.ContainsFunc(definitions, func(stored definition) bool { return stored.Name == name })
+	})
+}
+
 // runCheckpoints ignores failures: an old checkpoint only repeats deliveries.
 func (s *Service) runCheckpoints(ctx context.Context) {
 	saved := map[string]progress{}
 	for isRunning := true; isRunning; {
 		isRunning = concurrency.Sleep(ctx, checkpointInterval)
 		writeContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), checkpointInterval)
-		for _, stored := range s.listDefinitions() {
+		definitions := s.listDefinitions()
+		pruneProgress(saved, definitions)
+		for _, stored := range definitions {
 			current, previous := s.getProgress(stored), saved[stored.Name]
 			isDue := current.Status != previous.Status || current.UpdatedAt.Sub(previous.UpdatedAt) > idleCheckpointInterval
 			if s.isDelivering.Load() && isDue && s.storeDocument(writeContext, progressKind, stored.Name, current, controlplane.AnyRevision) == nil {

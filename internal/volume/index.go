@@ -142,6 +142,7 @@ func (s *Store) unlinkExtent(removed *extent) bool {
 	t.extents[0], t.inventory = nil, nil
 	if t.extents = t.extents[1:]; len(t.extents) == 0 {
 		delete(s.streams, t.streamKey)
+		delete(s.routes, t.camera) // A camera that still records gets a new route with its next segment.
 	}
 	return true
 }

@@ -40,6 +40,8 @@ func TestVideoExpiresSoonAfterItsRetention(t *testing.T) {
 		synctest.Wait()
 		require.Empty(t, f.listFiles(volumeSuffix), "an idle store expires its last volume too")
 		require.Zero(t, f.GetStatus()[0].UsedBytes)
+		require.Empty(t, f.streams)
+		require.Empty(t, f.routes)
 	})
 }
 
