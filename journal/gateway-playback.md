@@ -23,7 +23,8 @@ AMD EPYC with a load average of 25 or more. Each row adds to the one above.
 | `GOGC=30` | 135, 149, 156 | 78, 91, 98 | 0.29, 0.29, 0.26 |
 
 The smaller fragment was expected to save 0.5 MB a player. It gained nothing measurable and was not kept. The other two
-changes are kept; one further run of that combination peaked at 129 MiB. `GOGC` in the environment overrides the 30.
+changes are kept; one further run of that combination peaked at 129 MiB. The fixed 30 was later
+removed, because the collector pacing that all roles share overrode it once the heap passed 16 MiB.
 
 Read-ahead without holding the segment was rejected without a measurement: a paced player's prefetched segments would be
 evicted before use and read twice.

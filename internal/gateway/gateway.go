@@ -10,17 +10,11 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"os"
-	"runtime/debug"
 	"sync"
 	"time"
 
 	"github.com/faircam/faircam/internal/node"
 )
-
-// gcPercent is low because most of the heap is video buffers, which cost nothing to mark. It halves
-// the RSS of a gateway that serves playback. See journal/gateway-playback.md.
-const gcPercent = 30
 
 // Config holds the gateway's settings.
 type Config struct {
@@ -53,9 +47,6 @@ func checkPositive[T int | time.Duration](flag string, value T) error {
 func Run(ctx context.Context, env *node.Env, config Config) error {
 	if err := config.checkLimits(); err != nil {
 		return err
-	}
-	if os.Getenv("GOGC") == "" {
-		defer debug.SetGCPercent(debug.SetGCPercent(gcPercent))
 	}
 	listener, err := openListener(env, config)
 	if err != nil {
