@@ -24,20 +24,32 @@ var gstreamerServerScript string
 // stream's URL when publishing has begun.
 func ServeWithMediaMTX(t testing.TB, clipPath string) string {
 	t.Helper()
+	url, logPath := startMediaMTX(t, "{}")
+	startProcess(t, exec.Command("ffmpeg", "-nostdin", "-loglevel", "error", "-re", "-i", clipPath, "-c", "copy", "-f", "rtsp", "-rtsp_transport", "tcp", url))
+	waitForLogText(t, logPath, "is publishing")
+	return url
+}
+
+// RelayWithMediaMTX returns a URL at which MediaMTX serves the stream that it pulls from sourceURL.
+func RelayWithMediaMTX(t testing.TB, sourceURL string) string {
+	t.Helper()
+	url, _ := startMediaMTX(t, fmt.Sprintf("{source: %q, rtspTransport: tcp}", sourceURL))
+	return url
+}
+
+// startMediaMTX serves one path, whose settings are the YAML mapping pathConfig.
+func startMediaMTX(t testing.TB, pathConfig string) (url, logPath string) {
 	RequireProgram(t, "mediamtx")
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	address, directory := listener.Addr().String(), t.TempDir()
 	configPath, logPath := filepath.Join(directory, "mediamtx.yml"), filepath.Join(directory, "log")
 	require.NoError(t, os.WriteFile(configPath, fmt.Appendf(nil, `{rtspAddress: %q, rtspTransports: [tcp], rtmp: false, hls: false,
-  webrtc: false, srt: false, logDestinations: [file], logFile: %q, paths: {stream: {}}}`, address, logPath), 0o600))
+  webrtc: false, srt: false, logDestinations: [file], logFile: %q, paths: {stream: %s}}`, address, logPath, pathConfig), 0o600))
 	require.NoError(t, listener.Close())
 	startProcess(t, exec.Command("mediamtx", configPath))
 	waitForLogText(t, logPath, "listener opened")
-	url := "rtsp://" + address + "/stream"
-	startProcess(t, exec.Command("ffmpeg", "-nostdin", "-loglevel", "error", "-re", "-i", clipPath, "-c", "copy", "-f", "rtsp", "-rtsp_transport", "tcp", url))
-	waitForLogText(t, logPath, "is publishing")
-	return url
+	return "rtsp://" + address + "/stream", logPath
 }
 
 // ServeWithGStreamer returns a URL at which GStreamer's RTSP server plays a clip from its start to each client.

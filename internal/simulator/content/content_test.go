@@ -14,6 +14,7 @@ import (
 
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/mediatest"
 	"github.com/faircam/faircam/internal/simulator/scene"
 )
 
@@ -34,9 +35,7 @@ func buildFrames(format Format, variant, gopLength int, figures []int) []Frame {
 
 // decodeFrames returns ffmpeg's planar 4:2:0 pictures in presentation order.
 func decodeFrames(t *testing.T, frames []Frame) [][]byte {
-	if _, err := exec.LookPath("ffmpeg"); err != nil {
-		t.Skip("ffmpeg is not on PATH")
-	}
+	mediatest.RequireProgram(t, "ffmpeg")
 	var stream, messages bytes.Buffer
 	for _, frame := range frames {
 		for nalUnit := range media.NALUnits(NewGenerator(1).AppendFrame(nil, &frame, true)) {
