@@ -2,7 +2,7 @@
 
 ## Problem
 
-The starting design replicated alerts like segments, in the camera's ordered log. Three requirements argue against that.
+The initial design replicated alerts like segments, in the camera's ordered log. Three requirements argue against that.
 An alert must not wait for a fence, and a standby raises alerts before it has an epoch. A cluster-wide query would have to
 merge 6,000 logs. And alerts must outlive video whose retention may be minutes.
 

@@ -39,7 +39,7 @@ the true one. In `failover.yaml` about half of all takeovers lost exactly 2 s wi
 static scene's slices repeat every two GOPs, and when the sessions did not overlap at all, the repeat
 at 1.999 s was the only match. The signature now covers every NAL unit except parameter sets and
 delimiters, the first match is kept, and an offset above 200 ms needs a keyframe in the match, as
-the starting design said. Lowering the tolerated offset to 400 ms was the other option; it would
+the initial design had it. Lowering the tolerated offset to 400 ms was the other option; it would
 duplicate frames of cameras that open a session with a backlog. What remains ambiguous is a source
 whose keyframes are also byte-identical.
 

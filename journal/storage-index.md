@@ -10,7 +10,7 @@ Only the last was built. The figures of the others are arithmetic, with 8 ms a s
 
 | option | camera-day | restart | why not |
 | --- | --- | --- | --- |
-| Volume footers with run summaries, read on demand (the starting design) | 378 footers of 16 GiB volumes: 3 s | 5,283 footers for their time ranges: 42 s | Clustered by time, while queries are by camera. |
+| Volume footers with run summaries, read on demand (the initial design) | 378 footers of 16 GiB volumes: 3 s | 5,283 footers for their time ranges: 42 s | Clustered by time, while queries are by camera. |
 | Pebble, one key per segment | 86,400 keys | fast | A range deletion per camera for each volume. A second log to sync. A hung disk blocks queries, and a sync error is fatal by default. |
 | Pebble, one key per run | 400 keys | fast | The same failure behavior, for only 840,000 keys. |
 | Runs in memory, 1 GiB volumes | no I/O | 12.7 million runs | Over 1 GiB. |

@@ -8,7 +8,7 @@ old or empty disk, and cannot tell that it has.
 
 ## Fences: in the commit log, or in memory
 
-The starting design wrote each fence to the record node's commit log behind the queued writes. Working
+The initial design wrote each fence to the record node's commit log behind the queued writes. Working
 through the restart case showed that this buys nothing: a node that cannot trust its disk must relearn
 its fences at every start anyway. It also costs an fsync on every member, so a dead machine plus one
 disk with 2 s fsyncs would hold up every takeover for 2 to 4 s, and a hung disk forever.
