@@ -22,7 +22,7 @@ import (
 
 var (
 	queryCount    = flag.Int("index.queries", 200, "queries of each kind in BenchmarkColdAPI")
-	exportSeconds = flag.Int("index.export-seconds", 1200, "seconds of video in each export of BenchmarkColdAPI, under an hour")
+	exportSeconds = flag.Int("index.export-seconds", 900, "seconds of video in each export of BenchmarkColdAPI, under an hour")
 )
 
 const (
@@ -56,15 +56,21 @@ func BenchmarkColdAPI(b *testing.B) {
 	}
 	a := startArchive(b, playable)
 
+	for _, iops := range iopsCaps {
+		a.setIOPSCap(b, iops)
+		b.Run(fmt.Sprint("timeline,iops=", iops), func(b *testing.B) { a.measureQueries(b, played[iops], a.queryTimeline) })
+		b.Run(fmt.Sprint("playback,iops=", iops), func(b *testing.B) { a.measureQueries(b, played[iops], a.startHLS) })
+	}
+	a.setIOPSCap(b, 0)
 	for _, at := range exported {
 		b.Run("export", func(b *testing.B) { a.measureExport(b, at) })
 	}
-	for _, iops := range iopsCaps {
-		for _, member := range a.ListNodes(cluster.RoleRecord) {
-			require.NoError(b, a.InjectFault(b.Context(), member.Name, "disk", vfs.Faults{IOPS: iops}))
-		}
-		b.Run(fmt.Sprint("timeline,iops=", iops), func(b *testing.B) { a.measureQueries(b, played[iops], a.queryTimeline) })
-		b.Run(fmt.Sprint("playback,iops=", iops), func(b *testing.B) { a.measureQueries(b, played[iops], a.startHLS) })
+}
+
+// setIOPSCap caps the video disk of each record node. Zero removes the cap.
+func (a *archive) setIOPSCap(b *testing.B, iops int) {
+	for _, member := range a.ListNodes(cluster.RoleRecord) {
+		require.NoError(b, a.InjectFault(b.Context(), member.Name, "disk", vfs.Faults{IOPS: iops}))
 	}
 }
 
