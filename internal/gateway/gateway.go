@@ -22,6 +22,7 @@ type Config struct {
 	APITLSCertificate string        `name:"api-tls-certificate" group:"Gateway" type:"path" help:"PEM certificate chain for HTTPS, reloaded when it changes. Default: the node's own certificate."`
 	APITLSKey         string        `name:"api-tls-key" group:"Gateway" type:"path" help:"PEM private key of --api-tls-certificate."`
 	APIWriteTimeout   time.Duration `name:"api-write-timeout" group:"Gateway" default:"60s" help:"Disconnect a client that accepts no data for this long."`
+	APIMaxConnections int           `name:"api-max-connections" group:"Gateway" default:"16384" help:"Most open HTTP connections, and most concurrent requests. One address gets three quarters."`
 	PlaybackCache     node.ByteSize `group:"Gateway" default:"32MiB" help:"Memory for recently played segments, which viewers of one camera share."`
 	VideoStreamMbps   float64       `group:"Gateway" default:"1000" help:"Highest rate of one video download, in Mbit/s. 0 is unlimited."`
 	MaxVideoStreams   int           `group:"Gateway" default:"1024" help:"Most concurrent video responses."`
@@ -31,6 +32,7 @@ type Config struct {
 func (c Config) checkLimits() error {
 	return cmp.Or(
 		checkPositive("--api-write-timeout", c.APIWriteTimeout),
+		checkPositive("--api-max-connections", c.APIMaxConnections),
 		checkPositive("--max-video-streams", c.MaxVideoStreams),
 		checkPositive("--max-event-streams", c.MaxEventStreams),
 	)
@@ -76,5 +78,5 @@ func (s *server) run(ctx context.Context, listener net.Listener) error {
 	for _, task := range s.backgroundTasks {
 		tasks.Go(func() { task(ctx) })
 	}
-	return serveHTTP(ctx, s.env, listener, s)
+	return serveHTTP(ctx, s.env, listener, s, newSlotLimit(s.env.Metrics, "connection", s.config.APIMaxConnections))
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -40,7 +41,7 @@ type clientKey struct {
 
 func newSlotLimit(registry prometheus.Registerer, kind string, limit int) *slotLimit {
 	return &slotLimit{kind: kind, limit: limit, clientCounts: map[clientKey]int{}, gauge: promauto.With(registry).NewGauge(prometheus.GaugeOpts{
-		Name: "faircam_gateway_streams", Help: "Responses that are being streamed.", ConstLabels: prometheus.Labels{"kind": kind},
+		Name: "faircam_gateway_streams", Help: "Open connections, running requests, and video and event responses.", ConstLabels: prometheus.Labels{"kind": kind},
 	})}
 }
 
@@ -56,6 +57,27 @@ func (l *slotLimit) runInSlot(call *request, serve func() error) error {
 	}
 	defer l.releaseSlot(client)
 	return serve()
+}
+
+// newConnectionHook returns an http.Server.ConnState that gives each connection a slot or closes it.
+func (l *slotLimit) newConnectionHook() func(net.Conn, http.ConnState) {
+	var admitted sync.Map // net.Conn to clientKey
+	return func(connection net.Conn, state http.ConnState) {
+		switch state {
+		case http.StateNew:
+			address, _, _ := net.SplitHostPort(connection.RemoteAddr().String())
+			if client := (clientKey{address: address}); l.acquireSlot(client) {
+				admitted.Store(connection, client)
+			} else {
+				_ = connection.Close()
+			}
+		case http.StateClosed, http.StateHijacked:
+			if client, found := admitted.LoadAndDelete(connection); found {
+				l.releaseSlot(client.(clientKey))
+			}
+		case http.StateActive, http.StateIdle:
+		}
+	}
 }
 
 func (l *slotLimit) acquireSlot(client clientKey) bool {

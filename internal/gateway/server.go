@@ -72,6 +72,7 @@ type server struct {
 	library    *video.Library
 	alertCache *alertCache
 
+	requestSlots    *slotLimit
 	videoSlots      *slotLimit
 	eventSlots      *slotLimit
 	videoBandwidth  *rate.Limiter
@@ -98,6 +99,7 @@ func newServer(env *node.Env, config Config, services dependencies) (*server, er
 		cameras:         monitor.NewCameras(services.control, env.Clock, env.Client),
 		library:         video.NewLibrary(services.reader, int64(config.PlaybackCache), env.Metrics),
 		alertCache:      newAlertCache(services.events, env.Clock),
+		requestSlots:    newSlotLimit(env.Metrics, "request", config.APIMaxConnections),
 		videoSlots:      newSlotLimit(env.Metrics, "video", config.MaxVideoStreams),
 		eventSlots:      newSlotLimit(env.Metrics, "event", config.MaxEventStreams),
 		videoBandwidth:  newBandwidthLimiter(env.Config.NetworkMbps * videoNetworkShare),
@@ -143,6 +145,15 @@ func (s *server) ServeHTTP(output http.ResponseWriter, httpRequest *http.Request
 		writeProblem(writer, newProblem(http.StatusForbidden, "%v: call the API from the console's own origin or outside a browser", err))
 		return
 	}
+	// HTTP/2 carries many requests on one connection, so the limit on connections does not bound them.
+	client := clientKey{address: (&request{httpRequest: httpRequest}).getClientAddress()}
+	if !s.requestSlots.acquireSlot(client) {
+		writeProblem(writer, newProblem(http.StatusServiceUnavailable,
+			"this gateway runs at most %d requests, and three quarters of them for one address: retry, use another gateway or raise --api-max-connections",
+			s.config.APIMaxConnections))
+		return
+	}
+	defer s.requestSlots.releaseSlot(client)
 	s.mux.ServeHTTP(writer, prepareBody(writer, httpRequest))
 }
 
