@@ -45,6 +45,7 @@ type pipeline struct {
 
 	lastArrival         atomicTime // of a main-stream frame
 	ownerWatermark      atomicTime // the AcknowledgedUntil that a standby last saw
+	tenureEnd           atomicTime // when this node last stopped writing
 	lastAcknowledgement atomicTime
 	lastBackpressure    atomicTime
 	streamingSince      atomicTime // capture time of the first frame after the last gap; zero during a gap

@@ -18,6 +18,8 @@ const (
 	ownerPollTimeout  = 400 * time.Millisecond
 	// maxOwnerFrameAge is above the frame age of a camera at the 1 fps floor.
 	maxOwnerFrameAge = 1400 * time.Millisecond
+	// maxOwnerDelay is how long after a segment's end its acknowledgement may take, hedging and polling included.
+	maxOwnerDelay = 1400 * time.Millisecond
 	// minRingDuration keeps recorded frames for the splice to match.
 	minRingDuration = 500 * time.Millisecond
 )
@@ -82,6 +84,13 @@ func (p *pipeline) findActiveNode() (name string, found bool) {
 		return name, true
 	}
 	return p.camera.Load().Owner, !p.isOwner()
+}
+
+// isOwnerOverdue reports whether this standby holds more unacknowledged video than a working owner leaves.
+func (p *pipeline) isOwnerOverdue() bool {
+	since := p.streamingSince.load()
+	stored := max(since, p.ownerWatermark.load(), p.tenureEnd.load())
+	return since != 0 && !p.isResponsible() && p.segmenter.getReceivedUntil().Sub(stored) > p.config.SegmentDuration+maxOwnerDelay
 }
 
 func (p *pipeline) shouldRaiseAlerts() bool {

@@ -57,6 +57,9 @@ func (s *supervisor) updateReport(pipelines []*pipeline, now clock.Time) {
 	var lastAcknowledgement clock.Time
 	for _, owned := range pipelines {
 		if !owned.isOwner() {
+			if owned.isOwnerOverdue() && len(report.OverdueStandbyCameras) < cluster.MaxOverdueStandbyCameras {
+				report.OverdueStandbyCameras = append(report.OverdueStandbyCameras, owned.id)
+			}
 			continue
 		}
 		report.CameraCount++

@@ -73,6 +73,7 @@ func (p *pipeline) writeLog(ctx context.Context, writer *replication.Writer, inp
 	p.writer.Store(writer)
 	p.gaps.publishClosedGaps(writer.PreviousEnd())
 	defer func() {
+		p.tenureEnd.store(p.env.Clock.Now())
 		p.writer.Store(nil)
 		p.backlog.putBack(writer.Close()...)
 	}()

@@ -6,6 +6,9 @@ import (
 	"github.com/faircam/faircam/internal/clock"
 )
 
+// MaxOverdueStandbyCameras bounds the size of a CaptureReport.
+const MaxOverdueStandbyCameras = 64
+
 // CaptureReport is a capture node's progress.
 type CaptureReport struct {
 	StartedAt   clock.Time // of the process
@@ -21,6 +24,9 @@ type CaptureReport struct {
 	MaxRecordingLag      time.Duration
 	IngestBytesPerSecond float64
 	SpoolBytes           int64
+	// OverdueStandbyCameras are up to MaxOverdueStandbyCameras cameras of which this node, as their
+	// standby, holds video that the owner should have stored by now.
+	OverdueStandbyCameras []string `cbor:",omitempty"`
 	// SlowRecordNodes are the record nodes that this node avoids.
 	SlowRecordNodes []string
 }

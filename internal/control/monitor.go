@@ -184,6 +184,9 @@ func (m *monitor) recordProgress(health *nodeHealth, heartbeat *controlplane.Hea
 		health.isSuspected, health.isHandingOver, health.healthySince = false, false, now
 		sendSignal(m.changed)
 	}
+	if report := heartbeat.Report.Capture; report != nil && len(report.OverdueStandbyCameras) > 0 && report.UnacknowledgedCount == 0 {
+		sendSignal(m.changed)
+	}
 	health.report, health.heardAt = heartbeat.Report, now
 }
 

@@ -43,6 +43,8 @@ type captureNodes struct {
 	// unreachable holds the cameras that their owner cannot reach and another node can.
 	unreachable map[string]map[string]bool
 	congested   map[string]bool
+	// overdueAt maps a camera to the standby that reports its owner as late and can store video itself.
+	overdueAt map[string]string
 	// restartTimes has the nodes that started within restartPeriod.
 	restartTimes map[string]clock.Time
 	// failoverQuota bounds receivedCounts. An empty node would otherwise get every camera of a failed one,
@@ -55,6 +57,7 @@ func (c *controller) classifyCaptureNodes() *captureNodes {
 	captures := &captureNodes{
 		moveReasons: map[string]string{}, unreachable: map[string]map[string]bool{},
 		congested: map[string]bool{}, receivedCounts: map[string]int{}, restartTimes: map[string]clock.Time{},
+		overdueAt: map[string]string{},
 	}
 	for _, node := range c.getLayout().ListNodes(cluster.RoleCapture) {
 		if node.DownSince != 0 {
@@ -64,6 +67,11 @@ func (c *controller) classifyCaptureNodes() *captureNodes {
 		captures.congested[node.Name] = health.isCongested()
 		if report := health.report.Capture; report != nil && c.clock.Now().Sub(report.StartedAt) < restartPeriod {
 			captures.restartTimes[node.Name], c.hasPendingWork = report.StartedAt, true
+		}
+		if report := health.report.Capture; report != nil && report.UnacknowledgedCount == 0 && !health.isLagging() {
+			for _, id := range report.OverdueStandbyCameras {
+				captures.overdueAt[id] = node.Name
+			}
 		}
 		reason := ""
 		if node.State != cluster.NodeActive || health.isHandingOver {
@@ -90,7 +98,7 @@ func (c *controller) classifyCaptureNodes() *captureNodes {
 // getMoveReason returns why a camera needs another owner, or "" if it does not.
 func (n *captureNodes) getMoveReason(camera *cluster.Camera) string {
 	reason, isRunning := n.moveReasons[camera.Owner]
-	if !isRunning || n.hasOwnerRestarted(camera) && containsNode(n.candidates, camera.Standby) {
+	if !isRunning || camera.Standby != "" && (n.hasOwnerRestarted(camera) || n.overdueAt[camera.ID] == camera.Standby) && containsNode(n.candidates, camera.Standby) {
 		return moveFailover
 	}
 	if n.unreachable[camera.Owner][camera.ID] {

@@ -1,0 +1,23 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+func TestStandbyReplacesALateOwnerUnlessItCannotStoreEither(t *testing.T) {
+	runHarness(t, 3, 2, 0, func(t *testing.T, h *harness) {
+		h.putCamera("tunnel", cluster.CameraSpec{BitrateMbps: 4, Priority: cluster.PriorityCritical})
+		before := *h.cameras["tunnel"]
+		h.running[before.Standby].Report.Capture = &cluster.CaptureReport{OverdueStandbyCameras: []string{"tunnel"}, UnacknowledgedCount: 1}
+		h.advanceTime(time.Second)
+		assert.Equal(t, before.Owner, h.cameras["tunnel"].Owner)
+		h.running[before.Standby].Report.Capture = &cluster.CaptureReport{OverdueStandbyCameras: []string{"tunnel"}}
+		h.advanceTime(time.Second)
+		assert.Equal(t, before.Standby, h.cameras["tunnel"].Owner)
+	})
+}
