@@ -66,3 +66,15 @@ The first fix for the restarted owner made it worse in `standby.yaml` (lag 7 to 
 lost): the promoted standby waited for the restarted owner's progress, and its import missed the
 segment that was still open. A warm standby now fences at once and imports whatever its splice drops.
 Lag in those two faults is 1.2 s.
+
+## Findings of the next 250 faults
+
+Four of ten runs still had one critical camera at 5.3 to 6.8 s of lag under a partition; no frame was lost.
+
+- Two were partial cuts that no node-level rule covers in time. A standby now reports each camera
+  whose owner is 1.4 s late with an acknowledgement, and control promotes it.
+- For the other two the guess was a slow read of the tail. Timing each phase showed that takeover by
+  a warm standby takes 4 to 63 ms. With that change alone, 10 of 11 runs of `partitions.yaml` failed.
+  Rebalancing starts 10 s after a node returns, which is when the next fault comes, and it had just
+  moved the camera to a third node with no buffered video. A critical camera now moves only by
+  swapping with its standby.

@@ -187,7 +187,7 @@ func (c *controller) placeCamera(camera *cluster.Camera, captures *captureNodes)
 		}
 		if reason == moveIsolation { // The owner still runs, so a move must not endanger the receiver.
 			candidates = slices.DeleteFunc(candidates, func(node cluster.Node) bool {
-				return captures.congested[node.Name] || !c.load.HasHeadroom(node, &camera.Spec)
+				return node.Name != camera.Standby && (captures.congested[node.Name] || !c.load.HasHeadroom(node, &camera.Spec))
 			})
 		}
 		if reason == moveDrain {
