@@ -68,7 +68,7 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	cameras := newSupervisor(shared)
 	shared.control, err = controlplane.Connect(ctx, env, controlplane.Options{
 		Capacity: computeCapacity(env, slotCount), Report: cameras.getReport,
-		ListSilentCameras: cameras.listSilentCameras, ProbeCamera: shared.checkReachability,
+		ListSilentCameras: cameras.listSilentCameras, ProbeCamera: checkReachability,
 	})
 	if err != nil {
 		return err

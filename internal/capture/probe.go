@@ -16,13 +16,6 @@ func (s *services) probeStream(ctx context.Context, request captureapi.ProbeRequ
 	return captureapi.ProbeResult{OK: true, Codec: info.Codec.String(), Width: info.Width, Height: info.Height, FPS: info.FramesPerSecond, BitrateMbps: info.BitrateMbps}, nil
 }
 
-// checkReachability completes a handshake with the camera's main stream, without playing it.
-func (s *services) checkReachability(ctx context.Context, spec cluster.CameraSpec) error {
-	client := rtsp.NewClient(s.buildClientOptions(newStreamSource(spec.MainURL, spec)))
-	defer client.Close()
-	session, err := client.Dial(ctx)
-	if err == nil {
-		session.Close()
-	}
-	return err
+func checkReachability(ctx context.Context, spec cluster.CameraSpec) error {
+	return rtsp.CheckReachability(ctx, spec.MainURL)
 }
