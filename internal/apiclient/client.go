@@ -25,7 +25,7 @@ import (
 const (
 	defaultResponseTimeout = 60 * time.Second
 	dialTimeout            = 3 * time.Second
-	maxIdleConnections     = 256
+	maxIdleConnections     = 1024
 	maxProblemSize         = 1 << 20
 )
 

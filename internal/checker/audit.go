@@ -14,10 +14,17 @@ import (
 const (
 	// gapVisibilityLimit is the time within which an open gap must be in the gap index.
 	gapVisibilityLimit = 5 * time.Second
+	maxAuditsPerSecond = 200
 	usualRecordingLag  = 2 * time.Second
 	// expiryTolerance allows for a segment that straddles the retention horizon.
 	expiryTolerance = 2 * time.Second
 )
+
+// getAuditPeriod lengthens auditPeriod for a large share of cameras, as far as retention allows.
+// Every segment is still listed.
+func (o *Observer) getAuditPeriod() time.Duration {
+	return max(auditPeriod, min(time.Duration(len(o.config.Cameras))*time.Second/maxAuditsPerSecond, o.config.Retention/3, MaxSettleTime*2/3))
+}
 
 // startAudit reports whether an audit is due, and from when it must list. The range starts with a
 // segment, so that no gap is clipped, and overlaps the last audit, so that late causes are seen. It
@@ -29,7 +36,7 @@ func (w *cameraWatcher) startAudit() (from time.Duration, due bool) {
 	if now < w.nextAudit {
 		return 0, false
 	}
-	w.nextAudit = now + auditPeriod
+	w.nextAudit = now + w.observer.getAuditPeriod()
 	from = w.auditedUntil - auditPeriod
 	for tracked := range w.pending {
 		if tracked.needsList {
@@ -205,7 +212,10 @@ func (w *cameraWatcher) probeSilences(ctx context.Context) error {
 		if silence.Start == probedStart || silence.Start >= o.config.Duration {
 			continue
 		}
+		o.probeSlots <- struct{}{}
+		silence.End = o.getElapsed()
 		gaps, err := w.fetchGaps(ctx, silence.Start)
+		<-o.probeSlots
 		if err != nil {
 			o.countRetry("list gaps of "+w.camera.ID, err)
 			continue

@@ -28,7 +28,8 @@ const (
 	liveGatewayCount    = 2
 	maxFilteredCameras  = 500
 	maxConcurrentAudits = 128
-	maxConcurrentReads  = 128
+	maxConcurrentProbes = 16
+	maxConcurrentReads  = 384
 	// maxViolationsPerKind bounds the violations that one camera's watcher keeps of each kind.
 	maxViolationsPerKind = 1000
 )
@@ -65,6 +66,7 @@ type Observer struct {
 	watchers    map[string]*cameraWatcher
 	readBuffers chan []byte
 	auditSlots  chan struct{}
+	probeSlots  chan struct{}
 	retryLog    rate.Sometimes
 
 	mutex  sync.Mutex
@@ -76,8 +78,8 @@ func NewObserver(config Config) *Observer {
 	o := &Observer{
 		config: config, watchers: map[string]*cameraWatcher{},
 		readBuffers: make(chan []byte, maxConcurrentReads), retryLog: rate.Sometimes{Interval: time.Second},
-		auditSlots: make(chan struct{}, maxConcurrentAudits),
-		result:     Observations{Alerts: map[string]Alert{}, MachineSegmentCounts: map[string][]int{}},
+		auditSlots: make(chan struct{}, maxConcurrentAudits), probeSlots: make(chan struct{}, maxConcurrentProbes),
+		result: Observations{Alerts: map[string]Alert{}, MachineSegmentCounts: map[string][]int{}},
 	}
 	for range maxConcurrentReads {
 		o.readBuffers <- nil

@@ -57,7 +57,7 @@ type cameraWatcher struct {
 func newCameraWatcher(observer *Observer, camera Camera, phase float64) *cameraWatcher {
 	return &cameraWatcher{
 		observer: observer, camera: camera, analysis: newAnalysisTracker(observer.config.Duration),
-		phase: phase, wakeup: make(chan struct{}, 1), nextAudit: time.Duration(phase * float64(auditPeriod)),
+		phase: phase, wakeup: make(chan struct{}, 1), nextAudit: time.Duration(phase * float64(observer.getAuditPeriod())),
 		segmentsByID: map[string]*trackedSegment{}, pending: map[*trackedSegment]struct{}{},
 		violationCounts: map[Kind]int{},
 	}
@@ -94,9 +94,16 @@ func (w *cameraWatcher) verifyRecording(ctx context.Context) {
 }
 
 func (w *cameraWatcher) auditIndexIfDue(ctx context.Context) {
+	w.mutex.Lock()
+	isDue := w.observer.getElapsed() >= w.nextAudit
+	w.mutex.Unlock()
+	if !isDue {
+		return
+	}
+	// The next audit is timed from the grant of the slot, so that a long wait leaves time for reads.
+	w.observer.auditSlots <- struct{}{}
+	defer func() { <-w.observer.auditSlots }()
 	if from, due := w.startAudit(); due {
-		w.observer.auditSlots <- struct{}{}
-		defer func() { <-w.observer.auditSlots }()
 		w.auditIndex(ctx, from)
 	}
 }
@@ -140,7 +147,7 @@ func (w *cameraWatcher) addAcknowledgement(item api.Segment, receivedAt time.Dur
 	if countDistinct(item.Machines) < 2 {
 		w.addViolation(SingleCopy, tracked.Start, "segment %s was acknowledged on machines %v, expected two distinct ones", item.ID, item.Machines)
 	}
-	if tracked.Start > recordedUntil {
+	if tracked.needsList && tracked.Start > recordedUntil {
 		w.nextAudit = min(w.nextAudit, receivedAt) // a gap, or segments without an event
 	}
 	select {
