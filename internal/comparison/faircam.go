@@ -12,6 +12,9 @@ import (
 	"github.com/faircam/faircam/internal/segment"
 )
 
+// clockMargin covers the difference between estimated and true capture times.
+const clockMargin = 200 * time.Millisecond
+
 // admissionFlags keep admission from applying one machine's network and disk limits to loopback and
 // a shared disk. They do not affect the data path.
 var admissionFlags = []string{"--network-mbps=100000", "--disk-bandwidth=10GB"}
@@ -66,11 +69,16 @@ func (r faircamRecorder) listProcesses() map[string][]int {
 	return processes
 }
 
+func (r faircamRecorder) isStoredUntil(ctx context.Context, end clock.Time) bool {
+	cameras, err := r.cluster.API.ListCameras(ctx)
+	return err == nil && !slices.ContainsFunc(cameras, func(camera api.Camera) bool {
+		return camera.AcknowledgedUntil == nil || camera.AcknowledgedUntil.Before(end.Add(clockMargin).Std())
+	})
+}
+
 // readFrames reads through the public API, which lists only segments with two fsynced copies.
 func (r faircamRecorder) readFrames(ctx context.Context, camera string, interval clock.Interval, visit func([]byte) error) error {
-	// The margin covers the difference between estimated and true capture times.
-	const margin = 500 * time.Millisecond
-	segments, err := r.cluster.API.ListSegments(ctx, camera, interval.Start.Add(-margin).Std(), interval.End.Add(margin).Std())
+	segments, err := r.cluster.API.ListSegments(ctx, camera, interval.Start.Add(-clockMargin).Std(), interval.End.Add(clockMargin).Std())
 	if err != nil {
 		return err
 	}
