@@ -76,5 +76,11 @@ Four of ten runs still had one critical camera at 5.3 to 6.8 s of lag under a pa
 - For the other two the guess was a slow read of the tail. Timing each phase showed that takeover by
   a warm standby takes 4 to 63 ms. With that change alone, 10 of 11 runs of `partitions.yaml` failed.
   Rebalancing starts 10 s after a node returns, which is when the next fault comes, and it had just
-  moved the camera to a third node with no buffered video. A critical camera now moves only by
-  swapping with its standby.
+  moved the camera to a third node with no buffered video. Moving critical cameras only to their
+  standby was tried and removed: a returned node then never gets any. A new pipeline instead waits up
+  to 5 s for the standby's promotion when its predecessor stops answering.
+- 8 of 11 runs still failed, with takeovers that were on time. In a one-way cut the owner's last writes
+  are stored but never confirmed, so the seal kept them and nobody sent their `segment` events. The
+  successor now sends them.
+- The promotion itself was wrong when the standby was the cut-off node. It now also needs the writer's
+  heartbeat to be late or to admit waiting video.

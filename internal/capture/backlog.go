@@ -8,6 +8,7 @@ import (
 
 	"github.com/faircam/faircam/internal/bufferpool"
 	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/concurrency"
 	"github.com/faircam/faircam/internal/segment"
 )
 
@@ -39,13 +40,6 @@ func newBacklog(camera string, spool *spool) *backlog {
 	return &backlog{camera: camera, spool: spool, available: make(chan struct{}, 1), creditReturned: make(chan struct{}, 1)}
 }
 
-func notify(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}
-
 // push appends a segment. It can be taken only after markEncoded.
 func (b *backlog) push(s segment.Segment) *backlogEntry {
 	entry := &backlogEntry{Segment: s}
@@ -62,7 +56,7 @@ func (b *backlog) markEncoded(entry *backlogEntry, maySpool bool) {
 	entry.isEncoded = true
 	isBehind := b.entries[0] != entry && (len(b.entries) > maxMemorySegments || b.memoryBytes.Load() > b.memoryLimit.Load()/2)
 	b.mutex.Unlock()
-	notify(b.available)
+	concurrency.SendSignal(b.available)
 	if isBehind && maySpool {
 		b.spool.queue.TryPush(b.camera, func() { b.moveToSpool(entry) }, int64(entry.Size))
 	}
@@ -176,7 +170,7 @@ func (b *backlog) removeOldest(endLimit clock.Time) (backlogEntry, bool) {
 func (b *backlog) detachBody(entry *backlogEntry) (body *bufferpool.Buffer) {
 	if body, entry.Body = entry.Body, nil; body != nil {
 		b.memoryBytes.Add(-int64(entry.Size))
-		notify(b.creditReturned)
+		concurrency.SendSignal(b.creditReturned)
 	}
 	return body
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/faircam/faircam/internal/analysis"
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/concurrency"
 	"github.com/faircam/faircam/internal/replication"
 	"github.com/faircam/faircam/internal/segment"
 )
@@ -95,8 +96,8 @@ func (p *pipeline) update(camera cluster.Camera) {
 	bytesPerSecond := camera.Spec.BitrateMbps * 1e6 / 8
 	p.contract.setRate(bytesPerSecond)
 	p.backlog.memoryLimit.Store(int64(computeBurstBytes(bytesPerSecond)))
-	notify(p.specChanged)
-	notify(p.assignmentChanged)
+	concurrency.SendSignal(p.specChanged)
+	concurrency.SendSignal(p.assignmentChanged)
 }
 
 func (p *pipeline) isOwner() bool   { return p.camera.Load().Owner == p.env.Config.Name }

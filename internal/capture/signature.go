@@ -5,9 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
-
+	"github.com/faircam/faircam/internal/bitstream"
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/media"
 )
@@ -39,12 +37,8 @@ func computeSignatures(frames []media.Frame) []frameSignature {
 // isSessionSpecific is true for parameter sets and delimiters, which a camera may add to the first
 // frame of a session.
 func isSessionSpecific(codec media.Codec, nalUnit []byte) bool {
-	if codec == media.H265 {
-		unitType := h265.NALUType(nalUnit[0] >> 1 & 0x3f)
-		return unitType >= h265.NALUType_VPS_NUT && unitType <= h265.NALUType_AUD_NUT
-	}
-	unitType := h264.NALUType(nalUnit[0] & 0x1f)
-	return unitType >= h264.NALUTypeSPS && unitType <= h264.NALUTypeAccessUnitDelimiter
+	kind := bitstream.GetKind(codec, nalUnit[0])
+	return kind == bitstream.KindVPS || kind == bitstream.KindSPS || kind == bitstream.KindPPS || kind == bitstream.KindDelimiter
 }
 
 // findSessionOffset returns how much later the session times a frame than the log does. session is

@@ -100,10 +100,10 @@ func (p *pipeline) shouldRaiseAlerts() bool {
 
 func (p *pipeline) followOwner(status cluster.CameraStatus, now clock.Time) {
 	p.isOwnerFailing.Store(now.Sub(cmp.Or(status.Analysis.NewestAnalyzed, p.startedAt)) > maxOwnerFrameAge)
+	p.ownerWatermark.store(max(p.ownerWatermark.load(), status.AcknowledgedUntil))
 	if p.isResponsible() {
 		return
 	}
-	p.ownerWatermark.store(max(p.ownerWatermark.load(), status.AcknowledgedUntil))
 	if _, ring := p.backlog.describe(); ring.Start < status.Since && status.Since < status.AcknowledgedUntil {
 		p.importer.start(p.backlog.split()) // The owner has resumed after a gap that the ring may cover.
 	}

@@ -16,6 +16,9 @@ const (
 	// failedKeyframeWait applies when the camera refuses this node or the predecessor is down. A camera
 	// that allows one session accepts this node only after the predecessor has been fenced.
 	failedKeyframeWait = 2 * time.Second
+	// standbyPrecedence is how long a new pipeline leaves a failed predecessor to the standby, which has
+	// the video since the failure.
+	standbyPrecedence = 5 * time.Second
 	// spliceOverlap is how far past this node's first keyframe a live predecessor keeps writing.
 	spliceOverlap   = 300 * time.Millisecond
 	tailReadTimeout = 5 * time.Second
@@ -48,19 +51,23 @@ func (p *pipeline) runTenures(ctx, writeContext context.Context, inputEnded <-ch
 // waitForOverlap waits for this node's first keyframe while a predecessor may be writing, and
 // returns the time up to which the predecessor should continue.
 func (p *pipeline) waitForOverlap(ctx context.Context) clock.Time {
-	if since := p.streamingSince.load(); since != 0 && p.ownerWatermark.load() > since.Add(spliceOverlap) {
-		return 0 // This standby's ring overlaps the log already.
-	}
 	for start := time.Now(); ctx.Err() == nil && p.isOwner(); time.Sleep(tickInterval / 2) {
 		name, found := p.findPredecessor()
-		if since := p.streamingSince.load(); found && since != 0 {
+		since := p.streamingSince.load()
+		if !found || since != 0 && p.ownerWatermark.load() > since.Add(spliceOverlap) {
+			break
+		}
+		if p.camera.Load().Standby != "" && p.isOwnerFailing.Load() && p.env.Clock.Now().Sub(p.startedAt) < standbyPrecedence {
+			continue
+		}
+		if since != 0 {
 			return since.Add(spliceOverlap)
 		}
 		timeout := maxKeyframeWait
 		if predecessor, _ := p.control.GetNode(name); predecessor.DownSince != 0 || p.gaps.getState().Cause != "" {
 			timeout = failedKeyframeWait
 		}
-		if !found || time.Since(start) > timeout {
+		if time.Since(start) > timeout {
 			break
 		}
 	}
@@ -77,6 +84,7 @@ func (p *pipeline) writeLog(ctx context.Context, writer *replication.Writer, inp
 		p.writer.Store(nil)
 		p.backlog.putBack(writer.Close()...)
 	}()
+	go p.publishRecoveredSegments(ctx, writer.PreviousEnd())
 	joiner := splicer{logEnd: writer.PreviousEnd(), tail: p.readTail(ctx, writer.PreviousEnd())}
 	for inputEnded != nil || !p.backlog.isEmpty() {
 		if next, found := p.backlog.take(); found {
@@ -173,18 +181,4 @@ func (p *pipeline) readSignatures(ctx context.Context, interval clock.Interval) 
 		stored.Body.Release()
 	}
 	return signatures, nil
-}
-
-func (p *pipeline) handleAcknowledgement(header segment.Header, machines []string) {
-	now := p.env.Clock.Now()
-	p.acknowledgedUntil.store(header.End)
-	p.lastAcknowledgement.store(now)
-	p.recordingLag.Store(int64(now.Sub(header.Start)))
-	p.counters.recordingLag.Observe(now.Sub(header.Start).Seconds())
-	if p.publisher.HasSubscriber(cluster.EventSegment) {
-		p.publisher.Publish(cluster.Event{
-			Type: cluster.EventSegment, ID: segment.FormatID(header.Epoch, header.Sequence), Camera: p.id, Time: header.Start,
-			Segment: &cluster.SegmentEvent{Header: header, Machines: machines, AcknowledgedAt: now},
-		})
-	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/controlplane"
 )
 
 const (
@@ -84,6 +85,13 @@ func (h *nodeHealth) isIsolated() bool {
 func (h *nodeHealth) isCongested() bool {
 	report := h.report.Capture
 	return report != nil && (report.UnacknowledgedCount > 0 || report.MaxRecordingLag > lagThreshold || h.isLagging())
+}
+
+// mayBeLate is false when a recent heartbeat says that none of the node's video waits for storage.
+func (h *nodeHealth) mayBeLate() bool {
+	report := h.report.Capture
+	return report == nil || report.LaggingCount+report.UnacknowledgedCount > 0 ||
+		time.Since(h.heardAt) > 2*controlplane.GetHeartbeatInterval(cluster.RoleCapture)
 }
 
 // isLagging reports whether so many cameras wait for storage that the node itself is the bottleneck.

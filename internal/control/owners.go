@@ -45,6 +45,8 @@ type captureNodes struct {
 	congested   map[string]bool
 	// overdueAt maps a camera to the standby that reports its owner as late and can store video itself.
 	overdueAt map[string]string
+	// mayBeLate is false for an owner whose own heartbeat refutes such a report.
+	mayBeLate map[string]bool
 	// restartTimes has the nodes that started within restartPeriod.
 	restartTimes map[string]clock.Time
 	// failoverQuota bounds receivedCounts. An empty node would otherwise get every camera of a failed one,
@@ -57,7 +59,7 @@ func (c *controller) classifyCaptureNodes() *captureNodes {
 	captures := &captureNodes{
 		moveReasons: map[string]string{}, unreachable: map[string]map[string]bool{},
 		congested: map[string]bool{}, receivedCounts: map[string]int{}, restartTimes: map[string]clock.Time{},
-		overdueAt: map[string]string{},
+		overdueAt: map[string]string{}, mayBeLate: map[string]bool{},
 	}
 	for _, node := range c.getLayout().ListNodes(cluster.RoleCapture) {
 		if node.DownSince != 0 {
@@ -73,6 +75,7 @@ func (c *controller) classifyCaptureNodes() *captureNodes {
 				captures.overdueAt[id] = node.Name
 			}
 		}
+		captures.mayBeLate[node.Name] = health.mayBeLate()
 		reason := ""
 		if node.State != cluster.NodeActive || health.isHandingOver {
 			reason = moveDrain
@@ -98,13 +101,21 @@ func (c *controller) classifyCaptureNodes() *captureNodes {
 // getMoveReason returns why a camera needs another owner, or "" if it does not.
 func (n *captureNodes) getMoveReason(camera *cluster.Camera) string {
 	reason, isRunning := n.moveReasons[camera.Owner]
-	if !isRunning || camera.Standby != "" && (n.hasOwnerRestarted(camera) || n.overdueAt[camera.ID] == camera.Standby) && containsNode(n.candidates, camera.Standby) {
+	if !isRunning || camera.Standby != "" && (n.hasOwnerRestarted(camera) || n.isWriterLate(camera)) && containsNode(n.candidates, camera.Standby) {
 		return moveFailover
 	}
 	if n.unreachable[camera.Owner][camera.ID] {
 		return moveIsolation
 	}
 	return reason
+}
+
+// isWriterLate reports whether the standby misses acknowledgements and the writer does not refute that.
+// During a handover the writer is the previous owner.
+func (n *captureNodes) isWriterLate(camera *cluster.Camera) bool {
+	epoch, _ := camera.GetLatestEpoch()
+	mayBeLate, isRunning := n.mayBeLate[epoch.Owner]
+	return n.overdueAt[camera.ID] == camera.Standby && (mayBeLate || !isRunning)
 }
 
 // hasOwnerRestarted reports whether the owner crashed during its epoch and returned before it was

@@ -28,8 +28,7 @@ func (c *controller) rebalanceOwners(captures *captureNodes) {
 		}
 		var movable []*cluster.Camera
 		for _, camera := range c.cameras {
-			// A critical camera moves only to its standby. Any other node would leave a gap if the owner failed meanwhile.
-			if camera.Owner == donor.Name && (camera.Standby == "" || camera.Standby == receiver.Name) && c.isSettled(camera) {
+			if camera.Owner == donor.Name && !c.displacesStandby(camera, receiver) && c.isSettled(camera) {
 				movable = append(movable, camera)
 			}
 		}
@@ -49,9 +48,6 @@ func (c *controller) isSettled(camera *cluster.Camera) bool {
 }
 
 func (c *controller) moveCamera(camera cluster.Camera, receiver cluster.Node, captures *captureNodes, reason string) {
-	if camera.Standby == receiver.Name {
-		camera.Standby = camera.Owner
-	}
 	camera.Owner = receiver.Name
 	c.placeCamera(&camera, captures)
 	c.storeCamera(camera)

@@ -13,6 +13,11 @@ func TestStandbyReplacesALateOwnerUnlessItCannotStoreEither(t *testing.T) {
 	runHarness(t, 3, 2, 0, func(t *testing.T, h *harness) {
 		h.putCamera("tunnel", cluster.CameraSpec{BitrateMbps: 4, Priority: cluster.PriorityCritical})
 		before := *h.cameras["tunnel"]
+		h.running[before.Owner].Report.Capture = &cluster.CaptureReport{}
+		h.running[before.Standby].Report.Capture = &cluster.CaptureReport{OverdueStandbyCameras: []string{"tunnel"}}
+		h.advanceTime(time.Second)
+		assert.Equal(t, before.Owner, h.cameras["tunnel"].Owner, "only the standby's polls fail")
+		h.running[before.Owner].Report.Capture = &cluster.CaptureReport{LaggingCount: 1}
 		h.running[before.Standby].Report.Capture = &cluster.CaptureReport{OverdueStandbyCameras: []string{"tunnel"}, UnacknowledgedCount: 1}
 		h.advanceTime(time.Second)
 		assert.Equal(t, before.Owner, h.cameras["tunnel"].Owner)
