@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -44,6 +45,23 @@ func TestPartitionsOfTheLeaderMoveNoCamera(t *testing.T) {
 			assert.NoError(t, err)
 		})
 	}
+}
+
+func TestLeaderWithoutQuorumAnswersNoRead(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 2, 2)
+	c.putCameras(1)
+	require.NoError(t, c.Admin.SyncView(t.Context()))
+	_, followers := c.splitControlNodes()
+	var group sync.WaitGroup
+	for _, follower := range followers {
+		group.Go(follower.Stop)
+	}
+	group.Wait()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err := c.Admin.FetchCamera(ctx, c.Admin.ListCameras()[0].ID)
+	require.Error(t, err)
 }
 
 func TestOwnerThatSendsButDoesNotReceiveIsReplaced(t *testing.T) {

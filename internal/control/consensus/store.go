@@ -37,6 +37,11 @@ func (m *Member) Commit(ctx context.Context, guardKey string, guardRevision int6
 		Key: []byte(guardKey), Target: etcdserverpb.Compare_MOD, Result: etcdserverpb.Compare_EQUAL,
 		TargetUnion: &etcdserverpb.Compare_ModRevision{ModRevision: guardRevision},
 	}}}
+	if len(entries) == 0 {
+		// etcd evaluates a transaction on the local state unless it has a write or a linearizable range.
+		guardRange := &etcdserverpb.RequestOp_RequestRange{RequestRange: &etcdserverpb.RangeRequest{Key: []byte(guardKey), CountOnly: true}}
+		request.Success = []*etcdserverpb.RequestOp{{Request: guardRange}}
+	}
 	for _, entry := range entries {
 		operation := &etcdserverpb.RequestOp{}
 		if len(entry.Value) == 0 {
