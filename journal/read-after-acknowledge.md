@@ -48,3 +48,28 @@ for the owner and for control. Timeline and playback start were not measured thr
   writer's watermark again, as it did before the two were separate.
 
 Without the publication the simulation reports a stale read at seed 1, and without the write-back at seed 2.
+
+## A stale view beside a replaced owner
+
+Whole-machine partitions of the busiest writer gave wrong answers in 7 of 8 seeds: a list without the
+successor's first segment in five, and a 404 for that segment in two. They had separate causes.
+
+**The list.** The reader took an owner's answer as proof that no later epoch exists. An owner on the
+gateway's side of the partition has not seen the fence.
+
+**The 404.** The first guess was the same cause, but the reader already asked control about an unknown
+epoch. The deposed leader on the same machine answered. It confirmed its leadership with an etcd
+transaction that had a comparison and no operation, and etcd's `IsTxnSerializable` is true for an empty
+operation list, so the comparison ran on the local state. No read from control was linearizable,
+including the one from which a restarted record node relearns fences. The transaction now contains a
+range, which makes etcd confirm a read index with a quorum.
+
+| option for the list | result |
+| --- | --- |
+| Ask control for every tail read | Rejected on paper: 12,000 reads a second on one leader, and none while it is down. |
+| A lease for the owner | Rejected on paper: each takeover would wait for it to expire. |
+| Ask the members for their tails | Rejected on paper: two index lookups on each member to obtain one bit. |
+| Ask the members for the fence only, then control | Chosen while the owner answers. It cannot detect a planned seal, which has no fence. |
+| 503 whenever neither the owner nor control answers | Rejected: in a small cluster one machine holds both. |
+| Writers fence their own seals | Built and removed. The fence needs a timeout, because a rollover is how recording leaves a failed nodeset, so it proves nothing. It also failed `TestReadsSurviveTheLossOfControlAndOneRecordNode`, whose newest epoch is sealed. |
+| Ask every record node for its newest epoch | Chosen as the last resort. It leaves the write path unchanged, and costs one message a record node only while control is unreachable and the first check fails. |

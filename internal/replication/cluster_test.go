@@ -163,6 +163,12 @@ func (c *testCluster) ListCameras() []cluster.Camera {
 	return slices.Collect(maps.Values(c.cameras))
 }
 
+func (c *testCluster) ListNodes(role cluster.Role) []cluster.Node {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.DeleteFunc(slices.Collect(maps.Values(c.nodes)), func(n cluster.Node) bool { return n.Role != role })
+}
+
 func (c *testCluster) SyncView(context.Context) error { return nil }
 
 func (c *testCluster) FetchCamera(_ context.Context, id string) (cluster.Camera, error) {

@@ -9,13 +9,6 @@ import (
 	"github.com/faircam/faircam/internal/replication/protocol"
 )
 
-const (
-	// refreshTimeout bounds the read of a camera from control that checks the view. After a failure,
-	// reads that have no sign of an outdated view skip it for refreshBackoff.
-	refreshTimeout = time.Second
-	refreshBackoff = 5 * time.Second
-)
-
 // fetchOpenExtent returns the extent of an unsealed epoch, from its owner or else from its members.
 func (r *Reader) fetchOpenExtent(ctx context.Context, camera string, epoch cluster.Epoch) extent {
 	key, members := epochKey{camera, epoch.Number}, protocol.ListMembers(r.control, epoch)
@@ -50,40 +43,29 @@ func (r *Reader) queryTails(ctx context.Context, members []string, query *protoc
 	})
 }
 
-// resolveCurrentExtents is resolveExtents for a camera in the view. Unless a writer confirms the end
-// of the log, it checks with control that the view lacks no epoch or seal. It reports an end that
-// stays uncertain as unavailable.
+// resolveCurrentExtents is resolveExtents for a camera in the view. If interval reaches the end of the
+// log, it confirms that the view lacks no epoch or seal. It reports an end that stays uncertain as
+// unavailable.
 func (r *Reader) resolveCurrentExtents(ctx context.Context, id string, interval clock.Interval) ([]extent, Coverage, error) {
 	camera, err := r.getCamera(ctx, id, 0)
 	if err != nil {
 		return nil, Coverage{}, err
 	}
 	extents, coverage := r.resolveExtents(ctx, camera, interval, false)
-	if coverage.AcknowledgedUntil >= interval.End && !coverage.hasUncertainTail || coverage.Exact && coverage.hasWriter && !coverage.isFenced {
+	if coverage.AcknowledgedUntil >= interval.End && !coverage.hasUncertainTail {
 		return extents, coverage, nil
 	}
-	// A control state that was restored from a backup can be older than the view.
-	if current, found := r.refreshCamera(ctx, id, coverage.isFenced); found && current.LastEpoch >= camera.LastEpoch {
-		extents, coverage = r.resolveExtents(ctx, current, interval, true)
+	newest := coverage.newest
+	newest.isExact, newest.isFenced = coverage.Exact, coverage.isFenced
+	current, isConfirmed := r.confirmView(ctx, camera, newest)
+	if current != nil {
+		extents, coverage = r.resolveExtents(ctx, *current, interval, true)
 	}
+	coverage.Exact = coverage.Exact && isConfirmed
 	if !coverage.Exact && coverage.AcknowledgedUntil < interval.End {
 		uncertain := clock.Interval{Start: max(coverage.AcknowledgedUntil, camera.AdmittedAt), End: clock.MaxTime}
 		coverage.Missing = protocol.AppendMissing(coverage.Missing, uncertain, interval, cluster.CauseUnavailable)
 		coverage.hasUncertainTail = coverage.hasUncertainTail || uncertain.Overlaps(interval)
 	}
 	return extents, coverage, nil
-}
-
-// refreshCamera reads a camera linearizably, and returns false when control does not answer.
-func (r *Reader) refreshCamera(ctx context.Context, id string, ignoreBackoff bool) (cluster.Camera, bool) {
-	if failedAt := r.refreshFailedAt.Load(); failedAt != nil && !ignoreBackoff && time.Since(*failedAt) < refreshBackoff {
-		return cluster.Camera{}, false
-	}
-	fetchCtx, cancel := context.WithTimeout(ctx, refreshTimeout)
-	defer cancel()
-	camera, err := r.control.FetchCamera(fetchCtx, id)
-	if now := time.Now(); err != nil && ctx.Err() == nil {
-		r.refreshFailedAt.Store(&now)
-	}
-	return camera, err == nil
 }

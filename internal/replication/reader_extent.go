@@ -66,7 +66,7 @@ func (r *Reader) resolveExtents(ctx context.Context, camera cluster.Camera, inte
 				isPreviousFenced = isPreviousFenced || e.isFenced
 				coverage.isSealed = false
 			}
-			coverage.hasWriter, coverage.isFenced = e.hasWriter, coverage.isFenced || e.isFenced
+			coverage.newest, coverage.isFenced = e, coverage.isFenced || e.isFenced
 		}
 		if e.bound.Sequence > 0 && interval.Overlaps(clock.Interval{Start: e.bound.Start, End: e.bound.End}) {
 			extents = append(extents, e)

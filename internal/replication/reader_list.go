@@ -43,8 +43,8 @@ type Coverage struct {
 	Exact             bool
 
 	isSealed bool
-	// hasWriter describes the newest epoch, and isFenced any unsealed one.
-	hasWriter, isFenced bool
+	newest   extent // of the last epoch that is not an import
+	isFenced bool   // describes any unsealed epoch
 	// hasUncertainTail means that Missing includes the unknown end of an unsealed epoch.
 	hasUncertainTail bool
 }

@@ -2,11 +2,13 @@ package replication
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/concurrency"
 	"github.com/faircam/faircam/internal/replication/protocol"
 	"github.com/faircam/faircam/internal/segment"
@@ -23,6 +25,8 @@ const (
 	// sealTimeout is how long a read waits for the uncertain end of an epoch to become known.
 	sealTimeout = 5 * time.Second
 )
+
+var errBeyondWatermark = errors.New("the sequence is above the watermark of an unsealed epoch")
 
 // ReadSegment returns the verified plaintext of an acknowledged segment. The caller releases Body.
 func (r *Reader) ReadSegment(ctx context.Context, camera string, epoch uint32, sequence uint64) (segment.Segment, error) {
@@ -44,32 +48,51 @@ func (r *Reader) ReadListedSegment(ctx context.Context, info SegmentInfo) (resul
 
 // waitUntilVisible returns the extent that contains a segment.
 func (r *Reader) waitUntilVisible(ctx context.Context, id segment.Header) (extent, error) {
-	isVisible := func(bound protocol.Watermark) bool { return id.Sequence <= bound.Sequence }
 	for deadline := time.Now().Add(sealTimeout); time.Now().Before(deadline); {
 		camera, err := r.getCamera(ctx, id.Camera, id.Epoch)
 		if err != nil {
 			return extent{}, err
 		}
-		epoch, found := camera.GetEpoch(id.Epoch)
-		switch {
-		case id.Epoch == 0 || id.Sequence == 0 || id.Epoch > camera.LastEpoch || !found && camera.ExpiredBefore == 0:
-			return extent{}, ErrNotFound
-		case !found:
-			return extent{}, ErrExpired
+		e, err := r.findExtent(ctx, camera, id)
+		if errors.Is(err, errBeyondWatermark) {
+			current, isConfirmed := r.confirmView(ctx, camera, e)
+			if current != nil {
+				e, err = r.findExtent(ctx, *current, id)
+			}
+			if errors.Is(err, errBeyondWatermark) && isConfirmed && e.isExact && !e.isFenced {
+				err = ErrNotFound
+			}
 		}
-		switch e := r.resolveExtent(ctx, id.Camera, epoch, isVisible); {
-		case isVisible(e.bound):
-			return e, nil
-		case e.isExact && !e.isFenced:
-			return extent{}, ErrNotFound
-		case epoch.Seal != nil:
-			return extent{}, ErrUnavailable
+		if !errors.Is(err, errBeyondWatermark) {
+			return e, err
 		}
 		if !concurrency.Sleep(ctx, retryDelay) {
 			return extent{}, ctx.Err()
 		}
 	}
 	return extent{}, ErrUnavailable
+}
+
+// findExtent returns the extent of the epoch of id, with an error unless it contains the segment.
+func (r *Reader) findExtent(ctx context.Context, camera cluster.Camera, id segment.Header) (extent, error) {
+	epoch, found := camera.GetEpoch(id.Epoch)
+	switch {
+	case id.Epoch == 0 || id.Sequence == 0 || id.Epoch > camera.LastEpoch || !found && camera.ExpiredBefore == 0:
+		return extent{}, ErrNotFound
+	case !found:
+		return extent{}, ErrExpired
+	}
+	isVisible := func(bound protocol.Watermark) bool { return id.Sequence <= bound.Sequence }
+	switch e := r.resolveExtent(ctx, id.Camera, epoch, isVisible); {
+	case isVisible(e.bound):
+		return e, nil
+	case epoch.Seal == nil:
+		return e, errBeyondWatermark
+	case e.isExact:
+		return e, ErrNotFound
+	default:
+		return e, ErrUnavailable
+	}
 }
 
 // orderSources returns the epoch's members, the likeliest holders of the segment first.

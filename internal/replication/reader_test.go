@@ -147,26 +147,6 @@ func TestReaderReportsUncertainTailUntilSeal(t *testing.T) {
 	require.Empty(t, list.Missing)
 }
 
-// staleView is a connection to control whose view of the camera has stopped.
-type staleView struct {
-	*captureNode
-	camera cluster.Camera
-}
-
-func (v staleView) GetCamera(string) (cluster.Camera, bool) { return v.camera, true }
-
-func TestReaderFindsEpochThatViewLacks(t *testing.T) {
-	c := startCluster(t, 3)
-	previous := c.startCapture(replication.SenderConfig{})
-	previous.recordSeconds(0, 1)
-	camera, _ := c.GetCamera(cameraID)
-	previous.crash()
-	c.startCapture(replication.SenderConfig{}).recordSeconds(2)
-	c.reader = replication.NewReader(c.addNode(cluster.RoleGateway), staleView{&captureNode{testCluster: c}, camera})
-	t.Cleanup(c.reader.Close)
-	c.requireSeconds(0, 1, 2)
-}
-
 func TestFindKeyframe(t *testing.T) {
 	c := startCluster(t, 2)
 	writer := c.startCapture(replication.SenderConfig{}).recordSeconds()

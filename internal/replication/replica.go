@@ -105,7 +105,7 @@ func (r *Replica) handleRequest(ctx context.Context, peer rpc.Peer, request prot
 
 // isPermitted lets only capture nodes change a log, and keeps recorded video from detect nodes.
 func isPermitted(role cluster.Role, kind protocol.Kind) bool {
-	isReadOnly := kind == protocol.KindGetTail || kind == protocol.KindList || kind == protocol.KindRead
+	isReadOnly := kind == protocol.KindGetFence || kind == protocol.KindGetTail || kind == protocol.KindList || kind == protocol.KindRead
 	return role == cluster.RoleCapture || isReadOnly && (role == cluster.RoleGateway || role == cluster.RoleRecord)
 }
 

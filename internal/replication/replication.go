@@ -43,6 +43,7 @@ type (
 type Control interface {
 	protocol.Directory
 	ListCameras() []cluster.Camera
+	ListNodes(role cluster.Role) []cluster.Node
 	SyncView(ctx context.Context) error
 	FetchCamera(ctx context.Context, id string) (cluster.Camera, error)
 	FetchCameras(ctx context.Context, ids []string) ([]cluster.Camera, error)

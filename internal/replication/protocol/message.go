@@ -39,6 +39,8 @@ const (
 	KindRead
 	// KindGetWatermark asks the epoch's owner for its watermark.
 	KindGetWatermark
+	// KindGetFence asks for NewestEpoch and whether the epoch is fenced. StatusOK means that it is not.
+	KindGetFence
 )
 
 // Status is the outcome of a Request. The values are part of the wire format.
@@ -134,6 +136,9 @@ type Response struct {
 	Committed Watermark `cbor:"11,keyasint,omitzero"`
 	// Fenced states that the replica accepts no more writes of the epoch.
 	Fenced bool `cbor:"12,keyasint,omitzero"`
+	// NewestEpoch is at least every epoch of the camera that has been announced to any incarnation of
+	// the replica. It is nil until the replica has relearned its fences.
+	NewestEpoch *uint32 `cbor:"13,keyasint,omitzero"`
 	// Segment travels in binary form. The reference to its body moves with the response.
 	Segment segment.Segment `cbor:"-"`
 }

@@ -120,6 +120,8 @@ func (r *Replica) Handle(ctx context.Context, request Request, reply func(Respon
 	case KindFence:
 		r.fenceEpoch(request.Camera, request.Epoch)
 		respond(r.getTail(ctx, request))
+	case KindGetFence:
+		respond(r.getFence(request))
 	case KindGetTail:
 		respond(r.getTail(ctx, request))
 	case KindList:
@@ -162,6 +164,11 @@ func (r *Replica) isFenced(camera string, epoch uint32) bool {
 	return epoch <= r.getCamera(camera).fencedThrough
 }
 
+// isProvedUnfenced reports whether no takeover relies on a fence of epoch by an earlier incarnation.
+func (r *Replica) isProvedUnfenced(camera *replicaCamera, epoch uint32) bool {
+	return camera.epochs[epoch].isUnfenced || r.knowsFences && epoch >= camera.newestAtStart
+}
+
 // admitRequest decides whether the sender may write. It counts an admitted segment as pending.
 func (r *Replica) admitRequest(request Request) Status {
 	r.mutex.Lock()
@@ -189,7 +196,7 @@ func (r *Replica) applyAnnouncement(request Request) Status {
 	epoch := camera.prepareEpoch(request.Epoch)
 	epoch.watermark = epoch.watermark.Merge(request.Watermark)
 	epoch.isAnnounced = true
-	epoch.isUnfenced = epoch.isUnfenced || request.Unfenced || r.knowsFences && request.Epoch >= camera.newestAtStart
+	epoch.isUnfenced = request.Unfenced || r.isProvedUnfenced(camera, request.Epoch)
 	camera.epochs[request.Epoch] = epoch
 	if !epoch.isUnfenced {
 		return StatusUnknownFences

@@ -45,6 +45,25 @@ func (r *Replica) getTail(ctx context.Context, request Request) Response {
 	}
 }
 
+func (r *Replica) getFence(request Request) Response {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	camera, response := r.getCamera(request.Camera), Response{Status: StatusUnknownFences}
+	if request.Epoch <= camera.fencedThrough {
+		response.Status = StatusFenced
+	} else if r.isProvedUnfenced(camera, request.Epoch) {
+		response.Status = StatusOK
+	}
+	if r.knowsFences {
+		newest := camera.newestAtStart
+		for number := range camera.epochs {
+			newest = max(newest, number)
+		}
+		response.NewestEpoch = &newest
+	}
+	return response
+}
+
 // readStoredWatermark returns the watermark in the header of the epoch's last local segment.
 func (r *Replica) readStoredWatermark(ctx context.Context, request Request) (Watermark, error) {
 	runs, err := r.config.Store.ListRuns(ctx, request.Camera, request.Epoch, clock.Interval{Start: clock.MaxTime, End: clock.MaxTime})

@@ -70,6 +70,7 @@ func (p *process) readRandomEpoch() {
 		return
 	}
 	epoch := drawItem(p.simulation, camera.Epochs[max(len(camera.Epochs)-3, 0):])
+	p.checkFenceQuery(camera, epoch)
 	if epoch.Seal != nil {
 		p.checkListing(camera.ID, epoch, protocol.GetSealWatermark(*epoch.Seal))
 		epoch = camera.Epochs[len(camera.Epochs)-1]
@@ -78,6 +79,35 @@ func (p *process) readRandomEpoch() {
 	p.checkBound(camera.ID, epoch.Number, func(bound protocol.Watermark) {
 		p.checkListing(camera.ID, epoch, bound)
 		p.checkBound(camera.ID, epoch.Number, func(protocol.Watermark) {})
+	})
+}
+
+// checkFenceQuery acts as a reader whose view ends at epoch. After a later epoch has acknowledged a
+// segment, neither query may confirm that view.
+func (p *process) checkFenceQuery(camera cluster.Camera, epoch cluster.Epoch) {
+	hasSuccessor := slices.ContainsFunc(camera.Epochs, func(later cluster.Epoch) bool {
+		return later.Number > epoch.Number && !later.Import && p.visibleSequence[segmentID{camera: camera.ID, epoch: later.Number}] > 0
+	})
+	if !hasSuccessor || p.mutation != "" {
+		return
+	}
+	requireUnconfirmed := func(nodes []string, addResponse func(string, protocol.Response) protocol.Verdict) {
+		for _, node := range nodes {
+			p.Call(node, protocol.Request{Kind: protocol.KindGetFence, Camera: camera.ID, Epoch: epoch.Number}, func(response protocol.Response) {
+				p.requireTrue(addResponse(node, response) != protocol.ViewConfirmed, "stale: %v confirm epoch %d as the last of %s", nodes, epoch.Number, camera.ID)
+			})
+		}
+	}
+	var names []string
+	var records []cluster.Node
+	for _, record := range p.records {
+		names, records = append(names, record.name), append(records, cluster.Node{Name: record.name, Machine: record.name})
+	}
+	requireUnconfirmed(names, protocol.NewSuccessorQuery(records, epoch.Number, false).AddResponse)
+	p.Call(epoch.Owner, protocol.Request{Kind: protocol.KindGetWatermark, Camera: camera.ID, Epoch: epoch.Number}, func(response protocol.Response) {
+		if response.Status == protocol.StatusOK {
+			requireUnconfirmed(epoch.Nodeset, new(protocol.FenceQuery).AddResponse)
+		}
 	})
 }
 

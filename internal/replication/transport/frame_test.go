@@ -27,7 +27,7 @@ func (s *immediateStore) Append(stored segment.Segment, done func(error)) {
 func FuzzParseFrame(f *testing.F) {
 	valid := replicationtest.BuildSegment("a", clock.Interval{Start: 1, End: 2}, []byte("video"))
 	valid.Epoch, valid.Sequence = 1, 1
-	for kind := protocol.KindPing; kind <= protocol.KindGetWatermark; kind++ {
+	for kind := protocol.KindPing; kind <= protocol.KindGetFence; kind++ {
 		encoded, err := cbor.Marshal(message[protocol.Request]{
 			ID: 7, Value: protocol.Request{Kind: kind, Camera: "a", Epoch: 1, Incarnation: 1, Unfenced: true},
 		})
