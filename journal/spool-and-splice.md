@@ -77,8 +77,9 @@ Four of ten runs still had one critical camera at 5.3 to 6.8 s of lag under a pa
   a warm standby takes 4 to 63 ms. With that change alone, 10 of 11 runs of `partitions.yaml` failed.
   Rebalancing starts 10 s after a node returns, which is when the next fault comes, and it had just
   moved the camera to a third node with no buffered video. Moving critical cameras only to their
-  standby was tried and removed: a returned node then never gets any. A new pipeline instead waits up
-  to 5 s for the standby's promotion when its predecessor stops answering.
+  standby was tried and removed: a returned node then never gets any. Waiting for the standby's promotion
+  only once the predecessor stopped answering failed 9 of 11 runs, because the takeover had begun by
+  then. A new pipeline now starts it only after it has seen the overlap, for up to 7 s.
 - 8 of 11 runs still failed, with takeovers that were on time. In a one-way cut the owner's last writes
   are stored but never confirmed, so the seal kept them and nobody sent their `segment` events. The
   successor now sends them.

@@ -16,9 +16,9 @@ const (
 	// failedKeyframeWait applies when the camera refuses this node or the predecessor is down. A camera
 	// that allows one session accepts this node only after the predecessor has been fenced.
 	failedKeyframeWait = 2 * time.Second
-	// standbyPrecedence is how long a new pipeline leaves a failed predecessor to the standby, which has
-	// the video since the failure.
-	standbyPrecedence = 5 * time.Second
+	// standbyPrecedence is how long a new pipeline waits to see its video overlap the log. If the
+	// predecessor fails meanwhile, control promotes the standby, which has the video since the failure.
+	standbyPrecedence = 7 * time.Second
 	// spliceOverlap is how far past this node's first keyframe a live predecessor keeps writing.
 	spliceOverlap   = 300 * time.Millisecond
 	tailReadTimeout = 5 * time.Second
@@ -57,7 +57,7 @@ func (p *pipeline) waitForOverlap(ctx context.Context) clock.Time {
 		if !found || since != 0 && p.ownerWatermark.load() > since.Add(spliceOverlap) {
 			break
 		}
-		if p.camera.Load().Standby != "" && p.isOwnerFailing.Load() && p.env.Clock.Now().Sub(p.startedAt) < standbyPrecedence {
+		if p.camera.Load().Standby != "" && p.ownerWatermark.load() != 0 && p.env.Clock.Now().Sub(p.startedAt) < standbyPrecedence {
 			continue
 		}
 		if since != 0 {

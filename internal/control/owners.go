@@ -114,7 +114,7 @@ func (n *captureNodes) getMoveReason(camera *cluster.Camera) string {
 // During a handover the writer is the previous owner.
 func (n *captureNodes) isWriterLate(camera *cluster.Camera) bool {
 	epoch, _ := camera.GetLatestEpoch()
-	mayBeLate, isRunning := n.mayBeLate[epoch.Owner]
+	mayBeLate, isRunning := n.mayBeLate[cmp.Or(epoch.Owner, camera.Owner)]
 	return n.overdueAt[camera.ID] == camera.Standby && (mayBeLate || !isRunning)
 }
 
