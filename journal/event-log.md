@@ -73,3 +73,14 @@ cut that for per-camera queries, but the placement would have to be kept for lon
   `TestInventoryEndsWhileWritesContinue` checks the bound directly.
 - Pebble panics or calls `Fatalf` on a log error and on a bad checksum. Either would have taken video recording down with
   the event store.
+
+## Live events in a partial partition
+
+A chaos run reported a frame age of 4.3 to 5.7 s for five cameras, the length of a partition between
+their capture node and both observed gateways. One of them raised an alert in 309 ms during it, so
+analysis was running: alerts had a relay, and `segment` and `analysis` events had none. A console on
+such a gateway missed them too, so the product changed and the checker did not.
+
+The polling relay of alerts does not fit, because a gateway without a subscriber does not receive
+these events. The peer forwards the publisher's stream instead. One path delivers at a time, since the
+events have no position by which to remove duplicates.

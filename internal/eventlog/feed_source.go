@@ -7,6 +7,7 @@ import (
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/concurrency"
+	"github.com/faircam/faircam/internal/rpc"
 )
 
 const (
@@ -94,36 +95,45 @@ func (f *Feed) setStream(source *source, eventType cluster.EventType, enabled bo
 	} else if enabled && !running {
 		ctx, cancel := context.WithCancel(f.ctx)
 		source.streams[eventType] = cancel
+		follow := func(ctx context.Context) { f.followResumable(ctx, source) }
+		if eventType != "" {
+			route := &transientRoute{feed: f, source: source, eventType: eventType, receivedAt: time.Now()}
+			follow = route.followSource
+			f.group.Go(func() { route.runRelay(ctx) })
+		}
 		f.group.Go(func() {
 			for following := true; following; following = concurrency.Sleep(ctx, reconnectInterval) {
-				f.followStream(ctx, source, eventType)
+				follow(ctx)
 			}
 		})
 	}
 }
 
-// followStream receives until the stream fails or falls silent. Each stream has its own connection,
-// so that alerts never queue behind segment events. Backfill covers every failure alike.
-func (f *Feed) followStream(ctx context.Context, source *source, eventType cluster.EventType) {
-	f.mutex.Lock()
-	address := source.node.Address
-	f.mutex.Unlock()
-	client := f.env.Client.Clone()
+// receiveStream receives until the stream fails, handle fails, or timeout passes without an item. Each
+// stream has its own connection, so that alerts never queue behind segment events.
+func receiveStream[Request, Item any](ctx context.Context, client *rpc.Client, stream rpc.Stream[Request, Item], address string, request Request, timeout time.Duration, handle func(Item) error) error {
+	client = client.Clone()
 	defer client.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	watchdog := time.AfterFunc(streamTimeout, cancel)
+	watchdog := time.AfterFunc(timeout, cancel)
 	defer watchdog.Stop()
-	if eventType != "" {
-		_ = transientStream.Receive(ctx, client, address, eventType, func(events []cluster.Event) error {
-			watchdog.Reset(streamTimeout)
-			f.deliverTransient(events)
-			return nil
-		})
-		return
-	}
-	_ = resumableStream.Receive(ctx, client, address, resumableRequest{f.env.Config.Machine}, func(batch streamBatch) error {
-		watchdog.Reset(streamTimeout)
+	return stream.Receive(ctx, client, address, request, func(item Item) error {
+		watchdog.Reset(timeout)
+		return handle(item)
+	})
+}
+
+func (f *Feed) getSourceNode(source *source) cluster.Node {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return source.node
+}
+
+// followResumable receives one resumable stream. Backfill covers every failure alike.
+func (f *Feed) followResumable(ctx context.Context, source *source) {
+	address, request := f.getSourceNode(source).Address, resumableRequest{f.env.Config.Machine}
+	_ = receiveStream(ctx, f.env.Client, resumableStream, address, request, streamTimeout, func(batch streamBatch) error {
 		f.receiveBatch(source, batch)
 		return nil
 	})

@@ -127,6 +127,27 @@ func TestGatewayRelaysForPeerThatReachesNeitherSourceNorStorage(t *testing.T) {
 	c.receiveUntil(c.subscribeAlerts(feed, cursor), c.storeAlerts(publisher, "relayed", 3)...)
 }
 
+func TestGatewayRelaysTransientEventsUntilDirectStreamReturns(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 0)
+	publisher := c.startPublisher("capture-0")
+	feed, peer := c.startFeed("gateway-0"), c.startFeed("gateway-1")
+	blockTraffic(feed.env, "capture-0")
+	subscription, err := feed.Subscribe(Filter{Types: []cluster.EventType{cluster.EventAnalysis}}, "")
+	require.NoError(t, err)
+	c.waitUntil(func() bool { return publisher.HasSubscriber(cluster.EventAnalysis) })
+	publisher.Publish(cluster.Event{Type: cluster.EventAnalysis, ID: "relayed"})
+	c.receiveUntil(&consumer{subscription}, "relayed")
+
+	blockTraffic(feed.env)
+	peer.Close()
+	c.waitUntil(func() bool {
+		publisher.Publish(cluster.Event{Type: cluster.EventAnalysis, ID: "direct"})
+		deliveries, _ := subscription.Drain(nil)
+		return len(deliveries) > 0
+	})
+}
+
 func TestIsolatedGatewayEndsItsStreams(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 2)

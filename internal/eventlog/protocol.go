@@ -21,6 +21,9 @@ const (
 // relayMethod is a call to another gateway's Feed. The request maps a source to the caller's watermark.
 const relayMethod rpc.Method[map[string]clock.Time, relayResponse] = "eventlog.v1/Relay"
 
+// transientRelayStream is a publisher's transientStream, forwarded by another gateway's Feed.
+const transientRelayStream rpc.Stream[transientRelayRequest, []cluster.Event] = "eventlog.v1/RelayTransient"
+
 // Streams from a Publisher.
 const (
 	resumableStream rpc.Stream[resumableRequest, streamBatch]      = "eventlog.v1/FollowResumable"
@@ -106,6 +109,11 @@ type relayResponse struct {
 	Records []record
 	// Following lists the requested sources whose streams the callee receives.
 	Following []string
+}
+
+type transientRelayRequest struct {
+	Source string
+	Type   cluster.EventType
 }
 
 type resumableRequest struct {
