@@ -84,3 +84,5 @@ such a gateway missed them too, so the product changed and the checker did not.
 The polling relay of alerts does not fit, because a gateway without a subscriber does not receive
 these events. The peer forwards the publisher's stream instead. One path delivers at a time, since the
 events have no position by which to remove duplicates.
+
+With the same seed and partition, the maximum frame age during it fell from 5,697 ms to 777 ms (one run each).

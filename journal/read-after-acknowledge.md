@@ -73,3 +73,6 @@ range, which makes etcd confirm a read index with a quorum.
 | 503 whenever neither the owner nor control answers | Rejected: in a small cluster one machine holds both. |
 | Writers fence their own seals | Built and removed. The fence needs a timeout, because a rollover is how recording leaves a failed nodeset, so it proves nothing. It also failed `TestReadsSurviveTheLossOfControlAndOneRecordNode`, whose newest epoch is sealed. |
 | Ask every record node for its newest epoch | Chosen as the last resort. It leaves the write path unchanged, and costs one message a record node only while control is unreachable and the first check fails. |
+
+Three of the failing seeds (32, 35 and 36) then ran once each without a wrong answer. The simulation
+checks both queries and passes 10,000 seeds. The cost of the extra round trip was not measured.
