@@ -44,7 +44,7 @@ func manageMemory(ctx context.Context) {
 }
 
 // computeGCPercent allows as much garbage as a collection has to scan. Go's default allows as much as
-// the live heap, which here is mostly video that costs nothing to mark (journal/memory.md).
+// the live heap, which here is mostly video that costs nothing to mark (journal/buffer-memory.md).
 func computeGCPercent(liveBytes, scannableBytes uint64) int {
 	percent := int(100 * max(scannableBytes, minGarbageBytes) / max(liveBytes, 1))
 	return min(max(percent-percent%minGCPercent, minGCPercent), defaultGCPercent)

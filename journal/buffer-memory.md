@@ -1,0 +1,25 @@
+# Memory of the recording path
+
+**Problem.** A capture node with 200 cameras grew from 600 to 1,000 MiB in its first minute, without any fault. Pooled
+video is live heap, and `GOGC=100` lets small garbage grow to the same size before a collection.
+
+| option | outcome |
+| --- | --- |
+| Buffers outside the Go heap | Rejected: many paths leave a buffer to the collector, and freeing one early would corrupt video |
+| A fixed low `GOGC` | Rejected: it would rescan a record node's large index far more often |
+| **Allow as much garbage as there is memory to scan** | Chosen. Large buffers move to free lists, since frequent collections empty a `sync.Pool`. |
+| Transparent huge pages (`c0ebbaa`, removed by `f9da9e3`) | 408, 386, 317 cameras per core against 387, 342, 363, and 3% more RSS |
+
+RSS in MB with 300 cameras, summed over each role's processes:
+
+| version | capture at 9 s, three runs | capture at 45 s, one run | record at 9 s | record at 45 s |
+| --- | --- | --- | --- | --- |
+| baseline | 554, 574, 569 | 652 | 395, 399, 395 | 510 |
+| paced | 538, 543, 548 | 450 | 414, 406, 420 | 457 |
+
+Capture now shrinks after its start, but the target of 1.8 MB a camera is missed. Twelve idle processes have 660 MB of RSS,
+of which 500 MB is the executable counted repeatedly. Unmapping those pages would lower the figure and free nothing, so it
+was not done. Steady RSS at 1,000 cameras is unmeasured, because the one long run there failed.
+
+The builder also sizes its buffer by a decaying peak instead of the previous segment, and checksums each frame while it is
+in the cache. Neither change was measured by itself.

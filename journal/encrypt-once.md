@@ -1,0 +1,39 @@
+# TLS on each hop, or encrypting once
+
+**Problem.** With TLS, two copies take four AES-GCM passes and several copies through 16 KiB records, and the disks hold
+plaintext.
+
+| option | outcome |
+| --- | --- |
+| TLS on each hop | Kept as `--store-plaintext`, for recovery without the data key |
+| GCM once, plus a GMAC for record nodes to check | Rejected. Go's GMAC ran at 3.7 to 4.0 GB/s and a whole decryption at 2.3 to 3.3 (busy machine), and the sender needs a second pass. |
+| AES-CTR, then GMAC or Poly1305 | Rejected. CTR ran at 3.7 to 4.9 GB/s and Poly1305 at 2.6 to 2.8, so the sum is no lower. |
+| Kernel TLS | The test kernel lacks it |
+| **GCM once; record nodes recompute its tag** | Chosen |
+
+The wrong guess was that authentication is much cheaper than decryption. Go's GCM is limited by its 128-bit GHASH.
+Eighty lines of AVX-512 verify at 12.8 GB/s (one run, busy machine). Own cryptographic code is acceptable here only because
+it produces no ciphertext or tag: its result must equal a tag from the standard library, any other result goes to the
+standard library, and readers decrypt with the standard library. Own encryption would have saved perhaps 3% more, and
+would have lost that property.
+
+Cameras per core at 300 cameras, from the noisy series described in [wakeups.md](wakeups.md):
+
+| version | each run | record CPU ÷ capture CPU |
+| --- | --- | --- |
+| TLS on each hop | 355, 243, 268 | 0.98, 0.98, 0.95 |
+| Encrypt once; record nodes decrypt to verify | 406, 272, 313 | 0.89, 0.87, 0.84 |
+| Encrypt once; record nodes only hash | 387, 342, 363 | 0.84, 0.86, 0.85 |
+
+Encrypting once beat TLS in each round, by 9% in the undisturbed one. In isolation it takes 756 µs a segment against 1,363
+([segment-transport.md](segment-transport.md)). The series does not resolve the assembly's gain. Profiles put verification
+at 8 to 10% of all CPU before it and 2.5% after.
+
+## What went wrong
+
+- `crypto/tls` reads ahead, so it would consume a body that follows a record. The socket under it ends each read at a
+  record boundary.
+- The first version encrypted whatever was in memory. An existing test, which changes a body after its checksum is
+  computed, then saw it acknowledged: the tag vouched for the corruption. The writer now checks the CRC32C first, for 3% of the CPU.
+- If both copies are changed in transit, a read reports that no valid copy exists, not that the copies are unavailable.
+  The reader cannot tell the two apart. Nothing is deleted, and the next read asks again.
