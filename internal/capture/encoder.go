@@ -18,12 +18,21 @@ type encoder struct {
 	slots       chan struct{}
 	encodeQueue *fairqueue.Queue[func()]
 	setupQueue  *fairqueue.Queue[func()]
+
+	mutex         sync.Mutex
+	pendingSetups map[string]*pendingSetup // by camera
+}
+
+// pendingSetup is a session setup that has not passed through a slot yet.
+type pendingSetup struct {
+	finished         chan struct{}
+	deferredSegments []func()
 }
 
 func newEncoder(slotCount int, policy fairqueue.Policy, work *workload.Runner) *encoder {
 	oneSlot := fairqueue.FlowConfig{MaxInFlight: 1}
 	e := &encoder{
-		work: work, slots: make(chan struct{}, slotCount),
+		work: work, slots: make(chan struct{}, slotCount), pendingSetups: map[string]*pendingSetup{},
 		encodeQueue: fairqueue.NewQueue[func()](fairqueue.Config{Policy: policy, Quantum: encodeQuantumBytes, Flow: oneSlot}),
 		setupQueue:  fairqueue.NewQueue[func()](fairqueue.Config{Policy: policy, Flow: oneSlot}),
 	}
@@ -67,25 +76,55 @@ func serveJobs(ctx context.Context, queue *fairqueue.Queue[func()], execute func
 // submitSegment calls done after the segment has passed through a slot. The camera's backlog bounds
 // the segments in this stage, so the call waits only under the FIFO policy.
 func (e *encoder) submitSegment(s segment.Segment, done func()) {
-	_ = e.encodeQueue.Push(context.Background(), s.Camera, func() {
-		e.work.Run(s.Body.Bytes, workload.ComputeEncodeCost(int(s.Size)))
-		done()
-	}, int64(s.Size))
+	enqueue := func() {
+		_ = e.encodeQueue.Push(context.Background(), s.Camera, func() {
+			e.work.Run(s.Body.Bytes, workload.ComputeEncodeCost(int(s.Size)))
+			done()
+		}, int64(s.Size))
+	}
+	e.mutex.Lock()
+	if setup := e.pendingSetups[s.Camera]; setup != nil && e.setupQueue != e.encodeQueue {
+		defer e.mutex.Unlock()
+		setup.deferredSegments = append(setup.deferredSegments, enqueue)
+		return
+	}
+	e.mutex.Unlock()
+	enqueue()
 }
 
-// setUpSession waits until the camera's session setup has passed through a slot.
-func (e *encoder) setUpSession(ctx context.Context, camera string) error {
-	done := make(chan struct{})
-	if err := e.setupQueue.Push(ctx, camera, func() {
+// scheduleSetup queues the camera's session setup, after waiting for its previous one. The session
+// may start at once, so a long queue of setups loses no video: its segments wait for the setup.
+func (e *encoder) scheduleSetup(ctx context.Context, camera string) error {
+	e.mutex.Lock()
+	previous := e.pendingSetups[camera]
+	e.mutex.Unlock()
+	if previous != nil {
+		select {
+		case <-previous.finished:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	setup := &pendingSetup{finished: make(chan struct{})}
+	e.mutex.Lock()
+	e.pendingSetups[camera] = setup
+	e.mutex.Unlock()
+	err := e.setupQueue.Push(ctx, camera, func() {
 		e.work.Run(nil, workload.SessionSetupCost)
-		close(done)
-	}, 1); err != nil {
-		return err
+		e.finishSetup(camera, setup)
+	}, 1)
+	if err != nil {
+		e.finishSetup(camera, setup)
 	}
-	select {
-	case <-done:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
+	return err
+}
+
+func (e *encoder) finishSetup(camera string, setup *pendingSetup) {
+	e.mutex.Lock()
+	delete(e.pendingSetups, camera)
+	e.mutex.Unlock()
+	for _, enqueue := range setup.deferredSegments {
+		enqueue()
 	}
+	close(setup.finished)
 }

@@ -45,7 +45,7 @@ func (p *pipeline) runSession(ctx context.Context, client *rtsp.Client) error {
 	}
 	defer session.Close()
 	p.gaps.publishCause()
-	if err := p.encoder.setUpSession(ctx, p.id); err != nil {
+	if err := p.encoder.scheduleSetup(ctx, p.id); err != nil {
 		return err
 	}
 	p.counters.sessions.Add(1)
