@@ -48,6 +48,9 @@ func (p *pipeline) runSession(ctx context.Context, client *rtsp.Client) error {
 	if err := p.encoder.scheduleSetup(ctx, p.id); err != nil {
 		return err
 	}
+	if p.camera.Load().Spec.Priority == cluster.PriorityCritical {
+		p.encoder.setupQueue.Expedite(p.id) // A long wait would make the standby take over.
+	}
 	p.counters.sessions.Add(1)
 	return session.Run(ctx, func(frame media.Frame, lossBefore cluster.GapCause) error {
 		return p.receiveFrame(ctx, frame, lossBefore)

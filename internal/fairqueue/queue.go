@@ -127,3 +127,10 @@ func (q *Queue[T]) signalAndUnlock() {
 		concurrency.SendSignal(q.ready)
 	}
 }
+
+// Expedite is Scheduler.Expedite.
+func (q *Queue[T]) Expedite(key string) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.scheduler.Expedite(key)
+}
