@@ -88,6 +88,7 @@ func (d *disk) releaseEntries(v *volume, blockIndexes map[*extent]int, handles [
 		}
 	}
 	for _, e := range v.extents {
+		d.store.blockCache.Add(e, *e.entries) // Recent video is read most, and a miss doubles its seeks.
 		e.entries, e.block = nil, handles[blockIndexes[e]]
 	}
 	v.state, v.lastExtents = volumeIndexed, nil

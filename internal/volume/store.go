@@ -16,7 +16,7 @@ const (
 	// lateDiskTimeout is how long Open waits for the other disks once one is usable.
 	lateDiskTimeout = 4 * time.Second
 	// blockCacheLength is the number of decoded entry blocks kept, each at most 24 KiB.
-	blockCacheLength = 256
+	blockCacheLength = 2048
 )
 
 // Store holds a node's segments. It is safe for concurrent use.
