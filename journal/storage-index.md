@@ -48,6 +48,13 @@ What each part gains by itself:
 - Caching each epoch's merged runs: repair's inventory of the whole node took 118 to 254 ms, and every peer asks for it.
   Repeats now take 1 to 2 ms.
 
+## Through the API
+
+`BenchmarkColdAPI` ran once at full size, at a load average of 64. Timeline p99 was 33 ms, and playback start 49 ms, or
+153 ms at 120 IOPS (maximum 173 ms). The store alone had suggested 37 ms: a player also needs a 15-minute playlist and two
+segments. Export missed 500 MB/s per core: the gateway took 2.4 to 2.5 ms of CPU per MB, and the two record nodes 7.4 to
+9.3. With 3 feeds for 2 days on tmpfs and 2 cores they took 1.9 to 2.4 and 1.4 to 1.8.
+
 ## Wrong guesses
 
 - The first API put fences in the commit log, as designed. A restarted node may have a rolled-back disk, so it has to
