@@ -37,3 +37,19 @@ whichever of two gateways is first, so that a killed gateway does not look like 
 - The first run passed with a frame age of exactly 0. The cluster clock's offset was measured from `GET /status`, whose time
   came from a cached snapshot 493 ms old, and negative ages were clamped. Now the bounds from the status replies must be
   consistent, and an analyzed frame more than 100 ms in the future is a violation.
+- A checker that had fallen behind kept reading expired segments, 4 s per timeout, for three minutes after a 90 s run. All
+  requests now end 20 s after the run.
+- At 6,000 cameras the checker overloaded the system it measured. Unbounded listings collapsed the gateways. With 128 slots,
+  a wait longer than the period made a listing due between every two reads. Every segment after the end of the run
+  triggered a listing. 800 gap queries at once, each of which asks all 80 record nodes, stalled two gateways for 4 s, and
+  the lost segment events read as 5.8 s of lag. The fan-out is the product's and remains.
+- A frozen camera's last frame is acknowledged when the freeze ends, after a 20 s retention. That was reported as a lost
+  segment, and is now counted as `late_segments`.
+- Pausing the checker under an IOPS cap, with a shorter cap, and tolerating one listing without the newest segment were
+  both weaker tests. They were reverted.
+
+## Expectations that were corrected
+
+- `packet_loss` may give `camera_stalled`: a one-packet frame vanishes whole.
+- After `reject_auth` the camera is healthy only after the login backoff.
+- The 5 s in which a gap must show start no earlier than the arrival of the video before it.
