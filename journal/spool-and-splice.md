@@ -85,3 +85,30 @@ Four of ten runs still had one critical camera at 5.3 to 6.8 s of lag under a pa
   successor now sends them.
 - The promotion itself was wrong when the standby was the cut-off node. It now also needs the writer's
   heartbeat to be late or to admit waiting video.
+
+## Rebalancing during a partition
+
+Seeds 31, 32, 36 and 37 of `partitions.yaml` still reached 5.6 to 6.8 s. The guess that the conditions in
+`publishRecoveredSegments` hid an event was wrong, and no takeover was slow. Logging every assignment,
+acknowledgement and late segment in new runs showed three causes, each during a rebalancing move:
+
+| seed, lag | cause | change |
+| --- | --- | --- |
+| 37, 6.7 s | The successor could not reach its predecessor, fenced it at the first keyframe and left a 0.3 s gap. The import was sealed 2.3 s after the gap began, but imports had no `segment` event, so the checker found it in its next listing, 4.4 s later. | With events for imports and the faster retry, seed 37 had 3.0 and 3.8 s. See below for their cost. |
+| 36, 11.2 s | A new owner reported its pipeline's start as `Since`, 1.6 s before its first keyframe. The standby took the ring after that for recorded and discarded it. Only the old owner's return filled the 0.6 s gap; a crash would have lost it. | `Since` is the first keyframe. Seed 36 then had 4.2 s. |
+| 31, 5.2 s | The standby's node waited 5 s for the predecessor of another camera and reported that as a storage stall. Control ignored its overdue cameras until 0.2 s after that wait ended. | The wait counts only once the node has opened its epoch. Seed 31 then had 3.9 s. |
+
+An import was retried after 1 and 3 s, although it usually waits for just one segment. It is now retried
+every 250 ms. A standby starts an import at each poll and each import aborts the unfinished one, so a
+node also serializes them per camera. Neither change was measured alone.
+
+Seed 32's owner was cut off from both observed gateways, which the relay in `event-log.md` addresses.
+
+Not tried: making a successor that has never reached its predecessor wait for the standby too. It would
+avoid the first two gaps, but delays the takeover when the owner and the standby fail together.
+
+Every figure above is with events for imports. In an overloaded, invalid run of `failover.yaml`, lists
+omitted 20 announced segments, which violates P1: a gateway lists an import only once its view has the seal.
+
+Still open: seed 36 reached 5.4 s in another invalid run. The writer was cut from the record nodes
+0.6 s into a move, the successor waited for its overlap, and control did not promote the standby.

@@ -54,7 +54,7 @@ func (g *gapTracker) publishCause() {
 	}
 }
 
-// closeGap notes that recording resumed with a frame captured at end.
+// closeGap notes that recording started or resumed with a frame captured at end.
 func (g *gapTracker) closeGap(end clock.Time) {
 	g.publishCause()
 	g.mutex.Lock()
@@ -63,8 +63,8 @@ func (g *gapTracker) closeGap(end clock.Time) {
 		g.state.End = max(end, g.state.since)
 		g.state.isPublished = g.publishState(g.state.End)
 		g.closed = append(g.closed[max(len(g.closed)+1-maxClosedGapCount, 0):], g.state)
-		g.state = gapState{since: end}
 	}
+	g.state = gapState{since: end}
 }
 
 // publishClosedGaps publishes the gaps after logEnd that ended before this node became the writer.

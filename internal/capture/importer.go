@@ -12,9 +12,11 @@ import (
 const (
 	maxConcurrentImports = 8
 	importBatchSize      = 16
-	// An import that fails importAttemptsInMemory times moves its video to the spool.
-	importAttemptsInMemory = 3
-	maxImportRetryDelay    = 15 * time.Second
+	// An import is refused until the successor has written past its end, which takes about one segment.
+	// After importPeriodInMemory without progress, it moves its video to the spool and backs off.
+	importPeriodInMemory = 3 * time.Second
+	minImportRetryDelay  = 250 * time.Millisecond
+	maxImportRetryDelay  = 15 * time.Second
 	// importTimeout ends the import for a camera that never records again.
 	importTimeout = 24 * time.Hour
 )
@@ -27,6 +29,8 @@ type importer struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	group  sync.WaitGroup
+	// cameraLocks maps a camera to a channel that is closed when its running batch ends.
+	cameraLocks sync.Map
 }
 
 func newImporter(shared *services) *importer {
@@ -46,18 +50,20 @@ func (i *importer) close() {
 
 func (i *importer) importBacklog(remaining *backlog) {
 	start := time.Now()
-	for failureCount := 0; !remaining.isEmpty(); {
+	for lastProgress := start; !remaining.isEmpty(); {
 		if i.importBatch(remaining) {
+			lastProgress = time.Now()
 			continue
 		}
-		if failureCount++; failureCount >= importAttemptsInMemory {
+		stallDuration := time.Since(lastProgress)
+		if stallDuration >= importPeriodInMemory {
 			remaining.moveAllToSpool()
 		}
 		if time.Since(start) > importTimeout {
 			remaining.discardUntil(clock.MaxTime)
 		}
 		select {
-		case <-time.After(min(time.Duration(failureCount)*time.Second, maxImportRetryDelay)):
+		case <-time.After(computeImportRetryDelay(stallDuration)):
 		case <-i.ctx.Done():
 			remaining.moveAllToSpool()
 			return
@@ -65,8 +71,31 @@ func (i *importer) importBacklog(remaining *backlog) {
 	}
 }
 
+func computeImportRetryDelay(stallDuration time.Duration) time.Duration {
+	if stallDuration < importPeriodInMemory {
+		return minImportRetryDelay
+	}
+	return min(stallDuration/2, maxImportRetryDelay)
+}
+
+// lockCamera serializes the imports of one camera, because each import aborts any unfinished one.
+func (i *importer) lockCamera(id string) (unlock func()) {
+	released := make(chan struct{})
+	for {
+		holder, isLocked := i.cameraLocks.LoadOrStore(id, released)
+		if !isLocked {
+			return func() {
+				i.cameraLocks.Delete(id)
+				close(released)
+			}
+		}
+		<-holder.(chan struct{})
+	}
+}
+
 // importBatch reports whether it made progress.
 func (i *importer) importBatch(remaining *backlog) bool {
+	defer i.lockCamera(remaining.camera)()
 	i.slots <- struct{}{}
 	defer func() { <-i.slots }()
 	var batch []segment.Segment

@@ -63,7 +63,7 @@ func (s *supervisor) updateReport(pipelines []*pipeline, now clock.Time) {
 			continue
 		}
 		report.CameraCount++
-		wait := owned.getStorageWait(now)
+		wait := owned.getRecordNodeWait(now)
 		longestWait, lastAcknowledgement = max(longestWait, wait), max(lastAcknowledgement, owned.lastAcknowledgement.load())
 		if wait > nodeStallThreshold && owned.writer.Load() != nil {
 			report.LaggingCount++
@@ -73,7 +73,7 @@ func (s *supervisor) updateReport(pipelines []*pipeline, now clock.Time) {
 		}
 		if !owned.isSilent(now) {
 			report.StreamingCount++
-			report.MaxRecordingLag = max(report.MaxRecordingLag, wait, time.Duration(owned.recordingLag.Load()))
+			report.MaxRecordingLag = max(report.MaxRecordingLag, owned.getStorageWait(now), time.Duration(owned.recordingLag.Load()))
 		} else if owned.gaps.getState().Cause == cluster.CauseCameraUnreachable {
 			report.UnreachableCount++
 		}
@@ -130,6 +130,15 @@ func (p *pipeline) getStorageWait(now clock.Time) (wait time.Duration) {
 		}
 	}
 	return wait
+}
+
+// getRecordNodeWait is getStorageWait, except for a successor that has not opened its epoch yet. That
+// one waits for its predecessor, and control would mistake it for a node that cannot store video.
+func (p *pipeline) getRecordNodeWait(now clock.Time) time.Duration {
+	if epoch, found := p.camera.Load().GetLatestEpoch(); found && epoch.Seal == nil && epoch.Owner != p.env.Config.Name {
+		return 0
+	}
+	return p.getStorageWait(now)
 }
 
 // describeOpenGap also reports a session that receives bytes but no new frame, which its
