@@ -40,7 +40,7 @@ func NewServer(listener net.Listener, tlsConfig *tls.Config, partition *Partitio
 		return config, nil
 	}}
 	s.grpc = grpc.NewServer(
-		grpc.UnknownServiceHandler(s.dispatchCall), grpc.WaitForHandlers(true),
+		grpc.UnknownServiceHandler(s.dispatchCall), grpc.WaitForHandlers(true), grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.ForceServerCodec(cborCodec{}), grpc.MaxRecvMsgSize(MaxMessageSize),
 		grpc.StaticStreamWindowSize(streamWindowSize), grpc.StaticConnWindowSize(connectionWindowSize),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 3 * keepaliveInterval, Timeout: keepaliveTimeout}),
