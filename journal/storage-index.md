@@ -55,6 +55,11 @@ What each part gains by itself:
 segments. Export missed 500 MB/s per core: the gateway took 2.4 to 2.5 ms of CPU per MB, and the two record nodes 7.4 to
 9.3. With 3 feeds for 2 days on tmpfs and 2 cores they took 1.9 to 2.4 and 1.4 to 1.8.
 
+A profile of a 2-day run showed that most of the record nodes' time was the benchmark's own doing. It restarted them right
+after storing the events, and a restart reconciles the events written in the last minute, which were all of them. That run
+also failed, with status 503 for a timeline while both nodes were restoring. Without the restart, at 2 days, they take 2.0
+to 2.2 ms per MB: 197 to 226 MB/s per core in all, still a miss. The 14-day run was not repeated.
+
 ## Wrong guesses
 
 - The first API put fences in the commit log, as designed. A restarted node may have a rolled-back disk, so it has to

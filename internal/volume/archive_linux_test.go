@@ -66,8 +66,8 @@ func startArchive(b *testing.B, playable map[position]bool) *archive {
 
 	a.restartNodes(b, func() { a.writeVolumes(b, env.Cipher, playable) })
 	a.restoreCameras(b, env)
+	// No restart follows: it would reconcile the events written in the last minute, which are all of them.
 	a.storeEvents(b, env)
-	a.restartNodes(b, func() {}) // This empties the caches of the processes.
 	return a
 }
 
