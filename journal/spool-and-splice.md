@@ -112,3 +112,8 @@ omitted 20 announced segments, which violates P1: a gateway lists an import only
 
 Still open: seed 36 reached 5.4 s in another invalid run. The writer was cut from the record nodes
 0.6 s into a move, the successor waited for its overlap, and control did not promote the standby.
+
+With every disk slow, an owner and its standby swapped every 3 s and a critical camera lost frames.
+A late writer is now replaced at most once in 10 s.
+One run with 2 s fsyncs on all six disks for 20 s then promoted 5 of 12 standbys once and lost no frame.
+How the swaps lost frames is not known.

@@ -26,13 +26,14 @@ type controller struct {
 	metrics     *metrics
 	listMembers func() map[string]bool
 
-	changedKeys  map[string]struct{} // since the last commit
-	load         *placement.Load
-	layout       *layout // nil after a node changed
-	lastScan     time.Time
-	nextPruning  time.Time
-	lastShedding map[string]time.Time // by capture node
-	laggingSince map[string]time.Time // by capture node
+	changedKeys   map[string]struct{} // since the last commit
+	load          *placement.Load
+	layout        *layout // nil after a node changed
+	lastScan      time.Time
+	nextPruning   time.Time
+	lastShedding  map[string]time.Time // by capture node
+	laggingSince  map[string]time.Time // by capture node
+	lastPromotion map[string]time.Time // of a late writer's standby, by camera
 	// hasPendingWork is set when a scan stopped at its rate limit.
 	hasPendingWork bool
 }
@@ -48,8 +49,8 @@ func newController(loaded state, config Config, monitor *monitor, metrics *metri
 	c := &controller{
 		state: loaded, config: config, clock: monitor.clock, logger: monitor.logger, monitor: monitor, metrics: metrics,
 		listMembers: listMembers, changedKeys: map[string]struct{}{}, load: placement.NewLoad(), lastShedding: map[string]time.Time{},
-		laggingSince: map[string]time.Time{},
-		nextPruning:  time.Now().Add(scanInterval), // after every record node has reported
+		lastPromotion: map[string]time.Time{}, laggingSince: map[string]time.Time{},
+		nextPruning: time.Now().Add(scanInterval), // after every record node has reported
 	}
 	for _, camera := range c.cameras {
 		c.load.ReplaceCamera(nil, camera)

@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	minFailoverQuota = 8
 	// restartPeriod is how long after an owner's restart its standbys replace it.
 	restartPeriod = 3 * time.Second
+	// minPromotionInterval limits how often a late writer is replaced. With slow storage every writer is late.
+	minPromotionInterval = 10 * time.Second
 	// maxRebalanceMoves bounds the cameras that one maintenance pass moves between healthy owners.
 	maxRebalanceMoves = 4
 	// maxBalancedEpochCount keeps a flapping node from giving cameras an unbounded number of epochs.
@@ -94,6 +97,10 @@ func (c *controller) classifyCaptureNodes() *captureNodes {
 			captures.lastResorts = append(captures.lastResorts, node)
 		}
 	}
+	maps.DeleteFunc(c.lastPromotion, func(_ string, promotedAt time.Time) bool { return time.Since(promotedAt) >= minPromotionInterval })
+	for id := range c.lastPromotion {
+		delete(captures.overdueAt, id)
+	}
 	c.monitor.setCandidates(captures.candidates)
 	return captures
 }
@@ -157,6 +164,9 @@ func (c *controller) assignOwners(captures *captureNodes) {
 		c.placeCamera(&camera, captures)
 		if camera.Owner != stored.Owner {
 			moveCounts[[2]string{stored.Owner, captures.getMoveReason(stored)}]++
+			if stored.Standby != "" && captures.isWriterLate(stored) {
+				c.lastPromotion[camera.ID] = time.Now()
+			}
 		}
 		if camera.Owner != stored.Owner || camera.Standby != stored.Standby {
 			c.storeCamera(camera)

@@ -24,5 +24,13 @@ func TestStandbyReplacesALateOwnerUnlessItCannotStoreEither(t *testing.T) {
 		h.running[before.Standby].Report.Capture = &cluster.CaptureReport{OverdueStandbyCameras: []string{"tunnel"}}
 		h.advanceTime(time.Second)
 		assert.Equal(t, before.Standby, h.cameras["tunnel"].Owner)
+
+		promoted := *h.cameras["tunnel"]
+		h.running[promoted.Owner].Report.Capture = &cluster.CaptureReport{LaggingCount: 1}
+		h.running[promoted.Standby].Report.Capture = &cluster.CaptureReport{OverdueStandbyCameras: []string{"tunnel"}}
+		h.advanceTime(minPromotionInterval - 2*time.Second)
+		assert.Equal(t, promoted.Owner, h.cameras["tunnel"].Owner, "the next promotion waits for minPromotionInterval")
+		h.advanceTime(3 * time.Second)
+		assert.Equal(t, promoted.Standby, h.cameras["tunnel"].Owner)
 	})
 }
