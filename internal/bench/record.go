@@ -91,7 +91,12 @@ func decodeCompressed(input io.Reader, value any) error {
 	if err != nil {
 		return err
 	}
-	return mode.NewDecoder(io.LimitReader(decompressor, maxResultSize)).Decode(value)
+	// A streaming decoder validates the whole prefix again after each read, which takes quadratic time.
+	encoded, err := io.ReadAll(io.LimitReader(decompressor, maxResultSize))
+	if err != nil {
+		return err
+	}
+	return mode.Unmarshal(encoded, value)
 }
 
 // checkWritable finds a bad output path before the run instead of after it.
