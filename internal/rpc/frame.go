@@ -64,11 +64,6 @@ func (c *FrameConn) SetWriteDeadline(deadline time.Time) error {
 	return c.conn.SetWriteDeadline(deadline)
 }
 
-// LimitSocketBuffers bounds the kernel's FIFO behind a scheduler, in bytes per direction.
-func (c *FrameConn) LimitSocketBuffers(size int) error {
-	return errors.Join(c.conn.socket.SetReadBuffer(size), c.conn.socket.SetWriteBuffer(size))
-}
-
 // WriteFrame sends one frame whose payload is the concatenation of parts. It does not retain them.
 func (c *FrameConn) WriteFrame(kind byte, parts ...[]byte) error {
 	return c.writeFrame(kind, parts, nil)
