@@ -1,0 +1,19 @@
+# Runs on separate machines
+
+## Problem
+
+Measure `metro.yaml` at 600 and 6,000 cameras. The machines are shared VMs whose traffic passes through
+user-space tunnels. Their speed differs by a factor of five and changes from minute to minute.
+
+## Every run
+
+| run | cameras | capture machines | outcome |
+| --- | --- | --- | --- |
+| 1 | 600 | 3 x 6 cores | `init` failed with a host name as the address. Then admission refused camera 526, because the encoder's headroom was counted twice. |
+| 2 | 600 | 3 x 6 | Failed: alerts up to 27 s, lag up to 32 s, 32 silent holes, 393 wrong timestamps. Three simulator machines at 1 Gbit/s each had up to 66,000 TCP timeouts. See `camera-congestion.md`. |
+| 3, 4 | 600 | 3 x 6 | Eight simulator machines. The first missed its start time; the second failed with 28 s of lag. One capture machine could send only 1.9 Gbit/s. Control evacuated it, overloaded the next, and went on until one node had 596 cameras. |
+| 5 | 600, 45 s | 3 x 6, one replaced | The replacement was as slow. One camera lost 16 frames and one had a frame age of 4.0 s. |
+| 6 | 6,000 | 27 x 6, the fastest of 40 | Never reached its timeline. Twenty machines held 1.2 to 1.6 s of lag. Seven sent 1.2 to 2.1 Gbit/s, where 1.8 is needed, and fell a minute behind. All cameras were analyzed at 5 frames/s. |
+| 7 | 6,000, 170 s | 54 | Started in 8 s. One machine lagged by 16 s. No report: the checker kept reading expired segments, and the machines were released before that was understood. |
+| 8 | 600 | 6 x 4 | Passed. |
+| 9 | 6,000 | 54 x 5 | Missed its start time. Relief worked on two slow machines, which settled at 60 and 66 cameras. A third, with 52% CPU steal, was still 26 s behind with 24. |
