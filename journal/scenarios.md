@@ -46,3 +46,36 @@ segments from 13,496 to 764 and its failed playbacks from 577 to 64 (one run eac
 One 200-fault chaos run, four of 50 faults and a 30-minute soak shared their machine with load tests, and all were invalid
 because the simulator fell 1.2 to 2.7 s behind. Most of their violations coincide with those tests. One that does not: with
 seed 13 and 40 light cameras, a critical camera had 7 s of lag while its owner was partially partitioned from storage.
+
+## Earlier results
+
+Both machines are 32-vCPU AMD EPYC VMs that also run the simulator and the checker. Machine A was idle and ran commit
+`3e48d52`, with the default number of encoder slots. Machine B ran `91e632f` with `--detect-nice 0` beside light other
+work, and its disk writes 820 MB/s, which 600 cameras nearly saturate. Each row is one run.
+
+| scenario | machine | scheduler | onset to alert, p99 and max | recording lag | frame age | promises |
+| --- | --- | --- | --- | --- | --- | --- |
+| targets | | | 0.4, 1 s | 2 s | 1 s | |
+| `combined` | B | drr | 0.27, 0.47 s | 2.09 s | 0.67 s | hold |
+| | B | fifo | 1.9, 19.9 s | 28.4 s | 35.1 s | fail; 74 intrusions missed |
+| | A | drr | 0.21, 0.24 s | 1.54 s | 0.39 s | see the note |
+| | A | fifo | 2.4, 19.8 s | 25.2 s | 21.2 s | fail, and invalid; 68 missed |
+| `slow-disk` | A | drr | 0.22, 0.24 s | 1.84 s | 0.30 s | hold |
+| | A | fifo | 0.23, 0.49 s | 20.8 s | 0.62 s | fail |
+| | B | drr | 0.22, 0.26 s | 6.35 s | 0.36 s | fail, and invalid |
+| `stalled-feed` | A | drr | 0.21, 0.26 s | 1.65 s | 0.34 s | see the note |
+| | A | fifo | 2.7, 16.1 s | 1.51 s | 17.2 s | fail; 46 missed |
+| | B | drr | 0.31, 0.41 s | 5.20 s | 0.55 s | fail on one camera |
+| `overload` | A | drr | 0.81, 1.09 s | 1.31 s | 1.27 s | hold |
+| | A | fifo | 0.82, 30.2 s | 1.34 s | 30.3 s | fail; 111 missed |
+| | B | drr | 0.87, 1.00 s | 2.26 s | 1.25 s | hold |
+| `noisy-cameras` | B | drr | 0.28, 0.62 s | 4.43 s | 0.80 s | hold |
+| `noisy-readers` | B | drr | 0.24, 0.31 s | 1.98 s | 0.39 s | fail, and invalid |
+| | A | fifo | 0.54, 0.74 s | 39.7 s | 1.13 s | fail, and invalid |
+| `reconnect-storm` | A | drr | 1.25, 1.77 s | 3.42 s | 21.5 s | fail, and invalid |
+| | A | fifo | 2.0, 2.7 s | 11.0 s | 23.9 s | fail, and invalid |
+| | B | drr | 0.71, 0.84 s | 30.9 s | 2.13 s | fail, and invalid |
+
+Note: the only violations of those two runs were 2 and 9 segments that were never listed, from the moment at which feeds
+froze. A frozen camera's last frame arrives after its retention has ended, and the checker counts such segments as
+`late_segments`.
