@@ -103,3 +103,50 @@ began just before a kill, although unacknowledged video is older than the kill; 
   showed as removed wrote nothing, so the later recovery from a view admitted it again. A removal now
   always writes a revision. This is from reading the code; the failure was not reproduced.
 - Crash-during-recovery samples 1 in 61 images again.
+
+## Final audit
+
+A second model, which wrote neither the product nor the audit, ran `test/audit/run 2m 4711 3` once at 9e02901, beside CI
+(load average 8 to 11 on 32 vCPUs). **The run failed:** five of its six parts passed, and A7 recurred.
+
+| seed | layout | cameras | faults | frames compared | intrusions | writes | findings |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 4711 | 3,3,4,2,2 | 24 | 16 capture | 78,145 | 244 | 396 | none |
+| 4712 | 3,2,3,2,2 | 15 | 14 record, cluster | 39,595 | 140 | 359 | none |
+| 4713 | 3,3,4,2,2 | 9 | 14 control, camera | 23,887 | 86 | 354 | none |
+| 4714 | 3,3,4,2,2 | 15 | 13 gateway, detect | 44,232 | 153 | 270 | none |
+| 4715 | 1,1,2,1,1 | 6 | 16 of any kind | 12,970 | 58 | 160 | A7 twice |
+| 4716 | short tests | 6 | 8 | 5,978 | 27 | 147 | none |
+
+There was no finding about video, gaps, alerts or lateness, and the final read-back found no lost write.
+
+### A7: a gateway's view stops updating after a control rollback
+
+| time | evidence from seed 4715 |
+| --- | --- |
+| 07:50:42.748 | The only control node restarts with an older data directory. |
+| 07:50:44.779 | `gateway-0` logs "the control state is older than this node's view; uploading the view". |
+| 07:50:53.769 | `write-not-visible`: `cameras/extra-3` is "revision 22" after the gateway acknowledged "revision 31". |
+| 07:51:04.578 | `write-not-visible`: `cameras/cam-002` is "" after the gateway acknowledged "revision 32". |
+
+The audit attributes these to the faults then active, a capture partition and a record kill. The likely cause is the
+rollback. In `internal/controlplane`, `uploadView` runs inside the watch callback. Each of its `Recover` calls ends in
+`waitForResult`, which waits for an update from the watch that it blocks, until `callTimeout` (10 s). Two calls block the
+view until about 07:51:04.8, which includes both findings. API writes time out in the same wait and still return success.
+
+This is from the code and the timestamps; it was not reproduced separately. It implies a stale view for 10 s plus 10 s
+for each 250 uploaded cameras, so up to 250 s at 6,000. The view also holds users and tokens. 3f25a66 lengthened the
+wait, and the removal fix above does not affect it. The trigger is a control state that has lost committed changes.
+
+Open at 9e02901. Proposed and untested: skip `waitForResult` for the upload of a view, and return 503 when a gateway's
+wait times out.
+
+### Review of later test changes
+
+| change | as strict? | verdict |
+| --- | --- | --- |
+| `checkLog` reads `response.Committed` (5463ff4) | Yes | Justified. It is the writer's watermark, as before 4a182e9 split the field. A reader may show a published segment before its acknowledgement. Every acknowledged or read segment must still be in the log, and the longer prefix is checked for copies and order. |
+| `compare` waits up to 10 s (ef24b53) | For content; **not** for time | Accepted for CPU cost: every frame is still compared, and the docs list the earlier failures. A run can now pass with more than the promised 5 s of lag, and work after the measurement is not counted. The docs omit the printed waits. 411 cameras per core is a 6 s figure; the run with a 40 s warm-up lost frames. |
+| Console benchmark in groups of 1,000 (3d484e9) | **No** | Disclosed, and valid for lists, search and page load with 6,000 rows. It shows neither 6,000 live cameras nor a burst of 6,000 alerts, and the burst's frame sample fell from 5 s to 2 s. The cluster's failure around an intrusion on all 6,000 cameras remains unexplained. |
+| Checker load bounds (91e632f) | For segments; **not** for open gaps | Justified. Every segment is still read and listed, but at 6,000 cameras a shard lists every 13 s instead of 5 s, so it sees fewer transient errors. Gap probes queue for 16 slots without a bound or a count of the delay, so a gap shown after 5 s can pass in a mass outage. |
+| `metro-local` at 2 fps (91e632f) | **No** | A lighter workload after a failure: also a fifth of the cost scale, 150 ms commits and no core limit for control and gateways. The commit message omits this; `docs/isolation.md` states the failure at 5 fps. Faults and targets are unchanged. It is evidence about camera and node counts, not capacity. |
