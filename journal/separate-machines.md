@@ -17,3 +17,15 @@ user-space tunnels. Their speed differs by a factor of five and changes from min
 | 7 | 6,000, 170 s | 54 | Started in 8 s. One machine lagged by 16 s. No report: the checker kept reading expired segments, and the machines were released before that was understood. |
 | 8 | 600 | 6 x 4 | Passed. |
 | 9 | 6,000 | 54 x 5 | Missed its start time. Relief worked on two slow machines, which settled at 60 and 66 cameras. A third, with 52% CPU steal, was still 26 s behind with 24. |
+| 10 | 6,000 | 49 of 54 | Alerts within 450 ms, lag 12.7 s. Invalid: 29 shards' results were still being decoded after 80 s, because the streaming CBOR decoder is quadratic. That, not the expired segments alone, probably explains run 7. |
+| 11 | 3,000 | 49 of 54 | Every target met, and one violation: 6.7 s of lag on one camera. Results merged in 4 s. Three machines kept the previous build. Run at half size because only one more run was possible. |
+
+## What changed because of them
+
+- Evacuation needs 90% of a node's cameras stalled and stays within one machine's slack.
+- A node that lags sheds a tenth of its cameras at a time. It reacts too late to hold 5 s when a machine
+  loses half of its bandwidth, because a handover waits for the old owner's backlog. Fencing at once and
+  importing the backlog would bound the lag of new frames only; it was not built.
+- Wrong guesses: that the 2-core record machines were the limit in run 6 (their median was half idle),
+  and that a 2.5 s throughput test picks good capture machines (two of the seven slow ones had measured
+  over 5 Gbit/s).
