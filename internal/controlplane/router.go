@@ -98,7 +98,10 @@ func (c *Client) call(ctx context.Context, request Request) (Response, error) {
 		switch {
 		case err == nil && response.Err == nil:
 			c.view.addOtherNodes(response.Nodes)
-			c.waitForResult(ctx, &response)
+			// The watch itself uploads a view, so it cannot deliver that result until the call returns.
+			if request.Recover == nil || request.Recover.FromBackup {
+				c.waitForResult(ctx, &response)
+			}
 			return response, nil
 		case err == nil && !response.Err.Is(ErrUnavailable):
 			return Response{}, response.Err
