@@ -150,3 +150,8 @@ wait times out.
 | Console benchmark in groups of 1,000 (3d484e9) | **No** | Disclosed, and valid for lists, search and page load with 6,000 rows. It shows neither 6,000 live cameras nor a burst of 6,000 alerts, and the burst's frame sample fell from 5 s to 2 s. The cluster's failure around an intrusion on all 6,000 cameras remains unexplained. |
 | Checker load bounds (91e632f) | For segments; **not** for open gaps | Justified. Every segment is still read and listed, but at 6,000 cameras a shard lists every 13 s instead of 5 s, so it sees fewer transient errors. Gap probes queue for 16 slots without a bound or a count of the delay, so a gap shown after 5 s can pass in a mass outage. |
 | `metro-local` at 2 fps (91e632f) | **No** | A lighter workload after a failure: also a fifth of the cost scale, 150 ms commits and no core limit for control and gateways. The commit message omits this; `docs/isolation.md` states the failure at 5 fps. Faults and targets are unchanged. It is evidence about camera and node counts, not capacity. |
+
+## Fix of A7
+
+A view upload no longer waits for the watch that it runs in. The failing part of the audit, with the same seed (4715),
+then passed on its first run.
