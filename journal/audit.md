@@ -155,3 +155,12 @@ wait times out.
 
 A view upload no longer waits for the watch that it runs in. The failing part of the audit, with the same seed (4715),
 then passed on its first run.
+
+## Independent run after the fix of A7
+
+A model that wrote neither the product nor the audit ran `test/audit/run 2m 4711 4` once at e1a3e51. **The run failed:**
+five of its six parts passed. Totals: 81 faults, 203,377 frames compared, 710 intrusions, 1,779 writes. A7 did not recur.
+
+Open finding, seed 4714: `late/read-failed`, twice. At 08:02:16.615, 239 ms after `gateway-0` was paused, `gateway-1`
+returned 503 ("the nodes that hold the data are unreachable") for a segment list of `cam-007` and for `video.mp4` of
+`cam-013`. This part injects only gateway and detect faults, and the same seed passed at 9e02901. The cause is not diagnosed.
