@@ -164,3 +164,5 @@ five of its six parts passed. Totals: 81 faults, 203,377 frames compared, 710 in
 Open finding, seed 4714: `late/read-failed`, twice. At 08:02:16.615, 239 ms after `gateway-0` was paused, `gateway-1`
 returned 503 ("the nodes that hold the data are unreachable") for a segment list of `cam-007` and for `video.mp4` of
 `cam-013`. This part injects only gateway and detect faults, and the same seed passed at 9e02901. The cause is not diagnosed.
+The likely trigger is not the pause but `gateway-1`'s own partition, which ended at 08:02:13.075, 3.5 s earlier: its log
+has the same error at 08:02:14.488 and 08:02:15.680, which suggests slow reconnection to the record nodes.
