@@ -79,3 +79,9 @@ work, and its disk writes 820 MB/s, which 600 cameras nearly saturate. Each row 
 Note: the only violations of those two runs were 2 and 9 segments that were never listed, from the moment at which feeds
 froze. A frozen camera's last frame arrives after its retention has ended, and the checker counts such segments as
 `late_segments`.
+
+## `metro-local` restored
+
+The reduction came after a failure, and the audit rejected it, so the scenario has its 5 fps workload again and
+fails. The reduced run had recorded all cameras in 6.0 s, with alerts within 0.58 s, a failover gap of 3.5 s and
+2.1 s of lag under the slow disk.

@@ -4,23 +4,23 @@ description: >
 seed: 1
 duration: 90s
 cluster:
-  cost_scale: 0.002
+  cost_scale: 0.01
   retention: 40s
   machines:
-    - {count: 3, roles: [control, gateway]}
+    - {count: 3, roles: [control, gateway], cores: 8}
     - {count: 27, roles: [capture], cores: 2}
     - {count: 80, roles: [record], cores: 1}
     - {count: 50, roles: [detect], cores: 1}
   arguments:
     capture: [--encoder-slots=4]
-    record: [--disk-bandwidth=100MB, --commit-interval=150ms] # 80 nodes share one disk
+    record: [--disk-bandwidth=100MB] # 80 nodes cannot measure one disk at once
     detect: [--workers=1]
 cameras:
   count: 6000
   classes:
-    - {name: platform, share: 0.88, bitrate_mbps: 0.05, bitrate_variation: 0.3, sub_bitrate_mbps: 0.02, fps: 2, intrusion_interval: 2m}
-    - {name: concourse, share: 0.1, bitrate_mbps: 0.15, bitrate_variation: 0.3, sub_bitrate_mbps: 0.02, fps: 2, intrusion_interval: 2m, priority: high}
-    - {name: tunnel, share: 0.02, bitrate_mbps: 0.05, sub_bitrate_mbps: 0.02, fps: 2, intrusion_interval: 2m, priority: critical}
+    - {name: platform, share: 0.88, bitrate_mbps: 0.05, bitrate_variation: 0.3, sub_bitrate_mbps: 0.02, fps: 5, intrusion_interval: 2m}
+    - {name: concourse, share: 0.1, bitrate_mbps: 0.15, bitrate_variation: 0.3, sub_bitrate_mbps: 0.02, fps: 5, intrusion_interval: 2m, priority: high}
+    - {name: tunnel, share: 0.02, bitrate_mbps: 0.05, sub_bitrate_mbps: 0.02, fps: 5, intrusion_interval: 2m, priority: critical}
 readers:
   alert_consumers: 20
   playbacks: 50
