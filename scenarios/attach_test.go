@@ -2,7 +2,6 @@ package scenarios_test
 
 import (
 	"encoding/xml"
-	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -16,6 +15,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/launcher"
 	"github.com/faircam/faircam/internal/launcher/launchertest"
+	"github.com/faircam/faircam/internal/loopback/loopbacktest"
 	"github.com/faircam/faircam/internal/scenario"
 	"github.com/faircam/faircam/internal/simulator"
 )
@@ -38,7 +38,7 @@ func TestAttachedRun(t *testing.T) {
 	command.Token, command.SimulatorToken = running.AdminToken, "simulator-token"
 	command.Credentials = filepath.Join(directory, "credentials", "gateway-0.json")
 	command.SaveRun, command.Plot = filepath.Join(directory, "saved.run"), filepath.Join(directory, "plot.svg")
-	command.ShardCount, command.Coordinator = 3, findFreeAddress(t)
+	command.ShardCount, command.Coordinator = 3, loopbacktest.ReserveAddress(t)
 	for _, gateway := range running.ListNodes(cluster.RoleGateway) {
 		command.Attach = append(command.Attach, gateway.APIURL)
 	}
@@ -72,11 +72,4 @@ func TestAttachedRun(t *testing.T) {
 	command.LoadRun, command.SaveRun, command.External = command.SaveRun, "", map[string]string{"crash": "detect-0"}
 	require.Error(t, command.Run(t.Context()))
 	assert.Contains(t, readReport(t, command).ViolationCounts, checker.FramesLost)
-}
-
-func findFreeAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
 }

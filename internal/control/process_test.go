@@ -23,6 +23,7 @@ import (
 	"github.com/faircam/faircam/internal/control"
 	"github.com/faircam/faircam/internal/control/controltest"
 	"github.com/faircam/faircam/internal/controlplane"
+	"github.com/faircam/faircam/internal/loopback/loopbacktest"
 	"github.com/faircam/faircam/internal/node"
 	"github.com/faircam/faircam/internal/node/nodetest"
 )
@@ -69,7 +70,7 @@ func startControlProcesses(t testing.TB, c *controltest.Cluster) (processes []*c
 	for _, added := range c.Nodes {
 		process := &controlProcess{Control: added.Config, Node: node.Config{
 			Role: cluster.RoleControl, Name: added.Name, Machine: added.Name, DataDir: added.DataDir, Listen: added.Address, Control: c.Addresses,
-			Credentials: filepath.Join(t.TempDir(), "credentials"), MetricsListen: controltest.ChooseAddress(t), LogLevel: "warn", EnableProfiling: true,
+			Credentials: filepath.Join(t.TempDir(), "credentials"), MetricsListen: loopbacktest.ReserveAddress(t), LogLevel: "warn", EnableProfiling: true,
 		}}
 		process.Control.InitialCluster = initialCluster
 		credentials, err := authority.IssueCredentials(added.Name, cluster.RoleControl)

@@ -11,6 +11,7 @@ import (
 	"github.com/faircam/faircam/internal/apiclient"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/control/controltest"
+	"github.com/faircam/faircam/internal/loopback/loopbacktest"
 	"github.com/faircam/faircam/internal/node/nodetest"
 )
 
@@ -36,7 +37,7 @@ func TestRunServesTheOperatorsCertificate(t *testing.T) {
 		return path
 	}
 	env, config := controltest.Start(t).NewEnv(t, "gateway-0", cluster.RoleGateway), getDefaults[Config](t)
-	config.APIListen, config.APITLSCertificate = controltest.ChooseAddress(t), writeFile(credentials.Node.Certificate)
+	config.APIListen, config.APITLSCertificate = loopbacktest.ReserveAddress(t), writeFile(credentials.Node.Certificate)
 	require.ErrorContains(t, Run(t.Context(), env, config), `--api-tls-key is ""`)
 
 	config.APITLSKey = writeFile(credentials.Node.PrivateKey)

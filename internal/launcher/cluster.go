@@ -16,6 +16,7 @@ import (
 
 	"github.com/faircam/faircam/internal/apiclient"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/loopback"
 	"github.com/faircam/faircam/internal/node"
 	"github.com/faircam/faircam/internal/pki"
 	"github.com/faircam/faircam/internal/rpc"
@@ -39,6 +40,7 @@ type Cluster struct {
 
 	options   Options
 	stored    *state
+	addresses loopback.Reservations
 	rpcClient *rpc.Client
 	lockFile  *os.File
 }
@@ -60,6 +62,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		return nil, err
 	}
 	if err := c.prepare(); err != nil {
+		c.addresses.Release()
 		_ = c.lockFile.Close()
 		return nil, err
 	}
@@ -94,11 +97,18 @@ func (c *Cluster) InjectFault(ctx context.Context, name, fault string, parameter
 
 // ReserveAddress returns a free loopback address that stays the same between runs where possible.
 func (c *Cluster) ReserveAddress(purpose string) (string, error) {
-	address, err := c.stored.allocateAddress(purpose)
+	address, err := c.allocateAddress(purpose)
 	if err != nil {
 		return "", err
 	}
 	return address, writePrivateJSON(filepath.Join(c.options.DataDir, stateFileName), c.stored)
+}
+
+// allocateAddress reserves the address that key had in the last run while that is free, and otherwise a new one.
+func (c *Cluster) allocateAddress(key string) (string, error) {
+	address, err := c.addresses.Reserve(c.stored.Addresses[key])
+	c.stored.Addresses[key] = address
+	return address, err
 }
 
 // Stop stops the nodes in an order that lets capture nodes save what they hold.
@@ -116,6 +126,7 @@ func (c *Cluster) Stop() {
 		}
 		group.Wait()
 	}
+	c.addresses.Release()
 	_ = c.lockFile.Close()
 }
 

@@ -30,7 +30,7 @@ func (c *Cluster) planNodes(stored *state) error {
 		}
 	}
 	for _, spec := range c.options.Nodes {
-		if err := c.addNode(stored, spec); err != nil {
+		if err := c.addNode(spec); err != nil {
 			return err
 		}
 	}
@@ -49,10 +49,10 @@ func (c *Cluster) planNodes(stored *state) error {
 	return os.WriteFile(c.CAFile, []byte(stored.Authority.Root.Certificate), 0o600)
 }
 
-func (c *Cluster) addNode(stored *state, spec NodeSpec) error {
+func (c *Cluster) addNode(spec NodeSpec) error {
 	var failure error
 	allocate := func(purpose string) string {
-		address, err := stored.allocateAddress(spec.Name + "/" + purpose)
+		address, err := c.allocateAddress(spec.Name + "/" + purpose)
 		failure = errors.Join(failure, err)
 		return address
 	}

@@ -5,12 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
-	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/google/renameio/v2"
 
@@ -21,10 +17,6 @@ import (
 const (
 	stateFileName = "launcher.json"
 	stateVersion  = 1
-	// Ports lie below the ephemeral range, which tuned systems start at 16384, so that no outgoing
-	// connection takes a stopped node's port.
-	firstPort = 2048
-	portCount = 16384 - firstPort
 )
 
 // state is what a cluster keeps between runs, outside its nodes' data directories.
@@ -34,12 +26,10 @@ type state struct {
 	AdminToken string                    `json:"admin_token"`
 	Addresses  map[string]string         `json:"addresses"` // by NODE/PURPOSE
 	NodeNames  map[cluster.Role][]string `json:"node_names"`
-
-	nextPort int
 }
 
 func loadState(directory string) (*state, error) {
-	loaded := &state{Version: stateVersion, Addresses: map[string]string{}, nextPort: rand.IntN(portCount)}
+	loaded := &state{Version: stateVersion, Addresses: map[string]string{}}
 	path := filepath.Join(directory, stateFileName)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -72,33 +62,6 @@ func (s *state) setNodes(specs []NodeSpec) error {
 	}
 	s.NodeNames = names
 	return nil
-}
-
-// allocateAddress returns the loopback address that key had in the last run while that is free, and
-// otherwise a new one.
-func (s *state) allocateAddress(key string) (string, error) {
-	if address := s.Addresses[key]; address != "" && CheckAddress(address) == nil {
-		return address, nil
-	}
-	allocated := slices.Collect(maps.Values(s.Addresses))
-	for range portCount {
-		s.nextPort = (s.nextPort + 1) % portCount
-		address := fmt.Sprintf("127.0.0.1:%d", firstPort+s.nextPort)
-		if !slices.Contains(allocated, address) && CheckAddress(address) == nil {
-			s.Addresses[key] = address
-			return address, nil
-		}
-	}
-	return "", fmt.Errorf("no loopback port from %d to %d is free", firstPort, firstPort+portCount-1)
-}
-
-// CheckAddress returns an error unless a listener can bind address now.
-func CheckAddress(address string) error {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return err
-	}
-	return listener.Close()
 }
 
 func writePrivateJSON(path string, value any) error {

@@ -3,7 +3,6 @@ package mediatest
 import (
 	_ "embed"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/loopback/loopbacktest"
 	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/subprocess"
 )
@@ -40,13 +40,10 @@ func RelayWithMediaMTX(t testing.TB, sourceURL string) string {
 // startMediaMTX serves one path, whose settings are the YAML mapping pathConfig.
 func startMediaMTX(t testing.TB, pathConfig string) (url, logPath string) {
 	RequireProgram(t, "mediamtx")
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	address, directory := listener.Addr().String(), t.TempDir()
+	address, directory := loopbacktest.ReserveAddress(t), t.TempDir()
 	configPath, logPath := filepath.Join(directory, "mediamtx.yml"), filepath.Join(directory, "log")
 	require.NoError(t, os.WriteFile(configPath, fmt.Appendf(nil, `{rtspAddress: %q, rtspTransports: [tcp], rtmp: false, hls: false,
   webrtc: false, srt: false, logDestinations: [file], logFile: %q, paths: {stream: %s}}`, address, logPath, pathConfig), 0o600))
-	require.NoError(t, listener.Close())
 	startProcess(t, exec.Command("mediamtx", configPath))
 	waitForLogText(t, logPath, "listener opened")
 	return "rtsp://" + address + "/stream", logPath

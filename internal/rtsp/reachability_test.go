@@ -4,11 +4,12 @@ import (
 	"net"
 	"testing"
 
+	"github.com/faircam/faircam/internal/loopback/loopbacktest"
 	"github.com/stretchr/testify/require"
 )
 
 func TestCameraThatNeverRepliesIsReachable(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", loopbacktest.ReserveAddress(t))
 	require.NoError(t, err)
 	streamURL := "rtsp://" + listener.Addr().String() + "/main"
 	require.NoError(t, CheckReachability(t.Context(), streamURL))

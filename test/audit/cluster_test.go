@@ -6,8 +6,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -60,25 +58,12 @@ func startCluster(t *testing.T, counts layout, arguments ...string) *cluster {
 	require.NoError(t, err)
 	c := &cluster{t: t, directory: directory}
 	c.arguments = append(strings.Fields(fmt.Sprintf("up --control %d --capture %d --record %d --detect %d --gateway %d",
-		counts.control, counts.capture, counts.record, counts.detect, counts.gateway)), "--data-dir", directory, "--listen", findFreeAddress(t))
+		counts.control, counts.capture, counts.record, counts.detect, counts.gateway)), "--data-dir", directory, "--listen", "127.0.0.1:0")
 	c.arguments = append(c.arguments, arguments...)
 	require.NoError(t, os.Mkdir(filepath.Join(directory, "logs"), 0o700))
 	t.Cleanup(c.removeCluster)
 	c.startUp()
 	return c
-}
-
-// findFreeAddress avoids ephemeral ports, which a connection could take while a gateway is down.
-func findFreeAddress(t *testing.T) (address string) {
-	require.NoError(t, waitUntil(commandTimeout, func() error {
-		address = fmt.Sprint("127.0.0.1:", 2000+rand.IntN(5000))
-		listener, err := net.Listen("tcp", address)
-		if err != nil {
-			return err
-		}
-		return listener.Close()
-	}))
-	return address
 }
 
 func (c *cluster) startUp() {

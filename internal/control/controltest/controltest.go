@@ -9,8 +9,6 @@ package controltest
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"sync"
 	"testing"
 	"time"
@@ -21,6 +19,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/control"
 	"github.com/faircam/faircam/internal/controlplane"
+	"github.com/faircam/faircam/internal/loopback/loopbacktest"
 	"github.com/faircam/faircam/internal/node"
 	"github.com/faircam/faircam/internal/node/nodetest"
 )
@@ -72,8 +71,8 @@ func StartCluster(t testing.TB, nodeCount int, options ...func(*control.Config))
 // AddNode defines another control node without starting it.
 func (c *Cluster) AddNode(t testing.TB, options ...func(*control.Config)) *Node {
 	t.Helper()
-	added := &Node{Name: fmt.Sprintf("control-%d", len(c.Nodes)), Address: ChooseAddress(t), DataDir: t.TempDir()}
-	added.Config.PeerListen = ChooseAddress(t)
+	added := &Node{Name: fmt.Sprintf("control-%d", len(c.Nodes)), Address: loopbacktest.ReserveAddress(t), DataDir: t.TempDir()}
+	added.Config.PeerListen = loopbacktest.ReserveAddress(t)
 	for _, option := range options {
 		option(&added.Config)
 	}
@@ -81,26 +80,6 @@ func (c *Cluster) AddNode(t testing.TB, options ...func(*control.Config)) *Node 
 	added.Control = c.Addresses
 	return added
 }
-
-// ChooseAddress returns a free loopback address. Its port is below the ephemeral range and the launcher's,
-// so nothing else takes it while a node restarts.
-func ChooseAddress(t testing.TB) string {
-	t.Helper()
-	for range 1000 {
-		address := fmt.Sprintf("127.0.0.1:%d", 2000+rand.IntN(5000))
-		if _, isChosen := chosenAddresses.LoadOrStore(address, nil); isChosen {
-			continue
-		}
-		if listener, err := net.Listen("tcp", address); err == nil {
-			require.NoError(t, listener.Close())
-			return address
-		}
-	}
-	t.Fatal("no free loopback port")
-	return ""
-}
-
-var chosenAddresses sync.Map
 
 // Start starts or restarts the node, without waiting until it is ready.
 func (n *Node) Start(t testing.TB) {
