@@ -26,6 +26,9 @@ const (
 
 // Client opens connections to other nodes. Calls and streams to one address share a connection.
 type Client struct {
+	// DialContext opens the connections under TLS. It may be replaced before the first call.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+
 	tlsConfig *tls.Config
 	partition *Partition
 
@@ -35,12 +38,16 @@ type Client struct {
 
 // NewClient returns a client. partition is nil unless fault injection is enabled.
 func NewClient(tlsConfig *tls.Config, partition *Partition) *Client {
-	return &Client{tlsConfig: tlsConfig, partition: partition, channels: map[string]*grpc.ClientConn{}}
+	return &Client{DialContext: new(net.Dialer).DialContext, tlsConfig: tlsConfig, partition: partition, channels: map[string]*grpc.ClientConn{}}
 }
 
 // Clone returns a client with its own connections, for traffic that must not queue behind other
 // calls. The caller closes it.
-func (c *Client) Clone() *Client { return NewClient(c.tlsConfig, c.partition) }
+func (c *Client) Clone() *Client {
+	clone := NewClient(c.tlsConfig, c.partition)
+	clone.DialContext = c.DialContext
+	return clone
+}
 
 // Close ends all calls and streams. It does not affect any FrameConn.
 func (c *Client) Close() {
@@ -89,8 +96,7 @@ func (c *Client) getChannel(address string) (*grpc.ClientConn, error) {
 func (c *Client) dial(ctx context.Context, address, protocol string) (*peerConn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	var dialer net.Dialer
-	conn, err := dialer.DialContext(ctx, "tcp", address)
+	conn, err := c.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

@@ -43,7 +43,7 @@ func (c *peerConn) Close() error { return c.socket.Close() }
 
 // authenticate runs the TLS handshake on conn, and closes conn on failure.
 func authenticate(ctx context.Context, conn net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, partition *Partition) (*peerConn, error) {
-	transport := newSocket(conn.(*net.TCPConn))
+	transport := newSocket(conn)
 	secure := wrap(transport, config)
 	if err := secure.HandshakeContext(ctx); err != nil {
 		_ = conn.Close()

@@ -21,7 +21,7 @@ const (
 // socket is the TCP connection under TLS. It batches TLS records into large writes, carries
 // ciphertext between TLS records, and applies the partition fault.
 type socket struct {
-	*net.TCPConn
+	net.Conn
 	records   recordReader
 	partition *Partition
 	peerName  string
@@ -33,9 +33,9 @@ type socket struct {
 	batch      *bufferpool.Buffer // non-nil between beginBatch and endBatch
 }
 
-func newSocket(conn *net.TCPConn) *socket {
+func newSocket(conn net.Conn) *socket {
 	setUserTimeout(conn, keepaliveInterval)
-	return &socket{TCPConn: conn, records: recordReader{input: bufio.NewReaderSize(conn, readBufferSize)}}
+	return &socket{Conn: conn, records: recordReader{input: bufio.NewReaderSize(conn, readBufferSize)}}
 }
 
 func (s *socket) Read(output []byte) (int, error) {
@@ -50,7 +50,7 @@ func (s *socket) Read(output []byte) (int, error) {
 func (s *socket) readCiphertext(output []byte) error {
 	// Reading bytes that are already buffered cannot fail.
 	count, _ := io.ReadFull(s.records.input, output[:min(len(output), s.records.input.Buffered())])
-	if err := readFully(s.TCPConn, output[count:]); err != nil {
+	if err := readFully(s.Conn, output[count:]); err != nil {
 		return err
 	}
 	return s.waitWhileBlocked(inbound, &s.readDeadline)
@@ -76,7 +76,7 @@ func (s *socket) writeDirectly(data []byte) (int, error) {
 	if err := s.waitWhileBlocked(outbound, &s.writeDeadline); err != nil {
 		return 0, err
 	}
-	return s.TCPConn.Write(data)
+	return s.Conn.Write(data)
 }
 
 func (s *socket) beginBatch() {
@@ -92,7 +92,7 @@ func (s *socket) endBatch(ciphertext []byte) error {
 	defer s.writeMutex.Unlock()
 	err := s.waitWhileBlocked(outbound, &s.writeDeadline)
 	if err == nil {
-		_, err = (&net.Buffers{s.batch.Bytes, ciphertext}).WriteTo(s.TCPConn)
+		_, err = (&net.Buffers{s.batch.Bytes, ciphertext}).WriteTo(s.Conn)
 	}
 	s.batch.Release()
 	s.batch = nil
@@ -101,23 +101,23 @@ func (s *socket) endBatch(ciphertext []byte) error {
 
 func (s *socket) Close() error {
 	s.closed.Store(true)
-	return s.TCPConn.Close()
+	return s.Conn.Close()
 }
 
 func (s *socket) SetDeadline(deadline time.Time) error {
 	s.readDeadline.Store(&deadline)
 	s.writeDeadline.Store(&deadline)
-	return s.TCPConn.SetDeadline(deadline)
+	return s.Conn.SetDeadline(deadline)
 }
 
 func (s *socket) SetReadDeadline(deadline time.Time) error {
 	s.readDeadline.Store(&deadline)
-	return s.TCPConn.SetReadDeadline(deadline)
+	return s.Conn.SetReadDeadline(deadline)
 }
 
 func (s *socket) SetWriteDeadline(deadline time.Time) error {
 	s.writeDeadline.Store(&deadline)
-	return s.TCPConn.SetWriteDeadline(deadline)
+	return s.Conn.SetWriteDeadline(deadline)
 }
 
 // waitWhileBlocked delays bytes until the partition heals, as TCP retransmission does.

@@ -13,8 +13,12 @@ import (
 
 // setUserTimeout ends a connection whose bytes stay unacknowledged for timeout. Without it, TCP's
 // exponential backoff would keep the connection silent long after a partition heals.
-func setUserTimeout(conn *net.TCPConn, timeout time.Duration) {
-	if raw, err := conn.SyscallConn(); err == nil {
+func setUserTimeout(conn net.Conn, timeout time.Duration) {
+	tcpConn, isTCP := conn.(*net.TCPConn)
+	if !isTCP {
+		return
+	}
+	if raw, err := tcpConn.SyscallConn(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) {
 			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 		})
@@ -23,8 +27,13 @@ func setUserTimeout(conn *net.TCPConn, timeout time.Duration) {
 
 // readFully is io.ReadFull with one wakeup instead of one for each packet: SO_RCVLOWAT holds back the
 // poller until the remaining bytes have arrived or the receive window is full.
-func readFully(conn *net.TCPConn, output []byte) error {
-	raw, err := conn.SyscallConn()
+func readFully(conn net.Conn, output []byte) error {
+	tcpConn, isTCP := conn.(*net.TCPConn)
+	if !isTCP {
+		_, err := io.ReadFull(conn, output)
+		return err
+	}
+	raw, err := tcpConn.SyscallConn()
 	if err != nil {
 		return err
 	}

@@ -9,9 +9,9 @@ import (
 )
 
 // setUserTimeout does nothing: TCP_USER_TIMEOUT exists only on Linux.
-func setUserTimeout(*net.TCPConn, time.Duration) {}
+func setUserTimeout(net.Conn, time.Duration) {}
 
-func readFully(conn *net.TCPConn, output []byte) error {
+func readFully(conn net.Conn, output []byte) error {
 	_, err := io.ReadFull(conn, output)
 	return err
 }
