@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/bufferpool"
+	"github.com/faircam/faircam/internal/rawio"
 )
 
 const (
@@ -35,6 +36,7 @@ type socket struct {
 
 func newSocket(conn net.Conn) *socket {
 	setUserTimeout(conn, keepaliveInterval)
+	conn = rawio.WrapConn(conn)
 	return &socket{Conn: conn, records: recordReader{input: bufio.NewReaderSize(conn, readBufferSize)}}
 }
 
@@ -92,7 +94,7 @@ func (s *socket) endBatch(ciphertext []byte) error {
 	defer s.writeMutex.Unlock()
 	err := s.waitWhileBlocked(outbound, &s.writeDeadline)
 	if err == nil {
-		_, err = (&net.Buffers{s.batch.Bytes, ciphertext}).WriteTo(s.Conn)
+		err = rawio.WriteBuffers(s.Conn, s.batch.Bytes, ciphertext)
 	}
 	s.batch.Release()
 	s.batch = nil

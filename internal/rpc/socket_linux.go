@@ -6,15 +6,18 @@ import (
 	"io"
 	"net"
 	"os"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/faircam/faircam/internal/rawio"
 )
 
 // setUserTimeout ends a connection whose bytes stay unacknowledged for timeout. Without it, TCP's
 // exponential backoff would keep the connection silent long after a partition heals.
 func setUserTimeout(conn net.Conn, timeout time.Duration) {
-	tcpConn, isTCP := conn.(*net.TCPConn)
+	tcpConn, isTCP := conn.(syscall.Conn)
 	if !isTCP {
 		return
 	}
@@ -28,7 +31,7 @@ func setUserTimeout(conn net.Conn, timeout time.Duration) {
 // readFully is io.ReadFull with one wakeup instead of one for each packet: SO_RCVLOWAT holds back the
 // poller until the remaining bytes have arrived or the receive window is full.
 func readFully(conn net.Conn, output []byte) error {
-	tcpConn, isTCP := conn.(*net.TCPConn)
+	tcpConn, isTCP := conn.(syscall.Conn)
 	if !isTCP {
 		_, err := io.ReadFull(conn, output)
 		return err
@@ -40,7 +43,7 @@ func readFully(conn net.Conn, output []byte) error {
 	var readErr error
 	watermark := 1
 	err = raw.Read(func(descriptor uintptr) (isDone bool) {
-		output, readErr = readAvailable(int(descriptor), output)
+		output, readErr = readAvailable(descriptor, output)
 		if required := max(len(output), 1); readErr == nil && required != watermark {
 			watermark = required
 			readErr = os.NewSyscallError("setsockopt", unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVLOWAT, watermark))
@@ -51,16 +54,16 @@ func readFully(conn net.Conn, output []byte) error {
 }
 
 // readAvailable reads until the socket would block, and returns the unfilled part of output.
-func readAvailable(descriptor int, output []byte) ([]byte, error) {
+func readAvailable(descriptor uintptr, output []byte) ([]byte, error) {
 	for len(output) > 0 {
-		switch count, err := unix.Read(descriptor, output); {
+		switch count, err := rawio.Read(descriptor, output); {
 		case count > 0:
 			output = output[count:]
 		case err == nil:
 			return output, io.ErrUnexpectedEOF
 		case errors.Is(err, unix.EAGAIN):
 			return output, nil
-		case !errors.Is(err, unix.EINTR):
+		default:
 			return output, os.NewSyscallError("read", err)
 		}
 	}

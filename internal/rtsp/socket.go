@@ -15,6 +15,7 @@ import (
 	"syscall"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/rawio"
 )
 
 // batchLowWatermark keeps the kernel from waking the network poller for each packet. Linux also grows
@@ -46,7 +47,7 @@ func dialSocket(ctx context.Context, address string) (*socket, error) {
 	if s.raw, err = s.SyscallConn(); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	s.readOnce = func(descriptor uintptr) { s.readCount, s.readErr = syscall.Read(int(descriptor), s.destination) }
+	s.readOnce = func(descriptor uintptr) { s.readCount, s.readErr = rawio.Read(descriptor, s.destination) }
 	return s, nil
 }
 
@@ -64,7 +65,7 @@ func (s *socket) Read(destination []byte) (int, error) {
 		return s.readCount, nil
 	case s.readErr == nil:
 		return 0, io.EOF
-	case errors.Is(s.readErr, syscall.EAGAIN) || errors.Is(s.readErr, syscall.EINTR):
+	case errors.Is(s.readErr, syscall.EAGAIN):
 		return 0, os.ErrDeadlineExceeded
 	default:
 		return 0, os.NewSyscallError("read", s.readErr)
