@@ -22,6 +22,8 @@ const (
 	maxQueuedRequestCount = 64
 	// pollInterval is the longest time for which a session ignores a newly injected fault.
 	pollInterval = 250 * time.Millisecond
+	// Timers end at a multiple of wakeupTick, so that sessions share thread wakeups.
+	wakeupTick = 2 * time.Millisecond
 
 	tlsHandshakeRecordType = 22
 )
@@ -139,7 +141,7 @@ func (c *connection) waitUntil(deadline clock.Time, requests <-chan *base.Reques
 	// A deadline that passed during a blocked write is not the simulator's lateness.
 	now := c.simulator.Now()
 	deadline = max(deadline, now)
-	c.timer.Reset(deadline.Sub(now))
+	c.timer.Reset(deadline.Sub(now) + (wakeupTick-time.Duration(deadline)%wakeupTick)%wakeupTick)
 	select {
 	case <-c.timer.C:
 		c.simulator.lateness.recordWakeup(deadline, c.simulator.Now())
