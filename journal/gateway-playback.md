@@ -52,4 +52,5 @@ Here a media segment's URL is a time interval, so any gateway can serve it.
 - Live sequence numbers follow from the epoch's sequence and the seals since an anchor in the playlist's URL.
 
 ffmpeg decodes recordings frame for frame. On a live playlist it warns "Found duplicated MOOV Atom" at reloads, and loses no
-frame (200 of 200 in 8 s). VLC was not tested.
+frame (200 of 200 in 8 s). VLC 3.0.24, tried later with its YUV file output, played live HLS and showed the same 9 distinct
+pictures as ffmpeg for 8 s of a still scene, as HLS and as MP4.
