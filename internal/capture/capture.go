@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"path/filepath"
 	"sync"
 	"time"
@@ -27,11 +28,31 @@ import (
 type Config struct {
 	EncoderSlots    int           `help:"Concurrent encodings and session setups. Default: two thirds of --cores."`
 	SpoolQuota      node.ByteSize `default:"10GB" help:"Disk space for video that waits for two record nodes."`
-	SegmentDuration time.Duration `default:"1s" help:"Longest segment, from 100ms to 2s."`
+	SegmentDuration time.Duration `default:"1s" help:"Longest segment, from 100ms to 1.5s."`
 	// StorePlaintext lets video be salvaged from a disk without the cluster's data key. It is off because
 	// it exposes the disks and costs a TLS pass on every hop. Turn it on only where the disks are
 	// encrypted underneath and recovery must not depend on a backup (journal/encrypt-once.md).
 	StorePlaintext bool `help:"Store new segments unencrypted on the record nodes. They still cross the network inside TLS, which costs more CPU."`
+}
+
+const (
+	minSegmentDuration = 100 * time.Millisecond
+	// maxSegmentDuration leaves 500 ms for the last read and a hedged write, so that less than 2 s of
+	// video is lost with a capture node (journal/segment-length.md).
+	maxSegmentDuration = 1500 * time.Millisecond
+	// maxAcceptedSegmentDuration keeps the configurations of earlier versions valid.
+	maxAcceptedSegmentDuration = 2 * time.Second
+)
+
+func (c *Config) limitSegmentDuration(logger *slog.Logger) error {
+	if c.SegmentDuration < minSegmentDuration || c.SegmentDuration > maxAcceptedSegmentDuration {
+		return fmt.Errorf("--segment-duration is %s: use %s to %s", c.SegmentDuration, minSegmentDuration, maxSegmentDuration)
+	}
+	if c.SegmentDuration > maxSegmentDuration {
+		logger.Warn("--segment-duration is lowered to its limit", "configured", c.SegmentDuration.String(), "limit", maxSegmentDuration.String())
+		c.SegmentDuration = maxSegmentDuration
+	}
+	return nil
 }
 
 // services are the components that all pipelines of a node share.
@@ -52,8 +73,8 @@ type services struct {
 
 // Run captures the cameras that control assigns to this node, until ctx ends.
 func Run(ctx context.Context, env *node.Env, config Config) error {
-	if config.SegmentDuration < 100*time.Millisecond || config.SegmentDuration > 2*time.Second {
-		return fmt.Errorf("--segment-duration is %s: use 100ms to 2s", config.SegmentDuration)
+	if err := config.limitSegmentDuration(env.Logger); err != nil {
+		return err
 	}
 	slotCount := max(cmp.Or(config.EncoderSlots, int(env.Config.Cores*2/3)), 1)
 	shared := &services{
