@@ -16,6 +16,8 @@ type RecordReport struct {
 	OldestVideo clock.Time
 	// SyncLatency is the commit time of the slowest disk.
 	SyncLatency time.Duration
+	// IsSaturated is true while a disk has no spare write bandwidth, whatever the node's Capacity says.
+	IsSaturated bool `cbor:",omitempty"`
 	Alarms      []string
 	Repair      RepairReport
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/faircam/faircam/internal/api"
@@ -98,6 +99,15 @@ func (r faircamRecorder) readFrames(ctx context.Context, camera string, interval
 		}
 	}
 	return nil
+}
+
+func (r faircamRecorder) describeHealth(ctx context.Context) string {
+	status, _ := r.cluster.API.GetStatus(ctx) // A failed request leaves no problems.
+	var lines strings.Builder
+	for _, problem := range status.Problems {
+		lines.WriteString("\n        " + problem.Message)
+	}
+	return lines.String()
 }
 
 func (r faircamRecorder) stop() { r.cluster.Stop() }

@@ -142,3 +142,5 @@ func (r *mediaMTXRecorder) stop() {
 	r.cancel()
 	r.group.Wait()
 }
+
+func (*mediaMTXRecorder) describeHealth(context.Context) string { return "" }

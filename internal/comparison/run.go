@@ -30,6 +30,8 @@ type recorder interface {
 	// readFrames visits at least the camera's recorded frames of interval, in order, in the format of
 	// media.Frame.Data.
 	readFrames(ctx context.Context, camera string, interval clock.Interval, visit func(frame []byte) error) error
+	// describeHealth returns the recorder's own account of its problems, to explain a failed run.
+	describeHealth(ctx context.Context) string
 	stop()
 }
 
@@ -110,10 +112,10 @@ func (c *Command) runVariant(ctx context.Context, candidate variant, seed uint64
 	}
 	interval.End = source.Now()
 	measured.storageDelay = waitForStorage(ctx, running, interval.End)
-	status := source.GetStatus()
+	status, health := source.GetStatus(), running.describeHealth(ctx)
 	source.Reset(seed)
 	if measured.verifiedFrameCount, err = verifyRecordings(ctx, running, simulator.NewVerifier(seed), setup.cameras, interval); err != nil {
-		return fmt.Errorf("%w (the cameras were up to %s late and discarded %d frames)", err, status.MaxLateness.Round(time.Millisecond), status.FramesDiscarded)
+		return fmt.Errorf("%w (the cameras were up to %s late and discarded %d frames)%s", err, status.MaxLateness.Round(time.Millisecond), status.FramesDiscarded, health)
 	}
 	return nil
 }

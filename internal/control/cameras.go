@@ -27,13 +27,14 @@ func (c *controller) copyCamera(id string) (cluster.Camera, *controlplane.Error)
 
 // admission is the running total of one PutCameras request, which a dry run does not store.
 type admission struct {
-	demand      placement.Demand
-	cameraCount int
+	demand             placement.Demand
+	cameraCount        int
+	isStorageSaturated bool
 }
 
 func (c *controller) putCameras(request *controlplane.PutCamerasRequest) []controlplane.PutResult {
 	captures := c.classifyCaptureNodes()
-	total := admission{demand: c.load.Total, cameraCount: len(c.cameras)}
+	total := admission{demand: c.load.Total, cameraCount: len(c.cameras), isStorageSaturated: c.isStorageSaturated()}
 	results := make([]controlplane.PutResult, len(request.Puts))
 	for index, put := range request.Puts {
 		result := c.admitCamera(put, &total)
@@ -103,6 +104,9 @@ func (c *controller) findShortage(spec *cluster.CameraSpec, current, proposed ad
 	if limit, isExhausted := c.getLayout().limits.FindExhausted(current.demand, proposed.demand); isExhausted {
 		return limit.Name, describeShortage(limit, proposed.demand)
 	}
+	if current.isStorageSaturated && proposed.demand.MainBytesPerSecond > current.demand.MainBytesPerSecond {
+		return "disk_bandwidth", "disk_bandwidth is exhausted: at least half of the record nodes have a saturated disk; add record machines or remove cameras"
+	}
 	if proposed.cameraCount > max(current.cameraCount, controlplane.MaxCameraCount) {
 		return "camera_count", fmt.Sprintf("the cluster has the limit of %d cameras", controlplane.MaxCameraCount)
 	}
@@ -114,6 +118,22 @@ func (c *controller) findShortage(spec *cluster.CameraSpec, current, proposed ad
 		}
 	}
 	return resource, "no single capture node has enough " + resource + " left: lower bitrate_mbps or add a capture machine"
+}
+
+// isStorageSaturated reports whether at least half of the available record nodes have a saturated disk.
+// A write cache or a shared device makes the bandwidth that nodes declare too high (journal/disk-saturation.md).
+func (c *controller) isStorageSaturated() bool {
+	var availableCount, saturatedCount int
+	for _, node := range c.getLayout().ListNodes(cluster.RoleRecord) {
+		if !node.IsAvailable() {
+			continue
+		}
+		availableCount++
+		if report := c.monitor.getHealth(node.Name).report.Record; report != nil && report.IsSaturated {
+			saturatedCount++
+		}
+	}
+	return saturatedCount > 0 && 2*saturatedCount >= availableCount
 }
 
 func describeShortage(limit placement.Limit, demand placement.Demand) string {

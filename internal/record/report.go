@@ -39,6 +39,7 @@ func summarizeDisks(disks []volume.DiskStatus) (report cluster.RecordReport) {
 		report.CapacityBytes += disk.LimitBytes
 		report.HeldBytes += disk.HeldBytes
 		report.SyncLatency = max(report.SyncLatency, disk.CommitLatency)
+		report.IsSaturated = report.IsSaturated || disk.IsSaturated
 		if disk.OldestVideo != 0 {
 			report.OldestVideo = min(cmp.Or(report.OldestVideo, disk.OldestVideo), disk.OldestVideo)
 		}
@@ -56,6 +57,8 @@ func listAlarms(disk volume.DiskStatus) (alarms []string) {
 		raise("has failed (%v): check or replace the disk", getRootCause(disk.Failure))
 	} else if disk.IsSlow {
 		raise("is slow: check the disk and its other users")
+	} else if disk.IsSaturated {
+		raise("is saturated: set --disk-bandwidth to 60%% of its sustained write rate, and add disks or remove cameras")
 	}
 	if disk.IsFull {
 		raise("is full, so its oldest unheld video is deleted before its retention ends: add space, shorten the retention or remove cameras")

@@ -46,6 +46,8 @@ type DiskStatus struct {
 	// Failure is non-nil while the disk is failed or hung.
 	Failure error
 	IsSlow  bool
+	// IsSaturated is true while live video has arrived for several seconds as fast as the disk writes it.
+	IsSaturated bool
 	// IsFull is true while the disk deletes video before its retention ends, or has no space for writes.
 	IsFull bool
 }
@@ -70,6 +72,7 @@ func (d *disk) getStatus(now time.Time) DiskStatus {
 		VolumeCount:   len(d.volumes), CommitLatency: d.liveWriter.getRecentCommitTime(now), Failure: d.lastError,
 	}
 	status.IsSlow = status.CommitLatency >= slowCommitTime
+	status.IsSaturated = d.liveWriter.behindDuration >= saturationTime
 	status.IsFull = !d.lastFullAt.IsZero() && (now.Sub(d.lastFullAt) < fullAlarmDuration || d.usedBytes >= status.CapacityBytes)
 	for _, v := range d.volumes {
 		if v.pinnedBy != nil {

@@ -24,6 +24,8 @@ const (
 
 	// behindCommitTime is the commit duration from which the live writer counts as behind.
 	behindCommitTime = 150 * time.Millisecond
+	// A writer is saturated once every commit for saturationTime has been behind or has left a backlog.
+	saturationTime = 5 * time.Second
 )
 
 // writer is the group commit loop of one disk, for live or for repaired segments.
@@ -41,6 +43,7 @@ type writer struct {
 	inFlight       []*write
 	commitStart    time.Time
 	lastCommitTime time.Duration
+	behindDuration time.Duration // of the latest consecutive commits that were behind or left a backlog
 }
 
 func newWriter(d *disk, isRepair bool) *writer {
@@ -101,6 +104,9 @@ func (w *writer) run() {
 		s.mutex.Lock()
 		writes, size := w.popWrites(w.getBatchLimit(), maxBatchSegments)
 		hasBacklog, isClosing := w.queue.Len() > 0, s.ctx.Err() != nil
+		if len(writes) == 0 || !hasBacklog && w.lastCommitTime < behindCommitTime {
+			w.behindDuration = 0
+		}
 		s.mutex.Unlock()
 		if w.appender.isVolumeComplete() {
 			w.appender.closeVolume()
@@ -158,6 +164,7 @@ func (w *writer) recordCommit(err error) {
 	d.store.mutex.Lock()
 	defer d.store.mutex.Unlock()
 	w.inFlight, w.lastCommitTime = nil, now.Sub(w.commitStart)
+	w.behindDuration += w.lastCommitTime
 	d.counters.Commits++
 	d.counters.CommitTime += w.lastCommitTime
 	switch {
