@@ -24,6 +24,8 @@ type stream struct {
 	// segment is stored twice.
 	extents   []*extent
 	watermark uint64
+	// awaitedSequence is the last segment that a reader is expected to request soon.
+	awaitedSequence uint64
 	// inventory caches the result of GetInventory until an extent changes.
 	inventory *Inventory
 }

@@ -30,12 +30,18 @@ type locatedSegment struct {
 }
 
 // Read returns a segment as it was appended, after checking its CRC32C, or ErrNotFound. The caller
-// holds the only reference to the body. A corrupt segment leaves the index, so that repair replaces it.
+// releases the body and must not change it. A corrupt segment leaves the index, so that repair replaces it.
 func (s *Store) Read(ctx context.Context, camera string, epoch uint32, sequence uint64) (segment.Segment, error) {
-	return s.findAndRead(ctx, streamKey{camera, epoch}, sequence, classPlayback)
+	key := streamKey{camera, epoch}
+	cached, found := s.takeTailEntry(segmentKey{key, sequence})
+	if found && segment.ComputeChecksum(cached.Body.Bytes) == cached.checksum {
+		return cached.Segment, nil
+	}
+	cached.Body.Release()
+	return s.findAndRead(ctx, key, sequence, classPlayback)
 }
 
-// ReadForRepair is Read with the repair share of the disk.
+// ReadForRepair is Read with the repair share of the disk. It always reads the disk.
 func (s *Store) ReadForRepair(ctx context.Context, camera string, epoch uint32, sequence uint64) (segment.Segment, error) {
 	return s.findAndRead(ctx, streamKey{camera, epoch}, sequence, classRepair)
 }

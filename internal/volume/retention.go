@@ -41,6 +41,7 @@ func (d *disk) runRetention() {
 			d.repairWriter.queuedSignal.notify()
 			d.refreshSpaceLimit()
 			d.probeFailedDisk()
+			d.store.expireTailCache()
 		case <-d.store.ctx.Done():
 			return
 		}

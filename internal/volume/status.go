@@ -17,6 +17,8 @@ type Counters struct {
 	CommitTime                    time.Duration
 	WriteErrors                   int64
 	ReadBytes, ScrubbedBytes      int64
+	// CachedReadBytes were served to readers of live video without a disk read.
+	CachedReadBytes int64
 	// Corruptions counts checksum mismatches, read errors and missing files.
 	Corruptions      int64
 	LastCorruptionAt time.Time

@@ -30,11 +30,12 @@ type Store struct {
 	lossSignal signal
 
 	// mutex guards the fields below, and all in-memory state of disks, volumes and write queues.
-	mutex    sync.Mutex
-	streams  map[streamKey]*stream
-	horizons map[string]horizon
-	routes   map[string]route
-	policy   *Policy // nil until SetPolicy
+	mutex     sync.Mutex
+	streams   map[streamKey]*stream
+	horizons  map[string]horizon
+	routes    map[string]route
+	tailCache *tailCache
+	policy    *Policy // nil until SetPolicy
 	// newestVideo is the latest End in the index, and newestVideoAt is when it was added.
 	newestVideo   clock.Time
 	newestVideoAt time.Time
@@ -57,7 +58,7 @@ func Open(options Options) (*Store, error) {
 	}
 	options.applyDefaults()
 	s := &Store{
-		options: options, lossSignal: newSignal(), newestVideoAt: time.Now(),
+		options: options, lossSignal: newSignal(), tailCache: newTailCache(), newestVideoAt: time.Now(),
 		streams: map[streamKey]*stream{}, horizons: map[string]horizon{}, routes: map[string]route{},
 	}
 	s.blockCache, _ = lru.New[*extent, []entry](blockCacheLength) // It fails only for a length below 1.

@@ -163,6 +163,9 @@ func (w *writer) recordCommit(err error) {
 	d, now := w.disk, time.Now()
 	d.store.mutex.Lock()
 	defer d.store.mutex.Unlock()
+	if err == nil && !w.isRepair {
+		d.store.cacheAwaitedWrites(w.inFlight, now.Sub(w.commitStart))
+	}
 	w.inFlight, w.lastCommitTime = nil, now.Sub(w.commitStart)
 	w.behindDuration += w.lastCommitTime
 	d.counters.Commits++

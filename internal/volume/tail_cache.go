@@ -1,0 +1,101 @@
+package volume
+
+import (
+	"math"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/faircam/faircam/internal/segment"
+)
+
+const (
+	tailCacheBytes = 32 << 20
+	// tailEntryOverhead is charged for each entry, so that tiny segments cannot grow the cache's index.
+	tailEntryOverhead = 2 << 10
+	maxTailEntryAge   = 5 * time.Second
+	// A read of a segment predicts reads of the next tailReadDistance segments of its stream.
+	tailReadDistance = 4
+	// minSeekingCommitTime is the commit duration of a hard disk, or of a disk with a queue. Reading a
+	// faster disk costs little, and verifies the stored bytes.
+	minSeekingCommitTime = 10 * time.Millisecond
+)
+
+type segmentKey struct {
+	streamKey
+	sequence uint64
+}
+
+type tailEntry struct {
+	segment.Segment
+	checksum uint32
+	addedAt  time.Time
+}
+
+// tailCache keeps a committed segment from its write until its first read, so that a reader that
+// follows a live stream costs no seek. It is empty without such readers. Store.mutex guards it.
+type tailCache struct {
+	entries *simplelru.LRU[segmentKey, tailEntry] // in commit order
+	size    int
+}
+
+func newTailCache() *tailCache {
+	c := &tailCache{}
+	c.entries, _ = simplelru.NewLRU(math.MaxInt, func(_ segmentKey, removed tailEntry) { // It fails only for a length below 1.
+		c.size -= len(removed.Body.Bytes) + tailEntryOverhead
+		removed.Body.Release()
+	})
+	return c
+}
+
+// cacheAwaitedWrites keeps those committed writes that a reader is about to request. The caller holds
+// Store.mutex.
+func (s *Store) cacheAwaitedWrites(writes []*write, commitTime time.Duration) {
+	if commitTime < minSeekingCommitTime {
+		return
+	}
+	for _, committed := range writes {
+		key := segmentKey{streamKey{committed.Camera, committed.Epoch}, committed.Sequence}
+		if t := s.streams[key.streamKey]; t != nil && key.sequence <= t.awaitedSequence && !s.tailCache.entries.Contains(key) {
+			committed.Body.Retain()
+			s.tailCache.entries.Add(key, tailEntry{committed.Segment, committed.checksum, time.Now()})
+			s.tailCache.size += len(committed.Body.Bytes) + tailEntryOverhead
+		}
+	}
+	s.tailCache.evictEntries()
+}
+
+// evictEntries removes the oldest entries until the limits of size and age hold.
+func (c *tailCache) evictEntries() {
+	for {
+		_, oldest, found := c.entries.GetOldest()
+		if !found || c.size <= tailCacheBytes && time.Since(oldest.addedAt) < maxTailEntryAge {
+			return
+		}
+		c.entries.RemoveOldest()
+	}
+}
+
+// expireTailCache releases the segments of readers that have stopped.
+func (s *Store) expireTailCache() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.tailCache.evictEntries()
+}
+
+// takeTailEntry notes a reader's position, and removes its segment from the cache if it is there.
+func (s *Store) takeTailEntry(key segmentKey) (tailEntry, bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	stored := s.findExtent(key.streamKey, key.sequence)
+	if stored == nil {
+		return tailEntry{}, false
+	}
+	stored.stream.awaitedSequence = max(stored.stream.awaitedSequence, key.sequence+tailReadDistance)
+	cached, found := s.tailCache.entries.Peek(key)
+	if found {
+		stored.volume.disk.counters.CachedReadBytes += int64(len(cached.Body.Retain().Bytes))
+		s.tailCache.entries.Remove(key)
+	}
+	return cached, found
+}
