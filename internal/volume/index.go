@@ -133,6 +133,7 @@ func (s *Store) extendBounds(changed *extent, watermark uint64) {
 
 // unlinkExtent removes an extent from its stream, and reports whether it was there.
 func (s *Store) unlinkExtent(removed *extent) bool {
+	s.blockCache.Remove(removed)
 	t := removed.stream
 	start := t.seekSequence(removed.first)
 	offset := slices.Index(t.extents[start:t.countStartingBy(removed.first)], removed)

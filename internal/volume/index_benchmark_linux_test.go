@@ -76,7 +76,9 @@ func BenchmarkColdIndex(b *testing.B) {
 			if index%10 == 0 {
 				measure.EvictDirectory(*indexDirectory)
 			}
+			store.mutex.Lock()
 			store.blockCache.Purge()
+			store.mutex.Unlock()
 			start = time.Now()
 			query(b, store, rand.IntN(referenceFeedCount), secondsPerDay+rand.IntN((*indexDays-2)*secondsPerDay))
 			durations = append(durations, time.Since(start))

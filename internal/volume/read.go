@@ -132,8 +132,9 @@ func (s *Store) loadExtent(ctx context.Context, e *extent, class ioClass) (loade
 		return loadedExtent{e, *e.entries}, nil
 	}
 	snapshot := *e
+	entries, found := s.blockCache.Get(e)
 	s.mutex.Unlock()
-	if entries, found := s.blockCache.Get(e); found {
+	if found {
 		return loadedExtent{e, entries}, nil
 	}
 	d := e.volume.disk
@@ -146,6 +147,8 @@ func (s *Store) loadExtent(ctx context.Context, e *extent, class ioClass) (loade
 	if err != nil {
 		return loadedExtent{}, err
 	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.blockCache.Add(e, entries)
 	return loadedExtent{e, entries}, nil
 }

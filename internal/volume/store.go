@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/concurrency"
 )
@@ -15,27 +13,29 @@ import (
 const (
 	// lateDiskTimeout is how long Open waits for the other disks once one is usable.
 	lateDiskTimeout = 4 * time.Second
-	// blockCacheLength is the number of decoded entry blocks kept, each at most 24 KiB.
-	blockCacheLength = 2048
+	// A decoded entry block takes blockOverhead plus entrySize for each of its 1 to 256 entries.
+	blockCacheBytes = 48 << 20
+	blockOverhead   = 256
+	entrySize       = 96
 )
 
 // Store holds a node's segments. It is safe for concurrent use.
 type Store struct {
 	options    Options
 	disks      []*disk
-	blockCache *lru.Cache[*extent, []entry]
 	ctx        context.Context // ends at Close
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	lossSignal signal
 
 	// mutex guards the fields below, and all in-memory state of disks, volumes and write queues.
-	mutex     sync.Mutex
-	streams   map[streamKey]*stream
-	horizons  map[string]horizon
-	routes    map[string]route
-	tailCache *tailCache
-	policy    *Policy // nil until SetPolicy
+	mutex      sync.Mutex
+	streams    map[streamKey]*stream
+	horizons   map[string]horizon
+	routes     map[string]route
+	blockCache *sizedCache[*extent, []entry]
+	tailCache  *sizedCache[segmentKey, tailEntry]
+	policy     *Policy // nil until SetPolicy
 	// newestVideo is the latest End in the index, and newestVideoAt is when it was added.
 	newestVideo   clock.Time
 	newestVideoAt time.Time
@@ -61,7 +61,7 @@ func Open(options Options) (*Store, error) {
 		options: options, lossSignal: newSignal(), tailCache: newTailCache(), newestVideoAt: time.Now(),
 		streams: map[streamKey]*stream{}, horizons: map[string]horizon{}, routes: map[string]route{},
 	}
-	s.blockCache, _ = lru.New[*extent, []entry](blockCacheLength) // It fails only for a length below 1.
+	s.blockCache = newSizedCache[*extent](blockCacheBytes, func(block []entry) int { return blockOverhead + entrySize*cap(block) }, func([]entry) {})
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	results := make(chan recoveredDisk, len(options.Directories))
 	for _, directory := range options.Directories {

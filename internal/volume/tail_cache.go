@@ -1,10 +1,7 @@
 package volume
 
 import (
-	"math"
 	"time"
-
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/faircam/faircam/internal/segment"
 )
@@ -32,20 +29,12 @@ type tailEntry struct {
 	addedAt  time.Time
 }
 
-// tailCache keeps a committed segment from its write until its first read, so that a reader that
-// follows a live stream costs no seek. It is empty without such readers. Store.mutex guards it.
-type tailCache struct {
-	entries *simplelru.LRU[segmentKey, tailEntry] // in commit order
-	size    int
-}
-
-func newTailCache() *tailCache {
-	c := &tailCache{}
-	c.entries, _ = simplelru.NewLRU(math.MaxInt, func(_ segmentKey, removed tailEntry) { // It fails only for a length below 1.
-		c.size -= len(removed.Body.Bytes) + tailEntryOverhead
-		removed.Body.Release()
-	})
-	return c
+// newTailCache returns the cache that keeps a segment from its commit until its first read, so that a
+// reader that follows a live stream costs no seek. It is empty without such readers.
+func newTailCache() *sizedCache[segmentKey, tailEntry] {
+	return newSizedCache[segmentKey](tailCacheBytes,
+		func(cached tailEntry) int { return len(cached.Body.Bytes) + tailEntryOverhead },
+		func(cached tailEntry) { cached.Body.Release() })
 }
 
 // cacheAwaitedWrites keeps those committed writes that a reader is about to request. The caller holds
@@ -56,23 +45,10 @@ func (s *Store) cacheAwaitedWrites(writes []*write, commitTime time.Duration) {
 	}
 	for _, committed := range writes {
 		key := segmentKey{streamKey{committed.Camera, committed.Epoch}, committed.Sequence}
-		if t := s.streams[key.streamKey]; t != nil && key.sequence <= t.awaitedSequence && !s.tailCache.entries.Contains(key) {
+		if t := s.streams[key.streamKey]; t != nil && key.sequence <= t.awaitedSequence {
 			committed.Body.Retain()
-			s.tailCache.entries.Add(key, tailEntry{committed.Segment, committed.checksum, time.Now()})
-			s.tailCache.size += len(committed.Body.Bytes) + tailEntryOverhead
+			s.tailCache.Add(key, tailEntry{committed.Segment, committed.checksum, time.Now()})
 		}
-	}
-	s.tailCache.evictEntries()
-}
-
-// evictEntries removes the oldest entries until the limits of size and age hold.
-func (c *tailCache) evictEntries() {
-	for {
-		_, oldest, found := c.entries.GetOldest()
-		if !found || c.size <= tailCacheBytes && time.Since(oldest.addedAt) < maxTailEntryAge {
-			return
-		}
-		c.entries.RemoveOldest()
 	}
 }
 
@@ -80,7 +56,9 @@ func (c *tailCache) evictEntries() {
 func (s *Store) expireTailCache() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.tailCache.evictEntries()
+	for _, oldest, found := s.tailCache.GetOldest(); found && time.Since(oldest.addedAt) >= maxTailEntryAge; _, oldest, found = s.tailCache.GetOldest() {
+		s.tailCache.RemoveOldest()
+	}
 }
 
 // takeTailEntry notes a reader's position, and removes its segment from the cache if it is there.
@@ -92,10 +70,10 @@ func (s *Store) takeTailEntry(key segmentKey) (tailEntry, bool) {
 		return tailEntry{}, false
 	}
 	stored.stream.awaitedSequence = max(stored.stream.awaitedSequence, key.sequence+tailReadDistance)
-	cached, found := s.tailCache.entries.Peek(key)
+	cached, found := s.tailCache.Peek(key)
 	if found {
 		stored.volume.disk.counters.CachedReadBytes += int64(len(cached.Body.Retain().Bytes))
-		s.tailCache.entries.Remove(key)
+		s.tailCache.Remove(key)
 	}
 	return cached, found
 }

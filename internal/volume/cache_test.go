@@ -29,6 +29,13 @@ func (f *fixture) followRange(first, last uint64) {
 	}
 }
 
+func makeCameraNames(count int) (names []string) {
+	for index := range count {
+		names = append(names, fmt.Sprint("camera-", index))
+	}
+	return names
+}
+
 func (f *fixture) getTailCacheSize() int {
 	synctest.Wait()
 	f.mutex.Lock()
@@ -52,10 +59,7 @@ func TestLiveReaderCostsNoSeekOnHardDisk(t *testing.T) {
 func TestTailCacheIsBoundedAndEmptyWithoutReaders(t *testing.T) {
 	runWithStore(t, Options{}, func(t *testing.T, f *fixture) {
 		f.faulty.SetFaults(hardDisk)
-		var cameras []string
-		for index := range 40 {
-			cameras = append(cameras, fmt.Sprint("camera-", index))
-		}
+		cameras := makeCameraNames(40)
 		f.appendRange(1, 1, liveSegmentSize, cameras...)
 		require.Zero(t, f.getTailCacheSize())
 
@@ -87,5 +91,20 @@ func TestTailCacheHidesNoCorruption(t *testing.T) {
 		_, err = f.Read(t.Context(), "a", testEpoch, 4)
 		require.ErrorIs(t, err, ErrNotFound)
 		f.requireRuns("a", makeRun(1, 1))
+	})
+}
+
+// A short retention gives many small entry blocks, which a limit on their number would evict.
+func TestRecentVideoIsListedWithoutIndexReads(t *testing.T) {
+	runWithStore(t, Options{}, func(t *testing.T, f *fixture) {
+		f.SetPolicy(Policy{Retention: 8 * time.Second})
+		cameras := makeCameraNames(1000)
+		f.recordRange(1, 6, 10, cameras...)
+		f.faulty.SetFaults(vfs.Faults{ReadError: true})
+		for _, camera := range cameras {
+			headers, err := f.ListHeaders(t.Context(), camera, testEpoch, 1, allTime, 10)
+			require.NoError(t, err)
+			require.Len(t, headers, 6)
+		}
 	})
 }
