@@ -7,7 +7,6 @@ import (
 	"runtime"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/faircam/faircam/internal/clock"
@@ -85,7 +84,7 @@ func (g *generator) writeVolumes() error {
 // writeVolume makes a sparse volume, and its index file with the store's own indexer.
 func (g *generator) writeVolume(firstSecond, endSecond int) error {
 	s := &Store{options: Options{FS: vfs.OS{}}, streams: map[streamKey]*stream{}}
-	s.blockCache, _ = lru.New[*extent, []entry](1) // It fails only for a length below 1.
+	s.blockCache = newBlockCache(0)
 	v := &volume{disk: newDisk(s, g.directory), id: uint64(firstSecond+1) << 32, state: volumeClosed}
 	file, err := os.Create(v.getPath(volumeSuffix))
 	if err != nil {

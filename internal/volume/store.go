@@ -61,7 +61,7 @@ func Open(options Options) (*Store, error) {
 		options: options, lossSignal: newSignal(), tailCache: newTailCache(), newestVideoAt: time.Now(),
 		streams: map[streamKey]*stream{}, horizons: map[string]horizon{}, routes: map[string]route{},
 	}
-	s.blockCache = newSizedCache[*extent](blockCacheBytes, func(block []entry) int { return blockOverhead + entrySize*cap(block) }, func([]entry) {})
+	s.blockCache = newBlockCache(blockCacheBytes)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	results := make(chan recoveredDisk, len(options.Directories))
 	for _, directory := range options.Directories {
@@ -85,6 +85,10 @@ func Open(options Options) (*Store, error) {
 		})
 	}
 	return s, nil
+}
+
+func newBlockCache(capacity int) *sizedCache[*extent, []entry] {
+	return newSizedCache[*extent](capacity, func(block []entry) int { return blockOverhead + entrySize*cap(block) }, func([]entry) {})
 }
 
 func collectDisks(results <-chan recoveredDisk, diskCount int) (recovered []recoveredDisk, err error) {
