@@ -52,6 +52,7 @@ func (s *server) encodeEventData(event *cluster.Event) ([]byte, error) {
 		s.alertCache.addAlert(event)
 		return json.Marshal(s.convertAlert(event))
 	case event.Segment != nil:
+		s.reader.RecordAcknowledgement(event.Segment.Header)
 		item := convertSegment(event.Segment.Header, event.Segment.Machines)
 		item.AcknowledgedAt = api.ConvertOptionalTime(event.Segment.AcknowledgedAt)
 		return json.Marshal(item)

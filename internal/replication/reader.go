@@ -56,6 +56,8 @@ type epochKey struct {
 // epochState is what earlier reads have learned about an epoch.
 type epochState struct {
 	watermark protocol.Watermark
+	// announced is the prefix that segment events have named. It has no Start, so listings cannot use it.
+	announced protocol.Watermark
 	source    string // the node that served the last segment
 }
 
@@ -76,7 +78,7 @@ func (r *Reader) mergeEpochState(key epochKey, update epochState) epochState {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	state, _ := r.epochs.Get(key)
-	state.watermark = state.watermark.Merge(update.watermark)
+	state.watermark, state.announced = state.watermark.Merge(update.watermark), state.announced.Merge(update.announced)
 	if update.source != "" {
 		state.source = update.source
 	}

@@ -46,6 +46,12 @@ func (r *Reader) ReadListedSegment(ctx context.Context, info SegmentInfo) (resul
 	return result, err
 }
 
+// RecordAcknowledgement takes the header of a segment event. Reading that segment, or an earlier one of
+// its epoch, then needs no request for the owner's watermark.
+func (r *Reader) RecordAcknowledgement(header segment.Header) {
+	r.mergeEpochState(epochKey{header.Camera, header.Epoch}, epochState{announced: protocol.Watermark{Sequence: header.Sequence, End: header.End}})
+}
+
 // waitUntilVisible returns the extent that contains a segment.
 func (r *Reader) waitUntilVisible(ctx context.Context, id segment.Header) (extent, error) {
 	for deadline := time.Now().Add(sealTimeout); time.Now().Before(deadline); {
@@ -83,6 +89,9 @@ func (r *Reader) findExtent(ctx context.Context, camera cluster.Camera, id segme
 		return extent{}, ErrExpired
 	}
 	isVisible := func(bound protocol.Watermark) bool { return id.Sequence <= bound.Sequence }
+	if announced := r.getEpochState(epochKey{id.Camera, id.Epoch}).announced; epoch.Seal == nil && isVisible(announced) {
+		return extent{epoch: epoch, bound: announced}, nil
+	}
 	switch e := r.resolveExtent(ctx, id.Camera, epoch, isVisible); {
 	case isVisible(e.bound):
 		return e, nil

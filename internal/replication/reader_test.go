@@ -170,3 +170,20 @@ func TestDetectNodeCannotReadVideo(t *testing.T) {
 	_, err := c.startReader(cluster.RoleDetect).ReadSegment(t.Context(), cameraID, 1, 1)
 	require.ErrorIs(t, err, replication.ErrUnavailable)
 }
+
+func TestReadOfAnnouncedSegmentNeedsNoWatermark(t *testing.T) {
+	c := startCluster(t, 4)
+	owner := c.startCapture(replication.SenderConfig{DisableHedging: true, DisableGraylisting: true})
+	owner.recordSeconds(0)
+	list, err := c.startReader(cluster.RoleGateway).ListSegments(t.Context(), cameraID, allTime, 0)
+	require.NoError(t, err)
+	announced := list.Segments[0]
+	owner.crash()
+	for _, record := range c.records {
+		if record.env.Config.Name != announced.Nodes[0] {
+			record.env.Close()
+		}
+	}
+	c.reader.RecordAcknowledgement(announced.Header)
+	c.requireReadError(announced.Epoch, announced.Sequence, nil)
+}
