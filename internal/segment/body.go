@@ -17,9 +17,8 @@ import (
 //	"FCSG" version:u8 codec:u8, then VPS, SPS and PPS, each as size:u16 bytes
 //	for each frame: time:i64 presentation_offset:i64 flags:u8 size:u32 data
 const (
-	bodyPrefix      = "FCSG\x01"
-	frameHeaderSize = 21
-	flagKeyframe    = 1
+	bodyPrefix   = "FCSG\x01"
+	flagKeyframe = 1
 )
 
 func appendPreamble(output []byte, parameters *media.Parameters) []byte {
@@ -30,19 +29,14 @@ func appendPreamble(output []byte, parameters *media.Parameters) []byte {
 	return output
 }
 
-func getPreambleSize(parameters *media.Parameters) int {
-	return len(bodyPrefix) + 7 + len(parameters.VPS) + len(parameters.SPS) + len(parameters.PPS)
-}
-
-func appendFrame(output []byte, frame media.Frame) []byte {
+func appendFrameHeader(output []byte, frame media.Frame) []byte {
 	var flags byte
 	if frame.Keyframe {
 		flags = flagKeyframe
 	}
 	output = binary.BigEndian.AppendUint64(output, uint64(frame.Time))
 	output = binary.BigEndian.AppendUint64(output, uint64(frame.PresentationOffset))
-	output = binary.BigEndian.AppendUint32(append(output, flags), uint32(len(frame.Data)))
-	return append(output, frame.Data...)
+	return binary.BigEndian.AppendUint32(append(output, flags), uint32(len(frame.Data)))
 }
 
 // ParseFrames decodes a plaintext body. Each frame's Data points into body; Parameters do not.

@@ -8,50 +8,64 @@ import (
 	"github.com/faircam/faircam/internal/media"
 )
 
+// builderChunkSize is the unit in which an open segment takes memory. A buffer for the whole segment
+// would be half empty on average (journal/buffer-memory.md).
+const builderChunkSize = 32 << 10
+
 // Builder assembles frames with equal Parameters into one segment. The zero value is ready, and a
 // Builder is reusable after Finish.
 type Builder struct {
-	body          *bufferpool.Buffer
+	chunks        []*bufferpool.Buffer
+	free          []byte // the unwritten end of the last chunk
+	scratch       []byte // for encoding the preamble and the frame headers
+	size          int
 	firstKeyframe clock.Time
 	checksum      uint32
-	// peakSize is the size of recent segments, as a slowly decaying maximum.
-	peakSize int
 }
 
 // Size returns the body's current size in bytes, which is zero before the first frame.
-func (b *Builder) Size() int {
-	if b.body == nil {
-		return 0
-	}
-	return len(b.body.Bytes)
-}
+func (b *Builder) Size() int { return b.size }
 
 // AddFrame copies frame into the segment.
 func (b *Builder) AddFrame(frame media.Frame) {
-	// The spare capacity lets Cipher.Seal work in place.
-	required := frameHeaderSize + len(frame.Data) + CipherOverhead
-	previousSize := b.Size()
-	if b.body == nil {
-		b.body = bufferpool.Get(max(b.peakSize+CipherOverhead, required+getPreambleSize(frame.Parameters)))
-		b.body.Bytes = appendPreamble(b.body.Bytes[:0], frame.Parameters)
-	} else if size := previousSize + required; size > cap(b.body.Bytes) {
-		b.body = growBuffer(b.body, size+size/4)
+	b.scratch = b.scratch[:0]
+	if b.size == 0 {
+		b.scratch = appendPreamble(b.scratch, frame.Parameters)
 	}
-	b.body.Bytes = appendFrame(b.body.Bytes, frame)
-	// The frame is in the CPU cache now, and will not be at Finish.
-	b.checksum = crc32.Update(b.checksum, castagnoli, b.body.Bytes[previousSize:])
+	b.scratch = appendFrameHeader(b.scratch, frame)
+	b.appendBytes(b.scratch)
+	b.appendBytes(frame.Data)
 	if frame.Keyframe && b.firstKeyframe == 0 {
 		b.firstKeyframe = frame.Time
 	}
 }
 
+func (b *Builder) appendBytes(data []byte) {
+	b.size += len(data)
+	b.checksum = crc32.Update(b.checksum, castagnoli, data)
+	for len(data) > 0 {
+		if len(b.free) == 0 {
+			chunk := bufferpool.Get(builderChunkSize)
+			b.chunks, b.free = append(b.chunks, chunk), chunk.Bytes
+		}
+		count := copy(b.free, data)
+		b.free, data = b.free[count:], data[count:]
+	}
+}
+
 // Finish returns the plaintext segment, without epoch and sequence. It needs at least one frame.
 func (b *Builder) Finish(camera string, interval clock.Interval) Segment {
-	result := Segment{Body: b.body, Header: Header{
+	result := Segment{Body: bufferpool.Get(b.size + CipherOverhead), Header: Header{
 		Camera: camera, Start: interval.Start, End: interval.End, FirstKeyframe: b.firstKeyframe,
-		Size: uint32(b.Size()), CRC32C: b.checksum,
+		Size: uint32(b.size), CRC32C: b.checksum,
 	}}
-	*b = Builder{peakSize: max(b.Size(), b.peakSize-b.peakSize/32)}
+	result.Body.Bytes = result.Body.Bytes[:b.size] // The spare capacity lets Cipher.Seal work in place.
+	for index, chunk := range b.chunks {
+		copy(result.Body.Bytes[index*builderChunkSize:], chunk.Bytes)
+		chunk.Release()
+	}
+	clear(b.chunks)
+	*b = Builder{chunks: b.chunks[:0], scratch: b.scratch}
 	return result
 }
 

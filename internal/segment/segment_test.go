@@ -2,6 +2,7 @@ package segment
 
 import (
 	"bytes"
+	"crypto/rand"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -47,6 +48,26 @@ func TestSegmentRoundTrip(t *testing.T) {
 	parsed, err := ParseFrames(built.Body.Bytes)
 	require.NoError(t, err)
 	require.Equal(t, frames, parsed)
+}
+
+func TestBuilderJoinsFramesAcrossChunks(t *testing.T) {
+	var builder Builder
+	parameters := &media.Parameters{Codec: media.H264}
+	for firstSize := builderChunkSize - 80; firstSize <= builderChunkSize; firstSize++ {
+		var frames []media.Frame
+		for _, size := range []int{firstSize, 3 * builderChunkSize} {
+			frame := media.Frame{Parameters: parameters, Data: make([]byte, size)}
+			_, _ = rand.Read(frame.Data)
+			frames = append(frames, frame)
+			builder.AddFrame(frame)
+		}
+		built := builder.Finish("camera", clock.Interval{})
+		require.NoError(t, verifyChecksum(built))
+		parsed, err := ParseFrames(built.Body.Bytes)
+		require.NoError(t, err)
+		require.Equal(t, frames, parsed)
+		built.Body.Release()
+	}
 }
 
 func TestOpenRejectsChangedSegments(t *testing.T) {
@@ -100,7 +121,7 @@ func FuzzParseSegment(f *testing.F) {
 		}
 		encoded := appendPreamble(AppendHeader(nil, header), frames[0].Parameters)
 		for _, frame := range frames {
-			encoded = appendFrame(encoded, frame)
+			encoded = append(appendFrameHeader(encoded, frame), frame.Data...)
 			for nalUnit := range media.NALUnits(frame.Data) {
 				require.NotEmpty(t, nalUnit)
 			}
