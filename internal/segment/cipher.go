@@ -8,6 +8,8 @@ import (
 	"crypto/sha256"
 	"fmt"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/faircam/faircam/internal/bufferpool"
 )
 
@@ -19,6 +21,8 @@ const (
 
 	tagSize   = 16
 	nonceSize = 12
+	// cachedKeyCount is above the number of cameras that one node writes or stores.
+	cachedKeyCount = 4096
 )
 
 // Cipher encrypts segment bodies with AES-256-GCM. Each camera and epoch has its own key, derived
@@ -26,6 +30,17 @@ const (
 // messages per key. Every header field except Watermark is authenticated.
 type Cipher struct {
 	dataKey []byte
+	keys    *lru.Cache[keyID, *epochKey]
+}
+
+type keyID struct {
+	camera string
+	epoch  uint32
+}
+
+type epochKey struct {
+	block cipher.Block
+	aead  cipher.AEAD
 }
 
 // NewCipher returns a cipher for the cluster's data key.
@@ -33,7 +48,8 @@ func NewCipher(dataKey []byte) (*Cipher, error) {
 	if len(dataKey) != KeySize {
 		return nil, fmt.Errorf("data key has %d bytes, expected %d", len(dataKey), KeySize)
 	}
-	return &Cipher{dataKey: dataKey}, nil
+	keys, err := lru.New[keyID, *epochKey](cachedKeyCount)
+	return &Cipher{dataKey: dataKey, keys: keys}, err
 }
 
 // Seal encrypts the body of s in place. The caller must hold the only reference to the body.
@@ -45,7 +61,7 @@ func (c *Cipher) Seal(s *Segment) {
 	_, _ = rand.Read(nonce) // never fails
 	s.Encrypted = true
 	plaintext := s.Body.Bytes
-	s.Body.Bytes = append(newAEAD(c.deriveKey(s.Header)).Seal(plaintext[:0], nonce, plaintext, encodeAssociatedData(s.Header)), nonce...)
+	s.Body.Bytes = append(c.getKey(s.Header).aead.Seal(plaintext[:0], nonce, plaintext, encodeAssociatedData(s.Header)), nonce...)
 }
 
 // Open makes the body of s plaintext, in place, and verifies it against the header. The caller must
@@ -58,7 +74,7 @@ func (c *Cipher) Open(s *Segment) error {
 	if err != nil {
 		return err
 	}
-	plaintext, err := newAEAD(c.deriveKey(s.Header)).Open(sealed[:0], nonce, sealed, encodeAssociatedData(s.Header))
+	plaintext, err := c.getKey(s.Header).aead.Open(sealed[:0], nonce, sealed, encodeAssociatedData(s.Header))
 	if err != nil {
 		return describeMismatch(s.Header, "authentication tag")
 	}
@@ -75,13 +91,13 @@ func (c *Cipher) Verify(s Segment) error {
 	if err != nil {
 		return err
 	}
-	key, associatedData := c.deriveKey(s.Header), encodeAssociatedData(s.Header)
-	if confirmTag(key, nonce, sealed, associatedData) {
+	key, associatedData := c.getKey(s.Header), encodeAssociatedData(s.Header)
+	if confirmTag(key.block, nonce, sealed, associatedData) {
 		return nil
 	}
 	scratch := bufferpool.Get(len(sealed))
 	defer scratch.Release()
-	if _, err := newAEAD(key).Open(scratch.Bytes[:0], nonce, sealed, associatedData); err != nil {
+	if _, err := key.aead.Open(scratch.Bytes[:0], nonce, sealed, associatedData); err != nil {
 		return describeMismatch(s.Header, "authentication tag")
 	}
 	return nil
@@ -103,11 +119,17 @@ func splitBody(s Segment) (sealed, nonce []byte, err error) {
 	return body[:len(body)-nonceSize], body[len(body)-nonceSize:], nil
 }
 
-func (c *Cipher) deriveKey(h Header) cipher.Block {
+func (c *Cipher) getKey(h Header) *epochKey {
+	id := keyID{h.Camera, h.Epoch}
+	if cached, found := c.keys.Get(id); found {
+		return cached
+	}
 	// These calls fail only for invalid key sizes, and the sizes here are constant.
 	key, _ := hkdf.Expand(sha256.New, c.dataKey, fmt.Sprintf("faircam segment v1 %d %s", h.Epoch, h.Camera), KeySize)
 	block, _ := aes.NewCipher(key)
-	return block
+	derived := &epochKey{block, newAEAD(block)}
+	c.keys.Add(id, derived)
+	return derived
 }
 
 func newAEAD(key cipher.Block) cipher.AEAD {
