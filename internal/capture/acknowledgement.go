@@ -14,6 +14,9 @@ const maxRecoveredDuration = 16 * time.Second
 
 func (p *pipeline) handleAcknowledgement(header segment.Header, machines []string) {
 	now := p.env.Clock.Now()
+	if header.Start != p.acknowledgedUntil.load() {
+		p.contiguousSince.store(header.Start)
+	}
 	p.acknowledgedUntil.store(header.End)
 	p.lastAcknowledgement.store(now)
 	p.recordingLag.Store(int64(now.Sub(header.Start)))

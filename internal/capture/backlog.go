@@ -34,6 +34,8 @@ type backlog struct {
 
 	mutex   sync.Mutex
 	entries []*backlogEntry
+	// splitUntil is the end of the segments that splitBefore has handed over.
+	splitUntil clock.Time
 }
 
 func newBacklog(camera string, spool *spool) *backlog {
@@ -91,6 +93,21 @@ func (b *backlog) take() (segment.Segment, bool) {
 	return loaded, true
 }
 
+// copyNewest returns a copy of the last segment of a backlog that is not empty.
+func (b *backlog) copyNewest() (segment.Segment, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.copyEntry(b.entries[len(b.entries)-1])
+}
+
+// copyEntry requires the mutex.
+func (b *backlog) copyEntry(entry *backlogEntry) (segment.Segment, error) {
+	if entry.Body == nil {
+		return b.spool.readSegment(entry.path)
+	}
+	return cloneSegment(entry.Segment), nil
+}
+
 // putBack returns taken segments, in order, to the front of the queue.
 func (b *backlog) putBack(segments ...segment.Segment) {
 	b.mutex.Lock()
@@ -111,22 +128,69 @@ func (b *backlog) discardUntil(limit clock.Time) {
 	}
 }
 
-// split moves the available segments to a new backlog. Copies of the newest ones stay, as far as they
-// are in memory, so that a standby's video remains contiguous.
-func (b *backlog) split() *backlog {
-	moved := newBacklog(b.camera, b.spool)
-	var copies []segment.Segment
-	for entry, found := b.removeOldest(clock.MaxTime); found; entry, found = b.removeOldest(clock.MaxTime) {
-		moved.entries = append(moved.entries, &entry)
-		if entry.Body == nil {
-			copies = nil
-			continue
-		}
-		moved.memoryBytes.Add(int64(entry.Size))
-		copies = append(copies, cloneSegment(entry.Segment))
+// trimRecorded drops the segments that end within recorded, an interval that the log holds without a
+// gap. It first passes the segments that start before that interval to offer.
+func (b *backlog) trimRecorded(recorded clock.Interval, offer func(*backlog)) {
+	if b.getUnsplitStart() < recorded.Start {
+		offer(b.splitBefore(recorded.Start))
 	}
-	b.putBack(copies...)
+	if start := b.getUnsplitStart(); start < recorded.Start { // The next segment was not available yet.
+		recorded.End = min(recorded.End, start)
+	}
+	b.discardUntil(recorded.End)
+}
+
+// getUnsplitStart returns a lower bound of the Start of each segment that was never split off, future ones included.
+func (b *backlog) getUnsplitStart() clock.Time {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(b.entries) == 0 {
+		return b.splitUntil
+	}
+	return max(b.entries[0].Start, b.splitUntil)
+}
+
+// split is splitBefore for all available segments.
+func (b *backlog) split() *backlog { return b.splitBefore(clock.MaxTime) }
+
+// splitBefore moves the available segments that start before limit to a new backlog. Copies of the
+// last one, and of those in memory before it, stay for a splice or a later import to match.
+func (b *backlog) splitBefore(limit clock.Time) *backlog {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	moved := newBacklog(b.camera, b.spool)
+	removedCount := 0
+	for index, entry := range b.entries {
+		if !entry.isEncoded || entry.Start >= limit {
+			break
+		}
+		duplicate := *entry
+		if entry.Body == nil {
+			removedCount = index + 1
+		} else {
+			duplicate.Segment = cloneSegment(entry.Segment)
+			moved.memoryBytes.Add(int64(entry.Size))
+		}
+		moved.entries, b.splitUntil = append(moved.entries, &duplicate), max(b.splitUntil, entry.End)
+	}
+	for _, entry := range b.entries[:removedCount] {
+		b.detachBody(entry).Release()
+	}
+	b.entries = b.entries[removedCount:]
+	if removedCount > 0 && removedCount == len(moved.entries) {
+		if last, err := b.copyEntry(moved.entries[removedCount-1]); err == nil { // The importer reports an error.
+			b.entries = slices.Insert(b.entries, 0, &backlogEntry{Segment: last, isEncoded: true})
+			b.memoryBytes.Add(int64(last.Size))
+		}
+	}
 	return moved
+}
+
+// reclaimCredit schedules every segment for the spool if more than half of the credit is used.
+func (b *backlog) reclaimCredit() {
+	if usedBytes := b.memoryBytes.Load(); usedBytes > b.memoryLimit.Load()/2 {
+		b.spool.queue.TryPush(b.camera, b.moveAllToSpool, usedBytes)
+	}
 }
 
 // moveAllToSpool frees the backlog's memory as far as the spool has room.

@@ -55,14 +55,29 @@ func (c *Config) limitSegmentDuration(logger *slog.Logger) error {
 	return nil
 }
 
+// controlClient is the part of *controlplane.Client that the pipelines use.
+type controlClient interface {
+	GetCamera(id string) (cluster.Camera, bool)
+	FetchCamera(ctx context.Context, id string) (cluster.Camera, error)
+	GetNode(name string) (cluster.Node, bool)
+	HasSuccessor() bool
+	Subscribe() *controlplane.Subscription
+}
+
+// eventPublisher is the part of *eventlog.Publisher that the pipelines use.
+type eventPublisher interface {
+	HasSubscriber(eventType cluster.EventType) bool
+	Publish(event cluster.Event)
+}
+
 // services are the components that all pipelines of a node share.
 type services struct {
 	env        *node.Env
 	config     Config
-	control    *controlplane.Client
+	control    controlClient
 	sender     *replication.Sender
 	reader     *replication.Reader
-	publisher  *eventlog.Publisher
+	publisher  eventPublisher
 	dispatcher *analysis.Dispatcher
 	encoder    *encoder
 	spool      *spool
@@ -87,21 +102,22 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 		return err
 	}
 	cameras := newSupervisor(shared)
-	shared.control, err = controlplane.Connect(ctx, env, controlplane.Options{
+	control, err := controlplane.Connect(ctx, env, controlplane.Options{
 		Capacity: computeCapacity(env, slotCount), Report: cameras.getReport,
 		ListSilentCameras: cameras.listSilentCameras, ProbeCamera: checkReachability,
 	})
 	if err != nil {
 		return err
 	}
-	defer shared.control.Close()
-	shared.publisher = eventlog.NewPublisher(env, shared.control)
-	defer shared.publisher.Close()
-	shared.dispatcher = analysis.NewDispatcher(env, shared.control, shared.publisher)
+	defer control.Close()
+	publisher := eventlog.NewPublisher(env, control)
+	defer publisher.Close()
+	shared.control, shared.publisher = control, publisher
+	shared.dispatcher = analysis.NewDispatcher(env, control, publisher)
 	defer shared.dispatcher.Close()
-	shared.reader = replication.NewReader(env, shared.control)
+	shared.reader = replication.NewReader(env, control)
 	defer shared.reader.Close()
-	shared.sender = replication.NewSender(env, shared.control, replication.SenderConfig{StorePlaintext: config.StorePlaintext})
+	shared.sender = replication.NewSender(env, control, replication.SenderConfig{StorePlaintext: config.StorePlaintext})
 	defer shared.sender.Close()
 
 	// The workers outlive ctx, because recording continues during the handover.

@@ -2,10 +2,12 @@ package capture
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
 	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/replication"
 	"github.com/faircam/faircam/internal/segment"
 )
 
@@ -17,12 +19,16 @@ const (
 	importPeriodInMemory = 3 * time.Second
 	minImportRetryDelay  = 250 * time.Millisecond
 	maxImportRetryDelay  = 15 * time.Second
+	// minBatchTimeout doubles each time it expires, because slow storage would never complete a batch otherwise.
+	minBatchTimeout = 15 * time.Second
 	// importTimeout ends the import for a camera that never records again.
 	importTimeout = 24 * time.Hour
 )
 
-// importer offers the unacknowledged video of stopped pipelines, and of an earlier process's spool,
-// to the gaps of the cameras' logs.
+var errNotEncoded = errors.New("the next segment is still in the encoder")
+
+// importer offers video to the gaps of the cameras' logs. It receives every segment that a pipeline
+// gives up without knowing that the log holds it, and the spool of an earlier process.
 type importer struct {
 	*services
 	slots  chan struct{}
@@ -31,6 +37,8 @@ type importer struct {
 	group  sync.WaitGroup
 	// cameraLocks maps a camera to a channel that is closed when its running batch ends.
 	cameraLocks sync.Map
+	// newestImports maps a camera to a channel that is closed when its next backlog may start.
+	newestImports sync.Map
 }
 
 func newImporter(shared *services) *importer {
@@ -38,8 +46,27 @@ func newImporter(shared *services) *importer {
 	return &importer{services: shared, slots: make(chan struct{}, maxConcurrentImports), ctx: ctx, cancel: cancel}
 }
 
+// start imports remaining after the camera's earlier backlogs. Its first frames are then in the log
+// already, so their content gives its position. Their times alone could be off by a frame.
 func (i *importer) start(remaining *backlog) {
-	i.group.Go(func() { i.importBacklog(remaining) })
+	settled := make(chan struct{})
+	previous, hasPrevious := i.newestImports.Swap(remaining.camera, settled)
+	releaseNext := sync.OnceFunc(func() {
+		i.newestImports.CompareAndDelete(remaining.camera, settled)
+		close(settled)
+	})
+	i.group.Go(func() {
+		defer releaseNext()
+		if hasPrevious {
+			select {
+			case <-previous.(chan struct{}):
+			case <-time.After(importPeriodInMemory):
+				remaining.moveAllToSpool()
+				<-previous.(chan struct{})
+			}
+		}
+		i.importBacklog(remaining, releaseNext)
+	})
 }
 
 // close gives the imports flushTimeout to finish, and leaves the rest in the spool.
@@ -48,12 +75,19 @@ func (i *importer) close() {
 	i.group.Wait()
 }
 
-func (i *importer) importBacklog(remaining *backlog) {
-	start := time.Now()
+func (i *importer) importBacklog(remaining *backlog, releaseNext func()) {
+	start, timeout := time.Now(), minBatchTimeout
 	for lastProgress := start; !remaining.isEmpty(); {
-		if i.importBatch(remaining) {
+		err := i.importBatch(remaining, timeout)
+		if err == nil {
 			lastProgress = time.Now()
 			continue
+		}
+		if errors.Is(err, context.DeadlineExceeded) {
+			timeout = min(2*timeout, replication.MaxImportDuration)
+		}
+		if errors.Is(err, replication.ErrUnavailable) || errors.Is(err, replication.ErrDataLost) {
+			releaseNext() // These affect one interval of the log, possibly for days.
 		}
 		stallDuration := time.Since(lastProgress)
 		if stallDuration >= importPeriodInMemory {
@@ -93,8 +127,8 @@ func (i *importer) lockCamera(id string) (unlock func()) {
 	}
 }
 
-// importBatch reports whether it made progress.
-func (i *importer) importBatch(remaining *backlog) bool {
+// importBatch imports the oldest segments of remaining. After an error they are still in it.
+func (i *importer) importBatch(remaining *backlog, timeout time.Duration) error {
 	defer i.lockCamera(remaining.camera)()
 	i.slots <- struct{}{}
 	defer func() { <-i.slots }()
@@ -108,14 +142,23 @@ func (i *importer) importBatch(remaining *backlog) bool {
 			batch = append(batch, next)
 		}
 	}
-	ctx, cancel := context.WithTimeout(i.ctx, maxImportRetryDelay)
+	if len(batch) == 0 {
+		return errNotEncoded
+	}
+	ctx, cancel := context.WithTimeout(i.ctx, timeout)
 	defer cancel()
-	if len(batch) == 0 || i.sender.Import(ctx, remaining.camera, batch) != nil {
+	if err := i.sender.Import(ctx, remaining.camera, batch); err != nil {
 		remaining.putBack(batch...)
-		return false
+		return err
+	}
+	if last := len(batch) - 1; !remaining.isEmpty() {
+		remaining.putBack(batch[last]) // The next batch finds its position in the log by these frames.
+		if batch = batch[:last]; last == 0 {
+			return errNotEncoded
+		}
 	}
 	for _, imported := range batch {
 		imported.Body.Release()
 	}
-	return true
+	return nil
 }

@@ -30,7 +30,7 @@ type pipeline struct {
 	startedAt clock.Time
 	segmenter *segmenter
 	backlog   *backlog
-	overlap   []segment.Segment // for importOverlap; belongs to the goroutine of runTenures
+	overlap   *backlog // for importOverlap, or nil; belongs to the goroutine of runTenures
 	contract  rateContract
 	gaps      gapTracker
 	stop      context.CancelFunc
@@ -40,6 +40,7 @@ type pipeline struct {
 	assignmentChanged chan struct{}
 	writer            atomic.Pointer[replication.Writer] // nil unless this node writes the log
 	lane              atomic.Pointer[analysis.Lane]      // nil without a substream
+	cancelTenure      atomic.Pointer[context.CancelFunc]
 	substreamError    atomic.Pointer[error]
 	// isOwnerFailing is set on a standby whose owner does not analyze the camera.
 	isOwnerFailing atomic.Bool
@@ -51,6 +52,7 @@ type pipeline struct {
 	lastBackpressure    atomicTime
 	streamingSince      atomicTime // capture time of the first frame after the last gap; zero during a gap
 	acknowledgedUntil   atomicTime
+	contiguousSince     atomicTime   // the log has no gap from here to acknowledgedUntil
 	recordingLag        atomic.Int64 // of the last acknowledged segment, in nanoseconds
 	wasLastFrameUsed    bool         // by the segmenter; belongs to the main stream's goroutine
 }
@@ -102,6 +104,11 @@ func (p *pipeline) update(camera cluster.Camera) {
 
 func (p *pipeline) isOwner() bool   { return p.camera.Load().Owner == p.env.Config.Name }
 func (p *pipeline) isStandby() bool { return p.camera.Load().Standby == p.env.Config.Name }
+
+func (p *pipeline) isAssigned() bool {
+	camera := p.camera.Load()
+	return camera.Owner == p.env.Config.Name || camera.Standby == p.env.Config.Name
+}
 
 // isResponsible is true for both the old writer and its successor during a handover.
 func (p *pipeline) isResponsible() bool { return p.writer.Load() != nil || p.isOwner() }

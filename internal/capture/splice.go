@@ -44,7 +44,7 @@ func (s *splicer) splice(source segment.Segment) (segment.Segment, bool) {
 	frames, _ := segment.ParseFrames(source.Body.Bytes) // built by this process or authenticated
 	start := s.logEnd
 	if !s.isJoined {
-		frames, start = s.findContinuation(frames)
+		frames, start = s.findContinuation(frames, source.End.Sub(source.Start)/time.Duration(2*len(frames)))
 	}
 	if len(frames) == 0 {
 		return segment.Segment{}, false
@@ -60,10 +60,10 @@ func (s *splicer) splice(source segment.Segment) (segment.Segment, bool) {
 	return builder.Finish(source.Camera, clock.Interval{Start: start, End: s.logEnd}), true
 }
 
-// findContinuation returns the frames that follow the log, and the start of their segment.
-func (s *splicer) findContinuation(frames []media.Frame) ([]media.Frame, clock.Time) {
-	var tolerance time.Duration // half a frame interval
-	earliest := s.logEnd
+// findContinuation returns the frames that follow the log, and the start of their segment. tolerance
+// is half of their frame interval.
+func (s *splicer) findContinuation(frames []media.Frame, tolerance time.Duration) ([]media.Frame, clock.Time) {
+	earliest := s.logEnd.Add(-tolerance)
 	if len(s.tail) > 0 {
 		last := s.tail[len(s.tail)-1]
 		tolerance = s.logEnd.Sub(last.time) / 2

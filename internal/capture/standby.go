@@ -3,6 +3,7 @@ package capture
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -20,8 +21,8 @@ const (
 	maxOwnerFrameAge = 1400 * time.Millisecond
 	// maxOwnerDelay is how long after a segment's end its acknowledgement may take, hedging and polling included.
 	maxOwnerDelay = 1400 * time.Millisecond
-	// minRingDuration keeps recorded frames for the splice to match.
-	minRingDuration = 500 * time.Millisecond
+	// ringMargin keeps recorded frames for the splice and for an import to match.
+	ringMargin = 500 * time.Millisecond
 )
 
 // standbyMonitor asks the owners of this node's standby cameras for their progress, without control.
@@ -36,7 +37,7 @@ func (m *standbyMonitor) pollOwners(pipelines []*pipeline) {
 	byOwner := map[string]map[string]*pipeline{}
 	for _, standby := range pipelines {
 		owner, found := standby.findActiveNode()
-		if !found {
+		if !found || owner == "" {
 			continue
 		}
 		if byOwner[owner] == nil {
@@ -57,13 +58,7 @@ func (m *standbyMonitor) pollOwners(pipelines []*pipeline) {
 }
 
 func (m *standbyMonitor) pollOwner(name string, standbys map[string]*pipeline) {
-	ctx, cancel := context.WithTimeout(context.Background(), ownerPollTimeout)
-	defer cancel()
-	var statuses []cluster.CameraStatus
-	if owner, found := m.control.GetNode(name); found {
-		request := captureapi.StatusRequest{Cameras: slices.Collect(maps.Keys(standbys))}
-		statuses, _ = captureapi.GetCameraStatus.Call(ctx, m.env.Client, owner.Address, request) // an error leaves no statuses
-	}
+	statuses, _ := m.fetchStatuses(name, slices.Collect(maps.Keys(standbys))) // an error leaves no statuses
 	for _, status := range statuses {
 		if standby := standbys[status.Camera]; standby != nil {
 			standby.followOwner(status, m.env.Clock.Now())
@@ -73,6 +68,17 @@ func (m *standbyMonitor) pollOwner(name string, standbys map[string]*pipeline) {
 	for _, standby := range standbys {
 		standby.isOwnerFailing.Store(true)
 	}
+}
+
+// fetchStatuses returns the statuses of those cameras that the named node owns or still writes.
+func (s *services) fetchStatuses(name string, ids []string) ([]cluster.CameraStatus, error) {
+	peer, found := s.control.GetNode(name)
+	if !found {
+		return nil, fmt.Errorf("capture node %q is not in the view", name)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), ownerPollTimeout)
+	defer cancel()
+	return captureapi.GetCameraStatus.Call(ctx, s.env.Client, peer.Address, captureapi.StatusRequest{Cameras: ids})
 }
 
 // findActiveNode returns the other node that records the camera for now.
@@ -90,7 +96,7 @@ func (p *pipeline) findActiveNode() (name string, found bool) {
 func (p *pipeline) isOwnerOverdue() bool {
 	since := p.streamingSince.load()
 	stored := max(since, p.ownerWatermark.load(), p.tenureEnd.load())
-	return since != 0 && !p.isResponsible() && p.segmenter.getReceivedUntil().Sub(stored) > p.config.SegmentDuration+maxOwnerDelay
+	return since != 0 && p.isStandby() && !p.isResponsible() && p.segmenter.getReceivedUntil().Sub(stored) > p.config.SegmentDuration+maxOwnerDelay
 }
 
 func (p *pipeline) shouldRaiseAlerts() bool {
@@ -101,11 +107,9 @@ func (p *pipeline) shouldRaiseAlerts() bool {
 func (p *pipeline) followOwner(status cluster.CameraStatus, now clock.Time) {
 	p.isOwnerFailing.Store(now.Sub(cmp.Or(status.Analysis.NewestAnalyzed, p.startedAt)) > maxOwnerFrameAge)
 	p.ownerWatermark.store(max(p.ownerWatermark.load(), status.AcknowledgedUntil))
-	if p.isResponsible() {
-		return
+	since := cmp.Or(status.ContiguousSince, status.Since) // An owner of the previous release reports only Since.
+	if !p.isResponsible() && since < status.AcknowledgedUntil {
+		recorded := clock.Interval{Start: since.Add(ringMargin), End: status.AcknowledgedUntil.Add(-ringMargin)}
+		p.backlog.trimRecorded(recorded, p.importer.start)
 	}
-	if _, ring := p.backlog.describe(); ring.Start < status.Since && status.Since < status.AcknowledgedUntil {
-		p.importer.start(p.backlog.split()) // The owner has resumed after a gap that the ring may cover.
-	}
-	p.backlog.discardUntil(status.AcknowledgedUntil.Add(-minRingDuration))
 }

@@ -169,6 +169,7 @@ func (p *pipeline) getStatus(now clock.Time, includeStages bool) cluster.CameraS
 		AcknowledgedUntil: p.acknowledgedUntil.load(), ReceivedUntil: p.segmenter.getReceivedUntil(),
 		RecordingLag: max(wait, time.Duration(p.recordingLag.Load())),
 	}
+	status.ContiguousSince = p.contiguousSince.load() // after AcknowledgedUntil, which is stored last
 	status.MeasuredMbps, _ = p.contract.getState()
 	switch since := p.streamingSince.load(); {
 	case gap.Cause != "":

@@ -56,7 +56,7 @@ func (s *supervisor) run(ctx context.Context, recovered map[string]*backlog) {
 	if !errors.Is(context.Cause(ctx), node.ErrInterrupted) {
 		deadline := time.Now().Add(handoverTimeout)
 		s.superviseWhile(changes, func() bool {
-			return time.Now().Before(deadline) && s.control.HasSuccessor() && slices.ContainsFunc(s.listPipelines(), (*pipeline).isResponsible)
+			return time.Now().Before(deadline) && s.control.HasSuccessor() && slices.ContainsFunc(s.listPipelines(), (*pipeline).needsSuccessor)
 		})
 	}
 	for _, running := range s.listPipelines() {
@@ -104,8 +104,10 @@ func (s *supervisor) reconcileCamera(id string) {
 	switch running := s.getPipeline(id); {
 	case running != nil && isAdmitted:
 		running.update(camera)
-	case running != nil:
+	case running != nil && found:
 		running.stop()
+	case running != nil:
+		running.leaveView()
 	case isAdmitted && (camera.Owner == name || camera.Standby == name) && !s.isStopping.Load():
 		started := startPipeline(s.services, camera, s.finished)
 		s.mutex.Lock()

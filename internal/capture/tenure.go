@@ -26,18 +26,12 @@ const (
 )
 
 // runTenures writes the camera's log whenever this node is its owner. It returns when the node is
-// neither owner nor standby, or when ctx ends. writeContext outlives ctx for the final flush.
+// neither owner nor standby and its session is no longer needed, or when ctx ends. writeContext
+// outlives ctx for the final flush.
 func (p *pipeline) runTenures(ctx, writeContext context.Context, inputEnded <-chan struct{}) {
-	for ctx.Err() == nil && (p.isOwner() || p.isStandby()) {
+	for ctx.Err() == nil && p.isAssigned() {
 		if p.isOwner() {
-			writer, err := p.sender.TakeOver(ctx, p.id, replication.TakeoverOptions{
-				WaitUntil: p.waitForOverlap(ctx), OnAcknowledge: p.handleAcknowledgement,
-			})
-			if err == nil {
-				p.writeLog(writeContext, writer, inputEnded)
-				// What this node still holds may fill the gap before the successor's first frame.
-				p.importer.start(p.backlog.split())
-			}
+			p.runTenure(ctx, writeContext, inputEnded)
 		}
 		// After a fence or a refusal, the view may not show the new owner yet.
 		select {
@@ -45,7 +39,33 @@ func (p *pipeline) runTenures(ctx, writeContext context.Context, inputEnded <-ch
 		case <-time.After(time.Second):
 		case <-ctx.Done():
 		}
+		p.waitForSuccessorSession(ctx)
 	}
+}
+
+func (p *pipeline) runTenure(ctx, writeContext context.Context, inputEnded <-chan struct{}) {
+	writeContext, cancel := context.WithCancel(writeContext)
+	defer cancel()
+	p.cancelTenure.Store(&cancel)
+	ctx, cancelTakeover := context.WithCancel(ctx)
+	context.AfterFunc(writeContext, cancelTakeover)
+	writer, err := p.sender.TakeOver(ctx, p.id, replication.TakeoverOptions{
+		WaitUntil: p.waitForOverlap(ctx), OnAcknowledge: p.handleAcknowledgement,
+	})
+	if err != nil {
+		return
+	}
+	p.writeLog(writeContext, writer, inputEnded)
+	if p.overlap != nil {
+		// The splice is unfinished. An import of the later segments finds its position by these frames.
+		if newest, err := p.overlap.copyNewest(); err == nil {
+			p.backlog.putBack(newest)
+		}
+		p.importOverlap()
+	}
+	// What this node still holds may fill the gap before the successor's first frame.
+	p.importer.start(p.backlog.split())
+	p.backlog.reclaimCredit() // The writer's window alone can exceed the credit.
 }
 
 // waitForOverlap waits for this node's first keyframe while a predecessor may be writing, and
@@ -76,13 +96,14 @@ func (p *pipeline) waitForOverlap(ctx context.Context) clock.Time {
 
 // writeLog moves the backlog into the log until the writer is fenced or the input has ended.
 func (p *pipeline) writeLog(ctx context.Context, writer *replication.Writer, inputEnded <-chan struct{}) {
+	p.contiguousSince.store(writer.PreviousEnd())
 	p.acknowledgedUntil.store(writer.PreviousEnd())
 	p.writer.Store(writer)
 	p.gaps.publishClosedGaps(writer.PreviousEnd())
 	defer func() {
 		p.tenureEnd.store(p.env.Clock.Now())
-		p.writer.Store(nil)
 		p.backlog.putBack(writer.Close()...)
+		p.writer.Store(nil)
 	}()
 	go p.publishRecoveredSegments(ctx, writer.PreviousEnd())
 	joiner := splicer{logEnd: writer.PreviousEnd(), tail: p.readTail(ctx, writer.PreviousEnd())}
@@ -113,10 +134,7 @@ func (p *pipeline) appendSegment(ctx context.Context, writer *replication.Writer
 		*joiner = splicer{logEnd: logEnd}
 		return nil
 	}
-	if !joiner.isJoined && source.Start < logEnd && p.camera.Load().Spec.Priority == cluster.PriorityCritical {
-		p.overlap = append(p.overlap, cloneSegment(source))
-	}
-	spliced, found := joiner.splice(source)
+	spliced, found := p.spliceSegment(joiner, source)
 	if !found {
 		return nil
 	}
@@ -132,13 +150,29 @@ func (p *pipeline) appendSegment(ctx context.Context, writer *replication.Writer
 	return err
 }
 
-// importOverlap offers the video that the splice has dropped, because a standby's ring may cover a
-// gap before the log's end.
+// spliceSegment is joiner.splice, but keeps source in p.overlap if the splice drops a frame.
+func (p *pipeline) spliceSegment(joiner *splicer, source segment.Segment) (segment.Segment, bool) {
+	if joiner.isJoined {
+		return joiner.splice(source)
+	}
+	spliced, found := joiner.splice(segment.Segment{Header: source.Header, Body: source.Body.Retain()})
+	if spliced.Size == source.Size && p.overlap == nil {
+		source.Body.Release()
+		return spliced, found
+	}
+	if p.overlap == nil {
+		p.overlap = newBacklog(p.id, p.spool)
+		p.overlap.memoryLimit.Store(p.backlog.memoryLimit.Load())
+	}
+	p.overlap.markEncoded(p.overlap.push(source), true)
+	return spliced, found
+}
+
+// importOverlap offers the video that the splice has dropped. The log may lack it, because it has a
+// gap before its end or because the splice had to resume at a keyframe.
 func (p *pipeline) importOverlap() {
-	if len(p.overlap) > 0 {
-		dropped := newBacklog(p.id, p.spool)
-		dropped.putBack(p.overlap...)
-		p.importer.start(dropped)
+	if p.overlap != nil {
+		p.importer.start(p.overlap)
 		p.overlap = nil
 	}
 }

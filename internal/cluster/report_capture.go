@@ -51,6 +51,7 @@ type CameraStatus struct {
 	Message           string     // what failed and what to do; never contains credentials
 	Since             clock.Time // start of the current state
 	AcknowledgedUntil clock.Time
+	ContiguousSince   clock.Time // the log has no gap from here to AcknowledgedUntil
 	ReceivedUntil     clock.Time // end of the newest video accepted for recording, acknowledged or not
 	RecordingLag      time.Duration
 	MeasuredMbps      float64

@@ -1,9 +1,12 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
@@ -12,28 +15,52 @@ import (
 	"github.com/faircam/faircam/internal/segment"
 )
 
+// MaxImportDuration is the longest that an import waits for an unfinished one of another node.
+const MaxImportDuration = 2 * time.Minute
+
 // Import stores the frames of the ordered plaintext segments that lie in gaps of the camera. They
-// become visible together. The caller keeps its references. After any error, including
-// ErrImportTooEarly, it is safe to retry.
-func (s *Sender) Import(ctx context.Context, camera string, segments []segment.Segment) error {
+// become visible together. The caller keeps its references. It returns ErrImportTooEarly after filling
+// the gaps before the log's end, if segments extend past that. After any error it is safe to retry.
+func (s *Sender) Import(ctx context.Context, id string, segments []segment.Segment) error {
 	if len(segments) == 0 {
 		return nil
 	}
 	// Most fenced owners hold nothing that the successor lacks, and then no epoch is opened.
-	trimmed, err := s.trimToGaps(ctx, camera, segments)
-	releaseSegments(trimmed)
-	if errors.Is(err, controlplane.ErrNotFound) {
+	plan, err := s.planImport(ctx, id, segments)
+	releaseSegments(plan.parts)
+	switch {
+	case errors.Is(err, controlplane.ErrNotFound):
 		return nil // the camera was removed and its video has expired
+	case err != nil || len(plan.parts) == 0:
+	case s.hasPrecedingImport(plan.camera):
+		err = ErrImportInProgress
+	default:
+		err = s.writeImportEpoch(ctx, id, segments)
 	}
-	if err != nil || len(trimmed) == 0 {
-		return err
+	if err == nil && !plan.isComplete {
+		return ErrImportTooEarly
 	}
+	return err
+}
+
+// hasPrecedingImport reports whether a node with precedence over this one is importing. Each import
+// aborts the unfinished ones, so two nodes with slow storage would abort each other's forever.
+func (s *Sender) hasPrecedingImport(camera cluster.Camera) bool {
+	ranks, name := []string{camera.Standby, camera.Owner}, s.env.Config.Name
+	return slices.ContainsFunc(camera.Epochs, func(epoch cluster.Epoch) bool {
+		return epoch.Import && epoch.Seal == nil && s.env.Clock.Now().Sub(epoch.OpenedAt) < MaxImportDuration &&
+			cmp.Or(slices.Index(ranks, epoch.Owner)-slices.Index(ranks, name), cmp.Compare(epoch.Owner, name)) > 0
+	})
+}
+
+func (s *Sender) writeImportEpoch(ctx context.Context, camera string, segments []segment.Segment) error {
 	writer, err := s.openWriter(ctx, camera, protocol.WriterOptions{Import: true})
 	if err != nil {
 		return err
 	}
 	// Every earlier import is sealed now and any later one seals this one, so these gaps are exclusive.
-	trimmed, err = s.trimToGaps(ctx, camera, segments)
+	plan, err := s.planImport(ctx, camera, segments)
+	trimmed := plan.parts
 	for err == nil && len(trimmed) > 0 {
 		if err = writer.Append(ctx, trimmed[0]); err == nil {
 			trimmed = trimmed[1:]
@@ -58,55 +85,41 @@ func (s *Sender) Import(ctx context.Context, camera string, segments []segment.S
 	}
 }
 
-// trimToGaps returns new segments with the frames of segments that the camera's log lacks for good.
-func (s *Sender) trimToGaps(ctx context.Context, id string, segments []segment.Segment) (trimmed []segment.Segment, err error) {
-	bounds := clock.Interval{Start: segments[0].Start, End: segments[len(segments)-1].End}
-	coverage, err := s.fetchFinalCoverage(ctx, id, bounds)
-	if err != nil {
-		return nil, err
-	}
-	var occupied []clock.Interval
-	for _, run := range coverage.Runs {
-		occupied = append(occupied, run.Interval())
-	}
-	for _, missing := range coverage.Missing {
-		occupied = append(occupied, missing.Interval)
-	}
-	sortByStart(occupied, func(interval clock.Interval) clock.Time { return interval.Start })
-	for _, gap := range subtractIntervals(addSessionSkew(bounds), occupied) {
-		if !gap.Overlaps(bounds) {
-			continue
-		}
-		sourceGap, err := s.alignGap(ctx, segments, gap, coverage.Runs)
-		if err == nil {
-			trimmed, err = appendParts(trimmed, segments, sourceGap, gap)
-		}
-		if err != nil {
-			return trimmed, err
-		}
-	}
-	return trimmed, nil
+// importPlan is what an import can add to a log now.
+type importPlan struct {
+	camera cluster.Camera
+	// parts are new segments with the frames that the log lacks and that no writer can add.
+	parts []segment.Segment
+	// isComplete is false if some of the frames lie past the end of a log that can still grow.
+	isComplete bool
 }
 
-// fetchFinalCoverage returns the coverage around bounds, unless a writer can still add to it.
-func (s *Sender) fetchFinalCoverage(ctx context.Context, id string, bounds clock.Interval) (Coverage, error) {
-	camera, err := s.control.FetchCamera(ctx, id)
-	if err != nil {
-		return Coverage{}, err
+func (s *Sender) planImport(ctx context.Context, id string, segments []segment.Segment) (plan importPlan, err error) {
+	if plan.camera, err = s.control.FetchCamera(ctx, id); err != nil {
+		return plan, err
 	}
-	coverage, err := s.reader.listCameraRuns(ctx, camera, addSessionSkew(bounds))
+	bounds := clock.Interval{Start: segments[0].Start, End: segments[len(segments)-1].End}
+	coverage, err := s.reader.listCameraRuns(ctx, plan.camera, addSessionSkew(bounds))
 	if err != nil {
-		return Coverage{}, err
+		return plan, err
 	}
-	if coverage.AcknowledgedUntil < bounds.End && (camera.RemovedAt == 0 || !coverage.isSealed) {
-		return Coverage{}, ErrImportTooEarly
+	if plan.isComplete = coverage.AcknowledgedUntil >= bounds.End || plan.camera.RemovedAt != 0 && coverage.isSealed; !plan.isComplete {
+		bounds.End = coverage.AcknowledgedUntil
+	}
+	if bounds.Start >= bounds.End {
+		return plan, nil
 	}
 	for _, missing := range coverage.Missing {
 		if missing.Cause == cluster.CauseUnavailable && missing.Overlaps(bounds) {
-			return Coverage{}, fmt.Errorf("list the gaps of camera %q from %s: %w", id, missing.Start, ErrUnavailable)
+			return plan, fmt.Errorf("list the gaps of camera %q from %s: %w", id, missing.Start, ErrUnavailable)
 		}
 	}
-	return coverage, nil
+	for _, gap := range coverage.listGaps(addSessionSkew(bounds)) {
+		if err == nil && gap.Overlaps(bounds) {
+			plan.parts, err = s.appendGapParts(ctx, plan.parts, segments, gap, coverage.Runs)
+		}
+	}
+	return plan, err
 }
 
 func releaseSegments(segments []segment.Segment) {

@@ -17,10 +17,9 @@ func addSessionSkew(interval clock.Interval) clock.Interval {
 	return clock.Interval{Start: interval.Start.Add(-maxSessionSkew), End: interval.End.Add(maxSessionSkew)}
 }
 
-// alignGap returns the interval that, in the times of segments, holds exactly the frames between
-// the runs adjacent to gap.
-func (s *Sender) alignGap(ctx context.Context, segments []segment.Segment, gap clock.Interval, runs []segment.Run) (clock.Interval, error) {
-	aligned := gap
+// appendGapParts appends the parts of segments that hold exactly the frames between the runs adjacent to gap.
+func (s *Sender) appendGapParts(ctx context.Context, parts, segments []segment.Segment, gap clock.Interval, runs []segment.Run) ([]segment.Segment, error) {
+	aligned := gap // in the times of segments
 	for _, run := range runs {
 		isBefore, sequence := run.End == gap.Start, run.First
 		if isBefore {
@@ -30,14 +29,19 @@ func (s *Sender) alignGap(ctx context.Context, segments []segment.Segment, gap c
 		}
 		neighbor, err := s.reader.ReadSegment(ctx, segments[0].Camera, run.Epoch, sequence)
 		if err != nil {
-			return gap, err
+			return parts, err
 		}
 		switch frames, _ := segment.ParseFrames(neighbor.Body.Bytes); {
 		case len(frames) == 0:
 		case isBefore:
 			aligned.Start = snapToBoundary(segments, gap.Start)
-			if match, found := locateFrame(segments, frames[len(frames)-1]); found {
+			last := frames[len(frames)-1]
+			if match, found := locateFrame(segments, last); found {
 				aligned.Start = match.End
+			} else if containsInterval(segments, clock.Interval{Start: last.Time.Add(-maxSessionSkew / 2), End: gap.Start}) {
+				// The camera encodes each session separately, so these frames cannot continue the run's GOP.
+				gap.Start = findKeyframe(segments, gap)
+				aligned.Start = gap.Start
 			}
 		default:
 			aligned.End = snapToBoundary(segments, gap.End)
@@ -47,7 +51,40 @@ func (s *Sender) alignGap(ctx context.Context, segments []segment.Segment, gap c
 		}
 		neighbor.Body.Release()
 	}
-	return aligned, nil
+	// An edge that touches no run keeps its time, so that the session's adjacent segments can join it.
+	if aligned.Start < segments[0].Start {
+		aligned.Start, gap.Start = segments[0].Start, segments[0].Start
+	}
+	if end := segments[len(segments)-1].End; aligned.End > end {
+		aligned.End, gap.End = end, end
+	}
+	if gap.Start >= gap.End {
+		return parts, nil
+	}
+	return appendParts(parts, segments, aligned, gap)
+}
+
+// containsInterval reports whether segments cover interval without a gap.
+func containsInterval(segments []segment.Segment, interval clock.Interval) bool {
+	for _, source := range segments {
+		if source.Interval().Contains(interval.Start) {
+			interval.Start = source.End
+		}
+	}
+	return interval.Start >= interval.End
+}
+
+// findKeyframe returns the time of the first keyframe of segments within interval, or else its End.
+func findKeyframe(segments []segment.Segment, interval clock.Interval) clock.Time {
+	for _, source := range segments {
+		frames, _ := segment.ParseFrames(source.Body.Bytes) // an invalid body has no usable keyframe
+		for _, frame := range frames {
+			if frame.Keyframe && interval.Contains(frame.Time) {
+				return frame.Time
+			}
+		}
+	}
+	return interval.End
 }
 
 // snapToBoundary returns the Start or End of a segment within half a frame interval of edge, or else
@@ -106,8 +143,9 @@ func appendParts(parts, segments []segment.Segment, sourceGap, gap clock.Interva
 		share := float64(t-sourceGap.Start) / float64(sourceGap.End-sourceGap.Start)
 		return t + startSkew + clock.Time(share*float64(endSkew-startSkew))
 	}
+	start := sourceGap.Start
 	for _, source := range segments {
-		if !source.Interval().Overlaps(sourceGap) {
+		if source.End <= start || max(source.Start, start) >= sourceGap.End { // A recovered spool can hold a segment twice.
 			continue
 		}
 		frames, err := segment.ParseFrames(source.Body.Bytes)
@@ -116,14 +154,14 @@ func appendParts(parts, segments []segment.Segment, sourceGap, gap clock.Interva
 		}
 		var builder segment.Builder
 		for _, frame := range frames {
-			if sourceGap.Contains(frame.Time) {
-				frame.Time = mapTime(frame.Time)
+			if frame.Time < sourceGap.End && (frame.Time >= start || start > sourceGap.Start) {
+				frame.Time = mapTime(max(frame.Time, start)) // A splice may have delayed the previous segment.
 				builder.AddFrame(frame)
 			}
 		}
 		if builder.Size() > 0 {
-			interval := clock.Interval{Start: mapTime(max(source.Start, sourceGap.Start)), End: mapTime(min(source.End, sourceGap.End))}
-			parts = append(parts, builder.Finish(source.Camera, interval))
+			interval := clock.Interval{Start: mapTime(max(source.Start, start)), End: mapTime(min(source.End, sourceGap.End))}
+			parts, start = append(parts, builder.Finish(source.Camera, interval)), source.End
 		}
 	}
 	return parts, nil

@@ -8,8 +8,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/replication"
+	"github.com/faircam/faircam/internal/replication/replicationtest"
 	"github.com/faircam/faircam/internal/segment"
 )
 
@@ -25,6 +27,7 @@ func TestImportFillsOnlyFinalGaps(t *testing.T) {
 	writer := c.startCapture(replication.SenderConfig{}).recordSeconds(0, 3)
 	importer := c.startCapture(replication.SenderConfig{})
 	require.ErrorIs(t, importer.Import(t.Context(), cameraID, buildSeconds(0, 5)), replication.ErrImportTooEarly)
+	c.requireSeconds(0, 1, 2, 3)
 
 	appendSeconds(t, writer, 5, 6)
 	for range 2 {
@@ -32,7 +35,7 @@ func TestImportFillsOnlyFinalGaps(t *testing.T) {
 		c.requireSeconds(0, 1, 2, 3, 4, 5, 6)
 	}
 	camera, _ := c.GetCamera(cameraID)
-	require.Len(t, camera.Epochs, 2, "an import without a gap opens no epoch")
+	require.Len(t, camera.Epochs, 3, "an import without a gap opens no epoch")
 	require.NoError(t, importer.Import(t.Context(), "expired-camera", buildSeconds(0, 0)))
 }
 
@@ -96,4 +99,37 @@ func TestImportSplicesSessionsWithDifferentTimes(t *testing.T) {
 		}
 		require.Equal(t, 40, frameCount)
 	}
+}
+
+func TestImportStoresRepeatedSegmentsOnce(t *testing.T) {
+	c := startCluster(t, 2)
+	capture := c.startCapture(replication.SenderConfig{})
+	capture.recordSeconds(0, 4)
+	require.NoError(t, capture.Import(t.Context(), cameraID, append(buildSeconds(1, 2), buildSeconds(2, 3)...)))
+	c.requireSeconds(0, 1, 2, 3, 4)
+}
+
+func TestImportAbortsOnlyTheImportOfANodeWithLowerPrecedence(t *testing.T) {
+	c := startCluster(t, 2)
+	standby, other := c.startCapture(replication.SenderConfig{}), c.startCapture(replication.SenderConfig{})
+	other.recordSeconds(0, 2)
+	c.mutex.Lock()
+	camera, _ := replicationtest.AppendEpoch(c.cameras[cameraID], cluster.Epoch{Import: true, Owner: "capture-9", OpenedAt: other.env.Clock.Now()})
+	camera.Standby = standby.env.Config.Name
+	c.cameras[cameraID] = camera
+	c.mutex.Unlock()
+	require.ErrorIs(t, other.Import(t.Context(), cameraID, buildSeconds(1, 1)), replication.ErrImportInProgress)
+	require.NoError(t, standby.Import(t.Context(), cameraID, buildSeconds(1, 1)))
+	c.requireSeconds(0, 1, 2)
+}
+
+func TestImportOfASeparateEncodingStartsAtAKeyframe(t *testing.T) {
+	c := startCluster(t, 2)
+	capture := c.startCapture(replication.SenderConfig{})
+	capture.recordSeconds(8, 11)
+	require.NoError(t, capture.Import(t.Context(), cameraID, []segment.Segment{buildFrames(175, 274, 0)}))
+	list, err := c.reader.ListSegments(t.Context(), cameraID, toInterval(9, 11), 0)
+	require.NoError(t, err)
+	require.Len(t, list.Segments, 1)
+	require.Equal(t, toInterval(10, 11), list.Segments[0].Interval())
 }

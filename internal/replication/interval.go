@@ -30,3 +30,16 @@ func subtractIntervals(interval clock.Interval, occupied []clock.Interval) []clo
 	}
 	return parts
 }
+
+// listGaps returns the parts of interval in which c has neither a run nor a missing range.
+func (c *Coverage) listGaps(interval clock.Interval) []clock.Interval {
+	var occupied []clock.Interval
+	for _, run := range c.Runs {
+		occupied = append(occupied, run.Interval())
+	}
+	for _, missing := range c.Missing {
+		occupied = append(occupied, missing.Interval)
+	}
+	sortByStart(occupied, func(interval clock.Interval) clock.Time { return interval.Start })
+	return subtractIntervals(interval, occupied)
+}

@@ -23,9 +23,10 @@ var (
 
 // Errors of the Sender and the Writer.
 var (
-	ErrFenced         = protocol.ErrFenced
-	ErrClosed         = protocol.ErrClosed
-	ErrImportTooEarly = errors.New("the camera's current writer has not yet acknowledged past the imported segments")
+	ErrFenced           = protocol.ErrFenced
+	ErrClosed           = protocol.ErrClosed
+	ErrImportTooEarly   = errors.New("the camera's current writer has not yet acknowledged past the imported segments")
+	ErrImportInProgress = errors.New("another node is importing video of the camera")
 )
 
 type (

@@ -50,7 +50,7 @@ func (n *MemoryNetwork) NewEnv(t testing.TB, name string, role cluster.Role) *no
 		Config: node.Config{Role: role, Name: name, Machine: name, Advertise: name, Scheduler: fairqueue.DRR},
 		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name), Clock: clock.New(),
 		Metrics: prometheus.NewRegistry(), Credentials: credentials, Cipher: cipher, Work: workload.NewRunner(0, 0),
-		Server: rpc.NewServer(listener, tlsConfig, nil), Client: rpc.NewClient(tlsConfig, nil),
+		Server: rpc.NewServer(pipeListener{listener}, tlsConfig, nil), Client: rpc.NewClient(tlsConfig, nil),
 	}
 	env.Client.DialContext = n.dialNode
 	t.Cleanup(func() {
@@ -66,4 +66,15 @@ func (n *MemoryNetwork) dialNode(ctx context.Context, _, name string) (net.Conn,
 		return nil, &net.AddrError{Err: "no such node", Addr: name}
 	}
 	return listener.(*bufconn.Listener).DialContext(ctx)
+}
+
+// pipeListener reports its closing as a TCP listener does.
+type pipeListener struct{ *bufconn.Listener }
+
+func (l pipeListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, net.ErrClosed
+	}
+	return conn, nil
 }

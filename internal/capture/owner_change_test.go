@@ -1,0 +1,99 @@
+package capture
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/segment"
+)
+
+var seedCount = flag.Int("seeds", 20, "number of seeds of TestOwnerChangesLoseNoFrame")
+
+// requireEveryFrame checks that the log has each frame from its first one to lastIndex once.
+func (c *testCluster) requireEveryFrame(lastIndex int) {
+	list, err := c.reader.ListSegments(c.t.Context(), testCameraID, clock.Interval{End: clock.MaxTime}, 0)
+	require.NoError(c.t, err)
+	require.Empty(c.t, list.Missing)
+	var log []segment.Segment
+	for _, listed := range list.Segments {
+		stored, err := c.reader.ReadListedSegment(c.t.Context(), listed)
+		require.NoError(c.t, err)
+		log = append(log, stored)
+	}
+	indexes, gapCount := readLog(c.t, log)
+	for position, index := range indexes[1:] {
+		require.Equal(c.t, indexes[position]+1, index, "frame after %s", c.getFrameTime(indexes[position]).Sub(c.origin))
+	}
+	require.GreaterOrEqual(c.t, indexes[len(indexes)-1], lastIndex)
+	require.Zero(c.t, gapCount, "gaps without a missing frame")
+}
+
+func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
+	return time.Duration(random.Int64N(limit.Milliseconds())) * time.Millisecond
+}
+
+// drawLatencies makes each component slow with a probability of one half.
+func drawLatencies(random *rand.Rand) latencies {
+	drawLatency := func(limit time.Duration) time.Duration {
+		return drawDuration(random, []time.Duration{20 * time.Millisecond, limit}[random.IntN(2)])
+	}
+	return latencies{
+		sync: drawLatency(12 * time.Second), read: drawLatency(3 * time.Second), control: drawLatency(time.Second),
+		view: drawLatency(2 * time.Second), connect: drawLatency(time.Second),
+	}
+}
+
+// The seed fixes the assignments and latencies, but not the order of simultaneous goroutines.
+func TestOwnerChangesLoseNoFrame(t *testing.T) {
+	for seed := range *seedCount {
+		priority := []cluster.Priority{cluster.PriorityCritical, cluster.PriorityNormal}[seed%2]
+		t.Run(fmt.Sprint(priority, "-", seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) { runOwnerChanges(t, priority, rand.New(rand.NewPCG(uint64(seed), 0))) })
+		})
+	}
+}
+
+func runOwnerChanges(t *testing.T, priority cluster.Priority, random *rand.Rand) {
+	c := startTestCluster(t, priority, 25*(1+random.IntN(6)))
+	names := []string{"capture-0", "capture-1", "capture-2", "capture-3"}[:2+random.IntN(3)]
+	var nodes []*testNode
+	for _, name := range names {
+		nodes = append(nodes, c.startCapture(name, drawDuration(random, defaultFrameInterval/2)))
+		time.Sleep(drawDuration(random, tickInterval))
+	}
+	assignRandomNodes := func() {
+		order, standby := random.Perm(len(names)), ""
+		if priority == cluster.PriorityCritical {
+			standby = names[order[1]]
+		}
+		c.assignCamera(names[order[0]], standby)
+	}
+	assignRandomNodes()
+	time.Sleep(8 * time.Second)
+	for step := range 16 {
+		if step%4 == 0 {
+			c.setLatencies(drawLatencies(random))
+		}
+		time.Sleep(drawDuration(random, []time.Duration{time.Second, 4 * time.Second, 12 * time.Second}[random.IntN(3)]))
+		assignRandomNodes()
+	}
+	c.setLatencies(latencies{})
+	time.Sleep(20 * time.Second)
+	lastIndex := c.getFrameIndex()
+	time.Sleep(maxImportRetryDelay)
+	c.requireEveryFrame(lastIndex)
+	for index, n := range nodes {
+		camera := c.getCamera()
+		require.Equal(t, names[index] == camera.Owner || names[index] == camera.Standby, n.getPipeline(testCameraID) != nil, "pipeline of %s", names[index])
+		require.Zero(t, n.spool.usedBytes.Load(), "spool of %s", names[index])
+	}
+}
