@@ -20,7 +20,13 @@ const (
 var (
 	pools     [classCount]sync.Pool
 	freeLists [classCount]freeList
+
+	netGrowthBytes atomic.Int64
 )
+
+// GetNetGrowthBytes returns the bytes that have been allocated for large buffers, minus those that
+// DropIdleBuffers has left to the garbage collector.
+func GetNetGrowthBytes() int64 { return netGrowthBytes.Load() }
 
 // Buffer is a pooled byte slice with a reference count.
 type Buffer struct {
@@ -36,7 +42,9 @@ func Get(size int) *Buffer {
 	class, capacity := findClass(size)
 	var buffer *Buffer
 	if capacity > maxSmallCapacity {
-		buffer = freeLists[class].pop()
+		if buffer = freeLists[class].pop(); buffer == nil {
+			netGrowthBytes.Add(int64(capacity))
+		}
 	} else {
 		buffer, _ = pools[class].Get().(*Buffer)
 	}

@@ -35,6 +35,9 @@ func (l *freeList) push(buffer *Buffer) {
 func (l *freeList) trim() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	for _, buffer := range l.buffers[:l.unusedCount] {
+		netGrowthBytes.Add(-int64(len(buffer.storage)))
+	}
 	l.buffers = slices.Delete(l.buffers, 0, l.unusedCount)
 	l.unusedCount = len(l.buffers)
 }
