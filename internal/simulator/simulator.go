@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/faircam/faircam/internal/bufferpool"
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/simulator/content"
 )
@@ -135,14 +136,17 @@ func (s *Simulator) acceptConnections(listener *net.TCPListener) {
 	}
 }
 
-// runMaintenance schedules the random intrusions and logs lateness.
+// runMaintenance schedules the random intrusions, logs lateness and trims the buffer pool.
 func (s *Simulator) runMaintenance() {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
+	trims := time.Tick(poolTrimInterval)
 	for {
 		select {
 		case <-s.ctx.Done():
 			return
+		case <-trims:
+			bufferpool.DropIdleBuffers()
 		case <-ticker.C:
 		}
 		now := s.Now()

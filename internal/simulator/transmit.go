@@ -1,19 +1,17 @@
 package simulator
 
 import (
-	"sync"
 	"time"
 
+	"github.com/faircam/faircam/internal/bufferpool"
 	"github.com/faircam/faircam/internal/simulator/content"
 	"github.com/faircam/faircam/internal/simulator/rtpwriter"
 )
 
-const trickleInterval = 50 * time.Millisecond
-
-// frameBuffers are shared by all sessions, so that memory follows the number of writes in progress.
-type frameBuffers struct{ frameData, packets []byte }
-
-var frameBufferPool = sync.Pool{New: func() any { return new(frameBuffers) }}
+const (
+	trickleInterval  = 50 * time.Millisecond
+	poolTrimInterval = time.Minute
+)
 
 // getFrameTimestamp returns the RTP timestamp of a frame, which is its presentation time. An encoder
 // with B-frames sends a P-frame when it is captured, so the other frames are older.
@@ -26,40 +24,50 @@ func (s *session) getFrameTimestamp(state *timeline, frame *content.Frame) uint3
 	return timestamp
 }
 
-// packetizeFrame fills buffers.packets with the packets of the frame sequence.
-func (s *session) packetizeFrame(state *timeline, sequence uint64, buffers *frameBuffers) {
+// getFrameBuffer returns an empty buffer that fits the packets of a frame of frameSize bytes, unless they
+// are unusually small. Buffers of the right size keep a burst of keyframes from growing the heap.
+func getFrameBuffer(frameSize int) *bufferpool.Buffer {
+	buffer := bufferpool.Get(frameSize + frameSize/32 + 256)
+	buffer.Bytes = buffer.Bytes[:0]
+	return buffer
+}
+
+// packetizeFrame returns the packets of the frame sequence. The caller releases them.
+func (s *session) packetizeFrame(state *timeline, sequence uint64) *bufferpool.Buffer {
 	frame := s.stream.describeFrame(state, sequence)
 	s.hasChangedFormat = s.hasChangedFormat || frame.Format != s.stream.config.getFormat(s.describedChangedFormat)
 	includeParameterSets := s.hasChangedFormat || s.behavior.ParameterSets != ParameterSetsSDPOnly
-	buffers.frameData = s.stream.camera.generator.AppendFrame(buffers.frameData[:0], &frame, includeParameterSets)
-	buffers.packets = s.tracks[videoTrack].AppendFrame(buffers.packets[:0], buffers.frameData, s.getFrameTimestamp(state, &frame))
+	frameData, packets := getFrameBuffer(frame.Size), getFrameBuffer(frame.Size)
+	defer frameData.Release()
+	frameData.Bytes = s.stream.camera.generator.AppendFrame(frameData.Bytes, &frame, includeParameterSets)
+	packets.Bytes = s.tracks[videoTrack].AppendFrame(packets.Bytes, frameData.Bytes, s.getFrameTimestamp(state, &frame))
+	return packets
 }
 
 // sendNextFrame sends the frame nextSequence, as the faults at its capture time alter it.
 func (s *session) sendNextFrame(state *timeline) error {
-	buffers := frameBufferPool.Get().(*frameBuffers)
-	defer frameBufferPool.Put(buffers)
 	sequence := s.nextSequence
 	captureTime := s.stream.GetCaptureTime(sequence)
 	if fault := state.findFault(captureTime, FaultResend); fault != nil && fault.getPeriodStart(captureTime) > s.lastResendTime {
 		s.lastResendTime = fault.getPeriodStart(captureTime)
-		return s.resendFrames(state, s.stream.getLastKeyframe(state, captureTime.Add(-fault.Offset)), buffers)
+		return s.resendFrames(state, s.stream.getLastKeyframe(state, captureTime.Add(-fault.Offset)))
 	}
 	if fault := state.findFault(captureTime, FaultEndlessFrame); fault != nil {
-		return s.extendEndlessFrame(state, fault, buffers)
+		return s.extendEndlessFrame(state, fault)
 	}
-	s.packetizeFrame(state, sequence, buffers)
+	packets := s.packetizeFrame(state, sequence)
+	defer packets.Release()
 	if fault := state.findFault(captureTime, FaultMalformed, FaultPacketLoss); fault != nil {
 		if draw := s.stream.camera.getRandom(randomDefect, sequence) / fault.Factor; draw < 1 {
 			s.discardFrames(sequence+1, fault.Kind)
 			if fault.Kind == FaultPacketLoss {
-				return s.writePackets(state, rtpwriter.DropPacket(buffers.packets))
+				return s.writePackets(state, rtpwriter.DropPacket(packets.Bytes))
 			}
-			return s.writePackets(state, rtpwriter.CorruptPacket(buffers.packets, int(draw*float64(rtpwriter.DefectCount))))
+			return s.writePackets(state, rtpwriter.CorruptPacket(packets.Bytes, int(draw*float64(rtpwriter.DefectCount))))
 		}
 	}
 	s.flushDiscard()
-	if err := s.writePackets(state, buffers.packets); err != nil {
+	if err := s.writePackets(state, packets.Bytes); err != nil {
 		return err
 	}
 	s.nextSequence++
@@ -67,10 +75,11 @@ func (s *session) sendNextFrame(state *timeline) error {
 	return nil
 }
 
-func (s *session) resendFrames(state *timeline, firstSequence uint64, buffers *frameBuffers) error {
+func (s *session) resendFrames(state *timeline, firstSequence uint64) error {
 	for sequence := firstSequence; sequence < s.nextSequence; sequence++ {
-		s.packetizeFrame(state, sequence, buffers)
-		if err := s.writePackets(state, buffers.packets); err != nil {
+		packets := s.packetizeFrame(state, sequence)
+		err := s.writePackets(state, packets.Bytes)
+		if packets.Release(); err != nil {
 			return err
 		}
 	}
@@ -78,16 +87,18 @@ func (s *session) resendFrames(state *timeline, firstSequence uint64, buffers *f
 }
 
 // extendEndlessFrame sends more of the unfinished frame instead of the frame nextSequence.
-func (s *session) extendEndlessFrame(state *timeline, fault *scheduledFault, buffers *frameBuffers) error {
+func (s *session) extendEndlessFrame(state *timeline, fault *scheduledFault) error {
 	isFirst := s.endlessFault != fault
 	if isFirst {
 		frame := s.stream.describeFrame(state, s.nextSequence)
 		s.endlessFault, s.endlessTimestamp = fault, s.getFrameTimestamp(state, &frame)
 	}
 	size := min(fault.Factor*s.stream.getBytesPerSecond()/float64(s.stream.FPS), maxFrameSize)
-	buffers.packets = s.tracks[videoTrack].AppendUnfinishedFragments(buffers.packets[:0], int(size), s.endlessTimestamp, isFirst)
+	packets := getFrameBuffer(int(size))
+	defer packets.Release()
+	packets.Bytes = s.tracks[videoTrack].AppendUnfinishedFragments(packets.Bytes, int(size), s.endlessTimestamp, isFirst)
 	s.discardFrames(s.nextSequence+1, fault.Kind)
-	return s.writePackets(state, buffers.packets)
+	return s.writePackets(state, packets.Bytes)
 }
 
 // writePackets writes the packets of a frame in the pattern that the behavior and faults select.
