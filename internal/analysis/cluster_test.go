@@ -113,9 +113,13 @@ func (c *testCluster) openLane(dispatcher *Dispatcher, cameraID string, detector
 	return &testLane{lane, c, clock.Time(1000 * time.Hour)}
 }
 
+// offerFrame does not wait for dispatchDelay, so the frame is in flight on return if a link has credit.
 func (l *testLane) offerFrame(interval time.Duration, picture string) {
 	l.captureTime = l.captureTime.Add(interval)
 	l.Offer(media.Frame{Time: l.captureTime, Data: []byte(picture)})
+	l.dispatcher.mutex.Lock()
+	defer l.dispatcher.mutex.Unlock()
+	l.pool.dispatchFrames(time.Now())
 }
 
 func (l *testLane) waitUntilAnalyzed() {

@@ -118,15 +118,10 @@ func (d *Dispatcher) refreshPools() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.detectNodeCount = len(nodes)
-	now, demandFPS := time.Now(), map[*pool]float64{}
-	for lane := range d.lanes {
-		if lane.hasDemand(now) {
-			demandFPS[lane.pool] += lane.getSamplingRate()
-		}
-	}
+	now := time.Now()
 	for _, pool := range d.pools {
 		pool.updateLinks(nodes)
-		pool.updateShare(share, demandFPS[pool], now)
+		pool.updateShare(share, now)
 		pool.dispatchFrames(now)
 	}
 }

@@ -8,10 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/bufferpool"
+	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/detection"
 	"github.com/faircam/faircam/internal/fairqueue"
 	"github.com/faircam/faircam/internal/node"
+	"github.com/faircam/faircam/internal/workload"
 )
 
 func TestLatestFrameWinsAndEveryFrameIsCounted(t *testing.T) {
@@ -123,4 +126,23 @@ func TestUnconfiguredDetectorIsNamedInStatus(t *testing.T) {
 		lane.offerFrame(slotDuration, emptyPicture)
 		return strings.Contains(lane.GetStatus().Message, `detector "unknown" is not configured on detect-0`)
 	})
+}
+
+func TestFramesThatAreDueTogetherShareALinkUpToOneBatch(t *testing.T) {
+	dispatcher := &Dispatcher{env: &node.Env{}, pools: map[cluster.Detector]*pool{}, lanes: map[*Lane]struct{}{}}
+	pool := dispatcher.getPool(cluster.DetectorSynthetic)
+	for range 3 {
+		pool.links = append(pool.links, &link{pool: pool, credit: detection.Reply{Window: 24}, sendQueue: make(chan *request, 24)})
+	}
+	for index := range workload.MaxBatchSize + 3 {
+		dispatcher.OpenLane(cluster.Camera{ID: fmt.Sprint("camera-", index), Spec: cluster.CameraSpec{Detector: cluster.DetectorSynthetic}})
+	}
+	dispatcher.mutex.Lock()
+	for lane := range dispatcher.lanes {
+		lane.fillMailbox(analysisFrame{clock.Time(time.Hour), bufferpool.Get(1)}, time.Now())
+	}
+	dispatcher.mutex.Unlock()
+	require.Eventually(t, func() bool {
+		return len(pool.links[0].sendQueue) == workload.MaxBatchSize && len(pool.links[1].sendQueue) == 3
+	}, 20*time.Second, time.Millisecond)
 }

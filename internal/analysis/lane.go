@@ -59,6 +59,7 @@ type Lane struct {
 	queued        bool // in the pool's scheduler
 	inFlight      *request
 	emittedAt     time.Time
+	resumedAt     time.Time // when the first frame after the last outage arrived
 	dispatchedAt  time.Time
 
 	analyzedCount  uint64

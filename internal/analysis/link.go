@@ -12,6 +12,7 @@ import (
 	"github.com/faircam/faircam/internal/detection"
 	"github.com/faircam/faircam/internal/fairqueue"
 	"github.com/faircam/faircam/internal/rpc"
+	"github.com/faircam/faircam/internal/workload"
 )
 
 const (
@@ -108,18 +109,33 @@ func (l *link) runConnection(ctx context.Context) error {
 	return err
 }
 
+// writeRequests sends the waiting requests, up to one batch in each write.
 func writeRequests(ctx context.Context, conn *rpc.FrameConn, sendQueue <-chan *request) {
+	var batch []*request
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case next := <-sendQueue:
-			err := detection.WriteRequest(conn, &next.header, next.frame.data.Bytes)
-			if next.frame.data.Release(); err != nil {
+			if batch = append(batch, next); len(sendQueue) > 0 && len(batch) < workload.MaxBatchSize {
+				continue
+			}
+			if writeBatch(conn, batch) != nil {
 				return
 			}
+			batch = batch[:0]
 		}
 	}
+}
+
+// writeBatch releases the writer's reference to each frame.
+func writeBatch(conn *rpc.FrameConn, batch []*request) error {
+	requests := make([]detection.Request, 0, workload.MaxBatchSize)
+	for _, next := range batch {
+		defer next.frame.data.Release()
+		requests = append(requests, detection.Request{Header: next.header, Data: next.frame.data.Bytes})
+	}
+	return detection.WriteRequests(conn, requests...)
 }
 
 func (l *link) handleReply(reply detection.Reply) {
@@ -164,6 +180,8 @@ func (l *link) handleDisconnect(cause error) {
 // The methods below run under the dispatcher's mutex.
 
 func (l *link) isUsable() bool { return l.credit.Window > 0 && !l.suspended }
+
+func (l *link) hasCredit() bool { return l.isUsable() && len(l.outstanding) < l.credit.Window }
 
 // sendRequest never blocks, because sendQueue holds a full window.
 func (l *link) sendRequest(next *request) {

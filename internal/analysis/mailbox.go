@@ -3,15 +3,10 @@ package analysis
 import (
 	"time"
 
-	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/detection"
 )
 
 // The methods in this file run under the dispatcher's mutex.
-
-func (l *Lane) getSamplingRate() float64 {
-	return cluster.ComputeSamplingRate(l.pool.share, l.camera.Spec.Priority)
-}
 
 func (l *Lane) fillMailbox(frame analysisFrame, now time.Time) {
 	if l.pool == nil {
@@ -19,7 +14,10 @@ func (l *Lane) fillMailbox(frame analysisFrame, now time.Time) {
 		l.discardMailbox(skipReconfigured)
 		return
 	}
-	decision := l.sampler.classifyFrame(frame.time, l.getSamplingRate())
+	if previous := l.sampler.previousFrame; previous != 0 && frame.time.Sub(previous) >= minOutage {
+		l.resumedAt = now
+	}
+	decision := l.sampler.classifyFrame(frame.time, l.getSamplingRate(now))
 	if l.muted.Load() && now.Sub(l.pool.saturatedAt) < mutedBackoff {
 		decision = betweenSamples
 	}
@@ -32,7 +30,7 @@ func (l *Lane) fillMailbox(frame analysisFrame, now time.Time) {
 	l.mailbox, l.mailboxReason, l.emittedAt = frame, reason, now
 	if l.due = l.due || decision == sampled; l.due {
 		l.scheduleMailbox(now)
-		l.pool.dispatchFrames(now)
+		l.pool.scheduleDispatch()
 	}
 }
 

@@ -7,9 +7,12 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/detection"
 	"github.com/faircam/faircam/internal/fairqueue"
+	"github.com/faircam/faircam/internal/workload"
 )
 
 const (
+	// dispatchDelay collects the frames that the substreams read at one shared tick.
+	dispatchDelay = 500 * time.Microsecond
 	// A frame times out after timeoutFactor times the median link's latency, within these bounds.
 	// The lower bound leaves time for one resend within a 400 ms budget of which sampling takes 200.
 	timeoutFactor   = 3
@@ -18,8 +21,6 @@ const (
 	// minOverloadTimeout applies under overload, when queues are longer and suspending a working
 	// detector would waste capacity.
 	minOverloadTimeout = 250 * time.Millisecond
-	// saturationHoldTime is how long overload is assumed after a detector last reported saturation.
-	saturationHoldTime = time.Second
 	// connectionTimeout is the age of an unanswered request at which its connection is replaced.
 	connectionTimeout = 5 * time.Second
 	// errorAvoidance is how long a lane prefers other links after one returned an error.
@@ -28,17 +29,20 @@ const (
 
 // pool schedules the lanes of one detection method onto its links. The dispatcher's mutex protects it.
 type pool struct {
-	dispatcher  *Dispatcher
-	detector    cluster.Detector
-	scheduler   *fairqueue.Scheduler[*Lane]
-	laneCounts  map[string]int // by camera, which can have two lanes while one is closing
-	links       []*link
-	share       float64 // the sampling share in force; zero under overload when control has sent none
-	saturatedAt time.Time
-	demandFPS   float64 // per usable link
+	dispatcher   *Dispatcher
+	detector     cluster.Detector
+	scheduler    *fairqueue.Scheduler[*Lane]
+	laneCounts   map[string]int // by camera, which can have two lanes while one is closing
+	links        []*link
+	shares       samplingShares
+	isOverloaded bool
+	saturatedAt  time.Time
+	demandFPS    float64 // per usable link
 	// lastHeader and lastFrame are those of the last request, which probes repeat.
 	lastHeader detection.RequestHeader
 	lastFrame  analysisFrame
+
+	isDispatchScheduled bool
 }
 
 func newPool(dispatcher *Dispatcher, detector cluster.Detector) *pool {
@@ -79,28 +83,28 @@ func (p *pool) updateLinks(nodes []cluster.Node) {
 	}
 }
 
-// updateShare applies control's share only while a detector is saturated. A share that is stale or
-// too low therefore never idles detectors, and recovery does not wait for control.
-func (p *pool) updateShare(share, demandFPS float64, now time.Time) {
-	usableCount := 0
-	for _, link := range p.links {
-		if link.isUsable() {
-			usableCount++
-			if link.credit.Saturated {
-				p.saturatedAt = now
-			}
-		}
+// scheduleDispatch calls dispatchFrames within dispatchDelay.
+func (p *pool) scheduleDispatch() {
+	if p.isDispatchScheduled {
+		return
 	}
-	p.share, p.demandFPS = cluster.MaxSamplingFPS, demandFPS/float64(max(usableCount, 1))
-	if now.Sub(p.saturatedAt) < saturationHoldTime {
-		p.share = share
-	}
+	p.isDispatchScheduled = true
+	time.AfterFunc(dispatchDelay, func() {
+		p.dispatcher.mutex.Lock()
+		defer p.dispatcher.mutex.Unlock()
+		p.isDispatchScheduled = false
+		p.dispatchFrames(time.Now())
+	})
 }
 
-// dispatchFrames sends due mailboxes while any link has credit.
+// dispatchFrames sends due mailboxes while any link has credit. Up to a batch of them goes to the same
+// link, so that they share a write, the detector's cost per batch and a reply.
 func (p *pool) dispatchFrames(now time.Time) {
-	for p.scheduler.Len() > 0 {
-		target := p.chooseLink(now, nil)
+	var target *link
+	for frameCount := 0; p.scheduler.Len() > 0; frameCount++ {
+		if frameCount%workload.MaxBatchSize == 0 || !target.hasCredit() {
+			target, frameCount = p.chooseLink(now, nil), 0
+		}
 		if target == nil {
 			return
 		}
@@ -152,7 +156,7 @@ func (p *pool) sendProbes(now time.Time) {
 func (p *pool) chooseLink(now time.Time, excluded *link) (best *link) {
 	bestScore, isFIFO := 0.0, p.dispatcher.env.Config.IsFIFO()
 	for _, link := range p.links {
-		if link == excluded || !link.isUsable() || len(link.outstanding) >= link.credit.Window {
+		if link == excluded || !link.hasCredit() {
 			continue
 		}
 		score := link.estimateDelay(now)
@@ -179,7 +183,7 @@ func (p *pool) computeFrameTimeout() (time.Duration, int) {
 	}
 	slices.Sort(latencies)
 	timeout := max(timeoutFactor*latencies[(len(latencies)-1)/2], minFrameTimeout)
-	if p.share < cluster.MaxSamplingFPS {
+	if p.isOverloaded {
 		timeout = max(timeout, minOverloadTimeout)
 	}
 	return min(timeout, maxFrameTimeout), len(latencies)

@@ -12,6 +12,9 @@ const (
 	MinSamplingFPS = 1.0
 )
 
+// MinSamplingShare is the share at which every priority is sampled at the floor.
+var MinSamplingShare = MinSamplingFPS / float64(PriorityCritical.Weight())
+
 // samplingOvercommit keeps a backlog at overloaded detectors, so that their batches are full.
 const samplingOvercommit = 1.05
 
@@ -30,14 +33,22 @@ func ComputeSamplingRate(share float64, priority Priority) float64 {
 // ComputeSamplingShare returns the weighted max-min fair share of capacityFPS, in frames per second
 // per unit of priority weight. It is always positive, and MaxSamplingFPS without overload.
 func ComputeSamplingShare(laneCounts map[Priority]int, capacityFPS float64) float64 {
-	fits := func(share float64) bool {
-		demand := 0.0
-		for priority, laneCount := range laneCounts {
-			demand += float64(laneCount) * ComputeSamplingRate(share, priority)
-		}
-		return demand <= capacityFPS*samplingOvercommit
+	return FitSamplingShare(laneCounts, capacityFPS*samplingOvercommit)
+}
+
+// SumSamplingRates returns the frames per second that a sampling share gives to all the lanes.
+func SumSamplingRates(laneCounts map[Priority]int, share float64) (totalFPS float64) {
+	for priority, laneCount := range laneCounts {
+		totalFPS += float64(laneCount) * ComputeSamplingRate(share, priority)
 	}
-	low, high := MinSamplingFPS/float64(PriorityCritical.Weight()), MaxSamplingFPS
+	return totalFPS
+}
+
+// FitSamplingShare returns the largest share, from MinSamplingShare to MaxSamplingFPS, at which the
+// rates of the lanes add up to at most totalFPS.
+func FitSamplingShare(laneCounts map[Priority]int, totalFPS float64) float64 {
+	fits := func(share float64) bool { return SumSamplingRates(laneCounts, share) <= totalFPS }
+	low, high := MinSamplingShare, MaxSamplingFPS
 	if fits(high) {
 		return high
 	}

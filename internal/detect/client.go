@@ -7,6 +7,7 @@ import (
 	"github.com/faircam/faircam/internal/concurrency"
 	"github.com/faircam/faircam/internal/detection"
 	"github.com/faircam/faircam/internal/rpc"
+	"github.com/faircam/faircam/internal/workload"
 )
 
 // maxAbandonedFrames bounds the queue beyond one full window. Without it a hung stage would
@@ -31,33 +32,50 @@ func (s *stage) addClient(ctx context.Context) *client {
 	}
 }
 
+// readRequests queues the requests of one write together, so that a free worker takes them as one batch.
 func (c *client) readRequests(conn *rpc.FrameConn) error {
+	var jobs []job
 	for {
-		kind, payload, err := conn.ReadFrame()
+		next, hasNext, err := c.readRequest(conn)
 		if err != nil {
 			return err
 		}
-		if kind != detection.KindRequest {
-			return fmt.Errorf("detection frame kind is %d, expected %d", kind, detection.KindRequest)
+		if jobs = append(jobs, next); hasNext && len(jobs) < workload.MaxBatchSize {
+			continue
 		}
-		header, data, err := detection.ParseRequest(payload.Bytes)
-		if err != nil {
-			return err
+		for _, next := range jobs {
+			if err := c.stage.queue.Push(c.ctx, next.input.Camera, next, 1); err != nil {
+				return err
+			}
 		}
-		if length := c.stage.queue.Len(); length > cap(c.slots)+maxAbandonedFrames {
-			return fmt.Errorf("%d frames are queued because the workers are stalled", length)
-		}
-		select {
-		case c.slots <- struct{}{}:
-		case <-c.ctx.Done():
-			return c.ctx.Err()
-		}
-		c.stage.setDemand(c, header.DemandFPS)
-		input := detection.Input{Camera: header.Camera, Data: data, Zones: header.Zones, Options: header.Options}
-		if err := c.stage.queue.Push(c.ctx, header.Camera, job{header.ID, input, payload, c}, 1); err != nil {
-			return err
-		}
+		jobs = jobs[:0]
 	}
+}
+
+// readRequest takes a slot for the next request.
+func (c *client) readRequest(conn *rpc.FrameConn) (next job, hasNext bool, err error) {
+	kind, payload, err := conn.ReadFrame()
+	if err != nil {
+		return job{}, false, err
+	}
+	if kind != detection.KindRequest {
+		return job{}, false, fmt.Errorf("detection frame kind is %d, expected %d", kind, detection.KindRequest)
+	}
+	header, data, err := detection.ParseRequest(payload.Bytes)
+	if err != nil {
+		return job{}, false, err
+	}
+	if length := c.stage.queue.Len(); length > cap(c.slots)+maxAbandonedFrames {
+		return job{}, false, fmt.Errorf("%d frames are queued because the workers are stalled", length)
+	}
+	select {
+	case c.slots <- struct{}{}:
+	case <-c.ctx.Done():
+		return job{}, false, c.ctx.Err()
+	}
+	c.stage.setDemand(c, header.DemandFPS)
+	input := detection.Input{Camera: header.Camera, Data: data, Zones: header.Zones, Options: header.Options}
+	return job{header.ID, input, payload, c}, header.HasNext, nil
 }
 
 func (c *client) notifyWriter() {

@@ -13,6 +13,7 @@ import (
 	"github.com/faircam/faircam/internal/node"
 	"github.com/faircam/faircam/internal/node/nodetest"
 	"github.com/faircam/faircam/internal/rpc"
+	"github.com/faircam/faircam/internal/workload"
 )
 
 func startServer(t *testing.T) *Server {
@@ -41,12 +42,12 @@ func readReply(t *testing.T, conn *rpc.FrameConn) detection.Reply {
 func TestSyntheticDetectorAppliesZonesAndRejectsRealFrames(t *testing.T) {
 	conn := connectClient(t, startServer(t))
 	frame := media.AppendNALUnit(nil, (&marker.Marker{Intrusion: true, Box: [4]float64{0.8, 0.8, 0.2, 0.2}}).AppendNALUnit(nil))
-	header := &detection.RequestHeader{ID: 7, Camera: "camera", Zones: []cluster.Zone{{{0, 0}, {1, 0}, {0, 1}}, {{1, 1}, {1, 0}, {0, 1}}}}
-	require.NoError(t, detection.WriteRequest(conn, header, frame))
+	header := detection.RequestHeader{ID: 7, Camera: "camera", Zones: []cluster.Zone{{{0, 0}, {1, 0}, {0, 1}}, {{1, 1}, {1, 0}, {0, 1}}}}
+	require.NoError(t, detection.WriteRequests(conn, detection.Request{Header: header, Data: frame}))
 	expected := detection.FrameResult{ID: 7, Detections: []detection.Detection{{Zone: 1, Box: [4]float64{0.8, 0.8, 0.2, 0.2}, Confidence: 1}}}
 	require.Equal(t, []detection.FrameResult{expected}, readReply(t, conn).Results)
 
-	require.NoError(t, detection.WriteRequest(conn, header, []byte("no marker")))
+	require.NoError(t, detection.WriteRequests(conn, detection.Request{Header: header, Data: []byte("no marker")}))
 	require.Equal(t, errNoMarker.Error(), readReply(t, conn).Results[0].Error)
 }
 
@@ -54,7 +55,7 @@ func TestWindowIsProportionalToDemand(t *testing.T) {
 	server := startServer(t)
 	small, large := connectClient(t, server), connectClient(t, server)
 	requestWindow := func(conn *rpc.FrameConn, demandFPS float64) int {
-		require.NoError(t, detection.WriteRequest(conn, &detection.RequestHeader{Camera: "camera", DemandFPS: demandFPS}, nil))
+		require.NoError(t, detection.WriteRequests(conn, detection.Request{Header: detection.RequestHeader{Camera: "camera", DemandFPS: demandFPS}}))
 		return readReply(t, conn).Window
 	}
 	require.Equal(t, []int{24, 18, 6}, []int{requestWindow(small, 100), requestWindow(large, 300), requestWindow(small, 100)})
@@ -64,7 +65,7 @@ func TestHungNodeReportsNoCapacityAndResumes(t *testing.T) {
 	server := startServer(t)
 	conn := connectClient(t, server)
 	require.NoError(t, server.setFault(detection.Fault{Hang: true}))
-	require.NoError(t, detection.WriteRequest(conn, &detection.RequestHeader{ID: 1, Camera: "camera"}, nil))
+	require.NoError(t, detection.WriteRequests(conn, detection.Request{Header: detection.RequestHeader{ID: 1, Camera: "camera"}}))
 	require.Eventually(t, func() bool { return server.GetReport().CapacityFramesPerSecond == 0 }, 20*time.Second, 10*time.Millisecond)
 	require.NoError(t, server.setFault(detection.Fault{}))
 	require.Len(t, readReply(t, conn).Results, 1)
@@ -82,5 +83,21 @@ func TestCapacityEstimateDoesNotDependOnBatchSize(t *testing.T) {
 func TestConfigErrorsNameTheFlag(t *testing.T) {
 	for expected, config := range map[string]Config{"--workers is -1": {Workers: -1}, "--detect-nice is 20": {DetectNice: 20}, "--detect-fps is -5": {DetectFPS: -5}} {
 		require.ErrorContains(t, config.applyDefaults(node.Config{}), expected)
+	}
+}
+
+func TestEveryRequestOfOneWriteIsAnswered(t *testing.T) {
+	conn := connectClient(t, startServer(t))
+	requests := make([]detection.Request, workload.MaxBatchSize+3)
+	for index := range requests {
+		requests[index] = detection.Request{Header: detection.RequestHeader{ID: uint64(index), Camera: "camera"}, Data: make([]byte, index<<14)}
+	}
+	require.NoError(t, detection.WriteRequests(conn, requests...))
+	answeredIDs := map[uint64]bool{}
+	for len(answeredIDs) < len(requests) {
+		for _, result := range readReply(t, conn).Results {
+			require.NotContains(t, answeredIDs, result.ID)
+			answeredIDs[result.ID] = true
+		}
 	}
 }

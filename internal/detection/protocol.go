@@ -30,6 +30,14 @@ type RequestHeader struct {
 	DemandFPS float64                  `cbor:"4,keyasint,omitempty"`
 	Zones     []cluster.Zone           `cbor:"5,keyasint,omitempty"`
 	Options   cluster.DetectionOptions `cbor:"6,keyasint,omitzero"`
+	// HasNext means that the same write holds another request, which can join this one's batch.
+	HasNext bool `cbor:"7,keyasint,omitempty"`
+}
+
+// Request is one analysis frame.
+type Request struct {
+	Header RequestHeader
+	Data   []byte
 }
 
 // Reply carries results and the connection's credit.
@@ -50,13 +58,18 @@ type FrameResult struct {
 	Error      string      `cbor:"3,keyasint,omitempty"`
 }
 
-// WriteRequest sends one analysis frame.
-func WriteRequest(conn *rpc.FrameConn, header *RequestHeader, data []byte) error {
-	encoded, err := cbor.Marshal(header)
-	if err != nil {
-		return err
+// WriteRequests sends analysis frames in one write.
+func WriteRequests(conn *rpc.FrameConn, requests ...Request) error {
+	payloads := make([]rpc.Payload, len(requests))
+	for index, request := range requests {
+		request.Header.HasNext = index < len(requests)-1
+		encoded, err := cbor.Marshal(&request.Header)
+		if err != nil {
+			return err
+		}
+		payloads[index] = rpc.Payload{binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded, request.Data}
 	}
-	return conn.WriteFrame(KindRequest, binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded, data)
+	return conn.WriteFrames(KindRequest, payloads)
 }
 
 // ParseRequest splits the payload of a KindRequest frame. data aliases payload.

@@ -1,0 +1,81 @@
+package analysis
+
+import (
+	"time"
+
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+const (
+	// saturationHoldTime is how long overload is assumed after a detector last reported saturation.
+	saturationHoldTime = time.Second
+	// A lane counts as resumed for resumedPeriod after an interval of minOutage in capture time without
+	// frames. The period covers the session setups and the backlog of a reconnect storm.
+	minOutage     = 3 * time.Second
+	resumedPeriod = 10 * time.Second
+)
+
+// samplingShares are the shares in force on one node. Zero does not limit the rate.
+type samplingShares struct{ established, resumed float64 }
+
+// laneCensus counts a pool's lanes that have demand, by priority.
+type laneCensus struct{ established, resumed map[cluster.Priority]int }
+
+// divideShare redistributes the frames that share grants to a node. Established lanes are served first,
+// and resumed ones get the rest but at least the floor, so a reconnect storm slows its own cameras first.
+func divideShare(share float64, lanes laneCensus) samplingShares {
+	if share <= 0 || share >= cluster.MaxSamplingFPS || len(lanes.resumed) == 0 {
+		return samplingShares{share, share}
+	}
+	totalFPS := cluster.SumSamplingRates(lanes.established, share) + cluster.SumSamplingRates(lanes.resumed, share)
+	floorFPS := cluster.SumSamplingRates(lanes.resumed, cluster.MinSamplingShare)
+	established := cluster.FitSamplingShare(lanes.established, totalFPS-floorFPS)
+	remainingFPS := totalFPS - cluster.SumSamplingRates(lanes.established, established)
+	return samplingShares{established, cluster.FitSamplingShare(lanes.resumed, remainingFPS)}
+}
+
+// The methods below run under the dispatcher's mutex.
+
+func (l *Lane) isResumed(now time.Time) bool { return now.Sub(l.resumedAt) < resumedPeriod }
+
+func (l *Lane) getSamplingRate(now time.Time) float64 {
+	if l.isResumed(now) {
+		return cluster.ComputeSamplingRate(l.pool.shares.resumed, l.camera.Spec.Priority)
+	}
+	return cluster.ComputeSamplingRate(l.pool.shares.established, l.camera.Spec.Priority)
+}
+
+func (p *pool) countLanes(now time.Time) laneCensus {
+	lanes := laneCensus{map[cluster.Priority]int{}, map[cluster.Priority]int{}}
+	for lane := range p.dispatcher.lanes {
+		switch {
+		case lane.pool != p || !lane.hasDemand(now):
+		case lane.isResumed(now):
+			lanes.resumed[lane.camera.Spec.Priority]++
+		default:
+			lanes.established[lane.camera.Spec.Priority]++
+		}
+	}
+	return lanes
+}
+
+// updateShare applies control's share only while a detector is saturated. A share that is stale or
+// too low therefore never idles detectors, and recovery does not wait for control.
+func (p *pool) updateShare(share float64, now time.Time) {
+	usableCount := 0
+	for _, link := range p.links {
+		if link.isUsable() {
+			usableCount++
+			if link.credit.Saturated {
+				p.saturatedAt = now
+			}
+		}
+	}
+	if now.Sub(p.saturatedAt) >= saturationHoldTime {
+		share = cluster.MaxSamplingFPS
+	}
+	lanes := p.countLanes(now)
+	p.isOverloaded, p.shares = share < cluster.MaxSamplingFPS, divideShare(share, lanes)
+	demandFPS := cluster.SumSamplingRates(lanes.established, p.shares.established) + cluster.SumSamplingRates(lanes.resumed, p.shares.resumed)
+	p.demandFPS = demandFPS / float64(max(usableCount, 1))
+}
