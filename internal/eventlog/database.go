@@ -210,16 +210,15 @@ func (d *database) scanRange(lower, upper databaseKey, descending bool, visit fu
 	return errors.Join(err, iterator.Close())
 }
 
-// listNames returns the distinct first strings of a table's keys, with one seek for each.
-func (d *database) listNames(table byte) ([]string, error) {
-	prefix := databaseKey{table}
+// listNames returns the distinct strings that follow prefix in keys, with one seek for each.
+func (d *database) listNames(prefix databaseKey) ([]string, error) {
 	iterator, err := d.pebble.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: prefix.getPrefixEnd()})
 	if err != nil {
 		return nil, err
 	}
 	var names []string
 	for valid := iterator.First(); valid; {
-		name, _, _ := bytes.Cut(iterator.Key()[1:], []byte{0})
+		name, _, _ := bytes.Cut(iterator.Key()[len(prefix):], []byte{0})
 		names = append(names, string(name))
 		valid = iterator.SeekGE(prefix.addString(string(name)).getPrefixEnd())
 	}

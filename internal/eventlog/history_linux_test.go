@@ -112,9 +112,12 @@ func BenchmarkHistory(b *testing.B) {
 			requireCount(b, ListOptions{Type: cluster.EventAlert, Descending: true, Limit: limit}, index, limit)
 		})
 	}
-	measure("camera_day_gaps", func(b *testing.B, index int) {
+	listGaps := func(b *testing.B, index int) {
 		requireCount(b, ListOptions{Type: cluster.EventGap, Cameras: []string{makeHistoryRecord(start, index).Event.Camera}}, index, 10)
-	})
+	}
+	measure("camera_day_gaps", listGaps)
+	c.startLocatingQuery()
+	measure("camera_day_gaps_located", listGaps)
 	measure("get_by_id", func(b *testing.B, index int) {
 		expected := makeHistoryRecord(start, index).Event
 		found, err := c.query.Get(b.Context(), expected.Type, expected.ID)

@@ -18,6 +18,9 @@ const (
 	inventoryMethod rpc.Method[inventoryRequest, inventoryResponse] = "eventlog.v1/Inventory"
 )
 
+// gapRangeStream is a stream from a Store. Its first item has all ranges, and later ones the additions.
+const gapRangeStream rpc.Stream[rpc.Empty, gapAnnouncement] = "eventlog.v1/FollowGapRanges"
+
 // relayMethod is a call to another gateway's Feed. The request maps a source to the caller's watermark.
 const relayMethod rpc.Method[map[string]clock.Time, relayResponse] = "eventlog.v1/Relay"
 
@@ -90,6 +93,13 @@ type readResponse struct {
 	More    bool // the limit cut the result
 	// Restoring means that the node may lack events that it once acknowledged.
 	Restoring bool
+}
+
+// gapAnnouncement states that the stream has now covered every gap event that the node stored before Time.
+type gapAnnouncement struct {
+	Ranges    gapRanges `cbor:",omitempty"`
+	Time      clock.Time
+	Restoring bool // as in readResponse
 }
 
 // inventoryRequest asks for the events whose other copy was written to the caller.

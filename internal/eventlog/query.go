@@ -66,6 +66,7 @@ type Page struct {
 type Query struct {
 	client     *rpc.Client
 	membership Membership
+	locator    *gapLocator // nil when every query asks all nodes
 }
 
 // NewQuery returns a reader of all the record nodes in membership.
@@ -73,8 +74,22 @@ func NewQuery(env *node.Env, membership Membership) *Query {
 	return &Query{client: env.Client.Clone(), membership: membership}
 }
 
+// NewLocatingQuery is NewQuery with a stream from each record node, with which a list of some cameras'
+// gap events asks only the nodes that hold any. Such a list has an event once one of its two holders'
+// announcements has arrived, and at the latest maxAnnouncementAge after it was stored.
+func NewLocatingQuery(env *node.Env, membership Membership) *Query {
+	q := NewQuery(env, membership)
+	q.locator = startGapLocator(env, q.client, membership)
+	return q
+}
+
 // Close ends the query's connections.
-func (q *Query) Close() { q.client.Close() }
+func (q *Query) Close() {
+	if q.locator != nil {
+		q.locator.close()
+	}
+	q.client.Close()
+}
 
 // List returns one page, or an error that wraps ErrIncomplete.
 func (q *Query) List(ctx context.Context, options ListOptions) (Page, error) {
@@ -83,6 +98,8 @@ func (q *Query) List(ctx context.Context, options ListOptions) (Page, error) {
 	if len(options.Cameras) == 0 {
 		// A node holds 2/len(nodes) of a page on average. Ask for three times that, then for more.
 		options.Limit = min(limit, 8+6*limit/max(len(nodes), 1))
+	} else if options.Type == cluster.EventGap && q.locator != nil {
+		nodes = q.locator.selectNodes(nodes, options, q.locator.env.Clock.Now())
 	}
 	var page Page
 	listed := map[identity]bool{} // two analyzers can store one alert with slightly different times

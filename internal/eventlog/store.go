@@ -38,16 +38,17 @@ type StoreOptions struct {
 
 // Store holds one record node's events. It runs its own expiry and repair.
 type Store struct {
-	env        *node.Env
-	control    Control
-	options    StoreOptions
-	database   *database
-	replicator *replicator
-	writeSlots chan struct{}
-	restoring  atomic.Bool
-	evacuated  atomic.Bool
-	cancel     context.CancelFunc
-	group      sync.WaitGroup
+	env          *node.Env
+	control      Control
+	options      StoreOptions
+	database     *database
+	replicator   *replicator
+	writeSlots   chan struct{}
+	gapAnnouncer gapAnnouncer
+	restoring    atomic.Bool
+	evacuated    atomic.Bool
+	cancel       context.CancelFunc
+	group        sync.WaitGroup
 }
 
 // OpenStore opens the database and registers its RPC handlers.
@@ -60,6 +61,7 @@ func OpenStore(env *node.Env, control Control, options StoreOptions) (*Store, er
 	s := &Store{
 		env: env, control: control, options: options, database: database,
 		replicator: newReplicator(env.Client), writeSlots: make(chan struct{}, maxConcurrentWrites),
+		gapAnnouncer: gapAnnouncer{unsent: map[chan struct{}]gapRanges{}},
 	}
 	s.restoring.Store(!s.isFirstStart())
 	ctx, cancel := context.WithCancel(context.Background())
@@ -70,6 +72,7 @@ func OpenStore(env *node.Env, control Control, options StoreOptions) (*Store, er
 
 	writeMethod.Handle(env.Server, s.handleWrite)
 	inventoryMethod.Handle(env.Server, s.handleInventory)
+	gapRangeStream.Handle(env.Server, s.serveGapRanges)
 	handleRead(s, listMethod, s.listRecords)
 	handleRead(s, getMethod, s.findRecord)
 	handleRead(s, replayMethod, s.replayRecords)
@@ -120,6 +123,7 @@ func (s *Store) writeRecords(partner string, records []record) error {
 	if len(records) == 0 {
 		return nil
 	}
+	defer s.gapAnnouncer.announceRecords(records) // also after a failed sync, which can leave them readable
 	partnerPrefix := makePartnerPrefix(partner).addTime(s.env.Clock.Now())
 	commit := s.database.commitUnsynced
 	if slices.ContainsFunc(records, isDurable) {

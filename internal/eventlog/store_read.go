@@ -124,7 +124,7 @@ func (s *Store) loadRecord(timeKey databaseKey, withSnapshot bool) (*record, err
 }
 
 func (s *Store) replayRecords(request replayRequest) (readResponse, error) {
-	sources, err := s.database.listNames(sourceTable)
+	sources, err := s.database.listNames(databaseKey{sourceTable})
 	if err != nil {
 		return readResponse{}, err
 	}

@@ -200,7 +200,7 @@ func (s *Store) runRelocation(ctx context.Context) {
 
 func (s *Store) listNames(table byte) (names []string, err error) {
 	err = s.database.runOperation(func() error {
-		names, err = s.database.listNames(table)
+		names, err = s.database.listNames(databaseKey{table})
 		return err
 	})
 	return names, err

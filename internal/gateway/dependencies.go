@@ -25,7 +25,7 @@ func connectDependencies(ctx context.Context, env *node.Env) (dependencies, erro
 	}
 	return dependencies{
 		control: control, reader: replication.NewReader(env, control),
-		events: eventlog.NewQuery(env, control), publisher: eventlog.NewPublisher(env, control), feed: eventlog.NewFeed(env, control),
+		events: eventlog.NewLocatingQuery(env, control), publisher: eventlog.NewPublisher(env, control), feed: eventlog.NewFeed(env, control),
 	}, nil
 }
 
