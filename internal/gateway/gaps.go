@@ -112,7 +112,7 @@ func (s *server) readCoverage(ctx context.Context, camera *cluster.Camera, inter
 		}
 	}
 	if eventInterval, needed := timeline.FindEventInterval(facts, interval); needed {
-		facts.Events, err = s.gapEvents.readEvents(ctx, camera.ID, eventInterval, facts.Now)
+		facts.Events, err = s.listAllEvents(ctx, eventlog.ListOptions{Type: cluster.EventGap, Cameras: []string{camera.ID}, Interval: eventInterval})
 		if err != nil {
 			return nil, nil, fmt.Errorf("read the gap causes of camera %q: %w", camera.ID, err)
 		}

@@ -71,7 +71,6 @@ type server struct {
 	monitor    *monitor.Cluster
 	library    *video.Library
 	alertCache *alertCache
-	gapEvents  *gapEventReader
 
 	requestSlots    *slotLimit
 	videoSlots      *slotLimit
@@ -110,7 +109,6 @@ func newServer(env *node.Env, config Config, services dependencies) (*server, er
 		}, []string{"operation", "status"}),
 		errorLogThrottle: rate.Sometimes{Interval: time.Second},
 	}
-	s.gapEvents = newGapEventReader(s.listAllEvents)
 	s.monitor = monitor.NewCluster(services.control, env.Clock, s.broadcastHealth)
 	s.backgroundTasks = append(s.backgroundTasks, s.monitor.Run)
 	env.Metrics.MustRegister(monitor.NewCollector(s.monitor, s.cameras))
