@@ -21,9 +21,10 @@ type harness struct {
 	*controller
 	t *testing.T
 	// running holds the heartbeat that each running node sends.
-	running     map[string]*controlplane.Heartbeat
-	commitCount int
-	tickCount   int
+	running        map[string]*controlplane.Heartbeat
+	commitCount    int
+	heartbeatDelay time.Duration
+	tickCount      int
 }
 
 func runHarness(t *testing.T, captureCount, recordCount, cameraCount int, test func(*testing.T, *harness)) {
@@ -71,7 +72,7 @@ func (h *harness) advanceTime(duration time.Duration) {
 	for range duration / tickInterval {
 		time.Sleep(tickInterval)
 		for _, heartbeat := range h.running {
-			heartbeat.Time = clock.FromStd(time.Now())
+			heartbeat.Time = clock.FromStd(time.Now()).Add(-h.heartbeatDelay)
 			h.monitor.recordHeartbeat(heartbeat)
 		}
 		h.monitor.checkNodes()

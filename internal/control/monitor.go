@@ -46,6 +46,7 @@ type nodeHealth struct {
 	retryingSince   time.Time
 	wallClockOffset time.Duration
 	clockErrorBound time.Duration
+	queueingDelay   time.Duration // of its heartbeats, smoothed
 
 	links        [len(links)]linkHealth
 	reachability reachabilityHealth
@@ -158,6 +159,7 @@ func (m *monitor) recordHeartbeat(heartbeat *controlplane.Heartbeat) controlplan
 		return reply
 	}
 	m.recordProgress(health, heartbeat)
+	health.recordQueueingDelay(heartbeat, m.clock.Now())
 	reply.Time = m.recordClockSample(health, heartbeat)
 	if health.role == cluster.RoleCapture {
 		reply.SamplingShare = m.samplingShare
@@ -270,7 +272,7 @@ func (m *monitor) suspectSilentNodes(now time.Time) {
 		if health.isSuspected || silence < missedHeartbeatLimit*controlplane.GetHeartbeatInterval(health.role) {
 			continue
 		}
-		if health.role != cluster.RoleCapture || silence >= massFailureTimeout || !m.isMassFailure(getSilence) {
+		if health.role != cluster.RoleCapture || silence >= massFailureTimeout || !m.isMassFailure(getSilence) && !m.isOverloaded() {
 			health.isSuspected = true
 			sendSignal(m.changed)
 		}
