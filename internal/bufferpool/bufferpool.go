@@ -20,6 +20,8 @@ const (
 var (
 	pools     [classCount]sync.Pool
 	freeLists [classCount]freeList
+	// zeroCopyLists are separate, so that their memory never holds anything but ciphertext.
+	zeroCopyLists [classCount]freeList
 
 	netGrowthBytes atomic.Int64
 )
@@ -34,6 +36,7 @@ type Buffer struct {
 	Bytes      []byte
 	storage    []byte
 	class      int
+	isZeroCopy bool
 	references atomic.Int32
 }
 
@@ -42,18 +45,27 @@ func Get(size int) *Buffer {
 	class, capacity := findClass(size)
 	var buffer *Buffer
 	if capacity > maxSmallCapacity {
-		if buffer = freeLists[class].pop(); buffer == nil {
-			netGrowthBytes.Add(int64(capacity))
-		}
+		buffer = freeLists[class].pop()
 	} else {
 		buffer, _ = pools[class].Get().(*Buffer)
 	}
 	if buffer == nil {
-		buffer = &Buffer{storage: make([]byte, capacity), class: class}
+		buffer = allocateBuffer(class, capacity)
 	}
-	buffer.Bytes = buffer.storage[:size]
-	buffer.references.Store(1)
-	return buffer
+	return buffer.activate(size)
+}
+
+func allocateBuffer(class, capacity int) *Buffer {
+	if capacity > maxSmallCapacity {
+		netGrowthBytes.Add(int64(capacity))
+	}
+	return &Buffer{storage: make([]byte, capacity), class: class}
+}
+
+func (b *Buffer) activate(size int) *Buffer {
+	b.Bytes = b.storage[:size]
+	b.references.Store(1)
+	return b
 }
 
 // Copy returns a buffer that holds a copy of data.
@@ -79,9 +91,12 @@ func (b *Buffer) Release() {
 	switch remaining := b.references.Add(-1); {
 	case remaining == 0:
 		b.Bytes = nil
-		if len(b.storage) > maxSmallCapacity {
+		switch {
+		case b.isZeroCopy:
+			zeroCopyLists[b.class].push(b)
+		case len(b.storage) > maxSmallCapacity:
 			freeLists[b.class].push(b)
-		} else {
+		default:
 			pools[b.class].Put(b)
 		}
 	case remaining < 0:

@@ -37,3 +37,14 @@ func TestOnlyIdleBuffersAreDropped(t *testing.T) {
 	require.Same(t, busy, Get(1<<20))
 	require.NotSame(t, idle, Get(1<<20))
 }
+
+func TestZeroCopyBufferIsNeverReusedForOtherData(t *testing.T) {
+	const size = 3 << 20
+	sent := GetZeroCopy(size)
+	if !sent.IsZeroCopy() {
+		t.Skip("this system cannot send by reference")
+	}
+	sent.Release()
+	require.NotSame(t, sent, Get(size))
+	require.Same(t, sent, GetZeroCopy(size))
+}

@@ -47,5 +47,6 @@ func (l *freeList) trim() {
 func DropIdleBuffers() {
 	for class := range freeLists {
 		freeLists[class].trim()
+		zeroCopyLists[class].trim()
 	}
 }

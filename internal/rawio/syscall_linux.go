@@ -23,10 +23,3 @@ func writeDescriptor(descriptor int, buffers [][]byte) (int, error) {
 	}
 	return convertResult(syscall.RawSyscall(syscall.SYS_WRITEV, uintptr(descriptor), uintptr(unsafe.Pointer(&vectors)), uintptr(len(buffers))))
 }
-
-func convertResult(count, _ uintptr, errno syscall.Errno) (int, error) {
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(count), nil
-}

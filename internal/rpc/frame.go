@@ -66,17 +66,23 @@ func (c *FrameConn) SetWriteDeadline(deadline time.Time) error {
 
 // WriteFrame sends one frame whose payload is the concatenation of parts. It does not retain them.
 func (c *FrameConn) WriteFrame(kind byte, parts ...[]byte) error {
-	return c.writeFrame(kind, parts, nil)
+	return c.writeFrame(kind, parts, nil, false)
 }
 
-// WriteFrameWithCiphertext sends a frame and then ciphertext, which bypasses TLS and is not copied.
+// WriteFrameWithCiphertext sends a frame and then ciphertext, which bypasses TLS.
 // The caller must have encrypted it with an AEAD that binds it to payload, and payload must give
 // its size.
 func (c *FrameConn) WriteFrameWithCiphertext(kind byte, payload, ciphertext []byte) error {
-	return c.writeFrame(kind, [][]byte{payload}, ciphertext)
+	return c.writeFrame(kind, [][]byte{payload}, ciphertext, false)
 }
 
-func (c *FrameConn) writeFrame(kind byte, parts [][]byte, ciphertext []byte) error {
+// WriteFrameByReference is WriteFrameWithCiphertext without the copy into the kernel, if ciphertext is
+// a zero-copy buffer. The caller keeps its reference until the peer has answered or the connection has failed.
+func (c *FrameConn) WriteFrameByReference(kind byte, payload []byte, ciphertext *bufferpool.Buffer) error {
+	return c.writeFrame(kind, [][]byte{payload}, ciphertext.Bytes, ciphertext.IsZeroCopy())
+}
+
+func (c *FrameConn) writeFrame(kind byte, parts [][]byte, ciphertext []byte, isByReference bool) error {
 	size := 0
 	for _, part := range parts {
 		size += len(part)
@@ -102,7 +108,7 @@ func (c *FrameConn) writeFrame(kind byte, parts [][]byte, ciphertext []byte) err
 	for ; err == nil && len(parts) > 0; parts = parts[1:] {
 		_, err = c.conn.Write(parts[0])
 	}
-	return errors.Join(err, c.conn.socket.endBatch(ciphertext))
+	return errors.Join(err, c.conn.socket.endBatch(ciphertext, isByReference))
 }
 
 // ReadFrame returns the next frame. The caller releases payload.

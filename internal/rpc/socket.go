@@ -88,12 +88,14 @@ func (s *socket) beginBatch() {
 	s.batch.Bytes = s.batch.Bytes[:0]
 }
 
-// endBatch sends the collected TLS records and then ciphertext, in one vectored write.
-func (s *socket) endBatch(ciphertext []byte) error {
+// endBatch sends the collected TLS records and then ciphertext.
+func (s *socket) endBatch(ciphertext []byte, isByReference bool) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	err := s.waitWhileBlocked(outbound, &s.writeDeadline)
-	if err == nil {
+	if err == nil && isByReference {
+		err = rawio.WriteByReference(s.Conn, s.batch.Bytes, ciphertext)
+	} else if err == nil {
 		err = rawio.WriteBuffers(s.Conn, s.batch.Bytes, ciphertext)
 	}
 	s.batch.Release()

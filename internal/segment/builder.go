@@ -55,11 +55,10 @@ func (b *Builder) appendBytes(data []byte) {
 
 // Finish returns the plaintext segment, without epoch and sequence. It needs at least one frame.
 func (b *Builder) Finish(camera string, interval clock.Interval) Segment {
-	result := Segment{Body: bufferpool.Get(b.size + CipherOverhead), Header: Header{
+	result := Segment{Body: bufferpool.Get(b.size), Header: Header{
 		Camera: camera, Start: interval.Start, End: interval.End, FirstKeyframe: b.firstKeyframe,
 		Size: uint32(b.size), CRC32C: b.checksum,
 	}}
-	result.Body.Bytes = result.Body.Bytes[:b.size] // The spare capacity lets Cipher.Seal work in place.
 	for index, chunk := range b.chunks {
 		copy(result.Body.Bytes[index*builderChunkSize:], chunk.Bytes)
 		chunk.Release()
@@ -87,11 +86,4 @@ func Trim(source Segment, bounds clock.Interval) (Segment, bool, error) {
 	}
 	interval := clock.Interval{Start: max(source.Start, bounds.Start), End: min(source.End, bounds.End)}
 	return builder.Finish(source.Camera, interval), true, nil
-}
-
-func growBuffer(buffer *bufferpool.Buffer, capacity int) *bufferpool.Buffer {
-	grown := bufferpool.Get(capacity)
-	grown.Bytes = append(grown.Bytes[:0], buffer.Bytes...)
-	buffer.Release()
-	return grown
 }

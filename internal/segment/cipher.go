@@ -52,16 +52,15 @@ func NewCipher(dataKey []byte) (*Cipher, error) {
 	return &Cipher{dataKey: dataKey, keys: keys}, err
 }
 
-// Seal encrypts the body of s in place. The caller must hold the only reference to the body.
+// Seal replaces the body of s with its ciphertext, and releases the plaintext.
 func (c *Cipher) Seal(s *Segment) {
-	if size := len(s.Body.Bytes) + CipherOverhead; size > cap(s.Body.Bytes) {
-		s.Body = growBuffer(s.Body, size)
-	}
+	plaintext := s.Body
+	defer plaintext.Release()
 	nonce := make([]byte, nonceSize)
 	_, _ = rand.Read(nonce) // never fails
-	s.Encrypted = true
-	plaintext := s.Body.Bytes
-	s.Body.Bytes = append(c.getKey(s.Header).aead.Seal(plaintext[:0], nonce, plaintext, encodeAssociatedData(s.Header)), nonce...)
+	s.Body, s.Encrypted = bufferpool.GetZeroCopy(len(plaintext.Bytes)+CipherOverhead), true
+	sealed := c.getKey(s.Header).aead.Seal(s.Body.Bytes[:0], nonce, plaintext.Bytes, encodeAssociatedData(s.Header))
+	s.Body.Bytes = append(sealed, nonce...)
 }
 
 // Open makes the body of s plaintext, in place, and verifies it against the header. The caller must
@@ -69,6 +68,10 @@ func (c *Cipher) Seal(s *Segment) {
 func (c *Cipher) Open(s *Segment) error {
 	if !s.Encrypted {
 		return verifyChecksum(*s)
+	}
+	if sent := s.Body; sent.IsZeroCopy() { // It must never hold plaintext.
+		s.Body = bufferpool.Copy(sent.Bytes)
+		sent.Release()
 	}
 	sealed, nonce, err := splitBody(*s)
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/faircam/faircam/internal/bufferpool"
 	"github.com/faircam/faircam/internal/replication/protocol"
 	"github.com/faircam/faircam/internal/rpc"
 	"github.com/faircam/faircam/internal/segment"
@@ -70,13 +71,15 @@ type route struct {
 
 type call struct {
 	done  func(protocol.Response)
-	timer *time.Timer // nil without a timeout
+	timer *time.Timer        // nil without a timeout
+	body  *bufferpool.Buffer // nil unless the socket sends it by reference
 }
 
 func (c call) finish(response protocol.Response) {
 	if c.timer != nil {
 		c.timer.Stop()
 	}
+	c.body.Release()
 	c.done(response)
 }
 
@@ -108,14 +111,18 @@ func (c *Client) Send(node string, request protocol.Request, sent func(), done f
 	c.lastID++
 	id, r := c.lastID, c.connectRoute(routeKey{node, selectLane(request.Kind)})
 	item := outgoing[protocol.Request]{message: message[protocol.Request]{ID: id, Value: request}, segment: request.Segment, onSent: sent}
+	pending := call{done: done}
+	if item.isRetained = sent != nil && request.Segment.Body.IsZeroCopy(); item.isRetained {
+		pending.body = request.Segment.Body.Retain()
+	}
 	if r.requests == nil || !r.requests.tryPush(item) {
+		pending.body.Release()
 		go func(dropped outgoing[protocol.Request]) {
 			dropped.finish()
 			done(protocol.Response{Message: "no connection"})
 		}(item)
 		return
 	}
-	pending := call{done: done}
 	if sent == nil {
 		pending.timer = time.AfterFunc(CallTimeout, func() {
 			if _, found := c.takeCall(r, id, false); found {
