@@ -14,7 +14,7 @@ const (
 	stepsLog2  = 2
 	classCount = (bits.UintSize - minSizeLog2) << stepsLog2
 	// Buffers up to maxSmallCapacity are kept in pools, and larger ones in freeLists.
-	maxSmallCapacity = 64 << 10
+	maxSmallCapacity = 28 << 10
 )
 
 var (
@@ -56,10 +56,12 @@ func Get(size int) *Buffer {
 }
 
 func allocateBuffer(class, capacity int) *Buffer {
+	buffer := &Buffer{storage: make([]byte, capacity), class: class}
 	if capacity > maxSmallCapacity {
 		netGrowthBytes.Add(int64(capacity))
+		adviseHugePages(buffer.storage)
 	}
-	return &Buffer{storage: make([]byte, capacity), class: class}
+	return buffer
 }
 
 func (b *Buffer) activate(size int) *Buffer {

@@ -8,15 +8,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// heapPageSize is the alignment of Go's large allocations.
-const heapPageSize = 8 << 10
+const (
+	// From minZeroCopyCapacity up, a buffer's address and capacity are multiples of heapPageSize.
+	minZeroCopyCapacity = 64 << 10
+	heapPageSize        = 8 << 10
+)
 
 // GetZeroCopy is Get for a buffer that a socket may send by reference. After a connection fails, the
 // kernel can still transmit its pages at any later time, so the caller must write only ciphertext to it.
 // It returns an ordinary buffer where sending by reference is impossible or gains nothing.
 func GetZeroCopy(size int) *Buffer {
 	class, capacity := findClass(size)
-	if capacity <= maxSmallCapacity || runtime.GOOS != "linux" || os.Getpagesize() > heapPageSize {
+	if capacity < minZeroCopyCapacity || runtime.GOOS != "linux" || os.Getpagesize() > heapPageSize {
 		return Get(size)
 	}
 	buffer := zeroCopyLists[class].pop()
