@@ -6,11 +6,15 @@ import (
 
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/replication/protocol"
 	"github.com/faircam/faircam/internal/segment"
 )
 
-// maxRecoveredDuration covers the writer's window of unacknowledged segments.
-const maxRecoveredDuration = 16 * time.Second
+// These limits cover the writer's window of unacknowledged segments.
+const (
+	maxRecoveredDuration = 16 * time.Second
+	maxRecoveredSegments = 256
+)
 
 func (p *pipeline) handleAcknowledgement(header segment.Header, machines []string) {
 	now := p.env.Clock.Now()
@@ -24,27 +28,40 @@ func (p *pipeline) handleAcknowledgement(header segment.Header, machines []strin
 	p.publishSegment(header, machines, now)
 }
 
-// publishRecoveredSegments announces the segments that a failed predecessor stored without learning of
-// it. The seal is their acknowledgement.
+// publishRecoveredSegments announces the segments that a predecessor may have stored without learning of
+// it. The seal is their acknowledgement. A listing can omit a slow holder, so it is repeated.
 func (p *pipeline) publishRecoveredSegments(ctx context.Context, logEnd clock.Time) {
 	now := p.env.Clock.Now()
 	interval := clock.Interval{Start: max(p.ownerWatermark.load(), logEnd.Add(-maxRecoveredDuration)), End: logEnd}
-	epoch, _ := p.camera.Load().GetLatestEpoch()
-	if epoch.IsPlanned && !p.isOwnerFailing.Load() || interval.Start >= logEnd || !p.publisher.HasSubscriber(cluster.EventSegment) {
+	if interval.Start >= logEnd || !p.publisher.HasSubscriber(cluster.EventSegment) {
 		return
 	}
-	list, _ := p.reader.ListSegments(ctx, p.id, interval, maxTailSegments) // Segment events are best effort.
-	for _, recovered := range list.Segments {
-		if last := list.Segments[len(list.Segments)-1]; recovered.Epoch == last.Epoch && recovered.Sequence > last.Watermark {
-			p.publishSegment(recovered.Header, recovered.Machines, now)
+	ctx, cancel := context.WithTimeout(ctx, tailReadTimeout)
+	defer cancel()
+	repeatAttempts(ctx, func() {
+		list, _ := p.reader.ListSegments(ctx, p.id, interval, maxRecoveredSegments) // An error leaves no segments.
+		for _, recovered := range list.Segments {
+			if last := list.Segments[len(list.Segments)-1]; recovered.Epoch == last.Epoch && recovered.Sequence > last.Watermark {
+				if len(recovered.Machines) < protocol.CopyCount {
+					return
+				}
+				p.publishSegment(recovered.Header, recovered.Machines, now)
+			}
+			if interval.Start = recovered.End; interval.Start >= logEnd {
+				cancel()
+			}
 		}
-	}
+	})
 }
 
-func (p *pipeline) publishSegment(header segment.Header, machines []string, now clock.Time) {
-	if p.publisher.HasSubscriber(cluster.EventSegment) {
-		p.publisher.Publish(cluster.Event{
-			Type: cluster.EventSegment, ID: segment.FormatID(header.Epoch, header.Sequence), Camera: p.id, Time: header.Start,
+func (s *services) publishImportedSegment(header segment.Header, machines []string) {
+	s.publishSegment(header, machines, s.env.Clock.Now())
+}
+
+func (s *services) publishSegment(header segment.Header, machines []string, now clock.Time) {
+	if s.publisher.HasSubscriber(cluster.EventSegment) {
+		s.publisher.Publish(cluster.Event{
+			Type: cluster.EventSegment, ID: segment.FormatID(header.Epoch, header.Sequence), Camera: header.Camera, Time: header.Start,
 			Segment: &cluster.SegmentEvent{Header: header, Machines: machines, AcknowledgedAt: now},
 		})
 	}

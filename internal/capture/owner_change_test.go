@@ -26,6 +26,10 @@ func (c *testCluster) requireEveryFrame(lastIndex int) {
 	for _, listed := range list.Segments {
 		stored, err := c.reader.ReadListedSegment(c.t.Context(), listed)
 		require.NoError(c.t, err)
+		_, isPublished := c.segmentEvents.Load(segment.FormatID(listed.Epoch, listed.Sequence))
+		camera := c.getCamera()
+		epoch, _ := camera.GetEpoch(listed.Epoch)
+		require.True(c.t, isPublished || !epoch.Import, "event of imported segment %d-%d", listed.Epoch, listed.Sequence)
 		log = append(log, stored)
 	}
 	indexes, gapCount := readLog(c.t, log)

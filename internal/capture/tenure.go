@@ -20,9 +20,7 @@ const (
 	// predecessor fails meanwhile, control promotes the standby, which has the video since the failure.
 	standbyPrecedence = 7 * time.Second
 	// spliceOverlap is how far past this node's first keyframe a live predecessor keeps writing.
-	spliceOverlap   = 300 * time.Millisecond
-	tailReadTimeout = 5 * time.Second
-	maxTailSegments = 64
+	spliceOverlap = 300 * time.Millisecond
 )
 
 // runTenures writes the camera's log whenever this node is its owner. It returns when the node is
@@ -105,7 +103,7 @@ func (p *pipeline) writeLog(ctx context.Context, writer *replication.Writer, inp
 		p.backlog.putBack(writer.Close()...)
 		p.writer.Store(nil)
 	}()
-	go p.publishRecoveredSegments(ctx, writer.PreviousEnd())
+	go p.publishRecoveredSegments(context.WithoutCancel(ctx), writer.PreviousEnd())
 	joiner := splicer{logEnd: writer.PreviousEnd(), tail: p.readTail(ctx, writer.PreviousEnd())}
 	for inputEnded != nil || !p.backlog.isEmpty() {
 		if next, found := p.backlog.take(); found {
@@ -175,44 +173,4 @@ func (p *pipeline) importOverlap() {
 		p.importer.start(p.overlap)
 		p.overlap = nil
 	}
-}
-
-// readTail returns the signatures of the log's last frames, or nil when they cannot be read or this
-// node has no frames near them.
-func (p *pipeline) readTail(ctx context.Context, logEnd clock.Time) (tail []frameSignature) {
-	if logEnd < p.startedAt.Add(-maxKeyframeWait) {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, tailReadTimeout)
-	defer cancel()
-	repeatAttempts(ctx, func() {
-		var err error
-		if tail, err = p.readSignatures(ctx, computeTailInterval(logEnd)); err == nil {
-			cancel()
-		}
-	})
-	return tail
-}
-
-func (p *pipeline) readSignatures(ctx context.Context, interval clock.Interval) (signatures []frameSignature, err error) {
-	list, err := p.reader.ListSegments(ctx, p.id, interval, maxTailSegments)
-	if err != nil {
-		return nil, err
-	}
-	if len(list.Missing) > 0 && list.Missing[0].Cause == cluster.CauseUnavailable {
-		return nil, replication.ErrUnavailable
-	}
-	if len(list.Segments) == 0 || list.Segments[len(list.Segments)-1].End != interval.End {
-		return nil, nil
-	}
-	for _, listed := range list.Segments {
-		stored, err := p.reader.ReadListedSegment(ctx, listed)
-		if err != nil {
-			return nil, err
-		}
-		frames, _ := segment.ParseFrames(stored.Body.Bytes) // verified by the reader
-		signatures = append(signatures, computeSignatures(frames)...)
-		stored.Body.Release()
-	}
-	return signatures, nil
 }

@@ -54,7 +54,14 @@ func (s *Sender) hasPrecedingImport(camera cluster.Camera) bool {
 }
 
 func (s *Sender) writeImportEpoch(ctx context.Context, camera string, segments []segment.Segment) error {
-	writer, err := s.openWriter(ctx, camera, protocol.WriterOptions{Import: true})
+	var notifications []func()
+	options := protocol.WriterOptions{Import: true}
+	if s.onImport != nil {
+		options.OnAcknowledge = func(header segment.Header, machines []string) {
+			notifications = append(notifications, func() { s.onImport(header, machines) })
+		}
+	}
+	writer, err := s.openWriter(ctx, camera, options)
 	if err != nil {
 		return err
 	}
@@ -71,7 +78,13 @@ func (s *Sender) writeImportEpoch(ctx context.Context, camera string, segments [
 		err = writer.Flush(ctx)
 	}
 	sealed := make(chan error, 1)
-	s.runCore(func() { releaseSegments(writer.core.Close(func(err error) { sealed <- err })) })
+	onSealed := func(err error) {
+		if err == nil {
+			s.callbacks = append(s.callbacks, notifications...)
+		}
+		s.callbacks = append(s.callbacks, func() { sealed <- err })
+	}
+	s.runCore(func() { releaseSegments(writer.core.Close(onSealed)) })
 	if err != nil {
 		return err
 	}

@@ -133,3 +133,30 @@ func TestImportOfASeparateEncodingStartsAtAKeyframe(t *testing.T) {
 	require.Len(t, list.Segments, 1)
 	require.Equal(t, toInterval(10, 11), list.Segments[0].Interval())
 }
+
+func TestAnnouncedImportIsListedWithAnOutdatedView(t *testing.T) {
+	c := startCluster(t, 3)
+	var announced []clock.Interval
+	capture := c.startCapture(replication.SenderConfig{OnImport: func(header segment.Header, machines []string) {
+		camera, _ := c.GetCamera(cameraID)
+		if epoch, _ := camera.GetEpoch(header.Epoch); epoch.Seal != nil && len(machines) >= 2 {
+			announced = append(announced, header.Interval())
+		}
+	}})
+	capture.recordSeconds(0, 2, 4)
+	view := c.disconnectReader()
+	c.requireMissing(toInterval(0, 5))
+	require.NoError(t, capture.Import(t.Context(), cameraID, buildSeconds(1, 1)))
+	require.Equal(t, []clock.Interval{toInterval(1, 2)}, announced)
+
+	c.requireMissing(toInterval(0, 5), replication.MissingRange{Interval: toInterval(1, 2), Cause: cluster.CauseUnavailable})
+	view.isControlDown = false
+	c.requireMissing(toInterval(0, 5))
+	c.requireSeconds(0, 1, 2, 4)
+	page, err := c.reader.ListSegments(t.Context(), cameraID, toInterval(0, 5), 2)
+	require.NoError(t, err)
+	require.Equal(t, toInterval(1, 2), page.Segments[1].Interval())
+	coverage, err := c.reader.ListRuns(t.Context(), cameraID, toInterval(1, 2))
+	require.NoError(t, err)
+	require.Len(t, coverage.Runs, 1)
+}

@@ -38,7 +38,7 @@ func (r *Reader) resolveExtent(ctx context.Context, camera string, epoch cluster
 // coverage that follows from the epochs alone. isCurrent means that camera was read linearizably;
 // otherwise a fenced epoch may already have a longer seal.
 func (r *Reader) resolveExtents(ctx context.Context, camera cluster.Camera, interval clock.Interval, isCurrent bool) ([]extent, Coverage) {
-	coverage := Coverage{AcknowledgedUntil: camera.ExpiredBefore, Exact: true, isSealed: true}
+	coverage := Coverage{AcknowledgedUntil: camera.ExpiredBefore, Exact: true, isSealed: true, camera: camera, isCurrent: isCurrent}
 	coverage.Missing = protocol.AppendMissing(nil, clock.Interval{End: camera.ExpiredBefore}, interval, cluster.CauseExpired)
 	var extents []extent
 	var previousEnd clock.Time

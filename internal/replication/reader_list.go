@@ -42,9 +42,11 @@ type Coverage struct {
 	AcknowledgedUntil clock.Time
 	Exact             bool
 
-	isSealed bool
-	newest   extent // of the last epoch that is not an import
-	isFenced bool   // describes any unsealed epoch
+	camera    cluster.Camera
+	isCurrent bool // camera was read linearizably
+	isSealed  bool
+	newest    extent // of the last epoch that is not an import
+	isFenced  bool   // describes any unsealed epoch
 	// hasUncertainTail means that Missing includes the unknown end of an unsealed epoch.
 	hasUncertainTail bool
 }
@@ -65,6 +67,10 @@ func (r *Reader) ListRuns(ctx context.Context, camera string, interval clock.Int
 	if err != nil {
 		return Coverage{}, err
 	}
+	if coverage, err = r.listExtentRuns(ctx, camera, interval, extents, coverage); err != nil {
+		return coverage, err
+	}
+	extents = r.resolveUnseenImports(ctx, &coverage, interval)
 	return r.listExtentRuns(ctx, camera, interval, extents, coverage)
 }
 
@@ -112,17 +118,25 @@ func (r *Reader) listPage(ctx context.Context, camera string, interval clock.Int
 	if err != nil {
 		return SegmentList{}, err
 	}
-	var listings []*protocol.Listing
 	var segments []SegmentInfo
-	for _, e := range extents {
-		if len(segments) > limit && e.bound.Start >= segments[limit].Start {
-			break
+	addExtents := func(extents []extent) {
+		var listings []*protocol.Listing
+		for _, e := range extents {
+			if len(segments) > limit && e.bound.Start >= segments[limit].Start {
+				break
+			}
+			listing := r.listEpoch(ctx, camera, e, interval, limit+1)
+			listings, segments = append(listings, listing), append(segments, listing.ListSegments()...)
+			sortByStart(segments, func(info SegmentInfo) clock.Time { return info.Start })
 		}
-		listing := r.listEpoch(ctx, camera, e, interval, limit+1)
-		listings, segments = append(listings, listing), append(segments, listing.ListSegments()...)
-		sortByStart(segments, func(info SegmentInfo) clock.Time { return info.Start })
+		coverage.addListings(listings)
 	}
-	coverage.addListings(listings)
+	addExtents(extents)
+	page := interval
+	if len(segments) > limit {
+		page.End = segments[limit].Start
+	}
+	addExtents(r.resolveUnseenImports(ctx, &coverage, page))
 	list := SegmentList{Segments: segments[:min(len(segments), limit)], Missing: coverage.Missing, Truncated: len(segments) > limit}
 	if list.Truncated {
 		list.Missing = slices.DeleteFunc(list.Missing, func(missing MissingRange) bool { return missing.Start >= segments[limit-1].End })

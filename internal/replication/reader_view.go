@@ -24,8 +24,7 @@ func (r *Reader) confirmView(ctx context.Context, camera cluster.Camera, e exten
 	if isProvable && e.hasWriter && r.queryFences(ctx, protocol.ListMembers(r.control, e.epoch), camera.ID, e, new(protocol.FenceQuery).AddResponse) {
 		return nil, true
 	}
-	failedAt := r.refreshFailedAt.Load()
-	isInBackoff := failedAt != nil && time.Since(*failedAt) < refreshBackoff
+	isInBackoff := r.isRefreshInBackoff()
 	if isProvable && isInBackoff && r.excludeSuccessor(ctx, camera, e) {
 		return nil, true
 	}
@@ -44,12 +43,8 @@ func (r *Reader) confirmView(ctx context.Context, camera cluster.Camera, e exten
 // view has all of them; other roles read intervals whose end they already know.
 func (r *Reader) excludeSuccessor(ctx context.Context, camera cluster.Camera, e extent) bool {
 	records := r.control.ListNodes(cluster.RoleRecord)
-	names := make([]string, len(records))
-	for index, record := range records {
-		names[index] = record.Name
-	}
 	query := protocol.NewSuccessorQuery(records, camera.LastEpoch, e.epoch.Number != 0 && e.epoch.Seal == nil)
-	return r.queryFences(ctx, names, camera.ID, e, query.AddResponse)
+	return r.queryFences(ctx, listNames(records), camera.ID, e, query.AddResponse)
 }
 
 // queryFences asks nodes about the epoch of e until addResponse decides, and reports whether it confirms the view.
@@ -73,4 +68,17 @@ func (r *Reader) refreshCamera(ctx context.Context, id string) (cluster.Camera, 
 		r.refreshFailedAt.Store(&now)
 	}
 	return camera, err == nil
+}
+
+func (r *Reader) isRefreshInBackoff() bool {
+	failedAt := r.refreshFailedAt.Load()
+	return failedAt != nil && time.Since(*failedAt) < refreshBackoff
+}
+
+func listNames(nodes []cluster.Node) []string {
+	names := make([]string, len(nodes))
+	for index, node := range nodes {
+		names[index] = node.Name
+	}
+	return names
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/faircam/faircam/internal/replication/protocol"
 	"github.com/faircam/faircam/internal/replication/transport"
 	"github.com/faircam/faircam/internal/rpc"
+	"github.com/faircam/faircam/internal/segment"
 )
 
 const (
@@ -28,6 +29,8 @@ type SenderConfig struct {
 	DisableGraylisting bool
 	// StorePlaintext sends bodies inside TLS instead of encrypting them once. See capture.Config.
 	StorePlaintext bool
+	// OnImport is called for each imported segment after its epoch's seal. It may be nil and must not block.
+	OnImport func(header segment.Header, machines []string)
 }
 
 // SenderStatus describes the links to the record nodes that the sender uses.
@@ -43,6 +46,7 @@ type Sender struct {
 	control      Control
 	client       *transport.Client
 	reader       *Reader
+	onImport     func(segment.Header, []string)
 	startedAt    time.Time
 	ctx          context.Context
 	cancel       context.CancelFunc
@@ -60,7 +64,7 @@ type Sender struct {
 // NewSender starts a sender, which also serves its writers' watermarks to readers.
 func NewSender(env *node.Env, control Control, config SenderConfig) *Sender {
 	s := &Sender{
-		env: env, control: control, reader: NewReader(env, control), startedAt: time.Now(),
+		env: env, control: control, reader: NewReader(env, control), onImport: config.OnImport, startedAt: time.Now(),
 		logLimit: rate.Sometimes{Interval: 5 * time.Second},
 	}
 	s.client = s.reader.client

@@ -40,6 +40,7 @@ const (
 	// KindGetWatermark asks the epoch's owner for its watermark.
 	KindGetWatermark
 	// KindGetFence asks for NewestEpoch and whether the epoch is fenced. StatusOK means that it is not.
+	// Runs has the time span of each recent epoch's copies, as far as it overlaps Interval.
 	KindGetFence
 )
 

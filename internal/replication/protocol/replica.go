@@ -61,6 +61,8 @@ type replicaCamera struct {
 	// incarnation may have fenced the epochs before it, and held segments of those up to it.
 	newestAtStart uint32
 	epochs        map[uint32]replicaEpoch
+	// copiedSpans has the Start and End of what KindCopy has stored of each of the newest epochs.
+	copiedSpans []segment.Run
 }
 
 type replicaEpoch struct {
@@ -214,6 +216,9 @@ func (r *Replica) storeSegment(request Request, respond func(Response)) {
 		request.Segment.Body.Release()
 		respond(Response{Status: status})
 		return
+	}
+	if request.Kind == KindCopy {
+		r.recordCopy(request.Segment.Header)
 	}
 	kind, camera, epoch := request.Kind, request.Camera, request.Epoch
 	r.config.Store.Append(request.Segment, func(err error) {

@@ -1,9 +1,11 @@
 package protocol
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/segment"
@@ -61,7 +63,26 @@ func (r *Replica) getFence(request Request) Response {
 		}
 		response.NewestEpoch = &newest
 	}
+	for _, span := range camera.copiedSpans {
+		if span.Interval().Overlaps(request.Interval) {
+			response.Runs = append(response.Runs, span)
+		}
+	}
 	return response
+}
+
+// recordCopy lets a reader that cannot reach control notice an import.
+func (r *Replica) recordCopy(header segment.Header) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	camera := r.getCamera(header.Camera)
+	spans := camera.copiedSpans
+	index, found := slices.BinarySearchFunc(spans, header.Epoch, func(span segment.Run, epoch uint32) int { return cmp.Compare(span.Epoch, epoch) })
+	if !found {
+		spans = slices.Insert(spans, index, segment.Run{Epoch: header.Epoch, Start: header.Start})
+	}
+	spans[index].Start, spans[index].End = min(spans[index].Start, header.Start), max(spans[index].End, header.End)
+	camera.copiedSpans = spans[max(len(spans)-retainedEpochCount, 0):]
 }
 
 // readStoredWatermark returns the watermark in the header of the epoch's last local segment.
