@@ -12,7 +12,7 @@ import (
 func ConnectAdministrator(env *node.Env, address string) *Client {
 	lifetime, cancel := context.WithCancel(context.Background())
 	c := &Client{env: env, role: env.Config.Role, view: newView(), cancel: cancel}
-	c.router = newRouter(lifetime, func() []string { return []string{address} })
+	c.router = newRouter(lifetime, address)
 	c.lastReply.Store(&receivedReply{route: c.router.current.Load()})
 	c.group.Go(func() { c.watchView(lifetime) })
 	return c

@@ -80,7 +80,7 @@ func Connect(ctx context.Context, env *node.Env, options Options) (*Client, erro
 	persistedRevision := c.GetRevision()
 
 	lifetime, cancel := context.WithCancel(context.Background())
-	c.cancel, c.router = cancel, newRouter(lifetime, c.listControlAddresses)
+	c.cancel, c.router = cancel, newRouter(lifetime, c.listControlAddresses()[0])
 	c.group.Go(func() { c.sendHeartbeats(lifetime) })
 	c.group.Go(func() { c.watchView(lifetime) })
 	c.group.Go(func() { c.persistView(lifetime, persistedRevision, persistedWallOffset) })

@@ -2,22 +2,24 @@ package controlplane
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/concurrency"
 	"github.com/faircam/faircam/internal/rpc"
 )
 
 const (
-	// heartbeatTimeout lets a capture node try a second control node before the leader suspects it.
+	// heartbeatTimeout lets a capture node retry before the leader suspects it.
 	heartbeatTimeout    = 400 * time.Millisecond
 	heartbeatRetryDelay = 50 * time.Millisecond
-	slowRetryDelay      = 250 * time.Millisecond
+	slowRetryDelay      = 500 * time.Millisecond
 	// fastRetryPeriod is how long failed heartbeats are retried after heartbeatRetryDelay.
 	fastRetryPeriod = 10 * time.Second
 	// connectedTimeout is the age of the last reply up to which the client counts as connected.
@@ -50,31 +52,37 @@ func (c *Client) GetSamplingShare() float64 {
 // heartbeatSender is the state of the heartbeat loop.
 type heartbeatSender struct {
 	*Client
-	connection *rpc.Client // heartbeats do not queue behind a snapshot or other calls
-	filter     clockFilter
-	registered *cluster.Node // the registration that the leader has
+	connection  *rpc.Client // heartbeats do not queue behind a snapshot or other calls
+	filter      clockFilter
+	registered  *cluster.Node // the registration that the leader has
+	lastSuccess time.Time
+}
+
+// heartbeatResult is the outcome of one call.
+type heartbeatResult struct {
+	HeartbeatReply
+	err                error
+	address            string
+	sentTime           clock.Time
+	sentAt, receivedAt time.Time
 }
 
 func (c *Client) sendHeartbeats(ctx context.Context) {
-	sender := heartbeatSender{Client: c, connection: c.env.Client.Clone()}
+	sender := heartbeatSender{Client: c, connection: c.env.Client.Clone(), lastSuccess: time.Now()}
 	defer sender.connection.Close()
 	logLimit := rate.Sometimes{Interval: 10 * time.Second}
-	lastSuccess := time.Now()
 	var err error
 	for {
 		start := time.Now()
 		delay := GetHeartbeatInterval(c.role)
-		err = sender.sendHeartbeat(err != nil)
-		if err == nil {
-			lastSuccess = start
-		} else if start.Sub(lastSuccess) > connectedTimeout {
+		if err = sender.sendHeartbeat(ctx, err != nil); err == nil {
+			sender.lastSuccess = start
+		} else if start.Sub(sender.lastSuccess) > connectedTimeout {
 			logLimit.Do(func() { c.env.Logger.Warn("no control leader answers heartbeats", "error", err) })
 		}
-		// Only capture nodes are urgent during an election, and hundreds of others would slow it down.
-		isUrgent := c.role == cluster.RoleCapture || !c.env.Clock.IsSynchronized()
-		if err != nil && (!isUrgent || start.Sub(lastSuccess) > fastRetryPeriod) {
-			delay = slowRetryDelay
-		} else if err != nil || sender.registered == nil || !c.env.Clock.IsSynchronized() {
+		if err != nil {
+			delay = sender.getRetryDelay()
+		} else if sender.registered == nil || !c.env.Clock.IsSynchronized() {
 			delay = heartbeatRetryDelay
 		}
 		if !concurrency.Sleep(ctx, delay-time.Since(start)) {
@@ -83,7 +91,16 @@ func (c *Client) sendHeartbeats(ctx context.Context) {
 	}
 }
 
-func (s *heartbeatSender) sendHeartbeat(isRetry bool) error {
+func (s *heartbeatSender) getRetryDelay() time.Duration {
+	// Only capture nodes are urgent during an election, and hundreds of others would slow it down.
+	isUrgent := s.role == cluster.RoleCapture || !s.env.Clock.IsSynchronized()
+	if isUrgent && time.Since(s.lastSuccess) <= fastRetryPeriod {
+		return heartbeatRetryDelay
+	}
+	return slowRetryDelay
+}
+
+func (s *heartbeatSender) sendHeartbeat(ctx context.Context, isRetry bool) error {
 	heartbeat := Heartbeat{
 		Incarnation: s.env.Incarnation, IsRetry: isRetry, Synchronized: s.env.Clock.IsSynchronized(),
 		WallClockOffset: s.env.Clock.GetWallOffset(), ClockErrorBound: s.env.Clock.ErrorBound(),
@@ -97,31 +114,68 @@ func (s *heartbeatSender) sendHeartbeat(isRetry bool) error {
 	}
 	s.registered = nil
 
-	current := s.router.current.Load()
-	ctx, cancel := context.WithTimeout(current.ctx, heartbeatTimeout)
-	defer cancel()
-	heartbeat.Time = s.env.Clock.Now()
-	sentAt := time.Now()
-	reply, err := HeartbeatMethod.Call(ctx, s.connection, current.address, heartbeat)
-	receivedAt := time.Now()
-	if err == nil && reply.Err != nil {
-		err = reply.Err
+	result := s.deliverHeartbeat(ctx, heartbeat)
+	if result.err != nil {
+		return result.err
 	}
-	if err != nil {
-		s.router.selectNext(status.Code(err) == codes.DeadlineExceeded)
-		return err
-	}
-	if reply.NeedsRegistration {
+	s.router.selectAddress(result.address)
+	if result.NeedsRegistration {
 		return nil
 	}
 	s.registered = registration
-	if reply.Time != 0 && !reply.IsLeader {
-		s.filter.addSample(s.env.Clock, reply.Time.Sub(heartbeat.Time), sentAt, receivedAt)
+	if result.Time != 0 && !result.IsLeader {
+		s.filter.addSample(s.env.Clock, result.Time.Sub(result.sentTime), result.sentAt, result.receivedAt)
 	}
-	s.router.preferLeader(reply.LeaderAddress)
-	if s.router.current.Load() != current {
-		s.registered = nil // Confirm the new route without waiting for the interval.
+	current := s.router.current.Load()
+	s.router.preferLeader(result.LeaderAddress)
+	if isRetry || s.router.current.Load() != current {
+		s.registered = nil // Confirm the route without waiting for the interval.
 	}
-	s.lastReply.Store(&receivedReply{HeartbeatReply: reply, receivedAt: receivedAt, route: current})
+	s.lastReply.Store(&receivedReply{HeartbeatReply: result.HeartbeatReply, receivedAt: result.receivedAt, route: current})
 	return nil
+}
+
+// deliverHeartbeat uses the current route, except that a retry goes to every control node at once. A
+// partial partition can silence several of them, and the leader would suspect this node before it had
+// tried them in turn.
+func (s *heartbeatSender) deliverHeartbeat(ctx context.Context, heartbeat Heartbeat) (result heartbeatResult) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	defer cancel()
+	if !heartbeat.IsRetry {
+		result = s.callAddress(ctx, s.router.current.Load().address, heartbeat)
+		if status.Code(result.err) == codes.DeadlineExceeded {
+			s.router.unreachableAt[result.address] = time.Now()
+		}
+		return result
+	}
+	addresses := s.listControlAddresses()
+	results := make(chan heartbeatResult, len(addresses))
+	for _, address := range addresses {
+		group.Go(func() {
+			attempt := s.callAddress(ctx, address, heartbeat)
+			for attempt.err != nil && concurrency.Sleep(ctx, s.getRetryDelay()) {
+				attempt = s.callAddress(ctx, address, heartbeat)
+			}
+			results <- attempt
+		})
+	}
+	for range addresses {
+		if result = <-results; result.err == nil {
+			break
+		}
+	}
+	return result
+}
+
+func (s *heartbeatSender) callAddress(ctx context.Context, address string, heartbeat Heartbeat) heartbeatResult {
+	heartbeat.Time = s.env.Clock.Now()
+	result := heartbeatResult{address: address, sentTime: heartbeat.Time, sentAt: time.Now()}
+	result.HeartbeatReply, result.err = HeartbeatMethod.Call(ctx, s.connection, address, heartbeat)
+	result.receivedAt = time.Now()
+	if result.err == nil && result.Err != nil {
+		result.err = result.Err
+	}
+	return result
 }

@@ -36,15 +36,14 @@ type route struct {
 // follow it. Followers relay to the leader, so any reachable control node will do.
 type router struct {
 	lifetime      context.Context
-	listAddresses func() []string
 	current       atomic.Pointer[route]
 	unreachableAt map[string]time.Time
 	callSlots     *semaphore.Weighted
 }
 
-func newRouter(lifetime context.Context, listAddresses func() []string) *router {
-	r := &router{lifetime: lifetime, listAddresses: listAddresses, unreachableAt: map[string]time.Time{}, callSlots: semaphore.NewWeighted(maxConcurrentCalls)}
-	r.selectAddress(listAddresses()[0])
+func newRouter(lifetime context.Context, address string) *router {
+	r := &router{lifetime: lifetime, unreachableAt: map[string]time.Time{}, callSlots: semaphore.NewWeighted(maxConcurrentCalls)}
+	r.selectAddress(address)
 	return r
 }
 
@@ -58,16 +57,6 @@ func (r *router) selectAddress(address string) {
 	if previous != nil {
 		previous.cancel()
 	}
-}
-
-// selectNext leaves the current control node. timedOut records that it was silent.
-func (r *router) selectNext(timedOut bool) {
-	address := r.current.Load().address
-	if timedOut {
-		r.unreachableAt[address] = time.Now()
-	}
-	addresses := r.listAddresses()
-	r.selectAddress(addresses[(slices.Index(addresses, address)+1)%len(addresses)])
 }
 
 func (r *router) preferLeader(address string) {
