@@ -47,11 +47,13 @@ func (s *supervisor) getReport() cluster.NodeReport {
 }
 
 func (s *supervisor) updateReport(pipelines []*pipeline, now clock.Time) {
+	links := s.sender.GetStatus()
 	report := &cluster.CaptureReport{
-		StartedAt:            computeProcessStart(now),
-		IngestBytesPerSecond: s.ingestRate.updateRate(s.counters.ingestBytes.Load(), now),
-		SpoolBytes:           s.spool.usedBytes.Load(),
-		SlowRecordNodes:      s.sender.GetStatus().SlowNodes,
+		StartedAt:              computeProcessStart(now),
+		IngestBytesPerSecond:   s.ingestRate.updateRate(s.counters.ingestBytes.Load(), now),
+		SpoolBytes:             s.spool.usedBytes.Load(),
+		SlowRecordNodes:        links.SlowNodes,
+		UnreachableRecordNodes: links.UnreachableNodes,
 	}
 	var longestWait time.Duration
 	var lastAcknowledgement clock.Time

@@ -29,6 +29,8 @@ type CaptureReport struct {
 	OverdueStandbyCameras []string `cbor:",omitempty"`
 	// SlowRecordNodes are the record nodes that this node avoids.
 	SlowRecordNodes []string
+	// UnreachableRecordNodes refuse this node's connections or have not answered for 900 ms.
+	UnreachableRecordNodes []string `cbor:",omitempty"`
 }
 
 // CameraState summarizes whether a camera is being recorded.

@@ -52,7 +52,7 @@ func (l *link) estimateDelay() time.Duration {
 func (l *link) getSlowAge() time.Duration {
 	var delays []time.Duration
 	for _, other := range l.sender.links {
-		if other != l && other.isReachable() {
+		if other != l && other.isReachable() && !other.isSilent() {
 			delays = append(delays, other.estimateDelay())
 		}
 	}

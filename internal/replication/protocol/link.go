@@ -17,6 +17,7 @@ const (
 	linkQuantum    = 512 << 10
 
 	pingInterval = 500 * time.Millisecond
+	pingTimeout  = 400 * time.Millisecond
 )
 
 // link is the path from the sender to one record node, shared by all cameras through DRR.
@@ -34,7 +35,7 @@ type link struct {
 	inFlightBytes, unsentBytes int64
 	outstandingSince           []time.Duration // send times of unanswered writes and pings, ascending
 	isPinging                  bool
-	nextPing                   time.Duration
+	pingedAt, nextPing         time.Duration
 	linkHealth
 }
 
@@ -53,6 +54,11 @@ func (s *Sender) getLink(node string) *link {
 
 func (l *link) isReachable() bool { return l.incarnation != 0 }
 
+// isSilent reports whether a ping, which waits for no disk, is overdue and nothing else was answered either.
+func (l *link) isSilent() bool {
+	return l.isPinging && l.sender.runtime.GetUptime() > max(l.pingedAt, l.nextPing)+pingTimeout
+}
+
 func (l *link) isUnused() bool { return l.memberCount == 0 && len(l.outstandingSince) == 0 }
 
 // pingIfIdle notices the restart of a replica that receives no writes, and the return of a failed one.
@@ -60,11 +66,11 @@ func (l *link) pingIfIdle() {
 	if l.isPinging || l.sender.runtime.GetUptime() < l.nextPing {
 		return
 	}
-	l.isPinging = true
-	generation, sentAt := l.generation, l.beginRequest()
+	generation := l.generation
+	l.isPinging, l.pingedAt = true, l.beginRequest()
 	l.sender.runtime.Call(l.node, Request{Kind: KindPing}, func(response Response) {
 		l.isPinging = false
-		l.endRequest(sentAt)
+		l.endRequest(l.pingedAt)
 		l.acceptResponse(generation, response)
 	})
 }

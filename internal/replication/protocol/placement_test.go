@@ -60,6 +60,22 @@ func TestClusterWideSlowdownAddsNoLoad(t *testing.T) {
 	require.Less(t, s.measureWriteRatio(30*time.Second), 2.1)
 }
 
+func TestSilentMajorityOfLinksIsAvoided(t *testing.T) {
+	s := startRecording(5, 40)
+	s.addRecordNode()
+	s.nodesetSize = len(s.records)
+	for _, id := range s.cameraIDs {
+		s.markOutdated(id)
+	}
+	s.runFor(3 * time.Second)
+	for _, record := range s.records[protocol.CopyCount:] {
+		s.blockPath(s.captures[0].name, record.name, forever)
+	}
+	s.runFor(5 * time.Second)
+	require.Less(t, s.maxLag, 1200*time.Millisecond)
+	requireRecording(t, s)
+}
+
 func TestFailingDiskIsAvoided(t *testing.T) {
 	s := startRecording(4, 10)
 	s.getMember(0).hasFailedDisk = true

@@ -19,6 +19,7 @@ const (
 // were therefore fenced at the same instant, the start of the round, which proveUnfenced relies on.
 type recovery struct {
 	*sealer
+	reachabilityCheck
 	members []*recoveryMember
 	// quorumAt is when the first round started, and roundAt when the last one did.
 	quorumAt, roundAt time.Duration
@@ -37,6 +38,7 @@ type recoveryMember struct {
 
 func newRecovery(job *sealer) *recovery {
 	r := &recovery{sealer: job, copies: map[uint64]*tailCopy{}}
+	r.nextQueries, r.pendingQueries = map[string]time.Duration{}, map[string]bool{}
 	for _, node := range job.epoch.Nodeset {
 		r.members = append(r.members, &recoveryMember{node: node})
 	}
@@ -46,6 +48,18 @@ func newRecovery(job *sealer) *recovery {
 func (r *recovery) isRunning() bool { return r.recovery == r && r.proposal == nil && !r.isFinished }
 
 func (r *recovery) tick() {
+	r.fenceMembers()
+	if r.roundCount == 0 || r.isRoundStale || r.sender.runtime.GetUptime()-r.roundAt >= roundInterval {
+		r.startRound()
+	}
+	r.evaluateTails(true)
+}
+
+func (r *recovery) fenceMembers() {
+	if !r.canComplete() {
+		r.queryReachability()
+		return
+	}
 	now := r.sender.runtime.GetUptime()
 	present := ListMembers(r.sender.runtime, r.epoch)
 	for _, m := range r.members {
@@ -53,10 +67,6 @@ func (r *recovery) tick() {
 			r.fenceMember(m)
 		}
 	}
-	if r.roundCount == 0 || r.isRoundStale || now-r.roundAt >= roundInterval {
-		r.startRound()
-	}
-	r.evaluateTails(true)
 }
 
 func (r *recovery) sendFence(m *recoveryMember, done func(Response)) {

@@ -159,12 +159,12 @@ func (s *Sender) HasUncommittedSeals() bool {
 // GetCounters returns the event counts.
 func (s *Sender) GetCounters() Counters { return s.counters }
 
-// ListLinks returns the state of every link in use whose first ping has ended.
+// ListLinks returns the state of every link in use whose first ping has ended or is overdue.
 func (s *Sender) ListLinks() []LinkStatus {
 	var statuses []LinkStatus
 	for _, l := range s.links {
-		if l.generation > 0 || l.isGraylisted {
-			statuses = append(statuses, LinkStatus{l.node, l.isReachable(), l.isGraylisted, l.inFlightBytes})
+		if l.generation > 0 || l.isSilent() {
+			statuses = append(statuses, LinkStatus{l.node, l.isReachable() && !l.isSilent(), l.isGraylisted, l.inFlightBytes})
 		}
 	}
 	return statuses

@@ -46,7 +46,8 @@ var faults = []func(s *simulation, duration time.Duration){
 	(*simulation).stopControl,
 	(*simulation).isolateOwner,
 	(*simulation).splitNodeset,
-	(*simulation).restartBehindPausedOwner,
+	func(s *simulation, duration time.Duration) { s.restartBehindPausedOwner(duration, 0.3, 0.8) },
+	func(s *simulation, _ time.Duration) { s.restartBehindPausedOwner(maxFaultDuration, 1, 1) },
 	func(s *simulation, _ time.Duration) { s.assignOwner(drawItem(s, s.cameraIDs), drawItem(s, s.captures)) },
 	func(s *simulation, _ time.Duration) { s.markOutdated(drawItem(s, s.cameraIDs)) },
 	func(s *simulation, _ time.Duration) {
@@ -151,17 +152,18 @@ func (s *simulation) stopControl(downtime time.Duration) {
 }
 
 // restartBehindPausedOwner makes record nodes forget their fences before a replaced owner resumes.
-func (s *simulation) restartBehindPausedOwner(duration time.Duration) {
+// The probabilities are those of each node to lose its path to control, and to restart.
+func (s *simulation) restartBehindPausedOwner(duration time.Duration, blockProbability, restartProbability float64) {
 	id := drawItem(s, s.cameraIDs)
 	owner := s.processes[s.cameras[id].Owner]
 	s.blockPath(controlName, owner.name, maxFaultDuration)
 	owner.pausedUntil = s.now + duration/2
 	s.assignOwner(id, drawItem(s, s.captures))
 	for _, record := range s.records {
-		if s.drawBool(0.3) {
+		if s.drawBool(blockProbability) {
 			s.blockPath(record.name, controlName, duration)
 		}
-		if s.drawBool(0.8) {
+		if s.drawBool(restartProbability) {
 			s.scheduleEvent(duration/3, func() { record.crashFor(s.drawDuration(100 * time.Millisecond)) })
 		}
 	}

@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -198,4 +199,32 @@ func TestRemovedCameraIsSealedAfterItsOwnerRestarts(t *testing.T) {
 	s.captures[0].sender.SealAbandonedEpochs(camera)
 	s.runFor(time.Second)
 	require.GreaterOrEqual(t, s.getFirstEpoch().Seal.End, s.acknowledgedUntil[camera.ID])
+}
+
+func TestSuccessorThatCannotSealLeavesTheOwnerWriting(t *testing.T) {
+	s := startRecording(4, 1)
+	for index := range 2 {
+		s.blockPath(s.captures[1].name, s.getMember(2+index).name, 10*time.Second)
+	}
+	s.assignOwner(s.cameraIDs[0], s.captures[1])
+	s.runFor(9 * time.Second)
+	requireRecording(t, s)
+
+	s.runFor(10 * time.Second)
+	require.NotNil(t, s.getFirstEpoch().Seal)
+	requireValidLogs(t, s)
+}
+
+func TestSuccessorThatCannotRecordLeavesTheOwnerWriting(t *testing.T) {
+	s := newSimulation(1, layout{recordCount: 12, nodesetSize: 3, cameraCount: 1})
+	s.runFor(3 * time.Second)
+	for _, record := range s.records {
+		if !slices.Contains(s.getFirstEpoch().Nodeset[:2], record.name) {
+			s.blockPath(s.captures[1].name, record.name, forever)
+		}
+	}
+	s.assignOwner(s.cameraIDs[0], s.captures[1])
+	s.runFor(9 * time.Second)
+	require.Len(t, s.cameras[s.cameraIDs[0]].Epochs, 2)
+	requireRecording(t, s)
 }

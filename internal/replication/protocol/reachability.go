@@ -1,0 +1,42 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+)
+
+// reachabilityCheck precedes a recovery's first fence. One fence stops the epoch's writer, which may be
+// healthy, so a successor in a partial partition must send none unless it can seal and record.
+type reachabilityCheck struct {
+	reachableNodes []string
+	nextQueries    map[string]time.Duration // by node
+	pendingQueries map[string]bool          // by node
+}
+
+// canComplete reports whether a quorum of the epoch's members, and enough of the successor's, have answered.
+func (r *recovery) canComplete() bool {
+	selectReachable := func(nodes []string) []string {
+		return slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return !slices.Contains(r.reachableNodes, node) })
+	}
+	return r.hasQuorum(selectReachable(r.epoch.Nodeset)) &&
+		len(selectReachable(r.successorNodeset)) >= min(CopyCount, len(r.successorNodeset))
+}
+
+// queryReachability sends a request without side effects to each node that has not answered one yet.
+func (r *recovery) queryReachability() {
+	runtime := r.sender.runtime
+	for _, node := range slices.Concat(ListMembers(runtime, r.epoch), r.successorNodeset) {
+		if r.pendingQueries[node] || runtime.GetUptime() < r.nextQueries[node] || slices.Contains(r.reachableNodes, node) {
+			continue
+		}
+		r.sender.getLink(node) // ListLinks then reports the node if it stays silent
+		r.pendingQueries[node] = true
+		runtime.Call(node, Request{Kind: KindGetFence, Camera: r.camera, Epoch: r.epoch.Number}, func(response Response) {
+			r.pendingQueries[node], r.nextQueries[node] = false, runtime.GetUptime()+retryInterval
+			if response.Status != StatusUnavailable && r.isRunning() {
+				r.reachableNodes = append(r.reachableNodes, node)
+				r.fenceMembers()
+			}
+		})
+	}
+}
