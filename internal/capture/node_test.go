@@ -35,7 +35,7 @@ func (c *testCluster) startCapture(name string, sessionOffset time.Duration) *te
 	client.view.Store(&cluster.Camera{})
 	shared := &services{
 		env: env, config: Config{SegmentDuration: time.Second}, control: client, publisher: c, counters: newCounters(env.Metrics),
-		reader: replication.NewReader(env, client),
+		reader:  replication.NewReader(env, client),
 		encoder: newEncoder(2, env.Config.Scheduler, env.Work), spool: newSpool(vfs.NewMemory(), "spool", 1<<30, env.Cipher, env.Logger),
 	}
 	shared.sender = replication.NewSender(env, client, replication.SenderConfig{OnImport: shared.publishImportedSegment})
