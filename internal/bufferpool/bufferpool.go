@@ -10,7 +10,7 @@ import (
 
 const (
 	minSizeLog2 = 10
-	// Each power of two has 1<<stepsLog2 classes, so a buffer wastes at most a quarter of its size.
+	// Each power of two has 1<<stepsLog2 classes, so a new buffer wastes at most a quarter of its size.
 	stepsLog2  = 2
 	classCount = (bits.UintSize - minSizeLog2) << stepsLog2
 	// Buffers up to maxSmallCapacity are kept in pools, and larger ones in freeLists.
@@ -45,7 +45,7 @@ func Get(size int) *Buffer {
 	class, capacity := findClass(size)
 	var buffer *Buffer
 	if capacity > maxSmallCapacity {
-		buffer = freeLists[class].pop()
+		buffer = takeIdleBuffer(freeLists[class:])
 	} else {
 		buffer, _ = pools[class].Get().(*Buffer)
 	}

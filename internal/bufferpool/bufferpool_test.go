@@ -38,6 +38,13 @@ func TestOnlyIdleBuffersAreDropped(t *testing.T) {
 	require.NotSame(t, idle, Get(1<<20))
 }
 
+func TestIdleBufferServesARequestOfAtLeastHalfItsSize(t *testing.T) {
+	idle := Get(16 << 20)
+	idle.Release()
+	require.NotSame(t, idle, Get(8<<20))
+	require.Same(t, idle, Get(8<<20+1))
+}
+
 func TestZeroCopyBufferIsNeverReusedForOtherData(t *testing.T) {
 	const size = 3 << 20
 	sent := GetZeroCopy(size)

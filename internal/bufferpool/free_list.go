@@ -14,6 +14,17 @@ type freeList struct {
 	unusedCount int
 }
 
+// takeIdleBuffer returns a buffer from the first of lists, or else one of less than twice that capacity,
+// or nil. Without that choice each class would keep buffers for its own peak demand.
+func takeIdleBuffer(lists []freeList) *Buffer {
+	for index := range min(len(lists), 1<<stepsLog2) {
+		if buffer := lists[index].pop(); buffer != nil {
+			return buffer
+		}
+	}
+	return nil
+}
+
 func (l *freeList) pop() *Buffer {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -22,7 +22,7 @@ func GetZeroCopy(size int) *Buffer {
 	if capacity < minZeroCopyCapacity || runtime.GOOS != "linux" || os.Getpagesize() > heapPageSize {
 		return Get(size)
 	}
-	buffer := zeroCopyLists[class].pop()
+	buffer := takeIdleBuffer(zeroCopyLists[class:])
 	if buffer == nil {
 		buffer = allocateBuffer(class, capacity)
 		buffer.isZeroCopy = true
