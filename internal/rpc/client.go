@@ -38,7 +38,7 @@ type Client struct {
 
 // NewClient returns a client. partition is nil unless fault injection is enabled.
 func NewClient(tlsConfig *tls.Config, partition *Partition) *Client {
-	return &Client{DialContext: new(net.Dialer).DialContext, tlsConfig: tlsConfig, partition: partition, channels: map[string]*grpc.ClientConn{}}
+	return &Client{DialContext: (&net.Dialer{Control: disableLoopbackPacing}).DialContext, tlsConfig: tlsConfig, partition: partition, channels: map[string]*grpc.ClientConn{}}
 }
 
 // Clone returns a client with its own connections, for traffic that must not queue behind other
