@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -69,6 +70,8 @@ type evaluation struct {
 	recordingLag, frameAge      timeSeries
 	timestampError              Distribution
 	resumeTimes, failoverGaps   map[*Fault]*Distribution
+	// These have the samples of the cameras that are healthy for the whole run.
+	alwaysHealthy struct{ onsetToAlert, recordingLag, frameAge Distribution }
 	// counts holds the totals of each counted measure, by second.
 	counts map[string][]int
 }
@@ -77,6 +80,12 @@ type cameraEvaluation struct {
 	*CameraTruth
 	observed   CameraObservation
 	exemptions exemptions
+}
+
+func (c *cameraEvaluation) addIfAlwaysHealthy(distribution *Distribution, at, value time.Duration) {
+	if !c.exemptions.overlaps(scopeUnhealthy, Interval{0, math.MaxInt64}) {
+		distribution.AddSample(c.ID, at, value)
+	}
 }
 
 // Names of the counted measures.
@@ -159,6 +168,7 @@ func (e *evaluation) evaluateFrameAge(camera *cameraEvaluation) {
 		at, age := time.Duration(index)*frameAgePeriod, time.Duration(ageMS)*time.Millisecond
 		if !camera.exemptions.covers(scopeAnalysis, at) {
 			e.frameAge.addSample(camera.ID, at, age)
+			camera.addIfAlwaysHealthy(&e.alwaysHealthy.frameAge, at, age)
 			excess.addSample(at, age)
 		}
 	}

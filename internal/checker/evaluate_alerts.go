@@ -141,6 +141,7 @@ func (e *evaluation) evaluateReceipts(camera string, onset time.Duration, alertI
 	}
 	latency := slices.Max(append(judged, slices.Min(all)))
 	e.onsetToAlert.addSample(camera, onset, latency)
+	e.cameras[camera].addIfAlwaysHealthy(&e.alwaysHealthy.onsetToAlert, onset, latency)
 	e.sampleToAlert.addSample(camera, onset, onset+slices.Min(all)-e.observations.Alerts[alertIDs[0]].CaptureTime)
 	if latency > AlertLatencyLimit {
 		e.addViolation(NewViolation(LateAlert, camera, onset, "alert %s arrived %v after the onset, and the limit is %v",

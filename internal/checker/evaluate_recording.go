@@ -107,6 +107,7 @@ func (e *evaluation) evaluateSegmentTimes(camera *cameraEvaluation, segment *Seg
 func (e *evaluation) addLagSample(camera *cameraEvaluation, captureTime time.Duration, segment *Segment, excess *excessTracker) {
 	if e.run.Contains(captureTime) && !camera.exemptions.covers(scopeLag, captureTime) {
 		e.recordingLag.addSample(camera.ID, captureTime, segment.AcknowledgedAt-captureTime)
+		camera.addIfAlwaysHealthy(&e.alwaysHealthy.recordingLag, captureTime, segment.AcknowledgedAt-captureTime)
 		excess.addSample(captureTime, segment.AcknowledgedAt-captureTime)
 	}
 }

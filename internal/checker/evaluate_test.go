@@ -174,6 +174,18 @@ func TestMeasuresFollowTheDefinitions(t *testing.T) {
 	assert.Zero(t, result.Series[15].FrameAge.Count, "an unhealthy camera has no samples")
 }
 
+func TestAlwaysHealthyMeasuresOmitACameraThatHadAFault(t *testing.T) {
+	r := newTestRun()
+	withoutFault := Evaluate(&r.Truth, &r.observations).Measures
+	r.addCameraFault(scenario.Vanish)
+	withFault := Evaluate(&r.Truth, &r.observations).Measures
+	for name, expected := range map[string]float64{"onset_to_alert_ms.max": 300, "recording_lag_ms.max": 1050, "frame_age_ms.max": 150} {
+		assert.InDelta(t, expected, withoutFault["always_healthy."+name], 0)
+		assert.Contains(t, withFault, name)
+		assert.NotContains(t, withFault, "always_healthy."+name)
+	}
+}
+
 func TestJainIndexComparesCamerasOfOnePriority(t *testing.T) {
 	r := newTestRun()
 	for id, priority := range map[string]cluster.Priority{"starved": cluster.PriorityNormal, "other": cluster.PriorityHigh} {

@@ -41,6 +41,9 @@ func (e *evaluation) measureRun() Measures {
 	measures.AddPercentiles("resume_ms", resumeTimes.GetPercentiles())
 	measures["failover_gap_ms.max"] = failoverGaps.GetPercentiles().Max
 	measures.AddPercentiles("timestamp_error_ms", e.timestampError.GetPercentiles())
+	measures.AddPercentiles("always_healthy.onset_to_alert_ms", e.alwaysHealthy.onsetToAlert.GetPercentiles())
+	measures.AddPercentiles("always_healthy.recording_lag_ms", e.alwaysHealthy.recordingLag.GetPercentiles())
+	measures.AddPercentiles("always_healthy.frame_age_ms", e.alwaysHealthy.frameAge.GetPercentiles())
 	e.measureSampling(measures, e.run)
 	return measures
 }
