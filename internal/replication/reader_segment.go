@@ -124,7 +124,7 @@ func (r *Reader) orderSources(info SegmentInfo, e extent) []string {
 // readFromNodes asks nodes in turn until one returns a valid copy. It moves on when a node fails,
 // lacks the segment or exceeds readHedgeDelay.
 func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, nodes []string) (segment.Segment, error) {
-	request := protocol.Request{Kind: protocol.KindRead, Camera: id.Camera, Epoch: id.Epoch, Sequence: id.Sequence}
+	request := protocol.NewReadRequest(id)
 	// The body of an answer that arrives after the return is left to the garbage collector.
 	answers := make(chan answer, len(nodes))
 	var horizon protocol.Horizon

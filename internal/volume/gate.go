@@ -69,6 +69,10 @@ func runGated[T any](ctx context.Context, g *gate, class ioClass, camera string,
 	if err != nil {
 		return zero, err
 	}
+	if ctx.Done() == nil {
+		defer release()
+		return operation()
+	}
 	finished := make(chan struct{})
 	go func() {
 		result, err = operation()

@@ -124,14 +124,11 @@ func (c *cache) releaseEntry(entry *cacheEntry) {
 }
 
 // waitForBody returns the plaintext, which is valid until releaseEntry.
-func (e *cacheEntry) waitForBody(ctx context.Context) ([]byte, error) {
+func (e *cacheEntry) waitForBody(ctx context.Context) (*bufferpool.Buffer, error) {
 	select {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	case <-e.loaded:
+		return e.body, e.err
 	}
-	if e.err != nil {
-		return nil, e.err
-	}
-	return e.body.Bytes, nil
 }

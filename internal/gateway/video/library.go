@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/faircam/faircam/internal/bufferpool"
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
@@ -31,17 +32,19 @@ type Reader interface {
 	ReadSegment(ctx context.Context, camera string, epoch uint32, sequence uint64) (segment.Segment, error)
 	ReadListedSegment(ctx context.Context, info replication.SegmentInfo) (segment.Segment, error)
 	FindKeyframe(ctx context.Context, camera string, t clock.Time) (replication.SegmentInfo, bool, error)
+	NewScanner() *replication.Scanner
 }
 
 // Library serves one gateway's playback. It is safe for concurrent use.
 type Library struct {
-	reader Reader
-	cache  *cache
+	reader       Reader
+	cache        *cache
+	scannerSlots scannerSlots
 }
 
 // NewLibrary returns a library that caches up to cacheSize bytes of segments.
 func NewLibrary(reader Reader, cacheSize int64, registry prometheus.Registerer) *Library {
-	return &Library{reader: reader, cache: newCache(reader, cacheSize, registry)}
+	return &Library{reader: reader, cache: newCache(reader, cacheSize, registry), scannerSlots: scannerSlots{cameras: map[string]bool{}}}
 }
 
 // ListSegments returns the first limit segments that overlap interval. next is the start of the
@@ -124,6 +127,8 @@ func (l *Library) ReadChunks(ctx context.Context, camera string, interval clock.
 		decodableUntil = chunk.End
 		return handle(chunk)
 	}
+	response := responseReader{library: l, camera: camera, interval: interval, handle: handleDecodable}
+	defer response.close()
 	for remaining := interval; ; {
 		segments, next, err := l.ListSegments(ctx, camera, remaining, listPageSize)
 		if err == nil && next != 0 && remaining == interval {
@@ -133,7 +138,7 @@ func (l *Library) ReadChunks(ctx context.Context, camera string, interval clock.
 			err = errors.Join(err, checkAvailable(coverage.Missing))
 		}
 		if err == nil {
-			err = l.readSegments(ctx, segments, interval, handleDecodable)
+			err = response.readPage(ctx, segments)
 		}
 		if remaining.Start = next; err != nil || next == 0 {
 			return err
@@ -152,14 +157,9 @@ func (l *Library) readSegments(ctx context.Context, segments []replication.Segme
 		for len(window) == 0 || len(window) <= readAheadCount && index+len(window) < len(segments) && l.cache.allowsReadAhead() {
 			window = append(window, l.cache.acquireEntry(segments[index+len(window)]))
 		}
-		chunk, err := readChunk(ctx, window[0], clock.Interval{Start: max(info.Start, interval.Start), End: min(info.End, interval.End)})
-		if err != nil {
+		body, readErr := window[0].waitForBody(ctx)
+		if err := deliverChunk(info, body, readErr, interval, handle); err != nil {
 			return err
-		}
-		if len(chunk.Frames) > 0 {
-			if err := handle(chunk); err != nil {
-				return err
-			}
 		}
 		l.cache.releaseEntry(window[0])
 		window = window[1:]
@@ -167,14 +167,18 @@ func (l *Library) readSegments(ctx context.Context, segments []replication.Segme
 	return nil
 }
 
-// readChunk returns no frames for a segment that has become a gap since it was listed.
-func readChunk(ctx context.Context, entry *cacheEntry, interval clock.Interval) (Chunk, error) {
-	body, err := entry.waitForBody(ctx)
-	if errors.Is(err, replication.ErrExpired) {
-		return Chunk{}, nil
-	} else if err != nil {
-		return Chunk{}, err
+// deliverChunk passes the frames in interval of one read's result to handle. A segment that has
+// expired since it was listed is a gap.
+func deliverChunk(info replication.SegmentInfo, body *bufferpool.Buffer, readErr error, interval clock.Interval, handle func(Chunk) error) error {
+	if errors.Is(readErr, replication.ErrExpired) {
+		return nil
+	} else if readErr != nil {
+		return readErr
 	}
-	frames, err := segment.ParseFrames(body)
-	return Chunk{interval, slices.DeleteFunc(frames, func(frame media.Frame) bool { return !interval.Contains(frame.Time) })}, err
+	interval = clock.Interval{Start: max(info.Start, interval.Start), End: min(info.End, interval.End)}
+	frames, err := segment.ParseFrames(body.Bytes)
+	if frames = slices.DeleteFunc(frames, func(frame media.Frame) bool { return !interval.Contains(frame.Time) }); len(frames) == 0 {
+		return err
+	}
+	return handle(Chunk{interval, frames})
 }

@@ -116,6 +116,11 @@ type Request struct {
 	Segment segment.Segment `cbor:"-"`
 }
 
+// NewReadRequest returns the KindRead request for the segment that id identifies.
+func NewReadRequest(id segment.Header) Request {
+	return Request{Kind: KindRead, Camera: id.Camera, Epoch: id.Epoch, Sequence: id.Sequence}
+}
+
 // Response answers a Request. The zero value stands for a call that got no answer.
 type Response struct {
 	Status      Status           `cbor:"1,keyasint"`

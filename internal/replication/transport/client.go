@@ -156,7 +156,7 @@ func (c *Client) connectRoute(key routeKey) *route {
 		requests := newSendQueue[protocol.Request]()
 		r.requests = requests
 		c.group.Go(func() {
-			conn, err := c.dialNode(key.node)
+			conn, err := c.dialNode(c.ctx, replicationProtocol, key.node)
 			if err == nil {
 				err = c.exchangeMessages(conn, r, requests)
 			}
@@ -167,12 +167,12 @@ func (c *Client) connectRoute(key routeKey) *route {
 	return r
 }
 
-func (c *Client) dialNode(name string) (*rpc.FrameConn, error) {
+func (c *Client) dialNode(ctx context.Context, wireProtocol rpc.Protocol, name string) (*rpc.FrameConn, error) {
 	node, found := c.directory.GetNode(name)
 	if !found {
 		return nil, fmt.Errorf("node %q is not in this node's view", name)
 	}
-	conn, err := replicationProtocol.Dial(c.ctx, c.rpcClient, node.Address)
+	conn, err := wireProtocol.Dial(ctx, c.rpcClient, node.Address)
 	if err == nil && conn.Peer().Name != name {
 		_ = conn.Close()
 		return nil, fmt.Errorf("address %s of node %q now belongs to %q", node.Address, name, conn.Peer().Name)

@@ -77,23 +77,31 @@ func parseFrame[T any](kind byte, payload *bufferpool.Buffer) ([]message[T], seg
 // receiveMessages calls deliver for each message until the connection fails. deliver owns the segment.
 func receiveMessages[T any](conn *rpc.FrameConn, deliver func(message[T], segment.Segment)) error {
 	for {
-		kind, payload, err := conn.ReadFrame()
-		if err != nil {
+		if err := receiveFrame(conn, deliver); err != nil {
 			return err
 		}
-		messages, attached, err := parseFrame[T](kind, payload)
-		if attached.Body == nil || attached.Encrypted {
-			payload.Release()
-		}
-		if attached.Encrypted {
-			attached.Body, err = conn.ReadCiphertext(int(attached.Size) + segment.CipherOverhead)
-		}
-		if err != nil {
-			return err
-		}
-		for _, received := range messages[:len(messages)-1] {
-			deliver(received, segment.Segment{})
-		}
-		deliver(messages[len(messages)-1], attached)
 	}
+}
+
+// receiveFrame calls deliver for each message of the next frame.
+func receiveFrame[T any](conn *rpc.FrameConn, deliver func(message[T], segment.Segment)) error {
+	kind, payload, err := conn.ReadFrame()
+	if err != nil {
+		return err
+	}
+	messages, attached, err := parseFrame[T](kind, payload)
+	if attached.Body == nil || attached.Encrypted {
+		payload.Release()
+	}
+	if attached.Encrypted {
+		attached.Body, err = conn.ReadCiphertext(int(attached.Size) + segment.CipherOverhead)
+	}
+	if err != nil {
+		return err
+	}
+	for _, received := range messages[:len(messages)-1] {
+		deliver(received, segment.Segment{})
+	}
+	deliver(messages[len(messages)-1], attached)
+	return nil
 }

@@ -16,11 +16,13 @@ const (
 )
 
 // Handler executes a request from peer and calls reply once, from any goroutine. It owns the
-// request's segment. It must not block for a ping, an announcement, a write or a copy.
+// request's segment. It must not block for a ping, an announcement, a write or a copy, and it must
+// answer a read before it returns.
 type Handler func(ctx context.Context, peer rpc.Peer, request protocol.Request, reply func(protocol.Response))
 
 // Serve registers the handler of this node's replication requests.
 func Serve(server *rpc.Server, handler Handler) {
+	readStreamProtocol.Handle(server, func(ctx context.Context, conn *rpc.FrameConn) { serveReadStream(ctx, conn, handler) })
 	replicationProtocol.Handle(server, func(ctx context.Context, conn *rpc.FrameConn) {
 		ctx, cancel := context.WithCancel(ctx)
 		s := &session{
