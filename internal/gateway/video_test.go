@@ -134,3 +134,24 @@ func TestPlaybackStartsWhileExportsUseAllTheBandwidth(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, video.Close())
 }
+
+func TestLongExportHasEveryFrameAndBypassesTheCache(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	_, checksums := f.recordClip(mediatest.H264, 1)
+	for range 2 {
+		decoded, _ := mediatest.DecodeBytes(t, []byte(f.get("/cameras/a/video.mp4").body))
+		require.Equal(t, slices.Concat(checksums[:100], checksums[150:]), decoded)
+	}
+	families, err := f.server.env.Metrics.Gather()
+	require.NoError(t, err)
+	lookupCount := 0.0
+	for _, family := range families {
+		for _, metric := range family.GetMetric() {
+			if family.GetName() == "faircam_gateway_segment_cache_lookups_total" {
+				lookupCount += metric.GetCounter().GetValue()
+			}
+		}
+	}
+	require.EqualValues(t, 2*(1+16), lookupCount, "each export looks up its keyframe and its first 16 segments")
+}

@@ -34,6 +34,7 @@ type testCluster struct {
 	t       testing.TB
 	records []*recordNode
 	reader  *replication.Reader
+	newEnv  func(testing.TB, string, cluster.Role) *node.Env
 
 	mutex   sync.Mutex
 	cameras map[string]cluster.Camera
@@ -43,6 +44,15 @@ type testCluster struct {
 type recordNode struct {
 	replicationtest.Store
 	env *node.Env
+	// beforeRead, if set before the first read, runs before each one.
+	beforeRead func(sequence uint64)
+}
+
+func (n *recordNode) Read(ctx context.Context, camera string, epoch uint32, sequence uint64) (segment.Segment, error) {
+	if n.beforeRead != nil {
+		n.beforeRead(sequence)
+	}
+	return n.Store.Read(ctx, camera, epoch, sequence)
 }
 
 func (n *recordNode) Append(s segment.Segment, done func(error)) {
@@ -58,7 +68,11 @@ type captureNode struct {
 }
 
 func startCluster(t testing.TB, recordCount int) *testCluster {
-	c := &testCluster{t: t, cameras: map[string]cluster.Camera{cameraID: {ID: cameraID}}, nodes: map[string]cluster.Node{}}
+	return startClusterWith(t, recordCount, func(t testing.TB, name string, role cluster.Role) *node.Env { return nodetest.NewEnv(t, name, role) })
+}
+
+func startClusterWith(t testing.TB, recordCount int, newEnv func(testing.TB, string, cluster.Role) *node.Env) *testCluster {
+	c := &testCluster{t: t, newEnv: newEnv, cameras: map[string]cluster.Camera{cameraID: {ID: cameraID}}, nodes: map[string]cluster.Node{}}
 	for range recordCount {
 		record := &recordNode{env: c.addNode(cluster.RoleRecord)}
 		replica := replication.NewReplica(record.env, &captureNode{testCluster: c}, record)
@@ -74,7 +88,7 @@ func (c *testCluster) addNode(role cluster.Role) *node.Env {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	name := fmt.Sprint(role, "-", len(c.nodes))
-	env := nodetest.NewEnv(c.t, name, role)
+	env := c.newEnv(c.t, name, role)
 	c.nodes[name] = cluster.Node{Name: name, Role: role, Machine: "machine-" + name, Address: env.Config.Advertise}
 	return env
 }
