@@ -72,7 +72,7 @@ func NewFeed(env *node.Env, membership Membership) *Feed {
 	f.group.Go(f.runWriteBack)
 	f.group.Go(f.runRelay)
 	relayMethod.Handle(env.Server, f.handleRelay)
-	transientRelayStream.Handle(env.Server, f.serveTransientRelay)
+	serveTransientRelay(f.ctx, env, membership)
 	return f
 }
 

@@ -148,6 +148,22 @@ func TestGatewayRelaysTransientEventsUntilDirectStreamReturns(t *testing.T) {
 	})
 }
 
+func TestRecordNodeRelaysTransientEventsOfSourceThatReachesNoGateway(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 2)
+	publisher := c.startPublisher("capture-0")
+	blockTraffic(publisher.env, "gateway-0", "gateway-1", "record-0")
+	defer blockTraffic(publisher.env)
+	feed, _ := c.startFeed("gateway-0"), c.startFeed("gateway-1")
+	subscription, err := feed.Subscribe(Filter{Types: []cluster.EventType{cluster.EventAnalysis}}, "")
+	require.NoError(t, err)
+	c.waitUntil(func() bool {
+		publisher.Publish(cluster.Event{Type: cluster.EventAnalysis, ID: "relayed"})
+		deliveries, _ := subscription.Drain(nil)
+		return len(deliveries) > 0
+	})
+}
+
 func TestIsolatedGatewayEndsItsStreams(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 2)

@@ -4,17 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/concurrency"
+	"github.com/faircam/faircam/internal/node"
 )
 
 var errPathUnused = errors.New("another stream delivers the events of this source")
 
 // transientRoute receives one transient type from one source, directly or, while that stream is
-// silent, through another gateway. One stream delivers at a time.
+// silent, through another gateway or a record node. A capture node keeps its cameras when it reaches
+// no gateway, but not when it reaches no record node. One stream delivers at a time.
 type transientRoute struct {
 	feed      *Feed
 	source    *source
@@ -40,8 +43,11 @@ func (r *transientRoute) runRelay(ctx context.Context) {
 		if _, isUnreachable := silentSources[request.Source]; !isUnreachable {
 			continue
 		}
-		for index := 0; index < len(peerAddresses) && r.isSilent(); index++ {
-			_ = receiveStream(ctx, r.feed.env.Client, transientRelayStream, peerAddresses[index], request, silenceThreshold, r.newBatchHandler(true))
+		// Silent relays are not waited for: the next poll tries further ones.
+		for _, address := range append(peerAddresses, r.feed.sampleRecordAddresses()...) {
+			r.feed.group.Go(func() {
+				_ = receiveStream(ctx, r.feed.env.Client, transientRelayStream, address, request, silenceThreshold, r.newBatchHandler(true))
+			})
 		}
 	}
 }
@@ -57,12 +63,12 @@ func (r *transientRoute) isSilent() bool {
 func (r *transientRoute) newBatchHandler(isRelayed bool) func([]cluster.Event) error {
 	var generation uint64
 	return func(events []cluster.Event) error {
-		if generation == 0 && isRelayed && !r.isSilent() {
-			return errPathUnused
-		}
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		if generation == 0 {
+			if isRelayed && time.Since(r.receivedAt) <= silenceThreshold {
+				return errPathUnused
+			}
 			r.generation++
 			generation = r.generation
 		}
@@ -75,16 +81,27 @@ func (r *transientRoute) newBatchHandler(isRelayed bool) func([]cluster.Event) e
 	}
 }
 
-func (f *Feed) serveTransientRelay(ctx context.Context, request transientRelayRequest, send func([]cluster.Event) error) error {
-	f.mutex.Lock()
-	source := f.sources[request.Source]
-	isFollowing := source != nil && !source.isSilent(time.Now())
-	f.mutex.Unlock()
-	if !isFollowing {
-		return fmt.Errorf("gateway %q does not receive source %q", f.env.Config.Name, request.Source)
+// sampleRecordAddresses returns the addresses of up to maxRelayPeers random record nodes that are up.
+func (f *Feed) sampleRecordAddresses() (addresses []string) {
+	records := f.membership.ListNodes(cluster.RoleRecord)
+	for _, index := range rand.Perm(len(records)) {
+		if records[index].DownSince == 0 && len(addresses) < maxRelayPeers {
+			addresses = append(addresses, records[index].Address)
+		}
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(f.ctx, cancel)()
-	return receiveStream(ctx, f.env.Client, transientStream, f.getSourceNode(source).Address, request.Type, streamTimeout, send)
+	return addresses
+}
+
+// serveTransientRelay forwards the stream of any capture node in membership, until lifetime ends.
+func serveTransientRelay(lifetime context.Context, env *node.Env, membership Membership) {
+	transientRelayStream.Handle(env.Server, func(ctx context.Context, request transientRelayRequest, send func([]cluster.Event) error) error {
+		source, found := findNode(membership.ListNodes(cluster.RoleCapture), request.Source)
+		if !found {
+			return fmt.Errorf("source %q is not in the view of %q", request.Source, env.Config.Name)
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(lifetime, cancel)()
+		return receiveStream(ctx, env.Client, transientStream, source.Address, request.Type, streamTimeout, send)
+	})
 }

@@ -24,7 +24,7 @@ const gapRangeStream rpc.Stream[rpc.Empty, gapAnnouncement] = "eventlog.v1/Follo
 // relayMethod is a call to another gateway's Feed. The request maps a source to the caller's watermark.
 const relayMethod rpc.Method[map[string]clock.Time, relayResponse] = "eventlog.v1/Relay"
 
-// transientRelayStream is a publisher's transientStream, forwarded by another gateway's Feed.
+// transientRelayStream is a publisher's transientStream, forwarded by another gateway's Feed or by a Store.
 const transientRelayStream rpc.Stream[transientRelayRequest, []cluster.Event] = "eventlog.v1/RelayTransient"
 
 // Streams from a Publisher.

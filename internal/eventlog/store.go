@@ -73,6 +73,7 @@ func OpenStore(env *node.Env, control Control, options StoreOptions) (*Store, er
 	writeMethod.Handle(env.Server, s.handleWrite)
 	inventoryMethod.Handle(env.Server, s.handleInventory)
 	gapRangeStream.Handle(env.Server, s.serveGapRanges)
+	serveTransientRelay(ctx, env, control)
 	handleRead(s, listMethod, s.listRecords)
 	handleRead(s, getMethod, s.findRecord)
 	handleRead(s, replayMethod, s.replayRecords)
