@@ -111,7 +111,11 @@ func (n *captureNode) GetNode(name string) (cluster.Node, bool) {
 			return cluster.Node{Name: name, Machine: name, State: cluster.NodeRemoved}, true
 		}
 	}
-	return cluster.Node{Name: name, Machine: name, State: cluster.NodeActive}, true
+	node := cluster.Node{Name: name, Machine: name, State: cluster.NodeActive}
+	if n.processes[name].hasCrashed {
+		node.DownSince = timeOrigin
+	}
+	return node, true
 }
 
 // callControl runs apply on the control process, and then the function that it returns on this one.

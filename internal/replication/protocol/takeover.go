@@ -66,8 +66,7 @@ func (w *Writer) pollPreviousOwner() bool {
 		return true
 	}
 	if w.isPolling {
-		// An owner that has answered before gets until progressTimeout.
-		return w.previousOwnerEnd == 0 && now-w.polledAt > handoverReplyTimeout
+		return now-w.polledAt > handoverReplyTimeout && !w.shouldWaitForSilentOwner(epoch.Owner)
 	}
 	w.isPolling, w.polledAt = true, now
 	runtime.Call(epoch.Owner, Request{Kind: KindGetWatermark, Camera: w.camera, Epoch: epoch.Number}, func(response Response) {
@@ -83,6 +82,15 @@ func (w *Writer) pollPreviousOwner() bool {
 		}
 	})
 	return false
+}
+
+// shouldWaitForSilentOwner reports whether an owner that does not answer may still reach WaitUntil.
+// While control hears from it, it is probably cut off from this node only, and writes on time.
+func (w *Writer) shouldWaitForSilentOwner(name string) bool {
+	runtime := w.sender.runtime
+	owner, _ := runtime.GetNode(name)
+	hasAnswered := w.previousOwnerEnd != 0
+	return owner.DownSince == 0 && (hasAnswered || runtime.GetClusterTime().Sub(w.options.WaitUntil) < handoverProgressTimeout)
 }
 
 // pollView stops a writer whose newest epoch is sealed, and opens another when control asks for it.
