@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"github.com/faircam/faircam/internal/cluster"
@@ -157,4 +158,12 @@ func (h *linkHealth) startQuarantine(now time.Time) {
 	}
 	h.isIsolated, h.isolatedAt = true, now
 	h.quarantine = min(max(2*h.quarantine, minQuarantine), maxQuarantine)
+}
+
+// listPartitionedRecordNodes returns the record nodes that are up and that a capture node cannot reach.
+func (c *controller) listPartitionedRecordNodes(health *nodeHealth) []string {
+	if health.report.Capture == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(health.report.Capture.UnreachableRecordNodes), func(name string) bool { return c.nodes[name].DownSince != 0 })
 }

@@ -90,7 +90,8 @@ func (c *controller) classifyCaptureNodes() *captureNodes {
 		case health.report.Stopping:
 		case reason == "" && health.reachability.evidence == nil:
 			captures.candidates = append(captures.candidates, node)
-			if health.isStable() && time.Since(c.lastShedding[node.Name]) > sheddingBackoff {
+			canSeal := len(c.listPartitionedRecordNodes(&health)) <= 1
+			if health.isStable() && canSeal && time.Since(c.lastShedding[node.Name]) > sheddingBackoff {
 				captures.stable = append(captures.stable, node)
 			}
 		default:

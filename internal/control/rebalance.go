@@ -54,16 +54,26 @@ func (c *controller) moveCamera(camera cluster.Camera, receiver cluster.Node, ca
 	c.metrics.cameraMoves.WithLabelValues(reason).Inc()
 }
 
-// shedBlockedCameras moves a few cameras off each node that stores some of its video but not all.
+// shedBlockedCameras moves cameras off each node that stores some of its video but not all: at once
+// those that unreachable record nodes block, and a few at a time those that slow ones block.
 func (c *controller) shedBlockedCameras(captures *captureNodes) {
 	for _, donor := range captures.candidates {
 		health := c.monitor.getHealth(donor.Name)
 		storage, report := health.links[recordLinkIndex], health.report.Capture
-		if !storage.isStalled || storage.isMajor || min(time.Since(storage.changedAt), time.Since(c.lastShedding[donor.Name])) < sheddingInterval {
+		if !storage.isStalled || storage.isMajor {
+			continue
+		}
+		unreachable := c.listPartitionedRecordNodes(&health)
+		if len(unreachable) > 0 {
+			c.shedCameras(donor.Name, report.CameraCount, captures, func(camera *cluster.Camera) bool { return isBlocked(camera, unreachable) })
+		}
+		if min(time.Since(storage.changedAt), time.Since(c.lastShedding[donor.Name])) < sheddingInterval {
 			continue
 		}
 		c.shedCameras(donor.Name, min(report.UnacknowledgedCount, max(1, report.CameraCount/sheddingDivisor)), captures,
-			func(camera *cluster.Camera) bool { return isBlocked(camera, report.SlowRecordNodes) })
+			func(camera *cluster.Camera) bool {
+				return isBlocked(camera, slices.Concat(report.SlowRecordNodes, unreachable))
+			})
 	}
 }
 
@@ -101,9 +111,15 @@ func (c *controller) shedCameras(donor string, count int, captures *captureNodes
 	}
 }
 
-// isBlocked reports whether too few members of a camera's nodeset are outside slowNodes.
-func isBlocked(camera *cluster.Camera, slowNodes []string) bool {
-	epoch, _ := camera.GetLatestEpoch()
-	usable := slices.DeleteFunc(slices.Clone(epoch.Nodeset), func(member string) bool { return slices.Contains(slowNodes, member) })
-	return len(usable) < placement.CopyCount
+// isBlocked reports whether, without unusableNodes, a camera's latest epoch cannot be written or an
+// earlier one cannot be sealed.
+func isBlocked(camera *cluster.Camera, unusableNodes []string) bool {
+	latest, _ := camera.GetLatestEpoch()
+	return slices.ContainsFunc(camera.Epochs, func(epoch cluster.Epoch) bool {
+		if epoch.Seal != nil || epoch.Import {
+			return false
+		}
+		usable := slices.DeleteFunc(slices.Clone(epoch.Nodeset), func(member string) bool { return slices.Contains(unusableNodes, member) })
+		return len(usable) < placement.CopyCount || epoch.Number != latest.Number && len(usable) < len(epoch.Nodeset)-1
+	})
 }
