@@ -13,6 +13,10 @@ import (
 	"github.com/faircam/faircam/internal/rawio"
 )
 
+// MaxRetransmissionInterval is how long a connection can stay silent after a partition has healed, on
+// Linux 6.15 and later. It is the lowest value that the kernel accepts.
+const MaxRetransmissionInterval = time.Second
+
 const (
 	readBufferSize        = 16 << 10
 	writeBatchSize        = 256 << 10
@@ -35,7 +39,7 @@ type socket struct {
 }
 
 func newSocket(conn net.Conn) *socket {
-	setUserTimeout(conn, keepaliveInterval)
+	setSocketOptions(conn)
 	conn = rawio.WrapConn(conn)
 	return &socket{Conn: conn, records: recordReader{input: bufio.NewReaderSize(conn, readBufferSize)}}
 }

@@ -8,23 +8,27 @@ import (
 	"net/netip"
 	"os"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/faircam/faircam/internal/rawio"
 )
 
-// setUserTimeout ends a connection whose bytes stay unacknowledged for timeout. Without it, TCP's
-// exponential backoff would keep the connection silent long after a partition heals.
-func setUserTimeout(conn net.Conn, timeout time.Duration) {
+// maxUnsentBytes bounds the FIFO in the kernel, which would otherwise grow to 4 MiB behind the link scheduler.
+const maxUnsentBytes = 512 << 10
+
+// setSocketOptions bounds the send queue, and TCP's exponential backoff, which would keep the connection
+// silent long after a partition heals. A kernel that lacks an option keeps its default.
+func setSocketOptions(conn net.Conn) {
 	tcpConn, isTCP := conn.(syscall.Conn)
 	if !isTCP {
 		return
 	}
 	if raw, err := tcpConn.SyscallConn(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) {
-			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(keepaliveInterval.Milliseconds()))
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(MaxRetransmissionInterval.Milliseconds()))
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
 		})
 	}
 }

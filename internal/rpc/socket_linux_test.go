@@ -1,12 +1,48 @@
 package rpc
 
 import (
+	"context"
+	"errors"
 	"net"
+	"os"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
+
+// dialStalledPeer returns a connection whose peer reads nothing, and its descriptor.
+func dialStalledPeer(t *testing.T) (conn *FrameConn, descriptor int) {
+	server, client := startServer(t, nil)
+	echoProtocol.Handle(server, func(ctx context.Context, _ *FrameConn) { <-ctx.Done() })
+	conn, err := echoProtocol.Dial(t.Context(), client, server.Address())
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = conn.Close() })
+	raw, err := conn.conn.socket.Conn.(syscall.Conn).SyscallConn()
+	require.NoError(t, err)
+	require.NoError(t, raw.Control(func(value uintptr) { descriptor = int(value) }))
+	return conn, descriptor
+}
+
+func TestKernelSendQueueIsBounded(t *testing.T) {
+	conn, descriptor := dialStalledPeer(t)
+	require.NoError(t, conn.SetWriteDeadline(time.Now().Add(200*time.Millisecond)))
+	require.ErrorIs(t, conn.WriteFrame(0, make([]byte, MaxFrameSize)), os.ErrDeadlineExceeded)
+	unsentBytes, err := unix.IoctlGetInt(descriptor, unix.SIOCOUTQNSD)
+	require.NoError(t, err)
+	require.Less(t, unsentBytes, 2*maxUnsentBytes)
+}
+
+func TestRetransmissionIntervalIsBounded(t *testing.T) {
+	_, descriptor := dialStalledPeer(t)
+	milliseconds, err := unix.GetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS)
+	if errors.Is(err, unix.ENOPROTOOPT) {
+		t.Skip("TCP_RTO_MAX_MS needs Linux 6.15")
+	}
+	require.EqualValues(t, MaxRetransmissionInterval.Milliseconds(), milliseconds)
+}
 
 func TestLoopbackConnectionUsesReno(t *testing.T) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})

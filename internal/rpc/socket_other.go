@@ -6,11 +6,10 @@ import (
 	"io"
 	"net"
 	"syscall"
-	"time"
 )
 
-// setUserTimeout does nothing: TCP_USER_TIMEOUT exists only on Linux.
-func setUserTimeout(net.Conn, time.Duration) {}
+// setSocketOptions does nothing: the options are those of Linux.
+func setSocketOptions(net.Conn) {}
 
 func disableLoopbackPacing(string, string, syscall.RawConn) error { return nil }
 
