@@ -17,6 +17,7 @@ import (
 	"github.com/faircam/faircam/internal/node"
 	"github.com/faircam/faircam/internal/replication/protocol"
 	"github.com/faircam/faircam/internal/replication/transport"
+	"github.com/faircam/faircam/internal/rpc"
 	"github.com/faircam/faircam/internal/segment"
 )
 
@@ -31,6 +32,8 @@ const (
 	optionalAnswerTimeout = 100 * time.Millisecond
 	// A node that was already silent before a query gets at least this fraction of its timeout.
 	silentTimeoutDivisor = 20
+	// minRequiredAnswerTimeout lets a connection resume after a partition that has healed.
+	minRequiredAnswerTimeout = rpc.MaxRetransmissionInterval + usefulAnswerTimeout
 
 	fetchTimeout = 2 * time.Second
 )
@@ -129,7 +132,7 @@ func (r *Reader) queryNodes(ctx context.Context, nodes []string, request protoco
 		case received := <-answers:
 			pending = slices.DeleteFunc(pending, func(name string) bool { return name == received.node })
 			timeout = accept(received)
-		case <-time.After(max(timeout-max(silence, time.Since(startedAt)), timeout/silentTimeoutDivisor)):
+		case <-time.After(max(timeout-max(silence, time.Since(startedAt)), computeMinTimeout(timeout))):
 			if len(answers) == 0 {
 				return
 			}
@@ -137,4 +140,12 @@ func (r *Reader) queryNodes(ctx context.Context, nodes []string, request protoco
 			return
 		}
 	}
+}
+
+// computeMinTimeout returns the part of timeout that remains for nodes that were already silent.
+func computeMinTimeout(timeout time.Duration) time.Duration {
+	if timeout == requiredAnswerTimeout {
+		return minRequiredAnswerTimeout
+	}
+	return timeout / silentTimeoutDivisor
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"sync"
 	"time"
@@ -19,7 +20,7 @@ const (
 	CallTimeout = 10 * time.Second
 
 	idleTimeout = 2 * time.Minute
-	// redialDelay is how long calls fail at once after a dial has failed.
+	// redialDelay is how long calls fail at once after a dial was refused.
 	redialDelay = 50 * time.Millisecond
 )
 
@@ -73,6 +74,9 @@ type call struct {
 	done  func(protocol.Response)
 	timer *time.Timer        // nil without a timeout
 	body  *bufferpool.Buffer // nil unless the socket sends it by reference
+	// query is the request while it may be sent once more. A partition can end a connection after it has
+	// healed, by a timeout or by the peer's reset, and that says nothing about the peer.
+	query *protocol.Request
 }
 
 func (c call) finish(response protocol.Response) {
@@ -112,6 +116,9 @@ func (c *Client) Send(node string, request protocol.Request, sent func(), done f
 	id, r := c.lastID, c.connectRoute(routeKey{node, selectLane(request.Kind)})
 	item := outgoing[protocol.Request]{message: message[protocol.Request]{ID: id, Value: request}, segment: request.Segment, onSent: sent}
 	pending := call{done: done}
+	if selectLane(request.Kind) != writeLane {
+		pending.query = new(request)
+	}
 	if item.isRetained = sent != nil && request.Segment.Body.IsZeroCopy(); item.isRetained {
 		pending.body = request.Segment.Body.Retain()
 	}
@@ -161,7 +168,7 @@ func (c *Client) connectRoute(key routeKey) *route {
 				err = c.exchangeMessages(conn, r, requests)
 			}
 			requests.close()
-			c.failCalls(r, err, conn == nil)
+			c.failCalls(key, err, conn == nil)
 		})
 	}
 	return r
@@ -216,18 +223,34 @@ func (c *Client) takeCall(r *route, id uint64, isAnswered bool) (call, bool) {
 	return pending, found
 }
 
-func (c *Client) failCalls(r *route, err error, hasDialFailed bool) {
+// failCalls handles the end of a route's connection. Queries move to a new one, unless the node refused.
+func (c *Client) failCalls(key routeKey, err error, hasDialFailed bool) {
 	c.mutex.Lock()
+	r := c.routes[key]
 	calls := r.calls
 	r.requests, r.calls = nil, map[uint64]call{}
-	if hasDialFailed {
-		r.nextDial = time.Now().Add(redialDelay)
-	}
 	if networkErr, ok := errors.AsType[net.Error](err); !ok || !networkErr.Timeout() {
 		r.silentSince = time.Time{}
+		if hasDialFailed {
+			r.nextDial = time.Now().Add(redialDelay)
+		}
 	}
+	maps.DeleteFunc(calls, func(id uint64, pending call) bool { return c.resendQuery(key, id, pending) })
 	c.mutex.Unlock()
 	for _, pending := range calls {
 		pending.finish(protocol.Response{Message: err.Error()})
 	}
+}
+
+func (c *Client) resendQuery(key routeKey, id uint64, pending call) bool {
+	if pending.query == nil {
+		return false
+	}
+	r := c.connectRoute(key)
+	if r.requests == nil || !r.requests.tryPush(outgoing[protocol.Request]{message: message[protocol.Request]{ID: id, Value: *pending.query}}) {
+		return false
+	}
+	pending.query = nil
+	r.calls[id] = pending
+	return true
 }
