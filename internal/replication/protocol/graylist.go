@@ -7,10 +7,10 @@ import (
 
 const (
 	// A link is slow when its oldest outstanding request is older than minSlowAge and slowFactor
-	// times the delay of the typical other link, so a slowdown of all nodes graylists none.
+	// times the delay of the typical other link in use, so a slowdown of all nodes graylists none.
 	minSlowAge = 400 * time.Millisecond
 	maxSlowAge = 3 * time.Second
-	slowFactor = 3
+	slowFactor = 1.5
 
 	// A graylisted link receives a third copy of a segment as a probe, one at a time.
 	requiredFastProbes = 3
@@ -52,7 +52,7 @@ func (l *link) estimateDelay() time.Duration {
 func (l *link) getSlowAge() time.Duration {
 	var delays []time.Duration
 	for _, other := range l.sender.links {
-		if other != l && other.isReachable() && !other.isSilent() {
+		if other != l && other.isReachable() && !other.isSilent() && !other.isGraylisted {
 			delays = append(delays, other.estimateDelay())
 		}
 	}
@@ -60,7 +60,11 @@ func (l *link) getSlowAge() time.Duration {
 		return maxSlowAge
 	}
 	slices.Sort(delays)
-	return min(max(minSlowAge, slowFactor*delays[(len(delays)-1)/2]), maxSlowAge)
+	return min(max(minSlowAge, scaleBySlowFactor(delays[(len(delays)-1)/2])), maxSlowAge)
+}
+
+func scaleBySlowFactor(delay time.Duration) time.Duration {
+	return time.Duration(slowFactor * float64(delay))
 }
 
 func (s *Sender) graylistSlowLinks() {
@@ -93,7 +97,7 @@ func (l *link) recordLatency(sentAt time.Duration) {
 		return
 	}
 	l.nextProbe = max(l.nextProbe, now+probeInterval)
-	if l.estimateDelay() > l.getSlowAge()/2 {
+	if l.estimateDelay() > l.getSlowAge()*3/4 {
 		l.fastProbeCount = 0
 	} else if l.fastProbeCount++; l.fastProbeCount >= requiredFastProbes {
 		l.isGraylisted, l.recoveredAt = false, now

@@ -52,6 +52,17 @@ func TestSlowDiskIsAvoidedAndUsedAgain(t *testing.T) {
 	}
 }
 
+func TestSlowDiskIsLeftEarlyWhileTheOthersAreLoaded(t *testing.T) {
+	s := startRecording(8, 60)
+	for _, record := range s.records {
+		record.syncLatency = 300 * time.Millisecond
+	}
+	s.runFor(5 * time.Second) // exhausts the hedge budget
+	s.records[0].syncLatency = 2 * time.Second
+	s.runFor(4 * time.Second)
+	require.Less(t, s.maxLag, 1600*time.Millisecond)
+}
+
 func TestClusterWideSlowdownAddsNoLoad(t *testing.T) {
 	s := startRecording(4, 40)
 	for _, record := range s.records {
