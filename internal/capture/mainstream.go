@@ -17,6 +17,8 @@ const cameraBufferDuration = 2 * time.Second
 func (p *pipeline) runMainStream(ctx context.Context, source streamSource) {
 	options := p.buildClientOptions(source)
 	options.BatchReads = true
+	// Only the frame that ends a segment affects the recording lag.
+	options.SamplingInterval, options.SamplingPhase = p.segmenter.duration, p.segmenter.phase
 	client := rtsp.NewClient(options)
 	defer client.Close()
 	p.wasLastFrameUsed = false

@@ -24,6 +24,7 @@ const (
 type segmenter struct {
 	camera   string
 	duration time.Duration
+	phase    time.Duration         // a segment ends where capture time plus phase is a multiple of duration
 	emit     func(segment.Segment) // called in order, with the mutex held
 
 	mutex         sync.Mutex
@@ -38,7 +39,8 @@ type segmenter struct {
 }
 
 func newSegmenter(camera string, duration time.Duration, emit func(segment.Segment)) *segmenter {
-	return &segmenter{camera: camera, duration: duration, emit: emit, frameInterval: defaultFrameInterval}
+	phase := time.Duration(segment.ComputeChecksum([]byte(camera)))
+	return &segmenter{camera: camera, duration: duration, phase: phase, emit: emit, frameInterval: defaultFrameInterval}
 }
 
 // addFrame returns false for a frame that it cannot use: after a discontinuity, video resumes only
@@ -60,8 +62,7 @@ func (s *segmenter) addFrame(frame media.Frame, now clock.Time) bool {
 		s.finishSegment(frame.Time)
 	}
 	if s.builder.Size() == 0 {
-		phase := time.Duration(segment.ComputeChecksum([]byte(s.camera)))
-		s.boundary = frame.Time.Add(s.duration - (time.Duration(frame.Time)+phase)%s.duration)
+		s.boundary = frame.Time.Add(s.duration - (time.Duration(frame.Time)+s.phase)%s.duration)
 		s.parameters, s.openedAt = frame.Parameters, now
 	}
 	s.builder.AddFrame(frame)

@@ -38,6 +38,7 @@ type Options struct {
 	// A non-zero SamplingInterval says that only the first frame of each slot is urgent. Slots start where
 	// capture time plus SamplingPhase is a multiple of the interval. The socket is then read when that
 	// frame is due, which delays it by at most 6 ms and saves the wakeups for the others.
+	// With BatchReads, that frame keeps its delay and the others can wait 100 ms longer.
 	SamplingInterval, SamplingPhase time.Duration
 }
 

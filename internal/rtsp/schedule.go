@@ -45,7 +45,7 @@ func (s *readSchedule) getSleepDuration(now clock.Time, recentTimes [3]clock.Tim
 	case s.batchReads && s.batchSize >= largeBatchSize:
 		return largeBatchInterval
 	case s.batchReads:
-		return getTimeToNextMultiple(now.Add(batchPhase), batchInterval)
+		return s.getTimeToNextBatch(now, recentTimes[0])
 	case s.samplingInterval == 0:
 		return 0
 	}
@@ -54,6 +54,19 @@ func (s *readSchedule) getSleepDuration(now clock.Time, recentTimes [3]clock.Tim
 		return 0
 	}
 	return min(due.Sub(now), s.samplingInterval+sampleTransitTime) + getTimeToNextMultiple(due, sampleTickInterval)
+}
+
+// getTimeToNextBatch skips one tick if no slot starts before it and the socket buffer has ample room.
+func (s *readSchedule) getTimeToNextBatch(now, newestFrame clock.Time) time.Duration {
+	untilTick := getTimeToNextMultiple(now.Add(batchPhase), batchInterval)
+	if s.samplingInterval == 0 || s.batchSize >= largeBatchSize/2 {
+		return untilTick
+	}
+	nextSlot := newestFrame.Add(getTimeToNextMultiple(newestFrame.Add(s.samplingPhase), s.samplingInterval))
+	if nextSlot <= now.Add(untilTick) {
+		return untilTick
+	}
+	return untilTick + batchInterval
 }
 
 // predictSampleTime returns the capture time of the first frame of the next slot, or with an irregular

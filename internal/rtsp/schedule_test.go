@@ -28,3 +28,22 @@ func TestSampledFrameIsReadWhenDue(t *testing.T) {
 		require.Zero(t, schedule.getSleepDuration(sample.Add(sampleTransitTime), recentTimes), "a late frame is read as it arrives")
 	})
 }
+
+func TestSkippedBatchesNeverDelayTheStartOfASlot(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const slotCount = 20
+		phase := time.Duration(rapid.Int64Range(0, int64(4*time.Second)).Draw(t, "phase"))
+		frameDelay := time.Duration(rapid.Int64Range(0, int64(80*time.Millisecond)).Draw(t, "frameDelay"))
+		getSlot := func(instant clock.Time) time.Duration { return time.Duration(instant.Add(phase)) / time.Second }
+		schedule := newReadSchedule(Options{BatchReads: true, SamplingInterval: time.Second, SamplingPhase: phase})
+		start, readCount := clock.Time(time.Hour), 0
+		for now := start; now < start.Add(slotCount*time.Second); readCount++ {
+			newest, nextTick := now.Add(-frameDelay), now.Add(getTimeToNextMultiple(now.Add(batchPhase), batchInterval))
+			if now = now.Add(schedule.getSleepDuration(now, [3]clock.Time{newest})); now != nextTick {
+				require.Equal(t, nextTick.Add(batchInterval), now)
+				require.Equal(t, getSlot(newest), getSlot(nextTick))
+			}
+		}
+		require.Less(t, readCount, 7*slotCount)
+	})
+}
