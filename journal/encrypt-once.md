@@ -29,6 +29,30 @@ Encrypting once beat TLS in each round, by 9% in the undisturbed one. In isolati
 ([segment-transport.md](segment-transport.md)). The series does not resolve the assembly's gain. Profiles put verification
 at 8 to 10% of all CPU before it and 2.5% after.
 
+## Could the standard library replace the assembly?
+
+Percent of a core in GCM code at 400 cameras, from three alternating profiles at `aeff513`, where capture and record nodes
+use 83 to 99% of a core in all ([recording-cpu.md](recording-cpu.md)). The GMAC variant computed its tags without sending them.
+
+| record nodes check | GB/s alone | capture | record | added to the recording CPU |
+| --- | --- | --- | --- | --- |
+| **GCM's tag, by the assembly** | 13 to 18 | 8.7, 8.9, 9.0 | 3.4, 3.6, 3.6 | |
+| GCM's tag, by `Open` | 2.2 to 3.0 | 8.9, 9.1, 9.3 | 16.8, 18.1, 18.3 | 16% |
+| A second tag: `Seal` with the body as additional data | 4.7 to 6.8 | 13.8, 14.1, 11.2 | 9.9, 10.4, 8.1 | 12% |
+
+A checksum of the ciphertext inside TLS would be cheaper, but CRC32C is linear, so an attacker can change bits without
+changing it. Deriving GCM's tag from the library's GMAC needs our own field multiplication to correct the length block, and
+would still add 7%. The assembly stays: the construction is plain AES-GCM, and `-tags purego` builds without it.
+
+A line-by-line review, by a model, found no defect:
+
+- No branch or address depends on the key or the data, and tags are compared in constant time.
+- The loop reads only whole chunks of its slice. From the minimum size up, head, middle and tail cover each byte once.
+- The leading zero blocks leave the state at zero, and the length block binds both lengths.
+- The instructions need AVX-512 F, BW and VPCLMULQDQ, which `hasVectorGHASH` checks along with the system's support.
+- A wrong "no" costs only a decryption. A wrong "yes" needs a 128-bit collision or an input bit that the hash ignores,
+  and a test changes every bit in turn.
+
 ## What went wrong
 
 - `crypto/tls` reads ahead, so it would consume a body that follows a record. The socket under it ends each read at a

@@ -21,3 +21,19 @@ The effect on CPU was not measured.
 
 Write seeks do not depend on the length, because a commit is one write for all cameras.
 [commit-interval.md](commit-interval.md) compares the intervals.
+
+## The limit is 1.5 s
+
+The P5 failures at 2 s were arithmetic: a segment's first frame waits for the segment, the next frame, a read and a commit,
+2.2 s in all, and a capture failure may lose only the 2 s before it. A limit of 1.5 s also leaves room for a hedged write.
+Refusing longer values would stop an upgraded node from starting, so they are lowered with a warning.
+
+Three seeds with `--segment-duration=2s`, 60 cameras and three kills; both versions ran at once on 6 cores of a busy machine:
+
+| version | `frames_lost` violations | lag p99, ms | worst failover gap, ms |
+| --- | --- | --- | --- |
+| `717eac7` | 10, 1, 8 | 2,202, 2,214, 2,189 | 4,040, 3,867, 3,840 |
+| limited | 0, 0, 0 | 1,715, 1,715, 1,690 | 3,400, 3,400, 3,440 |
+
+The first old run was also invalid, from a port collision. The second new run failed P3 and P4 on analysis (frame age above
+3 s, one missed intrusion) while another job used every core. Its one low-priority detector was probably starved; that was not traced.
