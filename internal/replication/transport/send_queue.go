@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"runtime"
 	"sync"
 
 	"github.com/fxamacker/cbor/v2"
@@ -65,6 +66,8 @@ func (q *sendQueue[T]) sendItems(ctx context.Context, conn *rpc.FrameConn) (err 
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+		// Go runs a woken goroutine next. Yielding lets the other runnable producers join the batch.
+		runtime.Gosched()
 		q.mutex.Lock()
 		batch, q.items = q.items, batch[:0]
 		q.mutex.Unlock()
