@@ -121,7 +121,7 @@ func (p *pipeline) describeBackpressure() cluster.Gap {
 func (p *pipeline) recordLoss(gap cluster.Gap) {
 	videoEnd, now := p.segmenter.markDiscontinuity(), p.env.Clock.Now()
 	switch wasStreaming := p.streamingSince.load() != 0; {
-	case wasStreaming && p.pauses.hasPausedSince(videoEnd, now):
+	case wasStreaming && p.pauses.explainsLoss(videoEnd, now):
 		gap = cluster.Gap{Cause: cluster.CauseCaptureStalled, Message: "capture node " + p.env.Config.Name + " was paused"}
 	case wasStreaming && p.lastBackpressure.load() > videoEnd:
 		gap = p.describeBackpressure()
