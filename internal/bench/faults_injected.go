@@ -49,6 +49,8 @@ func (t *timeline) performInjectedFault(ctx context.Context, step scenario.Step,
 		return holdParameter(diskFault, "Full", true)
 	case scenario.LimitIOPS:
 		return holdParameter(diskFault, "IOPS", step.IOPS)
+	case scenario.LimitUplink:
+		return holdParameter(node.UplinkFault, "Mbps", float64(step.Mbps))
 	case scenario.SlowDetector:
 		return holdParameter(detectorFault, "Slowdown", step.Factor)
 	case scenario.HangDetector:

@@ -9,6 +9,9 @@ import (
 // PartitionFault is the fault that every node has. Its parameters are rpc.PartitionRules.
 const PartitionFault = "partition"
 
+// UplinkFault limits what a node sends to all other nodes. Its parameter is Mbps, or zero for no limit.
+const UplinkFault = "uplink"
+
 // RegisterFault makes a fault injectable. Without --enable-fault-injection it does nothing, so the
 // fault is unreachable. By convention the zero value of Parameters clears the fault.
 func RegisterFault[Parameters any](env *Env, name string, apply func(Parameters) error) {

@@ -3,7 +3,13 @@ package rpc
 import (
 	"slices"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
 )
+
+// uplinkQuantum is the number of bytes after which another connection gets a limited uplink.
+const uplinkQuantum = 32 << 10
 
 type direction bool
 
@@ -20,7 +26,8 @@ type PartitionRules struct {
 
 // Partition is an injected network fault. A nil Partition blocks nothing.
 type Partition struct {
-	rules atomic.Pointer[PartitionRules]
+	rules  atomic.Pointer[PartitionRules]
+	uplink atomic.Pointer[rate.Limiter] // nil without a limit
 }
 
 // SetRules replaces the rules, for open connections too.
@@ -41,4 +48,23 @@ func (p *Partition) isBlocked(peerName string, flow direction) bool {
 		return slices.Contains(p.Rules().BlockTo, peerName)
 	}
 	return slices.Contains(p.Rules().BlockFrom, peerName)
+}
+
+// LimitUplink limits the total rate at which all connections send. Zero removes the limit.
+func (p *Partition) LimitUplink(bytesPerSecond float64) {
+	var limiter *rate.Limiter
+	if bytesPerSecond > 0 {
+		limiter = rate.NewLimiter(rate.Limit(bytesPerSecond), 4*uplinkQuantum)
+	}
+	p.uplink.Store(limiter)
+}
+
+func (p *Partition) waitForUplink(byteCount int) {
+	for ; p != nil && byteCount > 0; byteCount -= uplinkQuantum {
+		limiter := p.uplink.Load()
+		if limiter == nil {
+			return
+		}
+		time.Sleep(limiter.ReserveN(time.Now(), min(byteCount, uplinkQuantum)).Delay())
+	}
 }

@@ -82,6 +82,7 @@ func (s *socket) writeDirectly(data []byte) (int, error) {
 	if err := s.waitWhileBlocked(outbound, &s.writeDeadline); err != nil {
 		return 0, err
 	}
+	s.partition.waitForUplink(len(data))
 	return s.Conn.Write(data)
 }
 
@@ -96,6 +97,7 @@ func (s *socket) beginBatch() {
 func (s *socket) endBatch(ciphertext []byte, isByReference bool) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
+	s.partition.waitForUplink(len(s.batch.Bytes) + len(ciphertext))
 	err := s.waitWhileBlocked(outbound, &s.writeDeadline)
 	if err == nil && isByReference {
 		err = rawio.WriteByReference(s.Conn, s.batch.Bytes, ciphertext)

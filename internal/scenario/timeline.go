@@ -30,6 +30,7 @@ type Entry struct {
 	SyncDelay time.Duration `yaml:"sync_delay"` // slow_disk
 	Pattern   string        `yaml:"pattern"`    // slow_disk
 	IOPS      int           `yaml:"iops"`       // limit_iops
+	Mbps      int           `yaml:"mbps"`       // limit_uplink
 	Direction string        `yaml:"direction"`  // partition
 	Peers     PeerSelector  `yaml:"peers"`      // partition
 }
@@ -122,9 +123,10 @@ const (
 	RollingRestart Fault = "rolling_restart"
 	ColdRestart    Fault = "cold_restart"
 
-	Partition Fault = "partition"
-	Drain     Fault = "drain"
-	ClockStep Fault = "clock_step"
+	Partition   Fault = "partition"
+	LimitUplink Fault = "limit_uplink"
+	Drain       Fault = "drain"
+	ClockStep   Fault = "clock_step"
 
 	SlowDisk  Fault = "slow_disk"
 	HangDisk  Fault = "hang_disk"
@@ -169,7 +171,7 @@ var categories = map[Fault]Category{
 	Kill: CategoryProcess, Terminate: CategoryProcess, Pause: CategoryProcess, PowerLoss: CategoryProcess,
 	OldDisk: CategoryProcess, EmptyDisk: CategoryProcess, RollingRestart: CategoryProcess, ColdRestart: CategoryProcess,
 
-	Partition: CategoryNode, Drain: CategoryNode, ClockStep: CategoryNode,
+	Partition: CategoryNode, LimitUplink: CategoryNode, Drain: CategoryNode, ClockStep: CategoryNode,
 
 	SlowDisk: CategoryDisk, HangDisk: CategoryDisk, SyncError: CategoryDisk, FullDisk: CategoryDisk,
 	LimitIOPS: CategoryDisk, FlipBit: CategoryDisk,
@@ -212,6 +214,7 @@ func (e *Entry) setDefaults() {
 	setDefault(&e.SyncDelay, 2*time.Second)
 	setDefault(&e.Pattern, PatternConstant)
 	setDefault(&e.IOPS, 150)
+	setDefault(&e.Mbps, 100)
 	setDefault(&e.Direction, DirectionBoth)
 	setDefault(&e.Tolerance, 2*time.Second)
 	if e.Fault == RollingRestart || e.Fault == ColdRestart || e.Nodes.Machine != "" {

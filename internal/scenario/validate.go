@@ -144,6 +144,7 @@ func checkEntry(l *errorList, prefix string, e Entry, classNames []string) {
 	checkRange(l, prefix+"factor", e.Factor, 0, 100)
 	checkRange(l, prefix+"count", e.Count, 1, maxReaderCount)
 	checkRange(l, prefix+"sync_delay", e.SyncDelay, 0, time.Hour)
+	checkRange(l, prefix+"mbps", e.Mbps, 1, 1_000_000)
 	checkRange(l, prefix+"iops", e.IOPS, 1, 1_000_000)
 	checkChoice(l, prefix+"pattern", e.Pattern, PatternConstant, PatternGradual, PatternIntermittent)
 	checkChoice(l, prefix+"direction", e.Direction, DirectionBoth, DirectionInbound, DirectionOutbound)
