@@ -13,6 +13,7 @@ import (
 
 type counters struct {
 	ingestBytes, sessions, gaps atomic.Uint64
+	acknowledgedBits            atomic.Uint64 // at the cameras' declared bitrates
 	recordingLag                prometheus.Histogram
 	gapLogLimiter               rate.Sometimes
 }

@@ -26,18 +26,20 @@ var processStart = time.Now()
 // computeProcessStart follows corrections of the cluster clock.
 func computeProcessStart(now clock.Time) clock.Time { return now.Add(-time.Since(processStart)) }
 
-// rateMeter turns a counter into a rate over at least one second.
-type rateMeter struct {
-	lastTotal uint64
-	lastTime  clock.Time
-	perSecond float64
+// rateMeter turns a counter into its rate over a sliding window of at least one second.
+type rateMeter struct{ samples []rateSample }
+
+type rateSample struct {
+	total uint64
+	time  clock.Time
 }
 
 func (m *rateMeter) updateRate(total uint64, now clock.Time) float64 {
-	if elapsed := now.Sub(m.lastTime); elapsed >= time.Second {
-		*m = rateMeter{total, now, float64(total-m.lastTotal) / elapsed.Seconds()}
+	m.samples = append(m.samples, rateSample{total, now})
+	for len(m.samples) > 1 && now.Sub(m.samples[1].time).Abs() >= time.Second {
+		m.samples = m.samples[1:]
 	}
-	return m.perSecond
+	return float64(total-m.samples[0].total) / max(now.Sub(m.samples[0].time), time.Second).Seconds()
 }
 
 func (s *supervisor) getReport() cluster.NodeReport {
@@ -51,6 +53,7 @@ func (s *supervisor) updateReport(pipelines []*pipeline, now clock.Time) {
 	report := &cluster.CaptureReport{
 		StartedAt:              computeProcessStart(now),
 		IngestBytesPerSecond:   s.ingestRate.updateRate(s.counters.ingestBytes.Load(), now),
+		AcknowledgedMbps:       s.acknowledgementRate.updateRate(s.counters.acknowledgedBits.Load(), now) / 1e6,
 		SpoolBytes:             s.spool.usedBytes.Load(),
 		SlowRecordNodes:        links.SlowNodes,
 		UnreachableRecordNodes: links.UnreachableNodes,
@@ -58,6 +61,10 @@ func (s *supervisor) updateReport(pipelines []*pipeline, now clock.Time) {
 	var longestWait time.Duration
 	var lastAcknowledgement clock.Time
 	for _, owned := range pipelines {
+		wait := owned.getRecordNodeWait(now)
+		if wait > nodeStallThreshold && owned.writer.Load() != nil { // During a handover, the writer is not the owner.
+			report.LaggingCount++
+		}
 		if !owned.isOwner() {
 			if owned.isOwnerOverdue() && len(report.OverdueStandbyCameras) < cluster.MaxOverdueStandbyCameras {
 				report.OverdueStandbyCameras = append(report.OverdueStandbyCameras, owned.id)
@@ -65,11 +72,7 @@ func (s *supervisor) updateReport(pipelines []*pipeline, now clock.Time) {
 			continue
 		}
 		report.CameraCount++
-		wait := owned.getRecordNodeWait(now)
 		longestWait, lastAcknowledgement = max(longestWait, wait), max(lastAcknowledgement, owned.lastAcknowledgement.load())
-		if wait > nodeStallThreshold && owned.writer.Load() != nil {
-			report.LaggingCount++
-		}
 		if wait > storageWaitThreshold && now.Sub(owned.lastAcknowledgement.load()) > storageWaitThreshold {
 			report.UnacknowledgedCount++
 		}

@@ -26,9 +26,9 @@ type supervisor struct {
 	standbys *standbyMonitor
 	finished chan *pipeline
 
-	isStopping atomic.Bool
-	report     atomic.Pointer[cluster.NodeReport]
-	ingestRate rateMeter
+	isStopping                      atomic.Bool
+	report                          atomic.Pointer[cluster.NodeReport]
+	ingestRate, acknowledgementRate rateMeter
 
 	mutex     sync.Mutex
 	pipelines map[string]*pipeline // changed only by run's goroutine

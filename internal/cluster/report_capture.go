@@ -24,6 +24,8 @@ type CaptureReport struct {
 	MaxRecordingLag      time.Duration
 	IngestBytesPerSecond float64
 	SpoolBytes           int64
+	// AcknowledgedMbps is the video acknowledged in the last second, counted at the declared bitrates.
+	AcknowledgedMbps float64 `cbor:",omitempty"`
 	// OverdueStandbyCameras are up to MaxOverdueStandbyCameras cameras of which this node, as their
 	// standby, holds video that the owner should have stored by now.
 	OverdueStandbyCameras []string `cbor:",omitempty"`

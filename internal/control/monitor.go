@@ -40,13 +40,14 @@ type nodeHealth struct {
 	report       cluster.NodeReport
 	heardAt      time.Time
 	// healthySince is the last time at which the node started, returned or had a problem.
-	healthySince    time.Time
-	isSuspected     bool
-	isHandingOver   bool // it has been stopping for handoverDelay
-	retryingSince   time.Time
-	wallClockOffset time.Duration
-	clockErrorBound time.Duration
-	queueingDelay   time.Duration // of its heartbeats, smoothed
+	healthySince       time.Time
+	isSuspected        bool
+	isHandingOver      bool // it has been stopping for handoverDelay
+	laggingReportCount int  // of consecutive heartbeats
+	retryingSince      time.Time
+	wallClockOffset    time.Duration
+	clockErrorBound    time.Duration
+	queueingDelay      time.Duration // of its heartbeats, smoothed
 
 	links        [len(links)]linkHealth
 	reachability reachabilityHealth
@@ -190,6 +191,11 @@ func (m *monitor) recordProgress(health *nodeHealth, heartbeat *controlplane.Hea
 		sendSignal(m.changed)
 	}
 	health.report, health.heardAt = heartbeat.Report, now
+	if !health.isLagging() {
+		health.laggingReportCount = 0
+	} else if health.laggingReportCount++; health.laggingReportCount == minLaggingReportCount {
+		sendSignal(m.changed)
+	}
 }
 
 func (m *monitor) getLastCaptureReturn() clock.Time {

@@ -30,7 +30,9 @@ func (c *controller) reconcileNodes() {
 			c.storeNode(node)
 		}
 	}
-	c.assignOwners(c.classifyCaptureNodes())
+	captures := c.classifyCaptureNodes()
+	c.assignOwners(captures)
+	c.shedExcessBitrate(captures)
 }
 
 // updateSettings applies the longest retention of any control node, so that a wrong flag on one of them

@@ -99,16 +99,22 @@ func (c *controller) relieveLaggingNodes(captures *captureNodes) {
 // shedCameras moves up to count of donor's cameras to stable nodes that have headroom.
 func (c *controller) shedCameras(donor string, count int, captures *captureNodes, isEligible func(*cluster.Camera) bool) {
 	for _, camera := range c.cameras {
-		if count == 0 || camera.Owner != donor || !isEligible(camera) {
-			continue
-		}
-		receivers := slices.DeleteFunc(slices.Clone(captures.stable), func(node cluster.Node) bool { return !c.load.HasHeadroom(node, &camera.Spec) })
-		if len(receivers) > 0 {
-			c.moveCamera(*camera, c.load.ChooseOwner(&camera.Spec, receivers), captures, moveIsolation)
-			c.lastShedding[donor] = time.Now()
+		if count > 0 && camera.Owner == donor && isEligible(camera) && c.shedCamera(camera, captures) {
 			count--
 		}
 	}
+}
+
+// shedCamera moves a camera to a stable node that has headroom, and reports whether there is one.
+func (c *controller) shedCamera(camera *cluster.Camera, captures *captureNodes) bool {
+	receivers := slices.DeleteFunc(slices.Clone(captures.stable), func(node cluster.Node) bool {
+		return captures.congested[node.Name] || !c.load.HasHeadroom(node, &camera.Spec)
+	})
+	if len(receivers) > 0 {
+		c.lastShedding[camera.Owner] = time.Now()
+		c.moveCamera(*camera, c.load.ChooseOwner(&camera.Spec, receivers), captures, moveIsolation)
+	}
+	return len(receivers) > 0
 }
 
 // isBlocked reports whether, without unusableNodes, a camera's latest epoch cannot be written or an

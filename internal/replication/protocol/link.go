@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -14,7 +16,9 @@ const (
 	maxInFlightWritesPerCamera = 4
 	// maxUnsentBytes bounds the FIFO between the link's scheduler and its socket.
 	maxUnsentBytes = 512 << 10
-	linkQuantum    = 512 << 10
+	// linkQuantum is one second of 1 Mbit/s. defaultFlowMbps applies to a camera outside the view.
+	linkQuantum     = 128 << 10
+	defaultFlowMbps = 4
 
 	pingInterval = 500 * time.Millisecond
 	pingTimeout  = 400 * time.Millisecond
@@ -45,11 +49,16 @@ func (s *Sender) getLink(node string) *link {
 	}
 	l := &link{sender: s, node: node, queue: fairqueue.NewScheduler[*write](fairqueue.Config{
 		Policy: s.config.Policy, Quantum: linkQuantum, Now: s.runtime.GetUptime,
-		Flow: fairqueue.FlowConfig{MaxInFlight: maxInFlightWritesPerCamera},
 	})}
 	s.links = append(s.links, l)
 	l.pingIfIdle()
 	return l
+}
+
+// buildFlowConfig weights a camera by its declared bitrate. On a saturated link all cameras then lag
+// equally, whereas equal shares of bytes would leave the whole deficit to the largest ones.
+func buildFlowConfig(bitrateMbps float64) fairqueue.FlowConfig {
+	return fairqueue.FlowConfig{Weight: int(math.Ceil(cmp.Or(bitrateMbps, defaultFlowMbps))), MaxInFlight: maxInFlightWritesPerCamera}
 }
 
 func (l *link) isReachable() bool { return l.incarnation != 0 }

@@ -41,9 +41,12 @@ func (w *Writer) enterEpoch(epoch cluster.Epoch) {
 		offset := int(segment.ComputeChecksum([]byte(w.camera))>>8) % len(spares)
 		copy(spares, slices.Concat(spares[offset:], spares[:offset]))
 	}
+	camera, _ := w.sender.runtime.GetCamera(w.camera)
+	flow := buildFlowConfig(camera.Spec.BitrateMbps)
 	for _, name := range names {
 		m := &member{writer: w, link: w.sender.getLink(name), machine: GetMachine(w.sender.runtime, name)}
 		m.link.memberCount++
+		m.link.queue.Configure(w.getFlowKey(), flow)
 		w.members = append(w.members, m)
 	}
 	w.options.OnChange()
