@@ -13,7 +13,7 @@ const (
 	handoverReplyTimeout    = 300 * time.Millisecond
 	handoverStallLimit      = time.Second
 	handoverProgressTimeout = 2 * time.Second
-	// An owner that has advanced during the handover is working through a backlog, and gets longer.
+	// An owner that is working through a backlog gets longer. A fence would only make it send that again.
 	laggingOwnerTimeout = 5 * time.Second
 	maxHandoverDuration = 5 * time.Minute
 
@@ -32,6 +32,7 @@ type transition struct {
 	previousOwnerEnd clock.Time
 	progressAt       time.Duration
 	hasAdvanced      bool
+	hasBacklog       bool // in the previous owner's last answer
 	isPolling        bool
 	polledAt         time.Duration
 
@@ -58,7 +59,7 @@ func (w *Writer) pollPreviousOwner() bool {
 	camera, _ := runtime.GetCamera(w.camera)
 	epoch, found := camera.GetLatestEpoch()
 	progressTimeout := handoverProgressTimeout
-	if w.hasAdvanced {
+	if w.hasAdvanced || w.hasBacklog && now-w.polledAt < handoverStallLimit {
 		progressTimeout = laggingOwnerTimeout
 	}
 	if !found || epoch.Seal != nil || epoch.Owner == w.sender.config.Name || w.previousOwnerEnd >= w.options.WaitUntil ||
@@ -70,7 +71,7 @@ func (w *Writer) pollPreviousOwner() bool {
 	}
 	w.isPolling, w.polledAt = true, now
 	runtime.Call(epoch.Owner, Request{Kind: KindGetWatermark, Camera: w.camera, Epoch: epoch.Number}, func(response Response) {
-		w.isPolling = false
+		w.isPolling, w.hasBacklog = false, response.StallDuration > 0
 		if response.Watermark.End > w.previousOwnerEnd {
 			w.hasAdvanced = w.previousOwnerEnd != 0
 			w.previousOwnerEnd, w.progressAt = response.Watermark.End, runtime.GetUptime()

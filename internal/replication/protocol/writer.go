@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/faircam/faircam/internal/bufferpool"
@@ -124,7 +125,13 @@ func (w *Writer) getStallDuration() time.Duration {
 	if len(w.window) == 0 {
 		return 0
 	}
-	return w.sender.runtime.GetUptime() - max(w.window[0].appendedAt, w.acknowledgedAt)
+	// While two members complete writes of other cameras, this one only waits for its share of the links.
+	completionTimes := make([]time.Duration, CopyCount, CopyCount+len(w.members))
+	for _, m := range w.members {
+		completionTimes = append(completionTimes, m.link.lastLatencyAt)
+	}
+	slices.Sort(completionTimes)
+	return w.sender.runtime.GetUptime() - max(w.window[0].appendedAt, w.acknowledgedAt, completionTimes[len(completionTimes)-CopyCount])
 }
 
 // Append adds a plaintext segment to a ready writer with credit. It takes the reference to the body
