@@ -105,9 +105,10 @@ func (p *pipeline) update(camera cluster.Camera) {
 func (p *pipeline) isOwner() bool   { return p.camera.Load().Owner == p.env.Config.Name }
 func (p *pipeline) isStandby() bool { return p.camera.Load().Standby == p.env.Config.Name }
 
-func (p *pipeline) isAssigned() bool {
-	camera := p.camera.Load()
-	return camera.Owner == p.env.Config.Name || camera.Standby == p.env.Config.Name
+func (p *pipeline) isAssigned() bool { return isAssignedTo(p.camera.Load(), p.env.Config.Name) }
+
+func isAssignedTo(camera *cluster.Camera, name string) bool {
+	return camera.Owner == name || camera.Standby == name || camera.NextStandby == name
 }
 
 // isResponsible is true for both the old writer and its successor during a handover.

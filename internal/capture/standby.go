@@ -99,6 +99,21 @@ func (p *pipeline) isOwnerOverdue() bool {
 	return since != 0 && p.isStandby() && !p.isResponsible() && p.segmenter.getReceivedUntil().Sub(stored) > p.config.SegmentDuration+maxOwnerDelay
 }
 
+// hasOverlap reports whether this node's video starts before the end of the log, as far as it knows that.
+func (p *pipeline) hasOverlap() bool {
+	since := p.streamingSince.load()
+	return since != 0 && p.ownerWatermark.load() > since.Add(spliceOverlap)
+}
+
+// canReplaceStandby reports whether this node is the next standby and gains nothing by waiting.
+func (p *pipeline) canReplaceStandby(now clock.Time) bool {
+	if p.camera.Load().NextStandby != p.env.Config.Name {
+		return false
+	}
+	age := now.Sub(p.startedAt)
+	return p.hasOverlap() || age > maxKeyframeWait || age > failedKeyframeWait && p.gaps.getState().Cause != ""
+}
+
 func (p *pipeline) shouldRaiseAlerts() bool {
 	_, isActiveElsewhere := p.findActiveNode()
 	return !isActiveElsewhere || p.isOwnerFailing.Load()

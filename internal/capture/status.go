@@ -69,6 +69,9 @@ func (s *supervisor) updateReport(pipelines []*pipeline, now clock.Time) {
 			if owned.isOwnerOverdue() && len(report.OverdueStandbyCameras) < cluster.MaxOverdueStandbyCameras {
 				report.OverdueStandbyCameras = append(report.OverdueStandbyCameras, owned.id)
 			}
+			if owned.canReplaceStandby(now) && len(report.ReadyStandbyCameras) < cluster.MaxOverdueStandbyCameras {
+				report.ReadyStandbyCameras = append(report.ReadyStandbyCameras, owned.id)
+			}
 			continue
 		}
 		report.CameraCount++

@@ -14,16 +14,13 @@ const successorReplyTimeout = 5 * time.Second
 // leaveView notes that control has assigned the camera to other nodes and sealed this node's epochs.
 func (p *pipeline) leaveView() {
 	camera := *p.camera.Load()
-	camera.Owner, camera.Standby, camera.Epochs = "", "", nil
+	camera.Owner, camera.Standby, camera.NextStandby, camera.Epochs = "", "", "", nil
 	p.update(camera)
 	p.isOwnerFailing.Store(false)
 	if cancel := p.cancelTenure.Load(); cancel != nil {
 		(*cancel)()
 	}
 }
-
-// needsSuccessor reports whether stopping the pipeline now could lose frames.
-func (p *pipeline) needsSuccessor() bool { return p.isResponsible() || !p.isStandby() }
 
 // waitForSuccessorSession keeps the session of an unassigned pipeline until the owner's session overlaps
 // it. A fence does not prove that: the node that sent it may have lost the camera too.

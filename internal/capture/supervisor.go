@@ -56,7 +56,7 @@ func (s *supervisor) run(ctx context.Context, recovered map[string]*backlog) {
 	if !errors.Is(context.Cause(ctx), node.ErrInterrupted) {
 		deadline := time.Now().Add(handoverTimeout)
 		s.superviseWhile(changes, func() bool {
-			return time.Now().Before(deadline) && s.control.HasSuccessor() && slices.ContainsFunc(s.listPipelines(), (*pipeline).needsSuccessor)
+			return time.Now().Before(deadline) && s.control.HasSuccessor() && len(s.listPipelines()) > 0
 		})
 	}
 	for _, running := range s.listPipelines() {
@@ -100,7 +100,6 @@ func (s *supervisor) handleTick() {
 func (s *supervisor) reconcileCamera(id string) {
 	camera, found := s.control.GetCamera(id)
 	isAdmitted := found && camera.RemovedAt == 0
-	name := s.env.Config.Name
 	switch running := s.getPipeline(id); {
 	case running != nil && isAdmitted:
 		running.update(camera)
@@ -108,7 +107,7 @@ func (s *supervisor) reconcileCamera(id string) {
 		running.stop()
 	case running != nil:
 		running.leaveView()
-	case isAdmitted && (camera.Owner == name || camera.Standby == name) && !s.isStopping.Load():
+	case isAdmitted && isAssignedTo(&camera, s.env.Config.Name) && !s.isStopping.Load():
 		started := startPipeline(s.services, camera, s.finished)
 		s.mutex.Lock()
 		s.pipelines[id] = started

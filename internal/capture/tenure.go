@@ -72,7 +72,7 @@ func (p *pipeline) waitForOverlap(ctx context.Context) clock.Time {
 	for start := time.Now(); ctx.Err() == nil && p.isOwner(); time.Sleep(tickInterval / 2) {
 		name, found := p.findPredecessor()
 		since := p.streamingSince.load()
-		if !found || since != 0 && p.ownerWatermark.load() > since.Add(spliceOverlap) {
+		if !found || p.hasOverlap() {
 			break
 		}
 		if p.camera.Load().Standby != "" && p.ownerWatermark.load() != 0 && p.env.Clock.Now().Sub(p.startedAt) < standbyPrecedence {

@@ -83,6 +83,8 @@ type Camera struct {
 	// epoch and fencing the earlier ones; the previous writer continues until then.
 	Owner   string
 	Standby string
+	// NextStandby replaces a Standby that is drained or stopping, once its own video overlaps the log.
+	NextStandby string `cbor:",omitempty"`
 	// Epochs lists the epochs that may still have stored segments, in ascending order. Their numbers
 	// need not be consecutive.
 	Epochs []Epoch

@@ -29,6 +29,8 @@ type CaptureReport struct {
 	// OverdueStandbyCameras are up to MaxOverdueStandbyCameras cameras of which this node, as their
 	// standby, holds video that the owner should have stored by now.
 	OverdueStandbyCameras []string `cbor:",omitempty"`
+	// ReadyStandbyCameras are up to as many cameras of which this node, their NextStandby, can become the standby.
+	ReadyStandbyCameras []string `cbor:",omitempty"`
 	// SlowRecordNodes are the record nodes that this node avoids.
 	SlowRecordNodes []string
 	// UnreachableRecordNodes refuse this node's connections or have not answered for 900 ms.

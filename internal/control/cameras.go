@@ -157,7 +157,7 @@ func (c *controller) removeCamera(id string) *controlplane.Error {
 		return err
 	}
 	if camera.RemovedAt == 0 {
-		camera.RemovedAt, camera.Owner, camera.Standby, camera.DisarmedUntil = c.clock.Now(), "", "", nil
+		camera.RemovedAt, camera.Owner, camera.Standby, camera.NextStandby, camera.DisarmedUntil = c.clock.Now(), "", "", "", nil
 	}
 	c.storeCamera(camera) // The new revision outranks an admission that is recovered from a view later.
 	return nil

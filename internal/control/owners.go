@@ -48,6 +48,8 @@ type captureNodes struct {
 	congested   map[string]bool
 	// overdueAt maps a camera to the standby that reports its owner as late and can store video itself.
 	overdueAt map[string]string
+	// readyAt maps a camera to the next standby that reports itself as ready.
+	readyAt map[string]string
 	// mayBeLate is false for an owner whose own heartbeat refutes such a report.
 	mayBeLate map[string]bool
 	// restartTimes has the nodes that started within restartPeriod.
@@ -62,7 +64,7 @@ func (c *controller) classifyCaptureNodes() *captureNodes {
 	captures := &captureNodes{
 		moveReasons: map[string]string{}, unreachable: map[string]map[string]bool{},
 		congested: map[string]bool{}, receivedCounts: map[string]int{}, restartTimes: map[string]clock.Time{},
-		overdueAt: map[string]string{}, mayBeLate: map[string]bool{},
+		overdueAt: map[string]string{}, readyAt: map[string]string{}, mayBeLate: map[string]bool{},
 	}
 	for _, node := range c.getLayout().ListNodes(cluster.RoleCapture) {
 		if node.DownSince != 0 {
@@ -76,6 +78,11 @@ func (c *controller) classifyCaptureNodes() *captureNodes {
 		if report := health.report.Capture; report != nil && report.UnacknowledgedCount == 0 && !health.isLagging() {
 			for _, id := range report.OverdueStandbyCameras {
 				captures.overdueAt[id] = node.Name
+			}
+		}
+		if report := health.report.Capture; report != nil {
+			for _, id := range report.ReadyStandbyCameras {
+				captures.readyAt[id] = node.Name
 			}
 		}
 		captures.mayBeLate[node.Name] = health.mayBeLate()
@@ -109,7 +116,7 @@ func (c *controller) classifyCaptureNodes() *captureNodes {
 // getMoveReason returns why a camera needs another owner, or "" if it does not.
 func (n *captureNodes) getMoveReason(camera *cluster.Camera) string {
 	reason, isRunning := n.moveReasons[camera.Owner]
-	if !isRunning || camera.Standby != "" && (n.hasOwnerRestarted(camera) || n.isWriterLate(camera)) && containsNode(n.candidates, camera.Standby) {
+	if !isRunning || camera.Standby != "" && (n.hasOwnerRestarted(camera) || n.isWriterLate(camera)) && n.hasUsableStandby(camera) {
 		return moveFailover
 	}
 	if n.unreachable[camera.Owner][camera.ID] {
@@ -164,12 +171,13 @@ func (c *controller) assignOwners(captures *captureNodes) {
 		camera := *stored
 		c.placeCamera(&camera, captures)
 		if camera.Owner != stored.Owner {
+			c.hasPendingWork = c.hasPendingWork || captures.isLeaving(camera.Owner)
 			moveCounts[[2]string{stored.Owner, captures.getMoveReason(stored)}]++
 			if stored.Standby != "" && captures.isWriterLate(stored) {
 				c.lastPromotion[camera.ID] = time.Now()
 			}
 		}
-		if camera.Owner != stored.Owner || camera.Standby != stored.Standby {
+		if camera.Owner != stored.Owner || camera.Standby != stored.Standby || camera.NextStandby != stored.NextStandby {
 			c.storeCamera(camera)
 		}
 	}
@@ -184,7 +192,7 @@ func (c *controller) listAffectedCameras(captures *captureNodes) (affected []*cl
 	lastReturn := c.monitor.getLastCaptureReturn()
 	isRecovering := c.clock.Now().Sub(lastReturn) < returnPeriod
 	for _, camera := range c.cameras {
-		if camera.RemovedAt != 0 || captures.getMoveReason(camera) == "" && !c.needsStandby(camera, captures) {
+		if camera.RemovedAt != 0 || captures.getMoveReason(camera) == "" && camera.NextStandby == "" && !c.needsStandby(camera, captures) {
 			continue
 		}
 		if downSince := c.nodes[camera.Owner].DownSince; isRecovering && downSince != 0 && downSince < lastReturn {
@@ -199,7 +207,9 @@ func (c *controller) listAffectedCameras(captures *captureNodes) (affected []*cl
 // placeCamera sets the Owner and Standby of a camera that needs them. The old owner stays when no other
 // node has the capacity, because overloading the remaining nodes would lose their cameras too.
 func (c *controller) placeCamera(camera *cluster.Camera, captures *captureNodes) {
-	if reason := captures.getMoveReason(camera); reason != "" {
+	if reason := captures.getMoveReason(camera); reason == moveDrain && isPromotionPending(camera) {
+		c.hasPendingWork = true
+	} else if reason != "" {
 		listWithCapacity := func(nodes []cluster.Node) []cluster.Node {
 			return slices.DeleteFunc(slices.Clone(nodes), func(node cluster.Node) bool { return c.load.FindExhaustedResource(node, &camera.Spec) != "" })
 		}
@@ -215,7 +225,7 @@ func (c *controller) placeCamera(camera *cluster.Camera, captures *captureNodes)
 		if reason == moveDrain {
 			candidates = excludeUnlessAll(candidates, func(node cluster.Node) bool { return c.displacesStandby(camera, node) })
 		}
-		if containsNode(candidates, camera.Standby) {
+		if containsNode(candidates, camera.Standby) || reason != moveDrain && captures.isLeaving(camera.Standby) {
 			camera.Owner = camera.Standby
 		} else if len(candidates) > 0 {
 			if reason != moveDrain {
@@ -225,19 +235,5 @@ func (c *controller) placeCamera(camera *cluster.Camera, captures *captureNodes)
 			captures.receivedCounts[camera.Owner]++
 		}
 	}
-	if camera.Spec.Priority != cluster.PriorityCritical {
-		camera.Standby = ""
-	} else if c.needsStandby(camera, captures) {
-		camera.Standby = c.load.ChooseStandby(c.nodes[camera.Owner], captures.candidates)
-	}
-}
-
-// displacesStandby reports whether a move to owner would need a new standby, which has no buffered video.
-func (c *controller) displacesStandby(camera *cluster.Camera, owner cluster.Node) bool {
-	return camera.Standby != "" && c.nodes[camera.Standby].Machine == owner.Machine
-}
-
-func (c *controller) needsStandby(camera *cluster.Camera, captures *captureNodes) bool {
-	return camera.Spec.Priority == cluster.PriorityCritical &&
-		(!containsNode(captures.candidates, camera.Standby) || c.nodes[camera.Standby].Machine == c.nodes[camera.Owner].Machine)
+	c.placeStandby(camera, captures)
 }

@@ -34,3 +34,34 @@ func TestStandbyReplacesALateOwnerUnlessItCannotStoreEither(t *testing.T) {
 		assert.Equal(t, promoted.Standby, h.cameras["tunnel"].Owner)
 	})
 }
+
+func TestDrainedStandbyStaysUntilItsReplacementHasVideo(t *testing.T) {
+	runHarness(t, 3, 2, 0, func(t *testing.T, h *harness) {
+		before := h.putCamera("tunnel", cluster.CameraSpec{BitrateMbps: 4, Priority: cluster.PriorityCritical}).Camera
+		h.changeNodeState(before.Standby, cluster.NodeDraining)
+		h.advanceTime(5 * time.Second)
+		next := h.cameras["tunnel"].NextStandby
+		assert.Equal(t, before.Standby, h.cameras["tunnel"].Standby)
+		assert.NotContains(t, []string{"", before.Owner, before.Standby}, next)
+		h.running[next].Report.Capture = &cluster.CaptureReport{ReadyStandbyCameras: []string{"tunnel"}}
+		h.advanceTime(time.Second)
+		assert.Equal(t, next, h.cameras["tunnel"].Standby)
+		assert.Empty(t, h.cameras["tunnel"].NextStandby)
+	})
+}
+
+func TestDrainedStandbySucceedsAFailedOwnerAndThenHandsOver(t *testing.T) {
+	runHarness(t, 3, 2, 0, func(t *testing.T, h *harness) {
+		before := h.putCamera("tunnel", cluster.CameraSpec{BitrateMbps: 4, Priority: cluster.PriorityCritical}).Camera
+		h.changeNodeState(before.Standby, cluster.NodeDraining)
+		h.advanceTime(2 * time.Second)
+		expected := []string{before.Owner, before.Standby, h.cameras["tunnel"].NextStandby}
+		delete(h.running, before.Owner)
+		h.advanceTime(3 * time.Second)
+		var writers []string
+		for _, epoch := range h.cameras["tunnel"].Epochs {
+			writers = append(writers, epoch.Owner)
+		}
+		assert.Equal(t, expected, writers)
+	})
+}

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/faircam/faircam/internal/cluster"
@@ -123,9 +124,9 @@ func (l *Load) addCamera(camera *cluster.Camera, sign int64) {
 	l.Total = l.Total.Add(demand, sign)
 	l.owned[camera.Owner] = l.owned[camera.Owner].Add(demand, sign)
 	l.siteCounts.add(ownerKey{camera.Owner, camera.Spec.Site}, sign)
-	if camera.Standby != "" {
-		l.standbyCounts.add(ownerKey{camera.Owner, camera.Standby}, sign)
-		l.standbyCounts.add(ownerKey{name: camera.Standby}, sign)
+	if standby := cmp.Or(camera.NextStandby, camera.Standby); standby != "" {
+		l.standbyCounts.add(ownerKey{camera.Owner, standby}, sign)
+		l.standbyCounts.add(ownerKey{name: standby}, sign)
 	}
 	l.addRecordLoad(camera, sign)
 }
