@@ -55,10 +55,6 @@ func (p *pipeline) publishRecoveredSegments(ctx context.Context, logEnd clock.Ti
 	})
 }
 
-func (s *services) publishImportedSegment(header segment.Header, machines []string) {
-	s.publishSegment(header, machines, s.env.Clock.Now())
-}
-
 func (s *services) publishSegment(header segment.Header, machines []string, now clock.Time) {
 	if s.publisher.HasSubscriber(cluster.EventSegment) {
 		s.publisher.Publish(cluster.Event{

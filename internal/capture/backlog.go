@@ -26,6 +26,7 @@ type backlogEntry struct {
 type backlog struct {
 	camera string
 	spool  *spool
+	gaps   *gapTracker // explains the gaps between the segments of an import; nil after a restart
 	// available and creditReturned each wake one waiter.
 	available      chan struct{}
 	creditReturned chan struct{}

@@ -117,7 +117,7 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	defer shared.dispatcher.Close()
 	shared.reader = replication.NewReader(env, control)
 	defer shared.reader.Close()
-	shared.sender = replication.NewSender(env, control, replication.SenderConfig{StorePlaintext: config.StorePlaintext, OnImport: shared.publishImportedSegment})
+	shared.sender = replication.NewSender(env, control, replication.SenderConfig{StorePlaintext: config.StorePlaintext, OnImport: shared.importer.handleImport})
 	defer shared.sender.Close()
 
 	// The workers outlive ctx, because recording continues during the handover.

@@ -39,8 +39,9 @@ type testCluster struct {
 	// segmentEvents has the ID of each published segment event.
 	segmentEvents sync.Map
 
-	mutex  sync.Mutex
-	camera cluster.Camera
+	mutex     sync.Mutex
+	camera    cluster.Camera
+	gapEvents []cluster.Event
 }
 
 func startTestCluster(t *testing.T, priority cluster.Priority, gopLength int) *testCluster {
@@ -92,8 +93,12 @@ func (c *testCluster) HasSubscriber(cluster.EventType) bool { return true }
 
 func (c *testCluster) Publish(event cluster.Event) {
 	if event.Type == cluster.EventSegment {
-		c.segmentEvents.LoadOrStore(event.ID, event.Segment.AcknowledgedAt)
+		c.segmentEvents.Store(event.ID, true)
+		return
 	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.gapEvents = append(c.gapEvents, event)
 }
 
 type testStore struct {

@@ -78,6 +78,18 @@ func (g *gapTracker) publishClosedGaps(logEnd clock.Time) {
 	}
 }
 
+// publishFollowingGaps publishes the gaps that follow imported video, which need not be the writer's.
+func (g *gapTracker) publishFollowingGaps(importedEnd clock.Time, publisher eventPublisher) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for index, gap := range g.closed {
+		if !gap.isPublished && gap.since.Sub(importedEnd).Abs() < maxUnmatchedOverlap {
+			publisher.Publish(newGapEvent(g.camera, gap.since, gap.Gap))
+			g.closed[index].isPublished = true
+		}
+	}
+}
+
 // explainTakeoverGap returns the cause of the gap between a predecessor's video and this node's. It
 // is the failover, unless this node had the same gap in a session of its own.
 func (g *gapTracker) explainTakeoverGap(interval clock.Interval) cluster.Gap {

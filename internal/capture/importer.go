@@ -39,11 +39,26 @@ type importer struct {
 	cameraLocks sync.Map
 	// newestImports maps a camera to a channel that is closed when its next backlog may start.
 	newestImports sync.Map
+	// runningImports maps a camera to the backlog of its running batch.
+	runningImports sync.Map
 }
 
 func newImporter(shared *services) *importer {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &importer{services: shared, slots: make(chan struct{}, maxConcurrentImports), ctx: ctx, cancel: cancel}
+}
+
+func (p *pipeline) startImport(remaining *backlog) {
+	remaining.gaps = &p.gaps
+	p.importer.start(remaining)
+}
+
+// handleImport announces an imported segment, and the cause of the session's gap after it.
+func (i *importer) handleImport(header segment.Header, machines []string) {
+	if running, found := i.runningImports.Load(header.Camera); found && running.(*backlog).gaps != nil {
+		running.(*backlog).gaps.publishFollowingGaps(header.End, i.publisher)
+	}
+	i.publishSegment(header, machines, i.env.Clock.Now())
 }
 
 // start imports remaining after the camera's earlier backlogs. Its first frames are then in the log
@@ -132,6 +147,8 @@ func (i *importer) importBatch(remaining *backlog, timeout time.Duration) error 
 	defer i.lockCamera(remaining.camera)()
 	i.slots <- struct{}{}
 	defer func() { <-i.slots }()
+	i.runningImports.Store(remaining.camera, remaining)
+	defer i.runningImports.Delete(remaining.camera)
 	var batch []segment.Segment
 	for len(batch) < importBatchSize {
 		next, found := remaining.take()

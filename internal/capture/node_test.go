@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -27,7 +28,8 @@ type testNode struct {
 	client  *testControl
 	// sessionOffset is the error of the capture times of this node's sessions.
 	sessionOffset time.Duration
-	stopSession   func() // nil without a session
+	isStalled     atomic.Bool // makes the camera discard the frames of this node's session
+	stopSession   func()      // nil without a session
 }
 
 func (c *testCluster) startCapture(name string, sessionOffset time.Duration) *testNode {
@@ -38,8 +40,8 @@ func (c *testCluster) startCapture(name string, sessionOffset time.Duration) *te
 		reader:  replication.NewReader(env, client),
 		encoder: newEncoder(2, env.Config.Scheduler, env.Work), spool: newSpool(vfs.NewMemory(), "spool", 1<<30, env.Cipher, env.Logger),
 	}
-	shared.sender = replication.NewSender(env, client, replication.SenderConfig{OnImport: shared.publishImportedSegment})
 	shared.importer = newImporter(shared)
+	shared.sender = replication.NewSender(env, client, replication.SenderConfig{OnImport: shared.importer.handleImport})
 	_, err := shared.spool.recoverBacklogs()
 	require.NoError(c.t, err)
 	n := &testNode{supervisor: newSupervisor(shared), cluster: c, client: client, sessionOffset: sessionOffset}
@@ -116,6 +118,11 @@ func (n *testNode) sendFrames(ctx context.Context, receiver *pipeline) {
 		}
 		if !concurrency.Sleep(ctx, -age) || ctx.Err() != nil {
 			return
+		}
+		if n.isStalled.Load() {
+			lossBefore = cluster.CauseCameraStalled
+			receiver.recordLoss(cluster.Gap{Cause: lossBefore})
+			continue
 		}
 		if lossBefore != "" {
 			c.logStep("%s has not read the frames before %d", n.env.Config.Name, index)

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -100,4 +101,38 @@ func runOwnerChanges(t *testing.T, priority cluster.Priority, random *rand.Rand)
 		require.Equal(t, names[index] == camera.Owner || names[index] == camera.Standby, n.getPipeline(testCameraID) != nil, "pipeline of %s", names[index])
 		require.Zero(t, n.spool.usedBytes.Load(), "spool of %s", names[index])
 	}
+}
+
+func TestSuccessorThatConnectsLateLeavesTheWriterRunning(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, cluster.PriorityNormal, 250)
+		c.startCapture("writer", 0)
+		successor := c.startCapture("successor", 0)
+		c.assignCamera("writer", "")
+		time.Sleep(12 * time.Second)
+		successor.isStalled.Store(true)
+		c.assignCamera("successor", "")
+		time.Sleep(4 * time.Second)
+		successor.isStalled.Store(false)
+		time.Sleep(10 * time.Second)
+		c.requireEveryFrame(600)
+	})
+}
+
+func TestImportPublishesTheCauseOfAGapInTheStandbysVideo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, cluster.PriorityCritical, 25)
+		owner, standby := c.startCapture("owner", 0), c.startCapture("standby", 0)
+		c.assignCamera("owner", "standby")
+		for _, n := range []*testNode{owner, standby, standby, owner} {
+			time.Sleep(3 * time.Second)
+			n.isStalled.Store(!n.isStalled.Load())
+		}
+		time.Sleep(5 * time.Second)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		require.True(t, slices.ContainsFunc(c.gapEvents, func(event cluster.Event) bool {
+			return event.Gap.Cause == cluster.CauseCameraStalled && event.Time.Sub(c.origin).Round(time.Second) == 6*time.Second
+		}))
+	})
 }

@@ -125,6 +125,6 @@ func (p *pipeline) followOwner(status cluster.CameraStatus, now clock.Time) {
 	since := cmp.Or(status.ContiguousSince, status.Since) // An owner of the previous release reports only Since.
 	if !p.isResponsible() && since < status.AcknowledgedUntil {
 		recorded := clock.Interval{Start: since.Add(ringMargin), End: status.AcknowledgedUntil.Add(-ringMargin)}
-		p.backlog.trimRecorded(recorded, p.importer.start)
+		p.backlog.trimRecorded(recorded, p.startImport)
 	}
 }

@@ -119,7 +119,7 @@ func (s *supervisor) removePipeline(finished *pipeline) {
 	s.mutex.Lock()
 	delete(s.pipelines, finished.id)
 	s.mutex.Unlock()
-	s.importer.start(finished.backlog)
+	finished.startImport(finished.backlog)
 }
 
 func (s *supervisor) getPipeline(id string) *pipeline {

@@ -13,8 +13,10 @@ import (
 const (
 	// maxKeyframeWait covers the longest supported GOP.
 	maxKeyframeWait = 65 * time.Second
-	// failedKeyframeWait applies when the camera refuses this node or the predecessor is down. A camera
-	// that allows one session accepts this node only after the predecessor has been fenced.
+	// redialKeyframeWait applies when this node cannot connect while the predecessor records. A camera that
+	// allows one session accepts this node only after the predecessor has been fenced.
+	redialKeyframeWait = 6 * time.Second
+	// failedKeyframeWait applies when the predecessor is down, or neither node receives the camera.
 	failedKeyframeWait = 2 * time.Second
 	// standbyPrecedence is how long a new pipeline waits to see its video overlap the log. If the
 	// predecessor fails meanwhile, control promotes the standby, which has the video since the failure.
@@ -62,7 +64,7 @@ func (p *pipeline) runTenure(ctx, writeContext context.Context, inputEnded <-cha
 		p.importOverlap()
 	}
 	// What this node still holds may fill the gap before the successor's first frame.
-	p.importer.start(p.backlog.split())
+	p.startImport(p.backlog.split())
 	p.backlog.reclaimCredit() // The writer's window alone can exceed the credit.
 }
 
@@ -81,15 +83,26 @@ func (p *pipeline) waitForOverlap(ctx context.Context) clock.Time {
 		if since != 0 {
 			return since.Add(spliceOverlap)
 		}
-		timeout := maxKeyframeWait
-		if predecessor, _ := p.control.GetNode(name); predecessor.DownSince != 0 || p.gaps.getState().Cause != "" {
-			timeout = failedKeyframeWait
-		}
-		if time.Since(start) > timeout {
+		if time.Since(start) > p.computeKeyframeTimeout(name) {
 			break
 		}
 	}
 	return 0
+}
+
+// computeKeyframeTimeout returns how long a successor without video waits before it fences predecessor.
+func (p *pipeline) computeKeyframeTimeout(predecessor string) time.Duration {
+	now := p.env.Clock.Now()
+	switch peer, _ := p.control.GetNode(predecessor); {
+	case peer.DownSince != 0:
+		return failedKeyframeWait
+	case p.gaps.getState().Cause == "" || !p.isSilent(now):
+		return maxKeyframeWait
+	case now.Sub(p.ownerWatermark.load()) < stallThreshold:
+		return redialKeyframeWait
+	default:
+		return failedKeyframeWait
+	}
 }
 
 // writeLog moves the backlog into the log until the writer is fenced or the input has ended.
@@ -170,7 +183,7 @@ func (p *pipeline) spliceSegment(joiner *splicer, source segment.Segment) (segme
 // gap before its end or because the splice had to resume at a keyframe.
 func (p *pipeline) importOverlap() {
 	if p.overlap != nil {
-		p.importer.start(p.overlap)
+		p.startImport(p.overlap)
 		p.overlap = nil
 	}
 }
