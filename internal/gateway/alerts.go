@@ -64,6 +64,9 @@ func (s *server) listAlerts(call *request, input *listAlertsInput) (*jsonReply[a
 		}
 	}
 	options, err := s.parseEventQuery(call, input.EventQuery, matches)
+	if err == nil && (input.State == api.AlertAcknowledged || input.State == api.AlertResolved) {
+		options.Interval, err = s.skipOpenAlerts(call, options)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -75,6 +78,27 @@ func (s *server) listAlerts(call *request, input *listAlertsInput) (*jsonReply[a
 		return input.State != "" && input.State != alert.State && (input.State != "unresolved" || alert.State == api.AlertResolved)
 	})
 	return replyWith(api.Page[api.Alert]{Items: alerts, NextCursor: encodeEventCursor(call, next)})
+}
+
+// skipOpenAlerts returns the part of the query's interval from the next alert that has an update.
+func (s *server) skipOpenAlerts(ctx context.Context, options eventlog.ListOptions) (clock.Interval, error) {
+	skipTo := func(captureTime clock.Time) {
+		if options.Descending {
+			options.Interval.End = min(options.Interval.End-1, captureTime) + 1
+		} else {
+			options.Interval.Start = max(options.Interval.Start, captureTime)
+		}
+	}
+	if options.After != nil {
+		skipTo(options.After.Time)
+	}
+	options.Type, options.After, options.Limit = cluster.EventAlertUpdate, nil, 1
+	page, err := s.listEvents(ctx, options)
+	if len(page.Events) == 0 {
+		return clock.Interval{}, err
+	}
+	skipTo(page.Events[0].Time)
+	return options.Interval, nil
 }
 
 // readAlerts returns one page of alerts with their updates.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"net/http"
 	"net/url"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/apiclient"
+	"github.com/faircam/faircam/internal/clock"
 )
 
 type testConsumer struct {
@@ -154,4 +156,28 @@ func TestFilterOnManyCamerasListsEveryMatch(t *testing.T) {
 	alerts, err := apiclient.ListAll[api.Alert](t.Context(), f.client, "/alerts", url.Values{"limit": {"2"}, "priority": {"normal"}})
 	require.NoError(t, err)
 	require.Equal(t, expected, convertSlice(alerts, func(alert api.Alert) string { return alert.ID }))
+}
+
+func TestListOfResolvedAlertsSkipsOpenOnes(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	start := f.putCamera("a", "")
+	var ids []string
+	for offset := range clock.Time(12) {
+		ids = append(ids, f.storeAlert("a", start+offset))
+	}
+	for _, index := range []int{3, 8} {
+		_, err := f.client.ResolveAlert(t.Context(), ids[index], "")
+		require.NoError(t, err)
+	}
+	getID := func(alert api.Alert) string { return alert.ID }
+	for order, expected := range map[string][]string{"asc": {ids[3], ids[8]}, "desc": {ids[8], ids[3]}} {
+		query := url.Values{"state": {"resolved"}, "order": {order}, "limit": {"1"}}
+		first, err := apiclient.Fetch[api.Page[api.Alert]](t.Context(), f.client, http.MethodGet, "/alerts", query, nil)
+		require.NoError(t, err)
+		require.Equal(t, expected[:1], convertSlice(first.Items, getID))
+		alerts, err := apiclient.ListAll[api.Alert](t.Context(), f.client, "/alerts", query)
+		require.NoError(t, err)
+		require.Equal(t, expected, convertSlice(alerts, getID))
+	}
 }
