@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -22,6 +23,10 @@ import (
 	"github.com/faircam/faircam/internal/apiclient"
 	"github.com/faircam/faircam/internal/evidence"
 )
+
+// downloadBufferSize batches the 4 KiB reads of package multipart, each of which would otherwise cost
+// system calls and an update of the progress bar.
+const downloadBufferSize = 256 << 10
 
 // ExportCommand is `faircam export`.
 type ExportCommand struct {
@@ -51,7 +56,8 @@ func (c *ExportCommand) Run(ctx context.Context, s *Session) error {
 	_, parameters, _ := mime.ParseMediaType(response.Header.Get("Content-Type"))
 	estimatedSize, _ := strconv.ParseInt(response.Header.Get(api.EstimatedSizeHeader), 10, 64)
 	progress := newDownloadProgress(estimatedSize)
-	result, err := c.saveParts(multipart.NewReader(io.TeeReader(response.Body, progress), parameters["boundary"]), key)
+	body := bufio.NewReaderSize(io.TeeReader(response.Body, progress), downloadBufferSize)
+	result, err := c.saveParts(multipart.NewReader(body, parameters["boundary"]), key)
 	if progress.finish(err); errors.Is(err, io.ErrUnexpectedEOF) {
 		return fmt.Errorf("the gateway could not complete the export, and no file was written: repeat the command (%w)", err)
 	} else if err != nil {
@@ -79,7 +85,11 @@ func (c *ExportCommand) saveParts(parts *multipart.Reader, key ed25519.PublicKey
 		defer func() { _ = files[index].Cleanup() }()
 	}
 	videoFile, manifestFile, digester := files[0], files[1], evidence.NewDigester()
-	if _, err := io.Copy(io.MultiWriter(videoFile, digester), part); err != nil {
+	video := bufio.NewWriterSize(io.MultiWriter(videoFile, digester), downloadBufferSize)
+	if _, err := video.ReadFrom(part); err != nil {
+		return result, err
+	}
+	if err := video.Flush(); err != nil {
 		return result, err
 	}
 	if part, err = parts.NextRawPart(); err != nil {
