@@ -126,7 +126,7 @@ func (r *Reader) queryNodes(ctx context.Context, nodes []string, request protoco
 	for len(pending) > 0 && timeout > 0 {
 		silence := timeout
 		for _, name := range pending {
-			silence = min(silence, r.client.GetSilence(name))
+			silence = min(silence, r.client.GetSilence(name, request.Kind))
 		}
 		select {
 		case received := <-answers:

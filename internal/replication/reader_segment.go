@@ -17,9 +17,10 @@ import (
 const (
 	// readHedgeDelay is how long a read waits for one node before it also asks the next.
 	// Past the budget of such hedges, which keeps overloaded disks from doubling their own load, it
-	// waits maxReadHedgeDelay.
+	// waits maxReadHedgeDelay for a silent node, and maxBusyReadDelay for one that answers other reads.
 	readHedgeDelay      = 100 * time.Millisecond
 	maxReadHedgeDelay   = time.Second
+	maxBusyReadDelay    = 3 * time.Second
 	readHedgesPerSecond = 20
 	readHedgeBurst      = 200
 	// sealTimeout is how long a read waits for the uncertain end of an epoch to become known.
@@ -156,7 +157,7 @@ func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, nodes []s
 			if answerCount == len(nodes)-1 && horizon.Covers(id.Epoch, id.Sequence, id.End) {
 				return segment.Segment{}, ErrExpired
 			}
-			if askedCount < len(nodes) && (time.Since(askedAt) >= maxReadHedgeDelay || r.hedgeBudget.Allow()) {
+			if askedCount < len(nodes) && r.allowsHedge(nodes[askedCount-1], time.Since(askedAt)) {
 				askNextNode()
 			}
 		case <-ctx.Done():
@@ -167,6 +168,11 @@ func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, nodes []s
 		failure = ErrExpired
 	}
 	return segment.Segment{}, failure
+}
+
+// allowsHedge reports whether a read that has waited for node may also ask another.
+func (r *Reader) allowsHedge(node string, waitTime time.Duration) bool {
+	return waitTime >= maxBusyReadDelay || min(waitTime, r.client.GetSilence(node, protocol.KindRead)) >= maxReadHedgeDelay || r.hedgeBudget.Allow()
 }
 
 // openSegment makes s plaintext and reports whether it is an intact copy of the segment id.

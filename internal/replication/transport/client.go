@@ -143,11 +143,12 @@ func (c *Client) Send(node string, request protocol.Request, sent func(), done f
 	}
 }
 
-// GetSilence returns for how long node has sent nothing although it owes an answer to a query.
-func (c *Client) GetSilence(node string) time.Duration {
+// GetSilence returns for how long node has sent nothing although it owes an answer on the
+// connection for requests of the given kind.
+func (c *Client) GetSilence(node string, kind protocol.Kind) time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if r := c.routes[routeKey{node, queryLane}]; r != nil && !r.silentSince.IsZero() {
+	if r := c.routes[routeKey{node, selectLane(kind)}]; r != nil && !r.silentSince.IsZero() {
 		return time.Since(r.silentSince)
 	}
 	return 0

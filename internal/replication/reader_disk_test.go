@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/node/nodetest"
@@ -103,5 +104,34 @@ func TestScannerHandlesChangesSinceTheListing(t *testing.T) {
 func TestScannerOfAControlNodeGetsNoVideo(t *testing.T) {
 	runWithStoredLog(t, func(t *testing.T, c *testCluster) {
 		require.Len(t, c.scanSegments(c.startReader(cluster.RoleControl), c.listAllSegments()), scannedCount)
+	})
+}
+
+func TestBusyDiskGetsFewHedgedReads(t *testing.T) {
+	runWithStoredLog(t, func(t *testing.T, c *testCluster) {
+		const readerCount, readsPerReader = 400, 10
+		var diskReadCount atomic.Int64
+		for _, record := range c.records {
+			disk := make(chan struct{}, 1)
+			record.beforeRead = func(uint64) {
+				disk <- struct{}{}
+				time.Sleep(seekTime / 2)
+				diskReadCount.Add(1)
+				<-disk
+			}
+		}
+		info := c.listAllSegments()[0]
+		var readers errgroup.Group
+		for range readerCount {
+			readers.Go(func() (err error) {
+				for index := 0; index < readsPerReader && err == nil; index++ {
+					_, err = c.reader.ReadListedSegment(t.Context(), info)
+				}
+				return err
+			})
+		}
+		require.NoError(t, readers.Wait())
+		time.Sleep(time.Minute) // The disks finish the abandoned reads.
+		require.Less(t, diskReadCount.Load(), int64(readerCount*readsPerReader*5/4))
 	})
 }
