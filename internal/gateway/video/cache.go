@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -19,6 +20,10 @@ const readTimeout = 15 * time.Second
 
 // entryOverhead is charged for each entry, so that tiny segments cannot grow the cache's index.
 const entryOverhead = 2 << 10
+
+// maxReadAheadLoads is half of the reads that a record node accepts from one gateway. Further ones wait
+// in arrival order, outside the disk's scheduler.
+const maxReadAheadLoads = 16
 
 type segmentKey struct {
 	camera   string
@@ -44,6 +49,7 @@ type cache struct {
 	reader       Reader
 	capacity     int64
 	hits, misses prometheus.Counter
+	loadCount    atomic.Int64 // running reads
 
 	mutex               sync.Mutex
 	entries             map[segmentKey]*cacheEntry
@@ -62,11 +68,12 @@ func newCache(reader Reader, capacity int64, registry prometheus.Registerer) *ca
 	}
 }
 
-// allowsReadAhead is false when many players hold segments. Each then holds only the one it sends.
+// allowsReadAhead is false when many players hold segments or wait for them. Each then holds only the
+// one it sends, so an unpaced reader gets no larger share of a disk than a player.
 func (c *cache) allowsReadAhead() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.inUseSize < c.capacity/2
+	return c.inUseSize < c.capacity/2 && c.loadCount.Load() < maxReadAheadLoads
 }
 
 // acquireEntry starts to read a segment unless it is cached or being read. It does not block. The
@@ -83,6 +90,7 @@ func (c *cache) acquireEntry(info replication.SegmentInfo) *cacheEntry {
 		entry = &cacheEntry{key: key, cost: int64(info.Size) + entryOverhead, loaded: make(chan struct{}), references: 1}
 		c.entries[key] = entry
 		c.inUseSize += entry.cost
+		c.loadCount.Add(1)
 		go c.loadEntry(entry, info)
 	}
 	if entry.references++; c.idle.Remove(key) {
@@ -96,6 +104,7 @@ func (c *cache) loadEntry(entry *cacheEntry, info replication.SegmentInfo) {
 	ctx, cancel := context.WithTimeout(context.Background(), readTimeout)
 	defer cancel()
 	stored, err := c.reader.ReadListedSegment(ctx, info)
+	c.loadCount.Add(-1)
 	if entry.body, entry.err = stored.Body, err; err != nil {
 		c.mutex.Lock()
 		delete(c.entries, entry.key)

@@ -125,3 +125,20 @@ func TestExpiredSegmentIsAGapAndUnavailableOneAnUncachedError(t *testing.T) {
 		require.Len(t, sequences, segmentCount)
 	})
 }
+
+func TestReadAheadStopsWhileManyReadsWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const exportCount = 50
+		reader := &fakeReader{}
+		library := NewLibrary(reader, 1<<30, nil)
+		var exports sync.WaitGroup
+		defer exports.Wait()
+		for index := range exportCount {
+			exports.Go(func() {
+				assert.NoError(t, library.ReadChunks(t.Context(), string(rune('A'+index)), allTime, func(Chunk) error { return nil }))
+			})
+			synctest.Wait()
+		}
+		require.Less(t, reader.readCount.Load(), int64(exportCount+maxReadAheadLoads))
+	})
+}
