@@ -22,8 +22,6 @@ const (
 	maxQueuedRequestCount = 64
 	// pollInterval is the longest time for which a session ignores a newly injected fault.
 	pollInterval = 250 * time.Millisecond
-	// Timers end at a multiple of wakeupTick, so that sessions share thread wakeups.
-	wakeupTick = 2 * time.Millisecond
 
 	tlsHandshakeRecordType = 22
 )
@@ -141,7 +139,7 @@ func (c *connection) waitUntil(deadline clock.Time, requests <-chan *base.Reques
 	// A deadline that passed during a blocked write is not the simulator's lateness.
 	now := c.simulator.Now()
 	deadline = max(deadline, now)
-	c.timer.Reset(deadline.Sub(now) + (wakeupTick-time.Duration(deadline)%wakeupTick)%wakeupTick)
+	c.timer.Reset(deadline.Sub(now))
 	select {
 	case <-c.timer.C:
 		c.simulator.lateness.recordWakeup(deadline, c.simulator.Now())
