@@ -3,13 +3,16 @@ package capture
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/faircam/faircam/internal/fairqueue"
 	"github.com/faircam/faircam/internal/segment"
 	"github.com/faircam/faircam/internal/workload"
 )
 
-const encodeQuantumBytes = 512 << 10
+// encodeQuantum is a camera's share of a round, in time at its declared bitrate. With equal shares of
+// bytes, a storm's backlog would keep a healthy camera with a high bitrate below its own rate.
+const encodeQuantum = time.Second
 
 // encoder shares a fixed number of CPU slots between segments and session setups, each by DRR.
 // Setups take at most half of the slots, and no slot is held while waiting on the network.
@@ -33,7 +36,7 @@ func newEncoder(slotCount int, policy fairqueue.Policy, work *workload.Runner) *
 	oneSlot := fairqueue.FlowConfig{MaxInFlight: 1}
 	e := &encoder{
 		work: work, slots: make(chan struct{}, slotCount), pendingSetups: map[string]*pendingSetup{},
-		encodeQueue: fairqueue.NewQueue[func()](fairqueue.Config{Policy: policy, Quantum: encodeQuantumBytes, Flow: oneSlot}),
+		encodeQueue: fairqueue.NewQueue[func()](fairqueue.Config{Policy: policy, Quantum: int64(encodeQuantum), Flow: oneSlot}),
 		setupQueue:  fairqueue.NewQueue[func()](fairqueue.Config{Policy: policy, Flow: oneSlot}),
 	}
 	if policy == fairqueue.FIFO {
@@ -75,12 +78,13 @@ func serveJobs(ctx context.Context, queue *fairqueue.Queue[func()], execute func
 
 // submitSegment calls done after the segment has passed through a slot. The camera's backlog bounds
 // the segments in this stage, so the call waits only under the FIFO policy.
-func (e *encoder) submitSegment(s segment.Segment, done func()) {
+func (e *encoder) submitSegment(s segment.Segment, declaredBytesPerSecond float64, done func()) {
+	cost := int64(float64(s.Size) / max(declaredBytesPerSecond, minBurstBytes/contractBurstSeconds) * float64(time.Second))
 	enqueue := func() {
 		_ = e.encodeQueue.Push(context.Background(), s.Camera, func() {
 			e.work.Run(s.Body.Bytes, workload.ComputeEncodeCost(int(s.Size)))
 			done()
-		}, int64(s.Size))
+		}, cost)
 	}
 	e.mutex.Lock()
 	if setup := e.pendingSetups[s.Camera]; setup != nil && e.setupQueue != e.encodeQueue {

@@ -128,7 +128,7 @@ func (p *pipeline) submitSegment(s segment.Segment) {
 	p.counters.ingestBytes.Add(uint64(s.Size))
 	isWithinContract := p.contract.chargeSegment(s.Header)
 	entry := p.backlog.push(s)
-	p.encoder.submitSegment(s, func() { p.backlog.markEncoded(entry, isWithinContract) })
+	p.encoder.submitSegment(s, p.camera.Load().Spec.BitrateMbps*1e6/8, func() { p.backlog.markEncoded(entry, isWithinContract) })
 }
 
 func (p *pipeline) publishGap(event cluster.Event) bool {

@@ -22,6 +22,8 @@ import (
 	"github.com/faircam/faircam/internal/vfs"
 )
 
+const spoolQuantumBytes = 512 << 10
+
 const spoolWorkerCount = 4
 
 var errSpoolFull = errors.New("the spool is full: restore two record nodes or raise --spool-quota")
@@ -44,7 +46,7 @@ type spool struct {
 func newSpool(fileSystem vfs.FS, directory string, quota int64, cipher *segment.Cipher, logger *slog.Logger) *spool {
 	return &spool{
 		fileSystem: fileSystem, directory: directory, quota: quota, cipher: cipher, logger: logger,
-		queue:      fairqueue.NewQueue[func()](fairqueue.Config{Quantum: encodeQuantumBytes}),
+		queue:      fairqueue.NewQueue[func()](fairqueue.Config{Quantum: spoolQuantumBytes}),
 		logLimiter: rate.Sometimes{Interval: time.Second},
 	}
 }
