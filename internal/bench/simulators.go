@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,6 +26,8 @@ const (
 	camerasPerLocalSimulator = 1000
 	simulatorTimeout         = 30 * time.Second
 	logPollInterval          = 5 * time.Second
+	// simulatorNice puts local simulators ahead of the cluster, since real cameras do not wait for its CPUs.
+	simulatorNice = -10
 )
 
 // simulatorKinds has the faults whose name in the simulator differs from the scenario's.
@@ -120,6 +123,8 @@ func (c *Command) startSimulator(ctx context.Context, p *simulatorPool, director
 		return "", fmt.Errorf("start %s: %w", name, err)
 	}
 	p.processes = append(p.processes, process)
+	// Without the privilege the simulator keeps its priority, and a run in which it is late is invalid.
+	_ = syscall.Setpriority(syscall.PRIO_PGRP, process.Process.Pid, simulatorNice)
 	var ready simulator.ReadyFile
 	if err := pollUntil(ctx, simulatorTimeout, 20*time.Millisecond, func() error { return readJSONFile(readyPath, &ready) }); err != nil {
 		return "", fmt.Errorf("%s did not become ready: %w", name, err)
