@@ -10,7 +10,7 @@ const (
 	// times the delay of the typical other link in use, so a slowdown of all nodes graylists none.
 	minSlowAge = 400 * time.Millisecond
 	maxSlowAge = 3 * time.Second
-	slowFactor = 1.5
+	slowFactor = 2
 
 	// A graylisted link receives a third copy of a segment as a probe, one at a time.
 	requiredFastProbes = 3
@@ -60,11 +60,7 @@ func (l *link) getSlowAge() time.Duration {
 		return maxSlowAge
 	}
 	slices.Sort(delays)
-	return min(max(minSlowAge, scaleBySlowFactor(delays[(len(delays)-1)/2])), maxSlowAge)
-}
-
-func scaleBySlowFactor(delay time.Duration) time.Duration {
-	return time.Duration(slowFactor * float64(delay))
+	return min(max(minSlowAge, slowFactor*delays[(len(delays)-1)/2]), maxSlowAge)
 }
 
 func (s *Sender) graylistSlowLinks() {
@@ -90,9 +86,9 @@ func (l *link) isProbeDue() bool {
 }
 
 // recordLatency accounts for a successful write.
-func (l *link) recordLatency(sentAt time.Duration) {
+func (l *link) recordLatency(queuedAt time.Duration) {
 	now := l.sender.runtime.GetUptime()
-	l.lastLatency, l.lastLatencyAt = now-sentAt, now
+	l.lastLatency, l.lastLatencyAt = now-queuedAt, now
 	if !l.isGraylisted {
 		return
 	}

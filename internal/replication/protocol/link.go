@@ -37,7 +37,7 @@ type link struct {
 	generation  uint64
 
 	inFlightBytes, unsentBytes int64
-	outstandingSince           []time.Duration // send times of unanswered writes and pings, ascending
+	outstandingSince           []time.Duration // when each unanswered write or ping was queued, ascending
 	isPinging                  bool
 	pingedAt, nextPing         time.Duration
 	linkHealth
@@ -76,7 +76,8 @@ func (l *link) pingIfIdle() {
 		return
 	}
 	generation := l.generation
-	l.isPinging, l.pingedAt = true, l.beginRequest()
+	l.isPinging, l.pingedAt = true, l.sender.runtime.GetUptime()
+	l.beginRequest(l.pingedAt)
 	l.sender.runtime.Call(l.node, Request{Kind: KindPing}, func(response Response) {
 		l.isPinging = false
 		l.endRequest(l.pingedAt)
@@ -84,14 +85,14 @@ func (l *link) pingIfIdle() {
 	})
 }
 
-func (l *link) beginRequest() (sentAt time.Duration) {
-	sentAt = l.sender.runtime.GetUptime()
-	l.outstandingSince = append(l.outstandingSince, sentAt)
-	return sentAt
+// beginRequest counts the wait in the link's scheduler, which is where a lack of bandwidth shows.
+func (l *link) beginRequest(queuedAt time.Duration) {
+	index, _ := slices.BinarySearch(l.outstandingSince, queuedAt)
+	l.outstandingSince = slices.Insert(l.outstandingSince, index, queuedAt)
 }
 
-func (l *link) endRequest(sentAt time.Duration) {
-	index := slices.Index(l.outstandingSince, sentAt)
+func (l *link) endRequest(queuedAt time.Duration) {
+	index := slices.Index(l.outstandingSince, queuedAt)
 	l.outstandingSince = slices.Delete(l.outstandingSince, index, index+1)
 }
 
@@ -137,18 +138,19 @@ func (l *link) sendWrite(ticket fairqueue.Ticket[*write]) {
 	l.inFlightBytes += ticket.Cost
 	l.unsentBytes += ticket.Cost
 	l.sender.counters.Writes++
-	write, sentAt := ticket.Item, l.beginRequest()
+	write := ticket.Item
+	l.beginRequest(write.queuedAt)
 	onSent := func() {
 		l.unsentBytes -= ticket.Cost
 		l.dispatchWrites()
 	}
 	l.sender.runtime.Send(l.node, write.buildRequest(), onSent, func(response Response) {
 		l.inFlightBytes -= ticket.Cost
-		l.endRequest(sentAt)
+		l.endRequest(write.queuedAt)
 		l.queue.Done(ticket, ticket.Cost)
 		if l.acceptResponse(write.generation, response) {
 			if response.Status == StatusOK {
-				l.recordLatency(sentAt)
+				l.recordLatency(write.queuedAt)
 			}
 			write.applyStatus(response.Status)
 		}

@@ -60,7 +60,7 @@ func TestSlowDiskIsLeftEarlyWhileTheOthersAreLoaded(t *testing.T) {
 	s.runFor(5 * time.Second) // exhausts the hedge budget
 	s.records[0].syncLatency = 2 * time.Second
 	s.runFor(4 * time.Second)
-	require.Less(t, s.maxLag, 1600*time.Millisecond)
+	require.Less(t, s.maxLag, 2*time.Second)
 }
 
 func TestClusterWideSlowdownAddsNoLoad(t *testing.T) {
@@ -69,6 +69,28 @@ func TestClusterWideSlowdownAddsNoLoad(t *testing.T) {
 		record.syncLatency = 500 * time.Millisecond
 	}
 	require.Less(t, s.measureWriteRatio(30*time.Second), 2.1)
+}
+
+// startCongestion gives the first congestedCount of six links about two thirds of the bandwidth that they need.
+func startCongestion(congestedCount int) *simulation {
+	s := startRecording(6, 60)
+	s.segmentPadding = make([]byte, 128<<10)
+	for _, record := range s.records[:congestedCount] {
+		record.receiveDuration = 20 * time.Millisecond
+	}
+	return s
+}
+
+func TestLinkWithTooLittleBandwidthIsAvoided(t *testing.T) {
+	s := startCongestion(2)
+	s.runFor(6 * time.Second)
+	require.Less(t, s.maxLag, time.Second)
+}
+
+func TestCongestionOfAllLinksAddsLittleLoad(t *testing.T) {
+	s := startCongestion(6)
+	s.runFor(3 * time.Second)
+	require.Less(t, s.measureWriteRatio(6*time.Second), 2.2)
 }
 
 func TestSilentMajorityOfLinksIsAvoided(t *testing.T) {

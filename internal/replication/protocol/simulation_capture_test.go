@@ -84,7 +84,7 @@ func (n *captureNode) advanceFeed(id string) {
 		f.next = max(f.next, f.writer.PreviousEnd())
 		for f.next.Add(segmentDuration) <= n.GetClusterTime() && f.writer.HasCredit() {
 			interval := clock.Interval{Start: f.next, End: f.next.Add(segmentDuration)}
-			err := f.writer.Append(replicationtest.BuildSegment(id, interval, fmt.Append(nil, n.random.Uint64())))
+			err := f.writer.Append(replicationtest.BuildSegment(id, interval, append(fmt.Append(nil, n.random.Uint64()), n.segmentPadding...)))
 			n.requireTrue(err == nil, "append failed: %v", err)
 			if f.next = interval.End; n.drawBool(0.05) {
 				f.next = f.next.Add(segmentDuration) // the camera stalls

@@ -32,6 +32,8 @@ type simulation struct {
 	cameraIDs   []string
 	cameras     map[string]cluster.Camera // the control state
 	nodesetSize int
+	// segmentPadding is appended to the payload of each segment.
+	segmentPadding []byte
 
 	faultRates
 	blockedUntil map[[2]string]time.Duration // by source and destination
@@ -104,6 +106,8 @@ type process struct {
 	pausedUntil   time.Duration
 	hasCrashed    bool
 	handleRequest func(protocol.Request, func(protocol.Response))
+	// Each write occupies the link to this process for receiveDuration.
+	receiveDuration, receivingUntil time.Duration
 }
 
 func (s *simulation) startProcess(name string) *process {
@@ -183,6 +187,13 @@ func (p *process) Call(node string, request protocol.Request, done func(protocol
 }
 
 func (p *process) Send(node string, request protocol.Request, sent func(), done func(protocol.Response)) {
-	p.scheduleAction(0, sent)
-	p.Call(node, request, done)
+	destination := p.processes[node]
+	destination.receivingUntil = max(destination.receivingUntil, p.now) + destination.receiveDuration
+	delay := destination.receivingUntil - p.now
+	p.scheduleAction(delay, sent)
+	if delay == 0 {
+		p.Call(node, request, done)
+	} else {
+		p.scheduleAction(delay, func() { p.Call(node, request, done) })
+	}
 }
