@@ -61,6 +61,21 @@ func TestHungDetectorIsAvoidedUntilItRecovers(t *testing.T) {
 	c.waitUntil(func() bool { return dispatcher.GetReport().UsableDetectCount == 2 })
 }
 
+func TestIdleSuspendedLinkReplacesTheLastUsableOneWhenThatHangs(t *testing.T) {
+	p, start := newPool(newTestCluster(t, 0).startDispatcher("capture-0"), cluster.DetectorSynthetic), time.Now()
+	credit := detection.Reply{Window: 1}
+	hung := &link{pool: p, credit: credit, outstanding: []*request{{sentAt: start}}}
+	idle := &link{pool: p, credit: credit, suspended: true, latency: 100 * time.Millisecond, nextProbeAt: start.Add(maxProbeInterval)}
+	p.links = []*link{hung, idle}
+	p.checkTimeouts(start.Add(200 * time.Millisecond))
+	require.False(t, idle.isUsable())
+	for range 2 {
+		p.checkTimeouts(start.Add(400 * time.Millisecond))
+	}
+	require.True(t, idle.isUsable())
+	require.False(t, hung.isUsable())
+}
+
 func TestFIFOControlWaitsForHungDetectorAndResendsAfterCrash(t *testing.T) {
 	c := newTestCluster(t, 2)
 	dispatcher := c.startDispatcher("capture-0", func(config *node.Config) { config.Scheduler = fairqueue.FIFO })

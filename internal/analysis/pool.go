@@ -190,7 +190,7 @@ func (p *pool) computeFrameTimeout() (time.Duration, int) {
 }
 
 // checkTimeouts suspends each link that holds a frame past the timeout and resends its frames. The
-// last usable link stays, because a late result is better than none.
+// last usable link stays, because a late result is better than none, until a much faster one is resumed.
 func (p *pool) checkTimeouts(now time.Time) {
 	timeout, usableCount := p.computeFrameTimeout()
 	for _, link := range p.links {
@@ -201,10 +201,15 @@ func (p *pool) checkTimeouts(now time.Time) {
 			usableCount--
 			p.dispatcher.metrics.suspensions.Inc()
 			link.suspend(skipDetectorTimeout, now)
-		case usableCount == 0 && link.credit.Window > 0 && len(link.outstanding) == 0:
+		case link.suspended && link.credit.Window > 0 && len(link.outstanding) == 0 && !p.hasLinkWithin(max(timeout, timeoutFactor*link.latency), now):
 			link.suspended = false
 		}
 	}
 	p.dispatchFrames(now)
 	p.sendProbes(now)
+}
+
+// hasLinkWithin reports whether a usable link holds no request older than maxAge.
+func (p *pool) hasLinkWithin(maxAge time.Duration, now time.Time) bool {
+	return slices.ContainsFunc(p.links, func(l *link) bool { return l.isUsable() && l.getOldestAge(now) <= maxAge })
 }
