@@ -31,8 +31,17 @@ func findTailHoles(facts Facts) []hole {
 	}
 	if openStart < clock.MaxTime {
 		holes = append(holes, hole{Interval: clock.Interval{Start: openStart, End: clock.MaxTime}})
+	} else if len(holes) == 0 && hasUnannouncedHole(facts, logEnd) {
+		holes = append(holes, hole{Interval: clock.Interval{Start: logEnd, End: facts.Status.Since}})
 	}
 	return holes
+}
+
+// hasUnannouncedHole reports whether the video of a restarted owner starts after the end of the log.
+// The owner publishes that gap only with its first segment.
+func hasUnannouncedHole(facts Facts, logEnd clock.Time) bool {
+	status := facts.Status
+	return status != nil && status.State == cluster.CameraConnecting && status.Since > logEnd && facts.Now.Sub(logEnd) >= InFlightTimeout
 }
 
 // findOpenStart returns the start of the open gap, or clock.MaxTime when there is none.

@@ -68,6 +68,9 @@ func TestFindGaps(t *testing.T) {
 		"a new owner's first segment in flight": {Facts{Log: untilTen, Status: &cluster.CameraStatus{
 			State: cluster.CameraConnecting, ReceivedUntil: toTime(11),
 		}}, nil},
+		"restarted owner before its first segment": {Facts{Log: untilTen, Status: &cluster.CameraStatus{
+			State: cluster.CameraConnecting, Since: toTime(99), ReceivedUntil: toTime(100),
+		}}, []string{"10-99 capture_failover"}},
 		"a stalled writer whose successor has video": {Facts{
 			Camera: cluster.Camera{Owner: "capture-1", Epochs: []cluster.Epoch{{Number: 1, Owner: "capture-0"}}},
 			Log:    untilTen, Status: &cluster.CameraStatus{State: cluster.CameraConnecting, ReceivedUntil: toTime(100)},
