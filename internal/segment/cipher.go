@@ -1,8 +1,6 @@
 package segment
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
 	"crypto/hkdf"
 	"crypto/rand"
 	"crypto/sha256"
@@ -36,11 +34,6 @@ type Cipher struct {
 type keyID struct {
 	camera string
 	epoch  uint32
-}
-
-type epochKey struct {
-	block cipher.Block
-	aead  cipher.AEAD
 }
 
 // NewCipher returns a cipher for the cluster's data key.
@@ -94,13 +87,7 @@ func (c *Cipher) Verify(s Segment) error {
 	if err != nil {
 		return err
 	}
-	key, associatedData := c.getKey(s.Header), encodeAssociatedData(s.Header)
-	if confirmTag(key.block, nonce, sealed, associatedData) {
-		return nil
-	}
-	scratch := bufferpool.Get(len(sealed))
-	defer scratch.Release()
-	if _, err := key.aead.Open(scratch.Bytes[:0], nonce, sealed, associatedData); err != nil {
+	if !c.getKey(s.Header).verifyTag(nonce, sealed, encodeAssociatedData(s.Header)) {
 		return describeMismatch(s.Header, "authentication tag")
 	}
 	return nil
@@ -127,17 +114,11 @@ func (c *Cipher) getKey(h Header) *epochKey {
 	if cached, found := c.keys.Get(id); found {
 		return cached
 	}
-	// These calls fail only for invalid key sizes, and the sizes here are constant.
+	// Expand fails only for invalid sizes, and the sizes here are constant.
 	key, _ := hkdf.Expand(sha256.New, c.dataKey, fmt.Sprintf("faircam segment v1 %d %s", h.Epoch, h.Camera), KeySize)
-	block, _ := aes.NewCipher(key)
-	derived := &epochKey{block, newAEAD(block)}
+	derived := newEpochKey(key)
 	c.keys.Add(id, derived)
 	return derived
-}
-
-func newAEAD(key cipher.Block) cipher.AEAD {
-	aead, _ := cipher.NewGCM(key) // fails only for a block size other than AES's
-	return aead
 }
 
 func encodeAssociatedData(h Header) []byte {
