@@ -1,6 +1,8 @@
 package segment
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/hkdf"
 	"crypto/rand"
 	"crypto/sha256"
@@ -34,6 +36,11 @@ type Cipher struct {
 type keyID struct {
 	camera string
 	epoch  uint32
+}
+
+type epochKey struct {
+	block cipher.Block
+	aead  cipher.AEAD
 }
 
 // NewCipher returns a cipher for the cluster's data key.
@@ -87,7 +94,13 @@ func (c *Cipher) Verify(s Segment) error {
 	if err != nil {
 		return err
 	}
-	if !c.getKey(s.Header).verifyTag(nonce, sealed, encodeAssociatedData(s.Header)) {
+	key, associatedData := c.getKey(s.Header), encodeAssociatedData(s.Header)
+	if confirmTag(key.block, nonce, sealed, associatedData) {
+		return nil
+	}
+	scratch := bufferpool.Get(len(sealed))
+	defer scratch.Release()
+	if _, err := key.aead.Open(scratch.Bytes[:0], nonce, sealed, associatedData); err != nil {
 		return describeMismatch(s.Header, "authentication tag")
 	}
 	return nil
@@ -114,11 +127,17 @@ func (c *Cipher) getKey(h Header) *epochKey {
 	if cached, found := c.keys.Get(id); found {
 		return cached
 	}
-	// Expand fails only for invalid sizes, and the sizes here are constant.
+	// These calls fail only for invalid key sizes, and the sizes here are constant.
 	key, _ := hkdf.Expand(sha256.New, c.dataKey, fmt.Sprintf("faircam segment v1 %d %s", h.Epoch, h.Camera), KeySize)
-	derived := newEpochKey(key)
+	block, _ := aes.NewCipher(key)
+	derived := &epochKey{block, newAEAD(block)}
 	c.keys.Add(id, derived)
 	return derived
+}
+
+func newAEAD(key cipher.Block) cipher.AEAD {
+	aead, _ := cipher.NewGCM(key) // fails only for a block size other than AES's
+	return aead
 }
 
 func encodeAssociatedData(h Header) []byte {

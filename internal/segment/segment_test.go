@@ -141,6 +141,7 @@ func FuzzParseSegment(f *testing.F) {
 	})
 }
 
+// BenchmarkVerify measures the standard library's decryption when built with -tags purego.
 func BenchmarkVerify(b *testing.B) {
 	const size = 500_000
 	cipher, _ := NewCipher(make([]byte, KeySize))
