@@ -166,3 +166,4 @@ returned 503 ("the nodes that hold the data are unreachable") for a segment list
 `cam-013`. This part injects only gateway and detect faults, and the same seed passed at 9e02901. The cause is not diagnosed.
 The likely trigger is not the pause but `gateway-1`'s own partition, which ended at 08:02:13.075, 3.5 s earlier: its log
 has the same error at 08:02:14.488 and 08:02:15.680, which suggests slow reconnection to the record nodes.
+`node-transport.md` has the later diagnosis and the fix.

@@ -25,3 +25,38 @@ ALPN selects the protocol, so a node has one port. The measured comparison for s
   learn the cluster's time.
 - The partition fault delays bytes instead of dropping them, as TCP does. It cannot block a TLS
   handshake, because the peer is known only afterwards. Real partitions are tested on separate machines.
+
+## Recovery after a partition
+
+The audit saw a gateway return 503 up to 3.5 s after its partition had healed. TCP retransmits 0.2, 0.6, 1.4, 3.0 and
+6.2 s into a partition and gives up at 10 s, so a connection stayed silent for up to 3.8 s after the heal and then failed
+its calls. Meanwhile a read gave a node that was already silent only 250 ms. The injected partition cannot show this,
+because it releases its bytes at once.
+
+| option | result |
+| --- | --- |
+| `TCP_RTO_MAX_MS` of 1 s | Chosen. It covers every node connection except etcd's, but needs Linux 6.15. |
+| Resend a query once when its connection fails, and wait at least 1.5 s for a required answer | Chosen too. |
+| A user timeout of 2 s | Portable, but it would close connections to congested and paused nodes. Not built. |
+| Always wait 5 s for a required answer | Portable, but every read during a real outage would take 5 s. Not built. |
+
+The audit with `-faults 'partition.*/gateway' -seed 21 -cameras 6`, 11 faults, with a log line added; the three changes
+were not measured separately:
+
+| | faults after which a new read failed | last failure after a heal |
+| --- | --- | --- |
+| 717eac7 | 5 | 2.83 s |
+| now | 1 | 0.55 s |
+
+Both runs pass, as did one more of 717eac7, because the audit excuses about 3 s after each fault.
+
+## The kernel's send queue
+
+A loopback shaped to 100 Mbit/s, 60 frames of 500 KB, three alternating runs. Throughput was equal.
+
+| `TCP_NOTSENT_LOWAT` | most unsent KiB | median ms from a write's return to its receipt |
+| --- | --- | --- |
+| none | 3494, 3378, 3556 | 240, 180, 241 |
+| 512 KiB (chosen) | 567, 538, 563 | 58, 51, 58 |
+
+A segment passes that queue twice, because its watermark is published on the same connection.

@@ -65,3 +65,35 @@ With all fsyncs at 0.5 to 1 s the simulation stays under 2.1 writes a segment.
 `slow-disk.yaml` at 600 cameras ran once, while other work kept all 32 cores busy. It was invalid: the
 simulator fell behind and a third of the segments expired unread. Lag was 2.4 s in the sudden fault and
 16 s later on, and RSS grew by up to 498 MiB. A recovered disk was in use again after 3.0 s each time.
+
+## A lag of 3.6 s at the onset
+
+One run of `slow-disk.yaml` had 3.6 s, another 1.84 s. I suspected the hedge budget or the probes. Six traced runs of the
+sudden fault with 600 cameras on an idle 32-core machine showed neither: 21 to 26 hedges, a graylisting after 404 to 448 ms,
+and a worst lag of 1.48 to 1.71 s. The two worst lags came when the one physical disk under all eight record nodes
+stalled, and seven of them took up to 0.56 s.
+
+If such a stall meets the onset, the stall has spent the hedge budget, and the graylist threshold is three times its
+latency. The simulation, with the other disks at 0.3 to 0.6 s, gives a wait of 2.2 s, which with the segment's 1.2 s is close
+to 3.6 s. The original run was not traced, so this is an inference.
+
+The real runs below have 100 light cameras, seven disks with 300 ms fsyncs and one that goes from that to 2 s.
+
+| threshold | simulated wait, ms | real worst lag, ms | real writes a segment | real graylistings |
+| --- | --- | --- | --- | --- |
+| 3 times the median | 2251, 2185, 2284 | 2630, 2730, 2819 | 2.08 to 2.10 | 2 to 4 |
+| **2 times** | 1673, 1781, 1677 | 2590, 2643, 2650 | 2.10 to 2.14 | 7 to 17 |
+| 1.5 times | 1422, 1378, 1318 | 2394, 2406, 2915 | 2.29 to 2.33 | 74 to 76 |
+| 3 times, and hedges only above twice the median | 2125, 1955, 2241 | | | |
+
+I committed 1.5 on the simulation's figures, which showed no cost. With real group commits, equally slow disks then
+flapped in and out of the graylist. Six runs beside other load (3.2 to 3.7 s at 3 times, 3.0 to 4.2 s at 1.5) and 18 on
+saturated cores (3 to 40 s at any factor) decided nothing. No threshold holds 2 s while every disk takes 0.5 s.
+
+## A link without bandwidth
+
+A link's delay was the age of its oldest write in flight. When the network is the limit, few writes are in flight and the
+rest wait in the scheduler, so the link was never graylisted, and a bound on the kernel's queue hides it further. The
+delay now counts from the queueing. In the simulation, with two of six links at two thirds of the bandwidth that they need,
+the longest wait in 6 s fell from 3.4 s to 0.55 s. With all six links congested, writes a segment fell from 2.20 to 2.13, and
+the longest wait in 9 s rose from 4.7 to 5.4 s.

@@ -29,3 +29,9 @@ user-space tunnels. Their speed differs by a factor of five and changes from min
 - Wrong guesses: that the 2-core record machines were the limit in run 6 (their median was half idle),
   and that a 2.5 s throughput test picks good capture machines (two of the seven slow ones had measured
   over 5 Gbit/s).
+
+## The lag of 6.7 s in run 11
+
+It was not traced, and its logs are gone. Local runs later produced lags of 6.2 to 6.9 s on single cameras
+(`partial-partitions.md`): a successor fenced an owner that had not answered within 300 ms, and the checker saw the owner's
+import only at its next listing. A slow VM that sheds a camera can do the same, so this is the likely cause. It is fixed.
