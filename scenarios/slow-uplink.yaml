@@ -1,5 +1,6 @@
 description: >
-  A capture node needs about 170 Mbit/s. One gets half of that, and later another gets three quarters.
+  A capture node sends about 170 Mbit/s of video, and its frames for analysis. One gets half of that rate.
+  Later another, which has taken some of its cameras, gets three quarters of what its video needs.
 seed: 1
 duration: 60s
 cluster:

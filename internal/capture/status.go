@@ -54,6 +54,7 @@ func (s *supervisor) updateReport(pipelines []*pipeline, now clock.Time) {
 		StartedAt:              computeProcessStart(now),
 		IngestBytesPerSecond:   s.ingestRate.updateRate(s.counters.ingestBytes.Load(), now),
 		AcknowledgedMbps:       s.acknowledgementRate.updateRate(s.counters.acknowledgedBits.Load(), now) / 1e6,
+		IsUplinkSaturated:      links.IsSaturated,
 		SpoolBytes:             s.spool.usedBytes.Load(),
 		SlowRecordNodes:        links.SlowNodes,
 		UnreachableRecordNodes: links.UnreachableNodes,
@@ -62,8 +63,11 @@ func (s *supervisor) updateReport(pipelines []*pipeline, now clock.Time) {
 	var lastAcknowledgement clock.Time
 	for _, owned := range pipelines {
 		wait := owned.getRecordNodeWait(now)
-		if wait > nodeStallThreshold && owned.writer.Load() != nil { // During a handover, the writer is not the owner.
-			report.LaggingCount++
+		if owned.writer.Load() != nil { // During a handover, the writer is not the owner.
+			report.DeclaredMbps += owned.camera.Load().Spec.BitrateMbps
+			if wait > nodeStallThreshold {
+				report.LaggingCount++
+			}
 		}
 		if !owned.isOwner() {
 			if owned.isOwnerOverdue() && len(report.OverdueStandbyCameras) < cluster.MaxOverdueStandbyCameras {

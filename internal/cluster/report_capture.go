@@ -24,8 +24,12 @@ type CaptureReport struct {
 	MaxRecordingLag      time.Duration
 	IngestBytesPerSecond float64
 	SpoolBytes           int64
+	// DeclaredMbps is the bitrate of the cameras that the node writes, also during their handover.
+	DeclaredMbps float64 `cbor:",omitempty"`
 	// AcknowledgedMbps is the video acknowledged in the last second, counted at the declared bitrates.
 	AcknowledgedMbps float64 `cbor:",omitempty"`
+	// IsUplinkSaturated means that half of the links to record nodes wait for their sockets.
+	IsUplinkSaturated bool `cbor:",omitempty"`
 	// OverdueStandbyCameras are up to MaxOverdueStandbyCameras cameras of which this node, as their
 	// standby, holds video that the owner should have stored by now.
 	OverdueStandbyCameras []string `cbor:",omitempty"`

@@ -191,9 +191,9 @@ func (m *monitor) recordProgress(health *nodeHealth, heartbeat *controlplane.Hea
 		sendSignal(m.changed)
 	}
 	health.report, health.heardAt = heartbeat.Report, now
-	if !health.isLagging() {
+	if !health.mayNeedRelief() {
 		health.laggingReportCount = 0
-	} else if health.laggingReportCount++; health.laggingReportCount == minLaggingReportCount {
+	} else if health.laggingReportCount++; health.laggingReportCount >= minLaggingReportCount && health.laggingReportCount <= maxSignaledReportCount {
 		sendSignal(m.changed)
 	}
 }

@@ -46,6 +46,8 @@ type captureNodes struct {
 	// unreachable holds the cameras that their owner cannot reach and another node can.
 	unreachable map[string]map[string]bool
 	congested   map[string]bool
+	// reliefReports has the reports of the nodes that keep lagging or saturating their uplinks.
+	reliefReports map[string]*cluster.CaptureReport
 	// overdueAt maps a camera to the standby that reports its owner as late and can store video itself.
 	overdueAt map[string]string
 	// readyAt maps a camera to the next standby that reports itself as ready.
@@ -64,7 +66,7 @@ func (c *controller) classifyCaptureNodes() *captureNodes {
 	captures := &captureNodes{
 		moveReasons: map[string]string{}, unreachable: map[string]map[string]bool{},
 		congested: map[string]bool{}, receivedCounts: map[string]int{}, restartTimes: map[string]clock.Time{},
-		overdueAt: map[string]string{}, readyAt: map[string]string{}, mayBeLate: map[string]bool{},
+		overdueAt: map[string]string{}, readyAt: map[string]string{}, reliefReports: map[string]*cluster.CaptureReport{}, mayBeLate: map[string]bool{},
 	}
 	for _, node := range c.getLayout().ListNodes(cluster.RoleCapture) {
 		if node.DownSince != 0 {
@@ -75,16 +77,7 @@ func (c *controller) classifyCaptureNodes() *captureNodes {
 		if report := health.report.Capture; report != nil && c.clock.Now().Sub(report.StartedAt) < restartPeriod {
 			captures.restartTimes[node.Name], c.hasPendingWork = report.StartedAt, true
 		}
-		if report := health.report.Capture; report != nil && report.UnacknowledgedCount == 0 && !health.isLagging() {
-			for _, id := range report.OverdueStandbyCameras {
-				captures.overdueAt[id] = node.Name
-			}
-		}
-		if report := health.report.Capture; report != nil {
-			for _, id := range report.ReadyStandbyCameras {
-				captures.readyAt[id] = node.Name
-			}
-		}
+		captures.addReport(node.Name, &health)
 		captures.mayBeLate[node.Name] = health.mayBeLate()
 		reason := ""
 		if node.State != cluster.NodeActive || health.isHandingOver {
@@ -111,6 +104,24 @@ func (c *controller) classifyCaptureNodes() *captureNodes {
 	}
 	c.monitor.setCandidates(captures.candidates)
 	return captures
+}
+
+func (n *captureNodes) addReport(name string, health *nodeHealth) {
+	report := health.report.Capture
+	if report == nil {
+		return
+	}
+	if report.UnacknowledgedCount == 0 && !health.isLagging() {
+		for _, id := range report.OverdueStandbyCameras {
+			n.overdueAt[id] = name
+		}
+	}
+	for _, id := range report.ReadyStandbyCameras {
+		n.readyAt[id] = name
+	}
+	if health.laggingReportCount >= minLaggingReportCount {
+		n.reliefReports[name] = report
+	}
 }
 
 // getMoveReason returns why a camera needs another owner, or "" if it does not.

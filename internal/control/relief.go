@@ -10,25 +10,33 @@ import (
 const (
 	// minLaggingReportCount ignores the burst that follows a short pause of a node.
 	minLaggingReportCount = 2
+	// Up to maxSignaledReportCount, the throughput's window still includes time before the slowdown, so
+	// each report is acted on at once.
+	maxSignaledReportCount = 5
+	// A saturated node that does not lag yet is relieved if it stores less than minStoredShare of its bitrate.
+	minStoredShare = 0.75
 	// A lagging node keeps reliefUtilization of the bitrate that it stores. The rest drains its backlog.
 	reliefUtilization = 0.7
-	// minRetainedShare of its bitrate stays in each pass, because a stall makes any node look slow.
-	minRetainedShare = 0.25
+	// minRetainedShare of the bitrate that it writes stays, because a stall makes any node look slow.
+	minRetainedShare = 0.3
 )
+
+func (h *nodeHealth) mayNeedRelief() bool {
+	report := h.report.Capture
+	return report != nil && report.AcknowledgedMbps > 0 && (report.IsUplinkSaturated || h.isLagging()) && !readRecordLink(&h.report).isMajor
+}
 
 // shedExcessBitrate moves at once the cameras that a lagging node's measured throughput cannot carry.
 // Whatever the node receives before a move must still pass through it, so every delay adds to the lag.
 // If more than a tenth of the nodes are congested, they probably share a bottleneck, and only
 // relieveLaggingNodes applies.
 func (c *controller) shedExcessBitrate(captures *captureNodes) {
-	congested := slices.DeleteFunc(slices.Clone(captures.candidates), func(node cluster.Node) bool { return !captures.congested[node.Name] })
-	if len(congested) > max(1, len(captures.candidates)/10) {
-		return
-	}
+	congested := slices.DeleteFunc(slices.Clone(captures.candidates), func(node cluster.Node) bool {
+		return !captures.congested[node.Name] && captures.reliefReports[node.Name] == nil
+	})
 	for _, donor := range congested {
-		health := c.monitor.getHealth(donor.Name)
-		if health.laggingReportCount >= minLaggingReportCount && health.report.Capture.AcknowledgedMbps > 0 && !readRecordLink(&health.report).isMajor {
-			c.shedLargestCameras(donor.Name, health.report.Capture, captures)
+		if report := captures.reliefReports[donor.Name]; report != nil && len(congested) <= max(1, len(captures.candidates)/10) {
+			c.shedLargestCameras(donor.Name, report, captures)
 		}
 	}
 }
@@ -45,8 +53,11 @@ func (c *controller) shedLargestCameras(donor string, report *cluster.CaptureRep
 	slices.SortFunc(owned, func(a, b *cluster.Camera) int {
 		return cmp.Or(cmp.Compare(b.Spec.BitrateMbps, a.Spec.BitrateMbps), cmp.Compare(a.ID, b.ID))
 	})
-	streamingShare := float64(max(report.StreamingCount, 1)) / float64(max(report.CameraCount, 1))
-	targetMbps, movedCount := max(reliefUtilization*report.AcknowledgedMbps/streamingShare, minRetainedShare*ownedMbps), 0
+	storedMbps := report.AcknowledgedMbps * float64(max(report.CameraCount, 1)) / float64(max(report.StreamingCount, 1))
+	if storedMbps >= minStoredShare*ownedMbps && !captures.congested[donor] {
+		return
+	}
+	targetMbps, movedCount := max(reliefUtilization*storedMbps, minRetainedShare*report.DeclaredMbps), 0
 	for _, camera := range owned {
 		if ownedMbps > targetMbps && camera.Standby == "" && c.shedCamera(camera, captures) {
 			ownedMbps -= camera.Spec.BitrateMbps

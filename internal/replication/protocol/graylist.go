@@ -21,6 +21,9 @@ const (
 	relapseWindow       = 30 * time.Second
 
 	latencyLifetime = 2 * time.Second
+
+	minSaturationWait  = 100 * time.Millisecond
+	saturationLifetime = time.Second
 )
 
 type linkHealth struct {
@@ -63,6 +66,23 @@ func (l *link) getSlowAge() time.Duration {
 	return min(max(minSlowAge, slowFactor*delays[(len(delays)-1)/2]), maxSlowAge)
 }
 
+// detectSaturation notes whether half of the links wait for their sockets although they complete writes.
+// This node's uplink is then the bottleneck, and a third copy would delay every other segment.
+func (s *Sender) detectSaturation() {
+	now, blockedCount := s.runtime.GetUptime(), 0
+	for _, l := range s.links {
+		if l.unsentBytes > 0 && l.lastLatencyAt > max(l.unsentSince+minSaturationWait, now-saturationLifetime) {
+			blockedCount++
+		}
+	}
+	if blockedCount >= max(CopyCount, len(s.links)/2) {
+		s.saturatedUntil = now + saturationLifetime
+	}
+}
+
+// IsSaturated reports whether the node's uplink has limited its writes within saturationLifetime.
+func (s *Sender) IsSaturated() bool { return s.runtime.GetUptime() < s.saturatedUntil }
+
 func (s *Sender) graylistSlowLinks() {
 	if s.config.DisableGraylisting {
 		return
@@ -70,6 +90,9 @@ func (s *Sender) graylistSlowLinks() {
 	now := s.runtime.GetUptime()
 	for _, l := range s.links {
 		if age := l.getOldestAge(); l.isGraylisted || !l.isReachable() || age <= minSlowAge || age <= l.getSlowAge() {
+			continue
+		}
+		if s.IsSaturated() && l.unsentBytes > 0 && now-l.lastLatencyAt < latencyLifetime {
 			continue
 		}
 		if now-l.recoveredAt > relapseWindow {

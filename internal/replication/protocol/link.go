@@ -16,8 +16,8 @@ const (
 	maxInFlightWritesPerCamera = 4
 	// maxUnsentBytes bounds the FIFO between the link's scheduler and its socket.
 	maxUnsentBytes = 512 << 10
-	// linkQuantum is one second of 1 Mbit/s. defaultFlowMbps applies to a camera outside the view.
-	linkQuantum     = 128 << 10
+	// linkQuantum is a quarter second of 1 Mbit/s. defaultFlowMbps applies to a camera outside the view.
+	linkQuantum     = 32 << 10
 	defaultFlowMbps = 4
 
 	pingInterval = 500 * time.Millisecond
@@ -38,6 +38,7 @@ type link struct {
 
 	inFlightBytes, unsentBytes int64
 	outstandingSince           []time.Duration // when each unanswered write or ping was queued, ascending
+	unsentSince                time.Duration   // when unsentBytes was last zero
 	isPinging                  bool
 	pingedAt, nextPing         time.Duration
 	linkHealth
@@ -135,6 +136,9 @@ func (l *link) dispatchWrites() {
 }
 
 func (l *link) sendWrite(ticket fairqueue.Ticket[*write]) {
+	if l.unsentBytes == 0 {
+		l.unsentSince = l.sender.runtime.GetUptime()
+	}
 	l.inFlightBytes += ticket.Cost
 	l.unsentBytes += ticket.Cost
 	l.sender.counters.Writes++

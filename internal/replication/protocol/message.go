@@ -37,7 +37,8 @@ const (
 	KindList
 	// KindRead asks for the stored form of the segment Sequence.
 	KindRead
-	// KindGetWatermark asks the epoch's owner for its watermark.
+	// KindGetWatermark asks the epoch's owner for its watermark. A successor sets Interval.End to the
+	// time after which the owner need not send video.
 	KindGetWatermark
 	// KindGetFence asks for NewestEpoch and whether the epoch is fenced. StatusOK means that it is not.
 	// Runs has the time span of each recent epoch's copies, as far as it overlaps Interval.

@@ -118,7 +118,7 @@ func (w *Writer) admitCopy(e *entry, candidate *link) bool {
 		return false
 	case viableCount < s.copyCount && (!candidate.isGraylisted || longestWait > maxSlowAge):
 		return true // leaving a graylisted node is exempt from the budget
-	case s.config.DisableHedging || s.hedgeTokens < 1 || candidate.isGraylisted:
+	case s.config.DisableHedging || s.IsSaturated() || s.hedgeTokens < 1 || candidate.isGraylisted:
 		return false
 	}
 	s.hedgeTokens--
@@ -129,7 +129,11 @@ func (w *Writer) admitCopy(e *entry, candidate *link) bool {
 // selectMember returns the first healthy member that can take e, or else the fastest of the others.
 func (w *Writer) selectMember(e *entry) (selected *member) {
 	now := w.sender.runtime.GetUptime()
-	for _, m := range w.members {
+	members := w.members
+	if w.sender.IsSaturated() { // Connections share an uplink equally, so their queues must be equal too.
+		members = slices.SortedStableFunc(slices.Values(members), func(a, b *member) int { return a.link.queue.Len() - b.link.queue.Len() })
+	}
+	for _, m := range members {
 		switch {
 		case !m.canTake(e):
 		case !m.link.isGraylisted && now >= m.failedAt+m.backoff:

@@ -78,6 +78,7 @@ type Sender struct {
 	writersByCamera map[string]*Writer // without imports
 	links           []*link
 	sealers         []*sealer
+	saturatedUntil  time.Duration
 	hedgeTokens     float64
 	lastTick        time.Duration
 	nextViewPoll    time.Duration
@@ -94,6 +95,7 @@ func NewSender(config SenderConfig, runtime Runtime) *Sender {
 // Tick runs the timeouts and retries.
 func (s *Sender) Tick() {
 	now := s.runtime.GetUptime()
+	s.detectSaturation()
 	// After a pause of this process, replies are waiting unread and every link looks slow.
 	if now-s.lastTick < hedgeDelay {
 		s.graylistSlowLinks()
@@ -124,6 +126,9 @@ func (s *Sender) Tick() {
 // in this or any later epoch of this node; with StatusFenced the watermark is a lower bound.
 func (s *Sender) GetWatermark(request Request) Response {
 	if w := s.writersByCamera[request.Camera]; w != nil && w.epoch.Number == request.Epoch {
+		if request.Interval.End != 0 {
+			w.successorStart, w.successorExpiry = request.Interval.End, s.runtime.GetUptime()+handoverReplyTimeout
+		}
 		if w.isWriting() {
 			return Response{Status: StatusOK, Watermark: w.acknowledged, Committed: w.watermark, StallDuration: w.getStallDuration()}
 		}

@@ -108,6 +108,8 @@ type process struct {
 	handleRequest func(protocol.Request, func(protocol.Response))
 	// Each write occupies the link to this process for receiveDuration.
 	receiveDuration, receivingUntil time.Duration
+	// Each write occupies this process's uplink for sendDuration.
+	sendDuration, sendingUntil time.Duration
 }
 
 func (s *simulation) startProcess(name string) *process {
@@ -188,8 +190,9 @@ func (p *process) Call(node string, request protocol.Request, done func(protocol
 
 func (p *process) Send(node string, request protocol.Request, sent func(), done func(protocol.Response)) {
 	destination := p.processes[node]
+	p.sendingUntil = max(p.sendingUntil, p.now) + p.sendDuration
 	destination.receivingUntil = max(destination.receivingUntil, p.now) + destination.receiveDuration
-	delay := destination.receivingUntil - p.now
+	delay := max(destination.receivingUntil, p.sendingUntil) - p.now
 	p.scheduleAction(delay, sent)
 	if delay == 0 {
 		p.Call(node, request, done)

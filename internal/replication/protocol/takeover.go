@@ -70,7 +70,8 @@ func (w *Writer) pollPreviousOwner() bool {
 		return now-w.polledAt > handoverReplyTimeout && !w.shouldWaitForSilentOwner(epoch.Owner)
 	}
 	w.isPolling, w.polledAt = true, now
-	runtime.Call(epoch.Owner, Request{Kind: KindGetWatermark, Camera: w.camera, Epoch: epoch.Number}, func(response Response) {
+	request := Request{Kind: KindGetWatermark, Camera: w.camera, Epoch: epoch.Number, Interval: clock.Interval{End: w.options.WaitUntil}}
+	runtime.Call(epoch.Owner, request, func(response Response) {
 		w.isPolling, w.hasBacklog = false, response.StallDuration > 0
 		if response.Watermark.End > w.previousOwnerEnd {
 			w.hasAdvanced = w.previousOwnerEnd != 0

@@ -71,6 +71,9 @@ type Writer struct {
 	previousEnd     clock.Time
 	acknowledgedEnd clock.Time
 	acknowledgedAt  time.Duration
+	// Until successorExpiry, a successor waits to write the video from successorStart on.
+	successorStart  clock.Time
+	successorExpiry time.Duration
 	lastLatency     time.Duration
 }
 
@@ -210,7 +213,8 @@ func (w *Writer) advance() {
 		if e.Sequence == 0 && w.state == stateActive {
 			w.numberEntry(e, w.acknowledged.Sequence+uint64(index)+1)
 		}
-		if e.Sequence != 0 && e.commit == nil {
+		isLeftToSuccessor := e.Start >= w.successorStart && w.sender.runtime.GetUptime() < w.successorExpiry
+		if e.Sequence != 0 && e.commit == nil && !isLeftToSuccessor {
 			w.placeCopies(e)
 		}
 	}
