@@ -1,6 +1,6 @@
 description: >
   A capture node sends about 170 Mbit/s of video, and its frames for analysis. One gets half of that rate.
-  Later another, which has taken some of its cameras, gets three quarters of what its video needs.
+  Later another, which has taken some of its cameras, gets about three quarters of what its video needs.
 seed: 1
 duration: 60s
 cluster:

@@ -136,3 +136,16 @@ func TestImportPublishesTheCauseOfAGapInTheStandbysVideo(t *testing.T) {
 		}))
 	})
 }
+
+func TestWriterEndsItsLastSegmentAtTheSuccessorsOverlap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, cluster.PriorityNormal, 100)
+		for _, name := range []string{"writer", "successor"} {
+			c.startCapture(name, 0)
+			c.assignCamera(name, "")
+			time.Sleep(6 * time.Second)
+		}
+		require.Equal(t, c.getFrameTime(208), c.getCamera().Epochs[0].Seal.End)
+		c.requireEveryFrame(250)
+	})
+}

@@ -26,6 +26,8 @@ type segmenter struct {
 	duration time.Duration
 	phase    time.Duration         // a segment ends where capture time plus phase is a multiple of duration
 	emit     func(segment.Segment) // called in order, with the mutex held
+	// handoverTime is an additional boundary. The video after it is left to a successor.
+	handoverTime atomicTime
 
 	mutex         sync.Mutex
 	builder       segment.Builder
@@ -57,6 +59,9 @@ func (s *segmenter) addFrame(frame media.Frame, now clock.Time) bool {
 			return false
 		}
 		s.start, s.isContiguous = frame.Time, true
+	}
+	if handoverTime := s.handoverTime.load(); handoverTime > s.start {
+		s.boundary = min(s.boundary, handoverTime)
 	}
 	if frame.Time >= s.boundary || s.builder.Size()+len(frame.Data) > targetSegmentBytes || !frame.Parameters.Equal(s.parameters) {
 		s.finishSegment(frame.Time)

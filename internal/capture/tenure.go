@@ -50,7 +50,7 @@ func (p *pipeline) runTenure(ctx, writeContext context.Context, inputEnded <-cha
 	ctx, cancelTakeover := context.WithCancel(ctx)
 	context.AfterFunc(writeContext, cancelTakeover)
 	writer, err := p.sender.TakeOver(ctx, p.id, replication.TakeoverOptions{
-		WaitUntil: p.waitForOverlap(ctx), OnAcknowledge: p.handleAcknowledgement,
+		WaitUntil: p.waitForOverlap(ctx), OnAcknowledge: p.handleAcknowledgement, OnHandover: p.segmenter.handoverTime.store,
 	})
 	if err != nil {
 		return

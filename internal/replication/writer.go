@@ -17,6 +17,8 @@ type TakeoverOptions struct {
 	WaitUntil clock.Time
 	// OnAcknowledge is called in order for each acknowledged segment. It must not block.
 	OnAcknowledge func(header segment.Header, machines []string)
+	// OnHandover is called with the WaitUntil of each successor. It must not block.
+	OnHandover func(clock.Time)
 }
 
 // Writer appends to one camera's log. It is safe for concurrent use.
@@ -36,6 +38,9 @@ func (s *Sender) TakeOver(ctx context.Context, camera string, options TakeoverOp
 		coreOptions.OnAcknowledge = func(header segment.Header, machines []string) {
 			s.callbacks = append(s.callbacks, func() { options.OnAcknowledge(header, machines) })
 		}
+	}
+	if options.OnHandover != nil {
+		coreOptions.OnHandover = func(end clock.Time) { s.callbacks = append(s.callbacks, func() { options.OnHandover(end) }) }
 	}
 	return s.openWriter(ctx, camera, coreOptions)
 }

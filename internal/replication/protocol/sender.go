@@ -127,7 +127,7 @@ func (s *Sender) Tick() {
 func (s *Sender) GetWatermark(request Request) Response {
 	if w := s.writersByCamera[request.Camera]; w != nil && w.epoch.Number == request.Epoch {
 		if request.Interval.End != 0 {
-			w.successorStart, w.successorExpiry = request.Interval.End, s.runtime.GetUptime()+handoverReplyTimeout
+			w.recordSuccessor(request.Interval.End)
 		}
 		if w.isWriting() {
 			return Response{Status: StatusOK, Watermark: w.acknowledged, Committed: w.watermark, StallDuration: w.getStallDuration()}

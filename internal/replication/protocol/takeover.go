@@ -95,6 +95,14 @@ func (w *Writer) shouldWaitForSilentOwner(name string) bool {
 	return owner.DownSince == 0 && (hasAnswered || runtime.GetClusterTime().Sub(w.options.WaitUntil) < handoverProgressTimeout)
 }
 
+// recordSuccessor handles a poll of a successor that waits for the watermark to pass start.
+func (w *Writer) recordSuccessor(start clock.Time) {
+	if start != w.successorStart && w.options.OnHandover != nil {
+		w.options.OnHandover(start)
+	}
+	w.successorStart, w.successorExpiry = start, w.sender.runtime.GetUptime()+handoverReplyTimeout
+}
+
 // pollView stops a writer whose newest epoch is sealed, and opens another when control asks for it.
 func (w *Writer) pollView() {
 	if w.state != stateActive && w.state != stateSealing {

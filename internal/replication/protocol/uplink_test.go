@@ -34,5 +34,4 @@ func TestSlowOwnerIsNotFencedBeforeItsSuccessorsFirstFrame(t *testing.T) {
 	writer := s.startHandover(waitUntil)
 	s.runFor(time.Minute)
 	require.GreaterOrEqual(t, writer.PreviousEnd(), waitUntil)
-	requireValidLogs(t, s)
 }

@@ -39,6 +39,8 @@ type WriterOptions struct {
 	WaitUntil clock.Time
 	// OnAcknowledge is called in order for each acknowledged segment.
 	OnAcknowledge func(header segment.Header, machines []string)
+	// OnHandover is called with the WaitUntil of each successor. It may be nil.
+	OnHandover func(clock.Time)
 	// OnChange is called when IsReady, Err or the window may have changed.
 	OnChange func()
 }
