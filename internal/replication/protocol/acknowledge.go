@@ -56,10 +56,10 @@ func (w *Writer) countInformedMembers(sequence uint64) (count int) {
 }
 
 // publishWatermark announces the watermark to the holders of pending, or to all members when it is
-// overdue or a holder has failed.
+// overdue, a holder has failed or announcements queue behind segments.
 func (w *Writer) publishWatermark(pending *commit) {
 	isHolder := func(m *member) bool { return slices.Contains(pending.machines, m.machine) }
-	isHedged := w.sender.runtime.GetUptime()-pending.committedAt >= hedgeDelay ||
+	isHedged := w.sender.runtime.GetUptime()-pending.committedAt >= hedgeDelay || w.sender.IsSaturated() ||
 		slices.ContainsFunc(w.members, func(m *member) bool { return isHolder(m) && !m.link.isReachable() })
 	for _, m := range w.members {
 		isSelected := isHedged || isHolder(m)
