@@ -129,11 +129,7 @@ func (w *Writer) admitCopy(e *entry, candidate *link) bool {
 // selectMember returns the first healthy member that can take e, or else the fastest of the others.
 func (w *Writer) selectMember(e *entry) (selected *member) {
 	now := w.sender.runtime.GetUptime()
-	members := w.members
-	if w.sender.IsSaturated() { // Connections share an uplink equally, so their queues must be equal too.
-		members = slices.SortedStableFunc(slices.Values(members), func(a, b *member) int { return a.link.queue.Len() - b.link.queue.Len() })
-	}
-	for _, m := range members {
+	for _, m := range w.members {
 		switch {
 		case !m.canTake(e):
 		case !m.link.isGraylisted && now >= m.failedAt+m.backoff:
