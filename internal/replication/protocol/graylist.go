@@ -77,6 +77,7 @@ func (s *Sender) detectSaturation() {
 	}
 	if blockedCount >= max(CopyCount, len(s.links)/2) {
 		s.saturatedUntil = now + saturationLifetime
+		s.hedgeTokens = min(s.hedgeTokens, 1) // The links may be congested separately, so hedges continue without a burst.
 	}
 }
 

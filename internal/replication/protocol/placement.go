@@ -118,7 +118,7 @@ func (w *Writer) admitCopy(e *entry, candidate *link) bool {
 		return false
 	case viableCount < s.copyCount && (!candidate.isGraylisted || longestWait > maxSlowAge):
 		return true // leaving a graylisted node is exempt from the budget
-	case s.config.DisableHedging || s.IsSaturated() || s.hedgeTokens < 1 || candidate.isGraylisted:
+	case s.config.DisableHedging || s.hedgeTokens < 1 || candidate.isGraylisted:
 		return false
 	}
 	s.hedgeTokens--
