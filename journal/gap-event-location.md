@@ -26,3 +26,12 @@ takes a gateway that lost both holders within the last second. A gap's events ar
 owner's failure already delays them by as much.
 
 The streams cost two messages a second for each record node and gateway. With four record nodes or fewer there are none.
+
+## Results
+
+`BenchmarkHistory` has 80 record nodes, and writes each event to a random pair of all of them, which is worse than a capture
+node's subset. One camera-day took 22.6 ms at the median and 61 ms at p99 when all nodes were asked, and 6.5 and 22 ms with
+the announcements (one run of 200 queries each, on 4 busy cores).
+
+One run on eight record nodes froze and disconnected cameras while a record node was killed, paused, partitioned, hung or
+emptied, and while a gateway was paused or cut off from half the record nodes. The checker found no wrong cause.
