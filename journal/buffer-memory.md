@@ -23,3 +23,6 @@ was not done. Steady RSS at 1,000 cameras is unmeasured, because the one long ru
 
 The builder also sizes its buffer by a decaying peak instead of the previous segment, and checksums each frame while it is
 in the cache. Neither change was measured by itself.
+
+The limit was first enforced through the GC percent. That stalled capture nodes in a [reconnect storm](reconnect-storm.md), so a
+node now starts the collections itself.

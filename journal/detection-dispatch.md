@@ -73,3 +73,32 @@ detect from 0.01 to 0.27: 590 microseconds a frame in batches of one. With the r
 detect cores outside the loop, 15% of the 2.54 cores of work (one run each, on the loaded machine, with the checker's progress
 events on). The profile is flat: 86 microseconds a frame to receive the substream, 50 to send the request and handle the
 result, and most of the rest in scheduler wakeups. Coalescing requests was not tried, since at 16 connections a node few would coincide.
+
+## Coalescing requests
+
+Frames that one read tick delivers now go to one link in one write, and the detector queues them together. Overhead is the
+capture node's extra CPU with substreams (alerts and the checker's progress events included) plus the detect node's samples
+outside the loop, over the nominal work. One capture node with 222 cameras and one detect node with 4 workers ran alternately
+on 8 cores of a busy machine. The newer build also has the other changes of its day, such as raw socket calls.
+
+| build | overhead, each run | sampled frame to alert, p99 in ms |
+| --- | --- | --- |
+| `717eac7` | 11.9%, 10.1%, 13.4% | 45, 41, 57 |
+| with coalescing | 10.4%, 8.8%, 10.1% | 46, 46, 51 |
+
+With `detection-latency`'s 112 cameras a node and threefold alert rate it is still 15% (one run). There a tick has only
+2.2 frames, and coalescing by itself gains nothing measurable. These rows differ in one line, and have 0.1 Mbit/s main streams:
+
+| variant | capture cores | detect cores | p99 in ms |
+| --- | --- | --- | --- |
+| dispatch at once | 0.60, 0.53, 0.59 | 3.81, 3.86, 3.85 | 48, 47, 47 |
+| **coalesce, 4 ms tick** | 0.62, 0.57, 0.57 | 3.77, 3.79, 3.78 | 48, 47, 54 |
+| coalesce, 8 ms tick | 0.54, 0.53, 0.54 | 3.50, 3.56, 3.59 | 50, 55, 58 |
+
+The 8 ms tick would probably meet the overhead target by missing the latency target, so it was rejected. Three earlier
+single runs gave a p99 of 56 and 54 ms with the 4 ms tick and 52 ms with 8 ms, against 42 ms for `717eac7`, but their
+calibrations differed by up to 9%. Coalescing stays because in a queueing model it cuts writes from 1,120 to 455 a second for 1 ms of p99.
+
+**The calibration was not the cause of 349.** On an idle machine sustained work is within 1% of it. Under overload batches
+are full (8.0 frames) and 96.7% of the samples are in the loop, which allows 387. The rest is the loop running slower while other
+vCPUs are busy, probably from shared cores or lower clocks. Removing the whole remaining 3.3% would only just reach 360.
