@@ -17,7 +17,9 @@ caches, on 4 cores of a busy 32-vCPU AMD EPYC VM. Starting the CLI takes about 5
 
 **The state filter** was the only cost that did not follow the size of the result: it read every alert of the interval, which
 extrapolates to 9 s for a day of 6,000 cameras. An update is stored under its alert's time, so a query for `acknowledged` or
-`resolved` now starts each page at the next update. The command takes 58 to 59 ms. A query for `open` alerts among mostly
+`resolved` now starts each page 5 s before the next update. The command takes 58 to 59 ms. The first version had no such margin,
+and an audit showed that it omitted an alert whose copies from two nodes differ in capture time. The join of updates and the
+page boundary had always had that defect. A query for `open` alerts among mostly
 resolved ones still reads them all; avoiding that needs an index by state, which a grow-only set cannot keep locally.
 
 **`export`** wrote its file in the 4 KiB pieces that `mime/multipart` returns. With 256 KiB buffers it takes 1.78, 1.61, 1.47

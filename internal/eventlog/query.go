@@ -56,6 +56,11 @@ func (o ListOptions) compareRecords(a, b record) int {
 	return order
 }
 
+// IsOnEarlierPage reports whether event is at or before After, which must be set, in the query's order.
+func (o ListOptions) IsOnEarlierPage(event *cluster.Event) bool {
+	return o.compareRecords(record{Event: *event}, record{Event: cluster.Event{Time: o.After.Time, Camera: o.After.Camera, ID: o.After.ID}}) <= 0
+}
+
 // Page is a list of events in Key order.
 type Page struct {
 	Events []cluster.Event

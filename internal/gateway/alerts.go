@@ -82,29 +82,33 @@ func (s *server) listAlerts(call *request, input *listAlertsInput) (*jsonReply[a
 
 // skipOpenAlerts returns the part of the query's interval from the next alert that has an update.
 func (s *server) skipOpenAlerts(ctx context.Context, options eventlog.ListOptions) (clock.Interval, error) {
-	skipTo := func(captureTime clock.Time) {
+	skipTo := func(next clock.Interval) clock.Interval {
 		if options.Descending {
-			options.Interval.End = min(options.Interval.End-1, captureTime) + 1
-		} else {
-			options.Interval.Start = max(options.Interval.Start, captureTime)
+			return clock.Interval{Start: options.Interval.Start, End: min(options.Interval.End, next.End)}
 		}
+		return clock.Interval{Start: max(options.Interval.Start, next.Start), End: options.Interval.End}
 	}
+	remaining := options.Interval
 	if options.After != nil {
-		skipTo(options.After.Time)
+		remaining = skipTo(clock.Interval{Start: options.After.Time, End: options.After.Time + 1})
 	}
-	options.Type, options.After, options.Limit = cluster.EventAlertUpdate, nil, 1
-	page, err := s.listEvents(ctx, options)
+	page, err := s.listEvents(ctx, eventlog.ListOptions{
+		Type: cluster.EventAlertUpdate, Cameras: options.Cameras, Descending: options.Descending, Limit: 1,
+		Interval: getCopyInterval(remaining.Start, remaining.End),
+	})
 	if len(page.Events) == 0 {
 		return clock.Interval{}, err
 	}
-	skipTo(page.Events[0].Time)
-	return options.Interval, nil
+	return skipTo(getCopyInterval(page.Events[0].Time, page.Events[0].Time)), nil
 }
 
 // readAlerts returns one page of alerts with their updates.
 func (s *server) readAlerts(ctx context.Context, options eventlog.ListOptions) ([]api.Alert, *eventlog.Key, error) {
 	options.Type = cluster.EventAlert
 	page, err := s.listEvents(ctx, options)
+	if err == nil {
+		page.Events, err = s.dropListedCopies(ctx, options, page.Events)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -112,15 +116,14 @@ func (s *server) readAlerts(ctx context.Context, options eventlog.ListOptions) (
 	return alerts, page.Next, err
 }
 
-// joinUpdates converts alert events that are ordered by time. An update is stored under its alert's
-// camera and capture time, so one range query finds the updates of a whole page.
+// joinUpdates converts alert events that are ordered by time. An update is stored under the camera and
+// capture time of one copy of its alert, so one range query finds the updates of a whole page.
 func (s *server) joinUpdates(ctx context.Context, events []cluster.Event, cameraIDs []string) ([]api.Alert, error) {
 	if len(events) == 0 {
 		return []api.Alert{}, nil
 	}
-	first, last := events[0].Time, events[len(events)-1].Time
 	updateEvents, err := s.listAllEvents(ctx, eventlog.ListOptions{
-		Type: cluster.EventAlertUpdate, Cameras: cameraIDs, Interval: clock.Interval{Start: min(first, last), End: max(first, last) + 1},
+		Type: cluster.EventAlertUpdate, Cameras: cameraIDs, Interval: getCopyInterval(events[0].Time, events[len(events)-1].Time),
 	})
 	if err != nil {
 		return nil, err

@@ -164,7 +164,7 @@ func TestListOfResolvedAlertsSkipsOpenOnes(t *testing.T) {
 	start := f.putCamera("a", "")
 	var ids []string
 	for offset := range clock.Time(12) {
-		ids = append(ids, f.storeAlert("a", start+offset))
+		ids = append(ids, f.storeAlert("a", start+offset*clock.Time(time.Minute)))
 	}
 	for _, index := range []int{3, 8} {
 		_, err := f.client.ResolveAlert(t.Context(), ids[index], "")
