@@ -41,7 +41,7 @@ func requireReadable(t *testing.T, gateway client, segments []segment) {
 
 func TestMinimalCluster(t *testing.T) {
 	t.Parallel()
-	c, cameras := startCluster(t, layout{1, 1, 2, 1, 1}), startSimulator(t, 3, 0.25)
+	c, cameras := startCluster(t, getExecutable(), layout{1, 1, 2, 1, 1}), startSimulator(t, 3, 0.25)
 	gateway := c.getClients()[0]
 	cameras.admitCameras(t, gateway)
 	waitForSegments(t, gateway, "cam-001")
@@ -162,12 +162,17 @@ func checkCLI(t *testing.T, c *cluster, mainURL string) {
 func TestSmallDiskQuota(t *testing.T) {
 	const quotaBytes = 200_000_000
 	t.Parallel()
-	c, cameras := startCluster(t, layout{1, 1, 3, 1, 1}, "--disk-quota", "200MB"), startSimulator(t, 4, 8)
+	c, cameras := startCluster(t, getExecutable(), layout{1, 1, 3, 1, 1}, "--disk-quota", "200MB"), startSimulator(t, 4, 8)
 	gateway := c.getClients()[0]
 	cameras.admitCameras(t, gateway)
 	held := waitForSegments(t, gateway, "cam-001")[:1]
 	response := gateway.sendRequest("POST", "cameras/cam-001/holds", object{"start": held[0].Start, "end": held[0].End})
 	require.True(t, response.isSuccess(), "%s", response)
+	oldest := waitForSegments(t, gateway, "cam-002")[0]
+	cachedPaths := []string{"cameras/cam-002/segments/" + oldest.ID, "cameras/cam-002/video.mp4?" + oldest.getQuery()}
+	for _, path := range cachedPaths {
+		gateway.sendRequest("GET", path, nil) // Fills the caches.
+	}
 
 	// Two copies of 32 Mbit/s exceed the quota after 25 s.
 	for deadline := time.Now().Add(35 * time.Second); time.Now().Before(deadline); time.Sleep(time.Second) {
@@ -182,11 +187,26 @@ func TestSmallDiskQuota(t *testing.T) {
 		assert.True(t, slices.ContainsFunc(gaps, func(listed gap) bool { return listed.Cause == "expired" }), "%s has no expired gap", id)
 		for _, listed := range gaps {
 			assert.Contains(t, []string{"starting", "expired"}, listed.Cause, "%s %s", id, listed.interval)
+			if id == oldest.Camera && listed.contains(oldest.Start) {
+				checkExpiredReads(t, gateway, cachedPaths)
+			}
 		}
 		for index, listed := range segments {
 			isExplained := slices.ContainsFunc(gaps, func(before gap) bool { return before.contains(listed.Start.Add(-1)) })
 			assert.True(t, isExplained || index > 0 && segments[index-1].End.Equal(listed.Start), "%s has a hole before %s", id, listed.interval)
 		}
+	}
+}
+
+// checkExpiredReads requires that no cache keeps serving video that is listed as expired.
+func checkExpiredReads(t *testing.T, gateway client, paths []string) {
+	for _, path := range paths {
+		assert.NoError(t, waitUntil(commandTimeout, func() error {
+			if status := gateway.sendRequest("GET", path, nil).status; status != http.StatusNotFound && status != http.StatusGone {
+				return fmt.Errorf("GET %s returned status %d, expected 404 or 410", path, status)
+			}
+			return nil
+		}))
 	}
 }
 

@@ -39,19 +39,18 @@ type audit struct {
 // TestFixedFaults is the short audit. Late answers are logged and do not fail it.
 func TestFixedFaults(t *testing.T) {
 	t.Parallel()
-	a := startAudit(t, layout{3, 2, 3, 2, 2}, 6)
+	a := startAudit(t, getExecutable(), layout{3, 2, 3, 2, 2}, 6)
 	names := []string{
 		"terminate/capture", "kill/gateway", "pause/record", "kill/capture", "wipe/record",
 		"disconnect/camera", "outage/control", "kill/cluster",
 	}
-	a.runFaults(func(yield func(string, time.Duration) bool) {
-		for _, name := range names {
-			if !yield(name, 4*time.Second) {
-				return
-			}
-		}
-	})
+	a.runFaults(func(yield func(string, time.Duration) bool) { yieldFaults(yield, names...) })
 	a.reportFindings(t, false)
+}
+
+// yieldFaults passes each of names to yield with a duration of 4 s, and returns false once yield does.
+func yieldFaults(yield func(string, time.Duration) bool, names ...string) bool {
+	return !slices.ContainsFunc(names, func(name string) bool { return !yield(name, 4*time.Second) })
 }
 
 // TestRandomFaults is the long audit. It repeats all faults in seeded order for -duration.
@@ -65,7 +64,7 @@ func TestRandomFaults(t *testing.T) {
 	pattern, err := regexp.Compile(*faultsFlag)
 	require.NoError(t, err, "-faults")
 	require.Greater(t, *maxFaultFlag, time.Second, "-max-fault-duration")
-	a := startAudit(t, counts, *cameraCountFlag)
+	a := startAudit(t, getExecutable(), counts, *cameraCountFlag)
 	names := slices.DeleteFunc(a.listFaultNames(), func(name string) bool { return !pattern.MatchString(name) })
 	require.NotEmpty(t, names, "-faults %q matches none of %v", *faultsFlag, a.listFaultNames())
 	a.runFaults(func(yield func(string, time.Duration) bool) {
@@ -77,13 +76,20 @@ func TestRandomFaults(t *testing.T) {
 			}
 		}
 	})
-	a.reportFindings(t, true)
+	a.finishLongAudit()
 }
 
-func startAudit(t *testing.T, counts layout, cameraCount int) *audit {
+// finishLongAudit adds the checks that the short audit omits, and also fails for late answers.
+func (a *audit) finishLongAudit() {
+	a.checkAcknowledgedAlertLists()
+	a.checkEachCopy()
+	a.reportFindings(a.t, true)
+}
+
+func startAudit(t *testing.T, executable string, counts layout, cameraCount int) *audit {
 	require.Greater(t, cameraCount, faultyCameraCount, "-cameras")
 	a := &audit{
-		cluster: startCluster(t, counts), simulator: startSimulator(t, cameraCount, 0.25),
+		cluster: startCluster(t, executable, counts), simulator: startSimulator(t, cameraCount, 0.25),
 		random: rand.New(rand.NewPCG(*seedFlag, 0)), registers: map[string]*register{},
 	}
 	a.gateways = a.getClients()
@@ -127,6 +133,10 @@ func (a *audit) runFaults(faults func(yield func(name string, duration time.Dura
 		clients.Go(func() {
 			a.readRandomly(faultsCtx, a.gateways[index%len(a.gateways)], rand.New(rand.NewPCG(*seedFlag, uint64(2+index))))
 		})
+	}
+	for index, gateway := range a.gateways {
+		clients.Go(func() { a.followLiveVideo(faultsCtx, gateway) })
+		clients.Go(func() { a.exportLongVideos(faultsCtx, gateway, rand.New(rand.NewPCG(*seedFlag, uint64(1000+index)))) })
 	}
 	clients.Go(func() { a.writeRandomly(faultsCtx, rand.New(rand.NewPCG(*seedFlag, 1))) })
 	clients.Go(func() { a.measureStalls(faultsCtx) })

@@ -49,6 +49,7 @@ func (a *audit) checkRecording(gateway client, cameraID string) error {
 	}
 	a.checkFrames(final)
 	a.checkDurability(final)
+	a.checkSegmentEvents(final)
 	a.checkSegmentLists(final)
 	a.checkVideos(final)
 	a.checkCoverage(final)
@@ -131,6 +132,26 @@ func (a *audit) checkDurability(final *recording) {
 		if !until.IsZero() && !slices.ContainsFunc(final.segments, func(listed segment) bool { return listed.End.Equal(until) }) {
 			a.addFinding("acknowledged-until-wrong", read.call.End, "%s %s: no segment ends at %s", read.gateway, final.ID, formatTime(until))
 		}
+	}
+}
+
+// checkSegmentEvents requires an event for each stored segment. Segment events are not replayed, so the
+// failure of a gateway or of the publisher can lose some, and so can a consumer's timeout.
+func (a *audit) checkSegmentEvents(final *recording) {
+	isAnnounced := map[string]bool{}
+	for _, event := range filterByCamera(a.segmentEvents, final.ID) {
+		isAnnounced[event.value.ID] = true
+	}
+	for _, kept := range final.segments {
+		if isAnnounced[kept.ID] || !a.window.contains(kept.Start) || a.isLossPermitted(final.ID, kept.interval) ||
+			a.hasFault(kept.interval, func(fault faultRecord) bool { return fault.stopsService || isGatewayFault(fault) }) {
+			continue
+		}
+		kind := "late/segment-event"
+		if a.hasFault(kept.interval, func(fault faultRecord) bool { return fault.target != "" && len(fault.lossyCameras) > 0 }) {
+			kind = "note/segment-event"
+		}
+		a.addFinding(kind, kept.End.Add(time.Second), "no consumer received %s %s %s", final.ID, kept.ID, kept.interval)
 	}
 }
 

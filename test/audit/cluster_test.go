@@ -46,17 +46,18 @@ type cluster struct {
 	Token  string `json:"admin_token"`
 	Nodes  []*node
 
-	t         *testing.T
-	directory string
-	arguments []string
-	upPID     int
+	t          *testing.T
+	executable string
+	directory  string
+	arguments  []string
+	upPID      int
 }
 
 // startCluster runs `faircam up`. A failed test keeps the logs and nothing else.
-func startCluster(t *testing.T, counts layout, arguments ...string) *cluster {
+func startCluster(t *testing.T, executable string, counts layout, arguments ...string) *cluster {
 	directory, err := os.MkdirTemp("", "faircam-audit-")
 	require.NoError(t, err)
-	c := &cluster{t: t, directory: directory}
+	c := &cluster{t: t, executable: executable, directory: directory}
 	c.arguments = append(strings.Fields(fmt.Sprintf("up --control %d --capture %d --record %d --detect %d --gateway %d",
 		counts.control, counts.capture, counts.record, counts.detect, counts.gateway)), "--data-dir", directory, "--listen", "127.0.0.1:0")
 	c.arguments = append(c.arguments, arguments...)
@@ -69,7 +70,7 @@ func startCluster(t *testing.T, counts layout, arguments ...string) *cluster {
 func (c *cluster) startUp() {
 	path := filepath.Join(c.directory, "cluster.json")
 	require.NoError(c.t, os.RemoveAll(path))
-	c.upPID = startProcess(c.t, filepath.Join(c.directory, "logs", "up.log"), 0, append([]string{getExecutable()}, c.arguments...))
+	c.upPID = startProcess(c.t, filepath.Join(c.directory, "logs", "up.log"), 0, append([]string{c.executable}, c.arguments...))
 	require.NoError(c.t, waitUntil(processTimeout, func() error { return readJSONFile(path, c) }))
 	for index, member := range c.Nodes {
 		if *namespaceFlag {
@@ -161,12 +162,13 @@ func startProcess(t *testing.T, logPath string, groupID int, arguments []string)
 	return command.Process.Pid
 }
 
-// sendSignal ignores a pid that is no longer a process of the audited executable.
+// sendSignal ignores a pid that is no longer a process of an audited executable.
 func sendSignal(pid int, signal syscall.Signal) {
 	running, runningErr := os.Stat("/proc/" + strconv.Itoa(pid) + "/exe")
-	expected, expectedErr := os.Stat(getExecutable())
-	if runningErr == nil && expectedErr == nil && os.SameFile(running, expected) {
-		_ = syscall.Kill(pid, signal)
+	for _, executable := range []string{getExecutable(), *releaseFlag} {
+		if expected, err := os.Stat(executable); runningErr == nil && err == nil && os.SameFile(running, expected) {
+			_ = syscall.Kill(pid, signal)
+		}
 	}
 }
 

@@ -31,7 +31,7 @@ var (
 func (a *audit) listFaultNames() []string {
 	names := []string{
 		"kill/cluster", "terminate/cluster", "outage/control", "outage/capture", "outage/record", "outage/gateway", "outage/detect",
-		"disconnect/camera", "vanish/camera", "freeze_video/camera", "reject_auth/camera", "kill/storage",
+		"disconnect/camera", "vanish/camera", "freeze_video/camera", "reject_auth/camera", "kill/storage", "throttle/record",
 	}
 	actions := []string{"kill", "restart", "pause", "terminate", "wipe", "rollback"}
 	if *namespaceFlag {
@@ -79,7 +79,7 @@ func (a *audit) runFault(name string, duration time.Duration) error {
 	case action == "outage":
 		a.runControlOutage(&fault, role, duration)
 	default:
-		target := a.pickTarget(role)
+		target := a.pickTarget(action, role)
 		a.setPermittedEffects(&fault, action, target)
 		a.runNodeFault(&fault, action, target, duration)
 	}
@@ -95,12 +95,15 @@ func (a *audit) runFault(name string, duration time.Duration) error {
 }
 
 // pickTarget returns a random node of role, and prefers the control leader.
-func (a *audit) pickTarget(role string) *node {
+func (a *audit) pickTarget(action, role string) *node {
 	var status struct {
 		Leader string `json:"control_leader"`
 	}
 	_ = a.gateways[0].getJSON("status", &status)
 	nodes := a.getNodes(role)
+	if action == "upgrade" {
+		nodes = slices.DeleteFunc(nodes, func(member *node) bool { return member.Command[0] == getExecutable() })
+	}
 	target, preferLeader := pickRandom(a.random, nodes), a.random.IntN(4) > 0
 	if index := slices.IndexFunc(nodes, func(member *node) bool { return member.Name == status.Leader }); index >= 0 && preferLeader {
 		return nodes[index]
@@ -113,7 +116,7 @@ func (a *audit) setPermittedEffects(fault *faultRecord, action string, target *n
 	fault.target = target.Name
 	fault.stopsService = !hasSpare && target.Role != "control"
 	fault.stopsAnalysis = !hasSpare && target.Role == "detect"
-	if target.Role != "capture" || hasSpare && (action == "drain" || action == "terminate") {
+	if target.Role != "capture" || hasSpare && (action == "drain" || action == "terminate" || action == "upgrade") {
 		return
 	}
 	for _, id := range a.simulator.cameraIDs {
@@ -139,9 +142,7 @@ func (a *audit) runNodeFault(fault *faultRecord, action string, target *node, du
 	case "terminate":
 		a.stopNodesFor(duration/4, syscall.SIGTERM, target)
 	case "pause":
-		sendSignal(target.PID, syscall.SIGSTOP)
-		time.Sleep(duration)
-		sendSignal(target.PID, syscall.SIGCONT)
+		pauseNode(target, duration)
 	case "wipe":
 		a.stopNodes(syscall.SIGKILL, target)
 		require.NoError(a.t, os.RemoveAll(target.DataDir))
@@ -149,17 +150,35 @@ func (a *audit) runNodeFault(fault *faultRecord, action string, target *node, du
 	case "rollback":
 		a.rollBackDisk(target, duration)
 	case "drain":
-		for _, command := range []string{"drain", "undrain"} {
-			if output, err := a.runCLI(command, target.Name); err != nil {
-				a.addFinding("drain-failed", time.Now(), "faircam %s %s: %v: %.200q", command, target.Name, err, output)
-			} else if command == "drain" {
-				a.stopNodesFor(0, syscall.SIGKILL, target)
-			}
+		a.restartDrainedNode(target, syscall.SIGKILL)
+	case "upgrade":
+		target.Command[0] = getExecutable()
+		a.restartDrainedNode(target, syscall.SIGTERM)
+	case "throttle":
+		for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+			pauseNode(target, 15*time.Millisecond)
 		}
 	default:
 		a.blockLinks(a.pickLinks(fault, action, target)...)
 		time.Sleep(duration)
 		a.blockLinks()
+	}
+}
+
+func pauseNode(target *node, duration time.Duration) {
+	sendSignal(target.PID, syscall.SIGSTOP)
+	time.Sleep(duration)
+	sendSignal(target.PID, syscall.SIGCONT)
+}
+
+func (a *audit) restartDrainedNode(target *node, signal syscall.Signal) {
+	for _, command := range []string{"drain", "undrain"} {
+		if output, err := a.runCLI(command, target.Name); err != nil {
+			a.addFinding("drain-failed", time.Now(), "faircam %s %s: %v: %.200q", command, target.Name, err, output)
+		} else if command == "drain" {
+			a.stopNodesFor(0, signal, target)
+			_ = waitUntil(processTimeout, func() error { return a.gateways[0].getJSON("status", &object{}) }) // undrain reports a failure.
+		}
 	}
 }
 

@@ -28,6 +28,7 @@ var (
 	faultsFlag      = flag.String("faults", "", "regular expression for the fault names of TestRandomFaults")
 	layoutFlag      = flag.String("layout", "3,3,4,2,2", "control, capture, record, detect and gateway counts of TestRandomFaults")
 	cameraCountFlag = flag.Int("cameras", 24, "camera count of TestRandomFaults")
+	releaseFlag     = flag.String("release", "", "executable of the previous release for the upgrade tests; empty skips them")
 	namespaceFlag   = flag.Bool("namespace", false, "run in a new network namespace, which enables partitions; needs root, ip and nft")
 )
 

@@ -143,43 +143,6 @@ func recordRead[Value any](a *audit, reads *[]observation[Value], gateway client
 	}
 }
 
-// readAcknowledgedVideo reads an acknowledged segment, or an MP4 file that ends with it.
-func (a *audit) readAcknowledgedVideo(gateway client, random *rand.Rand) {
-	a.mutex.Lock()
-	events := a.segmentEvents
-	a.mutex.Unlock()
-	if len(events) == 0 {
-		return
-	}
-	if random.IntN(2) == 0 {
-		events = events[max(0, len(events)-4*len(a.simulator.cameraIDs)):]
-	}
-	acknowledged := pickRandom(random, events).value
-	path := "cameras/" + acknowledged.Camera
-	if random.IntN(2) == 0 {
-		recordRead(a, nil, gateway, acknowledged.Camera, acknowledged.interval, func() ([]frame, error) {
-			return readSegment(gateway, acknowledged)
-		})
-		return
-	}
-	query := interval{acknowledged.Start.Add(-time.Duration(random.Int64N(int64(6 * time.Second)))), acknowledged.End}
-	recordRead(a, &a.videos, gateway, acknowledged.Camera, query, func() ([]frame, error) {
-		response := gateway.sendRequest("GET", path+"/video.mp4?"+query.getQuery(), nil)
-		if !response.isSuccess() {
-			return nil, fmt.Errorf("video.mp4: %s", response)
-		}
-		return parseMP4(response.body)
-	})
-}
-
-func readSegment(gateway client, listed segment) ([]frame, error) {
-	response := gateway.sendRequest("GET", "cameras/"+listed.Camera+"/segments/"+listed.ID, nil)
-	if !response.isSuccess() {
-		return nil, fmt.Errorf("segment %s: %s", listed.ID, response)
-	}
-	return parseSegment(listed, response.body)
-}
-
 // measureStalls notes when this machine was too loaded for times to be meaningful.
 func (a *audit) measureStalls(ctx context.Context) {
 	for previous := time.Now(); sleepContext(ctx, 20*time.Millisecond); previous = time.Now() {

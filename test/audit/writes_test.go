@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -131,6 +132,29 @@ func (a *audit) checkWrites() {
 				a.addFinding("write-unreadable", time.Now(), "%s %s: %v", gateway.name, target.name, err)
 			} else if !target.permitsValue(read) {
 				a.addFinding("write-lost", target.writtenAt, "%s %s is %q, expected %q", gateway.name, target.name, read, target.acknowledged)
+			}
+		}
+	}
+}
+
+// checkAcknowledgedAlertLists requires a list by state to have exactly the alerts that were acknowledged.
+func (a *audit) checkAcknowledgedAlertLists() {
+	for index, order := range []string{"asc", "desc"} {
+		listed, err := listItems[alert](a.gateways[index%len(a.gateways)], "alerts?state=acknowledged&limit=3&order="+order)
+		if err != nil {
+			a.addFinding("alerts-unreadable", time.Now(), "%v", err)
+			continue
+		}
+		states := map[string]string{}
+		for _, item := range listed {
+			if states[item.ID] != "" || item.State != "acknowledged" {
+				a.addFinding("alert-list-wrong-item", time.Now(), "state=acknowledged&order=%s has %+v", order, item)
+			}
+			states[item.ID] = item.State
+		}
+		for path, target := range a.registers {
+			if id, isAlert := strings.CutPrefix(path, "alerts/"); isAlert && target.acknowledged == "acknowledged" && states[id] == "" {
+				a.addFinding("list-omits-alert", target.writtenAt, "state=acknowledged&order=%s lacks %s", order, id)
 			}
 		}
 	}

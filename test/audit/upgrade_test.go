@@ -1,0 +1,43 @@
+//go:build linux
+
+package audit
+
+import (
+	"testing"
+	"time"
+)
+
+// TestRollingUpgrade drains, stops and upgrades one node at a time, in seeded order.
+func TestRollingUpgrade(t *testing.T) {
+	runUpgradeAudit(t, func(a *audit) (names []string) {
+		for _, index := range a.random.Perm(len(a.Nodes)) {
+			names = append(names, "upgrade/"+a.Nodes[index].Role)
+		}
+		return names
+	})
+}
+
+// TestUpgradeAfterCrash starts the current executable on the data of a killed cluster of the release.
+func TestUpgradeAfterCrash(t *testing.T) {
+	runUpgradeAudit(t, func(a *audit) []string {
+		for _, member := range a.Nodes {
+			member.Command[0] = getExecutable()
+		}
+		return []string{"kill/cluster"}
+	})
+}
+
+// runUpgradeAudit lets the release store video, gaps with three causes, alerts and holds. It then
+// runs the faults that planUpgrade returns, and makes the upgraded nodes repair that data.
+func runUpgradeAudit(t *testing.T, planUpgrade func(*audit) []string) {
+	if *releaseFlag == "" {
+		t.Skip("needs -release; see docs/audit.md")
+	}
+	a := startAudit(t, *releaseFlag, layout{3, 3, 5, 2, 2}, 15)
+	a.runFaults(func(yield func(string, time.Duration) bool) {
+		if yieldFaults(yield, "freeze_video/camera", "kill/capture", "reject_auth/camera") {
+			yieldFaults(yield, append(planUpgrade(a), "wipe/record")...)
+		}
+	})
+	a.finishLongAudit()
+}
