@@ -1,6 +1,7 @@
 # 6,000 cameras on one machine
 
-**Problem.** `metro-local.yaml` saturated 32 vCPUs and collapsed, with 51 s of recording lag.
+**Problem.** `metro-local.yaml` saturated 32 vCPUs and collapsed, with 51 s of recording lag. That probably needed other load on the
+machine, as [the last comparison](#full-size) suggests.
 
 Small runs below are proportional copies of the scenario on 6 vCPUs of a shared AMD EPYC VM.
 
@@ -73,7 +74,8 @@ between 2.75 and 4.14 cores, so the figures are relative to the checker's CPU in
 - An ordinary system call wakes Go's monitor thread, and a raw one does not. That thread fell from 0.063 to 0.016 cores on five capture nodes.
 - The yield cut the record nodes' writes from 4,050 to 2,810 a second. Replies and watermark announcements of one commit
   then share frames, so the announcements were kept.
-- The grid gained nothing and was removed.
+- The grid gained nothing here and was removed. At full size the simulators then took 3.5 cores instead of 3.0, so the small
+  copy was misleading. It stays out, because it adds up to 2 ms to every measured alert.
 
 Also tried, with 1,125 cameras, and not kept:
 
@@ -94,6 +96,23 @@ At `9bdaaf0` on an idle VM, one run each. All three met every target.
 | Recordings on tmpfs | 22.1 | 126 ms | 1.55 s | 1 |
 
 The host's load differed too much to credit `SCHED_BATCH`, and small runs went both ways, so nodes keep the default policy.
+
+I ran the old code on an idle VM only at the end, and **it passed too**. It missed one target by 5 ms.
+
+| | `717eac7`, seed 1 | `8780115`, seeds 1, 2 and 3 |
+| --- | --- | --- |
+| all cameras recorded after | 7.2 s | 5.1, 4.4, 4.4 s |
+| onset to alert, p99 | 640 ms | 154, 139, 140 ms |
+| onset to alert under the slow disk, max | 1,005 ms | 284, 287, 275 ms |
+| busy cores in `/proc/stat` | 26.6 | 22.9, 22.7, 22.5 |
+| sum of the processes' cores | 25.4 | 25.3, 25.2, 25.1 |
+| segments read a second time | 23,232 | 106,131, 106,121, 105,961 |
+| seconds that the vCPUs waited for the host | 308 | 4, 1, 1 |
+
+The old run waited far longer for its host, so this does not establish a gain in CPU or latency at full size. Control rose from
+0.2 to 0.5 cores after `9bdaaf0`. The probable cause is `8a47a00`, with which a listing that has a gap reads the camera from control.
+
+A copy with 84 nodes never started its cameras on 4 cores of which other work took most: control held five elections in 100 s.
 
 ## What grows with the cluster
 
