@@ -16,7 +16,8 @@ const (
 
 // GetZeroCopy is Get for a buffer that a socket may send by reference. After a connection fails, the
 // kernel can still transmit its pages at any later time, so the caller must write only ciphertext to it.
-// It returns an ordinary buffer where sending by reference is impossible or gains nothing.
+// It returns an ordinary buffer where sending by reference is impossible or gains nothing. The pages of a
+// new zero-copy buffer are resident.
 func GetZeroCopy(size int) *Buffer {
 	class, capacity := findClass(size)
 	if capacity < minZeroCopyCapacity || runtime.GOOS != "linux" || os.Getpagesize() > heapPageSize {
@@ -26,6 +27,7 @@ func GetZeroCopy(size int) *Buffer {
 	if buffer == nil {
 		buffer = allocateBuffer(class, capacity)
 		buffer.isZeroCopy = true
+		clear(buffer.storage) // faults the pages in
 		// Unlike a cleanup, a finalizer runs before the heap reuses the addresses. They get new pages,
 		// and the kernel keeps the old ones for as long as it refers to them.
 		runtime.SetFinalizer(unsafe.SliceData(buffer.storage), func(start *byte) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/faircam/faircam/internal/bufferpool"
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/replication/protocol"
 	"github.com/faircam/faircam/internal/segment"
@@ -100,15 +101,28 @@ func (w *Writer) PreviousEnd() (end clock.Time) {
 // Append queues a plaintext segment, which must not start before the previous one's End or before
 // PreviousEnd. It blocks while the window is full. It takes the body's reference only on success.
 func (w *Writer) Append(ctx context.Context, s segment.Segment) error {
-	var appendErr error
-	err := w.waitUntil(ctx, func() bool {
-		hasCredit := w.core.HasCredit()
-		if hasCredit {
-			appendErr = w.core.Append(s)
+	for {
+		if err := w.waitUntil(ctx, w.core.HasCredit); err != nil {
+			return err
 		}
-		return hasCredit
+		if hadCredit, err := w.tryAppend(s); hadCredit {
+			return err
+		}
+	}
+}
+
+// tryAppend first makes sure that the pool has a buffer for the ciphertext. The core encrypts with the
+// mutex held, and on a busy machine new memory takes so long that every link of the node would stall,
+// and so return no buffer either (journal/reconnect-storm.md).
+func (w *Writer) tryAppend(s segment.Segment) (hadCredit bool, err error) {
+	reserved := bufferpool.GetZeroCopy(int(s.Size) + segment.CipherOverhead)
+	w.sender.runCore(func() {
+		reserved.Release()
+		if hadCredit = w.core.HasCredit(); hadCredit {
+			err = w.core.Append(s)
+		}
 	})
-	return errors.Join(err, appendErr)
+	return hadCredit, err
 }
 
 // Fenced is closed when another writer has taken over.
