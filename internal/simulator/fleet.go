@@ -64,6 +64,9 @@ func (s *Simulator) InjectFault(fault Fault, cameraIDs ...string) ([]Entry, erro
 	for index, target := range cameras {
 		entries[index] = target.scheduleFault(fault)
 	}
+	if fault.Kind == FaultVanish {
+		s.goroutines.Go(func() { reserveKeyframeBuffers(cameras, fault.Factor) })
+	}
 	return entries, nil
 }
 

@@ -32,6 +32,24 @@ func getFrameBuffer(frameSize int) *bufferpool.Buffer {
 	return buffer
 }
 
+// reserveKeyframeBuffers fills the pool for the aligned keyframes of returning cameras. Faulting that
+// memory in at their return would make the simulator late.
+func reserveKeyframeBuffers(cameras []*camera, factor float64) {
+	const maxReservedBytes = 1 << 30
+	reservedBytes := 0
+	for _, returning := range cameras {
+		for _, stream := range returning.streams {
+			size := int(min(stream.deltaFrameSize*stream.config.KeyframeRatio*(1+stream.config.BitrateVariation)*factor, maxFrameSize))
+			if reservedBytes += size; reservedBytes > maxReservedBytes {
+				return
+			}
+			buffer := getFrameBuffer(size)
+			defer buffer.Release()
+			clear(buffer.Bytes[:size])
+		}
+	}
+}
+
 // packetizeFrame returns the packets of the frame sequence. The caller releases them.
 func (s *session) packetizeFrame(state *timeline, sequence uint64) *bufferpool.Buffer {
 	frame := s.stream.describeFrame(state, sequence)
