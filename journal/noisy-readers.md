@@ -72,3 +72,10 @@ With 160 unpaced exports instead of 4, the half-size run failed again, for two r
   runs. Delaying them to form batches would lose audit entries in a gateway's crash.
 - Shares are equal per response, not per user. A user with 100 exports gets 100 shares.
 - Beyond 32 reads from one gateway, a record node takes requests in arrival order, so a cached segment then waits too.
+
+## Later runs at full size
+
+Three runs of `d7d0147`, on another VM, did not repeat the result. Recording lag was 2.9 s, 8.3 s and 21 s, so one missed its
+target and two failed; the last also had 23 failed playbacks and was invalid. That VM waited 31, 146 and 166 CPU-seconds for
+its host, against under 9 in the passing runs. With 200 to 225 cameras on tmpfs neither version lagged, even at 100 IOPS
+(1.66 s for `e728a42`, 1.75 s for the later one), so these runs do not separate the host from the code.
