@@ -48,7 +48,8 @@ were not measured separately:
 | 717eac7 | 5 | 2.83 s |
 | now | 1 | 0.55 s |
 
-Both runs pass, as did one more of 717eac7, because the audit excuses about 3 s after each fault.
+Both runs pass, as did one more of 717eac7, because the audit excuses about 3 s after each fault. The part that had
+failed, seed 4714, passed its one run after the fix.
 
 ## The kernel's send queue
 

@@ -60,3 +60,22 @@ partial partitions, from 50% and 70% of the nodes.
 | | partial, 13 | 20 | 2.8 s | 0 |
 | | light, 501 | 25 | 3.0 s | 0 |
 | | any machine, 502 and 503 | 50 | 3.2 s | 0 |
+
+The unchanged `chaos.yaml` with `--cameras 36`, after all fixes:
+
+| seeds | machine | faults | worst lag | worst frame age | failed runs |
+| --- | --- | --- | --- | --- | --- |
+| 347 | 4 cores | 25 | 1.5 s | 0.8 s | 0 of 1 |
+| 348 | 4 cores | 50 | 2.8 s | 0.7 s | 0 of 1 |
+| 1000 to 1008 | 32 vCPUs, which waited 258 s for their host | 27 | 1.8 s | 1.3 s | 0 of 9 |
+| 1009 to 1017 | 433 s | 27 | 2.3 s | 3.1 s | 1 of 9 |
+| 1018 to 1026 | 437 s | 27 | 3.2 s | 3.3 s | 1 of 9 |
+| 1027 to 1035 | 471 s | 27 | 2.8 s | 6.5 s | 9 of 9 |
+| 1036 to 1044 | 320 s | 27 | 2.9 s | 2.5 s | 0 of 9 |
+| 1045 to 1053 | 1 s | 27 | 2.7 s | 0.4 s | 0 of 9 |
+
+From seed 1000 on, nine clusters ran at once for about 75 s, with three faults each. All 11 failed runs exceeded the frame
+age; one also missed an intrusion, and one had an alert after 4.8 s. The host's CPU shortage is the likely cause: the frame age
+of all nine clusters rose together, also outside any fault, and was 0.4 s in the round without that shortage. The violation
+lists of seeds 1027 to 1035 were cut off, so other kinds are not excluded there. These runs were not repeated, and **200
+faults without a violation remain to be shown**.
