@@ -26,3 +26,18 @@ in the cache. Neither change was measured by itself.
 
 The limit was first enforced through the GC percent. That stalled capture nodes in a [reconnect storm](reconnect-storm.md), so a
 node now starts the collections itself.
+
+## Chunks and shared size classes
+
+RSS in MB with 400 cameras, 13 s after the start, one run each. Each row adds to the one above.
+
+| change | capture | record | cost |
+| --- | --- | --- | --- |
+| None | 665 | 385 | |
+| An open segment is a list of 32 KiB chunks, joined when it ends | 375 | 377 | One more copy, 3% of the CPU |
+| [Huge pages and a pool for ciphertext](recording-cpu.md) | 486 | 401 | |
+| A request takes an idle buffer of up to twice its size | 435 | 357 | |
+
+A buffer for the largest recent segment was more than half empty on average. Of the 241 MB that one capture node with 400
+cameras now keeps live, 89 MB is chunks, 77 MB ciphertext, 30 MB joined segments and 29 MB frame assembly. Its anonymous RSS
+stayed between 316 and 363 MB for 45 s.

@@ -36,20 +36,32 @@ use 83 to 99% of a core in all ([recording-cpu.md](recording-cpu.md)). The GMAC 
 
 | record nodes check | GB/s alone | capture | record | added to the recording CPU |
 | --- | --- | --- | --- | --- |
-| **GCM's tag, by the assembly** | 13 to 18 | 8.7, 8.9, 9.0 | 3.4, 3.6, 3.6 | |
+| GCM's tag, by the AVX-512 assembly | 13 to 18 | 8.7, 8.9, 9.0 | 3.4, 3.6, 3.6 | |
 | GCM's tag, by `Open` | 2.2 to 3.0 | 8.9, 9.1, 9.3 | 16.8, 18.1, 18.3 | 16% |
 | A second tag: `Seal` with the body as additional data | 4.7 to 6.8 | 13.8, 14.1, 11.2 | 9.9, 10.4, 8.1 | 12% |
 
 A checksum of the ciphertext inside TLS would be cheaper, but CRC32C is linear, so an attacker can change bits without
-changing it. Deriving GCM's tag from the library's GMAC needs our own field multiplication to correct the length block, and
-would still add 7%. The assembly stays: the construction is plain AES-GCM, and `-tags purego` builds without it.
+changing it.
+
+GCM's own tag can also be derived from the library's GMAC of the ciphertext, with 50 lines of field arithmetic for the header
+and the lengths (`897dfe0`, removed by `9855014`). And a benchmark machine turned out to be a Zen 3, which lacks AVX-512 and
+was decrypting everything. Two more profiles of each, with a total of 92 to 96 for the first row:
+
+| record nodes check | GB/s alone | record | added to the recording CPU |
+| --- | --- | --- | --- |
+| AVX-512 assembly | 13 to 18 | 3.9, 3.6 | |
+| **The same with 256-bit instructions** | 7 to 10 | 6.1, 6.5 | 2.5% |
+| The tag derived from GMAC | 3.8 to 5.6 | 11.8, 11.1 | 9% with its arithmetic |
+
+The GMAC version is still our own cryptographic code and costs more, so the assembly stays, in the one form that more CPUs
+run. The construction is plain AES-GCM, and `-tags purego` builds without the assembly.
 
 A line-by-line review, by a model, found no defect:
 
 - No branch or address depends on the key or the data, and tags are compared in constant time.
 - The loop reads only whole chunks of its slice. From the minimum size up, head, middle and tail cover each byte once.
 - The leading zero blocks leave the state at zero, and the length block binds both lengths.
-- The instructions need AVX-512 F, BW and VPCLMULQDQ, which `hasVectorGHASH` checks along with the system's support.
+- The instructions need AVX2 and VPCLMULQDQ, which `hasVectorGHASH` checks. The disassembly has no AVX-512 encoding.
 - A wrong "no" costs only a decryption. A wrong "yes" needs a 128-bit collision or an input bit that the hash ignores,
   and a test changes every bit in turn.
 

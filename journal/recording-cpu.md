@@ -1,0 +1,67 @@
+# CPU of the recording path
+
+**Problem.** `717eac7` recorded 2.2 times as many cameras per core as default MediaMTX, and the target is 3.
+
+**Wrong guess.** [Wakeups](wakeups.md) were 22% at 100 cameras, so one reader loop for all sockets looked necessary. At 400
+cameras the scheduler is 11%, and `GOMAXPROCS=1`, which removes the thread handoffs, gained 2% in one run. Sending cost more.
+
+## Profile and roofline
+
+Percent of a core in capture and record nodes: medians of three alternating `perf` profiles of `faircam compare --cameras
+400 --cpus 4` on a busy Zen 5 VM. Video went to tmpfs, whose copy is left out. The floor is 200 MB/s through each necessary
+pass at its speed in a microbenchmark; the copies assume 10 GB/s.
+
+| part | `717eac7` | `9855014` | floor |
+| --- | --- | --- | --- |
+| Encryption | 9.7 | 9.0 | 6 to 10 |
+| Two tag checks | 4.3 | 6.1 | 4 |
+| Four CRC32C passes | 11.7 | 11.0 | 4 |
+| Copies in user space | 6.9 | 9.0 | 2 |
+| TCP receive, three times | 17.7 | 14.1 | 6 |
+| TCP send | 23.0 | 9.8 | 0 |
+| Scheduler and monitor thread | 15.1 | 10.5 | 0 |
+| RTP parsing and timing | 10.6 | 9.1 | |
+| Messages, allocation, collection, system call entry and the rest | 30 | 25 | |
+| Total, each run | 118, 148, 129 | 105, 100, 103 | about 24 |
+
+The first six rows are now 57%. Other tenants move a run by up to 25%, which hid the single changes in alternating runs.
+Running the variants at the same time on the same four CPUs gives them the same noise. These are the cores of capture and
+record nodes at 220 cameras, about 0.2 for tmpfs included:
+
+| removed from `9855014` | with | without | gain |
+| --- | --- | --- | --- |
+| `vmsplice` | 0.81, 0.91, 0.89 | 0.86, 0.97, 0.93 | 4 to 6% |
+| Huge pages | the same | 0.86, 0.95, 0.94 | 4 to 7% |
+| Reno on loopback | 1.16, 0.83, 0.67 | 1.20, 0.94, 0.68 | 2 to 12% |
+| Everything since `717eac7` | the same | 1.01, 0.97, 0.77 | −14%, 14%, 14% |
+
+The round that lost is unexplained. Only the record nodes of the two versions with huge pages were slow, and a first touch
+of memory costs up to 3 ms per MB on these VMs.
+
+## What was kept
+
+- **Sending by reference.** `MSG_ZEROCOPY` was not tried, since Linux copies for loopback anyway. `vmsplice` first seemed
+  to gain nothing: with 4 KiB pages and BBR, pinning and pacing took what the copy had. The kernel may read the pages after
+  a failed connection has released them, which would put another segment's plaintext on the network. Waiting for the
+  response does not cover a queued retransmission, so ciphertext has its own pool, whose pages are unmapped before the
+  heap reuses them. That pool costs 45 MB at 400 cameras.
+- **Huge pages** had been [rejected](buffer-memory.md) on a series that could not resolve 5%.
+- **Reno on loopback.** These kernels default to BBR, which sets a timer for each packet. Selecting CUBIC after the handshake
+  gained less than selecting Reno before it. The gain applies only to nodes on one machine with BBR. Connections between
+  machines keep the operator's algorithm, and with BBR they presumably pay this cost.
+- **Skipping every second read** inside a segment. Capture CPU ÷ record CPU went from 2.11, 1.89 and 1.97 to 1.96, 1.77 and
+  1.88. The frame that ends a segment is read as early as before. Every third tick gained about the same in one run.
+- **A cache of segment keys.** Derivation was 1.4% of a core in record nodes; whole runs do not resolve it.
+
+## What was not
+
+- `klauspost/crc32` 1.3.0 ran at the standard library's speed; its AVX-512 path for CRC32C is disabled.
+- A hand-written codec for replication messages would save at most the 3.4% that CBOR takes.
+- Dropping a CRC pass would leave a window in which a memory error gets a valid tag, or change the volume format.
+
+## Tails
+
+With these changes (`09b4000`), on 6 cores, `failover.yaml --cameras 60` met every target. `slow-disk.yaml --cameras 100`
+passed with a lag p99 and maximum of 1,190 and 1,513 ms, against 1,190 and 1,501 before. RSS grew by 40 MiB instead of 25,
+because an abandoned write now keeps its buffer until the answer. That run missed the frame age target once (1,063 ms), in
+its first seconds, when another job may have used the same cores.
