@@ -19,7 +19,7 @@ RSS in MB with 300 cameras, summed over each role's processes:
 
 Capture now shrinks after its start, but the target of 1.8 MB a camera is missed. Twelve idle processes have 660 MB of RSS,
 of which 500 MB is the executable counted repeatedly. Unmapping those pages would lower the figure and free nothing, so it
-was not done. Steady RSS at 1,000 cameras is unmeasured, because the one long run there failed.
+was not done. Steady RSS at 1,000 cameras was then unmeasured, because the one long run there failed.
 
 The builder also sizes its buffer by a decaying peak instead of the previous segment, and checksums each frame while it is
 in the cache. Neither change was measured by itself.

@@ -18,3 +18,6 @@ It would not have refused by default either: each of four nodes measures the bur
 **Not fixed.** Cameras admitted in one batch, before the allowance is used up, still overload such a disk. Nothing
 observable at that time tells it from a fast one, so the operator has to set `--disk-bandwidth`. The comparison now runs
 on a block device that sustains its load ([docs/performance.md](../docs/performance.md)).
+
+There, the same 40 s warm-up passes. An attempt to see the alarm on a real disk failed: the next VM's disk took 1 GB/s for the
+whole 25 s. The alarm and the refusal are covered only by tests on a virtual clock.

@@ -1,6 +1,7 @@
 # CPU of the recording path
 
-**Problem.** `717eac7` recorded 2.2 times as many cameras per core as default MediaMTX, and the target is 3.
+**Problem.** `717eac7` recorded 2.2 times as many cameras per core as default MediaMTX, and the target is 3. The result is 3.3
+at 1,000 cameras ([docs/performance.md](../docs/performance.md)).
 
 **Wrong guess.** [Wakeups](wakeups.md) were 22% at 100 cameras, so one reader loop for all sockets looked necessary. At 400
 cameras the scheduler is 11%, and `GOMAXPROCS=1`, which removes the thread handoffs, gained 2% in one run. Sending cost more.
