@@ -69,6 +69,7 @@ No run implicated either.
 - A camera without sender reports that reconnects during congestion is stamped late until its backlog drains: 1.1 s for
   about 6 s, on 2 of 140 cameras. The session has nothing else that dates it.
 - An import carries no causes, so a stall inside video that is imported between two owners is listed as `capture_failover`.
+  Imports now publish their causes (`owner-changes.md`); a stall at the edge between two owners still counts as the failover.
 - Why acknowledged segments stayed unlisted in the invalid runs was not traced.
 - One successor missed its 600 ms handshake timeout in a drain and fenced the old owner before it had video. An import
-  recovered every frame, with a recording lag of 6.3 s.
+  recovered every frame, with a recording lag of 6.3 s. Fixed since: see `owner-changes.md`.

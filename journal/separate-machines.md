@@ -25,7 +25,7 @@ user-space tunnels. Their speed differs by a factor of five and changes from min
 - Evacuation needs 90% of a node's cameras stalled and stays within one machine's slack.
 - A node that lags sheds a tenth of its cameras at a time. It reacts too late to hold 5 s when a machine
   loses half of its bandwidth, because a handover waits for the old owner's backlog. Fencing at once and
-  importing the backlog would bound the lag of new frames only; it was not built.
+  importing the backlog would bound the lag of new frames only; it was not built. `slow-uplink.md` continues this.
 - Wrong guesses: that the 2-core record machines were the limit in run 6 (their median was half idle),
   and that a 2.5 s throughput test picks good capture machines (two of the seven slow ones had measured
   over 5 Gbit/s).

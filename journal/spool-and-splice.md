@@ -110,10 +110,10 @@ avoid the first two gaps, but delays the takeover when the owner and the standby
 Every figure above is with events for imports. In an overloaded, invalid run of `failover.yaml`, lists
 omitted 20 announced segments, which violates P1: a gateway lists an import only once its view has the seal.
 
-Still open: seed 36 reached 5.4 s in another invalid run. The writer was cut from the record nodes
+Open at that time: seed 36 reached 5.4 s in another invalid run. The writer was cut from the record nodes
 0.6 s into a move, the successor waited for its overlap, and control did not promote the standby.
 
 With every disk slow, an owner and its standby swapped every 3 s and a critical camera lost frames.
 A late writer is now replaced at most once in 10 s.
 One run with 2 s fsyncs on all six disks for 20 s then promoted 5 of 12 standbys once and lost no frame.
-How the swaps lost frames is not known.
+`owner-changes.md` has the causes of that loss, of seed 36 and of the unlisted imports, and their fixes.

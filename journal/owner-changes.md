@@ -1,0 +1,84 @@
+# Owner changes without loss
+
+## Problem
+
+With every disk slow, an owner and its standby swapped every 3 s and a critical camera lost 130 frames. A limit
+of one promotion in 10 s hid that. Without the limit, six critical cameras (4 s GOP, 3 s fsyncs on all six disks
+for 40 s) lost 1,711 and 1,309 frames in two runs.
+
+## Causes
+
+`TestOwnerChangesLoseNoFrame` runs the real pipelines, senders and replicas on a virtual clock, with 16 random
+assignments and random disk, control and view latencies. The old code failed 13 of 60 seeds, 5 of them with a
+normal camera. The last column removes one fix from the final code.
+
+| cause | fix | failing seeds of 60 |
+| --- | --- | --- |
+| A splice without a match resumes at a keyframe. Of what it dropped, only segments that began before the log's end were imported, and only for critical cameras. | Everything that a splice drops is imported. | 15 |
+| A fenced owner closed its session although the node that fenced it had lost the camera too, and the next owner had no keyframe. | The session stays until the current owner's overlaps it. | 2 |
+| A demoted owner got its 8 unacknowledged segments back, exceeded its credit and stopped reading the camera. | They go to the spool. | 1 |
+| The standby trimmed its ring by the owner's session, whose last gap says nothing about the log's. | The writer reports `ContiguousSince`. | 0 |
+| Imports of two nodes abort each other for as long as storage is slow. | Precedence among importers, and a timeout that doubles. | 0; it only delays the import |
+| A recovered spool can hold a segment twice, and `Append` then refused the import forever. | Repeats are skipped. | From reading; a scripted test |
+
+The promotion limit stays, because each swap costs epochs and gains nothing when all storage is slow.
+
+With these fixes the checker still reported 757 and 2,236 lost frames. It lists only recent video, and imports had
+no event. With events it reported none in the two runs; lag was 59 s and 49 s.
+
+## Session offsets
+
+With offsets of up to 60 ms between sessions (1.5 frames), 5 of 800 seeds lost one frame or listed a gap of about
+20 ms. In each, an imported piece only touched the log, so there was no frame to match. Three guesses did not fix
+seed 19: keeping the last segment of an unfinished splice, keeping it at every split, and ordering a camera's
+imports. They stay, because each gives a piece an overlap, but none has a measured gain. Tracing found the causes:
+
+- A batch of one segment left no overlap for the next batch.
+- A spliced segment that came back from the writer had the log's times, and its successor the session's.
+- An import shifted the edge that touched no run, so the same session's next piece no longer met it.
+
+Seed 762 still lists a 20 ms gap: one session ends exactly where another starts, 33 ms apart. Times alone cannot
+tell that from a missing frame. The test therefore draws offsets below half a frame interval, and `docs/capture.md`
+states the limit. In that range 1,500 seeds passed before the last of these fixes.
+
+## Events for imports
+
+An event could precede its listing, because a gateway's view may lack the seal.
+
+| option | verdict |
+| --- | --- |
+| The gateway delays the event until its view has the seal | The consumer may list on another gateway. |
+| The importer waits for every gateway | One partitioned gateway delays the events, or is stale after a timeout. |
+| A listing with a gap reads the camera from control | Chosen. A listing without a gap costs nothing more. |
+
+Without control, calling every gap `unavailable` would break playback in a control outage. Record nodes therefore
+remember the time span of recent copies, and only a gap that one of them overlaps is uncertain.
+
+## Faults during a move
+
+Worst recording lag of `partitions.yaml` in seconds, on 4 cores shared with a second run. Each figure is one run.
+
+| seed | 31 | 32 | 36 | 37 | 42 | 43 | 44 | 45 | 46 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 717eac7 | 12.2 | 2.8 | 6.2 | 6.2 | 5.3 | | | | |
+| with the changes above | 3.4 | 3.1 | 3.1 | 3.0 | 3.0 | 2.9 | 3.0 | 3.0 | |
+| 4151714 | 3.3 | 3.2 | 3.1 | 3.4 | | | | | 3.0 |
+
+The later rows also read the tail from the seals, because a listing waits 500 ms for a silent holder, and some
+include the changes of `failure-detection.md`. That scenario meets a move only by chance, so `handover-faults.yaml`
+starts a fault during each of six drains. It failed with 7.1 s of lag and 5.1 s of frame age, for two reasons:
+
+| cause | lag | fix |
+| --- | --- | --- |
+| A heartbeat counted only owned cameras as lagging. A drained writer owns none, so it refuted its standbys. | 6.7 s | It counts every camera that it writes. |
+| A drained standby was replaced at once, and the new one had no video until its first keyframe. A crash of the owner would have lost frames. | 6.6 and 5.7 s | The old standby stays until `NextStandby` reports an overlap. It can be promoted meanwhile, and then hands over. |
+
+It then passed with 3.1 s and 3.1 s (seeds 1 and 2).
+
+Two findings of `camera-congestion.md` were fixed from reading, each with a scripted test. A successor kept the cause
+of a failed handshake until its first keyframe, and fenced a healthy writer after 2 s although it had connected.
+An import published no causes for the gaps of a standby's session.
+
+One run of `failover.yaml` with 40 cameras, beside a load test of the whole machine, failed with one `duplicate_alert`.
+A successor whose process was 5 s old did not find its predecessor's alert. The likely cause is that the 150 ms
+lookup included its first connections to the record nodes; that is not proven.

@@ -1,0 +1,46 @@
+# Relieving a capture node with a slow uplink
+
+## Problem
+
+On separate machines, a node that could not send its video reached 12.7 s of lag (`separate-machines.md`). The
+`limit_uplink` fault reproduces that: `slow-uplink.yaml` reached 12.5 s.
+
+## The bound
+
+Video that only the slow node has must pass through its uplink. If the uplink carries a share c of the video, and
+the successors take over T seconds after the slowdown, the lag reaches about T(1/c - 1) + 1 s. Analysis frames share the
+uplink, so the scenario's "half" leaves about c = 0.4, and each second of T costs 1.5 s. T consists of detection,
+the wait for a keyframe and the overlap. Fencing early and importing, the idea in `separate-machines.md`, sends
+the same bytes, and repeats those in flight.
+
+## Steps
+
+Worst lag in seconds, one run each on 4 cores, mostly beside another run. Rows are cumulative. Rows 4 and 5 differ
+only by unrelated commits and show the noise, so only the trend is reliable.
+
+| | change | half | three quarters |
+| --- | --- | --- | --- |
+| 1 | A tenth of the cameras move every 2 s | 12.5 | 10.9 |
+| 2 | Move at once what the measured throughput cannot carry | 8.2 | 8.0 |
+| 3 | Weight each link's DRR by declared bitrate; equal shares left the deficit to the largest cameras | 7.7 | 6.2 |
+| 4 | Do not fence an owner whose links still complete writes | 8.2 | 5.1 |
+| 5 | The same | 10.6 | 6.3 |
+| 6 | No third copies while three quarters of the links are blocked; that condition rarely held | 9.5 | 7.1 |
+| 7 | Half of the links, remembered for 1 s; send nothing past the overlap; a smaller quantum; choose the shortest queues | 8.5 | 5.3 |
+| 8 | Control acts on saturation, about 1 s before cameras lag | 7.1 | 3.9 |
+| 9 | Keep 30% of the written bitrate; successive passes had moved every camera | 6.7 | 5.4 |
+| 10 | End the last segment at the overlap | 5.4 | 3.4 |
+| 11 | Publish watermarks to all members while saturated | 5.9 | 4.7 |
+| 12 | Remove the choice of the shortest queues, which delayed second copies | 5.3 | 3.2 |
+| 13 | Hedge again, without a burst: links that are congested separately need it (2.22 against 2.19 writes per acknowledgement in the simulation) | 5.8 | 3.7 |
+
+With seed 2, row 1 had 12.9 and 9.0 s, and row 13 had 5.0 and 3.8 s. With seed 3, row 1 had 14.0 and 10.4 s; the run
+of row 13 was stopped to free the machine.
+
+## Not done
+
+- "Half" still misses 5 s. What remains is about 1.3 s of detection and up to one GOP. Sending one copy and letting
+  a record node forward the second would double c; it is another write path and was not built.
+- A slow CPU has no fault and was not measured. It gets steps 2, 4 and 10, but neither the early signal nor weights.
+- The fault delays writes in the process. Real socket buffers hide saturation until they are full.
+- The throughput dips while the queues fill, so a node usually sheds 70% even when less would do.
