@@ -102,3 +102,5 @@ calibrations differed by up to 9%. Coalescing stays because in a queueing model 
 **The calibration was not the cause of 349.** On an idle machine sustained work is within 1% of it. Under overload batches
 are full (8.0 frames) and 96.7% of the samples are in the loop, which allows 387. The rest is the loop running slower while other
 vCPUs are busy, probably from shared cores or lower clocks. Removing the whole remaining 3.3% would only just reach 360.
+`overload` then gave 350 on one VM and 328 on another. `detection-latency` gave a p99 of 48 ms, and 68 ms for `717eac7` in the
+run before it, during which the host withheld more CPU.

@@ -32,7 +32,7 @@ The machine is nearly full before the storm. The storm adds 40 core-seconds of s
 3. **Encoder slots were shared by bytes.** A 16 Mbit/s camera needed four rounds for a segment, and by arithmetic a round
    with 133 backlogged cameras takes 0.4 s or more. Shares now follow the declared bitrate.
 4. **Detection was shared equally** between the 200 and the 800. Cameras that return from an outage now yield first for 10 s.
-5. **At nice 10 detection fell below the 1 fps floor**, to 90 frames/s for 280 cameras at worst. The default is now 5.
+5. **At nice 10 detection fell below the 1 fps floor**, to 90 frames/s for 280 cameras at worst. The default is now 7.
 6. **One virtual disk cannot take 1.0 to 1.6 GB/s** beside the read-back, although `dd` wrote 4 GB to it at 1.2 to 2.4 GB/s.
    All three runs on it reached 21 to 31 s of lag, and lost frames. They also reported 1 to 3 `silent_hole`s, which were not
    traced; the lag exceeded the 15 s of retention. The scenario's 12 record machines would have 12 disks.
@@ -53,11 +53,40 @@ work, and equal builds differ by a factor of two, so only large differences mean
 | 280 | fixes 1, 2, 4 | 2.33, 2.58 s | 9.9 s | 3.7 s | 8.0 s | 93 lag, 43 age, 1 missed |
 | 280 | plus 3 | 2.98, 3.66 s | 8.4 s | 4.8 s | 7.5 s | 205 lag, 315 age, 3 late, 13 missed |
 | 280 | the same, profiled | 1.79, 1.99 s | 4.0 s | 3.0 s | 1.7 s | none |
-| 280 | plus nice 5 (**chosen**) | 1.77, 1.87 s | 6.5 s | 2.5 s | 2.1 s | 91 lag; invalid |
+| 280 | plus nice 5 | 1.77, 1.87 s | 6.5 s | 2.5 s | 2.1 s | 91 lag; invalid |
 | 280 | nice 2 instead | 1.04, 1.27 s | 7.5 s | 1.6 s | 1.8 s | 141 lag |
 
 280 cameras are more than 8 cores can serve. Nice 2 is better for alerts, but then recording hardly wins over analysis. The
-7.5 s with fix 3 was not explained, and the profiled run that was meant to explain it did not repeat it.
+7.5 s with fix 3 was not explained, and the profiled run that was meant to explain it did not repeat it. It may have been cause 7.
+
+## Full size
+
+The quarter size passed, but the full size did not. It showed two more causes.
+
+7. **A lock convoy on the replication sender.** Per-second metrics showed that two of six nodes got almost no acknowledgement
+   for 7 s while they kept encoding. In three goroutine dumps, 73 to 231 goroutines and all 12 link writers waited for the
+   sender's mutex, and its holder was in `Seal`, which takes a new zero-copy buffer. Threads were blocked on the kernel's memory
+   map lock, because each new buffer made its own `MADV_HUGEPAGE` call. A stalled sender returns no buffer, so the stall sustained
+   itself. The buffer is now allocated and faulted in before the mutex is taken, and each 4 MiB of heap is advised once.
+   Encryption itself still runs under the mutex. The effect of both changes on cameras per core was not measured.
+8. **The simulator was late at the first aligned keyframes, but not at the later and larger bursts**, which points to new memory.
+   It now reserves those buffers when the cameras vanish.
+
+Every full-size run on tmpfs, in order:
+
+| build | alert p99, max | lag | lag of the other 200 | resume | outcome |
+| --- | --- | --- | --- | --- | --- |
+| `53f9662`, a faster host | 0.82, 1.39 s | 4.3 s | 3.7 s or more | 2.0 s | No violation; invalid, the simulator was 476 ms late |
+| fixes 1, 2, 4, a host that withheld CPU | 1.62, 2.00 s | 7.5 s | 5.7 s | 1.0 s | 78 lag |
+| fixes 1 to 5, nice 5 | 1.00, 1.26 s | 8.4 s | 8.4 s | 1.0 s | 460 lag; invalid, 433 ms |
+| the same, profiled | 1.03, 2.28 s | 9.1 s | 9.1 s | | 383 lag, 7 age, 1 missed |
+| the same, with goroutine dumps | 0.97, 1.19 s | 7.7 s | | 1.0 s | 331 lag; invalid, 323 ms |
+| the same, fifo | 1.00, 1.42 s | 7.1 s | 7.1 s | 1.0 s | 59 lag |
+| plus 7 and 8 | 0.72, 0.95 s | 5.3 s | 1.7 s | 1.0 s | 22 lag |
+| plus nice 7 (**chosen**) | 0.66, 0.98 s | 3.8 s | 1.7 s | 1.0 s | Passed |
+| the same, fifo | 1.14, 2.10 s | 11.1 s | 10.5 s | 1.0 s | 139 lag |
+
+Detection used only about 0.3 fewer cores at nice 7 than at 5, so part of that last step is probably the host's variation.
 
 ## Wrong guesses
 
