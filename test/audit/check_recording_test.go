@@ -143,7 +143,7 @@ func (a *audit) checkSegmentEvents(final *recording) {
 		isAnnounced[event.value.ID] = true
 	}
 	for _, kept := range final.segments {
-		if isAnnounced[kept.ID] || !a.window.contains(kept.Start) || a.isLossPermitted(final.ID, kept.interval) ||
+		if isAnnounced[kept.ID] || !a.window.contains(kept.Start) ||
 			a.hasFault(kept.interval, func(fault faultRecord) bool { return fault.stopsService || isGatewayFault(fault) }) {
 			continue
 		}
