@@ -34,6 +34,8 @@ type audit struct {
 	subscribedCount atomic.Int32
 	// window is the capture time that is checked.
 	window interval
+	// Before upgradeStart, every node runs the previous release.
+	upgradeStart time.Time
 }
 
 // TestFixedFaults is the short audit. Late answers are logged and do not fail it.

@@ -148,7 +148,8 @@ func (a *audit) checkSegmentEvents(final *recording) {
 			continue
 		}
 		kind := "late/segment-event"
-		if a.hasFault(kept.interval, func(fault faultRecord) bool { return fault.target != "" && len(fault.lossyCameras) > 0 }) {
+		isFromRelease := kept.End.Before(a.upgradeStart) // Release 717eac7 has no events for imports.
+		if isFromRelease || a.hasFault(kept.interval, func(fault faultRecord) bool { return fault.target != "" && len(fault.lossyCameras) > 0 }) {
 			kind = "note/segment-event"
 		}
 		a.addFinding(kind, kept.End.Add(time.Second), "no consumer received %s %s %s", final.ID, kept.ID, kept.interval)

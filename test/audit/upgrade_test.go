@@ -36,6 +36,7 @@ func runUpgradeAudit(t *testing.T, planUpgrade func(*audit) []string) {
 	a := startAudit(t, *releaseFlag, layout{3, 3, 5, 2, 2}, 15)
 	a.runFaults(func(yield func(string, time.Duration) bool) {
 		if yieldFaults(yield, "freeze_video/camera", "kill/capture", "reject_auth/camera") {
+			a.upgradeStart = time.Now()
 			yieldFaults(yield, append(planUpgrade(a), "wipe/record")...)
 		}
 	})
