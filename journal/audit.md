@@ -167,3 +167,101 @@ returned 503 ("the nodes that hold the data are unreachable") for a segment list
 The likely trigger is not the pause but `gateway-1`'s own partition, which ended at 08:02:13.075, 3.5 s earlier: its log
 has the same error at 08:02:14.488 and 08:02:15.680, which suggests slow reconnection to the record nodes.
 `node-transport.md` has the later diagnosis and the fix.
+
+## Second audit
+
+A model that wrote none of the product audited the changes from 717eac7 to fac72d1.
+
+### What the audit did not reach
+
+| change | why no run reached it | added |
+| --- | --- | --- |
+| Exports on their own connection | They need 24 segments, and the longest file had 7. | Files of 26 to 86 s. |
+| Live reads from a record node's memory | They need a reader that follows the stream, and commits of 10 ms. | A live reader on each gateway, `throttle/record`, and a count of the cached bytes (0 to 57 MB a run). |
+| Zero-copy sends | A gateway hides a corrupt copy by reading the other. | Each copy is read while the other's node is down. |
+| Gap queries to the holders only | They need five record nodes, and no layout had more than four. | A part with seven. |
+| Events for imports, and their relay | Only received events were checked. | Each stored segment needs an event. |
+| Caches and retention | Expired video was never requested. | A segment and a file that were read before their expiry must return 404 or 410. |
+| Lists of handled alerts | Never requested. | Compared with the acknowledgements, in both orders. |
+| Compatibility | Only one executable ran. | A rolling upgrade, and an upgrade after SIGKILL. |
+
+One executable with three deliberate defects tested the new checks (seed 9113). A scanner that skips a segment gave
+`mp4-omits-frames`, and one node's flipped bit in every tenth segment gave `copy-unreadable` and nothing else. **Removing the events
+of imports went unnoticed.** The check skipped cameras that may have gaps. It now reports them, but as a note, because segment
+events are not replayed and a partitioned publisher may lose them. That version was not run against the defect.
+
+### Runs before the final one
+
+Three to five clusters at a time shared 6 vCPUs, which the first five used to about 95%.
+
+| commit | seed | layout | cameras | faults | frames compared | findings |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4151714 | 4714, unchanged audit | 3,3,4,2,2 | 15 | 13 gateway, detect | 47,783 | none |
+| | 9101 | 3,3,4,2,2 | 24 | 13 capture | 77,940 | none |
+| | 9102 | 3,3,7,2,2 | 9 | 12 record, camera, capture | 23,607 | none |
+| | 9103 | 3,3,5,2,2 | 15 | 19, rolling upgrade | 49,229 | **B1** |
+| | 9104 | 3,3,5,2,2 | 15 | 5, upgrade after a crash; the quota test | 16,097 | none |
+| 0e948b8 | 9105 | 3,2,3,2,2 | 15 | 15 record, cluster | 42,093 | none |
+| | 9106 | 3,3,6,2,2 | 9 | 15 control, camera | 23,579 | none |
+| | 9107 | 3,3,6,2,2 | 15 | 14 gateway, detect | 44,259 | none |
+| | 9108 | 1,1,2,1,1 | 6 | 15 of any kind | 13,631 | none |
+| 833fe2a | 9109 | 3,3,6,2,2 | 24 | 11 capture | 75,641 | none |
+| | 9110 | 3,3,5,2,2 | 15 | 19, rolling upgrade | 47,883 | none |
+| | 9111 | 3,2,6,2,2 | 12 | 13 record | 35,213 | none |
+| | 9112 | short tests, the audit under -race | 6 | 8 | 7,082 | none |
+| 1ac3498 | 9103, after the fix of B1 | 3,3,5,2,2 | 15 | 19, rolling upgrade | 38,004 | none |
+| | 9114 | the quota test | 4 | | | none |
+
+Seed 4714 again paused `gateway-0` 3.9 s after `gateway-1`'s partition, and `late/read-failed` did not recur. 5b59b5c and 7ca9f11
+address it. One pass is weak evidence, since that seed had also passed once before them.
+
+### B1: an acknowledged alert was open again
+
+After its restart, `gateway-0` showed an acknowledged alert as open, while `gateway-1` showed it as acknowledged. A capture node
+had been killed 4.5 s after the acknowledgement. An owner and its standby can store one alert ID with capture times a few
+milliseconds apart. An update was stored at the time of one copy, and looked up at the exact time of whichever copy a gateway had.
+
+The run kept no data, so that cause is inferred. `TestUpdateAppliesToEveryCopyOfAnAlert` reproduces the symptom with it, at
+717eac7 too. Fixed in 3f40e1c.
+
+### Final run
+
+`test/audit/run 2m 27301 9` ran once at 7c65294, alone on 32 vCPUs, in 189 s. **The run failed:** eight of its nine parts passed.
+
+| seed | part | faults | frames compared | intrusions | writes | findings |
+| --- | --- | --- | --- | --- | --- | --- |
+| 27301 | capture | 14 | 72,729 | 237 | 326 | A note: 7 segments had no event when a capture node was cut off from both gateways. |
+| 27302 | storage | 15 | 40,870 | 149 | 340 | none |
+| 27303 | control | 14 | 24,039 | 96 | 363 | none |
+| 27304 | gateway | 13 | 45,464 | 156 | 278 | none |
+| 27305 | minimal | 13 | 13,449 | 60 | 225 | none |
+| 27306 | short | 8 | 6,212 | 23 | 142 | none |
+| 27307 | wide | 14 | 23,227 | 88 | 402 | none |
+| 27308 | rolling upgrade | 19 | 38,788 | 132 | 354 | none |
+| 27309 | upgrade after a crash | 5 | 12,968 | 43 | 102 | **`late/segment-event`**, twice |
+
+Segments 3-1 and 4-1 of a `critical` camera had no event. They hold its first second after `reject_auth`, ended 1.7 s or more
+before the upgrade, and were listed and read whole. Their epochs and times indicate imports, for which 717eac7 publishes no event
+(added in 8a47a00). The check was wrong to require that of the previous release. **It was changed after this failure:** a missing event is a
+note if the segment ended before the first node's upgrade. One run of seed 27309 then passed with 13,493 frames. It had no such
+segment, so it did not exercise the change.
+
+### Review of changed tests and tools
+
+No scenario file of 717eac7 changed, and none of its test files was deleted. Added tests are not listed.
+
+| change | as strict? | verdict |
+| --- | --- | --- |
+| Checker: `always_healthy.*` (6667bad) | Yes | New measures only. They omit cameras that recover from a fault, so they do not replace the promised ones. |
+| Bench: `limit_uplink`, three new scenarios | Stricter | More faults. |
+| Bench: simulators at nice -10 (d7d0147) | Yes | The cluster gets less CPU, and a late simulator still invalidates a run. Runs as root are not quite comparable with earlier ones. |
+| Simulator: buffer sizes, reserved keyframe buffers (b247333, 722be42) | Yes | The same bytes and due times. The 2 ms grid (b95bf26) was removed again. |
+| `compare` prints the cluster's problems | Yes | Only the error message changed. |
+| `TestSlowDiskIsLeftEarlyWhileTheOthersAreLoaded`, 1.6 s to 2 s (4732d3d) | **No** | Loosened with the graylist factor, from 1.5 to 2; the commit message does not mention the test. Accepted: it is newer than 717eac7 and still fails with that release's factor of 3 (2.28 s). |
+| `TestImportFillsOnlyFinalGaps`, 2 epochs to 3 (a2edbc1) | Yes | An early import now fills the final gaps. The count is exact, and an assertion was added. |
+| GC percent test replaced (7639a7f) | Yes | Four equivalent heaps, with exact limits. |
+| Analysis: `offerFrame` dispatches at once (27f2af9) | Yes | The assertions are the same. Tests that use this helper bypass the new 0.5 ms timer. |
+| Protocol simulation: crashed nodes are down at once (91c2469) | For safety | Slightly optimistic about a handover's duration, since control needs time to notice. Paused and partitioned nodes still count as up. |
+| Protocol simulation: a new fault, link bandwidth | Stricter | Each seed now draws other faults. The oracle is unchanged. |
+| `TestListOfResolvedAlertsSkipsOpenOnes`, alerts 1 minute apart (3f40e1c) | Yes | Within the new margin, nothing would be skipped. |
+| Reserved ports, new signatures, a mutex in a benchmark | Yes | No assertion changed. |
