@@ -37,9 +37,16 @@ only by unrelated commits and show the noise, so only the trend is reliable.
 With seed 2, row 1 had 12.9 and 9.0 s, and row 13 had 5.0 and 3.8 s. With seed 3, row 1 had 14.0 and 10.4 s; the run
 of row 13 was stopped to free the machine.
 
+Rows 1 (e9164a0) and 13 (bdae560) alternately on an idle 32-vCPU machine, with seeds 11, 12 and 13:
+
+| | half | three quarters |
+| --- | --- | --- |
+| before | 14.8, 14.7, 13.4 | 9.2, 10.9, 9.2 |
+| after | 5.4, 4.5, 5.3 | 3.1, 2.6, 2.9 |
+
 ## Not done
 
-- "Half" still misses 5 s. What remains is about 1.3 s of detection and up to one GOP. Sending one copy and letting
+- "Half" still missed 5 s in four of five runs. What remains is about 1.3 s of detection and up to one GOP. Sending one copy and letting
   a record node forward the second would double c; it is another write path and was not built.
 - A slow CPU has no fault and was not measured. It gets steps 2, 4 and 10, but neither the early signal nor weights.
 - The fault delays writes in the process. Real socket buffers hide saturation until they are full.
