@@ -16,7 +16,7 @@ import (
 	"github.com/faircam/faircam/internal/segment"
 )
 
-var seedCount = flag.Int("seeds", 20, "number of seeds of TestOwnerChangesLoseNoFrame")
+var seedCount = flag.Int("seeds", 28, "number of seeds of TestOwnerChangesLoseNoFrame")
 
 // requireEveryFrame checks that the log has each frame from its first one to lastIndex once.
 func (c *testCluster) requireEveryFrame(lastIndex int) {
@@ -147,5 +147,37 @@ func TestWriterEndsItsLastSegmentAtTheSuccessorsOverlap(t *testing.T) {
 		}
 		require.Equal(t, c.getFrameTime(208), c.getCamera().Epochs[0].Seal.End)
 		c.requireEveryFrame(250)
+	})
+}
+
+func TestDemotedOwnerWithAFullWindowKeepsReadingTheCamera(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, cluster.PriorityCritical, 25)
+		demoted := c.startCapture("first", 0)
+		c.startCapture("second", 0)
+		c.assignCamera("first", "second")
+		time.Sleep(5 * time.Second)
+		since := demoted.getPipeline(testCameraID).streamingSince.load()
+		c.setLatencies(latencies{sync: 30 * time.Second})
+		time.Sleep(11 * time.Second)
+		c.assignCamera("second", "first")
+		time.Sleep(10 * time.Second)
+		require.Equal(t, since, demoted.getPipeline(testCameraID).streamingSince.load())
+	})
+}
+
+func TestStandbyFillsAGapOfAWriterWhoseSessionHasFailedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, cluster.PriorityCritical, 25)
+		owner := c.startCapture("owner", 0)
+		c.startCapture("standby", 0)
+		c.assignCamera("owner", "standby")
+		c.setLatencies(latencies{sync: 4 * time.Second})
+		for range 4 {
+			time.Sleep(3 * time.Second)
+			owner.isStalled.Store(!owner.isStalled.Load())
+		}
+		time.Sleep(30 * time.Second)
+		c.requireEveryFrame(500)
 	})
 }
