@@ -37,3 +37,12 @@ from its socket backlog. Only gateways see both alerts in those cases.
 
 The 5.5 s across which an open intrusion continues is a trade. A failover takes up to 4 s and the logged state is up to 1 s
 old. A longer value would suppress the alert of a second object that enters during an outage.
+
+## The lookup's timeout
+
+One `failover.yaml` run on a saturated machine had two IDs for one intrusion, from a successor whose process was 5 s old. A test
+that delays the record nodes' answers by 200 ms reproduces that, although the run's own cause is not proven. The timeout for an
+object in the first frame was 150 ms, to keep alerts fast. It saved nothing under a single fault, since a lookup ends when all
+machines but one have answered. It is now 1 s. The 60 ms for an observed onset stays, because gateways merge those alerts.
+
+With every node and the checker paused at random for up to 12 s at once, one of two runs still had two IDs in adjacent periods.

@@ -15,8 +15,8 @@ import (
 const (
 	intrusionSaveInterval = time.Second
 	// defaultRecoveryTimeout bounds the lookup of an intrusion that was already present in the first
-	// frame, or that began while the lane was muted.
-	defaultRecoveryTimeout = 150 * time.Millisecond
+	// frame, or that began while the lane was muted. One silent record machine does not delay a lookup.
+	defaultRecoveryTimeout = time.Second
 	// defaultOverlapTimeout bounds the lookup of an intrusion whose onset this node saw, while another node
 	// may analyze the camera too. That is assumed for overlapDuration after analysis starts.
 	defaultOverlapTimeout = 60 * time.Millisecond

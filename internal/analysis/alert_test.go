@@ -10,6 +10,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/detection"
 	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/rpc"
 )
 
 const decodingDetector cluster.Detector = "decoding"
@@ -146,4 +147,25 @@ func TestFindContinuedAlert(t *testing.T) {
 		found := findContinuedAlert(test.states, test.zone, clock.Interval{Start: test.seen, End: test.seen})
 		require.Equal(t, test.continued, found != nil, name)
 	}
+}
+
+func TestSuccessorWithSlowRecordNodesRepeatsTheAlert(t *testing.T) {
+	c := newTestCluster(t, 1)
+	owner := c.openLane(c.startDispatcher("owner"), "camera", cluster.DetectorSynthetic)
+	owner.analyzeFrames(2, emptyPicture)
+	owner.analyzeFrames(2, intrusionPicture)
+	c.waitForEvents(cluster.EventIntrusion, 1)
+
+	successor := c.openLane(c.startDispatcher("successor"), "camera", cluster.DetectorSynthetic)
+	var rules rpc.PartitionRules
+	for _, record := range c.ListNodes(cluster.RoleRecord) {
+		rules.BlockFrom = append(rules.BlockFrom, record.Name)
+	}
+	partition := successor.dispatcher.env.Partition
+	partition.SetRules(rules)
+	successor.captureTime = owner.captureTime.Add(4 * time.Second)
+	successor.analyzeFrames(1, intrusionPicture)
+	time.Sleep(200 * time.Millisecond)
+	partition.SetRules(rpc.PartitionRules{})
+	require.Equal(t, owner.waitForAlertID(), successor.waitForAlertID())
 }
