@@ -77,5 +77,7 @@ The unchanged `chaos.yaml` with `--cameras 36`, after all fixes:
 From seed 1000 on, nine clusters ran at once for about 75 s, with three faults each. All 11 failed runs exceeded the frame
 age; one also missed an intrusion, and one had an alert after 4.8 s. The host's CPU shortage is the likely cause: the frame age
 of all nine clusters rose together, also outside any fault, and was 0.4 s in the round without that shortage. The violation
-lists of seeds 1027 to 1035 were cut off, so other kinds are not excluded there. These runs were not repeated, and **200
-faults without a violation remain to be shown**.
+lists of seeds 1027 to 1035 were cut off, so other kinds are not excluded there. These runs were not repeated.
+
+Seeds 801 to 810 then ran once each at `fac72d1`, with 25 faults and a 5-core VM for each cluster. All passed. Their worst lags
+were 2.9, 3.0, 2.6, 3.0, 1.5, 2.9, 1.5, 3.0, 2.9 and 2.2 s, and the worst frame age was 0.9 s.

@@ -19,6 +19,8 @@ user-space tunnels. Their speed differs by a factor of five and changes from min
 | 9 | 6,000 | 54 x 5 | Missed its start time. Relief worked on two slow machines, which settled at 60 and 66 cameras. A third, with 52% CPU steal, was still 26 s behind with 24. |
 | 10 | 6,000 | 49 of 54 | Alerts within 450 ms, lag 12.7 s. Invalid: 29 shards' results were still being decoded after 80 s, because the streaming CBOR decoder is quadratic. That, not the expired segments alone, probably explains run 7. |
 | 11 | 3,000 | 49 of 54 | Every target met, and one violation: 6.7 s of lag on one camera. Results merged in 4 s. Three machines kept the previous build. Run at half size because only one more run was possible. |
+| 12 | 600 | 6 x 4 | `e0b97f5`, seed 12. Passed, with every target but the cold start: 15.6 s against 8.5 s in run 8. No log shows an error. One setup slot for 100 cameras explains 5 to 10 s. The rest may be the allocation under the sender's mutex that `3d9b8fc` removed. |
+| 13 | 2,000 | 20 x 5 | `fac72d1`, seed 13, with no machine drained or chosen by speed. Passed, and started in 7.4 s with as many cameras a setup slot. Alert p99 (474 ms) and lag (2.08 s) missed their targets. Neither follows the faults: both were worse in the steady phase (819 ms, 2.23 s). The first receipt of an alert took at most 74 ms, so the delay is in the fan-out to the slowest consumer, on checker machines that had 4 cores instead of 6. The size was the largest that the remaining machine time allowed. |
 
 ## What changed because of them
 
