@@ -30,7 +30,7 @@ All ran at low priority on a shared 32-vCPU VM with a load average of 120 to 620
 | 1 to 11 | 100, 4 | 1 `gap_shown_late`; invalid, the simulator was 274 ms late |
 | 1 to 11, with wrong camera clocks, a class without sender reports, 20 s retention | 140, 6 | See "Still open". |
 | 1 to 12 | 100, 4 and 7 | 1 `wrong_gap_cause` each, next to an import between two owners. None under the final checker rule. |
-| all, beside race tests | 100, 8 and 9 | Invalid: the simulators were late and control lost its leader. Hundreds of violations, among them 196 `segment_lost` (not listed in time) and 35 `silent_hole`. A simultaneous run logged a hung disk. |
+| all, beside race tests | 100, 8 and 9 | Invalid: the simulators were late and control lost its leader. Hundreds of violations, among them 196 `segment_lost` (not listed in time) and 35 `silent_hole`. A simultaneous run logged a hung disk. See [unobserved video](unobserved-video.md). |
 | all, repeated | 100, 8 and 9 | None |
 
 ## Causes

@@ -34,8 +34,8 @@ The machine is nearly full before the storm. The storm adds 40 core-seconds of s
 4. **Detection was shared equally** between the 200 and the 800. Cameras that return from an outage now yield first for 10 s.
 5. **At nice 10 detection fell below the 1 fps floor**, to 90 frames/s for 280 cameras at worst. The default is now 7.
 6. **One virtual disk cannot take 1.0 to 1.6 GB/s** beside the read-back, although `dd` wrote 4 GB to it at 1.2 to 2.4 GB/s.
-   All three runs on it reached 21 to 31 s of lag, and lost frames. They also reported 1 to 3 `silent_hole`s, which were not
-   traced; the lag exceeded the 15 s of retention. The scenario's 12 record machines would have 12 disks.
+   All three runs on it reached 21 to 31 s of lag, and lost frames. They also reported 1 to 3 `silent_hole`s, probably for
+   [video that was still spooled](unobserved-video.md). The scenario's 12 record machines would have 12 disks.
 
 ## A quarter size on 8 cores
 

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strconv"
@@ -119,8 +120,8 @@ func (e *evaluation) evaluateHole(camera *cameraEvaluation, h hole) {
 	}
 	causes, isCovered := findCauses(camera.observed.Gaps, h.recorded)
 	if !isCovered {
-		e.addViolation(NewViolation(SilentHole, camera.ID, missing.Start, "frames %d to %d are missing, and the gap index does not cover %s",
-			h.firstSequence, h.endSequence-1, formatInterval(h.recorded)))
+		e.addViolation(NewViolation(SilentHole, camera.ID, missing.Start, "frames %d to %d are missing, and the gap index does not cover %s; %s",
+			h.firstSequence, h.endSequence-1, formatInterval(h.recorded), describeNextSegment(camera.observed.Segments, h.recorded.End)))
 	} else {
 		e.evaluateCauses(camera, missing, causes, h.isBetweenEpochs)
 	}
@@ -141,6 +142,16 @@ func (e *evaluation) evaluateHole(camera *cameraEvaluation, h hole) {
 			e.failoverGaps[exempt.fault].AddSample(camera.ID, missing.Start, missing.Length())
 		}
 	}
+}
+
+// describeNextSegment helps to tell a hole that ends at holeEnd from video that was still spooled, or
+// that expired before a listing (journal/unobserved-video.md).
+func describeNextSegment(segments []Segment, holeEnd time.Duration) string {
+	index := slices.IndexFunc(segments, func(segment Segment) bool { return segment.Start >= holeEnd })
+	if index < 0 {
+		return "no later segment was seen, so the video may still be in the spool"
+	}
+	return fmt.Sprintf("the next segment was first seen at %.3f s", segments[index].AcknowledgedAt.Seconds())
 }
 
 func (c *cameraEvaluation) hasOwnFault(interval Interval) bool {

@@ -161,6 +161,16 @@ func TestHealthFollowsFromInjectedFaults(t *testing.T) {
 	}
 }
 
+func TestSilentHoleDescribesTheNextSegment(t *testing.T) {
+	for endSecond, expected := range map[int]string{20: "first seen at 21.050 s", 60: "no later segment was seen"} {
+		r := newTestRun()
+		r.camera.Segments = slices.Delete(r.camera.Segments, 10, endSecond)
+		result := Evaluate(&r.Truth, &r.observations)
+		assert.EqualValues(t, 1, result.ViolationCounts[SilentHole])
+		assert.Contains(t, fmt.Sprint(result.Violations), expected)
+	}
+}
+
 func TestMeasuresFollowTheDefinitions(t *testing.T) {
 	r := newTestRun()
 	r.addCameraFault(scenario.Vanish)
