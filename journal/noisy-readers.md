@@ -79,3 +79,22 @@ Three runs of `d7d0147`, on another VM, did not repeat the result. Recording lag
 target and two failed; the last also had 23 failed playbacks and was invalid. That VM waited 31, 146 and 166 CPU-seconds for
 its host, against under 9 in the passing runs. With 200 to 225 cameras on tmpfs neither version lagged, even at 100 IOPS
 (1.66 s for `e728a42`, 1.75 s for the later one), so these runs do not separate the host from the code.
+
+After `3d9b8fc`, which removed a stall in the sender, one full-size run on tmpfs met every target: 1.52 s of lag, and no
+failure in 1,791 playbacks.
+
+A last comparison on a third VM's disk failed in all six runs, including those of the commit that had passed:
+
+| measure | `e728a42` | `6dc0040` |
+| --- | --- | --- |
+| recording lag, max, s | 53, 50, 48 | 45, 55, 41 |
+| failed playbacks | 546, 323, 295 | 441, 276, 295 |
+| `frames_lost` violations | 5, 1, 1 | 28, 22, 3 |
+| `silent_hole` violations | 4, 1, 1 | 12, 10, 2 |
+| CPU-seconds that the VM waited for its host | 645, 615, 141 | 637, 266, 84 |
+
+So the result depends on the machine. The likely limit is its one disk, which takes 600 MB/s of writes besides the reads; its
+rate was not measured. The holes that were printed reach the end of the run, where video this late was probably still
+unacknowledged; that was not confirmed. The final code has no passing full-size run on a disk.
+
+A gateway's RSS grew by 333 MiB in the tmpfs run, against 190 to 197 MiB at `e728a42`. The cause was not found.
