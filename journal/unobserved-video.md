@@ -47,5 +47,6 @@ first seen, or that none was. A wrong answer is likely when that segment was see
 - A segment that expires unread has no frame numbers, so a hole beside it is not judged. A to D had hundreds of such segments.
 - Run B listed closed `storage_unavailable` gaps under 1 ms long (1 ns in the one inspected, between contiguous segments).
   When a connection resumes after backpressure without a loss, `receiveFrame` closes the gap at the frame's time, which can be
-  just after the estimated end of the video. By the code, the gap shows only until the log passes it. It is not fixed: closing it at
-  the segment's start also changes what `explainTakeoverGap` matches.
+  just after the estimated end of the video. By the code, the gap shows only until the log passes it. Closing it at
+  the segment's start would also change what `explainTakeoverGap` matches, so the timeline now omits announced gaps under 1 ms.
+  A real hole of any length still appears once the log has passed it.

@@ -12,6 +12,10 @@ import (
 // below the 5 s in which an open gap must be visible.
 const InFlightTimeout = 4500 * time.Millisecond
 
+// An announced gap shorter than minAnnouncedDuration has no missing frame: its stream resumed with the
+// next frame, just after the estimated end of the previous one.
+const minAnnouncedDuration = time.Millisecond
+
 // findTailHoles returns the holes after the end of the log. Video there may be in flight or spooled,
 // so a hole needs evidence: a gap event, the capture node's report, or InFlightTimeout.
 func findTailHoles(facts Facts) []hole {
@@ -24,7 +28,7 @@ func findTailHoles(facts Facts) []hole {
 	previousEnd := logEnd
 	for _, event := range selectEvents(facts.Events, clock.Interval{Start: logEnd.Add(-eventTolerance), End: openStart}) {
 		announced := clock.Interval{Start: max(event.Time, previousEnd), End: min(event.Gap.End, openStart)}
-		if announced.Start < announced.End {
+		if announced.End.Sub(announced.Start) >= minAnnouncedDuration {
 			holes = append(holes, hole{Interval: announced})
 			previousEnd = announced.End
 		}

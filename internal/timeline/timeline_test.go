@@ -79,6 +79,10 @@ func TestFindGaps(t *testing.T) {
 			Log: untilTen, Status: &cluster.CameraStatus{State: cluster.CameraSpooling, ReceivedUntil: toTime(100)},
 			Events: []cluster.Event{newEvent(20, cluster.CauseCameraStalled, 0), newEvent(20, cluster.CauseCameraStalled, toTime(30))},
 		}, []string{"20-30 camera_stalled"}},
+		"spooled video that resumed without a loss": {Facts{
+			Log: untilTen, Status: &cluster.CameraStatus{State: cluster.CameraSpooling, ReceivedUntil: toTime(100)},
+			Events: []cluster.Event{newEvent(20, cluster.CauseStorageUnavailable, toTime(20)+1)},
+		}, nil},
 		"an outage after video in flight": {Facts{Log: untilTen, Status: &cluster.CameraStatus{
 			State: cluster.CameraOffline, Cause: cluster.CauseCameraUnreachable, Since: toTime(14), ReceivedUntil: toTime(12),
 		}}, []string{"12-open camera_unreachable"}},
