@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/concurrency"
 )
 
 const (
@@ -150,10 +151,7 @@ func (w *cameraWatcher) addAcknowledgement(item api.Segment, receivedAt time.Dur
 	if tracked.needsList && tracked.Start > recordedUntil {
 		w.nextAudit = min(w.nextAudit, receivedAt) // a gap, or segments without an event
 	}
-	select {
-	case w.wakeup <- struct{}{}:
-	default:
-	}
+	concurrency.SendSignal(w.wakeup)
 	return true
 }
 

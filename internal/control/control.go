@@ -171,11 +171,3 @@ func runPeriodically(ctx context.Context, interval time.Duration, task func()) {
 		}
 	}
 }
-
-// sendSignal makes a channel of capacity one ready without blocking.
-func sendSignal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}

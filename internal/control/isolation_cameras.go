@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/concurrency"
 	"github.com/faircam/faircam/internal/controlplane"
 	"github.com/faircam/faircam/internal/rpc"
 )
@@ -89,7 +90,7 @@ func (m *monitor) finishReachabilityCheck(name string, evidence *cluster.Camera,
 		m.logger.Warn("capture node cannot reach a camera that another node can", "peer", name, "camera", evidence.ID)
 	}
 	if len(unreachable) > 0 || (evidence == nil) != (state.evidence == nil) {
-		sendSignal(m.changed)
+		concurrency.SendSignal(m.changed)
 	}
 	state.isChecking, state.checkedAt, state.interval = false, time.Now(), min(2*state.interval, maxCheckInterval)
 	state.evidence, state.unreachable = evidence, unreachable

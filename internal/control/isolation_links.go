@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/concurrency"
 	"github.com/faircam/faircam/internal/controlplane"
 )
 
@@ -141,13 +142,13 @@ func (m *monitor) checkLink(now time.Time, captures []*nodeHealth, index int) {
 		case state.isIsolated:
 			if elapsed := now.Sub(state.isolatedAt); !state.isStalled && (elapsed >= maxQuarantine || elapsed >= state.quarantine && state.isRecovered) {
 				state.isIsolated = false
-				sendSignal(m.changed)
+				concurrency.SendSignal(m.changed)
 			}
 		case !state.isStalled, !state.isMajor, witnessCount == 0:
 		case now.Sub(state.changedAt) >= majorStallTimeout && now.Sub(health.registeredAt) >= startupPeriod && m.hasSlackWithout(health.machine):
 			state.startQuarantine(now)
 			m.logger.Warn("capture node is cut off from a role that others reach", "peer", health.registration.Name, "role", links[index].role)
-			sendSignal(m.changed)
+			concurrency.SendSignal(m.changed)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/concurrency"
 	"github.com/faircam/faircam/internal/controlplane"
 )
 
@@ -111,7 +112,7 @@ func (m *monitor) expectNodes(nodes map[string]cluster.Node) {
 			}
 		}
 	}
-	sendSignal(m.changed)
+	concurrency.SendSignal(m.changed)
 }
 
 func (m *monitor) getHealth(name string) nodeHealth {
@@ -185,16 +186,16 @@ func (m *monitor) recordProgress(health *nodeHealth, heartbeat *controlplane.Hea
 	}
 	if health.isSuspected || health.report.Stopping != heartbeat.Report.Stopping {
 		health.isSuspected, health.isHandingOver, health.healthySince = false, false, now
-		sendSignal(m.changed)
+		concurrency.SendSignal(m.changed)
 	}
 	if report := heartbeat.Report.Capture; report != nil && len(report.OverdueStandbyCameras) > 0 && report.UnacknowledgedCount == 0 {
-		sendSignal(m.changed)
+		concurrency.SendSignal(m.changed)
 	}
 	health.report, health.heardAt = heartbeat.Report, now
 	if !health.mayNeedRelief() {
 		health.laggingReportCount = 0
 	} else if health.laggingReportCount++; health.laggingReportCount >= minLaggingReportCount && health.laggingReportCount <= maxSignaledReportCount {
-		sendSignal(m.changed)
+		concurrency.SendSignal(m.changed)
 	}
 }
 
@@ -216,7 +217,7 @@ func (m *monitor) registerNode(heartbeat *controlplane.Heartbeat) *nodeHealth {
 	}
 	if health.registration == nil || !health.registration.HasRegistration(*registration) {
 		health.registration, health.role, health.machine = registration, registration.Role, registration.Machine
-		sendSignal(m.changed)
+		concurrency.SendSignal(m.changed)
 	}
 	return health
 }
@@ -240,7 +241,7 @@ func (m *monitor) checkNodes() []reachabilityCheck {
 		}
 		if health.report.Stopping && !health.isHandingOver && now.Sub(health.healthySince) >= handoverDelay {
 			health.isHandingOver = true
-			sendSignal(m.changed)
+			concurrency.SendSignal(m.changed)
 		}
 		if health.report.Capture != nil && !health.report.Stopping {
 			captures = append(captures, health)
@@ -280,7 +281,7 @@ func (m *monitor) suspectSilentNodes(now time.Time) {
 		}
 		if health.role != cluster.RoleCapture || silence >= massFailureTimeout || !m.isMassFailure(getSilence) && !m.isOverloaded() {
 			health.isSuspected = true
-			sendSignal(m.changed)
+			concurrency.SendSignal(m.changed)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/concurrency"
 	"github.com/faircam/faircam/internal/control/consensus"
 	"github.com/faircam/faircam/internal/controlplane"
 	"github.com/faircam/faircam/internal/placement"
@@ -114,7 +115,7 @@ func (r *replica) applyChanges(changes consensus.Changes) error {
 				}
 			}
 			if len(watcher.changedKeys) > 0 || !watcher.hasSnapshot || nodesChanged || previousSettings != r.state.header.Settings {
-				sendSignal(watcher.wake)
+				concurrency.SendSignal(watcher.wake)
 			}
 		}
 	}
