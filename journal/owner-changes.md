@@ -37,9 +37,28 @@ imports. They stay, because each gives a piece an overlap, but none has a measur
 - A spliced segment that came back from the writer had the log's times, and its successor the session's.
 - An import shifted the edge that touched no run, so the same session's next piece no longer met it.
 
-Seed 762 still lists a 20 ms gap: one session ends exactly where another starts, 33 ms apart. Times alone cannot
-tell that from a missing frame. The test therefore draws offsets below half a frame interval, and `docs/capture.md`
-states the limit. In that range 1,500 seeds passed before the last of these fixes.
+Seed 762 still listed a 20 ms gap, and the test's offsets were narrowed to half a frame interval, where 1,500 seeds
+passed. That weakened the test, so the 60 ms are restored.
+
+Seeds 17 and 762 then failed for one reason. An imported session ended one frame before the next run's first frame,
+and its times left a gap of 33 or 20 ms. Another node had both frames, but imported later and had no frame to store in
+that gap. The overlap was retained; the order of the imports was the cause.
+
+| option | verdict |
+| --- | --- |
+| The later import stores a segment without frames | Not built. Every reader would have to accept one, and it cannot restore a frame that a join by time has hidden. |
+| The first import omits its last frame | Not built. It loses that frame if no other node has it. |
+| The first import skips the gap until `matchTimeout` | Chosen. If no other node has the video, it stays in one spool for 30 to 45 s longer. |
+
+| code, with offsets of up to 60 ms | seeds | failing |
+| --- | --- | --- |
+| before `ImportMatched` | 800 | 17, 762 |
+| with it | 800 | none |
+| with a shutdown also ending the retry delay | 3,000 | none |
+
+Before 2de06ec, the race detector itself crashed in 5 of 5 runs of the package with this change, and in 2 of 4 without.
+After it, 800 seeds passed again, and the 28 default seeds passed 6 of 6 runs with the race detector.
+A new owner's splice without a common frame still relies on times. None of these seeds failed there.
 
 ## Events for imports
 

@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -21,6 +22,9 @@ const (
 	maxImportRetryDelay  = 15 * time.Second
 	// minBatchTimeout doubles each time it expires, because slow storage would never complete a batch otherwise.
 	minBatchTimeout = 15 * time.Second
+	// matchTimeout is how long an import that is next to a run without a common frame waits for another
+	// import that overlaps both. After it, the capture times decide whether a frame is missing between them.
+	matchTimeout = 30 * time.Second
 	// importTimeout ends the import for a camera that never records again.
 	importTimeout = 24 * time.Hour
 )
@@ -35,6 +39,9 @@ type importer struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	group  sync.WaitGroup
+	// matchContext ends when close begins, so that no import waits for matchTimeout during a shutdown.
+	matchContext context.Context
+	cancelMatch  context.CancelFunc
 	// cameraLocks maps a camera to a channel that is closed when its running batch ends.
 	cameraLocks sync.Map
 	// newestImports maps a camera to a channel that is closed when its next backlog may start.
@@ -45,7 +52,11 @@ type importer struct {
 
 func newImporter(shared *services) *importer {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &importer{services: shared, slots: make(chan struct{}, maxConcurrentImports), ctx: ctx, cancel: cancel}
+	matchContext, cancelMatch := context.WithCancel(ctx)
+	return &importer{
+		services: shared, slots: make(chan struct{}, maxConcurrentImports),
+		ctx: ctx, cancel: cancel, matchContext: matchContext, cancelMatch: cancelMatch,
+	}
 }
 
 func (p *pipeline) startImport(remaining *backlog) {
@@ -86,17 +97,24 @@ func (i *importer) start(remaining *backlog) {
 
 // close gives the imports flushTimeout to finish, and leaves the rest in the spool.
 func (i *importer) close() {
+	i.cancelMatch()
 	defer time.AfterFunc(flushTimeout, i.cancel).Stop()
 	i.group.Wait()
 }
 
 func (i *importer) importBacklog(remaining *backlog, releaseNext func()) {
 	start, timeout := time.Now(), minBatchTimeout
+	var unmatchedSince time.Time
 	for lastProgress := start; !remaining.isEmpty(); {
-		err := i.importBatch(remaining, timeout)
+		err := i.importBatch(remaining, timeout, unmatchedSince)
 		if err == nil {
-			lastProgress = time.Now()
+			lastProgress, unmatchedSince = time.Now(), time.Time{}
 			continue
+		}
+		var matchCanceled <-chan struct{}
+		if errors.Is(err, replication.ErrImportUnmatched) {
+			unmatchedSince, matchCanceled = cmp.Or(unmatchedSince, time.Now()), i.matchContext.Done()
+			releaseNext() // The next backlog may have the common frame.
 		}
 		if errors.Is(err, context.DeadlineExceeded) {
 			timeout = min(2*timeout, replication.MaxImportDuration)
@@ -113,6 +131,7 @@ func (i *importer) importBacklog(remaining *backlog, releaseNext func()) {
 		}
 		select {
 		case <-time.After(computeImportRetryDelay(stallDuration)):
+		case <-matchCanceled:
 		case <-i.ctx.Done():
 			remaining.moveAllToSpool()
 			return
@@ -143,14 +162,22 @@ func (i *importer) lockCamera(id string) (unlock func()) {
 }
 
 // importBatch imports the oldest segments of remaining. After an error they are still in it.
-func (i *importer) importBatch(remaining *backlog, timeout time.Duration) error {
+// unmatchedSince is the time of their first ErrImportUnmatched, or zero.
+func (i *importer) importBatch(remaining *backlog, timeout time.Duration, unmatchedSince time.Time) error {
 	defer i.lockCamera(remaining.camera)()
 	i.slots <- struct{}{}
 	defer func() { <-i.slots }()
 	i.runningImports.Store(remaining.camera, remaining)
 	defer i.runningImports.Delete(remaining.camera)
+	batchSize, importSegments := importBatchSize, i.sender.ImportMatched
+	if !unmatchedSince.IsZero() {
+		batchSize++ // The next segment may have the common frame.
+		if time.Since(unmatchedSince) >= matchTimeout || i.matchContext.Err() != nil {
+			importSegments = i.sender.Import
+		}
+	}
 	var batch []segment.Segment
-	for len(batch) < importBatchSize {
+	for len(batch) < batchSize {
 		next, found := remaining.take()
 		if !found {
 			break
@@ -164,7 +191,7 @@ func (i *importer) importBatch(remaining *backlog, timeout time.Duration) error 
 	}
 	ctx, cancel := context.WithTimeout(i.ctx, timeout)
 	defer cancel()
-	if err := i.sender.Import(ctx, remaining.camera, batch); err != nil {
+	if err := importSegments(ctx, remaining.camera, batch); err != nil {
 		remaining.putBack(batch...)
 		return err
 	}

@@ -72,7 +72,7 @@ func runOwnerChanges(t *testing.T, priority cluster.Priority, random *rand.Rand)
 	names := []string{"capture-0", "capture-1", "capture-2", "capture-3"}[:2+random.IntN(3)]
 	var nodes []*testNode
 	for _, name := range names {
-		nodes = append(nodes, c.startCapture(name, drawDuration(random, defaultFrameInterval/2)))
+		nodes = append(nodes, c.startCapture(name, drawDuration(random, 60*time.Millisecond)))
 		time.Sleep(drawDuration(random, tickInterval))
 	}
 	assignRandomNodes := func() {
@@ -180,4 +180,27 @@ func TestStandbyFillsAGapOfAWriterWhoseSessionHasFailedAgain(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		c.requireEveryFrame(500)
 	})
+}
+
+func TestImportWithoutACommonFrameProceedsAfterMatchTimeoutOrAtShutdown(t *testing.T) {
+	for _, isShutdown := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startTestCluster(t, cluster.PriorityCritical, 25)
+			owner, standby := c.startCapture("owner", 7*time.Millisecond), c.startCapture("standby", 0)
+			c.assignCamera("owner", "standby")
+			time.Sleep(3 * time.Second)
+			owner.isStalled.Store(true)
+			time.Sleep(c.getFrameTime(150).Sub(c.clock.Now()) - defaultFrameInterval/2)
+			owner.isStalled.Store(false) // The owner resumes at frame 150, and the standby's video ends with frame 149.
+			standby.isStalled.Store(true)
+			time.Sleep(matchTimeout / 2)
+			require.Len(t, c.getCamera().Epochs, 1)
+			if isShutdown {
+				standby.importer.close()
+			} else {
+				time.Sleep(matchTimeout + maxImportRetryDelay)
+			}
+			c.requireEveryFrame(250)
+		})
+	}
 }

@@ -22,11 +22,21 @@ const MaxImportDuration = 2 * time.Minute
 // become visible together. The caller keeps its references. It returns ErrImportTooEarly after filling
 // the gaps before the log's end, if segments extend past that. After any error it is safe to retry.
 func (s *Sender) Import(ctx context.Context, id string, segments []segment.Segment) error {
+	return s.importSegments(ctx, id, segments, false)
+}
+
+// ImportMatched is Import, but skips each gap where only capture times could tell whether segments
+// are adjacent to a run. It returns ErrImportUnmatched after filling the other gaps.
+func (s *Sender) ImportMatched(ctx context.Context, id string, segments []segment.Segment) error {
+	return s.importSegments(ctx, id, segments, true)
+}
+
+func (s *Sender) importSegments(ctx context.Context, id string, segments []segment.Segment, requireMatch bool) error {
 	if len(segments) == 0 {
 		return nil
 	}
 	// Most fenced owners hold nothing that the successor lacks, and then no epoch is opened.
-	plan, err := s.planImport(ctx, id, segments)
+	plan, err := s.planImport(ctx, id, segments, requireMatch)
 	releaseSegments(plan.parts)
 	switch {
 	case errors.Is(err, controlplane.ErrNotFound):
@@ -35,9 +45,9 @@ func (s *Sender) Import(ctx context.Context, id string, segments []segment.Segme
 	case s.hasPrecedingImport(plan.camera):
 		err = ErrImportInProgress
 	default:
-		err = s.writeImportEpoch(ctx, id, segments)
+		err = s.writeImportEpoch(ctx, id, segments, requireMatch)
 	}
-	if err == nil && !plan.isComplete {
+	if err = cmp.Or(err, plan.skipError); err == nil && !plan.isComplete {
 		return ErrImportTooEarly
 	}
 	return err
@@ -53,7 +63,7 @@ func (s *Sender) hasPrecedingImport(camera cluster.Camera) bool {
 	})
 }
 
-func (s *Sender) writeImportEpoch(ctx context.Context, camera string, segments []segment.Segment) error {
+func (s *Sender) writeImportEpoch(ctx context.Context, camera string, segments []segment.Segment, requireMatch bool) error {
 	var notifications []func()
 	options := protocol.WriterOptions{Import: true}
 	if s.onImport != nil {
@@ -66,7 +76,7 @@ func (s *Sender) writeImportEpoch(ctx context.Context, camera string, segments [
 		return err
 	}
 	// Every earlier import is sealed now and any later one seals this one, so these gaps are exclusive.
-	plan, err := s.planImport(ctx, camera, segments)
+	plan, err := s.planImport(ctx, camera, segments, requireMatch)
 	trimmed := plan.parts
 	for err == nil && len(trimmed) > 0 {
 		if err = writer.Append(ctx, trimmed[0]); err == nil {
@@ -90,7 +100,7 @@ func (s *Sender) writeImportEpoch(ctx context.Context, camera string, segments [
 	}
 	select {
 	case err = <-sealed:
-		return err
+		return cmp.Or(err, plan.skipError)
 	case <-ctx.Done():
 		return ctx.Err()
 	case <-s.ctx.Done():
@@ -105,9 +115,11 @@ type importPlan struct {
 	parts []segment.Segment
 	// isComplete is false if some of the frames lie past the end of a log that can still grow.
 	isComplete bool
+	// skipError is ErrImportUnmatched if parts omits the frames of a gap, and otherwise nil.
+	skipError error
 }
 
-func (s *Sender) planImport(ctx context.Context, id string, segments []segment.Segment) (plan importPlan, err error) {
+func (s *Sender) planImport(ctx context.Context, id string, segments []segment.Segment, requireMatch bool) (plan importPlan, err error) {
 	if plan.camera, err = s.control.FetchCamera(ctx, id); err != nil {
 		return plan, err
 	}
@@ -129,7 +141,10 @@ func (s *Sender) planImport(ctx context.Context, id string, segments []segment.S
 	}
 	for _, gap := range coverage.listGaps(addSessionSkew(bounds)) {
 		if err == nil && gap.Overlaps(bounds) {
-			plan.parts, err = s.appendGapParts(ctx, plan.parts, segments, gap, coverage.Runs)
+			plan.parts, err = s.appendGapParts(ctx, plan.parts, segments, gap, coverage.Runs, requireMatch)
+		}
+		if errors.Is(err, ErrImportUnmatched) {
+			plan.skipError, err = err, nil
 		}
 	}
 	return plan, err

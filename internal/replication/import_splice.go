@@ -18,8 +18,9 @@ func addSessionSkew(interval clock.Interval) clock.Interval {
 }
 
 // appendGapParts appends the parts of segments that hold exactly the frames between the runs adjacent to gap.
-func (s *Sender) appendGapParts(ctx context.Context, parts, segments []segment.Segment, gap clock.Interval, runs []segment.Run) ([]segment.Segment, error) {
+func (s *Sender) appendGapParts(ctx context.Context, parts, segments []segment.Segment, gap clock.Interval, runs []segment.Run, requireMatch bool) ([]segment.Segment, error) {
 	aligned := gap // in the times of segments
+	isAmbiguous := false
 	for _, run := range runs {
 		isBefore, sequence := run.End == gap.Start, run.First
 		if isBefore {
@@ -42,11 +43,15 @@ func (s *Sender) appendGapParts(ctx context.Context, parts, segments []segment.S
 				// The camera encodes each session separately, so these frames cannot continue the run's GOP.
 				gap.Start = findKeyframe(segments, gap)
 				aligned.Start = gap.Start
+			} else {
+				isAmbiguous = isAmbiguous || isEdgeAmbiguous(segments, gap.Start)
 			}
 		default:
 			aligned.End = snapToBoundary(segments, gap.End)
 			if match, found := locateFrame(segments, frames[0]); found {
 				aligned.End = match.Start
+			} else {
+				isAmbiguous = isAmbiguous || isEdgeAmbiguous(segments, gap.End)
 			}
 		}
 		neighbor.Body.Release()
@@ -61,7 +66,23 @@ func (s *Sender) appendGapParts(ctx context.Context, parts, segments []segment.S
 	if gap.Start >= gap.End {
 		return parts, nil
 	}
+	if requireMatch && isAmbiguous {
+		return parts, ErrImportUnmatched
+	}
 	return appendParts(parts, segments, aligned, gap)
+}
+
+// isEdgeAmbiguous reports whether the video of segments starts or ends so near edge that the distance
+// may be a session offset. A boundary exactly at edge comes from the run's own session.
+func isEdgeAmbiguous(segments []segment.Segment, edge clock.Time) bool {
+	window, isNear := clock.Interval{Start: edge.Add(-maxSessionSkew / 2), End: edge.Add(maxSessionSkew / 2)}, false
+	for _, source := range segments {
+		if source.Start == edge || source.End == edge {
+			return false
+		}
+		isNear = isNear || source.Interval().Overlaps(window)
+	}
+	return isNear && !containsInterval(segments, window)
 }
 
 // containsInterval reports whether segments cover interval without a gap.

@@ -101,6 +101,26 @@ func TestImportSplicesSessionsWithDifferentTimes(t *testing.T) {
 	}
 }
 
+func TestImportMatchedLeavesAnAmbiguousGapToAnOverlappingImport(t *testing.T) {
+	// By their times, the first leaves a gap without a missing frame, and the second hides the missing frame 19.
+	for _, adjacent := range []segment.Segment{buildFrames(5, 19, -33*time.Millisecond), buildFrames(5, 18, 33*time.Millisecond)} {
+		c := startCluster(t, 2)
+		capture := c.startCapture(replication.SenderConfig{})
+		writer := capture.recordSeconds()
+		require.NoError(t, writer.Append(t.Context(), buildFrames(0, 9, 0)))
+		require.NoError(t, writer.Append(t.Context(), buildFrames(20, 39, 0)))
+		require.NoError(t, writer.Flush(t.Context()))
+		require.ErrorIs(t, capture.ImportMatched(t.Context(), cameraID, []segment.Segment{adjacent}), replication.ErrImportUnmatched)
+		require.NoError(t, capture.ImportMatched(t.Context(), cameraID, []segment.Segment{buildFrames(5, 24, 50*time.Millisecond)}))
+		require.NoError(t, capture.ImportMatched(t.Context(), cameraID, []segment.Segment{adjacent}))
+
+		list, err := c.reader.ListSegments(t.Context(), cameraID, allTime, 0)
+		require.NoError(t, err)
+		require.Len(t, list.Segments, 3)
+		require.Equal(t, buildFrames(10, 19, 0).Interval(), list.Segments[1].Interval())
+	}
+}
+
 func TestImportStoresRepeatedSegmentsOnce(t *testing.T) {
 	c := startCluster(t, 2)
 	capture := c.startCapture(replication.SenderConfig{})
