@@ -265,3 +265,9 @@ No scenario file of 717eac7 changed, and none of its test files was deleted. Add
 | Protocol simulation: a new fault, link bandwidth | Stricter | Each seed now draws other faults. The oracle is unchanged. |
 | `TestListOfResolvedAlertsSkipsOpenOnes`, alerts 1 minute apart (3f40e1c) | Yes | Within the new margin, nothing would be skipped. |
 | Reserved ports, new signatures, a mutex in a benchmark | Yes | No assertion changed. |
+
+### Repeat after the last fixes
+
+`test/audit/run 2m 27401 9` ran once, unchanged, at `e21feb9`, and passed all nine parts with 120 faults. Both upgrade parts noted two
+segments without an event, each at the failover that precedes the upgrade. Someone other than its author reviewed the `upgradeStart`
+rule: it exempts only segments that ended while every node ran the previous release, so it is as strict for the current one.
