@@ -101,3 +101,9 @@ An import published no causes for the gaps of a standby's session.
 One run of `failover.yaml` with 40 cameras, beside a load test of the whole machine, failed with one `duplicate_alert`.
 A successor whose process was 5 s old did not find its predecessor's alert. The likely cause is that the 150 ms
 lookup included its first connections to the record nodes; that is not proven.
+
+## Runs of the final code
+
+At `e21feb9`, one run each: `failover --cameras 40` passed with all ten targets; `partitions` seed 31, `standby` and
+`handover-faults` passed with 3.6, 3.0 and 4.4 s of lag. The last had 3.1 s before `ImportMatched`; it ran beside the audit this
+time, and the difference was not traced. `chaos` seeds 811 to 814 passed 25 faults each, with 2.7, 2.1, 1.5 and 2.9 s.
