@@ -107,3 +107,6 @@ lookup included its first connections to the record nodes; that is not proven.
 At `e21feb9`, one run each: `failover --cameras 40` passed with all ten targets; `partitions` seed 31, `standby` and
 `handover-faults` passed with 3.6, 3.0 and 4.4 s of lag. The last had 3.1 s before `ImportMatched`; it ran beside the audit this
 time, and the difference was not traced. `chaos` seeds 811 to 814 passed 25 faults each, with 2.7, 2.1, 1.5 and 2.9 s.
+
+The race detector then found that a reply to a standby's poll could start an import after the shutdown had stopped waiting for
+imports, in about 2% of the runs of one test. The shutdown now waits for the polls first, which takes at most 400 ms.

@@ -86,7 +86,7 @@ func (n *testNode) supervisePipeline(ctx context.Context) {
 		running.stop()
 		n.finishPipeline(<-n.finished)
 	}
-	n.importer.close()
+	n.finishImports()
 }
 
 func (n *testNode) finishPipeline(finished *pipeline) {

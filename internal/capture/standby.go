@@ -31,6 +31,7 @@ const (
 type standbyMonitor struct {
 	*services
 	activePolls sync.Map // by owner name
+	polls       sync.WaitGroup
 }
 
 func (m *standbyMonitor) pollOwners(pipelines []*pipeline) {
@@ -47,12 +48,12 @@ func (m *standbyMonitor) pollOwners(pipelines []*pipeline) {
 	}
 	for owner, standbys := range byOwner {
 		if _, isActive := m.activePolls.LoadOrStore(owner, true); !isActive {
-			go func() {
+			m.polls.Go(func() {
 				defer m.activePolls.Delete(owner)
 				next := time.After(ownerPollInterval - tickInterval/2)
 				m.pollOwner(owner, standbys)
 				<-next
-			}()
+			})
 		}
 	}
 }

@@ -65,6 +65,12 @@ func (s *supervisor) run(ctx context.Context, recovered map[string]*backlog) {
 	for range s.listPipelines() {
 		s.removePipeline(<-s.finished)
 	}
+	s.finishImports()
+}
+
+// finishImports first waits for the polls of other owners, because a reply can start an import.
+func (s *supervisor) finishImports() {
+	s.standbys.polls.Wait()
 	s.importer.close()
 }
 
