@@ -271,3 +271,5 @@ No scenario file of 717eac7 changed, and none of its test files was deleted. Add
 `test/audit/run 2m 27401 9` ran once, unchanged, at `e21feb9`, and passed all nine parts with 120 faults. Both upgrade parts noted two
 segments without an event, each at the failover that precedes the upgrade. Someone other than its author reviewed the `upgradeStart`
 rule: it exempts only segments that ended while every node ran the previous release, so it is as strict for the current one.
+
+After one more fix, seed 27501 ran once at `9681b95` and passed all nine parts with 117 faults and no note.
