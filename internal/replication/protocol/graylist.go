@@ -10,7 +10,7 @@ const (
 	// times the delay of the typical other link in use, so a slowdown of all nodes graylists none.
 	minSlowAge = 400 * time.Millisecond
 	maxSlowAge = 3 * time.Second
-	slowFactor = 2
+	slowFactor = 1.8
 
 	// A graylisted link receives a third copy of a segment as a probe, one at a time.
 	requiredFastProbes = 3
@@ -63,7 +63,11 @@ func (l *link) getSlowAge() time.Duration {
 		return maxSlowAge
 	}
 	slices.Sort(delays)
-	return min(max(minSlowAge, slowFactor*delays[(len(delays)-1)/2]), maxSlowAge)
+	return min(max(minSlowAge, scaleBySlowFactor(delays[(len(delays)-1)/2])), maxSlowAge)
+}
+
+func scaleBySlowFactor(delay time.Duration) time.Duration {
+	return time.Duration(slowFactor * float64(delay))
 }
 
 // detectSaturation notes whether half of the links wait for their sockets although they complete writes.

@@ -114,7 +114,7 @@ func (w *Writer) admitCopy(e *entry, candidate *link) bool {
 		}
 	}
 	switch {
-	case timelyCount >= s.copyCount || slowFactor*candidate.estimateDelay() > longestWait:
+	case timelyCount >= s.copyCount || scaleBySlowFactor(candidate.estimateDelay()) > longestWait:
 		return false
 	case viableCount < s.copyCount && (!candidate.isGraylisted || longestWait > maxSlowAge):
 		return true // leaving a graylisted node is exempt from the budget

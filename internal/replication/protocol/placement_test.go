@@ -60,7 +60,7 @@ func TestSlowDiskIsLeftEarlyWhileTheOthersAreLoaded(t *testing.T) {
 	s.runFor(5 * time.Second) // exhausts the hedge budget
 	s.records[0].syncLatency = 2 * time.Second
 	s.runFor(4 * time.Second)
-	require.Less(t, s.maxLag, 2*time.Second)
+	require.Less(t, s.maxLag, 1600*time.Millisecond)
 }
 
 func TestClusterWideSlowdownAddsNoLoad(t *testing.T) {
