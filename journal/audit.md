@@ -273,3 +273,4 @@ segments without an event, each at the failover that precedes the upgrade. Someo
 rule: it exempts only segments that ended while every node ran the previous release, so it is as strict for the current one.
 
 After one more fix, seed 27501 ran once at `9681b95` and passed all nine parts with 117 faults and no note.
+Seed 27601 did the same at `39a7e04`, with 118 faults. That commit restores the lag limit that `4732d3d` had raised.

@@ -82,13 +82,17 @@ The real runs below have 100 light cameras, seven disks with 300 ms fsyncs and o
 | threshold | simulated wait, ms | real worst lag, ms | real writes a segment | real graylistings |
 | --- | --- | --- | --- | --- |
 | 3 times the median | 2251, 2185, 2284 | 2630, 2730, 2819 | 2.08 to 2.10 | 2 to 4 |
-| **2 times** | 1673, 1781, 1677 | 2590, 2643, 2650 | 2.10 to 2.14 | 7 to 17 |
+| 2 times | 1673, 1781, 1677 | 2590, 2643, 2650 | 2.10 to 2.14 | 7 to 17 |
 | 1.5 times | 1422, 1378, 1318 | 2394, 2406, 2915 | 2.29 to 2.33 | 74 to 76 |
 | 3 times, and hedges only above twice the median | 2125, 1955, 2241 | | | |
 
 I committed 1.5 on the simulation's figures, which showed no cost. With real group commits, equally slow disks then
 flapped in and out of the graylist. Six runs beside other load (3.2 to 3.7 s at 3 times, 3.0 to 4.2 s at 1.5) and 18 on
 saturated cores (3 to 40 s at any factor) decided nothing. No threshold holds 2 s while every disk takes 0.5 s.
+
+The change to 2 also raised the limit of `TestSlowDiskIsLeftEarlyWhileTheOthersAreLoaded` from 1.6 to 2 s, since it then gave
+1.65 s. The limit is restored, and the factor is now **1.8**, the only further value tried. One run of `slow-disk.yaml --cameras 80`
+met every target, with 1.49 s of lag. Its extra writes while all disks are slow were not measured.
 
 ## A link without bandwidth
 
