@@ -17,6 +17,8 @@ const (
 	defaultBaseIsMoof  = 0x020000
 	// trunFields selects the data offset and each sample's duration, size, flags and composition offset.
 	trunFields = 0xf01
+	// parameterSetAllowance is the payload reserved for inserted parameter sets.
+	parameterSetAllowance = 4096
 )
 
 // Fragment is one HLS media segment or part.
@@ -38,14 +40,13 @@ func WriteFragment(output io.Writer, fragment Fragment) error {
 	if start := fragment.Frames[0].Time; start < fragment.Origin {
 		return fmt.Errorf("fragment origin %v is after its first frame at %v: use an earlier origin", fragment.Origin, start)
 	}
-	const parameterSetAllowance = 4096
-	size := parameterSetAllowance
+	size := 0
 	for _, frame := range fragment.Frames {
 		size += len(frame.Data)
 	}
-	buffer := bufferpool.Get(size)
-	defer buffer.Release()
-	builder := fragmentBuilder{origin: fragment.Origin, payload: buffer.Bytes[:0]}
+	builder := fragmentBuilder{origin: fragment.Origin}
+	defer builder.releasePayload()
+	builder.reservePayload(size + parameterSetAllowance)
 	for _, frame := range fragment.Frames {
 		builder.addFrame(frame, true)
 	}
@@ -64,6 +65,24 @@ type fragmentBuilder struct {
 	minDecodeTicks int64 // keeps decode times distinct when frames are less than a tick apart
 	samples        []sample
 	payload        []byte
+	buffer         *bufferpool.Buffer // backs payload
+}
+
+// reservePayload makes room for size more bytes. It grows through the pool, because append would leave
+// several times the largest fragment as garbage for each response (journal/noisy-readers.md).
+func (b *fragmentBuilder) reservePayload(size int) {
+	if size += len(b.payload); size > cap(b.payload) {
+		larger := bufferpool.Get(max(size, cap(b.payload)*3/2))
+		b.payload = append(larger.Bytes[:0], b.payload...)
+		b.buffer.Release()
+		b.buffer = larger
+	}
+}
+
+// releasePayload discards the accumulated samples and returns their buffer to the pool.
+func (b *fragmentBuilder) releasePayload() {
+	b.buffer.Release()
+	b.samples, b.payload, b.buffer = nil, nil, nil
 }
 
 func (b *fragmentBuilder) getDecodeTicks(captureTime clock.Time) int64 {
@@ -77,6 +96,7 @@ func (b *fragmentBuilder) addFrame(frame media.Frame, includeParameters bool) {
 		decodeTicks: decodeTicks, presentationTicks: decodeTicks + convertToTicks(frame.PresentationOffset),
 		payloadOffset: len(b.payload), keyframe: frame.Keyframe,
 	})
+	b.reservePayload(len(frame.Data))
 	if includeParameters {
 		b.payload = bitstream.AppendSelfContained(b.payload, frame)
 	} else {

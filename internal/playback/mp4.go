@@ -90,6 +90,9 @@ func (w *MP4Writer) Close() error {
 	return err
 }
 
+// Release returns the writer's buffer to the pool, after Close or instead of it.
+func (w *MP4Writer) Release() { w.builder.releasePayload() }
+
 func (w *MP4Writer) startFile(frame media.Frame) error {
 	if !frame.Keyframe {
 		return nil

@@ -34,6 +34,7 @@ func (l *Library) WriteMP4(ctx context.Context, output io.Writer, camera string,
 		return nil, err
 	}
 	writer := playback.NewMP4Writer(output)
+	defer writer.Release()
 	err = l.ReadChunks(ctx, camera, interval, func(chunk Chunk) error {
 		shown := clock.Interval{End: chunk.Start}
 		for index, frame := range chunk.Frames {
