@@ -8,9 +8,10 @@ import (
 )
 
 const (
-	// A session is anchored once its estimate has improved by less than settleTolerance for settleDuration,
-	// with minPacedFrameCount frames that came in real time: a burst can stall for a moment. Without those
-	// it takes unpacedSettleDuration, and at most maxOpeningDuration from its first frame.
+	// A session is anchored once its opening is confirmed and its estimate has improved by less than
+	// settleTolerance for settleDuration, with minPacedFrameCount frames that came in real time: a burst can
+	// stall for a moment. Without those it takes unpacedSettleDuration. The limit is maxOpeningDuration
+	// from its first frame.
 	minPacedFrameCount    = 3
 	unpacedSettleDuration = time.Second
 	settleDuration        = 150 * time.Millisecond
@@ -47,6 +48,7 @@ type anchor struct {
 	origin    clock.Time // zero before the first frame
 	anchored  bool
 	startedAt clock.Time
+	opening   opening
 
 	firstArrival    clock.Time
 	improvedAt      clock.Time
@@ -98,6 +100,7 @@ func (a *anchor) observeFrame(position Position) {
 		a.pacedFrameCount++
 	}
 	a.previousArrival, a.previousDecode = arrival, position.decode
+	a.opening.observeFrame(position, bound)
 	a.applyBound(bound, arrival)
 	if elapsed := position.presentation - a.slewedUntil; elapsed > 0 {
 		if drift, limit := slices.Min(a.windowBounds[:]).Sub(a.origin), elapsed/driftDivisor; drift < minLateness {
@@ -124,7 +127,8 @@ func (a *anchor) observeIdle(now clock.Time) {
 	if a.pacedFrameCount >= minPacedFrameCount {
 		required = settleDuration
 	}
-	if a.origin != 0 && (now.Sub(a.improvedAt) >= required || now.Sub(a.firstArrival) >= maxOpeningDuration) {
+	isSettled := a.opening.isConfirmed && now.Sub(a.improvedAt) >= required
+	if a.origin != 0 && (isSettled || now.Sub(a.firstArrival) >= maxOpeningDuration) {
 		a.anchored = true
 	}
 }
@@ -141,13 +145,15 @@ func (a *anchor) observeReport(report SenderReport, mediaTime, lead time.Duratio
 	// Before any measurement it is assumed to be synchronized.
 	sentAt := report.CameraTime.Add(a.cameraClock.offset)
 	if previousBound == 0 && (a.cameraClock.known || !a.anchored) && a.startedAt.Sub(sentAt) < maxCameraClockError {
-		a.applyBound(min(max(sentAt, a.startedAt).Add(-mediaTime), bound), max(report.Arrival, a.firstArrival))
+		a.applyBound(min(max(sentAt, a.startedAt), report.Arrival).Add(-mediaTime), max(report.Arrival, a.firstArrival))
+		a.opening.isConfirmed = a.opening.isConfirmed || sentAt.Sub(report.Arrival) < maxReportLead
 	} else if !a.anchored {
 		a.applyBound(bound, max(report.Arrival, a.firstArrival))
 	} else if previousBound != 0 && a.origin.Sub(bound) < maxReportLead {
 		// Two reports must agree, since one can precede a small step.
 		a.windowBounds[0] = min(a.windowBounds[0], max(bound, previousBound))
 	}
+	a.opening.isConfirmed = a.opening.isConfirmed || report.Arrival.Sub(a.startedAt) < maxReportLead
 	a.compareClocks(a.origin.Add(mediaTime).Sub(report.CameraTime), bound.Sub(a.origin))
 }
 
@@ -195,11 +201,11 @@ func (a *anchor) checkLateness() {
 }
 
 func (a *anchor) adjustClock(step time.Duration) {
-	a.startedAt = a.startedAt.Add(step)
+	a.startedAt, a.opening.playTime = a.startedAt.Add(step), a.opening.playTime.Add(step)
 	if a.origin == 0 {
 		return
 	}
-	for _, instant := range []*clock.Time{&a.origin, &a.firstArrival, &a.improvedAt, &a.improvedOrigin, &a.windowStart} {
+	for _, instant := range []*clock.Time{&a.origin, &a.firstArrival, &a.improvedAt, &a.improvedOrigin, &a.windowStart, &a.opening.leastBound} {
 		*instant = instant.Add(step)
 	}
 	for index, bound := range a.windowBounds {

@@ -47,9 +47,6 @@ type checkpoint struct {
 	restored bool
 }
 
-// GetPresentationOffset returns the frame's presentation time minus its decode time.
-func (p Position) GetPresentationOffset() time.Duration { return p.presentation - p.decode }
-
 // Mapper keeps one camera stream's capture times strictly increasing across its sessions. The zero
 // value is ready. A Mapper and its sessions are not safe for concurrent use.
 type Mapper struct {
@@ -58,14 +55,17 @@ type Mapper struct {
 	lastKeyframeFingerprint uint32
 	lastSession             *Session
 	cameraClock             cameraClock
+	startHistory            startHistory
 }
 
 // Session maps the timestamps of one RTP session.
 type Session struct {
-	mapper     *Mapper
-	timeline   timeline
-	anchor     anchor
-	lastDecode time.Duration
+	mapper             *Mapper
+	timeline           timeline
+	anchor             anchor
+	lastDecode         time.Duration
+	order              presentationOrder
+	presentationOffset time.Duration
 	// earlyReport is the first sender report that arrived before the first frame.
 	earlyReport SenderReport
 	checkpoint  *checkpoint
@@ -80,8 +80,15 @@ type SenderReport struct {
 
 // StartSession begins a session whose PLAY request is sent at now.
 func (m *Mapper) StartSession(now clock.Time) *Session {
-	return &Session{mapper: m, anchor: anchor{startedAt: now, cameraClock: &m.cameraClock}, timeline: timeline{history: new([historySize]uint64)}}
+	return &Session{
+		mapper: m, timeline: timeline{history: new([historySize]uint64)},
+		anchor: anchor{startedAt: now, cameraClock: &m.cameraClock, opening: opening{history: &m.startHistory, playTime: max(now, m.lastTime)}},
+	}
 }
+
+// MarkStartMissing records that the camera discarded the session's first frames, so that the time of the
+// PLAY request does not date the first one received.
+func (s *Session) MarkStartMissing() { s.anchor.opening.isStartMissing = true }
 
 // ObserveFrame locates the next received frame. It returns false for a frame received before.
 func (s *Session) ObserveFrame(sample Sample) (Position, bool) {
@@ -149,20 +156,28 @@ func (s *Session) AssignTime(position Position) (clock.Time, bool) {
 		return 0, false
 	}
 	mapper, sample := s.mapper, position.sample
-	captureTime := s.anchor.origin.Add(position.decode)
+	captureTime := s.anchor.opening.limitOrigin(s.anchor.origin).Add(position.decode)
 	if mapper.lastSession == s {
 		// A correction toward the past is spread over the next frames, at half their spacing.
 		captureTime = max(captureTime, min(mapper.lastTime.Add((position.decode-s.lastDecode)/2), sample.Arrival))
 	} else if mapper.wasDelivered(captureTime, sample) {
 		return 0, false
 	}
+	presentationTime := captureTime
+	if sample.ReorderDepth > 0 {
+		captureTime, presentationTime = s.order.assignTimes(position, captureTime)
+	}
 	captureTime = max(captureTime, mapper.lastTime.Add(minFrameSpacing))
+	s.presentationOffset = max(presentationTime.Sub(captureTime), 0)
 	mapper.lastTime, mapper.lastSession, s.lastDecode = captureTime, s, position.decode
 	if sample.Keyframe {
 		mapper.lastKeyframeTime, mapper.lastKeyframeFingerprint = captureTime, sample.Fingerprint
 	}
 	return captureTime, true
 }
+
+// GetPresentationOffset returns the presentation time minus the decode time of AssignTime's last frame.
+func (s *Session) GetPresentationOffset() time.Duration { return s.presentationOffset }
 
 func (m *Mapper) wasDelivered(captureTime clock.Time, sample Sample) bool {
 	if sample.Arrival <= m.lastTime { // The cluster clock stepped back.

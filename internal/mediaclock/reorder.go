@@ -3,6 +3,8 @@ package mediaclock
 import (
 	"slices"
 	"time"
+
+	"github.com/faircam/faircam/internal/clock"
 )
 
 const patternSize = 16
@@ -79,4 +81,30 @@ func (p *reorderPattern) predictAdvance(tolerance time.Duration) int64 {
 		}
 	}
 	return p.getAdvance(bestPeriod)
+}
+
+// presentationOrder keeps reordered frames in order while the origin is corrected. A group is a frame with
+// the latest presentation time so far and the B-frames that follow it. Its frames share one origin.
+type presentationOrder struct {
+	origin clock.Time
+	// newest and previous are the media times of this group's first frame and the previous group's, which
+	// is presented at previousTime.
+	newest, previous time.Duration
+	previousTime     clock.Time
+}
+
+// assignTimes returns a frame's decode and presentation times, given the decode time that the current origin implies.
+func (o *presentationOrder) assignTimes(position Position, decodeTime clock.Time) (_, presentationTime clock.Time) {
+	if o.origin == 0 || position.presentation > o.newest {
+		*o = presentationOrder{
+			origin: decodeTime.Add(-position.decode), newest: position.presentation, previous: o.newest, previousTime: o.convertTime(o.newest),
+		}
+	}
+	return min(decodeTime, o.origin.Add(position.decode)), o.convertTime(position.presentation)
+}
+
+// convertTime compresses the spacing from the previous group by at most maxCompression.
+func (o *presentationOrder) convertTime(presentation time.Duration) clock.Time {
+	const maxCompression = 16 // leaves 1 ms between frames at 60 fps
+	return max(o.origin.Add(presentation), o.previousTime.Add((presentation-o.previous)/maxCompression))
 }

@@ -72,7 +72,7 @@ func (p *pipeline) handleUnit(unit *accessUnit) {
 		return
 	}
 	pending := pendingFrame{position: position, brokenBy: p.brokenBy, frame: media.Frame{
-		PresentationOffset: position.GetPresentationOffset(), Keyframe: keyframe, Data: data, Parameters: p.parameters.current,
+		Keyframe: keyframe, Data: data, Parameters: p.parameters.current,
 	}}
 	p.brokenBy = ""
 	p.validCount++
@@ -124,6 +124,7 @@ func (p *pipeline) deliverFrame(pending *pendingFrame) {
 	if frame.Time, isNew = p.timing.AssignTime(pending.position); !isNew {
 		return
 	}
+	frame.PresentationOffset = p.timing.GetPresentationOffset()
 	switch presentation := frame.Time.Add(frame.PresentationOffset); {
 	case !p.decodable:
 		p.decodable, p.leadingUntil = true, presentation

@@ -185,7 +185,11 @@ func (r *receiver) processMessages(consumeVideo bool) (foundVideo bool, err erro
 
 func (r *receiver) handleVideoPacket(data []byte) {
 	var packet rtpPacket
-	switch valid := packet.parse(data); {
+	valid := packet.parse(data)
+	if r.packetCount == 0 && r.isStartMissing(packet.sequence) {
+		r.pipeline.timing.MarkStartMissing()
+	}
+	switch {
 	case !valid:
 		r.depacketizer.flushMarked()
 		r.depacketizer.markCorrupt()

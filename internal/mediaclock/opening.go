@@ -1,0 +1,91 @@
+package mediaclock
+
+import (
+	"time"
+
+	"github.com/faircam/faircam/internal/clock"
+)
+
+// A queue either grows or drains, so a delay that keeps returning to its minimum has no queue in it. That
+// takes requiredPunctualCount frames within settleTolerance of the minimum, punctualSpacing apart.
+const (
+	requiredPunctualCount = 3
+	punctualSpacing       = 200 * time.Millisecond
+)
+
+// startHistory describes how long after a PLAY request a camera captures a session's first frame. It
+// outlives a session. Its durations are zero while unknown.
+type startHistory struct {
+	startDelay                      time.Duration // of the last session with punctual frames
+	frameInterval, keyframeInterval time.Duration
+}
+
+// opening decides whether a session's least-delayed frame can still have waited in a queue, as every frame
+// does on a congested network. Until then the PLAY request limits the origin. See journal/capture-time.md.
+type opening struct {
+	history *startHistory
+	// playTime is no earlier than the previous session's video, so the limit makes no new frame a duplicate.
+	playTime clock.Time
+	// isConfirmed is set once punctual frames or a sender report exclude a queue, or after maxBacklog.
+	isConfirmed      bool
+	startsAtKeyframe bool
+	isStartMissing   bool // frames before the first one are lost
+
+	leastBound    clock.Time
+	punctualCount int
+	punctualTime  time.Duration // media time of the last counted frame
+
+	lastDecode, lastKeyframeDecode time.Duration
+	isGOPComplete                  bool // no frame is missing since lastKeyframeDecode
+}
+
+// observeFrame takes a frame and the upper bound of the origin that it gives.
+func (o *opening) observeFrame(position Position, bound clock.Time) {
+	isFirst := o.leastBound == 0
+	if isFirst {
+		o.startsAtKeyframe, o.isStartMissing = position.sample.Keyframe, o.isStartMissing || position.sample.FramesMissing
+	}
+	if o.measureIntervals(position, isFirst); o.isConfirmed {
+		return
+	}
+	switch delay := bound.Sub(o.leastBound); {
+	case isFirst || delay < -settleTolerance:
+		o.leastBound, o.punctualCount, o.punctualTime = bound, 0, position.presentation
+	case position.LossBefore: // A queue that overflows repeats its delays too.
+		o.punctualCount, o.punctualTime = 0, position.presentation
+	case delay < settleTolerance && position.presentation-o.punctualTime >= punctualSpacing:
+		o.punctualCount, o.punctualTime = o.punctualCount+1, position.presentation
+	}
+	if o.punctualCount == requiredPunctualCount {
+		o.history.startDelay = o.leastBound.Sub(o.playTime)
+	}
+	o.isConfirmed = o.punctualCount == requiredPunctualCount || position.presentation > maxBacklog
+}
+
+func (o *opening) measureIntervals(position Position, isFirst bool) {
+	if isFirst || position.sample.FramesMissing {
+		o.isGOPComplete = false
+	} else {
+		o.history.frameInterval = position.decode - o.lastDecode
+	}
+	o.lastDecode = position.decode
+	if position.sample.Keyframe {
+		if o.isGOPComplete {
+			o.history.keyframeInterval = position.decode - o.lastKeyframeDecode
+		}
+		o.lastKeyframeDecode, o.isGOPComplete = position.decode, true
+	}
+}
+
+// limitOrigin lowers an unconfirmed origin to the latest capture time of the session's first frame. A
+// camera starts with a cached keyframe, its next frame or, at the latest, its next keyframe.
+func (o *opening) limitOrigin(origin clock.Time) clock.Time {
+	maxWait, mayAwaitKeyframe := o.history.frameInterval, o.startsAtKeyframe && o.history.startDelay >= 0
+	if mayAwaitKeyframe {
+		maxWait = o.history.keyframeInterval
+	}
+	if o.isConfirmed || o.isStartMissing || mayAwaitKeyframe && maxWait == 0 {
+		return origin
+	}
+	return min(origin, o.playTime.Add(max(maxWait, o.history.startDelay)))
+}
