@@ -18,8 +18,10 @@ type RecordReport struct {
 	SyncLatency time.Duration
 	// IsSaturated is true while a disk has no spare write bandwidth, whatever the node's Capacity says.
 	IsSaturated bool `cbor:",omitempty"`
-	Alarms      []string
-	Repair      RepairReport
+	// MeasuresBandwidth is true if the node measures its disks' sustained write rate on request.
+	MeasuresBandwidth bool `cbor:",omitempty"`
+	Alarms            []string
+	Repair            RepairReport
 }
 
 // RepairReport is one record node's part of the cluster's repair. Each segment is counted by one node,

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"reflect"
 	"slices"
 
@@ -102,10 +103,16 @@ func normalizeSpec(spec cluster.CameraSpec) cluster.CameraSpec {
 // findShortage returns the resource for which admission refuses a camera, or "".
 func (c *controller) findShortage(spec *cluster.CameraSpec, current, proposed admission) (resource, reason string) {
 	if limit, isExhausted := c.getLayout().limits.FindExhausted(current.demand, proposed.demand); isExhausted {
+		if !current.isStorageSaturated && c.canDiskMeasurementAdmit(current.demand, proposed.demand) {
+			if timeLeft := c.monitor.requestDiskMeasurement(); timeLeft > 0 {
+				return limit.Name, fmt.Sprintf("%s; the record nodes are measuring whether their disks sustain more: try again in %.0f s",
+					describeLimit(limit, proposed.demand), math.Ceil(timeLeft.Seconds()))
+			}
+		}
 		return limit.Name, describeShortage(limit, proposed.demand)
 	}
 	if current.isStorageSaturated && proposed.demand.MainBytesPerSecond > current.demand.MainBytesPerSecond {
-		return "disk_bandwidth", "disk_bandwidth is exhausted: at least half of the record nodes have a saturated disk; add record machines or remove cameras"
+		return placement.DiskBandwidth, "disk_bandwidth is exhausted: at least half of the record nodes have a saturated disk; add record machines or remove cameras"
 	}
 	if proposed.cameraCount > max(current.cameraCount, controlplane.MaxCameraCount) {
 		return "camera_count", fmt.Sprintf("the cluster has the limit of %d cameras", controlplane.MaxCameraCount)
@@ -120,23 +127,11 @@ func (c *controller) findShortage(spec *cluster.CameraSpec, current, proposed ad
 	return resource, "no single capture node has enough " + resource + " left: lower bitrate_mbps or add a capture machine"
 }
 
-// isStorageSaturated reports whether at least half of the available record nodes have a saturated disk.
-// A write cache or a shared device makes the bandwidth that nodes declare too high (journal/disk-saturation.md).
-func (c *controller) isStorageSaturated() bool {
-	var availableCount, saturatedCount int
-	for _, node := range c.getLayout().ListNodes(cluster.RoleRecord) {
-		if !node.IsAvailable() {
-			continue
-		}
-		availableCount++
-		if report := c.monitor.getHealth(node.Name).report.Record; report != nil && report.IsSaturated {
-			saturatedCount++
-		}
-	}
-	return saturatedCount > 0 && 2*saturatedCount >= availableCount
+func describeShortage(limit placement.Limit, demand placement.Demand) string {
+	return fmt.Sprintf("%s; add %s machines or remove cameras", describeLimit(limit, demand), limit.Role)
 }
 
-func describeShortage(limit placement.Limit, demand placement.Demand) string {
+func describeLimit(limit placement.Limit, demand placement.Demand) string {
 	format := func(amount float64) string {
 		if amount < 1000 {
 			return humanize.FtoaWithDigits(amount, 3) + " " + limit.Unit
@@ -147,8 +142,8 @@ func describeShortage(limit placement.Limit, demand placement.Demand) string {
 	if limit.HasSlack {
 		slack = " with one machine in reserve"
 	}
-	return fmt.Sprintf("%s is exhausted: the cameras need %s and the limit is %s%s; add %s machines or remove cameras",
-		limit.Name, format(limit.GetUsage(demand)), format(limit.Amount), slack, limit.Role)
+	return fmt.Sprintf("%s is exhausted: the cameras need %s and the limit is %s%s",
+		limit.Name, format(limit.GetUsage(demand)), format(limit.Amount), slack)
 }
 
 func (c *controller) removeCamera(id string) *controlplane.Error {

@@ -83,6 +83,8 @@ type monitor struct {
 	// firstHeartbeatDue is the time from which the silence of a node that was never heard counts.
 	firstHeartbeatDue time.Time
 	timekeeping       timekeeping
+	// diskMeasurementStart is when the record nodes were last asked to measure their disks.
+	diskMeasurementStart time.Time
 }
 
 func newMonitor(leaderName, leaderMachine string, clusterClock *clock.Clock, logger *slog.Logger) *monitor {
@@ -167,6 +169,7 @@ func (m *monitor) recordHeartbeat(heartbeat *controlplane.Heartbeat) controlplan
 		reply.SamplingShare = m.samplingShare
 		reply.HasSuccessor = slices.ContainsFunc(m.candidates, func(node cluster.Node) bool { return node.Name != heartbeat.Name })
 	}
+	reply.MeasureDisks = health.role == cluster.RoleRecord && time.Since(m.diskMeasurementStart) < diskMeasurementRequestPeriod
 	return reply
 }
 

@@ -40,6 +40,11 @@ func (c *Client) IsConnected() bool {
 // HasSuccessor reports whether another capture node can take this node's cameras now.
 func (c *Client) HasSuccessor() bool { return c.IsConnected() && c.lastReply.Load().HasSuccessor }
 
+// IsDiskMeasurementRequested reports whether admission needs this node's sustained disk write rate.
+func (c *Client) IsDiskMeasurementRequested() bool {
+	return c.IsConnected() && c.lastReply.Load().MeasureDisks
+}
+
 // GetSamplingShare returns the cluster-wide sampling rate per unit of priority weight, in frames per
 // second: a camera samples at min(5, max(1, share*weight)). It is zero while no leader answers.
 func (c *Client) GetSamplingShare() float64 {

@@ -28,6 +28,9 @@ const (
 // ProbeTimeout bounds one call of Options.ProbeCamera.
 const ProbeTimeout = 500 * time.Millisecond
 
+// DiskMeasurementDuration is how long record nodes write to measure their disks' sustained rate.
+const DiskMeasurementDuration = time.Minute
+
 // GetHeartbeatInterval returns the time between the heartbeats of a role. Only the failure of a
 // capture node needs a fast reaction from the controller.
 func GetHeartbeatInterval(role cluster.Role) time.Duration {
@@ -172,6 +175,8 @@ type HeartbeatReply struct {
 	Time          clock.Time
 	SamplingShare float64 `cbor:",omitempty"`
 	HasSuccessor  bool    `cbor:",omitempty"`
+	// MeasureDisks asks a record node to measure its sustained write rate for DiskMeasurementDuration.
+	MeasureDisks bool `cbor:",omitempty"`
 }
 
 // WatchRequest subscribes to the part of the control state that a node needs.

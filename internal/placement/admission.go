@@ -17,6 +17,9 @@ const (
 	maxCaptureShare = 0.75
 )
 
+// DiskBandwidth is the Name of the Limit on the record nodes' disk write rate.
+const DiskBandwidth = "disk_bandwidth"
+
 // resource is one dimension of admission.
 type resource struct {
 	name, unit  string
@@ -49,7 +52,7 @@ var resources = []resource{
 	},
 	{"record_network", "B/s", cluster.RoleRecord, rateHeadroom, getNetworkSupply, getReplicatedRate},
 	{
-		"disk_bandwidth", "B/s", cluster.RoleRecord, rateHeadroom,
+		DiskBandwidth, "B/s", cluster.RoleRecord, rateHeadroom,
 		func(c cluster.Capacity) float64 { return c.DiskBytesPerSecond }, getReplicatedRate,
 	},
 	{

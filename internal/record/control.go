@@ -12,18 +12,13 @@ import (
 )
 
 const (
-	// liveBandwidthShare of the measured rate is offered for recording. The rest is for reads and repair.
-	liveBandwidthShare = 0.6
-	measurementTimeout = time.Second
-	// assumedDiskBandwidth, a hard disk's rate, stands in when the measurement fails or times out.
-	assumedDiskBandwidth = 100e6
 	// Each change of capacity is a write to the control state, so small ones are not published.
 	capacityTolerance     = 0.05
 	capacityCheckInterval = 10 * time.Second
 )
 
 // followControl applies changes of the view, and publishes changes of capacity, until ctx ends.
-func (r *role) followControl(ctx context.Context, control *controlplane.Client, replicaReady <-chan struct{}) {
+func (r *role) followControl(ctx context.Context, control *controlplane.Client, replicaReady <-chan struct{}, bandwidths <-chan float64) {
 	subscription := control.Subscribe()
 	defer subscription.Close()
 	ticker := time.NewTicker(capacityCheckInterval)
@@ -41,6 +36,9 @@ func (r *role) followControl(ctx context.Context, control *controlplane.Client, 
 				nodesRevision = revision
 				r.repairer.Load().RequestRound()
 			}
+		case r.bytesPerSecond = <-bandwidths:
+			published.DiskBytesPerSecond = r.bytesPerSecond
+			control.SetCapacity(published)
 		case <-ticker.C:
 			if current := r.getCapacity(); math.Abs(float64(current.DiskBytes-published.DiskBytes)) > capacityTolerance*float64(published.DiskBytes) {
 				published = current
@@ -70,26 +68,6 @@ func (r *role) applyPolicy(control *controlplane.Client, changedCameraIDs []stri
 		}
 	}
 	r.store.SetPolicy(volume.Policy{Retention: control.GetSettings().Retention, Holds: maps.Clone(r.holds)})
-}
-
-func (r *role) measureBandwidth(ctx context.Context) float64 {
-	if r.config.DiskBandwidth > 0 {
-		return float64(r.config.DiskBandwidth)
-	}
-	ctx, cancel := context.WithTimeout(ctx, measurementTimeout)
-	defer cancel()
-	measured := r.store.MeasureBandwidth(ctx)
-	if measured == 0 {
-		measured = assumedDiskBandwidth * float64(len(r.store.GetStatus()))
-		r.env.Logger.Warn("measuring the disk write rate failed; set --disk-bandwidth", "assumed_bytes_per_second", measured)
-	}
-	return roundToTwoDigits(liveBandwidthShare * measured)
-}
-
-// roundToTwoDigits keeps measurement noise from changing the published capacity at each restart.
-func roundToTwoDigits(value float64) float64 {
-	unit := math.Pow10(int(math.Log10(value)) - 1)
-	return math.Floor(value/unit) * unit
 }
 
 func (r *role) getCapacity() cluster.Capacity {

@@ -114,7 +114,11 @@ func (r *role) serve(ctx context.Context, control *controlplane.Client) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { replica.Run(ctx) })
 	tasks.Go(func() { repairer.Run(ctx) })
-	r.followControl(ctx, control, replica.Ready())
+	bandwidths := make(chan float64)
+	if r.config.DiskBandwidth == 0 {
+		tasks.Go(func() { r.serveMeasurementRequests(ctx, control, bandwidths) })
+	}
+	r.followControl(ctx, control, replica.Ready(), bandwidths)
 
 	r.env.SetReady(false)
 	drainContext, cancel := context.WithTimeout(context.Background(), stopTimeout)

@@ -21,7 +21,7 @@ func (r *role) newReporter(ctx context.Context) func() cluster.NodeReport {
 				report.Alarms = append(report.Alarms, alarm)
 			}
 		}
-		report.Repair = r.getRepairReport()
+		report.Repair, report.MeasuresBandwidth = r.getRepairReport(), r.config.DiskBandwidth == 0
 		return cluster.NodeReport{Stopping: ctx.Err() != nil, Evacuated: events != nil && events.IsEvacuated(), Record: &report}
 	}
 }

@@ -1,7 +1,6 @@
 package volume
 
 import (
-	"context"
 	"crypto/rand"
 	"errors"
 	"path/filepath"
@@ -11,57 +10,51 @@ import (
 	"github.com/faircam/faircam/internal/vfs"
 )
 
-const (
-	probeBufferSize = 256 << 10
-	// The bandwidth is that of the fastest of bandwidthProbeCount synced writes of bandwidthProbeSize.
-	bandwidthProbeSize  = 8 << 20
-	bandwidthProbeCount = 3
-)
+const probeBufferSize = 256 << 10
 
-// MeasureBandwidth returns the sum of the disks' synced sequential write rates, in bytes per second.
-// A disk that fails, or has not finished when ctx ends, counts as zero.
-func (s *Store) MeasureBandwidth(ctx context.Context) (total float64) {
-	results := make(chan float64, len(s.disks))
-	for index, status := range s.GetStatus() {
-		if status.Failure != nil {
-			results <- 0
-			continue
-		}
-		s.goroutines.Go(func() {
-			bytesPerSecond, _ := s.disks[index].writeProbe("bandwidth.probe", bandwidthProbeSize, bandwidthProbeCount)
-			results <- bytesPerSecond
-		})
-	}
-	for range s.disks {
-		select {
-		case bytesPerSecond := <-results:
-			total += bytesPerSecond
-		case <-ctx.Done():
-		}
-	}
-	return total
+// probeFile is a temporary file that is overwritten cyclically with synced writes of equal size.
+type probeFile struct {
+	vfs.File
+	buffers                     [][]byte
+	writeSize, fileSize, offset int64
 }
 
-// writeProbe makes writeCount synced writes to a temporary file and returns the best rate.
-func (d *disk) writeProbe(name string, size, writeCount int) (bytesPerSecond float64, err error) {
+// openProbe creates a probeFile with room for writeCount writes.
+func (d *disk) openProbe(name string, writeSize, writeCount int64) (*probeFile, error) {
 	path := filepath.Join(d.directory, name)
 	file, err := d.fs.Open(path, vfs.Create|vfs.Direct)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	defer file.Close()
 	// The file is unlinked first, so that a crash leaves nothing.
-	if err := errors.Join(d.fs.Remove(path), file.Preallocate(int64(size*writeCount))); err != nil {
+	if err := errors.Join(d.fs.Remove(path), file.Preallocate(writeSize*writeCount)); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	buffer := vfs.AllocateAligned(int(min(writeSize, probeBufferSize)))
+	_, _ = rand.Read(buffer) // It never fails. Random bytes defeat compression by the file system.
+	buffers := slices.Repeat([][]byte{buffer}, int(writeSize)/len(buffer))
+	return &probeFile{File: file, buffers: buffers, writeSize: writeSize, fileSize: writeSize * writeCount}, nil
+}
+
+func (p *probeFile) writeNext() error {
+	offset := p.offset
+	p.offset = (offset + p.writeSize) % p.fileSize
+	return errors.Join(p.WriteBuffers(offset, p.buffers...), p.Sync())
+}
+
+// writeProbe makes writeCount synced writes to a temporary file and returns the best rate.
+func (d *disk) writeProbe(name string, writeSize, writeCount int64) (bytesPerSecond float64, err error) {
+	probe, err := d.openProbe(name, writeSize, writeCount)
+	if err != nil {
 		return 0, err
 	}
-	buffer := vfs.AllocateAligned(min(size, probeBufferSize))
-	_, _ = rand.Read(buffer) // It never fails. Random bytes defeat compression by the file system.
-	for index := range writeCount {
+	defer probe.Close()
+	for range writeCount {
 		start := time.Now()
-		if err := errors.Join(file.WriteBuffers(int64(index*size), slices.Repeat([][]byte{buffer}, size/len(buffer))...), file.Sync()); err != nil {
+		if err := probe.writeNext(); err != nil {
 			return 0, err
 		}
-		bytesPerSecond = max(bytesPerSecond, float64(size)/max(time.Since(start), time.Microsecond).Seconds())
+		bytesPerSecond = max(bytesPerSecond, float64(writeSize)/max(time.Since(start), time.Microsecond).Seconds())
 	}
 	return bytesPerSecond, nil
 }

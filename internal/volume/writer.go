@@ -182,6 +182,13 @@ func (w *writer) recordCommit(err error) {
 	}
 }
 
+// hasSpareBandwidth reports whether the writer is not behind and has less than half a batch queued.
+func (w *writer) hasSpareBandwidth() bool {
+	w.disk.store.mutex.Lock()
+	defer w.disk.store.mutex.Unlock()
+	return w.getRecentCommitTime(time.Now()) < behindCommitTime && w.queuedBytes < w.getBatchLimit()/2
+}
+
 // handleSlowCommit moves the queue to other disks, and fails the batch once the disk counts as hung.
 // The batch's buffers stay referenced, because the kernel may still read them.
 func (w *writer) handleSlowCommit() {
