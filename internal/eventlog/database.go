@@ -65,8 +65,8 @@ func (d *database) open(fileSystem vfs.FS) (err error) {
 		return err
 	}
 	version, err := d.getValue(versionKey)
-	if err == nil && version == nil {
-		err = d.pebble.Set(versionKey, []byte{formatVersion}, pebble.NoSync)
+	if err == nil && (version == nil || bytes.Equal(version, []byte{1})) {
+		err = d.buildStateIndexes()
 	} else if err == nil && !bytes.Equal(version, []byte{formatVersion}) {
 		err = fmt.Errorf("format version is %v and this program reads version %d; upgrade faircam", version, formatVersion)
 	}

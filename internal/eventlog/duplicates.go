@@ -1,5 +1,11 @@
 package eventlog
 
+import (
+	"context"
+
+	"github.com/faircam/faircam/internal/cluster"
+)
+
 // maxIndexedAlerts is the number of each camera's latest alerts that a new one is compared with.
 const maxIndexedAlerts = 8
 
@@ -21,6 +27,27 @@ func (index alertIndex) findOrAdd(candidate *record) string {
 	}
 	index[candidate.Event.Camera] = append(alerts[max(len(alerts)+1-maxIndexedAlerts, 0):], candidate)
 	return ""
+}
+
+// appendReplacements adds every copy of the alerts that supersede those in responses. A state index lacks
+// the ones that an operator has updated.
+func (q *Query) appendReplacements(ctx context.Context, nodes []cluster.Node, responses []readResponse) ([]readResponse, error) {
+	ids := map[string]struct{}{}
+	for _, response := range responses {
+		for index := range response.Records {
+			if id := response.Records[index].SupersededBy; id != "" {
+				ids[id] = struct{}{}
+			}
+		}
+	}
+	for id := range ids {
+		copies, err := gatherResponses(ctx, q.client, nodes, getMethod, getRequest{Type: cluster.EventAlert, ID: id})
+		if err != nil {
+			return nil, err
+		}
+		responses = append(responses, copies...)
+	}
+	return responses, nil
 }
 
 // findSupersededAlerts returns the IDs to omit from a list: those whose replacement is in it. When

@@ -1,6 +1,7 @@
 package eventlog
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -8,8 +9,8 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 )
 
-// formatVersion covers the keys below and their values.
-const formatVersion = 1
+// formatVersion covers the keys below and their values. Version 1 lacks stateTable.
+const formatVersion = 2
 
 // The first byte of a key selects its table. Strings end with a zero byte and times are big-endian
 // with the sign bit flipped, so keys sort by their fields. The three tables that are scanned each
@@ -21,6 +22,7 @@ const (
 	idTable       = 'i' // type, ID, camera: key in timeTable
 	snapshotTable = 'b' // key in timeTable: JPEG
 	partnerTable  = 'p' // node with the other copy, time of the write, key in timeTable: empty
+	stateTable    = 'x' // state index, an alert's key in timeTable or cameraTable: empty
 	metadataTable = 'm'
 )
 
@@ -64,6 +66,12 @@ func decodeTime(encoded []byte) clock.Time {
 	return clock.Time(binary.BigEndian.Uint64(encoded) ^ 1<<63)
 }
 
+// decodeKey is the inverse of addKey.
+func decodeKey(encoded []byte) Key {
+	camera, id, _ := bytes.Cut(encoded[encodedTimeSize:len(encoded)-1], []byte{0})
+	return Key{Time: decodeTime(encoded), Camera: string(camera), ID: string(id)}
+}
+
 func makeTimePrefix(eventType cluster.EventType) databaseKey {
 	return databaseKey{timeTable}.addString(string(eventType))
 }
@@ -89,6 +97,21 @@ func getPartnerTarget(partner string, key []byte) databaseKey {
 
 func makeSnapshotKey(timeKey databaseKey) databaseKey {
 	return databaseKey{snapshotTable}.addBytes(timeKey)
+}
+
+func makeStatePrefix(index StateIndex) databaseKey {
+	return databaseKey{stateTable}.addString(string(index))
+}
+
+// makeStateKeys returns an alert's keys in indexes.
+func makeStateKeys(alert Key, indexes []StateIndex) (keys [][]byte) {
+	for _, prefix := range []databaseKey{makeTimePrefix(cluster.EventAlert), makeCameraPrefix(cluster.EventAlert, alert.Camera)} {
+		target := prefix.addKey(alert)
+		for _, index := range indexes {
+			keys = append(keys, makeStatePrefix(index).addBytes(target))
+		}
+	}
+	return keys
 }
 
 // eventKeys are the keys that follow from an event alone.

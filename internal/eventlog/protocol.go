@@ -16,6 +16,8 @@ const (
 	getMethod       rpc.Method[getRequest, readResponse]            = "eventlog.v1/Get"
 	replayMethod    rpc.Method[replayRequest, readResponse]         = "eventlog.v1/Replay"
 	inventoryMethod rpc.Method[inventoryRequest, inventoryResponse] = "eventlog.v1/Inventory"
+
+	removeFromIndexesMethod rpc.Method[[]IndexRemoval, readResponse] = "eventlog.v1/RemoveFromIndexes"
 )
 
 // gapRangeStream is a stream from a Store. Its first item has all ranges, and later ones the additions.

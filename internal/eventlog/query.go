@@ -38,6 +38,14 @@ type ListOptions struct {
 	Descending bool
 	Limit      int  // zero means 1,000; at most 10,000
 	After      *Key // Page.Next of the previous page
+
+	// The fields below only reduce what is read. A record node with format version 1 ignores them, so the
+	// caller must accept any event that the fields above select.
+
+	// StateIndex, if set, skips the alerts that are not in it.
+	StateIndex StateIndex `cbor:",omitempty"`
+	// Windows, if set, skips the events outside these short, disjoint parts of Interval.
+	Windows []clock.Interval `cbor:",omitempty"`
 }
 
 func (o ListOptions) getLimit() int {
@@ -114,6 +122,11 @@ func (q *Query) List(ctx context.Context, options ListOptions) (Page, error) {
 			return Page{}, err
 		}
 		records, more := mergeResponses(responses, options.compareRecords)
+		if options.StateIndex != "" {
+			if responses, err = q.appendReplacements(ctx, nodes, responses); err != nil {
+				return Page{}, err
+			}
+		}
 		hidden := findSupersededAlerts(responses)
 		for index := range records {
 			event := &records[index].Event

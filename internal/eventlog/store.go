@@ -72,6 +72,7 @@ func OpenStore(env *node.Env, control Control, options StoreOptions) (*Store, er
 
 	writeMethod.Handle(env.Server, s.handleWrite)
 	inventoryMethod.Handle(env.Server, s.handleInventory)
+	removeFromIndexesMethod.Handle(env.Server, s.handleRemovals)
 	gapRangeStream.Handle(env.Server, s.serveGapRanges)
 	serveTransientRelay(ctx, env, control)
 	handleRead(s, listMethod, s.listRecords)
@@ -160,6 +161,9 @@ func (s *Store) addRecord(batch *pebble.Batch, partnerPrefix databaseKey, writte
 		set(keys.camera, value)
 	}
 	set(keys.id, keys.time)
+	if existingKey == nil && written.Event.Type == cluster.EventAlert {
+		err = errors.Join(err, addToStateIndexes(batch, getKey(&written.Event)))
+	}
 	if len(snapshot) > 0 {
 		set(makeSnapshotKey(keys.time), snapshot)
 	}

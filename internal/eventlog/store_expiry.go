@@ -132,7 +132,11 @@ func (s *Store) expireEvents(ctx context.Context, eventType cluster.EventType, h
 			return nil, true
 		}
 		keys := makeEventKeys(event)
-		return [][]byte{keys.time, keys.camera, keys.id, makeSnapshotKey(keys.time)}, true
+		expired := [][]byte{keys.time, keys.camera, keys.id, makeSnapshotKey(keys.time)}
+		if eventType == cluster.EventAlert {
+			expired = append(expired, makeStateKeys(getKey(event), stateIndexes)...)
+		}
+		return expired, true
 	})
 }
 

@@ -35,15 +35,26 @@ type pageBuilder struct {
 	readResponse
 	limit   int
 	compare func(a, b record) int
+	// indexPrefix, if set, limits the ranges to the keys that also exist under it.
+	indexPrefix databaseKey
+	cameras     []string // sorted; empty keeps all
 }
 
 // addRange reads a range only as far as its records can enter the page.
 func (b *pageBuilder) addRange(database *database, lower, upper databaseKey, descending bool) error {
 	previousCount := len(b.Records)
-	err := database.scanRange(lower, upper, descending, func(_, value []byte) error {
+	err := database.scanRange(b.indexPrefix.addBytes(lower), b.indexPrefix.addBytes(upper), descending, func(key, value []byte) (err error) {
+		if b.indexPrefix != nil {
+			if value, err = database.getValue(key[len(b.indexPrefix):]); value == nil {
+				return err // nil if the event has expired during the scan
+			}
+		}
 		var decoded record
 		if err := recordDecoder.Unmarshal(value, &decoded); err != nil {
 			return err
+		}
+		if _, isListed := slices.BinarySearch(b.cameras, decoded.Event.Camera); !isListed && len(b.cameras) > 0 {
+			return nil
 		}
 		if len(b.Records)-previousCount == b.limit || previousCount == b.limit && b.compare(decoded, b.Records[b.limit-1]) > 0 {
 			b.More = true
@@ -62,18 +73,26 @@ func (b *pageBuilder) addRange(database *database, lower, upper databaseKey, des
 }
 
 func (s *Store) listRecords(options ListOptions) (readResponse, error) {
-	var prefixes []databaseKey
-	for _, camera := range slices.Compact(slices.Sorted(slices.Values(options.Cameras))) {
-		prefixes = append(prefixes, makeCameraPrefix(options.Type, camera))
-	}
-	if len(prefixes) == 0 {
-		prefixes = append(prefixes, makeTimePrefix(options.Type))
-	}
+	cameras := slices.Compact(slices.Sorted(slices.Values(options.Cameras)))
 	page := pageBuilder{limit: options.getLimit(), compare: options.compareRecords}
-	lower, upper := options.getBounds()
-	for _, prefix := range prefixes {
-		if err := page.addRange(s.database, prefix.addBytes(lower), prefix.addBytes(upper), options.Descending); err != nil {
-			return readResponse{}, err
+	prefixes, windows := []databaseKey{makeTimePrefix(options.Type)}, []clock.Interval{options.Interval}
+	if len(options.Windows) > 0 { // one seek for each window, and not for each camera in each window
+		windows, page.cameras = options.Windows, cameras
+	} else if len(cameras) > 0 {
+		prefixes = nil
+		for _, camera := range cameras {
+			prefixes = append(prefixes, makeCameraPrefix(options.Type, camera))
+		}
+	}
+	if options.StateIndex != "" {
+		page.indexPrefix = makeStatePrefix(options.StateIndex)
+	}
+	for _, options.Interval = range windows {
+		lower, upper := options.getBounds()
+		for _, prefix := range prefixes {
+			if err := page.addRange(s.database, prefix.addBytes(lower), prefix.addBytes(upper), options.Descending); err != nil {
+				return readResponse{}, err
+			}
 		}
 	}
 	return page.readResponse, nil

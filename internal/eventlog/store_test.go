@@ -276,7 +276,7 @@ func TestExpiryKeepsHeldAlertsAuditEntriesAndCurrentGapCause(t *testing.T) {
 	keyCounts := map[byte]int{}
 	require.NoError(t, store.database.scanRange(databaseKey{0}, databaseKey{255}, false, func(key, _ []byte) error { keyCounts[key[0]]++; return nil }))
 	delete(keyCounts, metadataTable)
-	require.Equal(t, map[byte]int{timeTable: 12, cameraTable: 12, idTable: 12, partnerTable: 12, sourceTable: 2}, keyCounts)
+	require.Equal(t, map[byte]int{timeTable: 12, cameraTable: 12, idTable: 12, partnerTable: 12, sourceTable: 2, stateTable: 2 * 4}, keyCounts)
 }
 
 func TestOldestSnapshotsAreDeletedAboveTheLimit(t *testing.T) {

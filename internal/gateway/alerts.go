@@ -70,12 +70,13 @@ func (s *server) listAlerts(call *request, input *listAlertsInput) (*jsonReply[a
 	if err != nil {
 		return nil, err
 	}
+	options.StateIndex = containingIndex[input.State]
 	alerts, next, err := s.readAlerts(call, options)
 	if err != nil {
 		return nil, err
 	}
 	alerts = slices.DeleteFunc(alerts, func(alert api.Alert) bool {
-		return input.State != "" && input.State != alert.State && (input.State != "unresolved" || alert.State == api.AlertResolved)
+		return input.State != "" && input.State != alert.State && (input.State != alertUnresolved || alert.State == api.AlertResolved)
 	})
 	return replyWith(api.Page[api.Alert]{Items: alerts, NextCursor: encodeEventCursor(call, next)})
 }
@@ -112,43 +113,8 @@ func (s *server) readAlerts(ctx context.Context, options eventlog.ListOptions) (
 	if err != nil {
 		return nil, nil, err
 	}
-	alerts, err := s.joinUpdates(ctx, page.Events, options.Cameras)
+	alerts, err := s.joinUpdates(ctx, page.Events, options)
 	return alerts, page.Next, err
-}
-
-// joinUpdates converts alert events that are ordered by time. An update is stored under the camera and
-// capture time of one copy of its alert, so one range query finds the updates of a whole page.
-func (s *server) joinUpdates(ctx context.Context, events []cluster.Event, cameraIDs []string) ([]api.Alert, error) {
-	if len(events) == 0 {
-		return []api.Alert{}, nil
-	}
-	updateEvents, err := s.listAllEvents(ctx, eventlog.ListOptions{
-		Type: cluster.EventAlertUpdate, Cameras: cameraIDs, Interval: getCopyInterval(events[0].Time, events[len(events)-1].Time),
-	})
-	if err != nil {
-		return nil, err
-	}
-	updates := map[string][]api.AlertUpdate{}
-	for _, event := range updateEvents {
-		var update api.AlertUpdate
-		if err := json.Unmarshal(event.Data, &update); err != nil {
-			return nil, fmt.Errorf("decode alert update %s: %w", event.ID, err)
-		}
-		updates[update.AlertID] = append(updates[update.AlertID], update)
-	}
-	return convertSlice(events, func(event cluster.Event) api.Alert { return applyUpdates(s.convertAlert(&event), updates[event.ID]) }), nil
-}
-
-// applyUpdates gives the same state for any order of concurrent updates: resolved is final.
-func applyUpdates(alert api.Alert, updates []api.AlertUpdate) api.Alert {
-	slices.SortStableFunc(updates, func(a, b api.AlertUpdate) int { return a.Time.Compare(b.Time) })
-	for _, update := range updates {
-		if alert.State != api.AlertResolved {
-			alert.State = update.State
-		}
-	}
-	alert.Updates = updates
-	return alert
 }
 
 // findAlert returns an alert of the caller's sites, and sets the call's camera.
@@ -171,7 +137,7 @@ func (s *server) getAlert(call *request, input *AlertPath) (*jsonReply[api.Alert
 	if err != nil {
 		return nil, err
 	}
-	alerts, err := s.joinUpdates(call, []cluster.Event{event}, []string{event.Camera})
+	alerts, err := s.joinUpdates(call, []cluster.Event{event}, eventlog.ListOptions{Cameras: []string{event.Camera}})
 	if err != nil {
 		return nil, err
 	}
@@ -218,6 +184,7 @@ func (s *server) updateAlert(call *request, input *updateAlertInput, state strin
 	if err := s.publisher.Store(call, updateEvent); err != nil {
 		return nil, newProblem(http.StatusServiceUnavailable, "the update of alert %q is not stored on two machines yet; retry: %v", event.ID, err)
 	}
+	s.events.RemoveFromIndexes(call, []eventlog.IndexRemoval{{Alert: getEventKey(&event), Indexes: excludedIndexes[state]}})
 	return s.getAlert(call, &input.AlertPath)
 }
 

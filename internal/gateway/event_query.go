@@ -56,7 +56,7 @@ func (s *server) listEvents(ctx context.Context, options eventlog.ListOptions) (
 	if options.Interval.Start >= options.Interval.End {
 		return eventlog.Page{}, nil
 	}
-	if len(options.Cameras) > maxIndexedCameras {
+	if len(options.Cameras) > maxIndexedCameras && options.Windows == nil {
 		if page, isComplete, err := s.scanEvents(ctx, options); isComplete || err != nil {
 			return page, err
 		}
@@ -79,8 +79,11 @@ func (s *server) scanEvents(ctx context.Context, options eventlog.ListOptions) (
 	if len(page.Events) <= options.Limit {
 		return page, page.Next == nil, nil
 	}
-	last := page.Events[options.Limit-1]
-	return eventlog.Page{Events: page.Events[:options.Limit], Next: &eventlog.Key{Time: last.Time, Camera: last.Camera, ID: last.ID}}, true, nil
+	return eventlog.Page{Events: page.Events[:options.Limit], Next: new(getEventKey(&page.Events[options.Limit-1]))}, true, nil
+}
+
+func getEventKey(event *cluster.Event) eventlog.Key {
+	return eventlog.Key{Time: event.Time, Camera: event.Camera, ID: event.ID}
 }
 
 func (s *server) listAllEvents(ctx context.Context, options eventlog.ListOptions) ([]cluster.Event, error) {
