@@ -82,20 +82,13 @@ func (c *FrameConn) WriteFrameByReference(kind byte, payload []byte, ciphertext 
 	return c.writeFrame(kind, [][]byte{payload}, ciphertext.Bytes, ciphertext.IsZeroCopy())
 }
 
-func (c *FrameConn) writeFrame(kind byte, parts [][]byte, ciphertext []byte, isByReference bool) error {
-	size := 0
-	for _, part := range parts {
-		size += len(part)
-	}
-	if err := checkFrameSize(max(size, len(ciphertext))); err != nil {
+func (c *FrameConn) writeFrame(kind byte, parts Payload, ciphertext []byte, isByReference bool) error {
+	if err := checkFrameSize(max(parts.getSize(), len(ciphertext))); err != nil {
 		return err
 	}
 	prefix := bufferpool.Get(smallFrameSize)
 	defer prefix.Release()
-	prefix.Bytes = append(binary.BigEndian.AppendUint32(prefix.Bytes[:0], uint32(size)), kind)
-	for len(parts) > 0 && len(prefix.Bytes)+len(parts[0]) <= smallFrameSize {
-		prefix.Bytes, parts = append(prefix.Bytes, parts[0]...), parts[1:]
-	}
+	prefix.Bytes, parts = appendFrame(prefix.Bytes[:0], kind, parts, smallFrameSize)
 
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
@@ -109,6 +102,16 @@ func (c *FrameConn) writeFrame(kind byte, parts [][]byte, ciphertext []byte, isB
 		_, err = c.conn.Write(parts[0])
 	}
 	return errors.Join(err, c.conn.socket.endBatch(ciphertext, isByReference))
+}
+
+// appendFrame appends a frame's header to output, and then its parts for as long as output stays within
+// maxSize bytes. It returns the parts that it did not append.
+func appendFrame(output []byte, kind byte, parts Payload, maxSize int) ([]byte, Payload) {
+	output = append(binary.BigEndian.AppendUint32(output, uint32(parts.getSize())), kind)
+	for len(parts) > 0 && len(output)+len(parts[0]) <= maxSize {
+		output, parts = append(output, parts[0]...), parts[1:]
+	}
+	return output, parts
 }
 
 // ReadFrame returns the next frame. The caller releases payload.

@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"encoding/binary"
 	"errors"
 
 	"github.com/faircam/faircam/internal/bufferpool"
@@ -31,10 +30,7 @@ func (c *FrameConn) WriteFrames(kind byte, payloads []Payload) error {
 	defer frames.Release()
 	frames.Bytes = frames.Bytes[:0]
 	for _, payload := range payloads {
-		frames.Bytes = append(binary.BigEndian.AppendUint32(frames.Bytes, uint32(payload.getSize())), kind)
-		for _, part := range payload {
-			frames.Bytes = append(frames.Bytes, part...)
-		}
+		frames.Bytes, _ = appendFrame(frames.Bytes, kind, payload, totalSize)
 	}
 
 	c.writeMutex.Lock()
