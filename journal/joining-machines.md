@@ -7,7 +7,7 @@
 | Copy the authority file to each machine | Every detect machine would hold the video key and the evidence key. |
 | Join through the gateway | Gateways do not hold the CA key, and may serve an operator's certificate that the token cannot pin. |
 | Stored tokens, as kubeadm has | Revocable, but issuing one needs a quorum and an API credential. |
-| Stateless token with a MAC, checked by any control node | Chosen. Not revocable, so it expires in 2 h and can be limited by role. |
+| Stateless token with a MAC, checked by any control node | Chosen. Not revocable, so it expires in 2 h and can be limited by role. Revocation came later: see revocation.md. |
 
 The client requires the pinned root and also the control role in the server's certificate. With the root alone, any detect
 node could collect a token that grants control. 200 `join --no-start` processes at once finished in 1.8 s on loopback.

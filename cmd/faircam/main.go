@@ -50,6 +50,7 @@ type commandLine struct {
 	Drain        cli.DrainCommand        `cmd:"" group:"Machines" help:"Move the work of a node or a machine away, and wait for it."`
 	Undrain      cli.UndrainCommand      `cmd:"" group:"Machines" help:"Let a node or a machine take work again."`
 	Decommission cli.DecommissionCommand `cmd:"" group:"Machines" help:"Remove a node or a machine for good, and wait until its video is copied away."`
+	Revoke       cli.RevokeCommand       `cmd:"" group:"Machines" help:"Invalidate the join tokens, or the certificates of a machine."`
 	Backup       install.BackupCommand   `cmd:"" group:"Machines" help:"Write the keys and the control state to a file, on a control machine."`
 	Restore      install.RestoreCommand  `cmd:"" group:"Machines" help:"Create a new first control machine from a backup."`
 }

@@ -3,6 +3,8 @@ package apiclient
 import (
 	"context"
 	"net/http"
+	"net/url"
+	"strconv"
 
 	"github.com/faircam/faircam/internal/api"
 )
@@ -31,4 +33,16 @@ func (c *Client) UndrainNode(ctx context.Context, name string) error {
 // DecommissionNode starts to copy a node's data to other nodes, after which the node is removed.
 func (c *Client) DecommissionNode(ctx context.Context, name string) error {
 	return c.Call(ctx, http.MethodPost, BuildPath("nodes", name, "decommission"), nil, nil, nil)
+}
+
+// RevokeNode invalidates every certificate issued so far for a node, and every join token. A name that has
+// never registered needs allowUnregistered.
+func (c *Client) RevokeNode(ctx context.Context, name string, allowUnregistered bool) error {
+	query := url.Values{"unregistered": {strconv.FormatBool(allowUnregistered)}}
+	return c.Call(ctx, http.MethodPost, BuildPath("nodes", name, "revoke"), query, nil, nil)
+}
+
+// RevokeJoinTokens invalidates every join token issued so far.
+func (c *Client) RevokeJoinTokens(ctx context.Context) error {
+	return c.Call(ctx, http.MethodDelete, "/join-tokens", nil, nil, nil)
 }

@@ -49,17 +49,14 @@ type DecommissionCommand struct{ NodeTransition }
 
 // Run waits until the nodes' data has two copies elsewhere.
 func (c *DecommissionCommand) Run(ctx context.Context, s *Session) error {
-	return c.runTransition(ctx, s, s.DecommissionNode, "removed and can be erased", func(node api.Node) bool { return node.State == nodeRemoved })
+	const outcome = "removed and can be erased. `faircam revoke machine` invalidates its certificates"
+	return c.runTransition(ctx, s, s.DecommissionNode, outcome, func(node api.Node) bool { return node.State == nodeRemoved })
 }
 
 func (t *NodeTransition) runTransition(ctx context.Context, s *Session, begin func(context.Context, string) error, outcome string, isDone func(api.Node) bool) error {
-	status, err := s.GetStatus(ctx)
+	nodes, err := findNodes(ctx, s, t.Target)
 	if err != nil {
 		return err
-	}
-	nodes := t.selectNodes(status)
-	if len(nodes) == 0 {
-		return fmt.Errorf("%q is no node and no machine: use a name from `faircam status --nodes`", t.Target)
 	}
 	for index, node := range nodes {
 		if err := begin(ctx, node.Name); err != nil && index > 0 {
@@ -77,12 +74,25 @@ func (t *NodeTransition) runTransition(ctx context.Context, s *Session, begin fu
 	return s.printResult(nodes, "%s is %s.", t.Target, outcome)
 }
 
+// findNodes returns the nodes that target names, of which there is at least one.
+func findNodes(ctx context.Context, s *Session, target string) ([]api.Node, error) {
+	status, err := s.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	nodes := selectNodes(status, target)
+	if len(nodes) == 0 {
+		return nil, fmt.Errorf("%q is no node and no machine: use a name from `faircam status --nodes`", target)
+	}
+	return nodes, nil
+}
+
 // selectNodes prefers a node's name, because a machine can be named after one of its nodes.
-func (t *NodeTransition) selectNodes(status api.Status) []api.Node {
-	if index := slices.IndexFunc(status.Nodes, func(node api.Node) bool { return node.Name == t.Target }); index >= 0 {
+func selectNodes(status api.Status, target string) []api.Node {
+	if index := slices.IndexFunc(status.Nodes, func(node api.Node) bool { return node.Name == target }); index >= 0 {
 		return []api.Node{status.Nodes[index]}
 	}
-	return slices.DeleteFunc(slices.Clone(status.Nodes), func(node api.Node) bool { return node.Machine != t.Target })
+	return slices.DeleteFunc(slices.Clone(status.Nodes), func(node api.Node) bool { return node.Machine != target })
 }
 
 func (t *NodeTransition) waitForNodes(ctx context.Context, s *Session, isDone func(api.Node) bool) ([]api.Node, error) {
@@ -92,12 +102,12 @@ func (t *NodeTransition) waitForNodes(ctx context.Context, s *Session, isDone fu
 		if err != nil {
 			return nil, fmt.Errorf("%w; the cluster continues, so repeat the command to keep waiting", err)
 		}
-		pending := slices.DeleteFunc(t.selectNodes(status), isDone)
+		pending := slices.DeleteFunc(selectNodes(status, t.Target), isDone)
 		progress := "a control leader" // without one, the camera counts are unknown
 		if len(pending) > 0 {
 			progress = fmt.Sprintf("%s: %d cameras left; repair: %s", pending[0].Name, pending[0].CameraCount, describeRepair(status.Storage.Repair))
 		} else if status.ControlLeader != "" {
-			return t.selectNodes(status), nil
+			return selectNodes(status, t.Target), nil
 		}
 		if t.Timeout.Duration > 0 && time.Since(startTime) > t.Timeout.Duration {
 			return nil, fmt.Errorf("--timeout %s has passed while waiting for %s", t.Timeout, progress)

@@ -93,7 +93,7 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 // serveMember runs everything that depends on one instance of the etcd member.
 func (s *server) serveMember(ctx context.Context, member *consensus.Member) error {
 	group, ctx := errgroup.WithContext(ctx)
-	replica := newReplica(member, ctx.Done())
+	replica := newReplica(member, &s.env.Server.Revocations, ctx.Done())
 	s.replica.Store(replica)
 	defer s.replica.Store(nil)
 	s.env.SetReady(true)

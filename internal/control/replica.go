@@ -11,14 +11,16 @@ import (
 	"github.com/faircam/faircam/internal/control/consensus"
 	"github.com/faircam/faircam/internal/controlplane"
 	"github.com/faircam/faircam/internal/placement"
+	"github.com/faircam/faircam/internal/rpc"
 )
 
 const camerasPerMessage = 250
 
 // replica is the committed state as the local etcd member has applied it, and the watches it serves.
 type replica struct {
-	member  *consensus.Member
-	stopped <-chan struct{}
+	member      *consensus.Member
+	revocations *rpc.Revocations
+	stopped     <-chan struct{}
 	// recordSnapshotMutex serializes the snapshots of record nodes, each of which may read most epochs. All
 	// of them reconnect when a control node fails, and must not delay a capture failover.
 	recordSnapshotMutex sync.Mutex
@@ -35,9 +37,9 @@ type replica struct {
 	watchers      map[string][]*watcher // by node name
 }
 
-func newReplica(member *consensus.Member, stopped <-chan struct{}) *replica {
+func newReplica(member *consensus.Member, revocations *rpc.Revocations, stopped <-chan struct{}) *replica {
 	return &replica{
-		member: member, stopped: stopped, state: newState(), topology: placement.NewTopology(nil),
+		member: member, revocations: revocations, stopped: stopped, state: newState(), topology: placement.NewTopology(nil),
 		updated: make(chan struct{}), cameraIndex: cameraIndex{}, watchers: map[string][]*watcher{},
 	}
 }
@@ -88,6 +90,7 @@ func (r *replica) applyChanges(changes consensus.Changes) error {
 	r.watchersMutex.Lock()
 	defer r.watchersMutex.Unlock()
 	previousSettings, nodesChanged := r.state.header.Settings, false
+	var revocationKeys []string
 	for _, entry := range changes.Entries {
 		prefix, id := splitKey(entry.Key)
 		previousCamera := r.state.cameras[id]
@@ -102,6 +105,11 @@ func (r *replica) applyChanges(changes consensus.Changes) error {
 				}
 			}
 		}
+		// A control node does not wait for its own view, so it serves no revoked node after a restart.
+		if prefix == documentPrefix && r.state.documents[id].Kind == controlplane.NodeRevocationKind {
+			controlplane.ApplyRevocation(r.revocations, r.state.documents[id])
+			revocationKeys = append(revocationKeys, entry.Key)
+		}
 		nodesChanged = nodesChanged || prefix == nodePrefix
 	}
 	if nodesChanged {
@@ -113,6 +121,9 @@ func (r *replica) applyChanges(changes consensus.Changes) error {
 				for _, entry := range changes.Entries {
 					watcher.changedKeys[entry.Key] = struct{}{}
 				}
+			}
+			for _, key := range revocationKeys {
+				watcher.changedKeys[key] = struct{}{}
 			}
 			if len(watcher.changedKeys) > 0 || !watcher.hasSnapshot || nodesChanged || previousSettings != r.state.header.Settings {
 				concurrency.SendSignal(watcher.wake)

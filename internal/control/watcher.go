@@ -66,7 +66,11 @@ func (w *watcher) addAllObjects(update *controlplane.ViewUpdate, current *state,
 	ids := maps.Keys(index[w.name])
 	if w.role == cluster.RoleGateway {
 		ids = maps.Keys(current.cameras)
-		update.Documents = slices.Collect(maps.Values(current.documents))
+	}
+	for _, document := range current.documents {
+		if w.role == cluster.RoleGateway || document.Kind == controlplane.NodeRevocationKind {
+			update.Documents = append(update.Documents, document)
+		}
 	}
 	for id := range ids {
 		if visible := projectCamera(current.cameras[id], w.name, w.role); visible != nil {

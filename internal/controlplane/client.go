@@ -10,9 +10,9 @@
 //	detect   none                                         none
 //	gateway  all, and the documents                       all
 //
-// Every view also has the node itself, the control nodes and the gateways. In a record node's view a
-// camera has only ID, Revision, AdmittedAt, RemovedAt, ExpiredBefore, Holds and the epochs whose nodeset
-// includes the node.
+// Every view also has the node itself, the control nodes, the gateways and the revocations of node
+// certificates. In a record node's view a camera has only ID, Revision, AdmittedAt, RemovedAt,
+// ExpiredBefore, Holds and the epochs whose nodeset includes the node.
 //
 // Methods that take a context are linearizable calls to the leader. They retry across leader changes
 // for at most 10 s and then fail with ErrUnavailable. A call waits briefly for the view to include its

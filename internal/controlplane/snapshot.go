@@ -81,7 +81,7 @@ func (c *Client) loadView() time.Duration {
 		file, err = decodeSnapshot(data)
 	}
 	if err == nil {
-		c.view.applyUpdate(file.View, false)
+		c.applyUpdate(file.View, false)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		c.env.Logger.Warn("ignoring the persisted control view", "error", err)
 	}

@@ -67,7 +67,7 @@ func (c *Client) receiveUpdates(ctx context.Context, address string, knownRevisi
 		cameras = append(cameras, update.Cameras...)
 		if !update.More {
 			update.Cameras, cameras = cameras, nil
-			c.view.applyUpdate(&update, true)
+			c.applyUpdate(&update, true)
 			*knownRevision = update.Revision
 		}
 		return nil

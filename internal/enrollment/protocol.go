@@ -66,11 +66,11 @@ func (m Machine) Validate() error {
 	return nil
 }
 
-// IssueCredentials returns the credentials of each of the machine's nodes.
-func (m Machine) IssueCredentials(authority *pki.Authority) (map[cluster.Role]*pki.Credentials, error) {
+// IssueCredentials returns the credentials of each of the machine's nodes, in the generation of its role.
+func (m Machine) IssueCredentials(authority *pki.Authority, generations map[cluster.Role]pki.Generation) (map[cluster.Role]*pki.Credentials, error) {
 	issued := map[cluster.Role]*pki.Credentials{}
 	for _, role := range m.Roles {
-		credentials, err := authority.IssueCredentials(GetNodeName(m.Name, role), role, m.Hosts...)
+		credentials, err := authority.IssueCredentialsInGeneration(generations[role], GetNodeName(m.Name, role), role, m.Hosts...)
 		if err != nil {
 			return nil, err
 		}

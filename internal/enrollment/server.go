@@ -80,31 +80,62 @@ func (s *server) enrollMachine(request *http.Request) (membership Membership, st
 	if err := verifyToken(authority, token, machine.Roles, s.env.Clock.Now().Std()); err != nil {
 		return membership, http.StatusForbidden, err
 	}
-	nodes, err := s.fetchNodes(request.Context())
+	state, err := s.fetchState(request.Context(), machine)
 	if err != nil {
 		return membership, http.StatusServiceUnavailable, err
 	}
-	if err := checkNodeNames(machine, nodes); err != nil {
+	if verified, _ := parseToken(token); verified.Grant.Generation < state.tokenGeneration {
+		return membership, http.StatusForbidden, errRevokedToken
+	}
+	if err := checkNodeNames(machine, state.nodes); err != nil {
 		return membership, http.StatusConflict, err
 	}
-	if membership = describeControlNodes(nodes); len(membership.ControlAddresses) == 0 {
+	if membership = describeControlNodes(state.nodes); len(membership.ControlAddresses) == 0 {
 		return membership, http.StatusServiceUnavailable, errors.New("no control node has registered yet")
 	}
-	if membership.Credentials, err = machine.IssueCredentials(authority); err != nil {
+	if membership.Credentials, err = machine.IssueCredentials(authority, state.nodeGenerations); err != nil {
 		return membership, http.StatusInternalServerError, err
 	}
 	s.env.Logger.Info("machine joined", "machine", machine.Name, "roles", machine.Roles, "client", request.RemoteAddr)
 	return membership, http.StatusOK, nil
 }
 
-func (s *server) fetchNodes(ctx context.Context) ([]cluster.Node, error) {
+// joinState is the part of the control state on which one join depends.
+type joinState struct {
+	nodes           []cluster.Node
+	nodeGenerations map[cluster.Role]pki.Generation
+	tokenGeneration pki.Generation
+}
+
+// fetchState reads the generation of tokens last, and the revocation of a node raises it first. A token
+// from before that revocation therefore never obtains a certificate of the new generation.
+func (s *server) fetchState(ctx context.Context, machine Machine) (joinState, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout/2)
 	defer cancel()
-	response, err := controlplane.ExecuteMethod.Call(ctx, s.env.Client, s.env.Config.Advertise, controlplane.Request{FetchNodes: true})
+	response, err := s.executeRequest(ctx, controlplane.Request{FetchNodes: true})
+	if err != nil {
+		return joinState{}, err
+	}
+	state := joinState{nodes: response.Nodes, nodeGenerations: map[cluster.Role]pki.Generation{}}
+	for _, role := range machine.Roles {
+		if state.nodeGenerations[role], err = s.fetchGeneration(ctx, controlplane.NodeRevocationKind, GetNodeName(machine.Name, role)); err != nil {
+			return joinState{}, err
+		}
+	}
+	state.tokenGeneration, err = s.fetchGeneration(ctx, controlplane.JoinRevocationKind, controlplane.JoinRevocationKey)
+	return state, err
+}
+
+func (s *server) fetchGeneration(ctx context.Context, kind, key string) (pki.Generation, error) {
+	return controlplane.DecodeGeneration(s.executeRequest(ctx, controlplane.Request{FetchDocument: &controlplane.Document{Kind: kind, Key: key}}))
+}
+
+func (s *server) executeRequest(ctx context.Context, request controlplane.Request) (controlplane.Response, error) {
+	response, err := controlplane.ExecuteMethod.Call(ctx, s.env.Client, s.env.Config.Advertise, request)
 	if err == nil && response.Err != nil {
 		err = response.Err
 	}
-	return response.Nodes, err
+	return response, err
 }
 
 func describeControlNodes(nodes []cluster.Node) (membership Membership) {

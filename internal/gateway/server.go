@@ -43,6 +43,7 @@ var routeGroups = []func(*server){
 	(*server).addEventRoutes,
 	(*server).addStatusRoutes,
 	(*server).addNodeRoutes,
+	(*server).addRevocationRoutes,
 	(*server).addSessionRoutes,
 	(*server).addUserRoutes,
 	(*server).addTokenRoutes,

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"time"
 
@@ -90,7 +91,8 @@ func (c *RestoreCommand) Run(ctx context.Context, parsed *kong.Context) error {
 		return err
 	}
 	c.NoStart = true
-	if err := c.installFirstMachine(ctx, content.Authority, content.Retention); err != nil {
+	generation := pki.NewGeneration(time.Now()) // the machine's name may have been revoked before
+	if err := c.installFirstMachine(ctx, content.Authority, generation, content.Retention); err != nil {
 		return err
 	}
 	if err := c.restoreState(ctx, content); err != nil {
@@ -122,7 +124,7 @@ func (c *RestoreCommand) restoreState(ctx context.Context, content backupFile) e
 // callControlNode connects with a gateway's certificate, since only that role sees the whole state.
 func callControlNode(authority *pki.Authority, config nodeConfig, call func(*controlplane.Client) error) error {
 	identity := node.Config{Name: "backup", Role: cluster.RoleGateway}
-	credentials, err := authority.IssueCredentials(identity.Name, identity.Role)
+	credentials, err := authority.IssueCredentialsInGeneration(math.MaxInt64, identity.Name, identity.Role) // never stored
 	if err != nil {
 		return err
 	}

@@ -44,7 +44,7 @@ func (c *InitCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	if err := renameio.WriteFile(c.getPath(adminTokenFileName), []byte(adminToken+"\n"), 0o600); err != nil {
 		return err
 	}
-	if err := c.installFirstMachine(ctx, authority, c.Retention); err != nil {
+	if err := c.installFirstMachine(ctx, authority, 0, c.Retention); err != nil {
 		return err
 	}
 	result, err := c.buildSummary()
@@ -52,7 +52,7 @@ func (c *InitCommand) Run(ctx context.Context, parsed *kong.Context) error {
 		return err
 	}
 	result.AdminToken, result.adminTokenPath = adminToken, c.getPath(adminTokenFileName)
-	if result.issuedToken, err = c.issueToken(c.TokenLifetime, nil); err != nil {
+	if result.issuedToken, err = c.issueToken(c.TokenLifetime, nil, 0); err != nil {
 		return err
 	}
 	return printResult(result, c.JSON)
@@ -71,8 +71,12 @@ func (l Layout) checkUnused() error {
 }
 
 // installFirstMachine installs a control node that is a cluster of its own, and the machine's other roles.
-func (o *MachineOptions) installFirstMachine(ctx context.Context, authority *pki.Authority, retention time.Duration) error {
-	credentials, err := o.describeMachine().IssueCredentials(authority)
+func (o *MachineOptions) installFirstMachine(ctx context.Context, authority *pki.Authority, generation pki.Generation, retention time.Duration) error {
+	generations := map[cluster.Role]pki.Generation{}
+	for _, role := range o.roles {
+		generations[role] = generation
+	}
+	credentials, err := o.describeMachine().IssueCredentials(authority, generations)
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,9 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/controlplane"
 	"github.com/faircam/faircam/internal/enrollment"
+	"github.com/faircam/faircam/internal/pki"
 )
 
 // JoinCommand is `faircam join`.
@@ -76,8 +78,19 @@ type TokenCommand struct {
 }
 
 // Run prints a new join token.
-func (c *TokenCommand) Run() error {
-	issued, err := c.issueToken(c.TokenLifetime, c.Roles)
+func (c *TokenCommand) Run(ctx context.Context) error {
+	config, credentials, err := c.loadControlNode()
+	if err != nil {
+		return err
+	}
+	var generation pki.Generation
+	if err := callControlNode(credentials.Authority, config, func(client *controlplane.Client) error {
+		generation, err = client.FetchGeneration(ctx, controlplane.JoinRevocationKind, controlplane.JoinRevocationKey)
+		return err
+	}); err != nil {
+		return fmt.Errorf("read the current generation of join tokens: %w; run `faircam start` here and on a majority of the control machines", err)
+	}
+	issued, err := c.issueToken(c.TokenLifetime, c.Roles, generation)
 	if err != nil {
 		return err
 	}
@@ -91,13 +104,13 @@ type issuedToken struct {
 
 func (t issuedToken) String() string { return t.JoinToken + "\n" }
 
-func (l Layout) issueToken(lifetime tokenLifetime, roles []cluster.Role) (issuedToken, error) {
+func (l Layout) issueToken(lifetime tokenLifetime, roles []cluster.Role, generation pki.Generation) (issuedToken, error) {
 	config, credentials, err := l.loadControlNode()
 	if err != nil {
 		return issuedToken{}, err
 	}
 	grant := enrollment.Grant{
-		Servers: []string{config.getReachableAddress("join-listen")}, Roles: roles,
+		Servers: []string{config.getReachableAddress("join-listen")}, Roles: roles, Generation: generation,
 		ExpiresAt: time.Now().Add(time.Duration(lifetime)).Round(time.Second),
 	}
 	token, err := enrollment.IssueToken(credentials.Authority, grant)

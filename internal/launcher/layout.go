@@ -9,8 +9,10 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/pki"
 	"github.com/faircam/faircam/internal/workload"
 )
 
@@ -36,8 +38,9 @@ func (c *Cluster) planNodes(stored *state) error {
 	}
 	hostname, _ := os.Hostname()
 	listenHost, _, _ := net.SplitHostPort(c.options.Listen)
+	generation := pki.NewGeneration(time.Now()) // a local node cannot join again after a revocation
 	for index, node := range c.Nodes {
-		credentials, err := stored.Authority.IssueCredentials(node.Name, node.Role, "127.0.0.1", "localhost", hostname, cmp.Or(listenHost, "::1"))
+		credentials, err := stored.Authority.IssueCredentialsInGeneration(generation, node.Name, node.Role, "127.0.0.1", "localhost", hostname, cmp.Or(listenHost, "::1"))
 		if err != nil {
 			return err
 		}

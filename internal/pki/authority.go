@@ -60,14 +60,19 @@ func NewAuthority() (authority *Authority, adminToken string, err error) {
 }
 
 // IssueCredentials returns a node's certificate with the secrets that its role needs. The
-// certificate is also valid for hosts, which are DNS names or IP addresses.
+// certificate is also valid for hosts, which are DNS names or IP addresses. Its generation is zero.
 func (a *Authority) IssueCredentials(name string, role cluster.Role, hosts ...string) (*Credentials, error) {
+	return a.IssueCredentialsInGeneration(0, name, role, hosts...)
+}
+
+// IssueCredentialsInGeneration is IssueCredentials for a name whose certificates may have been revoked.
+func (a *Authority) IssueCredentialsInGeneration(generation Generation, name string, role cluster.Role, hosts ...string) (*Credentials, error) {
 	root, err := a.Root.Parse()
 	if err != nil {
 		return nil, fmt.Errorf("parse root certificate: %w", err)
 	}
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: name, OrganizationalUnit: []string{string(role)}},
+		Subject:     pkix.Name{CommonName: name, OrganizationalUnit: []string{string(role)}, SerialNumber: generation.String()},
 		DNSNames:    []string{ServerName},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},

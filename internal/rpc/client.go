@@ -28,6 +28,8 @@ const (
 type Client struct {
 	// DialContext opens the connections under TLS. It may be replaced before the first call.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	// Revocations is shared with clones. It may be replaced before the first call.
+	Revocations *Revocations
 
 	tlsConfig *tls.Config
 	partition *Partition
@@ -38,14 +40,17 @@ type Client struct {
 
 // NewClient returns a client. partition is nil unless fault injection is enabled.
 func NewClient(tlsConfig *tls.Config, partition *Partition) *Client {
-	return &Client{DialContext: (&net.Dialer{Control: disableLoopbackPacing}).DialContext, tlsConfig: tlsConfig, partition: partition, channels: map[string]*grpc.ClientConn{}}
+	return &Client{
+		DialContext: (&net.Dialer{Control: disableLoopbackPacing}).DialContext, Revocations: &Revocations{},
+		tlsConfig: tlsConfig, partition: partition, channels: map[string]*grpc.ClientConn{},
+	}
 }
 
 // Clone returns a client with its own connections, for traffic that must not queue behind other
 // calls. The caller closes it.
 func (c *Client) Clone() *Client {
 	clone := NewClient(c.tlsConfig, c.partition)
-	clone.DialContext = c.DialContext
+	clone.DialContext, clone.Revocations = c.DialContext, c.Revocations
 	return clone
 }
 
@@ -102,5 +107,5 @@ func (c *Client) dial(ctx context.Context, address, protocol string) (*peerConn,
 	}
 	config := c.tlsConfig.Clone()
 	config.NextProtos = []string{protocol}
-	return authenticate(ctx, conn, tls.Client, config, c.partition)
+	return authenticate(ctx, conn, tls.Client, config, c.partition, c.Revocations)
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/pki"
 )
 
 // Peer is the authenticated identity of the other end of a connection.
@@ -31,26 +32,38 @@ func GetPeer(ctx context.Context) Peer {
 // peerConn is an authenticated connection.
 type peerConn struct {
 	*tls.Conn
-	socket *socket
-	peer   Peer
+	socket      *socket
+	peer        Peer
+	generation  pki.Generation // of the peer's certificate
+	revocations *Revocations
 }
 
 func (c *peerConn) RemoteAddr() net.Addr { return c.peer }
 
 // Close skips TLS's closing alert, which would block on a peer that does not read. Both protocols
 // detect truncation through their length prefixes.
-func (c *peerConn) Close() error { return c.socket.Close() }
+func (c *peerConn) Close() error {
+	c.revocations.conns.Delete(c)
+	return c.socket.Close()
+}
 
 // authenticate runs the TLS handshake on conn, and closes conn on failure.
-func authenticate(ctx context.Context, conn net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, partition *Partition) (*peerConn, error) {
+func authenticate(ctx context.Context, conn net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config,
+	partition *Partition, revocations *Revocations) (*peerConn, error) {
 	transport := newSocket(conn)
 	secure := wrap(transport, config)
 	if err := secure.HandshakeContext(ctx); err != nil {
 		_ = conn.Close()
 		return nil, fmt.Errorf("TLS handshake with %s: %w", conn.RemoteAddr(), err)
 	}
-	subject := secure.ConnectionState().PeerCertificates[0].Subject
+	certificate := secure.ConnectionState().PeerCertificates[0]
+	subject := certificate.Subject
 	transport.partition, transport.peerName = partition, subject.CommonName
 	identity := Peer{Addr: conn.RemoteAddr(), Name: subject.CommonName, Role: cluster.Role(strings.Join(subject.OrganizationalUnit, ""))}
-	return &peerConn{Conn: secure, socket: transport, peer: identity}, nil
+	authenticated := &peerConn{Conn: secure, socket: transport, peer: identity, generation: pki.GetGeneration(certificate), revocations: revocations}
+	if err := revocations.admitConnection(authenticated); err != nil {
+		_ = conn.Close()
+		return nil, fmt.Errorf("node %q at %s: %w", identity.Name, identity.Addr, err)
+	}
+	return authenticated, nil
 }

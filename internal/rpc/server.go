@@ -18,6 +18,8 @@ const acceptRetryDelay = 50 * time.Millisecond
 
 // Server accepts node connections. Handlers can be registered while it runs.
 type Server struct {
+	Revocations Revocations
+
 	listener  net.Listener
 	tlsConfig *tls.Config
 	partition *Partition
@@ -78,7 +80,7 @@ func (s *Server) acceptConnections() {
 
 func (s *Server) serveConnection(accepted net.Conn) {
 	ctx, cancel := context.WithTimeout(s.ctx, handshakeTimeout)
-	conn, err := authenticate(ctx, accepted, tls.Server, s.tlsConfig, s.partition)
+	conn, err := authenticate(ctx, accepted, tls.Server, s.tlsConfig, s.partition, &s.Revocations)
 	cancel()
 	if err != nil {
 		return
