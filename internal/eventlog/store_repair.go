@@ -1,10 +1,10 @@
 package eventlog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,7 +22,10 @@ const (
 	reconcileMargin    = time.Minute
 	reconcileInterval  = time.Minute
 	restoreConcurrency = 8
-	relocationInterval = 500 * time.Millisecond
+	// restoreStallTimeout is how long a silent peer that is not declared down keeps a disk with history
+	// from counting as complete.
+	restoreStallTimeout = 3 * readTimeout
+	relocationInterval  = 500 * time.Millisecond
 	// fetchNodesInterval is how often a store asks control about partners outside its view.
 	fetchNodesInterval = time.Minute
 )
@@ -38,19 +41,8 @@ func (s *Store) isFirstStart() bool {
 // runRestore fetches what an empty or rolled-back disk lacks. Neither is visible locally, so every
 // restart asks all record nodes for the events they share with this one since it was last complete.
 func (s *Store) runRestore(ctx context.Context) {
-	if s.restoring.Load() {
-		since := s.loadReconciledTime()
-		restored := map[string]bool{s.env.Config.Name: true}
-		for backoff := 50 * time.Millisecond; s.restoreFromPeers(ctx, since, restored) != nil; backoff = min(2*backoff, 5*time.Second) {
-			if since != 0 {
-				// Otherwise one dead node would keep a whole restarted cluster from answering queries.
-				s.restoring.Store(false)
-			}
-			if !concurrency.Sleep(ctx, backoff) {
-				return
-			}
-		}
-		s.restoring.Store(false)
+	if s.restoring.Load() && !s.restoreEvents(ctx) {
+		return
 	}
 	for running := true; running; running = concurrency.Sleep(ctx, reconcileInterval) {
 		// A failed commit raises the store's alarm.
@@ -83,42 +75,65 @@ func (s *Store) fetchRecordNodes(ctx context.Context) ([]cluster.Node, error) {
 	return slices.DeleteFunc(nodes, func(node cluster.Node) bool { return node.Role != cluster.RoleRecord }), nil
 }
 
-// restoreFromPeers copies from each peer that is not in restored, and adds those that succeed.
-func (s *Store) restoreFromPeers(ctx context.Context, since clock.Time, restored map[string]bool) error {
-	peers, fetchError := s.fetchRecordNodes(ctx)
-	peers = slices.DeleteFunc(slices.Clone(peers), func(peer cluster.Node) bool {
-		return restored[peer.Name] || peer.State == cluster.NodeRemoved
-	})
-	var mutex sync.Mutex
-	var group errgroup.Group
-	group.SetLimit(restoreConcurrency)
-	for _, peer := range peers {
-		group.Go(func() error {
-			err := s.restoreFromPeer(ctx, peer, since)
-			mutex.Lock()
-			defer mutex.Unlock()
-			restored[peer.Name] = err == nil
-			return err
-		})
-	}
-	return errors.Join(fetchError, group.Wait())
+// peerRestore is the progress of copying from one peer, kept across failed attempts.
+type peerRestore struct {
+	request    inventoryRequest
+	answeredAt time.Time
+	isComplete bool
 }
 
-func (s *Store) restoreFromPeer(ctx context.Context, peer cluster.Node, since clock.Time) error {
+// restoreEvents copies from every peer, and returns false if ctx ends first.
+func (s *Store) restoreEvents(ctx context.Context) bool {
+	since, startedAt, restores := s.loadReconciledTime(), time.Now(), map[string]*peerRestore{}
+	for {
+		peers, fetchError := s.fetchRecordNodes(ctx)
+		peers = slices.DeleteFunc(slices.Clone(peers), func(peer cluster.Node) bool {
+			return peer.Name == s.env.Config.Name || peer.State == cluster.NodeRemoved
+		})
+		var group errgroup.Group
+		group.SetLimit(restoreConcurrency)
+		for _, peer := range peers {
+			restore := cmp.Or(restores[peer.Name], &peerRestore{request: inventoryRequest{Written: clock.Interval{Start: since}}, answeredAt: startedAt})
+			if restores[peer.Name] = restore; !restore.isComplete {
+				group.Go(func() error { return s.restoreFromPeer(ctx, peer, restore) })
+			}
+		}
+		if errors.Join(fetchError, group.Wait()) == nil {
+			s.restoring.Store(false)
+			return true
+		}
+		isAnswerExpected := fetchError != nil && time.Since(startedAt) < restoreStallTimeout ||
+			slices.ContainsFunc(peers, func(peer cluster.Node) bool {
+				restore := restores[peer.Name]
+				return !restore.isComplete && peer.DownSince == 0 && time.Since(restore.answeredAt) < restoreStallTimeout
+			})
+		if since != 0 && !isAnswerExpected {
+			// Otherwise one dead node would keep a whole restarted cluster from answering queries.
+			s.restoring.Store(false)
+		}
+		if !concurrency.Sleep(ctx, min(50*time.Millisecond+time.Since(startedAt)/10, 5*time.Second)) {
+			return false
+		}
+	}
+}
+
+func (s *Store) restoreFromPeer(ctx context.Context, peer cluster.Node, restore *peerRestore) error {
 	client := s.env.Client.Clone() // closed afterwards, so that connections do not grow with the cluster
 	defer client.Close()
-	for request := (inventoryRequest{Written: clock.Interval{Start: since}}); ; {
+	for !restore.isComplete {
 		callContext, cancel := context.WithTimeout(ctx, readTimeout)
-		response, err := inventoryMethod.Call(callContext, client, peer.Address, request)
+		response, err := inventoryMethod.Call(callContext, client, peer.Address, restore.request)
 		cancel()
-		if err != nil || response.LastKey == nil {
+		if err != nil {
 			return err
 		}
 		if err := s.writeRecords(peer.Name, response.Records); err != nil {
 			return err
 		}
-		request.AfterKey, request.Written.End = response.LastKey, response.End
+		restore.request.AfterKey, restore.request.Written.End = response.LastKey, response.End
+		restore.answeredAt, restore.isComplete = time.Now(), response.LastKey == nil
 	}
+	return nil
 }
 
 func (s *Store) handleInventory(ctx context.Context, request inventoryRequest) (inventoryResponse, error) {

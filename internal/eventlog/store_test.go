@@ -228,6 +228,19 @@ func TestEmptyNodeDoesNotCountUntilRestored(t *testing.T) {
 	}, 500*time.Millisecond, testPollInterval)
 }
 
+func TestNodeWithHistoryWaitsForASilentPeerUntilItIsDown(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 2)
+	c.waitUntil(func() bool { return c.stores[0].loadReconciledTime() != 0 })
+	stopStore(c.stores[0])
+	stopStore(c.stores[1])
+	deadline := time.Now().Add(restoreStallTimeout)
+	store := c.startStore("record-0", c.stores[0].options)
+	require.Never(t, func() bool { return !store.restoring.Load() && time.Now().Before(deadline) }, 500*time.Millisecond, testPollInterval)
+	c.UpdateNode("record-1", func(peer *cluster.Node) { peer.DownSince = 1 })
+	c.waitUntilRestored(store)
+}
+
 func TestEventsOfLeavingNodeGetTwoCopies(t *testing.T) {
 	t.Parallel()
 	for _, state := range []cluster.NodeState{cluster.NodeDecommissioning, cluster.NodeRemoved} {
