@@ -54,7 +54,7 @@ func TestCameraAlertAndDrainCommands(t *testing.T) {
 	admin.Run("decommission", segments[0].Machines[0], "--timeout", "1m")
 	started.GetNode(segments[0].Machines[0]).Kill()
 	gaps := clitest.RunJSON[[]api.Gap](admin, "camera", "gaps", camera)
-	require.Empty(t, slices.DeleteFunc(gaps, func(gap api.Gap) bool { return gap.Cause == "starting" }))
+	require.Empty(t, slices.DeleteFunc(gaps, func(gap api.Gap) bool { return gap.End != nil && !gap.End.After(segments[0].Start) }))
 	segments, err = started.API.ListSegments(t.Context(), camera, time.Time{}, time.Time{})
 	require.NoError(t, err)
 	require.Len(t, segments[0].Machines, 2)

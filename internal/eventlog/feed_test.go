@@ -3,6 +3,7 @@ package eventlog
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -127,6 +128,16 @@ func TestGatewayRelaysForPeerThatReachesNeitherSourceNorStorage(t *testing.T) {
 	c.receiveUntil(c.subscribeAlerts(feed, cursor), c.storeAlerts(publisher, "relayed", 3)...)
 }
 
+// publishUntilDelivered repeats a transient event, which is dropped while no stream is established.
+func (c *testCluster) publishUntilDelivered(publisher *Publisher, subscription *Subscription, id string) {
+	c.t.Helper()
+	c.waitUntil(func() bool {
+		publisher.Publish(cluster.Event{Type: cluster.EventAnalysis, ID: id})
+		deliveries, _ := subscription.Drain(nil)
+		return slices.ContainsFunc(deliveries, func(delivery Delivery) bool { return delivery.Event.ID == id })
+	})
+}
+
 func TestGatewayRelaysTransientEventsUntilDirectStreamReturns(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 0)
@@ -135,17 +146,11 @@ func TestGatewayRelaysTransientEventsUntilDirectStreamReturns(t *testing.T) {
 	blockTraffic(feed.env, "capture-0")
 	subscription, err := feed.Subscribe(Filter{Types: []cluster.EventType{cluster.EventAnalysis}}, "")
 	require.NoError(t, err)
-	c.waitUntil(func() bool { return publisher.HasSubscriber(cluster.EventAnalysis) })
-	publisher.Publish(cluster.Event{Type: cluster.EventAnalysis, ID: "relayed"})
-	c.receiveUntil(&consumer{subscription}, "relayed")
+	c.publishUntilDelivered(publisher, subscription, "relayed")
 
 	blockTraffic(feed.env)
 	peer.Close()
-	c.waitUntil(func() bool {
-		publisher.Publish(cluster.Event{Type: cluster.EventAnalysis, ID: "direct"})
-		deliveries, _ := subscription.Drain(nil)
-		return len(deliveries) > 0
-	})
+	c.publishUntilDelivered(publisher, subscription, "direct")
 }
 
 func TestRecordNodeRelaysTransientEventsOfSourceThatReachesNoGateway(t *testing.T) {
@@ -157,11 +162,7 @@ func TestRecordNodeRelaysTransientEventsOfSourceThatReachesNoGateway(t *testing.
 	feed, _ := c.startFeed("gateway-0"), c.startFeed("gateway-1")
 	subscription, err := feed.Subscribe(Filter{Types: []cluster.EventType{cluster.EventAnalysis}}, "")
 	require.NoError(t, err)
-	c.waitUntil(func() bool {
-		publisher.Publish(cluster.Event{Type: cluster.EventAnalysis, ID: "relayed"})
-		deliveries, _ := subscription.Drain(nil)
-		return len(deliveries) > 0
-	})
+	c.publishUntilDelivered(publisher, subscription, "relayed")
 }
 
 func TestIsolatedGatewayEndsItsStreams(t *testing.T) {

@@ -28,7 +28,11 @@ func TestCameraRoundTripsWithoutItsPassword(t *testing.T) {
 		Camera: "gate.1", State: cluster.CameraRecording, Stages: []cluster.StageStatus{{Stage: "encode", QueueDepth: 3, Wait: time.Second}},
 		Analysis: cluster.LaneStatus{SamplingFPS: 5, FramesAnalyzed: 7, FramesSkipped: 2},
 	})
-	fetched := f.get("/cameras/gate.1")
+	var fetched testResponse
+	waitUntil(t, "the gateway has the capture node's report", func() bool {
+		fetched = f.get("/cameras/gate.1")
+		return !strings.Contains(fetched.body, `"cause":"starting"`)
+	})
 	var fields map[string]any
 	require.NoError(t, json.Unmarshal([]byte(fetched.body), &fields))
 	require.Subset(t, fields, map[string]any{
@@ -91,7 +95,11 @@ func TestBadRequestsGetProblemDetails(t *testing.T) {
 		{"GET /camera", "", 404, "openapi.json"},
 	} {
 		method, path, _ := strings.Cut(test.request, " ")
-		response := f.send(getAdminToken(), method, path, test.body)
+		var response testResponse
+		waitUntil(t, test.request+" gets a final answer", func() bool {
+			response = f.send(getAdminToken(), method, path, test.body)
+			return test.status != 404 || response.status != 503 // Proving an absence needs a timely answer from control.
+		})
 		var problem api.Problem
 		assert.NoError(t, json.Unmarshal([]byte(response.body), &problem), test.request)
 		assert.Equal(t, []any{test.status, test.status, "application/problem+json"}, []any{response.status, problem.Status, response.header.Get("Content-Type")}, test.request)

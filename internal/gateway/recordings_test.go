@@ -63,8 +63,13 @@ func TestReadsSurviveTheLossOfControlAndOneRecordNode(t *testing.T) {
 		timeline, err := f.client.GetTimeline(t.Context(), "a", time.Time{}, time.Time{})
 		require.NoError(t, err)
 		require.Equal(t, []int{3, 4, 1}, []int{len(timeline.Recorded), len(timeline.Gaps), len(timeline.Alerts)})
-		camera, err := f.client.GetCamera(t.Context(), "a")
-		require.NoError(t, err)
+		var camera api.Camera
+		waitUntil(t, "the record nodes answer within logEndTimeout", func() bool {
+			startedAt := time.Now()
+			camera, err = f.client.GetCamera(t.Context(), "a")
+			require.NoError(t, err)
+			return camera.AcknowledgedUntil != nil || time.Since(startedAt) < logEndTimeout
+		})
 		require.Equal(t, &segments[5].End, camera.AcknowledgedUntil)
 		require.Equal(t, http.StatusOK, f.get("/cameras/a/video.mp4").status)
 	}
@@ -83,7 +88,7 @@ func TestGapIsReportedWholeFromAnyWindow(t *testing.T) {
 	require.Empty(t, describeWindow(-time.Hour, 0))
 
 	f.reportStatus(cluster.CameraStatus{Camera: "a", State: cluster.CameraSpooling, ReceivedUntil: f.getTime()})
-	require.Empty(t, describeWindow(330*time.Minute, 331*time.Minute), "spooled video is not a gap")
+	waitUntil(t, "spooled video is not a gap", func() bool { return len(describeWindow(330*time.Minute, 331*time.Minute)) == 0 })
 }
 
 func TestUnreachableVideoFailsInsteadOfBeingLeftOut(t *testing.T) {

@@ -35,8 +35,12 @@ func TestCoverageGroupsBySiteAndCause(t *testing.T) {
 		}
 		f.reportStatus(status)
 	}
-	coverage, err := f.client.GetCoverage(t.Context())
-	require.NoError(t, err)
+	var coverage api.Coverage
+	waitUntil(t, "the gateway has the capture node's report", func() bool {
+		coverage, err = f.client.GetCoverage(t.Context())
+		require.NoError(t, err)
+		return coverage.Cameras.Recording > 0
+	})
 	require.Equal(t, api.CameraCounts{Total: 80, Recording: 39, Analyzable: 80, Analyzed: 37}, coverage.Cameras)
 	require.Equal(t, []string{"site-1 camera_unreachable 40", "site-0 storage_unavailable 1", "site-0 analysis_unhealthy 2"},
 		convertSlice(coverage.Groups, func(group api.CoverageGroup) string {
