@@ -22,6 +22,8 @@ const (
 	reconcileMargin    = time.Minute
 	reconcileInterval  = time.Minute
 	restoreConcurrency = 8
+	// maxInventoryCount lets a slow disk finish a page, at two lookups an event, within readTimeout.
+	maxInventoryCount = 128
 	// restoreStallTimeout is how long a silent peer that is not declared down keeps a disk with history
 	// from counting as complete.
 	restoreStallTimeout = 3 * readTimeout
@@ -157,7 +159,7 @@ func (s *Store) readInventory(partner string, request inventoryRequest) (respons
 	size := 0
 	err = s.database.runOperation(func() error {
 		return s.database.scanRange(lower, prefix.addTime(response.End), false, func(key, _ []byte) error {
-			if size += len(key); size > maxBatchSize && len(keys) > 0 {
+			if size += len(key); size > maxBatchSize && len(keys) > 0 || len(keys) == maxInventoryCount {
 				return errStopScan
 			}
 			keys = append(keys, slices.Clone(key))
