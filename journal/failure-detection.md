@@ -30,6 +30,34 @@ heartbeats from a node that could only send also extended the grace. It is now 4
 leader, they are late together and the 5 s timeout for mass silence applies. The chaos runs were not repeated for this
 entry.
 
+## Stalls
+
+Running the control tests on oversubscribed cores, with SIGSTOP for 0.8 to 1.2 s at random times, exposed three faults.
+Each has a fake-clock test in `stall_test.go`.
+
+**A leader that stalled often never suspected a dead node.** Every stall restarted all timeouts, so a suspicion needed
+1.4 s without one; two tests waited 40 s in vain. Only subtracting the stalled time would be simpler, but would cut a
+node's margin after a single stall from 1.4 s to as little as 400 ms. The first stall of a silence therefore restarts its
+timeout and later ones suspend it. Nobody is suspected for 400 ms after a stall, so a leader that never runs that long
+still suspects nobody.
+
+**The last node to return from a shared silence lost its cameras.** All three capture nodes were paused together, yet
+the logs showed one declared down at a time. The 5 s timeout for mass silence ended as soon as two had been heard, and a
+check could run before the third heartbeat. It now lasts 400 ms past the last check at which all machines were late.
+Extending every mass silence was rejected without a run: one briefly late node would delay the failover of a dead one.
+
+**A restarted lone leader imposed its wall clock, 1 h ahead, on a running cluster.** A pause consumed the 1 s that it
+waits for other clocks. Reading the code showed two ways to a wrong clock:
+
+- A request could arrive before its node's heartbeat and start that timeout. Now only a control node's own requests do,
+  and stalls do not count.
+- A heartbeat that waited through a pause set the clock back by the pause. Now no clock is chosen for 400 ms after a
+  stall, the highest sample wins, and a retried heartbeat, which may have waited for a connection, is not enough before
+  the timeout. That delays the choice by the 50 ms until the next heartbeat.
+
+One case remains: a lone control machine with a wrong clock restarts together with another node on it, and no other
+machine reaches it during 1 s in which it runs.
+
 ## Real processes
 
 One `faircam bench` run, with the 1 s grace: 30 cameras, three machines with control, gateway and capture, four record

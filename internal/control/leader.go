@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/control/consensus"
 	"github.com/faircam/faircam/internal/controlplane"
 )
@@ -82,7 +83,9 @@ func (l *leader) stop() {
 }
 
 func (l *leader) submitRequest(ctx context.Context, request *controlplane.Request) controlplane.Response {
-	l.monitor.requireClock()
+	if request.CallerRole == cluster.RoleControl { // Any other caller's heartbeat may still bring the clock.
+		l.monitor.requireClock()
+	}
 	pending := &pendingRequest{ctx: ctx, request: request, done: make(chan struct{})}
 	for queue := l.requests; ; {
 		select {

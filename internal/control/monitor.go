@@ -13,17 +13,6 @@ import (
 )
 
 const (
-	// missedHeartbeatLimit is the number of heartbeat intervals after which a node is suspected.
-	missedHeartbeatLimit = 4
-	// electionGracePeriod lets nodes find a new leader, or one that was stalled, before timeouts start.
-	electionGracePeriod = 400 * time.Millisecond
-	// coldStartGracePeriod replaces it for a leader that has just started, as other nodes may be doing.
-	coldStartGracePeriod = 4 * time.Second
-	// stallThreshold is the time between two checks that means the leader itself was not running.
-	stallThreshold = 500 * time.Millisecond
-	// massFailureTimeout applies when many capture machines are silent at once. The likely causes are a
-	// cold start and the leader's own network, and moving cameras helps with neither.
-	massFailureTimeout = 5 * time.Second
 	// retryTimeout is how long heartbeats count although their replies are lost.
 	retryTimeout = 100 * time.Millisecond
 	// handoverDelay lets every node of a cluster-wide shutdown report it. Otherwise the last to report
@@ -40,6 +29,10 @@ type nodeHealth struct {
 	registeredAt time.Time
 	report       cluster.NodeReport
 	heardAt      time.Time
+	// timeoutStart is the earliest time from which its silence counts.
+	timeoutStart time.Time
+	// hasRestartedTimeout means that a stall of the leader has set timeoutStart since heardAt.
+	hasRestartedTimeout bool
 	// healthySince is the last time at which the node started, returned or had a problem.
 	healthySince       time.Time
 	isSuspected        bool
@@ -78,8 +71,10 @@ type monitor struct {
 	checkedAt     time.Time
 	// lastCaptureReturn is when a capture node that was down last came back.
 	lastCaptureReturn clock.Time
-	// timeoutsStart is the earliest time from which silence counts.
-	timeoutsStart time.Time
+	// resumedAt is the time of the election, or the end of the leader's latest stall.
+	resumedAt time.Time
+	// allLateAt is the last time at which every capture machine was late.
+	allLateAt time.Time
 	// firstHeartbeatDue is the time from which the silence of a node that was never heard counts.
 	firstHeartbeatDue time.Time
 	timekeeping       timekeeping
@@ -91,7 +86,7 @@ func newMonitor(leaderName, leaderMachine string, clusterClock *clock.Clock, log
 	m := &monitor{
 		leaderName: leaderName, leaderMachine: leaderMachine, clock: clusterClock, logger: logger,
 		changed: make(chan struct{}, 1), clockChosen: make(chan struct{}), nodes: map[string]*nodeHealth{}, inactiveNodes: map[string]bool{},
-		checkedAt: time.Now(), timeoutsStart: time.Now().Add(electionGracePeriod),
+		checkedAt: time.Now(), resumedAt: time.Now(),
 	}
 	if clusterClock.IsSynchronized() {
 		m.chooseClock(0)
@@ -111,6 +106,7 @@ func (m *monitor) expectNodes(nodes map[string]cluster.Node) {
 		if m.nodes[name] == nil {
 			m.nodes[name] = &nodeHealth{
 				role: node.Role, machine: node.Machine, heardAt: m.firstHeartbeatDue, isSuspected: node.DownSince != 0,
+				timeoutStart: m.getGracePeriodEnd(),
 			}
 		}
 	}
@@ -194,7 +190,7 @@ func (m *monitor) recordProgress(health *nodeHealth, heartbeat *controlplane.Hea
 	if report := heartbeat.Report.Capture; report != nil && len(report.OverdueStandbyCameras) > 0 && report.UnacknowledgedCount == 0 {
 		concurrency.SendSignal(m.changed)
 	}
-	health.report, health.heardAt = heartbeat.Report, now
+	health.report, health.heardAt, health.hasRestartedTimeout = heartbeat.Report, now, false
 	if !health.mayNeedRelief() {
 		health.laggingReportCount = 0
 	} else if health.laggingReportCount++; health.laggingReportCount >= minLaggingReportCount && health.laggingReportCount <= maxSignaledReportCount {
@@ -214,7 +210,7 @@ func (m *monitor) registerNode(heartbeat *controlplane.Heartbeat) *nodeHealth {
 		now := time.Now()
 		health = &nodeHealth{
 			incarnation: heartbeat.Incarnation, heardAt: now, healthySince: now, isSuspected: health != nil && health.isSuspected,
-			registeredAt: now,
+			registeredAt: now, timeoutStart: m.getGracePeriodEnd(),
 		}
 		m.nodes[heartbeat.Name] = health
 	}
@@ -230,8 +226,8 @@ func (m *monitor) checkNodes() []reachabilityCheck {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now := time.Now()
-	if now.Sub(m.checkedAt) > stallThreshold {
-		m.timeoutsStart = now.Add(electionGracePeriod)
+	if m.hasStalled(now) {
+		m.discountStall(now)
 	}
 	m.checkedAt = now
 	m.suspectSilentNodes(now)
@@ -250,7 +246,7 @@ func (m *monitor) checkNodes() []reachabilityCheck {
 			captures = append(captures, health)
 		}
 	}
-	if now.Before(m.timeoutsStart) {
+	if now.Before(m.getGracePeriodEnd()) {
 		return nil // The reports are incomplete.
 	}
 	m.samplingShare = m.computeSamplingShare()
@@ -273,32 +269,4 @@ func (m *monitor) computeSamplingShare() float64 {
 		}
 	}
 	return cluster.ComputeSamplingShare(laneCounts, detectCapacity)
-}
-
-func (m *monitor) suspectSilentNodes(now time.Time) {
-	getSilence := func(health *nodeHealth) time.Duration { return min(now.Sub(health.heardAt), now.Sub(m.timeoutsStart)) }
-	for _, health := range m.nodes {
-		silence := getSilence(health)
-		if health.isSuspected || silence < missedHeartbeatLimit*controlplane.GetHeartbeatInterval(health.role) {
-			continue
-		}
-		if health.role != cluster.RoleCapture || silence >= massFailureTimeout || !m.isMassFailure(getSilence) && !m.isOverloaded() {
-			health.isSuspected = true
-			concurrency.SendSignal(m.changed)
-		}
-	}
-}
-
-// isMassFailure reports whether several capture machines, and more than a tenth of them, are late.
-func (m *monitor) isMassFailure(getSilence func(*nodeHealth) time.Duration) bool {
-	machines, lateMachines := map[string]bool{}, map[string]bool{}
-	for _, health := range m.nodes {
-		if health.role == cluster.RoleCapture && !health.isSuspected {
-			machines[health.machine] = true
-			if !health.retryingSince.IsZero() || getSilence(health) > missedHeartbeatLimit*controlplane.GetHeartbeatInterval(health.role)/2 {
-				lateMachines[health.machine] = true
-			}
-		}
-	}
-	return len(lateMachines) > max(1, len(machines)/10)
 }

@@ -26,7 +26,19 @@ const (
 type timekeeping struct {
 	isChosen       bool
 	choiceDeadline time.Time // zero until something needs the clock
+	// earliestChoice follows a stall of the leader, which makes the samples too old by its duration.
+	earliestChoice time.Time
+	// carriedOffsets has the cluster clock minus the leader's, from each heartbeat of a synchronized node.
+	// Delay only lowers an offset, so the highest is the best.
+	carriedOffsets []time.Duration
 	steeredAt      time.Time
+}
+
+func (t *timekeeping) postponeChoice(stallStart, stallEnd time.Time) {
+	t.earliestChoice = stallEnd.Add(electionGracePeriod)
+	if !t.choiceDeadline.IsZero() {
+		t.choiceDeadline = stallEnd.Add(min(t.choiceDeadline.Sub(stallStart), clockChoiceTimeout))
+	}
 }
 
 func (t *timekeeping) setChoiceDeadline() {
@@ -43,22 +55,40 @@ func (m *monitor) requireClock() {
 }
 
 // recordClockSample notes a node's wall clock, and returns the cluster time or zero if it is not chosen.
-// A node that is already synchronized carries the cluster clock over a restart of every control node.
 func (m *monitor) recordClockSample(health *nodeHealth, heartbeat *controlplane.Heartbeat) clock.Time {
 	difference := heartbeat.Time.Sub(m.clock.Now())
 	health.wallClockOffset, health.clockErrorBound = difference+heartbeat.WallClockOffset, heartbeat.ClockErrorBound
 	if !m.timekeeping.isChosen && heartbeat.Name != m.leaderName {
 		m.timekeeping.setChoiceDeadline()
 		if heartbeat.Synchronized {
-			m.chooseClock(difference)
-		} else if offset, found := findAgreement(m.listWallClockOffsets()); found {
-			m.chooseClock(offset)
+			m.timekeeping.carriedOffsets = append(m.timekeeping.carriedOffsets, difference)
+		}
+		// A retry may have waited for a connection since it was timed. The next heartbeat follows in 50 ms.
+		if heartbeat.Synchronized && !heartbeat.IsRetry || len(m.timekeeping.carriedOffsets) == 0 {
+			m.tryChooseClock(time.Now())
 		}
 	}
 	if !m.timekeeping.isChosen {
 		return 0
 	}
 	return m.clock.Now()
+}
+
+// tryChooseClock prefers the clock that synchronized nodes carry over a restart of every control node,
+// then the wall clock of two machines, and after the deadline the median.
+func (m *monitor) tryChooseClock(now time.Time) {
+	state := &m.timekeeping
+	if m.hasStalled(now) || now.Before(state.earliestChoice) {
+		return
+	}
+	offsets := m.listWallClockOffsets()
+	if len(state.carriedOffsets) > 0 {
+		m.chooseClock(slices.Max(state.carriedOffsets))
+	} else if offset, found := findAgreement(offsets); found {
+		m.chooseClock(offset)
+	} else if now.After(state.choiceDeadline) {
+		m.chooseClock(offsets[(len(offsets)-1)/2]) // of two, the earlier, because a forward step can correct it
+	}
 }
 
 func (m *monitor) chooseClock(correction time.Duration) {
@@ -103,12 +133,11 @@ func (m *monitor) steerClock(now time.Time) {
 	state := &m.timekeeping
 	if !state.isChosen {
 		if !state.choiceDeadline.IsZero() && now.After(state.choiceDeadline) {
-			offsets := m.listWallClockOffsets()
-			m.chooseClock(offsets[(len(offsets)-1)/2]) // of two, the earlier, because a forward step can correct it
+			m.tryChooseClock(now)
 		}
 		return
 	}
-	if now.Sub(state.steeredAt) < steeringInterval || now.Before(m.timeoutsStart.Add(steeringInterval)) {
+	if now.Sub(state.steeredAt) < steeringInterval || now.Before(m.getGracePeriodEnd().Add(steeringInterval)) {
 		return
 	}
 	state.steeredAt = now
