@@ -98,9 +98,14 @@ func (c *testCluster) splitControlNodes() (leader *controltest.Node, followers [
 	return leader, followers
 }
 
+// waitUntil polls condition for 40 s, not counting the time by which the host delays a poll.
 func waitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(40 * time.Second); !condition(); time.Sleep(20 * time.Millisecond) {
+	const pollInterval = 20 * time.Millisecond
+	for deadline := time.Now().Add(40 * time.Second); !condition(); {
 		require.True(t, time.Now().Before(deadline), "timeout waiting until %s", description)
+		nextPoll := time.Now().Add(pollInterval)
+		time.Sleep(pollInterval)
+		deadline = deadline.Add(time.Since(nextPoll))
 	}
 }

@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"log/slog"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/clock/clocktest"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/controlplane"
 	"github.com/faircam/faircam/internal/node"
@@ -28,7 +28,7 @@ type harness struct {
 }
 
 func runHarness(t *testing.T, captureCount, recordCount, cameraCount int, test func(*testing.T, *harness)) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		h := &harness{t: t, running: map[string]*controlplane.Heartbeat{}}
 		h.electLeader(newState())
 		for role, count := range map[cluster.Role]int{cluster.RoleCapture: captureCount, cluster.RoleRecord: recordCount} {

@@ -132,10 +132,8 @@ func TestPausedAndKilledLeaderProcessesMoveNoCamera(t *testing.T) {
 	c := newTestCluster(t, &controltest.Cluster{})
 	processes := startControlProcesses(t, c.Cluster)
 	c.Admin = c.addNode("admin", cluster.RoleGateway, controlplane.Options{})
-	c.addDataNodes(3, 2)
-	c.putCameras(6)
-	require.NoError(t, c.Admin.SyncView(t.Context()))
-	expected := c.Admin.ListCameras()
+	c.addDataNodes(0, 2)
+	stopMoveChecker := c.startMoveChecker(3, 6)
 	getLeader := func() *controlProcess {
 		leader, _ := c.splitControlNodes()
 		return processes[slices.Index(c.Nodes, leader)]
@@ -153,6 +151,5 @@ func TestPausedAndKilledLeaderProcessesMoveNoCamera(t *testing.T) {
 	leader.start(t)
 	waitUntil(t, "the killed leader has rejoined", leader.isReady)
 	time.Sleep(2 * time.Second)
-	require.NoError(t, c.Admin.SyncView(t.Context()))
-	require.Equal(t, expected, c.Admin.ListCameras())
+	stopMoveChecker()
 }

@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"log/slog"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 
 	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/clock/clocktest"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/controlplane"
 )
@@ -17,7 +17,7 @@ import (
 func TestColdClusterIgnoresAnyOneWallClock(t *testing.T) {
 	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
 		for skewedIndex := range 3 {
-			synctest.Test(t, func(t *testing.T) {
+			clocktest.Run(t, func(t *testing.T) {
 				skews := map[int]time.Duration{skewedIndex: skew}
 				leaderClock := clock.New()
 				leaderClock.SetWallSkew(skews[0])

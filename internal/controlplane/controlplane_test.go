@@ -4,13 +4,13 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/clock/clocktest"
 	"github.com/faircam/faircam/internal/cluster"
 )
 
@@ -77,7 +77,7 @@ func FuzzDecodeSnapshot(f *testing.F) {
 }
 
 func TestClockFilterIgnoresDelayedSamplesButFollowsSteps(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		local, filter := clock.New(), clockFilter{}
 		addSample := func(leaderOffset, requestDelay, replyDelay time.Duration) {
 			sentAt, sentTime := time.Now(), local.Now()

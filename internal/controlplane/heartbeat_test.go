@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/clock/clocktest"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/node/nodetest"
 )
@@ -35,7 +35,7 @@ func startHeartbeats(t *testing.T, handle func(ctx context.Context, index int) e
 }
 
 func TestHeartbeatFindsTheOnlyReachableControlNodeBeforeSuspicion(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		var reachableIndex atomic.Int64
 		client := startHeartbeats(t, func(ctx context.Context, index int) error {
 			if int64(index) != reachableIndex.Load() {
@@ -51,7 +51,7 @@ func TestHeartbeatFindsTheOnlyReachableControlNodeBeforeSuspicion(t *testing.T) 
 }
 
 func TestSilentOldLeaderDoesNotDelayFindingTheNewOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		var isElected atomic.Bool
 		client := startHeartbeats(t, func(ctx context.Context, index int) error {
 			if index == 0 {

@@ -2,16 +2,16 @@ package repair
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/clock/clocktest"
 	"github.com/faircam/faircam/internal/cluster"
 )
 
 func TestTimeLeftFollowsTheCopyRate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		var p progress
 		p.setBacklog(6000, 10_000)
 		for range 10 {
