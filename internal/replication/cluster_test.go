@@ -14,6 +14,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/clock/clocktest"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/controlplane"
 	"github.com/faircam/faircam/internal/node"
@@ -67,6 +68,12 @@ type captureNode struct {
 	env *node.Env
 }
 
+// runCluster runs test on a virtual clock, so that no timeout depends on the speed of the host.
+func runCluster(t *testing.T, recordCount int, test func(*testing.T, *testCluster)) {
+	clocktest.Run(t, func(t *testing.T) { test(t, startClusterWith(t, recordCount, nodetest.NewMemoryNetwork(t).NewEnv)) })
+}
+
+// startCluster starts nodes that use TCP and the real clock.
 func startCluster(t testing.TB, recordCount int) *testCluster {
 	return startClusterWith(t, recordCount, func(t testing.TB, name string, role cluster.Role) *node.Env { return nodetest.NewEnv(t, name, role) })
 }

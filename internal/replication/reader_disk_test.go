@@ -3,14 +3,12 @@ package replication_test
 import (
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/node/nodetest"
 	"github.com/faircam/faircam/internal/replication"
 	"github.com/faircam/faircam/internal/segment"
 )
@@ -22,8 +20,7 @@ const (
 
 // runWithStoredLog runs test on a virtual clock, with a log of which both record nodes hold every segment.
 func runWithStoredLog(t *testing.T, test func(*testing.T, *testCluster)) {
-	synctest.Test(t, func(t *testing.T) {
-		c := startClusterWith(t, 2, nodetest.NewMemoryNetwork(t).NewEnv)
+	runCluster(t, 2, func(t *testing.T, c *testCluster) {
 		capture := c.startCapture(replication.SenderConfig{})
 		writer := capture.recordSeconds()
 		for second := range scannedCount {

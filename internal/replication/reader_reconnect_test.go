@@ -5,11 +5,11 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/clock/clocktest"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/concurrency"
 	"github.com/faircam/faircam/internal/node"
@@ -47,7 +47,7 @@ func startQueriedNode(t *testing.T, beforeReply func(context.Context)) (*node.En
 }
 
 func TestRequiredQueryWaitsForARetransmissionAfterLongSilence(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		resumeTime := time.Now().Add(requiredAnswerTimeout + rpc.MaxRetransmissionInterval)
 		_, sendQuery := startQueriedNode(t, func(ctx context.Context) { concurrency.Sleep(ctx, time.Until(resumeTime)) })
 		require.Equal(t, protocol.StatusUnavailable, sendQuery())
@@ -57,7 +57,7 @@ func TestRequiredQueryWaitsForARetransmissionAfterLongSilence(t *testing.T) {
 
 func TestQueryIsResentOnceAfterItsConnectionFails(t *testing.T) {
 	for failureCount, expected := range map[int32]protocol.Status{1: protocol.StatusOK, 2: protocol.StatusUnavailable} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.Run(t, func(t *testing.T) {
 			var requestCount atomic.Int32
 			connections := make(chan net.Conn, 1)
 			gateway, sendQuery := startQueriedNode(t, func(context.Context) {

@@ -46,61 +46,65 @@ func (c *testCluster) requireUnavailableFrom(second int) {
 
 func TestReaderFindsEpochThatViewLacks(t *testing.T) {
 	for _, hasOwnerCrashed := range []bool{false, true} {
-		c := startCluster(t, 3)
-		previous := c.startCapture(replication.SenderConfig{})
-		previous.recordSeconds(0, 1)
-		c.disconnectReader().isControlDown = false
-		if hasOwnerCrashed {
-			previous.crash()
-		}
-		c.startCapture(replication.SenderConfig{}).recordSeconds(2)
-		c.requireSeconds(0, 1, 2)
+		runCluster(t, 3, func(_ *testing.T, c *testCluster) {
+			previous := c.startCapture(replication.SenderConfig{})
+			previous.recordSeconds(0, 1)
+			c.disconnectReader().isControlDown = false
+			if hasOwnerCrashed {
+				previous.crash()
+			}
+			c.startCapture(replication.SenderConfig{}).recordSeconds(2)
+			c.requireSeconds(0, 1, 2)
+		})
 	}
 }
 
 func TestPartitionedReaderDoesNotTrustReplacedOwner(t *testing.T) {
-	c := startCluster(t, 4)
-	c.startCapture(replication.SenderConfig{}).recordSeconds(0, 1)
-	view, successor := c.disconnectReader(), c.startCapture(replication.SenderConfig{})
-	view.env.Partition.SetRules(rpc.PartitionRules{BlockTo: []string{"record-1", "record-2", "record-3"}})
-	successor.env.Partition.SetRules(rpc.PartitionRules{BlockTo: []string{"record-0"}})
-	successor.recordSeconds(2)
+	runCluster(t, 4, func(_ *testing.T, c *testCluster) {
+		c.startCapture(replication.SenderConfig{}).recordSeconds(0, 1)
+		view, successor := c.disconnectReader(), c.startCapture(replication.SenderConfig{})
+		view.env.Partition.SetRules(rpc.PartitionRules{BlockTo: []string{"record-1", "record-2", "record-3"}})
+		successor.env.Partition.SetRules(rpc.PartitionRules{BlockTo: []string{"record-0"}})
+		successor.recordSeconds(2)
 
-	c.requireUnavailableFrom(2)
-	c.requireReadError(1, 3, replication.ErrUnavailable)
-	c.requireReadError(2, 1, replication.ErrUnavailable)
+		c.requireUnavailableFrom(2)
+		c.requireReadError(1, 3, replication.ErrUnavailable)
+		c.requireReadError(2, 1, replication.ErrUnavailable)
+	})
 }
 
 func TestReaderWithoutControlDetectsPlannedSeal(t *testing.T) {
-	c := startCluster(t, 4)
-	previous := c.startCapture(replication.SenderConfig{})
-	writer := previous.recordSeconds(0, 1)
-	c.disconnectReader()
-	require.Empty(t, writer.Close())
-	require.Eventually(t, func() bool {
-		camera, _ := c.GetCamera(cameraID)
-		return camera.Epochs[0].Seal != nil
-	}, 20*time.Second, time.Millisecond)
-	previous.crash()
-	readerWithoutSeal := c.reader
-	c.disconnectReader()
-	c.startCapture(replication.SenderConfig{}).recordSeconds(2)
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		previous := c.startCapture(replication.SenderConfig{})
+		writer := previous.recordSeconds(0, 1)
+		c.disconnectReader()
+		require.Empty(t, writer.Close())
+		require.Eventually(t, func() bool {
+			camera, _ := c.GetCamera(cameraID)
+			return camera.Epochs[0].Seal != nil
+		}, 20*time.Second, time.Millisecond)
+		previous.crash()
+		readerWithoutSeal := c.reader
+		c.disconnectReader()
+		c.startCapture(replication.SenderConfig{}).recordSeconds(2)
 
-	c.requireUnavailableFrom(2)
-	c.reader = readerWithoutSeal
-	c.requireUnavailableFrom(2)
+		c.requireUnavailableFrom(2)
+		c.reader = readerWithoutSeal
+		c.requireUnavailableFrom(2)
+	})
 }
 
 func TestReaderConfirmsEndWithoutControlAndOneMachine(t *testing.T) {
 	for recordCount := 2; recordCount <= 4; recordCount++ {
-		c := startCluster(t, recordCount)
-		owner := c.startCapture(replication.SenderConfig{})
-		owner.recordSeconds(0, 1)
-		c.disconnectReader()
-		c.records[0].env.Close()
-		c.requireSeconds(0, 1)
-		c.requireReadError(1, 3, replication.ErrNotFound)
-		owner.crash()
-		c.requireSeconds(0, 1)
+		runCluster(t, recordCount, func(_ *testing.T, c *testCluster) {
+			owner := c.startCapture(replication.SenderConfig{})
+			owner.recordSeconds(0, 1)
+			c.disconnectReader()
+			c.records[0].env.Close()
+			c.requireSeconds(0, 1)
+			c.requireReadError(1, 3, replication.ErrNotFound)
+			owner.crash()
+			c.requireSeconds(0, 1)
+		})
 	}
 }

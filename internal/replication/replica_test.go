@@ -21,19 +21,20 @@ func (v partialView) ListCameras() []cluster.Camera {
 }
 
 func TestRestartedReplicaRefusesEpochWithSuccessorOnOtherNodes(t *testing.T) {
-	c := startCluster(t, 0)
-	c.cameras[cameraID] = cluster.Camera{ID: cameraID, Epochs: []cluster.Epoch{{Number: 1}, {Number: 2}}}
-	env := c.addNode(cluster.RoleRecord)
-	replica := replication.NewReplica(env, partialView{&captureNode{testCluster: c}}, &recordNode{})
-	go replica.Run(t.Context())
-	<-replica.Ready()
+	runCluster(t, 0, func(t *testing.T, c *testCluster) {
+		c.cameras[cameraID] = cluster.Camera{ID: cameraID, Epochs: []cluster.Epoch{{Number: 1}, {Number: 2}}}
+		env := c.addNode(cluster.RoleRecord)
+		replica := replication.NewReplica(env, partialView{&captureNode{testCluster: c}}, &recordNode{})
+		go replica.Run(t.Context())
+		<-replica.Ready()
 
-	client := transport.NewClient(c.addNode(cluster.RoleCapture).Client, c)
-	defer client.Close()
-	responses := make(chan protocol.Response, 1)
-	onResponse := func(response protocol.Response) { responses <- response }
-	client.Call(env.Config.Name, protocol.Request{Kind: protocol.KindPing}, onResponse)
-	announcement := protocol.Request{Kind: protocol.KindAnnounce, Camera: cameraID, Epoch: 1, Incarnation: (<-responses).Incarnation}
-	client.Call(env.Config.Name, announcement, onResponse)
-	require.Equal(t, protocol.StatusUnknownFences, (<-responses).Status)
+		client := transport.NewClient(c.addNode(cluster.RoleCapture).Client, c)
+		defer client.Close()
+		responses := make(chan protocol.Response, 1)
+		onResponse := func(response protocol.Response) { responses <- response }
+		client.Call(env.Config.Name, protocol.Request{Kind: protocol.KindPing}, onResponse)
+		announcement := protocol.Request{Kind: protocol.KindAnnounce, Camera: cameraID, Epoch: 1, Incarnation: (<-responses).Incarnation}
+		client.Call(env.Config.Name, announcement, onResponse)
+		require.Equal(t, protocol.StatusUnknownFences, (<-responses).Status)
+	})
 }

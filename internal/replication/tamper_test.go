@@ -102,6 +102,24 @@ func TestSegmentTamperedInTransitIsNeverReturnedToAReader(t *testing.T) {
 	require.NoError(t, writer.Flush(t.Context()))
 	c.startTamperingProxy(c.records[0], secret)
 	c.startTamperingProxy(c.records[1], []byte(cameraID))
-	_, err := c.reader.ReadSegment(t.Context(), cameraID, 1, 1)
+	_, err := c.readFirstSegment()
 	require.ErrorContains(t, err, "valid copy")
+}
+
+func TestUntamperedSegmentCrossesTCPUnchanged(t *testing.T) {
+	c := startCluster(t, 2)
+	writer := c.startCapture(replication.SenderConfig{}).recordSeconds()
+	require.NoError(t, writer.Append(t.Context(), buildSecond(cameraID, 0, tamperedSegmentSize)))
+	require.NoError(t, writer.Flush(t.Context()))
+	stored, err := c.readFirstSegment()
+	require.NoError(t, err)
+	require.Equal(t, buildSecond(cameraID, 0, tamperedSegmentSize).Body.Bytes, stored.Body.Bytes)
+}
+
+// readFirstSegment announces the segment to the reader, whose watermark query could time out on a slow host.
+func (c *testCluster) readFirstSegment() (segment.Segment, error) {
+	stored, err := c.records[0].Read(c.t.Context(), cameraID, 1, 1)
+	require.NoError(c.t, err)
+	c.reader.RecordAcknowledgement(stored.Header)
+	return c.reader.ReadSegment(c.t.Context(), cameraID, 1, 1)
 }

@@ -14,113 +14,122 @@ import (
 )
 
 func TestWriterAcknowledgesInOrderWithTwoMachines(t *testing.T) {
-	c := startCluster(t, 2)
-	var sequences []uint64
-	var machineCounts []int
-	writer, err := c.startCapture(replication.SenderConfig{}).TakeOver(t.Context(), cameraID, replication.TakeoverOptions{
-		OnAcknowledge: func(header segment.Header, machines []string) {
-			sequences, machineCounts = append(sequences, header.Sequence), append(machineCounts, len(machines))
-		},
+	runCluster(t, 2, func(t *testing.T, c *testCluster) {
+		var sequences []uint64
+		var machineCounts []int
+		writer, err := c.startCapture(replication.SenderConfig{}).TakeOver(t.Context(), cameraID, replication.TakeoverOptions{
+			OnAcknowledge: func(header segment.Header, machines []string) {
+				sequences, machineCounts = append(sequences, header.Sequence), append(machineCounts, len(machines))
+			},
+		})
+		require.NoError(t, err)
+		appendSeconds(t, writer, 0, 1, 2, 5)
+		require.Equal(t, []uint64{1, 2, 3, 4}, sequences)
+		require.Equal(t, []int{2, 2, 2, 2}, machineCounts)
+		require.Equal(t, toTime(6), writer.GetStatus().AcknowledgedUntil)
+		require.ErrorContains(t, writer.Append(t.Context(), buildSecond(cameraID, 4, 10)), "must be non-empty and follow")
+		c.requireSeconds(0, 1, 2, 5)
 	})
-	require.NoError(t, err)
-	appendSeconds(t, writer, 0, 1, 2, 5)
-	require.Equal(t, []uint64{1, 2, 3, 4}, sequences)
-	require.Equal(t, []int{2, 2, 2, 2}, machineCounts)
-	require.Equal(t, toTime(6), writer.GetStatus().AcknowledgedUntil)
-	require.ErrorContains(t, writer.Append(t.Context(), buildSecond(cameraID, 4, 10)), "must be non-empty and follow")
-	c.requireSeconds(0, 1, 2, 5)
 }
 
 func TestWriterBlocksWithOneRecordNode(t *testing.T) {
-	c := startCluster(t, 2)
-	writer := c.startCapture(replication.SenderConfig{}).recordSeconds(0)
-	c.records[1].env.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
-	defer cancel()
-	second := 1
-	for writer.Append(ctx, buildSecond(cameraID, second, 10)) == nil {
-		second++
-	}
-	c.requireSeconds(0)
-	_, err := c.reader.ReadSegment(t.Context(), cameraID, 1, 2)
-	require.ErrorIs(t, err, replication.ErrNotFound)
-	require.Len(t, writer.Close(), 8)
+	runCluster(t, 2, func(t *testing.T, c *testCluster) {
+		writer := c.startCapture(replication.SenderConfig{}).recordSeconds(0)
+		c.records[1].env.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		defer cancel()
+		second := 1
+		for writer.Append(ctx, buildSecond(cameraID, second, 10)) == nil {
+			second++
+		}
+		c.requireSeconds(0)
+		_, err := c.reader.ReadSegment(t.Context(), cameraID, 1, 2)
+		require.ErrorIs(t, err, replication.ErrNotFound)
+		require.Len(t, writer.Close(), 8)
+	})
 }
 
 func TestChangedSegmentIsNeverAcknowledged(t *testing.T) {
-	c := startCluster(t, 3)
-	writer := c.startCapture(replication.SenderConfig{}).recordSeconds()
-	changed := buildSecond(cameraID, 0, 100)
-	changed.Body.Bytes[50] ^= 1
-	require.NoError(t, writer.Append(t.Context(), changed))
-	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
-	defer cancel()
-	require.ErrorIs(t, writer.Flush(ctx), context.DeadlineExceeded)
-	require.Zero(t, c.records[0].CountSegments())
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		writer := c.startCapture(replication.SenderConfig{}).recordSeconds()
+		changed := buildSecond(cameraID, 0, 100)
+		changed.Body.Bytes[50] ^= 1
+		require.NoError(t, writer.Append(t.Context(), changed))
+		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		defer cancel()
+		require.ErrorIs(t, writer.Flush(ctx), context.DeadlineExceeded)
+		require.Zero(t, c.records[0].CountSegments())
+	})
 }
 
 func TestTakeoverFencesRunningOwner(t *testing.T) {
 	for _, config := range []replication.SenderConfig{{}, {StorePlaintext: true}} {
-		c := startCluster(t, 4)
-		previous := c.startCapture(config)
-		previousWriter := previous.recordSeconds(0, 1)
-		require.Equal(t, toTime(2), c.startCapture(config).recordSeconds(4, 5).PreviousEnd())
+		runCluster(t, 4, func(t *testing.T, c *testCluster) {
+			previous := c.startCapture(config)
+			previousWriter := previous.recordSeconds(0, 1)
+			require.Equal(t, toTime(2), c.startCapture(config).recordSeconds(4, 5).PreviousEnd())
 
-		leftover := []segment.Segment{buildSecond(cameraID, 2, 40_000)}
-		if previousWriter.Append(t.Context(), leftover[0]) == nil {
-			require.ErrorIs(t, previousWriter.Flush(t.Context()), replication.ErrFenced)
-			leftover = previousWriter.Close()
-		}
-		<-previousWriter.Fenced()
-		c.requireSeconds(0, 1, 4, 5)
+			leftover := []segment.Segment{buildSecond(cameraID, 2, 40_000)}
+			if previousWriter.Append(t.Context(), leftover[0]) == nil {
+				require.ErrorIs(t, previousWriter.Flush(t.Context()), replication.ErrFenced)
+				leftover = previousWriter.Close()
+			}
+			<-previousWriter.Fenced()
+			c.requireSeconds(0, 1, 4, 5)
 
-		require.NoError(t, previous.Import(t.Context(), cameraID, leftover))
-		c.requireSeconds(0, 1, 2, 4, 5)
-		stored, err := c.records[0].Read(t.Context(), cameraID, 1, 1)
-		require.NoError(t, err)
-		require.Equal(t, !config.StorePlaintext, stored.Encrypted)
+			require.NoError(t, previous.Import(t.Context(), cameraID, leftover))
+			c.requireSeconds(0, 1, 2, 4, 5)
+			stored, err := c.records[0].Read(t.Context(), cameraID, 1, 1)
+			require.NoError(t, err)
+			require.Equal(t, !config.StorePlaintext, stored.Encrypted)
+		})
 	}
 }
 
 func TestTakeoverAfterMachineWithBothRolesFails(t *testing.T) {
-	c := startCluster(t, 3)
-	previous := c.startCapture(replication.SenderConfig{})
-	previous.recordSeconds(0, 1, 2)
-	previous.crash()
-	c.records[0].env.Close()
-	c.startCapture(replication.SenderConfig{}).recordSeconds(3)
-	c.requireSeconds(0, 1, 2, 3)
-	_, err := c.records[2].Read(t.Context(), cameraID, 1, 3)
-	require.NoError(t, err, "the tail has a second copy")
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		previous := c.startCapture(replication.SenderConfig{})
+		previous.recordSeconds(0, 1, 2)
+		previous.crash()
+		c.records[0].env.Close()
+		c.startCapture(replication.SenderConfig{}).recordSeconds(3)
+		c.requireSeconds(0, 1, 2, 3)
+		_, err := c.records[2].Read(t.Context(), cameraID, 1, 3)
+		require.NoError(t, err, "the tail has a second copy")
+	})
 }
 
 func TestHandoverWaitsForPreviousOwner(t *testing.T) {
-	c := startCluster(t, 3)
-	previousWriter := c.startCapture(replication.SenderConfig{}).recordSeconds(0)
-	successor := c.startCapture(replication.SenderConfig{})
-	var writer *replication.Writer
-	var group errgroup.Group
-	group.Go(func() (err error) {
-		writer, err = successor.TakeOver(t.Context(), cameraID, replication.TakeoverOptions{WaitUntil: toTime(4)})
-		return err
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		previousWriter := c.startCapture(replication.SenderConfig{}).recordSeconds(0)
+		successor := c.startCapture(replication.SenderConfig{})
+		var writer *replication.Writer
+		var group errgroup.Group
+		group.Go(func() (err error) {
+			writer, err = successor.TakeOver(t.Context(), cameraID, replication.TakeoverOptions{WaitUntil: toTime(4)})
+			return err
+		})
+		for second := 1; second < 4; second++ {
+			time.Sleep(200 * time.Millisecond)
+			require.NoError(t, previousWriter.Append(t.Context(), buildSecond(cameraID, second, 40_000)))
+		}
+		require.NoError(t, group.Wait())
+		require.Equal(t, toTime(4), writer.PreviousEnd())
 	})
-	for second := 1; second < 4; second++ {
-		time.Sleep(200 * time.Millisecond)
-		require.NoError(t, previousWriter.Append(t.Context(), buildSecond(cameraID, second, 40_000)))
-	}
-	require.NoError(t, group.Wait())
-	require.Equal(t, toTime(4), writer.PreviousEnd())
 }
 
 func TestClosedWriterSealsItsEpoch(t *testing.T) {
-	c := startCluster(t, 3)
-	capture := c.startCapture(replication.SenderConfig{})
-	require.Empty(t, capture.recordSeconds(0, 1).Close())
-	capture.crash()
-	c.requireSeconds(0, 1)
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		capture := c.startCapture(replication.SenderConfig{})
+		require.Empty(t, capture.recordSeconds(0, 1).Close())
+		capture.crash()
+		c.requireSeconds(0, 1)
+	})
 }
 
 func TestTakeoverIsRefusedForAnotherOwner(t *testing.T) {
-	_, err := startCluster(t, 2).startCapture(replication.SenderConfig{}).TakeOver(t.Context(), "other", replication.TakeoverOptions{})
-	require.ErrorIs(t, err, controlplane.ErrNotOwner)
+	runCluster(t, 2, func(t *testing.T, c *testCluster) {
+		_, err := c.startCapture(replication.SenderConfig{}).TakeOver(t.Context(), "other", replication.TakeoverOptions{})
+		require.ErrorIs(t, err, controlplane.ErrNotOwner)
+	})
 }

@@ -46,11 +46,12 @@ func (n *MemoryNetwork) NewEnv(t testing.TB, name string, role cluster.Role) *no
 	cipher, _ := segment.NewCipher(credentials.DataKey) // a detect node has no key
 	listener := bufconn.Listen(pipeBufferSize)
 	n.listeners.Store(name, listener)
+	partition := &rpc.Partition{}
 	env := &node.Env{
 		Config: node.Config{Role: role, Name: name, Machine: name, Advertise: name, Scheduler: fairqueue.DRR},
 		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name), Clock: clock.New(),
 		Metrics: prometheus.NewRegistry(), Credentials: credentials, Cipher: cipher, Work: workload.NewRunner(0, 0),
-		Server: rpc.NewServer(pipeListener{listener}, tlsConfig, nil), Client: rpc.NewClient(tlsConfig, nil),
+		Server: rpc.NewServer(pipeListener{listener}, tlsConfig, partition), Client: rpc.NewClient(tlsConfig, partition), Partition: partition,
 	}
 	env.Client.DialContext = n.dialNode
 	t.Cleanup(func() {
