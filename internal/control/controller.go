@@ -122,7 +122,6 @@ func (c *controller) getLayout() *layout {
 func (c *controller) runMaintenance() {
 	captures := c.classifyCaptureNodes()
 	c.shedBlockedCameras(captures)
-	c.shedExcessBitrate(captures)
 	c.relieveLaggingNodes(captures)
 	c.rebalanceOwners(captures)
 	c.completeDecommissions()

@@ -32,7 +32,7 @@ func (c *controller) reconcileNodes() {
 	}
 	captures := c.classifyCaptureNodes()
 	c.assignOwners(captures)
-	c.shedExcessBitrate(captures)
+	c.relieveLaggingNodes(captures)
 }
 
 // updateSettings applies the longest retention of any control node, so that a wrong flag on one of them

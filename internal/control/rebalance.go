@@ -14,9 +14,6 @@ const (
 	sheddingDivisor  = 20
 	sheddingInterval = 5 * time.Second
 	sheddingBackoff  = 5 * time.Minute
-	// A lagging node gives away one in reliefDivisor of its cameras after each reliefInterval of lag.
-	reliefDivisor  = 10
-	reliefInterval = 1500 * time.Millisecond
 )
 
 // rebalanceOwners moves a few cameras from the most to the least utilized stable node.
@@ -77,25 +74,6 @@ func (c *controller) shedBlockedCameras(captures *captureNodes) {
 	}
 }
 
-// relieveLaggingNodes moves cameras off each node that stores video more slowly than it arrives, such as
-// one whose network is slower than declared, until the node keeps up.
-func (c *controller) relieveLaggingNodes(captures *captureNodes) {
-	for _, donor := range captures.candidates {
-		health := c.monitor.getHealth(donor.Name)
-		since, wasLagging := c.laggingSince[donor.Name]
-		switch {
-		case !health.isLagging() || health.links[recordLinkIndex].isMajor:
-			delete(c.laggingSince, donor.Name)
-		case !wasLagging:
-			c.laggingSince[donor.Name] = time.Now()
-		case time.Since(since) >= reliefInterval:
-			c.laggingSince[donor.Name] = time.Now()
-			c.shedCameras(donor.Name, max(1, health.report.Capture.CameraCount/reliefDivisor), captures,
-				func(camera *cluster.Camera) bool { return camera.Standby == "" })
-		}
-	}
-}
-
 // shedCameras moves up to count of donor's cameras to stable nodes that have headroom.
 func (c *controller) shedCameras(donor string, count int, captures *captureNodes, isEligible func(*cluster.Camera) bool) {
 	for _, camera := range c.cameras {
@@ -107,6 +85,8 @@ func (c *controller) shedCameras(donor string, count int, captures *captureNodes
 
 // shedCamera moves a camera to a stable node that has headroom, and reports whether there is one.
 func (c *controller) shedCamera(camera *cluster.Camera, captures *captureNodes) bool {
+	// The donor may not count as congested yet, and its falling load would make it the best receiver.
+	captures.stable = slices.DeleteFunc(captures.stable, func(node cluster.Node) bool { return node.Name == camera.Owner })
 	receivers := slices.DeleteFunc(slices.Clone(captures.stable), func(node cluster.Node) bool {
 		return captures.congested[node.Name] || !c.load.HasHeadroom(node, &camera.Spec)
 	})

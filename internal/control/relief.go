@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/faircam/faircam/internal/cluster"
 )
@@ -19,6 +20,9 @@ const (
 	reliefUtilization = 0.7
 	// minRetainedShare of the bitrate that it writes stays, because a stall makes any node look slow.
 	minRetainedShare = 0.3
+	// A node whose own throughput is unknown keeps gradualRetainedShare after each reliefInterval of lag.
+	gradualRetainedShare = 0.9
+	reliefInterval       = 1500 * time.Millisecond
 )
 
 func (h *nodeHealth) mayNeedRelief() bool {
@@ -26,19 +30,50 @@ func (h *nodeHealth) mayNeedRelief() bool {
 	return report != nil && report.AcknowledgedMbps > 0 && (report.IsUplinkSaturated || h.isLagging()) && !readRecordLink(&h.report).isMajor
 }
 
-// shedExcessBitrate moves at once the cameras that a lagging node's measured throughput cannot carry.
+// relieveLaggingNodes moves the largest cameras off each node that stores video more slowly than it arrives.
 // Whatever the node receives before a move must still pass through it, so every delay adds to the lag.
-// If more than a tenth of the nodes are congested, they probably share a bottleneck, and only
-// relieveLaggingNodes applies.
-func (c *controller) shedExcessBitrate(captures *captureNodes) {
+func (c *controller) relieveLaggingNodes(captures *captureNodes) {
 	congested := slices.DeleteFunc(slices.Clone(captures.candidates), func(node cluster.Node) bool {
 		return !captures.congested[node.Name] && captures.reliefReports[node.Name] == nil
 	})
-	for _, donor := range congested {
-		if report := captures.reliefReports[donor.Name]; report != nil && len(congested) <= max(1, len(captures.candidates)/10) {
+	// More than a tenth of the nodes probably share a bottleneck, so their throughput is not their own limit.
+	isBottleneckShared := len(congested) > max(1, len(captures.candidates)/10)
+	for _, donor := range captures.candidates {
+		report, isStepDue := captures.reliefReports[donor.Name], c.advanceLagTimer(donor.Name)
+		if isBottleneckShared {
+			report = nil
+		}
+		if report != nil || isStepDue {
 			c.shedLargestCameras(donor.Name, report, captures)
 		}
 	}
+}
+
+// advanceLagTimer returns true once for each reliefInterval in which a node lags.
+func (c *controller) advanceLagTimer(name string) bool {
+	health := c.monitor.getHealth(name)
+	if !health.isLagging() || health.links[recordLinkIndex].isMajor {
+		delete(c.laggingSince, name)
+		return false
+	}
+	since, wasLagging := c.laggingSince[name]
+	if time.Since(since) < reliefInterval {
+		return false
+	}
+	c.laggingSince[name] = time.Now()
+	return wasLagging
+}
+
+// computeRetainedMbps returns the bitrate that a node keeps. report is nil if its throughput is unknown.
+func computeRetainedMbps(ownedMbps float64, report *cluster.CaptureReport, isCongested bool) float64 {
+	if report == nil {
+		return gradualRetainedShare * ownedMbps
+	}
+	storedMbps := report.AcknowledgedMbps * float64(max(report.CameraCount, 1)) / float64(max(report.StreamingCount, 1))
+	if storedMbps >= minStoredShare*ownedMbps && !isCongested {
+		return ownedMbps
+	}
+	return max(reliefUtilization*storedMbps, minRetainedShare*report.DeclaredMbps)
 }
 
 // shedLargestCameras leaves critical cameras to their standbys, which replace a late writer without a handover.
@@ -53,11 +88,7 @@ func (c *controller) shedLargestCameras(donor string, report *cluster.CaptureRep
 	slices.SortFunc(owned, func(a, b *cluster.Camera) int {
 		return cmp.Or(cmp.Compare(b.Spec.BitrateMbps, a.Spec.BitrateMbps), cmp.Compare(a.ID, b.ID))
 	})
-	storedMbps := report.AcknowledgedMbps * float64(max(report.CameraCount, 1)) / float64(max(report.StreamingCount, 1))
-	if storedMbps >= minStoredShare*ownedMbps && !captures.congested[donor] {
-		return
-	}
-	targetMbps, movedCount := max(reliefUtilization*storedMbps, minRetainedShare*report.DeclaredMbps), 0
+	targetMbps, movedCount := computeRetainedMbps(ownedMbps, report, captures.congested[donor]), 0
 	for _, camera := range owned {
 		if ownedMbps > targetMbps && camera.Standby == "" && c.shedCamera(camera, captures) {
 			ownedMbps -= camera.Spec.BitrateMbps
@@ -65,6 +96,6 @@ func (c *controller) shedLargestCameras(donor string, report *cluster.CaptureRep
 		}
 	}
 	if movedCount > 0 {
-		c.logger.Info("relieving a lagging node", "peer", donor, "acknowledged_mbps", report.AcknowledgedMbps, "camera_count", movedCount)
+		c.logger.Info("relieving a lagging node", "peer", donor, "retained_mbps", ownedMbps, "camera_count", movedCount)
 	}
 }
