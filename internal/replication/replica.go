@@ -27,14 +27,15 @@ type Replica struct {
 	env     *node.Env
 	control Control
 	core    *protocol.Replica
+	client  *transport.Client // reads forwarded segments
 	ready   chan struct{}
 }
 
 // NewReplica starts serving store, which must have recovered its index.
 func NewReplica(env *node.Env, control Control, store Store) *Replica {
-	startedAt := time.Now()
-	r := &Replica{env: env, control: control, ready: make(chan struct{}), core: protocol.NewReplica(protocol.ReplicaConfig{
-		Store: store, Cipher: env.Cipher, Incarnation: rand.Uint64() | 1,
+	startedAt, client := time.Now(), transport.NewClient(env.Client, control)
+	r := &Replica{env: env, control: control, client: client, ready: make(chan struct{}), core: protocol.NewReplica(protocol.ReplicaConfig{
+		Store: store, Cipher: env.Cipher, Incarnation: rand.Uint64() | 1, Call: client.Call,
 		GetUptime: func() time.Duration { return time.Since(startedAt) },
 	})}
 	transport.Serve(env.Server, r.handleRequest)
@@ -43,6 +44,7 @@ func NewReplica(env *node.Env, control Control, store Store) *Replica {
 
 // Run relearns the fences from control and returns when ctx ends.
 func (r *Replica) Run(ctx context.Context) {
+	defer r.client.Close()
 	logLimit := rate.Sometimes{Interval: 10 * time.Second}
 	for err := r.learnFences(ctx); err != nil; err = r.learnFences(ctx) {
 		if !concurrency.Sleep(ctx, retryDelay) {

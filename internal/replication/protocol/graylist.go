@@ -83,6 +83,10 @@ func (s *Sender) detectSaturation() {
 		s.saturatedUntil = now + saturationLifetime
 		s.hedgeTokens = min(s.hedgeTokens, 1) // The links may be congested separately, so hedges continue without a burst.
 	}
+	// First copies alone may block fewer links.
+	if blockedCount > 0 && (s.IsSaturated() || s.isForwarding()) {
+		s.forwardingUntil = now + saturationLifetime
+	}
 }
 
 // IsSaturated reports whether the node's uplink has limited its writes within saturationLifetime.

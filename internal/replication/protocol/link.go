@@ -38,7 +38,7 @@ type link struct {
 
 	inFlightBytes, unsentBytes int64
 	outstandingSince           []time.Duration // when each unanswered write or ping was queued, ascending
-	unsentSince                time.Duration   // when unsentBytes was last zero
+	unsentSince                time.Duration   // when the socket was last idle
 	isPinging                  bool
 	pingedAt, nextPing         time.Duration
 	linkHealth
@@ -145,19 +145,25 @@ func (l *link) sendWrite(ticket fairqueue.Ticket[*write]) {
 	write := ticket.Item
 	l.beginRequest(write.queuedAt)
 	onSent := func() {
+		unsentSince := l.unsentSince
 		l.unsentBytes -= ticket.Cost
 		l.dispatchWrites()
+		l.unsentSince = unsentSince // A write that follows at once has waited for the socket too.
 	}
 	l.sender.runtime.Send(l.node, write.buildRequest(), onSent, func(response Response) {
 		l.inFlightBytes -= ticket.Cost
-		l.endRequest(write.queuedAt)
 		l.queue.Done(ticket, ticket.Cost)
-		if l.acceptResponse(write.generation, response) {
-			if response.Status == StatusOK {
-				l.recordLatency(write.queuedAt)
-			}
-			write.applyStatus(response.Status)
-		}
+		l.finishWrite(write, response)
 		l.dispatchWrites()
 	})
+}
+
+func (l *link) finishWrite(write *write, response Response) {
+	l.endRequest(write.queuedAt)
+	if l.acceptResponse(write.generation, response) {
+		if response.Status == StatusOK {
+			l.recordLatency(write.queuedAt)
+		}
+		write.applyStatus(response.Status)
+	}
 }

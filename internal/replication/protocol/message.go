@@ -43,6 +43,9 @@ const (
 	// KindGetFence asks for NewestEpoch and whether the epoch is fenced. StatusOK means that it is not.
 	// Runs has the time span of each recent epoch's copies, as far as it overlaps Interval.
 	KindGetFence
+	// KindForward is KindWrite without a segment: the replica reads the segment Sequence from the node
+	// Source. StatusNotFound means that it could not.
+	KindForward
 )
 
 // Status is the outcome of a Request. The values are part of the wire format.
@@ -113,6 +116,7 @@ type Request struct {
 	Sequence uint64         `cbor:"7,keyasint,omitzero"`
 	Interval clock.Interval `cbor:"8,keyasint,omitzero"`
 	Limit    int            `cbor:"9,keyasint,omitzero"`
+	Source   string         `cbor:"10,keyasint,omitzero"`
 	// Segment travels in binary form. The reference to its body moves with the request.
 	Segment segment.Segment `cbor:"-"`
 }

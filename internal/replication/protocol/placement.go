@@ -18,6 +18,7 @@ type write struct {
 	member      *member
 	generation  uint64 // of the link
 	queuedAt    time.Duration
+	isForwarded bool
 	isDurable   bool
 	isCancelled bool
 }
@@ -77,6 +78,7 @@ func (s *Sender) earnHedgeTokens() {
 
 // placeCopies queues the further writes that e needs.
 func (w *Writer) placeCopies(e *entry) {
+	w.sender.cancelOverdueForwards(e)
 	if e.countDurableCopies() >= w.sender.copyCount {
 		return
 	}
@@ -94,8 +96,11 @@ func (w *Writer) placeCopies(e *entry) {
 
 // admitCopy decides whether e is also written through candidate, and charges the hedge budget.
 func (w *Writer) admitCopy(e *entry, candidate *link) bool {
-	s := w.sender
-	if len(e.writes) < s.copyCount {
+	s, copyCount := w.sender, w.sender.copyCount
+	if w.isForwarding() && e.findHolder() == nil {
+		copyCount = 1 // The second copy waits for its source.
+	}
+	if len(e.writes) < copyCount {
 		return true
 	}
 	// A viable write is durable or on a link that is not graylisted; a timely one is also not overdue.
@@ -114,9 +119,9 @@ func (w *Writer) admitCopy(e *entry, candidate *link) bool {
 		}
 	}
 	switch {
-	case timelyCount >= s.copyCount || scaleBySlowFactor(candidate.estimateDelay()) > longestWait:
+	case timelyCount >= copyCount || scaleBySlowFactor(candidate.estimateDelay()) > longestWait:
 		return false
-	case viableCount < s.copyCount && (!candidate.isGraylisted || longestWait > maxSlowAge):
+	case viableCount < copyCount && (!candidate.isGraylisted || longestWait > maxSlowAge):
 		return true // leaving a graylisted node is exempt from the budget
 	case s.config.DisableHedging || s.hedgeTokens < 1 || candidate.isGraylisted:
 		return false
@@ -158,7 +163,9 @@ func (w *Writer) probeGraylistedMembers(e *entry) {
 
 func (w *Writer) queueWrite(e *entry, m *member) bool {
 	queued := &write{entry: e, member: m, generation: m.link.generation, queuedAt: w.sender.runtime.GetUptime()}
-	if !m.link.queue.TryPush(w.getFlowKey(), queued, int64(e.Size)+1) {
+	if holder := e.findHolder(); holder != nil && w.isForwarding() {
+		m.link.sendForward(queued, holder.link.node)
+	} else if !m.link.queue.TryPush(w.getFlowKey(), queued, int64(e.Size)+1) {
 		return false
 	}
 	e.writes = append(e.writes, queued)

@@ -39,6 +39,8 @@ type ReplicaConfig struct {
 	// Incarnation is non-zero and differs for each start of the process.
 	Incarnation uint64
 	GetUptime   func() time.Duration
+	// Call sends a request to another record node without blocking, and calls done once.
+	Call func(node string, request Request, done func(Response))
 }
 
 // Replica is the record side of the protocol. It is safe for concurrent use.
@@ -119,6 +121,8 @@ func (r *Replica) Handle(ctx context.Context, request Request, reply func(Respon
 		respond(Response{Status: r.admitRequest(request)})
 	case KindWrite, KindCopy:
 		r.storeSegment(request, respond)
+	case KindForward:
+		r.storeForwardedSegment(request, respond)
 	case KindFence:
 		r.fenceEpoch(request.Camera, request.Epoch)
 		respond(r.getTail(ctx, request))

@@ -55,7 +55,7 @@ type SenderConfig struct {
 
 // Counters count events since the Sender started.
 type Counters struct {
-	Acknowledged, Writes, Hedges, Probes, Graylistings, Rollovers, ProvisionalSeals uint64
+	Acknowledged, Writes, Forwards, Hedges, Probes, Graylistings, Rollovers, ProvisionalSeals uint64
 }
 
 // LinkStatus is the state of the link to one record node.
@@ -82,6 +82,8 @@ type Sender struct {
 	hedgeTokens     float64
 	lastTick        time.Duration
 	nextViewPoll    time.Duration
+	// Second copies are forwarded from forwardingFrom to forwardingUntil.
+	forwardingFrom, forwardingUntil time.Duration
 }
 
 // NewSender returns a sender without writers.

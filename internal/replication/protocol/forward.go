@@ -1,0 +1,71 @@
+package protocol
+
+import "time"
+
+const (
+	// forwardTimeout bounds the delay when record nodes cannot reach each other, or their disks read slowly.
+	forwardTimeout = time.Second
+	// forwardBackoff is how long a sender sends every copy itself after a forward has failed.
+	forwardBackoff = 10 * time.Second
+)
+
+func (s *Sender) isForwarding() bool {
+	now := s.runtime.GetUptime()
+	return now >= s.forwardingFrom && now < s.forwardingUntil
+}
+
+// isForwarding reports whether the writer sends one copy of each segment, which a second member then reads
+// from the first. That halves the load on a saturated uplink (journal/slow-uplink.md).
+func (w *Writer) isForwarding() bool { return !w.options.Import && w.sender.isForwarding() }
+
+func (s *Sender) suspendForwarding() { s.forwardingFrom = s.runtime.GetUptime() + forwardBackoff }
+
+// findHolder returns a member with a durable copy of e, or nil.
+func (e *entry) findHolder() *member {
+	for _, w := range e.writes {
+		if w.isDurable {
+			return w.member
+		}
+	}
+	return nil
+}
+
+func (s *Sender) cancelOverdueForwards(e *entry) {
+	for _, w := range e.writes {
+		if w.isForwarded && !w.isDurable && s.runtime.GetUptime()-w.queuedAt > forwardTimeout {
+			w.isCancelled = true
+			s.suspendForwarding()
+		}
+	}
+}
+
+// sendForward bypasses the link's scheduler, because the request has no body. The writer's window bounds
+// the requests in flight.
+func (l *link) sendForward(write *write, source string) {
+	write.isForwarded = true
+	l.sender.counters.Writes++
+	l.sender.counters.Forwards++
+	l.beginRequest(write.queuedAt)
+	request := write.member.buildRequest(KindForward)
+	request.Source, request.Sequence = source, write.entry.Sequence
+	l.sender.runtime.Call(l.node, request, func(response Response) {
+		if response.Status != StatusOK && response.Status != StatusFenced {
+			l.sender.suspendForwarding()
+		}
+		l.finishWrite(write, response)
+	})
+}
+
+// storeForwardedSegment applies every check of a write once it has the segment.
+func (r *Replica) storeForwardedSegment(request Request, respond func(Response)) {
+	read := Request{Kind: KindRead, Camera: request.Camera, Epoch: request.Epoch, Sequence: request.Sequence}
+	r.config.Call(request.Source, read, func(response Response) {
+		if response.Status != StatusOK || response.Segment.Sequence != request.Sequence {
+			response.Segment.Body.Release()
+			respond(Response{Status: StatusNotFound, Message: response.Message})
+			return
+		}
+		request.Kind, request.Segment = KindWrite, response.Segment
+		r.storeSegment(request, respond)
+	})
+}
