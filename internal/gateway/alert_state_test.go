@@ -54,4 +54,10 @@ func TestListByStateRemovesUpdatedAlertsFromTheIndexes(t *testing.T) {
 		return countEntries(eventlog.OpenAlerts) == 2 && countEntries(eventlog.UnresolvedAlerts) == 3
 	})
 	requireLists()
+
+	waitUntil(t, "an update through the gateway removes its alert without a list", func() bool {
+		_, err := f.client.ResolveAlert(t.Context(), oldest, "")
+		require.NoError(t, err)
+		return countEntries(eventlog.OpenAlerts) == 1 && countEntries(eventlog.UnresolvedAlerts) == 2
+	})
 }
