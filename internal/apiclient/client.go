@@ -42,6 +42,8 @@ type Options struct {
 	CAFile string
 	// ResponseTimeout bounds the wait for a reply's headers. The default is 60 s.
 	ResponseTimeout time.Duration
+	// DialContext opens connections. The default uses TCP with a timeout of 3 s.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // Client calls the API. It is safe for concurrent use.
@@ -72,8 +74,11 @@ func New(options Options) (*Client, error) {
 	if options.ResponseTimeout == 0 {
 		options.ResponseTimeout = defaultResponseTimeout
 	}
+	if options.DialContext == nil {
+		options.DialContext = (&net.Dialer{Timeout: dialTimeout}).DialContext
+	}
 	client.httpClient = &http.Client{Transport: &http.Transport{
-		DialContext:           (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		DialContext:           options.DialContext,
 		TLSClientConfig:       tlsConfig,
 		TLSHandshakeTimeout:   options.ResponseTimeout,
 		ResponseHeaderTimeout: options.ResponseTimeout,

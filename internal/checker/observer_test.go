@@ -9,9 +9,7 @@ import (
 	"log/slog"
 	"maps"
 	"net/http"
-	"net/http/httptest"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -21,7 +19,9 @@ import (
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/apiclient"
 	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/clock/clocktest"
 	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/memorynet"
 	"github.com/faircam/faircam/internal/segment"
 )
 
@@ -164,9 +164,10 @@ func (g *mockGateway) streamEvents(writer http.ResponseWriter, request *http.Req
 }
 
 func checkMockGateway(t *testing.T, g *mockGateway) (Result, error) {
-	server := httptest.NewServer(g)
+	listener, server := memorynet.Listen(), &http.Server{Handler: g}
+	go func() { _ = server.Serve(listener) }()
 	defer server.Close()
-	gateways, err := NewGateways(apiclient.Options{URLs: []string{server.URL}})
+	gateways, err := NewGateways(apiclient.Options{URLs: []string{"http://" + listener.Addr().String()}, DialContext: memorynet.DialContext})
 	if err != nil {
 		return Result{}, err
 	}
@@ -249,17 +250,16 @@ func TestCheckerDetectsDefects(t *testing.T) {
 		}, nil},
 		{"fresh alert marked stale", func(g *mockGateway) { g.alerts[0].Stale = true }, []Kind{WrongStaleMark}},
 	}
-	// The cases mostly wait, so they all run at once, whatever the limit of -parallel.
-	var group sync.WaitGroup
 	for _, test := range tests {
-		group.Go(func() {
-			g := newMockGateway()
-			test.addDefect(g)
-			result, err := checkMockGateway(t, g)
-			assert.NoError(t, err, test.name)
-			assert.ElementsMatch(t, test.expected, slices.Collect(maps.Keys(result.ViolationCounts)), "%s: %+v", test.name, result.Violations)
-			assert.GreaterOrEqual(t, result.Checked.VerifiedFrameCount, int64(4*testFPS), test.name)
+		t.Run(test.name, func(t *testing.T) {
+			clocktest.Run(t, func(t *testing.T) {
+				g := newMockGateway()
+				test.addDefect(g)
+				result, err := checkMockGateway(t, g)
+				assert.NoError(t, err)
+				assert.ElementsMatch(t, test.expected, slices.Collect(maps.Keys(result.ViolationCounts)), "%+v", result.Violations)
+				assert.GreaterOrEqual(t, result.Checked.VerifiedFrameCount, int64(4*testFPS))
+			})
 		})
 	}
-	group.Wait()
 }

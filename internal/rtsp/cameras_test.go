@@ -14,6 +14,7 @@ import (
 	"github.com/faircam/faircam/internal/mediatest"
 	"github.com/faircam/faircam/internal/playback"
 	"github.com/faircam/faircam/internal/simulator"
+	"github.com/faircam/faircam/internal/simulator/content"
 )
 
 const specialPassword = `p#@:/%^" s\`
@@ -33,18 +34,29 @@ type cameraCase struct {
 	check          func(*testing.T, recording)
 }
 
+func (c cameraCase) injectFault(t *testing.T, server *simulator.Simulator) {
+	if injected := c.fault; injected.Kind != "" {
+		injected.Start = server.Now().Add(time.Second)
+		_, err := server.InjectFault(injected, testCameraID)
+		require.NoError(t, err)
+	}
+}
+
+// getReorderDelay returns how far a B-frame's presentation precedes its marker's time, which is in decode order.
+func (c cameraCase) getReorderDelay() time.Duration {
+	if !c.stream.BFrames {
+		return 0
+	}
+	return content.BFrameGroupSize * time.Second / 25
+}
+
 func runCameraCases(t *testing.T, cases map[string]cameraCase) {
 	runConcurrently(t, cases, func(t *testing.T, test cameraCase) {
-		runConcurrently(t, readModes, func(t *testing.T, setMode func(*Options)) {
+		runInVirtualTime(t, readModes, func(t *testing.T, setMode func(*Options)) {
 			server, options := startCamera(t, test.stream, test.behavior)
 			setMode(&options)
-			result := recordCamera(t, options, 5*time.Second+test.fault.Duration+test.behavior.SessionTimeout, func() {
-				if injected := test.fault; injected.Kind != "" {
-					injected.Start = server.Now().Add(time.Second)
-					_, err := server.InjectFault(injected, testCameraID)
-					require.NoError(t, err)
-				}
-			})
+			result := recordFrames(t, options, 5*time.Second+test.fault.Duration+test.behavior.SessionTimeout, func() { test.injectFault(t, server) })
+			require.Less(t, result.timeError, maxTimeError+test.getReorderDelay())
 			require.Equal(t, len(test.expectedCauses) > 0, len(result.losses) > 0, "losses %v, errors %v", result.losses, result.failures)
 			require.Subset(t, test.expectedCauses, result.losses)
 			if test.check != nil {
@@ -55,7 +67,6 @@ func runCameraCases(t *testing.T, cases map[string]cameraCase) {
 }
 
 func TestCameraDeviations(t *testing.T) {
-	t.Parallel()
 	runConcurrently(t, map[string]map[string]cameraCase{
 		"clocks": clockCases, "handshakes": handshakeCases, "codec": codecCases, "packetization": packetizationCases,
 		"credentials": credentialCases, "liveness": livenessCases,

@@ -40,6 +40,9 @@ type Options struct {
 	// frame is due, which delays it by at most 6 ms and saves the wakeups for the others.
 	// With BatchReads, that frame keeps its delay and the others can wait 100 ms longer.
 	SamplingInterval, SamplingPhase time.Duration
+
+	// dialSocket replaces dialTCP in tests on a virtual clock.
+	dialSocket func(ctx context.Context, address string) (socket, error)
 }
 
 // Client connects to one stream repeatedly and keeps its timeline continuous. Its methods and those of

@@ -41,7 +41,7 @@ func negotiateStream(ctx context.Context, options Options) (*negotiation, error)
 		if strings.EqualFold(getAddress(target), getAddress(configured)) {
 			credentials = authenticator{username: options.Username, password: options.Password}
 		}
-		result, location, err := negotiateWithHost(ctx, target, credentials, options.TLSFingerprint)
+		result, location, err := negotiateWithHost(ctx, target, credentials, options)
 		if location == "" {
 			return result, err
 		}
@@ -55,15 +55,18 @@ func negotiateStream(ctx context.Context, options Options) (*negotiation, error)
 }
 
 // negotiateWithHost returns either a result, the location of a redirect, or an error.
-func negotiateWithHost(ctx context.Context, target *base.URL, credentials authenticator, fingerprint string) (*negotiation, string, error) {
-	socket, err := dialSocket(ctx, getAddress(target))
+func negotiateWithHost(ctx context.Context, target *base.URL, credentials authenticator, options Options) (*negotiation, string, error) {
+	if options.dialSocket == nil {
+		options.dialSocket = dialTCP
+	}
+	socket, err := options.dialSocket(ctx, getAddress(target))
 	if err != nil {
 		return nil, "", err
 	}
 	stopClosing := context.AfterFunc(ctx, func() { _ = socket.Close() })
 	result := &negotiation{connection: &connection{socket: socket, conn: socket, authenticator: credentials}}
 	if target.Scheme == "rtsps" {
-		result.conn, err = startTLS(ctx, socket, target.Hostname(), fingerprint)
+		result.conn, err = startTLS(ctx, socket, target.Hostname(), options.TLSFingerprint)
 	}
 	var location string
 	if err == nil {

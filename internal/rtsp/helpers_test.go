@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"net"
 	"os"
 	"sync"
 	"testing"
@@ -14,8 +16,10 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/clock/clocktest"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/memorynet"
 	"github.com/faircam/faircam/internal/simulator"
 )
 
@@ -23,7 +27,9 @@ const (
 	testSeed         = 7
 	testCameraID     = "camera"
 	samplingInterval = 200 * time.Millisecond
-	// timeTolerance allows for a loaded machine. The tests of mediaclock check the exact mapping.
+	// maxTimeError bounds the error of a capture time on the virtual clock.
+	maxTimeError = 5 * time.Millisecond
+	// timeTolerance allows for a loaded machine.
 	timeTolerance = 500 * time.Millisecond
 )
 
@@ -44,6 +50,7 @@ func TestMain(m *testing.M) {
 		serveSimulator()
 		return
 	}
+	batchPhase = 0 // The virtual start times vary it reproducibly.
 	goleak.VerifyTestMain(m)
 }
 
@@ -54,6 +61,45 @@ func runConcurrently[Case any](t *testing.T, cases map[string]Case, run func(*te
 		group.Go(func() { t.Run(name, func(t *testing.T) { run(t, test) }) })
 	}
 	group.Wait()
+}
+
+// runInVirtualTime runs each case on its own virtual clock, from a start time that depends on the test's
+// name. The cases thus meet the camera's frames and keyframes and the read schedule at different phases.
+func runInVirtualTime[Case any](t *testing.T, cases map[string]Case, run func(*testing.T, Case)) {
+	runConcurrently(t, cases, func(t *testing.T, test Case) {
+		clocktest.Run(t, func(t *testing.T) {
+			time.Sleep(time.Duration(crc32.ChecksumIEEE([]byte(t.Name()))) * time.Microsecond)
+			run(t, test)
+		})
+	})
+}
+
+// memorySocket is a socket on an in-memory connection.
+type memorySocket struct {
+	*memorynet.Conn
+	nonBlocking, wakeupsSuppressed bool
+}
+
+func dialMemory(ctx context.Context, address string) (socket, error) {
+	conn, err := memorynet.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return &memorySocket{Conn: conn.(*memorynet.Conn)}, nil
+}
+
+func (s *memorySocket) setNonBlocking(nonBlocking bool) { s.nonBlocking = nonBlocking }
+
+func (s *memorySocket) suppressWakeups(suppressed bool) { s.wakeupsSuppressed = suppressed }
+
+func (s *memorySocket) Read(destination []byte) (int, error) {
+	switch {
+	case s.nonBlocking:
+		return s.ReadBuffered(destination)
+	case s.wakeupsSuppressed:
+		panic("blocking read while wakeups are suppressed")
+	}
+	return s.Conn.Read(destination)
 }
 
 // receiveUntilCanceled redials as a capture node does until handler returns context.Canceled. It appends
@@ -79,10 +125,18 @@ func receiveUntilCanceled(ctx context.Context, client *Client, failures *[]error
 	}
 }
 
+// startCamera serves a camera over in-memory connections, for a test on the virtual clock.
 func startCamera(t testing.TB, stream simulator.StreamConfig, behavior simulator.Behavior) (*simulator.Simulator, Options) {
+	server, options := serveCamera(t, memorynet.Listen(), stream, behavior)
+	options.dialSocket = dialMemory
+	return server, options
+}
+
+// serveCamera serves a camera on listener, or on a TCP port if that is nil.
+func serveCamera(t testing.TB, listener net.Listener, stream simulator.StreamConfig, behavior simulator.Behavior) (*simulator.Simulator, Options) {
 	stream.BitrateMbps = max(stream.BitrateMbps, 0.3)
 	behavior.BufferDuration = cmp.Or(behavior.BufferDuration, 3*time.Second)
-	server, err := simulator.Start(simulator.Options{Seed: testSeed, Cameras: []simulator.CameraConfig{
+	server, err := simulator.Start(simulator.Options{Seed: testSeed, Listener: listener, Cameras: []simulator.CameraConfig{
 		{ID: testCameraID, Main: stream, Sub: stream, Behavior: behavior},
 	}})
 	require.NoError(t, err)
@@ -95,22 +149,30 @@ func startCamera(t testing.TB, stream simulator.StreamConfig, behavior simulator
 
 // recording is a stream whose every frame was verified against the simulator.
 type recording struct {
-	frames   []media.Frame
-	losses   []cluster.GapCause
-	failures []error // after the first frame
-	maxAge   time.Duration
+	frames    []media.Frame
+	losses    []cluster.GapCause
+	failures  []error // after the first frame
+	maxAge    time.Duration
+	timeError time.Duration // the largest of any frame
 }
 
-// recordCamera receives duration of video, calling atFirstFrame from the handler. Every frame must be
-// intact, in order and correctly timed, with lossBefore set exactly where frames are missing.
+// recordCamera is recordFrames on the virtual clock, where every frame must also be correctly timed.
 func recordCamera(t *testing.T, options Options, duration time.Duration, atFirstFrame func()) recording {
+	result := recordFrames(t, options, duration, atFirstFrame)
+	require.Less(t, result.timeError, maxTimeError)
+	return result
+}
+
+// recordFrames receives duration of video, calling atFirstFrame from the handler. Every frame must be
+// intact and in order, with lossBefore set exactly where frames are missing.
+func recordFrames(t *testing.T, options Options, duration time.Duration, atFirstFrame func()) recording {
 	var result recording
 	var previousSequence uint64
 	verifier := simulator.NewVerifier(testSeed)
 	require.NoError(t, receiveUntilCanceled(t.Context(), NewClient(options), &result.failures, func(frame media.Frame, lossBefore cluster.GapCause) error {
 		truth, err := verifier.VerifyFrame(testCameraID, frame.Data)
 		require.NoError(t, err)
-		require.Less(t, frame.Time.Add(frame.PresentationOffset).Sub(truth.CaptureTime).Abs(), timeTolerance)
+		result.timeError = max(result.timeError, frame.Time.Add(frame.PresentationOffset).Sub(truth.CaptureTime).Abs())
 		if count := len(result.frames); count == 0 {
 			require.True(t, frame.Keyframe)
 			result.failures = nil

@@ -106,7 +106,7 @@ func (r *receiver) receiveNext() (waited time.Duration, err error) {
 		r.readDeadline = start.Add(2 * idleCheckInterval)
 		_ = r.socket.SetReadDeadline(r.readDeadline)
 	}
-	r.socket.nonBlocking = false
+	r.socket.setNonBlocking(false)
 	drained, err := r.readSocket(blockingReadSize)
 	if err == nil {
 		_, err = r.processMessages(true)
@@ -119,7 +119,8 @@ func (r *receiver) receiveNext() (waited time.Duration, err error) {
 
 // receiveBatch drains the socket through a pooled buffer that it does not keep.
 func (r *receiver) receiveBatch() (err error) {
-	r.socket.nonBlocking, r.schedule.batchSize = true, 0
+	r.socket.setNonBlocking(true)
+	r.schedule.batchSize = 0
 	for drained := false; !drained && err == nil && r.pipeline.handlerErr == nil && r.schedule.batchSize < maxBatchSize; {
 		if drained, err = r.readSocket(batchReadSize); err == nil {
 			r.schedule.batchSize += len(r.unread)
@@ -133,7 +134,7 @@ func (r *receiver) receiveBatch() (err error) {
 // pollVideo reports without blocking whether a video packet is waiting. It keeps the session alive.
 func (r *receiver) pollVideo() (found bool, err error) {
 	const maxReadCount = 16
-	r.socket.nonBlocking = true
+	r.socket.setNonBlocking(true)
 	found, err = r.processMessages(false)
 	for readCount, drained := 0, false; !found && !drained && err == nil && readCount < maxReadCount; readCount++ {
 		if drained, err = r.readSocket(blockingReadSize); err == nil {

@@ -22,11 +22,18 @@ import (
 // the receive buffer to hold this many bytes.
 const batchLowWatermark = 512 << 10
 
-// socket is a TCP connection whose reads can be made non-blocking, also underneath TLS.
-type socket struct {
+// socket is a connection whose reads can be made non-blocking, also underneath TLS.
+type socket interface {
+	net.Conn
+	// setNonBlocking makes Read return os.ErrDeadlineExceeded at once when there is no data.
+	setNonBlocking(nonBlocking bool)
+	// suppressWakeups keeps arriving data from waking the process. Reads must then be non-blocking.
+	suppressWakeups(suppressed bool)
+}
+
+type tcpSocket struct {
 	*net.TCPConn
-	raw syscall.RawConn
-	// nonBlocking makes Read return os.ErrDeadlineExceeded at once when there is no data.
+	raw               syscall.RawConn
 	nonBlocking       bool
 	wakeupsSuppressed bool
 
@@ -37,13 +44,13 @@ type socket struct {
 	readErr     error
 }
 
-func dialSocket(ctx context.Context, address string) (*socket, error) {
+func dialTCP(ctx context.Context, address string) (socket, error) {
 	dialer := net.Dialer{KeepAlive: -1} // The watchdog notices a dead peer much sooner.
 	conn, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	s := &socket{TCPConn: conn.(*net.TCPConn)}
+	s := &tcpSocket{TCPConn: conn.(*net.TCPConn)}
 	if s.raw, err = s.SyscallConn(); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
@@ -51,7 +58,9 @@ func dialSocket(ctx context.Context, address string) (*socket, error) {
 	return s, nil
 }
 
-func (s *socket) Read(destination []byte) (int, error) {
+func (s *tcpSocket) setNonBlocking(nonBlocking bool) { s.nonBlocking = nonBlocking }
+
+func (s *tcpSocket) Read(destination []byte) (int, error) {
 	if !s.nonBlocking {
 		return s.TCPConn.Read(destination)
 	}
@@ -73,7 +82,7 @@ func (s *socket) Read(destination []byte) (int, error) {
 }
 
 // suppressWakeups raises or restores SO_RCVLOWAT. Only Linux still returns fewer bytes to a non-blocking read.
-func (s *socket) suppressWakeups(suppressed bool) {
+func (s *tcpSocket) suppressWakeups(suppressed bool) {
 	if suppressed == s.wakeupsSuppressed || runtime.GOOS != "linux" {
 		return
 	}

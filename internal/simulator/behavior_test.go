@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/clock/clocktest"
 )
 
 func parseHeight(t *testing.T, encodedSPS []byte) int {
@@ -35,15 +36,17 @@ func TestPacketization(t *testing.T) {
 		"packet at a time": {PacketSize: 1400, PacketAtATime: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			simulator, info := startCamera(t, CameraConfig{Main: StreamConfig{BitrateMbps: 3, SliceCount: 20}, Behavior: behavior})
-			largestSize := 0
-			for _, frame := range playStream(t, info.MainURL).readUntil(simulator.Now().Add(500 * time.Millisecond)) {
-				require.Equal(t, behavior.AggregateNALUnits, frame.packets[0].Payload[0]&0x1f == 24)
-				for _, packet := range frame.packets {
-					largestSize = max(largestSize, packet.MarshalSize())
+			clocktest.Run(t, func(t *testing.T) {
+				simulator, info := startCamera(t, CameraConfig{Main: StreamConfig{BitrateMbps: 3, SliceCount: 20}, Behavior: behavior})
+				largestSize := 0
+				for _, frame := range playStream(t, info.MainURL).readUntil(simulator.Now().Add(500 * time.Millisecond)) {
+					require.Equal(t, behavior.AggregateNALUnits, frame.packets[0].Payload[0]&0x1f == 24)
+					for _, packet := range frame.packets {
+						largestSize = max(largestSize, packet.MarshalSize())
+					}
 				}
-			}
-			require.Equal(t, behavior.PacketSize, largestSize)
+				require.Equal(t, behavior.PacketSize, largestSize)
+			})
 		})
 	}
 }
@@ -54,14 +57,16 @@ func TestMarkerBits(t *testing.T) {
 		MarkerBitsCorrect: "000001", MarkerBitsMissing: "000000", MarkerBitsEveryNALUnit: "111011", MarkerBitsEveryPacket: "111111",
 	} {
 		t.Run(string(mode), func(t *testing.T) {
-			_, info := startCamera(t, CameraConfig{
-				Main:     StreamConfig{BitrateMbps: 0.2},
-				Behavior: Behavior{MarkerBits: mode, PacketSize: 3000, SessionStart: StartAtLastKeyframe},
+			clocktest.Run(t, func(t *testing.T) {
+				_, info := startCamera(t, CameraConfig{
+					Main:     StreamConfig{BitrateMbps: 0.2},
+					Behavior: Behavior{MarkerBits: mode, PacketSize: 3000, SessionStart: StartAtLastKeyframe},
+				})
+				client := playStream(t, info.MainURL)
+				for index, bit := range expected {
+					require.Equal(t, bit == '1', client.readPacket().Marker, "packet %d", index)
+				}
 			})
-			client := playStream(t, info.MainURL)
-			for index, bit := range expected {
-				require.Equal(t, bit == '1', client.readPacket().Marker, "packet %d", index)
-			}
 		})
 	}
 }
@@ -71,64 +76,72 @@ func TestParameterSetModes(t *testing.T) {
 		ParameterSetsBoth: {90, 90}, ParameterSetsSDPOnly: {90, 0}, ParameterSetsStreamOnly: {0, 90}, ParameterSetsWrongSDP: {180, 90},
 	} {
 		t.Run(string(mode), func(t *testing.T) {
-			_, info := startCamera(t, CameraConfig{Behavior: Behavior{ParameterSets: mode, SessionStart: StartAtNextKeyframe}})
-			client, heights := playStream(t, info.MainURL), [2]int{}
-			if match := regexp.MustCompile(`sprop-parameter-sets=([^,]+)`).FindStringSubmatch(client.sdp); match != nil {
-				sps, err := base64.StdEncoding.DecodeString(match[1])
-				require.NoError(t, err)
-				heights[0] = parseHeight(t, sps)
-			}
-			if payload := client.readFrame().packets[0].Payload; payload[0]&0x1f == 7 {
-				heights[1] = parseHeight(t, payload)
-			}
-			require.Equal(t, expectedHeights, heights)
+			clocktest.Run(t, func(t *testing.T) {
+				_, info := startCamera(t, CameraConfig{Behavior: Behavior{ParameterSets: mode, SessionStart: StartAtNextKeyframe}})
+				client, heights := playStream(t, info.MainURL), [2]int{}
+				if match := regexp.MustCompile(`sprop-parameter-sets=([^,]+)`).FindStringSubmatch(client.sdp); match != nil {
+					sps, err := base64.StdEncoding.DecodeString(match[1])
+					require.NoError(t, err)
+					heights[0] = parseHeight(t, sps)
+				}
+				if payload := client.readFrame().packets[0].Payload; payload[0]&0x1f == 7 {
+					heights[1] = parseHeight(t, payload)
+				}
+				require.Equal(t, expectedHeights, heights)
+			})
 		})
 	}
 }
 
 func TestTimestampAndSequenceWrap(t *testing.T) {
-	simulator, info := startCamera(t, CameraConfig{Behavior: Behavior{WrapTimestamp: true, WrapSequence: true, DriftPPM: 1000}})
-	frames := playStream(t, info.MainURL).readUntil(simulator.Now().Add(2500 * time.Millisecond))
-	first, last := frames[0].packets[0], frames[60].packets[0]
-	require.Less(t, last.Timestamp, first.Timestamp)
-	require.Less(t, last.SequenceNumber, first.SequenceNumber)
-	require.EqualValues(t, 60*3600+216, last.Timestamp-first.Timestamp)
+	clocktest.Run(t, func(t *testing.T) {
+		simulator, info := startCamera(t, CameraConfig{Behavior: Behavior{WrapTimestamp: true, WrapSequence: true, DriftPPM: 1000}})
+		frames := playStream(t, info.MainURL).readUntil(simulator.Now().Add(2500 * time.Millisecond))
+		first, last := frames[0].packets[0], frames[60].packets[0]
+		require.Less(t, last.Timestamp, first.Timestamp)
+		require.Less(t, last.SequenceNumber, first.SequenceNumber)
+		require.EqualValues(t, 60*3600+216, last.Timestamp-first.Timestamp)
+	})
 }
 
 func TestSenderReportsFollowTheCameraClock(t *testing.T) {
-	simulator, info := startCamera(t, CameraConfig{Behavior: Behavior{ClockOffset: time.Minute}})
-	requireClockError := func(expected time.Duration) {
-		client := playStream(t, info.MainURL)
-		frame := client.readFrame()
-		report := client.reports[0]
-		mapped := ntp.Decode(report.NTPTime).Add(time.Duration(int32(frame.packets[0].Timestamp-report.RTPTime)) * time.Second / 90000)
-		require.WithinDuration(t, frame.CaptureTime.Add(expected).Std(), mapped, 20*time.Microsecond)
-	}
-	requireClockError(time.Minute)
-	injectFault(t, simulator, Fault{Kind: FaultClockStep, Clock: ClockRTP})
-	requireClockError(time.Minute)
-	injectFault(t, simulator, Fault{Kind: FaultClockStep, Clock: ClockWall, Offset: -time.Minute})
-	requireClockError(0)
-	reboot := injectFault(t, simulator, Fault{Kind: FaultReboot, Duration: time.Millisecond})
-	time.Sleep(2 * time.Millisecond)
-	requireClockError(clock.Time(0).Sub(reboot.End))
+	clocktest.Run(t, func(t *testing.T) {
+		simulator, info := startCamera(t, CameraConfig{Behavior: Behavior{ClockOffset: time.Minute}})
+		requireClockError := func(expected time.Duration) {
+			client := playStream(t, info.MainURL)
+			frame := client.readFrame()
+			report := client.reports[0]
+			mapped := ntp.Decode(report.NTPTime).Add(time.Duration(int32(frame.packets[0].Timestamp-report.RTPTime)) * time.Second / 90000)
+			require.WithinDuration(t, frame.CaptureTime.Std().Add(expected), mapped, 20*time.Microsecond)
+		}
+		requireClockError(time.Minute)
+		injectFault(t, simulator, Fault{Kind: FaultClockStep, Clock: ClockRTP})
+		requireClockError(time.Minute)
+		injectFault(t, simulator, Fault{Kind: FaultClockStep, Clock: ClockWall, Offset: -time.Minute})
+		requireClockError(0)
+		reboot := injectFault(t, simulator, Fault{Kind: FaultReboot, Duration: time.Millisecond})
+		time.Sleep(2 * time.Millisecond)
+		requireClockError(clock.Time(0).Sub(reboot.End))
 
-	_, err := simulator.PutCameras([]CameraConfig{newTestConfig(CameraConfig{Behavior: Behavior{ClockAt1970: true}})})
-	require.NoError(t, err)
-	requireClockError(clock.Time(0).Sub(simulator.findCamera(testCameraID).addedAt))
+		_, err := simulator.PutCameras([]CameraConfig{newTestConfig(CameraConfig{Behavior: Behavior{ClockAt1970: true}})})
+		require.NoError(t, err)
+		requireClockError(clock.Time(0).Sub(simulator.findCamera(testCameraID).addedAt))
+	})
 }
 
 func TestExtraTracksAndMalformedHeaders(t *testing.T) {
-	simulator, info := startCamera(t, CameraConfig{Behavior: Behavior{
-		AudioTrack: true, MetadataTrack: true, UnsolicitedTracks: true, NoSenderReports: true, MalformedHeaders: true,
-	}})
-	client := playStream(t, info.MainURL)
-	require.Empty(t, listJumps(client.readUntil(simulator.Now().Add(600*time.Millisecond))))
-	require.Regexp(t, `(?s)t=now-.*m=audio.*m=application.*m=video`, client.sdp)
-	require.Contains(t, client.session[0], " ; timeout = 60;")
-	require.GreaterOrEqual(t, client.packetCounts[2], 15)
-	require.GreaterOrEqual(t, client.packetCounts[4], 2)
-	require.Len(t, client.packetCounts, 3)
+	clocktest.Run(t, func(t *testing.T) {
+		simulator, info := startCamera(t, CameraConfig{Behavior: Behavior{
+			AudioTrack: true, MetadataTrack: true, UnsolicitedTracks: true, NoSenderReports: true, MalformedHeaders: true,
+		}})
+		client := playStream(t, info.MainURL)
+		require.Empty(t, listJumps(client.readUntil(simulator.Now().Add(600*time.Millisecond))))
+		require.Regexp(t, `(?s)t=now-.*m=audio.*m=application.*m=video`, client.sdp)
+		require.Contains(t, client.session[0], " ; timeout = 60;")
+		require.GreaterOrEqual(t, client.packetCounts[2], 15)
+		require.GreaterOrEqual(t, client.packetCounts[4], 2)
+		require.Len(t, client.packetCounts, 3)
+	})
 }
 
 func TestOnlyTheHonoredKeepaliveExtendsTheSession(t *testing.T) {
@@ -136,16 +149,18 @@ func TestOnlyTheHonoredKeepaliveExtendsTheSession(t *testing.T) {
 		KeepaliveOptions: {base.Options, base.GetParameter}, KeepaliveGetParameter: {base.GetParameter, base.Options},
 	} {
 		t.Run(string(mode), func(t *testing.T) {
-			simulator, info := startCamera(t, CameraConfig{Behavior: Behavior{Keepalive: mode, SessionTimeout: 2 * time.Second}})
-			honored, ignored := playStream(t, info.MainURL), playStream(t, info.SubURL)
-			for failureCount := 0; failureCount < 5; time.Sleep(50 * time.Millisecond) {
-				if _, err := ignored.callMethod(methods[1], base.Header{}); err != nil {
-					failureCount++
+			clocktest.Run(t, func(t *testing.T) {
+				simulator, info := startCamera(t, CameraConfig{Behavior: Behavior{Keepalive: mode, SessionTimeout: 2 * time.Second}})
+				honored, ignored := playStream(t, info.MainURL), playStream(t, info.SubURL)
+				for failureCount := 0; failureCount < 5; time.Sleep(50 * time.Millisecond) {
+					if _, err := ignored.callMethod(methods[1], base.Header{}); err != nil {
+						failureCount++
+					}
+					_, err := honored.callMethod(methods[0], base.Header{})
+					require.NoError(t, err)
 				}
-				_, err := honored.callMethod(methods[0], base.Header{})
-				require.NoError(t, err)
-			}
-			require.Equal(t, errSessionTimeout.Error(), waitForEntry(t, simulator, EntrySessionEnd).Reason)
+				require.Equal(t, errSessionTimeout.Error(), waitForEntry(t, simulator, EntrySessionEnd).Reason)
+			})
 		})
 	}
 }
@@ -173,7 +188,7 @@ func TestAuthenticationWithTLSAndRedirects(t *testing.T) {
 	const password = `p #@:/%^"`
 	for _, scheme := range []Authentication{AuthenticationBasic, AuthenticationDigestMD5, AuthenticationDigestSHA256} {
 		t.Run(string(scheme), func(t *testing.T) {
-			simulator, info := startCamera(t, CameraConfig{Behavior: Behavior{
+			simulator, info := startTCPCamera(t, CameraConfig{Behavior: Behavior{
 				Authentication: scheme, Username: "operator", Password: password, TLS: true, RedirectCount: 2,
 			}})
 			require.Empty(t, info.Config.Behavior.Password)

@@ -71,7 +71,7 @@ type bufferedSocket struct {
 
 func (s bufferedSocket) Read(buffer []byte) (int, error) { return s.reader.Read(buffer) }
 
-func (s *Simulator) serveConnection(socket *net.TCPConn) {
+func (s *Simulator) serveConnection(socket net.Conn) {
 	c := &connection{simulator: s, socket: socket, requests: make(chan *base.Request, maxQueuedRequestCount), timer: time.NewTimer(0)}
 	c.ctx, c.cancel = context.WithCancelCause(s.ctx)
 	defer c.cancel(nil)

@@ -20,6 +20,7 @@ import (
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/marker"
 	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/memorynet"
 )
 
 const (
@@ -48,7 +49,13 @@ func startSimulator(t testing.TB, options Options) *Simulator {
 	return simulator
 }
 
+// startCamera serves a camera over in-memory connections, for a test on the virtual clock.
 func startCamera(t *testing.T, config CameraConfig) (*Simulator, CameraInfo) {
+	simulator := startSimulator(t, Options{Listener: memorynet.Listen(), Cameras: []CameraConfig{newTestConfig(config)}})
+	return simulator, simulator.ListCameras()[0]
+}
+
+func startTCPCamera(t *testing.T, config CameraConfig) (*Simulator, CameraInfo) {
 	t.Parallel()
 	simulator := startSimulator(t, Options{Cameras: []CameraConfig{newTestConfig(config)}})
 	return simulator, simulator.ListCameras()[0]
@@ -57,6 +64,7 @@ func startCamera(t *testing.T, config CameraConfig) (*Simulator, CameraInfo) {
 func injectFault(t *testing.T, simulator *Simulator, fault Fault) Entry {
 	entries, err := simulator.InjectFault(fault, testCameraID)
 	require.NoError(t, err)
+	time.Sleep(time.Nanosecond) // A fault starts at the next instant, and the virtual clock does not advance by itself.
 	return entries[0]
 }
 
@@ -99,7 +107,11 @@ type testFrame struct {
 func dialStream(t testing.TB, streamURL string) *testClient {
 	parsed, err := base.ParseURL(streamURL)
 	require.NoError(t, err)
-	socket, err := net.Dial("tcp", parsed.Host)
+	dial := new(net.Dialer).DialContext
+	if parsed.Hostname() == memorynet.Host {
+		dial = memorynet.DialContext
+	}
+	socket, err := dial(t.Context(), "tcp", parsed.Host)
 	require.NoError(t, err)
 	t.Cleanup(func() { socket.Close() })
 	require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))

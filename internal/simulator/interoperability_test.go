@@ -20,7 +20,7 @@ func TestFFmpegPullsAndDecodes(t *testing.T) {
 		"rtsps":    {Behavior: Behavior{TLS: true, Username: "a", Password: "b", DigestQOP: true, AudioTrack: true}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			_, info := startCamera(t, config)
+			_, info := startTCPCamera(t, config)
 			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 			defer cancel()
 			output, err := exec.CommandContext(ctx, "ffmpeg", "-v", "error", "-xerror", "-rtsp_transport", "tcp",
@@ -32,7 +32,7 @@ func TestFFmpegPullsAndDecodes(t *testing.T) {
 }
 
 func TestFramesSurviveMediaMTX(t *testing.T) {
-	simulator, info := startCamera(t, CameraConfig{Main: StreamConfig{BitrateMbps: 1}, Behavior: Behavior{PacketSize: 60000}})
+	simulator, info := startTCPCamera(t, CameraConfig{Main: StreamConfig{BitrateMbps: 1}, Behavior: Behavior{PacketSize: 60000}})
 	// The packets exceed its maximum size, so MediaMTX depacketizes and packetizes every frame.
 	relayURL := mediatest.RelayWithMediaMTX(t, info.MainURL)
 	require.Eventually(t, func() bool { return simulator.GetStatus().FramesSent > 25 }, testTimeout, 10*time.Millisecond)

@@ -8,6 +8,7 @@ package simulator
 
 import (
 	"fmt"
+	"net"
 	"time"
 )
 
@@ -28,6 +29,8 @@ type Options struct {
 	// ListenAddress is the shared RTSP and RTSPS address. The default is 127.0.0.1:0. With the same
 	// address, seed and cameras, URLs and sequence numbers stay valid across a restart.
 	ListenAddress string
+	// Listener, if set, is served instead of ListenAddress. Its address must be a *net.TCPAddr.
+	Listener net.Listener
 	// AdvertiseHost is the host in camera URLs. The default is the host of ListenAddress.
 	AdvertiseHost string
 	// ControlAddress is the address of the HTTP control API. Empty disables the API.

@@ -63,9 +63,11 @@ func (s *Simulator) startServers() (err error) {
 	if s.certificate, err = generateCertificate(s.options); err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", cmp.Or(s.options.ListenAddress, "127.0.0.1:0"))
-	if err != nil {
-		return fmt.Errorf("open the simulator's RTSP address: %w", err)
+	listener := s.options.Listener
+	if listener == nil {
+		if listener, err = net.Listen("tcp", cmp.Or(s.options.ListenAddress, "127.0.0.1:0")); err != nil {
+			return fmt.Errorf("open the simulator's RTSP address: %w", err)
+		}
 	}
 	s.address = listener.Addr().(*net.TCPAddr)
 	// The cameras come first, so that a client that reconnects after a restart never gets a 404.
@@ -73,7 +75,7 @@ func (s *Simulator) startServers() (err error) {
 		listener.Close()
 		return err
 	}
-	s.goroutines.Go(func() { s.acceptConnections(listener.(*net.TCPListener)) })
+	s.goroutines.Go(func() { s.acceptConnections(listener) })
 	if s.options.ControlAddress == "" {
 		return nil
 	}
@@ -121,11 +123,13 @@ func (s *Simulator) logError(operation string, err error) {
 }
 
 // acceptConnections serves listener, and closes it when the simulator closes.
-func (s *Simulator) acceptConnections(listener *net.TCPListener) {
-	defer listener.Close()
-	context.AfterFunc(s.ctx, func() { _ = listener.SetDeadline(time.Now()) })
+func (s *Simulator) acceptConnections(listener net.Listener) {
+	s.goroutines.Go(func() {
+		<-s.ctx.Done()
+		listener.Close()
+	})
 	for s.ctx.Err() == nil {
-		socket, err := listener.AcceptTCP()
+		socket, err := listener.Accept()
 		if err == nil {
 			s.counters.connectionsAccepted.Add(1)
 			s.goroutines.Go(func() { s.serveConnection(socket) })

@@ -2,7 +2,7 @@ package simulator
 
 import (
 	"cmp"
-	"syscall"
+	"net"
 
 	"golang.org/x/sys/unix"
 )
@@ -11,7 +11,11 @@ import (
 // it, a socket buffers several megabytes, which is far more than a camera does.
 const maxUnsentSize = 64 << 10
 
-func limitUnsentBytes(socket syscall.Conn) error {
+func limitUnsentBytes(conn net.Conn) error {
+	socket, isTCP := conn.(*net.TCPConn)
+	if !isTCP {
+		return nil
+	}
 	rawSocket, err := socket.SyscallConn()
 	if err != nil {
 		return err

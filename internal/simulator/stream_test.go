@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/clock/clocktest"
 )
 
 func TestScheduleIsInvertible(t *testing.T) {
@@ -120,27 +121,29 @@ func TestGOPRestartKeepsBFramePresentationTimesUnique(t *testing.T) {
 }
 
 func TestIntrusionsMatchTheLog(t *testing.T) {
-	simulator, info := startCamera(t, CameraConfig{})
-	clients := []*testClient{playStream(t, info.MainURL), playStream(t, info.SubURL)}
-	entry := injectFault(t, simulator, Fault{Kind: FaultIntrusion, Duration: 400 * time.Millisecond})
-	for index, client := range clients {
-		var visible []testFrame
-		for _, frame := range client.readUntil(entry.End) {
-			require.Equal(t, index == 1, frame.Substream)
-			if frame.Intrusion {
-				visible = append(visible, frame)
+	clocktest.Run(t, func(t *testing.T) {
+		simulator, info := startCamera(t, CameraConfig{})
+		clients := []*testClient{playStream(t, info.MainURL), playStream(t, info.SubURL)}
+		entry := injectFault(t, simulator, Fault{Kind: FaultIntrusion, Duration: 400 * time.Millisecond})
+		for index, client := range clients {
+			var visible []testFrame
+			for _, frame := range client.readUntil(entry.End) {
+				require.Equal(t, index == 1, frame.Substream)
+				if frame.Intrusion {
+					visible = append(visible, frame)
+				}
 			}
+			require.Len(t, visible, 10)
+			require.Equal(t, entry.Start, visible[0].CaptureTime)
+			require.Equal(t, entry.FirstSequence, visible[0].Sequence)
+			require.Greater(t, visible[0].Box[3], 0.2)
 		}
-		require.Len(t, visible, 10)
-		require.Equal(t, entry.Start, visible[0].CaptureTime)
-		require.Equal(t, entry.FirstSequence, visible[0].Sequence)
-		require.Greater(t, visible[0].Box[3], 0.2)
-	}
-	distant := injectFault(t, simulator, Fault{Kind: FaultIntrusion, Start: entry.Start.Add(time.Hour)})
-	earlier := injectFault(t, simulator, Fault{Kind: FaultIntrusion, Start: entry.Start.Add(10 * time.Minute)})
-	overlapping := injectFault(t, simulator, Fault{Kind: FaultIntrusion, Start: distant.Start.Add(-time.Second)})
-	require.Equal(t, entry.Start.Add(10*time.Minute), earlier.Start)
-	require.Equal(t, distant.End.Add(MinIntrusionGap), overlapping.Start)
+		distant := injectFault(t, simulator, Fault{Kind: FaultIntrusion, Start: entry.Start.Add(time.Hour)})
+		earlier := injectFault(t, simulator, Fault{Kind: FaultIntrusion, Start: entry.Start.Add(10 * time.Minute)})
+		overlapping := injectFault(t, simulator, Fault{Kind: FaultIntrusion, Start: distant.Start.Add(-time.Second)})
+		require.Equal(t, entry.Start.Add(10*time.Minute), earlier.Start)
+		require.Equal(t, distant.End.Add(MinIntrusionGap), overlapping.Start)
+	})
 }
 
 func TestRandomIntrusionsHaveTheMeanInterval(t *testing.T) {
@@ -153,8 +156,19 @@ func TestRandomIntrusionsHaveTheMeanInterval(t *testing.T) {
 }
 
 func TestSlowClientLosesWholeFramesAndOthersDoNot(t *testing.T) {
-	simulator, info := startCamera(t, CameraConfig{Main: StreamConfig{BitrateMbps: 8}, Behavior: Behavior{BufferDuration: 2 * time.Second}})
-	slow, fast := playStream(t, info.MainURL), playStream(t, info.MainURL)
-	require.Empty(t, listJumps(fast.readUntil(simulator.Now().Add(3500*time.Millisecond))))
-	requireLoggedDiscards(t, simulator, slow.readUntil(simulator.Now()), "")
+	clocktest.Run(t, func(t *testing.T) {
+		simulator, info := startCamera(t, CameraConfig{Main: StreamConfig{BitrateMbps: 8}, Behavior: Behavior{BufferDuration: 2 * time.Second}})
+		slow, fast := playStream(t, info.MainURL), playStream(t, info.MainURL)
+		require.Empty(t, listJumps(fast.readUntil(simulator.Now().Add(3500*time.Millisecond))))
+		requireLoggedDiscards(t, simulator, slow.readUntil(simulator.Now()), "")
+	})
+}
+
+// A slower host can only add discards. Without limitUnsentBytes, the socket would hold all 3.5 MB.
+func TestKernelDoesNotBufferForSlowClient(t *testing.T) {
+	simulator, info := startTCPCamera(t, CameraConfig{Main: StreamConfig{BitrateMbps: 8}, Behavior: Behavior{BufferDuration: 2 * time.Second}})
+	client := playStream(t, info.MainURL)
+	frames := []testFrame{client.readFrame()}
+	time.Sleep(3500 * time.Millisecond)
+	requireLoggedDiscards(t, simulator, append(frames, client.readUntil(simulator.Now())...), "")
 }
