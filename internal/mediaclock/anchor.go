@@ -48,6 +48,7 @@ type anchor struct {
 	origin    clock.Time // zero before the first frame
 	anchored  bool
 	startedAt clock.Time
+	resumedAt clock.Time // the end of the latest pause
 	opening   opening
 
 	firstArrival    clock.Time
@@ -84,7 +85,7 @@ func (a *anchor) observeFrame(position Position) {
 	bound := arrival.Add(-position.presentation)
 	if a.origin == 0 {
 		a.origin, a.improvedOrigin = bound, bound
-		a.firstArrival, a.improvedAt, a.windowStart = arrival, arrival, arrival
+		a.firstArrival, a.improvedAt, a.windowStart = max(arrival, a.resumedAt), max(arrival, a.resumedAt), arrival
 		a.lateWindowLimit = lateWindowsWithoutReport
 		for index := range a.windowBounds {
 			a.windowBounds[index] = bound
@@ -133,6 +134,13 @@ func (a *anchor) observeIdle(now clock.Time) {
 	}
 }
 
+// observePause excludes a pause from the time that a session has for settling: no backlog drains meanwhile.
+func (a *anchor) observePause(duration time.Duration, now clock.Time) {
+	if a.resumedAt = now; !a.anchored {
+		a.firstArrival, a.improvedAt = a.firstArrival.Add(duration), a.improvedAt.Add(duration)
+	}
+}
+
 // observeReport uses a report whose timestamp has the given media time and lead over the newest frame.
 // The report's timestamp is the camera's "now", so its bound is free of encoding and queueing delay.
 func (a *anchor) observeReport(report SenderReport, mediaTime, lead time.Duration) {
@@ -174,7 +182,7 @@ func (a *anchor) compareClocks(offset, lateness time.Duration) {
 // reopen makes the caller hold frames again until their delay has settled.
 func (a *anchor) reopen(now clock.Time) {
 	a.anchored, a.improvedOrigin, a.pacedFrameCount = false, a.origin, 0
-	a.startedAt, a.firstArrival, a.improvedAt = now, now, now
+	a.startedAt, a.firstArrival, a.improvedAt = now, max(now, a.resumedAt), max(now, a.resumedAt)
 }
 
 // checkLateness runs at the end of a window. A stream that catches up, loses frames or hardly advances
@@ -201,7 +209,7 @@ func (a *anchor) checkLateness() {
 }
 
 func (a *anchor) adjustClock(step time.Duration) {
-	a.startedAt, a.opening.playTime = a.startedAt.Add(step), a.opening.playTime.Add(step)
+	a.startedAt, a.resumedAt, a.opening.playTime = a.startedAt.Add(step), a.resumedAt.Add(step), a.opening.playTime.Add(step)
 	if a.origin == 0 {
 		return
 	}

@@ -134,6 +134,11 @@ func (s *Session) IsAnchored() bool { return s.anchor.anchored }
 // ObserveIdle records that the caller has read everything that had arrived by now.
 func (s *Session) ObserveIdle(now clock.Time) { s.anchor.observeIdle(now) }
 
+// ObservePause records that the caller could not read for duration, until now.
+func (s *Session) ObservePause(duration time.Duration, now clock.Time) {
+	s.anchor.observePause(duration, now)
+}
+
 // ForceAnchor anchors the session on the frames observed so far, of which there must be at least one.
 func (s *Session) ForceAnchor() { s.anchor.anchored = true }
 

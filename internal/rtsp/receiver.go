@@ -152,8 +152,12 @@ func (r *receiver) readSocket(readSize int) (drained bool, err error) {
 		err = nil
 	}
 	var correction time.Duration
+	previousRead := r.now
 	if r.now, r.arrival, correction = r.clockTracker.readClocks(); correction != 0 {
 		r.pipeline.timing.AdjustClock(correction)
+	}
+	if pause := r.now.Sub(previousRead) - maxCountedWait; pause > idleCheckInterval {
+		r.pipeline.timing.ObservePause(pause, r.arrival)
 	}
 	return drained, err
 }
