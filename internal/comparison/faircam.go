@@ -14,7 +14,7 @@ import (
 )
 
 // clockMargin covers the difference between estimated and true capture times.
-const clockMargin = 200 * time.Millisecond
+const clockMargin = 500 * time.Millisecond
 
 // admissionFlags keep admission from applying one machine's network and disk limits to loopback and
 // a shared disk. They do not affect the data path.
@@ -68,13 +68,6 @@ func (r faircamRecorder) listProcesses() map[string][]int {
 		processes[string(member.Role)] = append(processes[string(member.Role)], member.PID())
 	}
 	return processes
-}
-
-func (r faircamRecorder) isStoredUntil(ctx context.Context, end clock.Time) bool {
-	cameras, err := r.cluster.API.ListCameras(ctx)
-	return err == nil && !slices.ContainsFunc(cameras, func(camera api.Camera) bool {
-		return camera.AcknowledgedUntil == nil || camera.AcknowledgedUntil.Before(end.Add(clockMargin).Std())
-	})
 }
 
 // readFrames reads through the public API, which lists only segments with two fsynced copies.

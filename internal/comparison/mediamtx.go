@@ -103,9 +103,6 @@ func (r *mediaMTXRecorder) listProcesses() map[string][]int {
 	return map[string][]int{"mediamtx": {r.processID}}
 }
 
-// isStoredUntil is always true, because MediaMTX waits for no sync.
-func (r *mediaMTXRecorder) isStoredUntil(context.Context, clock.Time) bool { return true }
-
 // readFrames first stops MediaMTX, which completes its files.
 func (r *mediaMTXRecorder) readFrames(_ context.Context, camera string, _ clock.Interval, visit func([]byte) error) error {
 	r.stop()

@@ -38,7 +38,7 @@ func printUsage(output io.Writer, r result) {
 		for _, role := range slices.Sorted(maps.Keys(r.usageByRole)) {
 			fmt.Fprintf(output, "  %s %.3f, %.0f MB", role, r.usageByRole[role].cores, r.usageByRole[role].rssBytes/1e6)
 		}
-		fmt.Fprintf(output, "  (acknowledged within %.1f s)\n", r.storageDelay.Seconds())
+		fmt.Fprintln(output)
 	}
 }
 

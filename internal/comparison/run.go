@@ -16,17 +16,15 @@ import (
 
 const (
 	connectTimeout = 30 * time.Second
-	// The cameras continue after the measurement until its frames are stored, and at least flushDelay.
-	flushDelay     = 2 * time.Second
-	storageTimeout = 10 * time.Second
+	// flushDelay is how long the cameras continue after the measurement. It equals the recording lag target,
+	// so a recorder that postpones work beyond the measurement fails the verification.
+	flushDelay = 2 * time.Second
 )
 
 // recorder is a running system under measurement.
 type recorder interface {
 	// listProcesses returns the process IDs of each role.
 	listProcesses() map[string][]int
-	// isStoredUntil reports whether every camera's video up to end can be read.
-	isStoredUntil(ctx context.Context, end clock.Time) bool
 	// readFrames visits at least the camera's recorded frames of interval, in order, in the format of
 	// media.Frame.Data.
 	readFrames(ctx context.Context, camera string, interval clock.Interval, visit func(frame []byte) error) error
@@ -56,9 +54,7 @@ type result struct {
 	variant            string
 	usageByRole        map[string]usage
 	verifiedFrameCount int64
-	// storageDelay is the time from the end of the measurement until its frames were seen to be stored.
-	storageDelay time.Duration
-	err          error
+	err                error
 }
 
 // runRound runs each variant once on cameras with a new seed.
@@ -111,23 +107,13 @@ func (c *Command) runVariant(ctx context.Context, candidate variant, seed uint64
 		return err
 	}
 	interval.End = source.Now()
-	measured.storageDelay = waitForStorage(ctx, running, interval.End)
+	concurrency.Sleep(ctx, flushDelay)
 	status, health := source.GetStatus(), running.describeHealth(ctx)
 	source.Reset(seed)
 	if measured.verifiedFrameCount, err = verifyRecordings(ctx, running, simulator.NewVerifier(seed), setup.cameras, interval); err != nil {
 		return fmt.Errorf("%w (the cameras were up to %s late and discarded %d frames)%s", err, status.MaxLateness.Round(time.Millisecond), status.FramesDiscarded, health)
 	}
 	return nil
-}
-
-// waitForStorage leaves a timeout to the verification, which then misses frames.
-func waitForStorage(ctx context.Context, running recorder, end clock.Time) time.Duration {
-	start := time.Now()
-	concurrency.Sleep(ctx, flushDelay)
-	for ctx.Err() == nil && time.Since(start) < storageTimeout && !running.isStoredUntil(ctx, end) {
-		concurrency.Sleep(ctx, 200*time.Millisecond)
-	}
-	return time.Since(start)
 }
 
 func waitForSessions(ctx context.Context, source *simulator.Simulator, expectedCount int) error {

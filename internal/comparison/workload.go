@@ -19,7 +19,7 @@ const (
 	// drops frames.
 	busyKeyframeRatio = 3
 	// quotaMargin covers uneven placement and the volumes that retention keeps free.
-	quotaMargin  = 1.3
+	quotaMargin  = 1.6
 	minDiskQuota = 4e9
 )
 
@@ -55,7 +55,7 @@ func computeVideoSize(cameraCount int, duration time.Duration) float64 {
 
 // computeDiskQuota returns a quota under which faircam keeps two copies of the measured interval.
 func (c *Command) computeDiskQuota(cameraCount int) int64 {
-	return int64(max(2*computeVideoSize(cameraCount, c.Duration+storageTimeout)*quotaMargin/launcher.RecordQuotaShare, minDiskQuota))
+	return int64(max(2*computeVideoSize(cameraCount, c.Duration+flushDelay)*quotaMargin/launcher.RecordQuotaShare, minDiskQuota))
 }
 
 func (c *Command) checkFreeSpace(cameraCount int) error {
