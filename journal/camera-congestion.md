@@ -64,10 +64,29 @@ gap between two owners in three runs.
 **Wrong guesses.** `cancelDiscontinuity` and the gateway's gap list were suspected of the duplicates and silent holes.
 No run implicated either.
 
+## Without sender reports
+
+A copy of the scenario with `no_sender_reports` on all 100 cameras and `cost_scale: 0.1`, two runs at a time on 6 cores. Each cell
+has seeds 21, 22 and 23. The first two rows count the cameras among a report's first 30 violations of a kind.
+
+| | `dfb58a1` | [new opening](capture-time.md) | and import matching |
+| --- | --- | --- | --- |
+| wrongly timed cameras, of the 85 that start with their next frame | 2, 3, 0 | 1, 1, 0 | 0, 0, 0 |
+| of the 15 that start with a cached keyframe | 5, 5, 5 | 4, 5, 4 | 3, 5, 5 |
+| `wrong_timestamp` | 50, 89, 79 | 29, 33, 76 | 15, 66, 65 |
+| `duplicate_frame` | 7, 6, 3 | 0, 17, 11 | 1, 2, 2 |
+| `silent_hole` | 2, 2, 0 | 1, 6, 3 | 0, 0, 0 |
+| `false_gap` | 2, 0, 0 | 2, 1, 0 | 1, 0, 0 |
+| `false_alert` | 1, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+
+The duplicates and holes were unexpected. A takeover looked for common frames within 2 s, but an import only within 400 ms. Both
+now use `framematch`. The first version matched a constant picture one GOP off and dropped that GOP, which its test caught; an import
+now needs distinct keyframes for the wider search. With sender reports, the same three seeds and `handover-faults` pass.
+
 ## Still open
 
-- A camera without sender reports that reconnects during congestion is stamped late until its backlog drains: 1.1 s for
-  about 6 s, on 2 of 140 cameras. The session has nothing else that dates it.
+- A camera without sender reports that starts with a cached keyframe is stamped late until its link drains once. The remaining duplicates
+  were not traced. Three of their four cameras were stamped late at that moment.
 - An import carries no causes, so a stall inside video that is imported between two owners is listed as `capture_failover`.
   Imports now publish their causes (`owner-changes.md`); a stall at the edge between two owners still counts as the failover.
 - Why acknowledged segments stayed unlisted in the invalid runs was not traced.

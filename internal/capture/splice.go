@@ -5,13 +5,12 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/framematch"
 	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/segment"
 )
 
 const (
-	// maxSessionOffset bounds how differently two sessions can time the same frame.
-	maxSessionOffset = 2 * time.Second
 	// maxUnmatchedOverlap is the largest overlap with the tail that is treated as a timing error.
 	// Beyond it, frames that match nothing are a separate encoding of recorded video.
 	maxUnmatchedOverlap = 200 * time.Millisecond
@@ -20,7 +19,7 @@ const (
 // computeTailInterval returns the part of the log that holds every recorded frame which a session
 // could time as new.
 func computeTailInterval(logEnd clock.Time) clock.Interval {
-	return clock.Interval{Start: logEnd.Add(-maxSessionOffset - maxUnmatchedOverlap), End: logEnd}
+	return clock.Interval{Start: logEnd.Add(-framematch.MaxSessionOffset - maxUnmatchedOverlap), End: logEnd}
 }
 
 // splicer joins a session's segments to the end of a camera's log, without a duplicate frame and,
@@ -28,7 +27,7 @@ func computeTailInterval(logEnd clock.Time) clock.Interval {
 type splicer struct {
 	logEnd clock.Time
 	// tail has the last frames of the log until the join is made. It is empty when they are unknown.
-	tail []frameSignature
+	tail []framematch.Signature
 	// lastRecorded is this session's time for the last frame of tail, once a match has shown it.
 	lastRecorded clock.Time
 	isJoined     bool
@@ -66,9 +65,9 @@ func (s *splicer) findContinuation(frames []media.Frame, tolerance time.Duration
 	earliest := s.logEnd.Add(-tolerance)
 	if len(s.tail) > 0 {
 		last := s.tail[len(s.tail)-1]
-		tolerance = s.logEnd.Sub(last.time) / 2
+		tolerance = s.logEnd.Sub(last.Time) / 2
 		earliest = s.logEnd.Add(-maxUnmatchedOverlap)
-		s.locateLastRecorded(computeSignatures(frames))
+		s.locateLastRecorded(framematch.ComputeSignatures(frames))
 	}
 	isMatched := s.lastRecorded != 0
 	index := slices.IndexFunc(frames, func(frame media.Frame) bool {
@@ -93,14 +92,14 @@ func (s *splicer) findContinuation(frames []media.Frame, tolerance time.Duration
 
 // locateLastRecorded updates lastRecorded. The tail's GOPs can come from sessions with different
 // offsets, so a match of the last frame itself replaces an estimate from earlier frames.
-func (s *splicer) locateLastRecorded(session []frameSignature) {
+func (s *splicer) locateLastRecorded(session []framematch.Signature) {
 	last := s.tail[len(s.tail)-1]
-	if offset, found := findSessionOffset(s.tail, session); found && s.lastRecorded == 0 {
-		s.lastRecorded = last.time.Add(offset)
+	if offset, found := framematch.FindSessionOffset(s.tail, session); found && s.lastRecorded == 0 {
+		s.lastRecorded = last.Time.Add(offset)
 	}
-	if last.time = s.lastRecorded; last.time != 0 {
-		if offset, found := findSessionOffset([]frameSignature{last}, session); found {
-			s.lastRecorded = last.time.Add(offset)
+	if last.Time = s.lastRecorded; last.Time != 0 {
+		if offset, found := framematch.FindSessionOffset([]framematch.Signature{last}, session); found {
+			s.lastRecorded = last.Time.Add(offset)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/framematch"
 	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/segment"
 )
@@ -63,7 +64,7 @@ func spliceSession(log, session []segment.Segment, isTailKnown bool) []segment.S
 	for _, stored := range log {
 		if isTailKnown && stored.Interval().Overlaps(computeTailInterval(last.End)) {
 			frames, _ := segment.ParseFrames(stored.Body.Bytes)
-			joiner.tail = append(joiner.tail, computeSignatures(frames)...)
+			joiner.tail = append(joiner.tail, framematch.ComputeSignatures(frames)...)
 		}
 	}
 	for _, source := range session {
@@ -124,7 +125,7 @@ func TestUnknownTailResumesAtTheNextKeyframe(t *testing.T) {
 }
 
 func TestRepeatedFramesOfAStaticSceneDoNotHideAGap(t *testing.T) {
-	computeStaticSignatures := func(first, end int) []frameSignature {
+	computeStaticSignatures := func(first, end int) []framematch.Signature {
 		var frames []media.Frame
 		for index := first; index < end; index++ {
 			frame := newTestFrame(index, 0)
@@ -133,8 +134,8 @@ func TestRepeatedFramesOfAStaticSceneDoNotHideAGap(t *testing.T) {
 			}
 			frames = append(frames, frame)
 		}
-		return computeSignatures(frames)
+		return framematch.ComputeSignatures(frames)
 	}
-	_, found := findSessionOffset(computeStaticSignatures(0, 40), computeStaticSignatures(55, 70))
+	_, found := framematch.FindSessionOffset(computeStaticSignatures(0, 40), computeStaticSignatures(55, 70))
 	require.False(t, found)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/framematch"
 	"github.com/faircam/faircam/internal/replication"
 	"github.com/faircam/faircam/internal/segment"
 )
@@ -16,7 +17,7 @@ const tailReadTimeout = 5 * time.Second
 
 // readTail returns the signatures of the log's last frames, or nil when they cannot be read or this
 // node has no frames near them.
-func (p *pipeline) readTail(ctx context.Context, logEnd clock.Time) (tail []frameSignature) {
+func (p *pipeline) readTail(ctx context.Context, logEnd clock.Time) (tail []framematch.Signature) {
 	if logEnd < p.startedAt.Add(-maxKeyframeWait) {
 		return nil
 	}
@@ -47,7 +48,7 @@ func (p *pipeline) listEpochsUntil(ctx context.Context, logEnd clock.Time) (_ []
 
 // readSignatures reads the segments of epochs that end after start. It goes backward from the seals,
 // because a listing would wait for the record node on a failed predecessor's machine.
-func (p *pipeline) readSignatures(ctx context.Context, epochs []cluster.Epoch, start clock.Time) (signatures []frameSignature, _ error) {
+func (p *pipeline) readSignatures(ctx context.Context, epochs []cluster.Epoch, start clock.Time) (signatures []framematch.Signature, _ error) {
 	for _, epoch := range slices.Backward(epochs) {
 		if epoch.Import || epoch.Seal == nil {
 			continue
@@ -59,7 +60,7 @@ func (p *pipeline) readSignatures(ctx context.Context, epochs []cluster.Epoch, s
 			}
 			frames, _ := segment.ParseFrames(stored.Body.Bytes) // verified by the reader
 			if end = stored.Start; stored.End > start {
-				signatures = append(computeSignatures(frames), signatures...)
+				signatures = append(framematch.ComputeSignatures(frames), signatures...)
 			}
 			stored.Body.Release()
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/controlplane"
+	"github.com/faircam/faircam/internal/framematch"
 	"github.com/faircam/faircam/internal/replication/protocol"
 	"github.com/faircam/faircam/internal/segment"
 )
@@ -124,7 +125,7 @@ func (s *Sender) planImport(ctx context.Context, id string, segments []segment.S
 		return plan, err
 	}
 	bounds := clock.Interval{Start: segments[0].Start, End: segments[len(segments)-1].End}
-	coverage, err := s.reader.listCameraRuns(ctx, plan.camera, addSessionSkew(bounds))
+	coverage, err := s.reader.listCameraRuns(ctx, plan.camera, addMargin(bounds, framematch.MaxSessionOffset))
 	if err != nil {
 		return plan, err
 	}
@@ -139,7 +140,7 @@ func (s *Sender) planImport(ctx context.Context, id string, segments []segment.S
 			return plan, fmt.Errorf("list the gaps of camera %q from %s: %w", id, missing.Start, ErrUnavailable)
 		}
 	}
-	for _, gap := range coverage.listGaps(addSessionSkew(bounds)) {
+	for _, gap := range coverage.listGaps(addMargin(bounds, framematch.MaxSessionOffset)) {
 		if err == nil && gap.Overlaps(bounds) {
 			plan.parts, err = s.appendGapParts(ctx, plan.parts, segments, gap, coverage.Runs, requireMatch)
 		}

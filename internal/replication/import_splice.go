@@ -10,11 +10,12 @@ import (
 	"github.com/faircam/faircam/internal/segment"
 )
 
-// maxSessionSkew bounds the difference between the capture times that two sessions give one frame.
+// maxSessionSkew bounds the difference between the capture times that two uncongested sessions give one
+// frame. A larger one, up to framematch.MaxSessionOffset, needs a common keyframe as evidence.
 const maxSessionSkew = 400 * time.Millisecond
 
-func addSessionSkew(interval clock.Interval) clock.Interval {
-	return clock.Interval{Start: interval.Start.Add(-maxSessionSkew), End: interval.End.Add(maxSessionSkew)}
+func addMargin(interval clock.Interval, margin time.Duration) clock.Interval {
+	return clock.Interval{Start: interval.Start.Add(-margin), End: interval.End.Add(margin)}
 }
 
 // appendGapParts appends the parts of segments that hold exactly the frames between the runs adjacent to gap.
@@ -37,7 +38,7 @@ func (s *Sender) appendGapParts(ctx context.Context, parts, segments []segment.S
 		case isBefore:
 			aligned.Start = snapToBoundary(segments, gap.Start)
 			last := frames[len(frames)-1]
-			if match, found := locateFrame(segments, last); found {
+			if match, found := locateFrame(segments, last, findSkew(segments, frames)); found {
 				aligned.Start = match.End
 			} else if containsInterval(segments, clock.Interval{Start: last.Time.Add(-maxSessionSkew / 2), End: gap.Start}) {
 				// The camera encodes each session separately, so these frames cannot continue the run's GOP.
@@ -48,7 +49,7 @@ func (s *Sender) appendGapParts(ctx context.Context, parts, segments []segment.S
 			}
 		default:
 			aligned.End = snapToBoundary(segments, gap.End)
-			if match, found := locateFrame(segments, frames[0]); found {
+			if match, found := locateFrame(segments, frames[0], findSkew(segments, frames)); found {
 				aligned.End = match.Start
 			} else {
 				isAmbiguous = isAmbiguous || isEdgeAmbiguous(segments, gap.End)
@@ -124,10 +125,11 @@ func snapToBoundary(segments []segment.Segment, edge clock.Time) clock.Time {
 	return edge
 }
 
-// locateFrame returns the interval of the frame of segments that equals target and is nearest to it
-// in time. Only the last NAL units are compared, because a session may prepend parameter sets.
-func locateFrame(segments []segment.Segment, target media.Frame) (match clock.Interval, found bool) {
-	nearest, window := maxSessionSkew, addSessionSkew(clock.Interval{Start: target.Time, End: target.Time})
+// locateFrame returns the interval of the frame of segments that equals target and is nearest to its
+// time plus skew. Only the last NAL units are compared, because a session may prepend parameter sets.
+func locateFrame(segments []segment.Segment, target media.Frame, skew time.Duration) (match clock.Interval, found bool) {
+	target.Time = target.Time.Add(skew)
+	nearest, window := maxSessionSkew, addMargin(clock.Interval{Start: target.Time, End: target.Time}, maxSessionSkew)
 	for _, source := range segments {
 		if !source.Interval().Overlaps(window) {
 			continue
