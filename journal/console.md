@@ -43,7 +43,7 @@ over 50,000, and in the fourth, system time reached 50% of the machine. That fit
 until the 28,232 ephemeral ports of the shared loopback address run out, but nothing was profiled. 2,000 cameras on 4
 capture nodes ran without a fault.
 
-The benchmark is about the browser, so it now streams 1,000 cameras at a time and accumulates 6,000 cameras and alerts.
+The benchmark is about the browser, so it was changed to stream 1,000 cameras at a time and accumulate 6,000 cameras and alerts.
 Most costs do not depend on the count, because the lists are virtualized and the store publishes at most every 100 ms.
 These runs had different background loads:
 
@@ -55,3 +55,10 @@ These runs had different background loads:
 
 Writing the benchmark exposed a limit that was too low: a page load read 3,000 alerts of each priority, half of an
 alert on every camera. It now reads as many as the list holds.
+
+### The original form again
+
+At `ec7d0d4`, with 4 capture nodes on an idle VM, all 6,000 cameras streamed at once in three of three runs, on a quarter of its CPUs.
+6,000 simultaneous alerts were listed after 616, 552 and 630 ms. The groups are therefore removed. The earlier attempts ran at load
+averages of 73 to 504, and these runs do not separate that from the fixes since. One run on 6 cores, with 2 capture nodes, still
+had no recording camera after 60 s.

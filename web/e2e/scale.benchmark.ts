@@ -1,16 +1,10 @@
-/**
- * Measures the console against a real cluster. So that the cluster leaves CPU time for the browser,
- * cameras are admitted in groups, raise one alert each, and are removed again, except the last
- * group. The console lists removed cameras too.
- */
+/** Measures the console against a real cluster whose cameras all stream and raise an alert at once. */
 import type { Page } from 'playwright-core';
 import { afterAll, beforeAll, expect, test } from 'vitest';
-import { createLimiter } from '../src/lib/async';
 import { getAlertRows, openPage, openScreen } from './browser';
 import { TestCluster } from './cluster';
 
 const CAMERA_COUNT = 6000;
-const GROUP_SIZE = 1000;
 const OUTAGE_COUNT = 800;
 const REPETITION_COUNT = 3;
 const STREAM = { bitrate_mbps: 0.03, fps: 5 };
@@ -27,7 +21,7 @@ const recordResult = (name: string, value: number) => (results[name] ??= []).pus
 
 const cluster = new TestCluster();
 beforeAll(async () => {
-  await cluster.startNodes('--disk-quota=4GB');
+  await cluster.startNodes('--disk-quota=4GB', '--capture=4');
   await cluster.startSimulator(cameras, { main: STREAM, sub: STREAM });
 });
 afterAll(async () => {
@@ -71,21 +65,14 @@ function measureInput(page: Page, input: { fragment: string } | { search: string
   }, input);
 }
 
-async function measureAlertBurst(page: Page, start: number, end: number): Promise<void> {
-  await cluster.admitCameras(cameras.slice(start, end));
+async function measureAlertBurst(page: Page): Promise<void> {
+  await cluster.admitCameras(cameras);
   const frames = measureFrames(page, 'alert burst', 2000);
   const startTime = performance.now();
-  await cluster.injectCameraFault('intrusion', ids.slice(start, end), 4);
-  await expect.poll(() => page.title()).toBe(`(${end}) faircam`);
+  await cluster.injectCameraFault('intrusion', ids, 4);
+  await expect.poll(() => page.title()).toBe(`(${CAMERA_COUNT}) faircam`);
   recordResult('alert burst: until all are listed, ms', performance.now() - startTime);
   await frames;
-}
-
-async function removeCameras(start: number, end: number): Promise<void> {
-  const limitRequests = createLimiter(32);
-  await Promise.all(
-    ids.slice(start, end).map((id) => limitRequests(() => cluster.requestJson('DELETE', `/cameras/${id}`))),
-  );
 }
 
 async function measureScreens(page: Page): Promise<void> {
@@ -110,10 +97,7 @@ async function measureScreens(page: Page): Promise<void> {
 test(`the console with ${CAMERA_COUNT} cameras`, { timeout: 300_000 }, async () => {
   const page = await openPage(cluster.signInLink);
   await page.getByText('No unresolved alerts').waitFor();
-  for (let start = 0; start < CAMERA_COUNT; start += GROUP_SIZE) {
-    if (start > 0) await removeCameras(start - GROUP_SIZE, start);
-    await measureAlertBurst(page, start, start + GROUP_SIZE);
-  }
+  await measureAlertBurst(page);
   for (let count = 0; count < REPETITION_COUNT; count++) await measureScreens(page);
 
   await openScreen(page, 'Coverage');
