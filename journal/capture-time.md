@@ -25,3 +25,49 @@ without batched reads. On a fake clock it stays within 2 ms for an hour at 100 p
 
 Without sender reports, a steady lossless delay cannot be told from a paused clock. It is treated as a pause after 30 s,
 because otherwise such a camera would be stale for good.
+
+## Congested sessions without sender reports
+
+Such sessions were stamped about 1 s late ([camera-congestion.md](camera-congestion.md)). `congestion_test.go` reproduces
+it on a virtual clock: a 1.1 s stall and then 90% of the bitrate give 1.04 s. The opening ended after three frames at about
+real-time pace, which a throttled queue also delivers.
+
+The first guess, that nothing else dates the session, was wrong. There are two observations:
+
+- **Punctuality.** A queue grows or drains, so a delay that returns to its minimum for 600 ms has no queue in it.
+- **The `PLAY` request.** The camera captures the first frame within a frame interval of it, or within a GOP if it waits for
+  a keyframe. `RTP-Info` shows when that frame was discarded.
+
+`BenchmarkCongestedOpening` gives the share of 10,000 sessions with an error above 0.5 s. "Slow" starts 1 s after the request.
+The rows marked * used an earlier order of random draws, on which the old code had 11.2, 11.0, 11.0 and 29.2.
+
+| version | next frame | slow | next keyframe | cached keyframe |
+| --- | --- | --- | --- | --- |
+| `dfb58a1` | 11.5 | 11.3 | 11.3 | 29.0 |
+| Only hold until punctual, at most 3 s * | 8.2 | 8.2 | 8.4 | 19.7 |
+| Only the `PLAY` limit, for mid-GOP starts * | 3.4 | 75.1 | 11.0 | 29.2 |
+| Both * | 2.0 | 31.4 | 8.4 | 19.7 |
+| Both, punctual for 1 s * | 1.6 | 40.5 | 8.4 | 19.6 |
+| Both, holding for 10 s * | 1.5 | 19.2 | 4.1 | 10.1 |
+| **Final, first session** | 0.7 | 30.8 | 6.4 | 20.1 |
+| **Final, reconnect** | 0.7 | 0.2 | 4.1 | 15.8 |
+
+The final version also limits keyframe starts, restarts the count at a loss, and remembers the camera's start delay and GOP.
+The worst error after a reconnect fell from 18.6 s to 1.8 s. Holding for 10 s was rejected, because it would make a
+congested camera's alerts stale.
+
+**Costs.** A healthy session without an early sender report opens after 600 ms instead of 150 ms. The mean hold under congestion
+rose from 0.3–0.8 s to 1.5–1.9 s. A slow camera's first congested session is worse than before: early by its start delay, until
+frames are punctual. A retransmitted `PLAY` request has the same effect.
+
+**Not observable.** On a link that never drains, a keyframe cached 0.9 s ago and one captured just now give the same bytes at
+the same times. So do a link at exactly the stream's rate and a slow start. The previous session's keyframe phase would resolve the
+first, but not for a camera that restarts its GOP for each client, so it was not built.
+
+## Two faults found by stress tests
+
+- A GStreamer H.265 stream under CPU load gave two frames one presentation time. A correction toward the past halves the
+  spacing of decode times, but each frame kept its full presentation offset, so B-frames overtook one another. A frame and the
+  B-frames after it now share one origin. That run's arrivals were not saved; a virtual-clock test shows the mechanism.
+- A property test overflowed the origin with a camera time in the year 2262, which RTCP cannot carry. The time is now limited
+  to the report's arrival before the subtraction.

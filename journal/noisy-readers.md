@@ -97,4 +97,31 @@ So the result depends on the machine. The likely limit is its one disk, which ta
 rate was not measured. The holes that were printed reach the end of the run, where video this late was probably still
 unacknowledged; that was not confirmed. The final code has no passing full-size run on a disk.
 
-A gateway's RSS grew by 333 MiB in the tmpfs run, against 190 to 197 MiB at `e728a42`. The cause was not found.
+## A gateway's RSS
+
+It grew by 333 MiB in the tmpfs run, against 190 to 197 MiB at `e728a42`. These heap profiles are of the busy gateway about
+30 s into a run with all the readers and 120 cameras, on 6 cores, one run each:
+
+| MiB | `e728a42` | `dfb58a1` | pooled fragments |
+| --- | --- | --- | --- |
+| live heap | 196 | 195 | not read |
+| allocated so far | 3,510 | 3,683 | 640 |
+| of which in `fragmentBuilder.addFrame` | 2,847 | 2,754 | |
+| idle heap not returned to the kernel | 24 | 193 | 15 |
+| peak RSS of the run | 298 | 427 | 267 |
+
+Nothing leaked. Each MP4 response grew its fragment with `append`, which left 5 MB of garbage for a fragment of 1 MB. At
+`e728a42` a low GC percent collected it continuously. Since `7639a7f` a node checks once a second, and up to 200 MB accumulated
+in that time. That commit was identified by reading, not by bisection. The first guess, huge pages, was wrong: the fixed
+version has more of them. Fragments now grow through the buffer pool, and the collector's pacing is unchanged.
+
+At full size on tmpfs, on an idle 32-vCPU AMD EPYC VM, alternating. All six runs met every target.
+
+| measure | `dfb58a1` | `1faf295` |
+| --- | --- | --- |
+| RSS growth of a gateway, MiB | 305, 302, 380 | 195, 229, 245 |
+| cores of the three gateways | 1.48, 1.34, 1.30 | 1.27, 1.29, 1.26 |
+| playback start, p99, ms | 172, 230, 159 | 238, 159, 222 |
+
+The median is still 32 MiB above that of `e728a42`. Idle fragment buffers, which stay pooled for 10 to 20 s, and huge pages, which
+`e728a42` lacked, are the likely reasons.

@@ -66,3 +66,19 @@ With these changes (`09b4000`), on 6 cores, `failover.yaml --cameras 60` met eve
 passed with a lag p99 and maximum of 1,190 and 1,513 ms, against 1,190 and 1,501 before. RSS grew by 40 MiB instead of 25,
 because an abandoned write now keeps its buffer until the answer. That run missed the frame age target once (1,063 ms), in
 its first seconds, when another job may have used the same cores.
+
+## The wait before verification
+
+`faircam compare` first stopped the cameras 2 s after the measurement. At 1 GB/s on one disk the last segments were not yet
+acknowledged then, and `ef24b53` waited for up to 10 s instead. That accepted a lag of twice the promised 5 s, with work left outside the
+measurement, while MediaMTX still had 2 s. The 2 s are restored, and a disk slower than the cameras fails the run again.
+
+All six runs of that form passed, at `1faf295` on an idle 32-vCPU AMD EPYC VM. MediaMTX was not run, since its wait never changed.
+
+| case | cameras per core |
+| --- | --- |
+| 1,000 cameras, directly on tmpfs | 166, 428, 456 |
+| 300 cameras that write single packets, on the virtual disk | 465, 490, 459 |
+
+The first row does not compare with runs on a block device: the record nodes took 1.1 cores instead of 0.6, and 4.4 in the VM's first
+run, presumably because they allocate and fill the tmpfs pages themselves.

@@ -37,3 +37,34 @@ user-space tunnels. Their speed differs by a factor of five and changes from min
 It was not traced, and its logs are gone. Local runs later produced lags of 6.2 to 6.9 s on single cameras
 (`partial-partitions.md`): a successor fenced an owner that had not answered within 300 ms, and the checker saw the owner's
 import only at its next listing. A slow VM that sheds a camera can do the same, so this is the likely cause. It is fixed.
+
+## The alert p99 of 474 ms in run 13
+
+The suspicion was that alerts wait behind video in the gateway or in `apiclient`. One gateway was pinned to 2 cores, half of
+what it had there, with 200 alert consumers, about 55 alerts a second, 200 playbacks (30% of the cameras at 4 Mbit/s, the rest
+at 0.05) and the checker's reads of 500 cameras, 75 MB/s. A second phase added 60 unpaced exports. The API was plain HTTP on loopback.
+
+An execution trace of 3 s in each phase gives the time from the wakeup of a consumer's goroutine until it has written and waits
+again, for 24,000 to 33,000 wakeups. The versions alternated.
+
+| ms, three runs | `dfb58a1` | `ec7d0d4`, with [pooled fragments](noisy-readers.md) |
+| --- | --- | --- |
+| paced, 0.8 cores busy: median | 2.2, 1.9, 2.0 | 1.7, 1.7, 1.6 |
+| p99 | 16, 10, 14 | 10, 6, 10 |
+| max | 56, 28, 31 | 25, 20, 21 |
+| with exports, 1.5 cores busy: p99 | 26, 25, 31 | 18, 28, 23 |
+| max | 58, 78, 69 | 36, 38, 55 |
+| onset to alert at the slowest consumer, p99 of the run | 298, 229, 544 | 232, 250, 229 |
+
+The last row includes up to 200 ms of sampling, and the other 12 nodes, the cameras and the checker shared 4 cores. The 544 ms came
+from outside both phases, whose p99 was 232 and 267 ms; its worst alert was at 0.3 s.
+
+- No queue holds an alert behind video. `apiclient` speaks HTTP/1.1, so each feed has its own connection, and the video
+  limiter does not apply to events.
+- The fan-out takes 0.23 cores, mostly one `write` per consumer and alert. Each event is encoded once. Mutex waits
+  average under 0.1 ms a wakeup.
+- Pooling the fragments halved their CPU time, from 3.0% to 1.6% of the gateway's. Nothing else was changed.
+
+So the gateway explains tens of milliseconds, not the 230 ms by which run 13 exceeded the 600-camera run. Three causes remain
+untested: TLS with the checker's 330 MB/s per gateway, CPU contention on the checker machines, and packet loss. The measure takes the
+slowest of 200 connections, so one 200 ms retransmission in 20,000 deliveries would move its p99.
