@@ -2,14 +2,15 @@ package clock
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/clock/clocktest"
 )
 
 func TestSmallBackwardCorrectionIsGradual(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		c := New()
 		c.Adjust(-time.Hour, 0)
 		require.Equal(t, time.Hour, c.GetWallOffset(), "the first correction is a step")
@@ -27,7 +28,7 @@ func TestSmallBackwardCorrectionIsGradual(t *testing.T) {
 }
 
 func TestWallClockMattersOnlyBeforeSynchronization(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		c := New()
 		start := c.Now()
 		c.SetWallSkew(time.Hour)

@@ -10,10 +10,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/clock/clocktest"
 )
 
 func TestFullFlowBlocksOnlyItsProducer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		queue := NewQueue[int](Config{Flow: FlowConfig{MaxCost: 10}})
 		require.NoError(t, queue.Push(t.Context(), "full", 1, 50))
 		var isPushed atomic.Bool

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/clock/clocktest"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/node/nodetest"
 	"github.com/faircam/faircam/internal/rpc"
@@ -18,7 +19,7 @@ func TestRevocationClosesAndRefusesConnections(t *testing.T) {
 		idle rpc.Protocol                     = "idle/1"
 	)
 	for _, revoked := range []string{"caller", "callee"} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.Run(t, func(t *testing.T) {
 			network := nodetest.NewMemoryNetwork(t)
 			server, caller := network.NewEnv(t, "callee", cluster.RoleRecord).Server, network.NewEnv(t, "caller", cluster.RoleCapture).Client
 			other := network.NewEnv(t, "other", cluster.RoleCapture).Client

@@ -9,10 +9,11 @@ import (
 	"slices"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/clock/clocktest"
 )
 
 func makeBlocks(value byte, blockCount int) []byte {
@@ -87,7 +88,7 @@ func TestCrashKeepsWhatWasSyncedAndAnyPartOfTheRest(t *testing.T) {
 }
 
 func TestFaultsDelayAndFailOperations(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		faulty := NewFaulty(NewMemory())
 		file := createFile(t, faulty, "/d/f")
 		timeCommit := func(faults Faults, expected error) time.Duration {

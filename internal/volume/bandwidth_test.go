@@ -4,12 +4,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
+	"github.com/faircam/faircam/internal/clock/clocktest"
 	"github.com/faircam/faircam/internal/vfs"
 )
 
@@ -56,7 +56,7 @@ func (d burstDevice) openStore(t *testing.T, directory string) *fixture {
 }
 
 func TestBurstAllowanceDoesNotInflateTheBandwidth(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		const sustainedRate = 430e6
 		device := burstDevice{vfs.NewMemory(), rate.NewLimiter(sustainedRate, 13e9)}
 		store := device.openStore(t, testDirectory)
@@ -73,7 +73,7 @@ func TestBurstAllowanceDoesNotInflateTheBandwidth(t *testing.T) {
 }
 
 func TestStoresOnOneDeviceMeasureTheirShare(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		device := burstDevice{vfs.NewMemory(), rate.NewLimiter(400e6, 13e9)}
 		directories, results := []string{"/a", "/b", "/c", "/d"}, make(chan float64, 4)
 		for _, directory := range directories {
@@ -88,7 +88,7 @@ func TestStoresOnOneDeviceMeasureTheirShare(t *testing.T) {
 }
 
 func TestSustainedMeasurementYieldsToRecordingAndCountsIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		const sustainedRate, segmentSize, segmentInterval, duration = 25e6, 1e6, 50 * time.Millisecond, 8 * time.Second
 		store := burstDevice{vfs.NewMemory(), rate.NewLimiter(sustainedRate, 32<<20)}.openStore(t, testDirectory)
 		measured, waits := make(chan float64, 1), make(chan time.Duration, duration/segmentInterval)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/clock/clocktest"
 	"github.com/faircam/faircam/internal/segment"
 	"github.com/faircam/faircam/internal/vfs"
 )
@@ -106,7 +107,7 @@ func (image crashImage) recoverAndListLosses(t *testing.T) []string {
 
 func TestPowerLossAtEveryOperationLosesNothingAcknowledged(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		recorder := newCrashRecorder(vfs.NewMemory(), 1)
 		f := openWithHook(t, recorder.memory, recorder.takeImages)
 		recorder.runWorkload(f)
@@ -140,7 +141,7 @@ func crashDuringRecovery(t *testing.T, image crashImage) (imageCount int) {
 func TestErrorAtEveryOperationLosesNothingAcknowledged(t *testing.T) {
 	t.Parallel()
 	for failingIndex, operationCount := 1, 1; failingIndex <= operationCount; failingIndex++ {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.Run(t, func(t *testing.T) {
 			recorder := newCrashRecorder(vfs.NewMemory(), uint64(failingIndex))
 			operationCount = 0
 			recorder.runWorkload(openWithHook(t, recorder.memory, func(string, vfs.Operation) error {
@@ -201,7 +202,7 @@ func (l lyingFS) SyncDirectory(path string) error {
 
 func TestCrashCheckDetectsAMissingSync(t *testing.T) {
 	for _, skipsDirectorySync := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.Run(t, func(t *testing.T) {
 			recorder := newCrashRecorder(vfs.NewMemory(), 1)
 			recorder.runWorkload(openWithHook(t, lyingFS{recorder.memory, skipsDirectorySync}, nil))
 			require.NoError(t, recorder.takeImages("", "exit"))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/clock/clocktest"
 	"github.com/faircam/faircam/internal/segment"
 	"github.com/faircam/faircam/internal/vfs"
 )
@@ -209,7 +210,7 @@ func TestCheckpointBoundsTheReadsOfRecovery(t *testing.T) {
 
 func TestDeletionStopsWhenItFreesNoSpace(t *testing.T) {
 	memory := vfs.NewMemory()
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		var isFull atomic.Bool
 		faulty := vfs.NewFaulty(memory)
 		faulty.Hook = func(_ string, operation vfs.Operation) error {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/faircam/faircam/internal/bufferpool"
 	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/clock/clocktest"
 	"github.com/faircam/faircam/internal/segment"
 	"github.com/faircam/faircam/internal/vfs"
 )
@@ -87,7 +88,7 @@ func openFixture(t *testing.T, memory *vfs.Memory, options Options) *fixture {
 
 // runWithStore runs a test on a fake clock.
 func runWithStore(t *testing.T, options Options, test func(t *testing.T, f *fixture)) {
-	synctest.Test(t, func(t *testing.T) { test(t, openFixture(t, vfs.NewMemory(), options)) })
+	clocktest.Run(t, func(t *testing.T) { test(t, openFixture(t, vfs.NewMemory(), options)) })
 }
 
 // reopenAfterCrash opens a second store on what a power loss would leave now.

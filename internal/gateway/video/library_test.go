@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/clock/clocktest"
 	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/replication"
 	"github.com/faircam/faircam/internal/segment"
@@ -61,7 +62,7 @@ func readSequences(ctx context.Context, library *Library) (sequences []int, err 
 }
 
 func TestPlayersShareReadsAndReadAhead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		reader, startTime := &fakeReader{}, time.Now()
 		library := NewLibrary(reader, 10<<20, nil)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
@@ -84,7 +85,7 @@ func TestPlayersShareReadsAndReadAhead(t *testing.T) {
 }
 
 func TestStalledPlayersHoldBoundedMemory(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		const playerCount, entryCost = 50, segmentSize + entryOverhead
 		library, disconnected := NewLibrary(&fakeReader{}, 10*entryCost, nil), make(chan struct{})
 		for index := range playerCount {
@@ -110,7 +111,7 @@ func TestStalledPlayersHoldBoundedMemory(t *testing.T) {
 }
 
 func TestExpiredSegmentIsAGapAndUnavailableOneAnUncachedError(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		reader := &fakeReader{errors: map[uint64]error{2: replication.ErrExpired, 7: replication.ErrUnavailable}}
 		library := NewLibrary(reader, 10<<20, nil)
 		sequences, err := readSequences(t.Context(), library)
@@ -127,7 +128,7 @@ func TestExpiredSegmentIsAGapAndUnavailableOneAnUncachedError(t *testing.T) {
 }
 
 func TestReadAheadStopsWhileManyReadsWait(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		const exportCount = 50
 		reader := &fakeReader{}
 		library := NewLibrary(reader, 1<<30, nil)
