@@ -62,5 +62,12 @@ every change. It gets only its own epochs: 3.8 MiB at 14 days. Without history t
 A member cannot see its own rollback, so it rejoins as a learner whenever the others have a quorum. That costs a full
 copy on each restart, 1.5 s at 14 days.
 
+With SIGSTOP pauses on oversubscribed cores, 2 of 20 runs of the control tests ended in raft's panic "tocommit is out
+of range": a member had resumed with a rolled-back log beside a running leader. After 1 s, a peer whose 400 ms query had
+timed out counted as absent. A member now waits up to 10 s while a query times out or no peer answers. A refused
+connection still counts as absence at once. Waiting for every missing peer would delay each recovery of a quorum by
+10 s. The cost, not measured, is the 3 s connection timeout beside a machine that is powered off, and 10 s for a sole
+voter whose `--control` still names removed nodes.
+
 etcd's `CutPeer` and `MendPeer`, which carry the partition fault, look idempotent and are not: on a member that joined a
 running cluster they stop and start goroutines. Calling `MendPeer` on every tick hung that member at shutdown.

@@ -168,13 +168,15 @@ func (m *Manager) Maintain(ctx context.Context, controlAddresses []string) {
 		m.lastFullQuery, m.hasPeerFlags = time.Now(), map[string]bool{}
 	}
 	addresses := slices.DeleteFunc(slices.Clone(controlAddresses), func(address string) bool { return m.hasPeerFlags[address] })
-	for address, state := range m.queryPeers(ctx, addresses) {
+	states, _ := m.queryPeers(ctx, addresses)
+	for address, state := range states {
 		m.hasPeerFlags[address] = state.HasPeerFlags
 	}
 }
 
-// queryPeers returns the state of each other control node that answers, by RPC address.
-func (m *Manager) queryPeers(ctx context.Context, addresses []string) map[string]peerState {
+// queryPeers returns the state of each other control node that answers, by RPC address, and the errors
+// of the rest.
+func (m *Manager) queryPeers(ctx context.Context, addresses []string) (states map[string]peerState, failures []error) {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	knownAddresses := append(m.listPeerAddresses(), m.env.Config.Advertise)
@@ -189,13 +191,15 @@ func (m *Manager) queryPeers(ctx context.Context, addresses []string) map[string
 			state, err := exchangeStateMethod.Call(ctx, m.env.Client, address, knownAddresses)
 			mutex.Lock()
 			defer mutex.Unlock()
-			if err == nil && !names[state.Name] {
+			if err != nil {
+				failures = append(failures, err)
+			} else if !names[state.Name] {
 				states[address], names[state.Name] = state, true
 			}
 		})
 	}
 	group.Wait()
-	return states
+	return states, failures
 }
 
 // Stop stops the member, if it is running.

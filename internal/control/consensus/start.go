@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 const (
@@ -19,6 +22,8 @@ const (
 	pollInterval = 50 * time.Millisecond
 	// electionTimeout is how long a starting member waits for running peers to elect a leader without it.
 	electionTimeout = 10 * time.Second
+	// pendingPeerTimeout is how long a starting member waits for slow peers before it trusts its log.
+	pendingPeerTimeout = 10 * time.Second
 	// readyTimeout is how long a started member waits for a leader before it asks its peers again.
 	readyTimeout = 15 * time.Second
 )
@@ -46,6 +51,8 @@ type startFacts struct {
 	hasDiscovered bool
 	// electionOverdue means that the running voters have had electionTimeout to elect a leader.
 	electionOverdue bool
+	// hasPendingPeer means that a peer without an answer may be a leader that is only slow.
+	hasPendingPeer bool
 }
 
 // hasQuorumWithoutSelf reports whether the running peers are enough to elect a leader.
@@ -74,7 +81,7 @@ func (f startFacts) chooseAction() (startAction, string) {
 	}
 	isClusterFresh := freshCount == len(f.peers)+1
 	switch {
-	case !f.hasDiscovered, f.hasQuorumWithoutSelf() && !f.electionOverdue:
+	case !f.hasDiscovered, f.hasQuorumWithoutSelf() && !f.electionOverdue, f.hasLog && f.hasPendingPeer:
 		return actionWait, ""
 	case f.hasLog:
 		return actionResume, ""
@@ -119,10 +126,13 @@ func (m *Manager) Start(ctx context.Context) (*Member, error) {
 func (m *Manager) collectFacts(ctx context.Context, startedAt time.Time) startFacts {
 	timedOut := time.Since(startedAt) >= m.config.DiscoveryTimeout
 	addresses := m.listPeerAddresses()
-	peers := m.queryPeers(ctx, addresses)
+	peers, failures := m.queryPeers(ctx, addresses)
+	// Without any answer there is no quorum to join, so waiting delays only a sole voter.
+	isPending := func(err error) bool { return status.Code(err) == codes.DeadlineExceeded || len(peers) == 0 }
 	return startFacts{
 		peers: peers, hasLog: m.hasLog(), hasDiscovered: timedOut || len(peers) > 0 && len(peers) == len(addresses),
 		isInitialMember: m.initialMembers[m.env.Config.Name] != "", initialMemberCount: len(m.initialMembers),
+		hasPendingPeer: slices.ContainsFunc(failures, isPending) && time.Since(startedAt) < pendingPeerTimeout,
 	}
 }
 
