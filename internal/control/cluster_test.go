@@ -1,6 +1,8 @@
 package control_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,10 +11,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/concurrency"
 	"github.com/faircam/faircam/internal/control/controltest"
 	"github.com/faircam/faircam/internal/controlplane"
 	"github.com/faircam/faircam/internal/node"
 )
+
+const pollInterval = 20 * time.Millisecond
 
 // testCluster is a control cluster with data nodes that only run their control plane clients.
 type testCluster struct {
@@ -98,10 +103,28 @@ func (c *testCluster) splitControlNodes() (leader *controltest.Node, followers [
 	return leader, followers
 }
 
+// requireCall requires that a control plane call succeeds within the client's timeout of 10 s. That is
+// counted in polls, because elections make no progress while the host stalls.
+func requireCall(t testing.TB, call func(context.Context) error) {
+	t.Helper()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go func() {
+		defer cancel()
+		for remaining := 10 * time.Second; remaining > 0 && concurrency.Sleep(ctx, pollInterval); {
+			remaining -= pollInterval
+		}
+	}()
+	err := call(ctx)
+	for errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		err = call(ctx)
+	}
+	require.NoError(t, err)
+}
+
 // waitUntil polls condition for 40 s, not counting the time by which the host delays a poll.
 func waitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
-	const pollInterval = 20 * time.Millisecond
 	for deadline := time.Now().Add(40 * time.Second); !condition(); {
 		require.True(t, time.Now().Before(deadline), "timeout waiting until %s", description)
 		nextPoll := time.Now().Add(pollInterval)

@@ -38,11 +38,13 @@ func TestPartitionsOfTheLeaderMoveNoCamera(t *testing.T) {
 			defer leader.Env.Partition.SetRules(rpc.PartitionRules{})
 			time.Sleep(6 * time.Second)
 
-			require.NoError(t, c.Admin.SyncView(t.Context()))
+			requireCall(t, c.Admin.SyncView)
 			assert.Equal(t, expected, c.Admin.ListCameras())
 			capture := c.clients["capture-0"]
-			_, _, err := capture.OpenEpoch(t.Context(), capture.ListCameras()[0].ID)
-			assert.NoError(t, err)
+			requireCall(t, func(ctx context.Context) error {
+				_, _, err := capture.OpenEpoch(ctx, capture.ListCameras()[0].ID)
+				return err
+			})
 		})
 	}
 }

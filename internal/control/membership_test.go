@@ -101,6 +101,12 @@ func TestControlNodesJoinAndLeave(t *testing.T) {
 	c.Nodes[1].Stop()
 	c.putDocument("needs-the-first")
 	startAndWait(t, c.Nodes[1])
+	restartedAt := c.getStatus().Time // A node is ready before its first heartbeat.
+	waitUntil(t, "the leader has heard from every node", func() bool {
+		return !slices.ContainsFunc(c.getStatus().Nodes, func(status controlplane.NodeStatus) bool {
+			return status.Node.DownSince != 0 || status.LastHeartbeat < restartedAt
+		})
+	})
 
 	require.NoError(t, c.Admin.Decommission(t.Context(), first.Name))
 	waitUntil(t, "the first node has left etcd", func() bool { return !first.Env.IsReady() })

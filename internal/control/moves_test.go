@@ -80,7 +80,7 @@ func (c *testCluster) startMoveChecker(captureCount, cameraCount int) (stop func
 	return func() {
 		cancel()
 		group.Wait()
-		require.NoError(c.t, c.Admin.SyncView(c.t.Context()))
+		requireCall(c.t, c.Admin.SyncView)
 		require.Len(c.t, c.Admin.ListCameras(), cameraCount)
 		checker.checkCameras()
 	}
