@@ -67,7 +67,7 @@ No run implicated either.
 ## Without sender reports
 
 A copy of the scenario with `no_sender_reports` on all 100 cameras and `cost_scale: 0.1`, two runs at a time on 6 cores. Each cell
-has seeds 21, 22 and 23. The first two rows count the cameras among a report's first 30 violations of a kind.
+has seeds 21, 22 and 23. The first two rows count the cameras in a report's list of violations, which can be truncated.
 
 | | `dfb58a1` | [new opening](capture-time.md) | and import matching |
 | --- | --- | --- | --- |

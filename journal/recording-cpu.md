@@ -73,7 +73,7 @@ its first seconds, when another job may have used the same cores.
 acknowledged then, and `ef24b53` waited for up to 10 s instead. That accepted a lag of twice the promised 5 s, with work left outside the
 measurement, while MediaMTX still had 2 s. The 2 s are restored, and a disk slower than the cameras fails the run again.
 
-All six runs of that form passed, at `1faf295` on an idle 32-vCPU AMD EPYC VM. MediaMTX was not run, since its wait never changed.
+All six runs of that form passed, at `1faf295` on an idle 32-vCPU AMD EPYC VM. They omit MediaMTX, whose wait never changed.
 
 | case | cameras per core |
 | --- | --- |
