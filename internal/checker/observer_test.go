@@ -118,7 +118,7 @@ func (g *mockGateway) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	case cameraPath + "/segments":
 		var page api.Page[api.Segment]
 		for _, stored := range g.segments {
-			if stored.isListed && (stored != g.imported || g.isImported.Load()) && time.Now().After(stored.End) {
+			if stored.isListed && (stored != g.imported || g.isImported.Load()) && !time.Now().Before(stored.End) {
 				page.Items = append(page.Items, stored.Segment)
 			}
 		}
