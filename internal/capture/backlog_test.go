@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/clock/clocktest"
 	"github.com/faircam/faircam/internal/segment"
 	"github.com/faircam/faircam/internal/vfs"
 )
@@ -41,7 +42,7 @@ func takeAll(source *backlog) (segments []segment.Segment) {
 
 func TestSpoolReturnsCreditUntilItIsFull(t *testing.T) {
 	for quota, expectedCredit := range map[int64]bool{1 << 20: true, 2 * vfs.BlockSize: false} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.Run(t, func(t *testing.T) {
 			spool, _ := openTestSpool(t, t.TempDir(), quota)
 			filled := fillBacklog(spool)
 			require.Equal(t, expectedCredit, filled.hasCredit())
@@ -56,7 +57,7 @@ func TestSpoolReturnsCreditUntilItIsFull(t *testing.T) {
 }
 
 func TestSpoolSurvivesARestartAndDetectsATornFile(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		directory := t.TempDir()
 		spool, _ := openTestSpool(t, directory, 1<<20)
 		filled := fillBacklog(spool)

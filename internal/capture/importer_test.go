@@ -6,10 +6,12 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/clock/clocktest"
 )
 
 func TestImportWaitsOnlyForImportsOfTheSameCamera(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		var imports importer
 		var finishedCount atomic.Int32
 		unlock := imports.lockCamera("first")

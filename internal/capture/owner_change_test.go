@@ -6,12 +6,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/clock/clocktest"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/segment"
 )
@@ -61,8 +61,7 @@ func TestOwnerChangesLoseNoFrame(t *testing.T) {
 	for seed := range *seedCount {
 		priority := []cluster.Priority{cluster.PriorityCritical, cluster.PriorityNormal}[seed%2]
 		t.Run(fmt.Sprint(priority, "-", seed), func(t *testing.T) {
-			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { runOwnerChanges(t, priority, rand.New(rand.NewPCG(uint64(seed), 0))) })
+			clocktest.Run(t, func(t *testing.T) { runOwnerChanges(t, priority, rand.New(rand.NewPCG(uint64(seed), 0))) })
 		})
 	}
 }
@@ -104,7 +103,7 @@ func runOwnerChanges(t *testing.T, priority cluster.Priority, random *rand.Rand)
 }
 
 func TestSuccessorThatConnectsLateLeavesTheWriterRunning(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		c := startTestCluster(t, cluster.PriorityNormal, 250)
 		c.startCapture("writer", 0)
 		successor := c.startCapture("successor", 0)
@@ -120,7 +119,7 @@ func TestSuccessorThatConnectsLateLeavesTheWriterRunning(t *testing.T) {
 }
 
 func TestImportPublishesTheCauseOfAGapInTheStandbysVideo(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		c := startTestCluster(t, cluster.PriorityCritical, 25)
 		owner, standby := c.startCapture("owner", 0), c.startCapture("standby", 0)
 		c.assignCamera("owner", "standby")
@@ -138,7 +137,7 @@ func TestImportPublishesTheCauseOfAGapInTheStandbysVideo(t *testing.T) {
 }
 
 func TestWriterEndsItsLastSegmentAtTheSuccessorsOverlap(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		c := startTestCluster(t, cluster.PriorityNormal, 100)
 		for _, name := range []string{"writer", "successor"} {
 			c.startCapture(name, 0)
@@ -151,7 +150,7 @@ func TestWriterEndsItsLastSegmentAtTheSuccessorsOverlap(t *testing.T) {
 }
 
 func TestDemotedOwnerWithAFullWindowKeepsReadingTheCamera(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		c := startTestCluster(t, cluster.PriorityCritical, 25)
 		demoted := c.startCapture("first", 0)
 		c.startCapture("second", 0)
@@ -167,7 +166,7 @@ func TestDemotedOwnerWithAFullWindowKeepsReadingTheCamera(t *testing.T) {
 }
 
 func TestStandbyFillsAGapOfAWriterWhoseSessionHasFailedAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		c := startTestCluster(t, cluster.PriorityCritical, 25)
 		owner := c.startCapture("owner", 0)
 		c.startCapture("standby", 0)
@@ -184,7 +183,7 @@ func TestStandbyFillsAGapOfAWriterWhoseSessionHasFailedAgain(t *testing.T) {
 
 func TestImportWithoutACommonFrameProceedsAfterMatchTimeoutOrAtShutdown(t *testing.T) {
 	for _, isShutdown := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.Run(t, func(t *testing.T) {
 			c := startTestCluster(t, cluster.PriorityCritical, 25)
 			owner, standby := c.startCapture("owner", 7*time.Millisecond), c.startCapture("standby", 0)
 			c.assignCamera("owner", "standby")

@@ -19,5 +19,5 @@ func Run(t *testing.T, test func(*testing.T)) {
 	processorCountMutex.Lock()
 	defer processorCountMutex.Unlock()
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	synctest.Test(t, test)
+	synctest.Test(t, test) //nolint:forbidigo // the one permitted call
 }
