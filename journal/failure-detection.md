@@ -55,6 +55,10 @@ waits for other clocks. Reading the code showed two ways to a wrong clock:
   stall, the highest sample wins, and a retried heartbeat, which may have waited for a connection, is not enough before
   the timeout. That delays the choice by the 50 ms until the next heartbeat.
 
+The first version of that fix still chose a clock that was 1 h wrong in 2 of 14 runs. When the choice took over 3 s, the
+leader's own client stepped its clock to the persisted offset, between a sample and its use. Control nodes now ignore
+that offset.
+
 One case remains: a lone control machine with a wrong clock restarts together with another node on it, and no other
 machine reaches it during 1 s in which it runs.
 

@@ -95,7 +95,9 @@ func Connect(ctx context.Context, env *node.Env, options Options) (*Client, erro
 		c.Close()
 		return nil, ctx.Err()
 	} else if err != nil {
-		env.Clock.AssumeWallOffset(persistedWallOffset)
+		if c.role != cluster.RoleControl { // A step would invalidate the samples from which a leader chooses the clock.
+			env.Clock.AssumeWallOffset(persistedWallOffset)
+		}
 		env.Logger.Warn("no control leader is reachable; starting from the persisted view")
 	}
 	return c, nil
