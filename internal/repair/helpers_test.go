@@ -15,6 +15,7 @@ import (
 
 	"github.com/faircam/faircam/internal/bufferpool"
 	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/clock/clocktest"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/node"
 	"github.com/faircam/faircam/internal/node/nodetest"
@@ -25,11 +26,12 @@ import (
 
 const waitTimeout = 30 * time.Second
 
-// testCluster runs real stores and repairers over loopback, and is their control plane.
+// testCluster runs real stores and repairers on a virtual clock, and is their control plane.
 type testCluster struct {
 	t       *testing.T
 	origin  clock.Time // start of sequence 1, an hour ago
 	options Options
+	network *nodetest.MemoryNetwork
 	members map[string]*testMember
 
 	mutex    sync.Mutex
@@ -47,20 +49,21 @@ type testMember struct {
 	stop     func()
 }
 
-func newTestCluster(t *testing.T, names ...string) *testCluster {
-	t.Parallel()
-	c := &testCluster{
-		t: t, origin: clock.New().Now().Add(-time.Hour),
-		members: map[string]*testMember{}, nodes: map[string]cluster.Node{}, cameras: map[string]cluster.Camera{},
-	}
-	for _, name := range names {
-		c.openMember(name, vfs.NewMemory())
-	}
-	return c
+func runCluster(t *testing.T, names []string, test func(*testing.T, *testCluster)) {
+	clocktest.Run(t, func(t *testing.T) {
+		c := &testCluster{
+			t: t, origin: clock.New().Now().Add(-time.Hour), network: nodetest.NewMemoryNetwork(t),
+			members: map[string]*testMember{}, nodes: map[string]cluster.Node{}, cameras: map[string]cluster.Camera{},
+		}
+		for _, name := range names {
+			c.openMember(name, vfs.NewMemory())
+		}
+		test(t, c)
+	})
 }
 
 func (c *testCluster) openMember(name string, memory *vfs.Memory) {
-	env, faulty := nodetest.NewEnv(c.t, name, cluster.RoleRecord), vfs.NewFaulty(memory)
+	env, faulty := c.network.NewEnv(c.t, name, cluster.RoleRecord), vfs.NewFaulty(memory)
 	store, err := volume.Open(volume.Options{
 		Directories: []string{"/disk"}, QuotaBytes: 8 << 20, FS: faulty, CommitInterval: time.Millisecond, DiskFailureTimeout: 100 * time.Millisecond,
 	})
@@ -69,7 +72,7 @@ func (c *testCluster) openMember(name string, memory *vfs.Memory) {
 	c.t.Cleanup(func() { member.stop() })
 	c.members[name] = member
 	c.updateNode(name, func(n *cluster.Node) {
-		*n = cluster.Node{Name: name, Address: env.Server.Address(), State: cluster.NodeActive}
+		*n = cluster.Node{Name: name, Address: env.Config.Advertise, State: cluster.NodeActive}
 	})
 }
 
