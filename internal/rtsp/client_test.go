@@ -159,6 +159,7 @@ func startProxy(t *testing.T, target string, delay time.Duration, beforeChunk fu
 	}
 	group.Go(func() {
 		for downstream, err := listener.Accept(); err == nil; downstream, err = listener.Accept() {
+			context.AfterFunc(t.Context(), func() { _ = downstream.Close() }) // A failed test leaves it open.
 			group.Go(func() {
 				time.Sleep(delay)
 				if upstream, err := memorynet.DialContext(t.Context(), "tcp", target); err == nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/clock/clocktest"
+	"github.com/faircam/faircam/internal/loopback/loopbacktest"
 )
 
 func TestScheduleIsInvertible(t *testing.T) {
@@ -26,7 +27,7 @@ func TestScheduleIsInvertible(t *testing.T) {
 func TestSessionsAndRestartsProduceIdenticalFrames(t *testing.T) {
 	first, info := startCamera(t, CameraConfig{Main: StreamConfig{BitrateVariation: 0.5}})
 	clients := []*testClient{playStream(t, info.MainURL), playStream(t, info.MainURL)}
-	second := startSimulator(t, Options{Cameras: []CameraConfig{info.Config}})
+	second := startSimulator(t, Options{ListenAddress: loopbacktest.ReserveAddress(t), Cameras: []CameraConfig{info.Config}})
 	secondURL := second.ListCameras()[0].MainURL
 	playStream(t, secondURL).readFrame()
 	second.Close()
