@@ -156,7 +156,10 @@ func TestSuccessorWithSlowRecordNodesRepeatsTheAlert(t *testing.T) {
 	owner.analyzeFrames(2, intrusionPicture)
 	c.waitForEvents(cluster.EventIntrusion, 1)
 
-	successor := c.openLane(c.startDispatcher("successor"), "camera", cluster.DetectorSynthetic)
+	dispatcher := c.startDispatcher("successor")
+	require.GreaterOrEqual(t, dispatcher.recoveryTimeout, time.Second, "the default outlasts the partition below")
+	dispatcher.recoveryTimeout = time.Minute // A stall of the host prolongs the partition.
+	successor := c.openLane(dispatcher, "camera", cluster.DetectorSynthetic)
 	var rules rpc.PartitionRules
 	for _, record := range c.ListNodes(cluster.RoleRecord) {
 		rules.BlockFrom = append(rules.BlockFrom, record.Name)

@@ -32,7 +32,11 @@ func StartCluster(t testing.TB, options launcher.Options) (*launcher.Cluster, Sh
 
 // AddCameras admits one simulated camera for each site. Each shows an intrusion every few seconds.
 func (s Shell) AddCameras(sites ...string) []simulator.CameraInfo {
-	cameras, err := simulator.Start(simulator.Options{Seed: 1, ListenAddress: "127.0.0.1:0", Cameras: simulator.NewDemoCameras(len(sites))})
+	configs := simulator.NewDemoCameras(len(sites))
+	for index := range configs {
+		configs[index].Behavior.BufferDuration = waitTimeout // so that a stall of the test process discards no frame
+	}
+	cameras, err := simulator.Start(simulator.Options{Seed: 1, ListenAddress: "127.0.0.1:0", Cameras: configs})
 	require.NoError(s.t, err)
 	s.t.Cleanup(cameras.Close)
 	for index, camera := range cameras.ListCameras() {
