@@ -92,7 +92,19 @@ saturated cores (3 to 40 s at any factor) decided nothing. No threshold holds 2 
 
 The change to 2 also raised the limit of `TestSlowDiskIsLeftEarlyWhileTheOthersAreLoaded` from 1.6 to 2 s, since it then gave
 1.65 s. The limit is restored, and the factor is now **1.8**, the only further value tried. One run of `slow-disk.yaml --cameras 80`
-met every target, with 1.49 s of lag. Its extra writes while all disks are slow were not measured.
+met every target, with 1.49 s of lag.
+
+Its cost while all disks are slow, from the capture nodes' `faircam_replication_events_total` over 27 s: 100 light cameras, two
+capture nodes, and eight record nodes with 300 ms fsyncs on tmpfs. The factors ran alternately on 6 cores with seeds 21, 22 and 23.
+
+| factor | writes a segment | extra writes | graylistings | worst lag, ms |
+| --- | --- | --- | --- | --- |
+| 2 | 2.16, 2.26, 2.25 | 8 to 13% | 20, 30, 37 | 2060, 2500, 2058 |
+| **1.8** | 2.44, 2.32, 2.40 | 16 to 22% | 99, 68, 86 | 2044, 2060, 2059 |
+| 1.5 | 2.36, 2.40, 2.37 | 18 to 20% | 121, 145, 145 | 2054, 2060, 2288 |
+
+So 1.8 costs as much as 1.5, and about 7% more writes than 2. The likely cause is that a group commit makes a write wait for one to
+two fsyncs, so any factor under 2 graylists equal disks. The simulation has no group commit and does not show it.
 
 ## A link without bandwidth
 

@@ -44,10 +44,54 @@ Rows 1 (e9164a0) and 13 (bdae560) alternately on an idle 32-vCPU machine, with s
 | before | 14.8, 14.7, 13.4 | 9.2, 10.9, 9.2 |
 | after | 5.4, 4.5, 5.3 | 3.1, 2.6, 2.9 |
 
+"Half" still missed 5 s in four of five runs.
+
+## Two bugs, and forwarding
+
+A trace of each link every 100 ms showed two bugs in the detection:
+
+- A node that was saturated but did not lag yet counted as a receiver. As the least loaded one, it got its own cameras
+  back, so step 8 often moved nothing.
+- A write of 512 KiB or more reset the link's blocked time when it left, although the next was waiting. Saturation was
+  reported after 0.9 s in one run.
+
+Worst lag in seconds with each change by itself, on 6 cores of a shared machine, seeds 42 and 43:
+
+| change | half | three quarters | worst alert |
+| --- | --- | --- | --- |
+| None | 4.5, 4.6 | 2.8, 3.2 | 0.22 |
+| The donor is no receiver | 4.1, 4.1 | 2.7, 3.0 | 0.22 |
+| Blocked time spans consecutive writes | 4.4, 4.4 | 2.7, 2.8 | 0.22 |
+| Sampling at 1 frame/s while saturated (not kept) | 4.1, 4.2 | 2.8, 3.3 | 0.97 |
+| Forwarding: one copy crosses the uplink, which doubles c | 2.1, 3.0 | 1.8, 1.8 | 0.19 |
+| **Both fixes and forwarding** | 2.6, 2.5 | 1.4, 1.4 | 0.21 |
+
+I first hoped to avoid another write path, but both fixes with lower sampling still gave 4.4 and 5.0 s on a busy host.
+Eighteen runs, three at a time on those cores, gave 4.2 to 9.3 s with or without the changes and decided nothing.
+
+The second member reads the segment from the first, and then treats it as an ordinary write. The writer still gets both
+confirmations itself, so fences, incarnations and seals are unchanged. A forward uses the query connection, because on the write
+connection it would wait behind video.
+
+Before (5d253b0) and after (d38f1f8), alternately on an idle 32-vCPU machine, with seeds 11, 12 and 13:
+
+| | half | three quarters | `reconnect-storm.yaml`, seed 1 |
+| --- | --- | --- | --- |
+| before | 4.2, 5.02, 5.4 | 2.7, 2.5, 3.4 | 8.4 (the host withheld CPU), 2.4, 2.6 |
+| after | 2.3, 2.5, 2.7 | 1.6, 1.4, 2.0 | 3.3, 2.6, 2.7 |
+
+The storm caused no forward and no relief. The checks of forwarding's safety all passed:
+
+- 5,000 simulated seeds with forwarding forced for 80% of the time. The simulation still detects all seven mutations.
+- 25 faults of `chaos.yaml` with forwarding forced on, and 25 with the default.
+- `slow-uplink.yaml` with two of four record nodes and one capture node at dfb58a1: 4.1 s. They reject a forward, and the writer falls back.
+
+Control's two relief rules are now one function that sheds the largest cameras down to a target. The target still has
+two cases, because nodes that share a bottleneck have no throughput of their own.
+
 ## Not done
 
-- "Half" still missed 5 s in four of five runs. What remains is about 1.3 s of detection and up to one GOP. Sending one copy and letting
-  a record node forward the second would double c; it is another write path and was not built.
+- An uplink below half was not measured. By the bound above, 5 s is missed from about a quarter.
 - A slow CPU has no fault and was not measured. It gets steps 2, 4 and 10, but neither the early signal nor weights.
 - The fault delays writes in the process. Real socket buffers hide saturation until they are full.
 - The throughput dips while the queues fill, so a node usually sheds 70% even when less would do.
