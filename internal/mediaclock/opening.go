@@ -13,6 +13,10 @@ const (
 	punctualSpacing       = 200 * time.Millisecond
 )
 
+// maxAssumedDelay limits the correction for a camera whose start delay is unknown. If that delay is taken
+// for a queue, an alert that is delivered within 3 s is still younger than the 10 s that make it stale.
+const maxAssumedDelay = 6 * time.Second
+
 // startHistory describes how long after a PLAY request a camera captures a session's first frame. It
 // outlives a session. Its durations are zero while unknown.
 type startHistory struct {
@@ -31,6 +35,7 @@ type opening struct {
 	startsAtKeyframe bool
 	isStartMissing   bool // frames before the first one are lost
 
+	steadiness    steadiness
 	leastBound    clock.Time
 	punctualCount int
 	punctualTime  time.Duration // media time of the last counted frame
@@ -48,6 +53,7 @@ func (o *opening) observeFrame(position Position, bound clock.Time) {
 	if o.measureIntervals(position, isFirst); o.isConfirmed {
 		return
 	}
+	o.steadiness.observeFrame(position, bound)
 	switch delay := bound.Sub(o.leastBound); {
 	case isFirst || delay < -settleTolerance:
 		o.leastBound, o.punctualCount, o.punctualTime = bound, 0, position.presentation
@@ -84,8 +90,14 @@ func (o *opening) limitOrigin(origin clock.Time) clock.Time {
 	if mayAwaitKeyframe {
 		maxWait = o.history.keyframeInterval
 	}
-	if o.isConfirmed || o.isStartMissing || mayAwaitKeyframe && maxWait == 0 {
+	switch limited := min(origin, o.playTime.Add(max(maxWait, o.history.startDelay))); {
+	case o.isConfirmed || o.isStartMissing || mayAwaitKeyframe && maxWait == 0:
 		return origin
+	case o.history.startDelay != 0:
+		return limited
+	case o.steadiness.isSteady:
+		return origin
+	default:
+		return max(limited, origin.Add(-maxAssumedDelay))
 	}
-	return min(origin, o.playTime.Add(max(maxWait, o.history.startDelay)))
 }
