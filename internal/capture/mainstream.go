@@ -55,6 +55,9 @@ func (p *pipeline) runSession(ctx context.Context, client *rtsp.Client) error {
 	}
 	p.counters.sessions.Add(1)
 	return session.Run(ctx, func(frame media.Frame, lossBefore cluster.GapCause) error {
+		if !client.IsTimeConfirmed() {
+			p.hasUnconfirmedTimes.Store(true)
+		}
 		return p.receiveFrame(ctx, frame, lossBefore)
 	})
 }

@@ -44,6 +44,8 @@ type pipeline struct {
 	substreamError    atomic.Pointer[error]
 	// isOwnerFailing is set on a standby whose owner does not analyze the camera.
 	isOwnerFailing atomic.Bool
+	// hasUnconfirmedTimes is set once a main-stream frame may be older than its capture time.
+	hasUnconfirmedTimes atomic.Bool
 
 	lastArrival         atomicTime // of a main-stream frame
 	ownerWatermark      atomicTime // the AcknowledgedUntil that a standby last saw

@@ -30,7 +30,14 @@ type splicer struct {
 	tail []framematch.Signature
 	// lastRecorded is this session's time for the last frame of tail, once a match has shown it.
 	lastRecorded clock.Time
-	isJoined     bool
+	// hasLastRecorded is set if the session has that frame itself. Otherwise lastRecorded is an estimate.
+	hasLastRecorded bool
+	isJoined        bool
+
+	// readHistory, unless nil, returns a longer tail. It is called at most once.
+	readHistory func() []framematch.Signature
+	history     []framematch.Signature
+	received    []framematch.Signature // the session's last framematch.SearchDuration
 }
 
 // splice consumes source and returns the part of it that follows the log, or false.
@@ -64,42 +71,61 @@ func (s *splicer) splice(source segment.Segment) (segment.Segment, bool) {
 func (s *splicer) findContinuation(frames []media.Frame, tolerance time.Duration) ([]media.Frame, clock.Time) {
 	earliest := s.logEnd.Add(-tolerance)
 	if len(s.tail) > 0 {
-		last := s.tail[len(s.tail)-1]
-		tolerance = s.logEnd.Sub(last.Time) / 2
+		tolerance = s.logEnd.Sub(s.tail[len(s.tail)-1].Time) / 2
 		earliest = s.logEnd.Add(-maxUnmatchedOverlap)
-		s.locateLastRecorded(framematch.ComputeSignatures(frames))
 	}
-	isMatched := s.lastRecorded != 0
-	index := slices.IndexFunc(frames, func(frame media.Frame) bool {
-		if isMatched {
-			return frame.Time > s.lastRecorded.Add(tolerance)
+	isNew := func(frame media.Frame) bool {
+		switch {
+		case s.hasLastRecorded:
+			return frame.Time > s.lastRecorded
+		case s.lastRecorded != 0:
+			return frame.Keyframe && frame.Time > s.lastRecorded.Add(tolerance)
+		default:
+			return frame.Keyframe && frame.Time >= earliest
 		}
-		return frame.Keyframe && frame.Time >= earliest
-	})
+	}
+	if len(s.tail) > 0 {
+		s.matchFrames(frames, isNew)
+	}
+	index := slices.IndexFunc(frames, isNew)
 	if index < 0 {
 		return nil, 0
 	}
 	next, expected := frames[index], s.logEnd
-	if isMatched {
+	if s.lastRecorded != 0 {
 		expected = s.lastRecorded.Add(2 * tolerance)
 	}
 	// A session resumes only at a keyframe that starts a segment, so no frame is missing before another.
-	if next.Keyframe && (index == 0 || !isMatched) && next.Time > expected.Add(tolerance) {
+	if next.Keyframe && (index == 0 || !s.hasLastRecorded) && next.Time > expected.Add(tolerance) {
 		return frames[index:], max(next.Time, s.logEnd.Add(tolerance))
 	}
 	return frames[index:], s.logEnd
 }
 
-// locateLastRecorded updates lastRecorded. The tail's GOPs can come from sessions with different
-// offsets, so a match of the last frame itself replaces an estimate from earlier frames.
+// matchFrames compares frames with the tail, and with the history before isNew accepts one by its time alone.
+func (s *splicer) matchFrames(frames []media.Frame, isNew func(media.Frame) bool) {
+	session, searchStart := framematch.ComputeSignatures(frames), frames[0].Time.Add(-framematch.SearchDuration)
+	s.received = append(slices.DeleteFunc(s.received, func(old framematch.Signature) bool { return old.Time < searchStart }), session...)
+	s.locateLastRecorded(session)
+	mayReachLogEnd := slices.ContainsFunc(frames, isNew) || slices.ContainsFunc(session, s.tail[len(s.tail)-1].HasSameContent)
+	if mayReachLogEnd && !s.hasLastRecorded && s.readHistory != nil {
+		s.history, s.readHistory = s.readHistory(), nil
+		s.locateLastRecorded(session)
+	}
+}
+
+// locateLastRecorded updates lastRecorded. The offset between the session and the log can change, so a
+// later match replaces an estimate from earlier frames.
 func (s *splicer) locateLastRecorded(session []framematch.Signature) {
 	last := s.tail[len(s.tail)-1]
-	if offset, found := framematch.FindSessionOffset(s.tail, session); found && s.lastRecorded == 0 {
+	if common := framematch.FindCommonFrames(s.history, s.received); len(common) > 0 && !s.hasLastRecorded {
+		s.lastRecorded = last.Time.Add(common[len(common)-1].GetOffset())
+	} else if offset, found := framematch.FindSessionOffset(s.tail, session); found && s.lastRecorded == 0 {
 		s.lastRecorded = last.Time.Add(offset)
 	}
 	if last.Time = s.lastRecorded; last.Time != 0 {
 		if offset, found := framematch.FindSessionOffset([]framematch.Signature{last}, session); found {
-			s.lastRecorded = last.Time.Add(offset)
+			s.lastRecorded, s.hasLastRecorded = last.Time.Add(offset), true
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -13,7 +14,10 @@ import (
 	"github.com/faircam/faircam/internal/segment"
 )
 
-const tailReadTimeout = 5 * time.Second
+const (
+	tailReadTimeout    = 5 * time.Second
+	historyReadTimeout = time.Second
+)
 
 // readTail returns the signatures of the log's last frames, or nil when they cannot be read or this
 // node has no frames near them.
@@ -26,13 +30,30 @@ func (p *pipeline) readTail(ctx context.Context, logEnd clock.Time) (tail []fram
 	repeatAttempts(ctx, func() {
 		epochs, err := p.listEpochsUntil(ctx, logEnd)
 		if err == nil {
-			tail, err = p.readSignatures(ctx, epochs, computeTailInterval(logEnd).Start)
+			writerEpochs := slices.DeleteFunc(slices.Clone(epochs), func(epoch cluster.Epoch) bool { return epoch.Import })
+			if tail, err = p.readSignatures(ctx, writerEpochs, computeTailInterval(logEnd).Start); err != nil {
+				tail = nil
+			}
 		}
 		if err == nil || errors.Is(err, replication.ErrExpired) || errors.Is(err, replication.ErrDataLost) {
 			cancel()
 		}
 	})
 	return tail
+}
+
+// readHistory returns the signatures of the log's last framematch.SearchDuration, imports included, as far
+// as they can be read in historyReadTimeout. It returns nil if this node's frames are known to be newer.
+func (p *pipeline) readHistory(ctx context.Context, logEnd clock.Time) []framematch.Signature {
+	if logEnd < p.startedAt && !p.hasUnconfirmedTimes.Load() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, historyReadTimeout)
+	defer cancel()
+	camera, _ := p.control.FetchCamera(ctx, p.id) // an error leaves no epochs
+	history, _ := p.readSignatures(ctx, camera.Epochs, logEnd.Add(-framematch.SearchDuration))
+	slices.SortStableFunc(history, func(a, b framematch.Signature) int { return cmp.Compare(a.Time, b.Time) })
+	return history
 }
 
 // listEpochsUntil returns the camera's epochs up to the one whose seal ends at logEnd. After a
@@ -47,16 +68,17 @@ func (p *pipeline) listEpochsUntil(ctx context.Context, logEnd clock.Time) (_ []
 }
 
 // readSignatures reads the segments of epochs that end after start. It goes backward from the seals,
-// because a listing would wait for the record node on a failed predecessor's machine.
+// because a listing would wait for the record node on a failed predecessor's machine. With an error
+// it returns the signatures that it has read.
 func (p *pipeline) readSignatures(ctx context.Context, epochs []cluster.Epoch, start clock.Time) (signatures []framematch.Signature, _ error) {
 	for _, epoch := range slices.Backward(epochs) {
-		if epoch.Import || epoch.Seal == nil {
+		if epoch.Seal == nil {
 			continue
 		}
 		for sequence, end := epoch.Seal.LastSequence, epoch.Seal.End; sequence > 0 && end > start; sequence-- {
 			stored, err := p.reader.ReadSegment(ctx, p.id, epoch.Number, sequence)
 			if err != nil {
-				return nil, err
+				return signatures, err
 			}
 			frames, _ := segment.ParseFrames(stored.Body.Bytes) // verified by the reader
 			if end = stored.Start; stored.End > start {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/framematch"
 	"github.com/faircam/faircam/internal/replication"
 	"github.com/faircam/faircam/internal/segment"
 )
@@ -118,6 +119,7 @@ func (p *pipeline) writeLog(ctx context.Context, writer *replication.Writer, inp
 	}()
 	go p.publishRecoveredSegments(context.WithoutCancel(ctx), writer.PreviousEnd())
 	joiner := splicer{logEnd: writer.PreviousEnd(), tail: p.readTail(ctx, writer.PreviousEnd())}
+	joiner.readHistory = func() []framematch.Signature { return p.readHistory(ctx, writer.PreviousEnd()) }
 	for inputEnded != nil || !p.backlog.isEmpty() {
 		if next, found := p.backlog.take(); found {
 			if p.appendSegment(ctx, writer, &joiner, next) != nil {

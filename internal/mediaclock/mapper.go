@@ -8,6 +8,7 @@ package mediaclock
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/faircam/faircam/internal/clock"
@@ -50,12 +51,12 @@ type checkpoint struct {
 // Mapper keeps one camera stream's capture times strictly increasing across its sessions. The zero
 // value is ready. A Mapper and its sessions are not safe for concurrent use.
 type Mapper struct {
-	lastTime                clock.Time
-	lastKeyframeTime        clock.Time
-	lastKeyframeFingerprint uint32
-	lastSession             *Session
-	cameraClock             cameraClock
-	startHistory            startHistory
+	lastTime             clock.Time
+	lastKeyframeTime     clock.Time
+	keyframeFingerprints [3]uint32 // of the last delivered keyframes, newest first
+	lastSession          *Session
+	cameraClock          cameraClock
+	startHistory         startHistory
 }
 
 // Session maps the timestamps of one RTP session.
@@ -84,6 +85,11 @@ func (m *Mapper) StartSession(now clock.Time) *Session {
 		mapper: m, timeline: timeline{history: new([historySize]uint64)},
 		anchor: anchor{startedAt: now, cameraClock: &m.cameraClock, opening: opening{history: &m.startHistory, playTime: max(now, m.lastTime)}},
 	}
+}
+
+// IsTimeConfirmed reports whether the latest frame's capture time is known to include no queueing delay.
+func (m *Mapper) IsTimeConfirmed() bool {
+	return m.lastSession != nil && m.lastSession.anchor.opening.isConfirmed
 }
 
 // MarkStartMissing records that the camera discarded the session's first frames, so that the time of the
@@ -165,7 +171,7 @@ func (s *Session) AssignTime(position Position) (clock.Time, bool) {
 	if mapper.lastSession == s {
 		// A correction toward the past is spread over the next frames, at half their spacing.
 		captureTime = max(captureTime, min(mapper.lastTime.Add((position.decode-s.lastDecode)/2), sample.Arrival))
-	} else if mapper.wasDelivered(captureTime, sample) {
+	} else if mapper.wasDelivered(captureTime, sample, s.anchor.opening.isConfirmed) {
 		return 0, false
 	}
 	presentationTime := captureTime
@@ -176,7 +182,8 @@ func (s *Session) AssignTime(position Position) (clock.Time, bool) {
 	s.presentationOffset = max(presentationTime.Sub(captureTime), 0)
 	mapper.lastTime, mapper.lastSession, s.lastDecode = captureTime, s, position.decode
 	if sample.Keyframe {
-		mapper.lastKeyframeTime, mapper.lastKeyframeFingerprint = captureTime, sample.Fingerprint
+		copy(mapper.keyframeFingerprints[1:], mapper.keyframeFingerprints[:])
+		mapper.lastKeyframeTime, mapper.keyframeFingerprints[0] = captureTime, sample.Fingerprint
 	}
 	return captureTime, true
 }
@@ -184,10 +191,16 @@ func (s *Session) AssignTime(position Position) (clock.Time, bool) {
 // GetPresentationOffset returns the presentation time minus the decode time of AssignTime's last frame.
 func (s *Session) GetPresentationOffset() time.Duration { return s.presentationOffset }
 
-func (m *Mapper) wasDelivered(captureTime clock.Time, sample Sample) bool {
+// wasDelivered reports whether an earlier session has delivered a new session's first keyframe.
+func (m *Mapper) wasDelivered(captureTime clock.Time, sample Sample, isTimeConfirmed bool) bool {
 	if sample.Arrival <= m.lastTime { // The cluster clock stepped back.
 		return false
 	}
-	return captureTime <= m.lastTime ||
-		sample.Fingerprint == m.lastKeyframeFingerprint && captureTime.Sub(m.lastKeyframeTime) < maxAnchorError
+	if captureTime <= m.lastTime {
+		return true
+	}
+	// A constant picture repeats its keyframe, or alternates between two values of idr_pic_id.
+	isUnique := m.keyframeFingerprints[1] != 0 && !slices.Contains(m.keyframeFingerprints[1:], sample.Fingerprint)
+	return sample.Fingerprint == m.keyframeFingerprints[0] &&
+		(captureTime.Sub(m.lastKeyframeTime) < maxAnchorError || isUnique && !isTimeConfirmed)
 }

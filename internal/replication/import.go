@@ -125,7 +125,7 @@ func (s *Sender) planImport(ctx context.Context, id string, segments []segment.S
 		return plan, err
 	}
 	bounds := clock.Interval{Start: segments[0].Start, End: segments[len(segments)-1].End}
-	coverage, err := s.reader.listCameraRuns(ctx, plan.camera, addMargin(bounds, framematch.MaxSessionOffset))
+	coverage, err := s.reader.listCameraRuns(ctx, plan.camera, addMargin(bounds, framematch.MaxCommonOffset))
 	if err != nil {
 		return plan, err
 	}
@@ -140,7 +140,7 @@ func (s *Sender) planImport(ctx context.Context, id string, segments []segment.S
 			return plan, fmt.Errorf("list the gaps of camera %q from %s: %w", id, missing.Start, ErrUnavailable)
 		}
 	}
-	for _, gap := range coverage.listGaps(addMargin(bounds, framematch.MaxSessionOffset)) {
+	for _, gap := range coverage.listGaps(addMargin(bounds, framematch.MaxCommonOffset)) {
 		if err == nil && gap.Overlaps(bounds) {
 			plan.parts, err = s.appendGapParts(ctx, plan.parts, segments, gap, coverage.Runs, requireMatch)
 		}

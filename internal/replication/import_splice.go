@@ -1,17 +1,17 @@
 package replication
 
 import (
-	"bytes"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/faircam/faircam/internal/clock"
-	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/framematch"
 	"github.com/faircam/faircam/internal/segment"
 )
 
 // maxSessionSkew bounds the difference between the capture times that two uncongested sessions give one
-// frame. A larger one, up to framematch.MaxSessionOffset, needs a common keyframe as evidence.
+// frame. A larger one, up to framematch.MaxCommonOffset, needs a unique common frame as evidence.
 const maxSessionSkew = 400 * time.Millisecond
 
 func addMargin(interval clock.Interval, margin time.Duration) clock.Interval {
@@ -33,29 +33,27 @@ func (s *Sender) appendGapParts(ctx context.Context, parts, segments []segment.S
 		if err != nil {
 			return parts, err
 		}
-		switch frames, _ := segment.ParseFrames(neighbor.Body.Bytes); {
-		case len(frames) == 0:
-		case isBefore:
-			aligned.Start = snapToBoundary(segments, gap.Start)
-			last := frames[len(frames)-1]
-			if match, found := locateFrame(segments, last, findSkew(segments, frames)); found {
-				aligned.Start = match.End
-			} else if containsInterval(segments, clock.Interval{Start: last.Time.Add(-maxSessionSkew / 2), End: gap.Start}) {
-				// The camera encodes each session separately, so these frames cannot continue the run's GOP.
-				gap.Start = findKeyframe(segments, gap)
-				aligned.Start = gap.Start
-			} else {
-				isAmbiguous = isAmbiguous || isEdgeAmbiguous(segments, gap.Start)
-			}
-		default:
-			aligned.End = snapToBoundary(segments, gap.End)
-			if match, found := locateFrame(segments, frames[0], findSkew(segments, frames)); found {
-				aligned.End = match.Start
-			} else {
-				isAmbiguous = isAmbiguous || isEdgeAmbiguous(segments, gap.End)
-			}
-		}
+		frames := computeSignatures(neighbor)
 		neighbor.Body.Release()
+		if len(frames) == 0 {
+			continue
+		}
+		edge, alignedTime := gapEdge{time: gap.End, frame: frames[0]}, &aligned.End
+		if isBefore {
+			edge, alignedTime = gapEdge{time: gap.Start, frame: frames[len(frames)-1], isStart: true}, &aligned.Start
+		}
+		switch position, found, err := s.locateEdge(ctx, segments, edge); {
+		case err != nil:
+			return parts, err
+		case found:
+			*alignedTime = position
+		case isBefore && containsInterval(segments, clock.Interval{Start: edge.frame.Time.Add(-maxSessionSkew / 2), End: gap.Start}):
+			// The camera encodes each session separately, so these frames cannot continue the run's GOP.
+			gap.Start = findKeyframe(segments, gap)
+			aligned.Start = gap.Start
+		default:
+			*alignedTime, isAmbiguous = snapToBoundary(segments, edge.time), isAmbiguous || isEdgeAmbiguous(segments, edge.time)
+		}
 	}
 	// An edge that touches no run keeps its time, so that the session's adjacent segments can join it.
 	if aligned.Start < segments[0].Start {
@@ -74,16 +72,11 @@ func (s *Sender) appendGapParts(ctx context.Context, parts, segments []segment.S
 }
 
 // isEdgeAmbiguous reports whether the video of segments starts or ends so near edge that the distance
-// may be a session offset. A boundary exactly at edge comes from the run's own session.
+// may be a session offset.
 func isEdgeAmbiguous(segments []segment.Segment, edge clock.Time) bool {
-	window, isNear := clock.Interval{Start: edge.Add(-maxSessionSkew / 2), End: edge.Add(maxSessionSkew / 2)}, false
-	for _, source := range segments {
-		if source.Start == edge || source.End == edge {
-			return false
-		}
-		isNear = isNear || source.Interval().Overlaps(window)
-	}
-	return isNear && !containsInterval(segments, window)
+	window := clock.Interval{Start: edge.Add(-maxSessionSkew / 2), End: edge.Add(maxSessionSkew / 2)}
+	isNear := slices.ContainsFunc(segments, func(source segment.Segment) bool { return source.Interval().Overlaps(window) })
+	return isNear && !hasBoundary(segments, edge) && !containsInterval(segments, window)
 }
 
 // containsInterval reports whether segments cover interval without a gap.
@@ -126,8 +119,8 @@ func snapToBoundary(segments []segment.Segment, edge clock.Time) clock.Time {
 }
 
 // locateFrame returns the interval of the frame of segments that equals target and is nearest to its
-// time plus skew. Only the last NAL units are compared, because a session may prepend parameter sets.
-func locateFrame(segments []segment.Segment, target media.Frame, skew time.Duration) (match clock.Interval, found bool) {
+// time plus skew.
+func locateFrame(segments []segment.Segment, target framematch.Signature, skew time.Duration) (match clock.Interval, found bool) {
 	target.Time = target.Time.Add(skew)
 	nearest, window := maxSessionSkew, addMargin(clock.Interval{Start: target.Time, End: target.Time}, maxSessionSkew)
 	for _, source := range segments {
@@ -135,9 +128,9 @@ func locateFrame(segments []segment.Segment, target media.Frame, skew time.Durat
 			continue
 		}
 		frames, _ := segment.ParseFrames(source.Body.Bytes) // appendParts reports an invalid body
-		for index, frame := range frames {
+		for index, frame := range framematch.ComputeSignatures(frames) {
 			distance := frame.Time.Sub(target.Time).Abs()
-			if distance >= nearest || !bytes.Equal(getLastUnit(frame), getLastUnit(target)) {
+			if distance >= nearest || !frame.HasSameContent(target) {
 				continue
 			}
 			nearest, match, found = distance, clock.Interval{Start: frame.Time, End: source.End}, true
@@ -150,13 +143,6 @@ func locateFrame(segments []segment.Segment, target media.Frame, skew time.Durat
 		}
 	}
 	return match, found
-}
-
-func getLastUnit(frame media.Frame) (last []byte) {
-	for unit := range media.NALUnits(frame.Data) {
-		last = unit
-	}
-	return last
 }
 
 // appendParts appends the parts of segments within sourceGap, with their times mapped onto gap.

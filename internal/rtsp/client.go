@@ -93,6 +93,10 @@ func (c *Client) Dial(ctx context.Context) (*Session, error) {
 	return &Session{client: c, negotiated: negotiated}, nil
 }
 
+// IsTimeConfirmed reports whether the latest frame's capture time is known to include no queueing delay.
+// A FrameHandler may call it.
+func (c *Client) IsTimeConfirmed() bool { return c.mapper.IsTimeConfirmed() }
+
 // Close releases the connections that the client keeps between sessions.
 func (c *Client) Close() {
 	c.dialer.slowAttempt.abort()

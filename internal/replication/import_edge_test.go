@@ -1,0 +1,83 @@
+package replication_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/replication"
+	"github.com/faircam/faircam/internal/segment"
+)
+
+// buildUniqueFrames returns the frames [first, end) with a GOP of 25 frames, in segments of at most 10.
+// A frame's first NAL unit has its index, and its last one repeats in every GOP.
+func buildUniqueFrames(first, end int, skew time.Duration) (segments []segment.Segment) {
+	for ; first < end; first += 10 {
+		source := buildFrames(first, min(first+10, end)-1, skew)
+		frames, _ := segment.ParseFrames(source.Body.Bytes)
+		var builder segment.Builder
+		for index, frame := range frames {
+			frame.Keyframe, frame.Data = (first+index)%25 == 0, media.AppendNALUnit(nil, []byte{1, byte(first + index)})
+			frame.Data = media.AppendNALUnit(frame.Data, []byte{1, byte((first + index) % 25)})
+			builder.AddFrame(frame)
+		}
+		segments = append(segments, builder.Finish(cameraID, source.Interval()))
+	}
+	return segments
+}
+
+func listFrameIndexes(segments ...segment.Segment) (indexes []int) {
+	for _, source := range segments {
+		frames, _ := segment.ParseFrames(source.Body.Bytes)
+		for _, frame := range frames {
+			indexes = append(indexes, int(frame.Data[5]))
+		}
+	}
+	return indexes
+}
+
+// The log has the frames [0, 58) and [175, 250).
+func TestImportRepeatsNoRecordedFrame(t *testing.T) {
+	build := buildUniqueFrames
+	for name, test := range map[string]struct{ offered, expected []segment.Segment }{
+		"ends before the gap":    {offered: build(25, 51, 350*time.Millisecond)},
+		"one cached keyframe":    {offered: build(50, 55, time.Second)},
+		"predicted frames only":  {offered: build(30, 45, 2*time.Second)},
+		"starts after the gap":   {offered: build(200, 220, -3*time.Second)},
+		"equal last NAL unit":    {build(75, 125, -990*time.Millisecond), build(100, 125, 0)},
+		"late by 3 s":            {build(50, 190, 3010*time.Millisecond), build(58, 175, 0)},
+		"one keyframe in common": {build(160, 190, -900*time.Millisecond), build(160, 175, 0)},
+		"lacks both edge frames": {slices.Concat(build(25, 40, 2*time.Second), build(100, 125, 0), build(200, 210, -2*time.Second)), build(100, 125, 0)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 2, func(t *testing.T, c *testCluster) {
+				before, after := build(0, 58, 0), build(175, 250, 0)
+				expected := listFrameIndexes(slices.Concat(before, test.expected, after)...)
+				capture := c.startCapture(replication.SenderConfig{})
+				writer := capture.recordSeconds()
+				for _, source := range slices.Concat(before, after) {
+					require.NoError(t, writer.Append(t.Context(), source))
+				}
+				require.NoError(t, writer.Flush(t.Context()))
+				if err := capture.Import(t.Context(), cameraID, test.offered); test.offered[len(test.offered)-1].End > toTime(10) {
+					require.ErrorIs(t, err, replication.ErrImportTooEarly)
+				} else {
+					require.NoError(t, err)
+				}
+
+				list, err := c.reader.ListSegments(t.Context(), cameraID, allTime, 0)
+				require.NoError(t, err)
+				var actual []int
+				for _, info := range list.Segments {
+					stored, err := c.reader.ReadListedSegment(t.Context(), info)
+					require.NoError(t, err)
+					actual = append(actual, listFrameIndexes(stored)...)
+				}
+				require.Equal(t, expected, actual)
+			})
+		})
+	}
+}
