@@ -49,8 +49,9 @@ Extending every mass silence was rejected without a run: one briefly late node w
 **A restarted lone leader imposed its wall clock, 1 h ahead, on a running cluster.** A pause consumed the 1 s that it
 waits for other clocks. Reading the code showed two ways to a wrong clock:
 
-- A request could arrive before its node's heartbeat and start that timeout. Now only a control node's own requests do,
-  and stalls do not count.
+- A request could arrive before its node's heartbeat and start that timeout. Now stalls do not count, and only requests
+  of control nodes and the backup tool start it. I first overlooked that tool, which sends no heartbeats, and broke
+  `faircam restore`.
 - A heartbeat that waited through a pause set the clock back by the pause. Now no clock is chosen for 400 ms after a
   stall, the highest sample wins, and a retried heartbeat, which may have waited for a connection, is not enough before
   the timeout. That delays the choice by the 50 ms until the next heartbeat.

@@ -35,6 +35,7 @@ func startCluster(t *testing.T, controlCount, captureCount, recordCount int) *te
 	c := newTestCluster(t, controltest.StartCluster(t, controlCount))
 	for _, control := range c.Nodes {
 		waitUntil(t, control.Name+" is ready", control.Env.IsReady)
+		waitUntil(t, control.Name+" is registered", func() bool { _, found := c.Admin.GetNode(control.Name); return found })
 	}
 	c.addDataNodes(captureCount, recordCount)
 	return c

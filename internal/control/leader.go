@@ -83,7 +83,8 @@ func (l *leader) stop() {
 }
 
 func (l *leader) submitRequest(ctx context.Context, request *controlplane.Request) controlplane.Response {
-	if request.CallerRole == cluster.RoleControl { // Any other caller's heartbeat may still bring the clock.
+	// Any other caller's heartbeat may still bring the clock.
+	if request.CallerRole == cluster.RoleControl || request.Caller == controlplane.AdministratorName {
 		l.monitor.requireClock()
 	}
 	pending := &pendingRequest{ctx: ctx, request: request, done: make(chan struct{})}

@@ -6,6 +6,10 @@ import (
 	"github.com/faircam/faircam/internal/node"
 )
 
+// AdministratorName is the name in the certificate of a client from ConnectAdministrator. A
+// leader does not wait for a heartbeat from it.
+const AdministratorName = "backup"
+
 // ConnectAdministrator returns a client for a short-lived tool, such as backup. It uses only the control
 // node at address, and neither registers a node, sends heartbeats nor persists its view. Of env it
 // needs Config.Role, Client, Logger and a synchronized Clock.

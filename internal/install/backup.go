@@ -123,7 +123,7 @@ func (c *RestoreCommand) restoreState(ctx context.Context, content backupFile) e
 
 // callControlNode connects with a gateway's certificate, since only that role sees the whole state.
 func callControlNode(authority *pki.Authority, config nodeConfig, call func(*controlplane.Client) error) error {
-	identity := node.Config{Name: "backup", Role: cluster.RoleGateway}
+	identity := node.Config{Name: controlplane.AdministratorName, Role: cluster.RoleGateway}
 	credentials, err := authority.IssueCredentialsInGeneration(math.MaxInt64, identity.Name, identity.Role) // never stored
 	if err != nil {
 		return err
