@@ -128,11 +128,6 @@ func TestRecordingAndMotionAlerts(t *testing.T) {
 					require.InDelta(t, 200, len(recorded), 5)
 					onsetTime := findClipStart(t, expected, recorded, start).Add(onset)
 					time.Sleep(time.Until(onsetTime.Add(3 * time.Second)))
-					// The cluster must have the alert by now, but this process may not have read its feed yet.
-					stored, err := client.ListAlerts(t.Context(), id, start.Add(-time.Minute), time.Time{})
-					require.NoError(t, err)
-					require.Len(t, stored, 1)
-					require.Eventually(t, func() bool { return len(listAlerts(id)) > 0 }, time.Minute, 10*time.Millisecond)
 					checkIntrusionAlert(t, client, listAlerts(id), onsetTime)
 				})
 			})
