@@ -185,6 +185,26 @@ func (d *database) getValue(key databaseKey) ([]byte, error) {
 	return slices.Clone(value), closer.Close()
 }
 
+// valueReader returns a copy of a key's value, or nil when the key is absent.
+type valueReader func(databaseKey) ([]byte, error)
+
+// runLookups serves many lookups from one iterator, instead of opening one for each. They do not see
+// later writes.
+func (d *database) runLookups(lookUp func(valueReader) error) error {
+	iterator, err := d.pebble.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	err = lookUp(func(key databaseKey) ([]byte, error) {
+		if !iterator.SeekPrefixGE(key) { // With the default comparer, the prefix is the whole key.
+			return nil, iterator.Error()
+		}
+		value, err := iterator.ValueAndErr()
+		return slices.Clone(value), err
+	})
+	return errors.Join(err, iterator.Close())
+}
+
 // errStopScan ends a scan without an error.
 var errStopScan = errors.New("stop scan")
 

@@ -132,24 +132,26 @@ func (s *Store) writeRecords(partner string, records []record) error {
 		commit = s.database.commitBatch
 	}
 	return commit(func(batch *pebble.Batch) error {
-		for _, written := range records {
-			if err := s.addRecord(batch, partnerPrefix, written); err != nil {
-				return err
+		return s.database.runLookups(func(getValue valueReader) error {
+			for _, written := range records {
+				if err := addRecord(batch, getValue, partnerPrefix, written); err != nil {
+					return err
+				}
 			}
-		}
-		return nil
+			return nil
+		})
 	})
 }
 
 // addRecord keeps the first version of an event, except that a later one can mark it as superseded.
-func (s *Store) addRecord(batch *pebble.Batch, partnerPrefix databaseKey, written record) error {
+func addRecord(batch *pebble.Batch, getValue valueReader, partnerPrefix databaseKey, written record) error {
 	snapshot, keys := written.Event.Snapshot, makeEventKeys(&written.Event)
 	written.Event.Snapshot = nil
 	value, err := cbor.Marshal(&written)
 	if err != nil {
 		return err
 	}
-	existingKey, err := s.database.getValue(keys.id)
+	existingKey, err := getValue(keys.id)
 	if err != nil {
 		return err
 	}

@@ -116,7 +116,7 @@ func (o ListOptions) getBounds() (lower, upper databaseKey) {
 func (s *Store) findRecord(request getRequest) (response readResponse, err error) {
 	prefix := makeIDPrefix(request.Type, request.ID)
 	err = s.database.scanRange(prefix, prefix.getPrefixEnd(), false, func(_, timeKey []byte) error {
-		found, err := s.loadRecord(timeKey, request.WithSnapshot)
+		found, err := loadRecord(s.database.getValue, timeKey, request.WithSnapshot)
 		if found == nil || found.Event.ID != request.ID || request.WithSnapshot && found.Event.Snapshot == nil {
 			return err
 		}
@@ -127,14 +127,14 @@ func (s *Store) findRecord(request getRequest) (response readResponse, err error
 }
 
 // loadRecord returns nil when the event has expired.
-func (s *Store) loadRecord(timeKey databaseKey, withSnapshot bool) (*record, error) {
-	value, err := s.database.getValue(timeKey)
+func loadRecord(getValue valueReader, timeKey databaseKey, withSnapshot bool) (*record, error) {
+	value, err := getValue(timeKey)
 	if value == nil {
 		return nil, err
 	}
 	var loaded record
 	if err = recordDecoder.Unmarshal(value, &loaded); err == nil && withSnapshot && loaded.Event.Alert != nil {
-		loaded.Event.Snapshot, err = s.database.getValue(makeSnapshotKey(timeKey))
+		loaded.Event.Snapshot, err = getValue(makeSnapshotKey(timeKey))
 	}
 	if err != nil {
 		return nil, err

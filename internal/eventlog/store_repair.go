@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
@@ -87,6 +88,7 @@ type peerRestore struct {
 // restoreEvents copies from every peer, and returns false if ctx ends first.
 func (s *Store) restoreEvents(ctx context.Context) bool {
 	since, startedAt, restores := s.loadReconciledTime(), time.Now(), map[string]*peerRestore{}
+	logLimit := rate.Sometimes{First: 2, Interval: time.Minute}
 	for {
 		peers, fetchError := s.fetchRecordNodes(ctx)
 		peers = slices.DeleteFunc(slices.Clone(peers), func(peer cluster.Node) bool {
@@ -100,10 +102,12 @@ func (s *Store) restoreEvents(ctx context.Context) bool {
 				group.Go(func() error { return s.restoreFromPeer(ctx, peer, restore) })
 			}
 		}
-		if errors.Join(fetchError, group.Wait()) == nil {
+		err := errors.Join(fetchError, group.Wait())
+		if err == nil {
 			s.restoring.Store(false)
 			return true
 		}
+		logLimit.Do(func() { s.env.Logger.Warn("events not restored yet", "error", err) })
 		isAnswerExpected := fetchError != nil && time.Since(startedAt) < restoreStallTimeout ||
 			slices.ContainsFunc(peers, func(peer cluster.Node) bool {
 				restore := restores[peer.Name]
@@ -156,20 +160,33 @@ func (s *Store) readInventory(partner string, request inventoryRequest) (respons
 	if request.AfterKey != nil {
 		lower = prefix.addBytes(request.AfterKey).getSuccessor()
 	}
-	size := 0
 	err = s.database.runOperation(func() error {
-		return s.database.scanRange(lower, prefix.addTime(response.End), false, func(key, _ []byte) error {
-			if size += len(key); size > maxBatchSize && len(keys) > 0 || len(keys) == maxInventoryCount {
+		err := s.database.scanRange(lower, prefix.addTime(response.End), false, func(key, _ []byte) error {
+			if keys = append(keys, slices.Clone(key)); len(keys) == maxInventoryCount {
 				return errStopScan
 			}
-			keys = append(keys, slices.Clone(key))
-			response.LastKey = keys[len(keys)-1][len(prefix):]
-			shared, err := s.loadRecord(getPartnerTarget(partner, key), true)
-			if shared != nil {
-				response.Records = append(response.Records, *shared)
-				size += shared.estimateSize()
-			}
+			return nil
+		})
+		if err != nil {
 			return err
+		}
+		return s.database.runLookups(func(getValue valueReader) error {
+			size := 0
+			for index, key := range keys {
+				if size += len(key); size > maxBatchSize && index > 0 {
+					keys = keys[:index]
+					break
+				}
+				shared, err := loadRecord(getValue, getPartnerTarget(partner, key), true)
+				if err != nil {
+					return err
+				}
+				if response.LastKey = key[len(prefix):]; shared != nil {
+					response.Records = append(response.Records, *shared)
+					size += shared.estimateSize()
+				}
+			}
+			return nil
 		})
 	})
 	return response, keys, err
