@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// A delay that rises by less than maxJitter during the first steadyDuration is jitter, not a queue.
+	// A delay that varies by less than maxJitter during the first steadyDuration is jitter, not a queue.
 	maxJitter      = 250 * time.Millisecond
 	steadyDuration = 1500 * time.Millisecond
 	// A queue spaces frames by their sizes, so it rarely gives requiredExactCount pairs of consecutive
@@ -21,14 +21,19 @@ const (
 type steadiness struct {
 	isSteady                 bool
 	firstArrival, leastBound clock.Time
-	hasQueued, wasExact      bool
-	exactCount               int
+	// drainLimit is zero after a first keyframe, which may be a cached one. A bound below it shows a queue.
+	drainLimit          clock.Time
+	hasQueued, wasExact bool
+	exactCount          int
 }
 
 // observeFrame takes a frame and the upper bound of the origin that it gives.
 func (s *steadiness) observeFrame(position Position, bound clock.Time) {
 	if s.firstArrival == 0 {
 		s.firstArrival, s.leastBound = position.sample.Arrival, bound
+		if !position.sample.Keyframe {
+			s.drainLimit = bound.Add(-maxJitter)
+		}
 	}
 	delay := bound.Sub(s.leastBound)
 	if delay < -exactTolerance {
@@ -36,7 +41,7 @@ func (s *steadiness) observeFrame(position Position, bound clock.Time) {
 	} else if delay < exactTolerance && s.wasExact {
 		s.exactCount++
 	}
-	s.wasExact, s.hasQueued = delay < exactTolerance, s.hasQueued || delay >= maxJitter
+	s.wasExact, s.hasQueued = delay < exactTolerance, s.hasQueued || delay >= maxJitter || bound < s.drainLimit
 	s.isSteady = s.isSteady || s.exactCount >= requiredExactCount ||
 		!s.hasQueued && position.sample.Arrival.Sub(s.firstArrival) >= steadyDuration
 }
