@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,35 +19,86 @@ type gapEdge struct {
 	time    clock.Time
 	frame   framematch.Signature // the recorded frame next to the gap
 	isStart bool
+	epoch   uint32 // of frame
+	// position is the edge in the times of the import, if isLocated.
+	position  clock.Time
+	isLocated bool
+	hasFrame  bool // the import has frame; otherwise position is only a bound
 }
 
 // selectBoundary returns the end of interval that faces the gap.
-func (e gapEdge) selectBoundary(interval clock.Interval) clock.Time {
+func (e *gapEdge) selectBoundary(interval clock.Interval) clock.Time {
 	if e.isStart {
 		return interval.End
 	}
 	return interval.Start
 }
 
-// locateEdge returns the position of edge in the times of segments, or false if no common frame gives it.
-func (s *Sender) locateEdge(ctx context.Context, segments []segment.Segment, edge gapEdge) (_ clock.Time, found bool, _ error) {
-	if match, found := locateFrame(segments, edge.frame, 0); found || hasBoundary(segments, edge.time) {
-		return edge.selectBoundary(match), found, nil
+// readEdges returns the edges at which runs touch gap, with their positions in segments.
+func (s *Sender) readEdges(ctx context.Context, segments []segment.Segment, gap clock.Interval, runs []segment.Run) (edges []gapEdge, _ error) {
+	for _, run := range runs {
+		edge, sequence := gapEdge{time: gap.End, epoch: run.Epoch}, run.First
+		if run.End == gap.Start {
+			edge.time, edge.isStart, sequence = gap.Start, true, run.Last
+		} else if run.Start != gap.End {
+			continue
+		}
+		neighbor, err := s.reader.ReadSegment(ctx, segments[0].Camera, run.Epoch, sequence)
+		if err != nil {
+			return nil, err
+		}
+		frames := computeSignatures(neighbor)
+		if neighbor.Body.Release(); len(frames) == 0 {
+			continue
+		}
+		if edge.frame = frames[0]; edge.isStart {
+			edge.frame = frames[len(frames)-1]
+		}
+		if err := s.locateEdge(ctx, segments, &edge); err != nil {
+			return nil, err
+		}
+		edges = append(edges, edge)
 	}
-	common, err := s.findCommonFrames(ctx, segments, edge)
+	return edges, nil
+}
+
+// findEpochSkew returns how much later the import times the frame at an edge of epoch, or zero. It ignores a
+// skew above maxSessionSkew, which comes from congestion and changes with it.
+func findEpochSkew(edges []gapEdge, epoch uint32) time.Duration {
+	for _, edge := range edges {
+		if skew := edge.position.Sub(edge.time); edge.hasFrame && edge.epoch == epoch && skew.Abs() < maxSessionSkew {
+			return skew
+		}
+	}
+	return 0
+}
+
+// locateEdge sets the position of edge in the times of segments, if a common frame gives it.
+func (s *Sender) locateEdge(ctx context.Context, segments []segment.Segment, edge *gapEdge) error {
+	if edge.matchFrame(segments, 0) || hasBoundary(segments, edge.time) {
+		return nil
+	}
+	common, err := s.findCommonFrames(ctx, segments, *edge)
 	if len(common) == 0 {
-		return 0, false, err
+		return err
 	}
 	innermost := common[0]
 	if edge.isStart {
 		innermost = common[len(common)-1]
 	}
-	if match, found := locateFrame(segments, edge.frame, innermost.GetOffset()); found {
-		return edge.selectBoundary(match), true, nil
+	if !edge.matchFrame(segments, innermost.GetOffset()) {
+		// Contiguous video that has a frame beyond the edge, but not edge.frame, has no frame of the gap.
+		edge.position = edge.selectBoundary(findContiguousInterval(segments, innermost.SessionTime))
+		edge.isLocated = edge.isStart == (edge.position > edge.time)
 	}
-	// Contiguous video that has a frame beyond the edge, but not edge.frame, has no frame of the gap.
-	boundary := edge.selectBoundary(findContiguousInterval(segments, innermost.SessionTime))
-	return boundary, edge.isStart == (boundary > edge.time), nil
+	return nil
+}
+
+// matchFrame locates the edge if segments have its frame near that frame's time plus skew.
+func (e *gapEdge) matchFrame(segments []segment.Segment, skew time.Duration) bool {
+	match, found := locateFrame(segments, e.frame, skew)
+	e.position, e.isLocated, e.hasFrame = e.selectBoundary(match), found, found
+	return found
 }
 
 // findCommonFrames returns the frames of segments that the log has beyond edge. It omits unreadable

@@ -81,3 +81,31 @@ func TestImportRepeatsNoRecordedFrame(t *testing.T) {
 		})
 	}
 }
+
+// One writer has recorded the frames [0, 10) and [25, 50). The import shares frames only with the first run.
+func TestImportAppliesTheSkewOfOneEdgeToTheOther(t *testing.T) {
+	for _, skew := range []time.Duration{-33 * time.Millisecond, 33 * time.Millisecond, 150 * time.Millisecond} {
+		for end, expectedGapCount := range map[int]int{24: 1, 25: 0} {
+			runCluster(t, 2, func(t *testing.T, c *testCluster) {
+				capture := c.startCapture(replication.SenderConfig{})
+				writer := capture.recordSeconds()
+				for _, source := range slices.Concat(buildUniqueFrames(0, 10, 0), buildUniqueFrames(25, 50, 0)) {
+					require.NoError(t, writer.Append(t.Context(), source))
+				}
+				require.NoError(t, writer.Flush(t.Context()))
+				require.NoError(t, capture.Import(t.Context(), cameraID, buildUniqueFrames(5, end, skew)))
+
+				list, err := c.reader.ListSegments(t.Context(), cameraID, allTime, 0)
+				require.NoError(t, err)
+				gapCount := 0
+				for index, info := range list.Segments[1:] {
+					require.GreaterOrEqual(t, info.Start, list.Segments[index].End)
+					if info.Start > list.Segments[index].End {
+						gapCount++
+					}
+				}
+				require.Equal(t, expectedGapCount, gapCount, "skew %v, import ends before frame %d", skew, end)
+			})
+		}
+	}
+}

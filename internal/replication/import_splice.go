@@ -20,47 +20,36 @@ func addMargin(interval clock.Interval, margin time.Duration) clock.Interval {
 
 // appendGapParts appends the parts of segments that hold exactly the frames between the runs adjacent to gap.
 func (s *Sender) appendGapParts(ctx context.Context, parts, segments []segment.Segment, gap clock.Interval, runs []segment.Run, requireMatch bool) ([]segment.Segment, error) {
+	edges, err := s.readEdges(ctx, segments, gap, runs)
+	if err != nil {
+		return parts, err
+	}
 	aligned := gap // in the times of segments
 	isAmbiguous := false
-	for _, run := range runs {
-		isBefore, sequence := run.End == gap.Start, run.First
-		if isBefore {
-			sequence = run.Last
-		} else if run.Start != gap.End {
-			continue
+	for _, edge := range edges {
+		alignedTime := &aligned.End
+		if edge.isStart {
+			alignedTime = &aligned.Start
 		}
-		neighbor, err := s.reader.ReadSegment(ctx, segments[0].Camera, run.Epoch, sequence)
-		if err != nil {
-			return parts, err
-		}
-		frames := computeSignatures(neighbor)
-		neighbor.Body.Release()
-		if len(frames) == 0 {
-			continue
-		}
-		edge, alignedTime := gapEdge{time: gap.End, frame: frames[0]}, &aligned.End
-		if isBefore {
-			edge, alignedTime = gapEdge{time: gap.Start, frame: frames[len(frames)-1], isStart: true}, &aligned.Start
-		}
-		switch position, found, err := s.locateEdge(ctx, segments, edge); {
-		case err != nil:
-			return parts, err
-		case found:
-			*alignedTime = position
-		case isBefore && containsInterval(segments, clock.Interval{Start: edge.frame.Time.Add(-maxSessionSkew / 2), End: gap.Start}):
+		switch {
+		case edge.isLocated:
+			*alignedTime = edge.position
+		case edge.isStart && containsInterval(segments, clock.Interval{Start: edge.frame.Time.Add(-maxSessionSkew / 2), End: gap.Start}):
 			// The camera encodes each session separately, so these frames cannot continue the run's GOP.
 			gap.Start = findKeyframe(segments, gap)
 			aligned.Start = gap.Start
 		default:
-			*alignedTime, isAmbiguous = snapToBoundary(segments, edge.time), isAmbiguous || isEdgeAmbiguous(segments, edge.time)
+			*alignedTime = snapToBoundary(segments, edge.time.Add(findEpochSkew(edges, edge.epoch)))
+			isAmbiguous = isAmbiguous || isEdgeAmbiguous(segments, edge.time)
 		}
 	}
 	// An edge that touches no run keeps its time, so that the session's adjacent segments can join it.
-	if aligned.Start < segments[0].Start {
-		aligned.Start, gap.Start = segments[0].Start, segments[0].Start
+	// If that time is outside the gap, it keeps its distance from the run.
+	if start := segments[0].Start; aligned.Start < start {
+		aligned.Start, gap.Start = start, selectTimeInGap(gap, start, gap.Start.Add(start.Sub(aligned.Start)))
 	}
 	if end := segments[len(segments)-1].End; aligned.End > end {
-		aligned.End, gap.End = end, end
+		aligned.End, gap.End = end, selectTimeInGap(gap, end, gap.End.Add(end.Sub(aligned.End)))
 	}
 	if gap.Start >= gap.End {
 		return parts, nil
@@ -69,6 +58,14 @@ func (s *Sender) appendGapParts(ctx context.Context, parts, segments []segment.S
 		return parts, ErrImportUnmatched
 	}
 	return appendParts(parts, segments, aligned, gap)
+}
+
+// selectTimeInGap returns preferred if it is strictly inside gap, and otherwise fallback.
+func selectTimeInGap(gap clock.Interval, preferred, fallback clock.Time) clock.Time {
+	if gap.Start < preferred && preferred < gap.End {
+		return preferred
+	}
+	return fallback
 }
 
 // isEdgeAmbiguous reports whether the video of segments starts or ends so near edge that the distance
