@@ -108,9 +108,10 @@ func (s *Sender) findCommonFrames(ctx context.Context, segments []segment.Segmen
 	if !addMargin(bounds, framematch.MaxCommonOffset).Contains(edge.time) {
 		return nil, nil
 	}
-	window := clock.Interval{Start: edge.time, End: edge.time.Add(framematch.SearchDuration)}
+	// The video on the gap's other side shows whether the picture changes, however short the run at edge is.
+	window := addMargin(clock.Interval{Start: edge.time, End: edge.time}, framematch.MaxCommonOffset)
 	if edge.isStart {
-		window = clock.Interval{Start: edge.time.Add(-framematch.SearchDuration), End: edge.time}
+		window.Start = edge.time.Add(-framematch.SearchDuration)
 	}
 	list, err := s.reader.ListSegments(ctx, segments[0].Camera, window, 0)
 	if err != nil {
@@ -131,7 +132,8 @@ func (s *Sender) findCommonFrames(ctx context.Context, segments []segment.Segmen
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	return framematch.FindCommonFrames(slices.Concat(recorded...), computeSignatures(segments...)), nil
+	common := framematch.FindCommonFrames(slices.Concat(recorded...), computeSignatures(segments...))
+	return slices.DeleteFunc(common, func(frame framematch.CommonFrame) bool { return edge.isStart != (frame.RecordedTime < edge.time) }), nil
 }
 
 func computeSignatures(segments ...segment.Segment) (signatures []framematch.Signature) {

@@ -68,15 +68,7 @@ func TestImportRepeatsNoRecordedFrame(t *testing.T) {
 					require.NoError(t, err)
 				}
 
-				list, err := c.reader.ListSegments(t.Context(), cameraID, allTime, 0)
-				require.NoError(t, err)
-				var actual []int
-				for _, info := range list.Segments {
-					stored, err := c.reader.ReadListedSegment(t.Context(), info)
-					require.NoError(t, err)
-					actual = append(actual, listFrameIndexes(stored)...)
-				}
-				require.Equal(t, expected, actual)
+				require.Equal(t, expected, readFrameIndexes(t, c))
 			})
 		})
 	}
@@ -108,4 +100,28 @@ func TestImportAppliesTheSkewOfOneEdgeToTheOther(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestImportEndsAtTheOnlyKeyframeOfALateSuccessor(t *testing.T) {
+	runCluster(t, 2, func(t *testing.T, c *testCluster) {
+		capture := c.startCapture(replication.SenderConfig{})
+		writer := capture.recordSeconds()
+		for _, source := range slices.Concat(buildUniqueFrames(0, 44, 0), buildUniqueFrames(50, 51, 1180*time.Millisecond)) {
+			require.NoError(t, writer.Append(t.Context(), source))
+		}
+		require.NoError(t, writer.Flush(t.Context()))
+		require.NoError(t, capture.Import(t.Context(), cameraID, buildUniqueFrames(44, 72, 0)))
+		require.Equal(t, listFrameIndexes(buildUniqueFrames(0, 51, 0)...), readFrameIndexes(t, c))
+	})
+}
+
+func readFrameIndexes(t *testing.T, c *testCluster) (indexes []int) {
+	list, err := c.reader.ListSegments(t.Context(), cameraID, allTime, 0)
+	require.NoError(t, err)
+	for _, info := range list.Segments {
+		stored, err := c.reader.ReadListedSegment(t.Context(), info)
+		require.NoError(t, err)
+		indexes = append(indexes, listFrameIndexes(stored)...)
+	}
+	return indexes
 }
