@@ -71,6 +71,12 @@ cut that for per-camera queries, but the placement would have to be kept for lon
 - After a cold restart, queries failed for over 27 s. A restore writes new partner index entries, which the other restoring
   node then read, and so on. An inventory now has a fixed end. A two-node restart test did not reproduce it, so
   `TestInventoryEndsWhileWritesContinue` checks the bound directly.
+- A store with history counted as complete after the first failed call to any peer, so that one dead node would not block a
+  restarted cluster. Under CPU starvation a live peer's page of 900 events exceeded the 5 s read timeout, and a store with an
+  old disk then listed 713 of 905 alerts with no error. It now waits until the peer is declared down or has been silent for
+  15 s, a page has at most 128 events, and a retry resumes at the last page. Waiting only for the declaration was rejected:
+  a peer with a hung event disk keeps heartbeating. An old disk whose partner is also down is a double fault, and still
+  goes unnoticed.
 - Pebble panics or calls `Fatalf` on a log error and on a bad checksum. Either would have taken video recording down with
   the event store.
 

@@ -1,0 +1,57 @@
+# Tests that hold on a slow host
+
+**Problem.** CI failed twice, each time in one test that had passed every local run. The first was a
+[port race](port-reservation.md). In the second, a gateway fixture that starts in 2.5 s took over 6 s, a
+capture node's status missed the gateway's 700 ms wait, and the coverage test read the fallback answer.
+
+**Wrong guess.** That two or three green runs on an idle machine show a suite of 600 tests to be reliable.
+
+**Method.** Build every package's test binary with `-race` and run them in random order from more workers
+than cores. In some rounds, stop each binary with SIGSTOP at random intervals. The pauses reproduced the CI
+failure in the first minutes.
+
+| round | workers on cores | pauses | binary runs | failed |
+| --- | --- | --- | --- | --- |
+| all packages | 14 on 16 | none | 407 | 10 |
+| all packages | 14 on 16 | 1.2 s, 0 to 3 s apart | 296 | 12 |
+| real-time packages | 24 on 16 | 0.8 s, 0 to 1 s apart | 225 | 30 |
+| other packages, after the first fixes | 9 on 8 | none | 210 | 0 |
+| gateway, event, analysis and CLI packages, after them | 12 on 8 | 1.1 s, 0 to 2 s apart | 129 | 25 |
+FINALROWS
+
+The property tests also ran for 200,000 cases or 2 minutes each, with no further counterexample.
+
+**Product bugs behind the failures.**
+
+| failure | cause |
+| --- | --- |
+| A restored event store listed 713 of 905 alerts | [It stopped waiting for a slow peer](event-log.md) |
+| Cameras never left a dead node | [Each stall of the leader restarted all timeouts](failure-detection.md) |
+| The cluster clock was wrong by an hour | [A stall used up the time for choosing it](failure-detection.md) |
+| A capture time in the future, from a random seed | [An overflow](capture-time.md) |
+| Two frames with one presentation time | [A clock correction between B-frames](capture-time.md) |
+| `faircam restore` found no leader, in all 11 runs | A regression from the clock fix above |
+
+**Options for the tests that were themselves wrong.**
+
+| option | verdict |
+| --- | --- |
+| Retry failed tests in CI | Rejected. It would have hidden the first five bugs above. |
+| Longer limits | Rejected. The product's own timers, such as the 700 ms, decide the outcome. |
+| A virtual clock and in-memory connections | Chosen for RTSP, the simulator, the checker, replication and repair. The RTSP tolerance for capture times fell from 500 ms to 5 ms. Real sockets keep tests whose assertions hold at any speed. |
+| Poll for an answer that is documented as best effort | Chosen for camera statuses and transient events. |
+| Less concurrent load | Chosen too. `-parallel` defaulted to the core count, so one process started 32 clusters with etcd under the race detector and stalled for seconds. With 4, the gateway package takes 69 s instead of 57 s and each test about 1.3 s instead of 3.5 s. |
+
+**Other findings.**
+
+- `testing/synctest` can crash the race detector when two threads fire expired timers (Go issue 78156): 20 of 20
+  runs of a reproducer with four threads, none with one. `clocktest.Run` uses one, and a lint rule requires it.
+- Under `-race`, Pebble records a stack trace for each iterator, and each lookup opened one. Sharing one iterator
+  per batch cut the restore tests from 34, 27 and 22 s of CPU to 17, 15 and 12 s. Their 20 s wait still fails on a
+  host that is about ten times slower.
+
+**What stays timed.** The scenarios, the audit and the real-camera tests judge the 3 s and 5 s promises on real
+processes, so they run alone. The scenarios average 4.4 cores. Two copies passed on 8 cores, and four copies beside the
+browser tests all failed. Motion decoders run at a low priority and starved beside other test binaries in 2 of 27 runs.
+A camera's clock step or resend during a pause of the whole host gave capture times that were wrong by 0.5 to 6.9 s; no
+test covers that double fault.
