@@ -83,10 +83,43 @@ The duplicates and holes were unexpected. A takeover looked for common frames wi
 now use `framematch`. The first version matched a constant picture one GOP off and dropped that GOP, which its test caught; an import
 now needs distinct keyframes for the wider search. With sender reports, the same three seeds and `handover-faults` pass.
 
+## Tracing the duplicates
+
+The runs above saved no frame numbers, so a temporary build logged them for every splice and import in new runs.
+
+| violation | trace | change |
+| --- | --- | --- |
+| `duplicate_frame` | A successor's cached keyframe was 2.065 s late, and the splice searched 2 s. | Before a splice accepts a frame by its time, it searches 30 s of the log for unique frames. |
+| `duplicate_frame` | An import was only 184 ms late, but ended 4 frames before the gap. It looked for nothing but the frame at the edge. | The same search. Any common frame bounds the import. |
+| `duplicate_frame` | After that change: the import and the successor had one keyframe each, which might be a constant picture. | The search includes the gap's other side. |
+| `silent_hole`, 19 frames | A successor corrected its time between the first match and the log's last frame. | Without that frame a splice resumes only at a keyframe, and a later match replaces the estimate. |
+| `silent_hole`, 25 frames | An import joined one GOP off. It compared only the last NAL unit, which a static scene repeats. | It uses the splice's signature. |
+| `silent_hole`, 1 frame, twice | An import was 22 or 38 ms late at one edge and assumed no skew at the other. | Edges of one epoch share the skew. |
+
+Two more come from tests only. An import did not see a run that ended more than 2 s before it. A reconnect recognized a cached
+keyframe only within 400 ms.
+
+| build | seeds | `duplicate_frame` | `silent_hole` | `false_gap` | `wrong_timestamp` per run | others |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 21 to 26 | 2 | 1 | 2 | 12 to 40 | 1 `false_alert` |
+| search; three runs at once, beside tests | 21 to 26 | 0 | 1 | 3 | 19 to 65 | 12 `frame_age`, 1 `wrong_gap_cause`, 1 `false_alert` |
+| and full signatures | 21 to 26 | 0 | 2 | 1 | 23 to 89 | 1 `frame_age` |
+| and shared skew | 21, 22, 23, 26 | 1 | 0 | 2 | 30 to 98 | |
+| and both sides (final) | 21 to 25 | 0 | 0 | 2 | 14 to 70 | 1 `wrong_gap_cause` |
+
+The events are too rare for these counts to prove much: twelve runs without a duplicate preceded the third mechanism. Each
+change has a deterministic test. With sender reports, seeds 21, 22 and 23 and `standby.yaml` passed on intermediate builds.
+
+`handover-faults.yaml` failed both of its runs, each beside other load. One had a recording lag of 5.5 s, where the successor's first keyframe came 4.6 s
+after the writer was cut off. The other had one `duplicate_alert`. Neither was traced further.
+
+**Rejected.** Widening the existing match: looped or constant video would match one period off and hide a real gap. Searching at every
+takeover: a failover would read 30 segments per camera. A successor that started after the log's end, with confirmed times, skips the search.
+
 ## Still open
 
-- A camera without sender reports that starts with a cached keyframe is stamped late until its link drains once. The remaining duplicates
-  were not traced. Three of their four cameras were stamped late at that moment.
+- A camera without sender reports that starts with a cached keyframe is stamped late until its link drains once.
+- Two sessions that are adjacent without a common frame are joined by their times. That gave every `false_gap` that was traced.
 - An import carries no causes, so a stall inside video that is imported between two owners is listed as `capture_failover`.
   Imports now publish their causes (`owner-changes.md`); a stall at the edge between two owners still counts as the failover.
 - Why acknowledged segments stayed unlisted in the invalid runs was not traced.

@@ -64,6 +64,27 @@ frames are punctual. A retransmitted `PLAY` request has the same effect.
 the same times. So do a link at exactly the stream's rate and a slow start. The previous session's keyframe phase would resolve the
 first, but not for a camera that restarts its GOP for each client, so it was not built.
 
+## Start delay in a first session
+
+The `PLAY` limit also hit uncongested cameras. Jitter above 30 ms can keep a session unconfirmed for a minute, and a camera
+that starts 1 s after the request was then 1 s early, where `dfb58a1` was never early. A start delay above 10 s would have made every alert stale.
+
+While the start delay is unknown, the limit now needs evidence of a queue. Shares of first sessions with an error above 0.5 s:
+
+| version | sessions | next frame | slow |
+| --- | --- | --- | --- |
+| Before | 2,000 | 0.6 | 31.3 |
+| Only: the delay must vary by 250 ms | 2,000 | 0.8 | 31.3 |
+| Only: by 500 ms | 2,000 | 1.7 | 31.0 |
+| Only: the correction is at most that variation | 2,000 | 2.1 | 31.0 |
+| Only: the correction is at most 4 s | 2,000 | 0.6 | 31.3 |
+| Only: no limit after 3 pairs of frames within 3 ms of the least delay | 2,000 | 0.6 | 21.7 |
+| The pairs, at most 6 s, and a *rise* of 250 ms in the first 1.5 s | 10,000 | 2.6 | 20.5 |
+| **Final:** a fall counts too, unless the session starts at a keyframe | 10,000 | 0.9 | 20.9 |
+
+The slow, congested camera remains worse than in `dfb58a1` (11.3). If the link is throttled from the first frame on, a start delay and a
+stall give the same arrivals. The limit stays because it takes a camera without a start delay from 11.5 to 0.9.
+
 ## Two faults found by stress tests
 
 - A GStreamer H.265 stream under CPU load gave two frames one presentation time. A correction toward the past halves the
