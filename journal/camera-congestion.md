@@ -107,7 +107,7 @@ keyframe only within 400 ms.
 | and shared skew | 21, 22, 23, 26 | 1 | 0 | 2 | 30 to 98 | |
 | and both sides (final) | 21 to 25 | 0 | 0 | 2 | 14 to 70 | 1 `wrong_gap_cause` |
 
-The events are too rare for these counts to prove much: twelve runs without a duplicate preceded the third mechanism. Each
+The events are too rare for these counts to prove much: 14 runs without a duplicate preceded the third mechanism. Each
 change has a deterministic test. With sender reports, seeds 21, 22 and 23 and `standby.yaml` passed on intermediate builds.
 
 `handover-faults.yaml` failed both of its runs, each beside other load. One had a recording lag of 5.5 s, where the successor's first keyframe came 4.6 s
