@@ -32,6 +32,9 @@ func FindCommonFrames(recorded, session []Signature) (common []CommonFrame) {
 	if max(recordedContent.keyframeCount, sessionContent.keyframeCount) < 2 {
 		return nil // The picture may be constant.
 	}
+	if recordedContent.hasRepeatedKeyframe || sessionContent.hasRepeatedKeyframe {
+		return nil // The video is looped, so an equal frame may be from another repetition.
+	}
 	hasRepeats := len(recordedContent.indexes) < len(recorded) || len(sessionContent.indexes) < len(session)
 	nextIndex := len(recorded)
 	for sessionIndex, frame := range session {
@@ -54,8 +57,9 @@ func FindCommonFrames(recorded, session []Signature) (common []CommonFrame) {
 const repeatedIndex = -1
 
 type contentIndex struct {
-	indexes       map[uint64]int // by hash; repeatedIndex if several frames have it
-	keyframeCount int
+	indexes             map[uint64]int // by hash; repeatedIndex if several frames have it
+	keyframeCount       int
+	hasRepeatedKeyframe bool
 }
 
 func indexContent(signatures []Signature) contentIndex {
@@ -63,6 +67,7 @@ func indexContent(signatures []Signature) contentIndex {
 	for index, signature := range signatures {
 		if _, found := content.indexes[signature.hash]; found {
 			index = repeatedIndex
+			content.hasRepeatedKeyframe = content.hasRepeatedKeyframe || signature.isKeyframe
 		}
 		content.indexes[signature.hash] = index
 		if signature.isKeyframe {
