@@ -2,12 +2,18 @@ package eventlog
 
 import (
 	"context"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/faircam/faircam/internal/cluster"
 )
 
 // maxIndexedAlerts is the number of each camera's latest alerts that a new one is compared with.
 const maxIndexedAlerts = 8
+
+// maxConcurrentLookups applies to one list's replacements. Each lookup waits stragglerTimeout for a silent node.
+const maxConcurrentLookups = 16
 
 // alertIndex has a feed's latest delivered alerts by camera.
 type alertIndex map[string][]*record
@@ -40,12 +46,20 @@ func (q *Query) appendReplacements(ctx context.Context, nodes []cluster.Node, re
 			}
 		}
 	}
+	var mutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentLookups)
 	for id := range ids {
-		copies, err := gatherResponses(ctx, q.client, nodes, getMethod, getRequest{Type: cluster.EventAlert, ID: id})
-		if err != nil {
-			return nil, err
-		}
-		responses = append(responses, copies...)
+		group.Go(func() error {
+			copies, err := gatherResponses(ctx, q.client, nodes, getMethod, getRequest{Type: cluster.EventAlert, ID: id})
+			mutex.Lock()
+			defer mutex.Unlock()
+			responses = append(responses, copies...)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
 	}
 	return responses, nil
 }
