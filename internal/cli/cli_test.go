@@ -54,6 +54,9 @@ func TestCameraAlertAndDrainCommands(t *testing.T) {
 	admin.Run("decommission", segments[0].Machines[0], "--timeout", "1m")
 	started.GetNode(segments[0].Machines[0]).Kill()
 	gaps := clitest.RunJSON[[]api.Gap](admin, "camera", "gaps", camera)
+	for _, gap := range gaps { // A slow start can have several causes, but none of those of stored video.
+		require.NotContains(t, []string{"data_lost", "unavailable", "expired", "disk_full"}, gap.Cause)
+	}
 	require.Empty(t, slices.DeleteFunc(gaps, func(gap api.Gap) bool { return gap.End != nil && !gap.End.After(segments[0].Start) }))
 	segments, err = started.API.ListSegments(t.Context(), camera, time.Time{}, time.Time{})
 	require.NoError(t, err)

@@ -16,7 +16,7 @@ import (
 
 // startHeartbeats runs a capture node's heartbeat loop against five control nodes, which call handle
 // with their index.
-func startHeartbeats(t *testing.T, handle func(ctx context.Context, index int) error) *Client {
+func startHeartbeats(t *testing.T, options Options, handle func(ctx context.Context, index int) error) *Client {
 	network := nodetest.NewMemoryNetwork(t)
 	env := network.NewEnv(t, "capture-0", cluster.RoleCapture)
 	for index := range 5 {
@@ -26,7 +26,7 @@ func startHeartbeats(t *testing.T, handle func(ctx context.Context, index int) e
 			return HeartbeatReply{Time: control.Clock.Now()}, handle(ctx, index)
 		})
 	}
-	client := &Client{env: env, role: cluster.RoleCapture, view: newView(), router: newRouter(t.Context(), env.Config.Control[0])}
+	client := &Client{env: env, options: options, role: cluster.RoleCapture, view: newView(), router: newRouter(t.Context(), env.Config.Control[0])}
 	client.lastReply.Store(&receivedReply{})
 	client.SetCapacity(cluster.Capacity{})
 	client.group.Go(func() { client.sendHeartbeats(t.Context()) })
@@ -37,7 +37,7 @@ func startHeartbeats(t *testing.T, handle func(ctx context.Context, index int) e
 func TestHeartbeatFindsTheOnlyReachableControlNodeBeforeSuspicion(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		var reachableIndex atomic.Int64
-		client := startHeartbeats(t, func(ctx context.Context, index int) error {
+		client := startHeartbeats(t, Options{}, func(ctx context.Context, index int) error {
 			if int64(index) != reachableIndex.Load() {
 				<-ctx.Done()
 			}
@@ -53,7 +53,7 @@ func TestHeartbeatFindsTheOnlyReachableControlNodeBeforeSuspicion(t *testing.T) 
 func TestSilentOldLeaderDoesNotDelayFindingTheNewOne(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		var isElected atomic.Bool
-		client := startHeartbeats(t, func(ctx context.Context, index int) error {
+		client := startHeartbeats(t, Options{}, func(ctx context.Context, index int) error {
 			if index == 0 {
 				<-ctx.Done()
 			} else if !isElected.Load() {
@@ -66,4 +66,32 @@ func TestSilentOldLeaderDoesNotDelayFindingTheNewOne(t *testing.T) {
 		time.Sleep(2 * heartbeatRetryDelay)
 		require.True(t, client.IsConnected())
 	})
+}
+
+// The process tests of package control rely on this bound when they attribute a longer gap to the host.
+func TestFailingControlNodesDoNotDelayHeartbeats(t *testing.T) {
+	const maxGap = 400 * time.Millisecond
+	for _, isSilent := range []bool{false, true} {
+		clocktest.Run(t, func(t *testing.T) {
+			var lastStart atomic.Pointer[time.Time]
+			failureStart := time.Now().Add(time.Second)
+			options := Options{Report: func() cluster.NodeReport {
+				lastStart.Store(new(time.Now()))
+				return cluster.NodeReport{}
+			}}
+			startHeartbeats(t, options, func(ctx context.Context, _ int) error {
+				if time.Now().Before(failureStart) {
+					return nil
+				}
+				if isSilent {
+					<-ctx.Done()
+				}
+				return ErrUnavailable
+			})
+			for time.Since(failureStart) < 8*time.Second {
+				time.Sleep(10 * time.Millisecond)
+				require.LessOrEqual(t, time.Since(*lastStart.Load()), maxGap)
+			}
+		})
+	}
 }
