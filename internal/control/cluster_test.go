@@ -108,16 +108,18 @@ func (c *testCluster) splitControlNodes() (leader *controltest.Node, followers [
 // counted in polls, because elections make no progress while the host stalls.
 func requireCall(t testing.TB, call func(context.Context) error) {
 	t.Helper()
+	const callTimeout = 10 * time.Second
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	go func() {
 		defer cancel()
-		for remaining := 10 * time.Second; remaining > 0 && concurrency.Sleep(ctx, pollInterval); {
+		for remaining := callTimeout; remaining > 0 && concurrency.Sleep(ctx, pollInterval); {
 			remaining -= pollInterval
 		}
 	}()
+	startedAt := time.Now()
 	err := call(ctx)
-	for errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+	for errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil && time.Since(startedAt) >= callTimeout {
 		err = call(ctx)
 	}
 	require.NoError(t, err)
