@@ -84,6 +84,7 @@ func TestRandomFaults(t *testing.T) {
 // finishLongAudit adds the checks that the short audit omits, and also fails for late answers.
 func (a *audit) finishLongAudit() {
 	a.checkAcknowledgedAlertLists()
+	a.checkOpenAlertLists()
 	a.checkEachCopy()
 	a.reportFindings(a.t, true)
 }

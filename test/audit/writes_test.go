@@ -4,6 +4,7 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -155,6 +156,31 @@ func (a *audit) checkAcknowledgedAlertLists() {
 		for path, target := range a.registers {
 			if id, isAlert := strings.CutPrefix(path, "alerts/"); isAlert && target.acknowledged == "acknowledged" && states[id] == "" {
 				a.addFinding("list-omits-alert", target.writtenAt, "state=acknowledged&order=%s lacks %s", order, id)
+			}
+		}
+	}
+}
+
+// checkOpenAlertLists requires the lists of open and unresolved alerts to agree with the unfiltered list. That
+// one has large pages, because a page boundary can show a superseded alert.
+func (a *audit) checkOpenAlertLists() {
+	for index, state := range []string{"open", "unresolved"} {
+		gateway := a.gateways[index%len(a.gateways)]
+		stored, storedError := listItems[alert](gateway, "alerts?limit=1000")
+		listed, listedError := listItems[alert](gateway, "alerts?limit=7&state="+state)
+		if err := errors.Join(storedError, listedError); err != nil {
+			a.addFinding("alerts-unreadable", time.Now(), "%v", err)
+			continue
+		}
+		for _, kept := range stored {
+			if !a.window.contains(kept.CaptureTime) {
+				continue
+			}
+			isExpected := state == "unresolved" || kept.State == state // The audit resolves no alert.
+			if isListed := slices.ContainsFunc(listed, func(item alert) bool { return item.ID == kept.ID }); isListed != isExpected {
+				a.addFinding("list-wrong-alert-state", kept.CaptureTime, "state=%s: %s is %s, listed=%t", state, kept.ID, kept.State, isListed)
+			} else if isListed {
+				a.addCount(state+"_alerts", 1)
 			}
 		}
 	}
