@@ -274,3 +274,65 @@ rule: it exempts only segments that ended while every node ran the previous rele
 
 After one more fix, seed 27501 ran once at `9681b95` and passed all nine parts with 117 faults and no note.
 Seed 27601 did the same at `39a7e04`, with 118 faults. That commit restores the lag limit that `4732d3d` had raised.
+
+## Third audit
+
+A model that wrote none of the product reviewed the changes from dfb58a1 to c6494c1. It then made the two fixes below, which
+nobody else has reviewed.
+
+### C1: looped video hid a gap
+
+Matching by content assumed that the history holds two repetitions of a looped clip. A new camera or the 1 s read timeout leaves
+less. With a 10 s clip and 11 to 16 s of history, a successor that started 3 s late matched the previous repetition, discarded
+7 s of frames and left no gap. Found by reading, and shown by `TestLoopedVideoWithAShortHistoryDoesNotHideAGap`.
+Since dcabe6e, one repeated keyframe disables the match. **Not fixed:** a history shorter than one repetition shows no loop.
+
+### C2: superseded alerts delayed lists by state
+
+Nobody resolves a superseded alert, so it stays in the indexes until it expires. Each list looked up its replacement, one after
+another, and each lookup waits 10 ms for a silent record node. The route's timeout is 15 s. Since 26cfe0c, 16 lookups run at once,
+so the cost is still linear. One run each, with 1,000 superseded alerts and three stores in one process on a loaded machine:
+
+| record nodes | without the index | sequential | concurrent |
+| --- | --- | --- | --- |
+| All answer | 0.03 s | 0.81 s | 0.12 s |
+| One is silent | 0.06 s | 11.8 s | 0.82 s |
+
+Reading found no defect in the event restore, forwarding, suspicion, timekeeping, the consensus start or revocation.
+
+### Review of the tests that no longer depend on the host's speed
+
+No scenario file changed.
+
+| change | as strict? | verdict |
+| --- | --- | --- |
+| Three gateway tests repeat a request until it has the capture node's report | **No** | They passed with `responsiveWait = 0`, and with a cached single-camera report. `TestFirstRequestHasTheCaptureNodesCurrentReport` fails for both. |
+| `moveChecker` excuses a move after a gap in heartbeats | **No** | It also excuses a gap that the product causes. `TestFailingControlNodesDoNotDelayHeartbeats` bounds those, and fails with a 3 s `heartbeatTimeout`, as two older tests do. |
+| `requireCall` repeats a control call after `DeadlineExceeded` | **No** | It accepted a client that gives up early. It now repeats only after 10 s. Not mutated. |
+| The CLI test accepts any gap before the first segment | **No** | That included lost video, whose causes now fail it. Not mutated. |
+| A request that expects 404 is repeated after 503 | Slightly weaker | Accepted: a lasting 503 fails. |
+| A relayed transient event is repeated until it arrives | Slightly weaker | Accepted: such events may be lost. The ID is now checked in all three cases. |
+| RTSP tests on a virtual clock | Stricter, except over TCP | Times must be within 5 ms, not 500 ms. The audit and the scenarios check them over TCP. |
+| Replication, repair, simulator and checker tests on a virtual clock and one processor | Yes | The same assertions and seeds. Goroutines no longer run in parallel. |
+| The successor's `recoveryTimeout` of one minute; waits for registration and heartbeats; the announced tampered segment | Yes | They establish preconditions. The default timeout is asserted. |
+| Cluster tests run alone; the console benchmark streams all cameras | Yes | The limits are unchanged. |
+
+Each tightened or new unit test passed 20 times under `-race`, beside busy loops and with SIGSTOP for 1 s of every 3 s. A first
+attempt put 15 control clusters on three cores at a load average of 162, and was cut short. All 20 subtests of
+`TestPartitionsOfTheLeaderMoveNoCamera` had failed by then, at `connectTimeout` during their setup. In the one log that was read,
+the first election took 53 s. The repeat had ten cores.
+
+### Runs
+
+`test/audit/run 2m SEED 5 dfb58a1` ran twice with the product of 15daf8e, on 10 of 32 vCPUs of a machine that had other load.
+The first run never requested `state=open` or `state=unresolved`, so `checkOpenAlertLists` was added before the second.
+
+| seed | run | faults | frames compared | intrusions | result |
+| --- | --- | --- | --- | --- | --- |
+| 38101 | All nine parts | 116 | 279,228 | 1,000 | Passed. Notes: 21 segments had no event during two `partition-inbound/capture`. |
+| 38111 | dfb58a1, only `partition-inbound/capture` | 7 | 48,307 | 132 | Passed, with the same note for 43 segments. It is not a regression. |
+| 38112 | Upgrade after a crash, mutated to leave the index of open alerts empty | 5 | 14,445 | 46 | Failed as expected. Only the new check detected it. |
+| 38201 | All nine parts | 111 | 276,219 | 973 | Passed, with 664 open alerts compared. Notes: 2 segments had no event during `partition-outbound/capture`; the machine stalled once for 0.4 s. |
+
+Segment events are not replayed, so a partitioned publisher can lose them. Those segments were listed and read whole.
+No run injects a slow uplink or congestion, revokes a machine or requests a sustained disk measurement.
