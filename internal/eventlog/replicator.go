@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/rpc"
 )
@@ -51,6 +53,8 @@ type writeBatch struct {
 	records []record
 	// acknowledged has the key [2]string{node, partner} for each copy that need not be sent again.
 	acknowledged sync.Map
+	// inFlight lets attempts share a pending copy. A repeat would only queue behind it on the slow node.
+	inFlight singleflight.Group
 }
 
 // storeRecords tries pairs of nodes until both nodes of one pair have acknowledged, or ctx ends.
@@ -132,6 +136,13 @@ func (r *replicator) writePair(ctx context.Context, pair [2]cluster.Node, batch 
 }
 
 func (r *replicator) writeCopy(ctx context.Context, node cluster.Node, partner string, batch *writeBatch) error {
+	_, err, _ := batch.inFlight.Do(node.Name+" "+node.Address+" "+partner, func() (any, error) {
+		return nil, r.sendCopy(ctx, node, partner, batch)
+	})
+	return err
+}
+
+func (r *replicator) sendCopy(ctx context.Context, node cluster.Node, partner string, batch *writeBatch) error {
 	key := [2]string{node.Name, partner}
 	if _, acknowledged := batch.acknowledged.Load(key); acknowledged {
 		return nil

@@ -202,6 +202,19 @@ func TestAllNodesFinishRestoringAfterColdRestart(t *testing.T) {
 	c.waitUntilListed(expected...)
 }
 
+func TestHedgingSendsEachCopyOnce(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1)
+	var syncCount atomic.Int64
+	c.startStore("record-1", StoreOptions{BeforeSync: func() error {
+		syncCount.Add(1)
+		time.Sleep(3 * hedgeInterval)
+		return nil
+	}})
+	c.storeAlerts(c.startPublisher("capture-0"), "alert", 1)
+	require.EqualValues(t, 1, syncCount.Load())
+}
+
 func TestInventoryEndsWhileWritesContinue(t *testing.T) {
 	t.Parallel()
 	store := newTestCluster(t, 1).stores[0]
