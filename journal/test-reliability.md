@@ -17,6 +17,8 @@ failure in the first minutes.
 | real-time packages | 24 on 16 | 0.8 s, 0 to 1 s apart | 225 | 30 |
 | other packages, after the first fixes | 9 on 8 | none | 210 | 0 |
 | gateway, event, analysis and CLI packages, after them | 12 on 8 | 1.1 s, 0 to 2 s apart | 129 | 25 |
+| all packages, after the conversions below | 7 on 8 | 1.2 s, 0 to 3 s apart | 157 | 0 |
+| the changed packages | 10 on 12 | none | 160 | 3 |
 FINALROWS
 
 The property tests also ran for 200,000 cases or 2 minutes each, with no further counterexample.
@@ -47,8 +49,11 @@ The property tests also ran for 200,000 cases or 2 minutes each, with no further
 - `testing/synctest` can crash the race detector when two threads fire expired timers (Go issue 78156): 20 of 20
   runs of a reproducer with four threads, none with one. `clocktest.Run` uses one, and a lint rule requires it.
 - Under `-race`, Pebble records a stack trace for each iterator, and each lookup opened one. Sharing one iterator
-  per batch cut the restore tests from 34, 27 and 22 s of CPU to 17, 15 and 12 s. Their 20 s wait still fails on a
-  host that is about ten times slower.
+  per batch cut the restore tests from 34, 27 and 22 s of CPU to 17, 15 and 12 s.
+- One restore test still exceeded its 20 s wait in the 3 failures of the 160. Hedging resent a pending batch to the same
+  slow node, so 900 events left up to 2,412 index entries to restore. Attempts now share a pending copy, which leaves 900.
+  The test takes 1.7 s alone and still took up to 25 s with eight test binaries on 12 cores, so the two restore tests no
+  longer run beside the package's other tests.
 
 **What stays timed.** The scenarios, the audit and the real-camera tests judge the 3 s and 5 s promises on real
 processes, so they run alone. The scenarios average 4.4 cores. Two copies passed on 8 cores, and four copies beside the

@@ -131,7 +131,6 @@ func TestSyncErrorRaisesAlarmAndAcknowledgesNothing(t *testing.T) {
 }
 
 func TestRestartedNodeRestoresItsCopies(t *testing.T) {
-	t.Parallel()
 	for _, disk := range []string{"empty", "old", "corrupt"} {
 		t.Run(disk, func(t *testing.T) {
 			t.Parallel()
@@ -180,7 +179,6 @@ func corruptTables(t *testing.T, c *testCluster) {
 }
 
 func TestAllNodesFinishRestoringAfterColdRestart(t *testing.T) {
-	t.Parallel()
 	c := newTestCluster(t, 2)
 	expected := c.storeAlerts(c.startPublisher("capture-0"), "alert", 900)
 	var envs []*node.Env
