@@ -333,6 +333,7 @@ The first run never requested `state=open` or `state=unresolved`, so `checkOpenA
 | 38111 | dfb58a1, only `partition-inbound/capture` | 7 | 48,307 | 132 | Passed, with the same note for 43 segments. It is not a regression. |
 | 38112 | Upgrade after a crash, mutated to leave the index of open alerts empty | 5 | 14,445 | 46 | Failed as expected. Only the new check detected it. |
 | 38201 | All nine parts | 111 | 276,219 | 973 | Passed, with 664 open alerts compared. Notes: 2 segments had no event during `partition-outbound/capture`; the machine stalled once for 0.4 s. |
+| 38301 | All nine parts at once on 32 vCPUs, at 1af9829, after the last product change | 117 | 282,098 | 1,001 | Passed, with the same note for 2 segments. |
 
 Segment events are not replayed, so a partitioned publisher can lose them. Those segments were listed and read whole.
 No run injects a slow uplink or congestion, revokes a machine or requests a sustained disk measurement.

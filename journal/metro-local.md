@@ -123,3 +123,15 @@ was not measured again.
 
 A gateway's traffic from control grows by about 1.6 KB/s for each node. From the code, a record node that shares events with a node
 outside its view fetches the whole node list once a minute.
+
+## After the changes to failure detection and session opening
+
+Seed 941, alternating on an idle machine. All six runs held the promises and met the targets.
+
+| commit | cold start, s | lag under the slow disk, s | failover gap, s |
+| --- | --- | --- | --- |
+| dfb58a1 | 5.3, 4.3, 4.0 | 1.85, 1.76, 1.68 | 3.0, 3.2, 3.0 |
+| 1af9829 | 4.5, 4.4, 4.1 | 1.75, 1.59, 1.71 | 3.2, 3.2, 3.0 |
+
+`combined` with seed 931 on a disturbed host also held the promises in all six. Its alert p99 was 205, 422 and 349 ms at
+dfb58a1, and 237, 496 and 208 ms at 15daf8e. The run with 496 ms also missed the 1 s frame age, by 30 ms.
