@@ -19,9 +19,10 @@ failure in the first minutes.
 | gateway, event, analysis and CLI packages, after them | 12 on 8 | 1.1 s, 0 to 2 s apart | 129 | 25 |
 | all packages, after the conversions below | 7 on 8 | 1.2 s, 0 to 3 s apart | 157 | 0 |
 | the changed packages | 10 on 12 | none | 160 | 3 |
-FINALROWS
+| the cluster packages, after the last product change | 28 on 32 | 1.2 s, 0 to 3 s apart | 70 | 1 |
 
-The property tests also ran for 200,000 cases or 2 minutes each, with no further counterexample.
+The property tests also ran for 200,000 cases or 2 minutes each, with no further counterexample. The whole CI script then
+passed four times of four, two at a time on 32 cores.
 
 **Product bugs behind the failures.**
 
@@ -54,6 +55,9 @@ The property tests also ran for 200,000 cases or 2 minutes each, with no further
   slow node, so 900 events left up to 2,412 index entries to restore. Attempts now share a pending copy, which leaves 900.
   The test takes 1.7 s alone and still took up to 25 s with eight test binaries on 12 cores, so the two restore tests no
   longer run beside the package's other tests.
+- A webhook receiver once got a message with another secret's signature. The only other secret belongs to the test's hung
+  webhook, whose port was released while its cluster still retried, so another copy of the test probably took that port.
+  This was inferred, not reproduced. The port now stays open until the cluster stops.
 
 **What stays timed.** The scenarios, the audit and the real-camera tests judge the 3 s and 5 s promises on real
 processes, so they run alone. The scenarios average 4.4 cores. Two copies passed on 8 cores, and four copies beside the

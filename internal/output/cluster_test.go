@@ -141,10 +141,10 @@ func TestWebhookMissesNoAlertWhenGatewaysDie(t *testing.T) {
 
 func TestFailingReceiversDelayNoOther(t *testing.T) {
 	t.Parallel()
-	_, admin := clitest.StartCluster(t, launcher.Options{})
 	hung, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	defer hung.Close()
+	t.Cleanup(func() { _ = hung.Close() }) // after the cluster stops, or its retries could reach the port's next user
+	_, admin := clitest.StartCluster(t, launcher.Options{})
 	require.Contains(t, admin.Run("output", "add", "hung-webhook", "http://user:hunter2@"+hung.Addr().String()), "whsec_")
 	admin.Run("output", "add", "hung-broker", "mqtt://"+hung.Addr().String())
 	addWebhook(t, admin, "rejecting", http.StatusUnprocessableEntity)
