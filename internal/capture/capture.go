@@ -83,6 +83,7 @@ type services struct {
 	spool      *spool
 	importer   *importer
 	pauses     pauseDetector
+	phases     phaseAllocator
 	counters   *counters
 }
 

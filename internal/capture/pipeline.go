@@ -68,6 +68,8 @@ func startPipeline(shared *services, camera cluster.Camera, finished chan<- *pip
 		specChanged: make(chan struct{}, 1), assignmentChanged: make(chan struct{}, 1),
 	}
 	p.segmenter = newSegmenter(camera.ID, shared.config.SegmentDuration, p.submitSegment)
+	phase, releasePhase := shared.phases.allocatePhase(p.segmenter.phase, p.segmenter.duration, camera.Spec.BitrateMbps)
+	p.segmenter.phase = phase
 	p.gaps.camera, p.gaps.publish, p.gaps.state.since = camera.ID, p.publishGap, p.startedAt
 	if len(camera.Epochs) == 0 && len(camera.Removals) == 0 {
 		p.gaps.state.since = camera.AdmittedAt
@@ -75,6 +77,7 @@ func startPipeline(shared *services, camera cluster.Camera, finished chan<- *pip
 	p.update(camera)
 	go func() {
 		p.run(ctx)
+		releasePhase()
 		finished <- p
 	}()
 	return p

@@ -19,8 +19,8 @@ const (
 	maxFrameInterval     = time.Second
 )
 
-// segmenter cuts one camera's frames into segments. Segments end on a time grid whose phase depends
-// on the camera, so cameras that connect together do not write together.
+// segmenter cuts one camera's frames into segments. Segments end on a time grid whose phase differs
+// between cameras, so cameras that connect together do not write together.
 type segmenter struct {
 	camera   string
 	duration time.Duration
