@@ -51,6 +51,7 @@ type Feed struct {
 	deliveredAlerts  alertIndex
 	recentIdentities map[identity]struct{}
 	subscriptions    map[*Subscription]struct{}
+	selection        cameraSelection
 }
 
 // NewFeed starts following every capture and gateway node.
@@ -59,6 +60,7 @@ func NewFeed(env *node.Env, membership Membership) *Feed {
 		env: env, membership: membership, query: NewQuery(env, membership), replicator: newReplicator(env.Client),
 		startTime: env.Clock.Now(), writeBackReady: make(chan struct{}, 1), deliveredAlerts: alertIndex{},
 		sources: map[string]*source{}, recentIdentities: map[identity]struct{}{}, subscriptions: map[*Subscription]struct{}{},
+		selection: cameraSelection{replaced: make(chan struct{})},
 	}
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	f.updateSources()

@@ -66,6 +66,7 @@ func (f *Feed) updateSources() {
 	for _, source := range f.sources {
 		f.setStream(source, "", source.listed)
 	}
+	f.updateSelection()
 	for _, eventType := range transientTypes {
 		subscribed := false
 		for subscription := range f.subscriptions {

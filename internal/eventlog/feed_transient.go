@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strconv"
 	"sync"
 	"time"
+
+	"google.golang.org/grpc/metadata"
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/concurrency"
@@ -30,6 +33,13 @@ type transientRoute struct {
 
 func (r *transientRoute) followSource(ctx context.Context) {
 	address := r.feed.getSourceNode(r.source).Address
+	if r.eventType == cluster.EventSegment {
+		streamID := strconv.FormatUint(rand.Uint64(), 16)
+		selectContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		r.feed.group.Go(func() { r.feed.sendSelections(selectContext, address, streamID) })
+		ctx = metadata.AppendToOutgoingContext(ctx, streamIDKey, streamID)
+	}
 	_ = receiveStream(ctx, r.feed.env.Client, transientStream, address, r.eventType, streamTimeout, r.newBatchHandler(false))
 }
 

@@ -35,6 +35,12 @@ const (
 	transientStream rpc.Stream[cluster.EventType, []cluster.Event] = "eventlog.v1/FollowTransient"
 )
 
+// selectCamerasMethod limits a transientStream to some cameras. The stream's ID is its metadata under streamIDKey.
+const (
+	selectCamerasMethod rpc.Method[selectRequest, rpc.Empty] = "eventlog.v1/SelectCameras"
+	streamIDKey         string                               = "faircam-stream-id"
+)
+
 // record is an event and its position in the stream of its publisher.
 type record struct {
 	Event  cluster.Event `cbor:"1,keyasint"`
@@ -126,6 +132,12 @@ type relayResponse struct {
 type transientRelayRequest struct {
 	Source string
 	Type   cluster.EventType
+}
+
+type selectRequest struct {
+	StreamID string
+	Version  uint64          // A delayed request does not replace one with a higher version.
+	Cameras  map[string]bool // empty selects all
 }
 
 type resumableRequest struct {

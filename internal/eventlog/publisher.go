@@ -61,7 +61,7 @@ type Publisher struct {
 	unsentCount        int             // the suffix of pending that no writer has taken
 	pendingSize        int
 	resumableFollowers map[*follower[*pendingEvent]]struct{}
-	transientFollowers map[*follower[cluster.Event]]cluster.EventType
+	transientFollowers map[*follower[cluster.Event]]*transientFilter
 }
 
 // NewPublisher starts a publisher.
@@ -77,7 +77,7 @@ func NewPublisher(env *node.Env, membership Membership) *Publisher {
 		dropLog:  rate.Sometimes{Interval: time.Second},
 		position: start, lastResumable: start, streamStart: start,
 		resumableFollowers: map[*follower[*pendingEvent]]struct{}{},
-		transientFollowers: map[*follower[cluster.Event]]cluster.EventType{},
+		transientFollowers: map[*follower[cluster.Event]]*transientFilter{},
 	}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	for range writerCount {
@@ -86,6 +86,7 @@ func NewPublisher(env *node.Env, membership Membership) *Publisher {
 	p.group.Go(p.runProvisionalWriter)
 	resumableStream.Handle(env.Server, p.serveResumable)
 	transientStream.Handle(env.Server, p.serveTransient)
+	selectCamerasMethod.Handle(env.Server, p.handleSelect)
 	return p
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/clock"
-	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/concurrency"
 )
 
@@ -128,48 +127,4 @@ func (p *Publisher) waitForOtherMachine(entries []*pendingEvent) {
 			return
 		}
 	}
-}
-
-// HasSubscriber reports whether any gateway asks for a type that is not stored.
-func (p *Publisher) HasSubscriber(eventType cluster.EventType) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for _, followedType := range p.transientFollowers {
-		if followedType == eventType {
-			return true
-		}
-	}
-	return false
-}
-
-func (p *Publisher) publishTransient(event cluster.Event) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for follower, followedType := range p.transientFollowers {
-		if followedType == event.Type {
-			follower.push(event)
-		}
-	}
-}
-
-func (p *Publisher) serveTransient(ctx context.Context, eventType cluster.EventType, send func([]cluster.Event) error) error {
-	follower := newFollower[cluster.Event]()
-	p.mutex.Lock()
-	p.transientFollowers[follower] = eventType
-	p.mutex.Unlock()
-	defer func() {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		delete(p.transientFollowers, follower)
-	}()
-	return p.runStream(ctx, follower.ready, func() error {
-		p.mutex.Lock()
-		events, err := follower.takeItems()
-		p.mutex.Unlock()
-		if err != nil {
-			return err
-		}
-		defer concurrency.Sleep(ctx, transientBatchInterval)
-		return send(events)
-	})
 }
