@@ -51,6 +51,7 @@ type Command struct {
 	StartAt           time.Time         `group:"Attached runs" help:"RFC 3339 start of the timeline. Default: as soon as every camera is recorded."`
 	KeepCameras       bool              `group:"Attached runs" help:"Leave the cameras admitted at the end."`
 	ShardCount        int               `group:"Attached runs" default:"1" help:"Number of checker shards."`
+	ConsoleShardCount int               `group:"Attached runs" help:"Number of shards, the last ones, that run all alert consumers and playbacks and verify no camera. Default: every shard does both."`
 	ShardIndex        int               `group:"Attached runs" help:"Index of this shard. Shard 0 is the coordinator."`
 	Coordinator       string            `group:"Attached runs" placeholder:"HOST:PORT" help:"Address on which shard 0 listens and to which the other shards connect."`
 
@@ -97,6 +98,8 @@ func (c *Command) validateFlags() error {
 		return fmt.Errorf("--shard-count is %d: use 1 to %d", c.ShardCount, maxShardCount)
 	case c.ShardIndex < 0 || c.ShardIndex >= c.ShardCount:
 		return fmt.Errorf("--shard-index is %d: use 0 to %d, or raise --shard-count", c.ShardIndex, c.ShardCount-1)
+	case c.ConsoleShardCount < 0 || c.ConsoleShardCount >= c.ShardCount:
+		return fmt.Errorf("--console-shard-count is %d: use 0 to %d, or raise --shard-count", c.ConsoleShardCount, c.ShardCount-1)
 	case c.ShardCount > 1 && (c.Coordinator == "" || c.SimulatorToken == "" || !c.isAttached()):
 		return fmt.Errorf("--shard-count is %d: also set --attach, --coordinator and --simulator-token", c.ShardCount)
 	case len(c.Attach) > 0 && c.Token == "":

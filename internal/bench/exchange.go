@@ -46,7 +46,7 @@ type shardServer struct {
 // computeFingerprint identifies everything on which the shards of a run must agree.
 func (c *Command) computeFingerprint(plan *scenario.Plan) string {
 	encoded, _ := json.Marshal(plan.Scenario)
-	return fmt.Sprintf("%d-%x", c.ShardCount, sha256.Sum256(encoded))
+	return fmt.Sprintf("%d-%d-%x", c.ShardCount, c.ConsoleShardCount, sha256.Sum256(encoded))
 }
 
 func (c *Command) startShardServer(plan *scenario.Plan) (*shardServer, error) {
@@ -84,7 +84,7 @@ func (s *shardServer) authorizeShard(handle func(http.ResponseWriter, *http.Requ
 		case subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte(s.authorization)) != 1:
 			http.Error(writer, "--simulator-token differs from the coordinator's", http.StatusUnauthorized)
 		case request.Header.Get(planHeader) != s.fingerprint || index < 1 || index >= s.shardCount:
-			http.Error(writer, "give every shard the same scenario, --cameras, --seed and --shard-count", http.StatusConflict)
+			http.Error(writer, "give every shard the same scenario, --cameras, --seed, --shard-count and --console-shard-count", http.StatusConflict)
 		default:
 			handle(writer, request, index)
 		}

@@ -52,7 +52,7 @@ func (s *shard) startReaders(ctx context.Context, group *sync.WaitGroup) {
 	settings := s.plan.Scenario
 	steps := append([]scenario.Step{{Seed: settings.Seed, Entry: scenario.Entry{Duration: settings.Duration, Count: settings.Readers.Playbacks}}}, s.plan.Steps...)
 	for _, step := range steps {
-		for _, index := range s.listOwnIndexes(step.Count) {
+		for _, index := range s.clients.listIndexes(step.Count) {
 			runClient := s.buildClient(step, index)
 			if runClient == nil {
 				break

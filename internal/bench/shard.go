@@ -16,15 +16,34 @@ import (
 // Stored segments are verified again recheckDelay after the start and the end of each node fault.
 const recheckDelay = 500 * time.Millisecond
 
-// shard verifies every count-th camera, from index, and runs the same share of the API clients.
+// share is every count-th index, from first. It is empty unless first is in [0, count).
+type share struct{ first, count int }
+
+func (s share) listIndexes(total int) (indexes []int) {
+	for index := s.first; 0 <= s.first && s.first < s.count && index < total; index += s.count {
+		indexes = append(indexes, index)
+	}
+	return indexes
+}
+
+// getShares returns this shard's share of the cameras and of the API clients.
+func (c *Command) getShares() (cameras, clients share) {
+	cameras = share{c.ShardIndex, c.ShardCount - c.ConsoleShardCount}
+	if c.ConsoleShardCount == 0 {
+		return cameras, cameras
+	}
+	return cameras, share{c.ShardIndex - cameras.count, c.ConsoleShardCount}
+}
+
+// shard verifies a share of the cameras and runs a share of the API clients.
 type shard struct {
-	index, count int
-	plan         *scenario.Plan
-	gateways     *checker.Gateways
-	schedule     schedule
-	logger       *slog.Logger
-	verifier     *simulator.Verifier
-	observer     *checker.Observer
+	clients  share
+	plan     *scenario.Plan
+	gateways *checker.Gateways
+	schedule schedule
+	logger   *slog.Logger
+	verifier *simulator.Verifier
+	observer *checker.Observer
 
 	mutex     sync.Mutex
 	playbacks []playbackSample
@@ -44,17 +63,18 @@ func (r *shardResult) merge(other shardResult) {
 }
 
 func (c *Command) newShard(plan *scenario.Plan, gateways *checker.Gateways, times schedule) *shard {
+	cameraShare, clientShare := c.getShares()
 	s := &shard{
-		index: c.ShardIndex, count: c.ShardCount, plan: plan, gateways: gateways, schedule: times, logger: c.logger,
+		clients: clientShare, plan: plan, gateways: gateways, schedule: times, logger: c.logger,
 		verifier: simulator.NewVerifier(plan.Scenario.Seed),
 	}
 	var cameras []scenario.Camera
-	for _, index := range s.listOwnIndexes(len(plan.Cameras)) {
+	for _, index := range cameraShare.listIndexes(len(plan.Cameras)) {
 		cameras = append(cameras, plan.Cameras[index])
 	}
 	config := s.buildObserverConfig(cameras)
-	config.ConsumerCount = len(s.listOwnIndexes(plan.Scenario.Readers.AlertConsumers))
-	config.HasRoamingConsumer, config.ListsAlerts = s.index == 0, s.index == 0
+	config.ConsumerCount = len(clientShare.listIndexes(plan.Scenario.Readers.AlertConsumers))
+	config.HasRoamingConsumer, config.ListsAlerts = clientShare.first == 0, c.ShardIndex == 0
 	for _, step := range plan.Steps {
 		if step.Fault.TargetsNodes() && step.Fault.Category() != scenario.CategoryDetector {
 			config.RecheckTimes = append(config.RecheckTimes, step.At+recheckDelay, step.End()+recheckDelay)
@@ -63,15 +83,6 @@ func (c *Command) newShard(plan *scenario.Plan, gateways *checker.Gateways, time
 	slices.Sort(config.RecheckTimes)
 	s.observer = checker.NewObserver(config)
 	return s
-}
-
-// listOwnIndexes returns this shard's share of the indexes below total.
-func (s *shard) listOwnIndexes(total int) []int {
-	var indexes []int
-	for index := s.index; index < total; index += s.count {
-		indexes = append(indexes, index)
-	}
-	return indexes
 }
 
 func (s *shard) buildObserverConfig(cameras []scenario.Camera) checker.Config {
