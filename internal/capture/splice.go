@@ -26,6 +26,8 @@ func computeTailInterval(logEnd clock.Time) clock.Interval {
 // when the session overlaps the log, without a gap.
 type splicer struct {
 	logEnd clock.Time
+	// isOwnLogEnd is set if this pipeline wrote the log's last segment. Its next one then needs no common frame.
+	isOwnLogEnd bool
 	// tail has the last frames of the log until the join is made. It is empty when they are unknown.
 	tail []framematch.Signature
 	// lastRecorded is this session's time for the last frame of tail, once a match has shown it.
@@ -42,8 +44,8 @@ type splicer struct {
 
 // splice consumes source and returns the part of it that follows the log, or false.
 func (s *splicer) splice(source segment.Segment) (segment.Segment, bool) {
-	if s.isJoined && source.Start >= s.logEnd {
-		s.logEnd = source.End
+	if s.isJoined && source.Start >= s.logEnd || s.isOwnLogEnd && source.Start == s.logEnd {
+		*s = splicer{logEnd: source.End, isJoined: true}
 		return source, true
 	}
 	defer source.Body.Release()

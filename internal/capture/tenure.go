@@ -19,8 +19,8 @@ const (
 	redialKeyframeWait = 6 * time.Second
 	// failedKeyframeWait applies when the predecessor is down, or neither node receives the camera.
 	failedKeyframeWait = 2 * time.Second
-	// standbyPrecedence is how long a new pipeline waits to see its video overlap the log. If the
-	// predecessor fails meanwhile, control promotes the standby, which has the video since the failure.
+	// standbyPrecedence is how long a successor whose video does not overlap the log leaves a failed
+	// predecessor unfenced. Control meanwhile promotes the standby, which has the video since the failure.
 	standbyPrecedence = 7 * time.Second
 	// spliceOverlap is how far past this node's first keyframe a live predecessor keeps writing.
 	spliceOverlap = 300 * time.Millisecond
@@ -78,7 +78,7 @@ func (p *pipeline) waitForOverlap(ctx context.Context) clock.Time {
 		if !found || p.hasOverlap() {
 			break
 		}
-		if p.camera.Load().Standby != "" && p.ownerWatermark.load() != 0 && p.env.Clock.Now().Sub(p.startedAt) < standbyPrecedence {
+		if p.shouldDeferToStandby() && time.Since(start) < maxKeyframeWait {
 			continue
 		}
 		if since != 0 {
@@ -91,13 +91,28 @@ func (p *pipeline) waitForOverlap(ctx context.Context) clock.Time {
 	return 0
 }
 
+// shouldDeferToStandby reports whether standbyPrecedence applies. It counts from the predecessor's last
+// progress, unless this node cannot connect: the camera may accept it only after the fence.
+func (p *pipeline) shouldDeferToStandby() bool {
+	now, watermark, start := p.env.Clock.Now(), p.ownerWatermark.load(), p.startedAt
+	if !p.hasSessionFailed(now) {
+		start = max(start, watermark)
+	}
+	return p.camera.Load().Standby != "" && watermark != 0 && now.Sub(start) < standbyPrecedence
+}
+
+// hasSessionFailed is false for a session that only waits for its first keyframe.
+func (p *pipeline) hasSessionFailed(now clock.Time) bool {
+	return p.gaps.getState().Cause != "" && p.isSilent(now)
+}
+
 // computeKeyframeTimeout returns how long a successor without video waits before it fences predecessor.
 func (p *pipeline) computeKeyframeTimeout(predecessor string) time.Duration {
 	now := p.env.Clock.Now()
 	switch peer, _ := p.control.GetNode(predecessor); {
 	case peer.DownSince != 0:
 		return failedKeyframeWait
-	case p.gaps.getState().Cause == "" || !p.isSilent(now):
+	case !p.hasSessionFailed(now):
 		return maxKeyframeWait
 	case now.Sub(p.ownerWatermark.load()) < stallThreshold:
 		return redialKeyframeWait
@@ -108,6 +123,7 @@ func (p *pipeline) computeKeyframeTimeout(predecessor string) time.Duration {
 
 // writeLog moves the backlog into the log until the writer is fenced or the input has ended.
 func (p *pipeline) writeLog(ctx context.Context, writer *replication.Writer, inputEnded <-chan struct{}) {
+	isOwnLogEnd := p.acknowledgedUntil.load() == writer.PreviousEnd() && p.contiguousSince.load() < writer.PreviousEnd()
 	p.contiguousSince.store(writer.PreviousEnd())
 	p.acknowledgedUntil.store(writer.PreviousEnd())
 	p.writer.Store(writer)
@@ -118,7 +134,7 @@ func (p *pipeline) writeLog(ctx context.Context, writer *replication.Writer, inp
 		p.writer.Store(nil)
 	}()
 	go p.publishRecoveredSegments(context.WithoutCancel(ctx), writer.PreviousEnd())
-	joiner := splicer{logEnd: writer.PreviousEnd(), tail: p.readTail(ctx, writer.PreviousEnd())}
+	joiner := splicer{logEnd: writer.PreviousEnd(), isOwnLogEnd: isOwnLogEnd, tail: p.readTail(ctx, writer.PreviousEnd())}
 	joiner.readHistory = func() []framematch.Signature { return p.readHistory(ctx, writer.PreviousEnd()) }
 	for inputEnded != nil || !p.backlog.isEmpty() {
 		if next, found := p.backlog.take(); found {
