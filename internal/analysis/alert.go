@@ -1,7 +1,6 @@
 package analysis
 
 import (
-	"context"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -12,20 +11,7 @@ import (
 	"github.com/faircam/faircam/internal/detection"
 )
 
-const (
-	intrusionSaveInterval = time.Second
-	// defaultRecoveryTimeout bounds the lookup of an intrusion that was already present in the first
-	// frame, or that began while the lane was muted. One silent record machine does not delay a lookup.
-	defaultRecoveryTimeout = time.Second
-	// defaultOverlapTimeout bounds the lookup of an intrusion whose onset this node saw, while another node
-	// may analyze the camera too. That is assumed for overlapDuration after analysis starts.
-	defaultOverlapTimeout = 60 * time.Millisecond
-	overlapDuration       = 5 * time.Second
-	// A frame older than lateFrameAge may come from the backlog of a paused node that has been replaced.
-	lateFrameAge = time.Second
-	// onsetTolerance is how much later another node may have alerted the same onset.
-	onsetTolerance = time.Second
-)
+const intrusionSaveInterval = time.Second
 
 // unraisedAlert is an alert and the analysis frame for its snapshot.
 type unraisedAlert struct {
@@ -78,16 +64,15 @@ func (l *Lane) makeAlert(tracked *intrusion) cluster.Event {
 // publishes that alert again, in case that node died before it was delivered.
 func (l *Lane) raiseAlert(tracked *intrusion) {
 	d, event, frameData := l.dispatcher, tracked.unraised.event, tracked.unraised.frameData
-	lookupTimeout, decoder := l.getLookupTimeout(tracked), l.getDecoder()
-	seen := clock.Interval{Start: tracked.firstSeen, End: tracked.lastSeen}
+	lookup, decoder := l.planLookup(tracked), l.getDecoder()
 	coversFrom := tracked.firstSeen.Add(-clearDuration)
 	if !tracked.hasOnset {
 		coversFrom = tracked.firstSeen.Add(-maxUnobservedDuration)
 	}
 	tracked.unraised, event.Alert.RaisedAt = nil, d.env.Clock.Now()
 	d.group.Go(func() {
-		if earlier := d.lookUpAlert(event, seen, lookupTimeout); earlier != nil {
-			event = *earlier
+		event, isRepeat := d.agreeOnAlert(event, lookup)
+		if isRepeat {
 			d.publisher.PublishAlert(event, event.Time.Add(-clearDuration))
 		} else {
 			withSnapshot := event
@@ -101,48 +86,6 @@ func (l *Lane) raiseAlert(tracked *intrusion) {
 		tracked.alert = &event
 		l.saveIntrusion(tracked)
 	})
-}
-
-// getLookupTimeout returns zero when no other node can have alerted the intrusion.
-func (l *Lane) getLookupTimeout(tracked *intrusion) time.Duration {
-	wasMuted, isLate := tracked.unraised.event.Time < tracked.lastSeen, l.getFrameAge() > lateFrameAge
-	switch observed := tracked.firstSeen.Sub(l.tracker.observedSince); {
-	case !tracked.hasOnset || wasMuted || isLate:
-		return l.dispatcher.recoveryTimeout
-	case observed < overlapDuration || l.camera.Standby != "" || l.camera.Owner != l.dispatcher.env.Config.Name:
-		return l.dispatcher.overlapTimeout
-	default:
-		return 0
-	}
-}
-
-// lookUpAlert returns the alert of a logged intrusion that the one of event continues, or nil.
-func (d *Dispatcher) lookUpAlert(event cluster.Event, seen clock.Interval, timeout time.Duration) *cluster.Event {
-	if timeout == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(d.ctx, timeout)
-	defer cancel()
-	states := d.intrusions.Load(ctx, d.getCamera(event.Camera), seen.Start.Add(-maxUnobservedDuration))
-	return findContinuedAlert(states, event.Alert.Zone, seen)
-}
-
-// findContinuedAlert applies the tracker's rules to logged states, whose Time is their last detection.
-func findContinuedAlert(states []cluster.Event, zone int, seen clock.Interval) *cluster.Event {
-	ended := map[string]bool{}
-	for _, state := range states {
-		ended[state.Intrusion.AlertEvent.ID] = ended[state.Intrusion.AlertEvent.ID] || !state.Intrusion.Open
-	}
-	for _, state := range slices.Backward(states) {
-		alert, maxAbsence := &state.Intrusion.AlertEvent, maxUnobservedDuration
-		if ended[alert.ID] {
-			maxAbsence = clearDuration
-		}
-		if alert.Alert.Zone == zone && alert.Time.Sub(seen.End) <= onsetTolerance && seen.Start.Sub(state.Time) < maxAbsence {
-			return alert
-		}
-	}
-	return nil
 }
 
 func (d *Dispatcher) encodeSnapshot(decoder detection.Decoder, captureTime clock.Time, frameData []byte) []byte {

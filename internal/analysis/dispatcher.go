@@ -33,7 +33,7 @@ type Dispatcher struct {
 	env        *node.Env
 	control    Control
 	publisher  *eventlog.Publisher
-	intrusions *eventlog.IntrusionLog
+	intrusions intrusionLog
 	metrics    metrics
 	ctx        context.Context
 	cancel     context.CancelFunc

@@ -43,7 +43,8 @@ type Lane struct {
 	decoder       atomic.Pointer[detection.Decoder] // nil for a method that takes compressed frames
 	receivedCount atomic.Uint64
 	muted         atomic.Bool
-	updateMutex   sync.Mutex // serializes Update and Close
+	isBackup      atomic.Bool // another node may raise the same alerts
+	updateMutex   sync.Mutex  // serializes Update and Close
 
 	// The dispatcher's mutex protects the rest.
 	camera  cluster.Camera
@@ -74,14 +75,19 @@ type Lane struct {
 }
 
 // Offer takes a substream frame. It never blocks and does not retain frame.Data.
-func (l *Lane) Offer(frame media.Frame) { l.receiveFrame(frame, false) }
+func (l *Lane) Offer(frame media.Frame) { l.receiveFrame(frame, false, false) }
+
+// OfferAsBackup is Offer for a node that only suspects the camera's writer of having failed. An alert
+// that no other node has raised waits for claimDelay, so that both nodes agree on its ID.
+func (l *Lane) OfferAsBackup(frame media.Frame) { l.receiveFrame(frame, true, false) }
 
 // OfferMuted is Offer for a standby. The lane decodes, and analyzes while detectors have spare
 // capacity, but holds its alerts until the next Offer. It therefore takes over with a current
 // background model, and knows the onset, and so the alert ID, of each open intrusion.
-func (l *Lane) OfferMuted(frame media.Frame) { l.receiveFrame(frame, true) }
+func (l *Lane) OfferMuted(frame media.Frame) { l.receiveFrame(frame, true, true) }
 
-func (l *Lane) receiveFrame(frame media.Frame, muted bool) {
+func (l *Lane) receiveFrame(frame media.Frame, isBackup, muted bool) {
+	l.isBackup.Store(isBackup)
 	l.muted.Store(muted)
 	l.receivedCount.Add(1)
 	if decoder := l.getDecoder(); decoder != nil {

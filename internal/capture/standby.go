@@ -115,11 +115,6 @@ func (p *pipeline) canReplaceStandby(now clock.Time) bool {
 	return p.hasOverlap() || age > maxKeyframeWait || age > failedKeyframeWait && p.gaps.getState().Cause != ""
 }
 
-func (p *pipeline) shouldRaiseAlerts() bool {
-	_, isActiveElsewhere := p.findActiveNode()
-	return !isActiveElsewhere || p.isOwnerFailing.Load()
-}
-
 func (p *pipeline) followOwner(status cluster.CameraStatus, now clock.Time) {
 	p.isOwnerFailing.Store(now.Sub(cmp.Or(status.Analysis.NewestAnalyzed, p.startedAt)) > maxOwnerFrameAge)
 	p.ownerWatermark.store(max(p.ownerWatermark.load(), status.AcknowledgedUntil))

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/faircam/faircam/internal/analysis"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/rtsp"
@@ -95,16 +96,23 @@ func (p *pipeline) runSubstream(ctx context.Context, source streamSource) {
 		if err == nil {
 			err = session.Run(ctx, func(frame media.Frame, _ cluster.GapCause) error {
 				p.substreamError.Store(nil)
-				if p.shouldRaiseAlerts() {
-					lane.Offer(frame)
-				} else {
-					lane.OfferMuted(frame)
-				}
+				p.offerFrame(lane, frame)
 				return nil
 			})
 		}
 		p.substreamError.Store(&err)
 	})
+}
+
+func (p *pipeline) offerFrame(lane *analysis.Lane, frame media.Frame) {
+	switch _, isActiveElsewhere := p.findActiveNode(); {
+	case !isActiveElsewhere:
+		lane.Offer(frame)
+	case p.isOwnerFailing.Load():
+		lane.OfferAsBackup(frame)
+	default:
+		lane.OfferMuted(frame)
+	}
 }
 
 // repeatAttempts calls attempt until ctx ends, about redialInterval apart at the most frequent.

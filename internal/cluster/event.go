@@ -59,6 +59,8 @@ type Alert struct {
 type Intrusion struct {
 	AlertEvent Event // without its snapshot
 	Open       bool
+	// IsClaim marks a proposal of AlertEvent's ID. That alert is not published yet, and may never be.
+	IsClaim bool `cbor:",omitempty"`
 }
 
 // Gap states that video missing from Event.Time onward, up to the next recorded frame or the next
