@@ -2,6 +2,7 @@ package eventlog
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -18,25 +19,47 @@ const maxConcurrentLookups = 16
 // alertIndex has a feed's latest delivered alerts by camera.
 type alertIndex map[string][]*record
 
-// findOrAdd returns the ID of a delivered alert for the same intrusion from another node. If there
-// is none, it adds candidate and returns "".
-func (index alertIndex) findOrAdd(candidate *record) string {
-	if candidate.Event.Alert == nil || candidate.CoversFrom == 0 {
-		return ""
-	}
-	alerts := index[candidate.Event.Camera]
-	for _, delivered := range alerts {
-		if delivered.Source != candidate.Source && delivered.Event.Alert.Zone == candidate.Event.Alert.Zone &&
+// findReplacement returns the ID of a delivered alert for the same intrusion from another node, or "".
+func (index alertIndex) findReplacement(candidate *record) string {
+	for _, delivered := range index[candidate.Event.Camera] {
+		if candidate.isMergeable() && delivered.Source != candidate.Source && delivered.Event.Alert.Zone == candidate.Event.Alert.Zone &&
 			delivered.Event.Time > candidate.CoversFrom && candidate.Event.Time > delivered.CoversFrom {
 			return delivered.Event.ID
 		}
 	}
-	index[candidate.Event.Camera] = append(alerts[max(len(alerts)+1-maxIndexedAlerts, 0):], candidate)
 	return ""
 }
 
-// appendReplacements adds every copy of the alerts that supersede those in responses. A state index lacks
-// the ones that an operator has updated.
+// findOrAdd is findReplacement, but adds a candidate that has none.
+func (index alertIndex) findOrAdd(candidate *record) string {
+	replacement := index.findReplacement(candidate)
+	if alerts := index[candidate.Event.Camera]; replacement == "" && candidate.isMergeable() {
+		index[candidate.Event.Camera] = append(alerts[max(len(alerts)+1-maxIndexedAlerts, 0):], candidate)
+	}
+	return replacement
+}
+
+func (r *record) isMergeable() bool { return r.Event.Alert != nil && r.CoversFrom != 0 }
+
+// markSupersededAlerts marks the alerts in responses that this feed has withheld or will withhold. A
+// publisher stores its copy before any gateway can store that mark.
+func (f *Feed) markSupersededAlerts(responses []readResponse) {
+	for _, response := range responses {
+		f.mutex.Lock()
+		for index := range response.Records {
+			listed := &response.Records[index]
+			replacement := f.deliveredAlerts.findReplacement(listed)
+			isListed := func(delivered *record) bool { return delivered.Event.ID == listed.Event.ID }
+			if replacement != "" && !slices.ContainsFunc(f.deliveredAlerts[listed.Event.Camera], isListed) {
+				listed.SupersededBy = replacement
+			}
+		}
+		f.mutex.Unlock()
+	}
+}
+
+// appendReplacements adds every copy of the alerts that supersede those in responses. One can be outside
+// the page or the interval, and a state index lacks the ones that an operator has updated.
 func (q *Query) appendReplacements(ctx context.Context, nodes []cluster.Node, responses []readResponse) ([]readResponse, error) {
 	ids := map[string]struct{}{}
 	for _, response := range responses {

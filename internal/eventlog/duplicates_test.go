@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/clock/clocktest"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/node/nodetest"
@@ -36,4 +37,30 @@ func TestSilentNodeDoesNotDelayEachReplacementLookup(t *testing.T) {
 		require.Len(t, findSupersededAlerts(responses), defaultPageSize)
 		require.Less(t, time.Since(startedAt), time.Second)
 	})
+}
+
+func TestSupersededAlertIsHiddenWhenItsReplacementIsOutsideTheList(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1)
+	require.NoError(t, c.stores[0].writeRecords("partner", []record{
+		{Event: makeAlert("replacement", 1)}, {Event: makeAlert("superseded", 2), SupersededBy: "replacement"}, {Event: makeAlert("next", 3)},
+	}))
+	require.Equal(t, []string{"next"}, c.listIDs(t, ListOptions{Type: cluster.EventAlert, Interval: clock.Interval{Start: 2}}))
+	require.Equal(t, []string{"replacement", "next"}, c.listIDs(t, ListOptions{Type: cluster.EventAlert, Limit: 1}))
+}
+
+func TestListOmitsASecondIDBeforeItsMarkIsStored(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1)
+	alerts := []record{
+		{Event: makeAlert("delivered", 100), Source: "standby", CoversFrom: 45},
+		{Event: makeAlert("delivered", 101), Source: "successor", CoversFrom: 81},
+		{Event: makeAlert("duplicate", 90), Source: "owner", CoversFrom: 70},
+		{Event: makeAlert("later intrusion", 130), Source: "owner", CoversFrom: 110},
+	}
+	feed := &Feed{deliveredAlerts: alertIndex{}}
+	feed.deliveredAlerts.findOrAdd(&alerts[0])
+	c.query.SetFeed(feed)
+	require.NoError(t, c.stores[0].writeRecords("partner", alerts))
+	require.Equal(t, []string{"delivered", "later intrusion"}, c.listIDs(t, ListOptions{Type: cluster.EventAlert}))
 }

@@ -80,6 +80,7 @@ type Query struct {
 	client     *rpc.Client
 	membership Membership
 	locator    *gapLocator // nil when every query asks all nodes
+	feed       *Feed       // nil outside a gateway
 }
 
 // NewQuery returns a reader of all the record nodes in membership.
@@ -95,6 +96,10 @@ func NewLocatingQuery(env *node.Env, membership Membership) *Query {
 	q.locator = startGapLocator(env, q.client, membership)
 	return q
 }
+
+// SetFeed makes lists omit the alerts that feed withholds, even before their marks are stored. Call it
+// before the first List.
+func (q *Query) SetFeed(feed *Feed) { q.feed = feed }
 
 // Close ends the query's connections.
 func (q *Query) Close() {
@@ -122,10 +127,11 @@ func (q *Query) List(ctx context.Context, options ListOptions) (Page, error) {
 			return Page{}, err
 		}
 		records, more := mergeResponses(responses, options.compareRecords)
-		if options.StateIndex != "" {
-			if responses, err = q.appendReplacements(ctx, nodes, responses); err != nil {
-				return Page{}, err
-			}
+		if options.Type == cluster.EventAlert && q.feed != nil {
+			q.feed.markSupersededAlerts(responses)
+		}
+		if responses, err = q.appendReplacements(ctx, nodes, responses); err != nil {
+			return Page{}, err
 		}
 		hidden := findSupersededAlerts(responses)
 		for index := range records {

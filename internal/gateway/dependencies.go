@@ -23,10 +23,12 @@ func connectDependencies(ctx context.Context, env *node.Env) (dependencies, erro
 	if err != nil {
 		return dependencies{}, err
 	}
-	return dependencies{
+	connected := dependencies{
 		control: control, reader: replication.NewReader(env, control),
 		events: eventlog.NewLocatingQuery(env, control), publisher: eventlog.NewPublisher(env, control), feed: eventlog.NewFeed(env, control),
-	}, nil
+	}
+	connected.events.SetFeed(connected.feed)
+	return connected, nil
 }
 
 func (d dependencies) close() {
