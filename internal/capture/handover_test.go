@@ -51,3 +51,20 @@ func TestFencedOwnerThatRegainsTheCameraContinuesWithoutAKeyframe(t *testing.T) 
 		c.requireEveryFrame(575)
 	})
 }
+
+func TestPromotedStandbyWithoutOverlapDoesNotWaitForItsReplacement(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c := startTestCluster(t, cluster.PriorityCritical, 50)
+		writer := c.startCapture("writer", 0)
+		c.startCapture("standby", 0)
+		c.assignCamera("writer", "")
+		time.Sleep(4500 * time.Millisecond)
+		c.assignCamera("writer", "standby")
+		time.Sleep(time.Second)
+		writer.isStalled.Store(true)
+		time.Sleep(time.Second)
+		c.assignCamera("standby", "replacement")
+		time.Sleep(3 * time.Second)
+		require.Len(t, c.getCamera().Epochs, 2)
+	})
+}

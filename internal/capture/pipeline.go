@@ -44,6 +44,8 @@ type pipeline struct {
 	substreamError    atomic.Pointer[error]
 	// isOwnerFailing is set on a standby whose owner does not analyze the camera.
 	isOwnerFailing atomic.Bool
+	// wasStandby is set once this node has been the standby. A later standby has no older video.
+	wasStandby atomic.Bool
 	// hasUnconfirmedTimes is set once a main-stream frame may be older than its capture time.
 	hasUnconfirmedTimes atomic.Bool
 
@@ -100,6 +102,7 @@ func (p *pipeline) run(ctx context.Context) {
 
 func (p *pipeline) update(camera cluster.Camera) {
 	p.camera.Store(&camera)
+	p.wasStandby.CompareAndSwap(false, p.isStandby())
 	bytesPerSecond := camera.Spec.BitrateMbps * 1e6 / 8
 	p.contract.setRate(bytesPerSecond)
 	p.backlog.memoryLimit.Store(int64(computeBurstBytes(bytesPerSecond)))

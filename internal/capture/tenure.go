@@ -98,7 +98,7 @@ func (p *pipeline) shouldDeferToStandby() bool {
 	if !p.hasSessionFailed(now) {
 		start = max(start, watermark)
 	}
-	return p.camera.Load().Standby != "" && watermark != 0 && now.Sub(start) < standbyPrecedence
+	return p.camera.Load().Standby != "" && !p.wasStandby.Load() && watermark != 0 && now.Sub(start) < standbyPrecedence
 }
 
 // hasSessionFailed is false for a session that only waits for its first keyframe.
