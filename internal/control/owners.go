@@ -39,8 +39,8 @@ const (
 type captureNodes struct {
 	// candidates take new cameras. Without any, lastResorts take the cameras of nodes that are down.
 	candidates, lastResorts []cluster.Node
-	// stable candidates take part in rebalancing.
-	stable []cluster.Node
+	// sealing candidates reach enough record nodes for a takeover. The stable ones take part in rebalancing.
+	sealing, stable []cluster.Node
 	// moveReasons has an entry for each running node, which is empty if the node keeps its cameras.
 	moveReasons map[string]string
 	// unreachable holds the cameras that their owner cannot reach and another node can.
@@ -91,7 +91,10 @@ func (c *controller) classifyCaptureNodes() *captureNodes {
 		case reason == "" && health.reachability.evidence == nil:
 			captures.candidates = append(captures.candidates, node)
 			canSeal := len(c.listPartitionedRecordNodes(&health)) <= 1
-			if health.isStable() && canSeal && time.Since(c.lastShedding[node.Name]) > sheddingBackoff {
+			if canSeal && health.isAlive() {
+				captures.sealing = append(captures.sealing, node)
+			}
+			if health.isStable() && canSeal && !c.hasShedRecently(node) {
 				captures.stable = append(captures.stable, node)
 			}
 		default:
@@ -242,7 +245,7 @@ func (c *controller) placeCamera(camera *cluster.Camera, captures *captureNodes)
 			if reason != moveDrain {
 				candidates = excludeUnlessAll(candidates, captures.hasReachedQuota)
 			}
-			camera.Owner = c.load.ChooseOwner(&camera.Spec, candidates).Name
+			camera.Owner = c.load.ChooseOwner(&camera.Spec, c.avoidSheddingNodes(camera, candidates)).Name
 			captures.receivedCounts[camera.Owner]++
 		}
 	}

@@ -77,24 +77,39 @@ func (c *controller) shedBlockedCameras(captures *captureNodes) {
 // shedCameras moves up to count of donor's cameras to stable nodes that have headroom.
 func (c *controller) shedCameras(donor string, count int, captures *captureNodes, isEligible func(*cluster.Camera) bool) {
 	for _, camera := range c.cameras {
-		if count > 0 && camera.Owner == donor && isEligible(camera) && c.shedCamera(camera, captures) {
+		if count > 0 && camera.Owner == donor && isEligible(camera) && c.shedCamera(camera, captures.stable, captures) {
 			count--
 		}
 	}
 }
 
-// shedCamera moves a camera to a stable node that has headroom, and reports whether there is one.
-func (c *controller) shedCamera(camera *cluster.Camera, captures *captureNodes) bool {
+// shedCamera moves a camera to one of receivers that has headroom, and reports whether there is one.
+func (c *controller) shedCamera(camera *cluster.Camera, receivers []cluster.Node, captures *captureNodes) bool {
 	// The donor may not count as congested yet, and its falling load would make it the best receiver.
-	captures.stable = slices.DeleteFunc(captures.stable, func(node cluster.Node) bool { return node.Name == camera.Owner })
-	receivers := slices.DeleteFunc(slices.Clone(captures.stable), func(node cluster.Node) bool {
-		return captures.congested[node.Name] || !c.load.HasHeadroom(node, &camera.Spec)
+	isDonor := func(node cluster.Node) bool { return node.Name == camera.Owner }
+	receivers = slices.DeleteFunc(slices.Clone(receivers), func(node cluster.Node) bool {
+		return isDonor(node) || c.hasShedRecently(node) || captures.congested[node.Name] || !c.load.HasHeadroom(node, &camera.Spec)
 	})
+	captures.stable = slices.DeleteFunc(captures.stable, isDonor)
 	if len(receivers) > 0 {
 		c.lastShedding[camera.Owner] = time.Now()
 		c.moveCamera(*camera, c.load.ChooseOwner(&camera.Spec, receivers), captures, moveIsolation)
 	}
 	return len(receivers) > 0
+}
+
+func (c *controller) hasShedRecently(node cluster.Node) bool {
+	return time.Since(c.lastShedding[node.Name]) <= sheddingBackoff
+}
+
+// avoidSheddingNodes omits the candidates that have shed cameras, if another has headroom for camera.
+// They have the lowest utilization, so a drain or a failover would otherwise overload them again.
+func (c *controller) avoidSheddingNodes(camera *cluster.Camera, candidates []cluster.Node) []cluster.Node {
+	others := slices.DeleteFunc(slices.Clone(candidates), c.hasShedRecently)
+	if slices.ContainsFunc(others, func(node cluster.Node) bool { return c.load.HasHeadroom(node, &camera.Spec) }) {
+		return others
+	}
+	return candidates
 }
 
 // isBlocked reports whether, without unusableNodes, a camera's latest epoch cannot be written or an

@@ -90,7 +90,11 @@ func (c *controller) shedLargestCameras(donor string, report *cluster.CaptureRep
 	})
 	targetMbps, movedCount := computeRetainedMbps(ownedMbps, report, captures.congested[donor]), 0
 	for _, camera := range owned {
-		if ownedMbps > targetMbps && camera.Standby == "" && c.shedCamera(camera, captures) {
+		if ownedMbps <= targetMbps || camera.Standby != "" {
+			continue
+		}
+		// No node is stable during an outage of many cameras, and a node that is slow by itself cannot wait for one.
+		if c.shedCamera(camera, captures.stable, captures) || report != nil && c.shedCamera(camera, captures.sealing, captures) {
 			ownedMbps -= camera.Spec.BitrateMbps
 			movedCount++
 		}
