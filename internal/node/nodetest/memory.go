@@ -9,11 +9,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/fairqueue"
+	"github.com/faircam/faircam/internal/memorynet"
 	"github.com/faircam/faircam/internal/node"
 	"github.com/faircam/faircam/internal/pki"
 	"github.com/faircam/faircam/internal/rpc"
@@ -21,13 +21,11 @@ import (
 	"github.com/faircam/faircam/internal/workload"
 )
 
-const pipeBufferSize = 256 << 10
-
-// MemoryNetwork connects nodes through pipes, so that they can run on the virtual clock of package
-// synctest. The address of each node is its name.
+// MemoryNetwork connects nodes through package memorynet, so that they can run on the virtual clock of
+// package synctest. The address of each node is its name.
 type MemoryNetwork struct {
 	authority *pki.Authority
-	listeners sync.Map
+	addresses sync.Map // memorynet addresses by node name
 }
 
 // NewMemoryNetwork returns a network with its own authority, whose certificates are valid on the caller's clock.
@@ -44,14 +42,14 @@ func (n *MemoryNetwork) NewEnv(t testing.TB, name string, role cluster.Role) *no
 	tlsConfig, err := credentials.NewTLSConfig()
 	require.NoError(t, err)
 	cipher, _ := segment.NewCipher(credentials.DataKey) // a detect node has no key
-	listener := bufconn.Listen(pipeBufferSize)
-	n.listeners.Store(name, listener)
+	listener := memorynet.Listen()
+	n.addresses.Store(name, listener.Addr().String())
 	partition := &rpc.Partition{}
 	env := &node.Env{
 		Config: node.Config{Role: role, Name: name, Machine: name, Advertise: name, Scheduler: fairqueue.DRR},
 		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name), Clock: clock.New(),
 		Metrics: prometheus.NewRegistry(), Credentials: credentials, Cipher: cipher, Work: workload.NewRunner(0, 0),
-		Server: rpc.NewServer(pipeListener{listener}, tlsConfig, partition), Client: rpc.NewClient(tlsConfig, partition), Partition: partition,
+		Server: rpc.NewServer(listener, tlsConfig, partition), Client: rpc.NewClient(tlsConfig, partition), Partition: partition,
 	}
 	env.Client.DialContext = n.dialNode
 	t.Cleanup(func() {
@@ -61,21 +59,10 @@ func (n *MemoryNetwork) NewEnv(t testing.TB, name string, role cluster.Role) *no
 	return env
 }
 
-func (n *MemoryNetwork) dialNode(ctx context.Context, _, name string) (net.Conn, error) {
-	listener, found := n.listeners.Load(name)
+func (n *MemoryNetwork) dialNode(ctx context.Context, network, name string) (net.Conn, error) {
+	address, found := n.addresses.Load(name)
 	if !found {
 		return nil, &net.AddrError{Err: "no such node", Addr: name}
 	}
-	return listener.(*bufconn.Listener).DialContext(ctx)
-}
-
-// pipeListener reports its closing as a TCP listener does.
-type pipeListener struct{ *bufconn.Listener }
-
-func (l pipeListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, net.ErrClosed
-	}
-	return conn, nil
+	return memorynet.DialContext(ctx, network, address.(string))
 }
