@@ -56,19 +56,14 @@ func TestImportRepeatsNoRecordedFrame(t *testing.T) {
 			runCluster(t, 2, func(t *testing.T, c *testCluster) {
 				before, after := build(0, 58, 0), build(175, 250, 0)
 				expected := listFrameIndexes(slices.Concat(before, test.expected, after)...)
-				capture := c.startCapture(replication.SenderConfig{})
-				writer := capture.recordSeconds()
-				for _, source := range slices.Concat(before, after) {
-					require.NoError(t, writer.Append(t.Context(), source))
-				}
-				require.NoError(t, writer.Flush(t.Context()))
+				capture := c.recordSegments(slices.Concat(before, after)...)
 				if err := capture.Import(t.Context(), cameraID, test.offered); test.offered[len(test.offered)-1].End > toTime(10) {
 					require.ErrorIs(t, err, replication.ErrImportTooEarly)
 				} else {
 					require.NoError(t, err)
 				}
 
-				require.Equal(t, expected, readFrameIndexes(t, c))
+				require.Equal(t, expected, readFrameIndexes(c))
 			})
 		})
 	}
@@ -79,24 +74,10 @@ func TestImportAppliesTheSkewOfOneEdgeToTheOther(t *testing.T) {
 	for _, skew := range []time.Duration{-33 * time.Millisecond, 33 * time.Millisecond, 150 * time.Millisecond} {
 		for end, expectedGapCount := range map[int]int{24: 1, 25: 0} {
 			runCluster(t, 2, func(t *testing.T, c *testCluster) {
-				capture := c.startCapture(replication.SenderConfig{})
-				writer := capture.recordSeconds()
-				for _, source := range slices.Concat(buildUniqueFrames(0, 10, 0), buildUniqueFrames(25, 50, 0)) {
-					require.NoError(t, writer.Append(t.Context(), source))
-				}
-				require.NoError(t, writer.Flush(t.Context()))
+				capture := c.recordSegments(slices.Concat(buildUniqueFrames(0, 10, 0), buildUniqueFrames(25, 50, 0))...)
 				require.NoError(t, capture.Import(t.Context(), cameraID, buildUniqueFrames(5, end, skew)))
 
-				list, err := c.reader.ListSegments(t.Context(), cameraID, allTime, 0)
-				require.NoError(t, err)
-				gapCount := 0
-				for index, info := range list.Segments[1:] {
-					require.GreaterOrEqual(t, info.Start, list.Segments[index].End)
-					if info.Start > list.Segments[index].End {
-						gapCount++
-					}
-				}
-				require.Equal(t, expectedGapCount, gapCount, "skew %v, import ends before frame %d", skew, end)
+				require.Equal(t, expectedGapCount, c.countGaps(c.listLog()), "skew %v, import ends before frame %d", skew, end)
 			})
 		}
 	}
@@ -104,24 +85,15 @@ func TestImportAppliesTheSkewOfOneEdgeToTheOther(t *testing.T) {
 
 func TestImportEndsAtTheOnlyKeyframeOfALateSuccessor(t *testing.T) {
 	runCluster(t, 2, func(t *testing.T, c *testCluster) {
-		capture := c.startCapture(replication.SenderConfig{})
-		writer := capture.recordSeconds()
-		for _, source := range slices.Concat(buildUniqueFrames(0, 44, 0), buildUniqueFrames(50, 51, 1180*time.Millisecond)) {
-			require.NoError(t, writer.Append(t.Context(), source))
-		}
-		require.NoError(t, writer.Flush(t.Context()))
+		capture := c.recordSegments(slices.Concat(buildUniqueFrames(0, 44, 0), buildUniqueFrames(50, 51, 1180*time.Millisecond))...)
 		require.NoError(t, capture.Import(t.Context(), cameraID, buildUniqueFrames(44, 72, 0)))
-		require.Equal(t, listFrameIndexes(buildUniqueFrames(0, 51, 0)...), readFrameIndexes(t, c))
+		require.Equal(t, listFrameIndexes(buildUniqueFrames(0, 51, 0)...), readFrameIndexes(c))
 	})
 }
 
-func readFrameIndexes(t *testing.T, c *testCluster) (indexes []int) {
-	list, err := c.reader.ListSegments(t.Context(), cameraID, allTime, 0)
-	require.NoError(t, err)
-	for _, info := range list.Segments {
-		stored, err := c.reader.ReadListedSegment(t.Context(), info)
-		require.NoError(t, err)
-		indexes = append(indexes, listFrameIndexes(stored)...)
+func readFrameIndexes(c *testCluster) (indexes []int) {
+	for _, frame := range c.readFrames(c.listLog()) {
+		indexes = append(indexes, int(frame.Data[5]))
 	}
 	return indexes
 }

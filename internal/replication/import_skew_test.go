@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/faircam/faircam/internal/replication"
 	"github.com/faircam/faircam/internal/segment"
 )
 
@@ -43,29 +42,16 @@ func TestImportMatchesSessionsThatDifferByASecond(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 2)
-			capture := c.startCapture(replication.SenderConfig{})
-			writer := capture.recordSeconds()
-			for _, source := range append(buildGOPs(0, 0, test.beforeSkew, test.isConstant), buildGOPs(5, 6, test.afterSkew, test.isConstant)...) {
-				require.NoError(t, writer.Append(t.Context(), source))
-			}
-			require.NoError(t, writer.Flush(t.Context()))
+			capture := c.recordSegments(append(buildGOPs(0, 0, test.beforeSkew, test.isConstant), buildGOPs(5, 6, test.afterSkew, test.isConstant)...)...)
 			require.NoError(t, capture.Import(t.Context(), cameraID, buildGOPs(0, test.lastGOP, test.importSkew, test.isConstant)))
 
-			list, err := c.reader.ListSegments(t.Context(), cameraID, allTime, 0)
-			require.NoError(t, err)
-			frameCount, previousEnd := 0, list.Segments[0].Start
-			for _, info := range list.Segments {
-				require.Equal(t, previousEnd, info.Start)
-				previousEnd = info.End
-				stored, err := c.reader.ReadListedSegment(t.Context(), info)
-				require.NoError(t, err)
-				frames, _ := segment.ParseFrames(stored.Body.Bytes)
-				for _, frame := range frames {
-					require.True(t, test.isConstant || int(frame.Data[len(frame.Data)-1]) == frameCount, "frame %d", frameCount)
-					frameCount++
-				}
+			log := c.listLog()
+			require.Zero(t, c.countGaps(log))
+			frames := c.readFrames(log)
+			for index, frame := range frames {
+				require.True(t, test.isConstant || int(frame.Data[len(frame.Data)-1]) == index, "frame %d", index)
 			}
-			require.Equal(t, 7*25, frameCount)
+			require.Len(t, frames, 7*25)
 		})
 	}
 }

@@ -77,29 +77,17 @@ func TestImportSplicesSessionsWithDifferentTimes(t *testing.T) {
 		// The imported frames either overlap the log on both sides or are only adjacent to it.
 		skew, overlap := []time.Duration{-7 * time.Millisecond, 7 * time.Millisecond}[variant%2], 5*(variant/2)
 		runCluster(t, 2, func(t *testing.T, c *testCluster) {
-			capture := c.startCapture(replication.SenderConfig{})
-			writer := capture.recordSeconds()
-			require.NoError(t, writer.Append(t.Context(), buildFrames(0, 9, 0)))
-			require.NoError(t, writer.Append(t.Context(), buildFrames(20, 39, 0)))
-			require.NoError(t, writer.Flush(t.Context()))
+			capture := c.recordSegments(buildFrames(0, 9, 0), buildFrames(20, 39, 0))
 			require.NoError(t, capture.Import(t.Context(), cameraID, []segment.Segment{buildFrames(10-overlap, 14, skew), buildFrames(15, 19+overlap, skew)}))
 
-			list, err := c.reader.ListSegments(t.Context(), cameraID, allTime, 0)
-			require.NoError(t, err)
-			frameCount, previousEnd := 0, toTime(0)
-			for _, info := range list.Segments {
-				require.Equal(t, previousEnd, info.Start)
-				previousEnd = info.End
-				stored, err := c.reader.ReadListedSegment(t.Context(), info)
-				require.NoError(t, err)
-				frames, err := segment.ParseFrames(stored.Body.Bytes)
-				require.NoError(t, err)
-				for _, frame := range frames {
-					require.EqualValues(t, frameCount, frame.Data[len(frame.Data)-1])
-					frameCount++
-				}
+			log := c.listLog()
+			require.Equal(t, toTime(0), log[0].Start)
+			require.Zero(t, c.countGaps(log))
+			frames := c.readFrames(log)
+			for index, frame := range frames {
+				require.EqualValues(t, index, frame.Data[len(frame.Data)-1])
 			}
-			require.Equal(t, 40, frameCount)
+			require.Len(t, frames, 40)
 		})
 	}
 }
@@ -108,19 +96,14 @@ func TestImportMatchedLeavesAnAmbiguousGapToAnOverlappingImport(t *testing.T) {
 	// By their times, the first leaves a gap without a missing frame, and the second hides the missing frame 19.
 	for _, adjacent := range []segment.Segment{buildFrames(5, 19, -33*time.Millisecond), buildFrames(5, 18, 33*time.Millisecond)} {
 		runCluster(t, 2, func(t *testing.T, c *testCluster) {
-			capture := c.startCapture(replication.SenderConfig{})
-			writer := capture.recordSeconds()
-			require.NoError(t, writer.Append(t.Context(), buildFrames(0, 9, 0)))
-			require.NoError(t, writer.Append(t.Context(), buildFrames(20, 39, 0)))
-			require.NoError(t, writer.Flush(t.Context()))
+			capture := c.recordSegments(buildFrames(0, 9, 0), buildFrames(20, 39, 0))
 			require.ErrorIs(t, capture.ImportMatched(t.Context(), cameraID, []segment.Segment{adjacent}), replication.ErrImportUnmatched)
 			require.NoError(t, capture.ImportMatched(t.Context(), cameraID, []segment.Segment{buildFrames(5, 24, 50*time.Millisecond)}))
 			require.NoError(t, capture.ImportMatched(t.Context(), cameraID, []segment.Segment{adjacent}))
 
-			list, err := c.reader.ListSegments(t.Context(), cameraID, allTime, 0)
-			require.NoError(t, err)
-			require.Len(t, list.Segments, 3)
-			require.Equal(t, buildFrames(10, 19, 0).Interval(), list.Segments[1].Interval())
+			log := c.listLog()
+			require.Len(t, log, 3)
+			require.Equal(t, buildFrames(10, 19, 0).Interval(), log[1].Interval())
 		})
 	}
 }
