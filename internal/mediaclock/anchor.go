@@ -103,6 +103,9 @@ func (a *anchor) observeFrame(position Position) {
 	a.previousArrival, a.previousDecode = arrival, position.decode
 	a.opening.observeFrame(position, bound)
 	a.applyBound(bound, arrival)
+	if position.sample.Keyframe && a.opening.isConfirmed {
+		a.opening.history.keyframes.lastTime = a.origin.Add(position.presentation)
+	}
 	if elapsed := position.presentation - a.slewedUntil; elapsed > 0 {
 		if drift, limit := slices.Min(a.windowBounds[:]).Sub(a.origin), elapsed/driftDivisor; drift < minLateness {
 			a.origin = a.origin.Add(min(max(drift, -limit), limit))
@@ -209,11 +212,12 @@ func (a *anchor) checkLateness() {
 }
 
 func (a *anchor) adjustClock(step time.Duration) {
-	a.startedAt, a.resumedAt, a.opening.playTime = a.startedAt.Add(step), a.resumedAt.Add(step), a.opening.playTime.Add(step)
+	a.startedAt, a.resumedAt = a.startedAt.Add(step), a.resumedAt.Add(step)
+	a.opening.adjustClock(step)
 	if a.origin == 0 {
 		return
 	}
-	for _, instant := range []*clock.Time{&a.origin, &a.firstArrival, &a.improvedAt, &a.improvedOrigin, &a.windowStart, &a.opening.leastBound} {
+	for _, instant := range []*clock.Time{&a.origin, &a.firstArrival, &a.improvedAt, &a.improvedOrigin, &a.windowStart} {
 		*instant = instant.Add(step)
 	}
 	for index, bound := range a.windowBounds {

@@ -1,6 +1,7 @@
 package mediaclock
 
 import (
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -56,6 +57,11 @@ type congestedSession struct {
 	// when the camera handles the PLAY request.
 	firstIndex              int
 	firstCapture, playDelay time.Duration
+	// datePhase is the fraction of a second on the camera's clock at its response to SETUP.
+	datePhase time.Duration
+	omitsDate bool
+	// keepsGOPPhase puts the first keyframe a whole number of GOPs after the previous session's.
+	keepsGOPPhase bool
 }
 
 type sessionResult struct {
@@ -64,10 +70,22 @@ type sessionResult struct {
 	holdDuration        time.Duration
 }
 
+// observeResponse estimates the transit delay from two Date headers, as an RTSP receiver does.
+func (c congestedSession) observeResponse(session *Session, start clock.Time) {
+	const setupDuration = 60 * time.Millisecond
+	arrival := c.link.computeArrival(c.playDelay, 0)
+	transitDelay := max(setupDuration+arrival-(c.datePhase+setupDuration+c.playDelay).Truncate(time.Second), 0)
+	if c.omitsDate {
+		transitDelay = 0
+	}
+	session.ObservePlayResponse(start.Add(arrival), transitDelay)
+}
+
 // run makes the calls of an RTSP receiver for 40 s of video.
 func (c congestedSession) run(mapper *Mapper, start clock.Time) (result sessionResult) {
 	const bufferDuration, silenceTimeout, idleInterval, keyframeRatio = 2 * time.Second, 2 * time.Second, 125 * time.Millisecond, 15
 	session := mapper.StartSession(start)
+	c.observeResponse(session, start)
 	getCaptureTime := func(index int) time.Duration { return c.firstCapture + time.Duration(index-c.firstIndex)*interval }
 	var held []Position
 	for index, now := c.firstIndex, c.playDelay; index < 40*gopSize; index++ {
@@ -121,15 +139,42 @@ var sessionStarts = map[string]func(gopPhase time.Duration) congestedSession{
 	"last_keyframe": func(gopPhase time.Duration) congestedSession { return congestedSession{firstCapture: -gopPhase} },
 }
 
+// delayStart returns a camera that starts with its next frame after startDelay, and answers after playDelay.
+func delayStart(playDelay, startDelay time.Duration, omitsDate bool) func(time.Duration) congestedSession {
+	return func(gopPhase time.Duration) congestedSession {
+		session := sessionStarts["next_frame"](gopPhase)
+		session.playDelay, session.firstCapture, session.omitsDate = playDelay, session.firstCapture+startDelay, omitsDate
+		return session
+	}
+}
+
+// startVariants are the cameras for which the PLAY response or the previous session matters.
+var startVariants = map[string]func(time.Duration) congestedSession{
+	"play_delay_600ms":        delayStart(600*time.Millisecond, 600*time.Millisecond, false),
+	"play_delay_2500ms":       delayStart(2500*time.Millisecond, 2500*time.Millisecond, false),
+	"video_delay_1s":          delayStart(0, time.Second, false),
+	"next_frame_without_date": delayStart(0, 0, true),
+	"slow_play_without_date":  delayStart(time.Second, time.Second, true),
+	"last_keyframe_same_phase": func(gopPhase time.Duration) congestedSession {
+		return congestedSession{firstCapture: -gopPhase, keepsGOPPhase: true}
+	},
+	"new_keyframe": func(time.Duration) congestedSession { return congestedSession{firstCapture: interval} },
+}
+
 // runRandomSession runs a congested session. With isReconnect, an uncongested one precedes it.
 func runRandomSession(random *rand.Rand, buildSession func(time.Duration) congestedSession, isReconnect bool) sessionResult {
 	var mapper Mapper
 	drawSession := func() congestedSession { return buildSession(time.Duration(random.Int64N(int64(time.Second)))) }
 	previous, session := drawSession(), drawSession()
+	previousStart := start.Add(-time.Minute)
+	if session.keepsGOPPhase {
+		previousStart = previousStart.Add(session.firstCapture - previous.firstCapture)
+	}
 	if isReconnect {
-		previous.run(&mapper, start.Add(-time.Minute))
+		previous.run(&mapper, previousStart)
 	}
 	session.link = generateLink(random)
+	session.datePhase = session.link[len(session.link)-1].end % time.Second
 	return session.run(&mapper, start)
 }
 
@@ -146,6 +191,46 @@ func TestCongestedOpeningWithoutSenderReports(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			require.LessOrEqual(t, test.session.run(new(Mapper), start).maxError, test.maxError+time.Millisecond)
 		})
+	}
+}
+
+func TestStartDelayOfACongestedFirstSessionIsNotTakenForAQueue(t *testing.T) {
+	for name, session := range map[string]congestedSession{
+		"late response":              {playDelay: time.Second},
+		"late response without Date": {playDelay: time.Second, omitsDate: true},
+		"late video":                 {},
+	} {
+		session.link, session.firstIndex, session.firstCapture = congestedLink{{end: 7 * time.Second, rateFactor: 0.5}}, 20, time.Second
+		require.Less(t, session.run(new(Mapper), start).maxError, interval, name)
+	}
+}
+
+func TestPreviousSessionGivesTheAgeOfACachedKeyframe(t *testing.T) {
+	const age = 700 * time.Millisecond
+	for name, test := range map[string]struct{ previousStart, previousCapture, firstCapture, expectedError time.Duration }{
+		"cached keyframe":    {-time.Minute - age + 200*time.Millisecond, -200 * time.Millisecond, -age, 0},
+		"late prediction":    {-time.Minute - age + 205*time.Millisecond, -200 * time.Millisecond, -age, 5 * time.Millisecond},
+		"restarted GOP":      {-time.Minute - age, interval, interval, 0},
+		"outdated GOP phase": {-time.Hour, -200 * time.Millisecond, -age, age},
+	} {
+		var mapper Mapper
+		congestedSession{firstCapture: test.previousCapture}.run(&mapper, start.Add(test.previousStart))
+		session := congestedSession{link: congestedLink{{end: 7 * time.Second, rateFactor: 0.9}}, firstCapture: test.firstCapture}
+		require.InDelta(t, test.expectedError, session.run(&mapper, start).maxError, float64(interval/4), name)
+	}
+}
+
+func TestKeyframePredictionNeedsAFixedGOPAndFollowsThePreviousVideo(t *testing.T) {
+	const upperBound = 4500 * time.Millisecond
+	for name, test := range map[string]struct{ earlierInterval, previousEnd, expected time.Duration }{
+		"fixed GOP":             {time.Second, 0, 4 * time.Second},
+		"variable GOP":          {2 * time.Second, 0, upperBound},
+		"within previous video": {time.Second, 4200 * time.Millisecond, upperBound},
+	} {
+		schedule := keyframeSchedule{lastTime: start}
+		schedule.observeInterval(test.earlierInterval)
+		schedule.observeInterval(time.Second)
+		require.Equal(t, start.Add(test.expected), schedule.predictLatest(clock.Interval{Start: start.Add(test.previousEnd), End: start.Add(upperBound)}), name)
 	}
 }
 
@@ -173,7 +258,9 @@ func TestCongestedReconnectHasBoundedErrorUntilCongestionEnds(t *testing.T) {
 
 // BenchmarkCongestedOpening reports the errors of seeded random sessions. Its results do not depend on the machine.
 func BenchmarkCongestedOpening(b *testing.B) {
-	for name, buildSession := range sessionStarts {
+	cameras := maps.Clone(sessionStarts)
+	maps.Copy(cameras, startVariants)
+	for name, buildSession := range cameras {
 		for kind, isReconnect := range map[string]bool{"first": false, "reconnect": true} {
 			b.Run(name+"/"+kind, func(b *testing.B) {
 				random := rand.New(rand.NewPCG(1, 1))

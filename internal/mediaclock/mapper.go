@@ -83,13 +83,21 @@ type SenderReport struct {
 func (m *Mapper) StartSession(now clock.Time) *Session {
 	return &Session{
 		mapper: m, timeline: timeline{history: new([historySize]uint64)},
-		anchor: anchor{startedAt: now, cameraClock: &m.cameraClock, opening: opening{history: &m.startHistory, playTime: max(now, m.lastTime)}},
+		anchor: anchor{startedAt: now, cameraClock: &m.cameraClock, opening: opening{
+			history: &m.startHistory, playTime: max(now, m.lastTime), previousEnd: m.lastTime,
+		}},
 	}
 }
 
 // IsTimeConfirmed reports whether the latest frame's capture time is known to include no queueing delay.
 func (m *Mapper) IsTimeConfirmed() bool {
 	return m.lastSession != nil && m.lastSession.anchor.opening.isConfirmed
+}
+
+// ObservePlayResponse records the arrival of the response to PLAY. transitDelay estimates how long it was in
+// transit, and is zero if that is unknown.
+func (s *Session) ObservePlayResponse(arrival clock.Time, transitDelay time.Duration) {
+	s.anchor.opening.responseTime, s.anchor.opening.responseArrival = arrival.Add(-transitDelay), arrival
 }
 
 // MarkStartMissing records that the camera discarded the session's first frames, so that the time of the

@@ -20,8 +20,10 @@ const maxAssumedDelay = 6 * time.Second
 // startHistory describes how long after a PLAY request a camera captures a session's first frame. It
 // outlives a session. Its durations are zero while unknown.
 type startHistory struct {
-	startDelay                      time.Duration // of the last session with punctual frames
-	frameInterval, keyframeInterval time.Duration
+	// startDelay is that of the last session with punctual frames. It is negative for a cached keyframe.
+	startDelay    time.Duration
+	frameInterval time.Duration
+	keyframes     keyframeSchedule
 }
 
 // opening decides whether a session's least-delayed frame can still have waited in a queue, as every frame
@@ -30,6 +32,10 @@ type opening struct {
 	history *startHistory
 	// playTime is no earlier than the previous session's video, so the limit makes no new frame a duplicate.
 	playTime clock.Time
+	// previousEnd is the capture time of the previous session's last frame.
+	previousEnd clock.Time
+	// responseTime is when the camera answered the PLAY request. Both are zero without a response.
+	responseTime, responseArrival clock.Time
 	// isConfirmed is set once punctual frames or a sender report exclude a queue, or after maxBacklog.
 	isConfirmed      bool
 	startsAtKeyframe bool
@@ -62,7 +68,7 @@ func (o *opening) observeFrame(position Position, bound clock.Time) {
 	case delay < settleTolerance && position.presentation-o.punctualTime >= punctualSpacing:
 		o.punctualCount, o.punctualTime = o.punctualCount+1, position.presentation
 	}
-	if o.punctualCount == requiredPunctualCount {
+	if o.punctualCount == requiredPunctualCount && !o.isStartMissing {
 		o.history.startDelay = o.leastBound.Sub(o.playTime)
 	}
 	o.isConfirmed = o.punctualCount == requiredPunctualCount || position.presentation > maxBacklog
@@ -77,7 +83,7 @@ func (o *opening) measureIntervals(position Position, isFirst bool) {
 	o.lastDecode = position.decode
 	if position.sample.Keyframe {
 		if o.isGOPComplete {
-			o.history.keyframeInterval = position.decode - o.lastKeyframeDecode
+			o.history.keyframes.observeInterval(position.decode - o.lastKeyframeDecode)
 		}
 		o.lastKeyframeDecode, o.isGOPComplete = position.decode, true
 	}
@@ -88,16 +94,32 @@ func (o *opening) measureIntervals(position Position, isFirst bool) {
 func (o *opening) limitOrigin(origin clock.Time) clock.Time {
 	maxWait, mayAwaitKeyframe := o.history.frameInterval, o.startsAtKeyframe && o.history.startDelay >= 0
 	if mayAwaitKeyframe {
-		maxWait = o.history.keyframeInterval
+		maxWait = o.history.keyframes.interval
 	}
-	switch limited := min(origin, o.playTime.Add(max(maxWait, o.history.startDelay))); {
+	switch {
 	case o.isConfirmed || o.isStartMissing || mayAwaitKeyframe && maxWait == 0:
 		return origin
+	case o.startsAtKeyframe && !mayAwaitKeyframe:
+		// A camera that caches its keyframe does not restart its GOP for a session.
+		return min(origin, o.history.keyframes.predictLatest(clock.Interval{Start: o.previousEnd, End: o.playTime}))
 	case o.history.startDelay != 0:
-		return limited
-	case o.steadiness.isSteady:
+		return min(origin, o.playTime.Add(max(maxWait, o.history.startDelay)))
+	case o.steadiness.isSteady || o.responseArrival == 0:
 		return origin
-	default:
-		return max(limited, origin.Add(-maxAssumedDelay))
+	}
+	// The link has just delivered the response, so a long silence after it is the camera's.
+	if silence := o.steadiness.firstArrival.Sub(o.responseArrival); silence > maxJitter {
+		maxWait = max(maxWait, silence)
+	}
+	return max(min(origin, max(o.playTime, o.responseTime).Add(maxWait)), origin.Add(-maxAssumedDelay))
+}
+
+func (o *opening) adjustClock(step time.Duration) {
+	for _, instant := range []*clock.Time{
+		&o.playTime, &o.responseTime, &o.responseArrival, &o.leastBound, &o.steadiness.firstArrival, &o.history.keyframes.lastTime,
+	} {
+		if *instant != 0 {
+			*instant = instant.Add(step)
+		}
 	}
 }

@@ -8,9 +8,10 @@ import (
 )
 
 // computeMaxEarlyError returns how much too early a first session stamps a frame of a camera that starts in
-// a GOP, startDelay after the PLAY request.
+// a GOP, startDelay after the PLAY request. Its Date headers wrongly attribute that delay to the network.
 func computeMaxEarlyError(startDelay time.Duration, getDelay func(index int) time.Duration) (maxError time.Duration) {
 	session := new(Mapper).StartSession(start.Add(-startDelay))
+	session.ObservePlayResponse(start.Add(getDelay(1)), startDelay+getDelay(1))
 	var held []Position
 	for index := 1; index < 10*gopSize; index++ {
 		sample := buildSample(index)

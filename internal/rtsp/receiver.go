@@ -171,6 +171,7 @@ func (r *receiver) processMessages(consumeVideo bool) (foundVideo bool, err erro
 		case size == 0:
 			return false, err
 		case parsed.response != nil:
+			r.observePlayResponse(parsed.response)
 			err = r.handleResponse(parsed.response)
 		case len(parsed.packet) == 0:
 		case parsed.channel == r.videoChannel && !consumeVideo:
@@ -185,6 +186,13 @@ func (r *receiver) processMessages(consumeVideo bool) (foundVideo bool, err erro
 		if r.unread = r.unread[size:]; err != nil {
 			return false, err
 		}
+	}
+}
+
+// observePlayResponse takes the last response before the video, because a keepalive can already be pending.
+func (r *receiver) observePlayResponse(reply *response) {
+	if r.packetCount == 0 {
+		r.pipeline.timing.ObservePlayResponse(r.arrival, parseResponseDate(reply, r.now).estimateTransitDelay(r.setupDate))
 	}
 }
 
