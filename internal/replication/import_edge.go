@@ -12,7 +12,11 @@ import (
 	"github.com/faircam/faircam/internal/segment"
 )
 
-const maxConcurrentSearchReads = 16
+const (
+	maxConcurrentSearchReads = 16
+	// Skews that differ by less than maxSkewChange locate the same frame, even at 60 fps.
+	maxSkewChange = 8 * time.Millisecond
+)
 
 // gapEdge is one end of a gap in the log.
 type gapEdge struct {
@@ -24,6 +28,8 @@ type gapEdge struct {
 	position  clock.Time
 	isLocated bool
 	hasFrame  bool // the import has frame; otherwise position is only a bound
+	// commonSkew is how much later the import times the nearest common frame beyond the edge, or zero.
+	commonSkew time.Duration
 }
 
 // selectBoundary returns the end of interval that faces the gap.
@@ -62,11 +68,13 @@ func (s *Sender) readEdges(ctx context.Context, segments []segment.Segment, gap 
 	return edges, nil
 }
 
-// findEpochSkew returns how much later the import times the frame at an edge of epoch, or zero. It ignores a
-// skew above maxSessionSkew, which comes from congestion and changes with it.
-func findEpochSkew(edges []gapEdge, epoch uint32) time.Duration {
+// findEpochSkew returns how much later the import times the frame at an edge of target's epoch, or zero. A skew
+// above maxSessionSkew comes from congestion and changes with it, so a frame beyond target must have it too.
+func findEpochSkew(edges []gapEdge, target gapEdge) time.Duration {
 	for _, edge := range edges {
-		if skew := edge.position.Sub(edge.time); edge.hasFrame && edge.epoch == epoch && skew.Abs() < maxSessionSkew {
+		skew := edge.position.Sub(edge.time)
+		isConstant := skew.Abs() < maxSessionSkew || (skew-target.commonSkew).Abs() < maxSkewChange
+		if edge.hasFrame && edge.epoch == target.epoch && isConstant {
 			return skew
 		}
 	}
@@ -86,7 +94,7 @@ func (s *Sender) locateEdge(ctx context.Context, segments []segment.Segment, edg
 	if edge.isStart {
 		innermost = common[len(common)-1]
 	}
-	if !edge.matchFrame(segments, innermost.GetOffset()) {
+	if edge.commonSkew = innermost.GetOffset(); !edge.matchFrame(segments, edge.commonSkew) {
 		// Contiguous video that has a frame beyond the edge, but not edge.frame, has no frame of the gap.
 		edge.position = edge.selectBoundary(findContiguousInterval(segments, innermost.SessionTime))
 		edge.isLocated = edge.isStart == (edge.position > edge.time)

@@ -83,6 +83,19 @@ func TestImportAppliesTheSkewOfOneEdgeToTheOther(t *testing.T) {
 	}
 }
 
+// A late writer has recorded the frames [0, 10) and [25, 100). The import lacks frame 25, but has frames after it.
+func TestImportAppliesALargeSkewThatIsEqualOnBothSidesOfAGap(t *testing.T) {
+	const writerSkew = 490 * time.Millisecond
+	for end, expectedGapCount := range map[int]int{24: 1, 25: 0} {
+		runCluster(t, 2, func(t *testing.T, c *testCluster) {
+			capture := c.recordSegments(slices.Concat(buildUniqueFrames(0, 10, writerSkew), buildUniqueFrames(25, 100, writerSkew))...)
+			require.NoError(t, capture.Import(t.Context(), cameraID, slices.Concat(buildUniqueFrames(0, end, 0), buildUniqueFrames(50, 60, 0))))
+			require.Equal(t, expectedGapCount, c.countGaps(c.listLog()), "import ends before frame %d", end)
+			require.Equal(t, listFrameIndexes(slices.Concat(buildUniqueFrames(0, end, 0), buildUniqueFrames(25, 100, 0))...), readFrameIndexes(c))
+		})
+	}
+}
+
 func TestImportEndsAtTheOnlyKeyframeOfALateSuccessor(t *testing.T) {
 	runCluster(t, 2, func(t *testing.T, c *testCluster) {
 		capture := c.recordSegments(slices.Concat(buildUniqueFrames(0, 44, 0), buildUniqueFrames(50, 51, 1180*time.Millisecond))...)

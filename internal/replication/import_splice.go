@@ -39,7 +39,7 @@ func (s *Sender) appendGapParts(ctx context.Context, parts, segments []segment.S
 			gap.Start = findKeyframe(segments, gap)
 			aligned.Start = gap.Start
 		default:
-			*alignedTime = snapToBoundary(segments, edge.time.Add(findEpochSkew(edges, edge.epoch)))
+			*alignedTime = snapToBoundary(segments, edge.time.Add(findEpochSkew(edges, edge)))
 			isAmbiguous = isAmbiguous || isEdgeAmbiguous(segments, edge.time)
 		}
 	}
