@@ -64,7 +64,8 @@ func collectMarkers(facts Facts, h hole) []marker {
 		}
 	}
 	eventStart := h.getEventStart()
-	if h.before != nil {
+	// A splice can move an epoch's first frames to after the event that follows them.
+	if h.before != nil && h.before.First > 1 {
 		eventStart = max(eventStart, h.before.Start)
 	}
 	ownerWasReplaced := isOwnerReplacement(facts.Camera, h)

@@ -106,6 +106,10 @@ func TestFindGaps(t *testing.T) {
 			Camera: cluster.Camera{Epochs: []cluster.Epoch{{Number: 1, Owner: "capture-0"}, {Number: 2, Owner: "capture-1", IsPlanned: true}}},
 			Log:    shortFailover, Events: []cluster.Event{newEvent(10, cluster.CauseCameraStalled, 0)},
 		}, []string{"10-13 camera_stalled"}},
+		"a stall one frame after a splice from an earlier session clock": {Facts{
+			Log:    Log{Runs: []segment.Run{newRun(1, 1, 0, 9.999), newRun(2, 1, 9.999, 10), newRun(2, 2, 16, 99)}},
+			Events: []cluster.Event{newEvent(9.97, cluster.CauseCameraStalled, toTime(16))},
+		}, []string{"10-16 camera_stalled"}},
 		"a lost event":    {Facts{Log: oneEpoch}, []string{"10-50 capture_stalled"}},
 		"a crashed owner": {Facts{Log: shortFailover}, []string{"10-13 capture_failover"}},
 		"an owner cut off from the cameras": {
