@@ -116,10 +116,41 @@ after the writer was cut off. The other had one `duplicate_alert`. Neither was t
 **Rejected.** Widening the existing match: looped or constant video would match one period off and hide a real gap. Searching at every
 takeover: a failover would read 30 segments per camera. A successor that started after the log's end, with confirmed times, skips the search.
 
+## After using the `PLAY` response and the GOP phase
+
+The same scenario without sender reports, seeds 31 to 36, alternately and one at a time on 6 cores. The changes are in
+[capture-time.md](capture-time.md). `wrong_timestamp` counts segments, and the newer build also halves late segments.
+
+| | `c013f5e` | after |
+| --- | --- | --- |
+| `wrong_timestamp` | 25, 27, 32, 20, 28, 44 | 24, 15, 95, 11, 61, 15 |
+| cameras first misdated after a reconnect, in all six runs | 13 | 1 |
+| cameras first misdated at a change of owner | 11 | 16 |
+| of both, cameras with a cached keyframe | 21 | 16 |
+| `false_gap` | 0, 1, 0, 0, 1, 0 | 1, 0, 0, 0, 1, 0 |
+| `silent_hole` | none | 0, 1, 0, 0, 0, 0 |
+| `wrong_gap_cause` | none | none |
+
+The totals did not improve. The benchmark shows no change for a first session with a cached keyframe, so 11 against 16 is probably
+noise: seed 21 gave 9 and 28 wrong timestamps in two runs of the old logic. The remaining reconnect was dated correctly for 4 s and then moved
+0.8 s late, presumably because a link at the stream's rate passed for punctual. With sender reports, seeds 21 to 23 pass.
+
+Eighteen earlier runs, two at a time and partly with debug logs, gave these traces:
+
+| violation | trace | result |
+| --- | --- | --- |
+| `wrong_gap_cause`, in 3 runs, always `capture_stalled` | Two clusters used 5.4 of the 6 cores. When the partition ended, capture processes stopped for 1.2 to 2.5 s, with dozens of goroutines runnable or waiting for the garbage collector. | The node had really stalled. A lost gap event and a spool read under a mutex were wrong guesses. |
+| `false_gap` of 0.5 s, twice | The writer was late by more than 400 ms, so the import ignored the skew at the edge without a common frame. | Fixed: the skew applies if a common frame beyond that edge has it too. |
+| `false_gap` of 18 ms to 1.5 s; `silent_hole` of 1 and 23 frames | A late session began or ended next to a run, without a common frame. | Open. |
+
+**Rejected.** Aligning such a session by its GOP phase: a camera that encodes each session separately has another phase with correct
+times. Always listing a gap there would replace rare silent holes with frequent false gaps.
+
 ## Still open
 
-- A camera without sender reports that starts with a cached keyframe is stamped late until its link drains once.
-- Two sessions that are adjacent without a common frame are joined by their times. That gave every `false_gap` that was traced.
+- A camera without sender reports that starts with a cached keyframe is stamped late until its link drains once, unless
+  the same node had a punctual session within the last minute.
+- Two sessions that are adjacent without a common frame are joined by their times. That gives false gaps and silent holes.
 - An import carries no causes, so a stall inside video that is imported between two owners is listed as `capture_failover`.
   Imports now publish their causes (`owner-changes.md`); a stall at the edge between two owners still counts as the failover.
 - Why acknowledged segments stayed unlisted in the invalid runs was not traced.

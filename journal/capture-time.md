@@ -85,6 +85,49 @@ While the start delay is unknown, the limit now needs evidence of a queue. Share
 The slow, congested camera remains worse than in `dfb58a1` (11.3). If the link is throttled from the first frame on, a start delay and a
 stall give the same arrivals. The limit stays because it takes a camera without a start delay from 11.5 to 0.9.
 
+## The `PLAY` response and the GOP phase
+
+Both conclusions above were too strong, because they considered only the frames' arrivals.
+
+- **A start delay and a stall differ in the `PLAY` response.** Its `Date` header, minus that of the `SETUP` response, is the
+  camera's own time between the two, in whole seconds. A silence of more than 250 ms after the response is the camera's too.
+- **A camera that restarts its GOP never sends a frame older than the request.** A previous session that began with such a
+  frame shows a keyframe cache, so that session's GOP phase still holds.
+
+Percent of 10,000 sessions with an error above 0.5 s. The first change affects only first sessions, and the second only reconnects.
+
+| first session | `dfb58a1` | `c013f5e` | response, without `steadiness` | **response** |
+| --- | --- | --- | --- | --- |
+| next frame | 11.5 | 0.9 | 1.0 | 1.2 |
+| next frame, no `Date` | 11.5 | 0.9 | 8.4 | 8.4 |
+| answers after 0.6 s | 11.2 | 21.1 | 13.0 | 9.0 |
+| answers after 1 s | 11.3 | 20.9 | 1.0 | 1.2 |
+| answers after 1 s, no `Date` | 11.3 | 21.0 | 8.3 | 8.3 |
+| answers after 2.5 s | 11.6 | 22.4 | 16.5 | 11.6 |
+| answers at once, video after 1 s | 11.3 | 21.0 | 11.9 | 10.0 |
+| next keyframe | 11.3 | 6.5 | 6.9 | 7.0 |
+| cached keyframe | 29.0 | 20.1 | 20.1 | 20.1 |
+
+No row is worse than in `dfb58a1`. A delay of whole seconds is the header's best case. A prompt camera without the header
+loses most of its gain, because nothing tells it from a slow one. The response was meant to replace `steadiness`, but the
+header's rounding still needs it.
+
+| reconnect with a cached keyframe | same GOP phase | random phase, as after a reboot |
+| --- | --- | --- |
+| `c013f5e` | 15.8 | 15.8 |
+| Last predicted keyframe before the origin plus 100 ms | 3.8 | 14.3 |
+| The same without the 100 ms | 1.3 | 15.7 |
+| **Last predicted keyframe before the request** | 0.9 | 9.4 |
+
+The tolerance missed every keyframe older than 0.9 s. Removing it looked good only because the benchmark's predictions are
+exact: once the origin fell below a prediction that was 5 ms late, the session moved toward the GOP before. The request's time does not move.
+
+**Not observable: a successor's first keyframe.** Camera A sends a keyframe cached 0.7 s ago. Camera B restarts its GOP at the
+request. On a link slower than the stream, both send the same responses, sizes and timestamp differences at the same times.
+The log's GOP phase dates A correctly and would make B 0.7 s early, so it is not used. Only a common frame, or the predecessor's
+knowledge of the camera, separates them. Passing that knowledge on would need a stored field, since a crashed predecessor
+cannot be asked. Using a common frame would mean retiming the segments that the successor already holds. Neither was built.
+
 ## Two faults found by stress tests
 
 - A GStreamer H.265 stream under CPU load gave two frames one presentation time. A correction toward the past halves the
