@@ -9,6 +9,7 @@ import (
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/node"
+	"github.com/faircam/faircam/internal/replication"
 	"github.com/faircam/faircam/internal/segment"
 )
 
@@ -36,4 +37,12 @@ func TestWaitForPredecessorIsNotAWaitForRecordNodes(t *testing.T) {
 	require.Zero(t, p.getRecordNodeWait(now))
 	p.camera.Store(&cluster.Camera{Epochs: epochs})
 	require.Equal(t, 3*time.Second, p.getRecordNodeWait(now), "the fence waits for the record nodes")
+}
+
+func TestWriterOfAHandoverIsNotReadyAsTheNextStandby(t *testing.T) {
+	p := &pipeline{services: &services{env: &node.Env{Config: node.Config{Name: "writer"}}}, startedAt: testOrigin}
+	p.camera.Store(&cluster.Camera{Owner: "successor", Standby: "drained", NextStandby: "writer"})
+	require.True(t, p.canReplaceStandby(testOrigin.Add(time.Hour)))
+	p.writer.Store(&replication.Writer{})
+	require.False(t, p.canReplaceStandby(testOrigin.Add(time.Hour)))
 }

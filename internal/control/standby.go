@@ -1,6 +1,10 @@
 package control
 
-import "github.com/faircam/faircam/internal/cluster"
+import (
+	"slices"
+
+	"github.com/faircam/faircam/internal/cluster"
+)
 
 // isLeaving reports whether a running capture node is drained or stopping.
 func (n *captureNodes) isLeaving(name string) bool { return n.moveReasons[name] == moveDrain }
@@ -30,11 +34,15 @@ func (c *controller) placeStandby(camera *cluster.Camera, captures *captureNodes
 	}
 }
 
-// isPromotionPending reports whether the owner of a critical camera has yet to open its epoch. A drain
-// waits for that, because the owner may be a promoted standby whose predecessor has failed.
+// isPromotionPending reports whether the owner of a critical camera has yet to open its epoch and seal its
+// predecessor's. A drain waits for that, because the owner may be a promoted standby whose predecessor has
+// failed. The next owner would fence it before it has stored the video since that failure.
 func isPromotionPending(camera *cluster.Camera) bool {
-	epoch, found := camera.GetLatestEpoch()
-	return found && camera.Spec.Priority == cluster.PriorityCritical && epoch.Owner != camera.Owner
+	latest, found := camera.GetLatestEpoch()
+	isUnsealedPredecessor := func(epoch cluster.Epoch) bool {
+		return epoch.Seal == nil && !epoch.Import && epoch.Owner != camera.Owner
+	}
+	return found && camera.Spec.Priority == cluster.PriorityCritical && (latest.Owner != camera.Owner || slices.ContainsFunc(camera.Epochs, isUnsealedPredecessor))
 }
 
 // displacesStandby reports whether a move to owner would need a new standby, which has no buffered video.

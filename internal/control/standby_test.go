@@ -65,3 +65,13 @@ func TestDrainedStandbySucceedsAFailedOwnerAndThenHandsOver(t *testing.T) {
 		assert.Equal(t, expected, writers)
 	})
 }
+
+func TestPromotionIsPendingUntilThePredecessorIsSealed(t *testing.T) {
+	camera := &cluster.Camera{
+		Owner: "standby", Spec: cluster.CameraSpec{Priority: cluster.PriorityCritical},
+		Epochs: []cluster.Epoch{{Number: 1, Owner: "failed"}, {Number: 2, Owner: "standby"}, {Number: 3, Owner: "other", Import: true}},
+	}
+	assert.True(t, isPromotionPending(camera))
+	camera.Epochs[0].Seal = &cluster.Seal{}
+	assert.False(t, isPromotionPending(camera))
+}
