@@ -15,6 +15,10 @@ import (
 const (
 	// videoNetworkShare of the gateway's bandwidth is for playback, so that alerts never queue behind it.
 	videoNetworkShare = 0.6
+	// Over any interval, all video stays within peakNetworkShare plus peakBurst bytes. Playbacks that start
+	// together would otherwise overflow the network's queue, and a lost alert waits for a retransmission.
+	peakNetworkShare = 0.75
+	peakBurst        = 2 * writeChunkSize
 	// A response sends its first startupSize bytes without waiting behind the others.
 	startupSize            = 256 << 10
 	reservedSlotsPerClient = 8
@@ -103,11 +107,11 @@ func (l *slotLimit) releaseSlot(client clientKey) {
 }
 
 // newBandwidthLimiter returns a limiter of bytes. A rate of zero is unlimited.
-func newBandwidthLimiter(megabitsPerSecond float64) *rate.Limiter {
+func newBandwidthLimiter(megabitsPerSecond float64, burst int) *rate.Limiter {
 	if megabitsPerSecond <= 0 {
-		return rate.NewLimiter(rate.Inf, bandwidthBurst)
+		return rate.NewLimiter(rate.Inf, burst)
 	}
-	return rate.NewLimiter(rate.Limit(megabitsPerSecond*1e6/8), bandwidthBurst)
+	return rate.NewLimiter(rate.Limit(megabitsPerSecond*1e6/8), burst)
 }
 
 // videoWriter paces one video response. Each response reserves one chunk of the shared bandwidth at
@@ -121,7 +125,7 @@ type videoWriter struct {
 }
 
 func (s *server) newVideoWriter(call *request) *videoWriter {
-	return &videoWriter{server: s, call: call, bandwidth: newBandwidthLimiter(s.config.VideoStreamMbps), refreshedAt: time.Now()}
+	return &videoWriter{server: s, call: call, bandwidth: newBandwidthLimiter(s.config.VideoStreamMbps, bandwidthBurst), refreshedAt: time.Now()}
 }
 
 func (w *videoWriter) Write(data []byte) (int, error) {
@@ -131,6 +135,9 @@ func (w *videoWriter) Write(data []byte) (int, error) {
 	writtenSize := 0
 	for chunk := range slices.Chunk(data, writeChunkSize) {
 		if err := w.waitForCredit(len(chunk)); err != nil {
+			return writtenSize, err
+		}
+		if err := w.server.peakBandwidth.WaitN(w.call, len(chunk)); err != nil {
 			return writtenSize, err
 		}
 		size, err := w.call.writer.Write(chunk)

@@ -77,6 +77,7 @@ type server struct {
 	videoSlots      *slotLimit
 	eventSlots      *slotLimit
 	videoBandwidth  *rate.Limiter
+	peakBandwidth   *rate.Limiter
 	viewSyncLimiter *rate.Limiter
 	encodedEvents   eventCache
 
@@ -103,7 +104,8 @@ func newServer(env *node.Env, config Config, services dependencies) (*server, er
 		requestSlots:    newSlotLimit(env.Metrics, "request", config.APIMaxConnections),
 		videoSlots:      newSlotLimit(env.Metrics, "video", config.MaxVideoStreams),
 		eventSlots:      newSlotLimit(env.Metrics, "event", config.MaxEventStreams),
-		videoBandwidth:  newBandwidthLimiter(env.Config.NetworkMbps * videoNetworkShare),
+		videoBandwidth:  newBandwidthLimiter(env.Config.NetworkMbps*videoNetworkShare, bandwidthBurst),
+		peakBandwidth:   newBandwidthLimiter(env.Config.NetworkMbps*peakNetworkShare, peakBurst),
 		viewSyncLimiter: rate.NewLimiter(maxViewSyncsPerSecond, maxViewSyncsPerSecond),
 		responseSeconds: promauto.With(env.Metrics).NewHistogramVec(prometheus.HistogramOpts{
 			Name: "faircam_gateway_response_seconds", Help: "Time from an API request to its response header.",
