@@ -46,3 +46,30 @@ object in the first frame was 150 ms, to keep alerts fast. It saved nothing unde
 machines but one have answered. It is now 1 s. The 60 ms for an observed onset stays, because gateways merge those alerts.
 
 With every node and the checker paused at random for up to 12 s at once, one of two runs still had two IDs in adjacent periods.
+
+## Simultaneous lookups
+
+Two runs of 360 cameras with an intrusion every 8 s shared 8 saturated cores, so owners' frame ages kept unmuting their standbys. Nodes
+published two IDs for 7 of about 8,200 intrusions, and the checker reported 3. In each of those, both nodes published within 90 ms of
+each other, after lookups that found nothing. Gateways cannot merge such a pair consistently, because they receive it in different orders.
+Both runs also failed on frame age, lag and missed intrusions; one run alone on those cores passed.
+
+| option | verdict |
+| --- | --- |
+| The standby delays its alert | Not built. Under load the owner's delay varies by seconds, so collisions stay as likely. |
+| One record node arbitrates by compare-and-swap | Not built. The owner would have to wait for that node, and its failure needs a second rule. |
+| The standby logs a claim, waits 200 ms and looks up again (Fischer's mutual exclusion) | Chosen. The owner's path is unchanged. A standby's new alert is 200 ms later. |
+
+A claim counts as an ended intrusion. As an open one, an abandoned claim would give its ID to another object up to 5.5 s later.
+A node of the previous release ignores `IsClaim` and repeats the claimed alert, which also gives one ID.
+
+No later run had a `duplicate_alert`. Nine runs on [stalling nodes](owner-changes.md#many-moves-on-stalling-nodes) had none, and the eight
+whose logs were counted had 161 claims and no second ID. The saturated pair was not repeated. Four loaded runs of `handover-faults` still
+had 3 second IDs, 0.6 to 1.9 s after the first, which the gateways withheld. The traced one followed an owner that reached no record node.
+
+Reading the list code showed two ways in which a withheld ID reached a client anyway. Each has a test, and neither was seen in a run.
+
+| case | fix |
+| --- | --- |
+| The publisher stores the alert before a gateway stores the mark. | A list also applies its own gateway's decision. |
+| The replacement is before the list's interval, or on another page. | Every list looks up replacements by ID, as state indexes did. |

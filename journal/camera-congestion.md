@@ -111,7 +111,8 @@ The events are too rare for these counts to prove much: 14 runs without a duplic
 change has a deterministic test. With sender reports, seeds 21, 22 and 23 and `standby.yaml` passed on intermediate builds.
 
 `handover-faults.yaml` failed both of its runs, each beside other load. One had a recording lag of 5.5 s, where the successor's first keyframe came 4.6 s
-after the writer was cut off. The other had one `duplicate_alert`. Neither was traced further.
+after the writer was cut off. The other had one `duplicate_alert`. See [owner changes](owner-changes.md#lag-on-loaded-cores) and
+[alert identity](alert-identity.md#simultaneous-lookups).
 
 **Rejected.** Widening the existing match: looped or constant video would match one period off and hide a real gap. Searching at every
 takeover: a failover would read 30 segments per camera. A successor that started after the log's end, with confirmed times, skips the search.

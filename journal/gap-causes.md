@@ -36,6 +36,9 @@ grows from 1 minute to 1 hour, 60 hours and everything, and only on a side that 
   `capture_failover`, which would have relabelled an hour of camera outage.
 - With a paused owner, a closed 2 s `capture_failover` gap vanished when the owner resumed. That is correct: it imported
   what it still held.
+- Events before the start of the preceding run were ignored. A successor whose clock was 56 ms early wrote one frame before a stall,
+  and the splice moved that frame past the stall's event, so the gap was listed as `capture_stalled`. The first run of an epoch no longer
+  bounds the events. I first suspected the pause detector, which reports the same cause.
 
 ## Known imprecision
 

@@ -110,3 +110,56 @@ time, and the difference was not traced. `chaos` seeds 811 to 814 passed 25 faul
 
 The race detector then found that a reply to a standby's poll could start an import after the shutdown had stopped waiting for
 imports, in about 2% of the runs of one test. The shutdown now waits for the polls first, which takes at most 400 ms.
+
+## Lag on loaded cores
+
+`handover-faults.yaml` passed on idle cores and failed on loaded ones. Four runs at once beside busy loops, on 7 or 8 cores, with a
+temporary log of every placement, takeover and late acknowledgement, reproduced it. My first guess was that control ignored the
+standby's report because its node lagged. That delayed one promotion by 0.4 s and explained no failure.
+
+In the first four causes the log waited for a node without the video. An import fills a gap only once the log continues after it.
+
+| lag | trace | fix |
+| --- | --- | --- |
+| 5.7 s | Rebalancing had moved the camera 5 s before the writer failed. The successor's 7 s of deference ended 60 ms before the standby's report. It fenced without video, and as the writer it refuted that report. | The 7 s count from the writer's last progress. |
+| 9.4 s | A drained standby was promoted and returned the camera 50 ms later. The owner had no frame in common with its own log, and waited for a keyframe. | A segment that starts at the pipeline's own last acknowledgement needs no match. |
+| 5.8 s | A promoted standby without an overlap deferred to its replacement. The first fix would have made that more frequent. | A node that has been the standby never defers. |
+| 8.1 s | A drain moved the camera off a promoted standby that was still sealing. The next owner's poll failed, so it fenced at once. | The drain waits for the seal. |
+| 6.3 and 7.0 s | During a handover, the old writer replaced a drained standby and was then paused. | A writer is not ready as the next standby. |
+
+For the second cause I first made the owner wait for a new overlap. That passed its test, but would wait for a late writer although
+the video is at hand.
+
+| scenario | fixes | worst lag of each seed, in seconds |
+| --- | --- | --- |
+| `handover-faults`, an intrusion every 8 s | none | 4.9, 3.5, 9.4, 5.7 |
+| The same | first two | 3.7, 3.9, 4.0, 3.8 |
+| `handover-faults` unchanged | first three | 7.5, 4.0, 3.6, 3.4 |
+| Four drains, each with a pause 1.5 s later | first three | 2.5, 2.4, 2.6, 2.7 |
+| Five drains, each with a pause 0.7 s later, 64 cameras | first three | 6.3, 7.0, 8.1, 6.0 |
+| The same | all | 3.0, 3.0, 3.1, 3.2 |
+| `handover-faults` unchanged, seeds 1 to 8 | all | 3.1, 3.1, 3.0, 3.2, 3.2, 3.3, 3.0, 3.2 |
+
+The 7.5 s run had no trace; its moves fit the fourth cause. The four runs of the fifth row also missed intrusions, all in the same
+seconds, so the host was probably slower than in the sixth row.
+
+## Many moves on stalling nodes
+
+These runs had 200 or 300 low-bitrate cameras, an intrusion every 8 s on each, and 23 or 27 nodes. Each node process was stopped at
+random, for exponential times of at most 7 times their mean. "Skew" shifts each capture node's times by a further 14 ms. One run a cell.
+
+| faults | mean stall, and time between stalls | result |
+| --- | --- | --- |
+| Most of those of `metro.yaml`, with drains and slow uplinks | 60, 800 ms | Passed, with 4.2 s of lag |
+| The same | 150, 700 ms | Failed: the [receivers](slow-uplink.md#receivers), the third cause above, and the first open item. After those fixes it passed with 4.9 s. |
+| A drain every 7 s, camera outages, skew | 250, 2,500 ms | Two runs: 1 and 2 [`wrong_gap_cause`](gap-causes.md#what-went-wrong) |
+| The same with an outage in every second drain | 80, 1,000 ms | 1 `wrong_gap_cause`. After its fix none, but 2 `silent_hole`: the second open item. |
+| Six kills during slow uplinks, skew | 80, 1,000 ms | Two runs passed, with 4.0 and 2.9 s of lag |
+
+Still open:
+
+- A standby that is falsely suspected is replaced at once. Its owner was killed 200 ms later, and two critical cameras lost 2 and 8 frames.
+- A camera froze as its move began, and the successor's first keyframe came 1 or 2 frames after the log. With 70 ms of skew, the join by
+  time hid those frames.
+- From reading only: a handover does not wait for the successor's substream. If its keyframe comes later than the main stream's, analysis
+  pauses until then.

@@ -89,6 +89,18 @@ The storm caused no forward and no relief. The checks of forwarding's safety all
 Control's two relief rules are now one function that sheds the largest cameras down to a target. The target still has
 two cases, because nodes that share a bottleneck have no throughput of their own.
 
+## Receivers
+
+Runs with a slow uplink, drains and camera outages on [stalling nodes](owner-changes.md#many-moves-on-stalling-nodes) showed two
+mistakes in the choice of receivers. Both fixes were measured together, in one run.
+
+| trace | fix | before | after |
+| --- | --- | --- | --- |
+| A relieved node was the least utilized, so a drain refilled it 4 s later. | A drain or a failover avoids such nodes while another has headroom. | 5.3 s of lag and a missed intrusion | 2.7 s |
+| After an outage of a quarter of the cameras no node was stable for 10 s, so the slow node had no receiver. | A node that alone is slow may shed to any uncongested node. | Relief 13 s after the limit | 5 s |
+
+The lag of the second case was 4.2 s before and 4.9 s after, with stalls 2.5 times as long, so it shows no gain.
+
 ## Not done
 
 - An uplink below half was not measured. By the bound above, 5 s is missed from about a quarter.
