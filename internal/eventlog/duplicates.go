@@ -42,7 +42,8 @@ func (index alertIndex) findOrAdd(candidate *record) string {
 func (r *record) isMergeable() bool { return r.Event.Alert != nil && r.CoversFrom != 0 }
 
 // markSupersededAlerts marks the alerts in responses that this feed has withheld or will withhold. A
-// publisher stores its copy before any gateway can store that mark.
+// publisher stores its copy before any gateway can store that mark. An alert from before the feed's
+// start may have been delivered.
 func (f *Feed) markSupersededAlerts(responses []readResponse) {
 	for _, response := range responses {
 		f.mutex.Lock()
@@ -50,7 +51,7 @@ func (f *Feed) markSupersededAlerts(responses []readResponse) {
 			listed := &response.Records[index]
 			replacement := f.deliveredAlerts.findReplacement(listed)
 			isListed := func(delivered *record) bool { return delivered.Event.ID == listed.Event.ID }
-			if replacement != "" && !slices.ContainsFunc(f.deliveredAlerts[listed.Event.Camera], isListed) {
+			if replacement != "" && listed.Position >= f.startTime && !slices.ContainsFunc(f.deliveredAlerts[listed.Event.Camera], isListed) {
 				listed.SupersededBy = replacement
 			}
 		}
