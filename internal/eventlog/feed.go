@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/faircam/faircam/internal/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/concurrency"
@@ -44,6 +46,7 @@ type Feed struct {
 	cancel         context.CancelFunc
 	group          sync.WaitGroup
 	writeBackReady chan struct{}
+	relayAttempts  *rate.Limiter
 
 	mutex            sync.Mutex
 	sources          map[string]*source
@@ -60,7 +63,7 @@ func NewFeed(env *node.Env, membership Membership) *Feed {
 		env: env, membership: membership, query: NewQuery(env, membership), replicator: newReplicator(env.Client),
 		startTime: env.Clock.Now(), writeBackReady: make(chan struct{}, 1), deliveredAlerts: alertIndex{},
 		sources: map[string]*source{}, recentIdentities: map[identity]struct{}{}, subscriptions: map[*Subscription]struct{}{},
-		selection: cameraSelection{replaced: make(chan struct{})},
+		selection: cameraSelection{replaced: make(chan struct{})}, relayAttempts: rate.NewLimiter(maxRelayAttemptsPerSecond, maxRelayAttemptsPerSecond),
 	}
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	f.updateSources()

@@ -16,6 +16,10 @@ import (
 	"github.com/faircam/faircam/internal/node"
 )
 
+// maxRelayAttemptsPerSecond bounds all routes of a feed. Each attempt costs up to six TLS handshakes, and an
+// overloaded gateway takes every source for silent (journal/event-fan-out.md).
+const maxRelayAttemptsPerSecond = 20
+
 var errPathUnused = errors.New("another stream delivers the events of this source")
 
 // transientRoute receives one transient type from one source, directly or, while that stream is
@@ -50,7 +54,7 @@ func (r *transientRoute) runRelay(ctx context.Context) {
 			continue
 		}
 		silentSources, peerAddresses := r.feed.planRelay()
-		if _, isUnreachable := silentSources[request.Source]; !isUnreachable {
+		if _, isUnreachable := silentSources[request.Source]; !isUnreachable || r.feed.relayAttempts.Wait(ctx) != nil || !r.isSilent() {
 			continue
 		}
 		// Silent relays are not waited for: the next poll tries further ones.
