@@ -85,6 +85,7 @@ func TestRandomFaults(t *testing.T) {
 func (a *audit) finishLongAudit() {
 	a.checkAcknowledgedAlertLists()
 	a.checkOpenAlertLists()
+	a.checkCameraFilters()
 	a.checkEachCopy()
 	a.reportFindings(a.t, true)
 }

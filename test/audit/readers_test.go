@@ -43,27 +43,8 @@ func (a *audit) consumeEventsIntermittently(ctx, faultsCtx context.Context, cons
 }
 
 func (a *audit) readEventStream(ctx context.Context, gateway client, consumerIndex int, lastEventID string) string {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	watchdog := time.AfterFunc(eventSilenceTimeout, cancel)
-	defer watchdog.Stop()
-	request, _ := http.NewRequestWithContext(ctx, "GET", gateway.url+"/api/v1/events?type=alert,segment,gap", nil)
-	request.Header.Set("Authorization", "Bearer "+gateway.token)
-	if lastEventID != "" {
-		request.Header.Set("Last-Event-ID", lastEventID)
-	}
 	connectedAt := time.Now()
-	response, err := httpClient.Transport.RoundTrip(request)
-	if err != nil {
-		return lastEventID
-	}
-	defer response.Body.Close()
-	fields := map[string]string{}
-	for lines := bufio.NewScanner(response.Body); lines.Scan(); watchdog.Reset(eventSilenceTimeout) {
-		if name, value, _ := strings.Cut(lines.Text(), ": "); lines.Text() != "" {
-			fields[name] = value
-			continue
-		}
+	streamEvents(ctx, gateway, "type=alert,segment,gap", lastEventID, func(fields map[string]string) {
 		if id, ok := fields["id"]; ok {
 			if lastEventID == "" {
 				a.subscribedCount.Add(1)
@@ -79,9 +60,35 @@ func (a *audit) readEventStream(ctx context.Context, gateway client, consumerInd
 		case "gap":
 			recordEvent(a, &a.gapEvents, gateway, call, fields["data"])
 		}
+	})
+	return lastEventID
+}
+
+// streamEvents passes the fields of each event to handle, until ctx ends or the stream fails or is silent.
+func streamEvents(ctx context.Context, gateway client, query, lastEventID string, handle func(fields map[string]string)) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(eventSilenceTimeout, cancel)
+	defer watchdog.Stop()
+	request, _ := http.NewRequestWithContext(ctx, "GET", gateway.url+"/api/v1/events?"+query, nil)
+	request.Header.Set("Authorization", "Bearer "+gateway.token)
+	if lastEventID != "" {
+		request.Header.Set("Last-Event-ID", lastEventID)
+	}
+	response, err := httpClient.Transport.RoundTrip(request)
+	if err != nil {
+		return
+	}
+	defer response.Body.Close()
+	fields := map[string]string{}
+	for lines := bufio.NewScanner(response.Body); lines.Scan(); watchdog.Reset(eventSilenceTimeout) {
+		if name, value, _ := strings.Cut(lines.Text(), ": "); lines.Text() != "" {
+			fields[name] = value
+			continue
+		}
+		handle(fields)
 		clear(fields)
 	}
-	return lastEventID
 }
 
 func recordEvent[Value any](a *audit, events *[]observation[Value], gateway client, call interval, data string) {
