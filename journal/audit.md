@@ -337,3 +337,43 @@ The first run never requested `state=open` or `state=unresolved`, so `checkOpenA
 
 Segment events are not replayed, so a partitioned publisher can lose them. Those segments were listed and read whole.
 No run injects a slow uplink or congestion, revokes a machine or requests a sustained disk measurement.
+
+## Fourth audit
+
+A model that wrote none of the product reviewed the changes from c013f5e to f0d319b. It found these by reading, and reproduced each.
+
+| | finding | state |
+| --- | --- | --- |
+| D1 | A delivered alert vanished from a gateway's lists. After a restart, the gateway delivered another node's alert that covered it, and marked the stored one, which it had never received, as superseded (6c1c1a2). | Fixed in 9bb3cbe, with `TestAlertDeliveredBeforeAGatewayRestartStaysListed`. |
+| D2 | A consumer that joins a gateway whose other consumers filter by camera misses segment events until the capture nodes have the wider selection, which takes one round trip (f0888a1). Before, only a gateway's first consumer had such a delay. | Open. These events are live only. |
+| D3 | A congested first session without sender reports can be dated later than before (d434a28). In the mid-GOP case of `TestCongestedOpeningWithoutSenderReports`, the error is 40 ms if the camera's clock is 0 or 500 ms into a second, 980 ms at 950 ms, and 1,042 ms without `Date` headers. The test's limit is 41 ms. | A trade-off for cameras that start slowly. [Cameras](../docs/cameras.md#congestion-without-sender-reports) has the rates. |
+
+By reading only: a capture node of c013f5e rejects `SelectCameras` and sends every event, and the gateway repeats the call every 200 ms.
+Reading found no defect in the claims, halved segments, segment phases, standby promotion, drains, import skew or the limit on relay attempts.
+
+### Review of changed tests
+
+No scenario or checker file changed.
+
+| change | as strict? | verdict |
+| --- | --- | --- |
+| The congested sessions of `mediaclock` get a `PLAY` response with `Date` headers | **No** | The limits are the same, but the fixed cases get the most favorable clock phase (D3). |
+| `computeMaxEarlyError` gets a response whose headers blame the network | Yes | That is the worst case for an early error. |
+| Bench: `--console-shard-count` | Yes | The default is unchanged. Each camera and client still has one shard, one shard lists the alerts, one has the roaming consumer, and the evaluation follows the merge. Alert latency then excludes contention with the checker's reads, so figures should name the flag. |
+| The import tests share their setup | Yes | The same assertions. One ignored parse error is now checked. |
+| `nodetest` uses `memorynet`; `BenchmarkVideo` also disables the new limiter | Yes | No assertion changed. |
+
+Each new unit test passed 10 times under `-race` on one core beside four busy loops. The four that then used the real clock also
+passed 10 times with SIGSTOP for 2 s of every 2.7 s. The handover, relief and `Date` tests on a virtual clock passed 150 to 400 times each.
+
+### Runs
+
+No consumer of the audit filtered by camera, so no capture node applied a selection. `checkCameraFilters` was added first.
+Halved segments, playback pacing, the choice of receivers and dating under congestion concern time, and got no check.
+`test/audit/run 2m SEED 3 c013f5e` ran on 6 of 32 vCPUs of a machine that had other load.
+
+| product | seed | run | faults | frames compared | intrusions | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5d1b5fb | 49001 | One cluster, mutated so that a publisher keeps its first selection | 2 | 3,031 | 12 | Failed as expected. Only the new check detected it. |
+| fae1486 | 49101 | All nine parts | 116 | 275,725 | 978 | Passed without a note. It did not trigger D1. |
+| f0d319b | 49201 | All nine parts, because the product had changed | 121 | 273,970 | 992 | Passed. A note: 7 segments had no event during `partition/capture`. |
