@@ -7,11 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/faircam/faircam/internal/auth"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/concurrency"
 	"github.com/faircam/faircam/internal/eventlog"
 )
 
@@ -20,12 +17,6 @@ const (
 	keepaliveInterval = 500 * time.Millisecond
 	// eventSendBufferSize bounds the events that wait in the kernel, where stale is not judged again.
 	eventSendBufferSize = 64 << 10
-	// Beyond maxPromptWritesPerSecond writes of stored events by all streams, a stream collects its next
-	// events for coalescingDelay. A packet for each alert and consumer would congest the gateway's network
-	// (journal/event-fan-out.md). A stream that has written minBacklogCount events at once does not wait.
-	maxPromptWritesPerSecond = 500
-	coalescingDelay          = 50 * time.Millisecond
-	minBacklogCount          = 64
 )
 
 var defaultEventTypes = []cluster.EventType{
@@ -157,16 +148,5 @@ func (e *eventStream) writeDeliveries() error {
 		}
 		e.sentCursor = delivery.Cursor
 	}
-	if err := errors.Join(drainError, e.call.writer.FlushError()); err != nil {
-		return err
-	}
-	if shouldCoalesce(e.deliveries, e.server.promptWrites) {
-		concurrency.Sleep(e.call, coalescingDelay)
-	}
-	return nil
-}
-
-func shouldCoalesce(written []eventlog.Delivery, promptWrites *rate.Limiter) bool {
-	isStored := func(delivery eventlog.Delivery) bool { return delivery.Event.Type.IsStored() }
-	return len(written) < minBacklogCount && slices.ContainsFunc(written, isStored) && !promptWrites.Allow()
+	return errors.Join(drainError, e.call.writer.FlushError())
 }

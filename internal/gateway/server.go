@@ -79,7 +79,6 @@ type server struct {
 	videoBandwidth  *rate.Limiter
 	peakBandwidth   *rate.Limiter
 	viewSyncLimiter *rate.Limiter
-	promptWrites    *rate.Limiter
 	encodedEvents   eventCache
 
 	responseSeconds  *prometheus.HistogramVec
@@ -107,7 +106,6 @@ func newServer(env *node.Env, config Config, services dependencies) (*server, er
 		eventSlots:      newSlotLimit(env.Metrics, "event", config.MaxEventStreams),
 		videoBandwidth:  newBandwidthLimiter(env.Config.NetworkMbps*videoNetworkShare, bandwidthBurst),
 		peakBandwidth:   newBandwidthLimiter(env.Config.NetworkMbps*peakNetworkShare, peakBurst),
-		promptWrites:    rate.NewLimiter(maxPromptWritesPerSecond, maxPromptWritesPerSecond),
 		viewSyncLimiter: rate.NewLimiter(maxViewSyncsPerSecond, maxViewSyncsPerSecond),
 		responseSeconds: promauto.With(env.Metrics).NewHistogramVec(prometheus.HistogramOpts{
 			Name: "faircam_gateway_response_seconds", Help: "Time from an API request to its response header.",
