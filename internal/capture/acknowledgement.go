@@ -23,7 +23,6 @@ func (p *pipeline) handleAcknowledgement(header segment.Header, machines []strin
 	}
 	p.acknowledgedUntil.store(header.End)
 	p.lastAcknowledgement.store(now)
-	p.segmenter.adaptToAcknowledgement(header, now)
 	p.recordingLag.Store(int64(now.Sub(header.Start)))
 	p.counters.recordingLag.Observe(now.Sub(header.Start).Seconds())
 	p.counters.acknowledgedBits.Add(uint64(header.End.Sub(header.Start).Seconds() * p.camera.Load().Spec.BitrateMbps * 1e6))

@@ -17,13 +17,6 @@ const (
 	defaultFrameInterval = 40 * time.Millisecond
 	minFrameInterval     = time.Millisecond
 	maxFrameInterval     = time.Second
-
-	// An acknowledgement that follows its segment's end by a delay in this range halves the segments for
-	// halvingDuration. A longer delay means overload, to which more segments would add.
-	minHalvingDelay, maxHalvingDelay = 500 * time.Millisecond, 1500 * time.Millisecond
-	halvingDuration                  = 5 * time.Second
-	// Below minHalvedBytesPerSecond, a camera's cost depends on its segment count more than on its bytes.
-	minHalvedBytesPerSecond = 64 << 10
 )
 
 // segmenter cuts one camera's frames into segments. Segments end on a time grid whose phase differs
@@ -35,15 +28,12 @@ type segmenter struct {
 	emit     func(segment.Segment) // called in order, with the mutex held
 	// handoverTime is an additional boundary. The video after it is left to a successor.
 	handoverTime atomicTime
-	// Before halvedUntil, segments also end halfway between two points of the grid.
-	halvedUntil atomicTime
 
 	mutex         sync.Mutex
 	builder       segment.Builder
 	parameters    *media.Parameters
 	start         clock.Time // of the open segment, or else the end of the last one
 	boundary      clock.Time // the first frame at or after it starts the next segment
-	midpoint      clock.Time // the boundary of a halved segment
 	openedAt      clock.Time // arrival of the open segment's first frame
 	lastFrame     clock.Time
 	frameInterval time.Duration
@@ -73,33 +63,16 @@ func (s *segmenter) addFrame(frame media.Frame, now clock.Time) bool {
 	if handoverTime := s.handoverTime.load(); handoverTime > s.start {
 		s.boundary = min(s.boundary, handoverTime)
 	}
-	if frame.Time < s.halvedUntil.load() {
-		s.boundary = min(s.boundary, s.midpoint)
-	}
 	if frame.Time >= s.boundary || s.builder.Size()+len(frame.Data) > targetSegmentBytes || !frame.Parameters.Equal(s.parameters) {
 		s.finishSegment(frame.Time)
 	}
 	if s.builder.Size() == 0 {
-		s.boundary, s.midpoint = s.getNextGridTime(frame.Time, s.phase), s.getNextGridTime(frame.Time, s.phase+s.duration/2)
+		s.boundary = frame.Time.Add(s.duration - (time.Duration(frame.Time)+s.phase)%s.duration)
 		s.parameters, s.openedAt = frame.Parameters, now
 	}
 	s.builder.AddFrame(frame)
 	s.lastFrame = frame.Time
 	return true
-}
-
-func (s *segmenter) getNextGridTime(after clock.Time, phase time.Duration) clock.Time {
-	return after.Add(s.duration - (time.Duration(after)+phase)%s.duration)
-}
-
-// adaptToAcknowledgement halves the next segments after a late acknowledgement, which lowers the
-// recording lag by half of the duration (journal/segment-length.md).
-func (s *segmenter) adaptToAcknowledgement(header segment.Header, now clock.Time) {
-	delay := now.Sub(header.End)
-	isLarge := float64(header.Size) >= minHalvedBytesPerSecond*header.End.Sub(header.Start).Seconds()
-	if minHalvingDelay < delay && delay < maxHalvingDelay && isLarge && s.duration >= time.Second {
-		s.halvedUntil.store(now.Add(halvingDuration))
-	}
 }
 
 // markDiscontinuity ends the open segment because frames are missing after it, and returns the end

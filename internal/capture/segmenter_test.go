@@ -47,31 +47,3 @@ func TestTimestampJumpDoesNotHideTheNextGap(t *testing.T) {
 	s.addFrame(newTestFrame(1, 2*time.Second), 0)
 	require.Less(t, s.markDiscontinuity(), newTestFrame(3, 2*time.Second).Time)
 }
-
-func TestLateAcknowledgementHalvesSegmentsForAWhile(t *testing.T) {
-	for name, test := range map[string]struct {
-		delay                time.Duration
-		size                 uint32
-		expectedSegmentCount int
-	}{
-		"late":        {600 * time.Millisecond, 500_000, 16},
-		"punctual":    {400 * time.Millisecond, 500_000, 10},
-		"overloaded":  {2 * time.Second, 500_000, 10},
-		"low bitrate": {600 * time.Millisecond, 10_000, 10},
-	} {
-		var log []segment.Segment
-		s := newSegmenter("camera", time.Second, func(finished segment.Segment) { log = append(log, finished) })
-		s.phase = -time.Duration(testOrigin) % time.Second
-		var header segment.Header
-		header.Start, header.End, header.Size = testOrigin.Add(-time.Second), testOrigin, test.size
-		s.adaptToAcknowledgement(header, testOrigin.Add(test.delay))
-		for index := range 250 {
-			s.addFrame(newTestFrame(index, 0), 0)
-		}
-		s.markDiscontinuity()
-		require.Len(t, log, test.expectedSegmentCount, name)
-		indexes, gapCount := readLog(t, log)
-		require.Len(t, indexes, 250, name)
-		require.Zero(t, gapCount, name)
-	}
-}
