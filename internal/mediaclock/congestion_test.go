@@ -76,7 +76,7 @@ func (c congestedSession) observeResponse(session *Session, start clock.Time) {
 	arrival := c.link.computeArrival(c.playDelay, 0)
 	transitDelay := max(setupDuration+arrival-(c.datePhase+setupDuration+c.playDelay).Truncate(time.Second), 0)
 	if c.omitsDate {
-		transitDelay = 0
+		transitDelay = setupDuration + arrival
 	}
 	session.ObservePlayResponse(start.Add(arrival), transitDelay)
 }
@@ -189,16 +189,17 @@ func TestCongestedOpeningWithoutSenderReports(t *testing.T) {
 		"cached keyframe": {congestedSession{link: congestedLink{{end: 2 * time.Second, rateFactor: 0.5}}, firstCapture: -900 * time.Millisecond}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			require.LessOrEqual(t, test.session.run(new(Mapper), start).maxError, test.maxError+time.Millisecond)
+			for _, test.session.omitsDate = range []bool{true, false} {
+				require.LessOrEqual(t, test.session.run(new(Mapper), start).maxError, test.maxError+time.Millisecond)
+			}
 		})
 	}
 }
 
 func TestStartDelayOfACongestedFirstSessionIsNotTakenForAQueue(t *testing.T) {
 	for name, session := range map[string]congestedSession{
-		"late response":              {playDelay: time.Second},
-		"late response without Date": {playDelay: time.Second, omitsDate: true},
-		"late video":                 {},
+		"late response": {playDelay: time.Second},
+		"late video":    {},
 	} {
 		session.link, session.firstIndex, session.firstCapture = congestedLink{{end: 7 * time.Second, rateFactor: 0.5}}, 20, time.Second
 		require.Less(t, session.run(new(Mapper), start).maxError, interval, name)

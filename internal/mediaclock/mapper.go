@@ -94,8 +94,7 @@ func (m *Mapper) IsTimeConfirmed() bool {
 	return m.lastSession != nil && m.lastSession.anchor.opening.isConfirmed
 }
 
-// ObservePlayResponse records the arrival of the response to PLAY. transitDelay estimates how long it was in
-// transit, and is zero if that is unknown.
+// ObservePlayResponse records the arrival of the response to PLAY. transitDelay estimates how long it was in transit.
 func (s *Session) ObservePlayResponse(arrival clock.Time, transitDelay time.Duration) {
 	s.anchor.opening.responseTime, s.anchor.opening.responseArrival = arrival.Add(-transitDelay), arrival
 }

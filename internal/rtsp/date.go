@@ -17,14 +17,15 @@ func parseResponseDate(reply *response, arrival time.Time) responseDate {
 			return responseDate{cameraTime, arrival}
 		}
 	}
-	return responseDate{}
+	return responseDate{arrival: arrival}
 }
 
-// estimateTransitDelay returns how much longer the response was in transit than an earlier one, or zero if
-// that is unknown. The header has whole seconds, so the error is below 1 s. The camera's clock need not be set.
+// estimateTransitDelay returns how much longer the response was in transit than an earlier one. Without
+// usable headers, the camera is assumed to answer at once.
+// The header has whole seconds, so the error is below 1 s. The camera's clock need not be set.
 func (d responseDate) estimateTransitDelay(earlier responseDate) time.Duration {
 	if earlier.cameraTime.IsZero() || d.cameraTime.Before(earlier.cameraTime) {
-		return 0
+		return d.arrival.Sub(earlier.arrival)
 	}
 	return max(d.arrival.Sub(earlier.arrival)-d.cameraTime.Sub(earlier.cameraTime), 0)
 }

@@ -25,9 +25,9 @@ func TestDateHeadersSeparateTransitDelayFromStartDelay(t *testing.T) {
 		"slow camera":        {setupDate, "Thu, 01 Jan 1970 00:00:10 GMT", 0},
 		"month before day":   {"Fri, Jan 08 2027 14:30:18 GMT", "Fri, Jan 08 2027 14:30:19 GMT", 2 * time.Second},
 		"forward clock step": {setupDate, "Fri, 08 Jan 9999 14:30:18 GMT", 0},
-		"backward step":      {setupDate, "Thu, 01 Jan 1970 00:00:01 GMT", 0},
-		"malformed":          {setupDate, "Thu, Jan 00 1970 25:61:00", 0},
-		"no header":          {"", "", 0},
+		"backward step":      {setupDate, "Thu, 01 Jan 1970 00:00:01 GMT", 3 * time.Second},
+		"malformed":          {setupDate, "Thu, Jan 00 1970 25:61:00", 3 * time.Second},
+		"no header":          {"", "", 3 * time.Second},
 	} {
 		require.Equal(t, test.expected, parseDate(test.playDate, 103).estimateTransitDelay(parseDate(test.setupDate, 100)), name)
 	}
