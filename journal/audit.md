@@ -377,3 +377,22 @@ Halved segments, playback pacing, the choice of receivers and dating under conge
 | 5d1b5fb | 49001 | One cluster, mutated so that a publisher keeps its first selection | 2 | 3,031 | 12 | Failed as expected. Only the new check detected it. |
 | fae1486 | 49101 | All nine parts | 116 | 275,725 | 978 | Passed without a note. It did not trigger D1. |
 | f0d319b | 49201 | All nine parts, because the product had changed | 121 | 273,970 | 992 | Passed. A note: 7 segments had no event during `partition/capture`. |
+| 3fc231a | 49301 | All nine parts, once, on 8 vCPUs, after the changes below | 121 | 279,121 | 979 | Passed. Notes: 21 segments had no event during two partitions of a capture node. |
+
+### Review of the last changes
+
+19c7bf4 reverts 28533f5 exactly. 015ae1a removes the halved segments and their test, both newer than c013f5e.
+3fc231a assumes that a camera without usable `Date` headers answers `PLAY` at once. Reading found no defect in them.
+
+`TestCongestedOpeningWithoutSenderReports` is now at least as strict as at c013f5e: its three cases keep their limits, and run both without
+and with the headers. No test of c013f5e is weaker. Two newer tests changed with the behavior: the case "late response without Date"
+was deleted, because its error is now 960 ms, and three cases without usable headers expect the whole delay instead of zero.
+
+| first sessions with an error above 0.5 s, of 10,000 | c013f5e, as documented | f0d319b, as documented | 3fc231a, measured |
+| --- | --- | --- | --- |
+| Next frame, no `Date` | 0.9% | 8.4% | 0.9% |
+| Answers after 1 s, no `Date` | 21% | 8.3% | 21% |
+| Next frame, with `Date` | 0.9% | 1.2% | 1.2% |
+
+**D3 is fixed only for cameras without the headers.** With them, the mid-GOP case still has an error of 980 ms if the camera's second changes
+between its two responses: at 6 of 100 clock phases, from 940 ms. The test uses phase 0.
