@@ -135,3 +135,8 @@ cannot be asked. Using a common frame would mean retiming the segments that the 
   B-frames after it now share one origin. That run's arrivals were not saved; a virtual-clock test shows the mechanism.
 - A property test overflowed the origin with a camera time in the year 2262, which RTCP cannot carry. The time is now limited
   to the report's arrival before the subtraction.
+
+## Without a `Date` header
+
+The audit found that the row "next frame, no `Date`" (0.9% to 8.4%) broke an existing test, whose fixture had been given a header.
+`3fc231a` assumes a prompt response without one. Both rows without `Date` are back at 0.9% and 21.0%, and the test runs both ways.

@@ -135,3 +135,6 @@ Seed 941, alternating on an idle machine. All six runs held the promises and met
 
 `combined` with seed 931 on a disturbed host also held the promises in all six. Its alert p99 was 205, 422 and 349 ms at
 dfb58a1, and 237, 496 and 208 ms at 15daf8e. The run with 496 ms also missed the 1 s frame age, by 30 ms.
+
+Seed 951, alternating, after the changes to handovers and event selection: the lag under the slow disk was 2.24, 1.58 and 1.56 s at
+c013f5e, and 1.86, 1.60 and 1.66 s at 3fc231a. The first run waited 109 s for its host. All six held the promises.

@@ -21,6 +21,8 @@ user-space tunnels. Their speed differs by a factor of five and changes from min
 | 11 | 3,000 | 49 of 54 | Every target met, and one violation: 6.7 s of lag on one camera. Results merged in 4 s. Three machines kept the previous build. Run at half size because only one more run was possible. |
 | 12 | 600 | 6 x 4 | `e0b97f5`, seed 12. Passed, with every target but the cold start: 15.6 s against 8.5 s in run 8. No log shows an error. One setup slot for 100 cameras explains 5 to 10 s. The rest may be the allocation under the sender's mutex that `3d9b8fc` removed. |
 | 13 | 2,000 | 20 x 5 | `fac72d1`, seed 13, with no machine drained or chosen by speed. Passed, and started in 7.4 s with as many cameras a setup slot. Alert p99 (474 ms) and lag (2.08 s) missed their targets. Neither follows the faults: both were worse in the steady phase (819 ms, 2.23 s). The first receipt of an alert took at most 74 ms, so the delay is in the fan-out to the slowest consumer, on checker machines that had 4 cores instead of 6. The size was the largest that the remaining machine time allowed. |
+| 14 | 600 | 6 x 5 | `543e497`, seed 14. The first with the consoles on their own machines and the three reference gateways. Passed with every target. Alerts took up to 2.3 s in three playback bursts, and one 2-core simulator machine caused a frame age of 2.6 s. |
+| 15 | 6,000 | 54 x 5 | `f0d319b`, seed 15, no machine chosen by speed. The first valid run at full size. **Failed**; see below. Starting 256 machines took 186 s, and the run 168 core-hours. That exhausted the allowance of 1,200, so it was not repeated. |
 
 ## What changed because of them
 
@@ -68,3 +70,24 @@ from outside both phases, whose p99 was 232 and 267 ms; its worst alert was at 0
 So the gateway explains tens of milliseconds, not the 230 ms by which run 13 exceeded the 600-camera run. Three causes remain
 untested: TLS with the checker's 330 MB/s per gateway, CPU contention on the checker machines, and packet loss. The measure takes the
 slowest of 200 connections, so one 200 ms retransmission in 20,000 deliveries would move its p99.
+
+Run 13's delays have a period of 9 s, which is that of the playbacks. [event-fan-out.md](event-fan-out.md) continues this.
+
+## Run 15
+
+Its 7,892 late alerts are in [event-fan-out.md](event-fan-out.md). Run 14 had warned of them. I lowered the gateways' limit after
+one good trial, which was too little evidence for a run that could not be repeated.
+
+**The starved machine.** Every lag above 5 s and frame age above 3 s lies between 232 and 242 s. One capture machine's CPU steal went from
+7% to between 26 and 52%, and its interrupts fell to a quarter. Control moved 61 of its 135 cameras at 233 s, but their backlog still had
+to pass through it. Some were fenced and imported 12 s late. One camera that stayed discarded two GOPs, which its node reported as
+`camera_stalled`. Whether other tenants caused the steal, or the page faults of the growing backlog, is not known.
+
+**Relief feeds itself.** Control relieved 28 of the 54 nodes, in 51 steps. A relieved node gets no cameras for 5 minutes, so the spread grew from
+56 to 132 cameras at the start to 40 to 155 at 300 s. The starved machine had gone from 117 to 135. The receivers' limit follows from
+`--network-mbps`, which I had left at 10,000 on machines that carry about 1,500. A lower value or a shorter pause is the next thing to try.
+
+**Lag of 2.16 s under the three faults.** About 20 segments were near or above 2 s. Half belong to nodes that were relieved within a few
+seconds. The others are at 158 s on seven nodes, which suggests a record or checker machine.
+
+**Cold start of 18.8 s.** Three capture nodes were relieved during it. **The gateway's 153 MiB** was not traced; record nodes grew by 50 MiB.

@@ -104,6 +104,6 @@ The lag of the second case was 4.2 s before and 4.9 s after, with stalls 2.5 tim
 ## Not done
 
 - An uplink below half was not measured. By the bound above, 5 s is missed from about a quarter.
-- A slow CPU has no fault and was not measured. It gets steps 2, 4 and 10, but neither the early signal nor weights.
+- A slow CPU has no fault; `segment-phases.md` measures it. It gets steps 2, 4 and 10, but neither the early signal nor weights.
 - The fault delays writes in the process. Real socket buffers hide saturation until they are full.
 - The throughput dips while the queues fill, so a node usually sheds 70% even when less would do.
