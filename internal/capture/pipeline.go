@@ -124,12 +124,7 @@ func (p *pipeline) isResponsible() bool { return p.writer.Load() != nil || p.isO
 
 // findPredecessor returns the other node that may still be writing the camera's log.
 func (p *pipeline) findPredecessor() (name string, found bool) {
-	for _, epoch := range p.camera.Load().Epochs {
-		if epoch.Seal == nil && !epoch.Import && epoch.Owner != p.env.Config.Name {
-			name, found = epoch.Owner, true
-		}
-	}
-	return name, found
+	return p.camera.Load().FindPredecessor(p.env.Config.Name)
 }
 
 func (p *pipeline) submitSegment(s segment.Segment) {

@@ -161,3 +161,13 @@ type Hold struct {
 	CreatedBy string
 	CreatedAt clock.Time
 }
+
+// FindPredecessor returns the latest owner of an unsealed epoch other than nodeName. It may still be writing the log.
+func (c *Camera) FindPredecessor(nodeName string) (name string, found bool) {
+	for _, epoch := range c.Epochs {
+		if epoch.Seal == nil && !epoch.Import && epoch.Owner != nodeName {
+			name, found = epoch.Owner, true
+		}
+	}
+	return name, found
+}

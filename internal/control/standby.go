@@ -1,10 +1,6 @@
 package control
 
-import (
-	"slices"
-
-	"github.com/faircam/faircam/internal/cluster"
-)
+import "github.com/faircam/faircam/internal/cluster"
 
 // isLeaving reports whether a running capture node is drained or stopping.
 func (n *captureNodes) isLeaving(name string) bool { return n.moveReasons[name] == moveDrain }
@@ -39,10 +35,8 @@ func (c *controller) placeStandby(camera *cluster.Camera, captures *captureNodes
 // failed. The next owner would fence it before it has stored the video since that failure.
 func isPromotionPending(camera *cluster.Camera) bool {
 	latest, found := camera.GetLatestEpoch()
-	isUnsealedPredecessor := func(epoch cluster.Epoch) bool {
-		return epoch.Seal == nil && !epoch.Import && epoch.Owner != camera.Owner
-	}
-	return found && camera.Spec.Priority == cluster.PriorityCritical && (latest.Owner != camera.Owner || slices.ContainsFunc(camera.Epochs, isUnsealedPredecessor))
+	_, hasPredecessor := camera.FindPredecessor(camera.Owner)
+	return found && camera.Spec.Priority == cluster.PriorityCritical && (latest.Owner != camera.Owner || hasPredecessor)
 }
 
 // displacesStandby reports whether a move to owner would need a new standby, which has no buffered video.
