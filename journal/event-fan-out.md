@@ -41,7 +41,8 @@ Trials on three small clusters, each with three gateways, six console machines a
 None of my three explanations held:
 
 - **The unpaced first chunks.** Their limit stays, because it bounds the rate that `--network-mbps` promises. It raised the p99 of a
-  playback's start from 496 to 858 ms at that low setting.
+  playback's start from 496 to 858 ms at that low setting. At the default, `noisy-readers` with seed 952 met every target in three
+  alternating runs each of `c013f5e` and `7597437`.
 - **13,000 alert packets a second.** Coalescing cut a gateway's packets by 42% and the gateways' CPU from 3.05 to 2.78 cores. It added 54 ms at the
   median and did not prevent the timeouts, so a later commit removed it.
 - **Large packets.** The smaller MSS was slightly better, but cluster 3 had no failure to prevent, even without a limit.
