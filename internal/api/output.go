@@ -25,12 +25,12 @@ type Output struct {
 
 // OutputStatus describes the deliveries of one output.
 type OutputStatus struct {
-	Gateway         string     `json:"gateway" doc:"The node that delivers."`
-	DeliveredCount  uint64     `json:"delivered_count"`
-	RejectedCount   uint64     `json:"rejected_count" doc:"Events that were dropped because the receiver called them invalid."`
-	LastDeliveredAt *time.Time `json:"last_delivered_at"`
-	FailingSince    *time.Time `json:"failing_since" doc:"Null unless deliveries are being retried."`
-	LastError       string     `json:"last_error,omitempty"`
+	Gateway         string     `json:"gateway" doc:"The node that delivers." cbor:"gateway"`
+	DeliveredCount  uint64     `json:"delivered_count" cbor:"delivered_count"`
+	RejectedCount   uint64     `json:"rejected_count" doc:"Events that were dropped because the receiver called them invalid." cbor:"rejected_count"`
+	LastDeliveredAt *time.Time `json:"last_delivered_at" cbor:"last_delivered_at"`
+	FailingSince    *time.Time `json:"failing_since" doc:"Null unless deliveries are being retried." cbor:"failing_since"`
+	LastError       string     `json:"last_error,omitempty" cbor:"last_error,omitempty"`
 }
 
 // OutputMessage is the body of a webhook request and the payload of an MQTT message.

@@ -14,22 +14,26 @@ const Probe rpc.Method[ProbeRequest, ProbeResult] = "capture.v1/Probe"
 
 // StatusRequest selects cameras.
 type StatusRequest struct {
-	Cameras       []string // empty selects all
-	IncludeStages bool
+	Cameras       []string `cbor:"Cameras"` // empty selects all
+	IncludeStages bool     `cbor:"IncludeStages"`
 }
 
 // ProbeRequest names a stream.
 type ProbeRequest struct {
-	URL, Username, Password, TLSFingerprint string
+	URL            string `cbor:"URL"`
+	Username       string `cbor:"Username"`
+	Password       string `cbor:"Password"`
+	TLSFingerprint string `cbor:"TLSFingerprint"`
 }
 
 // ProbeResult describes a stream, or why it does not work.
 type ProbeResult struct {
-	OK            bool
-	Cause         cluster.GapCause
-	Message       string
-	Codec         string
-	Width, Height int
-	FPS           float64
-	BitrateMbps   float64
+	OK          bool             `cbor:"OK"`
+	Cause       cluster.GapCause `cbor:"Cause"`
+	Message     string           `cbor:"Message"`
+	Codec       string           `cbor:"Codec"`
+	Width       int              `cbor:"Width"`
+	Height      int              `cbor:"Height"`
+	FPS         float64          `cbor:"FPS"`
+	BitrateMbps float64          `cbor:"BitrateMbps"`
 }

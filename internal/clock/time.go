@@ -39,8 +39,8 @@ func (t Time) String() string { return t.Std().Format(time.RFC3339Nano) }
 
 // Interval is the half-open range [Start, End).
 type Interval struct {
-	Start Time
-	End   Time
+	Start Time `cbor:"Start"`
+	End   Time `cbor:"End"`
 }
 
 // Overlaps reports whether the intervals share an instant.

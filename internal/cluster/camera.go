@@ -45,57 +45,57 @@ type Zone [][2]float64
 
 // DetectionOptions tunes a camera's detector. A zero field selects the detector's default.
 type DetectionOptions struct {
-	MinObjectArea float64 // share of the frame, 0..1
-	DwellMillis   int
-	Classes       []int // inference class indexes that count as an intrusion
-	MinConfidence float64
+	MinObjectArea float64 `cbor:"MinObjectArea"` // share of the frame, 0..1
+	DwellMillis   int     `cbor:"DwellMillis"`
+	Classes       []int   `cbor:"Classes"` // inference class indexes that count as an intrusion
+	MinConfidence float64 `cbor:"MinConfidence"`
 }
 
 // CameraSpec is what an operator declares about a camera.
 type CameraSpec struct {
-	MainURL  string // without credentials
-	SubURL   string // without credentials; empty disables analysis
-	Username string
-	Password string
+	MainURL  string `cbor:"MainURL"` // without credentials
+	SubURL   string `cbor:"SubURL"`  // without credentials; empty disables analysis
+	Username string `cbor:"Username"`
+	Password string `cbor:"Password"`
 	// TLSFingerprint is the hex SHA-256 of an rtsps camera's certificate. Empty verifies the
 	// certificate against the system roots.
-	TLSFingerprint string
-	Name           string
-	Site           string
-	BitrateMbps    float64
-	Priority       Priority
-	Detector       Detector
-	Zones          []Zone // empty means one zone, index 0, that covers the frame
-	Detection      DetectionOptions
+	TLSFingerprint string           `cbor:"TLSFingerprint"`
+	Name           string           `cbor:"Name"`
+	Site           string           `cbor:"Site"`
+	BitrateMbps    float64          `cbor:"BitrateMbps"`
+	Priority       Priority         `cbor:"Priority"`
+	Detector       Detector         `cbor:"Detector"`
+	Zones          []Zone           `cbor:"Zones"` // empty means one zone, index 0, that covers the frame
+	Detection      DetectionOptions `cbor:"Detection"`
 }
 
 // Camera is the durable control state of an admitted camera. Values from a view are read-only.
 type Camera struct {
-	ID       string
-	Spec     CameraSpec
-	Revision int64 // increases with every change
+	ID       string     `cbor:"ID"`
+	Spec     CameraSpec `cbor:"Spec"`
+	Revision int64      `cbor:"Revision"` // increases with every change
 	// AdmittedAt is the first admission. RemovedAt is non-zero while the camera is removed, and
 	// Removals lists the earlier intervals in which it was.
-	AdmittedAt clock.Time
-	RemovedAt  clock.Time
-	Removals   []clock.Interval
+	AdmittedAt clock.Time       `cbor:"AdmittedAt"`
+	RemovedAt  clock.Time       `cbor:"RemovedAt"`
+	Removals   []clock.Interval `cbor:"Removals"`
 	// Owner is the capture node that should record the camera. It becomes the writer by opening an
 	// epoch and fencing the earlier ones; the previous writer continues until then.
-	Owner   string
-	Standby string
+	Owner   string `cbor:"Owner"`
+	Standby string `cbor:"Standby"`
 	// NextStandby replaces a Standby that is drained or stopping, once its own video overlaps the log.
-	NextStandby string `cbor:",omitempty"`
+	NextStandby string `cbor:"NextStandby,omitempty"`
 	// Epochs lists the epochs that may still have stored segments, in ascending order. Their numbers
 	// need not be consecutive.
-	Epochs []Epoch
+	Epochs []Epoch `cbor:"Epochs"`
 	// LastEpoch is the highest epoch number ever allocated.
-	LastEpoch uint32
+	LastEpoch uint32 `cbor:"LastEpoch"`
 	// ExpiredBefore is the end of the newest epoch that was pruned from Epochs. Video missing before
 	// it has expired.
-	ExpiredBefore clock.Time
-	Holds         []Hold
+	ExpiredBefore clock.Time `cbor:"ExpiredBefore"`
+	Holds         []Hold     `cbor:"Holds"`
 	// DisarmedUntil maps a zone index to the time until which it raises no alerts.
-	DisarmedUntil map[int]clock.Time
+	DisarmedUntil map[int]clock.Time `cbor:"DisarmedUntil"`
 }
 
 // GetEpoch returns the epoch with the given number.
@@ -155,11 +155,11 @@ type Seal struct {
 
 // Hold keeps an interval of a camera's video past retention.
 type Hold struct {
-	ID        string
-	Interval  clock.Interval
-	Reason    string
-	CreatedBy string
-	CreatedAt clock.Time
+	ID        string         `cbor:"ID"`
+	Interval  clock.Interval `cbor:"Interval"`
+	Reason    string         `cbor:"Reason"`
+	CreatedBy string         `cbor:"CreatedBy"`
+	CreatedAt clock.Time     `cbor:"CreatedAt"`
 }
 
 // FindPredecessor returns the latest owner of an unsealed epoch other than nodeName. It may still be writing the log.

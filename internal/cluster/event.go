@@ -30,52 +30,52 @@ func (t EventType) IsResumable() bool {
 
 // Event is an immutable fact. Type, Camera and ID identify it, so storing it twice has no effect.
 type Event struct {
-	Type   EventType
-	ID     string
-	Camera string
+	Type   EventType `cbor:"Type"`
+	ID     string    `cbor:"ID"`
+	Camera string    `cbor:"Camera"`
 	// Time orders queries: an alert's capture time, a gap's start, a segment's start.
-	Time      clock.Time
-	Alert     *Alert        `cbor:",omitempty"`
-	Gap       *Gap          `cbor:",omitempty"`
-	Segment   *SegmentEvent `cbor:",omitempty"`
-	Data      []byte        `cbor:",omitempty"` // JSON, defined by the gateway
-	Intrusion *Intrusion    `cbor:",omitempty"`
+	Time      clock.Time    `cbor:"Time"`
+	Alert     *Alert        `cbor:"Alert,omitempty"`
+	Gap       *Gap          `cbor:"Gap,omitempty"`
+	Segment   *SegmentEvent `cbor:"Segment,omitempty"`
+	Data      []byte        `cbor:"Data,omitempty"` // JSON, defined by the gateway
+	Intrusion *Intrusion    `cbor:"Intrusion,omitempty"`
 	// Snapshot is an alert's JPEG image. It is stored apart, and is absent from feeds and queries.
-	Snapshot []byte `cbor:",omitempty"`
+	Snapshot []byte `cbor:"Snapshot,omitempty"`
 }
 
 // Alert reports one intrusion.
 type Alert struct {
-	Detector    Detector
-	Zone        int
-	Box         [4]float64 // x, y, width and height in 0..1
-	Confidence  float64
-	HasSnapshot bool
-	Node        string // the capture node that raised the alert
-	RaisedAt    clock.Time
+	Detector    Detector   `cbor:"Detector"`
+	Zone        int        `cbor:"Zone"`
+	Box         [4]float64 `cbor:"Box"` // x, y, width and height in 0..1
+	Confidence  float64    `cbor:"Confidence"`
+	HasSnapshot bool       `cbor:"HasSnapshot"`
+	Node        string     `cbor:"Node"` // the capture node that raised the alert
+	RaisedAt    clock.Time `cbor:"RaisedAt"`
 }
 
 // Intrusion is the state at Event.Time of an intrusion that has been alerted.
 type Intrusion struct {
-	AlertEvent Event // without its snapshot
-	Open       bool
+	AlertEvent Event `cbor:"AlertEvent"` // without its snapshot
+	Open       bool  `cbor:"Open"`
 	// IsClaim marks a proposal of AlertEvent's ID. That alert is not published yet, and may never be.
-	IsClaim bool `cbor:",omitempty"`
+	IsClaim bool `cbor:"IsClaim,omitempty"`
 }
 
 // Gap states that video missing from Event.Time onward, up to the next recorded frame or the next
 // Gap event, has the given cause. A second event with End set announces that recording resumed.
 type Gap struct {
-	Cause   GapCause
-	Message string
-	End     clock.Time
+	Cause   GapCause   `cbor:"Cause"`
+	Message string     `cbor:"Message"`
+	End     clock.Time `cbor:"End"`
 	// IsConfirmed is true when a second capture node had the same gap, so it is not the owner's fault.
-	IsConfirmed bool `cbor:",omitempty"`
+	IsConfirmed bool `cbor:"IsConfirmed,omitempty"`
 }
 
 // SegmentEvent reports that a segment is durable on two machines.
 type SegmentEvent struct {
-	Header         segment.Header
-	Machines       []string
-	AcknowledgedAt clock.Time
+	Header         segment.Header `cbor:"Header"`
+	Machines       []string       `cbor:"Machines"`
+	AcknowledgedAt clock.Time     `cbor:"AcknowledgedAt"`
 }

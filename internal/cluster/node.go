@@ -31,19 +31,19 @@ const (
 
 // Node is the durable registration of a process.
 type Node struct {
-	Name     string
-	Role     Role
-	Machine  string // failure domain
-	Address  string // host:port of the node's RPC listener
-	State    NodeState
-	Capacity Capacity
+	Name     string    `cbor:"Name"`
+	Role     Role      `cbor:"Role"`
+	Machine  string    `cbor:"Machine"` // failure domain
+	Address  string    `cbor:"Address"` // host:port of the node's RPC listener
+	State    NodeState `cbor:"State"`
+	Capacity Capacity  `cbor:"Capacity"`
 	// Settings are the flags of a control node, from which the leader derives the cluster's settings.
-	Settings Settings   `cbor:",omitzero"`
-	JoinedAt clock.Time // the first registration of this name; increases in commit order
+	Settings Settings   `cbor:"Settings,omitzero"`
+	JoinedAt clock.Time `cbor:"JoinedAt"` // the first registration of this name; increases in commit order
 	// DownSince is non-zero while the controller receives no heartbeats from the node. It is a hint:
 	// it does not change while the control nodes have no quorum.
-	DownSince clock.Time
-	Revision  int64 // increases with every change
+	DownSince clock.Time `cbor:"DownSince"`
+	Revision  int64      `cbor:"Revision"` // increases with every change
 }
 
 // IsAvailable reports whether the node is up and takes new work.
@@ -58,29 +58,29 @@ func (n Node) HasRegistration(other Node) bool {
 // Capacity is what a node measured or was configured to offer. Admission reserves against it. A zero
 // field sets no limit.
 type Capacity struct {
-	Cores                 float64
-	NetworkBytesPerSecond float64
-	EncodeBytesPerSecond  float64 // capture; zero means unlimited (passthrough)
-	DiskBytesPerSecond    float64 // record
-	DiskBytes             int64   // record
-	FramesPerSecond       float64 // detect
+	Cores                 float64 `cbor:"Cores"`
+	NetworkBytesPerSecond float64 `cbor:"NetworkBytesPerSecond"`
+	EncodeBytesPerSecond  float64 `cbor:"EncodeBytesPerSecond"` // capture; zero means unlimited (passthrough)
+	DiskBytesPerSecond    float64 `cbor:"DiskBytesPerSecond"`   // record
+	DiskBytes             int64   `cbor:"DiskBytes"`            // record
+	FramesPerSecond       float64 `cbor:"FramesPerSecond"`      // detect
 }
 
 // Settings are cluster-wide.
 type Settings struct {
 	// Retention is how long video is kept. Zero keeps whatever the disks hold.
-	Retention time.Duration
+	Retention time.Duration `cbor:"Retention"`
 }
 
 // NodeReport is the volatile status that a node sends with each heartbeat. Its size does not depend
 // on the number of cameras. Only the section of the node's role is set.
 type NodeReport struct {
 	// Stopping is true after SIGTERM: the node asks for its work to be moved.
-	Stopping bool
+	Stopping bool `cbor:"Stopping"`
 	// Evacuated is true once a decommissioning record node's events have two copies elsewhere.
-	Evacuated bool `cbor:",omitempty"`
-	Capture   *CaptureReport
-	Analysis  *AnalysisReport // capture nodes
-	Record    *RecordReport
-	Detect    *DetectReport
+	Evacuated bool            `cbor:"Evacuated,omitempty"`
+	Capture   *CaptureReport  `cbor:"Capture"`
+	Analysis  *AnalysisReport `cbor:"Analysis"` // capture nodes
+	Record    *RecordReport   `cbor:"Record"`
+	Detect    *DetectReport   `cbor:"Detect"`
 }

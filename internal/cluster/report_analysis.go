@@ -64,32 +64,32 @@ func FitSamplingShare(laneCounts map[Priority]int, totalFPS float64) float64 {
 
 // AnalysisReport summarizes the analysis lanes of one capture node.
 type AnalysisReport struct {
-	LaneCounts  map[Priority]int // lanes that receive frames
-	MaxFrameAge time.Duration
+	LaneCounts  map[Priority]int `cbor:"LaneCounts"` // lanes that receive frames
+	MaxFrameAge time.Duration    `cbor:"MaxFrameAge"`
 	// SlowDetectNodes are the detect nodes that this node has avoided or waited on for 1 s.
-	SlowDetectNodes []string
+	SlowDetectNodes []string `cbor:"SlowDetectNodes"`
 	// UsableDetectCount is the number of detect nodes that this node is connected to and that are not slow.
-	UsableDetectCount int
+	UsableDetectCount int `cbor:"UsableDetectCount"`
 }
 
 // DetectReport is a detect node's load.
 type DetectReport struct {
-	WorkerCount int
+	WorkerCount int `cbor:"WorkerCount"`
 	// FramesPerSecond is the current throughput, and CapacityFramesPerSecond the measured maximum.
-	FramesPerSecond         float64
-	CapacityFramesPerSecond float64
+	FramesPerSecond         float64 `cbor:"FramesPerSecond"`
+	CapacityFramesPerSecond float64 `cbor:"CapacityFramesPerSecond"`
 }
 
 // LaneStatus is the live state of one camera's analysis.
 type LaneStatus struct {
-	Healthy     bool
-	Message     string // why the lane is unhealthy and what to do
-	SamplingFPS float64
+	Healthy     bool    `cbor:"Healthy"`
+	Message     string  `cbor:"Message"` // why the lane is unhealthy and what to do
+	SamplingFPS float64 `cbor:"SamplingFPS"`
 	// Each received frame is analyzed, skipped, not sampled, or still in a stage.
-	FramesReceived   uint64
-	FramesNotSampled uint64
-	FramesAnalyzed   uint64
-	FramesSkipped    uint64
-	NewestAnalyzed   clock.Time // capture time
-	Stages           []StageStatus
+	FramesReceived   uint64        `cbor:"FramesReceived"`
+	FramesNotSampled uint64        `cbor:"FramesNotSampled"`
+	FramesAnalyzed   uint64        `cbor:"FramesAnalyzed"`
+	FramesSkipped    uint64        `cbor:"FramesSkipped"`
+	NewestAnalyzed   clock.Time    `cbor:"NewestAnalyzed"` // capture time
+	Stages           []StageStatus `cbor:"Stages"`
 }

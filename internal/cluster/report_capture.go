@@ -11,34 +11,34 @@ const MaxOverdueStandbyCameras = 64
 
 // CaptureReport is a capture node's progress.
 type CaptureReport struct {
-	StartedAt   clock.Time // of the process
-	CameraCount int
+	StartedAt   clock.Time `cbor:"StartedAt"` // of the process
+	CameraCount int        `cbor:"CameraCount"`
 	// StreamingCount cameras deliver main-stream frames, and UnreachableCount cannot be connected.
-	StreamingCount   int
-	UnreachableCount int
+	StreamingCount   int `cbor:"StreamingCount"`
+	UnreachableCount int `cbor:"UnreachableCount"`
 	// UnacknowledgedCount cameras hold video and have had no acknowledgement for 2 s. It is
 	// CameraCount when video waits and no camera has had one for 750 ms.
-	UnacknowledgedCount int
+	UnacknowledgedCount int `cbor:"UnacknowledgedCount"`
 	// LaggingCount cameras have a finished segment that has waited 750 ms for its acknowledgement.
-	LaggingCount         int
-	MaxRecordingLag      time.Duration
-	IngestBytesPerSecond float64
-	SpoolBytes           int64
+	LaggingCount         int           `cbor:"LaggingCount"`
+	MaxRecordingLag      time.Duration `cbor:"MaxRecordingLag"`
+	IngestBytesPerSecond float64       `cbor:"IngestBytesPerSecond"`
+	SpoolBytes           int64         `cbor:"SpoolBytes"`
 	// DeclaredMbps is the bitrate of the cameras that the node writes, also during their handover.
-	DeclaredMbps float64 `cbor:",omitempty"`
+	DeclaredMbps float64 `cbor:"DeclaredMbps,omitempty"`
 	// AcknowledgedMbps is the video acknowledged in the last second, counted at the declared bitrates.
-	AcknowledgedMbps float64 `cbor:",omitempty"`
+	AcknowledgedMbps float64 `cbor:"AcknowledgedMbps,omitempty"`
 	// IsUplinkSaturated means that half of the links to record nodes wait for their sockets.
-	IsUplinkSaturated bool `cbor:",omitempty"`
+	IsUplinkSaturated bool `cbor:"IsUplinkSaturated,omitempty"`
 	// OverdueStandbyCameras are up to MaxOverdueStandbyCameras cameras of which this node, as their
 	// standby, holds video that the owner should have stored by now.
-	OverdueStandbyCameras []string `cbor:",omitempty"`
+	OverdueStandbyCameras []string `cbor:"OverdueStandbyCameras,omitempty"`
 	// ReadyStandbyCameras are up to as many cameras of which this node, their NextStandby, can become the standby.
-	ReadyStandbyCameras []string `cbor:",omitempty"`
+	ReadyStandbyCameras []string `cbor:"ReadyStandbyCameras,omitempty"`
 	// SlowRecordNodes are the record nodes that this node avoids.
-	SlowRecordNodes []string
+	SlowRecordNodes []string `cbor:"SlowRecordNodes"`
 	// UnreachableRecordNodes refuse this node's connections or have not answered for 900 ms.
-	UnreachableRecordNodes []string `cbor:",omitempty"`
+	UnreachableRecordNodes []string `cbor:"UnreachableRecordNodes,omitempty"`
 }
 
 // CameraState summarizes whether a camera is being recorded.
@@ -55,26 +55,26 @@ const (
 
 // CameraStatus is the live state of one camera at its owner.
 type CameraStatus struct {
-	Camera            string
-	State             CameraState
-	Cause             GapCause   // set while no frames are recorded
-	Message           string     // what failed and what to do; never contains credentials
-	Since             clock.Time // start of the current state
-	AcknowledgedUntil clock.Time
-	ContiguousSince   clock.Time // the log has no gap from here to AcknowledgedUntil
-	ReceivedUntil     clock.Time // end of the newest video accepted for recording, acknowledged or not
-	RecordingLag      time.Duration
-	MeasuredMbps      float64
-	Stages            []StageStatus
-	Analysis          LaneStatus
+	Camera            string        `cbor:"Camera"`
+	State             CameraState   `cbor:"State"`
+	Cause             GapCause      `cbor:"Cause"`   // set while no frames are recorded
+	Message           string        `cbor:"Message"` // what failed and what to do; never contains credentials
+	Since             clock.Time    `cbor:"Since"`   // start of the current state
+	AcknowledgedUntil clock.Time    `cbor:"AcknowledgedUntil"`
+	ContiguousSince   clock.Time    `cbor:"ContiguousSince"` // the log has no gap from here to AcknowledgedUntil
+	ReceivedUntil     clock.Time    `cbor:"ReceivedUntil"`   // end of the newest video accepted for recording, acknowledged or not
+	RecordingLag      time.Duration `cbor:"RecordingLag"`
+	MeasuredMbps      float64       `cbor:"MeasuredMbps"`
+	Stages            []StageStatus `cbor:"Stages"`
+	Analysis          LaneStatus    `cbor:"Analysis"`
 }
 
 // StageStatus describes one camera's queue at one shared stage.
 type StageStatus struct {
-	Stage      string
-	QueueDepth int
-	InFlight   int
+	Stage      string `cbor:"Stage"`
+	QueueDepth int    `cbor:"QueueDepth"`
+	InFlight   int    `cbor:"InFlight"`
 	// Wait is the age of the oldest queued item, or the last item's wait when the queue is empty.
-	Wait  time.Duration
-	Skips map[string]uint64 // by reason
+	Wait  time.Duration     `cbor:"Wait"`
+	Skips map[string]uint64 `cbor:"Skips"` // by reason
 }

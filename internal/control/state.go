@@ -29,18 +29,21 @@ var errUnreadableState = errors.New("the control state is unreadable")
 type header struct {
 	// Revision is the cluster time of the transaction in microseconds, or the previous revision plus one
 	// if that is greater. It therefore keeps increasing even after the state was lost or rolled back.
-	Revision int64
-	Settings cluster.Settings
+	Revision int64            `cbor:"Revision"`
+	Settings cluster.Settings `cbor:"Settings"`
 	// LastDeletedEpoch is the highest epoch number of any deleted camera. New cameras start above it, so
 	// a reused camera ID never reuses an epoch number.
-	LastDeletedEpoch uint32
+	LastDeletedEpoch uint32 `cbor:"LastDeletedEpoch"`
 	// Skipped has one entry for each recent leader.
-	Skipped []revisionRange
+	Skipped []revisionRange `cbor:"Skipped"`
 }
 
 // revisionRange is the open interval from the last revision that a leader found to the first that it
 // wrote. A view with a revision inside it has seen transactions that the state has lost.
-type revisionRange struct{ After, Before int64 }
+type revisionRange struct {
+	After  int64 `cbor:"After"`
+	Before int64 `cbor:"Before"`
+}
 
 // state is the content of etcd. Stored objects are immutable: a change replaces them.
 type state struct {

@@ -35,7 +35,9 @@ const ClockFault = "clock"
 
 // ClockFaultParameters steps the wall clock to the true time plus Skew. Like a real skew, it persists
 // across restarts of the node.
-type ClockFaultParameters struct{ Skew time.Duration }
+type ClockFaultParameters struct {
+	Skew time.Duration `cbor:"Skew"`
+}
 
 // RegisterClockFault applies the persisted skew and makes ClockFault injectable. Connect calls it.
 func RegisterClockFault(env *node.Env) {

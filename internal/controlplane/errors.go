@@ -7,10 +7,10 @@ type ErrorCode string
 
 // Error is the failure of a control call. errors.Is matches it by Code against the values below.
 type Error struct {
-	Code    ErrorCode
-	Message string
+	Code    ErrorCode `cbor:"Code"`
+	Message string    `cbor:"Message"`
 	// Resource names the exhausted resource of an ErrRefused.
-	Resource string
+	Resource string `cbor:"Resource"`
 }
 
 // Failures that callers distinguish.

@@ -37,8 +37,8 @@ const (
 // snapshotFile is the content of a persisted view and of a backup. The file is snapshotHeader, this
 // struct in CBOR, and the big-endian CRC-32 of the CBOR.
 type snapshotFile struct {
-	View            *ViewUpdate
-	WallClockOffset time.Duration
+	View            *ViewUpdate   `cbor:"View"`
+	WallClockOffset time.Duration `cbor:"WallClockOffset"`
 }
 
 func encodeSnapshot(file snapshotFile) ([]byte, error) {

@@ -19,26 +19,26 @@ const (
 
 // CameraPut admits or updates one camera.
 type CameraPut struct {
-	ID   string
-	Spec cluster.CameraSpec
+	ID   string             `cbor:"ID"`
+	Spec cluster.CameraSpec `cbor:"Spec"`
 	// KeepPassword retains an existing camera's password instead of Spec.Password.
-	KeepPassword bool
+	KeepPassword bool `cbor:"KeepPassword"`
 }
 
 // PutResult is the outcome of one CameraPut. Either Err or Camera is set.
 type PutResult struct {
-	Camera  *cluster.Camera // without Epochs
-	Created bool            // newly admitted, or admitted again after removal
-	Changed bool            // created or updated; false when the spec was already stored
-	Err     *Error
+	Camera  *cluster.Camera `cbor:"Camera"`  // without Epochs
+	Created bool            `cbor:"Created"` // newly admitted, or admitted again after removal
+	Changed bool            `cbor:"Changed"` // created or updated; false when the spec was already stored
+	Err     *Error          `cbor:"Err"`
 }
 
 // Document is an opaque value that gateways share, such as a user, a token or an output.
 type Document struct {
-	Kind     string
-	Key      string
-	Value    []byte
-	Revision int64
+	Kind     string `cbor:"Kind"`
+	Key      string `cbor:"Key"`
+	Value    []byte `cbor:"Value"`
+	Revision int64  `cbor:"Revision"`
 }
 
 // AnyRevision as an expected revision makes a document write unconditional.
@@ -46,51 +46,51 @@ const AnyRevision int64 = -1
 
 // Status is the leader's summary of the cluster.
 type Status struct {
-	Leader      string
-	Time        clock.Time
-	Settings    cluster.Settings
-	CameraCount int // admitted and not removed
+	Leader      string           `cbor:"Leader"`
+	Time        clock.Time       `cbor:"Time"`
+	Settings    cluster.Settings `cbor:"Settings"`
+	CameraCount int              `cbor:"CameraCount"` // admitted and not removed
 	// UnassignedCount cameras have no running owner.
-	UnassignedCount int
+	UnassignedCount int `cbor:"UnassignedCount"`
 	// SamplingShare is the value of Client.GetSamplingShare.
-	SamplingShare float64
-	Nodes         []NodeStatus // sorted by name
-	Resources     []ResourceStatus
-	Warnings      []Warning
+	SamplingShare float64          `cbor:"SamplingShare"`
+	Nodes         []NodeStatus     `cbor:"Nodes"` // sorted by name
+	Resources     []ResourceStatus `cbor:"Resources"`
+	Warnings      []Warning        `cbor:"Warnings"`
 }
 
 // NodeStatus is a node's registration and its last heartbeat.
 type NodeStatus struct {
-	Node          cluster.Node
-	Alive         bool
-	LastHeartbeat clock.Time // zero if this leader has received none
-	Report        cluster.NodeReport
+	Node          cluster.Node       `cbor:"Node"`
+	Alive         bool               `cbor:"Alive"`
+	LastHeartbeat clock.Time         `cbor:"LastHeartbeat"` // zero if this leader has received none
+	Report        cluster.NodeReport `cbor:"Report"`
 	// CameraCount is the number of cameras that a capture node owns or still writes, or whose open
 	// epoch includes a record node. A drain is complete when it is zero.
-	CameraCount int
+	CameraCount int `cbor:"CameraCount"`
 	// EpochCount is the number of epochs that include a record node. Decommissioning is complete when
 	// it is zero.
-	EpochCount int
+	EpochCount int `cbor:"EpochCount"`
 	// WallClockOffset is the machine's wall clock minus the cluster clock.
-	WallClockOffset time.Duration
-	ClockErrorBound time.Duration
+	WallClockOffset time.Duration `cbor:"WallClockOffset"`
+	ClockErrorBound time.Duration `cbor:"ClockErrorBound"`
 }
 
 // ResourceStatus is the admission state of one resource.
 type ResourceStatus struct {
-	Name     string
-	Unit     string
-	Reserved float64
-	Limit    float64 // what admission may reserve
+	Name     string  `cbor:"Name"`
+	Unit     string  `cbor:"Unit"`
+	Reserved float64 `cbor:"Reserved"`
+	Limit    float64 `cbor:"Limit"` // what admission may reserve
 	// Unlimited is true when the nodes declare no capacity for the resource; Limit is then zero.
-	Unlimited bool
+	Unlimited bool `cbor:"Unlimited"`
 	// HasSlack is true when Limit leaves room for the failure of any one machine.
-	HasSlack bool
+	HasSlack bool `cbor:"HasSlack"`
 }
 
 // Warning is a condition that needs an operator's attention.
 type Warning struct {
-	Code    string // stable, such as "node_down"
-	Node    string // empty for a cluster-wide condition
-	Message string
+	Code    string `cbor:"Code"` // stable, such as "node_down"
+	Node    string `cbor:"Node"` // empty for a cluster-wide condition
+	Message string `cbor:"Message"`
 }

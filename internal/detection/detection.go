@@ -30,9 +30,9 @@ type Input struct {
 
 // Detection is one object inside one zone. The capture node applies dwell time and disarming.
 type Detection struct {
-	Zone       int
-	Box        [4]float64 // x, y, width and height in 0..1
-	Confidence float64
+	Zone       int        `cbor:"Zone"`
+	Box        [4]float64 `cbor:"Box"` // x, y, width and height in 0..1
+	Confidence float64    `cbor:"Confidence"`
 }
 
 // Result is the outcome for one Input. A frame with Err set counts as skipped, never as empty, and

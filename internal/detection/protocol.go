@@ -110,7 +110,7 @@ const FaultName = "detector"
 
 // Fault degrades every batch of a detect node. The zero value clears it.
 type Fault struct {
-	Slowdown float64 // factor on the duration of a batch
-	Hang     bool    // batches do not finish, while heartbeats continue
-	Crash    bool    // the process exits during its next batch
+	Slowdown float64 `cbor:"Slowdown"` // factor on the duration of a batch
+	Hang     bool    `cbor:"Hang"`     // batches do not finish, while heartbeats continue
+	Crash    bool    `cbor:"Crash"`    // the process exits during its next batch
 }

@@ -72,82 +72,84 @@ type identity struct {
 func getIdentity(event *cluster.Event) identity { return identity{event.Type, event.Camera, event.ID} }
 
 type writeRequest struct {
-	Partner string // the record node that receives the other copy
-	Records []record
+	Partner string   `cbor:"Partner"` // the record node that receives the other copy
+	Records []record `cbor:"Records"`
 }
 
 type getRequest struct {
-	Type         cluster.EventType
-	ID           string
-	WithSnapshot bool
+	Type         cluster.EventType `cbor:"Type"`
+	ID           string            `cbor:"ID"`
+	WithSnapshot bool              `cbor:"WithSnapshot"`
 }
 
 // positionRange is the positions in (After, Through].
 type positionRange struct {
-	After, Through clock.Time
+	After   clock.Time `cbor:"After"`
+	Through clock.Time `cbor:"Through"`
 }
 
 // replayRequest selects resumable events by source and position.
 type replayRequest struct {
-	Sources map[string]positionRange
-	Others  positionRange // applies to the sources that Sources omits
+	Sources map[string]positionRange `cbor:"Sources"`
+	Others  positionRange            `cbor:"Others"` // applies to the sources that Sources omits
 	// LastPosition and LastSource are those of the previous page's last record.
-	LastPosition clock.Time
-	LastSource   string
+	LastPosition clock.Time `cbor:"LastPosition"`
+	LastSource   string     `cbor:"LastSource"`
 }
 
 type readResponse struct {
-	Records []record
-	More    bool // the limit cut the result
+	Records []record `cbor:"Records"`
+	More    bool     `cbor:"More"` // the limit cut the result
 	// Restoring means that the node may lack events that it once acknowledged.
-	Restoring bool
+	Restoring bool `cbor:"Restoring"`
 }
 
 // gapAnnouncement states that the stream has now covered every gap event that the node stored before Time.
 type gapAnnouncement struct {
-	Ranges    gapRanges `cbor:",omitempty"`
-	Time      clock.Time
-	Restoring bool // as in readResponse
+	Ranges    gapRanges  `cbor:"Ranges,omitempty"`
+	Time      clock.Time `cbor:"Time"`
+	Restoring bool       `cbor:"Restoring"` // as in readResponse
 }
 
 // inventoryRequest asks for the events whose other copy was written to the caller.
 type inventoryRequest struct {
 	// Written bounds the time of the write. The callee sets a zero End after its newest write.
-	Written  clock.Interval
-	AfterKey []byte
+	Written  clock.Interval `cbor:"Written"`
+	AfterKey []byte         `cbor:"AfterKey"`
 }
 
 type inventoryResponse struct {
-	Records []record
-	End     clock.Time // for the later pages
-	LastKey []byte     // nil after the last page
+	Records []record   `cbor:"Records"`
+	End     clock.Time `cbor:"End"`     // for the later pages
+	LastKey []byte     `cbor:"LastKey"` // nil after the last page
 }
 
 type relayResponse struct {
-	Records []record
+	Records []record `cbor:"Records"`
 	// Following lists the requested sources whose streams the callee receives.
-	Following []string
+	Following []string `cbor:"Following"`
 }
 
 type transientRelayRequest struct {
-	Source string
-	Type   cluster.EventType
+	Source string            `cbor:"Source"`
+	Type   cluster.EventType `cbor:"Type"`
 }
 
 type selectRequest struct {
-	StreamID string
-	Version  uint64          // A delayed request does not replace one with a higher version.
-	Cameras  map[string]bool // empty selects all
+	StreamID string          `cbor:"StreamID"`
+	Version  uint64          `cbor:"Version"` // A delayed request does not replace one with a higher version.
+	Cameras  map[string]bool `cbor:"Cameras"` // empty selects all
 }
 
 type resumableRequest struct {
-	Machine string // of the gateway
+	Machine string `cbor:"Machine"` // of the gateway
 }
 
 // streamBatch states that the stream has now carried every resumable event in (From, Through].
 type streamBatch struct {
-	Records       []record `cbor:",omitempty"`
-	From, Through clock.Time
+	Records []record   `cbor:"Records,omitempty"`
+	From    clock.Time `cbor:"From"`
+	Through clock.Time `cbor:"Through"`
 	// StoredThrough is the position up to which every event has two durable copies.
-	StoredThrough clock.Time
+	StoredThrough clock.Time `cbor:"StoredThrough"`
 }

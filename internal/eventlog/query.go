@@ -23,29 +23,29 @@ const (
 
 // Key is an event's position in query order.
 type Key struct {
-	Time   clock.Time
-	Camera string
-	ID     string
+	Time   clock.Time `cbor:"Time"`
+	Camera string     `cbor:"Camera"`
+	ID     string     `cbor:"ID"`
 }
 
 func getKey(event *cluster.Event) Key { return Key{event.Time, event.Camera, event.ID} }
 
 // ListOptions selects a page of events.
 type ListOptions struct {
-	Type       cluster.EventType
-	Cameras    []string       // empty selects all
-	Interval   clock.Interval // of Event.Time; a zero End is unbounded
-	Descending bool
-	Limit      int  // zero means 1,000; at most 10,000
-	After      *Key // Page.Next of the previous page
+	Type       cluster.EventType `cbor:"Type"`
+	Cameras    []string          `cbor:"Cameras"`  // empty selects all
+	Interval   clock.Interval    `cbor:"Interval"` // of Event.Time; a zero End is unbounded
+	Descending bool              `cbor:"Descending"`
+	Limit      int               `cbor:"Limit"` // zero means 1,000; at most 10,000
+	After      *Key              `cbor:"After"` // Page.Next of the previous page
 
 	// The fields below only reduce what is read. A record node with format version 1 ignores them, so the
 	// caller must accept any event that the fields above select.
 
 	// StateIndex, if set, skips the alerts that are not in it.
-	StateIndex StateIndex `cbor:",omitempty"`
+	StateIndex StateIndex `cbor:"StateIndex,omitempty"`
 	// Windows, if set, skips the events outside these short, disjoint parts of Interval.
-	Windows []clock.Interval `cbor:",omitempty"`
+	Windows []clock.Interval `cbor:"Windows,omitempty"`
 }
 
 func (o ListOptions) getLimit() int {

@@ -24,11 +24,11 @@ var stateIndexes = []StateIndex{OpenAlerts, UnresolvedAlerts}
 
 // IndexRemoval removes an alert from the state indexes that one of its updates excludes it from.
 type IndexRemoval struct {
-	Alert   Key
-	Indexes []StateIndex
+	Alert   Key          `cbor:"Alert"`
+	Indexes []StateIndex `cbor:"Indexes"`
 	// Update is stored atomically with the removal, so that the loss of its other copies cannot leave an
 	// open alert outside the index. It may be nil only if Publisher.Store has succeeded for it.
-	Update *cluster.Event `cbor:",omitempty"`
+	Update *cluster.Event `cbor:"Update,omitempty"`
 }
 
 // RemoveFromIndexes sends removals to every record node. It reports no error, because a node that

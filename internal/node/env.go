@@ -80,10 +80,9 @@ func Open(config Config, credentials *pki.Credentials, logger *slog.Logger) (*En
 		env.Partition.SetRules(rules)
 		return nil
 	})
-	RegisterFault(env, UplinkFault, func(limit struct{ Mbps float64 }) error {
-		env.Partition.LimitUplink(limit.Mbps * 1e6 / 8)
-		return nil
-	})
+	RegisterFault(env, UplinkFault, func(limit struct {
+		Mbps float64 `cbor:"Mbps"`
+	}) error { env.Partition.LimitUplink(limit.Mbps * 1e6 / 8); return nil })
 	return env, nil
 }
 

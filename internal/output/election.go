@@ -17,10 +17,10 @@ const (
 
 // peerReport is what one gateway tells another.
 type peerReport struct {
-	IsDelivering bool
-	Progress     map[string]progress // by output name
+	IsDelivering bool                `cbor:"IsDelivering"`
+	Progress     map[string]progress `cbor:"Progress"` // by output name
 	// HasOutputs is false on a gateway whose view is too old to have any, which therefore never delivers.
-	HasOutputs bool
+	HasOutputs bool `cbor:"HasOutputs"`
 }
 
 func (s *Service) reportProgress(context.Context, rpc.Empty) (peerReport, error) {

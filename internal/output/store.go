@@ -34,10 +34,10 @@ type definition struct {
 // progress says that every event up to Cursor was delivered. That is true whichever gateway wrote it, so
 // it needs no lock: an old or overwritten one only repeats deliveries.
 type progress struct {
-	OutputID  string
-	Cursor    string
-	UpdatedAt clock.Time
-	Status    api.OutputStatus
+	OutputID  string           `cbor:"OutputID"`
+	Cursor    string           `cbor:"Cursor"`
+	UpdatedAt clock.Time       `cbor:"UpdatedAt"`
+	Status    api.OutputStatus `cbor:"Status"`
 }
 
 func decodeDefinition(document controlplane.Document) (decoded definition, valid bool) {

@@ -17,18 +17,19 @@ const (
 )
 
 type epochID struct {
-	Camera string
-	Epoch  uint32
+	Camera string `cbor:"Camera"`
+	Epoch  uint32 `cbor:"Epoch"`
 }
 
 // holding is a node's answer about one epoch.
 type holding struct {
 	volume.Inventory
-	Horizon      segment.Run
-	HorizonCause cluster.GapCause
-	State        cluster.NodeState
+	Horizon      segment.Run       `cbor:"Horizon"`
+	HorizonCause cluster.GapCause  `cbor:"HorizonCause"`
+	State        cluster.NodeState `cbor:"State"`
 	// IsWritable means that a disk is neither failed nor slow, and HasSpace that such a disk is not full.
-	IsWritable, HasSpace bool
+	IsWritable bool `cbor:"IsWritable"`
+	HasSpace   bool `cbor:"HasSpace"`
 }
 
 func (h holding) isLeaving() bool {

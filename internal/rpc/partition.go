@@ -20,8 +20,8 @@ const (
 
 // PartitionRules names the nodes whose traffic is blocked. The zero value blocks nothing.
 type PartitionRules struct {
-	BlockFrom []string
-	BlockTo   []string
+	BlockFrom []string `cbor:"BlockFrom"`
+	BlockTo   []string `cbor:"BlockTo"`
 }
 
 // Partition is an injected network fault. A nil Partition blocks nothing.

@@ -33,21 +33,22 @@ func ComputeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnol
 
 // Header describes a segment. Camera, Epoch and Sequence identify it.
 type Header struct {
-	Camera   string
-	Epoch    uint32
-	Sequence uint64 // consecutive from 1 in each epoch
+	Camera   string `cbor:"Camera"`
+	Epoch    uint32 `cbor:"Epoch"`
+	Sequence uint64 `cbor:"Sequence"` // consecutive from 1 in each epoch
 	// Start and End bound the frames' capture times as [Start, End). When no frame is missing
 	// between two segments, the first one's End equals the second one's Start.
-	Start, End clock.Time
+	Start clock.Time `cbor:"Start"`
+	End   clock.Time `cbor:"End"`
 	// FirstKeyframe is the capture time of the first keyframe, or zero without one.
-	FirstKeyframe clock.Time
+	FirstKeyframe clock.Time `cbor:"FirstKeyframe"`
 	// Watermark is the highest sequence of this epoch that the writer had acknowledged.
-	Watermark uint64
+	Watermark uint64 `cbor:"Watermark"`
 	// Size and CRC32C describe the plaintext body.
-	Size   uint32
-	CRC32C uint32
+	Size   uint32 `cbor:"Size"`
+	CRC32C uint32 `cbor:"CRC32C"`
 	// Encrypted is true when the body has passed through Cipher.Seal.
-	Encrypted bool
+	Encrypted bool `cbor:"Encrypted"`
 }
 
 // Segment is a header with its body. Whoever holds a Segment owns one reference to Body.

@@ -10,9 +10,11 @@ import (
 // Run summarizes the segments First to Last, inclusive, of one epoch. Each of them starts exactly
 // where the previous one ends, so [Start, End) has no missing frame.
 type Run struct {
-	Epoch       uint32
-	First, Last uint64
-	Start, End  clock.Time
+	Epoch uint32     `cbor:"Epoch"`
+	First uint64     `cbor:"First"`
+	Last  uint64     `cbor:"Last"`
+	Start clock.Time `cbor:"Start"`
+	End   clock.Time `cbor:"End"`
 }
 
 // Run returns the run that consists of this one segment.

@@ -12,17 +12,18 @@ import (
 // Faults are the disk faults in force. The zero value is a healthy disk.
 type Faults struct {
 	// SyncDelay is added to every sync.
-	SyncDelay time.Duration
+	SyncDelay time.Duration `cbor:"SyncDelay"`
 	// SyncError and ReadError fail every sync or read with EIO.
-	SyncError, ReadError bool
+	SyncError bool `cbor:"SyncError"`
+	ReadError bool `cbor:"ReadError"`
 	// Hang blocks every operation until it is cleared.
-	Hang bool
+	Hang bool `cbor:"Hang"`
 	// Full leaves no free space except what is released while the fault is in force.
-	Full bool
+	Full bool `cbor:"Full"`
 	// IOPS serves reads, writes and syncs in arrival order at this rate, as a hard disk does.
-	IOPS int
+	IOPS int `cbor:"IOPS"`
 	// PathPrefix restricts the faults to paths that start with it.
-	PathPrefix string
+	PathPrefix string `cbor:"PathPrefix"`
 }
 
 // Operation is a kind of I/O.

@@ -13,11 +13,11 @@ import (
 // Inventory is what a store reliably holds of one epoch. It leaves out segments that gave read errors
 // and segments on a disk that has been failed or hung for Options.DiskFailureTimeout.
 type Inventory struct {
-	Runs []segment.Run
+	Runs []segment.Run `cbor:"Runs"`
 	// Watermark is the highest Header.Watermark of the stored segments.
-	Watermark uint64
+	Watermark uint64 `cbor:"Watermark"`
 	// MeanSegmentBytes is the mean size of the stored bodies.
-	MeanSegmentBytes int64
+	MeanSegmentBytes int64 `cbor:"MeanSegmentBytes"`
 }
 
 // GetInventory returns the inventory of one epoch, from memory. Its Runs are read-only.

@@ -33,15 +33,15 @@ var errNotControlNode = errors.New("only a control node may call this method")
 
 // peerState is what a control node tells another that is starting.
 type peerState struct {
-	Name string
+	Name string `cbor:"Name"`
 	// IsFresh means that the node has never seen a leader.
-	IsFresh  bool
-	IsVoting bool // running, and not a learner
-	IsLeader bool
+	IsFresh  bool `cbor:"IsFresh"`
+	IsVoting bool `cbor:"IsVoting"` // running, and not a learner
+	IsLeader bool `cbor:"IsLeader"`
 	// VoterCount is the number of voters in the node's configuration.
-	VoterCount int
+	VoterCount int `cbor:"VoterCount"`
 	// HasPeerFlags means that the node's --control names another node.
-	HasPeerFlags bool
+	HasPeerFlags bool `cbor:"HasPeerFlags"`
 }
 
 // Manager starts this node's etcd member safely, and lets other control nodes join.

@@ -156,8 +156,8 @@ type Response struct {
 
 // Horizon is the newest run of a camera that a record node has deleted on purpose.
 type Horizon struct {
-	Run   segment.Run
-	Cause cluster.GapCause
+	Run   segment.Run      `cbor:"Run"`
+	Cause cluster.GapCause `cbor:"Cause"`
 }
 
 // Directory is a node's cached view of the control state.
