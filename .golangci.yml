@@ -1,8 +1,20 @@
 version: "2"
 linters:
   default: standard
-  enable: [bodyclose, copyloopvar, errorlint, forbidigo, misspell, revive, unconvert]
+  enable: [bodyclose, copyloopvar, depguard, errorlint, forbidigo, misspell, revive, unconvert]
   settings:
+    depguard:
+      rules:
+        product:
+          files: ['**/internal/**', '!$test', '!**/internal/{simulation,lab,testutil}/**', '!**/internal/cli/{up,launcher}/**']
+          deny:
+            - {pkg: github.com/faircam/faircam/internal/simulation, desc: cmd/faircam injects what a simulation needs}
+            - {pkg: github.com/faircam/faircam/internal/lab, desc: the harness drives the product from outside}
+            - {pkg: github.com/faircam/faircam/internal/testutil, desc: only tests may import it}
+        libraries:
+          files: ['**/internal/{api,base,cluster,detector,eventlog,media,videolog}/**', '!$test']
+          deny:
+            - {pkg: github.com/faircam/faircam/internal/role, desc: roles import libraries and not the reverse}
     forbidigo:
       forbid: [{pattern: '^synctest\.Test$', msg: 'use clocktest.Run, which does not crash the race detector'}]
   exclusions:

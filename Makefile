@@ -14,7 +14,7 @@ include web.mk dist.mk
 # -parallel bounds the in-process clusters of one test binary; see journal/test-reliability.md.
 GO_TEST := FAIRCAM_TEST_EXECUTABLE=$(CURDIR)/bin/faircam go test -race -parallel 4 -timeout 60m
 # These packages judge the promises' time limits on real processes, so nothing runs beside them.
-CLUSTER_PACKAGES := ./internal/cameratest ./scenarios ./test/audit
+CLUSTER_PACKAGES := ./test/cameras ./scenarios ./test/audit
 
 test: tools build web-test
 	$(GO_TEST) -p 3 $$(go list ./... | grep -vxF "$$(go list $(CLUSTER_PACKAGES))")

@@ -17,9 +17,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/faircam/faircam/internal/cli/clitest"
-	"github.com/faircam/faircam/internal/launcher"
-	"github.com/faircam/faircam/internal/mediatest"
+	"github.com/faircam/faircam/internal/cli/launcher"
+	"github.com/faircam/faircam/internal/testutil/clitest"
+	"github.com/faircam/faircam/internal/testutil/mediatest"
 )
 
 func runProgram(t *testing.T, name string, arguments ...string) string {

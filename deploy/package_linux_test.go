@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/deploy"
-	"github.com/faircam/faircam/internal/cli/clitest"
+	"github.com/faircam/faircam/internal/testutil/clitest"
 )
 
 func TestPackageRecordsAndAlertsOutsideTheCheckout(t *testing.T) {

@@ -11,13 +11,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/faircam/faircam/internal/checker"
+	"github.com/faircam/faircam/internal/cli/launcher"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/launcher"
-	"github.com/faircam/faircam/internal/launcher/launchertest"
-	"github.com/faircam/faircam/internal/loopback/loopbacktest"
-	"github.com/faircam/faircam/internal/scenario"
-	"github.com/faircam/faircam/internal/simulator"
+	"github.com/faircam/faircam/internal/lab/checker"
+	"github.com/faircam/faircam/internal/lab/scenario"
+	"github.com/faircam/faircam/internal/simulation/simulator"
+	"github.com/faircam/faircam/internal/testutil/launchertest"
+	"github.com/faircam/faircam/internal/testutil/loopbacktest"
 )
 
 // TestAttachedRun uses three shards and two simulators, and kills a capture node from outside.

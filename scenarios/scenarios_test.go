@@ -14,10 +14,10 @@ import (
 	"go.yaml.in/yaml/v4"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/faircam/faircam/internal/bench"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/launcher/launchertest"
-	"github.com/faircam/faircam/internal/scenario"
+	"github.com/faircam/faircam/internal/lab/bench"
+	"github.com/faircam/faircam/internal/lab/scenario"
+	"github.com/faircam/faircam/internal/testutil/launchertest"
 )
 
 const (

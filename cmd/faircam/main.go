@@ -9,13 +9,13 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/faircam/faircam/internal/bench"
 	"github.com/faircam/faircam/internal/cli"
-	"github.com/faircam/faircam/internal/comparison"
-	"github.com/faircam/faircam/internal/install"
-	"github.com/faircam/faircam/internal/node"
-	"github.com/faircam/faircam/internal/simulator"
-	"github.com/faircam/faircam/internal/up"
+	"github.com/faircam/faircam/internal/cli/install"
+	"github.com/faircam/faircam/internal/cli/up"
+	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/lab/bench"
+	"github.com/faircam/faircam/internal/lab/comparison"
+	"github.com/faircam/faircam/internal/simulation/simulator"
 )
 
 // version is set by the linker in release builds.

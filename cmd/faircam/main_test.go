@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/api"
-	"github.com/faircam/faircam/internal/cli/clitest"
+	"github.com/faircam/faircam/internal/testutil/clitest"
 )
 
 func TestEveryCommandAndFlagHasHelp(t *testing.T) {

@@ -6,14 +6,16 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/faircam/faircam/internal/capture"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/control"
-	"github.com/faircam/faircam/internal/detect"
-	"github.com/faircam/faircam/internal/enrollment"
-	"github.com/faircam/faircam/internal/gateway"
-	"github.com/faircam/faircam/internal/node"
-	"github.com/faircam/faircam/internal/record"
+	"github.com/faircam/faircam/internal/cluster/enrollment"
+	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/role/capture"
+	"github.com/faircam/faircam/internal/role/control"
+	"github.com/faircam/faircam/internal/role/detect"
+	"github.com/faircam/faircam/internal/role/gateway"
+	"github.com/faircam/faircam/internal/role/record"
+	"github.com/faircam/faircam/internal/simulation/synthetic"
+	"github.com/faircam/faircam/internal/simulation/workload"
 )
 
 type nodeCommand struct {
@@ -34,6 +36,8 @@ func bindConfig[Config any](run func(context.Context, *node.Env, Config) error, 
 }
 
 func (c *nodeCommand) Run(ctx context.Context) error {
+	c.Common.Work = workload.NewRunner(c.Common.CostScale, c.Common.WorkCalibration)
+	c.Detect.Synthetic = synthetic.NewDetector(c.Common.Work)
 	roles := map[cluster.Role]roleFunction{
 		cluster.RoleControl: c.runControl,
 		cluster.RoleCapture: bindConfig(capture.Run, c.Capture),

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/api"
-	"github.com/faircam/faircam/internal/cli/clitest"
-	"github.com/faircam/faircam/internal/launcher"
+	"github.com/faircam/faircam/internal/cli/launcher"
+	"github.com/faircam/faircam/internal/testutil/clitest"
 )
 
 func TestNodeTakesFlagsThenEnvironmentThenYAML(t *testing.T) {

@@ -3,7 +3,7 @@ package api
 import (
 	"time"
 
-	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/base/clock"
 )
 
 // ConvertOptionalTime returns nil for an unset time.

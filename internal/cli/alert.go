@@ -7,7 +7,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/faircam/faircam/internal/api"
-	"github.com/faircam/faircam/internal/apiclient"
+	"github.com/faircam/faircam/internal/api/apiclient"
 )
 
 // recentAlertCount IDs are kept to drop the alerts that a resumed feed repeats.

@@ -15,7 +15,7 @@ import (
 
 	"golang.org/x/term"
 
-	"github.com/faircam/faircam/internal/apiclient"
+	"github.com/faircam/faircam/internal/api/apiclient"
 )
 
 var daysPattern = regexp.MustCompile(`^(\d{1,5})d$`)

@@ -9,7 +9,7 @@ import (
 	"strconv"
 
 	"github.com/faircam/faircam/internal/api"
-	"github.com/faircam/faircam/internal/apiclient"
+	"github.com/faircam/faircam/internal/api/apiclient"
 )
 
 // CameraCommand is `faircam camera`.

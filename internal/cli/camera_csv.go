@@ -11,7 +11,7 @@ import (
 	"unicode"
 
 	"github.com/faircam/faircam/internal/api"
-	"github.com/faircam/faircam/internal/cameracsv"
+	"github.com/faircam/faircam/internal/cli/cameracsv"
 )
 
 const maxPrintedErrors = 100

@@ -11,7 +11,7 @@ import (
 	"strings"
 
 	"github.com/faircam/faircam/internal/api"
-	"github.com/faircam/faircam/internal/apiclient"
+	"github.com/faircam/faircam/internal/api/apiclient"
 )
 
 type cameraAddCommand struct {

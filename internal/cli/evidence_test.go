@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/api"
-	"github.com/faircam/faircam/internal/cli/clitest"
-	"github.com/faircam/faircam/internal/evidence"
-	"github.com/faircam/faircam/internal/launcher"
-	"github.com/faircam/faircam/internal/mediatest"
+	"github.com/faircam/faircam/internal/api/evidence"
+	"github.com/faircam/faircam/internal/cli/launcher"
+	"github.com/faircam/faircam/internal/testutil/clitest"
+	"github.com/faircam/faircam/internal/testutil/mediatest"
 )
 
 // openSSLScript is the one in docs/evidence.md.

@@ -20,8 +20,8 @@ import (
 	"golang.org/x/term"
 
 	"github.com/faircam/faircam/internal/api"
-	"github.com/faircam/faircam/internal/apiclient"
-	"github.com/faircam/faircam/internal/evidence"
+	"github.com/faircam/faircam/internal/api/apiclient"
+	"github.com/faircam/faircam/internal/api/evidence"
 )
 
 // downloadBufferSize batches the 4 KiB reads of package multipart, each of which would otherwise cost

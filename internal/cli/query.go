@@ -8,7 +8,7 @@ import (
 	"strconv"
 
 	"github.com/faircam/faircam/internal/api"
-	"github.com/faircam/faircam/internal/apiclient"
+	"github.com/faircam/faircam/internal/api/apiclient"
 )
 
 // removal is the JSON result of a command that deletes something.

@@ -10,7 +10,7 @@ import (
 	"net/http"
 	"os"
 
-	"github.com/faircam/faircam/internal/apiclient"
+	"github.com/faircam/faircam/internal/api/apiclient"
 )
 
 // Options are the flags of every API command.

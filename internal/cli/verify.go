@@ -11,7 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/faircam/faircam/internal/evidence"
+	"github.com/faircam/faircam/internal/api/evidence"
 )
 
 const maxKeyFileSize = 1 << 16

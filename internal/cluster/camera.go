@@ -5,7 +5,7 @@ package cluster
 import (
 	"slices"
 
-	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/base/clock"
 )
 
 // Priority is a camera's importance for analysis and failover.

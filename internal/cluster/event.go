@@ -1,8 +1,8 @@
 package cluster
 
 import (
-	"github.com/faircam/faircam/internal/clock"
-	"github.com/faircam/faircam/internal/segment"
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 // EventType selects the payload of an Event.

@@ -3,7 +3,7 @@ package cluster
 import (
 	"time"
 
-	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/base/clock"
 )
 
 // Role is the job of one process.

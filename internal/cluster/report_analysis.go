@@ -3,7 +3,7 @@ package cluster
 import (
 	"time"
 
-	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/base/clock"
 )
 
 // Sampling rates of a camera, in frames per second.

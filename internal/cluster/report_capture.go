@@ -3,7 +3,7 @@ package cluster
 import (
 	"time"
 
-	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/base/clock"
 )
 
 // MaxOverdueStandbyCameras bounds the size of a CaptureReport.

@@ -3,7 +3,7 @@ package cluster
 import (
 	"time"
 
-	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/base/clock"
 )
 
 // RecordReport is a record node's storage state.

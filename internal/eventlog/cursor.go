@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/base/clock"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/faircam/faircam/internal/clock"
-	"github.com/faircam/faircam/internal/node"
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster/node"
 )
 
 func newOfflineFeed() *Feed {

@@ -8,10 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/faircam/faircam/internal/clock"
-	"github.com/faircam/faircam/internal/clock/clocktest"
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/node/nodetest"
+	"github.com/faircam/faircam/internal/testutil/clocktest"
+	"github.com/faircam/faircam/internal/testutil/nodetest"
 )
 
 func TestSilentNodeDoesNotDelayEachReplacementLookup(t *testing.T) {

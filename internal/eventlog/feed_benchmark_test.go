@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/base/clock"
 )
 
 func reportLatencies(b *testing.B, latencies []time.Duration) {

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/concurrency"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"context"
 	"maps"
 
+	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/concurrency"
 )
 
 // maxSelectedCameras bounds the sum of the subscriptions' camera counts. Above it, a gateway receives all events.

@@ -11,9 +11,9 @@ import (
 
 	"google.golang.org/grpc/metadata"
 
+	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/concurrency"
-	"github.com/faircam/faircam/internal/node"
+	"github.com/faircam/faircam/internal/cluster/node"
 )
 
 // maxRelayAttemptsPerSecond bounds all routes of a feed. Each attempt costs up to six TLS handshakes, and an

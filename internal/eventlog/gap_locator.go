@@ -6,11 +6,11 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/concurrency"
-	"github.com/faircam/faircam/internal/node"
-	"github.com/faircam/faircam/internal/rpc"
+	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/cluster/rpc"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/rpc"
+	"github.com/faircam/faircam/internal/cluster/rpc"
 )
 
 const (

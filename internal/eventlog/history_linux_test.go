@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/measure"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/eventlog/eventlogtest"
-	"github.com/faircam/faircam/internal/measure"
+	"github.com/faircam/faircam/internal/testutil/eventlogtest"
 )
 
 // The history has 50 alerts and 10 gap events per camera and day.

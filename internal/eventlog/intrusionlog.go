@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/node"
+	"github.com/faircam/faircam/internal/cluster/node"
 )
 
 const (

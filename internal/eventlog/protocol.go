@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"strings"
 
-	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/rpc"
+	"github.com/faircam/faircam/internal/cluster/rpc"
 )
 
 // Calls to a Store.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/faircam/faircam/internal/clock"
-	"github.com/faircam/faircam/internal/concurrency"
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/concurrency"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/concurrency"
-	"github.com/faircam/faircam/internal/rpc"
+	"github.com/faircam/faircam/internal/cluster/rpc"
 )
 
 // transientFilter selects the events of one transientStream. The publisher's mutex protects it.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/faircam/faircam/internal/clock"
-	"github.com/faircam/faircam/internal/rpc"
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster/rpc"
 )
 
 const replayPageSize = 256

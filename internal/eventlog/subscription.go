@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/concurrency"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"iter"
 	"time"
 
-	"github.com/faircam/faircam/internal/clock"
+	"github.com/faircam/faircam/internal/base/clock"
 )
 
 // MaxFrameSize is the largest accepted frame, in bytes.

@@ -1,3 +1,0 @@
-// Package cameratest holds the end-to-end tests that point a real cluster at RTSP servers that we did not
-// write: ffmpeg through MediaMTX, and GStreamer.
-package cameratest

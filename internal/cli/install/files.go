@@ -1,0 +1,121 @@
+package install
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/user"
+	"strconv"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/enrollment"
+)
+
+const (
+	serviceUser = "faircam"
+	caFileName  = "ca.pem"
+)
+
+// account is the owner of a node's files.
+type account struct{ userID, groupID int }
+
+// getAccount returns the user that runs the nodes. For a system installation it creates that user.
+func (l Layout) getAccount(ctx context.Context) (account, error) {
+	if !l.isSystem() {
+		return account{os.Geteuid(), os.Getegid()}, nil
+	}
+	if _, err := user.Lookup(serviceUser); err != nil {
+		if err := runProgram(ctx, "useradd", "--system", "--user-group", "--no-create-home", "--home-dir", systemDataDirectory, "--shell", "/usr/sbin/nologin", serviceUser); err != nil {
+			return account{}, fmt.Errorf("create the user %q, or give --directory: %w", serviceUser, err)
+		}
+	}
+	found, err := user.Lookup(serviceUser)
+	if err != nil {
+		return account{}, err
+	}
+	userID, userError := strconv.Atoi(found.Uid)
+	groupID, groupError := strconv.Atoi(found.Gid)
+	return account{userID, groupID}, errors.Join(userError, groupError)
+}
+
+func runProgram(ctx context.Context, name string, arguments ...string) error {
+	command := exec.CommandContext(ctx, name, arguments...)
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %s", command, err, output)
+	}
+	return nil
+}
+
+// installNodes writes the files of the machine's roles and starts their nodes.
+func (o *MachineOptions) installNodes(ctx context.Context, membership enrollment.Membership) error {
+	root := membership.Credentials[o.roles[0]].RootCertificate
+	if installed, err := os.ReadFile(o.getPath(caFileName)); err == nil && string(installed) != root && len(o.listRoles()) > 0 {
+		return fmt.Errorf("%s belongs to another cluster: stop its nodes and move their configuration and data away, or give another --directory", o.getPath(""))
+	}
+	owner, err := o.getAccount(ctx)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(os.MkdirAll(o.getPath(""), 0o755), os.MkdirAll(o.getDataRoot(), 0o755)); err != nil {
+		return err
+	}
+	if err := renameio.WriteFile(o.getPath(caFileName), []byte(root), 0o644); err != nil {
+		return err
+	}
+	for _, role := range o.roles {
+		if err := o.writeNodeFiles(role, membership, owner); err != nil {
+			return fmt.Errorf("install the %s node: %w", role, err)
+		}
+	}
+	if o.NoStart {
+		return nil
+	}
+	return o.startNodes(ctx, o.roles, o.Timeout)
+}
+
+// writeNodeFiles keeps an existing configuration, because a new one without its disks would hide video.
+func (o *MachineOptions) writeNodeFiles(role cluster.Role, membership enrollment.Membership, owner account) error {
+	configPath, credentialsPath := o.getConfigPath(role), o.getCredentialsPath(role)
+	if err := membership.Credentials[role].Save(credentialsPath); err != nil {
+		return err
+	}
+	if err := os.Chown(credentialsPath, owner.userID, owner.groupID); err != nil {
+		return err
+	}
+	if fileExists(configPath) {
+		fmt.Fprintf(os.Stderr, "Keeping %s except for its control addresses. To change it, edit it, or delete it and repeat this command.\n", configPath)
+		content, err := replaceControlAddresses(configPath, membership.ControlAddresses)
+		if err != nil {
+			return err
+		}
+		return writeConfigFile(configPath, content, owner)
+	}
+	config := o.buildConfig(role, membership)
+	disks, _ := config["disk"].([]string)
+	for _, directory := range append([]string{config.getValue("data-dir")}, disks...) {
+		if err := os.MkdirAll(directory, 0o755); err != nil {
+			return err
+		}
+		if o.isSystem() {
+			if err := os.Chown(directory, owner.userID, owner.groupID); err != nil {
+				return err
+			}
+		}
+	}
+	content, err := config.encode()
+	if err = errors.Join(err, os.Chmod(config.getValue("data-dir"), 0o700)); err != nil {
+		return err
+	}
+	return writeConfigFile(configPath, content, owner)
+}
+
+func writeConfigFile(configPath string, content []byte, owner account) error {
+	if err := renameio.WriteFile(configPath, content, 0o640, renameio.IgnoreUmask()); err != nil {
+		return err
+	}
+	return os.Chown(configPath, -1, owner.groupID)
+}

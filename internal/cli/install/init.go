@@ -1,0 +1,86 @@
+package install
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/alecthomas/kong"
+	"github.com/google/renameio/v2"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/enrollment"
+	"github.com/faircam/faircam/internal/cluster/pki"
+)
+
+const adminTokenFileName = "admin-token"
+
+// InitCommand is `faircam init`.
+type InitCommand struct {
+	Roles          []cluster.Role `default:"control,gateway" enum:"control,capture,record,detect,gateway" help:"Roles of this machine, from ${enum}. It always has control."`
+	Retention      time.Duration  `help:"How long video is kept, such as 336h for 14 days. Admission reserves the space. Default: whatever the disks hold."`
+	MachineOptions `embed:""`
+	TokenOptions   `embed:""`
+	JSON           bool `help:"Print the result as JSON."`
+}
+
+// Run creates the cluster's keys and installs its first nodes.
+func (c *InitCommand) Run(ctx context.Context, parsed *kong.Context) error {
+	if err := c.prepare(append(c.Roles, cluster.RoleControl), "", parsed.Model); err != nil {
+		return err
+	}
+	if err := c.checkUnused(); err != nil {
+		return err
+	}
+	authority, adminToken, err := pki.NewAuthority()
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(c.getPath(""), 0o755); err != nil {
+		return err
+	}
+	if err := renameio.WriteFile(c.getPath(adminTokenFileName), []byte(adminToken+"\n"), 0o600); err != nil {
+		return err
+	}
+	if err := c.installFirstMachine(ctx, authority, 0, c.Retention); err != nil {
+		return err
+	}
+	result, err := c.buildSummary()
+	if err != nil {
+		return err
+	}
+	result.AdminToken, result.adminTokenPath = adminToken, c.getPath(adminTokenFileName)
+	if result.issuedToken, err = c.issueToken(c.TokenLifetime, nil, 0); err != nil {
+		return err
+	}
+	return printResult(result, c.JSON)
+}
+
+// checkUnused refuses to replace the keys of an installed cluster, without which its video is unreadable.
+func (l Layout) checkUnused() error {
+	for _, role := range enrollment.AllRoles {
+		dataDirectory := filepath.Join(l.getDataRoot(), string(role))
+		if entries, _ := os.ReadDir(dataDirectory); len(entries) > 0 || fileExists(l.getConfigPath(role)) {
+			return fmt.Errorf("%s or %s already belongs to a cluster: use `faircam start` to run it and `faircam join-token` to add machines, or give another --directory",
+				l.getConfigPath(role), dataDirectory)
+		}
+	}
+	return nil
+}
+
+// installFirstMachine installs a control node that is a cluster of its own, and the machine's other roles.
+func (o *MachineOptions) installFirstMachine(ctx context.Context, authority *pki.Authority, generation pki.Generation, retention time.Duration) error {
+	generations := map[cluster.Role]pki.Generation{}
+	for _, role := range o.roles {
+		generations[role] = generation
+	}
+	credentials, err := o.describeMachine().IssueCredentials(authority, generations)
+	if err != nil {
+		return err
+	}
+	membership := enrollment.Membership{Credentials: credentials, Retention: retention}
+	membership.ControlAddresses = []string{o.buildConfig(cluster.RoleControl, membership).getValue("advertise")}
+	return o.installNodes(ctx, membership)
+}

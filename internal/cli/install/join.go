@@ -1,0 +1,118 @@
+package install
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/cluster/enrollment"
+	"github.com/faircam/faircam/internal/cluster/pki"
+)
+
+// JoinCommand is `faircam join`.
+type JoinCommand struct {
+	Token          string         `arg:"" env:"FAIRCAM_JOIN_TOKEN" help:"Token from 'faircam init' or 'faircam join-token'."`
+	Roles          []cluster.Role `required:"" enum:"control,capture,record,detect,gateway" help:"Roles of this machine, from ${enum}."`
+	Server         []string       `placeholder:"HOST:PORT" help:"Join address of a control node. Default: the one in the token."`
+	Replace        bool           `help:"Take over the node names of a failed machine that had this name and another address."`
+	MachineOptions `embed:""`
+	JSON           bool `help:"Print the result as JSON."`
+}
+
+// Run obtains credentials from a control node and installs this machine's nodes. It can be repeated,
+// also with more roles.
+func (c *JoinCommand) Run(ctx context.Context, parsed *kong.Context) error {
+	servers, err := enrollment.ListServers(c.Token)
+	if err != nil {
+		return err
+	}
+	if len(c.Server) > 0 {
+		servers = c.Server
+	}
+	if err := c.prepare(c.Roles, servers[0], parsed.Model); err != nil {
+		return err
+	}
+	machine := c.describeMachine()
+	machine.Replace = c.Replace
+	membership, err := enrollment.Join(ctx, c.Token, servers, machine, c.Timeout)
+	if err != nil {
+		return err
+	}
+	if err := c.installNodes(ctx, membership); err != nil {
+		return err
+	}
+	result, err := c.buildSummary()
+	if err != nil {
+		return err
+	}
+	return printResult(result, c.JSON)
+}
+
+// TokenOptions are the flags of the commands that issue a join token.
+type TokenOptions struct {
+	TokenLifetime tokenLifetime `default:"2h" help:"How long the join token is valid, at most 168h."`
+}
+
+type tokenLifetime time.Duration
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (l *tokenLifetime) UnmarshalText(text []byte) error {
+	lifetime, err := time.ParseDuration(string(text))
+	if err != nil || lifetime < time.Second || lifetime > enrollment.MaxTokenLifetime {
+		return fmt.Errorf("%q is invalid: use a duration from 1s to %.0fh", text, enrollment.MaxTokenLifetime.Hours())
+	}
+	*l = tokenLifetime(lifetime)
+	return nil
+}
+
+// TokenCommand is `faircam join-token`.
+type TokenCommand struct {
+	Roles        []cluster.Role `default:"control,capture,record,detect,gateway" enum:"control,capture,record,detect,gateway" help:"Roles that the token may obtain. Control gives every key of the cluster, and gateway the evidence key."`
+	TokenOptions `embed:""`
+	Layout       `embed:""`
+	JSON         bool `help:"Print the result as JSON."`
+}
+
+// Run prints a new join token.
+func (c *TokenCommand) Run(ctx context.Context) error {
+	config, credentials, err := c.loadControlNode()
+	if err != nil {
+		return err
+	}
+	var generation pki.Generation
+	if err := callControlNode(credentials.Authority, config, func(client *controlclient.Client) error {
+		generation, err = client.FetchGeneration(ctx, controlclient.JoinRevocationKind, controlclient.JoinRevocationKey)
+		return err
+	}); err != nil {
+		return fmt.Errorf("read the current generation of join tokens: %w; run `faircam start` here and on a majority of the control machines", err)
+	}
+	issued, err := c.issueToken(c.TokenLifetime, c.Roles, generation)
+	if err != nil {
+		return err
+	}
+	return printResult(issued, c.JSON)
+}
+
+type issuedToken struct {
+	JoinToken string    `json:"join_token,omitempty"`
+	ExpiresAt time.Time `json:"join_token_expires_at,omitzero"`
+}
+
+func (t issuedToken) String() string { return t.JoinToken + "\n" }
+
+func (l Layout) issueToken(lifetime tokenLifetime, roles []cluster.Role, generation pki.Generation) (issuedToken, error) {
+	config, credentials, err := l.loadControlNode()
+	if err != nil {
+		return issuedToken{}, err
+	}
+	grant := enrollment.Grant{
+		Servers: []string{config.getReachableAddress("join-listen")}, Roles: roles, Generation: generation,
+		ExpiresAt: time.Now().Add(time.Duration(lifetime)).Round(time.Second),
+	}
+	token, err := enrollment.IssueToken(credentials.Authority, grant)
+	return issuedToken{JoinToken: token, ExpiresAt: grant.ExpiresAt}, err
+}

@@ -1,0 +1,39 @@
+// Package captureapi declares the calls that capture nodes serve.
+package captureapi
+
+import (
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/rpc"
+)
+
+// GetCameraStatus returns the live state of those requested cameras that the node owns or still writes.
+const GetCameraStatus rpc.Method[StatusRequest, []cluster.CameraStatus] = "capture.v1/GetCameraStatus"
+
+// Probe connects to a stream from the capture node's network position.
+const Probe rpc.Method[ProbeRequest, ProbeResult] = "capture.v1/Probe"
+
+// StatusRequest selects cameras.
+type StatusRequest struct {
+	Cameras       []string `cbor:"Cameras"` // empty selects all
+	IncludeStages bool     `cbor:"IncludeStages"`
+}
+
+// ProbeRequest names a stream.
+type ProbeRequest struct {
+	URL            string `cbor:"URL"`
+	Username       string `cbor:"Username"`
+	Password       string `cbor:"Password"`
+	TLSFingerprint string `cbor:"TLSFingerprint"`
+}
+
+// ProbeResult describes a stream, or why it does not work.
+type ProbeResult struct {
+	OK          bool             `cbor:"OK"`
+	Cause       cluster.GapCause `cbor:"Cause"`
+	Message     string           `cbor:"Message"`
+	Codec       string           `cbor:"Codec"`
+	Width       int              `cbor:"Width"`
+	Height      int              `cbor:"Height"`
+	FPS         float64          `cbor:"FPS"`
+	BitrateMbps float64          `cbor:"BitrateMbps"`
+}

@@ -1,0 +1,156 @@
+// Package controlclient is the protocol of the control role and the client that every node runs.
+//
+// A Client sends heartbeats, keeps the node's clock on the cluster clock, and maintains a view: a
+// watched copy of the control state, persisted in the data directory, that stays readable while every
+// control node is down. The Get and List methods read the view and never block.
+//
+//	role     cameras in the view                          other nodes in the view
+//	capture  it owns, stands by for or has an open epoch  its subset, and those its cameras refer to
+//	record   with it in any epoch's nodeset               those its cameras refer to
+//	detect   none                                         none
+//	gateway  all, and the documents                       all
+//
+// Every view also has the node itself, the control nodes, the gateways and the revocations of node
+// certificates. In a record node's view a camera has only ID, Revision, AdmittedAt, RemovedAt,
+// ExpiredBefore, Holds and the epochs whose nodeset includes the node.
+//
+// Methods that take a context are linearizable calls to the leader. They retry across leader changes
+// for at most 10 s and then fail with ErrUnavailable. A call waits briefly for the view to include its
+// result.
+package controlclient
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/cluster/rpc"
+)
+
+// persistedViewTimeout is how long Connect waits for a leader before it uses the persisted view.
+const persistedViewTimeout = 3 * time.Second
+
+// Options configures a Client.
+type Options struct {
+	Capacity cluster.Capacity
+	Settings cluster.Settings // of a control node
+	// Report is called for each heartbeat, from before Connect returns. It must not block.
+	Report func() cluster.NodeReport
+	// ListSilentCameras returns the IDs of the cameras that this capture node owns and that have sent
+	// no main-stream frame for 1 s.
+	ListSilentCameras func() []string
+	// ProbeCamera returns nil if this capture node can reach the camera's main stream. The controller
+	// compares probes from two nodes to distinguish an isolated owner from a camera outage.
+	ProbeCamera func(ctx context.Context, spec cluster.CameraSpec) error
+}
+
+// Client is a node's connection to the control plane. It is safe for concurrent use.
+type Client struct {
+	env     *node.Env
+	role    cluster.Role
+	options Options
+	view    *view
+	router  *router
+
+	registration atomic.Pointer[cluster.Node]
+	lastReply    atomic.Pointer[receivedReply]
+	cancelWatch  atomic.Pointer[context.CancelFunc]
+
+	cancel context.CancelFunc
+	group  sync.WaitGroup
+}
+
+// Connect registers the node and returns once its clock is synchronized and its view is current. If no
+// leader answers for 3 s and the node has a persisted view, Connect returns with that view. ctx bounds
+// only this wait: the client runs until Close, so that a stopping node can hand over its work.
+func Connect(ctx context.Context, env *node.Env, options Options) (*Client, error) {
+	if len(env.Config.Control) == 0 && env.Config.Role != cluster.RoleControl {
+		return nil, errors.New("--control is empty: list the host:port of the control nodes")
+	}
+	c := &Client{env: env, role: env.Config.Role, options: options, view: newView()}
+	c.lastReply.Store(&receivedReply{})
+	c.SetCapacity(options.Capacity)
+	c.serveProbes()
+	RegisterClockFault(env)
+	persistedWallOffset := c.loadView()
+	persistedRevision := c.GetRevision()
+
+	lifetime, cancel := context.WithCancel(context.Background())
+	c.cancel, c.router = cancel, newRouter(lifetime, c.listControlAddresses()[0])
+	c.group.Go(func() { c.sendHeartbeats(lifetime) })
+	c.group.Go(func() { c.watchView(lifetime) })
+	c.group.Go(func() { c.persistView(lifetime, persistedRevision, persistedWallOffset) })
+
+	waitContext := ctx
+	if persistedRevision != 0 {
+		var cancelWait context.CancelFunc
+		waitContext, cancelWait = context.WithTimeout(ctx, persistedViewTimeout)
+		defer cancelWait()
+	}
+	if err := c.waitForView(waitContext, c.isRegistered); ctx.Err() != nil {
+		c.Close()
+		return nil, ctx.Err()
+	} else if err != nil {
+		if c.role != cluster.RoleControl { // A step would invalidate the samples from which a leader chooses the clock.
+			env.Clock.AssumeWallOffset(persistedWallOffset)
+		}
+		env.Logger.Warn("no control leader is reachable; starting from the persisted view")
+	}
+	return c, nil
+}
+
+// Close stops the heartbeats and the watch, and persists the view.
+func (c *Client) Close() {
+	c.cancel()
+	c.group.Wait()
+}
+
+// SetCapacity replaces the capacity that the node offers. Each change is a durable write.
+func (c *Client) SetCapacity(capacity cluster.Capacity) {
+	config := c.env.Config
+	c.registration.Store(&cluster.Node{
+		Name: config.Name, Role: config.Role, Machine: config.Machine, Address: config.Advertise,
+		Capacity: capacity, Settings: c.options.Settings,
+	})
+}
+
+func (c *Client) isRegistered() bool {
+	stored, _ := c.GetNode(c.env.Config.Name)
+	return c.view.isWatched() && stored.DownSince == 0 && stored.HasRegistration(*c.registration.Load())
+}
+
+// waitForView evaluates condition after each update of the view until it holds.
+func (c *Client) waitForView(ctx context.Context, condition func() bool) error {
+	for {
+		_, updated := c.view.getRevision()
+		if condition() {
+			return nil
+		}
+		select {
+		case <-updated:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (c *Client) serveProbes() {
+	if c.options.ListSilentCameras == nil || c.options.ProbeCamera == nil {
+		return
+	}
+	ListSilentCamerasMethod.Handle(c.env.Server, func(context.Context, rpc.Empty) ([]string, error) {
+		return c.options.ListSilentCameras(), nil
+	})
+	ProbeCameraMethod.Handle(c.env.Server, func(ctx context.Context, spec cluster.CameraSpec) (bool, error) {
+		if role := rpc.GetPeer(ctx).Role; role != cluster.RoleControl {
+			return false, ErrInvalid.WithMessage("a %s node may not request a probe", role)
+		}
+		ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
+		defer cancel()
+		return c.options.ProbeCamera(ctx, spec) == nil, nil
+	})
+}

@@ -1,0 +1,41 @@
+package controlclient
+
+import "fmt"
+
+// ErrorCode classifies the failure of a control call.
+type ErrorCode string
+
+// Error is the failure of a control call. errors.Is matches it by Code against the values below.
+type Error struct {
+	Code    ErrorCode `cbor:"Code"`
+	Message string    `cbor:"Message"`
+	// Resource names the exhausted resource of an ErrRefused.
+	Resource string `cbor:"Resource"`
+}
+
+// Failures that callers distinguish.
+var (
+	ErrNotFound = &Error{Code: "not_found", Message: "not found"}
+	ErrInvalid  = &Error{Code: "invalid", Message: "invalid argument"}
+	ErrConflict = &Error{Code: "conflict", Message: "conflicting change"}
+	// ErrNotOwner means that the caller is not the camera's owner.
+	ErrNotOwner = &Error{Code: "not_owner", Message: "caller is not the camera's owner"}
+	// ErrRefused means that admission found a resource exhausted.
+	ErrRefused = &Error{Code: "refused", Message: "admission refused"}
+	// ErrUnavailable means that no control leader answered. The call may or may not have taken effect.
+	ErrUnavailable = &Error{Code: "unavailable", Message: "no control leader is reachable"}
+)
+
+// Error returns the message.
+func (e *Error) Error() string { return e.Message }
+
+// Is reports whether target is an Error with the same code.
+func (e *Error) Is(target error) bool {
+	other, ok := target.(*Error)
+	return ok && e != nil && other.Code == e.Code
+}
+
+// WithMessage returns an error with e's code and the formatted message.
+func (e *Error) WithMessage(format string, arguments ...any) *Error {
+	return &Error{Code: e.Code, Message: fmt.Sprintf(format, arguments...)}
+}

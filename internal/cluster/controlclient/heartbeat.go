@@ -1,0 +1,186 @@
+package controlclient
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/rpc"
+)
+
+const (
+	// heartbeatTimeout lets a capture node retry before the leader suspects it.
+	heartbeatTimeout    = 400 * time.Millisecond
+	heartbeatRetryDelay = 50 * time.Millisecond
+	slowRetryDelay      = 500 * time.Millisecond
+	// fastRetryPeriod is how long failed heartbeats are retried after heartbeatRetryDelay.
+	fastRetryPeriod = 10 * time.Second
+	// connectedTimeout is the age of the last reply up to which the client counts as connected.
+	connectedTimeout = 3 * time.Second
+)
+
+type receivedReply struct {
+	HeartbeatReply
+	receivedAt time.Time
+	route      *route
+}
+
+// IsConnected reports whether a leader has answered a heartbeat in the last 3 s.
+func (c *Client) IsConnected() bool {
+	return time.Since(c.lastReply.Load().receivedAt) < connectedTimeout
+}
+
+// HasSuccessor reports whether another capture node can take this node's cameras now.
+func (c *Client) HasSuccessor() bool { return c.IsConnected() && c.lastReply.Load().HasSuccessor }
+
+// IsDiskMeasurementRequested reports whether admission needs this node's sustained disk write rate.
+func (c *Client) IsDiskMeasurementRequested() bool {
+	return c.IsConnected() && c.lastReply.Load().MeasureDisks
+}
+
+// GetSamplingShare returns the cluster-wide sampling rate per unit of priority weight, in frames per
+// second: a camera samples at min(5, max(1, share*weight)). It is zero while no leader answers.
+func (c *Client) GetSamplingShare() float64 {
+	if !c.IsConnected() {
+		return 0
+	}
+	return c.lastReply.Load().SamplingShare
+}
+
+// heartbeatSender is the state of the heartbeat loop.
+type heartbeatSender struct {
+	*Client
+	connection  *rpc.Client // heartbeats do not queue behind a snapshot or other calls
+	filter      clockFilter
+	registered  *cluster.Node // the registration that the leader has
+	lastSuccess time.Time
+}
+
+// heartbeatResult is the outcome of one call.
+type heartbeatResult struct {
+	HeartbeatReply
+	err                error
+	address            string
+	sentTime           clock.Time
+	sentAt, receivedAt time.Time
+}
+
+func (c *Client) sendHeartbeats(ctx context.Context) {
+	sender := heartbeatSender{Client: c, connection: c.env.Client.Clone(), lastSuccess: time.Now()}
+	defer sender.connection.Close()
+	logLimit := rate.Sometimes{Interval: 10 * time.Second}
+	var err error
+	for {
+		start := time.Now()
+		delay := GetHeartbeatInterval(c.role)
+		if err = sender.sendHeartbeat(ctx, err != nil); err == nil {
+			sender.lastSuccess = start
+		} else if start.Sub(sender.lastSuccess) > connectedTimeout {
+			logLimit.Do(func() { c.env.Logger.Warn("no control leader answers heartbeats", "error", err) })
+		}
+		if err != nil {
+			delay = sender.getRetryDelay()
+		} else if sender.registered == nil || !c.env.Clock.IsSynchronized() {
+			delay = heartbeatRetryDelay
+		}
+		if !concurrency.Sleep(ctx, delay-time.Since(start)) {
+			return
+		}
+	}
+}
+
+func (s *heartbeatSender) getRetryDelay() time.Duration {
+	// Only capture nodes are urgent during an election, and hundreds of others would slow it down.
+	isUrgent := s.role == cluster.RoleCapture || !s.env.Clock.IsSynchronized()
+	if isUrgent && time.Since(s.lastSuccess) <= fastRetryPeriod {
+		return heartbeatRetryDelay
+	}
+	return slowRetryDelay
+}
+
+func (s *heartbeatSender) sendHeartbeat(ctx context.Context, isRetry bool) error {
+	heartbeat := Heartbeat{
+		Incarnation: s.env.Incarnation, IsRetry: isRetry, Synchronized: s.env.Clock.IsSynchronized(),
+		WallClockOffset: s.env.Clock.GetWallOffset(), ClockErrorBound: s.env.Clock.ErrorBound(),
+	}
+	if s.options.Report != nil {
+		heartbeat.Report = s.options.Report()
+	}
+	registration := s.registration.Load()
+	if registration != s.registered {
+		heartbeat.Registration = registration
+	}
+	s.registered = nil
+
+	result := s.deliverHeartbeat(ctx, heartbeat)
+	if result.err != nil {
+		return result.err
+	}
+	s.router.selectAddress(result.address)
+	if result.NeedsRegistration {
+		return nil
+	}
+	s.registered = registration
+	if result.Time != 0 && !result.IsLeader {
+		s.filter.addSample(s.env.Clock, result.Time.Sub(result.sentTime), result.sentAt, result.receivedAt)
+	}
+	current := s.router.current.Load()
+	s.router.preferLeader(result.LeaderAddress)
+	if isRetry || s.router.current.Load() != current {
+		s.registered = nil // Confirm the route without waiting for the interval.
+	}
+	s.lastReply.Store(&receivedReply{HeartbeatReply: result.HeartbeatReply, receivedAt: result.receivedAt, route: current})
+	return nil
+}
+
+// deliverHeartbeat uses the current route, except that a retry goes to every control node at once. A
+// partial partition can silence several of them, and the leader would suspect this node before it had
+// tried them in turn.
+func (s *heartbeatSender) deliverHeartbeat(ctx context.Context, heartbeat Heartbeat) (result heartbeatResult) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	defer cancel()
+	if !heartbeat.IsRetry {
+		result = s.callAddress(ctx, s.router.current.Load().address, heartbeat)
+		if status.Code(result.err) == codes.DeadlineExceeded {
+			s.router.unreachableAt[result.address] = time.Now()
+		}
+		return result
+	}
+	addresses := s.listControlAddresses()
+	results := make(chan heartbeatResult, len(addresses))
+	for _, address := range addresses {
+		group.Go(func() {
+			attempt := s.callAddress(ctx, address, heartbeat)
+			for attempt.err != nil && concurrency.Sleep(ctx, s.getRetryDelay()) {
+				attempt = s.callAddress(ctx, address, heartbeat)
+			}
+			results <- attempt
+		})
+	}
+	for range addresses {
+		if result = <-results; result.err == nil {
+			break
+		}
+	}
+	return result
+}
+
+func (s *heartbeatSender) callAddress(ctx context.Context, address string, heartbeat Heartbeat) heartbeatResult {
+	heartbeat.Time = s.env.Clock.Now()
+	result := heartbeatResult{address: address, sentTime: heartbeat.Time, sentAt: time.Now()}
+	result.HeartbeatReply, result.err = HeartbeatMethod.Call(ctx, s.connection, address, heartbeat)
+	result.receivedAt = time.Now()
+	if result.err == nil && result.Err != nil {
+		result.err = result.Err
+	}
+	return result
+}

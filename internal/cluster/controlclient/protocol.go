@@ -1,0 +1,218 @@
+package controlclient
+
+import (
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/rpc"
+)
+
+// The types in this file are the wire protocol between Client and the control role. Other roles use
+// Client's methods.
+
+// Methods that control nodes serve.
+const (
+	ExecuteMethod   rpc.Method[Request, Response]         = "control.v1/Execute"
+	HeartbeatMethod rpc.Method[Heartbeat, HeartbeatReply] = "control.v1/Heartbeat"
+	WatchStream     rpc.Stream[WatchRequest, ViewUpdate]  = "control.v1/Watch"
+)
+
+// Methods that a capture node's Client serves for the controller.
+const (
+	ListSilentCamerasMethod rpc.Method[rpc.Empty, []string] = "control.v1/ListSilentCameras"
+	// ProbeCameraMethod reports whether the node reached the camera within ProbeTimeout.
+	ProbeCameraMethod rpc.Method[cluster.CameraSpec, bool] = "control.v1/ProbeCamera"
+)
+
+// ProbeTimeout bounds one call of Options.ProbeCamera.
+const ProbeTimeout = 500 * time.Millisecond
+
+// DiskMeasurementDuration is how long record nodes write to measure their disks' sustained rate.
+const DiskMeasurementDuration = time.Minute
+
+// GetHeartbeatInterval returns the time between the heartbeats of a role. Only the failure of a
+// capture node needs a fast reaction from the controller.
+func GetHeartbeatInterval(role cluster.Role) time.Duration {
+	switch role {
+	case cluster.RoleCapture:
+		return 250 * time.Millisecond
+	case cluster.RoleDetect:
+		return 500 * time.Millisecond
+	default:
+		return time.Second
+	}
+}
+
+// Request is one linearizable operation. Exactly one operation field is set.
+type Request struct {
+	// The control node that receives the request sets the caller from its certificate.
+	Caller     string       `cbor:"Caller,omitempty"`
+	CallerRole cluster.Role `cbor:"CallerRole,omitempty"`
+	Forwarded  bool         `cbor:"Forwarded,omitempty"` // a follower relayed it
+
+	FetchCameras   *FetchCamerasRequest `cbor:"FetchCameras,omitempty"`
+	FetchNodes     bool                 `cbor:"FetchNodes,omitempty"`
+	FetchRevision  bool                 `cbor:"FetchRevision,omitempty"`
+	GetStatus      bool                 `cbor:"GetStatus,omitempty"`
+	PutCameras     *PutCamerasRequest   `cbor:"PutCameras,omitempty"`
+	RemoveCamera   *CameraRequest       `cbor:"RemoveCamera,omitempty"`
+	PutHold        *HoldRequest         `cbor:"PutHold,omitempty"`
+	ReleaseHold    *HoldRequest         `cbor:"ReleaseHold,omitempty"`
+	DisarmZone     *DisarmRequest       `cbor:"DisarmZone,omitempty"`
+	OpenEpoch      *OpenEpochRequest    `cbor:"OpenEpoch,omitempty"`
+	CommitSeal     *SealRequest         `cbor:"CommitSeal,omitempty"`
+	ExtendNodeset  *NodesetRequest      `cbor:"ExtendNodeset,omitempty"`
+	ShrinkNodeset  *NodesetRequest      `cbor:"ShrinkNodeset,omitempty"`
+	SetNodeState   *NodeStateRequest    `cbor:"SetNodeState,omitempty"`
+	FetchDocument  *Document            `cbor:"FetchDocument,omitempty"`
+	PutDocument    *Document            `cbor:"PutDocument,omitempty"`    // Revision is the expected revision
+	DeleteDocument *Document            `cbor:"DeleteDocument,omitempty"` // Revision is the expected revision
+	Recover        *RecoverRequest      `cbor:"Recover,omitempty"`
+}
+
+// Response is the result of a Request.
+type Response struct {
+	Err *Error `cbor:"Err,omitempty"`
+	// Revision is the revision of the control state after the operation.
+	Revision    int64             `cbor:"Revision"`
+	Cameras     []*cluster.Camera `cbor:"Cameras,omitempty"`
+	Nodes       []cluster.Node    `cbor:"Nodes,omitempty"` // requested, or referenced by Cameras
+	EpochNumber uint32            `cbor:"EpochNumber,omitempty"`
+	PutResults  []PutResult       `cbor:"PutResults,omitempty"`
+	Document    *Document         `cbor:"Document,omitempty"`
+	Status      *Status           `cbor:"Status,omitempty"`
+}
+
+// FetchCamerasRequest reads cameras by ID.
+type FetchCamerasRequest struct {
+	IDs []string `cbor:"IDs"`
+}
+
+// PutCamerasRequest admits or updates cameras in order.
+type PutCamerasRequest struct {
+	Puts   []CameraPut `cbor:"Puts"`
+	DryRun bool        `cbor:"DryRun"`
+}
+
+// CameraRequest names a camera.
+type CameraRequest struct {
+	Camera string `cbor:"Camera"`
+}
+
+// HoldRequest adds or releases a hold.
+type HoldRequest struct {
+	Camera string       `cbor:"Camera"`
+	Hold   cluster.Hold `cbor:"Hold"`
+}
+
+// DisarmRequest suspends the alerts of a zone.
+type DisarmRequest struct {
+	Camera string     `cbor:"Camera"`
+	Zone   int        `cbor:"Zone"`
+	Until  clock.Time `cbor:"Until"`
+}
+
+// OpenEpochRequest opens an epoch for the caller.
+type OpenEpochRequest struct {
+	Camera    string `cbor:"Camera"`
+	Import    bool   `cbor:"Import"`
+	RequestID uint64 `cbor:"RequestID"`
+}
+
+// SealRequest proposes the seal of an epoch.
+type SealRequest struct {
+	Camera string       `cbor:"Camera"`
+	Epoch  uint32       `cbor:"Epoch"`
+	Seal   cluster.Seal `cbor:"Seal"`
+}
+
+// NodesetRequest changes the nodeset of a sealed epoch.
+type NodesetRequest struct {
+	Camera   string   `cbor:"Camera"`
+	Epoch    uint32   `cbor:"Epoch"`
+	Member   string   `cbor:"Member"` // to remove
+	Unusable []string `cbor:"Unusable"`
+}
+
+// NodeStateRequest changes a node's administrative state.
+type NodeStateRequest struct {
+	Node  string            `cbor:"Node"`
+	State cluster.NodeState `cbor:"State"`
+}
+
+// RecoverRequest merges objects from a backup, or from a view that is newer than the control state.
+type RecoverRequest struct {
+	FromBackup bool  `cbor:"FromBackup"`
+	LostAfter  int64 `cbor:"LostAfter"` // from ViewUpdate
+	// HasAllDocuments means that a document which is absent from Documents was deleted.
+	HasAllDocuments bool              `cbor:"HasAllDocuments"`
+	Cameras         []*cluster.Camera `cbor:"Cameras"`
+	Nodes           []cluster.Node    `cbor:"Nodes"`
+	Documents       []Document        `cbor:"Documents"`
+}
+
+// Heartbeat registers a node and reports its progress.
+type Heartbeat struct {
+	Name        string `cbor:"Name,omitempty"` // set by the receiver, from the certificate
+	Incarnation string `cbor:"Incarnation"`
+	Forwarded   bool   `cbor:"Forwarded,omitempty"`
+	// IsRetry means that the node got no reply to its previous heartbeat.
+	IsRetry bool `cbor:"IsRetry,omitempty"`
+	// Registration is set unless the previous reply confirmed it.
+	Registration *cluster.Node      `cbor:"Registration,omitempty"`
+	Report       cluster.NodeReport `cbor:"Report"`
+	// Time is the node's estimate of the cluster clock, which is Synchronized once a leader has set it.
+	Time            clock.Time    `cbor:"Time"`
+	Synchronized    bool          `cbor:"Synchronized"`
+	WallClockOffset time.Duration `cbor:"WallClockOffset"`
+	ClockErrorBound time.Duration `cbor:"ClockErrorBound"`
+}
+
+// HeartbeatReply is the leader's answer to a Heartbeat.
+type HeartbeatReply struct {
+	Err               *Error `cbor:"Err,omitempty"`
+	NeedsRegistration bool   `cbor:"NeedsRegistration,omitempty"`
+	LeaderAddress     string `cbor:"LeaderAddress,omitempty"` // set when a follower relayed the heartbeat
+	IsLeader          bool   `cbor:"IsLeader,omitempty"`      // the caller is the leader, whose clock is the reference
+	// Time is the cluster clock, or zero while a cold cluster has not chosen it.
+	Time          clock.Time `cbor:"Time"`
+	SamplingShare float64    `cbor:"SamplingShare,omitempty"`
+	HasSuccessor  bool       `cbor:"HasSuccessor,omitempty"`
+	// MeasureDisks asks a record node to measure its sustained write rate for DiskMeasurementDuration.
+	MeasureDisks bool `cbor:"MeasureDisks,omitempty"`
+}
+
+// WatchRequest subscribes to the part of the control state that a node needs.
+type WatchRequest struct {
+	// Revision is that of the caller's view. Cameras that have not changed since are sent by ID only.
+	Revision int64 `cbor:"Revision"`
+}
+
+// ViewUpdate is one message of a watch. A message with More carries only Cameras of the next one.
+type ViewUpdate struct {
+	More bool `cbor:"More,omitempty"`
+	// Snapshot marks an update that lists the whole view. Objects that it omits are deleted.
+	Snapshot bool `cbor:"Snapshot,omitempty"`
+	// NeedsRecovery means that the control state has lost changes made after revision LostAfter, and
+	// that the caller's view contains some.
+	NeedsRecovery bool  `cbor:"NeedsRecovery,omitempty"`
+	LostAfter     int64 `cbor:"LostAfter,omitempty"`
+
+	Revision         int64             `cbor:"Revision"`
+	Settings         cluster.Settings  `cbor:"Settings"`
+	Cameras          []*cluster.Camera `cbor:"Cameras,omitempty"`
+	UnchangedCameras []string          `cbor:"UnchangedCameras,omitempty"`
+	DeletedCameras   []string          `cbor:"DeletedCameras,omitempty"`
+	Nodes            []cluster.Node    `cbor:"Nodes,omitempty"`
+	DeletedNodes     []string          `cbor:"DeletedNodes,omitempty"`
+	Documents        []Document        `cbor:"Documents,omitempty"`
+	DeletedDocuments []Document        `cbor:"DeletedDocuments,omitempty"` // Kind and Key only
+	Subset           *Subset           `cbor:"Subset,omitempty"`           // nil when unchanged
+}
+
+// Subset is the bounded set of nodes to which a node sends new work.
+type Subset struct {
+	RecordNodes []string `cbor:"RecordNodes"`
+	DetectNodes []string `cbor:"DetectNodes"`
+}

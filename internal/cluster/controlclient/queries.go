@@ -1,0 +1,110 @@
+package controlclient
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+// GetCamera returns a camera of the view. Its slices and maps are shared and read-only.
+func (c *Client) GetCamera(id string) (cluster.Camera, bool) {
+	c.view.mutex.RLock()
+	defer c.view.mutex.RUnlock()
+	if camera, ok := c.view.cameras[id]; ok {
+		return *camera, true
+	}
+	return cluster.Camera{}, false
+}
+
+// ListCameras returns the cameras of the view sorted by ID, including removed ones.
+func (c *Client) ListCameras() []cluster.Camera {
+	c.view.mutex.RLock()
+	cameras := slices.Collect(maps.Values(c.view.cameras))
+	c.view.mutex.RUnlock()
+	slices.SortFunc(cameras, func(a, b *cluster.Camera) int { return strings.Compare(a.ID, b.ID) })
+	return copyCameras(cameras)
+}
+
+func copyCameras(cameras []*cluster.Camera) []cluster.Camera {
+	values := make([]cluster.Camera, len(cameras))
+	for index, camera := range cameras {
+		values[index] = *camera
+	}
+	return values
+}
+
+// GetNode returns a node of the view, or one that a camera returned by an earlier call refers to.
+func (c *Client) GetNode(name string) (cluster.Node, bool) {
+	c.view.mutex.RLock()
+	defer c.view.mutex.RUnlock()
+	node, ok := c.view.nodes[name]
+	if !ok {
+		node, ok = c.view.otherNodes[name]
+	}
+	return node, ok
+}
+
+// ListNodes returns the view's nodes of a role sorted by name, without removed ones. The empty role
+// selects every role.
+func (c *Client) ListNodes(role cluster.Role) []cluster.Node {
+	c.view.mutex.RLock()
+	defer c.view.mutex.RUnlock()
+	var nodes []cluster.Node
+	for _, node := range c.view.nodes {
+		if (role == "" || node.Role == role) && node.State != cluster.NodeRemoved {
+			nodes = append(nodes, node)
+		}
+	}
+	slices.SortFunc(nodes, func(a, b cluster.Node) int { return strings.Compare(a.Name, b.Name) })
+	return nodes
+}
+
+// ListSubset returns the bounded set of record or detect nodes to which this capture node sends new
+// work. For other roles of the caller it returns ListNodes(role).
+func (c *Client) ListSubset(role cluster.Role) []cluster.Node {
+	nodes := c.ListNodes(role)
+	if c.role != cluster.RoleCapture {
+		return nodes
+	}
+	c.view.mutex.RLock()
+	defer c.view.mutex.RUnlock()
+	names := slices.Concat(c.view.subset.RecordNodes, c.view.subset.DetectNodes)
+	return slices.DeleteFunc(nodes, func(node cluster.Node) bool { return !slices.Contains(names, node.Name) })
+}
+
+// GetSettings returns the cluster-wide settings.
+func (c *Client) GetSettings() cluster.Settings {
+	c.view.mutex.RLock()
+	defer c.view.mutex.RUnlock()
+	return c.view.settings
+}
+
+// GetRevision returns the revision of the view, which increases with every change.
+func (c *Client) GetRevision() int64 {
+	revision, _ := c.view.getRevision()
+	return revision
+}
+
+// GetDocument returns a document from a gateway's view.
+func (c *Client) GetDocument(kind, key string) (Document, bool) {
+	c.view.mutex.RLock()
+	defer c.view.mutex.RUnlock()
+	document, ok := c.view.documents[documentKey{kind, key}]
+	return document, ok
+}
+
+// ListDocuments returns the documents of a kind from a gateway's view, sorted by key.
+func (c *Client) ListDocuments(kind string) []Document {
+	c.view.mutex.RLock()
+	defer c.view.mutex.RUnlock()
+	var documents []Document
+	for _, document := range c.view.documents {
+		if document.Kind == kind {
+			documents = append(documents, document)
+		}
+	}
+	slices.SortFunc(documents, func(a, b Document) int { return strings.Compare(a.Key, b.Key) })
+	return documents
+}

@@ -1,0 +1,78 @@
+package controlclient
+
+import (
+	"context"
+	"errors"
+
+	"github.com/faircam/faircam/internal/cluster/pki"
+	"github.com/faircam/faircam/internal/cluster/rpc"
+)
+
+// A revocation is a Document whose value is the current pki.Generation, so backup and recovery include it.
+// The kinds end with the version of that format.
+const (
+	// NodeRevocationKind has a node's name as its key. These documents are in every node's view.
+	NodeRevocationKind = "node_revocation/1"
+	// JoinRevocationKind has one document, with JoinRevocationKey, for all join tokens.
+	JoinRevocationKind = "join_revocation/1"
+	JoinRevocationKey  = "all"
+)
+
+// ApplyRevocation passes document to revocations if it revokes a node's certificates.
+func ApplyRevocation(revocations *rpc.Revocations, document Document) {
+	if document.Kind == NodeRevocationKind {
+		revocations.Revoke(document.Key, pki.ParseGeneration(string(document.Value)))
+	}
+}
+
+// DecodeGeneration converts the result of fetching a revocation. One that does not exist gives zero.
+func DecodeGeneration(response Response, err error) (pki.Generation, error) {
+	if errors.Is(err, ErrNotFound) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	return pki.ParseGeneration(string(response.Document.Value)), nil
+}
+
+// FetchGeneration reads the current generation of a node's certificates, or of join tokens, linearizably.
+func (c *Client) FetchGeneration(ctx context.Context, kind, key string) (pki.Generation, error) {
+	return DecodeGeneration(c.call(ctx, Request{FetchDocument: &Document{Kind: kind, Key: key}}))
+}
+
+// RevokeJoinTokens invalidates every join token issued so far.
+func (c *Client) RevokeJoinTokens(ctx context.Context) error {
+	return c.advanceGeneration(ctx, JoinRevocationKind, JoinRevocationKey)
+}
+
+// RevokeNode invalidates every certificate issued so far for a node name. It first revokes the join tokens,
+// with one of which the machine could obtain a new certificate.
+func (c *Client) RevokeNode(ctx context.Context, name string) error {
+	if err := c.RevokeJoinTokens(ctx); err != nil {
+		return err
+	}
+	return c.advanceGeneration(ctx, NodeRevocationKind, name)
+}
+
+// advanceGeneration uses the cluster time, so that the result also exceeds the generations that a restored
+// backup lacks.
+func (c *Client) advanceGeneration(ctx context.Context, kind, key string) error {
+	for {
+		current, err := c.FetchDocument(ctx, kind, key)
+		if err != nil && !errors.Is(err, ErrNotFound) {
+			return err
+		}
+		next := max(pki.ParseGeneration(string(current.Value))+1, pki.NewGeneration(c.env.Clock.Now().Std()))
+		if _, err = c.PutDocument(ctx, kind, key, []byte(next.String()), current.Revision); !errors.Is(err, ErrConflict) {
+			return err
+		}
+	}
+}
+
+// applyUpdate enforces the revocations in update, and then makes it visible.
+func (c *Client) applyUpdate(update *ViewUpdate, fromWatch bool) {
+	for _, document := range update.Documents {
+		ApplyRevocation(c.env.Client.Revocations, document)
+	}
+	c.view.applyUpdate(update, fromWatch)
+}

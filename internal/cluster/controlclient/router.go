@@ -1,0 +1,143 @@
+package controlclient
+
+import (
+	"context"
+	"fmt"
+	"reflect"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+const (
+	callTimeout = 10 * time.Second
+	retryDelay  = 100 * time.Millisecond
+	// maxConcurrentCalls keeps the calls of a cold start from delaying heartbeats at the leader.
+	maxConcurrentCalls = 64
+	// viewUpdateTimeout bounds the wait of a call for the view to include its result.
+	viewUpdateTimeout = time.Second
+	// leaderRetryInterval is how long a node stays with a follower after it failed to reach the leader.
+	leaderRetryInterval = 30 * time.Second
+)
+
+// route is the control node in use. Its context ends when another replaces it.
+type route struct {
+	address string
+	ctx     context.Context
+	cancel  context.CancelFunc
+}
+
+// router selects the control node. Only the heartbeat loop changes the route; calls and the watch
+// follow it. Followers relay to the leader, so any reachable control node will do.
+type router struct {
+	lifetime      context.Context
+	current       atomic.Pointer[route]
+	unreachableAt map[string]time.Time
+	callSlots     *semaphore.Weighted
+}
+
+func newRouter(lifetime context.Context, address string) *router {
+	r := &router{lifetime: lifetime, unreachableAt: map[string]time.Time{}, callSlots: semaphore.NewWeighted(maxConcurrentCalls)}
+	r.selectAddress(address)
+	return r
+}
+
+func (r *router) selectAddress(address string) {
+	previous := r.current.Load()
+	if previous != nil && previous.address == address {
+		return
+	}
+	ctx, cancel := context.WithCancel(r.lifetime)
+	r.current.Store(&route{address: address, ctx: ctx, cancel: cancel})
+	if previous != nil {
+		previous.cancel()
+	}
+}
+
+func (r *router) preferLeader(address string) {
+	if address != "" && time.Since(r.unreachableAt[address]) > leaderRetryInterval {
+		r.selectAddress(address)
+	}
+}
+
+// listControlAddresses returns the configured control nodes and those that have joined since.
+func (c *Client) listControlAddresses() []string {
+	addresses := slices.Clone(c.env.Config.Control)
+	if c.role == cluster.RoleControl {
+		addresses = append(addresses, c.env.Config.Advertise)
+	}
+	for _, node := range c.ListNodes(cluster.RoleControl) {
+		addresses = append(addresses, node.Address)
+	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
+}
+
+// call executes request on the leader. Every operation is idempotent, so a retry is safe.
+func (c *Client) call(ctx context.Context, request Request) (Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for {
+		response, err := c.callOnce(ctx, request)
+		switch {
+		case err == nil && response.Err == nil:
+			c.view.addOtherNodes(response.Nodes)
+			// The watch itself uploads a view, so it cannot deliver that result until the call returns.
+			if request.Recover == nil || request.Recover.FromBackup {
+				c.waitForResult(ctx, &response)
+			}
+			return response, nil
+		case err == nil && !response.Err.Is(ErrUnavailable):
+			return Response{}, response.Err
+		case c.router.lifetime.Err() != nil:
+			return Response{}, ErrUnavailable.WithMessage("the control plane client is closed")
+		case !concurrency.Sleep(ctx, retryDelay):
+			return Response{}, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+		}
+	}
+}
+
+func (c *Client) callOnce(ctx context.Context, request Request) (Response, error) {
+	current := c.router.current.Load()
+	if c.lastReply.Load().route != current {
+		return Response{}, ErrUnavailable // Only heartbeats search for the leader.
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(current.ctx, cancel)()
+	if err := c.router.callSlots.Acquire(ctx, 1); err != nil {
+		return Response{}, err
+	}
+	defer c.router.callSlots.Release(1)
+	return ExecuteMethod.Call(ctx, c.env.Client, current.address, request)
+}
+
+// waitForResult waits until the view is at least as new as response. The call has succeeded, so a
+// timeout is not an error.
+func (c *Client) waitForResult(ctx context.Context, response *Response) {
+	timeout := viewUpdateTimeout
+	if c.role == cluster.RoleGateway {
+		timeout = callTimeout // API clients must read their own writes, also while the watch restarts.
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	_ = c.waitForView(ctx, func() bool {
+		if c.role == cluster.RoleGateway {
+			return c.GetRevision() >= response.Revision
+		}
+		return !slices.ContainsFunc(response.Cameras, func(camera *cluster.Camera) bool {
+			cached, ok := c.GetCamera(camera.ID)
+			if ok && c.role == cluster.RoleRecord { // Its view omits changes to the epochs of other nodes.
+				cachedEpoch, isMember := cached.GetEpoch(response.EpochNumber)
+				epoch, _ := camera.GetEpoch(response.EpochNumber)
+				ok = isMember && !reflect.DeepEqual(cachedEpoch, epoch)
+			}
+			return ok && cached.Revision < camera.Revision
+		})
+	})
+}

@@ -1,0 +1,96 @@
+package controlclient
+
+import (
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+// Limits of the control state.
+const (
+	MaxCameraCount    = 50_000 // removed cameras count until their video expires
+	MaxNodeCount      = 4096
+	MaxHoldsPerCamera = 1000
+	MaxDocumentCount  = 50_000
+	MaxDocumentBytes  = 64 << 10
+	MaxKeyBytes       = 256 // a camera ID, node name, document kind or document key
+)
+
+// CameraPut admits or updates one camera.
+type CameraPut struct {
+	ID   string             `cbor:"ID"`
+	Spec cluster.CameraSpec `cbor:"Spec"`
+	// KeepPassword retains an existing camera's password instead of Spec.Password.
+	KeepPassword bool `cbor:"KeepPassword"`
+}
+
+// PutResult is the outcome of one CameraPut. Either Err or Camera is set.
+type PutResult struct {
+	Camera  *cluster.Camera `cbor:"Camera"`  // without Epochs
+	Created bool            `cbor:"Created"` // newly admitted, or admitted again after removal
+	Changed bool            `cbor:"Changed"` // created or updated; false when the spec was already stored
+	Err     *Error          `cbor:"Err"`
+}
+
+// Document is an opaque value that gateways share, such as a user, a token or an output.
+type Document struct {
+	Kind     string `cbor:"Kind"`
+	Key      string `cbor:"Key"`
+	Value    []byte `cbor:"Value"`
+	Revision int64  `cbor:"Revision"`
+}
+
+// AnyRevision as an expected revision makes a document write unconditional.
+const AnyRevision int64 = -1
+
+// Status is the leader's summary of the cluster.
+type Status struct {
+	Leader      string           `cbor:"Leader"`
+	Time        clock.Time       `cbor:"Time"`
+	Settings    cluster.Settings `cbor:"Settings"`
+	CameraCount int              `cbor:"CameraCount"` // admitted and not removed
+	// UnassignedCount cameras have no running owner.
+	UnassignedCount int `cbor:"UnassignedCount"`
+	// SamplingShare is the value of Client.GetSamplingShare.
+	SamplingShare float64          `cbor:"SamplingShare"`
+	Nodes         []NodeStatus     `cbor:"Nodes"` // sorted by name
+	Resources     []ResourceStatus `cbor:"Resources"`
+	Warnings      []Warning        `cbor:"Warnings"`
+}
+
+// NodeStatus is a node's registration and its last heartbeat.
+type NodeStatus struct {
+	Node          cluster.Node       `cbor:"Node"`
+	Alive         bool               `cbor:"Alive"`
+	LastHeartbeat clock.Time         `cbor:"LastHeartbeat"` // zero if this leader has received none
+	Report        cluster.NodeReport `cbor:"Report"`
+	// CameraCount is the number of cameras that a capture node owns or still writes, or whose open
+	// epoch includes a record node. A drain is complete when it is zero.
+	CameraCount int `cbor:"CameraCount"`
+	// EpochCount is the number of epochs that include a record node. Decommissioning is complete when
+	// it is zero.
+	EpochCount int `cbor:"EpochCount"`
+	// WallClockOffset is the machine's wall clock minus the cluster clock.
+	WallClockOffset time.Duration `cbor:"WallClockOffset"`
+	ClockErrorBound time.Duration `cbor:"ClockErrorBound"`
+}
+
+// ResourceStatus is the admission state of one resource.
+type ResourceStatus struct {
+	Name     string  `cbor:"Name"`
+	Unit     string  `cbor:"Unit"`
+	Reserved float64 `cbor:"Reserved"`
+	Limit    float64 `cbor:"Limit"` // what admission may reserve
+	// Unlimited is true when the nodes declare no capacity for the resource; Limit is then zero.
+	Unlimited bool `cbor:"Unlimited"`
+	// HasSlack is true when Limit leaves room for the failure of any one machine.
+	HasSlack bool `cbor:"HasSlack"`
+}
+
+// Warning is a condition that needs an operator's attention.
+type Warning struct {
+	Code    string `cbor:"Code"` // stable, such as "node_down"
+	Node    string `cbor:"Node"` // empty for a cluster-wide condition
+	Message string `cbor:"Message"`
+}

@@ -1,0 +1,104 @@
+package controlclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+var errViewRecovered = errors.New("the view was merged into the control state")
+
+// SyncView returns once the view includes every change committed before the call.
+func (c *Client) SyncView(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	response, err := c.call(ctx, Request{FetchRevision: true})
+	if err != nil {
+		return err
+	}
+	isCurrent := func() bool { return c.GetRevision() >= response.Revision }
+	for timeout := viewUpdateTimeout / 2; !isCurrent(); timeout *= 2 {
+		if ctx.Err() != nil {
+			return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+		}
+		// A watch omits revisions that do not affect the view, but a new one starts with the latest.
+		if cancelWatch := c.cancelWatch.Load(); cancelWatch != nil {
+			(*cancelWatch)()
+		}
+		attempt, cancelAttempt := context.WithTimeout(ctx, timeout)
+		_ = c.waitForView(attempt, isCurrent)
+		cancelAttempt()
+	}
+	return nil
+}
+
+func (c *Client) watchView(lifetime context.Context) {
+	knownRevision := c.GetRevision()
+	for lifetime.Err() == nil {
+		current := c.router.current.Load()
+		if c.lastReply.Load().route != current || !c.env.Clock.IsSynchronized() {
+			concurrency.Sleep(lifetime, heartbeatRetryDelay/2)
+			continue
+		}
+		ctx, cancel := context.WithCancel(current.ctx)
+		c.cancelWatch.Store(&cancel)
+		err := c.receiveUpdates(ctx, current.address, &knownRevision)
+		c.env.Logger.Debug("control watch ended", "error", err)
+		concurrency.Sleep(ctx, retryDelay)
+		cancel()
+	}
+}
+
+// receiveUpdates runs one watch and keeps knownRevision at the revision from which the next resumes.
+func (c *Client) receiveUpdates(ctx context.Context, address string, knownRevision *int64) error {
+	var cameras []*cluster.Camera
+	return WatchStream.Receive(ctx, c.env.Client, address, WatchRequest{Revision: *knownRevision}, func(update ViewUpdate) error {
+		if update.NeedsRecovery {
+			if err := c.uploadView(ctx, update.LostAfter); err != nil {
+				return err
+			}
+			*knownRevision = 0
+			return errViewRecovered
+		}
+		cameras = append(cameras, update.Cameras...)
+		if !update.More {
+			update.Cameras, cameras = cameras, nil
+			c.applyUpdate(&update, true)
+			*knownRevision = update.Revision
+		}
+		return nil
+	})
+}
+
+// uploadView sends the objects that the control state lost. Only gateways and capture nodes have
+// complete cameras.
+func (c *Client) uploadView(ctx context.Context, lostAfter int64) error {
+	if c.role != cluster.RoleGateway && c.role != cluster.RoleCapture {
+		return nil
+	}
+	c.env.Logger.Warn("the control state is older than this node's view; uploading the view")
+	snapshot := c.view.buildSnapshot()
+	cameras := slices.DeleteFunc(snapshot.Cameras, func(camera *cluster.Camera) bool { return camera.Revision <= lostAfter })
+	return c.uploadObjects(ctx, RecoverRequest{
+		LostAfter: lostAfter, HasAllDocuments: c.role == cluster.RoleGateway,
+		Nodes: snapshot.Nodes, Documents: snapshot.Documents,
+	}, cameras)
+}
+
+// uploadObjects sends first, and then cameras in bounded requests.
+func (c *Client) uploadObjects(ctx context.Context, first RecoverRequest, cameras []*cluster.Camera) error {
+	if _, err := c.call(ctx, Request{Recover: &first}); err != nil {
+		return err
+	}
+	for chunk := range slices.Chunk(cameras, camerasPerCall) {
+		request := RecoverRequest{FromBackup: first.FromBackup, LostAfter: first.LostAfter, Cameras: chunk}
+		if _, err := c.call(ctx, Request{Recover: &request}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,57 @@
+package node
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/faircam/faircam/internal/base/fairqueue"
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+// Config holds the settings that every role has. All roles' flags share one namespace.
+type Config struct {
+	Role          cluster.Role `required:"" enum:"control,capture,record,detect,gateway" help:"Role of this node: ${enum}."`
+	Name          string       `required:"" help:"Node name, as in its credentials."`
+	Machine       string       `help:"Failure domain. Two copies never share one. Default: the host name."`
+	DataDir       string       `required:"" type:"path" help:"Directory for this node's state."`
+	Credentials   string       `required:"" type:"path" help:"Credentials file of this node."`
+	Listen        string       `default:"127.0.0.1:0" help:"Address for traffic between nodes."`
+	Advertise     string       `help:"Address at which other nodes reach --listen. Default: --listen."`
+	MetricsListen string       `default:"127.0.0.1:0" help:"Address for /metrics, /healthz and /readyz."`
+	Control       []string     `help:"Advertised addresses of the control nodes."`
+	Cores         float64      `help:"CPU cores that admission counts for this node. Default: all that the process may use."`
+	NetworkMbps   float64      `default:"10000" help:"Network bandwidth that admission counts, in Mbit/s each way."`
+	LogLevel      string       `default:"info" enum:"debug,info,warn,error" help:"Lowest logged level: ${enum}."`
+
+	Scheduler            fairqueue.Policy `group:"Testing" default:"drr" enum:"drr,fifo" help:"Scheduling policy. fifo is the experimental control and has no isolation."`
+	Work                 Work             `kong:"-" json:"-"` // performs CostScale times the reference costs; nil for none
+	CostScale            float64          `group:"Testing" help:"Multiplier of the calibrated work that stands in for encoding and detection. 1 is the reference cost and 0 is passthrough."`
+	WorkCalibration      float64          `group:"Testing" help:"Iterations of calibrated work per microsecond. Default: measured at start."`
+	EnableFaultInjection bool             `group:"Testing" help:"Accept injected faults from holders of a node certificate."`
+	EnableProfiling      bool             `group:"Testing" help:"Serve /debug/pprof on --metrics-listen."`
+}
+
+// IsFIFO reports whether the node runs the experimental control policy.
+func (c Config) IsFIFO() bool { return c.Scheduler == fairqueue.FIFO }
+
+// ByteSize is a flag or YAML value such as "40GB" or "512MiB".
+type ByteSize int64
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *ByteSize) UnmarshalText(text []byte) error {
+	size, err := humanize.ParseBytes(string(text))
+	if err != nil || size > math.MaxInt64 {
+		return fmt.Errorf("size %q is invalid: use a number and a unit, such as 40GB", text)
+	}
+	*s = ByteSize(size)
+	return nil
+}
+
+// MarshalText implements encoding.TextMarshaler without rounding.
+func (s ByteSize) MarshalText() ([]byte, error) { return strconv.AppendInt(nil, int64(s), 10), nil }
+
+// String returns the rounded size with a unit.
+func (s ByteSize) String() string { return humanize.Bytes(uint64(s)) }

@@ -1,0 +1,157 @@
+package rpc
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/bufferpool"
+)
+
+// MaxFrameSize is the largest frame payload, in bytes.
+const MaxFrameSize = 16 << 20
+
+const (
+	// A frame is size:u32 (big-endian), kind:u8, then size bytes.
+	frameHeaderSize = 5
+	// Frames up to one TLS record are copied together and written once.
+	smallFrameSize = 16 << 10
+)
+
+// Protocol is the versioned name of a framed protocol, such as "segments/1".
+type Protocol string
+
+// Handle registers the handler of incoming connections. The connection is closed when the handler
+// returns or ctx ends. Until then, connections are closed at once.
+func (p Protocol) Handle(server *Server, handler func(ctx context.Context, conn *FrameConn)) {
+	server.protocols.Store(string(p), handler)
+}
+
+// Dial opens a dedicated connection. ctx bounds only the dial and the handshake.
+func (p Protocol) Dial(ctx context.Context, client *Client, address string) (*FrameConn, error) {
+	conn, err := client.dial(ctx, address, string(p))
+	if err != nil {
+		return nil, err
+	}
+	return &FrameConn{conn: conn}, nil
+}
+
+// FrameConn exchanges frames. One goroutine may read while any number write. After any error,
+// including a timeout, the connection must be closed.
+type FrameConn struct {
+	conn       *peerConn
+	writeMutex sync.Mutex
+	header     [frameHeaderSize]byte // of the frame being read
+}
+
+// Peer returns the identity of the other end.
+func (c *FrameConn) Peer() Peer { return c.conn.peer }
+
+// Close unblocks pending reads and writes. It never blocks.
+func (c *FrameConn) Close() error { return c.conn.Close() }
+
+// SetReadDeadline is net.Conn's method.
+func (c *FrameConn) SetReadDeadline(deadline time.Time) error {
+	return c.conn.SetReadDeadline(deadline)
+}
+
+// SetWriteDeadline is net.Conn's method.
+func (c *FrameConn) SetWriteDeadline(deadline time.Time) error {
+	return c.conn.SetWriteDeadline(deadline)
+}
+
+// WriteFrame sends one frame whose payload is the concatenation of parts. It does not retain them.
+func (c *FrameConn) WriteFrame(kind byte, parts ...[]byte) error {
+	return c.writeFrame(kind, parts, nil, false)
+}
+
+// WriteFrameWithCiphertext sends a frame and then ciphertext, which bypasses TLS.
+// The caller must have encrypted it with an AEAD that binds it to payload, and payload must give
+// its size.
+func (c *FrameConn) WriteFrameWithCiphertext(kind byte, payload, ciphertext []byte) error {
+	return c.writeFrame(kind, [][]byte{payload}, ciphertext, false)
+}
+
+// WriteFrameByReference is WriteFrameWithCiphertext without the copy into the kernel, if ciphertext is
+// a zero-copy buffer. The caller keeps its reference until the peer has answered or the connection has failed.
+func (c *FrameConn) WriteFrameByReference(kind byte, payload []byte, ciphertext *bufferpool.Buffer) error {
+	return c.writeFrame(kind, [][]byte{payload}, ciphertext.Bytes, ciphertext.IsZeroCopy())
+}
+
+func (c *FrameConn) writeFrame(kind byte, parts Payload, ciphertext []byte, isByReference bool) error {
+	if err := checkFrameSize(max(parts.getSize(), len(ciphertext))); err != nil {
+		return err
+	}
+	prefix := bufferpool.Get(smallFrameSize)
+	defer prefix.Release()
+	prefix.Bytes, parts = appendFrame(prefix.Bytes[:0], kind, parts, smallFrameSize)
+
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if len(parts) == 0 && len(ciphertext) == 0 {
+		_, err := c.conn.Write(prefix.Bytes)
+		return err
+	}
+	c.conn.socket.beginBatch()
+	_, err := c.conn.Write(prefix.Bytes)
+	for ; err == nil && len(parts) > 0; parts = parts[1:] {
+		_, err = c.conn.Write(parts[0])
+	}
+	return errors.Join(err, c.conn.socket.endBatch(ciphertext, isByReference))
+}
+
+// appendFrame appends a frame's header to output, and then its parts for as long as output stays within
+// maxSize bytes. It returns the parts that it did not append.
+func appendFrame(output []byte, kind byte, parts Payload, maxSize int) ([]byte, Payload) {
+	output = append(binary.BigEndian.AppendUint32(output, uint32(parts.getSize())), kind)
+	for len(parts) > 0 && len(output)+len(parts[0]) <= maxSize {
+		output, parts = append(output, parts[0]...), parts[1:]
+	}
+	return output, parts
+}
+
+// ReadFrame returns the next frame. The caller releases payload.
+func (c *FrameConn) ReadFrame() (kind byte, payload *bufferpool.Buffer, err error) {
+	return readFrame(c.conn, &c.header)
+}
+
+// ReadCiphertext returns the size bytes that WriteFrameWithCiphertext sent after the frame just read.
+// TLS has not authenticated them, so the caller must. It also releases them.
+func (c *FrameConn) ReadCiphertext(size int) (*bufferpool.Buffer, error) {
+	if err := checkFrameSize(size); err != nil {
+		return nil, err
+	}
+	ciphertext := bufferpool.Get(size)
+	if err := c.conn.socket.readCiphertext(ciphertext.Bytes); err != nil {
+		ciphertext.Release()
+		return nil, err
+	}
+	return ciphertext, nil
+}
+
+func readFrame(input io.Reader, header *[frameHeaderSize]byte) (byte, *bufferpool.Buffer, error) {
+	if _, err := io.ReadFull(input, header[:]); err != nil {
+		return 0, nil, err
+	}
+	size := int(binary.BigEndian.Uint32(header[:]))
+	if err := checkFrameSize(size); err != nil {
+		return 0, nil, err
+	}
+	payload := bufferpool.Get(size)
+	if _, err := io.ReadFull(input, payload.Bytes); err != nil {
+		payload.Release()
+		return 0, nil, err
+	}
+	return header[4], payload, nil
+}
+
+func checkFrameSize(size int) error {
+	if size > MaxFrameSize {
+		return fmt.Errorf("frame size %d exceeds the limit of %d bytes", size, MaxFrameSize)
+	}
+	return nil
+}

@@ -1,0 +1,69 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"strings"
+
+	"google.golang.org/grpc/peer"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/pki"
+)
+
+// Peer is the authenticated identity of the other end of a connection.
+type Peer struct {
+	net.Addr
+	Name string
+	Role cluster.Role
+}
+
+// GetPeer returns the caller of the handler that received ctx.
+func GetPeer(ctx context.Context) Peer {
+	var identity Peer
+	if caller, ok := peer.FromContext(ctx); ok {
+		identity, _ = caller.Addr.(Peer)
+	}
+	return identity
+}
+
+// peerConn is an authenticated connection.
+type peerConn struct {
+	*tls.Conn
+	socket      *socket
+	peer        Peer
+	generation  pki.Generation // of the peer's certificate
+	revocations *Revocations
+}
+
+func (c *peerConn) RemoteAddr() net.Addr { return c.peer }
+
+// Close skips TLS's closing alert, which would block on a peer that does not read. Both protocols
+// detect truncation through their length prefixes.
+func (c *peerConn) Close() error {
+	c.revocations.conns.Delete(c)
+	return c.socket.Close()
+}
+
+// authenticate runs the TLS handshake on conn, and closes conn on failure.
+func authenticate(ctx context.Context, conn net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config,
+	partition *Partition, revocations *Revocations) (*peerConn, error) {
+	transport := newSocket(conn)
+	secure := wrap(transport, config)
+	if err := secure.HandshakeContext(ctx); err != nil {
+		_ = conn.Close()
+		return nil, fmt.Errorf("TLS handshake with %s: %w", conn.RemoteAddr(), err)
+	}
+	certificate := secure.ConnectionState().PeerCertificates[0]
+	subject := certificate.Subject
+	transport.partition, transport.peerName = partition, subject.CommonName
+	identity := Peer{Addr: conn.RemoteAddr(), Name: subject.CommonName, Role: cluster.Role(strings.Join(subject.OrganizationalUnit, ""))}
+	authenticated := &peerConn{Conn: secure, socket: transport, peer: identity, generation: pki.GetGeneration(certificate), revocations: revocations}
+	if err := revocations.admitConnection(authenticated); err != nil {
+		_ = conn.Close()
+		return nil, fmt.Errorf("node %q at %s: %w", identity.Name, identity.Addr, err)
+	}
+	return authenticated, nil
+}

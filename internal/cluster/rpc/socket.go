@@ -1,0 +1,145 @@
+package rpc
+
+import (
+	"bufio"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/bufferpool"
+	"github.com/faircam/faircam/internal/base/rawio"
+)
+
+// MaxRetransmissionInterval is how long a connection can stay silent after a partition has healed, on
+// Linux 6.15 and later. It is the lowest value that the kernel accepts.
+const MaxRetransmissionInterval = time.Second
+
+const (
+	readBufferSize        = 16 << 10
+	writeBatchSize        = 256 << 10
+	partitionPollInterval = 10 * time.Millisecond
+)
+
+// socket is the TCP connection under TLS. It batches TLS records into large writes, carries
+// ciphertext between TLS records, and applies the partition fault.
+type socket struct {
+	net.Conn
+	records   recordReader
+	partition *Partition
+	peerName  string
+
+	closed                      atomic.Bool
+	readDeadline, writeDeadline atomic.Pointer[time.Time]
+
+	writeMutex sync.Mutex
+	batch      *bufferpool.Buffer // non-nil between beginBatch and endBatch
+}
+
+func newSocket(conn net.Conn) *socket {
+	setSocketOptions(conn)
+	conn = rawio.WrapConn(conn)
+	return &socket{Conn: conn, records: recordReader{input: bufio.NewReaderSize(conn, readBufferSize)}}
+}
+
+func (s *socket) Read(output []byte) (int, error) {
+	count, err := s.records.Read(output)
+	if blockErr := s.waitWhileBlocked(inbound, &s.readDeadline); blockErr != nil {
+		return 0, blockErr
+	}
+	return count, err
+}
+
+// readCiphertext fills output with the bytes that follow the last TLS record.
+func (s *socket) readCiphertext(output []byte) error {
+	// Reading bytes that are already buffered cannot fail.
+	count, _ := io.ReadFull(s.records.input, output[:min(len(output), s.records.input.Buffered())])
+	if err := readFully(s.Conn, output[count:]); err != nil {
+		return err
+	}
+	return s.waitWhileBlocked(inbound, &s.readDeadline)
+}
+
+func (s *socket) Write(data []byte) (int, error) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.batch == nil {
+		return s.writeDirectly(data)
+	}
+	if len(s.batch.Bytes)+len(data) > writeBatchSize {
+		if _, err := s.writeDirectly(s.batch.Bytes); err != nil {
+			return 0, err
+		}
+		s.batch.Bytes = s.batch.Bytes[:0]
+	}
+	s.batch.Bytes = append(s.batch.Bytes, data...)
+	return len(data), nil
+}
+
+func (s *socket) writeDirectly(data []byte) (int, error) {
+	if err := s.waitWhileBlocked(outbound, &s.writeDeadline); err != nil {
+		return 0, err
+	}
+	s.partition.waitForUplink(len(data))
+	return s.Conn.Write(data)
+}
+
+func (s *socket) beginBatch() {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.batch = bufferpool.Get(writeBatchSize)
+	s.batch.Bytes = s.batch.Bytes[:0]
+}
+
+// endBatch sends the collected TLS records and then ciphertext.
+func (s *socket) endBatch(ciphertext []byte, isByReference bool) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.partition.waitForUplink(len(s.batch.Bytes) + len(ciphertext))
+	err := s.waitWhileBlocked(outbound, &s.writeDeadline)
+	if err == nil && isByReference {
+		err = rawio.WriteByReference(s.Conn, s.batch.Bytes, ciphertext)
+	} else if err == nil {
+		err = rawio.WriteBuffers(s.Conn, s.batch.Bytes, ciphertext)
+	}
+	s.batch.Release()
+	s.batch = nil
+	return err
+}
+
+func (s *socket) Close() error {
+	s.closed.Store(true)
+	return s.Conn.Close()
+}
+
+func (s *socket) SetDeadline(deadline time.Time) error {
+	s.readDeadline.Store(&deadline)
+	s.writeDeadline.Store(&deadline)
+	return s.Conn.SetDeadline(deadline)
+}
+
+func (s *socket) SetReadDeadline(deadline time.Time) error {
+	s.readDeadline.Store(&deadline)
+	return s.Conn.SetReadDeadline(deadline)
+}
+
+func (s *socket) SetWriteDeadline(deadline time.Time) error {
+	s.writeDeadline.Store(&deadline)
+	return s.Conn.SetWriteDeadline(deadline)
+}
+
+// waitWhileBlocked delays bytes until the partition heals, as TCP retransmission does.
+func (s *socket) waitWhileBlocked(flow direction, deadline *atomic.Pointer[time.Time]) error {
+	for s.partition.isBlocked(s.peerName, flow) {
+		if s.closed.Load() {
+			return net.ErrClosed
+		}
+		if limit := deadline.Load(); limit != nil && !limit.IsZero() && time.Now().After(*limit) {
+			return os.ErrDeadlineExceeded
+		}
+		time.Sleep(partitionPollInterval)
+	}
+	return nil
+}

@@ -1,0 +1,88 @@
+package rpc
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/faircam/faircam/internal/base/rawio"
+)
+
+// maxUnsentBytes bounds the FIFO in the kernel, which would otherwise grow to 4 MiB behind the link scheduler.
+const maxUnsentBytes = 512 << 10
+
+// setSocketOptions bounds the send queue, and TCP's exponential backoff, which would keep the connection
+// silent long after a partition heals. A kernel that lacks an option keeps its default.
+func setSocketOptions(conn net.Conn) {
+	tcpConn, isTCP := conn.(syscall.Conn)
+	if !isTCP {
+		return
+	}
+	if raw, err := tcpConn.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(keepaliveInterval.Milliseconds()))
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(MaxRetransmissionInterval.Milliseconds()))
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+		})
+	}
+}
+
+// disableLoopbackPacing selects Reno, which every process may use, for a connection within this machine.
+// Loopback has no bottleneck, and where BBR is the default its pacing costs a timer for each packet
+// (journal/recording-cpu.md). The pacing would outlast a change after the handshake.
+func disableLoopbackPacing(_, address string, raw syscall.RawConn) error {
+	if remote, _ := netip.ParseAddrPort(address); !remote.Addr().IsLoopback() {
+		return nil
+	}
+	return raw.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+	})
+}
+
+// readFully is io.ReadFull with one wakeup instead of one for each packet: SO_RCVLOWAT holds back the
+// poller until the remaining bytes have arrived or the receive window is full.
+func readFully(conn net.Conn, output []byte) error {
+	tcpConn, isTCP := conn.(syscall.Conn)
+	if !isTCP {
+		_, err := io.ReadFull(conn, output)
+		return err
+	}
+	raw, err := tcpConn.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var readErr error
+	watermark := 1
+	err = raw.Read(func(descriptor uintptr) (isDone bool) {
+		output, readErr = readAvailable(descriptor, output)
+		if required := max(len(output), 1); readErr == nil && required != watermark {
+			watermark = required
+			readErr = os.NewSyscallError("setsockopt", unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVLOWAT, watermark))
+		}
+		return len(output) == 0 || readErr != nil
+	})
+	return cmp.Or(err, readErr)
+}
+
+// readAvailable reads until the socket would block, and returns the unfilled part of output.
+func readAvailable(descriptor uintptr, output []byte) ([]byte, error) {
+	for len(output) > 0 {
+		switch count, err := rawio.Read(descriptor, output); {
+		case count > 0:
+			output = output[count:]
+		case err == nil:
+			return output, io.ErrUnexpectedEOF
+		case errors.Is(err, unix.EAGAIN):
+			return output, nil
+		default:
+			return output, os.NewSyscallError("read", err)
+		}
+	}
+	return nil, nil
+}

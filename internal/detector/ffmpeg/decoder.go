@@ -1,0 +1,178 @@
+// Package ffmpeg decodes, samples and scales one camera's video in a supervised ffmpeg subprocess. A
+// process that is missing, exits or hangs affects only that camera's analysis, and is replaced.
+package ffmpeg
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/detector"
+	"github.com/faircam/faircam/internal/media"
+)
+
+// Every picture is scaled to Width by Height, whatever its aspect ratio.
+const (
+	Width             = 640
+	Height            = 360
+	RawSize           = Width * Height * 3 / 2
+	PicturesPerSecond = 5
+)
+
+// Reasons for which a Decoder skips frames.
+const (
+	SkipFailed           = "decoder_failed"
+	SkipOverloaded       = "decoder_overloaded"
+	SkipAwaitingKeyframe = "awaiting_keyframe"
+)
+
+const (
+	hangTimeout       = 5 * time.Second
+	hangCheckInterval = time.Second
+	minRestartDelay   = 250 * time.Millisecond
+	maxRestartDelay   = 10 * time.Second
+)
+
+// Format is the encoding of the output pictures.
+type Format int
+
+// Picture formats.
+const (
+	Raw Format = iota // planar YUV 4:2:0 in video range, RawSize bytes
+	JPEG
+)
+
+// Decoder implements detector.Decoder except for EncodeSnapshot.
+type Decoder struct {
+	options      detector.DecoderOptions
+	format       Format
+	queue        frameQueue
+	failure      atomic.Pointer[error]
+	pictureCount atomic.Int64
+	cancel       context.CancelFunc
+	done         chan struct{}
+}
+
+// Start returns a decoder that emits pictures to options.Sink, one call at a time.
+func Start(options detector.DecoderOptions, format Format) *Decoder {
+	ctx, cancel := context.WithCancel(context.Background())
+	d := &Decoder{options: options, format: format, cancel: cancel, done: make(chan struct{})}
+	d.queue.ready, d.queue.open = make(chan struct{}, 1), true
+	go d.superviseProcess(ctx)
+	return d
+}
+
+// Decode queues a copy of frame without blocking.
+func (d *Decoder) Decode(frame media.Frame) {
+	if reason := d.queue.pushFrame(frame); reason != "" {
+		d.options.Sink.Skip(reason, 1)
+	}
+}
+
+// GetError returns why the latest process failed, until another one has produced a picture.
+func (d *Decoder) GetError() error {
+	if failure := d.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// Close kills the process and waits for it.
+func (d *Decoder) Close() {
+	d.cancel()
+	<-d.done
+}
+
+func (d *Decoder) superviseProcess(ctx context.Context) {
+	defer close(d.done)
+	for delay := minRestartDelay; ; delay = min(2*delay, maxRestartDelay) {
+		err := d.runProcess(ctx)
+		d.skipFrames(SkipFailed, d.queue.reset(false))
+		if ctx.Err() == nil && d.failure.Swap(&err) == nil {
+			d.options.Logger.Warn("video decoder failed", "error", err)
+			delay = minRestartDelay
+		}
+		if !concurrency.Sleep(ctx, delay) {
+			return
+		}
+		d.queue.reset(true)
+	}
+}
+
+// runProcess returns once the process has exited, with an error that tells an operator what to do.
+func (d *Decoder) runProcess(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	running, err := startProcess(ctx, d.format)
+	if err != nil {
+		return fmt.Errorf("cannot start ffmpeg (%w): install ffmpeg 5.1 or later on the PATH of the capture node", err)
+	}
+	group.Go(func() error { return d.writeFrames(ctx, running) })
+	group.Go(func() error { return d.readPictures(running) })
+	group.Go(func() error { return d.detectHang(ctx) })
+	err = group.Wait()
+	_ = running.command.Wait()
+	return fmt.Errorf("ffmpeg failed and is restarted (%w; %v; output %q): if this persists, check that the capture node "+
+		"has spare CPU time and that its ffmpeg is 5.1 or later and can play sub_url", err, running.command.ProcessState, running.stderr.data)
+}
+
+func (d *Decoder) writeFrames(ctx context.Context, running *process) error {
+	for {
+		frame, found := d.queue.popFrame()
+		if !found {
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-d.queue.ready:
+				continue
+			}
+		}
+		err := running.writeFrame(frame.Frame, d.options.SamplingPhase)
+		frame.buffer.Release()
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (d *Decoder) readPictures(running *process) error {
+	for {
+		picture, presentation, err := running.readPicture()
+		if err != nil {
+			return fmt.Errorf("read picture: %w", err)
+		}
+		captureTime, omittedCount := d.queue.completeFrames(presentation)
+		if captureTime != 0 {
+			d.pictureCount.Add(1)
+			d.failure.Store(nil)
+			d.skipFrames(detector.NotSampled, omittedCount)
+			d.options.Sink.Emit(captureTime, picture)
+		}
+	}
+}
+
+// detectHang counts checks rather than elapsed time, so that a pause of this process is not a hang.
+func (d *Decoder) detectHang(ctx context.Context) error {
+	var previousCount int64
+	for overdue := time.Duration(0); overdue < hangTimeout; {
+		if !concurrency.Sleep(ctx, hangCheckInterval) {
+			return ctx.Err()
+		}
+		overdue += hangCheckInterval
+		if count := d.pictureCount.Load(); count != previousCount || !d.queue.isPictureDue() {
+			previousCount, overdue = count, 0
+		}
+	}
+	return fmt.Errorf("no picture for %v", hangTimeout)
+}
+
+func (d *Decoder) skipFrames(reason string, frameCount int) {
+	if frameCount > 0 {
+		d.options.Sink.Skip(reason, frameCount)
+	}
+}

@@ -1,0 +1,119 @@
+package detector
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/rpc"
+)
+
+// Protocol connects a capture node to one detection method of a detect node. The capture node sends
+// KindHello, waits for a Reply, and then keeps at most Reply.Window requests unanswered.
+const Protocol rpc.Protocol = "detect/1"
+
+// Frame kinds of Protocol.
+const (
+	KindHello   byte = 1 // the cluster.Detector's name
+	KindRequest byte = 2 // header size (4 bytes, big-endian), a RequestHeader in CBOR, the analysis frame
+	KindReply   byte = 3 // a Reply in CBOR
+)
+
+// RequestHeader precedes an analysis frame.
+type RequestHeader struct {
+	ID     uint64 `cbor:"1,keyasint"`
+	Camera string `cbor:"2,keyasint"`
+	// DemandFPS is the rate that the sender's cameras are due from this connection.
+	DemandFPS float64                  `cbor:"4,keyasint,omitempty"`
+	Zones     []cluster.Zone           `cbor:"5,keyasint,omitempty"`
+	Options   cluster.DetectionOptions `cbor:"6,keyasint,omitzero"`
+	// HasNext means that the same write holds another request, which can join this one's batch.
+	HasNext bool `cbor:"7,keyasint,omitempty"`
+}
+
+// Request is one analysis frame.
+type Request struct {
+	Header RequestHeader
+	Data   []byte
+}
+
+// Reply carries results and the connection's credit.
+type Reply struct {
+	Results []FrameResult `cbor:"1,keyasint,omitempty"`
+	// Window is the number of requests that may be unanswered. When it is zero, Refusal says why.
+	Window      int    `cbor:"2,keyasint"`
+	Refusal     string `cbor:"3,keyasint,omitempty"`
+	WorkerCount int    `cbor:"4,keyasint"`
+	// Saturated means that recent batches were mostly full.
+	Saturated bool `cbor:"5,keyasint,omitempty"`
+}
+
+// FrameResult answers one request.
+type FrameResult struct {
+	ID         uint64      `cbor:"1,keyasint"`
+	Detections []Detection `cbor:"2,keyasint,omitempty"`
+	Error      string      `cbor:"3,keyasint,omitempty"`
+}
+
+// WriteRequests sends analysis frames in one write.
+func WriteRequests(conn *rpc.FrameConn, requests ...Request) error {
+	payloads := make([]rpc.Payload, len(requests))
+	for index, request := range requests {
+		request.Header.HasNext = index < len(requests)-1
+		encoded, err := cbor.Marshal(&request.Header)
+		if err != nil {
+			return err
+		}
+		payloads[index] = rpc.Payload{binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded, request.Data}
+	}
+	return conn.WriteFrames(KindRequest, payloads)
+}
+
+// ParseRequest splits the payload of a KindRequest frame. data aliases payload.
+func ParseRequest(payload []byte) (header RequestHeader, data []byte, err error) {
+	if len(payload) < 4 || uint64(binary.BigEndian.Uint32(payload)) > uint64(len(payload)-4) {
+		return header, nil, errors.New("detection request is shorter than its header")
+	}
+	end := 4 + binary.BigEndian.Uint32(payload)
+	err = cbor.Unmarshal(payload[4:end], &header)
+	return header, payload[end:], err
+}
+
+// WriteReply sends a reply.
+func WriteReply(conn *rpc.FrameConn, reply *Reply) error {
+	encoded, err := cbor.Marshal(reply)
+	if err != nil {
+		return err
+	}
+	return conn.WriteFrame(KindReply, encoded)
+}
+
+// ReadReply receives a reply.
+func ReadReply(conn *rpc.FrameConn) (reply Reply, err error) {
+	kind, payload, err := conn.ReadFrame()
+	if err != nil {
+		return reply, err
+	}
+	defer payload.Release()
+	if kind != KindReply {
+		return reply, fmt.Errorf("detection frame kind is %d, expected %d", kind, KindReply)
+	}
+	err = cbor.Unmarshal(payload.Bytes, &reply)
+	return reply, err
+}
+
+// FaultName is the injectable fault of detect nodes. Its parameters are a Fault.
+const FaultName = "detector"
+
+// Fault degrades every batch of a detect node. The zero value clears it.
+type Fault struct {
+	Slowdown float64 `cbor:"Slowdown"` // factor on the duration of a batch
+	Hang     bool    `cbor:"Hang"`     // batches do not finish, while heartbeats continue
+	Crash    bool    `cbor:"Crash"`    // the process exits during its next batch
+}
+
+// MaxBatchSize is the largest number of frames in a detection batch.
+const MaxBatchSize = 8

@@ -1,0 +1,213 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/faircam/faircam/internal/lab/checker"
+	"github.com/faircam/faircam/internal/lab/scenario"
+)
+
+// Shards exchange only data with the coordinator. Each reads its own copy of the scenario, fetches
+// the start time with GET /v1/shards/{index}/start and sends its result with PUT .../result.
+const (
+	shardJoinTimeout   = 10 * time.Minute
+	shardResultTimeout = checker.MaxSettleTime + time.Minute
+	maxResultSize      = 2 << 30
+	planHeader         = "Faircam-Plan"
+)
+
+// shardServer is the coordinator's end of the exchange. With one shard it does not listen.
+type shardServer struct {
+	server        *http.Server
+	authorization string
+	fingerprint   string
+	shardCount    int
+	// clusterStart is set before started is closed.
+	started      chan struct{}
+	clusterStart time.Time
+
+	mutex   sync.Mutex
+	joined  map[int]bool
+	results map[int]shardResult
+}
+
+// computeFingerprint identifies everything on which the shards of a run must agree.
+func (c *Command) computeFingerprint(plan *scenario.Plan) string {
+	encoded, _ := json.Marshal(plan.Scenario)
+	return fmt.Sprintf("%d-%d-%x", c.ShardCount, c.ConsoleShardCount, sha256.Sum256(encoded))
+}
+
+func (c *Command) startShardServer(plan *scenario.Plan) (*shardServer, error) {
+	mux := http.NewServeMux()
+	s := &shardServer{
+		server: &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}, authorization: "Bearer " + c.SimulatorToken,
+		fingerprint: c.computeFingerprint(plan), shardCount: c.ShardCount, started: make(chan struct{}),
+		joined: map[int]bool{}, results: map[int]shardResult{},
+	}
+	if c.ShardCount == 1 {
+		return s, nil
+	}
+	mux.HandleFunc("GET /v1/shards/{index}/start", s.authorizeShard(s.handleStart))
+	mux.HandleFunc("PUT /v1/shards/{index}/result", s.authorizeShard(s.handleResult))
+	listener, err := net.Listen("tcp", c.Coordinator)
+	if err != nil {
+		return nil, fmt.Errorf("--coordinator %s cannot be used: %w", c.Coordinator, err)
+	}
+	go func() { _ = s.server.Serve(listener) }()
+	return s, nil
+}
+
+func (s *shardServer) close() {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	if s.server.Shutdown(ctx) != nil {
+		_ = s.server.Close()
+	}
+}
+
+func (s *shardServer) authorizeShard(handle func(http.ResponseWriter, *http.Request, int)) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		index, _ := strconv.Atoi(request.PathValue("index"))
+		switch {
+		case subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte(s.authorization)) != 1:
+			http.Error(writer, "--simulator-token differs from the coordinator's", http.StatusUnauthorized)
+		case request.Header.Get(planHeader) != s.fingerprint || index < 1 || index >= s.shardCount:
+			http.Error(writer, "give every shard the same scenario, --cameras, --seed, --shard-count and --console-shard-count", http.StatusConflict)
+		default:
+			handle(writer, request, index)
+		}
+	}
+}
+
+func (s *shardServer) handleStart(writer http.ResponseWriter, request *http.Request, index int) {
+	s.mutex.Lock()
+	s.joined[index] = true
+	s.mutex.Unlock()
+	select {
+	case <-s.started:
+		_ = encodeCompressed(writer, s.clusterStart)
+	case <-request.Context().Done():
+	}
+}
+
+func (s *shardServer) handleResult(writer http.ResponseWriter, request *http.Request, index int) {
+	var result shardResult
+	if err := decodeCompressed(request.Body, &result); err != nil || result.Observations == nil {
+		http.Error(writer, fmt.Sprintf("the result has no valid observations: %v", err), http.StatusBadRequest)
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.results[index] = result
+}
+
+func (s *shardServer) waitForShards(ctx context.Context) error {
+	return pollUntil(ctx, shardJoinTimeout, 100*time.Millisecond, func() error {
+		return checkAllShards(s, s.joined, "did not connect to --coordinator")
+	})
+}
+
+func (s *shardServer) announceStart(clusterStart time.Time) {
+	s.clusterStart = clusterStart
+	close(s.started)
+}
+
+// mergeResults adds the results that arrive in time to total, and fails unless all do.
+func (s *shardServer) mergeResults(ctx context.Context, total *shardResult) error {
+	err := pollUntil(ctx, shardResultTimeout, 100*time.Millisecond, func() error { return checkAllShards(s, s.results, "sent no result") })
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, result := range s.results {
+		total.merge(result)
+	}
+	return err
+}
+
+func checkAllShards[T any](s *shardServer, present map[int]T, failure string) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var missing []int
+	for index := 1; index < s.shardCount; index++ {
+		if _, found := present[index]; !found {
+			missing = append(missing, index)
+		}
+	}
+	if len(missing) > 0 {
+		return fmt.Errorf("shards %v %s", missing, failure)
+	}
+	return nil
+}
+
+// runRemoteShard is the whole run of a shard other than the coordinator.
+func (c *Command) runRemoteShard(ctx context.Context, plan *scenario.Plan) error {
+	attached, err := c.openCluster(ctx, plan, "")
+	if err != nil {
+		return err
+	}
+	defer attached.close()
+	offset, err := attached.measureClock(ctx)
+	if err != nil {
+		return err
+	}
+	var clusterStart time.Time
+	if err := c.callCoordinator(ctx, plan, http.MethodGet, "start", nil, &clusterStart); err != nil {
+		return err
+	}
+	times := schedule{start: time.Now().Add(time.Until(clusterStart) - offset.Offset), clusterOffset: offset}
+	c.logger.Info("timeline scheduled", "start", times.start.UTC().Format(time.RFC3339Nano), "shard_index", c.ShardIndex)
+	result, err := c.newShard(plan, attached.gateways, times).observeRun(ctx)
+	if err != nil {
+		return err
+	}
+	offset.Source = fmt.Sprintf("cluster, from shard %d", c.ShardIndex)
+	result.ClockOffsets = []clockOffset{offset}
+	var body bytes.Buffer
+	if err := encodeCompressed(&body, result); err != nil {
+		return err
+	}
+	return c.callCoordinator(ctx, plan, http.MethodPut, "result", body.Bytes(), nil)
+}
+
+// callCoordinator retries until the coordinator replies, since shards may start before it.
+func (c *Command) callCoordinator(ctx context.Context, plan *scenario.Plan, method, resource string, body []byte, reply any) error {
+	url := fmt.Sprintf("http://%s/v1/shards/%d/%s", c.Coordinator, c.ShardIndex, resource)
+	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: shardJoinTimeout}
+	timeout := shardJoinTimeout
+	if reply == nil {
+		timeout = shardResultTimeout
+	}
+	var rejection error
+	err := pollUntil(ctx, timeout, 500*time.Millisecond, func() error {
+		request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+		if err != nil {
+			rejection = fmt.Errorf("--coordinator is %q: use HOST:PORT", c.Coordinator)
+			return nil
+		}
+		request.Header = http.Header{"Authorization": {"Bearer " + c.SimulatorToken}, planHeader: {c.computeFingerprint(plan)}}
+		response, err := client.Do(request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		if response.StatusCode != http.StatusOK {
+			message, _ := io.ReadAll(io.LimitReader(response.Body, 1024))
+			rejection = fmt.Errorf("the coordinator rejected shard %d: %s", c.ShardIndex, bytes.TrimSpace(message))
+		} else if reply != nil {
+			return decodeCompressed(response.Body, reply)
+		}
+		return nil
+	})
+	return errors.Join(err, rejection)
+}

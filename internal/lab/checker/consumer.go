@@ -1,0 +1,97 @@
+package checker
+
+import (
+	"context"
+	"time"
+	"unique"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/api/apiclient"
+)
+
+const (
+	// A roaming consumer is connected for roamingOnlineTime, then offline for roamingOfflineTime, and
+	// resumes on the next gateway.
+	roamingOnlineTime  = 3 * time.Second
+	roamingOfflineTime = time.Second
+
+	alertListPeriod = 5 * time.Second
+)
+
+// consumeAlerts follows the alert feed until ctx ends.
+func (o *Observer) consumeAlerts(ctx context.Context, gatewayIndex int, consumer *ConsumerObservation) error {
+	cursor := ""
+	for ; ; gatewayIndex++ {
+		streamContext, disconnect := context.WithCancel(ctx)
+		// The timer starts with the first event, because only an event gives a cursor to resume from.
+		var timer *time.Timer
+		err := o.streamAlerts(streamContext, gatewayIndex, consumer, cursor, func(eventID string) {
+			cursor = eventID
+			if consumer.Roaming && timer == nil && o.getElapsed()+roamingOnlineTime < o.config.Duration {
+				timer = time.AfterFunc(roamingOnlineTime, disconnect)
+			}
+		})
+		failed := streamContext.Err() == nil
+		disconnect()
+		if failed || !SleepUntil(ctx, time.Now().Add(roamingOfflineTime)) {
+			return err
+		}
+	}
+}
+
+func (o *Observer) streamAlerts(ctx context.Context, gatewayIndex int, consumer *ConsumerObservation, cursor string, onEvent func(eventID string)) error {
+	client, err := o.config.Gateways.NewFailoverClient(gatewayIndex)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	options := apiclient.EventOptions{Types: []string{api.EventAlert}, LastEventID: cursor, OnConnect: func() {
+		consumer.Connections = append(consumer.Connections, Connection{Time: o.getElapsed(), GatewayURL: client.GetURL()})
+	}}
+	return client.StreamEvents(ctx, options, func(event apiclient.Event) error {
+		receivedAt := o.getElapsed()
+		alert, err := apiclient.DecodeEvent[api.Alert](event)
+		if err != nil {
+			return err
+		}
+		o.addAlert(alert, false)
+		id := unique.Make(alert.ID).Value() // shared by all consumers
+		consumer.Deliveries = append(consumer.Deliveries, Delivery{AlertID: id, ReceivedAt: receivedAt, Stale: alert.Stale})
+		onEvent(event.ID)
+		return nil
+	})
+}
+
+// listStoredAlerts queries the alerts of the last retention period until the run is over.
+func (o *Observer) listStoredAlerts(ctx context.Context) {
+	end := o.config.Duration + minSettleTime
+	for next := alertListPeriod; next < o.config.Duration+MaxSettleTime && o.sleepUntil(ctx, next); {
+		start := o.config.ClusterStart.Add(max(-LeadTime, next-min(o.config.Retention, time.Minute)))
+		alerts, err := FetchReply(ctx, o.config.Gateways, func(ctx context.Context, client *apiclient.Client) ([]api.Alert, error) {
+			return client.ListAlerts(ctx, "", start, time.Time{})
+		})
+		if err != nil {
+			o.countRetry("list alerts", err)
+			next = o.getElapsed() + retryDelay
+			continue
+		}
+		for _, alert := range alerts {
+			o.addAlert(alert, true)
+		}
+		if next >= end {
+			return
+		}
+		next = min(next+alertListPeriod, end)
+	}
+}
+
+func (o *Observer) addAlert(alert api.Alert, stored bool) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	known, found := o.result.Alerts[alert.ID]
+	if !found {
+		known = Alert{Camera: alert.Camera, CaptureTime: o.convertClusterTime(alert.CaptureTime)}
+	}
+	known.Stored = known.Stored || stored
+	o.result.Alerts[alert.ID] = known
+}

@@ -1,0 +1,218 @@
+package checker
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/lab/scenario"
+)
+
+// hole is a run of captured frames that no segment holds.
+type hole struct {
+	firstSequence, endSequence uint64
+	// recorded is the time between the neighboring segments, which the gap index must cover.
+	recorded Interval
+	// isBetweenEpochs is true when the hole lies between two writers' epochs.
+	isBetweenEpochs bool
+}
+
+// evaluateRecording accounts for every frame that the camera captured during the run.
+func (e *evaluation) evaluateRecording(camera *cameraEvaluation) {
+	excess := excessTracker{evaluation: e, kind: RecordingLag, camera: camera.ID, limit: RecordingLagLimit}
+	nextSequence := camera.findSequence(camera.CheckedFrom)
+	var previous *Segment
+	// After a segment without verified frames, which has its own violation, nextSequence is unknown.
+	isSequenceKnown := true
+	getRecordedUntil := func() time.Duration {
+		if previous == nil {
+			return camera.CheckedFrom
+		}
+		return previous.End
+	}
+	isBetweenEpochs := findEpochBoundaries(camera.observed.Segments)
+	for index := range camera.observed.Segments {
+		current := &camera.observed.Segments[index]
+		if previous != nil && current.Start < previous.End {
+			e.addViolation(NewViolation(OutOfOrder, camera.ID, current.Start, "segments %s %s and %s %s overlap",
+				previous.ID, formatInterval(previous.Interval), current.ID, formatInterval(current.Interval)))
+		}
+		switch {
+		case current.FrameCount == 0 || !isSequenceKnown:
+		case current.FirstSequence > nextSequence:
+			e.evaluateHole(camera, hole{nextSequence, current.FirstSequence, Interval{getRecordedUntil(), current.Start}, isBetweenEpochs[index]})
+		case previous == nil:
+		case current.FirstSequence < nextSequence:
+			e.addViolation(NewViolation(DuplicateFrame, camera.ID, current.Start, "segment %s starts at frame %d, but frame %d was already recorded",
+				current.ID, current.FirstSequence, nextSequence-1))
+		case current.Start > previous.End:
+			e.addViolation(NewViolation(FalseGap, camera.ID, previous.End, "no frame is missing between segments %s and %s, but they are %v apart",
+				previous.ID, current.ID, current.Start-previous.End))
+		}
+		if current.FrameCount > 0 {
+			e.evaluateSegmentTimes(camera, current, &excess)
+			if previous == nil || !isSequenceKnown || current.LastSequence >= nextSequence {
+				nextSequence = current.LastSequence + 1
+			}
+		} else {
+			e.addLagSample(camera, current.Start, current, &excess)
+		}
+		previous, isSequenceKnown = current, current.FrameCount > 0
+	}
+	excess.flushViolation()
+	if endSequence := camera.findSequence(e.run.End); isSequenceKnown && nextSequence < endSequence {
+		e.evaluateHole(camera, hole{nextSequence, endSequence, Interval{getRecordedUntil(), e.run.End}, false})
+	}
+}
+
+// findEpochBoundaries reports for each segment whether its start lies between two epochs that are not
+// imports. An import is an epoch that a lower-numbered one follows.
+func findEpochBoundaries(segments []Segment) []bool {
+	isBetweenEpochs := make([]bool, len(segments))
+	nextEpoch, nextIndex := math.MaxInt, len(segments)-1
+	for index := len(segments) - 1; index >= 0; index-- {
+		prefix, _, _ := strings.Cut(segments[index].ID, "-")
+		epoch, _ := strconv.Atoi(prefix)
+		if epoch > nextEpoch {
+			continue
+		}
+		for ; nextIndex > index; nextIndex-- {
+			isBetweenEpochs[nextIndex] = epoch < nextEpoch
+		}
+		nextEpoch = epoch
+	}
+	return isBetweenEpochs
+}
+
+func (e *evaluation) evaluateSegmentTimes(camera *cameraEvaluation, segment *Segment, excess *excessTracker) {
+	firstTime := camera.getCaptureTime(segment.FirstSequence)
+	timestampError := segment.FirstFrameTime - firstTime
+	if timestampError.Abs() > maxTimestampError {
+		e.addViolation(NewViolation(WrongTimestamp, camera.ID, segment.FirstFrameTime, "frame %d in segment %s is stamped %v after its capture",
+			segment.FirstSequence, segment.ID, timestampError))
+	}
+	if !camera.exemptions.covers(scopeContent, segment.FirstFrameTime) {
+		e.timestampError.AddSample(camera.ID, firstTime, timestampError.Abs())
+	} else if timestampError > maxTimestampError {
+		return // the camera sent these frames a second time
+	}
+	for sequence := segment.FirstSequence; sequence <= segment.LastSequence; sequence++ {
+		e.addLagSample(camera, camera.getCaptureTime(sequence), segment, excess)
+	}
+}
+
+func (e *evaluation) addLagSample(camera *cameraEvaluation, captureTime time.Duration, segment *Segment, excess *excessTracker) {
+	if e.run.Contains(captureTime) && !camera.exemptions.covers(scopeLag, captureTime) {
+		e.recordingLag.addSample(camera.ID, captureTime, segment.AcknowledgedAt-captureTime)
+		camera.addIfAlwaysHealthy(&e.alwaysHealthy.recordingLag, captureTime, segment.AcknowledgedAt-captureTime)
+		excess.addSample(captureTime, segment.AcknowledgedAt-captureTime)
+	}
+}
+
+func (e *evaluation) evaluateHole(camera *cameraEvaluation, h hole) {
+	missing := Interval{camera.getCaptureTime(h.firstSequence), camera.getCaptureTime(h.endSequence)}
+	if !missing.Overlaps(Interval{camera.CheckedFrom, e.run.End}) {
+		return
+	}
+	causes, isCovered := findCauses(camera.observed.Gaps, h.recorded)
+	if !isCovered {
+		e.addViolation(NewViolation(SilentHole, camera.ID, missing.Start, "frames %d to %d are missing, and the gap index does not cover %s; %s",
+			h.firstSequence, h.endSequence-1, formatInterval(h.recorded), describeNextSegment(camera.observed.Segments, h.recorded.End)))
+	} else {
+		e.evaluateCauses(camera, missing, causes, h.isBetweenEpochs)
+	}
+	for _, silence := range camera.observed.UnindexedSilences {
+		if h.recorded.Start <= silence.Start && silence.End <= h.recorded.End {
+			e.addViolation(NewViolation(GapShownLate, camera.ID, silence.Start, "gap %s was not in the index %v after it began",
+				formatInterval(h.recorded), silence.Length().Round(time.Millisecond)))
+		}
+	}
+	e.countLostFrames(camera, h, causes)
+	for _, exempt := range camera.exemptions {
+		own, isCameraFault := exempt.fault.Cameras[camera.ID]
+		switch {
+		case exempt.scope&scopeLoss == 0 || !exempt.Overlaps(missing):
+		case isCameraFault && missing.Start <= own.End:
+			e.resumeTimes[exempt.fault].AddSample(camera.ID, own.End, missing.End-own.End)
+		case !isCameraFault && !camera.hasOwnFault(missing):
+			e.failoverGaps[exempt.fault].AddSample(camera.ID, missing.Start, missing.Length())
+		}
+	}
+}
+
+// describeNextSegment helps to tell a hole that ends at holeEnd from video that was still spooled, or
+// that expired before a listing (journal/unobserved-video.md).
+func describeNextSegment(segments []Segment, holeEnd time.Duration) string {
+	index := slices.IndexFunc(segments, func(segment Segment) bool { return segment.Start >= holeEnd })
+	if index < 0 {
+		return "no later segment was seen, so the video may still be in the spool"
+	}
+	return fmt.Sprintf("the next segment was first seen at %.3f s", segments[index].AcknowledgedAt.Seconds())
+}
+
+func (c *cameraEvaluation) hasOwnFault(interval Interval) bool {
+	return slices.ContainsFunc(c.exemptions, func(e exemption) bool { return e.fault.Cameras != nil && e.Overlaps(interval) })
+}
+
+func (e *evaluation) countLostFrames(camera *cameraEvaluation, h hole, causes []cluster.GapCause) {
+	var lost Interval
+	lostCount := 0
+	for sequence := h.firstSequence; sequence < h.endSequence; sequence++ {
+		at := camera.getCaptureTime(sequence)
+		e.addCount(measureUnrecordedFrames, at)
+		if !e.run.Contains(at) || camera.exemptions.covers(scopeLoss, at) {
+			continue
+		}
+		e.addCount(measureLostFrames, at)
+		if lostCount++; lostCount == 1 {
+			lost.Start = at
+		}
+		lost.End = camera.getCaptureTime(sequence + 1)
+	}
+	if lostCount > 0 {
+		e.addViolation(NewViolation(FramesLost, camera.ID, lost.Start, "%d frames of a healthy %s camera in %s were not recorded; gap %s has causes %v",
+			lostCount, camera.Priority, formatInterval(lost), formatInterval(h.recorded), causes))
+	}
+}
+
+// evaluateCauses requires one of the causes that the injected faults explain, and rejects a
+// camera-side cause when the camera had no fault.
+func (e *evaluation) evaluateCauses(camera *cameraEvaluation, missing Interval, causes []cluster.GapCause, isBetweenEpochs bool) {
+	var expected []cluster.GapCause
+	for _, exempt := range camera.exemptions {
+		if exempt.Overlaps(missing) {
+			expected = append(expected, exempt.causes...)
+			// A change of owner abandons the frames that a congested connection has not delivered yet.
+			if isBetweenEpochs && exempt.fault.Type == scenario.Congest {
+				expected = append(expected, cluster.CauseCaptureFailover)
+			}
+		}
+	}
+	isExpected := func(cause cluster.GapCause) bool { return slices.Contains(expected, cause) }
+	isRight := slices.ContainsFunc(causes, isExpected)
+	if !camera.hasOwnFault(missing) {
+		expected = clusterCauses
+		isRight = !slices.ContainsFunc(causes, func(cause cluster.GapCause) bool { return !isExpected(cause) })
+	}
+	if !isRight {
+		e.addViolation(NewViolation(WrongGapCause, camera.ID, missing.Start, "gap %s has causes %v, expected one of %v", formatInterval(missing), causes, expected))
+	}
+}
+
+// findCauses returns the causes of the gaps in interval, and whether they cover all of it.
+func findCauses(gaps []Gap, interval Interval) (causes []cluster.GapCause, isCovered bool) {
+	coveredUntil := interval.Start
+	for _, gap := range gaps {
+		if gap.Overlaps(interval) && gap.Cause != "" {
+			causes = append(causes, gap.Cause)
+			if gap.Start <= coveredUntil {
+				coveredUntil = max(coveredUntil, gap.End)
+			}
+		}
+	}
+	return causes, interval.Length() > 0 && coveredUntil >= interval.End
+}

@@ -1,0 +1,214 @@
+package checker
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/api/apiclient"
+)
+
+const (
+	// LeadTime is how long before the start of the run an observer should be running.
+	LeadTime = 3 * time.Second
+	// After the run, the observer waits at least minSettleTime for the last alerts and at most
+	// MaxSettleTime for the last segments.
+	minSettleTime = 5 * time.Second
+	// MaxSettleTime is the longest that Observer.Run continues after the end of the run.
+	MaxSettleTime = 20 * time.Second
+
+	// Segment and analysis events are not replayed, so they are taken from this many gateways.
+	liveGatewayCount    = 2
+	maxFilteredCameras  = 500
+	maxConcurrentAudits = 128
+	maxConcurrentProbes = 16
+	maxConcurrentReads  = 384
+	// maxViolationsPerKind bounds the violations that one camera's watcher keeps of each kind.
+	maxViolationsPerKind = 1000
+)
+
+// Camera is a camera to observe.
+type Camera struct {
+	ID string
+	// VerifyFrame compares every byte of a main-stream frame with what the simulator generated.
+	VerifyFrame func(data []byte) (sequence uint64, err error)
+}
+
+// Config configures an Observer.
+type Config struct {
+	Gateways *Gateways
+	Cameras  []Camera
+	// Start is the start of the run on this machine's clock, and ClusterStart on the cluster's.
+	Start, ClusterStart time.Time
+	Duration            time.Duration
+	Retention           time.Duration
+	// ConsumerCount clients follow the alerts of the whole cluster.
+	ConsumerCount int
+	// HasRoamingConsumer adds a client that keeps disconnecting and resuming on another gateway.
+	HasRoamingConsumer bool
+	// ListsAlerts makes this observer query the stored alerts. One observer of a run must do so.
+	ListsAlerts bool
+	// RecheckTimes are the times, in ascending order, at which stored segments are verified again.
+	RecheckTimes []time.Duration
+	Logger       *slog.Logger
+}
+
+// Observer collects the observations of one share of the cameras.
+type Observer struct {
+	config      Config
+	watchers    map[string]*cameraWatcher
+	readBuffers chan []byte
+	auditSlots  chan struct{}
+	probeSlots  chan struct{}
+	retryLog    rate.Sometimes
+
+	mutex  sync.Mutex
+	result Observations
+}
+
+// NewObserver returns an observer that has not started.
+func NewObserver(config Config) *Observer {
+	o := &Observer{
+		config: config, watchers: map[string]*cameraWatcher{},
+		readBuffers: make(chan []byte, maxConcurrentReads), retryLog: rate.Sometimes{Interval: time.Second},
+		auditSlots: make(chan struct{}, maxConcurrentAudits), probeSlots: make(chan struct{}, maxConcurrentProbes),
+		result: Observations{Alerts: map[string]Alert{}, MachineSegmentCounts: map[string][]int{}},
+	}
+	for range maxConcurrentReads {
+		o.readBuffers <- nil
+	}
+	for index, camera := range config.Cameras {
+		o.watchers[camera.ID] = newCameraWatcher(o, camera, float64(index)/float64(len(config.Cameras)))
+	}
+	return o
+}
+
+// Run observes until the run is over and its last segments are verified.
+func (o *Observer) Run(ctx context.Context) (*Observations, error) {
+	taskContext, stopTasks := context.WithCancel(ctx)
+	defer stopTasks()
+	tasks, groupContext := errgroup.WithContext(taskContext)
+	startTask := func(task func(context.Context) error) {
+		tasks.Go(func() error {
+			if err := task(groupContext); taskContext.Err() == nil {
+				return err
+			}
+			return nil
+		})
+	}
+	clients := o.config.Gateways.clients
+	for _, client := range clients[:min(liveGatewayCount, len(clients))] {
+		startTask(func(ctx context.Context) error { return o.followLiveEvents(ctx, client) })
+	}
+	consumers := make([]ConsumerObservation, o.config.ConsumerCount)
+	if o.config.HasRoamingConsumer {
+		consumers = append(consumers, ConsumerObservation{Roaming: true})
+	}
+	for index := range consumers {
+		startTask(func(ctx context.Context) error { return o.consumeAlerts(ctx, index, &consumers[index]) })
+	}
+	var finiteTasks sync.WaitGroup
+	if o.config.ListsAlerts {
+		finiteTasks.Go(func() { o.listStoredAlerts(groupContext) })
+	}
+	for _, watcher := range o.watchers {
+		finiteTasks.Go(func() { watcher.verifyRecording(groupContext) })
+		startTask(watcher.probeSilences)
+	}
+	finiteTasks.Wait()
+	o.sleepUntil(groupContext, o.config.Duration+minSettleTime)
+	stopTasks()
+	if err := tasks.Wait(); err != nil {
+		return nil, fmt.Errorf("follow the event feed: %w", err)
+	}
+	o.result.Consumers = consumers
+	for _, camera := range o.config.Cameras {
+		watcher := o.watchers[camera.ID]
+		o.result.Cameras = append(o.result.Cameras, watcher.buildObservation())
+		o.result.Violations = append(o.result.Violations, watcher.violations...)
+	}
+	return &o.result, ctx.Err()
+}
+
+// CountRecentSegments returns how many observed segments each machine stored in the last 3 s.
+func (o *Observer) CountRecentSegments() map[string]int {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	firstSecond := max(0, int(o.getElapsed().Seconds())-3)
+	totals := map[string]int{}
+	for machine, counts := range o.result.MachineSegmentCounts {
+		for _, count := range counts[min(firstSecond, len(counts)):] {
+			totals[machine] += count
+		}
+	}
+	return totals
+}
+
+func (o *Observer) followLiveEvents(ctx context.Context, client *apiclient.Client) error {
+	options := apiclient.EventOptions{Types: []string{api.EventSegment, api.EventAnalysis}}
+	if len(o.config.Cameras) <= maxFilteredCameras {
+		for _, camera := range o.config.Cameras {
+			options.Cameras = append(options.Cameras, camera.ID)
+		}
+	}
+	return client.StreamEvents(ctx, options, func(event apiclient.Event) error {
+		if event.Type == api.EventAnalysis {
+			return o.handleAnalysisEvent(event, o.getElapsed())
+		}
+		return o.handleSegmentEvent(event, o.getElapsed())
+	})
+}
+
+func (o *Observer) handleAnalysisEvent(event apiclient.Event, receivedAt time.Duration) error {
+	progress, err := apiclient.DecodeEvent[api.AnalysisProgress](event)
+	for id, newestMS := range progress.NewestAnalyzedMS {
+		if watcher := o.watchers[id]; watcher != nil {
+			watcher.addAnalysisReport(progress.Node, o.convertClusterTime(time.UnixMilli(newestMS)), receivedAt)
+		}
+	}
+	return err
+}
+
+func (o *Observer) handleSegmentEvent(event apiclient.Event, receivedAt time.Duration) error {
+	item, err := apiclient.DecodeEvent[api.Segment](event)
+	watcher := o.watchers[item.Camera]
+	if err != nil || watcher == nil || !watcher.addAcknowledgement(item, receivedAt) || receivedAt < 0 {
+		return err
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, machine := range item.Machines {
+		o.result.addMachineSegments(machine, int(receivedAt.Seconds()), 1)
+	}
+	return nil
+}
+
+func (o *Observer) updateCounters(update func(*Counters)) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	update(&o.result.Counters)
+}
+
+func (o *Observer) countRetry(request string, err error) {
+	o.updateCounters(func(c *Counters) { c.RetriedRequestCount++ })
+	o.retryLog.Do(func() { o.config.Logger.Debug("request failed and is retried", "request", request, "error", err) })
+}
+
+func (o *Observer) getElapsed() time.Duration { return time.Since(o.config.Start) }
+
+func (o *Observer) sleepUntil(ctx context.Context, at time.Duration) bool {
+	return SleepUntil(ctx, o.config.Start.Add(at))
+}
+
+func (o *Observer) convertClusterTime(t time.Time) time.Duration { return t.Sub(o.config.ClusterStart) }
+
+func countDistinct(names []string) int {
+	return len(slices.Compact(slices.Sorted(slices.Values(names))))
+}

@@ -1,0 +1,265 @@
+package checker
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/api/apiclient"
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/testutil/clocktest"
+	"github.com/faircam/faircam/internal/testutil/memorynet"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+const (
+	testCamera = "camera"
+	testFPS    = 10
+	// The frame with sequence testOriginSequence+n is captured n/testFPS seconds into the run.
+	testOriginSequence = 1000
+)
+
+func newCameraTruth(intrusions ...Interval) CameraTruth {
+	return CameraTruth{
+		ID: testCamera, Priority: "normal", Analyzed: true, FPS: testFPS, GOP: time.Second,
+		Origin: -testOriginSequence / testFPS * time.Second, Intrusions: intrusions,
+	}
+}
+
+func generateFrame(sequence uint64) []byte {
+	return append(binary.BigEndian.AppendUint64(nil, sequence), bytes.Repeat([]byte{byte(sequence)}, 32)...)
+}
+
+func verifyFrame(data []byte) (uint64, error) {
+	sequence := binary.BigEndian.Uint64(data)
+	if !bytes.Equal(data, generateFrame(sequence)) {
+		return 0, errors.New("the bytes differ")
+	}
+	return sequence, nil
+}
+
+type mockSegment struct {
+	api.Segment
+	body        []byte
+	isAnnounced bool
+	isListed    bool
+}
+
+// mockGateway serves a 4 s run of one camera with one intrusion, through the public API.
+type mockGateway struct {
+	start    time.Time
+	segments []*mockSegment
+	gaps     []api.Gap
+	alerts   []api.Alert
+	// replacedBody replaces the bodies of the first three segments from 3 s into the run, when it is set.
+	replacedBody []byte
+	// imported is first listed when, after the end of the run, the gap index is requested.
+	imported   *mockSegment
+	isImported atomic.Bool
+}
+
+func newMockGateway() *mockGateway {
+	g := &mockGateway{start: time.Now().Add(time.Second).Round(0)}
+	for index := -1; index < 5; index++ {
+		g.segments = append(g.segments, g.buildSegment(index, nil))
+	}
+	g.alerts = []api.Alert{{ID: "alert", Camera: testCamera, CaptureTime: g.start.Add(1100 * time.Millisecond)}}
+	return g
+}
+
+// buildSegment returns the segment of one second, after editFrames has changed its frames.
+func (g *mockGateway) buildSegment(second int, editFrames func([]media.Frame) []media.Frame) *mockSegment {
+	start := g.start.Add(time.Duration(second) * time.Second)
+	var frames []media.Frame
+	for index := range testFPS {
+		frames = append(frames, media.Frame{
+			Time: clock.Time(start.Add(time.Duration(index) * time.Second / testFPS).UnixNano()),
+			Data: generateFrame(uint64(testOriginSequence + second*testFPS + index)), Parameters: &media.Parameters{Codec: media.H264},
+		})
+	}
+	if editFrames != nil {
+		frames = editFrames(frames)
+	}
+	var builder segment.Builder
+	for _, frame := range frames {
+		builder.AddFrame(frame)
+	}
+	built := builder.Finish(testCamera, clock.Interval{})
+	return &mockSegment{body: built.Body.Bytes, isAnnounced: true, isListed: true, Segment: api.Segment{
+		ID: fmt.Sprint(second), Camera: testCamera, Start: start, End: start.Add(time.Second),
+		Size: int64(built.Size), CRC32C: built.CRC32C, Machines: []string{"first", "second"},
+	}}
+}
+
+func (g *mockGateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	const cameraPath = api.BasePath + "/cameras/" + testCamera
+	encoder := json.NewEncoder(writer)
+	switch request.URL.Path {
+	case api.BasePath + "/events":
+		g.streamEvents(writer, request)
+	case api.BasePath + "/alerts":
+		_ = encoder.Encode(api.Page[api.Alert]{Items: g.alerts})
+	case cameraPath + "/gaps":
+		g.isImported.Store(time.Since(g.start) >= 4*time.Second)
+		_ = encoder.Encode(api.Page[api.Gap]{Items: g.gaps})
+	case cameraPath + "/segments":
+		var page api.Page[api.Segment]
+		for _, stored := range g.segments {
+			if stored.isListed && (stored != g.imported || g.isImported.Load()) && !time.Now().Before(stored.End) {
+				page.Items = append(page.Items, stored.Segment)
+			}
+		}
+		_ = encoder.Encode(page)
+	default:
+		index := slices.IndexFunc(g.segments, func(s *mockSegment) bool { return request.URL.Path == cameraPath+"/segments/"+s.ID })
+		body := g.segments[index].body
+		if g.replacedBody != nil && time.Since(g.start) > 3*time.Second && index < 3 {
+			body = g.replacedBody
+		}
+		if body == nil {
+			writer.WriteHeader(http.StatusNotFound)
+		}
+		_, _ = writer.Write(body)
+	}
+}
+
+func (g *mockGateway) streamEvents(writer http.ResponseWriter, request *http.Request) {
+	sendEvent := func(eventType string, item any) {
+		if (eventType == api.EventAlert) == (request.URL.Query().Get("type") == api.EventAlert) {
+			data, _ := json.Marshal(item)
+			fmt.Fprintf(writer, "event: %s\ndata: %s\n\n", eventType, data)
+		}
+	}
+	for previous := (time.Time{}); SleepUntil(request.Context(), previous.Add(frameAgePeriod)); {
+		now := time.Now()
+		isDue := func(at time.Time) bool { return at.After(previous) && !at.After(now) }
+		for _, stored := range g.segments {
+			if stored.isAnnounced && isDue(stored.End) {
+				sendEvent(api.EventSegment, stored.Segment)
+			}
+		}
+		for _, alert := range g.alerts {
+			if isDue(alert.CaptureTime) {
+				sendEvent(api.EventAlert, alert)
+			}
+		}
+		sendEvent(api.EventAnalysis, api.AnalysisProgress{Node: "capture", NewestAnalyzedMS: map[string]int64{testCamera: now.UnixMilli()}})
+		fmt.Fprint(writer, ":\n\n")
+		writer.(http.Flusher).Flush()
+		previous = now
+	}
+}
+
+func checkMockGateway(t *testing.T, g *mockGateway) (Result, error) {
+	listener, server := memorynet.Listen(), &http.Server{Handler: g}
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close()
+	gateways, err := NewGateways(apiclient.Options{URLs: []string{"http://" + listener.Addr().String()}, DialContext: memorynet.DialContext})
+	if err != nil {
+		return Result{}, err
+	}
+	defer gateways.Close()
+	truth := &Truth{Duration: 4 * time.Second, Cameras: []CameraTruth{
+		newCameraTruth(Interval{-20 * time.Second, -18 * time.Second}, Interval{time.Second, 2 * time.Second}),
+	}}
+	observations, err := NewObserver(Config{
+		Gateways: gateways, Cameras: []Camera{{ID: testCamera, VerifyFrame: verifyFrame}}, Start: g.start, ClusterStart: g.start,
+		Duration: truth.Duration, Retention: time.Hour, ConsumerCount: 2, ListsAlerts: true,
+		RecheckTimes: []time.Duration{3500 * time.Millisecond}, Logger: slog.New(slog.DiscardHandler),
+	}).Run(t.Context())
+	if err != nil {
+		return Result{}, err
+	}
+	return Evaluate(truth, observations), nil
+}
+
+// TestCheckerDetectsDefects gives the whole checker an API with one defect at a time. Index 2 of
+// mockGateway.segments is the segment of second 1.
+func TestCheckerDetectsDefects(t *testing.T) {
+	tests := []struct {
+		name      string
+		addDefect func(g *mockGateway)
+		expected  []Kind
+	}{
+		{"no defect", func(*mockGateway) {}, nil},
+		{"segment without an event", func(g *mockGateway) { g.segments[2].isAnnounced = false }, nil},
+		{"import between the two lists of an audit", func(g *mockGateway) {
+			g.imported, g.segments[4].isAnnounced = g.segments[4], false
+		}, nil},
+		{"acknowledged segment is unreadable", func(g *mockGateway) { g.segments[2].body = nil }, []Kind{SegmentLost}},
+		{"acknowledged segment is not listed", func(g *mockGateway) { g.segments[2].isListed = false }, []Kind{SegmentLost}},
+		{"byte changed on disk", func(g *mockGateway) { g.segments[2].body[50] ^= 1 }, []Kind{SegmentChanged, FrameChanged, SilentHole, FramesLost}},
+		{"byte changed before the checksum", func(g *mockGateway) {
+			g.segments[2] = g.buildSegment(1, func(frames []media.Frame) []media.Frame {
+				frames[4].Data[20] ^= 1
+				return frames
+			})
+		}, []Kind{FrameChanged}},
+		{"bytes changed after the first read", func(g *mockGateway) { g.replacedBody = []byte("other") }, []Kind{SegmentChanged}},
+		{"both copies on one machine", func(g *mockGateway) { g.segments[2].Machines[1] = "first" }, []Kind{SingleCopy}},
+		{"duplicate segment", func(g *mockGateway) {
+			g.segments = slices.Insert(g.segments, 3, g.buildSegment(1, nil))
+			g.segments[3].ID = "copy"
+		}, []Kind{OutOfOrder, DuplicateFrame}},
+		{"duplicate frame", func(g *mockGateway) {
+			g.segments[2] = g.buildSegment(1, func(frames []media.Frame) []media.Frame { return slices.Insert(frames, 4, frames[4]) })
+		}, []Kind{DuplicateFrame}},
+		{"list out of order", func(g *mockGateway) { g.segments[2], g.segments[3] = g.segments[3], g.segments[2] }, []Kind{OutOfOrder}},
+		{"silent hole between segments", func(g *mockGateway) { g.segments = slices.Delete(g.segments, 2, 3) }, []Kind{SilentHole, FramesLost}},
+		{"silent hole in a segment", func(g *mockGateway) {
+			g.segments[2] = g.buildSegment(1, func(frames []media.Frame) []media.Frame { return slices.Delete(frames, 4, 5) })
+		}, []Kind{SilentHole}},
+		{"silent hole at a segment's end", func(g *mockGateway) {
+			g.segments[2] = g.buildSegment(1, func(frames []media.Frame) []media.Frame { return frames[:testFPS-1] })
+		}, []Kind{SilentHole, FramesLost}},
+		{"loss blamed on a healthy camera", func(g *mockGateway) {
+			g.gaps = []api.Gap{{Start: g.segments[2].Start, End: &g.segments[2].End, Cause: "camera_stalled"}}
+			g.segments = slices.Delete(g.segments, 2, 3)
+		}, []Kind{WrongGapCause, FramesLost}},
+		{"gap over recorded video", func(g *mockGateway) {
+			g.gaps = []api.Gap{{Start: g.segments[2].Start, End: &g.segments[2].End, Cause: "capture_failover"}}
+		}, []Kind{FalseGap}},
+		{"expiry before retention", func(g *mockGateway) {
+			g.gaps = []api.Gap{{Start: g.start.Add(-time.Minute), End: &g.segments[0].Start, Cause: "expired"}}
+		}, []Kind{ExpiredEarly}},
+		{"missed intrusion", func(g *mockGateway) { g.alerts = nil }, []Kind{MissedIntrusion}},
+		{"two alerts for one intrusion", func(g *mockGateway) {
+			g.alerts = append(g.alerts, api.Alert{ID: "second", Camera: testCamera, CaptureTime: g.start.Add(1500 * time.Millisecond)})
+		}, []Kind{DuplicateAlert}},
+		{"alert without an intrusion", func(g *mockGateway) {
+			g.alerts = append(g.alerts, api.Alert{ID: "false", Camera: testCamera, CaptureTime: g.start.Add(3500 * time.Millisecond)})
+		}, []Kind{FalseAlert}},
+		{"unmarked stale alert", func(g *mockGateway) {
+			g.alerts = append(g.alerts, api.Alert{ID: "old", Camera: testCamera, CaptureTime: g.start.Add(-20 * time.Second)})
+		}, []Kind{WrongStaleMark}},
+		{"marked stale alert", func(g *mockGateway) {
+			g.alerts = append(g.alerts, api.Alert{ID: "old", Camera: testCamera, CaptureTime: g.start.Add(-20 * time.Second), Stale: true})
+		}, nil},
+		{"fresh alert marked stale", func(g *mockGateway) { g.alerts[0].Stale = true }, []Kind{WrongStaleMark}},
+	}
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			clocktest.Run(t, func(t *testing.T) {
+				g := newMockGateway()
+				test.addDefect(g)
+				result, err := checkMockGateway(t, g)
+				assert.NoError(t, err)
+				assert.ElementsMatch(t, test.expected, slices.Collect(maps.Keys(result.ViolationCounts)), "%+v", result.Violations)
+				assert.GreaterOrEqual(t, result.Checked.VerifiedFrameCount, int64(4*testFPS))
+			})
+		})
+	}
+}

@@ -1,0 +1,65 @@
+package capture
+
+import (
+	"context"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/videolog/protocol"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+// These limits cover the writer's window of unacknowledged segments.
+const (
+	maxRecoveredDuration = 16 * time.Second
+	maxRecoveredSegments = 256
+)
+
+func (p *pipeline) handleAcknowledgement(header segment.Header, machines []string) {
+	now := p.env.Clock.Now()
+	if header.Start != p.acknowledgedUntil.load() {
+		p.contiguousSince.store(header.Start)
+	}
+	p.acknowledgedUntil.store(header.End)
+	p.lastAcknowledgement.store(now)
+	p.recordingLag.Store(int64(now.Sub(header.Start)))
+	p.counters.recordingLag.Observe(now.Sub(header.Start).Seconds())
+	p.counters.acknowledgedBits.Add(uint64(header.End.Sub(header.Start).Seconds() * p.camera.Load().Spec.BitrateMbps * 1e6))
+	p.publishSegment(header, machines, now)
+}
+
+// publishRecoveredSegments announces the segments that a predecessor may have stored without learning of
+// it. The seal is their acknowledgement. A listing can omit a slow holder, so it is repeated.
+func (p *pipeline) publishRecoveredSegments(ctx context.Context, logEnd clock.Time) {
+	now := p.env.Clock.Now()
+	interval := clock.Interval{Start: max(p.ownerWatermark.load(), logEnd.Add(-maxRecoveredDuration)), End: logEnd}
+	if interval.Start >= logEnd || !p.publisher.HasSubscriber(cluster.EventSegment) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, tailReadTimeout)
+	defer cancel()
+	repeatAttempts(ctx, func() {
+		list, _ := p.reader.ListSegments(ctx, p.id, interval, maxRecoveredSegments) // An error leaves no segments.
+		for _, recovered := range list.Segments {
+			if last := list.Segments[len(list.Segments)-1]; recovered.Epoch == last.Epoch && recovered.Sequence > last.Watermark {
+				if len(recovered.Machines) < protocol.CopyCount {
+					return
+				}
+				p.publishSegment(recovered.Header, recovered.Machines, now)
+			}
+			if interval.Start = recovered.End; interval.Start >= logEnd {
+				cancel()
+			}
+		}
+	})
+}
+
+func (s *services) publishSegment(header segment.Header, machines []string, now clock.Time) {
+	if s.publisher.HasSubscriber(cluster.EventSegment) {
+		s.publisher.Publish(cluster.Event{
+			Type: cluster.EventSegment, ID: segment.FormatID(header.Epoch, header.Sequence), Camera: header.Camera, Time: header.Start,
+			Segment: &cluster.SegmentEvent{Header: header, Machines: machines, AcknowledgedAt: now},
+		})
+	}
+}

@@ -1,0 +1,139 @@
+package analysis
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/detector"
+	"github.com/faircam/faircam/internal/eventlog"
+	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/role/detect"
+	"github.com/faircam/faircam/internal/testutil/eventlogtest"
+)
+
+const (
+	emptyPicture     = "empty"
+	intrusionPicture = "intrusion"
+)
+
+// testDetector reports an object in frames that equal intrusionPicture.
+type testDetector struct {
+	env           *node.Env
+	receivedCount atomic.Int64
+	failing       atomic.Bool
+	gate          sync.RWMutex // a batch waits while it is locked
+}
+
+func (d *testDetector) Detect(_ context.Context, inputs []detector.Input) []detector.Result {
+	d.receivedCount.Add(int64(len(inputs)))
+	d.gate.RLock()
+	defer d.gate.RUnlock()
+	results := make([]detector.Result, len(inputs))
+	for index, input := range inputs {
+		if d.failing.Load() {
+			results[index].Err = errors.New("model server is down")
+		} else if string(input.Data) == intrusionPicture {
+			results[index].Detections = []detector.Detection{{Confidence: 1}}
+		}
+	}
+	return results
+}
+
+type testCluster struct {
+	eventlogtest.Control
+	t         testing.TB
+	detectors []*testDetector
+	query     *eventlog.Query
+}
+
+func newTestCluster(t testing.TB, detectorCount int) *testCluster {
+	c := &testCluster{t: t}
+	for index := range 2 {
+		store, err := eventlog.OpenStore(c.AddNode(t, fmt.Sprint("record-", index), cluster.RoleRecord), c, eventlog.StoreOptions{Directory: t.TempDir()})
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, store.Close()) })
+	}
+	for index := range detectorCount {
+		fake := &testDetector{env: c.AddNode(t, fmt.Sprint("detect-", index), cluster.RoleDetect)}
+		methods := map[cluster.Detector]detector.Detector{cluster.DetectorSynthetic: fake, decodingDetector: fake}
+		t.Cleanup(detect.NewServer(fake.env, methods, 1, 400).Close)
+		c.detectors = append(c.detectors, fake)
+	}
+	c.query = eventlog.NewQuery(c.AddNode(t, "gateway-0", cluster.RoleGateway), c)
+	t.Cleanup(c.query.Close)
+	return c
+}
+
+func (c *testCluster) waitUntil(condition func() bool) {
+	c.t.Helper()
+	require.Eventually(c.t, condition, 20*time.Second, 2*time.Millisecond)
+}
+
+func (c *testCluster) startDispatcher(name string, options ...func(*node.Config)) *Dispatcher {
+	env := c.AddNode(c.t, name, cluster.RoleCapture, options...)
+	publisher := eventlog.NewPublisher(env, c)
+	c.t.Cleanup(publisher.Close)
+	dispatcher := NewDispatcher(env, c, publisher)
+	c.t.Cleanup(dispatcher.Close)
+	return dispatcher
+}
+
+// waitForEvents returns the stored events of a type once there are at least count.
+func (c *testCluster) waitForEvents(eventType cluster.EventType, count int) (events []cluster.Event) {
+	c.t.Helper()
+	c.waitUntil(func() bool {
+		page, _ := c.query.List(c.t.Context(), eventlog.ListOptions{Type: eventType})
+		events = page.Events
+		return len(events) >= count
+	})
+	return events
+}
+
+// testLane feeds a lane with frames whose capture times do not depend on the test's speed.
+type testLane struct {
+	*Lane
+	cluster     *testCluster
+	captureTime clock.Time
+}
+
+func (c *testCluster) openLane(dispatcher *Dispatcher, cameraID string, detector cluster.Detector) *testLane {
+	lane := dispatcher.OpenLane(cluster.Camera{ID: cameraID, Owner: dispatcher.env.Config.Name, Spec: cluster.CameraSpec{Detector: detector}})
+	c.t.Cleanup(lane.Close)
+	c.waitUntil(func() bool { return dispatcher.GetReport().UsableDetectCount == len(c.detectors) })
+	return &testLane{lane, c, clock.Time(1000 * time.Hour)}
+}
+
+// offerFrame does not wait for dispatchDelay, so the frame is in flight on return if a link has credit.
+func (l *testLane) offerFrame(interval time.Duration, picture string) {
+	l.captureTime = l.captureTime.Add(interval)
+	l.Offer(media.Frame{Time: l.captureTime, Data: []byte(picture)})
+	l.dispatcher.mutex.Lock()
+	defer l.dispatcher.mutex.Unlock()
+	l.pool.dispatchFrames(time.Now())
+}
+
+func (l *testLane) waitUntilAnalyzed() {
+	l.cluster.t.Helper()
+	l.cluster.waitUntil(func() bool {
+		status := l.GetStatus()
+		return status.NewestAnalyzed == l.captureTime && status.Stages[0].InFlight+status.Stages[0].QueueDepth == 0
+	})
+}
+
+func (l *testLane) analyzeFrames(frameCount int, picture string) {
+	l.cluster.t.Helper()
+	for range frameCount {
+		l.offerFrame(slotDuration, picture)
+		l.waitUntilAnalyzed()
+	}
+}

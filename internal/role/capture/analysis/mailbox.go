@@ -1,0 +1,99 @@
+package analysis
+
+import (
+	"time"
+
+	"github.com/faircam/faircam/internal/detector"
+)
+
+// The methods in this file run under the dispatcher's mutex.
+
+func (l *Lane) fillMailbox(frame analysisFrame, now time.Time) {
+	if l.pool == nil {
+		l.mailbox = frame
+		l.discardMailbox(skipReconfigured)
+		return
+	}
+	if previous := l.sampler.previousFrame; previous != 0 && frame.time.Sub(previous) >= minOutage {
+		l.resumedAt = now
+	}
+	decision := l.sampler.classifyFrame(frame.time, l.getSamplingRate(now))
+	if l.muted.Load() && now.Sub(l.pool.saturatedAt) < mutedBackoff {
+		decision = betweenSamples
+	}
+	reason := [...]string{betweenSamples: detector.NotSampled, aboveShare: skipOverload, sampled: skipSuperseded}[decision]
+	if l.due {
+		l.discardMailbox(reason) // the new frame takes over the waiting sample, and the two swap roles
+	} else {
+		l.discardMailbox(l.mailboxReason)
+	}
+	l.mailbox, l.mailboxReason, l.emittedAt = frame, reason, now
+	if l.due = l.due || decision == sampled; l.due {
+		l.scheduleMailbox(now)
+		l.pool.scheduleDispatch()
+	}
+}
+
+func (l *Lane) discardMailbox(reason string) {
+	if l.mailbox.data != nil {
+		l.mailbox.data.Release()
+		l.mailbox = analysisFrame{}
+		l.countSkips(reason, 1)
+	}
+}
+
+func (l *Lane) countSkips(reason string, frameCount int) {
+	l.skipCounts[reason] += uint64(frameCount)
+	if reason != detector.NotSampled {
+		l.dispatcher.metrics.skipped.WithLabelValues(reason).Add(float64(frameCount))
+	}
+}
+
+// scheduleMailbox queues a due sample. A camera has one frame in flight, so it holds one credit.
+func (l *Lane) scheduleMailbox(now time.Time) {
+	if !l.due || l.inFlight != nil {
+		return
+	}
+	l.queued = l.queued || l.pool.scheduler.TryPush(l.camera.ID, l, 1)
+	if now.Sub(l.dispatchedAt) >= floorDueAfter {
+		l.pool.scheduler.Expedite(l.camera.ID)
+	}
+}
+
+func (l *Lane) finishRequest() {
+	l.pool.scheduler.Done(l.inFlight.ticket, l.inFlight.ticket.Cost)
+	l.inFlight = nil
+}
+
+// abandonRequest stops waiting for the frame in flight and makes the newest frame due at once. That
+// is the same frame when no other has arrived.
+func (l *Lane) abandonRequest(reason string, now time.Time) {
+	if l.mailbox.data == nil {
+		l.mailbox = analysisFrame{l.inFlight.frame.time, l.inFlight.frame.data.Retain()}
+	} else {
+		l.countSkips(reason, 1)
+	}
+	l.finishRequest()
+	l.due = true
+	l.scheduleMailbox(now)
+	l.pool.scheduler.Expedite(l.camera.ID)
+}
+
+// receiveResult also uses the late result of an abandoned request, unless a newer one has arrived.
+func (l *Lane) receiveResult(from *link, answered *request, result detector.FrameResult, now time.Time) {
+	if l.inFlight == answered {
+		l.finishRequest()
+		if l.detectorError = result.Error; result.Error != "" {
+			l.failedLink, l.failedAt = from, now
+			l.countSkips(skipDetectorError, 1)
+		} else {
+			l.analyzedCount++
+			l.dispatcher.metrics.latency.Observe(now.Sub(answered.sentAt).Seconds())
+		}
+		l.scheduleMailbox(now)
+	}
+	if result.Error == "" && l.pool == from.pool && answered.header.ID > l.lastResultID {
+		l.lastResultID, l.newestAnalyzed = answered.header.ID, answered.frame.time
+		l.applyDetections(answered.frame, result.Detections)
+	}
+}

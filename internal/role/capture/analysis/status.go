@@ -1,0 +1,200 @@
+package analysis
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/detector"
+)
+
+const (
+	// maxHealthyFrameAge is the frame age above which a lane is unhealthy.
+	maxHealthyFrameAge = 3 * time.Second
+	// receiveTimeout is the time without frames after which a lane has no demand.
+	receiveTimeout = 1500 * time.Millisecond
+	// A link is reported as slow once it has been suspended or silent for slowReportDelay.
+	slowReportDelay = time.Second
+)
+
+type metrics struct {
+	latency          prometheus.Histogram
+	skipped          *prometheus.CounterVec
+	alerts           prometheus.Counter
+	suspensions      prometheus.Counter
+	snapshotErrors   prometheus.Counter
+	snapshotErrorLog *rate.Sometimes
+}
+
+func newMetrics(registry prometheus.Registerer) metrics {
+	factory := promauto.With(registry)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	return metrics{
+		latency: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "faircam_analysis_frame_seconds", Help: "Time from dispatch to result of each analyzed frame."}),
+		skipped: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "faircam_analysis_frames_skipped_total", Help: "Frames skipped, by reason."}, []string{"reason"}),
+		alerts:           newCounter("faircam_alerts_total", "Alerts raised by this node."),
+		suspensions:      newCounter("faircam_analysis_detector_timeouts_total", "Times that a detect node held a frame past its timeout."),
+		snapshotErrors:   newCounter("faircam_analysis_snapshot_errors_total", "Alerts whose snapshot could not be encoded."),
+		snapshotErrorLog: &rate.Sometimes{Interval: time.Second},
+	}
+}
+
+// rateWindow measures a counter's rate over its last few updates.
+type rateWindow struct {
+	total   uint64
+	counts  [4]uint64
+	elapsed [4]time.Duration
+	index   int
+}
+
+func (w *rateWindow) update(total uint64, elapsed time.Duration) {
+	if w.total > 0 { // the first frame arrives partway through a period
+		w.index = (w.index + 1) % len(w.counts)
+		w.counts[w.index], w.elapsed[w.index] = total-w.total, elapsed
+	}
+	w.total = total
+}
+
+func (w *rateWindow) getRate() float64 {
+	count, elapsed := uint64(0), time.Nanosecond
+	for index := range w.counts {
+		count, elapsed = count+w.counts[index], elapsed+w.elapsed[index]
+	}
+	return float64(count) / elapsed.Seconds()
+}
+
+func (d *Dispatcher) updateSamplingRates(elapsed time.Duration) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for lane := range d.lanes {
+		lane.rate.update(lane.analyzedCount, elapsed)
+	}
+}
+
+// GetStatus returns the lane's state.
+func (l *Lane) GetStatus() cluster.LaneStatus {
+	var decoderError error
+	if decoder := l.getDecoder(); decoder != nil {
+		decoderError = decoder.GetError()
+	}
+	l.dispatcher.mutex.Lock()
+	defer l.dispatcher.mutex.Unlock()
+	stage := cluster.StageStatus{Stage: "detect", Skips: maps.Clone(l.skipCounts)}
+	delete(stage.Skips, detector.NotSampled)
+	if l.due {
+		stage.QueueDepth = 1
+	}
+	if l.inFlight != nil {
+		stage.InFlight = 1
+	}
+	if l.pool != nil {
+		stage.Wait = l.pool.scheduler.Stats(l.camera.ID).Wait
+	}
+	status := cluster.LaneStatus{
+		Message: l.describeProblem(decoderError), SamplingFPS: l.rate.getRate(), NewestAnalyzed: l.newestAnalyzed,
+		FramesReceived: l.receivedCount.Load(), FramesNotSampled: l.skipCounts[detector.NotSampled], FramesAnalyzed: l.analyzedCount,
+		Stages: []cluster.StageStatus{stage},
+	}
+	status.Healthy = status.Message == ""
+	for _, count := range stage.Skips {
+		status.FramesSkipped += count
+	}
+	return status
+}
+
+func (l *Lane) isReceiving(now time.Time) bool { return now.Sub(l.emittedAt) < receiveTimeout }
+
+// hasDemand reports whether the lane counts toward fair shares.
+func (l *Lane) hasDemand(now time.Time) bool { return l.isReceiving(now) && !l.muted.Load() }
+
+func (l *Lane) getFrameAge() time.Duration {
+	clock := l.dispatcher.env.Clock
+	return clock.Now().Sub(l.newestAnalyzed) + clock.ErrorBound()
+}
+
+// describeProblem returns "" for a healthy lane.
+func (l *Lane) describeProblem(decoderError error) string {
+	switch {
+	case l.pool == nil:
+		return "analysis is stopped"
+	case decoderError != nil:
+		return decoderError.Error()
+	case l.newestAnalyzed != 0 && l.getFrameAge() < maxHealthyFrameAge:
+		return ""
+	case !l.isReceiving(time.Now()):
+		return "no substream frames arrive; check sub_url and the camera"
+	case l.detectorError != "":
+		return l.detectorError
+	case len(l.pool.links) == 0:
+		return "no detect node is registered; start one"
+	case !slices.ContainsFunc(l.pool.links, (*link).isUsable):
+		return "no detect node is usable: " + l.pool.links[0].credit.Refusal
+	default:
+		return fmt.Sprintf("no frame of the last %s has been analyzed; check the detect nodes and the camera's network", maxHealthyFrameAge)
+	}
+}
+
+// GetReport returns the heartbeat's analysis section.
+func (d *Dispatcher) GetReport() *cluster.AnalysisReport {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	now, report := time.Now(), &cluster.AnalysisReport{LaneCounts: map[cluster.Priority]int{}}
+	for lane := range d.lanes {
+		if lane.hasDemand(now) {
+			report.LaneCounts[lane.camera.Spec.Priority]++
+			if lane.newestAnalyzed != 0 {
+				report.MaxFrameAge = max(report.MaxFrameAge, lane.getFrameAge())
+			}
+		}
+	}
+	usable, slow := map[string]bool{}, map[string]bool{}
+	for _, pool := range d.pools {
+		for _, link := range pool.links {
+			if link.getOldestAge(now) > slowReportDelay || link.suspended && now.Sub(link.suspendedAt) > slowReportDelay {
+				slow[link.name] = true
+			} else if link.isUsable() {
+				usable[link.name] = true
+			}
+		}
+	}
+	report.UsableDetectCount, report.SlowDetectNodes = len(usable), slices.Sorted(maps.Keys(slow))
+	if len(d.pools) == 0 { // nothing has been dialed, and zero would keep control from assigning cameras
+		report.UsableDetectCount = d.detectNodeCount
+	}
+	return report
+}
+
+// progress is the JSON of a cluster.EventAnalysis.
+type progress struct {
+	Node                 string           `json:"node"`
+	Time                 time.Time        `json:"time"`
+	NewestAnalyzedMillis map[string]int64 `json:"newest_analyzed_ms"` // capture time by camera
+}
+
+func (d *Dispatcher) publishProgress() {
+	if !d.publisher.HasSubscriber(cluster.EventAnalysis) {
+		return
+	}
+	d.mutex.Lock()
+	now, newest := d.env.Clock.Now(), make(map[string]int64, len(d.lanes))
+	for lane := range d.lanes {
+		if lane.newestAnalyzed != 0 && !lane.muted.Load() {
+			newest[lane.camera.ID] = max(newest[lane.camera.ID], lane.newestAnalyzed.Std().UnixMilli())
+		}
+	}
+	d.mutex.Unlock()
+	if data, err := json.Marshal(progress{d.env.Config.Name, now.Std(), newest}); err == nil {
+		d.publisher.Publish(cluster.Event{Type: cluster.EventAnalysis, Time: now, Data: data})
+	}
+}

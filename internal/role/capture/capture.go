@@ -1,0 +1,147 @@
+// Package capture is the role that pulls cameras. Each camera has a pipeline:
+//
+//	main stream -> segmenter -> encoder slot -> backlog (memory, then spool) -> splicer -> replication
+//	substream   -> analysis lane
+package capture
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/vfs"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/captureapi"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/eventlog"
+	"github.com/faircam/faircam/internal/role/capture/analysis"
+	"github.com/faircam/faircam/internal/videolog"
+)
+
+// Config holds the flags of the capture role.
+type Config struct {
+	EncoderSlots    int           `help:"Concurrent encodings and session setups. Default: two thirds of --cores."`
+	SpoolQuota      node.ByteSize `default:"10GB" help:"Disk space for video that waits for two record nodes."`
+	SegmentDuration time.Duration `default:"1s" help:"Longest segment, from 100ms to 1.5s."`
+	// StorePlaintext lets video be salvaged from a disk without the cluster's data key. It is off because
+	// it exposes the disks and costs a TLS pass on every hop. Turn it on only where the disks are
+	// encrypted underneath and recovery must not depend on a backup (journal/encrypt-once.md).
+	StorePlaintext bool `help:"Store new segments unencrypted on the record nodes. They still cross the network inside TLS, which costs more CPU."`
+}
+
+const (
+	minSegmentDuration = 100 * time.Millisecond
+	// maxSegmentDuration leaves 500 ms for the last read and a hedged write, so that less than 2 s of
+	// video is lost with a capture node (journal/segment-length.md).
+	maxSegmentDuration = 1500 * time.Millisecond
+	// maxAcceptedSegmentDuration keeps the configurations of earlier versions valid.
+	maxAcceptedSegmentDuration = 2 * time.Second
+)
+
+func (c *Config) limitSegmentDuration(logger *slog.Logger) error {
+	if c.SegmentDuration < minSegmentDuration || c.SegmentDuration > maxAcceptedSegmentDuration {
+		return fmt.Errorf("--segment-duration is %s: use %s to %s", c.SegmentDuration, minSegmentDuration, maxSegmentDuration)
+	}
+	if c.SegmentDuration > maxSegmentDuration {
+		logger.Warn("--segment-duration is lowered to its limit", "configured", c.SegmentDuration.String(), "limit", maxSegmentDuration.String())
+		c.SegmentDuration = maxSegmentDuration
+	}
+	return nil
+}
+
+// controlClient is the part of *controlplane.Client that the pipelines use.
+type controlClient interface {
+	GetCamera(id string) (cluster.Camera, bool)
+	FetchCamera(ctx context.Context, id string) (cluster.Camera, error)
+	GetNode(name string) (cluster.Node, bool)
+	HasSuccessor() bool
+	Subscribe() *controlclient.Subscription
+}
+
+// eventPublisher is the part of *eventlog.Publisher that the pipelines use.
+type eventPublisher interface {
+	HasSubscriber(eventType cluster.EventType) bool
+	Publish(event cluster.Event)
+}
+
+// services are the components that all pipelines of a node share.
+type services struct {
+	env        *node.Env
+	config     Config
+	control    controlClient
+	sender     *videolog.Sender
+	reader     *videolog.Reader
+	publisher  eventPublisher
+	dispatcher *analysis.Dispatcher
+	encoder    *encoder
+	spool      *spool
+	importer   *importer
+	pauses     pauseDetector
+	phases     phaseAllocator
+	counters   *counters
+}
+
+// Run captures the cameras that control assigns to this node, until ctx ends.
+func Run(ctx context.Context, env *node.Env, config Config) error {
+	if err := config.limitSegmentDuration(env.Logger); err != nil {
+		return err
+	}
+	slotCount := max(cmp.Or(config.EncoderSlots, int(env.Config.Cores*2/3)), 1)
+	shared := &services{
+		env: env, config: config, counters: newCounters(env.Metrics), encoder: newEncoder(slotCount, env.Config.Scheduler, env.Work),
+		spool: newSpool(vfs.OS{}, filepath.Join(env.Config.DataDir, "spool"), int64(config.SpoolQuota), env.Cipher, env.Logger),
+	}
+	shared.importer = newImporter(shared)
+	recovered, err := shared.spool.recoverBacklogs()
+	if err != nil {
+		return err
+	}
+	cameras := newSupervisor(shared)
+	control, err := controlclient.Connect(ctx, env, controlclient.Options{
+		Capacity: computeCapacity(env, slotCount), Report: cameras.getReport,
+		ListSilentCameras: cameras.listSilentCameras, ProbeCamera: checkReachability,
+	})
+	if err != nil {
+		return err
+	}
+	defer control.Close()
+	publisher := eventlog.NewPublisher(env, control)
+	defer publisher.Close()
+	shared.control, shared.publisher = control, publisher
+	shared.dispatcher = analysis.NewDispatcher(env, control, publisher)
+	defer shared.dispatcher.Close()
+	shared.reader = videolog.NewReader(env, control)
+	defer shared.reader.Close()
+	shared.sender = videolog.NewSender(env, control, videolog.SenderConfig{StorePlaintext: config.StorePlaintext, OnImport: shared.importer.handleImport})
+	defer shared.sender.Close()
+
+	// The workers outlive ctx, because recording continues during the handover.
+	workerContext, stopWorkers := context.WithCancel(context.WithoutCancel(ctx))
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer stopWorkers()
+	workers.Go(func() { shared.encoder.run(workerContext) })
+	workers.Go(func() { shared.spool.run(workerContext) })
+
+	captureapi.GetCameraStatus.Handle(env.Server, cameras.getCameraStatus)
+	captureapi.Probe.Handle(env.Server, shared.probeStream)
+	cameras.registerMetrics()
+	env.SetReady(true)
+	cameras.run(ctx, recovered)
+	return nil
+}
+
+// computeCapacity offers three quarters of the slots. Admission reserves 1.5 times each declared
+// bitrate, so the declared bitrates fit in the half that session setups cannot take.
+func computeCapacity(env *node.Env, slotCount int) cluster.Capacity {
+	capacity := env.GetBaseCapacity()
+	if cost := env.Work.ScaleCost(cluster.EncodeCostPerMegabyte); cost > 0 {
+		capacity.EncodeBytesPerSecond = float64(slotCount) * 0.75 * 1e6 / cost.Seconds()
+	}
+	return capacity
+}

@@ -1,0 +1,195 @@
+package capture
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/testutil/nodetest"
+	"github.com/faircam/faircam/internal/testutil/videologtest"
+	"github.com/faircam/faircam/internal/videolog"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+const testCameraID = "camera"
+
+var testNodeset = []string{"record-0", "record-1", "record-2"}
+
+// latencies are the current delays of a testCluster.
+type latencies struct{ sync, read, control, view, connect time.Duration }
+
+// testCluster runs the product's pipelines, senders and replicas for one camera inside a synctest
+// bubble. It models control, the disks and the camera.
+type testCluster struct {
+	t         *testing.T
+	network   *nodetest.MemoryNetwork
+	clock     *clock.Clock
+	origin    clock.Time // of frame 0
+	gopLength int
+	reader    *videolog.Reader
+	latencies atomic.Pointer[latencies]
+	// segmentEvents has the ID of each published segment event.
+	segmentEvents sync.Map
+
+	mutex     sync.Mutex
+	camera    cluster.Camera
+	gapEvents []cluster.Event
+}
+
+func startTestCluster(t *testing.T, priority cluster.Priority, gopLength int) *testCluster {
+	c := &testCluster{
+		t: t, network: nodetest.NewMemoryNetwork(t), clock: clock.New(), gopLength: gopLength,
+		camera: cluster.Camera{ID: testCameraID, Spec: cluster.CameraSpec{BitrateMbps: 1, Priority: priority}},
+	}
+	c.origin = c.clock.Now()
+	c.latencies.Store(&latencies{})
+	for _, name := range testNodeset {
+		replica := videolog.NewReplica(c.network.NewEnv(t, name, cluster.RoleRecord), &testControl{testCluster: c}, &testStore{cluster: c})
+		go replica.Run(t.Context())
+		<-replica.Ready()
+	}
+	c.reader = videolog.NewReader(c.network.NewEnv(t, "gateway", cluster.RoleGateway), &testControl{testCluster: c})
+	t.Cleanup(c.reader.Close)
+	return c
+}
+
+func (c *testCluster) logStep(format string, arguments ...any) {
+	c.t.Log(c.clock.Now().Sub(c.origin), fmt.Sprintf(format, arguments...))
+}
+
+func (c *testCluster) updateCamera(update func(*cluster.Camera)) cluster.Camera {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	update(&c.camera)
+	c.camera.Revision++
+	return c.camera
+}
+
+func (c *testCluster) getCamera() cluster.Camera {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.camera
+}
+
+func (c *testCluster) assignCamera(owner, standby string) {
+	c.logStep("owner %q, standby %q", owner, standby)
+	c.updateCamera(func(camera *cluster.Camera) { camera.Owner, camera.Standby = owner, standby })
+}
+
+func (c *testCluster) setLatencies(next latencies) {
+	c.logStep("sync %s, read %s, control %s, view %s, connect %s", next.sync, next.read, next.control, next.view, next.connect)
+	c.latencies.Store(&next)
+}
+
+func (c *testCluster) HasSubscriber(cluster.EventType) bool { return true }
+
+func (c *testCluster) Publish(event cluster.Event) {
+	if event.Type == cluster.EventSegment {
+		c.segmentEvents.Store(event.ID, true)
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.gapEvents = append(c.gapEvents, event)
+}
+
+type testStore struct {
+	videologtest.Store
+	cluster *testCluster
+}
+
+func (s *testStore) Append(stored segment.Segment, done func(error)) {
+	time.AfterFunc(s.cluster.latencies.Load().sync, func() {
+		s.Insert(stored)
+		done(nil)
+	})
+}
+
+func (s *testStore) Read(ctx context.Context, camera string, epoch uint32, sequence uint64) (segment.Segment, error) {
+	concurrency.Sleep(ctx, s.cluster.latencies.Load().read)
+	return s.Store.Read(ctx, camera, epoch, sequence)
+}
+
+// testControl is one node's client of the modeled control plane.
+type testControl struct {
+	controlClient // the methods that the tests do not reach
+	*testCluster
+	name string
+	view atomic.Pointer[cluster.Camera] // nil for a view without delay
+}
+
+func (c *testControl) waitForNetwork(ctx context.Context) {
+	concurrency.Sleep(ctx, c.latencies.Load().control)
+}
+
+func (c *testControl) GetCamera(string) (cluster.Camera, bool) {
+	camera := c.view.Load()
+	if camera == nil {
+		return c.getCamera(), true
+	}
+	hasOpenEpoch := slices.ContainsFunc(camera.Epochs, func(epoch cluster.Epoch) bool { return epoch.Owner == c.name && !epoch.IsFinal() })
+	if camera.Owner != c.name && camera.Standby != c.name && !hasOpenEpoch {
+		return cluster.Camera{}, false
+	}
+	return *camera, true
+}
+
+func (c *testControl) ListCameras() []cluster.Camera {
+	camera, _ := c.GetCamera(testCameraID)
+	return []cluster.Camera{camera}
+}
+
+func (c *testControl) GetNode(name string) (cluster.Node, bool) {
+	return cluster.Node{Name: name, Machine: name, Address: name}, true
+}
+
+func (c *testControl) ListNodes(cluster.Role) []cluster.Node { return nil }
+
+func (c *testControl) SyncView(context.Context) error { return nil }
+
+func (c *testControl) FetchCamera(ctx context.Context, _ string) (cluster.Camera, error) {
+	defer c.waitForNetwork(ctx)
+	return c.getCamera(), nil
+}
+
+func (c *testControl) FetchCameras(context.Context, []string) ([]cluster.Camera, error) {
+	return []cluster.Camera{c.getCamera()}, nil
+}
+
+func (c *testControl) OpenEpoch(ctx context.Context, _ string) (cluster.Camera, cluster.Epoch, error) {
+	return c.appendEpoch(ctx, cluster.Epoch{})
+}
+
+func (c *testControl) OpenImportEpoch(ctx context.Context, _ string) (cluster.Camera, cluster.Epoch, error) {
+	return c.appendEpoch(ctx, cluster.Epoch{Import: true})
+}
+
+func (c *testControl) appendEpoch(ctx context.Context, epoch cluster.Epoch) (_ cluster.Camera, _ cluster.Epoch, err error) {
+	defer c.waitForNetwork(ctx)
+	epoch.Owner, epoch.Nodeset, epoch.OpenedAt, epoch.IsPlanned = c.name, testNodeset, c.clock.Now(), !epoch.Import
+	updated := c.updateCamera(func(camera *cluster.Camera) {
+		if !epoch.Import && camera.Owner != c.name {
+			err = controlclient.ErrNotOwner
+			return
+		}
+		*camera, epoch = videologtest.AppendEpoch(*camera, epoch)
+		c.logStep("%s opens epoch %d, import %t", c.name, epoch.Number, epoch.Import)
+	})
+	return updated, epoch, err
+}
+
+func (c *testControl) CommitSeal(ctx context.Context, _ string, number uint32, seal cluster.Seal) (stored cluster.Seal, _ error) {
+	defer c.waitForNetwork(ctx)
+	seal.SealedAt = c.clock.Now()
+	c.updateCamera(func(camera *cluster.Camera) { *camera, stored = videologtest.CommitSeal(*camera, number, seal) })
+	c.logStep("%s seals epoch %d from %s to %s", c.name, number, max(stored.Start.Sub(c.origin), 0), max(stored.End.Sub(c.origin), 0))
+	return stored, nil
+}

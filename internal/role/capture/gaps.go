@@ -1,0 +1,122 @@
+package capture
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+// maxClosedGapCount covers a minute of unwritten video with a gap in every second.
+const maxClosedGapCount = 64
+
+// gapState is a camera's open gap. Cause is empty while frames are recorded.
+type gapState struct {
+	cluster.Gap
+	since       clock.Time
+	isPublished bool
+}
+
+// gapTracker publishes the cause of each interval in which a camera's frames are missing.
+type gapTracker struct {
+	camera  string
+	publish func(cluster.Event) bool // returns false while another node is responsible for the camera
+
+	mutex  sync.Mutex
+	state  gapState
+	closed []gapState // the latest ones, oldest first
+}
+
+// setCause notes why frames are missing. videoEnd is the end of the recorded video, or zero. A cause
+// that is not yet published is replaced from its start; a published one ends at now.
+func (g *gapTracker) setCause(gap cluster.Gap, videoEnd, now clock.Time) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	switch {
+	case g.state.Cause == "":
+		g.state = gapState{since: cmp.Or(videoEnd, g.state.since)}
+	case g.state.Cause != gap.Cause && g.state.isPublished:
+		g.publishState(now)
+		g.state = gapState{since: now}
+	}
+	g.state.Gap = gap
+}
+
+// publishCause publishes the open gap, once.
+func (g *gapTracker) publishCause() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.state.Cause != "" && !g.state.isPublished {
+		g.state.isPublished = g.publishState(0)
+	}
+}
+
+// closeGap notes that recording started or resumed with a frame captured at end.
+func (g *gapTracker) closeGap(end clock.Time) {
+	g.publishCause()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.state.Cause != "" {
+		g.state.End = max(end, g.state.since)
+		g.state.isPublished = g.publishState(g.state.End)
+		g.closed = append(g.closed[max(len(g.closed)+1-maxClosedGapCount, 0):], g.state)
+	}
+	g.state = gapState{since: end}
+}
+
+// publishClosedGaps publishes the gaps after logEnd that ended before this node became the writer.
+func (g *gapTracker) publishClosedGaps(logEnd clock.Time) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for index, gap := range g.closed {
+		if !gap.isPublished && gap.since > logEnd {
+			g.closed[index].isPublished = g.publish(newGapEvent(g.camera, gap.since, gap.Gap))
+		}
+	}
+}
+
+// publishFollowingGaps publishes the gaps that follow imported video, which need not be the writer's.
+func (g *gapTracker) publishFollowingGaps(importedEnd clock.Time, publisher eventPublisher) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for index, gap := range g.closed {
+		if !gap.isPublished && gap.since.Sub(importedEnd).Abs() < maxUnmatchedOverlap {
+			publisher.Publish(newGapEvent(g.camera, gap.since, gap.Gap))
+			g.closed[index].isPublished = true
+		}
+	}
+}
+
+// explainTakeoverGap returns the cause of the gap between a predecessor's video and this node's. It
+// is the failover, unless this node had the same gap in a session of its own.
+func (g *gapTracker) explainTakeoverGap(interval clock.Interval) cluster.Gap {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	index := slices.IndexFunc(g.closed, func(gap gapState) bool { return gap.End == interval.End })
+	if index < 0 || g.closed[index].since.Sub(interval.Start) > maxFrameInterval {
+		return cluster.Gap{Cause: cluster.CauseCaptureFailover, End: interval.End}
+	}
+	gap := g.closed[index].Gap
+	gap.IsConfirmed = true
+	return gap
+}
+
+func (g *gapTracker) getState() gapState {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.state
+}
+
+func (g *gapTracker) publishState(end clock.Time) bool {
+	gap := g.state.Gap
+	gap.End = end
+	return g.publish(newGapEvent(g.camera, g.state.since, gap))
+}
+
+func newGapEvent(camera string, start clock.Time, gap cluster.Gap) cluster.Event {
+	id := fmt.Sprintf("%x-%x-%s", int64(start), int64(gap.End), gap.Cause)
+	return cluster.Event{Type: cluster.EventGap, ID: id, Camera: camera, Time: start, Gap: &gap}
+}

@@ -1,0 +1,269 @@
+package mediaclock
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/faircam/faircam/internal/base/clock"
+)
+
+const (
+	start    = clock.Time(1_800_000_000 * time.Second)
+	interval = 40 * time.Millisecond
+	gopSize  = 25
+)
+
+// timeFunction gives a deviation for the frame captured at an elapsed time.
+type timeFunction func(elapsed time.Duration) time.Duration
+
+func (f timeFunction) evaluate(elapsed time.Duration) time.Duration {
+	if f == nil {
+		return 0
+	}
+	return f(elapsed)
+}
+
+func buildStep(at, size time.Duration) timeFunction {
+	return func(elapsed time.Duration) time.Duration {
+		if elapsed < at {
+			return 0
+		}
+		return size
+	}
+}
+
+func buildDrift(partsPerMillion time.Duration) timeFunction {
+	return func(elapsed time.Duration) time.Duration { return elapsed * partsPerMillion / 1e6 }
+}
+
+func buildBacklog(from, until time.Duration) timeFunction {
+	return func(elapsed time.Duration) time.Duration { return buildStep(from, max(until-elapsed, 0))(elapsed) }
+}
+
+func getBatchDelay(elapsed time.Duration) time.Duration {
+	const batchInterval = 97 * time.Millisecond
+	return buildStep(200*time.Millisecond, batchInterval-elapsed%batchInterval)(elapsed)
+}
+
+type simulation struct {
+	duration                   time.Duration // default 1 minute
+	delay, rtpError, wallError timeFunction
+	discarded                  clock.Interval // of elapsed time
+	tolerance                  time.Duration  // beyond 2 ms
+}
+
+// run checks every capture time against the truth, and that exactly the discarded frames count as lost.
+func (s simulation) run(t *testing.T, withReports bool) {
+	session := new(Mapper).StartSession(start.Add(s.delay.evaluate(0)))
+	var held []Position
+	for index := range int(max(s.duration, time.Minute) / interval) {
+		elapsed := time.Duration(index) * interval
+		if s.discarded.Contains(clock.Time(elapsed)) {
+			continue
+		}
+		sample := buildSample(index)
+		sample.Timestamp += uint32(convertToTicks(s.rtpError.evaluate(elapsed)))
+		sample.Arrival = sample.Arrival.Add(s.delay.evaluate(elapsed))
+		if withReports && index%125 == 0 {
+			session.ObserveSenderReport(SenderReport{sample.Timestamp, start.Add(elapsed + s.wallError.evaluate(elapsed)), sample.Arrival})
+		}
+		position, isNew := session.ObserveFrame(sample)
+		require.True(t, isNew)
+		require.Equal(t, s.discarded.Contains(clock.Time(elapsed-interval)), position.LossBefore, "at %v", elapsed)
+		held = append(held, position)
+		for session.ObserveIdle(sample.Arrival); session.IsAnchored() && len(held) > 0; held = held[1:] {
+			actual, _ := session.AssignTime(held[0])
+			truth := time.Duration(held[0].sample.Fingerprint) * interval
+			require.LessOrEqual(t, (actual.Sub(start) - truth).Abs(), s.tolerance+2*time.Millisecond, "at %v", truth)
+		}
+	}
+	require.Empty(t, held)
+}
+
+// buildSample returns a punctual frame of a stream whose timestamp wraps after 10 s.
+func buildSample(index int) Sample {
+	return Sample{
+		Timestamp: uint32(math.MaxUint32 - 900_000 + int64(index)*3600), Fingerprint: uint32(index), Keyframe: index%gopSize == 0,
+		Arrival: start.Add(time.Duration(index)*interval + 200*time.Microsecond),
+	}
+}
+
+func buildInterval(startSeconds, endSeconds clock.Time) clock.Interval {
+	return clock.Interval{Start: startSeconds * 1e9, End: endSeconds * 1e9}
+}
+
+func TestCaptureTimes(t *testing.T) {
+	const at = 20 * time.Second
+	for name, test := range map[string]simulation{
+		"batched_reads":      {duration: 20 * time.Minute, delay: getBatchDelay},
+		"fast_clock":         {duration: time.Hour, rtpError: buildDrift(100), wallError: buildDrift(100), delay: getBatchDelay},
+		"slow_clock":         {duration: time.Hour, rtpError: buildDrift(-100), wallError: buildDrift(-100)},
+		"1970":               {wallError: buildStep(0, -time.Duration(start))},
+		"wall_step":          {wallError: buildStep(at, -time.Hour)},
+		"step_forward":       {rtpError: buildStep(at, time.Hour), wallError: buildStep(at, time.Hour), delay: getBatchDelay},
+		"step_backward":      {rtpError: buildStep(at, -time.Hour), wallError: buildStep(at, -time.Hour), delay: getBatchDelay},
+		"small_step":         {rtpError: buildStep(at, 300*time.Millisecond), delay: getBatchDelay},
+		"small_step_in_gop":  {rtpError: buildStep(at+interval, 300*time.Millisecond), delay: getBatchDelay},
+		"small_step_back":    {rtpError: buildStep(at, -300*time.Millisecond), delay: getBatchDelay},
+		"discard":            {discarded: buildInterval(20, 23), delay: getBatchDelay},
+		"discard_one_frame":  {discarded: clock.Interval{Start: clock.Time(at - interval), End: clock.Time(at)}},
+		"backlog":            {delay: buildBacklog(at, at+15*time.Second)},
+		"backlog_discarding": {delay: buildBacklog(at, at+15*time.Second), discarded: buildInterval(22, 33)},
+		"opening_backlog":    {delay: buildBacklog(0, 15*time.Second)},
+		"delay_for_25_s":     {duration: 65 * time.Second, delay: buildStep(40*time.Second, 15*time.Second)},
+		"wrong_clock_rate":   {duration: 2 * time.Minute, rtpError: buildDrift(-20_000), tolerance: 1200 * time.Millisecond},
+	} {
+		t.Run(name+"/reports", func(t *testing.T) { test.run(t, true) })
+		t.Run(name+"/no_reports", func(t *testing.T) { test.run(t, false) })
+	}
+}
+
+func TestDelayedReportsKeepStreamOld(t *testing.T) {
+	simulation{duration: 4 * time.Minute, delay: buildStep(20*time.Second, 15*time.Second)}.run(t, true)
+}
+
+func TestGrowingCongestionDoesNotMoveCaptureTimes(t *testing.T) {
+	for _, delay := range []time.Duration{300, 450, 600} {
+		first, second := buildStep(18*time.Second, delay*time.Millisecond), buildStep(23*time.Second, 220*time.Millisecond)
+		simulation{delay: func(elapsed time.Duration) time.Duration { return first(elapsed) + second(elapsed) }, tolerance: 10 * time.Millisecond}.run(t, true)
+	}
+}
+
+func TestCongestedReconnectKeepsCameraClockOffset(t *testing.T) {
+	var mapper Mapper
+	for index, delay := range []time.Duration{0, 2 * time.Second, 900 * time.Millisecond} {
+		sample := buildSample(250 * index)
+		truth := sample.Arrival
+		session := mapper.StartSession(truth)
+		sample.Arrival = truth.Add(delay)
+		session.ObserveSenderReport(SenderReport{sample.Timestamp, truth.Add(-time.Hour), sample.Arrival})
+		position, _ := session.ObserveFrame(sample)
+		session.ForceAnchor()
+		actual, _ := session.AssignTime(position)
+		require.Equal(t, truth, actual)
+	}
+}
+
+func TestResentFramesAreRejected(t *testing.T) {
+	session := new(Mapper).StartSession(start)
+	for index := 100; index < 300; index++ {
+		position, isNew := session.ObserveFrame(buildSample(index))
+		require.True(t, isNew)
+		require.False(t, position.LossBefore)
+		require.Equal(t, time.Duration(index-100)*interval, position.decode)
+		session.ForceAnchor()
+		// The first resent frames are older than the session.
+		var held []Position
+		for resentIndex := 50; resentIndex <= index && index%70 == 0; resentIndex++ {
+			resent := buildSample(resentIndex)
+			resent.Arrival = position.sample.Arrival
+			if position, isNew := session.ObserveFrame(resent); isNew {
+				require.False(t, session.IsAnchored())
+				held = append(held, position)
+			}
+		}
+		for _, position := range held {
+			_, isNew := session.AssignTime(position)
+			require.False(t, isNew)
+		}
+	}
+}
+
+func TestReconnectDoesNotRepeatVideo(t *testing.T) {
+	var mapper Mapper
+	deliverRange := func(first, end int) (delivered []int) {
+		session := mapper.StartSession(start)
+		var positions []Position
+		for index := first; index < end; index++ {
+			sample := buildSample(index)
+			sample.Timestamp, sample.Arrival = sample.Timestamp+uint32(first)*7919, buildSample(end-1).Arrival
+			position, _ := session.ObserveFrame(sample)
+			positions = append(positions, position)
+		}
+		session.ForceAnchor()
+		for index, position := range positions {
+			if _, isNew := session.AssignTime(position); isNew {
+				delivered = append(delivered, first+index)
+			}
+		}
+		return delivered
+	}
+	require.Len(t, deliverRange(0, 60), 60)
+	require.Equal(t, []int{60, 61, 62}, deliverRange(50, 63))
+}
+
+func TestBFramesGetEvenDecodeTimes(t *testing.T) {
+	session := new(Mapper).StartSession(start)
+	for decodeIndex, index := range []int{0, 4, 2, 1, 3, 8, 6, 5, 7, 9, 10, 12, 11} {
+		sample := buildSample(index)
+		sample.ReorderDepth = 2
+		position, _ := session.ObserveFrame(sample)
+		require.False(t, position.LossBefore)
+		require.Equal(t, time.Duration(index)*interval, position.presentation)
+		require.Equal(t, time.Duration(decodeIndex-2)*interval, position.decode)
+	}
+}
+
+func TestStepAmongBFramesKeepsPresentationTimes(t *testing.T) {
+	indexes := []int{0}
+	for index := 0; index < 120; index += 4 {
+		indexes = append(indexes, index+4, index+2, index+1, index+3)
+	}
+	for stepIndex := 80; stepIndex < 88; stepIndex++ {
+		session := new(Mapper).StartSession(start)
+		for decodeIndex, index := range indexes {
+			sample := buildSample(index)
+			sample.ReorderDepth, sample.Keyframe, sample.Arrival = 2, index == 0, buildSample(decodeIndex+3).Arrival
+			if decodeIndex >= stepIndex {
+				sample.Timestamp += uint32(stepIndex/84*2-1) * 900_000
+			}
+			position, _ := session.ObserveFrame(sample)
+			session.ForceAnchor()
+			require.Equal(t, time.Duration(index)*interval, position.presentation, "step at %d", stepIndex)
+		}
+	}
+}
+
+func TestClusterClockCorrectionMovesCaptureTimes(t *testing.T) {
+	session := new(Mapper).StartSession(start)
+	session.ObserveFrame(buildSample(0))
+	session.ForceAnchor()
+	session.AdjustClock(time.Hour)
+	sample := buildSample(1)
+	sample.Arrival = sample.Arrival.Add(time.Hour)
+	position, _ := session.ObserveFrame(sample)
+	actual, _ := session.AssignTime(position)
+	require.Equal(t, sample.Arrival, actual)
+}
+
+func TestTimesIncreaseAndStayInThePastForAnyInput(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var mapper Mapper
+		session, sample, previous := mapper.StartSession(start), Sample{Arrival: start}, clock.Time(0)
+		t.Repeat(map[string]func(*rapid.T){
+			"reconnect": func(*rapid.T) { session = mapper.StartSession(sample.Arrival) },
+			"report": func(t *rapid.T) {
+				session.ObserveSenderReport(SenderReport{rapid.Uint32().Draw(t, "timestamp"), clock.Time(rapid.Int64Min(0).Draw(t, "time")), sample.Arrival})
+			},
+			"frame": func(t *rapid.T) {
+				sample.Timestamp += uint32(rapid.Int32().Draw(t, "advance"))
+				sample.Arrival += clock.Time(rapid.Int64Range(1e6, 5e9).Draw(t, "wait"))
+				sample.Keyframe, sample.ReorderDepth = rapid.Bool().Draw(t, "keyframe"), rapid.IntRange(0, 3).Draw(t, "depth")
+				sample.Fingerprint++
+				position, isNew := session.ObserveFrame(sample)
+				if session.ForceAnchor(); !isNew {
+					return
+				}
+				if captureTime, isNew := session.AssignTime(position); isNew {
+					require.Greater(t, captureTime, previous)
+					require.Less(t, captureTime, sample.Arrival.Add(10*time.Millisecond))
+					previous = captureTime
+				}
+			},
+		})
+	})
+}

@@ -1,0 +1,158 @@
+package mediaclock
+
+import (
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+)
+
+const (
+	// historySize is how many frames are remembered to recognize a resent one: 68 s at 30 fps.
+	historySize           = 2048
+	defaultDecodeInterval = 40 * time.Millisecond
+	maxReorderDepth       = 8
+	// maxReorderRun bounds, in frame intervals, how far reordering moves a timestamp.
+	maxReorderRun = 9
+	// A longer advance before a frame that is not a keyframe is a loss; a shorter one is a variable frame rate.
+	minLossBeforeInterFrame = 500 * time.Millisecond
+	// maxTimestampJitter applies to cameras whose timestamps are irregular.
+	maxTimestampJitter = 150 * time.Millisecond
+	minForwardStep     = 100 * time.Millisecond
+	// A step after this much silence is a restart of the camera's encoder, which loses frames.
+	minRestartSilence = time.Second
+)
+
+// timeline converts one session's RTP timestamps to media time, which is zero at the first frame.
+type timeline struct {
+	frameCount int
+	// The frame with the latest presentation time, as received and in unwrapped ticks without steps.
+	newestTimestamp uint32
+	newestTicks     int64
+	lastArrival     clock.Time
+	advances        advanceHistory
+	pattern         reorderPattern
+	order           decodeOrder
+	history         *[historySize]uint64
+}
+
+func convertToDuration(ticks int64) time.Duration { return time.Duration(ticks * 100_000 / 9) }
+
+func convertToTicks(duration time.Duration) int64 { return (int64(duration)*9 + 50_000) / 100_000 }
+
+func getIdentity(sample Sample) uint64 {
+	return uint64(sample.Timestamp)<<32 | uint64(sample.Fingerprint)
+}
+
+func (t *timeline) getAdvanceTicks(timestamp uint32) int64 {
+	return int64(int32(timestamp - t.newestTimestamp))
+}
+
+// isResent searches the history, unless the frame simply follows the newest and afterStep is false.
+func (t *timeline) isResent(sample Sample, afterStep bool) bool {
+	// A frame resent from before a backward step appears to be far ahead.
+	if advance := convertToDuration(t.getAdvanceTicks(sample.Timestamp)); !afterStep && advance > 0 && advance < time.Second {
+		return false
+	}
+	return slices.Contains(t.history[:min(t.frameCount, historySize)], getIdentity(sample))
+}
+
+// locateTimestamp returns the media time of timestamp, and how far that is ahead of the newest frame.
+func (t *timeline) locateTimestamp(timestamp uint32) (mediaTime, lead time.Duration) {
+	advanceTicks := t.getAdvanceTicks(timestamp)
+	return convertToDuration(t.newestTicks + advanceTicks), convertToDuration(advanceTicks)
+}
+
+// locateFrame adds a frame. mediaTimeLimit is the media time of a frame captured just as it arrived.
+func (t *timeline) locateFrame(sample Sample, mediaTimeLimit time.Duration) Position {
+	position := Position{sample: sample}
+	var advanceTicks int64
+	if t.frameCount > 0 {
+		advanceTicks, position.LossBefore = t.classifyAdvance(sample, mediaTimeLimit)
+		position.steppedBack = t.getAdvanceTicks(sample.Timestamp) < min(advanceTicks, 0)
+	}
+	position.presentation = convertToDuration(t.newestTicks + advanceTicks)
+	t.newestTimestamp, t.newestTicks = sample.Timestamp-uint32(min(advanceTicks, 0)), t.newestTicks+max(advanceTicks, 0)
+	// The keyframe of a closed GOP interrupts the pattern, which continues after it.
+	if !sample.Keyframe || convertToDuration(advanceTicks) > t.order.getInterval()*3/2 {
+		t.pattern.addAdvance(advanceTicks)
+	}
+	if advanceTicks > 0 && !sample.FramesMissing {
+		t.advances.addAdvance(convertToDuration(advanceTicks))
+	}
+	position.decode = t.order.assignDecodeTime(position)
+	t.history[t.frameCount%historySize] = getIdentity(sample)
+	t.frameCount++
+	t.lastArrival = sample.Arrival
+	return position
+}
+
+// classifyAdvance returns the frame's distance from the newest one with any clock step removed.
+func (t *timeline) classifyAdvance(sample Sample, mediaTimeLimit time.Duration) (advanceTicks int64, lossBefore bool) {
+	advanceTicks = t.getAdvanceTicks(sample.Timestamp)
+	mediaTime, advance := t.locateTimestamp(sample.Timestamp)
+	if sample.ReorderDepth > 0 && advance != 0 {
+		withinRun := advance.Abs() <= maxReorderRun*t.order.getInterval()
+		if advance > 0 && withinRun || advance < 0 && !sample.Keyframe && (withinRun || mediaTime > t.order.lastDecode) {
+			return advanceTicks, false
+		}
+	}
+	// Discarded frames took real time. A forward step did not, so it puts the frame in the future.
+	if advance > 0 && sample.FramesMissing && mediaTime-mediaTimeLimit < maxBacklog/2 {
+		return advanceTicks, true // If it is in the future, the earlier frames were delayed.
+	}
+	if advance > 0 && (advance <= t.advances.latest*3/2 || mediaTime-mediaTimeLimit < minForwardStep) {
+		return advanceTicks, t.advances.isJump(advance, sample.Keyframe)
+	}
+	usual, _ := t.advances.getUsual()
+	elapsed := mediaTimeLimit - convertToDuration(t.newestTicks)
+	if silence := min(sample.Arrival.Sub(t.lastArrival), elapsed); silence > minRestartSilence+usual {
+		return convertToTicks(silence), true
+	}
+	if sample.ReorderDepth > 0 && !sample.Keyframe && t.pattern.count >= patternSize {
+		return t.pattern.predictAdvance(t.order.getInterval() / 2), false
+	}
+	return convertToTicks(t.order.getInterval()), false
+}
+
+// advanceHistory remembers the latest increases of the presentation time.
+type advanceHistory struct {
+	recent [16]time.Duration
+	latest time.Duration
+	count  int
+}
+
+func (h *advanceHistory) addAdvance(advance time.Duration) {
+	h.recent[h.count%len(h.recent)], h.latest = advance, advance
+	h.count++
+}
+
+// getUsual returns the second largest advance, which ignores one loss, and whether the smallest is
+// within 5% of it.
+func (h *advanceHistory) getUsual() (usual time.Duration, regular bool) {
+	if h.count == 0 {
+		return 0, false
+	}
+	recent := h.recent
+	sorted := recent[:min(h.count, len(recent))]
+	slices.Sort(sorted)
+	usual = sorted[max(len(sorted)-2, 0)]
+	return usual, len(sorted) == len(recent) && usual-sorted[0] <= usual/20
+}
+
+// isJump reports whether advance is too long for consecutive frames. A camera that discards encoded
+// frames resumes at a keyframe, so the threshold is lower there.
+func (h *advanceHistory) isJump(advance time.Duration, keyframe bool) bool {
+	const maxFirstAdvance = 2500 * time.Millisecond
+	if advance <= h.latest*3/2 || h.count == 0 && advance <= maxFirstAdvance {
+		return false
+	}
+	switch usual, regular := h.getUsual(); {
+	case !keyframe:
+		return advance > max(3*usual, minLossBeforeInterFrame)
+	case regular:
+		return advance > usual*7/4
+	default:
+		return advance > usual*7/4+maxTimestampJitter
+	}
+}

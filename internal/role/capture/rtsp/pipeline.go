@@ -1,0 +1,145 @@
+package rtsp
+
+import (
+	"cmp"
+	"hash/crc32"
+
+	"github.com/faircam/faircam/internal/base/bufferpool"
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/role/capture/mediaclock"
+)
+
+const (
+	// These bound the frames that wait for the session's clock to be anchored.
+	maxHeldSize       = 16 << 20
+	maxHeldFrameCount = 4096
+	// fingerprintSize is how many bytes at each end of a frame identify it.
+	fingerprintSize = 128
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// FrameHandler receives whole frames in decode order. frame.Data is valid only during the call.
+// lossBefore is empty unless frames are missing before this one. While it blocks, the socket is not read.
+type FrameHandler func(frame media.Frame, lossBefore cluster.GapCause) error
+
+type pendingFrame struct {
+	frame    media.Frame
+	position mediaclock.Position
+	// brokenBy is set when frames that this one may refer to are missing.
+	brokenBy cluster.GapCause
+	buffer   *bufferpool.Buffer // owns frame.Data while the frame is held
+}
+
+// pipeline turns access units into timed, decodable frames.
+type pipeline struct {
+	parameters parameterTracker
+	timing     *mediaclock.Session
+	handler    FrameHandler
+	handlerErr error
+
+	held     []pendingFrame
+	heldSize int
+	brokenBy cluster.GapCause
+
+	lossBefore cluster.GapCause
+	decodable  bool
+	// leadingUntil is the presentation time of the keyframe that decoding started at, until a later frame.
+	leadingUntil clock.Time
+
+	recentTimes [3]clock.Time // of the delivered frames, newest first
+
+	// The watchdog reads these.
+	validCount, deliveredCount int
+}
+
+func (p *pipeline) handleUnit(unit *accessUnit) {
+	if unit.corrupt {
+		p.brokenBy = cluster.CauseCorruptStream
+		return
+	}
+	if unit.packetsSkipped {
+		p.brokenBy = cmp.Or(p.brokenBy, cluster.CauseCameraStalled)
+	}
+	data, keyframe := p.parameters.inspectFrame(unit.data)
+	position, isNew := p.timing.ObserveFrame(mediaclock.Sample{
+		Timestamp: unit.timestamp, Arrival: unit.arrival, Fingerprint: computeFingerprint(data),
+		Keyframe: keyframe, ReorderDepth: p.parameters.reorderDepth, FramesMissing: p.brokenBy != "",
+	})
+	if !isNew {
+		return
+	}
+	pending := pendingFrame{position: position, brokenBy: p.brokenBy, frame: media.Frame{
+		Keyframe: keyframe, Data: data, Parameters: p.parameters.current,
+	}}
+	p.brokenBy = ""
+	p.validCount++
+	if p.timing.IsAnchored() {
+		p.deliverHeldFrames()
+		p.deliverFrame(&pending)
+	} else {
+		p.holdFrame(pending)
+	}
+}
+
+func (p *pipeline) holdFrame(pending pendingFrame) {
+	pending.buffer = bufferpool.Copy(pending.frame.Data)
+	pending.frame.Data = pending.buffer.Bytes
+	p.held = append(p.held, pending)
+	if p.heldSize += len(pending.frame.Data); p.heldSize > maxHeldSize || len(p.held) > maxHeldFrameCount {
+		p.deliverHeldFrames()
+	}
+}
+
+// observeIdle is called when everything that had arrived by now has been processed.
+func (p *pipeline) observeIdle(now clock.Time) {
+	if p.timing.ObserveIdle(now); p.timing.IsAnchored() {
+		p.deliverHeldFrames()
+	}
+}
+
+func (p *pipeline) deliverHeldFrames() {
+	for index := range p.held {
+		p.timing.ForceAnchor()
+		p.deliverFrame(&p.held[index])
+		p.held[index].buffer.Release()
+	}
+	p.held, p.heldSize = nil, 0
+}
+
+func (p *pipeline) deliverFrame(pending *pendingFrame) {
+	frame := pending.frame
+	if pending.brokenBy != "" {
+		p.lossBefore, p.decodable = cmp.Or(p.lossBefore, pending.brokenBy), false
+	} else if pending.position.LossBefore {
+		// Without skipped packets the encoder may merely have paused, so the frame is kept.
+		p.lossBefore = cmp.Or(p.lossBefore, cluster.CauseCameraStalled)
+	}
+	if p.handlerErr != nil || !p.decodable && !frame.Keyframe {
+		return
+	}
+	var isNew bool
+	if frame.Time, isNew = p.timing.AssignTime(pending.position); !isNew {
+		return
+	}
+	frame.PresentationOffset = p.timing.GetPresentationOffset()
+	switch presentation := frame.Time.Add(frame.PresentationOffset); {
+	case !p.decodable:
+		p.decodable, p.leadingUntil = true, presentation
+	case presentation < p.leadingUntil && !frame.Keyframe:
+		return // In an open GOP it refers to frames before the keyframe.
+	default:
+		p.leadingUntil = 0
+	}
+	p.handlerErr = p.handler(frame, p.lossBefore)
+	p.lossBefore = ""
+	p.recentTimes = [3]clock.Time{frame.Time, p.recentTimes[0], p.recentTimes[1]}
+	p.deliveredCount++
+}
+
+func computeFingerprint(data []byte) uint32 {
+	size := min(len(data), fingerprintSize)
+	return crc32.Update(crc32.Update(uint32(len(data)), castagnoliTable, data[:size]), castagnoliTable, data[len(data)-size:])
+}

@@ -1,0 +1,67 @@
+package rtsp
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/media/bitstream"
+)
+
+const (
+	// ProbeTimeout is the longest that Probe blocks.
+	ProbeTimeout = 10 * time.Second
+	// A probe measures from a keyframe to the first keyframe after minProbeDuration, or for maxProbeDuration.
+	minProbeDuration = 900 * time.Millisecond
+	maxProbeDuration = 3 * time.Second
+)
+
+// StreamInfo is what Probe measured.
+type StreamInfo struct {
+	Codec           media.Codec
+	Width, Height   int
+	FramesPerSecond float64
+	BitrateMbps     float64
+	Keyframe        media.Frame // the first one, which owns its Data
+}
+
+// Probe connects once and measures a short part of the stream.
+func Probe(ctx context.Context, options Options) (StreamInfo, error) {
+	ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
+	defer cancel()
+	negotiated, err := negotiateStream(ctx, options)
+	if err != nil {
+		return StreamInfo{}, err
+	}
+	session := Session{client: NewClient(options), negotiated: negotiated}
+	defer session.client.Close()
+	var info StreamInfo
+	var frameCount, byteCount int
+	err = session.Run(ctx, func(frame media.Frame, _ cluster.GapCause) error {
+		if frameCount == 0 {
+			format := bitstream.ParseFormat(frame.Parameters.Codec, frame.Parameters.SPS)
+			info = StreamInfo{Codec: frame.Parameters.Codec, Width: format.Width, Height: format.Height, Keyframe: frame}
+			info.Keyframe.Data = bytes.Clone(frame.Data)
+		} else {
+			elapsed := frame.Time.Sub(info.Keyframe.Time)
+			info.FramesPerSecond = float64(frameCount) / elapsed.Seconds()
+			info.BitrateMbps = float64(byteCount) * 8e-6 / elapsed.Seconds()
+			if frame.Keyframe && elapsed >= minProbeDuration || elapsed >= maxProbeDuration {
+				return context.Canceled
+			}
+		}
+		frameCount, byteCount = frameCount+1, byteCount+len(frame.Data)
+		return nil
+	})
+	switch {
+	case frameCount > 0:
+		return info, nil
+	case errors.Is(err, context.DeadlineExceeded):
+		return info, newError(cluster.CauseCameraStalled, "camera accepted the session but sent no keyframe in time: shorten its keyframe interval")
+	default:
+		return info, err
+	}
+}

@@ -1,0 +1,226 @@
+package rtsp
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"os"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/role/capture/mediaclock"
+)
+
+const (
+	batchReadSize     = 128 << 10
+	maxBatchSize      = 4 << 20
+	blockingReadSize  = 16 << 10
+	idleCheckInterval = 125 * time.Millisecond
+	// After this much silence a frame that has its marker bit no longer waits for the next frame.
+	markerFlushSilence = 150 * time.Millisecond
+)
+
+// receiver reads one playing session on the caller's goroutine. It allocates nothing per packet or frame.
+type receiver struct {
+	sessionControl
+	clockTracker clockTracker
+	schedule     readSchedule
+	readDeadline time.Time
+	// now and arrival are the same instant, just after the latest read, on the two clocks.
+	now     time.Time
+	arrival clock.Time
+
+	depacketizer depacketizer
+	pipeline     pipeline
+	watchdog     watchdog
+	packetCount  int
+	// payloadTypeSeen is true once a packet had the payload type that the SDP declares.
+	payloadTypeSeen bool
+}
+
+func newReceiver(negotiated *negotiation, options Options, mapper *mediaclock.Mapper) *receiver {
+	r := &receiver{
+		sessionControl: sessionControl{negotiation: negotiated},
+		clockTracker:   clockTracker{clock: options.Clock}, schedule: newReadSchedule(options),
+	}
+	r.now, r.arrival, _ = r.clockTracker.readClocks()
+	r.pipeline = pipeline{parameters: newParameterTracker(r.track), timing: mapper.StartSession(r.arrival)}
+	r.depacketizer.assembler = assembler{
+		codec: r.track.codec, lowLatency: !options.BatchReads, handleUnit: r.pipeline.handleUnit, markerProbation: initialMarkerProbation,
+	}
+	return r
+}
+
+// receiveFrames delivers frames until an error. It calls checkAbort between reads, and after an error
+// from it delivers nothing more.
+func (r *receiver) receiveFrames(ctx context.Context, handler FrameHandler, checkAbort func() error) error {
+	r.pipeline.handler, r.watchdog = handler, watchdog{}
+	_, err := r.processMessages(true)
+	for err == nil && r.pipeline.handlerErr == nil {
+		if err = ctx.Err(); err == nil {
+			err = r.receiveOnce()
+		}
+		r.pipeline.handlerErr = cmp.Or(r.pipeline.handlerErr, checkAbort())
+	}
+	r.depacketizer.flushMarked()
+	r.pipeline.deliverHeldFrames()
+	return cmp.Or(r.pipeline.handlerErr, err)
+}
+
+func (r *receiver) receiveOnce() (err error) {
+	var waited time.Duration
+	// Reads are not batched while the clock is being anchored, so that arrival times are exact.
+	if r.pipeline.timing.IsAnchored() {
+		waited = r.schedule.getSleepDuration(r.clockTracker.clock.Now(), r.pipeline.recentTimes)
+	}
+	r.socket.suppressWakeups(waited > 0)
+	if waited > 0 {
+		time.Sleep(waited)
+		err = r.receiveBatch()
+	} else {
+		waited, err = r.receiveNext()
+	}
+	if err != nil {
+		return err
+	}
+	return r.superviseSession(waited)
+}
+
+func (r *receiver) superviseSession(waited time.Duration) error {
+	discarding := r.depacketizer.unit.corrupt || r.pipeline.brokenBy == cluster.CauseCorruptStream
+	if err := r.watchdog.checkProgress(waited, r.packetCount, &r.pipeline, discarding); err != nil {
+		return err
+	}
+	if r.watchdog.packets.elapsed >= markerFlushSilence {
+		r.depacketizer.flushMarked()
+	}
+	return r.sendKeepaliveIfDue(r.now)
+}
+
+// receiveNext processes data as soon as it arrives.
+func (r *receiver) receiveNext() (waited time.Duration, err error) {
+	start := time.Now()
+	if r.readDeadline.Sub(start) < idleCheckInterval {
+		r.readDeadline = start.Add(2 * idleCheckInterval)
+		_ = r.socket.SetReadDeadline(r.readDeadline)
+	}
+	r.socket.setNonBlocking(false)
+	drained, err := r.readSocket(blockingReadSize)
+	if err == nil {
+		_, err = r.processMessages(true)
+	}
+	if drained || r.now.Sub(start) > time.Millisecond && r.conn != net.Conn(r.socket) { // TLS never reports drained.
+		r.pipeline.observeIdle(r.arrival)
+	}
+	return r.now.Sub(start), err
+}
+
+// receiveBatch drains the socket through a pooled buffer that it does not keep.
+func (r *receiver) receiveBatch() (err error) {
+	r.socket.setNonBlocking(true)
+	r.schedule.batchSize = 0
+	for drained := false; !drained && err == nil && r.pipeline.handlerErr == nil && r.schedule.batchSize < maxBatchSize; {
+		if drained, err = r.readSocket(batchReadSize); err == nil {
+			r.schedule.batchSize += len(r.unread)
+			_, err = r.processMessages(true)
+		}
+	}
+	r.replaceBuffer(len(r.unread))
+	return err
+}
+
+// pollVideo reports without blocking whether a video packet is waiting. It keeps the session alive.
+func (r *receiver) pollVideo() (found bool, err error) {
+	const maxReadCount = 16
+	r.socket.setNonBlocking(true)
+	found, err = r.processMessages(false)
+	for readCount, drained := 0, false; !found && !drained && err == nil && readCount < maxReadCount; readCount++ {
+		if drained, err = r.readSocket(blockingReadSize); err == nil {
+			found, err = r.processMessages(false)
+		}
+	}
+	if err != nil || found {
+		return found, err
+	}
+	return false, r.sendKeepaliveIfDue(r.now)
+}
+
+func (r *receiver) readSocket(readSize int) (drained bool, err error) {
+	if drained, err = r.fillBuffer(readSize); err != nil && errors.Is(err, os.ErrDeadlineExceeded) {
+		err = nil
+	}
+	var correction time.Duration
+	previousRead := r.now
+	if r.now, r.arrival, correction = r.clockTracker.readClocks(); correction != 0 {
+		r.pipeline.timing.AdjustClock(correction)
+	}
+	if pause := r.now.Sub(previousRead) - maxCountedWait; pause > idleCheckInterval {
+		r.pipeline.timing.ObservePause(pause, r.arrival)
+	}
+	return drained, err
+}
+
+// processMessages handles the complete messages in the buffer. Without consumeVideo it stops before the
+// first video packet and returns true.
+func (r *receiver) processMessages(consumeVideo bool) (foundVideo bool, err error) {
+	for {
+		parsed, size, err := parseMessage(r.unread)
+		switch {
+		case size == 0:
+			return false, err
+		case parsed.response != nil:
+			r.observePlayResponse(parsed.response)
+			err = r.handleResponse(parsed.response)
+		case len(parsed.packet) == 0:
+		case parsed.channel == r.videoChannel && !consumeVideo:
+			return true, nil
+		case parsed.channel == r.videoChannel:
+			r.handleVideoPacket(parsed.packet)
+		case parsed.channel == r.videoChannel+1:
+			if report, valid := parseSenderReport(parsed.packet, r.arrival); valid {
+				r.pipeline.timing.ObserveSenderReport(report)
+			}
+		}
+		if r.unread = r.unread[size:]; err != nil {
+			return false, err
+		}
+	}
+}
+
+// observePlayResponse takes the last response before the video, because a keepalive can already be pending.
+func (r *receiver) observePlayResponse(reply *response) {
+	if r.packetCount == 0 {
+		r.pipeline.timing.ObservePlayResponse(r.arrival, parseResponseDate(reply, r.now).estimateTransitDelay(r.setupDate))
+	}
+}
+
+func (r *receiver) handleVideoPacket(data []byte) {
+	var packet rtpPacket
+	valid := packet.parse(data)
+	if r.packetCount == 0 && r.isStartMissing(packet.sequence) {
+		r.pipeline.timing.MarkStartMissing()
+	}
+	switch {
+	case !valid:
+		r.depacketizer.flushMarked()
+		r.depacketizer.markCorrupt()
+	case int(packet.payloadType) == r.track.payloadType:
+		r.payloadTypeSeen = true
+		r.depacketizer.addPacket(&packet, r.arrival)
+	case r.payloadTypeSeen: // audio, metadata or RTCP on the video channel
+		if packet.sequence == r.depacketizer.sequence.next {
+			r.depacketizer.sequence.next++
+		}
+		return
+	default:
+		r.depacketizer.addPacket(&packet, r.arrival)
+	}
+	r.packetCount++
+}
+
+func (r *receiver) release() {
+	r.depacketizer.releaseBuffer()
+	r.tearDown()
+}

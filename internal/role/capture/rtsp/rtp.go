@@ -1,0 +1,100 @@
+package rtsp
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/role/capture/mediaclock"
+)
+
+// RFC 3550 sections 5.1 and 6.4.1.
+const (
+	rtpVersion           = 2
+	rtpHeaderSize        = 12
+	rtpPaddingFlag       = 0x20
+	rtpExtensionFlag     = 0x10
+	rtpMarkerFlag        = 0x80
+	rtcpTypeSenderReport = 200
+	rtcpSenderInfoEnd    = 20
+	ntpToUnixSeconds     = 2208988800
+)
+
+type rtpPacket struct {
+	payload     []byte
+	timestamp   uint32
+	sequence    uint16
+	payloadType uint8
+	marker      bool
+}
+
+// parse decodes an RTP packet in place and reports whether it is well formed.
+func (p *rtpPacket) parse(data []byte) bool {
+	if len(data) < rtpHeaderSize || data[0]>>6 != rtpVersion {
+		return false
+	}
+	start, end := rtpHeaderSize+4*int(data[0]&0x0f), len(data)
+	if data[0]&rtpExtensionFlag != 0 {
+		if start+4 > end {
+			return false
+		}
+		start += 4 + 4*int(binary.BigEndian.Uint16(data[start+2:]))
+	}
+	if data[0]&rtpPaddingFlag != 0 {
+		end -= int(data[end-1])
+	}
+	if start > end {
+		return false
+	}
+	p.payload, p.payloadType, p.marker = data[start:end], data[1]&^rtpMarkerFlag, data[1]&rtpMarkerFlag != 0
+	p.sequence, p.timestamp = binary.BigEndian.Uint16(data[2:]), binary.BigEndian.Uint32(data[4:])
+	return true
+}
+
+// parseSenderReport decodes the sender report that starts a compound RTCP packet.
+func parseSenderReport(data []byte, arrival clock.Time) (mediaclock.SenderReport, bool) {
+	if len(data) < rtcpSenderInfoEnd || data[0]>>6 != rtpVersion || data[1] != rtcpTypeSenderReport {
+		return mediaclock.SenderReport{}, false
+	}
+	// The subtraction wraps, which extends the NTP era that ends in 2036.
+	seconds := time.Duration(binary.BigEndian.Uint32(data[8:])-ntpToUnixSeconds) * time.Second
+	fraction := time.Duration(binary.BigEndian.Uint32(data[12:])) * time.Second >> 32
+	return mediaclock.SenderReport{
+		Timestamp: binary.BigEndian.Uint32(data[16:]), CameraTime: clock.Time(seconds + fraction), Arrival: arrival,
+	}, true
+}
+
+// sequenceTracker finds skipped RTP sequence numbers. It ignores them while most packets are out of
+// sequence, since some cameras do not number packets on TCP.
+type sequenceTracker struct {
+	started  bool
+	next     uint16
+	resumeAt uint16 // where the numbers continue after resent packets
+	rewound  bool
+	penalty  int
+}
+
+// observeSequence reports whether sequence does not follow the previous packet, and whether that is
+// because packets were skipped rather than resent.
+func (t *sequenceTracker) observeSequence(sequence uint16) (discontinuous, skipped bool) {
+	const penaltyPerError, maxTrustedPenalty = 2, 64
+	expected, started := t.next, t.started
+	t.next, t.started = sequence+1, true
+	if sequence == expected || !started {
+		t.penalty = max(t.penalty-1, 0)
+		t.rewound = t.rewound && sequence != t.resumeAt
+		return false, false
+	}
+	if t.penalty = min(t.penalty+penaltyPerError, 2*maxTrustedPenalty); t.penalty > maxTrustedPenalty {
+		return false, false
+	}
+	if int16(sequence-expected) < 0 {
+		if !t.rewound {
+			t.rewound, t.resumeAt = true, expected
+		}
+		return true, false
+	}
+	skipped = !t.rewound || sequence != t.resumeAt
+	t.rewound = false
+	return true, skipped
+}

@@ -1,0 +1,86 @@
+package rtsp
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+)
+
+const (
+	// batchInterval is no multiple of a common frame interval, so some frames are always read just after
+	// they arrive, which keeps the least-delay estimate of mediaclock unbiased.
+	batchInterval = 97 * time.Millisecond
+	// After a batch of this many bytes the next one follows sooner, so the socket buffer does not limit the rate.
+	largeBatchSize     = 384 << 10
+	largeBatchInterval = 5 * time.Millisecond
+
+	// A sampled frame is read at the first tick after its capture time plus sampleTransitTime. Sessions
+	// share the ticks, and so the thread wakeups.
+	sampleTransitTime  = 2 * time.Millisecond
+	sampleTickInterval = 4 * time.Millisecond
+)
+
+// batchPhase is common to all sessions of a process, so that they and the stages after them share
+// thread wakeups (journal/wakeups.md). It is random, so that capture nodes do not send together.
+var batchPhase = rand.N(batchInterval)
+
+// readSchedule decides when a session reads its socket. Wakeups cost far more than bytes.
+type readSchedule struct {
+	batchReads                      bool
+	batchSize                       int // bytes in the latest batch
+	samplingInterval, samplingPhase time.Duration
+}
+
+func newReadSchedule(options Options) readSchedule {
+	return readSchedule{
+		batchReads: options.BatchReads, samplingInterval: options.SamplingInterval, samplingPhase: options.SamplingPhase,
+	}
+}
+
+// getSleepDuration returns how long to leave the socket unread, or zero to read data as it arrives.
+// recentTimes are the capture times of the latest frames, newest first.
+func (s *readSchedule) getSleepDuration(now clock.Time, recentTimes [3]clock.Time) time.Duration {
+	switch {
+	case s.batchReads && s.batchSize >= largeBatchSize:
+		return largeBatchInterval
+	case s.batchReads:
+		return s.getTimeToNextBatch(now, recentTimes[0])
+	case s.samplingInterval == 0:
+		return 0
+	}
+	due := s.predictSampleTime(recentTimes).Add(sampleTransitTime)
+	if due <= now {
+		return 0
+	}
+	return min(due.Sub(now), s.samplingInterval+sampleTransitTime) + getTimeToNextMultiple(due, sampleTickInterval)
+}
+
+// getTimeToNextBatch skips one tick if no slot starts before it and the socket buffer has ample room.
+func (s *readSchedule) getTimeToNextBatch(now, newestFrame clock.Time) time.Duration {
+	untilTick := getTimeToNextMultiple(now.Add(batchPhase), batchInterval)
+	if s.samplingInterval == 0 || s.batchSize >= largeBatchSize/2 {
+		return untilTick
+	}
+	nextSlot := newestFrame.Add(getTimeToNextMultiple(newestFrame.Add(s.samplingPhase), s.samplingInterval))
+	if nextSlot <= now.Add(untilTick) {
+		return untilTick
+	}
+	return untilTick + batchInterval
+}
+
+// predictSampleTime returns the capture time of the first frame of the next slot, or with an irregular
+// frame rate the start of that slot.
+func (s *readSchedule) predictSampleTime(recentTimes [3]clock.Time) clock.Time {
+	const tolerance = 200 * time.Microsecond
+	newest, interval := recentTimes[0], recentTimes[0].Sub(recentTimes[1])
+	untilSlot := getTimeToNextMultiple(newest.Add(s.samplingPhase), s.samplingInterval)
+	if interval <= 0 || (interval-recentTimes[1].Sub(recentTimes[2])).Abs() > tolerance {
+		return newest.Add(untilSlot)
+	}
+	return newest.Add((untilSlot - tolerance).Truncate(interval) + interval)
+}
+
+func getTimeToNextMultiple(instant clock.Time, period time.Duration) time.Duration {
+	return period - time.Duration(instant)%period
+}

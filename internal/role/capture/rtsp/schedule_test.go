@@ -1,0 +1,49 @@
+package rtsp
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/faircam/faircam/internal/base/clock"
+)
+
+func TestSampledFrameIsReadWhenDue(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		interval := time.Second / time.Duration(rapid.IntRange(1, 120).Draw(t, "fps"))
+		newest := clock.Time(rapid.Int64Range(1e18, 2e18).Draw(t, "newest"))
+		phase := time.Duration(rapid.Int64Range(0, int64(samplingInterval)).Draw(t, "phase"))
+		getSlot := func(instant clock.Time) time.Duration { return time.Duration(instant.Add(phase)) / samplingInterval }
+		sample := newest
+		for getSlot(sample) == getSlot(newest) {
+			sample = sample.Add(interval)
+		}
+		schedule := newReadSchedule(Options{SamplingInterval: samplingInterval, SamplingPhase: phase})
+		recentTimes := [3]clock.Time{newest, newest.Add(-interval), newest.Add(-2 * interval)}
+		sleep := schedule.getSleepDuration(newest, recentTimes)
+		require.Positive(t, sleep)
+		require.LessOrEqual(t, newest.Add(sleep).Sub(sample), 6*time.Millisecond)
+		require.Zero(t, schedule.getSleepDuration(sample.Add(sampleTransitTime), recentTimes), "a late frame is read as it arrives")
+	})
+}
+
+func TestSkippedBatchesNeverDelayTheStartOfASlot(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const slotCount = 20
+		phase := time.Duration(rapid.Int64Range(0, int64(4*time.Second)).Draw(t, "phase"))
+		frameDelay := time.Duration(rapid.Int64Range(0, int64(80*time.Millisecond)).Draw(t, "frameDelay"))
+		getSlot := func(instant clock.Time) time.Duration { return time.Duration(instant.Add(phase)) / time.Second }
+		schedule := newReadSchedule(Options{BatchReads: true, SamplingInterval: time.Second, SamplingPhase: phase})
+		start, readCount := clock.Time(time.Hour), 0
+		for now := start; now < start.Add(slotCount*time.Second); readCount++ {
+			newest, nextTick := now.Add(-frameDelay), now.Add(getTimeToNextMultiple(now.Add(batchPhase), batchInterval))
+			if now = now.Add(schedule.getSleepDuration(now, [3]clock.Time{newest})); now != nextTick {
+				require.Equal(t, nextTick.Add(batchInterval), now)
+				require.Equal(t, getSlot(newest), getSlot(nextTick))
+			}
+		}
+		require.Less(t, readCount, 7*slotCount)
+	})
+}

@@ -1,0 +1,223 @@
+package capture
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/fairqueue"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/captureapi"
+)
+
+const (
+	silenceThreshold = time.Second
+	// stallThreshold is the time without a frame after which a connected camera is shown as stalled.
+	stallThreshold = 3 * time.Second
+	// storageWaitThreshold is the wait of a finished segment at which its camera counts as spooling.
+	storageWaitThreshold = 2 * time.Second
+	// nodeStallThreshold is the wait without an acknowledgement for any camera at which all count as stalled.
+	nodeStallThreshold = 750 * time.Millisecond
+)
+
+var processStart = time.Now()
+
+// computeProcessStart follows corrections of the cluster clock.
+func computeProcessStart(now clock.Time) clock.Time { return now.Add(-time.Since(processStart)) }
+
+// rateMeter turns a counter into its rate over a sliding window of at least one second.
+type rateMeter struct{ samples []rateSample }
+
+type rateSample struct {
+	total uint64
+	time  clock.Time
+}
+
+func (m *rateMeter) updateRate(total uint64, now clock.Time) float64 {
+	m.samples = append(m.samples, rateSample{total, now})
+	for len(m.samples) > 1 && now.Sub(m.samples[1].time).Abs() >= time.Second {
+		m.samples = m.samples[1:]
+	}
+	return float64(total-m.samples[0].total) / max(now.Sub(m.samples[0].time), time.Second).Seconds()
+}
+
+func (s *supervisor) getReport() cluster.NodeReport {
+	report := *s.report.Load()
+	report.Stopping = s.isStopping.Load()
+	return report
+}
+
+func (s *supervisor) updateReport(pipelines []*pipeline, now clock.Time) {
+	links := s.sender.GetStatus()
+	report := &cluster.CaptureReport{
+		StartedAt:              computeProcessStart(now),
+		IngestBytesPerSecond:   s.ingestRate.updateRate(s.counters.ingestBytes.Load(), now),
+		AcknowledgedMbps:       s.acknowledgementRate.updateRate(s.counters.acknowledgedBits.Load(), now) / 1e6,
+		IsUplinkSaturated:      links.IsSaturated,
+		SpoolBytes:             s.spool.usedBytes.Load(),
+		SlowRecordNodes:        links.SlowNodes,
+		UnreachableRecordNodes: links.UnreachableNodes,
+	}
+	var longestWait time.Duration
+	var lastAcknowledgement clock.Time
+	for _, owned := range pipelines {
+		wait := owned.getRecordNodeWait(now)
+		if owned.writer.Load() != nil { // During a handover, the writer is not the owner.
+			report.DeclaredMbps += owned.camera.Load().Spec.BitrateMbps
+			if wait > nodeStallThreshold {
+				report.LaggingCount++
+			}
+		}
+		if !owned.isOwner() {
+			if owned.isOwnerOverdue() && len(report.OverdueStandbyCameras) < cluster.MaxOverdueStandbyCameras {
+				report.OverdueStandbyCameras = append(report.OverdueStandbyCameras, owned.id)
+			}
+			if owned.canReplaceStandby(now) && len(report.ReadyStandbyCameras) < cluster.MaxOverdueStandbyCameras {
+				report.ReadyStandbyCameras = append(report.ReadyStandbyCameras, owned.id)
+			}
+			continue
+		}
+		report.CameraCount++
+		longestWait, lastAcknowledgement = max(longestWait, wait), max(lastAcknowledgement, owned.lastAcknowledgement.load())
+		if wait > storageWaitThreshold && now.Sub(owned.lastAcknowledgement.load()) > storageWaitThreshold {
+			report.UnacknowledgedCount++
+		}
+		if !owned.isSilent(now) {
+			report.StreamingCount++
+			report.MaxRecordingLag = max(report.MaxRecordingLag, owned.getStorageWait(now), time.Duration(owned.recordingLag.Load()))
+		} else if owned.gaps.getState().Cause == cluster.CauseCameraUnreachable {
+			report.UnreachableCount++
+		}
+	}
+	if min(longestWait, now.Sub(lastAcknowledgement)) > nodeStallThreshold {
+		report.UnacknowledgedCount = report.CameraCount
+	}
+	s.report.Store(&cluster.NodeReport{Capture: report, Analysis: s.dispatcher.GetReport()})
+}
+
+func (s *supervisor) listSilentCameras() (ids []string) {
+	now := s.env.Clock.Now()
+	for _, owned := range s.listPipelines() {
+		// A camera that waits for its first keyframe is not silent.
+		hasStarted := owned.lastArrival.load() != 0 || owned.gaps.getState().Cause != ""
+		if owned.isOwner() && hasStarted && owned.isSilent(now) {
+			ids = append(ids, owned.id)
+		}
+	}
+	return ids
+}
+
+func (s *supervisor) getCameraStatus(_ context.Context, request captureapi.StatusRequest) ([]cluster.CameraStatus, error) {
+	var selected []*pipeline
+	if len(request.Cameras) == 0 {
+		selected = s.listPipelines()
+	}
+	for _, id := range request.Cameras {
+		selected = append(selected, s.getPipeline(id))
+	}
+	now := s.env.Clock.Now()
+	statuses := make([]cluster.CameraStatus, 0, len(selected))
+	for _, running := range selected {
+		if running != nil && running.isResponsible() {
+			statuses = append(statuses, running.getStatus(now, request.IncludeStages))
+		}
+	}
+	return statuses, nil
+}
+
+// isSilent is false under backpressure, where the silence is this node's own.
+func (p *pipeline) isSilent(now clock.Time) bool {
+	return now.Sub(p.lastArrival.load()) > silenceThreshold && p.backlog.hasCredit()
+}
+
+// getStorageWait returns how long the oldest finished segment has waited for its acknowledgement.
+func (p *pipeline) getStorageWait(now clock.Time) (wait time.Duration) {
+	if count, span := p.backlog.describe(); count > 1 {
+		wait = now.Sub(span.Start) - p.config.SegmentDuration
+	}
+	if writer := p.writer.Load(); writer != nil {
+		if status := writer.GetStatus(); status.UnacknowledgedCount > 0 {
+			wait = max(wait, status.Wait)
+		}
+	}
+	return wait
+}
+
+// getRecordNodeWait is getStorageWait, except for a successor that has not opened its epoch yet. That
+// one waits for its predecessor, and control would mistake it for a node that cannot store video.
+func (p *pipeline) getRecordNodeWait(now clock.Time) time.Duration {
+	if epoch, found := p.camera.Load().GetLatestEpoch(); found && epoch.Seal == nil && epoch.Owner != p.env.Config.Name {
+		return 0
+	}
+	return p.getStorageWait(now)
+}
+
+// describeOpenGap also reports a session that receives bytes but no new frame, which its
+// watchdog ends only later.
+func (p *pipeline) describeOpenGap(now clock.Time) gapState {
+	gap, videoEnd := p.gaps.getState(), p.segmenter.getReceivedUntil()
+	silence := now.Sub(max(p.lastArrival.load(), p.lastBackpressure.load()))
+	writer := p.writer.Load()
+	isStalled := silence >= stallThreshold || writer != nil && p.isLogStalled(now) && writer.GetStatus().UnacknowledgedCount == 0
+	if gap.Cause != "" || videoEnd == 0 || !isStalled || !p.backlog.hasCredit() || p.pauses.hasPausedSince(now.Add(-stallThreshold), now) {
+		return gap
+	}
+	return gapState{Gap: cluster.Gap{Cause: cluster.CauseCameraStalled, Message: "the camera sends no new, complete frame"}, since: videoEnd}
+}
+
+// isLogStalled reports whether the session had nothing to append to the log for stallThreshold. Its
+// frames are older than a predecessor's, or a stall has only just ended.
+func (p *pipeline) isLogStalled(now clock.Time) bool {
+	logEnd := p.acknowledgedUntil.load()
+	return p.streamingSince.load() < logEnd.Add(maxUnmatchedOverlap) &&
+		now.Sub(max(logEnd, p.lastAcknowledgement.load())) >= stallThreshold && p.backlog.isEmpty()
+}
+
+func (p *pipeline) getStatus(now clock.Time, includeStages bool) cluster.CameraStatus {
+	gap, wait := p.describeOpenGap(now), p.getStorageWait(now)
+	status := cluster.CameraStatus{
+		Camera: p.id, State: cluster.CameraRecording, Cause: gap.Cause, Message: gap.Message, Since: gap.since,
+		AcknowledgedUntil: p.acknowledgedUntil.load(), ReceivedUntil: p.segmenter.getReceivedUntil(),
+		RecordingLag: max(wait, time.Duration(p.recordingLag.Load())),
+	}
+	status.ContiguousSince = p.contiguousSince.load() // after AcknowledgedUntil, which is stored last
+	status.MeasuredMbps, _ = p.contract.getState()
+	switch since := p.streamingSince.load(); {
+	case gap.Cause != "":
+		status.State, status.MeasuredMbps = cluster.CameraOffline, 0
+	case wait > storageWaitThreshold:
+		status.State = cluster.CameraSpooling
+	case since == 0 || status.AcknowledgedUntil <= since:
+		status.State = cluster.CameraConnecting
+	}
+	if lane := p.lane.Load(); lane != nil {
+		status.Analysis = lane.GetStatus()
+		if err := p.substreamError.Load(); err != nil {
+			status.Analysis.Healthy, status.Analysis.Message = false, fmt.Sprint("sub_url: ", *err)
+		}
+	}
+	if includeStages {
+		status.Stages = p.describeStages(now)
+	} else {
+		status.Analysis.Stages = nil
+	}
+	return status
+}
+
+func (p *pipeline) describeStages(now clock.Time) []cluster.StageStatus {
+	describeQueue := func(name string, stats fairqueue.Stats) cluster.StageStatus {
+		return cluster.StageStatus{Stage: name, QueueDepth: stats.QueuedItems, InFlight: stats.InFlight, Wait: stats.Wait}
+	}
+	waiting, writing := cluster.StageStatus{Stage: "backlog"}, cluster.StageStatus{Stage: "replication"}
+	if count, span := p.backlog.describe(); count > 0 {
+		waiting.QueueDepth, waiting.Wait = count, max(now.Sub(span.Start)-p.config.SegmentDuration, 0)
+	}
+	if writer := p.writer.Load(); writer != nil {
+		status := writer.GetStatus()
+		writing.InFlight, writing.Wait = status.UnacknowledgedCount, status.Wait
+	}
+	return []cluster.StageStatus{
+		describeQueue("setup", p.encoder.setupQueue.Stats(p.id)), describeQueue("encode", p.encoder.encodeQueue.Stats(p.id)), waiting, writing,
+	}
+}

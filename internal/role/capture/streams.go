@@ -1,0 +1,128 @@
+package capture
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/role/capture/analysis"
+	"github.com/faircam/faircam/internal/role/capture/rtsp"
+)
+
+// redialInterval is the mean time between the starts of two connection attempts.
+const redialInterval = 400 * time.Millisecond
+
+// streamSource is the part of a camera's spec whose change needs a new session.
+type streamSource struct {
+	url, username, password, tlsFingerprint string
+}
+
+func newStreamSource(url string, spec cluster.CameraSpec) streamSource {
+	return streamSource{url, spec.Username, spec.Password, spec.TLSFingerprint}
+}
+
+func (s *services) buildClientOptions(source streamSource) rtsp.Options {
+	return rtsp.Options{URL: source.url, Username: source.username, Password: source.password, TLSFingerprint: source.tlsFingerprint, Clock: s.env.Clock}
+}
+
+// streamTask runs one goroutine for its current source.
+type streamTask struct {
+	run    func(context.Context, streamSource)
+	source streamSource
+	stop   func()
+}
+
+// setSource replaces the goroutine when the source has changed. An empty URL stops it.
+func (t *streamTask) setSource(ctx context.Context, source streamSource) {
+	if source == t.source {
+		return
+	}
+	if t.source.url != "" {
+		t.stop()
+	}
+	if t.source = source; source.url == "" {
+		return
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	done := make(chan struct{})
+	t.stop = func() {
+		cancel()
+		<-done
+	}
+	go func() {
+		defer close(done)
+		t.run(ctx, source)
+	}()
+}
+
+// superviseStreams keeps the sessions and the analysis lane in line with the camera's spec.
+func (p *pipeline) superviseStreams(ctx context.Context) {
+	main, sub := streamTask{run: p.runMainStream}, streamTask{run: p.runSubstream}
+	defer main.setSource(ctx, streamSource{})
+	defer sub.setSource(ctx, streamSource{})
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-p.specChanged:
+		}
+		camera := p.camera.Load()
+		main.setSource(ctx, newStreamSource(camera.Spec.MainURL, camera.Spec))
+		if source := newStreamSource(camera.Spec.SubURL, camera.Spec); source != sub.source {
+			sub.setSource(ctx, streamSource{})
+			if source.url != "" {
+				p.lane.Store(p.dispatcher.OpenLane(*camera))
+			}
+			sub.setSource(ctx, source)
+		} else if lane := p.lane.Load(); lane != nil {
+			lane.Update(*camera)
+		}
+	}
+}
+
+// runSubstream feeds the lane, and closes it at the end.
+func (p *pipeline) runSubstream(ctx context.Context, source streamSource) {
+	lane := p.lane.Load()
+	defer lane.Close()
+	defer p.lane.Store(nil)
+	options := p.buildClientOptions(source)
+	options.SamplingInterval, options.SamplingPhase = 200*time.Millisecond, lane.GetSamplingPhase()
+	client := rtsp.NewClient(options)
+	defer client.Close()
+	repeatAttempts(ctx, func() {
+		session, err := client.Dial(ctx)
+		if err == nil {
+			err = session.Run(ctx, func(frame media.Frame, _ cluster.GapCause) error {
+				p.substreamError.Store(nil)
+				p.offerFrame(lane, frame)
+				return nil
+			})
+		}
+		p.substreamError.Store(&err)
+	})
+}
+
+func (p *pipeline) offerFrame(lane *analysis.Lane, frame media.Frame) {
+	switch _, isActiveElsewhere := p.findActiveNode(); {
+	case !isActiveElsewhere:
+		lane.Offer(frame)
+	case p.isOwnerFailing.Load():
+		lane.OfferAsBackup(frame)
+	default:
+		lane.OfferMuted(frame)
+	}
+}
+
+// repeatAttempts calls attempt until ctx ends, about redialInterval apart at the most frequent.
+func repeatAttempts(ctx context.Context, attempt func()) {
+	for ctx.Err() == nil {
+		next := time.After(redialInterval*3/4 + rand.N(redialInterval/2))
+		attempt()
+		select {
+		case <-next:
+		case <-ctx.Done():
+		}
+	}
+}

@@ -1,0 +1,141 @@
+package capture
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/cluster/node"
+)
+
+const (
+	tickInterval = 100 * time.Millisecond
+	// handoverTimeout lets a successor wait for the keyframe of the longest supported GOP.
+	handoverTimeout = maxKeyframeWait + 10*time.Second
+)
+
+// supervisor runs one pipeline for each camera that this node owns, stands by for or still writes.
+type supervisor struct {
+	*services
+	standbys *standbyMonitor
+	finished chan *pipeline
+
+	isStopping                      atomic.Bool
+	report                          atomic.Pointer[cluster.NodeReport]
+	ingestRate, acknowledgementRate rateMeter
+
+	mutex     sync.Mutex
+	pipelines map[string]*pipeline // changed only by run's goroutine
+}
+
+func newSupervisor(shared *services) *supervisor {
+	s := &supervisor{
+		services: shared, standbys: &standbyMonitor{services: shared},
+		finished: make(chan *pipeline), pipelines: map[string]*pipeline{},
+	}
+	s.report.Store(&cluster.NodeReport{Capture: &cluster.CaptureReport{StartedAt: computeProcessStart(shared.env.Clock.Now())}})
+	return s
+}
+
+func (s *supervisor) run(ctx context.Context, recovered map[string]*backlog) {
+	for _, remaining := range recovered {
+		s.importer.start(remaining)
+	}
+	changes := s.control.Subscribe()
+	defer changes.Close()
+	s.superviseWhile(changes, func() bool { return ctx.Err() == nil })
+
+	s.isStopping.Store(true)
+	s.env.SetReady(false)
+	if !errors.Is(context.Cause(ctx), node.ErrInterrupted) {
+		deadline := time.Now().Add(handoverTimeout)
+		s.superviseWhile(changes, func() bool {
+			return time.Now().Before(deadline) && s.control.HasSuccessor() && len(s.listPipelines()) > 0
+		})
+	}
+	for _, running := range s.listPipelines() {
+		running.stop()
+	}
+	for range s.listPipelines() {
+		s.removePipeline(<-s.finished)
+	}
+	s.finishImports()
+}
+
+// finishImports first waits for the polls of other owners, because a reply can start an import.
+func (s *supervisor) finishImports() {
+	s.standbys.polls.Wait()
+	s.importer.close()
+}
+
+func (s *supervisor) superviseWhile(changes *controlclient.Subscription, condition func() bool) {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for condition() {
+		select {
+		case <-changes.Ready():
+			for _, id := range changes.TakeChanges().CameraIDs {
+				s.reconcileCamera(id)
+			}
+		case finished := <-s.finished:
+			s.removePipeline(finished)
+			s.reconcileCamera(finished.id)
+		case <-ticker.C:
+			s.handleTick()
+		}
+	}
+}
+
+func (s *supervisor) handleTick() {
+	now := s.env.Clock.Now()
+	s.pauses.recordTick(now)
+	pipelines := s.listPipelines()
+	for _, running := range pipelines {
+		running.segmenter.finishOverdueSegment(now)
+	}
+	s.standbys.pollOwners(pipelines)
+	s.updateReport(pipelines, now)
+}
+
+func (s *supervisor) reconcileCamera(id string) {
+	camera, found := s.control.GetCamera(id)
+	isAdmitted := found && camera.RemovedAt == 0
+	switch running := s.getPipeline(id); {
+	case running != nil && isAdmitted:
+		running.update(camera)
+	case running != nil && found:
+		running.stop()
+	case running != nil:
+		running.leaveView()
+	case isAdmitted && isAssignedTo(&camera, s.env.Config.Name) && !s.isStopping.Load():
+		started := startPipeline(s.services, camera, s.finished)
+		s.mutex.Lock()
+		s.pipelines[id] = started
+		s.mutex.Unlock()
+	}
+}
+
+func (s *supervisor) removePipeline(finished *pipeline) {
+	s.mutex.Lock()
+	delete(s.pipelines, finished.id)
+	s.mutex.Unlock()
+	finished.startImport(finished.backlog)
+}
+
+func (s *supervisor) getPipeline(id string) *pipeline {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.pipelines[id]
+}
+
+func (s *supervisor) listPipelines() []*pipeline {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.AppendSeq(make([]*pipeline, 0, len(s.pipelines)), maps.Values(s.pipelines))
+}

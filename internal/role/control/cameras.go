@@ -1,0 +1,206 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"reflect"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/role/control/placement"
+)
+
+const maxBitrateMbps = 100_000
+
+// copyCamera returns a shallow copy of a stored camera for storeCamera.
+func (c *controller) copyCamera(id string) (cluster.Camera, *controlclient.Error) {
+	if camera := c.cameras[id]; camera != nil {
+		return *camera, nil
+	}
+	return cluster.Camera{}, controlclient.ErrNotFound.WithMessage("camera %q does not exist", id)
+}
+
+// admission is the running total of one PutCameras request, which a dry run does not store.
+type admission struct {
+	demand             placement.Demand
+	cameraCount        int
+	isStorageSaturated bool
+}
+
+func (c *controller) putCameras(request *controlclient.PutCamerasRequest) []controlclient.PutResult {
+	captures := c.classifyCaptureNodes()
+	total := admission{demand: c.load.Total, cameraCount: len(c.cameras), isStorageSaturated: c.isStorageSaturated()}
+	results := make([]controlclient.PutResult, len(request.Puts))
+	for index, put := range request.Puts {
+		result := c.admitCamera(put, &total)
+		if result.Changed && !request.DryRun {
+			c.placeCamera(result.Camera, captures)
+			result.Camera.Revision = c.storeCamera(*result.Camera).Revision
+		}
+		if result.Camera != nil {
+			result.Camera.Epochs = nil
+		} else if result.Err.Resource != "" && !request.DryRun {
+			c.metrics.refusals.WithLabelValues(result.Err.Resource).Inc()
+		}
+		results[index] = result
+	}
+	return results
+}
+
+// admitCamera returns the camera that put results in, and adds its demand to total.
+func (c *controller) admitCamera(put controlclient.CameraPut, total *admission) controlclient.PutResult {
+	if err := validateKey("camera id", put.ID); err != nil {
+		return controlclient.PutResult{Err: err}
+	}
+	if isValid := put.Spec.BitrateMbps >= 0 && put.Spec.BitrateMbps <= maxBitrateMbps; !isValid {
+		return controlclient.PutResult{Err: controlclient.ErrInvalid.WithMessage("bitrate_mbps %v is invalid: use 0 to %d", put.Spec.BitrateMbps, maxBitrateMbps)}
+	}
+	proposed := *total
+	proposed.demand = proposed.demand.Add(placement.GetDemand(&put.Spec), 1)
+	camera, notFound := c.copyCamera(put.ID)
+	result := controlclient.PutResult{Camera: &camera, Created: true}
+	switch {
+	case notFound != nil:
+		camera.ID, camera.AdmittedAt, camera.LastEpoch = put.ID, c.clock.Now(), c.header.LastDeletedEpoch
+		proposed.cameraCount++
+	case camera.RemovedAt != 0:
+		camera.Removals = append(slices.Clone(camera.Removals), clock.Interval{Start: camera.RemovedAt, End: c.clock.Now()})
+		camera.RemovedAt = 0
+	default:
+		result.Created = false
+		proposed.demand = proposed.demand.Add(placement.GetDemand(&camera.Spec), -1)
+	}
+	if resource, reason := c.findShortage(&put.Spec, *total, proposed); resource != "" {
+		err := controlclient.ErrRefused.WithMessage("camera %q is refused: %s", put.ID, reason)
+		err.Resource = resource
+		return controlclient.PutResult{Err: err}
+	}
+	if put.KeepPassword {
+		put.Spec.Password = camera.Spec.Password
+	}
+	result.Changed = result.Created || !reflect.DeepEqual(normalizeSpec(camera.Spec), normalizeSpec(put.Spec))
+	// DisarmedUntil is keyed by zone index, which could now select another zone.
+	if !reflect.DeepEqual(normalizeSpec(camera.Spec).Zones, normalizeSpec(put.Spec).Zones) {
+		camera.DisarmedUntil = nil
+	}
+	camera.Spec, *total = put.Spec, proposed
+	return result
+}
+
+// normalizeSpec makes empty lists nil, so that equal specs compare as equal.
+func normalizeSpec(spec cluster.CameraSpec) cluster.CameraSpec {
+	spec.Zones = append([]cluster.Zone(nil), spec.Zones...)
+	spec.Detection.Classes = append([]int(nil), spec.Detection.Classes...)
+	return spec
+}
+
+// findShortage returns the resource for which admission refuses a camera, or "".
+func (c *controller) findShortage(spec *cluster.CameraSpec, current, proposed admission) (resource, reason string) {
+	if limit, isExhausted := c.getLayout().limits.FindExhausted(current.demand, proposed.demand); isExhausted {
+		if !current.isStorageSaturated && c.canDiskMeasurementAdmit(current.demand, proposed.demand) {
+			if timeLeft := c.monitor.requestDiskMeasurement(); timeLeft > 0 {
+				return limit.Name, fmt.Sprintf("%s; the record nodes are measuring whether their disks sustain more: try again in %.0f s",
+					describeLimit(limit, proposed.demand), math.Ceil(timeLeft.Seconds()))
+			}
+		}
+		return limit.Name, describeShortage(limit, proposed.demand)
+	}
+	if current.isStorageSaturated && proposed.demand.MainBytesPerSecond > current.demand.MainBytesPerSecond {
+		return placement.DiskBandwidth, "disk_bandwidth is exhausted: at least half of the record nodes have a saturated disk; add record machines or remove cameras"
+	}
+	if proposed.cameraCount > max(current.cameraCount, controlclient.MaxCameraCount) {
+		return "camera_count", fmt.Sprintf("the cluster has the limit of %d cameras", controlclient.MaxCameraCount)
+	}
+	for _, node := range c.getLayout().ListNodes(cluster.RoleCapture) {
+		if node.IsAvailable() && proposed.demand.CameraCount > current.demand.CameraCount {
+			if resource = c.load.FindExhaustedResource(node, spec); resource == "" {
+				break
+			}
+		}
+	}
+	return resource, "no single capture node has enough " + resource + " left: lower bitrate_mbps or add a capture machine"
+}
+
+func describeShortage(limit placement.Limit, demand placement.Demand) string {
+	return fmt.Sprintf("%s; add %s machines or remove cameras", describeLimit(limit, demand), limit.Role)
+}
+
+func describeLimit(limit placement.Limit, demand placement.Demand) string {
+	format := func(amount float64) string {
+		if amount < 1000 {
+			return humanize.FtoaWithDigits(amount, 3) + " " + limit.Unit
+		}
+		return humanize.SIWithDigits(amount, 3, limit.Unit)
+	}
+	slack := ""
+	if limit.HasSlack {
+		slack = " with one machine in reserve"
+	}
+	return fmt.Sprintf("%s is exhausted: the cameras need %s and the limit is %s%s",
+		limit.Name, format(limit.GetUsage(demand)), format(limit.Amount), slack)
+}
+
+func (c *controller) removeCamera(id string) *controlclient.Error {
+	camera, err := c.copyCamera(id)
+	if err != nil {
+		return err
+	}
+	if camera.RemovedAt == 0 {
+		camera.RemovedAt, camera.Owner, camera.Standby, camera.NextStandby, camera.DisarmedUntil = c.clock.Now(), "", "", "", nil
+	}
+	c.storeCamera(camera) // The new revision outranks an admission that is recovered from a view later.
+	return nil
+}
+
+func deleteHold(holds []cluster.Hold, id string) []cluster.Hold {
+	return slices.DeleteFunc(slices.Clone(holds), func(hold cluster.Hold) bool { return hold.ID == id })
+}
+
+func (c *controller) putHold(request *controlclient.HoldRequest) *controlclient.Error {
+	camera, err := c.copyCamera(request.Camera)
+	hold := request.Hold
+	if err = cmp.Or(err, validateKey("hold id", hold.ID)); err != nil {
+		return err
+	}
+	if hold.Interval.End <= hold.Interval.Start {
+		return controlclient.ErrInvalid.WithMessage("hold end %s is not after its start %s", hold.Interval.End, hold.Interval.Start)
+	}
+	hold.CreatedAt = cmp.Or(hold.CreatedAt, c.clock.Now())
+	if camera.Holds = append(deleteHold(camera.Holds, hold.ID), hold); len(camera.Holds) > controlclient.MaxHoldsPerCamera {
+		return controlclient.ErrInvalid.WithMessage("camera %q has the limit of %d holds: release one first", camera.ID, controlclient.MaxHoldsPerCamera)
+	}
+	c.storeCamera(camera)
+	return nil
+}
+
+func (c *controller) releaseHold(request *controlclient.HoldRequest) *controlclient.Error {
+	camera, err := c.copyCamera(request.Camera)
+	if remaining := deleteHold(camera.Holds, request.Hold.ID); len(remaining) != len(camera.Holds) {
+		camera.Holds = remaining
+		c.storeCamera(camera)
+	}
+	return err
+}
+
+func (c *controller) disarmZone(request *controlclient.DisarmRequest) *controlclient.Error {
+	camera, err := c.copyCamera(request.Camera)
+	if err != nil {
+		return err
+	}
+	if lastZone := max(len(camera.Spec.Zones), 1) - 1; request.Zone < 0 || request.Zone > lastZone {
+		return controlclient.ErrInvalid.WithMessage("camera %q has no zone %d: use 0 to %d", camera.ID, request.Zone, lastZone)
+	}
+	disarmed := map[int]clock.Time{}
+	maps.Copy(disarmed, camera.DisarmedUntil)
+	disarmed[request.Zone] = request.Until
+	maps.DeleteFunc(disarmed, func(_ int, until clock.Time) bool { return until <= c.clock.Now() })
+	camera.DisarmedUntil = disarmed
+	c.storeCamera(camera)
+	return nil
+}

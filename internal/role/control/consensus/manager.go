@@ -1,0 +1,215 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/cluster/rpc"
+)
+
+const (
+	// exchangeStateMethod takes the RPC addresses of the control nodes that the caller knows.
+	exchangeStateMethod rpc.Method[[]string, peerState] = "consensus.v1/ExchangeState"
+	// joinMethod takes the caller's peer address, and returns every member's by name.
+	joinMethod rpc.Method[string, map[string]string] = "consensus.v1/Join"
+
+	// MaintenanceInterval is the time between calls of Manager.Maintain.
+	MaintenanceInterval = 200 * time.Millisecond
+	fullQueryInterval   = 10 * time.Second
+)
+
+var errNotControlNode = errors.New("only a control node may call this method")
+
+// peerState is what a control node tells another that is starting.
+type peerState struct {
+	Name string `cbor:"Name"`
+	// IsFresh means that the node has never seen a leader.
+	IsFresh  bool `cbor:"IsFresh"`
+	IsVoting bool `cbor:"IsVoting"` // running, and not a learner
+	IsLeader bool `cbor:"IsLeader"`
+	// VoterCount is the number of voters in the node's configuration.
+	VoterCount int `cbor:"VoterCount"`
+	// HasPeerFlags means that the node's --control names another node.
+	HasPeerFlags bool `cbor:"HasPeerFlags"`
+}
+
+// Manager starts this node's etcd member safely, and lets other control nodes join.
+type Manager struct {
+	env            *node.Env
+	config         Config
+	initialMembers map[string]string
+	mayJoin        func(name string) bool
+	member         atomic.Pointer[Member]
+	peerAddresses  sync.Map // RPC addresses of the other control nodes, as keys
+	joinMutex      sync.Mutex
+
+	// Only Maintain uses these.
+	hasPeerFlags  map[string]bool // by RPC address
+	lastFullQuery time.Time
+}
+
+// NewManager validates config and starts answering the other control nodes. mayJoin reports whether the
+// named node may become a member.
+func NewManager(env *node.Env, config Config, mayJoin func(name string) bool) (*Manager, error) {
+	initialMembers, err := config.resolve(env.Config.Name, hasPeerFlags(env))
+	if err != nil {
+		return nil, err
+	}
+	m := &Manager{env: env, config: config, initialMembers: initialMembers, mayJoin: mayJoin}
+	m.addPeerAddresses(env.Config.Control)
+	exchangeStateMethod.Handle(env.Server, m.exchangeState)
+	joinMethod.Handle(env.Server, m.addLearner)
+	return m, nil
+}
+
+func hasPeerFlags(env *node.Env) bool {
+	return slices.ContainsFunc(env.Config.Control, func(address string) bool { return address != env.Config.Advertise })
+}
+
+func (m *Manager) listPeerAddresses() (addresses []string) {
+	for address := range m.peerAddresses.Range {
+		addresses = append(addresses, address.(string))
+	}
+	return addresses
+}
+
+func (m *Manager) addPeerAddresses(addresses []string) {
+	for _, address := range addresses {
+		if address != m.env.Config.Advertise {
+			m.peerAddresses.Store(address, nil)
+		}
+	}
+}
+
+func (m *Manager) exchangeState(ctx context.Context, addresses []string) (peerState, error) {
+	if rpc.GetPeer(ctx).Role != cluster.RoleControl {
+		return peerState{}, errNotControlNode
+	}
+	m.addPeerAddresses(addresses)
+	state := peerState{Name: m.env.Config.Name, HasPeerFlags: hasPeerFlags(m.env)}
+	member := m.member.Load()
+	if member == nil {
+		state.IsFresh = !m.hasLog()
+		return state, nil
+	}
+	// With pre-vote, the term leaves 1 only when a quorum is present.
+	state.IsVoting, state.IsLeader = member.isVoting(), member.IsLeader()
+	state.IsFresh = state.IsVoting && member.server.Term() <= 1
+	for _, isVoter := range member.ListMembers() {
+		if isVoter {
+			state.VoterCount++
+		}
+	}
+	return state, nil
+}
+
+// addLearner replaces the caller's membership, if any, with a learner that has a new member ID. No vote
+// or acknowledgement of the old ID can then be attributed to a disk that has forgotten it.
+func (m *Manager) addLearner(ctx context.Context, peerAddress string) (map[string]string, error) {
+	caller, member := rpc.GetPeer(ctx), m.member.Load()
+	switch {
+	case caller.Role != cluster.RoleControl:
+		return nil, errNotControlNode
+	case member == nil:
+		return nil, errors.New("etcd is not running on this node")
+	case caller.Name == m.env.Config.Name:
+		return nil, fmt.Errorf("control node %q is already running: choose another --name", caller.Name)
+	case !m.mayJoin(caller.Name):
+		return nil, fmt.Errorf("control node %q is decommissioned: undrain it to let it join again", caller.Name)
+	}
+	m.joinMutex.Lock()
+	defer m.joinMutex.Unlock()
+	if err := member.server.LinearizableReadNotify(ctx); err != nil {
+		return nil, fmt.Errorf("confirm the quorum: %w", err)
+	}
+	if err := member.RemoveMember(ctx, caller.Name); err != nil {
+		return nil, err
+	}
+	if len(member.ListMembers()) >= maxMemberCount {
+		return nil, fmt.Errorf("the cluster has the limit of %d control nodes: decommission one first", maxMemberCount)
+	}
+	// The member ID is a hash that includes the third argument, so a timestamp there makes it unique.
+	learner := membership.NewMemberAsLearner(caller.Name, []url.URL{{Scheme: "https", Host: peerAddress}}, time.Now().String(), nil)
+	members, err := member.server.AddMember(ctx, *learner)
+	if err != nil {
+		return nil, fmt.Errorf("add etcd learner %q: %w", caller.Name, err)
+	}
+	addresses := map[string]string{}
+	for _, member := range members {
+		addresses[member.Name] = strings.TrimPrefix(member.PeerURLs[0], "https://")
+	}
+	return addresses, nil
+}
+
+// Maintain does the leader's periodic work. It promotes learners that have caught up, and contacts the
+// control nodes whose flags name no peer, so that one which loses its disk does not create a new cluster.
+func (m *Manager) Maintain(ctx context.Context, controlAddresses []string) {
+	m.addPeerAddresses(controlAddresses)
+	member := m.member.Load()
+	for _, learner := range member.server.Cluster().Members() {
+		if learner.IsLearner {
+			attempt, cancel := context.WithTimeout(ctx, joinTimeout)
+			_, _ = member.server.PromoteMember(attempt, uint64(learner.ID)) // fails until the learner has caught up
+			cancel()
+		}
+	}
+	if time.Since(m.lastFullQuery) > fullQueryInterval {
+		m.lastFullQuery, m.hasPeerFlags = time.Now(), map[string]bool{}
+	}
+	addresses := slices.DeleteFunc(slices.Clone(controlAddresses), func(address string) bool { return m.hasPeerFlags[address] })
+	states, _ := m.queryPeers(ctx, addresses)
+	for address, state := range states {
+		m.hasPeerFlags[address] = state.HasPeerFlags
+	}
+}
+
+// queryPeers returns the state of each other control node that answers, by RPC address, and the errors
+// of the rest.
+func (m *Manager) queryPeers(ctx context.Context, addresses []string) (states map[string]peerState, failures []error) {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	knownAddresses := append(m.listPeerAddresses(), m.env.Config.Advertise)
+	var mutex sync.Mutex
+	var group sync.WaitGroup
+	states, names := map[string]peerState{}, map[string]bool{m.env.Config.Name: true}
+	for _, address := range addresses {
+		if address == m.env.Config.Advertise {
+			continue
+		}
+		group.Go(func() {
+			state, err := exchangeStateMethod.Call(ctx, m.env.Client, address, knownAddresses)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				failures = append(failures, err)
+			} else if !names[state.Name] {
+				states[address], names[state.Name] = state, true
+			}
+		})
+	}
+	group.Wait()
+	return states, failures
+}
+
+// Stop stops the member, if it is running.
+func (m *Manager) Stop() {
+	if member := m.member.Swap(nil); member != nil {
+		member.close()
+	}
+}
+
+func (m *Member) isVoting() bool {
+	self := m.server.Cluster().Member(m.server.MemberID())
+	return self != nil && !self.IsLearner
+}

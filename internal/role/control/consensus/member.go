@@ -1,0 +1,149 @@
+// Package consensus runs one member of the embedded etcd cluster. The member has no client port: its
+// own process is its only client, and its peer port accepts only control nodes.
+package consensus
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/cluster/rpc"
+)
+
+const (
+	// peerServerName is only in the certificates that control nodes issue for their own peer port.
+	peerServerName = "peer.control.faircam.internal"
+	// MaxTransactionKeys is the largest number of keys that one Commit may change.
+	MaxTransactionKeys  = 1 << 17
+	maxTransactionBytes = 256 << 20
+	// leaderTransferTimeout bounds the transfer of leadership when a member stops.
+	leaderTransferTimeout = time.Second
+)
+
+// Member is a running etcd member.
+type Member struct {
+	env    *node.Env
+	etcd   *embed.Etcd
+	server *etcdserver.EtcdServer
+	// cutPeers maps the members that the partition fault has cut off to their names.
+	cutPeers map[types.ID]string
+}
+
+// etcd preallocates two log files of 64 MB each by default, which would exceed a small disk quota.
+func init() { wal.SegmentSizeBytes = 2 << 20 }
+
+// startMember starts etcd. peers maps member names to peer addresses, and matters only without a log.
+func startMember(env *node.Env, config Config, peers map[string]string, clusterState string) (*Member, error) {
+	var initialCluster []string
+	for name, address := range peers {
+		initialCluster = append(initialCluster, name+"=https://"+address)
+	}
+	options := embed.NewConfig()
+	options.Name, options.Dir = env.Config.Name, getDataDirectory(env)
+	options.InitialCluster, options.ClusterState = strings.Join(initialCluster, ","), clusterState
+	options.ListenPeerUrls = []url.URL{{Scheme: "https", Host: config.PeerListen}}
+	options.AdvertisePeerUrls = []url.URL{{Scheme: "https", Host: config.PeerAdvertise}}
+	options.ListenClientUrls, options.AdvertiseClientUrls = nil, nil
+	options.MaxTxnOps, options.MaxRequestBytes, options.QuotaBackendBytes = MaxTransactionKeys, maxTransactionBytes, 8<<30
+	options.AutoCompactionMode, options.AutoCompactionRetention = embed.CompactorModePeriodic, "1m"
+	// Entries are batches of up to a few megabytes, so etcd's default counts would hold gigabytes.
+	options.SnapshotCount, options.SnapshotCatchUpEntries = 1000, 100
+	// Idle CPU is timer wakeups. The election timeout stays at 1 s, and durability comes from the log.
+	options.TickMs, options.BackendBatchInterval = 200, time.Second
+	options.MaxLearners = maxMemberCount
+	// The strict check refuses a rejoin for 5 s after each election. Removing a voter that is not running
+	// and adding a learner cannot break a quorum.
+	options.StrictReconfigCheck = false
+	options.SocketOpts.ReuseAddress = true
+	options.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newEtcdLogger(env.Logger))
+	var err error
+	if options.PeerTLSInfo, err = writePeerCredentials(env); err != nil {
+		return nil, err
+	}
+	etcd, err := embed.StartEtcd(options)
+	if err != nil {
+		return nil, fmt.Errorf("start etcd on --peer-listen %s: %w", config.PeerListen, err)
+	}
+	return &Member{env: env, etcd: etcd, server: etcd.Server, cutPeers: map[types.ID]string{}}, nil
+}
+
+func getDataDirectory(env *node.Env) string { return filepath.Join(env.Config.DataDir, "etcd") }
+
+// writePeerCredentials issues the certificate of the peer port, which etcd reads only from files.
+func writePeerCredentials(env *node.Env) (transport.TLSInfo, error) {
+	keyPairPath, rootPath := filepath.Join(env.Config.DataDir, "peer.pem"), filepath.Join(env.Config.DataDir, "peer-root.pem")
+	info := transport.TLSInfo{
+		CertFile: keyPairPath, KeyFile: keyPairPath, TrustedCAFile: rootPath, ClientCertAuth: true, MinVersion: tls.VersionTLS13,
+		ServerName: peerServerName, AllowedHostnames: []string{peerServerName}, SkipClientSANVerify: true,
+	}
+	if env.Credentials.Authority == nil {
+		return info, errors.New("--credentials are not those of a control node")
+	}
+	issued, err := env.Credentials.Authority.IssueCredentials(env.Config.Name, cluster.RoleControl, peerServerName)
+	if err != nil {
+		return info, err
+	}
+	return info, errors.Join(
+		os.WriteFile(keyPairPath, []byte(issued.Node.Certificate+issued.Node.PrivateKey), 0o600),
+		os.WriteFile(rootPath, []byte(issued.RootCertificate), 0o600),
+	)
+}
+
+func (m *Member) close() {
+	m.applyRules(rpc.PartitionRules{})
+	timer := time.AfterFunc(leaderTransferTimeout, m.server.HardStop)
+	defer timer.Stop()
+	m.etcd.Close()
+}
+
+// Stopped is closed when the member has stopped, for example because its peers removed it.
+func (m *Member) Stopped() <-chan struct{} { return m.server.StopNotify() }
+
+// LeaderChanged is closed by the next election.
+func (m *Member) LeaderChanged() <-chan struct{} { return m.server.LeaderChangedNotify() }
+
+// IsLeader reports whether this member believes that it is the leader.
+func (m *Member) IsLeader() bool { return m.server.Leader() == m.server.MemberID() }
+
+// GetLeaderName returns the node name of the leader, or "" if none is known.
+func (m *Member) GetLeaderName() string {
+	if leader := m.server.Cluster().Member(m.server.Leader()); leader != nil {
+		return leader.Name
+	}
+	return ""
+}
+
+// ListMembers maps the name of each member to whether it votes.
+func (m *Member) ListMembers() map[string]bool {
+	members := map[string]bool{}
+	for _, member := range m.server.Cluster().Members() {
+		members[member.Name] = !member.IsLearner
+	}
+	return members
+}
+
+// RemoveMember removes the named member, if there is one.
+func (m *Member) RemoveMember(ctx context.Context, name string) error {
+	for _, member := range m.server.Cluster().Members() {
+		if member.Name == name {
+			if _, err := m.server.RemoveMember(ctx, uint64(member.ID)); err != nil {
+				return fmt.Errorf("remove etcd member %q: %w", name, err)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,173 @@
+// Package control is the control role: membership, admission, placement, epochs and the cluster clock.
+//
+// Every control node runs an etcd member and serves watches from an in-memory replica of it. The raft
+// leader also runs the only writer, which applies requests and the controller's decisions to its own
+// copy of the state and commits each batch in one transaction. Every transaction is conditional on the
+// revision of the one before, so a deposed leader can neither write nor answer a read.
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/role/control/consensus"
+	"github.com/faircam/faircam/internal/role/control/placement"
+)
+
+const (
+	// tickInterval is the period of failure detection.
+	tickInterval           = 100 * time.Millisecond
+	leadershipPollInterval = 200 * time.Millisecond
+)
+
+// Config holds the flags of the control role.
+type Config struct {
+	consensus.Config `embed:""`
+
+	Retention   time.Duration `help:"How long video is kept, such as 336h for 14 days. Admission reserves the space. Default: whatever the disks hold. Use the same value on every control node."`
+	NodesetSize int           `default:"4" help:"Record nodes among which each camera chooses its two copies, from 4 to 6."`
+}
+
+func (c *Config) validate() error {
+	if c.NodesetSize == 0 {
+		c.NodesetSize = placement.MinNodesetSize
+	}
+	if c.NodesetSize < placement.MinNodesetSize || c.NodesetSize > placement.MaxNodesetSize {
+		return fmt.Errorf("--nodeset-size %d is invalid: use %d to %d", c.NodesetSize, placement.MinNodesetSize, placement.MaxNodesetSize)
+	}
+	if c.Retention < 0 {
+		return fmt.Errorf("--retention %s is negative: use a duration such as 336h", c.Retention)
+	}
+	return nil
+}
+
+// server is the state of one control node.
+type server struct {
+	env     *node.Env
+	config  Config
+	metrics *metrics
+	manager *consensus.Manager
+	replica atomic.Pointer[replica] // nil while etcd is not running
+	leader  atomic.Pointer[leader]  // nil on a follower
+}
+
+// Run runs a control node until ctx ends. The node is ready once it votes in a cluster with a leader.
+func Run(ctx context.Context, env *node.Env, config Config) error {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	s := &server{env: env, config: config}
+	var err error
+	if s.manager, err = consensus.NewManager(env, config.Config, s.mayJoin); err != nil {
+		return err
+	}
+	s.metrics = newMetrics(s)
+	controlclient.RegisterClockFault(env)
+	controlclient.ExecuteMethod.Handle(env.Server, s.handleRequest)
+	controlclient.HeartbeatMethod.Handle(env.Server, s.handleHeartbeat)
+	controlclient.WatchStream.Handle(env.Server, s.handleWatch)
+	for {
+		member, err := s.manager.Start(ctx)
+		if err == nil {
+			err = s.serveMember(ctx, member)
+		}
+		s.manager.Stop()
+		if ctx.Err() != nil {
+			return nil
+		}
+		if member == nil || errors.Is(err, errUnreadableState) {
+			return err
+		}
+		env.Logger.Warn("restarting the etcd member", "error", err)
+	}
+}
+
+// serveMember runs everything that depends on one instance of the etcd member.
+func (s *server) serveMember(ctx context.Context, member *consensus.Member) error {
+	group, ctx := errgroup.WithContext(ctx)
+	replica := newReplica(member, &s.env.Server.Revocations, ctx.Done())
+	s.replica.Store(replica)
+	defer s.replica.Store(nil)
+	s.env.SetReady(true)
+	defer s.env.SetReady(false)
+
+	group.Go(func() error { return member.Watch(ctx, replica.applyChanges) })
+	group.Go(func() error { return s.followElections(ctx, replica) })
+	group.Go(func() error {
+		client, err := controlclient.Connect(ctx, s.env, controlclient.Options{Capacity: s.env.GetBaseCapacity(), Settings: cluster.Settings{Retention: s.config.Retention}})
+		if err == nil {
+			<-ctx.Done()
+			client.Close()
+		}
+		return err
+	})
+	return group.Wait()
+}
+
+// followElections runs a leader while this member is the raft leader.
+func (s *server) followElections(ctx context.Context, replica *replica) error {
+	member := replica.member
+	ticker := time.NewTicker(leadershipPollInterval)
+	defer ticker.Stop()
+	defer s.stopLeader()
+	for {
+		leaderChanged := member.LeaderChanged()
+		member.ApplyPartition()
+		if !member.IsLeader() {
+			s.stopLeader()
+		} else if s.leader.Load() == nil {
+			s.leader.Store(startLeader(ctx, s, replica))
+		}
+		// etcd announces a new leader but not the loss of one, so only a leader has to poll.
+		if s.leader.Load() == nil && s.env.Partition == nil {
+			ticker.Stop()
+		} else {
+			ticker.Reset(leadershipPollInterval)
+		}
+		select {
+		case <-leaderChanged:
+		case <-ticker.C:
+		case <-member.Stopped():
+			return errors.New("etcd stopped")
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (s *server) stopLeader() {
+	if current := s.leader.Swap(nil); current != nil {
+		current.stop()
+	}
+}
+
+func (s *server) mayJoin(name string) bool {
+	replica := s.replica.Load()
+	return replica != nil && !isLeaving(replica.getNode(name))
+}
+
+func isLeaving(node cluster.Node) bool {
+	return node.State == cluster.NodeDecommissioning || node.State == cluster.NodeRemoved
+}
+
+// runPeriodically calls task once per interval until ctx ends.
+func runPeriodically(ctx context.Context, interval time.Duration, task func()) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			task()
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,137 @@
+package control
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/role/control/consensus"
+	"github.com/faircam/faircam/internal/role/control/placement"
+)
+
+// maxSkippedRanges bounds header.Skipped.
+const maxSkippedRanges = 32
+
+// controller is the leader's copy of the state, with the decisions that change it. It is single-threaded
+// and does no I/O: the leader commits what takeEntries returns.
+type controller struct {
+	state
+	config      Config
+	clock       *clock.Clock
+	logger      *slog.Logger
+	monitor     *monitor
+	metrics     *metrics
+	listMembers func() map[string]bool
+
+	changedKeys   map[string]struct{} // since the last commit
+	load          *placement.Load
+	layout        *layout // nil after a node changed
+	lastScan      time.Time
+	nextPruning   time.Time
+	lastShedding  map[string]time.Time // by capture node
+	laggingSince  map[string]time.Time // by capture node
+	lastPromotion map[string]time.Time // of a late writer's standby, by camera
+	// hasPendingWork is set when a scan stopped at its rate limit.
+	hasPendingWork bool
+}
+
+// layout caches what depends only on the nodes.
+type layout struct {
+	*placement.Topology
+	limits        placement.Limits
+	recordSubsets map[string][]placement.Member
+}
+
+func newController(loaded state, config Config, monitor *monitor, metrics *metrics, listMembers func() map[string]bool) *controller {
+	c := &controller{
+		state: loaded, config: config, clock: monitor.clock, logger: monitor.logger, monitor: monitor, metrics: metrics,
+		listMembers: listMembers, changedKeys: map[string]struct{}{}, load: placement.NewLoad(), lastShedding: map[string]time.Time{},
+		lastPromotion: map[string]time.Time{}, laggingSince: map[string]time.Time{},
+		nextPruning: time.Now().Add(scanInterval), // after every record node has reported
+	}
+	for _, camera := range c.cameras {
+		c.load.ReplaceCamera(nil, camera)
+	}
+	lastRevision := c.header.Revision
+	skipped := c.header.Skipped[max(0, len(c.header.Skipped)-maxSkippedRanges+1):]
+	c.header.Skipped = append(slices.Clone(skipped), revisionRange{After: lastRevision, Before: c.markChanged(headerKey)})
+	c.updateSettings()
+	monitor.expectNodes(c.nodes)
+	return c
+}
+
+// markChanged adds key to the open transaction and returns the transaction's revision.
+func (c *controller) markChanged(key string) int64 {
+	if len(c.changedKeys) == 0 {
+		c.header.Revision = max(c.header.Revision+1, int64(c.clock.Now())/int64(time.Microsecond))
+		c.changedKeys[headerKey] = struct{}{}
+	}
+	c.changedKeys[key] = struct{}{}
+	return c.header.Revision
+}
+
+// takeEntries ends the open transaction and returns its writes.
+func (c *controller) takeEntries() ([]consensus.Entry, error) {
+	entries := make([]consensus.Entry, 0, len(c.changedKeys))
+	for key := range c.changedKeys {
+		entry, err := c.encodeEntry(key)
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, entry)
+	}
+	c.changedKeys = map[string]struct{}{}
+	return entries, nil
+}
+
+// storeCamera stores a camera. The caller must have cloned any slice or map that it changed.
+func (c *controller) storeCamera(camera cluster.Camera) *cluster.Camera {
+	camera.Revision = c.markChanged(cameraPrefix + camera.ID)
+	c.load.ReplaceCamera(c.cameras[camera.ID], &camera)
+	c.cameras[camera.ID] = &camera
+	return &camera
+}
+
+func (c *controller) deleteCamera(id string) {
+	c.markChanged(cameraPrefix + id)
+	c.load.ReplaceCamera(c.cameras[id], nil)
+	delete(c.cameras, id)
+}
+
+func (c *controller) storeNode(node cluster.Node) {
+	node.Revision = c.markChanged(nodePrefix + node.Name)
+	c.nodes[node.Name] = node
+	c.layout, c.hasPendingWork = nil, true
+	if node.Role == cluster.RoleControl {
+		c.updateSettings()
+	}
+}
+
+func (c *controller) getLayout() *layout {
+	if c.layout == nil {
+		topology := placement.NewTopology(maps.Clone(c.nodes))
+		c.layout = &layout{Topology: topology, limits: topology.ComputeLimits(c.header.Settings.Retention), recordSubsets: map[string][]placement.Member{}}
+	}
+	return c.layout
+}
+
+// runMaintenance does the periodic work. An idle cluster costs one pass over its cameras per scanInterval.
+func (c *controller) runMaintenance() {
+	captures := c.classifyCaptureNodes()
+	c.shedBlockedCameras(captures)
+	c.relieveLaggingNodes(captures)
+	c.rebalanceOwners(captures)
+	c.completeDecommissions()
+	if time.Now().After(c.nextPruning) && c.pruneCameras() {
+		c.nextPruning = time.Now().Add(pruningInterval)
+	}
+	if c.hasPendingWork || time.Since(c.lastScan) >= scanInterval {
+		c.hasPendingWork, c.lastScan = false, time.Now()
+		c.assignOwners(captures)
+		c.markOutdatedNodesets()
+		c.metrics.publishStatus(c.buildStatus())
+	}
+}

@@ -1,0 +1,197 @@
+package control
+
+import (
+	"math"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+)
+
+func TestRetriedOpenEpochOpensOneEpoch(t *testing.T) {
+	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
+		for _, call := range []struct{ requestID, expectedNumber uint64 }{{1001, 2}, {1001, 2}, {1002, 3}} {
+			number, err := h.openEpoch("capture-0", &controlclient.OpenEpochRequest{Camera: "0", RequestID: call.requestID})
+			require.Nil(t, err)
+			assert.EqualValues(t, call.expectedNumber, number)
+		}
+	})
+}
+
+func TestEpochIsPlannedAfterADrainButNotAfterACrash(t *testing.T) {
+	runHarness(t, 3, 2, 1, func(t *testing.T, h *harness) {
+		getLatestEpoch := func() cluster.Epoch {
+			h.advanceTime(time.Minute)
+			camera, _ := h.copyCamera("0")
+			epoch, _ := camera.GetLatestEpoch()
+			return epoch
+		}
+		h.changeNodeState(getLatestEpoch().Owner, cluster.NodeDraining)
+		assert.True(t, getLatestEpoch().IsPlanned)
+		delete(h.running, getLatestEpoch().Owner)
+		assert.False(t, getLatestEpoch().IsPlanned)
+	})
+}
+
+func TestOnlyAFinalSealInRangeReplacesAProvisionalOne(t *testing.T) {
+	provisional := &cluster.Seal{LastSequence: 5, End: 50, ExtendableUntil: 80}
+	assert.True(t, canReplaceSeal(provisional, &cluster.Seal{LastSequence: 8, End: 80}))
+	assert.False(t, canReplaceSeal(provisional, &cluster.Seal{LastSequence: 9, End: 81}))
+	assert.False(t, canReplaceSeal(provisional, &cluster.Seal{LastSequence: 4, End: 40}))
+	assert.False(t, canReplaceSeal(provisional, &cluster.Seal{LastSequence: 6, End: 60, ExtendableUntil: 80}))
+	assert.False(t, canReplaceSeal(&cluster.Seal{}, &cluster.Seal{}))
+}
+
+func TestNodesetsFollowRecordNodes(t *testing.T) {
+	runHarness(t, 2, 2, 100, func(t *testing.T, h *harness) {
+		require.ErrorIs(t, h.setNodeState(&controlclient.NodeStateRequest{Node: "record-0", State: cluster.NodeDecommissioning}), controlclient.ErrConflict)
+		h.startNode("record-2", cluster.RoleRecord)
+		h.startNode("record-3", cluster.RoleRecord)
+		h.advanceTime(2 * time.Second)
+		require.Equal(t, 100, h.load.GetCameraCount("record-3"), "a small cluster uses every record machine")
+		h.startNode("record-4", cluster.RoleRecord)
+		h.advanceTime(2 * time.Minute)
+		require.Empty(t, h.load.GetRecordImbalance(h.getLayout().Topology))
+
+		expectedCount := h.load.GetCameraCount("record-4")
+		delete(h.running, "record-4")
+		h.advanceTime(memberDownTimeout)
+		require.Equal(t, expectedCount, h.load.GetCameraCount("record-4"), "a short outage costs no epoch")
+		h.advanceTime(2 * scanInterval)
+		require.Zero(t, h.load.GetCameraCount("record-4"))
+
+		h.changeNodeState("record-3", cluster.NodeDecommissioning)
+		h.advanceTime(time.Minute)
+		require.Zero(t, h.load.GetCameraCount("record-3"))
+		for id, camera := range h.cameras {
+			for _, epoch := range camera.Epochs[:len(camera.Epochs)-1] {
+				require.Nil(t, h.shrinkNodeset(&controlclient.NodesetRequest{Camera: id, Epoch: epoch.Number, Member: "record-3"}))
+			}
+		}
+		h.advanceTime(time.Second)
+		require.Equal(t, cluster.NodeDecommissioning, h.nodes["record-3"].State)
+		h.running["record-3"].Report.Evacuated = true
+		h.advanceTime(time.Second)
+		assert.Equal(t, cluster.NodeRemoved, h.nodes["record-3"].State)
+
+		expectedCommitCount := h.commitCount
+		h.advanceTime(5 * time.Minute)
+		assert.Equal(t, expectedCommitCount, h.commitCount, "the nodesets have converged")
+	})
+}
+
+func TestPruneEpochs(t *testing.T) {
+	atHour := func(hour int) clock.Time { return clock.Time(time.Duration(hour) * time.Hour) }
+	for name, test := range map[string]struct {
+		change          func(camera *cluster.Camera, horizons map[string]clock.Time)
+		expectedNumbers []uint32
+	}{
+		"expired":            {func(*cluster.Camera, map[string]clock.Time) {}, []uint32{4}},
+		"one member has it":  {func(_ *cluster.Camera, horizons map[string]clock.Time) { horizons["b"] = atHour(25) }, []uint32{2, 3, 4}},
+		"horizon is unknown": {func(_ *cluster.Camera, horizons map[string]clock.Time) { delete(horizons, "b") }, []uint32{1, 2, 3, 4}},
+		"open":               {func(c *cluster.Camera, _ map[string]clock.Time) { c.Epochs[1].Seal = nil }, []uint32{2, 4}},
+		"provisional":        {func(c *cluster.Camera, _ map[string]clock.Time) { c.Epochs[1].Seal.ExtendableUntil = 1 }, []uint32{2, 4}},
+		"sealed recently":    {func(c *cluster.Camera, _ map[string]clock.Time) { c.Epochs[0].Seal.SealedAt = atHour(100) }, []uint32{1, 4}},
+		"removed":            {func(c *cluster.Camera, _ map[string]clock.Time) { c.RemovedAt, c.Epochs[3].Seal = atHour(50), nil }, nil},
+		"held": {func(c *cluster.Camera, _ map[string]clock.Time) {
+			c.Holds = []cluster.Hold{{Interval: clock.Interval{Start: atHour(21), End: atHour(22)}}}
+		}, []uint32{2, 4}},
+	} {
+		camera, horizons := cluster.Camera{}, map[string]clock.Time{"a": atHour(90), "b": atHour(90)}
+		for number := 1; number <= 4; number++ {
+			seal := &cluster.Seal{LastSequence: 1, End: atHour(10*number + 10), SealedAt: atHour(10*number + 10)}
+			camera.Epochs = append(camera.Epochs, cluster.Epoch{Number: uint32(number), Nodeset: []string{"a", "b"}, Seal: seal})
+		}
+		test.change(&camera, horizons)
+		if pruned, isChanged := pruneEpochs(&camera, atHour(100), horizons); isChanged {
+			camera = pruned
+			assert.NotZero(t, camera.ExpiredBefore, name)
+		}
+		var numbers []uint32
+		for _, epoch := range camera.Epochs {
+			numbers = append(numbers, epoch.Number)
+		}
+		assert.Equal(t, test.expectedNumbers, numbers, name)
+	}
+}
+
+func TestCameraLifecycle(t *testing.T) {
+	runHarness(t, 1, 2, 0, func(t *testing.T, h *harness) {
+		spec := cluster.CameraSpec{BitrateMbps: 4, Password: "secret"}
+		results := h.putCameras(&controlclient.PutCamerasRequest{DryRun: true, Puts: []controlclient.CameraPut{
+			{ID: "a", Spec: spec}, {ID: "b", Spec: cluster.CameraSpec{BitrateMbps: math.NaN()}},
+		}})
+		require.True(t, results[0].Created)
+		require.ErrorIs(t, results[1].Err, controlclient.ErrInvalid)
+		require.Empty(t, h.cameras)
+
+		require.True(t, h.putCamera("a", spec).Created)
+		h.advanceTime(time.Second)
+		unchanged := controlclient.CameraPut{ID: "a", Spec: cluster.CameraSpec{BitrateMbps: 4, Zones: []cluster.Zone{}}, KeepPassword: true}
+		require.False(t, h.putCameras(&controlclient.PutCamerasRequest{Puts: []controlclient.CameraPut{unchanged}})[0].Changed)
+		require.Nil(t, h.removeCamera("a"))
+		require.Zero(t, h.load.Total)
+		require.Len(t, h.putCamera("a", spec).Camera.Removals, 1)
+
+		require.Nil(t, h.removeCamera("a"))
+		h.running["record-0"].Report.Record = &cluster.RecordReport{OldestVideo: h.clock.Now().Add(minEpochLifetime)}
+		h.running["record-1"].Report.Record = h.running["record-0"].Report.Record
+		h.advanceTime(minEpochLifetime + 3*pruningInterval)
+		require.Empty(t, h.cameras)
+		h.putCamera("a", spec)
+		h.advanceTime(time.Second)
+		assert.EqualValues(t, 2, h.cameras["a"].Epochs[0].Number, "an epoch number is never reused")
+	})
+}
+
+func TestChangingZonesArmsThem(t *testing.T) {
+	runHarness(t, 1, 2, 0, func(t *testing.T, h *harness) {
+		zones := []cluster.Zone{{{0, 0}, {1, 0}, {1, 1}}, {{0, 0}, {0, 1}, {1, 1}}}
+		h.putCamera("a", cluster.CameraSpec{Zones: zones})
+		require.Nil(t, h.disarmZone(&controlclient.DisarmRequest{Camera: "a", Until: h.clock.Now().Add(time.Hour)}))
+		assert.Len(t, h.putCamera("a", cluster.CameraSpec{Name: "renamed", Zones: zones}).Camera.DisarmedUntil, 1)
+		assert.Empty(t, h.putCamera("a", cluster.CameraSpec{Zones: zones[1:]}).Camera.DisarmedUntil)
+	})
+}
+
+func TestLongestRetentionOfAnyControlNodeApplies(t *testing.T) {
+	runHarness(t, 0, 0, 0, func(t *testing.T, h *harness) {
+		h.config.Retention = time.Hour
+		for other, expected := range map[time.Duration]time.Duration{time.Minute: time.Hour, 336 * time.Hour: 336 * time.Hour, 0: 0} {
+			h.startNode("control-1", cluster.RoleControl).Registration.Settings.Retention = other
+			h.advanceTime(time.Second)
+			assert.Equal(t, expected, h.header.Settings.Retention)
+		}
+	})
+}
+
+func TestEveryRecordNodeWhoseProjectionChangesIsAffected(t *testing.T) {
+	names := []string{"a", "b", "c", "d"}
+	generateCamera := rapid.Custom(func(t *rapid.T) *cluster.Camera {
+		camera := &cluster.Camera{Holds: make([]cluster.Hold, rapid.SampledFrom([]int{0, 0, 0, 1}).Draw(t, "holdCount"))}
+		for number := range rapid.IntRange(0, 3).Draw(t, "epochCount") {
+			if rapid.IntRange(0, 4).Draw(t, "pruned") < 4 {
+				camera.Epochs = append(camera.Epochs, cluster.Epoch{
+					Number: uint32(number), Nodeset: names[number : number+rapid.IntRange(1, 2).Draw(t, "size")],
+					Seal: rapid.SampledFrom([]*cluster.Seal{nil, {End: 1}, {End: 2}}).Draw(t, "seal"),
+				})
+			}
+		}
+		return camera
+	})
+	rapid.Check(t, func(t *rapid.T) {
+		previous, next := generateCamera.Draw(t, "previous"), generateCamera.Draw(t, "next")
+		for _, name := range names {
+			isChanged := !reflect.DeepEqual(projectCamera(previous, name, cluster.RoleRecord), projectCamera(next, name, cluster.RoleRecord))
+			require.Equal(t, isChanged, slices.Contains(listAffectedNodes(previous, next), name))
+		}
+	})
+}

@@ -1,0 +1,80 @@
+package control
+
+import (
+	"context"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/cluster/rpc"
+)
+
+// getLeaderAddress returns the address to which a follower relays, or "" if it knows none.
+func (s *server) getLeaderAddress() string {
+	if replica := s.replica.Load(); replica != nil {
+		if name := replica.member.GetLeaderName(); name != s.env.Config.Name {
+			return replica.getNode(name).Address
+		}
+	}
+	return ""
+}
+
+func (s *server) handleRequest(ctx context.Context, request controlclient.Request) (controlclient.Response, error) {
+	if peer := rpc.GetPeer(ctx); !request.Forwarded || peer.Role != cluster.RoleControl {
+		request.Caller, request.CallerRole = peer.Name, peer.Role
+	}
+	if leader := s.leader.Load(); leader != nil {
+		return leader.submitRequest(ctx, &request), nil
+	}
+	replica, address := s.replica.Load(), s.getLeaderAddress()
+	if request.Forwarded || replica == nil || address == "" {
+		return controlclient.Response{Err: controlclient.ErrUnavailable}, nil
+	}
+	// A paused leader never answers, so the caller retries as soon as there is a new one.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	leaderChanged := replica.member.LeaderChanged()
+	go func() {
+		select {
+		case <-leaderChanged:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	request.Forwarded = true
+	return controlclient.ExecuteMethod.Call(ctx, s.env.Client, address, request)
+}
+
+func (s *server) handleHeartbeat(ctx context.Context, heartbeat controlclient.Heartbeat) (controlclient.HeartbeatReply, error) {
+	if peer := rpc.GetPeer(ctx); !heartbeat.Forwarded || peer.Role != cluster.RoleControl {
+		heartbeat.Name = peer.Name
+		if heartbeat.Registration != nil {
+			heartbeat.Registration.Name, heartbeat.Registration.Role = peer.Name, peer.Role
+		}
+	}
+	if leader := s.leader.Load(); leader != nil {
+		s.metrics.heartbeats.Inc()
+		return leader.monitor.recordHeartbeat(&heartbeat), nil
+	}
+	address := s.getLeaderAddress()
+	if heartbeat.Forwarded || address == "" {
+		return controlclient.HeartbeatReply{Err: controlclient.ErrUnavailable}, nil
+	}
+	heartbeat.Forwarded = true
+	reply, err := controlclient.HeartbeatMethod.Call(ctx, s.env.Client, address, heartbeat)
+	reply.LeaderAddress = address
+	return reply, err
+}
+
+func (s *server) handleWatch(ctx context.Context, request controlclient.WatchRequest, send func(controlclient.ViewUpdate) error) error {
+	replica := s.replica.Load()
+	if replica == nil {
+		return controlclient.ErrUnavailable
+	}
+	s.metrics.watches.Inc()
+	defer s.metrics.watches.Dec()
+	peer := rpc.GetPeer(ctx)
+	return replica.serveWatch(ctx, newWatcher(peer.Name, peer.Role, request.Revision), func(update controlclient.ViewUpdate) error {
+		s.metrics.watchMessages.Inc()
+		return send(update)
+	})
+}

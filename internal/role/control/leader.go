@@ -1,0 +1,222 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/role/control/consensus"
+)
+
+const (
+	// maxBatchSize bounds the requests, and the changed objects, after which a batch is committed.
+	maxBatchSize  = 1024
+	commitTimeout = 10 * time.Second
+	// maintenanceInterval is the period of rebalancing, and scanInterval that of a pass over all cameras.
+	maintenanceInterval = time.Second
+	scanInterval        = 10 * time.Second
+)
+
+// pendingRequest is a request that waits for the commit of its batch.
+type pendingRequest struct {
+	ctx      context.Context
+	request  *controlclient.Request
+	response controlclient.Response
+	done     chan struct{}
+}
+
+// leader is the writer and the failure detector that run on the raft leader.
+type leader struct {
+	*server
+	replica  *replica
+	monitor  *monitor
+	requests chan *pendingRequest
+
+	// Only the writer's goroutine uses these.
+	controller     *controller
+	headerRevision int64 // the etcd revision of the last commit
+
+	stopped <-chan struct{}
+	cancel  context.CancelFunc
+	group   sync.WaitGroup
+}
+
+func startLeader(ctx context.Context, s *server, replica *replica) *leader {
+	s.env.Logger.Info("elected as the control leader")
+	ctx, cancel := context.WithCancel(ctx)
+	l := &leader{
+		server: s, replica: replica, requests: make(chan *pendingRequest, maxBatchSize), stopped: ctx.Done(), cancel: cancel,
+		monitor: newMonitor(s.env.Config.Name, s.env.Config.Machine, s.env.Clock, s.env.Logger),
+	}
+	prober := &prober{monitor: l.monitor, replica: replica, client: s.env.Client}
+	l.group.Go(func() {
+		runPeriodically(ctx, tickInterval, func() {
+			for _, check := range l.monitor.checkNodes() {
+				l.group.Go(func() { prober.runCheck(ctx, check) })
+			}
+		})
+	})
+	l.group.Go(func() {
+		runPeriodically(ctx, consensus.MaintenanceInterval, func() { s.manager.Maintain(ctx, replica.listControlAddresses()) })
+	})
+	l.group.Go(func() {
+		for {
+			err := l.runWriter(ctx)
+			select {
+			case <-time.After(2 * tickInterval):
+				s.env.Logger.Warn("reloading the control state after a failed commit", "error", err)
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+	return l
+}
+
+func (l *leader) stop() {
+	l.cancel()
+	l.group.Wait()
+	l.metrics.publishStatus(nil)
+}
+
+func (l *leader) submitRequest(ctx context.Context, request *controlclient.Request) controlclient.Response {
+	// Any other caller's heartbeat may still bring the clock.
+	if request.CallerRole == cluster.RoleControl || request.Caller == controlclient.AdministratorName {
+		l.monitor.requireClock()
+	}
+	pending := &pendingRequest{ctx: ctx, request: request, done: make(chan struct{})}
+	for queue := l.requests; ; {
+		select {
+		case queue <- pending:
+			queue = nil
+		case <-pending.done:
+			return pending.response
+		case <-l.stopped:
+			return controlclient.Response{Err: controlclient.ErrUnavailable}
+		case <-ctx.Done():
+			return controlclient.Response{Err: controlclient.ErrUnavailable}
+		}
+	}
+}
+
+// runWriter loads the state and commits changes to it until a commit fails. The controller's copy then
+// differs from etcd, so the caller starts again.
+func (l *leader) runWriter(ctx context.Context) error {
+	select {
+	case <-l.monitor.clockChosen:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	err := l.loadState(ctx)
+	for err == nil {
+		select {
+		case first := <-l.requests:
+			err = l.executeBatch(ctx, first)
+		case <-l.monitor.changed:
+			err = l.reconcileNodes(ctx)
+		case <-ticker.C:
+			l.controller.runMaintenance()
+			if err = l.commitChanges(ctx); err == nil {
+				err = l.removeLeavingMembers(ctx)
+			}
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	return err
+}
+
+func (l *leader) loadState(ctx context.Context) error {
+	loadContext, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	var err error
+	if l.headerRevision, err = l.replica.member.GetModRevision(loadContext, headerKey); err != nil {
+		return err
+	}
+	loaded, err := l.replica.cloneState(loadContext, l.headerRevision)
+	if err != nil {
+		return err
+	}
+	l.controller = newController(loaded, l.config, l.monitor, l.metrics, l.replica.member.ListMembers)
+	return l.commitChanges(ctx)
+}
+
+// executeBatch applies first and the requests queued behind it, and answers them after one commit.
+func (l *leader) executeBatch(ctx context.Context, first *pendingRequest) error {
+	var batch []*pendingRequest
+	for pending := first; pending != nil; {
+		// An abandoned request must not take effect after its caller's later ones.
+		pending.response.Err = controlclient.ErrUnavailable
+		if pending.ctx.Err() == nil {
+			pending.response = l.controller.executeRequest(pending.request)
+		}
+		batch, pending = append(batch, pending), nil
+		if len(l.requests) > 0 && max(len(batch), len(l.controller.changedKeys)) < maxBatchSize {
+			pending = <-l.requests
+		}
+	}
+	var err error
+	if len(l.controller.changedKeys) == 0 {
+		err = l.confirmLeadership(ctx)
+	} else {
+		err = l.commitChanges(ctx)
+	}
+	for _, pending := range batch {
+		pending.response.Revision = l.controller.header.Revision
+		if err != nil {
+			pending.response = controlclient.Response{Err: controlclient.ErrUnavailable}
+		}
+		close(pending.done)
+	}
+	return err
+}
+
+// reconcileNodes first proves that this leader still receives from a quorum. A leader that can send but
+// not receive sees every node fail, and its successor would commit that proposal.
+func (l *leader) reconcileNodes(ctx context.Context) error {
+	if err := l.confirmLeadership(ctx); err != nil {
+		return err
+	}
+	l.controller.reconcileNodes()
+	return l.commitChanges(ctx)
+}
+
+func (l *leader) confirmLeadership(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	_, err := l.replica.member.Commit(ctx, headerKey, l.headerRevision, nil)
+	return err
+}
+
+func (l *leader) commitChanges(ctx context.Context) error {
+	entries, err := l.controller.takeEntries()
+	if err != nil || len(entries) == 0 {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	start := time.Now()
+	l.headerRevision, err = l.replica.member.Commit(ctx, headerKey, l.headerRevision, entries)
+	l.metrics.commitSeconds.Observe(time.Since(start).Seconds())
+	for _, entry := range entries {
+		l.metrics.committedBytes.Add(float64(len(entry.Value)))
+	}
+	return err
+}
+
+// removeLeavingMembers removes the etcd members of decommissioned control nodes.
+func (l *leader) removeLeavingMembers(ctx context.Context) (err error) {
+	for name := range l.replica.member.ListMembers() {
+		if isLeaving(l.controller.nodes[name]) {
+			attempt, cancel := context.WithTimeout(ctx, commitTimeout)
+			err = errors.Join(err, l.replica.member.RemoveMember(attempt, name))
+			cancel()
+		}
+	}
+	return err
+}

@@ -1,0 +1,117 @@
+package control
+
+import (
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/role/control/placement"
+)
+
+// reconcileNodes stores the registrations and failures that the monitor has seen, and moves cameras.
+func (c *controller) reconcileNodes() {
+	for name, health := range c.monitor.listHealth() {
+		stored, exists := c.nodes[name]
+		node := stored
+		if registration := health.registration; registration != nil {
+			node.Name, node.Role, node.Machine = name, registration.Role, registration.Machine
+			node.Address, node.Capacity, node.Settings = registration.Address, registration.Capacity, registration.Settings
+		}
+		if !exists {
+			node.State, node.JoinedAt = cluster.NodeActive, c.getNextJoinTime()
+		}
+		if health.isSuspected && node.DownSince == 0 {
+			node.DownSince = c.clock.Now()
+			c.logger.Warn("node is down", "peer", name)
+		} else if !health.isSuspected && health.registration != nil && (node.DownSince != 0 || !exists) {
+			node.DownSince = 0
+			c.logger.Info("node is up", "peer", name)
+		}
+		if node != stored && node.Name != "" {
+			c.storeNode(node)
+		}
+	}
+	captures := c.classifyCaptureNodes()
+	c.assignOwners(captures)
+	c.relieveLaggingNodes(captures)
+}
+
+// updateSettings applies the longest retention of any control node, so that a wrong flag on one of them
+// deletes no video. It must be part of a transaction.
+func (c *controller) updateSettings() {
+	retention := c.config.Retention
+	for _, node := range c.nodes {
+		if other := node.Settings.Retention; node.Role == cluster.RoleControl && !isLeaving(node) && retention != 0 && (other == 0 || other > retention) {
+			retention = other
+		}
+	}
+	c.header.Settings.Retention = retention
+}
+
+func (c *controller) getNextJoinTime() clock.Time {
+	next := c.clock.Now()
+	for _, node := range c.nodes {
+		next = max(next, node.JoinedAt+1)
+	}
+	return next
+}
+
+func (c *controller) setNodeState(request *controlclient.NodeStateRequest) *controlclient.Error {
+	node, exists := c.nodes[request.Node]
+	if !exists {
+		return controlclient.ErrNotFound.WithMessage("node %q does not exist", request.Node)
+	}
+	var err *controlclient.Error
+	switch {
+	case node.State == request.State, node.State == cluster.NodeRemoved && request.State == cluster.NodeDecommissioning:
+		return nil
+	case request.State == cluster.NodeActive:
+	case request.State == cluster.NodeDraining && !isLeaving(node):
+	case request.State == cluster.NodeDecommissioning,
+		request.State == cluster.NodeRemoved && (node.DownSince != 0 || isLeaving(node)):
+		err = c.checkRemainingMachines(node)
+	default:
+		err = controlclient.ErrConflict.WithMessage("node %q is %s and cannot become %s", node.Name, node.State, request.State)
+	}
+	if err == nil {
+		node.State = request.State
+		c.storeNode(node)
+		c.monitor.expectNodes(c.nodes)
+		c.assignOwners(c.classifyCaptureNodes())
+	}
+	return err
+}
+
+// checkRemainingMachines refuses to take away a node without which the cluster could not work.
+func (c *controller) checkRemainingMachines(leaving cluster.Node) *controlclient.Error {
+	machines, availableCount, remainingCount := map[string]bool{}, 0, 0
+	for _, node := range c.getLayout().ListNodes(leaving.Role) {
+		if node.Name != leaving.Name && !isLeaving(node) {
+			machines[node.Machine] = true
+			remainingCount++
+			if node.DownSince == 0 {
+				availableCount++
+			}
+		}
+	}
+	switch {
+	case leaving.Role == cluster.RoleRecord && len(machines) < placement.CopyCount:
+		return controlclient.ErrConflict.WithMessage("without node %q fewer than %d record machines remain: add one first", leaving.Name, placement.CopyCount)
+	case leaving.Role == cluster.RoleControl && availableCount <= remainingCount/2:
+		return controlclient.ErrConflict.WithMessage("without node %q the control nodes have no quorum: add or start one first", leaving.Name)
+	}
+	return nil
+}
+
+// completeDecommissions marks the decommissioning nodes on which nothing depends as removed.
+func (c *controller) completeDecommissions() {
+	for name, node := range c.nodes {
+		if node.State != cluster.NodeDecommissioning || c.load.GetCameraCount(name)+c.load.GetEpochCount(name) > 0 {
+			continue
+		}
+		if node.Role != cluster.RoleRecord || node.DownSince != 0 || c.monitor.getHealth(name).report.Evacuated {
+			node.State = cluster.NodeRemoved
+			c.storeNode(node)
+			c.logger.Info("node is decommissioned", "peer", name)
+		}
+	}
+}

@@ -1,0 +1,148 @@
+package placement
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+type nodeMap map[string]cluster.Node
+
+// addNodes adds count nodes, each on its own machine.
+func (n nodeMap) addNodes(role cluster.Role, count int, capacity cluster.Capacity) nodeMap {
+	for range count {
+		name := fmt.Sprintf("%s-%d", role, len(n))
+		n[name] = cluster.Node{Name: name, Machine: name, Role: role, State: cluster.NodeActive, Capacity: capacity}
+	}
+	return n
+}
+
+// newReferenceNodes returns a multiple of the reference layout, in which a third of the capture nodes
+// and a quarter of the record nodes are twice as large.
+func newReferenceNodes(scale int) nodeMap {
+	return nodeMap{}.addNodes(cluster.RoleCapture, 18*scale, cluster.Capacity{Cores: 6}).addNodes(cluster.RoleCapture, 9*scale, cluster.Capacity{Cores: 12}).
+		addNodes(cluster.RoleRecord, 60*scale, cluster.Capacity{DiskBytes: 1e14}).addNodes(cluster.RoleRecord, 20*scale, cluster.Capacity{DiskBytes: 2e14}).
+		addNodes(cluster.RoleDetect, 50*scale, cluster.Capacity{FramesPerSecond: 1440})
+}
+
+// placeCameras gives owners and nodesets to cameras with uneven bitrates, in sites of 800.
+func placeCameras(topology *Topology, count int) (*Load, []*cluster.Camera) {
+	load, random, subsets := NewLoad(), rand.New(rand.NewPCG(1, 2)), map[string][]Member{}
+	for _, node := range topology.ListNodes(cluster.RoleCapture) {
+		subsets[node.Name] = topology.GetRecordSubset(node.Name)
+	}
+	var cameras []*cluster.Camera
+	for index := range count {
+		camera := &cluster.Camera{ID: fmt.Sprint(index), Spec: cluster.CameraSpec{Site: fmt.Sprint(index / 800), BitrateMbps: 1 + 3*random.ExpFloat64()}}
+		camera.Owner = load.ChooseOwner(&camera.Spec, topology.ListNodes(cluster.RoleCapture)).Name
+		camera.Epochs = []cluster.Epoch{{Owner: camera.Owner, Nodeset: load.ChooseNodeset(camera, camera.Owner, subsets[camera.Owner], 4)}}
+		load.ReplaceCamera(nil, camera)
+		cameras = append(cameras, camera)
+	}
+	return load, cameras
+}
+
+func TestSubsetsAreBoundedAndCoverEvenly(t *testing.T) {
+	for _, scale := range []int{1, 4} {
+		topology := NewTopology(newReferenceNodes(scale))
+		for role, getSubset := range map[cluster.Role]func(string) []Member{cluster.RoleRecord: topology.GetRecordSubset, cluster.RoleDetect: topology.GetDetectSubset} {
+			received := map[string]float64{}
+			for _, source := range topology.rings[cluster.RoleCapture] {
+				subset := getSubset(source.node.Name)
+				assert.LessOrEqual(t, len(subset), 17)
+				for _, member := range subset {
+					received[member.Node.Name] += member.Share * source.length
+				}
+			}
+			for _, target := range topology.rings[role] {
+				assert.InEpsilon(t, target.length, received[target.node.Name], 1e-6)
+			}
+		}
+	}
+}
+
+func TestLoadFollowsCapacityAndSitesAreSpread(t *testing.T) {
+	topology := NewTopology(newReferenceNodes(1))
+	load, _ := placeCameras(topology, 6000)
+	total := float64(load.Total.MainBytesPerSecond)
+	ratios := map[string][]float64{}
+	for _, owner := range topology.rings[cluster.RoleCapture] {
+		ratios["capture"] = append(ratios["capture"], float64(load.owned[owner.node.Name].MainBytesPerSecond)/(total*owner.length))
+		for site := range 7 {
+			ratios["site"] = append(ratios["site"], float64(load.siteCounts[ownerKey{owner.node.Name, fmt.Sprint(site)}])/(800*owner.length))
+		}
+	}
+	for _, target := range topology.rings[cluster.RoleRecord] {
+		ratios["record"] = append(ratios["record"], float64(load.recordBytes[target.node.Name])/(CopyCount*total*target.length))
+	}
+	for name, limit := range map[string]float64{"capture": 1.05, "record": 1.1, "site": 1.4} {
+		t.Logf("%s load relative to its share: %.3f to %.3f", name, slices.Min(ratios[name]), slices.Max(ratios[name]))
+		assert.LessOrEqual(t, slices.Max(ratios[name]), limit, name)
+	}
+	_, _, isImbalanced := load.FindImbalance(topology.ListNodes(cluster.RoleCapture))
+	assert.False(t, isImbalanced, "a fresh placement must need no rebalancing")
+	assert.Empty(t, load.GetRecordImbalance(topology))
+}
+
+func TestRebalancingFillsANewRecordNodeAndEnds(t *testing.T) {
+	nodes := newReferenceNodes(1)
+	load, cameras := placeCameras(NewTopology(maps.Clone(nodes)), 6000)
+	topology := NewTopology(nodes.addNodes(cluster.RoleRecord, 1, cluster.Capacity{DiskBytes: 1e14}))
+	moveCount := 0
+	for previousCount := -1; moveCount != previousCount; {
+		previousCount = moveCount
+		imbalance := load.GetRecordImbalance(topology)
+		for _, camera := range cameras {
+			proposed := load.ChooseNodeset(camera, camera.Owner, topology.GetRecordSubset(camera.Owner), 4)
+			if imbalance.ApplyIfReduced(&camera.Spec, camera.Epochs[0].Nodeset, proposed) {
+				load.ReplaceCamera(camera, nil)
+				camera.Epochs[0].Nodeset = proposed
+				load.ReplaceCamera(nil, camera)
+				moveCount++
+			}
+		}
+		require.Less(t, moveCount, 600)
+	}
+	t.Logf("%d cameras moved", moveCount)
+	assert.Empty(t, load.GetRecordImbalance(topology))
+}
+
+func TestNodesetProperties(t *testing.T) {
+	states := []cluster.NodeState{cluster.NodeActive, cluster.NodeActive, cluster.NodeDraining, cluster.NodeDecommissioning, cluster.NodeRemoved}
+	rapid.Check(t, func(t *rapid.T) {
+		nodes := nodeMap{}.addNodes(cluster.RoleCapture, rapid.IntRange(1, 30).Draw(t, "captureCount"), cluster.Capacity{})
+		machineCount, availableMachines := rapid.IntRange(1, 40).Draw(t, "machineCount"), map[string]bool{}
+		for index := range rapid.IntRange(0, 120).Draw(t, "recordCount") {
+			node := cluster.Node{
+				Name: fmt.Sprint("record-", index), Role: cluster.RoleRecord, Machine: fmt.Sprint(rapid.IntRange(1, machineCount).Draw(t, "machine")),
+				State: rapid.SampledFrom(states).Draw(t, "state"), DownSince: rapid.SampledFrom([]clock.Time{0, 0, 0, 1}).Draw(t, "downSince"),
+				Capacity: cluster.Capacity{DiskBytes: rapid.Int64Range(1e12, 1e14).Draw(t, "diskBytes")},
+			}
+			if nodes[node.Name] = node; node.IsAvailable() {
+				availableMachines[node.Machine] = true
+			}
+		}
+		size := rapid.IntRange(MinNodesetSize, MaxNodesetSize).Draw(t, "size")
+		nodeset := NewLoad().ChooseNodeset(&cluster.Camera{}, "capture-0", NewTopology(nodes).GetRecordSubset("capture-0"), size)
+		machines, downCount := map[string]bool{}, 0
+		for index, name := range nodeset {
+			node := nodes[name]
+			require.False(t, machines[node.Machine], "two members share a machine")
+			require.Contains(t, states[:3], node.State)
+			require.Equal(t, index < len(availableMachines), node.IsAvailable(), "available members come first")
+			machines[node.Machine], downCount = true, downCount+int(node.DownSince)
+		}
+		require.GreaterOrEqual(t, len(nodeset), min(size, len(availableMachines)))
+		require.LessOrEqual(t, len(nodeset), size)
+		require.True(t, downCount <= 1 || len(nodeset) == CopyCount, "a seal needs all but one member")
+	})
+}

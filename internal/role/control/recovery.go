@@ -1,0 +1,100 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+)
+
+const (
+	// recoveryPeriod is how long after a loss the views of nodes are accepted. A view that arrives later
+	// could bring back a token that has been revoked since.
+	recoveryPeriod = time.Hour
+	// recoveryEpochGap is added to a recovered camera's LastEpoch, so that no new epoch reuses the number
+	// of one that was opened after the view or the backup was written.
+	recoveryEpochGap = 100_000
+)
+
+// recoverObjects merges the objects of a backup, or of a view that has changes which the state has lost.
+func (c *controller) recoverObjects(request *controlclient.RecoverRequest, isAdministrator bool) *controlclient.Error {
+	isRecent := slices.ContainsFunc(c.header.Skipped, func(skipped revisionRange) bool {
+		return skipped.After == request.LostAfter && c.clock.Now().Std().Sub(time.UnixMicro(skipped.Before)) < recoveryPeriod
+	})
+	if isRestore := request.FromBackup && isAdministrator; !isRestore && !isRecent {
+		return nil
+	}
+	for _, node := range request.Nodes {
+		c.recoverNode(node, request.LostAfter)
+	}
+	c.monitor.expectNodes(c.nodes)
+	for _, camera := range request.Cameras {
+		if camera != nil && validateKey("camera id", camera.ID) == nil {
+			c.recoverCamera(camera)
+		}
+	}
+	if isAdministrator {
+		return c.recoverDocuments(request)
+	}
+	return nil
+}
+
+// recoverNode restores what a node's new registration cannot: its administrative state and join time.
+func (c *controller) recoverNode(recovered cluster.Node, lostAfter int64) {
+	stored, exists := c.nodes[recovered.Name]
+	switch {
+	case !exists || stored.Revision < recovered.Revision:
+		c.storeNode(recovered)
+	case recovered.Revision > lostAfter && stored.JoinedAt > recovered.JoinedAt:
+		stored.State, stored.JoinedAt = recovered.State, recovered.JoinedAt
+		c.storeNode(stored)
+	}
+}
+
+// recoverCamera keeps the newer of the two versions of a camera, with the epochs of both.
+func (c *controller) recoverCamera(recovered *cluster.Camera) {
+	stored := cmp.Or(c.cameras[recovered.ID], &cluster.Camera{AdmittedAt: recovered.AdmittedAt})
+	merged := *stored
+	isChanged := stored.Revision < recovered.Revision
+	if isChanged {
+		merged = *recovered
+	}
+	merged.AdmittedAt = min(stored.AdmittedAt, recovered.AdmittedAt)
+	merged.Epochs = slices.Clone(stored.Epochs)
+	for _, epoch := range recovered.Epochs {
+		index, found := slices.BinarySearchFunc(merged.Epochs, epoch, func(a, b cluster.Epoch) int { return cmp.Compare(a.Number, b.Number) })
+		if !found && epoch.OpenedAt >= stored.ExpiredBefore {
+			merged.Epochs, isChanged = slices.Insert(merged.Epochs, index, epoch), true
+		} else if found && canReplaceSeal(merged.Epochs[index].Seal, epoch.Seal) {
+			merged.Epochs[index], isChanged = epoch, true
+		}
+	}
+	if isChanged {
+		merged.LastEpoch = max(stored.LastEpoch, recovered.LastEpoch+recoveryEpochGap)
+		c.storeCamera(merged)
+		c.hasPendingWork = true
+	}
+}
+
+func (c *controller) recoverDocuments(request *controlclient.RecoverRequest) *controlclient.Error {
+	recoveredIDs := map[string]bool{}
+	for _, document := range request.Documents {
+		id := getDocumentID(&document)
+		recoveredIDs[id] = true
+		if document.Revision > max(c.documents[id].Revision, request.LostAfter) {
+			document.Revision = controlclient.AnyRevision
+			if _, err := c.putDocument(&document); err != nil {
+				return err
+			}
+		}
+	}
+	for id, document := range c.documents {
+		if request.HasAllDocuments && !recoveredIDs[id] && document.Revision <= request.LostAfter {
+			c.markChanged(documentPrefix + id)
+			delete(c.documents, id)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,186 @@
+package control
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/role/control/consensus"
+	"github.com/faircam/faircam/internal/role/control/placement"
+)
+
+const camerasPerMessage = 250
+
+// replica is the committed state as the local etcd member has applied it, and the watches it serves.
+type replica struct {
+	member      *consensus.Member
+	revocations *rpc.Revocations
+	stopped     <-chan struct{}
+	// recordSnapshotMutex serializes the snapshots of record nodes, each of which may read most epochs. All
+	// of them reconnect when a control node fails, and must not delay a capture failover.
+	recordSnapshotMutex sync.Mutex
+
+	mutex        sync.RWMutex
+	state        state
+	topology     *placement.Topology
+	etcdRevision int64
+	updated      chan struct{} // closed and replaced by each change
+	cameraIndex  cameraIndex
+
+	// watchersMutex is separate, so that a new watch does not wait for the snapshots of the others.
+	watchersMutex sync.Mutex
+	watchers      map[string][]*watcher // by node name
+}
+
+func newReplica(member *consensus.Member, revocations *rpc.Revocations, stopped <-chan struct{}) *replica {
+	return &replica{
+		member: member, revocations: revocations, stopped: stopped, state: newState(), topology: placement.NewTopology(nil),
+		updated: make(chan struct{}), cameraIndex: cameraIndex{}, watchers: map[string][]*watcher{},
+	}
+}
+
+func (r *replica) getNode(name string) cluster.Node {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.state.nodes[name]
+}
+
+func (r *replica) getCamera(id string) *cluster.Camera {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.state.cameras[id]
+}
+
+func (r *replica) listControlAddresses() (addresses []string) {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	for _, node := range r.topology.ListNodes(cluster.RoleControl) {
+		addresses = append(addresses, node.Address)
+	}
+	return addresses
+}
+
+// cloneState waits until the replica has applied etcdRevision, and returns a copy of its state.
+func (r *replica) cloneState(ctx context.Context, etcdRevision int64) (state, error) {
+	for {
+		r.mutex.RLock()
+		if r.etcdRevision >= etcdRevision {
+			defer r.mutex.RUnlock()
+			return r.state.clone(), nil
+		}
+		updated := r.updated
+		r.mutex.RUnlock()
+		select {
+		case <-updated:
+		case <-ctx.Done():
+			return state{}, ctx.Err()
+		}
+	}
+}
+
+// applyChanges stores committed entries and wakes the watchers that they concern.
+func (r *replica) applyChanges(changes consensus.Changes) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.watchersMutex.Lock()
+	defer r.watchersMutex.Unlock()
+	previousSettings, nodesChanged := r.state.header.Settings, false
+	var revocationKeys []string
+	for _, entry := range changes.Entries {
+		prefix, id := splitKey(entry.Key)
+		previousCamera := r.state.cameras[id]
+		if err := r.state.applyEntry(entry); err != nil {
+			return err
+		}
+		if prefix == cameraPrefix {
+			r.cameraIndex.replaceCamera(previousCamera, r.state.cameras[id])
+			for _, name := range listAffectedNodes(previousCamera, r.state.cameras[id]) {
+				for _, watcher := range r.watchers[name] {
+					watcher.changedKeys[entry.Key] = struct{}{}
+				}
+			}
+		}
+		// A control node does not wait for its own view, so it serves no revoked node after a restart.
+		if prefix == documentPrefix && r.state.documents[id].Kind == controlclient.NodeRevocationKind {
+			controlclient.ApplyRevocation(r.revocations, r.state.documents[id])
+			revocationKeys = append(revocationKeys, entry.Key)
+		}
+		nodesChanged = nodesChanged || prefix == nodePrefix
+	}
+	if nodesChanged {
+		r.topology = placement.NewTopology(maps.Clone(r.state.nodes))
+	}
+	for _, watchers := range r.watchers {
+		for _, watcher := range watchers {
+			if watcher.role == cluster.RoleGateway {
+				for _, entry := range changes.Entries {
+					watcher.changedKeys[entry.Key] = struct{}{}
+				}
+			}
+			for _, key := range revocationKeys {
+				watcher.changedKeys[key] = struct{}{}
+			}
+			if len(watcher.changedKeys) > 0 || !watcher.hasSnapshot || nodesChanged || previousSettings != r.state.header.Settings {
+				concurrency.SendSignal(watcher.wake)
+			}
+		}
+	}
+	r.etcdRevision = max(r.etcdRevision, changes.Revision)
+	close(r.updated)
+	r.updated = make(chan struct{})
+	return nil
+}
+
+// serveWatch sends a snapshot of the watcher's view and then its changes. A slow receiver gets fewer,
+// larger updates, and holds at most one key for each object.
+func (r *replica) serveWatch(ctx context.Context, w *watcher, send func(controlclient.ViewUpdate) error) error {
+	r.watchersMutex.Lock()
+	r.watchers[w.name] = append(r.watchers[w.name], w)
+	r.watchersMutex.Unlock()
+	defer func() {
+		r.watchersMutex.Lock()
+		defer r.watchersMutex.Unlock()
+		r.watchers[w.name] = slices.DeleteFunc(r.watchers[w.name], func(other *watcher) bool { return other == w })
+	}()
+	for {
+		if update := r.buildUpdate(ctx, w); update != nil {
+			if err := sendUpdate(update, send); err != nil || update.NeedsRecovery {
+				return err
+			}
+		}
+		select {
+		case <-w.wake:
+		case <-r.stopped:
+			return controlclient.ErrUnavailable
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (r *replica) buildUpdate(ctx context.Context, w *watcher) *controlclient.ViewUpdate {
+	if !w.hasSnapshot && w.role == cluster.RoleRecord {
+		r.recordSnapshotMutex.Lock()
+		defer r.recordSnapshotMutex.Unlock()
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return w.buildUpdate(&r.state, r.topology, r.cameraIndex)
+}
+
+func sendUpdate(update *controlclient.ViewUpdate, send func(controlclient.ViewUpdate) error) error {
+	for ; len(update.Cameras) > camerasPerMessage; update.Cameras = update.Cameras[camerasPerMessage:] {
+		if err := send(controlclient.ViewUpdate{More: true, Cameras: update.Cameras[:camerasPerMessage]}); err != nil {
+			return err
+		}
+	}
+	return send(*update)
+}

@@ -1,0 +1,133 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"strings"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/role/control/consensus"
+)
+
+// An etcd key is a prefix and an object's ID. A value is formatVersion and the object in CBOR.
+const (
+	formatVersion = 1
+
+	headerKey      = "header/"
+	cameraPrefix   = "camera/"
+	nodePrefix     = "node/"
+	documentPrefix = "document/"
+)
+
+var errUnreadableState = errors.New("the control state is unreadable")
+
+// header is rewritten by every transaction.
+type header struct {
+	// Revision is the cluster time of the transaction in microseconds, or the previous revision plus one
+	// if that is greater. It therefore keeps increasing even after the state was lost or rolled back.
+	Revision int64            `cbor:"Revision"`
+	Settings cluster.Settings `cbor:"Settings"`
+	// LastDeletedEpoch is the highest epoch number of any deleted camera. New cameras start above it, so
+	// a reused camera ID never reuses an epoch number.
+	LastDeletedEpoch uint32 `cbor:"LastDeletedEpoch"`
+	// Skipped has one entry for each recent leader.
+	Skipped []revisionRange `cbor:"Skipped"`
+}
+
+// revisionRange is the open interval from the last revision that a leader found to the first that it
+// wrote. A view with a revision inside it has seen transactions that the state has lost.
+type revisionRange struct {
+	After  int64 `cbor:"After"`
+	Before int64 `cbor:"Before"`
+}
+
+// state is the content of etcd. Stored objects are immutable: a change replaces them.
+type state struct {
+	header    header
+	cameras   map[string]*cluster.Camera
+	nodes     map[string]cluster.Node
+	documents map[string]controlclient.Document // by getDocumentID
+}
+
+func newState() state {
+	return state{cameras: map[string]*cluster.Camera{}, nodes: map[string]cluster.Node{}, documents: map[string]controlclient.Document{}}
+}
+
+func (s *state) clone() state {
+	return state{header: s.header, cameras: maps.Clone(s.cameras), nodes: maps.Clone(s.nodes), documents: maps.Clone(s.documents)}
+}
+
+func getDocumentID(document *controlclient.Document) string {
+	return document.Kind + "\x00" + document.Key
+}
+
+func parseDocumentID(id string) controlclient.Document {
+	kind, key, _ := strings.Cut(id, "\x00")
+	return controlclient.Document{Kind: kind, Key: key}
+}
+
+func splitKey(key string) (prefix, id string) {
+	index := strings.IndexByte(key, '/') + 1
+	return key[:index], key[index:]
+}
+
+// encodeEntry returns the etcd entry for the current value of key.
+func (s *state) encodeEntry(key string) (consensus.Entry, error) {
+	var object any = s.header
+	exists := true
+	switch prefix, id := splitKey(key); prefix {
+	case cameraPrefix:
+		object, exists = s.cameras[id]
+	case nodePrefix:
+		object, exists = s.nodes[id]
+	case documentPrefix:
+		object, exists = s.documents[id]
+	}
+	if !exists {
+		return consensus.Entry{Key: key}, nil
+	}
+	encoded, err := cbor.Marshal(object)
+	return consensus.Entry{Key: key, Value: append([]byte{formatVersion}, encoded...)}, err
+}
+
+// applyEntry stores an etcd entry. It ignores prefixes that a later version introduced.
+func (s *state) applyEntry(entry consensus.Entry) (err error) {
+	switch prefix, id := splitKey(entry.Key); prefix {
+	case headerKey:
+		s.header, err = decodeValue[header](entry.Value)
+	case cameraPrefix:
+		err = storeValue(s.cameras, id, entry.Value)
+	case nodePrefix:
+		err = storeValue(s.nodes, id, entry.Value)
+	case documentPrefix:
+		err = storeValue(s.documents, id, entry.Value)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: key %q: %w", errUnreadableState, entry.Key, err)
+	}
+	return nil
+}
+
+func storeValue[Object any](objects map[string]Object, id string, value []byte) error {
+	if len(value) == 0 {
+		delete(objects, id)
+		return nil
+	}
+	object, err := decodeValue[Object](value)
+	if err == nil {
+		objects[id] = object
+	}
+	return err
+}
+
+func decodeValue[Object any](value []byte) (object Object, err error) {
+	if len(value) == 0 || value[0] != formatVersion {
+		return object, fmt.Errorf("its format version is not %d: upgrade this node", formatVersion)
+	}
+	err = controlclient.Decoder.Unmarshal(value[1:], &object)
+	return object, err
+}

@@ -1,0 +1,87 @@
+package control
+
+import (
+	"time"
+
+	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+)
+
+const (
+	// missedHeartbeatLimit is the number of heartbeat intervals after which a node is suspected.
+	missedHeartbeatLimit = 4
+	// electionGracePeriod lets nodes find a new leader, or one that was stalled, before timeouts start.
+	electionGracePeriod = 400 * time.Millisecond
+	// coldStartGracePeriod replaces it for a leader that has just started, as other nodes may be doing.
+	coldStartGracePeriod = 4 * time.Second
+	// stallThreshold is the time between two checks that means the leader itself was not running.
+	stallThreshold = 500 * time.Millisecond
+	// massFailureTimeout applies when many capture machines are silent at once. The likely causes are a
+	// cold start and the leader's own network, and moving cameras helps with neither.
+	massFailureTimeout = 5 * time.Second
+)
+
+func (h *nodeHealth) getSilence(now time.Time) time.Duration {
+	return min(now.Sub(h.heardAt), now.Sub(h.timeoutStart))
+}
+
+func (h *nodeHealth) getFailureTimeout() time.Duration {
+	return missedHeartbeatLimit * controlclient.GetHeartbeatInterval(h.role)
+}
+
+func (m *monitor) getGracePeriodEnd() time.Time { return m.resumedAt.Add(electionGracePeriod) }
+
+// hasStalled reports whether the leader has stalled since its last check.
+func (m *monitor) hasStalled(now time.Time) bool { return now.Sub(m.checkedAt) > stallThreshold }
+
+// discountStall excludes the time since the last check from all timeouts. The first stall of a node's
+// silence restarts its timeout. Later ones only suspend it, or a leader that stalls often would never
+// suspect a dead node.
+func (m *monitor) discountStall(now time.Time) {
+	for _, health := range m.nodes {
+		if health.hasRestartedTimeout {
+			health.timeoutStart = health.timeoutStart.Add(now.Sub(m.checkedAt))
+		} else {
+			health.timeoutStart, health.hasRestartedTimeout = now.Add(electionGracePeriod), true
+		}
+	}
+	m.resumedAt = now
+	m.timekeeping.postponeChoice(m.checkedAt, now)
+}
+
+func (m *monitor) suspectSilentNodes(now time.Time) {
+	if now.Before(m.getGracePeriodEnd()) {
+		return
+	}
+	hasSharedFault := m.detectMassFailure(now) || m.isOverloaded()
+	for _, health := range m.nodes {
+		timeout := health.getFailureTimeout()
+		if hasSharedFault && health.role == cluster.RoleCapture {
+			timeout = massFailureTimeout
+		}
+		if !health.isSuspected && health.getSilence(now) >= timeout {
+			health.isSuspected = true
+			concurrency.SendSignal(m.changed)
+		}
+	}
+}
+
+// detectMassFailure reports whether several capture machines, and more than a tenth of them, are late.
+// If all were late, the failure lasts for another electionGracePeriod, because they return one by one.
+func (m *monitor) detectMassFailure(now time.Time) bool {
+	machines, lateMachines := map[string]bool{}, map[string]bool{}
+	for _, health := range m.nodes {
+		if health.role == cluster.RoleCapture && !health.isSuspected {
+			machines[health.machine] = true
+			if !health.retryingSince.IsZero() || health.getSilence(now) > health.getFailureTimeout()/2 {
+				lateMachines[health.machine] = true
+			}
+		}
+	}
+	isMassFailure := len(lateMachines) > max(1, len(machines)/10)
+	if isMassFailure && len(lateMachines) == len(machines) {
+		m.allLateAt = now
+	}
+	return isMassFailure || now.Sub(m.allLateAt) <= electionGracePeriod
+}

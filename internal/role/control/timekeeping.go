@@ -1,0 +1,162 @@
+package control
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+)
+
+const (
+	// wallClockTolerance is the difference up to which the wall clocks of two machines agree.
+	wallClockTolerance = 250 * time.Millisecond
+	// clockChoiceTimeout is how long a cold cluster waits for two machines that agree.
+	clockChoiceTimeout = time.Second
+	// The cluster clock follows the wall clocks by maxSteeringStep per steeringInterval, which is 500 ppm.
+	steeringInterval = time.Second
+	maxSteeringStep  = 500 * time.Microsecond
+	steeringDeadband = 5 * time.Millisecond
+	// forwardStepThreshold is the lag behind the wall clocks, as after a suspend, that is corrected at once.
+	forwardStepThreshold = 10 * time.Second
+)
+
+// timekeeping is the leader's state for choosing and steering the cluster clock.
+type timekeeping struct {
+	isChosen       bool
+	choiceDeadline time.Time // zero until something needs the clock
+	// earliestChoice follows a stall of the leader, which makes the samples too old by its duration.
+	earliestChoice time.Time
+	// carriedOffsets has the cluster clock minus the leader's, from each heartbeat of a synchronized node.
+	// Delay only lowers an offset, so the highest is the best.
+	carriedOffsets []time.Duration
+	steeredAt      time.Time
+}
+
+func (t *timekeeping) postponeChoice(stallStart, stallEnd time.Time) {
+	t.earliestChoice = stallEnd.Add(electionGracePeriod)
+	if !t.choiceDeadline.IsZero() {
+		t.choiceDeadline = stallEnd.Add(min(t.choiceDeadline.Sub(stallStart), clockChoiceTimeout))
+	}
+}
+
+func (t *timekeeping) setChoiceDeadline() {
+	if t.choiceDeadline.IsZero() {
+		t.choiceDeadline = time.Now().Add(clockChoiceTimeout)
+	}
+}
+
+// requireClock lets a control node that no other node has joined yet answer requests.
+func (m *monitor) requireClock() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.timekeeping.setChoiceDeadline()
+}
+
+// recordClockSample notes a node's wall clock, and returns the cluster time or zero if it is not chosen.
+func (m *monitor) recordClockSample(health *nodeHealth, heartbeat *controlclient.Heartbeat) clock.Time {
+	difference := heartbeat.Time.Sub(m.clock.Now())
+	health.wallClockOffset, health.clockErrorBound = difference+heartbeat.WallClockOffset, heartbeat.ClockErrorBound
+	if !m.timekeeping.isChosen && heartbeat.Name != m.leaderName {
+		m.timekeeping.setChoiceDeadline()
+		if heartbeat.Synchronized {
+			m.timekeeping.carriedOffsets = append(m.timekeeping.carriedOffsets, difference)
+		}
+		// A retry may have waited for a connection since it was timed. The next heartbeat follows in 50 ms.
+		if heartbeat.Synchronized && !heartbeat.IsRetry || len(m.timekeeping.carriedOffsets) == 0 {
+			m.tryChooseClock(time.Now())
+		}
+	}
+	if !m.timekeeping.isChosen {
+		return 0
+	}
+	return m.clock.Now()
+}
+
+// tryChooseClock prefers the clock that synchronized nodes carry over a restart of every control node,
+// then the wall clock of two machines, and after the deadline the median.
+func (m *monitor) tryChooseClock(now time.Time) {
+	state := &m.timekeeping
+	if m.hasStalled(now) || now.Before(state.earliestChoice) {
+		return
+	}
+	offsets := m.listWallClockOffsets()
+	if len(state.carriedOffsets) > 0 {
+		m.chooseClock(slices.Max(state.carriedOffsets))
+	} else if offset, found := findAgreement(offsets); found {
+		m.chooseClock(offset)
+	} else if now.After(state.choiceDeadline) {
+		m.chooseClock(offsets[(len(offsets)-1)/2]) // of two, the earlier, because a forward step can correct it
+	}
+}
+
+func (m *monitor) chooseClock(correction time.Duration) {
+	m.adjustClock(correction)
+	m.timekeeping.isChosen = true
+	close(m.clockChosen)
+}
+
+func (m *monitor) adjustClock(correction time.Duration) {
+	m.clock.Adjust(correction, 0)
+	for _, health := range m.nodes {
+		health.wallClockOffset -= correction
+	}
+}
+
+// listWallClockOffsets returns each live machine's wall clock minus the leader's clock, ascending.
+func (m *monitor) listWallClockOffsets() []time.Duration {
+	offsets := map[string]time.Duration{}
+	for _, health := range m.nodes {
+		if health.isAlive() {
+			offsets[health.machine] = health.wallClockOffset
+		}
+	}
+	offsets[m.leaderMachine] = m.clock.GetWallOffset()
+	return slices.Sorted(maps.Values(offsets))
+}
+
+// findAgreement returns an offset that two machines share, which one wrong clock cannot produce. Network
+// delay only lowers an offset, so it is the higher of the two.
+func findAgreement(offsets []time.Duration) (time.Duration, bool) {
+	for index := len(offsets) - 1; index > 0; index-- {
+		if offsets[index]-offsets[index-1] <= wallClockTolerance {
+			return offsets[index], true
+		}
+	}
+	return 0, false
+}
+
+// steerClock moves the cluster clock toward the wall clocks, by as much as a strict majority of the
+// machines agrees on. It never steps backward.
+func (m *monitor) steerClock(now time.Time) {
+	state := &m.timekeeping
+	if !state.isChosen {
+		if !state.choiceDeadline.IsZero() && now.After(state.choiceDeadline) {
+			m.tryChooseClock(now)
+		}
+		return
+	}
+	if now.Sub(state.steeredAt) < steeringInterval || now.Before(m.getGracePeriodEnd().Add(steeringInterval)) {
+		return
+	}
+	state.steeredAt = now
+	offsets := m.listWallClockOffsets()
+	// An isolated leader must not follow its own wall clock.
+	machines := map[string]bool{m.leaderMachine: true}
+	for _, health := range m.nodes {
+		machines[health.machine] = true
+	}
+	if len(offsets) == 1 && len(machines) > 1 {
+		return
+	}
+	switch lower, upper := offsets[(len(offsets)-1)/2], offsets[len(offsets)/2]; {
+	case lower > forwardStepThreshold:
+		m.logger.Warn("stepping the cluster clock forward to the wall clock of most machines", "step", lower)
+		m.adjustClock(lower)
+	case lower > steeringDeadband:
+		m.adjustClock(maxSteeringStep)
+	case upper < -steeringDeadband:
+		m.adjustClock(-maxSteeringStep)
+	}
+}

@@ -1,0 +1,58 @@
+package control
+
+import (
+	"fmt"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/testutil/clocktest"
+)
+
+func TestColdClusterIgnoresAnyOneWallClock(t *testing.T) {
+	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
+		for skewedIndex := range 3 {
+			clocktest.Run(t, func(t *testing.T) {
+				skews := map[int]time.Duration{skewedIndex: skew}
+				leaderClock := clock.New()
+				leaderClock.SetWallSkew(skews[0])
+				leaderClock.AssumeWallOffset(0)
+				monitor := newMonitor("0", "0", leaderClock, slog.New(slog.DiscardHandler))
+				now := clock.FromStd(time.Now())
+				for index := range 3 {
+					name := fmt.Sprint(index)
+					reply := monitor.recordHeartbeat(&controlclient.Heartbeat{Name: name, Registration: &cluster.Node{Machine: name}, Time: now.Add(skews[index])})
+					assert.Contains(t, []clock.Time{0, now}, reply.Time)
+				}
+				assert.True(t, leaderClock.IsSynchronized())
+				assert.Equal(t, now, leaderClock.Now())
+			})
+		}
+	}
+}
+
+func TestClusterClockFollowsOnlyAMajorityOfWallClocks(t *testing.T) {
+	for _, test := range []struct {
+		skewedCount          int
+		skew, expectedChange time.Duration
+	}{
+		{1, time.Hour, 0},
+		{2, -time.Hour, 0},
+		{3, time.Hour, time.Hour},
+		{3, time.Second, 50 * time.Millisecond},
+		{3, -time.Hour, -50 * time.Millisecond},
+	} {
+		runHarness(t, 0, 3, 0, func(t *testing.T, h *harness) {
+			for index := range test.skewedCount {
+				h.running[fmt.Sprint("record-", index)].WallClockOffset = test.skew
+			}
+			h.advanceTime(100 * time.Second)
+			assert.WithinDuration(t, time.Now().Add(test.expectedChange), h.clock.Now().Std(), time.Millisecond, "%+v", test)
+		})
+	}
+}

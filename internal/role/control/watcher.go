@@ -1,0 +1,157 @@
+package control
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/role/control/placement"
+)
+
+// watcher computes the updates of one node's view. The replica changes it under its write lock, and the
+// watch's own goroutine under the read lock.
+type watcher struct {
+	name          string
+	role          cluster.Role
+	knownRevision int64 // of the node's view when the watch began
+	wake          chan struct{}
+	changedKeys   map[string]struct{}
+
+	hasSnapshot     bool
+	referencedNodes map[string]struct{} // by the cameras sent so far
+	sentNodes       map[string]int64    // revisions by name
+	sentSubset      controlclient.Subset
+	sentSettings    cluster.Settings
+	sentTopology    *placement.Topology
+}
+
+func newWatcher(name string, role cluster.Role, knownRevision int64) *watcher {
+	return &watcher{
+		name: name, role: role, knownRevision: knownRevision, wake: make(chan struct{}, 1),
+		changedKeys: map[string]struct{}{}, referencedNodes: map[string]struct{}{name: {}}, sentNodes: map[string]int64{},
+	}
+}
+
+// buildUpdate returns the next update, or nil if there is none.
+func (w *watcher) buildUpdate(current *state, topology *placement.Topology, index cameraIndex) *controlclient.ViewUpdate {
+	if current.header.Revision < max(w.knownRevision, 1) {
+		return nil // This replica is behind the node's view.
+	}
+	for _, skipped := range current.header.Skipped {
+		if skipped.After < w.knownRevision && w.knownRevision < skipped.Before {
+			return &controlclient.ViewUpdate{NeedsRecovery: true, LostAfter: skipped.After}
+		}
+	}
+	update := &controlclient.ViewUpdate{Snapshot: !w.hasSnapshot, Revision: current.header.Revision, Settings: current.header.Settings}
+	referencedCount := len(w.referencedNodes)
+	if update.Snapshot {
+		w.addAllObjects(update, current, index)
+	} else {
+		w.addChangedObjects(update, current)
+	}
+	if topology != w.sentTopology || referencedCount != len(w.referencedNodes) {
+		w.addNodes(update, current, topology)
+	}
+	isEmpty := w.hasSnapshot && update.Settings == w.sentSettings && update.Subset == nil &&
+		len(w.changedKeys)+len(update.Nodes)+len(update.DeletedNodes) == 0
+	w.hasSnapshot, w.sentSettings, w.sentTopology, w.changedKeys = true, update.Settings, topology, map[string]struct{}{}
+	if isEmpty {
+		return nil
+	}
+	return update
+}
+
+func (w *watcher) addAllObjects(update *controlclient.ViewUpdate, current *state, index cameraIndex) {
+	ids := maps.Keys(index[w.name])
+	if w.role == cluster.RoleGateway {
+		ids = maps.Keys(current.cameras)
+	}
+	for _, document := range current.documents {
+		if w.role == cluster.RoleGateway || document.Kind == controlclient.NodeRevocationKind {
+			update.Documents = append(update.Documents, document)
+		}
+	}
+	for id := range ids {
+		if visible := projectCamera(current.cameras[id], w.name, w.role); visible != nil {
+			w.addCamera(update, visible)
+		}
+	}
+}
+
+func (w *watcher) addChangedObjects(update *controlclient.ViewUpdate, current *state) {
+	for key := range w.changedKeys {
+		switch prefix, id := splitKey(key); prefix {
+		case cameraPrefix:
+			if camera := projectCamera(current.cameras[id], w.name, w.role); camera != nil {
+				w.addCamera(update, camera)
+			} else {
+				update.DeletedCameras = append(update.DeletedCameras, id)
+			}
+		case documentPrefix:
+			if document, exists := current.documents[id]; exists {
+				update.Documents = append(update.Documents, document)
+			} else {
+				update.DeletedDocuments = append(update.DeletedDocuments, parseDocumentID(id))
+			}
+		}
+	}
+}
+
+func (w *watcher) addCamera(update *controlclient.ViewUpdate, camera *cluster.Camera) {
+	if camera.Revision <= w.knownRevision {
+		update.UnchangedCameras = append(update.UnchangedCameras, camera.ID)
+	} else {
+		update.Cameras = append(update.Cameras, camera)
+	}
+	if w.role != cluster.RoleGateway {
+		for name := range listCameraNodes(camera) {
+			w.referencedNodes[name] = struct{}{}
+		}
+	}
+}
+
+func (w *watcher) addNodes(update *controlclient.ViewUpdate, current *state, topology *placement.Topology) {
+	subset := w.computeSubset(topology)
+	if update.Snapshot || !slices.Equal(subset.RecordNodes, w.sentSubset.RecordNodes) || !slices.Equal(subset.DetectNodes, w.sentSubset.DetectNodes) {
+		update.Subset, w.sentSubset = &subset, subset
+	}
+	needed := current.nodes
+	if w.role != cluster.RoleGateway {
+		needed = map[string]cluster.Node{}
+		for _, name := range slices.AppendSeq(slices.Concat(subset.RecordNodes, subset.DetectNodes), maps.Keys(w.referencedNodes)) {
+			if node, exists := current.nodes[name]; exists {
+				needed[name] = node
+			}
+		}
+		for _, node := range slices.Concat(topology.ListNodes(cluster.RoleControl), topology.ListNodes(cluster.RoleGateway)) {
+			needed[node.Name] = node
+		}
+	}
+	for name := range w.sentNodes {
+		if _, isNeeded := needed[name]; !isNeeded {
+			update.DeletedNodes = append(update.DeletedNodes, name)
+			delete(w.sentNodes, name)
+		}
+	}
+	for name, node := range needed {
+		if w.sentNodes[name] != node.Revision {
+			update.Nodes = append(update.Nodes, node)
+			w.sentNodes[name] = node.Revision
+		}
+	}
+}
+
+func (w *watcher) computeSubset(topology *placement.Topology) (subset controlclient.Subset) {
+	if w.role == cluster.RoleCapture || w.role == cluster.RoleRecord {
+		for _, member := range topology.GetRecordSubset(w.name) {
+			subset.RecordNodes = append(subset.RecordNodes, member.Node.Name)
+		}
+	}
+	if w.role == cluster.RoleCapture {
+		for _, member := range topology.GetDetectSubset(w.name) {
+			subset.DetectNodes = append(subset.DetectNodes, member.Node.Name)
+		}
+	}
+	return subset
+}

@@ -1,0 +1,74 @@
+package detect
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/detector"
+)
+
+const (
+	meterTimeConstant = 500 * time.Millisecond
+	// A node with batches in progress that finishes none for stallThreshold has no capacity. A
+	// longer batch counts as that long, so that the estimate recovers quickly after a pause.
+	stallThreshold = time.Second
+)
+
+func computeReferenceCost(batchSize int) time.Duration {
+	return cluster.DetectionBatchCost + time.Duration(batchSize)*cluster.DetectionFrameCost
+}
+
+// computeCapacity returns frames per second with full batches at costScale times the reference cost.
+func computeCapacity(workerCount int, costScale float64) float64 {
+	return float64(workerCount*detector.MaxBatchSize) / (computeReferenceCost(detector.MaxBatchSize).Seconds() * costScale)
+}
+
+// loadMeter estimates throughput and capacity. Frames per busy second would understate the capacity
+// of a lightly loaded node, whose batches are small, so it compares each batch's wall time with the
+// reference cost of its size. With full batches the estimate is exact for any detector.
+type loadMeter struct {
+	mutex       sync.Mutex
+	workerCount int
+	capacityFPS float64
+	// The three sums decay exponentially from updatedAt.
+	frameCount, elapsedSeconds, referenceSeconds float64
+	updatedAt                                    time.Time
+	runningCount                                 int
+	progressAt                                   time.Time
+}
+
+func (m *loadMeter) startBatch(now time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.runningCount++; m.runningCount == 1 {
+		m.progressAt = now
+	}
+}
+
+func (m *loadMeter) finishBatch(now time.Time, batchSize int, elapsed time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	decay := m.computeDecay(now)
+	m.frameCount = m.frameCount*decay + float64(batchSize)
+	m.elapsedSeconds = m.elapsedSeconds*decay + min(max(elapsed, time.Microsecond), stallThreshold).Seconds()
+	m.referenceSeconds = m.referenceSeconds*decay + computeReferenceCost(batchSize).Seconds()
+	m.capacityFPS = computeCapacity(m.workerCount, m.elapsedSeconds/m.referenceSeconds)
+	m.updatedAt, m.progressAt = now, now
+	m.runningCount--
+}
+
+func (m *loadMeter) computeDecay(now time.Time) float64 {
+	return math.Exp(-now.Sub(m.updatedAt).Seconds() / meterTimeConstant.Seconds())
+}
+
+func (m *loadMeter) getReport(now time.Time) *cluster.DetectReport {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	report := &cluster.DetectReport{WorkerCount: m.workerCount, FramesPerSecond: m.frameCount * m.computeDecay(now) / meterTimeConstant.Seconds()}
+	if m.runningCount == 0 || now.Sub(m.progressAt) < stallThreshold {
+		report.CapacityFramesPerSecond = m.capacityFPS
+	}
+	return report
+}

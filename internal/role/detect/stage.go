@@ -1,0 +1,151 @@
+package detect
+
+import (
+	"context"
+	"math"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/bufferpool"
+	"github.com/faircam/faircam/internal/base/fairqueue"
+	"github.com/faircam/faircam/internal/detector"
+)
+
+const (
+	// windowPerWorker is the credit that all connections share: one batch in progress, one queued,
+	// and one in transit.
+	windowPerWorker = 3 * detector.MaxBatchSize
+	minWindow       = 2
+	// A stage is saturated when its mean batch size, smoothed over saturationBatchCount batches per
+	// worker, is at least saturatedBatchSize. At the reference cost that is 89% of its capacity.
+	saturatedBatchSize   = 5
+	saturationBatchCount = 16
+	// fifoFillTimeout bounds how long the experimental control waits to fill a batch.
+	fifoFillTimeout = time.Second
+)
+
+// job is one queued frame.
+type job struct {
+	id      uint64
+	input   detector.Input
+	payload *bufferpool.Buffer // backs input.Data
+	client  *client
+}
+
+// stage is the queue and the workers of one detection method.
+type stage struct {
+	server      *Server
+	detector    detector.Detector
+	workerCount int
+	queue       *fairqueue.Queue[job]
+	// fillMutex lets one worker at a time collect a batch, so that a burst is not split into batches of one.
+	fillMutex sync.Mutex
+
+	mutex         sync.Mutex
+	demandFPS     map[*client]float64
+	meanBatchSize float64
+}
+
+func newStage(server *Server, detector detector.Detector, workerCount int) *stage {
+	return &stage{
+		server: server, detector: detector, workerCount: workerCount, demandFPS: map[*client]float64{},
+		queue: fairqueue.NewQueue[job](fairqueue.Config{Policy: server.env.Config.Scheduler}),
+	}
+}
+
+func (s *stage) setDemand(client *client, demandFPS float64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if demandFPS > 0 && !math.IsInf(demandFPS, 0) {
+		s.demandFPS[client] = demandFPS
+	} else {
+		delete(s.demandFPS, client)
+	}
+}
+
+// makeReply divides the window in proportion to demand. Under overload a connection's throughput is
+// proportional to its window, so a capture node with more cameras gets more, even without control.
+func (s *stage) makeReply(client *client) detector.Reply {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	totalFPS := math.SmallestNonzeroFloat64
+	for _, demandFPS := range s.demandFPS {
+		totalFPS += demandFPS
+	}
+	window := math.Round(s.demandFPS[client] / totalFPS * float64(s.workerCount*windowPerWorker))
+	return detector.Reply{Window: max(int(window), minWindow), WorkerCount: s.workerCount, Saturated: s.meanBatchSize >= saturatedBatchSize}
+}
+
+func (s *stage) runWorker(ctx context.Context) {
+	batch := make([]fairqueue.Ticket[job], 0, detector.MaxBatchSize)
+	for ctx.Err() == nil {
+		if batch = s.collectBatch(ctx, batch[:0]); len(batch) > 0 {
+			s.runBatch(ctx, batch)
+		}
+	}
+}
+
+// collectBatch waits for one frame and adds those that are ready. Only the FIFO control waits for more.
+func (s *stage) collectBatch(ctx context.Context, batch []fairqueue.Ticket[job]) []fairqueue.Ticket[job] {
+	s.fillMutex.Lock()
+	defer s.fillMutex.Unlock()
+	ticket, err := s.queue.Pop(ctx)
+	popNext := s.queue.TryPop
+	if s.server.env.Config.IsFIFO() {
+		fillContext, cancel := context.WithTimeout(ctx, fifoFillTimeout)
+		defer cancel()
+		popNext = func() (fairqueue.Ticket[job], bool) {
+			ticket, err := s.queue.Pop(fillContext)
+			return ticket, err == nil
+		}
+	}
+	for found := err == nil; found; ticket, found = popNext() {
+		if batch = append(batch, ticket); len(batch) == detector.MaxBatchSize {
+			break
+		}
+	}
+	return batch
+}
+
+func (s *stage) runBatch(ctx context.Context, batch []fairqueue.Ticket[job]) {
+	inputs := make([]detector.Input, len(batch))
+	for index := range batch {
+		inputs[index] = batch[index].Item.input
+	}
+	start := time.Now()
+	s.server.meter.startBatch(start)
+	results := s.detector.Detect(ctx, inputs)
+	s.server.applyFault(ctx, time.Since(start))
+	s.recordBatch(len(batch), start)
+	if ctx.Err() != nil {
+		return // the connections are closing, and the results may be cancellation errors
+	}
+	for index, ticket := range batch {
+		// Refunding the cost makes DRR share concurrent frames only. Capture nodes set the rates, and
+		// a lasting charge would hold a camera's next frame behind new flows until it times out.
+		s.queue.Done(ticket, 0)
+		ticket.Item.payload.Release()
+		ticket.Item.client.results <- makeFrameResult(ticket.Item.id, results[index])
+	}
+	for _, ticket := range batch {
+		ticket.Item.client.notifyWriter() // after the loop above, so that a batch is one reply per connection
+	}
+}
+
+func (s *stage) recordBatch(batchSize int, start time.Time) {
+	elapsed := time.Since(start)
+	s.server.meter.finishBatch(start.Add(elapsed), batchSize, elapsed)
+	s.server.batchSizes.Observe(float64(batchSize))
+	s.server.batchDuration.Observe(elapsed.Seconds())
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.meanBatchSize += (float64(batchSize) - s.meanBatchSize) / float64(saturationBatchCount*s.workerCount)
+}
+
+func makeFrameResult(id uint64, result detector.Result) detector.FrameResult {
+	if result.Err != nil {
+		return detector.FrameResult{ID: id, Error: strings.ToValidUTF8(result.Err.Error(), "?")}
+	}
+	return detector.FrameResult{ID: id, Detections: result.Detections[:min(len(result.Detections), detector.MaxDetections)]}
+}

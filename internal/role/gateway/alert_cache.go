@@ -1,0 +1,77 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/eventlog"
+)
+
+const (
+	cachedAlertCount    = 4096
+	cachedSnapshotCount = 128
+	// An alert is delivered before it is stored, so a new alert's snapshot is retried for this long.
+	snapshotStoreTimeout  = 3 * time.Second
+	snapshotRetryInterval = 50 * time.Millisecond
+)
+
+// alertCache holds recent alerts and snapshots. Every console asks for a new alert's snapshot at the
+// same moment, and each lookup by ID would otherwise ask every record node.
+type alertCache struct {
+	query         *eventlog.Query
+	clock         *clock.Clock
+	alerts        *lru.Cache[string, *cluster.Event]
+	snapshots     *lru.Cache[string, []byte]
+	snapshotReads singleflight.Group
+}
+
+func newAlertCache(query *eventlog.Query, clusterClock *clock.Clock) *alertCache {
+	cache := &alertCache{query: query, clock: clusterClock}
+	cache.alerts, _ = lru.New[string, *cluster.Event](cachedAlertCount) // fails only for a size below 1
+	cache.snapshots, _ = lru.New[string, []byte](cachedSnapshotCount)
+	return cache
+}
+
+func (c *alertCache) addAlert(event *cluster.Event) { c.alerts.Add(event.ID, event) }
+
+func (c *alertCache) getAlert(ctx context.Context, id string) (cluster.Event, error) {
+	if event, found := c.alerts.Get(id); found {
+		return *event, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, defaultRouteTimeout)
+	defer cancel()
+	event, err := c.query.Get(ctx, cluster.EventAlert, id)
+	if err == nil {
+		c.addAlert(&event)
+	}
+	return event, err
+}
+
+func (c *alertCache) getSnapshot(ctx context.Context, alert cluster.Event) ([]byte, error) {
+	if snapshot, found := c.snapshots.Get(alert.ID); found {
+		return snapshot, nil
+	}
+	snapshot, err, _ := c.snapshotReads.Do(alert.ID, func() (any, error) { return c.readSnapshot(context.WithoutCancel(ctx), alert) })
+	return snapshot.([]byte), err
+}
+
+func (c *alertCache) readSnapshot(ctx context.Context, alert cluster.Event) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, defaultRouteTimeout)
+	defer cancel()
+	for {
+		snapshot, err := c.query.GetSnapshot(ctx, alert.ID)
+		if err == nil {
+			c.snapshots.Add(alert.ID, snapshot)
+		}
+		if !errors.Is(err, eventlog.ErrNotFound) || c.clock.Now().Sub(alert.Alert.RaisedAt) > snapshotStoreTimeout || ctx.Err() != nil {
+			return snapshot, err
+		}
+		time.Sleep(snapshotRetryInterval)
+	}
+}

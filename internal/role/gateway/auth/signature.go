@@ -1,0 +1,93 @@
+package auth
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+)
+
+// A purpose is part of the signed bytes, so a link is never accepted as a session. It also carries
+// the version of the claims.
+const (
+	purposeSession    = "session/1"
+	purposeLink       = "link/1"
+	purposeCookieName = "cookie-name/1"
+)
+
+// MaxLinkLifetime is the longest validity of a signed link.
+const MaxLinkLifetime = 24 * time.Hour
+
+// LinkScope is the video that a signed link may read.
+type LinkScope struct {
+	Camera   string         `json:"c"`
+	Interval clock.Interval `json:"i"`
+}
+
+type claims struct {
+	subject
+	ExpiresAt int64     `json:"e"` // Unix milliseconds
+	Scope     LinkScope `json:"l,omitzero"`
+}
+
+// SignLink returns a signature that lets anybody read scope in the name of principal until expiresAt.
+func (s *Service) SignLink(principal Principal, scope LinkScope, expiresAt time.Time) string {
+	return s.signClaims(purposeLink, claims{subject: principal.subject, ExpiresAt: expiresAt.UnixMilli(), Scope: scope})
+}
+
+// AuthenticateLink verifies a signature from SignLink. The caller must enforce the scope.
+func (s *Service) AuthenticateLink(signature string) (Principal, LinkScope, error) {
+	verified, valid := s.verifyClaims(purposeLink, signature)
+	if !valid {
+		return Principal{}, LinkScope{}, fmt.Errorf("%w: the link is incomplete or has expired: create a new one", ErrUnauthenticated)
+	}
+	principal, err := s.resolveSubject(verified.subject)
+	return principal, verified.Scope, err
+}
+
+// Refresh returns the current access of an earlier principal. Long responses call it periodically,
+// so that they end when their credential is revoked.
+func (s *Service) Refresh(principal Principal) (Principal, error) {
+	return s.resolveSubject(principal.subject)
+}
+
+func (s *Service) resolveSubject(credential subject) (Principal, error) {
+	if credential.SessionID != "" {
+		if _, revision := s.documents.Get(revokedSessionKind, credential.SessionID); revision != 0 {
+			return Principal{}, errInvalidSession
+		}
+	}
+	if credential.TokenID != "" {
+		return s.resolveToken(credential)
+	}
+	return s.resolveUser(credential)
+}
+
+func (s *Service) signClaims(purpose string, content claims) string {
+	data, _ := json.Marshal(content) // claims holds only strings and integers
+	payload := base64.RawURLEncoding.EncodeToString(data)
+	return payload + "." + s.computeMAC(purpose, payload)
+}
+
+func (s *Service) verifyClaims(purpose, signed string) (content claims, valid bool) {
+	payload, mac, _ := strings.Cut(signed, ".")
+	if !hmac.Equal([]byte(mac), []byte(s.computeMAC(purpose, payload))) {
+		return claims{}, false
+	}
+	data, err := base64.RawURLEncoding.DecodeString(payload)
+	if err != nil || json.Unmarshal(data, &content) != nil {
+		return claims{}, false
+	}
+	return content, s.now().UnixMilli() < content.ExpiresAt
+}
+
+func (s *Service) computeMAC(purpose, payload string) string {
+	mac := hmac.New(sha256.New, s.signingKey)
+	mac.Write([]byte(purpose + "\x00" + payload))
+	return base64.RawURLEncoding.EncodeToString(mac.Sum(nil))
+}

@@ -1,0 +1,170 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/eventlog"
+	"github.com/faircam/faircam/internal/role/gateway/auth"
+)
+
+const (
+	cameraPathPrefix   = "/cameras/{id}"
+	signatureParameter = "signature"
+	viewSyncTimeout    = 300 * time.Millisecond
+	maxFilterCameras   = 2000
+)
+
+// authorizeCall authenticates a call, checks it against its route, and sets its principal and camera.
+func (s *server) authorizeCall(call *request) error {
+	if err := s.authenticateCall(call); err != nil {
+		return err
+	}
+	id, namesCamera := call.httpRequest.PathValue("id"), strings.HasPrefix(call.route.path, cameraPathPrefix)
+	if namesCamera {
+		call.camera, _ = s.control.GetCamera(id) // the audit entry of a refusal names it too
+	}
+	err := checkRouteAccess(call.principal, call.route)
+	if err == nil && namesCamera && (call.camera.ID != "" || !call.route.createsCamera) {
+		call.camera, err = s.findCamera(call, id)
+	}
+	if err != nil {
+		return err
+	}
+	return s.checkCameraFilter(call)
+}
+
+func (s *server) checkCameraFilter(call *request) error {
+	cameraIDs := call.getQueryList("camera")
+	if len(cameraIDs) > maxFilterCameras {
+		return newFieldProblem("query.camera", nil, fmt.Sprintf("it lists %d cameras: list at most %d, or omit it", len(cameraIDs), maxFilterCameras))
+	}
+	for _, id := range cameraIDs {
+		if camera, exists := s.control.GetCamera(id); exists && !call.principal.HasSite(camera.Spec.Site) {
+			return newSiteProblem(call.principal, id)
+		}
+	}
+	return nil
+}
+
+func (s *server) authenticateCall(call *request) (err error) {
+	if header := call.httpRequest.Header.Get("Authorization"); header != "" {
+		scheme, token, _ := strings.Cut(header, " ")
+		if !strings.EqualFold(scheme, "Bearer") {
+			return newProblem(http.StatusUnauthorized, "the Authorization header has no Bearer scheme: send Authorization: Bearer TOKEN")
+		}
+		call.principal, err = s.authenticateToken(call, strings.TrimSpace(token))
+		return err
+	}
+	if signature := call.httpRequest.URL.Query().Get(signatureParameter); signature != "" && call.route.acceptsLink {
+		call.link = &auth.LinkScope{}
+		call.principal, *call.link, err = s.auth.AuthenticateLink(signature)
+		if id := call.httpRequest.PathValue("id"); err == nil && call.link.Camera != id {
+			return newProblem(http.StatusForbidden, "the link is not for camera %q: create a link for that camera", id)
+		}
+		return err
+	}
+	cookie, err := call.httpRequest.Cookie(s.cookieName)
+	if err != nil {
+		return newProblem(http.StatusUnauthorized, "the request has no token: send the header Authorization: Bearer TOKEN")
+	}
+	call.principal, err = s.auth.AuthenticateSession(cookie.Value)
+	return err
+}
+
+func (s *server) authenticateToken(ctx context.Context, token string) (auth.Principal, error) {
+	principal, err := s.auth.AuthenticateToken(token)
+	if err != nil && s.syncView(ctx) {
+		return s.auth.AuthenticateToken(token)
+	}
+	return principal, err
+}
+
+// refreshPrincipal repeats the checks of a call that has been running for a while.
+func (s *server) refreshPrincipal(call *request) error {
+	principal, err := s.auth.Refresh(call.principal)
+	if err != nil {
+		return err
+	}
+	if call.principal = principal; call.camera.ID != "" && !principal.HasSite(call.camera.Spec.Site) {
+		return newSiteProblem(principal, call.camera.ID)
+	}
+	return checkRouteAccess(principal, call.route)
+}
+
+func checkRouteAccess(principal auth.Principal, declaration *route) error {
+	if !principal.Role.Includes(declaration.role) {
+		return newProblem(http.StatusForbidden, "%s has role %s: %s %s requires role %s",
+			principal.Name, principal.Role, declaration.method, declaration.path, declaration.role)
+	}
+	if declaration.needsAllSites && !principal.HasAllSites() {
+		return newProblem(http.StatusForbidden, "%s is limited to sites %q: %s %s requires access to all sites",
+			principal.Name, principal.Sites, declaration.method, declaration.path)
+	}
+	return nil
+}
+
+// findCamera returns a camera, which may be a removed one, and an error unless the caller has its site.
+func (s *server) findCamera(call *request, id string) (cluster.Camera, error) {
+	camera, found := s.control.GetCamera(id)
+	if !found && s.syncView(call) {
+		camera, found = s.control.GetCamera(id)
+	}
+	if !found {
+		return camera, newProblem(http.StatusNotFound, "camera %.100q does not exist: use an ID from GET /cameras", id)
+	}
+	if !call.principal.HasSite(camera.Spec.Site) {
+		return camera, newSiteProblem(call.principal, id)
+	}
+	return camera, nil
+}
+
+func newSiteProblem(principal auth.Principal, cameraID string) error {
+	return newProblem(http.StatusForbidden, "camera %q is outside the sites of %s, which are %q: ask an admin for access",
+		cameraID, principal.Name, principal.Sites)
+}
+
+// syncView catches up with changes made through other gateways, and reports whether it did. It is
+// called before an ID or a token is declared unknown, at a rate that callers cannot raise.
+func (s *server) syncView(ctx context.Context) bool {
+	if !s.control.IsConnected() || !s.viewSyncLimiter.Allow() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, viewSyncTimeout)
+	defer cancel()
+	return s.control.SyncView(ctx) == nil
+}
+
+// checkLinkScope refuses an interval that the call's signed link does not cover.
+func (r *request) checkLinkScope(interval clock.Interval) error {
+	if r.link != nil && (interval.Start < r.link.Interval.Start || interval.End > r.link.Interval.End) {
+		return newProblem(http.StatusForbidden, "the link does not cover %s to %s: create a link for that interval", interval.Start, interval.End)
+	}
+	return nil
+}
+
+// findFilterCameras returns the IDs in the camera parameter. A mistyped ID is an error, because an
+// empty list would be a wrong answer.
+func (s *server) findFilterCameras(call *request) ([]string, error) {
+	cameraIDs := call.getQueryList("camera")
+	for _, id := range cameraIDs {
+		if _, err := s.findCamera(call, id); err != nil && !s.isFormerCamera(call, id) {
+			return nil, err
+		}
+	}
+	return cameraIDs, nil
+}
+
+// isFormerCamera reports whether id has audit entries, which outlive a removed camera and its site.
+func (s *server) isFormerCamera(call *request, id string) bool {
+	if !call.principal.HasAllSites() {
+		return false
+	}
+	page, _ := s.events.List(call, eventlog.ListOptions{Type: cluster.EventAudit, Cameras: []string{id}, Limit: 1})
+	return len(page.Events) > 0
+}

@@ -1,0 +1,94 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/role/gateway/auth"
+	"github.com/faircam/faircam/internal/role/gateway/cameraspec"
+	"github.com/faircam/faircam/internal/role/gateway/monitor"
+)
+
+const logEndTimeout = 500 * time.Millisecond
+
+func (s *server) addCameraRoutes() {
+	addRoute(s, route{
+		id: "list_cameras", method: http.MethodGet, path: "/cameras", role: auth.RoleViewer,
+		summary: "List cameras with their live state, ordered by ID",
+	}, s.listCameras)
+	addRoute(s, route{
+		id: "get_camera", method: http.MethodGet, path: "/cameras/{id}", role: auth.RoleViewer,
+		summary: "Get a camera with its live state and its queue at each stage",
+	}, s.getCamera)
+}
+
+type listCamerasInput struct {
+	PageQuery
+	Site           string `query:"site"`
+	Stages         bool   `query:"stages" doc:"Include each camera's stage statistics."`
+	IncludeRemoved bool   `query:"include_removed" doc:"Include removed cameras whose video has not expired."`
+}
+
+func (s *server) listCameras(call *request, input *listCamerasInput) (*jsonReply[api.Page[api.Camera]], error) {
+	cameras := s.selectCameras(call, func(camera *cluster.Camera) bool {
+		return (camera.RemovedAt == 0 || input.IncludeRemoved) && (input.Site == "" || camera.Spec.Site == input.Site)
+	})
+	page, err := selectPage(call, input.PageQuery, cameras, func(camera *cluster.Camera) string { return camera.ID })
+	if err != nil {
+		return nil, err
+	}
+	live := api.Page[monitor.Camera]{Items: s.cameras.GetStatuses(call, page.Items, input.Stages), NextCursor: page.NextCursor}
+	return replyWithPage(live, s.convertCamera)
+}
+
+func (s *server) getCamera(call *request, _ *CameraPath) (*jsonReply[api.Camera], error) {
+	camera := s.convertCamera(s.cameras.GetStatus(call, &call.camera))
+	if camera.AcknowledgedUntil == nil && len(call.camera.Epochs) > 0 {
+		// The owner is down or has acknowledged nothing yet, so the record nodes know more.
+		ctx, cancel := context.WithTimeout(call, logEndTimeout)
+		defer cancel()
+		if coverage, err := s.reader.ListRuns(ctx, camera.ID, clock.Interval{Start: s.env.Clock.Now(), End: clock.MaxTime}); err == nil {
+			camera.AcknowledgedUntil = api.ConvertOptionalTime(coverage.AcknowledgedUntil)
+		}
+	}
+	return replyWith(camera)
+}
+
+// selectCameras returns the matching cameras of the caller's sites, removed ones too, ordered by ID.
+func (s *server) selectCameras(call *request, matches func(*cluster.Camera) bool) []*cluster.Camera {
+	all := s.cameras.List()
+	selected := make([]*cluster.Camera, 0, len(all))
+	for index := range all {
+		if camera := &all[index]; call.principal.HasSite(camera.Spec.Site) && matches(camera) {
+			selected = append(selected, camera)
+		}
+	}
+	return selected
+}
+
+func (s *server) convertCamera(live monitor.Camera) api.Camera {
+	status := live.Status
+	camera := api.Camera{
+		ID: live.ID, CameraSpec: cameraspec.Format(live.Spec), Owner: live.Owner, Standby: live.Standby,
+		AdmittedAt: live.AdmittedAt.Std(), DisarmedZones: listDisarmedZones(live.Camera, s.env.Clock.Now()),
+		State: string(status.State), Cause: string(status.Cause), Message: status.Message,
+		StateSince:        api.ConvertOptionalTime(status.Since),
+		AcknowledgedUntil: api.ConvertOptionalTime(status.AcknowledgedUntil),
+		RecordingLagMS:    api.ConvertToMilliseconds(status.RecordingLag), MeasuredMbps: status.MeasuredMbps,
+		AnalysisState: live.GetAnalysisState(), AnalysisMessage: status.Analysis.Message,
+		SamplingFPS: status.Analysis.SamplingFPS, NewestAnalyzed: api.ConvertOptionalTime(status.Analysis.NewestAnalyzed),
+		FramesAnalyzed: status.Analysis.FramesAnalyzed, FramesSkipped: status.Analysis.FramesSkipped,
+	}
+	for _, stage := range slices.Concat(status.Stages, status.Analysis.Stages) {
+		camera.Stages = append(camera.Stages, api.Stage{
+			Stage: stage.Stage, QueueDepth: stage.QueueDepth, InFlight: stage.InFlight,
+			WaitMS: api.ConvertToMilliseconds(stage.Wait), Skips: stage.Skips,
+		})
+	}
+	return camera
+}

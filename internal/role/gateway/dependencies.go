@@ -1,0 +1,63 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/eventlog"
+	"github.com/faircam/faircam/internal/videolog"
+)
+
+// dependencies are the gateway's connections to the rest of the cluster.
+type dependencies struct {
+	control   *controlclient.Client
+	reader    *videolog.Reader
+	events    *eventlog.Query
+	publisher *eventlog.Publisher
+	feed      *eventlog.Feed
+}
+
+func connectDependencies(ctx context.Context, env *node.Env) (dependencies, error) {
+	control, err := controlclient.Connect(ctx, env, controlclient.Options{Capacity: env.GetBaseCapacity()})
+	if err != nil {
+		return dependencies{}, err
+	}
+	connected := dependencies{
+		control: control, reader: videolog.NewReader(env, control),
+		events: eventlog.NewLocatingQuery(env, control), publisher: eventlog.NewPublisher(env, control), feed: eventlog.NewFeed(env, control),
+	}
+	connected.events.SetFeed(connected.feed)
+	return connected, nil
+}
+
+func (d dependencies) close() {
+	d.feed.Close()
+	d.publisher.Close()
+	d.events.Close()
+	d.reader.Close()
+	d.control.Close()
+}
+
+// controlDocuments implements auth.Documents.
+type controlDocuments struct {
+	control *controlclient.Client
+}
+
+func (d controlDocuments) Get(kind, key string) ([]byte, int64) {
+	document, _ := d.control.GetDocument(kind, key)
+	return document.Value, document.Revision
+}
+
+func (d controlDocuments) ListKeys(kind string) []string {
+	return convertSlice(d.control.ListDocuments(kind), func(document controlclient.Document) string { return document.Key })
+}
+
+func (d controlDocuments) Put(ctx context.Context, kind, key string, value []byte, expectedRevision int64) error {
+	_, err := d.control.PutDocument(ctx, kind, key, value, expectedRevision)
+	return err
+}
+
+func (d controlDocuments) Delete(ctx context.Context, kind, key string) error {
+	return d.control.DeleteDocument(ctx, kind, key, controlclient.AnyRevision)
+}

@@ -1,0 +1,164 @@
+package gateway
+
+import (
+	"archive/zip"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"io"
+	"mime/multipart"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/api/evidence"
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/media/mp4mux"
+	"github.com/faircam/faircam/internal/role/gateway/auth"
+	"github.com/faircam/faircam/internal/role/gateway/gapindex"
+	"github.com/faircam/faircam/internal/role/gateway/video"
+)
+
+const (
+	inFlightPollInterval = 200 * time.Millisecond
+	sizeSampleCount      = 60
+)
+
+func (s *server) addEvidenceRoutes() {
+	addStreamRoute(s, route{
+		id: "export_evidence_zip", method: http.MethodGet, path: "/cameras/{id}/evidence.zip", role: auth.RoleViewer, auditsView: true,
+		summary: "Download an interval as a zip file with an MP4 file and its signed manifest",
+	}, "application/zip", func(call *request, input *evidenceInput) error { return s.writeEvidence(call, input, newZipContainer) })
+	addStreamRoute(s, route{
+		id: "export_evidence", method: http.MethodGet, path: "/cameras/{id}/evidence", role: auth.RoleViewer, auditsView: true,
+		summary: "Stream the same two files as parts, which a program can store as they arrive",
+	}, "multipart/form-data", func(call *request, input *evidenceInput) error {
+		return s.writeEvidence(call, input, newMultipartContainer)
+	})
+	addStreamRoute(s, route{
+		id: "get_evidence_key", method: http.MethodGet, path: "/evidence-key.pem", role: auth.RoleViewer,
+		summary: "Get the public key that verifies this cluster's manifests",
+	}, "application/x-pem-file", func(call *request, _ *noInput) error {
+		_, err := call.writer.Write(evidence.EncodePublicKey(s.env.Credentials.SigningKey.Public().(ed25519.PublicKey)))
+		return err
+	})
+}
+
+type evidenceInput struct {
+	CameraPath
+	RangeQuery
+}
+
+// container writes several files to one response.
+type container struct {
+	io.Closer
+	createFile func(name string) (io.Writer, error)
+}
+
+func newZipContainer(output *videoWriter, baseName string) container {
+	output.call.writer.Header().Set("Content-Disposition", `attachment; filename="`+baseName+`.zip"`)
+	archive := zip.NewWriter(output)
+	return container{archive, func(name string) (io.Writer, error) {
+		return archive.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Store, Modified: output.server.env.Clock.Now().Std()})
+	}}
+}
+
+func newMultipartContainer(output *videoWriter, _ string) container {
+	parts := multipart.NewWriter(output)
+	output.call.writer.Header().Set("Content-Type", parts.FormDataContentType())
+	return container{parts, func(name string) (io.Writer, error) { return parts.CreateFormFile("file", name) }}
+}
+
+// lazyFile is created by its first write, so that an earlier error can still become a problem.
+type lazyFile struct {
+	container container
+	name      string
+	file      io.Writer
+}
+
+func (f *lazyFile) Write(data []byte) (size int, err error) {
+	if f.file == nil {
+		if f.file, err = f.container.createFile(f.name); err != nil {
+			return 0, err
+		}
+	}
+	return f.file.Write(data)
+}
+
+func (s *server) writeEvidence(call *request, input *evidenceInput, newContainer func(*videoWriter, string) container) error {
+	interval, err := s.parseVideoInterval(call, input.RangeQuery)
+	if err != nil {
+		return err
+	}
+	baseName := buildExportName(call.camera.ID, interval)
+	return s.streamVideo(call, interval, func(output *videoWriter) error {
+		call.writer.Header().Set(api.EstimatedSizeHeader, strconv.FormatInt(s.estimateSize(call, interval), 10))
+		files, digester := newContainer(output, baseName), evidence.NewDigester()
+		videoFile := &lazyFile{container: files, name: baseName + evidence.VideoSuffix}
+		content, err := s.library.WriteMP4(call, io.MultiWriter(videoFile, digester), call.camera.ID, interval)
+		tailCause := evidence.CauseNotYetAcknowledged
+		if errors.Is(err, mp4mux.ErrCodecChanged) {
+			tailCause = evidence.CauseCodecChanged
+		} else if err != nil {
+			return err
+		}
+		manifest, err := s.buildManifest(call, interval, content, tailCause)
+		if err != nil {
+			return err
+		}
+		manifest.Video = evidence.Video{File: videoFile.name, Digest: digester.GetDigest(), FirstFrameTime: content[0].Start.Std()}
+		signed, err := evidence.SignManifest(manifest, s.env.Credentials.SigningKey)
+		if err != nil {
+			return err
+		}
+		manifestFile := &lazyFile{container: files, name: baseName + evidence.ManifestSuffix}
+		if _, err := manifestFile.Write(signed); err != nil {
+			return err
+		}
+		return files.Close()
+	})
+}
+
+// waitForRecorded waits for the part of interval that may still be on its way to the record nodes, and
+// returns what is recorded. It leaves errors to the export that follows.
+func (s *server) waitForRecorded(ctx context.Context, cameraID string, interval clock.Interval) []clock.Interval {
+	for ; ; time.Sleep(inFlightPollInterval) {
+		coverage, err := s.reader.ListRuns(ctx, cameraID, interval)
+		if err != nil || coverage.AcknowledgedUntil >= interval.End || s.env.Clock.Now().Sub(interval.End) > gapindex.InFlightTimeout {
+			return joinRuns(coverage.Runs, interval)
+		}
+	}
+}
+
+// estimateSize extrapolates the rate of the first segments of interval to all that is recorded of it.
+func (s *server) estimateSize(call *request, interval clock.Interval) int64 {
+	ctx, cancel := context.WithTimeout(call, defaultRouteTimeout)
+	defer cancel()
+	var recordedDuration, sampleDuration, sampleSize float64
+	for _, recorded := range s.waitForRecorded(ctx, call.camera.ID, interval) {
+		recordedDuration += float64(recorded.End - recorded.Start)
+	}
+	segments, _, _ := s.library.ListSegments(ctx, call.camera.ID, interval, sizeSampleCount)
+	for _, info := range segments {
+		sampleDuration, sampleSize = sampleDuration+float64(info.End-info.Start), sampleSize+float64(info.Size)
+	}
+	return int64(sampleSize * recordedDuration / max(sampleDuration, 1))
+}
+
+// buildManifest reads the gaps after the video was written, so it also explains video that expired meanwhile.
+func (s *server) buildManifest(call *request, interval clock.Interval, content video.Content, tailCause string) (evidence.Manifest, error) {
+	ctx, cancel := context.WithTimeout(call, defaultRouteTimeout)
+	defer cancel()
+	interval.Start = min(interval.Start, content[0].Start)
+	_, gaps, err := s.readCoverage(ctx, &call.camera, interval)
+	manifest := evidence.Manifest{
+		Camera: call.camera.ID, CameraName: call.camera.Spec.Name, Site: call.camera.Spec.Site,
+		Interval: convertInterval(interval), Recorded: convertSlice(content, convertInterval),
+		ExportedAt: s.env.Clock.Now().Std(), ExportedBy: call.principal.Name, Gateway: s.env.Config.Name,
+	}
+	manifest.SetGaps(convertSlice(gaps, func(gap gapindex.Gap) evidence.Gap {
+		return evidence.Gap{Interval: convertInterval(gap.Interval), Cause: string(gap.Cause), Message: gap.Message}
+	}), tailCause)
+	return manifest, err
+}

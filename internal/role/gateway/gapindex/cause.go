@@ -1,0 +1,187 @@
+package gapindex
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+// eventTolerance is how long before the end of a run an event still explains the hole after it.
+const eventTolerance = 250 * time.Millisecond
+
+// maxHandoverDuration bounds a first connection attempt, and the replacement of an owner.
+const maxHandoverDuration = 15 * time.Second
+
+// marker gives the cause from its time until the next marker.
+type marker struct {
+	time    clock.Time
+	cause   cluster.GapCause
+	message string
+	// rank decides between markers with the same time: the highest one applies.
+	rank int
+}
+
+// Ranks of markers. The event that ends a gap knows more than the one that began it.
+const (
+	rankDerived = iota
+	rankCameraEvent
+	rankCameraEndEvent
+	rankClusterEvent
+	rankClusterEndEvent
+	rankCurrent
+)
+
+// explainHole divides a hole into gaps that have one cause each.
+func explainHole(facts Facts, h hole) []Gap {
+	markers := collectMarkers(facts, h)
+	slices.SortStableFunc(markers, func(a, b marker) int { return cmp.Or(cmp.Compare(a.time, b.time), a.rank-b.rank) })
+	var gaps []Gap
+	for index, current := range markers {
+		end := h.End
+		if index+1 < len(markers) {
+			end = markers[index+1].time
+		}
+		if current.time < end {
+			gaps = append(gaps, Gap{clock.Interval{Start: current.time, End: end}, current.cause, current.message})
+		}
+	}
+	gaps = overlayCause(gaps, clock.Interval{End: facts.Camera.ExpiredBefore}, cluster.CauseExpired)
+	for _, removal := range listRemovals(facts.Camera) {
+		gaps = overlayCause(gaps, removal, cluster.CauseCameraRemoved)
+	}
+	return absorbFailedStart(mergeGaps(gaps))
+}
+
+func collectMarkers(facts Facts, h hole) []marker {
+	markers := []marker{deriveMarker(facts.Camera, h)}
+	for _, removal := range facts.Camera.Removals {
+		if h.Contains(removal.End) {
+			markers = append(markers, marker{time: removal.End, cause: cluster.CauseStarting})
+		}
+	}
+	eventStart := h.getEventStart()
+	// A splice can move an epoch's first frames to after the event that follows them.
+	if h.before != nil && h.before.First > 1 {
+		eventStart = max(eventStart, h.before.Start)
+	}
+	ownerWasReplaced := isOwnerReplacement(facts.Camera, h)
+	for _, event := range selectEvents(facts.Events, clock.Interval{Start: eventStart, End: h.End}) {
+		isConnectivity := event.Gap.Cause == cluster.CauseCameraUnreachable || event.Gap.Cause == cluster.CauseCameraStalled
+		isRetraction := event.Gap.End != 0 && event.Gap.End <= h.Start
+		if !isRetraction && (!ownerWasReplaced || !isConnectivity || event.Gap.IsConfirmed) {
+			markers = append(markers, marker{max(event.Time, h.Start), event.Gap.Cause, event.Gap.Message, rankEvent(event.Gap)})
+		}
+	}
+	if status := facts.Status; h.End == clock.MaxTime && status != nil && status.Cause != "" && status.Cause != cluster.CauseStarting {
+		markers = append(markers, buildCurrentMarker(status, markers))
+	}
+	return markers
+}
+
+// buildCurrentMarker makes the reported cause the last one, also when its event is not stored yet.
+func buildCurrentMarker(status *cluster.CameraStatus, markers []marker) marker {
+	current := marker{cause: status.Cause, message: status.Message, rank: rankCurrent}
+	for _, earlier := range markers {
+		current.time = max(current.time, earlier.time)
+	}
+	if status.ReceivedUntil < markers[0].time { // the node did not see the hole begin
+		current.time = max(current.time, status.Since)
+	}
+	return current
+}
+
+// deriveMarker returns the cause of a hole's start for when no event states it, as after a crash.
+func deriveMarker(camera cluster.Camera, h hole) marker {
+	derived := marker{time: h.Start, cause: cluster.CauseCaptureFailover}
+	precedesRemoval := func(removal clock.Interval) bool {
+		return h.Contains(removal.Start) && removal.Start.Sub(h.Start) < InFlightTimeout
+	}
+	switch {
+	case h.Start == camera.AdmittedAt && camera.ExpiredBefore <= h.Start:
+		derived.cause = cluster.CauseStarting
+	case slices.ContainsFunc(listRemovals(camera), precedesRemoval):
+		derived.cause = cluster.CauseCameraRemoved
+	case h.after != nil && h.after.First > 1 && (h.before == nil || h.before.Epoch == h.after.Epoch):
+		derived.cause, derived.message = cluster.CauseCaptureStalled, "the capture node stored no cause for this gap"
+	}
+	return derived
+}
+
+// isOwnerReplacement reports whether a short hole ended because the camera left a failed node.
+// An owner that is cut off from the camera network reports its cameras as unreachable, and the
+// successor's success shows that the fault was not the camera's.
+func isOwnerReplacement(camera cluster.Camera, h hole) bool {
+	if h.before == nil || h.after == nil || h.before.Epoch == h.after.Epoch || h.End.Sub(h.Start) > maxHandoverDuration {
+		return false
+	}
+	before, _ := camera.GetEpoch(h.before.Epoch)
+	after, _ := camera.GetEpoch(h.after.Epoch)
+	return before.Owner != after.Owner && !after.IsPlanned
+}
+
+func rankEvent(gap *cluster.Gap) int {
+	rank := rankClusterEvent
+	switch {
+	case gap.Cause == cluster.CauseStarting, gap.Cause == cluster.CauseCaptureFailover:
+		return rankDerived // a new owner does not know why the video stopped
+	case isCameraFault(gap.Cause):
+		rank = rankCameraEvent
+	}
+	if gap.End != 0 {
+		rank++
+	}
+	return rank
+}
+
+func isCameraFault(cause cluster.GapCause) bool {
+	switch cause {
+	case cluster.CauseCameraUnreachable, cluster.CauseCameraStalled, cluster.CauseAuthenticationFailed,
+		cluster.CauseUnsupportedStream, cluster.CauseOverRate, cluster.CauseCorruptStream:
+		return true
+	default:
+		return false
+	}
+}
+
+// absorbFailedStart gives a first connection attempt the cause with which it failed.
+func absorbFailedStart(gaps []Gap) []Gap {
+	if len(gaps) > 1 && gaps[0].Cause == cluster.CauseStarting && isCameraFault(gaps[1].Cause) &&
+		gaps[0].End.Sub(gaps[0].Start) <= maxHandoverDuration {
+		gaps[1].Start = gaps[0].Start
+		return gaps[1:]
+	}
+	return gaps
+}
+
+// overlayCause replaces the cause of the parts of gaps that lie in interval.
+func overlayCause(gaps []Gap, interval clock.Interval, cause cluster.GapCause) []Gap {
+	result := make([]Gap, 0, len(gaps))
+	for _, gap := range gaps {
+		before, after := gap, gap
+		before.End, after.Start = min(gap.End, interval.Start), max(gap.Start, interval.End)
+		inside := Gap{Interval: clock.Interval{Start: max(gap.Start, interval.Start), End: min(gap.End, interval.End)}, Cause: cause}
+		for _, part := range [...]Gap{before, inside, after} {
+			if part.Start < part.End {
+				result = append(result, part)
+			}
+		}
+	}
+	return result
+}
+
+func listRemovals(camera cluster.Camera) []clock.Interval {
+	if camera.RemovedAt == 0 {
+		return camera.Removals
+	}
+	return append(slices.Clip(camera.Removals), clock.Interval{Start: camera.RemovedAt, End: clock.MaxTime})
+}
+
+// selectEvents returns the ordered events whose time lies in interval.
+func selectEvents(events []cluster.Event, interval clock.Interval) []cluster.Event {
+	events = events[sort.Search(len(events), func(i int) bool { return events[i].Time >= interval.Start }):]
+	return events[:sort.Search(len(events), func(i int) bool { return events[i].Time >= interval.End })]
+}

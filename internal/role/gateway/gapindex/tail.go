@@ -1,0 +1,86 @@
+package gapindex
+
+import (
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+// InFlightTimeout is how long the log may stand still, without a report from the camera's capture
+// node, before its end becomes an open gap. It is above the normal delay of a stored watermark and
+// below the 5 s in which an open gap must be visible.
+const InFlightTimeout = 4500 * time.Millisecond
+
+// An announced gap shorter than minAnnouncedDuration has no missing frame: its stream resumed with the
+// next frame, just after the estimated end of the previous one.
+const minAnnouncedDuration = time.Millisecond
+
+// findTailHoles returns the holes after the end of the log. Video there may be in flight or spooled,
+// so a hole needs evidence: a gap event, the capture node's report, or InFlightTimeout.
+func findTailHoles(facts Facts) []hole {
+	logEnd := facts.Log.getEnd(facts.Camera)
+	if logEnd >= facts.Log.Window.End {
+		return nil
+	}
+	openStart := findOpenStart(facts, logEnd)
+	var holes []hole
+	previousEnd := logEnd
+	for _, event := range selectEvents(facts.Events, clock.Interval{Start: logEnd.Add(-eventTolerance), End: openStart}) {
+		announced := clock.Interval{Start: max(event.Time, previousEnd), End: min(event.Gap.End, openStart)}
+		if announced.End.Sub(announced.Start) >= minAnnouncedDuration {
+			holes = append(holes, hole{Interval: announced})
+			previousEnd = announced.End
+		}
+	}
+	if openStart < clock.MaxTime {
+		holes = append(holes, hole{Interval: clock.Interval{Start: openStart, End: clock.MaxTime}})
+	} else if len(holes) == 0 && hasUnannouncedHole(facts, logEnd) {
+		holes = append(holes, hole{Interval: clock.Interval{Start: logEnd, End: facts.Status.Since}})
+	}
+	return holes
+}
+
+// hasUnannouncedHole reports whether the video of a restarted owner starts after the end of the log.
+// The owner publishes that gap only with its first segment.
+func hasUnannouncedHole(facts Facts, logEnd clock.Time) bool {
+	status := facts.Status
+	return status != nil && status.State == cluster.CameraConnecting && status.Since > logEnd && facts.Now.Sub(logEnd) >= InFlightTimeout
+}
+
+// findOpenStart returns the start of the open gap, or clock.MaxTime when there is none.
+func findOpenStart(facts Facts, logEnd clock.Time) clock.Time {
+	status := facts.Status
+	switch {
+	case status != nil && isReceiving(status, logEnd) && !isAwaitingTakeover(facts, logEnd):
+		return clock.MaxTime
+	case status != nil && status.Cause != "" && status.ReceivedUntil >= logEnd:
+		return status.ReceivedUntil
+	case status != nil && status.State == cluster.CameraOffline && logEnd == facts.Camera.AdmittedAt,
+		facts.Camera.RemovedAt != 0 && isSealed(facts.Camera, logEnd),
+		facts.Now.Sub(logEnd) >= InFlightTimeout:
+		return logEnd
+	default:
+		return clock.MaxTime
+	}
+}
+
+func isReceiving(status *cluster.CameraStatus, logEnd clock.Time) bool {
+	return status.Cause == "" && (status.State != cluster.CameraConnecting || status.ReceivedUntil > logEnd)
+}
+
+// isAwaitingTakeover reports whether facts.Status is from a successor that does not write yet. Its
+// video need not continue the log.
+func isAwaitingTakeover(facts Facts, logEnd clock.Time) bool {
+	epoch, found := facts.Camera.GetLatestEpoch()
+	return found && facts.Camera.Owner != "" && epoch.Owner != facts.Camera.Owner && facts.Status.AcknowledgedUntil < logEnd
+}
+
+func isSealed(camera cluster.Camera, logEnd clock.Time) bool {
+	epoch, found := camera.GetLatestEpoch()
+	return !found || epoch.Seal != nil && epoch.Seal.End <= logEnd
+}
+
+func isUninterruptedSince(status *cluster.CameraStatus, start clock.Time) bool {
+	return status != nil && status.State == cluster.CameraRecording && status.Cause == "" && status.Since <= start
+}

@@ -1,0 +1,82 @@
+// Package gateway is the role that serves the HTTP API, the event feed, playback and the console.
+//
+// A gateway owns no data. It reads video and events from record nodes, live state from capture
+// nodes, and everything else from its cached view of the control state, so every read works with
+// all control nodes down and any gateway can continue what another began.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/faircam/faircam/internal/cluster/node"
+)
+
+// Config holds the gateway's settings.
+type Config struct {
+	APIListen         string        `name:"api-listen" group:"Gateway" default:"127.0.0.1:8080" help:"Address of the HTTP API and the console. Beyond loopback it is served over HTTPS only."`
+	APITLSCertificate string        `name:"api-tls-certificate" group:"Gateway" type:"path" help:"PEM certificate chain for HTTPS, reloaded when it changes. Default: the node's own certificate."`
+	APITLSKey         string        `name:"api-tls-key" group:"Gateway" type:"path" help:"PEM private key of --api-tls-certificate."`
+	APIWriteTimeout   time.Duration `name:"api-write-timeout" group:"Gateway" default:"60s" help:"Disconnect a client that accepts no data for this long."`
+	APIMaxConnections int           `name:"api-max-connections" group:"Gateway" default:"16384" help:"Most open HTTP connections, and most concurrent requests. One address gets three quarters."`
+	PlaybackCache     node.ByteSize `group:"Gateway" default:"32MiB" help:"Memory for recently played segments, which viewers of one camera share."`
+	VideoStreamMbps   float64       `group:"Gateway" default:"1000" help:"Highest rate of one video download, in Mbit/s. 0 is unlimited."`
+	MaxVideoStreams   int           `group:"Gateway" default:"1024" help:"Most concurrent video responses."`
+	MaxEventStreams   int           `group:"Gateway" default:"4096" help:"Most concurrent event feed consumers."`
+}
+
+func (c Config) checkLimits() error {
+	return cmp.Or(
+		checkPositive("--api-write-timeout", c.APIWriteTimeout),
+		checkPositive("--api-max-connections", c.APIMaxConnections),
+		checkPositive("--max-video-streams", c.MaxVideoStreams),
+		checkPositive("--max-event-streams", c.MaxEventStreams),
+	)
+}
+
+func checkPositive[T int | time.Duration](flag string, value T) error {
+	if value <= 0 {
+		return fmt.Errorf("%s is %v: use a value above 0", flag, value)
+	}
+	return nil
+}
+
+// Run serves until ctx ends.
+func Run(ctx context.Context, env *node.Env, config Config) error {
+	if err := config.checkLimits(); err != nil {
+		return err
+	}
+	listener, err := openListener(env, config)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	services, err := connectDependencies(ctx, env)
+	if err != nil {
+		return err
+	}
+	defer services.close()
+	s, err := newServer(env, config, services)
+	if err != nil {
+		return err
+	}
+	return s.run(ctx, listener)
+}
+
+// run serves HTTP and runs the background tasks until ctx ends.
+func (s *server) run(ctx context.Context, listener net.Listener) error {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.stopping = ctx.Done()
+	s.monitor.Refresh(ctx)
+	for _, task := range s.backgroundTasks {
+		tasks.Go(func() { task(ctx) })
+	}
+	return serveHTTP(ctx, s.env, listener, s, newSlotLimit(s.env.Metrics, "connection", s.config.APIMaxConnections))
+}

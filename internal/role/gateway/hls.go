@@ -1,0 +1,142 @@
+package gateway
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/role/gateway/auth"
+	"github.com/faircam/faircam/internal/role/gateway/video"
+)
+
+const (
+	playlistContentType = "application/vnd.apple.mpegurl"
+	// maxLiveAge is how far back a live view may start. It covers the longest GOP.
+	maxLiveAge          = 70 * time.Second
+	maxPlaylistDuration = 6 * time.Hour
+	// maxMediaSegmentDuration covers the longest GOP. It keeps the audit log meaningful: longer
+	// intervals go through routes that log them.
+	maxMediaSegmentDuration = 10 * time.Minute
+)
+
+func (s *server) addHLSRoutes() {
+	declare := func(id, path, summary string) route {
+		return route{id: id, method: http.MethodGet, path: path, summary: summary, role: auth.RoleViewer, acceptsLink: true, auditsView: id != "read_hls_init"}
+	}
+	addStreamRoute(s, declare("view_recording", "/cameras/{id}/video.m3u8", "Play an interval of at most 6 hours as HLS"),
+		playlistContentType, s.writePlaylist)
+	addStreamRoute(s, declare("view_live", "/cameras/{id}/live.m3u8", "Play the newest recorded video as live HLS"),
+		playlistContentType, s.writeLivePlaylist)
+	addStreamRoute(s, declare("read_hls_init", "/cameras/{id}/hls/init.mp4", "Get the initialization section that a playlist names"),
+		"video/mp4", s.writeInitSection)
+	addStreamRoute(s, declare("read_hls_segment", "/cameras/{id}/hls/segment.m4s", "Get a media segment that a playlist names"),
+		"video/mp4", s.writeMediaSegment)
+}
+
+func (s *server) writePlaylist(call *request, input *VideoQuery) error {
+	interval, err := s.parseVideoInterval(call, input.RangeQuery)
+	if err != nil {
+		return err
+	}
+	if duration := interval.End.Sub(interval.Start); duration > maxPlaylistDuration {
+		return newFieldProblem("query.end", input.End, fmt.Sprintf("the interval lasts %s: use an end at most %s after start", duration, maxPlaylistDuration))
+	}
+	// A player reloads a playlist whose end is in the future. The requested end gives every reload the same entry.
+	if requested, err := input.parseInterval(); err == nil && requested.End != clock.MaxTime {
+		call.auditDetail = describeInterval(clock.Interval{Start: interval.Start, End: requested.End})
+	}
+	return s.streamVideo(call, interval, func(output *videoWriter) error {
+		playlist, err := s.library.BuildPlaylist(call, call.camera.ID, interval)
+		if err != nil {
+			return err
+		}
+		return encodePlaylist(output, playlist, input.LinkQuery)
+	})
+}
+
+type livePlaylistInput struct {
+	CameraPath
+	LinkQuery
+	Origin int64  `query:"origin" minimum:"0" doc:"Set by the gateway in the playlist's own URL."`
+	Epoch  uint32 `query:"epoch" doc:"Set by the gateway in the playlist's own URL."`
+}
+
+// writeLivePlaylist first replies with a master playlist, whose one variant carries the anchor.
+func (s *server) writeLivePlaylist(call *request, input *livePlaylistInput) error {
+	now := s.env.Clock.Now()
+	recent := clock.Interval{Start: now.Add(-maxLiveAge), End: now}
+	if input.Origin != 0 {
+		recent.Start = clock.Time(input.Origin)
+	}
+	if err := call.checkLinkScope(clock.Interval{Start: recent.Start, End: clock.MaxTime}); err != nil {
+		return err
+	}
+	return s.streamVideo(call, recent, func(output *videoWriter) error {
+		if input.Origin != 0 {
+			playlist, err := s.library.BuildLivePlaylist(call, &call.camera, video.LiveAnchor{Origin: recent.Start, Epoch: input.Epoch})
+			if err != nil {
+				return err
+			}
+			return encodePlaylist(output, playlist, input.LinkQuery)
+		}
+		anchor, err := s.library.FindLiveAnchor(call, call.camera.ID, recent.Start)
+		if err == nil {
+			_, err = fmt.Fprintf(output, "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=%.0f\nlive.m3u8?origin=%d&epoch=%d%s\n",
+				call.camera.Spec.BitrateMbps*1e6, anchor.Origin, anchor.Epoch, input.formatSuffix())
+		}
+		return err
+	})
+}
+
+func encodePlaylist(output *videoWriter, playlist video.Playlist, link LinkQuery) error {
+	suffix := link.formatSuffix()
+	initURI := fmt.Sprintf("hls/init.mp4?start=%s%s", playlist.Origin, suffix)
+	if !playlist.IsLive {
+		initURI += "&end=" + playlist.MediaSegments[len(playlist.MediaSegments)-1].End.String()
+	}
+	return playlist.Encode(output, initURI, func(interval clock.Interval) string {
+		return fmt.Sprintf("hls/segment.m4s?start=%s&end=%s&origin=%d%s", interval.Start, interval.End, playlist.Origin, suffix)
+	})
+}
+
+// formatSuffix passes the signature on to the URLs in a playlist.
+func (q LinkQuery) formatSuffix() string {
+	if q.Signature == "" {
+		return ""
+	}
+	return "&" + signatureParameter + "=" + url.QueryEscape(q.Signature)
+}
+
+func (s *server) writeInitSection(call *request, input *VideoQuery) error {
+	interval, err := s.parseVideoInterval(call, input.RangeQuery)
+	if err != nil {
+		return err
+	}
+	return s.streamVideo(call, interval, func(output *videoWriter) error {
+		return s.library.WriteInit(call, output, call.camera.ID, interval)
+	})
+}
+
+type mediaSegmentInput struct {
+	VideoQuery
+	Origin int64 `query:"origin" required:"true" minimum:"0" doc:"The capture time of media time zero, in Unix nanoseconds."`
+}
+
+func (s *server) writeMediaSegment(call *request, input *mediaSegmentInput) error {
+	interval, err := s.parseVideoInterval(call, input.RangeQuery)
+	origin := clock.Time(input.Origin)
+	switch {
+	case err != nil:
+		return err
+	case origin > interval.Start:
+		return newFieldProblem("query.origin", input.Origin, "it is after start: use a URL from a playlist")
+	case interval.End.Sub(interval.Start) > maxMediaSegmentDuration:
+		return newFieldProblem("query.end", input.End, fmt.Sprintf("it is more than %s after start: use a URL from a playlist", maxMediaSegmentDuration))
+	}
+	call.auditDetail = "video near " + interval.Start.Std().Truncate(maxMediaSegmentDuration).Format(time.RFC3339)
+	return s.streamVideo(call, interval, func(output *videoWriter) error {
+		return s.library.WriteMediaSegment(call, output, call.camera.ID, interval, origin)
+	})
+}

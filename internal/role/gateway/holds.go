@@ -1,0 +1,139 @@
+package gateway
+
+import (
+	"crypto/rand"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/role/gateway/auth"
+	"github.com/faircam/faircam/internal/videolog"
+)
+
+const (
+	maxHoldDuration = 366 * 24 * time.Hour
+	holdIDLength    = 12
+)
+
+func (s *server) addHoldRoutes() {
+	addRoute(s, route{
+		id: "list_holds", method: http.MethodGet, path: "/holds", role: auth.RoleViewer,
+		summary: "List holds, ordered by camera and start",
+	}, s.listHolds)
+	addRoute(s, route{
+		id: "create_hold", method: http.MethodPost, path: "/cameras/{id}/holds", role: auth.RoleOperator, status: http.StatusCreated,
+		summary: "Keep an interval of video past retention",
+	}, s.createHold)
+	addRoute(s, route{
+		id: "release_hold", method: http.MethodDelete, path: "/cameras/{id}/holds/{hold_id}", role: auth.RoleAdmin,
+		summary: "Release a hold; its video is deleted if it is past retention",
+	}, s.releaseHold)
+}
+
+type listHoldsInput struct {
+	CameraFilter
+	PageQuery
+}
+
+func (s *server) listHolds(call *request, input *listHoldsInput) (*jsonReply[api.Page[api.Hold]], error) {
+	cameraIDs, err := s.findFilterCameras(call)
+	if err != nil {
+		return nil, err
+	}
+	holds := []api.Hold{}
+	for _, camera := range s.selectCameras(call, func(camera *cluster.Camera) bool { return len(camera.Holds) > 0 }) {
+		if len(cameraIDs) == 0 || slices.Contains(cameraIDs, camera.ID) {
+			holds = append(holds, listCameraHolds(camera, clock.Interval{End: clock.MaxTime})...)
+		}
+	}
+	page, err := selectPage(call, input.PageQuery, holds, getHoldSortKey)
+	if err != nil {
+		return nil, err
+	}
+	return replyWith(page)
+}
+
+type createHoldInput struct {
+	CameraPath
+	Body api.HoldRequest
+}
+
+func (s *server) createHold(call *request, input *createHoldInput) (*jsonReply[api.Hold], error) {
+	interval := clock.Interval{Start: convertTime(input.Body.Start), End: convertTime(input.Body.End)}
+	if duration := interval.End.Sub(interval.Start); duration <= 0 || duration > maxHoldDuration {
+		return nil, newFieldProblem("body.end", input.Body.End.Format(time.RFC3339Nano),
+			fmt.Sprintf("use a time after start %s, by at most %.0f days", interval.Start, maxHoldDuration.Hours()/24))
+	}
+	if s.isCertainlyEmpty(call, interval) {
+		return nil, newProblem(http.StatusUnprocessableEntity,
+			"camera %q has no video from start %s to end %s, so a hold would keep nothing: check the interval against the camera's gaps",
+			call.camera.ID, interval.Start, interval.End)
+	}
+	hold := cluster.Hold{
+		ID: strings.ToLower(rand.Text()[:holdIDLength]), Interval: interval, Reason: input.Body.Reason,
+		CreatedBy: call.principal.Name, CreatedAt: s.env.Clock.Now(),
+	}
+	call.auditDetail = describeHold(hold)
+	if err := s.control.PutHold(call, call.camera.ID, hold); err != nil {
+		return nil, err
+	}
+	return replyWith(convertHold(call.camera.ID, hold))
+}
+
+// isCertainlyEmpty is false when in doubt, because refusing a hold can lose evidence.
+func (s *server) isCertainlyEmpty(call *request, interval clock.Interval) bool {
+	coverage, err := s.reader.ListRuns(call, call.camera.ID, interval)
+	isUnavailable := func(missing videolog.MissingRange) bool { return missing.Cause == cluster.CauseUnavailable }
+	return err == nil && len(coverage.Runs) == 0 && !slices.ContainsFunc(coverage.Missing, isUnavailable) &&
+		interval.End <= max(coverage.AcknowledgedUntil, call.camera.AdmittedAt)
+}
+
+type releaseHoldInput struct {
+	CameraPath
+	HoldID string `path:"hold_id"`
+}
+
+func (s *server) releaseHold(call *request, input *releaseHoldInput) (*noContent, error) {
+	if err := s.control.SyncView(call); err != nil {
+		return nil, err
+	}
+	camera, _ := s.control.GetCamera(call.camera.ID)
+	index := slices.IndexFunc(camera.Holds, func(hold cluster.Hold) bool { return hold.ID == input.HoldID })
+	if index < 0 {
+		return nil, newProblem(http.StatusNotFound, "camera %q has no hold %.100q: use an ID from GET /holds", call.camera.ID, input.HoldID)
+	}
+	call.auditDetail = describeHold(camera.Holds[index])
+	return nil, s.control.ReleaseHold(call, camera.ID, input.HoldID)
+}
+
+func listCameraHolds(camera *cluster.Camera, interval clock.Interval) []api.Hold {
+	holds := []api.Hold{}
+	for _, hold := range camera.Holds {
+		if hold.Interval.Overlaps(interval) {
+			holds = append(holds, convertHold(camera.ID, hold))
+		}
+	}
+	slices.SortFunc(holds, func(a, b api.Hold) int { return strings.Compare(getHoldSortKey(a), getHoldSortKey(b)) })
+	return holds
+}
+
+// getHoldSortKey uses a space as separator, since it sorts before every character of a camera ID.
+func getHoldSortKey(hold api.Hold) string {
+	return fmt.Sprintf("%s %019d %s", hold.Camera, hold.Start.UnixNano(), hold.ID)
+}
+
+func convertHold(cameraID string, hold cluster.Hold) api.Hold {
+	return api.Hold{
+		ID: hold.ID, Camera: cameraID, CreatedBy: hold.CreatedBy, CreatedAt: hold.CreatedAt.Std(),
+		HoldRequest: api.HoldRequest{Start: hold.Interval.Start.Std(), End: hold.Interval.End.Std(), Reason: hold.Reason},
+	}
+}
+
+func describeHold(hold cluster.Hold) string {
+	return fmt.Sprintf("hold %s, %s: %s", hold.ID, describeInterval(hold.Interval), hold.Reason)
+}

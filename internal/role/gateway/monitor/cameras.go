@@ -1,0 +1,137 @@
+package monitor
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/rpc"
+)
+
+// Camera is a camera with its live state. Both parts are shared and read-only.
+type Camera struct {
+	*cluster.Camera
+	Status *cluster.CameraStatus
+	// IsReported is false when no capture node answered for the camera, and Status is derived.
+	IsReported bool
+}
+
+// NewUnreportedCamera derives a camera's state from the control state alone.
+func NewUnreportedCamera(camera *cluster.Camera) Camera {
+	status := &cluster.CameraStatus{Camera: camera.ID, State: cluster.CameraOffline, Cause: cluster.CauseCaptureFailover}
+	switch {
+	case camera.RemovedAt != 0:
+		status.State, status.Cause, status.Since = cluster.CameraRemoved, cluster.CauseCameraRemoved, camera.RemovedAt
+	case camera.Owner == "":
+		status.Message = "no capture node is available for the camera: start or undrain one"
+	case camera.LastEpoch == 0:
+		status.State, status.Cause, status.Since = cluster.CameraConnecting, cluster.CauseStarting, camera.AdmittedAt
+	default:
+		status.Message = fmt.Sprintf("capture node %s does not report the camera: check that node unless the camera moves within seconds", camera.Owner)
+	}
+	return Camera{Camera: camera, Status: status}
+}
+
+// GetAnalysisState returns one of the api.Analysis values.
+func (c Camera) GetAnalysisState() string {
+	switch {
+	case c.Spec.SubURL == "" || c.RemovedAt != 0:
+		return api.AnalysisDisabled
+	case c.Status.Analysis.Healthy:
+		return api.AnalysisHealthy
+	default:
+		return api.AnalysisUnhealthy
+	}
+}
+
+// Cameras reads the cameras' live state from their capture nodes, on demand. It is safe for
+// concurrent use.
+type Cameras struct {
+	control Control
+	clock   *clock.Clock
+	reports *reportCache
+
+	mutex    sync.Mutex
+	revision int64
+	sorted   []cluster.Camera
+
+	coverageMutex sync.Mutex
+	coverage      api.Coverage
+	coverageTime  time.Time
+}
+
+// NewCameras returns a reader that asks capture nodes through client.
+func NewCameras(control Control, clusterClock *clock.Clock, client *rpc.Client) *Cameras {
+	return &Cameras{control: control, clock: clusterClock, reports: newReportCache(control, client), revision: -1}
+}
+
+// List returns every camera of the view, ordered by ID. The slice is shared and read-only.
+func (c *Cameras) List() []cluster.Camera {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if revision := c.control.GetRevision(); revision != c.revision {
+		c.revision, c.sorted = revision, c.control.ListCameras()
+	}
+	return c.sorted
+}
+
+// GetStatus returns one camera's current state with its stage statistics.
+func (c *Cameras) GetStatus(ctx context.Context, camera *cluster.Camera) Camera {
+	return c.collectStatuses(ctx, []*cluster.Camera{camera}, reportKey{camera: camera.ID, includeStages: true})[0]
+}
+
+// GetStatuses returns the state of many cameras, with at most one call to each capture node.
+func (c *Cameras) GetStatuses(ctx context.Context, cameras []*cluster.Camera, includeStages bool) []Camera {
+	return c.collectStatuses(ctx, cameras, reportKey{includeStages: includeStages})
+}
+
+func (c *Cameras) collectStatuses(ctx context.Context, cameras []*cluster.Camera, key reportKey) []Camera {
+	fetches := map[string]*reportFetch{}
+	for _, camera := range cameras {
+		for _, key.node = range listReporters(camera) {
+			if key.node != "" && fetches[key.node] == nil {
+				fetches[key.node] = c.reports.startFetch(key)
+			}
+		}
+	}
+	reports := make(map[string]nodeReport, len(fetches))
+	for node, fetch := range fetches {
+		reports[node] = fetch.waitForReport(ctx)
+	}
+	live := make([]Camera, len(cameras))
+	for index, camera := range cameras {
+		reporters := listReporters(camera)
+		live[index] = selectStatus(camera, reports[reporters[0]][camera.ID], reports[reporters[1]][camera.ID])
+	}
+	return live
+}
+
+// listReporters returns the owner and, during a handover, the node that still writes. An absent one is "".
+func listReporters(camera *cluster.Camera) [2]string {
+	if camera.RemovedAt != 0 {
+		return [2]string{}
+	}
+	if epoch, found := camera.GetLatestEpoch(); found && epoch.Seal == nil && epoch.Owner != camera.Owner {
+		return [2]string{camera.Owner, epoch.Owner}
+	}
+	return [2]string{camera.Owner}
+}
+
+func selectStatus(camera *cluster.Camera, fromOwner, fromWriter *cluster.CameraStatus) Camera {
+	switch {
+	case fromWriter != nil && fromWriter.State == cluster.CameraRecording:
+		merged := *fromWriter
+		if fromOwner != nil && fromOwner.Analysis.Healthy {
+			merged.Analysis = fromOwner.Analysis
+		}
+		return Camera{Camera: camera, Status: &merged, IsReported: true}
+	case fromOwner != nil:
+		return Camera{Camera: camera, Status: fromOwner, IsReported: true}
+	default:
+		return NewUnreportedCamera(camera)
+	}
+}

@@ -1,0 +1,128 @@
+// Package monitor gathers the live state that a gateway shows: each camera's from its capture node,
+// and the cluster's from the control leader. Nothing here blocks on a node that does not answer.
+package monitor
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+)
+
+const (
+	pollInterval = 500 * time.Millisecond
+	pollTimeout  = 2 * time.Second
+)
+
+// Control is the part of *controlplane.Client that monitoring reads.
+type Control interface {
+	GetRevision() int64
+	ListCameras() []cluster.Camera
+	GetNode(name string) (cluster.Node, bool)
+	ListNodes(role cluster.Role) []cluster.Node
+	GetSettings() cluster.Settings
+	GetStatus(ctx context.Context) (controlclient.Status, error)
+}
+
+// Cluster polls the control leader, keeps a history and reports problems as they begin and end. It
+// is safe for concurrent use.
+type Cluster struct {
+	control  Control
+	clock    *clock.Clock
+	onHealth func(api.Health)
+	// refreshMutex orders refreshes, so that an older reply never replaces a newer one.
+	refreshMutex sync.Mutex
+
+	mutex   sync.Mutex
+	status  api.Status
+	history history
+}
+
+// NewCluster returns a monitor that calls onHealth, which must not block, for each change.
+func NewCluster(control Control, clusterClock *clock.Clock, onHealth func(api.Health)) *Cluster {
+	return &Cluster{control: control, clock: clusterClock, onHealth: onHealth}
+}
+
+// Run refreshes the status periodically until ctx ends.
+func (c *Cluster) Run(ctx context.Context) {
+	ticker := time.NewTicker(pollInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			c.Refresh(ctx)
+		}
+	}
+}
+
+// Refresh reads the leader's status now.
+func (c *Cluster) Refresh(ctx context.Context) {
+	c.refreshMutex.Lock()
+	defer c.refreshMutex.Unlock()
+	pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	report, err := c.control.GetStatus(pollContext)
+	if ctx.Err() != nil {
+		return
+	}
+	if err != nil {
+		report = buildReportFromView(c.control)
+	}
+	status := convertStatus(report, c.clock.Now())
+
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err != nil { // no report says that the earlier problems have ended
+		status.Problems = mergeProblems(c.status.Problems, status.Problems)
+	}
+	for _, change := range reconcileProblems(c.status.Problems, status.Problems, status.Time) {
+		c.onHealth(change)
+	}
+	if c.status = status; err == nil {
+		c.history.addSample(status)
+	}
+}
+
+// GetStatus returns the latest status, without Gateway and Cameras. Its slices are read-only.
+func (c *Cluster) GetStatus() api.Status {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.status
+}
+
+// ListHistory returns at most maxCount samples of interval, oldest first.
+func (c *Cluster) ListHistory(interval clock.Interval, maxCount int) []api.StatusSample {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.history.listSamples(interval, maxCount)
+}
+
+// buildReportFromView stands in for the leader's report with the last known membership.
+func buildReportFromView(control Control) controlclient.Status {
+	report := controlclient.Status{Settings: control.GetSettings(), Warnings: []controlclient.Warning{{
+		Code: "control_unavailable",
+		Message: "no control leader answers. Recording, alerts and playback continue, but changes and failover do not, " +
+			"and node states are the last known ones: restore a majority of the control nodes",
+	}}}
+	cameraCounts := map[string]int{}
+	for _, camera := range control.ListCameras() {
+		if epoch, found := camera.GetLatestEpoch(); found && epoch.Seal == nil {
+			cameraCounts[epoch.Owner]++
+			for _, member := range epoch.Nodeset {
+				cameraCounts[member]++
+			}
+		}
+	}
+	for _, node := range control.ListNodes("") {
+		report.Nodes = append(report.Nodes, controlclient.NodeStatus{
+			Node: node, Alive: node.DownSince == 0 && node.Role != cluster.RoleControl, CameraCount: cameraCounts[node.Name],
+		})
+	}
+	return report
+}

@@ -1,0 +1,128 @@
+package monitor
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+// causeAnalysisUnhealthy is the cause of the api.NotAnalyzed groups.
+const causeAnalysisUnhealthy = "analysis_unhealthy"
+
+type groupKey struct {
+	site, kind, cause string
+}
+
+// GetCoverage returns the coverage of the sites that includesSite accepts. All callers within
+// reuseAge share one pass over the cameras.
+func (c *Cameras) GetCoverage(includesSite func(string) bool) api.Coverage {
+	coverage := c.getClusterCoverage()
+	coverage.Groups = slices.DeleteFunc(slices.Clone(coverage.Groups), func(group api.CoverageGroup) bool { return !includesSite(group.Site) })
+	coverage.Sites = slices.DeleteFunc(slices.Clone(coverage.Sites), func(site api.SiteCoverage) bool { return !includesSite(site.Site) })
+	for _, site := range coverage.Sites {
+		coverage.Cameras.Total += site.Total
+		coverage.Cameras.Recording += site.Recording
+		coverage.Cameras.Analyzable += site.Analyzable
+		coverage.Cameras.Analyzed += site.Analyzed
+	}
+	return coverage
+}
+
+func (c *Cameras) getClusterCoverage() api.Coverage {
+	c.coverageMutex.Lock()
+	defer c.coverageMutex.Unlock()
+	if time.Since(c.coverageTime) < reuseAge {
+		return c.coverage
+	}
+	all := c.List()
+	admitted := make([]*cluster.Camera, 0, len(all))
+	for index := range all {
+		if all[index].RemovedAt == 0 {
+			admitted = append(admitted, &all[index])
+		}
+	}
+	c.coverage = computeCoverage(c.GetStatuses(context.Background(), admitted, false), c.clock.Now())
+	c.coverageTime = time.Now()
+	return c.coverage
+}
+
+// computeCoverage counts each site's cameras and groups those with a problem. A camera is in at most one group:
+// one that is not recorded is not listed again as not analyzed.
+func computeCoverage(cameras []Camera, now clock.Time) api.Coverage {
+	coverage := api.Coverage{Time: now.Std(), Groups: []api.CoverageGroup{}, Sites: []api.SiteCoverage{}}
+	siteIndexes, groupIndexes := map[string]int{}, map[groupKey]int{}
+	for _, camera := range cameras {
+		site := findOrAppend(&coverage.Sites, siteIndexes, camera.Spec.Site, api.SiteCoverage{Site: camera.Spec.Site})
+		countCamera(&site.CameraCounts, camera)
+		if hasDisarmedZone(camera, now) {
+			site.DisarmedCameras = append(site.DisarmedCameras, camera.ID)
+		}
+		key, message, since := classifyProblem(camera)
+		if key.kind == "" {
+			continue
+		}
+		group := findOrAppend(&coverage.Groups, groupIndexes, key, api.CoverageGroup{Site: key.site, Kind: key.kind, Cause: key.cause, Message: message})
+		group.Cameras = append(group.Cameras, camera.ID)
+		if since != 0 && (group.Since == nil || since.Std().Before(*group.Since)) {
+			group.Since = api.ConvertOptionalTime(since)
+		}
+	}
+	slices.SortFunc(coverage.Sites, func(a, b api.SiteCoverage) int { return cmp.Compare(a.Site, b.Site) })
+	slices.SortFunc(coverage.Groups, func(a, b api.CoverageGroup) int {
+		return cmp.Or(cmp.Compare(b.Kind, a.Kind), len(b.Cameras)-len(a.Cameras), cmp.Compare(a.Site, b.Site), cmp.Compare(a.Cause, b.Cause))
+	})
+	return coverage
+}
+
+func hasDisarmedZone(camera Camera, now clock.Time) bool {
+	for _, until := range camera.DisarmedUntil {
+		if until > now {
+			return true
+		}
+	}
+	return false
+}
+
+func findOrAppend[Key comparable, T any](items *[]T, indexes map[Key]int, key Key, initial T) *T {
+	index, found := indexes[key]
+	if !found {
+		index = len(*items)
+		indexes[key], *items = index, append(*items, initial)
+	}
+	return &(*items)[index]
+}
+
+func countCamera(counts *api.CameraCounts, camera Camera) {
+	counts.Total++
+	if camera.Status.State == cluster.CameraRecording {
+		counts.Recording++
+	}
+	analysisState := camera.GetAnalysisState()
+	if analysisState != api.AnalysisDisabled {
+		counts.Analyzable++
+	}
+	if analysisState == api.AnalysisHealthy {
+		counts.Analyzed++
+	}
+}
+
+// classifyProblem returns a zero key for a camera without a problem.
+func classifyProblem(camera Camera) (key groupKey, message string, since clock.Time) {
+	site, status := camera.Spec.Site, camera.Status
+	switch {
+	case status.State == cluster.CameraSpooling:
+		return groupKey{site, api.NotRecording, string(cmp.Or(status.Cause, cluster.CauseStorageUnavailable))},
+			cmp.Or(status.Message, "video waits on the capture node for two record nodes: check the record nodes"), status.Since
+	case status.State != cluster.CameraRecording:
+		return groupKey{site, api.NotRecording, string(cmp.Or(status.Cause, cluster.CauseStarting))}, status.Message, status.Since
+	case camera.GetAnalysisState() == api.AnalysisUnhealthy:
+		return groupKey{site, api.NotAnalyzed, causeAnalysisUnhealthy}, status.Analysis.Message, status.Analysis.NewestAnalyzed
+	default:
+		return groupKey{}, "", 0
+	}
+}

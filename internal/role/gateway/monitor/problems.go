@@ -1,0 +1,78 @@
+package monitor
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+)
+
+type problemKey struct {
+	kind, node string
+}
+
+// noticeKinds describe how the cluster is built, not something that has failed.
+var noticeKinds = []string{"no_slack", "no_disk_isolation", "no_control_redundancy"}
+
+// listProblems returns the leader's warnings and those that follow from the nodes' reports, with
+// one problem for each kind and node.
+func listProblems(warnings []controlclient.Warning, status api.Status) []api.Health {
+	problems, indexes := []api.Health{}, map[problemKey]int{}
+	addProblem := func(kind, node, message string) {
+		problem := findOrAppend(&problems, indexes, problemKey{kind, node}, api.Health{
+			Time: status.Time, Kind: kind, Node: node, Notice: slices.Contains(noticeKinds, kind),
+		})
+		problem.Message = strings.TrimPrefix(problem.Message+"; "+message, "; ")
+	}
+	for _, warning := range warnings {
+		addProblem(warning.Code, warning.Node, warning.Message)
+	}
+	for _, node := range status.Nodes {
+		if node.Detect != nil && node.Detect.Slow {
+			addProblem("slow_detector", node.Name, fmt.Sprintf("frames avoid %s because it is slow or hung: check or restart it", node.Name))
+		}
+	}
+	if status.SamplingFPS < cluster.MaxSamplingFPS {
+		addProblem("detection_overload", "", fmt.Sprintf("cameras of normal priority are sampled at %.1f fps: add detect nodes", status.SamplingFPS))
+	}
+	return problems
+}
+
+// mergeProblems returns a new list with the first problem of each kind and node.
+func mergeProblems(first, second []api.Health) []api.Health {
+	merged, indexes := []api.Health{}, map[problemKey]int{}
+	for _, problem := range slices.Concat(first, second) {
+		findOrAppend(&merged, indexes, problemKey{problem.Kind, problem.Node}, problem)
+	}
+	return merged
+}
+
+// reconcileProblems returns the problems that began or ended. It gives each problem in current that
+// continues the time at which it began.
+func reconcileProblems(previous, current []api.Health, now time.Time) []api.Health {
+	startTimes := map[problemKey]time.Time{}
+	for _, problem := range previous {
+		startTimes[problemKey{problem.Kind, problem.Node}] = problem.Time
+	}
+	var changes []api.Health
+	for index, problem := range current {
+		key := problemKey{problem.Kind, problem.Node}
+		if startTime, continues := startTimes[key]; continues {
+			current[index].Time = startTime
+		} else {
+			changes = append(changes, problem)
+		}
+		delete(startTimes, key)
+	}
+	for _, problem := range previous {
+		if _, ended := startTimes[problemKey{problem.Kind, problem.Node}]; ended {
+			problem.Time, problem.Healthy, problem.Message = now, true, "ended: "+problem.Message
+			changes = append(changes, problem)
+		}
+	}
+	return changes
+}

@@ -1,0 +1,106 @@
+package monitor
+
+import (
+	"slices"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+)
+
+// convertStatus returns the public form of the leader's report. A node that is down has no section,
+// because its last report is out of date.
+func convertStatus(report controlclient.Status, now clock.Time) api.Status {
+	status := api.Status{
+		Time: now.Std(), ControlLeader: report.Leader, Resources: []api.Resource{}, Nodes: make([]api.Node, len(report.Nodes)),
+		SamplingFPS: cluster.ComputeSamplingRate(report.SamplingShare, cluster.PriorityNormal),
+		Storage:     api.Storage{RetentionSeconds: report.Settings.Retention.Seconds()},
+	}
+	slowNodes := findSlowNodes(report.Nodes)
+	for index, reported := range report.Nodes {
+		node := &status.Nodes[index]
+		*node = api.Node{
+			Name: reported.Node.Name, Role: string(reported.Node.Role), Machine: reported.Node.Machine, Address: reported.Node.Address,
+			State: string(reported.Node.State), Alive: reported.Alive, CameraCount: reported.CameraCount,
+		}
+		if reported.Alive && reported.Node.State != cluster.NodeRemoved {
+			node.Capture = addCaptureReport(&status, reported.Report)
+			node.Record = addRecordReport(&status.Storage, reported.Report.Record, slowNodes[node.Name])
+			node.Detect = addDetectReport(&status, reported.Report.Detect, slowNodes[node.Name])
+		}
+	}
+	for _, resource := range report.Resources {
+		status.Resources = append(status.Resources, api.Resource(resource))
+		if resource.Name == "disk_bandwidth" && resource.Reserved > 0 {
+			status.Storage.CapacitySeconds = float64(status.Storage.CapacityBytes) / resource.Reserved
+		}
+	}
+	status.Problems = listProblems(report.Warnings, status)
+	status.Healthy = !slices.ContainsFunc(status.Problems, func(problem api.Health) bool { return !problem.Notice })
+	return status
+}
+
+func findSlowNodes(nodes []controlclient.NodeStatus) map[string]bool {
+	var names []string
+	for _, node := range nodes {
+		if capture := node.Report.Capture; node.Alive && capture != nil {
+			names = append(names, capture.SlowRecordNodes...)
+		}
+		if analysis := node.Report.Analysis; node.Alive && analysis != nil {
+			names = append(names, analysis.SlowDetectNodes...)
+		}
+	}
+	slowNodes := map[string]bool{}
+	for _, name := range names {
+		slowNodes[name] = true
+	}
+	return slowNodes
+}
+
+func addCaptureReport(status *api.Status, report cluster.NodeReport) *api.CaptureNode {
+	if report.Capture == nil {
+		return nil
+	}
+	node := &api.CaptureNode{
+		StreamingCount: report.Capture.StreamingCount, IngestMbps: report.Capture.IngestBytesPerSecond * 8 / 1e6,
+		MaxRecordingLagMS: api.ConvertToMilliseconds(report.Capture.MaxRecordingLag), SpoolBytes: report.Capture.SpoolBytes,
+	}
+	if report.Analysis != nil {
+		node.MaxFrameAgeMS = api.ConvertToMilliseconds(report.Analysis.MaxFrameAge)
+	}
+	status.IngestMbps += node.IngestMbps
+	status.MaxRecordingLagMS = max(status.MaxRecordingLagMS, node.MaxRecordingLagMS)
+	status.MaxFrameAgeMS = max(status.MaxFrameAgeMS, node.MaxFrameAgeMS)
+	return node
+}
+
+func addRecordReport(storage *api.Storage, report *cluster.RecordReport, isSlow bool) *api.RecordNode {
+	if report == nil {
+		return nil
+	}
+	node := &api.RecordNode{
+		UsedBytes: report.UsedBytes, CapacityBytes: report.CapacityBytes, OldestVideo: api.ConvertOptionalTime(report.OldestVideo),
+		SyncLatencyMS: api.ConvertToMilliseconds(report.SyncLatency), Slow: isSlow, Alarms: report.Alarms,
+	}
+	storage.UsedBytes += report.UsedBytes
+	storage.CapacityBytes += report.CapacityBytes
+	storage.HeldBytes += report.HeldBytes
+	storage.Repair.SingleCopyBytes += report.Repair.SingleCopyBytes
+	storage.Repair.PendingBytes += report.Repair.PendingBytes
+	storage.Repair.CopiedBytes += report.Repair.CopiedBytes
+	storage.Repair.BytesPerSecond += report.Repair.BytesPerSecond
+	storage.Repair.RemainingSeconds = max(storage.Repair.RemainingSeconds, report.Repair.TimeLeft.Seconds())
+	if node.OldestVideo != nil && (storage.OldestVideo == nil || node.OldestVideo.Before(*storage.OldestVideo)) {
+		storage.OldestVideo = node.OldestVideo
+	}
+	return node
+}
+
+func addDetectReport(status *api.Status, report *cluster.DetectReport, isSlow bool) *api.DetectNode {
+	if report == nil {
+		return nil
+	}
+	status.DetectionFPS += report.FramesPerSecond
+	return &api.DetectNode{WorkerCount: report.WorkerCount, FPS: report.FramesPerSecond, CapacityFPS: report.CapacityFramesPerSecond, Slow: isSlow}
+}

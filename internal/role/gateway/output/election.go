@@ -1,0 +1,72 @@
+package output
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/rpc"
+)
+
+const (
+	getProgressMethod rpc.Method[rpc.Empty, peerReport] = "output.v1/GetProgress"
+
+	pollTimeout = time.Second
+)
+
+// peerReport is what one gateway tells another.
+type peerReport struct {
+	IsDelivering bool                `cbor:"IsDelivering"`
+	Progress     map[string]progress `cbor:"Progress"` // by output name
+	// HasOutputs is false on a gateway whose view is too old to have any, which therefore never delivers.
+	HasOutputs bool `cbor:"HasOutputs"`
+}
+
+func (s *Service) reportProgress(context.Context, rpc.Empty) (peerReport, error) {
+	return peerReport{IsDelivering: s.isDelivering.Load(), Progress: s.copyProgress(), HasOutputs: len(s.control.ListDocuments(definitionKind)) > 0}, nil
+}
+
+// shouldDeliver reports whether this gateway delivers from now on. While none does, the first reachable
+// name starts, so a gateway that restarts takes nothing over. Of two that deliver, the later name stops.
+func (s *Service) shouldDeliver(ctx context.Context) bool {
+	name, isDelivering := s.env.Config.Name, s.isDelivering.Load()
+	var peers []cluster.Node
+	for _, peer := range s.control.ListNodes(cluster.RoleGateway) {
+		switch {
+		case peer.Name == name, peer.State == cluster.NodeRemoved, isDelivering && peer.Name > name:
+		case peer.DownSince != 0 && s.control.IsConnected(): // It may answer here and still be cut off from the cluster.
+		case peer.Name != s.followedName:
+			peers = append(peers, peer)
+		case s.pollPeer(ctx, peer).IsDelivering:
+			return false
+		}
+	}
+	var group sync.WaitGroup
+	reports := make([]peerReport, len(peers))
+	for index, peer := range peers {
+		group.Go(func() { reports[index] = s.pollPeer(ctx, peer) })
+	}
+	group.Wait()
+	s.followedName = ""
+	isFirst := true
+	for index, report := range reports {
+		if report.IsDelivering {
+			s.followedName = peers[index].Name
+			return false
+		}
+		isFirst = isFirst && (!report.HasOutputs || peers[index].Name > name)
+	}
+	return isDelivering || isFirst
+}
+
+// pollPeer copies a gateway's progress. The report of an unreachable one is empty.
+func (s *Service) pollPeer(ctx context.Context, peer cluster.Node) peerReport {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	report, _ := getProgressMethod.Call(ctx, s.env.Client, peer.Address, rpc.Empty{})
+	for name, current := range report.Progress {
+		s.mergeProgress(name, current)
+	}
+	return report
+}

@@ -1,0 +1,144 @@
+// Package output delivers events to webhooks and MQTT brokers, at least once.
+//
+// An output has no queue of its own: it is a cursor in the event feed, whose events are stored on two
+// record machines. One gateway delivers, with a separate worker for each output. The others poll it
+// for the cursors and take over when it stops answering, which needs no control node. The cursors are
+// also checkpointed in the control state, for the case that every gateway restarts.
+package output
+
+import (
+	"context"
+	"crypto/rand"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/eventlog"
+)
+
+const (
+	pollInterval = 250 * time.Millisecond
+	// A checkpoint is written every checkpointInterval after deliveries, and otherwise every idleCheckpointInterval.
+	checkpointInterval     = 2 * time.Second
+	idleCheckpointInterval = time.Minute
+)
+
+// Service manages the outputs on one gateway.
+type Service struct {
+	env     *node.Env
+	control *controlclient.Client
+	feed    *eventlog.Feed
+	// encodeData returns an event's public JSON as of now.
+	encodeData   func(*cluster.Event) ([]byte, error)
+	isDelivering atomic.Bool
+	// followedName is the gateway that delivered at the last poll. Only Run uses it.
+	followedName string
+
+	mutex    sync.Mutex
+	progress map[string]progress // by output name
+}
+
+// NewService returns a service that delivers once Run is called.
+func NewService(env *node.Env, control *controlclient.Client, feed *eventlog.Feed, encodeData func(*cluster.Event) ([]byte, error)) *Service {
+	s := &Service{env: env, control: control, feed: feed, encodeData: encodeData, progress: map[string]progress{}}
+	getProgressMethod.Handle(env.Server, s.reportProgress)
+	env.Metrics.MustRegister(collector{s})
+	return s
+}
+
+// Run delivers, whenever no other gateway does, until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	defer s.isDelivering.Store(false)
+	defer group.Wait()
+	group.Go(func() { s.runCheckpoints(ctx) })
+	workers := map[string]*worker{}
+	for concurrency.Sleep(ctx, pollInterval) {
+		definitions := s.listDefinitions()
+		s.mutex.Lock()
+		pruneProgress(s.progress, definitions)
+		s.mutex.Unlock()
+		if s.isDelivering.Store(len(definitions) > 0 && s.shouldDeliver(ctx)); !s.isDelivering.Load() {
+			definitions = nil
+		}
+		current := map[string]*worker{}
+		for _, stored := range definitions {
+			if running := workers[stored.Name]; running != nil && running.revision == stored.revision {
+				current[stored.Name] = running
+				delete(workers, stored.Name)
+				continue
+			}
+			started := newWorker(ctx, s, stored)
+			current[stored.Name] = started
+			group.Go(started.run)
+		}
+		for _, outdated := range workers {
+			outdated.cancel()
+		}
+		workers = current
+	}
+}
+
+// TestOutput sends one message of type test from this gateway, without retries.
+func (s *Service) TestOutput(ctx context.Context, name string) error {
+	stored, err := s.getDefinition(name)
+	if err != nil {
+		return err
+	}
+	outgoing, err := buildMessage(&cluster.Event{Type: "test", ID: rand.Text(), Time: s.env.Clock.Now()}, "", []byte("{}"))
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	receiver := newSender(stored.Spec)
+	defer receiver.close()
+	return receiver.sendMessage(ctx, outgoing)
+}
+
+func (s *Service) copyProgress() map[string]progress {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return maps.Clone(s.progress)
+}
+
+// mergeProgress keeps the newer of the known and the reported progress of an output.
+func (s *Service) mergeProgress(name string, reported progress) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if reported.UpdatedAt >= s.progress[name].UpdatedAt {
+		s.progress[name] = reported
+	}
+}
+
+// pruneProgress removes the entries of deleted outputs.
+func pruneProgress(byName map[string]progress, definitions []definition) {
+	maps.DeleteFunc(byName, func(name string, _ progress) bool {
+		return !slices.ContainsFunc(definitions, func(stored definition) bool { return stored.Name == name })
+	})
+}
+
+// runCheckpoints ignores failures: an old checkpoint only repeats deliveries.
+func (s *Service) runCheckpoints(ctx context.Context) {
+	saved := map[string]progress{}
+	for isRunning := true; isRunning; {
+		isRunning = concurrency.Sleep(ctx, checkpointInterval)
+		writeContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), checkpointInterval)
+		definitions := s.listDefinitions()
+		pruneProgress(saved, definitions)
+		for _, stored := range definitions {
+			current, previous := s.getProgress(stored), saved[stored.Name]
+			isDue := current.Status != previous.Status || current.UpdatedAt.Sub(previous.UpdatedAt) > idleCheckpointInterval
+			if s.isDelivering.Load() && isDue && s.storeDocument(writeContext, progressKind, stored.Name, current, controlclient.AnyRevision) == nil {
+				saved[stored.Name] = current
+			}
+		}
+		cancel()
+	}
+}

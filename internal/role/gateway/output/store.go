@@ -1,0 +1,150 @@
+package output
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/eventlog"
+)
+
+// The suffix of a document kind is the version of its JSON.
+const (
+	definitionKind = "output.v1"
+	progressKind   = "output_progress.v1"
+
+	maxOutputCount = 64
+)
+
+// definition is the stored form of an output.
+type definition struct {
+	Name string
+	// ID distinguishes the output from a deleted one of the same name.
+	ID   string
+	Spec api.OutputSpec
+	// FirstCursor is the feed's position when the output was created.
+	FirstCursor string
+
+	revision int64
+}
+
+// progress says that every event up to Cursor was delivered. That is true whichever gateway wrote it, so
+// it needs no lock: an old or overwritten one only repeats deliveries.
+type progress struct {
+	OutputID  string           `cbor:"OutputID"`
+	Cursor    string           `cbor:"Cursor"`
+	UpdatedAt clock.Time       `cbor:"UpdatedAt"`
+	Status    api.OutputStatus `cbor:"Status"`
+}
+
+func decodeDefinition(document controlclient.Document) (decoded definition, valid bool) {
+	decoded.revision = document.Revision
+	valid = json.Unmarshal(document.Value, &decoded) == nil
+	return decoded, valid
+}
+
+func (s *Service) listDefinitions() (definitions []definition) {
+	for _, document := range s.control.ListDocuments(definitionKind) {
+		if decoded, valid := decodeDefinition(document); valid {
+			definitions = append(definitions, decoded)
+		}
+	}
+	return definitions
+}
+
+func (s *Service) getDefinition(name string) (definition, error) {
+	document, _ := s.control.GetDocument(definitionKind, name)
+	decoded, valid := decodeDefinition(document)
+	if !valid {
+		return decoded, controlclient.ErrNotFound.WithMessage("output %.100q does not exist: use a name from GET /outputs", name)
+	}
+	return decoded, nil
+}
+
+func (s *Service) storeDocument(ctx context.Context, kind, name string, value any, expectedRevision int64) error {
+	data, err := json.Marshal(value)
+	if err == nil {
+		_, err = s.control.PutDocument(ctx, kind, name, data, expectedRevision)
+	}
+	return err
+}
+
+// PutOutput creates an output, which receives every later event, or replaces the spec of one, which
+// keeps its undelivered events. Invalid input is an *api.FieldError.
+func (s *Service) PutOutput(ctx context.Context, name string, spec api.OutputSpec) (api.Output, error) {
+	if err := s.control.SyncView(ctx); err != nil {
+		return api.Output{}, err
+	}
+	stored, err := s.getDefinition(name)
+	if err != nil {
+		if stored, err = s.newDefinition(name); err != nil {
+			return api.Output{}, err
+		}
+	}
+	previousSecret := stored.Spec.Secret
+	if stored.Spec, err = parseSpec(name, spec, stored.Spec); err != nil {
+		return api.Output{}, err
+	}
+	result := s.describeOutput(stored)
+	if stored.Spec.Secret != previousSecret {
+		result.Secret = stored.Spec.Secret
+	}
+	return result, s.storeDocument(ctx, definitionKind, name, stored, stored.revision)
+}
+
+func (s *Service) newDefinition(name string) (definition, error) {
+	if len(s.listDefinitions()) >= maxOutputCount {
+		return definition{}, controlclient.ErrConflict.WithMessage("the cluster has the limit of %d outputs: delete one first", maxOutputCount)
+	}
+	subscription, err := s.feed.Subscribe(eventlog.Filter{}, "")
+	if err != nil {
+		return definition{}, err
+	}
+	defer subscription.Close()
+	return definition{Name: name, ID: rand.Text(), FirstCursor: subscription.GetCursor()}, nil
+}
+
+// DeleteOutput stops an output and drops its undelivered events.
+func (s *Service) DeleteOutput(ctx context.Context, name string) error {
+	if err := s.control.SyncView(ctx); err != nil {
+		return err
+	}
+	if _, err := s.getDefinition(name); err != nil {
+		return err
+	}
+	if err := s.control.DeleteDocument(ctx, definitionKind, name, controlclient.AnyRevision); err != nil {
+		return err
+	}
+	return s.control.DeleteDocument(ctx, progressKind, name, controlclient.AnyRevision)
+}
+
+// ListOutputs returns the outputs by name, without their secrets.
+func (s *Service) ListOutputs() []api.Output {
+	outputs := []api.Output{}
+	for _, stored := range s.listDefinitions() {
+		outputs = append(outputs, s.describeOutput(stored))
+	}
+	return outputs
+}
+
+func (s *Service) describeOutput(stored definition) api.Output {
+	stored.Spec.Password, stored.Spec.Secret = nil, ""
+	return api.Output{Name: stored.Name, OutputSpec: stored.Spec, OutputStatus: s.getProgress(stored).Status}
+}
+
+// getProgress returns the newest progress that this gateway knows.
+func (s *Service) getProgress(stored definition) progress {
+	var checkpoint progress
+	document, _ := s.control.GetDocument(progressKind, stored.Name)
+	_ = json.Unmarshal(document.Value, &checkpoint) // an absent checkpoint matches no ID
+	newest := progress{OutputID: stored.ID, Cursor: stored.FirstCursor}
+	for _, candidate := range []progress{checkpoint, s.copyProgress()[stored.Name]} {
+		if candidate.OutputID == stored.ID && candidate.UpdatedAt >= newest.UpdatedAt {
+			newest = candidate
+		}
+	}
+	return newest
+}

@@ -1,0 +1,66 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/role/gateway/auth"
+	"github.com/faircam/faircam/internal/role/gateway/output"
+)
+
+func (s *server) addOutputRoutes() {
+	routes := outputRoutes{output.NewService(s.env, s.control, s.feed, s.encodeEventData)}
+	s.backgroundTasks = append(s.backgroundTasks, routes.service.Run)
+	declare := func(id, method, path, summary string) route {
+		return route{id: id, method: method, path: path, summary: summary, role: auth.RoleAdmin, needsAllSites: true}
+	}
+	addRoute(s, declare("list_outputs", http.MethodGet, "/outputs", "List webhooks and MQTT brokers with the state of their deliveries"), routes.listOutputs)
+	addRoute(s, declare("put_output", http.MethodPut, "/outputs/{name}", "Create an output, or replace its fields and keep its undelivered events"), routes.putOutput)
+	addRoute(s, declare("delete_output", http.MethodDelete, "/outputs/{name}", "Delete an output with its undelivered events"), routes.deleteOutput)
+	addRoute(s, declare("test_output", http.MethodPost, "/outputs/{name}/test", "Send one test message; 502 says why the receiver did not accept it"), routes.testOutput)
+}
+
+type outputRoutes struct{ service *output.Service }
+
+// OutputPath names one output.
+type OutputPath struct {
+	Name string `path:"name" doc:"Output name."`
+}
+
+type putOutputInput struct {
+	OutputPath
+	Body api.OutputSpec
+}
+
+func (r outputRoutes) listOutputs(*request, *noInput) (*jsonReply[api.Page[api.Output]], error) {
+	return replyWith(api.Page[api.Output]{Items: r.service.ListOutputs()})
+}
+
+func (r outputRoutes) putOutput(call *request, input *putOutputInput) (*jsonReply[api.Output], error) {
+	result, err := r.service.PutOutput(call, input.Name, input.Body)
+	if fieldError, ok := errors.AsType[*api.FieldError](err); ok {
+		return nil, newFieldProblem(fieldError.Location, fieldError.Value, fieldError.Message)
+	} else if err != nil {
+		return nil, err
+	}
+	if target, err := url.Parse(result.URL); err == nil { // the path may be a secret
+		call.auditDetail = fmt.Sprintf("%s://%s, types %q, sites %q", target.Scheme, target.Host, result.Types, result.Sites)
+	}
+	return replyWith(result)
+}
+
+func (r outputRoutes) deleteOutput(call *request, input *OutputPath) (*noContent, error) {
+	return nil, r.service.DeleteOutput(call, input.Name)
+}
+
+func (r outputRoutes) testOutput(call *request, input *OutputPath) (*noContent, error) {
+	err := r.service.TestOutput(call, input.Name)
+	if err != nil && !errors.Is(err, controlclient.ErrNotFound) {
+		return nil, newProblem(http.StatusBadGateway, "output %q did not accept the test message: %v", input.Name, err)
+	}
+	return nil, err
+}

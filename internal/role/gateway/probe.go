@@ -1,0 +1,77 @@
+package gateway
+
+import (
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/captureapi"
+	"github.com/faircam/faircam/internal/role/gateway/auth"
+	"github.com/faircam/faircam/internal/role/gateway/cameraspec"
+)
+
+const probeTimeout = 30 * time.Second
+
+type probeReply = jsonReply[api.Page[api.ProbeResult]]
+
+func (s *server) addProbeRoutes() {
+	addRoute(s, route{
+		id: "probe_camera", method: http.MethodPost, path: "/cameras/{id}/probe", role: auth.RoleOperator, timeout: probeTimeout,
+		summary: "Connect to a camera's streams from a capture node, and say why they do not work",
+	}, func(call *request, _ *CameraPath) (*probeReply, error) { return s.probeStreams(call, call.camera.Spec) })
+	addRoute(s, route{
+		id: "probe_spec", method: http.MethodPost, path: "/probe", role: auth.RoleAdmin, timeout: probeTimeout,
+		summary: "Probe the streams of a camera that is not admitted",
+	}, s.probeSpec)
+}
+
+type probeSpecInput struct {
+	Body api.CameraSpec
+}
+
+func (s *server) probeSpec(call *request, input *probeSpecInput) (*probeReply, error) {
+	spec, fieldErrors := cameraspec.Parse(api.CameraInput{ID: "probe", CameraSpec: input.Body}, cluster.CameraSpec{})
+	if len(fieldErrors) > 0 {
+		return nil, newFieldsProblem(http.StatusUnprocessableEntity, fieldErrors)
+	}
+	return s.probeStreams(call, spec)
+}
+
+func (s *server) probeStreams(call *request, spec cluster.CameraSpec) (*probeReply, error) {
+	call.auditDetail = cameraspec.RedactURL(spec.MainURL)
+	nodes := slices.DeleteFunc(s.control.ListNodes(cluster.RoleCapture), func(node cluster.Node) bool { return node.DownSince != 0 })
+	if len(nodes) == 0 {
+		return nil, newProblem(http.StatusServiceUnavailable, "no capture node is up: start one, then probe again")
+	}
+	node := nodes[rand.N(len(nodes))]
+	if index := slices.IndexFunc(nodes, func(node cluster.Node) bool { return node.Name == call.camera.Owner }); index >= 0 {
+		node = nodes[index]
+	}
+	results := []api.ProbeResult{{Stream: "main", URL: spec.MainURL}}
+	if spec.SubURL != "" {
+		results = append(results, api.ProbeResult{Stream: "sub", URL: spec.SubURL})
+	}
+	group, ctx := errgroup.WithContext(call)
+	for index, stream := range results {
+		group.Go(func() error {
+			result, err := captureapi.Probe.Call(ctx, s.env.Client, node.Address, captureapi.ProbeRequest{
+				URL: stream.URL, Username: spec.Username, Password: spec.Password, TLSFingerprint: spec.TLSFingerprint,
+			})
+			results[index] = api.ProbeResult{
+				Stream: stream.Stream, URL: cameraspec.RedactURL(stream.URL), Node: node.Name,
+				OK: result.OK, Cause: string(result.Cause), Message: result.Message,
+				Codec: result.Codec, Width: result.Width, Height: result.Height, FPS: result.FPS,
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, newProblem(http.StatusServiceUnavailable, "capture node %s did not complete the probe; retry: %v", node.Name, err)
+	}
+	return replyWith(api.Page[api.ProbeResult]{Items: results})
+}

@@ -1,0 +1,161 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/role/gateway/auth"
+)
+
+const (
+	defaultRouteTimeout = 15 * time.Second
+	bodyReadTimeout     = 30 * time.Second
+)
+
+// route declares an operation and who may call it.
+//
+// Two site checks need no declaration. A path under /cameras/{id} requires a camera of the caller's
+// sites and sets request.camera, and so does each ID in a camera query parameter. A handler that
+// returns or changes any other camera's data checks request.principal.HasSite itself.
+type route struct {
+	// id is the OpenAPI operation ID, and the action in the audit log.
+	id      string
+	method  string
+	path    string // relative to api.BasePath
+	summary string
+	// role is the lowest role that may call the route. It is required unless the route is public.
+	role auth.Role
+	// needsAllSites refuses callers that are limited by site.
+	needsAllSites bool
+	public        bool
+	// createsCamera lets {id} name a camera that does not exist.
+	createsCamera bool
+	// acceptsLink lets a signed link authenticate. The handler calls request.checkLinkScope.
+	acceptsLink bool
+	// auditsView logs a GET. The other methods are always logged.
+	auditsView   bool
+	status       int           // default 200, or 204 without a body
+	maxBodyBytes int64         // default 1 MiB
+	timeout      time.Duration // default defaultRouteTimeout; stream routes have none
+}
+
+// request is one authorized call. It is also the call's context.
+type request struct {
+	context.Context
+	route       *route
+	httpRequest *http.Request
+	writer      *responseWriter
+	principal   auth.Principal
+	// camera is the camera that the path names. Its ID is empty when there is none.
+	camera cluster.Camera
+	// link is the scope of the signed link that authenticated the call, if one did.
+	link *auth.LinkScope
+	// auditDetail is what a handler adds to the call's audit entry. It must hold no secret.
+	auditDetail string
+}
+
+type requestKey struct{}
+
+// jsonReply is the output of a route that returns a JSON body.
+type jsonReply[T any] struct{ Body T }
+
+// noContent is the output of a route that returns no body, and noInput the input without parameters.
+type (
+	noContent struct{}
+	noInput   struct{}
+)
+
+func replyWith[T any](body T) (*jsonReply[T], error) { return &jsonReply[T]{Body: body}, nil }
+
+// addRoute registers a JSON operation. Input declares the parameters and the Body with huma's tags.
+// The handler may return any error that convertError knows.
+func addRoute[Input, Output any](s *server, declaration route, handle func(*request, *Input) (*Output, error)) {
+	huma.Register(s.api, s.buildOperation(&declaration), func(ctx context.Context, input *Input) (*Output, error) {
+		call := ctx.Value(requestKey{}).(*request)
+		timeoutContext, cancel := context.WithTimeout(call.Context, cmp.Or(declaration.timeout, defaultRouteTimeout))
+		defer cancel()
+		call.Context = timeoutContext
+		output, err := handle(call, input)
+		if err != nil {
+			return nil, s.reportError(call, err)
+		}
+		return output, nil
+	})
+}
+
+// addStreamRoute registers an operation that writes its body to request.writer. An error before the
+// first byte becomes a problem. A later one aborts the connection, so that a truncated body never
+// looks complete.
+func addStreamRoute[Input any](s *server, declaration route, contentType string, handle func(*request, *Input) error) {
+	operation := s.buildOperation(&declaration)
+	operation.Responses = map[string]*huma.Response{"200": {Description: "OK", Content: map[string]*huma.MediaType{contentType: {}}}}
+	huma.Register(s.api, operation, func(ctx context.Context, input *Input) (*huma.StreamResponse, error) {
+		call := ctx.Value(requestKey{}).(*request)
+		return &huma.StreamResponse{Body: func(huma.Context) {
+			call.writer.Header().Set("Content-Type", contentType)
+			err := handle(call, input)
+			if err == nil {
+				return
+			}
+			problem := s.reportError(call, err)
+			if call.writer.status != 0 {
+				_ = call.writer.FlushError()
+				panic(http.ErrAbortHandler)
+			}
+			writeProblem(call.writer, problem)
+		}}, nil
+	})
+}
+
+func (s *server) buildOperation(declaration *route) huma.Operation {
+	if declaration.public == (declaration.role != "") {
+		panic("gateway: route " + declaration.id + " must set exactly one of role and public")
+	}
+	operation := huma.Operation{
+		OperationID: declaration.id, Method: declaration.method, Path: declaration.path, Summary: declaration.summary,
+		Tags:          []string{strings.Split(declaration.path, "/")[1]},
+		DefaultStatus: declaration.status, MaxBodyBytes: declaration.maxBodyBytes, BodyReadTimeout: bodyReadTimeout,
+		Middlewares: huma.Middlewares{func(ctx huma.Context, next func(huma.Context)) { s.serveRoute(declaration, ctx, next) }},
+	}
+	if !declaration.public {
+		operation.Security = []map[string][]string{{bearerSchemeName: {string(declaration.role)}}}
+	}
+	return operation
+}
+
+// serveRoute authorizes a call before its parameters or its body are read.
+func (s *server) serveRoute(declaration *route, ctx huma.Context, next func(huma.Context)) {
+	httpRequest, writer := humago.Unwrap(ctx)
+	call := &request{Context: httpRequest.Context(), route: declaration, httpRequest: httpRequest, writer: writer.(*responseWriter)}
+	startTime := time.Now()
+	call.writer.beforeHeader = func(status int) {
+		s.auditor.recordCall(call, status)
+		s.responseSeconds.WithLabelValues(declaration.id, strconv.Itoa(status)).Observe(time.Since(startTime).Seconds())
+	}
+	if !declaration.public {
+		if err := s.authorizeCall(call); err != nil {
+			writeProblem(call.writer, convertError(err))
+			return
+		}
+	}
+	next(huma.WithValue(ctx, requestKey{}, call))
+}
+
+func (s *server) reportError(call *request, err error) *api.Problem {
+	problem := convertError(err)
+	if problem.Status >= http.StatusInternalServerError && call.httpRequest.Context().Err() == nil && !call.writer.failed {
+		s.errorLogThrottle.Do(func() {
+			s.env.Logger.Warn("API request failed", "operation", call.route.id, "camera", call.camera.ID, "error", err)
+		})
+	}
+	return problem
+}

@@ -1,0 +1,92 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/role/gateway/auth"
+	"github.com/faircam/faircam/internal/videolog"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+func (s *server) addSegmentRoutes() {
+	addRoute(s, route{
+		id: "list_segments", method: http.MethodGet, path: "/cameras/{id}/segments", role: auth.RoleViewer,
+		summary: "List the acknowledged segments that overlap an interval, in order",
+	}, s.listSegments)
+	addStreamRoute(s, route{
+		id: "read_segment", method: http.MethodGet, path: "/cameras/{id}/segments/{segment_id}", role: auth.RoleViewer, auditsView: true,
+		summary: "Read a segment's bytes, in which the camera's NAL units are unchanged",
+	}, "application/octet-stream", s.readSegment)
+}
+
+type cameraListInput struct {
+	CameraPath
+	RangeQuery
+	PageQuery
+}
+
+// parseRemainingInterval returns the part of the interval after the cursor, which is a time.
+func (input *cameraListInput) parseRemainingInterval(call *request) (clock.Interval, error) {
+	interval, err := input.parseInterval()
+	if err != nil {
+		return interval, err
+	}
+	position, err := decodeCursor[clock.Time](call, input.Cursor)
+	if position != nil {
+		interval.Start = min(max(interval.Start, *position), interval.End)
+	}
+	return interval, err
+}
+
+func (s *server) listSegments(call *request, input *cameraListInput) (*jsonReply[api.Page[api.Segment]], error) {
+	interval, err := input.parseRemainingInterval(call)
+	if err != nil {
+		return nil, err
+	}
+	segments, next, err := s.library.ListSegments(call, call.camera.ID, interval, input.Limit)
+	if err != nil {
+		return nil, err
+	}
+	page := api.Page[videolog.SegmentInfo]{Items: segments}
+	if next != 0 {
+		page.NextCursor = encodeCursor(call, next)
+	}
+	return replyWithPage(page, func(info videolog.SegmentInfo) api.Segment { return convertSegment(info.Header, info.Machines) })
+}
+
+type readSegmentInput struct {
+	CameraPath
+	SegmentID string `path:"segment_id"`
+}
+
+// readSegment bypasses the playback cache: its callers read each segment once, and would evict
+// what players share.
+func (s *server) readSegment(call *request, input *readSegmentInput) error {
+	epoch, sequence, err := segment.ParseID(input.SegmentID)
+	if err != nil {
+		return newProblem(http.StatusNotFound, "%.300s", err.Error())
+	}
+	return s.videoSlots.runInSlot(call, func() error {
+		ctx, cancel := context.WithTimeout(call, defaultRouteTimeout)
+		defer cancel()
+		stored, err := s.reader.ReadSegment(ctx, call.camera.ID, epoch, sequence)
+		if err != nil {
+			return err
+		}
+		defer stored.Body.Release()
+		call.writer.Header().Set("Content-Length", strconv.Itoa(len(stored.Body.Bytes)))
+		_, err = call.writer.Write(stored.Body.Bytes)
+		return err
+	})
+}
+
+func convertSegment(header segment.Header, machines []string) api.Segment {
+	return api.Segment{
+		ID: segment.FormatID(header.Epoch, header.Sequence), Camera: header.Camera,
+		Start: header.Start.Std(), End: header.End.Std(), Size: int64(header.Size), CRC32C: header.CRC32C, Machines: machines,
+	}
+}

@@ -1,0 +1,101 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/role/gateway/auth"
+)
+
+func (s *server) addSessionRoutes() {
+	addRoute(s, route{
+		id: "sign_in", method: http.MethodPost, path: "/session", public: true, maxBodyBytes: 16 << 10,
+		summary: "Sign in with a password or a token, and set the session cookie",
+	}, s.signIn)
+	addRoute(s, route{
+		id: "get_session", method: http.MethodGet, path: "/session", role: auth.RoleViewer,
+		summary: "Describe the caller, and renew the session cookie if there is one",
+	}, s.getSession)
+	addRoute(s, route{
+		id: "sign_out", method: http.MethodDelete, path: "/session", role: auth.RoleViewer,
+		summary: "End the caller's session on every gateway",
+	}, s.signOut)
+	addRoute(s, route{
+		id: "change_password", method: http.MethodPut, path: "/session/password", role: auth.RoleViewer,
+		summary: "Change the caller's own password, which ends all sessions of the user",
+	}, s.changePassword)
+}
+
+type signInInput struct {
+	Body api.SignIn
+}
+
+func (s *server) signIn(call *request, input *signInInput) (_ *jsonReply[api.Session], err error) {
+	switch body := input.Body; {
+	case body.Token != "":
+		call.principal, err = s.authenticateToken(call, body.Token)
+	case body.Username == "":
+		return nil, newFieldProblem("body.username", "", "send username and password, or token")
+	default:
+		attempt := auth.Login{User: normalizeUserName(body.Username), Password: body.Password, ClientAddress: call.getClientAddress()}
+		// An unknown name is not logged: it is often a password typed into the wrong field.
+		if _, err := s.auth.GetUser(attempt.User); err == nil {
+			call.auditDetail = "user " + attempt.User
+		}
+		call.principal, err = s.auth.AuthenticatePassword(call, attempt)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.setSessionCookie(call, s.auth.CreateSession(call.principal))
+	return replyWith(convertPrincipal(call.principal))
+}
+
+func (s *server) getSession(call *request, _ *noInput) (*jsonReply[api.Session], error) {
+	if call.httpRequest.Header.Get("Authorization") == "" {
+		s.setSessionCookie(call, s.auth.CreateSession(call.principal))
+	}
+	return replyWith(convertPrincipal(call.principal))
+}
+
+func (s *server) signOut(call *request, _ *noInput) (*noContent, error) {
+	s.setSessionCookie(call, "")
+	if err := s.auth.RevokeSession(call, call.principal); err != nil {
+		return nil, fmt.Errorf("the cookie is deleted, but a copy of it stays valid until it expires: %w", err)
+	}
+	return nil, nil
+}
+
+type changePasswordInput struct {
+	Body api.PasswordChange
+}
+
+func (s *server) changePassword(call *request, input *changePasswordInput) (*noContent, error) {
+	if call.principal.User == "" {
+		return nil, newProblem(http.StatusConflict, "%s belongs to no user: use PUT /users/{name} to set a user's password", call.principal.Name)
+	}
+	attempt := auth.Login{User: call.principal.User, Password: input.Body.CurrentPassword, ClientAddress: call.getClientAddress()}
+	err := s.auth.ChangePassword(call, attempt, input.Body.NewPassword)
+	if errors.Is(err, auth.ErrUnauthenticated) {
+		return nil, newFieldProblem("body.current_password", nil, "it is wrong: enter the current password")
+	}
+	return nil, err
+}
+
+// setSessionCookie deletes the cookie when value is empty.
+func (s *server) setSessionCookie(call *request, value string) {
+	cookie := &http.Cookie{
+		Name: s.cookieName, Value: value, Path: api.BasePath, MaxAge: int(auth.SessionLifetime.Seconds()),
+		HttpOnly: true, Secure: call.isHTTPS(), SameSite: http.SameSiteStrictMode,
+	}
+	if value == "" {
+		cookie.MaxAge = -1
+	}
+	http.SetCookie(call.writer, cookie)
+}
+
+func convertPrincipal(principal auth.Principal) api.Session {
+	return api.Session{Name: principal.Name, User: principal.User, Role: string(principal.Role), Sites: formatSites(principal.Grant)}
+}

@@ -1,0 +1,45 @@
+package gateway
+
+import (
+	"net/http"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/role/gateway/auth"
+)
+
+func (s *server) addStatusRoutes() {
+	addRoute(s, route{
+		id: "get_status", method: http.MethodGet, path: "/status", role: auth.RoleViewer,
+		summary: "Get the nodes, problems, storage and load of the cluster",
+	}, s.getStatus)
+	addRoute(s, route{
+		id: "get_status_history", method: http.MethodGet, path: "/status/history", role: auth.RoleViewer,
+		summary: "Get the worst recording lag and frame age over the last 6 hours, as this gateway saw them",
+	}, s.getStatusHistory)
+	addRoute(s, route{
+		id: "get_coverage", method: http.MethodGet, path: "/coverage", role: auth.RoleViewer,
+		summary: "List the cameras that are not recorded or not analyzed now, grouped by site and cause",
+	}, func(call *request, _ *noInput) (*jsonReply[api.Coverage], error) {
+		return replyWith(s.cameras.GetCoverage(call.principal.HasSite))
+	})
+}
+
+func (s *server) getStatus(call *request, _ *noInput) (*jsonReply[api.Status], error) {
+	status := s.monitor.GetStatus()
+	status.Gateway, status.Cameras = s.env.Config.Name, s.cameras.GetCoverage(call.principal.HasSite).Cameras
+	status.Time = s.env.Clock.Now().Std()
+	return replyWith(status)
+}
+
+type statusHistoryInput struct {
+	RangeQuery
+	Points int `query:"points" default:"600" minimum:"1" maximum:"10000" doc:"The most samples to return. Merged samples keep the worst values."`
+}
+
+func (s *server) getStatusHistory(_ *request, input *statusHistoryInput) (*jsonReply[api.Page[api.StatusSample]], error) {
+	interval, err := input.parseInterval()
+	if err != nil {
+		return nil, err
+	}
+	return replyWith(api.Page[api.StatusSample]{Items: s.monitor.ListHistory(interval, input.Points)})
+}

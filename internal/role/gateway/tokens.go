@@ -1,0 +1,94 @@
+package gateway
+
+import (
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/role/gateway/auth"
+)
+
+func (s *server) addTokenRoutes() {
+	addRoute(s, route{
+		id: "list_tokens", method: http.MethodGet, path: "/tokens", role: auth.RoleAdmin, needsAllSites: true,
+		summary: "List API tokens without their secrets",
+	}, s.listTokens)
+	addRoute(s, route{
+		id: "create_token", method: http.MethodPost, path: "/tokens", role: auth.RoleAdmin, needsAllSites: true, status: http.StatusCreated,
+		summary: "Create an API token; only this reply has its secret",
+	}, s.createToken)
+	addRoute(s, route{
+		id: "revoke_token", method: http.MethodDelete, path: "/tokens/{token_id}", role: auth.RoleAdmin, needsAllSites: true,
+		summary: "Revoke a token, with the sessions, links and streams that use it",
+	}, s.revokeToken)
+}
+
+func (s *server) listTokens(call *request, input *PageQuery) (*jsonReply[api.Page[api.Token]], error) {
+	page, err := selectPage(call, *input, s.auth.ListTokens(), func(token auth.Token) string { return token.ID })
+	if err != nil {
+		return nil, err
+	}
+	return replyWithPage(page, convertToken)
+}
+
+type createTokenInput struct {
+	Body api.TokenRequest
+}
+
+func (s *server) createToken(call *request, input *createTokenInput) (*jsonReply[api.Token], error) {
+	body := input.Body
+	template := auth.Token{Name: body.Name, User: normalizeUserName(body.User), CreatedBy: call.principal.Name}
+	if template.User == "" && body.Role == "" {
+		return nil, newFieldProblem("body.role", "", "a token without user needs a role: use viewer, operator or admin")
+	}
+	if body.TTLSeconds != 0 {
+		template.ExpiresAt = s.env.Clock.Now().Add(time.Duration(body.TTLSeconds) * time.Second).Std()
+	}
+	var err error
+	if template.Grant, err = parseGrant(body.Role, body.Sites); err != nil {
+		return nil, err
+	}
+	if err := s.control.SyncView(call); err != nil {
+		return nil, err
+	}
+	token, secret, err := s.auth.CreateToken(call, template)
+	if err != nil {
+		return nil, err
+	}
+	call.auditDetail = describeToken(token)
+	created := convertToken(token)
+	created.Token = secret
+	return replyWith(created)
+}
+
+type revokeTokenInput struct {
+	TokenID string `path:"token_id" maxLength:"16" doc:"The token's id, not its secret."`
+}
+
+func (s *server) revokeToken(call *request, input *revokeTokenInput) (*noContent, error) {
+	if err := s.control.SyncView(call); err != nil {
+		return nil, err
+	}
+	token, err := s.auth.GetToken(input.TokenID)
+	if err != nil {
+		return nil, fmt.Errorf("%w: use an ID from GET /tokens", err)
+	}
+	if token.ID == auth.BootstrapTokenID && call.principal.GetTokenID() == token.ID {
+		return nil, newProblem(http.StatusConflict, "the bootstrap token cannot revoke itself: create another admin, and revoke it as that admin")
+	}
+	call.auditDetail = describeToken(token)
+	return nil, s.auth.RevokeToken(call, token.ID)
+}
+
+func describeToken(token auth.Token) string {
+	return fmt.Sprintf("token %s named %q of user %q, %s", token.ID, token.Name, token.User, describeGrant(token.Grant))
+}
+
+func convertToken(token auth.Token) api.Token {
+	return api.Token{
+		ID: token.ID, Name: token.Name, User: token.User, Role: string(token.Role), Sites: formatSites(token.Grant),
+		CreatedBy: token.CreatedBy, CreatedAt: token.CreatedAt, ExpiresAt: api.ConvertOptionalTime(clock.FromStd(token.ExpiresAt)),
+	}
+}

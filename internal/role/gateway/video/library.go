@@ -1,0 +1,184 @@
+// Package video reads recordings for playback: it finds keyframes, reads ahead through a shared
+// cache, and packages frames as MP4 or HLS. A result is complete or it fails: video on unreachable
+// nodes is an error, never a skipped interval.
+package video
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/faircam/faircam/internal/base/bufferpool"
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/videolog"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+const (
+	// readAheadCount segments are read while one is sent.
+	readAheadCount = 2
+	listPageSize   = 256
+)
+
+// Reader is the part of replication.Reader that playback uses.
+type Reader interface {
+	ListRuns(ctx context.Context, camera string, interval clock.Interval) (videolog.Coverage, error)
+	ListSegments(ctx context.Context, camera string, interval clock.Interval, limit int) (videolog.SegmentList, error)
+	ReadSegment(ctx context.Context, camera string, epoch uint32, sequence uint64) (segment.Segment, error)
+	ReadListedSegment(ctx context.Context, info videolog.SegmentInfo) (segment.Segment, error)
+	FindKeyframe(ctx context.Context, camera string, t clock.Time) (videolog.SegmentInfo, bool, error)
+	NewScanner() *videolog.Scanner
+}
+
+// Library serves one gateway's playback. It is safe for concurrent use.
+type Library struct {
+	reader       Reader
+	cache        *cache
+	scannerSlots scannerSlots
+}
+
+// NewLibrary returns a library that caches up to cacheSize bytes of segments.
+func NewLibrary(reader Reader, cacheSize int64, registry prometheus.Registerer) *Library {
+	return &Library{reader: reader, cache: newCache(reader, cacheSize, registry), scannerSlots: scannerSlots{cameras: map[string]bool{}}}
+}
+
+// ListSegments returns the first limit segments that overlap interval. next is the start of the
+// remaining interval, or zero when there are no more.
+func (l *Library) ListSegments(ctx context.Context, camera string, interval clock.Interval, limit int) (segments []videolog.SegmentInfo, next clock.Time, err error) {
+	if interval.Start >= interval.End {
+		return nil, 0, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	list, err := l.reader.ListSegments(ctx, camera, interval, limit)
+	if err == nil {
+		err = checkAvailable(list.Missing)
+	}
+	if err != nil {
+		return nil, 0, fmt.Errorf("list the segments of camera %q: %w", camera, err)
+	}
+	if list.Truncated && len(list.Segments) > 0 {
+		next = list.Segments[len(list.Segments)-1].End
+	}
+	return list.Segments, next, nil
+}
+
+func (l *Library) listRuns(ctx context.Context, camera string, interval clock.Interval) (videolog.Coverage, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	return l.reader.ListRuns(ctx, camera, interval)
+}
+
+func checkAvailable(missingRanges []videolog.MissingRange) error {
+	for _, missing := range missingRanges {
+		if missing.Cause == cluster.CauseUnavailable {
+			return fmt.Errorf("video from %s to %s: %w: retry, or request an interval without it", missing.Start, missing.End, videolog.ErrUnavailable)
+		}
+	}
+	return nil
+}
+
+// FindStart returns the time of the keyframe at or before start from which video is contiguous up
+// to start. Without one, such as in a gap, it returns start.
+func (l *Library) FindStart(ctx context.Context, camera string, start clock.Time) (clock.Time, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	info, found, err := l.reader.FindKeyframe(ctx, camera, start)
+	if err != nil || !found {
+		return start, err
+	}
+	keyframeTime := start
+	err = l.readSegments(ctx, []videolog.SegmentInfo{info}, clock.Interval{End: start + 1}, func(chunk Chunk) error {
+		for _, frame := range chunk.Frames {
+			if frame.Keyframe {
+				keyframeTime = frame.Time
+			}
+		}
+		return nil
+	})
+	return keyframeTime, err
+}
+
+// Chunk is the part of one segment that lies in a requested interval.
+type Chunk struct {
+	clock.Interval
+	// Frames is not empty, and is valid only during the call that receives the chunk.
+	Frames []media.Frame
+}
+
+// ReadChunks calls handle, in order, for the frames in interval that are acknowledged when it starts
+// or while it runs. It skips expired and lost segments, which are gaps, and after each gap it skips
+// to the next keyframe.
+func (l *Library) ReadChunks(ctx context.Context, camera string, interval clock.Interval, handle func(Chunk) error) error {
+	var decodableUntil clock.Time
+	handleDecodable := func(chunk Chunk) error {
+		if decodableUntil != 0 && decodableUntil != chunk.Start {
+			index := slices.IndexFunc(chunk.Frames, func(frame media.Frame) bool { return frame.Keyframe })
+			if index < 0 {
+				return nil
+			}
+			chunk.Frames = chunk.Frames[index:]
+		}
+		decodableUntil = chunk.End
+		return handle(chunk)
+	}
+	response := responseReader{library: l, camera: camera, interval: interval, handle: handleDecodable}
+	defer response.close()
+	for remaining := interval; ; {
+		segments, next, err := l.ListSegments(ctx, camera, remaining, listPageSize)
+		if err == nil && next != 0 && remaining == interval {
+			// A long interval is checked as a whole, so that it fails before its first byte.
+			var coverage videolog.Coverage
+			coverage, err = l.listRuns(ctx, camera, interval)
+			err = errors.Join(err, checkAvailable(coverage.Missing))
+		}
+		if err == nil {
+			err = response.readPage(ctx, segments)
+		}
+		if remaining.Start = next; err != nil || next == 0 {
+			return err
+		}
+	}
+}
+
+func (l *Library) readSegments(ctx context.Context, segments []videolog.SegmentInfo, interval clock.Interval, handle func(Chunk) error) error {
+	var window []*cacheEntry
+	defer func() {
+		for _, entry := range window {
+			l.cache.releaseEntry(entry)
+		}
+	}()
+	for index, info := range segments {
+		for len(window) == 0 || len(window) <= readAheadCount && index+len(window) < len(segments) && l.cache.allowsReadAhead() {
+			window = append(window, l.cache.acquireEntry(segments[index+len(window)]))
+		}
+		body, readErr := window[0].waitForBody(ctx)
+		if err := deliverChunk(info, body, readErr, interval, handle); err != nil {
+			return err
+		}
+		l.cache.releaseEntry(window[0])
+		window = window[1:]
+	}
+	return nil
+}
+
+// deliverChunk passes the frames in interval of one read's result to handle. A segment that has
+// expired since it was listed is a gap.
+func deliverChunk(info videolog.SegmentInfo, body *bufferpool.Buffer, readErr error, interval clock.Interval, handle func(Chunk) error) error {
+	if errors.Is(readErr, videolog.ErrExpired) {
+		return nil
+	} else if readErr != nil {
+		return readErr
+	}
+	interval = clock.Interval{Start: max(info.Start, interval.Start), End: min(info.End, interval.End)}
+	frames, err := segment.ParseFrames(body.Bytes)
+	if frames = slices.DeleteFunc(frames, func(frame media.Frame) bool { return !interval.Contains(frame.Time) }); len(frames) == 0 {
+		return err
+	}
+	return handle(Chunk{interval, frames})
+}

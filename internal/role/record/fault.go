@@ -1,0 +1,44 @@
+package record
+
+import (
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/vfs"
+	"github.com/faircam/faircam/internal/cluster/node"
+)
+
+// The faults of a record node that was started with --enable-fault-injection.
+const (
+	// DiskFault takes vfs.Faults. The zero value clears it.
+	DiskFault = "disk"
+	// FlipBitFault inverts one bit of a random stored segment.
+	FlipBitFault = "flip_bit"
+	// PowerLossFault tears the unsynced video writes and kills the process.
+	PowerLossFault = "power_loss"
+)
+
+// powerLossExitDelay lets the reply to the injection leave. No write completes in the meantime.
+const powerLossExitDelay = 50 * time.Millisecond
+
+func (r *role) registerFaults() {
+	node.RegisterFault(r.env, DiskFault, func(faults vfs.Faults) error {
+		r.faulty.SetFaults(faults)
+		return nil
+	})
+	node.RegisterFault(r.env, FlipBitFault, func(struct{}) error { return r.store.FlipBit() })
+	node.RegisterFault(r.env, PowerLossFault, func(struct{}) error {
+		err := r.faulty.CutPower()
+		time.AfterFunc(powerLossExitDelay, func() { _ = syscall.Kill(os.Getpid(), syscall.SIGKILL) })
+		return err
+	})
+}
+
+// newSyncHook returns a function that applies the injected faults to a sync in directory, or nil.
+func (r *role) newSyncHook(directory string) func() error {
+	if r.faulty == nil {
+		return nil
+	}
+	return func() error { return r.faulty.Inject(directory, vfs.OperationSync) }
+}

@@ -1,0 +1,143 @@
+// Package record is the record role. It wires the volume store, the replica, repair and the event
+// store to the control plane, and reports their state.
+package record
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/vfs"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/eventlog"
+	"github.com/faircam/faircam/internal/role/record/repair"
+	"github.com/faircam/faircam/internal/role/record/volume"
+	"github.com/faircam/faircam/internal/videolog"
+)
+
+// stopTimeout bounds each step of a shutdown that waits for a disk.
+const stopTimeout = 5 * time.Second
+
+// Alert snapshots take up to 1% of the quota. They are in the data directory, which may be on a small
+// system disk, so they also have a fixed limit.
+const maxSnapshotBytes = 4 << 30
+
+// role is a running record node.
+type role struct {
+	env    *node.Env
+	config Config
+	faulty *vfs.Faulty // nil without fault injection
+	store  *volume.Store
+	// bytesPerSecond is the disk bandwidth offered to admission.
+	bytesPerSecond float64
+	// holds lists the held intervals by camera. Only followControl uses it.
+	holds map[string][]clock.Interval
+	// Heartbeats start before these exist.
+	events   atomic.Pointer[eventlog.Store]
+	repairer atomic.Pointer[repair.Repairer]
+}
+
+// Run runs a record node until ctx ends.
+func Run(ctx context.Context, env *node.Env, config Config) error {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	r := &role{env: env, config: config, holds: map[string][]clock.Interval{}}
+	if err := r.openStore(); err != nil {
+		return err
+	}
+	defer r.closeWithTimeout("volume store", r.store)
+	r.bytesPerSecond = r.measureBandwidth(ctx)
+	control, err := controlclient.Connect(ctx, env, controlclient.Options{Capacity: r.getCapacity(), Report: r.newReporter(ctx)})
+	if err != nil {
+		return err
+	}
+	defer control.Close()
+	return r.serve(ctx, control)
+}
+
+func (r *role) openStore() (err error) {
+	var fileSystem vfs.FS = vfs.OS{Buffered: r.config.BufferedIO}
+	if r.env.Config.EnableFaultInjection {
+		r.faulty = vfs.NewFaulty(fileSystem)
+		fileSystem = r.faulty
+	}
+	start, directories := time.Now(), r.config.getDirectories(r.env.Config.DataDir)
+	r.store, err = volume.Open(volume.Options{
+		Directories: directories, QuotaBytes: int64(r.config.DiskQuota),
+		CommitInterval: r.config.CommitInterval, ScrubPeriod: r.config.ScrubPeriod, DiskFailureTimeout: r.config.RepairDelay,
+		Scheduler: r.env.Config.Scheduler, FS: fileSystem, Now: r.env.Clock.Now, Logger: r.env.Logger, LockDirectory: lockDisk,
+	})
+	if err != nil {
+		return fmt.Errorf("--disk %s: %w", strings.Join(directories, ","), err)
+	}
+	r.env.Logger.Info("opened the volume store", "duration", time.Since(start).String())
+	r.registerFaults()
+	return r.env.Metrics.Register(collector{r})
+}
+
+func lockDisk(directory string) (io.Closer, error) {
+	lock, err := node.LockDirectory(directory)
+	if err == nil {
+		return lock, nil
+	}
+	if holder := node.FindLockHolder(directory); holder != 0 {
+		return nil, fmt.Errorf("it is in use by process %d: stop that process or choose another directory", holder)
+	}
+	return nil, getRootCause(err) // The full message names --data-dir.
+}
+
+func (r *role) serve(ctx context.Context, control *controlclient.Client) error {
+	eventsDirectory := filepath.Join(r.env.Config.DataDir, "events")
+	events, err := eventlog.OpenStore(r.env, control, eventlog.StoreOptions{
+		Directory: eventsDirectory, BeforeSync: r.newSyncHook(eventsDirectory),
+		MaxSnapshotBytes: min(summarizeDisks(r.store.GetStatus()).CapacityBytes/100, maxSnapshotBytes),
+	})
+	if err != nil {
+		return err
+	}
+	defer r.closeWithTimeout("event store", events)
+	replica := videolog.NewReplica(r.env, control, r.store)
+	repairer := repair.New(r.env, control, r.store, repair.Options{
+		DownTimeout: r.config.RepairDelay, BytesPerSecond: float64(r.config.RepairRate),
+	})
+	r.events.Store(events)
+	r.repairer.Store(repairer)
+
+	var tasks sync.WaitGroup
+	tasks.Go(func() { replica.Run(ctx) })
+	tasks.Go(func() { repairer.Run(ctx) })
+	bandwidths := make(chan float64)
+	if r.config.DiskBandwidth == 0 {
+		tasks.Go(func() { r.serveMeasurementRequests(ctx, control, bandwidths) })
+	}
+	r.followControl(ctx, control, replica.Ready(), bandwidths)
+
+	r.env.SetReady(false)
+	drainContext, cancel := context.WithTimeout(context.Background(), stopTimeout)
+	defer cancel()
+	replica.Drain(drainContext)
+	tasks.Wait()
+	return nil
+}
+
+// closeWithTimeout closes a store, and gives up on a hung disk: everything acknowledged is durable.
+func (r *role) closeWithTimeout(name string, store io.Closer) {
+	result := make(chan error, 1)
+	go func() { result <- store.Close() }()
+	select {
+	case err := <-result:
+		if err != nil {
+			r.env.Logger.Warn("closing failed; the next start recovers it", "store", name, "error", err)
+		}
+	case <-time.After(stopTimeout):
+		r.env.Logger.Warn("closing timed out; the next start recovers it", "store", name, "timeout", stopTimeout)
+	}
+}

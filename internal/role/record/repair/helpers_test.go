@@ -1,0 +1,240 @@
+package repair
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/base/bufferpool"
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/vfs"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/role/record/volume"
+	"github.com/faircam/faircam/internal/testutil/clocktest"
+	"github.com/faircam/faircam/internal/testutil/nodetest"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+const waitTimeout = 30 * time.Second
+
+// testCluster runs real stores and repairers on a virtual clock, and is their control plane.
+type testCluster struct {
+	t       *testing.T
+	origin  clock.Time // start of sequence 1, an hour ago
+	options Options
+	network *nodetest.MemoryNetwork
+	members map[string]*testMember
+
+	mutex    sync.Mutex
+	nodes    map[string]cluster.Node
+	cameras  map[string]cluster.Camera
+	settings cluster.Settings
+}
+
+type testMember struct {
+	env      *node.Env
+	memory   *vfs.Memory
+	faulty   *vfs.Faulty
+	store    *volume.Store
+	repairer *Repairer
+	stop     func()
+}
+
+func runCluster(t *testing.T, names []string, test func(*testing.T, *testCluster)) {
+	clocktest.Run(t, func(t *testing.T) {
+		c := &testCluster{
+			t: t, origin: clock.New().Now().Add(-time.Hour), network: nodetest.NewMemoryNetwork(t),
+			members: map[string]*testMember{}, nodes: map[string]cluster.Node{}, cameras: map[string]cluster.Camera{},
+		}
+		for _, name := range names {
+			c.openMember(name, vfs.NewMemory())
+		}
+		test(t, c)
+	})
+}
+
+func (c *testCluster) openMember(name string, memory *vfs.Memory) {
+	env, faulty := c.network.NewEnv(c.t, name, cluster.RoleRecord), vfs.NewFaulty(memory)
+	store, err := volume.Open(volume.Options{
+		Directories: []string{"/disk"}, QuotaBytes: 8 << 20, FS: faulty, CommitInterval: time.Millisecond, DiskFailureTimeout: 100 * time.Millisecond,
+	})
+	require.NoError(c.t, err)
+	member := &testMember{env, memory, faulty, store, New(env, c, store, c.options), func() { env.Close(); _ = store.Close() }}
+	c.t.Cleanup(func() { member.stop() })
+	c.members[name] = member
+	c.updateNode(name, func(n *cluster.Node) {
+		*n = cluster.Node{Name: name, Address: env.Config.Advertise, State: cluster.NodeActive}
+	})
+}
+
+func (c *testCluster) startRepair(names ...string) {
+	for _, name := range names {
+		member, closeMember := c.members[name], c.members[name].stop
+		ctx, cancel := context.WithCancel(context.Background())
+		var running sync.WaitGroup
+		running.Go(func() { member.repairer.Run(ctx) })
+		member.stop = func() { cancel(); running.Wait(); closeMember() }
+	}
+}
+
+func (c *testCluster) killMember(name string) {
+	c.members[name].stop()
+	delete(c.members, name)
+	c.updateNode(name, func(n *cluster.Node) { n.DownSince = clock.New().Now() })
+}
+
+func (c *testCluster) updateNode(name string, update func(*cluster.Node)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	updated := c.nodes[name]
+	update(&updated)
+	c.nodes[name] = updated
+	for _, member := range c.members {
+		member.repairer.RequestRound()
+	}
+}
+
+// putCamera defines a camera with epoch 1, which is open when lastSequence is zero.
+func (c *testCluster) putCamera(id string, lastSequence uint64, nodeset []string, holds ...cluster.Hold) {
+	epoch := cluster.Epoch{Number: 1, Nodeset: nodeset}
+	if lastSequence > 0 {
+		epoch.Seal = &cluster.Seal{LastSequence: lastSequence}
+	}
+	c.cameras[id] = cluster.Camera{ID: id, Epochs: []cluster.Epoch{epoch}, Holds: holds}
+}
+
+func (c *testCluster) getInterval(first, last uint64) clock.Interval {
+	return clock.Interval{Start: c.origin.Add(time.Duration(first-1) * time.Second), End: c.origin.Add(time.Duration(last) * time.Second)}
+}
+
+func (c *testCluster) makeSegment(cipher *segment.Cipher, camera string, sequence uint64) segment.Segment {
+	body, interval := bufferpool.Copy(fmt.Appendf(nil, "%100d", sequence)), c.getInterval(sequence, sequence)
+	item := segment.Segment{Body: body, Header: segment.Header{
+		Camera: camera, Epoch: 1, Sequence: sequence, Start: interval.Start, End: interval.End, FirstKeyframe: interval.Start,
+		Watermark: sequence - 1, Size: uint32(len(body.Bytes)), CRC32C: segment.ComputeChecksum(body.Bytes),
+	}}
+	if sequence%5 != 1 {
+		item.FirstKeyframe = 0
+	}
+	cipher.Seal(&item)
+	return item
+}
+
+// storeRange writes at most 256 segments to each named member.
+func (c *testCluster) storeRange(camera string, first, last uint64, names ...string) {
+	var pending sync.WaitGroup
+	for _, name := range names {
+		for sequence := first; sequence <= last; sequence++ {
+			pending.Add(1)
+			c.members[name].store.Append(c.makeSegment(c.members[name].env.Cipher, camera, sequence), func(err error) {
+				assert.NoError(c.t, err)
+				pending.Done()
+			})
+		}
+	}
+	pending.Wait()
+}
+
+// countCopies returns, by sequence, the number of copies on running members that read back and decrypt.
+func (c *testCluster) countCopies(camera string) map[uint64]int {
+	counts := map[uint64]int{}
+	for _, member := range c.members {
+		headers, _ := member.store.ListHeaders(context.Background(), camera, 1, 0, clock.Interval{End: clock.MaxTime}, math.MaxInt)
+		for _, header := range headers {
+			item, err := member.store.Read(context.Background(), camera, 1, header.Sequence)
+			if err == nil && member.env.Cipher.Open(&item) == nil {
+				counts[header.Sequence]++
+			}
+		}
+	}
+	return counts
+}
+
+// copyRange states that the sequences first to last have copyCount copies.
+type copyRange struct {
+	first, last uint64
+	copyCount   int
+}
+
+// waitForCopies waits until the camera has exactly the expected copies and no member has a backlog.
+func (c *testCluster) waitForCopies(camera string, ranges ...copyRange) {
+	c.t.Helper()
+	expected := map[uint64]int{}
+	for _, current := range ranges {
+		for sequence := current.first; sequence <= current.last; sequence++ {
+			expected[sequence] = current.copyCount
+		}
+	}
+	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
+		assert.Equal(t, expected, c.countCopies(camera))
+		for name, member := range c.members {
+			assert.Zero(t, member.repairer.GetReport().PendingBytes, name)
+		}
+	}, waitTimeout, 100*time.Millisecond)
+}
+
+func (c *testCluster) ListCameras() []cluster.Camera {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Collect(maps.Values(c.cameras))
+}
+
+func (c *testCluster) GetCamera(id string) (cluster.Camera, bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	camera, found := c.cameras[id]
+	return camera, found
+}
+
+func (c *testCluster) GetNode(name string) (cluster.Node, bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	member, found := c.nodes[name]
+	return member, found
+}
+
+func (c *testCluster) ListNodes(cluster.Role) []cluster.Node {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Collect(maps.Values(c.nodes))
+}
+
+func (c *testCluster) GetSettings() cluster.Settings { return c.settings }
+
+func (c *testCluster) ExtendNodeset(_ context.Context, id string, _ uint32, _ ...string) (cluster.Epoch, error) {
+	return c.replaceNodeset(id, func(nodeset []string) []string {
+		for name, candidate := range c.nodes {
+			if candidate.IsAvailable() && !slices.Contains(nodeset, name) {
+				return append(nodeset, name)
+			}
+		}
+		return nodeset
+	})
+}
+
+func (c *testCluster) ShrinkNodeset(_ context.Context, id string, _ uint32, member string) (cluster.Epoch, error) {
+	return c.replaceNodeset(id, func(nodeset []string) []string {
+		return slices.DeleteFunc(nodeset, func(name string) bool { return name == member })
+	})
+}
+
+func (c *testCluster) replaceNodeset(id string, compute func([]string) []string) (cluster.Epoch, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	camera := c.cameras[id]
+	epoch := camera.Epochs[0]
+	assert.NotNil(c.t, epoch.Seal, "the nodeset of an open epoch is fixed")
+	epoch.Nodeset = compute(slices.Clone(epoch.Nodeset))
+	camera.Epochs = []cluster.Epoch{epoch}
+	c.cameras[id] = camera
+	return epoch, nil
+}

@@ -1,0 +1,27 @@
+package repair
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/testutil/clocktest"
+)
+
+func TestTimeLeftFollowsTheCopyRate(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		var p progress
+		p.setBacklog(6000, 10_000)
+		for range 10 {
+			time.Sleep(time.Second)
+			p.recordCopy(100, true)
+		}
+		expected := cluster.RepairReport{SingleCopyBytes: 5000, PendingBytes: 9000, CopiedBytes: 1000, BytesPerSecond: 100, TimeLeft: 90 * time.Second}
+		require.Equal(t, expected, p.getReport())
+		time.Sleep(time.Minute)
+		expected.BytesPerSecond, expected.TimeLeft = 0, 0
+		require.Equal(t, expected, p.getReport(), "a stalled repair has no estimate")
+	})
+}

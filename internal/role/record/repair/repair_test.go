@@ -1,0 +1,191 @@
+package repair
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/base/vfs"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/role/record/volume"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+const storedSegmentBytes = 100 + segment.CipherOverhead
+
+var fourNodes = []string{"a", "b", "c", "d"}
+
+func TestEveryPartnerOfADeadNodeRestoresItsShare(t *testing.T) {
+	runCluster(t, fourNodes, func(t *testing.T, c *testCluster) {
+		c.putCamera("camera", 750, fourNodes)
+		for index, partner := range fourNodes[1:] {
+			c.storeRange("camera", uint64(250*index+1), uint64(250*index+250), "a", partner)
+		}
+		c.startRepair(fourNodes...)
+		c.killMember("a")
+		c.waitForCopies("camera", copyRange{1, 750, 2})
+		for name, member := range c.members {
+			require.EqualValues(t, 250*storedSegmentBytes, member.repairer.GetReport().CopiedBytes, name)
+		}
+	})
+}
+
+func TestSegmentsPastTheSealOrWatermarkAreNotCopied(t *testing.T) {
+	runCluster(t, fourNodes, func(_ *testing.T, c *testCluster) {
+		c.putCamera("sealed", 15, fourNodes)
+		c.putCamera("open", 0, fourNodes)
+		c.storeRange("sealed", 1, 20, "a")
+		c.storeRange("open", 1, 10, "a") // Only b's watermark shows that sequence 10 is acknowledged.
+		c.storeRange("open", 11, 20, "b")
+		c.startRepair(fourNodes...)
+		c.waitForCopies("open", copyRange{1, 19, 2}, copyRange{20, 20, 1})
+		c.waitForCopies("sealed", copyRange{1, 15, 2}, copyRange{16, 20, 1})
+	})
+}
+
+func TestNodeThatReturnsWithAnOldOrEmptyDiskIsRepaired(t *testing.T) {
+	runCluster(t, []string{"a", "b"}, func(_ *testing.T, c *testCluster) {
+		c.putCamera("camera", 100, []string{"a", "b"})
+		c.storeRange("camera", 1, 40, "a", "b")
+		oldDisk := c.members["a"].memory.Crash(nil)
+		c.storeRange("camera", 41, 100, "a", "b")
+		c.startRepair("a", "b")
+		for _, disk := range []*vfs.Memory{oldDisk, vfs.NewMemory()} {
+			c.killMember("a")
+			c.openMember("a", disk)
+			c.startRepair("a")
+			c.waitForCopies("camera", copyRange{1, 100, 2})
+		}
+	})
+}
+
+func TestBrieflyAbsentNodeIsReportedButNotReplaced(t *testing.T) {
+	runCluster(t, fourNodes, func(t *testing.T, c *testCluster) {
+		c.putCamera("camera", 100, fourNodes)
+		c.storeRange("camera", 1, 100, "a", "b")
+		c.killMember("a")
+		repairer := c.members["b"].repairer
+		repairer.options.DownTimeout = time.Hour
+		isComplete, hasProgressed := repairer.runRound(t.Context())
+		require.False(t, isComplete || hasProgressed)
+		require.Equal(t, cluster.RepairReport{SingleCopyBytes: 100 * storedSegmentBytes, PendingBytes: 100 * storedSegmentBytes}, repairer.GetReport())
+	})
+}
+
+func TestReplacementNodeJoinsASealedNodeset(t *testing.T) {
+	runCluster(t, []string{"a", "b", "replacement"}, func(t *testing.T, c *testCluster) {
+		c.putCamera("camera", 100, []string{"a", "b"})
+		c.storeRange("camera", 1, 100, "a", "b")
+		c.startRepair("b", "replacement")
+		c.killMember("a")
+		c.waitForCopies("camera", copyRange{1, 100, 2})
+		camera, _ := c.GetCamera("camera")
+		require.Contains(t, camera.Epochs[0].Nodeset, "replacement")
+	})
+}
+
+func TestBothHoldersCanBeDecommissionedAtOnce(t *testing.T) {
+	runCluster(t, fourNodes, func(t *testing.T, c *testCluster) {
+		c.putCamera("camera", 200, []string{"a", "b", "c"})
+		c.putCamera("empty", 1, []string{"a", "c"})
+		c.storeRange("camera", 1, 200, "a", "b")
+		c.startRepair(fourNodes...)
+		for _, name := range []string{"a", "b"} {
+			c.updateNode(name, func(n *cluster.Node) { n.State = cluster.NodeDecommissioning })
+		}
+		for _, name := range []string{"a", "b"} {
+			require.Eventually(t, func() bool {
+				return !slices.ContainsFunc(c.ListCameras(), func(camera cluster.Camera) bool { return slices.Contains(camera.Epochs[0].Nodeset, name) })
+			}, waitTimeout, 5*time.Millisecond)
+			c.killMember(name)
+		}
+		require.Equal(t, 2, c.countCopies("camera")[200], "a node leaves only when two others have its video")
+		c.waitForCopies("camera", copyRange{1, 200, 2})
+	})
+}
+
+func TestDecommissioningNodeStaysWhileItsPartnerHasTheOnlyOtherCopy(t *testing.T) {
+	runCluster(t, fourNodes, func(t *testing.T, c *testCluster) {
+		c.putCamera("camera", 10, fourNodes)
+		c.storeRange("camera", 1, 10, "a", "b")
+		c.updateNode("a", func(n *cluster.Node) { n.State = cluster.NodeDecommissioning })
+		c.members["a"].repairer.runRound(t.Context())
+		require.Equal(t, fourNodes, c.ListCameras()[0].Epochs[0].Nodeset)
+		c.members["b"].repairer.runRound(t.Context())
+		c.members["a"].repairer.runRound(t.Context())
+		require.Equal(t, fourNodes[1:], c.ListCameras()[0].Epochs[0].Nodeset)
+	})
+}
+
+func TestOnlyHeldVideoIsCopiedPastItsRetention(t *testing.T) {
+	runCluster(t, fourNodes, func(_ *testing.T, c *testCluster) {
+		c.settings.Retention = 30 * time.Minute
+		c.putCamera("camera", 3100, fourNodes, cluster.Hold{Interval: c.getInterval(23, 30)}, cluster.Hold{Interval: c.getInterval(28, 40)})
+		c.storeRange("camera", 1, 100, "a")
+		c.storeRange("camera", 3001, 3100, "a")
+		c.startRepair(fourNodes...)
+		// Sequence 21 has the keyframe that the first hold needs.
+		c.waitForCopies("camera", copyRange{1, 100, 1}, copyRange{21, 40, 2}, copyRange{3001, 3100, 2})
+	})
+}
+
+func TestVideoThatOneMemberExpiredByQuotaIsNotResurrected(t *testing.T) {
+	runCluster(t, fourNodes, func(_ *testing.T, c *testCluster) {
+		c.putCamera("camera", 3100, fourNodes)
+		c.storeRange("camera", 1, 100, "a", "b")
+		c.storeRange("newer", 3000, 3000, "a")
+		c.members["a"].store.SetPolicy(volume.Policy{Retention: time.Millisecond})
+		c.waitForCopies("camera", copyRange{1, 100, 1})
+		c.members["a"].store.SetPolicy(volume.Policy{})
+		c.storeRange("camera", 3001, 3100, "b")
+		c.startRepair(fourNodes...)
+		c.waitForCopies("camera", copyRange{1, 100, 1}, copyRange{3001, 3100, 2})
+	})
+}
+
+func TestCorruptCopyIsReplaced(t *testing.T) {
+	runCluster(t, []string{"a", "b"}, func(t *testing.T, c *testCluster) {
+		c.putCamera("camera", 50, []string{"a", "b"})
+		c.storeRange("camera", 1, 50, "a", "b")
+		c.startRepair("a", "b")
+		require.NoError(t, c.members["a"].store.FlipBit())
+		c.waitForCopies("camera", copyRange{1, 50, 2})
+		require.EqualValues(t, storedSegmentBytes, c.members["b"].repairer.GetReport().CopiedBytes)
+	})
+}
+
+func TestCopiesOnAFailedDiskAreReplaced(t *testing.T) {
+	runCluster(t, fourNodes, func(_ *testing.T, c *testCluster) {
+		c.putCamera("camera", 50, fourNodes)
+		c.storeRange("camera", 1, 50, "a", "b")
+		c.startRepair(fourNodes...)
+		failing := c.members["a"]
+		failing.faulty.SetFaults(vfs.Faults{SyncError: true})
+		failing.store.Append(c.makeSegment(failing.env.Cipher, "other", 1), func(error) {})
+		c.waitForCopies("camera", copyRange{1, 50, 3}) // The failed disk can still be read.
+	})
+}
+
+func TestReceiverRefusesTamperedMisplacedAndExpiredSegments(t *testing.T) {
+	runCluster(t, []string{"a", "b"}, func(t *testing.T, c *testCluster) {
+		c.settings.Retention = 30 * time.Minute
+		c.putCamera("camera", 3000, []string{"a", "b"})
+		env := c.members["a"].env
+		tampered := c.makeSegment(env.Cipher, "camera", 3000)
+		tampered.Body.Bytes[0] ^= 1
+		for message, item := range map[string]segment.Segment{
+			"authentication tag":    tampered,
+			"is not in the nodeset": c.makeSegment(env.Cipher, "unknown", 3000),
+			"has expired":           c.makeSegment(env.Cipher, "camera", 1),
+		} {
+			conn, err := copyProtocol.Dial(t.Context(), env.Client, c.members["b"].env.Config.Advertise)
+			require.NoError(t, err)
+			require.NoError(t, writeFrame(conn, frameSegment, segment.AppendHeader(nil, item.Header), item.Body.Bytes))
+			require.ErrorContains(t, finishJob(conn), message)
+			require.NoError(t, conn.Close())
+		}
+		require.Zero(t, c.members["b"].store.GetStatus()[0].WrittenSegments)
+	})
+}

@@ -1,0 +1,178 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/faircam/faircam/internal/base/bufferpool"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/role/record/volume"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+// copyProtocol carries one job: any number of segment frames and an end frame, answered by one result.
+const copyProtocol rpc.Protocol = "repair/1"
+
+const (
+	frameSegment byte = iota + 1 // an encoded header and the stored body
+	frameEnd                     // empty
+	frameResult                  // an error message, or empty when every segment is durable
+)
+
+const (
+	frameTimeout = 10 * time.Second
+	burstBytes   = 1 << 20
+	// receiveWindowBytes bounds the received segments that are not yet durable, over all senders. A
+	// segment counts as at least minSegmentWeight, which bounds their number too.
+	receiveWindowBytes = 16 << 20
+	minSegmentWeight   = 128 << 10
+)
+
+// sendCopies runs one job.
+func (r *Repairer) sendCopies(ctx context.Context, j job) error {
+	destination, _ := r.control.GetNode(j.destination)
+	dialContext, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	conn, err := copyProtocol.Dial(dialContext, r.env.Client, destination.Address)
+	if err == nil {
+		defer conn.Close()
+		defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	}
+	for sequence := j.first; sequence < j.end && err == nil; sequence++ {
+		err = r.sendSegment(ctx, conn, j, sequence)
+	}
+	if err == nil {
+		err = finishJob(conn)
+	}
+	if err != nil {
+		return fmt.Errorf("segments %d to %d of epoch %d of camera %q to node %q: %w", j.first, j.end-1, j.Epoch, j.Camera, j.destination, err)
+	}
+	return nil
+}
+
+func (r *Repairer) sendSegment(ctx context.Context, conn *rpc.FrameConn, j job, sequence uint64) error {
+	readContext, cancel := context.WithTimeout(ctx, frameTimeout)
+	defer cancel()
+	item, err := r.store.ReadForRepair(readContext, j.Camera, j.Epoch, sequence)
+	if err != nil {
+		return err
+	}
+	defer item.Body.Release()
+	if err := waitForBytes(ctx, r.sendLimiter, len(item.Body.Bytes)); err != nil {
+		return err
+	}
+	if err := writeFrame(conn, frameSegment, segment.AppendHeader(nil, item.Header), item.Body.Bytes); err != nil {
+		return err
+	}
+	r.progress.recordCopy(int64(len(item.Body.Bytes)), len(j.holders) == 1)
+	return nil
+}
+
+func waitForBytes(ctx context.Context, limiter *rate.Limiter, size int) (err error) {
+	for ; size > 0 && err == nil; size -= burstBytes {
+		err = limiter.WaitN(ctx, min(size, burstBytes))
+	}
+	return err
+}
+
+func finishJob(conn *rpc.FrameConn) error {
+	if err := writeFrame(conn, frameEnd); err != nil {
+		return err
+	}
+	kind, message, err := readFrame(conn)
+	if err != nil {
+		return err
+	}
+	defer message.Release()
+	if kind != frameResult || len(message.Bytes) > 0 {
+		return fmt.Errorf("destination refused: %s", message.Bytes)
+	}
+	return nil
+}
+
+func writeFrame(conn *rpc.FrameConn, kind byte, parts ...[]byte) error {
+	return errors.Join(conn.SetWriteDeadline(time.Now().Add(frameTimeout)), conn.WriteFrame(kind, parts...))
+}
+
+func readFrame(conn *rpc.FrameConn) (byte, *bufferpool.Buffer, error) {
+	// A sender with a low rate limit pauses between frames, so reads wait longer than writes.
+	if err := conn.SetReadDeadline(time.Now().Add(6 * frameTimeout)); err != nil {
+		return 0, nil, err
+	}
+	return conn.ReadFrame()
+}
+
+// receiveCopies stores the segments of one job. A refused segment does not stop the later ones.
+func (r *Repairer) receiveCopies(ctx context.Context, conn *rpc.FrameConn) {
+	if conn.Peer().Role != cluster.RoleRecord {
+		return
+	}
+	var pending sync.WaitGroup
+	var firstFailure atomic.Value
+	for {
+		kind, payload, err := readFrame(conn)
+		if err != nil {
+			return
+		}
+		if kind != frameSegment {
+			payload.Release()
+			break
+		}
+		pending.Add(1)
+		r.storeCopy(ctx, payload, func(err error) {
+			if err != nil {
+				firstFailure.CompareAndSwap(nil, err.Error())
+			}
+			pending.Done()
+		})
+	}
+	pending.Wait()
+	message, _ := firstFailure.Load().(string)
+	_ = writeFrame(conn, frameResult, []byte(message)) // The sender treats a missing result as a failure.
+}
+
+// storeCopy takes over payload and calls done once.
+func (r *Repairer) storeCopy(ctx context.Context, payload *bufferpool.Buffer, done func(error)) {
+	header, body, err := segment.ParseHeader(payload.Bytes)
+	payload.Bytes = body
+	item, weight := segment.Segment{Header: header, Body: payload}, int64(max(len(body), minSegmentWeight))
+	if err == nil {
+		err = errors.Join(r.checkPlacement(header), r.env.Cipher.Verify(item), waitForBytes(ctx, r.receiveLimiter, len(body)))
+	}
+	if err == nil {
+		err = r.receiveWindow.Acquire(ctx, weight)
+	}
+	if err != nil {
+		payload.Release()
+		done(err)
+		return
+	}
+	r.store.AppendRepaired(item, func(err error) {
+		r.receiveWindow.Release(weight)
+		done(err)
+	})
+}
+
+// checkPlacement refuses a copy that readers would not look for here, or that has expired.
+func (r *Repairer) checkPlacement(header segment.Header) error {
+	camera, _ := r.control.GetCamera(header.Camera)
+	if epoch, _ := camera.GetEpoch(header.Epoch); !slices.Contains(epoch.Nodeset, r.env.Config.Name) {
+		return fmt.Errorf("node %q is not in the nodeset of epoch %d", r.env.Config.Name, header.Epoch)
+	}
+	horizon, _ := r.store.GetHorizon(header.Camera)
+	isHeld := slices.ContainsFunc(camera.Holds, func(hold cluster.Hold) bool {
+		return volume.GetHoldBounds(hold.Interval).Overlaps(header.Interval())
+	})
+	if !isHeld && header.End <= max(horizon.End, r.getRetentionCutoff()) {
+		return fmt.Errorf("segment %s has expired", segment.FormatID(header.Epoch, header.Sequence))
+	}
+	return nil
+}

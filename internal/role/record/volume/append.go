@@ -1,0 +1,150 @@
+package volume
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+const (
+	maxCameraIDLength = 255
+	maxSequence       = 1 << 62
+)
+
+// write is a segment on its way to a disk.
+type write struct {
+	segment.Segment
+	checksum uint32 // of the stored bytes
+	isRepair bool
+	done     func(error)
+	reported atomic.Bool
+}
+
+// report calls done, unless a timeout already has.
+func (w *write) report(err error) {
+	if !w.reported.Swap(true) {
+		w.done(err)
+	}
+}
+
+func (w *write) finish(err error) {
+	w.Body.Release()
+	w.report(err)
+}
+
+// route keeps a camera on one disk for the length of an extent.
+type route struct {
+	disk           *disk
+	remainingCount int
+}
+
+// Append queues a live segment and takes over one reference to its body, which must not change
+// afterwards. It never blocks. It calls done exactly once, possibly before it returns, and with nil
+// only when the segment is fsynced and visible to queries. A segment that is already stored succeeds
+// without a write. done must not block; it may call the store.
+func (s *Store) Append(item segment.Segment, done func(error)) {
+	s.submit(&write{Segment: item, done: done})
+}
+
+// AppendRepaired is Append for a repaired copy. It uses the repair share of the disk and separate
+// volumes, so that old video does not expire with new video.
+func (s *Store) AppendRepaired(item segment.Segment, done func(error)) {
+	s.submit(&write{Segment: item, isRepair: true, done: done})
+}
+
+func (s *Store) submit(pending *write) {
+	// The checksum is computed here because the caller's CPU cache still holds the body.
+	pending.checksum = segment.ComputeChecksum(pending.Body.Bytes)
+	if err := pending.validate(); err != nil {
+		pending.finish(err)
+		return
+	}
+	s.enqueue(pending)
+}
+
+func (w *write) validate() error {
+	var problem string
+	switch size := len(w.Body.Bytes); {
+	case w.Camera == "" || len(w.Camera) > maxCameraIDLength:
+		problem = fmt.Sprintf("its camera ID has %d bytes, expected 1 to %d", len(w.Camera), maxCameraIDLength)
+	case w.Sequence == 0 || w.Sequence > maxSequence:
+		problem = fmt.Sprintf("its sequence is outside 1 to %d", maxSequence)
+	case w.End < w.Start:
+		problem = fmt.Sprintf("its end %s is before its start %s", w.End, w.Start)
+	case size > maxStoredBodySize:
+		problem = fmt.Sprintf("its body has %d bytes, expected at most %d", size, maxStoredBodySize)
+	case !w.Encrypted && (size != int(w.Size) || w.checksum != w.CRC32C):
+		problem = "its body does not match the size and checksum in its header"
+	default:
+		return nil
+	}
+	return fmt.Errorf("%w %s of camera %q: %s", segment.ErrCorrupt, segment.FormatID(w.Epoch, w.Sequence), w.Camera, problem)
+}
+
+func (s *Store) enqueue(pending *write) {
+	if isQueued, err := s.tryEnqueue(pending); !isQueued {
+		pending.finish(err)
+	}
+}
+
+func (s *Store) tryEnqueue(pending *write) (isQueued bool, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.ctx.Err() != nil {
+		return false, ErrClosed
+	}
+	if stored := s.findExtent(streamKey{pending.Camera, pending.Epoch}, pending.Sequence); stored != nil && stored.isReliable() {
+		return false, nil
+	}
+	d := s.routeCamera(pending.Camera, time.Now())
+	if d == nil {
+		return false, ErrUnavailable
+	}
+	destination := d.liveWriter
+	if pending.isRepair {
+		destination = d.repairWriter
+	}
+	if !destination.tryPush(pending) {
+		return false, ErrQueueFull
+	}
+	return true, nil
+}
+
+// routeCamera returns the disk for a camera's next segment, or nil when none accepts writes.
+func (s *Store) routeCamera(camera string, now time.Time) *disk {
+	current := s.routes[camera]
+	if current.remainingCount == 0 || !current.disk.isPreferred(now) {
+		next := s.selectDisk(now, (*disk).isPreferred)
+		if next == nil && (current.remainingCount == 0 || !current.disk.acceptsWrites(now)) {
+			if next = s.selectDisk(now, (*disk).acceptsWrites); next == nil {
+				return nil
+			}
+		}
+		if next != nil {
+			current = route{next, maxExtentLength}
+		}
+	}
+	current.remainingCount--
+	s.routes[camera] = current
+	return current.disk
+}
+
+// selectDisk is stride scheduling weighted by disk size, so that all disks fill at the same rate.
+func (s *Store) selectDisk(now time.Time, isEligible func(*disk, time.Time) bool) (selected *disk) {
+	for _, d := range s.disks {
+		if isEligible(d, now) && (selected == nil || d.routingPass < selected.routingPass) {
+			selected = d
+		}
+	}
+	if selected != nil {
+		selected.routingPass += 1 / float64(max(selected.spaceLimit, selected.quota/volumesPerQuota))
+		for _, d := range s.disks {
+			if !isEligible(d, now) {
+				d.routingPass = selected.routingPass // An avoided disk earns no credit.
+			}
+		}
+	}
+	return selected
+}

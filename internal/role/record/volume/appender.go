@@ -1,0 +1,170 @@
+package volume
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"syscall"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/vfs"
+)
+
+const (
+	preallocationStep = 64 << 20
+	// On a new disk, volumes grow with the space used. If the file system fills far below the quota,
+	// deleting the oldest volume then takes only a small part of the video.
+	firstVolumeSize     = 8 << 20
+	volumesPerUsedSpace = 8
+	// maxVolumeSegments bounds the entries that an open volume keeps in memory.
+	maxVolumeSegments = 1 << 16
+	// A volume is closed after this fraction of the retention, or after maxVolumeAge.
+	volumesPerRetention = 8
+	maxVolumeAge        = 10 * time.Minute
+)
+
+// appender writes batches to a succession of volumes. One goroutine uses it.
+type appender struct {
+	disk *disk
+	// ignoresQuota is set for the copying of held video, which runs inside a retention pass.
+	ignoresQuota bool
+	// isOutOfSpace is set from an ENOSPC until the next success. It prevents further deletions on a
+	// file system where deleting frees no space.
+	isOutOfSpace bool
+
+	volume                          *volume // nil between volumes
+	file                            vfs.File
+	openedAt                        time.Time
+	size, allocatedSize, targetSize int64
+}
+
+// commit makes the writes durable and then adds them to the index.
+func (a *appender) commit(writes []*write) error {
+	err := a.writeBatch(writes)
+	if errors.Is(err, syscall.ENOSPC) && !a.isOutOfSpace && !a.ignoresQuota {
+		a.disk.lowerSpaceLimit()
+		a.disk.reclaimSpace(0)
+		err = a.writeBatch(writes)
+	}
+	if a.isOutOfSpace = errors.Is(err, syscall.ENOSPC) || a.isOutOfSpace && err != nil; errors.Is(err, syscall.ENOSPC) {
+		return fmt.Errorf("%w: %w", ErrDiskFull, err)
+	}
+	return err
+}
+
+func (a *appender) writeBatch(writes []*write) (err error) {
+	defer func() {
+		// After a failed write or sync the file's state is unknown, so the volume is retired.
+		if err != nil || a.size >= a.targetSize {
+			a.closeVolume()
+		}
+	}()
+	if a.volume == nil {
+		if err := a.createVolume(); err != nil {
+			return err
+		}
+	}
+	layout := layOutBatch(a.volume.id, a.size, writes)
+	if err := a.preallocate(a.size + layout.size); err != nil {
+		return err
+	}
+	if err := layout.writeTo(a.file, writes); err != nil {
+		return err
+	}
+	if err := a.file.Sync(); err != nil {
+		return err
+	}
+	a.size += layout.size
+	a.publishBatch(layout)
+	return nil
+}
+
+func (a *appender) publishBatch(committed batch) {
+	d, s, v := a.disk, a.disk.store, a.volume
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	previousNewest := s.newestVideo
+	if s.addEntries(v, committed.entries); s.newestVideo != previousNewest {
+		s.newestVideoAt = time.Now()
+	}
+	d.counters.WrittenBytes += committed.size
+	d.counters.WrittenSegments += int64(len(committed.entries))
+	v.size = a.size
+	if v.uncheckpointedBatches++; v.needsCheckpoint() {
+		d.indexerSignal.notify()
+	}
+}
+
+func (a *appender) createVolume() error {
+	d, s := a.disk, a.disk.store
+	s.mutex.Lock()
+	d.volumeCounter++
+	a.targetSize = min(d.getFullVolumeSize(), max(vfs.RoundUp(d.usedBytes/volumesPerUsedSpace), firstVolumeSize))
+	v := &volume{disk: d, id: uint64(d.volumeCounter)<<32 | uint64(rand.Uint32())}
+	s.mutex.Unlock()
+	file, err := d.fs.Open(v.getPath(volumeSuffix), vfs.Create|vfs.Direct)
+	if err != nil {
+		return err
+	}
+	a.volume, a.file, a.openedAt = v, file, time.Now()
+	s.mutex.Lock()
+	d.volumes = append(d.volumes, v)
+	s.mutex.Unlock()
+	return d.fs.SyncDirectory(d.directory)
+}
+
+// preallocate extends the file to at least requiredSize, within the quota.
+func (a *appender) preallocate(requiredSize int64) error {
+	if requiredSize <= a.allocatedSize {
+		return nil
+	}
+	newSize := max(requiredSize, min(a.allocatedSize+preallocationStep, a.targetSize))
+	if !a.reserveSpace(newSize) {
+		if a.disk.reclaimSpace(newSize - a.allocatedSize); !a.reserveSpace(newSize) {
+			return ErrDiskFull
+		}
+	}
+	return a.file.Preallocate(newSize)
+}
+
+func (a *appender) reserveSpace(newSize int64) bool {
+	d := a.disk
+	d.store.mutex.Lock()
+	defer d.store.mutex.Unlock()
+	if !a.ignoresQuota && d.usedBytes+newSize-a.allocatedSize > d.spaceLimit {
+		return false
+	}
+	a.allocatedSize = newSize
+	if a.volume.setFileSizes(newSize, 0); d.getExcessBytes() > 0 {
+		d.reclaimSignal.notify()
+	}
+	return true
+}
+
+// isVolumeComplete reports whether the open volume has reached its limit of age or segments.
+func (a *appender) isVolumeComplete() bool {
+	if a.volume == nil {
+		return false
+	}
+	s := a.disk.store
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maxAge := maxVolumeAge
+	if s.policy != nil && s.policy.Retention > 0 {
+		maxAge = min(maxAge, s.policy.Retention/volumesPerRetention)
+	}
+	return a.volume.segmentCount >= maxVolumeSegments || time.Since(a.openedAt) >= maxAge
+}
+
+// closeVolume hands the open volume, if any, to the indexer.
+func (a *appender) closeVolume() {
+	if a.volume == nil {
+		return
+	}
+	_ = a.file.Close() // Every indexed batch has been synced.
+	a.disk.store.mutex.Lock()
+	a.volume.state = volumeClosed
+	a.disk.store.mutex.Unlock()
+	a.volume, a.file, a.size, a.allocatedSize = nil, nil, 0, 0
+	a.disk.indexerSignal.notify()
+}

@@ -1,0 +1,116 @@
+package volume
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+// copyHeldSegments copies the segments of a volume that policy holds to a new volume. A volume that
+// has no other segments is pinned instead.
+func (d *disk) copyHeldSegments(v *volume, policy *Policy) (copiedBytes int64, isDeletable bool, err error) {
+	held, segmentCount, err := d.listHeldSegments(v, policy)
+	if err != nil || len(held) == 0 {
+		return 0, err == nil, err
+	}
+	if len(held) == segmentCount {
+		d.store.mutex.Lock()
+		v.pinnedBy = policy
+		d.store.mutex.Unlock()
+		return 0, false, nil
+	}
+	destination := appender{disk: d, ignoresQuota: true}
+	defer destination.closeVolume()
+	for len(held) > 0 {
+		var size int64
+		count := 0
+		for ; count < min(len(held), maxBatchSegments) && size < maxRepairBatchBytes; count++ {
+			size += int64(held[count].entry.size)
+		}
+		if err := d.copyBatch(held[:count], &destination); err != nil {
+			return 0, false, err
+		}
+		held, copiedBytes = held[count:], copiedBytes+size
+	}
+	return copiedBytes, true, nil
+}
+
+func (d *disk) listHeldSegments(v *volume, policy *Policy) (held []locatedSegment, segmentCount int, err error) {
+	s := d.store
+	var overlapping []*extent
+	holds := map[*extent][]clock.Interval{}
+	s.mutex.Lock()
+	for _, e := range v.extents {
+		segmentCount += int(e.length)
+		if holds[e] = e.listHolds(policy); len(holds[e]) > 0 {
+			overlapping = append(overlapping, e)
+		}
+	}
+	s.mutex.Unlock()
+	for _, e := range overlapping {
+		loaded, err := s.loadExtent(s.ctx, e, classRepair)
+		for index := 0; index < len(holds[e]) && err == nil; index++ {
+			holds[e][index], err = s.ExtendToKeyframe(s.ctx, e.stream.camera, e.stream.epoch, holds[e][index])
+		}
+		if err != nil {
+			return nil, 0, err
+		}
+		for _, stored := range loaded.entries {
+			if slices.ContainsFunc(holds[e], stored.header.Interval().Overlaps) && !s.hasNewerCopy(e, stored.header.Sequence) {
+				held = append(held, locatedSegment{loaded, stored})
+			}
+		}
+	}
+	return held, segmentCount, nil
+}
+
+// listHolds returns the holds that may keep segments of the extent. The caller holds Store.mutex.
+func (e *extent) listHolds(policy *Policy) (holds []clock.Interval) {
+	for _, hold := range policy.Holds[e.stream.camera] {
+		if GetHoldBounds(hold).Overlaps(e.getRun().Interval()) {
+			holds = append(holds, hold)
+		}
+	}
+	return holds
+}
+
+// hasNewerCopy reports whether a newer volume on the same disk has a segment of an extent, as after
+// an interrupted copy. The newest copy is always kept, so two volumes never rely on each other.
+func (s *Store) hasNewerCopy(original *extent, sequence uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	t, v := original.stream, original.volume
+	return slices.ContainsFunc(t.extents[t.seekSequence(sequence):t.countStartingBy(sequence)], func(other *extent) bool {
+		return other.getLast() >= sequence && other.volume.disk == v.disk && other.volume.id > v.id && other.unreadable == 0
+	})
+}
+
+func (d *disk) copyBatch(held []locatedSegment, destination *appender) error {
+	var writes []*write
+	for _, source := range held {
+		item, err := d.store.readSegment(d.store.ctx, source, classRepair)
+		if errors.Is(err, segment.ErrCorrupt) {
+			continue // It has left the index, and repair restores it from the other copy.
+		} else if err != nil {
+			return err
+		}
+		defer item.Body.Release()
+		writes = append(writes, &write{Segment: item, checksum: source.entry.checksum})
+	}
+	return destination.commit(writes)
+}
+
+// hasNewHold reports whether the current policy holds video in a volume by a hold that an earlier
+// policy lacks. The caller holds Store.mutex.
+func (s *Store) hasNewHold(v *volume, earlier *Policy) bool {
+	for _, e := range v.extents {
+		for _, hold := range e.listHolds(s.policy) {
+			if !slices.Contains(earlier.Holds[e.stream.camera], hold) {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,128 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sort"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+// Inventory is what a store reliably holds of one epoch. It leaves out segments that gave read errors
+// and segments on a disk that has been failed or hung for Options.DiskFailureTimeout.
+type Inventory struct {
+	Runs []segment.Run `cbor:"Runs"`
+	// Watermark is the highest Header.Watermark of the stored segments.
+	Watermark uint64 `cbor:"Watermark"`
+	// MeanSegmentBytes is the mean size of the stored bodies.
+	MeanSegmentBytes int64 `cbor:"MeanSegmentBytes"`
+}
+
+// GetInventory returns the inventory of one epoch, from memory. Its Runs are read-only.
+func (s *Store) GetInventory(camera string, epoch uint32) Inventory {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	t := s.streams[streamKey{camera, epoch}]
+	if t == nil {
+		return Inventory{}
+	}
+	if slices.ContainsFunc(s.disks, (*disk).hasTimedOut) {
+		t.inventory = nil
+		return t.computeInventory()
+	}
+	if t.inventory == nil {
+		t.inventory = new(t.computeInventory())
+	}
+	return *t.inventory
+}
+
+func (t *stream) computeInventory() Inventory {
+	result := Inventory{Watermark: t.watermark}
+	var totalBytes, segmentCount int64
+	for _, e := range t.extents {
+		if totalBytes, segmentCount = totalBytes+int64(e.bytes), segmentCount+int64(e.length); e.isReliable() {
+			result.Runs = appendRun(result.Runs, e.getRun())
+		}
+	}
+	result.MeanSegmentBytes = totalBytes / segmentCount
+	return result
+}
+
+// appendRun adds a run that does not start before the last one, merging the two where possible.
+func appendRun(runs []segment.Run, next segment.Run) []segment.Run {
+	tailStart := max(len(runs)-1, 0)
+	runs = append(runs, next)
+	return runs[:tailStart+len(segment.MergeRuns(runs[tailStart:]))]
+}
+
+// ListRuns returns, in ascending order, the runs of an epoch that overlap interval, and the nearest
+// run on each side. Runs are not clipped to interval, but the first and last can be shorter than
+// what is stored. It answers from memory and never fails.
+func (s *Store) ListRuns(_ context.Context, camera string, epoch uint32, interval clock.Interval) ([]segment.Run, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	t := s.streams[streamKey{camera, epoch}]
+	if t == nil {
+		return nil, nil
+	}
+	var runs []segment.Run
+	// The first step back reaches every extent that overlaps interval, and the second the nearest before.
+	for _, e := range t.extents[t.seekPredecessor(t.seekPredecessor(t.countStartingBefore(interval.Start))):] {
+		isPastInterval := e.start >= interval.End && (len(runs) == 0 || e.first > runs[len(runs)-1].Last)
+		if runs = appendRun(runs, e.getRun()); isPastInterval {
+			break
+		}
+	}
+	firstOverlapping := sort.Search(len(runs), func(index int) bool { return runs[index].End > interval.Start })
+	return runs[max(firstOverlapping-1, 0):], nil
+}
+
+// ListHeaders returns, in ascending order and without duplicates, the first limit headers of an epoch
+// that have a sequence of at least firstSequence and overlap interval.
+func (s *Store) ListHeaders(ctx context.Context, camera string, epoch uint32, firstSequence uint64, interval clock.Interval, limit int) ([]segment.Header, error) {
+	var headers []segment.Header
+	for len(headers) < limit && ctx.Err() == nil {
+		next := s.findNextExtent(streamKey{camera, epoch}, firstSequence, interval)
+		if next == nil {
+			break
+		}
+		loaded, err := s.loadExtent(ctx, next, classPlayback)
+		if errors.Is(err, errStaleExtent) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		for _, stored := range loaded.entries {
+			if stored.header.Sequence >= firstSequence && stored.header.Interval().Overlaps(interval) && len(headers) < limit {
+				headers = append(headers, stored.header)
+			}
+		}
+		firstSequence = next.first + uint64(len(loaded.entries))
+	}
+	return headers, ctx.Err()
+}
+
+// findNextExtent returns the first extent that overlaps interval and reaches firstSequence, or nil.
+func (s *Store) findNextExtent(key streamKey, firstSequence uint64, interval clock.Interval) *extent {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	t := s.streams[key]
+	if t == nil {
+		return nil
+	}
+	start := max(t.seekSequence(firstSequence), t.seekPredecessor(t.countStartingBefore(interval.Start)))
+	for _, e := range t.extents[start:] {
+		if e.start >= interval.End {
+			break
+		}
+		if e.getLast() >= firstSequence && e.end > interval.Start {
+			if e.isReliable() {
+				return e
+			}
+			return s.findExtent(key, max(firstSequence, e.first)) // Repair may have made a better copy.
+		}
+	}
+	return nil
+}

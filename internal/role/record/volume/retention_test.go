@@ -1,0 +1,160 @@
+package volume
+
+import (
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/vfs"
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+func makeHolds(camera string, first, last uint64) map[string][]clock.Interval {
+	return map[string][]clock.Interval{camera: {getInterval(first, last)}}
+}
+
+// requireHorizon checks that a camera's video is one run that starts at its horizon, and returns the
+// number of segments in the run.
+func (f *fixture) requireHorizon(camera string, last uint64, expectedCause cluster.GapCause) int {
+	f.t.Helper()
+	deleted, cause := f.GetHorizon(camera)
+	require.Equal(f.t, expectedCause, cause)
+	f.requireRuns(camera, makeRun(deleted.Last+1, last))
+	return int(last - deleted.Last)
+}
+
+func TestVideoExpiresSoonAfterItsRetention(t *testing.T) {
+	runWithStore(t, Options{}, func(t *testing.T, f *fixture) {
+		f.SetPolicy(Policy{Retention: 20 * time.Second})
+		f.recordRange(1, 60, 1000, "a", "b")
+		for _, current := range []*fixture{f, f.reopenAfterCrash()} {
+			require.InDelta(t, 22, current.requireHorizon("a", 60, cluster.CauseExpired), 2)
+		}
+		require.Equal(t, f.listAllRuns("a")[0].Start, f.GetStatus()[0].OldestVideo)
+		time.Sleep(25 * time.Second)
+		synctest.Wait()
+		require.Empty(t, f.listFiles(volumeSuffix), "an idle store expires its last volume too")
+		require.Zero(t, f.GetStatus()[0].UsedBytes)
+		require.Empty(t, f.streams)
+		require.Empty(t, f.routes)
+	})
+}
+
+func TestQuotaBoundsTheFilesAndNamesTheCause(t *testing.T) {
+	const quota = 4 << 20
+	for retention, cause := range map[time.Duration]cluster.GapCause{0: cluster.CauseExpired, time.Hour: cluster.CauseDiskFull} {
+		runWithStore(t, Options{QuotaBytes: quota}, func(t *testing.T, f *fixture) {
+			f.SetPolicy(Policy{Retention: retention})
+			for sequence := uint64(1); sequence <= 800; sequence++ {
+				f.recordRange(sequence, sequence, 32_000, "a")
+				require.LessOrEqual(t, f.sumFileSizes(), int64(quota))
+			}
+			require.Greater(t, f.requireHorizon("a", 800, cause)*32_000, quota*85/100)
+			require.Equal(t, cause == cluster.CauseDiskFull, f.GetStatus()[0].IsFull)
+			require.Less(t, f.disks[0].catalogFrameCount, 2*volumesPerQuota+catalogSlack+2)
+		})
+	}
+}
+
+func TestNothingIsDeletedBeforeThePolicyIsKnown(t *testing.T) {
+	runWithStore(t, Options{QuotaBytes: 1 << 20}, func(t *testing.T, f *fixture) {
+		f.appendRange(1, 10, 100_000, "a")
+		require.ErrorIs(t, <-startAppend(f.Store, makeSegment("a", 11, 100_000)), ErrDiskFull)
+		f.requireRuns("a", makeRun(1, 10))
+	})
+}
+
+func TestClockInTheFutureDeletesNothing(t *testing.T) {
+	runWithStore(t, Options{Now: func() clock.Time { return origin.Add(1000 * time.Hour) }}, func(_ *testing.T, f *fixture) {
+		f.recordRange(1, 10, 1000, "a")
+		restarted := f.reopenAfterCrash()
+		restarted.SetPolicy(Policy{Retention: time.Hour})
+		time.Sleep(time.Minute)
+		restarted.requireRuns("a", makeRun(1, 10))
+	})
+}
+
+func TestHeldVideoOutlivesRetentionUntilItIsReleased(t *testing.T) {
+	runWithStore(t, Options{}, func(t *testing.T, f *fixture) {
+		policy := Policy{Retention: 20 * time.Second, Holds: makeHolds("a", 5, 14)}
+		f.SetPolicy(policy)
+		f.recordRange(1, 30, 70_000, "a", "b")
+		time.Sleep(time.Minute)
+		restarted := f.reopenAfterCrash()
+		restarted.SetPolicy(policy)
+		time.Sleep(time.Minute)
+		for _, current := range []*fixture{f, restarted} {
+			current.requireRuns("a", makeRun(4, 14)) // Sequence 4 has the preceding keyframe.
+			current.requireRuns("b")
+			require.InEpsilon(t, 11*70_000, current.GetStatus()[0].HeldBytes, 0.1)
+			require.Zero(t, current.GetStatus()[0].OldestVideo)
+		}
+		require.EqualValues(t, 71, f.GetStatus()[0].WrittenSegments, "each held segment is copied once")
+		require.Zero(t, restarted.GetStatus()[0].WrittenSegments)
+		f.SetPolicy(Policy{Retention: 20 * time.Second})
+		synctest.Wait()
+		require.Empty(t, f.listFiles(volumeSuffix))
+	})
+}
+
+func TestHoldPlacedDuringADeletionIsHonored(t *testing.T) {
+	runWithStore(t, Options{}, func(_ *testing.T, f *fixture) {
+		f.SetPolicy(Policy{Retention: 20 * time.Second})
+		f.recordRange(1, 3, 1000, "a")
+		placeHold := sync.OnceFunc(func() { f.SetPolicy(Policy{Retention: 20 * time.Second, Holds: makeHolds("a", 2, 2)}) })
+		f.faulty.Hook = func(path string, _ vfs.Operation) error {
+			if strings.Contains(path, horizonsName) {
+				placeHold()
+			}
+			return nil
+		}
+		f.faulty.SetFaults(vfs.Faults{}) // Its mutex publishes the hook.
+		time.Sleep(time.Minute)
+		f.requireRuns("a", makeRun(1, 2))
+	})
+}
+
+func TestDiskFullOfHeldVideoRefusesWrites(t *testing.T) {
+	runWithStore(t, Options{QuotaBytes: 1 << 20}, func(t *testing.T, f *fixture) {
+		f.SetPolicy(Policy{Holds: makeHolds("a", 1, 100)})
+		f.recordRange(1, 10, 100_000, "a")
+		require.ErrorIs(t, <-startAppend(f.Store, makeSegment("a", 11, 100_000)), ErrDiskFull)
+		require.True(t, f.GetStatus()[0].IsFull)
+		f.requireRuns("a", makeRun(1, 10))
+	})
+}
+
+func TestFullFileSystemDeletesTheOldestUnheldVideoAndKeepsRecording(t *testing.T) {
+	runWithStore(t, Options{QuotaBytes: 16 << 20}, func(t *testing.T, f *fixture) {
+		f.SetPolicy(Policy{Retention: time.Hour, Holds: makeHolds("held", 1, 20)})
+		f.recordRange(1, 100, 40_000, "a", "held")
+		f.faulty.SetFaults(vfs.Faults{Full: true})
+		f.recordRange(101, 300, 40_000, "a", "held")
+		require.Greater(t, f.requireHorizon("a", 300, cluster.CauseDiskFull), 60)
+		require.Equal(t, makeRun(1, 20), f.listAllRuns("held")[0])
+		require.True(t, f.GetStatus()[0].IsFull)
+
+		f.faulty.SetFaults(vfs.Faults{})
+		f.recordRange(301, 370, 40_000, "a", "held")
+		require.Greater(t, f.requireHorizon("a", 370, cluster.CauseDiskFull), 125)
+		require.False(t, f.GetStatus()[0].IsFull)
+	})
+}
+
+func TestFileSystemThatFillsFarBelowTheQuotaKeepsMostVideo(t *testing.T) {
+	runWithStore(t, Options{QuotaBytes: 100e9}, func(t *testing.T, f *fixture) {
+		f.SetPolicy(Policy{Retention: time.Hour})
+		f.recordRange(1, 100, 400_000, "a")
+		f.faulty.SetFaults(vfs.Faults{Full: true})
+		for sequence := uint64(101); sequence <= 220; sequence++ {
+			f.recordRange(sequence, sequence, 400_000, "a")
+			require.Less(t, f.listAllRuns("a")[0].First, sequence-70)
+		}
+		f.requireHorizon("a", 220, cluster.CauseDiskFull)
+	})
+}

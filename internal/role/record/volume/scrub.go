@@ -1,0 +1,120 @@
+package volume
+
+import (
+	"cmp"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/vfs"
+)
+
+const (
+	minScrubBytesPerSecond = 1 << 20
+	// minScrubCost is what a small segment counts as, which bounds the scrubber's reads per second.
+	minScrubCost = 256 << 10
+)
+
+// runScrubber verifies the closed volumes in a cycle, so that repair replaces a corrupt copy while
+// the other one is intact. It starts at a random volume, so restarts need no stored position.
+func (d *disk) runScrubber() {
+	s := d.store
+	if s.options.ScrubPeriod == 0 {
+		return
+	}
+	var lastID uint64
+	if volumes := d.listVolumes(); len(volumes) > 0 {
+		lastID = volumes[rand.IntN(len(volumes))].id
+	}
+	var budget int64
+	for d.refillScrubBudget(&budget) {
+		volumes := d.selectVolumes(func(v *volume) bool { return v.state != volumeOpen && v.id > lastID })
+		if len(volumes) == 0 {
+			lastID, budget = 0, 0
+			continue
+		}
+		next := slices.MinFunc(volumes, func(a, b *volume) int { return cmp.Compare(a.id, b.id) })
+		d.scrubVolume(next, &budget)
+		lastID = next.id
+	}
+}
+
+// refillScrubBudget waits until budget is positive. It returns false once the store is closed.
+func (d *disk) refillScrubBudget(budget *int64) bool {
+	s := d.store
+	for *budget <= 0 {
+		select {
+		case <-time.After(time.Second):
+		case <-s.ctx.Done():
+			return false
+		}
+		s.mutex.Lock()
+		*budget += max(int64(float64(d.usedBytes)/s.options.ScrubPeriod.Seconds()), minScrubBytesPerSecond)
+		s.mutex.Unlock()
+	}
+	return s.ctx.Err() == nil
+}
+
+// scrubVolume reads a volume in file order. The read path handles whatever is damaged.
+func (d *disk) scrubVolume(v *volume, budget *int64) {
+	s := d.store
+	segments := s.locateSegments(v)
+	slices.SortFunc(segments, func(a, b locatedSegment) int { return cmp.Compare(a.entry.offset, b.entry.offset) })
+	for _, located := range segments {
+		if !d.refillScrubBudget(budget) {
+			return
+		}
+		item, err := s.readSegment(s.ctx, located, classRepair)
+		item.Body.Release()
+		if errors.Is(err, errStaleExtent) {
+			return
+		}
+		*budget -= max(int64(located.entry.size), minScrubCost)
+		d.updateCounters(func(counters *Counters) { counters.ScrubbedBytes += int64(located.entry.size) })
+	}
+}
+
+// locateSegments returns the segments of a volume whose entries can be loaded.
+func (s *Store) locateSegments(v *volume) (segments []locatedSegment) {
+	s.mutex.Lock()
+	extents := slices.Clone(v.extents)
+	s.mutex.Unlock()
+	for _, e := range extents {
+		loaded, _ := s.loadExtent(s.ctx, e, classRepair) // A failure gives no entries.
+		for _, stored := range loaded.entries {
+			segments = append(segments, locatedSegment{loaded, stored})
+		}
+	}
+	return segments
+}
+
+// FlipBit inverts one bit of a random stored segment. It exists for fault injection.
+func (s *Store) FlipBit() error {
+	var volumes []*volume
+	for _, d := range s.disks {
+		volumes = append(volumes, d.listVolumes()...)
+	}
+	for _, index := range rand.Perm(len(volumes)) {
+		if segments := s.locateSegments(volumes[index]); len(segments) > 0 {
+			target := segments[rand.IntN(len(segments))].entry
+			s.options.Logger.Warn("flipping a stored bit", "camera", target.header.Camera, "epoch", target.header.Epoch, "sequence", target.header.Sequence)
+			return flipBit(s.options.FS, volumes[index].getPath(volumeSuffix), target.offset+int64(target.size/2))
+		}
+	}
+	return errors.New("no segment is stored yet: inject the fault later")
+}
+
+func flipBit(fileSystem vfs.FS, path string, offset int64) error {
+	file, err := fileSystem.Open(path, vfs.Write)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	value := make([]byte, 1)
+	if _, err := file.ReadAt(value, offset); err != nil {
+		return err
+	}
+	value[0] ^= 1
+	return errors.Join(file.WriteBuffers(offset, value), file.Sync())
+}

@@ -1,0 +1,87 @@
+package volume
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+)
+
+// DiskStatus.IsFull lasts this long after the last early deletion, and as long as no space is freed.
+const fullAlarmDuration = time.Minute
+
+// Counters are a disk's totals since Open.
+type Counters struct {
+	WrittenBytes, WrittenSegments int64
+	Commits                       int64
+	CommitTime                    time.Duration
+	WriteErrors                   int64
+	ReadBytes, ScrubbedBytes      int64
+	// CachedReadBytes were served to readers of live video without a disk read.
+	CachedReadBytes int64
+	// Corruptions counts checksum mismatches, read errors and missing files.
+	Corruptions      int64
+	LastCorruptionAt time.Time
+	// ExpiredBytes were deleted with the cause expired, and EvictedBytes with the cause disk_full.
+	ExpiredBytes, EvictedBytes int64
+}
+
+// DiskStatus describes one disk.
+type DiskStatus struct {
+	Counters
+	Directory string
+	UsedBytes int64
+	// LimitBytes is the quota, or what the file system has room for if that is less.
+	LimitBytes int64
+	// CapacityBytes is how much video the disk is certain to keep: its limit without the headroom,
+	// the preallocated space and the one volume that retention deletes at a time.
+	CapacityBytes int64
+	// HeldBytes is the size of the volumes that remain only because of holds.
+	HeldBytes   int64
+	QueuedBytes int64
+	VolumeCount int
+	// OldestVideo is the earliest Start outside HeldBytes, or zero.
+	OldestVideo clock.Time
+	// CommitLatency is the duration of the last live commit, or of the running one if that is longer.
+	// It is zero on an idle disk.
+	CommitLatency time.Duration
+	// Failure is non-nil while the disk is failed or hung.
+	Failure error
+	IsSlow  bool
+	// IsSaturated is true while live video has arrived for several seconds as fast as the disk writes it.
+	IsSaturated bool
+	// IsFull is true while the disk deletes video before its retention ends, or has no space for writes.
+	IsFull bool
+}
+
+// GetStatus describes each disk, in the order of Options.Directories. It does no I/O.
+func (s *Store) GetStatus() []DiskStatus {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	statuses := make([]DiskStatus, len(s.disks))
+	for index, d := range s.disks {
+		statuses[index] = d.getStatus(time.Now())
+	}
+	return statuses
+}
+
+func (d *disk) getStatus(now time.Time) DiskStatus {
+	volumeSize := d.getFullVolumeSize()
+	status := DiskStatus{
+		Counters: d.counters, Directory: d.directory, UsedBytes: d.usedBytes, LimitBytes: d.spaceLimit,
+		CapacityBytes: max(d.spaceLimit-(headroomVolumes+1)*volumeSize-min(volumeSize, preallocationStep), 0),
+		QueuedBytes:   d.liveWriter.queuedBytes + d.repairWriter.queuedBytes,
+		VolumeCount:   len(d.volumes), CommitLatency: d.liveWriter.getRecentCommitTime(now), Failure: d.lastError,
+	}
+	status.IsSlow = status.CommitLatency >= slowCommitTime
+	status.IsSaturated = d.liveWriter.behindDuration >= saturationTime
+	status.IsFull = !d.lastFullAt.IsZero() && (now.Sub(d.lastFullAt) < fullAlarmDuration || d.usedBytes >= status.CapacityBytes)
+	for _, v := range d.volumes {
+		if v.pinnedBy != nil {
+			status.HeldBytes += v.size
+		} else if len(v.extents) > 0 {
+			status.OldestVideo = min(cmp.Or(status.OldestVideo, v.interval.Start), v.interval.Start)
+		}
+	}
+	return status
+}

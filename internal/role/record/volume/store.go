@@ -1,0 +1,128 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/concurrency"
+)
+
+const (
+	// lateDiskTimeout is how long Open waits for the other disks once one is usable.
+	lateDiskTimeout = 4 * time.Second
+	// A decoded entry block takes blockOverhead plus entrySize for each of its 1 to 256 entries.
+	blockCacheBytes = 48 << 20
+	blockOverhead   = 256
+	entrySize       = 96
+)
+
+// Store holds a node's segments. It is safe for concurrent use.
+type Store struct {
+	options    Options
+	disks      []*disk
+	ctx        context.Context // ends at Close
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	lossSignal signal
+
+	// mutex guards the fields below, and all in-memory state of disks, volumes and write queues.
+	mutex      sync.Mutex
+	streams    map[streamKey]*stream
+	horizons   map[string]horizon
+	routes     map[string]route
+	blockCache *sizedCache[*extent, []entry]
+	tailCache  *sizedCache[segmentKey, tailEntry]
+	policy     *Policy // nil until SetPolicy
+	// newestVideo is the latest End in the index, and newestVideoAt is when it was added.
+	newestVideo   clock.Time
+	newestVideoAt time.Time
+}
+
+// signal wakes one goroutine. Notifications that arrive while it is busy are coalesced.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	concurrency.SendSignal(s)
+}
+
+// Open recovers the store in options.Directories. It fails only when no disk is usable. A disk that
+// is much slower than the first usable one joins the store after Open returns.
+func Open(options Options) (*Store, error) {
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	options.applyDefaults()
+	s := &Store{
+		options: options, lossSignal: newSignal(), tailCache: newTailCache(), newestVideoAt: time.Now(),
+		streams: map[streamKey]*stream{}, horizons: map[string]horizon{}, routes: map[string]route{},
+	}
+	s.blockCache = newBlockCache(blockCacheBytes)
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	results := make(chan recoveredDisk, len(options.Directories))
+	for _, directory := range options.Directories {
+		d := newDisk(s, directory)
+		s.disks = append(s.disks, d)
+		go func() { results <- d.readDisk() }()
+	}
+	recovered, err := collectDisks(results, len(s.disks))
+	if err != nil {
+		s.cancel()
+		return nil, err
+	}
+	s.attachDisks(recovered...)
+	for range len(s.disks) - len(recovered) {
+		s.goroutines.Go(func() {
+			select {
+			case late := <-results:
+				s.attachDisks(late)
+			case <-s.ctx.Done():
+			}
+		})
+	}
+	return s, nil
+}
+
+func newBlockCache(capacity int) *sizedCache[*extent, []entry] {
+	return newSizedCache[*extent](capacity, func(block []entry) int { return blockOverhead + entrySize*cap(block) }, func([]entry) {})
+}
+
+func collectDisks(results <-chan recoveredDisk, diskCount int) (recovered []recoveredDisk, err error) {
+	var deadline <-chan time.Time
+	for len(recovered) < diskCount {
+		select {
+		case result := <-results:
+			recovered, err = append(recovered, result), errors.Join(err, result.err)
+			if result.err == nil && deadline == nil {
+				deadline = time.After(lateDiskTimeout)
+			}
+		case <-deadline:
+			return recovered, nil
+		}
+	}
+	if deadline == nil {
+		return nil, err
+	}
+	return recovered, nil
+}
+
+// Close commits the queued writes, indexes the open volumes and stops the store. It blocks while a
+// disk is hung. An error means only that the next Open has to scan a volume.
+func (s *Store) Close() error {
+	s.mutex.Lock()
+	s.cancel() // Under the mutex, so that no write is queued after the writers' last check.
+	s.mutex.Unlock()
+	s.goroutines.Wait()
+	var failure error
+	for _, d := range s.disks {
+		failure = errors.Join(failure, d.closeError)
+	}
+	return failure
+}
+
+// Losses receives a value when segments may have left GetInventory for a reason other than retention.
+func (s *Store) Losses() <-chan struct{} { return s.lossSignal }

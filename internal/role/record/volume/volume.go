@@ -1,0 +1,89 @@
+package volume
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"sync"
+
+	"github.com/faircam/faircam/internal/base/bufferpool"
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/vfs"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+// A volume's files are named by its ID in 16 hexadecimal digits and one of these suffixes.
+const (
+	volumeSuffix     = ".volume"
+	indexSuffix      = ".index"
+	checkpointSuffix = ".checkpoint"
+)
+
+type volumeState uint8
+
+const (
+	volumeOpen      volumeState = iota // an appender writes to it
+	volumeClosed                       // it needs an index file
+	volumeIndexed                      // it needs a summary in the catalog
+	volumeCataloged                    // it needs nothing
+	volumeDeleted
+)
+
+// volume is one file of batches.
+type volume struct {
+	disk *disk
+	id   uint64 // a counter in the high 32 bits, random in the low 32
+	// fileMutex serializes indexing, reindexing and deletion.
+	fileMutex sync.Mutex
+
+	// Store.mutex guards the remaining fields.
+	state         volumeState
+	size          int64 // end of the last committed batch
+	allocatedSize int64 // size of the file
+	indexSize     int64
+	interval      clock.Interval
+	extents       []*extent
+	lastExtents   map[streamKey]*extent // the extents that an append can extend
+	segmentCount  int
+	// uncheckpointedBatches counts the batches after checkpointOffset, which recovery has to scan.
+	uncheckpointedBatches int
+	checkpointOffset      int64
+	// pinnedBy is the policy under which every segment of the volume is held.
+	pinnedBy *Policy
+}
+
+func (v *volume) getPath(suffix string) string {
+	return filepath.Join(v.disk.directory, fmt.Sprintf("%016x%s", v.id, suffix))
+}
+
+// setFileSizes updates the volume's share of the quota. The caller holds Store.mutex.
+func (v *volume) setFileSizes(allocatedSize, indexSize int64) {
+	v.disk.usedBytes += allocatedSize + indexSize - v.allocatedSize - v.indexSize
+	v.allocatedSize, v.indexSize = allocatedSize, indexSize
+}
+
+// readRange reads any byte range of a Direct file. A range past the end gives io.EOF.
+func readRange(file vfs.File, offset, size int64) (*bufferpool.Buffer, error) {
+	start := vfs.RoundDown(offset)
+	alignedSize := int(vfs.RoundUp(offset+size) - start)
+	buffer := bufferpool.Get(alignedSize + vfs.BlockSize)
+	aligned := vfs.AlignBuffer(buffer.Bytes)[:alignedSize]
+	if _, err := file.ReadAt(aligned, start); err != nil {
+		buffer.Release()
+		return nil, err
+	}
+	buffer.Bytes = aligned[offset-start:][:size]
+	return buffer, nil
+}
+
+// readBody reads a segment's stored bytes and verifies their checksum.
+func readBody(file vfs.File, stored entry) (*bufferpool.Buffer, error) {
+	body, err := readRange(file, stored.offset, int64(stored.size))
+	if errors.Is(err, io.EOF) || err == nil && segment.ComputeChecksum(body.Bytes) != stored.checksum {
+		body.Release()
+		return nil, fmt.Errorf("%w: stored bytes of segment %s of camera %q do not match their checksum",
+			segment.ErrCorrupt, segment.FormatID(stored.header.Epoch, stored.header.Sequence), stored.header.Camera)
+	}
+	return body, err
+}

@@ -1,0 +1,248 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/fairqueue"
+)
+
+const (
+	// A batch takes segments until it has this many bytes. A writer has one unsynced batch at a time.
+	maxLiveBatchBytes   = 16 << 20
+	maxRepairBatchBytes = 4 << 20
+
+	writeQuantum         = 1 << 20
+	maxQueuedPerCamera   = 256
+	maxCameraQueuedBytes = 32 << 20
+	// Above softQueuedBytes a writer accepts only cameras with nothing queued, so that a few cameras
+	// cannot take the queue from the rest.
+	softQueuedBytes = 48 << 20
+	maxQueuedBytes  = 256 << 20
+
+	// behindCommitTime is the commit duration from which the live writer counts as behind.
+	behindCommitTime = 150 * time.Millisecond
+	// A writer is saturated once every commit for saturationTime has been behind or has left a backlog.
+	saturationTime = 5 * time.Second
+)
+
+// writer is the group commit loop of one disk, for live or for repaired segments.
+type writer struct {
+	disk     *disk
+	isRepair bool
+	appender appender
+	watchdog *time.Timer // runs handleSlowCommit
+	// queuedSignal reports a first queued write or an overdue volume, and fullSignal a full batch.
+	queuedSignal, fullSignal signal
+
+	// Store.mutex guards the remaining fields.
+	queue          *fairqueue.Scheduler[*write]
+	queuedBytes    int64
+	inFlight       []*write
+	commitStart    time.Time
+	lastCommitTime time.Duration
+	behindDuration time.Duration // of the latest consecutive commits that were behind or left a backlog
+}
+
+func newWriter(d *disk, isRepair bool) *writer {
+	return &writer{
+		disk: d, isRepair: isRepair, appender: appender{disk: d}, queuedSignal: newSignal(), fullSignal: newSignal(),
+		queue: fairqueue.NewScheduler[*write](fairqueue.Config{
+			Policy: d.store.options.Scheduler, Quantum: writeQuantum,
+			Flow: fairqueue.FlowConfig{MaxItems: maxQueuedPerCamera, MaxCost: maxCameraQueuedBytes},
+		}),
+	}
+}
+
+// getBatchLimit is called under Store.mutex.
+func (w *writer) getBatchLimit() int64 {
+	if w.isRepair {
+		return min(maxRepairBatchBytes, w.disk.getFullVolumeSize())
+	}
+	return min(maxLiveBatchBytes, w.disk.getFullVolumeSize())
+}
+
+// tryPush queues a write if there is room. The caller holds Store.mutex.
+func (w *writer) tryPush(pending *write) bool {
+	size := int64(len(pending.Body.Bytes))
+	isOverLimit := w.queuedBytes > maxQueuedBytes || w.queuedBytes > softQueuedBytes && w.queue.Stats(pending.Camera).QueuedItems > 0
+	if isOverLimit || !w.queue.TryPush(pending.Camera, pending, size) {
+		return false
+	}
+	if w.queuedBytes += size; w.queue.Len() == 1 {
+		w.queuedSignal.notify()
+	}
+	if w.queuedBytes >= w.getBatchLimit() {
+		w.fullSignal.notify()
+	}
+	return true
+}
+
+// popWrites dequeues in DRR order until either limit is reached. The caller holds Store.mutex.
+func (w *writer) popWrites(maxBytes int64, maxCount int) (writes []*write, size int64) {
+	for size < maxBytes && len(writes) < maxCount {
+		ticket, found := w.queue.TryPop()
+		if !found {
+			break
+		}
+		w.queue.Done(ticket, ticket.Cost)
+		writes, size = append(writes, ticket.Item), size+ticket.Cost
+	}
+	w.queuedBytes -= size
+	return writes, size
+}
+
+func (w *writer) run() {
+	s := w.disk.store
+	defer w.appender.closeVolume()
+	intervalTimer := time.NewTimer(0)
+	w.watchdog = time.AfterFunc(math.MaxInt64, w.handleSlowCommit)
+	defer w.watchdog.Stop()
+	for {
+		s.mutex.Lock()
+		writes, size := w.popWrites(w.getBatchLimit(), maxBatchSegments)
+		hasBacklog, isClosing := w.queue.Len() > 0, s.ctx.Err() != nil
+		if len(writes) == 0 || !hasBacklog && w.lastCommitTime < behindCommitTime {
+			w.behindDuration = 0
+		}
+		s.mutex.Unlock()
+		if w.appender.isVolumeComplete() {
+			w.appender.closeVolume()
+		}
+		switch {
+		case len(writes) > 0:
+			intervalTimer.Reset(s.options.CommitInterval)
+			w.commitWrites(writes, size)
+			if !hasBacklog {
+				w.waitForSignal(w.fullSignal, intervalTimer.C)
+			}
+		case isClosing:
+			return
+		default:
+			w.waitForSignal(w.queuedSignal, nil)
+		}
+	}
+}
+
+func (w *writer) waitForSignal(awaited signal, timeout <-chan time.Time) {
+	select {
+	case <-awaited:
+	case <-timeout:
+	case <-w.disk.store.ctx.Done():
+	}
+}
+
+func (w *writer) commitWrites(writes []*write, size int64) {
+	d, s := w.disk, w.disk.store
+	if w.isRepair {
+		// This cannot fail: the context never ends, and the empty key has no other waiter.
+		release, _ := d.gate.acquire(context.Background(), classRepair, "", size)
+		defer release()
+	}
+	s.mutex.Lock()
+	w.inFlight, w.commitStart = writes, time.Now()
+	s.mutex.Unlock()
+
+	w.watchdog.Reset(slowCommitTime)
+	err := w.appender.commit(writes)
+	w.watchdog.Stop()
+
+	w.recordCommit(err)
+	if err != nil {
+		d.logError("commit failed", "segments", len(writes), "error", err)
+		w.rerouteQueue()
+	}
+	for _, pending := range writes {
+		pending.finish(err)
+	}
+}
+
+func (w *writer) recordCommit(err error) {
+	d, now := w.disk, time.Now()
+	d.store.mutex.Lock()
+	defer d.store.mutex.Unlock()
+	if err == nil && !w.isRepair {
+		d.store.cacheAwaitedWrites(w.inFlight, now.Sub(w.commitStart))
+	}
+	w.inFlight, w.lastCommitTime = nil, now.Sub(w.commitStart)
+	w.behindDuration += w.lastCommitTime
+	d.counters.Commits++
+	d.counters.CommitTime += w.lastCommitTime
+	switch {
+	case errors.Is(err, ErrDiskFull): // The disk is healthy, so its copies still count.
+		d.lastFullAt, d.avoidUntil = now, now.Add(slowDiskPenalty)
+	case err != nil:
+		d.recordFailure(err, now)
+	case w.lastCommitTime >= slowCommitTime:
+		d.lastError, d.avoidUntil = nil, now.Add(slowDiskPenalty)
+	default:
+		d.lastError = nil
+	}
+}
+
+// hasSpareBandwidth reports whether the writer is not behind and has less than half a batch queued.
+func (w *writer) hasSpareBandwidth() bool {
+	w.disk.store.mutex.Lock()
+	defer w.disk.store.mutex.Unlock()
+	return w.getRecentCommitTime(time.Now()) < behindCommitTime && w.queuedBytes < w.getBatchLimit()/2
+}
+
+// handleSlowCommit moves the queue to other disks, and fails the batch once the disk counts as hung.
+// The batch's buffers stay referenced, because the kernel may still read them.
+func (w *writer) handleSlowCommit() {
+	s, now := w.disk.store, time.Now()
+	s.mutex.Lock()
+	age, writes := w.getCommitAge(now), w.inFlight
+	if age >= hungCommitTime {
+		w.disk.recordFailure(ErrUnavailable, now)
+	}
+	s.mutex.Unlock()
+	switch {
+	case age >= hungCommitTime:
+		w.disk.logError("disk is hung", "commit_time", age)
+		w.rerouteQueue()
+		for _, pending := range writes {
+			pending.report(ErrUnavailable)
+		}
+	case age >= slowCommitTime:
+		w.watchdog.Reset(hungCommitTime - age)
+		if len(s.disks) > 1 {
+			w.rerouteQueue()
+		}
+	}
+}
+
+func (w *writer) rerouteQueue() {
+	s := w.disk.store
+	s.mutex.Lock()
+	writes, _ := w.popWrites(math.MaxInt64, math.MaxInt)
+	s.mutex.Unlock()
+	for _, pending := range writes {
+		s.enqueue(pending)
+	}
+}
+
+// getCommitAge returns how long the running commit has taken. The caller holds Store.mutex.
+func (w *writer) getCommitAge(now time.Time) time.Duration {
+	if w.inFlight == nil {
+		return 0
+	}
+	return now.Sub(w.commitStart)
+}
+
+// getRecentCommitTime returns the duration of the running commit or, if it is longer, of one that
+// ended within the last second. The caller holds Store.mutex.
+func (w *writer) getRecentCommitTime(now time.Time) time.Duration {
+	if w.inFlight == nil && now.Sub(w.commitStart) > w.lastCommitTime+time.Second {
+		return 0
+	}
+	return max(w.lastCommitTime, w.getCommitAge(now))
+}
+
+func (w *writer) isBehind() bool {
+	w.disk.store.mutex.Lock()
+	defer w.disk.store.mutex.Unlock()
+	return w.getRecentCommitTime(time.Now()) >= behindCommitTime
+}

@@ -1,0 +1,94 @@
+// Package eventlogtest provides an in-memory control plane for tests of the alert path.
+package eventlogtest
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/testutil/nodetest"
+)
+
+// State is the content of a Control.
+type State struct {
+	Nodes         []cluster.Node
+	Cameras       []cluster.Camera
+	Settings      cluster.Settings
+	SamplingShare float64
+}
+
+// Control implements eventlog.Control and analysis.Control. The zero value is an empty cluster.
+type Control struct {
+	mutex sync.Mutex
+	state State
+}
+
+// Update changes the state.
+func (c *Control) Update(change func(*State)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	change(&c.state)
+}
+
+// AddNode creates a node environment and registers it, replacing any node of the same name.
+func (c *Control) AddNode(t testing.TB, name string, role cluster.Role, options ...func(*node.Config)) *node.Env {
+	env := nodetest.NewEnv(t, name, role, options...)
+	c.Update(func(state *State) {
+		state.Nodes = append(slices.DeleteFunc(state.Nodes, func(existing cluster.Node) bool { return existing.Name == name }),
+			cluster.Node{Name: name, Role: role, Machine: env.Config.Machine, Address: env.Server.Address(), State: cluster.NodeActive, JoinedAt: 1})
+	})
+	return env
+}
+
+// UpdateNode changes a registered node.
+func (c *Control) UpdateNode(name string, change func(*cluster.Node)) {
+	c.Update(func(state *State) {
+		change(&state.Nodes[slices.IndexFunc(state.Nodes, func(existing cluster.Node) bool { return existing.Name == name })])
+	})
+}
+
+// FetchNodes returns all nodes.
+func (c *Control) FetchNodes(context.Context) (nodes []cluster.Node, err error) {
+	c.Update(func(state *State) { nodes = slices.Clone(state.Nodes) })
+	return nodes, nil
+}
+
+// ListNodes returns the nodes of a role that are not removed.
+func (c *Control) ListNodes(role cluster.Role) []cluster.Node {
+	nodes, _ := c.FetchNodes(context.Background())
+	return slices.DeleteFunc(nodes, func(existing cluster.Node) bool {
+		return existing.Role != role || existing.State == cluster.NodeRemoved
+	})
+}
+
+// ListSubset is ListNodes.
+func (c *Control) ListSubset(role cluster.Role) []cluster.Node { return c.ListNodes(role) }
+
+// FetchCameras returns those of the cameras that exist.
+func (c *Control) FetchCameras(_ context.Context, ids []string) (cameras []cluster.Camera, err error) {
+	c.Update(func(state *State) { cameras = slices.Clone(state.Cameras) })
+	return slices.DeleteFunc(cameras, func(camera cluster.Camera) bool { return !slices.Contains(ids, camera.ID) }), nil
+}
+
+// GetCamera returns one camera.
+func (c *Control) GetCamera(id string) (cluster.Camera, bool) {
+	if cameras, _ := c.FetchCameras(context.Background(), []string{id}); len(cameras) > 0 {
+		return cameras[0], true
+	}
+	return cluster.Camera{}, false
+}
+
+// GetSettings returns State.Settings.
+func (c *Control) GetSettings() (settings cluster.Settings) {
+	c.Update(func(state *State) { settings = state.Settings })
+	return settings
+}
+
+// GetSamplingShare returns State.SamplingShare.
+func (c *Control) GetSamplingShare() (share float64) {
+	c.Update(func(state *State) { share = state.SamplingShare })
+	return share
+}

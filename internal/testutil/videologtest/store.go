@@ -1,0 +1,152 @@
+// Package videologtest provides in-memory models of a record node's store and of the control
+// state, for the deterministic simulation and for tests of replication over real connections.
+package videologtest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/faircam/faircam/internal/base/bufferpool"
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+// BuildSegment returns a plaintext segment with one keyframe, whose single NAL unit is payload.
+func BuildSegment(camera string, interval clock.Interval, payload []byte) segment.Segment {
+	var builder segment.Builder
+	builder.AddFrame(media.Frame{
+		Time: interval.Start, Keyframe: true, Parameters: &media.Parameters{}, Data: media.AppendNALUnit(nil, payload),
+	})
+	return builder.Finish(camera, interval)
+}
+
+type logKey struct {
+	camera string
+	epoch  uint32
+}
+
+type storedSegment struct {
+	segment.Header
+	body []byte
+}
+
+// Store implements the queries of protocol.Store. Its user adds an Append that calls Insert.
+// The zero value is empty and ready.
+type Store struct {
+	mutex    sync.Mutex
+	logs     map[logKey][]storedSegment
+	horizons map[string]segment.Run
+}
+
+func findSequence(log []storedSegment, sequence uint64) (int, bool) {
+	return slices.BinarySearchFunc(log, sequence, func(s storedSegment, sequence uint64) int { return cmp.Compare(s.Sequence, sequence) })
+}
+
+// Insert makes s visible and releases its body.
+func (m *Store) Insert(s segment.Segment) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.logs == nil {
+		m.logs, m.horizons = map[logKey][]storedSegment{}, map[string]segment.Run{}
+	}
+	key := logKey{s.Camera, s.Epoch}
+	if index, found := findSequence(m.logs[key], s.Sequence); !found {
+		m.logs[key] = slices.Insert(m.logs[key], index, storedSegment{s.Header, slices.Clone(s.Body.Bytes)})
+	}
+	s.Body.Release()
+}
+
+// DeleteSegments loses the segments that match, without a trace.
+func (m *Store) DeleteSegments(match func(segment.Header) bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for key, log := range m.logs {
+		m.logs[key] = slices.DeleteFunc(log, func(s storedSegment) bool { return match(s.Header) })
+	}
+}
+
+// ExpireSegments deletes the segments that end at or before limit, as retention does.
+func (m *Store) ExpireSegments(limit clock.Time) {
+	m.DeleteSegments(func(header segment.Header) bool {
+		if header.End <= limit && header.End > m.horizons[header.Camera].End {
+			m.horizons[header.Camera] = header.Run()
+		}
+		return header.End <= limit
+	})
+}
+
+// CorruptSegments flips one bit of every body.
+func (m *Store) CorruptSegments() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, log := range m.logs {
+		for _, s := range log {
+			s.body[len(s.body)/2] ^= 1
+		}
+	}
+}
+
+// CountSegments returns the number of stored segments.
+func (m *Store) CountSegments() (count int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, log := range m.logs {
+		count += len(log)
+	}
+	return count
+}
+
+// Read implements protocol.Store, without verifying the body.
+func (m *Store) Read(_ context.Context, camera string, epoch uint32, sequence uint64) (segment.Segment, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	log := m.logs[logKey{camera, epoch}]
+	index, found := findSequence(log, sequence)
+	if !found {
+		return segment.Segment{}, errors.New("segment is not stored")
+	}
+	return segment.Segment{Header: log[index].Header, Body: bufferpool.Copy(log[index].body)}, nil
+}
+
+// ListHeaders implements protocol.Store.
+func (m *Store) ListHeaders(_ context.Context, camera string, epoch uint32, firstSequence uint64, interval clock.Interval, limit int) ([]segment.Header, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var headers []segment.Header
+	for _, s := range m.logs[logKey{camera, epoch}] {
+		if s.Sequence >= firstSequence && s.Interval().Overlaps(interval) && len(headers) < limit {
+			headers = append(headers, s.Header)
+		}
+	}
+	return headers, nil
+}
+
+// ListRuns implements protocol.Store.
+func (m *Store) ListRuns(_ context.Context, camera string, epoch uint32, interval clock.Interval) ([]segment.Run, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var runs []segment.Run
+	for _, s := range m.logs[logKey{camera, epoch}] {
+		runs = append(runs, s.Run())
+	}
+	runs = segment.MergeRuns(runs)
+	for len(runs) > 1 && runs[1].End <= interval.Start {
+		runs = runs[1:]
+	}
+	for len(runs) > 1 && runs[len(runs)-2].Start >= interval.End {
+		runs = runs[:len(runs)-1]
+	}
+	return runs, nil
+}
+
+// GetHorizon implements protocol.Store.
+func (m *Store) GetHorizon(camera string) (segment.Run, cluster.GapCause) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.horizons[camera], cluster.CauseExpired
+}

@@ -1,0 +1,48 @@
+package videolog
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/faircam/faircam/internal/videolog/protocol"
+)
+
+var (
+	eventsMetric = prometheus.NewDesc("faircam_replication_events_total",
+		"Events of this node's writers.", []string{"event"}, nil)
+	inFlightMetric = prometheus.NewDesc("faircam_replication_in_flight_bytes",
+		"Segment bytes that a record node has not yet confirmed.", []string{"peer"}, nil)
+	linksMetric = prometheus.NewDesc("faircam_replication_links",
+		"Links to record nodes, by state.", []string{"state"}, nil)
+)
+
+// senderCollector implements prometheus.Collector.
+type senderCollector struct{ *Sender }
+
+func (c senderCollector) Describe(output chan<- *prometheus.Desc) {
+	output <- eventsMetric
+	output <- inFlightMetric
+	output <- linksMetric
+}
+
+func (c senderCollector) Collect(output chan<- prometheus.Metric) {
+	var counters protocol.Counters
+	var links []protocol.LinkStatus
+	c.runCore(func() { counters, links = c.core.GetCounters(), c.core.ListLinks() })
+	for event, count := range map[string]uint64{
+		"acknowledgement": counters.Acknowledged, "write": counters.Writes, "forward": counters.Forwards, "hedge": counters.Hedges,
+		"probe": counters.Probes, "graylisting": counters.Graylistings, "rollover": counters.Rollovers,
+		"provisional_seal": counters.ProvisionalSeals, "failed_request": c.failureCount.Load(),
+	} {
+		output <- prometheus.MustNewConstMetric(eventsMetric, prometheus.CounterValue, float64(count), event)
+	}
+	for _, link := range links {
+		output <- prometheus.MustNewConstMetric(inFlightMetric, prometheus.GaugeValue, float64(link.InFlightBytes), link.Node)
+	}
+	status := c.GetStatus()
+	for state, count := range map[string]int{
+		"healthy":    status.ReachableCount - len(status.SlowNodes),
+		"graylisted": len(status.SlowNodes), "unreachable": len(status.UnreachableNodes),
+	} {
+		output <- prometheus.MustNewConstMetric(linksMetric, prometheus.GaugeValue, float64(count), state)
+	}
+}

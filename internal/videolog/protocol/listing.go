@@ -1,0 +1,161 @@
+package protocol
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+// MissingRange is an interval whose acknowledged segments cannot be read. Cause is expired,
+// disk_full, unavailable or data_lost. Start is zero when it is unknown.
+type MissingRange struct {
+	clock.Interval
+	Cause cluster.GapCause
+}
+
+// SegmentInfo is a listed segment with the locations of its copies.
+type SegmentInfo struct {
+	segment.Header
+	Nodes    []string
+	Machines []string
+}
+
+// Listing merges the answers of an epoch's members to one KindList request. Every sequence up to
+// the bound is known to exist, so the result is complete as soon as no sequence is missing,
+// whichever members have not answered.
+type Listing struct {
+	request      Request
+	bound        Watermark
+	pendingCount int
+	runs         []segment.Run
+	segments     []SegmentInfo
+	horizon      Horizon
+}
+
+// NewListing returns an empty listing. bound is the epoch's seal, or a watermark that was obtained
+// before the request was sent; its Start may be any lower bound.
+func NewListing(request Request, bound Watermark, memberCount int) *Listing {
+	return &Listing{request: request, bound: bound, pendingCount: memberCount}
+}
+
+// AddResponse merges the answer of one member. A failure says nothing about what the member holds.
+func (l *Listing) AddResponse(node string, response Response) {
+	if response.Status != StatusOK {
+		return
+	}
+	l.pendingCount--
+	l.horizon = l.horizon.Merge(response.Horizon)
+	for _, run := range response.Runs {
+		if run.Last > l.bound.Sequence {
+			run.Last, run.End = l.bound.Sequence, l.bound.End
+		}
+		if run.First <= run.Last {
+			l.runs = append(l.runs, run)
+		}
+	}
+	l.runs = segment.MergeRuns(l.runs)
+	l.addHeaders(node, response.Headers)
+}
+
+func (l *Listing) addHeaders(node string, headers []segment.Header) {
+	knownCount := len(l.segments)
+	for _, header := range headers {
+		index, found := slices.BinarySearchFunc(l.segments[:knownCount], header.Sequence, func(info SegmentInfo, sequence uint64) int {
+			return cmp.Compare(info.Sequence, sequence)
+		})
+		if found {
+			l.segments[index].Nodes = append(l.segments[index].Nodes, node)
+		} else if header.Sequence <= l.bound.Sequence {
+			l.segments = append(l.segments, SegmentInfo{Header: header, Nodes: append(make([]string, 0, CopyCount), node)})
+		}
+	}
+	slices.SortFunc(l.segments, func(a, b SegmentInfo) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	l.segments = l.segments[:min(len(l.segments), l.request.Limit)]
+}
+
+// Progress says what further answers can add to a Listing.
+type Progress int
+
+// Values of Progress.
+const (
+	// MissingSegments means that a member that has not answered may hold more segments.
+	MissingSegments Progress = iota
+	// MissingLocations means that every segment is listed, but not with all of its copies.
+	MissingLocations
+	// MissingExpired means that only segments are missing that other members have already deleted.
+	MissingExpired
+	Complete
+)
+
+// GetProgress returns what further answers can add.
+func (l *Listing) GetProgress() Progress {
+	missing := l.ListMissing()
+	switch {
+	case l.pendingCount == 0:
+		return Complete
+	case len(missing) > 0 && l.pendingCount >= CopyCount,
+		slices.ContainsFunc(missing, func(r MissingRange) bool { return r.Cause == cluster.CauseUnavailable }):
+		return MissingSegments
+	case slices.ContainsFunc(l.segments, func(info SegmentInfo) bool { return len(info.Nodes) < CopyCount }):
+		return MissingLocations
+	case len(missing) > 0:
+		return MissingExpired
+	}
+	return Complete
+}
+
+// ListRuns returns the runs that overlap the requested interval.
+func (l *Listing) ListRuns() []segment.Run {
+	return slices.DeleteFunc(slices.Clone(l.runs), func(run segment.Run) bool { return !run.Interval().Overlaps(l.request.Interval) })
+}
+
+// ListSegments returns the first Limit segments that overlap the requested interval.
+func (l *Listing) ListSegments() []SegmentInfo { return l.segments }
+
+// ListMissing returns the parts of the requested interval that lie between listed sequences that
+// are not consecutive.
+func (l *Listing) ListMissing() []MissingRange {
+	var missing []MissingRange
+	previous := segment.Run{End: l.bound.Start}
+	for _, run := range append(slices.Clip(l.runs), segment.Run{First: l.bound.Sequence + 1, Start: l.bound.End}) {
+		if run.First > previous.Last+1 {
+			deletedUntil := min(max(previous.End, l.horizon.Run.End), run.Start)
+			cause := cluster.CauseUnavailable
+			if l.pendingCount == 0 {
+				cause = cluster.CauseDataLost
+			}
+			missing = AppendMissing(missing, clock.Interval{Start: previous.End, End: deletedUntil}, l.request.Interval, l.horizon.Cause)
+			// If deletion accounts for every missing sequence, the rest was never recorded.
+			if !l.horizon.Covers(l.request.Epoch, run.First-1, run.Start) {
+				missing = AppendMissing(missing, clock.Interval{Start: deletedUntil, End: run.Start}, l.request.Interval, cause)
+			}
+		}
+		previous = run
+	}
+	return missing
+}
+
+// AppendMissing appends the part of interval that lies within bounds, if any.
+func AppendMissing(missing []MissingRange, interval, bounds clock.Interval, cause cluster.GapCause) []MissingRange {
+	clipped := clock.Interval{Start: max(interval.Start, bounds.Start), End: min(interval.End, bounds.End)}
+	if clipped.Start >= clipped.End {
+		return missing
+	}
+	return append(missing, MissingRange{Interval: clipped, Cause: cause})
+}
+
+// Merge returns the later horizon.
+func (h Horizon) Merge(other Horizon) Horizon {
+	if other.Run.End > h.Run.End {
+		return other
+	}
+	return h
+}
+
+// Covers reports whether deletion has reached a segment that ends at or before end.
+func (h Horizon) Covers(epoch uint32, sequence uint64, end clock.Time) bool {
+	return h.Run.End != 0 && (h.Run.End >= end || h.Run.Epoch == epoch && h.Run.Last >= sequence)
+}

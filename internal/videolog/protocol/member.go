@@ -1,0 +1,152 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+const maxFailureBackoff = 4 * time.Second
+
+// member is a writer's state for one node of its nodeset.
+type member struct {
+	writer  *Writer
+	link    *link
+	machine string
+
+	// After a failed request the member is unusable for retryInterval and a last resort for backoff.
+	failedAt, backoff time.Duration
+
+	// announcedGeneration is the link generation in which the replica last accepted the epoch, and
+	// unfencedGeneration the one for which Request.Unfenced has been proved.
+	announcedGeneration, unfencedGeneration uint64
+	isAnnouncing, isProving                 bool
+	nextAnnouncement                        time.Duration
+
+	// publishedSequence is the highest watermark that the replica has confirmed.
+	publishedSequence uint64
+	isPublishing      bool
+}
+
+// enterEpoch starts writing to epoch.
+func (w *Writer) enterEpoch(epoch cluster.Epoch) {
+	w.state, w.epoch, w.watermark, w.acknowledged = stateActive, epoch, Watermark{}, Watermark{}
+	names := slices.Clone(epoch.Nodeset)
+	if len(names) > CopyCount {
+		// The first two are the steady pair. Rotating the others by camera spreads the load that
+		// leaves a slow node.
+		spares := names[CopyCount:]
+		offset := int(segment.ComputeChecksum([]byte(w.camera))>>8) % len(spares)
+		copy(spares, slices.Concat(spares[offset:], spares[:offset]))
+	}
+	camera, _ := w.sender.runtime.GetCamera(w.camera)
+	flow := buildFlowConfig(camera.Spec.BitrateMbps)
+	for _, name := range names {
+		m := &member{writer: w, link: w.sender.getLink(name), machine: GetMachine(w.sender.runtime, name)}
+		m.link.memberCount++
+		m.link.queue.Configure(w.getFlowKey(), flow)
+		w.members = append(w.members, m)
+	}
+	w.options.OnChange()
+}
+
+// leaveEpoch abandons all writes, so that nothing more is acknowledged in the current epoch.
+func (w *Writer) leaveEpoch() {
+	for _, e := range w.window {
+		w.resetEntry(e)
+	}
+	for _, m := range w.members {
+		m.link.memberCount--
+		m.link.queue.Remove(w.getFlowKey())
+	}
+	w.members = nil
+}
+
+// getFlowKey returns the writer's key in the link schedulers. No camera ID contains a NUL byte.
+func (w *Writer) getFlowKey() string {
+	if w.options.Import {
+		return w.camera + "\x00" + segment.FormatID(w.epoch.Number, 0)
+	}
+	return w.camera
+}
+
+func (m *member) isCurrent() bool { return slices.Contains(m.writer.members, m) }
+
+func (m *member) buildRequest(kind Kind) Request {
+	return Request{
+		Kind: kind, Camera: m.writer.camera, Epoch: m.writer.epoch.Number, Watermark: m.writer.watermark,
+		Incarnation: m.link.incarnation, Unfenced: m.unfencedGeneration == m.link.generation,
+	}
+}
+
+// applyStatus accounts for the answer to a write or an announcement.
+func (m *member) applyStatus(status Status) {
+	switch status {
+	case StatusOK:
+		m.announcedGeneration, m.backoff = m.link.generation, 0
+	case StatusFenced:
+		m.writer.stop(ErrFenced)
+	default:
+		m.failedAt = m.writer.sender.runtime.GetUptime()
+		m.backoff = min(max(2*m.backoff, retryInterval), maxFailureBackoff)
+	}
+}
+
+// announceEpoch gives the watermark to each incarnation of each member, which reconciles a replica
+// that has restarted: it knows from then on which of its earlier copies can still count.
+func (w *Writer) announceEpoch() {
+	for _, m := range w.members {
+		if w.options.Import || m.announcedGeneration == m.link.generation || m.isAnnouncing ||
+			!m.link.isReachable() || w.sender.runtime.GetUptime() < m.nextAnnouncement {
+			continue
+		}
+		m.isAnnouncing = true
+		m.sendAnnouncement(func(status Status) {
+			m.isAnnouncing, m.nextAnnouncement = false, w.sender.runtime.GetUptime()+m.backoff
+			if status == StatusUnknownFences {
+				m.proveUnfenced()
+			}
+		})
+	}
+}
+
+func (m *member) sendAnnouncement(done func(Status)) {
+	generation := m.link.generation
+	m.writer.sender.runtime.Call(m.link.node, m.buildRequest(KindAnnounce), func(response Response) {
+		if !m.link.acceptResponse(generation, response) || !m.isCurrent() {
+			done(StatusUnavailable)
+			return
+		}
+		m.applyStatus(response.Status)
+		done(response.Status)
+	})
+}
+
+// proveUnfenced lets a restarted replica accept writes while control is unreachable. A takeover
+// leaves at most one member unfenced, and none of a nodeset of two. If more than that accept the
+// epoch after the restart, no takeover had fenced its quorum before it.
+func (m *member) proveUnfenced() {
+	if m.isProving {
+		return
+	}
+	generation, pendingCount := m.link.generation, 0
+	missingCount := min(CopyCount, len(m.writer.members)-1)
+	for _, other := range m.writer.members {
+		if other == m || !other.link.isReachable() {
+			continue
+		}
+		m.isProving = true
+		pendingCount++
+		other.sendAnnouncement(func(status Status) {
+			pendingCount--
+			m.isProving = pendingCount > 0
+			if status == StatusOK {
+				if missingCount--; missingCount == 0 {
+					m.unfencedGeneration, m.nextAnnouncement = generation, 0
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,140 @@
+package protocol
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+// Limits of one KindList response, which keep it within a frame.
+const (
+	MaxListedHeaders = 10_000
+	MaxListedRuns    = 200_000
+)
+
+var allTime = clock.Interval{End: clock.MaxTime}
+
+func (r *Replica) getTail(ctx context.Context, request Request) Response {
+	r.mutex.Lock()
+	camera := r.getCamera(request.Camera)
+	epoch := camera.epochs[request.Epoch]
+	if request.Watermark.Sequence > epoch.readerWatermark.Sequence {
+		epoch = camera.prepareEpoch(request.Epoch)
+		epoch.readerWatermark = request.Watermark
+		camera.epochs[request.Epoch] = epoch
+	}
+	isFenced := request.Epoch <= camera.fencedThrough
+	isReconciled := epoch.isAnnounced || r.knowsFences && request.Epoch > camera.newestAtStart
+	r.mutex.Unlock()
+
+	stored, err := r.readStoredWatermark(ctx, request)
+	if err != nil {
+		return describeFailure(err)
+	}
+	watermark := epoch.watermark.Merge(stored)
+	headers, err := r.config.Store.ListHeaders(ctx, request.Camera, request.Epoch, stored.Sequence, allTime, MaxListedHeaders)
+	if err != nil {
+		return describeFailure(err)
+	}
+	return Response{
+		Status: StatusOK, Watermark: watermark, Committed: epoch.readerWatermark, Headers: headers,
+		Reconciled: isReconciled, Fenced: isFenced, Uptime: r.config.GetUptime(),
+	}
+}
+
+func (r *Replica) getFence(request Request) Response {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	camera, response := r.getCamera(request.Camera), Response{Status: StatusUnknownFences}
+	if request.Epoch <= camera.fencedThrough {
+		response.Status = StatusFenced
+	} else if r.isProvedUnfenced(camera, request.Epoch) {
+		response.Status = StatusOK
+	}
+	if r.knowsFences {
+		newest := camera.newestAtStart
+		for number := range camera.epochs {
+			newest = max(newest, number)
+		}
+		response.NewestEpoch = &newest
+	}
+	for _, span := range camera.copiedSpans {
+		if span.Interval().Overlaps(request.Interval) {
+			response.Runs = append(response.Runs, span)
+		}
+	}
+	return response
+}
+
+// recordCopy lets a reader that cannot reach control notice an import.
+func (r *Replica) recordCopy(header segment.Header) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	camera := r.getCamera(header.Camera)
+	spans := camera.copiedSpans
+	index, found := slices.BinarySearchFunc(spans, header.Epoch, func(span segment.Run, epoch uint32) int { return cmp.Compare(span.Epoch, epoch) })
+	if !found {
+		spans = slices.Insert(spans, index, segment.Run{Epoch: header.Epoch, Start: header.Start})
+	}
+	spans[index].Start, spans[index].End = min(spans[index].Start, header.Start), max(spans[index].End, header.End)
+	camera.copiedSpans = spans[max(len(spans)-retainedEpochCount, 0):]
+}
+
+// readStoredWatermark returns the watermark in the header of the epoch's last local segment.
+func (r *Replica) readStoredWatermark(ctx context.Context, request Request) (Watermark, error) {
+	runs, err := r.config.Store.ListRuns(ctx, request.Camera, request.Epoch, clock.Interval{Start: clock.MaxTime, End: clock.MaxTime})
+	if err != nil || len(runs) == 0 {
+		return Watermark{}, err
+	}
+	headers, err := r.config.Store.ListHeaders(ctx, request.Camera, request.Epoch, runs[len(runs)-1].Last, allTime, 1)
+	if err != nil || len(headers) == 0 {
+		return Watermark{}, err
+	}
+	return Watermark{Sequence: headers[0].Watermark}, nil
+}
+
+func (r *Replica) listSegments(ctx context.Context, request Request) Response {
+	response := Response{Status: StatusOK}
+	var err error
+	// The order of the three reads makes the headers cover the runs, and the horizon cover any deletion.
+	if response.Runs, err = r.config.Store.ListRuns(ctx, request.Camera, request.Epoch, request.Interval); err != nil {
+		return describeFailure(err)
+	}
+	if len(response.Runs) > MaxListedRuns {
+		return describeFailure(fmt.Errorf("interval has %d runs, above the limit of %d: query a shorter one", len(response.Runs), MaxListedRuns))
+	}
+	if request.Limit > 0 {
+		limit := min(request.Limit, MaxListedHeaders)
+		if response.Headers, err = r.config.Store.ListHeaders(ctx, request.Camera, request.Epoch, 1, request.Interval, limit); err != nil {
+			return describeFailure(err)
+		}
+	}
+	response.Horizon = r.getHorizon(request.Camera)
+	return response
+}
+
+func (r *Replica) readSegment(ctx context.Context, request Request) Response {
+	stored, err := r.config.Store.Read(ctx, request.Camera, request.Epoch, request.Sequence)
+	if err == nil {
+		return Response{Status: StatusOK, Segment: stored}
+	}
+	if !errors.Is(err, segment.ErrCorrupt) && !r.isAbsent(ctx, request) {
+		return describeFailure(err)
+	}
+	return Response{Status: StatusNotFound, Horizon: r.getHorizon(request.Camera)}
+}
+
+func (r *Replica) isAbsent(ctx context.Context, request Request) bool {
+	headers, err := r.config.Store.ListHeaders(ctx, request.Camera, request.Epoch, request.Sequence, allTime, 1)
+	return err == nil && (len(headers) == 0 || headers[0].Sequence != request.Sequence)
+}
+
+func (r *Replica) getHorizon(camera string) Horizon {
+	run, cause := r.config.Store.GetHorizon(camera)
+	return Horizon{Run: run, Cause: cause}
+}

@@ -1,0 +1,154 @@
+package protocol_test
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/testutil/videologtest"
+	"github.com/faircam/faircam/internal/videolog/protocol"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+const segmentDuration = 250 * time.Millisecond
+
+var errControlUnavailable = errors.New("control did not answer")
+
+// captureNode drives a Sender as the capture role does, and implements protocol.Runtime.
+type captureNode struct {
+	*process
+	config protocol.SenderConfig
+	sender *protocol.Sender
+	view   map[string]cluster.Camera
+	feeds  map[string]*feed
+}
+
+// feed is a session with a camera. The segments from next onwards wait for the writer.
+type feed struct {
+	writer *protocol.Writer
+	next   clock.Time
+}
+
+func (n *captureNode) startSender() {
+	n.process = n.startProcess(n.name)
+	n.view, n.feeds, n.config.Name = nil, map[string]*feed{}, n.name
+	n.sender = protocol.NewSender(n.config, n)
+	if n.mutation == withoutSecondCopy {
+		n.sender.SetCopyCount(1)
+	}
+	n.handleRequest = func(request protocol.Request, reply func(protocol.Response)) { reply(n.sender.GetWatermark(request)) }
+	n.repeatAction(protocol.TickInterval, func() {
+		n.sender.Tick()
+		for _, id := range n.cameraIDs {
+			n.advanceFeed(id)
+		}
+	})
+	var viewTime time.Duration
+	n.repeatAction(300*time.Millisecond, func() {
+		view, sentAt := maps.Clone(n.cameras), n.now
+		n.processes[controlName].sendMessage(n.process, func() {
+			if sentAt > viewTime {
+				n.view, viewTime = view, sentAt
+			}
+		})
+	})
+}
+
+func (n *captureNode) crashFor(downtime time.Duration) {
+	if !n.hasCrashed {
+		n.writeTrace("%s crashes", n.name)
+		n.hasCrashed = true
+		n.scheduleEvent(downtime, n.startSender)
+	}
+}
+
+// advanceFeed starts a feed for an owned camera. A feed ends only when its writer stops.
+func (n *captureNode) advanceFeed(id string) {
+	switch f := n.feeds[id]; {
+	case f == nil && n.view[id].Owner == n.name:
+		options := protocol.WriterOptions{OnChange: func() {}, OnAcknowledge: func(header segment.Header, _ []string) {
+			n.recordAcknowledgement(header)
+		}}
+		start := n.GetClusterTime().Add(-n.drawDuration(time.Second))
+		if n.drawBool(0.5) {
+			options.WaitUntil = n.GetClusterTime()
+		}
+		n.feeds[id] = &feed{n.sender.OpenWriter(id, options), start}
+	case f == nil:
+	case f.writer.Err() != nil:
+		n.closeFeed(id)
+	case f.writer.IsReady():
+		f.next = max(f.next, f.writer.PreviousEnd())
+		for f.next.Add(segmentDuration) <= n.GetClusterTime() && f.writer.HasCredit() {
+			interval := clock.Interval{Start: f.next, End: f.next.Add(segmentDuration)}
+			err := f.writer.Append(videologtest.BuildSegment(id, interval, append(fmt.Append(nil, n.random.Uint64()), n.segmentPadding...)))
+			n.requireTrue(err == nil, "append failed: %v", err)
+			if f.next = interval.End; n.drawBool(0.05) {
+				f.next = f.next.Add(segmentDuration) // the camera stalls
+			}
+		}
+	}
+}
+
+func (n *captureNode) closeFeed(id string) {
+	if f := n.feeds[id]; f != nil {
+		f.writer.Close(nil)
+		delete(n.feeds, id)
+	}
+}
+
+func (n *captureNode) GetCamera(id string) (cluster.Camera, bool) {
+	camera, found := n.view[id]
+	return camera, found
+}
+
+func (n *captureNode) GetNode(name string) (cluster.Node, bool) {
+	for _, record := range n.records {
+		if record.isRemoved && record.name == name {
+			return cluster.Node{Name: name, Machine: name, State: cluster.NodeRemoved}, true
+		}
+	}
+	node := cluster.Node{Name: name, Machine: name, State: cluster.NodeActive}
+	if n.processes[name].hasCrashed {
+		node.DownSince = timeOrigin
+	}
+	return node, true
+}
+
+// callControl runs apply on the control process, and then the function that it returns on this one.
+func (n *captureNode) callControl(onFailure func(), apply func() func()) {
+	callProcess(n.process, n.processes[controlName], onFailure, func(reply func(func())) { reply(apply()) }, func(done func()) { done() })
+}
+
+func (n *captureNode) OpenEpoch(id string, _ bool, done func(cluster.Camera, cluster.Epoch, error)) {
+	n.callControl(func() { done(cluster.Camera{}, cluster.Epoch{}, errControlUnavailable) }, func() func() {
+		if n.cameras[id].Owner != n.name {
+			return func() { done(cluster.Camera{}, cluster.Epoch{}, protocol.ErrRejected) }
+		}
+		camera, epoch := videologtest.AppendEpoch(n.cameras[id], cluster.Epoch{Owner: n.name, Nodeset: n.drawNodeset()})
+		n.cameras[id] = camera
+		n.writeTrace("%s opens %s epoch %d on %v", n.name, id, epoch.Number, epoch.Nodeset)
+		return func() { done(camera, epoch, nil) }
+	})
+}
+
+func (s *simulation) drawNodeset() (nodeset []string) {
+	for _, index := range s.random.Perm(len(s.records)) {
+		if record := s.records[index]; !record.isRemoved && len(nodeset) < s.nodesetSize {
+			nodeset = append(nodeset, record.name)
+		}
+	}
+	return nodeset
+}
+
+func (n *captureNode) CommitSeal(id string, epoch uint32, seal cluster.Seal, done func(cluster.Seal, error)) {
+	n.callControl(func() { done(cluster.Seal{}, errControlUnavailable) }, func() func() {
+		camera, stored := videologtest.CommitSeal(n.cameras[id], epoch, seal)
+		n.cameras[id] = camera
+		n.writeTrace("%s proposes %+v for %s epoch %d; stored is %+v", n.name, seal, id, epoch, stored)
+		return func() { done(stored, nil) }
+	})
+}

@@ -1,0 +1,223 @@
+package protocol
+
+import (
+	"errors"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+const (
+	// A handover stops waiting for an owner that does not answer or whose watermark does not advance.
+	handoverReplyTimeout    = 300 * time.Millisecond
+	handoverStallLimit      = time.Second
+	handoverProgressTimeout = 2 * time.Second
+	// An owner that is working through a backlog gets longer. A fence would only make it send that again.
+	laggingOwnerTimeout = 5 * time.Second
+	maxHandoverDuration = 5 * time.Minute
+
+	// drainTimeout bounds how long a rollover waits for the old epoch's writes.
+	drainTimeout = 500 * time.Millisecond
+)
+
+// transition is the state of a writer on its way into an epoch, by takeover or by rollover.
+type transition struct {
+	isRolloverDue bool
+	isOpening     bool
+	nextOpen      time.Duration
+	deadline      time.Duration // of the handover or the drain
+
+	// previousOwnerEnd is the watermark of the previous owner, which last advanced at progressAt.
+	previousOwnerEnd clock.Time
+	progressAt       time.Duration
+	hasAdvanced      bool
+	hasBacklog       bool // in the previous owner's last answer
+	isPolling        bool
+	polledAt         time.Duration
+
+	newestEpoch   cluster.Epoch
+	earlierEpochs []cluster.Epoch // of the same kind as newestEpoch, as of its opening
+}
+
+func (w *Writer) advanceTransition() {
+	if w.state == stateHandover && w.pollPreviousOwner() {
+		w.state = stateOpening
+	}
+	switch {
+	case w.state == stateOpening, w.state == stateActive && w.isRolloverDue:
+		w.openEpoch()
+	case w.state == stateDraining:
+		w.finishRollover()
+	}
+}
+
+// pollPreviousOwner reports whether the handover is over.
+func (w *Writer) pollPreviousOwner() bool {
+	runtime := w.sender.runtime
+	now := runtime.GetUptime()
+	camera, _ := runtime.GetCamera(w.camera)
+	epoch, found := camera.GetLatestEpoch()
+	progressTimeout := handoverProgressTimeout
+	if w.hasAdvanced || w.hasBacklog && now-w.polledAt < handoverStallLimit {
+		progressTimeout = laggingOwnerTimeout
+	}
+	if !found || epoch.Seal != nil || epoch.Owner == w.sender.config.Name || w.previousOwnerEnd >= w.options.WaitUntil ||
+		now >= w.deadline || now-w.progressAt > progressTimeout {
+		return true
+	}
+	if w.isPolling {
+		return now-w.polledAt > handoverReplyTimeout && !w.shouldWaitForSilentOwner(epoch.Owner)
+	}
+	w.isPolling, w.polledAt = true, now
+	request := Request{Kind: KindGetWatermark, Camera: w.camera, Epoch: epoch.Number, Interval: clock.Interval{End: w.options.WaitUntil}}
+	runtime.Call(epoch.Owner, request, func(response Response) {
+		w.isPolling, w.hasBacklog = false, response.StallDuration > 0
+		if response.Watermark.End > w.previousOwnerEnd {
+			w.hasAdvanced = w.previousOwnerEnd != 0
+			w.previousOwnerEnd, w.progressAt = response.Watermark.End, runtime.GetUptime()
+		}
+		isProgressing := response.Status == StatusOK && (w.hasAdvanced || response.StallDuration < handoverStallLimit)
+		if w.state == stateHandover && (!isProgressing || w.previousOwnerEnd >= w.options.WaitUntil) {
+			w.state = stateOpening
+			w.advance()
+		}
+	})
+	return false
+}
+
+// shouldWaitForSilentOwner reports whether an owner that does not answer may still reach WaitUntil.
+// While control hears from it, it is probably cut off from this node only, and writes on time.
+func (w *Writer) shouldWaitForSilentOwner(name string) bool {
+	runtime := w.sender.runtime
+	owner, _ := runtime.GetNode(name)
+	hasAnswered := w.previousOwnerEnd != 0
+	return owner.DownSince == 0 && (hasAnswered || runtime.GetClusterTime().Sub(w.options.WaitUntil) < handoverProgressTimeout)
+}
+
+// recordSuccessor handles a poll of a successor that waits for the watermark to pass start.
+func (w *Writer) recordSuccessor(start clock.Time) {
+	if start != w.successorStart && w.options.OnHandover != nil {
+		w.options.OnHandover(start)
+	}
+	w.successorStart, w.successorExpiry = start, w.sender.runtime.GetUptime()+handoverReplyTimeout
+}
+
+// pollView stops a writer whose newest epoch is sealed, and opens another when control asks for it.
+func (w *Writer) pollView() {
+	if w.state != stateActive && w.state != stateSealing {
+		return
+	}
+	camera, _ := w.sender.runtime.GetCamera(w.camera)
+	epoch, found := camera.GetEpoch(w.newestEpoch.Number)
+	latest, _ := camera.GetLatestEpoch()
+	w.isRolloverDue = !w.options.Import && camera.Owner == w.sender.config.Name && (epoch.Outdated || latest.Number > w.newestEpoch.Number)
+	if epoch.Seal != nil || !found && camera.LastEpoch >= w.newestEpoch.Number {
+		w.stop(ErrFenced)
+	} else if w.state == stateSealing && w.isRolloverDue {
+		w.sender.commitKnownSeal(w.camera, w.newestEpoch, cluster.Seal{})
+		w.state = stateOpening
+	}
+}
+
+func (w *Writer) openEpoch() {
+	runtime := w.sender.runtime
+	if w.isOpening || runtime.GetUptime() < w.nextOpen {
+		return
+	}
+	w.isOpening = true
+	runtime.OpenEpoch(w.camera, w.options.Import, func(camera cluster.Camera, epoch cluster.Epoch, err error) {
+		w.isOpening, w.isRolloverDue, w.nextOpen = false, false, runtime.GetUptime()+retryInterval
+		switch {
+		case err == nil && w.state == stateStopped:
+			w.sender.commitKnownSeal(w.camera, epoch, cluster.Seal{})
+		case err == nil:
+			w.beginTransition(camera, epoch)
+		case errors.Is(err, ErrRejected) && w.state == stateOpening:
+			w.stop(err)
+		}
+	})
+}
+
+func (w *Writer) beginTransition(camera cluster.Camera, next cluster.Epoch) {
+	w.newestEpoch, w.earlierEpochs = next, nil
+	for _, epoch := range camera.Epochs {
+		if epoch.Number < next.Number && epoch.Import == next.Import {
+			w.earlierEpochs = append(w.earlierEpochs, epoch)
+		}
+	}
+	for _, name := range next.Nodeset {
+		w.sender.getLink(name) // connects while the earlier epochs are sealed
+	}
+	if w.state == stateOpening {
+		w.sealEarlierEpochs()
+		return
+	}
+	w.state, w.deadline = stateDraining, w.sender.runtime.GetUptime()+drainTimeout
+	w.advance()
+}
+
+// finishRollover seals the writer's own epoch at its watermark, beyond which no reader has seen.
+func (w *Writer) finishRollover() {
+	isDrained := len(w.window) == 0 || w.window[0].Sequence == 0
+	if !isDrained && w.sender.runtime.GetUptime() < w.deadline {
+		return
+	}
+	w.sender.counters.Rollovers++
+	w.sealOwnEpoch()
+	w.leaveEpoch()
+	count := len(w.earlierEpochs)
+	if isDrained && count > 0 && w.earlierEpochs[count-1].Number == w.epoch.Number {
+		// Any recovery would reach the same seal, so recording need not wait for control.
+		w.enterEpoch(w.newestEpoch)
+	} else {
+		w.sealEarlierEpochs()
+	}
+}
+
+func (w *Writer) sealOwnEpoch() *sealer {
+	return w.sender.commitKnownSeal(w.camera, w.epoch, w.watermark.toSeal())
+}
+
+// sealEarlierEpochs enters newestEpoch once every earlier epoch has a stored seal.
+func (w *Writer) sealEarlierEpochs() {
+	w.state = stateSealing
+	number, pendingCount := w.newestEpoch.Number, len(w.earlierEpochs)+1
+	var sealedEnd, closedEnd clock.Time
+	onSealed := func(seal cluster.Seal, err error) {
+		if err != nil {
+			w.stop(err)
+		}
+		sealedEnd, closedEnd = max(sealedEnd, seal.End), max(closedEnd, seal.End, seal.ExtendableUntil)
+		if pendingCount--; pendingCount == 0 && w.state == stateSealing && w.newestEpoch.Number == number {
+			w.finishSealing(sealedEnd, closedEnd)
+		}
+	}
+	for _, epoch := range w.earlierEpochs {
+		if epoch.Seal == nil {
+			w.sender.sealForeignEpoch(w.camera, epoch, w.newestEpoch.Nodeset).addWaiter(onSealed)
+			continue
+		}
+		if epoch.Seal.ExtendableUntil != 0 {
+			w.sender.sealForeignEpoch(w.camera, epoch, w.newestEpoch.Nodeset)
+		}
+		onSealed(*epoch.Seal, nil)
+	}
+	onSealed(cluster.Seal{}, nil)
+}
+
+func (w *Writer) finishSealing(sealedEnd, closedEnd clock.Time) {
+	for w.hasCommittedEntry() {
+		w.acknowledgeOldestEntry() // the stored seal has published it
+	}
+	switch {
+	case w.options.Import:
+	case !w.IsReady():
+		w.previousEnd, w.acknowledgedEnd = closedEnd, sealedEnd
+	case closedEnd > max(w.previousEnd, w.acknowledgedEnd):
+		w.stop(ErrFenced) // another node has extended the log during the rollover
+		return
+	}
+	w.enterEpoch(w.newestEpoch)
+	w.advance()
+}

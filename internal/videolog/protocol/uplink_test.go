@@ -1,0 +1,37 @@
+package protocol_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/videolog/protocol"
+)
+
+// startSlowUplink returns a recording whose owner has been able to send a quarter of its writes for 2 s.
+func startSlowUplink(t *testing.T) *simulation {
+	const cameraCount = 40
+	s := startRecording(4, cameraCount)
+	require.False(t, s.captures[0].sender.IsSaturated())
+	s.captures[0].sendDuration = 4 * segmentDuration / (protocol.CopyCount * cameraCount)
+	s.runFor(2 * time.Second)
+	return s
+}
+
+func TestSaturatedUplinkCarriesNoThirdCopies(t *testing.T) {
+	s := startSlowUplink(t)
+	before := s.captures[0].sender.GetCounters()
+	s.runFor(20 * time.Second)
+	after := s.captures[0].sender.GetCounters()
+	require.True(t, s.captures[0].sender.IsSaturated())
+	require.Equal(t, before.Hedges+before.Graylistings, after.Hedges+after.Graylistings)
+}
+
+func TestSlowOwnerIsNotFencedBeforeItsSuccessorsFirstFrame(t *testing.T) {
+	s := startSlowUplink(t)
+	waitUntil := s.GetClusterTime()
+	writer := s.startHandover(waitUntil)
+	s.runFor(time.Minute)
+	require.GreaterOrEqual(t, writer.PreviousEnd(), waitUntil)
+}

@@ -1,0 +1,151 @@
+package videolog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/time/rate"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/videolog/protocol"
+	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/videolog/transport"
+)
+
+const (
+	cachedEpochCount = 1 << 17
+
+	// requiredAnswerTimeout is the wait for a node without which a result is incomplete,
+	// usefulAnswerTimeout for one that makes it more precise, and optionalAnswerTimeout for one that
+	// rarely adds anything.
+	requiredAnswerTimeout = 5 * time.Second
+	usefulAnswerTimeout   = 500 * time.Millisecond
+	optionalAnswerTimeout = 100 * time.Millisecond
+	// A node that was already silent before a query gets at least this fraction of its timeout.
+	silentTimeoutDivisor = 20
+	// minRequiredAnswerTimeout lets a connection resume after a partition that has healed.
+	minRequiredAnswerTimeout = rpc.MaxRetransmissionInterval + usefulAnswerTimeout
+
+	fetchTimeout = 2 * time.Second
+)
+
+// Reader reads acknowledged segments on any node. It is safe for concurrent use.
+type Reader struct {
+	control     Control
+	cipher      *segment.Cipher
+	client      *transport.Client
+	hedgeBudget *rate.Limiter
+
+	refreshFailedAt atomic.Pointer[time.Time]
+
+	mutex  sync.Mutex
+	epochs *simplelru.LRU[epochKey, epochState]
+}
+
+type epochKey struct {
+	camera string
+	number uint32
+}
+
+// epochState is what earlier reads have learned about an epoch.
+type epochState struct {
+	watermark protocol.Watermark
+	// announced is the prefix that segment events have named. It has no Start, so listings cannot use it.
+	announced protocol.Watermark
+	source    string // the node that served the last segment
+}
+
+// NewReader returns a reader, which the caller closes.
+func NewReader(env *node.Env, control Control) *Reader {
+	epochs, _ := simplelru.NewLRU[epochKey, epochState](cachedEpochCount, nil) // fails only for a size below 1
+	return &Reader{
+		control: control, cipher: env.Cipher, client: transport.NewClient(env.Client, control),
+		hedgeBudget: rate.NewLimiter(readHedgesPerSecond, readHedgeBurst), epochs: epochs,
+	}
+}
+
+// Close closes the reader's connections.
+func (r *Reader) Close() { r.client.Close() }
+
+// mergeEpochState adds what update knows to the cache and returns the result.
+func (r *Reader) mergeEpochState(key epochKey, update epochState) epochState {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	state, _ := r.epochs.Get(key)
+	state.watermark, state.announced = state.watermark.Merge(update.watermark), state.announced.Merge(update.announced)
+	if update.source != "" {
+		state.source = update.source
+	}
+	r.epochs.Add(key, state)
+	return state
+}
+
+func (r *Reader) getEpochState(key epochKey) epochState { return r.mergeEpochState(key, epochState{}) }
+
+// getCamera reads a camera from the view, or from control when the view lacks it or the given epoch.
+func (r *Reader) getCamera(ctx context.Context, id string, epoch uint32) (cluster.Camera, error) {
+	camera, isInView := r.control.GetCamera(id)
+	if isInView && camera.LastEpoch >= epoch {
+		return camera, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	camera, err := r.control.FetchCamera(ctx, id)
+	switch {
+	case errors.Is(err, controlclient.ErrNotFound) && !isInView: // otherwise control may have lost its state
+		return camera, fmt.Errorf("camera %q: %w", id, ErrNotFound)
+	case err != nil:
+		return camera, fmt.Errorf("%w: fetch camera %q: %s", ErrUnavailable, id, err.Error())
+	}
+	return camera, nil
+}
+
+type answer struct {
+	node string
+	protocol.Response
+}
+
+// queryNodes sends request to nodes. It passes each answer to accept, which returns the timeout for
+// the remaining nodes. A node's silence before the query counts toward its timeout, so that a paused
+// node delays only the first queries.
+func (r *Reader) queryNodes(ctx context.Context, nodes []string, request protocol.Request, timeout time.Duration, accept func(answer) time.Duration) {
+	answers := make(chan answer, len(nodes))
+	for _, name := range nodes {
+		r.client.Call(name, request, func(response protocol.Response) { answers <- answer{name, response} })
+	}
+	startedAt, pending := time.Now(), slices.Clone(nodes)
+	for len(pending) > 0 && timeout > 0 {
+		silence := timeout
+		for _, name := range pending {
+			silence = min(silence, r.client.GetSilence(name, request.Kind))
+		}
+		select {
+		case received := <-answers:
+			pending = slices.DeleteFunc(pending, func(name string) bool { return name == received.node })
+			timeout = accept(received)
+		case <-time.After(max(timeout-max(silence, time.Since(startedAt)), computeMinTimeout(timeout))):
+			if len(answers) == 0 {
+				return
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// computeMinTimeout returns the part of timeout that remains for nodes that were already silent.
+func computeMinTimeout(timeout time.Duration) time.Duration {
+	if timeout == requiredAnswerTimeout {
+		return minRequiredAnswerTimeout
+	}
+	return timeout / silentTimeoutDivisor
+}

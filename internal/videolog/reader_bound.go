@@ -1,0 +1,71 @@
+package videolog
+
+import (
+	"context"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/videolog/protocol"
+)
+
+// fetchOpenExtent returns the extent of an unsealed epoch, from its owner or else from its members.
+func (r *Reader) fetchOpenExtent(ctx context.Context, camera string, epoch cluster.Epoch) extent {
+	key, members := epochKey{camera, epoch.Number}, protocol.ListMembers(r.control, epoch)
+	query := protocol.NewBoundQuery(camera, epoch, len(members), r.getEpochState(key).watermark)
+	result := extent{epoch: epoch}
+	request := protocol.Request{Kind: protocol.KindGetWatermark, Camera: camera, Epoch: epoch.Number}
+	r.queryNodes(ctx, []string{epoch.Owner}, request, usefulAnswerTimeout, func(received answer) time.Duration {
+		query.AddOwnerResponse(received.Response)
+		result.hasWriter = received.Status == protocol.StatusOK
+		return 0
+	})
+	r.queryTails(ctx, members, query)
+	if query.NeedsWriteBack() {
+		r.queryTails(ctx, members, query)
+	}
+	result.bound, result.isExact = query.GetBound()
+	result.bound, result.isFenced = r.mergeEpochState(key, epochState{watermark: result.bound}).watermark, query.IsFenced()
+	return result
+}
+
+// queryTails runs one round of query on members, unless its bound is already exact.
+func (r *Reader) queryTails(ctx context.Context, members []string, query *protocol.BoundQuery) {
+	if _, isExact := query.GetBound(); isExact {
+		return
+	}
+	r.queryNodes(ctx, members, query.BuildTailRequest(), usefulAnswerTimeout, func(received answer) time.Duration {
+		query.AddTail(received.node, received.Response)
+		if _, isExact := query.GetBound(); isExact {
+			return 0
+		}
+		return usefulAnswerTimeout
+	})
+}
+
+// resolveCurrentExtents is resolveExtents for a camera in the view. If interval reaches the end of the
+// log, it confirms that the view lacks no epoch or seal. It reports an end that stays uncertain as
+// unavailable.
+func (r *Reader) resolveCurrentExtents(ctx context.Context, id string, interval clock.Interval) ([]extent, Coverage, error) {
+	camera, err := r.getCamera(ctx, id, 0)
+	if err != nil {
+		return nil, Coverage{}, err
+	}
+	extents, coverage := r.resolveExtents(ctx, camera, interval, false)
+	if coverage.AcknowledgedUntil >= interval.End && !coverage.hasUncertainTail {
+		return extents, coverage, nil
+	}
+	newest := coverage.newest
+	newest.isExact, newest.isFenced = coverage.Exact, coverage.isFenced
+	current, isConfirmed := r.confirmView(ctx, camera, newest)
+	if current != nil {
+		extents, coverage = r.resolveExtents(ctx, *current, interval, true)
+	}
+	coverage.Exact = coverage.Exact && isConfirmed
+	if !coverage.Exact && coverage.AcknowledgedUntil < interval.End {
+		uncertain := clock.Interval{Start: max(coverage.AcknowledgedUntil, camera.AdmittedAt), End: clock.MaxTime}
+		coverage.Missing = protocol.AppendMissing(coverage.Missing, uncertain, interval, cluster.CauseUnavailable)
+		coverage.hasUncertainTail = coverage.hasUncertainTail || uncertain.Overlaps(interval)
+	}
+	return extents, coverage, nil
+}

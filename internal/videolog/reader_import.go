@@ -1,0 +1,58 @@
+package videolog
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/videolog/protocol"
+)
+
+// resolveUnseenImports returns the imports that the view lacks and that lie in the gaps of coverage within
+// interval. If control does not answer, it reports as unavailable the gaps that such an import may fill.
+func (r *Reader) resolveUnseenImports(ctx context.Context, coverage *Coverage, interval clock.Interval) (extents []extent) {
+	known := coverage.camera
+	gaps := coverage.listGaps(clock.Interval{Start: max(interval.Start, known.AdmittedAt), End: min(interval.End, coverage.AcknowledgedUntil)})
+	if coverage.isCurrent || len(gaps) == 0 {
+		return nil
+	}
+	if r.isRefreshInBackoff() && len(r.listUnseenCopies(ctx, known, gaps)) == 0 {
+		return nil
+	}
+	current, found := r.refreshCamera(ctx, known.ID)
+	if !found {
+		coverage.Missing = append(coverage.Missing, r.listUnseenCopies(ctx, known, gaps)...)
+	}
+	for _, epoch := range current.Epochs {
+		if epoch.Import && epoch.Seal != nil && mayBeUnseenImport(known, epoch.Number) &&
+			slices.ContainsFunc(gaps, clock.Interval{Start: epoch.Seal.Start, End: epoch.Seal.End}.Overlaps) {
+			extents = append(extents, extent{epoch: epoch, bound: protocol.GetSealWatermark(*epoch.Seal), isExact: true})
+		}
+	}
+	sortByStart(extents, func(e extent) clock.Time { return e.bound.Start })
+	return extents
+}
+
+func mayBeUnseenImport(known cluster.Camera, number uint32) bool {
+	epoch, _ := known.GetEpoch(number)
+	return number > known.LastEpoch || epoch.Import && epoch.Seal == nil
+}
+
+// listUnseenCopies returns the parts of gaps for which a record node holds segments that may belong to an
+// import whose seal known lacks.
+func (r *Reader) listUnseenCopies(ctx context.Context, known cluster.Camera, gaps []clock.Interval) (missing []MissingRange) {
+	request := protocol.Request{Kind: protocol.KindGetFence, Camera: known.ID, Interval: clock.Interval{Start: gaps[0].Start, End: gaps[len(gaps)-1].End}}
+	r.queryNodes(ctx, listNames(r.control.ListNodes(cluster.RoleRecord)), request, usefulAnswerTimeout, func(received answer) time.Duration {
+		for _, run := range received.Runs {
+			if mayBeUnseenImport(known, run.Epoch) {
+				for _, gap := range gaps {
+					missing = protocol.AppendMissing(missing, run.Interval(), gap, cluster.CauseUnavailable)
+				}
+			}
+		}
+		return usefulAnswerTimeout
+	})
+	return missing
+}

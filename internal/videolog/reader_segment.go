@@ -1,0 +1,181 @@
+package videolog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/videolog/protocol"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+const (
+	// readHedgeDelay is how long a read waits for one node before it also asks the next.
+	// Past the budget of such hedges, which keeps overloaded disks from doubling their own load, it
+	// waits maxReadHedgeDelay for a silent node, and maxBusyReadDelay for one that answers other reads.
+	readHedgeDelay      = 100 * time.Millisecond
+	maxReadHedgeDelay   = time.Second
+	maxBusyReadDelay    = 3 * time.Second
+	readHedgesPerSecond = 20
+	readHedgeBurst      = 200
+	// sealTimeout is how long a read waits for the uncertain end of an epoch to become known.
+	sealTimeout = 5 * time.Second
+)
+
+var errBeyondWatermark = errors.New("the sequence is above the watermark of an unsealed epoch")
+
+// ReadSegment returns the verified plaintext of an acknowledged segment. The caller releases Body.
+func (r *Reader) ReadSegment(ctx context.Context, camera string, epoch uint32, sequence uint64) (segment.Segment, error) {
+	return r.ReadListedSegment(ctx, SegmentInfo{Header: segment.Header{Camera: camera, Epoch: epoch, Sequence: sequence, End: clock.MaxTime}})
+}
+
+// ReadListedSegment is ReadSegment for a segment whose locations are known.
+func (r *Reader) ReadListedSegment(ctx context.Context, info SegmentInfo) (result segment.Segment, err error) {
+	e, err := r.waitUntilVisible(ctx, info.Header)
+	if err == nil {
+		info.End = min(info.End, e.bound.End)
+		result, err = r.readFromNodes(ctx, info.Header, r.orderSources(info, e))
+	}
+	if err != nil {
+		err = fmt.Errorf("segment %s of camera %q: %w", segment.FormatID(info.Epoch, info.Sequence), info.Camera, err)
+	}
+	return result, err
+}
+
+// RecordAcknowledgement takes the header of a segment event. Reading that segment, or an earlier one of
+// its epoch, then needs no request for the owner's watermark.
+func (r *Reader) RecordAcknowledgement(header segment.Header) {
+	r.mergeEpochState(epochKey{header.Camera, header.Epoch}, epochState{announced: protocol.Watermark{Sequence: header.Sequence, End: header.End}})
+}
+
+// waitUntilVisible returns the extent that contains a segment.
+func (r *Reader) waitUntilVisible(ctx context.Context, id segment.Header) (extent, error) {
+	for deadline := time.Now().Add(sealTimeout); time.Now().Before(deadline); {
+		camera, err := r.getCamera(ctx, id.Camera, id.Epoch)
+		if err != nil {
+			return extent{}, err
+		}
+		e, err := r.findExtent(ctx, camera, id)
+		if errors.Is(err, errBeyondWatermark) {
+			current, isConfirmed := r.confirmView(ctx, camera, e)
+			if current != nil {
+				e, err = r.findExtent(ctx, *current, id)
+			}
+			if errors.Is(err, errBeyondWatermark) && isConfirmed && e.isExact && !e.isFenced {
+				err = ErrNotFound
+			}
+		}
+		if !errors.Is(err, errBeyondWatermark) {
+			return e, err
+		}
+		if !concurrency.Sleep(ctx, retryDelay) {
+			return extent{}, ctx.Err()
+		}
+	}
+	return extent{}, ErrUnavailable
+}
+
+// findExtent returns the extent of the epoch of id, with an error unless it contains the segment.
+func (r *Reader) findExtent(ctx context.Context, camera cluster.Camera, id segment.Header) (extent, error) {
+	epoch, found := camera.GetEpoch(id.Epoch)
+	switch {
+	case id.Epoch == 0 || id.Sequence == 0 || id.Epoch > camera.LastEpoch || !found && camera.ExpiredBefore == 0:
+		return extent{}, ErrNotFound
+	case !found:
+		return extent{}, ErrExpired
+	}
+	isVisible := func(bound protocol.Watermark) bool { return id.Sequence <= bound.Sequence }
+	if announced := r.getEpochState(epochKey{id.Camera, id.Epoch}).announced; epoch.Seal == nil && isVisible(announced) {
+		return extent{epoch: epoch, bound: announced}, nil
+	}
+	switch e := r.resolveExtent(ctx, id.Camera, epoch, isVisible); {
+	case isVisible(e.bound):
+		return e, nil
+	case epoch.Seal == nil:
+		return e, errBeyondWatermark
+	case e.isExact:
+		return e, ErrNotFound
+	default:
+		return e, ErrUnavailable
+	}
+}
+
+// orderSources returns the epoch's members, the likeliest holders of the segment first.
+func (r *Reader) orderSources(info SegmentInfo, e extent) []string {
+	previous := r.getEpochState(epochKey{info.Camera, info.Epoch}).source
+	getScore := func(node string) (score int) {
+		if slices.Contains(info.Nodes, node) {
+			score += 2
+		}
+		if node == previous {
+			score++
+		}
+		return score
+	}
+	nodes := protocol.ListMembers(r.control, e.epoch)
+	slices.SortStableFunc(nodes, func(a, b string) int { return getScore(b) - getScore(a) })
+	return nodes
+}
+
+// readFromNodes asks nodes in turn until one returns a valid copy. It moves on when a node fails,
+// lacks the segment or exceeds readHedgeDelay.
+func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, nodes []string) (segment.Segment, error) {
+	request := protocol.NewReadRequest(id)
+	// The body of an answer that arrives after the return is left to the garbage collector.
+	answers := make(chan answer, len(nodes))
+	var horizon protocol.Horizon
+	failure := ErrDataLost
+	askedCount, askedAt := 0, time.Now()
+	askNextNode := func() {
+		if askedCount < len(nodes) {
+			name := nodes[askedCount]
+			r.client.Call(name, request, func(response protocol.Response) { answers <- answer{name, response} })
+			askedCount, askedAt = askedCount+1, time.Now()
+		}
+	}
+	askNextNode()
+	for answerCount := 0; answerCount < len(nodes); {
+		select {
+		case received := <-answers:
+			answerCount++
+			if r.openSegment(&received.Segment, id) {
+				r.mergeEpochState(epochKey{id.Camera, id.Epoch}, epochState{source: received.node})
+				return received.Segment, nil
+			}
+			received.Segment.Body.Release()
+			horizon = horizon.Merge(received.Horizon)
+			if received.Status != protocol.StatusOK && received.Status != protocol.StatusNotFound {
+				failure = ErrUnavailable
+			}
+			askNextNode()
+		case <-time.After(readHedgeDelay):
+			if answerCount == len(nodes)-1 && horizon.Covers(id.Epoch, id.Sequence, id.End) {
+				return segment.Segment{}, ErrExpired
+			}
+			if askedCount < len(nodes) && r.allowsHedge(nodes[askedCount-1], time.Since(askedAt)) {
+				askNextNode()
+			}
+		case <-ctx.Done():
+			return segment.Segment{}, ctx.Err()
+		}
+	}
+	if horizon.Covers(id.Epoch, id.Sequence, id.End) {
+		failure = ErrExpired
+	}
+	return segment.Segment{}, failure
+}
+
+// allowsHedge reports whether a read that has waited for node may also ask another.
+func (r *Reader) allowsHedge(node string, waitTime time.Duration) bool {
+	return waitTime >= maxBusyReadDelay || min(waitTime, r.client.GetSilence(node, protocol.KindRead)) >= maxReadHedgeDelay || r.hedgeBudget.Allow()
+}
+
+// openSegment makes s plaintext and reports whether it is an intact copy of the segment id.
+func (r *Reader) openSegment(s *segment.Segment, id segment.Header) bool {
+	return s.Body != nil && s.Camera == id.Camera && s.Epoch == id.Epoch && s.Sequence == id.Sequence && r.cipher.Open(s) == nil
+}

@@ -1,0 +1,110 @@
+package videolog_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/videolog"
+)
+
+// staleView is a connection to control whose view of the camera has stopped.
+type staleView struct {
+	*captureNode
+	camera        cluster.Camera
+	isControlDown bool
+}
+
+func (v *staleView) GetCamera(string) (cluster.Camera, bool) { return v.camera, true }
+
+func (v *staleView) FetchCamera(ctx context.Context, id string) (cluster.Camera, error) {
+	if v.isControlDown {
+		return cluster.Camera{}, controlclient.ErrUnavailable
+	}
+	return v.captureNode.FetchCamera(ctx, id)
+}
+
+// disconnectReader replaces the reader with one that keeps the current view and cannot reach control.
+func (c *testCluster) disconnectReader() *staleView {
+	view := &staleView{captureNode: &captureNode{testCluster: c, env: c.addNode(cluster.RoleGateway)}, isControlDown: true}
+	view.camera, _ = c.GetCamera(cameraID)
+	c.reader = videolog.NewReader(view.env, view)
+	c.t.Cleanup(c.reader.Close)
+	return view
+}
+
+func (c *testCluster) requireUnavailableFrom(second int) {
+	c.t.Helper()
+	c.requireMissing(toInterval(0, 9), videolog.MissingRange{Interval: toInterval(second, 9), Cause: cluster.CauseUnavailable})
+	c.requireMissing(toInterval(0, second))
+}
+
+func TestReaderFindsEpochThatViewLacks(t *testing.T) {
+	for _, hasOwnerCrashed := range []bool{false, true} {
+		runCluster(t, 3, func(_ *testing.T, c *testCluster) {
+			previous := c.startCapture(videolog.SenderConfig{})
+			previous.recordSeconds(0, 1)
+			c.disconnectReader().isControlDown = false
+			if hasOwnerCrashed {
+				previous.crash()
+			}
+			c.startCapture(videolog.SenderConfig{}).recordSeconds(2)
+			c.requireSeconds(0, 1, 2)
+		})
+	}
+}
+
+func TestPartitionedReaderDoesNotTrustReplacedOwner(t *testing.T) {
+	runCluster(t, 4, func(_ *testing.T, c *testCluster) {
+		c.startCapture(videolog.SenderConfig{}).recordSeconds(0, 1)
+		view, successor := c.disconnectReader(), c.startCapture(videolog.SenderConfig{})
+		view.env.Partition.SetRules(rpc.PartitionRules{BlockTo: []string{"record-1", "record-2", "record-3"}})
+		successor.env.Partition.SetRules(rpc.PartitionRules{BlockTo: []string{"record-0"}})
+		successor.recordSeconds(2)
+
+		c.requireUnavailableFrom(2)
+		c.requireReadError(1, 3, videolog.ErrUnavailable)
+		c.requireReadError(2, 1, videolog.ErrUnavailable)
+	})
+}
+
+func TestReaderWithoutControlDetectsPlannedSeal(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		previous := c.startCapture(videolog.SenderConfig{})
+		writer := previous.recordSeconds(0, 1)
+		c.disconnectReader()
+		require.Empty(t, writer.Close())
+		require.Eventually(t, func() bool {
+			camera, _ := c.GetCamera(cameraID)
+			return camera.Epochs[0].Seal != nil
+		}, 20*time.Second, time.Millisecond)
+		previous.crash()
+		readerWithoutSeal := c.reader
+		c.disconnectReader()
+		c.startCapture(videolog.SenderConfig{}).recordSeconds(2)
+
+		c.requireUnavailableFrom(2)
+		c.reader = readerWithoutSeal
+		c.requireUnavailableFrom(2)
+	})
+}
+
+func TestReaderConfirmsEndWithoutControlAndOneMachine(t *testing.T) {
+	for recordCount := 2; recordCount <= 4; recordCount++ {
+		runCluster(t, recordCount, func(_ *testing.T, c *testCluster) {
+			owner := c.startCapture(videolog.SenderConfig{})
+			owner.recordSeconds(0, 1)
+			c.disconnectReader()
+			c.records[0].env.Close()
+			c.requireSeconds(0, 1)
+			c.requireReadError(1, 3, videolog.ErrNotFound)
+			owner.crash()
+			c.requireSeconds(0, 1)
+		})
+	}
+}

@@ -1,0 +1,150 @@
+package segment
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/faircam/faircam/internal/base/bufferpool"
+)
+
+const (
+	// KeySize is the size of the cluster's data key, in bytes.
+	KeySize = 32
+	// CipherOverhead is what Seal adds to a body: the GCM tag, then the nonce.
+	CipherOverhead = tagSize + nonceSize
+
+	tagSize   = 16
+	nonceSize = 12
+	// cachedKeyCount is above the number of cameras that one node writes or stores.
+	cachedKeyCount = 4096
+)
+
+// Cipher encrypts segment bodies with AES-256-GCM. Each camera and epoch has its own key, derived
+// from the cluster's data key with HKDF-SHA-256, so random nonces stay far below GCM's limit of 2^32
+// messages per key. Every header field except Watermark is authenticated.
+type Cipher struct {
+	dataKey []byte
+	keys    *lru.Cache[keyID, *epochKey]
+}
+
+type keyID struct {
+	camera string
+	epoch  uint32
+}
+
+type epochKey struct {
+	block cipher.Block
+	aead  cipher.AEAD
+}
+
+// NewCipher returns a cipher for the cluster's data key.
+func NewCipher(dataKey []byte) (*Cipher, error) {
+	if len(dataKey) != KeySize {
+		return nil, fmt.Errorf("data key has %d bytes, expected %d", len(dataKey), KeySize)
+	}
+	keys, err := lru.New[keyID, *epochKey](cachedKeyCount)
+	return &Cipher{dataKey: dataKey, keys: keys}, err
+}
+
+// Seal replaces the body of s with its ciphertext, and releases the plaintext.
+func (c *Cipher) Seal(s *Segment) {
+	plaintext := s.Body
+	defer plaintext.Release()
+	nonce := make([]byte, nonceSize)
+	_, _ = rand.Read(nonce) // never fails
+	s.Body, s.Encrypted = bufferpool.GetZeroCopy(len(plaintext.Bytes)+CipherOverhead), true
+	sealed := c.getKey(s.Header).aead.Seal(s.Body.Bytes[:0], nonce, plaintext.Bytes, encodeAssociatedData(s.Header))
+	s.Body.Bytes = append(sealed, nonce...)
+}
+
+// Open makes the body of s plaintext, in place, and verifies it against the header. The caller must
+// hold the only reference to an encrypted body. After an error the body's contents are unspecified.
+func (c *Cipher) Open(s *Segment) error {
+	if !s.Encrypted {
+		return verifyChecksum(*s)
+	}
+	if sent := s.Body; sent.IsZeroCopy() { // It must never hold plaintext.
+		s.Body = bufferpool.Copy(sent.Bytes)
+		sent.Release()
+	}
+	sealed, nonce, err := splitBody(*s)
+	if err != nil {
+		return err
+	}
+	plaintext, err := c.getKey(s.Header).aead.Open(sealed[:0], nonce, sealed, encodeAssociatedData(s.Header))
+	if err != nil {
+		return describeMismatch(s.Header, "authentication tag")
+	}
+	s.Body.Bytes, s.Encrypted = plaintext, false
+	return nil
+}
+
+// Verify checks the stored form of s against its header without changing it.
+func (c *Cipher) Verify(s Segment) error {
+	if !s.Encrypted {
+		return verifyChecksum(s)
+	}
+	sealed, nonce, err := splitBody(s)
+	if err != nil {
+		return err
+	}
+	key, associatedData := c.getKey(s.Header), encodeAssociatedData(s.Header)
+	if confirmTag(key.block, nonce, sealed, associatedData) {
+		return nil
+	}
+	scratch := bufferpool.Get(len(sealed))
+	defer scratch.Release()
+	if _, err := key.aead.Open(scratch.Bytes[:0], nonce, sealed, associatedData); err != nil {
+		return describeMismatch(s.Header, "authentication tag")
+	}
+	return nil
+}
+
+func verifyChecksum(s Segment) error {
+	if len(s.Body.Bytes) != int(s.Size) || ComputeChecksum(s.Body.Bytes) != s.CRC32C {
+		return describeMismatch(s.Header, "checksum")
+	}
+	return nil
+}
+
+// splitBody returns an encrypted body's ciphertext with its tag, and its nonce.
+func splitBody(s Segment) (sealed, nonce []byte, err error) {
+	body := s.Body.Bytes
+	if len(body) != int(s.Size)+CipherOverhead {
+		return nil, nil, describeMismatch(s.Header, "size")
+	}
+	return body[:len(body)-nonceSize], body[len(body)-nonceSize:], nil
+}
+
+func (c *Cipher) getKey(h Header) *epochKey {
+	id := keyID{h.Camera, h.Epoch}
+	if cached, found := c.keys.Get(id); found {
+		return cached
+	}
+	// These calls fail only for invalid key sizes, and the sizes here are constant.
+	key, _ := hkdf.Expand(sha256.New, c.dataKey, fmt.Sprintf("faircam segment v1 %d %s", h.Epoch, h.Camera), KeySize)
+	block, _ := aes.NewCipher(key)
+	derived := &epochKey{block, newAEAD(block)}
+	c.keys.Add(id, derived)
+	return derived
+}
+
+func newAEAD(key cipher.Block) cipher.AEAD {
+	aead, _ := cipher.NewGCM(key) // fails only for a block size other than AES's
+	return aead
+}
+
+func encodeAssociatedData(h Header) []byte {
+	h.Watermark = 0
+	return AppendHeader(make([]byte, 0, fixedHeaderSize+len(h.Camera)), h)
+}
+
+func describeMismatch(h Header, field string) error {
+	return fmt.Errorf("%w: %s mismatch in segment %s of camera %q", ErrCorrupt, field, FormatID(h.Epoch, h.Sequence), h.Camera)
+}

@@ -1,0 +1,113 @@
+// Package segment defines the unit of recording: about one second of one camera. The header is
+// readable by every node. The body is opaque to record nodes; its plaintext is what the API serves.
+package segment
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/faircam/faircam/internal/base/bufferpool"
+	"github.com/faircam/faircam/internal/base/clock"
+)
+
+const (
+	// MaxBodySize is the largest stored body, in bytes.
+	MaxBodySize = 12 << 20
+	// MaxHeaderSize is the largest encoded header, in bytes.
+	MaxHeaderSize = fixedHeaderSize + 255
+
+	headerVersion   = 1
+	fixedHeaderSize = 55
+	flagEncrypted   = 1
+)
+
+// ErrCorrupt is wrapped by every error about invalid segment bytes.
+var ErrCorrupt = errors.New("corrupt segment")
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// ComputeChecksum returns the CRC32C of data.
+func ComputeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
+
+// Header describes a segment. Camera, Epoch and Sequence identify it.
+type Header struct {
+	Camera   string `cbor:"Camera"`
+	Epoch    uint32 `cbor:"Epoch"`
+	Sequence uint64 `cbor:"Sequence"` // consecutive from 1 in each epoch
+	// Start and End bound the frames' capture times as [Start, End). When no frame is missing
+	// between two segments, the first one's End equals the second one's Start.
+	Start clock.Time `cbor:"Start"`
+	End   clock.Time `cbor:"End"`
+	// FirstKeyframe is the capture time of the first keyframe, or zero without one.
+	FirstKeyframe clock.Time `cbor:"FirstKeyframe"`
+	// Watermark is the highest sequence of this epoch that the writer had acknowledged.
+	Watermark uint64 `cbor:"Watermark"`
+	// Size and CRC32C describe the plaintext body.
+	Size   uint32 `cbor:"Size"`
+	CRC32C uint32 `cbor:"CRC32C"`
+	// Encrypted is true when the body has passed through Cipher.Seal.
+	Encrypted bool `cbor:"Encrypted"`
+}
+
+// Segment is a header with its body. Whoever holds a Segment owns one reference to Body.
+type Segment struct {
+	Header
+	Body *bufferpool.Buffer
+}
+
+// Interval returns [Start, End).
+func (h Header) Interval() clock.Interval { return clock.Interval{Start: h.Start, End: h.End} }
+
+// AppendHeader appends the encoding of h to output.
+func AppendHeader(output []byte, h Header) []byte {
+	var flags byte
+	if h.Encrypted {
+		flags = flagEncrypted
+	}
+	output = append(output, headerVersion, flags, byte(len(h.Camera)))
+	output = binary.BigEndian.AppendUint32(output, h.Epoch)
+	output = binary.BigEndian.AppendUint64(output, h.Sequence)
+	output = binary.BigEndian.AppendUint64(output, uint64(h.Start))
+	output = binary.BigEndian.AppendUint64(output, uint64(h.End))
+	output = binary.BigEndian.AppendUint64(output, uint64(h.FirstKeyframe))
+	output = binary.BigEndian.AppendUint64(output, h.Watermark)
+	output = binary.BigEndian.AppendUint32(output, h.Size)
+	output = binary.BigEndian.AppendUint32(output, h.CRC32C)
+	return append(output, h.Camera...)
+}
+
+// ParseHeader decodes the header at the start of data and returns the bytes after it.
+func ParseHeader(data []byte) (Header, []byte, error) {
+	if len(data) < fixedHeaderSize || len(data) < fixedHeaderSize+int(data[2]) {
+		return Header{}, nil, fmt.Errorf("%w: header is truncated at %d bytes", ErrCorrupt, len(data))
+	}
+	if data[0] != headerVersion || data[1]&^flagEncrypted != 0 {
+		return Header{}, nil, fmt.Errorf("%w: unsupported header version %d with flags %#x", ErrCorrupt, data[0], data[1])
+	}
+	size := fixedHeaderSize + int(data[2])
+	return Header{
+		Encrypted:     data[1] == flagEncrypted,
+		Epoch:         binary.BigEndian.Uint32(data[3:]),
+		Sequence:      binary.BigEndian.Uint64(data[7:]),
+		Start:         clock.Time(binary.BigEndian.Uint64(data[15:])),
+		End:           clock.Time(binary.BigEndian.Uint64(data[23:])),
+		FirstKeyframe: clock.Time(binary.BigEndian.Uint64(data[31:])),
+		Watermark:     binary.BigEndian.Uint64(data[39:]),
+		Size:          binary.BigEndian.Uint32(data[47:]),
+		CRC32C:        binary.BigEndian.Uint32(data[51:]),
+		Camera:        string(data[fixedHeaderSize:size]),
+	}, data[size:], nil
+}
+
+// FormatID returns the segment ID that the API shows.
+func FormatID(epoch uint32, sequence uint64) string { return fmt.Sprintf("%d-%d", epoch, sequence) }
+
+// ParseID is the inverse of FormatID.
+func ParseID(id string) (epoch uint32, sequence uint64, err error) {
+	if _, err := fmt.Sscanf(id, "%d-%d", &epoch, &sequence); err != nil || FormatID(epoch, sequence) != id {
+		return 0, 0, fmt.Errorf("segment ID %q is invalid: use an ID from the segment list, such as 1-42", id)
+	}
+	return epoch, sequence, nil
+}

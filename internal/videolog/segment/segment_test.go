@@ -1,0 +1,154 @@
+package segment
+
+import (
+	"bytes"
+	"crypto/rand"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/base/bufferpool"
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/media"
+)
+
+func buildTestSegment() (Segment, []media.Frame) {
+	parameters := &media.Parameters{Codec: media.H264, SPS: []byte{0x67, 1}, PPS: []byte{0x68, 2}}
+	var builder Builder
+	var frames []media.Frame
+	for index := range 5 {
+		frames = append(frames, media.Frame{
+			Time: clock.Time(100 + 10*index), PresentationOffset: -3, Keyframe: index == 1, Parameters: parameters,
+			Data: media.AppendNALUnit(nil, bytes.Repeat([]byte{byte(index + 1)}, 700)),
+		})
+		builder.AddFrame(frames[index])
+	}
+	built := builder.Finish("camera", clock.Interval{Start: 100, End: 150})
+	built.Epoch, built.Sequence, built.Watermark = 2, 7, 5
+	return built, frames
+}
+
+func TestSegmentRoundTrip(t *testing.T) {
+	built, frames := buildTestSegment()
+	require.Equal(t, clock.Time(110), built.FirstKeyframe)
+	cipher, err := NewCipher(make([]byte, KeySize))
+	require.NoError(t, err)
+	cipher.Seal(&built)
+	require.False(t, bytes.Contains(built.Body.Bytes, frames[0].Data))
+
+	header, rest, err := ParseHeader(append(AppendHeader(nil, built.Header), "rest"...))
+	require.NoError(t, err)
+	require.Equal(t, built.Header, header)
+	require.Equal(t, "rest", string(rest))
+
+	built.Watermark++
+	require.NoError(t, cipher.Verify(built))
+	require.NoError(t, cipher.Open(&built))
+	require.Equal(t, built.CRC32C, ComputeChecksum(built.Body.Bytes))
+	parsed, err := ParseFrames(built.Body.Bytes)
+	require.NoError(t, err)
+	require.Equal(t, frames, parsed)
+}
+
+func TestBuilderJoinsFramesAcrossChunks(t *testing.T) {
+	var builder Builder
+	parameters := &media.Parameters{Codec: media.H264}
+	for firstSize := builderChunkSize - 80; firstSize <= builderChunkSize; firstSize++ {
+		var frames []media.Frame
+		for _, size := range []int{firstSize, 3 * builderChunkSize} {
+			frame := media.Frame{Parameters: parameters, Data: make([]byte, size)}
+			_, _ = rand.Read(frame.Data)
+			frames = append(frames, frame)
+			builder.AddFrame(frame)
+		}
+		built := builder.Finish("camera", clock.Interval{})
+		require.NoError(t, verifyChecksum(built))
+		parsed, err := ParseFrames(built.Body.Bytes)
+		require.NoError(t, err)
+		require.Equal(t, frames, parsed)
+		built.Body.Release()
+	}
+}
+
+func TestOpenLeavesNoPlaintextInAZeroCopyBuffer(t *testing.T) {
+	plaintext := bytes.Repeat([]byte("video"), 100_000)
+	cipher, _ := NewCipher(make([]byte, KeySize))
+	item := Segment{Header: Header{Size: uint32(len(plaintext))}, Body: bufferpool.Copy(plaintext)}
+	cipher.Seal(&item)
+	sent, isZeroCopy := item.Body.Bytes, item.Body.IsZeroCopy()
+	require.NoError(t, cipher.Open(&item))
+	require.True(t, bytes.Equal(plaintext, item.Body.Bytes))
+	require.False(t, isZeroCopy && bytes.Contains(sent, plaintext[:20]))
+}
+
+func TestOpenRejectsChangedSegments(t *testing.T) {
+	cipher, _ := NewCipher(make([]byte, KeySize))
+	for name, change := range map[string]func(*Segment){
+		"body":      func(s *Segment) { s.Body.Bytes[40] ^= 1 },
+		"truncated": func(s *Segment) { s.Body.Bytes = s.Body.Bytes[:5] },
+		"camera":    func(s *Segment) { s.Camera = "other" },
+		"sequence":  func(s *Segment) { s.Sequence++ },
+		"start":     func(s *Segment) { s.Start++ },
+		"flag":      func(s *Segment) { s.Encrypted = false },
+	} {
+		built, _ := buildTestSegment()
+		cipher.Seal(&built)
+		change(&built)
+		require.ErrorIs(t, cipher.Verify(built), ErrCorrupt, name)
+		require.ErrorIs(t, cipher.Open(&built), ErrCorrupt, name)
+	}
+}
+
+func TestTrimKeepsFramesInBounds(t *testing.T) {
+	built, frames := buildTestSegment()
+	trimmed, found, err := Trim(built, clock.Interval{Start: 115, End: 140})
+	require.NoError(t, err)
+	require.True(t, found)
+	parsed, _ := ParseFrames(trimmed.Body.Bytes)
+	require.Equal(t, frames[2:4], parsed)
+}
+
+func TestParseIDAcceptsOnlyTheCanonicalForm(t *testing.T) {
+	epoch, sequence, err := ParseID("3-42")
+	require.NoError(t, err)
+	require.Equal(t, "3-42", FormatID(epoch, sequence))
+	for _, id := range []string{"", "3", "3-42x", "03-42", "-3-42"} {
+		_, _, err := ParseID(id)
+		require.Error(t, err, id)
+	}
+}
+
+func FuzzParseSegment(f *testing.F) {
+	built, _ := buildTestSegment()
+	f.Add(append(AppendHeader(nil, built.Header), built.Body.Bytes...))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		header, body, err := ParseHeader(data)
+		if err != nil {
+			return
+		}
+		frames, err := ParseFrames(body)
+		if err != nil || len(frames) == 0 {
+			return
+		}
+		encoded := appendPreamble(AppendHeader(nil, header), frames[0].Parameters)
+		for _, frame := range frames {
+			encoded = append(appendFrameHeader(encoded, frame), frame.Data...)
+			for nalUnit := range media.NALUnits(frame.Data) {
+				require.NotEmpty(t, nalUnit)
+			}
+		}
+		require.Len(t, encoded, len(data))
+	})
+}
+
+// BenchmarkVerify measures the standard library's decryption when built with -tags purego.
+func BenchmarkVerify(b *testing.B) {
+	const size = 500_000
+	cipher, _ := NewCipher(make([]byte, KeySize))
+	sealed := Segment{Header: Header{Size: size}, Body: bufferpool.Get(size)}
+	cipher.Seal(&sealed)
+	b.SetBytes(size)
+	for b.Loop() {
+		require.NoError(b, cipher.Verify(sealed))
+	}
+}

@@ -1,0 +1,159 @@
+package videolog
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/videolog/protocol"
+	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/videolog/transport"
+)
+
+const (
+	abandonedEpochInterval = 2 * time.Second
+	closeTimeout           = 2 * time.Second
+)
+
+// SenderConfig has the switches of a Sender. The zero value is the default.
+type SenderConfig struct {
+	// DisableHedging and DisableGraylisting gain nothing in production: each one raises the recording
+	// lag under a slow disk. They exist to measure that (journal/replica-selection.md), and the fifo
+	// scheduler implies both.
+	DisableHedging     bool
+	DisableGraylisting bool
+	// StorePlaintext sends bodies inside TLS instead of encrypting them once. See capture.Config.
+	StorePlaintext bool
+	// OnImport is called for each imported segment after its epoch's seal. It may be nil and must not block.
+	OnImport func(header segment.Header, machines []string)
+}
+
+// SenderStatus describes the links to the record nodes that the sender uses.
+type SenderStatus struct {
+	SlowNodes        []string
+	UnreachableNodes []string
+	IsSaturated      bool // the node's uplink limits its writes
+	ReachableCount   int
+}
+
+// Sender writes the logs of one capture node's cameras. It is safe for concurrent use.
+type Sender struct {
+	env          *node.Env
+	control      Control
+	client       *transport.Client
+	reader       *Reader
+	onImport     func(segment.Header, []string)
+	startedAt    time.Time
+	ctx          context.Context
+	cancel       context.CancelFunc
+	group        sync.WaitGroup
+	logLimit     rate.Sometimes
+	failureCount atomic.Uint64
+
+	mutex sync.Mutex
+	core  *protocol.Sender
+	// callbacks are the users' callbacks, which one goroutine at a time runs in order without the mutex.
+	callbacks          []func()
+	isRunningCallbacks bool
+}
+
+// NewSender starts a sender, which also serves its writers' watermarks to readers.
+func NewSender(env *node.Env, control Control, config SenderConfig) *Sender {
+	s := &Sender{
+		env: env, control: control, reader: NewReader(env, control), onImport: config.OnImport, startedAt: time.Now(),
+		logLimit: rate.Sometimes{Interval: 5 * time.Second},
+	}
+	s.client = s.reader.client
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	coreConfig := protocol.SenderConfig{
+		Name: env.Config.Name, Policy: env.Config.Scheduler,
+		DisableHedging:     config.DisableHedging || env.Config.IsFIFO(),
+		DisableGraylisting: config.DisableGraylisting || env.Config.IsFIFO(),
+	}
+	if !config.StorePlaintext {
+		coreConfig.Cipher = env.Cipher
+	}
+	s.core = protocol.NewSender(coreConfig, senderRuntime{s, control})
+	env.Metrics.MustRegister(senderCollector{s})
+	transport.Serve(env.Server, s.handleRequest)
+	s.group.Go(s.runTimers)
+	return s
+}
+
+// GetStatus returns the state of the links.
+func (s *Sender) GetStatus() (status SenderStatus) {
+	s.runCore(func() {
+		status.IsSaturated = s.core.IsSaturated()
+		for _, link := range s.core.ListLinks() {
+			if !link.IsReachable {
+				status.UnreachableNodes = append(status.UnreachableNodes, link.Node)
+				continue
+			}
+			status.ReachableCount++
+			if link.IsGraylisted {
+				status.SlowNodes = append(status.SlowNodes, link.Node)
+			}
+		}
+	})
+	return status
+}
+
+// Close stops the sender. It first waits up to 2 s for the seals of closed writers to be committed.
+func (s *Sender) Close() {
+	for deadline := time.Now().Add(closeTimeout); s.ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
+		var isSealing bool
+		s.runCore(func() { isSealing = s.core.HasUncommittedSeals() })
+		if !isSealing {
+			break
+		}
+	}
+	s.runCore(s.cancel)
+	s.group.Wait()
+	s.reader.Close()
+}
+
+// runCore runs action with exclusive access to the core, and then the callbacks that it has queued.
+func (s *Sender) runCore(action func()) {
+	s.mutex.Lock()
+	action()
+	for !s.isRunningCallbacks && len(s.callbacks) > 0 {
+		callbacks := s.callbacks
+		s.callbacks, s.isRunningCallbacks = nil, true
+		s.mutex.Unlock()
+		for _, callback := range callbacks {
+			callback()
+		}
+		s.mutex.Lock()
+		s.isRunningCallbacks = false
+	}
+	s.mutex.Unlock()
+}
+
+func (s *Sender) runTimers() {
+	ticks, scans := time.Tick(protocol.TickInterval), time.Tick(abandonedEpochInterval)
+	for {
+		select {
+		case <-ticks:
+			s.runCore(s.core.Tick)
+		case <-scans:
+			for _, camera := range s.control.ListCameras() {
+				s.runCore(func() { s.core.SealAbandonedEpochs(camera) })
+			}
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *Sender) handleRequest(_ context.Context, peer rpc.Peer, request protocol.Request, reply func(protocol.Response)) {
+	if request.Kind == protocol.KindGetWatermark {
+		s.runCore(func() { reply(s.core.GetWatermark(request)) })
+	} else {
+		rejectRequest(peer, request, reply)
+	}
+}

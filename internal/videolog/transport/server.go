@@ -1,0 +1,82 @@
+package transport
+
+import (
+	"context"
+	"sync"
+
+	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/videolog/protocol"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+// Limits of the requests of one connection that run or wait for their response to be sent.
+const (
+	maxConcurrentReads   = 32
+	maxConcurrentQueries = 256
+)
+
+// Handler executes a request from peer and calls reply once, from any goroutine. It owns the
+// request's segment. It must not block for a ping, an announcement, a write or a copy, and it must
+// answer a read before it returns.
+type Handler func(ctx context.Context, peer rpc.Peer, request protocol.Request, reply func(protocol.Response))
+
+// Serve registers the handler of this node's replication requests.
+func Serve(server *rpc.Server, handler Handler) {
+	readStreamProtocol.Handle(server, func(ctx context.Context, conn *rpc.FrameConn) { serveReadStream(ctx, conn, handler) })
+	replicationProtocol.Handle(server, func(ctx context.Context, conn *rpc.FrameConn) {
+		ctx, cancel := context.WithCancel(ctx)
+		s := &session{
+			peer: conn.Peer(), handler: handler, responses: newSendQueue[protocol.Response](),
+			readSlots: make(chan struct{}, maxConcurrentReads), querySlots: make(chan struct{}, maxConcurrentQueries),
+		}
+		s.group.Go(func() {
+			_ = s.responses.sendItems(ctx, conn)
+			_ = conn.Close()
+			s.responses.close()
+		})
+		// The client learns of any failure through the closed connection.
+		_ = receiveMessages(conn, func(received message[protocol.Request], attached segment.Segment) {
+			received.Value.Segment = attached
+			s.dispatchRequest(ctx, received.ID, received.Value)
+		})
+		cancel()
+		_ = conn.Close()
+		s.group.Wait()
+	})
+}
+
+type session struct {
+	peer                  rpc.Peer
+	handler               Handler
+	responses             *sendQueue[protocol.Response]
+	readSlots, querySlots chan struct{}
+	group                 sync.WaitGroup
+}
+
+func (s *session) dispatchRequest(ctx context.Context, id uint64, request protocol.Request) {
+	slots := s.querySlots
+	switch selectLane(request.Kind) {
+	case writeLane:
+		s.handler(ctx, s.peer, request, s.buildReply(id, nil))
+		return
+	case readLane:
+		slots = s.readSlots
+	case queryLane:
+	}
+	select {
+	case slots <- struct{}{}:
+		s.group.Go(func() { s.handler(ctx, s.peer, request, s.buildReply(id, func() { <-slots })) })
+	case <-ctx.Done():
+	}
+}
+
+func (s *session) buildReply(id uint64, onSent func()) func(protocol.Response) {
+	return func(response protocol.Response) {
+		item := outgoing[protocol.Response]{
+			message: message[protocol.Response]{ID: id, Value: response}, segment: response.Segment, onSent: onSent,
+		}
+		if !s.responses.tryPush(item) {
+			item.finish()
+		}
+	}
+}
