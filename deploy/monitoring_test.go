@@ -52,7 +52,8 @@ func TestDashboardQueriesAreValidPromQL(t *testing.T) {
 	rules, path := []byte("groups:\n- name: dashboard\n  rules:\n"), filepath.Join(t.TempDir(), "rules.yaml")
 	for _, panel := range dashboard.Panels {
 		for _, target := range panel.Targets {
-			rules = fmt.Appendf(rules, "  - {record: query%d, expr: %q}\n", len(rules), strings.ReplaceAll(target.Expr, "$__rate_interval", "1m"))
+			rules = fmt.Appendf(rules, "  - {record: query%d, expr: %q}\n", len(rules),
+				strings.ReplaceAll(target.Expr, "$__rate_interval", "1m"))
 		}
 	}
 	require.NoError(t, os.WriteFile(path, rules, 0o600))
@@ -75,7 +76,8 @@ func TestEveryMetricInUseExistsOnARunningCluster(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
 	}
-	names := regexp.MustCompile(`(faircam|process)_\w+[a-z]\b`).FindAllString(readFile(t, "prometheus/alerts.yaml")+readFile(t, "grafana/faircam.json"), -1)
+	names := regexp.MustCompile(`(faircam|process)_\w+[a-z]\b`).FindAllString(readFile(t, "prometheus/alerts.yaml")+
+		readFile(t, "grafana/faircam.json"), -1)
 	require.Greater(t, len(names), 30)
 	for _, name := range names {
 		assert.True(t, regexp.MustCompile(`\n`+name+`[ {]`).MatchString(exposed.String()), "no node exposes %s", name)

@@ -14,7 +14,8 @@ func TestPackageRecordsAndAlertsOutsideTheCheckout(t *testing.T) {
 	t.Parallel()
 	shell := clitest.NewShell(t)
 	runProgram(t, "dpkg-deb", "--version")
-	runProgram(t, "make", "-C", "..", "-f", "dist.mk", "dist", "VERSION=1.2.3", "DIST_DIRECTORY="+shell.Directory, "EXECUTABLE="+shell.Executable)
+	runProgram(t, "make", "-C", "..", "-f", "dist.mk", "dist", "VERSION=1.2.3", "DIST_DIRECTORY="+shell.Directory,
+		"EXECUTABLE="+shell.Executable)
 	debianPackage, tarball := shell.GetPath("faircam_1.2.3_"+runtime.GOARCH+".deb"), "faircam-1.2.3-linux-"+runtime.GOARCH
 	require.Equal(t, "1.2.3\n", runProgram(t, "dpkg-deb", "--field", debianPackage, "Version"))
 	runProgram(t, "dpkg-deb", "--extract", debianPackage, shell.GetPath("root"))

@@ -43,7 +43,9 @@ func TestAttachedRun(t *testing.T) {
 		command.Attach = append(command.Attach, gateway.APIURL)
 	}
 	for range 2 {
-		cameras, err := simulator.Start(simulator.Options{ControlAddress: "127.0.0.1:0", ControlToken: command.SimulatorToken, LatenessLimit: command.LatenessLimit})
+		cameras, err := simulator.Start(simulator.Options{
+			ControlAddress: "127.0.0.1:0", ControlToken: command.SimulatorToken, LatenessLimit: command.LatenessLimit,
+		})
 		require.NoError(t, err)
 		defer cameras.Close()
 		command.Simulators = append(command.Simulators, cameras.GetControlURL())

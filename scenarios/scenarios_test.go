@@ -39,11 +39,14 @@ func loadSmallScenario(t *testing.T, name string, timeScale float64) scenario.Sc
 	}
 	for index := range s.Cameras.Classes {
 		class := &s.Cameras.Classes[index]
-		class.BitrateMbps, class.SubBitrateMbps, class.FPS, class.IntrusionInterval = class.BitrateMbps/16, 0.05, 10, 10*time.Second
+		class.BitrateMbps, class.SubBitrateMbps, class.FPS, class.IntrusionInterval = class.BitrateMbps/16, 0.05, 10,
+			10*time.Second
 	}
 	s.Chaos.Count = min(s.Chaos.Count, 5)
 	// A rolling restart cannot be compressed, so it has its own test, and the run ends before it.
-	if index := slices.IndexFunc(s.Timeline, func(entry scenario.Entry) bool { return entry.Fault == scenario.RollingRestart }); index >= 0 {
+	if index := slices.IndexFunc(s.Timeline, func(entry scenario.Entry) bool {
+		return entry.Fault == scenario.RollingRestart
+	}); index >= 0 {
 		s.Duration, s.Timeline, s.Targets = scaleTime(s.Timeline[index].At), s.Timeline[:index], nil
 	}
 	for index := range s.Timeline {
@@ -58,7 +61,8 @@ func newCommand(t *testing.T, s scenario.Scenario) *bench.Command {
 	directory := t.TempDir()
 	command := &bench.Command{
 		Scenario: filepath.Join(directory, "scenario.yaml"), Report: filepath.Join(directory, "report.json"),
-		Scheduler: "drr", ShardCount: 1, LatenessLimit: 2 * time.Second, Executable: launchertest.GetExecutable(t), Output: t.Output(),
+		Scheduler: "drr", ShardCount: 1, LatenessLimit: 2 * time.Second, Executable: launchertest.GetExecutable(t),
+		Output: t.Output(),
 	}
 	text, err := yaml.Marshal(s)
 	require.NoError(t, err)
@@ -116,7 +120,10 @@ func TestControlOutageAndRollingRestartLoseNoFrame(t *testing.T) {
 		{Count: 2, Roles: []cluster.Role{cluster.RoleCapture, cluster.RoleDetect, cluster.RoleGateway}},
 	}
 	s.Timeline = []scenario.Entry{
-		{Fault: scenario.Kill, At: time.Second, Duration: 8 * time.Second, Nodes: scenario.NodeSelector{Role: cluster.RoleControl, Select: scenario.SelectAll}},
+		{
+			Fault: scenario.Kill, At: time.Second, Duration: 8 * time.Second,
+			Nodes: scenario.NodeSelector{Role: cluster.RoleControl, Select: scenario.SelectAll},
+		},
 		{Fault: scenario.RollingRestart, At: 20 * time.Second, Duration: 38 * time.Second},
 	}
 	requirePassingRun(t, s)

@@ -28,7 +28,9 @@ func TestEveryCommandAndFlagHasHelp(t *testing.T) {
 func waitForNode(t *testing.T, admin clitest.Shell, name string, matches func(api.Node) bool) {
 	t.Helper()
 	clitest.WaitUntil(t, name+" has the expected state", func() bool {
-		return slices.ContainsFunc(clitest.RunJSON[api.Status](admin, "status").Nodes, func(node api.Node) bool { return node.Name == name && matches(node) })
+		return slices.ContainsFunc(clitest.RunJSON[api.Status](admin, "status").Nodes, func(node api.Node) bool {
+			return node.Name == name && matches(node)
+		})
 	})
 }
 

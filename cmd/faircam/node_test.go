@@ -21,8 +21,10 @@ func TestNodeTakesFlagsThenEnvironmentThenYAML(t *testing.T) {
 	file := "\uFEFFmachine: from-yaml\r\n"
 	for _, flag := range detector.Command[2:] {
 		name, value, _ := strings.Cut(strings.TrimPrefix(flag, "--"), "=")
-		if name = strings.ReplaceAll(name, "-", "_"); name != "machine" {
-			environment, file = append(environment, "FAIRCAM_"+strings.ToUpper(name)+"="+value), file+fmt.Sprintf("%s: %q\r\n", name, value)
+		name = strings.ReplaceAll(name, "-", "_")
+		if name != "machine" {
+			environment, file = append(environment, "FAIRCAM_"+strings.ToUpper(name)+"="+value),
+				file+fmt.Sprintf("%s: %q\r\n", name, value)
 		}
 	}
 	admin.WriteFile("node.yaml", file)
@@ -33,10 +35,16 @@ func TestNodeTakesFlagsThenEnvironmentThenYAML(t *testing.T) {
 		{"from-yaml", nil, []string{"node", "--config", "node.yaml"}},
 		{"from-environment", append(environment, "FAIRCAM_MACHINE=from-environment"), []string{"node"}},
 		{"overrides-yaml", []string{"FAIRCAM_CONFIG=node.yaml", "FAIRCAM_MACHINE=overrides-yaml"}, []string{"node"}},
-		{"from-flag", []string{"FAIRCAM_MACHINE=ignored"}, []string{"node", "--config", "node.yaml", "--machine", "from-flag"}},
+		{
+			"from-flag", []string{"FAIRCAM_MACHINE=ignored"}, []string{
+				"node", "--config", "node.yaml", "--machine", "from-flag",
+			},
+		},
 	} {
 		stop := admin.WithEnvironment(test.environment...).Start(test.expectedMachine+".log", test.arguments...)
-		waitForNode(t, admin, detector.Name, func(node api.Node) bool { return node.Alive && node.Machine == test.expectedMachine })
+		waitForNode(t, admin, detector.Name, func(node api.Node) bool {
+			return node.Alive && node.Machine == test.expectedMachine
+		})
 		stop()
 	}
 	admin.WriteFile("node.yaml", file+"wokers: 2\n")

@@ -33,10 +33,13 @@ func (c *userAddCommand) Run(ctx context.Context, s *Session) error {
 		return err
 	}
 	spec := api.UserSpec{Role: "viewer"}
-	if index := slices.IndexFunc(users, func(user api.User) bool { return strings.EqualFold(user.Name, c.Name) }); index >= 0 {
+	if index := slices.IndexFunc(users, func(user api.User) bool {
+		return strings.EqualFold(user.Name, c.Name)
+	}); index >= 0 {
 		spec.Role, spec.Sites = users[index].Role, users[index].Sites
 	}
-	if setIfGiven(&spec.Role, c.Role); c.AllSites || len(c.Site) > 0 {
+	setIfGiven(&spec.Role, c.Role)
+	if c.AllSites || len(c.Site) > 0 {
 		spec.Sites = c.Site
 	}
 	if spec.Password, err = c.readPassword(ctx); err != nil {
@@ -47,7 +50,8 @@ func (c *userAddCommand) Run(ctx context.Context, s *Session) error {
 		return err
 	}
 	if !user.HasPassword {
-		printNote("%s has no password: set one with --password-stdin, or run `faircam token create NAME --user %[1]s`.", user.Name)
+		printNote("%s has no password: set one with --password-stdin, or run `faircam token create NAME --user %[1]s`.",
+			user.Name)
 	}
 	return s.printResult(user, "%s has role %s at %s.", user.Name, user.Role, formatSites(user.Sites))
 }
@@ -108,7 +112,9 @@ type tokenCreateCommand struct {
 func (c *tokenCreateCommand) Validate() error { return checkSites(c.Site) }
 
 func (c *tokenCreateCommand) Run(ctx context.Context, s *Session) error {
-	token, err := s.CreateToken(ctx, api.TokenRequest{Name: c.Name, User: c.User, Role: c.Role, Sites: c.Site, TTLSeconds: int64(math.Ceil(c.Lifetime.Seconds()))})
+	token, err := s.CreateToken(ctx, api.TokenRequest{
+		Name: c.Name, User: c.User, Role: c.Role, Sites: c.Site, TTLSeconds: int64(math.Ceil(c.Lifetime.Seconds())),
+	})
 	if err != nil {
 		return err
 	}
@@ -149,11 +155,15 @@ type AuditCommand struct {
 
 // Run lists who viewed, exported or changed what.
 func (c *AuditCommand) Run(ctx context.Context, s *Session) error {
-	entries, err := listNewest[api.AuditEntry](ctx, s, "/audit", c.EventSearch, map[string]string{"user": c.User, "action": c.Action})
+	entries, err := listNewest[api.AuditEntry](ctx, s, "/audit", c.EventSearch,
+		map[string]string{"user": c.User, "action": c.Action})
 	if err != nil {
 		return err
 	}
 	return printList(s, entries, "TIME USER ADDRESS ACTION STATUS TARGET DETAIL", func(entry api.AuditEntry) []any {
-		return []any{entry.Time, entry.User, entry.Address, entry.Action, entry.Status, cmp.Or(entry.Camera, strings.TrimPrefix(entry.Path, api.BasePath)), entry.Detail}
+		return []any{
+			entry.Time, entry.User, entry.Address, entry.Action, entry.Status,
+			cmp.Or(entry.Camera, strings.TrimPrefix(entry.Path, api.BasePath)), entry.Detail,
+		}
 	})
 }

@@ -30,7 +30,9 @@ type alertListCommand struct {
 }
 
 func (c *alertListCommand) Run(ctx context.Context, s *Session) error {
-	alerts, err := listNewest[api.Alert](ctx, s, "/alerts", c.EventSearch, map[string]string{"site": c.Site, "state": c.State, "priority": c.Priority})
+	alerts, err := listNewest[api.Alert](ctx, s, "/alerts", c.EventSearch, map[string]string{
+		"site": c.Site, "state": c.State, "priority": c.Priority,
+	})
 	if err != nil {
 		return err
 	}
@@ -82,7 +84,8 @@ func (c *alertWatchCommand) Run(ctx context.Context, s *Session) error {
 }
 
 func formatAlert(alert api.Alert) string {
-	line := fmt.Sprintf("%s  %-8s  %s  %s", formatValue(alert.CaptureTime), alert.Priority, joinNonEmpty(alert.Camera, alert.Site, alert.CameraName), alert.ID)
+	line := fmt.Sprintf("%s  %-8s  %s  %s", formatValue(alert.CaptureTime), alert.Priority,
+		joinNonEmpty(alert.Camera, alert.Site, alert.CameraName), alert.ID)
 	if alert.Stale {
 		line += "  STALE"
 	}
@@ -95,7 +98,8 @@ type AlertUpdate struct {
 	Note string `help:"Note that the other operators see."`
 }
 
-func (u AlertUpdate) sendUpdate(ctx context.Context, s *Session, send func(ctx context.Context, id, note string) (api.Alert, error)) error {
+func (u AlertUpdate) sendUpdate(ctx context.Context, s *Session,
+	send func(ctx context.Context, id, note string) (api.Alert, error)) error {
 	alert, err := send(ctx, u.ID, u.Note)
 	if err != nil {
 		return err

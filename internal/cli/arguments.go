@@ -49,7 +49,8 @@ func (t *Time) UnmarshalText(text []byte) (err error) {
 // parseTime reads a time without a zone in the location of now.
 func parseTime(text string, now time.Time) (time.Time, error) {
 	var age Duration
-	if strings.EqualFold(text, "now") || age.UnmarshalText([]byte(strings.TrimPrefix(strings.TrimSuffix(text, " ago"), "-"))) == nil {
+	if strings.EqualFold(text, "now") ||
+		age.UnmarshalText([]byte(strings.TrimPrefix(strings.TrimSuffix(text, " ago"), "-"))) == nil {
 		return now.Add(-age.Duration), nil
 	}
 	normalized := strings.Replace(strings.ToUpper(text), " ", "T", 1)
@@ -61,14 +62,16 @@ func parseTime(text string, now time.Time) (time.Time, error) {
 			return parsed, checkUnambiguous(text, parsed)
 		}
 	}
-	return time.Time{}, fmt.Errorf("%q is not a time: use 2027-01-08T09:30:00Z, the local time \"2027-01-08 09:30\", now, or 10m for ten minutes ago", text)
+	return time.Time{},
+		fmt.Errorf("%q is not a time: use 2027-01-08T09:30:00Z, the local time \"2027-01-08 09:30\", now, or 10m for ten minutes ago", text)
 }
 
 // checkUnambiguous refuses a local time that occurs twice because daylight saving time ends.
 func checkUnambiguous(text string, parsed time.Time) error {
 	for _, shift := range []time.Duration{-time.Hour, time.Hour} {
 		if other := parsed.Add(shift); other.Format(time.DateTime) == parsed.Format(time.DateTime) {
-			return fmt.Errorf("local time %q occurs twice: use %s or %s", text, parsed.Format(time.RFC3339), other.Format(time.RFC3339))
+			return fmt.Errorf("local time %q occurs twice: use %s or %s", text, parsed.Format(time.RFC3339),
+				other.Format(time.RFC3339))
 		}
 	}
 	return nil
@@ -127,7 +130,8 @@ func (o PasswordOptions) readPassword(ctx context.Context) (*string, error) {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	if line = strings.TrimRight(line, "\r\n"); line == "" {
+	line = strings.TrimRight(line, "\r\n")
+	if line == "" {
 		return nil, errors.New("--password-stdin read no password: write it as the first line of standard input")
 	}
 	return &line, nil

@@ -49,7 +49,10 @@ func (c *cameraListCommand) Run(ctx context.Context, s *Session) error {
 		return c.Failing && camera.State == "recording" && camera.AnalysisState != api.AnalysisUnhealthy
 	})
 	return printList(s, cameras, "ID SITE STATE OWNER LAG_MS ANALYSIS FPS NAME", func(camera api.Camera) []any {
-		return []any{camera.ID, camera.Site, joinNonEmpty(camera.State, camera.Cause), camera.Owner, int(camera.RecordingLagMS), camera.AnalysisState, camera.SamplingFPS, camera.Name}
+		return []any{
+			camera.ID, camera.Site, joinNonEmpty(camera.State, camera.Cause), camera.Owner, int(camera.RecordingLagMS),
+			camera.AnalysisState, camera.SamplingFPS, camera.Name,
+		}
 	})
 }
 

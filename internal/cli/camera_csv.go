@@ -52,7 +52,8 @@ func (c *cameraImportCommand) Run(ctx context.Context, s *Session) error {
 	if entries, err = result.submitEntries(ctx, s.ValidateCameras, table, entries); err != nil {
 		return err
 	}
-	if result.Applied = !c.DryRun && (c.Partial || len(result.Errors) == 0); result.Applied {
+	result.Applied = !c.DryRun && (c.Partial || len(result.Errors) == 0)
+	if result.Applied {
 		if _, err := result.submitEntries(ctx, s.PutCameras, table, entries); err != nil {
 			return err
 		}
@@ -61,7 +62,8 @@ func (c *cameraImportCommand) Run(ctx context.Context, s *Session) error {
 }
 
 // submitEntries replaces the counts, adds the errors and returns the accepted entries.
-func (r *importResult) submitEntries(ctx context.Context, submit batchFunction, table *cameracsv.Table, entries []cameracsv.Entry) (accepted []cameracsv.Entry, err error) {
+func (r *importResult) submitEntries(ctx context.Context, submit batchFunction, table *cameracsv.Table,
+	entries []cameracsv.Entry) (accepted []cameracsv.Entry, err error) {
 	cameras := make([]api.CameraInput, len(entries))
 	for index, entry := range entries {
 		cameras[index] = entry.Camera
@@ -69,13 +71,15 @@ func (r *importResult) submitEntries(ctx context.Context, submit batchFunction, 
 	results, err := submit(ctx, cameras)
 	counts := map[string]int{}
 	for index, result := range results {
-		if counts[result.Outcome]++; result.Problem == nil {
+		counts[result.Outcome]++
+		if result.Problem == nil {
 			accepted = append(accepted, entries[index])
 		} else {
 			r.Errors = append(r.Errors, locateProblem(table, entries[index].Row, result.Problem)...)
 		}
 	}
-	r.Created, r.Updated, r.Unchanged = counts[api.OutcomeCreated], counts[api.OutcomeUpdated], counts[api.OutcomeUnchanged]
+	r.Created, r.Updated, r.Unchanged = counts[api.OutcomeCreated], counts[api.OutcomeUpdated],
+		counts[api.OutcomeUnchanged]
 	return accepted, err
 }
 
@@ -86,7 +90,8 @@ func locateProblem(table *cameracsv.Table, row int, problem *api.Problem) (cellE
 	}
 	for _, fieldError := range problem.Errors {
 		field, _, _ := strings.Cut(fieldError.Location[strings.LastIndex(fieldError.Location, ".")+1:], "[")
-		cellErrors = append(cellErrors, table.NewError(row, field, fmt.Sprint(cmp.Or[any](fieldError.Value, "")), fieldError.Message))
+		cellErrors = append(cellErrors, table.NewError(row, field, fmt.Sprint(cmp.Or[any](fieldError.Value, "")),
+			fieldError.Message))
 	}
 	return cellErrors
 }
@@ -141,5 +146,6 @@ func (c *cameraExportCommand) Run(ctx context.Context, s *Session) error {
 	if err := os.WriteFile(c.File, content, 0o666); err != nil {
 		return err
 	}
-	return s.printResult(map[string]any{"file": c.File, "camera_count": len(cameras)}, "Wrote %d cameras to %s, without passwords.", len(cameras), c.File)
+	return s.printResult(map[string]any{"file": c.File, "camera_count": len(cameras)},
+		"Wrote %d cameras to %s, without passwords.", len(cameras), c.File)
 }

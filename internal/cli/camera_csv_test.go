@@ -26,11 +26,14 @@ func TestImportIsRepeatableAndRoundTrips(t *testing.T) {
 	_, admin := clitest.StartCluster(t, launcher.Options{})
 	cameraURL := listenWithoutReplying(t)
 	writeList := func(content string) { admin.WriteFile("list.csv", strings.ReplaceAll(content, "CAMERA", cameraURL)) }
-	const valid = "Line 1 cameras\r\n\r\nID;Name;Main URL;Username;Password;Bitrate (Mbps);Priority\r\na;=1+1;CAMERA/a?password=hunter2;root;hunter2;2,5;High\r\nb;Entrée;CAMERA/b;;;;\r\n"
+	const valid = "Line 1 cameras\r\n\r\nID;Name;Main URL;Username;Password;Bitrate " +
+		"(Mbps);Priority\r\na;=1+1;CAMERA/a?password=hunter2;root;hunter2;2,5;High\r\nb;Entrée;CAMERA/b;;;;\r\n"
 
-	writeList(valid + "c;;CAMERA/c;;;;urgent\r\nd;;rtps://root:hunter2@camera/d;;;fast;\r\ne;;rtps://root:hunter2@camera/e\r\nf;;CAMERA/f;;;90000\r\n")
+	writeList(valid +
+		"c;;CAMERA/c;;;;urgent\r\nd;;rtps://root:hunter2@camera/d;;;fast;\r\ne;;rtps://root:hunter2@camera/e\r\nf;;CAMERA/f;;;90000\r\n")
 	failure := admin.RunFailing("camera", "import", "list.csv")
-	require.Regexp(t, `(?s)row 6, column G \(priority\) is "urgent".*row 7, column F \(bitrate_mbps\) is "fast".*row 8, column C \(main_url\).*row 9: `, failure)
+	require.Regexp(t,
+		`(?s)row 6, column G \(priority\) is "urgent".*row 7, column F \(bitrate_mbps\) is "fast".*row 8, column C \(main_url\).*row 9: `, failure)
 	require.NotContains(t, failure, "hunter2")
 	require.Empty(t, clitest.RunJSON[[]api.Camera](admin, "camera", "list"))
 
@@ -57,7 +60,8 @@ func BenchmarkImport6000Cameras(b *testing.B) {
 	}
 	list, cameraURL := []byte("id,name,site,main_url,sub_url,username,password,detector\n"), listenWithoutReplying(b)
 	for index := range 6000 {
-		list = fmt.Appendf(list, "cam-%d,Platform %[1]d,Station %d,%s/%[1]d/main,%[3]s/%[1]d/sub,root,secret,synthetic\n", index, index/40, cameraURL)
+		list = fmt.Appendf(list, "cam-%d,Platform %[1]d,Station %d,%s/%[1]d/main,%[3]s/%[1]d/sub,root,secret,synthetic\n",
+			index, index/40, cameraURL)
 	}
 	b.StopTimer()
 	b.ResetTimer()

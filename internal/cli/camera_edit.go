@@ -78,7 +78,10 @@ func (c *cameraProbeCommand) Run(ctx context.Context, s *Session) error {
 		if !result.OK {
 			return []any{result.Stream, result.Node, joinNonEmpty(result.Cause, result.Message)}
 		}
-		return []any{result.Stream, result.Node, fmt.Sprintf("ok: %s %dx%d at %.1f fps", result.Codec, result.Width, result.Height, result.FPS)}
+		return []any{
+			result.Stream, result.Node, fmt.Sprintf("ok: %s %dx%d at %.1f fps", result.Codec, result.Width, result.Height,
+				result.FPS),
+		}
 	})
 	if slices.ContainsFunc(results, func(result api.ProbeResult) bool { return !result.OK }) {
 		return errors.New("a stream does not work")
@@ -92,7 +95,9 @@ func (c *cameraProbeCommand) probeTarget(ctx context.Context, s *Session) ([]api
 	case err != nil:
 		return nil, err
 	case strings.ContainsAny(c.Target, ":/"):
-		return s.ProbeSpec(ctx, api.CameraSpec{MainURL: c.Target, Username: c.Username, Password: password, TLSFingerprint: c.TLSFingerprint})
+		return s.ProbeSpec(ctx, api.CameraSpec{
+			MainURL: c.Target, Username: c.Username, Password: password, TLSFingerprint: c.TLSFingerprint,
+		})
 	case password != nil || c.Username != "" || c.TLSFingerprint != "":
 		return nil, fmt.Errorf("camera %q is probed with its stored credentials: give its URL to try others", c.Target)
 	default:
@@ -118,7 +123,8 @@ func (z ZoneSelection) callZones(ctx context.Context, s *Session, method string,
 		}
 	}
 	for _, zone := range z.Zone {
-		if err := s.Call(ctx, method, apiclient.BuildPath("cameras", z.ID, "zones", strconv.Itoa(zone), "disarm"), nil, body, nil); err != nil {
+		if err := s.Call(ctx, method, apiclient.BuildPath("cameras", z.ID, "zones", strconv.Itoa(zone), "disarm"), nil, body,
+			nil); err != nil {
 			return err
 		}
 	}
@@ -127,7 +133,9 @@ func (z ZoneSelection) callZones(ctx context.Context, s *Session, method string,
 	} else if len(camera.DisarmedZones) == 0 {
 		return s.printResult([]api.DisarmedZone{}, "Every zone of %s is armed.", z.ID)
 	}
-	return printList(s, camera.DisarmedZones, "ZONE DISARMED_UNTIL", func(zone api.DisarmedZone) []any { return []any{zone.Zone, zone.Until} })
+	return printList(s, camera.DisarmedZones, "ZONE DISARMED_UNTIL", func(zone api.DisarmedZone) []any {
+		return []any{zone.Zone, zone.Until}
+	})
 }
 
 type cameraDisarmCommand struct {

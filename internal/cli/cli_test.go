@@ -19,10 +19,13 @@ func TestCameraAlertAndDrainCommands(t *testing.T) {
 	t.Parallel()
 	started, admin := clitest.StartCluster(t, launcher.Options{})
 	admin.Start("watch.log", "alert", "watch")
-	clitest.WaitUntil(t, "watch is connected", func() bool { return strings.Contains(admin.ReadFile("watch.log"), "Connected") })
+	clitest.WaitUntil(t, "watch is connected", func() bool {
+		return strings.Contains(admin.ReadFile("watch.log"), "Connected")
+	})
 	simulated := admin.AddCameras("Harbor")[0]
 	updated := clitest.RunJSON[api.Camera](admin, "camera", "set", camera, "--name", "Gate\x1b[2J\n1")
-	require.Equal(t, []string{"Harbor", simulated.SubURL, "synthetic"}, []string{updated.Site, updated.SubURL, updated.Detector})
+	require.Equal(t, []string{"Harbor", simulated.SubURL, "synthetic"},
+		[]string{updated.Site, updated.SubURL, updated.Detector})
 	admin.WaitForVideo(time.Second)
 	require.Regexp(t, camera+` +Harbor +recording .*Gate\\x1b\[2J\\n1`, admin.Run("camera", "list"))
 	require.Empty(t, clitest.RunJSON[[]api.Camera](admin, "camera", "list", "--site", "Central"))
@@ -57,7 +60,9 @@ func TestCameraAlertAndDrainCommands(t *testing.T) {
 	for _, gap := range gaps { // A slow start can have several causes, but none of those of stored video.
 		require.NotContains(t, []string{"data_lost", "unavailable", "expired", "disk_full"}, gap.Cause)
 	}
-	require.Empty(t, slices.DeleteFunc(gaps, func(gap api.Gap) bool { return gap.End != nil && !gap.End.After(segments[0].Start) }))
+	require.Empty(t, slices.DeleteFunc(gaps, func(gap api.Gap) bool {
+		return gap.End != nil && !gap.End.After(segments[0].Start)
+	}))
 	segments, err = started.API.ListSegments(t.Context(), camera, time.Time{}, time.Time{})
 	require.NoError(t, err)
 	require.Len(t, segments[0].Machines, 2)
@@ -66,7 +71,8 @@ func TestCameraAlertAndDrainCommands(t *testing.T) {
 
 	admin.Run("camera", "remove", camera)
 	require.Empty(t, clitest.RunJSON[[]api.Camera](admin, "camera", "list"))
-	require.Contains(t, admin.Run("export", camera, "--start", segments[0].Start.Format(time.RFC3339Nano), "--duration", "1s"), "Wrote "+camera)
+	require.Contains(t, admin.Run("export", camera, "--start", segments[0].Start.Format(time.RFC3339Nano), "--duration",
+		"1s"), "Wrote "+camera)
 }
 
 func TestAccessCommands(t *testing.T) {
@@ -76,13 +82,17 @@ func TestAccessCommands(t *testing.T) {
 	admin.WithInput("correct horse\r\n").Run("user", "add", "mei", "--site", "Harbor, east", "--password-stdin")
 	user := clitest.RunJSON[api.User](admin, "user", "set", "mei", "--role", "operator")
 	require.Equal(t, []string{"Harbor, east"}, user.Sites, "a change of role must not widen the sites")
-	require.NoError(t, started.API.Call(t.Context(), "POST", "/session", nil, api.SignIn{Username: "mei", Password: "correct horse"}, nil))
+	require.NoError(t,
+		started.API.Call(t.Context(), "POST", "/session", nil, api.SignIn{Username: "mei", Password: "correct horse"}, nil))
 	require.Contains(t, admin.RunFailing("user", "add", "li", "--site", ""), "--site is empty")
 
-	operator := admin.WithEnvironment("FAIRCAM_TOKEN=" + admin.Run("token", "create", "laptop", "--user", "mei", "--lifetime", "30d"))
+	operator := admin.WithEnvironment("FAIRCAM_TOKEN=" + admin.Run("token", "create", "laptop", "--user", "mei",
+		"--lifetime", "30d"))
 	require.Len(t, clitest.RunJSON[[]api.Camera](operator, "camera", "list"), 1)
 	require.Contains(t, operator.RunFailing("camera", "remove", camera), "requires role admin")
-	clitest.WaitUntil(t, "the refusal is logged", func() bool { return strings.Contains(admin.Run("audit", "--user", "mei"), "remove_camera  403") })
+	clitest.WaitUntil(t, "the refusal is logged", func() bool {
+		return strings.Contains(admin.Run("audit", "--user", "mei"), "remove_camera  403")
+	})
 	for _, token := range clitest.RunJSON[[]api.Token](admin, "token", "list") {
 		if token.Name == "laptop" {
 			admin.Run("token", "revoke", token.ID)

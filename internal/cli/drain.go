@@ -33,7 +33,9 @@ type DrainCommand struct{ NodeTransition }
 
 // Run waits until the nodes capture no camera and take no writes.
 func (c *DrainCommand) Run(ctx context.Context, s *Session) error {
-	return c.runTransition(ctx, s, s.DrainNode, "drained and can be stopped", func(node api.Node) bool { return node.State != nodeActive && node.CameraCount == 0 })
+	return c.runTransition(ctx, s, s.DrainNode, "drained and can be stopped", func(node api.Node) bool {
+		return node.State != nodeActive && node.CameraCount == 0
+	})
 }
 
 // UndrainCommand is `faircam undrain`.
@@ -50,17 +52,21 @@ type DecommissionCommand struct{ NodeTransition }
 // Run waits until the nodes' data has two copies elsewhere.
 func (c *DecommissionCommand) Run(ctx context.Context, s *Session) error {
 	const outcome = "removed and can be erased. `faircam revoke machine` invalidates its certificates"
-	return c.runTransition(ctx, s, s.DecommissionNode, outcome, func(node api.Node) bool { return node.State == nodeRemoved })
+	return c.runTransition(ctx, s, s.DecommissionNode, outcome, func(node api.Node) bool {
+		return node.State == nodeRemoved
+	})
 }
 
-func (t *NodeTransition) runTransition(ctx context.Context, s *Session, begin func(context.Context, string) error, outcome string, isDone func(api.Node) bool) error {
+func (t *NodeTransition) runTransition(ctx context.Context, s *Session, begin func(context.Context, string) error,
+	outcome string, isDone func(api.Node) bool) error {
 	nodes, err := findNodes(ctx, s, t.Target)
 	if err != nil {
 		return err
 	}
 	for index, node := range nodes {
 		if err := begin(ctx, node.Name); err != nil && index > 0 {
-			return fmt.Errorf("%w; the nodes before %s were changed, which `faircam undrain %s` reverts", err, node.Name, t.Target)
+			return fmt.Errorf("%w; the nodes before %s were changed, which `faircam undrain %s` reverts", err, node.Name,
+				t.Target)
 		} else if err != nil {
 			return err
 		}
@@ -105,7 +111,8 @@ func (t *NodeTransition) waitForNodes(ctx context.Context, s *Session, isDone fu
 		pending := slices.DeleteFunc(selectNodes(status, t.Target), isDone)
 		progress := "a control leader" // without one, the camera counts are unknown
 		if len(pending) > 0 {
-			progress = fmt.Sprintf("%s: %d cameras left; repair: %s", pending[0].Name, pending[0].CameraCount, describeRepair(status.Storage.Repair))
+			progress = fmt.Sprintf("%s: %d cameras left; repair: %s", pending[0].Name, pending[0].CameraCount,
+				describeRepair(status.Storage.Repair))
 		} else if status.ControlLeader != "" {
 			return selectNodes(status, t.Target), nil
 		}

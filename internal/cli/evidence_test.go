@@ -29,11 +29,13 @@ func TestExportListsItsGapAndVerifiesOffline(t *testing.T) {
 	started.GetNode(clitest.RunJSON[api.Camera](admin, "camera", "show", camera).Owner).Kill()
 	admin.WaitForVideo(5 * time.Second)
 
-	manifest := clitest.RunJSON[struct{ Manifest evidence.Manifest }](admin, "export", camera, "--start", "1h", "-o", "case.mp4").Manifest
+	manifest := clitest.RunJSON[struct{ Manifest evidence.Manifest }](admin, "export", camera, "--start", "1h", "-o",
+		"case.mp4").Manifest
 	gaps := clitest.RunJSON[[]api.Gap](admin, "camera", "gaps", camera)
 	require.Equal(t, "capture_failover", gaps[1].Cause)
 	for index, gap := range gaps {
-		require.Equal(t, evidence.Gap{Interval: api.Interval{Start: gap.Start, End: *gap.End}, Cause: gap.Cause, Message: gap.Message}, manifest.Gaps[index])
+		require.Equal(t, evidence.Gap{Interval: api.Interval{Start: gap.Start, End: *gap.End}, Cause: gap.Cause,
+			Message: gap.Message}, manifest.Gaps[index])
 	}
 	var recorded time.Duration
 	for _, interval := range manifest.Recorded {
@@ -42,7 +44,8 @@ func TestExportListsItsGapAndVerifiesOffline(t *testing.T) {
 	frames, _ := mediatest.DecodeFile(t, admin.GetPath("case.mp4"))
 	require.InDelta(t, recorded.Seconds()*25, len(frames), 2)
 	require.Contains(t, admin.RunFailing("export", camera, "--start", "1h", "-o", "case.mp4"), "add --force")
-	require.Contains(t, admin.RunFailing("export", camera, "--start", "2h", "--end", "1h", "-o", "empty.mp4"), "has no video")
+	require.Contains(t, admin.RunFailing("export", camera, "--start", "2h", "--end", "1h", "-o", "empty.mp4"),
+		"has no video")
 	require.NoFileExists(t, admin.GetPath("empty.mp4"))
 
 	hold := clitest.RunJSON[api.Hold](admin, "hold", camera, "--start", "1m", "--duration", "1h", "--reason", "case 7")

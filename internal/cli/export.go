@@ -48,7 +48,8 @@ func (c *ExportCommand) Run(ctx context.Context, s *Session) error {
 	if err != nil {
 		return err
 	}
-	response, err := s.Open(ctx, apiclient.BuildPath("cameras", c.Camera, "evidence"), apiclient.BuildRangeQuery(c.Start.value, c.getEnd()))
+	response, err := s.Open(ctx, apiclient.BuildPath("cameras", c.Camera, "evidence"),
+		apiclient.BuildRangeQuery(c.Start.value, c.getEnd()))
 	if err != nil {
 		return err
 	}
@@ -58,7 +59,8 @@ func (c *ExportCommand) Run(ctx context.Context, s *Session) error {
 	progress := newDownloadProgress(estimatedSize)
 	body := bufio.NewReaderSize(io.TeeReader(response.Body, progress), downloadBufferSize)
 	result, err := c.saveParts(multipart.NewReader(body, parameters["boundary"]), key)
-	if progress.finish(err); errors.Is(err, io.ErrUnexpectedEOF) {
+	progress.finish(err)
+	if errors.Is(err, io.ErrUnexpectedEOF) {
 		return fmt.Errorf("the gateway could not complete the export, and no file was written: repeat the command (%w)", err)
 	} else if err != nil {
 		return err

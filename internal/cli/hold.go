@@ -26,7 +26,8 @@ func (c *holdAddCommand) Run(ctx context.Context, s *Session) error {
 	if err != nil {
 		return err
 	}
-	return s.printResult(hold, "Hold %s keeps %s from %s to %s.", hold.ID, hold.Camera, formatValue(hold.Start), formatValue(hold.End))
+	return s.printResult(hold, "Hold %s keeps %s from %s to %s.", hold.ID, hold.Camera, formatValue(hold.Start),
+		formatValue(hold.End))
 }
 
 type holdListCommand struct {

@@ -72,7 +72,9 @@ func (c *outputAddCommand) Run(ctx context.Context, s *Session) error {
 func warnAboutUnknownSites(ctx context.Context, s *Session, sites []string) {
 	coverage, err := s.GetCoverage(ctx)
 	for _, site := range sites {
-		if err == nil && !slices.ContainsFunc(coverage.Sites, func(known api.SiteCoverage) bool { return known.Site == site }) {
+		if err == nil && !slices.ContainsFunc(coverage.Sites, func(known api.SiteCoverage) bool {
+			return known.Site == site
+		}) {
 			printNote("No camera has site %q yet. Sites are compared exactly.", site)
 		}
 	}
@@ -90,7 +92,10 @@ func (*outputListCommand) Run(ctx context.Context, s *Session) error {
 		if output.FailingSince != nil {
 			state = "FAILING since " + formatValue(output.FailingSince) + ": " + output.LastError
 		}
-		return []any{output.Name, output.URL, output.Types, formatSites(output.Sites), output.Gateway, output.DeliveredCount, output.RejectedCount, state}
+		return []any{
+			output.Name, output.URL, output.Types, formatSites(output.Sites), output.Gateway, output.DeliveredCount,
+			output.RejectedCount, state,
+		}
 	})
 }
 

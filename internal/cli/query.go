@@ -33,17 +33,21 @@ type EventSearch struct {
 }
 
 // listNewest returns the newest matching items, oldest first, and says so if there are more.
-func listNewest[T any](ctx context.Context, s *Session, path string, search EventSearch, parameters map[string]string) ([]T, error) {
+func listNewest[T any](ctx context.Context, s *Session, path string, search EventSearch,
+	parameters map[string]string) ([]T, error) {
 	query, items, limit := search.buildQuery(), []T{}, int(search.Limit)
 	setParameters(query, parameters)
-	setParameters(query, map[string]string{"camera": search.Camera, "order": "desc", "limit": strconv.Itoa(api.DefaultPageSize)})
+	setParameters(query, map[string]string{
+		"camera": search.Camera, "order": "desc", "limit": strconv.Itoa(api.DefaultPageSize),
+	})
 	for hasMore := true; hasMore; {
 		page, err := apiclient.Fetch[api.Page[T]](ctx, s.Client, http.MethodGet, path, query, nil)
 		if err != nil {
 			return nil, err
 		}
 		query.Set("cursor", page.NextCursor)
-		if items, hasMore = append(items, page.Items...), page.NextCursor != ""; limit > 0 && len(items) > limit {
+		items, hasMore = append(items, page.Items...), page.NextCursor != ""
+		if limit > 0 && len(items) > limit {
 			items, hasMore = items[:limit], false
 			printNote("Only the newest %d entries are listed. --limit 0 lists all.", limit)
 		}

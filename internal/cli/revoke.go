@@ -34,7 +34,8 @@ func (revokeJoinTokensCommand) Run(ctx context.Context, s *Session) error {
 	if err := s.RevokeJoinTokens(ctx); err != nil {
 		return err
 	}
-	return s.printResult(revocationResult{[]string{}}, "Revoked every join token. `faircam join-token` on a control machine prints a new one.")
+	return s.printResult(revocationResult{[]string{}},
+		"Revoked every join token. `faircam join-token` on a control machine prints a new one.")
 }
 
 type revokeMachineCommand struct {
@@ -64,5 +65,6 @@ func (c *revokeMachineCommand) Run(ctx context.Context, s *Session) (err error) 
 	if err != nil {
 		return fmt.Errorf("%d of %d nodes are revoked %v: %w", len(revoked), len(nodes), revoked, err)
 	}
-	return s.printResult(revocationResult{revoked}, "Revoked the certificates of %s, and every join token.", strings.Join(revoked, ", "))
+	return s.printResult(revocationResult{revoked}, "Revoked the certificates of %s, and every join token.",
+		strings.Join(revoked, ", "))
 }

@@ -30,7 +30,8 @@ type Session struct {
 // ProvideSession is called by kong for each Run method that takes a *Session.
 func (o *Options) ProvideSession() (*Session, error) {
 	if o.Token == "" {
-		return nil, errors.New("no API token: set FAIRCAM_TOKEN to the admin token that `faircam up` or `faircam init` printed, or to one from `faircam token create`")
+		return nil, errors.New("no API token: set FAIRCAM_TOKEN to the admin token that `faircam up` or `faircam init` " +
+			"printed, or to one from `faircam token create`")
 	}
 	client, err := apiclient.New(apiclient.Options{URLs: o.URL, Token: o.Token, CAFile: o.CAFile})
 	return &Session{Client: client, asJSON: o.JSON}, err

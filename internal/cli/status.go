@@ -37,7 +37,8 @@ func (c *StatusCommand) Run(ctx context.Context, s *Session) error {
 			Coverage []api.CoverageGroup `json:"coverage"`
 		}{status, coverage.Groups})
 	} else {
-		err = errors.Join(printRows(buildStatusRows(status)), c.printNodes(status.Nodes), printProblems(status.Problems, coverage.Groups))
+		err = errors.Join(printRows(buildStatusRows(status)), c.printNodes(status.Nodes),
+			printProblems(status.Problems, coverage.Groups))
 	}
 	if err == nil && c.Check && (!status.Healthy || len(coverage.Groups) > 0) {
 		return errors.New("the cluster or a camera has a problem")
@@ -65,10 +66,20 @@ func buildStatusRows(status api.Status) [][]any {
 	}
 	return [][]any{
 		{"Cluster", health + ", control leader " + cmp.Or(status.ControlLeader, "NONE")},
-		{"Recording", fmt.Sprintf("%d of %d cameras, %.0f Mbit/s, worst lag %.0f ms", cameras.Recording, cameras.Total, status.IngestMbps, status.MaxRecordingLagMS)},
-		{"Analysis", fmt.Sprintf("%d of %d cameras at %.1f fps, worst frame age %.0f ms", cameras.Analyzed, cameras.Analyzable, status.SamplingFPS, status.MaxFrameAgeMS)},
-		{"Storage", fmt.Sprintf("%s of %s, %s held", formatBytes(storage.UsedBytes), formatBytes(storage.CapacityBytes), formatBytes(storage.HeldBytes))},
-		{"Retention", retention}, {"Oldest video", storage.OldestVideo}, {"Repair", describeRepair(storage.Repair)}, {"Reserved", reservations},
+		{
+			"Recording", fmt.Sprintf("%d of %d cameras, %.0f Mbit/s, worst lag %.0f ms", cameras.Recording, cameras.Total,
+				status.IngestMbps, status.MaxRecordingLagMS),
+		},
+		{
+			"Analysis", fmt.Sprintf("%d of %d cameras at %.1f fps, worst frame age %.0f ms", cameras.Analyzed,
+				cameras.Analyzable, status.SamplingFPS, status.MaxFrameAgeMS),
+		},
+		{
+			"Storage", fmt.Sprintf("%s of %s, %s held", formatBytes(storage.UsedBytes), formatBytes(storage.CapacityBytes),
+				formatBytes(storage.HeldBytes)),
+		},
+		{"Retention", retention}, {"Oldest video", storage.OldestVideo}, {"Repair", describeRepair(storage.Repair)},
+		{"Reserved", reservations},
 	}
 }
 
@@ -80,7 +91,8 @@ func describeRepair(repair api.Repair) string {
 	if repair.BytesPerSecond > 0 && repair.RemainingSeconds > 0 {
 		timeLeft = formatSeconds(max(repair.RemainingSeconds, 1)) + " left"
 	}
-	return fmt.Sprintf("%d%% done, %s to copy at %s/s, %s; %s has one copy", 100*repair.CopiedBytes/max(repair.CopiedBytes+repair.PendingBytes, 1),
+	return fmt.Sprintf("%d%% done, %s to copy at %s/s, %s; %s has one copy",
+		100*repair.CopiedBytes/max(repair.CopiedBytes+repair.PendingBytes, 1),
 		formatBytes(repair.PendingBytes), formatBytes(repair.BytesPerSecond), timeLeft, formatBytes(repair.SingleCopyBytes))
 }
 
@@ -100,11 +112,14 @@ func (c *StatusCommand) printNodes(nodes []api.Node) error {
 func describeLoad(node api.Node) string {
 	switch {
 	case node.Capture != nil:
-		return fmt.Sprintf("%d cameras, %.0f Mbit/s, %s spooled", node.CameraCount, node.Capture.IngestMbps, formatBytes(node.Capture.SpoolBytes))
+		return fmt.Sprintf("%d cameras, %.0f Mbit/s, %s spooled", node.CameraCount, node.Capture.IngestMbps,
+			formatBytes(node.Capture.SpoolBytes))
 	case node.Record != nil:
-		return fmt.Sprintf("%s of %s, fsync %.0f ms", formatBytes(node.Record.UsedBytes), formatBytes(node.Record.CapacityBytes), node.Record.SyncLatencyMS)
+		return fmt.Sprintf("%s of %s, fsync %.0f ms", formatBytes(node.Record.UsedBytes),
+			formatBytes(node.Record.CapacityBytes), node.Record.SyncLatencyMS)
 	case node.Detect != nil:
-		return fmt.Sprintf("%.0f frames/s, %.0f%% of capacity", node.Detect.FPS, 100*node.Detect.FPS/max(node.Detect.CapacityFPS, 1))
+		return fmt.Sprintf("%.0f frames/s, %.0f%% of capacity", node.Detect.FPS,
+			100*node.Detect.FPS/max(node.Detect.CapacityFPS, 1))
 	default:
 		return ""
 	}

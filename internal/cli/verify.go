@@ -57,7 +57,8 @@ func (c *VerifyCommand) verifyFiles(key ed25519.PublicKey) (evidence.Manifest, e
 	case extension == ".zip":
 		return evidence.VerifyArchive(c.File, key)
 	case extension == ".json":
-		return evidence.VerifyFiles(cmp.Or(c.OtherFile, strings.TrimSuffix(c.File, evidence.ManifestSuffix)+evidence.VideoSuffix), c.File, key)
+		return evidence.VerifyFiles(cmp.Or(c.OtherFile,
+			strings.TrimSuffix(c.File, evidence.ManifestSuffix)+evidence.VideoSuffix), c.File, key)
 	default:
 		return evidence.VerifyFiles(c.File, cmp.Or(c.OtherFile, getManifestPath(c.File)), key)
 	}
@@ -65,7 +66,8 @@ func (c *VerifyCommand) verifyFiles(key ed25519.PublicKey) (evidence.Manifest, e
 
 func (c *VerifyCommand) loadKey(ctx context.Context) (ed25519.PublicKey, error) {
 	if c.Key == "" && c.Token == "" {
-		return nil, errors.New("no public key: give --key with the cluster's key from `faircam evidence-key`, obtained separately from the export, or set FAIRCAM_URL and FAIRCAM_TOKEN")
+		return nil, errors.New("no public key: give --key with the cluster's key from `faircam evidence-key`, obtained " +
+			"separately from the export, or set FAIRCAM_URL and FAIRCAM_TOKEN")
 	}
 	if c.Key == "" {
 		session, err := c.ProvideSession()
@@ -108,7 +110,9 @@ func printManifest(manifest evidence.Manifest) error {
 		{"Gaps", len(manifest.Gaps)},
 	}
 	for _, gap := range manifest.Gaps {
-		rows = append(rows, []any{" ", fmt.Sprintf("%s for %s: %s", formatValue(gap.Start), formatDuration(gap.End.Sub(gap.Start)), gap.Cause)})
+		rows = append(rows, []any{
+			" ", fmt.Sprintf("%s for %s: %s", formatValue(gap.Start), formatDuration(gap.End.Sub(gap.Start)), gap.Cause),
+		})
 	}
 	return printRows(rows)
 }
@@ -125,7 +129,9 @@ func (*EvidenceKeyCommand) Run(ctx context.Context, s *Session) error {
 		return err
 	}
 	if s.asJSON {
-		return printJSON(map[string]string{"public_key": string(evidence.EncodePublicKey(key)), "fingerprint": evidence.GetFingerprint(key)})
+		return printJSON(map[string]string{
+			"public_key": string(evidence.EncodePublicKey(key)), "fingerprint": evidence.GetFingerprint(key),
+		})
 	}
 	printNote("Fingerprint %s", evidence.GetFingerprint(key))
 	_, err = os.Stdout.Write(evidence.EncodePublicKey(key))

@@ -163,7 +163,8 @@ func (c *testCluster) listIDs(t require.TestingT, options ListOptions) (ids []st
 		for _, event := range page.Events {
 			ids = append(ids, event.ID)
 		}
-		if options.After = page.Next; page.Next == nil {
+		options.After = page.Next
+		if page.Next == nil {
 			return ids
 		}
 	}

@@ -67,7 +67,8 @@ func (c *cursor) getOldestPosition() clock.Time {
 func (c *cursor) advanceTo(position clock.Time) cursor {
 	advanced := cursor{shared: max(c.shared, position), newestJoin: c.newestJoin}
 	for _, exception := range c.exceptions {
-		if exception.position = max(exception.position, position); exception.position != advanced.shared {
+		exception.position = max(exception.position, position)
+		if exception.position != advanced.shared {
 			advanced.exceptions = append(advanced.exceptions, exception)
 		}
 	}
@@ -86,7 +87,8 @@ func (c cursor) encode() string {
 }
 
 func parseCursor(text string) (cursor, error) {
-	invalid := fmt.Errorf("%w %.64q: pass the ID of a received event unchanged, or none to start now", ErrInvalidCursor, text)
+	invalid := fmt.Errorf("%w %.64q: pass the ID of a received event unchanged, or none to start now", ErrInvalidCursor,
+		text)
 	encoded, err := base64.RawURLEncoding.DecodeString(text)
 	end := len(encoded) - crc32.Size
 	if err != nil || len(text) > maxCursorLength || end < 1 || encoded[0] != cursorVersion ||
@@ -119,6 +121,8 @@ func parseCursorFields(rest []byte) (parsed cursor, valid bool) {
 
 func (c *cursor) setPosition(name string, position clock.Time) {
 	sourceHash := hashSource(name)
-	c.exceptions = slices.DeleteFunc(c.exceptions, func(exception cursorException) bool { return exception.sourceHash == sourceHash })
+	c.exceptions = slices.DeleteFunc(c.exceptions, func(exception cursorException) bool {
+		return exception.sourceHash == sourceHash
+	})
 	c.exceptions = append(c.exceptions, cursorException{sourceHash, position})
 }

@@ -140,7 +140,8 @@ func (d *database) commitUnsynced(fill func(*pebble.Batch) error) error {
 	return d.runOperation(func() error { return d.applyBatch(d.pebble.NewBatch(), fill, pebble.NoSync) })
 }
 
-func (d *database) applyBatch(batch *pebble.Batch, fill func(*pebble.Batch) error, options *pebble.WriteOptions) (err error) {
+func (d *database) applyBatch(batch *pebble.Batch, fill func(*pebble.Batch) error,
+	options *pebble.WriteOptions) (err error) {
 	d.writeMutex.Lock()
 	defer d.writeMutex.Unlock()
 	if err := errors.Join(d.getFailure(), fill(batch)); err != nil {

@@ -22,7 +22,8 @@ type alertIndex map[string][]*record
 // findReplacement returns the ID of a delivered alert for the same intrusion from another node, or "".
 func (index alertIndex) findReplacement(candidate *record) string {
 	for _, delivered := range index[candidate.Event.Camera] {
-		if candidate.isMergeable() && delivered.Source != candidate.Source && delivered.Event.Alert.Zone == candidate.Event.Alert.Zone &&
+		if candidate.isMergeable() && delivered.Source != candidate.Source &&
+			delivered.Event.Alert.Zone == candidate.Event.Alert.Zone &&
 			delivered.Event.Time > candidate.CoversFrom && candidate.Event.Time > delivered.CoversFrom {
 			return delivered.Event.ID
 		}
@@ -51,7 +52,8 @@ func (f *Feed) markSupersededAlerts(responses []readResponse) {
 			listed := &response.Records[index]
 			replacement := f.deliveredAlerts.findReplacement(listed)
 			isListed := func(delivered *record) bool { return delivered.Event.ID == listed.Event.ID }
-			if replacement != "" && listed.Position >= f.startTime && !slices.ContainsFunc(f.deliveredAlerts[listed.Event.Camera], isListed) {
+			if replacement != "" && listed.Position >= f.startTime &&
+				!slices.ContainsFunc(f.deliveredAlerts[listed.Event.Camera], isListed) {
 				listed.SupersededBy = replacement
 			}
 		}
@@ -61,7 +63,8 @@ func (f *Feed) markSupersededAlerts(responses []readResponse) {
 
 // appendReplacements adds every copy of the alerts that supersede those in responses. One can be outside
 // the page or the interval, and a state index lacks the ones that an operator has updated.
-func (q *Query) appendReplacements(ctx context.Context, nodes []cluster.Node, responses []readResponse) ([]readResponse, error) {
+func (q *Query) appendReplacements(ctx context.Context, nodes []cluster.Node, responses []readResponse) ([]readResponse,
+	error) {
 	ids := map[string]struct{}{}
 	for _, response := range responses {
 		for index := range response.Records {

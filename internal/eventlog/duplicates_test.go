@@ -20,16 +20,19 @@ func TestSilentNodeDoesNotDelayEachReplacementLookup(t *testing.T) {
 		var nodes []cluster.Node
 		for _, name := range []string{"running", "silent"} {
 			nodes = append(nodes, cluster.Node{Name: name, Machine: name, Address: name})
-			getMethod.Handle(network.NewEnv(t, name, cluster.RoleRecord).Server, func(ctx context.Context, request getRequest) (readResponse, error) {
-				if name == "silent" {
-					<-ctx.Done()
-				}
-				return readResponse{Records: []record{{Event: makeAlert(request.ID, 1)}}}, ctx.Err()
-			})
+			getMethod.Handle(network.NewEnv(t, name, cluster.RoleRecord).Server,
+				func(ctx context.Context, request getRequest) (readResponse, error) {
+					if name == "silent" {
+						<-ctx.Done()
+					}
+					return readResponse{Records: []record{{Event: makeAlert(request.ID, 1)}}}, ctx.Err()
+				})
 		}
 		var page readResponse
 		for index := range defaultPageSize {
-			page.Records = append(page.Records, record{Event: makeAlert(fmt.Sprint("superseded-", index), 2), SupersededBy: fmt.Sprint(index)})
+			page.Records = append(page.Records, record{
+				Event: makeAlert(fmt.Sprint("superseded-", index), 2), SupersededBy: fmt.Sprint(index),
+			})
 		}
 		query, startedAt := &Query{client: network.NewEnv(t, "gateway", cluster.RoleGateway).Client}, time.Now()
 		responses, err := query.appendReplacements(t.Context(), nodes, []readResponse{page})
@@ -43,9 +46,12 @@ func TestSupersededAlertIsHiddenWhenItsReplacementIsOutsideTheList(t *testing.T)
 	t.Parallel()
 	c := newTestCluster(t, 1)
 	require.NoError(t, c.stores[0].writeRecords("partner", []record{
-		{Event: makeAlert("replacement", 1)}, {Event: makeAlert("superseded", 2), SupersededBy: "replacement"}, {Event: makeAlert("next", 3)},
+		{Event: makeAlert("replacement", 1)}, {Event: makeAlert("superseded", 2), SupersededBy: "replacement"},
+		{Event: makeAlert("next", 3)},
 	}))
-	require.Equal(t, []string{"next"}, c.listIDs(t, ListOptions{Type: cluster.EventAlert, Interval: clock.Interval{Start: 2}}))
+	require.Equal(t, []string{"next"}, c.listIDs(t, ListOptions{
+		Type: cluster.EventAlert, Interval: clock.Interval{Start: 2},
+	}))
 	require.Equal(t, []string{"replacement", "next"}, c.listIDs(t, ListOptions{Type: cluster.EventAlert, Limit: 1}))
 }
 

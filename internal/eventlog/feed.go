@@ -63,7 +63,8 @@ func NewFeed(env *node.Env, membership Membership) *Feed {
 		env: env, membership: membership, query: NewQuery(env, membership), replicator: newReplicator(env.Client),
 		startTime: env.Clock.Now(), writeBackReady: make(chan struct{}, 1), deliveredAlerts: alertIndex{},
 		sources: map[string]*source{}, recentIdentities: map[identity]struct{}{}, subscriptions: map[*Subscription]struct{}{},
-		selection: cameraSelection{replaced: make(chan struct{})}, relayAttempts: rate.NewLimiter(maxRelayAttemptsPerSecond, maxRelayAttemptsPerSecond),
+		selection:     cameraSelection{replaced: make(chan struct{})},
+		relayAttempts: rate.NewLimiter(maxRelayAttemptsPerSecond, maxRelayAttemptsPerSecond),
 	}
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	f.updateSources()
@@ -142,7 +143,8 @@ func (f *Feed) deliverRecord(source *source, delivered record) bool {
 	}
 	// The cursor is encoded once for all consumers.
 	delivery := Delivery{Event: &delivered.Event, Cursor: f.encodeCursor()}
-	if delivered.SupersededBy = f.deliveredAlerts.findOrAdd(&delivered); delivered.SupersededBy != "" {
+	delivered.SupersededBy = f.deliveredAlerts.findOrAdd(&delivered)
+	if delivered.SupersededBy != "" {
 		source.addUnconfirmed(delivered, time.Time{}) // stores the mark without delay
 		concurrency.SendSignal(f.writeBackReady)
 	} else {
@@ -151,7 +153,8 @@ func (f *Feed) deliverRecord(source *source, delivered record) bool {
 		}
 	}
 	f.recentIdentities[getIdentity(delivery.Event)] = struct{}{}
-	if f.recent = append(f.recent, recentEvent{&delivered, delivery.Cursor, source}); len(f.recent) > maxRecentEvents {
+	f.recent = append(f.recent, recentEvent{&delivered, delivery.Cursor, source})
+	if len(f.recent) > maxRecentEvents {
 		oldest := f.recent[0]
 		oldest.source.recentStart = max(oldest.source.recentStart, oldest.record.Position)
 		delete(f.recentIdentities, getIdentity(&oldest.record.Event))

@@ -28,7 +28,10 @@ func BenchmarkFeed(b *testing.B) {
 		b.Run(test.name, func(b *testing.B) {
 			c := newTestCluster(b, 0)
 			for index := range 3 {
-				c.startStore(fmt.Sprint("record-", index), StoreOptions{BeforeSync: func() error { time.Sleep(test.syncDelay); return nil }})
+				c.startStore(fmt.Sprint("record-", index), StoreOptions{BeforeSync: func() error {
+					time.Sleep(test.syncDelay)
+					return nil
+				}})
 			}
 			publisher, feed := c.startPublisher("capture-0"), c.startFeed("gateway-0")
 			c.waitUntilFollowing(feed)

@@ -41,7 +41,8 @@ func (f *Feed) runBackfill() {
 			f.sources[name].coveredAt = time.Now()
 		}
 		for source, streamStart := range streamStarts {
-			if source.watermark = max(source.watermark, streamStart); source.watermark >= source.streamStart {
+			source.watermark = max(source.watermark, streamStart)
+			if source.watermark >= source.streamStart {
 				source.watermark = max(source.watermark, source.streamEnd)
 			}
 		}
@@ -57,7 +58,8 @@ func (f *Feed) planBackfill() (replayRequest, map[*source]clock.Time) {
 	request, streamStarts := replayRequest{Sources: map[string]positionRange{}}, map[*source]clock.Time{}
 	for name, source := range f.sources {
 		idle := !source.listed || source.node.DownSince != 0 && f.env.Clock.Now().Sub(source.node.DownSince) > idlePollDelay
-		if source.watermark < source.streamStart || source.isSilent(now) && (!idle || now.Sub(source.polledAt) > idlePollInterval) {
+		if source.watermark < source.streamStart || source.isSilent(now) &&
+			(!idle || now.Sub(source.polledAt) > idlePollInterval) {
 			source.polledAt = now
 			request.Sources[name] = positionRange{source.watermark, clock.MaxTime}
 			if now.After(source.settledAt) {
@@ -117,7 +119,8 @@ func (f *Feed) listUnconfirmed(minAge time.Duration) (records []record) {
 	for _, source := range f.sources {
 		for _, entry := range source.unconfirmed {
 			if !source.connected || time.Since(entry.receivedAt) >= minAge {
-				if records = append(records, entry.record); len(records) == maxWriteBackSize {
+				records = append(records, entry.record)
+				if len(records) == maxWriteBackSize {
 					return records
 				}
 			}

@@ -90,7 +90,8 @@ func (f *Feed) receiveRelay(response relayResponse) {
 	}
 	for _, relayed := range response.Records {
 		source := f.getSource(relayed.Source)
-		if source.advanceChain(relayed); f.deliverRecord(source, relayed) {
+		source.advanceChain(relayed)
+		if f.deliverRecord(source, relayed) {
 			source.addUnconfirmed(relayed, now)
 		}
 	}

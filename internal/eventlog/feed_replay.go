@@ -19,7 +19,9 @@ const (
 // mutex.
 func (f *Feed) startReplay(subscription *Subscription, start cursor) {
 	// Others covers publishers that were removed before this feed started.
-	request := replayRequest{Sources: map[string]positionRange{}, Others: positionRange{start.getOldestPosition(), f.startTime}}
+	request := replayRequest{
+		Sources: map[string]positionRange{}, Others: positionRange{start.getOldestPosition(), f.startTime},
+	}
 	needsStores := request.Others.After < request.Others.Through
 	for name, source := range f.sources {
 		positions := positionRange{start.getPosition(name, source.node.JoinedAt), source.recentStart}
@@ -40,7 +42,8 @@ func (f *Feed) startReplay(subscription *Subscription, start cursor) {
 }
 
 // replayStored closes replayed only after it has sent every event that request selects.
-func (f *Feed) replayStored(ctx context.Context, request replayRequest, start cursor, replayed chan<- Delivery, subscription *Subscription) {
+func (f *Feed) replayStored(ctx context.Context, request replayRequest, start cursor, replayed chan<- Delivery,
+	subscription *Subscription) {
 	sendRecords := func(records []record, complete bool) bool {
 		for index := 0; complete && index < len(records); index++ {
 			found := &records[index]

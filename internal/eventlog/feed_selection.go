@@ -25,7 +25,8 @@ func (f *Feed) updateSelection() {
 		if !subscription.hasType(cluster.EventSegment) {
 			continue
 		}
-		if totalCount += len(subscription.cameras); len(subscription.cameras) == 0 || totalCount > maxSelectedCameras {
+		totalCount += len(subscription.cameras)
+		if len(subscription.cameras) == 0 || totalCount > maxSelectedCameras {
 			clear(cameras)
 			break
 		}
@@ -44,7 +45,8 @@ func (f *Feed) sendSelections(ctx context.Context, address, streamID string) {
 		f.mutex.Lock()
 		selection := f.selection
 		f.mutex.Unlock()
-		if selection.version > 0 && f.sendSelection(ctx, address, selectRequest{streamID, selection.version, selection.cameras}) != nil {
+		if selection.version > 0 &&
+			f.sendSelection(ctx, address, selectRequest{streamID, selection.version, selection.cameras}) != nil {
 			concurrency.Sleep(ctx, pollInterval)
 			continue
 		}

@@ -66,7 +66,9 @@ func TestSelectionFiltersOneStreamAndIgnoresOlderVersions(t *testing.T) {
 	publisher := &Publisher{transientFollowers: map[*follower[cluster.Event]]*transientFilter{
 		selected: {cluster.EventSegment, selectRequest{StreamID: "selected"}}, other: {cluster.EventSegment, selectRequest{}},
 	}}
-	for _, request := range []selectRequest{{"selected", 2, map[string]bool{"a": true}}, {"selected", 1, map[string]bool{"b": true}}} {
+	for _, request := range []selectRequest{
+		{"selected", 2, map[string]bool{"a": true}}, {"selected", 1, map[string]bool{"b": true}},
+	} {
 		_, err := publisher.handleSelect(t.Context(), request)
 		require.NoError(t, err)
 	}

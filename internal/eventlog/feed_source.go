@@ -81,7 +81,8 @@ func (f *Feed) updateSources() {
 func (f *Feed) getSource(name string) *source {
 	if f.sources[name] == nil {
 		f.sources[name] = &source{
-			node: cluster.Node{Name: name}, hash: hashSource(name), watermark: f.startTime, recentStart: f.startTime, coveredAt: time.Now(),
+			node: cluster.Node{Name: name}, hash: hashSource(name), watermark: f.startTime, recentStart: f.startTime,
+			coveredAt:   time.Now(),
 			unconfirmed: map[clock.Time]unconfirmedRecord{}, streams: map[cluster.EventType]context.CancelFunc{},
 		}
 	}
@@ -112,7 +113,8 @@ func (f *Feed) setStream(source *source, eventType cluster.EventType, enabled bo
 
 // receiveStream receives until the stream fails, handle fails, or timeout passes without an item. Each
 // stream has its own connection, so that alerts never queue behind segment events.
-func receiveStream[Request, Item any](ctx context.Context, client *rpc.Client, stream rpc.Stream[Request, Item], address string, request Request, timeout time.Duration, handle func(Item) error) error {
+func receiveStream[Request, Item any](ctx context.Context, client *rpc.Client, stream rpc.Stream[Request, Item],
+	address string, request Request, timeout time.Duration, handle func(Item) error) error {
 	client = client.Clone()
 	defer client.Close()
 	ctx, cancel := context.WithCancel(ctx)
@@ -188,7 +190,8 @@ func (s *source) advanceChain(found record) {
 
 // advanceStream moves the watermark only when no events are missing before the stream's start.
 func (s *source) advanceStream(position clock.Time) {
-	if s.streamEnd = position; s.watermark >= s.streamStart {
+	s.streamEnd = position
+	if s.watermark >= s.streamStart {
 		s.watermark = position
 	}
 }

@@ -237,7 +237,8 @@ func TestAlertsThatSupersedeEachOtherAreBothListed(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 1)
 	require.NoError(t, c.stores[0].writeRecords("record-1", []record{
-		{Event: makeAlert("a", 1), SupersededBy: "b"}, {Event: makeAlert("b", 2), SupersededBy: "a"}, {Event: makeAlert("c", 3), SupersededBy: "lost"},
+		{Event: makeAlert("a", 1), SupersededBy: "b"}, {Event: makeAlert("b", 2), SupersededBy: "a"},
+		{Event: makeAlert("c", 3), SupersededBy: "lost"},
 	}))
 	c.waitUntilListed("a", "b", "c")
 }
@@ -279,7 +280,9 @@ func TestSegmentEventsFlowOnlyWhileSubscribed(t *testing.T) {
 	feed := c.startFeed("gateway-0")
 	c.waitUntilFollowing(feed)
 	require.False(t, publisher.HasSubscriber(cluster.EventSegment))
-	subscription, err := feed.Subscribe(Filter{Types: []cluster.EventType{cluster.EventSegment}, Cameras: []string{"selected"}}, "")
+	subscription, err := feed.Subscribe(Filter{
+		Types: []cluster.EventType{cluster.EventSegment}, Cameras: []string{"selected"},
+	}, "")
 	require.NoError(t, err)
 	c.waitUntil(func() bool { return publisher.HasSubscriber(cluster.EventSegment) })
 	for _, camera := range []string{"other", "selected"} {

@@ -44,7 +44,8 @@ func (r *transientRoute) followSource(ctx context.Context) {
 		r.feed.group.Go(func() { r.feed.sendSelections(selectContext, address, streamID) })
 		ctx = metadata.AppendToOutgoingContext(ctx, streamIDKey, streamID)
 	}
-	_ = receiveStream(ctx, r.feed.env.Client, transientStream, address, r.eventType, streamTimeout, r.newBatchHandler(false))
+	_ = receiveStream(ctx, r.feed.env.Client, transientStream, address, r.eventType, streamTimeout,
+		r.newBatchHandler(false))
 }
 
 func (r *transientRoute) runRelay(ctx context.Context) {
@@ -54,13 +55,15 @@ func (r *transientRoute) runRelay(ctx context.Context) {
 			continue
 		}
 		silentSources, peerAddresses := r.feed.planRelay()
-		if _, isUnreachable := silentSources[request.Source]; !isUnreachable || r.feed.relayAttempts.Wait(ctx) != nil || !r.isSilent() {
+		if _, isUnreachable := silentSources[request.Source]; !isUnreachable || r.feed.relayAttempts.Wait(ctx) != nil ||
+			!r.isSilent() {
 			continue
 		}
 		// Silent relays are not waited for: the next poll tries further ones.
 		for _, address := range append(peerAddresses, r.feed.sampleRecordAddresses()...) {
 			r.feed.group.Go(func() {
-				_ = receiveStream(ctx, r.feed.env.Client, transientRelayStream, address, request, silenceThreshold, r.newBatchHandler(true))
+				_ = receiveStream(ctx, r.feed.env.Client, transientRelayStream, address, request, silenceThreshold,
+					r.newBatchHandler(true))
 			})
 		}
 	}
@@ -108,14 +111,15 @@ func (f *Feed) sampleRecordAddresses() (addresses []string) {
 
 // serveTransientRelay forwards the stream of any capture node in membership, until lifetime ends.
 func serveTransientRelay(lifetime context.Context, env *node.Env, membership Membership) {
-	transientRelayStream.Handle(env.Server, func(ctx context.Context, request transientRelayRequest, send func([]cluster.Event) error) error {
-		source, found := findNode(membership.ListNodes(cluster.RoleCapture), request.Source)
-		if !found {
-			return fmt.Errorf("source %q is not in the view of %q", request.Source, env.Config.Name)
-		}
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		defer context.AfterFunc(lifetime, cancel)()
-		return receiveStream(ctx, env.Client, transientStream, source.Address, request.Type, streamTimeout, send)
-	})
+	transientRelayStream.Handle(env.Server,
+		func(ctx context.Context, request transientRelayRequest, send func([]cluster.Event) error) error {
+			source, found := findNode(membership.ListNodes(cluster.RoleCapture), request.Source)
+			if !found {
+				return fmt.Errorf("source %q is not in the view of %q", request.Source, env.Config.Name)
+			}
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			defer context.AfterFunc(lifetime, cancel)()
+			return receiveStream(ctx, env.Client, transientStream, source.Address, request.Type, streamTimeout, send)
+		})
 }

@@ -36,7 +36,9 @@ type gapLocator struct {
 
 func startGapLocator(env *node.Env, client *rpc.Client, membership Membership) *gapLocator {
 	ctx, cancel := context.WithCancel(context.Background())
-	l := &gapLocator{env: env, client: client, membership: membership, cancel: cancel, announced: map[string]gapAnnouncement{}}
+	l := &gapLocator{
+		env: env, client: client, membership: membership, cancel: cancel, announced: map[string]gapAnnouncement{},
+	}
 	l.group.Go(func() {
 		for running := true; running; running = concurrency.Sleep(ctx, maxAnnouncementAge) {
 			l.openMissingStreams(ctx)
@@ -92,7 +94,9 @@ func (l *gapLocator) selectNodes(nodes []cluster.Node, options ListOptions, now 
 		switch {
 		case announced.Restoring || now.Sub(announced.Time) >= maxAnnouncementAge:
 			selected = append(selected, member)
-		case slices.ContainsFunc(options.Cameras, func(camera string) bool { return announced.Ranges[camera].Overlaps(interval) }):
+		case slices.ContainsFunc(options.Cameras, func(camera string) bool {
+			return announced.Ranges[camera].Overlaps(interval)
+		}):
 			selected, responsiveMachines[member.Machine] = append(selected, member), true
 		default:
 			excluded = append(excluded, &nodes[index])
@@ -100,7 +104,8 @@ func (l *gapLocator) selectNodes(nodes []cluster.Node, options ListOptions, now 
 	}
 	for index := 0; index < len(excluded) && len(responsiveMachines) < 2; index++ {
 		// The offset spreads these requests over the nodes.
-		if member := excluded[(index+int(hashSource(options.Cameras[0])>>1))%len(excluded)]; !responsiveMachines[member.Machine] {
+		if member := excluded[(index+
+			int(hashSource(options.Cameras[0])>>1))%len(excluded)]; !responsiveMachines[member.Machine] {
 			selected, responsiveMachines[member.Machine] = append(selected, *member), true
 		}
 	}

@@ -27,14 +27,18 @@ func (c *testCluster) waitUntilAnnounced() clock.Time {
 	c.waitUntil(func() bool {
 		locator.mutex.RLock()
 		defer locator.mutex.RUnlock()
-		return !slices.ContainsFunc(c.stores, func(store *Store) bool { return locator.announced[store.env.Config.Name].Time < now })
+		return !slices.ContainsFunc(c.stores, func(store *Store) bool {
+			return locator.announced[store.env.Config.Name].Time < now
+		})
 	})
 	return now
 }
 
 // storeGap writes a gap event, whose ID is its time, to the stores with the given indexes.
 func (c *testCluster) storeGap(camera string, eventTime clock.Time, first, second int) {
-	records := []record{{Event: cluster.Event{Type: cluster.EventGap, ID: fmt.Sprint(int64(eventTime)), Camera: camera, Time: eventTime}}}
+	records := []record{
+		{Event: cluster.Event{Type: cluster.EventGap, ID: fmt.Sprint(int64(eventTime)), Camera: camera, Time: eventTime}},
+	}
 	require.NoError(c.t, c.stores[first].writeRecords(c.stores[second].env.Config.Name, records))
 	require.NoError(c.t, c.stores[second].writeRecords(c.stores[first].env.Config.Name, records))
 }
@@ -60,10 +64,12 @@ func TestGapQueryAsksOnlyTheHolders(t *testing.T) {
 	now := c.waitUntilAnnounced()
 
 	require.Equal(t, []string{"record-0", "record-1"}, c.listAskedNodes(selectGaps("a", 0, 101), now))
-	require.Equal(t, []string{"record-0", "record-1", "record-4", "record-5"}, c.listAskedNodes(selectGaps("a", 200, 0), now))
+	require.Equal(t, []string{"record-0", "record-1", "record-4", "record-5"},
+		c.listAskedNodes(selectGaps("a", 200, 0), now))
 	require.Equal(t, []string{"record-4", "record-5"}, c.listAskedNodes(selectGaps("a", 201, 0), now))
 	require.Len(t, c.listAskedNodes(selectGaps("c", 0, 0), now), 2)
-	require.Len(t, c.listAskedNodes(selectGaps("a", 0, 0), clock.MaxTime), locatedStoreCount, "old announcements exclude no node")
+	require.Len(t, c.listAskedNodes(selectGaps("a", 0, 0), clock.MaxTime), locatedStoreCount,
+		"old announcements exclude no node")
 	require.Equal(t, []string{"100", "200", "300"}, c.listIDs(t, selectGaps("a", 0, 0)))
 	require.Empty(t, c.listIDs(t, selectGaps("c", 0, 0)))
 }
@@ -77,7 +83,8 @@ func TestLocatedGapQuerySurvivesTheLossOfEachHolder(t *testing.T) {
 		require.Equal(t, []string{"100"}, c.listIDs(t, selectGaps("a", 0, 0)))
 		c.stores[index] = c.startStore(c.stores[index].env.Config.Name, StoreOptions{}) // with an empty disk
 		c.waitUntilRestored(c.stores[index])
-		require.ElementsMatch(t, []string{"record-0", "record-1"}, c.listAskedNodes(selectGaps("a", 0, 0), c.waitUntilAnnounced()))
+		require.ElementsMatch(t, []string{"record-0", "record-1"},
+			c.listAskedNodes(selectGaps("a", 0, 0), c.waitUntilAnnounced()))
 	}
 }
 

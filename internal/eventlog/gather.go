@@ -74,7 +74,8 @@ func (m missingNodes) set(node cluster.Node, reason string) {
 }
 
 func (m missingNodes) remove(node cluster.Node) {
-	if delete(m[node.Machine], node.Name); len(m[node.Machine]) == 0 {
+	delete(m[node.Machine], node.Name)
+	if len(m[node.Machine]) == 0 {
 		delete(m, node.Machine)
 	}
 }
@@ -91,7 +92,8 @@ func (m missingNodes) String() string {
 		return "no record node is registered"
 	}
 	slices.Sort(reasons)
-	return fmt.Sprintf("%d record machines are unavailable (%s)", len(m), strings.Join(reasons[:min(len(reasons), maxListed)], "; "))
+	return fmt.Sprintf("%d record machines are unavailable (%s)", len(m),
+		strings.Join(reasons[:min(len(reasons), maxListed)], "; "))
 }
 
 // mergeResponses returns the distinct records in order, up to the earliest point at which a limit

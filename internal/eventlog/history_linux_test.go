@@ -26,10 +26,14 @@ const (
 )
 
 func makeHistoryRecord(start clock.Time, index int) record {
-	event := makeAlert(fmt.Sprintf("%010x-%016x", index, uint64(index)*0x9e3779b97f4a7c15), start.Add(time.Duration(index)*historySpacing))
+	event := makeAlert(fmt.Sprintf("%010x-%016x", index, uint64(index)*0x9e3779b97f4a7c15),
+		start.Add(time.Duration(index)*historySpacing))
 	source := fmt.Sprint("capture-", index%historyCameraCount%historySourceCount)
 	event.Camera = fmt.Sprint("camera-", index%historyCameraCount)
-	*event.Alert = cluster.Alert{Detector: cluster.DetectorMotion, Node: source, RaisedAt: event.Time, Box: [4]float64{rand.Float64(), rand.Float64(), 0.1, 0.3}}
+	*event.Alert = cluster.Alert{
+		Detector: cluster.DetectorMotion, Node: source, RaisedAt: event.Time,
+		Box: [4]float64{rand.Float64(), rand.Float64(), 0.1, 0.3},
+	}
 	if index/historyCameraCount%6 == 5 {
 		event.Type, event.Alert, event.Gap = cluster.EventGap, nil, &cluster.Gap{Cause: cluster.CauseCameraUnreachable}
 	}
@@ -113,7 +117,8 @@ func BenchmarkHistory(b *testing.B) {
 		})
 	}
 	listGaps := func(b *testing.B, index int) {
-		requireCount(b, ListOptions{Type: cluster.EventGap, Cameras: []string{makeHistoryRecord(start, index).Event.Camera}}, index, 10)
+		requireCount(b, ListOptions{Type: cluster.EventGap, Cameras: []string{makeHistoryRecord(start, index).Event.Camera}},
+			index, 10)
 	}
 	measure("camera_day_gaps", listGaps)
 	c.startLocatingQuery()

@@ -30,7 +30,9 @@ type IntrusionLog struct {
 
 // NewIntrusionLog returns a log that writes to the record nodes in membership.
 func NewIntrusionLog(env *node.Env, membership Membership) *IntrusionLog {
-	return &IntrusionLog{membership: membership, replicator: newReplicator(env.Client), slots: make(chan struct{}, maxIntrusionWrites)}
+	return &IntrusionLog{
+		membership: membership, replicator: newReplicator(env.Client), slots: make(chan struct{}, maxIntrusionWrites),
+	}
 }
 
 // Save stores an intrusion event in the background. It never blocks.
@@ -52,7 +54,9 @@ func (l *IntrusionLog) Save(camera cluster.Camera, event cluster.Event) {
 // Load returns, in time order, the camera's intrusion events from since onward that the record
 // nodes report before ctx ends.
 func (l *IntrusionLog) Load(ctx context.Context, camera cluster.Camera, since clock.Time) []cluster.Event {
-	options := ListOptions{Type: cluster.EventIntrusion, Cameras: []string{camera.ID}, Interval: clock.Interval{Start: since}}
+	options := ListOptions{
+		Type: cluster.EventIntrusion, Cameras: []string{camera.ID}, Interval: clock.Interval{Start: since},
+	}
 	responses, _ := gatherResponses(ctx, l.replicator.client, l.listNodes(camera, recentEpochCount), listMethod, options)
 	records, _ := mergeResponses(responses, options.compareRecords)
 	events := make([]cluster.Event, len(records))

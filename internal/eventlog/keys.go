@@ -105,7 +105,9 @@ func makeStatePrefix(index StateIndex) databaseKey {
 
 // makeStateKeys returns an alert's keys in indexes.
 func makeStateKeys(alert Key, indexes []StateIndex) (keys [][]byte) {
-	for _, prefix := range []databaseKey{makeTimePrefix(cluster.EventAlert), makeCameraPrefix(cluster.EventAlert, alert.Camera)} {
+	for _, prefix := range []databaseKey{
+		makeTimePrefix(cluster.EventAlert), makeCameraPrefix(cluster.EventAlert, alert.Camera),
+	} {
 		target := prefix.addKey(alert)
 		for _, index := range indexes {
 			keys = append(keys, makeStatePrefix(index).addBytes(target))

@@ -168,7 +168,10 @@ func (p *Publisher) enqueueEvent(event cluster.Event, coversFrom clock.Time) (*p
 		alert.HasSnapshot, event.Alert, event.Snapshot = false, &alert, nil
 	}
 	entry := &pendingEvent{
-		record: record{Event: event, Source: p.env.Config.Name, Position: p.advancePosition(), Previous: p.lastResumable, CoversFrom: coversFrom},
+		record: record{
+			Event: event, Source: p.env.Config.Name, Position: p.advancePosition(), Previous: p.lastResumable,
+			CoversFrom: coversFrom,
+		},
 		stored: make(chan struct{}),
 	}
 	if event.Type.IsResumable() {
@@ -179,7 +182,8 @@ func (p *Publisher) enqueueEvent(event cluster.Event, coversFrom clock.Time) (*p
 	}
 	if p.pendingSize > maxPendingSize {
 		p.dropCounter.Inc()
-		return nil, fmt.Errorf("%d bytes of events wait for storage, above the limit of %d; restore two record machines", p.pendingSize, maxPendingSize)
+		return nil, fmt.Errorf("%d bytes of events wait for storage, above the limit of %d; restore two record machines",
+			p.pendingSize, maxPendingSize)
 	}
 	p.pending = append(p.pending, entry)
 	p.pendingSize += entry.record.estimateSize()

@@ -41,7 +41,8 @@ func (p *Publisher) publishTransient(event cluster.Event) {
 	}
 }
 
-func (p *Publisher) serveTransient(ctx context.Context, eventType cluster.EventType, send func([]cluster.Event) error) error {
+func (p *Publisher) serveTransient(ctx context.Context, eventType cluster.EventType,
+	send func([]cluster.Event) error) error {
 	follower := newFollower[cluster.Event]()
 	streamID := strings.Join(metadata.ValueFromIncomingContext(ctx, streamIDKey), "")
 	p.mutex.Lock()

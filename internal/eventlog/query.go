@@ -66,7 +66,8 @@ func (o ListOptions) compareRecords(a, b record) int {
 
 // IsOnEarlierPage reports whether event is at or before After, which must be set, in the query's order.
 func (o ListOptions) IsOnEarlierPage(event *cluster.Event) bool {
-	return o.compareRecords(record{Event: *event}, record{Event: cluster.Event{Time: o.After.Time, Camera: o.After.Camera, ID: o.After.ID}}) <= 0
+	return o.compareRecords(record{Event: *event},
+		record{Event: cluster.Event{Time: o.After.Time, Camera: o.After.Camera, ID: o.After.ID}}) <= 0
 }
 
 // Page is a list of events in Key order.
@@ -187,7 +188,8 @@ func (q *Query) findEvent(ctx context.Context, request getRequest) (cluster.Even
 
 // replayEvents passes the selected events to receive, page by page in position order, until receive
 // returns false. complete is false for a page that may lack events; replay then ends with an error.
-func (q *Query) replayEvents(ctx context.Context, request *replayRequest, receive func(records []record, complete bool) bool) error {
+func (q *Query) replayEvents(ctx context.Context, request *replayRequest,
+	receive func(records []record, complete bool) bool) error {
 	for {
 		responses, err := gatherResponses(ctx, q.client, q.membership.ListNodes(cluster.RoleRecord), replayMethod, *request)
 		records, more := mergeResponses(responses, comparePositions)

@@ -21,7 +21,10 @@ func (c *testCluster) listIndexedIDs(index StateIndex, cameras ...string) []stri
 func TestStateIndexesOmitOnlyRemovedAlerts(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 1)
-	alerts := []record{{Event: makeAlert("resolved", 1)}, {Event: makeAlert("acknowledged", 2)}, {Event: makeAlert("open", 3)}, {Event: makeAlert("other", 4)}}
+	alerts := []record{
+		{Event: makeAlert("resolved", 1)}, {Event: makeAlert("acknowledged", 2)}, {Event: makeAlert("open", 3)},
+		{Event: makeAlert("other", 4)},
+	}
 	alerts[3].Event.Camera = "camera-1"
 	require.NoError(t, c.stores[0].writeRecords("partner", alerts))
 	update := cluster.Event{Type: cluster.EventAlertUpdate, ID: "update", Camera: "camera-0", Time: 1}
@@ -51,7 +54,8 @@ func TestSupersededAlertStaysHiddenAfterItsReplacementIsResolved(t *testing.T) {
 	c := newTestCluster(t, 1)
 	alerts := []record{
 		{Event: makeAlert("replacement", 1)}, {Event: makeAlert("superseded", 2), SupersededBy: "replacement"},
-		{Event: makeAlert("a", 3), SupersededBy: "b"}, {Event: makeAlert("b", 4), SupersededBy: "a"}, {Event: makeAlert("c", 5), SupersededBy: "lost"},
+		{Event: makeAlert("a", 3), SupersededBy: "b"}, {Event: makeAlert("b", 4), SupersededBy: "a"},
+		{Event: makeAlert("c", 5), SupersededBy: "lost"},
 	}
 	require.NoError(t, c.stores[0].writeRecords("partner", alerts))
 	c.query.RemoveFromIndexes(t.Context(), []IndexRemoval{
@@ -71,7 +75,8 @@ func TestWindowsSkipTheEventsBetweenThem(t *testing.T) {
 	require.NoError(t, c.stores[0].writeRecords("partner", alerts))
 	for _, limit := range []int{1, 2, 10} {
 		require.Equal(t, []string{"1", "3", "7", "8"}, c.listIDs(t, ListOptions{
-			Type: cluster.EventAlert, Cameras: []string{"camera-0"}, Limit: limit, Windows: []clock.Interval{{Start: 1, End: 4}, {Start: 7, End: 9}},
+			Type: cluster.EventAlert, Cameras: []string{"camera-0"}, Limit: limit,
+			Windows: []clock.Interval{{Start: 1, End: 4}, {Start: 7, End: 9}},
 		}))
 	}
 }

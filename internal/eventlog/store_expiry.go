@@ -108,7 +108,8 @@ func (s *Store) deleteOldest(ctx context.Context, eventType cluster.EventType, h
 		for index := range page.Records {
 			event := &page.Records[index].Event
 			selected, proceed := selectKeys(event, holds)
-			if keys, options.After = append(keys, selected...), new(getKey(event)); !proceed {
+			keys, options.After = append(keys, selected...), new(getKey(event))
+			if !proceed {
 				return s.deleteKeys(keys)
 			}
 		}
@@ -153,16 +154,17 @@ func (s *Store) trimSnapshots(ctx context.Context) error {
 	}
 	excessBytes := int64(usedBytes) - s.options.MaxSnapshotBytes*9/10
 	lastKey := table
-	err = s.deleteOldest(ctx, cluster.EventAlert, clock.MaxTime, func(event *cluster.Event, holds holdSet) ([][]byte, bool) {
-		var snapshot []byte
-		key := makeSnapshotKey(makeEventKeys(event).time)
-		_ = s.database.runOperation(func() (err error) { snapshot, err = s.database.getValue(key); return err })
-		if snapshot == nil || holds.overlaps(event.Camera, event.Time, event.Time+1) {
-			return nil, true
-		}
-		excessBytes, lastKey = excessBytes-int64(len(snapshot)), key
-		return [][]byte{key}, excessBytes > 0
-	})
+	err = s.deleteOldest(ctx, cluster.EventAlert, clock.MaxTime,
+		func(event *cluster.Event, holds holdSet) ([][]byte, bool) {
+			var snapshot []byte
+			key := makeSnapshotKey(makeEventKeys(event).time)
+			_ = s.database.runOperation(func() (err error) { snapshot, err = s.database.getValue(key); return err })
+			if snapshot == nil || holds.overlaps(event.Camera, event.Time, event.Time+1) {
+				return nil, true
+			}
+			excessBytes, lastKey = excessBytes-int64(len(snapshot)), key
+			return [][]byte{key}, excessBytes > 0
+		})
 	// Without a compaction the next estimate would count the deleted snapshots again.
 	return errors.Join(err, s.database.runOperation(func() error {
 		return s.database.pebble.Compact(ctx, table, lastKey.getSuccessor(), false)

@@ -67,7 +67,8 @@ func (s *Store) serveGapRanges(ctx context.Context, _ rpc.Empty, send func(gapAn
 	for isFirst := true; ctx.Err() == nil; isFirst = false {
 		// Time and Restoring are read first, so that the ranges include everything written before them.
 		announcement := gapAnnouncement{Time: s.env.Clock.Now(), Restoring: s.restoring.Load()}
-		if announcement.Ranges = s.gapAnnouncer.takeUnsent(ready); isFirst {
+		announcement.Ranges = s.gapAnnouncer.takeUnsent(ready)
+		if isFirst {
 			announcement.Ranges = gapRanges{}
 			if err := s.database.runOperation(func() error { return s.scanGapRanges(announcement.Ranges) }); err != nil {
 				return err
@@ -78,7 +79,8 @@ func (s *Store) serveGapRanges(ctx context.Context, _ rpc.Empty, send func(gapAn
 		}
 		select {
 		case <-ready:
-		case <-time.After(time.Until(time.Now().Truncate(gapHeartbeatInterval).Add(gapHeartbeatInterval))): // aligned, to share wakeups
+		// aligned, to share wakeups
+		case <-time.After(time.Until(time.Now().Truncate(gapHeartbeatInterval).Add(gapHeartbeatInterval))):
 		case <-ctx.Done():
 		}
 	}

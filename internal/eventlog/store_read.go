@@ -18,7 +18,8 @@ const replayPageSize = 256
 // constant and valid, so DecMode cannot fail.
 var recordDecoder, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode()
 
-func handleRead[Request any](s *Store, method rpc.Method[Request, readResponse], read func(Request) (readResponse, error)) {
+func handleRead[Request any](s *Store, method rpc.Method[Request, readResponse],
+	read func(Request) (readResponse, error)) {
 	method.Handle(s.env.Server, func(_ context.Context, request Request) (response readResponse, err error) {
 		restoring := s.restoring.Load()
 		err = s.database.runOperation(func() error {
@@ -43,26 +44,28 @@ type pageBuilder struct {
 // addRange reads a range only as far as its records can enter the page.
 func (b *pageBuilder) addRange(database *database, lower, upper databaseKey, descending bool) error {
 	previousCount := len(b.Records)
-	err := database.scanRange(b.indexPrefix.addBytes(lower), b.indexPrefix.addBytes(upper), descending, func(key, value []byte) (err error) {
-		if b.indexPrefix != nil {
-			if value, err = database.getValue(key[len(b.indexPrefix):]); value == nil {
-				return err // nil if the event has expired during the scan
+	err := database.scanRange(b.indexPrefix.addBytes(lower), b.indexPrefix.addBytes(upper), descending,
+		func(key, value []byte) (err error) {
+			if b.indexPrefix != nil {
+				if value, err = database.getValue(key[len(b.indexPrefix):]); value == nil {
+					return err // nil if the event has expired during the scan
+				}
 			}
-		}
-		var decoded record
-		if err := recordDecoder.Unmarshal(value, &decoded); err != nil {
-			return err
-		}
-		if _, isListed := slices.BinarySearch(b.cameras, decoded.Event.Camera); !isListed && len(b.cameras) > 0 {
+			var decoded record
+			if err := recordDecoder.Unmarshal(value, &decoded); err != nil {
+				return err
+			}
+			if _, isListed := slices.BinarySearch(b.cameras, decoded.Event.Camera); !isListed && len(b.cameras) > 0 {
+				return nil
+			}
+			if len(b.Records)-previousCount == b.limit || previousCount == b.limit &&
+				b.compare(decoded, b.Records[b.limit-1]) > 0 {
+				b.More = true
+				return errStopScan
+			}
+			b.Records = append(b.Records, decoded)
 			return nil
-		}
-		if len(b.Records)-previousCount == b.limit || previousCount == b.limit && b.compare(decoded, b.Records[b.limit-1]) > 0 {
-			b.More = true
-			return errStopScan
-		}
-		b.Records = append(b.Records, decoded)
-		return nil
-	})
+		})
 	if previousCount > 0 && len(b.Records) > previousCount {
 		slices.SortFunc(b.Records, b.compare)
 	}

@@ -97,8 +97,11 @@ func (s *Store) restoreEvents(ctx context.Context) bool {
 		var group errgroup.Group
 		group.SetLimit(restoreConcurrency)
 		for _, peer := range peers {
-			restore := cmp.Or(restores[peer.Name], &peerRestore{request: inventoryRequest{Written: clock.Interval{Start: since}}, answeredAt: startedAt})
-			if restores[peer.Name] = restore; !restore.isComplete {
+			restore := cmp.Or(restores[peer.Name], &peerRestore{
+				request: inventoryRequest{Written: clock.Interval{Start: since}}, answeredAt: startedAt,
+			})
+			restores[peer.Name] = restore
+			if !restore.isComplete {
 				group.Go(func() error { return s.restoreFromPeer(ctx, peer, restore) })
 			}
 		}
@@ -148,10 +151,12 @@ func (s *Store) handleInventory(ctx context.Context, request inventoryRequest) (
 }
 
 // readInventory returns a page of the events shared with partner, and their keys in partnerTable.
-func (s *Store) readInventory(partner string, request inventoryRequest) (response inventoryResponse, keys [][]byte, err error) {
+func (s *Store) readInventory(partner string, request inventoryRequest) (response inventoryResponse, keys [][]byte,
+	err error) {
 	prefix := makePartnerPrefix(partner)
 	// Without a fixed end, two nodes that restore from each other would read each other's writes forever.
-	if response.End = request.Written.End; response.End == 0 {
+	response.End = request.Written.End
+	if response.End == 0 {
 		if response.End, err = s.findInventoryEnd(prefix); err != nil {
 			return response, nil, err
 		}
@@ -162,7 +167,8 @@ func (s *Store) readInventory(partner string, request inventoryRequest) (respons
 	}
 	err = s.database.runOperation(func() error {
 		err := s.database.scanRange(lower, prefix.addTime(response.End), false, func(key, _ []byte) error {
-			if keys = append(keys, slices.Clone(key)); len(keys) == maxInventoryCount {
+			keys = append(keys, slices.Clone(key))
+			if len(keys) == maxInventoryCount {
 				return errStopScan
 			}
 			return nil
@@ -173,7 +179,8 @@ func (s *Store) readInventory(partner string, request inventoryRequest) (respons
 		return s.database.runLookups(func(getValue valueReader) error {
 			size := 0
 			for index, key := range keys {
-				if size += len(key); size > maxBatchSize && index > 0 {
+				size += len(key)
+				if size > maxBatchSize && index > 0 {
 					keys = keys[:index]
 					break
 				}
@@ -181,7 +188,8 @@ func (s *Store) readInventory(partner string, request inventoryRequest) (respons
 				if err != nil {
 					return err
 				}
-				if response.LastKey = key[len(prefix):]; shared != nil {
+				response.LastKey = key[len(prefix):]
+				if shared != nil {
 					response.Records = append(response.Records, *shared)
 					size += shared.estimateSize()
 				}
@@ -213,7 +221,8 @@ func (s *Store) runRelocation(ctx context.Context) {
 		}
 		nodes := s.control.ListNodes(cluster.RoleRecord)
 		isOutsideView := func(name string) bool { _, found := findNode(nodes, name); return !found }
-		if time.Since(fetchedAt) > fetchNodesInterval && (slices.ContainsFunc(partners, isOutsideView) || isOutsideView(s.env.Config.Name)) {
+		if time.Since(fetchedAt) > fetchNodesInterval && (slices.ContainsFunc(partners, isOutsideView) ||
+			isOutsideView(s.env.Config.Name)) {
 			nodes, _ = s.fetchRecordNodes(ctx)
 			fetchedAt = time.Now()
 		}

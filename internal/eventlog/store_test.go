@@ -38,12 +38,15 @@ func TestListMatchesSortedModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		options := ListOptions{
 			Type: cluster.EventAlert, Cameras: rapid.SliceOfN(rapid.SampledFrom(cameras), 0, 3).Draw(t, "cameras"),
-			Interval:   clock.Interval{Start: clock.Time(rapid.IntRange(0, 31).Draw(t, "start")), End: clock.Time(rapid.IntRange(1, 32).Draw(t, "end"))},
+			Interval: clock.Interval{
+				Start: clock.Time(rapid.IntRange(0, 31).Draw(t, "start")), End: clock.Time(rapid.IntRange(1, 32).Draw(t, "end")),
+			},
 			Descending: rapid.Bool().Draw(t, "descending"), Limit: rapid.IntRange(5, 70).Draw(t, "limit"),
 		}
 		var expected []string
 		for _, event := range events {
-			if options.Interval.Contains(event.Time) && (len(options.Cameras) == 0 || slices.Contains(options.Cameras, event.Camera)) {
+			if options.Interval.Contains(event.Time) &&
+				(len(options.Cameras) == 0 || slices.Contains(options.Cameras, event.Camera)) {
 				expected = append(expected, event.ID)
 			}
 		}
@@ -247,7 +250,9 @@ func TestNodeWithHistoryWaitsForASilentPeerUntilItIsDown(t *testing.T) {
 	stopStore(c.stores[1])
 	deadline := time.Now().Add(restoreStallTimeout)
 	store := c.startStore("record-0", c.stores[0].options)
-	require.Never(t, func() bool { return !store.restoring.Load() && time.Now().Before(deadline) }, 500*time.Millisecond, testPollInterval)
+	require.Never(t, func() bool {
+		return !store.restoring.Load() && time.Now().Before(deadline)
+	}, 500*time.Millisecond, testPollInterval)
 	c.UpdateNode("record-1", func(peer *cluster.Node) { peer.DownSince = 1 })
 	c.waitUntilRestored(store)
 }
@@ -279,7 +284,13 @@ func TestExpiryKeepsHeldAlertsAuditEntriesAndCurrentGapCause(t *testing.T) {
 	store, now := c.stores[0], c.stores[0].env.Clock.Now().Add(100*day)
 	c.Update(func(state *eventlogtest.State) {
 		state.Settings.Retention = time.Minute
-		state.Cameras = []cluster.Camera{{ID: "camera-0", Holds: []cluster.Hold{{Interval: clock.Interval{Start: now.Add(-61 * day), End: now.Add(-59 * day)}}}}}
+		state.Cameras = []cluster.Camera{
+			{
+				ID: "camera-0", Holds: []cluster.Hold{
+					{Interval: clock.Interval{Start: now.Add(-61 * day), End: now.Add(-59 * day)}},
+				},
+			},
+		}
 	})
 	expected := map[cluster.EventType][]string{
 		cluster.EventAlert:     {"60", "14"},
@@ -289,8 +300,12 @@ func TestExpiryKeepsHeldAlertsAuditEntriesAndCurrentGapCause(t *testing.T) {
 	}
 	for eventType := range expected {
 		for _, ageDays := range []int{500, 80, 70, 60, 50, 40, 14} {
-			event := cluster.Event{Type: eventType, Camera: "camera-0", ID: fmt.Sprint(ageDays), Time: now.Add(-time.Duration(ageDays) * day)}
-			require.NoError(t, store.writeRecords("record-1", []record{{Event: event, Source: string(eventType), Position: event.Time}}))
+			event := cluster.Event{
+				Type: eventType, Camera: "camera-0", ID: fmt.Sprint(ageDays), Time: now.Add(-time.Duration(ageDays) * day),
+			}
+			require.NoError(t, store.writeRecords("record-1", []record{
+				{Event: event, Source: string(eventType), Position: event.Time},
+			}))
 		}
 	}
 	require.NoError(t, store.expireAll(t.Context(), now))
@@ -298,9 +313,13 @@ func TestExpiryKeepsHeldAlertsAuditEntriesAndCurrentGapCause(t *testing.T) {
 		require.Equal(t, ids, c.listIDs(t, ListOptions{Type: eventType}), eventType)
 	}
 	keyCounts := map[byte]int{}
-	require.NoError(t, store.database.scanRange(databaseKey{0}, databaseKey{255}, false, func(key, _ []byte) error { keyCounts[key[0]]++; return nil }))
+	require.NoError(t, store.database.scanRange(databaseKey{0}, databaseKey{255}, false, func(key, _ []byte) error {
+		keyCounts[key[0]]++
+		return nil
+	}))
 	delete(keyCounts, metadataTable)
-	require.Equal(t, map[byte]int{timeTable: 12, cameraTable: 12, idTable: 12, partnerTable: 12, sourceTable: 2, stateTable: 2 * 4}, keyCounts)
+	require.Equal(t, map[byte]int{timeTable: 12, cameraTable: 12, idTable: 12, partnerTable: 12, sourceTable: 2,
+		stateTable: 2 * 4}, keyCounts)
 }
 
 func TestOldestSnapshotsAreDeletedAboveTheLimit(t *testing.T) {

@@ -39,7 +39,10 @@ type Subscription struct {
 }
 
 func newSubscription(feed *Feed, filter Filter, cursor string) *Subscription {
-	s := &Subscription{feed: feed, types: slices.Clone(filter.Types), cameras: map[string]bool{}, ready: make(chan struct{}, 1), cursor: cursor}
+	s := &Subscription{
+		feed: feed, types: slices.Clone(filter.Types), cameras: map[string]bool{}, ready: make(chan struct{}, 1),
+		cursor: cursor,
+	}
 	for _, camera := range filter.Cameras {
 		s.cameras[camera] = true
 	}

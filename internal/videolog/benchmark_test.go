@@ -69,7 +69,8 @@ func BenchmarkAcknowledgeSegment(b *testing.B) {
 	writer := startCluster(b, 4).startCapture(videolog.SenderConfig{}).recordSeconds()
 	payload := make([]byte, 500_000)
 	for second := 0; b.Loop(); second++ {
-		require.NoError(b, writer.Append(b.Context(), videologtest.BuildSegment(cameraID, toInterval(second, second+1), payload)))
+		require.NoError(b,
+			writer.Append(b.Context(), videologtest.BuildSegment(cameraID, toInterval(second, second+1), payload)))
 		require.NoError(b, writer.Flush(b.Context()))
 	}
 }

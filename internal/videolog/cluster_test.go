@@ -75,11 +75,16 @@ func runCluster(t *testing.T, recordCount int, test func(*testing.T, *testCluste
 
 // startCluster starts nodes that use TCP and the real clock.
 func startCluster(t testing.TB, recordCount int) *testCluster {
-	return startClusterWith(t, recordCount, func(t testing.TB, name string, role cluster.Role) *node.Env { return nodetest.NewEnv(t, name, role) })
+	return startClusterWith(t, recordCount, func(t testing.TB, name string, role cluster.Role) *node.Env {
+		return nodetest.NewEnv(t, name, role)
+	})
 }
 
-func startClusterWith(t testing.TB, recordCount int, newEnv func(testing.TB, string, cluster.Role) *node.Env) *testCluster {
-	c := &testCluster{t: t, newEnv: newEnv, cameras: map[string]cluster.Camera{cameraID: {ID: cameraID}}, nodes: map[string]cluster.Node{}}
+func startClusterWith(t testing.TB, recordCount int,
+	newEnv func(testing.TB, string, cluster.Role) *node.Env) *testCluster {
+	c := &testCluster{
+		t: t, newEnv: newEnv, cameras: map[string]cluster.Camera{cameraID: {ID: cameraID}}, nodes: map[string]cluster.Node{},
+	}
 	for range recordCount {
 		record := &recordNode{env: c.addNode(cluster.RoleRecord)}
 		replica := videolog.NewReplica(record.env, &captureNode{testCluster: c}, record)
@@ -200,10 +205,13 @@ func (c *testCluster) FetchCamera(_ context.Context, id string) (cluster.Camera,
 }
 
 func (c *testCluster) FetchCameras(_ context.Context, ids []string) ([]cluster.Camera, error) {
-	return slices.DeleteFunc(c.ListCameras(), func(camera cluster.Camera) bool { return !slices.Contains(ids, camera.ID) }), nil
+	return slices.DeleteFunc(c.ListCameras(), func(camera cluster.Camera) bool {
+		return !slices.Contains(ids, camera.ID)
+	}), nil
 }
 
-func (c *testCluster) CommitSeal(_ context.Context, id string, epoch uint32, seal cluster.Seal) (stored cluster.Seal, _ error) {
+func (c *testCluster) CommitSeal(_ context.Context, id string, epoch uint32, seal cluster.Seal) (stored cluster.Seal,
+	_ error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.cameras[id], stored = videologtest.CommitSeal(c.cameras[id], epoch, seal)

@@ -64,7 +64,8 @@ func (s *Sender) hasPrecedingImport(camera cluster.Camera) bool {
 	})
 }
 
-func (s *Sender) writeImportEpoch(ctx context.Context, camera string, segments []segment.Segment, requireMatch bool) error {
+func (s *Sender) writeImportEpoch(ctx context.Context, camera string, segments []segment.Segment,
+	requireMatch bool) error {
 	var notifications []func()
 	options := protocol.WriterOptions{Import: true}
 	if s.onImport != nil {
@@ -120,7 +121,8 @@ type importPlan struct {
 	skipError error
 }
 
-func (s *Sender) planImport(ctx context.Context, id string, segments []segment.Segment, requireMatch bool) (plan importPlan, err error) {
+func (s *Sender) planImport(ctx context.Context, id string, segments []segment.Segment,
+	requireMatch bool) (plan importPlan, err error) {
 	if plan.camera, err = s.control.FetchCamera(ctx, id); err != nil {
 		return plan, err
 	}
@@ -129,7 +131,8 @@ func (s *Sender) planImport(ctx context.Context, id string, segments []segment.S
 	if err != nil {
 		return plan, err
 	}
-	if plan.isComplete = coverage.AcknowledgedUntil >= bounds.End || plan.camera.RemovedAt != 0 && coverage.isSealed; !plan.isComplete {
+	plan.isComplete = coverage.AcknowledgedUntil >= bounds.End || plan.camera.RemovedAt != 0 && coverage.isSealed
+	if !plan.isComplete {
 		bounds.End = coverage.AcknowledgedUntil
 	}
 	if bounds.Start >= bounds.End {

@@ -41,7 +41,8 @@ func (e *gapEdge) selectBoundary(interval clock.Interval) clock.Time {
 }
 
 // readEdges returns the edges at which runs touch gap, with their positions in segments.
-func (s *Sender) readEdges(ctx context.Context, segments []segment.Segment, gap clock.Interval, runs []segment.Run) (edges []gapEdge, _ error) {
+func (s *Sender) readEdges(ctx context.Context, segments []segment.Segment, gap clock.Interval,
+	runs []segment.Run) (edges []gapEdge, _ error) {
 	for _, run := range runs {
 		edge, sequence := gapEdge{time: gap.End, epoch: run.Epoch}, run.First
 		if run.End == gap.Start {
@@ -54,10 +55,12 @@ func (s *Sender) readEdges(ctx context.Context, segments []segment.Segment, gap 
 			return nil, err
 		}
 		frames := computeSignatures(neighbor)
-		if neighbor.Body.Release(); len(frames) == 0 {
+		neighbor.Body.Release()
+		if len(frames) == 0 {
 			continue
 		}
-		if edge.frame = frames[0]; edge.isStart {
+		edge.frame = frames[0]
+		if edge.isStart {
 			edge.frame = frames[len(frames)-1]
 		}
 		if err := s.locateEdge(ctx, segments, &edge); err != nil {
@@ -94,7 +97,8 @@ func (s *Sender) locateEdge(ctx context.Context, segments []segment.Segment, edg
 	if edge.isStart {
 		innermost = common[len(common)-1]
 	}
-	if edge.commonSkew = innermost.GetOffset(); !edge.matchFrame(segments, edge.commonSkew) {
+	edge.commonSkew = innermost.GetOffset()
+	if !edge.matchFrame(segments, edge.commonSkew) {
 		// Contiguous video that has a frame beyond the edge, but not edge.frame, has no frame of the gap.
 		edge.position = edge.selectBoundary(findContiguousInterval(segments, innermost.SessionTime))
 		edge.isLocated = edge.isStart == (edge.position > edge.time)
@@ -111,7 +115,8 @@ func (e *gapEdge) matchFrame(segments []segment.Segment, skew time.Duration) boo
 
 // findCommonFrames returns the frames of segments that the log has beyond edge. It omits unreadable
 // segments of the log, which must not delay an import.
-func (s *Sender) findCommonFrames(ctx context.Context, segments []segment.Segment, edge gapEdge) ([]framematch.CommonFrame, error) {
+func (s *Sender) findCommonFrames(ctx context.Context, segments []segment.Segment,
+	edge gapEdge) ([]framematch.CommonFrame, error) {
 	bounds := clock.Interval{Start: segments[0].Start, End: segments[len(segments)-1].End}
 	if !addMargin(bounds, framematch.MaxCommonOffset).Contains(edge.time) {
 		return nil, nil
@@ -141,7 +146,9 @@ func (s *Sender) findCommonFrames(ctx context.Context, segments []segment.Segmen
 		return nil, err
 	}
 	common := framematch.FindCommonFrames(slices.Concat(recorded...), computeSignatures(segments...))
-	return slices.DeleteFunc(common, func(frame framematch.CommonFrame) bool { return edge.isStart != (frame.RecordedTime < edge.time) }), nil
+	return slices.DeleteFunc(common, func(frame framematch.CommonFrame) bool {
+		return edge.isStart != (frame.RecordedTime < edge.time)
+	}), nil
 }
 
 func computeSignatures(segments ...segment.Segment) (signatures []framematch.Signature) {
@@ -157,7 +164,9 @@ func computeSignatures(segments ...segment.Segment) (signatures []framematch.Sig
 
 // hasBoundary reports whether a segment starts or ends exactly at edge, which then comes from the same session.
 func hasBoundary(segments []segment.Segment, edge clock.Time) bool {
-	return slices.ContainsFunc(segments, func(source segment.Segment) bool { return source.Start == edge || source.End == edge })
+	return slices.ContainsFunc(segments, func(source segment.Segment) bool {
+		return source.Start == edge || source.End == edge
+	})
 }
 
 // findContiguousInterval returns the longest interval around frameTime that segments cover without a gap.

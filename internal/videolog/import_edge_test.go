@@ -50,7 +50,9 @@ func TestImportRepeatsNoRecordedFrame(t *testing.T) {
 		"equal last NAL unit":    {build(75, 125, -990*time.Millisecond), build(100, 125, 0)},
 		"late by 3 s":            {build(50, 190, 3010*time.Millisecond), build(58, 175, 0)},
 		"one keyframe in common": {build(160, 190, -900*time.Millisecond), build(160, 175, 0)},
-		"lacks both edge frames": {slices.Concat(build(25, 40, 2*time.Second), build(100, 125, 0), build(200, 210, -2*time.Second)), build(100, 125, 0)},
+		"lacks both edge frames": {
+			slices.Concat(build(25, 40, 2*time.Second), build(100, 125, 0), build(200, 210, -2*time.Second)), build(100, 125, 0),
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 2, func(t *testing.T, c *testCluster) {
@@ -88,17 +90,21 @@ func TestImportAppliesALargeSkewThatIsEqualOnBothSidesOfAGap(t *testing.T) {
 	const writerSkew = 490 * time.Millisecond
 	for end, expectedGapCount := range map[int]int{24: 1, 25: 0} {
 		runCluster(t, 2, func(t *testing.T, c *testCluster) {
-			capture := c.recordSegments(slices.Concat(buildUniqueFrames(0, 10, writerSkew), buildUniqueFrames(25, 100, writerSkew))...)
-			require.NoError(t, capture.Import(t.Context(), cameraID, slices.Concat(buildUniqueFrames(0, end, 0), buildUniqueFrames(50, 60, 0))))
+			capture := c.recordSegments(slices.Concat(buildUniqueFrames(0, 10, writerSkew),
+				buildUniqueFrames(25, 100, writerSkew))...)
+			require.NoError(t,
+				capture.Import(t.Context(), cameraID, slices.Concat(buildUniqueFrames(0, end, 0), buildUniqueFrames(50, 60, 0))))
 			require.Equal(t, expectedGapCount, c.countGaps(c.listLog()), "import ends before frame %d", end)
-			require.Equal(t, listFrameIndexes(slices.Concat(buildUniqueFrames(0, end, 0), buildUniqueFrames(25, 100, 0))...), readFrameIndexes(c))
+			require.Equal(t, listFrameIndexes(slices.Concat(buildUniqueFrames(0, end, 0), buildUniqueFrames(25, 100, 0))...),
+				readFrameIndexes(c))
 		})
 	}
 }
 
 func TestImportEndsAtTheOnlyKeyframeOfALateSuccessor(t *testing.T) {
 	runCluster(t, 2, func(t *testing.T, c *testCluster) {
-		capture := c.recordSegments(slices.Concat(buildUniqueFrames(0, 44, 0), buildUniqueFrames(50, 51, 1180*time.Millisecond))...)
+		capture := c.recordSegments(slices.Concat(buildUniqueFrames(0, 44, 0),
+			buildUniqueFrames(50, 51, 1180*time.Millisecond))...)
 		require.NoError(t, capture.Import(t.Context(), cameraID, buildUniqueFrames(44, 72, 0)))
 		require.Equal(t, listFrameIndexes(buildUniqueFrames(0, 51, 0)...), readFrameIndexes(c))
 	})

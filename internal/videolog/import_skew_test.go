@@ -42,8 +42,10 @@ func TestImportMatchesSessionsThatDifferByASecond(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 2)
-			capture := c.recordSegments(append(buildGOPs(0, 0, test.beforeSkew, test.isConstant), buildGOPs(5, 6, test.afterSkew, test.isConstant)...)...)
-			require.NoError(t, capture.Import(t.Context(), cameraID, buildGOPs(0, test.lastGOP, test.importSkew, test.isConstant)))
+			capture := c.recordSegments(append(buildGOPs(0, 0, test.beforeSkew, test.isConstant),
+				buildGOPs(5, 6, test.afterSkew, test.isConstant)...)...)
+			require.NoError(t,
+				capture.Import(t.Context(), cameraID, buildGOPs(0, test.lastGOP, test.importSkew, test.isConstant)))
 
 			log := c.listLog()
 			require.Zero(t, c.countGaps(log))

@@ -19,7 +19,8 @@ func addMargin(interval clock.Interval, margin time.Duration) clock.Interval {
 }
 
 // appendGapParts appends the parts of segments that hold exactly the frames between the runs adjacent to gap.
-func (s *Sender) appendGapParts(ctx context.Context, parts, segments []segment.Segment, gap clock.Interval, runs []segment.Run, requireMatch bool) ([]segment.Segment, error) {
+func (s *Sender) appendGapParts(ctx context.Context, parts, segments []segment.Segment, gap clock.Interval,
+	runs []segment.Run, requireMatch bool) ([]segment.Segment, error) {
 	edges, err := s.readEdges(ctx, segments, gap, runs)
 	if err != nil {
 		return parts, err
@@ -34,7 +35,9 @@ func (s *Sender) appendGapParts(ctx context.Context, parts, segments []segment.S
 		switch {
 		case edge.isLocated:
 			*alignedTime = edge.position
-		case edge.isStart && containsInterval(segments, clock.Interval{Start: edge.frame.Time.Add(-maxSessionSkew / 2), End: gap.Start}):
+		case edge.isStart && containsInterval(segments, clock.Interval{
+			Start: edge.frame.Time.Add(-maxSessionSkew / 2), End: gap.Start,
+		}):
 			// The camera encodes each session separately, so these frames cannot continue the run's GOP.
 			gap.Start = findKeyframe(segments, gap)
 			aligned.Start = gap.Start
@@ -72,7 +75,9 @@ func selectTimeInGap(gap clock.Interval, preferred, fallback clock.Time) clock.T
 // may be a session offset.
 func isEdgeAmbiguous(segments []segment.Segment, edge clock.Time) bool {
 	window := clock.Interval{Start: edge.Add(-maxSessionSkew / 2), End: edge.Add(maxSessionSkew / 2)}
-	isNear := slices.ContainsFunc(segments, func(source segment.Segment) bool { return source.Interval().Overlaps(window) })
+	isNear := slices.ContainsFunc(segments, func(source segment.Segment) bool {
+		return source.Interval().Overlaps(window)
+	})
 	return isNear && !hasBoundary(segments, edge) && !containsInterval(segments, window)
 }
 
@@ -117,7 +122,8 @@ func snapToBoundary(segments []segment.Segment, edge clock.Time) clock.Time {
 
 // locateFrame returns the interval of the frame of segments that equals target and is nearest to its
 // time plus skew.
-func locateFrame(segments []segment.Segment, target framematch.Signature, skew time.Duration) (match clock.Interval, found bool) {
+func locateFrame(segments []segment.Segment, target framematch.Signature, skew time.Duration) (match clock.Interval,
+	found bool) {
 	target.Time = target.Time.Add(skew)
 	nearest, window := maxSessionSkew, addMargin(clock.Interval{Start: target.Time, End: target.Time}, maxSessionSkew)
 	for _, source := range segments {

@@ -44,7 +44,9 @@ func TestConcurrentImportsStoreEachFrameOnce(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
 		c.startCapture(videolog.SenderConfig{}).recordSeconds(0, 4)
 		var group errgroup.Group
-		for _, importer := range []*captureNode{c.startCapture(videolog.SenderConfig{}), c.startCapture(videolog.SenderConfig{})} {
+		for _, importer := range []*captureNode{
+			c.startCapture(videolog.SenderConfig{}), c.startCapture(videolog.SenderConfig{}),
+		} {
 			group.Go(func() (err error) {
 				for range 20 {
 					if err = importer.Import(t.Context(), cameraID, buildSeconds(1, 3)); err == nil {
@@ -66,7 +68,8 @@ func buildFrames(first, last int, skew time.Duration) segment.Segment {
 	var builder segment.Builder
 	for index := first; index <= last; index++ {
 		builder.AddFrame(media.Frame{
-			Time: getTime(index), Keyframe: index%250 == 0, Parameters: &media.Parameters{}, Data: media.AppendNALUnit(nil, []byte{byte(index)}),
+			Time: getTime(index), Keyframe: index%250 == 0, Parameters: &media.Parameters{},
+			Data: media.AppendNALUnit(nil, []byte{byte(index)}),
 		})
 	}
 	return builder.Finish(cameraID, clock.Interval{Start: getTime(first), End: getTime(last + 1)})
@@ -78,7 +81,9 @@ func TestImportSplicesSessionsWithDifferentTimes(t *testing.T) {
 		skew, overlap := []time.Duration{-7 * time.Millisecond, 7 * time.Millisecond}[variant%2], 5*(variant/2)
 		runCluster(t, 2, func(t *testing.T, c *testCluster) {
 			capture := c.recordSegments(buildFrames(0, 9, 0), buildFrames(20, 39, 0))
-			require.NoError(t, capture.Import(t.Context(), cameraID, []segment.Segment{buildFrames(10-overlap, 14, skew), buildFrames(15, 19+overlap, skew)}))
+			require.NoError(t, capture.Import(t.Context(), cameraID, []segment.Segment{
+				buildFrames(10-overlap, 14, skew), buildFrames(15, 19+overlap, skew),
+			}))
 
 			log := c.listLog()
 			require.Equal(t, toTime(0), log[0].Start)
@@ -94,11 +99,15 @@ func TestImportSplicesSessionsWithDifferentTimes(t *testing.T) {
 
 func TestImportMatchedLeavesAnAmbiguousGapToAnOverlappingImport(t *testing.T) {
 	// By their times, the first leaves a gap without a missing frame, and the second hides the missing frame 19.
-	for _, adjacent := range []segment.Segment{buildFrames(5, 19, -33*time.Millisecond), buildFrames(5, 18, 33*time.Millisecond)} {
+	for _, adjacent := range []segment.Segment{
+		buildFrames(5, 19, -33*time.Millisecond), buildFrames(5, 18, 33*time.Millisecond),
+	} {
 		runCluster(t, 2, func(t *testing.T, c *testCluster) {
 			capture := c.recordSegments(buildFrames(0, 9, 0), buildFrames(20, 39, 0))
-			require.ErrorIs(t, capture.ImportMatched(t.Context(), cameraID, []segment.Segment{adjacent}), videolog.ErrImportUnmatched)
-			require.NoError(t, capture.ImportMatched(t.Context(), cameraID, []segment.Segment{buildFrames(5, 24, 50*time.Millisecond)}))
+			require.ErrorIs(t, capture.ImportMatched(t.Context(), cameraID, []segment.Segment{adjacent}),
+				videolog.ErrImportUnmatched)
+			require.NoError(t,
+				capture.ImportMatched(t.Context(), cameraID, []segment.Segment{buildFrames(5, 24, 50*time.Millisecond)}))
 			require.NoError(t, capture.ImportMatched(t.Context(), cameraID, []segment.Segment{adjacent}))
 
 			log := c.listLog()
@@ -122,7 +131,9 @@ func TestImportAbortsOnlyTheImportOfANodeWithLowerPrecedence(t *testing.T) {
 		standby, other := c.startCapture(videolog.SenderConfig{}), c.startCapture(videolog.SenderConfig{})
 		other.recordSeconds(0, 2)
 		c.mutex.Lock()
-		camera, _ := videologtest.AppendEpoch(c.cameras[cameraID], cluster.Epoch{Import: true, Owner: "capture-9", OpenedAt: other.env.Clock.Now()})
+		camera, _ := videologtest.AppendEpoch(c.cameras[cameraID], cluster.Epoch{
+			Import: true, Owner: "capture-9", OpenedAt: other.env.Clock.Now(),
+		})
 		camera.Standby = standby.env.Config.Name
 		c.cameras[cameraID] = camera
 		c.mutex.Unlock()

@@ -29,7 +29,8 @@ func (c senderCollector) Collect(output chan<- prometheus.Metric) {
 	var links []protocol.LinkStatus
 	c.runCore(func() { counters, links = c.core.GetCounters(), c.core.ListLinks() })
 	for event, count := range map[string]uint64{
-		"acknowledgement": counters.Acknowledged, "write": counters.Writes, "forward": counters.Forwards, "hedge": counters.Hedges,
+		"acknowledgement": counters.Acknowledged, "write": counters.Writes, "forward": counters.Forwards,
+		"hedge": counters.Hedges,
 		"probe": counters.Probes, "graylisting": counters.Graylistings, "rollover": counters.Rollovers,
 		"provisional_seal": counters.ProvisionalSeals, "failed_request": c.failureCount.Load(),
 	} {

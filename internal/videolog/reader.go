@@ -117,7 +117,8 @@ type answer struct {
 // queryNodes sends request to nodes. It passes each answer to accept, which returns the timeout for
 // the remaining nodes. A node's silence before the query counts toward its timeout, so that a paused
 // node delays only the first queries.
-func (r *Reader) queryNodes(ctx context.Context, nodes []string, request protocol.Request, timeout time.Duration, accept func(answer) time.Duration) {
+func (r *Reader) queryNodes(ctx context.Context, nodes []string, request protocol.Request, timeout time.Duration,
+	accept func(answer) time.Duration) {
 	answers := make(chan answer, len(nodes))
 	for _, name := range nodes {
 		r.client.Call(name, request, func(response protocol.Response) { answers <- answer{name, response} })

@@ -46,7 +46,8 @@ func (r *Reader) queryTails(ctx context.Context, members []string, query *protoc
 // resolveCurrentExtents is resolveExtents for a camera in the view. If interval reaches the end of the
 // log, it confirms that the view lacks no epoch or seal. It reports an end that stays uncertain as
 // unavailable.
-func (r *Reader) resolveCurrentExtents(ctx context.Context, id string, interval clock.Interval) ([]extent, Coverage, error) {
+func (r *Reader) resolveCurrentExtents(ctx context.Context, id string, interval clock.Interval) ([]extent, Coverage,
+	error) {
 	camera, err := r.getCamera(ctx, id, 0)
 	if err != nil {
 		return nil, Coverage{}, err

@@ -53,7 +53,9 @@ func (c *testCluster) scanSegments(reader *videolog.Reader, segments []videolog.
 
 func TestScannerReadsEachSegmentOnceAndOneAtATime(t *testing.T) {
 	runWithStoredLog(t, func(t *testing.T, c *testCluster) {
-		c.records[0].DeleteSegments(func(header segment.Header) bool { return header.Sequence == 20 || header.Sequence > 100 })
+		c.records[0].DeleteSegments(func(header segment.Header) bool {
+			return header.Sequence == 20 || header.Sequence > 100
+		})
 		c.records[1].DeleteSegments(func(header segment.Header) bool { return header.Sequence != 20 && header.Sequence < 50 })
 		for _, record := range c.records {
 			record.beforeRead = func(uint64) { time.Sleep(seekTime) }

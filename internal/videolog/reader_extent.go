@@ -21,7 +21,8 @@ type extent struct {
 
 // resolveExtent returns the seal of an epoch, or its watermark. It makes no request when
 // isSufficient accepts the cached watermark.
-func (r *Reader) resolveExtent(ctx context.Context, camera string, epoch cluster.Epoch, isSufficient func(protocol.Watermark) bool) extent {
+func (r *Reader) resolveExtent(ctx context.Context, camera string, epoch cluster.Epoch,
+	isSufficient func(protocol.Watermark) bool) extent {
 	switch {
 	case epoch.Seal != nil:
 		return extent{epoch: epoch, bound: protocol.GetSealWatermark(*epoch.Seal), isExact: epoch.Seal.ExtendableUntil == 0}
@@ -37,9 +38,13 @@ func (r *Reader) resolveExtent(ctx context.Context, camera string, epoch cluster
 // resolveExtents returns the extents that overlap interval, ordered by start, and the part of the
 // coverage that follows from the epochs alone. isCurrent means that camera was read linearizably;
 // otherwise a fenced epoch may already have a longer seal.
-func (r *Reader) resolveExtents(ctx context.Context, camera cluster.Camera, interval clock.Interval, isCurrent bool) ([]extent, Coverage) {
-	coverage := Coverage{AcknowledgedUntil: camera.ExpiredBefore, Exact: true, isSealed: true, camera: camera, isCurrent: isCurrent}
-	coverage.Missing = protocol.AppendMissing(nil, clock.Interval{End: camera.ExpiredBefore}, interval, cluster.CauseExpired)
+func (r *Reader) resolveExtents(ctx context.Context, camera cluster.Camera, interval clock.Interval,
+	isCurrent bool) ([]extent, Coverage) {
+	coverage := Coverage{
+		AcknowledgedUntil: camera.ExpiredBefore, Exact: true, isSealed: true, camera: camera, isCurrent: isCurrent,
+	}
+	coverage.Missing = protocol.AppendMissing(nil, clock.Interval{End: camera.ExpiredBefore}, interval,
+		cluster.CauseExpired)
 	var extents []extent
 	var previousEnd clock.Time
 	isPreviousEndExact, isPreviousFenced := true, false
@@ -54,7 +59,8 @@ func (r *Reader) resolveExtents(ctx context.Context, camera cluster.Camera, inte
 					unknown.End = cmp.Or(e.bound.Start, e.bound.End)
 					coverage.hasUncertainTail = coverage.hasUncertainTail || unknown.Start < unknown.End && unknown.Overlaps(interval)
 				}
-				e.bound.Start, previousEnd, isPreviousEndExact = max(e.bound.Start, previousEnd), max(previousEnd, e.bound.End), true
+				e.bound.Start, previousEnd, isPreviousEndExact = max(e.bound.Start, previousEnd), max(previousEnd, e.bound.End),
+					true
 				isPreviousFenced = false
 			}
 			coverage.Missing = protocol.AppendMissing(coverage.Missing, unknown, interval, cluster.CauseUnavailable)

@@ -12,9 +12,12 @@ import (
 
 // resolveUnseenImports returns the imports that the view lacks and that lie in the gaps of coverage within
 // interval. If control does not answer, it reports as unavailable the gaps that such an import may fill.
-func (r *Reader) resolveUnseenImports(ctx context.Context, coverage *Coverage, interval clock.Interval) (extents []extent) {
+func (r *Reader) resolveUnseenImports(ctx context.Context, coverage *Coverage,
+	interval clock.Interval) (extents []extent) {
 	known := coverage.camera
-	gaps := coverage.listGaps(clock.Interval{Start: max(interval.Start, known.AdmittedAt), End: min(interval.End, coverage.AcknowledgedUntil)})
+	gaps := coverage.listGaps(clock.Interval{
+		Start: max(interval.Start, known.AdmittedAt), End: min(interval.End, coverage.AcknowledgedUntil),
+	})
 	if coverage.isCurrent || len(gaps) == 0 {
 		return nil
 	}
@@ -42,17 +45,22 @@ func mayBeUnseenImport(known cluster.Camera, number uint32) bool {
 
 // listUnseenCopies returns the parts of gaps for which a record node holds segments that may belong to an
 // import whose seal known lacks.
-func (r *Reader) listUnseenCopies(ctx context.Context, known cluster.Camera, gaps []clock.Interval) (missing []MissingRange) {
-	request := protocol.Request{Kind: protocol.KindGetFence, Camera: known.ID, Interval: clock.Interval{Start: gaps[0].Start, End: gaps[len(gaps)-1].End}}
-	r.queryNodes(ctx, listNames(r.control.ListNodes(cluster.RoleRecord)), request, usefulAnswerTimeout, func(received answer) time.Duration {
-		for _, run := range received.Runs {
-			if mayBeUnseenImport(known, run.Epoch) {
-				for _, gap := range gaps {
-					missing = protocol.AppendMissing(missing, run.Interval(), gap, cluster.CauseUnavailable)
+func (r *Reader) listUnseenCopies(ctx context.Context, known cluster.Camera,
+	gaps []clock.Interval) (missing []MissingRange) {
+	request := protocol.Request{
+		Kind: protocol.KindGetFence, Camera: known.ID,
+		Interval: clock.Interval{Start: gaps[0].Start, End: gaps[len(gaps)-1].End},
+	}
+	r.queryNodes(ctx, listNames(r.control.ListNodes(cluster.RoleRecord)), request, usefulAnswerTimeout,
+		func(received answer) time.Duration {
+			for _, run := range received.Runs {
+				if mayBeUnseenImport(known, run.Epoch) {
+					for _, gap := range gaps {
+						missing = protocol.AppendMissing(missing, run.Interval(), gap, cluster.CauseUnavailable)
+					}
 				}
 			}
-		}
-		return usefulAnswerTimeout
-	})
+			return usefulAnswerTimeout
+		})
 	return missing
 }

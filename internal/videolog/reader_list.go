@@ -80,7 +80,8 @@ func (r *Reader) listCameraRuns(ctx context.Context, camera cluster.Camera, inte
 	return r.listExtentRuns(ctx, camera.ID, interval, extents, coverage)
 }
 
-func (r *Reader) listExtentRuns(ctx context.Context, camera string, interval clock.Interval, extents []extent, coverage Coverage) (Coverage, error) {
+func (r *Reader) listExtentRuns(ctx context.Context, camera string, interval clock.Interval, extents []extent,
+	coverage Coverage) (Coverage, error) {
 	listings := make([]*protocol.Listing, len(extents))
 	var group errgroup.Group
 	group.SetLimit(concurrentEpochCount)
@@ -98,7 +99,8 @@ func (r *Reader) listExtentRuns(ctx context.Context, camera string, interval clo
 // ListSegments returns the first limit acknowledged segments that overlap interval, in time order.
 // A limit outside 1 to MaxListLimit means MaxListLimit. A page that reaches an uncertain end of the
 // log waits up to sealTimeout for it to become known, and then reports it as unavailable.
-func (r *Reader) ListSegments(ctx context.Context, camera string, interval clock.Interval, limit int) (SegmentList, error) {
+func (r *Reader) ListSegments(ctx context.Context, camera string, interval clock.Interval, limit int) (SegmentList,
+	error) {
 	if limit < 1 || limit > MaxListLimit {
 		limit = MaxListLimit
 	}
@@ -137,12 +139,18 @@ func (r *Reader) listPage(ctx context.Context, camera string, interval clock.Int
 		page.End = segments[limit].Start
 	}
 	addExtents(r.resolveUnseenImports(ctx, &coverage, page))
-	list := SegmentList{Segments: segments[:min(len(segments), limit)], Missing: coverage.Missing, Truncated: len(segments) > limit}
+	list := SegmentList{
+		Segments: segments[:min(len(segments), limit)], Missing: coverage.Missing, Truncated: len(segments) > limit,
+	}
 	if list.Truncated {
-		list.Missing = slices.DeleteFunc(list.Missing, func(missing MissingRange) bool { return missing.Start >= segments[limit-1].End })
+		list.Missing = slices.DeleteFunc(list.Missing, func(missing MissingRange) bool {
+			return missing.Start >= segments[limit-1].End
+		})
 	}
 	list.hasUncertainTail = coverage.hasUncertainTail &&
-		slices.ContainsFunc(list.Missing, func(missing MissingRange) bool { return missing.Cause == cluster.CauseUnavailable })
+		slices.ContainsFunc(list.Missing, func(missing MissingRange) bool {
+			return missing.Cause == cluster.CauseUnavailable
+		})
 	for index := range list.Segments {
 		info := &list.Segments[index]
 		slices.Sort(info.Nodes)
@@ -185,8 +193,11 @@ func (r *Reader) FindKeyframe(ctx context.Context, camera string, t clock.Time) 
 	return SegmentInfo{}, false, nil
 }
 
-func (r *Reader) listEpoch(ctx context.Context, camera string, e extent, interval clock.Interval, limit int) *protocol.Listing {
-	request := protocol.Request{Kind: protocol.KindList, Camera: camera, Epoch: e.epoch.Number, Interval: interval, Limit: limit}
+func (r *Reader) listEpoch(ctx context.Context, camera string, e extent, interval clock.Interval,
+	limit int) *protocol.Listing {
+	request := protocol.Request{
+		Kind: protocol.KindList, Camera: camera, Epoch: e.epoch.Number, Interval: interval, Limit: limit,
+	}
 	members := protocol.ListMembers(r.control, e.epoch)
 	listing := protocol.NewListing(request, e.bound, len(members))
 	r.queryNodes(ctx, members, request, requiredAnswerTimeout, func(received answer) time.Duration {
@@ -214,7 +225,8 @@ func (c *Coverage) addListings(listings []*protocol.Listing) {
 		candidate.Start = max(candidate.Start, previousEnd)
 		previousEnd = max(previousEnd, candidate.End)
 		for _, part := range subtractIntervals(candidate.Interval, occupied) {
-			if last := len(c.Missing) - 1; last >= 0 && c.Missing[last].End == part.Start && c.Missing[last].Cause == candidate.Cause {
+			if last := len(c.Missing) - 1; last >= 0 && c.Missing[last].End == part.Start &&
+				c.Missing[last].Cause == candidate.Cause {
 				c.Missing[last].End = part.End
 			} else {
 				c.Missing = append(c.Missing, MissingRange{Interval: part, Cause: candidate.Cause})

@@ -30,18 +30,21 @@ func (nameResolver) GetNode(name string) (cluster.Node, bool) {
 // That node calls beforeReply for each request.
 func startQueriedNode(t *testing.T, beforeReply func(context.Context)) (*node.Env, func() protocol.Status) {
 	network := nodetest.NewMemoryNetwork(t)
-	gateway, record := network.NewEnv(t, "gateway-0", cluster.RoleGateway), network.NewEnv(t, "record-0", cluster.RoleRecord)
-	transport.Serve(record.Server, func(ctx context.Context, _ rpc.Peer, _ protocol.Request, reply func(protocol.Response)) {
-		beforeReply(ctx)
-		reply(protocol.Response{Status: protocol.StatusOK})
-	})
+	gateway, record := network.NewEnv(t, "gateway-0", cluster.RoleGateway),
+		network.NewEnv(t, "record-0", cluster.RoleRecord)
+	transport.Serve(record.Server,
+		func(ctx context.Context, _ rpc.Peer, _ protocol.Request, reply func(protocol.Response)) {
+			beforeReply(ctx)
+			reply(protocol.Response{Status: protocol.StatusOK})
+		})
 	reader := NewReader(gateway, nameResolver{})
 	t.Cleanup(reader.Close)
 	return gateway, func() (status protocol.Status) {
-		reader.queryNodes(t.Context(), []string{"record-0"}, protocol.Request{Kind: protocol.KindList}, requiredAnswerTimeout, func(received answer) time.Duration {
-			status = received.Status
-			return 0
-		})
+		reader.queryNodes(t.Context(), []string{"record-0"}, protocol.Request{Kind: protocol.KindList}, requiredAnswerTimeout,
+			func(received answer) time.Duration {
+				status = received.Status
+				return 0
+			})
 		return status
 	}
 }

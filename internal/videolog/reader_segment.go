@@ -30,8 +30,11 @@ const (
 var errBeyondWatermark = errors.New("the sequence is above the watermark of an unsealed epoch")
 
 // ReadSegment returns the verified plaintext of an acknowledged segment. The caller releases Body.
-func (r *Reader) ReadSegment(ctx context.Context, camera string, epoch uint32, sequence uint64) (segment.Segment, error) {
-	return r.ReadListedSegment(ctx, SegmentInfo{Header: segment.Header{Camera: camera, Epoch: epoch, Sequence: sequence, End: clock.MaxTime}})
+func (r *Reader) ReadSegment(ctx context.Context, camera string, epoch uint32, sequence uint64) (segment.Segment,
+	error) {
+	return r.ReadListedSegment(ctx, SegmentInfo{
+		Header: segment.Header{Camera: camera, Epoch: epoch, Sequence: sequence, End: clock.MaxTime},
+	})
 }
 
 // ReadListedSegment is ReadSegment for a segment whose locations are known.
@@ -50,7 +53,9 @@ func (r *Reader) ReadListedSegment(ctx context.Context, info SegmentInfo) (resul
 // RecordAcknowledgement takes the header of a segment event. Reading that segment, or an earlier one of
 // its epoch, then needs no request for the owner's watermark.
 func (r *Reader) RecordAcknowledgement(header segment.Header) {
-	r.mergeEpochState(epochKey{header.Camera, header.Epoch}, epochState{announced: protocol.Watermark{Sequence: header.Sequence, End: header.End}})
+	r.mergeEpochState(epochKey{header.Camera, header.Epoch}, epochState{
+		announced: protocol.Watermark{Sequence: header.Sequence, End: header.End},
+	})
 }
 
 // waitUntilVisible returns the extent that contains a segment.
@@ -172,10 +177,12 @@ func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, nodes []s
 
 // allowsHedge reports whether a read that has waited for node may also ask another.
 func (r *Reader) allowsHedge(node string, waitTime time.Duration) bool {
-	return waitTime >= maxBusyReadDelay || min(waitTime, r.client.GetSilence(node, protocol.KindRead)) >= maxReadHedgeDelay || r.hedgeBudget.Allow()
+	return waitTime >= maxBusyReadDelay ||
+		min(waitTime, r.client.GetSilence(node, protocol.KindRead)) >= maxReadHedgeDelay || r.hedgeBudget.Allow()
 }
 
 // openSegment makes s plaintext and reports whether it is an intact copy of the segment id.
 func (r *Reader) openSegment(s *segment.Segment, id segment.Header) bool {
-	return s.Body != nil && s.Camera == id.Camera && s.Epoch == id.Epoch && s.Sequence == id.Sequence && r.cipher.Open(s) == nil
+	return s.Body != nil && s.Camera == id.Camera && s.Epoch == id.Epoch && s.Sequence == id.Sequence &&
+		r.cipher.Open(s) == nil
 }

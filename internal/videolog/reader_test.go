@@ -162,7 +162,9 @@ func TestFindKeyframe(t *testing.T) {
 			}
 		}
 		require.NoError(t, writer.Flush(t.Context()))
-		for second, expected := range map[int]clock.Time{0: toTime(0), 9: toTime(0), 10: toTime(10), 12: toTime(10), 13: 0, 15: 0, 30: 0} {
+		for second, expected := range map[int]clock.Time{
+			0: toTime(0), 9: toTime(0), 10: toTime(10), 12: toTime(10), 13: 0, 15: 0, 30: 0,
+		} {
 			info, found, err := c.reader.FindKeyframe(t.Context(), cameraID, toTime(second))
 			require.NoError(t, err)
 			require.Equal(t, expected != 0, found, "second %d", second)

@@ -18,10 +18,12 @@ const (
 // confirmView checks that nothing acknowledged follows e, an extent of the view's camera that was
 // resolved during this read. It returns control's camera when that supersedes the view, and false when
 // neither the record nodes nor control can confirm the view.
-func (r *Reader) confirmView(ctx context.Context, camera cluster.Camera, e extent) (current *cluster.Camera, isConfirmed bool) {
+func (r *Reader) confirmView(ctx context.Context, camera cluster.Camera, e extent) (current *cluster.Camera,
+	isConfirmed bool) {
 	// Only control knows the seal of a fenced epoch or of an import.
 	isProvable := e.isExact && !e.isFenced && !e.epoch.Import
-	if isProvable && e.hasWriter && r.queryFences(ctx, protocol.ListMembers(r.control, e.epoch), camera.ID, e, new(protocol.FenceQuery).AddResponse) {
+	if isProvable && e.hasWriter && r.queryFences(ctx, protocol.ListMembers(r.control, e.epoch), camera.ID, e,
+		new(protocol.FenceQuery).AddResponse) {
 		return nil, true
 	}
 	isInBackoff := r.isRefreshInBackoff()
@@ -48,10 +50,14 @@ func (r *Reader) excludeSuccessor(ctx context.Context, camera cluster.Camera, e 
 }
 
 // queryFences asks nodes about the epoch of e until addResponse decides, and reports whether it confirms the view.
-func (r *Reader) queryFences(ctx context.Context, nodes []string, camera string, e extent, addResponse func(string, protocol.Response) protocol.Verdict) bool {
-	verdict, request := protocol.Undecided, protocol.Request{Kind: protocol.KindGetFence, Camera: camera, Epoch: e.epoch.Number}
+func (r *Reader) queryFences(ctx context.Context, nodes []string, camera string, e extent,
+	addResponse func(string, protocol.Response) protocol.Verdict) bool {
+	verdict, request := protocol.Undecided, protocol.Request{
+		Kind: protocol.KindGetFence, Camera: camera, Epoch: e.epoch.Number,
+	}
 	r.queryNodes(ctx, nodes, request, usefulAnswerTimeout, func(received answer) time.Duration {
-		if verdict = addResponse(received.node, received.Response); verdict != protocol.Undecided {
+		verdict = addResponse(received.node, received.Response)
+		if verdict != protocol.Undecided {
 			return 0
 		}
 		return usefulAnswerTimeout

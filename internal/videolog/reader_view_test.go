@@ -40,7 +40,9 @@ func (c *testCluster) disconnectReader() *staleView {
 
 func (c *testCluster) requireUnavailableFrom(second int) {
 	c.t.Helper()
-	c.requireMissing(toInterval(0, 9), videolog.MissingRange{Interval: toInterval(second, 9), Cause: cluster.CauseUnavailable})
+	c.requireMissing(toInterval(0, 9), videolog.MissingRange{
+		Interval: toInterval(second, 9), Cause: cluster.CauseUnavailable,
+	})
 	c.requireMissing(toInterval(0, second))
 }
 

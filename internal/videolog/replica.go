@@ -34,10 +34,11 @@ type Replica struct {
 // NewReplica starts serving store, which must have recovered its index.
 func NewReplica(env *node.Env, control Control, store Store) *Replica {
 	startedAt, client := time.Now(), transport.NewClient(env.Client, control)
-	r := &Replica{env: env, control: control, client: client, ready: make(chan struct{}), core: protocol.NewReplica(protocol.ReplicaConfig{
-		Store: store, Cipher: env.Cipher, Incarnation: rand.Uint64() | 1, Call: client.Call,
-		GetUptime: func() time.Duration { return time.Since(startedAt) },
-	})}
+	r := &Replica{env: env, control: control, client: client, ready: make(chan struct{}),
+		core: protocol.NewReplica(protocol.ReplicaConfig{
+			Store: store, Cipher: env.Cipher, Incarnation: rand.Uint64() | 1, Call: client.Call,
+			GetUptime: func() time.Duration { return time.Since(startedAt) },
+		})}
 	transport.Serve(env.Server, r.handleRequest)
 	return r
 }
@@ -51,7 +52,8 @@ func (r *Replica) Run(ctx context.Context) {
 			return
 		}
 		logLimit.Do(func() {
-			r.env.Logger.Warn("cannot relearn fences from control; accepting only epochs that other record nodes accept", "error", err)
+			r.env.Logger.Warn("cannot relearn fences from control; accepting only epochs that other record nodes accept",
+				"error", err)
 		})
 	}
 	close(r.ready)
@@ -97,7 +99,8 @@ func (r *Replica) Drain(ctx context.Context) {
 	}
 }
 
-func (r *Replica) handleRequest(ctx context.Context, peer rpc.Peer, request protocol.Request, reply func(protocol.Response)) {
+func (r *Replica) handleRequest(ctx context.Context, peer rpc.Peer, request protocol.Request,
+	reply func(protocol.Response)) {
 	if isPermitted(peer.Role, request.Kind) {
 		r.core.Handle(ctx, request, reply)
 	} else {
@@ -107,7 +110,8 @@ func (r *Replica) handleRequest(ctx context.Context, peer rpc.Peer, request prot
 
 // isPermitted lets only capture nodes change a log, and keeps recorded video from detect nodes.
 func isPermitted(role cluster.Role, kind protocol.Kind) bool {
-	isReadOnly := kind == protocol.KindGetFence || kind == protocol.KindGetTail || kind == protocol.KindList || kind == protocol.KindRead
+	isReadOnly := kind == protocol.KindGetFence || kind == protocol.KindGetTail || kind == protocol.KindList ||
+		kind == protocol.KindRead
 	return role == cluster.RoleCapture || isReadOnly && (role == cluster.RoleGateway || role == cluster.RoleRecord)
 }
 

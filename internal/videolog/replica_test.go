@@ -33,7 +33,9 @@ func TestRestartedReplicaRefusesEpochWithSuccessorOnOtherNodes(t *testing.T) {
 		responses := make(chan protocol.Response, 1)
 		onResponse := func(response protocol.Response) { responses <- response }
 		client.Call(env.Config.Name, protocol.Request{Kind: protocol.KindPing}, onResponse)
-		announcement := protocol.Request{Kind: protocol.KindAnnounce, Camera: cameraID, Epoch: 1, Incarnation: (<-responses).Incarnation}
+		announcement := protocol.Request{
+			Kind: protocol.KindAnnounce, Camera: cameraID, Epoch: 1, Incarnation: (<-responses).Incarnation,
+		}
 		client.Call(env.Config.Name, announcement, onResponse)
 		require.Equal(t, protocol.StatusUnknownFences, (<-responses).Status)
 	})

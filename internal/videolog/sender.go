@@ -105,7 +105,8 @@ func (s *Sender) GetStatus() (status SenderStatus) {
 
 // Close stops the sender. It first waits up to 2 s for the seals of closed writers to be committed.
 func (s *Sender) Close() {
-	for deadline := time.Now().Add(closeTimeout); s.ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(closeTimeout); s.ctx.Err() == nil &&
+		time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
 		var isSealing bool
 		s.runCore(func() { isSealing = s.core.HasUncommittedSeals() })
 		if !isSealing {
@@ -150,7 +151,8 @@ func (s *Sender) runTimers() {
 	}
 }
 
-func (s *Sender) handleRequest(_ context.Context, peer rpc.Peer, request protocol.Request, reply func(protocol.Response)) {
+func (s *Sender) handleRequest(_ context.Context, peer rpc.Peer, request protocol.Request,
+	reply func(protocol.Response)) {
 	if request.Kind == protocol.KindGetWatermark {
 		s.runCore(func() { reply(s.core.GetWatermark(request)) })
 	} else {

@@ -24,7 +24,8 @@ type tamperingWriter struct {
 
 func (w *tamperingWriter) Write(data []byte) (int, error) {
 	start := len(w.stream)
-	if w.stream = append(w.stream, data...); start <= tamperedOffset && tamperedOffset < len(w.stream) {
+	w.stream = append(w.stream, data...)
+	if start <= tamperedOffset && tamperedOffset < len(w.stream) {
 		w.stream[tamperedOffset] ^= 0xff
 	}
 	return w.output.Write(w.stream[start:])

@@ -41,7 +41,9 @@ func (s *Sender) TakeOver(ctx context.Context, camera string, options TakeoverOp
 		}
 	}
 	if options.OnHandover != nil {
-		coreOptions.OnHandover = func(end clock.Time) { s.callbacks = append(s.callbacks, func() { options.OnHandover(end) }) }
+		coreOptions.OnHandover = func(end clock.Time) {
+			s.callbacks = append(s.callbacks, func() { options.OnHandover(end) })
+		}
 	}
 	return s.openWriter(ctx, camera, coreOptions)
 }
@@ -118,7 +120,8 @@ func (w *Writer) tryAppend(s segment.Segment) (hadCredit bool, err error) {
 	reserved := bufferpool.GetZeroCopy(int(s.Size) + segment.CipherOverhead)
 	w.sender.runCore(func() {
 		reserved.Release()
-		if hadCredit = w.core.HasCredit(); hadCredit {
+		hadCredit = w.core.HasCredit()
+		if hadCredit {
 			err = w.core.Append(s)
 		}
 	})

@@ -23,7 +23,9 @@ func TestCiphertextBufferIsAllocatedWithoutTheMutex(t *testing.T) {
 		_, err := writer.tryAppend(segment.Segment{Header: segment.Header{Size: size}})
 		result <- err
 	}()
-	assert.Eventually(t, func() bool { return bufferpool.GetNetGrowthBytes() >= initialBytes+size }, 20*time.Second, time.Millisecond)
+	assert.Eventually(t, func() bool {
+		return bufferpool.GetNetGrowthBytes() >= initialBytes+size
+	}, 20*time.Second, time.Millisecond)
 	writer.sender.mutex.Unlock()
 	assert.ErrorContains(t, <-result, "must be non-empty")
 }

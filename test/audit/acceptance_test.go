@@ -86,7 +86,8 @@ func checkMissingToken(t *testing.T, gateway client) {
 			"GET cameras/cam-001/live.m3u8", "GET alerts", "GET events", "GET status", "GET holds", "POST nodes/capture-0/drain",
 		} {
 			method, path, _ := strings.Cut(request, " ")
-			assert.Equal(t, http.StatusUnauthorized, client{url: gateway.url, token: token}.sendRequest(method, path, nil).status, request)
+			assert.Equal(t, http.StatusUnauthorized, client{url: gateway.url, token: token}.sendRequest(method, path,
+				nil).status, request)
 		}
 	}
 }
@@ -118,13 +119,17 @@ func checkBadInput(t *testing.T, gateway client, validSpec object) {
 	checkProblem(gateway.sendRequest("PUT", "cameras/a%20b", validSpec), "id", "ID with a space")
 	for path, field := range map[string]string{
 		"cameras/invalid": "invalid", "cameras/invalid/gaps": "invalid", "cameras/cam-001/segments/1-999999": "1-999999",
-		"cameras/cam-001/segments?start=yesterday": "start", "cameras/cam-001/segments?cursor=x": "cursor", "cameras?limit=-1": "limit",
+		"cameras/cam-001/segments?start=yesterday": "start", "cameras/cam-001/segments?cursor=x": "cursor",
+		"cameras?limit=-1": "limit",
 		"cameras/cam-001/gaps?start=2030-01-02T00:00:00Z&end=2030-01-01T00:00:00Z": "end", "alerts?cursor=x": "cursor",
-		"cameras/cam-001/video.mp4?start=2001-01-01T00:00:00Z&end=2001-01-02T00:00:00Z": "", "events?type=other": "type", "other": "",
+		"cameras/cam-001/video.mp4?start=2001-01-01T00:00:00Z&end=2001-01-02T00:00:00Z": "", "events?type=other": "type",
+		"other": "",
 	} {
 		checkProblem(gateway.sendRequest("GET", path, nil), field, path)
 	}
-	for _, query := range []string{"start=1970-01-01T00:00:00Z&end=2100-01-01T08:00:00%2B08:00", "start=0001-01-01T00:00:00Z&end=9999-12-31T23:59:59Z"} {
+	for _, query := range []string{
+		"start=1970-01-01T00:00:00Z&end=2100-01-01T08:00:00%2B08:00", "start=0001-01-01T00:00:00Z&end=9999-12-31T23:59:59Z",
+	} {
 		segments, err := listItems[segment](gateway, "cameras/cam-001/segments?"+query)
 		assert.NotEmpty(t, segments, "%s (error: %v)", query, err)
 	}
@@ -136,15 +141,19 @@ func checkBadInput(t *testing.T, gateway client, validSpec object) {
 
 func checkCLI(t *testing.T, c *cluster, mainURL string) {
 	directory := t.TempDir()
-	cameraFile, videoFile, keyFile := filepath.Join(directory, "cameras.csv"), filepath.Join(directory, "export.mp4"), filepath.Join(directory, "key.pem")
+	cameraFile, videoFile, keyFile := filepath.Join(directory, "cameras.csv"), filepath.Join(directory, "export.mp4"),
+		filepath.Join(directory, "key.pem")
 	mainURL = strings.Replace(mainURL, "//", "//"+cameraUsername+":"+cameraPassword+"@", 1)
-	require.NoError(t, os.WriteFile(cameraFile, []byte("\ufeffCameras\r\n\r\nID;Main URL;Bitrate_Mbps\r\nimported;"+mainURL+";0,25\r\n"), 0o600))
+	require.NoError(t, os.WriteFile(cameraFile,
+		[]byte("\ufeffCameras\r\n\r\nID;Main URL;Bitrate_Mbps\r\nimported;"+mainURL+";0,25\r\n"), 0o600))
 	key, err := c.runCLI("evidence-key")
 	require.NoError(t, err, key)
 	require.NoError(t, os.WriteFile(keyFile, []byte(key), 0o600))
 	for _, arguments := range [][]string{
-		{"camera", "import", cameraFile}, {"camera", "list"}, {"camera", "show", "imported"}, {"camera", "export"}, {"status"},
-		{"export", "cam-001", "--start", "1m", "--end", "now", "--output", videoFile}, {"verify", videoFile, "--key", keyFile},
+		{"camera", "import", cameraFile}, {"camera", "list"}, {"camera", "show", "imported"}, {"camera", "export"},
+		{"status"},
+		{"export", "cam-001", "--start", "1m", "--end", "now", "--output", videoFile},
+		{"verify", videoFile, "--key", keyFile},
 		{"hold", "cam-001", "--start", "1m", "--duration", "1m"}, {"user", "list"},
 	} {
 		output, err := c.runCLI(append(arguments, "--json")...)
@@ -184,7 +193,9 @@ func TestSmallDiskQuota(t *testing.T) {
 		requireReadable(t, gateway, segments[len(segments)-1:])
 		gaps, err := listItems[gap](gateway, "cameras/"+id+"/gaps?")
 		require.NoError(t, err)
-		assert.True(t, slices.ContainsFunc(gaps, func(listed gap) bool { return listed.Cause == "expired" }), "%s has no expired gap", id)
+		assert.True(t, slices.ContainsFunc(gaps, func(listed gap) bool {
+			return listed.Cause == "expired"
+		}), "%s has no expired gap", id)
 		for _, listed := range gaps {
 			assert.Contains(t, []string{"starting", "expired"}, listed.Cause, "%s %s", id, listed.interval)
 			if id == oldest.Camera && listed.contains(oldest.Start) {
@@ -193,7 +204,8 @@ func TestSmallDiskQuota(t *testing.T) {
 		}
 		for index, listed := range segments {
 			isExplained := slices.ContainsFunc(gaps, func(before gap) bool { return before.contains(listed.Start.Add(-1)) })
-			assert.True(t, isExplained || index > 0 && segments[index-1].End.Equal(listed.Start), "%s has a hole before %s", id, listed.interval)
+			assert.True(t, isExplained || index > 0 && segments[index-1].End.Equal(listed.Start), "%s has a hole before %s", id,
+				listed.interval)
 		}
 	}
 }
@@ -202,7 +214,8 @@ func TestSmallDiskQuota(t *testing.T) {
 func checkExpiredReads(t *testing.T, gateway client, paths []string) {
 	for _, path := range paths {
 		assert.NoError(t, waitUntil(commandTimeout, func() error {
-			if status := gateway.sendRequest("GET", path, nil).status; status != http.StatusNotFound && status != http.StatusGone {
+			if status := gateway.sendRequest("GET", path, nil).status; status != http.StatusNotFound &&
+				status != http.StatusGone {
 				return fmt.Errorf("GET %s returned status %d, expected 404 or 410", path, status)
 			}
 			return nil

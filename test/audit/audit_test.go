@@ -61,7 +61,8 @@ func TestRandomFaults(t *testing.T) {
 		t.Skip("needs -duration; see docs/audit.md")
 	}
 	var counts layout
-	_, err := fmt.Sscanf(*layoutFlag, "%d,%d,%d,%d,%d", &counts.control, &counts.capture, &counts.record, &counts.detect, &counts.gateway)
+	_, err := fmt.Sscanf(*layoutFlag, "%d,%d,%d,%d,%d", &counts.control, &counts.capture, &counts.record, &counts.detect,
+		&counts.gateway)
 	require.NoError(t, err, "-layout %q must be five counts, such as 3,3,4,2,2", *layoutFlag)
 	pattern, err := regexp.Compile(*faultsFlag)
 	require.NoError(t, err, "-faults")
@@ -72,7 +73,8 @@ func TestRandomFaults(t *testing.T) {
 	a.runFaults(func(yield func(string, time.Duration) bool) {
 		for deadline := time.Now().Add(*durationFlag); ; {
 			for _, index := range a.random.Perm(len(names)) {
-				if time.Now().After(deadline) || !yield(names[index], time.Second+time.Duration(a.random.Int64N(int64(*maxFaultFlag-time.Second)))) {
+				if time.Now().After(deadline) ||
+					!yield(names[index], time.Second+time.Duration(a.random.Int64N(int64(*maxFaultFlag-time.Second)))) {
 					return
 				}
 			}
@@ -131,7 +133,9 @@ func (a *audit) runFaults(faults func(yield func(name string, duration time.Dura
 		consumers.Go(func() { a.consumeEvents(consumersCtx, index) })
 	}
 	consumers.Go(func() { a.consumeEventsIntermittently(consumersCtx, faultsCtx, len(a.gateways)) })
-	require.Eventually(a.t, func() bool { return int(a.subscribedCount.Load()) == len(a.alertEvents) }, processTimeout, 50*time.Millisecond)
+	require.Eventually(a.t, func() bool {
+		return int(a.subscribedCount.Load()) == len(a.alertEvents)
+	}, processTimeout, 50*time.Millisecond)
 	a.window.Start = time.Now()
 	for index := range readersPerGateway * len(a.gateways) {
 		clients.Go(func() {
@@ -207,7 +211,9 @@ func (a *audit) checkHistory() {
 	a.checkWrites()
 	a.checkAvailability()
 	a.checkSecrets()
-	for _, name := range []string{"compared_frames", "segment_events", "segment_lists", "gap_lists", "videos", "intrusions", "writes"} {
+	for _, name := range []string{
+		"compared_frames", "segment_events", "segment_lists", "gap_lists", "videos", "intrusions", "writes",
+	} {
 		if a.counts[name] == 0 {
 			a.addFinding("nothing-checked", time.Now(), "the count of %s is 0", name)
 		}
@@ -218,7 +224,8 @@ func (a *audit) checkHistory() {
 func (a *audit) checkAvailability() {
 	for _, read := range a.failedReads {
 		if !a.hasFault(read.call, func(fault faultRecord) bool {
-			return fault.stopsService || strings.Contains(fault.target, read.gateway) || strings.HasSuffix(fault.name, "/capture")
+			return fault.stopsService || strings.Contains(fault.target, read.gateway) ||
+				strings.HasSuffix(fault.name, "/capture")
 		}) {
 			a.addFinding("late/read-failed", read.call.End, "%s, called %s: %v", read.gateway, read.call, read.value)
 		}

@@ -35,8 +35,12 @@ func (a *audit) checkAlerts(gateway client, cameraID string, intrusions []interv
 			if first, ok := deliveredAt[event.value.ID]; !ok || event.call.End.Before(first) {
 				deliveredAt[event.value.ID] = event.call.End
 			}
-			a.checkStaleFlag(event.value, event.gateway, interval{event.call.End.Add(-min(deliveryTolerance, event.call.End.Sub(event.call.Start))), event.call.End})
-			if !slices.ContainsFunc(stored, func(kept alert) bool { return kept.ID == event.value.ID }) && !a.isBeforeClusterKill(event.call.End) {
+			a.checkStaleFlag(event.value, event.gateway, interval{
+				event.call.End.Add(-min(deliveryTolerance, event.call.End.Sub(event.call.Start))), event.call.End,
+			})
+			if !slices.ContainsFunc(stored, func(kept alert) bool {
+				return kept.ID == event.value.ID
+			}) && !a.isBeforeClusterKill(event.call.End) {
 				a.addFinding("alert-not-stored", event.call.End, "%s delivered %s %s", event.gateway, cameraID, event.value.ID)
 			}
 		}
@@ -66,15 +70,19 @@ func (a *audit) checkStaleFlag(delivered alert, gateway string, delivery interva
 	delivery = delivery.addMargin(clockTolerance)
 	staleAt := delivered.CaptureTime.Add(staleAge)
 	if delivered.Stale && delivery.End.Before(staleAt) || !delivered.Stale && delivery.Start.After(staleAt) {
-		a.addFinding("alert-wrong-stale-flag", delivery.End, "%s: %s from %s has stale=%t", gateway, delivered.ID, formatTime(delivered.CaptureTime), delivered.Stale)
+		a.addFinding("alert-wrong-stale-flag", delivery.End, "%s: %s from %s has stale=%t", gateway, delivered.ID,
+			formatTime(delivered.CaptureTime), delivered.Stale)
 	}
 }
 
-func (a *audit) checkIntrusion(cameraID string, intrusion interval, stored []alert, eventsByConsumer [][]observation[alert]) {
+func (a *audit) checkIntrusion(cameraID string, intrusion interval, stored []alert,
+	eventsByConsumer [][]observation[alert]) {
 	a.addCount("intrusions", 1)
 	priority := a.simulator.specs[cameraID]["priority"]
 	alerts := slices.DeleteFunc(slices.Clone(stored), func(kept alert) bool { return !kept.matchesIntrusion(intrusion) })
-	isHealthy := !a.isLossPermitted(cameraID, intrusion) && !a.hasFault(intrusion, func(fault faultRecord) bool { return fault.stopsAnalysis })
+	isHealthy := !a.isLossPermitted(cameraID, intrusion) && !a.hasFault(intrusion, func(fault faultRecord) bool {
+		return fault.stopsAnalysis
+	})
 	if len(alerts) == 0 && isHealthy {
 		a.addFinding("intrusion-missed", intrusion.End, "%s (%s) %s", cameraID, priority, intrusion)
 	}
@@ -82,24 +90,30 @@ func (a *audit) checkIntrusion(cameraID string, intrusion interval, stored []ale
 		kind := "alert-duplicated"
 		// docs/alerts.md permits a second ID when the new analyzer cannot learn of the first.
 		if a.hasFault(intrusion, func(fault faultRecord) bool {
-			return fault.name == "kill/cluster" || strings.HasPrefix(fault.name, "partition") && strings.HasSuffix(fault.name, "/capture")
+			return fault.name == "kill/cluster" || strings.HasPrefix(fault.name, "partition") &&
+				strings.HasSuffix(fault.name, "/capture")
 		}) {
 			kind = "note/alert-duplicated"
 		}
-		a.addFinding(kind, intrusion.End, "%s (%s) %s has alerts at %s and %s", cameraID, priority, intrusion, formatTime(alerts[0].CaptureTime), formatTime(alerts[1].CaptureTime))
+		a.addFinding(kind, intrusion.End, "%s (%s) %s has alerts at %s and %s", cameraID, priority, intrusion,
+			formatTime(alerts[0].CaptureTime), formatTime(alerts[1].CaptureTime))
 	}
 	for consumerIndex, events := range eventsByConsumer {
 		for _, kept := range alerts {
 			if !slices.ContainsFunc(events, func(event observation[alert]) bool { return event.value.ID == kept.ID }) {
-				a.addFinding("alert-not-delivered", kept.CaptureTime, "consumer %d never received %s of %s", consumerIndex, kept.ID, cameraID)
+				a.addFinding("alert-not-delivered", kept.CaptureTime, "consumer %d never received %s of %s", consumerIndex, kept.ID,
+					cameraID)
 			}
 		}
-		first := slices.IndexFunc(events, func(event observation[alert]) bool { return event.value.matchesIntrusion(intrusion) })
+		first := slices.IndexFunc(events, func(event observation[alert]) bool {
+			return event.value.matchesIntrusion(intrusion)
+		})
 		if isIntermittent := consumerIndex == len(a.gateways); first < 0 || !isHealthy || isIntermittent {
 			continue
 		}
 		if event := events[first]; event.call.End.Sub(intrusion.Start) > alertLatencyLimit {
-			a.addFinding("late/alert", event.call.End, "%s (%s) reached consumer %d on %s after %s", cameraID, priority, consumerIndex, event.gateway, event.call.End.Sub(intrusion.Start))
+			a.addFinding("late/alert", event.call.End, "%s (%s) reached consumer %d on %s after %s", cameraID, priority,
+				consumerIndex, event.gateway, event.call.End.Sub(intrusion.Start))
 		}
 	}
 }
@@ -119,9 +133,11 @@ func (a *audit) checkAlertLists(cameraID string, stored []alert, deliveredAt map
 		for _, kept := range stored {
 			at, isDelivered := deliveredAt[kept.ID]
 			// Two analyzers can store one ID with slightly different capture times.
-			isInQuery := list.query.contains(kept.CaptureTime.Add(-clockTolerance)) && list.query.contains(kept.CaptureTime.Add(clockTolerance))
+			isInQuery := list.query.contains(kept.CaptureTime.Add(-clockTolerance)) &&
+				list.query.contains(kept.CaptureTime.Add(clockTolerance))
 			if isDelivered && isInQuery && !listedIDs[kept.ID] && list.call.Start.Sub(at) > alertLatencyLimit {
-				a.addFinding("list-omits-alert", list.call.End, "%s %s, called %s, lacks %s, delivered at %s", list.gateway, cameraID, list.call, kept.ID, formatTime(at))
+				a.addFinding("list-omits-alert", list.call.End, "%s %s, called %s, lacks %s, delivered at %s", list.gateway,
+					cameraID, list.call, kept.ID, formatTime(at))
 			}
 		}
 	}

@@ -20,7 +20,9 @@ func (a *audit) checkEachCopy() {
 	for index, member := range a.getNodes("record") {
 		a.countCachedReadBytes(member)
 		err := a.readSegmentsWithoutNode(a.gateways[index%len(a.gateways)], member)
-		if err = errors.Join(err, waitUntil(processTimeout, func() error { return a.checkRecovery(a.window.End) })); err != nil {
+		if err = errors.Join(err, waitUntil(processTimeout, func() error {
+			return a.checkRecovery(a.window.End)
+		})); err != nil {
 			a.addFinding("copy-unreadable", time.Now(), "without %s: %v", member.Name, err)
 		}
 	}

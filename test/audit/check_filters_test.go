@@ -33,7 +33,8 @@ func (a *audit) checkCameraFilters() {
 				}
 				return nil
 			})
-			if a.addCount("camera_filters", 1); err != nil {
+			a.addCount("camera_filters", 1)
+			if err != nil {
 				a.addFinding("filter-omits-camera", time.Now(), "%s with filter %q: %v", gateway.name, filter, err)
 				return
 			}
@@ -54,7 +55,8 @@ func (a *audit) consumeFilteredSegments(ctx context.Context, gateway client, fil
 				return
 			}
 			if json.Unmarshal([]byte(fields["data"]), &announced) != nil || filter != "" && announced.Camera != filter {
-				a.addFinding("filter-wrong-event", time.Now(), "%s with filter %q delivered %s", gateway.name, filter, fields["data"])
+				a.addFinding("filter-wrong-event", time.Now(), "%s with filter %q delivered %s", gateway.name, filter,
+					fields["data"])
 			}
 			received.Store(announced.Camera, true)
 		})

@@ -11,7 +11,9 @@ import (
 // failoverGapTarget is the longest gap after the failure of one capture node, at a 1 s GOP.
 const failoverGapTarget = 4 * time.Second
 
-var cameraCauses = []string{"camera_unreachable", "camera_stalled", "authentication_failed", "unsupported_stream", "over_rate", "corrupt_stream"}
+var cameraCauses = []string{
+	"camera_unreachable", "camera_stalled", "authentication_failed", "unsupported_stream", "over_rate", "corrupt_stream",
+}
 
 func isGatewayFault(fault faultRecord) bool { return strings.HasSuffix(fault.name, "/gateway") }
 
@@ -48,14 +50,17 @@ func (a *audit) checkCoverage(final *recording) {
 		default:
 			continue
 		}
-		a.addFinding(kind, listed.End.Add(time.Second), "%s (%s) has gap %s with cause %s", final.ID, a.simulator.specs[final.ID]["priority"], listed.interval, listed.Cause)
+		a.addFinding(kind, listed.End.Add(time.Second), "%s (%s) has gap %s with cause %s", final.ID,
+			a.simulator.specs[final.ID]["priority"], listed.interval, listed.Cause)
 	}
 	slices.SortStableFunc(parts, func(left, right interval) int { return left.Start.Compare(right.Start) })
 	coveredUntil := final.AdmittedAt
 	for index, part := range parts {
 		// A session that opens with a backlog has video from before the admission.
-		if !part.Start.Equal(coveredUntil) && part.Start.Before(a.window.End) && (index > 0 || part.Start.After(coveredUntil)) {
-			a.addFinding("hole-or-overlap", part.Start, "%s: %s follows a segment or gap that ends at %s", final.ID, part, formatTime(coveredUntil))
+		if !part.Start.Equal(coveredUntil) && part.Start.Before(a.window.End) &&
+			(index > 0 || part.Start.After(coveredUntil)) {
+			a.addFinding("hole-or-overlap", part.Start, "%s: %s follows a segment or gap that ends at %s", final.ID, part,
+				formatTime(coveredUntil))
 		}
 		coveredUntil = part.End
 	}
@@ -67,20 +72,24 @@ func (a *audit) checkGapLists(final *recording) {
 		a.addCount("gap_lists", 1)
 		for _, listed := range list.value {
 			if kind := a.classifyGap(final, listed, list.call); kind != "" {
-				a.addFinding(kind, list.call.End, "%s %s, called %s: gap %s with cause %s", list.gateway, final.ID, list.call, listed.interval, listed.Cause)
+				a.addFinding(kind, list.call.End, "%s %s, called %s: gap %s with cause %s", list.gateway, final.ID, list.call,
+					listed.interval, listed.Cause)
 			}
 		}
 		for _, kept := range final.gaps {
 			next := slices.IndexFunc(final.segments, func(listed segment) bool { return listed.Start.Equal(kept.End) })
 			if next >= 0 && kept.overlaps(list.query) && final.isAcknowledgedBefore(final.segments[next].ID, list.call.Start) &&
 				!slices.ContainsFunc(list.value, func(listed gap) bool { return listed.overlaps(kept.interval) }) {
-				a.addFinding("list-omits-gap", list.call.End, "%s %s %s, called %s, lacks %s", list.gateway, final.ID, list.query, list.call, kept.interval)
+				a.addFinding("list-omits-gap", list.call.End, "%s %s %s, called %s, lacks %s", list.gateway, final.ID, list.query,
+					list.call, kept.interval)
 			}
 		}
 	}
 	for _, event := range filterByCamera(a.gapEvents, final.ID) {
-		if slices.Contains(cameraCauses, event.value.Cause) && !a.isCausePermitted(final.ID, event.value.Cause, interval{event.value.Start, event.call.End}) {
-			a.addFinding("gap-event-blames-camera", event.call.End, "%s: gap %s with cause %s", final.ID, event.value.interval, event.value.Cause)
+		if slices.Contains(cameraCauses, event.value.Cause) && !a.isCausePermitted(final.ID, event.value.Cause,
+			interval{event.value.Start, event.call.End}) {
+			a.addFinding("gap-event-blames-camera", event.call.End, "%s: gap %s with cause %s", final.ID, event.value.interval,
+				event.value.Cause)
 		}
 	}
 }

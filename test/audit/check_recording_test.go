@@ -42,8 +42,10 @@ func (a *audit) checkRecording(gateway client, cameraID string) error {
 		if err != nil {
 			return err
 		}
-		if len(frames) == 0 || !listed.contains(frames[0].recordedTime) || !listed.contains(frames[len(frames)-1].recordedTime) {
-			a.addFinding("segment-bounds", listed.End, "%s %s %s does not bound its %d frames", cameraID, listed.ID, listed.interval, len(frames))
+		if len(frames) == 0 || !listed.contains(frames[0].recordedTime) ||
+			!listed.contains(frames[len(frames)-1].recordedTime) {
+			a.addFinding("segment-bounds", listed.End, "%s %s %s does not bound its %d frames", cameraID, listed.ID,
+				listed.interval, len(frames))
 		}
 		final.frames = append(final.frames, frames...)
 	}
@@ -70,7 +72,8 @@ func (a *audit) checkFrames(final *recording) {
 			}
 		}
 		if offset := current.recordedTime.Sub(current.captureTime); offset.Abs() > captureTimeTolerance {
-			a.addFinding("frame-wrong-time", current.recordedTime, "%s frame is stored %s after its capture time", final.ID, offset)
+			a.addFinding("frame-wrong-time", current.recordedTime, "%s frame is stored %s after its capture time", final.ID,
+				offset)
 		}
 		if index == 0 {
 			continue
@@ -104,8 +107,10 @@ func (a *audit) checkDurability(final *recording) {
 	}
 	checkSegment := func(seen segment, gateway string, at time.Time) {
 		kept := segmentsByID[seen.ID]
-		if !kept.Start.Equal(seen.Start) || !kept.End.Equal(seen.End) || kept.Size != seen.Size || kept.CRC32C != seen.CRC32C {
-			a.addFinding("segment-lost-or-changed", at, "%s showed %s %s %s, which is finally %s", gateway, final.ID, seen.ID, seen.interval, kept.interval)
+		if !kept.Start.Equal(seen.Start) || !kept.End.Equal(seen.End) || kept.Size != seen.Size ||
+			kept.CRC32C != seen.CRC32C {
+			a.addFinding("segment-lost-or-changed", at, "%s showed %s %s %s, which is finally %s", gateway, final.ID, seen.ID,
+				seen.interval, kept.interval)
 		}
 		if !final.isAcknowledgedBefore(seen.ID, at) {
 			final.acknowledgedAt[seen.ID] = at
@@ -113,13 +118,16 @@ func (a *audit) checkDurability(final *recording) {
 	}
 	for _, event := range filterByCamera(a.segmentEvents, final.ID) {
 		a.addCount("segment_events", 1)
-		if lag := event.call.End.Sub(event.value.Start); lag > recordingLagLimit && !final.isAcknowledgedBefore(event.value.ID, event.call.End) &&
-			!a.isLossPermitted(final.ID, interval{event.value.Start, event.call.End}) && !a.hasFault(interval{event.value.Start, event.call.End}, isGatewayFault) {
+		if lag := event.call.End.Sub(event.value.Start); lag > recordingLagLimit &&
+			!final.isAcknowledgedBefore(event.value.ID, event.call.End) &&
+			!a.isLossPermitted(final.ID, interval{event.value.Start, event.call.End}) &&
+			!a.hasFault(interval{event.value.Start, event.call.End}, isGatewayFault) {
 			a.addFinding("late/recording", event.call.End, "%s %s has a lag of %s", final.ID, event.value.ID, lag)
 		}
 		checkSegment(event.value, event.gateway, event.call.End)
 		if !event.value.hasTwoMachines() {
-			a.addFinding("segment-single-copy", event.call.End, "%s %s was acknowledged on %v", final.ID, event.value.ID, event.value.Machines)
+			a.addFinding("segment-single-copy", event.call.End, "%s %s was acknowledged on %v", final.ID, event.value.ID,
+				event.value.Machines)
 		}
 	}
 	for _, list := range filterByCamera(a.segmentLists, final.ID) {
@@ -129,8 +137,11 @@ func (a *audit) checkDurability(final *recording) {
 	}
 	for _, read := range filterByCamera(a.cameraReads, final.ID) {
 		until := read.value.AcknowledgedUntil
-		if !until.IsZero() && !slices.ContainsFunc(final.segments, func(listed segment) bool { return listed.End.Equal(until) }) {
-			a.addFinding("acknowledged-until-wrong", read.call.End, "%s %s: no segment ends at %s", read.gateway, final.ID, formatTime(until))
+		if !until.IsZero() && !slices.ContainsFunc(final.segments, func(listed segment) bool {
+			return listed.End.Equal(until)
+		}) {
+			a.addFinding("acknowledged-until-wrong", read.call.End, "%s %s: no segment ends at %s", read.gateway, final.ID,
+				formatTime(until))
 		}
 	}
 }
@@ -149,7 +160,9 @@ func (a *audit) checkSegmentEvents(final *recording) {
 		}
 		kind := "late/segment-event"
 		isFromRelease := kept.End.Before(a.upgradeStart) // Release 717eac7 has no events for imports.
-		if isFromRelease || a.hasFault(kept.interval, func(fault faultRecord) bool { return fault.target != "" && len(fault.lossyCameras) > 0 }) {
+		if isFromRelease || a.hasFault(kept.interval, func(fault faultRecord) bool {
+			return fault.target != "" && len(fault.lossyCameras) > 0
+		}) {
 			kind = "note/segment-event"
 		}
 		a.addFinding(kind, kept.End.Add(time.Second), "no consumer received %s %s %s", final.ID, kept.ID, kept.interval)
@@ -164,7 +177,8 @@ func (a *audit) checkSegmentLists(final *recording) {
 		var listEnd time.Time
 		for _, listed := range list.value {
 			if listed.Start.Before(listEnd) || !listed.overlaps(list.query) {
-				a.addFinding("list-order", list.call.End, "%s %s %s: %s %s follows %s", list.gateway, final.ID, list.query, listed.ID, listed.interval, formatTime(listEnd))
+				a.addFinding("list-order", list.call.End, "%s %s %s: %s %s follows %s", list.gateway, final.ID, list.query,
+					listed.ID, listed.interval, formatTime(listEnd))
 			}
 			listedIDs[listed.ID], listEnd = true, listed.End
 		}
@@ -174,7 +188,8 @@ func (a *audit) checkSegmentLists(final *recording) {
 				if kept.Start.Before(listEnd) {
 					kind = "list-omits-segment"
 				}
-				a.addFinding(kind, list.call.End, "%s %s %s, called %s, ends at %s and lacks %s %s, seen at %s", list.gateway, final.ID,
+				a.addFinding(kind, list.call.End, "%s %s %s, called %s, ends at %s and lacks %s %s, seen at %s", list.gateway,
+					final.ID,
 					list.query, list.call, formatTime(listEnd), kept.ID, kept.interval, formatTime(final.acknowledgedAt[kept.ID]))
 				break
 			}
@@ -194,8 +209,10 @@ func (a *audit) checkVideos(final *recording) {
 		for index, current := range video.value {
 			exported[current.sequence] = true
 			isDecodable := current.keyframe || index > 0 && current.sequence == video.value[index-1].sequence+1
-			if !isDecodable || checksums[current.sequence] != current.checksum || index > 0 && current.sequence <= video.value[index-1].sequence {
-				a.addFinding("mp4-wrong-frame", video.call.End, "%s %s: frame %d at %s is changed, out of order or undecodable", final.ID, video.query, index, formatTime(current.captureTime))
+			if !isDecodable || checksums[current.sequence] != current.checksum ||
+				index > 0 && current.sequence <= video.value[index-1].sequence {
+				a.addFinding("mp4-wrong-frame", video.call.End, "%s %s: frame %d at %s is changed, out of order or undecodable",
+					final.ID, video.query, index, formatTime(current.captureTime))
 			}
 		}
 		for _, stored := range final.frames {
@@ -204,7 +221,8 @@ func (a *audit) checkVideos(final *recording) {
 			}
 			index := slices.IndexFunc(final.segments, func(listed segment) bool { return listed.contains(stored.recordedTime) })
 			if index >= 0 && final.isAcknowledgedBefore(final.segments[index].ID, video.call.Start) {
-				a.addFinding("mp4-omits-frames", video.call.End, "%s %s %s, called %s, has %d frames and lacks %s of segment %s", video.gateway,
+				a.addFinding("mp4-omits-frames", video.call.End, "%s %s %s, called %s, has %d frames and lacks %s of segment %s",
+					video.gateway,
 					final.ID, video.query, video.call, len(video.value), formatTime(stored.recordedTime), final.segments[index].ID)
 				break
 			}

@@ -15,7 +15,9 @@ import (
 func (c *cluster) checkSecrets() {
 	texts := map[string]string{}
 	gateway := c.getClients()[0]
-	for _, path := range []string{"cameras?include_removed=true&stages=true", "status", "coverage", "audit", "alerts", "tokens"} {
+	for _, path := range []string{
+		"cameras?include_removed=true&stages=true", "status", "coverage", "audit", "alerts", "tokens",
+	} {
 		response := gateway.sendRequest("GET", path, nil)
 		assert.True(c.t, response.isSuccess(), "GET %s: %s", path, response)
 		texts[path] = string(response.body)
@@ -33,6 +35,7 @@ func (c *cluster) checkSecrets() {
 		assert.False(c.t, strings.Contains(text, cameraPassword), "%s contains a camera password", source)
 		assert.False(c.t, strings.Contains(text, "\ngoroutine "), "%s contains a stack trace", source)
 		// `faircam up` prints the token for its user.
-		assert.False(c.t, strings.Contains(text, c.Token) && filepath.Base(source) != "up.log", "%s contains the admin token", source)
+		assert.False(c.t, strings.Contains(text, c.Token) && filepath.Base(source) != "up.log", "%s contains the admin token",
+			source)
 	}
 }

@@ -59,7 +59,8 @@ func startCluster(t *testing.T, executable string, counts layout, arguments ...s
 	require.NoError(t, err)
 	c := &cluster{t: t, executable: executable, directory: directory}
 	c.arguments = append(strings.Fields(fmt.Sprintf("up --control %d --capture %d --record %d --detect %d --gateway %d",
-		counts.control, counts.capture, counts.record, counts.detect, counts.gateway)), "--data-dir", directory, "--listen", "127.0.0.1:0")
+		counts.control, counts.capture, counts.record, counts.detect, counts.gateway)), "--data-dir", directory, "--listen",
+		"127.0.0.1:0")
 	c.arguments = append(c.arguments, arguments...)
 	require.NoError(t, os.Mkdir(filepath.Join(directory, "logs"), 0o700))
 	t.Cleanup(c.removeCluster)
@@ -70,7 +71,8 @@ func startCluster(t *testing.T, executable string, counts layout, arguments ...s
 func (c *cluster) startUp() {
 	path := filepath.Join(c.directory, "cluster.json")
 	require.NoError(c.t, os.RemoveAll(path))
-	c.upPID = startProcess(c.t, filepath.Join(c.directory, "logs", "up.log"), 0, append([]string{c.executable}, c.arguments...))
+	c.upPID = startProcess(c.t, filepath.Join(c.directory, "logs", "up.log"), 0,
+		append([]string{c.executable}, c.arguments...))
 	require.NoError(c.t, waitUntil(processTimeout, func() error { return readJSONFile(path, c) }))
 	for index, member := range c.Nodes {
 		if *namespaceFlag {

@@ -30,7 +30,8 @@ var (
 // listFaultNames returns every ACTION/TARGET that the cluster's layout supports.
 func (a *audit) listFaultNames() []string {
 	names := []string{
-		"kill/cluster", "terminate/cluster", "outage/control", "outage/capture", "outage/record", "outage/gateway", "outage/detect",
+		"kill/cluster", "terminate/cluster", "outage/control", "outage/capture", "outage/record", "outage/gateway",
+		"outage/detect",
 		"disconnect/camera", "vanish/camera", "freeze_video/camera", "reject_auth/camera", "kill/storage", "throttle/record",
 	}
 	actions := []string{"kill", "restart", "pause", "terminate", "wipe", "rollback"}
@@ -105,7 +106,9 @@ func (a *audit) pickTarget(action, role string) *node {
 		nodes = slices.DeleteFunc(nodes, func(member *node) bool { return member.Command[0] == getExecutable() })
 	}
 	target, preferLeader := pickRandom(a.random, nodes), a.random.IntN(4) > 0
-	if index := slices.IndexFunc(nodes, func(member *node) bool { return member.Name == status.Leader }); index >= 0 && preferLeader {
+	if index := slices.IndexFunc(nodes, func(member *node) bool {
+		return member.Name == status.Leader
+	}); index >= 0 && preferLeader {
 		return nodes[index]
 	}
 	return target
@@ -177,7 +180,8 @@ func (a *audit) restartDrainedNode(target *node, signal syscall.Signal) {
 			a.addFinding("drain-failed", time.Now(), "faircam %s %s: %v: %.200q", command, target.Name, err, output)
 		} else if command == "drain" {
 			a.stopNodesFor(0, signal, target)
-			_ = waitUntil(processTimeout, func() error { return a.gateways[0].getJSON("status", &object{}) }) // undrain reports a failure.
+			// undrain reports a failure.
+			_ = waitUntil(processTimeout, func() error { return a.gateways[0].getJSON("status", &object{}) })
 		}
 	}
 }
@@ -254,8 +258,11 @@ func (a *audit) runCameraFault(kind string, cameraIDs []string, duration time.Du
 	time.Sleep(gapVisibilityLimit)
 	for _, id := range cameraIDs {
 		gaps, err := listItems[gap](a.gateways[0], "cameras/"+id+"/gaps?"+interval{Start: start}.getQuery())
-		if !slices.ContainsFunc(gaps, func(open gap) bool { return open.End.IsZero() && slices.Contains(cameraFaultCauses[kind], open.Cause) }) {
-			a.addFinding("late/open-gap", time.Now(), "%s has no open gap with cause %v: %v (error: %v)", id, cameraFaultCauses[kind], gaps, err)
+		if !slices.ContainsFunc(gaps, func(open gap) bool {
+			return open.End.IsZero() && slices.Contains(cameraFaultCauses[kind], open.Cause)
+		}) {
+			a.addFinding("late/open-gap", time.Now(), "%s has no open gap with cause %v: %v (error: %v)", id,
+				cameraFaultCauses[kind], gaps, err)
 		}
 	}
 	time.Sleep(duration - time.Since(start))

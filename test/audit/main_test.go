@@ -22,14 +22,17 @@ const (
 )
 
 var (
-	seedFlag        = flag.Uint64("seed", 1, "seed of the faults, the requests and the simulator")
-	durationFlag    = flag.Duration("duration", 0, "how long TestRandomFaults starts new faults; 0 skips it")
-	maxFaultFlag    = flag.Duration("max-fault-duration", 12*time.Second, "longest fault of TestRandomFaults")
-	faultsFlag      = flag.String("faults", "", "regular expression for the fault names of TestRandomFaults")
-	layoutFlag      = flag.String("layout", "3,3,4,2,2", "control, capture, record, detect and gateway counts of TestRandomFaults")
+	seedFlag     = flag.Uint64("seed", 1, "seed of the faults, the requests and the simulator")
+	durationFlag = flag.Duration("duration", 0, "how long TestRandomFaults starts new faults; 0 skips it")
+	maxFaultFlag = flag.Duration("max-fault-duration", 12*time.Second, "longest fault of TestRandomFaults")
+	faultsFlag   = flag.String("faults", "", "regular expression for the fault names of TestRandomFaults")
+	layoutFlag   = flag.String("layout", "3,3,4,2,2",
+		"control, capture, record, detect and gateway counts of TestRandomFaults")
 	cameraCountFlag = flag.Int("cameras", 24, "camera count of TestRandomFaults")
-	releaseFlag     = flag.String("release", "", "executable of the previous release for the upgrade tests; empty skips them")
-	namespaceFlag   = flag.Bool("namespace", false, "run in a new network namespace, which enables partitions; needs root, ip and nft")
+	releaseFlag     = flag.String("release", "",
+		"executable of the previous release for the upgrade tests; empty skips them")
+	namespaceFlag = flag.Bool("namespace", false,
+		"run in a new network namespace, which enables partitions; needs root, ip and nft")
 )
 
 func TestMain(m *testing.M) {

@@ -27,8 +27,10 @@ add chain inet audit drops { type filter hook input priority 0; }
 		fmt.Fprintf(&rules, "add rule inet audit marks ct state new meta skgid %d ct mark set %[1]d\n", member.groupID)
 	}
 	for _, blocked := range links {
-		fmt.Fprintf(&rules, "add rule inet audit drops ct mark %d tcp dport { %s } drop\n", blocked.from.groupID, blocked.to.getPorts())
-		fmt.Fprintf(&rules, "add rule inet audit drops ct mark %d tcp sport { %s } drop\n", blocked.to.groupID, blocked.from.getPorts())
+		fmt.Fprintf(&rules, "add rule inet audit drops ct mark %d tcp dport { %s } drop\n", blocked.from.groupID,
+			blocked.to.getPorts())
+		fmt.Fprintf(&rules, "add rule inet audit drops ct mark %d tcp sport { %s } drop\n", blocked.to.groupID,
+			blocked.from.getPorts())
 	}
 	command := exec.Command("nft", "-f", "-")
 	command.Stdin = strings.NewReader(rules.String())

@@ -65,7 +65,8 @@ func (a *audit) readEventStream(ctx context.Context, gateway client, consumerInd
 }
 
 // streamEvents passes the fields of each event to handle, until ctx ends or the stream fails or is silent.
-func streamEvents(ctx context.Context, gateway client, query, lastEventID string, handle func(fields map[string]string)) {
+func streamEvents(ctx context.Context, gateway client, query, lastEventID string,
+	handle func(fields map[string]string)) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watchdog := time.AfterFunc(eventSilenceTimeout, cancel)
@@ -97,7 +98,9 @@ func recordEvent[Value any](a *audit, events *[]observation[Value], gateway clie
 	if json.Unmarshal([]byte(data), &value) != nil || json.Unmarshal([]byte(data), &common) != nil {
 		a.addFinding("event-malformed", call.End, "%s: %s", gateway.name, data)
 	} else if a.simulator.specs[common.Camera] != nil {
-		appendLocked(&a.history, events, observation[Value]{gateway: gateway.name, cameraID: common.Camera, call: call, value: value})
+		appendLocked(&a.history, events, observation[Value]{
+			gateway: gateway.name, cameraID: common.Camera, call: call, value: value,
+		})
 	}
 }
 
@@ -129,24 +132,31 @@ func (a *audit) readRandomly(ctx context.Context, gateway client, random *rand.R
 	}
 }
 
-func recordList[Item any](a *audit, lists *[]observation[[]Item], gateway client, cameraID string, query interval, path string) {
+func recordList[Item any](a *audit, lists *[]observation[[]Item], gateway client, cameraID string, query interval,
+	path string) {
 	recordRead(a, lists, gateway, cameraID, query, func() ([]Item, error) { return listItems[Item](gateway, path) })
 }
 
-func recordRead[Value any](a *audit, reads *[]observation[Value], gateway client, cameraID string, query interval, read func() (Value, error)) {
+func recordRead[Value any](a *audit, reads *[]observation[Value], gateway client, cameraID string, query interval,
+	read func() (Value, error)) {
 	sentAt := time.Now()
 	value, err := read()
 	if err != nil {
 		a.addCount("failed_reads", 1)
 		if text := err.Error(); !strings.Contains(text, "status 0:") && !strings.Contains(text, "status 503:") {
-			a.addFinding("read-wrong-reply", time.Now(), "%s %s %s sent at %s: %v", gateway.name, cameraID, query, formatTime(sentAt), err)
+			a.addFinding("read-wrong-reply", time.Now(), "%s %s %s sent at %s: %v", gateway.name, cameraID, query,
+				formatTime(sentAt), err)
 		} else {
-			appendLocked(&a.history, &a.failedReads, observation[error]{gateway.name, cameraID, query, interval{sentAt, time.Now()}, err})
+			appendLocked(&a.history, &a.failedReads, observation[error]{
+				gateway.name, cameraID, query, interval{sentAt, time.Now()}, err,
+			})
 		}
 		return
 	}
 	if reads != nil {
-		appendLocked(&a.history, reads, observation[Value]{gateway.name, cameraID, query, interval{sentAt, time.Now()}, value})
+		appendLocked(&a.history, reads, observation[Value]{
+			gateway.name, cameraID, query, interval{sentAt, time.Now()}, value,
+		})
 	}
 }
 

@@ -88,7 +88,9 @@ func (s *simulator) isCritical(cameraID string) bool {
 }
 
 func (s *simulator) injectFault(t *testing.T, kind string, duration time.Duration, cameraIDs []string) {
-	response := client{url: s.ControlURL}.sendRequest("POST", "/v1/faults", object{"kind": kind, "duration": duration, "cameras": cameraIDs})
+	response := client{url: s.ControlURL}.sendRequest("POST", "/v1/faults", object{
+		"kind": kind, "duration": duration, "cameras": cameraIDs,
+	})
 	require.True(t, response.isSuccess(), "inject %s: %s", kind, response)
 }
 
@@ -107,10 +109,12 @@ func (s *simulator) listIntrusions(t *testing.T) map[string][]interval {
 		require.NoError(t, client{url: s.ControlURL}.getJSON(fmt.Sprint("/v1/log?cursor=", cursor), &page))
 		for _, entry := range page.Entries {
 			if entry.Type == "intrusion" {
-				intrusions[entry.Camera] = append(intrusions[entry.Camera], interval{time.Unix(0, entry.Start), time.Unix(0, entry.End)})
+				intrusions[entry.Camera] = append(intrusions[entry.Camera],
+					interval{time.Unix(0, entry.Start), time.Unix(0, entry.End)})
 			}
 		}
-		if cursor = page.NextCursor; !page.HasMore {
+		cursor = page.NextCursor
+		if !page.HasMore {
 			return intrusions
 		}
 	}

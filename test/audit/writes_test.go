@@ -35,10 +35,12 @@ func (a *audit) writeRandomly(ctx context.Context, random *rand.Rand) {
 		case 0:
 			spec := maps.Clone(a.simulator.specs[cameraID])
 			spec["name"] = name
-			a.recordWrite(gateway, a.getFieldRegister("cameras/"+cameraID, "name", ""), name, gateway.sendRequest("PUT", "cameras/"+cameraID, spec))
+			a.recordWrite(gateway, a.getFieldRegister("cameras/"+cameraID, "name", ""), name,
+				gateway.sendRequest("PUT", "cameras/"+cameraID, spec))
 		case 1:
 			spec := object{"name": name, "main_url": "rtsp://" + a.simulator.RTSPAddress + "/missing/main", "bitrate_mbps": 0.1}
-			a.recordWrite(gateway, a.getFieldRegister(extraPath, "name", absent), name, gateway.sendRequest("PUT", extraPath, spec))
+			a.recordWrite(gateway, a.getFieldRegister(extraPath, "name", absent), name,
+				gateway.sendRequest("PUT", extraPath, spec))
 		case 2:
 			if response := gateway.sendRequest("DELETE", extraPath, nil); response.status != http.StatusNotFound {
 				a.recordWrite(gateway, a.getFieldRegister(extraPath, "name", absent), absent, response)
@@ -54,16 +56,17 @@ func (a *audit) writeRandomly(ctx context.Context, random *rand.Rand) {
 // getFieldRegister returns the register for a field of the resource at path.
 func (a *audit) getFieldRegister(path, field, initialValue string) *register {
 	if a.registers[path] == nil {
-		a.registers[path] = &register{name: path, acknowledged: initialValue, readValue: func(gateway client) (string, error) {
-			var resource object
-			response := gateway.sendRequest("GET", path, nil)
-			err := response.decodeJSON(&resource)
-			if response.status == http.StatusNotFound || resource["state"] == "removed" {
-				return absent, nil
-			}
-			value, _ := resource[field].(string)
-			return value, err
-		}}
+		a.registers[path] = &register{name: path, acknowledged: initialValue,
+			readValue: func(gateway client) (string, error) {
+				var resource object
+				response := gateway.sendRequest("GET", path, nil)
+				err := response.decodeJSON(&resource)
+				if response.status == http.StatusNotFound || resource["state"] == "removed" {
+					return absent, nil
+				}
+				value, _ := resource[field].(string)
+				return value, err
+			}}
 	}
 	return a.registers[path]
 }
@@ -71,7 +74,9 @@ func (a *audit) getFieldRegister(path, field, initialValue string) *register {
 func (a *audit) writeHold(gateway client, cameraID string, release bool) {
 	type hold struct{ ID string }
 	var created hold
-	response := gateway.sendRequest("POST", "cameras/"+cameraID+"/holds", object{"start": time.Now().Add(-5 * time.Second), "end": time.Now()})
+	response := gateway.sendRequest("POST", "cameras/"+cameraID+"/holds", object{
+		"start": time.Now().Add(-5 * time.Second), "end": time.Now(),
+	})
 	if response.decodeJSON(&created) != nil {
 		return
 	}
@@ -100,7 +105,8 @@ func (a *audit) acknowledgeNewestAlert(gateway client) {
 	path := "alerts/" + newest.value.ID
 	response := gateway.sendRequest("POST", path+"/acknowledge", object{})
 	if response.status == http.StatusNotFound {
-		a.addFinding("late/alert-not-found", time.Now(), "%s: acknowledge %s, delivered at %s: %s", gateway.name, path, formatTime(newest.call.End), response)
+		a.addFinding("late/alert-not-found", time.Now(), "%s: acknowledge %s, delivered at %s: %s", gateway.name, path,
+			formatTime(newest.call.End), response)
 		return
 	}
 	a.recordWrite(gateway, a.getFieldRegister(path, "state", "open"), "acknowledged", response)
@@ -110,7 +116,8 @@ func (a *audit) acknowledgeNewestAlert(gateway client) {
 func (a *audit) recordWrite(gateway client, target *register, value string, response reply) {
 	if !response.isSuccess() {
 		target.uncertain = append(target.uncertain, value)
-		if response.status != 0 && response.status != http.StatusServiceUnavailable && response.status != http.StatusConflict {
+		if response.status != 0 && response.status != http.StatusServiceUnavailable &&
+			response.status != http.StatusConflict {
 			a.addFinding("write-wrong-reply", time.Now(), "%s %s = %q: %s", gateway.name, target.name, value, response)
 		}
 		return
@@ -118,7 +125,8 @@ func (a *audit) recordWrite(gateway client, target *register, value string, resp
 	a.addCount("writes", 1)
 	target.acknowledged, target.writtenAt = value, time.Now()
 	if read, err := target.readValue(gateway); err == nil && !target.permitsValue(read) {
-		a.addFinding("write-not-visible", time.Now(), "%s %s is %q after it acknowledged %q", gateway.name, target.name, read, value)
+		a.addFinding("write-not-visible", time.Now(), "%s %s is %q after it acknowledged %q", gateway.name, target.name, read,
+			value)
 	}
 }
 
@@ -132,7 +140,8 @@ func (a *audit) checkWrites() {
 			if read, err := target.readValue(gateway); err != nil {
 				a.addFinding("write-unreadable", time.Now(), "%s %s: %v", gateway.name, target.name, err)
 			} else if !target.permitsValue(read) {
-				a.addFinding("write-lost", target.writtenAt, "%s %s is %q, expected %q", gateway.name, target.name, read, target.acknowledged)
+				a.addFinding("write-lost", target.writtenAt, "%s %s is %q, expected %q", gateway.name, target.name, read,
+					target.acknowledged)
 			}
 		}
 	}
@@ -154,7 +163,8 @@ func (a *audit) checkAcknowledgedAlertLists() {
 			states[item.ID] = item.State
 		}
 		for path, target := range a.registers {
-			if id, isAlert := strings.CutPrefix(path, "alerts/"); isAlert && target.acknowledged == "acknowledged" && states[id] == "" {
+			if id, isAlert := strings.CutPrefix(path, "alerts/"); isAlert && target.acknowledged == "acknowledged" &&
+				states[id] == "" {
 				a.addFinding("list-omits-alert", target.writtenAt, "state=acknowledged&order=%s lacks %s", order, id)
 			}
 		}
@@ -177,8 +187,11 @@ func (a *audit) checkOpenAlertLists() {
 				continue
 			}
 			isExpected := state == "unresolved" || kept.State == state // The audit resolves no alert.
-			if isListed := slices.ContainsFunc(listed, func(item alert) bool { return item.ID == kept.ID }); isListed != isExpected {
-				a.addFinding("list-wrong-alert-state", kept.CaptureTime, "state=%s: %s is %s, listed=%t", state, kept.ID, kept.State, isListed)
+			if isListed := slices.ContainsFunc(listed, func(item alert) bool {
+				return item.ID == kept.ID
+			}); isListed != isExpected {
+				a.addFinding("list-wrong-alert-state", kept.CaptureTime, "state=%s: %s is %s, listed=%t", state, kept.ID,
+					kept.State, isListed)
 			} else if isListed {
 				a.addCount(state+"_alerts", 1)
 			}

@@ -33,9 +33,10 @@ var lowerHalf = []api.Zone{{{0, 0.5}, {1, 0.5}, {1, 1}, {0, 1}}}
 // lighting changes 3 s before it, and a second object then stands in the lower half.
 func buildScene(width, height int, intrusionOnset time.Duration) string {
 	seconds := intrusionOnset.Seconds()
-	return fmt.Sprintf("smptebars=size=%dx%d:duration=%v,eq=contrast=0.5[scene];color=white:size=%dx%d,split[outside][inside];"+
-		"[scene][outside]overlay=shortest=1:x=(t-%v)*W/8:y=H/10[crossed];"+
-		"[crossed][inside]overlay=shortest=1:x=W*0.6:y=H*0.7:enable='gte(t,%v)',eq=brightness=-0.1:enable='gte(t,%v)',noise=c0s=8:c0f=t",
+	return fmt.Sprintf(
+		"smptebars=size=%dx%d:duration=%v,eq=contrast=0.5[scene];color=white:size=%dx%d,split[outside][inside];"+
+			"[scene][outside]overlay=shortest=1:x=(t-%v)*W/8:y=H/10[crossed];"+
+			"[crossed][inside]overlay=shortest=1:x=W*0.6:y=H*0.7:enable='gte(t,%v)',eq=brightness=-0.1:enable='gte(t,%v)',noise=c0s=8:c0f=t",
 		width, height, seconds+5, width/10, height/5, seconds-5, seconds, seconds-3)
 }
 
@@ -51,15 +52,16 @@ func subscribeToAlerts(t testing.TB, client *apiclient.Client) func(camera strin
 	var group sync.WaitGroup
 	t.Cleanup(group.Wait)
 	group.Go(func() {
-		err := client.StreamEvents(t.Context(), apiclient.EventOptions{Types: []string{"alert"}}, func(event apiclient.Event) error {
-			alert, err := apiclient.DecodeEvent[api.Alert](event)
-			mutex.Lock()
-			defer mutex.Unlock()
-			if !slices.ContainsFunc(alerts[alert.Camera], func(known receivedAlert) bool { return known.ID == alert.ID }) {
-				alerts[alert.Camera] = append(alerts[alert.Camera], receivedAlert{alert, time.Now()})
-			}
-			return err
-		})
+		err := client.StreamEvents(t.Context(), apiclient.EventOptions{Types: []string{"alert"}},
+			func(event apiclient.Event) error {
+				alert, err := apiclient.DecodeEvent[api.Alert](event)
+				mutex.Lock()
+				defer mutex.Unlock()
+				if !slices.ContainsFunc(alerts[alert.Camera], func(known receivedAlert) bool { return known.ID == alert.ID }) {
+					alerts[alert.Camera] = append(alerts[alert.Camera], receivedAlert{alert, time.Now()})
+				}
+				return err
+			})
 		assert.ErrorIs(t, err, context.Canceled)
 	})
 	return func(camera string) []receivedAlert {
@@ -78,7 +80,8 @@ func waitForCamera(t testing.TB, client *apiclient.Client, id string, condition 
 }
 
 // exportRecording waits until duration of the camera's video is saved, and decodes it.
-func exportRecording(t testing.TB, client *apiclient.Client, id string, duration time.Duration) (start time.Time, checksums []string) {
+func exportRecording(t testing.TB, client *apiclient.Client, id string, duration time.Duration) (start time.Time,
+	checksums []string) {
 	waitForCamera(t, client, id, func(camera api.Camera) bool { return camera.AcknowledgedUntil != nil })
 	segments, err := client.ListSegments(t.Context(), id, time.Now().Add(-time.Hour), time.Now())
 	require.NoError(t, err)
@@ -115,14 +118,18 @@ func TestRecordingAndMotionAlerts(t *testing.T) {
 	client := launchertest.StartCluster(t, launcher.Options{}).API
 	listAlerts := subscribeToAlerts(t, client)
 	var group sync.WaitGroup
-	for server, serve := range map[string]func(testing.TB, string) string{"mediamtx": mediatest.ServeWithMediaMTX, "gstreamer": mediatest.ServeWithGStreamer} {
+	for server, serve := range map[string]func(testing.TB, string) string{
+		"mediamtx": mediatest.ServeWithMediaMTX, "gstreamer": mediatest.ServeWithGStreamer,
+	} {
 		for codec, clip := range clips {
 			id := server + "-" + codec
 			group.Go(func() {
 				t.Run(id, func(t *testing.T) {
 					expected, _ := mediatest.DecodeFile(t, clip)
 					url := serve(t, clip)
-					_, err := client.PutCamera(t.Context(), id, api.CameraSpec{MainURL: url, SubURL: url, BitrateMbps: 0.5, Zones: lowerHalf})
+					_, err := client.PutCamera(t.Context(), id, api.CameraSpec{
+						MainURL: url, SubURL: url, BitrateMbps: 0.5, Zones: lowerHalf,
+					})
 					require.NoError(t, err)
 					start, recorded := exportRecording(t, client, id, 8*time.Second)
 					require.InDelta(t, 200, len(recorded), 5)

@@ -30,7 +30,9 @@ func measureMotion(b *testing.B, encoder string) {
 	listAlerts := subscribeToAlerts(b, running.API)
 	url, publishedAt := mediatest.ServeWithMediaMTX(b, clip), time.Now()
 	for index := range cameraCount {
-		_, err := running.API.PutCamera(b.Context(), fmt.Sprint(index), api.CameraSpec{MainURL: url, SubURL: url, BitrateMbps: 1, Zones: lowerHalf})
+		_, err := running.API.PutCamera(b.Context(), fmt.Sprint(index), api.CameraSpec{
+			MainURL: url, SubURL: url, BitrateMbps: 1, Zones: lowerHalf,
+		})
 		require.NoError(b, err)
 	}
 	time.Sleep(time.Until(publishedAt.Add(8 * time.Second)))

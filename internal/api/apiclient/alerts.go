@@ -18,7 +18,8 @@ func (c *Client) ListAlerts(ctx context.Context, camera string, start, end time.
 
 // AcknowledgeAlert tells the other operators that the caller is handling an alert.
 func (c *Client) AcknowledgeAlert(ctx context.Context, id, note string) (api.Alert, error) {
-	return Fetch[api.Alert](ctx, c, http.MethodPost, BuildPath("alerts", id, "acknowledge"), nil, api.AlertNote{Note: note})
+	return Fetch[api.Alert](ctx, c, http.MethodPost, BuildPath("alerts", id, "acknowledge"), nil,
+		api.AlertNote{Note: note})
 }
 
 // ResolveAlert closes an alert.

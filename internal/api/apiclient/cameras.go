@@ -24,8 +24,10 @@ func (c *Client) ValidateCameras(ctx context.Context, cameras []api.CameraInput)
 	return c.putBatch(ctx, cameras, url.Values{"dry_run": {"true"}})
 }
 
-func (c *Client) putBatch(ctx context.Context, cameras []api.CameraInput, query url.Values) ([]api.CameraResult, error) {
-	page, err := Fetch[api.Page[api.CameraResult]](ctx, c, http.MethodPut, "/cameras", query, api.CameraBatch{Items: cameras})
+func (c *Client) putBatch(ctx context.Context, cameras []api.CameraInput, query url.Values) ([]api.CameraResult,
+	error) {
+	page, err := Fetch[api.Page[api.CameraResult]](ctx, c, http.MethodPut, "/cameras", query,
+		api.CameraBatch{Items: cameras})
 	return page.Items, err
 }
 

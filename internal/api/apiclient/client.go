@@ -146,7 +146,8 @@ func (c *Client) Open(ctx context.Context, path string, query url.Values) (*http
 }
 
 // send tries each gateway once. POST is not idempotent, so it moves on only when it was never sent.
-func (c *Client) send(ctx context.Context, method, target string, header http.Header, body []byte) (*http.Response, error) {
+func (c *Client) send(ctx context.Context, method, target string, header http.Header, body []byte) (*http.Response,
+	error) {
 	var failures []error
 	for range c.urls {
 		index := c.gatewayIndex.Load()
@@ -156,14 +157,16 @@ func (c *Client) send(ctx context.Context, method, target string, header http.He
 		}
 		c.skipGateway(index)
 		failures = append(failures, err)
-		if networkError, ok := errors.AsType[*net.OpError](err); method == http.MethodPost && (!ok || networkError.Op != "dial") {
+		if networkError, ok := errors.AsType[*net.OpError](err); method == http.MethodPost &&
+			(!ok || networkError.Op != "dial") {
 			break
 		}
 	}
 	return nil, fmt.Errorf("%w: %w", ErrNoReply, errors.Join(failures...))
 }
 
-func (c *Client) sendTo(ctx context.Context, index int64, method, target string, header http.Header, body []byte) (*http.Response, error) {
+func (c *Client) sendTo(ctx context.Context, index int64, method, target string, header http.Header,
+	body []byte) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, c.urls[index]+api.BasePath+target, bytes.NewReader(body))
 	if err != nil {
 		return nil, err

@@ -58,7 +58,8 @@ func TestStreamResumesAfterTheLastCompleteEventOfASilentGateway(t *testing.T) {
 	var received []string
 	errDone := errors.New("done")
 	err := client.StreamEvents(t.Context(), EventOptions{IdleTimeout: 2 * time.Second}, func(event Event) error {
-		if received = append(received, string(event.Data)); len(received) == 2 {
+		received = append(received, string(event.Data))
+		if len(received) == 2 {
 			return errDone
 		}
 		return nil
@@ -76,10 +77,13 @@ func TestStreamReturnsARejection(t *testing.T) {
 }
 
 func TestCAFileIsTrusted(t *testing.T) {
-	server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "{}") }))
+	server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(writer, "{}")
+	}))
 	defer server.Close()
 	caFile := filepath.Join(t.TempDir(), "ca.pem")
-	require.NoError(t, os.WriteFile(caFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
+	require.NoError(t,
+		os.WriteFile(caFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
 	for _, path := range []string{"", caFile} {
 		client, err := New(Options{URLs: []string{server.URL}, CAFile: path})
 		require.NoError(t, err)

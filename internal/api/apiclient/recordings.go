@@ -42,7 +42,8 @@ func (c *Client) ListGaps(ctx context.Context, camera string, start, end time.Ti
 
 // GetTimeline returns the recorded intervals, gaps, holds and alerts in [start, end).
 func (c *Client) GetTimeline(ctx context.Context, camera string, start, end time.Time) (api.Timeline, error) {
-	return Fetch[api.Timeline](ctx, c, http.MethodGet, BuildPath("cameras", camera, "timeline"), BuildRangeQuery(start, end), nil)
+	return Fetch[api.Timeline](ctx, c, http.MethodGet, BuildPath("cameras", camera, "timeline"),
+		BuildRangeQuery(start, end), nil)
 }
 
 // OpenVideo streams [start, end) as an MP4 file. A read returns an error other than io.EOF when the

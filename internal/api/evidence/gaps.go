@@ -29,7 +29,8 @@ func (m *Manifest) SetGaps(known []Gap, tailCause string) {
 		}
 		for len(known) > 0 && position.Before(recorded.Start) {
 			addGapUntil(known[0].Start, unexplained)
-			if addGapUntil(known[0].End, known[0]); !known[0].End.After(position) {
+			addGapUntil(known[0].End, known[0])
+			if !known[0].End.After(position) {
 				known = known[1:]
 			}
 		}

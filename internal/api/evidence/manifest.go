@@ -86,14 +86,17 @@ func OpenManifest(data []byte, key ed25519.PublicKey) (Manifest, error) {
 	signedSize := max(len(data)-len(fmt.Sprintf(trailerFormat, make([]byte, ed25519.SignatureSize))), 0)
 	trailer := trailerPattern.FindSubmatch(data[signedSize:])
 	if trailer == nil {
-		return Manifest{}, errors.New("the manifest does not end with its signature: it was changed, truncated or saved by an editor")
+		return Manifest{},
+			errors.New("the manifest does not end with its signature: it was changed, truncated or saved by an editor")
 	}
 	signature, _ := hex.DecodeString(string(trailer[1])) // the pattern admits only hex digits
 	var manifest Manifest
 	decodeError := json.Unmarshal(data, &manifest)
 	if !ed25519.Verify(key, data[:signedSize], signature) {
 		if decodeError == nil && manifest.KeyFingerprint != GetFingerprint(key) {
-			return Manifest{}, fmt.Errorf("the manifest is not signed by key %s and names key %.80q: it was changed or is from another cluster", GetFingerprint(key), manifest.KeyFingerprint)
+			return Manifest{},
+				fmt.Errorf("the manifest is not signed by key %s and names key %.80q: it was changed or is from another cluster",
+					GetFingerprint(key), manifest.KeyFingerprint)
 		}
 		return Manifest{}, errors.New("the manifest does not match its signature: it was changed after the export")
 	}

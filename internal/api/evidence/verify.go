@@ -53,7 +53,8 @@ func ReadManifest(input io.Reader, key ed25519.PublicKey) (Manifest, error) {
 // CheckVideo returns an error unless actual is the digest that the manifest states.
 func (m Manifest) CheckVideo(actual Digest) error {
 	if actual != m.Video.Digest {
-		return fmt.Errorf("the video has %d bytes and SHA-256 %s, but the manifest states %d bytes and %s: it was changed or belongs to another export",
+		return fmt.Errorf("the video has %d bytes and SHA-256 %s, but the manifest states %d bytes and %s: it was "+
+			"changed or belongs to another export",
 			actual.Size, actual.SHA256, m.Video.Size, m.Video.SHA256)
 	}
 	return nil
@@ -75,8 +76,11 @@ func VerifyArchive(path string, key ed25519.PublicKey) (Manifest, error) {
 	}
 	defer archive.Close()
 	files := archive.File
-	if len(files) != 2 || !strings.HasSuffix(files[0].Name, VideoSuffix) || !strings.HasSuffix(files[1].Name, ManifestSuffix) {
-		return Manifest{}, fmt.Errorf("the %d entries of the archive are not one video and then its manifest: unpack it and verify the video", len(files))
+	if len(files) != 2 || !strings.HasSuffix(files[0].Name, VideoSuffix) ||
+		!strings.HasSuffix(files[1].Name, ManifestSuffix) {
+		return Manifest{},
+			fmt.Errorf("the %d entries of the archive are not one video and then its manifest: unpack it and verify the video",
+				len(files))
 	}
 	return verifyExport(files[0].Open, files[1].Open, key)
 }

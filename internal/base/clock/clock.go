@@ -68,7 +68,9 @@ func (c *Clock) Adjust(correction, errorBound time.Duration) {
 	defer c.adjustMutex.Unlock()
 	current := c.adjustment.Load()
 	elapsed := time.Since(c.origin)
-	next := &adjustment{offset: current.offset - current.getAppliedSlew(elapsed), errorBound: errorBound, synchronized: true}
+	next := &adjustment{
+		offset: current.offset - current.getAppliedSlew(elapsed), errorBound: errorBound, synchronized: true,
+	}
 	if current.synchronized && correction < 0 && correction >= -maxSlew {
 		next.slewStart, next.slewAmount = elapsed, -correction
 	} else {

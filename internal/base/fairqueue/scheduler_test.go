@@ -28,7 +28,8 @@ func TestBackloggedFlowsStayWithinFairnessBound(t *testing.T) {
 			}
 			weightSum += weight
 		}
-		served, minLead, maxLead := make([]float64, len(weights)), make([]float64, len(weights)), make([]float64, len(weights))
+		served, minLead, maxLead := make([]float64, len(weights)), make([]float64, len(weights)),
+			make([]float64, len(weights))
 		fluidService := 0.0 // per unit of weight
 		for range 1500 {
 			if other := rapid.IntRange(0, 9).Draw(t, "other"); other < 3 {

@@ -64,7 +64,8 @@ func (c *tcpConn) runTransfer(t *transfer, operation string, buffers ...[]byte) 
 	t.storage = append(t.storage[:0], buffers...)
 	defer clear(t.storage)
 	t.remaining, t.count, t.err = t.storage, 0, nil
-	if t.consumeBytes(0); len(t.remaining) == 0 {
+	t.consumeBytes(0)
+	if len(t.remaining) == 0 {
 		return 0, nil
 	}
 	err := t.poll(t.attempt)
@@ -77,7 +78,9 @@ func (c *tcpConn) runTransfer(t *transfer, operation string, buffers ...[]byte) 
 	case errors.Is(t.err, io.EOF):
 		return 0, io.EOF
 	default:
-		return t.count, &net.OpError{Op: operation, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: os.NewSyscallError(operation, t.err)}
+		return t.count, &net.OpError{
+			Op: operation, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: os.NewSyscallError(operation, t.err),
+		}
 	}
 }
 
@@ -109,7 +112,8 @@ func (t *transfer) readOnce(descriptor uintptr) (isDone bool) {
 	if errors.Is(err, syscall.EAGAIN) {
 		return false
 	}
-	if t.count, t.err = count, err; count == 0 && err == nil {
+	t.count, t.err = count, err
+	if count == 0 && err == nil {
 		t.err = io.EOF
 	}
 	return true

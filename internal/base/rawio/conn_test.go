@@ -90,7 +90,8 @@ func TestErrorsMatchPackageNet(t *testing.T) {
 	checkReadError := func(expected error) {
 		t.Helper()
 		_, err := client.Read(make([]byte, 1))
-		if operationError, ok := errors.AsType[*net.OpError](err); !ok || operationError.Op != "read" || !errors.Is(err, expected) {
+		if operationError, ok := errors.AsType[*net.OpError](err); !ok || operationError.Op != "read" ||
+			!errors.Is(err, expected) {
 			t.Errorf("Read returned %v, expected a read error that wraps %v", err, expected)
 		}
 	}

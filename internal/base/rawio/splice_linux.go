@@ -40,7 +40,9 @@ func (c *tcpConn) spliceBody(header, body []byte) (isSupported bool, err error) 
 		return !errors.Is(sendErr, unix.EAGAIN)
 	})
 	if err == nil && sendErr != nil {
-		err = &net.OpError{Op: "write", Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: os.NewSyscallError("splice", sendErr)}
+		err = &net.OpError{
+			Op: "write", Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: os.NewSyscallError("splice", sendErr),
+		}
 	}
 	if err != nil {
 		s.closePipe()
@@ -108,7 +110,8 @@ func (s *splicer) sendHeader(socket uintptr) error {
 func (s *splicer) fillPipe() error {
 	vector := unix.Iovec{Base: unsafe.SliceData(s.body)}
 	vector.SetLen(len(s.body))
-	count, err := convertResult(unix.RawSyscall6(unix.SYS_VMSPLICE, uintptr(s.pipe[1]), uintptr(unsafe.Pointer(&vector)), 1, unix.SPLICE_F_NONBLOCK, 0, 0))
+	count, err := convertResult(unix.RawSyscall6(unix.SYS_VMSPLICE, uintptr(s.pipe[1]), uintptr(unsafe.Pointer(&vector)),
+		1, unix.SPLICE_F_NONBLOCK, 0, 0))
 	s.body, s.pipedSize = s.body[count:], count
 	return err
 }
@@ -118,7 +121,8 @@ func (s *splicer) drainPipe(socket uintptr) error {
 	if len(s.body) > 0 {
 		flags |= unix.SPLICE_F_MORE
 	}
-	count, err := convertResult(unix.RawSyscall6(unix.SYS_SPLICE, uintptr(s.pipe[0]), 0, socket, 0, uintptr(s.pipedSize), flags))
+	count, err := convertResult(unix.RawSyscall6(unix.SYS_SPLICE, uintptr(s.pipe[0]), 0, socket, 0, uintptr(s.pipedSize),
+		flags))
 	s.pipedSize -= count
 	return err
 }

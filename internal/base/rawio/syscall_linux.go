@@ -11,7 +11,8 @@ import (
 const maxVectorCount = 32
 
 func readDescriptor(descriptor int, output []byte) (int, error) {
-	return convertResult(syscall.RawSyscall(syscall.SYS_READ, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(output))), uintptr(len(output))))
+	return convertResult(syscall.RawSyscall(syscall.SYS_READ, uintptr(descriptor),
+		uintptr(unsafe.Pointer(unsafe.SliceData(output))), uintptr(len(output))))
 }
 
 func writeDescriptor(descriptor int, buffers [][]byte) (int, error) {
@@ -21,5 +22,6 @@ func writeDescriptor(descriptor int, buffers [][]byte) (int, error) {
 		vectors[index].Base = unsafe.SliceData(buffer)
 		vectors[index].SetLen(len(buffer))
 	}
-	return convertResult(syscall.RawSyscall(syscall.SYS_WRITEV, uintptr(descriptor), uintptr(unsafe.Pointer(&vectors)), uintptr(len(buffers))))
+	return convertResult(syscall.RawSyscall(syscall.SYS_WRITEV, uintptr(descriptor), uintptr(unsafe.Pointer(&vectors)),
+		uintptr(len(buffers))))
 }

@@ -142,7 +142,8 @@ func (m *Memory) MakeDirectory(path string) error {
 func (m *Memory) ListDirectory(path string) ([]string, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if path = filepath.Clean(path); !m.directories[path] {
+	path = filepath.Clean(path)
+	if !m.directories[path] {
 		return nil, reportMissing("open", path)
 	}
 	var names []string

@@ -50,5 +50,7 @@ func (f *osFile) allocateRange(offset, length int64) error {
 // evictPages drops clean cached pages. A zero length means up to the end of the file.
 func (f *osFile) evictPages(offset, length int64) {
 	// The call is advice, so its failure affects no result.
-	_ = f.callSystem("fadvise", func(descriptor int) error { return unix.Fadvise(descriptor, offset, length, unix.FADV_DONTNEED) })
+	_ = f.callSystem("fadvise", func(descriptor int) error {
+		return unix.Fadvise(descriptor, offset, length, unix.FADV_DONTNEED)
+	})
 }

@@ -37,7 +37,9 @@ func readContents(t *testing.T, fileSystem FS, path string) []byte {
 }
 
 func TestImplementationsBehaveAlike(t *testing.T) {
-	for name, fileSystem := range map[string]FS{"direct": OS{}, "buffered": OS{Buffered: true}, "memory": NewMemory(), "faulty": NewFaulty(NewMemory())} {
+	for name, fileSystem := range map[string]FS{
+		"direct": OS{}, "buffered": OS{Buffered: true}, "memory": NewMemory(), "faulty": NewFaulty(NewMemory()),
+	} {
 		t.Run(name, func(t *testing.T) {
 			directory := filepath.Join(t.TempDir(), "nested", "directory")
 			path := filepath.Join(directory, "data")
@@ -49,7 +51,8 @@ func TestImplementationsBehaveAlike(t *testing.T) {
 			require.NoError(t, file.Sync())
 			require.Len(t, readContents(t, fileSystem, path), (blockCount+9)*BlockSize)
 			require.NoError(t, file.Truncate((blockCount+2)*BlockSize))
-			require.True(t, bytes.Equal(slices.Concat(makeBlocks(0, 1), makeBlocks(7, blockCount), makeBlocks(0, 1)), readContents(t, fileSystem, path)))
+			require.True(t, bytes.Equal(slices.Concat(makeBlocks(0, 1), makeBlocks(7, blockCount), makeBlocks(0, 1)),
+				readContents(t, fileSystem, path)))
 			count, err := file.ReadAt(makeBlocks(0, 3), blockCount*BlockSize)
 			require.ErrorIs(t, err, io.EOF)
 			require.Equal(t, 2*BlockSize, count)

@@ -28,13 +28,21 @@ func parseCameras(text, encodingName string, existing ...api.Camera) (cameras []
 
 func TestSpreadsheetVariantsGiveTheSameCamera(t *testing.T) {
 	const clean = "id,name,main_url,bitrate_mbps\n007,Café,rtsp://a/1,2.5\n"
-	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(clean, ",", "\t"))
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(clean, ",",
+		"\t"))
 	require.NoError(t, err)
-	expected := []api.CameraInput{{ID: "007", CameraSpec: api.CameraSpec{Name: "Café", MainURL: "rtsp://a/1", BitrateMbps: 2.5, Detection: &api.DetectionOptions{}}}}
+	expected := []api.CameraInput{
+		{
+			ID: "007", CameraSpec: api.CameraSpec{
+				Name: "Café", MainURL: "rtsp://a/1", BitrateMbps: 2.5, Detection: &api.DetectionOptions{},
+			},
+		},
+	}
 	for _, text := range []string{
 		clean, utf16, "\uFEFF" + clean, strings.ReplaceAll(clean, "\n", "\r"), clean + "id,name,main_url,bitrate_mbps\n# end",
 		"sep=;\r\nID;Name;Main URL;Bitrate (Mbps);;\r\n;;;;;\r\n007;Café;rtsp://a/1;2,5;;\r\n",
-		"The 5\" domes, by id\nSite,Harbor\n\n,Camera ID, NAME ,Notes,main-url,bitrate\n,007, \"Café\",\"two\nlines\",\u00a0rtsp://a/1 ,2.5 Mbps",
+		"The 5\" domes, by id\nSite,Harbor\n\n,Camera ID, NAME ,Notes,main-url,bitrate\n,007, " +
+			"\"Café\",\"two\nlines\",\u00a0rtsp://a/1 ,2.5 Mbps",
 	} {
 		cameras, err := parseCameras(text, "utf-8")
 		require.NoError(t, err, "%q", text)
@@ -71,9 +79,12 @@ func TestErrorsNameTheRowAndColumn(t *testing.T) {
 }
 
 func TestExportRoundTripsWithoutFormulas(t *testing.T) {
-	for _, name := range []string{"=HYPERLINK(\"x\")", "+1", "-1 level", "@A1", "'=kept", "'s-Hertogenbosch", "\t=1", "a,b;\"c\"\nd", "站台"} {
+	for _, name := range []string{
+		"=HYPERLINK(\"x\")", "+1", "-1 level", "@A1", "'=kept", "'s-Hertogenbosch", "\t=1", "a,b;\"c\"\nd", "站台",
+	} {
 		camera := api.Camera{ID: "a", CameraSpec: api.CameraSpec{
-			Name: name, Site: name, Username: name, MainURL: "rtsp://a/1", BitrateMbps: 1.125, Zones: []api.Zone{{{0, 0}, {1, 0}, {1, 1.0 / 3}}},
+			Name: name, Site: name, Username: name, MainURL: "rtsp://a/1", BitrateMbps: 1.125,
+			Zones:     []api.Zone{{{0, 0}, {1, 0}, {1, 1.0 / 3}}},
 			Detection: &api.DetectionOptions{MinObjectArea: 1e-7, DwellMillis: 1500, Classes: []int{0, 2}, MinConfidence: 0.5},
 		}}
 		var text strings.Builder

@@ -44,7 +44,8 @@ var columns = []column{
 	newTextColumn("sub_url", func(c *fields) *string { return &c.SubURL }, "substream", "substreamurl"),
 	newTextColumn("username", func(c *fields) *string { return &c.Username }, "user"),
 	{name: passwordColumn, parse: parsePassword},
-	newNumberColumn("bitrate_mbps", math.SmallestNonzeroFloat64, 100_000, func(c *fields) *float64 { return &c.BitrateMbps }, "bitrate", "bitratembits"),
+	newNumberColumn("bitrate_mbps", math.SmallestNonzeroFloat64, 100_000,
+		func(c *fields) *float64 { return &c.BitrateMbps }, "bitrate", "bitratembits"),
 	newTextColumn("priority", func(c *fields) *string { return &c.Priority }),
 	newTextColumn("detector", func(c *fields) *string { return &c.Detector }),
 	{name: "zones", parse: parseZones, format: func(c *fields) string { return formatList(c.Zones) }},
@@ -78,9 +79,11 @@ func newTextColumn(name string, getField func(*fields) *string, aliases ...strin
 	}}
 }
 
-func newNumberColumn[T int | float64](name string, minimum, maximum float64, getField func(*fields) *T, aliases ...string) column {
+func newNumberColumn[T int | float64](name string, minimum, maximum float64, getField func(*fields) *T,
+	aliases ...string) column {
 	return column{name, aliases, func(camera *fields, text string) error {
-		if *getField(camera) = 0; text == "" {
+		*getField(camera) = 0
+		if text == "" {
 			return nil
 		}
 		if strings.HasSuffix(name, "_mbps") {
@@ -88,7 +91,8 @@ func newNumberColumn[T int | float64](name string, minimum, maximum float64, get
 		}
 		_, isInteger := any(T(0)).(int)
 		if groupedNumber.MatchString(text) || isInteger && groupedNumber.MatchString(strings.Replace(text, ".", ",", 1)) {
-			return errors.New("its separator could mark thousands or decimals: write it without a thousands separator and with at most two decimals")
+			return errors.New("its separator could mark thousands or decimals: write it without a thousands separator and " +
+				"with at most two decimals")
 		}
 		value, err := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
 		switch {
@@ -120,7 +124,8 @@ func parsePassword(camera *fields, text string) error {
 func parseZones(camera *fields, text string) error {
 	invalid := errors.New("use a JSON list of polygons of [x, y] points, such as [[[0,0],[1,0],[1,0.5]]]")
 	var polygons [][][]float64
-	if camera.Zones = nil; text != "" && json.Unmarshal([]byte(text), &polygons) != nil {
+	camera.Zones = nil
+	if text != "" && json.Unmarshal([]byte(text), &polygons) != nil {
 		return invalid
 	}
 	for _, polygon := range polygons {
@@ -138,7 +143,9 @@ func parseZones(camera *fields, text string) error {
 
 func parseClasses(camera *fields, text string) error {
 	camera.Classes = nil
-	for item := range strings.FieldsFuncSeq(text, func(character rune) bool { return strings.ContainsRune("[],; ", character) }) {
+	for item := range strings.FieldsFuncSeq(text, func(character rune) bool {
+		return strings.ContainsRune("[],; ", character)
+	}) {
 		class, err := strconv.ParseUint(item, 10, 16)
 		if err != nil || len(camera.Classes) == maxClassCount {
 			return fmt.Errorf("use at most %d class indexes, such as [0,2]", maxClassCount)

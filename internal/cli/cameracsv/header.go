@@ -65,7 +65,8 @@ func (h header) checkColumns(rows []row) (ignored []string, err error) {
 			return &CellError{Row: h.number, Column: index + 1, Value: name, Message: fmt.Sprintf(format, arguments...)}
 		}
 		hasURL := func(data row) bool {
-			return strings.HasPrefix(strings.ToLower(data.getCell(index)), "rtsp") && strings.Contains(data.getCell(index), "://")
+			return strings.HasPrefix(strings.ToLower(data.getCell(index)), "rtsp") &&
+				strings.Contains(data.getCell(index), "://")
 		}
 		switch known, similar := h.columns[index], h.findMisspelledColumn(name); {
 		case known != nil && h.findIndex(known.name) != index:
@@ -80,7 +81,9 @@ func (h header) checkColumns(rows []row) (ignored []string, err error) {
 		}
 	}
 	if h.findIndex(idColumn) < 0 {
-		return nil, &CellError{Row: h.number, Message: "the header has no id column: add one with a unique ID for each camera"}
+		return nil, &CellError{
+			Row: h.number, Message: "the header has no id column: add one with a unique ID for each camera",
+		}
 	}
 	return ignored, nil
 }

@@ -44,7 +44,8 @@ func Read(input io.Reader, encodingName string) (*Table, error) {
 	}
 	names, delimiter := findHeader(text)
 	if names.countKnownColumns() < 2 {
-		return nil, fmt.Errorf("none of the first %d rows is a header: name the columns, such as id,main_url,sub_url,site, separated by commas, semicolons or tabs", maxHeaderRow)
+		return nil, fmt.Errorf("none of the first %d rows is a header: name the columns, such as "+
+			"id,main_url,sub_url,site, separated by commas, semicolons or tabs", maxHeaderRow)
 	}
 	table := &Table{header: names}
 	for data, err := range iterateRows(text, delimiter) {
@@ -52,7 +53,8 @@ func Read(input io.Reader, encodingName string) (*Table, error) {
 		case data.number <= names.number:
 		case err != nil:
 			return nil, err
-		case len(data.cells) == 0, slices.Equal(data.cells, names.cells), len(data.cells) == 1 && strings.HasPrefix(data.cells[0], "#"):
+		case len(data.cells) == 0, slices.Equal(data.cells, names.cells), len(data.cells) == 1 &&
+			strings.HasPrefix(data.cells[0], "#"):
 		case len(table.rows) == api.MaxBatchSize:
 			return nil, fmt.Errorf("the file has more than %d cameras: split it", api.MaxBatchSize)
 		default:
@@ -80,7 +82,9 @@ func decodeText(input io.Reader, encodingName string) (string, error) {
 	decoded, _, err := transform.Bytes(unicode.BOMOverride(encoding.NewDecoder()), data)
 	text := strings.NewReplacer("\r\r\n", "\n", "\r\n", "\n", "\r", "\n").Replace(string(decoded))
 	if index := strings.IndexAny(text, "\uFFFD\x00"); index >= 0 {
-		return "", fmt.Errorf("line %d is not %s text: save the sheet as CSV UTF-8, or give --encoding, such as windows-1252 or gbk", strings.Count(text[:index], "\n")+1, encodingName)
+		return "", fmt.Errorf(
+			"line %d is not %s text: save the sheet as CSV UTF-8, or give --encoding, such as windows-1252 or gbk",
+			strings.Count(text[:index], "\n")+1, encodingName)
 	}
 	return text, err
 }
@@ -111,7 +115,8 @@ func iterateRows(text string, delimiter rune) iter.Seq2[row, error] {
 			if parseError, ok := errors.AsType[*csv.ParseError](err); ok {
 				number := parseError.StartLine - innerLineCount
 				proceed = yield(row{number: number}, &CellError{
-					Row: number, Column: len(cells) + 1, Message: `a quotation mark is unmatched: enclose the whole cell in " and write each inner one as ""`,
+					Row: number, Column: len(cells) + 1,
+					Message: `a quotation mark is unmatched: enclose the whole cell in " and write each inner one as ""`,
 				})
 				continue
 			} else if err != nil {
@@ -121,7 +126,8 @@ func iterateRows(text string, delimiter rune) iter.Seq2[row, error] {
 			number, cellCount := line-innerLineCount, 0
 			for index, cell := range cells {
 				innerLineCount += strings.Count(cell, "\n")
-				if cells[index] = strings.Trim(strings.TrimSpace(cell), "\u200B\uFEFF"); cells[index] != "" {
+				cells[index] = strings.Trim(strings.TrimSpace(cell), "\u200B\uFEFF")
+				if cells[index] != "" {
 					cellCount = index + 1
 				}
 			}

@@ -48,14 +48,17 @@ func (t *Table) BuildEntries(existing []api.Camera) (entries []Entry, cellErrors
 		camera := newFields(existingByID[data.getCell(idIndex)])
 		rowErrors := t.parseRow(data, camera)
 		if firstRow, isDuplicate := firstRows[camera.ID]; isDuplicate && camera.ID != "" {
-			rowErrors = append(rowErrors, t.NewError(data.number, idColumn, camera.ID, fmt.Sprintf("row %d has the same ID: give each camera its own", firstRow)))
+			rowErrors = append(rowErrors, t.NewError(data.number, idColumn, camera.ID,
+				fmt.Sprintf("row %d has the same ID: give each camera its own", firstRow)))
 		} else {
 			firstRows[camera.ID] = data.number
 		}
 		if other := sites.findOtherSpelling(camera.Site); other != "" && camera.Site != existingByID[camera.ID].Site {
-			rowErrors = append(rowErrors, t.NewError(data.number, "site", camera.Site, fmt.Sprintf("other cameras have site %q, and access is granted by the exact name: use one spelling", other)))
+			rowErrors = append(rowErrors, t.NewError(data.number, "site", camera.Site,
+				fmt.Sprintf("other cameras have site %q, and access is granted by the exact name: use one spelling", other)))
 		}
-		if cellErrors = append(cellErrors, rowErrors...); len(rowErrors) == 0 {
+		cellErrors = append(cellErrors, rowErrors...)
+		if len(rowErrors) == 0 {
 			entries = append(entries, Entry{data.number, camera.CameraInput})
 		}
 	}
@@ -68,7 +71,8 @@ type siteSpellings map[string]string
 // findOtherSpelling records site and returns an earlier name that differs only in letter case or spaces.
 func (s siteSpellings) findOtherSpelling(site string) string {
 	key := strings.ToLower(strings.Join(strings.Fields(site), " "))
-	if s[key] = cmp.Or(s[key], site); s[key] != site {
+	s[key] = cmp.Or(s[key], site)
+	if s[key] != site {
 		return s[key]
 	}
 	return ""
@@ -76,7 +80,12 @@ func (s siteSpellings) findOtherSpelling(site string) string {
 
 func (t *Table) parseRow(data row, camera *fields) (cellErrors []*CellError) {
 	if len(data.cells) > len(t.header.cells) {
-		return []*CellError{{Row: data.number, Column: len(data.cells), Message: "the header does not name this column: name it, or enclose a cell that contains the separator in quotation marks"}}
+		return []*CellError{
+			{
+				Row: data.number, Column: len(data.cells), Message: "the header does not name this column: name it, or enclose " +
+					"a cell that contains the separator in quotation marks",
+			},
+		}
 	}
 	for index, known := range t.header.columns {
 		if known == nil {

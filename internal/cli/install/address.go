@@ -28,7 +28,8 @@ func findLocalAddress(server string) (string, error) {
 	}
 	addresses := candidates[len(candidates[true]) > 0]
 	if len(addresses) != 1 {
-		return "", fmt.Errorf("this machine has the addresses %v: give the one that the other machines reach as --address", addresses)
+		return "", fmt.Errorf("this machine has the addresses %v: give the one that the other machines reach as --address",
+			addresses)
 	}
 	return addresses[0], nil
 }
@@ -70,7 +71,8 @@ func (c nodeConfig) getReachableAddress(flag string) string {
 // getAPIURL returns the URL of a gateway.
 func (c nodeConfig) getAPIURL() string {
 	scheme := "https://"
-	if host, _, _ := net.SplitHostPort(c.getValue("api-listen")); net.ParseIP(chooseListenHost(host)).IsLoopback() && c["api-tls-certificate"] == nil {
+	if host, _, _ := net.SplitHostPort(c.getValue("api-listen")); net.ParseIP(chooseListenHost(host)).IsLoopback() &&
+		c["api-tls-certificate"] == nil {
 		scheme = "http://"
 	}
 	return scheme + c.getReachableAddress("api-listen")

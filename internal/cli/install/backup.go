@@ -34,7 +34,9 @@ type backupResult struct {
 }
 
 func (r backupResult) String() string {
-	return fmt.Sprintf("Wrote %s with %d cameras. It holds every key and camera password: keep it secret and off this machine.\n", r.File, r.CameraCount)
+	return fmt.Sprintf(
+		"Wrote %s with %d cameras. It holds every key and camera password: keep it secret and off this machine.\n", r.File,
+		r.CameraCount)
 }
 
 // Run writes the cluster's keys and a consistent copy of the control state.
@@ -43,11 +45,13 @@ func (c *BackupCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	content, result := backupFile{CreatedAt: time.Now().UTC(), Authority: credentials.Authority}, backupResult{File: c.File}
+	content, result := backupFile{CreatedAt: time.Now().UTC(), Authority: credentials.Authority},
+		backupResult{File: c.File}
 	if err := callControlNode(content.Authority, config, func(client *controlclient.Client) error {
 		var state bytes.Buffer
 		err := client.WriteBackup(ctx, &state)
-		content.State, content.Retention, result.CameraCount = state.Bytes(), client.GetSettings().Retention, len(client.ListCameras())
+		content.State, content.Retention, result.CameraCount = state.Bytes(), client.GetSettings().Retention,
+			len(client.ListCameras())
 		return err
 	}); err != nil {
 		return fmt.Errorf("read the control state: %w", err)
@@ -85,7 +89,8 @@ func (c *RestoreCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	case c.NoStart:
 		return errors.New("--no-start cannot be used: the state is restored through the running control node")
 	case fileExists(c.getConfigPath(cluster.RoleControl)) && !c.Merge:
-		return fmt.Errorf("%s exists: add --merge to merge the backup into that control node", c.getConfigPath(cluster.RoleControl))
+		return fmt.Errorf("%s exists: add --merge to merge the backup into that control node",
+			c.getConfigPath(cluster.RoleControl))
 	}
 	if err := c.prepare(append(c.Roles, cluster.RoleControl), "", parsed.Model); err != nil {
 		return err
@@ -132,7 +137,9 @@ func callControlNode(authority *pki.Authority, config nodeConfig, call func(*con
 	if err != nil {
 		return err
 	}
-	env := &node.Env{Config: identity, Logger: slog.New(slog.DiscardHandler), Clock: clock.New(), Client: rpc.NewClient(tlsConfig, nil)}
+	env := &node.Env{
+		Config: identity, Logger: slog.New(slog.DiscardHandler), Clock: clock.New(), Client: rpc.NewClient(tlsConfig, nil),
+	}
 	defer env.Client.Close()
 	env.Clock.Adjust(0, 0)
 	client := controlclient.ConnectAdministrator(env, config.getReachableAddress("listen"))

@@ -49,7 +49,8 @@ func decodeBackup(input io.Reader) (content backupFile, err error) {
 		return content, fmt.Errorf("the file is damaged or is not from `faircam backup`: %w", err)
 	}
 	if content.Format != backupFormat || content.Authority == nil {
-		return content, fmt.Errorf("the file has format %.40q, expected %q: use the release that wrote it", content.Format, backupFormat)
+		return content, fmt.Errorf("the file has format %.40q, expected %q: use the release that wrote it", content.Format,
+			backupFormat)
 	}
 	return content, nil
 }

@@ -104,7 +104,8 @@ func parseSetting(argument string, flags []*kong.Flag) (setting, error) {
 	name, text, hasValue := strings.Cut(argument, "=")
 	parsed := setting{flag: normalizeFlagName(name)}
 	if role, flag, found := strings.Cut(parsed.flag, "."); found {
-		if parsed.role, parsed.flag = cluster.Role(role), flag; !slices.Contains(enrollment.AllRoles, parsed.role) {
+		parsed.role, parsed.flag = cluster.Role(role), flag
+		if !slices.Contains(enrollment.AllRoles, parsed.role) {
 			return parsed, fmt.Errorf("%q is no role: choose from %v", role, enrollment.AllRoles)
 		}
 	}
@@ -127,7 +128,8 @@ func parseSetting(argument string, flags []*kong.Flag) (setting, error) {
 	if flag.Enum != "" && !flag.EnumMap()[text] {
 		return parsed, fmt.Errorf("choose from %s", flag.Enum)
 	}
-	if parsed.value = text; flag.Tag.Type == "path" {
+	parsed.value = text
+	if flag.Tag.Type == "path" {
 		parsed.value = target.Interface() // absolute, since the node has another working directory
 	}
 	return parsed, nil

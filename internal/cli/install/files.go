@@ -29,7 +29,8 @@ func (l Layout) getAccount(ctx context.Context) (account, error) {
 		return account{os.Geteuid(), os.Getegid()}, nil
 	}
 	if _, err := user.Lookup(serviceUser); err != nil {
-		if err := runProgram(ctx, "useradd", "--system", "--user-group", "--no-create-home", "--home-dir", systemDataDirectory, "--shell", "/usr/sbin/nologin", serviceUser); err != nil {
+		if err := runProgram(ctx, "useradd", "--system", "--user-group", "--no-create-home", "--home-dir",
+			systemDataDirectory, "--shell", "/usr/sbin/nologin", serviceUser); err != nil {
 			return account{}, fmt.Errorf("create the user %q, or give --directory: %w", serviceUser, err)
 		}
 	}
@@ -53,8 +54,10 @@ func runProgram(ctx context.Context, name string, arguments ...string) error {
 // installNodes writes the files of the machine's roles and starts their nodes.
 func (o *MachineOptions) installNodes(ctx context.Context, membership enrollment.Membership) error {
 	root := membership.Credentials[o.roles[0]].RootCertificate
-	if installed, err := os.ReadFile(o.getPath(caFileName)); err == nil && string(installed) != root && len(o.listRoles()) > 0 {
-		return fmt.Errorf("%s belongs to another cluster: stop its nodes and move their configuration and data away, or give another --directory", o.getPath(""))
+	if installed, err := os.ReadFile(o.getPath(caFileName)); err == nil && string(installed) != root &&
+		len(o.listRoles()) > 0 {
+		return fmt.Errorf("%s belongs to another cluster: stop its nodes and move their configuration and data away, or "+
+			"give another --directory", o.getPath(""))
 	}
 	owner, err := o.getAccount(ctx)
 	if err != nil {
@@ -87,7 +90,9 @@ func (o *MachineOptions) writeNodeFiles(role cluster.Role, membership enrollment
 		return err
 	}
 	if fileExists(configPath) {
-		fmt.Fprintf(os.Stderr, "Keeping %s except for its control addresses. To change it, edit it, or delete it and repeat this command.\n", configPath)
+		fmt.Fprintf(os.Stderr,
+			"Keeping %s except for its control addresses. To change it, edit it, or delete it and repeat this command.\n",
+			configPath)
 		content, err := replaceControlAddresses(configPath, membership.ControlAddresses)
 		if err != nil {
 			return err

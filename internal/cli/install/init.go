@@ -63,7 +63,8 @@ func (l Layout) checkUnused() error {
 	for _, role := range enrollment.AllRoles {
 		dataDirectory := filepath.Join(l.getDataRoot(), string(role))
 		if entries, _ := os.ReadDir(dataDirectory); len(entries) > 0 || fileExists(l.getConfigPath(role)) {
-			return fmt.Errorf("%s or %s already belongs to a cluster: use `faircam start` to run it and `faircam join-token` to add machines, or give another --directory",
+			return fmt.Errorf("%s or %s already belongs to a cluster: use `faircam start` to run it and `faircam "+
+				"join-token` to add machines, or give another --directory",
 				l.getConfigPath(role), dataDirectory)
 		}
 	}
@@ -71,7 +72,8 @@ func (l Layout) checkUnused() error {
 }
 
 // installFirstMachine installs a control node that is a cluster of its own, and the machine's other roles.
-func (o *MachineOptions) installFirstMachine(ctx context.Context, authority *pki.Authority, generation pki.Generation, retention time.Duration) error {
+func (o *MachineOptions) installFirstMachine(ctx context.Context, authority *pki.Authority, generation pki.Generation,
+	retention time.Duration) error {
 	generations := map[cluster.Role]pki.Generation{}
 	for _, role := range o.roles {
 		generations[role] = generation

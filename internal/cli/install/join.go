@@ -88,7 +88,8 @@ func (c *TokenCommand) Run(ctx context.Context) error {
 		generation, err = client.FetchGeneration(ctx, controlclient.JoinRevocationKind, controlclient.JoinRevocationKey)
 		return err
 	}); err != nil {
-		return fmt.Errorf("read the current generation of join tokens: %w; run `faircam start` here and on a majority of the control machines", err)
+		return fmt.Errorf("read the current generation of join tokens: %w; run `faircam start` here and on a majority of "+
+			"the control machines", err)
 	}
 	issued, err := c.issueToken(c.TokenLifetime, c.Roles, generation)
 	if err != nil {
@@ -104,7 +105,8 @@ type issuedToken struct {
 
 func (t issuedToken) String() string { return t.JoinToken + "\n" }
 
-func (l Layout) issueToken(lifetime tokenLifetime, roles []cluster.Role, generation pki.Generation) (issuedToken, error) {
+func (l Layout) issueToken(lifetime tokenLifetime, roles []cluster.Role, generation pki.Generation) (issuedToken,
+	error) {
 	config, credentials, err := l.loadControlNode()
 	if err != nil {
 		return issuedToken{}, err

@@ -53,21 +53,26 @@ func (l Layout) getLogPath(role cluster.Role) string {
 
 // listRoles returns the roles that have a configuration, in start order.
 func (l Layout) listRoles() []cluster.Role {
-	return slices.DeleteFunc(slices.Clone(enrollment.AllRoles), func(role cluster.Role) bool { return !fileExists(l.getConfigPath(role)) })
+	return slices.DeleteFunc(slices.Clone(enrollment.AllRoles), func(role cluster.Role) bool {
+		return !fileExists(l.getConfigPath(role))
+	})
 }
 
 // selectRoles returns the requested roles in start order, or all installed ones when none is requested.
 func (l Layout) selectRoles(requested []cluster.Role) ([]cluster.Role, error) {
 	installed := l.listRoles()
 	if len(installed) == 0 {
-		return nil, fmt.Errorf("%s has no node configuration: run `faircam init` or `faircam join` first, or give their --directory", l.getPath(""))
+		return nil, fmt.Errorf(
+			"%s has no node configuration: run `faircam init` or `faircam join` first, or give their --directory", l.getPath(""))
 	}
 	for _, role := range requested {
 		if !slices.Contains(installed, role) {
 			return nil, fmt.Errorf("role %q is not installed in %s: choose from %v", role, l.getPath(""), installed)
 		}
 	}
-	return slices.DeleteFunc(installed, func(role cluster.Role) bool { return len(requested) > 0 && !slices.Contains(requested, role) }), nil
+	return slices.DeleteFunc(installed, func(role cluster.Role) bool {
+		return len(requested) > 0 && !slices.Contains(requested, role)
+	}), nil
 }
 
 // loadControlNode returns the configuration and the credentials of this machine's control node.

@@ -40,7 +40,8 @@ func newMachines(t *testing.T) machines {
 func (m machines) buildArguments(index int, arguments ...string) []string {
 	name := fmt.Sprintf("m%d", index)
 	m.t.Cleanup(func() { m.killMachine(name) })
-	return slices.Concat(arguments[:1], []string{"--directory", name, "--machine", name, "--address", fmt.Sprintf("%s.%d", m.subnet, index),
+	return slices.Concat(arguments[:1], []string{"--directory", name, "--machine", name, "--address",
+		fmt.Sprintf("%s.%d", m.subnet, index),
 		"--set", "record.disk-quota=200MB", "--set", "record.disk-bandwidth=100MB"}, arguments[1:])
 }
 
@@ -57,16 +58,20 @@ func waitForAliveCount(t *testing.T, admin clitest.Shell, expected int) {
 	t.Helper()
 	clitest.WaitUntil(t, fmt.Sprint(expected, " nodes are alive"), func() bool {
 		status := clitest.RunJSON[api.Status](admin, "status")
-		return status.ControlLeader != "" && len(slices.DeleteFunc(status.Nodes, func(node api.Node) bool { return !node.Alive })) == expected
+		return status.ControlLeader != "" &&
+			len(slices.DeleteFunc(status.Nodes, func(node api.Node) bool { return !node.Alive })) == expected
 	})
 }
 
 func TestMachinesJoinAndTheFirstOneIsReplaced(t *testing.T) {
 	t.Parallel()
 	m := newMachines(t)
-	first := clitest.RunJSON[installation](m.Shell, m.buildArguments(1, "init", "--roles", "record", "--retention", "2m")...)
-	second := clitest.RunJSON[installation](m.Shell, m.buildArguments(2, "join", first.JoinToken, "--roles", "control,record,gateway", "--disk", "disk 1", "--disk", "disk 2")...)
-	m.WithEnvironment("FAIRCAM_JOIN_TOKEN=" + first.JoinToken).Run(m.buildArguments(3, "join", "--roles", "control,record,capture,detect")...)
+	first := clitest.RunJSON[installation](m.Shell, m.buildArguments(1, "init", "--roles", "record", "--retention",
+		"2m")...)
+	second := clitest.RunJSON[installation](m.Shell, m.buildArguments(2, "join", first.JoinToken, "--roles",
+		"control,record,gateway", "--disk", "disk 1", "--disk", "disk 2")...)
+	m.WithEnvironment("FAIRCAM_JOIN_TOKEN=" + first.JoinToken).Run(m.buildArguments(3, "join", "--roles",
+		"control,record,capture,detect")...)
 	admin := m.WithGateway(second.APIURL, first.AdminToken)
 	waitForAliveCount(t, admin, 9)
 	admin.AddCameras("Harbor")
@@ -78,11 +83,14 @@ func TestMachinesJoinAndTheFirstOneIsReplaced(t *testing.T) {
 	m.RequirePrivateFile("m1/admin-token")
 	require.Contains(t, m.RunFailing(m.buildArguments(1, "init")...), "already belongs to a cluster")
 
-	replacement := m.buildArguments(4, "join", m.Run("join-token", "--directory", "m2"), "--roles", "control,record", "--machine", "m1")
+	replacement := m.buildArguments(4, "join", m.Run("join-token", "--directory", "m2"), "--roles", "control,record",
+		"--machine", "m1")
 	require.Contains(t, m.RunFailing(replacement...), "is running at")
 	m.killMachine("m1")
 	waitForAliveCount(t, admin, 7)
-	clitest.WaitUntil(t, "the failure is stored", func() bool { return strings.Contains(m.RunFailing(replacement...), "add --replace") })
+	clitest.WaitUntil(t, "the failure is stored", func() bool {
+		return strings.Contains(m.RunFailing(replacement...), "add --replace")
+	})
 	clitest.WaitUntil(t, "the replacement has joined", func() bool {
 		_, _, err := m.Try(append(replacement, "--replace")...)
 		return err == nil
@@ -112,7 +120,8 @@ func TestBackupRestoresKeysAndStateIntoANewControlPlane(t *testing.T) {
 	m.RequirePrivateFile("cluster.backup")
 	m.Run(m.buildArguments(3, "join", first.JoinToken, "--roles", "capture")...)
 	waitForAliveCount(t, admin, 7)
-	require.Equal(t, "m3-capture", clitest.RunJSON[api.Camera](admin, "camera", "add", "later", "--main-url", simulated.MainURL).Owner)
+	require.Equal(t, "m3-capture", clitest.RunJSON[api.Camera](admin, "camera", "add", "later", "--main-url",
+		simulated.MainURL).Owner)
 	m.killMachine("m1") // with every view from which the first camera and the token could be recovered
 	require.NoError(t, os.RemoveAll(m.GetPath("m1")))
 
@@ -143,7 +152,9 @@ func TestManyMachinesJoinAtOnceAndBadInputWritesNothing(t *testing.T) {
 	var group sync.WaitGroup
 	for index := range 200 {
 		group.Go(func() {
-			machine := enrollment.Machine{Name: fmt.Sprint("rack-", index), Roles: enrollment.AllRoles[1:3], Hosts: []string{"localhost"}}
+			machine := enrollment.Machine{
+				Name: fmt.Sprint("rack-", index), Roles: enrollment.AllRoles[1:3], Hosts: []string{"localhost"},
+			}
 			membership, err := enrollment.Join(t.Context(), token, servers, machine, time.Minute)
 			assert.NoError(t, err)
 			assert.Len(t, membership.Credentials, 2)
@@ -161,8 +172,11 @@ func TestManyMachinesJoinAtOnceAndBadInputWritesNothing(t *testing.T) {
 		require.Contains(t, m.RunFailing(append(m.buildArguments(2, "join", "--roles", "record"), arguments...)...), expected)
 		require.NoDirExists(t, m.GetPath("m2"))
 	}
-	require.Regexp(t, "m1-detect +false +"+m.subnet+".1:7330", m.Run("join", token, "--directory", "m1", "--roles", "detect", "--no-start"))
+	require.Regexp(t, "m1-detect +false +"+m.subnet+".1:7330",
+		m.Run("join", token, "--directory", "m1", "--roles", "detect", "--no-start"))
 	m.Run(m.buildArguments(3, "init", "--no-start")...)
-	require.Contains(t, m.RunFailing(m.buildArguments(3, "join", token, "--roles", "control")...), "belongs to another cluster")
-	require.Regexp(t, "(?s)has exited.*--workers is -1", m.RunFailing(m.buildArguments(2, "join", token, "--roles", "detect", "--set", "workers=-1")...))
+	require.Contains(t, m.RunFailing(m.buildArguments(3, "join", token, "--roles", "control")...),
+		"belongs to another cluster")
+	require.Regexp(t, "(?s)has exited.*--workers is -1",
+		m.RunFailing(m.buildArguments(2, "join", token, "--roles", "detect", "--set", "workers=-1")...))
 }

@@ -29,7 +29,8 @@ const (
 
 // rpcPortOffsets are the distances of each role's RPC port from --base-port.
 var rpcPortOffsets = map[cluster.Role]int{
-	cluster.RoleControl: 0, cluster.RoleCapture: 10, cluster.RoleRecord: 20, cluster.RoleDetect: 30, cluster.RoleGateway: 40,
+	cluster.RoleControl: 0, cluster.RoleCapture: 10, cluster.RoleRecord: 20, cluster.RoleDetect: 30,
+	cluster.RoleGateway: 40,
 }
 
 // MachineOptions are the flags that describe the machine being installed.
@@ -50,7 +51,9 @@ type MachineOptions struct {
 
 // prepare validates the options and applies their defaults. server is a control node's address, if any.
 func (o *MachineOptions) prepare(roles []cluster.Role, server string, application *kong.Application) (err error) {
-	o.roles = slices.DeleteFunc(slices.Clone(enrollment.AllRoles), func(role cluster.Role) bool { return !slices.Contains(roles, role) })
+	o.roles = slices.DeleteFunc(slices.Clone(enrollment.AllRoles), func(role cluster.Role) bool {
+		return !slices.Contains(roles, role)
+	})
 	switch {
 	case o.isSystem() && os.Geteuid() != 0:
 		return fmt.Errorf("writing to %s needs root: use sudo, or give --directory", systemConfigDirectory)
@@ -85,8 +88,10 @@ func (o *MachineOptions) adoptInstalledIdentity() error {
 		host, _, _ := net.SplitHostPort(config.getValue("advertise"))
 		o.Address = cmp.Or(o.Address, host)
 		installed := config.getValue("machine")
-		if o.Machine = cmp.Or(o.Machine, installed); o.Machine != installed {
-			return fmt.Errorf("--machine is %q but %s belongs to machine %q: omit --machine", o.Machine, o.getConfigPath(role), installed)
+		o.Machine = cmp.Or(o.Machine, installed)
+		if o.Machine != installed {
+			return fmt.Errorf("--machine is %q but %s belongs to machine %q: omit --machine", o.Machine, o.getConfigPath(role),
+				installed)
 		}
 	}
 	hostname, _ := os.Hostname()
@@ -95,7 +100,10 @@ func (o *MachineOptions) adoptInstalledIdentity() error {
 }
 
 func (o *MachineOptions) describeMachine() enrollment.Machine {
-	return enrollment.Machine{Name: o.Machine, Roles: o.roles, Hosts: append([]string{o.Address, o.Machine, "localhost", "127.0.0.1"}, o.APIHost...)}
+	return enrollment.Machine{
+		Name: o.Machine, Roles: o.roles, Hosts: append([]string{o.Address, o.Machine, "localhost", "127.0.0.1"},
+			o.APIHost...),
+	}
 }
 
 func (o *MachineOptions) buildAddress(host string, role cluster.Role, offset int) string {
@@ -112,8 +120,10 @@ func (o *MachineOptions) buildConfig(role cluster.Role, membership enrollment.Me
 	}
 	switch {
 	case role == cluster.RoleControl:
-		config["peer-listen"], config["peer-advertise"] = o.buildAddress(listenHost, role, peerPortOffset), o.buildAddress(o.Address, role, peerPortOffset)
-		config["join-listen"], config["retention"] = o.buildAddress(listenHost, role, joinPortOffset), membership.Retention.String()
+		config["peer-listen"], config["peer-advertise"] = o.buildAddress(listenHost, role, peerPortOffset),
+			o.buildAddress(o.Address, role, peerPortOffset)
+		config["join-listen"], config["retention"] = o.buildAddress(listenHost, role, joinPortOffset),
+			membership.Retention.String()
 	case role == cluster.RoleRecord && len(o.Disk) > 0:
 		config["disk"] = o.Disk
 	case role == cluster.RoleGateway && net.ParseIP(listenHost).IsLoopback():

@@ -17,9 +17,11 @@ func TestHostNameIsAdvertisedAndEveryListenerHasAnIPAddress(t *testing.T) {
 		"peer-listen": "0.0.0.0:7302", "peer-advertise": "a.metro.example:7302", "data-dir": "/var/lib/faircam/control",
 	})
 	require.Equal(t, "a.metro.example:7303", control.getReachableAddress("join-listen"))
-	require.Equal(t, "https://a.metro.example:7343", options.buildConfig(cluster.RoleGateway, enrollment.Membership{}).getAPIURL())
+	require.Equal(t, "https://a.metro.example:7343",
+		options.buildConfig(cluster.RoleGateway, enrollment.Membership{}).getAPIURL())
 }
 
 func TestUnitRunsAnExecutableOutsideThePackage(t *testing.T) {
-	require.Contains(t, buildUnitFiles("/opt/100% video/faircam")[unitTemplateName], `ExecStart="/opt/100%% video/faircam" node --config /etc/faircam/%i.yaml`)
+	require.Contains(t, buildUnitFiles("/opt/100% video/faircam")[unitTemplateName],
+		`ExecStart="/opt/100%% video/faircam" node --config /etc/faircam/%i.yaml`)
 }

@@ -21,21 +21,24 @@ func (m machines) isAccepted(path string) bool {
 	require.NoError(m.t, err)
 	client := rpc.NewClient(tlsConfig, nil)
 	defer client.Close()
-	_, err = controlclient.ExecuteMethod.Call(m.t.Context(), client, m.subnet+".1:7300", controlclient.Request{FetchNodes: true})
+	_, err = controlclient.ExecuteMethod.Call(m.t.Context(), client, m.subnet+".1:7300",
+		controlclient.Request{FetchNodes: true})
 	return err == nil
 }
 
 func TestRevokedTokenAndMachineAreRefusedAndAReplacementJoins(t *testing.T) {
 	t.Parallel()
 	m := newMachines(t)
-	first := clitest.RunJSON[installation](m.Shell, m.buildArguments(1, "init", "--roles", "gateway,capture,detect,record")...)
+	first := clitest.RunJSON[installation](m.Shell,
+		m.buildArguments(1, "init", "--roles", "gateway,capture,detect,record")...)
 	admin := m.WithGateway(first.APIURL, first.AdminToken)
 	m.Run(m.buildArguments(2, "join", first.JoinToken, "--roles", "record")...)
 	waitForAliveCount(t, admin, 6)
 	admin.AddCameras("Harbor")
 
 	admin.Run("revoke", "join-tokens")
-	require.Contains(t, m.RunFailing(m.buildArguments(3, "join", first.JoinToken, "--roles", "detect")...), "token is revoked")
+	require.Contains(t, m.RunFailing(m.buildArguments(3, "join", first.JoinToken, "--roles", "detect")...),
+		"token is revoked")
 	secondToken := m.Run("join-token", "--directory", "m1")
 	m.Run(m.buildArguments(3, "join", secondToken, "--roles", "detect", "--no-start")...)
 	require.Contains(t, admin.RunFailing("revoke", "node", "m1-control"), "faircam decommission m1-control")
@@ -43,15 +46,20 @@ func TestRevokedTokenAndMachineAreRefusedAndAReplacementJoins(t *testing.T) {
 	require.Contains(t, admin.RunFailing("revoke", "machine", "m3"), "no node and no machine")
 	admin.WaitForVideo(time.Second)
 
-	for path, target := range map[string][]string{"m2/record.credentials.json": {"m2"}, "m3/detect.credentials.json": {"m3-detect", "--unregistered"}} {
+	for path, target := range map[string][]string{
+		"m2/record.credentials.json": {"m2"}, "m3/detect.credentials.json": {"m3-detect", "--unregistered"},
+	} {
 		clitest.WaitUntil(t, path+" is accepted", func() bool { return m.isAccepted(path) })
 		admin.Run(append([]string{"revoke", "machine"}, target...)...)
 		require.False(t, m.isAccepted(path), path)
 	}
 	require.Contains(t, m.RunFailing(m.buildArguments(2, "join", secondToken, "--roles", "record")...), "token is revoked")
 
-	replacement := m.buildArguments(4, "join", m.Run("join-token", "--directory", "m1"), "--roles", "record", "--machine", "m2")
-	clitest.WaitUntil(t, "the revoked node, which still runs, is down", func() bool { return strings.Contains(m.RunFailing(replacement...), "add --replace") })
+	replacement := m.buildArguments(4, "join", m.Run("join-token", "--directory", "m1"), "--roles", "record", "--machine",
+		"m2")
+	clitest.WaitUntil(t, "the revoked node, which still runs, is down", func() bool {
+		return strings.Contains(m.RunFailing(replacement...), "add --replace")
+	})
 	m.Run(append(replacement, "--replace")...)
 	admin.WaitForVideo(time.Second) // needs the replacement for its second copy
 	require.False(t, m.isAccepted("m2/record.credentials.json"))

@@ -95,7 +95,8 @@ func (l Layout) startNode(ctx context.Context, executable string, role cluster.R
 		}()
 	}
 	if err := waitUntil(ctx, config.isReady); err != nil {
-		return fmt.Errorf("the node of %s is not ready: %w; fix the cause and run `faircam start`; %s", l.getConfigPath(role), err, l.describeLog(role))
+		return fmt.Errorf("the node of %s is not ready: %w; fix the cause and run `faircam start`; %s", l.getConfigPath(role),
+			err, l.describeLog(role))
 	}
 	return nil
 }
@@ -108,7 +109,8 @@ func (l Layout) startProcess(ctx context.Context, executable string, role cluste
 	}
 	defer logFile.Close()
 	command := exec.Command(executable, "node", "--config", l.getConfigPath(role))
-	command.Dir, command.Stdout, command.Stderr, command.SysProcAttr = "/", logFile, logFile, &syscall.SysProcAttr{Setsid: true}
+	command.Dir, command.Stdout, command.Stderr, command.SysProcAttr = "/", logFile, logFile,
+		&syscall.SysProcAttr{Setsid: true}
 	if l.isSystem() {
 		owner, err := l.getAccount(ctx)
 		if err != nil {

@@ -55,17 +55,22 @@ func (s summary) String() string {
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	_, _ = fmt.Fprintln(table, "NODE\tRUNNING\tADDRESS\tMETRICS\tCONFIGURATION")
 	for _, node := range s.Nodes {
-		_, _ = fmt.Fprintf(table, "%s\t%t\t%s\t%s/metrics\t%s\n", node.Name, node.PID != 0, node.Address, node.MetricsURL, node.ConfigFile)
+		_, _ = fmt.Fprintf(table, "%s\t%t\t%s\t%s/metrics\t%s\n", node.Name, node.PID != 0, node.Address, node.MetricsURL,
+			node.ConfigFile)
 	}
 	_ = table.Flush() // a strings.Builder never fails
 	if s.APIURL != "" {
-		fmt.Fprintf(&text, "\nThe console is at %s. For the command line:\n  export FAIRCAM_URL=%[1]s FAIRCAM_CA_FILE=%q\n", s.APIURL, s.CAFile)
+		fmt.Fprintf(&text, "\nThe console is at %s. For the command line:\n  export FAIRCAM_URL=%[1]s FAIRCAM_CA_FILE=%q\n",
+			s.APIURL, s.CAFile)
 	}
 	if s.AdminToken != "" {
-		fmt.Fprintf(&text, "\nThe admin token, which is also in %s:\n  export FAIRCAM_TOKEN=%s\n", s.adminTokenPath, s.AdminToken)
+		fmt.Fprintf(&text, "\nThe admin token, which is also in %s:\n  export FAIRCAM_TOKEN=%s\n", s.adminTokenPath,
+			s.AdminToken)
 	}
 	if s.JoinToken != "" {
-		fmt.Fprintf(&text, "\nOn each other machine, with its roles, until %s:\n  faircam join --roles capture,record,detect %s\n", s.ExpiresAt.Format(time.RFC3339), s.JoinToken)
+		fmt.Fprintf(&text,
+			"\nOn each other machine, with its roles, until %s:\n  faircam join --roles capture,record,detect %s\n",
+			s.ExpiresAt.Format(time.RFC3339), s.JoinToken)
 	}
 	return text.String()
 }

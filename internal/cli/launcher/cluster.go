@@ -131,7 +131,8 @@ func (c *Cluster) Stop() {
 }
 
 func (c *Cluster) prepare() error {
-	if err := os.Remove(filepath.Join(c.options.DataDir, DescriptionFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Remove(filepath.Join(c.options.DataDir, DescriptionFileName)); err != nil &&
+		!errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	stored, err := loadState(c.options.DataDir)

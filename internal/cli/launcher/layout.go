@@ -40,7 +40,8 @@ func (c *Cluster) planNodes(stored *state) error {
 	listenHost, _, _ := net.SplitHostPort(c.options.Listen)
 	generation := pki.NewGeneration(time.Now()) // a local node cannot join again after a revocation
 	for index, node := range c.Nodes {
-		credentials, err := stored.Authority.IssueCredentialsInGeneration(generation, node.Name, node.Role, "127.0.0.1", "localhost", hostname, cmp.Or(listenHost, "::1"))
+		credentials, err := stored.Authority.IssueCredentialsInGeneration(generation, node.Name, node.Role, "127.0.0.1",
+			"localhost", hostname, cmp.Or(listenHost, "::1"))
 		if err != nil {
 			return err
 		}
@@ -61,7 +62,8 @@ func (c *Cluster) addNode(spec NodeSpec) error {
 	}
 	node := &Node{
 		Name: spec.Name, Role: spec.Role, Machine: cmp.Or(spec.Machine, spec.Name), environment: spec.Environment,
-		DataDir: filepath.Join(c.options.DataDir, spec.Name), LogPath: filepath.Join(c.options.DataDir, "logs", spec.Name+".log"),
+		DataDir: filepath.Join(c.options.DataDir, spec.Name),
+		LogPath: filepath.Join(c.options.DataDir, "logs", spec.Name+".log"),
 		Address: allocate("rpc"), MetricsURL: "http://" + allocate("metrics"),
 	}
 	c.Nodes = append(c.Nodes, node)

@@ -43,7 +43,8 @@ func loadState(directory string) (*state, error) {
 		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
 	if loaded.Version != stateVersion {
-		return nil, fmt.Errorf("%s has version %d, expected %d: use the release that wrote it", path, loaded.Version, stateVersion)
+		return nil, fmt.Errorf("%s has version %d, expected %d: use the release that wrote it", path, loaded.Version,
+			stateVersion)
 	}
 	return loaded, nil
 }
@@ -54,11 +55,15 @@ func (s *state) setNodes(specs []NodeSpec) error {
 	for _, spec := range specs {
 		names[spec.Role] = append(names[spec.Role], spec.Name)
 	}
-	if previous, count := len(s.NodeNames[cluster.RoleControl]), len(names[cluster.RoleControl]); previous > 0 && count != previous {
-		return fmt.Errorf("--control is %d but --data-dir holds a cluster with %d: use --control %[2]d or another directory", count, previous)
+	if previous, count := len(s.NodeNames[cluster.RoleControl]), len(names[cluster.RoleControl]); previous > 0 &&
+		count != previous {
+		return fmt.Errorf("--control is %d but --data-dir holds a cluster with %d: use --control %[2]d or another directory",
+			count, previous)
 	}
 	if previous, count := len(s.NodeNames[cluster.RoleRecord]), len(names[cluster.RoleRecord]); count < previous {
-		return fmt.Errorf("--record is %d but --data-dir holds recordings on %d nodes: use at least --record %[2]d or another directory", count, previous)
+		return fmt.Errorf(
+			"--record is %d but --data-dir holds recordings on %d nodes: use at least --record %[2]d or another directory",
+			count, previous)
 	}
 	s.NodeNames = names
 	return nil

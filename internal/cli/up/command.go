@@ -41,7 +41,9 @@ func (c *Command) Run(ctx context.Context) error {
 	}
 	specs := c.Counts.BuildSpecs()
 	fmt.Printf("Starting %d nodes in %s\n", len(specs), c.DataDir)
-	cluster, err := launcher.Start(ctx, launcher.Options{DataDir: c.DataDir, Nodes: specs, Listen: c.Listen, DiskQuota: int64(quota)})
+	cluster, err := launcher.Start(ctx, launcher.Options{
+		DataDir: c.DataDir, Nodes: specs, Listen: c.Listen, DiskQuota: int64(quota),
+	})
 	if err != nil {
 		return ignoreAfterSignal(ctx, err)
 	}

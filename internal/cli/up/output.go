@@ -49,7 +49,8 @@ func printActivity(ctx context.Context, cluster *launcher.Cluster) {
 		group.Go(func() {
 			select {
 			case <-member.Exited():
-				printLine("exited", "%s: see %s; its command in %s restarts it", member.Name, member.LogPath, launcher.DescriptionFileName)
+				printLine("exited", "%s: see %s; its command in %s restarts it", member.Name, member.LogPath,
+					launcher.DescriptionFileName)
 			case <-ctx.Done():
 			}
 		})
@@ -73,7 +74,8 @@ func printAlert(event apiclient.Event) error {
 	if alert.Stale {
 		suffix = " (stale)"
 	}
-	printLine("ALERT", "intrusion on %s (%s, %s), %d ms after capture%s", alert.Camera, alert.Site, alert.CameraName, time.Since(alert.CaptureTime).Milliseconds(), suffix)
+	printLine("ALERT", "intrusion on %s (%s, %s), %d ms after capture%s", alert.Camera, alert.Site, alert.CameraName,
+		time.Since(alert.CaptureTime).Milliseconds(), suffix)
 	return nil
 }
 
@@ -85,7 +87,8 @@ func printStatus(ctx context.Context, client *apiclient.Client) {
 	}
 	line := fmt.Sprintf("%d/%d cameras recording, %d/%d analyzed, lag %.1f s, frame age %.1f s, disk %s of %s",
 		status.Cameras.Recording, status.Cameras.Total, status.Cameras.Analyzed, status.Cameras.Analyzable,
-		status.MaxRecordingLagMS/1000, status.MaxFrameAgeMS/1000, node.ByteSize(status.Storage.UsedBytes), node.ByteSize(status.Storage.CapacityBytes))
+		status.MaxRecordingLagMS/1000, status.MaxFrameAgeMS/1000, node.ByteSize(status.Storage.UsedBytes),
+		node.ByteSize(status.Storage.CapacityBytes))
 	if status.Storage.CapacitySeconds > 0 {
 		line += fmt.Sprintf(", retention %s", formatSeconds(status.Storage.CapacitySeconds))
 	}

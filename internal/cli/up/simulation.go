@@ -19,7 +19,9 @@ func startSimulation(ctx context.Context, cluster *launcher.Cluster, cameraCount
 	if err != nil {
 		return nil, err
 	}
-	cameras, err := simulator.Start(simulator.Options{Seed: 1, ListenAddress: address, Cameras: simulator.NewDemoCameras(cameraCount)})
+	cameras, err := simulator.Start(simulator.Options{
+		Seed: 1, ListenAddress: address, Cameras: simulator.NewDemoCameras(cameraCount),
+	})
 	if err != nil {
 		return nil, fmt.Errorf("start simulated cameras: %w", err)
 	}

@@ -116,13 +116,18 @@ func (c *Client) OpenEpoch(ctx context.Context, cameraID string) (cluster.Camera
 
 // OpenImportEpoch is OpenEpoch for an Import epoch, which any capture node may open.
 func (c *Client) OpenImportEpoch(ctx context.Context, cameraID string) (cluster.Camera, cluster.Epoch, error) {
-	return c.callForEpoch(ctx, Request{OpenEpoch: &OpenEpochRequest{Camera: cameraID, Import: true, RequestID: rand.Uint64()}})
+	return c.callForEpoch(ctx, Request{
+		OpenEpoch: &OpenEpochRequest{Camera: cameraID, Import: true, RequestID: rand.Uint64()},
+	})
 }
 
 // CommitSeal proposes an epoch's seal and returns the stored one, which differs from the proposal when
 // another node sealed first. The leader sets SealedAt. Concurrent calls share one commit.
-func (c *Client) CommitSeal(ctx context.Context, cameraID string, epochNumber uint32, seal cluster.Seal) (cluster.Seal, error) {
-	_, epoch, err := c.callForEpoch(ctx, Request{CommitSeal: &SealRequest{Camera: cameraID, Epoch: epochNumber, Seal: seal}})
+func (c *Client) CommitSeal(ctx context.Context, cameraID string, epochNumber uint32, seal cluster.Seal) (cluster.Seal,
+	error) {
+	_, epoch, err := c.callForEpoch(ctx, Request{
+		CommitSeal: &SealRequest{Camera: cameraID, Epoch: epochNumber, Seal: seal},
+	})
 	if err != nil {
 		return cluster.Seal{}, err
 	}
@@ -132,16 +137,22 @@ func (c *Client) CommitSeal(ctx context.Context, cameraID string, epochNumber ui
 // ExtendNodeset appends available record nodes to a sealed epoch's nodeset until three of its members
 // are available and not in unusable, or no other machine is. Repair calls it when it has too few
 // destinations.
-func (c *Client) ExtendNodeset(ctx context.Context, cameraID string, epochNumber uint32, unusable ...string) (cluster.Epoch, error) {
-	_, epoch, err := c.callForEpoch(ctx, Request{ExtendNodeset: &NodesetRequest{Camera: cameraID, Epoch: epochNumber, Unusable: unusable}})
+func (c *Client) ExtendNodeset(ctx context.Context, cameraID string, epochNumber uint32,
+	unusable ...string) (cluster.Epoch, error) {
+	_, epoch, err := c.callForEpoch(ctx, Request{
+		ExtendNodeset: &NodesetRequest{Camera: cameraID, Epoch: epochNumber, Unusable: unusable},
+	})
 	return epoch, err
 }
 
 // ShrinkNodeset removes member from a sealed epoch's nodeset. The caller must have verified that every
 // segment has two copies on the other members. A decommissioning node that is left in no nodeset
 // becomes removed.
-func (c *Client) ShrinkNodeset(ctx context.Context, cameraID string, epochNumber uint32, member string) (cluster.Epoch, error) {
-	_, epoch, err := c.callForEpoch(ctx, Request{ShrinkNodeset: &NodesetRequest{Camera: cameraID, Epoch: epochNumber, Member: member}})
+func (c *Client) ShrinkNodeset(ctx context.Context, cameraID string, epochNumber uint32, member string) (cluster.Epoch,
+	error) {
+	_, epoch, err := c.callForEpoch(ctx, Request{
+		ShrinkNodeset: &NodesetRequest{Camera: cameraID, Epoch: epochNumber, Member: member},
+	})
 	return epoch, err
 }
 
@@ -187,8 +198,11 @@ func (c *Client) FetchDocument(ctx context.Context, kind, key string) (Document,
 
 // PutDocument stores value if the document's revision is expectedRevision, and fails with ErrConflict
 // otherwise. Zero expects an absent document. Storing the value that is already there succeeds.
-func (c *Client) PutDocument(ctx context.Context, kind, key string, value []byte, expectedRevision int64) (Document, error) {
-	return c.callForDocument(ctx, Request{PutDocument: &Document{Kind: kind, Key: key, Value: value, Revision: expectedRevision}})
+func (c *Client) PutDocument(ctx context.Context, kind, key string, value []byte, expectedRevision int64) (Document,
+	error) {
+	return c.callForDocument(ctx, Request{
+		PutDocument: &Document{Kind: kind, Key: key, Value: value, Revision: expectedRevision},
+	})
 }
 
 // DeleteDocument deletes a document if its revision is expectedRevision, and fails with ErrConflict

@@ -12,7 +12,8 @@ import (
 )
 
 func TestPersistedClockOffsetDoesNotStepAControlNode(t *testing.T) {
-	for role, expectedOffset := range map[cluster.Role]time.Duration{cluster.RoleCapture: time.Hour, cluster.RoleControl: 0} {
+	for role, expectedOffset := range map[cluster.Role]time.Duration{cluster.RoleCapture: time.Hour,
+		cluster.RoleControl: 0} {
 		clocktest.Run(t, func(t *testing.T) {
 			env := nodetest.NewMemoryNetwork(t).NewEnv(t, "node", role)
 			env.Config.Control, env.Config.DataDir = []string{"stopped"}, t.TempDir()

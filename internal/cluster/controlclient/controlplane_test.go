@@ -63,7 +63,8 @@ func FuzzDecodeSnapshot(f *testing.F) {
 	require.NoError(f, err)
 	f.Add(data[len(snapshotHeader) : len(data)-crc32.Size])
 	f.Fuzz(func(t *testing.T, body []byte) {
-		file, err := decodeSnapshot(binary.BigEndian.AppendUint32(append([]byte(snapshotHeader), body...), crc32.ChecksumIEEE(body)))
+		file, err := decodeSnapshot(binary.BigEndian.AppendUint32(append([]byte(snapshotHeader), body...),
+			crc32.ChecksumIEEE(body)))
 		if err != nil {
 			return
 		}

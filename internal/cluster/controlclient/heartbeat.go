@@ -167,7 +167,8 @@ func (s *heartbeatSender) deliverHeartbeat(ctx context.Context, heartbeat Heartb
 		})
 	}
 	for range addresses {
-		if result = <-results; result.err == nil {
+		result = <-results
+		if result.err == nil {
 			break
 		}
 	}

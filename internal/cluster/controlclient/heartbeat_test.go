@@ -26,7 +26,10 @@ func startHeartbeats(t *testing.T, options Options, handle func(ctx context.Cont
 			return HeartbeatReply{Time: control.Clock.Now()}, handle(ctx, index)
 		})
 	}
-	client := &Client{env: env, options: options, role: cluster.RoleCapture, view: newView(), router: newRouter(t.Context(), env.Config.Control[0])}
+	client := &Client{
+		env: env, options: options, role: cluster.RoleCapture, view: newView(),
+		router: newRouter(t.Context(), env.Config.Control[0]),
+	}
 	client.lastReply.Store(&receivedReply{})
 	client.SetCapacity(cluster.Capacity{})
 	client.group.Go(func() { client.sendHeartbeats(t.Context()) })

@@ -42,7 +42,9 @@ type router struct {
 }
 
 func newRouter(lifetime context.Context, address string) *router {
-	r := &router{lifetime: lifetime, unreachableAt: map[string]time.Time{}, callSlots: semaphore.NewWeighted(maxConcurrentCalls)}
+	r := &router{
+		lifetime: lifetime, unreachableAt: map[string]time.Time{}, callSlots: semaphore.NewWeighted(maxConcurrentCalls),
+	}
 	r.selectAddress(address)
 	return r
 }

@@ -158,5 +158,6 @@ func (c *Client) RestoreBackup(ctx context.Context, input io.Reader) error {
 	if err != nil {
 		return ErrInvalid.WithMessage("invalid backup: %v", err)
 	}
-	return c.uploadObjects(ctx, RecoverRequest{FromBackup: true, Nodes: file.View.Nodes, Documents: file.View.Documents}, file.View.Cameras)
+	return c.uploadObjects(ctx, RecoverRequest{FromBackup: true, Nodes: file.View.Nodes, Documents: file.View.Documents},
+		file.View.Cameras)
 }

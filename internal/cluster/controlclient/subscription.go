@@ -33,7 +33,9 @@ func (c *Client) Subscribe() *Subscription {
 	c.view.mutex.Lock()
 	defer c.view.mutex.Unlock()
 	c.view.subscriptions[s] = struct{}{}
-	s.addChanges(Changes{CameraIDs: slices.Collect(maps.Keys(c.view.cameras)), Nodes: true, Documents: true, Settings: true})
+	s.addChanges(Changes{
+		CameraIDs: slices.Collect(maps.Keys(c.view.cameras)), Nodes: true, Documents: true, Settings: true,
+	})
 	return s
 }
 

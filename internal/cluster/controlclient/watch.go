@@ -56,22 +56,23 @@ func (c *Client) watchView(lifetime context.Context) {
 // receiveUpdates runs one watch and keeps knownRevision at the revision from which the next resumes.
 func (c *Client) receiveUpdates(ctx context.Context, address string, knownRevision *int64) error {
 	var cameras []*cluster.Camera
-	return WatchStream.Receive(ctx, c.env.Client, address, WatchRequest{Revision: *knownRevision}, func(update ViewUpdate) error {
-		if update.NeedsRecovery {
-			if err := c.uploadView(ctx, update.LostAfter); err != nil {
-				return err
+	return WatchStream.Receive(ctx, c.env.Client, address, WatchRequest{Revision: *knownRevision},
+		func(update ViewUpdate) error {
+			if update.NeedsRecovery {
+				if err := c.uploadView(ctx, update.LostAfter); err != nil {
+					return err
+				}
+				*knownRevision = 0
+				return errViewRecovered
 			}
-			*knownRevision = 0
-			return errViewRecovered
-		}
-		cameras = append(cameras, update.Cameras...)
-		if !update.More {
-			update.Cameras, cameras = cameras, nil
-			c.applyUpdate(&update, true)
-			*knownRevision = update.Revision
-		}
-		return nil
-	})
+			cameras = append(cameras, update.Cameras...)
+			if !update.More {
+				update.Cameras, cameras = cameras, nil
+				c.applyUpdate(&update, true)
+				*knownRevision = update.Revision
+			}
+			return nil
+		})
 }
 
 // uploadView sends the objects that the control state lost. Only gateways and capture nodes have
@@ -82,7 +83,9 @@ func (c *Client) uploadView(ctx context.Context, lostAfter int64) error {
 	}
 	c.env.Logger.Warn("the control state is older than this node's view; uploading the view")
 	snapshot := c.view.buildSnapshot()
-	cameras := slices.DeleteFunc(snapshot.Cameras, func(camera *cluster.Camera) bool { return camera.Revision <= lostAfter })
+	cameras := slices.DeleteFunc(snapshot.Cameras, func(camera *cluster.Camera) bool {
+		return camera.Revision <= lostAfter
+	})
 	return c.uploadObjects(ctx, RecoverRequest{
 		LostAfter: lostAfter, HasAllDocuments: c.role == cluster.RoleGateway,
 		Nodes: snapshot.Nodes, Documents: snapshot.Documents,

@@ -23,7 +23,8 @@ import (
 
 const maxRetryInterval = 3 * time.Second
 
-var errWrongServer = errors.New("the server is not a control node of the cluster that issued the join token: create a new token with `faircam join-token`")
+var errWrongServer = errors.New("the server is not a control node of the cluster that issued the join token: " +
+	"create a new token with `faircam join-token`")
 
 // ListServers returns the join addresses in a token.
 func ListServers(joinToken string) ([]string, error) {
@@ -33,16 +34,20 @@ func ListServers(joinToken string) ([]string, error) {
 
 // Join asks the servers in turn for the machine's credentials. It retries for up to timeout while
 // none is reachable or the cluster has no leader.
-func Join(ctx context.Context, joinToken string, servers []string, machine Machine, timeout time.Duration) (Membership, error) {
+func Join(ctx context.Context, joinToken string, servers []string, machine Machine, timeout time.Duration) (Membership,
+	error) {
 	parsed, err := parseToken(joinToken)
 	if err != nil {
 		return Membership{}, err
 	}
-	client := &http.Client{Timeout: min(timeout, requestTimeout), Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{
-		MinVersion:         tls.VersionTLS13,
-		InsecureSkipVerify: true, // VerifyConnection checks the chain against the pinned root instead
-		VerifyConnection:   func(state tls.ConnectionState) error { return verifyServer(state.PeerCertificates, parsed.RootHash) },
-	}}}
+	client := &http.Client{Timeout: min(timeout, requestTimeout),
+		Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{
+			MinVersion:         tls.VersionTLS13,
+			InsecureSkipVerify: true, // VerifyConnection checks the chain against the pinned root instead
+			VerifyConnection: func(state tls.ConnectionState) error {
+				return verifyServer(state.PeerCertificates, parsed.RootHash)
+			},
+		}}}
 	policy, attemptCount := backoff.NewExponentialBackOff(), 0
 	policy.MaxInterval = maxRetryInterval
 	return backoff.Retry(ctx, func() (Membership, error) {
@@ -57,13 +62,15 @@ func verifyServer(chain []*x509.Certificate, rootHash [sha256.Size]byte) error {
 	roots := x509.NewCertPool()
 	roots.AddCert(root)
 	_, err := leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: pki.ServerName})
-	if err != nil || sha256.Sum256(root.Raw) != rootHash || !slices.Contains(leaf.Subject.OrganizationalUnit, string(cluster.RoleControl)) {
+	if err != nil || sha256.Sum256(root.Raw) != rootHash ||
+		!slices.Contains(leaf.Subject.OrganizationalUnit, string(cluster.RoleControl)) {
 		return errWrongServer
 	}
 	return nil
 }
 
-func requestMembership(ctx context.Context, client *http.Client, address, joinToken string, machine Machine) (membership Membership, err error) {
+func requestMembership(ctx context.Context, client *http.Client, address, joinToken string,
+	machine Machine) (membership Membership, err error) {
 	body, _ := json.Marshal(machine) // machine holds only strings and a bool
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+joinPath, bytes.NewReader(body))
 	if err != nil {
@@ -74,7 +81,8 @@ func requestMembership(ctx context.Context, client *http.Client, address, joinTo
 	if errors.Is(err, errWrongServer) {
 		return membership, backoff.Permanent(fmt.Errorf("%s: %w", address, errWrongServer))
 	} else if err != nil {
-		return membership, fmt.Errorf("control node %s is unreachable: check that it runs, or name another with --server: %w", address, err)
+		return membership, fmt.Errorf("control node %s is unreachable: check that it runs, or name another with --server: %w",
+			address, err)
 	}
 	defer response.Body.Close()
 	data, err := io.ReadAll(io.LimitReader(response.Body, maxMessageSize))

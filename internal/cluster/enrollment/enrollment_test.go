@@ -23,7 +23,9 @@ var recordRole = []cluster.Role{cluster.RoleRecord}
 func issueRecordToken(t testing.TB) (*pki.Authority, string) {
 	authority, _, err := pki.NewAuthority()
 	require.NoError(t, err)
-	text, err := IssueToken(authority, Grant{Servers: []string{"control:7303"}, Roles: recordRole, ExpiresAt: time.Now().Add(time.Hour)})
+	text, err := IssueToken(authority, Grant{
+		Servers: []string{"control:7303"}, Roles: recordRole, ExpiresAt: time.Now().Add(time.Hour),
+	})
 	require.NoError(t, err)
 	return authority, text
 }
@@ -35,13 +37,16 @@ func TestTokenGrantsOnlyItsRolesUntilItExpires(t *testing.T) {
 	require.ErrorContains(t, verifyToken(authority, text, recordRole, time.Now().Add(time.Hour)), "expired")
 	require.ErrorContains(t, verifyToken(authority, text, AllRoles, time.Now()), "allows only [record]")
 	require.ErrorIs(t, verifyToken(otherAuthority, text, recordRole, time.Now()), errMalformedToken)
-	for _, change := range []func(*Grant){func(g *Grant) { g.Roles = nil }, func(g *Grant) { g.ExpiresAt = g.ExpiresAt.Add(time.Hour) }} {
+	for _, change := range []func(*Grant){func(g *Grant) { g.Roles = nil }, func(g *Grant) {
+		g.ExpiresAt = g.ExpiresAt.Add(time.Hour)
+	}} {
 		parsed, err := parseToken(text)
 		require.NoError(t, err)
 		change(&parsed.Grant)
 		data, err := cbor.Marshal(parsed)
 		require.NoError(t, err)
-		require.ErrorIs(t, verifyToken(authority, tokenPrefix+base64.RawURLEncoding.EncodeToString(data), recordRole, time.Now()), errMalformedToken)
+		require.ErrorIs(t, verifyToken(authority, tokenPrefix+base64.RawURLEncoding.EncodeToString(data), recordRole,
+			time.Now()), errMalformedToken)
 	}
 }
 

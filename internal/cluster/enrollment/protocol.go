@@ -19,7 +19,9 @@ const (
 )
 
 // AllRoles lists the roles in the order in which a machine starts them.
-var AllRoles = []cluster.Role{cluster.RoleControl, cluster.RoleRecord, cluster.RoleDetect, cluster.RoleCapture, cluster.RoleGateway}
+var AllRoles = []cluster.Role{
+	cluster.RoleControl, cluster.RoleRecord, cluster.RoleDetect, cluster.RoleCapture, cluster.RoleGateway,
+}
 
 var (
 	machinePattern  = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,54}$`)
@@ -52,7 +54,9 @@ func (m Machine) Validate() error {
 	if !machinePattern.MatchString(m.Name) {
 		return fmt.Errorf("--machine %.100q is invalid: use 1 to 55 letters, digits, dots, hyphens and underscores", m.Name)
 	}
-	if len(m.Roles) == 0 || len(m.Roles) > len(AllRoles) || slices.ContainsFunc(m.Roles, func(role cluster.Role) bool { return !slices.Contains(AllRoles, role) }) {
+	if len(m.Roles) == 0 || len(m.Roles) > len(AllRoles) || slices.ContainsFunc(m.Roles, func(role cluster.Role) bool {
+		return !slices.Contains(AllRoles, role)
+	}) {
 		return fmt.Errorf("--roles %.20q is invalid: choose from %v", m.Roles, AllRoles)
 	}
 	if len(m.Hosts) == 0 || len(m.Hosts) > maxHostCount {
@@ -60,17 +64,20 @@ func (m Machine) Validate() error {
 	}
 	for _, host := range m.Hosts {
 		if address := net.ParseIP(host); address.IsUnspecified() || address == nil && !hostnamePattern.MatchString(host) {
-			return fmt.Errorf("--address or --api-host %.300q is invalid: use a DNS name or an IP address of this machine, without a port", host)
+			return fmt.Errorf(
+				"--address or --api-host %.300q is invalid: use a DNS name or an IP address of this machine, without a port", host)
 		}
 	}
 	return nil
 }
 
 // IssueCredentials returns the credentials of each of the machine's nodes, in the generation of its role.
-func (m Machine) IssueCredentials(authority *pki.Authority, generations map[cluster.Role]pki.Generation) (map[cluster.Role]*pki.Credentials, error) {
+func (m Machine) IssueCredentials(authority *pki.Authority,
+	generations map[cluster.Role]pki.Generation) (map[cluster.Role]*pki.Credentials, error) {
 	issued := map[cluster.Role]*pki.Credentials{}
 	for _, role := range m.Roles {
-		credentials, err := authority.IssueCredentialsInGeneration(generations[role], GetNodeName(m.Name, role), role, m.Hosts...)
+		credentials, err := authority.IssueCredentialsInGeneration(generations[role], GetNodeName(m.Name, role), role,
+			m.Hosts...)
 		if err != nil {
 			return nil, err
 		}

@@ -41,17 +41,22 @@ func StartServer(env *node.Env, config Config) (stop func(), err error) {
 		return nil, errors.New("--join-listen needs the --credentials of a control node")
 	}
 	// The chain includes the root, which the client knows only by its hash.
-	chain, err := pki.KeyPair{Certificate: credentials.Node.Certificate + credentials.RootCertificate, PrivateKey: credentials.Node.PrivateKey}.Parse()
+	chain, err := pki.KeyPair{Certificate: credentials.Node.Certificate + credentials.RootCertificate,
+		PrivateKey: credentials.Node.PrivateKey}.Parse()
 	if err != nil {
 		return nil, fmt.Errorf("parse node certificate: %w", err)
 	}
-	listener, err := tls.Listen("tcp", config.JoinListen, &tls.Config{Certificates: []tls.Certificate{chain}, MinVersion: tls.VersionTLS13})
+	listener, err := tls.Listen("tcp", config.JoinListen, &tls.Config{
+		Certificates: []tls.Certificate{chain}, MinVersion: tls.VersionTLS13,
+	})
 	if err != nil {
 		return nil, fmt.Errorf("--join-listen %s: %w", config.JoinListen, err)
 	}
 	mux := http.NewServeMux()
 	mux.Handle("POST "+joinPath, &server{env: env, logThrottle: rate.NewLimiter(1, 1)})
-	httpServer := &http.Server{Handler: mux, ReadTimeout: requestTimeout, WriteTimeout: requestTimeout, ErrorLog: log.New(io.Discard, "", 0)}
+	httpServer := &http.Server{
+		Handler: mux, ReadTimeout: requestTimeout, WriteTimeout: requestTimeout, ErrorLog: log.New(io.Discard, "", 0),
+	}
 	go func() { _ = httpServer.Serve(listener) }()
 	return func() { _ = httpServer.Close() }, nil
 }
@@ -90,7 +95,8 @@ func (s *server) enrollMachine(request *http.Request) (membership Membership, st
 	if err := checkNodeNames(machine, state.nodes); err != nil {
 		return membership, http.StatusConflict, err
 	}
-	if membership = describeControlNodes(state.nodes); len(membership.ControlAddresses) == 0 {
+	membership = describeControlNodes(state.nodes)
+	if len(membership.ControlAddresses) == 0 {
 		return membership, http.StatusServiceUnavailable, errors.New("no control node has registered yet")
 	}
 	if membership.Credentials, err = machine.IssueCredentials(authority, state.nodeGenerations); err != nil {
@@ -118,7 +124,8 @@ func (s *server) fetchState(ctx context.Context, machine Machine) (joinState, er
 	}
 	state := joinState{nodes: response.Nodes, nodeGenerations: map[cluster.Role]pki.Generation{}}
 	for _, role := range machine.Roles {
-		if state.nodeGenerations[role], err = s.fetchGeneration(ctx, controlclient.NodeRevocationKind, GetNodeName(machine.Name, role)); err != nil {
+		if state.nodeGenerations[role], err = s.fetchGeneration(ctx, controlclient.NodeRevocationKind,
+			GetNodeName(machine.Name, role)); err != nil {
 			return joinState{}, err
 		}
 	}
@@ -127,7 +134,9 @@ func (s *server) fetchState(ctx context.Context, machine Machine) (joinState, er
 }
 
 func (s *server) fetchGeneration(ctx context.Context, kind, key string) (pki.Generation, error) {
-	return controlclient.DecodeGeneration(s.executeRequest(ctx, controlclient.Request{FetchDocument: &controlclient.Document{Kind: kind, Key: key}}))
+	return controlclient.DecodeGeneration(s.executeRequest(ctx, controlclient.Request{
+		FetchDocument: &controlclient.Document{Kind: kind, Key: key},
+	}))
 }
 
 func (s *server) executeRequest(ctx context.Context, request controlclient.Request) (controlclient.Response, error) {
@@ -151,17 +160,21 @@ func describeControlNodes(nodes []cluster.Node) (membership Membership) {
 // checkNodeNames stops a machine with a duplicate host name from taking over another's nodes.
 func checkNodeNames(machine Machine, nodes []cluster.Node) error {
 	for _, member := range nodes {
-		if !slices.ContainsFunc(machine.Roles, func(role cluster.Role) bool { return GetNodeName(machine.Name, role) == member.Name }) {
+		if !slices.ContainsFunc(machine.Roles, func(role cluster.Role) bool {
+			return GetNodeName(machine.Name, role) == member.Name
+		}) {
 			continue
 		}
 		switch host, _, _ := net.SplitHostPort(member.Address); {
 		case member.State == cluster.NodeRemoved || member.State == cluster.NodeDecommissioning:
-			return fmt.Errorf("node %q is %s: run `faircam undrain %[1]s` first, or choose another --machine", member.Name, member.State)
+			return fmt.Errorf("node %q is %s: run `faircam undrain %[1]s` first, or choose another --machine", member.Name,
+				member.State)
 		case host == machine.Hosts[0]:
 		case member.DownSince == 0:
 			return fmt.Errorf("node %q is running at %s: choose another --machine", member.Name, member.Address)
 		case !machine.Replace:
-			return fmt.Errorf("node %q is registered at %s and is down: add --replace if this machine replaces that one, or choose another --machine", member.Name, member.Address)
+			return fmt.Errorf("node %q is registered at %s and is down: add --replace if this machine replaces that one, or "+
+				"choose another --machine", member.Name, member.Address)
 		}
 	}
 	return nil

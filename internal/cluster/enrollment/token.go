@@ -36,7 +36,8 @@ const (
 
 var tokenPattern = regexp.MustCompile(`(?s)^fcjoin(?:1|2_(\d+))_(.+)$`)
 
-var errMalformedToken = errors.New("the join token is incomplete or mistyped: copy the whole token that `faircam init` or `faircam join-token` printed")
+var errMalformedToken = errors.New(
+	"the join token is incomplete or mistyped: copy the whole token that `faircam init` or `faircam join-token` printed")
 
 var errRevokedToken = errors.New("the join token is revoked: run `faircam join-token` on a control machine")
 
@@ -100,11 +101,14 @@ func verifyToken(authority *pki.Authority, text string, roles []cluster.Role, no
 	}
 	grant := parsed.Grant
 	if !now.Before(grant.ExpiresAt) {
-		return fmt.Errorf("the join token expired at %s: run `faircam join-token` on a control machine", grant.ExpiresAt.UTC().Format(time.RFC3339))
+		return fmt.Errorf("the join token expired at %s: run `faircam join-token` on a control machine",
+			grant.ExpiresAt.UTC().Format(time.RFC3339))
 	}
 	for _, role := range roles {
 		if len(grant.Roles) > 0 && !slices.Contains(grant.Roles, role) {
-			return fmt.Errorf("--roles has %s but the join token allows only %v: run `faircam join-token --roles %[1]s` on a control machine", role, grant.Roles)
+			return fmt.Errorf(
+				"--roles has %s but the join token allows only %v: run `faircam join-token --roles %[1]s` on a control machine",
+				role, grant.Roles)
 		}
 	}
 	return nil

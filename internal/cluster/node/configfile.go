@@ -46,7 +46,8 @@ func (f configFile) Validate(application *kong.Application) error {
 	}
 	var failure error
 	for _, key := range slices.Sorted(maps.Keys(unknown)) {
-		failure = errors.Join(failure, fmt.Errorf("--config line %d has the unknown key %q: use a flag name from `faircam node --help`", f[key].Line, key))
+		failure = errors.Join(failure,
+			fmt.Errorf("--config line %d has the unknown key %q: use a flag name from `faircam node --help`", f[key].Line, key))
 	}
 	return failure
 }
@@ -54,7 +55,9 @@ func (f configFile) Validate(application *kong.Application) error {
 // Resolve returns a flag's value, or nil when the file has none or the environment sets it.
 func (f configFile) Resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
 	value, found := f[flag.Name]
-	if !found || value.ShortTag() == "!!null" || slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" }) {
+	if !found || value.ShortTag() == "!!null" || slices.ContainsFunc(flag.Envs, func(name string) bool {
+		return os.Getenv(name) != ""
+	}) {
 		return nil, nil
 	}
 	var text string

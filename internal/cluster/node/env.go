@@ -48,7 +48,8 @@ func Open(config Config, credentials *pki.Credentials, logger *slog.Logger) (*En
 		return nil, err
 	}
 	if name := tlsConfig.Certificates[0].Leaf.Subject.CommonName; name != config.Name {
-		return nil, fmt.Errorf("--name is %q but --credentials belong to %q: use this node's own credentials", config.Name, name)
+		return nil, fmt.Errorf("--name is %q but --credentials belong to %q: use this node's own credentials", config.Name,
+			name)
 	}
 	env := &Env{
 		Incarnation: rand.Text(), Logger: logger.With("node", config.Name), Clock: clock.New(),

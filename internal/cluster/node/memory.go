@@ -47,7 +47,8 @@ type heapSample struct {
 
 func readHeapSample() heapSample {
 	samples := []metrics.Sample{
-		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/heap/allocs:bytes"},
+		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"},
+		{Name: "/gc/heap/allocs:bytes"},
 	}
 	metrics.Read(samples)
 	getValue := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
@@ -69,11 +70,13 @@ func (p *collectionPacer) isCollectionDue(sample heapSample) bool {
 	addedBytes := sample.totalGarbageBytes - p.previous.totalGarbageBytes
 	hasRuntimeCollected := sample.cycleCount != p.previous.cycleCount
 	p.previous = sample
-	if p.garbageBytes += addedBytes; hasRuntimeCollected {
+	p.garbageBytes += addedBytes
+	if hasRuntimeCollected {
 		p.garbageBytes = 0
 		return false
 	}
-	if p.garbageBytes+addedBytes/2 < max(sample.scannableBytes, minGarbageBytes, sample.liveBytes/liveBytesPerGarbageByte) {
+	if p.garbageBytes+addedBytes/2 < max(sample.scannableBytes, minGarbageBytes,
+		sample.liveBytes/liveBytesPerGarbageByte) {
 		return false
 	}
 	p.garbageBytes = 0

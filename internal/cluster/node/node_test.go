@@ -13,8 +13,11 @@ import (
 
 func TestFaultsAreUnreachableWithoutTheFlag(t *testing.T) {
 	for _, isEnabled := range []bool{true, false} {
-		env := nodetest.NewEnv(t, "record-0", cluster.RoleRecord, func(config *node.Config) { config.EnableFaultInjection = isEnabled })
-		err := node.InjectFault(t.Context(), env.Client, env.Config.Advertise, node.PartitionFault, map[string]any{"BlockTo": []string{"capture-1"}})
+		env := nodetest.NewEnv(t, "record-0", cluster.RoleRecord, func(config *node.Config) {
+			config.EnableFaultInjection = isEnabled
+		})
+		err := node.InjectFault(t.Context(), env.Client, env.Config.Advertise, node.PartitionFault,
+			map[string]any{"BlockTo": []string{"capture-1"}})
 		require.Equal(t, isEnabled, err == nil)
 		require.Equal(t, isEnabled, len(env.Partition.Rules().BlockTo) == 1)
 	}

@@ -66,13 +66,16 @@ func (a *Authority) IssueCredentials(name string, role cluster.Role, hosts ...st
 }
 
 // IssueCredentialsInGeneration is IssueCredentials for a name whose certificates may have been revoked.
-func (a *Authority) IssueCredentialsInGeneration(generation Generation, name string, role cluster.Role, hosts ...string) (*Credentials, error) {
+func (a *Authority) IssueCredentialsInGeneration(generation Generation, name string, role cluster.Role,
+	hosts ...string) (*Credentials, error) {
 	root, err := a.Root.Parse()
 	if err != nil {
 		return nil, fmt.Errorf("parse root certificate: %w", err)
 	}
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: name, OrganizationalUnit: []string{string(role)}, SerialNumber: generation.String()},
+		Subject: pkix.Name{
+			CommonName: name, OrganizationalUnit: []string{string(role)}, SerialNumber: generation.String(),
+		},
 		DNSNames:    []string{ServerName},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},

@@ -125,10 +125,13 @@ func openPassthroughStream(b *testing.B) grpc.ClientStream {
 	go func() { _ = server.Serve(listener) }()
 	b.Cleanup(server.Stop)
 	channel, err := grpc.NewClient("passthrough:///"+pki.ServerName, grpc.WithTransportCredentials(secured),
-		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return net.Dial("tcp", listener.Addr().String()) }))
+		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) {
+			return net.Dial("tcp", listener.Addr().String())
+		}))
 	require.NoError(b, err)
 	b.Cleanup(func() { _ = channel.Close() })
-	stream, err := channel.NewStream(b.Context(), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, "/test.v1/Write", grpc.ForceCodecV2(passthroughCodec{}))
+	stream, err := channel.NewStream(b.Context(), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true},
+		"/test.v1/Write", grpc.ForceCodecV2(passthroughCodec{}))
 	require.NoError(b, err)
 	return stream
 }

@@ -6,7 +6,8 @@ import "github.com/fxamacker/cbor/v2"
 const MaxMessageSize = 64 << 20
 
 // The options are constant and valid, so DecMode cannot fail.
-var decoder, _ = cbor.DecOptions{MaxArrayElements: 1 << 22, MaxMapPairs: 1 << 22, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+var decoder, _ = cbor.DecOptions{MaxArrayElements: 1 << 22, MaxMapPairs: 1 << 22,
+	UTF8: cbor.UTF8DecodeInvalid}.DecMode()
 
 // cborCodec implements gRPC's encoding.Codec.
 type cborCodec struct{}

@@ -24,18 +24,20 @@ type Method[Request, Response any] string
 
 // Handle registers the method's handler. Until then, callers get codes.Unavailable.
 func (m Method[Request, Response]) Handle(server *Server, handler func(context.Context, Request) (Response, error)) {
-	Stream[Request, Response](m).Handle(server, func(ctx context.Context, request Request, send func(Response) error) error {
-		response, err := handler(ctx, request)
-		if err != nil {
-			return err
-		}
-		return send(response)
-	})
+	Stream[Request, Response](m).Handle(server,
+		func(ctx context.Context, request Request, send func(Response) error) error {
+			response, err := handler(ctx, request)
+			if err != nil {
+				return err
+			}
+			return send(response)
+		})
 }
 
 // Call invokes the method on the node at address. It fails at once when the node refuses
 // connections. A paused or partitioned node is silent, so ctx should have a deadline.
-func (m Method[Request, Response]) Call(ctx context.Context, client *Client, address string, request Request) (Response, error) {
+func (m Method[Request, Response]) Call(ctx context.Context, client *Client, address string, request Request) (Response,
+	error) {
 	var response Response
 	channel, err := client.getChannel(address)
 	if err != nil {
@@ -50,7 +52,8 @@ type Stream[Request, Item any] string
 
 // Handle registers the stream's handler. send blocks when the receiver is slow, and must not be
 // called concurrently.
-func (s Stream[Request, Item]) Handle(server *Server, handler func(ctx context.Context, request Request, send func(Item) error) error) {
+func (s Stream[Request, Item]) Handle(server *Server,
+	handler func(ctx context.Context, request Request, send func(Item) error) error) {
 	server.methods.Store("/"+string(s), func(stream grpc.ServerStream) error {
 		var request Request
 		if err := stream.RecvMsg(&request); err != nil {
@@ -62,7 +65,8 @@ func (s Stream[Request, Item]) Handle(server *Server, handler func(ctx context.C
 
 // Receive opens the stream and calls receive for each item. It returns nil when the handler does.
 // Keepalives end a stream to a silent node only after 15 s, so send periodic items to notice sooner.
-func (s Stream[Request, Item]) Receive(ctx context.Context, client *Client, address string, request Request, receive func(Item) error) error {
+func (s Stream[Request, Item]) Receive(ctx context.Context, client *Client, address string, request Request,
+	receive func(Item) error) error {
 	channel, err := client.getChannel(address)
 	if err != nil {
 		return err

@@ -59,8 +59,12 @@ func authenticate(ctx context.Context, conn net.Conn, wrap func(net.Conn, *tls.C
 	certificate := secure.ConnectionState().PeerCertificates[0]
 	subject := certificate.Subject
 	transport.partition, transport.peerName = partition, subject.CommonName
-	identity := Peer{Addr: conn.RemoteAddr(), Name: subject.CommonName, Role: cluster.Role(strings.Join(subject.OrganizationalUnit, ""))}
-	authenticated := &peerConn{Conn: secure, socket: transport, peer: identity, generation: pki.GetGeneration(certificate), revocations: revocations}
+	identity := Peer{
+		Addr: conn.RemoteAddr(), Name: subject.CommonName, Role: cluster.Role(strings.Join(subject.OrganizationalUnit, "")),
+	}
+	authenticated := &peerConn{
+		Conn: secure, socket: transport, peer: identity, generation: pki.GetGeneration(certificate), revocations: revocations,
+	}
 	if err := revocations.admitConnection(authenticated); err != nil {
 		_ = conn.Close()
 		return nil, fmt.Errorf("node %q at %s: %w", identity.Name, identity.Addr, err)

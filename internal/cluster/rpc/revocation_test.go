@@ -21,7 +21,8 @@ func TestRevocationClosesAndRefusesConnections(t *testing.T) {
 	for _, revoked := range []string{"caller", "callee"} {
 		clocktest.Run(t, func(t *testing.T) {
 			network := nodetest.NewMemoryNetwork(t)
-			server, caller := network.NewEnv(t, "callee", cluster.RoleRecord).Server, network.NewEnv(t, "caller", cluster.RoleCapture).Client
+			server, caller := network.NewEnv(t, "callee", cluster.RoleRecord).Server,
+				network.NewEnv(t, "caller", cluster.RoleCapture).Client
 			other := network.NewEnv(t, "other", cluster.RoleCapture).Client
 			clone := caller.Clone()
 			defer clone.Close()

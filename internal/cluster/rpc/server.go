@@ -106,7 +106,8 @@ func (s *Server) dispatchCall(_ any, stream grpc.ServerStream) error {
 	name, _ := grpc.MethodFromServerStream(stream)
 	handler, found := s.methods.Load(name)
 	if !found {
-		return status.Errorf(codes.Unavailable, "method %s is not served here: the node is starting, or has another role or version", name)
+		return status.Errorf(codes.Unavailable,
+			"method %s is not served here: the node is starting, or has another role or version", name)
 	}
 	return handler.(func(grpc.ServerStream) error)(stream)
 }

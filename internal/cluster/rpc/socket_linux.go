@@ -26,8 +26,10 @@ func setSocketOptions(conn net.Conn) {
 	}
 	if raw, err := tcpConn.SyscallConn(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) {
-			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(keepaliveInterval.Milliseconds()))
-			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(MaxRetransmissionInterval.Milliseconds()))
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT,
+				int(keepaliveInterval.Milliseconds()))
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS,
+				int(MaxRetransmissionInterval.Milliseconds()))
 			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
 		})
 	}
@@ -63,7 +65,8 @@ func readFully(conn net.Conn, output []byte) error {
 		output, readErr = readAvailable(descriptor, output)
 		if required := max(len(output), 1); readErr == nil && required != watermark {
 			watermark = required
-			readErr = os.NewSyscallError("setsockopt", unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVLOWAT, watermark))
+			readErr = os.NewSyscallError("setsockopt", unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVLOWAT,
+				watermark))
 		}
 		return len(output) == 0 || readErr != nil
 	})

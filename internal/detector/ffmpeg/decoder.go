@@ -118,7 +118,8 @@ func (d *Decoder) runProcess(ctx context.Context) error {
 	err = group.Wait()
 	_ = running.command.Wait()
 	return fmt.Errorf("ffmpeg failed and is restarted (%w; %v; output %q): if this persists, check that the capture node "+
-		"has spare CPU time and that its ffmpeg is 5.1 or later and can play sub_url", err, running.command.ProcessState, running.stderr.data)
+		"has spare CPU time and that its ffmpeg is 5.1 or later and can play sub_url", err, running.command.ProcessState,
+		running.stderr.data)
 }
 
 func (d *Decoder) writeFrames(ctx context.Context, running *process) error {

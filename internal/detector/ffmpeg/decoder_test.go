@@ -83,7 +83,8 @@ func TestPictureDoesNotWaitForLaterFrames(t *testing.T) {
 		small := mediatest.ReadFrames(t, mediatest.EncodeClip(t, "testsrc2=duration=2:size=320x180", encoder))
 		large := mediatest.ReadFrames(t, mediatest.EncodeClip(t, "testsrc2=duration=1:size=704x576", encoder))
 		decoder, sink := startDecoder(t, JPEG)
-		for index, frame := range mediatest.ShiftFrames(slices.Concat(small, mediatest.ShiftFrames(large, 2*time.Second)), time.Millisecond) {
+		for index, frame := range mediatest.ShiftFrames(slices.Concat(small, mediatest.ShiftFrames(large, 2*time.Second)),
+			time.Millisecond) {
 			decoder.Decode(frame)
 			if index%5 == 0 {
 				picture := receivePicture(t, decoder, sink)

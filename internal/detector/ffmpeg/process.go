@@ -54,9 +54,10 @@ func buildArguments(format Format) []string {
 	if format == JPEG {
 		output = "-pix_fmt yuvj420p -c:v mjpeg -q:v 5 -f mpjpeg"
 	}
-	return strings.Fields("-nostdin -loglevel error -filter_threads 1 -protocol_whitelist pipe -probesize 32 -fpsprobesize 0 " +
-		"-threads 1 -max_pixels 40000000 -copyts -f mp4 -i pipe:0 -vf " + strings.Join(filters, ",") +
-		" -fps_mode passthrough -enc_time_base 1:90000 -threads 1 -flush_packets 1 " + output + " pipe:1")
+	return strings.Fields(
+		"-nostdin -loglevel error -filter_threads 1 -protocol_whitelist pipe -probesize 32 -fpsprobesize 0 " +
+			"-threads 1 -max_pixels 40000000 -copyts -f mp4 -i pipe:0 -vf " + strings.Join(filters, ",") +
+			" -fps_mode passthrough -enc_time_base 1:90000 -threads 1 -flush_packets 1 " + output + " pipe:1")
 }
 
 // startProcess starts ffmpeg. When ctx ends, it is killed and all reads and writes fail.
@@ -68,7 +69,9 @@ func startProcess(ctx context.Context, format Format) (*process, error) {
 	p := &process{command: command, format: format}
 	subprocess.BindToParent(command)
 	// It parses untrusted video, so it does not get the node's tokens.
-	command.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "FAIRCAM_") })
+	command.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool {
+		return strings.HasPrefix(variable, "FAIRCAM_")
+	})
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
 	command.Stderr, command.WaitDelay = &p.stderr, time.Second
 	childInput, input, inputErr := os.Pipe()
@@ -84,7 +87,8 @@ func startProcess(ctx context.Context, format Format) (*process, error) {
 		return nil, err
 	}
 	_ = syscall.Setpriority(syscall.PRIO_PGRP, command.Process.Pid, processNiceness)
-	p.input, p.pictures, p.timestamps = bufio.NewWriterSize(input, 32<<10), bufio.NewReader(pictures), bufio.NewReader(timestamps)
+	p.input, p.pictures, p.timestamps = bufio.NewWriterSize(input, 32<<10), bufio.NewReader(pictures),
+		bufio.NewReader(timestamps)
 	return p, nil
 }
 

@@ -41,7 +41,8 @@ type client struct {
 func newClient(config Config) (*client, error) {
 	baseURL, err := url.Parse(config.URL)
 	if err != nil || baseURL.Host == "" || baseURL.Scheme != "http" && baseURL.Scheme != "https" {
-		return nil, fmt.Errorf("--inference-url %q is invalid: use the server's REST address, such as http://triton:8000", config.URL)
+		return nil, fmt.Errorf("--inference-url %q is invalid: use the server's REST address, such as http://triton:8000",
+			config.URL)
 	}
 	return &client{baseURL: baseURL, config: config, http: &http.Client{
 		Timeout:       requestTimeout,
@@ -65,7 +66,8 @@ func (c *client) fetchInputFormat(ctx context.Context) (*inputFormat, error) {
 	if len(model.Inputs) != 1 {
 		return nil, fmt.Errorf("its metadata lists %d inputs: use a model with one image input", len(model.Inputs))
 	}
-	return newInputFormat(model.Inputs[0], c.config.Encoding == EncodingBinary || slices.Contains(server.Extensions, binaryExtension), c.config.PixelMaximum)
+	return newInputFormat(model.Inputs[0], c.config.Encoding == EncodingBinary ||
+		slices.Contains(server.Extensions, binaryExtension), c.config.PixelMaximum)
 }
 
 // runInference returns the model's outputs. binaryData is the input's contents unless input.Data is.
@@ -104,13 +106,15 @@ func (c *client) sendRequest(ctx context.Context, target *url.URL, header http.H
 	defer response.Body.Close()
 	contents, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxResponseSize))
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s answered %d %.200q: check --inference-model and the server's log", target.Redacted(), response.StatusCode, contents)
+		return fmt.Errorf("%s answered %d %.200q: check --inference-model and the server's log", target.Redacted(),
+			response.StatusCode, contents)
 	}
 	if err == nil {
 		err = json.Unmarshal(contents, result)
 	}
 	if err != nil {
-		return fmt.Errorf("response of %s is not protocol JSON of at most %d bytes: %w", target.Redacted(), maxResponseSize, err)
+		return fmt.Errorf("response of %s is not protocol JSON of at most %d bytes: %w", target.Redacted(), maxResponseSize,
+			err)
 	}
 	return nil
 }

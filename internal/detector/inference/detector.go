@@ -76,7 +76,8 @@ func (d *Detector) Detect(ctx context.Context, inputs []detector.Input) []detect
 
 func (d *Detector) getInputFormat(ctx context.Context) (*inputFormat, error) {
 	if d.client == nil {
-		return nil, errors.New("no model server is configured: start the detect nodes with --inference-url, or use the motion detector")
+		return nil, errors.New(
+			"no model server is configured: start the detect nodes with --inference-url, or use the motion detector")
 	}
 	if format := d.format.Load(); format != nil {
 		return format, nil
@@ -96,11 +97,13 @@ func (d *Detector) recordFailure(err error) error {
 }
 
 // detectBatch leaves an invalid picture out of the request, so that it fails only its own camera.
-func (d *Detector) detectBatch(ctx context.Context, format *inputFormat, inputs []detector.Input, results []detector.Result) {
+func (d *Detector) detectBatch(ctx context.Context, format *inputFormat, inputs []detector.Input,
+	results []detector.Result) {
 	var contents []byte
 	var inputIndexes []int
 	for index, input := range inputs {
-		if contents, results[index].Err = format.appendPicture(contents, input.Data); results[index].Err == nil {
+		contents, results[index].Err = format.appendPicture(contents, input.Data)
+		if results[index].Err == nil {
 			inputIndexes = append(inputIndexes, index)
 		}
 	}

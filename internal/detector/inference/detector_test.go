@@ -95,14 +95,17 @@ func TestJSONRequestPerPictureWithoutBatching(t *testing.T) {
 	modelDetector, requests := startServer(t, "", `"datatype":"UINT8","shape":[1,1,2,3]`, "")
 	modelDetector.Detect(t.Context(), []detector.Input{buildInput(t), buildInput(t)})
 	require.Len(t, requests, 2)
-	require.JSONEq(t, `{"inputs":[{"name":"images","datatype":"UINT8","shape":[1,1,2,3],"data":[0,0,0,254,0,0]}]}`, string((<-requests).json))
+	require.JSONEq(t, `{"inputs":[{"name":"images","datatype":"UINT8","shape":[1,1,2,3],"data":[0,0,0,254,0,0]}]}`,
+		string((<-requests).json))
 }
 
 func TestBinaryFloatRequest(t *testing.T) {
 	modelDetector, requests := startServer(t, binaryExtension, `"datatype":"FP32","shape":[-1,3,1,2]`, "")
 	modelDetector.Detect(t.Context(), []detector.Input{buildInput(t)})
 	request, values := <-requests, make([]float32, 6)
-	require.JSONEq(t, `{"inputs":[{"name":"images","datatype":"FP32","shape":[1,3,1,2],"parameters":{"binary_data_size":24}}]}`, string(request.json))
+	require.JSONEq(t,
+		`{"inputs":[{"name":"images","datatype":"FP32","shape":[1,3,1,2],"parameters":{"binary_data_size":24}}]}`,
+		string(request.json))
 	require.NoError(t, binary.Read(bytes.NewReader(request.binary), binary.LittleEndian, values))
 	require.InDeltaSlice(t, []float32{0, 1, 0, 0, 0, 0}, values, 0.01)
 }
@@ -111,14 +114,16 @@ func TestBinaryJPEGRequest(t *testing.T) {
 	modelDetector, requests := startServer(t, binaryExtension, `"datatype":"BYTES","shape":[-1,1]`, "")
 	modelDetector.Detect(t.Context(), []detector.Input{{Data: []byte("ab")}, {Data: []byte("c")}})
 	request := <-requests
-	require.JSONEq(t, `{"inputs":[{"name":"images","datatype":"BYTES","shape":[2,1],"parameters":{"binary_data_size":11}}]}`, string(request.json))
+	require.JSONEq(t,
+		`{"inputs":[{"name":"images","datatype":"BYTES","shape":[2,1],"parameters":{"binary_data_size":11}}]}`,
+		string(request.json))
 	require.Equal(t, "\x02\x00\x00\x00ab\x01\x00\x00\x00c", string(request.binary))
 }
 
 func TestInvalidPictureFailsOnlyItsCamera(t *testing.T) {
 	modelDetector, _ := startServer(t, "", `"datatype":"UINT8","shape":[-1,1,2,3]`, yoloOutput)
 	results := modelDetector.Detect(t.Context(), []detector.Input{buildInput(t), {Data: []byte("x")}, buildInput(t)})
-	require.Equal(t, modelDetector.Result{}, results[0])
+	require.Equal(t, detector.Result{}, results[0])
 	require.ErrorContains(t, results[1].Err, "not a color JPEG")
 	require.Len(t, results[2].Detections, 1)
 }

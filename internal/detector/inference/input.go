@@ -40,11 +40,13 @@ func newInputFormat(declared tensor, useBinary bool, pixelMaximum float64) (*inp
 	}
 	if declared.Datatype != datatypeUint8 && declared.Datatype != datatypeFloat32 || len(shape) != 4 || shape[0] > 1 ||
 		shape[1] != channelCount && shape[3] != channelCount || slices.Max(shape) > maxInputDimension {
-		return nil, fmt.Errorf("input %q is %s %v: use BYTES [N], or UINT8 or FP32 [N,3,H,W] or [N,H,W,3] with N variable or 1 and H and W up to %d",
+		return nil, fmt.Errorf("input %q is %s %v: use BYTES [N], or UINT8 or FP32 [N,3,H,W] or [N,H,W,3] with N "+
+			"variable or 1 and H and W up to %d",
 			declared.Name, declared.Datatype, shape, maxInputDimension)
 	}
 	heightAndWidth := shape[1:3]
-	if format.channelsFirst = shape[1] == channelCount; format.channelsFirst {
+	format.channelsFirst = shape[1] == channelCount
+	if format.channelsFirst {
 		heightAndWidth = shape[2:4]
 	}
 	for index, variableSize := range []int{384, 640} { // Detection networks need multiples of 32.
@@ -94,7 +96,8 @@ func (f *inputFormat) appendPixels(contents, picture []byte) ([]byte, error) {
 	decoded, err := jpeg.Decode(bytes.NewReader(picture))
 	source, isColor := decoded.(*image.YCbCr)
 	if err != nil || !isColor {
-		return contents, fmt.Errorf("analysis frame of %d bytes is not a color JPEG: run one faircam version on all nodes", len(picture))
+		return contents, fmt.Errorf("analysis frame of %d bytes is not a color JPEG: run one faircam version on all nodes",
+			len(picture))
 	}
 	pixelCount := f.size.X * f.size.Y
 	pixelStride, channelStride := channelCount, 1
@@ -106,7 +109,8 @@ func (f *inputFormat) appendPixels(contents, picture []byte) ([]byte, error) {
 		for x := range f.size.X {
 			pixel := source.YCbCrAt(x*source.Rect.Dx()/f.size.X, y*source.Rect.Dy()/f.size.Y)
 			index := (y*f.size.X + x) * pixelStride
-			values[index], values[index+channelStride], values[index+2*channelStride] = color.YCbCrToRGB(pixel.Y, pixel.Cb, pixel.Cr)
+			values[index], values[index+channelStride], values[index+2*channelStride] = color.YCbCrToRGB(pixel.Y, pixel.Cb,
+				pixel.Cr)
 		}
 	}
 	contents = slices.Grow(contents, len(values)*len(f.elements[128]))

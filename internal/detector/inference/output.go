@@ -31,8 +31,10 @@ func decodeObjects(outputs []tensor, pictureCount int, inputSize image.Point) ([
 		}
 		descriptions = append(descriptions, fmt.Sprint(output.Name, output.Shape))
 	}
-	return nil, fmt.Errorf("outputs %.200s for %d pictures have no known layout: export the model with non-maximum suppression, "+
-		"as [N,K,6], [1,1,K,7] or detection_boxes, detection_scores and detection_classes", fmt.Sprint(descriptions), pictureCount)
+	return nil, fmt.Errorf(
+		"outputs %.200s for %d pictures have no known layout: export the model with non-maximum suppression, "+
+			"as [N,K,6], [1,1,K,7] or detection_boxes, detection_scores and detection_classes", fmt.Sprint(descriptions),
+		pictureCount)
 }
 
 // decodeYOLOObjects reads rows of left, top, right, bottom in input pixels, confidence and class.
@@ -61,7 +63,8 @@ func decodeSSDObjects(output tensor, pictureCount int) ([]object, error) {
 			return nil, fmt.Errorf("output %q names picture index %v in a batch of %d", output.Name, row[0], pictureCount)
 		}
 		objects = append(objects, object{
-			pictureIndex: int(row[0]), class: int(row[1]), confidence: row[2], left: row[3], top: row[4], right: row[5], bottom: row[6],
+			pictureIndex: int(row[0]), class: int(row[1]), confidence: row[2], left: row[3], top: row[4], right: row[5],
+			bottom: row[6],
 		})
 	}
 	return objects, err
@@ -70,7 +73,9 @@ func decodeSSDObjects(output tensor, pictureCount int) ([]object, error) {
 // decodeTensorFlowObjects reads the outputs of the Object Detection API, whose boxes start with y.
 func decodeTensorFlowObjects(outputs []tensor, pictureCount int) (objects []object, err error) {
 	var boxes, scores, classes []float64
-	destinations := map[string]*[]float64{"detection_boxes": &boxes, "detection_scores": &scores, "detection_classes": &classes}
+	destinations := map[string]*[]float64{
+		"detection_boxes": &boxes, "detection_scores": &scores, "detection_classes": &classes,
+	}
 	for _, output := range outputs {
 		if destination := destinations[output.Name]; destination != nil {
 			if *destination, err = decodeNumbers(output); err != nil {
@@ -79,7 +84,8 @@ func decodeTensorFlowObjects(outputs []tensor, pictureCount int) (objects []obje
 		}
 	}
 	if len(boxes) != 4*len(scores) || len(classes) != len(scores) || len(scores)%pictureCount != 0 {
-		return nil, fmt.Errorf("detection_boxes, detection_scores and detection_classes have %d, %d and %d values, not [%d,K,4], [%[4]d,K] and [%[4]d,K]",
+		return nil, fmt.Errorf("detection_boxes, detection_scores and detection_classes have %d, %d and %d values, not "+
+			"[%d,K,4], [%[4]d,K] and [%[4]d,K]",
 			len(boxes), len(scores), len(classes), pictureCount)
 	}
 	for index, score := range scores {

@@ -67,7 +67,8 @@ func isInsideZone(cells []image.Point, zone cluster.Zone) bool {
 		right, bottom := left+1.0/gridWidth, top+1.0/gridHeight
 		if detector.ContainsPoint(zone, left, top) && detector.ContainsPoint(zone, right, bottom) &&
 			detector.ContainsPoint(zone, right, top) && detector.ContainsPoint(zone, left, bottom) {
-			if remaining--; remaining == 0 {
+			remaining--
+			if remaining == 0 {
 				return true
 			}
 		}

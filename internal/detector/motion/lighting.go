@@ -49,7 +49,8 @@ func estimateLighting(background, current *grid) (estimate lighting, noise float
 	for step := -gainStepCount; step <= gainStepCount; step++ {
 		candidate, cost := evaluateGain(samples, float32(math.Pow(gainStep, float64(step))))
 		// The penalty keeps the gain at 1 in a scene with too little contrast to measure it.
-		if cost += getMagnitude(float32(step*len(samples))) / 50; cost < bestCost {
+		cost += getMagnitude(float32(step*len(samples))) / 50
+		if cost < bestCost {
 			estimate, bestCost = candidate, cost
 		}
 	}

@@ -37,7 +37,9 @@ func (m *mask) encode() []byte { return append([]byte{maskVersion}, m[:]...) }
 
 func decodeMask(data []byte) (mask, error) {
 	if len(data) != 1+len(mask{}) || data[0] != maskVersion {
-		return mask{}, fmt.Errorf("analysis frame of %d bytes is not a version %d motion mask: run one faircam version on all nodes", len(data), maskVersion)
+		return mask{},
+			fmt.Errorf("analysis frame of %d bytes is not a version %d motion mask: run one faircam version on all nodes",
+				len(data), maskVersion)
 	}
 	return mask(data[1:]), nil
 }

@@ -69,7 +69,8 @@ func TestOnlyObjectInsideZoneIsDetected(t *testing.T) {
 func TestMinObjectArea(t *testing.T) {
 	small := scene{object: image.Rect(480, 240, 492, 252)}
 	require.Empty(t, detectScenes(t, detector.Input{}, scene{}, small)[1])
-	require.Len(t, detectScenes(t, detector.Input{Options: cluster.DetectionOptions{MinObjectArea: 0.0005}}, scene{}, small)[1], 1)
+	require.Len(t, detectScenes(t, detector.Input{Options: cluster.DetectionOptions{MinObjectArea: 0.0005}}, scene{},
+		small)[1], 1)
 }
 
 func TestOnScreenClockCountsOnlyInsideExplicitZone(t *testing.T) {
@@ -80,12 +81,14 @@ func TestOnScreenClockCountsOnlyInsideExplicitZone(t *testing.T) {
 
 func TestNoiseAndLightingHideNoObjectAndAreNone(t *testing.T) {
 	for name, changed := range map[string]scene{
-		"noise": {noiseAmplitude: 45}, "brighter": {offset: 60}, "darker": {offset: -50}, "dimmed": {gainChange: -0.55, noiseAmplitude: 10},
+		"noise": {noiseAmplitude: 45}, "brighter": {offset: 60}, "darker": {offset: -50},
+		"dimmed":      {gainChange: -0.55, noiseAmplitude: 10},
 		"overexposed": {gainChange: 0.6}, "lower_contrast": {gainChange: -0.4, offset: 70},
 	} {
 		occupied := changed
 		occupied.object = insideObject
-		detections := detectScenes(t, detector.Input{}, scene{noiseAmplitude: changed.noiseAmplitude}, changed, scene{}, changed, occupied)
+		detections := detectScenes(t, detector.Input{}, scene{noiseAmplitude: changed.noiseAmplitude}, changed, scene{},
+			changed, occupied)
 		require.Equal(t, make([][]detector.Detection, 4), detections[:4], name)
 		require.Len(t, detections[4], 1, name)
 	}

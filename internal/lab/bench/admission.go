@@ -42,8 +42,11 @@ func (c *simulatedCamera) buildSpec() api.CameraSpec {
 func (r *coordinator) checkCameraIDs(ctx context.Context) error {
 	cameras, err := r.cluster.fetchCameras(ctx)
 	for _, existing := range cameras {
-		if existing.Name != cameraName && slices.ContainsFunc(r.plan.Cameras, func(planned scenario.Camera) bool { return planned.ID == existing.ID }) {
-			return fmt.Errorf("the cluster already has a camera %q, which the run would replace: remove it or use another cluster", existing.ID)
+		if existing.Name != cameraName && slices.ContainsFunc(r.plan.Cameras, func(planned scenario.Camera) bool {
+			return planned.ID == existing.ID
+		}) {
+			return fmt.Errorf(
+				"the cluster already has a camera %q, which the run would replace: remove it or use another cluster", existing.ID)
 		}
 	}
 	return err
@@ -61,8 +64,11 @@ func (r *coordinator) startCameras(ctx context.Context) (time.Duration, error) {
 			return 0, err
 		}
 	}
-	r.logger.Info("cameras admitted", "camera_count", len(cameras), "elapsed", time.Since(admittedAt).Round(time.Millisecond))
-	err = pollUntil(ctx, cameraStartTimeout, 250*time.Millisecond, func() error { return r.checkCamerasStarted(ctx, cameras) })
+	r.logger.Info("cameras admitted", "camera_count", len(cameras), "elapsed",
+		time.Since(admittedAt).Round(time.Millisecond))
+	err = pollUntil(ctx, cameraStartTimeout, 250*time.Millisecond, func() error {
+		return r.checkCamerasStarted(ctx, cameras)
+	})
 	return time.Since(admittedAt), err
 }
 
@@ -80,7 +86,8 @@ func (r *coordinator) admitCameras(ctx context.Context, cameras []*simulatedCame
 		})
 	})
 	for index, result := range slices.Backward(results) {
-		if cameras[index].isAdmitted = result.Problem == nil; result.Problem != nil {
+		cameras[index].isAdmitted = result.Problem == nil
+		if result.Problem != nil {
 			err = fmt.Errorf("camera %s was not admitted: %w", result.ID, result.Problem)
 		}
 	}
@@ -102,7 +109,8 @@ func (r *coordinator) checkCamerasStarted(ctx context.Context, cameras []*simula
 		if state == nil {
 			state = &api.Camera{ID: camera.ID, State: "not listed"}
 		}
-		if state.State != string(cluster.CameraRecording) || state.AcknowledgedUntil == nil || !camera.Class.RecordOnly && state.NewestAnalyzed == nil {
+		if state.State != string(cluster.CameraRecording) || state.AcknowledgedUntil == nil || !camera.Class.RecordOnly &&
+			state.NewestAnalyzed == nil {
 			waiting = append(waiting, state)
 		}
 	}
@@ -110,8 +118,10 @@ func (r *coordinator) checkCamerasStarted(ctx context.Context, cameras []*simula
 		return nil
 	}
 	first := waiting[0]
-	return fmt.Errorf("%d of %d cameras are not yet recorded and analyzed; %s on %q is %s (%q) and its analysis is %s (%q)",
-		len(waiting), len(cameras), first.ID, first.Owner, first.State, first.Message, first.AnalysisState, first.AnalysisMessage)
+	return fmt.Errorf(
+		"%d of %d cameras are not yet recorded and analyzed; %s on %q is %s (%q) and its analysis is %s (%q)",
+		len(waiting), len(cameras), first.ID, first.Owner, first.State, first.Message, first.AnalysisState,
+		first.AnalysisMessage)
 }
 
 // removeCameras stops an attached cluster from recording after the run. Retention deletes the video.
@@ -126,7 +136,9 @@ func (r *coordinator) removeCameras(ctx context.Context) {
 	group.SetLimit(maxConcurrentRemovals)
 	for _, camera := range r.simulators.listAdmitted() {
 		group.Go(func() error {
-			return r.cluster.gateways.SendRequest(func(client *apiclient.Client) error { return client.RemoveCamera(ctx, camera.ID) })
+			return r.cluster.gateways.SendRequest(func(client *apiclient.Client) error {
+				return client.RemoveCamera(ctx, camera.ID)
+			})
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -137,7 +149,8 @@ func (r *coordinator) removeCameras(ctx context.Context) {
 // offerCameras offers new cameras one at a time, evenly over the step. Each must be refused clearly,
 // or else be recorded and analyzed like any other camera.
 func (t *timeline) offerCameras(ctx context.Context, step scenario.Step) error {
-	cameras, err := t.simulators.addCameras(ctx, scenario.GenerateCameras(t.plan.Scenario, fmt.Sprintf("offered-%08x", uint32(step.Seed)), step.Count))
+	cameras, err := t.simulators.addCameras(ctx,
+		scenario.GenerateCameras(t.plan.Scenario, fmt.Sprintf("offered-%08x", uint32(step.Seed)), step.Count))
 	if err != nil {
 		return err
 	}
@@ -148,7 +161,8 @@ func (t *timeline) offerCameras(ctx context.Context, step scenario.Step) error {
 		if !t.schedule.sleepUntil(ctx, step.At+step.Duration*time.Duration(index)/time.Duration(len(cameras))) {
 			break
 		}
-		_, err := checker.FetchReply(ctx, t.cluster.gateways, func(ctx context.Context, client *apiclient.Client) (api.Camera, error) {
+		_, err := checker.FetchReply(ctx, t.cluster.gateways, func(ctx context.Context, client *apiclient.Client) (api.Camera,
+			error) {
 			return client.PutCamera(ctx, camera.ID, camera.buildSpec())
 		})
 		switch {
@@ -160,7 +174,8 @@ func (t *timeline) offerCameras(ctx context.Context, step scenario.Step) error {
 			t.addMeasure(step, "refused_cameras", 1)
 		default:
 			t.addObservations(&checker.Observations{Violations: []checker.Violation{checker.NewViolation(
-				checker.UnclearRefusal, camera.ID, t.schedule.getElapsed(), "expected admission, or status 503 with Retry-After and a resource: %v", err)}})
+				checker.UnclearRefusal, camera.ID, t.schedule.getElapsed(),
+				"expected admission, or status 503 with Retry-After and a resource: %v", err)}})
 		}
 	}
 	return observers.Wait()
@@ -176,5 +191,6 @@ func (t *timeline) observeOfferedCamera(ctx context.Context, camera scenario.Cam
 
 func isClearRefusal(err error) bool {
 	problem, isProblem := errors.AsType[*api.Problem](err)
-	return isProblem && problem.Status == http.StatusServiceUnavailable && problem.Resource != "" && problem.RetryAfterSeconds > 0
+	return isProblem && problem.Status == http.StatusServiceUnavailable && problem.Resource != "" &&
+		problem.RetryAfterSeconds > 0
 }

@@ -78,13 +78,16 @@ func (c *Command) startLocalCluster(ctx context.Context, t *testCluster, plan *s
 		Scheduler: c.Scheduler, CostScale: settings.CostScale, EnableFaultInjection: true,
 	}
 	for _, member := range plan.Nodes {
-		spec := launcher.NodeSpec{Name: member.Name, Role: member.Role, Machine: member.Machine, Args: settings.Arguments[member.Role]}
+		spec := launcher.NodeSpec{
+			Name: member.Name, Role: member.Role, Machine: member.Machine, Args: settings.Arguments[member.Role],
+		}
 		if member.Cores > 0 {
 			spec.Environment = []string{fmt.Sprintf("GOMAXPROCS=%d", member.Cores)}
 		}
 		options.Nodes = append(options.Nodes, spec)
 	}
-	c.logger.Info("starting the cluster", "node_count", len(plan.Nodes), "disk_quota", humanize.Bytes(uint64(quota)), "directory", directory)
+	c.logger.Info("starting the cluster", "node_count", len(plan.Nodes), "disk_quota", humanize.Bytes(uint64(quota)),
+		"directory", directory)
 	started, err := launcher.Start(ctx, options)
 	if err != nil {
 		return err
@@ -202,7 +205,8 @@ func (c *Command) discoverNodes(ctx context.Context, t *testCluster) error {
 		if member.Alive {
 			t.nodes = append(t.nodes, &launcher.Node{
 				Name: member.Name, Role: cluster.Role(member.Role), Machine: member.Machine, Address: member.Address,
-				MetricsURL: "http://" + net.JoinHostPort(host, strconv.Itoa(port+c.MetricsPortOffset)), APIURL: gatewayURLs[member.Name],
+				MetricsURL: "http://" + net.JoinHostPort(host, strconv.Itoa(port+c.MetricsPortOffset)),
+				APIURL:     gatewayURLs[member.Name],
 			})
 		}
 	}
@@ -254,7 +258,8 @@ func (t *testCluster) measureClock(ctx context.Context) (clockOffset, error) {
 		lowest, highest = max(lowest, time.Until(status.Time)), min(highest, status.Time.Sub(sentAt))
 	}
 	if lowest > highest+maxClockJitter {
-		return clockOffset{}, fmt.Errorf("measure the cluster clock: the times of %d status replies disagree by %v", clockSampleCount, lowest-highest)
+		return clockOffset{}, fmt.Errorf("measure the cluster clock: the times of %d status replies disagree by %v",
+			clockSampleCount, lowest-highest)
 	}
 	offset := min(max(0, lowest), highest)
 	return clockOffset{Source: "cluster", Offset: offset, ErrorBound: max(highest-offset, offset-lowest)}, nil

@@ -99,13 +99,15 @@ func (c *Command) validateFlags() error {
 	case c.ShardIndex < 0 || c.ShardIndex >= c.ShardCount:
 		return fmt.Errorf("--shard-index is %d: use 0 to %d, or raise --shard-count", c.ShardIndex, c.ShardCount-1)
 	case c.ConsoleShardCount < 0 || c.ConsoleShardCount >= c.ShardCount:
-		return fmt.Errorf("--console-shard-count is %d: use 0 to %d, or raise --shard-count", c.ConsoleShardCount, c.ShardCount-1)
+		return fmt.Errorf("--console-shard-count is %d: use 0 to %d, or raise --shard-count", c.ConsoleShardCount,
+			c.ShardCount-1)
 	case c.ShardCount > 1 && (c.Coordinator == "" || c.SimulatorToken == "" || !c.isAttached()):
 		return fmt.Errorf("--shard-count is %d: also set --attach, --coordinator and --simulator-token", c.ShardCount)
 	case len(c.Attach) > 0 && c.Token == "":
 		return errors.New("--attach needs the cluster's admin token: set FAIRCAM_TOKEN")
 	}
-	return errors.Join(checkWritable("--report", c.Report), checkWritable("--plot", c.Plot), checkWritable("--save-run", c.SaveRun))
+	return errors.Join(checkWritable("--report", c.Report), checkWritable("--plot", c.Plot),
+		checkWritable("--save-run", c.SaveRun))
 }
 
 func (c *Command) loadPlan() (*scenario.Plan, error) {

@@ -105,13 +105,16 @@ func (r *coordinator) chooseStart(ctx context.Context) error {
 	}
 	leadTime := checker.LeadTime
 	if !r.StartAt.IsZero() {
-		if leadTime = time.Until(r.StartAt); leadTime < checker.LeadTime {
-			return fmt.Errorf("--start-at is %s, but the run was ready only at %s: choose a later time", r.StartAt.Format(time.RFC3339), time.Now().Format(time.RFC3339))
+		leadTime = time.Until(r.StartAt)
+		if leadTime < checker.LeadTime {
+			return fmt.Errorf("--start-at is %s, but the run was ready only at %s: choose a later time",
+				r.StartAt.Format(time.RFC3339), time.Now().Format(time.RFC3339))
 		}
 	}
 	r.schedule = schedule{start: time.Now().Add(leadTime), clusterOffset: offset}
 	r.shards.announceStart(r.schedule.getClusterStart())
-	r.logger.Info("timeline scheduled", "start", r.schedule.start.UTC().Format(time.RFC3339Nano), "duration", r.plan.Scenario.Duration)
+	r.logger.Info("timeline scheduled", "start", r.schedule.start.UTC().Format(time.RFC3339Nano), "duration",
+		r.plan.Scenario.Duration)
 	return nil
 }
 
@@ -157,7 +160,9 @@ func (r *coordinator) measureScenario(ctx context.Context, record *runRecord) er
 	}
 	r.logger.Info("shard results merged", "camera_count", len(record.Observations.Cameras))
 	if count := record.Observations.Counters.UnreadSegmentCount; count > 0 {
-		record.Errors = append(record.Errors, fmt.Sprintf("reads were too slow to verify %d segments before they expired: raise cluster.retention or add shards", count))
+		record.Errors = append(record.Errors,
+			fmt.Sprintf("reads were too slow to verify %d segments before they expired: raise cluster.retention or add shards",
+				count))
 	}
 	return ctx.Err()
 }

@@ -84,7 +84,8 @@ func (s *shardServer) authorizeShard(handle func(http.ResponseWriter, *http.Requ
 		case subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte(s.authorization)) != 1:
 			http.Error(writer, "--simulator-token differs from the coordinator's", http.StatusUnauthorized)
 		case request.Header.Get(planHeader) != s.fingerprint || index < 1 || index >= s.shardCount:
-			http.Error(writer, "give every shard the same scenario, --cameras, --seed, --shard-count and --console-shard-count", http.StatusConflict)
+			http.Error(writer, "give every shard the same scenario, --cameras, --seed, --shard-count and --console-shard-count",
+				http.StatusConflict)
 		default:
 			handle(writer, request, index)
 		}
@@ -126,7 +127,9 @@ func (s *shardServer) announceStart(clusterStart time.Time) {
 
 // mergeResults adds the results that arrive in time to total, and fails unless all do.
 func (s *shardServer) mergeResults(ctx context.Context, total *shardResult) error {
-	err := pollUntil(ctx, shardResultTimeout, 100*time.Millisecond, func() error { return checkAllShards(s, s.results, "sent no result") })
+	err := pollUntil(ctx, shardResultTimeout, 100*time.Millisecond, func() error {
+		return checkAllShards(s, s.results, "sent no result")
+	})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, result := range s.results {
@@ -181,7 +184,8 @@ func (c *Command) runRemoteShard(ctx context.Context, plan *scenario.Plan) error
 }
 
 // callCoordinator retries until the coordinator replies, since shards may start before it.
-func (c *Command) callCoordinator(ctx context.Context, plan *scenario.Plan, method, resource string, body []byte, reply any) error {
+func (c *Command) callCoordinator(ctx context.Context, plan *scenario.Plan, method, resource string, body []byte,
+	reply any) error {
 	url := fmt.Sprintf("http://%s/v1/shards/%d/%s", c.Coordinator, c.ShardIndex, resource)
 	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: shardJoinTimeout}
 	timeout := shardJoinTimeout
@@ -195,7 +199,9 @@ func (c *Command) callCoordinator(ctx context.Context, plan *scenario.Plan, meth
 			rejection = fmt.Errorf("--coordinator is %q: use HOST:PORT", c.Coordinator)
 			return nil
 		}
-		request.Header = http.Header{"Authorization": {"Bearer " + c.SimulatorToken}, planHeader: {c.computeFingerprint(plan)}}
+		request.Header = http.Header{
+			"Authorization": {"Bearer " + c.SimulatorToken}, planHeader: {c.computeFingerprint(plan)},
+		}
 		response, err := client.Do(request)
 		if err != nil {
 			return err

@@ -34,9 +34,12 @@ type injectedState struct {
 }
 
 // performInjectedFault applies a step to target, one of nodes, and returns when it is undone.
-func (t *timeline) performInjectedFault(ctx context.Context, step scenario.Step, target *launcher.Node, nodes []*launcher.Node) error {
+func (t *timeline) performInjectedFault(ctx context.Context, step scenario.Step, target *launcher.Node,
+	nodes []*launcher.Node) error {
 	holdParameter := func(fault, field string, value any) error {
-		return t.holdFault(ctx, step, func(isActive bool) error { return t.setParameter(ctx, target, fault, field, value, isActive) })
+		return t.holdFault(ctx, step, func(isActive bool) error {
+			return t.setParameter(ctx, target, fault, field, value, isActive)
+		})
 	}
 	switch step.Fault {
 	case scenario.SlowDisk:
@@ -87,20 +90,23 @@ func (t *timeline) injectFault(ctx context.Context, target *launcher.Node, fault
 	return nil
 }
 
-func (t *timeline) setParameter(ctx context.Context, target *launcher.Node, fault, field string, value any, isActive bool) error {
+func (t *timeline) setParameter(ctx context.Context, target *launcher.Node, fault, field string, value any,
+	isActive bool) error {
 	state := t.injected[target]
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	if state.parameters[fault] == nil {
 		state.parameters[fault] = map[string]any{}
 	}
-	if delete(state.parameters[fault], field); isActive {
+	delete(state.parameters[fault], field)
+	if isActive {
 		state.parameters[fault][field] = value
 	}
 	return t.injectFault(ctx, target, fault, state.parameters[fault])
 }
 
-func (t *timeline) setPartition(ctx context.Context, step scenario.Step, target *launcher.Node, peers []string, isActive bool) error {
+func (t *timeline) setPartition(ctx context.Context, step scenario.Step, target *launcher.Node, peers []string,
+	isActive bool) error {
 	var own, combined rpc.PartitionRules
 	if isActive && step.Direction != scenario.DirectionOutbound {
 		own.BlockFrom = peers
@@ -113,7 +119,8 @@ func (t *timeline) setPartition(ctx context.Context, step scenario.Step, target 
 	defer state.mutex.Unlock()
 	state.partitions[step.Name] = own
 	for _, rules := range state.partitions {
-		combined.BlockFrom, combined.BlockTo = append(combined.BlockFrom, rules.BlockFrom...), append(combined.BlockTo, rules.BlockTo...)
+		combined.BlockFrom, combined.BlockTo = append(combined.BlockFrom, rules.BlockFrom...),
+			append(combined.BlockTo, rules.BlockTo...)
 	}
 	return t.injectFault(ctx, target, node.PartitionFault, combined)
 }
@@ -146,7 +153,9 @@ func listSyncDelays(step scenario.Step) []syncDelayChange {
 	switch step.Pattern {
 	case scenario.PatternGradual:
 		for index := range time.Duration(gradualStepCount) {
-			changes = append(changes, syncDelayChange{step.At + step.Duration/2*index/gradualStepCount, step.SyncDelay * (index + 1) / gradualStepCount})
+			changes = append(changes, syncDelayChange{
+				step.At + step.Duration/2*index/gradualStepCount, step.SyncDelay * (index + 1) / gradualStepCount,
+			})
 		}
 	case scenario.PatternIntermittent:
 		for at, delay := step.At, step.SyncDelay; at < step.End(); at, delay = at+intermittentPeriod, step.SyncDelay-delay {

@@ -43,7 +43,8 @@ func (t *timeline) performProcessFault(ctx context.Context, step scenario.Step, 
 			}
 		}
 		if elapsed := t.schedule.getElapsed(); elapsed > step.End()+checker.FaultTail {
-			return fmt.Errorf("restarting %d nodes took %v, so later entries may have overlapped it: raise its duration", len(nodes), elapsed-step.At)
+			return fmt.Errorf("restarting %d nodes took %v, so later entries may have overlapped it: raise its duration",
+				len(nodes), elapsed-step.At)
 		}
 		return nil
 	}

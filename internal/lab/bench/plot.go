@@ -40,11 +40,14 @@ type latencyMeasure struct {
 
 var latencyMeasures = []latencyMeasure{
 	{"onset to alert", checker.AlertLatencyLimit,
-		func(r *Report) checker.Percentiles { return r.OnsetToAlert }, func(p checker.Point) checker.Percentiles { return p.OnsetToAlert }},
+		func(r *Report) checker.Percentiles { return r.OnsetToAlert },
+		func(p checker.Point) checker.Percentiles { return p.OnsetToAlert }},
 	{"recording lag", checker.RecordingLagLimit,
-		func(r *Report) checker.Percentiles { return r.RecordingLag }, func(p checker.Point) checker.Percentiles { return p.RecordingLag }},
+		func(r *Report) checker.Percentiles { return r.RecordingLag },
+		func(p checker.Point) checker.Percentiles { return p.RecordingLag }},
 	{"frame age", checker.FrameAgeLimit,
-		func(r *Report) checker.Percentiles { return r.FrameAge }, func(p checker.Point) checker.Percentiles { return p.FrameAge }},
+		func(r *Report) checker.Percentiles { return r.FrameAge },
+		func(p checker.Point) checker.Percentiles { return p.FrameAge }},
 }
 
 // plot draws the worst healthy camera of each second, for several runs of one scenario. The first
@@ -59,9 +62,12 @@ func writePlot(output io.Writer, reports []*Report) error {
 	lanes, laneCount := p.assignLanes()
 	panelsTop := float64(titleHeight + laneCount*laneHeight)
 	bottom := panelsTop + float64(len(latencyMeasures)*(panelHeight+panelSpacing))
-	fmt.Fprintf(p, `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %.0f" font-family="sans-serif" font-size="11">`+"\n", plotWidth, bottom+axisHeight)
+	fmt.Fprintf(p,
+		`<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %.0f" font-family="sans-serif" font-size="11">`+"\n",
+		plotWidth, bottom+axisHeight)
 	p.drawRectangle(0, 0, plotWidth, bottom+axisHeight, `fill="white"`)
-	p.drawText(plotLeft, 22, `font-size="14" font-weight="bold"`, fmt.Sprintf("%s, %d cameras: worst healthy camera of each second", first.Scenario, first.CameraCount))
+	p.drawText(plotLeft, 22, `font-size="14" font-weight="bold"`,
+		fmt.Sprintf("%s, %d cameras: worst healthy camera of each second", first.Scenario, first.CameraCount))
 	for index, report := range reports {
 		x := float64(plotRight - 70*(len(reports)-index))
 		p.drawRectangle(x, 17, 20, 3, fmt.Sprintf(`fill="%s"`, seriesColors[index%len(seriesColors)]))
@@ -107,7 +113,8 @@ func (p plot) drawPanel(measure latencyMeasure, top float64) {
 	scaleY := func(valueMS float64) float64 {
 		return top + panelHeight*(1-math.Log(min(max(valueMS, plotMinMS), plotMaxMS)/plotMinMS)/math.Log(plotMaxMS/plotMinMS))
 	}
-	p.drawText(plotLeft, top-6, `font-weight="bold"`, fmt.Sprintf("%s (dashed: the promise of %.0f s)", measure.title, measure.limit.Seconds()))
+	p.drawText(plotLeft, top-6, `font-weight="bold"`, fmt.Sprintf("%s (dashed: the promise of %.0f s)", measure.title,
+		measure.limit.Seconds()))
 	for _, fault := range p.reports[0].Faults {
 		x := p.scaleX(fault.StartSeconds)
 		p.drawRectangle(x, top, p.scaleX(fault.EndSeconds)-x, panelHeight, `fill="#e6b422" fill-opacity="0.08"`)
@@ -117,7 +124,8 @@ func (p plot) drawPanel(measure latencyMeasure, top float64) {
 		p.drawText(plotLeft-6, scaleY(seconds*1000)+4, `text-anchor="end"`, fmt.Sprintf("%g s", seconds))
 	}
 	p.drawRectangle(plotLeft, top, plotRight-plotLeft, panelHeight, `fill="none" stroke="#888"`)
-	fmt.Fprintf(p, `<path d="M%d %.1fH%d" stroke="black" stroke-dasharray="6 4"/>`+"\n", plotLeft, scaleY(float64(measure.limit.Milliseconds())), plotRight)
+	fmt.Fprintf(p, `<path d="M%d %.1fH%d" stroke="black" stroke-dasharray="6 4"/>`+"\n", plotLeft,
+		scaleY(float64(measure.limit.Milliseconds())), plotRight)
 	for index, report := range p.reports {
 		fmt.Fprintf(p, `<polyline fill="none" stroke="%s" stroke-width="1.6" points="`, seriesColors[index%len(seriesColors)])
 		for _, point := range report.Series {

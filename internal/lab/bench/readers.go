@@ -50,7 +50,8 @@ func stallUntilDone(ctx context.Context, _ time.Time) bool {
 // startReaders starts this shard's share of the playback clients and of the timeline's reader faults.
 func (s *shard) startReaders(ctx context.Context, group *sync.WaitGroup) {
 	settings := s.plan.Scenario
-	steps := append([]scenario.Step{{Seed: settings.Seed, Entry: scenario.Entry{Duration: settings.Duration, Count: settings.Readers.Playbacks}}}, s.plan.Steps...)
+	steps := append([]scenario.Step{{Seed: settings.Seed,
+		Entry: scenario.Entry{Duration: settings.Duration, Count: settings.Readers.Playbacks}}}, s.plan.Steps...)
 	for _, step := range steps {
 		for _, index := range s.clients.listIndexes(step.Count) {
 			runClient := s.buildClient(step, index)
@@ -73,7 +74,9 @@ func (s *shard) startReaders(ctx context.Context, group *sync.WaitGroup) {
 func (s *shard) buildClient(step scenario.Step, index int) func(context.Context) {
 	cameras := s.plan.Cameras
 	random := rand.New(rand.NewPCG(step.Seed, uint64(index)))
-	p := player{chooseCamera: func() scenario.Camera { return cameras[random.IntN(len(cameras))] }, waitBeforeRead: checker.SleepUntil}
+	p := player{chooseCamera: func() scenario.Camera {
+		return cameras[random.IntN(len(cameras))]
+	}, waitBeforeRead: checker.SleepUntil}
 	switch step.Fault {
 	case "":
 		zipf := rand.NewZipf(random, s.plan.Scenario.Readers.ZipfExponent, 1, uint64(len(cameras)-1))
@@ -114,7 +117,8 @@ func (s *shard) playClips(ctx context.Context, p player) {
 		for attempt := 0; attempt == 0 || err != nil && attempt < playbackAttemptCount; attempt++ {
 			err = s.gateways.SendRequest(func(client *apiclient.Client) error {
 				// Neither the end of the step nor a clip that lies in a gap is a failure.
-				if err := s.playClip(ctx, client, p, camera, buffer, &sample); ctx.Err() == nil && apiclient.GetStatusCode(err) != http.StatusNotFound {
+				if err := s.playClip(ctx, client, p, camera, buffer, &sample); ctx.Err() == nil &&
+					apiclient.GetStatusCode(err) != http.StatusNotFound {
 					return err
 				}
 				return nil
@@ -133,10 +137,13 @@ func (s *shard) playClips(ctx context.Context, p player) {
 	}
 }
 
-func (s *shard) playClip(ctx context.Context, client *apiclient.Client, p player, camera scenario.Camera, buffer []byte, sample *playbackSample) error {
+func (s *shard) playClip(ctx context.Context, client *apiclient.Client, p player, camera scenario.Camera, buffer []byte,
+	sample *playbackSample) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timer := time.AfterFunc(playbackTimeout, func() { cancel(errors.New("no video arrived within " + playbackTimeout.String())) })
+	timer := time.AfterFunc(playbackTimeout, func() {
+		cancel(errors.New("no video arrived within " + playbackTimeout.String()))
+	})
 	defer timer.Stop()
 	end := s.schedule.getClusterStart().Add(sample.At - clipDelay)
 	video, err := client.OpenVideo(ctx, camera.ID, end.Add(-clipLength), end)

@@ -68,7 +68,8 @@ func loadRunRecord(path string) (*runRecord, error) {
 		return nil, fmt.Errorf("--load-run %s is not a file of --save-run: %w", path, err)
 	}
 	if record.Version != runRecordVersion || record.Observations == nil {
-		return nil, fmt.Errorf("--load-run %s has version %d, expected %d: use the release that saved it", path, record.Version, runRecordVersion)
+		return nil, fmt.Errorf("--load-run %s has version %d, expected %d: use the release that saved it", path,
+			record.Version, runRecordVersion)
 	}
 	return record, nil
 }
@@ -83,7 +84,8 @@ func encodeCompressed(output io.Writer, value any) error {
 }
 
 func decodeCompressed(input io.Reader, value any) error {
-	mode, err := cbor.DecOptions{MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+	mode, err := cbor.DecOptions{MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32,
+		UTF8: cbor.UTF8DecodeInvalid}.DecMode()
 	if err != nil {
 		return err
 	}

@@ -124,7 +124,9 @@ func (r *Report) addRunMeasures(record *runRecord) {
 	measures := r.Measures
 	measures["startup_ms"] = checker.ConvertToMilliseconds(record.StartupTime)
 	for _, offset := range record.ClockOffsets {
-		clock := ClockReport{offset.Source, checker.ConvertToMilliseconds(offset.Offset), checker.ConvertToMilliseconds(offset.ErrorBound)}
+		clock := ClockReport{
+			offset.Source, checker.ConvertToMilliseconds(offset.Offset), checker.ConvertToMilliseconds(offset.ErrorBound),
+		}
 		r.Clocks = append(r.Clocks, clock)
 		measures["clock_offset_ms.max"] = max(measures["clock_offset_ms.max"], math.Abs(clock.OffsetMS))
 		measures["clock_error_bound_ms.max"] = max(measures["clock_error_bound_ms.max"], clock.ErrorBoundMS)
@@ -198,5 +200,7 @@ func (r *Report) evaluateTarget(target scenario.Target) TargetResult {
 	if !found {
 		return TargetResult{Target: target}
 	}
-	return TargetResult{Target: target, Value: &value, Met: *cmp.Or(target.Min, &value) <= value && value <= *cmp.Or(target.Max, &value)}
+	return TargetResult{
+		Target: target, Value: &value, Met: *cmp.Or(target.Min, &value) <= value && value <= *cmp.Or(target.Max, &value),
+	}
 }

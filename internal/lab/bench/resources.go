@@ -94,7 +94,9 @@ func (r *coordinator) sampleProcesses(ctx context.Context) []processHistory {
 		err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
 		return processSample{CPUSeconds: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()}, err
 	})
-	startSampler(checker.Node{Name: "machine", Role: roleMachine}, func(context.Context) (processSample, error) { return readMachineCPU() })
+	startSampler(checker.Node{Name: "machine", Role: roleMachine}, func(context.Context) (processSample, error) {
+		return readMachineCPU()
+	})
 	group.Wait()
 	return histories
 }
@@ -107,7 +109,8 @@ func readMachineCPU() (processSample, error) {
 		return processSample{}, err
 	}
 	var user, nice, system, idle, ioWait, interrupt, softInterrupt, steal float64
-	_, err = fmt.Sscanf(string(data), "cpu %f %f %f %f %f %f %f %f", &user, &nice, &system, &idle, &ioWait, &interrupt, &softInterrupt, &steal)
+	_, err = fmt.Sscanf(string(data), "cpu %f %f %f %f %f %f %f %f", &user, &nice, &system, &idle, &ioWait, &interrupt,
+		&softInterrupt, &steal)
 	return processSample{CPUSeconds: (user + nice + system + interrupt + softInterrupt + steal) / ticksPerSecond}, err
 }
 
@@ -147,7 +150,8 @@ func summarizeUsage(histories []processHistory, window checker.Interval) map[clu
 		if len(samples) < 2 {
 			continue
 		}
-		usage, seconds, peakRSS := usages[history.Node.Role], (samples[len(samples)-1].At - samples[0].At).Seconds(), samples[0].RSSBytes
+		usage, seconds, peakRSS := usages[history.Node.Role], (samples[len(samples)-1].At - samples[0].At).Seconds(),
+			samples[0].RSSBytes
 		for index, sample := range samples[1:] {
 			previous := samples[index]
 			if !isSameProcess(previous, sample) {
@@ -155,7 +159,8 @@ func summarizeUsage(histories []processHistory, window checker.Interval) map[clu
 			}
 			usage.Cores += (sample.CPUSeconds - previous.CPUSeconds) / seconds
 			usage.CalibratedCores += (sample.CalibratedSeconds - previous.CalibratedSeconds) / seconds
-			if peakRSS = max(peakRSS, sample.RSSBytes); isSameProcess(samples[0], sample) {
+			peakRSS = max(peakRSS, sample.RSSBytes)
+			if isSameProcess(samples[0], sample) {
 				usage.RSSGrowthMiB = max(usage.RSSGrowthMiB, (sample.RSSBytes-samples[0].RSSBytes)/mebibyte)
 			}
 		}

@@ -76,7 +76,9 @@ func (t *timeline) selectNodes(ctx context.Context, step scenario.Step) ([]*laun
 		nodes = nodes[:min(selector.Count, len(nodes))]
 	}
 	if chosen := nodes; selector.WholeMachine {
-		nodes = slices.DeleteFunc(slices.Clone(t.cluster.nodes), func(member *launcher.Node) bool { return !sharesMachine(member, chosen) })
+		nodes = slices.DeleteFunc(slices.Clone(t.cluster.nodes), func(member *launcher.Node) bool {
+			return !sharesMachine(member, chosen)
+		})
 	}
 	for _, member := range nodes {
 		t.activeFaultCounts[member]++
@@ -102,7 +104,8 @@ func (t *timeline) scoreNodes(ctx context.Context, selection string) (map[string
 	case scenario.SelectControlLeader:
 		return scores, pollUntil(ctx, selectionTimeout, 100*time.Millisecond, func() error {
 			status, err := t.cluster.fetchStatus(ctx)
-			if scores[status.ControlLeader] = 1; err == nil && status.ControlLeader == "" {
+			scores[status.ControlLeader] = 1
+			if err == nil && status.ControlLeader == "" {
 				return errors.New("the control nodes have no leader")
 			}
 			return err
@@ -113,9 +116,10 @@ func (t *timeline) scoreNodes(ctx context.Context, selection string) (map[string
 
 // selectPeers returns the names of the nodes on the other side of a partition.
 func (t *timeline) selectPeers(step scenario.Step, isolated []*launcher.Node) []string {
-	peers := slices.DeleteFunc(t.listCandidates(scenario.NodeSelector{Role: step.Peers.Role}), func(member *launcher.Node) bool {
-		return sharesMachine(member, isolated)
-	})
+	peers := slices.DeleteFunc(t.listCandidates(scenario.NodeSelector{Role: step.Peers.Role}),
+		func(member *launcher.Node) bool {
+			return sharesMachine(member, isolated)
+		})
 	shuffleNodes(peers, step.Seed)
 	var names []string
 	for _, peer := range peers[:int(math.Ceil(cmp.Or(step.Peers.Share, 1)*float64(len(peers))))] {

@@ -102,7 +102,8 @@ func (c *Command) openSimulators(ctx context.Context, plan *scenario.Plan, direc
 	return p, nil
 }
 
-func (c *Command) startSimulator(ctx context.Context, p *simulatorPool, directory, token string) (controlURL string, err error) {
+func (c *Command) startSimulator(ctx context.Context, p *simulatorPool, directory, token string) (controlURL string,
+	err error) {
 	name := fmt.Sprintf("simulator-%d", len(p.processes))
 	logFile, err := os.Create(filepath.Join(directory, logDirectoryName, name+".log"))
 	if err != nil {
@@ -126,7 +127,9 @@ func (c *Command) startSimulator(ctx context.Context, p *simulatorPool, director
 	// Without the privilege the simulator keeps its priority, and a run in which it is late is invalid.
 	_ = syscall.Setpriority(syscall.PRIO_PGRP, process.Process.Pid, simulatorNice)
 	var ready simulator.ReadyFile
-	if err := pollUntil(ctx, simulatorTimeout, 20*time.Millisecond, func() error { return readJSONFile(readyPath, &ready) }); err != nil {
+	if err := pollUntil(ctx, simulatorTimeout, 20*time.Millisecond, func() error {
+		return readJSONFile(readyPath, &ready)
+	}); err != nil {
 		return "", fmt.Errorf("%s did not become ready: %w", name, err)
 	}
 	return ready.ControlURL, nil
@@ -197,7 +200,8 @@ func (p *simulatorPool) addCameras(ctx context.Context, planned []scenario.Camer
 func buildCameraConfig(camera scenario.Camera) simulator.CameraConfig {
 	class := camera.Class
 	main := simulator.StreamConfig{
-		BitrateMbps: camera.BitrateMbps, BitrateVariation: class.BitrateVariation, FPS: class.FPS, GOP: class.GOP, KeyframeRatio: class.KeyframeRatio,
+		BitrateMbps: camera.BitrateMbps, BitrateVariation: class.BitrateVariation, FPS: class.FPS, GOP: class.GOP,
+		KeyframeRatio: class.KeyframeRatio,
 	}
 	sub := main
 	sub.BitrateMbps = class.SubBitrateMbps
@@ -208,7 +212,8 @@ func buildCameraConfig(camera scenario.Camera) simulator.CameraConfig {
 }
 
 // injectFault schedules a camera fault and returns each camera's own interval of it.
-func (p *simulatorPool) injectFault(ctx context.Context, step scenario.Step, start time.Time) (map[string]checker.Interval, error) {
+func (p *simulatorPool) injectFault(ctx context.Context, step scenario.Step,
+	start time.Time) (map[string]checker.Interval, error) {
 	cameraIDs := map[*simulatorLink][]string{}
 	p.mutex.Lock()
 	for _, index := range step.CameraIndexes {
@@ -227,7 +232,9 @@ func (p *simulatorPool) injectFault(ctx context.Context, step scenario.Step, sta
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		for _, entry := range entries {
-			intervals[entry.Camera] = checker.Interval{Start: link.convertToRunTime(entry.Start, start), End: link.convertToRunTime(entry.End, start)}
+			intervals[entry.Camera] = checker.Interval{
+				Start: link.convertToRunTime(entry.Start, start), End: link.convertToRunTime(entry.End, start),
+			}
 		}
 		return err
 	})
@@ -235,7 +242,8 @@ func (p *simulatorPool) injectFault(ctx context.Context, step scenario.Step, sta
 
 func buildCameraFault(step scenario.Step) simulator.Fault {
 	fault := simulator.Fault{
-		Kind: cmp.Or(simulatorKinds[step.Fault], simulator.FaultKind(step.Fault)), Duration: step.Duration, Spread: step.Spread, Factor: step.Factor,
+		Kind: cmp.Or(simulatorKinds[step.Fault], simulator.FaultKind(step.Fault)), Duration: step.Duration,
+		Spread: step.Spread, Factor: step.Factor,
 	}
 	if step.Fault == scenario.CameraClockStep {
 		fault.Offset = step.Step
@@ -267,7 +275,9 @@ func (p *simulatorPool) buildTruth(start time.Time) []checker.CameraTruth {
 	for _, link := range p.links {
 		for _, entry := range link.entries {
 			if entry.Type == simulator.EntryIntrusion {
-				interval := checker.Interval{Start: link.convertToRunTime(entry.Start, start), End: link.convertToRunTime(entry.End, start)}
+				interval := checker.Interval{
+					Start: link.convertToRunTime(entry.Start, start), End: link.convertToRunTime(entry.End, start),
+				}
 				intrusions[entry.Camera] = append(intrusions[entry.Camera], interval)
 			}
 		}
@@ -295,14 +305,18 @@ func (p *simulatorPool) listLateness(start time.Time, duration time.Duration) []
 	for _, link := range p.links {
 		var worst checker.Interval
 		for _, entry := range link.entries {
-			late := checker.Interval{Start: link.convertToRunTime(entry.Start, start), End: link.convertToRunTime(entry.End, start)}
-			if entry.Type == simulator.EntryBehind && late.Overlaps(checker.Interval{End: duration}) && late.Length() > worst.Length() {
+			late := checker.Interval{
+				Start: link.convertToRunTime(entry.Start, start), End: link.convertToRunTime(entry.End, start),
+			}
+			if entry.Type == simulator.EntryBehind && late.Overlaps(checker.Interval{End: duration}) &&
+				late.Length() > worst.Length() {
 				worst = late
 			}
 		}
 		if worst.Length() > 0 {
-			messages = append(messages, fmt.Sprintf("simulator %s fell behind by %v at %.1f s: give it more CPU or lower --cameras",
-				link.url, worst.Length().Round(time.Millisecond), worst.Start.Seconds()))
+			messages = append(messages,
+				fmt.Sprintf("simulator %s fell behind by %v at %.1f s: give it more CPU or lower --cameras",
+					link.url, worst.Length().Round(time.Millisecond), worst.Start.Seconds()))
 		}
 	}
 	return messages

@@ -23,9 +23,11 @@ const (
 func writeSummary(output io.Writer, r *Report) {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	defer table.Flush()
-	fmt.Fprintf(table, "\n%s: %d cameras, %.0f s, scheduler %s, seed %d\n", r.Scenario, r.CameraCount, r.Seconds, r.Scheduler, r.Seed)
+	fmt.Fprintf(table, "\n%s: %d cameras, %.0f s, scheduler %s, seed %d\n", r.Scenario, r.CameraCount, r.Seconds,
+		r.Scheduler, r.Seed)
 	fmt.Fprintf(table, "Verified %s frames (%s) and %.0f intrusions. Read %d segments again and retried %d requests.\n",
-		humanize.Comma(r.Checked.VerifiedFrameCount), humanize.Bytes(uint64(r.Checked.VerifiedBytes)), r.Measures["intrusions"],
+		humanize.Comma(r.Checked.VerifiedFrameCount), humanize.Bytes(uint64(r.Checked.VerifiedBytes)),
+		r.Measures["intrusions"],
 		r.Checked.RereadSegmentCount, r.Checked.RetriedRequestCount)
 	if r.Checked.LateSegmentCount > 0 {
 		fmt.Fprintf(table, "%d segments arrived too near their expiry for every check.\n", r.Checked.LateSegmentCount)
@@ -33,7 +35,8 @@ func writeSummary(output io.Writer, r *Report) {
 	fmt.Fprintln(table, "\nhealthy cameras\tp50 ms\tp99 ms\tmax ms\tworst camera")
 	for _, measure := range latencyMeasures {
 		p := measure.getTotal(r)
-		fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%.0f\t%s at %.1f s\n", measure.title, p.P50, p.P99, p.Max, cmp.Or(p.WorstCamera, "none"), p.WorstSeconds)
+		fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%.0f\t%s at %.1f s\n", measure.title, p.P50, p.P99, p.Max,
+			cmp.Or(p.WorstCamera, "none"), p.WorstSeconds)
 	}
 	writeFaults(table, r.Faults)
 	writeRoles(table, r)
@@ -75,7 +78,8 @@ func writeRoles(table io.Writer, r *Report) {
 		fmt.Fprintf(table, "%s\t%d\t%.2f\t%.2f\t%s\n", role, usage.ProcessCount, usage.Cores, usage.CalibratedCores, peakRSS)
 	}
 	if density, found := r.Measures["cameras_per_core"]; found {
-		fmt.Fprintf(table, "%.0f cameras per core without the calibrated work, while every segment is also read back.\n", density)
+		fmt.Fprintf(table, "%.0f cameras per core without the calibrated work, while every segment is also read back.\n",
+			density)
 	}
 }
 
@@ -98,7 +102,8 @@ func writeTargets(table io.Writer, targets []TargetResult) {
 		if target.Met {
 			result = "met"
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", target.Measure, cmp.Or(target.During, "whole run"), strings.Join(bounds, ", "), value, result)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", target.Measure, cmp.Or(target.During, "whole run"),
+			strings.Join(bounds, ", "), value, result)
 	}
 }
 
@@ -106,8 +111,10 @@ func writeVerdict(output io.Writer, r *Report) {
 	fmt.Fprintln(output)
 	shownCounts := map[checker.Kind]int{}
 	for _, v := range r.Violations {
-		if shownCounts[v.Kind]++; shownCounts[v.Kind] <= maxSummaryViolationsPerKind {
-			fmt.Fprintf(output, "%s %s (%d of %d) at %.1f s, %s: %s %v\n", v.Promise, v.Kind, shownCounts[v.Kind], r.ViolationCounts[v.Kind], v.Seconds, v.Camera, v.Message, v.Faults)
+		shownCounts[v.Kind]++
+		if shownCounts[v.Kind] <= maxSummaryViolationsPerKind {
+			fmt.Fprintf(output, "%s %s (%d of %d) at %.1f s, %s: %s %v\n", v.Promise, v.Kind, shownCounts[v.Kind],
+				r.ViolationCounts[v.Kind], v.Seconds, v.Camera, v.Message, v.Faults)
 		}
 	}
 	switch {

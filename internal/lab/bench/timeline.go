@@ -34,11 +34,14 @@ type timeline struct {
 
 func newTimeline(r *coordinator, local *shard) *timeline {
 	t := &timeline{
-		coordinator: r, shard: local, faults: make([]checker.Fault, len(r.plan.Steps)), measures: map[string]checker.Measures{},
+		coordinator: r, shard: local, faults: make([]checker.Fault, len(r.plan.Steps)),
+		measures:          map[string]checker.Measures{},
 		activeFaultCounts: map[*launcher.Node]int{}, injected: map[*launcher.Node]*injectedState{},
 	}
 	for _, member := range r.cluster.nodes {
-		t.injected[member] = &injectedState{parameters: map[string]map[string]any{}, partitions: map[string]rpc.PartitionRules{}}
+		t.injected[member] = &injectedState{
+			parameters: map[string]map[string]any{}, partitions: map[string]rpc.PartitionRules{},
+		}
 	}
 	return t
 }
@@ -60,7 +63,9 @@ func (r *coordinator) checkTimeline() error {
 			return fmt.Errorf("timeline entry %q matches no node: check its nodes field %+v", step.Name, r.getSelector(step))
 		case r.cluster.isLocal || step.External || step.Fault == scenario.Drain:
 		case needsProcess:
-			return fmt.Errorf("timeline entry %q is %s, which an attached run cannot perform: set external and perform it yourself", step.Name, step.Fault)
+			return fmt.Errorf(
+				"timeline entry %q is %s, which an attached run cannot perform: set external and perform it yourself", step.Name,
+				step.Fault)
 		case r.cluster.injectFault == nil:
 			return fmt.Errorf("timeline entry %q injects %s into a node: set --credentials", step.Name, step.Fault)
 		}
@@ -103,12 +108,14 @@ func (t *timeline) performSteps(ctx context.Context) {
 	randomGroup.Wait()
 }
 
-func (t *timeline) performStep(ctx context.Context, step scenario.Step, nodes []*launcher.Node, fault *checker.Fault) (err error) {
+func (t *timeline) performStep(ctx context.Context, step scenario.Step, nodes []*launcher.Node,
+	fault *checker.Fault) (err error) {
 	var names []string
 	for _, member := range nodes {
 		fault.Nodes, names = append(fault.Nodes, describeNode(member)), append(names, member.Name)
 	}
-	t.logger.Info("timeline entry", "at", step.At, "name", step.Name, "fault", step.Fault, "nodes", names, "camera_count", len(step.CameraIndexes))
+	t.logger.Info("timeline entry", "at", step.At, "name", step.Name, "fault", step.Fault, "nodes", names, "camera_count",
+		len(step.CameraIndexes))
 	switch {
 	case step.Fault.Category() == scenario.CategoryCamera:
 		fault.Cameras, err = t.simulators.injectFault(ctx, step, t.schedule.start)
@@ -138,7 +145,9 @@ func (t *timeline) performStep(ctx context.Context, step scenario.Step, nodes []
 	if step.Fault.Category() == scenario.CategoryProcess {
 		err = t.performProcessFault(ctx, step, nodes)
 	} else {
-		err = applyToNodes(nodes, func(target *launcher.Node) error { return t.performInjectedFault(ctx, step, target, nodes) })
+		err = applyToNodes(nodes, func(target *launcher.Node) error {
+			return t.performInjectedFault(ctx, step, target, nodes)
+		})
 	}
 	fault.End = t.schedule.getElapsed()
 	return err

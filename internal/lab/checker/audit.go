@@ -23,7 +23,8 @@ const (
 // getAuditPeriod lengthens auditPeriod for a large share of cameras, as far as retention allows.
 // Every segment is still listed.
 func (o *Observer) getAuditPeriod() time.Duration {
-	return max(auditPeriod, min(time.Duration(len(o.config.Cameras))*time.Second/maxAuditsPerSecond, o.config.Retention/3, MaxSettleTime*2/3))
+	return max(auditPeriod, min(time.Duration(len(o.config.Cameras))*time.Second/maxAuditsPerSecond, o.config.Retention/3,
+		MaxSettleTime*2/3))
 }
 
 // startAudit reports whether an audit is due, and from when it must list. The range starts with a
@@ -151,7 +152,8 @@ func (w *cameraWatcher) findOmittedSegments(listed []*trackedSegment, query Inte
 		}
 		if tracked.AcknowledgedAt < query.End && !slices.Contains(listed, tracked) {
 			tracked.needsList = false
-			w.addViolation(SegmentLost, query.End, "the list omits acknowledged segment %s %s", tracked.ID, formatInterval(tracked.Interval))
+			w.addViolation(SegmentLost, query.End, "the list omits acknowledged segment %s %s", tracked.ID,
+				formatInterval(tracked.Interval))
 		}
 	}
 }
@@ -172,14 +174,18 @@ func (w *cameraWatcher) mergeGaps(items []api.Gap, listed []*trackedSegment, que
 		case cluster.CauseExpired, cluster.CauseDiskFull:
 			query.Start = max(query.Start, gap.End)
 			if age := o.getElapsed() - gap.End; age < o.config.Retention-expiryTolerance {
-				w.addViolation(ExpiredEarly, query.End, "video of age %v is %s, but retention is %v", age, gap.Cause, o.config.Retention)
+				w.addViolation(ExpiredEarly, query.End, "video of age %v is %s, but retention is %v", age, gap.Cause,
+					o.config.Retention)
 			}
 			continue
 		case cluster.CauseDataLost:
 			w.addViolation(SegmentLost, query.End, "the gap index reports %s as %s", formatInterval(gap.Interval), gap.Cause)
 		}
-		if index := slices.IndexFunc(listed, func(s *trackedSegment) bool { return s.Overlaps(gap.Interval) }); index >= 0 && item.End != nil {
-			w.addViolation(FalseGap, query.End, "gap %s (%s) overlaps segment %s", formatInterval(gap.Interval), gap.Cause, listed[index].ID)
+		if index := slices.IndexFunc(listed, func(s *trackedSegment) bool {
+			return s.Overlaps(gap.Interval)
+		}); index >= 0 && item.End != nil {
+			w.addViolation(FalseGap, query.End, "gap %s (%s) overlaps segment %s", formatInterval(gap.Interval), gap.Cause,
+				listed[index].ID)
 		}
 		current = append(current, gap)
 	}
@@ -220,7 +226,8 @@ func (w *cameraWatcher) probeSilences(ctx context.Context) error {
 			o.countRetry("list gaps of "+w.camera.ID, err)
 			continue
 		}
-		if probedStart = silence.Start; len(gaps) == 0 {
+		probedStart = silence.Start
+		if len(gaps) == 0 {
 			w.silences = append(w.silences, silence)
 		}
 	}

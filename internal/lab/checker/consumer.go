@@ -39,7 +39,8 @@ func (o *Observer) consumeAlerts(ctx context.Context, gatewayIndex int, consumer
 	}
 }
 
-func (o *Observer) streamAlerts(ctx context.Context, gatewayIndex int, consumer *ConsumerObservation, cursor string, onEvent func(eventID string)) error {
+func (o *Observer) streamAlerts(ctx context.Context, gatewayIndex int, consumer *ConsumerObservation, cursor string,
+	onEvent func(eventID string)) error {
 	client, err := o.config.Gateways.NewFailoverClient(gatewayIndex)
 	if err != nil {
 		return err
@@ -67,7 +68,8 @@ func (o *Observer) listStoredAlerts(ctx context.Context) {
 	end := o.config.Duration + minSettleTime
 	for next := alertListPeriod; next < o.config.Duration+MaxSettleTime && o.sleepUntil(ctx, next); {
 		start := o.config.ClusterStart.Add(max(-LeadTime, next-min(o.config.Retention, time.Minute)))
-		alerts, err := FetchReply(ctx, o.config.Gateways, func(ctx context.Context, client *apiclient.Client) ([]api.Alert, error) {
+		alerts, err := FetchReply(ctx, o.config.Gateways, func(ctx context.Context, client *apiclient.Client) ([]api.Alert,
+			error) {
 			return client.ListAlerts(ctx, "", start, time.Time{})
 		})
 		if err != nil {

@@ -121,7 +121,10 @@ func newEvaluation(truth *Truth, observations *Observations) *evaluation {
 		recordingLag: make(timeSeries, secondCount), frameAge: make(timeSeries, secondCount),
 		resumeTimes: map[*Fault]*Distribution{}, failoverGaps: map[*Fault]*Distribution{},
 	}
-	for _, name := range []string{measureLostFrames, measureUnrecordedFrames, measureIntrusions, measureMissedIntrusions, measureDuplicateAlerts, measureStaleAlerts} {
+	for _, name := range []string{
+		measureLostFrames, measureUnrecordedFrames, measureIntrusions, measureMissedIntrusions, measureDuplicateAlerts,
+		measureStaleAlerts,
+	} {
 		e.counts[name] = make([]int, secondCount)
 	}
 	for index := range truth.Faults {
@@ -145,7 +148,8 @@ func newEvaluation(truth *Truth, observations *Observations) *evaluation {
 func (e *evaluation) addViolation(violation Violation) {
 	switch violation.Kind {
 	case FrameChanged, DuplicateFrame, WrongTimestamp, FalseAlert, WrongStaleMark:
-		if camera := e.cameras[violation.Camera]; camera != nil && camera.exemptions.covers(scopeContent, violation.getTime()) {
+		if camera := e.cameras[violation.Camera]; camera != nil &&
+			camera.exemptions.covers(scopeContent, violation.getTime()) {
 			return
 		}
 	}
@@ -197,7 +201,8 @@ func (t *excessTracker) addSample(at, value time.Duration) {
 
 func (t *excessTracker) flushViolation() {
 	if t.worst > 0 {
-		t.evaluation.addViolation(NewViolation(t.kind, t.camera, t.start, "%s reached %v, and the limit is %v", t.kind, t.worst.Round(time.Millisecond), t.limit))
+		t.evaluation.addViolation(NewViolation(t.kind, t.camera, t.start, "%s reached %v, and the limit is %v", t.kind,
+			t.worst.Round(time.Millisecond), t.limit))
 		t.worst = 0
 	}
 }
@@ -211,7 +216,8 @@ func (e *evaluation) buildResult() Result {
 	}
 	slices.SortStableFunc(e.violations, func(a, b Violation) int { return cmp.Compare(a.Seconds, b.Seconds) })
 	for _, violation := range e.violations {
-		if result.ViolationCounts[violation.Kind]++; result.ViolationCounts[violation.Kind] > maxReportedPerKind {
+		result.ViolationCounts[violation.Kind]++
+		if result.ViolationCounts[violation.Kind] > maxReportedPerKind {
 			continue
 		}
 		for _, fault := range e.truth.Faults {

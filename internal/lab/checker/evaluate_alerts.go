@@ -61,7 +61,8 @@ func (e *evaluation) matchAlerts() map[intrusionKey][]string {
 		if key := (intrusionKey{camera.ID, bestIndex}); bestIndex >= 0 {
 			alertIDs[key] = append(alertIDs[key], id)
 		} else if e.run.Contains(alert.CaptureTime) {
-			e.addViolation(NewViolation(FalseAlert, camera.ID, alert.CaptureTime, "no intrusion was visible at the capture time of alert %s", id))
+			e.addViolation(NewViolation(FalseAlert, camera.ID, alert.CaptureTime,
+				"no intrusion was visible at the capture time of alert %s", id))
 		}
 	}
 	return alertIDs
@@ -83,16 +84,19 @@ func (e *evaluation) evaluateDeliveries(consumer ConsumerObservation, staleIDs m
 		alert := e.observations.Alerts[delivery.AlertID]
 		age := delivery.ReceivedAt - alert.CaptureTime
 		// A gateway that is paused after it marked an alert delivers an outdated mark.
-		isUnmarked := !delivery.Stale && age > api.StaleAge+staleTolerance && !result.exemptions.covers(scopeAnalysis, delivery.ReceivedAt)
+		isUnmarked := !delivery.Stale && age > api.StaleAge+staleTolerance &&
+			!result.exemptions.covers(scopeAnalysis, delivery.ReceivedAt)
 		if isUnmarked || delivery.Stale && age < api.StaleAge-staleTolerance {
-			e.addViolation(NewViolation(WrongStaleMark, alert.Camera, delivery.ReceivedAt, "alert %s was delivered at age %v with stale=%t",
+			e.addViolation(NewViolation(WrongStaleMark, alert.Camera, delivery.ReceivedAt,
+				"alert %s was delivered at age %v with stale=%t",
 				delivery.AlertID, age.Round(time.Millisecond), delivery.Stale))
 		}
 	}
 	return result
 }
 
-func (e *evaluation) evaluateIntrusion(camera *cameraEvaluation, intrusion Interval, alertIDs []string, consumers []consumerEvaluation) {
+func (e *evaluation) evaluateIntrusion(camera *cameraEvaluation, intrusion Interval, alertIDs []string,
+	consumers []consumerEvaluation) {
 	onset := intrusion.Start
 	if len(alertIDs) > 1 {
 		e.addCount(measureDuplicateAlerts, onset)
@@ -104,11 +108,13 @@ func (e *evaluation) evaluateIntrusion(camera *cameraEvaluation, intrusion Inter
 	e.addCount(measureIntrusions, onset)
 	if len(alertIDs) == 0 {
 		e.addCount(measureMissedIntrusions, onset)
-		e.addViolation(NewViolation(MissedIntrusion, camera.ID, onset, "intrusion %s on a %s camera raised no alert", formatInterval(intrusion), camera.Priority))
+		e.addViolation(NewViolation(MissedIntrusion, camera.ID, onset, "intrusion %s on a %s camera raised no alert",
+			formatInterval(intrusion), camera.Priority))
 		return
 	}
 	if len(alertIDs) > 1 && !camera.exemptions.overlaps(scopeAnalysis, intrusion) {
-		e.addViolation(NewViolation(DuplicateAlert, camera.ID, onset, "intrusion %s on a %s camera raised alerts %v", formatInterval(intrusion), camera.Priority, alertIDs))
+		e.addViolation(NewViolation(DuplicateAlert, camera.ID, onset, "intrusion %s on a %s camera raised alerts %v",
+			formatInterval(intrusion), camera.Priority, alertIDs))
 	}
 	if !slices.ContainsFunc(alertIDs, func(id string) bool { return e.observations.Alerts[id].Stored }) {
 		e.addViolation(NewViolation(AlertNotStored, camera.ID, onset, "GET /alerts never returned alert %s", alertIDs[0]))
@@ -118,7 +124,8 @@ func (e *evaluation) evaluateIntrusion(camera *cameraEvaluation, intrusion Inter
 
 // evaluateReceipts requires every consumer to receive an intrusion, and records the latency of the
 // slowest one whose gateway was healthy.
-func (e *evaluation) evaluateReceipts(camera string, onset time.Duration, alertIDs []string, consumers []consumerEvaluation) {
+func (e *evaluation) evaluateReceipts(camera string, onset time.Duration, alertIDs []string,
+	consumers []consumerEvaluation) {
 	var all, judged []time.Duration
 	var missedIndexes []int
 	for index, consumer := range consumers {
@@ -133,7 +140,8 @@ func (e *evaluation) evaluateReceipts(camera string, onset time.Duration, alertI
 		}
 	}
 	if len(missedIndexes) > 0 {
-		e.addViolation(NewViolation(AlertNotDelivered, camera, onset, "%d of %d consumers never received alert %s; the first has index %d and roaming=%t",
+		e.addViolation(NewViolation(AlertNotDelivered, camera, onset,
+			"%d of %d consumers never received alert %s; the first has index %d and roaming=%t",
 			len(missedIndexes), len(consumers), alertIDs[0], missedIndexes[0], consumers[missedIndexes[0]].roaming))
 	}
 	if len(all) == 0 {

@@ -44,13 +44,17 @@ func (e *evaluation) evaluateRecording(camera *cameraEvaluation) {
 		switch {
 		case current.FrameCount == 0 || !isSequenceKnown:
 		case current.FirstSequence > nextSequence:
-			e.evaluateHole(camera, hole{nextSequence, current.FirstSequence, Interval{getRecordedUntil(), current.Start}, isBetweenEpochs[index]})
+			e.evaluateHole(camera, hole{
+				nextSequence, current.FirstSequence, Interval{getRecordedUntil(), current.Start}, isBetweenEpochs[index],
+			})
 		case previous == nil:
 		case current.FirstSequence < nextSequence:
-			e.addViolation(NewViolation(DuplicateFrame, camera.ID, current.Start, "segment %s starts at frame %d, but frame %d was already recorded",
+			e.addViolation(NewViolation(DuplicateFrame, camera.ID, current.Start,
+				"segment %s starts at frame %d, but frame %d was already recorded",
 				current.ID, current.FirstSequence, nextSequence-1))
 		case current.Start > previous.End:
-			e.addViolation(NewViolation(FalseGap, camera.ID, previous.End, "no frame is missing between segments %s and %s, but they are %v apart",
+			e.addViolation(NewViolation(FalseGap, camera.ID, previous.End,
+				"no frame is missing between segments %s and %s, but they are %v apart",
 				previous.ID, current.ID, current.Start-previous.End))
 		}
 		if current.FrameCount > 0 {
@@ -92,7 +96,8 @@ func (e *evaluation) evaluateSegmentTimes(camera *cameraEvaluation, segment *Seg
 	firstTime := camera.getCaptureTime(segment.FirstSequence)
 	timestampError := segment.FirstFrameTime - firstTime
 	if timestampError.Abs() > maxTimestampError {
-		e.addViolation(NewViolation(WrongTimestamp, camera.ID, segment.FirstFrameTime, "frame %d in segment %s is stamped %v after its capture",
+		e.addViolation(NewViolation(WrongTimestamp, camera.ID, segment.FirstFrameTime,
+			"frame %d in segment %s is stamped %v after its capture",
 			segment.FirstSequence, segment.ID, timestampError))
 	}
 	if !camera.exemptions.covers(scopeContent, segment.FirstFrameTime) {
@@ -105,7 +110,8 @@ func (e *evaluation) evaluateSegmentTimes(camera *cameraEvaluation, segment *Seg
 	}
 }
 
-func (e *evaluation) addLagSample(camera *cameraEvaluation, captureTime time.Duration, segment *Segment, excess *excessTracker) {
+func (e *evaluation) addLagSample(camera *cameraEvaluation, captureTime time.Duration, segment *Segment,
+	excess *excessTracker) {
 	if e.run.Contains(captureTime) && !camera.exemptions.covers(scopeLag, captureTime) {
 		e.recordingLag.addSample(camera.ID, captureTime, segment.AcknowledgedAt-captureTime)
 		camera.addIfAlwaysHealthy(&e.alwaysHealthy.recordingLag, captureTime, segment.AcknowledgedAt-captureTime)
@@ -120,8 +126,10 @@ func (e *evaluation) evaluateHole(camera *cameraEvaluation, h hole) {
 	}
 	causes, isCovered := findCauses(camera.observed.Gaps, h.recorded)
 	if !isCovered {
-		e.addViolation(NewViolation(SilentHole, camera.ID, missing.Start, "frames %d to %d are missing, and the gap index does not cover %s; %s",
-			h.firstSequence, h.endSequence-1, formatInterval(h.recorded), describeNextSegment(camera.observed.Segments, h.recorded.End)))
+		e.addViolation(NewViolation(SilentHole, camera.ID, missing.Start,
+			"frames %d to %d are missing, and the gap index does not cover %s; %s",
+			h.firstSequence, h.endSequence-1, formatInterval(h.recorded),
+			describeNextSegment(camera.observed.Segments, h.recorded.End)))
 	} else {
 		e.evaluateCauses(camera, missing, causes, h.isBetweenEpochs)
 	}
@@ -155,7 +163,9 @@ func describeNextSegment(segments []Segment, holeEnd time.Duration) string {
 }
 
 func (c *cameraEvaluation) hasOwnFault(interval Interval) bool {
-	return slices.ContainsFunc(c.exemptions, func(e exemption) bool { return e.fault.Cameras != nil && e.Overlaps(interval) })
+	return slices.ContainsFunc(c.exemptions, func(e exemption) bool {
+		return e.fault.Cameras != nil && e.Overlaps(interval)
+	})
 }
 
 func (e *evaluation) countLostFrames(camera *cameraEvaluation, h hole, causes []cluster.GapCause) {
@@ -168,20 +178,23 @@ func (e *evaluation) countLostFrames(camera *cameraEvaluation, h hole, causes []
 			continue
 		}
 		e.addCount(measureLostFrames, at)
-		if lostCount++; lostCount == 1 {
+		lostCount++
+		if lostCount == 1 {
 			lost.Start = at
 		}
 		lost.End = camera.getCaptureTime(sequence + 1)
 	}
 	if lostCount > 0 {
-		e.addViolation(NewViolation(FramesLost, camera.ID, lost.Start, "%d frames of a healthy %s camera in %s were not recorded; gap %s has causes %v",
+		e.addViolation(NewViolation(FramesLost, camera.ID, lost.Start,
+			"%d frames of a healthy %s camera in %s were not recorded; gap %s has causes %v",
 			lostCount, camera.Priority, formatInterval(lost), formatInterval(h.recorded), causes))
 	}
 }
 
 // evaluateCauses requires one of the causes that the injected faults explain, and rejects a
 // camera-side cause when the camera had no fault.
-func (e *evaluation) evaluateCauses(camera *cameraEvaluation, missing Interval, causes []cluster.GapCause, isBetweenEpochs bool) {
+func (e *evaluation) evaluateCauses(camera *cameraEvaluation, missing Interval, causes []cluster.GapCause,
+	isBetweenEpochs bool) {
 	var expected []cluster.GapCause
 	for _, exempt := range camera.exemptions {
 		if exempt.Overlaps(missing) {
@@ -199,7 +212,8 @@ func (e *evaluation) evaluateCauses(camera *cameraEvaluation, missing Interval, 
 		isRight = !slices.ContainsFunc(causes, func(cause cluster.GapCause) bool { return !isExpected(cause) })
 	}
 	if !isRight {
-		e.addViolation(NewViolation(WrongGapCause, camera.ID, missing.Start, "gap %s has causes %v, expected one of %v", formatInterval(missing), causes, expected))
+		e.addViolation(NewViolation(WrongGapCause, camera.ID, missing.Start, "gap %s has causes %v, expected one of %v",
+			formatInterval(missing), causes, expected))
 	}
 }
 

@@ -97,9 +97,18 @@ func TestHealthFollowsFromInjectedFaults(t *testing.T) {
 		{"vanished camera", loseFrames(scenario.Vanish, 22, cluster.CauseCameraUnreachable), nil},
 		{"camera resumes too late", loseFrames(scenario.Vanish, 25, cluster.CauseCameraUnreachable), []Kind{FramesLost}},
 		{"camera never resumes", loseFrames(scenario.Vanish, 60, cluster.CauseCameraUnreachable), []Kind{FramesLost}},
-		{"wrong camera-side cause", loseFrames(scenario.RejectAuth, 22, cluster.CauseCameraUnreachable), []Kind{WrongGapCause}},
-		{"raised bitrate is healthy", loseFrames(scenario.BitrateIncrease, 12, cluster.CauseOverRate), []Kind{FramesLost, WrongGapCause}},
-		{"congestion blamed on a failover", loseFrames(scenario.Congest, 12, cluster.CauseCaptureFailover), []Kind{WrongGapCause}},
+		{
+			"wrong camera-side cause", loseFrames(scenario.RejectAuth, 22, cluster.CauseCameraUnreachable),
+			[]Kind{WrongGapCause},
+		},
+		{
+			"raised bitrate is healthy", loseFrames(scenario.BitrateIncrease, 12, cluster.CauseOverRate),
+			[]Kind{FramesLost, WrongGapCause},
+		},
+		{
+			"congestion blamed on a failover", loseFrames(scenario.Congest, 12, cluster.CauseCaptureFailover),
+			[]Kind{WrongGapCause},
+		},
 		{"congested camera changes owner", func(r *testRun) {
 			loseFrames(scenario.Congest, 12, cluster.CauseCaptureFailover)(r)
 			r.setEpoch(10, 58, 1)
@@ -115,9 +124,18 @@ func TestHealthFollowsFromInjectedFaults(t *testing.T) {
 		}, []Kind{GapShownLate}},
 		{"bounded failover gap", failOver(scenario.Kill, ownerNode, 14, cluster.CauseCaptureFailover), nil},
 		{"unbounded failover gap", failOver(scenario.Kill, ownerNode, 24, cluster.CauseCaptureFailover), []Kind{FramesLost}},
-		{"failover blamed on the camera", failOver(scenario.Kill, ownerNode, 14, cluster.CauseCameraStalled), []Kind{WrongGapCause}},
-		{"another capture node fails", failOver(scenario.Kill, Node{Name: "capture-1"}, 14, cluster.CauseCaptureFailover), []Kind{FramesLost}},
-		{"graceful stop loses frames", failOver(scenario.Terminate, ownerNode, 11, cluster.CauseCaptureFailover), []Kind{FramesLost}},
+		{
+			"failover blamed on the camera", failOver(scenario.Kill, ownerNode, 14, cluster.CauseCameraStalled),
+			[]Kind{WrongGapCause},
+		},
+		{
+			"another capture node fails", failOver(scenario.Kill, Node{Name: "capture-1"}, 14, cluster.CauseCaptureFailover),
+			[]Kind{FramesLost},
+		},
+		{
+			"graceful stop loses frames", failOver(scenario.Terminate, ownerNode, 11, cluster.CauseCaptureFailover),
+			[]Kind{FramesLost},
+		},
 		{"critical camera loses frames", func(r *testRun) {
 			failOver(scenario.Kill, ownerNode, 11, cluster.CauseCaptureFailover)(r)
 			r.Cameras[0].Priority = cluster.PriorityCritical
@@ -134,7 +152,9 @@ func TestHealthFollowsFromInjectedFaults(t *testing.T) {
 			r.addNodeFault(scenario.HangDetector, 10, Node{Role: cluster.RoleDetect})
 			r.camera.FrameAgesMS[130] = 3000
 		}, []Kind{FrameAge}},
-		{"one consumer is late", func(r *testRun) { r.observations.Consumers[1].Deliveries[0].ReceivedAt = 34 * time.Second }, []Kind{LateAlert}},
+		{"one consumer is late", func(r *testRun) {
+			r.observations.Consumers[1].Deliveries[0].ReceivedAt = 34 * time.Second
+		}, []Kind{LateAlert}},
 		{"consumer of a failed gateway is late", func(r *testRun) {
 			r.addNodeFault(scenario.Pause, 29, Node{APIURL: "http://second"})
 			r.observations.Consumers[1].Deliveries[0].ReceivedAt = 34 * time.Second
@@ -176,7 +196,8 @@ func TestMeasuresFollowTheDefinitions(t *testing.T) {
 	r.addCameraFault(scenario.Vanish)
 	r.addGap(10, 22, cluster.CauseCameraUnreachable)
 	result := Evaluate(&r.Truth, &r.observations)
-	assert.Equal(t, Percentiles{P50: 300, P99: 300, Max: 300, Count: 1, WorstCamera: testCamera, WorstSeconds: 30}, result.OnsetToAlert)
+	assert.Equal(t, Percentiles{P50: 300, P99: 300, Max: 300, Count: 1, WorstCamera: testCamera, WorstSeconds: 30},
+		result.OnsetToAlert)
 	assert.InDelta(t, 1050, result.RecordingLag.Max, 0)
 	assert.InDelta(t, 600, result.RecordingLag.P50, 60)
 	assert.InDelta(t, 2000, result.Faults[0].Measures["resume_ms.max"], 0)
@@ -189,7 +210,9 @@ func TestAlwaysHealthyMeasuresOmitACameraThatHadAFault(t *testing.T) {
 	withoutFault := Evaluate(&r.Truth, &r.observations).Measures
 	r.addCameraFault(scenario.Vanish)
 	withFault := Evaluate(&r.Truth, &r.observations).Measures
-	for name, expected := range map[string]float64{"onset_to_alert_ms.max": 300, "recording_lag_ms.max": 1050, "frame_age_ms.max": 150} {
+	for name, expected := range map[string]float64{
+		"onset_to_alert_ms.max": 300, "recording_lag_ms.max": 1050, "frame_age_ms.max": 150,
+	} {
 		assert.InDelta(t, expected, withoutFault["always_healthy."+name], 0)
 		assert.Contains(t, withFault, name)
 		assert.NotContains(t, withFault, "always_healthy."+name)
@@ -198,7 +221,9 @@ func TestAlwaysHealthyMeasuresOmitACameraThatHadAFault(t *testing.T) {
 
 func TestJainIndexComparesCamerasOfOnePriority(t *testing.T) {
 	r := newTestRun()
-	for id, priority := range map[string]cluster.Priority{"starved": cluster.PriorityNormal, "other": cluster.PriorityHigh} {
+	for id, priority := range map[string]cluster.Priority{
+		"starved": cluster.PriorityNormal, "other": cluster.PriorityHigh,
+	} {
 		truth, observed := newCameraTruth(), *r.camera
 		truth.ID, truth.Priority, observed.ID, observed.AnalyzedCounts = id, priority, id, slices.Repeat([]uint8{1}, 60)
 		r.Cameras, r.observations.Cameras = append(r.Cameras, truth), append(r.observations.Cameras, observed)

@@ -78,7 +78,8 @@ func (g *Gateways) NewFailoverClient(index int) (*apiclient.Client, error) {
 }
 
 // FetchReply is SendRequest for a request with a short reply, under requestTimeout.
-func FetchReply[T any](ctx context.Context, g *Gateways, request func(context.Context, *apiclient.Client) (T, error)) (reply T, err error) {
+func FetchReply[T any](ctx context.Context, g *Gateways,
+	request func(context.Context, *apiclient.Client) (T, error)) (reply T, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	err = g.SendRequest(func(client *apiclient.Client) error {

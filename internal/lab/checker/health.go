@@ -112,11 +112,12 @@ func (list exemptions) overlaps(s scope, interval Interval) bool {
 
 // cameraFaultCauses has an entry for each fault that makes its cameras unhealthy.
 var cameraFaultCauses = map[scenario.Fault][]cluster.GapCause{
-	scenario.Vanish:          {cluster.CauseCameraUnreachable, cluster.CauseCameraStalled},
-	scenario.Disconnect:      {cluster.CauseCameraUnreachable},
-	scenario.Reboot:          {cluster.CauseCameraUnreachable},
-	scenario.FreezeVideo:     {cluster.CauseCameraStalled},
-	scenario.PacketLoss:      {cluster.CauseCorruptStream, cluster.CauseCameraStalled}, // a one-packet frame is skipped whole
+	scenario.Vanish:      {cluster.CauseCameraUnreachable, cluster.CauseCameraStalled},
+	scenario.Disconnect:  {cluster.CauseCameraUnreachable},
+	scenario.Reboot:      {cluster.CauseCameraUnreachable},
+	scenario.FreezeVideo: {cluster.CauseCameraStalled},
+	// a one-packet frame is skipped whole
+	scenario.PacketLoss:      {cluster.CauseCorruptStream, cluster.CauseCameraStalled},
 	scenario.EndlessFrame:    {cluster.CauseCorruptStream, cluster.CauseCameraStalled},
 	scenario.Flap:            {cluster.CauseCameraUnreachable},
 	scenario.HangHandshake:   {cluster.CauseCameraUnreachable, cluster.CauseCameraStalled},
@@ -131,14 +132,18 @@ var cameraFaultCauses = map[scenario.Fault][]cluster.GapCause{
 	scenario.RejectAuth:      {cluster.CauseAuthenticationFailed},
 }
 
-var clusterCauses = []cluster.GapCause{cluster.CauseCaptureFailover, cluster.CauseCaptureStalled, cluster.CauseStorageUnavailable}
+var clusterCauses = []cluster.GapCause{
+	cluster.CauseCaptureFailover, cluster.CauseCaptureStalled, cluster.CauseStorageUnavailable,
+}
 
 // listExemptions decides when a camera is not healthy. Sharing a slow or failed disk, detector,
 // control node or gateway exempts no camera, and neither does a drain or a graceful restart.
 func listExemptions(faults []Fault, camera *CameraTruth, tenures []Tenure) exemptions {
 	var list exemptions
 	if camera.CheckedFrom > 0 {
-		list = append(list, exemption{Interval: Interval{0, camera.CheckedFrom}, scope: scopeLag | scopeAnalysis, fault: &Fault{}})
+		list = append(list, exemption{
+			Interval: Interval{0, camera.CheckedFrom}, scope: scopeLag | scopeAnalysis, fault: &Fault{},
+		})
 	}
 	for index := range faults {
 		fault := &faults[index]
@@ -184,7 +189,9 @@ func (f *Fault) isMachineFailure() bool {
 func (f *Fault) hitsOwner(camera string, tenures []Tenure) bool {
 	before := Interval{f.Start - f.Tolerance - tenureTimeout, f.Start + f.Tolerance}
 	return f.OwnedCameras[camera] || slices.ContainsFunc(tenures, func(tenure Tenure) bool {
-		return tenure.Overlaps(before) && slices.ContainsFunc(f.Nodes, func(node Node) bool { return node.Name == tenure.Node })
+		return tenure.Overlaps(before) && slices.ContainsFunc(f.Nodes, func(node Node) bool {
+			return node.Name == tenure.Node
+		})
 	})
 }
 
@@ -208,8 +215,11 @@ func listConsumerExemptions(faults []Fault, connections []Connection) exemptions
 		}
 		interval := Interval{fault.Start - fault.Tolerance, fault.End + fault.Tolerance + gatewayRecoveryTime}
 		for index, connection := range connections {
-			isActive := connection.Time < interval.End && (index+1 == len(connections) || connections[index+1].Time > interval.Start)
-			if isActive && slices.ContainsFunc(fault.Nodes, func(node Node) bool { return node.APIURL == connection.GatewayURL }) {
+			isActive := connection.Time < interval.End &&
+				(index+1 == len(connections) || connections[index+1].Time > interval.Start)
+			if isActive && slices.ContainsFunc(fault.Nodes, func(node Node) bool {
+				return node.APIURL == connection.GatewayURL
+			}) {
 				list = append(list, exemption{Interval: interval, scope: scopeAnalysis})
 				break
 			}

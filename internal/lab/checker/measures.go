@@ -59,13 +59,16 @@ func (e *evaluation) measureFault(fault *Fault) FaultResult {
 		measures["sampling_recovery_ms"] = delay
 	}
 	if fault.Type.Category() == scenario.CategoryDisk && len(fault.Nodes) > 0 {
-		delay, baseline, found := measureRecovery(e.observations.MachineSegmentCounts[fault.Nodes[0].Machine], fault.Interval, diskReuseShare)
-		if measures["disk_segments_per_second"] = baseline; found {
+		delay, baseline, found := measureRecovery(e.observations.MachineSegmentCounts[fault.Nodes[0].Machine], fault.Interval,
+			diskReuseShare)
+		measures["disk_segments_per_second"] = baseline
+		if found {
 			measures["disk_reuse_ms"] = delay
 		}
 	}
 	result := FaultResult{
-		Name: fault.Name, Type: string(fault.Type), CameraCount: len(fault.Cameras) + len(fault.OwnedCameras), Measures: measures,
+		Name: fault.Name, Type: string(fault.Type), CameraCount: len(fault.Cameras) + len(fault.OwnedCameras),
+		Measures:     measures,
 		StartSeconds: float64(fault.Start.Milliseconds()) / 1000, EndSeconds: float64(fault.End.Milliseconds()) / 1000,
 	}
 	for _, node := range fault.Nodes {

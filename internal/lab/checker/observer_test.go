@@ -86,8 +86,9 @@ func (g *mockGateway) buildSegment(second int, editFrames func([]media.Frame) []
 	var frames []media.Frame
 	for index := range testFPS {
 		frames = append(frames, media.Frame{
-			Time: clock.Time(start.Add(time.Duration(index) * time.Second / testFPS).UnixNano()),
-			Data: generateFrame(uint64(testOriginSequence + second*testFPS + index)), Parameters: &media.Parameters{Codec: media.H264},
+			Time:       clock.Time(start.Add(time.Duration(index) * time.Second / testFPS).UnixNano()),
+			Data:       generateFrame(uint64(testOriginSequence + second*testFPS + index)),
+			Parameters: &media.Parameters{Codec: media.H264},
 		})
 	}
 	if editFrames != nil {
@@ -124,7 +125,9 @@ func (g *mockGateway) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 		}
 		_ = encoder.Encode(page)
 	default:
-		index := slices.IndexFunc(g.segments, func(s *mockSegment) bool { return request.URL.Path == cameraPath+"/segments/"+s.ID })
+		index := slices.IndexFunc(g.segments, func(s *mockSegment) bool {
+			return request.URL.Path == cameraPath+"/segments/"+s.ID
+		})
 		body := g.segments[index].body
 		if g.replacedBody != nil && time.Since(g.start) > 3*time.Second && index < 3 {
 			body = g.replacedBody
@@ -156,7 +159,9 @@ func (g *mockGateway) streamEvents(writer http.ResponseWriter, request *http.Req
 				sendEvent(api.EventAlert, alert)
 			}
 		}
-		sendEvent(api.EventAnalysis, api.AnalysisProgress{Node: "capture", NewestAnalyzedMS: map[string]int64{testCamera: now.UnixMilli()}})
+		sendEvent(api.EventAnalysis, api.AnalysisProgress{
+			Node: "capture", NewestAnalyzedMS: map[string]int64{testCamera: now.UnixMilli()},
+		})
 		fmt.Fprint(writer, ":\n\n")
 		writer.(http.Flusher).Flush()
 		previous = now
@@ -167,7 +172,9 @@ func checkMockGateway(t *testing.T, g *mockGateway) (Result, error) {
 	listener, server := memorynet.Listen(), &http.Server{Handler: g}
 	go func() { _ = server.Serve(listener) }()
 	defer server.Close()
-	gateways, err := NewGateways(apiclient.Options{URLs: []string{"http://" + listener.Addr().String()}, DialContext: memorynet.DialContext})
+	gateways, err := NewGateways(apiclient.Options{
+		URLs: []string{"http://" + listener.Addr().String()}, DialContext: memorynet.DialContext,
+	})
 	if err != nil {
 		return Result{}, err
 	}
@@ -176,8 +183,9 @@ func checkMockGateway(t *testing.T, g *mockGateway) (Result, error) {
 		newCameraTruth(Interval{-20 * time.Second, -18 * time.Second}, Interval{time.Second, 2 * time.Second}),
 	}}
 	observations, err := NewObserver(Config{
-		Gateways: gateways, Cameras: []Camera{{ID: testCamera, VerifyFrame: verifyFrame}}, Start: g.start, ClusterStart: g.start,
-		Duration: truth.Duration, Retention: time.Hour, ConsumerCount: 2, ListsAlerts: true,
+		Gateways: gateways, Cameras: []Camera{{ID: testCamera, VerifyFrame: verifyFrame}}, Start: g.start,
+		ClusterStart: g.start,
+		Duration:     truth.Duration, Retention: time.Hour, ConsumerCount: 2, ListsAlerts: true,
 		RecheckTimes: []time.Duration{3500 * time.Millisecond}, Logger: slog.New(slog.DiscardHandler),
 	}).Run(t.Context())
 	if err != nil {
@@ -201,24 +209,34 @@ func TestCheckerDetectsDefects(t *testing.T) {
 		}, nil},
 		{"acknowledged segment is unreadable", func(g *mockGateway) { g.segments[2].body = nil }, []Kind{SegmentLost}},
 		{"acknowledged segment is not listed", func(g *mockGateway) { g.segments[2].isListed = false }, []Kind{SegmentLost}},
-		{"byte changed on disk", func(g *mockGateway) { g.segments[2].body[50] ^= 1 }, []Kind{SegmentChanged, FrameChanged, SilentHole, FramesLost}},
+		{"byte changed on disk", func(g *mockGateway) {
+			g.segments[2].body[50] ^= 1
+		}, []Kind{SegmentChanged, FrameChanged, SilentHole, FramesLost}},
 		{"byte changed before the checksum", func(g *mockGateway) {
 			g.segments[2] = g.buildSegment(1, func(frames []media.Frame) []media.Frame {
 				frames[4].Data[20] ^= 1
 				return frames
 			})
 		}, []Kind{FrameChanged}},
-		{"bytes changed after the first read", func(g *mockGateway) { g.replacedBody = []byte("other") }, []Kind{SegmentChanged}},
+		{"bytes changed after the first read", func(g *mockGateway) {
+			g.replacedBody = []byte("other")
+		}, []Kind{SegmentChanged}},
 		{"both copies on one machine", func(g *mockGateway) { g.segments[2].Machines[1] = "first" }, []Kind{SingleCopy}},
 		{"duplicate segment", func(g *mockGateway) {
 			g.segments = slices.Insert(g.segments, 3, g.buildSegment(1, nil))
 			g.segments[3].ID = "copy"
 		}, []Kind{OutOfOrder, DuplicateFrame}},
 		{"duplicate frame", func(g *mockGateway) {
-			g.segments[2] = g.buildSegment(1, func(frames []media.Frame) []media.Frame { return slices.Insert(frames, 4, frames[4]) })
+			g.segments[2] = g.buildSegment(1, func(frames []media.Frame) []media.Frame {
+				return slices.Insert(frames, 4, frames[4])
+			})
 		}, []Kind{DuplicateFrame}},
-		{"list out of order", func(g *mockGateway) { g.segments[2], g.segments[3] = g.segments[3], g.segments[2] }, []Kind{OutOfOrder}},
-		{"silent hole between segments", func(g *mockGateway) { g.segments = slices.Delete(g.segments, 2, 3) }, []Kind{SilentHole, FramesLost}},
+		{"list out of order", func(g *mockGateway) {
+			g.segments[2], g.segments[3] = g.segments[3], g.segments[2]
+		}, []Kind{OutOfOrder}},
+		{"silent hole between segments", func(g *mockGateway) {
+			g.segments = slices.Delete(g.segments, 2, 3)
+		}, []Kind{SilentHole, FramesLost}},
 		{"silent hole in a segment", func(g *mockGateway) {
 			g.segments[2] = g.buildSegment(1, func(frames []media.Frame) []media.Frame { return slices.Delete(frames, 4, 5) })
 		}, []Kind{SilentHole}},
@@ -237,16 +255,22 @@ func TestCheckerDetectsDefects(t *testing.T) {
 		}, []Kind{ExpiredEarly}},
 		{"missed intrusion", func(g *mockGateway) { g.alerts = nil }, []Kind{MissedIntrusion}},
 		{"two alerts for one intrusion", func(g *mockGateway) {
-			g.alerts = append(g.alerts, api.Alert{ID: "second", Camera: testCamera, CaptureTime: g.start.Add(1500 * time.Millisecond)})
+			g.alerts = append(g.alerts, api.Alert{
+				ID: "second", Camera: testCamera, CaptureTime: g.start.Add(1500 * time.Millisecond),
+			})
 		}, []Kind{DuplicateAlert}},
 		{"alert without an intrusion", func(g *mockGateway) {
-			g.alerts = append(g.alerts, api.Alert{ID: "false", Camera: testCamera, CaptureTime: g.start.Add(3500 * time.Millisecond)})
+			g.alerts = append(g.alerts, api.Alert{
+				ID: "false", Camera: testCamera, CaptureTime: g.start.Add(3500 * time.Millisecond),
+			})
 		}, []Kind{FalseAlert}},
 		{"unmarked stale alert", func(g *mockGateway) {
 			g.alerts = append(g.alerts, api.Alert{ID: "old", Camera: testCamera, CaptureTime: g.start.Add(-20 * time.Second)})
 		}, []Kind{WrongStaleMark}},
 		{"marked stale alert", func(g *mockGateway) {
-			g.alerts = append(g.alerts, api.Alert{ID: "old", Camera: testCamera, CaptureTime: g.start.Add(-20 * time.Second), Stale: true})
+			g.alerts = append(g.alerts, api.Alert{
+				ID: "old", Camera: testCamera, CaptureTime: g.start.Add(-20 * time.Second), Stale: true,
+			})
 		}, nil},
 		{"fresh alert marked stale", func(g *mockGateway) { g.alerts[0].Stale = true }, []Kind{WrongStaleMark}},
 	}

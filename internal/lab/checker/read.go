@@ -51,9 +51,11 @@ func (w *cameraWatcher) handleReadError(tracked *trackedSegment, err error) {
 	if now >= tracked.Start+w.observer.config.Retention-expiryTolerance {
 		return
 	}
-	if tracked.readError = err; status == http.StatusNotFound || status == http.StatusGone {
+	tracked.readError = err
+	if status == http.StatusNotFound || status == http.StatusGone {
 		tracked.needsRead = false
-		w.addViolation(SegmentLost, now, "segment %s, acknowledged at %.3f s, was reported absent: %v", tracked.ID, tracked.AcknowledgedAt.Seconds(), err)
+		w.addViolation(SegmentLost, now, "segment %s, acknowledged at %.3f s, was reported absent: %v", tracked.ID,
+			tracked.AcknowledgedAt.Seconds(), err)
 	}
 }
 
@@ -67,7 +69,8 @@ func (w *cameraWatcher) verifySegment(tracked *trackedSegment, data []byte) (Seg
 		}
 	}
 	if checksum := segment.ComputeChecksum(data); int64(len(data)) != tracked.size || checksum != tracked.checksum {
-		addViolation(SegmentChanged, "read %d bytes with CRC32C %08x, expected %d with %08x", len(data), checksum, tracked.size, tracked.checksum)
+		addViolation(SegmentChanged, "read %d bytes with CRC32C %08x, expected %d with %08x", len(data), checksum,
+			tracked.size, tracked.checksum)
 	}
 	frames, err := segment.ParseFrames(data)
 	if err != nil || len(frames) == 0 {
@@ -77,8 +80,10 @@ func (w *cameraWatcher) verifySegment(tracked *trackedSegment, data []byte) (Seg
 	changedCount := uint64(0) // frames since the last verified one
 	for _, frame := range frames {
 		previousTime := at
-		if at = w.observer.convertClusterTime(frame.Time.Std()); at < previousTime || at >= tracked.End {
-			addViolation(OutOfOrder, "a frame at %v follows %v in a segment of %s", at, previousTime, formatInterval(tracked.Interval))
+		at = w.observer.convertClusterTime(frame.Time.Std())
+		if at < previousTime || at >= tracked.End {
+			addViolation(OutOfOrder, "a frame at %v follows %v in a segment of %s", at, previousTime,
+				formatInterval(tracked.Interval))
 		}
 		sequence, err := w.camera.VerifyFrame(frame.Data)
 		switch {

@@ -126,9 +126,11 @@ func (w *cameraWatcher) finishIteration() bool {
 		case tracked.needsRead && tracked.readError == nil, !tracked.needsRead && tracked.listAttemptCount == 0:
 			w.observer.updateCounters(func(c *Counters) { c.UnreadSegmentCount++ })
 		case tracked.needsRead:
-			w.addViolation(SegmentLost, tracked.Start, "acknowledged segment %s could not be read: %v", tracked.ID, tracked.readError)
+			w.addViolation(SegmentLost, tracked.Start, "acknowledged segment %s could not be read: %v", tracked.ID,
+				tracked.readError)
 		default:
-			w.addViolation(SegmentLost, tracked.Start, "acknowledged segment %s was not listed; last error: %v", tracked.ID, w.auditError)
+			w.addViolation(SegmentLost, tracked.Start, "acknowledged segment %s was not listed; last error: %v", tracked.ID,
+				w.auditError)
 		}
 		delete(w.pending, tracked)
 	}
@@ -146,7 +148,8 @@ func (w *cameraWatcher) addAcknowledgement(item api.Segment, receivedAt time.Dur
 	}
 	tracked.announced = true
 	if countDistinct(item.Machines) < 2 {
-		w.addViolation(SingleCopy, tracked.Start, "segment %s was acknowledged on machines %v, expected two distinct ones", item.ID, item.Machines)
+		w.addViolation(SingleCopy, tracked.Start, "segment %s was acknowledged on machines %v, expected two distinct ones",
+			item.ID, item.Machines)
 	}
 	if tracked.needsList && tracked.Start > recordedUntil {
 		w.nextAudit = min(w.nextAudit, receivedAt) // a gap, or segments without an event
@@ -171,8 +174,10 @@ func (w *cameraWatcher) trackSegment(item api.Segment, learnedAt time.Duration) 
 	interval := Interval{w.observer.convertClusterTime(item.Start), w.observer.convertClusterTime(item.End)}
 	if known := w.segmentsByID[item.ID]; known != nil {
 		if known.Interval != interval || known.size != item.Size || known.checksum != item.CRC32C {
-			w.addViolation(SegmentChanged, known.Start, "segment %s was %s with %d bytes and CRC32C %08x, and is now %s with %d bytes and CRC32C %08x",
-				item.ID, formatInterval(known.Interval), known.size, known.checksum, formatInterval(interval), item.Size, item.CRC32C)
+			w.addViolation(SegmentChanged, known.Start,
+				"segment %s was %s with %d bytes and CRC32C %08x, and is now %s with %d bytes and CRC32C %08x",
+				item.ID, formatInterval(known.Interval), known.size, known.checksum, formatInterval(interval), item.Size,
+				item.CRC32C)
 		}
 		return known
 	}
@@ -236,7 +241,8 @@ func (w *cameraWatcher) getRecordedUntil() time.Duration {
 
 // addViolation requires the mutex.
 func (w *cameraWatcher) addViolation(kind Kind, at time.Duration, format string, arguments ...any) {
-	if w.violationCounts[kind]++; w.violationCounts[kind] <= maxViolationsPerKind {
+	w.violationCounts[kind]++
+	if w.violationCounts[kind] <= maxViolationsPerKind {
 		w.violations = append(w.violations, NewViolation(kind, w.camera.ID, at, format, arguments...))
 	}
 }

@@ -54,14 +54,18 @@ func (c *Command) Run(ctx context.Context) error {
 		return err
 	}
 	if len(cpus) < 2 || c.CPUs < 0 || c.CPUs >= len(cpus) {
-		return fmt.Errorf("--cpus is %d and this process may use %d CPUs: the recorder and the cameras need at least one each", c.CPUs, len(cpus))
+		return fmt.Errorf(
+			"--cpus is %d and this process may use %d CPUs: the recorder and the cameras need at least one each", c.CPUs,
+			len(cpus))
 	}
 	var results []result
 	printHeader(os.Stdout)
 	for _, load := range c.listWorkloads() {
 		cpuCount := cmp.Or(c.CPUs, min(max(load.cameraCount/camerasPerCPU, minCPUCount), len(cpus)/2))
 		for range c.Rounds {
-			measured, err := c.runRound(ctx, load, variants, cpuSplit{recorder: cpus[len(cpus)-cpuCount:], source: cpus[:len(cpus)-cpuCount]})
+			measured, err := c.runRound(ctx, load, variants, cpuSplit{
+				recorder: cpus[len(cpus)-cpuCount:], source: cpus[:len(cpus)-cpuCount],
+			})
 			if err != nil {
 				return err
 			}

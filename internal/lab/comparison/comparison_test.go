@@ -37,7 +37,10 @@ func TestUnevenWorkloadKeepsTheMeanBitrate(t *testing.T) {
 
 func TestSummaryComparesMediansAndReportsFailedRuns(t *testing.T) {
 	buildResult := func(variant string, cores float64, err error) result {
-		return result{workload: workload{cameraCount: 100}, variant: variant, err: err, usageByRole: map[string]usage{"a": {cores: cores / 2}, "b": {cores: cores / 2}}}
+		return result{
+			workload: workload{cameraCount: 100}, variant: variant, err: err,
+			usageByRole: map[string]usage{"a": {cores: cores / 2}, "b": {cores: cores / 2}},
+		}
 	}
 	var output strings.Builder
 	err := printSummary(&output, []result{

@@ -33,7 +33,9 @@ func (o faircamOptions) startRecorder(ctx context.Context, setup runSetup) (reco
 	for index := range specs {
 		specs[index].Args = slices.Concat(admissionFlags, o.nodeFlags)
 	}
-	started, err := launcher.Start(ctx, launcher.Options{Executable: o.executable, DataDir: setup.directory, Nodes: specs, DiskQuota: setup.diskQuota})
+	started, err := launcher.Start(ctx, launcher.Options{
+		Executable: o.executable, DataDir: setup.directory, Nodes: specs, DiskQuota: setup.diskQuota,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -48,7 +50,9 @@ func (o faircamOptions) startRecorder(ctx context.Context, setup runSetup) (reco
 func (r faircamRecorder) admitCameras(ctx context.Context, setup runSetup) error {
 	inputs := make([]api.CameraInput, len(setup.cameras))
 	for index, camera := range setup.cameras {
-		inputs[index] = api.CameraInput{ID: camera.ID, CameraSpec: api.CameraSpec{MainURL: camera.MainURL, BitrateMbps: camera.Config.Main.BitrateMbps}}
+		inputs[index] = api.CameraInput{
+			ID: camera.ID, CameraSpec: api.CameraSpec{MainURL: camera.MainURL, BitrateMbps: camera.Config.Main.BitrateMbps},
+		}
 	}
 	results, err := r.cluster.API.PutCameras(ctx, inputs)
 	if err != nil {
@@ -71,8 +75,10 @@ func (r faircamRecorder) listProcesses() map[string][]int {
 }
 
 // readFrames reads through the public API, which lists only segments with two fsynced copies.
-func (r faircamRecorder) readFrames(ctx context.Context, camera string, interval clock.Interval, visit func([]byte) error) error {
-	segments, err := r.cluster.API.ListSegments(ctx, camera, interval.Start.Add(-clockMargin).Std(), interval.End.Add(clockMargin).Std())
+func (r faircamRecorder) readFrames(ctx context.Context, camera string, interval clock.Interval,
+	visit func([]byte) error) error {
+	segments, err := r.cluster.API.ListSegments(ctx, camera, interval.Start.Add(-clockMargin).Std(),
+		interval.End.Add(clockMargin).Std())
 	if err != nil {
 		return err
 	}

@@ -104,7 +104,8 @@ func (r *mediaMTXRecorder) listProcesses() map[string][]int {
 }
 
 // readFrames first stops MediaMTX, which completes its files.
-func (r *mediaMTXRecorder) readFrames(_ context.Context, camera string, _ clock.Interval, visit func([]byte) error) error {
+func (r *mediaMTXRecorder) readFrames(_ context.Context, camera string, _ clock.Interval,
+	visit func([]byte) error) error {
 	r.stop()
 	for _, path := range r.listFiles(camera) {
 		if err := readMP4Samples(path, visit); err != nil {

@@ -32,7 +32,8 @@ func printResult(output io.Writer, r result) {
 
 func printUsage(output io.Writer, r result) {
 	total, divisor := r.sumUsage(), float64(r.cameraCount)*1e6
-	fmt.Fprintf(output, "%12.0f %7.2f MB %7.2f MB %15d\n", r.computeCamerasPerCore(), total.rssBytes/divisor, total.pssBytes/divisor, r.verifiedFrameCount)
+	fmt.Fprintf(output, "%12.0f %7.2f MB %7.2f MB %15d\n", r.computeCamerasPerCore(), total.rssBytes/divisor,
+		total.pssBytes/divisor, r.verifiedFrameCount)
 	if len(r.usageByRole) > 1 {
 		fmt.Fprint(output, "        cores, RSS:")
 		for _, role := range slices.Sorted(maps.Keys(r.usageByRole)) {
@@ -68,7 +69,8 @@ func printSummary(output io.Writer, results []result) error {
 	for _, key := range order {
 		fmt.Fprintf(output, "%7d %-6s %-14s %5.0f", key.cameraCount, key.writes, key.variant, computeMedian(values[key]))
 		if key.workload == reference.workload {
-			fmt.Fprintf(output, "  %s has %.2f times that", reference.variant, computeMedian(values[reference])/computeMedian(values[key]))
+			fmt.Fprintf(output, "  %s has %.2f times that", reference.variant,
+				computeMedian(values[reference])/computeMedian(values[key]))
 		} else {
 			reference = key
 		}

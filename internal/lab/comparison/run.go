@@ -58,7 +58,8 @@ type result struct {
 }
 
 // runRound runs each variant once on cameras with a new seed.
-func (c *Command) runRound(ctx context.Context, load workload, variants []variant, cpus cpuSplit) (results []result, err error) {
+func (c *Command) runRound(ctx context.Context, load workload, variants []variant, cpus cpuSplit) (results []result,
+	err error) {
 	seed := rand.Uint64()
 	runtime.GOMAXPROCS(len(cpus.source))
 	for _, candidate := range variants {
@@ -75,7 +76,8 @@ func (c *Command) runRound(ctx context.Context, load workload, variants []varian
 	return results, nil
 }
 
-func (c *Command) runVariant(ctx context.Context, candidate variant, seed uint64, cpus cpuSplit, measured *result) error {
+func (c *Command) runVariant(ctx context.Context, candidate variant, seed uint64, cpus cpuSplit,
+	measured *result) error {
 	source, err := simulator.Start(simulator.Options{Seed: seed, Cameras: measured.buildCameras()})
 	if err != nil {
 		return err
@@ -110,8 +112,10 @@ func (c *Command) runVariant(ctx context.Context, candidate variant, seed uint64
 	concurrency.Sleep(ctx, flushDelay)
 	status, health := source.GetStatus(), running.describeHealth(ctx)
 	source.Reset(seed)
-	if measured.verifiedFrameCount, err = verifyRecordings(ctx, running, simulator.NewVerifier(seed), setup.cameras, interval); err != nil {
-		return fmt.Errorf("%w (the cameras were up to %s late and discarded %d frames)%s", err, status.MaxLateness.Round(time.Millisecond), status.FramesDiscarded, health)
+	if measured.verifiedFrameCount, err = verifyRecordings(ctx, running, simulator.NewVerifier(seed), setup.cameras,
+		interval); err != nil {
+		return fmt.Errorf("%w (the cameras were up to %s late and discarded %d frames)%s", err,
+			status.MaxLateness.Round(time.Millisecond), status.FramesDiscarded, health)
 	}
 	return nil
 }

@@ -15,13 +15,15 @@ const concurrentVerifications = 16
 
 // verifyRecordings checks that every frame captured in interval is recorded once, in order and byte
 // for byte. It returns their number.
-func verifyRecordings(ctx context.Context, running recorder, verifier *simulator.Verifier, cameras []simulator.CameraInfo, interval clock.Interval) (int64, error) {
+func verifyRecordings(ctx context.Context, running recorder, verifier *simulator.Verifier,
+	cameras []simulator.CameraInfo, interval clock.Interval) (int64, error) {
 	var frameCount atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentVerifications)
 	for _, camera := range cameras {
 		group.Go(func() error {
-			sequences := newSequenceChecker(camera.MainSchedule.GetNextSequence(interval.Start), camera.MainSchedule.GetNextSequence(interval.End))
+			sequences := newSequenceChecker(camera.MainSchedule.GetNextSequence(interval.Start),
+				camera.MainSchedule.GetNextSequence(interval.End))
 			err := running.readFrames(ctx, camera.ID, interval, func(frame []byte) error {
 				frameMarker, err := verifier.VerifyFrame(camera.ID, frame)
 				if err != nil {

@@ -43,7 +43,8 @@ func (w workload) buildCameras() []simulator.CameraConfig {
 			stream.KeyframeRatio = busyKeyframeRatio
 		}
 		configs[index] = simulator.CameraConfig{
-			ID: fmt.Sprintf("cam-%04d", index+1), Main: stream, Behavior: simulator.Behavior{PacketAtATime: w.writes == "packet"},
+			ID: fmt.Sprintf("cam-%04d", index+1), Main: stream,
+			Behavior: simulator.Behavior{PacketAtATime: w.writes == "packet"},
 		}
 	}
 	return configs
@@ -55,7 +56,8 @@ func computeVideoSize(cameraCount int, duration time.Duration) float64 {
 
 // computeDiskQuota returns a quota under which faircam keeps two copies of the measured interval.
 func (c *Command) computeDiskQuota(cameraCount int) int64 {
-	return int64(max(2*computeVideoSize(cameraCount, c.Duration+flushDelay)*quotaMargin/launcher.RecordQuotaShare, minDiskQuota))
+	return int64(max(2*computeVideoSize(cameraCount, c.Duration+flushDelay)*quotaMargin/launcher.RecordQuotaShare,
+		minDiskQuota))
 }
 
 func (c *Command) checkFreeSpace(cameraCount int) error {
@@ -63,7 +65,8 @@ func (c *Command) checkFreeSpace(cameraCount int) error {
 	if err != nil {
 		return fmt.Errorf("--data-dir: %w", err)
 	}
-	required := max(c.computeDiskQuota(cameraCount), int64(computeVideoSize(cameraCount, connectTimeout+c.WarmUp+c.Duration+flushDelay)))
+	required := max(c.computeDiskQuota(cameraCount),
+		int64(computeVideoSize(cameraCount, connectTimeout+c.WarmUp+c.Duration+flushDelay)))
 	if available := node.ByteSize(space.AvailableBytes); available < node.ByteSize(required) {
 		return fmt.Errorf("--data-dir %s has %s free and %d cameras need %s: lower --cameras, --duration or --warm-up",
 			c.DataDir, available, cameraCount, node.ByteSize(required))

@@ -85,7 +85,9 @@ func listNodes(groups []MachineGroup) []Node {
 		for range group.Count {
 			for _, role := range group.Roles {
 				name := fmt.Sprintf("%s-%d", role, roleCounts[role])
-				nodes = append(nodes, Node{Name: name, Role: role, Machine: fmt.Sprintf("machine-%d", machineCount), Cores: group.Cores})
+				nodes = append(nodes, Node{
+					Name: name, Role: role, Machine: fmt.Sprintf("machine-%d", machineCount), Cores: group.Cores,
+				})
 				roleCounts[role]++
 			}
 			machineCount++
@@ -158,11 +160,14 @@ func (p *Plan) addSteps(entries []Entry) {
 		entry.setDefaults()
 		setDefault(&entry.Duration, p.Scenario.Duration-entry.At-entry.Spread)
 		setDefault(&entry.Name, string(entry.Fault))
-		if nameCounts[entry.Name]++; nameCounts[entry.Name] > 1 {
+		nameCounts[entry.Name]++
+		if nameCounts[entry.Name] > 1 {
 			entry.Name = fmt.Sprintf("%s-%d", entry.Name, nameCounts[entry.Name])
 		}
 		step := Step{Entry: entry, IsRandom: entryIndex >= len(p.Scenario.Timeline), Seed: random.Uint64()}
-		if index := slices.IndexFunc(p.Steps, func(earlier Step) bool { return earlier.Name == entry.Cameras.SameAs }); index >= 0 {
+		if index := slices.IndexFunc(p.Steps, func(earlier Step) bool {
+			return earlier.Name == entry.Cameras.SameAs
+		}); index >= 0 {
 			step.CameraIndexes = p.Steps[index].CameraIndexes
 		} else if entry.Fault.Category() == CategoryCamera && entry.Cameras.SameAs == "" {
 			step.CameraIndexes, order = p.selectCameras(entry.Cameras, order)

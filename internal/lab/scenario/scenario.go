@@ -164,7 +164,10 @@ func getDefaultClasses() []Class {
 	return []Class{
 		{Name: "platform", Share: 0.5, BitrateMbps: 4, BitrateVariation: 0.3},
 		{Name: "corridor", Share: 0.36, BitrateMbps: 2, BitrateVariation: 0.3, FPS: 15, KeyframeRatio: 20},
-		{Name: "concourse", Share: 0.09, BitrateMbps: 8, BitrateVariation: 0.3, FPS: 30, KeyframeRatio: 10, Priority: cluster.PriorityHigh},
+		{
+			Name: "concourse", Share: 0.09, BitrateMbps: 8, BitrateVariation: 0.3, FPS: 30, KeyframeRatio: 10,
+			Priority: cluster.PriorityHigh,
+		},
 		{Name: "panorama", Share: 0.03, BitrateMbps: 16, BitrateVariation: 0.2, FPS: 30},
 		{Name: "tunnel", Share: 0.02, BitrateMbps: 4, BitrateVariation: 0.3, Priority: cluster.PriorityCritical},
 	}

@@ -106,7 +106,10 @@ func TestErrorsNameTheField(t *testing.T) {
 		{minimalScenario + "timeline: [{fault: explode}]", `timeline[0].fault is "explode": use one of`},
 		{minimalScenario + "timeline: [{fault: kill, at: 70s}]", "does not fit"},
 		{minimalScenario + "timeline: [{fault: kill, cameras: {count: 1}}]", "acts on no camera"},
-		{minimalScenario + "timeline: [{fault: slow_disk, nodes: {role: detect}}]", `nodes.role is "detect": use one of [record]`},
+		{
+			minimalScenario + "timeline: [{fault: slow_disk, nodes: {role: detect}}]",
+			`nodes.role is "detect": use one of [record]`,
+		},
 		{minimalScenario + "timeline: [{fault: flap, cameras: {class: roof}}]", `cameras.class is "roof"`},
 		{minimalScenario + "chaos: {count: 3}", "the length of chaos.faults is 0"},
 		{minimalScenario + "targets: [{measure: lost_frames, during: storm, max: 0}]", `targets[0].during is "storm"`},

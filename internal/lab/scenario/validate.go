@@ -27,7 +27,9 @@ const (
 	maxCameraSeconds = 50_000_000
 )
 
-var roles = []cluster.Role{cluster.RoleControl, cluster.RoleCapture, cluster.RoleRecord, cluster.RoleDetect, cluster.RoleGateway}
+var roles = []cluster.Role{
+	cluster.RoleControl, cluster.RoleCapture, cluster.RoleRecord, cluster.RoleDetect, cluster.RoleGateway,
+}
 
 // errorList collects every problem of a scenario, so that one attempt shows them all.
 type errorList []error
@@ -121,7 +123,8 @@ func checkClass(l *errorList, prefix string, c Class) {
 	checkRange(l, prefix+"keyframe_ratio", c.KeyframeRatio, 1, 100)
 	checkChoice(l, prefix+"priority", c.Priority, cluster.PriorityNormal, cluster.PriorityHigh, cluster.PriorityCritical)
 	checkRange(l, prefix+"intrusion_duration", c.IntrusionDuration, 400*time.Millisecond, time.Hour)
-	checkRange(l, prefix+"intrusion_interval", c.IntrusionInterval, c.IntrusionDuration+simulator.MinIntrusionGap, maxDuration)
+	checkRange(l, prefix+"intrusion_interval", c.IntrusionInterval, c.IntrusionDuration+simulator.MinIntrusionGap,
+		maxDuration)
 	if err := (simulator.CameraConfig{ID: "example", Behavior: c.Behavior}).Validate(); err != nil {
 		l.addf("%sbehavior: %w", prefix, err)
 	}
@@ -166,15 +169,18 @@ func checkEntry(l *errorList, prefix string, e Entry, classNames []string) {
 func validatePlan(p *Plan) error {
 	l, s := &errorList{}, p.Scenario
 	checkRange(l, "duration", s.Duration, time.Second, maxDuration)
-	checkRange(l, "cameras.count times duration in seconds", s.Cameras.Count*int(s.Duration.Seconds()), 0, maxCameraSeconds)
+	checkRange(l, "cameras.count times duration in seconds", s.Cameras.Count*int(s.Duration.Seconds()), 0,
+		maxCameraSeconds)
 	var names []string
 	for _, step := range p.Steps {
 		names = append(names, step.Name)
 		if step.Cameras.SameAs != "" && len(step.CameraIndexes) == 0 {
-			l.addf("cameras.same_as of timeline entry %q is %q: use the name of a camera fault above it", step.Name, step.Cameras.SameAs)
+			l.addf("cameras.same_as of timeline entry %q is %q: use the name of a camera fault above it", step.Name,
+				step.Cameras.SameAs)
 		}
 		if step.Duration <= 0 || step.End() > s.Duration {
-			l.addf("timeline entry %q at %v does not fit in the duration of %v: move it or raise duration", step.Name, step.At, s.Duration)
+			l.addf("timeline entry %q at %v does not fit in the duration of %v: move it or raise duration", step.Name, step.At,
+				s.Duration)
 		}
 	}
 	for index, target := range s.Targets {

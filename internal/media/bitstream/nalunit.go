@@ -28,7 +28,9 @@ const seiRecoveryPoint = 6
 
 // Table 7-1 of ITU-T H.264 and of H.265.
 var (
-	h264Kinds = [32]Kind{1: KindSlice, 2: KindSlice, 5: KindRefreshSlice, 6: KindSEI, 7: KindSPS, 8: KindPPS, 9: KindDelimiter}
+	h264Kinds = [32]Kind{
+		1: KindSlice, 2: KindSlice, 5: KindRefreshSlice, 6: KindSEI, 7: KindSPS, 8: KindPPS, 9: KindDelimiter,
+	}
 	h265Kinds = [64]Kind{
 		KindSlice, KindSlice, KindSlice, KindSlice, KindSlice, KindSlice, KindSlice, KindSlice, KindSlice, KindSlice,
 		16: KindRefreshSlice, KindRefreshSlice, KindRefreshSlice, KindRefreshSlice, KindRefreshSlice, KindOpenGOPSlice,

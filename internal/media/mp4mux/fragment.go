@@ -71,7 +71,8 @@ type fragmentBuilder struct {
 // reservePayload makes room for size more bytes. It grows through the pool, because append would leave
 // several times the largest fragment as garbage for each response (journal/noisy-readers.md).
 func (b *fragmentBuilder) reservePayload(size int) {
-	if size += len(b.payload); size > cap(b.payload) {
+	size += len(b.payload)
+	if size > cap(b.payload) {
 		larger := bufferpool.Get(max(size, cap(b.payload)*3/2))
 		b.payload = append(larger.Bytes[:0], b.payload...)
 		b.buffer.Release()

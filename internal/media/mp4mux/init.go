@@ -58,7 +58,8 @@ func getProfile(parameters *media.Parameters) []byte {
 func encodeSampleEntry(parameters *media.Parameters, format bitstream.Format) []byte {
 	const resolution72DPI, colorDepth24 = 72 << 16, 24<<16 | 0xffff
 	fields := slices.Concat(
-		encodeWords(0, 1, 0, 0, 0, 0, uint32(format.Width)<<16|uint32(uint16(format.Height)), resolution72DPI, resolution72DPI, 0),
+		encodeWords(0, 1, 0, 0, 0, 0, uint32(format.Width)<<16|uint32(uint16(format.Height)), resolution72DPI,
+			resolution72DPI, 0),
 		[]byte{0, 1}, make([]byte, 32), encodeWords(colorDepth24))
 	if parameters.Codec == media.H265 {
 		return encodeBox("hvc1", fields, encodeH265Configuration(parameters, format))

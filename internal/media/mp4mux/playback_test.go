@@ -18,7 +18,8 @@ import (
 )
 
 var encoders = map[string]string{
-	"h264": mediatest.H264, "h264_b_frames": mediatest.H264BFrames, "h265": mediatest.H265, "h265_open_gop": mediatest.H265OpenGOP,
+	"h264": mediatest.H264, "h264_b_frames": mediatest.H264BFrames, "h265": mediatest.H265,
+	"h265_open_gop": mediatest.H265OpenGOP,
 }
 
 func encodeFrames(t *testing.T, size, encoder string) (frames []media.Frame, checksums []string) {
@@ -94,7 +95,8 @@ func TestFragmentsPlayAsHLS(t *testing.T) {
 			name := fmt.Sprintf("%d.m4s", len(files))
 			files[name], playlist = &bytes.Buffer{}, playlist+"#EXTINF:0.8,\n"+name+"\n"
 			require.NoError(t, WriteFragment(files[name], Fragment{
-				Sequence: uint32(len(files)), Origin: mediatest.Origin, End: chunk[0].Time.Add(800 * time.Millisecond), Frames: chunk,
+				Sequence: uint32(len(files)), Origin: mediatest.Origin, End: chunk[0].Time.Add(800 * time.Millisecond),
+				Frames: chunk,
 			}))
 			require.NoError(t, new(fmp4.Parts).Unmarshal(files[name].Bytes()))
 		}

@@ -25,7 +25,8 @@ func (p *pipeline) handleAcknowledgement(header segment.Header, machines []strin
 	p.lastAcknowledgement.store(now)
 	p.recordingLag.Store(int64(now.Sub(header.Start)))
 	p.counters.recordingLag.Observe(now.Sub(header.Start).Seconds())
-	p.counters.acknowledgedBits.Add(uint64(header.End.Sub(header.Start).Seconds() * p.camera.Load().Spec.BitrateMbps * 1e6))
+	p.counters.acknowledgedBits.Add(
+		uint64(header.End.Sub(header.Start).Seconds() * p.camera.Load().Spec.BitrateMbps * 1e6))
 	p.publishSegment(header, machines, now)
 }
 
@@ -42,13 +43,15 @@ func (p *pipeline) publishRecoveredSegments(ctx context.Context, logEnd clock.Ti
 	repeatAttempts(ctx, func() {
 		list, _ := p.reader.ListSegments(ctx, p.id, interval, maxRecoveredSegments) // An error leaves no segments.
 		for _, recovered := range list.Segments {
-			if last := list.Segments[len(list.Segments)-1]; recovered.Epoch == last.Epoch && recovered.Sequence > last.Watermark {
+			if last := list.Segments[len(list.Segments)-1]; recovered.Epoch == last.Epoch &&
+				recovered.Sequence > last.Watermark {
 				if len(recovered.Machines) < protocol.CopyCount {
 					return
 				}
 				p.publishSegment(recovered.Header, recovered.Machines, now)
 			}
-			if interval.Start = recovered.End; interval.Start >= logEnd {
+			interval.Start = recovered.End
+			if interval.Start >= logEnd {
 				cancel()
 			}
 		}
@@ -58,7 +61,8 @@ func (p *pipeline) publishRecoveredSegments(ctx context.Context, logEnd clock.Ti
 func (s *services) publishSegment(header segment.Header, machines []string, now clock.Time) {
 	if s.publisher.HasSubscriber(cluster.EventSegment) {
 		s.publisher.Publish(cluster.Event{
-			Type: cluster.EventSegment, ID: segment.FormatID(header.Epoch, header.Sequence), Camera: header.Camera, Time: header.Start,
+			Type: cluster.EventSegment, ID: segment.FormatID(header.Epoch, header.Sequence), Camera: header.Camera,
+			Time:    header.Start,
 			Segment: &cluster.SegmentEvent{Header: header, Machines: machines, AcknowledgedAt: now},
 		})
 	}

@@ -40,7 +40,9 @@ type backlog struct {
 }
 
 func newBacklog(camera string, spool *spool) *backlog {
-	return &backlog{camera: camera, spool: spool, available: make(chan struct{}, 1), creditReturned: make(chan struct{}, 1)}
+	return &backlog{
+		camera: camera, spool: spool, available: make(chan struct{}, 1), creditReturned: make(chan struct{}, 1),
+	}
 }
 
 // push appends a segment. It can be taken only after markEncoded.
@@ -57,7 +59,8 @@ func (b *backlog) push(s segment.Segment) *backlogEntry {
 func (b *backlog) markEncoded(entry *backlogEntry, maySpool bool) {
 	b.mutex.Lock()
 	entry.isEncoded = true
-	isBehind := b.entries[0] != entry && (len(b.entries) > maxMemorySegments || b.memoryBytes.Load() > b.memoryLimit.Load()/2)
+	isBehind := b.entries[0] != entry &&
+		(len(b.entries) > maxMemorySegments || b.memoryBytes.Load() > b.memoryLimit.Load()/2)
 	b.mutex.Unlock()
 	concurrency.SendSignal(b.available)
 	if isBehind && maySpool {
@@ -233,7 +236,8 @@ func (b *backlog) removeOldest(endLimit clock.Time) (backlogEntry, bool) {
 
 // detachBody returns the credit of the entry's body. The mutex must be held.
 func (b *backlog) detachBody(entry *backlogEntry) (body *bufferpool.Buffer) {
-	if body, entry.Body = entry.Body, nil; body != nil {
+	body, entry.Body = entry.Body, nil
+	if body != nil {
 		b.memoryBytes.Add(-int64(entry.Size))
 		concurrency.SendSignal(b.creditReturned)
 	}

@@ -78,7 +78,9 @@ func TestContractAllowsBurstsButNotASustainedExcess(t *testing.T) {
 		contract := rateContract{bytesPerSecond: 0.5e6}
 		for second := range seconds {
 			start := testOrigin.Add(time.Duration(second) * time.Second)
-			if !contract.chargeSegment(segment.Header{Start: start, End: start.Add(time.Second), Size: uint32(megabytesPerSecond * 1e6)}) {
+			if !contract.chargeSegment(segment.Header{
+				Start: start, End: start.Add(time.Second), Size: uint32(megabytesPerSecond * 1e6),
+			}) {
 				excessCount++
 			}
 		}

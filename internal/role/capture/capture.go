@@ -48,7 +48,8 @@ func (c *Config) limitSegmentDuration(logger *slog.Logger) error {
 		return fmt.Errorf("--segment-duration is %s: use %s to %s", c.SegmentDuration, minSegmentDuration, maxSegmentDuration)
 	}
 	if c.SegmentDuration > maxSegmentDuration {
-		logger.Warn("--segment-duration is lowered to its limit", "configured", c.SegmentDuration.String(), "limit", maxSegmentDuration.String())
+		logger.Warn("--segment-duration is lowered to its limit", "configured", c.SegmentDuration.String(), "limit",
+			maxSegmentDuration.String())
 		c.SegmentDuration = maxSegmentDuration
 	}
 	return nil
@@ -93,8 +94,10 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	}
 	slotCount := max(cmp.Or(config.EncoderSlots, int(env.Config.Cores*2/3)), 1)
 	shared := &services{
-		env: env, config: config, counters: newCounters(env.Metrics), encoder: newEncoder(slotCount, env.Config.Scheduler, env.Work),
-		spool: newSpool(vfs.OS{}, filepath.Join(env.Config.DataDir, "spool"), int64(config.SpoolQuota), env.Cipher, env.Logger),
+		env: env, config: config, counters: newCounters(env.Metrics),
+		encoder: newEncoder(slotCount, env.Config.Scheduler, env.Work),
+		spool: newSpool(vfs.OS{}, filepath.Join(env.Config.DataDir, "spool"), int64(config.SpoolQuota), env.Cipher,
+			env.Logger),
 	}
 	shared.importer = newImporter(shared)
 	recovered, err := shared.spool.recoverBacklogs()
@@ -117,7 +120,9 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	defer shared.dispatcher.Close()
 	shared.reader = videolog.NewReader(env, control)
 	defer shared.reader.Close()
-	shared.sender = videolog.NewSender(env, control, videolog.SenderConfig{StorePlaintext: config.StorePlaintext, OnImport: shared.importer.handleImport})
+	shared.sender = videolog.NewSender(env, control, videolog.SenderConfig{
+		StorePlaintext: config.StorePlaintext, OnImport: shared.importer.handleImport,
+	})
 	defer shared.sender.Close()
 
 	// The workers outlive ctx, because recording continues during the handover.

@@ -10,7 +10,9 @@ import (
 
 func TestSegmentDurationAboveTheLimitIsLowered(t *testing.T) {
 	logger := slog.New(slog.DiscardHandler)
-	for configured, expected := range map[time.Duration]time.Duration{time.Second: time.Second, 2 * time.Second: 1500 * time.Millisecond} {
+	for configured, expected := range map[time.Duration]time.Duration{
+		time.Second: time.Second, 2 * time.Second: 1500 * time.Millisecond,
+	} {
 		config := Config{SegmentDuration: configured}
 		require.NoError(t, config.limitSegmentDuration(logger))
 		require.Equal(t, expected, config.SegmentDuration)

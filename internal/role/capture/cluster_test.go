@@ -52,7 +52,8 @@ func startTestCluster(t *testing.T, priority cluster.Priority, gopLength int) *t
 	c.origin = c.clock.Now()
 	c.latencies.Store(&latencies{})
 	for _, name := range testNodeset {
-		replica := videolog.NewReplica(c.network.NewEnv(t, name, cluster.RoleRecord), &testControl{testCluster: c}, &testStore{cluster: c})
+		replica := videolog.NewReplica(c.network.NewEnv(t, name, cluster.RoleRecord), &testControl{testCluster: c},
+			&testStore{cluster: c})
 		go replica.Run(t.Context())
 		<-replica.Ready()
 	}
@@ -85,7 +86,8 @@ func (c *testCluster) assignCamera(owner, standby string) {
 }
 
 func (c *testCluster) setLatencies(next latencies) {
-	c.logStep("sync %s, read %s, control %s, view %s, connect %s", next.sync, next.read, next.control, next.view, next.connect)
+	c.logStep("sync %s, read %s, control %s, view %s, connect %s", next.sync, next.read, next.control, next.view,
+		next.connect)
 	c.latencies.Store(&next)
 }
 
@@ -135,7 +137,9 @@ func (c *testControl) GetCamera(string) (cluster.Camera, bool) {
 	if camera == nil {
 		return c.getCamera(), true
 	}
-	hasOpenEpoch := slices.ContainsFunc(camera.Epochs, func(epoch cluster.Epoch) bool { return epoch.Owner == c.name && !epoch.IsFinal() })
+	hasOpenEpoch := slices.ContainsFunc(camera.Epochs, func(epoch cluster.Epoch) bool {
+		return epoch.Owner == c.name && !epoch.IsFinal()
+	})
 	if camera.Owner != c.name && camera.Standby != c.name && !hasOpenEpoch {
 		return cluster.Camera{}, false
 	}
@@ -172,7 +176,8 @@ func (c *testControl) OpenImportEpoch(ctx context.Context, _ string) (cluster.Ca
 	return c.appendEpoch(ctx, cluster.Epoch{Import: true})
 }
 
-func (c *testControl) appendEpoch(ctx context.Context, epoch cluster.Epoch) (_ cluster.Camera, _ cluster.Epoch, err error) {
+func (c *testControl) appendEpoch(ctx context.Context, epoch cluster.Epoch) (_ cluster.Camera, _ cluster.Epoch,
+	err error) {
 	defer c.waitForNetwork(ctx)
 	epoch.Owner, epoch.Nodeset, epoch.OpenedAt, epoch.IsPlanned = c.name, testNodeset, c.clock.Now(), !epoch.Import
 	updated := c.updateCamera(func(camera *cluster.Camera) {
@@ -186,10 +191,12 @@ func (c *testControl) appendEpoch(ctx context.Context, epoch cluster.Epoch) (_ c
 	return updated, epoch, err
 }
 
-func (c *testControl) CommitSeal(ctx context.Context, _ string, number uint32, seal cluster.Seal) (stored cluster.Seal, _ error) {
+func (c *testControl) CommitSeal(ctx context.Context, _ string, number uint32, seal cluster.Seal) (stored cluster.Seal,
+	_ error) {
 	defer c.waitForNetwork(ctx)
 	seal.SealedAt = c.clock.Now()
 	c.updateCamera(func(camera *cluster.Camera) { *camera, stored = videologtest.CommitSeal(*camera, number, seal) })
-	c.logStep("%s seals epoch %d from %s to %s", c.name, number, max(stored.Start.Sub(c.origin), 0), max(stored.End.Sub(c.origin), 0))
+	c.logStep("%s seals epoch %d from %s to %s", c.name, number, max(stored.Start.Sub(c.origin), 0),
+		max(stored.End.Sub(c.origin), 0))
 	return stored, nil
 }

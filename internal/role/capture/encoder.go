@@ -37,8 +37,10 @@ func newEncoder(slotCount int, policy fairqueue.Policy, work node.Work) *encoder
 	oneSlot := fairqueue.FlowConfig{MaxInFlight: 1}
 	e := &encoder{
 		work: work, slots: make(chan struct{}, slotCount), pendingSetups: map[string]*pendingSetup{},
-		encodeQueue: fairqueue.NewQueue[func()](fairqueue.Config{Policy: policy, Quantum: int64(encodeQuantum), Flow: oneSlot}),
-		setupQueue:  fairqueue.NewQueue[func()](fairqueue.Config{Policy: policy, Flow: oneSlot}),
+		encodeQueue: fairqueue.NewQueue[func()](fairqueue.Config{
+			Policy: policy, Quantum: int64(encodeQuantum), Flow: oneSlot,
+		}),
+		setupQueue: fairqueue.NewQueue[func()](fairqueue.Config{Policy: policy, Flow: oneSlot}),
 	}
 	if policy == fairqueue.FIFO {
 		e.setupQueue = e.encodeQueue

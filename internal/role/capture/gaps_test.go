@@ -17,7 +17,9 @@ func TestGapEventsCoverEachCauseOnce(t *testing.T) {
 		return true
 	}}
 	gaps.setCause(cluster.Gap{Cause: cluster.CauseCameraStalled}, 10, 20)
-	for index, cause := range []cluster.GapCause{cluster.CauseCameraUnreachable, cluster.CauseCameraUnreachable, cluster.CauseAuthenticationFailed} {
+	for index, cause := range []cluster.GapCause{
+		cluster.CauseCameraUnreachable, cluster.CauseCameraUnreachable, cluster.CauseAuthenticationFailed,
+	} {
 		gaps.setCause(cluster.Gap{Cause: cause}, 10, clock.Time(30+index))
 		gaps.publishCause()
 	}

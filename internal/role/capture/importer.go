@@ -197,7 +197,8 @@ func (i *importer) importBatch(remaining *backlog, timeout time.Duration, unmatc
 	}
 	if last := len(batch) - 1; !remaining.isEmpty() {
 		remaining.putBack(batch[last]) // The next batch finds its position in the log by these frames.
-		if batch = batch[:last]; last == 0 {
+		batch = batch[:last]
+		if last == 0 {
 			return errNotEncoded
 		}
 	}

@@ -114,9 +114,12 @@ func (p *pipeline) applyBackpressure(ctx context.Context) error {
 func (p *pipeline) describeBackpressure() cluster.Gap {
 	if measuredMbps, isOverRate := p.contract.getState(); isOverRate {
 		return cluster.Gap{Cause: cluster.CauseOverRate, Message: fmt.Sprintf(
-			"the camera sends %.1f Mbit/s but bitrate_mbps is %g: lower its rate or raise bitrate_mbps", measuredMbps, p.camera.Load().Spec.BitrateMbps)}
+			"the camera sends %.1f Mbit/s but bitrate_mbps is %g: lower its rate or raise bitrate_mbps", measuredMbps,
+			p.camera.Load().Spec.BitrateMbps)}
 	}
-	return cluster.Gap{Cause: cluster.CauseStorageUnavailable, Message: "neither two record nodes nor the spool accept video"}
+	return cluster.Gap{
+		Cause: cluster.CauseStorageUnavailable, Message: "neither two record nodes nor the spool accept video",
+	}
 }
 
 // recordLoss ends the contiguous video. A loss that began while this node was not reading the

@@ -31,18 +31,31 @@ func newCounters(registry prometheus.Registerer) *counters {
 func (s *supervisor) registerMetrics() {
 	factory := promauto.With(s.env.Metrics)
 	addCounter := func(name, help string, value *atomic.Uint64) {
-		factory.NewCounterFunc(prometheus.CounterOpts{Name: "faircam_capture_" + name, Help: help}, func() float64 { return float64(value.Load()) })
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: "faircam_capture_" + name, Help: help}, func() float64 {
+			return float64(value.Load())
+		})
 	}
 	addGauge := func(name, help string, getValue func(*cluster.CaptureReport) float64) {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "faircam_capture_" + name, Help: help}, func() float64 { return getValue(s.report.Load().Capture) })
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "faircam_capture_" + name, Help: help}, func() float64 {
+			return getValue(s.report.Load().Capture)
+		})
 	}
 	addCounter("ingest_bytes_total", "Main-stream bytes accepted for recording.", &s.counters.ingestBytes)
 	addCounter("sessions_total", "Main-stream sessions set up.", &s.counters.sessions)
 	addCounter("gaps_total", "Gaps opened.", &s.counters.gaps)
 	addCounter("spool_errors_total", "Failed spool operations, including those on a full spool.", &s.spool.errorCount)
 	addGauge("cameras", "Owned cameras.", func(r *cluster.CaptureReport) float64 { return float64(r.CameraCount) })
-	addGauge("streaming_cameras", "Owned cameras that deliver frames.", func(r *cluster.CaptureReport) float64 { return float64(r.StreamingCount) })
-	addGauge("spooling_cameras", "Owned cameras whose video waits for storage.", func(r *cluster.CaptureReport) float64 { return float64(r.UnacknowledgedCount) })
-	addGauge("max_recording_lag_seconds", "Recording lag of the worst streaming camera.", func(r *cluster.CaptureReport) float64 { return r.MaxRecordingLag.Seconds() })
-	addGauge("spool_bytes", "Disk space that the spool uses.", func(r *cluster.CaptureReport) float64 { return float64(r.SpoolBytes) })
+	addGauge("streaming_cameras", "Owned cameras that deliver frames.", func(r *cluster.CaptureReport) float64 {
+		return float64(r.StreamingCount)
+	})
+	addGauge("spooling_cameras", "Owned cameras whose video waits for storage.", func(r *cluster.CaptureReport) float64 {
+		return float64(r.UnacknowledgedCount)
+	})
+	addGauge("max_recording_lag_seconds", "Recording lag of the worst streaming camera.",
+		func(r *cluster.CaptureReport) float64 {
+			return r.MaxRecordingLag.Seconds()
+		})
+	addGauge("spool_bytes", "Disk space that the spool uses.", func(r *cluster.CaptureReport) float64 {
+		return float64(r.SpoolBytes)
+	})
 }

@@ -36,9 +36,11 @@ func (c *testCluster) startCapture(name string, sessionOffset time.Duration) *te
 	env, client := c.network.NewEnv(c.t, name, cluster.RoleCapture), &testControl{testCluster: c, name: name}
 	client.view.Store(&cluster.Camera{})
 	shared := &services{
-		env: env, config: Config{SegmentDuration: time.Second}, control: client, publisher: c, counters: newCounters(env.Metrics),
-		reader:  videolog.NewReader(env, client),
-		encoder: newEncoder(2, env.Config.Scheduler, env.Work), spool: newSpool(vfs.NewMemory(), "spool", 1<<30, env.Cipher, env.Logger),
+		env: env, config: Config{SegmentDuration: time.Second}, control: client, publisher: c,
+		counters: newCounters(env.Metrics),
+		reader:   videolog.NewReader(env, client),
+		encoder:  newEncoder(2, env.Config.Scheduler, env.Work),
+		spool:    newSpool(vfs.NewMemory(), "spool", 1<<30, env.Cipher, env.Logger),
 	}
 	shared.importer = newImporter(shared)
 	shared.sender = videolog.NewSender(env, client, videolog.SenderConfig{OnImport: shared.importer.handleImport})

@@ -97,7 +97,8 @@ func runOwnerChanges(t *testing.T, priority cluster.Priority, random *rand.Rand)
 	c.requireEveryFrame(lastIndex)
 	for index, n := range nodes {
 		camera := c.getCamera()
-		require.Equal(t, names[index] == camera.Owner || names[index] == camera.Standby, n.getPipeline(testCameraID) != nil, "pipeline of %s", names[index])
+		require.Equal(t, names[index] == camera.Owner || names[index] == camera.Standby, n.getPipeline(testCameraID) != nil,
+			"pipeline of %s", names[index])
 		require.Zero(t, n.spool.usedBytes.Load(), "spool of %s", names[index])
 	}
 }

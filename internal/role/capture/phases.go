@@ -15,7 +15,8 @@ type phaseAllocator struct {
 }
 
 // allocatePhase advances preferred to the first of the least loaded slots. Call release once.
-func (a *phaseAllocator) allocatePhase(preferred, duration time.Duration, bitrateMbps float64) (phase time.Duration, release func()) {
+func (a *phaseAllocator) allocatePhase(preferred, duration time.Duration, bitrateMbps float64) (phase time.Duration,
+	release func()) {
 	slotDuration, load := duration/phaseSlotCount, int64(bitrateMbps*1e6)
 	getLoad := func(phase time.Duration) *int64 { return &a.loads[phase%duration*phaseSlotCount/duration] }
 	a.mutex.Lock()

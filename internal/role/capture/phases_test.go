@@ -15,7 +15,8 @@ func TestPhasesSpreadTheBitrateOverTheSegmentDuration(t *testing.T) {
 		bitrates := make([]float64, 8)
 		for index := range 400 {
 			bitrate := []float64{2, 2, 4, 4, 8}[index%5]
-			phase, _ := allocator.allocatePhase(newSegmenter(fmt.Sprint("camera-", index), duration, nil).phase, duration, bitrate)
+			phase, _ := allocator.allocatePhase(newSegmenter(fmt.Sprint("camera-", index), duration, nil).phase, duration,
+				bitrate)
 			bitrates[phase%duration*8/duration] += bitrate
 		}
 		require.InEpsilon(t, 200, slices.Max(bitrates), 0.06, "duration %v", duration)
@@ -29,5 +30,6 @@ func TestReleasedPhaseIsAllocatedAgain(t *testing.T) {
 	second, _ := allocator.allocatePhase(preferred, time.Second, 4)
 	release()
 	third, _ := allocator.allocatePhase(preferred, time.Second, 4)
-	require.Equal(t, []time.Duration{preferred, preferred + time.Second/phaseSlotCount, preferred}, []time.Duration{first, second, third})
+	require.Equal(t, []time.Duration{preferred, preferred + time.Second/phaseSlotCount, preferred},
+		[]time.Duration{first, second, third})
 }

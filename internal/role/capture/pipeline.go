@@ -66,7 +66,8 @@ type pipeline struct {
 func startPipeline(shared *services, camera cluster.Camera, finished chan<- *pipeline) *pipeline {
 	ctx, stop := context.WithCancel(context.Background())
 	p := &pipeline{
-		services: shared, id: camera.ID, startedAt: shared.env.Clock.Now(), backlog: newBacklog(camera.ID, shared.spool), stop: stop,
+		services: shared, id: camera.ID, startedAt: shared.env.Clock.Now(), backlog: newBacklog(camera.ID, shared.spool),
+		stop:        stop,
 		specChanged: make(chan struct{}, 1), assignmentChanged: make(chan struct{}, 1),
 	}
 	p.segmenter = newSegmenter(camera.ID, shared.config.SegmentDuration, p.submitSegment)
@@ -131,7 +132,9 @@ func (p *pipeline) submitSegment(s segment.Segment) {
 	p.counters.ingestBytes.Add(uint64(s.Size))
 	isWithinContract := p.contract.chargeSegment(s.Header)
 	entry := p.backlog.push(s)
-	p.encoder.submitSegment(s, p.camera.Load().Spec.BitrateMbps*1e6/8, func() { p.backlog.markEncoded(entry, isWithinContract) })
+	p.encoder.submitSegment(s, p.camera.Load().Spec.BitrateMbps*1e6/8, func() {
+		p.backlog.markEncoded(entry, isWithinContract)
+	})
 }
 
 func (p *pipeline) publishGap(event cluster.Event) bool {
@@ -141,7 +144,8 @@ func (p *pipeline) publishGap(event cluster.Event) bool {
 	if event.Gap.End == 0 {
 		gapCount := p.counters.gaps.Add(1)
 		p.counters.gapLogLimiter.Do(func() {
-			p.env.Logger.Warn("camera is not recorded", "camera", p.id, "cause", event.Gap.Cause, "error", event.Gap.Message, "gap_count", gapCount)
+			p.env.Logger.Warn("camera is not recorded", "camera", p.id, "cause", event.Gap.Cause, "error", event.Gap.Message,
+				"gap_count", gapCount)
 		})
 	}
 	p.publisher.Publish(event)

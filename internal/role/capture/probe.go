@@ -9,11 +9,16 @@ import (
 )
 
 func (s *services) probeStream(ctx context.Context, request captureapi.ProbeRequest) (captureapi.ProbeResult, error) {
-	info, err := rtsp.Probe(ctx, s.buildClientOptions(streamSource{request.URL, request.Username, request.Password, request.TLSFingerprint}))
+	info, err := rtsp.Probe(ctx, s.buildClientOptions(streamSource{
+		request.URL, request.Username, request.Password, request.TLSFingerprint,
+	}))
 	if err != nil {
 		return captureapi.ProbeResult{Cause: rtsp.GetCause(err), Message: err.Error()}, nil
 	}
-	return captureapi.ProbeResult{OK: true, Codec: info.Codec.String(), Width: info.Width, Height: info.Height, FPS: info.FramesPerSecond, BitrateMbps: info.BitrateMbps}, nil
+	return captureapi.ProbeResult{
+		OK: true, Codec: info.Codec.String(), Width: info.Width, Height: info.Height, FPS: info.FramesPerSecond,
+		BitrateMbps: info.BitrateMbps,
+	}, nil
 }
 
 func checkReachability(ctx context.Context, spec cluster.CameraSpec) error {

@@ -53,7 +53,8 @@ func (s *segmenter) addFrame(frame media.Frame, now clock.Time) bool {
 	if s.isContiguous {
 		frame.Time = max(frame.Time, s.start, s.lastFrame+1)
 		// The estimate grows slowly, because a segment that ends too late would hide the gap after it.
-		s.frameInterval = min(max(frame.Time.Sub(s.lastFrame), s.frameInterval*3/4, minFrameInterval), s.frameInterval*5/4, maxFrameInterval)
+		s.frameInterval = min(max(frame.Time.Sub(s.lastFrame), s.frameInterval*3/4, minFrameInterval), s.frameInterval*5/4,
+			maxFrameInterval)
 	} else {
 		if !frame.Keyframe || frame.Time < s.start {
 			return false
@@ -63,7 +64,8 @@ func (s *segmenter) addFrame(frame media.Frame, now clock.Time) bool {
 	if handoverTime := s.handoverTime.load(); handoverTime > s.start {
 		s.boundary = min(s.boundary, handoverTime)
 	}
-	if frame.Time >= s.boundary || s.builder.Size()+len(frame.Data) > targetSegmentBytes || !frame.Parameters.Equal(s.parameters) {
+	if frame.Time >= s.boundary || s.builder.Size()+len(frame.Data) > targetSegmentBytes ||
+		!frame.Parameters.Equal(s.parameters) {
 		s.finishSegment(frame.Time)
 	}
 	if s.builder.Size() == 0 {

@@ -107,9 +107,12 @@ func (s *splicer) findContinuation(frames []media.Frame, tolerance time.Duration
 // matchFrames compares frames with the tail, and with the history before isNew accepts one by its time alone.
 func (s *splicer) matchFrames(frames []media.Frame, isNew func(media.Frame) bool) {
 	session, searchStart := framematch.ComputeSignatures(frames), frames[0].Time.Add(-framematch.SearchDuration)
-	s.received = append(slices.DeleteFunc(s.received, func(old framematch.Signature) bool { return old.Time < searchStart }), session...)
+	s.received = append(slices.DeleteFunc(s.received, func(old framematch.Signature) bool {
+		return old.Time < searchStart
+	}), session...)
 	s.locateLastRecorded(session)
-	mayReachLogEnd := slices.ContainsFunc(frames, isNew) || slices.ContainsFunc(session, s.tail[len(s.tail)-1].HasSameContent)
+	mayReachLogEnd := slices.ContainsFunc(frames, isNew) ||
+		slices.ContainsFunc(session, s.tail[len(s.tail)-1].HasSameContent)
 	if mayReachLogEnd && !s.hasLastRecorded && s.readHistory != nil {
 		s.history, s.readHistory = s.readHistory(), nil
 		s.locateLastRecorded(session)
@@ -125,7 +128,8 @@ func (s *splicer) locateLastRecorded(session []framematch.Signature) {
 	} else if offset, found := framematch.FindSessionOffset(s.tail, session); found && s.lastRecorded == 0 {
 		s.lastRecorded = last.Time.Add(offset)
 	}
-	if last.Time = s.lastRecorded; last.Time != 0 {
+	last.Time = s.lastRecorded
+	if last.Time != 0 {
 		if offset, found := framematch.FindSessionOffset([]framematch.Signature{last}, session); found {
 			s.lastRecorded, s.hasLastRecorded = last.Time.Add(offset), true
 		}

@@ -49,7 +49,8 @@ func TestLateSessionJoinsWithoutGapOrDuplicate(t *testing.T) {
 
 func TestLateSessionWithoutTheLastRecordedFrameRepeatsNoFrame(t *testing.T) {
 	const offset = 2065 * time.Millisecond
-	session := slices.Concat(recordSession(75, 76, offset), recordSession(100, 101, offset), recordSession(150, 200, offset))
+	session := slices.Concat(recordSession(75, 76, offset), recordSession(100, 101, offset),
+		recordSession(150, 200, offset))
 	log, _ := spliceWithHistory(recordSession(0, 125, 0), session)
 	indexes, gapCount := readLog(t, log)
 	require.Equal(t, append(listRange(0, 125), listRange(150, 200)...), indexes)

@@ -26,8 +26,10 @@ func TestLoopedVideoWithAShortHistoryDoesNotHideAGap(t *testing.T) {
 	const clipLength, gapLength, sessionLength = 250, 75, 500
 	for logLength := clipLength + testGOPLength; logLength <= 2*clipLength; logLength += testGOPLength {
 		first := logLength + gapLength
-		log, _ := spliceWithHistory(recordLoopedSession(0, logLength, clipLength), recordLoopedSession(first, first+sessionLength, clipLength))
+		log, _ := spliceWithHistory(recordLoopedSession(0, logLength, clipLength),
+			recordLoopedSession(first, first+sessionLength, clipLength))
 		indexes, gapCount := readLog(t, log)
-		assert.Equal(t, []int{logLength + sessionLength, 1}, []int{len(indexes), gapCount}, "frame and gap counts after a log of %d frames", logLength)
+		assert.Equal(t, []int{logLength + sessionLength, 1}, []int{len(indexes), gapCount},
+			"frame and gap counts after a log of %d frames", logLength)
 	}
 }

@@ -80,7 +80,9 @@ func (s *spool) recoverBacklogs() (map[string]*backlog, error) {
 			backlogs[header.Camera] = newBacklog(header.Camera, s)
 		}
 		recovered := backlogs[header.Camera]
-		recovered.entries = append(recovered.entries, &backlogEntry{Segment: segment.Segment{Header: header}, path: path, isEncoded: true})
+		recovered.entries = append(recovered.entries, &backlogEntry{
+			Segment: segment.Segment{Header: header}, path: path, isEncoded: true,
+		})
 		s.usedBytes.Add(getSpoolFileSize(header))
 	}
 	for _, recovered := range backlogs {

@@ -97,7 +97,8 @@ func (p *pipeline) findActiveNode() (name string, found bool) {
 func (p *pipeline) isOwnerOverdue() bool {
 	since := p.streamingSince.load()
 	stored := max(since, p.ownerWatermark.load(), p.tenureEnd.load())
-	return since != 0 && p.isStandby() && !p.isResponsible() && p.segmenter.getReceivedUntil().Sub(stored) > p.config.SegmentDuration+maxOwnerDelay
+	return since != 0 && p.isStandby() && !p.isResponsible() &&
+		p.segmenter.getReceivedUntil().Sub(stored) > p.config.SegmentDuration+maxOwnerDelay
 }
 
 // hasOverlap reports whether this node's video starts before the end of the log, as far as it knows that.

@@ -26,7 +26,10 @@ func TestNewOwnerReportsItsFirstKeyframeToTheStandby(t *testing.T) {
 
 // Control ignores the overdue standby cameras of a node that reports a wait for the record nodes.
 func TestWaitForPredecessorIsNotAWaitForRecordNodes(t *testing.T) {
-	p := &pipeline{services: &services{env: &node.Env{}, config: Config{SegmentDuration: time.Second}}, backlog: newBacklog("camera", nil)}
+	p := &pipeline{
+		services: &services{env: &node.Env{}, config: Config{SegmentDuration: time.Second}},
+		backlog:  newBacklog("camera", nil),
+	}
 	p.env.Config.Name = "successor"
 	for _, start := range []clock.Time{testOrigin, testOrigin.Add(time.Second)} {
 		p.backlog.push(segment.Segment{Header: segment.Header{Start: start, End: start.Add(time.Second)}})

@@ -85,7 +85,8 @@ func (s *supervisor) updateReport(pipelines []*pipeline, now clock.Time) {
 		}
 		if !owned.isSilent(now) {
 			report.StreamingCount++
-			report.MaxRecordingLag = max(report.MaxRecordingLag, owned.getStorageWait(now), time.Duration(owned.recordingLag.Load()))
+			report.MaxRecordingLag = max(report.MaxRecordingLag, owned.getStorageWait(now),
+				time.Duration(owned.recordingLag.Load()))
 		} else if owned.gaps.getState().Cause == cluster.CauseCameraUnreachable {
 			report.UnreachableCount++
 		}
@@ -108,7 +109,8 @@ func (s *supervisor) listSilentCameras() (ids []string) {
 	return ids
 }
 
-func (s *supervisor) getCameraStatus(_ context.Context, request captureapi.StatusRequest) ([]cluster.CameraStatus, error) {
+func (s *supervisor) getCameraStatus(_ context.Context, request captureapi.StatusRequest) ([]cluster.CameraStatus,
+	error) {
 	var selected []*pipeline
 	if len(request.Cameras) == 0 {
 		selected = s.listPipelines()
@@ -159,11 +161,16 @@ func (p *pipeline) describeOpenGap(now clock.Time) gapState {
 	gap, videoEnd := p.gaps.getState(), p.segmenter.getReceivedUntil()
 	silence := now.Sub(max(p.lastArrival.load(), p.lastBackpressure.load()))
 	writer := p.writer.Load()
-	isStalled := silence >= stallThreshold || writer != nil && p.isLogStalled(now) && writer.GetStatus().UnacknowledgedCount == 0
-	if gap.Cause != "" || videoEnd == 0 || !isStalled || !p.backlog.hasCredit() || p.pauses.hasPausedSince(now.Add(-stallThreshold), now) {
+	isStalled := silence >= stallThreshold || writer != nil && p.isLogStalled(now) &&
+		writer.GetStatus().UnacknowledgedCount == 0
+	if gap.Cause != "" || videoEnd == 0 || !isStalled || !p.backlog.hasCredit() ||
+		p.pauses.hasPausedSince(now.Add(-stallThreshold), now) {
 		return gap
 	}
-	return gapState{Gap: cluster.Gap{Cause: cluster.CauseCameraStalled, Message: "the camera sends no new, complete frame"}, since: videoEnd}
+	return gapState{
+		Gap:   cluster.Gap{Cause: cluster.CauseCameraStalled, Message: "the camera sends no new, complete frame"},
+		since: videoEnd,
+	}
 }
 
 // isLogStalled reports whether the session had nothing to append to the log for stallThreshold. Its
@@ -218,6 +225,7 @@ func (p *pipeline) describeStages(now clock.Time) []cluster.StageStatus {
 		writing.InFlight, writing.Wait = status.UnacknowledgedCount, status.Wait
 	}
 	return []cluster.StageStatus{
-		describeQueue("setup", p.encoder.setupQueue.Stats(p.id)), describeQueue("encode", p.encoder.encodeQueue.Stats(p.id)), waiting, writing,
+		describeQueue("setup", p.encoder.setupQueue.Stats(p.id)), describeQueue("encode", p.encoder.encodeQueue.Stats(p.id)),
+		waiting, writing,
 	}
 }

@@ -24,7 +24,10 @@ func newStreamSource(url string, spec cluster.CameraSpec) streamSource {
 }
 
 func (s *services) buildClientOptions(source streamSource) rtsp.Options {
-	return rtsp.Options{URL: source.url, Username: source.username, Password: source.password, TLSFingerprint: source.tlsFingerprint, Clock: s.env.Clock}
+	return rtsp.Options{
+		URL: source.url, Username: source.username, Password: source.password, TLSFingerprint: source.tlsFingerprint,
+		Clock: s.env.Clock,
+	}
 }
 
 // streamTask runs one goroutine for its current source.
@@ -42,7 +45,8 @@ func (t *streamTask) setSource(ctx context.Context, source streamSource) {
 	if t.source.url != "" {
 		t.stop()
 	}
-	if t.source = source; source.url == "" {
+	t.source = source
+	if source.url == "" {
 		return
 	}
 	ctx, cancel := context.WithCancel(ctx)

@@ -62,5 +62,6 @@ func (p *pipeline) isSessionNeeded(ctx context.Context) (bool, error) {
 		return true, err
 	}
 	owner := statuses[0]
-	return owner.Cause == "" && (owner.ReceivedUntil == 0 || p.segmenter.getReceivedUntil() < owner.Since.Add(spliceOverlap)), nil
+	return owner.Cause == "" &&
+		(owner.ReceivedUntil == 0 || p.segmenter.getReceivedUntil() < owner.Since.Add(spliceOverlap)), nil
 }

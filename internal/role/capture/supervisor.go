@@ -39,7 +39,9 @@ func newSupervisor(shared *services) *supervisor {
 		services: shared, standbys: &standbyMonitor{services: shared},
 		finished: make(chan *pipeline), pipelines: map[string]*pipeline{},
 	}
-	s.report.Store(&cluster.NodeReport{Capture: &cluster.CaptureReport{StartedAt: computeProcessStart(shared.env.Clock.Now())}})
+	s.report.Store(&cluster.NodeReport{
+		Capture: &cluster.CaptureReport{StartedAt: computeProcessStart(shared.env.Clock.Now())},
+	})
 	return s
 }
 

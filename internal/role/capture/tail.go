@@ -70,7 +70,8 @@ func (p *pipeline) listEpochsUntil(ctx context.Context, logEnd clock.Time) (_ []
 // readSignatures reads the segments of epochs that end after start. It goes backward from the seals,
 // because a listing would wait for the record node on a failed predecessor's machine. With an error
 // it returns the signatures that it has read.
-func (p *pipeline) readSignatures(ctx context.Context, epochs []cluster.Epoch, start clock.Time) (signatures []framematch.Signature, _ error) {
+func (p *pipeline) readSignatures(ctx context.Context, epochs []cluster.Epoch,
+	start clock.Time) (signatures []framematch.Signature, _ error) {
 	for _, epoch := range slices.Backward(epochs) {
 		if epoch.Seal == nil {
 			continue
@@ -81,7 +82,8 @@ func (p *pipeline) readSignatures(ctx context.Context, epochs []cluster.Epoch, s
 				return signatures, err
 			}
 			frames, _ := segment.ParseFrames(stored.Body.Bytes) // verified by the reader
-			if end = stored.Start; stored.End > start {
+			end = stored.Start
+			if stored.End > start {
 				signatures = append(framematch.ComputeSignatures(frames), signatures...)
 			}
 			stored.Body.Release()

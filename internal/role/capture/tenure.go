@@ -156,10 +156,13 @@ func (p *pipeline) writeLog(ctx context.Context, writer *videolog.Writer, inputE
 	_ = writer.Flush(ctx) // Close returns whatever was not acknowledged.
 }
 
-func (p *pipeline) appendSegment(ctx context.Context, writer *videolog.Writer, joiner *splicer, source segment.Segment) error {
+func (p *pipeline) appendSegment(ctx context.Context, writer *videolog.Writer, joiner *splicer,
+	source segment.Segment) error {
 	logEnd := joiner.logEnd
 	if source.Body == nil {
-		p.publishGap(newGapEvent(p.id, source.Start, cluster.Gap{Cause: cluster.CauseStorageUnavailable, Message: "a spool file is unreadable"}))
+		p.publishGap(newGapEvent(p.id, source.Start, cluster.Gap{
+			Cause: cluster.CauseStorageUnavailable, Message: "a spool file is unreadable",
+		}))
 		*joiner = splicer{logEnd: logEnd}
 		return nil
 	}

@@ -58,14 +58,18 @@ func TestConcurrentAdmissionNeverExceedsTheLimit(t *testing.T) {
 	c := startCluster(t, 1, 0, 2)
 	// Two of the three machines, at two thirds of 3.8 MB/s each, hold ten cameras of 0.5 MB/s.
 	for index := range 3 {
-		c.addNode(fmt.Sprintf("capture-%d", index), cluster.RoleCapture, controlclient.Options{Capacity: cluster.Capacity{EncodeBytesPerSecond: 3.8e6}})
+		c.addNode(fmt.Sprintf("capture-%d", index), cluster.RoleCapture, controlclient.Options{
+			Capacity: cluster.Capacity{EncodeBytesPerSecond: 3.8e6},
+		})
 	}
 	gateways := []*controlclient.Client{c.Admin, c.addNode("gateway", cluster.RoleGateway, controlclient.Options{})}
 	var admittedCount atomic.Int32
 	var group sync.WaitGroup
 	for index := range 100 {
 		group.Go(func() {
-			_, err := gateways[index%2].PutCamera(t.Context(), controlclient.CameraPut{ID: fmt.Sprint(index), Spec: cluster.CameraSpec{BitrateMbps: 4}})
+			_, err := gateways[index%2].PutCamera(t.Context(), controlclient.CameraPut{
+				ID: fmt.Sprint(index), Spec: cluster.CameraSpec{BitrateMbps: 4},
+			})
 			if refusal, ok := errors.AsType[*controlclient.Error](err); ok {
 				assert.ErrorIs(t, err, controlclient.ErrRefused)
 				assert.Equal(t, "encoder_cpu", refusal.Resource)
@@ -114,13 +118,17 @@ func TestCamerasLeaveFailedAndStoppingOwners(t *testing.T) {
 	defer subscription.Close()
 
 	isStopping.Store(true)
-	waitUntil(t, "the stopping node has no cameras", func() bool { return c.countOwned("capture-2") == 0 && len(stopping.ListCameras()) == 0 })
+	waitUntil(t, "the stopping node has no cameras", func() bool {
+		return c.countOwned("capture-2") == 0 && len(stopping.ListCameras()) == 0
+	})
 	waitUntil(t, "the stopping node knows of a successor", stopping.HasSuccessor)
 	assert.Len(t, subscription.TakeChanges().CameraIDs, 4)
 
 	leader, _ := c.splitControlNodes()
 	c.stopNode("capture-1")
 	leader.Stop()
-	waitUntil(t, "the remaining node owns all cameras", func() bool { return len(c.clients["capture-0"].ListCameras()) == 12 })
+	waitUntil(t, "the remaining node owns all cameras", func() bool {
+		return len(c.clients["capture-0"].ListCameras()) == 12
+	})
 	assert.True(t, c.hasWarning("node_down"))
 }

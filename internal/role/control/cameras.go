@@ -59,7 +59,10 @@ func (c *controller) admitCamera(put controlclient.CameraPut, total *admission) 
 		return controlclient.PutResult{Err: err}
 	}
 	if isValid := put.Spec.BitrateMbps >= 0 && put.Spec.BitrateMbps <= maxBitrateMbps; !isValid {
-		return controlclient.PutResult{Err: controlclient.ErrInvalid.WithMessage("bitrate_mbps %v is invalid: use 0 to %d", put.Spec.BitrateMbps, maxBitrateMbps)}
+		return controlclient.PutResult{
+			Err: controlclient.ErrInvalid.WithMessage("bitrate_mbps %v is invalid: use 0 to %d", put.Spec.BitrateMbps,
+				maxBitrateMbps),
+		}
 	}
 	proposed := *total
 	proposed.demand = proposed.demand.Add(placement.GetDemand(&put.Spec), 1)
@@ -105,21 +108,24 @@ func (c *controller) findShortage(spec *cluster.CameraSpec, current, proposed ad
 	if limit, isExhausted := c.getLayout().limits.FindExhausted(current.demand, proposed.demand); isExhausted {
 		if !current.isStorageSaturated && c.canDiskMeasurementAdmit(current.demand, proposed.demand) {
 			if timeLeft := c.monitor.requestDiskMeasurement(); timeLeft > 0 {
-				return limit.Name, fmt.Sprintf("%s; the record nodes are measuring whether their disks sustain more: try again in %.0f s",
-					describeLimit(limit, proposed.demand), math.Ceil(timeLeft.Seconds()))
+				return limit.Name,
+					fmt.Sprintf("%s; the record nodes are measuring whether their disks sustain more: try again in %.0f s",
+						describeLimit(limit, proposed.demand), math.Ceil(timeLeft.Seconds()))
 			}
 		}
 		return limit.Name, describeShortage(limit, proposed.demand)
 	}
 	if current.isStorageSaturated && proposed.demand.MainBytesPerSecond > current.demand.MainBytesPerSecond {
-		return placement.DiskBandwidth, "disk_bandwidth is exhausted: at least half of the record nodes have a saturated disk; add record machines or remove cameras"
+		return placement.DiskBandwidth, "disk_bandwidth is exhausted: at least half of the record nodes have a saturated " +
+			"disk; add record machines or remove cameras"
 	}
 	if proposed.cameraCount > max(current.cameraCount, controlclient.MaxCameraCount) {
 		return "camera_count", fmt.Sprintf("the cluster has the limit of %d cameras", controlclient.MaxCameraCount)
 	}
 	for _, node := range c.getLayout().ListNodes(cluster.RoleCapture) {
 		if node.IsAvailable() && proposed.demand.CameraCount > current.demand.CameraCount {
-			if resource = c.load.FindExhaustedResource(node, spec); resource == "" {
+			resource = c.load.FindExhaustedResource(node, spec)
+			if resource == "" {
 				break
 			}
 		}
@@ -152,7 +158,8 @@ func (c *controller) removeCamera(id string) *controlclient.Error {
 		return err
 	}
 	if camera.RemovedAt == 0 {
-		camera.RemovedAt, camera.Owner, camera.Standby, camera.NextStandby, camera.DisarmedUntil = c.clock.Now(), "", "", "", nil
+		camera.RemovedAt, camera.Owner, camera.Standby, camera.NextStandby, camera.DisarmedUntil = c.clock.Now(), "", "", "",
+			nil
 	}
 	c.storeCamera(camera) // The new revision outranks an admission that is recovered from a view later.
 	return nil
@@ -169,11 +176,14 @@ func (c *controller) putHold(request *controlclient.HoldRequest) *controlclient.
 		return err
 	}
 	if hold.Interval.End <= hold.Interval.Start {
-		return controlclient.ErrInvalid.WithMessage("hold end %s is not after its start %s", hold.Interval.End, hold.Interval.Start)
+		return controlclient.ErrInvalid.WithMessage("hold end %s is not after its start %s", hold.Interval.End,
+			hold.Interval.Start)
 	}
 	hold.CreatedAt = cmp.Or(hold.CreatedAt, c.clock.Now())
-	if camera.Holds = append(deleteHold(camera.Holds, hold.ID), hold); len(camera.Holds) > controlclient.MaxHoldsPerCamera {
-		return controlclient.ErrInvalid.WithMessage("camera %q has the limit of %d holds: release one first", camera.ID, controlclient.MaxHoldsPerCamera)
+	camera.Holds = append(deleteHold(camera.Holds, hold.ID), hold)
+	if len(camera.Holds) > controlclient.MaxHoldsPerCamera {
+		return controlclient.ErrInvalid.WithMessage("camera %q has the limit of %d holds: release one first", camera.ID,
+			controlclient.MaxHoldsPerCamera)
 	}
 	c.storeCamera(camera)
 	return nil
@@ -194,7 +204,8 @@ func (c *controller) disarmZone(request *controlclient.DisarmRequest) *controlcl
 		return err
 	}
 	if lastZone := max(len(camera.Spec.Zones), 1) - 1; request.Zone < 0 || request.Zone > lastZone {
-		return controlclient.ErrInvalid.WithMessage("camera %q has no zone %d: use 0 to %d", camera.ID, request.Zone, lastZone)
+		return controlclient.ErrInvalid.WithMessage("camera %q has no zone %d: use 0 to %d", camera.ID, request.Zone,
+			lastZone)
 	}
 	disarmed := map[int]clock.Time{}
 	maps.Copy(disarmed, camera.DisarmedUntil)

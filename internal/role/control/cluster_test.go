@@ -50,7 +50,8 @@ func (c *testCluster) addDataNodes(captureCount, recordCount int) {
 	}
 }
 
-func (c *testCluster) addNode(name string, role cluster.Role, clientOptions controlclient.Options, options ...func(*node.Config)) *controlclient.Client {
+func (c *testCluster) addNode(name string, role cluster.Role, clientOptions controlclient.Options,
+	options ...func(*node.Config)) *controlclient.Client {
 	c.envs[name], c.clients[name] = c.Connect(c.t, name, role, clientOptions, options...)
 	return c.clients[name]
 }
@@ -63,7 +64,9 @@ func (c *testCluster) stopNode(name string) {
 func (c *testCluster) restartNode(name string) *controlclient.Client {
 	c.stopNode(name)
 	previous := c.envs[name].Config
-	return c.addNode(name, previous.Role, controlclient.Options{}, func(config *node.Config) { config.DataDir = previous.DataDir })
+	return c.addNode(name, previous.Role, controlclient.Options{}, func(config *node.Config) {
+		config.DataDir = previous.DataDir
+	})
 }
 
 func (c *testCluster) putCameras(count int) {
@@ -88,7 +91,9 @@ func (c *testCluster) getStatus() controlclient.Status {
 }
 
 func (c *testCluster) hasWarning(code string) bool {
-	return slices.ContainsFunc(c.getStatus().Warnings, func(warning controlclient.Warning) bool { return warning.Code == code })
+	return slices.ContainsFunc(c.getStatus().Warnings, func(warning controlclient.Warning) bool {
+		return warning.Code == code
+	})
 }
 
 // splitControlNodes returns the leader and the other control nodes.

@@ -41,7 +41,8 @@ func (c *Config) validate() error {
 		c.NodesetSize = placement.MinNodesetSize
 	}
 	if c.NodesetSize < placement.MinNodesetSize || c.NodesetSize > placement.MaxNodesetSize {
-		return fmt.Errorf("--nodeset-size %d is invalid: use %d to %d", c.NodesetSize, placement.MinNodesetSize, placement.MaxNodesetSize)
+		return fmt.Errorf("--nodeset-size %d is invalid: use %d to %d", c.NodesetSize, placement.MinNodesetSize,
+			placement.MaxNodesetSize)
 	}
 	if c.Retention < 0 {
 		return fmt.Errorf("--retention %s is negative: use a duration such as 336h", c.Retention)
@@ -102,7 +103,9 @@ func (s *server) serveMember(ctx context.Context, member *consensus.Member) erro
 	group.Go(func() error { return member.Watch(ctx, replica.applyChanges) })
 	group.Go(func() error { return s.followElections(ctx, replica) })
 	group.Go(func() error {
-		client, err := controlclient.Connect(ctx, s.env, controlclient.Options{Capacity: s.env.GetBaseCapacity(), Settings: cluster.Settings{Retention: s.config.Retention}})
+		client, err := controlclient.Connect(ctx, s.env, controlclient.Options{
+			Capacity: s.env.GetBaseCapacity(), Settings: cluster.Settings{Retention: s.config.Retention},
+		})
 		if err == nil {
 			<-ctx.Done()
 			client.Close()

@@ -45,10 +45,12 @@ type layout struct {
 	recordSubsets map[string][]placement.Member
 }
 
-func newController(loaded state, config Config, monitor *monitor, metrics *metrics, listMembers func() map[string]bool) *controller {
+func newController(loaded state, config Config, monitor *monitor, metrics *metrics,
+	listMembers func() map[string]bool) *controller {
 	c := &controller{
 		state: loaded, config: config, clock: monitor.clock, logger: monitor.logger, monitor: monitor, metrics: metrics,
-		listMembers: listMembers, changedKeys: map[string]struct{}{}, load: placement.NewLoad(), lastShedding: map[string]time.Time{},
+		listMembers: listMembers, changedKeys: map[string]struct{}{}, load: placement.NewLoad(),
+		lastShedding:  map[string]time.Time{},
 		lastPromotion: map[string]time.Time{}, laggingSince: map[string]time.Time{},
 		nextPruning: time.Now().Add(scanInterval), // after every record node has reported
 	}
@@ -113,7 +115,10 @@ func (c *controller) storeNode(node cluster.Node) {
 func (c *controller) getLayout() *layout {
 	if c.layout == nil {
 		topology := placement.NewTopology(maps.Clone(c.nodes))
-		c.layout = &layout{Topology: topology, limits: topology.ComputeLimits(c.header.Settings.Retention), recordSubsets: map[string][]placement.Member{}}
+		c.layout = &layout{
+			Topology: topology, limits: topology.ComputeLimits(c.header.Settings.Retention),
+			recordSubsets: map[string][]placement.Member{},
+		}
 	}
 	return c.layout
 }

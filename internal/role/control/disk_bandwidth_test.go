@@ -64,7 +64,8 @@ func TestDisksAreNotMeasuredWhenTheResultCannotAdmitTheCamera(t *testing.T) {
 			"saturated disks":      {0, cluster.RecordReport{MeasuresBandwidth: true, IsSaturated: true}},
 			"exhausted network":    {1e6, cluster.RecordReport{MeasuresBandwidth: true}},
 		} {
-			h.setRecordCapacity(cluster.Capacity{DiskBytesPerSecond: 1e6, NetworkBytesPerSecond: testCase.networkBytesPerSecond}, testCase.report)
+			h.setRecordCapacity(cluster.Capacity{DiskBytesPerSecond: 1e6, NetworkBytesPerSecond: testCase.networkBytesPerSecond},
+				testCase.report)
 			require.ErrorContains(t, h.offerLargeCamera(), "add record machines", name)
 			require.Zero(t, h.countMeasurementRequests(), name)
 		}

@@ -18,7 +18,8 @@ func checkRevision(request *controlclient.Document, storedRevision int64) *contr
 	if request.Revision == controlclient.AnyRevision || request.Revision == storedRevision {
 		return nil
 	}
-	return controlclient.ErrConflict.WithMessage("%s %q has revision %d, expected %d: read it again", request.Kind, request.Key, storedRevision, request.Revision)
+	return controlclient.ErrConflict.WithMessage("%s %q has revision %d, expected %d: read it again", request.Kind,
+		request.Key, storedRevision, request.Revision)
 }
 
 func (c *controller) putDocument(request *controlclient.Document) (*controlclient.Document, *controlclient.Error) {
@@ -28,11 +29,14 @@ func (c *controller) putDocument(request *controlclient.Document) (*controlclien
 	case exists && bytes.Equal(stored.Value, request.Value):
 		return &stored, nil // This may be the retry of a write that succeeded.
 	case len(request.Value) > controlclient.MaxDocumentBytes:
-		return nil, controlclient.ErrInvalid.WithMessage("%s %q has %d bytes: the limit is %d", request.Kind, request.Key, len(request.Value), controlclient.MaxDocumentBytes)
+		return nil, controlclient.ErrInvalid.WithMessage("%s %q has %d bytes: the limit is %d", request.Kind, request.Key,
+			len(request.Value), controlclient.MaxDocumentBytes)
 	case !exists && len(c.documents) >= controlclient.MaxDocumentCount:
-		return nil, controlclient.ErrInvalid.WithMessage("the cluster has the limit of %d users, tokens and outputs: delete some first", controlclient.MaxDocumentCount)
+		return nil, controlclient.ErrInvalid.WithMessage(
+			"the cluster has the limit of %d users, tokens and outputs: delete some first", controlclient.MaxDocumentCount)
 	}
-	if err := cmp.Or(validateKey("document kind", request.Kind), validateKey("document key", request.Key), checkRevision(request, stored.Revision)); err != nil {
+	if err := cmp.Or(validateKey("document kind", request.Kind), validateKey("document key", request.Key),
+		checkRevision(request, stored.Revision)); err != nil {
 		return nil, err
 	}
 	stored = *request

@@ -22,7 +22,8 @@ func (c *controller) openEpoch(caller string, request *controlclient.OpenEpochRe
 		return 0, err
 	}
 	if !request.Import && camera.Owner != caller {
-		return 0, controlclient.ErrNotOwner.WithMessage("the owner of camera %q is %q, not %q", camera.ID, camera.Owner, caller)
+		return 0, controlclient.ErrNotOwner.WithMessage("the owner of camera %q is %q, not %q", camera.ID, camera.Owner,
+			caller)
 	}
 	for _, epoch := range slices.Backward(camera.Epochs) {
 		if epoch.RequestID == request.RequestID && epoch.Owner == caller && epoch.Seal == nil {
@@ -34,11 +35,13 @@ func (c *controller) openEpoch(caller string, request *controlclient.OpenEpochRe
 	}
 	nodeset := c.chooseNodeset(&camera, caller)
 	if len(nodeset) < placement.CopyCount {
-		return 0, controlclient.ErrRefused.WithMessage("camera %q needs record nodes on %d machines and the cluster has %d", camera.ID, placement.CopyCount, len(nodeset))
+		return 0, controlclient.ErrRefused.WithMessage("camera %q needs record nodes on %d machines and the cluster has %d",
+			camera.ID, placement.CopyCount, len(nodeset))
 	}
 	camera.LastEpoch++
 	camera.Epochs = slices.Concat(camera.Epochs, []cluster.Epoch{{
-		Number: camera.LastEpoch, Owner: caller, Nodeset: nodeset, OpenedAt: c.clock.Now(), Import: request.Import, RequestID: request.RequestID,
+		Number: camera.LastEpoch, Owner: caller, Nodeset: nodeset, OpenedAt: c.clock.Now(), Import: request.Import,
+		RequestID: request.RequestID,
 		IsPlanned: !request.Import && c.isWriterHealthy(&camera),
 	}})
 	c.storeCamera(camera)
@@ -101,7 +104,8 @@ func (c *controller) shrinkNodeset(request *controlclient.NodesetRequest) *contr
 	})
 }
 
-func (c *controller) replaceNodeset(request *controlclient.NodesetRequest, compute func([]string) []string) *controlclient.Error {
+func (c *controller) replaceNodeset(request *controlclient.NodesetRequest,
+	compute func([]string) []string) *controlclient.Error {
 	camera, epoch, err := c.copyEpoch(request.Camera, request.Epoch)
 	if err != nil {
 		return err
@@ -109,9 +113,11 @@ func (c *controller) replaceNodeset(request *controlclient.NodesetRequest, compu
 	nodeset := compute(epoch.Nodeset)
 	switch {
 	case epoch.Seal == nil:
-		return controlclient.ErrConflict.WithMessage("epoch %d of camera %q is open, so its nodeset is fixed", epoch.Number, camera.ID)
+		return controlclient.ErrConflict.WithMessage("epoch %d of camera %q is open, so its nodeset is fixed", epoch.Number,
+			camera.ID)
 	case len(nodeset) < placement.CopyCount:
-		return controlclient.ErrConflict.WithMessage("epoch %d of camera %q needs %d members: extend its nodeset first", epoch.Number, camera.ID, placement.CopyCount)
+		return controlclient.ErrConflict.WithMessage("epoch %d of camera %q needs %d members: extend its nodeset first",
+			epoch.Number, camera.ID, placement.CopyCount)
 	case !slices.Equal(nodeset, epoch.Nodeset):
 		epoch.Nodeset = nodeset
 		c.storeCamera(camera)

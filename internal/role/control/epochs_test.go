@@ -52,7 +52,8 @@ func TestOnlyAFinalSealInRangeReplacesAProvisionalOne(t *testing.T) {
 
 func TestNodesetsFollowRecordNodes(t *testing.T) {
 	runHarness(t, 2, 2, 100, func(t *testing.T, h *harness) {
-		require.ErrorIs(t, h.setNodeState(&controlclient.NodeStateRequest{Node: "record-0", State: cluster.NodeDecommissioning}), controlclient.ErrConflict)
+		require.ErrorIs(t, h.setNodeState(&controlclient.NodeStateRequest{Node: "record-0",
+			State: cluster.NodeDecommissioning}), controlclient.ErrConflict)
 		h.startNode("record-2", cluster.RoleRecord)
 		h.startNode("record-3", cluster.RoleRecord)
 		h.advanceTime(2 * time.Second)
@@ -94,13 +95,23 @@ func TestPruneEpochs(t *testing.T) {
 		change          func(camera *cluster.Camera, horizons map[string]clock.Time)
 		expectedNumbers []uint32
 	}{
-		"expired":            {func(*cluster.Camera, map[string]clock.Time) {}, []uint32{4}},
-		"one member has it":  {func(_ *cluster.Camera, horizons map[string]clock.Time) { horizons["b"] = atHour(25) }, []uint32{2, 3, 4}},
-		"horizon is unknown": {func(_ *cluster.Camera, horizons map[string]clock.Time) { delete(horizons, "b") }, []uint32{1, 2, 3, 4}},
-		"open":               {func(c *cluster.Camera, _ map[string]clock.Time) { c.Epochs[1].Seal = nil }, []uint32{2, 4}},
-		"provisional":        {func(c *cluster.Camera, _ map[string]clock.Time) { c.Epochs[1].Seal.ExtendableUntil = 1 }, []uint32{2, 4}},
-		"sealed recently":    {func(c *cluster.Camera, _ map[string]clock.Time) { c.Epochs[0].Seal.SealedAt = atHour(100) }, []uint32{1, 4}},
-		"removed":            {func(c *cluster.Camera, _ map[string]clock.Time) { c.RemovedAt, c.Epochs[3].Seal = atHour(50), nil }, nil},
+		"expired": {func(*cluster.Camera, map[string]clock.Time) {}, []uint32{4}},
+		"one member has it": {func(_ *cluster.Camera, horizons map[string]clock.Time) {
+			horizons["b"] = atHour(25)
+		}, []uint32{2, 3, 4}},
+		"horizon is unknown": {
+			func(_ *cluster.Camera, horizons map[string]clock.Time) { delete(horizons, "b") }, []uint32{1, 2, 3, 4},
+		},
+		"open": {func(c *cluster.Camera, _ map[string]clock.Time) { c.Epochs[1].Seal = nil }, []uint32{2, 4}},
+		"provisional": {func(c *cluster.Camera, _ map[string]clock.Time) {
+			c.Epochs[1].Seal.ExtendableUntil = 1
+		}, []uint32{2, 4}},
+		"sealed recently": {func(c *cluster.Camera, _ map[string]clock.Time) {
+			c.Epochs[0].Seal.SealedAt = atHour(100)
+		}, []uint32{1, 4}},
+		"removed": {func(c *cluster.Camera, _ map[string]clock.Time) {
+			c.RemovedAt, c.Epochs[3].Seal = atHour(50), nil
+		}, nil},
 		"held": {func(c *cluster.Camera, _ map[string]clock.Time) {
 			c.Holds = []cluster.Hold{{Interval: clock.Interval{Start: atHour(21), End: atHour(22)}}}
 		}, []uint32{2, 4}},
@@ -135,8 +146,11 @@ func TestCameraLifecycle(t *testing.T) {
 
 		require.True(t, h.putCamera("a", spec).Created)
 		h.advanceTime(time.Second)
-		unchanged := controlclient.CameraPut{ID: "a", Spec: cluster.CameraSpec{BitrateMbps: 4, Zones: []cluster.Zone{}}, KeepPassword: true}
-		require.False(t, h.putCameras(&controlclient.PutCamerasRequest{Puts: []controlclient.CameraPut{unchanged}})[0].Changed)
+		unchanged := controlclient.CameraPut{
+			ID: "a", Spec: cluster.CameraSpec{BitrateMbps: 4, Zones: []cluster.Zone{}}, KeepPassword: true,
+		}
+		require.False(t,
+			h.putCameras(&controlclient.PutCamerasRequest{Puts: []controlclient.CameraPut{unchanged}})[0].Changed)
 		require.Nil(t, h.removeCamera("a"))
 		require.Zero(t, h.load.Total)
 		require.Len(t, h.putCamera("a", spec).Camera.Removals, 1)
@@ -165,7 +179,9 @@ func TestChangingZonesArmsThem(t *testing.T) {
 func TestLongestRetentionOfAnyControlNodeApplies(t *testing.T) {
 	runHarness(t, 0, 0, 0, func(t *testing.T, h *harness) {
 		h.config.Retention = time.Hour
-		for other, expected := range map[time.Duration]time.Duration{time.Minute: time.Hour, 336 * time.Hour: 336 * time.Hour, 0: 0} {
+		for other, expected := range map[time.Duration]time.Duration{
+			time.Minute: time.Hour, 336 * time.Hour: 336 * time.Hour, 0: 0,
+		} {
 			h.startNode("control-1", cluster.RoleControl).Registration.Settings.Retention = other
 			h.advanceTime(time.Second)
 			assert.Equal(t, expected, h.header.Settings.Retention)
@@ -190,7 +206,8 @@ func TestEveryRecordNodeWhoseProjectionChangesIsAffected(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		previous, next := generateCamera.Draw(t, "previous"), generateCamera.Draw(t, "next")
 		for _, name := range names {
-			isChanged := !reflect.DeepEqual(projectCamera(previous, name, cluster.RoleRecord), projectCamera(next, name, cluster.RoleRecord))
+			isChanged := !reflect.DeepEqual(projectCamera(previous, name, cluster.RoleRecord),
+				projectCamera(next, name, cluster.RoleRecord))
 			require.Equal(t, isChanged, slices.Contains(listAffectedNodes(previous, next), name))
 		}
 	})

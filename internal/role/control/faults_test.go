@@ -85,7 +85,8 @@ func (c *testCluster) addProbingCaptureNode(name string, isReachable func(name, 
 	listCameras := func() (ownedCount int, silent []string) {
 		if connected := client.Load(); connected != nil {
 			for _, camera := range connected.ListCameras() {
-				if ownedCount++; !isReachable(name, camera.Spec.Site) {
+				ownedCount++
+				if !isReachable(name, camera.Spec.Site) {
 					silent = append(silent, camera.ID)
 				}
 			}
@@ -95,7 +96,9 @@ func (c *testCluster) addProbingCaptureNode(name string, isReachable func(name, 
 	client.Store(c.addNode(name, cluster.RoleCapture, controlclient.Options{
 		Report: func() cluster.NodeReport {
 			ownedCount, silent := listCameras()
-			return cluster.NodeReport{Capture: &cluster.CaptureReport{CameraCount: ownedCount, StreamingCount: ownedCount - len(silent)}}
+			return cluster.NodeReport{
+				Capture: &cluster.CaptureReport{CameraCount: ownedCount, StreamingCount: ownedCount - len(silent)},
+			}
 		},
 		ListSilentCameras: func() []string { _, silent := listCameras(); return silent },
 		ProbeCamera: func(_ context.Context, spec cluster.CameraSpec) error {
@@ -123,14 +126,18 @@ func TestIsolatedOwnerIsDistinguishedFromACameraOutage(t *testing.T) {
 			c := startCluster(t, 1, 0, 2)
 			var isFaulty atomic.Bool
 			for index := range 3 {
-				c.addProbingCaptureNode(fmt.Sprintf("capture-%d", index), func(name, site string) bool { return !isFaulty.Load() || test.isReachable(name, site) })
+				c.addProbingCaptureNode(fmt.Sprintf("capture-%d", index), func(name, site string) bool {
+					return !isFaulty.Load() || test.isReachable(name, site)
+				})
 			}
 			for index := range 12 {
 				c.PutCamera(t, fmt.Sprint(index), func(spec *cluster.CameraSpec) { spec.Site = fmt.Sprintf("site-%d", index%2) })
 			}
 			isFaulty.Store(true)
 			time.Sleep(3 * time.Second)
-			waitUntil(t, "the unreachable cameras have moved", func() bool { return c.countOwned("capture-0") <= test.expectedOwnedCount })
+			waitUntil(t, "the unreachable cameras have moved", func() bool {
+				return c.countOwned("capture-0") <= test.expectedOwnedCount
+			})
 			assert.Equal(t, test.expectedOwnedCount, c.countOwned("capture-0"))
 			assert.Equal(t, test.expectedOwnedCount < 4, c.hasWarning("capture_isolated"))
 			isFaulty.Store(false)
@@ -144,7 +151,9 @@ func TestCameraThatReturnsBetweenTwoProbesIsNotMoved(t *testing.T) {
 	c := startCluster(t, 1, 0, 2)
 	var probeCount atomic.Int32
 	c.addNode("owner", cluster.RoleCapture, controlclient.Options{
-		Report:            func() cluster.NodeReport { return cluster.NodeReport{Capture: &cluster.CaptureReport{CameraCount: 1}} },
+		Report: func() cluster.NodeReport {
+			return cluster.NodeReport{Capture: &cluster.CaptureReport{CameraCount: 1}}
+		},
 		ListSilentCameras: func() []string { return []string{"camera"} },
 		ProbeCamera: func(context.Context, cluster.CameraSpec) error {
 			if probeCount.Add(1) == 1 {
@@ -172,7 +181,8 @@ func TestClusterClockIgnoresTheSkewOfTheOnlyControlNode(t *testing.T) {
 				assert.WithinDuration(t, time.Now(), c.envs["capture-0"].Clock.Now().Std(), time.Second)
 			}
 			parameters := controlclient.ClockFaultParameters{Skew: skew}
-			require.NoError(t, node.InjectFault(t.Context(), control.Env.Client, control.Address, controlclient.ClockFault, parameters))
+			require.NoError(t, node.InjectFault(t.Context(), control.Env.Client, control.Address, controlclient.ClockFault,
+				parameters))
 			checkClocks()
 			control.Stop()
 			startAndWait(t, control)

@@ -44,7 +44,8 @@ func (s *server) handleRequest(ctx context.Context, request controlclient.Reques
 	return controlclient.ExecuteMethod.Call(ctx, s.env.Client, address, request)
 }
 
-func (s *server) handleHeartbeat(ctx context.Context, heartbeat controlclient.Heartbeat) (controlclient.HeartbeatReply, error) {
+func (s *server) handleHeartbeat(ctx context.Context, heartbeat controlclient.Heartbeat) (controlclient.HeartbeatReply,
+	error) {
 	if peer := rpc.GetPeer(ctx); !heartbeat.Forwarded || peer.Role != cluster.RoleControl {
 		heartbeat.Name = peer.Name
 		if heartbeat.Registration != nil {
@@ -65,7 +66,8 @@ func (s *server) handleHeartbeat(ctx context.Context, heartbeat controlclient.He
 	return reply, err
 }
 
-func (s *server) handleWatch(ctx context.Context, request controlclient.WatchRequest, send func(controlclient.ViewUpdate) error) error {
+func (s *server) handleWatch(ctx context.Context, request controlclient.WatchRequest,
+	send func(controlclient.ViewUpdate) error) error {
 	replica := s.replica.Load()
 	if replica == nil {
 		return controlclient.ErrUnavailable
@@ -73,8 +75,9 @@ func (s *server) handleWatch(ctx context.Context, request controlclient.WatchReq
 	s.metrics.watches.Inc()
 	defer s.metrics.watches.Dec()
 	peer := rpc.GetPeer(ctx)
-	return replica.serveWatch(ctx, newWatcher(peer.Name, peer.Role, request.Revision), func(update controlclient.ViewUpdate) error {
-		s.metrics.watchMessages.Inc()
-		return send(update)
-	})
+	return replica.serveWatch(ctx, newWatcher(peer.Name, peer.Role, request.Revision),
+		func(update controlclient.ViewUpdate) error {
+			s.metrics.watchMessages.Inc()
+			return send(update)
+		})
 }

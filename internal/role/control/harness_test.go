@@ -54,7 +54,9 @@ func (h *harness) electLeader(loaded state) {
 }
 
 func (h *harness) startNode(name string, role cluster.Role) *controlclient.Heartbeat {
-	heartbeat := &controlclient.Heartbeat{Name: name, Incarnation: time.Now().String(), Registration: &cluster.Node{Name: name, Role: role, Machine: name}}
+	heartbeat := &controlclient.Heartbeat{
+		Name: name, Incarnation: time.Now().String(), Registration: &cluster.Node{Name: name, Role: role, Machine: name},
+	}
 	if role == cluster.RoleCapture {
 		heartbeat.Report.Capture = &cluster.CaptureReport{CameraCount: 10, StreamingCount: 10}
 	}
@@ -80,7 +82,8 @@ func (h *harness) advanceTime(duration time.Duration) {
 			<-h.monitor.changed
 			h.reconcileNodes()
 		}
-		if h.tickCount++; h.tickCount%int(maintenanceInterval/tickInterval) == 0 {
+		h.tickCount++
+		if h.tickCount%int(maintenanceInterval/tickInterval) == 0 {
 			h.runMaintenance()
 		}
 		if len(h.changedKeys) > 0 {

@@ -62,7 +62,8 @@ func scheduleReachabilityChecks(now time.Time, captures []*nodeHealth) (checks [
 		}
 		witnesses := slices.DeleteFunc(slices.Clone(captures), func(other *nodeHealth) bool {
 			report := other.report.Capture
-			return other.machine == health.machine || other.reachability.evidence != nil || report.CameraCount > 0 && report.StreamingCount == 0
+			return other.machine == health.machine || other.reachability.evidence != nil || report.CameraCount > 0 &&
+				report.StreamingCount == 0
 		})
 		if len(witnesses) == 0 && state.evidence != nil {
 			witnesses = []*nodeHealth{health} // Nothing proves the isolation any more, so this check ends it.
@@ -134,7 +135,8 @@ func (p *prober) runCheck(ctx context.Context, check reachabilityCheck) {
 }
 
 func (p *prober) listSilentCameras(ctx context.Context, owner cluster.Node) (cameras []*cluster.Camera) {
-	ids, _ := controlclient.ListSilentCamerasMethod.Call(ctx, p.client, owner.Address, rpc.Empty{}) // An error proves nothing.
+	// An error proves nothing.
+	ids, _ := controlclient.ListSilentCamerasMethod.Call(ctx, p.client, owner.Address, rpc.Empty{})
 	for _, id := range ids {
 		if camera := p.replica.getCamera(id); camera != nil && camera.Owner == owner.Name {
 			cameras = append(cameras, camera)
@@ -144,7 +146,8 @@ func (p *prober) listSilentCameras(ctx context.Context, owner cluster.Node) (cam
 }
 
 // filterUnreachable returns the cameras that the witness reaches and the suspect does not.
-func (p *prober) filterUnreachable(ctx context.Context, check reachabilityCheck, cameras []*cluster.Camera) (unreachable []*cluster.Camera) {
+func (p *prober) filterUnreachable(ctx context.Context, check reachabilityCheck,
+	cameras []*cluster.Camera) (unreachable []*cluster.Camera) {
 	witnessSucceeded, suspectFailed := make([]bool, len(cameras)), make([]bool, len(cameras))
 	var group sync.WaitGroup
 	for index, camera := range cameras {

@@ -50,7 +50,8 @@ var links = [...]link{
 func readRecordLink(report *cluster.NodeReport) linkReport {
 	capture := report.Capture
 	return linkReport{
-		isStalled: capture.UnacknowledgedCount > 0, isMajor: 10*capture.UnacknowledgedCount >= 9*max(capture.StreamingCount, 1),
+		isStalled: capture.UnacknowledgedCount > 0, isMajor: 10*capture.UnacknowledgedCount >= 9*max(capture.StreamingCount,
+			1),
 		hasTraffic: capture.StreamingCount > 0, isRecovered: capture.SpoolBytes == 0,
 	}
 }
@@ -63,7 +64,9 @@ func readDetectLink(report *cluster.NodeReport) linkReport {
 	for _, count := range report.Analysis.LaneCounts {
 		laneCount += count
 	}
-	return linkReport{isStalled: laneCount > 0 && !isUsable, isMajor: true, hasTraffic: isUsable && laneCount > 0, isRecovered: isUsable}
+	return linkReport{
+		isStalled: laneCount > 0 && !isUsable, isMajor: true, hasTraffic: isUsable && laneCount > 0, isRecovered: isUsable,
+	}
 }
 
 // linkHealth is the history of one link of one capture node.
@@ -140,14 +143,17 @@ func (m *monitor) checkLink(now time.Time, captures []*nodeHealth, index int) {
 		state := &health.links[index]
 		switch {
 		case state.isIsolated:
-			if elapsed := now.Sub(state.isolatedAt); !state.isStalled && (elapsed >= maxQuarantine || elapsed >= state.quarantine && state.isRecovered) {
+			if elapsed := now.Sub(state.isolatedAt); !state.isStalled &&
+				(elapsed >= maxQuarantine || elapsed >= state.quarantine && state.isRecovered) {
 				state.isIsolated = false
 				concurrency.SendSignal(m.changed)
 			}
 		case !state.isStalled, !state.isMajor, witnessCount == 0:
-		case now.Sub(state.changedAt) >= majorStallTimeout && now.Sub(health.registeredAt) >= startupPeriod && m.hasSlackWithout(health.machine):
+		case now.Sub(state.changedAt) >= majorStallTimeout && now.Sub(health.registeredAt) >= startupPeriod &&
+			m.hasSlackWithout(health.machine):
 			state.startQuarantine(now)
-			m.logger.Warn("capture node is cut off from a role that others reach", "peer", health.registration.Name, "role", links[index].role)
+			m.logger.Warn("capture node is cut off from a role that others reach", "peer", health.registration.Name, "role",
+				links[index].role)
 			concurrency.SendSignal(m.changed)
 		}
 	}
@@ -166,5 +172,7 @@ func (c *controller) listPartitionedRecordNodes(health *nodeHealth) []string {
 	if health.report.Capture == nil {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(health.report.Capture.UnreachableRecordNodes), func(name string) bool { return c.nodes[name].DownSince != 0 })
+	return slices.DeleteFunc(slices.Clone(health.report.Capture.UnreachableRecordNodes), func(name string) bool {
+		return c.nodes[name].DownSince != 0
+	})
 }

@@ -60,7 +60,9 @@ func startLeader(ctx context.Context, s *server, replica *replica) *leader {
 		})
 	})
 	l.group.Go(func() {
-		runPeriodically(ctx, consensus.MaintenanceInterval, func() { s.manager.Maintain(ctx, replica.listControlAddresses()) })
+		runPeriodically(ctx, consensus.MaintenanceInterval, func() {
+			s.manager.Maintain(ctx, replica.listControlAddresses())
+		})
 	})
 	l.group.Go(func() {
 		for {

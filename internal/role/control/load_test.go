@@ -89,13 +89,17 @@ func startLoadCluster(b *testing.B, scale int) *loadCluster {
 	c.processes = startControlProcesses(b, c.Cluster)
 	_, c.Admin = c.Connect(b, "admin", cluster.RoleGateway, controlclient.Options{})
 	var group sync.WaitGroup
-	for role, count := range map[cluster.Role]int{cluster.RoleCapture: 27 * scale, cluster.RoleRecord: 80 * scale, cluster.RoleDetect: 53*scale - 4} {
+	for role, count := range map[cluster.Role]int{
+		cluster.RoleCapture: 27 * scale, cluster.RoleRecord: 80 * scale, cluster.RoleDetect: 53*scale - 4,
+	} {
 		for index := range count {
 			name, member := fmt.Sprintf("%s-%d", role, index), &loadNode{}
 			c.nodes[name] = member
 			options := controlclient.Options{
-				Capacity: cluster.Capacity{Cores: 6, NetworkBytesPerSecond: 1.25e9, EncodeBytesPerSecond: 4e8, DiskBytesPerSecond: 2e8, FramesPerSecond: 1440},
-				Report:   func() cluster.NodeReport { return newLoadReport(role) },
+				Capacity: cluster.Capacity{
+					Cores: 6, NetworkBytesPerSecond: 1.25e9, EncodeBytesPerSecond: 4e8, DiskBytesPerSecond: 2e8, FramesPerSecond: 1440,
+				},
+				Report: func() cluster.NodeReport { return newLoadReport(role) },
 			}
 			group.Go(func() { member.env, member.client = c.Connect(b, name, role, options) })
 		}
@@ -131,7 +135,8 @@ func (c *loadCluster) admitCameras(count int) {
 		id := fmt.Sprintf("camera-%05d", index)
 		spec := cluster.CameraSpec{
 			MainURL: "rtsp://camera.invalid/" + id + "/main", SubURL: "rtsp://camera.invalid/" + id + "/sub", Name: id,
-			Site: fmt.Sprintf("site-%d", index/40), BitrateMbps: 2 + 3*rand.Float64(), Priority: cluster.PriorityNormal, Detector: cluster.DetectorSynthetic,
+			Site: fmt.Sprintf("site-%d", index/40), BitrateMbps: 2 + 3*rand.Float64(), Priority: cluster.PriorityNormal,
+			Detector: cluster.DetectorSynthetic,
 		}
 		if index%20 == 0 {
 			spec.BitrateMbps, spec.Priority = 14, cluster.PriorityCritical
@@ -159,7 +164,9 @@ func (c *loadCluster) addHistory(epochCount int) {
 			for index := range epochCount {
 				start := env.Clock.Now().Add(time.Duration(index-epochCount) * length)
 				epoch := cluster.Epoch{Number: uint32(index + 1), Owner: captures[rand.IntN(len(captures))].Name, OpenedAt: start}
-				epoch.Seal = &cluster.Seal{LastSequence: uint64(length.Seconds()), Start: start, End: start.Add(length), SealedAt: start.Add(length)}
+				epoch.Seal = &cluster.Seal{
+					LastSequence: uint64(length.Seconds()), Start: start, End: start.Add(length), SealedAt: start.Add(length),
+				}
 				for _, memberIndex := range rand.Perm(len(subsets[epoch.Owner]))[:4] {
 					epoch.Nodeset = append(epoch.Nodeset, subsets[epoch.Owner][memberIndex].Name)
 				}
@@ -167,7 +174,8 @@ func (c *loadCluster) addHistory(epochCount int) {
 			}
 			request.Cameras = append(request.Cameras, &camera)
 		}
-		response, err := controlclient.ExecuteMethod.Call(c.b.Context(), env.Client, c.Addresses[0], controlclient.Request{Recover: &request})
+		response, err := controlclient.ExecuteMethod.Call(c.b.Context(), env.Client, c.Addresses[0],
+			controlclient.Request{Recover: &request})
 		require.NoError(c.b, err)
 		require.Nil(c.b, response.Err)
 	}
@@ -222,7 +230,8 @@ func (c *loadCluster) waitUntilRecording(failed string) {
 	waitUntil(c.b, "every camera has a writer", func() bool {
 		return !slices.ContainsFunc(c.Admin.ListCameras(), func(camera cluster.Camera) bool {
 			index := slices.IndexFunc(camera.Epochs, func(epoch cluster.Epoch) bool { return epoch.Seal == nil })
-			return camera.Owner == failed || index < 0 || index != len(camera.Epochs)-1 || camera.Epochs[index].Owner != camera.Owner
+			return camera.Owner == failed || index < 0 || index != len(camera.Epochs)-1 ||
+				camera.Epochs[index].Owner != camera.Owner
 		})
 	})
 }
@@ -230,7 +239,9 @@ func (c *loadCluster) waitUntilRecording(failed string) {
 func (c *loadCluster) getLeader() *controlProcess {
 	status, err := c.Admin.GetStatus(c.b.Context())
 	require.NoError(c.b, err)
-	return c.processes[slices.IndexFunc(c.Nodes, func(control *controltest.Node) bool { return control.Name == status.Leader })]
+	return c.processes[slices.IndexFunc(c.Nodes, func(control *controltest.Node) bool {
+		return control.Name == status.Leader
+	})]
 }
 
 func (c *loadCluster) reportIdleCost() {
@@ -245,14 +256,19 @@ func (c *loadCluster) reportIdleCost() {
 	c.b.ReportMetric((after[cpu]-before[cpu])/period.Seconds(), "idle-leader-cores")
 	c.b.ReportMetric((followerAfter[cpu]-followerBefore[cpu])/period.Seconds(), "idle-follower-cores")
 	c.b.ReportMetric(after["process_resident_memory_bytes"]/(1<<20), "leader-MiB")
-	for unit, name := range map[string]string{"idle-commits": "commit_seconds_count", "idle-watch-messages": "watch_messages_total"} {
+	for unit, name := range map[string]string{
+		"idle-commits": "commit_seconds_count", "idle-watch-messages": "watch_messages_total",
+	} {
 		c.b.ReportMetric(after["faircam_control_"+name]-before["faircam_control_"+name], unit)
 	}
 	maxima := map[string]int64{}
 	for _, member := range c.nodes {
 		file, err := os.Stat(filepath.Join(member.env.Config.DataDir, "control-view"))
 		require.NoError(c.b, err)
-		for unit, value := range map[string]int64{"view-KiB": file.Size() >> 10, "view-nodes": int64(len(member.client.ListNodes(""))), "changes": member.changeCount.Load()} {
+		for unit, value := range map[string]int64{
+			"view-KiB": file.Size() >> 10, "view-nodes": int64(len(member.client.ListNodes(""))),
+			"changes": member.changeCount.Load(),
+		} {
 			unit = fmt.Sprintf("%s-%s", member.env.Config.Role, unit)
 			maxima[unit] = max(maxima[unit], value)
 		}

@@ -121,7 +121,8 @@ func TestControlNodeAnswersBeforeAnyNodeJoins(t *testing.T) {
 	waitUntil(t, "the node answers", func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
-		response, err := controlclient.ExecuteMethod.Call(ctx, control.Env.Client, control.Address, controlclient.Request{FetchNodes: true})
+		response, err := controlclient.ExecuteMethod.Call(ctx, control.Env.Client, control.Address,
+			controlclient.Request{FetchNodes: true})
 		return err == nil && response.Err == nil
 	})
 }

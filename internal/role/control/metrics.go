@@ -24,24 +24,27 @@ func newMetrics(s *server) *metrics {
 	newGauge := func(name, help string, labels ...string) *prometheus.GaugeVec {
 		return factory.NewGaugeVec(prometheus.GaugeOpts{Name: name, Help: help}, labels)
 	}
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "is_leader", Help: "1 on the control leader, 0 elsewhere."}, func() float64 {
-		if s.leader.Load() == nil {
-			return 0
-		}
-		return 1
-	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "is_leader", Help: "1 on the control leader, 0 elsewhere."},
+		func() float64 {
+			if s.leader.Load() == nil {
+				return 0
+			}
+			return 1
+		})
 	return &metrics{
 		heartbeats:     newCounter("heartbeats_total", "Heartbeats received as the leader.").WithLabelValues(),
 		watchMessages:  newCounter("watch_messages_total", "Messages sent to the views of nodes.").WithLabelValues(),
 		committedBytes: newCounter("committed_bytes_total", "Bytes of the values written to etcd.").WithLabelValues(),
 		watches:        newGauge("watches", "Open watches.").WithLabelValues(),
-		commitSeconds:  factory.NewHistogram(prometheus.HistogramOpts{Name: "commit_seconds", Help: "Duration of etcd write transactions."}),
-		cameraMoves:    newCounter("camera_moves_total", "Changes of a camera's owner.", "reason"),
-		refusals:       newCounter("admission_refusals_total", "Cameras that admission refused.", "resource"),
-		cameras:        newGauge("cameras", "Admitted cameras, by whether they have a running owner.", "state"),
-		reserved:       newGauge("resource_reserved", "Amount of a resource that admitted cameras reserve.", "resource"),
-		limits:         newGauge("resource_limit", "Amount of a resource that admission may reserve.", "resource"),
-		warnings:       newGauge("warnings", "Warnings in the cluster status.", "code"),
+		commitSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "commit_seconds", Help: "Duration of etcd write transactions.",
+		}),
+		cameraMoves: newCounter("camera_moves_total", "Changes of a camera's owner.", "reason"),
+		refusals:    newCounter("admission_refusals_total", "Cameras that admission refused.", "resource"),
+		cameras:     newGauge("cameras", "Admitted cameras, by whether they have a running owner.", "state"),
+		reserved:    newGauge("resource_reserved", "Amount of a resource that admitted cameras reserve.", "resource"),
+		limits:      newGauge("resource_limit", "Amount of a resource that admission may reserve.", "resource"),
+		warnings:    newGauge("warnings", "Warnings in the cluster status.", "code"),
 	}
 }
 

@@ -85,8 +85,9 @@ type monitor struct {
 func newMonitor(leaderName, leaderMachine string, clusterClock *clock.Clock, logger *slog.Logger) *monitor {
 	m := &monitor{
 		leaderName: leaderName, leaderMachine: leaderMachine, clock: clusterClock, logger: logger,
-		changed: make(chan struct{}, 1), clockChosen: make(chan struct{}), nodes: map[string]*nodeHealth{}, inactiveNodes: map[string]bool{},
-		checkedAt: time.Now(), resumedAt: time.Now(),
+		changed: make(chan struct{}, 1), clockChosen: make(chan struct{}), nodes: map[string]*nodeHealth{},
+		inactiveNodes: map[string]bool{},
+		checkedAt:     time.Now(), resumedAt: time.Now(),
 	}
 	if clusterClock.IsSynchronized() {
 		m.chooseClock(0)
@@ -149,13 +150,17 @@ func (m *monitor) recordHeartbeat(heartbeat *controlclient.Heartbeat) controlcli
 	defer m.mutex.Unlock()
 	health := m.nodes[heartbeat.Name]
 	if health == nil && len(m.nodes) >= controlclient.MaxNodeCount {
-		return controlclient.HeartbeatReply{Err: controlclient.ErrRefused.WithMessage("the cluster has the limit of %d node names: reuse the name of a removed node", controlclient.MaxNodeCount)}
+		return controlclient.HeartbeatReply{
+			Err: controlclient.ErrRefused.WithMessage(
+				"the cluster has the limit of %d node names: reuse the name of a removed node", controlclient.MaxNodeCount),
+		}
 	}
 	if heartbeat.Registration != nil {
 		health = m.registerNode(heartbeat)
 	}
 	reply := controlclient.HeartbeatReply{IsLeader: heartbeat.Name == m.leaderName}
-	if reply.NeedsRegistration = health == nil || health.incarnation != heartbeat.Incarnation; reply.NeedsRegistration {
+	reply.NeedsRegistration = health == nil || health.incarnation != heartbeat.Incarnation
+	if reply.NeedsRegistration {
 		return reply
 	}
 	m.recordProgress(health, heartbeat)
@@ -163,9 +168,12 @@ func (m *monitor) recordHeartbeat(heartbeat *controlclient.Heartbeat) controlcli
 	reply.Time = m.recordClockSample(health, heartbeat)
 	if health.role == cluster.RoleCapture {
 		reply.SamplingShare = m.samplingShare
-		reply.HasSuccessor = slices.ContainsFunc(m.candidates, func(node cluster.Node) bool { return node.Name != heartbeat.Name })
+		reply.HasSuccessor = slices.ContainsFunc(m.candidates, func(node cluster.Node) bool {
+			return node.Name != heartbeat.Name
+		})
 	}
-	reply.MeasureDisks = health.role == cluster.RoleRecord && time.Since(m.diskMeasurementStart) < diskMeasurementRequestPeriod
+	reply.MeasureDisks = health.role == cluster.RoleRecord &&
+		time.Since(m.diskMeasurementStart) < diskMeasurementRequestPeriod
 	return reply
 }
 
@@ -187,13 +195,15 @@ func (m *monitor) recordProgress(health *nodeHealth, heartbeat *controlclient.He
 		health.isSuspected, health.isHandingOver, health.healthySince = false, false, now
 		concurrency.SendSignal(m.changed)
 	}
-	if report := heartbeat.Report.Capture; report != nil && len(report.OverdueStandbyCameras) > 0 && report.UnacknowledgedCount == 0 {
+	if report := heartbeat.Report.Capture; report != nil && len(report.OverdueStandbyCameras) > 0 &&
+		report.UnacknowledgedCount == 0 {
 		concurrency.SendSignal(m.changed)
 	}
 	health.report, health.heardAt, health.hasRestartedTimeout = heartbeat.Report, now, false
 	if !health.mayNeedRelief() {
 		health.laggingReportCount = 0
-	} else if health.laggingReportCount++; health.laggingReportCount >= minLaggingReportCount && health.laggingReportCount <= maxSignaledReportCount {
+	} else if health.laggingReportCount++; health.laggingReportCount >= minLaggingReportCount &&
+		health.laggingReportCount <= maxSignaledReportCount {
 		concurrency.SendSignal(m.changed)
 	}
 }
@@ -209,7 +219,8 @@ func (m *monitor) registerNode(heartbeat *controlclient.Heartbeat) *nodeHealth {
 	if health == nil || health.incarnation != heartbeat.Incarnation {
 		now := time.Now()
 		health = &nodeHealth{
-			incarnation: heartbeat.Incarnation, heardAt: now, healthySince: now, isSuspected: health != nil && health.isSuspected,
+			incarnation: heartbeat.Incarnation, heardAt: now, healthySince: now, isSuspected: health != nil &&
+				health.isSuspected,
 			registeredAt: now, timeoutStart: m.getGracePeriodEnd(),
 		}
 		m.nodes[heartbeat.Name] = health
@@ -264,7 +275,8 @@ func (m *monitor) computeSamplingShare() float64 {
 				laneCounts[priority] += count
 			}
 		}
-		if report := health.report.Detect; report != nil && health.isAlive() && !health.report.Stopping && !m.inactiveNodes[name] {
+		if report := health.report.Detect; report != nil && health.isAlive() && !health.report.Stopping &&
+			!m.inactiveNodes[name] {
 			detectCapacity += report.CapacityFramesPerSecond
 		}
 	}

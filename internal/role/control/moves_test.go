@@ -90,7 +90,8 @@ func (m *moveChecker) checkCameras() {
 	for index, expected := range m.cameras {
 		actual, _ := m.Admin.GetCamera(expected.ID)
 		// A revision is the cluster time of the change in microseconds.
-		if actual.Revision > expected.Revision && m.isMoveExplained(expected.Owner, actual.Owner, time.UnixMicro(actual.Revision)) {
+		if actual.Revision > expected.Revision && m.isMoveExplained(expected.Owner, actual.Owner,
+			time.UnixMicro(actual.Revision)) {
 			m.t.Logf("a heartbeat gap explains the move of %s from %s to %s", actual.ID, expected.Owner, actual.Owner)
 			expected.Owner, expected.Revision = actual.Owner, actual.Revision
 		}

@@ -40,7 +40,8 @@ func (c *controller) reconcileNodes() {
 func (c *controller) updateSettings() {
 	retention := c.config.Retention
 	for _, node := range c.nodes {
-		if other := node.Settings.Retention; node.Role == cluster.RoleControl && !isLeaving(node) && retention != 0 && (other == 0 || other > retention) {
+		if other := node.Settings.Retention; node.Role == cluster.RoleControl && !isLeaving(node) && retention != 0 &&
+			(other == 0 || other > retention) {
 			retention = other
 		}
 	}
@@ -70,7 +71,8 @@ func (c *controller) setNodeState(request *controlclient.NodeStateRequest) *cont
 		request.State == cluster.NodeRemoved && (node.DownSince != 0 || isLeaving(node)):
 		err = c.checkRemainingMachines(node)
 	default:
-		err = controlclient.ErrConflict.WithMessage("node %q is %s and cannot become %s", node.Name, node.State, request.State)
+		err = controlclient.ErrConflict.WithMessage("node %q is %s and cannot become %s", node.Name, node.State,
+			request.State)
 	}
 	if err == nil {
 		node.State = request.State
@@ -95,9 +97,11 @@ func (c *controller) checkRemainingMachines(leaving cluster.Node) *controlclient
 	}
 	switch {
 	case leaving.Role == cluster.RoleRecord && len(machines) < placement.CopyCount:
-		return controlclient.ErrConflict.WithMessage("without node %q fewer than %d record machines remain: add one first", leaving.Name, placement.CopyCount)
+		return controlclient.ErrConflict.WithMessage("without node %q fewer than %d record machines remain: add one first",
+			leaving.Name, placement.CopyCount)
 	case leaving.Role == cluster.RoleControl && availableCount <= remainingCount/2:
-		return controlclient.ErrConflict.WithMessage("without node %q the control nodes have no quorum: add or start one first", leaving.Name)
+		return controlclient.ErrConflict.WithMessage(
+			"without node %q the control nodes have no quorum: add or start one first", leaving.Name)
 	}
 	return nil
 }

@@ -23,7 +23,8 @@ const (
 func (c *controller) markOutdatedNodesets() {
 	usableMachines := map[string]string{}
 	for _, node := range c.getLayout().ListNodes(cluster.RoleRecord) {
-		if node.State == cluster.NodeActive && (node.DownSince == 0 || c.clock.Now().Sub(node.DownSince) < memberDownTimeout) {
+		if node.State == cluster.NodeActive &&
+			(node.DownSince == 0 || c.clock.Now().Sub(node.DownSince) < memberDownTimeout) {
 			usableMachines[node.Name] = node.Machine
 		}
 	}
@@ -45,9 +46,12 @@ func (c *controller) markOutdatedNodesets() {
 	}
 }
 
-func (c *controller) hasBetterNodeset(camera *cluster.Camera, epoch *cluster.Epoch, usableMachines map[string]string, bestCount int) bool {
+func (c *controller) hasBetterNodeset(camera *cluster.Camera, epoch *cluster.Epoch, usableMachines map[string]string,
+	bestCount int) bool {
 	usableCount := countUsableMachines(epoch.Nodeset, usableMachines)
-	if usableCount < len(epoch.Nodeset) && slices.ContainsFunc(epoch.Nodeset, func(member string) bool { return isLeaving(c.nodes[member]) }) {
+	if usableCount < len(epoch.Nodeset) && slices.ContainsFunc(epoch.Nodeset, func(member string) bool {
+		return isLeaving(c.nodes[member])
+	}) {
 		return true
 	}
 	pairCount := countUsableMachines(epoch.Nodeset[:min(placement.CopyCount, len(epoch.Nodeset))], usableMachines)
@@ -88,7 +92,8 @@ func (c *controller) rebalanceNodesets() {
 			return
 		}
 		epoch, _ := camera.GetLatestEpoch()
-		if c.isSettled(camera) && imbalance.ApplyIfReduced(&camera.Spec, epoch.Nodeset, c.chooseNodeset(camera, epoch.Owner)) {
+		if c.isSettled(camera) && imbalance.ApplyIfReduced(&camera.Spec, epoch.Nodeset,
+			c.chooseNodeset(camera, epoch.Owner)) {
 			c.markOutdated(camera.ID, epoch.Number)
 			markedCount++
 		}

@@ -30,7 +30,8 @@ func (m *monitor) isOverloaded() bool {
 	nodeCount, overloadedCount := 0, 0
 	for _, health := range m.nodes {
 		if health.role == cluster.RoleCapture && health.isAlive() {
-			if nodeCount++; health.queueingDelay > overloadDelay {
+			nodeCount++
+			if health.queueingDelay > overloadDelay {
 				overloadedCount++
 			}
 		}

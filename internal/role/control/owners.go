@@ -66,7 +66,8 @@ func (c *controller) classifyCaptureNodes() *captureNodes {
 	captures := &captureNodes{
 		moveReasons: map[string]string{}, unreachable: map[string]map[string]bool{},
 		congested: map[string]bool{}, receivedCounts: map[string]int{}, restartTimes: map[string]clock.Time{},
-		overdueAt: map[string]string{}, readyAt: map[string]string{}, reliefReports: map[string]*cluster.CaptureReport{}, mayBeLate: map[string]bool{},
+		overdueAt: map[string]string{}, readyAt: map[string]string{}, reliefReports: map[string]*cluster.CaptureReport{},
+		mayBeLate: map[string]bool{},
 	}
 	for _, node := range c.getLayout().ListNodes(cluster.RoleCapture) {
 		if node.DownSince != 0 {
@@ -101,7 +102,9 @@ func (c *controller) classifyCaptureNodes() *captureNodes {
 			captures.lastResorts = append(captures.lastResorts, node)
 		}
 	}
-	maps.DeleteFunc(c.lastPromotion, func(_ string, promotedAt time.Time) bool { return time.Since(promotedAt) >= minPromotionInterval })
+	maps.DeleteFunc(c.lastPromotion, func(_ string, promotedAt time.Time) bool {
+		return time.Since(promotedAt) >= minPromotionInterval
+	})
 	for id := range c.lastPromotion {
 		delete(captures.overdueAt, id)
 	}
@@ -130,7 +133,8 @@ func (n *captureNodes) addReport(name string, health *nodeHealth) {
 // getMoveReason returns why a camera needs another owner, or "" if it does not.
 func (n *captureNodes) getMoveReason(camera *cluster.Camera) string {
 	reason, isRunning := n.moveReasons[camera.Owner]
-	if !isRunning || camera.Standby != "" && (n.hasOwnerRestarted(camera) || n.isWriterLate(camera)) && n.hasUsableStandby(camera) {
+	if !isRunning || camera.Standby != "" && (n.hasOwnerRestarted(camera) || n.isWriterLate(camera)) &&
+		n.hasUsableStandby(camera) {
 		return moveFailover
 	}
 	if n.unreachable[camera.Owner][camera.ID] {
@@ -151,9 +155,11 @@ func (n *captureNodes) isWriterLate(camera *cluster.Camera) bool {
 // suspected. Only the standby then has the video since the crash.
 func (n *captureNodes) hasOwnerRestarted(camera *cluster.Camera) bool {
 	restartTime, found := n.restartTimes[camera.Owner]
-	return found && n.restartTimes[camera.Standby] == 0 && slices.ContainsFunc(camera.Epochs, func(epoch cluster.Epoch) bool {
-		return epoch.Owner == camera.Owner && epoch.OpenedAt < restartTime && (epoch.Seal == nil || epoch.Seal.SealedAt > restartTime)
-	})
+	return found && n.restartTimes[camera.Standby] == 0 &&
+		slices.ContainsFunc(camera.Epochs, func(epoch cluster.Epoch) bool {
+			return epoch.Owner == camera.Owner && epoch.OpenedAt < restartTime &&
+				(epoch.Seal == nil || epoch.Seal.SealedAt > restartTime)
+		})
 }
 
 func (n *captureNodes) hasReachedQuota(node cluster.Node) bool {
@@ -178,7 +184,8 @@ func (c *controller) assignOwners(captures *captureNodes) {
 	captures.failoverQuota = max(minFailoverQuota, 3*len(affected)/max(2*len(captures.candidates), 1))
 	// Important cameras get the remaining capacity first, and placing large ones first balances better.
 	slices.SortFunc(affected, func(a, b *cluster.Camera) int {
-		return cmp.Or(b.Spec.Priority.Weight()-a.Spec.Priority.Weight(), cmp.Compare(b.Spec.BitrateMbps, a.Spec.BitrateMbps), cmp.Compare(a.ID, b.ID))
+		return cmp.Or(b.Spec.Priority.Weight()-a.Spec.Priority.Weight(), cmp.Compare(b.Spec.BitrateMbps, a.Spec.BitrateMbps),
+			cmp.Compare(a.ID, b.ID))
 	})
 	moveCounts := map[[2]string]int{}
 	for _, stored := range affected {
@@ -206,7 +213,8 @@ func (c *controller) listAffectedCameras(captures *captureNodes) (affected []*cl
 	lastReturn := c.monitor.getLastCaptureReturn()
 	isRecovering := c.clock.Now().Sub(lastReturn) < returnPeriod
 	for _, camera := range c.cameras {
-		if camera.RemovedAt != 0 || captures.getMoveReason(camera) == "" && camera.NextStandby == "" && !c.needsStandby(camera, captures) {
+		if camera.RemovedAt != 0 || captures.getMoveReason(camera) == "" && camera.NextStandby == "" &&
+			!c.needsStandby(camera, captures) {
 			continue
 		}
 		if downSince := c.nodes[camera.Owner].DownSince; isRecovering && downSince != 0 && downSince < lastReturn {
@@ -225,7 +233,9 @@ func (c *controller) placeCamera(camera *cluster.Camera, captures *captureNodes)
 		c.hasPendingWork = true
 	} else if reason != "" {
 		listWithCapacity := func(nodes []cluster.Node) []cluster.Node {
-			return slices.DeleteFunc(slices.Clone(nodes), func(node cluster.Node) bool { return c.load.FindExhaustedResource(node, &camera.Spec) != "" })
+			return slices.DeleteFunc(slices.Clone(nodes), func(node cluster.Node) bool {
+				return c.load.FindExhaustedResource(node, &camera.Spec) != ""
+			})
 		}
 		candidates := listWithCapacity(captures.candidates)
 		if len(candidates) == 0 && reason == moveFailover {

@@ -259,8 +259,12 @@ func TestDetectorOutageMovesNoCameraButIsolationDoes(t *testing.T) {
 
 func TestSamplingShareFollowsLiveDetectors(t *testing.T) {
 	runHarness(t, 2, 0, 0, func(t *testing.T, h *harness) {
-		h.running["capture-0"].Report.Analysis = &cluster.AnalysisReport{LaneCounts: map[cluster.Priority]int{cluster.PriorityNormal: 90}}
-		h.running["capture-1"].Report.Analysis = &cluster.AnalysisReport{LaneCounts: map[cluster.Priority]int{cluster.PriorityNormal: 10}}
+		h.running["capture-0"].Report.Analysis = &cluster.AnalysisReport{
+			LaneCounts: map[cluster.Priority]int{cluster.PriorityNormal: 90},
+		}
+		h.running["capture-1"].Report.Analysis = &cluster.AnalysisReport{
+			LaneCounts: map[cluster.Priority]int{cluster.PriorityNormal: 10},
+		}
 		for _, name := range []string{"detect-0", "detect-1"} {
 			h.startNode(name, cluster.RoleDetect).Report.Detect = &cluster.DetectReport{CapacityFramesPerSecond: 200}
 		}
@@ -291,7 +295,9 @@ func TestRecordNodeDrainsWhileTwoOthersRemain(t *testing.T) {
 			h.changeNodeState("record-0", cluster.NodeDraining)
 			h.advanceTime(10 * time.Second)
 			nodes := h.buildStatus().Nodes
-			index := slices.IndexFunc(nodes, func(status controlclient.NodeStatus) bool { return status.Node.Name == "record-0" })
+			index := slices.IndexFunc(nodes, func(status controlclient.NodeStatus) bool {
+				return status.Node.Name == "record-0"
+			})
 			assert.Equal(t, expectedCameraCount, nodes[index].CameraCount, "%d record nodes", recordCount)
 		})
 	}
@@ -302,7 +308,9 @@ func TestLaggingNodeShedsCamerasOnlyToNodesThatKeepUp(t *testing.T) {
 		h.advanceTime(2 * stablePeriod)
 		setLaggingCounts := func(counts ...int) {
 			for index, count := range counts {
-				h.running[fmt.Sprint("capture-", index)].Report.Capture = &cluster.CaptureReport{CameraCount: 50, StreamingCount: 50, LaggingCount: count}
+				h.running[fmt.Sprint("capture-", index)].Report.Capture = &cluster.CaptureReport{
+					CameraCount: 50, StreamingCount: 50, LaggingCount: count,
+				}
 			}
 			h.advanceTime(4 * time.Second)
 		}

@@ -50,7 +50,9 @@ func runControlProcess(encoded string) error {
 		_, _ = io.Copy(io.Discard, os.Stdin)
 		cancel()
 	}()
-	return node.Run(ctx, process.Node, func(ctx context.Context, env *node.Env) error { return control.Run(ctx, env, process.Control) })
+	return node.Run(ctx, process.Node, func(ctx context.Context, env *node.Env) error {
+		return control.Run(ctx, env, process.Control)
+	})
 }
 
 // controlProcess is a control node in a child process.
@@ -69,8 +71,10 @@ func startControlProcesses(t testing.TB, c *controltest.Cluster) (processes []*c
 	authority, _ := nodetest.GetAuthority()
 	for _, added := range c.Nodes {
 		process := &controlProcess{Control: added.Config, Node: node.Config{
-			Role: cluster.RoleControl, Name: added.Name, Machine: added.Name, DataDir: added.DataDir, Listen: added.Address, Control: c.Addresses,
-			Credentials: filepath.Join(t.TempDir(), "credentials"), MetricsListen: loopbacktest.ReserveAddress(t), LogLevel: "warn", EnableProfiling: true,
+			Role: cluster.RoleControl, Name: added.Name, Machine: added.Name, DataDir: added.DataDir, Listen: added.Address,
+			Control:     c.Addresses,
+			Credentials: filepath.Join(t.TempDir(), "credentials"), MetricsListen: loopbacktest.ReserveAddress(t),
+			LogLevel: "warn", EnableProfiling: true,
 		}}
 		process.Control.InitialCluster = initialCluster
 		credentials, err := authority.IssueCredentials(added.Name, cluster.RoleControl)

@@ -67,7 +67,8 @@ func listCaptureNodes(camera *cluster.Camera) []string {
 // own epochs: over a retention period it is in some nodeset of almost every camera, so whole cameras
 // would make its view as large as a gateway's.
 func projectCamera(camera *cluster.Camera, name string, role cluster.Role) *cluster.Camera {
-	if camera == nil || role == cluster.RoleGateway || role == cluster.RoleCapture && slices.Contains(listCaptureNodes(camera), name) {
+	if camera == nil || role == cluster.RoleGateway || role == cluster.RoleCapture &&
+		slices.Contains(listCaptureNodes(camera), name) {
 		return camera
 	}
 	if role != cluster.RoleRecord {
@@ -94,7 +95,9 @@ func redactCamera(camera *cluster.Camera, role cluster.Role) *cluster.Camera {
 		return camera
 	}
 	redacted := *camera
-	redacted.Spec = cluster.CameraSpec{Site: camera.Spec.Site, BitrateMbps: camera.Spec.BitrateMbps, Priority: camera.Spec.Priority}
+	redacted.Spec = cluster.CameraSpec{
+		Site: camera.Spec.Site, BitrateMbps: camera.Spec.BitrateMbps, Priority: camera.Spec.Priority,
+	}
 	return &redacted
 }
 
@@ -119,5 +122,6 @@ func listAffectedNodes(previous, next *cluster.Camera) []string {
 
 // areEpochsEqual compares the fields that can change and that record nodes use.
 func areEpochsEqual(a, b *cluster.Epoch) bool {
-	return a.Number == b.Number && slices.Equal(a.Nodeset, b.Nodeset) && (a.Seal == nil) == (b.Seal == nil) && (a.Seal == nil || *a.Seal == *b.Seal)
+	return a.Number == b.Number && slices.Equal(a.Nodeset, b.Nodeset) && (a.Seal == nil) == (b.Seal == nil) &&
+		(a.Seal == nil || *a.Seal == *b.Seal)
 }

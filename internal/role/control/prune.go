@@ -29,7 +29,8 @@ func (c *controller) pruneCameras() (isComplete bool) {
 		if camera, isChanged := pruneEpochs(stored, now, horizons); isChanged {
 			c.storeCamera(camera)
 			prunedCount++
-		} else if stored.RemovedAt != 0 && now.Sub(stored.RemovedAt) > minEpochLifetime && len(stored.Epochs)+len(stored.Holds) == 0 {
+		} else if stored.RemovedAt != 0 && now.Sub(stored.RemovedAt) > minEpochLifetime &&
+			len(stored.Epochs)+len(stored.Holds) == 0 {
 			c.deleteCamera(stored.ID)
 			c.header.LastDeletedEpoch = max(c.header.LastDeletedEpoch, stored.LastEpoch)
 			prunedCount++
@@ -60,7 +61,8 @@ func (c *controller) computeHorizons() map[string]clock.Time {
 }
 
 // pruneEpochs returns the camera without its expired epochs.
-func pruneEpochs(stored *cluster.Camera, now clock.Time, horizons map[string]clock.Time) (camera cluster.Camera, isChanged bool) {
+func pruneEpochs(stored *cluster.Camera, now clock.Time, horizons map[string]clock.Time) (camera cluster.Camera,
+	isChanged bool) {
 	latest, _ := stored.GetLatestEpoch()
 	var previousEnd clock.Time // bounds the start of an epoch whose seal does not have it
 	for index := range stored.Epochs {
@@ -69,7 +71,8 @@ func pruneEpochs(stored *cluster.Camera, now clock.Time, horizons map[string]clo
 		if !epoch.Import && epoch.Seal != nil {
 			previousEnd = max(previousEnd, epoch.Seal.End)
 		}
-		isExpired := closedAt != 0 && now.Sub(closedAt) > minEpochLifetime && (epoch.Number != latest.Number || stored.RemovedAt != 0) &&
+		isExpired := closedAt != 0 && now.Sub(closedAt) > minEpochLifetime &&
+			(epoch.Number != latest.Number || stored.RemovedAt != 0) &&
 			!slices.ContainsFunc(epoch.Nodeset, func(member string) bool { return horizons[member] < interval.End }) &&
 			!slices.ContainsFunc(stored.Holds, func(hold cluster.Hold) bool { return hold.Interval.Overlaps(interval) })
 		if isExpired && !isChanged {
@@ -87,7 +90,8 @@ func pruneEpochs(stored *cluster.Camera, now clock.Time, horizons map[string]clo
 
 // getEpochInterval returns an interval that contains an epoch's readable video, and the time at which
 // the epoch stopped changing, which is zero if it still can.
-func getEpochInterval(camera *cluster.Camera, epoch *cluster.Epoch, previousEnd clock.Time) (clock.Interval, clock.Time) {
+func getEpochInterval(camera *cluster.Camera, epoch *cluster.Epoch, previousEnd clock.Time) (clock.Interval,
+	clock.Time) {
 	const importTimeout = 24 * time.Hour
 	if epoch.Import {
 		previousEnd = 0

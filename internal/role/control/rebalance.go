@@ -41,7 +41,8 @@ func (c *controller) rebalanceOwners(captures *captureNodes) {
 func (c *controller) isSettled(camera *cluster.Camera) bool {
 	epoch, exists := camera.GetLatestEpoch()
 	return exists && len(camera.Epochs) < maxBalancedEpochCount &&
-		epoch.Owner == camera.Owner && epoch.Seal == nil && !epoch.Outdated && c.clock.Now().Sub(epoch.OpenedAt) >= stablePeriod
+		epoch.Owner == camera.Owner && epoch.Seal == nil && !epoch.Outdated &&
+		c.clock.Now().Sub(epoch.OpenedAt) >= stablePeriod
 }
 
 func (c *controller) moveCamera(camera cluster.Camera, receiver cluster.Node, captures *captureNodes, reason string) {
@@ -62,7 +63,9 @@ func (c *controller) shedBlockedCameras(captures *captureNodes) {
 		}
 		unreachable := c.listPartitionedRecordNodes(&health)
 		if len(unreachable) > 0 {
-			c.shedCameras(donor.Name, report.CameraCount, captures, func(camera *cluster.Camera) bool { return isBlocked(camera, unreachable) })
+			c.shedCameras(donor.Name, report.CameraCount, captures, func(camera *cluster.Camera) bool {
+				return isBlocked(camera, unreachable)
+			})
 		}
 		if min(time.Since(storage.changedAt), time.Since(c.lastShedding[donor.Name])) < sheddingInterval {
 			continue
@@ -75,7 +78,8 @@ func (c *controller) shedBlockedCameras(captures *captureNodes) {
 }
 
 // shedCameras moves up to count of donor's cameras to stable nodes that have headroom.
-func (c *controller) shedCameras(donor string, count int, captures *captureNodes, isEligible func(*cluster.Camera) bool) {
+func (c *controller) shedCameras(donor string, count int, captures *captureNodes,
+	isEligible func(*cluster.Camera) bool) {
 	for _, camera := range c.cameras {
 		if count > 0 && camera.Owner == donor && isEligible(camera) && c.shedCamera(camera, captures.stable, captures) {
 			count--
@@ -88,7 +92,8 @@ func (c *controller) shedCamera(camera *cluster.Camera, receivers []cluster.Node
 	// The donor may not count as congested yet, and its falling load would make it the best receiver.
 	isDonor := func(node cluster.Node) bool { return node.Name == camera.Owner }
 	receivers = slices.DeleteFunc(slices.Clone(receivers), func(node cluster.Node) bool {
-		return isDonor(node) || c.hasShedRecently(node) || captures.congested[node.Name] || !c.load.HasHeadroom(node, &camera.Spec)
+		return isDonor(node) || c.hasShedRecently(node) || captures.congested[node.Name] ||
+			!c.load.HasHeadroom(node, &camera.Spec)
 	})
 	captures.stable = slices.DeleteFunc(captures.stable, isDonor)
 	if len(receivers) > 0 {
@@ -120,7 +125,9 @@ func isBlocked(camera *cluster.Camera, unusableNodes []string) bool {
 		if epoch.Seal != nil || epoch.Import {
 			return false
 		}
-		usable := slices.DeleteFunc(slices.Clone(epoch.Nodeset), func(member string) bool { return slices.Contains(unusableNodes, member) })
+		usable := slices.DeleteFunc(slices.Clone(epoch.Nodeset), func(member string) bool {
+			return slices.Contains(unusableNodes, member)
+		})
 		return len(usable) < placement.CopyCount || epoch.Number != latest.Number && len(usable) < len(epoch.Nodeset)-1
 	})
 }

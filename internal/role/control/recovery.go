@@ -64,7 +64,9 @@ func (c *controller) recoverCamera(recovered *cluster.Camera) {
 	merged.AdmittedAt = min(stored.AdmittedAt, recovered.AdmittedAt)
 	merged.Epochs = slices.Clone(stored.Epochs)
 	for _, epoch := range recovered.Epochs {
-		index, found := slices.BinarySearchFunc(merged.Epochs, epoch, func(a, b cluster.Epoch) int { return cmp.Compare(a.Number, b.Number) })
+		index, found := slices.BinarySearchFunc(merged.Epochs, epoch, func(a, b cluster.Epoch) int {
+			return cmp.Compare(a.Number, b.Number)
+		})
 		if !found && epoch.OpenedAt >= stored.ExpiredBefore {
 			merged.Epochs, isChanged = slices.Insert(merged.Epochs, index, epoch), true
 		} else if found && canReplaceSeal(merged.Epochs[index].Seal, epoch.Seal) {

@@ -27,7 +27,8 @@ const (
 
 func (h *nodeHealth) mayNeedRelief() bool {
 	report := h.report.Capture
-	return report != nil && report.AcknowledgedMbps > 0 && (report.IsUplinkSaturated || h.isLagging()) && !readRecordLink(&h.report).isMajor
+	return report != nil && report.AcknowledgedMbps > 0 && (report.IsUplinkSaturated || h.isLagging()) &&
+		!readRecordLink(&h.report).isMajor
 }
 
 // relieveLaggingNodes moves the largest cameras off each node that stores video more slowly than it arrives.
@@ -94,7 +95,8 @@ func (c *controller) shedLargestCameras(donor string, report *cluster.CaptureRep
 			continue
 		}
 		// No node is stable during an outage of many cameras, and a node that is slow by itself cannot wait for one.
-		if c.shedCamera(camera, captures.stable, captures) || report != nil && c.shedCamera(camera, captures.sealing, captures) {
+		if c.shedCamera(camera, captures.stable, captures) ||
+			report != nil && c.shedCamera(camera, captures.sealing, captures) {
 			ownedMbps -= camera.Spec.BitrateMbps
 			movedCount++
 		}

@@ -11,7 +11,9 @@ import (
 
 // relieveFirstNode makes capture-0 store half of its 50 cameras' bitrate, and returns how many it keeps.
 func (h *harness) relieveFirstNode() int {
-	h.running["capture-0"].Report.Capture = &cluster.CaptureReport{CameraCount: 50, StreamingCount: 50, LaggingCount: 30, AcknowledgedMbps: 100}
+	h.running["capture-0"].Report.Capture = &cluster.CaptureReport{
+		CameraCount: 50, StreamingCount: 50, LaggingCount: 30, AcknowledgedMbps: 100,
+	}
 	h.advanceTime(minLaggingReportCount * tickInterval)
 	keptCount := h.load.GetOwnedCount("capture-0")
 	h.running["capture-0"].Report.Capture = &cluster.CaptureReport{CameraCount: keptCount, StreamingCount: keptCount}

@@ -13,7 +13,9 @@ func TestLaggingNodeShedsWhatItsThroughputCannotCarry(t *testing.T) {
 	for expectedCount, laggingNodes := range map[int][]string{17: {"capture-0"}, 50: {"capture-0", "capture-1"}} {
 		runHarness(t, 4, 2, 200, func(t *testing.T, h *harness) {
 			for _, name := range laggingNodes {
-				h.running[name].Report.Capture = &cluster.CaptureReport{CameraCount: 50, StreamingCount: 50, LaggingCount: 30, AcknowledgedMbps: 100}
+				h.running[name].Report.Capture = &cluster.CaptureReport{
+					CameraCount: 50, StreamingCount: 50, LaggingCount: 30, AcknowledgedMbps: 100,
+				}
 			}
 			h.advanceTime(tickInterval)
 			require.Equal(t, 50, h.load.GetOwnedCount("capture-0"), "one report")

@@ -125,7 +125,8 @@ func (r *replica) applyChanges(changes consensus.Changes) error {
 			for _, key := range revocationKeys {
 				watcher.changedKeys[key] = struct{}{}
 			}
-			if len(watcher.changedKeys) > 0 || !watcher.hasSnapshot || nodesChanged || previousSettings != r.state.header.Settings {
+			if len(watcher.changedKeys) > 0 || !watcher.hasSnapshot || nodesChanged ||
+				previousSettings != r.state.header.Settings {
 				concurrency.SendSignal(watcher.wake)
 			}
 		}

@@ -20,7 +20,8 @@ func (c *controller) executeRequest(request *controlclient.Request) controlclien
 	case request.Recover != nil && (isAdministrator || role == cluster.RoleCapture):
 		response.Err = c.recoverObjects(request.Recover, isAdministrator)
 	default:
-		response.Err = controlclient.ErrInvalid.WithMessage("the operation is unknown to the control leader, or not permitted for a %s node", role)
+		response.Err = controlclient.ErrInvalid.WithMessage(
+			"the operation is unknown to the control leader, or not permitted for a %s node", role)
 	}
 	referenced := map[string]bool{}
 	for index, camera := range response.Cameras {
@@ -56,7 +57,8 @@ func (c *controller) executeRead(request *controlclient.Request, response *contr
 	return true
 }
 
-func (c *controller) executeEpochChange(request *controlclient.Request, response *controlclient.Response) (matched bool) {
+func (c *controller) executeEpochChange(request *controlclient.Request,
+	response *controlclient.Response) (matched bool) {
 	var cameraID string
 	switch {
 	case request.OpenEpoch != nil && request.CallerRole == cluster.RoleCapture:
@@ -80,7 +82,8 @@ func (c *controller) executeEpochChange(request *controlclient.Request, response
 	return true
 }
 
-func (c *controller) executeAdministration(request *controlclient.Request, response *controlclient.Response) (matched bool) {
+func (c *controller) executeAdministration(request *controlclient.Request,
+	response *controlclient.Response) (matched bool) {
 	switch {
 	case request.PutCameras != nil:
 		response.PutResults = c.putCameras(request.PutCameras)
@@ -117,7 +120,8 @@ func (c *controller) listNodes() []cluster.Node {
 
 func validateKey(field, value string) *controlclient.Error {
 	if value == "" || len(value) > controlclient.MaxKeyBytes {
-		return controlclient.ErrInvalid.WithMessage("%s has %d bytes: use 1 to %d", field, len(value), controlclient.MaxKeyBytes)
+		return controlclient.ErrInvalid.WithMessage("%s has %d bytes: use 1 to %d", field, len(value),
+			controlclient.MaxKeyBytes)
 	}
 	return nil
 }

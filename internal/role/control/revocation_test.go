@@ -30,7 +30,9 @@ func TestRevocationReachesEveryNodeAndSurvivesARestartWithoutControl(t *testing.
 	_, err := control.Admin.PutDocument(t.Context(), "user", "secret", []byte("hash"), 0)
 	require.NoError(t, err)
 	require.NoError(t, control.Admin.RevokeNode(t.Context(), "revoked"))
-	require.Eventually(t, func() bool { return len(runningClient.ListDocuments(controlclient.NodeRevocationKind)) == 1 }, time.Minute, 10*time.Millisecond)
+	require.Eventually(t, func() bool {
+		return len(runningClient.ListDocuments(controlclient.NodeRevocationKind)) == 1
+	}, time.Minute, 10*time.Millisecond)
 	later, laterClient := control.Connect(t, "later", cluster.RoleRecord, controlclient.Options{})
 	for _, env := range []*node.Env{control.Nodes[0].Env, running, later} {
 		require.True(t, isRefused(env), env.Config.Name)
@@ -40,6 +42,8 @@ func TestRevocationReachesEveryNodeAndSurvivesARestartWithoutControl(t *testing.
 	runningClient.Close()
 	running.Close()
 	control.Nodes[0].Stop()
-	restarted, _ := control.Connect(t, "running", cluster.RoleDetect, controlclient.Options{}, func(config *node.Config) { config.DataDir = running.Config.DataDir })
+	restarted, _ := control.Connect(t, "running", cluster.RoleDetect, controlclient.Options{}, func(config *node.Config) {
+		config.DataDir = running.Config.DataDir
+	})
 	require.True(t, isRefused(restarted))
 }

@@ -60,7 +60,9 @@ func runWithSkewedLeader(t *testing.T, test func(*monitor)) {
 }
 
 func buildClockHeartbeat(name string, isSynchronized bool) *controlclient.Heartbeat {
-	return &controlclient.Heartbeat{Name: name, Registration: &cluster.Node{Machine: name}, Time: clock.FromStd(time.Now()), Synchronized: isSynchronized}
+	return &controlclient.Heartbeat{
+		Name: name, Registration: &cluster.Node{Machine: name}, Time: clock.FromStd(time.Now()), Synchronized: isSynchronized,
+	}
 }
 
 func runChecks(m *monitor, duration time.Duration) {

@@ -17,13 +17,15 @@ func (c *controller) placeStandby(camera *cluster.Camera, captures *captureNodes
 		camera.Standby = ""
 	}
 	next := camera.NextStandby
-	if camera.NextStandby = ""; !c.needsStandby(camera, captures) {
+	camera.NextStandby = ""
+	if !c.needsStandby(camera, captures) {
 		return
 	}
 	if !c.canStandBy(camera, next, captures) {
 		next = c.load.ChooseStandby(c.nodes[camera.Owner], captures.candidates)
 	}
-	if next != "" && captures.readyAt[camera.ID] != next && captures.isLeaving(camera.Standby) && !c.displacesStandby(camera, c.nodes[camera.Owner]) {
+	if next != "" && captures.readyAt[camera.ID] != next && captures.isLeaving(camera.Standby) &&
+		!c.displacesStandby(camera, c.nodes[camera.Owner]) {
 		camera.NextStandby, c.hasPendingWork = next, true
 	} else {
 		camera.Standby = next

@@ -18,7 +18,9 @@ func TestStandbyReplacesALateOwnerUnlessItCannotStoreEither(t *testing.T) {
 		h.advanceTime(time.Second)
 		assert.Equal(t, before.Owner, h.cameras["tunnel"].Owner, "only the standby's polls fail")
 		h.running[before.Owner].Report.Capture = &cluster.CaptureReport{LaggingCount: 1}
-		h.running[before.Standby].Report.Capture = &cluster.CaptureReport{OverdueStandbyCameras: []string{"tunnel"}, UnacknowledgedCount: 1}
+		h.running[before.Standby].Report.Capture = &cluster.CaptureReport{
+			OverdueStandbyCameras: []string{"tunnel"}, UnacknowledgedCount: 1,
+		}
 		h.advanceTime(time.Second)
 		assert.Equal(t, before.Owner, h.cameras["tunnel"].Owner)
 		h.running[before.Standby].Report.Capture = &cluster.CaptureReport{OverdueStandbyCameras: []string{"tunnel"}}
@@ -69,7 +71,9 @@ func TestDrainedStandbySucceedsAFailedOwnerAndThenHandsOver(t *testing.T) {
 func TestPromotionIsPendingUntilThePredecessorIsSealed(t *testing.T) {
 	camera := &cluster.Camera{
 		Owner: "standby", Spec: cluster.CameraSpec{Priority: cluster.PriorityCritical},
-		Epochs: []cluster.Epoch{{Number: 1, Owner: "failed"}, {Number: 2, Owner: "standby"}, {Number: 3, Owner: "other", Import: true}},
+		Epochs: []cluster.Epoch{
+			{Number: 1, Owner: "failed"}, {Number: 2, Owner: "standby"}, {Number: 3, Owner: "other", Import: true},
+		},
 	}
 	assert.True(t, isPromotionPending(camera))
 	camera.Epochs[0].Seal = &cluster.Seal{}

@@ -54,11 +54,16 @@ type state struct {
 }
 
 func newState() state {
-	return state{cameras: map[string]*cluster.Camera{}, nodes: map[string]cluster.Node{}, documents: map[string]controlclient.Document{}}
+	return state{
+		cameras: map[string]*cluster.Camera{}, nodes: map[string]cluster.Node{},
+		documents: map[string]controlclient.Document{},
+	}
 }
 
 func (s *state) clone() state {
-	return state{header: s.header, cameras: maps.Clone(s.cameras), nodes: maps.Clone(s.nodes), documents: maps.Clone(s.documents)}
+	return state{
+		header: s.header, cameras: maps.Clone(s.cameras), nodes: maps.Clone(s.nodes), documents: maps.Clone(s.documents),
+	}
 }
 
 func getDocumentID(document *controlclient.Document) string {

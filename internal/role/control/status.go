@@ -17,13 +17,16 @@ const clockSkewWarningThreshold = time.Second
 type statusBuilder struct{ controlclient.Status }
 
 func (s *statusBuilder) addWarning(code, node, format string, arguments ...any) {
-	s.Warnings = append(s.Warnings, controlclient.Warning{Code: code, Node: node, Message: fmt.Sprintf(format, arguments...)})
+	s.Warnings = append(s.Warnings, controlclient.Warning{
+		Code: code, Node: node, Message: fmt.Sprintf(format, arguments...),
+	})
 }
 
 func (c *controller) buildStatus() *controlclient.Status {
 	status := &statusBuilder{controlclient.Status{
-		Leader: c.monitor.leaderName, Time: c.clock.Now(), Settings: c.header.Settings, SamplingShare: c.monitor.getSamplingShare(),
-		CameraCount: int(c.load.Total.CameraCount), UnassignedCount: int(c.load.Total.CameraCount),
+		Leader: c.monitor.leaderName, Time: c.clock.Now(), Settings: c.header.Settings,
+		SamplingShare: c.monitor.getSamplingShare(),
+		CameraCount:   int(c.load.Total.CameraCount), UnassignedCount: int(c.load.Total.CameraCount),
 		Nodes: make([]controlclient.NodeStatus, 0, len(c.nodes)),
 	}}
 	slowReportCounts := map[string]int{}
@@ -32,7 +35,9 @@ func (c *controller) buildStatus() *controlclient.Status {
 		c.addNodeStatus(status, node, &health)
 		addNodeWarnings(status, node, &health)
 		if node.Role == cluster.RoleControl && !isLeaving(node) && node.Settings != status.Settings {
-			status.addWarning("settings_mismatch", node.Name, "%s has --retention %s and the cluster uses %s: set the same value on every control node", node.Name, node.Settings.Retention, status.Settings.Retention)
+			status.addWarning("settings_mismatch", node.Name,
+				"%s has --retention %s and the cluster uses %s: set the same value on every control node", node.Name,
+				node.Settings.Retention, status.Settings.Retention)
 		}
 		if report := health.report.Capture; report != nil && health.isAlive() {
 			for _, name := range report.SlowRecordNodes {
@@ -42,11 +47,13 @@ func (c *controller) buildStatus() *controlclient.Status {
 	}
 	for _, name := range slices.Sorted(maps.Keys(slowReportCounts)) {
 		if c.nodes[name].IsAvailable() {
-			status.addWarning("slow_record_node", name, "%d capture nodes avoid %s because its writes are slow: check its disks and network", slowReportCounts[name], name)
+			status.addWarning("slow_record_node", name,
+				"%d capture nodes avoid %s because its writes are slow: check its disks and network", slowReportCounts[name], name)
 		}
 	}
 	if status.UnassignedCount > 0 {
-		status.addWarning("cameras_unassigned", "", "%d cameras have no running owner and are not recorded: start or add capture nodes", status.UnassignedCount)
+		status.addWarning("cameras_unassigned", "",
+			"%d cameras have no running owner and are not recorded: start or add capture nodes", status.UnassignedCount)
 	}
 	c.addResources(status)
 	c.addRedundancyWarnings(status)
@@ -76,28 +83,35 @@ func addNodeWarnings(status *statusBuilder, node cluster.Node, health *nodeHealt
 	name := node.Name
 	if node.State == cluster.NodeRemoved {
 		if health.isAlive() {
-			status.addWarning("removed_node_running", name, "%s is removed and gets no work: stop it, or undrain it to use it again", name)
+			status.addWarning("removed_node_running", name,
+				"%s is removed and gets no work: stop it, or undrain it to use it again", name)
 		}
 		return
 	}
 	if node.DownSince != 0 {
-		status.addWarning("node_down", name, "%s has been down since %s: restart or decommission it", name, node.DownSince.Std().Format(time.RFC3339))
+		status.addWarning("node_down", name, "%s has been down since %s: restart or decommission it", name,
+			node.DownSince.Std().Format(time.RFC3339))
 	}
 	if !health.isAlive() {
 		return
 	}
 	if health.wallClockOffset.Abs() > clockSkewWarningThreshold {
-		status.addWarning("clock_skew", name, "the wall clock of %s differs from the cluster clock by %s: check NTP on machine %s", name, health.wallClockOffset.Round(time.Second), node.Machine)
+		status.addWarning("clock_skew", name,
+			"the wall clock of %s differs from the cluster clock by %s: check NTP on machine %s", name,
+			health.wallClockOffset.Round(time.Second), node.Machine)
 	}
 	for index, link := range links {
 		if state := health.links[index]; state.isIsolated {
-			status.addWarning("capture_isolated", name, "%s gets no cameras because it was cut off from the %s nodes: check its network", name, link.role)
+			status.addWarning("capture_isolated", name,
+				"%s gets no cameras because it was cut off from the %s nodes: check its network", name, link.role)
 		} else if state.isStalled {
-			status.addWarning(link.warningCode, name, "%s gets no replies from the %s nodes: check them and the network", name, link.role)
+			status.addWarning(link.warningCode, name, "%s gets no replies from the %s nodes: check them and the network", name,
+				link.role)
 		}
 	}
 	if evidence := health.reachability.evidence; evidence != nil {
-		status.addWarning("capture_isolated", name, "%s gets no cameras because it cannot reach cameras that other nodes can: check its network", name)
+		status.addWarning("capture_isolated", name,
+			"%s gets no cameras because it cannot reach cameras that other nodes can: check its network", name)
 	}
 	if report := health.report.Record; report != nil {
 		for _, alarm := range report.Alarms {
@@ -110,7 +124,8 @@ func (c *controller) addResources(status *statusBuilder) {
 	for _, limit := range c.getLayout().limits {
 		reserved := limit.GetUsage(c.load.Total)
 		status.Resources = append(status.Resources, controlclient.ResourceStatus{
-			Name: limit.Name, Unit: limit.Unit, Reserved: reserved, Limit: limit.Amount, Unlimited: limit.Unlimited, HasSlack: limit.HasSlack,
+			Name: limit.Name, Unit: limit.Unit, Reserved: reserved, Limit: limit.Amount, Unlimited: limit.Unlimited,
+			HasSlack: limit.HasSlack,
 		})
 		if !limit.Unlimited && reserved > limit.Amount {
 			status.addWarning("overcommitted", "", "%s", describeShortage(limit, c.load.Total))
@@ -131,15 +146,19 @@ func (c *controller) addRedundancyWarnings(status *statusBuilder) {
 	}
 	for _, role := range []cluster.Role{cluster.RoleCapture, cluster.RoleRecord, cluster.RoleDetect} {
 		if count, minCount := countMachines(role), placement.GetMinMachineCount(role); count < minCount {
-			status.addWarning("too_few_machines", "", "%d %s machines are available and the minimum is %d: start or add one", count, role, minCount)
+			status.addWarning("too_few_machines", "", "%d %s machines are available and the minimum is %d: start or add one",
+				count, role, minCount)
 		} else if count == minCount {
-			status.addWarning("no_slack", "", "the %s role has only its minimum machine count of %d, so cameras are admitted without slack for a failure: add a %s machine", role, count, role)
+			status.addWarning("no_slack", "", "the %s role has only its minimum machine count of %d, so cameras are "+
+				"admitted without slack for a failure: add a %s machine", role, count, role)
 		}
 	}
 	if countMachines(cluster.RoleRecord) == placement.CopyCount {
-		status.addWarning("no_disk_isolation", "", "with two record machines one slow disk delays every camera: add a record machine")
+		status.addWarning("no_disk_isolation", "",
+			"with two record machines one slow disk delays every camera: add a record machine")
 	}
 	if count := countMachines(cluster.RoleControl); count < 3 {
-		status.addWarning("no_control_redundancy", "", "the control role has %d of the 3 machines that it needs to survive a failure: start or add control nodes", count)
+		status.addWarning("no_control_redundancy", "",
+			"the control role has %d of the 3 machines that it needs to survive a failure: start or add control nodes", count)
 	}
 }

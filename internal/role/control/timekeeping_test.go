@@ -26,7 +26,9 @@ func TestColdClusterIgnoresAnyOneWallClock(t *testing.T) {
 				now := clock.FromStd(time.Now())
 				for index := range 3 {
 					name := fmt.Sprint(index)
-					reply := monitor.recordHeartbeat(&controlclient.Heartbeat{Name: name, Registration: &cluster.Node{Machine: name}, Time: now.Add(skews[index])})
+					reply := monitor.recordHeartbeat(&controlclient.Heartbeat{
+						Name: name, Registration: &cluster.Node{Machine: name}, Time: now.Add(skews[index]),
+					})
 					assert.Contains(t, []clock.Time{0, now}, reply.Time)
 				}
 				assert.True(t, leaderClock.IsSynchronized())

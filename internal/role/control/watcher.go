@@ -34,7 +34,8 @@ func newWatcher(name string, role cluster.Role, knownRevision int64) *watcher {
 }
 
 // buildUpdate returns the next update, or nil if there is none.
-func (w *watcher) buildUpdate(current *state, topology *placement.Topology, index cameraIndex) *controlclient.ViewUpdate {
+func (w *watcher) buildUpdate(current *state, topology *placement.Topology,
+	index cameraIndex) *controlclient.ViewUpdate {
 	if current.header.Revision < max(w.knownRevision, 1) {
 		return nil // This replica is behind the node's view.
 	}
@@ -43,7 +44,9 @@ func (w *watcher) buildUpdate(current *state, topology *placement.Topology, inde
 			return &controlclient.ViewUpdate{NeedsRecovery: true, LostAfter: skipped.After}
 		}
 	}
-	update := &controlclient.ViewUpdate{Snapshot: !w.hasSnapshot, Revision: current.header.Revision, Settings: current.header.Settings}
+	update := &controlclient.ViewUpdate{
+		Snapshot: !w.hasSnapshot, Revision: current.header.Revision, Settings: current.header.Settings,
+	}
 	referencedCount := len(w.referencedNodes)
 	if update.Snapshot {
 		w.addAllObjects(update, current, index)
@@ -113,13 +116,15 @@ func (w *watcher) addCamera(update *controlclient.ViewUpdate, camera *cluster.Ca
 
 func (w *watcher) addNodes(update *controlclient.ViewUpdate, current *state, topology *placement.Topology) {
 	subset := w.computeSubset(topology)
-	if update.Snapshot || !slices.Equal(subset.RecordNodes, w.sentSubset.RecordNodes) || !slices.Equal(subset.DetectNodes, w.sentSubset.DetectNodes) {
+	if update.Snapshot || !slices.Equal(subset.RecordNodes, w.sentSubset.RecordNodes) ||
+		!slices.Equal(subset.DetectNodes, w.sentSubset.DetectNodes) {
 		update.Subset, w.sentSubset = &subset, subset
 	}
 	needed := current.nodes
 	if w.role != cluster.RoleGateway {
 		needed = map[string]cluster.Node{}
-		for _, name := range slices.AppendSeq(slices.Concat(subset.RecordNodes, subset.DetectNodes), maps.Keys(w.referencedNodes)) {
+		for _, name := range slices.AppendSeq(slices.Concat(subset.RecordNodes, subset.DetectNodes),
+			maps.Keys(w.referencedNodes)) {
 			if node, exists := current.nodes[name]; exists {
 				needed[name] = node
 			}

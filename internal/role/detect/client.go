@@ -39,7 +39,8 @@ func (c *client) readRequests(conn *rpc.FrameConn) error {
 		if err != nil {
 			return err
 		}
-		if jobs = append(jobs, next); hasNext && len(jobs) < detector.MaxBatchSize {
+		jobs = append(jobs, next)
+		if hasNext && len(jobs) < detector.MaxBatchSize {
 			continue
 		}
 		for _, next := range jobs {

@@ -42,7 +42,8 @@ type loadMeter struct {
 func (m *loadMeter) startBatch(now time.Time) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.runningCount++; m.runningCount == 1 {
+	m.runningCount++
+	if m.runningCount == 1 {
 		m.progressAt = now
 	}
 }
@@ -66,7 +67,9 @@ func (m *loadMeter) computeDecay(now time.Time) float64 {
 func (m *loadMeter) getReport(now time.Time) *cluster.DetectReport {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	report := &cluster.DetectReport{WorkerCount: m.workerCount, FramesPerSecond: m.frameCount * m.computeDecay(now) / meterTimeConstant.Seconds()}
+	report := &cluster.DetectReport{
+		WorkerCount: m.workerCount, FramesPerSecond: m.frameCount * m.computeDecay(now) / meterTimeConstant.Seconds(),
+	}
 	if m.runningCount == 0 || now.Sub(m.progressAt) < stallThreshold {
 		report.CapacityFramesPerSecond = m.capacityFPS
 	}

@@ -32,12 +32,14 @@ type Server struct {
 
 // NewServer starts workerCount workers for each detector. It reports capacityFPS until it has
 // measured a batch.
-func NewServer(env *node.Env, detectors map[cluster.Detector]detector.Detector, workerCount int, capacityFPS float64) *Server {
+func NewServer(env *node.Env, detectors map[cluster.Detector]detector.Detector, workerCount int,
+	capacityFPS float64) *Server {
 	metrics := promauto.With(env.Metrics)
 	s := &Server{
 		env: env, stages: map[cluster.Detector]*stage{}, meter: loadMeter{workerCount: workerCount, capacityFPS: capacityFPS},
 		batchSizes: metrics.NewHistogram(prometheus.HistogramOpts{
-			Name: "faircam_detect_batch_frames", Help: "Frames per detection batch.", Buckets: prometheus.LinearBuckets(1, 1, detector.MaxBatchSize)}),
+			Name: "faircam_detect_batch_frames", Help: "Frames per detection batch.",
+			Buckets: prometheus.LinearBuckets(1, 1, detector.MaxBatchSize)}),
 		batchDuration: metrics.NewHistogram(prometheus.HistogramOpts{
 			Name: "faircam_detect_batch_seconds", Help: "Duration of a detection batch."}),
 	}
@@ -77,7 +79,8 @@ func (s *Server) serveConnection(ctx context.Context, conn *rpc.FrameConn) {
 	payload.Release()
 	stage := s.stages[name]
 	if stage == nil {
-		refusal := fmt.Sprintf("detector %q is not configured on %s; configure it there or choose another detector", name, s.env.Config.Name)
+		refusal := fmt.Sprintf("detector %q is not configured on %s; configure it there or choose another detector", name,
+			s.env.Config.Name)
 		if detector.WriteReply(conn, &detector.Reply{Refusal: refusal}) == nil {
 			_, _, _ = conn.ReadFrame() // staying connected keeps the capture node from redialing
 		}

@@ -18,13 +18,15 @@ import (
 
 func startServer(t *testing.T) *Server {
 	env := nodetest.NewEnv(t, "detect-0", cluster.RoleDetect)
-	server := NewServer(env, map[cluster.Detector]detector.Detector{cluster.DetectorSynthetic: synthetic.NewDetector(env.Work)}, 1, 400)
+	server := NewServer(env,
+		map[cluster.Detector]detector.Detector{cluster.DetectorSynthetic: synthetic.NewDetector(env.Work)}, 1, 400)
 	t.Cleanup(server.Close)
 	return server
 }
 
 func connectClient(t *testing.T, server *Server) *rpc.FrameConn {
-	conn, err := detector.Protocol.Dial(t.Context(), nodetest.NewEnv(t, "capture-0", cluster.RoleCapture).Client, server.env.Server.Address())
+	conn, err := detector.Protocol.Dial(t.Context(), nodetest.NewEnv(t, "capture-0", cluster.RoleCapture).Client,
+		server.env.Server.Address())
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
 	require.NoError(t, conn.SetReadDeadline(time.Now().Add(30*time.Second)))
@@ -41,10 +43,15 @@ func readReply(t *testing.T, conn *rpc.FrameConn) detector.Reply {
 
 func TestSyntheticDetectorAppliesZonesAndRejectsRealFrames(t *testing.T) {
 	conn := connectClient(t, startServer(t))
-	frame := media.AppendNALUnit(nil, (&marker.Marker{Intrusion: true, Box: [4]float64{0.8, 0.8, 0.2, 0.2}}).AppendNALUnit(nil))
-	header := detector.RequestHeader{ID: 7, Camera: "camera", Zones: []cluster.Zone{{{0, 0}, {1, 0}, {0, 1}}, {{1, 1}, {1, 0}, {0, 1}}}}
+	frame := media.AppendNALUnit(nil,
+		(&marker.Marker{Intrusion: true, Box: [4]float64{0.8, 0.8, 0.2, 0.2}}).AppendNALUnit(nil))
+	header := detector.RequestHeader{
+		ID: 7, Camera: "camera", Zones: []cluster.Zone{{{0, 0}, {1, 0}, {0, 1}}, {{1, 1}, {1, 0}, {0, 1}}},
+	}
 	require.NoError(t, detector.WriteRequests(conn, detector.Request{Header: header, Data: frame}))
-	expected := detector.FrameResult{ID: 7, Detections: []detector.Detection{{Zone: 1, Box: [4]float64{0.8, 0.8, 0.2, 0.2}, Confidence: 1}}}
+	expected := detector.FrameResult{
+		ID: 7, Detections: []detector.Detection{{Zone: 1, Box: [4]float64{0.8, 0.8, 0.2, 0.2}, Confidence: 1}},
+	}
 	require.Equal(t, []detector.FrameResult{expected}, readReply(t, conn).Results)
 
 	require.NoError(t, detector.WriteRequests(conn, detector.Request{Header: header, Data: []byte("no marker")}))
@@ -55,18 +62,26 @@ func TestWindowIsProportionalToDemand(t *testing.T) {
 	server := startServer(t)
 	small, large := connectClient(t, server), connectClient(t, server)
 	requestWindow := func(conn *rpc.FrameConn, demandFPS float64) int {
-		require.NoError(t, detector.WriteRequests(conn, detector.Request{Header: detector.RequestHeader{Camera: "camera", DemandFPS: demandFPS}}))
+		require.NoError(t, detector.WriteRequests(conn, detector.Request{
+			Header: detector.RequestHeader{Camera: "camera", DemandFPS: demandFPS},
+		}))
 		return readReply(t, conn).Window
 	}
-	require.Equal(t, []int{24, 18, 6}, []int{requestWindow(small, 100), requestWindow(large, 300), requestWindow(small, 100)})
+	require.Equal(t, []int{24, 18, 6}, []int{
+		requestWindow(small, 100), requestWindow(large, 300), requestWindow(small, 100),
+	})
 }
 
 func TestHungNodeReportsNoCapacityAndResumes(t *testing.T) {
 	server := startServer(t)
 	conn := connectClient(t, server)
 	require.NoError(t, server.setFault(detector.Fault{Hang: true}))
-	require.NoError(t, detector.WriteRequests(conn, detector.Request{Header: detector.RequestHeader{ID: 1, Camera: "camera"}}))
-	require.Eventually(t, func() bool { return server.GetReport().CapacityFramesPerSecond == 0 }, 20*time.Second, 10*time.Millisecond)
+	require.NoError(t, detector.WriteRequests(conn, detector.Request{
+		Header: detector.RequestHeader{ID: 1, Camera: "camera"},
+	}))
+	require.Eventually(t, func() bool {
+		return server.GetReport().CapacityFramesPerSecond == 0
+	}, 20*time.Second, 10*time.Millisecond)
 	require.NoError(t, server.setFault(detector.Fault{}))
 	require.Len(t, readReply(t, conn).Results, 1)
 }
@@ -81,7 +96,9 @@ func TestCapacityEstimateDoesNotDependOnBatchSize(t *testing.T) {
 }
 
 func TestConfigErrorsNameTheFlag(t *testing.T) {
-	for expected, config := range map[string]Config{"--workers is -1": {Workers: -1}, "--detect-nice is 20": {DetectNice: 20}, "--detect-fps is -5": {DetectFPS: -5}} {
+	for expected, config := range map[string]Config{
+		"--workers is -1": {Workers: -1}, "--detect-nice is 20": {DetectNice: 20}, "--detect-fps is -5": {DetectFPS: -5},
+	} {
 		require.ErrorContains(t, config.applyDefaults(node.Config{}), expected)
 	}
 }
@@ -90,7 +107,9 @@ func TestEveryRequestOfOneWriteIsAnswered(t *testing.T) {
 	conn := connectClient(t, startServer(t))
 	requests := make([]detector.Request, detector.MaxBatchSize+3)
 	for index := range requests {
-		requests[index] = detector.Request{Header: detector.RequestHeader{ID: uint64(index), Camera: "camera"}, Data: make([]byte, index<<14)}
+		requests[index] = detector.Request{
+			Header: detector.RequestHeader{ID: uint64(index), Camera: "camera"}, Data: make([]byte, index<<14),
+		}
 	}
 	require.NoError(t, detector.WriteRequests(conn, requests...))
 	answeredIDs := map[uint64]bool{}

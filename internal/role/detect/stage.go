@@ -74,13 +74,16 @@ func (s *stage) makeReply(client *client) detector.Reply {
 		totalFPS += demandFPS
 	}
 	window := math.Round(s.demandFPS[client] / totalFPS * float64(s.workerCount*windowPerWorker))
-	return detector.Reply{Window: max(int(window), minWindow), WorkerCount: s.workerCount, Saturated: s.meanBatchSize >= saturatedBatchSize}
+	return detector.Reply{
+		Window: max(int(window), minWindow), WorkerCount: s.workerCount, Saturated: s.meanBatchSize >= saturatedBatchSize,
+	}
 }
 
 func (s *stage) runWorker(ctx context.Context) {
 	batch := make([]fairqueue.Ticket[job], 0, detector.MaxBatchSize)
 	for ctx.Err() == nil {
-		if batch = s.collectBatch(ctx, batch[:0]); len(batch) > 0 {
+		batch = s.collectBatch(ctx, batch[:0])
+		if len(batch) > 0 {
 			s.runBatch(ctx, batch)
 		}
 	}
@@ -101,7 +104,8 @@ func (s *stage) collectBatch(ctx context.Context, batch []fairqueue.Ticket[job])
 		}
 	}
 	for found := err == nil; found; ticket, found = popNext() {
-		if batch = append(batch, ticket); len(batch) == detector.MaxBatchSize {
+		batch = append(batch, ticket)
+		if len(batch) == detector.MaxBatchSize {
 			break
 		}
 	}
@@ -147,5 +151,7 @@ func makeFrameResult(id uint64, result detector.Result) detector.FrameResult {
 	if result.Err != nil {
 		return detector.FrameResult{ID: id, Error: strings.ToValidUTF8(result.Err.Error(), "?")}
 	}
-	return detector.FrameResult{ID: id, Detections: result.Detections[:min(len(result.Detections), detector.MaxDetections)]}
+	return detector.FrameResult{
+		ID: id, Detections: result.Detections[:min(len(result.Detections), detector.MaxDetections)],
+	}
 }

@@ -88,7 +88,8 @@ func TestEveryRouteRefusesMissingTokensWrongRolesAndOtherSites(t *testing.T) {
 	f.advanceClock(time.Minute)
 	f.recordFrames(otherCamera, newOpaqueFrames(start, time.Second, 100), 25)
 	otherAlert, ownAlert := f.storeAlert(otherCamera, start), f.storeAlert("east-platform", start)
-	_, err := f.client.CreateHold(t.Context(), otherCamera, api.HoldRequest{Start: start.Std(), End: start.Add(time.Second).Std()})
+	_, err := f.client.CreateHold(t.Context(), otherCamera,
+		api.HoldRequest{Start: start.Std(), End: start.Add(time.Second).Std()})
 	require.NoError(t, err)
 	revoked := f.createToken("admin")
 	require.NoError(t, f.client.RevokeToken(t.Context(), revoked.ID))
@@ -99,7 +100,8 @@ func TestEveryRouteRefusesMissingTokensWrongRolesAndOtherSites(t *testing.T) {
 	operatorOfAllSites := f.createToken("operator").Token
 
 	for _, operation := range listDocumentedOperations(f) {
-		name, level, ownPath := operation.OperationID, operation.getExpectedLevel(), operation.buildPath("east-platform", ownAlert)
+		name, level, ownPath := operation.OperationID, operation.getExpectedLevel(),
+			operation.buildPath("east-platform", ownAlert)
 		getStatus := func(token, path string) int { return f.send(token, operation.method, path, "").status }
 		if accessLevels[level] == "public" {
 			continue
@@ -108,18 +110,21 @@ func TestEveryRouteRefusesMissingTokensWrongRolesAndOtherSites(t *testing.T) {
 			assert.Equal(t, http.StatusUnauthorized, getStatus(token, ownPath), "%s with token %q", name, token)
 		}
 		assert.Equal(t, http.StatusUnauthorized, getStatus("", ownPath+"?signature=wrong"), name)
-		assert.Equal(t, level > slices.Index(accessLevels, "operator"), getStatus(operatorOfAllSites, ownPath) == http.StatusForbidden, name)
+		assert.Equal(t, level > slices.Index(accessLevels, "operator"),
+			getStatus(operatorOfAllSites, ownPath) == http.StatusForbidden, name)
 		for role, token := range tokens {
 			response := f.send(token, operation.method, ownPath, "")
 			assert.NotEqual(t, http.StatusUnauthorized, response.status, "%s as %s", name, role)
-			assert.Equal(t, slices.Index(accessLevels, role) < level, response.status == http.StatusForbidden, "%s as %s: %s", name, role, response.body)
+			assert.Equal(t, slices.Index(accessLevels, role) < level, response.status == http.StatusForbidden, "%s as %s: %s",
+				name, role, response.body)
 			assert.NotRegexp(t, `\bwest\b`, response.body, "%s as %s", name, role)
 		}
 		if otherPath := operation.buildPath(otherCamera, otherAlert); otherPath != ownPath {
 			assert.Equal(t, http.StatusForbidden, getStatus(tokens["admin"], otherPath), "%s on another site", name)
 		}
 		if slices.Contains(operation.Parameters, struct{ Name string }{"camera"}) {
-			assert.Equal(t, http.StatusForbidden, getStatus(tokens["admin"], ownPath+"?camera=east-platform,"+otherCamera), "%s on another site", name)
+			assert.Equal(t, http.StatusForbidden, getStatus(tokens["admin"], ownPath+"?camera=east-platform,"+otherCamera),
+				"%s on another site", name)
 		}
 		assert.NotContains(t, f.send(tokens["admin"], operation.method, ownPath+"?site=west", "").body, otherCamera, name)
 	}
@@ -135,7 +140,9 @@ func TestAdminOfOneSiteCannotMoveCamerasAcrossSites(t *testing.T) {
 		{ID: "ours", CameraSpec: api.CameraSpec{MainURL: cameraURL, Site: "east"}},
 	})
 	require.NoError(t, err)
-	require.Equal(t, []any{403, 403, api.OutcomeCreated}, []any{results[0].Problem.Status, results[1].Problem.Status, results[2].Outcome})
+	require.Equal(t, []any{403, 403, api.OutcomeCreated}, []any{
+		results[0].Problem.Status, results[1].Problem.Status, results[2].Outcome,
+	})
 }
 
 func TestSessionCookie(t *testing.T) {
@@ -144,16 +151,20 @@ func TestSessionCookie(t *testing.T) {
 	_, err := f.client.PutUser(t.Context(), "Mei", api.UserSpec{Role: "operator", Password: new("long enough")})
 	require.NoError(t, err)
 	require.NotContains(t, f.get("/users").body, "argon2")
-	require.Equal(t, http.StatusUnauthorized, f.send("", http.MethodPost, "/session", `{"username":"mei","password":"wrong guess"}`).status)
+	require.Equal(t, http.StatusUnauthorized,
+		f.send("", http.MethodPost, "/session", `{"username":"mei","password":"wrong guess"}`).status)
 	second := f.startGateway(t, "gateway-1")
 
-	for _, body := range []string{`{"username":"MEI","password":"long enough"}`, fmt.Sprintf(`{"token":%q}`, getAdminToken())} {
+	for _, body := range []string{
+		`{"username":"MEI","password":"long enough"}`, fmt.Sprintf(`{"token":%q}`, getAdminToken()),
+	} {
 		cookie, err := http.ParseSetCookie(f.send("", http.MethodPost, "/session", body).header.Get("Set-Cookie"))
 		require.NoError(t, err)
 		require.True(t, cookie.HttpOnly && cookie.SameSite == http.SameSiteStrictMode)
 		header := http.Header{"Cookie": {cookie.Name + "=" + cookie.Value}}
 		for _, crossOrigin := range []http.Header{{"Sec-Fetch-Site": {"same-site"}}, {"Origin": {"http://127.0.0.1:1"}}} {
-			require.Equal(t, http.StatusForbidden, second.send("", http.MethodDelete, "/session", "", header, crossOrigin).status)
+			require.Equal(t, http.StatusForbidden,
+				second.send("", http.MethodDelete, "/session", "", header, crossOrigin).status)
 		}
 		require.Equal(t, http.StatusOK, second.send("", http.MethodGet, "/session", "", header).status)
 		require.Equal(t, http.StatusNoContent, second.send("", http.MethodDelete, "/session", "", header).status)
@@ -184,9 +195,12 @@ func TestAuditLogRecordsChangesViewsAndRefusals(t *testing.T) {
 		return err == nil && len(entries) >= 5
 	})
 	require.Equal(t, []string{
-		"token:bootstrap put_camera platform 200", "token:bootstrap create_token  201", "token:viewer read_segment platform 200",
+		"token:bootstrap put_camera platform 200", "token:bootstrap create_token  201",
+		"token:viewer read_segment platform 200",
 		"token:viewer export_video platform 200", "token:viewer remove_camera platform 403",
-	}, convertSlice(entries, func(e api.AuditEntry) string { return fmt.Sprintf("%s %s %s %d", e.User, e.Action, e.Camera, e.Status) }))
+	}, convertSlice(entries, func(e api.AuditEntry) string {
+		return fmt.Sprintf("%s %s %s %d", e.User, e.Action, e.Camera, e.Status)
+	}))
 	require.Contains(t, entries[0].Detail, `site="east"`)
 	require.Contains(t, entries[3].Detail, start.String())
 }

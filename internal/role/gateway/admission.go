@@ -79,7 +79,8 @@ func (s *server) putCameras(call *request, input *putCamerasInput) (*jsonReply[a
 	for index, item := range input.Body.Items {
 		results[index] = api.CameraResult{ID: item.ID, Outcome: api.OutcomeFailed}
 		if firstIndex, isDuplicate := firstIndexes[item.ID]; isDuplicate {
-			results[index].Problem = newFieldProblem("id", item.ID, fmt.Sprintf("the item at index %d has the same ID: give each camera its own ID", firstIndex))
+			results[index].Problem = newFieldProblem("id", item.ID,
+				fmt.Sprintf("the item at index %d has the same ID: give each camera its own ID", firstIndex))
 			continue
 		}
 		firstIndexes[item.ID] = index
@@ -95,7 +96,8 @@ func (s *server) putCameras(call *request, input *putCamerasInput) (*jsonReply[a
 	}
 	call.auditDetail = summarizeBatch(results, input.DryRun)
 	if err != nil {
-		return nil, fmt.Errorf("%d of %d cameras were processed; send the same batch again: %w", len(putResults), len(puts), err)
+		return nil, fmt.Errorf("%d of %d cameras were processed; send the same batch again: %w", len(putResults), len(puts),
+			err)
 	}
 	return replyWith(api.Page[api.CameraResult]{Items: results})
 }

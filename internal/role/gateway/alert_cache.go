@@ -57,7 +57,9 @@ func (c *alertCache) getSnapshot(ctx context.Context, alert cluster.Event) ([]by
 	if snapshot, found := c.snapshots.Get(alert.ID); found {
 		return snapshot, nil
 	}
-	snapshot, err, _ := c.snapshotReads.Do(alert.ID, func() (any, error) { return c.readSnapshot(context.WithoutCancel(ctx), alert) })
+	snapshot, err, _ := c.snapshotReads.Do(alert.ID, func() (any, error) {
+		return c.readSnapshot(context.WithoutCancel(ctx), alert)
+	})
 	return snapshot.([]byte), err
 }
 
@@ -69,7 +71,8 @@ func (c *alertCache) readSnapshot(ctx context.Context, alert cluster.Event) ([]b
 		if err == nil {
 			c.snapshots.Add(alert.ID, snapshot)
 		}
-		if !errors.Is(err, eventlog.ErrNotFound) || c.clock.Now().Sub(alert.Alert.RaisedAt) > snapshotStoreTimeout || ctx.Err() != nil {
+		if !errors.Is(err, eventlog.ErrNotFound) || c.clock.Now().Sub(alert.Alert.RaisedAt) > snapshotStoreTimeout ||
+			ctx.Err() != nil {
 			return snapshot, err
 		}
 		time.Sleep(snapshotRetryInterval)

@@ -16,16 +16,23 @@ const maxCopyOffset = 5 * time.Second
 
 // getCopyInterval contains every copy and update of the alerts with capture times from first to last.
 func getCopyInterval(first, last clock.Time) clock.Interval {
-	return clock.Interval{Start: min(first, last).Add(-maxCopyOffset), End: min(max(first, last), clock.MaxTime.Add(-maxCopyOffset)).Add(maxCopyOffset)}
+	return clock.Interval{
+		Start: min(first, last).Add(-maxCopyOffset),
+		End:   min(max(first, last), clock.MaxTime.Add(-maxCopyOffset)).Add(maxCopyOffset),
+	}
 }
 
 // dropListedCopies removes from a page of alerts those of which an earlier page had a copy.
-func (s *server) dropListedCopies(ctx context.Context, options eventlog.ListOptions, alerts []cluster.Event) ([]cluster.Event, error) {
+func (s *server) dropListedCopies(ctx context.Context, options eventlog.ListOptions,
+	alerts []cluster.Event) ([]cluster.Event, error) {
 	if options.After == nil {
 		return alerts, nil
 	}
 	// A list has the first copy in its order, so this one needs the order of the pages.
-	boundary := eventlog.ListOptions{Type: cluster.EventAlert, Descending: options.Descending, Interval: getCopyInterval(options.After.Time, options.After.Time)}
+	boundary := eventlog.ListOptions{
+		Type: cluster.EventAlert, Descending: options.Descending,
+		Interval: getCopyInterval(options.After.Time, options.After.Time),
+	}
 	for _, alert := range alerts {
 		if boundary.Interval.Contains(alert.Time) {
 			boundary.Cameras = append(boundary.Cameras, alert.Camera)
@@ -35,7 +42,9 @@ func (s *server) dropListedCopies(ctx context.Context, options eventlog.ListOpti
 		return alerts, nil
 	}
 	slices.Sort(boundary.Cameras)
-	boundary.Interval = clock.Interval{Start: max(boundary.Interval.Start, options.Interval.Start), End: min(boundary.Interval.End, options.Interval.End)}
+	boundary.Interval = clock.Interval{
+		Start: max(boundary.Interval.Start, options.Interval.Start), End: min(boundary.Interval.End, options.Interval.End),
+	}
 	nearby, err := s.listAllEvents(ctx, boundary)
 	listed := map[string]bool{}
 	for index, alert := range nearby {

@@ -34,7 +34,9 @@ func TestUpdateAppliesToEveryCopyOfAnAlert(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, api.AlertResolved, read.State, camera)
 		for _, order := range []string{"asc", "desc"} {
-			listed, err := apiclient.ListAll[api.Alert](t.Context(), f.client, "/alerts", url.Values{"state": {"resolved"}, "camera": {camera}, "order": {order}})
+			listed, err := apiclient.ListAll[api.Alert](t.Context(), f.client, "/alerts", url.Values{
+				"state": {"resolved"}, "camera": {camera}, "order": {order},
+			})
 			require.NoError(t, err)
 			assert.Len(t, listed, 1, "%s %s", camera, order)
 		}
@@ -51,7 +53,8 @@ func TestPagesListOneCopyOfAnAlert(t *testing.T) {
 	second := first
 	second.Time += 2
 	options := eventlog.ListOptions{
-		Type: cluster.EventAlert, Interval: clock.Interval{End: clock.MaxTime}, After: &eventlog.Key{Time: first.Time, Camera: "a", ID: first.ID},
+		Type: cluster.EventAlert, Interval: clock.Interval{End: clock.MaxTime},
+		After: &eventlog.Key{Time: first.Time, Camera: "a", ID: first.ID},
 	}
 	page, err := f.server.dropListedCopies(t.Context(), options, []cluster.Event{other, second})
 	require.NoError(t, err)

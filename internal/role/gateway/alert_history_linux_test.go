@@ -67,11 +67,15 @@ func (h alertHistory) storeAlert(b *testing.B, publisher *eventlog.Publisher, in
 	if err := publisher.Store(b.Context(), alert); err != nil || h.states[index] == api.AlertOpen {
 		return err
 	}
-	data, err := json.Marshal(api.AlertUpdate{AlertID: alert.ID, Camera: camera, State: h.states[index], User: "operator", Time: alert.Time.Std()})
+	data, err := json.Marshal(api.AlertUpdate{
+		AlertID: alert.ID, Camera: camera, State: h.states[index], User: "operator", Time: alert.Time.Std(),
+	})
 	if err != nil {
 		return err
 	}
-	return publisher.Store(b.Context(), cluster.Event{Type: cluster.EventAlertUpdate, ID: "update-" + alert.ID, Camera: camera, Time: alert.Time, Data: data})
+	return publisher.Store(b.Context(), cluster.Event{
+		Type: cluster.EventAlertUpdate, ID: "update-" + alert.ID, Camera: camera, Time: alert.Time, Data: data,
+	})
 }
 
 // startStores writes the history to new event stores in directory.
@@ -79,13 +83,15 @@ func (h alertHistory) startStores(b *testing.B, directory string) *eventlog.Quer
 	control := &eventlogtest.Control{}
 	for index := range *historyNodeCount {
 		name := fmt.Sprint("history-", index)
-		store, err := eventlog.OpenStore(control.AddNode(b, name, cluster.RoleRecord), control, eventlog.StoreOptions{Directory: directory + "/" + name})
+		store, err := eventlog.OpenStore(control.AddNode(b, name, cluster.RoleRecord), control,
+			eventlog.StoreOptions{Directory: directory + "/" + name})
 		require.NoError(b, err)
 		b.Cleanup(func() { require.NoError(b, store.Close()) })
 	}
 	var publishers [historyPublisherCount]*eventlog.Publisher
 	for index := range publishers {
-		publishers[index] = eventlog.NewPublisher(control.AddNode(b, fmt.Sprint("source-", index), cluster.RoleCapture), randomPairs{control})
+		publishers[index] = eventlog.NewPublisher(control.AddNode(b, fmt.Sprint("source-", index), cluster.RoleCapture),
+			randomPairs{control})
 		defer publishers[index].Close()
 	}
 	var group errgroup.Group
@@ -115,11 +121,13 @@ func BenchmarkAlertHistory(b *testing.B) {
 	f, directory := newFixture(b), b.TempDir()
 	history := newAlertHistory(f.getTime())
 	f.server.events = history.startStores(b, directory)
-	b.Logf("%d alerts, %d MB per node", len(history.states), measure.EvictDirectory(directory)/int64(*historyNodeCount)/1e6)
+	b.Logf("%d alerts, %d MB per node", len(history.states),
+		measure.EvictDirectory(directory)/int64(*historyNodeCount)/1e6)
 	listAlerts := func(b *testing.B, state string) float64 {
 		measure.EvictDirectory(directory)
 		started := time.Now()
-		alerts, err := apiclient.ListAll[api.Alert](b.Context(), f.client, "/alerts", url.Values{"state": {state}, "order": {"desc"}, "limit": {"1000"}})
+		alerts, err := apiclient.ListAll[api.Alert](b.Context(), f.client, "/alerts",
+			url.Values{"state": {state}, "order": {"desc"}, "limit": {"1000"}})
 		elapsed := time.Since(started)
 		require.NoError(b, err)
 		require.Equal(b, history.listIDs(state), convertSlice(alerts, func(alert api.Alert) string { return alert.ID }))

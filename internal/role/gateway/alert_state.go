@@ -18,7 +18,8 @@ const alertUnresolved = "unresolved"
 var (
 	// containingIndex maps a state parameter to the index that has all of its alerts.
 	containingIndex = map[string]eventlog.StateIndex{
-		api.AlertOpen: eventlog.OpenAlerts, api.AlertAcknowledged: eventlog.UnresolvedAlerts, alertUnresolved: eventlog.UnresolvedAlerts,
+		api.AlertOpen: eventlog.OpenAlerts, api.AlertAcknowledged: eventlog.UnresolvedAlerts,
+		alertUnresolved: eventlog.UnresolvedAlerts,
 	}
 	// excludedIndexes maps the state of an update to the indexes that its alert leaves for good.
 	excludedIndexes = map[string][]eventlog.StateIndex{
@@ -28,7 +29,8 @@ var (
 
 // joinUpdates converts the alert events that options selected, which are ordered by time. It removes those
 // from options.StateIndex whose removal a record node has missed.
-func (s *server) joinUpdates(ctx context.Context, events []cluster.Event, options eventlog.ListOptions) ([]api.Alert, error) {
+func (s *server) joinUpdates(ctx context.Context, events []cluster.Event, options eventlog.ListOptions) ([]api.Alert,
+	error) {
 	if len(events) == 0 {
 		return []api.Alert{}, nil
 	}
@@ -55,7 +57,9 @@ func (s *server) joinUpdates(ctx context.Context, events []cluster.Event, option
 		}
 	}
 	s.events.RemoveFromIndexes(ctx, removals)
-	return convertSlice(events, func(event cluster.Event) api.Alert { return applyUpdates(s.convertAlert(&event), updates[event.ID]) }), nil
+	return convertSlice(events, func(event cluster.Event) api.Alert {
+		return applyUpdates(s.convertAlert(&event), updates[event.ID])
+	}), nil
 }
 
 // selectUpdates returns the query for the updates of a page of alerts. An update is stored under the camera
@@ -63,7 +67,8 @@ func (s *server) joinUpdates(ctx context.Context, events []cluster.Event, option
 // whole history, so only the parts of that range near its alerts are read.
 func selectUpdates(alerts []cluster.Event, options eventlog.ListOptions) eventlog.ListOptions {
 	selection := eventlog.ListOptions{
-		Type: cluster.EventAlertUpdate, Cameras: options.Cameras, Interval: getCopyInterval(alerts[0].Time, alerts[len(alerts)-1].Time),
+		Type: cluster.EventAlertUpdate, Cameras: options.Cameras,
+		Interval: getCopyInterval(alerts[0].Time, alerts[len(alerts)-1].Time),
 	}
 	if options.StateIndex == "" {
 		return selection

@@ -33,12 +33,14 @@ func TestListByStateRemovesUpdatedAlertsFromTheIndexes(t *testing.T) {
 	oldest, acknowledged := storeAlert(-48*time.Hour), storeAlert(-24*time.Hour, api.AlertAcknowledged)
 	resolved, newest := storeAlert(-3*time.Second, api.AlertResolved, api.AlertAcknowledged), storeAlert(0)
 	expectedIDs := map[string][]string{
-		api.AlertOpen: {oldest, newest}, api.AlertAcknowledged: {acknowledged}, api.AlertResolved: {resolved}, alertUnresolved: {oldest, acknowledged, newest},
+		api.AlertOpen: {oldest, newest}, api.AlertAcknowledged: {acknowledged}, api.AlertResolved: {resolved},
+		alertUnresolved: {oldest, acknowledged, newest},
 	}
 	requireLists := func() {
 		for state, expected := range expectedIDs {
 			for _, limit := range []string{"1", "10"} {
-				alerts, err := apiclient.ListAll[api.Alert](t.Context(), f.client, "/alerts", url.Values{"state": {state}, "limit": {limit}})
+				alerts, err := apiclient.ListAll[api.Alert](t.Context(), f.client, "/alerts",
+					url.Values{"state": {state}, "limit": {limit}})
 				require.NoError(t, err)
 				require.Equal(t, expected, convertSlice(alerts, func(alert api.Alert) string { return alert.ID }), state)
 			}

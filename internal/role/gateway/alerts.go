@@ -31,8 +31,9 @@ func (s *server) addAlertRoutes() {
 		summary: "Get an alert with the operators' actions on it",
 	}, s.getAlert)
 	addStreamRoute(s, route{
-		id: "view_snapshot", method: http.MethodGet, path: "/alerts/{alert_id}/snapshot.jpg", role: auth.RoleViewer, auditsView: true,
-		summary: "Get the frame that raised an alert",
+		id: "view_snapshot", method: http.MethodGet, path: "/alerts/{alert_id}/snapshot.jpg", role: auth.RoleViewer,
+		auditsView: true,
+		summary:    "Get the frame that raised an alert",
 	}, "image/jpeg", s.writeSnapshot)
 	for action, state := range map[string]string{"acknowledge": api.AlertAcknowledged, "resolve": api.AlertResolved} {
 		addRoute(s, route{
@@ -60,7 +61,8 @@ func (s *server) listAlerts(call *request, input *listAlertsInput) (*jsonReply[a
 	var matches func(*cluster.Camera) bool
 	if input.Site != "" || input.Priority != "" {
 		matches = func(camera *cluster.Camera) bool {
-			return (input.Site == "" || camera.Spec.Site == input.Site) && (input.Priority == "" || string(camera.Spec.Priority) == input.Priority)
+			return (input.Site == "" || camera.Spec.Site == input.Site) &&
+				(input.Priority == "" || string(camera.Spec.Priority) == input.Priority)
 		}
 	}
 	options, err := s.parseEventQuery(call, input.EventQuery, matches)
@@ -76,7 +78,8 @@ func (s *server) listAlerts(call *request, input *listAlertsInput) (*jsonReply[a
 		return nil, err
 	}
 	alerts = slices.DeleteFunc(alerts, func(alert api.Alert) bool {
-		return input.State != "" && input.State != alert.State && (input.State != alertUnresolved || alert.State == api.AlertResolved)
+		return input.State != "" && input.State != alert.State &&
+			(input.State != alertUnresolved || alert.State == api.AlertResolved)
 	})
 	return replyWith(api.Page[api.Alert]{Items: alerts, NextCursor: encodeEventCursor(call, next)})
 }
@@ -121,7 +124,8 @@ func (s *server) readAlerts(ctx context.Context, options eventlog.ListOptions) (
 func (s *server) findAlert(call *request, id string) (cluster.Event, error) {
 	event, err := s.alertCache.getAlert(call, id)
 	if errors.Is(err, eventlog.ErrNotFound) {
-		return event, newProblem(http.StatusNotFound, "alert %q does not exist or has expired: use an ID from GET /alerts", id)
+		return event, newProblem(http.StatusNotFound, "alert %q does not exist or has expired: use an ID from GET /alerts",
+			id)
 	} else if err != nil {
 		return event, err
 	}
@@ -150,7 +154,8 @@ func (s *server) writeSnapshot(call *request, input *AlertPath) error {
 		return err
 	}
 	if !event.Alert.HasSnapshot {
-		return newProblem(http.StatusNotFound, "alert %q has no snapshot: play the video of camera %q at %s", event.ID, event.Camera, event.Time)
+		return newProblem(http.StatusNotFound, "alert %q has no snapshot: play the video of camera %q at %s", event.ID,
+			event.Camera, event.Time)
 	}
 	snapshot, err := s.alertCache.getSnapshot(call, event)
 	if err != nil {
@@ -171,7 +176,9 @@ func (s *server) updateAlert(call *request, input *updateAlertInput, state strin
 	if err != nil {
 		return nil, err
 	}
-	update := api.AlertUpdate{AlertID: event.ID, Camera: event.Camera, State: state, User: call.principal.Name, Time: s.env.Clock.Now().Std()}
+	update := api.AlertUpdate{
+		AlertID: event.ID, Camera: event.Camera, State: state, User: call.principal.Name, Time: s.env.Clock.Now().Std(),
+	}
 	if input.Body != nil {
 		update.Note = input.Body.Note
 	}
@@ -180,11 +187,16 @@ func (s *server) updateAlert(call *request, input *updateAlertInput, state strin
 	if err != nil {
 		return nil, err
 	}
-	updateEvent := cluster.Event{Type: cluster.EventAlertUpdate, ID: rand.Text(), Camera: event.Camera, Time: event.Time, Data: data}
-	if err := s.publisher.Store(call, updateEvent); err != nil {
-		return nil, newProblem(http.StatusServiceUnavailable, "the update of alert %q is not stored on two machines yet; retry: %v", event.ID, err)
+	updateEvent := cluster.Event{
+		Type: cluster.EventAlertUpdate, ID: rand.Text(), Camera: event.Camera, Time: event.Time, Data: data,
 	}
-	s.events.RemoveFromIndexes(call, []eventlog.IndexRemoval{{Alert: getEventKey(&event), Indexes: excludedIndexes[state]}})
+	if err := s.publisher.Store(call, updateEvent); err != nil {
+		return nil, newProblem(http.StatusServiceUnavailable,
+			"the update of alert %q is not stored on two machines yet; retry: %v", event.ID, err)
+	}
+	s.events.RemoveFromIndexes(call, []eventlog.IndexRemoval{
+		{Alert: getEventKey(&event), Indexes: excludedIndexes[state]},
+	})
 	return s.getAlert(call, &input.AlertPath)
 }
 
@@ -193,7 +205,8 @@ func (s *server) convertAlert(event *cluster.Event) api.Alert {
 	alert := api.Alert{
 		ID: event.ID, Camera: event.Camera, CaptureTime: event.Time.Std(), Stale: s.isStale(event.Time), State: api.AlertOpen,
 		CameraName: camera.Spec.Name, Site: camera.Spec.Site, Priority: string(camera.Spec.Priority),
-		Detector: string(event.Alert.Detector), Zone: event.Alert.Zone, Box: event.Alert.Box, Confidence: event.Alert.Confidence,
+		Detector: string(event.Alert.Detector), Zone: event.Alert.Zone, Box: event.Alert.Box,
+		Confidence: event.Alert.Confidence,
 	}
 	if event.Alert.HasSnapshot {
 		alert.SnapshotURL = api.BasePath + "/alerts/" + url.PathEscape(event.ID) + "/snapshot.jpg"

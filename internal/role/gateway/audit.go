@@ -59,7 +59,8 @@ func (s *server) listAuditEntries(call *request, input *listAuditInput) (*jsonRe
 		if err := json.Unmarshal(event.Data, &entry); err != nil {
 			return nil, fmt.Errorf("decode audit entry %s: %w", event.ID, err)
 		}
-		if (input.User == "" || strings.EqualFold(entry.User, input.User)) && (input.Action == "" || entry.Action == input.Action) {
+		if (input.User == "" || strings.EqualFold(entry.User, input.User)) &&
+			(input.Action == "" || entry.Action == input.Action) {
 			entries = append(entries, entry)
 		}
 	}
@@ -92,7 +93,8 @@ func (a *auditor) recordCall(call *request, status int) {
 		if !a.isRepeated(call, status) {
 			a.publisher.Publish(a.buildEvent(call, status))
 		}
-	case !isRead && (succeeded || status >= http.StatusInternalServerError && !call.route.public): // a timeout may have taken effect
+	// a timeout may have taken effect
+	case !isRead && (succeeded || status >= http.StatusInternalServerError && !call.route.public):
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(call), auditStoreTimeout)
 		defer cancel()
 		_ = a.publisher.Store(ctx, a.buildEvent(call, status)) // the publisher keeps trying after a timeout

@@ -42,7 +42,8 @@ func (s *server) authorizeCall(call *request) error {
 func (s *server) checkCameraFilter(call *request) error {
 	cameraIDs := call.getQueryList("camera")
 	if len(cameraIDs) > maxFilterCameras {
-		return newFieldProblem("query.camera", nil, fmt.Sprintf("it lists %d cameras: list at most %d, or omit it", len(cameraIDs), maxFilterCameras))
+		return newFieldProblem("query.camera", nil, fmt.Sprintf("it lists %d cameras: list at most %d, or omit it",
+			len(cameraIDs), maxFilterCameras))
 	}
 	for _, id := range cameraIDs {
 		if camera, exists := s.control.GetCamera(id); exists && !call.principal.HasSite(camera.Spec.Site) {
@@ -56,7 +57,8 @@ func (s *server) authenticateCall(call *request) (err error) {
 	if header := call.httpRequest.Header.Get("Authorization"); header != "" {
 		scheme, token, _ := strings.Cut(header, " ")
 		if !strings.EqualFold(scheme, "Bearer") {
-			return newProblem(http.StatusUnauthorized, "the Authorization header has no Bearer scheme: send Authorization: Bearer TOKEN")
+			return newProblem(http.StatusUnauthorized,
+				"the Authorization header has no Bearer scheme: send Authorization: Bearer TOKEN")
 		}
 		call.principal, err = s.authenticateToken(call, strings.TrimSpace(token))
 		return err
@@ -91,7 +93,8 @@ func (s *server) refreshPrincipal(call *request) error {
 	if err != nil {
 		return err
 	}
-	if call.principal = principal; call.camera.ID != "" && !principal.HasSite(call.camera.Spec.Site) {
+	call.principal = principal
+	if call.camera.ID != "" && !principal.HasSite(call.camera.Spec.Site) {
 		return newSiteProblem(principal, call.camera.ID)
 	}
 	return checkRouteAccess(principal, call.route)
@@ -143,7 +146,8 @@ func (s *server) syncView(ctx context.Context) bool {
 // checkLinkScope refuses an interval that the call's signed link does not cover.
 func (r *request) checkLinkScope(interval clock.Interval) error {
 	if r.link != nil && (interval.Start < r.link.Interval.Start || interval.End > r.link.Interval.End) {
-		return newProblem(http.StatusForbidden, "the link does not cover %s to %s: create a link for that interval", interval.Start, interval.End)
+		return newProblem(http.StatusForbidden, "the link does not cover %s to %s: create a link for that interval",
+			interval.Start, interval.End)
 	}
 	return nil
 }

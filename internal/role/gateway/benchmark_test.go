@@ -26,7 +26,9 @@ func (f *fixture) populate(cameraCount, minuteCount int) clock.Time {
 	_, err := f.client.PutCameras(f.t.Context(), batch)
 	require.NoError(f.t, err)
 	for _, camera := range batch {
-		f.reportStatus(cluster.CameraStatus{Camera: camera.ID, State: cluster.CameraRecording, Since: start, AcknowledgedUntil: start})
+		f.reportStatus(cluster.CameraStatus{
+			Camera: camera.ID, State: cluster.CameraRecording, Since: start, AcknowledgedUntil: start,
+		})
 	}
 	f.advanceClock(time.Duration(minuteCount) * time.Minute)
 	var frames []media.Frame
@@ -35,7 +37,8 @@ func (f *fixture) populate(cameraCount, minuteCount int) clock.Time {
 		minuteStart := start.Add(time.Duration(minute) * time.Minute)
 		frames = append(frames, newOpaqueFrames(minuteStart, 58*time.Second, 10)...)
 		events = append(events, cluster.Event{
-			Type: cluster.EventGap, ID: rand.Text(), Camera: "a", Time: minuteStart.Add(58 * time.Second), Gap: &cluster.Gap{Cause: cluster.CauseCameraStalled},
+			Type: cluster.EventGap, ID: rand.Text(), Camera: "a", Time: minuteStart.Add(58 * time.Second),
+			Gap: &cluster.Gap{Cause: cluster.CauseCameraStalled},
 		})
 		for second := range 20 {
 			events = append(events, newAlert("a", minuteStart.Add(time.Duration(second)*time.Second)))
@@ -69,8 +72,10 @@ func BenchmarkRoutes(b *testing.B) {
 			f := newFixture(b)
 			middle := f.populate(size.cameraCount, size.minuteCount).Add(time.Duration(size.minuteCount/2) * time.Minute)
 			for _, path := range []string{
-				"cameras?limit=10000", "cameras/a", "status", "coverage", "holds", "audit", "alerts?order=desc&limit=100", "alerts?limit=10000",
-				"alerts?limit=100&site=site-0", "alerts?limit=100&priority=normal", "cameras/a/segments", "cameras/a/gaps", "cameras/a/timeline",
+				"cameras?limit=10000", "cameras/a", "status", "coverage", "holds", "audit", "alerts?order=desc&limit=100",
+				"alerts?limit=10000",
+				"alerts?limit=100&site=site-0", "alerts?limit=100&priority=normal", "cameras/a/segments", "cameras/a/gaps",
+				"cameras/a/timeline",
 				"cameras/a/video.m3u8", "cameras/a/live.m3u8",
 			} {
 				b.Run(path, func(b *testing.B) { f.benchmarkGet(b, "/"+path) })
@@ -86,7 +91,9 @@ func BenchmarkRoutes(b *testing.B) {
 					}
 					results, err := f.client.PutCameras(b.Context(), batch)
 					require.NoError(b, err)
-					require.False(b, slices.ContainsFunc(results, func(result api.CameraResult) bool { return result.Outcome != api.OutcomeUpdated }))
+					require.False(b, slices.ContainsFunc(results, func(result api.CameraResult) bool {
+						return result.Outcome != api.OutcomeUpdated
+					}))
 				}
 			})
 		})
@@ -96,7 +103,8 @@ func BenchmarkRoutes(b *testing.B) {
 // BenchmarkVideo reads 4 Mbit/s video: one segment from a record node, and 20 s from the cache.
 func BenchmarkVideo(b *testing.B) {
 	f := newFixture(b, func(config *Config) { config.VideoStreamMbps = 0 })
-	f.server.videoBandwidth, f.server.peakBandwidth = newBandwidthLimiter(0, bandwidthBurst), newBandwidthLimiter(0, peakBurst)
+	f.server.videoBandwidth, f.server.peakBandwidth = newBandwidthLimiter(0, bandwidthBurst),
+		newBandwidthLimiter(0, peakBurst)
 	start := f.putCamera("a", "")
 	f.advanceClock(time.Minute)
 	f.recordFrames("a", newOpaqueFrames(start, 20*time.Second, 20_000), 25)
@@ -114,7 +122,9 @@ func BenchmarkAlertBurst(b *testing.B) {
 	for range consumerCount {
 		connected.Add(1)
 		go func() {
-			options := apiclient.EventOptions{Types: []string{api.EventAlert}, OnConnect: connected.Done, IdleTimeout: testTimeout}
+			options := apiclient.EventOptions{
+				Types: []string{api.EventAlert}, OnConnect: connected.Done, IdleTimeout: testTimeout,
+			}
 			_ = f.client.StreamEvents(b.Context(), options, func(apiclient.Event) error {
 				received.Done()
 				return nil

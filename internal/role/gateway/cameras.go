@@ -42,7 +42,9 @@ func (s *server) listCameras(call *request, input *listCamerasInput) (*jsonReply
 	if err != nil {
 		return nil, err
 	}
-	live := api.Page[monitor.Camera]{Items: s.cameras.GetStatuses(call, page.Items, input.Stages), NextCursor: page.NextCursor}
+	live := api.Page[monitor.Camera]{
+		Items: s.cameras.GetStatuses(call, page.Items, input.Stages), NextCursor: page.NextCursor,
+	}
 	return replyWithPage(live, s.convertCamera)
 }
 
@@ -52,7 +54,8 @@ func (s *server) getCamera(call *request, _ *CameraPath) (*jsonReply[api.Camera]
 		// The owner is down or has acknowledged nothing yet, so the record nodes know more.
 		ctx, cancel := context.WithTimeout(call, logEndTimeout)
 		defer cancel()
-		if coverage, err := s.reader.ListRuns(ctx, camera.ID, clock.Interval{Start: s.env.Clock.Now(), End: clock.MaxTime}); err == nil {
+		if coverage,
+			err := s.reader.ListRuns(ctx, camera.ID, clock.Interval{Start: s.env.Clock.Now(), End: clock.MaxTime}); err == nil {
 			camera.AcknowledgedUntil = api.ConvertOptionalTime(coverage.AcknowledgedUntil)
 		}
 	}

@@ -21,11 +21,13 @@ func TestCameraRoundTripsWithoutItsPassword(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	require.JSONEq(t, `{"items":[]}`, f.get("/cameras").body)
-	created := f.send(getAdminToken(), http.MethodPut, "/cameras/gate.1", `{"main_url":"rtsp://admin:hunter2@127.0.0.1/main","name":"<b>閘</b>"}`,
+	created := f.send(getAdminToken(), http.MethodPut, "/cameras/gate.1",
+		`{"main_url":"rtsp://admin:hunter2@127.0.0.1/main","name":"<b>閘</b>"}`,
 		http.Header{"Content-Type": {"application/x-www-form-urlencoded"}})
 	require.Equal(t, http.StatusOK, created.status, created.body)
 	f.reportStatus(cluster.CameraStatus{
-		Camera: "gate.1", State: cluster.CameraRecording, Stages: []cluster.StageStatus{{Stage: "encode", QueueDepth: 3, Wait: time.Second}},
+		Camera: "gate.1", State: cluster.CameraRecording,
+		Stages:   []cluster.StageStatus{{Stage: "encode", QueueDepth: 3, Wait: time.Second}},
 		Analysis: cluster.LaneStatus{SamplingFPS: 5, FramesAnalyzed: 7, FramesSkipped: 2},
 	})
 	var fetched testResponse
@@ -36,9 +38,11 @@ func TestCameraRoundTripsWithoutItsPassword(t *testing.T) {
 	var fields map[string]any
 	require.NoError(t, json.Unmarshal([]byte(fetched.body), &fields))
 	require.Subset(t, fields, map[string]any{
-		"id": "gate.1", "main_url": "rtsp://127.0.0.1/main", "sub_url": "", "username": "admin", "name": "<b>閘</b>", "site": "", "bitrate_mbps": 4.0,
-		"priority": "normal", "detector": "motion", "zones": []any{}, "state": "recording", "owner": "capture-0", "acknowledged_until": nil,
-		"sampling_fps": 5.0, "frames_analyzed": 7.0, "frames_skipped": 2.0,
+		"id": "gate.1", "main_url": "rtsp://127.0.0.1/main", "sub_url": "", "username": "admin", "name": "<b>閘</b>",
+		"site": "", "bitrate_mbps": 4.0,
+		"priority": "normal", "detector": "motion", "zones": []any{}, "state": "recording", "owner": "capture-0",
+		"acknowledged_until": nil,
+		"sampling_fps":       5.0, "frames_analyzed": 7.0, "frames_skipped": 2.0,
 		"stages": []any{map[string]any{"stage": "encode", "queue_depth": 3.0, "in_flight": 0.0, "wait_ms": 1000.0}},
 	})
 	require.NotContains(t, fields, "password")
@@ -47,7 +51,8 @@ func TestCameraRoundTripsWithoutItsPassword(t *testing.T) {
 	require.Equal(t, http.StatusOK, resent.status, resent.body)
 	results, err := f.client.ProbeCamera(t.Context(), "gate.1")
 	require.NoError(t, err)
-	require.Equal(t, []api.ProbeResult{{Stream: "main", URL: "rtsp://127.0.0.1/main", Node: "capture-0", OK: true, Codec: "H.264"}}, results)
+	require.Equal(t, []api.ProbeResult{{Stream: "main", URL: "rtsp://127.0.0.1/main", Node: "capture-0", OK: true,
+		Codec: "H.264"}}, results)
 	require.NotContains(t, created.body+fetched.body+resent.body+f.get("/cameras").body+f.get("/audit").body, "hunter2")
 }
 
@@ -67,7 +72,10 @@ func TestBadRequestsGetProblemDetails(t *testing.T) {
 		{"PUT /cameras/b", `{` + secretURL + `,"pasword":"hunter2"}`, 422, "body.pasword: unknown field"},
 		{"PUT /cameras/b", `{` + secretURL + `,"bitrate_mbps":"fast"}`, 422, `body.bitrate_mbps is "fast": expected number`},
 		{"PUT /cameras/b", `{` + secretURL + `,"bitrate_mbps":0}`, 422, "body.bitrate_mbps is 0"},
-		{"PUT /cameras/b", `{` + secretURL + `,"priority":"urgent"}`, 422, `body.priority is "urgent": use one of ["normal" "high" "critical"]`},
+		{
+			"PUT /cameras/b", `{` + secretURL + `,"priority":"urgent"}`, 422,
+			`body.priority is "urgent": use one of ["normal" "high" "critical"]`,
+		},
 		{"PUT /cameras/b", `{` + secretURL + `,"zones":[[[0,0,0],[1,0],[1,1]]]}`, 422, "body.zones[0][0]"},
 		{"PUT /cameras/b", `{` + secretURL + `,"name":"` + strings.Repeat("x", 1<<20) + `"}`, 413, "1048576"},
 		{"PUT /cameras/b", `{` + secretURL + `,"bitrate_mbps":90000}`, 503, "record_network"},
@@ -102,7 +110,8 @@ func TestBadRequestsGetProblemDetails(t *testing.T) {
 		})
 		var problem api.Problem
 		assert.NoError(t, json.Unmarshal([]byte(response.body), &problem), test.request)
-		assert.Equal(t, []any{test.status, test.status, "application/problem+json"}, []any{response.status, problem.Status, response.header.Get("Content-Type")}, test.request)
+		assert.Equal(t, []any{test.status, test.status, "application/problem+json"},
+			[]any{response.status, problem.Status, response.header.Get("Content-Type")}, test.request)
 		assert.Contains(t, problem.Detail, test.detail, test.request)
 		assert.NotContains(t, response.body, "hunter2", test.request)
 		assert.Equal(t, test.status == 503, response.header.Get("Retry-After") != "" && problem.Resource != "", test.request)
@@ -135,7 +144,8 @@ func TestBatchIsRepeatableAndListsPage(t *testing.T) {
 
 	cameras, err := apiclient.ListAll[api.Camera](t.Context(), f.client, "/cameras", url.Values{"limit": {"1"}})
 	require.NoError(t, err)
-	require.Equal(t, []string{batch[0].ID, batch[2].ID, batch[4].ID}, convertSlice(cameras, func(camera api.Camera) string { return camera.ID }))
+	require.Equal(t, []string{batch[0].ID, batch[2].ID, batch[4].ID},
+		convertSlice(cameras, func(camera api.Camera) string { return camera.ID }))
 	require.NotContains(t, f.get("/cameras?limit=3").body, "next_cursor")
 }
 

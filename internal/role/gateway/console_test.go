@@ -26,9 +26,13 @@ func TestCoverageListsDisarmedCameras(t *testing.T) {
 	f.putCamera("platform", "east")
 	f.putCamera("tunnel", "east")
 	f.send(getAdminToken(), http.MethodPut, "/cameras/tunnel/zones/0/disarm", `{"duration_seconds":60}`)
-	waitUntil(t, "the camera is listed", func() bool { return strings.Contains(f.get("/coverage").body, `"disarmed_cameras":["tunnel"]`) })
+	waitUntil(t, "the camera is listed", func() bool {
+		return strings.Contains(f.get("/coverage").body, `"disarmed_cameras":["tunnel"]`)
+	})
 	f.advanceClock(2 * time.Minute)
-	waitUntil(t, "the camera is not listed", func() bool { return !strings.Contains(f.get("/coverage").body, "disarmed_cameras") })
+	waitUntil(t, "the camera is not listed", func() bool {
+		return !strings.Contains(f.get("/coverage").body, "disarmed_cameras")
+	})
 }
 
 func TestReloadsOfAGrowingPlaylistAreAuditedOnce(t *testing.T) {

@@ -25,7 +25,8 @@ func connectDependencies(ctx context.Context, env *node.Env) (dependencies, erro
 	}
 	connected := dependencies{
 		control: control, reader: videolog.NewReader(env, control),
-		events: eventlog.NewLocatingQuery(env, control), publisher: eventlog.NewPublisher(env, control), feed: eventlog.NewFeed(env, control),
+		events: eventlog.NewLocatingQuery(env, control), publisher: eventlog.NewPublisher(env, control),
+		feed: eventlog.NewFeed(env, control),
 	}
 	connected.events.SetFeed(connected.feed)
 	return connected, nil
@@ -50,7 +51,8 @@ func (d controlDocuments) Get(kind, key string) ([]byte, int64) {
 }
 
 func (d controlDocuments) ListKeys(kind string) []string {
-	return convertSlice(d.control.ListDocuments(kind), func(document controlclient.Document) string { return document.Key })
+	return convertSlice(d.control.ListDocuments(kind),
+		func(document controlclient.Document) string { return document.Key })
 }
 
 func (d controlDocuments) Put(ctx context.Context, kind, key string, value []byte, expectedRevision int64) error {

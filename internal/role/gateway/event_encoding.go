@@ -39,7 +39,10 @@ func (s *server) encodeEvent(event *cluster.Event) (*encodedEvent, error) {
 		return nil, fmt.Errorf("encode %s event %s: %w", event.Type, event.ID, err)
 	}
 	camera, _ := s.control.GetCamera(event.Camera)
-	encoded := &encodedEvent{event: event, stale: stale, site: camera.Spec.Site, text: fmt.Appendf(nil, "event: %s\ndata: %s\n\n", event.Type, data)}
+	encoded := &encodedEvent{
+		event: event, stale: stale, site: camera.Spec.Site, text: fmt.Appendf(nil, "event: %s\ndata: %s\n\n", event.Type,
+			data),
+	}
 	if event.Type != cluster.EventAnalysis { // these are large and have few consumers
 		slot.Store(encoded)
 	}
@@ -57,7 +60,9 @@ func (s *server) encodeEventData(event *cluster.Event) ([]byte, error) {
 		item.AcknowledgedAt = api.ConvertOptionalTime(event.Segment.AcknowledgedAt)
 		return json.Marshal(item)
 	case event.Gap != nil:
-		gap := gapindex.Gap{Interval: clock.Interval{Start: event.Time, End: event.Gap.End}, Cause: event.Gap.Cause, Message: event.Gap.Message}
+		gap := gapindex.Gap{
+			Interval: clock.Interval{Start: event.Time, End: event.Gap.End}, Cause: event.Gap.Cause, Message: event.Gap.Message,
+		}
 		return json.Marshal(convertGap(event.Camera, gap))
 	default:
 		return event.Data, nil
@@ -67,6 +72,8 @@ func (s *server) encodeEventData(event *cluster.Event) ([]byte, error) {
 // broadcastHealth delivers a change that this gateway observed to its own consumers.
 func (s *server) broadcastHealth(health api.Health) {
 	if data, err := json.Marshal(health); err == nil {
-		s.feed.Broadcast(cluster.Event{Type: cluster.EventHealth, ID: rand.Text(), Time: clock.FromStd(health.Time), Data: data})
+		s.feed.Broadcast(cluster.Event{
+			Type: cluster.EventHealth, ID: rand.Text(), Time: clock.FromStd(health.Time), Data: data,
+		})
 	}
 }

@@ -30,7 +30,8 @@ type EventQuery struct {
 
 // parseEventQuery limits a query to the caller's sites and to the cameras that match, where nil
 // matches all. When no camera remains, the options have an empty interval.
-func (s *server) parseEventQuery(call *request, query EventQuery, matches func(*cluster.Camera) bool) (options eventlog.ListOptions, err error) {
+func (s *server) parseEventQuery(call *request, query EventQuery,
+	matches func(*cluster.Camera) bool) (options eventlog.ListOptions, err error) {
 	options = eventlog.ListOptions{Descending: query.Order == "desc", Limit: query.Limit}
 	if options.Interval, err = query.parseInterval(); err != nil {
 		return options, err
@@ -45,7 +46,8 @@ func (s *server) parseEventQuery(call *request, query EventQuery, matches func(*
 		_, isListed := slices.BinarySearch(options.Cameras, camera.ID)
 		return (isListed || len(options.Cameras) == 0) && (matches == nil || matches(camera))
 	})
-	if options.Cameras = convertSlice(cameras, func(camera *cluster.Camera) string { return camera.ID }); len(cameras) == 0 {
+	options.Cameras = convertSlice(cameras, func(camera *cluster.Camera) string { return camera.ID })
+	if len(cameras) == 0 {
 		options.Interval = clock.Interval{}
 	}
 	return options, nil
@@ -66,7 +68,8 @@ func (s *server) listEvents(ctx context.Context, options eventlog.ListOptions) (
 
 // scanEvents filters one larger page of all cameras' events by options.Cameras, which is sorted.
 // isComplete is false when too few of them match to fill the page.
-func (s *server) scanEvents(ctx context.Context, options eventlog.ListOptions) (page eventlog.Page, isComplete bool, err error) {
+func (s *server) scanEvents(ctx context.Context, options eventlog.ListOptions) (page eventlog.Page, isComplete bool,
+	err error) {
 	scan := options
 	scan.Cameras, scan.Limit = nil, min(options.Limit*scanPageFactor, api.MaxPageSize)
 	if page, err = s.events.List(ctx, scan); err != nil {
@@ -79,7 +82,8 @@ func (s *server) scanEvents(ctx context.Context, options eventlog.ListOptions) (
 	if len(page.Events) <= options.Limit {
 		return page, page.Next == nil, nil
 	}
-	return eventlog.Page{Events: page.Events[:options.Limit], Next: new(getEventKey(&page.Events[options.Limit-1]))}, true, nil
+	return eventlog.Page{Events: page.Events[:options.Limit], Next: new(getEventKey(&page.Events[options.Limit-1]))}, true,
+		nil
 }
 
 func getEventKey(event *cluster.Event) eventlog.Key {
@@ -90,12 +94,14 @@ func (s *server) listAllEvents(ctx context.Context, options eventlog.ListOptions
 	var events []cluster.Event
 	for options.Limit = api.MaxPageSize; len(events) < maxJoinedEvents; {
 		page, err := s.listEvents(ctx, options)
-		if events = append(events, page.Events...); err != nil || page.Next == nil {
+		events = append(events, page.Events...)
+		if err != nil || page.Next == nil {
 			return events, err
 		}
 		options.After = page.Next
 	}
-	return nil, newProblem(http.StatusUnprocessableEntity, "the interval has more than %d %s events: move start and end closer together",
+	return nil, newProblem(http.StatusUnprocessableEntity,
+		"the interval has more than %d %s events: move start and end closer together",
 		maxJoinedEvents, options.Type)
 }
 

@@ -62,13 +62,17 @@ func (s *server) streamEvents(call *request, input *streamEventsInput) error {
 }
 
 func parseEventTypes(call *request) ([]cluster.EventType, error) {
-	types := convertSlice(call.getQueryList("type"), func(name string) cluster.EventType { return cluster.EventType(name) })
+	types := convertSlice(call.getQueryList("type"), func(name string) cluster.EventType {
+		return cluster.EventType(name)
+	})
 	for _, eventType := range types {
 		switch {
 		case eventType != cluster.EventAnalysis && !slices.Contains(defaultEventTypes, eventType):
-			return nil, newFieldProblem("query.type", string(eventType), "use alert, alert_update, segment, gap, health or analysis")
+			return nil, newFieldProblem("query.type", string(eventType),
+				"use alert, alert_update, segment, gap, health or analysis")
 		case eventType == cluster.EventAnalysis && !call.principal.HasAllSites():
-			return nil, newProblem(http.StatusForbidden, "type analysis names the cameras of every site, and %s is limited to sites %q: omit it",
+			return nil, newProblem(http.StatusForbidden,
+				"type analysis names the cameras of every site, and %s is limited to sites %q: omit it",
 				call.principal.Name, call.principal.Sites)
 		}
 	}

@@ -128,7 +128,8 @@ func TestOperatorsShareAlertState(t *testing.T) {
 
 	for query, expected := range map[string][]string{
 		"": ids, "order=desc": {ids[2], ids[1], ids[0]}, "state=unresolved": ids[1:], "site=west": ids[1:2], "site=north": {},
-		"priority=high": {}, "camera=a&state=open": ids[2:], "start=" + (start + 1).String() + "&end=" + (start + 2).String(): ids[1:2],
+		"priority=high": {}, "camera=a&state=open": ids[2:],
+		"start=" + (start + 1).String() + "&end=" + (start + 2).String(): ids[1:2],
 	} {
 		values, err := url.ParseQuery("limit=1&" + query)
 		require.NoError(t, err)
@@ -153,7 +154,8 @@ func TestFilterOnManyCamerasListsEveryMatch(t *testing.T) {
 			f.storeAlert(batch[0].ID, f.getTime())
 		}
 	}
-	alerts, err := apiclient.ListAll[api.Alert](t.Context(), f.client, "/alerts", url.Values{"limit": {"2"}, "priority": {"normal"}})
+	alerts, err := apiclient.ListAll[api.Alert](t.Context(), f.client, "/alerts",
+		url.Values{"limit": {"2"}, "priority": {"normal"}})
 	require.NoError(t, err)
 	require.Equal(t, expected, convertSlice(alerts, func(alert api.Alert) string { return alert.ID }))
 }

@@ -27,12 +27,16 @@ const (
 
 func (s *server) addEvidenceRoutes() {
 	addStreamRoute(s, route{
-		id: "export_evidence_zip", method: http.MethodGet, path: "/cameras/{id}/evidence.zip", role: auth.RoleViewer, auditsView: true,
-		summary: "Download an interval as a zip file with an MP4 file and its signed manifest",
-	}, "application/zip", func(call *request, input *evidenceInput) error { return s.writeEvidence(call, input, newZipContainer) })
+		id: "export_evidence_zip", method: http.MethodGet, path: "/cameras/{id}/evidence.zip", role: auth.RoleViewer,
+		auditsView: true,
+		summary:    "Download an interval as a zip file with an MP4 file and its signed manifest",
+	}, "application/zip", func(call *request, input *evidenceInput) error {
+		return s.writeEvidence(call, input, newZipContainer)
+	})
 	addStreamRoute(s, route{
-		id: "export_evidence", method: http.MethodGet, path: "/cameras/{id}/evidence", role: auth.RoleViewer, auditsView: true,
-		summary: "Stream the same two files as parts, which a program can store as they arrive",
+		id: "export_evidence", method: http.MethodGet, path: "/cameras/{id}/evidence", role: auth.RoleViewer,
+		auditsView: true,
+		summary:    "Stream the same two files as parts, which a program can store as they arrive",
 	}, "multipart/form-data", func(call *request, input *evidenceInput) error {
 		return s.writeEvidence(call, input, newMultipartContainer)
 	})
@@ -60,7 +64,9 @@ func newZipContainer(output *videoWriter, baseName string) container {
 	output.call.writer.Header().Set("Content-Disposition", `attachment; filename="`+baseName+`.zip"`)
 	archive := zip.NewWriter(output)
 	return container{archive, func(name string) (io.Writer, error) {
-		return archive.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Store, Modified: output.server.env.Clock.Now().Std()})
+		return archive.CreateHeader(&zip.FileHeader{
+			Name: name, Method: zip.Store, Modified: output.server.env.Clock.Now().Std(),
+		})
 	}}
 }
 
@@ -86,7 +92,8 @@ func (f *lazyFile) Write(data []byte) (size int, err error) {
 	return f.file.Write(data)
 }
 
-func (s *server) writeEvidence(call *request, input *evidenceInput, newContainer func(*videoWriter, string) container) error {
+func (s *server) writeEvidence(call *request, input *evidenceInput,
+	newContainer func(*videoWriter, string) container) error {
 	interval, err := s.parseVideoInterval(call, input.RangeQuery)
 	if err != nil {
 		return err
@@ -107,7 +114,9 @@ func (s *server) writeEvidence(call *request, input *evidenceInput, newContainer
 		if err != nil {
 			return err
 		}
-		manifest.Video = evidence.Video{File: videoFile.name, Digest: digester.GetDigest(), FirstFrameTime: content[0].Start.Std()}
+		manifest.Video = evidence.Video{
+			File: videoFile.name, Digest: digester.GetDigest(), FirstFrameTime: content[0].Start.Std(),
+		}
 		signed, err := evidence.SignManifest(manifest, s.env.Credentials.SigningKey)
 		if err != nil {
 			return err
@@ -125,7 +134,8 @@ func (s *server) writeEvidence(call *request, input *evidenceInput, newContainer
 func (s *server) waitForRecorded(ctx context.Context, cameraID string, interval clock.Interval) []clock.Interval {
 	for ; ; time.Sleep(inFlightPollInterval) {
 		coverage, err := s.reader.ListRuns(ctx, cameraID, interval)
-		if err != nil || coverage.AcknowledgedUntil >= interval.End || s.env.Clock.Now().Sub(interval.End) > gapindex.InFlightTimeout {
+		if err != nil || coverage.AcknowledgedUntil >= interval.End ||
+			s.env.Clock.Now().Sub(interval.End) > gapindex.InFlightTimeout {
 			return joinRuns(coverage.Runs, interval)
 		}
 	}
@@ -147,7 +157,8 @@ func (s *server) estimateSize(call *request, interval clock.Interval) int64 {
 }
 
 // buildManifest reads the gaps after the video was written, so it also explains video that expired meanwhile.
-func (s *server) buildManifest(call *request, interval clock.Interval, content video.Content, tailCause string) (evidence.Manifest, error) {
+func (s *server) buildManifest(call *request, interval clock.Interval, content video.Content,
+	tailCause string) (evidence.Manifest, error) {
 	ctx, cancel := context.WithTimeout(call, defaultRouteTimeout)
 	defer cancel()
 	interval.Start = min(interval.Start, content[0].Start)

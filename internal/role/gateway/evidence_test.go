@@ -24,7 +24,8 @@ func TestManifestListsEveryIntervalThatItsVideoLacks(t *testing.T) {
 	otherCodec := newOpaqueFrames(start.Add(6*time.Second), 2*time.Second, 100)
 	otherCodec[0].Parameters.Codec = media.H265
 	withoutFirstKeyframe := newOpaqueFrames(start.Add(3*time.Second), 3*time.Second, 100)[5:]
-	f.recordFrames("platform", slices.Concat(newOpaqueFrames(start, 2*time.Second, 100), withoutFirstKeyframe, otherCodec), 5)
+	f.recordFrames("platform", slices.Concat(newOpaqueFrames(start, 2*time.Second, 100), withoutFirstKeyframe, otherCodec),
+		5)
 	f.storeGap("platform", start.Add(2*time.Second), cluster.CauseCameraStalled)
 	download := func(from, to time.Duration) testResponse {
 		return f.get(fmt.Sprintf("/cameras/platform/evidence.zip?start=%s&end=%s", start.Add(from), start.Add(to)))
@@ -37,8 +38,9 @@ func TestManifestListsEveryIntervalThatItsVideoLacks(t *testing.T) {
 	manifest, err := evidence.VerifyArchive(path, key)
 	require.NoError(t, err)
 	require.Equal(t, time.Second, manifest.Video.FirstFrameTime.Sub(start.Std()))
-	require.Equal(t, []string{"2s 3.2s camera_stalled", "3.2s 4s not_exported", "6s 7s codec_changed"}, convertSlice(manifest.Gaps, func(gap evidence.Gap) string {
-		return fmt.Sprintf("%s %s %s", gap.Start.Sub(start.Std()), gap.End.Sub(start.Std()), gap.Cause)
-	}))
+	require.Equal(t, []string{"2s 3.2s camera_stalled", "3.2s 4s not_exported", "6s 7s codec_changed"},
+		convertSlice(manifest.Gaps, func(gap evidence.Gap) string {
+			return fmt.Sprintf("%s %s %s", gap.Start.Sub(start.Std()), gap.End.Sub(start.Std()), gap.Cause)
+		}))
 	require.Equal(t, http.StatusNotFound, download(2200*time.Millisecond, 3*time.Second).status)
 }

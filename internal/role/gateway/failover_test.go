@@ -26,13 +26,15 @@ func receiveSegmentEvents(t *testing.T, client *apiclient.Client, count int) (se
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	errComplete := errors.New("all events have arrived")
-	err := client.StreamEvents(ctx, apiclient.EventOptions{Types: []string{api.EventSegment}}, func(event apiclient.Event) error {
-		received, err := apiclient.DecodeEvent[api.Segment](event)
-		if segments = append(segments, received); err == nil && len(segments) == count {
-			return errComplete
-		}
-		return err
-	})
+	err := client.StreamEvents(ctx, apiclient.EventOptions{Types: []string{api.EventSegment}},
+		func(event apiclient.Event) error {
+			received, err := apiclient.DecodeEvent[api.Segment](event)
+			segments = append(segments, received)
+			if err == nil && len(segments) == count {
+				return errComplete
+			}
+			return err
+		})
 	require.ErrorIs(t, err, errComplete)
 	return segments
 }
@@ -45,7 +47,9 @@ func requireVisible(t *testing.T, client *apiclient.Client, expected api.Segment
 	listed, err := client.ListSegments(t.Context(), expected.Camera, time.Time{}, time.Time{})
 	require.NoError(t, err)
 	t.Logf("the listing took %s", time.Since(startedAt))
-	require.True(t, slices.ContainsFunc(listed, func(s api.Segment) bool { return s.ID == expected.ID }), "segment %s is not listed", expected.ID)
+	require.True(t, slices.ContainsFunc(listed, func(s api.Segment) bool {
+		return s.ID == expected.ID
+	}), "segment %s is not listed", expected.ID)
 
 	body, err := client.ReadSegment(t.Context(), expected.Camera, expected.ID, nil)
 	require.NoError(t, err)
@@ -66,11 +70,14 @@ func TestAcknowledgedVideoStaysVisibleWithoutOwner(t *testing.T) {
 	require.NoError(t, err)
 	t.Cleanup(cameras.Close)
 	camera := cameras.ListCameras()[0]
-	_, err = c.API.PutCamera(t.Context(), camera.ID, api.CameraSpec{MainURL: camera.MainURL, BitrateMbps: camera.Config.Main.BitrateMbps})
+	_, err = c.API.PutCamera(t.Context(), camera.ID, api.CameraSpec{
+		MainURL: camera.MainURL, BitrateMbps: camera.Config.Main.BitrateMbps,
+	})
 	require.NoError(t, err)
 
 	acknowledged := receiveSegmentEvents(t, c.API, 2)
-	require.NoError(t, c.InjectFault(t.Context(), "capture-0", node.PartitionFault, rpc.PartitionRules{BlockTo: []string{"gateway-0"}}))
+	require.NoError(t,
+		c.InjectFault(t.Context(), "capture-0", node.PartitionFault, rpc.PartitionRules{BlockTo: []string{"gateway-0"}}))
 	requireVisible(t, c.API, acknowledged[1])
 	require.NoError(t, c.InjectFault(t.Context(), "capture-0", node.PartitionFault, rpc.PartitionRules{}))
 
@@ -89,7 +96,8 @@ func TestAcknowledgedVideoStaysVisibleWithoutOwner(t *testing.T) {
 	require.NoError(t, c.GetNode("capture-0").Start())
 	later := receiveSegmentEvents(t, c.API, 2)
 	requireVisible(t, c.API, newest)
-	require.Equal(t, segment.ComputeChecksum(exportVideo()), segment.ComputeChecksum(videoWithoutOwner), "the export changed after the seal")
+	require.Equal(t, segment.ComputeChecksum(exportVideo()), segment.ComputeChecksum(videoWithoutOwner),
+		"the export changed after the seal")
 
 	for _, name := range []string{"capture-0", later[1].Machines[0], c.ListNodes(cluster.RoleControl)[0].Name} {
 		c.GetNode(name).Kill()

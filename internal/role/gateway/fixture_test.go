@@ -96,7 +96,8 @@ func newFixture(t testing.TB, options ...func(*Config)) *fixture {
 	var recordEnvs []*node.Env
 	for _, name := range []string{"record-0", "record-1", "record-2"} {
 		env, config := f.control.NewEnv(t, name, cluster.RoleRecord), getDefaults[record.Config](t)
-		config.DiskQuota, config.DiskBandwidth, config.CommitInterval, config.RepairDelay = 256<<20, 1<<40, time.Millisecond, time.Hour
+		config.DiskQuota, config.DiskBandwidth, config.CommitInterval, config.RepairDelay = 256<<20, 1<<40, time.Millisecond,
+			time.Hour
 		recordEnvs = append(recordEnvs, env)
 		f.stopRecord[name] = startTask(t, func(ctx context.Context) error {
 			defer env.Close()
@@ -119,18 +120,21 @@ func (f *fixture) startCaptureNode(t testing.TB) {
 	f.sender, f.publisher = videolog.NewSender(env, control, videolog.SenderConfig{}), eventlog.NewPublisher(env, control)
 	t.Cleanup(f.sender.Close)
 	t.Cleanup(f.publisher.Close)
-	captureapi.GetCameraStatus.Handle(env.Server, func(ctx context.Context, request captureapi.StatusRequest) (statuses []cluster.CameraStatus, _ error) {
-		if f.statusCalls.Add(1); f.isPaused.Load() {
-			<-ctx.Done()
-		}
-		for id, status := range f.statuses.Range {
-			if len(request.Cameras) == 0 || request.Cameras[0] == id {
-				statuses = append(statuses, status.(cluster.CameraStatus))
+	captureapi.GetCameraStatus.Handle(env.Server,
+		func(ctx context.Context, request captureapi.StatusRequest) (statuses []cluster.CameraStatus, _ error) {
+			f.statusCalls.Add(1)
+			if f.isPaused.Load() {
+				<-ctx.Done()
 			}
-		}
-		return statuses, ctx.Err()
-	})
-	captureapi.Probe.Handle(env.Server, func(_ context.Context, request captureapi.ProbeRequest) (captureapi.ProbeResult, error) {
+			for id, status := range f.statuses.Range {
+				if len(request.Cameras) == 0 || request.Cameras[0] == id {
+					statuses = append(statuses, status.(cluster.CameraStatus))
+				}
+			}
+			return statuses, ctx.Err()
+		})
+	captureapi.Probe.Handle(env.Server, func(_ context.Context, request captureapi.ProbeRequest) (captureapi.ProbeResult,
+		error) {
 		if request.Password != "hunter2" {
 			return captureapi.ProbeResult{Cause: cluster.CauseAuthenticationFailed}, nil
 		}
@@ -149,7 +153,8 @@ func (f *fixture) startGateway(t testing.TB, name string, options ...func(*Confi
 	t.Cleanup(services.close)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	gateway, env := &testGateway{t: t, url: "http://" + listener.Addr().String()}, nodetest.NewEnv(t, name, cluster.RoleGateway)
+	gateway, env := &testGateway{t: t, url: "http://" + listener.Addr().String()},
+		nodetest.NewEnv(t, name, cluster.RoleGateway)
 	gateway.server, err = newServer(env, config, services)
 	require.NoError(t, err)
 	gateway.stop = startTask(t, func(ctx context.Context) error { return gateway.server.run(ctx, listener) })
@@ -220,7 +225,8 @@ func (f *fixture) recordFrames(camera string, frames []media.Frame, framesPerSeg
 	for len(frames) > 0 {
 		var builder segment.Builder
 		count := 0
-		for ; count < min(len(frames), framesPerSegment) && (count == 0 || frames[count].Time == frames[count-1].Time.Add(frameInterval)); count++ {
+		for ; count < min(len(frames), framesPerSegment) &&
+			(count == 0 || frames[count].Time == frames[count-1].Time.Add(frameInterval)); count++ {
 			builder.AddFrame(frames[count])
 		}
 		interval := clock.Interval{Start: frames[0].Time, End: frames[count-1].Time.Add(frameInterval)}
@@ -239,11 +245,15 @@ func (f *fixture) recordFrames(camera string, frames []media.Frame, framesPerSeg
 
 // newOpaqueFrames returns 25 frames a second that no decoder could play.
 func newOpaqueFrames(start clock.Time, duration time.Duration, frameSize int) []media.Frame {
-	parameters := &media.Parameters{Codec: media.H264, SPS: []byte{0x67, 0x42, 0xc0, 0x0a, 0xda, 0x7b, 0x01, 0x10}, PPS: []byte{0x68, 0xce, 0x0f, 0xc8}}
+	parameters := &media.Parameters{
+		Codec: media.H264, SPS: []byte{0x67, 0x42, 0xc0, 0x0a, 0xda, 0x7b, 0x01, 0x10}, PPS: []byte{0x68, 0xce, 0x0f, 0xc8},
+	}
 	data := media.AppendNALUnit(nil, slices.Repeat([]byte{0x41}, frameSize))
 	frames := make([]media.Frame, duration/frameInterval)
 	for index := range frames {
-		frames[index] = media.Frame{Time: start.Add(time.Duration(index) * frameInterval), Keyframe: index%25 == 0, Data: data, Parameters: parameters}
+		frames[index] = media.Frame{
+			Time: start.Add(time.Duration(index) * frameInterval), Keyframe: index%25 == 0, Data: data, Parameters: parameters,
+		}
 	}
 	return frames
 }
@@ -251,7 +261,8 @@ func newOpaqueFrames(start clock.Time, duration time.Duration, frameSize int) []
 func newAlert(camera string, captureTime clock.Time) cluster.Event {
 	return cluster.Event{
 		Type: cluster.EventAlert, ID: rand.Text(), Camera: camera, Time: captureTime,
-		Alert: &cluster.Alert{Detector: cluster.DetectorMotion, HasSnapshot: true, RaisedAt: captureTime}, Snapshot: []byte("image of " + camera),
+		Alert:    &cluster.Alert{Detector: cluster.DetectorMotion, HasSnapshot: true, RaisedAt: captureTime},
+		Snapshot: []byte("image of " + camera),
 	}
 }
 
@@ -262,7 +273,9 @@ func (f *fixture) storeAlert(camera string, captureTime clock.Time) string {
 }
 
 func (f *fixture) storeGap(camera string, start clock.Time, cause cluster.GapCause) {
-	event := cluster.Event{Type: cluster.EventGap, ID: rand.Text(), Camera: camera, Time: start, Gap: &cluster.Gap{Cause: cause}}
+	event := cluster.Event{
+		Type: cluster.EventGap, ID: rand.Text(), Camera: camera, Time: start, Gap: &cluster.Gap{Cause: cause},
+	}
 	require.NoError(f.t, f.publisher.Store(f.t.Context(), event))
 }
 

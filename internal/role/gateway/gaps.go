@@ -92,9 +92,11 @@ func (s *server) getTimeline(call *request, input *timelineInput) (*jsonReply[ap
 }
 
 // readCoverage returns the recorded intervals, clipped to interval, and the whole gaps that overlap it.
-func (s *server) readCoverage(ctx context.Context, camera *cluster.Camera, interval clock.Interval) ([]clock.Interval, []gapindex.Gap, error) {
+func (s *server) readCoverage(ctx context.Context, camera *cluster.Camera, interval clock.Interval) ([]clock.Interval,
+	[]gapindex.Gap, error) {
 	facts := gapindex.Facts{Camera: *camera, Now: s.env.Clock.Now()}
-	if interval.Start = max(interval.Start, camera.AdmittedAt); interval.Start >= min(interval.End, facts.Now) {
+	interval.Start = max(interval.Start, camera.AdmittedAt)
+	if interval.Start >= min(interval.End, facts.Now) {
 		return nil, nil, nil
 	}
 	getLiveCamera := sync.OnceValue(func() monitor.Camera { return s.cameras.GetStatus(ctx, camera) })
@@ -112,16 +114,21 @@ func (s *server) readCoverage(ctx context.Context, camera *cluster.Camera, inter
 		}
 	}
 	if eventInterval, needed := gapindex.FindEventInterval(facts, interval); needed {
-		facts.Events, err = s.listAllEvents(ctx, eventlog.ListOptions{Type: cluster.EventGap, Cameras: []string{camera.ID}, Interval: eventInterval})
+		facts.Events, err = s.listAllEvents(ctx, eventlog.ListOptions{
+			Type: cluster.EventGap, Cameras: []string{camera.ID}, Interval: eventInterval,
+		})
 		if err != nil {
 			return nil, nil, fmt.Errorf("read the gap causes of camera %q: %w", camera.ID, err)
 		}
 		facts.Events = slices.DeleteFunc(facts.Events, func(event cluster.Event) bool { return event.Gap == nil })
 	}
-	return recorded, slices.DeleteFunc(gapindex.FindGaps(facts), func(gap gapindex.Gap) bool { return !gap.Overlaps(interval) }), nil
+	return recorded, slices.DeleteFunc(gapindex.FindGaps(facts), func(gap gapindex.Gap) bool {
+		return !gap.Overlaps(interval)
+	}), nil
 }
 
-func (s *server) readLogAround(ctx context.Context, facts gapindex.Facts, interval clock.Interval) (gapindex.Log, error) {
+func (s *server) readLogAround(ctx context.Context, facts gapindex.Facts, interval clock.Interval) (gapindex.Log,
+	error) {
 	startMargin, endMargin := initialWindowMargin, initialWindowMargin
 	for {
 		window := clock.Interval{Start: facts.Camera.AdmittedAt, End: clock.MaxTime}

@@ -23,15 +23,20 @@ const (
 
 func (s *server) addHLSRoutes() {
 	declare := func(id, path, summary string) route {
-		return route{id: id, method: http.MethodGet, path: path, summary: summary, role: auth.RoleViewer, acceptsLink: true, auditsView: id != "read_hls_init"}
+		return route{
+			id: id, method: http.MethodGet, path: path, summary: summary, role: auth.RoleViewer, acceptsLink: true,
+			auditsView: id != "read_hls_init",
+		}
 	}
 	addStreamRoute(s, declare("view_recording", "/cameras/{id}/video.m3u8", "Play an interval of at most 6 hours as HLS"),
 		playlistContentType, s.writePlaylist)
 	addStreamRoute(s, declare("view_live", "/cameras/{id}/live.m3u8", "Play the newest recorded video as live HLS"),
 		playlistContentType, s.writeLivePlaylist)
-	addStreamRoute(s, declare("read_hls_init", "/cameras/{id}/hls/init.mp4", "Get the initialization section that a playlist names"),
+	addStreamRoute(s,
+		declare("read_hls_init", "/cameras/{id}/hls/init.mp4", "Get the initialization section that a playlist names"),
 		"video/mp4", s.writeInitSection)
-	addStreamRoute(s, declare("read_hls_segment", "/cameras/{id}/hls/segment.m4s", "Get a media segment that a playlist names"),
+	addStreamRoute(s, declare("read_hls_segment", "/cameras/{id}/hls/segment.m4s",
+		"Get a media segment that a playlist names"),
 		"video/mp4", s.writeMediaSegment)
 }
 
@@ -41,7 +46,8 @@ func (s *server) writePlaylist(call *request, input *VideoQuery) error {
 		return err
 	}
 	if duration := interval.End.Sub(interval.Start); duration > maxPlaylistDuration {
-		return newFieldProblem("query.end", input.End, fmt.Sprintf("the interval lasts %s: use an end at most %s after start", duration, maxPlaylistDuration))
+		return newFieldProblem("query.end", input.End, fmt.Sprintf("the interval lasts %s: use an end at most %s after start",
+			duration, maxPlaylistDuration))
 	}
 	// A player reloads a playlist whose end is in the future. The requested end gives every reload the same entry.
 	if requested, err := input.parseInterval(); err == nil && requested.End != clock.MaxTime {
@@ -75,7 +81,8 @@ func (s *server) writeLivePlaylist(call *request, input *livePlaylistInput) erro
 	}
 	return s.streamVideo(call, recent, func(output *videoWriter) error {
 		if input.Origin != 0 {
-			playlist, err := s.library.BuildLivePlaylist(call, &call.camera, video.LiveAnchor{Origin: recent.Start, Epoch: input.Epoch})
+			playlist, err := s.library.BuildLivePlaylist(call, &call.camera,
+				video.LiveAnchor{Origin: recent.Start, Epoch: input.Epoch})
 			if err != nil {
 				return err
 			}
@@ -97,7 +104,8 @@ func encodePlaylist(output *videoWriter, playlist video.Playlist, link LinkQuery
 		initURI += "&end=" + playlist.MediaSegments[len(playlist.MediaSegments)-1].End.String()
 	}
 	return playlist.Encode(output, initURI, func(interval clock.Interval) string {
-		return fmt.Sprintf("hls/segment.m4s?start=%s&end=%s&origin=%d%s", interval.Start, interval.End, playlist.Origin, suffix)
+		return fmt.Sprintf("hls/segment.m4s?start=%s&end=%s&origin=%d%s", interval.Start, interval.End, playlist.Origin,
+			suffix)
 	})
 }
 
@@ -133,7 +141,8 @@ func (s *server) writeMediaSegment(call *request, input *mediaSegmentInput) erro
 	case origin > interval.Start:
 		return newFieldProblem("query.origin", input.Origin, "it is after start: use a URL from a playlist")
 	case interval.End.Sub(interval.Start) > maxMediaSegmentDuration:
-		return newFieldProblem("query.end", input.End, fmt.Sprintf("it is more than %s after start: use a URL from a playlist", maxMediaSegmentDuration))
+		return newFieldProblem("query.end", input.End,
+			fmt.Sprintf("it is more than %s after start: use a URL from a playlist", maxMediaSegmentDuration))
 	}
 	call.auditDetail = "video near " + interval.Start.Std().Truncate(maxMediaSegmentDuration).Format(time.RFC3339)
 	return s.streamVideo(call, interval, func(output *videoWriter) error {

@@ -26,7 +26,8 @@ func (s *server) addHoldRoutes() {
 		summary: "List holds, ordered by camera and start",
 	}, s.listHolds)
 	addRoute(s, route{
-		id: "create_hold", method: http.MethodPost, path: "/cameras/{id}/holds", role: auth.RoleOperator, status: http.StatusCreated,
+		id: "create_hold", method: http.MethodPost, path: "/cameras/{id}/holds", role: auth.RoleOperator,
+		status:  http.StatusCreated,
 		summary: "Keep an interval of video past retention",
 	}, s.createHold)
 	addRoute(s, route{
@@ -71,7 +72,8 @@ func (s *server) createHold(call *request, input *createHoldInput) (*jsonReply[a
 	}
 	if s.isCertainlyEmpty(call, interval) {
 		return nil, newProblem(http.StatusUnprocessableEntity,
-			"camera %q has no video from start %s to end %s, so a hold would keep nothing: check the interval against the camera's gaps",
+			"camera %q has no video from start %s to end %s, so a hold would keep nothing: check the interval against the "+
+				"camera's gaps",
 			call.camera.ID, interval.Start, interval.End)
 	}
 	hold := cluster.Hold{
@@ -105,7 +107,8 @@ func (s *server) releaseHold(call *request, input *releaseHoldInput) (*noContent
 	camera, _ := s.control.GetCamera(call.camera.ID)
 	index := slices.IndexFunc(camera.Holds, func(hold cluster.Hold) bool { return hold.ID == input.HoldID })
 	if index < 0 {
-		return nil, newProblem(http.StatusNotFound, "camera %q has no hold %.100q: use an ID from GET /holds", call.camera.ID, input.HoldID)
+		return nil, newProblem(http.StatusNotFound, "camera %q has no hold %.100q: use an ID from GET /holds", call.camera.ID,
+			input.HoldID)
 	}
 	call.auditDetail = describeHold(camera.Holds[index])
 	return nil, s.control.ReleaseHold(call, camera.ID, input.HoldID)

@@ -44,9 +44,11 @@ type clientKey struct {
 }
 
 func newSlotLimit(registry prometheus.Registerer, kind string, limit int) *slotLimit {
-	return &slotLimit{kind: kind, limit: limit, clientCounts: map[clientKey]int{}, gauge: promauto.With(registry).NewGauge(prometheus.GaugeOpts{
-		Name: "faircam_gateway_streams", Help: "Open connections, running requests, and video and event responses.", ConstLabels: prometheus.Labels{"kind": kind},
-	})}
+	return &slotLimit{kind: kind, limit: limit, clientCounts: map[clientKey]int{},
+		gauge: promauto.With(registry).NewGauge(prometheus.GaugeOpts{
+			Name: "faircam_gateway_streams", Help: "Open connections, running requests, and video and event responses.",
+			ConstLabels: prometheus.Labels{"kind": kind},
+		})}
 }
 
 // runInSlot calls serve while it holds a slot.
@@ -54,7 +56,8 @@ func (l *slotLimit) runInSlot(call *request, serve func() error) error {
 	client := clientKey{call.principal.Name, call.getClientAddress()}
 	if !l.acquireSlot(client) {
 		problem := newProblem(http.StatusServiceUnavailable,
-			"this gateway serves at most %d %s streams, and three quarters of them to one client: close some, use another gateway or raise --max-%[2]s-streams",
+			"this gateway serves at most %d %s streams, and three quarters of them to one client: close some, use another "+
+				"gateway or raise --max-%[2]s-streams",
 			l.limit, l.kind)
 		problem.Resource = l.kind + "_streams"
 		return problem
@@ -100,7 +103,8 @@ func (l *slotLimit) releaseSlot(client clientKey) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.totalCount--
-	if l.clientCounts[client]--; l.clientCounts[client] == 0 {
+	l.clientCounts[client]--
+	if l.clientCounts[client] == 0 {
 		delete(l.clientCounts, client)
 	}
 	l.gauge.Dec()
@@ -125,7 +129,10 @@ type videoWriter struct {
 }
 
 func (s *server) newVideoWriter(call *request) *videoWriter {
-	return &videoWriter{server: s, call: call, bandwidth: newBandwidthLimiter(s.config.VideoStreamMbps, bandwidthBurst), refreshedAt: time.Now()}
+	return &videoWriter{
+		server: s, call: call, bandwidth: newBandwidthLimiter(s.config.VideoStreamMbps, bandwidthBurst),
+		refreshedAt: time.Now(),
+	}
 }
 
 func (w *videoWriter) Write(data []byte) (int, error) {
@@ -141,7 +148,8 @@ func (w *videoWriter) Write(data []byte) (int, error) {
 			return writtenSize, err
 		}
 		size, err := w.call.writer.Write(chunk)
-		if writtenSize += size; err != nil {
+		writtenSize += size
+		if err != nil {
 			return writtenSize, err
 		}
 	}
@@ -156,7 +164,8 @@ func (w *videoWriter) waitForCredit(size int) error {
 		}
 	}
 	isStarting := w.sentSize < startupSize
-	if w.sentSize += int64(size); isStarting {
+	w.sentSize += int64(size)
+	if isStarting {
 		w.server.videoBandwidth.ReserveN(time.Now(), size)
 		return nil
 	}

@@ -31,17 +31,21 @@ func (s *server) createPlaybackLink(call *request, input *playbackLinkInput) (*j
 	lifetime := cmp.Or(time.Duration(body.TTLSeconds)*time.Second, defaultLinkLifetime)
 	link := api.PlaybackLink{ExpiresAt: now.Add(lifetime).Std()}
 	signScope := func(interval clock.Interval) string {
-		return signatureParameter + "=" + s.auth.SignLink(call.principal, auth.LinkScope{Camera: call.camera.ID, Interval: interval}, link.ExpiresAt)
+		return signatureParameter + "=" + s.auth.SignLink(call.principal,
+			auth.LinkScope{Camera: call.camera.ID, Interval: interval}, link.ExpiresAt)
 	}
 	cameraURL := call.getOrigin() + api.BasePath + "/cameras/" + call.camera.ID
 	if body.Start == nil && body.End == nil {
 		call.auditDetail = fmt.Sprintf("live, valid for %s", lifetime)
 		// The extra second covers the difference between two gateways' clocks.
-		link.HLSURL = cameraURL + "/live.m3u8?" + signScope(clock.Interval{Start: now.Add(-maxLiveAge - time.Second), End: clock.MaxTime})
+		link.HLSURL = cameraURL + "/live.m3u8?" + signScope(clock.Interval{
+			Start: now.Add(-maxLiveAge - time.Second), End: clock.MaxTime,
+		})
 		return replyWith(link)
 	}
 	if body.Start == nil || body.End == nil || !body.End.After(*body.Start) {
-		return nil, newFieldProblem("body.end", fmt.Sprint(body.End), "send a start and a later end, or neither for a live view")
+		return nil, newFieldProblem("body.end", fmt.Sprint(body.End),
+			"send a start and a later end, or neither for a live view")
 	}
 	interval := clock.Interval{Start: convertTime(*body.Start), End: convertTime(*body.End)}
 	call.auditDetail = fmt.Sprintf("%s, valid for %s", describeInterval(interval), lifetime)
@@ -49,7 +53,8 @@ func (s *server) createPlaybackLink(call *request, input *playbackLinkInput) (*j
 	if err != nil {
 		return nil, err
 	}
-	query := fmt.Sprintf("?start=%s&end=%s&%s", interval.Start, interval.End, signScope(clock.Interval{Start: keyframeTime, End: interval.End}))
+	query := fmt.Sprintf("?start=%s&end=%s&%s", interval.Start, interval.End,
+		signScope(clock.Interval{Start: keyframeTime, End: interval.End}))
 	link.HLSURL, link.MP4URL = cameraURL+"/video.m3u8"+query, cameraURL+"/video.mp4"+query
 	return replyWith(link)
 }

@@ -99,10 +99,12 @@ func (f *certificateFiles) getCertificate(*tls.ClientHelloInfo) (*tls.Certificat
 	return f.certificate, nil
 }
 
-func serveHTTP(ctx context.Context, env *node.Env, listener net.Listener, handler http.Handler, connectionSlots *slotLimit) error {
+func serveHTTP(ctx context.Context, env *node.Env, listener net.Listener, handler http.Handler,
+	connectionSlots *slotLimit) error {
 	httpServer := &http.Server{
-		Handler: handler, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleConnectionTimeout, MaxHeaderBytes: maxHeaderBytes,
-		ErrorLog: newHTTPErrorLog(env.Logger), ConnState: connectionSlots.newConnectionHook(),
+		Handler: handler, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleConnectionTimeout,
+		MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog:       newHTTPErrorLog(env.Logger), ConnState: connectionSlots.newConnectionHook(),
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
 			return context.WithValue(ctx, connectionKey{}, connection)
 		},

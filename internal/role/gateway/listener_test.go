@@ -18,7 +18,8 @@ import (
 func TestOnlyLoopbackIsServedWithoutTLS(t *testing.T) {
 	env := nodetest.NewEnv(t, "gateway-0", cluster.RoleGateway)
 	for address, expectsTLS := range map[string]bool{
-		"127.0.0.1:80": false, "[::1]:80": false, "localhost:80": false, ":80": true, "0.0.0.0:80": true, "192.0.2.1:80": true, "gateway.invalid:80": true,
+		"127.0.0.1:80": false, "[::1]:80": false, "localhost:80": false, ":80": true, "0.0.0.0:80": true,
+		"192.0.2.1:80": true, "gateway.invalid:80": true,
 	} {
 		config, err := buildTLSConfig(env, Config{APIListen: address})
 		require.NoError(t, err)
@@ -44,7 +45,9 @@ func TestRunServesTheOperatorsCertificate(t *testing.T) {
 	startTask(t, func(ctx context.Context) error { return Run(ctx, env, config) })
 	waitUntil(t, "the gateway is ready", env.IsReady)
 	for _, scheme := range []string{"https://", "http://"} {
-		client, err := apiclient.New(apiclient.Options{URLs: []string{scheme + config.APIListen}, Token: token, CAFile: writeFile(credentials.RootCertificate)})
+		client, err := apiclient.New(apiclient.Options{
+			URLs: []string{scheme + config.APIListen}, Token: token, CAFile: writeFile(credentials.RootCertificate),
+		})
 		require.NoError(t, err)
 		_, err = client.GetStatus(t.Context())
 		require.Equal(t, scheme == "https://", err == nil, err)

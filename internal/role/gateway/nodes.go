@@ -16,9 +16,15 @@ func (s *server) addNodeRoutes() {
 		name, summary string
 		apply         func(ctx context.Context, nodeName string) error
 	}{
-		{"drain", "Move a node's work away without losing a frame; it is done when the node's camera_count is 0", s.control.Drain},
+		{
+			"drain", "Move a node's work away without losing a frame; it is done when the node's camera_count is 0",
+			s.control.Drain,
+		},
 		{"undrain", "Let a drained or decommissioning node take work again", s.control.Undrain},
-		{"decommission", "Drain a node for good and copy its data away; it is done when the node's state is removed", s.control.Decommission},
+		{
+			"decommission", "Drain a node for good and copy its data away; it is done when the node's state is removed",
+			s.control.Decommission,
+		},
 	} {
 		addRoute(s, route{
 			id: action.name + "_node", method: http.MethodPost, path: "/nodes/{name}/" + action.name,

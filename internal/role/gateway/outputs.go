@@ -18,10 +18,14 @@ func (s *server) addOutputRoutes() {
 	declare := func(id, method, path, summary string) route {
 		return route{id: id, method: method, path: path, summary: summary, role: auth.RoleAdmin, needsAllSites: true}
 	}
-	addRoute(s, declare("list_outputs", http.MethodGet, "/outputs", "List webhooks and MQTT brokers with the state of their deliveries"), routes.listOutputs)
-	addRoute(s, declare("put_output", http.MethodPut, "/outputs/{name}", "Create an output, or replace its fields and keep its undelivered events"), routes.putOutput)
-	addRoute(s, declare("delete_output", http.MethodDelete, "/outputs/{name}", "Delete an output with its undelivered events"), routes.deleteOutput)
-	addRoute(s, declare("test_output", http.MethodPost, "/outputs/{name}/test", "Send one test message; 502 says why the receiver did not accept it"), routes.testOutput)
+	addRoute(s, declare("list_outputs", http.MethodGet, "/outputs",
+		"List webhooks and MQTT brokers with the state of their deliveries"), routes.listOutputs)
+	addRoute(s, declare("put_output", http.MethodPut, "/outputs/{name}",
+		"Create an output, or replace its fields and keep its undelivered events"), routes.putOutput)
+	addRoute(s, declare("delete_output", http.MethodDelete, "/outputs/{name}",
+		"Delete an output with its undelivered events"), routes.deleteOutput)
+	addRoute(s, declare("test_output", http.MethodPost, "/outputs/{name}/test",
+		"Send one test message; 502 says why the receiver did not accept it"), routes.testOutput)
 }
 
 type outputRoutes struct{ service *output.Service }

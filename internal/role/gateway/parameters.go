@@ -88,7 +88,8 @@ type pageCursor[T any] struct {
 }
 
 func encodeCursor[T any](call *request, position T) string {
-	data, _ := json.Marshal(pageCursor[T]{cursorVersion, call.route.id, position}) // positions hold only strings and integers
+	// positions hold only strings and integers
+	data, _ := json.Marshal(pageCursor[T]{cursorVersion, call.route.id, position})
 	return base64.RawURLEncoding.EncodeToString(data)
 }
 
@@ -99,14 +100,16 @@ func decodeCursor[T any](call *request, text string) (*T, error) {
 	}
 	var cursor pageCursor[T]
 	data, err := base64.RawURLEncoding.DecodeString(text)
-	if err != nil || json.Unmarshal(data, &cursor) != nil || cursor.Version != cursorVersion || cursor.Route != call.route.id {
+	if err != nil || json.Unmarshal(data, &cursor) != nil || cursor.Version != cursorVersion ||
+		cursor.Route != call.route.id {
 		return nil, newFieldProblem("query.cursor", text, "use the next_cursor of this list's previous page, or omit it")
 	}
 	return &cursor.Position, nil
 }
 
 // selectPage returns one page of items, which are in ascending order of getKey.
-func selectPage[T any, Key string | clock.Time](call *request, query PageQuery, items []T, getKey func(T) Key) (api.Page[T], error) {
+func selectPage[T any, Key string | clock.Time](call *request, query PageQuery, items []T,
+	getKey func(T) Key) (api.Page[T], error) {
 	after, err := decodeCursor[Key](call, query.Cursor)
 	if err != nil {
 		return api.Page[T]{}, err

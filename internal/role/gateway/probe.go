@@ -21,7 +21,8 @@ type probeReply = jsonReply[api.Page[api.ProbeResult]]
 
 func (s *server) addProbeRoutes() {
 	addRoute(s, route{
-		id: "probe_camera", method: http.MethodPost, path: "/cameras/{id}/probe", role: auth.RoleOperator, timeout: probeTimeout,
+		id: "probe_camera", method: http.MethodPost, path: "/cameras/{id}/probe", role: auth.RoleOperator,
+		timeout: probeTimeout,
 		summary: "Connect to a camera's streams from a capture node, and say why they do not work",
 	}, func(call *request, _ *CameraPath) (*probeReply, error) { return s.probeStreams(call, call.camera.Spec) })
 	addRoute(s, route{
@@ -44,12 +45,16 @@ func (s *server) probeSpec(call *request, input *probeSpecInput) (*probeReply, e
 
 func (s *server) probeStreams(call *request, spec cluster.CameraSpec) (*probeReply, error) {
 	call.auditDetail = cameraspec.RedactURL(spec.MainURL)
-	nodes := slices.DeleteFunc(s.control.ListNodes(cluster.RoleCapture), func(node cluster.Node) bool { return node.DownSince != 0 })
+	nodes := slices.DeleteFunc(s.control.ListNodes(cluster.RoleCapture), func(node cluster.Node) bool {
+		return node.DownSince != 0
+	})
 	if len(nodes) == 0 {
 		return nil, newProblem(http.StatusServiceUnavailable, "no capture node is up: start one, then probe again")
 	}
 	node := nodes[rand.N(len(nodes))]
-	if index := slices.IndexFunc(nodes, func(node cluster.Node) bool { return node.Name == call.camera.Owner }); index >= 0 {
+	if index := slices.IndexFunc(nodes, func(node cluster.Node) bool {
+		return node.Name == call.camera.Owner
+	}); index >= 0 {
 		node = nodes[index]
 	}
 	results := []api.ProbeResult{{Stream: "main", URL: spec.MainURL}}
@@ -71,7 +76,8 @@ func (s *server) probeStreams(call *request, spec cluster.CameraSpec) (*probeRep
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return nil, newProblem(http.StatusServiceUnavailable, "capture node %s did not complete the probe; retry: %v", node.Name, err)
+		return nil, newProblem(http.StatusServiceUnavailable, "capture node %s did not complete the probe; retry: %v",
+			node.Name, err)
 	}
 	return replyWith(api.Page[api.ProbeResult]{Items: results})
 }

@@ -89,7 +89,9 @@ func convertValidationError(cause error) api.FieldError {
 }
 
 func newProblem(status int, format string, arguments ...any) *api.Problem {
-	problem := &api.Problem{Type: "about:blank", Title: http.StatusText(status), Status: status, Detail: fmt.Sprintf(format, arguments...)}
+	problem := &api.Problem{
+		Type: "about:blank", Title: http.StatusText(status), Status: status, Detail: fmt.Sprintf(format, arguments...),
+	}
 	switch status {
 	case http.StatusServiceUnavailable:
 		problem.RetryAfterSeconds = retryUnavailableSeconds
@@ -101,7 +103,8 @@ func newProblem(status int, format string, arguments ...any) *api.Problem {
 
 // newFieldProblem reports one invalid input. message says how to correct it.
 func newFieldProblem(location string, value any, message string) *api.Problem {
-	return newFieldsProblem(http.StatusUnprocessableEntity, []api.FieldError{{Location: location, Value: value, Message: message}})
+	return newFieldsProblem(http.StatusUnprocessableEntity,
+		[]api.FieldError{{Location: location, Value: value, Message: message}})
 }
 
 func newFieldsProblem(status int, fieldErrors []api.FieldError) *api.Problem {

@@ -22,7 +22,8 @@ func (f *fixture) recordHistory() (admission clock.Time) {
 	admission = f.putCamera("a", "")
 	f.advanceClock(6 * time.Hour)
 	f.recordFrames("a", slices.Concat(
-		newOpaqueFrames(admission.Add(time.Second), 2*time.Second, 100), newOpaqueFrames(admission.Add(5*time.Hour), 2*time.Second, 100)), 25)
+		newOpaqueFrames(admission.Add(time.Second), 2*time.Second, 100),
+		newOpaqueFrames(admission.Add(5*time.Hour), 2*time.Second, 100)), 25)
 	f.recordFrames("a", newOpaqueFrames(admission.Add(5*time.Hour+5*time.Second), 2*time.Second, 100), 25)
 	f.storeGap("a", admission.Add(3*time.Second), cluster.CauseCameraUnreachable)
 	return admission
@@ -49,7 +50,8 @@ func TestReadsSurviveTheLossOfControlAndOneRecordNode(t *testing.T) {
 	f.client = f.newClient(f.createToken("viewer").Token)
 	for _, injectFault := range []func(){func() {}, f.control.Nodes[0].Stop, f.stopRecord["record-0"]} {
 		injectFault()
-		segments, err := apiclient.ListAll[api.Segment](t.Context(), f.client, "/cameras/a/segments", url.Values{"limit": {"4"}})
+		segments, err := apiclient.ListAll[api.Segment](t.Context(), f.client, "/cameras/a/segments",
+			url.Values{"limit": {"4"}})
 		require.NoError(t, err)
 		require.Len(t, segments, 6)
 		for index, listed := range segments {
@@ -58,7 +60,9 @@ func TestReadsSurviveTheLossOfControlAndOneRecordNode(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, []any{listed.Size, listed.CRC32C}, []any{int64(len(body)), segment.ComputeChecksum(body)})
 		}
-		require.Equal(t, []string{"0s 1s starting", "3s 5h0m0s camera_unreachable", "5h0m2s 5h0m5s capture_failover", "5h0m7s open capture_failover"},
+		require.Equal(t, []string{
+			"0s 1s starting", "3s 5h0m0s camera_unreachable", "5h0m2s 5h0m5s capture_failover", "5h0m7s open capture_failover",
+		},
 			f.describeGaps(admission, url.Values{}))
 		timeline, err := f.client.GetTimeline(t.Context(), "a", time.Time{}, time.Time{})
 		require.NoError(t, err)
@@ -88,7 +92,9 @@ func TestGapIsReportedWholeFromAnyWindow(t *testing.T) {
 	require.Empty(t, describeWindow(-time.Hour, 0))
 
 	f.reportStatus(cluster.CameraStatus{Camera: "a", State: cluster.CameraSpooling, ReceivedUntil: f.getTime()})
-	waitUntil(t, "spooled video is not a gap", func() bool { return len(describeWindow(330*time.Minute, 331*time.Minute)) == 0 })
+	waitUntil(t, "spooled video is not a gap", func() bool {
+		return len(describeWindow(330*time.Minute, 331*time.Minute)) == 0
+	})
 }
 
 func TestUnreachableVideoFailsInsteadOfBeingLeftOut(t *testing.T) {
@@ -100,12 +106,15 @@ func TestUnreachableVideoFailsInsteadOfBeingLeftOut(t *testing.T) {
 	for _, stop := range f.stopRecord {
 		stop()
 	}
-	for _, path := range []string{"/cameras/a/segments", "/cameras/a/segments/1-1", "/cameras/a/video.mp4", "/cameras/a/video.m3u8", "/alerts"} {
+	for _, path := range []string{
+		"/cameras/a/segments", "/cameras/a/segments/1-1", "/cameras/a/video.mp4", "/cameras/a/video.m3u8", "/alerts",
+	} {
 		response := f.get(path)
 		require.Equal(t, http.StatusServiceUnavailable, response.status, path)
 		require.NotEmpty(t, response.header.Get("Retry-After"))
 	}
-	require.Equal(t, []string{"0s 2s unavailable"}, f.describeGaps(start, apiclient.BuildRangeQuery(start.Std(), start.Add(time.Second).Std())))
+	require.Equal(t, []string{"0s 2s unavailable"},
+		f.describeGaps(start, apiclient.BuildRangeQuery(start.Std(), start.Add(time.Second).Std())))
 }
 
 func TestRemovedCameraKeepsItsVideoAndHolds(t *testing.T) {
@@ -118,7 +127,9 @@ func TestRemovedCameraKeepsItsVideoAndHolds(t *testing.T) {
 	require.Equal(t, http.StatusOK, f.get("/cameras/a/video.mp4").status)
 
 	require.Equal(t, http.StatusOK, f.send(getAdminToken(), http.MethodHead, "/cameras/a/video.mp4", "").status)
-	hold, err := f.client.CreateHold(t.Context(), "a", api.HoldRequest{Start: admission.Std(), End: admission.Add(time.Minute).Std(), Reason: "case 7"})
+	hold, err := f.client.CreateHold(t.Context(), "a", api.HoldRequest{
+		Start: admission.Std(), End: admission.Add(time.Minute).Std(), Reason: "case 7",
+	})
 	require.NoError(t, err)
 	holds, err := f.client.ListHolds(t.Context(), "")
 	require.NoError(t, err)

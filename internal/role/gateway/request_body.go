@@ -16,7 +16,8 @@ func prepareBody(writer *responseWriter, httpRequest *http.Request) *http.Reques
 		return httpRequest
 	}
 	_ = writer.controller.SetReadDeadline(time.Now().Add(bodyReadTimeout)) // fails only on a closed connection
-	prepared := *httpRequest                                               // net/http inspects the type of the original Body
+	// net/http inspects the type of the original Body
+	prepared := *httpRequest
 	prepared.Header.Set("Content-Type", "application/json")
 	prepared.Body = io.NopCloser(transform.NewReader(httpRequest.Body, unicode.BOMOverride(transform.Nop)))
 	return &prepared

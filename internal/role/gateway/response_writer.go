@@ -23,7 +23,9 @@ type responseWriter struct {
 }
 
 func newResponseWriter(writer http.ResponseWriter, writeTimeout time.Duration) *responseWriter {
-	return &responseWriter{ResponseWriter: writer, controller: http.NewResponseController(writer), writeTimeout: writeTimeout}
+	return &responseWriter{
+		ResponseWriter: writer, controller: http.NewResponseController(writer), writeTimeout: writeTimeout,
+	}
 }
 
 // Unwrap lets http.ResponseController reach the connection.

@@ -29,12 +29,16 @@ func (s *server) revokeNode(call *request, input *revokeNodeInput) (*noContent, 
 	}
 	switch node, isRegistered := s.control.GetNode(input.Name); {
 	case !isRegistered && !input.Unregistered:
-		return nil, newProblem(http.StatusNotFound, "node %q does not exist: use a name from GET /status, or add unregistered=true", input.Name)
+		return nil, newProblem(http.StatusNotFound,
+			"node %q does not exist: use a name from GET /status, or add unregistered=true", input.Name)
 	case input.Name == s.env.Config.Name:
-		return nil, newProblem(http.StatusConflict, "node %q is the gateway that received this request: send it to another gateway", input.Name)
+		return nil, newProblem(http.StatusConflict,
+			"node %q is the gateway that received this request: send it to another gateway", input.Name)
 	// An etcd member could be elected as a leader to which no node connects.
-	case node.Role == cluster.RoleControl && node.State != cluster.NodeRemoved && node.State != cluster.NodeDecommissioning:
-		return nil, newProblem(http.StatusConflict, "control node %q is %s: run `faircam decommission %[1]s` first", node.Name, node.State)
+	case node.Role == cluster.RoleControl && node.State != cluster.NodeRemoved &&
+		node.State != cluster.NodeDecommissioning:
+		return nil, newProblem(http.StatusConflict, "control node %q is %s: run `faircam decommission %[1]s` first",
+			node.Name, node.State)
 	}
 	return nil, s.control.RevokeNode(call, input.Name)
 }

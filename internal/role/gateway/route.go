@@ -97,7 +97,9 @@ func addRoute[Input, Output any](s *server, declaration route, handle func(*requ
 // looks complete.
 func addStreamRoute[Input any](s *server, declaration route, contentType string, handle func(*request, *Input) error) {
 	operation := s.buildOperation(&declaration)
-	operation.Responses = map[string]*huma.Response{"200": {Description: "OK", Content: map[string]*huma.MediaType{contentType: {}}}}
+	operation.Responses = map[string]*huma.Response{
+		"200": {Description: "OK", Content: map[string]*huma.MediaType{contentType: {}}},
+	}
 	huma.Register(s.api, operation, func(ctx context.Context, input *Input) (*huma.StreamResponse, error) {
 		call := ctx.Value(requestKey{}).(*request)
 		return &huma.StreamResponse{Body: func(huma.Context) {
@@ -124,7 +126,9 @@ func (s *server) buildOperation(declaration *route) huma.Operation {
 		OperationID: declaration.id, Method: declaration.method, Path: declaration.path, Summary: declaration.summary,
 		Tags:          []string{strings.Split(declaration.path, "/")[1]},
 		DefaultStatus: declaration.status, MaxBodyBytes: declaration.maxBodyBytes, BodyReadTimeout: bodyReadTimeout,
-		Middlewares: huma.Middlewares{func(ctx huma.Context, next func(huma.Context)) { s.serveRoute(declaration, ctx, next) }},
+		Middlewares: huma.Middlewares{func(ctx huma.Context, next func(huma.Context)) {
+			s.serveRoute(declaration, ctx, next)
+		}},
 	}
 	if !declaration.public {
 		operation.Security = []map[string][]string{{bearerSchemeName: {string(declaration.role)}}}
@@ -135,7 +139,9 @@ func (s *server) buildOperation(declaration *route) huma.Operation {
 // serveRoute authorizes a call before its parameters or its body are read.
 func (s *server) serveRoute(declaration *route, ctx huma.Context, next func(huma.Context)) {
 	httpRequest, writer := humago.Unwrap(ctx)
-	call := &request{Context: httpRequest.Context(), route: declaration, httpRequest: httpRequest, writer: writer.(*responseWriter)}
+	call := &request{
+		Context: httpRequest.Context(), route: declaration, httpRequest: httpRequest, writer: writer.(*responseWriter),
+	}
 	startTime := time.Now()
 	call.writer.beforeHeader = func(status int) {
 		s.auditor.recordCall(call, status)

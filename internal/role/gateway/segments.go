@@ -18,8 +18,9 @@ func (s *server) addSegmentRoutes() {
 		summary: "List the acknowledged segments that overlap an interval, in order",
 	}, s.listSegments)
 	addStreamRoute(s, route{
-		id: "read_segment", method: http.MethodGet, path: "/cameras/{id}/segments/{segment_id}", role: auth.RoleViewer, auditsView: true,
-		summary: "Read a segment's bytes, in which the camera's NAL units are unchanged",
+		id: "read_segment", method: http.MethodGet, path: "/cameras/{id}/segments/{segment_id}", role: auth.RoleViewer,
+		auditsView: true,
+		summary:    "Read a segment's bytes, in which the camera's NAL units are unchanged",
 	}, "application/octet-stream", s.readSegment)
 }
 
@@ -55,7 +56,9 @@ func (s *server) listSegments(call *request, input *cameraListInput) (*jsonReply
 	if next != 0 {
 		page.NextCursor = encodeCursor(call, next)
 	}
-	return replyWithPage(page, func(info videolog.SegmentInfo) api.Segment { return convertSegment(info.Header, info.Machines) })
+	return replyWithPage(page, func(info videolog.SegmentInfo) api.Segment {
+		return convertSegment(info.Header, info.Machines)
+	})
 }
 
 type readSegmentInput struct {

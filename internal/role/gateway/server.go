@@ -131,7 +131,9 @@ func newAPIConfig() huma.Config {
 	// The documentation page loads scripts from the internet, and the hook adds $schema to replies.
 	config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", nil
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{
-		bearerSchemeName: {Type: "http", Scheme: "bearer", Description: "An API token. Each operation lists the lowest role that may call it."},
+		bearerSchemeName: {
+			Type: "http", Scheme: "bearer", Description: "An API token. Each operation lists the lowest role that may call it.",
+		},
 	}
 	return config
 }
@@ -145,14 +147,16 @@ func (s *server) ServeHTTP(output http.ResponseWriter, httpRequest *http.Request
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Referrer-Policy", "same-origin")
 	if err := s.crossOrigin.Check(httpRequest); err != nil {
-		writeProblem(writer, newProblem(http.StatusForbidden, "%v: call the API from the console's own origin or outside a browser", err))
+		writeProblem(writer,
+			newProblem(http.StatusForbidden, "%v: call the API from the console's own origin or outside a browser", err))
 		return
 	}
 	// HTTP/2 carries many requests on one connection, so the limit on connections does not bound them.
 	client := clientKey{address: (&request{httpRequest: httpRequest}).getClientAddress()}
 	if !s.requestSlots.acquireSlot(client) {
 		writeProblem(writer, newProblem(http.StatusServiceUnavailable,
-			"this gateway runs at most %d requests, and three quarters of them for one address: retry, use another gateway or raise --api-max-connections",
+			"this gateway runs at most %d requests, and three quarters of them for one address: retry, use another gateway "+
+				"or raise --api-max-connections",
 			s.config.APIMaxConnections))
 		return
 	}
@@ -163,16 +167,19 @@ func (s *server) ServeHTTP(output http.ResponseWriter, httpRequest *http.Request
 func (s *server) serveUnknownRoute(writer http.ResponseWriter, httpRequest *http.Request) {
 	var allowedMethods []string
 	for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodPost, http.MethodDelete} {
-		if _, pattern := s.mux.Handler(&http.Request{Method: method, URL: httpRequest.URL}); strings.HasPrefix(pattern, method) {
+		if _, pattern := s.mux.Handler(&http.Request{Method: method, URL: httpRequest.URL}); strings.HasPrefix(pattern,
+			method) {
 			allowedMethods = append(allowedMethods, method)
 		}
 	}
 	if allowed := strings.Join(allowedMethods, ", "); allowed != "" {
 		writer.Header().Set("Allow", allowed)
-		writeProblem(writer, newProblem(http.StatusMethodNotAllowed, "path %.200q has no method %.20s: use %s", httpRequest.URL.Path, httpRequest.Method, allowed))
+		writeProblem(writer, newProblem(http.StatusMethodNotAllowed, "path %.200q has no method %.20s: use %s",
+			httpRequest.URL.Path, httpRequest.Method, allowed))
 		return
 	}
-	writeProblem(writer, newProblem(http.StatusNotFound, "path %.200q does not exist: see %s%s.json", httpRequest.URL.Path, api.BasePath, openAPIPath))
+	writeProblem(writer, newProblem(http.StatusNotFound, "path %.200q does not exist: see %s%s.json", httpRequest.URL.Path,
+		api.BasePath, openAPIPath))
 }
 
 // addMonitoringRoutes repeats the node's monitoring routes on the API port, for load balancers.
@@ -185,7 +192,8 @@ func (s *server) addMonitoringRoutes() {
 	declaration := &route{method: http.MethodGet, path: "/metrics", role: auth.RoleViewer, needsAllSites: true}
 	s.mux.HandleFunc(declaration.path, func(writer http.ResponseWriter, httpRequest *http.Request) {
 		if !IsLoopback(s.config.APIListen) {
-			if err := s.authorizeCall(&request{Context: httpRequest.Context(), route: declaration, httpRequest: httpRequest}); err != nil {
+			if err := s.authorizeCall(&request{Context: httpRequest.Context(), route: declaration,
+				httpRequest: httpRequest}); err != nil {
 				writeProblem(writer, convertError(err))
 				return
 			}

@@ -39,7 +39,9 @@ func (s *server) signIn(call *request, input *signInInput) (_ *jsonReply[api.Ses
 	case body.Username == "":
 		return nil, newFieldProblem("body.username", "", "send username and password, or token")
 	default:
-		attempt := auth.Login{User: normalizeUserName(body.Username), Password: body.Password, ClientAddress: call.getClientAddress()}
+		attempt := auth.Login{
+			User: normalizeUserName(body.Username), Password: body.Password, ClientAddress: call.getClientAddress(),
+		}
 		// An unknown name is not logged: it is often a password typed into the wrong field.
 		if _, err := s.auth.GetUser(attempt.User); err == nil {
 			call.auditDetail = "user " + attempt.User
@@ -74,9 +76,12 @@ type changePasswordInput struct {
 
 func (s *server) changePassword(call *request, input *changePasswordInput) (*noContent, error) {
 	if call.principal.User == "" {
-		return nil, newProblem(http.StatusConflict, "%s belongs to no user: use PUT /users/{name} to set a user's password", call.principal.Name)
+		return nil, newProblem(http.StatusConflict, "%s belongs to no user: use PUT /users/{name} to set a user's password",
+			call.principal.Name)
 	}
-	attempt := auth.Login{User: call.principal.User, Password: input.Body.CurrentPassword, ClientAddress: call.getClientAddress()}
+	attempt := auth.Login{
+		User: call.principal.User, Password: input.Body.CurrentPassword, ClientAddress: call.getClientAddress(),
+	}
 	err := s.auth.ChangePassword(call, attempt, input.Body.NewPassword)
 	if errors.Is(err, auth.ErrUnauthenticated) {
 		return nil, newFieldProblem("body.current_password", nil, "it is wrong: enter the current password")
@@ -97,5 +102,7 @@ func (s *server) setSessionCookie(call *request, value string) {
 }
 
 func convertPrincipal(principal auth.Principal) api.Session {
-	return api.Session{Name: principal.Name, User: principal.User, Role: string(principal.Role), Sites: formatSites(principal.Grant)}
+	return api.Session{
+		Name: principal.Name, User: principal.User, Role: string(principal.Role), Sites: formatSites(principal.Grant),
+	}
 }

@@ -36,7 +36,8 @@ type statusHistoryInput struct {
 	Points int `query:"points" default:"600" minimum:"1" maximum:"10000" doc:"The most samples to return. Merged samples keep the worst values."`
 }
 
-func (s *server) getStatusHistory(_ *request, input *statusHistoryInput) (*jsonReply[api.Page[api.StatusSample]], error) {
+func (s *server) getStatusHistory(_ *request, input *statusHistoryInput) (*jsonReply[api.Page[api.StatusSample]],
+	error) {
 	interval, err := input.parseInterval()
 	if err != nil {
 		return nil, err

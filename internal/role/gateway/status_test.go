@@ -27,7 +27,9 @@ func TestCoverageGroupsBySiteAndCause(t *testing.T) {
 	_, err := f.client.PutCameras(t.Context(), batch)
 	require.NoError(t, err)
 	for index, camera := range batch {
-		status := cluster.CameraStatus{Camera: camera.ID, State: cluster.CameraRecording, Analysis: cluster.LaneStatus{Healthy: index > 2}}
+		status := cluster.CameraStatus{
+			Camera: camera.ID, State: cluster.CameraRecording, Analysis: cluster.LaneStatus{Healthy: index > 2},
+		}
 		if index == 0 {
 			status.State = cluster.CameraSpooling
 		} else if camera.Site == "site-1" {
@@ -42,7 +44,9 @@ func TestCoverageGroupsBySiteAndCause(t *testing.T) {
 		return coverage.Cameras.Recording > 0
 	})
 	require.Equal(t, api.CameraCounts{Total: 80, Recording: 39, Analyzable: 80, Analyzed: 37}, coverage.Cameras)
-	require.Equal(t, []string{"site-1 camera_unreachable 40", "site-0 storage_unavailable 1", "site-0 analysis_unhealthy 2"},
+	require.Equal(t, []string{
+		"site-1 camera_unreachable 40", "site-0 storage_unavailable 1", "site-0 analysis_unhealthy 2",
+	},
 		convertSlice(coverage.Groups, func(group api.CoverageGroup) string {
 			return fmt.Sprint(group.Site, " ", group.Cause, " ", len(group.Cameras))
 		}))
@@ -70,15 +74,19 @@ func TestStatusAndHealthEventsFollowTheCluster(t *testing.T) {
 			return health.Kind == kind && health.Node == node && health.Healthy == healthy
 		})
 	}
-	_, capture := f.control.Connect(t, "capture-1", cluster.RoleCapture, controlclient.Options{Report: func() cluster.NodeReport {
-		return cluster.NodeReport{
-			Capture: &cluster.CaptureReport{MaxRecordingLag: 1234 * time.Millisecond}, Analysis: &cluster.AnalysisReport{SlowDetectNodes: []string{"detect-0"}},
-		}
-	}})
+	_, capture := f.control.Connect(t, "capture-1", cluster.RoleCapture,
+		controlclient.Options{Report: func() cluster.NodeReport {
+			return cluster.NodeReport{
+				Capture:  &cluster.CaptureReport{MaxRecordingLag: 1234 * time.Millisecond},
+				Analysis: &cluster.AnalysisReport{SlowDetectNodes: []string{"detect-0"}},
+			}
+		}})
 	receiveHealth("slow_detector", "detect-0", false)
 	require.False(t, f.getStatus().Healthy)
 	require.NoError(t, f.client.DrainNode(t.Context(), "capture-1"))
-	require.True(t, slices.ContainsFunc(f.getStatus().Nodes, func(node api.Node) bool { return node.Name == "capture-1" && node.State == "draining" }))
+	require.True(t, slices.ContainsFunc(f.getStatus().Nodes, func(node api.Node) bool {
+		return node.Name == "capture-1" && node.State == "draining"
+	}))
 
 	capture.Close()
 	receiveHealth("slow_detector", "detect-0", true)

@@ -16,7 +16,8 @@ func (s *server) addTokenRoutes() {
 		summary: "List API tokens without their secrets",
 	}, s.listTokens)
 	addRoute(s, route{
-		id: "create_token", method: http.MethodPost, path: "/tokens", role: auth.RoleAdmin, needsAllSites: true, status: http.StatusCreated,
+		id: "create_token", method: http.MethodPost, path: "/tokens", role: auth.RoleAdmin, needsAllSites: true,
+		status:  http.StatusCreated,
 		summary: "Create an API token; only this reply has its secret",
 	}, s.createToken)
 	addRoute(s, route{
@@ -76,7 +77,8 @@ func (s *server) revokeToken(call *request, input *revokeTokenInput) (*noContent
 		return nil, fmt.Errorf("%w: use an ID from GET /tokens", err)
 	}
 	if token.ID == auth.BootstrapTokenID && call.principal.GetTokenID() == token.ID {
-		return nil, newProblem(http.StatusConflict, "the bootstrap token cannot revoke itself: create another admin, and revoke it as that admin")
+		return nil, newProblem(http.StatusConflict,
+			"the bootstrap token cannot revoke itself: create another admin, and revoke it as that admin")
 	}
 	call.auditDetail = describeToken(token)
 	return nil, s.auth.RevokeToken(call, token.ID)
@@ -89,6 +91,7 @@ func describeToken(token auth.Token) string {
 func convertToken(token auth.Token) api.Token {
 	return api.Token{
 		ID: token.ID, Name: token.Name, User: token.User, Role: string(token.Role), Sites: formatSites(token.Grant),
-		CreatedBy: token.CreatedBy, CreatedAt: token.CreatedAt, ExpiresAt: api.ConvertOptionalTime(clock.FromStd(token.ExpiresAt)),
+		CreatedBy: token.CreatedBy, CreatedAt: token.CreatedAt,
+		ExpiresAt: api.ConvertOptionalTime(clock.FromStd(token.ExpiresAt)),
 	}
 }

@@ -56,16 +56,19 @@ type putUserInput struct {
 func (s *server) putUser(call *request, input *putUserInput) (*jsonReply[api.User], error) {
 	name, password := normalizeUserName(input.Name), input.Body.Password
 	if !userNamePattern.MatchString(name) {
-		return nil, newFieldProblem("path.name", input.Name, "use 1 to 64 letters, digits and . _ @ + -, starting with a letter or digit")
+		return nil, newFieldProblem("path.name", input.Name,
+			"use 1 to 64 letters, digits and . _ @ + -, starting with a letter or digit")
 	}
 	if password != nil && *password != "" && utf8.RuneCountInString(*password) < minPasswordLength {
-		return nil, newFieldProblem("body.password", nil, fmt.Sprintf("it is too short: use at least %d characters", minPasswordLength))
+		return nil, newFieldProblem("body.password", nil,
+			fmt.Sprintf("it is too short: use at least %d characters", minPasswordLength))
 	}
 	grant, err := parseGrant(input.Body.Role, input.Body.Sites)
 	if err != nil {
 		return nil, err
 	}
-	if call.auditDetail = describeGrant(grant); password != nil {
+	call.auditDetail = describeGrant(grant)
+	if password != nil {
 		call.auditDetail += ", password changed"
 	}
 	if err := s.control.SyncView(call); err != nil {
@@ -105,6 +108,7 @@ func formatSites(grant auth.Grant) []string { return append([]string{}, grant.Si
 
 func convertUser(user auth.User) api.User {
 	return api.User{
-		Name: user.Name, Role: string(user.Role), Sites: formatSites(user.Grant), HasPassword: user.PasswordHash != "", CreatedAt: user.CreatedAt,
+		Name: user.Name, Role: string(user.Role), Sites: formatSites(user.Grant), HasPassword: user.PasswordHash != "",
+		CreatedAt: user.CreatedAt,
 	}
 }

@@ -12,8 +12,9 @@ import (
 
 func (s *server) addVideoRoutes() {
 	addStreamRoute(s, route{
-		id: "export_video", method: http.MethodGet, path: "/cameras/{id}/video.mp4", role: auth.RoleViewer, acceptsLink: true, auditsView: true,
-		summary: "Stream an interval as one MP4 file, from the keyframe at or before start and across gaps",
+		id: "export_video", method: http.MethodGet, path: "/cameras/{id}/video.mp4", role: auth.RoleViewer, acceptsLink: true,
+		auditsView: true,
+		summary:    "Stream an interval as one MP4 file, from the keyframe at or before start and across gaps",
 	}, "video/mp4", s.writeVideo)
 }
 
@@ -38,7 +39,8 @@ func (s *server) parseVideoInterval(call *request, query RangeQuery) (clock.Inte
 	}
 	interval.Start = max(interval.Start, call.camera.AdmittedAt)
 	interval.End = max(min(interval.End, s.env.Clock.Now()), interval.Start)
-	if call.auditDetail = describeInterval(interval); interval.Start == interval.End {
+	call.auditDetail = describeInterval(interval)
+	if interval.Start == interval.End {
 		return interval, nil
 	}
 	return interval, call.checkLinkScope(interval)
@@ -68,7 +70,8 @@ func (s *server) streamVideo(call *request, interval clock.Interval, write func(
 		return nil // HEAD stops at the first byte
 	}
 	if errors.Is(err, mp4mux.ErrNoFrames) {
-		return newProblem(http.StatusNotFound, "camera %q has no video from %s: see GET /cameras/%[1]s/gaps for the cause, and choose another start and end",
+		return newProblem(http.StatusNotFound,
+			"camera %q has no video from %s: see GET /cameras/%[1]s/gaps for the cause, and choose another start and end",
 			call.camera.ID, describeInterval(interval))
 	}
 	return err

@@ -15,12 +15,16 @@ import (
 func TestPlaybacksThatStartTogetherStayWithinThePeakRate(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		const playbackCount, peakMbps = 40, 1000
-		s := &server{videoBandwidth: newBandwidthLimiter(1, bandwidthBurst), peakBandwidth: newBandwidthLimiter(peakMbps, peakBurst)}
+		s := &server{
+			videoBandwidth: newBandwidthLimiter(1, bandwidthBurst), peakBandwidth: newBandwidthLimiter(peakMbps, peakBurst),
+		}
 		start := time.Now()
 		var group sync.WaitGroup
 		for range playbackCount {
 			group.Go(func() {
-				call := &request{Context: t.Context(), httpRequest: &http.Request{}, writer: newResponseWriter(httptest.NewRecorder(), time.Second)}
+				call := &request{
+					Context: t.Context(), httpRequest: &http.Request{}, writer: newResponseWriter(httptest.NewRecorder(), time.Second),
+				}
 				_, err := s.newVideoWriter(call).Write(make([]byte, startupSize))
 				assert.NoError(t, err)
 			})

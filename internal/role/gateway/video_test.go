@@ -31,7 +31,8 @@ func (f *fixture) recordClip(encoderOptions string, framesPerSegment int) (clock
 }
 
 func (f *fixture) createLink(request api.PlaybackLinkRequest) api.PlaybackLink {
-	link, err := apiclient.Fetch[api.PlaybackLink](f.t.Context(), f.client, http.MethodPost, "/cameras/a/playback-links", nil, request)
+	link, err := apiclient.Fetch[api.PlaybackLink](f.t.Context(), f.client, http.MethodPost, "/cameras/a/playback-links",
+		nil, request)
 	require.NoError(f.t, err)
 	return link
 }
@@ -49,7 +50,9 @@ func TestFFmpegPlaysSignedLinksFromTheKeyframeAndAcrossAGap(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			start, checksums := f.recordClip(test.encoderOptions, test.framesPerSegment)
-			link := f.createLink(api.PlaybackLinkRequest{Start: new(start.Add(1900 * time.Millisecond).Std()), End: new(start.Add(7 * time.Second).Std())})
+			link := f.createLink(api.PlaybackLinkRequest{
+				Start: new(start.Add(1900 * time.Millisecond).Std()), End: new(start.Add(7 * time.Second).Std()),
+			})
 			for _, url := range []string{link.MP4URL, link.HLSURL} {
 				decoded, _ := mediatest.DecodeFile(t, url)
 				require.Equal(t, slices.Concat(checksums[25:100], checksums[150:175]), decoded, url)
@@ -62,7 +65,8 @@ func TestMP4StartsAtTheLastKeyframeOfASegment(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	start, checksums := f.recordClip(mediatest.H264, 100)
-	response := f.get(fmt.Sprintf("/cameras/a/video.mp4?start=%s&end=%s", start.Add(2*time.Second), start.Add(2400*time.Millisecond)))
+	response := f.get(fmt.Sprintf("/cameras/a/video.mp4?start=%s&end=%s", start.Add(2*time.Second),
+		start.Add(2400*time.Millisecond)))
 	decoded, _ := mediatest.DecodeBytes(t, []byte(response.body))
 	require.Equal(t, checksums[50:60], decoded)
 }
@@ -76,7 +80,8 @@ func TestLinkReadsOnlyItsCameraAndIntervalUntilItExpires(t *testing.T) {
 	url := f.createLink(api.PlaybackLinkRequest{Start: new(start.Std()), End: new(end.Std()), TTLSeconds: 600}).MP4URL
 	require.Equal(t, http.StatusOK, f.getLink(url).status)
 	for _, edit := range [][2]string{
-		{"/cameras/a/", "/cameras/b/"}, {"start=" + start.String(), "start="}, {"end=" + end.String(), "end="}, {"video.mp4", "live.m3u8"},
+		{"/cameras/a/", "/cameras/b/"}, {"start=" + start.String(), "start="}, {"end=" + end.String(), "end="},
+		{"video.mp4", "live.m3u8"},
 	} {
 		require.Equal(t, http.StatusForbidden, f.getLink(strings.Replace(url, edit[0], edit[1], 1)).status, edit)
 	}
@@ -98,7 +103,9 @@ func TestLivePlaylistKeepsItsNumberingAcrossEpochsAndGaps(t *testing.T) {
 	f.advanceClock(time.Minute)
 	f.recordFrames("a", newOpaqueFrames(start.Add(13*time.Second), 10*time.Second, 100), 25)
 	playlist := f.getLink(path).body
-	require.Equal(t, []int{13, 1, 0}, []int{strings.Count(playlist, "#EXTINF"), strings.Count(playlist, "DISCONTINUITY\n"), strings.Count(playlist, "ENDLIST")})
+	require.Equal(t, []int{13, 1, 0}, []int{
+		strings.Count(playlist, "#EXTINF"), strings.Count(playlist, "DISCONTINUITY\n"), strings.Count(playlist, "ENDLIST"),
+	})
 
 	f.recordFrames("a", newOpaqueFrames(start.Add(23*time.Second), 35*time.Second, 100), 25)
 	playlist = f.getLink(path).body

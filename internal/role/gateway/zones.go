@@ -48,7 +48,8 @@ func (s *server) disarmZone(call *request, input *disarmInput) (*jsonReply[api.D
 
 func (s *server) setDisarmedUntil(call *request, zone int, until clock.Time) error {
 	if lastIndex := max(len(call.camera.Spec.Zones)-1, 0); zone > lastIndex {
-		return newFieldProblem("path.zone", zone, fmt.Sprintf("camera %q has no such zone: use an index from 0 to %d", call.camera.ID, lastIndex))
+		return newFieldProblem("path.zone", zone, fmt.Sprintf("camera %q has no such zone: use an index from 0 to %d",
+			call.camera.ID, lastIndex))
 	}
 	return s.control.DisarmZone(call, call.camera.ID, zone, until)
 }

@@ -40,7 +40,8 @@ func (r *role) serveMeasurementRequests(ctx context.Context, control *controlcli
 		if !control.IsDiskMeasurementRequested() {
 			continue
 		}
-		r.env.Logger.Info("measuring the sustained disk write rate", "duration", controlclient.DiskMeasurementDuration.String())
+		r.env.Logger.Info("measuring the sustained disk write rate", "duration",
+			controlclient.DiskMeasurementDuration.String())
 		measured := r.store.MeasureSustainedBandwidth(ctx, controlclient.DiskMeasurementDuration)
 		if measured == 0 {
 			continue

@@ -30,7 +30,8 @@ type testCluster struct {
 }
 
 // startCluster starts cameras with a mean of meanMbps, of which every tenth is four times the rest.
-func startCluster(t testing.TB, options launcher.Options, recordCount, cameraCount int, meanMbps float64, recordArgs ...string) *testCluster {
+func startCluster(t testing.TB, options launcher.Options, recordCount, cameraCount int, meanMbps float64,
+	recordArgs ...string) *testCluster {
 	options.EnableFaultInjection = true
 	options.Nodes = launcher.NodeCounts{Control: 1, Capture: 2, Record: recordCount, Detect: 1, Gateway: 1}.BuildSpecs()
 	for index, spec := range options.Nodes {
@@ -41,7 +42,8 @@ func startCluster(t testing.TB, options launcher.Options, recordCount, cameraCou
 	c := &testCluster{Cluster: launchertest.StartCluster(t, options), t: t, start: time.Now()}
 	configs := simulator.NewDemoCameras(cameraCount)
 	for index := range configs {
-		if configs[index].Main.BitrateMbps = meanMbps / 1.3; index%10 == 0 {
+		configs[index].Main.BitrateMbps = meanMbps / 1.3
+		if index%10 == 0 {
 			configs[index].Main.BitrateMbps *= 4
 		}
 	}
@@ -49,7 +51,9 @@ func startCluster(t testing.TB, options launcher.Options, recordCount, cameraCou
 	require.NoError(t, err)
 	t.Cleanup(cameras.Close)
 	for _, camera := range cameras.ListCameras() {
-		_, err := c.API.PutCamera(t.Context(), camera.ID, api.CameraSpec{MainURL: camera.MainURL, BitrateMbps: camera.Config.Main.BitrateMbps})
+		_, err := c.API.PutCamera(t.Context(), camera.ID, api.CameraSpec{
+			MainURL: camera.MainURL, BitrateMbps: camera.Config.Main.BitrateMbps,
+		})
 		require.NoError(t, err)
 		c.cameraIDs = append(c.cameraIDs, camera.ID)
 	}
@@ -170,7 +174,8 @@ func TestHeldVideoIsRepairedAfterItsRetentionAndSurvivesAFullDisk(t *testing.T) 
 func BenchmarkRepairUnderLoad(b *testing.B) {
 	for _, megabytesPerSecond := range []int{50, 150, 1000} {
 		b.Run(fmt.Sprintf("%dMB", megabytesPerSecond), func(b *testing.B) {
-			c := startCluster(b, launcher.Options{DiskQuota: 40e9}, 8, 300, 4, fmt.Sprintf("--repair-rate=%dMB", megabytesPerSecond))
+			c := startCluster(b, launcher.Options{DiskQuota: 40e9}, 8, 300, 4,
+				fmt.Sprintf("--repair-rate=%dMB", megabytesPerSecond))
 			segments := c.recordFor(15 * time.Second)
 			start := time.Now()
 			b.ReportMetric(c.watchLag(func(api.Repair) bool { return time.Since(start) > 3*time.Second }), "lag-before-ms")

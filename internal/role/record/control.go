@@ -18,7 +18,8 @@ const (
 )
 
 // followControl applies changes of the view, and publishes changes of capacity, until ctx ends.
-func (r *role) followControl(ctx context.Context, control *controlclient.Client, replicaReady <-chan struct{}, bandwidths <-chan float64) {
+func (r *role) followControl(ctx context.Context, control *controlclient.Client, replicaReady <-chan struct{},
+	bandwidths <-chan float64) {
 	subscription := control.Subscribe()
 	defer subscription.Close()
 	ticker := time.NewTicker(capacityCheckInterval)
@@ -40,7 +41,8 @@ func (r *role) followControl(ctx context.Context, control *controlclient.Client,
 			published.DiskBytesPerSecond = r.bytesPerSecond
 			control.SetCapacity(published)
 		case <-ticker.C:
-			if current := r.getCapacity(); math.Abs(float64(current.DiskBytes-published.DiskBytes)) > capacityTolerance*float64(published.DiskBytes) {
+			if current := r.getCapacity(); math.Abs(float64(current.DiskBytes-published.DiskBytes)) > capacityTolerance*float64(
+				published.DiskBytes) {
 				published = current
 				control.SetCapacity(current)
 			}

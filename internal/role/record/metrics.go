@@ -35,7 +35,10 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 			{"written_segments_total", "Segments committed to volumes.", float64(disk.WrittenSegments)},
 			{"write_errors_total", "Commits that failed or hung.", float64(disk.WriteErrors)},
 			{"read_bytes_total", "Segment bytes read from the disk.", float64(disk.ReadBytes)},
-			{"cached_read_bytes_total", "Segment bytes served from memory to readers of live video.", float64(disk.CachedReadBytes)},
+			{
+				"cached_read_bytes_total", "Segment bytes served from memory to readers of live video.",
+				float64(disk.CachedReadBytes),
+			},
 			{"scrubbed_bytes_total", "Segment bytes read by the scrubber.", float64(disk.ScrubbedBytes)},
 			{"corruptions_total", "Checksum mismatches, read errors and missing volumes.", float64(disk.Corruptions)},
 			{"expired_bytes_total", "Bytes deleted at the end of their retention.", float64(disk.ExpiredBytes)},
@@ -44,7 +47,10 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 	}
 	report := c.role.getRepairReport()
 	sendSamples(output, "faircam_repair_", nil, []sample{
-		{"single_copy_bytes", "Acknowledged video whose only reachable copy is on this node.", float64(report.SingleCopyBytes)},
+		{
+			"single_copy_bytes", "Acknowledged video whose only reachable copy is on this node.",
+			float64(report.SingleCopyBytes),
+		},
 		{"pending_bytes", "Video that this node has yet to copy.", float64(report.PendingBytes)},
 		{"copied_bytes", "Video copied in the current or latest repair.", float64(report.CopiedBytes)},
 		{"time_left_seconds", "Estimated time until nothing is pending.", report.TimeLeft.Seconds()},
@@ -57,7 +63,8 @@ func sendSamples(output chan<- prometheus.Metric, prefix string, labels promethe
 		if strings.HasSuffix(current.name, "_total") {
 			valueType = prometheus.CounterValue
 		}
-		output <- prometheus.MustNewConstMetric(prometheus.NewDesc(prefix+current.name, current.help, nil, labels), valueType, current.value)
+		output <- prometheus.MustNewConstMetric(prometheus.NewDesc(prefix+current.name, current.help, nil, labels), valueType,
+			current.value)
 	}
 }
 

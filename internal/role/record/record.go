@@ -55,7 +55,8 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	}
 	defer r.closeWithTimeout("volume store", r.store)
 	r.bytesPerSecond = r.measureBandwidth(ctx)
-	control, err := controlclient.Connect(ctx, env, controlclient.Options{Capacity: r.getCapacity(), Report: r.newReporter(ctx)})
+	control, err := controlclient.Connect(ctx, env,
+		controlclient.Options{Capacity: r.getCapacity(), Report: r.newReporter(ctx)})
 	if err != nil {
 		return err
 	}
@@ -73,7 +74,8 @@ func (r *role) openStore() (err error) {
 	r.store, err = volume.Open(volume.Options{
 		Directories: directories, QuotaBytes: int64(r.config.DiskQuota),
 		CommitInterval: r.config.CommitInterval, ScrubPeriod: r.config.ScrubPeriod, DiskFailureTimeout: r.config.RepairDelay,
-		Scheduler: r.env.Config.Scheduler, FS: fileSystem, Now: r.env.Clock.Now, Logger: r.env.Logger, LockDirectory: lockDisk,
+		Scheduler: r.env.Config.Scheduler, FS: fileSystem, Now: r.env.Clock.Now, Logger: r.env.Logger,
+		LockDirectory: lockDisk,
 	})
 	if err != nil {
 		return fmt.Errorf("--disk %s: %w", strings.Join(directories, ","), err)

@@ -42,7 +42,10 @@ func TestInvalidFlagsAreNamedInTheError(t *testing.T) {
 func TestReportSumsDisksAndRaisesOneAlarmPerCondition(t *testing.T) {
 	report := summarizeDisks([]volume.DiskStatus{
 		{Directory: "/a", UsedBytes: 1, LimitBytes: 10, OldestVideo: 7, CommitLatency: time.Millisecond},
-		{Directory: "/b", UsedBytes: 2, LimitBytes: 10, IsSlow: true, Failure: &fs.PathError{Op: "sync", Path: "/b/1.volume", Err: syscall.EIO}},
+		{
+			Directory: "/b", UsedBytes: 2, LimitBytes: 10, IsSlow: true,
+			Failure: &fs.PathError{Op: "sync", Path: "/b/1.volume", Err: syscall.EIO},
+		},
 		{Directory: "/c", UsedBytes: 4, LimitBytes: 10, OldestVideo: 5, HeldBytes: 3, CommitLatency: time.Second},
 	})
 	require.Equal(t, cluster.RecordReport{

@@ -22,7 +22,9 @@ func (r *role) newReporter(ctx context.Context) func() cluster.NodeReport {
 			}
 		}
 		report.Repair, report.MeasuresBandwidth = r.getRepairReport(), r.config.DiskBandwidth == 0
-		return cluster.NodeReport{Stopping: ctx.Err() != nil, Evacuated: events != nil && events.IsEvacuated(), Record: &report}
+		return cluster.NodeReport{
+			Stopping: ctx.Err() != nil, Evacuated: events != nil && events.IsEvacuated(), Record: &report,
+		}
 	}
 }
 
@@ -61,10 +63,12 @@ func listAlarms(disk volume.DiskStatus) (alarms []string) {
 		raise("is saturated: set --disk-bandwidth to 60%% of its sustained write rate, and add disks or remove cameras")
 	}
 	if disk.IsFull {
-		raise("is full, so its oldest unheld video is deleted before its retention ends: add space, shorten the retention or remove cameras")
+		raise("is full, so its oldest unheld video is deleted before its retention ends: add space, shorten the " +
+			"retention or remove cameras")
 	}
 	if !disk.LastCorruptionAt.IsZero() && time.Since(disk.LastCorruptionAt) < time.Hour {
-		raise("returned corrupt data in the last hour, which repair replaces from the other copy: replace the disk if this recurs")
+		raise("returned corrupt data in the last hour, which repair replaces from the other copy: replace the disk if " +
+			"this recurs")
 	}
 	return alarms
 }

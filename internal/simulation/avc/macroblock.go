@@ -175,7 +175,8 @@ func (m *macroblock) writeLayer(writer *bitWriter, sliceType SliceType) {
 func (m *macroblock) writeACBlock(writer *bitWriter, componentIndex, x, y int) {
 	source := &m.components[componentIndex]
 	levels := source.acLevels[y*source.blocksPerRow+x][1:]
-	m.coded.levelCounts[componentIndex][y][x] = writeResidualBlock(writer, levels, m.predictLevelCount(componentIndex, x, y))
+	m.coded.levelCounts[componentIndex][y][x] = writeResidualBlock(writer, levels,
+		m.predictLevelCount(componentIndex, x, y))
 }
 
 // predictLevelCount returns nC (section 9.2.1) for the block at column x and row y.

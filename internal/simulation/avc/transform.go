@@ -6,7 +6,10 @@ type block [16]int
 var (
 	zigzagOrder = [16]int{0, 1, 4, 8, 5, 2, 3, 6, 9, 12, 13, 10, 7, 11, 14, 15}
 	// The scales are indexed by QP%6, then by the number of odd coordinates of the coefficient.
-	quantizationScales   = [6][3]int{{13107, 8066, 5243}, {11916, 7490, 4660}, {10082, 6554, 4194}, {9362, 5825, 3647}, {8192, 5243, 3355}, {7282, 4559, 2893}}
+	quantizationScales = [6][3]int{
+		{13107, 8066, 5243}, {11916, 7490, 4660}, {10082, 6554, 4194}, {9362, 5825, 3647}, {8192, 5243, 3355},
+		{7282, 4559, 2893},
+	}
 	dequantizationScales = [6][3]int{{10, 13, 16}, {11, 14, 18}, {13, 16, 20}, {14, 18, 23}, {16, 20, 25}, {18, 23, 29}}
 	// highChromaQuantizers is table 8-15 from QP 30.
 	highChromaQuantizers = [...]int{29, 30, 31, 32, 32, 33, 34, 34, 35, 35, 36, 36, 37, 37, 37, 38, 38, 38, 39, 39, 39, 39}
@@ -62,7 +65,8 @@ func quantizeCoefficient(coefficient, scale, shift int) int {
 
 // quantizeAC returns the AC levels in zigzag order from index 1, and the dequantized coefficients.
 func quantizeAC(coefficients block, quantizer int) (levels, dequantized block) {
-	if coefficients[0] = 0; coefficients == (block{}) {
+	coefficients[0] = 0
+	if coefficients == (block{}) {
 		return levels, dequantized
 	}
 	forwardScales, inverseScales := quantizationScales[quantizer%6], dequantizationScales[quantizer%6]

@@ -43,7 +43,8 @@ func decodeFrames(t *testing.T, frames []Frame) [][]byte {
 			stream.Write(nalUnit)
 		}
 	}
-	decoder := exec.CommandContext(t.Context(), "ffmpeg", "-v", "warning", "-xerror", "-err_detect", "+bitstream+buffer+explode+careful+compliant",
+	decoder := exec.CommandContext(t.Context(), "ffmpeg", "-v", "warning", "-xerror", "-err_detect",
+		"+bitstream+buffer+explode+careful+compliant",
 		"-f", "h264", "-i", "-", "-fps_mode", "passthrough", "-f", "rawvideo", "-")
 	decoder.Stdin, decoder.Stderr = &stream, &messages
 	output, err := decoder.Output()
@@ -90,9 +91,11 @@ func TestDecodedPicturesMatchTheScene(t *testing.T) {
 				if frame.GetReorderOffset() < 0 {
 					continue // A B-frame is a blend of its references.
 				}
-				expected, picture := []*image.YCbCr{background, first, second}[frame.Figure], decoded[frameIndex+frame.GetReorderOffset()]
+				expected, picture := []*image.YCbCr{background, first, second}[frame.Figure],
+					decoded[frameIndex+frame.GetReorderOffset()]
 				for _, region := range []image.Rectangle{image.Rect(0, 20, size.Width, size.Height), firstRegion, secondRegion} {
-					require.Greater(t, measurePSNR(picture, size.Width, expected, region), testCase.minPSNR, "frame %d, region %v", frameIndex, region)
+					require.Greater(t, measurePSNR(picture, size.Width, expected, region), testCase.minPSNR, "frame %d, region %v",
+						frameIndex, region)
 				}
 			}
 		})
@@ -146,7 +149,8 @@ func BenchmarkVerifyFrame(b *testing.B) {
 	generator, totalSize := NewGenerator(1), 0
 	var gop [][]byte
 	for _, frame := range buildFrames(Format{Height: 720, SliceCount: 1}, 0, 25, make([]int, 25)) {
-		if frame.Size, frame.SecondChanged = 12_820, false; frame.GOPIndex == 0 {
+		frame.Size, frame.SecondChanged = 12_820, false
+		if frame.GOPIndex == 0 {
 			frame.Size *= 15
 		}
 		gop, totalSize = append(gop, generator.AppendFrame(nil, &frame, true)), totalSize+frame.Size

@@ -69,7 +69,9 @@ func (f *Frame) GetReorderOffset() int {
 }
 
 func (f *Frame) getCounters() avc.Counters {
-	counters := avc.Counters{FrameNumber: f.GOPIndex, OrderCount: 2 * (f.GOPIndex + f.GetReorderOffset()), IDRParity: int(f.Sequence % 2)}
+	counters := avc.Counters{
+		FrameNumber: f.GOPIndex, OrderCount: 2 * (f.GOPIndex + f.GetReorderOffset()), IDRParity: int(f.Sequence % 2),
+	}
 	if f.Format.BFrames && f.GOPIndex > 0 {
 		counters.FrameNumber = 1 + (f.GOPIndex+1)/BFrameGroupSize // the number of earlier reference frames
 	}
@@ -97,7 +99,8 @@ func (f *Frame) buildMarker(box [4]float64) marker.Marker {
 func decodeFrame(source marker.Marker) (Frame, error) {
 	recipe := source.Recipe
 	frame := Frame{
-		CameraHash: source.CameraHash, Substream: source.Substream, Sequence: source.Sequence, CaptureTime: source.CaptureTime,
+		CameraHash: source.CameraHash, Substream: source.Substream, Sequence: source.Sequence,
+		CaptureTime:    source.CaptureTime,
 		Format:         Format{Height: int(recipe[1]) * 90, SliceCount: int(recipe[3]), BFrames: recipe[0]&flagBFrames != 0},
 		Size:           int(recipe[5]) | int(recipe[6])<<8 | int(recipe[7])<<16,
 		GOPIndex:       int(recipe[8]) | int(recipe[9])<<8,
@@ -105,7 +108,8 @@ func decodeFrame(source marker.Marker) (Frame, error) {
 		PreviousFigure: int(recipe[4]),
 		SecondChanged:  recipe[0]&flagSecondChanged != 0,
 	}
-	if quantizers[frame.Format.Height] == 0 || frame.Format.SliceCount == 0 || max(frame.Figure, frame.PreviousFigure) > FigureCount {
+	if quantizers[frame.Format.Height] == 0 || frame.Format.SliceCount == 0 ||
+		max(frame.Figure, frame.PreviousFigure) > FigureCount {
 		return Frame{}, fmt.Errorf("frame %d has the invalid recipe %x", source.Sequence, recipe)
 	}
 	return frame, nil

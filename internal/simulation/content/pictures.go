@@ -57,7 +57,9 @@ func getPictureSet(format Format, cameraHash uint64) *pictureSet {
 	key := pictureSetKey{format, int(cameraHash % uint64(scene.VariantCount))}
 	load, ok := pictureSets.Load(key)
 	if !ok {
-		load, _ = pictureSets.LoadOrStore(key, sync.OnceValue(func() *pictureSet { return encodePictureSet(format, key.variant) }))
+		load, _ = pictureSets.LoadOrStore(key, sync.OnceValue(func() *pictureSet {
+			return encodePictureSet(format, key.variant)
+		}))
 	}
 	return load.(func() *pictureSet)()
 }
@@ -78,7 +80,8 @@ func encodePictureSet(format Format, variant int) *pictureSet {
 	for figure, picture := range pictures {
 		region, width, height := regions[figure], float64(encoder.Width), float64(encoder.Height)
 		set.boxes[figure] = [4]float64{
-			float64(region.Min.X) / width, float64(region.Min.Y) / height, float64(region.Dx()) / width, float64(region.Dy()) / height,
+			float64(region.Min.X) / width, float64(region.Min.Y) / height, float64(region.Dx()) / width,
+			float64(region.Dy()) / height,
 		}
 		set.keyframes[figure] = format.encodeSlices(picture, avc.SliceIDR, picture.Rect)
 		for previousFigure, previousRegion := range regions {

@@ -143,7 +143,8 @@ func AppendEscaped(buffer, payload []byte) []byte {
 			buffer, zeroCount = append(buffer, 3), 0
 		}
 		buffer = append(buffer, value)
-		if zeroCount++; value != 0 {
+		zeroCount++
+		if value != 0 {
 			zeroCount = 0
 		}
 	}

@@ -80,7 +80,8 @@ func (t *Track) AppendFrame(buffer, frameData []byte, timestamp uint32) []byte {
 	remainingSize, aggregateOffset := len(frameData), -1
 	for nalUnit := range media.NALUnits(frameData) {
 		boundary := EndOfNALUnit
-		if remainingSize -= 4 + len(nalUnit); remainingSize == 0 {
+		remainingSize -= 4 + len(nalUnit)
+		if remainingSize == 0 {
 			boundary = EndOfFrame
 		}
 		if aggregateOffset >= 0 && len(buffer)-aggregateOffset-interleavedHeaderSize+2+len(nalUnit) > t.PacketSize {
@@ -135,7 +136,9 @@ func (t *Track) appendFragments(buffer, nalUnit []byte, timestamp uint32, flags 
 func (t *Track) AppendSenderReport(buffer []byte, wallTime time.Time, timestamp uint32) []byte {
 	buffer = append(buffer, '$', t.Channel+1, 0, 44, 0x80, 200, 0, 6)
 	fraction := uint32(uint64(wallTime.Nanosecond()) << 32 / 1e9)
-	for _, field := range []uint32{t.SSRC, uint32(wallTime.Unix() + ntpEpochOffset), fraction, timestamp, t.packetCount, t.octetCount} {
+	for _, field := range []uint32{
+		t.SSRC, uint32(wallTime.Unix() + ntpEpochOffset), fraction, timestamp, t.packetCount, t.octetCount,
+	} {
 		buffer = binary.BigEndian.AppendUint32(buffer, field)
 	}
 	buffer = binary.BigEndian.AppendUint32(append(buffer, 0x81, 202, 0, 3), t.SSRC)

@@ -58,7 +58,8 @@ func (f *figure) drawOver(background vector, sample ray) vector {
 	x, y := (point.x-f.position.x)*f.facing/figureScale, (point.y-f.position.y)/figureScale
 	color := background.scale(getShadow(x*x+25*y*y, 0.2, 0.65))
 	for _, part := range f.listParts() {
-		axis, offset := vector{part.endX - part.startX, part.endY - part.startY, 0}, vector{x - part.startX, y - part.startY, 0}
+		axis, offset := vector{part.endX - part.startX, part.endY - part.startY, 0},
+			vector{x - part.startX, y - part.startY, 0}
 		offset = offset.add(axis.scale(-min(max(offset.dot(axis)/axis.dot(axis), 0), 1)))
 		if offset.dot(offset) < part.radius*part.radius {
 			color = part.color.scale(0.92 + 0.12*offset.x/part.radius)

@@ -124,7 +124,8 @@ func (v *View) renderTile(picture *image.YCbCr, tile image.Rectangle, boxes []bo
 // renderPixel averages four rays, or two opposite ones if they agree.
 func (v *View) renderPixel(x, y int, boxes []box, person *figure) vector {
 	origin, right, down := v.cameraPosition, v.right.scale(1/float64(v.height)), v.up.scale(-1/float64(v.height))
-	center := v.forward.scale(focalLength).add(right.scale(float64(x-v.width/2) + 0.5)).add(down.scale(float64(y-v.height/2) + 0.5))
+	center := v.forward.scale(focalLength).add(right.scale(float64(x-v.width/2) + 0.5)).add(
+		down.scale(float64(y-v.height/2) + 0.5))
 	traceOffset := func(offsetX, offsetY float64) vector {
 		sample := ray{origin, center.add(right.scale(offsetX)).add(down.scale(offsetY))}
 		if person != nil {

@@ -43,7 +43,9 @@ type box struct {
 // listBoxes returns the rails, columns, benches and the sign.
 func (s *station) listBoxes() []box {
 	steel, darkSteel, wood := vector{196, 200, 206}, vector{58, 62, 70}, vector{178, 124, 72}
-	boxes := []box{{minimum: vector{-2.5, 2.75, 8}, maximum: vector{-0.4, 3.17, 8.1}, color: vector{22, 30, 48}, text: s.signText}}
+	boxes := []box{
+		{minimum: vector{-2.5, 2.75, 8}, maximum: vector{-0.4, 3.17, 8.1}, color: vector{22, 30, 48}, text: s.signText},
+	}
 	addBox := func(minimum, size, color vector) {
 		boxes = append(boxes, box{minimum: minimum, maximum: minimum.add(size), color: color})
 	}
@@ -111,7 +113,8 @@ func (s *station) isOnSignText(sign *box, point vector) bool {
 		offset.x = -offset.x
 	}
 	column, row := int(math.Floor(offset.x+float64(len(sign.text)*glyphPitch-1)/2)), int(math.Floor(3.5-offset.y))
-	return column >= 0 && column < len(sign.text)*glyphPitch && IsGlyphDotSet(sign.text[column/glyphPitch], column%glyphPitch, row)
+	return column >= 0 && column < len(sign.text)*glyphPitch && IsGlyphDotSet(sign.text[column/glyphPitch],
+		column%glyphPitch, row)
 }
 
 // traceRoom returns the distance and color of the floor, wall or ceiling that sample hits.

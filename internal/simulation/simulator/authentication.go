@@ -48,7 +48,8 @@ func (a *authenticator) checkCredentials(method base.Method, header string, now 
 	case AuthenticationNone:
 		return credentialsAccepted
 	case AuthenticationBasic:
-		if isEqualSecret(header, "Basic "+base64.StdEncoding.EncodeToString([]byte(a.behavior.Username+":"+a.behavior.Password))) {
+		if isEqualSecret(header,
+			"Basic "+base64.StdEncoding.EncodeToString([]byte(a.behavior.Username+":"+a.behavior.Password))) {
 			return credentialsAccepted
 		}
 		return credentialsRejected

@@ -37,7 +37,9 @@ func TestPacketization(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			clocktest.Run(t, func(t *testing.T) {
-				simulator, info := startCamera(t, CameraConfig{Main: StreamConfig{BitrateMbps: 3, SliceCount: 20}, Behavior: behavior})
+				simulator, info := startCamera(t, CameraConfig{
+					Main: StreamConfig{BitrateMbps: 3, SliceCount: 20}, Behavior: behavior,
+				})
 				largestSize := 0
 				for _, frame := range playStream(t, info.MainURL).readUntil(simulator.Now().Add(500 * time.Millisecond)) {
 					require.Equal(t, behavior.AggregateNALUnits, frame.packets[0].Payload[0]&0x1f == 24)
@@ -54,7 +56,8 @@ func TestPacketization(t *testing.T) {
 func TestMarkerBits(t *testing.T) {
 	// A keyframe is the SPS, the PPS, the marker, two fragments of padding and a slice.
 	for mode, expected := range map[MarkerBitMode]string{
-		MarkerBitsCorrect: "000001", MarkerBitsMissing: "000000", MarkerBitsEveryNALUnit: "111011", MarkerBitsEveryPacket: "111111",
+		MarkerBitsCorrect: "000001", MarkerBitsMissing: "000000", MarkerBitsEveryNALUnit: "111011",
+		MarkerBitsEveryPacket: "111111",
 	} {
 		t.Run(string(mode), func(t *testing.T) {
 			clocktest.Run(t, func(t *testing.T) {
@@ -73,7 +76,8 @@ func TestMarkerBits(t *testing.T) {
 
 func TestParameterSetModes(t *testing.T) {
 	for mode, expectedHeights := range map[ParameterSetMode][2]int{
-		ParameterSetsBoth: {90, 90}, ParameterSetsSDPOnly: {90, 0}, ParameterSetsStreamOnly: {0, 90}, ParameterSetsWrongSDP: {180, 90},
+		ParameterSetsBoth: {90, 90}, ParameterSetsSDPOnly: {90, 0}, ParameterSetsStreamOnly: {0, 90},
+		ParameterSetsWrongSDP: {180, 90},
 	} {
 		t.Run(string(mode), func(t *testing.T) {
 			clocktest.Run(t, func(t *testing.T) {
@@ -95,7 +99,9 @@ func TestParameterSetModes(t *testing.T) {
 
 func TestTimestampAndSequenceWrap(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
-		simulator, info := startCamera(t, CameraConfig{Behavior: Behavior{WrapTimestamp: true, WrapSequence: true, DriftPPM: 1000}})
+		simulator, info := startCamera(t, CameraConfig{
+			Behavior: Behavior{WrapTimestamp: true, WrapSequence: true, DriftPPM: 1000},
+		})
 		frames := playStream(t, info.MainURL).readUntil(simulator.Now().Add(2500 * time.Millisecond))
 		first, last := frames[0].packets[0], frames[60].packets[0]
 		require.Less(t, last.Timestamp, first.Timestamp)
@@ -111,7 +117,8 @@ func TestSenderReportsFollowTheCameraClock(t *testing.T) {
 			client := playStream(t, info.MainURL)
 			frame := client.readFrame()
 			report := client.reports[0]
-			mapped := ntp.Decode(report.NTPTime).Add(time.Duration(int32(frame.packets[0].Timestamp-report.RTPTime)) * time.Second / 90000)
+			mapped := ntp.Decode(report.NTPTime).Add(
+				time.Duration(int32(frame.packets[0].Timestamp-report.RTPTime)) * time.Second / 90000)
 			require.WithinDuration(t, frame.CaptureTime.Std().Add(expected), mapped, 20*time.Microsecond)
 		}
 		requireClockError(time.Minute)
@@ -150,7 +157,9 @@ func TestOnlyTheHonoredKeepaliveExtendsTheSession(t *testing.T) {
 	} {
 		t.Run(string(mode), func(t *testing.T) {
 			clocktest.Run(t, func(t *testing.T) {
-				simulator, info := startCamera(t, CameraConfig{Behavior: Behavior{Keepalive: mode, SessionTimeout: 2 * time.Second}})
+				simulator, info := startCamera(t, CameraConfig{
+					Behavior: Behavior{Keepalive: mode, SessionTimeout: 2 * time.Second},
+				})
 				honored, ignored := playStream(t, info.MainURL), playStream(t, info.SubURL)
 				for failureCount := 0; failureCount < 5; time.Sleep(50 * time.Millisecond) {
 					if _, err := ignored.callMethod(methods[1], base.Header{}); err != nil {
@@ -172,7 +181,10 @@ func playWithLibrary(t *testing.T, simulator *Simulator, password string) error 
 	streamURL.User = url.UserPassword("operator", password)
 	roots := x509.NewCertPool()
 	require.True(t, roots.AppendCertsFromPEM([]byte(simulator.GetStatus().CertificatePEM)))
-	client := gortsplib.Client{Scheme: streamURL.Scheme, Host: streamURL.Host, TLSConfig: &tls.Config{RootCAs: roots}, Protocol: new(gortsplib.ProtocolTCP)}
+	client := gortsplib.Client{
+		Scheme: streamURL.Scheme, Host: streamURL.Host, TLSConfig: &tls.Config{RootCAs: roots},
+		Protocol: new(gortsplib.ProtocolTCP),
+	}
 	require.NoError(t, client.Start())
 	defer client.Close()
 	description, _, err := client.Describe(streamURL)
@@ -221,7 +233,8 @@ func TestDigestNonceCountAndExpiry(t *testing.T) {
 	buildHeader := func(nonceCount int) string {
 		response := md5.Sum(fmt.Appendf(nil, "%x:%s:%08x:c:auth:%x",
 			md5.Sum([]byte("a:"+authenticationRealm+":b")), checker.nonce, nonceCount, md5.Sum([]byte("PLAY:/x"))))
-		return fmt.Sprintf(`Digest username="a", nonce="%s", uri="/x", qop=auth, nc=%08x, cnonce="c", response="%x"`, checker.nonce, nonceCount, response)
+		return fmt.Sprintf(`Digest username="a", nonce="%s", uri="/x", qop=auth, nc=%08x, cnonce="c", response="%x"`,
+			checker.nonce, nonceCount, response)
 	}
 	require.Equal(t, credentialsAccepted, checker.checkCredentials(base.Play, buildHeader(1), 1))
 	require.Equal(t, credentialsRejected, checker.checkCredentials(base.Play, buildHeader(1), 2))
@@ -236,6 +249,7 @@ func FuzzParseDigestParameters(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		parseDigestParameters("Digest " + text)
 		quoted := strings.NewReplacer(`\`, `\\`, `"`, `\"`).Replace(text)
-		require.Equal(t, map[string]string{"username": text, "nc": "1"}, parseDigestParameters(`Digest username="`+quoted+`", NC=1`))
+		require.Equal(t, map[string]string{"username": text, "nc": "1"},
+			parseDigestParameters(`Digest username="`+quoted+`", NC=1`))
 	})
 }

@@ -92,7 +92,8 @@ func (c *camera) checkFaultLimit() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if max(len(c.streams[0].faults), len(c.streams[1].faults), len(c.intrusions)) >= maxScheduledCount {
-		return fmt.Errorf("camera %s has reached the limit of %d faults: put it again to clear them", c.config.ID, maxScheduledCount)
+		return fmt.Errorf("camera %s has reached the limit of %d faults: put it again to clear them", c.config.ID,
+			maxScheduledCount)
 	}
 	return nil
 }
@@ -129,7 +130,9 @@ func (c *camera) scheduleFault(fault Fault) Entry {
 			slices.Sort(stream.gopRestarts)
 		}
 	}
-	entry := Entry{Type: EntryFault, Camera: c.config.ID, Stream: fault.Stream, Fault: fault.Kind, Start: start, End: scheduled.end}
+	entry := Entry{
+		Type: EntryFault, Camera: c.config.ID, Stream: fault.Stream, Fault: fault.Kind, Start: start, End: scheduled.end,
+	}
 	c.simulator.log.appendEntry(entry)
 	return entry
 }
@@ -153,7 +156,8 @@ func (c *camera) scheduleIntrusionLocked(earliest clock.Time, duration time.Dura
 		interval = alignInterval(max(interval.Start, other.End.Add(MinIntrusionGap)))
 		insertionIndex++
 	}
-	c.intrusions = slices.Insert(slices.Clone(c.intrusions), insertionIndex, intrusion{interval, 1 + c.intrusionCount%content.FigureCount})
+	c.intrusions = slices.Insert(slices.Clone(c.intrusions), insertionIndex,
+		intrusion{interval, 1 + c.intrusionCount%content.FigureCount})
 	c.intrusionCount++
 	entry := Entry{
 		Type: EntryIntrusion, Camera: c.config.ID, Start: interval.Start, End: interval.End,

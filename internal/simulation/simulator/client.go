@@ -122,7 +122,8 @@ func callAPI[Result any](ctx context.Context, c *Client, method, path string, bo
 		return result, fmt.Errorf("read simulator response %s: %w", request.URL, err)
 	}
 	if response.StatusCode != http.StatusOK {
-		return result, fmt.Errorf("simulator %s returned %s: %.1000s", request.URL, response.Status, bytes.TrimSpace(responseBody))
+		return result, fmt.Errorf("simulator %s returned %s: %.1000s", request.URL, response.Status,
+			bytes.TrimSpace(responseBody))
 	}
 	if err := json.Unmarshal(responseBody, &result); err != nil {
 		return result, fmt.Errorf("decode simulator response %s: %w", request.URL, err)

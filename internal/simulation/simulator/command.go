@@ -53,7 +53,8 @@ func (c *Command) Run(ctx context.Context) error {
 	if err := c.writeReadyFile(simulator); err != nil {
 		return fmt.Errorf("write --ready-file %q: %w", c.ReadyFile, err)
 	}
-	fmt.Printf("Serving %d cameras on %s. Control API: %s\n", len(configs), simulator.GetAddress(), simulator.GetControlURL())
+	fmt.Printf("Serving %d cameras on %s. Control API: %s\n", len(configs), simulator.GetAddress(),
+		simulator.GetControlURL())
 	for index, info := range simulator.ListCameras() {
 		if index == maxPrintedCameraCount {
 			fmt.Printf("  The full list is at %s/v1/cameras\n", simulator.GetControlURL())
@@ -90,7 +91,9 @@ func (c *Command) writeReadyFile(simulator *Simulator) error {
 	if c.ReadyFile == "" {
 		return nil
 	}
-	encoded, err := json.Marshal(ReadyFile{ControlURL: simulator.GetControlURL(), RTSPAddress: simulator.GetAddress(), PID: os.Getpid()})
+	encoded, err := json.Marshal(ReadyFile{
+		ControlURL: simulator.GetControlURL(), RTSPAddress: simulator.GetAddress(), PID: os.Getpid(),
+	})
 	if err != nil {
 		return err
 	}

@@ -49,7 +49,8 @@ func (c *congestion) updatePhase(now clock.Time) {
 func (c *connection) writeBytes(data []byte) error {
 	for fault := c.congestion.fault; fault != nil && len(data) > 0; {
 		now := c.simulator.Now()
-		if c.congestion.updatePhase(now); now >= fault.end || math.IsInf(c.congestion.rateFactor, 1) {
+		c.congestion.updatePhase(now)
+		if now >= fault.end || math.IsInf(c.congestion.rateFactor, 1) {
 			break
 		}
 		size, sendTime := 0, c.congestion.phaseEnd

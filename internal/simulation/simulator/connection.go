@@ -72,7 +72,9 @@ type bufferedSocket struct {
 func (s bufferedSocket) Read(buffer []byte) (int, error) { return s.reader.Read(buffer) }
 
 func (s *Simulator) serveConnection(socket net.Conn) {
-	c := &connection{simulator: s, socket: socket, requests: make(chan *base.Request, maxQueuedRequestCount), timer: time.NewTimer(0)}
+	c := &connection{
+		simulator: s, socket: socket, requests: make(chan *base.Request, maxQueuedRequestCount), timer: time.NewTimer(0),
+	}
 	c.ctx, c.cancel = context.WithCancelCause(s.ctx)
 	defer c.cancel(nil)
 	defer socket.Close()
@@ -107,7 +109,8 @@ func (c *connection) detectTLS() (*bufio.Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.isTLS = firstByte[0] == tlsHandshakeRecordType; c.isTLS {
+	c.isTLS = firstByte[0] == tlsHandshakeRecordType
+	if c.isTLS {
 		c.socket = tls.Server(bufferedSocket{c.socket, reader}, c.simulator.certificate.tlsConfig)
 		reader = bufio.NewReader(c.socket)
 	}

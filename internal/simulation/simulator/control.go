@@ -89,7 +89,8 @@ func requireToken(token string, next http.Handler) http.Handler {
 			allowed = isEqualSecret(request.Header.Get("Authorization"), "Bearer "+token)
 		}
 		if !allowed {
-			http.Error(writer, "send the simulator's token as Authorization: Bearer TOKEN, or use a loopback host if it has none",
+			http.Error(writer,
+				"send the simulator's token as Authorization: Bearer TOKEN, or use a loopback host if it has none",
 				http.StatusUnauthorized)
 			return
 		}

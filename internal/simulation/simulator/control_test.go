@@ -68,7 +68,8 @@ func TestControlAPIWithoutTokenIsLoopbackOnly(t *testing.T) {
 
 	handler := startSimulator(t, Options{}).newControlHandler()
 	getStatusCode := func(host, origin string) int {
-		request, recorder := httptest.NewRequest(http.MethodPost, "http://"+host+"/v1/reset", strings.NewReader("{}")), httptest.NewRecorder()
+		request, recorder := httptest.NewRequest(http.MethodPost, "http://"+host+"/v1/reset", strings.NewReader("{}")),
+			httptest.NewRecorder()
 		request.Header.Set("Origin", origin)
 		handler.ServeHTTP(recorder, request)
 		return recorder.Code
@@ -102,7 +103,9 @@ func TestLogIsFetchedIncrementallyAndBounded(t *testing.T) {
 }
 
 func TestLatenessIsReported(t *testing.T) {
-	simulator := startSimulator(t, Options{LatenessLimit: time.Nanosecond, Cameras: []CameraConfig{newTestConfig(CameraConfig{})}})
+	simulator := startSimulator(t, Options{
+		LatenessLimit: time.Nanosecond, Cameras: []CameraConfig{newTestConfig(CameraConfig{})},
+	})
 	require.False(t, simulator.GetStatus().FellBehind)
 	playStream(t, simulator.ListCameras()[0].MainURL)
 	entry := waitForEntry(t, simulator, EntryBehind)
@@ -128,11 +131,15 @@ func TestValidationNamesTheField(t *testing.T) {
 
 func TestCommandServesACameraFile(t *testing.T) {
 	directory := t.TempDir()
-	command := Command{Seed: testSeed, CameraFile: filepath.Join(directory, "cameras.yaml"), ReadyFile: filepath.Join(directory, "ready.json"), ControlListen: "127.0.0.1:0"}
+	command := Command{
+		Seed: testSeed, CameraFile: filepath.Join(directory, "cameras.yaml"),
+		ReadyFile: filepath.Join(directory, "ready.json"), ControlListen: "127.0.0.1:0",
+	}
 	require.NoError(t, os.WriteFile(command.CameraFile, []byte("- {id: test, colour: red}"), 0o600))
 	require.ErrorContains(t, command.Run(t.Context()), "colour")
 
-	const cameras = "- {id: test, main: {bitrate_mbps: 0.1, gop: 500ms}, sub: {bitrate_mbps: 0.03}, intrusions: {mean_interval: 1ms, duration: 1h}}"
+	const cameras = "- {id: test, main: {bitrate_mbps: 0.1, gop: 500ms}, sub: {bitrate_mbps: 0.03}, intrusions: " +
+		"{mean_interval: 1ms, duration: 1h}}"
 	require.NoError(t, os.WriteFile(command.CameraFile, []byte(cameras), 0o600))
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

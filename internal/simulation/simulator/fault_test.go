@@ -49,7 +49,8 @@ func TestOutagesCloseSessionsAndRefuseNewOnes(t *testing.T) {
 func TestFlapAlternates(t *testing.T) {
 	state := timeline{faults: []*scheduledFault{{Fault: Fault{Kind: FaultFlap, Start: 100, Period: 10}, end: 122}}}
 	for state.now = 90; state.now < 140; state.now++ {
-		require.Equal(t, state.now >= 100 && state.now < 122 && state.now%10 < 5, state.findOutage(state.now) != nil, state.now)
+		require.Equal(t, state.now >= 100 && state.now < 122 && state.now%10 < 5, state.findOutage(state.now) != nil,
+			state.now)
 		if state.now >= 105 {
 			require.Equal(t, state.now >= 110, state.findOutage(105) != nil, state.now)
 		}
@@ -154,7 +155,9 @@ func TestResendRepeatsBytesAndTimestamps(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		simulator, info := startCamera(t, CameraConfig{})
 		client, originals := playStream(t, info.MainURL), map[uint64]testFrame{}
-		fault := injectFault(t, simulator, Fault{Kind: FaultResend, Start: simulator.Now().Add(700 * time.Millisecond), Offset: 200 * time.Millisecond})
+		fault := injectFault(t, simulator, Fault{
+			Kind: FaultResend, Start: simulator.Now().Add(700 * time.Millisecond), Offset: 200 * time.Millisecond,
+		})
 		frames := client.readUntil(fault.Start.Add(200 * time.Millisecond))
 		require.Len(t, listJumps(frames), 1)
 		for _, frame := range frames {

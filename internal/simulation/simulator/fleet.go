@@ -48,7 +48,8 @@ func (s *Simulator) InjectFault(fault Fault, cameraIDs ...string) ([]Entry, erro
 	}
 	cameras := make([]*camera, len(cameraIDs))
 	for index, cameraID := range cameraIDs {
-		if cameras[index] = s.findCamera(cameraID); cameras[index] == nil {
+		cameras[index] = s.findCamera(cameraID)
+		if cameras[index] == nil {
 			return nil, fmt.Errorf("camera %q does not exist: add it before injecting a fault", cameraID)
 		}
 		if err := cameras[index].checkFaultLimit(); err != nil {

@@ -80,7 +80,9 @@ func listEntries(t *testing.T, simulator *Simulator, entryType EntryType) (entri
 }
 
 func waitForEntry(t *testing.T, simulator *Simulator, entryType EntryType) Entry {
-	require.Eventually(t, func() bool { return len(listEntries(t, simulator, entryType)) > 0 }, testTimeout, 10*time.Millisecond)
+	require.Eventually(t, func() bool {
+		return len(listEntries(t, simulator, entryType)) > 0
+	}, testTimeout, 10*time.Millisecond)
 	return listEntries(t, simulator, entryType)[0]
 }
 
@@ -115,7 +117,10 @@ func dialStream(t testing.TB, streamURL string) *testClient {
 	require.NoError(t, err)
 	t.Cleanup(func() { socket.Close() })
 	require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
-	client := &testClient{t: t, url: streamURL, socket: socket, parser: conn.NewConn(bufio.NewReader(socket), socket), packetCounts: map[int]int{}}
+	client := &testClient{
+		t: t, url: streamURL, socket: socket, parser: conn.NewConn(bufio.NewReader(socket), socket),
+		packetCounts: map[int]int{},
+	}
 	client.decoder.PacketizationMode = 1
 	require.NoError(t, client.decoder.Init())
 	return client

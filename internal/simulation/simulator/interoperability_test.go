@@ -24,7 +24,8 @@ func TestFFmpegPullsAndDecodes(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 			defer cancel()
 			output, err := exec.CommandContext(ctx, "ffmpeg", "-v", "error", "-xerror", "-rtsp_transport", "tcp",
-				"-i", strings.Replace(info.MainURL, "//", "//a:b@", 1), "-an", "-frames:v", "25", "-f", "rawvideo", "-").CombinedOutput()
+				"-i", strings.Replace(info.MainURL, "//", "//a:b@", 1), "-an", "-frames:v", "25", "-f", "rawvideo",
+				"-").CombinedOutput()
 			require.NoError(t, err, "%.500s", output)
 			require.Equal(t, 25*160*90*3/2, len(output), "%.500s", output)
 		})
@@ -32,7 +33,9 @@ func TestFFmpegPullsAndDecodes(t *testing.T) {
 }
 
 func TestFramesSurviveMediaMTX(t *testing.T) {
-	simulator, info := startTCPCamera(t, CameraConfig{Main: StreamConfig{BitrateMbps: 1}, Behavior: Behavior{PacketSize: 60000}})
+	simulator, info := startTCPCamera(t, CameraConfig{
+		Main: StreamConfig{BitrateMbps: 1}, Behavior: Behavior{PacketSize: 60000},
+	})
 	// The packets exceed its maximum size, so MediaMTX depacketizes and packetizes every frame.
 	relayURL := mediatest.RelayWithMediaMTX(t, info.MainURL)
 	require.Eventually(t, func() bool { return simulator.GetStatus().FramesSent > 25 }, testTimeout, 10*time.Millisecond)

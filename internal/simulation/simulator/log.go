@@ -94,8 +94,9 @@ func (l *entryLog) readPage(cursor uint64) (LogPage, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if cursor < l.firstCursor || cursor > l.endCursor {
-		return LogPage{}, fmt.Errorf("cursor is %d: the log holds cursors %d to %d; read it more often, and from 0 after a restart",
-			cursor, l.firstCursor, l.endCursor)
+		return LogPage{},
+			fmt.Errorf("cursor is %d: the log holds cursors %d to %d; read it more often, and from 0 after a restart",
+				cursor, l.firstCursor, l.endCursor)
 	}
 	entries := []Entry{}
 	if cursor < l.endCursor {

@@ -86,7 +86,8 @@ func (c *connection) bindStream(requestURL *base.URL) bool {
 	c.authenticator.behavior = c.behavior
 	connectionIndex := target.connectionCount.Add(1) - 1
 	c.hangMethod = hangMethods[connectionIndex%uint64(len(hangMethods))]
-	c.congestion.random = rand.New(rand.NewPCG(math.Float64bits(target.getRandom(randomCongestion, connectionIndex)), connectionIndex))
+	c.congestion.random = rand.New(rand.NewPCG(math.Float64bits(target.getRandom(randomCongestion, connectionIndex)),
+		connectionIndex))
 	stopWatch := context.AfterFunc(target.ctx, func() { c.cancel(errCameraRemoved) })
 	context.AfterFunc(c.ctx, func() { stopWatch() })
 	return true
@@ -257,11 +258,14 @@ func (c *connection) addCommonHeaders(response *base.Response, state *timeline) 
 	if c.behavior.MalformedHeaders {
 		sessionFormat, date = "%s ; timeout = %d;", "Thu, Jan 00 1970 25:61:00"
 		if response.Header["RTP-Info"] != nil {
-			response.Header["RTP-Info"], response.Header["Range"] = base.HeaderValue{"url=;seq=-1;rtptime=,"}, base.HeaderValue{"npt=now--"}
+			response.Header["RTP-Info"], response.Header["Range"] = base.HeaderValue{"url=;seq=-1;rtptime=,"},
+				base.HeaderValue{"npt=now--"}
 		}
 	}
 	response.Header["Date"] = base.HeaderValue{date}
 	if c.session != nil {
-		response.Header["Session"] = base.HeaderValue{fmt.Sprintf(sessionFormat, c.session.getName(), int(c.behavior.SessionTimeout.Seconds()))}
+		response.Header["Session"] = base.HeaderValue{
+			fmt.Sprintf(sessionFormat, c.session.getName(), int(c.behavior.SessionTimeout.Seconds())),
+		}
 	}
 }

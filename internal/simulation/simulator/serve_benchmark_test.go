@@ -71,7 +71,8 @@ func measureServer(b *testing.B, cameraCount int, template CameraConfig) {
 	for index := range configs {
 		// One camera in 20 has six times the bitrate of the others. The mean is the template's.
 		configs[index].Main, configs[index].Sub, configs[index].Behavior = template.Main, template.Sub, template.Behavior
-		if configs[index].Main.BitrateMbps *= 0.8; index%20 == 0 {
+		configs[index].Main.BitrateMbps *= 0.8
+		if index%20 == 0 {
 			configs[index].Main.BitrateMbps *= 6
 		}
 	}
@@ -98,7 +99,8 @@ func measureServer(b *testing.B, cameraCount int, template CameraConfig) {
 	require.NoError(b, err)
 	seconds := after.Time.Sub(before.Time).Seconds()
 	require.Zero(b, after.FramesDiscarded)
-	require.InEpsilon(b, float64(cameraCount)*(template.Main.BitrateMbps+template.Sub.BitrateMbps), float64(byteCount.Load())*8/1e6/seconds, 0.15)
+	require.InEpsilon(b, float64(cameraCount)*(template.Main.BitrateMbps+template.Sub.BitrateMbps),
+		float64(byteCount.Load())*8/1e6/seconds, 0.15)
 	b.ReportMetric(float64(cameraCount)*seconds/(after.CPUTime-before.CPUTime).Seconds(), "cameras/core")
 	b.ReportMetric(after.MaxLateness.Seconds()*1000, "max-lateness-ms")
 }

@@ -106,7 +106,8 @@ func (s *session) run() (err error) {
 	}
 
 	s.flushDiscard()
-	entry.Type, entry.End, entry.EndSequence, entry.Reason = EntrySessionEnd, s.simulator.Now(), s.nextSequence, err.Error()
+	entry.Type, entry.End, entry.EndSequence, entry.Reason = EntrySessionEnd, s.simulator.Now(), s.nextSequence,
+		err.Error()
 	if outage, ok := errors.AsType[faultError](err); ok {
 		entry.Fault = outage.fault.Kind
 	}

@@ -88,7 +88,9 @@ func (s *Simulator) startServers() (err error) {
 		controlAddress.IP = net.IPv4(127, 0, 0, 1)
 	}
 	s.controlURL = "http://" + controlAddress.String()
-	s.controlServer = &http.Server{Handler: s.newControlHandler(), ReadTimeout: clientTimeout, IdleTimeout: 10 * time.Minute}
+	s.controlServer = &http.Server{
+		Handler: s.newControlHandler(), ReadTimeout: clientTimeout, IdleTimeout: 10 * time.Minute,
+	}
 	s.goroutines.Go(func() {
 		if err := s.controlServer.Serve(controlListener); s.ctx.Err() == nil {
 			s.logError("serve the control API", err)

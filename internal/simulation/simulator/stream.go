@@ -46,7 +46,9 @@ func newVideoStream(owner *camera, name Stream, index int, config StreamConfig) 
 func (s *videoStream) getTimeline() timeline {
 	s.camera.mutex.Lock()
 	defer s.camera.mutex.Unlock()
-	return timeline{now: s.camera.simulator.Now(), faults: s.faults, gopRestarts: s.gopRestarts, intrusions: s.camera.intrusions}
+	return timeline{
+		now: s.camera.simulator.Now(), faults: s.faults, gopRestarts: s.gopRestarts, intrusions: s.camera.intrusions,
+	}
 }
 
 func (s *videoStream) getBytesPerSecond() float64 { return s.config.BitrateMbps * 1e6 / 8 }
@@ -116,7 +118,8 @@ func (s *videoStream) describeFrame(state *timeline, sequence uint64) content.Fr
 }
 
 func (s *videoStream) getFrameSize(state *timeline, captureTime clock.Time, isKeyframe bool) int {
-	size := s.deltaFrameSize * (1 + s.config.BitrateVariation*(2*s.camera.getRandom(randomBitrate, uint64(captureTime/1e9))-1))
+	size := s.deltaFrameSize * (1 + s.config.BitrateVariation*(2*s.camera.getRandom(randomBitrate,
+		uint64(captureTime/1e9))-1))
 	if isKeyframe {
 		size *= s.config.KeyframeRatio
 	}

@@ -14,7 +14,9 @@ import (
 
 func TestScheduleIsInvertible(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		schedule := Schedule{FPS: rapid.IntRange(1, 120).Draw(t, "fps"), Phase: time.Duration(rapid.IntRange(0, 1e9).Draw(t, "phase"))}
+		schedule := Schedule{
+			FPS: rapid.IntRange(1, 120).Draw(t, "fps"), Phase: time.Duration(rapid.IntRange(0, 1e9).Draw(t, "phase")),
+		}
 		instant := clock.Time(rapid.Int64Range(1e18, 4e18).Draw(t, "instant"))
 		sequence := schedule.GetNextSequence(instant)
 		require.GreaterOrEqual(t, schedule.GetCaptureTime(sequence), instant)
@@ -27,7 +29,9 @@ func TestScheduleIsInvertible(t *testing.T) {
 func TestSessionsAndRestartsProduceIdenticalFrames(t *testing.T) {
 	first, info := startCamera(t, CameraConfig{Main: StreamConfig{BitrateVariation: 0.5}})
 	clients := []*testClient{playStream(t, info.MainURL), playStream(t, info.MainURL)}
-	second := startSimulator(t, Options{ListenAddress: loopbacktest.ReserveAddress(t), Cameras: []CameraConfig{info.Config}})
+	second := startSimulator(t, Options{
+		ListenAddress: loopbacktest.ReserveAddress(t), Cameras: []CameraConfig{info.Config},
+	})
 	secondURL := second.ListCameras()[0].MainURL
 	playStream(t, secondURL).readFrame()
 	second.Close()
@@ -49,7 +53,8 @@ func TestSessionsAndRestartsProduceIdenticalFrames(t *testing.T) {
 }
 
 // measureFrames generates the main stream for duration from start, without waiting for it.
-func measureFrames(simulator *Simulator, start clock.Time, duration time.Duration) (bitrateMbps, keyframeRatio float64) {
+func measureFrames(simulator *Simulator, start clock.Time, duration time.Duration) (bitrateMbps,
+	keyframeRatio float64) {
 	stream := simulator.findCamera(testCameraID).streams[0]
 	state := stream.getTimeline()
 	sizes, counts := map[bool]float64{}, map[bool]float64{}
@@ -58,11 +63,14 @@ func measureFrames(simulator *Simulator, start clock.Time, duration time.Duratio
 		sizes[frame.GOPIndex == 0] += float64(len(stream.camera.generator.AppendFrame(nil, &frame, true)))
 		counts[frame.GOPIndex == 0]++
 	}
-	return (sizes[true] + sizes[false]) * 8 / 1e6 / duration.Seconds(), sizes[true] / counts[true] / (sizes[false] / counts[false])
+	return (sizes[true] + sizes[false]) * 8 / 1e6 / duration.Seconds(),
+		sizes[true] / counts[true] / (sizes[false] / counts[false])
 }
 
 func TestBitrateAndKeyframeRatio(t *testing.T) {
-	for _, config := range []StreamConfig{{BitrateMbps: 0.03}, {BitrateMbps: 0.03, FPS: 5}, {BitrateMbps: 0.2}, {BitrateMbps: 1}, {BitrateMbps: 4}} {
+	for _, config := range []StreamConfig{
+		{BitrateMbps: 0.03}, {BitrateMbps: 0.03, FPS: 5}, {BitrateMbps: 0.2}, {BitrateMbps: 1}, {BitrateMbps: 4},
+	} {
 		simulator := startSimulator(t, Options{Cameras: []CameraConfig{{ID: testCameraID, Main: config}}})
 		bitrateMbps, keyframeRatio := measureFrames(simulator, simulator.Now(), 5*time.Second)
 		require.InEpsilon(t, config.BitrateMbps, bitrateMbps, 0.08, "%+v", config)
@@ -77,7 +85,9 @@ func TestFaultsScaleFrameSizes(t *testing.T) {
 	vanish := injectFault(t, simulator, Fault{Kind: FaultVanish, Start: start.Add(time.Minute), Duration: time.Second})
 	change := injectFault(t, simulator, Fault{Kind: FaultBitrate, Start: start.Add(time.Hour)})
 	injectFault(t, simulator, Fault{Kind: FaultBitrate, Factor: 7, Stream: Substream})
-	for instant, expected := range map[clock.Time]float64{burst.Start: 15, burst.End: 1, change.Start.Add(time.Hour): 1.5} {
+	for instant, expected := range map[clock.Time]float64{
+		burst.Start: 15, burst.End: 1, change.Start.Add(time.Hour): 1.5,
+	} {
 		bitrateMbps, _ := measureFrames(simulator, instant, 2*time.Second)
 		require.InEpsilon(t, expected, bitrateMbps, 0.01)
 	}
@@ -92,13 +102,15 @@ func TestVanishAlignsKeyframesAndSpreadsReturns(t *testing.T) {
 	}
 	simulator := startSimulator(t, Options{Cameras: configs})
 	start := simulator.Now().Add(time.Hour)
-	entries, err := simulator.InjectFault(Fault{Kind: FaultVanish, Start: start, Duration: 10 * time.Second, Spread: 2 * time.Second}, cameraIDs...)
+	entries, err := simulator.InjectFault(Fault{Kind: FaultVanish, Start: start, Duration: 10 * time.Second,
+		Spread: 2 * time.Second}, cameraIDs...)
 	require.NoError(t, err)
 	returnTimes, keyframesBefore := map[clock.Time]bool{}, map[clock.Time]bool{}
 	for _, entry := range entries {
 		stream := simulator.findCamera(entry.Camera).streams[0]
 		state := stream.getTimeline()
-		returnTimes[entry.End], keyframesBefore[stream.GetCaptureTime(stream.getNextKeyframe(&state, start))/40e6] = true, true
+		returnTimes[entry.End], keyframesBefore[stream.GetCaptureTime(stream.getNextKeyframe(&state, start))/40e6] = true,
+			true
 		require.InDelta(t, 11, entry.End.Sub(start).Seconds(), 1)
 		require.Zero(t, stream.getGOPIndex(&state, stream.GetNextSequence(start.Add(12*time.Second))))
 	}
@@ -110,7 +122,9 @@ func TestGOPRestartKeepsBFramePresentationTimesUnique(t *testing.T) {
 	simulator, _ := startCamera(t, CameraConfig{Main: StreamConfig{BFrames: true}})
 	start := simulator.Now().Add(time.Hour)
 	for index := range 30 {
-		injectFault(t, simulator, Fault{Kind: FaultReboot, Start: start.Add(time.Duration(index*index) * 17 * time.Millisecond)})
+		injectFault(t, simulator, Fault{
+			Kind: FaultReboot, Start: start.Add(time.Duration(index*index) * 17 * time.Millisecond),
+		})
 	}
 	stream := simulator.findCamera(testCameraID).streams[0]
 	state, seen := stream.getTimeline(), map[int]bool{}
@@ -158,7 +172,9 @@ func TestRandomIntrusionsHaveTheMeanInterval(t *testing.T) {
 
 func TestSlowClientLosesWholeFramesAndOthersDoNot(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
-		simulator, info := startCamera(t, CameraConfig{Main: StreamConfig{BitrateMbps: 8}, Behavior: Behavior{BufferDuration: 2 * time.Second}})
+		simulator, info := startCamera(t, CameraConfig{
+			Main: StreamConfig{BitrateMbps: 8}, Behavior: Behavior{BufferDuration: 2 * time.Second},
+		})
 		slow, fast := playStream(t, info.MainURL), playStream(t, info.MainURL)
 		require.Empty(t, listJumps(fast.readUntil(simulator.Now().Add(3500*time.Millisecond))))
 		requireLoggedDiscards(t, simulator, slow.readUntil(simulator.Now()), "")
@@ -167,7 +183,9 @@ func TestSlowClientLosesWholeFramesAndOthersDoNot(t *testing.T) {
 
 // A slower host can only add discards. Without limitUnsentBytes, the socket would hold all 3.5 MB.
 func TestKernelDoesNotBufferForSlowClient(t *testing.T) {
-	simulator, info := startTCPCamera(t, CameraConfig{Main: StreamConfig{BitrateMbps: 8}, Behavior: Behavior{BufferDuration: 2 * time.Second}})
+	simulator, info := startTCPCamera(t, CameraConfig{
+		Main: StreamConfig{BitrateMbps: 8}, Behavior: Behavior{BufferDuration: 2 * time.Second},
+	})
 	client := playStream(t, info.MainURL)
 	frames := []testFrame{client.readFrame()}
 	time.Sleep(3500 * time.Millisecond)

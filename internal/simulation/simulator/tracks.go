@@ -64,9 +64,13 @@ func (b *Behavior) findTrack(name string) (trackKind, bool) {
 }
 
 func (c *connection) buildSDP() []byte {
-	lines := []string{"v=0", "o=- 0 0 IN IP4 0.0.0.0", "s=" + c.stream.camera.config.ID, "c=IN IP4 0.0.0.0", "t=0 0", "a=control:*"}
+	lines := []string{
+		"v=0", "o=- 0 0 IN IP4 0.0.0.0", "s=" + c.stream.camera.config.ID, "c=IN IP4 0.0.0.0", "t=0 0", "a=control:*",
+	}
 	if c.behavior.MalformedHeaders {
-		lines = []string{"v=0", "o=- -1 IN IPV4", "s=", "c=IN", "b=AS:", "t=now-", "a=control:*", "a=range:npt=now--", "camera firmware 1.0"}
+		lines = []string{
+			"v=0", "o=- -1 IN IPV4", "s=", "c=IN", "b=AS:", "t=now-", "a=control:*", "a=range:npt=now--", "camera firmware 1.0",
+		}
 	}
 	for _, kind := range c.behavior.listTracks() {
 		format := trackFormats[kind]
@@ -124,7 +128,8 @@ func (s *session) sendAuxiliaryPackets(state *timeline) error {
 	for index, track := range s.tracks {
 		kind := trackKind(index)
 		if track != nil && isReportDue {
-			packets = track.AppendSenderReport(packets, s.stream.camera.getWallTime(state), s.getTimestamp(state, state.now, kind))
+			packets = track.AppendSenderReport(packets, s.stream.camera.getWallTime(state),
+				s.getTimestamp(state, state.now, kind))
 		}
 		if track == nil || kind == videoTrack {
 			continue

@@ -39,8 +39,10 @@ func reserveKeyframeBuffers(cameras []*camera, factor float64) {
 	reservedBytes := 0
 	for _, returning := range cameras {
 		for _, stream := range returning.streams {
-			size := int(min(stream.deltaFrameSize*stream.config.KeyframeRatio*(1+stream.config.BitrateVariation)*factor, maxFrameSize))
-			if reservedBytes += size; reservedBytes > maxReservedBytes {
+			size := int(min(stream.deltaFrameSize*stream.config.KeyframeRatio*(1+stream.config.BitrateVariation)*factor,
+				maxFrameSize))
+			reservedBytes += size
+			if reservedBytes > maxReservedBytes {
 				return
 			}
 			buffer := getFrameBuffer(size)
@@ -66,7 +68,8 @@ func (s *session) packetizeFrame(state *timeline, sequence uint64) *bufferpool.B
 func (s *session) sendNextFrame(state *timeline) error {
 	sequence := s.nextSequence
 	captureTime := s.stream.GetCaptureTime(sequence)
-	if fault := state.findFault(captureTime, FaultResend); fault != nil && fault.getPeriodStart(captureTime) > s.lastResendTime {
+	if fault := state.findFault(captureTime, FaultResend); fault != nil &&
+		fault.getPeriodStart(captureTime) > s.lastResendTime {
 		s.lastResendTime = fault.getPeriodStart(captureTime)
 		return s.resendFrames(state, s.stream.getLastKeyframe(state, captureTime.Add(-fault.Offset)))
 	}
@@ -97,7 +100,8 @@ func (s *session) resendFrames(state *timeline, firstSequence uint64) error {
 	for sequence := firstSequence; sequence < s.nextSequence; sequence++ {
 		packets := s.packetizeFrame(state, sequence)
 		err := s.writePackets(state, packets.Bytes)
-		if packets.Release(); err != nil {
+		packets.Release()
+		if err != nil {
 			return err
 		}
 	}
@@ -159,7 +163,8 @@ func (s *session) writeSlowly(fault *scheduledFault, packets []byte) error {
 		if err := s.writeBytes(packets[:size]); err != nil {
 			return err
 		}
-		if packets = packets[size:]; size < partSize {
+		packets = packets[size:]
+		if size < partSize {
 			pause = pause * time.Duration(size) / time.Duration(partSize)
 		}
 		if _, err := s.waitUntil(min(state.now.Add(pause), fault.end), nil); err != nil {

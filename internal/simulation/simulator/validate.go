@@ -44,7 +44,8 @@ func (s StreamConfig) validate(prefix string) error {
 		checkRange(prefix+"slice_count", s.SliceCount, 1, 255),
 	)
 	if keyframeSize := s.getDeltaFrameSize() * s.KeyframeRatio; err == nil && keyframeSize > maxFrameSize {
-		return fmt.Errorf("%sbitrate_mbps is %v, which makes keyframes of %.0f bytes: lower it or keyframe_ratio to stay within %d bytes",
+		return fmt.Errorf(
+			"%sbitrate_mbps is %v, which makes keyframes of %.0f bytes: lower it or keyframe_ratio to stay within %d bytes",
 			prefix, s.BitrateMbps, keyframeSize, maxFrameSize)
 	}
 	return err

@@ -12,7 +12,8 @@ import (
 )
 
 // ErrNoMarker is the result for a frame that no simulated camera sent.
-var ErrNoMarker = errors.New(`detector "synthetic" found no simulator marker in the frame; for a real camera, set detector to "motion" or "inference"`)
+var ErrNoMarker = errors.New(
+	`detector "synthetic" found no simulator marker in the frame; for a real camera, set detector to "motion" or "inference"`)
 
 // markerDetector performs the calibrated work and reports what a simulated frame's marker says.
 type markerDetector struct {
@@ -32,7 +33,8 @@ func (d markerDetector) Detect(_ context.Context, inputs []detector.Input) []det
 			results[index].Err = ErrNoMarker
 		} else if found.Intrusion {
 			for _, zone := range detector.FindOverlappingZones(input.Zones, found.Box) {
-				results[index].Detections = append(results[index].Detections, detector.Detection{Zone: zone, Box: found.Box, Confidence: 1})
+				results[index].Detections = append(results[index].Detections,
+					detector.Detection{Zone: zone, Box: found.Box, Confidence: 1})
 			}
 		}
 	}

@@ -35,7 +35,8 @@ func (r *Runner) ScaleCost(cost time.Duration) time.Duration {
 
 // Run performs the scaled reference cost over data, which may be empty.
 func (r *Runner) Run(data []byte, cost time.Duration) {
-	if cost = r.ScaleCost(cost); cost > 0 {
+	cost = r.ScaleCost(cost)
+	if cost > 0 {
 		iterate(data, int(float64(cost)/float64(time.Microsecond)*r.iterationsPerMicrosecond))
 		r.total.Add(int64(cost))
 	}
@@ -70,7 +71,8 @@ func iterate(data []byte, iterationCount int) {
 	for range iterationCount {
 		state = (state ^ uint64(data[index])) * 0x9e3779b97f4a7c15
 		state = (state ^ state>>29) * 0xbf58476d1ce4e5b9
-		if index++; index == len(data) {
+		index++
+		if index == len(data) {
 			index = 0
 		}
 	}

@@ -128,7 +128,8 @@ func (s Shell) Start(logName string, arguments ...string) (stop func()) {
 	require.NoError(s.t, command.Start())
 	stop = sync.OnceFunc(func() {
 		_ = command.Process.Signal(syscall.SIGTERM) // Wait reports an earlier exit
-		if assert.NoError(s.t, command.Wait()); s.t.Failed() {
+		assert.NoError(s.t, command.Wait())
+		if s.t.Failed() {
 			s.t.Log(s.ReadFile(logName))
 		}
 	})

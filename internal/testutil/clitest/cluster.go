@@ -40,7 +40,8 @@ func (s Shell) AddCameras(sites ...string) []simulator.CameraInfo {
 	require.NoError(s.t, err)
 	s.t.Cleanup(cameras.Close)
 	for index, camera := range cameras.ListCameras() {
-		s.Run("camera", "add", camera.ID, "--main-url", camera.MainURL, "--sub-url", camera.SubURL, "--detector", "synthetic", "--site", sites[index])
+		s.Run("camera", "add", camera.ID, "--main-url", camera.MainURL, "--sub-url", camera.SubURL, "--detector", "synthetic",
+			"--site", sites[index])
 	}
 	return cameras.ListCameras()
 }
@@ -58,7 +59,9 @@ func (s Shell) WaitForVideo(duration time.Duration) {
 // RequireRecordingAndAlerts requires that FirstCamera raises an alert, and that its export verifies and plays.
 func (s Shell) RequireRecordingAndAlerts() {
 	s.t.Helper()
-	WaitUntil(s.t, "an alert is raised", func() bool { return len(RunJSON[[]api.Alert](s, "alerts", "--camera", FirstCamera)) > 0 })
+	WaitUntil(s.t, "an alert is raised", func() bool {
+		return len(RunJSON[[]api.Alert](s, "alerts", "--camera", FirstCamera)) > 0
+	})
 	s.WaitForVideo(time.Second)
 	s.Run("export", FirstCamera, "--start", "5s", "--output", "check.mp4", "--force")
 	require.Contains(s.t, s.Run("verify", "check.mp4"), "Verified")
@@ -81,7 +84,8 @@ type Description struct {
 // StartUp runs `faircam up --simulate 1` in the directory "data" until stop is called.
 func (s Shell) StartUp() (admin Shell, description Description, stop func()) {
 	_ = os.Remove(s.GetPath("data/cluster.json")) // from an earlier run, if any
-	stop = s.Start("up.log", "up", "--data-dir", "data", "--listen", "127.0.0.1:0", "--simulate", "1", "--disk-quota", "1GB",
+	stop = s.Start("up.log", "up", "--data-dir", "data", "--listen", "127.0.0.1:0", "--simulate", "1", "--disk-quota",
+		"1GB",
 		"--control", "1", "--capture", "1", "--record", "3", "--detect", "1")
 	WaitUntil(s.t, "cluster.json is written", func() bool {
 		content, _ := os.ReadFile(s.GetPath("data/cluster.json"))

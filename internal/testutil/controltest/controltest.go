@@ -71,7 +71,9 @@ func StartCluster(t testing.TB, nodeCount int, options ...func(*control.Config))
 // AddNode defines another control node without starting it.
 func (c *Cluster) AddNode(t testing.TB, options ...func(*control.Config)) *Node {
 	t.Helper()
-	added := &Node{Name: fmt.Sprintf("control-%d", len(c.Nodes)), Address: loopbacktest.ReserveAddress(t), DataDir: t.TempDir()}
+	added := &Node{
+		Name: fmt.Sprintf("control-%d", len(c.Nodes)), Address: loopbacktest.ReserveAddress(t), DataDir: t.TempDir(),
+	}
 	added.Config.PeerListen = loopbacktest.ReserveAddress(t)
 	for _, option := range options {
 		option(&added.Config)
@@ -109,7 +111,8 @@ func (c *Cluster) NewEnv(t testing.TB, name string, role cluster.Role, options .
 }
 
 // Connect registers a node and returns its environment and client. Closing the client makes it fail.
-func (c *Cluster) Connect(t testing.TB, name string, role cluster.Role, clientOptions controlclient.Options, options ...func(*node.Config)) (*node.Env, *controlclient.Client) {
+func (c *Cluster) Connect(t testing.TB, name string, role cluster.Role, clientOptions controlclient.Options,
+	options ...func(*node.Config)) (*node.Env, *controlclient.Client) {
 	t.Helper()
 	env := c.NewEnv(t, name, role, options...)
 	ctx, cancel := context.WithTimeout(t.Context(), connectTimeout)
@@ -125,7 +128,8 @@ func (c *Cluster) Connect(t testing.TB, name string, role cluster.Role, clientOp
 func (c *Cluster) PutCamera(t testing.TB, id string, options ...func(*cluster.CameraSpec)) cluster.Camera {
 	t.Helper()
 	spec := cluster.CameraSpec{
-		MainURL: "rtsp://camera.invalid/" + id, BitrateMbps: 4, Priority: cluster.PriorityNormal, Detector: cluster.DetectorSynthetic,
+		MainURL: "rtsp://camera.invalid/" + id, BitrateMbps: 4, Priority: cluster.PriorityNormal,
+		Detector: cluster.DetectorSynthetic,
 	}
 	for _, option := range options {
 		option(&spec)

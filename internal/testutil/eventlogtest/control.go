@@ -37,8 +37,13 @@ func (c *Control) Update(change func(*State)) {
 func (c *Control) AddNode(t testing.TB, name string, role cluster.Role, options ...func(*node.Config)) *node.Env {
 	env := nodetest.NewEnv(t, name, role, options...)
 	c.Update(func(state *State) {
-		state.Nodes = append(slices.DeleteFunc(state.Nodes, func(existing cluster.Node) bool { return existing.Name == name }),
-			cluster.Node{Name: name, Role: role, Machine: env.Config.Machine, Address: env.Server.Address(), State: cluster.NodeActive, JoinedAt: 1})
+		state.Nodes = append(slices.DeleteFunc(state.Nodes, func(existing cluster.Node) bool {
+			return existing.Name == name
+		}),
+			cluster.Node{
+				Name: name, Role: role, Machine: env.Config.Machine, Address: env.Server.Address(), State: cluster.NodeActive,
+				JoinedAt: 1,
+			})
 	})
 	return env
 }

@@ -50,7 +50,8 @@ func SkipUnlessCI(t testing.TB, dependency string) {
 func RunFFmpeg(t testing.TB, arguments ...string) []byte {
 	t.Helper()
 	RequireProgram(t, "ffmpeg")
-	command := exec.CommandContext(t.Context(), "ffmpeg", append([]string{"-nostdin", "-loglevel", "error"}, arguments...)...)
+	command := exec.CommandContext(t.Context(), "ffmpeg",
+		append([]string{"-nostdin", "-loglevel", "error"}, arguments...)...)
 	var stderr strings.Builder
 	command.Stderr = &stderr
 	output, err := command.Output()

@@ -25,7 +25,8 @@ var gstreamerServerScript string
 func ServeWithMediaMTX(t testing.TB, clipPath string) string {
 	t.Helper()
 	url, logPath := startMediaMTX(t, "{}")
-	startProcess(t, exec.Command("ffmpeg", "-nostdin", "-loglevel", "error", "-re", "-i", clipPath, "-c", "copy", "-f", "rtsp", "-rtsp_transport", "tcp", url))
+	startProcess(t, exec.Command("ffmpeg", "-nostdin", "-loglevel", "error", "-re", "-i", clipPath, "-c", "copy", "-f",
+		"rtsp", "-rtsp_transport", "tcp", url))
 	waitForLogText(t, logPath, "is publishing")
 	return url
 }

@@ -111,7 +111,8 @@ func (c *Conn) Write(data []byte) (count int, err error) {
 		if size > 0 {
 			p.changed.Broadcast()
 		}
-		if count += size; count == len(data) {
+		count += size
+		if count == len(data) {
 			return count, nil
 		}
 	}

@@ -49,7 +49,8 @@ func (n *MemoryNetwork) NewEnv(t testing.TB, name string, role cluster.Role) *no
 		Config: node.Config{Role: role, Name: name, Machine: name, Advertise: name, Scheduler: fairqueue.DRR},
 		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name), Clock: clock.New(),
 		Metrics: prometheus.NewRegistry(), Credentials: credentials, Cipher: cipher, Work: workload.NewRunner(0, 0),
-		Server: rpc.NewServer(listener, tlsConfig, partition), Client: rpc.NewClient(tlsConfig, partition), Partition: partition,
+		Server: rpc.NewServer(listener, tlsConfig, partition), Client: rpc.NewClient(tlsConfig, partition),
+		Partition: partition,
 	}
 	env.Client.DialContext = n.dialNode
 	t.Cleanup(func() {

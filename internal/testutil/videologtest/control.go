@@ -26,7 +26,8 @@ func UpdateEpoch(camera cluster.Camera, number uint32, update func(*cluster.Epoc
 }
 
 // CommitSeal returns a copy of camera after a proposal for an epoch's seal, and the stored seal.
-func CommitSeal(camera cluster.Camera, number uint32, proposal cluster.Seal) (updated cluster.Camera, stored cluster.Seal) {
+func CommitSeal(camera cluster.Camera, number uint32, proposal cluster.Seal) (updated cluster.Camera,
+	stored cluster.Seal) {
 	updated = UpdateEpoch(camera, number, func(epoch *cluster.Epoch) {
 		if old := epoch.Seal; old == nil || old.ExtendableUntil != 0 && proposal.ExtendableUntil == 0 &&
 			proposal.LastSequence >= old.LastSequence && proposal.End <= old.ExtendableUntil {

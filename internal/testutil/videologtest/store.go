@@ -44,7 +44,9 @@ type Store struct {
 }
 
 func findSequence(log []storedSegment, sequence uint64) (int, bool) {
-	return slices.BinarySearchFunc(log, sequence, func(s storedSegment, sequence uint64) int { return cmp.Compare(s.Sequence, sequence) })
+	return slices.BinarySearchFunc(log, sequence, func(s storedSegment, sequence uint64) int {
+		return cmp.Compare(s.Sequence, sequence)
+	})
 }
 
 // Insert makes s visible and releases its body.
@@ -114,7 +116,8 @@ func (m *Store) Read(_ context.Context, camera string, epoch uint32, sequence ui
 }
 
 // ListHeaders implements protocol.Store.
-func (m *Store) ListHeaders(_ context.Context, camera string, epoch uint32, firstSequence uint64, interval clock.Interval, limit int) ([]segment.Header, error) {
+func (m *Store) ListHeaders(_ context.Context, camera string, epoch uint32, firstSequence uint64,
+	interval clock.Interval, limit int) ([]segment.Header, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	var headers []segment.Header
@@ -127,7 +130,8 @@ func (m *Store) ListHeaders(_ context.Context, camera string, epoch uint32, firs
 }
 
 // ListRuns implements protocol.Store.
-func (m *Store) ListRuns(_ context.Context, camera string, epoch uint32, interval clock.Interval) ([]segment.Run, error) {
+func (m *Store) ListRuns(_ context.Context, camera string, epoch uint32, interval clock.Interval) ([]segment.Run,
+	error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	var runs []segment.Run

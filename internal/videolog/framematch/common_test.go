@@ -13,7 +13,9 @@ import (
 // buildSignatures returns one frame per second for each letter of content. Capital letters are keyframes.
 func buildSignatures(content string, startSeconds int) (signatures []Signature) {
 	for index, letter := range content {
-		signatures = append(signatures, Signature{clock.Time(startSeconds+index) * clock.Time(time.Second), uint64(letter), unicode.IsUpper(letter)})
+		signatures = append(signatures, Signature{
+			clock.Time(startSeconds+index) * clock.Time(time.Second), uint64(letter), unicode.IsUpper(letter),
+		})
 	}
 	return signatures
 }
@@ -34,6 +36,7 @@ func TestFindCommonFrames(t *testing.T) {
 		"looped video":               {"AbCdAbCd", "Ab", 12, 0},
 		"above MaxCommonOffset":      {"AbcDef", "Def", 19, 0},
 	} {
-		require.Len(t, FindCommonFrames(buildSignatures(test.recorded, 0), buildSignatures(test.session, test.startSeconds)), test.expectedCount, name)
+		require.Len(t, FindCommonFrames(buildSignatures(test.recorded, 0), buildSignatures(test.session, test.startSeconds)),
+			test.expectedCount, name)
 	}
 }

@@ -46,7 +46,8 @@ func ComputeSignatures(frames []media.Frame) []Signature {
 // frame of a session.
 func isSessionSpecific(codec media.Codec, nalUnit []byte) bool {
 	kind := bitstream.GetKind(codec, nalUnit[0])
-	return kind == bitstream.KindVPS || kind == bitstream.KindSPS || kind == bitstream.KindPPS || kind == bitstream.KindDelimiter
+	return kind == bitstream.KindVPS || kind == bitstream.KindSPS || kind == bitstream.KindPPS ||
+		kind == bitstream.KindDelimiter
 }
 
 // FindSessionOffset returns how much later the session times a frame than the log does. session is
@@ -74,7 +75,9 @@ func listMatchOffsets(gop, session []Signature) (offsets []time.Duration) {
 	for shift := 1 - len(session); shift < len(gop); shift++ {
 		recorded, received := gop[max(shift, 0):], session[max(-shift, 0):]
 		count := min(len(recorded), len(received))
-		if count == 0 || !slices.EqualFunc(recorded[:count], received[:count], func(a, b Signature) bool { return a.hash == b.hash }) {
+		if count == 0 || !slices.EqualFunc(recorded[:count], received[:count], func(a, b Signature) bool {
+			return a.hash == b.hash
+		}) {
 			continue
 		}
 		offset := received[count-1].Time.Sub(recorded[count-1].Time)

@@ -48,7 +48,8 @@ func (q *BoundQuery) AddTail(node string, response Response) {
 		return
 	}
 	response.Watermark = response.Watermark.Merge(response.Committed)
-	q.tails = append(slices.DeleteFunc(q.tails, func(t tail) bool { return t.node == node }), tail{node: node, Response: response})
+	q.tails = append(slices.DeleteFunc(q.tails, func(t tail) bool { return t.node == node }),
+		tail{node: node, Response: response})
 	q.isFenced = q.isFenced || response.Fenced
 	responses := listResponses(q.tails)
 	if !q.isComplete {

@@ -63,7 +63,8 @@ func (q *SuccessorQuery) AddResponse(node string, response Response) Verdict {
 	delete(q.unknownMachines, node)
 	machines := map[string]bool{}
 	for _, machine := range q.unknownMachines {
-		if machines[machine] = true; len(machines) >= CopyCount {
+		machines[machine] = true
+		if len(machines) >= CopyCount {
 			return Undecided
 		}
 	}

@@ -46,8 +46,9 @@ func TestSimulationWithForwarding(t *testing.T) {
 func TestSimulationWithForwardingDetectsRemovedMechanism(t *testing.T) {
 	t.Parallel()
 	for m, expected := range map[mutation]string{
-		withoutFsync: "lost:", withoutFence: "lost:", withoutSecondCopy: "lost:", withoutRelearning: "lost:", withoutReconciliation: "lost:",
-		withoutPublication: "stale:", withoutWriteBack: "stale:",
+		withoutFsync: "lost:", withoutFence: "lost:", withoutSecondCopy: "lost:", withoutRelearning: "lost:",
+		withoutReconciliation: "lost:",
+		withoutPublication:    "stale:", withoutWriteBack: "stale:",
 	} {
 		for seed := uint64(1); ; seed++ {
 			require.LessOrEqual(t, seed, uint64(1000), "no seed has a %q violation without the %s", expected, m)

@@ -59,7 +59,9 @@ func (s *Sender) getLink(node string) *link {
 // buildFlowConfig weights a camera by its declared bitrate. On a saturated link all cameras then lag
 // equally, whereas equal shares of bytes would leave the whole deficit to the largest ones.
 func buildFlowConfig(bitrateMbps float64) fairqueue.FlowConfig {
-	return fairqueue.FlowConfig{Weight: int(math.Ceil(cmp.Or(bitrateMbps, defaultFlowMbps))), MaxInFlight: maxInFlightWritesPerCamera}
+	return fairqueue.FlowConfig{
+		Weight: int(math.Ceil(cmp.Or(bitrateMbps, defaultFlowMbps))), MaxInFlight: maxInFlightWritesPerCamera,
+	}
 }
 
 func (l *link) isReachable() bool { return l.incarnation != 0 }

@@ -63,9 +63,10 @@ func (l *Listing) AddResponse(node string, response Response) {
 func (l *Listing) addHeaders(node string, headers []segment.Header) {
 	knownCount := len(l.segments)
 	for _, header := range headers {
-		index, found := slices.BinarySearchFunc(l.segments[:knownCount], header.Sequence, func(info SegmentInfo, sequence uint64) int {
-			return cmp.Compare(info.Sequence, sequence)
-		})
+		index, found := slices.BinarySearchFunc(l.segments[:knownCount], header.Sequence,
+			func(info SegmentInfo, sequence uint64) int {
+				return cmp.Compare(info.Sequence, sequence)
+			})
 		if found {
 			l.segments[index].Nodes = append(l.segments[index].Nodes, node)
 		} else if header.Sequence <= l.bound.Sequence {
@@ -109,7 +110,9 @@ func (l *Listing) GetProgress() Progress {
 
 // ListRuns returns the runs that overlap the requested interval.
 func (l *Listing) ListRuns() []segment.Run {
-	return slices.DeleteFunc(slices.Clone(l.runs), func(run segment.Run) bool { return !run.Interval().Overlaps(l.request.Interval) })
+	return slices.DeleteFunc(slices.Clone(l.runs), func(run segment.Run) bool {
+		return !run.Interval().Overlaps(l.request.Interval)
+	})
 }
 
 // ListSegments returns the first Limit segments that overlap the requested interval.
@@ -127,7 +130,8 @@ func (l *Listing) ListMissing() []MissingRange {
 			if l.pendingCount == 0 {
 				cause = cluster.CauseDataLost
 			}
-			missing = AppendMissing(missing, clock.Interval{Start: previous.End, End: deletedUntil}, l.request.Interval, l.horizon.Cause)
+			missing = AppendMissing(missing, clock.Interval{Start: previous.End, End: deletedUntil}, l.request.Interval,
+				l.horizon.Cause)
 			// If deletion accounts for every missing sequence, the rest was never recorded.
 			if !l.horizon.Covers(l.request.Epoch, run.First-1, run.Start) {
 				missing = AppendMissing(missing, clock.Interval{Start: deletedUntil, End: run.Start}, l.request.Interval, cause)

@@ -143,7 +143,8 @@ func (m *member) proveUnfenced() {
 			pendingCount--
 			m.isProving = pendingCount > 0
 			if status == StatusOK {
-				if missingCount--; missingCount == 0 {
+				missingCount--
+				if missingCount == 0 {
 					m.unfencedGeneration, m.nextAnnouncement = generation, 0
 				}
 			}

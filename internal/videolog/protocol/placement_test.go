@@ -118,7 +118,9 @@ func TestFailingDiskIsAvoided(t *testing.T) {
 }
 
 func TestAbandonedWritesAreBoundedPerCamera(t *testing.T) {
-	s := newSimulation(1, layout{recordCount: 3, nodesetSize: 3, cameraCount: 1, senderConfig: protocol.SenderConfig{DisableGraylisting: true}})
+	s := newSimulation(1, layout{
+		recordCount: 3, nodesetSize: 3, cameraCount: 1, senderConfig: protocol.SenderConfig{DisableGraylisting: true},
+	})
 	s.runFor(3 * time.Second)
 	hung := s.getMember(0)
 	hung.syncLatency, hung.appendCount = forever, 0
@@ -131,15 +133,16 @@ func BenchmarkSlowDisk(b *testing.B) {
 	for _, latency := range []time.Duration{180 * time.Millisecond, 1400 * time.Millisecond} {
 		for variant := range 4 {
 			config := protocol.SenderConfig{DisableHedging: variant&1 == 0, DisableGraylisting: variant&2 == 0}
-			b.Run(fmt.Sprintf("fsync=%s/hedging=%t/graylisting=%t", latency, !config.DisableHedging, !config.DisableGraylisting), func(b *testing.B) {
-				for b.Loop() {
-					s := newSimulation(1, layout{recordCount: 4, nodesetSize: 4, cameraCount: 100, senderConfig: config})
-					s.runFor(3 * time.Second)
-					s.maxLag, s.records[0].syncLatency = 0, latency
-					b.ReportMetric(s.measureWriteRatio(20*time.Second), "writes/segment")
-					b.ReportMetric(float64(s.maxLag.Milliseconds()), "max-wait-ms")
-				}
-			})
+			b.Run(fmt.Sprintf("fsync=%s/hedging=%t/graylisting=%t", latency, !config.DisableHedging, !config.DisableGraylisting),
+				func(b *testing.B) {
+					for b.Loop() {
+						s := newSimulation(1, layout{recordCount: 4, nodesetSize: 4, cameraCount: 100, senderConfig: config})
+						s.runFor(3 * time.Second)
+						s.maxLag, s.records[0].syncLatency = 0, latency
+						b.ReportMetric(s.measureWriteRatio(20*time.Second), "writes/segment")
+						b.ReportMetric(float64(s.maxLag.Milliseconds()), "max-wait-ms")
+					}
+				})
 		}
 	}
 }

@@ -16,7 +16,9 @@ type reachabilityCheck struct {
 // canComplete reports whether a quorum of the epoch's members, and enough of the successor's, have answered.
 func (r *recovery) canComplete() bool {
 	selectReachable := func(nodes []string) []string {
-		return slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return !slices.Contains(r.reachableNodes, node) })
+		return slices.DeleteFunc(slices.Clone(nodes), func(node string) bool {
+			return !slices.Contains(r.reachableNodes, node)
+		})
 	}
 	return r.hasQuorum(selectReachable(r.epoch.Nodeset)) &&
 		len(selectReachable(r.successorNodeset)) >= min(CopyCount, len(r.successorNodeset))

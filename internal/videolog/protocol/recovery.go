@@ -70,11 +70,12 @@ func (r *recovery) fenceMembers() {
 }
 
 func (r *recovery) sendFence(m *recoveryMember, done func(Response)) {
-	r.sender.runtime.Call(m.node, Request{Kind: KindFence, Camera: r.camera, Epoch: r.epoch.Number}, func(response Response) {
-		if r.isRunning() {
-			done(response)
-		}
-	})
+	r.sender.runtime.Call(m.node, Request{Kind: KindFence, Camera: r.camera, Epoch: r.epoch.Number},
+		func(response Response) {
+			if r.isRunning() {
+				done(response)
+			}
+		})
 }
 
 func (r *recovery) fenceMember(m *recoveryMember) {
@@ -91,7 +92,9 @@ func (r *recovery) fenceMember(m *recoveryMember) {
 
 // hasQuorum reports whether a writer that nodes have fenced can acknowledge only what they list.
 func (r *recovery) hasQuorum(nodes []string) bool {
-	missing := slices.DeleteFunc(ListMembers(r.sender.runtime, r.epoch), func(node string) bool { return slices.Contains(nodes, node) })
+	missing := slices.DeleteFunc(ListMembers(r.sender.runtime, r.epoch), func(node string) bool {
+		return slices.Contains(nodes, node)
+	})
 	if len(missing) != 1 || len(nodes) >= CopyCount {
 		return len(missing) <= 1
 	}
@@ -115,7 +118,8 @@ func (r *recovery) startRound() {
 		return
 	}
 	r.isRoundStale, r.roundAt = false, r.sender.runtime.GetUptime()
-	if r.roundCount++; r.roundCount == 1 {
+	r.roundCount++
+	if r.roundCount == 1 {
 		r.quorumAt = r.roundAt
 	}
 	var tails []tail
@@ -152,7 +156,8 @@ func (r *recovery) evaluateTails(mayCopy bool) {
 	if isProvisional && r.epoch.Seal != nil {
 		return
 	}
-	if (isProvisional || requiredCount < min(CopyCount, presentCount)) && r.sender.runtime.GetUptime()-r.quorumAt < lastMemberTimeout {
+	if (isProvisional || requiredCount < min(CopyCount, presentCount)) &&
+		r.sender.runtime.GetUptime()-r.quorumAt < lastMemberTimeout {
 		return
 	}
 	isReplicated := true
@@ -202,7 +207,9 @@ func (r *recovery) copySegment(sequence uint64, holders []string) {
 	if runtime.GetUptime() < progress.nextAttempt || progress.pendingCount >= len(candidates) {
 		return
 	}
-	slices.SortFunc(candidates, func(a, b string) int { return slices.Index(r.epoch.Nodeset, a) - slices.Index(r.epoch.Nodeset, b) })
+	slices.SortFunc(candidates, func(a, b string) int {
+		return slices.Index(r.epoch.Nodeset, a) - slices.Index(r.epoch.Nodeset, b)
+	})
 	destination := candidates[progress.attemptCount%len(candidates)]
 	progress.attemptCount++
 	progress.pendingCount++
@@ -215,16 +222,18 @@ func (r *recovery) copySegment(sequence uint64, holders []string) {
 			r.evaluateTails(false)
 		}
 	}
-	runtime.Call(holders[0], Request{Kind: KindRead, Camera: r.camera, Epoch: r.epoch.Number, Sequence: sequence}, func(response Response) {
-		if response.Status == StatusOK {
-			runtime.Call(destination, Request{Kind: KindCopy, Camera: r.camera, Epoch: r.epoch.Number, Segment: response.Segment}, onCopied)
-			return
-		}
-		progress.pendingCount--
-		if response.Status == StatusNotFound {
-			r.discardCopy(holders[0], sequence)
-		}
-	})
+	runtime.Call(holders[0], Request{Kind: KindRead, Camera: r.camera, Epoch: r.epoch.Number, Sequence: sequence},
+		func(response Response) {
+			if response.Status == StatusOK {
+				runtime.Call(destination, Request{Kind: KindCopy, Camera: r.camera, Epoch: r.epoch.Number,
+					Segment: response.Segment}, onCopied)
+				return
+			}
+			progress.pendingCount--
+			if response.Status == StatusNotFound {
+				r.discardCopy(holders[0], sequence)
+			}
+		})
 }
 
 // discardCopy forgets a listed copy that cannot be read. Its holder has lost data, so its tail no

@@ -25,7 +25,8 @@ type Store interface {
 	// Read returns the stored form of a segment. The caller owns the only reference to its body.
 	Read(ctx context.Context, camera string, epoch uint32, sequence uint64) (segment.Segment, error)
 	// ListHeaders returns, in order, the first limit headers from firstSequence that overlap interval.
-	ListHeaders(ctx context.Context, camera string, epoch uint32, firstSequence uint64, interval clock.Interval, limit int) ([]segment.Header, error)
+	ListHeaders(ctx context.Context, camera string, epoch uint32, firstSequence uint64, interval clock.Interval,
+		limit int) ([]segment.Header, error)
 	// ListRuns returns, in order, the runs that overlap interval and the nearest one on either side.
 	ListRuns(ctx context.Context, camera string, epoch uint32, interval clock.Interval) ([]segment.Run, error)
 	// GetHorizon returns the newest run of the camera that was deleted on purpose, and why.
@@ -245,7 +246,8 @@ func (r *Replica) validateSegment(request Request) error {
 		return errors.New("write request has no segment")
 	}
 	if s.Camera != request.Camera || s.Epoch != request.Epoch || s.Sequence <= s.Watermark || s.End <= s.Start {
-		return fmt.Errorf("%w: header %+v is invalid for camera %q, epoch %d", segment.ErrCorrupt, s.Header, request.Camera, request.Epoch)
+		return fmt.Errorf("%w: header %+v is invalid for camera %q, epoch %d", segment.ErrCorrupt, s.Header, request.Camera,
+			request.Epoch)
 	}
 	return r.config.Cipher.Verify(s)
 }

@@ -37,7 +37,8 @@ func (r *Replica) getTail(ctx context.Context, request Request) Response {
 		return describeFailure(err)
 	}
 	watermark := epoch.watermark.Merge(stored)
-	headers, err := r.config.Store.ListHeaders(ctx, request.Camera, request.Epoch, stored.Sequence, allTime, MaxListedHeaders)
+	headers, err := r.config.Store.ListHeaders(ctx, request.Camera, request.Epoch, stored.Sequence, allTime,
+		MaxListedHeaders)
 	if err != nil {
 		return describeFailure(err)
 	}
@@ -77,7 +78,9 @@ func (r *Replica) recordCopy(header segment.Header) {
 	defer r.mutex.Unlock()
 	camera := r.getCamera(header.Camera)
 	spans := camera.copiedSpans
-	index, found := slices.BinarySearchFunc(spans, header.Epoch, func(span segment.Run, epoch uint32) int { return cmp.Compare(span.Epoch, epoch) })
+	index, found := slices.BinarySearchFunc(spans, header.Epoch, func(span segment.Run, epoch uint32) int {
+		return cmp.Compare(span.Epoch, epoch)
+	})
 	if !found {
 		spans = slices.Insert(spans, index, segment.Run{Epoch: header.Epoch, Start: header.Start})
 	}
@@ -87,7 +90,8 @@ func (r *Replica) recordCopy(header segment.Header) {
 
 // readStoredWatermark returns the watermark in the header of the epoch's last local segment.
 func (r *Replica) readStoredWatermark(ctx context.Context, request Request) (Watermark, error) {
-	runs, err := r.config.Store.ListRuns(ctx, request.Camera, request.Epoch, clock.Interval{Start: clock.MaxTime, End: clock.MaxTime})
+	runs, err := r.config.Store.ListRuns(ctx, request.Camera, request.Epoch,
+		clock.Interval{Start: clock.MaxTime, End: clock.MaxTime})
 	if err != nil || len(runs) == 0 {
 		return Watermark{}, err
 	}
@@ -106,11 +110,13 @@ func (r *Replica) listSegments(ctx context.Context, request Request) Response {
 		return describeFailure(err)
 	}
 	if len(response.Runs) > MaxListedRuns {
-		return describeFailure(fmt.Errorf("interval has %d runs, above the limit of %d: query a shorter one", len(response.Runs), MaxListedRuns))
+		return describeFailure(fmt.Errorf("interval has %d runs, above the limit of %d: query a shorter one",
+			len(response.Runs), MaxListedRuns))
 	}
 	if request.Limit > 0 {
 		limit := min(request.Limit, MaxListedHeaders)
-		if response.Headers, err = r.config.Store.ListHeaders(ctx, request.Camera, request.Epoch, 1, request.Interval, limit); err != nil {
+		if response.Headers, err = r.config.Store.ListHeaders(ctx, request.Camera, request.Epoch, 1, request.Interval,
+			limit); err != nil {
 			return describeFailure(err)
 		}
 	}

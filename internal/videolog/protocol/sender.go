@@ -132,7 +132,9 @@ func (s *Sender) GetWatermark(request Request) Response {
 			w.recordSuccessor(request.Interval.End)
 		}
 		if w.isWriting() {
-			return Response{Status: StatusOK, Watermark: w.acknowledged, Committed: w.watermark, StallDuration: w.getStallDuration()}
+			return Response{
+				Status: StatusOK, Watermark: w.acknowledged, Committed: w.watermark, StallDuration: w.getStallDuration(),
+			}
 		}
 		return Response{Status: StatusFenced, Watermark: w.acknowledged, Committed: w.watermark}
 	}

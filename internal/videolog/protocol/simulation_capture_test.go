@@ -39,7 +39,9 @@ func (n *captureNode) startSender() {
 	if n.mutation == withoutSecondCopy {
 		n.sender.SetCopyCount(1)
 	}
-	n.handleRequest = func(request protocol.Request, reply func(protocol.Response)) { reply(n.sender.GetWatermark(request)) }
+	n.handleRequest = func(request protocol.Request, reply func(protocol.Response)) {
+		reply(n.sender.GetWatermark(request))
+	}
 	n.repeatAction(protocol.TickInterval, func() {
 		n.sender.Tick()
 		for _, id := range n.cameraIDs {
@@ -84,9 +86,11 @@ func (n *captureNode) advanceFeed(id string) {
 		f.next = max(f.next, f.writer.PreviousEnd())
 		for f.next.Add(segmentDuration) <= n.GetClusterTime() && f.writer.HasCredit() {
 			interval := clock.Interval{Start: f.next, End: f.next.Add(segmentDuration)}
-			err := f.writer.Append(videologtest.BuildSegment(id, interval, append(fmt.Append(nil, n.random.Uint64()), n.segmentPadding...)))
+			err := f.writer.Append(videologtest.BuildSegment(id, interval,
+				append(fmt.Append(nil, n.random.Uint64()), n.segmentPadding...)))
 			n.requireTrue(err == nil, "append failed: %v", err)
-			if f.next = interval.End; n.drawBool(0.05) {
+			f.next = interval.End
+			if n.drawBool(0.05) {
 				f.next = f.next.Add(segmentDuration) // the camera stalls
 			}
 		}
@@ -120,7 +124,8 @@ func (n *captureNode) GetNode(name string) (cluster.Node, bool) {
 
 // callControl runs apply on the control process, and then the function that it returns on this one.
 func (n *captureNode) callControl(onFailure func(), apply func() func()) {
-	callProcess(n.process, n.processes[controlName], onFailure, func(reply func(func())) { reply(apply()) }, func(done func()) { done() })
+	callProcess(n.process, n.processes[controlName], onFailure, func(reply func(func())) { reply(apply()) },
+		func(done func()) { done() })
 }
 
 func (n *captureNode) OpenEpoch(id string, _ bool, done func(cluster.Camera, cluster.Epoch, error)) {

@@ -64,7 +64,8 @@ func (s *simulation) assignOwner(id string, owner *captureNode) {
 }
 
 func (s *simulation) markOutdated(id string) {
-	s.cameras[id] = videologtest.UpdateEpoch(s.cameras[id], s.cameras[id].LastEpoch, func(epoch *cluster.Epoch) { epoch.Outdated = true })
+	s.cameras[id] = videologtest.UpdateEpoch(s.cameras[id], s.cameras[id].LastEpoch,
+		func(epoch *cluster.Epoch) { epoch.Outdated = true })
 }
 
 func (s *simulation) crashCapture(capture *captureNode, downtime time.Duration) {

@@ -86,16 +86,20 @@ func (p *process) readRandomEpoch() {
 // segment, neither query may confirm that view.
 func (p *process) checkFenceQuery(camera cluster.Camera, epoch cluster.Epoch) {
 	hasSuccessor := slices.ContainsFunc(camera.Epochs, func(later cluster.Epoch) bool {
-		return later.Number > epoch.Number && !later.Import && p.visibleSequence[segmentID{camera: camera.ID, epoch: later.Number}] > 0
+		return later.Number > epoch.Number && !later.Import &&
+			p.visibleSequence[segmentID{camera: camera.ID, epoch: later.Number}] > 0
 	})
 	if !hasSuccessor || p.mutation != "" {
 		return
 	}
 	requireUnconfirmed := func(nodes []string, addResponse func(string, protocol.Response) protocol.Verdict) {
 		for _, node := range nodes {
-			p.Call(node, protocol.Request{Kind: protocol.KindGetFence, Camera: camera.ID, Epoch: epoch.Number}, func(response protocol.Response) {
-				p.requireTrue(addResponse(node, response) != protocol.ViewConfirmed, "stale: %v confirm epoch %d as the last of %s", nodes, epoch.Number, camera.ID)
-			})
+			p.Call(node, protocol.Request{Kind: protocol.KindGetFence, Camera: camera.ID, Epoch: epoch.Number},
+				func(response protocol.Response) {
+					p.requireTrue(addResponse(node, response) != protocol.ViewConfirmed,
+						"stale: %v confirm epoch %d as the last of %s",
+						nodes, epoch.Number, camera.ID)
+				})
 		}
 	}
 	var names []string
@@ -104,11 +108,12 @@ func (p *process) checkFenceQuery(camera cluster.Camera, epoch cluster.Epoch) {
 		names, records = append(names, record.name), append(records, cluster.Node{Name: record.name, Machine: record.name})
 	}
 	requireUnconfirmed(names, protocol.NewSuccessorQuery(records, epoch.Number, false).AddResponse)
-	p.Call(epoch.Owner, protocol.Request{Kind: protocol.KindGetWatermark, Camera: camera.ID, Epoch: epoch.Number}, func(response protocol.Response) {
-		if response.Status == protocol.StatusOK {
-			requireUnconfirmed(epoch.Nodeset, new(protocol.FenceQuery).AddResponse)
-		}
-	})
+	p.Call(epoch.Owner, protocol.Request{Kind: protocol.KindGetWatermark, Camera: camera.ID, Epoch: epoch.Number},
+		func(response protocol.Response) {
+			if response.Status == protocol.StatusOK {
+				requireUnconfirmed(epoch.Nodeset, new(protocol.FenceQuery).AddResponse)
+			}
+		})
 }
 
 // checkBound verifies read-after-acknowledge for an unsealed epoch: an exact bound includes every
@@ -124,7 +129,8 @@ func (p *process) checkBound(cameraID string, number uint32, done func(protocol.
 	query := protocol.NewBoundQuery(cameraID, epoch, len(epoch.Nodeset), protocol.Watermark{})
 	finishQuery := func() {
 		bound, isExact := query.GetBound()
-		p.requireTrue(!isExact || bound.Sequence >= expected, "stale: a read of %s epoch %d ends at sequence %d, before %d", cameraID, number, bound.Sequence, expected)
+		p.requireTrue(!isExact || bound.Sequence >= expected, "stale: a read of %s epoch %d ends at sequence %d, before %d",
+			cameraID, number, bound.Sequence, expected)
 		p.visibleSequence[key] = max(p.visibleSequence[key], bound.Sequence)
 		if bound.Sequence > 0 {
 			p.promised = append(p.promised, p.written[segmentID{cameraID, number, bound.Sequence}])
@@ -178,7 +184,9 @@ func (p *process) queryTails(epoch cluster.Epoch, query *protocol.BoundQuery, do
 func (p *process) checkListing(camera string, epoch cluster.Epoch, bound protocol.Watermark) {
 	start := bound.End.Add(-p.drawDuration(3 * time.Second))
 	interval := clock.Interval{Start: start, End: start.Add(p.drawDuration(5*time.Second) + 1)}
-	request := protocol.Request{Kind: protocol.KindList, Camera: camera, Epoch: epoch.Number, Interval: interval, Limit: 100}
+	request := protocol.Request{
+		Kind: protocol.KindList, Camera: camera, Epoch: epoch.Number, Interval: interval, Limit: 100,
+	}
 	listing := protocol.NewListing(request, bound, len(epoch.Nodeset))
 	for _, node := range epoch.Nodeset {
 		p.Call(node, request, func(response protocol.Response) {
@@ -190,16 +198,23 @@ func (p *process) checkListing(camera string, epoch cluster.Epoch, bound protoco
 					continue
 				}
 				isListed := len(listed) > 0 && listed[0].Header == header
-				isInRun := slices.ContainsFunc(runs, func(run segment.Run) bool { return run.Interval().Overlaps(header.Interval()) })
-				isMissing := slices.ContainsFunc(missing, func(r protocol.MissingRange) bool { return r.Overlaps(header.Interval()) })
-				p.requireTrue(isListed == isInRun && isListed != isMissing, "%v: listed %t, in a run %t, missing %t", getSegmentID(header), isListed, isInRun, isMissing)
+				isInRun := slices.ContainsFunc(runs, func(run segment.Run) bool {
+					return run.Interval().Overlaps(header.Interval())
+				})
+				isMissing := slices.ContainsFunc(missing, func(r protocol.MissingRange) bool {
+					return r.Overlaps(header.Interval())
+				})
+				p.requireTrue(isListed == isInRun && isListed != isMissing, "%v: listed %t, in a run %t, missing %t",
+					getSegmentID(header), isListed, isInRun, isMissing)
 				if isListed {
 					p.promised, listed = append(p.promised, header), listed[1:]
 				}
 			}
-			p.requireTrue(len(listed) == 0, "a listing of %s epoch %d has %d unexpected segments", camera, epoch.Number, len(listed))
+			p.requireTrue(len(listed) == 0, "a listing of %s epoch %d has %d unexpected segments", camera, epoch.Number,
+				len(listed))
 			for _, r := range missing {
-				p.requireTrue(r.Cause == cluster.CauseUnavailable, "lost: a listing of %s epoch %d reports %s", camera, epoch.Number, r.Cause)
+				p.requireTrue(r.Cause == cluster.CauseUnavailable, "lost: a listing of %s epoch %d reports %s", camera,
+					epoch.Number, r.Cause)
 			}
 		})
 	}

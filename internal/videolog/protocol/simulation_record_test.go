@@ -32,7 +32,9 @@ type recordNode struct {
 
 func (n *recordNode) startReplica() {
 	n.process = n.startProcess(n.name)
-	n.replica = protocol.NewReplica(protocol.ReplicaConfig{Store: n, Incarnation: n.random.Uint64() | 1, GetUptime: n.GetUptime, Call: n.callPeer})
+	n.replica = protocol.NewReplica(protocol.ReplicaConfig{
+		Store: n, Incarnation: n.random.Uint64() | 1, GetUptime: n.GetUptime, Call: n.callPeer,
+	})
 	n.handleRequest = func(request protocol.Request, reply func(protocol.Response)) {
 		n.replica.Handle(context.Background(), request, func(response protocol.Response) {
 			reply(response)

@@ -77,7 +77,9 @@ func newRandomSimulation(seed uint64, m mutation) *simulation {
 // Each run enables its own subset of the faults, which reaches states that the full mix masks.
 func (s *simulation) runRandomFaults() error {
 	drawRate := func(limit float64) float64 { return drawItem(s, []float64{0, limit / 10, limit}) }
-	s.faultRates = faultRates{loss: drawRate(0.03), longDelay: drawRate(0.1), diskError: drawRate(0.1), crashAfterReply: drawRate(0.2)}
+	s.faultRates = faultRates{
+		loss: drawRate(0.03), longDelay: drawRate(0.1), diskError: drawRate(0.1), crashAfterReply: drawRate(0.2),
+	}
 	s.records[0].mayLoseDisk = true
 	enabled := s.random.Perm(len(faults))[:1+s.random.IntN(len(faults))]
 	for s.now < 20*time.Second {
@@ -137,8 +139,9 @@ func TestSimulationIsDeterministic(t *testing.T) {
 
 func TestSimulationDetectsRemovedMechanism(t *testing.T) {
 	for m, expected := range map[mutation]string{
-		withoutFsync: "lost:", withoutFence: "lost:", withoutSecondCopy: "lost:", withoutRelearning: "lost:", withoutReconciliation: "lost:",
-		withoutPublication: "stale:", withoutWriteBack: "stale:",
+		withoutFsync: "lost:", withoutFence: "lost:", withoutSecondCopy: "lost:", withoutRelearning: "lost:",
+		withoutReconciliation: "lost:",
+		withoutPublication:    "stale:", withoutWriteBack: "stale:",
 	} {
 		t.Run(string(m), func(t *testing.T) {
 			for seed := uint64(1); seed <= 200; seed++ {

@@ -70,7 +70,9 @@ func (w *Writer) pollPreviousOwner() bool {
 		return now-w.polledAt > handoverReplyTimeout && !w.shouldWaitForSilentOwner(epoch.Owner)
 	}
 	w.isPolling, w.polledAt = true, now
-	request := Request{Kind: KindGetWatermark, Camera: w.camera, Epoch: epoch.Number, Interval: clock.Interval{End: w.options.WaitUntil}}
+	request := Request{
+		Kind: KindGetWatermark, Camera: w.camera, Epoch: epoch.Number, Interval: clock.Interval{End: w.options.WaitUntil},
+	}
 	runtime.Call(epoch.Owner, request, func(response Response) {
 		w.isPolling, w.hasBacklog = false, response.StallDuration > 0
 		if response.Watermark.End > w.previousOwnerEnd {
@@ -92,7 +94,8 @@ func (w *Writer) shouldWaitForSilentOwner(name string) bool {
 	runtime := w.sender.runtime
 	owner, _ := runtime.GetNode(name)
 	hasAnswered := w.previousOwnerEnd != 0
-	return owner.DownSince == 0 && (hasAnswered || runtime.GetClusterTime().Sub(w.options.WaitUntil) < handoverProgressTimeout)
+	return owner.DownSince == 0 &&
+		(hasAnswered || runtime.GetClusterTime().Sub(w.options.WaitUntil) < handoverProgressTimeout)
 }
 
 // recordSuccessor handles a poll of a successor that waits for the watermark to pass start.
@@ -111,7 +114,8 @@ func (w *Writer) pollView() {
 	camera, _ := w.sender.runtime.GetCamera(w.camera)
 	epoch, found := camera.GetEpoch(w.newestEpoch.Number)
 	latest, _ := camera.GetLatestEpoch()
-	w.isRolloverDue = !w.options.Import && camera.Owner == w.sender.config.Name && (epoch.Outdated || latest.Number > w.newestEpoch.Number)
+	w.isRolloverDue = !w.options.Import && camera.Owner == w.sender.config.Name &&
+		(epoch.Outdated || latest.Number > w.newestEpoch.Number)
 	if epoch.Seal != nil || !found && camera.LastEpoch >= w.newestEpoch.Number {
 		w.stop(ErrFenced)
 	} else if w.state == stateSealing && w.isRolloverDue {
@@ -189,7 +193,8 @@ func (w *Writer) sealEarlierEpochs() {
 			w.stop(err)
 		}
 		sealedEnd, closedEnd = max(sealedEnd, seal.End), max(closedEnd, seal.End, seal.ExtendableUntil)
-		if pendingCount--; pendingCount == 0 && w.state == stateSealing && w.newestEpoch.Number == number {
+		pendingCount--
+		if pendingCount == 0 && w.state == stateSealing && w.newestEpoch.Number == number {
 			w.finishSealing(sealedEnd, closedEnd)
 		}
 	}

@@ -42,7 +42,8 @@ func (s *simulation) failOver() {
 
 // startHandover moves the first camera to the second capture node.
 func (s *simulation) startHandover(waitUntil clock.Time) *protocol.Writer {
-	writer := s.captures[1].sender.OpenWriter(s.cameraIDs[0], protocol.WriterOptions{WaitUntil: waitUntil, OnChange: func() {}})
+	writer := s.captures[1].sender.OpenWriter(s.cameraIDs[0],
+		protocol.WriterOptions{WaitUntil: waitUntil, OnChange: func() {}})
 	s.captures[1].feeds[s.cameraIDs[0]] = &feed{writer: writer}
 	s.assignOwner(s.cameraIDs[0], s.captures[1])
 	return writer
@@ -78,7 +79,8 @@ func TestHandoverDoesNotWaitForOwnerWithoutStorage(t *testing.T) {
 	}
 	s.runFor(2 * time.Second)
 	s.assignOwner(s.cameraIDs[0], s.captures[1])
-	writer := s.captures[1].sender.OpenWriter(s.cameraIDs[0], protocol.WriterOptions{WaitUntil: s.GetClusterTime(), OnChange: func() {}})
+	writer := s.captures[1].sender.OpenWriter(s.cameraIDs[0],
+		protocol.WriterOptions{WaitUntil: s.GetClusterTime(), OnChange: func() {}})
 	s.runFor(90 * time.Millisecond)
 	require.True(t, writer.IsReady())
 }

@@ -136,7 +136,8 @@ func (w *Writer) getStallDuration() time.Duration {
 		completionTimes = append(completionTimes, m.link.lastLatencyAt)
 	}
 	slices.Sort(completionTimes)
-	return w.sender.runtime.GetUptime() - max(w.window[0].appendedAt, w.acknowledgedAt, completionTimes[len(completionTimes)-CopyCount])
+	return w.sender.runtime.GetUptime() - max(w.window[0].appendedAt, w.acknowledgedAt,
+		completionTimes[len(completionTimes)-CopyCount])
 }
 
 // Append adds a plaintext segment to a ready writer with credit. It takes the reference to the body
@@ -150,7 +151,8 @@ func (w *Writer) Append(s segment.Segment) error {
 		end = w.window[len(w.window)-1].End
 	}
 	if s.Camera != w.camera || s.Start < end || s.End <= s.Start {
-		return fmt.Errorf("segment [%s, %s) of camera %q must be non-empty and follow %s in the log of camera %q", s.Start, s.End, s.Camera, end, w.camera)
+		return fmt.Errorf("segment [%s, %s) of camera %q must be non-empty and follow %s in the log of camera %q", s.Start,
+			s.End, s.Camera, end, w.camera)
 	}
 	if limit := segment.MaxBodySize - segment.CipherOverhead; int(s.Size) > limit {
 		return fmt.Errorf("segment of camera %q has %d bytes, above the limit of %d", s.Camera, s.Size, limit)

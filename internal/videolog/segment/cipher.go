@@ -146,5 +146,6 @@ func encodeAssociatedData(h Header) []byte {
 }
 
 func describeMismatch(h Header, field string) error {
-	return fmt.Errorf("%w: %s mismatch in segment %s of camera %q", ErrCorrupt, field, FormatID(h.Epoch, h.Sequence), h.Camera)
+	return fmt.Errorf("%w: %s mismatch in segment %s of camera %q", ErrCorrupt, field, FormatID(h.Epoch, h.Sequence),
+		h.Camera)
 }

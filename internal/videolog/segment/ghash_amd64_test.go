@@ -12,7 +12,8 @@ import (
 )
 
 // sealRandomMessage returns the arguments of confirmTag for a message that crypto/cipher has sealed.
-func sealRandomMessage(t *testing.T, size, associatedSize int) (block cipher.Block, nonce, sealed, associatedData []byte) {
+func sealRandomMessage(t *testing.T, size, associatedSize int) (block cipher.Block, nonce, sealed,
+	associatedData []byte) {
 	if !hasVectorGHASH {
 		t.Skip("the CPU lacks VPCLMULQDQ")
 	}
@@ -29,7 +30,8 @@ func sealRandomMessage(t *testing.T, size, associatedSize int) (block cipher.Blo
 
 func TestConfirmTagAgreesWithTheStandardLibrary(t *testing.T) {
 	for size := range 5000 {
-		require.Equal(t, size+tagSize >= chunkSize, confirmTag(sealRandomMessage(t, size, size%(MaxHeaderSize+1))), "size %d", size)
+		require.Equal(t, size+tagSize >= chunkSize, confirmTag(sealRandomMessage(t, size, size%(MaxHeaderSize+1))), "size %d",
+			size)
 	}
 	require.True(t, confirmTag(sealRandomMessage(t, MaxBodySize, MaxHeaderSize)))
 }

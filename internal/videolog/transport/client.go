@@ -114,12 +114,15 @@ func (c *Client) Send(node string, request protocol.Request, sent func(), done f
 	defer c.mutex.Unlock()
 	c.lastID++
 	id, r := c.lastID, c.connectRoute(routeKey{node, selectLane(request.Kind)})
-	item := outgoing[protocol.Request]{message: message[protocol.Request]{ID: id, Value: request}, segment: request.Segment, onSent: sent}
+	item := outgoing[protocol.Request]{
+		message: message[protocol.Request]{ID: id, Value: request}, segment: request.Segment, onSent: sent,
+	}
 	pending := call{done: done}
 	if selectLane(request.Kind) != writeLane {
 		pending.query = new(request)
 	}
-	if item.isRetained = sent != nil && request.Segment.Body.IsZeroCopy(); item.isRetained {
+	item.isRetained = sent != nil && request.Segment.Body.IsZeroCopy()
+	if item.isRetained {
 		pending.body = request.Segment.Body.Retain()
 	}
 	if r.requests == nil || !r.requests.tryPush(item) {
@@ -248,7 +251,9 @@ func (c *Client) resendQuery(key routeKey, id uint64, pending call) bool {
 		return false
 	}
 	r := c.connectRoute(key)
-	if r.requests == nil || !r.requests.tryPush(outgoing[protocol.Request]{message: message[protocol.Request]{ID: id, Value: *pending.query}}) {
+	if r.requests == nil || !r.requests.tryPush(outgoing[protocol.Request]{
+		message: message[protocol.Request]{ID: id, Value: *pending.query},
+	}) {
 		return false
 	}
 	pending.query = nil

@@ -37,7 +37,9 @@ func (c *Client) OpenReadStream(ctx context.Context, node string, timeout time.D
 func (s *ReadStream) RequestSegments(segments []protocol.SegmentInfo) error {
 	err := s.conn.SetWriteDeadline(time.Now().Add(s.timeout))
 	for index := 0; err == nil && index < len(segments); index++ {
-		item := outgoing[protocol.Request]{message: message[protocol.Request]{Value: protocol.NewReadRequest(segments[index].Header)}}
+		item := outgoing[protocol.Request]{
+			message: message[protocol.Request]{Value: protocol.NewReadRequest(segments[index].Header)},
+		}
 		err = writeItem(s.conn, &s.encoded, &item, index == len(segments)-1)
 	}
 	return err
@@ -73,7 +75,8 @@ func serveReadStream(ctx context.Context, conn *rpc.FrameConn, handler Handler) 
 		}
 		// The client learns of any failure through the closed connection.
 		_ = receiveMessages(conn, func(received message[protocol.Request], attached segment.Segment) {
-			if attached.Body.Release(); received.Value.Kind != protocol.KindRead {
+			attached.Body.Release()
+			if received.Value.Kind != protocol.KindRead {
 				cancel()
 			} else if ctx.Err() == nil {
 				handler(context.WithoutCancel(ctx), conn.Peer(), received.Value, reply)

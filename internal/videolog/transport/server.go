@@ -22,7 +22,9 @@ type Handler func(ctx context.Context, peer rpc.Peer, request protocol.Request, 
 
 // Serve registers the handler of this node's replication requests.
 func Serve(server *rpc.Server, handler Handler) {
-	readStreamProtocol.Handle(server, func(ctx context.Context, conn *rpc.FrameConn) { serveReadStream(ctx, conn, handler) })
+	readStreamProtocol.Handle(server, func(ctx context.Context, conn *rpc.FrameConn) {
+		serveReadStream(ctx, conn, handler)
+	})
 	replicationProtocol.Handle(server, func(ctx context.Context, conn *rpc.FrameConn) {
 		ctx, cancel := context.WithCancel(ctx)
 		s := &session{

@@ -42,11 +42,14 @@ type alertLookup struct {
 // planLookup runs under the dispatcher's mutex.
 func (l *Lane) planLookup(tracked *intrusion) alertLookup {
 	wasMuted, isLate := tracked.unraised.event.Time < tracked.lastSeen, l.getFrameAge() > lateFrameAge
-	lookup := alertLookup{seen: clock.Interval{Start: tracked.firstSeen, End: tracked.lastSeen}, needsClaim: wasMuted || l.isBackup.Load()}
+	lookup := alertLookup{
+		seen: clock.Interval{Start: tracked.firstSeen, End: tracked.lastSeen}, needsClaim: wasMuted || l.isBackup.Load(),
+	}
 	switch observed := tracked.firstSeen.Sub(l.tracker.observedSince); {
 	case !tracked.hasOnset || wasMuted || isLate:
 		lookup.timeout = l.dispatcher.recoveryTimeout
-	case lookup.needsClaim || observed < overlapDuration || l.camera.Standby != "" || l.camera.Owner != l.dispatcher.env.Config.Name:
+	case lookup.needsClaim || observed < overlapDuration || l.camera.Standby != "" ||
+		l.camera.Owner != l.dispatcher.env.Config.Name:
 		lookup.timeout = l.dispatcher.overlapTimeout
 	}
 	return lookup
@@ -56,7 +59,8 @@ func (l *Lane) planLookup(tracked *intrusion) alertLookup {
 // Two simultaneous lookups would both find nothing. As in Fischer's mutual exclusion, a claim is either
 // visible to the other node's lookup, or that node's result is visible to the lookup after claimDelay.
 func (d *Dispatcher) agreeOnAlert(event cluster.Event, lookup alertLookup) (_ cluster.Event, isRepeat bool) {
-	if event, isRepeat = d.lookUpAlert(event, lookup.seen, lookup.timeout); isRepeat || !lookup.needsClaim {
+	event, isRepeat = d.lookUpAlert(event, lookup.seen, lookup.timeout)
+	if isRepeat || !lookup.needsClaim {
 		return event, isRepeat
 	}
 	claimed := event
@@ -71,7 +75,8 @@ func (d *Dispatcher) agreeOnAlert(event cluster.Event, lookup alertLookup) (_ cl
 
 // lookUpAlert returns the alert of a logged intrusion that the one of event continues. Without one it
 // returns event, with the lowest ID that has been claimed for the intrusion, if any.
-func (d *Dispatcher) lookUpAlert(event cluster.Event, seen clock.Interval, timeout time.Duration) (_ cluster.Event, isRepeat bool) {
+func (d *Dispatcher) lookUpAlert(event cluster.Event, seen clock.Interval, timeout time.Duration) (_ cluster.Event,
+	isRepeat bool) {
 	if timeout == 0 {
 		return event, false
 	}

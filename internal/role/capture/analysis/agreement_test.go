@@ -45,7 +45,9 @@ func (*memoryLog) Close() {}
 // chooseAlertID returns the ID that a node publishes for a detection at captureTime, and logs that alert.
 func chooseAlertID(t *testing.T, log *memoryLog, ownID string, captureTime clock.Time, needsClaim bool) string {
 	dispatcher := &Dispatcher{ctx: t.Context(), control: &eventlogtest.Control{}, intrusions: log}
-	lookup := alertLookup{seen: clock.Interval{Start: captureTime, End: captureTime}, timeout: defaultOverlapTimeout, needsClaim: needsClaim}
+	lookup := alertLookup{
+		seen: clock.Interval{Start: captureTime, End: captureTime}, timeout: defaultOverlapTimeout, needsClaim: needsClaim,
+	}
 	alert, _ := dispatcher.agreeOnAlert(cluster.Event{ID: ownID, Time: captureTime, Alert: &cluster.Alert{}}, lookup)
 	log.Save(cluster.Camera{}, cluster.Event{Time: captureTime, Intrusion: &cluster.Intrusion{AlertEvent: alert}})
 	return alert.ID

@@ -24,7 +24,9 @@ func (testDecoder) Close()                                                   {}
 func (testDecoder) EncodeSnapshot(_ clock.Time, data []byte) ([]byte, error) { return data, nil }
 
 func init() {
-	decoders[decodingDetector] = func(options detector.DecoderOptions) detector.Decoder { return testDecoder{options.Sink} }
+	decoders[decodingDetector] = func(options detector.DecoderOptions) detector.Decoder {
+		return testDecoder{options.Sink}
+	}
 }
 
 func TestEachIntrusionRaisesOneAlertWithSnapshot(t *testing.T) {
@@ -121,7 +123,8 @@ func TestDistinctIntrusionsHaveDistinctIDs(t *testing.T) {
 	for slot := range int64(20) {
 		id := makeAlertID("camera", 0, slot)
 		require.NotContains(t, []string{
-			makeAlertID("camera", 0, slot+int64(clearDuration/slotDuration)), makeAlertID("camera", 1, slot), makeAlertID("other", 0, slot),
+			makeAlertID("camera", 0, slot+int64(clearDuration/slotDuration)), makeAlertID("camera", 1, slot),
+			makeAlertID("other", 0, slot),
 		}, id)
 	}
 }

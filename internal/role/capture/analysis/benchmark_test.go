@@ -39,8 +39,10 @@ type loadedCluster struct {
 func startLoad(b *testing.B, detectorCount int, cameraCounts ...int) *loadedCluster {
 	c := &loadedCluster{testCluster: newTestCluster(b, 0)}
 	for index := range detectorCount {
-		env := c.AddNode(b, fmt.Sprint("detect-", index), cluster.RoleDetect, func(config *node.Config) { config.CostScale = 1 })
-		server := detect.NewServer(env, map[cluster.Detector]detector.Detector{cluster.DetectorSynthetic: synthetic.NewDetector(env.Work)}, 1, 400)
+		env := c.AddNode(b, fmt.Sprint("detect-", index), cluster.RoleDetect,
+			func(config *node.Config) { config.CostScale = 1 })
+		server := detect.NewServer(env,
+			map[cluster.Detector]detector.Detector{cluster.DetectorSynthetic: synthetic.NewDetector(env.Work)}, 1, 400)
 		b.Cleanup(server.Close)
 		c.detectEnvs, c.servers = append(c.detectEnvs, env), append(c.servers, server)
 	}
@@ -51,10 +53,12 @@ func startLoad(b *testing.B, detectorCount int, cameraCounts ...int) *loadedClus
 			if len(c.lanes)%8 == 0 {
 				spec.Priority = cluster.PriorityHigh
 			}
-			c.lanes = append(c.lanes, c.dispatchers[index].OpenLane(cluster.Camera{ID: fmt.Sprint("camera-", len(c.lanes)), Spec: spec}))
+			c.lanes = append(c.lanes,
+				c.dispatchers[index].OpenLane(cluster.Camera{ID: fmt.Sprint("camera-", len(c.lanes)), Spec: spec}))
 		}
 	}
-	data := media.AppendNALUnit(media.AppendNALUnit(nil, (&marker.Marker{}).AppendNALUnit(nil)), make([]byte, 1_000_000/8/substreamFPS))
+	data := media.AppendNALUnit(media.AppendNALUnit(nil, (&marker.Marker{}).AppendNALUnit(nil)),
+		make([]byte, 1_000_000/8/substreamFPS))
 	spacing, frameCount, clock := time.Second/substreamFPS/time.Duration(len(c.lanes)), 0, c.dispatchers[0].env.Clock
 	next := clock.Now()
 	runUntilEnd(b, time.Millisecond, func() {
@@ -101,7 +105,8 @@ func (c *loadedCluster) measureLanes(b *testing.B, faults ...detector.Fault) {
 	}
 	start := time.Now()
 	for index, fault := range faults {
-		require.NoError(b, node.InjectFault(b.Context(), c.dispatchers[0].env.Client, c.detectEnvs[index].Server.Address(), detector.FaultName, fault))
+		require.NoError(b, node.InjectFault(b.Context(), c.dispatchers[0].env.Client, c.detectEnvs[index].Server.Address(),
+			detector.FaultName, fault))
 	}
 	var ages []time.Duration
 	for ; time.Since(start) < measureDuration; time.Sleep(20 * time.Millisecond) {
@@ -115,7 +120,8 @@ func (c *loadedCluster) measureLanes(b *testing.B, faults ...detector.Fault) {
 	rates := map[cluster.Priority][]float64{}
 	for index, lane := range c.lanes {
 		priority := lane.camera.Spec.Priority
-		rates[priority] = append(rates[priority], float64(lane.GetStatus().FramesAnalyzed-analyzedBefore[index])/time.Since(start).Seconds())
+		rates[priority] = append(rates[priority],
+			float64(lane.GetStatus().FramesAnalyzed-analyzedBefore[index])/time.Since(start).Seconds())
 	}
 	reportRates(b, rates, len(c.servers))
 }

@@ -59,7 +59,8 @@ type testCluster struct {
 func newTestCluster(t testing.TB, detectorCount int) *testCluster {
 	c := &testCluster{t: t}
 	for index := range 2 {
-		store, err := eventlog.OpenStore(c.AddNode(t, fmt.Sprint("record-", index), cluster.RoleRecord), c, eventlog.StoreOptions{Directory: t.TempDir()})
+		store, err := eventlog.OpenStore(c.AddNode(t, fmt.Sprint("record-", index), cluster.RoleRecord), c,
+			eventlog.StoreOptions{Directory: t.TempDir()})
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, store.Close()) })
 	}
@@ -107,7 +108,9 @@ type testLane struct {
 }
 
 func (c *testCluster) openLane(dispatcher *Dispatcher, cameraID string, detector cluster.Detector) *testLane {
-	lane := dispatcher.OpenLane(cluster.Camera{ID: cameraID, Owner: dispatcher.env.Config.Name, Spec: cluster.CameraSpec{Detector: detector}})
+	lane := dispatcher.OpenLane(cluster.Camera{
+		ID: cameraID, Owner: dispatcher.env.Config.Name, Spec: cluster.CameraSpec{Detector: detector},
+	})
 	c.t.Cleanup(lane.Close)
 	c.waitUntil(func() bool { return dispatcher.GetReport().UsableDetectCount == len(c.detectors) })
 	return &testLane{lane, c, clock.Time(1000 * time.Hour)}

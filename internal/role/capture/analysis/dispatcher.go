@@ -60,7 +60,8 @@ func NewDispatcher(env *node.Env, control Control, publisher *eventlog.Publisher
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	omitted := false
 	d.runPeriodically(timeoutCheckInterval, func(elapsed time.Duration) {
-		if omitted = elapsed > pauseThreshold && !omitted; !omitted && !env.Config.IsFIFO() {
+		omitted = elapsed > pauseThreshold && !omitted
+		if !omitted && !env.Config.IsFIFO() {
 			d.checkTimeouts()
 		}
 	})

@@ -30,7 +30,9 @@ func TestLatestFrameWinsAndEveryFrameIsCounted(t *testing.T) {
 
 	status := lane.GetStatus()
 	require.Equal(t, map[string]uint64{skipSuperseded: 8, skipTooLarge: 1}, status.Stages[0].Skips)
-	require.Equal(t, []uint64{41, 2, 9, 30}, []uint64{status.FramesReceived, status.FramesAnalyzed, status.FramesSkipped, status.FramesNotSampled})
+	require.Equal(t, []uint64{41, 2, 9, 30}, []uint64{
+		status.FramesReceived, status.FramesAnalyzed, status.FramesSkipped, status.FramesNotSampled,
+	})
 }
 
 // offerUntilHeld offers frames until the first detector, whose gate is locked, has received one.
@@ -64,7 +66,9 @@ func TestIdleSuspendedLinkReplacesTheLastUsableOneWhenThatHangs(t *testing.T) {
 	p, start := newPool(newTestCluster(t, 0).startDispatcher("capture-0"), cluster.DetectorSynthetic), time.Now()
 	credit := detector.Reply{Window: 1}
 	hung := &link{pool: p, credit: credit, outstanding: []*request{{sentAt: start}}}
-	idle := &link{pool: p, credit: credit, suspended: true, latency: 100 * time.Millisecond, nextProbeAt: start.Add(maxProbeInterval)}
+	idle := &link{
+		pool: p, credit: credit, suspended: true, latency: 100 * time.Millisecond, nextProbeAt: start.Add(maxProbeInterval),
+	}
 	p.links = []*link{hung, idle}
 	p.checkTimeouts(start.Add(200 * time.Millisecond))
 	require.False(t, idle.isUsable())
@@ -83,7 +87,9 @@ func TestFIFOControlWaitsForHungDetectorAndResendsAfterCrash(t *testing.T) {
 	defer c.detectors[0].gate.Unlock()
 	offerUntilHeld(c, lane)
 	heldTime := lane.captureTime
-	require.Never(t, func() bool { return lane.GetStatus().NewestAnalyzed == heldTime }, 4*minFrameTimeout, time.Millisecond)
+	require.Never(t, func() bool {
+		return lane.GetStatus().NewestAnalyzed == heldTime
+	}, 4*minFrameTimeout, time.Millisecond)
 	lane.offerFrame(time.Millisecond, emptyPicture)
 	c.detectors[0].env.Close()
 	lane.waitUntilAnalyzed()
@@ -146,10 +152,14 @@ func TestFramesThatAreDueTogetherShareALinkUpToOneBatch(t *testing.T) {
 	dispatcher := &Dispatcher{env: &node.Env{}, pools: map[cluster.Detector]*pool{}, lanes: map[*Lane]struct{}{}}
 	pool := dispatcher.getPool(cluster.DetectorSynthetic)
 	for range 3 {
-		pool.links = append(pool.links, &link{pool: pool, credit: detector.Reply{Window: 24}, sendQueue: make(chan *request, 24)})
+		pool.links = append(pool.links, &link{
+			pool: pool, credit: detector.Reply{Window: 24}, sendQueue: make(chan *request, 24),
+		})
 	}
 	for index := range detector.MaxBatchSize + 3 {
-		dispatcher.OpenLane(cluster.Camera{ID: fmt.Sprint("camera-", index), Spec: cluster.CameraSpec{Detector: cluster.DetectorSynthetic}})
+		dispatcher.OpenLane(cluster.Camera{
+			ID: fmt.Sprint("camera-", index), Spec: cluster.CameraSpec{Detector: cluster.DetectorSynthetic},
+		})
 	}
 	dispatcher.mutex.Lock()
 	for lane := range dispatcher.lanes {

@@ -148,7 +148,8 @@ func (l *Lane) startDecoder(camera cluster.Camera) {
 		return
 	}
 	l.decoder.Store(new(newDecoder(detector.DecoderOptions{
-		Camera: camera, Logger: l.dispatcher.env.Logger.With("camera", camera.ID), Sink: laneSink{l}, SamplingPhase: l.sampler.phase,
+		Camera: camera, Logger: l.dispatcher.env.Logger.With("camera", camera.ID), Sink: laneSink{l},
+		SamplingPhase: l.sampler.phase,
 	})))
 }
 

@@ -116,7 +116,8 @@ func writeRequests(ctx context.Context, conn *rpc.FrameConn, sendQueue <-chan *r
 		case <-ctx.Done():
 			return
 		case next := <-sendQueue:
-			if batch = append(batch, next); len(sendQueue) > 0 && len(batch) < detector.MaxBatchSize {
+			batch = append(batch, next)
+			if len(sendQueue) > 0 && len(batch) < detector.MaxBatchSize {
 				continue
 			}
 			if writeBatch(conn, batch) != nil {
@@ -165,7 +166,9 @@ func (l *link) handleDisconnect(cause error) {
 	l.pool.dispatcher.mutex.Lock()
 	defer l.pool.dispatcher.mutex.Unlock()
 	now := time.Now()
-	l.credit = detector.Reply{Refusal: fmt.Sprintf("%s is unreachable (%v); restart it or add a detect node", l.name, cause)}
+	l.credit = detector.Reply{
+		Refusal: fmt.Sprintf("%s is unreachable (%v); restart it or add a detect node", l.name, cause),
+	}
 	if len(l.outstanding) > 0 {
 		l.suspend(skipDetectorLost, now)
 	}

@@ -28,7 +28,8 @@ func (l *Lane) fillMailbox(frame analysisFrame, now time.Time) {
 		l.discardMailbox(l.mailboxReason)
 	}
 	l.mailbox, l.mailboxReason, l.emittedAt = frame, reason, now
-	if l.due = l.due || decision == sampled; l.due {
+	l.due = l.due || decision == sampled
+	if l.due {
 		l.scheduleMailbox(now)
 		l.pool.scheduleDispatch()
 	}
@@ -83,7 +84,8 @@ func (l *Lane) abandonRequest(reason string, now time.Time) {
 func (l *Lane) receiveResult(from *link, answered *request, result detector.FrameResult, now time.Time) {
 	if l.inFlight == answered {
 		l.finishRequest()
-		if l.detectorError = result.Error; result.Error != "" {
+		l.detectorError = result.Error
+		if result.Error != "" {
 			l.failedLink, l.failedAt = from, now
 			l.countSkips(skipDetectorError, 1)
 		} else {

@@ -56,7 +56,8 @@ func (p *pool) configureFlow(camera cluster.Camera) {
 }
 
 func (p *pool) removeLane(cameraID string) {
-	if p.laneCounts[cameraID]--; p.laneCounts[cameraID] == 0 {
+	p.laneCounts[cameraID]--
+	if p.laneCounts[cameraID] == 0 {
 		delete(p.laneCounts, cameraID)
 		p.scheduler.Remove(cameraID)
 	}
@@ -64,7 +65,9 @@ func (p *pool) removeLane(cameraID string) {
 
 // updateLinks keeps one link to each node. Draining nodes are used only when there is no other.
 func (p *pool) updateLinks(nodes []cluster.Node) {
-	active := slices.DeleteFunc(slices.Clone(nodes), func(node cluster.Node) bool { return node.State != cluster.NodeActive })
+	active := slices.DeleteFunc(slices.Clone(nodes), func(node cluster.Node) bool {
+		return node.State != cluster.NodeActive
+	})
 	if len(active) > 0 {
 		nodes = active
 	}
@@ -200,7 +203,8 @@ func (p *pool) checkTimeouts(now time.Time) {
 			usableCount--
 			p.dispatcher.metrics.suspensions.Inc()
 			link.suspend(skipDetectorTimeout, now)
-		case link.suspended && link.credit.Window > 0 && len(link.outstanding) == 0 && !p.hasLinkWithin(max(timeout, timeoutFactor*link.latency), now):
+		case link.suspended && link.credit.Window > 0 && len(link.outstanding) == 0 &&
+			!p.hasLinkWithin(max(timeout, timeoutFactor*link.latency), now):
 			link.suspended = false
 		}
 	}

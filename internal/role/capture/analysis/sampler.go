@@ -53,7 +53,8 @@ func (s *sampler) classifyFrame(captureTime clock.Time, rateFPS float64) samplin
 	if slotCount == 0 && interval < jitterThreshold {
 		return betweenSamples
 	}
-	if s.credit += float64(max(slotCount, 1)) * rateFPS / cluster.MaxSamplingFPS; s.credit < 1 {
+	s.credit += float64(max(slotCount, 1)) * rateFPS / cluster.MaxSamplingFPS
+	if s.credit < 1 {
 		return aboveShare
 	}
 	_, s.credit = math.Modf(s.credit)

@@ -36,7 +36,8 @@ func TestSamplerKeepsJitteringFiveFPSStream(t *testing.T) {
 	var sampler sampler
 	for index := range 20 {
 		jitter := time.Duration(1-index%2*2) * time.Millisecond
-		require.Equal(t, sampled, sampler.classifyFrame(clock.Time(time.Hour+time.Duration(index)*slotDuration+jitter), cluster.MaxSamplingFPS))
+		require.Equal(t, sampled, sampler.classifyFrame(clock.Time(time.Hour+time.Duration(index)*slotDuration+jitter),
+			cluster.MaxSamplingFPS))
 	}
 }
 
@@ -51,11 +52,18 @@ func TestSamplerSpreadsPhases(t *testing.T) {
 }
 
 func TestSamplingShareFillsCapacityByPriority(t *testing.T) {
-	laneCounts := map[cluster.Priority]int{cluster.PriorityNormal: 100, cluster.PriorityHigh: 50, cluster.PriorityCritical: 4}
-	for capacityFPS, expected := range map[float64][]float64{0: {1.1, 1.1, 1.1}, 180: {1.1, 1.362, 2.724}, 400: {2, 4, 5}, 800: {5, 5, 5}} {
+	laneCounts := map[cluster.Priority]int{
+		cluster.PriorityNormal: 100, cluster.PriorityHigh: 50, cluster.PriorityCritical: 4,
+	}
+	for capacityFPS, expected := range map[float64][]float64{
+		0: {1.1, 1.1, 1.1}, 180: {1.1, 1.362, 2.724}, 400: {2, 4, 5}, 800: {5, 5, 5},
+	} {
 		share := cluster.ComputeSamplingShare(laneCounts, capacityFPS)
-		for index, priority := range []cluster.Priority{cluster.PriorityNormal, cluster.PriorityHigh, cluster.PriorityCritical} {
-			require.InDelta(t, expected[index], cluster.ComputeSamplingRate(share, priority), 0.01, "%s at %g frames/s", priority, capacityFPS)
+		for index, priority := range []cluster.Priority{
+			cluster.PriorityNormal, cluster.PriorityHigh, cluster.PriorityCritical,
+		} {
+			require.InDelta(t, expected[index], cluster.ComputeSamplingRate(share, priority), 0.01, "%s at %g frames/s",
+				priority, capacityFPS)
 		}
 	}
 }

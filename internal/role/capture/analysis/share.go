@@ -76,6 +76,7 @@ func (p *pool) updateShare(share float64, now time.Time) {
 	}
 	lanes := p.countLanes(now)
 	p.isOverloaded, p.shares = share < cluster.MaxSamplingFPS, divideShare(share, lanes)
-	demandFPS := cluster.SumSamplingRates(lanes.established, p.shares.established) + cluster.SumSamplingRates(lanes.resumed, p.shares.resumed)
+	demandFPS := cluster.SumSamplingRates(lanes.established, p.shares.established) +
+		cluster.SumSamplingRates(lanes.resumed, p.shares.resumed)
 	p.demandFPS = demandFPS / float64(max(usableCount, 1))
 }

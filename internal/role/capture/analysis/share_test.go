@@ -17,8 +17,10 @@ func TestResumedLanesYieldToEstablishedOnes(t *testing.T) {
 		{0, 5, 5}, {5, 5, 5}, {3, 5, 2.5}, {1.88, 5, 1.1}, {1.5, 3.1, 1.1}, {0.5, 1.1, 1.1},
 	} {
 		shares := divideShare(test.share, lanes)
-		require.InDelta(t, test.establishedFPS, cluster.ComputeSamplingRate(shares.established, cluster.PriorityNormal), 0.01, "share %g", test.share)
-		require.InDelta(t, test.resumedFPS, cluster.ComputeSamplingRate(shares.resumed, cluster.PriorityNormal), 0.01, "share %g", test.share)
+		require.InDelta(t, test.establishedFPS, cluster.ComputeSamplingRate(shares.established, cluster.PriorityNormal), 0.01,
+			"share %g", test.share)
+		require.InDelta(t, test.resumedFPS, cluster.ComputeSamplingRate(shares.resumed, cluster.PriorityNormal), 0.01,
+			"share %g", test.share)
 	}
 }
 

@@ -43,8 +43,9 @@ func newMetrics(registry prometheus.Registerer) metrics {
 			Name: "faircam_analysis_frame_seconds", Help: "Time from dispatch to result of each analyzed frame."}),
 		skipped: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "faircam_analysis_frames_skipped_total", Help: "Frames skipped, by reason."}, []string{"reason"}),
-		alerts:           newCounter("faircam_alerts_total", "Alerts raised by this node."),
-		suspensions:      newCounter("faircam_analysis_detector_timeouts_total", "Times that a detect node held a frame past its timeout."),
+		alerts: newCounter("faircam_alerts_total", "Alerts raised by this node."),
+		suspensions: newCounter("faircam_analysis_detector_timeouts_total",
+			"Times that a detect node held a frame past its timeout."),
 		snapshotErrors:   newCounter("faircam_analysis_snapshot_errors_total", "Alerts whose snapshot could not be encoded."),
 		snapshotErrorLog: &rate.Sometimes{Interval: time.Second},
 	}
@@ -103,8 +104,9 @@ func (l *Lane) GetStatus() cluster.LaneStatus {
 	}
 	status := cluster.LaneStatus{
 		Message: l.describeProblem(decoderError), SamplingFPS: l.rate.getRate(), NewestAnalyzed: l.newestAnalyzed,
-		FramesReceived: l.receivedCount.Load(), FramesNotSampled: l.skipCounts[detector.NotSampled], FramesAnalyzed: l.analyzedCount,
-		Stages: []cluster.StageStatus{stage},
+		FramesReceived: l.receivedCount.Load(), FramesNotSampled: l.skipCounts[detector.NotSampled],
+		FramesAnalyzed: l.analyzedCount,
+		Stages:         []cluster.StageStatus{stage},
 	}
 	status.Healthy = status.Message == ""
 	for _, count := range stage.Skips {
@@ -141,7 +143,8 @@ func (l *Lane) describeProblem(decoderError error) string {
 	case !slices.ContainsFunc(l.pool.links, (*link).isUsable):
 		return "no detect node is usable: " + l.pool.links[0].credit.Refusal
 	default:
-		return fmt.Sprintf("no frame of the last %s has been analyzed; check the detect nodes and the camera's network", maxHealthyFrameAge)
+		return fmt.Sprintf("no frame of the last %s has been analyzed; check the detect nodes and the camera's network",
+			maxHealthyFrameAge)
 	}
 }
 

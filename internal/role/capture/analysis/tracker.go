@@ -52,13 +52,15 @@ func newTracker(spec cluster.CameraSpec) tracker {
 }
 
 // observeFrame returns the intrusions that the frame confirms, and the confirmed ones that it ends.
-func (t *tracker) observeFrame(captureTime clock.Time, detections []detector.Detection) (confirmed, ended []*intrusion) {
+func (t *tracker) observeFrame(captureTime clock.Time, detections []detector.Detection) (confirmed,
+	ended []*intrusion) {
 	if captureTime.Sub(t.observedUntil).Abs() > interruptionThreshold {
 		t.observedSince = captureTime
 	}
 	t.observedUntil = captureTime
 	t.intrusions = slices.DeleteFunc(t.intrusions, func(tracked *intrusion) bool {
-		if tracked.ended = tracked.hasEnded(captureTime, detections); tracked.ended && tracked.confirmed {
+		tracked.ended = tracked.hasEnded(captureTime, detections)
+		if tracked.ended && tracked.confirmed {
 			ended = append(ended, tracked)
 		}
 		return tracked.ended
@@ -88,7 +90,9 @@ func (t *tracker) getIntrusion(zone int, captureTime clock.Time) *intrusion {
 func (i *intrusion) hasEnded(captureTime clock.Time, detections []detector.Detection) bool {
 	absence := captureTime.Sub(i.lastSeen).Abs()
 	switch {
-	case slices.ContainsFunc(detections, func(detected detector.Detection) bool { return detected.Zone == i.detection.Zone }):
+	case slices.ContainsFunc(detections, func(detected detector.Detection) bool {
+		return detected.Zone == i.detection.Zone
+	}):
 		return absence > maxUnobservedDuration
 	case i.confirmed:
 		return absence >= clearDuration

@@ -37,7 +37,8 @@ func TestTrackerConfirmsIntrusions(t *testing.T) {
 			} else if picture != '.' {
 				detections = []detector.Detection{{Zone: int(picture - '0')}}
 			}
-			if confirmed, _ := tracker.observeFrame(clock.Time(time.Hour+time.Duration(slot)*slotDuration), detections); len(confirmed) > 0 {
+			if confirmed, _ := tracker.observeFrame(clock.Time(time.Hour+time.Duration(slot)*slotDuration),
+				detections); len(confirmed) > 0 {
 				confirmedSlots = append(confirmedSlots, slot)
 			}
 		}

@@ -139,7 +139,8 @@ func (a *anchor) observeIdle(now clock.Time) {
 
 // observePause excludes a pause from the time that a session has for settling: no backlog drains meanwhile.
 func (a *anchor) observePause(duration time.Duration, now clock.Time) {
-	if a.resumedAt = now; !a.anchored {
+	a.resumedAt = now
+	if !a.anchored {
 		a.firstArrival, a.improvedAt = a.firstArrival.Add(duration), a.improvedAt.Add(duration)
 	}
 }

@@ -83,7 +83,8 @@ func (c congestedSession) observeResponse(session *Session, start clock.Time) {
 
 // run makes the calls of an RTSP receiver for 40 s of video.
 func (c congestedSession) run(mapper *Mapper, start clock.Time) (result sessionResult) {
-	const bufferDuration, silenceTimeout, idleInterval, keyframeRatio = 2 * time.Second, 2 * time.Second, 125 * time.Millisecond, 15
+	const bufferDuration, silenceTimeout, idleInterval, keyframeRatio = 2 * time.Second, 2 * time.Second,
+		125 * time.Millisecond, 15
 	session := mapper.StartSession(start)
 	c.observeResponse(session, start)
 	getCaptureTime := func(index int) time.Duration { return c.firstCapture + time.Duration(index-c.firstIndex)*interval }
@@ -131,7 +132,9 @@ var sessionStarts = map[string]func(gopPhase time.Duration) congestedSession{
 		return congestedSession{firstIndex: int(gopPhase/interval+1) % gopSize, firstCapture: interval - gopPhase%interval}
 	},
 	"next_frame_slow_play": func(gopPhase time.Duration) congestedSession {
-		return congestedSession{firstIndex: int(gopPhase/interval+1) % gopSize, firstCapture: time.Second, playDelay: time.Second}
+		return congestedSession{
+			firstIndex: int(gopPhase/interval+1) % gopSize, firstCapture: time.Second, playDelay: time.Second,
+		}
 	},
 	"next_keyframe": func(gopPhase time.Duration) congestedSession {
 		return congestedSession{firstCapture: time.Second - gopPhase}
@@ -162,7 +165,8 @@ var startVariants = map[string]func(time.Duration) congestedSession{
 }
 
 // runRandomSession runs a congested session. With isReconnect, an uncongested one precedes it.
-func runRandomSession(random *rand.Rand, buildSession func(time.Duration) congestedSession, isReconnect bool) sessionResult {
+func runRandomSession(random *rand.Rand, buildSession func(time.Duration) congestedSession,
+	isReconnect bool) sessionResult {
 	var mapper Mapper
 	drawSession := func() congestedSession { return buildSession(time.Duration(random.Int64N(int64(time.Second)))) }
 	previous, session := drawSession(), drawSession()
@@ -184,9 +188,15 @@ func TestCongestedOpeningWithoutSenderReports(t *testing.T) {
 		session  congestedSession
 		maxError time.Duration
 	}{
-		"mid-GOP start":   {congestedSession{link: stallThenThrottle, firstIndex: 20}, interval},
-		"draining queue":  {congestedSession{link: congestedLink{{end: time.Second}, {end: 3 * time.Second, rateFactor: 0.5}}}, 0},
-		"cached keyframe": {congestedSession{link: congestedLink{{end: 2 * time.Second, rateFactor: 0.5}}, firstCapture: -900 * time.Millisecond}, 0},
+		"mid-GOP start": {congestedSession{link: stallThenThrottle, firstIndex: 20}, interval},
+		"draining queue": {
+			congestedSession{link: congestedLink{{end: time.Second}, {end: 3 * time.Second, rateFactor: 0.5}}}, 0,
+		},
+		"cached keyframe": {
+			congestedSession{
+				link: congestedLink{{end: 2 * time.Second, rateFactor: 0.5}}, firstCapture: -900 * time.Millisecond,
+			}, 0,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for _, test.session.omitsDate = range []bool{true, false} {
@@ -201,7 +211,8 @@ func TestStartDelayOfACongestedFirstSessionIsNotTakenForAQueue(t *testing.T) {
 		"late response": {playDelay: time.Second},
 		"late video":    {},
 	} {
-		session.link, session.firstIndex, session.firstCapture = congestedLink{{end: 7 * time.Second, rateFactor: 0.5}}, 20, time.Second
+		session.link, session.firstIndex, session.firstCapture = congestedLink{{end: 7 * time.Second, rateFactor: 0.5}}, 20,
+			time.Second
 		require.Less(t, session.run(new(Mapper), start).maxError, interval, name)
 	}
 }
@@ -209,14 +220,18 @@ func TestStartDelayOfACongestedFirstSessionIsNotTakenForAQueue(t *testing.T) {
 func TestPreviousSessionGivesTheAgeOfACachedKeyframe(t *testing.T) {
 	const age = 700 * time.Millisecond
 	for name, test := range map[string]struct{ previousStart, previousCapture, firstCapture, expectedError time.Duration }{
-		"cached keyframe":    {-time.Minute - age + 200*time.Millisecond, -200 * time.Millisecond, -age, 0},
-		"late prediction":    {-time.Minute - age + 205*time.Millisecond, -200 * time.Millisecond, -age, 5 * time.Millisecond},
+		"cached keyframe": {-time.Minute - age + 200*time.Millisecond, -200 * time.Millisecond, -age, 0},
+		"late prediction": {
+			-time.Minute - age + 205*time.Millisecond, -200 * time.Millisecond, -age, 5 * time.Millisecond,
+		},
 		"restarted GOP":      {-time.Minute - age, interval, interval, 0},
 		"outdated GOP phase": {-time.Hour, -200 * time.Millisecond, -age, age},
 	} {
 		var mapper Mapper
 		congestedSession{firstCapture: test.previousCapture}.run(&mapper, start.Add(test.previousStart))
-		session := congestedSession{link: congestedLink{{end: 7 * time.Second, rateFactor: 0.9}}, firstCapture: test.firstCapture}
+		session := congestedSession{
+			link: congestedLink{{end: 7 * time.Second, rateFactor: 0.9}}, firstCapture: test.firstCapture,
+		}
 		require.InDelta(t, test.expectedError, session.run(&mapper, start).maxError, float64(interval/4), name)
 	}
 }
@@ -231,7 +246,8 @@ func TestKeyframePredictionNeedsAFixedGOPAndFollowsThePreviousVideo(t *testing.T
 		schedule := keyframeSchedule{lastTime: start}
 		schedule.observeInterval(test.earlierInterval)
 		schedule.observeInterval(time.Second)
-		require.Equal(t, start.Add(test.expected), schedule.predictLatest(clock.Interval{Start: start.Add(test.previousEnd), End: start.Add(upperBound)}), name)
+		require.Equal(t, start.Add(test.expected),
+			schedule.predictLatest(clock.Interval{Start: start.Add(test.previousEnd), End: start.Add(upperBound)}), name)
 	}
 }
 
@@ -246,7 +262,8 @@ func TestUncongestedOpeningIsExact(t *testing.T) {
 func TestCongestedReconnectHasBoundedErrorUntilCongestionEnds(t *testing.T) {
 	const gopDuration = gopSize * interval
 	for name, maxError := range map[string]time.Duration{
-		"next_frame": interval, "next_frame_slow_play": interval, "next_keyframe": gopDuration, "last_keyframe": gopDuration + interval,
+		"next_frame": interval, "next_frame_slow_play": interval, "next_keyframe": gopDuration,
+		"last_keyframe": gopDuration + interval,
 	} {
 		random := rand.New(rand.NewPCG(1, 1))
 		for range 50 {

@@ -69,7 +69,9 @@ func (s simulation) run(t *testing.T, withReports bool) {
 		sample.Timestamp += uint32(convertToTicks(s.rtpError.evaluate(elapsed)))
 		sample.Arrival = sample.Arrival.Add(s.delay.evaluate(elapsed))
 		if withReports && index%125 == 0 {
-			session.ObserveSenderReport(SenderReport{sample.Timestamp, start.Add(elapsed + s.wallError.evaluate(elapsed)), sample.Arrival})
+			session.ObserveSenderReport(SenderReport{
+				sample.Timestamp, start.Add(elapsed + s.wallError.evaluate(elapsed)), sample.Arrival,
+			})
 		}
 		position, isNew := session.ObserveFrame(sample)
 		require.True(t, isNew)
@@ -87,8 +89,9 @@ func (s simulation) run(t *testing.T, withReports bool) {
 // buildSample returns a punctual frame of a stream whose timestamp wraps after 10 s.
 func buildSample(index int) Sample {
 	return Sample{
-		Timestamp: uint32(math.MaxUint32 - 900_000 + int64(index)*3600), Fingerprint: uint32(index), Keyframe: index%gopSize == 0,
-		Arrival: start.Add(time.Duration(index)*interval + 200*time.Microsecond),
+		Timestamp: uint32(math.MaxUint32 - 900_000 + int64(index)*3600), Fingerprint: uint32(index),
+		Keyframe: index%gopSize == 0,
+		Arrival:  start.Add(time.Duration(index)*interval + 200*time.Microsecond),
 	}
 }
 
@@ -99,13 +102,17 @@ func buildInterval(startSeconds, endSeconds clock.Time) clock.Interval {
 func TestCaptureTimes(t *testing.T) {
 	const at = 20 * time.Second
 	for name, test := range map[string]simulation{
-		"batched_reads":      {duration: 20 * time.Minute, delay: getBatchDelay},
-		"fast_clock":         {duration: time.Hour, rtpError: buildDrift(100), wallError: buildDrift(100), delay: getBatchDelay},
-		"slow_clock":         {duration: time.Hour, rtpError: buildDrift(-100), wallError: buildDrift(-100)},
-		"1970":               {wallError: buildStep(0, -time.Duration(start))},
-		"wall_step":          {wallError: buildStep(at, -time.Hour)},
-		"step_forward":       {rtpError: buildStep(at, time.Hour), wallError: buildStep(at, time.Hour), delay: getBatchDelay},
-		"step_backward":      {rtpError: buildStep(at, -time.Hour), wallError: buildStep(at, -time.Hour), delay: getBatchDelay},
+		"batched_reads": {duration: 20 * time.Minute, delay: getBatchDelay},
+		"fast_clock": {
+			duration: time.Hour, rtpError: buildDrift(100), wallError: buildDrift(100), delay: getBatchDelay,
+		},
+		"slow_clock":   {duration: time.Hour, rtpError: buildDrift(-100), wallError: buildDrift(-100)},
+		"1970":         {wallError: buildStep(0, -time.Duration(start))},
+		"wall_step":    {wallError: buildStep(at, -time.Hour)},
+		"step_forward": {rtpError: buildStep(at, time.Hour), wallError: buildStep(at, time.Hour), delay: getBatchDelay},
+		"step_backward": {
+			rtpError: buildStep(at, -time.Hour), wallError: buildStep(at, -time.Hour), delay: getBatchDelay,
+		},
 		"small_step":         {rtpError: buildStep(at, 300*time.Millisecond), delay: getBatchDelay},
 		"small_step_in_gop":  {rtpError: buildStep(at+interval, 300*time.Millisecond), delay: getBatchDelay},
 		"small_step_back":    {rtpError: buildStep(at, -300*time.Millisecond), delay: getBatchDelay},
@@ -129,7 +136,9 @@ func TestDelayedReportsKeepStreamOld(t *testing.T) {
 func TestGrowingCongestionDoesNotMoveCaptureTimes(t *testing.T) {
 	for _, delay := range []time.Duration{300, 450, 600} {
 		first, second := buildStep(18*time.Second, delay*time.Millisecond), buildStep(23*time.Second, 220*time.Millisecond)
-		simulation{delay: func(elapsed time.Duration) time.Duration { return first(elapsed) + second(elapsed) }, tolerance: 10 * time.Millisecond}.run(t, true)
+		simulation{delay: func(elapsed time.Duration) time.Duration {
+			return first(elapsed) + second(elapsed)
+		}, tolerance: 10 * time.Millisecond}.run(t, true)
 	}
 }
 
@@ -247,7 +256,9 @@ func TestTimesIncreaseAndStayInThePastForAnyInput(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"reconnect": func(*rapid.T) { session = mapper.StartSession(sample.Arrival) },
 			"report": func(t *rapid.T) {
-				session.ObserveSenderReport(SenderReport{rapid.Uint32().Draw(t, "timestamp"), clock.Time(rapid.Int64Min(0).Draw(t, "time")), sample.Arrival})
+				session.ObserveSenderReport(SenderReport{
+					rapid.Uint32().Draw(t, "timestamp"), clock.Time(rapid.Int64Min(0).Draw(t, "time")), sample.Arrival,
+				})
 			},
 			"frame": func(t *rapid.T) {
 				sample.Timestamp += uint32(rapid.Int32().Draw(t, "advance"))
@@ -255,7 +266,8 @@ func TestTimesIncreaseAndStayInThePastForAnyInput(t *testing.T) {
 				sample.Keyframe, sample.ReorderDepth = rapid.Bool().Draw(t, "keyframe"), rapid.IntRange(0, 3).Draw(t, "depth")
 				sample.Fingerprint++
 				position, isNew := session.ObserveFrame(sample)
-				if session.ForceAnchor(); !isNew {
+				session.ForceAnchor()
+				if !isNew {
 					return
 				}
 				if captureTime, isNew := session.AssignTime(position); isNew {

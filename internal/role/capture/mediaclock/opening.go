@@ -56,7 +56,8 @@ func (o *opening) observeFrame(position Position, bound clock.Time) {
 	if isFirst {
 		o.startsAtKeyframe, o.isStartMissing = position.sample.Keyframe, o.isStartMissing || position.sample.FramesMissing
 	}
-	if o.measureIntervals(position, isFirst); o.isConfirmed {
+	o.measureIntervals(position, isFirst)
+	if o.isConfirmed {
 		return
 	}
 	o.steadiness.observeFrame(position, bound)
@@ -116,7 +117,8 @@ func (o *opening) limitOrigin(origin clock.Time) clock.Time {
 
 func (o *opening) adjustClock(step time.Duration) {
 	for _, instant := range []*clock.Time{
-		&o.playTime, &o.responseTime, &o.responseArrival, &o.leastBound, &o.steadiness.firstArrival, &o.history.keyframes.lastTime,
+		&o.playTime, &o.responseTime, &o.responseArrival, &o.leastBound, &o.steadiness.firstArrival,
+		&o.history.keyframes.lastTime,
 	} {
 		if *instant != 0 {
 			*instant = instant.Add(step)

@@ -73,7 +73,8 @@ func (p *reorderPattern) predictAdvance(tolerance time.Duration) int64 {
 	bestPeriod, bestLength := 1, 0
 	for period := 1; period <= maxReorderRun; period++ {
 		length := 0
-		for length+period < patternSize && convertToDuration(p.getAdvance(length+1)-p.getAdvance(length+1+period)).Abs() < tolerance {
+		for length+period < patternSize &&
+			convertToDuration(p.getAdvance(length+1)-p.getAdvance(length+1+period)).Abs() < tolerance {
 			length++
 		}
 		if length > bestLength {
@@ -97,7 +98,8 @@ type presentationOrder struct {
 func (o *presentationOrder) assignTimes(position Position, decodeTime clock.Time) (_, presentationTime clock.Time) {
 	if o.origin == 0 || position.presentation > o.newest {
 		*o = presentationOrder{
-			origin: decodeTime.Add(-position.decode), newest: position.presentation, previous: o.newest, previousTime: o.convertTime(o.newest),
+			origin: decodeTime.Add(-position.decode), newest: position.presentation, previous: o.newest,
+			previousTime: o.convertTime(o.newest),
 		}
 	}
 	return min(decodeTime, o.origin.Add(position.decode)), o.convertTime(position.presentation)

@@ -16,8 +16,10 @@ func TestCorrectionKeepsPresentationOrderOfBFrames(t *testing.T) {
 	}
 	for name, delay := range map[string]timeFunction{
 		"delay ends gradually": func(elapsed time.Duration) time.Duration { return max(600*time.Millisecond-elapsed/2, 0) },
-		"delay ends at once":   func(elapsed time.Duration) time.Duration { return max(600*time.Millisecond-elapsed*9/10, 0) },
-		"RTP clock pauses":     buildStep(2*time.Second+interval, time.Second),
+		"delay ends at once": func(elapsed time.Duration) time.Duration {
+			return max(600*time.Millisecond-elapsed*9/10, 0)
+		},
+		"RTP clock pauses": buildStep(2*time.Second+interval, time.Second),
 	} {
 		t.Run(name, func(t *testing.T) {
 			session := new(Mapper).StartSession(start)
@@ -34,7 +36,8 @@ func TestCorrectionKeepsPresentationOrderOfBFrames(t *testing.T) {
 			require.IsIncreasing(t, decodeTimes)
 			require.IsIncreasing(t, presentationTimes)
 			lastIndex := len(indexes) - 1
-			require.Less(t, presentationTimes[lastIndex].Sub(buildSample(lastIndex).Arrival.Add(delay(time.Hour))).Abs(), 2*maxFutureTime)
+			require.Less(t, presentationTimes[lastIndex].Sub(buildSample(lastIndex).Arrival.Add(delay(time.Hour))).Abs(),
+				2*maxFutureTime)
 		})
 	}
 }

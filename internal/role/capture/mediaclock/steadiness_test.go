@@ -41,12 +41,16 @@ func TestStartDelayOfAnUncongestedCameraIsNotTakenForAQueue(t *testing.T) {
 }
 
 func TestFramesWithoutDelayBeforeCongestionShowTheStartDelay(t *testing.T) {
-	require.Zero(t, computeMaxEarlyError(time.Second, func(index int) time.Duration { return time.Duration(max(index-6, 0)) * interval }))
+	require.Zero(t, computeMaxEarlyError(time.Second, func(index int) time.Duration {
+		return time.Duration(max(index-6, 0)) * interval
+	}))
 }
 
 func TestUnknownStartDelayCannotMakeAPunctualAlertStale(t *testing.T) {
 	const staleAge, maxAlertLatency = 10 * time.Second, 3 * time.Second
-	earlyError := computeMaxEarlyError(12*time.Second, func(index int) time.Duration { return time.Duration(index) * interval / 4 })
+	earlyError := computeMaxEarlyError(12*time.Second, func(index int) time.Duration {
+		return time.Duration(index) * interval / 4
+	})
 	require.Less(t, earlyError+maxAlertLatency, staleAge)
 }
 

@@ -51,7 +51,8 @@ func (t *timeline) getAdvanceTicks(timestamp uint32) int64 {
 // isResent searches the history, unless the frame simply follows the newest and afterStep is false.
 func (t *timeline) isResent(sample Sample, afterStep bool) bool {
 	// A frame resent from before a backward step appears to be far ahead.
-	if advance := convertToDuration(t.getAdvanceTicks(sample.Timestamp)); !afterStep && advance > 0 && advance < time.Second {
+	if advance := convertToDuration(t.getAdvanceTicks(sample.Timestamp)); !afterStep && advance > 0 &&
+		advance < time.Second {
 		return false
 	}
 	return slices.Contains(t.history[:min(t.frameCount, historySize)], getIdentity(sample))

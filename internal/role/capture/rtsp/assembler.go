@@ -104,7 +104,8 @@ func (a *assembler) addFragment(flags byte, header, body []byte) bool {
 
 func (a *assembler) addNALUnit(nalUnit []byte) bool {
 	headerSize := bitstream.GetHeaderSize(a.codec)
-	return len(nalUnit) >= headerSize && a.addFragment(fragmentStartFlag|fragmentEndFlag, nalUnit[:headerSize], nalUnit[headerSize:])
+	return len(nalUnit) >= headerSize && a.addFragment(fragmentStartFlag|fragmentEndFlag, nalUnit[:headerSize],
+		nalUnit[headerSize:])
 }
 
 // addByteStream handles cameras that send NAL units with the Annex B start codes still between them.

@@ -94,8 +94,10 @@ func (a *authenticator) buildAuthorization(method, uri string) string {
 	if opaque, found := a.challenge["opaque"]; found {
 		extra += ", opaque=" + quoteText(opaque)
 	}
-	return fmt.Sprintf("Digest username=%s, realm=%s, nonce=%s, uri=%s, response=%s%s", quoteText(a.username), quoteText(realm),
-		quoteText(nonce), quoteText(uri), quoteText(a.computeDigest(secret, nonceFields, a.computeDigest(method, uri))), extra)
+	return fmt.Sprintf("Digest username=%s, realm=%s, nonce=%s, uri=%s, response=%s%s", quoteText(a.username),
+		quoteText(realm),
+		quoteText(nonce), quoteText(uri), quoteText(a.computeDigest(secret, nonceFields, a.computeDigest(method, uri))),
+		extra)
 }
 
 func (a *authenticator) computeDigest(fields ...string) string {

@@ -32,7 +32,8 @@ type receiveFunc func(ctx context.Context, url string, handler FrameHandler)
 
 // BenchmarkReceive measures one window of each variant, whatever -benchtime says. Use -benchtime 1x -cpu 8.
 func BenchmarkReceive(b *testing.B) {
-	for _, name := range strings.Fields("main/immediate main/batched main_per_packet/immediate main_per_packet/batched substream/immediate substream/sampled") {
+	for _, name := range strings.Fields("main/immediate main/batched main_per_packet/immediate " +
+		"main_per_packet/batched substream/immediate substream/sampled") {
 		load, mode, _ := strings.Cut(name, "/")
 		b.Run(name, func(b *testing.B) {
 			measureReceiver(b, load, func(ctx context.Context, url string, handler FrameHandler) {
@@ -118,7 +119,9 @@ func startSimulatorProcess(b *testing.B, packetAtATime bool) []simulator.CameraI
 	require.NoError(b, err)
 	configs := make([]simulator.CameraConfig, benchmarkCameraCount)
 	for index := range configs {
-		configs[index] = simulator.CameraConfig{ID: fmt.Sprint(index), Main: stream{BitrateMbps: 3.5}, Behavior: behavior{PacketAtATime: packetAtATime}}
+		configs[index] = simulator.CameraConfig{
+			ID: fmt.Sprint(index), Main: stream{BitrateMbps: 3.5}, Behavior: behavior{PacketAtATime: packetAtATime},
+		}
 		if index%25 == 0 {
 			configs[index].Main.BitrateMbps = 16
 		}

@@ -40,7 +40,9 @@ func TestWrongPasswordBacksOffAndIsNotDisclosed(t *testing.T) {
 func TestRedirectToAnotherHostCarriesNoCredentials(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		other, target := startCamera(t, stream{}, behavior{Username: "operator", Password: specialPassword})
-		_, options := startCamera(t, stream{}, behavior{Username: "operator", Password: specialPassword, RedirectURL: target.URL})
+		_, options := startCamera(t, stream{}, behavior{
+			Username: "operator", Password: specialPassword, RedirectURL: target.URL,
+		})
 		_, err := Probe(t.Context(), options)
 		require.Equal(t, cluster.CauseAuthenticationFailed, GetCause(err))
 		require.NotZero(t, other.GetStatus().ConnectionsAccepted)
@@ -56,8 +58,10 @@ func TestHandshakeErrorsNameTheFix(t *testing.T) {
 			"set tls_fingerprint to " + secured.TLSFingerprint: {URL: secured.URL},
 			"not tls_fingerprint 00":                           {URL: secured.URL, TLSFingerprint: "00"},
 			"redirects more than 3 times":                      redirecting,
-			"check the path":                                   {URL: strings.Replace(redirecting.URL, testCameraID, "other", 1)},
-			"use rtsp://HOST":                                  {URL: "camera/stream"},
+			"check the path": {
+				URL: strings.Replace(redirecting.URL, testCameraID, "other", 1),
+			},
+			"use rtsp://HOST": {URL: "camera/stream"},
 		} {
 			options.dialSocket = dialMemory
 			_, err := Probe(t.Context(), options)
@@ -90,14 +94,16 @@ func TestBlockedHandlerDoesNotTriggerWatchdog(t *testing.T) {
 func TestCameraSlowerThanDialTimeoutConnects(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		server, options := startCamera(t, stream{}, behavior{})
-		options.URL = strings.Replace(options.URL, server.GetAddress(), startProxy(t, server.GetAddress(), 3*DialTimeout, func() {}), 1)
+		options.URL = strings.Replace(options.URL, server.GetAddress(),
+			startProxy(t, server.GetAddress(), 3*DialTimeout, func() {}), 1)
 		require.NotEmpty(t, recordCamera(t, options, 0, func() {}).frames)
 	})
 }
 
 func TestCongestionCostsFramesButNotCorrectness(t *testing.T) {
 	runInVirtualTime(t, readModes, func(t *testing.T, setMode func(*Options)) {
-		server, options := startCamera(t, stream{Height: 90, BitrateMbps: 2}, behavior{ClockOffset: -time.Hour, BufferDuration: time.Second})
+		server, options := startCamera(t, stream{Height: 90, BitrateMbps: 2},
+			behavior{ClockOffset: -time.Hour, BufferDuration: time.Second})
 		setMode(&options)
 		var congested atomic.Bool
 		var chunkCount atomic.Int64
@@ -112,7 +118,8 @@ func TestCongestionCostsFramesButNotCorrectness(t *testing.T) {
 		result := recordCamera(t, options, 20*time.Second, func() {
 			congested.Store(true)
 			time.AfterFunc(18*time.Second, func() { congested.Store(false) })
-			_, err := server.InjectFault(fault{Kind: simulator.FaultDisconnect, Start: server.Now().Add(6 * time.Second)}, testCameraID)
+			_, err := server.InjectFault(fault{Kind: simulator.FaultDisconnect, Start: server.Now().Add(6 * time.Second)},
+				testCameraID)
 			require.NoError(t, err)
 		})
 		require.NotEmpty(t, result.losses)
@@ -136,7 +143,8 @@ func TestFramesHeldUntilSessionEndCloseTheSuspendedSession(t *testing.T) {
 		require.Len(t, active.pipeline.held, 1)
 		ctx, cancel := context.WithCancel(t.Context())
 		cancel()
-		require.ErrorIs(t, client.runReceiver(ctx, active, func(media.Frame, cluster.GapCause) error { return nil }), context.Canceled)
+		require.ErrorIs(t, client.runReceiver(ctx, active, func(media.Frame, cluster.GapCause) error { return nil }),
+			context.Canceled)
 		require.Equal(t, 1, active.pipeline.deliveredCount)
 		require.True(t, client.suspended == nil, "the suspended session could deliver older frames")
 	})

@@ -22,7 +22,8 @@ func (t *clockTracker) readClocks() (local time.Time, cluster clock.Time, correc
 	for {
 		local, cluster = time.Now(), t.clock.Now()
 		if t.clusterReference != 0 {
-			if correction = cluster.Sub(t.clusterReference) - local.Sub(t.localReference); correction.Abs() < minClockCorrection {
+			correction = cluster.Sub(t.clusterReference) - local.Sub(t.localReference)
+			if correction.Abs() < minClockCorrection {
 				return local, cluster, 0
 			}
 		}

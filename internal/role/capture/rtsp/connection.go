@@ -69,7 +69,8 @@ func (c *connection) roundTrip(method base.Method, url *base.URL, header base.He
 // acceptChallenge reports whether a request that was challenged challengeCount times before should be
 // repeated. Cameras lock an account after a few failures, so only an expired nonce earns a third try.
 func (c *connection) acceptChallenge(reply *response, challengeCount int) bool {
-	return reply.status == base.StatusUnauthorized && c.authenticator.acceptChallenges(reply.header.Values("WWW-Authenticate")) &&
+	return reply.status == base.StatusUnauthorized &&
+		c.authenticator.acceptChallenges(reply.header.Values("WWW-Authenticate")) &&
 		(challengeCount == 0 || challengeCount == 1 && c.authenticator.isNonceStale())
 }
 

@@ -29,13 +29,15 @@ func TestDateHeadersSeparateTransitDelayFromStartDelay(t *testing.T) {
 		"malformed":          {setupDate, "Thu, Jan 00 1970 25:61:00", 3 * time.Second},
 		"no header":          {"", "", 3 * time.Second},
 	} {
-		require.Equal(t, test.expected, parseDate(test.playDate, 103).estimateTransitDelay(parseDate(test.setupDate, 100)), name)
+		require.Equal(t, test.expected, parseDate(test.playDate, 103).estimateTransitDelay(parseDate(test.setupDate, 100)),
+			name)
 	}
 }
 
 func TestPlayResponseDatesACongestedFirstSession(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
-		server, options := startCamera(t, stream{BitrateMbps: 1}, behavior{NoSenderReports: true, BufferDuration: time.Minute})
+		server, options := startCamera(t, stream{BitrateMbps: 1},
+			behavior{NoSenderReports: true, BufferDuration: time.Minute})
 		var chunkCount atomic.Int32
 		options.URL = strings.Replace(options.URL, server.GetAddress(), startProxy(t, server.GetAddress(), 0, func() {
 			const playResponseNumber = 8 // after four requests and three responses

@@ -84,7 +84,8 @@ func (d *depacketizer) unpackH265(payload []byte) bool {
 func (d *depacketizer) unpackAggregation(units []byte) bool {
 	for len(units) >= 2 {
 		size := int(binary.BigEndian.Uint16(units))
-		if units = units[2:]; size > len(units) || size > 0 && !d.addNALUnit(units[:size]) {
+		units = units[2:]
+		if size > len(units) || size > 0 && !d.addNALUnit(units[:size]) {
 			return false
 		}
 		units = units[size:]
@@ -96,7 +97,8 @@ func (d *depacketizer) unpackAggregation(units []byte) bool {
 func splitByteStream(data []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for nalUnit := range bytes.SplitSeq(data, startCode) {
-			if nalUnit = bytes.TrimRight(nalUnit, "\x00"); len(nalUnit) > 0 && !yield(nalUnit) {
+			nalUnit = bytes.TrimRight(nalUnit, "\x00")
+			if len(nalUnit) > 0 && !yield(nalUnit) {
 				return
 			}
 		}

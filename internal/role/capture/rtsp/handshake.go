@@ -34,7 +34,8 @@ type negotiation struct {
 func negotiateStream(ctx context.Context, options Options) (*negotiation, error) {
 	configured, err := base.ParseURL(options.URL)
 	if err != nil || configured.Hostname() == "" { // err would quote the URL, which may hold a secret.
-		return nil, newError(cluster.CauseUnsupportedStream, "stream URL is invalid: use rtsp://HOST[:PORT]/PATH or rtsps://HOST[:PORT]/PATH")
+		return nil, newError(cluster.CauseUnsupportedStream,
+			"stream URL is invalid: use rtsp://HOST[:PORT]/PATH or rtsps://HOST[:PORT]/PATH")
 	}
 	target := configured.CloneWithoutCredentials()
 	for range maxRedirectCount + 1 {
@@ -48,15 +49,18 @@ func negotiateStream(ctx context.Context, options Options) (*negotiation, error)
 		}
 		next := resolveURL(target, location)
 		if next == nil || target.Scheme == "rtsps" && next.Scheme != "rtsps" {
-			return nil, newError(cluster.CauseUnsupportedStream, "camera redirects to an invalid or unencrypted URL: configure the final URL")
+			return nil, newError(cluster.CauseUnsupportedStream,
+				"camera redirects to an invalid or unencrypted URL: configure the final URL")
 		}
 		target = next
 	}
-	return nil, newError(cluster.CauseUnsupportedStream, "camera redirects more than %d times: configure the final URL", maxRedirectCount)
+	return nil, newError(cluster.CauseUnsupportedStream, "camera redirects more than %d times: configure the final URL",
+		maxRedirectCount)
 }
 
 // negotiateWithHost returns either a result, the location of a redirect, or an error.
-func negotiateWithHost(ctx context.Context, target *base.URL, credentials authenticator, options Options) (*negotiation, string, error) {
+func negotiateWithHost(ctx context.Context, target *base.URL, credentials authenticator, options Options) (*negotiation,
+	string, error) {
 	if options.dialSocket == nil {
 		options.dialSocket = dialTCP
 	}
@@ -74,7 +78,8 @@ func negotiateWithHost(ctx context.Context, target *base.URL, credentials authen
 		location, err = result.exchangeRequests(target)
 	}
 	if !stopClosing() {
-		location, err = "", newError(cluster.CauseCameraUnreachable, "camera at %s did not finish the handshake: %w", target.Host, ctx.Err())
+		location, err = "", newError(cluster.CauseCameraUnreachable, "camera at %s did not finish the handshake: %w",
+			target.Host, ctx.Err())
 	}
 	if err != nil || location != "" {
 		result.close()
@@ -118,7 +123,8 @@ func (n *negotiation) setUpTrack() error {
 	session := reply.header.Get("Session")
 	sessionID, _, _ := strings.Cut(session, ";")
 	n.sessionID = strings.TrimSpace(sessionID)
-	n.sessionTimeout = time.Duration(cmp.Or(parseLeadingInteger(findParameter(session, "timeout"), 0), defaultSessionTimeoutSeconds)) * time.Second
+	n.sessionTimeout = time.Duration(cmp.Or(parseLeadingInteger(findParameter(session, "timeout"), 0),
+		defaultSessionTimeoutSeconds)) * time.Second
 	n.videoChannel = parseLeadingInteger(findParameter(reply.header.Get("Transport"), "interleaved"), 0)
 	return checkStatus(base.Setup, reply)
 }
@@ -176,8 +182,10 @@ func checkStatus(method base.Method, reply *response) error {
 	case status/100 == 2:
 		return nil
 	case status == base.StatusUnauthorized || status == base.StatusForbidden:
-		return newError(cluster.CauseAuthenticationFailed, prefix+"check username and password, which are sent only to the host and port of the URL", method, status, text)
-	case status == base.StatusNotEnoughBandwidth || status == base.StatusServiceUnavailable || status == base.StatusInternalServerError:
+		return newError(cluster.CauseAuthenticationFailed,
+			prefix+"check username and password, which are sent only to the host and port of the URL", method, status, text)
+	case status == base.StatusNotEnoughBandwidth || status == base.StatusServiceUnavailable ||
+		status == base.StatusInternalServerError:
 		return newError(cluster.CauseCameraUnreachable, prefix+"%w", method, status, text, errSessionLimit)
 	case status == base.StatusUnsupportedTransport:
 		return newError(cluster.CauseUnsupportedStream, prefix+"enable RTP over TCP on the camera", method, status, text)

@@ -126,14 +126,16 @@ func receiveUntilCanceled(ctx context.Context, client *Client, failures *[]error
 }
 
 // startCamera serves a camera over in-memory connections, for a test on the virtual clock.
-func startCamera(t testing.TB, stream simulator.StreamConfig, behavior simulator.Behavior) (*simulator.Simulator, Options) {
+func startCamera(t testing.TB, stream simulator.StreamConfig, behavior simulator.Behavior) (*simulator.Simulator,
+	Options) {
 	server, options := serveCamera(t, memorynet.Listen(), stream, behavior)
 	options.dialSocket = dialMemory
 	return server, options
 }
 
 // serveCamera serves a camera on listener, or on a TCP port if that is nil.
-func serveCamera(t testing.TB, listener net.Listener, stream simulator.StreamConfig, behavior simulator.Behavior) (*simulator.Simulator, Options) {
+func serveCamera(t testing.TB, listener net.Listener, stream simulator.StreamConfig,
+	behavior simulator.Behavior) (*simulator.Simulator, Options) {
 	stream.BitrateMbps = max(stream.BitrateMbps, 0.3)
 	behavior.BufferDuration = cmp.Or(behavior.BufferDuration, 3*time.Second)
 	server, err := simulator.Start(simulator.Options{Seed: testSeed, Listener: listener, Cameras: []simulator.CameraConfig{
@@ -169,29 +171,31 @@ func recordFrames(t *testing.T, options Options, duration time.Duration, atFirst
 	var result recording
 	var previousSequence uint64
 	verifier := simulator.NewVerifier(testSeed)
-	require.NoError(t, receiveUntilCanceled(t.Context(), NewClient(options), &result.failures, func(frame media.Frame, lossBefore cluster.GapCause) error {
-		truth, err := verifier.VerifyFrame(testCameraID, frame.Data)
-		require.NoError(t, err)
-		result.timeError = max(result.timeError, frame.Time.Add(frame.PresentationOffset).Sub(truth.CaptureTime).Abs())
-		if count := len(result.frames); count == 0 {
-			require.True(t, frame.Keyframe)
-			result.failures = nil
-			atFirstFrame()
-		} else {
-			require.Greater(t, frame.Time, result.frames[count-1].Time)
-			require.Greater(t, truth.Sequence, previousSequence)
-			require.Equal(t, truth.Sequence > previousSequence+1, lossBefore != "", "lossBefore is %q at frame %d", lossBefore, count)
-		}
-		if lossBefore != "" {
-			result.losses = append(result.losses, lossBefore)
-		}
-		frame.Data, previousSequence = append([]byte(nil), frame.Data...), truth.Sequence
-		result.frames = append(result.frames, frame)
-		result.maxAge = max(result.maxAge, clock.FromStd(time.Now()).Sub(frame.Time))
-		if frame.Time.Sub(result.frames[0].Time) >= duration {
-			return context.Canceled
-		}
-		return nil
-	}))
+	require.NoError(t, receiveUntilCanceled(t.Context(), NewClient(options), &result.failures,
+		func(frame media.Frame, lossBefore cluster.GapCause) error {
+			truth, err := verifier.VerifyFrame(testCameraID, frame.Data)
+			require.NoError(t, err)
+			result.timeError = max(result.timeError, frame.Time.Add(frame.PresentationOffset).Sub(truth.CaptureTime).Abs())
+			if count := len(result.frames); count == 0 {
+				require.True(t, frame.Keyframe)
+				result.failures = nil
+				atFirstFrame()
+			} else {
+				require.Greater(t, frame.Time, result.frames[count-1].Time)
+				require.Greater(t, truth.Sequence, previousSequence)
+				require.Equal(t, truth.Sequence > previousSequence+1, lossBefore != "", "lossBefore is %q at frame %d", lossBefore,
+					count)
+			}
+			if lossBefore != "" {
+				result.losses = append(result.losses, lossBefore)
+			}
+			frame.Data, previousSequence = append([]byte(nil), frame.Data...), truth.Sequence
+			result.frames = append(result.frames, frame)
+			result.maxAge = max(result.maxAge, clock.FromStd(time.Now()).Sub(frame.Time))
+			if frame.Time.Sub(result.frames[0].Time) >= duration {
+				return context.Canceled
+			}
+			return nil
+		}))
 	return result
 }

@@ -23,7 +23,8 @@ func TestOtherServersDecodeFrameForFrame(t *testing.T) {
 	}
 	cases := map[string]testCase{}
 	for name, encoder := range map[string]string{
-		"h264": mediatest.H264, "h264_b_frames": mediatest.H264BFrames, "h265": mediatest.H265, "h265_open_gop": mediatest.H265OpenGOP,
+		"h264": mediatest.H264, "h264_b_frames": mediatest.H264BFrames, "h265": mediatest.H265,
+		"h265_open_gop": mediatest.H265OpenGOP,
 	} {
 		cases["mediamtx_"+name] = testCase{mediatest.ServeWithMediaMTX, encoder}
 		cases["gstreamer_"+name] = testCase{mediatest.ServeWithGStreamer, encoder}
@@ -37,7 +38,8 @@ func TestOtherServersDecodeFrameForFrame(t *testing.T) {
 		err := receiveUntilCanceled(t.Context(), client, nil, func(frame media.Frame, lossBefore cluster.GapCause) error {
 			require.Empty(t, lossBefore)
 			if frame.Keyframe {
-				if keyframeCount++; keyframeCount > 3 {
+				keyframeCount++
+				if keyframeCount > 3 {
 					return context.Canceled
 				}
 			}

@@ -56,7 +56,8 @@ func parseMessage(data []byte) (parsed message, size int, err error) {
 // parseTextMessage accepts bare line feeds, any letter case and lines that are not header fields.
 func parseTextMessage(data []byte) (parsed message, size int, err error) {
 	if data[0] < 'A' || data[0] > 'Z' {
-		return message{}, 0, newError(cluster.CauseCorruptStream, "camera sent byte %#02x where an RTSP message or packet must start", data[0])
+		return message{}, 0,
+			newError(cluster.CauseCorruptStream, "camera sent byte %#02x where an RTSP message or packet must start", data[0])
 	}
 	headerSize := findHeaderEnd(data[:min(len(data), maxHeaderSize)])
 	if headerSize == 0 {
@@ -74,14 +75,17 @@ func parseTextMessage(data []byte) (parsed message, size int, err error) {
 	}
 	bodySize := parseLeadingInteger(header.Get("Content-Length"), 0)
 	if bodySize > maxBodySize {
-		return message{}, 0, newError(cluster.CauseCorruptStream, "camera sent Content-Length %d, above the limit of %d", bodySize, maxBodySize)
+		return message{}, 0, newError(cluster.CauseCorruptStream, "camera sent Content-Length %d, above the limit of %d",
+			bodySize, maxBodySize)
 	}
-	if size = headerSize + bodySize; len(data) < size {
+	size = headerSize + bodySize
+	if len(data) < size {
 		return message{}, 0, nil
 	}
 	protocol, status, _ := strings.Cut(startLine, " ")
 	if strings.HasPrefix(protocol, "HTTP/") {
-		return message{}, 0, newError(cluster.CauseUnsupportedStream, "the port answers HTTP, not RTSP: use the camera's RTSP port, usually 554")
+		return message{}, 0,
+			newError(cluster.CauseUnsupportedStream, "the port answers HTTP, not RTSP: use the camera's RTSP port, usually 554")
 	}
 	if strings.HasPrefix(protocol, "RTSP/") { // Requests from the camera need no answer.
 		parsed.response = &response{

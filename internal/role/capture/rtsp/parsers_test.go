@@ -32,7 +32,9 @@ type packetFeeder struct {
 }
 
 func newPacketFeeder(codec media.Codec, parameterSets ...[]byte) *packetFeeder {
-	negotiated := &negotiation{connection: &connection{}, track: track{codec: codec, payloadType: 96, parameterSets: parameterSets}}
+	negotiated := &negotiation{
+		connection: &connection{}, track: track{codec: codec, payloadType: 96, parameterSets: parameterSets},
+	}
 	f := &packetFeeder{receiver: newReceiver(negotiated, Options{Clock: clock.New()}, new(mediaclock.Mapper))}
 	f.pipeline.handler = func(frame media.Frame, lossBefore cluster.GapCause) error {
 		var nalUnits []string
@@ -101,7 +103,9 @@ func TestOversizedFrameBecomesGap(t *testing.T) {
 }
 
 func TestFrameThatLostAnyPacketIsDiscarded(t *testing.T) {
-	keyframe := []string{"\x06\x05\x01", "\x7c\x86\x05", "\x7c\x06\x02", "\x7c\x46\x03", "\x06\x05\x04", "\x7c\x85\x88", "\x7c\x45\x84"}
+	keyframe := []string{
+		"\x06\x05\x01", "\x7c\x86\x05", "\x7c\x06\x02", "\x7c\x46\x03", "\x06\x05\x04", "\x7c\x85\x88", "\x7c\x45\x84",
+	}
 	for lostIndex := range keyframe {
 		f := newPacketFeeder(media.H264, []byte(testSPS), []byte(testPPS))
 		f.sendPacket(0, true, testIDR)
@@ -157,18 +161,21 @@ func TestFramesCauseNoAllocation(t *testing.T) {
 // TestDigest uses the examples of RFC 7616 section 3.9.1.
 func TestDigest(t *testing.T) {
 	for algorithm, expected := range map[string]string{
-		"MD5": "8ca523f5e9506fed4657c9700eebdbec", "SHA-256": "753927fa0e85d155564e2e272a28d1802ca10daf4496794697cf8db5856cb6c1",
+		"MD5":     "8ca523f5e9506fed4657c9700eebdbec",
+		"SHA-256": "753927fa0e85d155564e2e272a28d1802ca10daf4496794697cf8db5856cb6c1",
 	} {
 		client := authenticator{username: "Mufasa", password: "Circle of Life"}
-		require.True(t, client.acceptChallenges([]string{`Basic realm="a"`, `digest realm="http-auth@example.org", qop="auth, auth-int", algorithm=` +
-			algorithm + `, nonce="7ypf/xlj9XXwfDPEoM4URrv/xwf94BcCAzFZH4GiTo0v"`}))
+		require.True(t, client.acceptChallenges([]string{`Basic realm="a"`,
+			`digest realm="http-auth@example.org", qop="auth, auth-int", algorithm=` +
+				algorithm + `, nonce="7ypf/xlj9XXwfDPEoM4URrv/xwf94BcCAzFZH4GiTo0v"`}))
 		client.clientNonce = "f2/wE4q74E6zIJEtWaHKaf5wv/H5QzzpXusqGemxURZJ"
 		require.Contains(t, client.buildAuthorization("GET", "/dir/index.html"), `response="`+expected+`"`)
 	}
 }
 
 const sloppyResponse = "RTSP/1.0 200\ncseq:2\nnot a field\ncontent-length: 118 bytes\nSession: 5 ; Timeout = 10s\n\n" +
-	"o=\nm=audio\na=control:a\nm=video 0\nb=\na=rtpmap:97 h264/90000\na=fmtp:97 Sprop-Parameter-Sets=AAAAAWdC,aM4=,?\na=control:v\n"
+	"o=\nm=audio\na=control:a\nm=video 0\nb=\na=rtpmap:97 h264/90000\na=fmtp:97 " +
+	"Sprop-Parameter-Sets=AAAAAWdC,aM4=,?\na=control:v\n"
 
 func TestSloppyResponse(t *testing.T) {
 	parsed, size, err := parseMessage([]byte(sloppyResponse + "$"))
@@ -177,11 +184,14 @@ func TestSloppyResponse(t *testing.T) {
 	require.Equal(t, 10, parseLeadingInteger(findParameter(parsed.response.header.Get("Session"), "timeout"), 0))
 	video, err := findVideoTrack(parsed.response.body)
 	require.NoError(t, err)
-	require.Equal(t, track{codec: media.H264, payloadType: 97, control: "v", parameterSets: [][]byte{{0x67, 0x42}, {0x68, 0xce}}}, video)
+	require.Equal(t,
+		track{codec: media.H264, payloadType: 97, control: "v", parameterSets: [][]byte{{0x67, 0x42}, {0x68, 0xce}}}, video)
 }
 
 func FuzzMessage(f *testing.F) {
-	for _, seed := range []string{sloppyResponse, "$\x00\x00\x10\xb1\xc8" + string(make([]byte, 20)), `Digest realm="a\"", nonce=b, qop=auth`} {
+	for _, seed := range []string{
+		sloppyResponse, "$\x00\x00\x10\xb1\xc8" + string(make([]byte, 20)), `Digest realm="a\"", nonce=b, qop=auth`,
+	} {
 		f.Add([]byte(seed))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -201,8 +211,10 @@ func FuzzMessage(f *testing.F) {
 // FuzzPackets reads packets separated by 0xff. The first byte of each gives its marker bit, skipped
 // sequence numbers and timestamp.
 func FuzzPackets(f *testing.F) {
-	f.Add(false, []byte("\x00\x18\x00\x08"+testSPS+"\x00\x04"+testPPS+"\xff\x00\x7c\x85\x88\xff\x80\x7c\x45\x84\xff\x81"+testInter+"\xff\x02"+testInter))
-	f.Add(true, []byte("\x00\x40\x01\x0c\xff\x00\x42\x01\x01\x01\x60\xff\x00\x60\x01\x00\x03\x44\x01\xc1\xff\x80\x62\x01\xd3\xaf\xff\x01\x02\x01\xd0"))
+	f.Add(false, []byte("\x00\x18\x00\x08"+testSPS+"\x00\x04"+testPPS+"\xff\x00\x7c\x85\x88\xff\x80\x7c\x45\x84\xff\x81"+
+		testInter+"\xff\x02"+testInter))
+	f.Add(true, []byte(
+		"\x00\x40\x01\x0c\xff\x00\x42\x01\x01\x01\x60\xff\x00\x60\x01\x00\x03\x44\x01\xc1\xff\x80\x62\x01\xd3\xaf\xff\x01\x02\x01\xd0"))
 	f.Fuzz(func(t *testing.T, isH265 bool, data []byte) {
 		feeder := newPacketFeeder(map[bool]media.Codec{false: media.H264, true: media.H265}[isH265])
 		writer, previous := mp4mux.NewMP4Writer(new(bytes.Buffer)), clock.Time(0)
@@ -217,7 +229,9 @@ func FuzzPackets(f *testing.F) {
 			previous = frame.Time
 			return writer.WriteFrame(frame)
 		}
-		for _, packet := range slices.DeleteFunc(bytes.Split(data, []byte{0xff}), func(packet []byte) bool { return len(packet) == 0 }) {
+		for _, packet := range slices.DeleteFunc(bytes.Split(data, []byte{0xff}), func(packet []byte) bool {
+			return len(packet) == 0
+		}) {
 			feeder.sequence += uint16(packet[0] >> 6 & 1)
 			feeder.sendPacket(uint32(packet[0]&0x3f), packet[0]&0x80 != 0, string(packet[1:]))
 		}

@@ -22,7 +22,8 @@ type pausingSocket struct {
 }
 
 func (s *pausingSocket) Read(destination []byte) (int, error) {
-	if s.readCount++; s.readCount-1 == s.pause.readIndex {
+	s.readCount++
+	if s.readCount-1 == s.pause.readIndex {
 		time.Sleep(s.pause.before)
 		defer time.Sleep(s.pause.after)
 	}

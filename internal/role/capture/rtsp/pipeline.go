@@ -88,14 +88,16 @@ func (p *pipeline) holdFrame(pending pendingFrame) {
 	pending.buffer = bufferpool.Copy(pending.frame.Data)
 	pending.frame.Data = pending.buffer.Bytes
 	p.held = append(p.held, pending)
-	if p.heldSize += len(pending.frame.Data); p.heldSize > maxHeldSize || len(p.held) > maxHeldFrameCount {
+	p.heldSize += len(pending.frame.Data)
+	if p.heldSize > maxHeldSize || len(p.held) > maxHeldFrameCount {
 		p.deliverHeldFrames()
 	}
 }
 
 // observeIdle is called when everything that had arrived by now has been processed.
 func (p *pipeline) observeIdle(now clock.Time) {
-	if p.timing.ObserveIdle(now); p.timing.IsAnchored() {
+	p.timing.ObserveIdle(now)
+	if p.timing.IsAnchored() {
 		p.deliverHeldFrames()
 	}
 }
@@ -121,7 +123,8 @@ func (p *pipeline) deliverFrame(pending *pendingFrame) {
 		return
 	}
 	var isNew bool
-	if frame.Time, isNew = p.timing.AssignTime(pending.position); !isNew {
+	frame.Time, isNew = p.timing.AssignTime(pending.position)
+	if !isNew {
 		return
 	}
 	frame.PresentationOffset = p.timing.GetPresentationOffset()
@@ -141,5 +144,6 @@ func (p *pipeline) deliverFrame(pending *pendingFrame) {
 
 func computeFingerprint(data []byte) uint32 {
 	size := min(len(data), fingerprintSize)
-	return crc32.Update(crc32.Update(uint32(len(data)), castagnoliTable, data[:size]), castagnoliTable, data[len(data)-size:])
+	return crc32.Update(crc32.Update(uint32(len(data)), castagnoliTable, data[:size]), castagnoliTable,
+		data[len(data)-size:])
 }

@@ -60,7 +60,8 @@ func Probe(ctx context.Context, options Options) (StreamInfo, error) {
 	case frameCount > 0:
 		return info, nil
 	case errors.Is(err, context.DeadlineExceeded):
-		return info, newError(cluster.CauseCameraStalled, "camera accepted the session but sent no keyframe in time: shorten its keyframe interval")
+		return info, newError(cluster.CauseCameraStalled,
+			"camera accepted the session but sent no keyframe in time: shorten its keyframe interval")
 	default:
 		return info, err
 	}

@@ -48,7 +48,8 @@ func newReceiver(negotiated *negotiation, options Options, mapper *mediaclock.Ma
 	r.now, r.arrival, _ = r.clockTracker.readClocks()
 	r.pipeline = pipeline{parameters: newParameterTracker(r.track), timing: mapper.StartSession(r.arrival)}
 	r.depacketizer.assembler = assembler{
-		codec: r.track.codec, lowLatency: !options.BatchReads, handleUnit: r.pipeline.handleUnit, markerProbation: initialMarkerProbation,
+		codec: r.track.codec, lowLatency: !options.BatchReads, handleUnit: r.pipeline.handleUnit,
+		markerProbation: initialMarkerProbation,
 	}
 	return r
 }
@@ -153,7 +154,8 @@ func (r *receiver) readSocket(readSize int) (drained bool, err error) {
 	}
 	var correction time.Duration
 	previousRead := r.now
-	if r.now, r.arrival, correction = r.clockTracker.readClocks(); correction != 0 {
+	r.now, r.arrival, correction = r.clockTracker.readClocks()
+	if correction != 0 {
 		r.pipeline.timing.AdjustClock(correction)
 	}
 	if pause := r.now.Sub(previousRead) - maxCountedWait; pause > idleCheckInterval {
@@ -183,7 +185,8 @@ func (r *receiver) processMessages(consumeVideo bool) (foundVideo bool, err erro
 				r.pipeline.timing.ObserveSenderReport(report)
 			}
 		}
-		if r.unread = r.unread[size:]; err != nil {
+		r.unread = r.unread[size:]
+		if err != nil {
 			return false, err
 		}
 	}

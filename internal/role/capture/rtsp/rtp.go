@@ -85,7 +85,8 @@ func (t *sequenceTracker) observeSequence(sequence uint16) (discontinuous, skipp
 		t.rewound = t.rewound && sequence != t.resumeAt
 		return false, false
 	}
-	if t.penalty = min(t.penalty+penaltyPerError, 2*maxTrustedPenalty); t.penalty > maxTrustedPenalty {
+	t.penalty = min(t.penalty+penaltyPerError, 2*maxTrustedPenalty)
+	if t.penalty > maxTrustedPenalty {
 		return false, false
 	}
 	if int16(sequence-expected) < 0 {

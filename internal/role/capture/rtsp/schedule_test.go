@@ -25,7 +25,8 @@ func TestSampledFrameIsReadWhenDue(t *testing.T) {
 		sleep := schedule.getSleepDuration(newest, recentTimes)
 		require.Positive(t, sleep)
 		require.LessOrEqual(t, newest.Add(sleep).Sub(sample), 6*time.Millisecond)
-		require.Zero(t, schedule.getSleepDuration(sample.Add(sampleTransitTime), recentTimes), "a late frame is read as it arrives")
+		require.Zero(t, schedule.getSleepDuration(sample.Add(sampleTransitTime), recentTimes),
+			"a late frame is read as it arrives")
 	})
 }
 
@@ -39,7 +40,8 @@ func TestSkippedBatchesNeverDelayTheStartOfASlot(t *testing.T) {
 		start, readCount := clock.Time(time.Hour), 0
 		for now := start; now < start.Add(slotCount*time.Second); readCount++ {
 			newest, nextTick := now.Add(-frameDelay), now.Add(getTimeToNextMultiple(now.Add(batchPhase), batchInterval))
-			if now = now.Add(schedule.getSleepDuration(now, [3]clock.Time{newest})); now != nextTick {
+			now = now.Add(schedule.getSleepDuration(now, [3]clock.Time{newest}))
+			if now != nextTick {
 				require.Equal(t, nextTick.Add(batchInterval), now)
 				require.Equal(t, getSlot(newest), getSlot(nextTick))
 			}

@@ -104,7 +104,8 @@ func startTLS(ctx context.Context, conn net.Conn, serverName, fingerprint string
 		config.VerifyConnection = func(state tls.ConnectionState) error {
 			if actual := computeCertificateFingerprint(state.PeerCertificates[0]); !strings.EqualFold(actual, expected) {
 				return newError(cluster.CauseAuthenticationFailed,
-					"camera certificate has SHA-256 fingerprint %s, not tls_fingerprint %s: update it if the certificate was replaced", actual, expected)
+					"camera certificate has SHA-256 fingerprint %s, not tls_fingerprint %s: update it if the certificate was "+
+						"replaced", actual, expected)
 			}
 			return nil
 		}
@@ -112,7 +113,8 @@ func startTLS(ctx context.Context, conn net.Conn, serverName, fingerprint string
 	secured := tls.Client(conn, config)
 	err := secured.HandshakeContext(ctx)
 	if rejected, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
-		err = newError(cluster.CauseAuthenticationFailed, "camera certificate is not trusted (%w): install its CA, or set tls_fingerprint to %s",
+		err = newError(cluster.CauseAuthenticationFailed,
+			"camera certificate is not trusted (%w): install its CA, or set tls_fingerprint to %s",
 			rejected.Err, computeCertificateFingerprint(rejected.UnverifiedCertificates[0]))
 	}
 	return secured, err

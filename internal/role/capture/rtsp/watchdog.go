@@ -64,7 +64,8 @@ func (w *watchdog) checkProgress(waited time.Duration, packetCount int, frames *
 	case withoutValidFrame < timeout+validFrameTimeout:
 		return nil
 	case discarding:
-		return newError(cluster.CauseCorruptStream, "camera sent only malformed or oversized frames for %v", timeout+validFrameTimeout)
+		return newError(cluster.CauseCorruptStream, "camera sent only malformed or oversized frames for %v",
+			timeout+validFrameTimeout)
 	default:
 		return newError(cluster.CauseCameraStalled, "camera completed no new frame for %v", timeout+validFrameTimeout)
 	}

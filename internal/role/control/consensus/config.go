@@ -32,8 +32,10 @@ func (c *Config) resolve(name string, hasOtherControlNodes bool) (map[string]str
 		return nil, fmt.Errorf("--initial-cluster has %d members: the limit is %d", len(members), maxMemberCount)
 	}
 	c.PeerAdvertise = cmp.Or(c.PeerAdvertise, members[name], c.PeerListen)
-	if host, port, err := net.SplitHostPort(c.PeerAdvertise); err != nil || host == "" || port == "0" || net.ParseIP(host).IsUnspecified() {
-		return nil, fmt.Errorf("--peer-advertise %q is invalid: use a HOST:PORT that the other control nodes can reach", c.PeerAdvertise)
+	if host, port, err := net.SplitHostPort(c.PeerAdvertise); err != nil || host == "" || port == "0" ||
+		net.ParseIP(host).IsUnspecified() {
+		return nil, fmt.Errorf("--peer-advertise %q is invalid: use a HOST:PORT that the other control nodes can reach",
+			c.PeerAdvertise)
 	}
 	if len(members) == 0 && !hasOtherControlNodes {
 		members[name] = c.PeerAdvertise

@@ -26,14 +26,18 @@ func TestMemberDoesNotTrustItsLogWhileAPeerMayBeSlow(t *testing.T) {
 	} {
 		clocktest.Run(t, func(t *testing.T) {
 			network := nodetest.NewMemoryNetwork(t)
-			exchangeStateMethod.Handle(network.NewEnv(t, "follower", cluster.RoleControl).Server, func(context.Context, []string) (peerState, error) {
-				return peerState{Name: "follower", IsVoting: true, VoterCount: 3}, nil
-			})
-			exchangeStateMethod.Handle(network.NewEnv(t, "slow", cluster.RoleControl).Server, func(context.Context, []string) (peerState, error) {
-				<-t.Context().Done()
-				return peerState{}, t.Context().Err()
-			})
-			manager := &Manager{env: network.NewEnv(t, "starting", cluster.RoleControl), config: Config{DiscoveryTimeout: time.Second}}
+			exchangeStateMethod.Handle(network.NewEnv(t, "follower", cluster.RoleControl).Server,
+				func(context.Context, []string) (peerState, error) {
+					return peerState{Name: "follower", IsVoting: true, VoterCount: 3}, nil
+				})
+			exchangeStateMethod.Handle(network.NewEnv(t, "slow", cluster.RoleControl).Server,
+				func(context.Context, []string) (peerState, error) {
+					<-t.Context().Done()
+					return peerState{}, t.Context().Err()
+				})
+			manager := &Manager{
+				env: network.NewEnv(t, "starting", cluster.RoleControl), config: Config{DiscoveryTimeout: time.Second},
+			}
 			manager.addPeerAddresses(test.peers)
 			facts := manager.collectFacts(t.Context(), time.Now().Add(-test.elapsed))
 			facts.hasLog = true

@@ -12,7 +12,9 @@ import (
 
 // newEtcdLogger forwards etcd's errors to logger, each message at most once a second.
 func newEtcdLogger(logger *slog.Logger) *zap.Logger {
-	encoder := zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "message", ConsoleSeparator: " ", SkipLineEnding: true})
+	encoder := zapcore.NewConsoleEncoder(zapcore.EncoderConfig{
+		MessageKey: "message", ConsoleSeparator: " ", SkipLineEnding: true,
+	})
 	core := zapcore.NewCore(encoder, zapcore.AddSync(logWriter{logger}), zapcore.ErrorLevel)
 	return zap.New(zapcore.NewSamplerWithOptions(core, time.Second, 1, 0))
 }

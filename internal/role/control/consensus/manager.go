@@ -140,7 +140,8 @@ func (m *Manager) addLearner(ctx context.Context, peerAddress string) (map[strin
 		return nil, fmt.Errorf("the cluster has the limit of %d control nodes: decommission one first", maxMemberCount)
 	}
 	// The member ID is a hash that includes the third argument, so a timestamp there makes it unique.
-	learner := membership.NewMemberAsLearner(caller.Name, []url.URL{{Scheme: "https", Host: peerAddress}}, time.Now().String(), nil)
+	learner := membership.NewMemberAsLearner(caller.Name, []url.URL{{Scheme: "https", Host: peerAddress}},
+		time.Now().String(), nil)
 	members, err := member.server.AddMember(ctx, *learner)
 	if err != nil {
 		return nil, fmt.Errorf("add etcd learner %q: %w", caller.Name, err)
@@ -167,7 +168,9 @@ func (m *Manager) Maintain(ctx context.Context, controlAddresses []string) {
 	if time.Since(m.lastFullQuery) > fullQueryInterval {
 		m.lastFullQuery, m.hasPeerFlags = time.Now(), map[string]bool{}
 	}
-	addresses := slices.DeleteFunc(slices.Clone(controlAddresses), func(address string) bool { return m.hasPeerFlags[address] })
+	addresses := slices.DeleteFunc(slices.Clone(controlAddresses), func(address string) bool {
+		return m.hasPeerFlags[address]
+	})
 	states, _ := m.queryPeers(ctx, addresses)
 	for address, state := range states {
 		m.hasPeerFlags[address] = state.HasPeerFlags

@@ -85,9 +85,11 @@ func getDataDirectory(env *node.Env) string { return filepath.Join(env.Config.Da
 
 // writePeerCredentials issues the certificate of the peer port, which etcd reads only from files.
 func writePeerCredentials(env *node.Env) (transport.TLSInfo, error) {
-	keyPairPath, rootPath := filepath.Join(env.Config.DataDir, "peer.pem"), filepath.Join(env.Config.DataDir, "peer-root.pem")
+	keyPairPath, rootPath := filepath.Join(env.Config.DataDir, "peer.pem"),
+		filepath.Join(env.Config.DataDir, "peer-root.pem")
 	info := transport.TLSInfo{
-		CertFile: keyPairPath, KeyFile: keyPairPath, TrustedCAFile: rootPath, ClientCertAuth: true, MinVersion: tls.VersionTLS13,
+		CertFile: keyPairPath, KeyFile: keyPairPath, TrustedCAFile: rootPath, ClientCertAuth: true,
+		MinVersion: tls.VersionTLS13,
 		ServerName: peerServerName, AllowedHostnames: []string{peerServerName}, SkipClientSANVerify: true,
 	}
 	if env.Credentials.Authority == nil {

@@ -145,7 +145,8 @@ func (m *Manager) executeAction(ctx context.Context, facts startFacts) (*Member,
 		}
 		return member, nil
 	case actionResume:
-		return startMember(m.env, m.config, map[string]string{m.env.Config.Name: m.config.PeerAdvertise}, embed.ClusterStateFlagExisting)
+		return startMember(m.env, m.config, map[string]string{m.env.Config.Name: m.config.PeerAdvertise},
+			embed.ClusterStateFlagExisting)
 	case actionBootstrap:
 		if err := os.RemoveAll(getDataDirectory(m.env)); err != nil {
 			return nil, err
@@ -165,7 +166,8 @@ func (m *Manager) rejoinAsLearner(ctx context.Context, leaderAddress string) (*M
 	}
 	m.env.Logger.Info("joining the control cluster as a learner")
 	if m.hasLog() { // Keep the old log until the new one is complete.
-		if err := errors.Join(os.RemoveAll(m.getDiscardedDirectory()), os.Rename(getDataDirectory(m.env), m.getDiscardedDirectory())); err != nil {
+		if err := errors.Join(os.RemoveAll(m.getDiscardedDirectory()),
+			os.Rename(getDataDirectory(m.env), m.getDiscardedDirectory())); err != nil {
 			return nil, err
 		}
 	} else if err := os.RemoveAll(getDataDirectory(m.env)); err != nil {

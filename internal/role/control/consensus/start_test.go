@@ -15,16 +15,20 @@ func TestChooseAction(t *testing.T) {
 		facts    startFacts
 		expected startAction
 	}{
-		"first start":                   {startFacts{peers: peers{"a": fresh}, isInitialMember: true}, actionBootstrap},
-		"first start, alone":            {startFacts{isInitialMember: true}, actionWait},
-		"new machine, fresh cluster":    {startFacts{peers: peers{"a": fresh, "b": fresh}}, actionWait},
-		"new machine":                   {startFacts{peers: peers{"a": leader}}, actionRejoin},
-		"empty disk, cold start":        {startFacts{peers: peers{"a": starting, "b": fresh}, isInitialMember: true}, actionWait},
-		"restart":                       {startFacts{peers: peers{"a": leader, "b": follower}, hasLog: true}, actionRejoin},
-		"restart during an election":    {startFacts{peers: peers{"a": follower, "b": follower}, hasLog: true}, actionWait},
-		"peers cannot reach each other": {startFacts{peers: peers{"a": follower, "b": follower}, hasLog: true, electionOverdue: true}, actionResume},
-		"the quorum needs this node":    {startFacts{peers: peers{"a": follower}, hasLog: true}, actionResume},
-		"cold start":                    {startFacts{peers: peers{"a": starting}, hasLog: true}, actionResume},
+		"first start":                {startFacts{peers: peers{"a": fresh}, isInitialMember: true}, actionBootstrap},
+		"first start, alone":         {startFacts{isInitialMember: true}, actionWait},
+		"new machine, fresh cluster": {startFacts{peers: peers{"a": fresh, "b": fresh}}, actionWait},
+		"new machine":                {startFacts{peers: peers{"a": leader}}, actionRejoin},
+		"empty disk, cold start": {
+			startFacts{peers: peers{"a": starting, "b": fresh}, isInitialMember: true}, actionWait,
+		},
+		"restart":                    {startFacts{peers: peers{"a": leader, "b": follower}, hasLog: true}, actionRejoin},
+		"restart during an election": {startFacts{peers: peers{"a": follower, "b": follower}, hasLog: true}, actionWait},
+		"peers cannot reach each other": {
+			startFacts{peers: peers{"a": follower, "b": follower}, hasLog: true, electionOverdue: true}, actionResume,
+		},
+		"the quorum needs this node": {startFacts{peers: peers{"a": follower}, hasLog: true}, actionResume},
+		"cold start":                 {startFacts{peers: peers{"a": starting}, hasLog: true}, actionResume},
 	} {
 		test.facts.initialMemberCount, test.facts.hasDiscovered = 3, true
 		action, _ := test.facts.chooseAction()

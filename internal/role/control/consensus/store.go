@@ -39,15 +39,21 @@ func (m *Member) Commit(ctx context.Context, guardKey string, guardRevision int6
 	}}}
 	if len(entries) == 0 {
 		// etcd evaluates a transaction on the local state unless it has a write or a linearizable range.
-		guardRange := &etcdserverpb.RequestOp_RequestRange{RequestRange: &etcdserverpb.RangeRequest{Key: []byte(guardKey), CountOnly: true}}
+		guardRange := &etcdserverpb.RequestOp_RequestRange{
+			RequestRange: &etcdserverpb.RangeRequest{Key: []byte(guardKey), CountOnly: true},
+		}
 		request.Success = []*etcdserverpb.RequestOp{{Request: guardRange}}
 	}
 	for _, entry := range entries {
 		operation := &etcdserverpb.RequestOp{}
 		if len(entry.Value) == 0 {
-			operation.Request = &etcdserverpb.RequestOp_RequestDeleteRange{RequestDeleteRange: &etcdserverpb.DeleteRangeRequest{Key: []byte(entry.Key)}}
+			operation.Request = &etcdserverpb.RequestOp_RequestDeleteRange{
+				RequestDeleteRange: &etcdserverpb.DeleteRangeRequest{Key: []byte(entry.Key)},
+			}
 		} else {
-			operation.Request = &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{Key: []byte(entry.Key), Value: entry.Value}}
+			operation.Request = &etcdserverpb.RequestOp_RequestPut{
+				RequestPut: &etcdserverpb.PutRequest{Key: []byte(entry.Key), Value: entry.Value},
+			}
 		}
 		request.Success = append(request.Success, operation)
 	}
@@ -100,7 +106,9 @@ func (m *Member) Watch(ctx context.Context, apply func(Changes) error) error {
 }
 
 func (m *Member) readAll(ctx context.Context, apply func(Changes) error) (int64, error) {
-	response, err := m.server.Range(ctx, &etcdserverpb.RangeRequest{Key: allKeysStart, RangeEnd: allKeysEnd, Serializable: true})
+	response, err := m.server.Range(ctx, &etcdserverpb.RangeRequest{
+		Key: allKeysStart, RangeEnd: allKeysEnd, Serializable: true,
+	})
 	if err != nil {
 		return 0, fmt.Errorf("read etcd: %w", err)
 	}

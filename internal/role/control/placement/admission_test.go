@@ -10,7 +10,9 @@ import (
 )
 
 // analyzedCamera has a main stream of 500,000 B/s and a substream of 125,000 B/s.
-var analyzedCamera = GetDemand(&cluster.CameraSpec{BitrateMbps: 4, SubURL: "rtsp://camera.invalid/sub", Detector: cluster.DetectorMotion})
+var analyzedCamera = GetDemand(&cluster.CameraSpec{
+	BitrateMbps: 4, SubURL: "rtsp://camera.invalid/sub", Detector: cluster.DetectorMotion,
+})
 
 func admitUntilRefused(nodes nodeMap) (admittedCount int64, resource string) {
 	limits := NewTopology(nodes).ComputeLimits(1000 * time.Second)
@@ -65,7 +67,9 @@ func TestSlackIsCountedByMachine(t *testing.T) {
 		"minimum without slack": {func(first, second *cluster.Node) {
 			first.State, second.State = cluster.NodeRemoved, cluster.NodeRemoved
 		}, 200},
-		"copies need two machines": {func(first, second *cluster.Node) { first.Machine, second.Machine = "record-6", "record-6" }, 200},
+		"copies need two machines": {func(first, second *cluster.Node) {
+			first.Machine, second.Machine = "record-6", "record-6"
+		}, 200},
 	} {
 		nodes := newNodes(4, map[cluster.Role]cluster.Capacity{cluster.RoleRecord: {DiskBytesPerSecond: 150.1e6}})
 		first, second := nodes["record-4"], nodes["record-5"]

@@ -51,7 +51,8 @@ func (d Demand) Add(other Demand, factor int64) Demand {
 type counter[Key comparable] map[Key]int64
 
 func (c counter[Key]) add(key Key, amount int64) {
-	if c[key] += amount; c[key] == 0 {
+	c[key] += amount
+	if c[key] == 0 {
 		delete(c, key)
 	}
 }

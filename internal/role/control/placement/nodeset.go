@@ -32,7 +32,8 @@ func (l *Load) ChooseNodeset(camera *cluster.Camera, writer string, subset []Mem
 			return (float64(bytes[ownerKey{writer, member.Node.Name}]) + halfDemand) / member.Share
 		}
 		best := slices.MinFunc(remaining, func(a, b Member) int {
-			if order := cmp.Or(cmp.Compare(getScore(&a), getScore(&b)), cmp.Compare(getLastAlive(&b), getLastAlive(&a))); order != 0 {
+			if order := cmp.Or(cmp.Compare(getScore(&a), getScore(&b)),
+				cmp.Compare(getLastAlive(&b), getLastAlive(&a))); order != 0 {
 				return order
 			}
 			return cmp.Compare(hashNames(camera.ID, a.Node.Name), hashNames(camera.ID, b.Node.Name))
@@ -74,7 +75,8 @@ func (t *Topology) ExtendNodeset(cameraID string, nodeset, unusable []string) []
 	}
 	for _, candidate := range candidates {
 		node := candidate.Node
-		if len(usable) <= CopyCount && node.IsAvailable() && !usedMachines[node.Machine] && !slices.Contains(unusable, node.Name) {
+		if len(usable) <= CopyCount && node.IsAvailable() && !usedMachines[node.Machine] &&
+			!slices.Contains(unusable, node.Name) {
 			nodeset, usable = append(nodeset, node.Name), append(usable, node.Name)
 			usedMachines[node.Machine] = true
 		}

@@ -111,7 +111,8 @@ func (l *Load) ChooseMove(cameras []*cluster.Camera, donor, receiver cluster.Nod
 			continue
 		}
 		gain := l.getSiteLoad(&donor, camera.Spec.Site) - l.getSiteLoad(&receiver, camera.Spec.Site)
-		if gain > bestGain || gain == bestGain && cmp.Or(len(camera.Epochs)-len(best.Epochs), cmp.Compare(camera.ID, best.ID)) < 0 {
+		if gain > bestGain || gain == bestGain && cmp.Or(len(camera.Epochs)-len(best.Epochs),
+			cmp.Compare(camera.ID, best.ID)) < 0 {
 			best, bestGain = camera, gain
 		}
 	}

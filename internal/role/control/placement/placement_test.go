@@ -29,8 +29,10 @@ func (n nodeMap) addNodes(role cluster.Role, count int, capacity cluster.Capacit
 // newReferenceNodes returns a multiple of the reference layout, in which a third of the capture nodes
 // and a quarter of the record nodes are twice as large.
 func newReferenceNodes(scale int) nodeMap {
-	return nodeMap{}.addNodes(cluster.RoleCapture, 18*scale, cluster.Capacity{Cores: 6}).addNodes(cluster.RoleCapture, 9*scale, cluster.Capacity{Cores: 12}).
-		addNodes(cluster.RoleRecord, 60*scale, cluster.Capacity{DiskBytes: 1e14}).addNodes(cluster.RoleRecord, 20*scale, cluster.Capacity{DiskBytes: 2e14}).
+	return nodeMap{}.addNodes(cluster.RoleCapture, 18*scale, cluster.Capacity{Cores: 6}).addNodes(cluster.RoleCapture,
+		9*scale, cluster.Capacity{Cores: 12}).
+		addNodes(cluster.RoleRecord, 60*scale, cluster.Capacity{DiskBytes: 1e14}).addNodes(cluster.RoleRecord, 20*scale,
+		cluster.Capacity{DiskBytes: 2e14}).
 		addNodes(cluster.RoleDetect, 50*scale, cluster.Capacity{FramesPerSecond: 1440})
 }
 
@@ -42,9 +44,15 @@ func placeCameras(topology *Topology, count int) (*Load, []*cluster.Camera) {
 	}
 	var cameras []*cluster.Camera
 	for index := range count {
-		camera := &cluster.Camera{ID: fmt.Sprint(index), Spec: cluster.CameraSpec{Site: fmt.Sprint(index / 800), BitrateMbps: 1 + 3*random.ExpFloat64()}}
+		camera := &cluster.Camera{
+			ID: fmt.Sprint(index), Spec: cluster.CameraSpec{
+				Site: fmt.Sprint(index / 800), BitrateMbps: 1 + 3*random.ExpFloat64(),
+			},
+		}
 		camera.Owner = load.ChooseOwner(&camera.Spec, topology.ListNodes(cluster.RoleCapture)).Name
-		camera.Epochs = []cluster.Epoch{{Owner: camera.Owner, Nodeset: load.ChooseNodeset(camera, camera.Owner, subsets[camera.Owner], 4)}}
+		camera.Epochs = []cluster.Epoch{
+			{Owner: camera.Owner, Nodeset: load.ChooseNodeset(camera, camera.Owner, subsets[camera.Owner], 4)},
+		}
 		load.ReplaceCamera(nil, camera)
 		cameras = append(cameras, camera)
 	}
@@ -54,7 +62,9 @@ func placeCameras(topology *Topology, count int) (*Load, []*cluster.Camera) {
 func TestSubsetsAreBoundedAndCoverEvenly(t *testing.T) {
 	for _, scale := range []int{1, 4} {
 		topology := NewTopology(newReferenceNodes(scale))
-		for role, getSubset := range map[cluster.Role]func(string) []Member{cluster.RoleRecord: topology.GetRecordSubset, cluster.RoleDetect: topology.GetDetectSubset} {
+		for role, getSubset := range map[cluster.Role]func(string) []Member{
+			cluster.RoleRecord: topology.GetRecordSubset, cluster.RoleDetect: topology.GetDetectSubset,
+		} {
 			received := map[string]float64{}
 			for _, source := range topology.rings[cluster.RoleCapture] {
 				subset := getSubset(source.node.Name)
@@ -76,13 +86,16 @@ func TestLoadFollowsCapacityAndSitesAreSpread(t *testing.T) {
 	total := float64(load.Total.MainBytesPerSecond)
 	ratios := map[string][]float64{}
 	for _, owner := range topology.rings[cluster.RoleCapture] {
-		ratios["capture"] = append(ratios["capture"], float64(load.owned[owner.node.Name].MainBytesPerSecond)/(total*owner.length))
+		ratios["capture"] = append(ratios["capture"],
+			float64(load.owned[owner.node.Name].MainBytesPerSecond)/(total*owner.length))
 		for site := range 7 {
-			ratios["site"] = append(ratios["site"], float64(load.siteCounts[ownerKey{owner.node.Name, fmt.Sprint(site)}])/(800*owner.length))
+			ratios["site"] = append(ratios["site"],
+				float64(load.siteCounts[ownerKey{owner.node.Name, fmt.Sprint(site)}])/(800*owner.length))
 		}
 	}
 	for _, target := range topology.rings[cluster.RoleRecord] {
-		ratios["record"] = append(ratios["record"], float64(load.recordBytes[target.node.Name])/(CopyCount*total*target.length))
+		ratios["record"] = append(ratios["record"],
+			float64(load.recordBytes[target.node.Name])/(CopyCount*total*target.length))
 	}
 	for name, limit := range map[string]float64{"capture": 1.05, "record": 1.1, "site": 1.4} {
 		t.Logf("%s load relative to its share: %.3f to %.3f", name, slices.Min(ratios[name]), slices.Max(ratios[name]))
@@ -117,22 +130,28 @@ func TestRebalancingFillsANewRecordNodeAndEnds(t *testing.T) {
 }
 
 func TestNodesetProperties(t *testing.T) {
-	states := []cluster.NodeState{cluster.NodeActive, cluster.NodeActive, cluster.NodeDraining, cluster.NodeDecommissioning, cluster.NodeRemoved}
+	states := []cluster.NodeState{
+		cluster.NodeActive, cluster.NodeActive, cluster.NodeDraining, cluster.NodeDecommissioning, cluster.NodeRemoved,
+	}
 	rapid.Check(t, func(t *rapid.T) {
 		nodes := nodeMap{}.addNodes(cluster.RoleCapture, rapid.IntRange(1, 30).Draw(t, "captureCount"), cluster.Capacity{})
 		machineCount, availableMachines := rapid.IntRange(1, 40).Draw(t, "machineCount"), map[string]bool{}
 		for index := range rapid.IntRange(0, 120).Draw(t, "recordCount") {
 			node := cluster.Node{
-				Name: fmt.Sprint("record-", index), Role: cluster.RoleRecord, Machine: fmt.Sprint(rapid.IntRange(1, machineCount).Draw(t, "machine")),
-				State: rapid.SampledFrom(states).Draw(t, "state"), DownSince: rapid.SampledFrom([]clock.Time{0, 0, 0, 1}).Draw(t, "downSince"),
+				Name: fmt.Sprint("record-", index), Role: cluster.RoleRecord,
+				Machine: fmt.Sprint(rapid.IntRange(1, machineCount).Draw(t, "machine")),
+				State:   rapid.SampledFrom(states).Draw(t, "state"), DownSince: rapid.SampledFrom([]clock.Time{0, 0, 0, 1}).Draw(t,
+					"downSince"),
 				Capacity: cluster.Capacity{DiskBytes: rapid.Int64Range(1e12, 1e14).Draw(t, "diskBytes")},
 			}
-			if nodes[node.Name] = node; node.IsAvailable() {
+			nodes[node.Name] = node
+			if node.IsAvailable() {
 				availableMachines[node.Machine] = true
 			}
 		}
 		size := rapid.IntRange(MinNodesetSize, MaxNodesetSize).Draw(t, "size")
-		nodeset := NewLoad().ChooseNodeset(&cluster.Camera{}, "capture-0", NewTopology(nodes).GetRecordSubset("capture-0"), size)
+		nodeset := NewLoad().ChooseNodeset(&cluster.Camera{}, "capture-0", NewTopology(nodes).GetRecordSubset("capture-0"),
+			size)
 		machines, downCount := map[string]bool{}, 0
 		for index, name := range nodeset {
 			node := nodes[name]

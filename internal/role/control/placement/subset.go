@@ -67,7 +67,8 @@ func (t *Topology) computeShares(name string, role cluster.Role, windowSize int)
 			share = 0
 			for turn := range 3 {
 				distance := target.start + float64(turn) - source.start
-				share += integrateTrapezoid(distance+target.length, source.length, window) - integrateTrapezoid(distance, source.length, window)
+				share += integrateTrapezoid(distance+target.length, source.length, window) - integrateTrapezoid(distance,
+					source.length, window)
 			}
 		}
 		if share > minShare {

@@ -86,13 +86,16 @@ func TestTokenNeverExceedsItsUser(t *testing.T) {
 func TestRevocationAndExpiryReachDerivedCredentials(t *testing.T) {
 	for _, isRevoked := range []bool{true, false} {
 		service, now := newTestService(t)
-		token, text, err := service.CreateToken(t.Context(), Token{Name: "wall", Grant: Grant{Role: RoleViewer}, ExpiresAt: now.Add(time.Minute)})
+		token, text, err := service.CreateToken(t.Context(), Token{
+			Name: "wall", Grant: Grant{Role: RoleViewer}, ExpiresAt: now.Add(time.Minute),
+		})
 		require.NoError(t, err)
 		stored, _ := service.documents.Get(tokenKind, token.ID)
 		require.NotContains(t, string(stored), text[len(text)-20:])
 		principal, err := service.AuthenticateToken(text)
 		require.NoError(t, err)
-		cookie, signature := service.CreateSession(principal), service.SignLink(principal, LinkScope{Camera: "a"}, now.Add(time.Hour))
+		cookie, signature := service.CreateSession(principal),
+			service.SignLink(principal, LinkScope{Camera: "a"}, now.Add(time.Hour))
 		authenticateAll := func() []error {
 			_, tokenError := service.AuthenticateToken(text)
 			_, sessionError := service.AuthenticateSession(cookie)
@@ -172,7 +175,9 @@ func FuzzOnlyIssuedCredentialsAuthenticate(f *testing.F) {
 	admin.subject.SessionID = "fixed"
 	cookie := service.CreateSession(admin)
 	signature := service.SignLink(admin, LinkScope{Camera: "a", Interval: clock.Interval{End: 5}}, now.Add(time.Hour))
-	for _, seed := range []string{"", ".", bootstrapToken, cookie, signature, cookie[1:], strings.ToUpper(signature), "fct_" + admin.GetTokenID() + "_"} {
+	for _, seed := range []string{
+		"", ".", bootstrapToken, cookie, signature, cookie[1:], strings.ToUpper(signature), "fct_" + admin.GetTokenID() + "_",
+	} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, text string) {

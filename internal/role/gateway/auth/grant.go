@@ -50,7 +50,8 @@ func (g Grant) HasSite(site string) bool { return g.HasAllSites() || slices.Cont
 // Includes reports whether g allows everything that other does.
 func (g Grant) Includes(other Grant) bool {
 	lacksSite := func(site string) bool { return !g.HasSite(site) }
-	return g.Role.Includes(other.Role) && (g.HasAllSites() || !other.HasAllSites()) && !slices.ContainsFunc(other.Sites, lacksSite)
+	return g.Role.Includes(other.Role) && (g.HasAllSites() || !other.HasAllSites()) &&
+		!slices.ContainsFunc(other.Sites, lacksSite)
 }
 
 // intersect returns what both grants allow, and false when they share no site.

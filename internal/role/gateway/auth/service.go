@@ -52,10 +52,12 @@ type Service struct {
 // NewService returns a service.
 func NewService(options Options) (*Service, error) {
 	if len(options.ClusterSecret) < sha256.Size {
-		return nil, fmt.Errorf("cluster secret has %d bytes: at least %d are required", len(options.ClusterSecret), sha256.Size)
+		return nil, fmt.Errorf("cluster secret has %d bytes: at least %d are required", len(options.ClusterSecret),
+			sha256.Size)
 	}
 	// With the bootstrap token's hash as salt, replacing that token ends every session and link.
-	signingKey, err := hkdf.Key(sha256.New, options.ClusterSecret, options.BootstrapTokenHash, "faircam api signatures", sha256.Size)
+	signingKey, err := hkdf.Key(sha256.New, options.ClusterSecret, options.BootstrapTokenHash, "faircam api signatures",
+		sha256.Size)
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +92,8 @@ func listDocuments[T any](documents Documents, kind string) []T {
 	return values
 }
 
-func storeDocument[T any](ctx context.Context, documents Documents, kind, key string, value T, expectedRevision int64) error {
+func storeDocument[T any](ctx context.Context, documents Documents, kind, key string, value T,
+	expectedRevision int64) error {
 	data, err := json.Marshal(envelope[T]{Version: documentVersion, Value: value})
 	if err != nil {
 		return err

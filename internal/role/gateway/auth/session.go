@@ -56,10 +56,12 @@ func (s *Service) RevokeSession(ctx context.Context, principal Principal) error 
 func (s *Service) pruneRevokedSessions(ctx context.Context) {
 	prunedCount := 0
 	for _, key := range s.documents.ListKeys(revokedSessionKind) {
-		if keepUntil, _, found := loadDocument[time.Time](s.documents, revokedSessionKind, key); !found || s.now().Before(keepUntil) {
+		if keepUntil, _, found := loadDocument[time.Time](s.documents, revokedSessionKind, key); !found ||
+			s.now().Before(keepUntil) {
 			continue
 		}
-		if prunedCount++; s.documents.Delete(ctx, revokedSessionKind, key) != nil || prunedCount == maxPrunedPerSignOut {
+		prunedCount++
+		if s.documents.Delete(ctx, revokedSessionKind, key) != nil || prunedCount == maxPrunedPerSignOut {
 			return
 		}
 	}

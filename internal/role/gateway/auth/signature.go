@@ -44,7 +44,8 @@ func (s *Service) SignLink(principal Principal, scope LinkScope, expiresAt time.
 func (s *Service) AuthenticateLink(signature string) (Principal, LinkScope, error) {
 	verified, valid := s.verifyClaims(purposeLink, signature)
 	if !valid {
-		return Principal{}, LinkScope{}, fmt.Errorf("%w: the link is incomplete or has expired: create a new one", ErrUnauthenticated)
+		return Principal{}, LinkScope{}, fmt.Errorf("%w: the link is incomplete or has expired: create a new one",
+			ErrUnauthenticated)
 	}
 	principal, err := s.resolveSubject(verified.subject)
 	return principal, verified.Scope, err

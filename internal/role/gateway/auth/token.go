@@ -22,7 +22,8 @@ const (
 	tokenIDLength   = 12
 )
 
-var errInvalidToken = fmt.Errorf("%w: the token is unknown, expired or revoked: use a current API token", ErrUnauthenticated)
+var errInvalidToken = fmt.Errorf("%w: the token is unknown, expired or revoked: use a current API token",
+	ErrUnauthenticated)
 
 // Token is a revocable API credential. Only the hash of its text is stored.
 type Token struct {
@@ -93,7 +94,8 @@ func (s *Service) GetToken(id string) (Token, error) {
 // and the revocation is stored under that hash, so replacing the hash restores access to a cluster.
 func (s *Service) getBootstrapToken() (Token, bool) {
 	_, revision := s.documents.Get(revokedBootstrapKind, hex.EncodeToString(s.bootstrapTokenHash))
-	return Token{ID: BootstrapTokenID, Name: BootstrapTokenID, Grant: Grant{Role: RoleAdmin}, Hash: s.bootstrapTokenHash}, revision == 0
+	return Token{ID: BootstrapTokenID, Name: BootstrapTokenID, Grant: Grant{Role: RoleAdmin}, Hash: s.bootstrapTokenHash},
+		revision == 0
 }
 
 // ListTokens returns every token, ordered by ID.

@@ -21,7 +21,8 @@ func Format(spec cluster.CameraSpec) api.CameraSpec {
 	for index, zone := range spec.Zones {
 		public.Zones[index] = api.Zone(zone)
 	}
-	if options := spec.Detection; options.MinObjectArea != 0 || options.DwellMillis != 0 || len(options.Classes) > 0 || options.MinConfidence != 0 {
+	if options := spec.Detection; options.MinObjectArea != 0 || options.DwellMillis != 0 || len(options.Classes) > 0 ||
+		options.MinConfidence != 0 {
 		public.Detection = new(api.DetectionOptions(options))
 	}
 	return public

@@ -47,13 +47,16 @@ type parser struct {
 func Parse(input api.CameraInput, stored cluster.CameraSpec) (cluster.CameraSpec, []api.FieldError) {
 	p := &parser{stored: stored, hasPassword: input.Password != nil}
 	if !idPattern.MatchString(input.ID) {
-		p.addError("path.id", input.ID, "use 1 to 64 letters, digits, dots, dashes and underscores, starting with a letter or digit")
+		p.addError("path.id", input.ID,
+			"use 1 to 64 letters, digits, dots, dashes and underscores, starting with a letter or digit")
 	}
 	p.spec = cluster.CameraSpec{
 		Username: input.Username, Name: strings.TrimSpace(input.Name), Site: strings.TrimSpace(input.Site),
 		BitrateMbps: cmp.Or(input.BitrateMbps, defaultBitrateMbps), Zones: p.parseZones(input.Zones),
-		Priority:       parseChoice(p, "body.priority", input.Priority, cluster.PriorityNormal, cluster.PriorityHigh, cluster.PriorityCritical),
-		Detector:       parseChoice(p, "body.detector", input.Detector, cluster.DetectorMotion, cluster.DetectorInference, cluster.DetectorSynthetic),
+		Priority: parseChoice(p, "body.priority", input.Priority, cluster.PriorityNormal, cluster.PriorityHigh,
+			cluster.PriorityCritical),
+		Detector: parseChoice(p, "body.detector", input.Detector, cluster.DetectorMotion, cluster.DetectorInference,
+			cluster.DetectorSynthetic),
 		TLSFingerprint: p.parseFingerprint(input.TLSFingerprint),
 	}
 	if p.hasPassword {
@@ -63,7 +66,8 @@ func Parse(input api.CameraInput, stored cluster.CameraSpec) (cluster.CameraSpec
 		p.spec.Detection = cluster.DetectionOptions(*input.Detection)
 	}
 	if input.BitrateMbps < 0 || input.BitrateMbps > maxBitrateMbps {
-		p.addError("body.bitrate_mbps", input.BitrateMbps, "use the main stream's rate in Mbit/s, above 0 and at most 100000, such as 4")
+		p.addError("body.bitrate_mbps", input.BitrateMbps,
+			"use the main stream's rate in Mbit/s, above 0 and at most 100000, such as 4")
 	}
 	p.spec.MainURL = p.parseURL("body.main_url", input.MainURL, stored.MainURL)
 	if strings.TrimSpace(input.SubURL) != "" {
@@ -109,7 +113,8 @@ func (p *parser) parseURL(location, text, storedURL string) string {
 		p.addError(location, redactInput(text), "replace "+redactedValue+" with the real value")
 	case stream.username != "" && p.spec.Username != "" && stream.username != p.spec.Username,
 		stream.hasPassword && p.spec.Password != "" && stream.password != p.spec.Password:
-		p.addError(location, redactInput(text), "its credentials differ from the camera's other ones: give them once, in username and password")
+		p.addError(location, redactInput(text),
+			"its credentials differ from the camera's other ones: give them once, in username and password")
 	default:
 		p.spec.Username, p.spec.Password = cmp.Or(stream.username, p.spec.Username), cmp.Or(stream.password, p.spec.Password)
 		p.hasPassword = p.hasPassword || stream.hasPassword
@@ -125,8 +130,10 @@ func (p *parser) keepStoredPassword() {
 	}
 	storedHosts := []string{"", getHostname(p.stored.MainURL), getHostname(p.stored.SubURL)}
 	if p.spec.Username != p.stored.Username ||
-		!slices.Contains(storedHosts, getHostname(p.spec.MainURL)) || !slices.Contains(storedHosts, getHostname(p.spec.SubURL)) {
-		p.addError("body.password", nil, "the stored password is kept only for the same username and host: send the password again")
+		!slices.Contains(storedHosts, getHostname(p.spec.MainURL)) ||
+		!slices.Contains(storedHosts, getHostname(p.spec.SubURL)) {
+		p.addError("body.password", nil,
+			"the stored password is kept only for the same username and host: send the password again")
 		return
 	}
 	p.spec.Password = p.stored.Password
@@ -144,7 +151,8 @@ func (p *parser) checkTexts() {
 		{"body.password", p.spec.Password, nil, true},
 	} {
 		if length := utf8.RuneCountInString(field.text); length > MaxTextLength {
-			p.addError(field.location, field.reportedValue, fmt.Sprintf("it has %d characters: use at most %d", length, MaxTextLength))
+			p.addError(field.location, field.reportedValue,
+				fmt.Sprintf("it has %d characters: use at most %d", length, MaxTextLength))
 		} else if field.isCredential && strings.ContainsFunc(field.text, unicode.IsControl) {
 			p.addError(field.location, field.reportedValue, "remove its line breaks and other control characters")
 		}
@@ -166,10 +174,12 @@ func (p *parser) parseZones(zones []api.Zone) []cluster.Zone {
 		if len(zone) < 3 || len(zone) > maxZonePoints {
 			p.addError(location, nil, fmt.Sprintf("it has %d points: use a polygon of 3 to %d points", len(zone), maxZonePoints))
 		} else if pointIndex := slices.IndexFunc(zone, isOutside); pointIndex >= 0 {
-			p.addError(fmt.Sprintf("%s[%d]", location, pointIndex), fmt.Sprintf("[%g, %g]", zone[pointIndex][0], zone[pointIndex][1]),
+			p.addError(fmt.Sprintf("%s[%d]", location, pointIndex),
+				fmt.Sprintf("[%g, %g]", zone[pointIndex][0], zone[pointIndex][1]),
 				"use x and y from 0 to 1, as shares of the frame's width and height")
 		} else if computeFanArea(zone) < minZoneArea {
-			p.addError(location, fmt.Sprint(zone), "its points lie on one line, so it could never alert: use a polygon with an area")
+			p.addError(location, fmt.Sprint(zone),
+				"its points lie on one line, so it could never alert: use a polygon with an area")
 		}
 		parsed = append(parsed, cluster.Zone(zone))
 	}

@@ -19,9 +19,11 @@ func parseSpec(spec api.CameraSpec, stored cluster.CameraSpec) (cluster.CameraSp
 }
 
 func TestDefaults(t *testing.T) {
-	spec, fieldErrors := parseSpec(api.CameraSpec{MainURL: " RTSP://127.0.0.1:554/main ", Priority: "High"}, cluster.CameraSpec{})
+	spec, fieldErrors := parseSpec(api.CameraSpec{MainURL: " RTSP://127.0.0.1:554/main ", Priority: "High"},
+		cluster.CameraSpec{})
 	require.Empty(t, fieldErrors)
-	require.Equal(t, cluster.CameraSpec{MainURL: plainURL, BitrateMbps: 4, Priority: cluster.PriorityHigh, Detector: cluster.DetectorMotion}, spec)
+	require.Equal(t, cluster.CameraSpec{MainURL: plainURL, BitrateMbps: 4, Priority: cluster.PriorityHigh,
+		Detector: cluster.DetectorMotion}, spec)
 }
 
 func TestCredentialsMoveOutOfURLs(t *testing.T) {
@@ -30,14 +32,17 @@ func TestCredentialsMoveOutOfURLs(t *testing.T) {
 			text := "rtsp://" + userInfo + "@127.0.0.1:554/main"
 			spec, fieldErrors := parseSpec(api.CameraSpec{MainURL: text, SubURL: text}, cluster.CameraSpec{})
 			require.Empty(t, fieldErrors, text)
-			require.Equal(t, []string{plainURL, plainURL, "admin", password}, []string{spec.MainURL, spec.SubURL, spec.Username, spec.Password})
+			require.Equal(t, []string{plainURL, plainURL, "admin", password}, []string{
+				spec.MainURL, spec.SubURL, spec.Username, spec.Password,
+			})
 		}
 	}
 }
 
 func TestReplyRoundTripsWithoutSecrets(t *testing.T) {
 	stored, fieldErrors := parseSpec(api.CameraSpec{
-		MainURL: "rtsp://admin:hunter2@127.0.0.1/user=admin&password=hunter2&channel=1", Zones: []api.Zone{{{0, 0}, {1, 1}, {1, 0}, {0, 1}}},
+		MainURL: "rtsp://admin:hunter2@127.0.0.1/user=admin&password=hunter2&channel=1",
+		Zones:   []api.Zone{{{0, 0}, {1, 1}, {1, 0}, {0, 1}}},
 	}, cluster.CameraSpec{})
 	require.Empty(t, fieldErrors)
 	public := Format(stored)
@@ -87,7 +92,8 @@ func FuzzPasswordInURLIsNeverShown(f *testing.F) {
 	f.Add("a@b.c/", "?pwd=")
 	f.Add("554/", "@@#%zz")
 	f.Fuzz(func(t *testing.T, prefix, suffix string) {
-		spec, fieldErrors := parseSpec(api.CameraSpec{MainURL: "rtsp://admin:" + prefix + "hunter2" + suffix + "@127.0.0.1:554/main"}, cluster.CameraSpec{})
+		spec, fieldErrors := parseSpec(api.CameraSpec{MainURL: "rtsp://admin:" + prefix + "hunter2" + suffix +
+			"@127.0.0.1:554/main"}, cluster.CameraSpec{})
 		require.NotContains(t, fmt.Sprint(Format(spec), fieldErrors), "hunter2")
 		if len(fieldErrors) == 0 {
 			require.Equal(t, plainURL, spec.MainURL)

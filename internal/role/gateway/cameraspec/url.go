@@ -32,16 +32,19 @@ func parseStreamURL(text string) (streamURL, error) {
 		return streamURL{}, fmt.Errorf("it has %d bytes: use at most %d", len(text), maxURLLength)
 	}
 	scheme, rest, _ := strings.Cut(text, "://")
-	if scheme = strings.ToLower(scheme); scheme != "rtsp" && scheme != "rtsps" {
+	scheme = strings.ToLower(scheme)
+	if scheme != "rtsp" && scheme != "rtsps" {
 		return streamURL{}, errors.New("use an rtsp:// or rtsps:// URL, such as rtsp://192.0.2.10:554/stream1")
 	}
 	var stream streamURL
 	if index := strings.LastIndex(rest, "@"); index >= 0 {
 		stream.username, stream.password, stream.hasPassword = strings.Cut(rest[:index], ":")
 		if hostPrefix.MatchString(rest[:index]) || strings.ContainsAny(stream.username, "/?") {
-			return streamURL{}, errors.New("the @ after the host is ambiguous: write it as %40, and put credentials in username and password")
+			return streamURL{},
+				errors.New("the @ after the host is ambiguous: write it as %40, and put credentials in username and password")
 		}
-		stream.username, stream.password, rest = unescapeIfValid(stream.username), unescapeIfValid(stream.password), rest[index+1:]
+		stream.username, stream.password, rest = unescapeIfValid(stream.username), unescapeIfValid(stream.password),
+			rest[index+1:]
 	}
 	stream.text = scheme + "://" + rest
 	parsed, err := url.Parse(stream.text)

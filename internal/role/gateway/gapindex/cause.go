@@ -76,7 +76,8 @@ func collectMarkers(facts Facts, h hole) []marker {
 			markers = append(markers, marker{max(event.Time, h.Start), event.Gap.Cause, event.Gap.Message, rankEvent(event.Gap)})
 		}
 	}
-	if status := facts.Status; h.End == clock.MaxTime && status != nil && status.Cause != "" && status.Cause != cluster.CauseStarting {
+	if status := facts.Status; h.End == clock.MaxTime && status != nil && status.Cause != "" &&
+		status.Cause != cluster.CauseStarting {
 		markers = append(markers, buildCurrentMarker(status, markers))
 	}
 	return markers
@@ -163,7 +164,9 @@ func overlayCause(gaps []Gap, interval clock.Interval, cause cluster.GapCause) [
 	for _, gap := range gaps {
 		before, after := gap, gap
 		before.End, after.Start = min(gap.End, interval.Start), max(gap.Start, interval.End)
-		inside := Gap{Interval: clock.Interval{Start: max(gap.Start, interval.Start), End: min(gap.End, interval.End)}, Cause: cause}
+		inside := Gap{
+			Interval: clock.Interval{Start: max(gap.Start, interval.Start), End: min(gap.End, interval.End)}, Cause: cause,
+		}
 		for _, part := range [...]Gap{before, inside, after} {
 			if part.Start < part.End {
 				result = append(result, part)

@@ -45,7 +45,8 @@ func findTailHoles(facts Facts) []hole {
 // The owner publishes that gap only with its first segment.
 func hasUnannouncedHole(facts Facts, logEnd clock.Time) bool {
 	status := facts.Status
-	return status != nil && status.State == cluster.CameraConnecting && status.Since > logEnd && facts.Now.Sub(logEnd) >= InFlightTimeout
+	return status != nil && status.State == cluster.CameraConnecting && status.Since > logEnd &&
+		facts.Now.Sub(logEnd) >= InFlightTimeout
 }
 
 // findOpenStart returns the start of the open gap, or clock.MaxTime when there is none.
@@ -73,7 +74,8 @@ func isReceiving(status *cluster.CameraStatus, logEnd clock.Time) bool {
 // video need not continue the log.
 func isAwaitingTakeover(facts Facts, logEnd clock.Time) bool {
 	epoch, found := facts.Camera.GetLatestEpoch()
-	return found && facts.Camera.Owner != "" && epoch.Owner != facts.Camera.Owner && facts.Status.AcknowledgedUntil < logEnd
+	return found && facts.Camera.Owner != "" && epoch.Owner != facts.Camera.Owner &&
+		facts.Status.AcknowledgedUntil < logEnd
 }
 
 func isSealed(camera cluster.Camera, logEnd clock.Time) bool {

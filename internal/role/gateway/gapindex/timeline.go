@@ -62,7 +62,8 @@ func (h hole) getEventStart() clock.Time { return h.Start.Add(-h.importedLength 
 func FindGaps(facts Facts) []Gap {
 	var gaps []Gap
 	for _, gap := range facts.Log.Unreadable {
-		if gap.Start = max(gap.Start, facts.Camera.AdmittedAt); gap.Start < gap.End {
+		gap.Start = max(gap.Start, facts.Camera.AdmittedAt)
+		if gap.Start < gap.End {
 			gaps = append(gaps, gap)
 		}
 	}

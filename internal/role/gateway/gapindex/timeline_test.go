@@ -63,8 +63,10 @@ func TestFindGaps(t *testing.T) {
 		facts    Facts
 		expected []string
 	}{
-		"the wait for the first keyframe": {Facts{Log: Log{Runs: []segment.Run{newRun(1, 1, 2, 99)}}}, []string{"0-2 starting"}},
-		"video in flight":                 {Facts{Log: untilTen, Status: recording}, nil},
+		"the wait for the first keyframe": {
+			Facts{Log: Log{Runs: []segment.Run{newRun(1, 1, 2, 99)}}}, []string{"0-2 starting"},
+		},
+		"video in flight": {Facts{Log: untilTen, Status: recording}, nil},
 		"a new owner's first segment in flight": {Facts{Log: untilTen, Status: &cluster.CameraStatus{
 			State: cluster.CameraConnecting, ReceivedUntil: toTime(11),
 		}}, nil},
@@ -77,7 +79,9 @@ func TestFindGaps(t *testing.T) {
 		}, []string{"10-open capture_failover"}},
 		"spooled video with an outage in it": {Facts{
 			Log: untilTen, Status: &cluster.CameraStatus{State: cluster.CameraSpooling, ReceivedUntil: toTime(100)},
-			Events: []cluster.Event{newEvent(20, cluster.CauseCameraStalled, 0), newEvent(20, cluster.CauseCameraStalled, toTime(30))},
+			Events: []cluster.Event{
+				newEvent(20, cluster.CauseCameraStalled, 0), newEvent(20, cluster.CauseCameraStalled, toTime(30)),
+			},
 		}, []string{"20-30 camera_stalled"}},
 		"spooled video that resumed without a loss": {Facts{
 			Log: untilTen, Status: &cluster.CameraStatus{State: cluster.CameraSpooling, ReceivedUntil: toTime(100)},
@@ -95,16 +99,21 @@ func TestFindGaps(t *testing.T) {
 			State: cluster.CameraOffline, Cause: cluster.CauseAuthenticationFailed, Since: toTime(0.5),
 		}}, []string{"0-open authentication_failed"}},
 		"a cause that changes": {Facts{Log: oneEpoch, Events: []cluster.Event{
-			newEvent(5, cluster.CauseOverRate, 0), newEvent(10, cluster.CauseCameraStalled, 0), newEvent(20, cluster.CauseCameraUnreachable, 0),
+			newEvent(5, cluster.CauseOverRate, 0), newEvent(10, cluster.CauseCameraStalled, 0),
+			newEvent(20, cluster.CauseCameraUnreachable, 0),
 		}}, []string{"10-20 camera_stalled", "20-50 camera_unreachable"}},
 		"a gap that an import partly fills": {Facts{
-			Camera: cluster.Camera{Epochs: []cluster.Epoch{{Number: 1, Owner: "capture-0"}, {Number: 2, Owner: "capture-1", Import: true}}},
+			Camera: cluster.Camera{
+				Epochs: []cluster.Epoch{{Number: 1, Owner: "capture-0"}, {Number: 2, Owner: "capture-1", Import: true}},
+			},
 			Log:    Log{Runs: []segment.Run{newRun(1, 1, 0, 10), newRun(2, 1, 10, 12), newRun(1, 2, 13, 99)}},
 			Events: []cluster.Event{newEvent(10, cluster.CauseCameraStalled, toTime(13))},
 		}, []string{"12-13 camera_stalled"}},
 		"a stall during a drain": {Facts{
-			Camera: cluster.Camera{Epochs: []cluster.Epoch{{Number: 1, Owner: "capture-0"}, {Number: 2, Owner: "capture-1", IsPlanned: true}}},
-			Log:    shortFailover, Events: []cluster.Event{newEvent(10, cluster.CauseCameraStalled, 0)},
+			Camera: cluster.Camera{
+				Epochs: []cluster.Epoch{{Number: 1, Owner: "capture-0"}, {Number: 2, Owner: "capture-1", IsPlanned: true}},
+			},
+			Log: shortFailover, Events: []cluster.Event{newEvent(10, cluster.CauseCameraStalled, 0)},
 		}, []string{"10-13 camera_stalled"}},
 		"a stall one frame after a splice from an earlier session clock": {Facts{
 			Log:    Log{Runs: []segment.Run{newRun(1, 1, 0, 9.999), newRun(2, 1, 9.999, 10), newRun(2, 2, 16, 99)}},
@@ -113,11 +122,14 @@ func TestFindGaps(t *testing.T) {
 		"a lost event":    {Facts{Log: oneEpoch}, []string{"10-50 capture_stalled"}},
 		"a crashed owner": {Facts{Log: shortFailover}, []string{"10-13 capture_failover"}},
 		"an owner cut off from the cameras": {
-			Facts{Log: shortFailover, Events: []cluster.Event{newEvent(10, cluster.CauseCameraUnreachable, 0)}}, []string{"10-13 capture_failover"},
+			Facts{Log: shortFailover, Events: []cluster.Event{newEvent(10, cluster.CauseCameraUnreachable, 0)}},
+			[]string{"10-13 capture_failover"},
 		},
 		"a failover during a long camera outage": {Facts{
-			Log:    Log{Runs: []segment.Run{newRun(1, 1, 0, 10), newRun(2, 1, 80, 99)}},
-			Events: []cluster.Event{newEvent(10, cluster.CauseCameraUnreachable, 0), newEvent(10, cluster.CauseCaptureFailover, toTime(80))},
+			Log: Log{Runs: []segment.Run{newRun(1, 1, 0, 10), newRun(2, 1, 80, 99)}},
+			Events: []cluster.Event{
+				newEvent(10, cluster.CauseCameraUnreachable, 0), newEvent(10, cluster.CauseCaptureFailover, toTime(80)),
+			},
 		}, []string{"10-80 camera_unreachable"}},
 		"unreadable video": {Facts{Log: Log{Runs: []segment.Run{newRun(1, 31, 30, 99)}, Unreadable: []Gap{
 			{Interval: clock.Interval{End: toTime(10)}, Cause: cluster.CauseExpired},
@@ -143,7 +155,9 @@ func TestFindGaps(t *testing.T) {
 }
 
 func TestGapsAreTheExactComplementOfRuns(t *testing.T) {
-	causes := rapid.SampledFrom([]cluster.GapCause{cluster.CauseCameraStalled, cluster.CauseStorageUnavailable, cluster.CauseStarting})
+	causes := rapid.SampledFrom([]cluster.GapCause{
+		cluster.CauseCameraStalled, cluster.CauseStorageUnavailable, cluster.CauseStarting,
+	})
 	rapid.Check(t, func(t *rapid.T) {
 		slots := rapid.SliceOfN(rapid.SampledFrom([]string{"video", "hole", "lost"}), 1, 50).Draw(t, "slots")
 		var facts Facts
@@ -154,7 +168,9 @@ func TestGapsAreTheExactComplementOfRuns(t *testing.T) {
 			case "video":
 				facts.Log.Runs = append(facts.Log.Runs, newRun(uint32(1+index/25), uint64(1+index%25), second, second+1))
 			case "lost":
-				facts.Log.Unreadable = append(facts.Log.Unreadable, Gap{Interval: newInterval(second, second+1), Cause: cluster.CauseDataLost})
+				facts.Log.Unreadable = append(facts.Log.Unreadable, Gap{
+					Interval: newInterval(second, second+1), Cause: cluster.CauseDataLost,
+				})
 			}
 			if rapid.IntRange(0, 4).Draw(t, "event") == 0 {
 				event := newEvent(second+rapid.Float64Range(0, 0.99).Draw(t, "offset"), causes.Draw(t, "cause"), 0)

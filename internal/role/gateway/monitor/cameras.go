@@ -31,7 +31,8 @@ func NewUnreportedCamera(camera *cluster.Camera) Camera {
 	case camera.LastEpoch == 0:
 		status.State, status.Cause, status.Since = cluster.CameraConnecting, cluster.CauseStarting, camera.AdmittedAt
 	default:
-		status.Message = fmt.Sprintf("capture node %s does not report the camera: check that node unless the camera moves within seconds", camera.Owner)
+		status.Message = fmt.Sprintf(
+			"capture node %s does not report the camera: check that node unless the camera moves within seconds", camera.Owner)
 	}
 	return Camera{Camera: camera, Status: status}
 }

@@ -84,7 +84,8 @@ func (c *Cluster) Refresh(ctx context.Context) {
 	for _, change := range reconcileProblems(c.status.Problems, status.Problems, status.Time) {
 		c.onHealth(change)
 	}
-	if c.status = status; err == nil {
+	c.status = status
+	if err == nil {
 		c.history.addSample(status)
 	}
 }

@@ -22,8 +22,12 @@ type groupKey struct {
 // reuseAge share one pass over the cameras.
 func (c *Cameras) GetCoverage(includesSite func(string) bool) api.Coverage {
 	coverage := c.getClusterCoverage()
-	coverage.Groups = slices.DeleteFunc(slices.Clone(coverage.Groups), func(group api.CoverageGroup) bool { return !includesSite(group.Site) })
-	coverage.Sites = slices.DeleteFunc(slices.Clone(coverage.Sites), func(site api.SiteCoverage) bool { return !includesSite(site.Site) })
+	coverage.Groups = slices.DeleteFunc(slices.Clone(coverage.Groups), func(group api.CoverageGroup) bool {
+		return !includesSite(group.Site)
+	})
+	coverage.Sites = slices.DeleteFunc(slices.Clone(coverage.Sites), func(site api.SiteCoverage) bool {
+		return !includesSite(site.Site)
+	})
 	for _, site := range coverage.Sites {
 		coverage.Cameras.Total += site.Total
 		coverage.Cameras.Recording += site.Recording
@@ -66,7 +70,9 @@ func computeCoverage(cameras []Camera, now clock.Time) api.Coverage {
 		if key.kind == "" {
 			continue
 		}
-		group := findOrAppend(&coverage.Groups, groupIndexes, key, api.CoverageGroup{Site: key.site, Kind: key.kind, Cause: key.cause, Message: message})
+		group := findOrAppend(&coverage.Groups, groupIndexes, key, api.CoverageGroup{
+			Site: key.site, Kind: key.kind, Cause: key.cause, Message: message,
+		})
 		group.Cameras = append(group.Cameras, camera.ID)
 		if since != 0 && (group.Since == nil || since.Std().Before(*group.Since)) {
 			group.Since = api.ConvertOptionalTime(since)
@@ -74,7 +80,8 @@ func computeCoverage(cameras []Camera, now clock.Time) api.Coverage {
 	}
 	slices.SortFunc(coverage.Sites, func(a, b api.SiteCoverage) int { return cmp.Compare(a.Site, b.Site) })
 	slices.SortFunc(coverage.Groups, func(a, b api.CoverageGroup) int {
-		return cmp.Or(cmp.Compare(b.Kind, a.Kind), len(b.Cameras)-len(a.Cameras), cmp.Compare(a.Site, b.Site), cmp.Compare(a.Cause, b.Cause))
+		return cmp.Or(cmp.Compare(b.Kind, a.Kind), len(b.Cameras)-len(a.Cameras), cmp.Compare(a.Site, b.Site),
+			cmp.Compare(a.Cause, b.Cause))
 	})
 	return coverage
 }
@@ -119,9 +126,11 @@ func classifyProblem(camera Camera) (key groupKey, message string, since clock.T
 		return groupKey{site, api.NotRecording, string(cmp.Or(status.Cause, cluster.CauseStorageUnavailable))},
 			cmp.Or(status.Message, "video waits on the capture node for two record nodes: check the record nodes"), status.Since
 	case status.State != cluster.CameraRecording:
-		return groupKey{site, api.NotRecording, string(cmp.Or(status.Cause, cluster.CauseStarting))}, status.Message, status.Since
+		return groupKey{site, api.NotRecording, string(cmp.Or(status.Cause, cluster.CauseStarting))}, status.Message,
+			status.Since
 	case camera.GetAnalysisState() == api.AnalysisUnhealthy:
-		return groupKey{site, api.NotAnalyzed, causeAnalysisUnhealthy}, status.Analysis.Message, status.Analysis.NewestAnalyzed
+		return groupKey{site, api.NotAnalyzed, causeAnalysisUnhealthy}, status.Analysis.Message,
+			status.Analysis.NewestAnalyzed
 	default:
 		return groupKey{}, "", 0
 	}

@@ -13,8 +13,10 @@ func newClusterMetric(name, help string, labels ...string) *prometheus.Desc {
 var (
 	camerasMetric      = newClusterMetric("cameras", "Admitted cameras.", "site")
 	notRecordingMetric = newClusterMetric("cameras_not_recording", "Admitted cameras that are not recorded now.", "site")
-	notAnalyzedMetric  = newClusterMetric("cameras_not_analyzed", "Cameras with a substream that are not analyzed now.", "site")
-	problemMetric      = newClusterMetric("problem", "1 for each entry of problems in the status.", "kind", "node", "notice")
+	notAnalyzedMetric  = newClusterMetric("cameras_not_analyzed", "Cameras with a substream that are not analyzed now.",
+		"site")
+	problemMetric = newClusterMetric("problem", "1 for each entry of problems in the status.", "kind", "node",
+		"notice")
 	recordingLagMetric = newClusterMetric("max_recording_lag_seconds", "Recording lag of the worst streaming camera.")
 	frameAgeMetric     = newClusterMetric("max_frame_age_seconds", "Frame age of the worst analyzed camera.")
 	samplingMetric     = newClusterMetric("sampling_fps", "Analysis rate of a camera with normal priority.")
@@ -35,7 +37,8 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 
 func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	addGauge := func(description *prometheus.Desc, value float64, labels ...string) {
-		if metric, err := prometheus.NewConstMetric(description, prometheus.GaugeValue, value, labels...); err == nil { // a label may be invalid UTF-8
+		// a label may be invalid UTF-8
+		if metric, err := prometheus.NewConstMetric(description, prometheus.GaugeValue, value, labels...); err == nil {
 			metrics <- metric
 		}
 	}

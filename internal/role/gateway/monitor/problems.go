@@ -33,11 +33,13 @@ func listProblems(warnings []controlclient.Warning, status api.Status) []api.Hea
 	}
 	for _, node := range status.Nodes {
 		if node.Detect != nil && node.Detect.Slow {
-			addProblem("slow_detector", node.Name, fmt.Sprintf("frames avoid %s because it is slow or hung: check or restart it", node.Name))
+			addProblem("slow_detector", node.Name, fmt.Sprintf("frames avoid %s because it is slow or hung: check or restart it",
+				node.Name))
 		}
 	}
 	if status.SamplingFPS < cluster.MaxSamplingFPS {
-		addProblem("detection_overload", "", fmt.Sprintf("cameras of normal priority are sampled at %.1f fps: add detect nodes", status.SamplingFPS))
+		addProblem("detection_overload", "",
+			fmt.Sprintf("cameras of normal priority are sampled at %.1f fps: add detect nodes", status.SamplingFPS))
 	}
 	return problems
 }

@@ -52,7 +52,9 @@ type reportCache struct {
 }
 
 func newReportCache(control Control, client *rpc.Client) *reportCache {
-	return &reportCache{control: control, client: client, fetches: map[reportKey]*reportFetch{}, suspectNodes: map[string]bool{}}
+	return &reportCache{
+		control: control, client: client, fetches: map[reportKey]*reportFetch{}, suspectNodes: map[string]bool{},
+	}
 }
 
 func (c *reportCache) startFetch(key reportKey) *reportFetch {
@@ -94,7 +96,8 @@ func (c *reportCache) runFetch(key reportKey, fetch *reportFetch, address string
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.suspectNodes[key.node] = err != nil; err == nil {
+	c.suspectNodes[key.node] = err != nil
+	if err == nil {
 		fetch.report = make(nodeReport, len(statuses))
 		for index := range statuses {
 			fetch.report[statuses[index].Camera] = &statuses[index]

@@ -32,12 +32,14 @@ func (singleCameraView) GetNode(name string) (cluster.Node, bool) {
 func TestFirstRequestHasTheCaptureNodesCurrentReport(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		network := nodetest.NewMemoryNetwork(t)
-		capture, gateway := network.NewEnv(t, testCamera.Owner, cluster.RoleCapture), network.NewEnv(t, "gateway", cluster.RoleGateway)
+		capture, gateway := network.NewEnv(t, testCamera.Owner, cluster.RoleCapture),
+			network.NewEnv(t, "gateway", cluster.RoleGateway)
 		var state atomic.Pointer[cluster.CameraState]
-		captureapi.GetCameraStatus.Handle(capture.Server, func(ctx context.Context, _ captureapi.StatusRequest) ([]cluster.CameraStatus, error) {
-			concurrency.Sleep(ctx, 100*time.Millisecond)
-			return []cluster.CameraStatus{{Camera: testCamera.ID, State: *state.Load()}}, nil
-		})
+		captureapi.GetCameraStatus.Handle(capture.Server,
+			func(ctx context.Context, _ captureapi.StatusRequest) ([]cluster.CameraStatus, error) {
+				concurrency.Sleep(ctx, 100*time.Millisecond)
+				return []cluster.CameraStatus{{Camera: testCamera.ID, State: *state.Load()}}, nil
+			})
 		cameras := NewCameras(singleCameraView{}, gateway.Clock, gateway.Client)
 		for _, expected := range []cluster.CameraState{cluster.CameraSpooling, cluster.CameraRecording} {
 			state.Store(&expected)

@@ -13,7 +13,8 @@ import (
 // because its last report is out of date.
 func convertStatus(report controlclient.Status, now clock.Time) api.Status {
 	status := api.Status{
-		Time: now.Std(), ControlLeader: report.Leader, Resources: []api.Resource{}, Nodes: make([]api.Node, len(report.Nodes)),
+		Time: now.Std(), ControlLeader: report.Leader, Resources: []api.Resource{},
+		Nodes:       make([]api.Node, len(report.Nodes)),
 		SamplingFPS: cluster.ComputeSamplingRate(report.SamplingShare, cluster.PriorityNormal),
 		Storage:     api.Storage{RetentionSeconds: report.Settings.Retention.Seconds()},
 	}
@@ -21,8 +22,9 @@ func convertStatus(report controlclient.Status, now clock.Time) api.Status {
 	for index, reported := range report.Nodes {
 		node := &status.Nodes[index]
 		*node = api.Node{
-			Name: reported.Node.Name, Role: string(reported.Node.Role), Machine: reported.Node.Machine, Address: reported.Node.Address,
-			State: string(reported.Node.State), Alive: reported.Alive, CameraCount: reported.CameraCount,
+			Name: reported.Node.Name, Role: string(reported.Node.Role), Machine: reported.Node.Machine,
+			Address: reported.Node.Address,
+			State:   string(reported.Node.State), Alive: reported.Alive, CameraCount: reported.CameraCount,
 		}
 		if reported.Alive && reported.Node.State != cluster.NodeRemoved {
 			node.Capture = addCaptureReport(&status, reported.Report)
@@ -80,7 +82,8 @@ func addRecordReport(storage *api.Storage, report *cluster.RecordReport, isSlow 
 		return nil
 	}
 	node := &api.RecordNode{
-		UsedBytes: report.UsedBytes, CapacityBytes: report.CapacityBytes, OldestVideo: api.ConvertOptionalTime(report.OldestVideo),
+		UsedBytes: report.UsedBytes, CapacityBytes: report.CapacityBytes,
+		OldestVideo:   api.ConvertOptionalTime(report.OldestVideo),
 		SyncLatencyMS: api.ConvertToMilliseconds(report.SyncLatency), Slow: isSlow, Alarms: report.Alarms,
 	}
 	storage.UsedBytes += report.UsedBytes
@@ -102,5 +105,8 @@ func addDetectReport(status *api.Status, report *cluster.DetectReport, isSlow bo
 		return nil
 	}
 	status.DetectionFPS += report.FramesPerSecond
-	return &api.DetectNode{WorkerCount: report.WorkerCount, FPS: report.FramesPerSecond, CapacityFPS: report.CapacityFramesPerSecond, Slow: isSlow}
+	return &api.DetectNode{
+		WorkerCount: report.WorkerCount, FPS: report.FramesPerSecond, CapacityFPS: report.CapacityFramesPerSecond,
+		Slow: isSlow,
+	}
 }

@@ -49,7 +49,8 @@ func (r *receiver) addMessage(body []byte, topic string, isAccepted bool) {
 	var message api.OutputMessage
 	var alert api.Alert
 	assert.NoError(r.t, json.Unmarshal(body, &message))
-	if assert.NoError(r.t, json.Unmarshal(message.Data, &alert)); message.Type == api.EventAlert {
+	assert.NoError(r.t, json.Unmarshal(message.Data, &alert))
+	if message.Type == api.EventAlert {
 		firstID, _ := r.messageIDs.LoadOrStore(alert.ID, message.ID)
 		assert.Equal(r.t, firstID, message.ID)
 	}
@@ -69,7 +70,8 @@ func (r *receiver) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 		return // the gateway was killed
 	}
 	mac := hmac.New(sha256.New, []byte(signingKey))
-	mac.Write([]byte(request.Header.Get("webhook-id") + "." + request.Header.Get("webhook-timestamp") + "." + string(body)))
+	mac.Write([]byte(request.Header.Get("webhook-id") + "." + request.Header.Get("webhook-timestamp") + "." +
+		string(body)))
 	assert.Equal(r.t, "v1,"+base64.StdEncoding.EncodeToString(mac.Sum(nil)), request.Header.Get("webhook-signature"))
 	status := int(r.status.Load())
 	r.addMessage(body, "", status == http.StatusOK)
@@ -109,7 +111,9 @@ func getOutput(admin clitest.Shell, name string) api.Output {
 
 func TestWebhookMissesNoAlertWhenGatewaysDie(t *testing.T) {
 	t.Parallel()
-	started, admin := clitest.StartCluster(t, launcher.Options{Nodes: launcher.NodeCounts{Control: 1, Capture: 1, Record: 2, Detect: 1, Gateway: 2}.BuildSpecs()})
+	started, admin := clitest.StartCluster(t, launcher.Options{
+		Nodes: launcher.NodeCounts{Control: 1, Capture: 1, Record: 2, Detect: 1, Gateway: 2}.BuildSpecs(),
+	})
 	webhook := addWebhook(t, admin, "dispatch", http.StatusOK)
 	admin.AddCameras("Harbor", "Harbor")
 	webhook.waitForAlerts(waitForNewAlert(t, admin))
@@ -153,7 +157,9 @@ func TestFailingReceiversDelayNoOther(t *testing.T) {
 	harbor := addWebhook(t, admin, "harbor", http.StatusOK, "--site", "Harbor")
 	admin.AddCameras("Harbor", "Central")
 	var alerts []api.Alert
-	for !slices.ContainsFunc(alerts, func(alert api.Alert) bool { return alert.Site == "Central" }) || alerts[len(alerts)-1].Site != "Harbor" {
+	for !slices.ContainsFunc(alerts, func(alert api.Alert) bool {
+		return alert.Site == "Central"
+	}) || alerts[len(alerts)-1].Site != "Harbor" {
 		alerts = waitForNewAlert(t, admin)
 	}
 	healthy.waitForAlerts(alerts)
@@ -161,7 +167,9 @@ func TestFailingReceiversDelayNoOther(t *testing.T) {
 	for _, alert := range alerts {
 		require.Equal(t, alert.Site == "Harbor", harbor.hasAlert(alert))
 	}
-	clitest.WaitUntil(t, "rejected events are dropped", func() bool { return getOutput(admin, "rejecting").RejectedCount >= 2 })
+	clitest.WaitUntil(t, "rejected events are dropped", func() bool {
+		return getOutput(admin, "rejecting").RejectedCount >= 2
+	})
 	require.Regexp(t, "moved .*FAILING since .*HTTP 404", admin.Run("output", "list"))
 	require.Contains(t, admin.RunFailing("output", "test", "moved"), "HTTP 404")
 	require.NotRegexp(t, "hunter2|whsec_", admin.Run("output", "list", "--json")+admin.Run("audit"))
@@ -200,11 +208,14 @@ func TestMosquittoReceivesEveryAlertAcrossARestart(t *testing.T) {
 	credentials, err := pki.LoadCredentials(filepath.Join(filepath.Dir(started.CAFile), "credentials", "detect-0.json"))
 	require.NoError(t, err)
 	admin.WriteFile("tls.pem", credentials.Node.Certificate+credentials.Node.PrivateKey)
-	admin.WriteFile("broker.conf", fmt.Sprintf("password_file passwords\npersistence true\nuser root\nlistener %s %s\nlistener %s %[2]s\ncertfile tls.pem\nkeyfile tls.pem\n",
+	admin.WriteFile("broker.conf", fmt.Sprintf("password_file passwords\npersistence true\nuser root\nlistener %s "+
+		"%s\nlistener %s %[2]s\ncertfile tls.pem\nkeyfile tls.pem\n",
 		port, host, strings.TrimPrefix(tlsAddress, host+":")))
 	_, stopBroker := startProgram(t, admin.Directory, "mosquitto", "-c", "broker.conf")
 	admin.Run("output", "add", "bus", "mqtt://metro:wrong@"+address+"/soc/video")
-	clitest.WaitUntil(t, "the broker refuses the password", func() bool { return strings.Contains(admin.RunFailing("output", "test", "bus"), "not Authorized") })
+	clitest.WaitUntil(t, "the broker refuses the password", func() bool {
+		return strings.Contains(admin.RunFailing("output", "test", "bus"), "not Authorized")
+	})
 	admin.Run("output", "set", "bus", "mqtt://"+address+"/soc/video", "--password", "hunter2")
 
 	admin.Run("output", "add", "secure", "mqtts://metro:hunter2@"+tlsAddress)
@@ -213,7 +224,8 @@ func TestMosquittoReceivesEveryAlertAcrossARestart(t *testing.T) {
 	admin.Run("output", "test", "secure")
 
 	subscriber := &receiver{t: t}
-	lines, _ := startProgram(t, admin.Directory, "mosquitto_sub", "-h", host, "-p", port, "-u", "metro", "-P", "hunter2", "-t", "soc/#", "-q", "1", "-c", "-i", "test", "-F", "%t|%p")
+	lines, _ := startProgram(t, admin.Directory, "mosquitto_sub", "-h", host, "-p", port, "-u", "metro", "-P", "hunter2",
+		"-t", "soc/#", "-q", "1", "-c", "-i", "test", "-F", "%t|%p")
 	go func() {
 		for scanner := bufio.NewScanner(lines); scanner.Scan(); {
 			topic, body, _ := strings.Cut(scanner.Text(), "|")
@@ -231,6 +243,8 @@ func TestMosquittoReceivesEveryAlertAcrossARestart(t *testing.T) {
 	startProgram(t, admin.Directory, "mosquitto", "-c", "broker.conf")
 	alerts := waitForNewAlert(t, admin)
 	subscriber.waitForAlerts(alerts)
-	topic, _ := subscriber.accepted.Load(alerts[slices.IndexFunc(alerts, func(alert api.Alert) bool { return alert.Camera == clitest.FirstCamera })].ID)
+	topic, _ := subscriber.accepted.Load(alerts[slices.IndexFunc(alerts, func(alert api.Alert) bool {
+		return alert.Camera == clitest.FirstCamera
+	})].ID)
 	require.Equal(t, "soc/video/alert/Line 1%2F2 %23%2B/"+clitest.FirstCamera, topic)
 }

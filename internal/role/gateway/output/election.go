@@ -24,7 +24,10 @@ type peerReport struct {
 }
 
 func (s *Service) reportProgress(context.Context, rpc.Empty) (peerReport, error) {
-	return peerReport{IsDelivering: s.isDelivering.Load(), Progress: s.copyProgress(), HasOutputs: len(s.control.ListDocuments(definitionKind)) > 0}, nil
+	return peerReport{
+		IsDelivering: s.isDelivering.Load(), Progress: s.copyProgress(),
+		HasOutputs: len(s.control.ListDocuments(definitionKind)) > 0,
+	}, nil
 }
 
 // shouldDeliver reports whether this gateway delivers from now on. While none does, the first reachable

@@ -4,9 +4,12 @@ import "github.com/prometheus/client_golang/prometheus"
 
 var (
 	outputLabel     = []string{"output"}
-	deliveredMetric = prometheus.NewDesc("faircam_output_delivered_total", "Messages that the receiver confirmed.", outputLabel, nil)
-	rejectedMetric  = prometheus.NewDesc("faircam_output_rejected_total", "Messages that were dropped because the receiver called them invalid.", outputLabel, nil)
-	failingMetric   = prometheus.NewDesc("faircam_output_failing_seconds", "How long deliveries have been retried, or 0.", outputLabel, nil)
+	deliveredMetric = prometheus.NewDesc("faircam_output_delivered_total", "Messages that the receiver confirmed.",
+		outputLabel, nil)
+	rejectedMetric = prometheus.NewDesc("faircam_output_rejected_total",
+		"Messages that were dropped because the receiver called them invalid.", outputLabel, nil)
+	failingMetric = prometheus.NewDesc("faircam_output_failing_seconds", "How long deliveries have been retried, or 0.",
+		outputLabel, nil)
 )
 
 // collector reports the outputs on the gateway that delivers them.
@@ -27,8 +30,10 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		if output.FailingSince != nil {
 			failingSeconds = c.service.env.Clock.Now().Std().Sub(*output.FailingSince).Seconds()
 		}
-		metrics <- prometheus.MustNewConstMetric(deliveredMetric, prometheus.CounterValue, float64(output.DeliveredCount), output.Name)
-		metrics <- prometheus.MustNewConstMetric(rejectedMetric, prometheus.CounterValue, float64(output.RejectedCount), output.Name)
+		metrics <- prometheus.MustNewConstMetric(deliveredMetric, prometheus.CounterValue, float64(output.DeliveredCount),
+			output.Name)
+		metrics <- prometheus.MustNewConstMetric(rejectedMetric, prometheus.CounterValue, float64(output.RejectedCount),
+			output.Name)
 		metrics <- prometheus.MustNewConstMetric(failingMetric, prometheus.GaugeValue, failingSeconds, output.Name)
 	}
 }

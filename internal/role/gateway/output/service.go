@@ -45,7 +45,8 @@ type Service struct {
 }
 
 // NewService returns a service that delivers once Run is called.
-func NewService(env *node.Env, control *controlclient.Client, feed *eventlog.Feed, encodeData func(*cluster.Event) ([]byte, error)) *Service {
+func NewService(env *node.Env, control *controlclient.Client, feed *eventlog.Feed,
+	encodeData func(*cluster.Event) ([]byte, error)) *Service {
 	s := &Service{env: env, control: control, feed: feed, encodeData: encodeData, progress: map[string]progress{}}
 	getProgressMethod.Handle(env.Server, s.reportProgress)
 	env.Metrics.MustRegister(collector{s})
@@ -64,7 +65,8 @@ func (s *Service) Run(ctx context.Context) {
 		s.mutex.Lock()
 		pruneProgress(s.progress, definitions)
 		s.mutex.Unlock()
-		if s.isDelivering.Store(len(definitions) > 0 && s.shouldDeliver(ctx)); !s.isDelivering.Load() {
+		s.isDelivering.Store(len(definitions) > 0 && s.shouldDeliver(ctx))
+		if !s.isDelivering.Load() {
 			definitions = nil
 		}
 		current := map[string]*worker{}
@@ -135,7 +137,8 @@ func (s *Service) runCheckpoints(ctx context.Context) {
 		for _, stored := range definitions {
 			current, previous := s.getProgress(stored), saved[stored.Name]
 			isDue := current.Status != previous.Status || current.UpdatedAt.Sub(previous.UpdatedAt) > idleCheckpointInterval
-			if s.isDelivering.Load() && isDue && s.storeDocument(writeContext, progressKind, stored.Name, current, controlclient.AnyRevision) == nil {
+			if s.isDelivering.Load() && isDue && s.storeDocument(writeContext, progressKind, stored.Name, current,
+				controlclient.AnyRevision) == nil {
 				saved[stored.Name] = current
 			}
 		}

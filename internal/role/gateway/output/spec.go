@@ -24,7 +24,10 @@ var (
 func parseSpec(name string, spec, stored api.OutputSpec) (api.OutputSpec, error) {
 	target, err := url.Parse(strings.TrimSpace(spec.URL))
 	if err != nil || !slices.Contains(schemes, target.Scheme) || target.Hostname() == "" {
-		return spec, &api.FieldError{Location: "body.url", Message: "use an http, https, mqtt or mqtts URL, such as https://example.org/hook or mqtt://broker:1883/faircam"}
+		return spec, &api.FieldError{
+			Location: "body.url",
+			Message:  "use an http, https, mqtt or mqtts URL, such as https://example.org/hook or mqtt://broker:1883/faircam",
+		}
 	}
 	if strings.Contains(spec.URL, "#") {
 		return spec, &api.FieldError{Location: "body.url", Message: "remove the #, or write it as %23 in a password"}
@@ -36,10 +39,12 @@ func parseSpec(name string, spec, stored api.OutputSpec) (api.OutputSpec, error)
 		spec.Username, target.User = target.User.Username(), nil
 	}
 	// A stored password never goes to another server, which would disclose it.
-	if previous, err := url.Parse(stored.URL); err == nil && spec.Password == nil && spec.Username == stored.Username && previous.Scheme == target.Scheme && previous.Host == target.Host {
+	if previous, err := url.Parse(stored.URL); err == nil && spec.Password == nil && spec.Username == stored.Username &&
+		previous.Scheme == target.Scheme && previous.Host == target.Host {
 		spec.Password = stored.Password
 	}
-	if spec.URL = target.String(); len(spec.Types) == 0 {
+	spec.URL = target.String()
+	if len(spec.Types) == 0 {
 		spec.Types = []string{api.EventAlert}
 	}
 	if !isBroker(target) {
@@ -49,24 +54,39 @@ func parseSpec(name string, spec, stored api.OutputSpec) (api.OutputSpec, error)
 }
 
 func checkSpec(name string, spec api.OutputSpec, target *url.URL) error {
-	typeIndex := slices.IndexFunc(spec.Types, func(eventType string) bool { return !slices.Contains(eventTypes, eventType) })
+	typeIndex := slices.IndexFunc(spec.Types, func(eventType string) bool {
+		return !slices.Contains(eventTypes, eventType)
+	})
 	switch {
 	case !namePattern.MatchString(name):
-		return &api.FieldError{Location: "path.name", Value: name, Message: "use 1 to 64 letters, digits, dots, dashes and underscores, starting with a letter or digit"}
+		return &api.FieldError{
+			Location: "path.name", Value: name,
+			Message: "use 1 to 64 letters, digits, dots, dashes and underscores, starting with a letter or digit",
+		}
 	case typeIndex >= 0:
-		return &api.FieldError{Location: "body.types", Value: spec.Types[typeIndex], Message: "use " + strings.Join(eventTypes, ", ")}
+		return &api.FieldError{
+			Location: "body.types", Value: spec.Types[typeIndex], Message: "use " + strings.Join(eventTypes, ", "),
+		}
 	case slices.Contains(spec.Sites, ""):
 		return &api.FieldError{Location: "body.sites", Value: "", Message: "name a site, or omit sites"}
 	case spec.Password != nil && spec.Username == "":
-		return &api.FieldError{Location: "body.username", Value: "", Message: "a password needs a username: add it, or omit the password"}
+		return &api.FieldError{
+			Location: "body.username", Value: "", Message: "a password needs a username: add it, or omit the password",
+		}
 	case spec.CACertificate != "" && !x509.NewCertPool().AppendCertsFromPEM([]byte(spec.CACertificate)):
 		return &api.FieldError{Location: "body.ca_certificate", Message: "use one or more certificates in PEM"}
-	case isBroker(target) && (strings.ContainsAny(target.Path, "+#$") || target.RawQuery != "" || strings.ContainsFunc(target.Path, unicode.IsControl)):
-		return &api.FieldError{Location: "body.url", Message: "its path is the topic prefix: remove +, #, $, ? and control characters"}
+	case isBroker(target) && (strings.ContainsAny(target.Path, "+#$") || target.RawQuery != "" ||
+		strings.ContainsFunc(target.Path, unicode.IsControl)):
+		return &api.FieldError{
+			Location: "body.url", Message: "its path is the topic prefix: remove +, #, $, ? and control characters",
+		}
 	case isBroker(target) && spec.Secret != "":
 		return &api.FieldError{Location: "body.secret", Message: "only webhooks are signed: omit it"}
 	case !isBroker(target) && decodeSecret(spec.Secret) == nil:
-		return &api.FieldError{Location: "body.secret", Message: "use " + secretPrefix + " and the base64 of at least 24 random bytes, or omit it to get one"}
+		return &api.FieldError{
+			Location: "body.secret",
+			Message:  "use " + secretPrefix + " and the base64 of at least 24 random bytes, or omit it to get one",
+		}
 	}
 	return nil
 }

@@ -12,7 +12,9 @@ func TestStoredPasswordGoesOnlyToTheSameServer(t *testing.T) {
 	stored, err := parseSpec("a", api.OutputSpec{URL: "https://metro:hunter2@receiver.example/a"}, api.OutputSpec{})
 	require.NoError(t, err)
 	require.Equal(t, "https://receiver.example/a", stored.URL)
-	for target, expectedPassword := range map[string]string{"https://receiver.example/b": "hunter2", "http://receiver.example/a": "", "https://other.example/a": ""} {
+	for target, expectedPassword := range map[string]string{
+		"https://receiver.example/b": "hunter2", "http://receiver.example/a": "", "https://other.example/a": "",
+	} {
 		spec, err := parseSpec("a", api.OutputSpec{URL: target, Username: "metro"}, stored)
 		require.NoError(t, err)
 		require.Equal(t, []string{expectedPassword, stored.Secret}, []string{getPassword(spec), spec.Secret}, target)
@@ -37,5 +39,6 @@ func TestInvalidSpecNamesItsField(t *testing.T) {
 // The values are the example of the Standard Webhooks reference libraries.
 func TestSignatureMatchesStandardWebhooks(t *testing.T) {
 	outgoing := message{id: "msg_p5jXN8AQM9LWM0D4loKWxJek", body: []byte(`{"test": 2432232314}`)}
-	require.Equal(t, "v1,g0hM9SsE+OTPJTGt/tmIKtSyZlE3uFJELVlNIOLJ1OE=", computeSignature("whsec_MfKQ9r8GKYqrTwjUPD8ILPZIo2LaLaSw", "1614265330", outgoing))
+	require.Equal(t, "v1,g0hM9SsE+OTPJTGt/tmIKtSyZlE3uFJELVlNIOLJ1OE=",
+		computeSignature("whsec_MfKQ9r8GKYqrTwjUPD8ILPZIo2LaLaSw", "1614265330", outgoing))
 }

@@ -59,7 +59,8 @@ func (s *Service) getDefinition(name string) (definition, error) {
 	document, _ := s.control.GetDocument(definitionKind, name)
 	decoded, valid := decodeDefinition(document)
 	if !valid {
-		return decoded, controlclient.ErrNotFound.WithMessage("output %.100q does not exist: use a name from GET /outputs", name)
+		return decoded, controlclient.ErrNotFound.WithMessage("output %.100q does not exist: use a name from GET /outputs",
+			name)
 	}
 	return decoded, nil
 }
@@ -97,7 +98,8 @@ func (s *Service) PutOutput(ctx context.Context, name string, spec api.OutputSpe
 
 func (s *Service) newDefinition(name string) (definition, error) {
 	if len(s.listDefinitions()) >= maxOutputCount {
-		return definition{}, controlclient.ErrConflict.WithMessage("the cluster has the limit of %d outputs: delete one first", maxOutputCount)
+		return definition{},
+			controlclient.ErrConflict.WithMessage("the cluster has the limit of %d outputs: delete one first", maxOutputCount)
 	}
 	subscription, err := s.feed.Subscribe(eventlog.Filter{}, "")
 	if err != nil {

@@ -48,7 +48,8 @@ func (w *webhookSender) sendMessage(ctx context.Context, outgoing message) error
 	}
 	timestamp := strconv.FormatInt(time.Now().Unix(), 10)
 	request.Header = http.Header{
-		"Content-Type": {"application/json"}, "User-Agent": {"faircam"}, "Webhook-Id": {outgoing.id}, "Webhook-Timestamp": {timestamp},
+		"Content-Type": {"application/json"}, "User-Agent": {"faircam"}, "Webhook-Id": {outgoing.id},
+		"Webhook-Timestamp": {timestamp},
 		"Webhook-Signature": {computeSignature(w.spec.Secret, timestamp, outgoing)},
 	}
 	if w.spec.Username != "" {

@@ -41,7 +41,9 @@ type worker struct {
 }
 
 func newWorker(ctx context.Context, service *Service, stored definition) *worker {
-	w := &worker{definition: stored, service: service, sender: newSender(stored.Spec), progress: service.getProgress(stored)}
+	w := &worker{
+		definition: stored, service: service, sender: newSender(stored.Spec), progress: service.getProgress(stored),
+	}
 	w.ctx, w.cancel = context.WithCancel(ctx)
 	w.logThrottle.Interval = errorLogInterval
 	w.updateProgress(func(current *progress) { current.Status.Gateway = service.env.Config.Name })
@@ -128,7 +130,8 @@ func (w *worker) deliverEvent(event *cluster.Event) {
 			})
 			return
 		}
-		if w.recordFailure(err); errors.Is(err, errRejected) {
+		w.recordFailure(err)
+		if errors.Is(err, errRejected) {
 			rejectionCount++
 		}
 		if rejectionCount == maxRejectionCount {
@@ -155,7 +158,8 @@ func (w *worker) sendEvent(event *cluster.Event, site string) error {
 
 func (w *worker) recordFailure(err error) {
 	w.updateProgress(func(current *progress) {
-		if current.Status.LastError = err.Error(); current.Status.FailingSince == nil {
+		current.Status.LastError = err.Error()
+		if current.Status.FailingSince == nil {
 			current.Status.FailingSince = api.ConvertOptionalTime(w.service.env.Clock.Now())
 		}
 		w.logThrottle.Do(func() { w.service.env.Logger.Warn("output delivery failed", "output", w.Name, "error", err) })

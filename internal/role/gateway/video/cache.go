@@ -93,7 +93,8 @@ func (c *cache) acquireEntry(info videolog.SegmentInfo) *cacheEntry {
 		c.loadCount.Add(1)
 		go c.loadEntry(entry, info)
 	}
-	if entry.references++; c.idle.Remove(key) {
+	entry.references++
+	if c.idle.Remove(key) {
 		c.idleSize, c.inUseSize = c.idleSize-entry.cost, c.inUseSize+entry.cost
 	}
 	return entry
@@ -105,7 +106,8 @@ func (c *cache) loadEntry(entry *cacheEntry, info videolog.SegmentInfo) {
 	defer cancel()
 	stored, err := c.reader.ReadListedSegment(ctx, info)
 	c.loadCount.Add(-1)
-	if entry.body, entry.err = stored.Body, err; err != nil {
+	entry.body, entry.err = stored.Body, err
+	if err != nil {
 		c.mutex.Lock()
 		delete(c.entries, entry.key)
 		c.mutex.Unlock()
@@ -117,10 +119,12 @@ func (c *cache) loadEntry(entry *cacheEntry, info videolog.SegmentInfo) {
 func (c *cache) releaseEntry(entry *cacheEntry) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if entry.references--; entry.references > 0 {
+	entry.references--
+	if entry.references > 0 {
 		return
 	}
-	if c.inUseSize -= entry.cost; entry.err != nil {
+	c.inUseSize -= entry.cost
+	if entry.err != nil {
 		return
 	}
 	c.idle.Add(entry.key, entry)

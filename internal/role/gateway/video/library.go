@@ -44,12 +44,15 @@ type Library struct {
 
 // NewLibrary returns a library that caches up to cacheSize bytes of segments.
 func NewLibrary(reader Reader, cacheSize int64, registry prometheus.Registerer) *Library {
-	return &Library{reader: reader, cache: newCache(reader, cacheSize, registry), scannerSlots: scannerSlots{cameras: map[string]bool{}}}
+	return &Library{
+		reader: reader, cache: newCache(reader, cacheSize, registry), scannerSlots: scannerSlots{cameras: map[string]bool{}},
+	}
 }
 
 // ListSegments returns the first limit segments that overlap interval. next is the start of the
 // remaining interval, or zero when there are no more.
-func (l *Library) ListSegments(ctx context.Context, camera string, interval clock.Interval, limit int) (segments []videolog.SegmentInfo, next clock.Time, err error) {
+func (l *Library) ListSegments(ctx context.Context, camera string, interval clock.Interval,
+	limit int) (segments []videolog.SegmentInfo, next clock.Time, err error) {
 	if interval.Start >= interval.End {
 		return nil, 0, nil
 	}
@@ -77,7 +80,8 @@ func (l *Library) listRuns(ctx context.Context, camera string, interval clock.In
 func checkAvailable(missingRanges []videolog.MissingRange) error {
 	for _, missing := range missingRanges {
 		if missing.Cause == cluster.CauseUnavailable {
-			return fmt.Errorf("video from %s to %s: %w: retry, or request an interval without it", missing.Start, missing.End, videolog.ErrUnavailable)
+			return fmt.Errorf("video from %s to %s: %w: retry, or request an interval without it", missing.Start, missing.End,
+				videolog.ErrUnavailable)
 		}
 	}
 	return nil
@@ -114,7 +118,8 @@ type Chunk struct {
 // ReadChunks calls handle, in order, for the frames in interval that are acknowledged when it starts
 // or while it runs. It skips expired and lost segments, which are gaps, and after each gap it skips
 // to the next keyframe.
-func (l *Library) ReadChunks(ctx context.Context, camera string, interval clock.Interval, handle func(Chunk) error) error {
+func (l *Library) ReadChunks(ctx context.Context, camera string, interval clock.Interval,
+	handle func(Chunk) error) error {
 	var decodableUntil clock.Time
 	handleDecodable := func(chunk Chunk) error {
 		if decodableUntil != 0 && decodableUntil != chunk.Start {
@@ -140,13 +145,15 @@ func (l *Library) ReadChunks(ctx context.Context, camera string, interval clock.
 		if err == nil {
 			err = response.readPage(ctx, segments)
 		}
-		if remaining.Start = next; err != nil || next == 0 {
+		remaining.Start = next
+		if err != nil || next == 0 {
 			return err
 		}
 	}
 }
 
-func (l *Library) readSegments(ctx context.Context, segments []videolog.SegmentInfo, interval clock.Interval, handle func(Chunk) error) error {
+func (l *Library) readSegments(ctx context.Context, segments []videolog.SegmentInfo, interval clock.Interval,
+	handle func(Chunk) error) error {
 	var window []*cacheEntry
 	defer func() {
 		for _, entry := range window {
@@ -154,7 +161,8 @@ func (l *Library) readSegments(ctx context.Context, segments []videolog.SegmentI
 		}
 	}()
 	for index, info := range segments {
-		for len(window) == 0 || len(window) <= readAheadCount && index+len(window) < len(segments) && l.cache.allowsReadAhead() {
+		for len(window) == 0 || len(window) <= readAheadCount && index+len(window) < len(segments) &&
+			l.cache.allowsReadAhead() {
 			window = append(window, l.cache.acquireEntry(segments[index+len(window)]))
 		}
 		body, readErr := window[0].waitForBody(ctx)
@@ -169,7 +177,8 @@ func (l *Library) readSegments(ctx context.Context, segments []videolog.SegmentI
 
 // deliverChunk passes the frames in interval of one read's result to handle. A segment that has
 // expired since it was listed is a gap.
-func deliverChunk(info videolog.SegmentInfo, body *bufferpool.Buffer, readErr error, interval clock.Interval, handle func(Chunk) error) error {
+func deliverChunk(info videolog.SegmentInfo, body *bufferpool.Buffer, readErr error, interval clock.Interval,
+	handle func(Chunk) error) error {
 	if errors.Is(readErr, videolog.ErrExpired) {
 		return nil
 	} else if readErr != nil {
@@ -177,7 +186,8 @@ func deliverChunk(info videolog.SegmentInfo, body *bufferpool.Buffer, readErr er
 	}
 	interval = clock.Interval{Start: max(info.Start, interval.Start), End: min(info.End, interval.End)}
 	frames, err := segment.ParseFrames(body.Bytes)
-	if frames = slices.DeleteFunc(frames, func(frame media.Frame) bool { return !interval.Contains(frame.Time) }); len(frames) == 0 {
+	frames = slices.DeleteFunc(frames, func(frame media.Frame) bool { return !interval.Contains(frame.Time) })
+	if len(frames) == 0 {
 		return err
 	}
 	return handle(Chunk{interval, frames})

@@ -34,9 +34,13 @@ type fakeReader struct {
 	errors    map[uint64]error
 }
 
-func (*fakeReader) ListSegments(_ context.Context, camera string, _ clock.Interval, _ int) (list videolog.SegmentList, _ error) {
+func (*fakeReader) ListSegments(_ context.Context, camera string, _ clock.Interval, _ int) (list videolog.SegmentList,
+	_ error) {
 	for index := range clock.Time(segmentCount) {
-		header := segment.Header{Camera: camera, Sequence: uint64(index + 1), Start: (index + 1) * second, End: (index + 2) * second, Size: segmentSize}
+		header := segment.Header{
+			Camera: camera, Sequence: uint64(index + 1), Start: (index + 1) * second, End: (index + 2) * second,
+			Size: segmentSize,
+		}
 		list.Segments = append(list.Segments, videolog.SegmentInfo{Header: header})
 	}
 	return list, nil
@@ -49,7 +53,9 @@ func (r *fakeReader) ReadListedSegment(_ context.Context, info videolog.SegmentI
 		return segment.Segment{}, err
 	}
 	var builder segment.Builder
-	builder.AddFrame(media.Frame{Time: info.Start, Keyframe: info.Sequence%4 == 1, Data: make([]byte, segmentSize), Parameters: &media.Parameters{}})
+	builder.AddFrame(media.Frame{
+		Time: info.Start, Keyframe: info.Sequence%4 == 1, Data: make([]byte, segmentSize), Parameters: &media.Parameters{},
+	})
 	return builder.Finish(info.Camera, info.Interval()), nil
 }
 
@@ -136,7 +142,8 @@ func TestReadAheadStopsWhileManyReadsWait(t *testing.T) {
 		defer exports.Wait()
 		for index := range exportCount {
 			exports.Go(func() {
-				assert.NoError(t, library.ReadChunks(t.Context(), string(rune('A'+index)), allTime, func(Chunk) error { return nil }))
+				assert.NoError(t, library.ReadChunks(t.Context(), string(rune('A'+index)), allTime,
+					func(Chunk) error { return nil }))
 			})
 			synctest.Wait()
 		}

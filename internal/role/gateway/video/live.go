@@ -46,7 +46,9 @@ func (l *Library) BuildLivePlaylist(ctx context.Context, camera *cluster.Camera,
 	if err != nil {
 		return Playlist{}, err
 	}
-	window := clock.Interval{Start: max(anchor.Origin, coverage.AcknowledgedUntil.Add(-liveWindow)), End: coverage.AcknowledgedUntil}
+	window := clock.Interval{
+		Start: max(anchor.Origin, coverage.AcknowledgedUntil.Add(-liveWindow)), End: coverage.AcknowledgedUntil,
+	}
 	segments, _, err := l.ListSegments(ctx, camera.ID, window, api.MaxPageSize)
 	if err != nil {
 		return Playlist{}, err
@@ -59,9 +61,12 @@ func (l *Library) BuildLivePlaylist(ctx context.Context, camera *cluster.Camera,
 	if len(segments) == 0 {
 		return Playlist{}, cmp.Or(checkAvailable(coverage.Missing), mp4mux.ErrNoFrames)
 	}
-	playlist := Playlist{Origin: anchor.Origin, IsLive: true, MediaSequence: offsets[segments[0].Epoch] + segments[0].Sequence}
+	playlist := Playlist{
+		Origin: anchor.Origin, IsLive: true, MediaSequence: offsets[segments[0].Epoch] + segments[0].Sequence,
+	}
 	for _, info := range segments {
-		playlist.MediaSegments = append(playlist.MediaSegments, clock.Interval{Start: max(info.Start, anchor.Origin), End: info.End})
+		playlist.MediaSegments = append(playlist.MediaSegments,
+			clock.Interval{Start: max(info.Start, anchor.Origin), End: info.End})
 	}
 	var previousEnd clock.Time
 	for _, run := range coverage.Runs {
@@ -84,7 +89,8 @@ func computeSequenceOffsets(camera *cluster.Camera, anchor LiveAnchor) map[uint3
 		if epoch.Import || epoch.Number < anchor.Epoch {
 			continue
 		}
-		if offsets[epoch.Number] = segmentCount; epoch.Seal == nil {
+		offsets[epoch.Number] = segmentCount
+		if epoch.Seal == nil {
 			break
 		}
 		segmentCount += epoch.Seal.LastSequence

@@ -26,7 +26,8 @@ func (c *Content) addFrame(frame media.Frame, shown clock.Interval) {
 // WriteMP4 writes the video from the keyframe at or before interval.Start as one file. It returns
 // playback.ErrNoFrames, and writes nothing, when interval has no video. After playback.ErrCodecChanged
 // the file is valid and has the returned content.
-func (l *Library) WriteMP4(ctx context.Context, output io.Writer, camera string, interval clock.Interval) (content Content, err error) {
+func (l *Library) WriteMP4(ctx context.Context, output io.Writer, camera string,
+	interval clock.Interval) (content Content, err error) {
 	if interval.Start >= interval.End {
 		return nil, mp4mux.ErrNoFrames
 	}
@@ -41,7 +42,8 @@ func (l *Library) WriteMP4(ctx context.Context, output io.Writer, camera string,
 			if err := writer.WriteFrame(frame); err != nil {
 				return err
 			}
-			if shown.Start, shown.End = shown.End, chunk.End; index+1 < len(chunk.Frames) {
+			shown.Start, shown.End = shown.End, chunk.End
+			if index+1 < len(chunk.Frames) {
 				shown.End = chunk.Frames[index+1].Time
 			}
 			content.addFrame(frame, shown)
@@ -73,11 +75,14 @@ func (l *Library) WriteInit(ctx context.Context, output io.Writer, camera string
 
 // WriteMediaSegment writes the frames in interval as an HLS media segment whose media time zero is
 // origin. Each stored segment becomes one fragment, so a long GOP needs no more memory than a short one.
-func (l *Library) WriteMediaSegment(ctx context.Context, output io.Writer, camera string, interval clock.Interval, origin clock.Time) error {
+func (l *Library) WriteMediaSegment(ctx context.Context, output io.Writer, camera string, interval clock.Interval,
+	origin clock.Time) error {
 	var fragmentCount uint32
 	err := l.ReadChunks(ctx, camera, interval, func(chunk Chunk) error {
 		fragmentCount++
-		return mp4mux.WriteFragment(output, mp4mux.Fragment{Sequence: fragmentCount, Origin: origin, End: chunk.End, Frames: chunk.Frames})
+		return mp4mux.WriteFragment(output, mp4mux.Fragment{
+			Sequence: fragmentCount, Origin: origin, End: chunk.End, Frames: chunk.Frames,
+		})
 	})
 	if err == nil && fragmentCount == 0 {
 		return mp4mux.ErrNoFrames

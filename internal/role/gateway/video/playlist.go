@@ -29,7 +29,8 @@ type Playlist struct {
 
 // BuildPlaylist divides the video from the keyframe at or before interval.Start into media segments
 // that start with keyframes. It returns playback.ErrNoFrames when interval has no video.
-func (l *Library) BuildPlaylist(ctx context.Context, camera string, interval clock.Interval) (playlist Playlist, err error) {
+func (l *Library) BuildPlaylist(ctx context.Context, camera string, interval clock.Interval) (playlist Playlist,
+	err error) {
 	if interval.Start >= interval.End {
 		return playlist, mp4mux.ErrNoFrames
 	}
@@ -84,7 +85,8 @@ func (p Playlist) Encode(output io.Writer, initURI string, buildURI func(clock.I
 	for _, interval := range p.MediaSegments {
 		longest = max(longest, interval.End.Sub(interval.Start))
 	}
-	text := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:%.0f\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n",
+	text := fmt.Appendf(nil,
+		"#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:%.0f\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n",
 		math.Round(longest.Seconds()), p.MediaSequence, p.DiscontinuitySequence)
 	if !p.IsLive {
 		text = append(text, "#EXT-X-PLAYLIST-TYPE:VOD\n#EXT-X-INDEPENDENT-SEGMENTS\n"...)

@@ -58,7 +58,8 @@ func (r *responseReader) close() {
 func (r *responseReader) readPage(ctx context.Context, segments []videolog.SegmentInfo) error {
 	sharedCount := max(sharedSegmentCount-r.readCount, 0)
 	r.readCount += len(segments)
-	if r.scanner == nil && len(segments) >= sharedCount+videolog.MinScanLength && r.library.scannerSlots.acquireSlot(r.camera) {
+	if r.scanner == nil && len(segments) >= sharedCount+videolog.MinScanLength &&
+		r.library.scannerSlots.acquireSlot(r.camera) {
 		r.scanner = r.library.reader.NewScanner()
 	}
 	if r.scanner == nil {

@@ -65,10 +65,14 @@ func runCluster(t *testing.T, names []string, test func(*testing.T, *testCluster
 func (c *testCluster) openMember(name string, memory *vfs.Memory) {
 	env, faulty := c.network.NewEnv(c.t, name, cluster.RoleRecord), vfs.NewFaulty(memory)
 	store, err := volume.Open(volume.Options{
-		Directories: []string{"/disk"}, QuotaBytes: 8 << 20, FS: faulty, CommitInterval: time.Millisecond, DiskFailureTimeout: 100 * time.Millisecond,
+		Directories: []string{"/disk"}, QuotaBytes: 8 << 20, FS: faulty, CommitInterval: time.Millisecond,
+		DiskFailureTimeout: 100 * time.Millisecond,
 	})
 	require.NoError(c.t, err)
-	member := &testMember{env, memory, faulty, store, New(env, c, store, c.options), func() { env.Close(); _ = store.Close() }}
+	member := &testMember{env, memory, faulty, store, New(env, c, store, c.options), func() {
+		env.Close()
+		_ = store.Close()
+	}}
 	c.t.Cleanup(func() { member.stop() })
 	c.members[name] = member
 	c.updateNode(name, func(n *cluster.Node) {
@@ -113,7 +117,9 @@ func (c *testCluster) putCamera(id string, lastSequence uint64, nodeset []string
 }
 
 func (c *testCluster) getInterval(first, last uint64) clock.Interval {
-	return clock.Interval{Start: c.origin.Add(time.Duration(first-1) * time.Second), End: c.origin.Add(time.Duration(last) * time.Second)}
+	return clock.Interval{
+		Start: c.origin.Add(time.Duration(first-1) * time.Second), End: c.origin.Add(time.Duration(last) * time.Second),
+	}
 }
 
 func (c *testCluster) makeSegment(cipher *segment.Cipher, camera string, sequence uint64) segment.Segment {
@@ -148,7 +154,8 @@ func (c *testCluster) storeRange(camera string, first, last uint64, names ...str
 func (c *testCluster) countCopies(camera string) map[uint64]int {
 	counts := map[uint64]int{}
 	for _, member := range c.members {
-		headers, _ := member.store.ListHeaders(context.Background(), camera, 1, 0, clock.Interval{End: clock.MaxTime}, math.MaxInt)
+		headers, _ := member.store.ListHeaders(context.Background(), camera, 1, 0, clock.Interval{End: clock.MaxTime},
+			math.MaxInt)
 		for _, header := range headers {
 			item, err := member.store.Read(context.Background(), camera, 1, header.Sequence)
 			if err == nil && member.env.Cipher.Open(&item) == nil {

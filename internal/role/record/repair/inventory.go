@@ -80,7 +80,8 @@ func (r *Repairer) surveyEpochs(ctx context.Context) []*survey {
 		s := surveys[index]
 		s.holdings = map[string]holding{self: local}
 		// Only a bound known before the question proves that the answers include every second copy.
-		if s.lastSequence = max(local.Watermark, r.watermarks[s.getID()]); s.epoch.Seal != nil {
+		s.lastSequence = max(local.Watermark, r.watermarks[s.getID()])
+		if s.epoch.Seal != nil {
 			s.lastSequence = s.epoch.Seal.LastSequence
 		}
 		for _, member := range s.epoch.Nodeset {

@@ -78,7 +78,8 @@ func (s *survey) listDeficits() (deficits []deficit) {
 		var stayingHolders []string
 		for _, member := range s.epoch.Nodeset {
 			if _, found := findRun(s.holdings[member].Runs, current.first); found {
-				if current.holders = append(current.holders, member); !s.holdings[member].isLeaving() {
+				current.holders = append(current.holders, member)
+				if !s.holdings[member].isLeaving() {
 					stayingHolders = append(stayingHolders, member)
 				}
 			}

@@ -36,7 +36,8 @@ func (p *progress) recordCopy(size int64, wasSingleCopy bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.report.CopiedBytes += size
-	if p.report.PendingBytes = max(p.report.PendingBytes-size, 1); wasSingleCopy {
+	p.report.PendingBytes = max(p.report.PendingBytes-size, 1)
+	if wasSingleCopy {
 		p.report.SingleCopyBytes = max(p.report.SingleCopyBytes-size, 1)
 	}
 	p.lastCopyAt, p.windowBytes = time.Now(), p.windowBytes+float64(size)

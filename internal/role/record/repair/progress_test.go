@@ -18,7 +18,9 @@ func TestTimeLeftFollowsTheCopyRate(t *testing.T) {
 			time.Sleep(time.Second)
 			p.recordCopy(100, true)
 		}
-		expected := cluster.RepairReport{SingleCopyBytes: 5000, PendingBytes: 9000, CopiedBytes: 1000, BytesPerSecond: 100, TimeLeft: 90 * time.Second}
+		expected := cluster.RepairReport{
+			SingleCopyBytes: 5000, PendingBytes: 9000, CopiedBytes: 1000, BytesPerSecond: 100, TimeLeft: 90 * time.Second,
+		}
 		require.Equal(t, expected, p.getReport())
 		time.Sleep(time.Minute)
 		expected.BytesPerSecond, expected.TimeLeft = 0, 0

@@ -72,7 +72,8 @@ type Repairer struct {
 
 // New registers the RPC handlers of repair. Run does the repairing.
 func New(env *node.Env, control Control, store *volume.Store, options Options) *Repairer {
-	limit := rate.Limit(cmp.Or(options.BytesPerSecond, defaultNetworkShare*env.GetBaseCapacity().NetworkBytesPerSecond, float64(rate.Inf)))
+	limit := rate.Limit(cmp.Or(options.BytesPerSecond, defaultNetworkShare*env.GetBaseCapacity().NetworkBytesPerSecond,
+		float64(rate.Inf)))
 	r := &Repairer{
 		env: env, control: control, store: store, options: options,
 		sendLimiter: rate.NewLimiter(limit, burstBytes), receiveLimiter: rate.NewLimiter(limit, burstBytes),

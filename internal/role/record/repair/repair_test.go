@@ -70,7 +70,8 @@ func TestBrieflyAbsentNodeIsReportedButNotReplaced(t *testing.T) {
 		repairer.options.DownTimeout = time.Hour
 		isComplete, hasProgressed := repairer.runRound(t.Context())
 		require.False(t, isComplete || hasProgressed)
-		require.Equal(t, cluster.RepairReport{SingleCopyBytes: 100 * storedSegmentBytes, PendingBytes: 100 * storedSegmentBytes}, repairer.GetReport())
+		require.Equal(t, cluster.RepairReport{SingleCopyBytes: 100 * storedSegmentBytes,
+			PendingBytes: 100 * storedSegmentBytes}, repairer.GetReport())
 	})
 }
 
@@ -97,7 +98,9 @@ func TestBothHoldersCanBeDecommissionedAtOnce(t *testing.T) {
 		}
 		for _, name := range []string{"a", "b"} {
 			require.Eventually(t, func() bool {
-				return !slices.ContainsFunc(c.ListCameras(), func(camera cluster.Camera) bool { return slices.Contains(camera.Epochs[0].Nodeset, name) })
+				return !slices.ContainsFunc(c.ListCameras(), func(camera cluster.Camera) bool {
+					return slices.Contains(camera.Epochs[0].Nodeset, name)
+				})
 			}, waitTimeout, 5*time.Millisecond)
 			c.killMember(name)
 		}
@@ -122,7 +125,8 @@ func TestDecommissioningNodeStaysWhileItsPartnerHasTheOnlyOtherCopy(t *testing.T
 func TestOnlyHeldVideoIsCopiedPastItsRetention(t *testing.T) {
 	runCluster(t, fourNodes, func(_ *testing.T, c *testCluster) {
 		c.settings.Retention = 30 * time.Minute
-		c.putCamera("camera", 3100, fourNodes, cluster.Hold{Interval: c.getInterval(23, 30)}, cluster.Hold{Interval: c.getInterval(28, 40)})
+		c.putCamera("camera", 3100, fourNodes, cluster.Hold{Interval: c.getInterval(23, 30)},
+			cluster.Hold{Interval: c.getInterval(28, 40)})
 		c.storeRange("camera", 1, 100, "a")
 		c.storeRange("camera", 3001, 3100, "a")
 		c.startRepair(fourNodes...)

@@ -55,7 +55,8 @@ func (r *Repairer) planEpoch(ctx context.Context, s *survey, work *round) error 
 			continue
 		}
 		size := missing.getLength() * max(local.MeanSegmentBytes, 1)
-		if work.pendingBytes += size; len(missing.holders) == 1 {
+		work.pendingBytes += size
+		if len(missing.holders) == 1 {
 			work.singleCopyBytes += size
 		}
 		if !s.hasSilentMember {
@@ -110,7 +111,9 @@ func (r *Repairer) removeExpired(ctx context.Context, s *survey, deficits []defi
 		}
 	}
 	slices.SortFunc(heldSpans, func(a, b span) int { return cmp.Compare(a.first, b.first) })
-	unexpired, err := r.findSpan(ctx, s, clock.Interval{Start: s.getExpiryTime(r.getRetentionCutoff()), End: clock.MaxTime})
+	unexpired, err := r.findSpan(ctx, s, clock.Interval{
+		Start: s.getExpiryTime(r.getRetentionCutoff()), End: clock.MaxTime,
+	})
 	return clipDeficits(deficits, heldSpans, unexpired.first), err
 }
 
@@ -136,9 +139,11 @@ func (r *Repairer) findSpan(ctx context.Context, s *survey, interval clock.Inter
 		return result, err
 	}
 	result.first = first[0].Sequence
-	next, err := r.store.ListHeaders(ctx, s.camera.ID, s.epoch.Number, 0, clock.Interval{Start: interval.End, End: clock.MaxTime}, 1)
+	next, err := r.store.ListHeaders(ctx, s.camera.ID, s.epoch.Number, 0,
+		clock.Interval{Start: interval.End, End: clock.MaxTime}, 1)
 	if len(next) > 0 {
-		if result.end = next[0].Sequence; next[0].Start < interval.End {
+		result.end = next[0].Sequence
+		if next[0].Start < interval.End {
 			result.end++
 		}
 	}
@@ -168,7 +173,8 @@ func (r *Repairer) runJobs(ctx context.Context, jobs []job) (hasProgressed bool)
 	var workers errgroup.Group
 	var hasSucceeded atomic.Bool
 	workers.SetLimit(maxConcurrentJobs)
-	for deadline := time.Now().Add(maxRoundTime); len(jobs) > 0 && time.Now().Before(deadline) && ctx.Err() == nil; jobs = jobs[1:] {
+	for deadline := time.Now().Add(maxRoundTime); len(jobs) > 0 && time.Now().Before(deadline) &&
+		ctx.Err() == nil; jobs = jobs[1:] {
 		current := jobs[0]
 		workers.Go(func() error {
 			err := r.sendCopies(ctx, current)

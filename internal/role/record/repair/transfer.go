@@ -53,7 +53,8 @@ func (r *Repairer) sendCopies(ctx context.Context, j job) error {
 		err = finishJob(conn)
 	}
 	if err != nil {
-		return fmt.Errorf("segments %d to %d of epoch %d of camera %q to node %q: %w", j.first, j.end-1, j.Epoch, j.Camera, j.destination, err)
+		return fmt.Errorf("segments %d to %d of epoch %d of camera %q to node %q: %w", j.first, j.end-1, j.Epoch, j.Camera,
+			j.destination, err)
 	}
 	return nil
 }

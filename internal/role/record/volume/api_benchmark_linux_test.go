@@ -22,7 +22,8 @@ import (
 
 var (
 	queryCount    = flag.Int("index.queries", 200, "queries of each kind in BenchmarkColdAPI")
-	exportSeconds = flag.Int("index.export-seconds", 900, "seconds of video in each export of BenchmarkColdAPI, under an hour")
+	exportSeconds = flag.Int("index.export-seconds", 900,
+		"seconds of video in each export of BenchmarkColdAPI, under an hour")
 )
 
 const (
@@ -78,7 +79,9 @@ func (a *archive) setIOPSCap(b *testing.B, iops int) {
 // segments without a gap, and adds those segments to playable.
 func choosePositions(playable map[position]bool, count, segmentCount int) (chosen []position) {
 	for len(chosen) < count {
-		at := position{rand.IntN(referenceFeedCount), secondsPerHole + rand.IntN((*indexDays-1)*secondsPerDay-2*secondsPerHole)}
+		at := position{
+			rand.IntN(referenceFeedCount), secondsPerHole + rand.IntN((*indexDays-1)*secondsPerDay-2*secondsPerHole),
+		}
 		length := 0
 		for length < segmentCount && !isHole(at.feed, at.second+length) {
 			length++
@@ -147,7 +150,8 @@ func (a *archive) startHLS(b *testing.B, at position) {
 func (a *archive) downloadURI(b *testing.B, output io.Writer, at position, uri string) {
 	parsed, err := url.Parse(uri)
 	require.NoError(b, err)
-	response, err := a.API.Open(b.Context(), apiclient.BuildPath("cameras", getFeedName(at.feed))+"/"+parsed.Path, parsed.Query())
+	response, err := a.API.Open(b.Context(), apiclient.BuildPath("cameras", getFeedName(at.feed))+"/"+parsed.Path,
+		parsed.Query())
 	require.NoError(b, err)
 	defer response.Body.Close()
 	_, err = io.Copy(output, response.Body)
@@ -168,10 +172,12 @@ func requireFrames(b *testing.B, video []byte, first position, segmentCount int)
 
 func (a *archive) measureExport(b *testing.B, at position) {
 	video := bytes.NewBuffer(make([]byte, 0, *exportSeconds*referenceSegmentBytes*102/100))
-	start, gatewayTime, recordTime := time.Now(), a.sumCPUTimes(b, cluster.RoleGateway), a.sumCPUTimes(b, cluster.RoleRecord)
+	start, gatewayTime, recordTime := time.Now(), a.sumCPUTimes(b, cluster.RoleGateway),
+		a.sumCPUTimes(b, cluster.RoleRecord)
 	a.downloadURI(b, video, at, "video.mp4?"+apiclient.BuildRangeQuery(a.getRange(at, *exportSeconds)).Encode())
 	megabytes, elapsed := float64(video.Len())/1e6, time.Since(start)
-	gatewayTime, recordTime = a.sumCPUTimes(b, cluster.RoleGateway)-gatewayTime, a.sumCPUTimes(b, cluster.RoleRecord)-recordTime
+	gatewayTime, recordTime = a.sumCPUTimes(b, cluster.RoleGateway)-gatewayTime,
+		a.sumCPUTimes(b, cluster.RoleRecord)-recordTime
 	requireFrames(b, video.Bytes(), at, *exportSeconds)
 	b.ReportMetric(megabytes/elapsed.Seconds(), "MB/s")
 	b.ReportMetric(megabytes/(gatewayTime+recordTime).Seconds(), "MB/core-s")

@@ -80,7 +80,8 @@ func (w *write) validate() error {
 	default:
 		return nil
 	}
-	return fmt.Errorf("%w %s of camera %q: %s", segment.ErrCorrupt, segment.FormatID(w.Epoch, w.Sequence), w.Camera, problem)
+	return fmt.Errorf("%w %s of camera %q: %s", segment.ErrCorrupt, segment.FormatID(w.Epoch, w.Sequence), w.Camera,
+		problem)
 }
 
 func (s *Store) enqueue(pending *write) {
@@ -95,7 +96,8 @@ func (s *Store) tryEnqueue(pending *write) (isQueued bool, err error) {
 	if s.ctx.Err() != nil {
 		return false, ErrClosed
 	}
-	if stored := s.findExtent(streamKey{pending.Camera, pending.Epoch}, pending.Sequence); stored != nil && stored.isReliable() {
+	if stored := s.findExtent(streamKey{pending.Camera, pending.Epoch}, pending.Sequence); stored != nil &&
+		stored.isReliable() {
 		return false, nil
 	}
 	d := s.routeCamera(pending.Camera, time.Now())
@@ -118,7 +120,8 @@ func (s *Store) routeCamera(camera string, now time.Time) *disk {
 	if current.remainingCount == 0 || !current.disk.isPreferred(now) {
 		next := s.selectDisk(now, (*disk).isPreferred)
 		if next == nil && (current.remainingCount == 0 || !current.disk.acceptsWrites(now)) {
-			if next = s.selectDisk(now, (*disk).acceptsWrites); next == nil {
+			next = s.selectDisk(now, (*disk).acceptsWrites)
+			if next == nil {
 				return nil
 			}
 		}

@@ -46,7 +46,8 @@ func (a *appender) commit(writes []*write) error {
 		a.disk.reclaimSpace(0)
 		err = a.writeBatch(writes)
 	}
-	if a.isOutOfSpace = errors.Is(err, syscall.ENOSPC) || a.isOutOfSpace && err != nil; errors.Is(err, syscall.ENOSPC) {
+	a.isOutOfSpace = errors.Is(err, syscall.ENOSPC) || a.isOutOfSpace && err != nil
+	if errors.Is(err, syscall.ENOSPC) {
 		return fmt.Errorf("%w: %w", ErrDiskFull, err)
 	}
 	return err
@@ -84,13 +85,15 @@ func (a *appender) publishBatch(committed batch) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	previousNewest := s.newestVideo
-	if s.addEntries(v, committed.entries); s.newestVideo != previousNewest {
+	s.addEntries(v, committed.entries)
+	if s.newestVideo != previousNewest {
 		s.newestVideoAt = time.Now()
 	}
 	d.counters.WrittenBytes += committed.size
 	d.counters.WrittenSegments += int64(len(committed.entries))
 	v.size = a.size
-	if v.uncheckpointedBatches++; v.needsCheckpoint() {
+	v.uncheckpointedBatches++
+	if v.needsCheckpoint() {
 		d.indexerSignal.notify()
 	}
 }
@@ -120,7 +123,8 @@ func (a *appender) preallocate(requiredSize int64) error {
 	}
 	newSize := max(requiredSize, min(a.allocatedSize+preallocationStep, a.targetSize))
 	if !a.reserveSpace(newSize) {
-		if a.disk.reclaimSpace(newSize - a.allocatedSize); !a.reserveSpace(newSize) {
+		a.disk.reclaimSpace(newSize - a.allocatedSize)
+		if !a.reserveSpace(newSize) {
 			return ErrDiskFull
 		}
 	}
@@ -135,7 +139,8 @@ func (a *appender) reserveSpace(newSize int64) bool {
 		return false
 	}
 	a.allocatedSize = newSize
-	if a.volume.setFileSizes(newSize, 0); d.getExcessBytes() > 0 {
+	a.volume.setFileSizes(newSize, 0)
+	if d.getExcessBytes() > 0 {
 		d.reclaimSignal.notify()
 	}
 	return true

@@ -61,7 +61,9 @@ func startArchive(b *testing.B, playable map[position]bool) *archive {
 		}[specs[index].Role]
 	}
 	a := &archive{start: clock.FromStd(time.Now().AddDate(0, 0, -*indexDays).Add(-time.Hour))}
-	a.Cluster = launchertest.StartCluster(b, launcher.Options{DataDir: *indexDirectory, Nodes: specs, DiskQuota: 250e12, EnableFaultInjection: true})
+	a.Cluster = launchertest.StartCluster(b, launcher.Options{
+		DataDir: *indexDirectory, Nodes: specs, DiskQuota: 250e12, EnableFaultInjection: true,
+	})
 	env := a.openEnv(b)
 
 	a.restartNodes(b, func() { a.writeVolumes(b, env.Cipher, playable) })
@@ -150,7 +152,8 @@ func (a *archive) restoreCameras(b *testing.B, env *node.Env) {
 		}
 		request.Cameras = append(request.Cameras, camera)
 	}
-	_, err := controlclient.ExecuteMethod.Call(b.Context(), env.Client, a.GetNode("control-0").Address, controlclient.Request{Recover: &request})
+	_, err := controlclient.ExecuteMethod.Call(b.Context(), env.Client, a.GetNode("control-0").Address,
+		controlclient.Request{Recover: &request})
 	require.NoError(b, err)
 }
 
@@ -171,11 +174,17 @@ func (a *archive) storeEvents(b *testing.B, env *node.Env) {
 		for feed := range referenceFeedCount {
 			if isHole(feed, second) {
 				start := getBoundary(a.start, feed, second+1).Add(-archiveGap)
-				storeEvent(cluster.Event{Type: cluster.EventGap, Camera: getFeedName(feed), Time: start, Gap: &cluster.Gap{Cause: cluster.CauseCameraStalled}})
+				storeEvent(cluster.Event{
+					Type: cluster.EventGap, Camera: getFeedName(feed), Time: start,
+					Gap: &cluster.Gap{Cause: cluster.CauseCameraStalled},
+				})
 			}
 			if (second+feed)%secondsPerAlert == 0 {
 				at := getBoundary(a.start, feed, second)
-				storeEvent(cluster.Event{Type: cluster.EventAlert, Camera: getFeedName(feed), Time: at, Alert: &cluster.Alert{Detector: cluster.DetectorMotion, RaisedAt: at}})
+				storeEvent(cluster.Event{
+					Type: cluster.EventAlert, Camera: getFeedName(feed), Time: at,
+					Alert: &cluster.Alert{Detector: cluster.DetectorMotion, RaisedAt: at},
+				})
 			}
 		}
 	}

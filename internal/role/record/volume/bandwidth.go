@@ -127,7 +127,8 @@ func (d *disk) getWrittenBytes() int64 {
 func (d *disk) readBandwidthLimit() float64 {
 	var stored bandwidthFile
 	data, err := vfs.ReadFile(d.fs, filepath.Join(d.directory, bandwidthFileName))
-	if err != nil || json.Unmarshal(data, &stored) != nil || stored.Version != bandwidthFileVersion || stored.BytesPerSecond <= 0 {
+	if err != nil || json.Unmarshal(data, &stored) != nil || stored.Version != bandwidthFileVersion ||
+		stored.BytesPerSecond <= 0 {
 		return maxUnprovenBandwidth
 	}
 	return stored.BytesPerSecond

@@ -118,7 +118,8 @@ func (b batch) appendHeader(output []byte) []byte {
 func parseBatchHeader(data []byte, volumeID uint64, offset int64) (batch, error) {
 	input := parseFrame(data, kindBatch)
 	result := batch{volumeID: input.readUint64(), offset: int64(input.readUint64()), size: int64(input.readUint32())}
-	input.require(result.volumeID == volumeID && result.offset == offset && result.size > 0 && result.size%vfs.BlockSize == 0)
+	input.require(result.volumeID == volumeID && result.offset == offset && result.size > 0 &&
+		result.size%vfs.BlockSize == 0)
 	for input.hasMore() {
 		header, rest, err := segment.ParseHeader(input.data)
 		input.data = rest

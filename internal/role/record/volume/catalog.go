@@ -64,7 +64,9 @@ func parseSummary(input *decoder) (summary, error) {
 	result := summary{size: input.readVarint(), indexSize: input.readVarint()}
 	for input.hasMore() {
 		key, watermark := streamKey{input.readString(), uint32(input.readVarint())}, uint64(input.readVarint())
-		e := &extent{first: uint64(input.readVarint()), length: uint16(input.readVarint()), start: clock.Time(input.readVarint())}
+		e := &extent{
+			first: uint64(input.readVarint()), length: uint16(input.readVarint()), start: clock.Time(input.readVarint()),
+		}
 		e.end, e.bytes = e.start+clock.Time(input.readVarint()), uint32(input.readVarint())
 		e.block = blockHandle{uint32(input.readVarint()), uint32(input.readVarint())}
 		input.require(0 < e.length && e.length <= maxExtentLength && int64(e.block.size) <= result.indexSize)

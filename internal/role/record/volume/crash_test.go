@@ -89,7 +89,8 @@ func (image crashImage) listLosses(f *fixture) (losses []string) {
 		stored := f.verifySegments(camera)
 		deleted, _ := f.GetHorizon(camera)
 		for _, header := range image.acknowledged {
-			hasExpired := header.End <= deleted.End && !slices.ContainsFunc(crashPolicy.Holds[camera], header.Interval().Overlaps)
+			hasExpired := header.End <= deleted.End && !slices.ContainsFunc(crashPolicy.Holds[camera],
+				header.Interval().Overlaps)
 			if header.Camera == camera && !hasExpired && !slices.Contains(stored, header.Sequence) {
 				losses = append(losses, fmt.Sprintf("%s: sequence %d of camera %s", image.description, header.Sequence, camera))
 			}
@@ -147,7 +148,8 @@ func TestErrorAtEveryOperationLosesNothingAcknowledged(t *testing.T) {
 			recorder.runWorkload(openWithHook(t, recorder.memory, func(string, vfs.Operation) error {
 				recorder.mutex.Lock()
 				defer recorder.mutex.Unlock()
-				if operationCount++; operationCount == failingIndex {
+				operationCount++
+				if operationCount == failingIndex {
 					return []error{syscall.EIO, syscall.ENOSPC}[recorder.random.IntN(2)]
 				}
 				return nil

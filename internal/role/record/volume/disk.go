@@ -78,7 +78,8 @@ func newDisk(s *Store, directory string) *disk {
 // start sets the quota and starts the disk's goroutines. The caller holds Store.mutex.
 func (d *disk) start(space vfs.Space) {
 	s := d.store
-	if d.quota = s.options.QuotaBytes / int64(len(s.disks)); d.quota == 0 {
+	d.quota = s.options.QuotaBytes / int64(len(s.disks))
+	if d.quota == 0 {
 		d.quota = max((d.usedBytes+space.AvailableBytes)/100*defaultQuotaPercent, MinDiskQuota)
 	}
 	d.spaceLimit = min(d.quota, d.usedBytes+space.AvailableBytes)

@@ -112,7 +112,8 @@ func TestScrubberFindsEveryCorruptSegment(t *testing.T) {
 			f.corruptSegment("a", sequence)
 		}
 		time.Sleep(30 * time.Second)
-		require.Equal(t, []segment.Run{makeRun(1, 3), makeRun(5, 5), makeRun(7, 19), makeRun(21, 40)}, f.GetInventory("a", testEpoch).Runs)
+		require.Equal(t, []segment.Run{makeRun(1, 3), makeRun(5, 5), makeRun(7, 19), makeRun(21, 40)},
+			f.GetInventory("a", testEpoch).Runs)
 		require.EqualValues(t, 3, f.GetStatus()[0].Corruptions)
 		require.Len(t, f.Losses(), 1)
 	})

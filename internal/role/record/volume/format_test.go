@@ -12,7 +12,9 @@ import (
 
 func makeEntries() (entries []entry) {
 	for sequence := uint64(1); sequence <= 4; sequence++ {
-		entries = append(entries, entry{makeSegment("a", sequence, 10).Header, location{int64(1000 - 100*sequence), 38, uint32(sequence)}})
+		entries = append(entries, entry{
+			makeSegment("a", sequence, 10).Header, location{int64(1000 - 100*sequence), 38, uint32(sequence)},
+		})
 	}
 	entries[1].header.Encrypted = true
 	return entries

@@ -55,10 +55,14 @@ func getFrameSize(data []byte) int64 {
 func parseFrame(data []byte, kind frameKind) *decoder {
 	size := getFrameSize(data)
 	switch {
-	case size == 0 || size > int64(len(data)) || segment.ComputeChecksum(data[8:size]) != binary.BigEndian.Uint32(data[4:]):
+	case size == 0 || size > int64(len(data)) ||
+		segment.ComputeChecksum(data[8:size]) != binary.BigEndian.Uint32(data[4:]):
 		return &decoder{err: errInvalidMetadata}
 	case data[12] != formatVersion:
-		return &decoder{err: fmt.Errorf("%w: found version %d, expected %d: upgrade faircam", errUnsupportedVersion, data[12], formatVersion)}
+		return &decoder{
+			err: fmt.Errorf("%w: found version %d, expected %d: upgrade faircam", errUnsupportedVersion, data[12],
+				formatVersion),
+		}
 	case frameKind(data[13]) != kind:
 		return &decoder{err: errInvalidMetadata}
 	}
@@ -81,7 +85,8 @@ func (d *decoder) require(condition bool) {
 func (d *decoder) hasMore() bool { return len(d.data) > 0 }
 
 func (d *decoder) readBytes(count int64) []byte {
-	if d.require(0 <= count && count <= int64(len(d.data))); d.err != nil {
+	d.require(0 <= count && count <= int64(len(d.data)))
+	if d.err != nil {
 		return nil
 	}
 	field := d.data[:count]
@@ -100,7 +105,8 @@ func (d *decoder) readUint64() uint64 { return uint64(d.readUint32())<<32 | uint
 
 func (d *decoder) readVarint() int64 {
 	value, size := binary.Varint(d.data)
-	if d.require(size > 0); d.err != nil {
+	d.require(size > 0)
+	if d.err != nil {
 		return 0
 	}
 	d.data = d.data[size:]

@@ -43,7 +43,9 @@ type waiter struct {
 }
 
 func newGate(policy fairqueue.Policy, isLiveBehind func() bool) *gate {
-	config := fairqueue.Config{Policy: policy, Quantum: 2 * seekCost, Flow: fairqueue.FlowConfig{MaxItems: maxWaitersPerCamera}}
+	config := fairqueue.Config{
+		Policy: policy, Quantum: 2 * seekCost, Flow: fairqueue.FlowConfig{MaxItems: maxWaitersPerCamera},
+	}
 	g := &gate{
 		isLiveBehind: isLiveBehind,
 		classes:      fairqueue.NewScheduler[struct{}](fairqueue.Config{Quantum: seekCost}),
@@ -63,7 +65,8 @@ func newGate(policy fairqueue.Policy, isLiveBehind func() bool) *gate {
 
 // runGated runs an operation of size bytes in a slot of the gate. It returns when ctx ends even if
 // the disk is hung; the operation then keeps its slot, which bounds the blocked threads.
-func runGated[T any](ctx context.Context, g *gate, class ioClass, camera string, size int64, operation func() (T, error)) (T, error) {
+func runGated[T any](ctx context.Context, g *gate, class ioClass, camera string, size int64,
+	operation func() (T, error)) (T, error) {
 	var result, zero T
 	release, err := g.acquire(ctx, class, camera, size)
 	if err != nil {

@@ -49,7 +49,8 @@ func newGenerator(directory string, start clock.Time) *generator {
 
 // getBoundary returns the start of a feed's segment, with up to 40 ms of jitter.
 func getBoundary(start clock.Time, feed, second int) clock.Time {
-	return start.Add(time.Duration(second)*time.Second + time.Duration(uint64(second*referenceFeedCount+feed)*0x9e3779b97f4a7c15%40e6))
+	return start.Add(time.Duration(second)*time.Second +
+		time.Duration(uint64(second*referenceFeedCount+feed)*0x9e3779b97f4a7c15%40e6))
 }
 
 func isHole(feed, second int) bool { return (second+23*feed)%secondsPerHole == secondsPerHole/2 }

@@ -33,7 +33,9 @@ var (
 
 // getInterval returns the time that the segments first to last cover.
 func getInterval(first, last uint64) clock.Interval {
-	return clock.Interval{Start: origin.Add(time.Duration(first-1) * time.Second), End: origin.Add(time.Duration(last) * time.Second)}
+	return clock.Interval{
+		Start: origin.Add(time.Duration(first-1) * time.Second), End: origin.Add(time.Duration(last) * time.Second),
+	}
 }
 
 func makeRun(first, last uint64) segment.Run {
@@ -74,7 +76,8 @@ func openFixture(t *testing.T, memory *vfs.Memory, options Options) *fixture {
 	if !isGiven {
 		faulty = vfs.NewFaulty(memory)
 	}
-	if options.FS = faulty; options.Directories == nil {
+	options.FS = faulty
+	if options.Directories == nil {
 		options.Directories = []string{testDirectory}
 	}
 	store, err := Open(options)

@@ -44,7 +44,8 @@ func (d *disk) listHeldSegments(v *volume, policy *Policy) (held []locatedSegmen
 	s.mutex.Lock()
 	for _, e := range v.extents {
 		segmentCount += int(e.length)
-		if holds[e] = e.listHolds(policy); len(holds[e]) > 0 {
+		holds[e] = e.listHolds(policy)
+		if len(holds[e]) > 0 {
 			overlapping = append(overlapping, e)
 		}
 	}

@@ -37,13 +37,15 @@ func mergeHorizons(destination, source map[string]horizon) {
 }
 
 func (d *disk) writeHorizons(horizons map[string]horizon) error {
-	return vfs.ReplaceFile(d.fs, filepath.Join(d.directory, horizonsName), appendFrame(nil, kindHorizons, func(output []byte) []byte {
-		for camera, value := range horizons {
-			output = appendString(appendString(output, camera), string(value.cause))
-			output = appendVarints(output, int64(value.Epoch), int64(value.First), int64(value.Last), int64(value.Start), int64(value.End))
-		}
-		return output
-	}))
+	return vfs.ReplaceFile(d.fs, filepath.Join(d.directory, horizonsName),
+		appendFrame(nil, kindHorizons, func(output []byte) []byte {
+			for camera, value := range horizons {
+				output = appendString(appendString(output, camera), string(value.cause))
+				output = appendVarints(output, int64(value.Epoch), int64(value.First), int64(value.Last), int64(value.Start),
+					int64(value.End))
+			}
+			return output
+		}))
 }
 
 func (d *disk) readHorizons() (map[string]horizon, error) {

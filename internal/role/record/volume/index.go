@@ -127,7 +127,9 @@ func (s *Store) linkExtent(v *volume, key streamKey, added *extent, watermark ui
 func (s *Store) extendBounds(changed *extent, watermark uint64) {
 	v := changed.volume
 	changed.stream.watermark, changed.stream.inventory = max(changed.stream.watermark, watermark), nil
-	v.interval = clock.Interval{Start: min(cmp.Or(v.interval.Start, changed.start), changed.start), End: max(v.interval.End, changed.end)}
+	v.interval = clock.Interval{
+		Start: min(cmp.Or(v.interval.Start, changed.start), changed.start), End: max(v.interval.End, changed.end),
+	}
 	s.newestVideo = max(s.newestVideo, changed.end)
 }
 
@@ -143,7 +145,8 @@ func (s *Store) unlinkExtent(removed *extent) bool {
 	// Expiry removes extents near the front, so shifting the prefix takes constant time.
 	copy(t.extents[1:], t.extents[:start+offset])
 	t.extents[0], t.inventory = nil, nil
-	if t.extents = t.extents[1:]; len(t.extents) == 0 {
+	t.extents = t.extents[1:]
+	if len(t.extents) == 0 {
 		delete(s.streams, t.streamKey)
 		delete(s.routes, t.camera) // A camera that still records gets a new route with its next segment.
 	}
@@ -202,7 +205,8 @@ func (s *Store) removeEntry(located locatedSegment) {
 // selectEntries returns the extent's part of contiguous entries, or nil if they do not cover it.
 func (e *extent) selectEntries(entries []entry) []entry {
 	first, last := entries[0].header, entries[len(entries)-1].header
-	if (streamKey{first.Camera, first.Epoch}) != e.stream.streamKey || first.Sequence > e.first || last.Sequence < e.getLast() {
+	if (streamKey{first.Camera, first.Epoch}) != e.stream.streamKey || first.Sequence > e.first ||
+		last.Sequence < e.getLast() {
 		return nil
 	}
 	return entries[e.first-first.Sequence:][:e.length]
@@ -217,7 +221,8 @@ func (s *Store) splitExtent(original *extent, entries []entry, sequence uint64) 
 	for _, part := range [][]entry{entries[:position], entries[position+1:]} {
 		if len(part) > 0 {
 			remainder := summarizeEntries(part)
-			if remainder.block = original.block; original.entries != nil {
+			remainder.block = original.block
+			if original.entries != nil {
 				remainder.entries = &part
 			}
 			s.linkExtent(v, t.streamKey, remainder, t.watermark)

@@ -69,7 +69,9 @@ func BenchmarkColdIndex(b *testing.B) {
 	require.NoError(b, <-startAppend(store, first))
 	b.ReportMetric(time.Since(start).Seconds(), "first-write-s")
 
-	for name, query := range map[string]func(*testing.B, *Store, int, int){"day": queryCameraDay, "play": startPlayback, "page": listSegmentPage} {
+	for name, query := range map[string]func(*testing.B, *Store, int, int){
+		"day": queryCameraDay, "play": startPlayback, "page": listSegmentPage,
+	} {
 		var durations []time.Duration
 		readCount.Store(0)
 		for index := range 300 {
@@ -97,7 +99,9 @@ func BenchmarkColdIndex(b *testing.B) {
 }
 
 func queryCameraDay(b *testing.B, store *Store, feed, second int) {
-	interval := clock.Interval{Start: getBoundary(origin, feed, second), End: getBoundary(origin, feed, second+secondsPerDay)}
+	interval := clock.Interval{
+		Start: getBoundary(origin, feed, second), End: getBoundary(origin, feed, second+secondsPerDay),
+	}
 	var covered time.Duration
 	for epoch := range uint32(2) {
 		runs, err := store.ListRuns(b.Context(), getFeedName(feed), uint32(second/secondsPerDay+1)+epoch, interval)
@@ -135,7 +139,8 @@ func measureInventory(b *testing.B, store *Store, unit string) {
 	start := time.Now()
 	var segmentCount uint64
 	for index := range referenceFeedCount * *indexDays {
-		for _, run := range store.GetInventory(getFeedName(index%referenceFeedCount), uint32(index/referenceFeedCount+1)).Runs {
+		for _, run := range store.GetInventory(getFeedName(index%referenceFeedCount),
+			uint32(index/referenceFeedCount+1)).Runs {
 			segmentCount += run.Last - run.First + 1
 		}
 	}
@@ -145,7 +150,9 @@ func measureInventory(b *testing.B, store *Store, unit string) {
 
 func measureExpiry(b *testing.B, store *Store) {
 	before, start := store.GetStatus()[0], time.Now()
-	store.SetPolicy(Policy{Retention: getBoundary(origin, 0, *indexDays*secondsPerDay).Sub(before.OldestVideo) - time.Hour})
+	store.SetPolicy(Policy{
+		Retention: getBoundary(origin, 0, *indexDays*secondsPerDay).Sub(before.OldestVideo) - time.Hour,
+	})
 	store.disks[0].reclaimSpace(0)
 	deletedCount := before.VolumeCount - store.GetStatus()[0].VolumeCount
 	require.True(b, slices.Contains([]int{0, 1}, deletedCount-3600/secondsPerVolume), "deleted %d volumes", deletedCount)

@@ -37,7 +37,8 @@ func parseIndexFile(data []byte, volumeID uint64) (result indexFile, handles []b
 	input := parseFrame(data, kindIndexHeader)
 	result = indexFile{volumeID: uint64(input.readVarint()), coveredSize: input.readVarint()}
 	blockCount := input.readVarint()
-	if input.require(result.volumeID == volumeID && result.coveredSize >= 0); input.err != nil {
+	input.require(result.volumeID == volumeID && result.coveredSize >= 0)
+	if input.err != nil {
 		return indexFile{}, nil, input.err
 	}
 	offset := getFrameSize(data)
@@ -70,7 +71,8 @@ func appendEntryBlock(output []byte, entries []entry) []byte {
 				flags, keyframeOffset = flags|entryHasKeyframe, int64(header.FirstKeyframe-header.Start)
 			}
 			duration := int64(header.End - header.Start)
-			output = appendVarints(output, flags, keyframeOffset, duration-previousDuration, int64(header.Sequence-header.Watermark),
+			output = appendVarints(output, flags, keyframeOffset, duration-previousDuration,
+				int64(header.Sequence-header.Watermark),
 				stored.offset-previousOffset, int64(stored.size), int64(stored.size)-int64(header.Size))
 			output = binary.BigEndian.AppendUint32(output, stored.checksum)
 			output = binary.BigEndian.AppendUint32(output, header.CRC32C)
@@ -84,7 +86,8 @@ func parseEntryBlock(data []byte) ([]entry, error) {
 	input := parseFrame(data, kindEntryBlock)
 	camera, epoch := input.readString(), uint32(input.readVarint())
 	firstSequence, start, length := uint64(input.readVarint()), clock.Time(input.readVarint()), input.readVarint()
-	if input.require(0 < length && length <= maxExtentLength); input.err != nil {
+	input.require(0 < length && length <= maxExtentLength)
+	if input.err != nil {
 		return nil, input.err
 	}
 	entries := make([]entry, length)
@@ -92,7 +95,8 @@ func parseEntryBlock(data []byte) ([]entry, error) {
 	for index := range entries {
 		header := segment.Header{Camera: camera, Epoch: epoch, Sequence: firstSequence + uint64(index), Start: start}
 		flags, keyframeOffset := input.readVarint(), input.readVarint()
-		if header.Encrypted = flags&entryEncrypted != 0; flags&entryHasKeyframe != 0 {
+		header.Encrypted = flags&entryEncrypted != 0
+		if flags&entryHasKeyframe != 0 {
 			header.FirstKeyframe = start + clock.Time(keyframeOffset)
 		}
 		duration += input.readVarint()

@@ -16,7 +16,8 @@ const (
 
 // needsCheckpoint is called under Store.mutex.
 func (v *volume) needsCheckpoint() bool {
-	return v.state == volumeOpen && v.uncheckpointedBatches >= checkpointBatchCount && v.size-v.checkpointOffset >= checkpointBytes
+	return v.state == volumeOpen && v.uncheckpointedBatches >= checkpointBatchCount &&
+		v.size-v.checkpointOffset >= checkpointBytes
 }
 
 // indexVolumes writes the index files, checkpoints and summaries that are due.
@@ -102,7 +103,8 @@ func (d *disk) rebuildIndex(damaged *extent) error {
 	if !s.isLinked(damaged) {
 		return nil // The volume has been deleted or rebuilt since the lookup.
 	}
-	s.options.Logger.Warn("index file is missing or corrupt; rebuilding it from its volume", "path", v.getPath(indexSuffix))
+	s.options.Logger.Warn("index file is missing or corrupt; rebuilding it from its volume", "path",
+		v.getPath(indexSuffix))
 	scanned, err := d.scanVolume(v, 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		return d.discardVolume(v)

@@ -29,9 +29,11 @@ func GetHoldBounds(hold clock.Interval) clock.Interval {
 
 // ExtendToKeyframe returns what a hold keeps of an epoch: its first frame needs the video from the
 // preceding keyframe on. When this node has no such keyframe, it keeps the preceding minute.
-func (s *Store) ExtendToKeyframe(ctx context.Context, camera string, epoch uint32, hold clock.Interval) (clock.Interval, error) {
+func (s *Store) ExtendToKeyframe(ctx context.Context, camera string, epoch uint32, hold clock.Interval) (clock.Interval,
+	error) {
 	extended := GetHoldBounds(hold)
-	headers, err := s.ListHeaders(ctx, camera, epoch, 0, clock.Interval{Start: extended.Start, End: hold.Start + 1}, math.MaxInt)
+	headers, err := s.ListHeaders(ctx, camera, epoch, 0, clock.Interval{Start: extended.Start, End: hold.Start + 1},
+		math.MaxInt)
 	for _, header := range headers {
 		if header.FirstKeyframe <= hold.Start {
 			extended.Start = max(extended.Start, header.FirstKeyframe)
@@ -45,7 +47,8 @@ func (s *Store) ExtendToKeyframe(ctx context.Context, camera string, epoch uint3
 func (s *Store) SetPolicy(policy Policy) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.policy != nil && s.policy.Retention == policy.Retention && maps.EqualFunc(s.policy.Holds, policy.Holds, slices.Equal) {
+	if s.policy != nil && s.policy.Retention == policy.Retention && maps.EqualFunc(s.policy.Holds, policy.Holds,
+		slices.Equal) {
 		return
 	}
 	s.policy = &policy

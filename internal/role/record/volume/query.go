@@ -42,7 +42,8 @@ func (t *stream) computeInventory() Inventory {
 	result := Inventory{Watermark: t.watermark}
 	var totalBytes, segmentCount int64
 	for _, e := range t.extents {
-		if totalBytes, segmentCount = totalBytes+int64(e.bytes), segmentCount+int64(e.length); e.isReliable() {
+		totalBytes, segmentCount = totalBytes+int64(e.bytes), segmentCount+int64(e.length)
+		if e.isReliable() {
 			result.Runs = appendRun(result.Runs, e.getRun())
 		}
 	}
@@ -60,7 +61,8 @@ func appendRun(runs []segment.Run, next segment.Run) []segment.Run {
 // ListRuns returns, in ascending order, the runs of an epoch that overlap interval, and the nearest
 // run on each side. Runs are not clipped to interval, but the first and last can be shorter than
 // what is stored. It answers from memory and never fails.
-func (s *Store) ListRuns(_ context.Context, camera string, epoch uint32, interval clock.Interval) ([]segment.Run, error) {
+func (s *Store) ListRuns(_ context.Context, camera string, epoch uint32, interval clock.Interval) ([]segment.Run,
+	error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	t := s.streams[streamKey{camera, epoch}]
@@ -71,7 +73,8 @@ func (s *Store) ListRuns(_ context.Context, camera string, epoch uint32, interva
 	// The first step back reaches every extent that overlaps interval, and the second the nearest before.
 	for _, e := range t.extents[t.seekPredecessor(t.seekPredecessor(t.countStartingBefore(interval.Start))):] {
 		isPastInterval := e.start >= interval.End && (len(runs) == 0 || e.first > runs[len(runs)-1].Last)
-		if runs = appendRun(runs, e.getRun()); isPastInterval {
+		runs = appendRun(runs, e.getRun())
+		if isPastInterval {
 			break
 		}
 	}
@@ -81,7 +84,8 @@ func (s *Store) ListRuns(_ context.Context, camera string, epoch uint32, interva
 
 // ListHeaders returns, in ascending order and without duplicates, the first limit headers of an epoch
 // that have a sequence of at least firstSequence and overlap interval.
-func (s *Store) ListHeaders(ctx context.Context, camera string, epoch uint32, firstSequence uint64, interval clock.Interval, limit int) ([]segment.Header, error) {
+func (s *Store) ListHeaders(ctx context.Context, camera string, epoch uint32, firstSequence uint64,
+	interval clock.Interval, limit int) ([]segment.Header, error) {
 	var headers []segment.Header
 	for len(headers) < limit && ctx.Err() == nil {
 		next := s.findNextExtent(streamKey{camera, epoch}, firstSequence, interval)

@@ -42,11 +42,13 @@ func (s *Store) Read(ctx context.Context, camera string, epoch uint32, sequence 
 }
 
 // ReadForRepair is Read with the repair share of the disk. It always reads the disk.
-func (s *Store) ReadForRepair(ctx context.Context, camera string, epoch uint32, sequence uint64) (segment.Segment, error) {
+func (s *Store) ReadForRepair(ctx context.Context, camera string, epoch uint32, sequence uint64) (segment.Segment,
+	error) {
 	return s.findAndRead(ctx, streamKey{camera, epoch}, sequence, classRepair)
 }
 
-func (s *Store) findAndRead(ctx context.Context, key streamKey, sequence uint64, class ioClass) (item segment.Segment, err error) {
+func (s *Store) findAndRead(ctx context.Context, key streamKey, sequence uint64, class ioClass) (item segment.Segment,
+	err error) {
 	var failed *extent // After one failure, another local copy is tried if there is one.
 	for ctx.Err() == nil {
 		s.mutex.Lock()
@@ -55,7 +57,8 @@ func (s *Store) findAndRead(ctx context.Context, key streamKey, sequence uint64,
 		if failed != nil && (found == nil || found == failed) {
 			return item, err
 		} else if found == nil {
-			return item, fmt.Errorf("%w: segment %s of camera %q", ErrNotFound, segment.FormatID(key.epoch, sequence), key.camera)
+			return item, fmt.Errorf("%w: segment %s of camera %q", ErrNotFound, segment.FormatID(key.epoch, sequence),
+				key.camera)
 		}
 		var loaded loadedExtent
 		if loaded, err = s.loadExtent(ctx, found, class); err == nil {
@@ -75,21 +78,23 @@ func (s *Store) findAndRead(ctx context.Context, key streamKey, sequence uint64,
 func (s *Store) readSegment(ctx context.Context, located locatedSegment, class ioClass) (segment.Segment, error) {
 	e, stored := located.loaded.extent, located.entry
 	d := e.volume.disk
-	body, err := runGated(ctx, d.gate, class, stored.header.Camera, int64(stored.size), func() (*bufferpool.Buffer, error) {
-		file, err := d.fs.Open(e.volume.getPath(volumeSuffix), vfs.Direct)
-		if err != nil {
-			return nil, err
-		}
-		defer file.Close()
-		return readBody(file, stored)
-	})
+	body, err := runGated(ctx, d.gate, class, stored.header.Camera, int64(stored.size),
+		func() (*bufferpool.Buffer, error) {
+			file, err := d.fs.Open(e.volume.getPath(volumeSuffix), vfs.Direct)
+			if err != nil {
+				return nil, err
+			}
+			defer file.Close()
+			return readBody(file, stored)
+		})
 	if err != nil && (ctx.Err() != nil || errors.Is(err, ErrQueueFull)) {
 		return segment.Segment{}, err // These say nothing about the stored bytes.
 	}
 	if errors.Is(err, fs.ErrNotExist) && d.handleMissingVolume(e.volume) {
 		return segment.Segment{}, errStaleExtent
 	}
-	if s.recordRead(located, err); err != nil {
+	s.recordRead(located, err)
+	if err != nil {
 		d.reportCorruption("reading a segment failed", "error", err)
 		return segment.Segment{}, err
 	}
@@ -169,7 +174,8 @@ func (e *extent) readEntryBlock() ([]entry, error) {
 		return nil, err
 	}
 	// A split extent covers only part of its block.
-	if entries = e.selectEntries(entries); entries == nil {
+	entries = e.selectEntries(entries)
+	if entries == nil {
 		return nil, errInvalidMetadata
 	}
 	return entries, nil

@@ -41,7 +41,8 @@ type recoveredDisk struct {
 
 func (d *disk) readDisk() (result recoveredDisk) {
 	result.disk = d
-	if result.err = d.fs.MakeDirectory(d.directory); result.err == nil {
+	result.err = d.fs.MakeDirectory(d.directory)
+	if result.err == nil {
 		d.directoryLock, result.err = d.store.options.LockDirectory(d.directory)
 	}
 	if result.err == nil {
@@ -86,7 +87,8 @@ func (d *disk) readVolumes() ([]recoveredVolume, error) {
 			if errors.Is(err, errUnsupportedVersion) {
 				return nil, fmt.Errorf("recover %s: %w", name, err)
 			} else if err != nil {
-				d.reportCorruption("volume is unreadable and is ignored until the next start; delete it if this recurs", "name", name, "error", err)
+				d.reportCorruption("volume is unreadable and is ignored until the next start; delete it if this recurs", "name",
+					name, "error", err)
 				continue
 			}
 			volumes = append(volumes, recovered)
@@ -125,7 +127,9 @@ func (d *disk) summarizeIndexFile(v *volume) (summary, error) {
 	for index, entries := range contents.blocks {
 		summarized, last := summarizeEntries(entries), entries[len(entries)-1].header
 		summarized.block = handles[index]
-		result.extents = append(result.extents, summarizedExtent{summarized, streamKey{last.Camera, last.Epoch}, last.Watermark})
+		result.extents = append(result.extents, summarizedExtent{
+			summarized, streamKey{last.Camera, last.Epoch}, last.Watermark,
+		})
 	}
 	return result, err
 }
@@ -144,7 +148,8 @@ func (s *Store) attachDisks(disks ...recoveredDisk) {
 		s.attachVolume(recovered)
 	}
 	for _, recovered := range disks {
-		if recovered.lastError = recovered.err; recovered.err != nil {
+		recovered.lastError = recovered.err
+		if recovered.err != nil {
 			s.options.Logger.Error("disk is unusable until the node restarts", "error", recovered.err)
 			continue
 		}

@@ -88,7 +88,8 @@ func (d *disk) reclaimSpace(requiredBytes int64) {
 	for _, candidate := range d.listCandidates(pass) {
 		cause := cluster.CauseExpired
 		if candidate.end > pass.cutoff {
-			if cause = pass.excessCause; pass.excessBytes <= 0 {
+			cause = pass.excessCause
+			if pass.excessBytes <= 0 {
 				break
 			}
 		}

@@ -47,7 +47,9 @@ func TestVideoExpiresSoonAfterItsRetention(t *testing.T) {
 
 func TestQuotaBoundsTheFilesAndNamesTheCause(t *testing.T) {
 	const quota = 4 << 20
-	for retention, cause := range map[time.Duration]cluster.GapCause{0: cluster.CauseExpired, time.Hour: cluster.CauseDiskFull} {
+	for retention, cause := range map[time.Duration]cluster.GapCause{
+		0: cluster.CauseExpired, time.Hour: cluster.CauseDiskFull,
+	} {
 		runWithStore(t, Options{QuotaBytes: quota}, func(t *testing.T, f *fixture) {
 			f.SetPolicy(Policy{Retention: retention})
 			for sequence := uint64(1); sequence <= 800; sequence++ {
@@ -70,7 +72,9 @@ func TestNothingIsDeletedBeforeThePolicyIsKnown(t *testing.T) {
 }
 
 func TestClockInTheFutureDeletesNothing(t *testing.T) {
-	runWithStore(t, Options{Now: func() clock.Time { return origin.Add(1000 * time.Hour) }}, func(_ *testing.T, f *fixture) {
+	runWithStore(t, Options{Now: func() clock.Time {
+		return origin.Add(1000 * time.Hour)
+	}}, func(_ *testing.T, f *fixture) {
 		f.recordRange(1, 10, 1000, "a")
 		restarted := f.reopenAfterCrash()
 		restarted.SetPolicy(Policy{Retention: time.Hour})

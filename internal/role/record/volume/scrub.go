@@ -98,7 +98,8 @@ func (s *Store) FlipBit() error {
 	for _, index := range rand.Perm(len(volumes)) {
 		if segments := s.locateSegments(volumes[index]); len(segments) > 0 {
 			target := segments[rand.IntN(len(segments))].entry
-			s.options.Logger.Warn("flipping a stored bit", "camera", target.header.Camera, "epoch", target.header.Epoch, "sequence", target.header.Sequence)
+			s.options.Logger.Warn("flipping a stored bit", "camera", target.header.Camera, "epoch", target.header.Epoch,
+				"sequence", target.header.Sequence)
 			return flipBit(s.options.FS, volumes[index].getPath(volumeSuffix), target.offset+int64(target.size/2))
 		}
 	}

@@ -75,7 +75,8 @@ func (d *disk) getStatus(now time.Time) DiskStatus {
 	}
 	status.IsSlow = status.CommitLatency >= slowCommitTime
 	status.IsSaturated = d.liveWriter.behindDuration >= saturationTime
-	status.IsFull = !d.lastFullAt.IsZero() && (now.Sub(d.lastFullAt) < fullAlarmDuration || d.usedBytes >= status.CapacityBytes)
+	status.IsFull = !d.lastFullAt.IsZero() && (now.Sub(d.lastFullAt) < fullAlarmDuration ||
+		d.usedBytes >= status.CapacityBytes)
 	for _, v := range d.volumes {
 		if v.pinnedBy != nil {
 			status.HeldBytes += v.size

@@ -88,7 +88,9 @@ func Open(options Options) (*Store, error) {
 }
 
 func newBlockCache(capacity int) *sizedCache[*extent, []entry] {
-	return newSizedCache[*extent](capacity, func(block []entry) int { return blockOverhead + entrySize*cap(block) }, func([]entry) {})
+	return newSizedCache[*extent](capacity, func(block []entry) int {
+		return blockOverhead + entrySize*cap(block)
+	}, func([]entry) {})
 }
 
 func collectDisks(results <-chan recoveredDisk, diskCount int) (recovered []recoveredDisk, err error) {

@@ -21,7 +21,9 @@ import (
 func TestSegmentsOfEverySizeSurviveRestartOnARealDisk(t *testing.T) {
 	sizes := []int{0, 1, 4095, 4096, zeroCopyThreshold - 1, zeroCopyThreshold, 500_001, 1 << 20, 17, maxStoredBodySize}
 	for _, isBuffered := range []bool{false, true} {
-		options := Options{Directories: []string{t.TempDir()}, QuotaBytes: 200e6, FS: vfs.NewFaulty(vfs.OS{Buffered: isBuffered})}
+		options := Options{
+			Directories: []string{t.TempDir()}, QuotaBytes: 200e6, FS: vfs.NewFaulty(vfs.OS{Buffered: isBuffered}),
+		}
 		f := openFixture(t, nil, options)
 		var results []<-chan error
 		for index, size := range sizes {
@@ -120,38 +122,40 @@ func expandRuns(runs []segment.Run) (segments []segment.Run) {
 func TestQueriesMatchAModelUnderHolesReorderingAndDuplicates(t *testing.T) {
 	const sequenceCount = 3000
 	for seed := range uint64(6) {
-		runWithStore(t, Options{Directories: []string{"/disk0", "/disk1"}, QuotaBytes: 8 << 20}, func(t *testing.T, f *fixture) {
-			random := rand.New(rand.NewPCG(seed, 0))
-			var model []segment.Run
-			for range 12 {
-				base := 1 + random.Uint64N(sequenceCount)
-				// Overlapping ranges that are in flight together are both written.
-				for _, appendSegment := range []func(segment.Segment, func(error)){f.Append, f.AppendRepaired} {
-					first := base + random.Uint64N(100)
-					last := first + random.Uint64N(1<<random.IntN(9))
-					for sequence := first; sequence <= last; sequence++ {
-						appendSegment(makeSegment("a", sequence, 200), func(err error) { assert.NoError(t, err) })
+		runWithStore(t, Options{Directories: []string{"/disk0", "/disk1"}, QuotaBytes: 8 << 20},
+			func(t *testing.T, f *fixture) {
+				random := rand.New(rand.NewPCG(seed, 0))
+				var model []segment.Run
+				for range 12 {
+					base := 1 + random.Uint64N(sequenceCount)
+					// Overlapping ranges that are in flight together are both written.
+					for _, appendSegment := range []func(segment.Segment, func(error)){f.Append, f.AppendRepaired} {
+						first := base + random.Uint64N(100)
+						last := first + random.Uint64N(1<<random.IntN(9))
+						for sequence := first; sequence <= last; sequence++ {
+							appendSegment(makeSegment("a", sequence, 200), func(err error) { assert.NoError(t, err) })
+						}
+						model = append(model, makeRun(first, last))
 					}
-					model = append(model, makeRun(first, last))
+					time.Sleep(time.Second)
 				}
-				time.Sleep(time.Second)
-			}
-			model = segment.MergeRuns(model)
-			for _, current := range []*fixture{f, f.reopenAfterCrash()} {
-				current.requireRuns("a", model...)
-				compareQueries(t, current, expandRuns(model), clock.Interval{Start: clock.MaxTime, End: clock.MaxTime}, 0, 1)
-				for range 100 {
-					first := 1 + random.Uint64N(sequenceCount+400)
-					interval := getInterval(first, first+random.Uint64N(1<<random.IntN(11)))
-					interval.Start += clock.Time(random.IntN(2))
-					compareQueries(t, current, expandRuns(model), interval, random.Uint64N(first+50), 1+random.IntN(300))
+				model = segment.MergeRuns(model)
+				for _, current := range []*fixture{f, f.reopenAfterCrash()} {
+					current.requireRuns("a", model...)
+					compareQueries(t, current, expandRuns(model), clock.Interval{Start: clock.MaxTime, End: clock.MaxTime}, 0, 1)
+					for range 100 {
+						first := 1 + random.Uint64N(sequenceCount+400)
+						interval := getInterval(first, first+random.Uint64N(1<<random.IntN(11)))
+						interval.Start += clock.Time(random.IntN(2))
+						compareQueries(t, current, expandRuns(model), interval, random.Uint64N(first+50), 1+random.IntN(300))
+					}
 				}
-			}
-		})
+			})
 	}
 }
 
-func compareQueries(t *testing.T, f *fixture, model []segment.Run, interval clock.Interval, firstSequence uint64, limit int) {
+func compareQueries(t *testing.T, f *fixture, model []segment.Run, interval clock.Interval, firstSequence uint64,
+	limit int) {
 	runs, err := f.ListRuns(t.Context(), "a", testEpoch, interval)
 	require.NoError(t, err)
 	require.Equal(t, selectRuns(model, interval), selectRuns(expandRuns(runs), interval), "interval %v", interval)
@@ -179,7 +183,8 @@ func TestBurstingCameraDelaysAnotherByAtMostTwoBatches(t *testing.T) {
 			}
 			start := time.Now()
 			f.appendRange(1, 1, 100_000, "healthy")
-			if waits[policy] = time.Since(start); policy == fairqueue.DRR {
+			waits[policy] = time.Since(start)
+			if policy == fairqueue.DRR {
 				require.ErrorIs(t, <-last, ErrQueueFull)
 			}
 		})

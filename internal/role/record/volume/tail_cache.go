@@ -56,7 +56,8 @@ func (s *Store) cacheAwaitedWrites(writes []*write, commitTime time.Duration) {
 func (s *Store) expireTailCache() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, oldest, found := s.tailCache.GetOldest(); found && time.Since(oldest.addedAt) >= maxTailEntryAge; _, oldest, found = s.tailCache.GetOldest() {
+	for _, oldest, found := s.tailCache.GetOldest(); found && time.Since(oldest.addedAt) >= maxTailEntryAge; _, oldest,
+		found = s.tailCache.GetOldest() {
 		s.tailCache.RemoveOldest()
 	}
 }

@@ -55,7 +55,8 @@ func runReferenceLoad(b *testing.B, options Options) {
 	store.SetPolicy(Policy{Retention: 8 * time.Second})
 	feeds, phases := make([]segment.Segment, referenceFeedCount), make([]time.Duration, referenceFeedCount)
 	for feed := range feeds {
-		feeds[feed], phases[feed] = makeSegment(getFeedName(feed), uint64(feed+1), getFeedSegmentBytes(feed)), rand.N(time.Second)
+		feeds[feed], phases[feed] = makeSegment(getFeedName(feed), uint64(feed+1), getFeedSegmentBytes(feed)),
+			rand.N(time.Second)
 	}
 	slices.Sort(phases)
 

@@ -67,11 +67,13 @@ func (w *writer) getBatchLimit() int64 {
 // tryPush queues a write if there is room. The caller holds Store.mutex.
 func (w *writer) tryPush(pending *write) bool {
 	size := int64(len(pending.Body.Bytes))
-	isOverLimit := w.queuedBytes > maxQueuedBytes || w.queuedBytes > softQueuedBytes && w.queue.Stats(pending.Camera).QueuedItems > 0
+	isOverLimit := w.queuedBytes > maxQueuedBytes || w.queuedBytes > softQueuedBytes &&
+		w.queue.Stats(pending.Camera).QueuedItems > 0
 	if isOverLimit || !w.queue.TryPush(pending.Camera, pending, size) {
 		return false
 	}
-	if w.queuedBytes += size; w.queue.Len() == 1 {
+	w.queuedBytes += size
+	if w.queue.Len() == 1 {
 		w.queuedSignal.notify()
 	}
 	if w.queuedBytes >= w.getBatchLimit() {
