@@ -83,8 +83,12 @@ type Camera struct {
 	// epoch and fencing the earlier ones; the previous writer continues until then.
 	Owner   string `cbor:"Owner"`
 	Standby string `cbor:"Standby"`
-	// NextStandby replaces a Standby that is drained or stopping, once its own video overlaps the log.
-	NextStandby string `cbor:"NextStandby,omitempty"`
+	// Candidate is the capture node on trial. It opens a session and buffers, and neither opens an epoch nor
+	// fences. A won trial makes it the Standby of a camera that has one, and otherwise the Owner. The CBOR key is
+	// the one under which nodes of the previous release open such a session.
+	Candidate string `cbor:"NextStandby,omitempty"`
+	// LastMove describes the latest change of Owner. It is zero until the camera has left its first owner.
+	LastMove Move `cbor:"LastMove,omitzero"`
 	// Epochs lists the epochs that may still have stored segments, in ascending order. Their numbers
 	// need not be consecutive.
 	Epochs []Epoch `cbor:"Epochs"`
@@ -118,7 +122,7 @@ func (c *Camera) GetLatestEpoch() (Epoch, bool) {
 	return Epoch{}, false
 }
 
-// Epoch is one writer's tenure of a camera's log. Epochs dominate the size of the control state, so
+// Epoch is the part of a camera's log that one writer appends. Epochs dominate the size of the control state, so
 // their fields have integer keys.
 type Epoch struct {
 	Number uint32 `cbor:"1,keyasint"`

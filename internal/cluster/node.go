@@ -72,8 +72,8 @@ type Settings struct {
 	Retention time.Duration `cbor:"Retention"`
 }
 
-// NodeReport is the volatile status that a node sends with each heartbeat. Its size does not depend
-// on the number of cameras. Only the section of the node's role is set.
+// NodeReport is the volatile status that a node sends with each heartbeat. Only the section
+// of the node's role is set.
 type NodeReport struct {
 	// Stopping is true after SIGTERM: the node asks for its work to be moved.
 	Stopping bool `cbor:"Stopping"`

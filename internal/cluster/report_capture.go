@@ -13,6 +13,9 @@ const MaxOverdueStandbyCameras = 64
 type CaptureReport struct {
 	StartedAt   clock.Time `cbor:"StartedAt"` // of the process
 	CameraCount int        `cbor:"CameraCount"`
+	// Sessions has an entry for each camera of which the node is the Standby or the Candidate, and for each other
+	// camera whose ReceiveDelay or StorageWait exceeds MaxTimelyDelay. An omitted camera is timely.
+	Sessions []SessionReport `cbor:"Sessions,omitempty"`
 	// StreamingCount cameras deliver main-stream frames, and UnreachableCount cannot be connected.
 	StreamingCount   int `cbor:"StreamingCount"`
 	UnreachableCount int `cbor:"UnreachableCount"`
@@ -33,12 +36,37 @@ type CaptureReport struct {
 	// OverdueStandbyCameras are up to MaxOverdueStandbyCameras cameras of which this node, as their
 	// standby, holds video that the owner should have stored by now.
 	OverdueStandbyCameras []string `cbor:"OverdueStandbyCameras,omitempty"`
-	// ReadyStandbyCameras are up to as many cameras of which this node, their NextStandby, can become the standby.
+	// ReadyStandbyCameras are up to as many cameras of which this node, their Candidate, can become the standby.
 	ReadyStandbyCameras []string `cbor:"ReadyStandbyCameras,omitempty"`
 	// SlowRecordNodes are the record nodes that this node avoids.
 	SlowRecordNodes []string `cbor:"SlowRecordNodes"`
 	// UnreachableRecordNodes refuse this node's connections or have not answered for 900 ms.
 	UnreachableRecordNodes []string `cbor:"UnreachableRecordNodes,omitempty"`
+}
+
+// MaxTimelyDelay is the ReceiveDelay up to which a session is timely.
+const MaxTimelyDelay = 250 * time.Millisecond
+
+// SessionReport is the progress of one camera's main stream at one capture node.
+type SessionReport struct {
+	Camera string `cbor:"1,keyasint"`
+	// ReceiveDelay is how far the session is behind the camera: the age of the newest received frame, keyframe or
+	// not, minus the camera's usual frame interval. Before the first frame it is the time since the node was
+	// assigned the camera. It keeps growing across reconnections and while the node applies backpressure.
+	ReceiveDelay time.Duration `cbor:"2,keyasint,omitempty"`
+	// StorageWait is how long the oldest finished segment that the node must store has been unacknowledged. It
+	// includes the waits for an encoder slot, an epoch and a seal. It excludes the time before the node became the
+	// Owner, and a successor's wait for its predecessor's log to reach its first keyframe. It is zero for a Standby
+	// or a Candidate. A former owner reports the wait of the video that it still has to write or import.
+	StorageWait time.Duration `cbor:"3,keyasint,omitempty"`
+	// FirstKeyframe is the upper bound of the capture time from which the session has contiguous video. It is zero
+	// until the session is set up and has received a keyframe, and after a disconnection.
+	FirstKeyframe clock.Time `cbor:"4,keyasint,omitempty"`
+	// IsConnected is true from the camera's answer to PLAY until the session ends.
+	IsConnected bool `cbor:"5,keyasint,omitempty"`
+	// IsRefused is true if the camera answered the latest attempt with an error or closed the connection, as one
+	// does that allows a single session. It is false after a timeout.
+	IsRefused bool `cbor:"6,keyasint,omitempty"`
 }
 
 // CameraState summarizes whether a camera is being recorded.

@@ -117,7 +117,7 @@ func (p *pipeline) isStandby() bool { return p.camera.Load().Standby == p.env.Co
 func (p *pipeline) isAssigned() bool { return isAssignedTo(p.camera.Load(), p.env.Config.Name) }
 
 func isAssignedTo(camera *cluster.Camera, name string) bool {
-	return camera.Owner == name || camera.Standby == name || camera.NextStandby == name
+	return camera.Owner == name || camera.Standby == name || camera.Candidate == name
 }
 
 // isResponsible is true for both the old writer and its successor during a handover.

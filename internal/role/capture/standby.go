@@ -110,7 +110,7 @@ func (p *pipeline) hasOverlap() bool {
 // canReplaceStandby reports whether this node is the next standby and gains nothing by waiting. A former
 // owner that still writes cannot stand by for itself.
 func (p *pipeline) canReplaceStandby(now clock.Time) bool {
-	if p.camera.Load().NextStandby != p.env.Config.Name || p.writer.Load() != nil {
+	if p.camera.Load().Candidate != p.env.Config.Name || p.writer.Load() != nil {
 		return false
 	}
 	age := now.Sub(p.startedAt)

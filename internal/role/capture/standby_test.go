@@ -44,7 +44,7 @@ func TestWaitForPredecessorIsNotAWaitForRecordNodes(t *testing.T) {
 
 func TestWriterOfAHandoverIsNotReadyAsTheNextStandby(t *testing.T) {
 	p := &pipeline{services: &services{env: &node.Env{Config: node.Config{Name: "writer"}}}, startedAt: testOrigin}
-	p.camera.Store(&cluster.Camera{Owner: "successor", Standby: "drained", NextStandby: "writer"})
+	p.camera.Store(&cluster.Camera{Owner: "successor", Standby: "drained", Candidate: "writer"})
 	require.True(t, p.canReplaceStandby(testOrigin.Add(time.Hour)))
 	p.writer.Store(&videolog.Writer{})
 	require.False(t, p.canReplaceStandby(testOrigin.Add(time.Hour)))

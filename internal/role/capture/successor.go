@@ -14,7 +14,7 @@ const successorReplyTimeout = 5 * time.Second
 // leaveView notes that control has assigned the camera to other nodes and sealed this node's epochs.
 func (p *pipeline) leaveView() {
 	camera := *p.camera.Load()
-	camera.Owner, camera.Standby, camera.NextStandby, camera.Epochs = "", "", "", nil
+	camera.Owner, camera.Standby, camera.Candidate, camera.Epochs = "", "", "", nil
 	p.update(camera)
 	p.isOwnerFailing.Store(false)
 	if cancel := p.cancelTenure.Load(); cancel != nil {

@@ -158,7 +158,7 @@ func (c *controller) removeCamera(id string) *controlclient.Error {
 		return err
 	}
 	if camera.RemovedAt == 0 {
-		camera.RemovedAt, camera.Owner, camera.Standby, camera.NextStandby, camera.DisarmedUntil = c.clock.Now(), "", "", "",
+		camera.RemovedAt, camera.Owner, camera.Standby, camera.Candidate, camera.DisarmedUntil = c.clock.Now(), "", "", "",
 			nil
 	}
 	c.storeCamera(camera) // The new revision outranks an admission that is recovered from a view later.

@@ -198,7 +198,7 @@ func (c *controller) assignOwners(captures *captureNodes) {
 				c.lastPromotion[camera.ID] = time.Now()
 			}
 		}
-		if camera.Owner != stored.Owner || camera.Standby != stored.Standby || camera.NextStandby != stored.NextStandby {
+		if camera.Owner != stored.Owner || camera.Standby != stored.Standby || camera.Candidate != stored.Candidate {
 			c.storeCamera(camera)
 		}
 	}
@@ -213,7 +213,7 @@ func (c *controller) listAffectedCameras(captures *captureNodes) (affected []*cl
 	lastReturn := c.monitor.getLastCaptureReturn()
 	isRecovering := c.clock.Now().Sub(lastReturn) < returnPeriod
 	for _, camera := range c.cameras {
-		if camera.RemovedAt != 0 || captures.getMoveReason(camera) == "" && camera.NextStandby == "" &&
+		if camera.RemovedAt != 0 || captures.getMoveReason(camera) == "" && camera.Candidate == "" &&
 			!c.needsStandby(camera, captures) {
 			continue
 		}

@@ -54,7 +54,7 @@ func isInView(camera *cluster.Camera, nodeName string) bool {
 
 // listCaptureNodes returns, with repeats, the capture nodes whose views include a camera.
 func listCaptureNodes(camera *cluster.Camera) []string {
-	names := []string{camera.Owner, camera.Standby, camera.NextStandby}
+	names := []string{camera.Owner, camera.Standby, camera.Candidate}
 	for index := range camera.Epochs {
 		if epoch := &camera.Epochs[index]; !epoch.IsFinal() && epoch.Owner != camera.Owner {
 			names = append(names, epoch.Owner)

@@ -16,8 +16,8 @@ func (c *controller) placeStandby(camera *cluster.Camera, captures *captureNodes
 	if camera.Spec.Priority != cluster.PriorityCritical {
 		camera.Standby = ""
 	}
-	next := camera.NextStandby
-	camera.NextStandby = ""
+	next := camera.Candidate
+	camera.Candidate = ""
 	if !c.needsStandby(camera, captures) {
 		return
 	}
@@ -26,7 +26,7 @@ func (c *controller) placeStandby(camera *cluster.Camera, captures *captureNodes
 	}
 	if next != "" && captures.readyAt[camera.ID] != next && captures.isLeaving(camera.Standby) &&
 		!c.displacesStandby(camera, c.nodes[camera.Owner]) {
-		camera.NextStandby, c.hasPendingWork = next, true
+		camera.Candidate, c.hasPendingWork = next, true
 	} else {
 		camera.Standby = next
 	}

@@ -42,13 +42,13 @@ func TestDrainedStandbyStaysUntilItsReplacementHasVideo(t *testing.T) {
 		before := h.putCamera("tunnel", cluster.CameraSpec{BitrateMbps: 4, Priority: cluster.PriorityCritical}).Camera
 		h.changeNodeState(before.Standby, cluster.NodeDraining)
 		h.advanceTime(5 * time.Second)
-		next := h.cameras["tunnel"].NextStandby
+		next := h.cameras["tunnel"].Candidate
 		assert.Equal(t, before.Standby, h.cameras["tunnel"].Standby)
 		assert.NotContains(t, []string{"", before.Owner, before.Standby}, next)
 		h.running[next].Report.Capture = &cluster.CaptureReport{ReadyStandbyCameras: []string{"tunnel"}}
 		h.advanceTime(time.Second)
 		assert.Equal(t, next, h.cameras["tunnel"].Standby)
-		assert.Empty(t, h.cameras["tunnel"].NextStandby)
+		assert.Empty(t, h.cameras["tunnel"].Candidate)
 	})
 }
 
@@ -57,7 +57,7 @@ func TestDrainedStandbySucceedsAFailedOwnerAndThenHandsOver(t *testing.T) {
 		before := h.putCamera("tunnel", cluster.CameraSpec{BitrateMbps: 4, Priority: cluster.PriorityCritical}).Camera
 		h.changeNodeState(before.Standby, cluster.NodeDraining)
 		h.advanceTime(2 * time.Second)
-		expected := []string{before.Owner, before.Standby, h.cameras["tunnel"].NextStandby}
+		expected := []string{before.Owner, before.Standby, h.cameras["tunnel"].Candidate}
 		delete(h.running, before.Owner)
 		h.advanceTime(3 * time.Second)
 		var writers []string

@@ -125,7 +125,7 @@ func (l *Load) addCamera(camera *cluster.Camera, sign int64) {
 	l.Total = l.Total.Add(demand, sign)
 	l.owned[camera.Owner] = l.owned[camera.Owner].Add(demand, sign)
 	l.siteCounts.add(ownerKey{camera.Owner, camera.Spec.Site}, sign)
-	if standby := cmp.Or(camera.NextStandby, camera.Standby); standby != "" {
+	if standby := cmp.Or(camera.Candidate, camera.Standby); standby != "" {
 		l.standbyCounts.add(ownerKey{camera.Owner, standby}, sign)
 		l.standbyCounts.add(ownerKey{name: standby}, sign)
 	}
