@@ -60,19 +60,3 @@ type Token struct {
 	ExpiresAt *time.Time `json:"expires_at"`
 	Token     string     `json:"token,omitempty" doc:"The secret. Only the reply to POST /tokens has it."`
 }
-
-// AuditEntry records who viewed, exported or changed what, or was refused.
-type AuditEntry struct {
-	ID      string    `json:"id"`
-	Time    time.Time `json:"time"`
-	User    string    `json:"user"`
-	TokenID string    `json:"token_id,omitempty"`
-	ViaLink bool      `json:"via_link,omitempty" doc:"The caller used a link that the user had signed."`
-	Address string    `json:"address" doc:"The caller's IP address."`
-	Gateway string    `json:"gateway"`
-	Action  string    `json:"action" doc:"The operation ID."`
-	Path    string    `json:"path"`
-	Camera  string    `json:"camera,omitempty"`
-	Status  int       `json:"status" doc:"The HTTP status of the reply."`
-	Detail  string    `json:"detail,omitempty"`
-}

@@ -15,7 +15,7 @@ const (
 // StaleAge is the age of an alert's frame above which a delivery marks the alert stale.
 const StaleAge = 10 * time.Second
 
-// Alert states, in the order in which an alert passes through them.
+// Alert states, in the order in which an alert passes through them until it is reopened.
 const (
 	AlertOpen         = "open"
 	AlertAcknowledged = "acknowledged"
@@ -37,22 +37,29 @@ type Alert struct {
 	Confidence  float64       `json:"confidence"`
 	SnapshotURL string        `json:"snapshot_url,omitempty" doc:"Path of the JPEG snapshot, if there is one."`
 	State       string        `json:"state" enum:"open,acknowledged,resolved"`
-	Updates     []AlertUpdate `json:"updates,omitempty" doc:"Oldest first."`
+	ReopenCount int           `json:"reopen_count"`
+	RaisedAt    time.Time     `json:"raised_at" doc:"When the analyzer raised the alert."`
+	SameAs      []string      `json:"same_as,omitempty" doc:"IDs of the alerts that another analyzer raised for the same entry."`
+	Updates     []AlertUpdate `json:"updates,omitempty" doc:"Oldest first, including those of the alerts in same_as."`
 }
 
-// AlertUpdate is an operator's action on an alert.
+// AlertUpdate is an operator's action on an alert and on those in its same_as. The update with the highest
+// ReopenCount, and among those the one with the latest State, decides an alert's state.
 type AlertUpdate struct {
-	AlertID string    `json:"alert_id"`
-	Camera  string    `json:"camera"`
-	State   string    `json:"state" enum:"acknowledged,resolved"`
-	Note    string    `json:"note,omitempty"`
-	User    string    `json:"user"`
-	Time    time.Time `json:"time"`
+	ID          string    `json:"id"`
+	AlertID     string    `json:"alert_id"`
+	Camera      string    `json:"camera"`
+	State       string    `json:"state" enum:"open,acknowledged,resolved"`
+	ReopenCount int       `json:"reopen_count" doc:"How often the alert had been reopened, including by this update."`
+	Note        string    `json:"note,omitempty"`
+	User        string    `json:"user"`
+	Time        time.Time `json:"time"`
 }
 
-// AlertNote is the body of POST /alerts/{alert_id}/acknowledge and /resolve.
+// AlertNote is the body of POST /alerts/{alert_id}/acknowledge, /resolve and /reopen.
 type AlertNote struct {
-	Note string `json:"note,omitempty" maxLength:"2000"`
+	Note           string `json:"note,omitempty" maxLength:"2000"`
+	IdempotencyKey string `json:"idempotency_key,omitempty" maxLength:"64" doc:"A repeated request with the same key stores no second update."`
 }
 
 // Health reports that a problem of the cluster began or ended.

@@ -27,10 +27,23 @@ type Output struct {
 type OutputStatus struct {
 	Gateway         string     `json:"gateway" doc:"The node that delivers." cbor:"gateway"`
 	DeliveredCount  uint64     `json:"delivered_count" cbor:"delivered_count"`
-	RejectedCount   uint64     `json:"rejected_count" doc:"Events that were dropped because the receiver called them invalid." cbor:"rejected_count"`
+	RejectedCount   uint64     `json:"rejected_count" doc:"All refusals since the output was created." cbor:"rejected_count"`
+	RefusedCount    uint64     `json:"refused_count" doc:"Refused events that wait to be retried or dismissed." cbor:"refused_count"`
+	PendingCount    int        `json:"pending_count" doc:"Events that are being sent or wait in memory." cbor:"pending_count"`
+	Protocol        string     `json:"protocol,omitempty" doc:"MQTT 5 or MQTT 3.1.1. Only the former reports a denied topic." cbor:"protocol,omitempty"`
 	LastDeliveredAt *time.Time `json:"last_delivered_at" cbor:"last_delivered_at"`
 	FailingSince    *time.Time `json:"failing_since" doc:"Null unless deliveries are being retried." cbor:"failing_since"`
 	LastError       string     `json:"last_error,omitempty" cbor:"last_error,omitempty"`
+}
+
+// OutputRefusal is an event that an output's receiver did not accept.
+type OutputRefusal struct {
+	ID        string    `json:"id" doc:"The ID of the message."`
+	Type      string    `json:"type"`
+	Camera    string    `json:"camera,omitempty"`
+	EventTime time.Time `json:"event_time"`
+	RefusedAt time.Time `json:"refused_at"`
+	Error     string    `json:"error"`
 }
 
 // OutputMessage is the body of a webhook request and the payload of an MQTT message.

@@ -79,6 +79,8 @@ type Camera struct {
 	AdmittedAt clock.Time       `cbor:"AdmittedAt"`
 	RemovedAt  clock.Time       `cbor:"RemovedAt"`
 	Removals   []clock.Interval `cbor:"Removals"`
+	// SiteHistory lists the sites before Spec.Site, oldest first.
+	SiteHistory []FormerSite `cbor:"SiteHistory,omitempty"`
 	// Owner is the capture node that should record the camera. It becomes the writer by opening an
 	// epoch and fencing the earlier ones; the previous writer continues until then.
 	Owner   string `cbor:"Owner"`

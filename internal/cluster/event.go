@@ -42,6 +42,15 @@ type Event struct {
 	Intrusion *Intrusion    `cbor:"Intrusion,omitempty"`
 	// Snapshot is an alert's JPEG image. It is stored apart, and is absent from feeds and queries.
 	Snapshot []byte `cbor:"Snapshot,omitempty"`
+	// Origin is set for alerts, their updates and audit entries of a camera, unless the first release stored them.
+	Origin *EventOrigin `cbor:"Origin,omitempty"`
+}
+
+// EventOrigin is the state of an event's camera at the time of the event.
+type EventOrigin struct {
+	Site       string   `cbor:"Site"`
+	CameraName string   `cbor:"CameraName,omitempty"`
+	Priority   Priority `cbor:"Priority,omitempty"`
 }
 
 // Alert reports one intrusion.
@@ -53,6 +62,14 @@ type Alert struct {
 	HasSnapshot bool       `cbor:"HasSnapshot"`
 	Node        string     `cbor:"Node"` // the capture node that raised the alert
 	RaisedAt    clock.Time `cbor:"RaisedAt"`
+	// Onset is the capture time of the object's first detection. It is zero if the object may have been
+	// there before the analyzer started. OnsetBox is the object's box at that time.
+	Onset    clock.Time `cbor:"Onset,omitempty"`
+	OnsetBox [4]float64 `cbor:"OnsetBox,omitzero"`
+	// SnapshotNodes are the record nodes to which the snapshot was sent first.
+	SnapshotNodes []string `cbor:"SnapshotNodes,omitempty"`
+	// SameAs is the ID of an alert that the first release delivered instead of this one.
+	SameAs string `cbor:"SameAs,omitempty"`
 }
 
 // Intrusion is the state at Event.Time of an intrusion that has been alerted.

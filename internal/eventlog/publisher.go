@@ -99,6 +99,23 @@ func (p *Publisher) Publish(event cluster.Event) {
 	}
 }
 
+// GetPosition returns a position at or above that of every event published so far.
+func (p *Publisher) GetPosition() clock.Time {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.position
+}
+
+// GetStoredPosition returns the position up to which every published event is stored.
+func (p *Publisher) GetStoredPosition() clock.Time {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.pending) > 0 {
+		return p.pending[0].record.Position - 1
+	}
+	return p.position
+}
+
 // PublishAlert is Publish for an alert that reports the same intrusion as any other node's alert for
 // its zone from after coversFrom until event.Time. Gateways deliver the first of them to arrive.
 func (p *Publisher) PublishAlert(event cluster.Event, coversFrom clock.Time) {

@@ -92,6 +92,9 @@ func (c *controller) admitCamera(put controlclient.CameraPut, total *admission) 
 	if !reflect.DeepEqual(normalizeSpec(camera.Spec).Zones, normalizeSpec(put.Spec).Zones) {
 		camera.DisarmedUntil = nil
 	}
+	if notFound == nil {
+		camera.SiteHistory = camera.ExtendSiteHistory(put.Spec.Site, c.clock.Now())
+	}
 	camera.Spec, *total = put.Spec, proposed
 	return result
 }
