@@ -45,7 +45,7 @@ func (l *link) sendForward(write *write, source string) {
 	write.isForwarded = true
 	l.sender.counters.Writes++
 	l.sender.counters.Forwards++
-	l.beginRequest(write.queuedAt)
+	l.health.BeginRequest(write.queuedAt)
 	request := write.member.buildRequest(KindForward)
 	request.Source, request.Sequence = source, write.entry.Sequence
 	l.sender.runtime.Call(l.node, request, func(response Response) {

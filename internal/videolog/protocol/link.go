@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/base/fairqueue"
+	"github.com/faircam/faircam/internal/base/graylist"
 )
 
 const (
@@ -37,11 +38,10 @@ type link struct {
 	generation  uint64
 
 	inFlightBytes, unsentBytes int64
-	outstandingSince           []time.Duration // when each unanswered write or ping was queued, ascending
-	unsentSince                time.Duration   // when the socket was last idle
+	unsentSince                time.Duration // when the socket was last idle
 	isPinging                  bool
 	pingedAt, nextPing         time.Duration
-	linkHealth
+	health                     *graylist.Peer
 }
 
 func (s *Sender) getLink(node string) *link {
@@ -51,6 +51,7 @@ func (s *Sender) getLink(node string) *link {
 	l := &link{sender: s, node: node, queue: fairqueue.NewScheduler[*write](fairqueue.Config{
 		Policy: s.config.Policy, Quantum: linkQuantum, Now: s.runtime.GetUptime,
 	})}
+	l.health = s.peers.AddPeer(func() bool { return l.isReachable() && !l.isSilent() })
 	s.links = append(s.links, l)
 	l.pingIfIdle()
 	return l
@@ -71,7 +72,14 @@ func (l *link) isSilent() bool {
 	return l.isPinging && l.sender.runtime.GetUptime() > max(l.pingedAt, l.nextPing)+pingTimeout
 }
 
-func (l *link) isUnused() bool { return l.memberCount == 0 && len(l.outstandingSince) == 0 }
+// closeIfUnused reports whether the link has no member and no unanswered request.
+func (l *link) closeIfUnused() bool {
+	isUnused := l.memberCount == 0 && l.health.IsIdle()
+	if isUnused {
+		l.health.Remove()
+	}
+	return isUnused
+}
 
 // pingIfIdle notices the restart of a replica that receives no writes, and the return of a failed one.
 func (l *link) pingIfIdle() {
@@ -80,23 +88,12 @@ func (l *link) pingIfIdle() {
 	}
 	generation := l.generation
 	l.isPinging, l.pingedAt = true, l.sender.runtime.GetUptime()
-	l.beginRequest(l.pingedAt)
+	l.health.BeginRequest(l.pingedAt)
 	l.sender.runtime.Call(l.node, Request{Kind: KindPing}, func(response Response) {
 		l.isPinging = false
-		l.endRequest(l.pingedAt)
+		l.health.EndRequest(l.pingedAt)
 		l.acceptResponse(generation, response)
 	})
-}
-
-// beginRequest counts the wait in the link's scheduler, which is where a lack of bandwidth shows.
-func (l *link) beginRequest(queuedAt time.Duration) {
-	index, _ := slices.BinarySearch(l.outstandingSince, queuedAt)
-	l.outstandingSince = slices.Insert(l.outstandingSince, index, queuedAt)
-}
-
-func (l *link) endRequest(queuedAt time.Duration) {
-	index := slices.Index(l.outstandingSince, queuedAt)
-	l.outstandingSince = slices.Delete(l.outstandingSince, index, index+1)
 }
 
 // acceptResponse reports whether response comes from the incarnation that its request addressed.
@@ -145,7 +142,7 @@ func (l *link) sendWrite(ticket fairqueue.Ticket[*write]) {
 	l.unsentBytes += ticket.Cost
 	l.sender.counters.Writes++
 	write := ticket.Item
-	l.beginRequest(write.queuedAt)
+	l.health.BeginRequest(write.queuedAt)
 	onSent := func() {
 		unsentSince := l.unsentSince
 		l.unsentBytes -= ticket.Cost
@@ -161,10 +158,10 @@ func (l *link) sendWrite(ticket fairqueue.Ticket[*write]) {
 }
 
 func (l *link) finishWrite(write *write, response Response) {
-	l.endRequest(write.queuedAt)
+	l.health.EndRequest(write.queuedAt)
 	if l.acceptResponse(write.generation, response) {
 		if response.Status == StatusOK {
-			l.recordLatency(write.queuedAt)
+			l.health.RecordSuccess(write.queuedAt)
 		}
 		write.applyStatus(response.Status)
 	}

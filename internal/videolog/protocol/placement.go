@@ -3,6 +3,8 @@ package protocol
 import (
 	"slices"
 	"time"
+
+	"github.com/faircam/faircam/internal/base/graylist"
 )
 
 const (
@@ -109,9 +111,9 @@ func (w *Writer) admitCopy(e *entry, candidate *link) bool {
 		wait := time.Duration(0)
 		if !write.isDurable {
 			wait = s.runtime.GetUptime() - write.queuedAt
-			longestWait = max(longestWait, wait, write.member.link.getOldestAge())
+			longestWait = max(longestWait, wait, write.member.link.health.GetOldestAge())
 		}
-		if write.isDurable || !write.member.link.isGraylisted {
+		if write.isDurable || !write.member.link.health.IsGraylisted() {
 			viableCount++
 			if wait < hedgeDelay {
 				timelyCount++
@@ -119,11 +121,11 @@ func (w *Writer) admitCopy(e *entry, candidate *link) bool {
 		}
 	}
 	switch {
-	case timelyCount >= copyCount || scaleBySlowFactor(candidate.estimateDelay()) > longestWait:
+	case timelyCount >= copyCount || graylist.ScaleBySlowFactor(candidate.health.EstimateDelay()) > longestWait:
 		return false
-	case viableCount < copyCount && (!candidate.isGraylisted || longestWait > maxSlowAge):
+	case viableCount < copyCount && (!candidate.health.IsGraylisted() || longestWait > writeLimits.MaxSlowAge):
 		return true // leaving a graylisted node is exempt from the budget
-	case s.config.DisableHedging || s.hedgeTokens < 1 || candidate.isGraylisted:
+	case s.config.DisableHedging || s.hedgeTokens < 1 || candidate.health.IsGraylisted():
 		return false
 	}
 	s.hedgeTokens--
@@ -137,9 +139,10 @@ func (w *Writer) selectMember(e *entry) (selected *member) {
 	for _, m := range w.members {
 		switch {
 		case !m.canTake(e):
-		case !m.link.isGraylisted && now >= m.failedAt+m.backoff:
+		case !m.link.health.IsGraylisted() && now >= m.failedAt+m.backoff:
 			return m
-		case selected == nil || m.backoff+m.link.estimateDelay() < selected.backoff+selected.link.estimateDelay():
+		case selected == nil ||
+			m.backoff+m.link.health.EstimateDelay() < selected.backoff+selected.link.health.EstimateDelay():
 			selected = m
 		}
 	}
@@ -155,7 +158,7 @@ func (m *member) canTake(e *entry) bool {
 func (w *Writer) probeGraylistedMembers(e *entry) {
 	for _, m := range w.members {
 		if m.link.isProbeDue() && m.canTake(e) && w.queueWrite(e, m) {
-			m.link.nextProbe = w.sender.runtime.GetUptime() + probeInterval
+			m.link.health.RecordProbe()
 			w.sender.counters.Probes++
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/fairqueue"
+	"github.com/faircam/faircam/internal/base/graylist"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
@@ -72,6 +73,7 @@ type Sender struct {
 	runtime   Runtime
 	copyCount int // CopyCount, except in the test that shows the second copy to be necessary
 	counters  Counters
+	peers     *graylist.Group
 
 	// Iteration is over slices only, which keeps the order of work deterministic.
 	writers         []*Writer
@@ -89,7 +91,7 @@ type Sender struct {
 // NewSender returns a sender without writers.
 func NewSender(config SenderConfig, runtime Runtime) *Sender {
 	return &Sender{
-		config: config, runtime: runtime, copyCount: CopyCount,
+		config: config, runtime: runtime, copyCount: CopyCount, peers: graylist.NewGroup(writeLimits, runtime.GetUptime),
 		writersByCamera: map[string]*Writer{}, hedgeTokens: minHedgeBurst,
 	}
 }
@@ -106,7 +108,7 @@ func (s *Sender) Tick() {
 	isPollDue := now >= s.nextViewPoll
 	if isPollDue {
 		s.nextViewPoll = now + viewPollInterval
-		s.links = slices.DeleteFunc(s.links, (*link).isUnused)
+		s.links = slices.DeleteFunc(s.links, (*link).closeIfUnused)
 	}
 	for _, l := range s.links {
 		l.pingIfIdle()
@@ -173,7 +175,9 @@ func (s *Sender) ListLinks() []LinkStatus {
 	var statuses []LinkStatus
 	for _, l := range s.links {
 		if l.generation > 0 || l.isSilent() {
-			statuses = append(statuses, LinkStatus{l.node, l.isReachable() && !l.isSilent(), l.isGraylisted, l.inFlightBytes})
+			statuses = append(statuses, LinkStatus{
+				l.node, l.isReachable() && !l.isSilent(), l.health.IsGraylisted(), l.inFlightBytes,
+			})
 		}
 	}
 	return statuses

@@ -133,7 +133,7 @@ func (w *Writer) getStallDuration() time.Duration {
 	// While two members complete writes of other cameras, this one only waits for its share of the links.
 	completionTimes := make([]time.Duration, CopyCount, CopyCount+len(w.members))
 	for _, m := range w.members {
-		completionTimes = append(completionTimes, m.link.lastLatencyAt)
+		completionTimes = append(completionTimes, m.link.health.GetLastSuccessTime())
 	}
 	slices.Sort(completionTimes)
 	return w.sender.runtime.GetUptime() - max(w.window[0].appendedAt, w.acknowledgedAt,
