@@ -130,8 +130,8 @@ func (m *Store) ListHeaders(_ context.Context, camera string, epoch uint32, firs
 }
 
 // ListRuns implements protocol.Store.
-func (m *Store) ListRuns(_ context.Context, camera string, epoch uint32, interval clock.Interval) ([]segment.Run,
-	error) {
+func (m *Store) ListRuns(_ context.Context, camera string, epoch uint32, interval clock.Interval,
+	limit int) ([]segment.Run, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	var runs []segment.Run
@@ -145,7 +145,7 @@ func (m *Store) ListRuns(_ context.Context, camera string, epoch uint32, interva
 	for len(runs) > 1 && runs[len(runs)-2].Start >= interval.End {
 		runs = runs[:len(runs)-1]
 	}
-	return runs, nil
+	return runs[:min(len(runs), limit)], nil
 }
 
 // GetHorizon implements protocol.Store.

@@ -27,8 +27,8 @@ type Store interface {
 	// ListHeaders returns, in order, the first limit headers from firstSequence that overlap interval.
 	ListHeaders(ctx context.Context, camera string, epoch uint32, firstSequence uint64, interval clock.Interval,
 		limit int) ([]segment.Header, error)
-	// ListRuns returns, in order, the runs that overlap interval and the nearest one on either side.
-	ListRuns(ctx context.Context, camera string, epoch uint32, interval clock.Interval) ([]segment.Run, error)
+	// ListRuns returns, in order, the first limit of the runs that overlap interval and the nearest one on either side.
+	ListRuns(ctx context.Context, camera string, epoch uint32, interval clock.Interval, limit int) ([]segment.Run, error)
 	// GetHorizon returns the newest run of the camera that was deleted on purpose, and why.
 	GetHorizon(camera string) (segment.Run, cluster.GapCause)
 }

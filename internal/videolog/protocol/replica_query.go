@@ -91,7 +91,7 @@ func (r *Replica) recordCopy(header segment.Header) {
 // readStoredWatermark returns the watermark in the header of the epoch's last local segment.
 func (r *Replica) readStoredWatermark(ctx context.Context, request Request) (Watermark, error) {
 	runs, err := r.config.Store.ListRuns(ctx, request.Camera, request.Epoch,
-		clock.Interval{Start: clock.MaxTime, End: clock.MaxTime})
+		clock.Interval{Start: clock.MaxTime, End: clock.MaxTime}, 1)
 	if err != nil || len(runs) == 0 {
 		return Watermark{}, err
 	}
@@ -106,7 +106,8 @@ func (r *Replica) listSegments(ctx context.Context, request Request) Response {
 	response := Response{Status: StatusOK}
 	var err error
 	// The order of the three reads makes the headers cover the runs, and the horizon cover any deletion.
-	if response.Runs, err = r.config.Store.ListRuns(ctx, request.Camera, request.Epoch, request.Interval); err != nil {
+	if response.Runs, err = r.config.Store.ListRuns(ctx, request.Camera, request.Epoch, request.Interval,
+		MaxListedRuns+1); err != nil {
 		return describeFailure(err)
 	}
 	if len(response.Runs) > MaxListedRuns {

@@ -134,7 +134,7 @@ func (f *fixture) recordRange(first, last uint64, size int, cameras ...string) {
 }
 
 func (f *fixture) listAllRuns(camera string) []segment.Run {
-	runs, err := f.ListRuns(f.t.Context(), camera, testEpoch, allTime)
+	runs, err := f.ListRuns(f.t.Context(), camera, testEpoch, allTime, math.MaxInt)
 	require.NoError(f.t, err)
 	return runs
 }

@@ -3,6 +3,7 @@ package volume
 import (
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -104,7 +105,8 @@ func queryCameraDay(b *testing.B, store *Store, feed, second int) {
 	}
 	var covered time.Duration
 	for epoch := range uint32(2) {
-		runs, err := store.ListRuns(b.Context(), getFeedName(feed), uint32(second/secondsPerDay+1)+epoch, interval)
+		runs, err := store.ListRuns(b.Context(), getFeedName(feed), uint32(second/secondsPerDay+1)+epoch, interval,
+			math.MaxInt)
 		require.NoError(b, err)
 		for _, run := range runs {
 			covered += max(min(run.End, interval.End).Sub(max(run.Start, interval.Start)), 0)

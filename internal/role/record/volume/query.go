@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sort"
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/videolog/segment"
@@ -60,9 +59,9 @@ func appendRun(runs []segment.Run, next segment.Run) []segment.Run {
 
 // ListRuns returns, in ascending order, the runs of an epoch that overlap interval, and the nearest
 // run on each side. Runs are not clipped to interval, but the first and last can be shorter than
-// what is stored. It answers from memory and never fails.
-func (s *Store) ListRuns(_ context.Context, camera string, epoch uint32, interval clock.Interval) ([]segment.Run,
-	error) {
+// what is stored. It returns only the first limit of them. It answers from memory and never fails.
+func (s *Store) ListRuns(_ context.Context, camera string, epoch uint32, interval clock.Interval,
+	limit int) ([]segment.Run, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	t := s.streams[streamKey{camera, epoch}]
@@ -74,12 +73,14 @@ func (s *Store) ListRuns(_ context.Context, camera string, epoch uint32, interva
 	for _, e := range t.extents[t.seekPredecessor(t.seekPredecessor(t.countStartingBefore(interval.Start))):] {
 		isPastInterval := e.start >= interval.End && (len(runs) == 0 || e.first > runs[len(runs)-1].Last)
 		runs = appendRun(runs, e.getRun())
-		if isPastInterval {
+		if len(runs) > 1 && runs[1].End <= interval.Start {
+			runs = runs[1:] // Only the nearest run before interval is returned.
+		}
+		if isPastInterval || len(runs) > limit {
 			break
 		}
 	}
-	firstOverlapping := sort.Search(len(runs), func(index int) bool { return runs[index].End > interval.Start })
-	return runs[max(firstOverlapping-1, 0):], nil
+	return runs[:min(len(runs), limit)], nil
 }
 
 // ListHeaders returns, in ascending order and without duplicates, the first limit headers of an epoch

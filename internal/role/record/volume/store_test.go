@@ -2,6 +2,7 @@ package volume
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -156,7 +157,7 @@ func TestQueriesMatchAModelUnderHolesReorderingAndDuplicates(t *testing.T) {
 
 func compareQueries(t *testing.T, f *fixture, model []segment.Run, interval clock.Interval, firstSequence uint64,
 	limit int) {
-	runs, err := f.ListRuns(t.Context(), "a", testEpoch, interval)
+	runs, err := f.ListRuns(t.Context(), "a", testEpoch, interval, math.MaxInt)
 	require.NoError(t, err)
 	require.Equal(t, selectRuns(model, interval), selectRuns(expandRuns(runs), interval), "interval %v", interval)
 
