@@ -65,15 +65,16 @@ type Repair struct {
 
 // Node is one process of the cluster. Only the section of its role is set.
 type Node struct {
-	Name    string       `json:"name"`
-	Role    string       `json:"role"`
-	Machine string       `json:"machine"`
-	Address string       `json:"address"`
-	State   string       `json:"state" doc:"active, draining, decommissioning or removed."`
-	Alive   bool         `json:"alive"`
-	Capture *CaptureNode `json:"capture,omitempty"`
-	Record  *RecordNode  `json:"record,omitempty"`
-	Detect  *DetectNode  `json:"detect,omitempty"`
+	Name          string       `json:"name"`
+	Role          string       `json:"role"`
+	Machine       string       `json:"machine"`
+	FailureDomain string       `json:"failure_domain,omitempty" doc:"Rack or room of the machine, if one is named."`
+	Address       string       `json:"address"`
+	State         string       `json:"state" doc:"active, draining, decommissioning or removed."`
+	Alive         bool         `json:"alive"`
+	Capture       *CaptureNode `json:"capture,omitempty"`
+	Record        *RecordNode  `json:"record,omitempty"`
+	Detect        *DetectNode  `json:"detect,omitempty"`
 	// CameraCount is the number of cameras that the node captures or takes writes for. A draining
 	// node may be stopped once it is zero.
 	CameraCount int `json:"camera_count"`

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
@@ -31,9 +32,11 @@ const (
 
 // Node is the durable registration of a process.
 type Node struct {
-	Name     string    `cbor:"Name"`
-	Role     Role      `cbor:"Role"`
-	Machine  string    `cbor:"Machine"` // failure domain
+	Name    string `cbor:"Name"`
+	Role    Role   `cbor:"Role"`
+	Machine string `cbor:"Machine"`
+	// Domain names the rack or room of the machine. It is empty if the machine is its own failure domain.
+	Domain   string    `cbor:"Domain,omitempty"`
 	Address  string    `cbor:"Address"` // host:port of the node's RPC listener
 	State    NodeState `cbor:"State"`
 	Capacity Capacity  `cbor:"Capacity"`
@@ -49,9 +52,12 @@ type Node struct {
 // IsAvailable reports whether the node is up and takes new work.
 func (n Node) IsAvailable() bool { return n.State == NodeActive && n.DownSince == 0 }
 
+// GetFailureDomain returns a name that is equal for nodes that one rack's or one machine's failure stops together.
+func (n Node) GetFailureDomain() string { return cmp.Or(n.Domain, n.Machine) }
+
 // HasRegistration reports whether the fields that a node declares about itself equal those of other.
 func (n Node) HasRegistration(other Node) bool {
-	return n.Role == other.Role && n.Machine == other.Machine && n.Address == other.Address &&
+	return n.Role == other.Role && n.Machine == other.Machine && n.Domain == other.Domain && n.Address == other.Address &&
 		n.Capacity == other.Capacity && n.Settings == other.Settings
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/enrollment"
+	"github.com/faircam/faircam/internal/cluster/node"
 )
 
 // A node's ports are its RPC port plus these offsets.
@@ -35,15 +36,16 @@ var rpcPortOffsets = map[cluster.Role]int{
 
 // MachineOptions are the flags that describe the machine being installed.
 type MachineOptions struct {
-	Layout   `embed:""`
-	Machine  string        `placeholder:"NAME" help:"Name of this machine, unique in the cluster. Its nodes are named NAME-ROLE. Default: the host name."`
-	Address  string        `placeholder:"HOST" help:"IP address or DNS name at which the other machines reach this one. Default: the address on the route to the control node, or this machine's only one."`
-	APIHost  []string      `name:"api-host" placeholder:"HOST" help:"Further DNS name or IP address for the gateway's HTTPS certificate."`
-	Disk     []string      `type:"path" placeholder:"DIR" help:"Directory for a record node's video. Repeat it for each disk. Default: in the data directory."`
-	Set      []string      `sep:"none" placeholder:"[ROLE.]FLAG=VALUE" help:"Flag of 'faircam node' for the configuration of one role or of all, such as record.disk-quota=40TB. Repeatable."`
-	BasePort int           `default:"7300" help:"RPC port of control. Capture, record, detect and gateway use 10, 20, 30 and 40 more. Metrics are at RPC + 1, control's peers and joins at + 2 and + 3, and the API at the gateway's + 3."`
-	NoStart  bool          `help:"Only write the files. 'faircam start' starts the nodes later."`
-	Timeout  time.Duration `default:"2m" help:"How long to wait for the control nodes, and for this machine's nodes to be ready."`
+	Layout        `embed:""`
+	Machine       string             `placeholder:"NAME" help:"Name of this machine, unique in the cluster. Its nodes are named NAME-ROLE. Default: the host name."`
+	FailureDomain node.FailureDomain `placeholder:"NAME" help:"Rack or room of this machine. The two copies of a segment go to different ones. Default: the installed value, or else the machine is its own."`
+	Address       string             `placeholder:"HOST" help:"IP address or DNS name at which the other machines reach this one. Default: the address on the route to the control node, or this machine's only one."`
+	APIHost       []string           `name:"api-host" placeholder:"HOST" help:"Further DNS name or IP address for the gateway's HTTPS certificate."`
+	Disk          []string           `type:"path" placeholder:"DIR" help:"Directory for a record node's video. Repeat it for each disk. Default: in the data directory."`
+	Set           []string           `sep:"none" placeholder:"[ROLE.]FLAG=VALUE" help:"Flag of 'faircam node' for the configuration of one role or of all, such as record.disk-quota=40TB. Repeatable."`
+	BasePort      int                `default:"7300" help:"RPC port of control. Capture, record, detect and gateway use 10, 20, 30 and 40 more. Metrics are at RPC + 1, control's peers and joins at + 2 and + 3, and the API at the gateway's + 3."`
+	NoStart       bool               `help:"Only write the files. 'faircam start' starts the nodes later."`
+	Timeout       time.Duration      `default:"2m" help:"How long to wait for the control nodes, and for this machine's nodes to be ready."`
 
 	roles    []cluster.Role
 	settings []setting
@@ -87,6 +89,7 @@ func (o *MachineOptions) adoptInstalledIdentity() error {
 		}
 		host, _, _ := net.SplitHostPort(config.getValue("advertise"))
 		o.Address = cmp.Or(o.Address, host)
+		o.FailureDomain = cmp.Or(o.FailureDomain, node.FailureDomain(config.getValue("failure-domain")))
 		installed := config.getValue("machine")
 		o.Machine = cmp.Or(o.Machine, installed)
 		if o.Machine != installed {
@@ -117,6 +120,9 @@ func (o *MachineOptions) buildConfig(role cluster.Role, membership enrollment.Me
 		"data-dir": filepath.Join(o.getDataRoot(), string(role)), "credentials": o.getCredentialsPath(role),
 		"listen": o.buildAddress(listenHost, role, 0), "advertise": o.buildAddress(o.Address, role, 0),
 		"metrics-listen": o.buildAddress(listenHost, role, metricsPortOffset), "control": membership.ControlAddresses,
+	}
+	if o.FailureDomain != "" {
+		config["failure-domain"] = string(o.FailureDomain)
 	}
 	switch {
 	case role == cluster.RoleControl:

@@ -62,7 +62,7 @@ func (c *Cluster) addNode(spec NodeSpec) error {
 	}
 	node := &Node{
 		Name: spec.Name, Role: spec.Role, Machine: cmp.Or(spec.Machine, spec.Name), environment: spec.Environment,
-		DataDir: filepath.Join(c.options.DataDir, spec.Name),
+		FailureDomain: spec.FailureDomain, DataDir: filepath.Join(c.options.DataDir, spec.Name),
 		LogPath: filepath.Join(c.options.DataDir, "logs", spec.Name+".log"),
 		Address: allocate("rpc"), MetricsURL: "http://" + allocate("metrics"),
 	}
@@ -125,6 +125,9 @@ func (c *Cluster) buildCommand(node *Node) []string {
 	addFlag("role", node.Role)
 	addFlag("name", node.Name)
 	addFlag("machine", node.Machine)
+	if node.FailureDomain != "" {
+		addFlag("failure-domain", node.FailureDomain)
+	}
 	addFlag("data-dir", node.DataDir)
 	addFlag("credentials", c.getCredentialsPath(node))
 	addFlag("listen", node.Address)

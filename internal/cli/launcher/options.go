@@ -11,11 +11,12 @@ import (
 
 // NodeSpec declares one node.
 type NodeSpec struct {
-	Name        string
-	Role        cluster.Role
-	Machine     string   // default: Name
-	Args        []string // more flags of `faircam node`
-	Environment []string // more KEY=value pairs
+	Name          string
+	Role          cluster.Role
+	Machine       string   // default: Name
+	FailureDomain string   // default: none
+	Args          []string // more flags of `faircam node`
+	Environment   []string // more KEY=value pairs
 }
 
 // Options configures Start.

@@ -23,15 +23,16 @@ const (
 
 // Node is one process of a Cluster.
 type Node struct {
-	Name       string       `json:"name"`
-	Role       cluster.Role `json:"role"`
-	Machine    string       `json:"machine"`
-	DataDir    string       `json:"data_dir"`
-	LogPath    string       `json:"log_file"`
-	Address    string       `json:"address"`           // RPC
-	MetricsURL string       `json:"metrics_url"`       // base of /metrics, /healthz and /readyz
-	APIURL     string       `json:"api_url,omitempty"` // gateways only
-	Command    []string     `json:"command"`
+	Name          string       `json:"name"`
+	Role          cluster.Role `json:"role"`
+	Machine       string       `json:"machine"`
+	FailureDomain string       `json:"failure_domain,omitempty"`
+	DataDir       string       `json:"data_dir"`
+	LogPath       string       `json:"log_file"`
+	Address       string       `json:"address"`           // RPC
+	MetricsURL    string       `json:"metrics_url"`       // base of /metrics, /healthz and /readyz
+	APIURL        string       `json:"api_url,omitempty"` // gateways only
+	Command       []string     `json:"command"`
 
 	roleAddress string // a control node's peer address or a gateway's API address
 	environment []string

@@ -3,7 +3,9 @@ package node
 import (
 	"fmt"
 	"math"
+	"regexp"
 	"strconv"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 
@@ -13,18 +15,19 @@ import (
 
 // Config holds the settings that every role has. All roles' flags share one namespace.
 type Config struct {
-	Role          cluster.Role `required:"" enum:"control,capture,record,detect,gateway" help:"Role of this node: ${enum}."`
-	Name          string       `required:"" help:"Node name, as in its credentials."`
-	Machine       string       `help:"Failure domain. Two copies never share one. Default: the host name."`
-	DataDir       string       `required:"" type:"path" help:"Directory for this node's state."`
-	Credentials   string       `required:"" type:"path" help:"Credentials file of this node."`
-	Listen        string       `default:"127.0.0.1:0" help:"Address for traffic between nodes."`
-	Advertise     string       `help:"Address at which other nodes reach --listen. Default: --listen."`
-	MetricsListen string       `default:"127.0.0.1:0" help:"Address for /metrics, /healthz and /readyz."`
-	Control       []string     `help:"Advertised addresses of the control nodes."`
-	Cores         float64      `help:"CPU cores that admission counts for this node. Default: all that the process may use."`
-	NetworkMbps   float64      `default:"10000" help:"Network bandwidth that admission counts, in Mbit/s each way."`
-	LogLevel      string       `default:"info" enum:"debug,info,warn,error" help:"Lowest logged level: ${enum}."`
+	Role          cluster.Role  `required:"" enum:"control,capture,record,detect,gateway" help:"Role of this node: ${enum}."`
+	Name          string        `required:"" help:"Node name, as in its credentials."`
+	Machine       string        `help:"Name of this machine. Two copies never share one. Default: the host name."`
+	FailureDomain FailureDomain `placeholder:"NAME" help:"Rack or room of this machine. The two copies of a segment go to different ones. Default: the machine is its own."`
+	DataDir       string        `required:"" type:"path" help:"Directory for this node's state."`
+	Credentials   string        `required:"" type:"path" help:"Credentials file of this node."`
+	Listen        string        `default:"127.0.0.1:0" help:"Address for traffic between nodes."`
+	Advertise     string        `help:"Address at which other nodes reach --listen. Default: --listen."`
+	MetricsListen string        `default:"127.0.0.1:0" help:"Address for /metrics, /healthz and /readyz."`
+	Control       []string      `help:"Advertised addresses of the control nodes."`
+	Cores         float64       `help:"CPU cores that admission counts for this node. Default: all that the process may use."`
+	NetworkMbps   float64       `default:"10000" help:"Network bandwidth that admission counts, in Mbit/s each way."`
+	LogLevel      string        `default:"info" enum:"debug,info,warn,error" help:"Lowest logged level: ${enum}."`
 
 	Scheduler            fairqueue.Policy `group:"Testing" default:"drr" enum:"drr,fifo" help:"Scheduling policy. fifo is the experimental control and has no isolation."`
 	Work                 Work             `kong:"-" json:"-"` // performs CostScale times the reference costs; nil for none
@@ -36,6 +39,22 @@ type Config struct {
 
 // IsFIFO reports whether the node runs the experimental control policy.
 func (c Config) IsFIFO() bool { return c.Scheduler == fairqueue.FIFO }
+
+// FailureDomain is the value of --failure-domain.
+type FailureDomain string
+
+var failureDomainPattern = regexp.MustCompile(`^[a-z0-9._-]{0,63}$`)
+
+// UnmarshalText implements encoding.TextUnmarshaler. It converts text to lower case, so that two spellings
+// of one rack's name do not count as two racks.
+func (d *FailureDomain) UnmarshalText(text []byte) error {
+	name := strings.ToLower(string(text))
+	if !failureDomainPattern.MatchString(name) {
+		return fmt.Errorf("failure domain %q is invalid: use at most 63 letters, digits, dots, dashes and underscores", text)
+	}
+	*d = FailureDomain(name)
+	return nil
+}
 
 // ByteSize is a flag or YAML value such as "40GB" or "512MiB".
 type ByteSize int64

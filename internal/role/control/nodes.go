@@ -14,6 +14,7 @@ func (c *controller) reconcileNodes() {
 		node := stored
 		if registration := health.registration; registration != nil {
 			node.Name, node.Role, node.Machine = name, registration.Role, registration.Machine
+			node.Domain = registration.Domain
 			node.Address, node.Capacity, node.Settings = registration.Address, registration.Capacity, registration.Settings
 		}
 		if !exists {

@@ -23,8 +23,8 @@ func convertStatus(report controlclient.Status, now clock.Time) api.Status {
 		node := &status.Nodes[index]
 		*node = api.Node{
 			Name: reported.Node.Name, Role: string(reported.Node.Role), Machine: reported.Node.Machine,
-			Address: reported.Node.Address,
-			State:   string(reported.Node.State), Alive: reported.Alive, CameraCount: reported.CameraCount,
+			FailureDomain: reported.Node.Domain, Address: reported.Node.Address,
+			State: string(reported.Node.State), Alive: reported.Alive, CameraCount: reported.CameraCount,
 		}
 		if reported.Alive && reported.Node.State != cluster.NodeRemoved {
 			node.Capture = addCaptureReport(&status, reported.Report)
