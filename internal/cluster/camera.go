@@ -100,6 +100,10 @@ type Camera struct {
 	// it has expired.
 	ExpiredBefore clock.Time `cbor:"ExpiredBefore"`
 	Holds         []Hold     `cbor:"Holds"`
+	// ReleasedHolds has the IDs of the latest released holds, so that no older copy of the state revives them.
+	ReleasedHolds []string `cbor:"ReleasedHolds,omitempty"`
+	// Losses is ordered and disjoint, and outlives the epochs of the lost video.
+	Losses []Loss `cbor:"Losses,omitempty"`
 	// DisarmedUntil maps a zone index to the time until which it raises no alerts.
 	DisarmedUntil map[int]clock.Time `cbor:"DisarmedUntil"`
 }
@@ -157,15 +161,6 @@ type Seal struct {
 	// ExtendableUntil is non-zero while the seal is provisional: an unreachable record node may hold
 	// acknowledged segments after End, up to this time. A final seal in that range replaces it once.
 	ExtendableUntil clock.Time `cbor:"5,keyasint,omitempty"`
-}
-
-// Hold keeps an interval of a camera's video past retention.
-type Hold struct {
-	ID        string         `cbor:"ID"`
-	Interval  clock.Interval `cbor:"Interval"`
-	Reason    string         `cbor:"Reason"`
-	CreatedBy string         `cbor:"CreatedBy"`
-	CreatedAt clock.Time     `cbor:"CreatedAt"`
 }
 
 // FindPredecessor returns the latest owner of an unsealed epoch other than nodeName. It may still be writing the log.

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
 )
@@ -70,12 +69,9 @@ type Capacity struct {
 	DiskBytesPerSecond    float64 `cbor:"DiskBytesPerSecond"`   // record
 	DiskBytes             int64   `cbor:"DiskBytes"`            // record
 	FramesPerSecond       float64 `cbor:"FramesPerSecond"`      // detect
-}
-
-// Settings are cluster-wide.
-type Settings struct {
-	// Retention is how long video is kept. Zero keeps whatever the disks hold.
-	Retention time.Duration `cbor:"Retention"`
+	// IsFull is true while a record node has neither free nor expired space. It then refuses repair writes, and
+	// refuses live writes unless too few other members of their nodeset have space.
+	IsFull bool `cbor:"IsFull,omitempty"`
 }
 
 // NodeReport is the volatile status that a node sends with each heartbeat. Only the section

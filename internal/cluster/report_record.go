@@ -10,10 +10,20 @@ import (
 type RecordReport struct {
 	UsedBytes     int64 `cbor:"UsedBytes"`
 	CapacityBytes int64 `cbor:"CapacityBytes"`
+	// AvailableBytes is the free and expired space of the working disks: what repair can write without an eviction.
+	AvailableBytes int64 `cbor:"AvailableBytes,omitempty"`
 	// HeldBytes is the part of UsedBytes that remains only because of legal holds.
 	HeldBytes int64 `cbor:"HeldBytes"`
 	// OldestVideo is the earliest capture time outside HeldBytes, or zero when it is unknown.
 	OldestVideo clock.Time `cbor:"OldestVideo"`
+	// NewestVideo is the latest capture time on the node's disks. The cluster clock is never set below it.
+	NewestVideo clock.Time `cbor:"NewestVideo,omitempty"`
+	// Usage divides the video outside HeldBytes by age, oldest first.
+	Usage []UsageBucket `cbor:"Usage,omitempty"`
+	// StoredRevision is the revision of the control state that the node enforces and has fsynced on its disks.
+	StoredRevision int64 `cbor:"StoredRevision,omitempty"`
+	// RemovalCount rises whenever copies leave the node for a reason other than expiry.
+	RemovalCount int64 `cbor:"RemovalCount,omitempty"`
 	// SyncLatency is the commit time of the slowest disk.
 	SyncLatency time.Duration `cbor:"SyncLatency"`
 	// IsSaturated is true while a disk has no spare write bandwidth, whatever the node's Capacity says.
@@ -22,6 +32,12 @@ type RecordReport struct {
 	MeasuresBandwidth bool         `cbor:"MeasuresBandwidth,omitempty"`
 	Alarms            []string     `cbor:"Alarms"`
 	Repair            RepairReport `cbor:"Repair"`
+}
+
+// UsageBucket is the size of the volumes that end after the previous bucket's End, and at or before its own.
+type UsageBucket struct {
+	End   clock.Time `cbor:"1,keyasint"`
+	Bytes int64      `cbor:"2,keyasint"`
 }
 
 // RepairReport is one record node's part of the cluster's repair. Each segment is counted by one node,

@@ -39,6 +39,7 @@ func summarizeDisks(disks []volume.DiskStatus) (report cluster.RecordReport) {
 	for _, disk := range disks {
 		report.UsedBytes += disk.UsedBytes
 		report.CapacityBytes += disk.LimitBytes
+		report.AvailableBytes += max(disk.CapacityBytes-disk.UsedBytes, 0)
 		report.HeldBytes += disk.HeldBytes
 		report.SyncLatency = max(report.SyncLatency, disk.CommitLatency)
 		report.IsSaturated = report.IsSaturated || disk.IsSaturated
