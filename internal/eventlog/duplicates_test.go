@@ -10,6 +10,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
 	"github.com/faircam/faircam/internal/testutil/nodetest"
 )
@@ -21,6 +22,7 @@ func TestSilentNodeDoesNotDelayEachReplacementLookup(t *testing.T) {
 		for _, name := range []string{"running", "silent"} {
 			nodes = append(nodes, cluster.Node{Name: name, Machine: name, Address: name})
 			getMethod.Handle(network.NewEnv(t, name, cluster.RoleRecord).Server,
+				rpc.FromCapture.Or(rpc.FromRecord).Or(rpc.FromGateway),
 				func(ctx context.Context, request getRequest) (readResponse, error) {
 					if name == "silent" {
 						<-ctx.Done()

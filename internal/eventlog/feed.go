@@ -11,6 +11,7 @@ import (
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/cluster/rpc"
 )
 
 const (
@@ -77,7 +78,7 @@ func NewFeed(env *node.Env, membership Membership) *Feed {
 	f.group.Go(f.runBackfill)
 	f.group.Go(f.runWriteBack)
 	f.group.Go(f.runRelay)
-	relayMethod.Handle(env.Server, f.handleRelay)
+	relayMethod.Handle(env.Server, rpc.FromGateway, f.handleRelay)
 	serveTransientRelay(f.ctx, env, membership)
 	return f
 }

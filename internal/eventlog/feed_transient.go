@@ -14,6 +14,7 @@ import (
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/cluster/rpc"
 )
 
 // maxRelayAttemptsPerSecond bounds all routes of a feed. Each attempt costs up to six TLS handshakes, and an
@@ -111,7 +112,7 @@ func (f *Feed) sampleRecordAddresses() (addresses []string) {
 
 // serveTransientRelay forwards the stream of any capture node in membership, until lifetime ends.
 func serveTransientRelay(lifetime context.Context, env *node.Env, membership Membership) {
-	transientRelayStream.Handle(env.Server,
+	transientRelayStream.Handle(env.Server, rpc.FromGateway,
 		func(ctx context.Context, request transientRelayRequest, send func([]cluster.Event) error) error {
 			source, found := findNode(membership.ListNodes(cluster.RoleCapture), request.Source)
 			if !found {

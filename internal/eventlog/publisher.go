@@ -14,6 +14,7 @@ import (
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/cluster/rpc"
 )
 
 const (
@@ -84,9 +85,9 @@ func NewPublisher(env *node.Env, membership Membership) *Publisher {
 		p.group.Go(p.runWriter)
 	}
 	p.group.Go(p.runProvisionalWriter)
-	resumableStream.Handle(env.Server, p.serveResumable)
-	transientStream.Handle(env.Server, p.serveTransient)
-	selectCamerasMethod.Handle(env.Server, p.handleSelect)
+	resumableStream.Handle(env.Server, rpc.FromGateway, p.serveResumable)
+	transientStream.Handle(env.Server, rpc.FromGateway, p.serveTransient)
+	selectCamerasMethod.Handle(env.Server, rpc.FromGateway, p.handleSelect)
 	return p
 }
 

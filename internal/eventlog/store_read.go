@@ -20,15 +20,16 @@ var recordDecoder, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode()
 
 func handleRead[Request any](s *Store, method rpc.Method[Request, readResponse],
 	read func(Request) (readResponse, error)) {
-	method.Handle(s.env.Server, func(_ context.Context, request Request) (response readResponse, err error) {
-		restoring := s.restoring.Load()
-		err = s.database.runOperation(func() error {
-			response, err = read(request)
-			return err
+	method.Handle(s.env.Server, rpc.FromCapture.Or(rpc.FromRecord).Or(rpc.FromGateway),
+		func(_ context.Context, request Request) (response readResponse, err error) {
+			restoring := s.restoring.Load()
+			err = s.database.runOperation(func() error {
+				response, err = read(request)
+				return err
+			})
+			response.Restoring = restoring
+			return response, err
 		})
-		response.Restoring = restoring
-		return response, err
-	})
 }
 
 // pageBuilder keeps the first records of several sorted ranges.

@@ -143,15 +143,13 @@ func (c *Client) serveProbes() {
 	if c.options.ListSilentCameras == nil || c.options.ProbeCamera == nil {
 		return
 	}
-	ListSilentCamerasMethod.Handle(c.env.Server, func(context.Context, rpc.Empty) ([]string, error) {
+	ListSilentCamerasMethod.Handle(c.env.Server, rpc.FromControl, func(context.Context, rpc.Empty) ([]string, error) {
 		return c.options.ListSilentCameras(), nil
 	})
-	ProbeCameraMethod.Handle(c.env.Server, func(ctx context.Context, spec cluster.CameraSpec) (bool, error) {
-		if role := rpc.GetPeer(ctx).Role; role != cluster.RoleControl {
-			return false, ErrInvalid.WithMessage("a %s node may not request a probe", role)
-		}
-		ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
-		defer cancel()
-		return c.options.ProbeCamera(ctx, spec) == nil, nil
-	})
+	ProbeCameraMethod.Handle(c.env.Server, rpc.FromControl,
+		func(ctx context.Context, spec cluster.CameraSpec) (bool, error) {
+			ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
+			defer cancel()
+			return c.options.ProbeCamera(ctx, spec) == nil, nil
+		})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
 	"github.com/faircam/faircam/internal/testutil/nodetest"
 )
@@ -22,9 +23,10 @@ func startHeartbeats(t *testing.T, options Options, handle func(ctx context.Cont
 	for index := range 5 {
 		control := network.NewEnv(t, fmt.Sprint("control-", index), cluster.RoleControl)
 		env.Config.Control = append(env.Config.Control, control.Config.Advertise)
-		HeartbeatMethod.Handle(control.Server, func(ctx context.Context, _ Heartbeat) (HeartbeatReply, error) {
-			return HeartbeatReply{Time: control.Clock.Now()}, handle(ctx, index)
-		})
+		HeartbeatMethod.Handle(control.Server, rpc.FromAnyRole,
+			func(ctx context.Context, _ Heartbeat) (HeartbeatReply, error) {
+				return HeartbeatReply{Time: control.Clock.Now()}, handle(ctx, index)
+			})
 	}
 	client := &Client{
 		env: env, options: options, role: cluster.RoleCapture, view: newView(),

@@ -18,10 +18,11 @@ func RegisterFault[Parameters any](env *Env, name string, apply func(Parameters)
 	if !env.Config.EnableFaultInjection {
 		return
 	}
-	getFaultMethod[Parameters](name).Handle(env.Server, func(_ context.Context, parameters Parameters) (rpc.Empty, error) {
-		env.Logger.Warn("fault injected", "fault", name, "parameters", parameters)
-		return rpc.Empty{}, apply(parameters)
-	})
+	getFaultMethod[Parameters](name).Handle(env.Server, rpc.FromControl,
+		func(_ context.Context, parameters Parameters) (rpc.Empty, error) {
+			env.Logger.Warn("fault injected", "fault", name, "parameters", parameters)
+			return rpc.Empty{}, apply(parameters)
+		})
 }
 
 // InjectFault applies a registered fault on the node at address. parameters is the fault's struct,

@@ -35,7 +35,7 @@ func BenchmarkSegmentTransport(b *testing.B) {
 	b.Run("grpc_cbor", func(b *testing.B) {
 		const writeSegment Method[[]byte, Empty] = "test.v1/WriteSegment"
 		server, client := startServer(b, nil)
-		writeSegment.Handle(server, func(context.Context, []byte) (Empty, error) { return Empty{}, nil })
+		writeSegment.Handle(server, FromAnyRole, func(context.Context, []byte) (Empty, error) { return Empty{}, nil })
 		measureTransport(b, func() {}, func() error {
 			_, err := writeSegment.Call(b.Context(), client, server.Address(), body)
 			return err
@@ -89,7 +89,7 @@ func measureTransport(b *testing.B, prepareSegment func(), sendCopy func() error
 
 func openAnsweredConnection(b *testing.B, afterFrame func(*FrameConn) error) *FrameConn {
 	server, client := startServer(b, nil)
-	echoProtocol.Handle(server, func(_ context.Context, conn *FrameConn) {
+	echoProtocol.Handle(server, FromAnyRole, func(_ context.Context, conn *FrameConn) {
 		for err := error(nil); readAnswer(conn, err) == nil && afterFrame(conn) == nil; {
 			err = conn.WriteFrame(0)
 		}

@@ -26,9 +26,13 @@ const (
 type Protocol string
 
 // Handle registers the handler of incoming connections. The connection is closed when the handler
-// returns or ctx ends. Until then, connections are closed at once.
-func (p Protocol) Handle(server *Server, handler func(ctx context.Context, conn *FrameConn)) {
-	server.protocols.Store(string(p), handler)
+// returns or ctx ends. Until then, connections are closed at once, as are those of roles outside callers.
+func (p Protocol) Handle(server *Server, callers Callers, handler func(ctx context.Context, conn *FrameConn)) {
+	server.protocols.Store(string(p), func(ctx context.Context, conn *FrameConn) {
+		if callers.authorize(conn.Peer(), string(p)) == nil {
+			handler(ctx, conn)
+		}
+	})
 }
 
 // Dial opens a dedicated connection. ctx bounds only the dial and the handshake.

@@ -23,8 +23,9 @@ type Empty struct{}
 type Method[Request, Response any] string
 
 // Handle registers the method's handler. Until then, callers get codes.Unavailable.
-func (m Method[Request, Response]) Handle(server *Server, handler func(context.Context, Request) (Response, error)) {
-	Stream[Request, Response](m).Handle(server,
+func (m Method[Request, Response]) Handle(server *Server, callers Callers,
+	handler func(context.Context, Request) (Response, error)) {
+	Stream[Request, Response](m).Handle(server, callers,
 		func(ctx context.Context, request Request, send func(Response) error) error {
 			response, err := handler(ctx, request)
 			if err != nil {
@@ -52,9 +53,12 @@ type Stream[Request, Item any] string
 
 // Handle registers the stream's handler. send blocks when the receiver is slow, and must not be
 // called concurrently.
-func (s Stream[Request, Item]) Handle(server *Server,
+func (s Stream[Request, Item]) Handle(server *Server, callers Callers,
 	handler func(ctx context.Context, request Request, send func(Item) error) error) {
 	server.methods.Store("/"+string(s), func(stream grpc.ServerStream) error {
+		if err := callers.authorize(GetPeer(stream.Context()), string(s)); err != nil {
+			return err
+		}
 		var request Request
 		if err := stream.RecvMsg(&request); err != nil {
 			return err

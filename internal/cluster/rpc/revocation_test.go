@@ -26,8 +26,8 @@ func TestRevocationClosesAndRefusesConnections(t *testing.T) {
 			other := network.NewEnv(t, "other", cluster.RoleCapture).Client
 			clone := caller.Clone()
 			defer clone.Close()
-			ping.Handle(server, func(context.Context, rpc.Empty) (rpc.Empty, error) { return rpc.Empty{}, nil })
-			idle.Handle(server, func(ctx context.Context, _ *rpc.FrameConn) { <-ctx.Done() })
+			ping.Handle(server, rpc.FromAnyRole, func(context.Context, rpc.Empty) (rpc.Empty, error) { return rpc.Empty{}, nil })
+			idle.Handle(server, rpc.FromAnyRole, func(ctx context.Context, _ *rpc.FrameConn) { <-ctx.Done() })
 			sendPing := func(client *rpc.Client) error {
 				_, err := ping.Call(t.Context(), client, "callee", rpc.Empty{})
 				return err

@@ -45,7 +45,7 @@ func startServer(t testing.TB, partition *Partition) (*Server, *Client) {
 	server, client := NewServer(listener, config, partition), NewClient(config, nil)
 	t.Cleanup(server.Close)
 	t.Cleanup(client.Close)
-	getCaller.Handle(server, func(ctx context.Context, _ Empty) (string, error) {
+	getCaller.Handle(server, FromAnyRole, func(ctx context.Context, _ Empty) (string, error) {
 		return GetPeer(ctx).Name + " " + string(GetPeer(ctx).Role), nil
 	})
 	return server, client
@@ -68,7 +68,7 @@ func TestStreamIsUnavailableUntilHandled(t *testing.T) {
 		})
 	}
 	require.Equal(t, codes.Unavailable, status.Code(receive()))
-	countTo.Handle(server, func(_ context.Context, count int, send func(int) error) (err error) {
+	countTo.Handle(server, FromAnyRole, func(_ context.Context, count int, send func(int) error) (err error) {
 		for item := range count {
 			err = send(item)
 		}
@@ -90,7 +90,7 @@ func TestCertificateOfAnotherClusterIsRefused(t *testing.T) {
 
 func TestFramesRoundTrip(t *testing.T) {
 	server, client := startServer(t, nil)
-	echoProtocol.Handle(server, func(_ context.Context, conn *FrameConn) {
+	echoProtocol.Handle(server, FromAnyRole, func(_ context.Context, conn *FrameConn) {
 		for kind, payload, err := conn.ReadFrame(); err == nil; kind, payload, err = conn.ReadFrame() {
 			_ = conn.WriteFrame(kind, payload.Bytes)
 		}
@@ -112,7 +112,7 @@ func TestFramesRoundTrip(t *testing.T) {
 func TestCiphertextInterleavesWithFrames(t *testing.T) {
 	server, client := startServer(t, nil)
 	sizes := []int{1, 0, 4, 5, 100, readBufferSize - 30, readBufferSize, 1 << 20, 3}
-	echoProtocol.Handle(server, func(_ context.Context, conn *FrameConn) {
+	echoProtocol.Handle(server, FromAnyRole, func(_ context.Context, conn *FrameConn) {
 		for kind, payload, err := conn.ReadFrame(); err == nil; kind, payload, err = conn.ReadFrame() {
 			if ciphertext, err := conn.ReadCiphertext(sizes[kind]); err == nil {
 				_ = conn.WriteFrameWithCiphertext(kind, payload.Bytes, ciphertext.Bytes)

@@ -16,7 +16,7 @@ import (
 // dialStalledPeer returns a connection whose peer reads nothing, and its descriptor.
 func dialStalledPeer(t *testing.T) (conn *FrameConn, descriptor int) {
 	server, client := startServer(t, nil)
-	echoProtocol.Handle(server, func(ctx context.Context, _ *FrameConn) { <-ctx.Done() })
+	echoProtocol.Handle(server, FromAnyRole, func(ctx context.Context, _ *FrameConn) { <-ctx.Done() })
 	conn, err := echoProtocol.Dial(t.Context(), client, server.Address())
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })

@@ -18,6 +18,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster/captureapi"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/eventlog"
 	"github.com/faircam/faircam/internal/role/capture/analysis"
 	"github.com/faircam/faircam/internal/videolog"
@@ -133,8 +134,8 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	workers.Go(func() { shared.encoder.run(workerContext) })
 	workers.Go(func() { shared.spool.run(workerContext) })
 
-	captureapi.GetCameraStatus.Handle(env.Server, cameras.getCameraStatus)
-	captureapi.Probe.Handle(env.Server, shared.probeStream)
+	captureapi.GetCameraStatus.Handle(env.Server, rpc.FromGateway.Or(rpc.FromCapture), cameras.getCameraStatus)
+	captureapi.Probe.Handle(env.Server, rpc.FromGateway, shared.probeStream)
 	cameras.registerMetrics()
 	env.SetReady(true)
 	cameras.run(ctx, recovered)

@@ -14,6 +14,7 @@ import (
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/captureapi"
+	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/videolog"
 )
@@ -47,7 +48,7 @@ func (c *testCluster) startCapture(name string, sessionOffset time.Duration) *te
 	_, err := shared.spool.recoverBacklogs()
 	require.NoError(c.t, err)
 	n := &testNode{supervisor: newSupervisor(shared), cluster: c, client: client, sessionOffset: sessionOffset}
-	captureapi.GetCameraStatus.Handle(env.Server, n.getCameraStatus)
+	captureapi.GetCameraStatus.Handle(env.Server, rpc.FromGateway.Or(rpc.FromCapture), n.getCameraStatus)
 
 	workerContext, stopWorkers := context.WithCancel(context.Background())
 	var group sync.WaitGroup

@@ -18,6 +18,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/role/control/consensus"
 	"github.com/faircam/faircam/internal/role/control/placement"
 )
@@ -72,9 +73,9 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	}
 	s.metrics = newMetrics(s)
 	controlclient.RegisterClockFault(env)
-	controlclient.ExecuteMethod.Handle(env.Server, s.handleRequest)
-	controlclient.HeartbeatMethod.Handle(env.Server, s.handleHeartbeat)
-	controlclient.WatchStream.Handle(env.Server, s.handleWatch)
+	controlclient.ExecuteMethod.Handle(env.Server, rpc.FromAnyRole, s.handleRequest)
+	controlclient.HeartbeatMethod.Handle(env.Server, rpc.FromAnyRole, s.handleHeartbeat)
+	controlclient.WatchStream.Handle(env.Server, rpc.FromAnyRole, s.handleWatch)
 	for {
 		member, err := s.manager.Start(ctx)
 		if err == nil {

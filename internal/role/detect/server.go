@@ -53,7 +53,7 @@ func NewServer(env *node.Env, detectors map[cluster.Detector]detector.Detector, 
 		}
 	}
 	node.RegisterFault(env, detector.FaultName, s.setFault)
-	detector.Protocol.Handle(env.Server, s.serveConnection)
+	detector.Protocol.Handle(env.Server, rpc.FromCapture, s.serveConnection)
 	return s
 }
 

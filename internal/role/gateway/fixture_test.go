@@ -25,6 +25,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster/captureapi"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/eventlog"
 	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/role/record"
@@ -120,7 +121,7 @@ func (f *fixture) startCaptureNode(t testing.TB) {
 	f.sender, f.publisher = videolog.NewSender(env, control, videolog.SenderConfig{}), eventlog.NewPublisher(env, control)
 	t.Cleanup(f.sender.Close)
 	t.Cleanup(f.publisher.Close)
-	captureapi.GetCameraStatus.Handle(env.Server,
+	captureapi.GetCameraStatus.Handle(env.Server, rpc.FromGateway,
 		func(ctx context.Context, request captureapi.StatusRequest) (statuses []cluster.CameraStatus, _ error) {
 			f.statusCalls.Add(1)
 			if f.isPaused.Load() {
@@ -133,13 +134,14 @@ func (f *fixture) startCaptureNode(t testing.TB) {
 			}
 			return statuses, ctx.Err()
 		})
-	captureapi.Probe.Handle(env.Server, func(_ context.Context, request captureapi.ProbeRequest) (captureapi.ProbeResult,
-		error) {
-		if request.Password != "hunter2" {
-			return captureapi.ProbeResult{Cause: cluster.CauseAuthenticationFailed}, nil
-		}
-		return captureapi.ProbeResult{OK: true, Codec: "H.264"}, nil
-	})
+	captureapi.Probe.Handle(env.Server, rpc.FromGateway,
+		func(_ context.Context, request captureapi.ProbeRequest) (captureapi.ProbeResult,
+			error) {
+			if request.Password != "hunter2" {
+				return captureapi.ProbeResult{Cause: cluster.CauseAuthenticationFailed}, nil
+			}
+			return captureapi.ProbeResult{OK: true, Codec: "H.264"}, nil
+		})
 }
 
 // startGateway gives the server an environment of its own, whose clock only the test moves.

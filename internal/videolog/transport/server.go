@@ -22,29 +22,31 @@ type Handler func(ctx context.Context, peer rpc.Peer, request protocol.Request, 
 
 // Serve registers the handler of this node's replication requests.
 func Serve(server *rpc.Server, handler Handler) {
-	readStreamProtocol.Handle(server, func(ctx context.Context, conn *rpc.FrameConn) {
-		serveReadStream(ctx, conn, handler)
-	})
-	replicationProtocol.Handle(server, func(ctx context.Context, conn *rpc.FrameConn) {
-		ctx, cancel := context.WithCancel(ctx)
-		s := &session{
-			peer: conn.Peer(), handler: handler, responses: newSendQueue[protocol.Response](),
-			readSlots: make(chan struct{}, maxConcurrentReads), querySlots: make(chan struct{}, maxConcurrentQueries),
-		}
-		s.group.Go(func() {
-			_ = s.responses.sendItems(ctx, conn)
+	readStreamProtocol.Handle(server, rpc.FromCapture.Or(rpc.FromRecord).Or(rpc.FromGateway),
+		func(ctx context.Context, conn *rpc.FrameConn) {
+			serveReadStream(ctx, conn, handler)
+		})
+	replicationProtocol.Handle(server, rpc.FromCapture.Or(rpc.FromRecord).Or(rpc.FromGateway),
+		func(ctx context.Context, conn *rpc.FrameConn) {
+			ctx, cancel := context.WithCancel(ctx)
+			s := &session{
+				peer: conn.Peer(), handler: handler, responses: newSendQueue[protocol.Response](),
+				readSlots: make(chan struct{}, maxConcurrentReads), querySlots: make(chan struct{}, maxConcurrentQueries),
+			}
+			s.group.Go(func() {
+				_ = s.responses.sendItems(ctx, conn)
+				_ = conn.Close()
+				s.responses.close()
+			})
+			// The client learns of any failure through the closed connection.
+			_ = receiveMessages(conn, func(received message[protocol.Request], attached segment.Segment) {
+				received.Value.Segment = attached
+				s.dispatchRequest(ctx, received.ID, received.Value)
+			})
+			cancel()
 			_ = conn.Close()
-			s.responses.close()
+			s.group.Wait()
 		})
-		// The client learns of any failure through the closed connection.
-		_ = receiveMessages(conn, func(received message[protocol.Request], attached segment.Segment) {
-			received.Value.Segment = attached
-			s.dispatchRequest(ctx, received.ID, received.Value)
-		})
-		cancel()
-		_ = conn.Close()
-		s.group.Wait()
-	})
 }
 
 type session struct {

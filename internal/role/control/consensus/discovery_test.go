@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
 	"github.com/faircam/faircam/internal/testutil/nodetest"
 )
@@ -26,11 +27,11 @@ func TestMemberDoesNotTrustItsLogWhileAPeerMayBeSlow(t *testing.T) {
 	} {
 		clocktest.Run(t, func(t *testing.T) {
 			network := nodetest.NewMemoryNetwork(t)
-			exchangeStateMethod.Handle(network.NewEnv(t, "follower", cluster.RoleControl).Server,
+			exchangeStateMethod.Handle(network.NewEnv(t, "follower", cluster.RoleControl).Server, rpc.FromControl,
 				func(context.Context, []string) (peerState, error) {
 					return peerState{Name: "follower", IsVoting: true, VoterCount: 3}, nil
 				})
-			exchangeStateMethod.Handle(network.NewEnv(t, "slow", cluster.RoleControl).Server,
+			exchangeStateMethod.Handle(network.NewEnv(t, "slow", cluster.RoleControl).Server, rpc.FromControl,
 				func(context.Context, []string) (peerState, error) {
 					<-t.Context().Done()
 					return peerState{}, t.Context().Err()

@@ -13,7 +13,6 @@ import (
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
-	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 )
@@ -28,8 +27,6 @@ const (
 	MaintenanceInterval = 200 * time.Millisecond
 	fullQueryInterval   = 10 * time.Second
 )
-
-var errNotControlNode = errors.New("only a control node may call this method")
 
 // peerState is what a control node tells another that is starting.
 type peerState struct {
@@ -68,8 +65,8 @@ func NewManager(env *node.Env, config Config, mayJoin func(name string) bool) (*
 	}
 	m := &Manager{env: env, config: config, initialMembers: initialMembers, mayJoin: mayJoin}
 	m.addPeerAddresses(env.Config.Control)
-	exchangeStateMethod.Handle(env.Server, m.exchangeState)
-	joinMethod.Handle(env.Server, m.addLearner)
+	exchangeStateMethod.Handle(env.Server, rpc.FromControl, m.exchangeState)
+	joinMethod.Handle(env.Server, rpc.FromControl, m.addLearner)
 	return m, nil
 }
 
@@ -92,10 +89,7 @@ func (m *Manager) addPeerAddresses(addresses []string) {
 	}
 }
 
-func (m *Manager) exchangeState(ctx context.Context, addresses []string) (peerState, error) {
-	if rpc.GetPeer(ctx).Role != cluster.RoleControl {
-		return peerState{}, errNotControlNode
-	}
+func (m *Manager) exchangeState(_ context.Context, addresses []string) (peerState, error) {
 	m.addPeerAddresses(addresses)
 	state := peerState{Name: m.env.Config.Name, HasPeerFlags: hasPeerFlags(m.env)}
 	member := m.member.Load()
@@ -119,8 +113,6 @@ func (m *Manager) exchangeState(ctx context.Context, addresses []string) (peerSt
 func (m *Manager) addLearner(ctx context.Context, peerAddress string) (map[string]string, error) {
 	caller, member := rpc.GetPeer(ctx), m.member.Load()
 	switch {
-	case caller.Role != cluster.RoleControl:
-		return nil, errNotControlNode
 	case member == nil:
 		return nil, errors.New("etcd is not running on this node")
 	case caller.Name == m.env.Config.Name:

@@ -11,6 +11,7 @@ import (
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/captureapi"
+	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
 	"github.com/faircam/faircam/internal/testutil/nodetest"
 )
@@ -35,7 +36,7 @@ func TestFirstRequestHasTheCaptureNodesCurrentReport(t *testing.T) {
 		capture, gateway := network.NewEnv(t, testCamera.Owner, cluster.RoleCapture),
 			network.NewEnv(t, "gateway", cluster.RoleGateway)
 		var state atomic.Pointer[cluster.CameraState]
-		captureapi.GetCameraStatus.Handle(capture.Server,
+		captureapi.GetCameraStatus.Handle(capture.Server, rpc.FromGateway,
 			func(ctx context.Context, _ captureapi.StatusRequest) ([]cluster.CameraStatus, error) {
 				concurrency.Sleep(ctx, 100*time.Millisecond)
 				return []cluster.CameraStatus{{Camera: testCamera.ID, State: *state.Load()}}, nil

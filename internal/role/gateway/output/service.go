@@ -19,6 +19,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/eventlog"
 )
 
@@ -48,7 +49,7 @@ type Service struct {
 func NewService(env *node.Env, control *controlclient.Client, feed *eventlog.Feed,
 	encodeData func(*cluster.Event) ([]byte, error)) *Service {
 	s := &Service{env: env, control: control, feed: feed, encodeData: encodeData, progress: map[string]progress{}}
-	getProgressMethod.Handle(env.Server, s.reportProgress)
+	getProgressMethod.Handle(env.Server, rpc.FromGateway, s.reportProgress)
 	env.Metrics.MustRegister(collector{s})
 	return s
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/role/record/volume"
 )
 
@@ -80,9 +81,9 @@ func New(env *node.Env, control Control, store *volume.Store, options Options) *
 		receiveWindow: semaphore.NewWeighted(receiveWindowBytes),
 		roundRequests: make(chan struct{}, 1), logLimiter: rate.Sometimes{Interval: 10 * time.Second},
 	}
-	getInventories.Handle(env.Server, r.serveInventories)
-	requestRound.Handle(env.Server, r.serveRoundRequest)
-	copyProtocol.Handle(env.Server, r.receiveCopies)
+	getInventories.Handle(env.Server, rpc.FromRecord, r.serveInventories)
+	requestRound.Handle(env.Server, rpc.FromRecord, r.serveRoundRequest)
+	copyProtocol.Handle(env.Server, rpc.FromRecord, r.receiveCopies)
 	return r
 }
 

@@ -113,9 +113,6 @@ func readFrame(conn *rpc.FrameConn) (byte, *bufferpool.Buffer, error) {
 
 // receiveCopies stores the segments of one job. A refused segment does not stop the later ones.
 func (r *Repairer) receiveCopies(ctx context.Context, conn *rpc.FrameConn) {
-	if conn.Peer().Role != cluster.RoleRecord {
-		return
-	}
 	var pending sync.WaitGroup
 	var firstFailure atomic.Value
 	for {
