@@ -30,7 +30,7 @@ const (
 // messages per key. Every header field except Watermark is authenticated.
 type Cipher struct {
 	dataKey []byte
-	keys    *lru.Cache[keyID, *epochKey]
+	keys    *lru.Cache[keyID, cipher.AEAD]
 }
 
 type keyID struct {
@@ -38,17 +38,12 @@ type keyID struct {
 	epoch  uint32
 }
 
-type epochKey struct {
-	block cipher.Block
-	aead  cipher.AEAD
-}
-
 // NewCipher returns a cipher for the cluster's data key.
 func NewCipher(dataKey []byte) (*Cipher, error) {
 	if len(dataKey) != KeySize {
 		return nil, fmt.Errorf("data key has %d bytes, expected %d", len(dataKey), KeySize)
 	}
-	keys, err := lru.New[keyID, *epochKey](cachedKeyCount)
+	keys, err := lru.New[keyID, cipher.AEAD](cachedKeyCount)
 	return &Cipher{dataKey: dataKey, keys: keys}, err
 }
 
@@ -59,7 +54,7 @@ func (c *Cipher) Seal(s *Segment) {
 	nonce := make([]byte, nonceSize)
 	_, _ = rand.Read(nonce) // never fails
 	s.Body, s.Encrypted = bufferpool.GetZeroCopy(len(plaintext.Bytes)+CipherOverhead), true
-	sealed := c.getKey(s.Header).aead.Seal(s.Body.Bytes[:0], nonce, plaintext.Bytes, encodeAssociatedData(s.Header))
+	sealed := c.getKey(s.Header).Seal(s.Body.Bytes[:0], nonce, plaintext.Bytes, encodeAssociatedData(s.Header))
 	s.Body.Bytes = append(sealed, nonce...)
 }
 
@@ -77,7 +72,7 @@ func (c *Cipher) Open(s *Segment) error {
 	if err != nil {
 		return err
 	}
-	plaintext, err := c.getKey(s.Header).aead.Open(sealed[:0], nonce, sealed, encodeAssociatedData(s.Header))
+	plaintext, err := c.getKey(s.Header).Open(sealed[:0], nonce, sealed, encodeAssociatedData(s.Header))
 	if err != nil {
 		return describeMismatch(s.Header, "authentication tag")
 	}
@@ -94,13 +89,9 @@ func (c *Cipher) Verify(s Segment) error {
 	if err != nil {
 		return err
 	}
-	key, associatedData := c.getKey(s.Header), encodeAssociatedData(s.Header)
-	if confirmTag(key.block, nonce, sealed, associatedData) {
-		return nil
-	}
 	scratch := bufferpool.Get(len(sealed))
 	defer scratch.Release()
-	if _, err := key.aead.Open(scratch.Bytes[:0], nonce, sealed, associatedData); err != nil {
+	if _, err := c.getKey(s.Header).Open(scratch.Bytes[:0], nonce, sealed, encodeAssociatedData(s.Header)); err != nil {
 		return describeMismatch(s.Header, "authentication tag")
 	}
 	return nil
@@ -122,7 +113,7 @@ func splitBody(s Segment) (sealed, nonce []byte, err error) {
 	return body[:len(body)-nonceSize], body[len(body)-nonceSize:], nil
 }
 
-func (c *Cipher) getKey(h Header) *epochKey {
+func (c *Cipher) getKey(h Header) cipher.AEAD {
 	id := keyID{h.Camera, h.Epoch}
 	if cached, found := c.keys.Get(id); found {
 		return cached
@@ -130,14 +121,9 @@ func (c *Cipher) getKey(h Header) *epochKey {
 	// These calls fail only for invalid key sizes, and the sizes here are constant.
 	key, _ := hkdf.Expand(sha256.New, c.dataKey, fmt.Sprintf("faircam segment v1 %d %s", h.Epoch, h.Camera), KeySize)
 	block, _ := aes.NewCipher(key)
-	derived := &epochKey{block, newAEAD(block)}
+	derived, _ := cipher.NewGCM(block)
 	c.keys.Add(id, derived)
 	return derived
-}
-
-func newAEAD(key cipher.Block) cipher.AEAD {
-	aead, _ := cipher.NewGCM(key) // fails only for a block size other than AES's
-	return aead
 }
 
 func encodeAssociatedData(h Header) []byte {
