@@ -117,7 +117,7 @@ func (w *Writer) Append(ctx context.Context, s segment.Segment) error {
 // mutex held, and on a busy machine new memory takes so long that every link of the node would stall,
 // and so return no buffer either (journal/reconnect-storm.md).
 func (w *Writer) tryAppend(s segment.Segment) (hadCredit bool, err error) {
-	reserved := bufferpool.GetZeroCopy(int(s.Size) + segment.CipherOverhead)
+	reserved := bufferpool.Get(int(s.Size) + segment.CipherOverhead)
 	w.sender.runCore(func() {
 		reserved.Release()
 		hadCredit = w.core.HasCredit()

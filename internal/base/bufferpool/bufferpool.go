@@ -20,8 +20,6 @@ const (
 var (
 	pools     [classCount]sync.Pool
 	freeLists [classCount]freeList
-	// zeroCopyLists are separate, so that their memory never holds anything but ciphertext.
-	zeroCopyLists [classCount]freeList
 
 	netGrowthBytes atomic.Int64
 )
@@ -36,7 +34,6 @@ type Buffer struct {
 	Bytes      []byte
 	storage    []byte
 	class      int
-	isZeroCopy bool
 	references atomic.Int32
 }
 
@@ -93,12 +90,9 @@ func (b *Buffer) Release() {
 	switch remaining := b.references.Add(-1); {
 	case remaining == 0:
 		b.Bytes = nil
-		switch {
-		case b.isZeroCopy:
-			zeroCopyLists[b.class].push(b)
-		case len(b.storage) > maxSmallCapacity:
+		if len(b.storage) > maxSmallCapacity {
 			freeLists[b.class].push(b)
-		default:
+		} else {
 			pools[b.class].Put(b)
 		}
 	case remaining < 0:

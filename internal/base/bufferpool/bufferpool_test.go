@@ -44,14 +44,3 @@ func TestIdleBufferServesARequestOfAtLeastHalfItsSize(t *testing.T) {
 	require.NotSame(t, idle, Get(8<<20))
 	require.Same(t, idle, Get(8<<20+1))
 }
-
-func TestZeroCopyBufferIsNeverReusedForOtherData(t *testing.T) {
-	const size = 3 << 20
-	sent := GetZeroCopy(size)
-	if !sent.IsZeroCopy() {
-		t.Skip("this system cannot send by reference")
-	}
-	sent.Release()
-	require.NotSame(t, sent, Get(size))
-	require.Same(t, sent, GetZeroCopy(size))
-}

@@ -58,6 +58,5 @@ func (l *freeList) trim() {
 func DropIdleBuffers() {
 	for class := range freeLists {
 		freeLists[class].trim()
-		zeroCopyLists[class].trim()
 	}
 }

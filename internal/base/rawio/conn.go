@@ -18,7 +18,6 @@ import (
 type tcpConn struct {
 	*net.TCPConn
 	reader, writer transfer
-	splicer        splicer // guarded by writer.mutex
 }
 
 // WrapConn returns a connection that replaces conn. Any other than a *net.TCPConn is returned unchanged.

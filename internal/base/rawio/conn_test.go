@@ -55,36 +55,6 @@ func TestWriteLargerThanSocketBuffersArrivesBeforeEOF(t *testing.T) {
 	}
 }
 
-func TestWritesByReferenceStayInOrderWithOtherWrites(t *testing.T) {
-	client, server := connectPair(t)
-	expected := make([]byte, 32<<20)
-	_, _ = rand.Read(expected)
-	go func() {
-		defer client.Close()
-		input := bytes.NewBuffer(expected)
-		for size := 1; input.Len() > 0; size *= 3 {
-			err := rawio.WriteByReference(client, input.Next(size%100), input.Next(size))
-			if err := errors.Join(err, rawio.WriteBuffers(client, input.Next(7))); err != nil {
-				t.Error(err)
-			}
-		}
-	}()
-	if received, err := io.ReadAll(server); err != nil || !bytes.Equal(received, expected) {
-		t.Fatalf("received %d bytes and error %v, expected the %d written bytes", len(received), err, len(expected))
-	}
-}
-
-func TestCloseEndsABlockedWriteByReference(t *testing.T) {
-	client, server := connectPair(t)
-	go func() {
-		_, _ = server.Read(make([]byte, 1))
-		_ = client.Close()
-	}()
-	if err := rawio.WriteByReference(client, nil, make([]byte, 128<<20)); !errors.Is(err, net.ErrClosed) {
-		t.Fatalf("WriteByReference returned %v, expected net.ErrClosed", err)
-	}
-}
-
 func TestErrorsMatchPackageNet(t *testing.T) {
 	client, server := connectPair(t)
 	checkReadError := func(expected error) {

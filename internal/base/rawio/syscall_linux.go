@@ -5,6 +5,8 @@ package rawio
 import (
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // maxVectorCount is the number of buffers in one writev(2).
@@ -24,4 +26,11 @@ func writeDescriptor(descriptor int, buffers [][]byte) (int, error) {
 	}
 	return convertResult(syscall.RawSyscall(syscall.SYS_WRITEV, uintptr(descriptor), uintptr(unsafe.Pointer(&vectors)),
 		uintptr(len(buffers))))
+}
+
+func convertResult(count, _ uintptr, errno unix.Errno) (int, error) {
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(count), nil
 }

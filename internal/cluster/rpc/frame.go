@@ -70,23 +70,17 @@ func (c *FrameConn) SetWriteDeadline(deadline time.Time) error {
 
 // WriteFrame sends one frame whose payload is the concatenation of parts. It does not retain them.
 func (c *FrameConn) WriteFrame(kind byte, parts ...[]byte) error {
-	return c.writeFrame(kind, parts, nil, false)
+	return c.writeFrame(kind, parts, nil)
 }
 
 // WriteFrameWithCiphertext sends a frame and then ciphertext, which bypasses TLS.
 // The caller must have encrypted it with an AEAD that binds it to payload, and payload must give
 // its size.
 func (c *FrameConn) WriteFrameWithCiphertext(kind byte, payload, ciphertext []byte) error {
-	return c.writeFrame(kind, [][]byte{payload}, ciphertext, false)
+	return c.writeFrame(kind, [][]byte{payload}, ciphertext)
 }
 
-// WriteFrameByReference is WriteFrameWithCiphertext without the copy into the kernel, if ciphertext is
-// a zero-copy buffer. The caller keeps its reference until the peer has answered or the connection has failed.
-func (c *FrameConn) WriteFrameByReference(kind byte, payload []byte, ciphertext *bufferpool.Buffer) error {
-	return c.writeFrame(kind, [][]byte{payload}, ciphertext.Bytes, ciphertext.IsZeroCopy())
-}
-
-func (c *FrameConn) writeFrame(kind byte, parts Payload, ciphertext []byte, isByReference bool) error {
+func (c *FrameConn) writeFrame(kind byte, parts Payload, ciphertext []byte) error {
 	if err := checkFrameSize(max(parts.getSize(), len(ciphertext))); err != nil {
 		return err
 	}
@@ -105,7 +99,7 @@ func (c *FrameConn) writeFrame(kind byte, parts Payload, ciphertext []byte, isBy
 	for ; err == nil && len(parts) > 0; parts = parts[1:] {
 		_, err = c.conn.Write(parts[0])
 	}
-	return errors.Join(err, c.conn.socket.endBatch(ciphertext, isByReference))
+	return errors.Join(err, c.conn.socket.endBatch(ciphertext))
 }
 
 // appendFrame appends a frame's header to output, and then its parts for as long as output stays within

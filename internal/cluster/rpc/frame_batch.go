@@ -37,5 +37,5 @@ func (c *FrameConn) WriteFrames(kind byte, payloads []Payload) error {
 	defer c.writeMutex.Unlock()
 	c.conn.socket.beginBatch()
 	_, err := c.conn.Write(frames.Bytes)
-	return errors.Join(err, c.conn.socket.endBatch(nil, false))
+	return errors.Join(err, c.conn.socket.endBatch(nil))
 }

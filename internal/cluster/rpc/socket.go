@@ -94,14 +94,12 @@ func (s *socket) beginBatch() {
 }
 
 // endBatch sends the collected TLS records and then ciphertext.
-func (s *socket) endBatch(ciphertext []byte, isByReference bool) error {
+func (s *socket) endBatch(ciphertext []byte) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	s.partition.waitForUplink(len(s.batch.Bytes) + len(ciphertext))
 	err := s.waitWhileBlocked(outbound, &s.writeDeadline)
-	if err == nil && isByReference {
-		err = rawio.WriteByReference(s.Conn, s.batch.Bytes, ciphertext)
-	} else if err == nil {
+	if err == nil {
 		err = rawio.WriteBuffers(s.Conn, s.batch.Bytes, ciphertext)
 	}
 	s.batch.Release()

@@ -53,7 +53,7 @@ func (c *Cipher) Seal(s *Segment) {
 	defer plaintext.Release()
 	nonce := make([]byte, nonceSize)
 	_, _ = rand.Read(nonce) // never fails
-	s.Body, s.Encrypted = bufferpool.GetZeroCopy(len(plaintext.Bytes)+CipherOverhead), true
+	s.Body, s.Encrypted = bufferpool.Get(len(plaintext.Bytes)+CipherOverhead), true
 	sealed := c.getKey(s.Header).Seal(s.Body.Bytes[:0], nonce, plaintext.Bytes, encodeAssociatedData(s.Header))
 	s.Body.Bytes = append(sealed, nonce...)
 }
@@ -63,10 +63,6 @@ func (c *Cipher) Seal(s *Segment) {
 func (c *Cipher) Open(s *Segment) error {
 	if !s.Encrypted {
 		return verifyChecksum(*s)
-	}
-	if sent := s.Body; sent.IsZeroCopy() { // It must never hold plaintext.
-		s.Body = bufferpool.Copy(sent.Bytes)
-		sent.Release()
 	}
 	sealed, nonce, err := splitBody(*s)
 	if err != nil {

@@ -70,17 +70,6 @@ func TestBuilderJoinsFramesAcrossChunks(t *testing.T) {
 	}
 }
 
-func TestOpenLeavesNoPlaintextInAZeroCopyBuffer(t *testing.T) {
-	plaintext := bytes.Repeat([]byte("video"), 100_000)
-	cipher, _ := NewCipher(make([]byte, KeySize))
-	item := Segment{Header: Header{Size: uint32(len(plaintext))}, Body: bufferpool.Copy(plaintext)}
-	cipher.Seal(&item)
-	sent, isZeroCopy := item.Body.Bytes, item.Body.IsZeroCopy()
-	require.NoError(t, cipher.Open(&item))
-	require.True(t, bytes.Equal(plaintext, item.Body.Bytes))
-	require.False(t, isZeroCopy && bytes.Contains(sent, plaintext[:20]))
-}
-
 func TestOpenRejectsChangedSegments(t *testing.T) {
 	cipher, _ := NewCipher(make([]byte, KeySize))
 	for name, change := range map[string]func(*Segment){

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/videolog/protocol"
 	"github.com/faircam/faircam/internal/videolog/segment"
@@ -72,8 +71,7 @@ type route struct {
 
 type call struct {
 	done  func(protocol.Response)
-	timer *time.Timer        // nil without a timeout
-	body  *bufferpool.Buffer // nil unless the socket sends it by reference
+	timer *time.Timer // nil without a timeout
 	// query is the request while it may be sent once more. A partition can end a connection after it has
 	// healed, by a timeout or by the peer's reset, and that says nothing about the peer.
 	query *protocol.Request
@@ -83,7 +81,6 @@ func (c call) finish(response protocol.Response) {
 	if c.timer != nil {
 		c.timer.Stop()
 	}
-	c.body.Release()
 	c.done(response)
 }
 
@@ -121,12 +118,7 @@ func (c *Client) Send(node string, request protocol.Request, sent func(), done f
 	if selectLane(request.Kind) != writeLane {
 		pending.query = new(request)
 	}
-	item.isRetained = sent != nil && request.Segment.Body.IsZeroCopy()
-	if item.isRetained {
-		pending.body = request.Segment.Body.Retain()
-	}
 	if r.requests == nil || !r.requests.tryPush(item) {
-		pending.body.Release()
 		go func(dropped outgoing[protocol.Request]) {
 			dropped.finish()
 			done(protocol.Response{Message: "no connection"})

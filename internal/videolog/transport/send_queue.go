@@ -24,8 +24,6 @@ type outgoing[T any] struct {
 	message message[T]
 	segment segment.Segment
 	onSent  func()
-	// isRetained is true if the call keeps a reference to the body until its response.
-	isRetained bool
 }
 
 func (o *outgoing[T]) finish() {
@@ -100,9 +98,6 @@ func writeItem[T any](conn *rpc.FrameConn, encoded *bytes.Buffer, item *outgoing
 		return conn.WriteFrame(frameWithoutSegment, encoded.Bytes())
 	}
 	payload := segment.AppendHeader(encoded.Bytes(), item.segment.Header)
-	if item.segment.Encrypted && item.isRetained {
-		return conn.WriteFrameByReference(frameWithSegment, payload, item.segment.Body)
-	}
 	if item.segment.Encrypted {
 		return conn.WriteFrameWithCiphertext(frameWithSegment, payload, item.segment.Body.Bytes)
 	}
