@@ -41,7 +41,7 @@ type Client struct {
 // NewClient returns a client. partition is nil unless fault injection is enabled.
 func NewClient(tlsConfig *tls.Config, partition *Partition) *Client {
 	return &Client{
-		DialContext: (&net.Dialer{Control: disableLoopbackPacing}).DialContext, Revocations: &Revocations{},
+		DialContext: (&net.Dialer{}).DialContext, Revocations: &Revocations{},
 		tlsConfig: tlsConfig, partition: partition, channels: map[string]*grpc.ClientConn{},
 	}
 }

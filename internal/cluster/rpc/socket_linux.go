@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"net/netip"
 	"os"
 	"syscall"
 
@@ -33,18 +32,6 @@ func setSocketOptions(conn net.Conn) {
 			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
 		})
 	}
-}
-
-// disableLoopbackPacing selects Reno, which every process may use, for a connection within this machine.
-// Loopback has no bottleneck, and where BBR is the default its pacing costs a timer for each packet
-// (journal/recording-cpu.md). The pacing would outlast a change after the handshake.
-func disableLoopbackPacing(_, address string, raw syscall.RawConn) error {
-	if remote, _ := netip.ParseAddrPort(address); !remote.Addr().IsLoopback() {
-		return nil
-	}
-	return raw.Control(func(descriptor uintptr) {
-		_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
-	})
 }
 
 // readFully is io.ReadFull with one wakeup instead of one for each packet: SO_RCVLOWAT holds back the

@@ -3,7 +3,6 @@ package rpc
 import (
 	"context"
 	"errors"
-	"net"
 	"os"
 	"syscall"
 	"testing"
@@ -42,20 +41,4 @@ func TestRetransmissionIntervalIsBounded(t *testing.T) {
 		t.Skip("TCP_RTO_MAX_MS needs Linux 6.15")
 	}
 	require.EqualValues(t, MaxRetransmissionInterval.Milliseconds(), milliseconds)
-}
-
-func TestLoopbackConnectionUsesReno(t *testing.T) {
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	require.NoError(t, err)
-	defer listener.Close()
-	conn, err := NewClient(nil, nil).DialContext(t.Context(), "tcp", listener.Addr().String())
-	require.NoError(t, err)
-	defer conn.Close()
-	raw, err := conn.(*net.TCPConn).SyscallConn()
-	require.NoError(t, err)
-	var algorithm string
-	require.NoError(t, raw.Control(func(descriptor uintptr) {
-		algorithm, _ = unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
-	}))
-	require.Equal(t, "reno", algorithm)
 }
