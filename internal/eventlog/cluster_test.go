@@ -36,7 +36,7 @@ func newTestCluster(t testing.TB, storeCount int) *testCluster {
 	for _, store := range c.stores {
 		c.waitUntilRestored(store)
 	}
-	c.query = NewQuery(c.AddNode(t, "reader", cluster.RoleControl), c)
+	c.query = NewQuery(c.AddNode(t, "reader", cluster.RoleCapture), c)
 	t.Cleanup(c.query.Close)
 	return c
 }

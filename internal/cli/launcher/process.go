@@ -15,6 +15,9 @@ import (
 	"github.com/faircam/faircam/internal/cluster/node"
 )
 
+// nodeTimerSlack equals TimerSlackNSec= in the systemd unit.
+const nodeTimerSlack = 500 * time.Microsecond
+
 const (
 	pollInterval = 50 * time.Millisecond
 	stopTimeout  = 10 * time.Second
@@ -58,7 +61,7 @@ func (n *Node) Start() error {
 	command.Stdout, command.Stderr = logFile, logFile
 	command.Env = append(os.Environ(), n.environment...)
 	subprocess.BindToParent(command)
-	if err := command.Start(); err != nil {
+	if err := subprocess.StartWithTimerSlack(command, nodeTimerSlack); err != nil {
 		return fmt.Errorf("start node %s: %w", n.Name, err)
 	}
 	started := &process{Process: command.Process, exited: make(chan struct{})}
