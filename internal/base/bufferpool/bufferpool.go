@@ -56,7 +56,6 @@ func allocateBuffer(class, capacity int) *Buffer {
 	buffer := &Buffer{storage: make([]byte, capacity), class: class}
 	if capacity > maxSmallCapacity {
 		netGrowthBytes.Add(int64(capacity))
-		adviseHugePages(buffer.storage)
 	}
 	return buffer
 }
