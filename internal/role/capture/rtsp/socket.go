@@ -14,7 +14,6 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/faircam/faircam/internal/base/rawio"
 	"github.com/faircam/faircam/internal/cluster"
 )
 
@@ -54,7 +53,10 @@ func dialTCP(ctx context.Context, address string) (socket, error) {
 	if s.raw, err = s.SyscallConn(); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	s.readOnce = func(descriptor uintptr) { s.readCount, s.readErr = rawio.Read(descriptor, s.destination) }
+	s.readOnce = func(descriptor uintptr) {
+		s.readCount, s.readErr = syscall.Read(int(descriptor), s.destination)
+		s.readCount = max(s.readCount, 0)
+	}
 	return s, nil
 }
 
