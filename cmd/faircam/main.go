@@ -24,6 +24,7 @@ var version = "development"
 type commandLine struct {
 	Version  kong.VersionFlag   `help:"Print the version."`
 	Up       up.Command         `cmd:"" help:"Start a whole cluster on this machine."`
+	Inject   up.InjectCommand   `cmd:"" help:"Raise an intrusion or a fault on a camera of 'faircam up --simulate'."`
 	Node     nodeCommand        `cmd:"" help:"Run one role on this machine."`
 	Simulate simulator.Command  `cmd:"" help:"Serve simulated RTSP cameras."`
 	Bench    bench.Command      `cmd:"" help:"Run a scenario and check the five promises."`

@@ -48,7 +48,7 @@ func (c *Command) Run(ctx context.Context) error {
 		return ignoreAfterSignal(ctx, err)
 	}
 	if c.Simulate > 0 {
-		cameras, err := startSimulation(ctx, cluster, c.Simulate)
+		cameras, err := startSimulation(ctx, cluster, c.DataDir, c.Simulate)
 		if err != nil {
 			cluster.Stop()
 			return ignoreAfterSignal(ctx, err)

@@ -20,6 +20,11 @@ const (
 )
 
 func printSummary(cluster *launcher.Cluster, dataDir string, quota node.ByteSize, cameraCount int) {
+	examples := ""
+	if cameraCount > 0 {
+		examples = fmt.Sprintf("  Try        faircam inject intrusion cam-001 --data-dir %[1]q\n"+
+			"             faircam inject outage cam-001 --data-dir %[1]q\n", dataDir)
+	}
 	cameraCount = max(cameraCount, 1)
 	seconds := float64(quota) * launcher.RecordQuotaShare / storedBytesPerCameraSecond / float64(cameraCount)
 	fmt.Printf(`
@@ -28,9 +33,10 @@ func printSummary(cluster *launcher.Cluster, dataDir string, quota node.ByteSize
   Clients    export FAIRCAM_URL=%[1]s FAIRCAM_TOKEN=%[2]s
   Nodes      %[4]s
   Retention  the %[5]s disk quota holds about %[6]s of %[7]d x 4 Mbit/s, on two nodes
-
+%[8]s
 Press Ctrl-C to stop.
-`, cluster.APIURL, cluster.AdminToken, api.BasePath, filepath.Join(dataDir, launcher.DescriptionFileName), quota, formatSeconds(seconds), cameraCount)
+`, cluster.APIURL, cluster.AdminToken, api.BasePath, filepath.Join(dataDir, launcher.DescriptionFileName), quota,
+		formatSeconds(seconds), cameraCount, examples)
 }
 
 func formatSeconds(seconds float64) time.Duration { return time.Duration(seconds) * time.Second }

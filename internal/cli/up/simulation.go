@@ -2,6 +2,7 @@ package up
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 
 	"github.com/faircam/faircam/internal/api"
@@ -14,16 +15,24 @@ const camerasPerSite = 4
 var siteNames = []string{"Central", "Harbor", "University", "Airport", "Old Town", "Stadium", "Riverside", "Museum"}
 
 // startSimulation serves cameraCount cameras from this process and admits them.
-func startSimulation(ctx context.Context, cluster *launcher.Cluster, cameraCount int) (*simulator.Simulator, error) {
+func startSimulation(ctx context.Context, cluster *launcher.Cluster, dataDir string,
+	cameraCount int) (*simulator.Simulator, error) {
 	address, err := cluster.ReserveAddress("simulator")
 	if err != nil {
 		return nil, err
 	}
+	token := rand.Text()
 	cameras, err := simulator.Start(simulator.Options{
 		Seed: 1, ListenAddress: address, Cameras: simulator.NewDemoCameras(cameraCount),
+		ControlAddress: "127.0.0.1:0", ControlToken: token,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("start simulated cameras: %w", err)
+	}
+	control := simulatorControl{URL: cameras.GetControlURL(), Token: token}
+	if err := control.writeFile(dataDir); err != nil {
+		cameras.Close()
+		return nil, err
 	}
 	if err := admitCameras(ctx, cluster, cameras.ListCameras()); err != nil {
 		cameras.Close()
