@@ -37,6 +37,13 @@ type User struct {
 	Sites       []string  `json:"sites" doc:"An empty list means every site."`
 	HasPassword bool      `json:"has_password"`
 	CreatedAt   time.Time `json:"created_at"`
+	ETag        string    `json:"etag" doc:"The value for If-Match."`
+}
+
+// Layout is a named list of cameras for the console's video wall.
+type Layout struct {
+	Name    string   `json:"name" maxLength:"64"`
+	Cameras []string `json:"cameras" maxItems:"16"`
 }
 
 // TokenRequest is the body of POST /tokens.
@@ -55,6 +62,7 @@ type Token struct {
 	User      string     `json:"user,omitempty"`
 	Role      string     `json:"role"`
 	Sites     []string   `json:"sites" doc:"An empty list means every site."`
+	Owner     string     `json:"owner,omitempty" doc:"The token ends with this user and never has more access: user, or else the user who created it."`
 	CreatedBy string     `json:"created_by"`
 	CreatedAt time.Time  `json:"created_at"`
 	ExpiresAt *time.Time `json:"expires_at"`

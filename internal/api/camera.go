@@ -39,6 +39,7 @@ type DetectionOptions struct {
 type Camera struct {
 	ID string `json:"id" readOnly:"true"`
 	CameraSpec
+	ETag              string         `json:"etag" readOnly:"true" doc:"The value for If-Match. It changes when the camera is edited or removed."`
 	State             string         `json:"state" readOnly:"true" doc:"connecting, recording, spooling, offline or removed."`
 	Cause             string         `json:"cause,omitempty" readOnly:"true" doc:"The gap cause while the camera is not recorded."`
 	Message           string         `json:"message,omitempty" readOnly:"true"`
@@ -96,6 +97,7 @@ type CameraBatch struct {
 type CameraInput struct {
 	ID string `json:"id"`
 	CameraSpec
+	IfMatch string `json:"if_match,omitempty" doc:"The etag on which the item is based. If it is not current, the item fails with 412."`
 }
 
 // Values of CameraResult.Outcome.

@@ -144,5 +144,6 @@ type CoverageGroup struct {
 type SiteCoverage struct {
 	Site string `json:"site"`
 	CameraCounts
-	DisarmedCameras []string `json:"disarmed_cameras,omitempty" doc:"Cameras with a zone that is disarmed now."`
+	DisarmedCameras         []string `json:"disarmed_cameras,omitempty" doc:"Cameras with a zone that is disarmed now."`
+	CamerasWithoutSubstream []string `json:"cameras_without_substream,omitempty" doc:"Cameras that never raise alerts."`
 }

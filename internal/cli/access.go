@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/api/apiclient"
 )
 
 // UserCommand is `faircam user`.
@@ -32,11 +33,12 @@ func (c *userAddCommand) Run(ctx context.Context, s *Session) error {
 	if err != nil {
 		return err
 	}
-	spec := api.UserSpec{Role: "viewer"}
+	spec, precondition := api.UserSpec{Role: "viewer"}, apiclient.RequireAbsence()
 	if index := slices.IndexFunc(users, func(user api.User) bool {
 		return strings.EqualFold(user.Name, c.Name)
 	}); index >= 0 {
 		spec.Role, spec.Sites = users[index].Role, users[index].Sites
+		precondition = apiclient.RequireETag(users[index].ETag)
 	}
 	setIfGiven(&spec.Role, c.Role)
 	if c.AllSites || len(c.Site) > 0 {
@@ -45,7 +47,7 @@ func (c *userAddCommand) Run(ctx context.Context, s *Session) error {
 	if spec.Password, err = c.readPassword(ctx); err != nil {
 		return err
 	}
-	user, err := s.PutUser(ctx, c.Name, spec)
+	user, err := s.PutUserIf(ctx, precondition, c.Name, spec)
 	if err != nil {
 		return err
 	}
@@ -102,7 +104,7 @@ type TokenCommand struct {
 
 type tokenCreateCommand struct {
 	Name     string   `arg:"" help:"What the token is for."`
-	User     string   `help:"The token acts as this user and never has more access."`
+	User     string   `help:"The token acts as this user and ends with it. Without it, the token ends with the user who creates it."`
 	Role     string   `help:"viewer, operator or admin. Default: the user's."`
 	Site     []string `sep:"none" help:"Limit the token to this site. Repeat it for several."`
 	Lifetime Duration `placeholder:"DURATION" help:"Such as 90d. Default: the token does not expire."`
@@ -129,8 +131,8 @@ func (*tokenListCommand) Run(ctx context.Context, s *Session) error {
 	if err != nil {
 		return err
 	}
-	return printList(s, tokens, "ID NAME USER ROLE EXPIRES SITES", func(token api.Token) []any {
-		return []any{token.ID, token.Name, token.User, token.Role, token.ExpiresAt, formatSites(token.Sites)}
+	return printList(s, tokens, "ID NAME USER OWNER ROLE EXPIRES SITES", func(token api.Token) []any {
+		return []any{token.ID, token.Name, token.User, token.Owner, token.Role, token.ExpiresAt, formatSites(token.Sites)}
 	})
 }
 

@@ -17,10 +17,11 @@ import (
 const maxPrintedErrors = 100
 
 type cameraImportCommand struct {
-	File     *os.File `arg:"" help:"CSV file with the camera's field names as columns, or - for standard input."`
-	DryRun   bool     `help:"Check every row and the cluster's capacity, and change nothing."`
-	Partial  bool     `help:"Import the valid rows even if others have errors or are refused."`
-	Encoding string   `default:"utf-8" help:"Encoding of a file without a byte order mark, such as windows-1252 or gbk."`
+	File            *os.File `arg:"" help:"CSV file with the camera's field names as columns, or - for standard input."`
+	DryRun          bool     `help:"Check every row and the cluster's capacity, and change nothing."`
+	Partial         bool     `help:"Import the valid rows even if others have errors or are refused."`
+	AllowSharedURLs bool     `name:"allow-shared-urls" help:"Accept several cameras with one stream URL."`
+	Encoding        string   `default:"utf-8" help:"Encoding of a file without a byte order mark, such as windows-1252 or gbk."`
 }
 
 type importResult struct {
@@ -48,6 +49,11 @@ func (c *cameraImportCommand) Run(ctx context.Context, s *Session) error {
 		return err
 	}
 	entries, cellErrors := table.BuildEntries(existing)
+	if !c.AllowSharedURLs {
+		var urlErrors []*cameracsv.CellError
+		entries, urlErrors = table.RejectSharedURLs(entries, existing)
+		cellErrors = append(cellErrors, urlErrors...)
+	}
 	result := &importResult{Errors: append([]*cameracsv.CellError{}, cellErrors...)}
 	if entries, err = result.submitEntries(ctx, s.ValidateCameras, table, entries); err != nil {
 		return err

@@ -51,6 +51,13 @@ func TestImportIsRepeatableAndRoundTrips(t *testing.T) {
 	writeList(valid + "c;;CAMERA/c\r\nd;;missing\r\n")
 	require.Contains(t, admin.RunFailing("camera", "import", "list.csv", "--partial"), "row 7, column C")
 	require.Len(t, clitest.RunJSON[[]api.Camera](admin, "camera", "list"), 3)
+
+	writeList("id,main_url,site\nE1,CAMERA/e,Central\ne1,CAMERA/f\nA,CAMERA/g\nh,CAMERA/e/\ni,CAMERA/b\nj,CAMERA/j,central\n")
+	require.Regexp(t, `(?s)row 3, .*same ID.*row 4, .*"a" is in use.*row 5, .*same URL as camera "E1".*`+
+		`row 6, .*same URL as camera "b".*row 7, .*"Central" is in use`, admin.RunFailing("camera", "import", "list.csv"))
+	writeList("id,main_url\ni,CAMERA/b\n")
+	admin.Run("camera", "import", "list.csv", "--allow-shared-urls")
+	require.Contains(t, admin.Run("camera", "import", "list.csv"), "1 unchanged")
 }
 
 func BenchmarkImport6000Cameras(b *testing.B) {

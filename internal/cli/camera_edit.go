@@ -35,6 +35,8 @@ func (c *cameraAddCommand) Run(ctx context.Context, s *Session) error {
 	switch {
 	case isNew && c.MainURL == nil:
 		return fmt.Errorf("camera %q does not exist: give --main-url to admit it", c.ID)
+	case camera.State == "removed" && c.MainURL == nil:
+		return fmt.Errorf("camera %q is removed: give --main-url to admit it again", c.ID)
 	case !isNew && err != nil:
 		return err
 	case c.Zones != "" && json.Unmarshal([]byte(c.Zones), &spec.Zones) != nil:
@@ -52,11 +54,14 @@ func (c *cameraAddCommand) Run(ctx context.Context, s *Session) error {
 	setIfGiven(&spec.Priority, c.Priority)
 	setIfGiven(&spec.Detector, c.Detector)
 	setIfGiven(&spec.TLSFingerprint, c.TLSFingerprint)
-	verb := "Updated"
+	verb, precondition := "Updated", apiclient.RequireETag(camera.ETag)
+	if isNew {
+		precondition = apiclient.RequireAbsence()
+	}
 	if isNew || camera.State == "removed" {
 		verb = "Admitted"
 	}
-	if camera, err = s.PutCamera(ctx, c.ID, spec); err != nil {
+	if camera, err = s.PutCameraIf(ctx, precondition, c.ID, spec); err != nil {
 		return err
 	}
 	return s.printResult(camera, "%s %s, on %s.", verb, camera.ID, camera.Owner)

@@ -65,7 +65,6 @@ func TestErrorsNameTheRowAndColumn(t *testing.T) {
 		"id,name\na,\"b\nc\"\n\na,d":          `row 4, column A (id) is "a": row 2 has the same ID`,
 		"id,name\na,Gate, north":              "row 2, column C: the header does not name this column",
 		"id,name\na,\"Gate\nb,Hall":           "row 2, column B: a quotation mark is unmatched",
-		"id,site\na,Harbor\nb,harbor":         `row 3, column B (site) is "harbor": other cameras have site "Harbor"`,
 		"id;bitrate_mbps\na;2,500":            "could mark thousands or decimals",
 		"id;dwell_ms\na;2.000":                "could mark thousands or decimals",
 		"id,bitrate_mbps\na,NaN":              `row 2, column B (bitrate_mbps) is "NaN"`,

@@ -1,7 +1,6 @@
 package cameracsv
 
 import (
-	"cmp"
 	"encoding/csv"
 	"fmt"
 	"io"
@@ -26,7 +25,7 @@ type Entry struct {
 }
 
 func newFields(camera api.Camera) *fields {
-	converted := &fields{CameraInput: api.CameraInput{ID: camera.ID, CameraSpec: camera.CameraSpec}}
+	converted := &fields{CameraInput: api.CameraInput{ID: camera.ID, CameraSpec: camera.CameraSpec, IfMatch: camera.ETag}}
 	if camera.Detection != nil {
 		converted.DetectionOptions = *camera.Detection
 	}
@@ -38,24 +37,18 @@ func newFields(camera api.Camera) *fields {
 // existing, so importing a list without zones does not erase those drawn in the console.
 func (t *Table) BuildEntries(existing []api.Camera) (entries []Entry, cellErrors []*CellError) {
 	existingByID := make(map[string]api.Camera, len(existing))
-	sites := siteSpellings{}
 	for _, camera := range existing {
 		existingByID[camera.ID] = camera
-		sites.findOtherSpelling(camera.Site)
 	}
 	idIndex, firstRows := t.header.findIndex(idColumn), map[string]int{}
 	for _, data := range t.rows {
 		camera := newFields(existingByID[data.getCell(idIndex)])
 		rowErrors := t.parseRow(data, camera)
-		if firstRow, isDuplicate := firstRows[camera.ID]; isDuplicate && camera.ID != "" {
+		if firstRow, isDuplicate := firstRows[strings.ToLower(camera.ID)]; isDuplicate && camera.ID != "" {
 			rowErrors = append(rowErrors, t.NewError(data.number, idColumn, camera.ID,
-				fmt.Sprintf("row %d has the same ID: give each camera its own", firstRow)))
+				fmt.Sprintf("row %d has the same ID, ignoring letter case: give each camera its own", firstRow)))
 		} else {
-			firstRows[camera.ID] = data.number
-		}
-		if other := sites.findOtherSpelling(camera.Site); other != "" && camera.Site != existingByID[camera.ID].Site {
-			rowErrors = append(rowErrors, t.NewError(data.number, "site", camera.Site,
-				fmt.Sprintf("other cameras have site %q, and access is granted by the exact name: use one spelling", other)))
+			firstRows[strings.ToLower(camera.ID)] = data.number
 		}
 		cellErrors = append(cellErrors, rowErrors...)
 		if len(rowErrors) == 0 {
@@ -63,19 +56,6 @@ func (t *Table) BuildEntries(existing []api.Camera) (entries []Entry, cellErrors
 		}
 	}
 	return entries, cellErrors
-}
-
-// siteSpellings maps a site's name in lower case to its first spelling.
-type siteSpellings map[string]string
-
-// findOtherSpelling records site and returns an earlier name that differs only in letter case or spaces.
-func (s siteSpellings) findOtherSpelling(site string) string {
-	key := strings.ToLower(strings.Join(strings.Fields(site), " "))
-	s[key] = cmp.Or(s[key], site)
-	if s[key] != site {
-		return s[key]
-	}
-	return ""
 }
 
 func (t *Table) parseRow(data row, camera *fields) (cellErrors []*CellError) {

@@ -198,17 +198,22 @@ func (c *Client) FetchDocument(ctx context.Context, kind, key string) (Document,
 
 // PutDocument stores value if the document's revision is expectedRevision, and fails with ErrConflict
 // otherwise. Zero expects an absent document. Storing the value that is already there succeeds.
-func (c *Client) PutDocument(ctx context.Context, kind, key string, value []byte, expectedRevision int64) (Document,
-	error) {
+// Each of guards must also have its Revision.
+func (c *Client) PutDocument(ctx context.Context, kind, key string, value []byte, expectedRevision int64,
+	guards ...Document) (Document, error) {
 	return c.callForDocument(ctx, Request{
-		PutDocument: &Document{Kind: kind, Key: key, Value: value, Revision: expectedRevision},
+		PutDocument: &Document{Kind: kind, Key: key, Value: value, Revision: expectedRevision}, Guards: guards,
 	})
 }
 
 // DeleteDocument deletes a document if its revision is expectedRevision, and fails with ErrConflict
 // otherwise. Deleting an absent document has no effect.
-func (c *Client) DeleteDocument(ctx context.Context, kind, key string, expectedRevision int64) error {
-	_, err := c.call(ctx, Request{DeleteDocument: &Document{Kind: kind, Key: key, Revision: expectedRevision}})
+// Each of guards must also have its Revision.
+func (c *Client) DeleteDocument(ctx context.Context, kind, key string, expectedRevision int64,
+	guards ...Document) error {
+	_, err := c.call(ctx, Request{
+		DeleteDocument: &Document{Kind: kind, Key: key, Revision: expectedRevision}, Guards: guards,
+	})
 	return err
 }
 

@@ -18,6 +18,8 @@ var (
 	ErrNotFound = &Error{Code: "not_found", Message: "not found"}
 	ErrInvalid  = &Error{Code: "invalid", Message: "invalid argument"}
 	ErrConflict = &Error{Code: "conflict", Message: "conflicting change"}
+	// ErrPreconditionFailed means that a camera is not as CameraPut.Expected describes it.
+	ErrPreconditionFailed = &Error{Code: "precondition_failed", Message: "precondition failed"}
 	// ErrNotOwner means that the caller is not the camera's owner.
 	ErrNotOwner = &Error{Code: "not_owner", Message: "caller is not the camera's owner"}
 	// ErrRefused means that admission found a resource exhausted.

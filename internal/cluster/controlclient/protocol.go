@@ -69,6 +69,9 @@ type Request struct {
 	PutDocument    *Document            `cbor:"PutDocument,omitempty"`    // Revision is the expected revision
 	DeleteDocument *Document            `cbor:"DeleteDocument,omitempty"` // Revision is the expected revision
 	Recover        *RecoverRequest      `cbor:"Recover,omitempty"`
+
+	// Guards are other documents that must have the given revisions for PutDocument or DeleteDocument to apply.
+	Guards []Document `cbor:"Guards,omitempty"`
 }
 
 // Response is the result of a Request.

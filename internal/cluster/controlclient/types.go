@@ -23,6 +23,20 @@ type CameraPut struct {
 	Spec cluster.CameraSpec `cbor:"Spec"`
 	// KeepPassword retains an existing camera's password instead of Spec.Password.
 	KeepPassword bool `cbor:"KeepPassword"`
+	// Expected, if set, makes the put fail with ErrPreconditionFailed unless the camera has that declaration.
+	Expected *CameraDeclaration `cbor:"Expected,omitempty"`
+}
+
+// CameraDeclaration is the part of a camera that administrators change.
+type CameraDeclaration struct {
+	Exists    bool               `cbor:"Exists"`
+	IsRemoved bool               `cbor:"IsRemoved"`
+	Spec      cluster.CameraSpec `cbor:"Spec"`
+}
+
+// GetDeclaration returns the zero value for a camera without an ID, which does not exist.
+func GetDeclaration(camera *cluster.Camera) CameraDeclaration {
+	return CameraDeclaration{Exists: camera.ID != "", IsRemoved: camera.RemovedAt != 0, Spec: camera.Spec}
 }
 
 // PutResult is the outcome of one CameraPut. Either Err or Camera is set.

@@ -67,6 +67,9 @@ func (c *controller) admitCamera(put controlclient.CameraPut, total *admission) 
 	proposed := *total
 	proposed.demand = proposed.demand.Add(placement.GetDemand(&put.Spec), 1)
 	camera, notFound := c.copyCamera(put.ID)
+	if err := checkCameraPrecondition(put, &camera); err != nil {
+		return controlclient.PutResult{Err: err}
+	}
 	result := controlclient.PutResult{Camera: &camera, Created: true}
 	switch {
 	case notFound != nil:

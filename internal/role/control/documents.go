@@ -22,7 +22,17 @@ func checkRevision(request *controlclient.Document, storedRevision int64) *contr
 		request.Key, storedRevision, request.Revision)
 }
 
-func (c *controller) putDocument(request *controlclient.Document) (*controlclient.Document, *controlclient.Error) {
+func (c *controller) checkGuards(guards []controlclient.Document) *controlclient.Error {
+	for _, guard := range guards {
+		if err := checkRevision(&guard, c.documents[getDocumentID(&guard)].Revision); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *controller) putDocument(request *controlclient.Document,
+	guards ...controlclient.Document) (*controlclient.Document, *controlclient.Error) {
 	id := getDocumentID(request)
 	stored, exists := c.documents[id]
 	switch {
@@ -36,7 +46,7 @@ func (c *controller) putDocument(request *controlclient.Document) (*controlclien
 			"the cluster has the limit of %d users, tokens and outputs: delete some first", controlclient.MaxDocumentCount)
 	}
 	if err := cmp.Or(validateKey("document kind", request.Kind), validateKey("document key", request.Key),
-		checkRevision(request, stored.Revision)); err != nil {
+		checkRevision(request, stored.Revision), c.checkGuards(guards)); err != nil {
 		return nil, err
 	}
 	stored = *request
@@ -45,13 +55,14 @@ func (c *controller) putDocument(request *controlclient.Document) (*controlclien
 	return &stored, nil
 }
 
-func (c *controller) deleteDocument(request *controlclient.Document) *controlclient.Error {
+func (c *controller) deleteDocument(request *controlclient.Document,
+	guards ...controlclient.Document) *controlclient.Error {
 	id := getDocumentID(request)
 	stored, exists := c.documents[id]
 	if !exists {
 		return nil
 	}
-	err := checkRevision(request, stored.Revision)
+	err := cmp.Or(checkRevision(request, stored.Revision), c.checkGuards(guards))
 	if err == nil {
 		c.markChanged(documentPrefix + id)
 		delete(c.documents, id)

@@ -100,9 +100,9 @@ func (c *controller) executeAdministration(request *controlclient.Request,
 	case request.FetchDocument != nil:
 		response.Document, response.Err = c.fetchDocument(request.FetchDocument)
 	case request.PutDocument != nil:
-		response.Document, response.Err = c.putDocument(request.PutDocument)
+		response.Document, response.Err = c.putDocument(request.PutDocument, request.Guards...)
 	case request.DeleteDocument != nil:
-		response.Err = c.deleteDocument(request.DeleteDocument)
+		response.Err = c.deleteDocument(request.DeleteDocument, request.Guards...)
 	default:
 		return false
 	}

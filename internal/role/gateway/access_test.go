@@ -22,6 +22,7 @@ var expectedAccess = map[string]string{
 	"sign_in":              "public",
 	"sign_out":             "viewer",
 	"change_password":      "viewer",
+	"put_layout":           "viewer",
 	"create_playback_link": "viewer",
 	"acknowledge_alert":    "operator",
 	"resolve_alert":        "operator",
@@ -36,6 +37,7 @@ var expectedAccess = map[string]string{
 	"release_hold":         "admin",
 	"list_audit_entries":   "admin",
 	"list_users":           "admin of all sites",
+	"get_user":             "admin of all sites",
 	"list_outputs":         "admin of all sites",
 	"list_tokens":          "admin of all sites",
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,27 +26,46 @@ func (s *server) addAdmissionRoutes() {
 	}, s.putCamera)
 	addRoute(s, route{
 		id: "put_cameras", method: http.MethodPut, path: "/cameras", role: auth.RoleAdmin,
-		maxBodyBytes: maxBatchBodyBytes, timeout: batchTimeout,
+		maxBodyBytes: maxBatchBodyBytes, timeout: batchTimeout, validatesBody: true,
 		summary: "Admit or update many cameras, each with its own result",
 	}, s.putCameras)
 	addRoute(s, route{
 		id: "remove_camera", method: http.MethodDelete, path: "/cameras/{id}", role: auth.RoleAdmin,
 		summary: "Stop recording a camera; its video stays readable until it expires",
-	}, func(call *request, _ *CameraPath) (*noContent, error) {
-		return nil, s.control.RemoveCamera(call, call.camera.ID)
-	})
+	}, s.removeCamera)
+}
+
+type removeCameraInput struct {
+	CameraPath
+	Preconditions
+}
+
+func (s *server) removeCamera(call *request, input *removeCameraInput) (*noContent, error) {
+	if input.isConditional() {
+		if err := s.control.SyncView(call); err != nil {
+			return nil, err
+		}
+		stored, _ := s.control.GetCamera(input.ID)
+		if err := input.checkETag(fmt.Sprintf("camera %q", input.ID), s.computeCameraETag(&stored)); err != nil {
+			return nil, err
+		}
+	}
+	return nil, s.control.RemoveCamera(call, call.camera.ID)
 }
 
 type putCameraInput struct {
 	CameraPath
+	Preconditions
 	Body api.Camera
 }
 
-func (s *server) putCamera(call *request, input *putCameraInput) (*jsonReply[api.Camera], error) {
-	if err := s.syncViewForSiteCheck(call); err != nil {
+func (s *server) putCamera(call *request, input *putCameraInput) (*taggedReply[api.Camera], error) {
+	items := []api.CameraInput{{ID: input.ID, CameraSpec: input.Body.CameraSpec}}
+	names, err := s.prepareCameraChecks(call, items, input.isConditional())
+	if err != nil {
 		return nil, err
 	}
-	put, err := s.prepareCameraPut(call, api.CameraInput{ID: input.ID, CameraSpec: input.Body.CameraSpec})
+	put, err := s.prepareCameraPut(call, items[0], input.Preconditions, names)
 	if err != nil {
 		return nil, err
 	}
@@ -59,24 +79,30 @@ func (s *server) putCamera(call *request, input *putCameraInput) (*jsonReply[api
 	}
 	call.camera = *results[0].Camera
 	if results[0].Created {
-		return replyWith(s.convertCamera(monitor.NewUnreportedCamera(&call.camera)))
+		return replyWithCamera(s.convertCamera(monitor.NewUnreportedCamera(&call.camera)))
 	}
-	return replyWith(s.convertCamera(s.cameras.GetStatus(call, &call.camera)))
+	return replyWithCamera(s.convertCamera(s.cameras.GetStatus(call, &call.camera)))
 }
 
 type putCamerasInput struct {
 	DryRun bool `query:"dry_run" doc:"Validate and check admission, and change nothing."`
-	Body   api.CameraBatch
+	Body   cameraBatchBody
 }
 
 func (s *server) putCameras(call *request, input *putCamerasInput) (*jsonReply[api.Page[api.CameraResult]], error) {
-	if err := s.syncViewForSiteCheck(call); err != nil {
+	items, err := s.decodeCameras(input.Body.Items)
+	if err != nil {
 		return nil, err
 	}
-	results := make([]api.CameraResult, len(input.Body.Items))
+	names, err := s.prepareCameraChecks(call, items,
+		slices.ContainsFunc(items, func(item api.CameraInput) bool { return item.IfMatch != "" }))
+	if err != nil {
+		return nil, err
+	}
+	results := make([]api.CameraResult, len(items))
 	firstIndexes := make(map[string]int, len(results))
 	puts := make([]controlclient.CameraPut, 0, len(results))
-	for index, item := range input.Body.Items {
+	for index, item := range items {
 		results[index] = api.CameraResult{ID: item.ID, Outcome: api.OutcomeFailed}
 		if firstIndex, isDuplicate := firstIndexes[item.ID]; isDuplicate {
 			results[index].Problem = newFieldProblem("id", item.ID,
@@ -84,7 +110,7 @@ func (s *server) putCameras(call *request, input *putCamerasInput) (*jsonReply[a
 			continue
 		}
 		firstIndexes[item.ID] = index
-		if put, err := s.prepareCameraPut(call, item); err != nil {
+		if put, err := s.prepareCameraPut(call, item, Preconditions{IfMatch: item.IfMatch}, names); err != nil {
 			results[index].Problem = convertError(err)
 		} else {
 			puts = append(puts, put)
@@ -102,19 +128,29 @@ func (s *server) putCameras(call *request, input *putCamerasInput) (*jsonReply[a
 	return replyWith(api.Page[api.CameraResult]{Items: results})
 }
 
-// syncViewForSiteCheck ensures that an admin of some sites cannot overwrite another site's camera
-// that a stale view does not show.
-func (s *server) syncViewForSiteCheck(call *request) error {
-	if call.principal.HasAllSites() {
-		return nil
+// prepareCameraChecks brings the view up to date for a conditional request, and for an admin of some sites, who must
+// not overwrite another site's camera that a stale view does not show.
+func (s *server) prepareCameraChecks(call *request, items []api.CameraInput, isConditional bool) (*cameraNames, error) {
+	if isConditional || !call.principal.HasAllSites() {
+		if err := s.control.SyncView(call); err != nil {
+			return nil, err
+		}
 	}
-	return s.control.SyncView(call)
+	names := &cameraNames{cameras: s.cameras.List(), requestedSites: make(map[string]string, len(items))}
+	for _, item := range items {
+		names.requestedSites[item.ID] = strings.TrimSpace(item.Site)
+	}
+	return names, nil
 }
 
-func (s *server) prepareCameraPut(call *request, input api.CameraInput) (controlclient.CameraPut, error) {
+func (s *server) prepareCameraPut(call *request, input api.CameraInput, preconditions Preconditions,
+	names *cameraNames) (controlclient.CameraPut, error) {
 	stored, exists := s.control.GetCamera(input.ID)
 	if exists && !call.principal.HasSite(stored.Spec.Site) {
 		return controlclient.CameraPut{}, newSiteProblem(call.principal, input.ID)
+	}
+	if err := preconditions.checkETag(fmt.Sprintf("camera %q", input.ID), s.computeCameraETag(&stored)); err != nil {
+		return controlclient.CameraPut{}, err
 	}
 	spec, fieldErrors := cameraspec.Parse(input, stored.Spec)
 	if len(fieldErrors) > 0 {
@@ -126,8 +162,15 @@ func (s *server) prepareCameraPut(call *request, input api.CameraInput) (control
 			Message: fmt.Sprintf("use one of the sites of %s, which are %q", call.principal.Name, call.principal.Sites),
 		}})
 	}
+	if err := names.checkCamera(input.ID, spec.Site, &stored); err != nil {
+		return controlclient.CameraPut{}, err
+	}
 	keepsPassword := input.Password == nil && spec.Password != "" && spec.Password == stored.Spec.Password
-	return controlclient.CameraPut{ID: input.ID, Spec: spec, KeepPassword: keepsPassword}, nil
+	put := controlclient.CameraPut{ID: input.ID, Spec: spec, KeepPassword: keepsPassword}
+	if preconditions.isConditional() {
+		put.Expected = new(controlclient.GetDeclaration(&stored))
+	}
+	return put, nil
 }
 
 func convertPutResult(id string, result controlclient.PutResult) api.CameraResult {

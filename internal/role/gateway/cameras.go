@@ -9,6 +9,7 @@ import (
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 	"github.com/faircam/faircam/internal/role/gateway/cameraspec"
 	"github.com/faircam/faircam/internal/role/gateway/monitor"
@@ -48,7 +49,7 @@ func (s *server) listCameras(call *request, input *listCamerasInput) (*jsonReply
 	return replyWithPage(live, s.convertCamera)
 }
 
-func (s *server) getCamera(call *request, _ *CameraPath) (*jsonReply[api.Camera], error) {
+func (s *server) getCamera(call *request, _ *CameraPath) (*taggedReply[api.Camera], error) {
 	camera := s.convertCamera(s.cameras.GetStatus(call, &call.camera))
 	if camera.AcknowledgedUntil == nil && len(call.camera.Epochs) > 0 {
 		// The owner is down or has acknowledged nothing yet, so the record nodes know more.
@@ -59,7 +60,19 @@ func (s *server) getCamera(call *request, _ *CameraPath) (*jsonReply[api.Camera]
 			camera.AcknowledgedUntil = api.ConvertOptionalTime(coverage.AcknowledgedUntil)
 		}
 	}
-	return replyWith(camera)
+	return replyWithCamera(camera)
+}
+
+func replyWithCamera(camera api.Camera) (*taggedReply[api.Camera], error) {
+	return &taggedReply[api.Camera]{ETag: camera.ETag, Body: camera}, nil
+}
+
+// computeCameraETag covers what administrators declare, so a failover or a hold does not change it.
+func (s *server) computeCameraETag(camera *cluster.Camera) string {
+	if camera.ID == "" {
+		return ""
+	}
+	return s.auth.ComputeETag([]any{camera.ID, controlclient.GetDeclaration(camera)})
 }
 
 // selectCameras returns the matching cameras of the caller's sites, removed ones too, ordered by ID.
@@ -78,6 +91,7 @@ func (s *server) convertCamera(live monitor.Camera) api.Camera {
 	status := live.Status
 	camera := api.Camera{
 		ID: live.ID, CameraSpec: cameraspec.Format(live.Spec), Owner: live.Owner, Standby: live.Standby,
+		ETag:       s.computeCameraETag(live.Camera),
 		AdmittedAt: live.AdmittedAt.Std(), DisarmedZones: listDisarmedZones(live.Camera, s.env.Clock.Now()),
 		State: string(status.State), Cause: string(status.Cause), Message: status.Message,
 		StateSince:        api.ConvertOptionalTime(status.Since),

@@ -6,6 +6,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/eventlog"
+	"github.com/faircam/faircam/internal/role/gateway/auth"
 	"github.com/faircam/faircam/internal/videolog"
 )
 
@@ -55,11 +56,17 @@ func (d controlDocuments) ListKeys(kind string) []string {
 		func(document controlclient.Document) string { return document.Key })
 }
 
-func (d controlDocuments) Put(ctx context.Context, kind, key string, value []byte, expectedRevision int64) error {
-	_, err := d.control.PutDocument(ctx, kind, key, value, expectedRevision)
+func (d controlDocuments) Put(ctx context.Context, expected auth.Version, value []byte, guards []auth.Version) error {
+	_, err := d.control.PutDocument(ctx, expected.Kind, expected.Key, value, expected.Revision,
+		convertSlice(guards, convertVersion)...)
 	return err
 }
 
-func (d controlDocuments) Delete(ctx context.Context, kind, key string) error {
-	return d.control.DeleteDocument(ctx, kind, key, controlclient.AnyRevision)
+func (d controlDocuments) Delete(ctx context.Context, expected auth.Version, guards []auth.Version) error {
+	return d.control.DeleteDocument(ctx, expected.Kind, expected.Key, expected.Revision,
+		convertSlice(guards, convertVersion)...)
+}
+
+func convertVersion(version auth.Version) controlclient.Document {
+	return controlclient.Document{Kind: version.Kind, Key: version.Key, Revision: version.Revision}
 }

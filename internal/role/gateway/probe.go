@@ -27,16 +27,23 @@ func (s *server) addProbeRoutes() {
 	}, func(call *request, _ *CameraPath) (*probeReply, error) { return s.probeStreams(call, call.camera.Spec) })
 	addRoute(s, route{
 		id: "probe_spec", method: http.MethodPost, path: "/probe", role: auth.RoleAdmin, timeout: probeTimeout,
-		summary: "Probe the streams of a camera that is not admitted",
+		summary: "Probe the streams of a declaration that is not saved",
 	}, s.probeSpec)
 }
 
 type probeSpecInput struct {
-	Body api.CameraSpec
+	Camera string `query:"camera" doc:"The camera that is being edited. An omitted password is taken from it, as in PUT."`
+	Body   api.CameraSpec
 }
 
 func (s *server) probeSpec(call *request, input *probeSpecInput) (*probeReply, error) {
-	spec, fieldErrors := cameraspec.Parse(api.CameraInput{ID: "probe", CameraSpec: input.Body}, cluster.CameraSpec{})
+	if input.Camera != "" {
+		var err error
+		if call.camera, err = s.findCamera(call, input.Camera); err != nil {
+			return nil, err
+		}
+	}
+	spec, fieldErrors := cameraspec.Parse(api.CameraInput{ID: "probe", CameraSpec: input.Body}, call.camera.Spec)
 	if len(fieldErrors) > 0 {
 		return nil, newFieldsProblem(http.StatusUnprocessableEntity, fieldErrors)
 	}
@@ -76,8 +83,8 @@ func (s *server) probeStreams(call *request, spec cluster.CameraSpec) (*probeRep
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return nil, newProblem(http.StatusServiceUnavailable, "capture node %s did not complete the probe; retry: %v",
-			node.Name, err)
+		s.env.Logger.Warn("Probe failed", "node", node.Name, "error", err)
+		return nil, newProblem(http.StatusServiceUnavailable, "capture node %s did not complete the probe: retry", node.Name)
 	}
 	return replyWith(api.Page[api.ProbeResult]{Items: results})
 }

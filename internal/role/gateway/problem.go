@@ -39,6 +39,8 @@ var errorStatuses = []struct {
 	{auth.ErrNotFound, http.StatusNotFound},
 	{auth.ErrExceedsUser, http.StatusUnprocessableEntity},
 	{auth.ErrLimitReached, http.StatusConflict},
+	{auth.ErrLastAdmin, http.StatusConflict},
+	{controlclient.ErrPreconditionFailed, http.StatusPreconditionFailed},
 	{controlclient.ErrNotFound, http.StatusNotFound},
 	{controlclient.ErrInvalid, http.StatusUnprocessableEntity},
 	{controlclient.ErrConflict, http.StatusConflict},

@@ -1,13 +1,65 @@
 package gateway
 
 import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"time"
 
+	"github.com/danielgtaylor/huma/v2"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
+
+const (
+	defaultMaxBodyBytes = 1 << 20
+	// maxBodyValueCount bounds the JSON values of a body, or of one item of a batch. Validation allocates about 1 KB for
+	// an invalid value of 3 bytes, so the body's size does not bound its memory. The largest camera has 3,500 values.
+	maxBodyValueCount = 16_000
+	// A body above smallBodyBytes is read only while it has its size reserved in largeBodyBudgetBytes.
+	smallBodyBytes       = 16 << 10
+	largeBodyBudgetBytes = maxBatchBodyBytes + 8*defaultMaxBodyBytes
+)
+
+var bodyFormats = map[string]huma.Format{
+	"application/json": {Marshal: huma.DefaultJSONFormat.Marshal, Unmarshal: unmarshalBody},
+	"json":             {Marshal: huma.DefaultJSONFormat.Marshal, Unmarshal: unmarshalBody},
+}
+
+// unmarshalBody refuses data with more than maxBodyValueCount values, unless target decodes itself.
+func unmarshalBody(data []byte, target any) error {
+	if _, decodesItself := target.(json.Unmarshaler); !decodesItself {
+		// Every value but the outermost follows one of these bytes or a colon, which follows one of them.
+		if count := bytes.Count(data, []byte(",")) + bytes.Count(data, []byte("[")) +
+			bytes.Count(data, []byte("{")); count > maxBodyValueCount {
+			return fmt.Errorf("it has about %d values: send at most %d", count, maxBodyValueCount)
+		}
+	}
+	return json.Unmarshal(data, target)
+}
+
+// runInBodyBudget calls serve when the bodies in memory leave room for the call's.
+func (s *server) runInBodyBudget(call *request, serve func()) {
+	size := cmp.Or(call.route.maxBodyBytes, defaultMaxBodyBytes)
+	if length := call.httpRequest.ContentLength; length >= 0 {
+		size = min(size, length)
+	}
+	if size > smallBodyBytes {
+		ctx, cancel := context.WithTimeout(call, bodyReadTimeout)
+		defer cancel()
+		if s.bodyBudget.Acquire(ctx, max(size, defaultMaxBodyBytes)) != nil {
+			writeProblem(call.writer, newProblem(http.StatusServiceUnavailable,
+				"this gateway is processing other large requests: retry, or use another gateway"))
+			return
+		}
+		defer s.bodyBudget.Release(max(size, defaultMaxBodyBytes))
+	}
+	serve()
+}
 
 // prepareBody bounds the time for a request's body, and accepts it as people send it: with any
 // declared type, since curl -d declares a form, and with the byte order mark that some editors save.

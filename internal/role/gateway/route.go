@@ -42,10 +42,12 @@ type route struct {
 	// acceptsLink lets a signed link authenticate. The handler calls request.checkLinkScope.
 	acceptsLink bool
 	// auditsView logs a GET. The other methods are always logged.
-	auditsView   bool
-	status       int           // default 200, or 204 without a body
-	maxBodyBytes int64         // default 1 MiB
-	timeout      time.Duration // default defaultRouteTimeout; stream routes have none
+	auditsView bool
+	// validatesBody leaves the validation of the body to the handler.
+	validatesBody bool
+	status        int           // default 200, or 204 without a body
+	maxBodyBytes  int64         // default 1 MiB
+	timeout       time.Duration // default defaultRouteTimeout; stream routes have none
 }
 
 // request is one authorized call. It is also the call's context.
@@ -126,6 +128,7 @@ func (s *server) buildOperation(declaration *route) huma.Operation {
 		OperationID: declaration.id, Method: declaration.method, Path: declaration.path, Summary: declaration.summary,
 		Tags:          []string{strings.Split(declaration.path, "/")[1]},
 		DefaultStatus: declaration.status, MaxBodyBytes: declaration.maxBodyBytes, BodyReadTimeout: bodyReadTimeout,
+		SkipValidateBody: declaration.validatesBody,
 		Middlewares: huma.Middlewares{func(ctx huma.Context, next func(huma.Context)) {
 			s.serveRoute(declaration, ctx, next)
 		}},
@@ -153,7 +156,7 @@ func (s *server) serveRoute(declaration *route, ctx huma.Context, next func(huma
 			return
 		}
 	}
-	next(huma.WithValue(ctx, requestKey{}, call))
+	s.runInBodyBudget(call, func() { next(huma.WithValue(ctx, requestKey{}, call)) })
 }
 
 func (s *server) reportError(call *request, err error) *api.Problem {

@@ -10,6 +10,7 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/faircam/faircam/internal/api"
@@ -40,11 +41,14 @@ var routeGroups = []func(*server){
 	(*server).addHoldRoutes,
 	(*server).addEvidenceRoutes,
 	(*server).addAlertRoutes,
+	(*server).addAlertClipRoutes,
+	(*server).addUnreachableVideoRoutes,
 	(*server).addEventRoutes,
 	(*server).addStatusRoutes,
 	(*server).addNodeRoutes,
 	(*server).addRevocationRoutes,
 	(*server).addSessionRoutes,
+	(*server).addLayoutRoutes,
 	(*server).addUserRoutes,
 	(*server).addTokenRoutes,
 	(*server).addAuditRoutes,
@@ -79,6 +83,7 @@ type server struct {
 	videoBandwidth  *rate.Limiter
 	peakBandwidth   *rate.Limiter
 	viewSyncLimiter *rate.Limiter
+	bodyBudget      *semaphore.Weighted
 	encodedEvents   eventCache
 
 	responseSeconds  *prometheus.HistogramVec
@@ -107,6 +112,7 @@ func newServer(env *node.Env, config Config, services dependencies) (*server, er
 		videoBandwidth:  newBandwidthLimiter(env.Config.NetworkMbps*videoNetworkShare, bandwidthBurst),
 		peakBandwidth:   newBandwidthLimiter(env.Config.NetworkMbps*peakNetworkShare, peakBurst),
 		viewSyncLimiter: rate.NewLimiter(maxViewSyncsPerSecond, maxViewSyncsPerSecond),
+		bodyBudget:      semaphore.NewWeighted(largeBodyBudgetBytes),
 		responseSeconds: promauto.With(env.Metrics).NewHistogramVec(prometheus.HistogramOpts{
 			Name: "faircam_gateway_response_seconds", Help: "Time from an API request to its response header.",
 		}, []string{"operation", "status"}),
@@ -127,7 +133,7 @@ func newServer(env *node.Env, config Config, services dependencies) (*server, er
 
 func newAPIConfig() huma.Config {
 	config := huma.DefaultConfig("faircam", "1")
-	config.OpenAPIPath = openAPIPath
+	config.OpenAPIPath, config.Formats = openAPIPath, bodyFormats
 	// The documentation page loads scripts from the internet, and the hook adds $schema to replies.
 	config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", nil
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{

@@ -24,7 +24,7 @@ func (s *server) addSessionRoutes() {
 	}, s.signOut)
 	addRoute(s, route{
 		id: "change_password", method: http.MethodPut, path: "/session/password", role: auth.RoleViewer,
-		summary: "Change the caller's own password, which ends all sessions of the user",
+		summary: "Change the caller's own password, which ends the user's other sessions",
 	}, s.changePassword)
 }
 
@@ -82,9 +82,12 @@ func (s *server) changePassword(call *request, input *changePasswordInput) (*noC
 	attempt := auth.Login{
 		User: call.principal.User, Password: input.Body.CurrentPassword, ClientAddress: call.getClientAddress(),
 	}
-	err := s.auth.ChangePassword(call, attempt, input.Body.NewPassword)
+	principal, err := s.auth.ChangePassword(call, attempt, input.Body.NewPassword)
 	if errors.Is(err, auth.ErrUnauthenticated) {
 		return nil, newFieldProblem("body.current_password", nil, "it is wrong: enter the current password")
+	}
+	if err == nil && call.principal.GetTokenID() == "" {
+		s.setSessionCookie(call, s.auth.CreateSession(principal))
 	}
 	return nil, err
 }

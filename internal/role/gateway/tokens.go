@@ -40,7 +40,7 @@ type createTokenInput struct {
 
 func (s *server) createToken(call *request, input *createTokenInput) (*jsonReply[api.Token], error) {
 	body := input.Body
-	template := auth.Token{Name: body.Name, User: normalizeUserName(body.User), CreatedBy: call.principal.Name}
+	template := auth.Token{Name: body.Name, User: normalizeUserName(body.User)}
 	if template.User == "" && body.Role == "" {
 		return nil, newFieldProblem("body.role", "", "a token without user needs a role: use viewer, operator or admin")
 	}
@@ -48,13 +48,13 @@ func (s *server) createToken(call *request, input *createTokenInput) (*jsonReply
 		template.ExpiresAt = s.env.Clock.Now().Add(time.Duration(body.TTLSeconds) * time.Second).Std()
 	}
 	var err error
-	if template.Grant, err = parseGrant(body.Role, body.Sites); err != nil {
+	if template.Grant, err = s.parseGrant(body.Role, body.Sites); err != nil {
 		return nil, err
 	}
 	if err := s.control.SyncView(call); err != nil {
 		return nil, err
 	}
-	token, secret, err := s.auth.CreateToken(call, template)
+	token, secret, err := s.auth.CreateToken(call, call.principal, template)
 	if err != nil {
 		return nil, err
 	}
@@ -81,17 +81,18 @@ func (s *server) revokeToken(call *request, input *revokeTokenInput) (*noContent
 			"the bootstrap token cannot revoke itself: create another admin, and revoke it as that admin")
 	}
 	call.auditDetail = describeToken(token)
-	return nil, s.auth.RevokeToken(call, token.ID)
+	return nil, s.auth.RevokeToken(call, call.principal, token)
 }
 
 func describeToken(token auth.Token) string {
-	return fmt.Sprintf("token %s named %q of user %q, %s", token.ID, token.Name, token.User, describeGrant(token.Grant))
+	return fmt.Sprintf("token %s named %q of user %q, %s", token.ID, token.Name, token.GetOwner(),
+		describeGrant(token.Grant))
 }
 
 func convertToken(token auth.Token) api.Token {
 	return api.Token{
 		ID: token.ID, Name: token.Name, User: token.User, Role: string(token.Role), Sites: formatSites(token.Grant),
-		CreatedBy: token.CreatedBy, CreatedAt: token.CreatedAt,
+		Owner: token.GetOwner(), CreatedBy: token.CreatedBy, CreatedAt: token.CreatedAt,
 		ExpiresAt: api.ConvertOptionalTime(clock.FromStd(token.ExpiresAt)),
 	}
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"regexp"
@@ -9,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 	"github.com/faircam/faircam/internal/role/gateway/cameraspec"
 )
@@ -24,15 +26,17 @@ func (s *server) addUserRoutes() {
 		summary: "List users, ordered by name",
 	}, s.listUsers)
 	addRoute(s, route{
+		id: "get_user", method: http.MethodGet, path: "/users/{name}", role: auth.RoleAdmin, needsAllSites: true,
+		summary: "Get a user with its ETag",
+	}, s.getUser)
+	addRoute(s, route{
 		id: "put_user", method: http.MethodPut, path: "/users/{name}", role: auth.RoleAdmin, needsAllSites: true,
 		summary: "Create or update a user",
 	}, s.putUser)
 	addRoute(s, route{
 		id: "delete_user", method: http.MethodDelete, path: "/users/{name}", role: auth.RoleAdmin, needsAllSites: true,
-		summary: "Delete a user with its tokens and sessions",
-	}, func(call *request, input *UserPath) (*noContent, error) {
-		return nil, s.auth.DeleteUser(call, normalizeUserName(input.Name))
-	})
+		summary: "Delete a user with its sessions, and the tokens that it has or created",
+	}, s.deleteUser)
 }
 
 // UserPath names a user.
@@ -45,15 +49,25 @@ func (s *server) listUsers(call *request, input *PageQuery) (*jsonReply[api.Page
 	if err != nil {
 		return nil, err
 	}
-	return replyWithPage(page, convertUser)
+	return replyWithPage(page, s.convertUser)
+}
+
+func (s *server) getUser(call *request, input *UserPath) (*taggedReply[api.User], error) {
+	s.syncView(call)
+	user, err := s.auth.GetUser(normalizeUserName(input.Name))
+	if err != nil {
+		return nil, err
+	}
+	return s.replyWithUser(user)
 }
 
 type putUserInput struct {
 	UserPath
+	Preconditions
 	Body api.UserSpec
 }
 
-func (s *server) putUser(call *request, input *putUserInput) (*jsonReply[api.User], error) {
+func (s *server) putUser(call *request, input *putUserInput) (*taggedReply[api.User], error) {
 	name, password := normalizeUserName(input.Name), input.Body.Password
 	if !userNamePattern.MatchString(name) {
 		return nil, newFieldProblem("path.name", input.Name,
@@ -63,34 +77,78 @@ func (s *server) putUser(call *request, input *putUserInput) (*jsonReply[api.Use
 		return nil, newFieldProblem("body.password", nil,
 			fmt.Sprintf("it is too short: use at least %d characters", minPasswordLength))
 	}
-	grant, err := parseGrant(input.Body.Role, input.Body.Sites)
+	grant, err := s.parseGrant(input.Body.Role, input.Body.Sites)
 	if err != nil {
 		return nil, err
 	}
-	call.auditDetail = describeGrant(grant)
+	call.auditDetail = fmt.Sprintf("user %s: %s", name, describeGrant(grant))
 	if password != nil {
 		call.auditDetail += ", password changed"
 	}
-	if err := s.control.SyncView(call); err != nil {
+	var user auth.User
+	if err := s.changeUser(call, name, input.Preconditions, func(change auth.UserChange) (err error) {
+		user, err = s.auth.PutUser(call, change, grant, password)
+		return err
+	}); err != nil {
 		return nil, err
 	}
-	user, err := s.auth.PutUser(call, name, grant, password)
-	if err != nil {
-		return nil, err
+	return s.replyWithUser(user)
+}
+
+type deleteUserInput struct {
+	UserPath
+	Preconditions
+}
+
+func (s *server) deleteUser(call *request, input *deleteUserInput) (*noContent, error) {
+	name := normalizeUserName(input.Name)
+	call.auditDetail = "user " + name
+	return nil, s.changeUser(call, name, input.Preconditions, func(change auth.UserChange) error {
+		return s.auth.DeleteUser(call, change)
+	})
+}
+
+// changeUser calls apply on a current view. After a concurrent write, it evaluates the preconditions again.
+func (s *server) changeUser(call *request, name string, preconditions Preconditions,
+	apply func(auth.UserChange) error) error {
+	change := auth.UserChange{Caller: call.principal, Name: name, Check: func(current auth.User) error {
+		return preconditions.checkETag(fmt.Sprintf("user %q", name), s.computeUserETag(current))
+	}}
+	for {
+		if err := s.control.SyncView(call); err != nil {
+			return err
+		}
+		if err := apply(change); !errors.Is(err, controlclient.ErrConflict) {
+			return err
+		}
 	}
-	return replyWith(convertUser(user))
+}
+
+func (s *server) computeUserETag(user auth.User) string {
+	if user.ID == "" {
+		return ""
+	}
+	return s.auth.ComputeETag([]any{user.ID, user.PasswordID, user.Role, formatSites(user.Grant)})
+}
+
+func (s *server) replyWithUser(user auth.User) (*taggedReply[api.User], error) {
+	converted := s.convertUser(user)
+	return &taggedReply[api.User]{ETag: converted.ETag, Body: converted}, nil
 }
 
 func normalizeUserName(name string) string { return strings.ToLower(strings.TrimSpace(name)) }
 
 // parseGrant refuses an empty site name, because dropping it could leave the list that means all sites.
-func parseGrant(role string, sites []string) (auth.Grant, error) {
+func (s *server) parseGrant(role string, sites []string) (auth.Grant, error) {
 	sites = convertSlice(sites, strings.TrimSpace)
 	for index, site := range sites {
 		if site == "" || utf8.RuneCountInString(site) > cameraspec.MaxTextLength {
 			return auth.Grant{}, newFieldProblem(fmt.Sprintf("body.sites[%d]", index), site,
 				fmt.Sprintf("use a site of 1 to %d characters, or omit sites for every site", cameraspec.MaxTextLength))
 		}
+	}
+	if err := s.checkGrantSites(sites); err != nil {
+		return auth.Grant{}, err
 	}
 	slices.Sort(sites)
 	return auth.Grant{Role: auth.Role(role), Sites: slices.Compact(sites)}, nil
@@ -106,9 +164,9 @@ func describeGrant(grant auth.Grant) string {
 // formatSites never returns nil, which would be encoded as null.
 func formatSites(grant auth.Grant) []string { return append([]string{}, grant.Sites...) }
 
-func convertUser(user auth.User) api.User {
+func (s *server) convertUser(user auth.User) api.User {
 	return api.User{
 		Name: user.Name, Role: string(user.Role), Sites: formatSites(user.Grant), HasPassword: user.PasswordHash != "",
-		CreatedAt: user.CreatedAt,
+		CreatedAt: user.CreatedAt, ETag: s.computeUserETag(user),
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -25,18 +26,35 @@ func (d memoryDocuments) Get(kind, key string) ([]byte, int64) {
 
 func (d memoryDocuments) ListKeys(kind string) []string { return slices.Sorted(maps.Keys(d[kind])) }
 
-func (d memoryDocuments) Put(_ context.Context, kind, key string, value []byte, expectedRevision int64) error {
-	if _, revision := d.Get(kind, key); revision != expectedRevision {
-		return errors.New("conflict")
+func (d memoryDocuments) checkVersions(versions []Version) error {
+	for _, version := range versions {
+		if _, revision := d.Get(version.Kind, version.Key); revision != version.Revision {
+			return errors.New("conflict")
+		}
 	}
-	d[kind][key] = value
 	return nil
 }
 
-func (d memoryDocuments) Delete(_ context.Context, kind, key string) error {
-	delete(d[kind], key)
+func (d memoryDocuments) Put(_ context.Context, expected Version, value []byte, guards []Version) error {
+	if err := d.checkVersions(append(guards, expected)); err != nil {
+		return err
+	}
+	d[expected.Kind][expected.Key] = value
 	return nil
 }
+
+func (d memoryDocuments) Delete(_ context.Context, expected Version, guards []Version) error {
+	if err := d.checkVersions(append(guards, expected)); err != nil {
+		return err
+	}
+	delete(d[expected.Kind], expected.Key)
+	return nil
+}
+
+var (
+	bootstrap = Principal{Name: "token:bootstrap", subject: subject{TokenID: BootstrapTokenID}}
+	changeMei = UserChange{Caller: bootstrap, Name: "mei", Check: func(User) error { return nil }}
+)
 
 func newTestService(t testing.TB) (*Service, *time.Time) {
 	now, hash := time.Unix(1800000000, 0), sha256.Sum256([]byte(bootstrapToken))
@@ -49,7 +67,7 @@ func newTestService(t testing.TB) (*Service, *time.Time) {
 }
 
 func putUser(t *testing.T, service *Service, grant Grant, password *string) {
-	_, err := service.PutUser(t.Context(), "mei", grant, password)
+	_, err := service.PutUser(t.Context(), changeMei, grant, password)
 	require.NoError(t, err)
 }
 
@@ -57,10 +75,10 @@ func TestTokenNeverExceedsItsUser(t *testing.T) {
 	service, _ := newTestService(t)
 	putUser(t, service, Grant{RoleOperator, []string{"east", "west"}}, nil)
 	for _, grant := range []Grant{{Role: RoleAdmin}, {Sites: []string{"north"}}} {
-		_, _, err := service.CreateToken(t.Context(), Token{User: "mei", Grant: grant})
+		_, _, err := service.CreateToken(t.Context(), bootstrap, Token{User: "mei", Grant: grant})
 		require.ErrorIs(t, err, ErrExceedsUser)
 	}
-	_, text, err := service.CreateToken(t.Context(), Token{User: "mei"})
+	_, text, err := service.CreateToken(t.Context(), bootstrap, Token{User: "mei"})
 	require.NoError(t, err)
 
 	for _, step := range []struct{ user, expected Grant }{
@@ -77,7 +95,7 @@ func TestTokenNeverExceedsItsUser(t *testing.T) {
 	_, err = service.AuthenticateToken(text)
 	require.ErrorIs(t, err, ErrUnauthenticated, "no common site must not become every site")
 
-	require.NoError(t, service.documents.Delete(t.Context(), userKind, "mei"))
+	require.NoError(t, service.deleteDocument(t.Context(), userKind, "mei"))
 	putUser(t, service, Grant{Role: RoleAdmin}, nil)
 	_, err = service.AuthenticateToken(text)
 	require.ErrorIs(t, err, ErrUnauthenticated, "a new user with the same name must not revive the token")
@@ -86,7 +104,7 @@ func TestTokenNeverExceedsItsUser(t *testing.T) {
 func TestRevocationAndExpiryReachDerivedCredentials(t *testing.T) {
 	for _, isRevoked := range []bool{true, false} {
 		service, now := newTestService(t)
-		token, text, err := service.CreateToken(t.Context(), Token{
+		token, text, err := service.CreateToken(t.Context(), bootstrap, Token{
 			Name: "wall", Grant: Grant{Role: RoleViewer}, ExpiresAt: now.Add(time.Minute),
 		})
 		require.NoError(t, err)
@@ -105,7 +123,7 @@ func TestRevocationAndExpiryReachDerivedCredentials(t *testing.T) {
 		}
 		require.NoError(t, errors.Join(authenticateAll()...))
 		if isRevoked {
-			require.NoError(t, service.RevokeToken(t.Context(), token.ID))
+			require.NoError(t, service.RevokeToken(t.Context(), bootstrap, token))
 		} else {
 			*now = now.Add(time.Minute)
 		}
@@ -120,9 +138,10 @@ func TestSessionEnds(t *testing.T) {
 	for name, endSession := range map[string]func(*Service, Principal, *time.Time) error{
 		"sign-out": func(s *Service, p Principal, _ *time.Time) error { return s.RevokeSession(t.Context(), p) },
 		"password change": func(s *Service, _ Principal, _ *time.Time) error {
-			return s.ChangePassword(t.Context(), attempt, "other")
+			_, err := s.ChangePassword(t.Context(), attempt, "other")
+			return err
 		},
-		"user deletion": func(s *Service, _ Principal, _ *time.Time) error { return s.DeleteUser(t.Context(), "mei") },
+		"user deletion": func(s *Service, _ Principal, _ *time.Time) error { return s.DeleteUser(t.Context(), changeMei) },
 		"expiry":        func(_ *Service, _ Principal, now *time.Time) error { *now = now.Add(SessionLifetime); return nil },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -188,4 +207,36 @@ func FuzzOnlyIssuedCredentialsAuthenticate(f *testing.F) {
 		_, _, err = service.AuthenticateLink(text)
 		require.Equal(t, text == signature, err == nil)
 	})
+}
+
+func TestTokenOfAnEarlierReleaseEndsWithItsCreator(t *testing.T) {
+	service, now := newTestService(t)
+	putUser(t, service, Grant{Role: RoleAdmin}, nil)
+	hash := sha256.Sum256([]byte("fct_old_secret"))
+	require.NoError(t, storeDocument(t.Context(), service.documents, tokenKind, "old", Token{
+		ID: "old", Grant: Grant{Role: RoleAdmin}, Hash: hash[:], CreatedBy: "mei", CreatedAt: *now,
+	}, 0))
+	_, err := service.AuthenticateToken("fct_old_secret")
+	require.NoError(t, err)
+	require.NoError(t, service.deleteDocument(t.Context(), userKind, "mei"))
+	*now = now.Add(time.Second)
+	putUser(t, service, Grant{Role: RoleAdmin}, nil)
+	_, err = service.AuthenticateToken("fct_old_secret")
+	require.ErrorIs(t, err, ErrUnauthenticated)
+}
+
+func TestExpiredTokensDoNotBlockNewOnes(t *testing.T) {
+	service, now := newTestService(t)
+	for index := range MaxTokenCount {
+		token := Token{ID: strconv.Itoa(index), ExpiresAt: now.Add(time.Duration(index+1) * time.Hour)}
+		require.NoError(t, storeDocument(t.Context(), service.documents, tokenKind, token.ID, token, 0))
+	}
+	for _, step := range []struct {
+		elapsed  time.Duration
+		expected error
+	}{{0, ErrLimitReached}, {time.Hour, nil}, {0, ErrLimitReached}} {
+		*now = now.Add(step.elapsed)
+		_, _, err := service.CreateToken(t.Context(), bootstrap, Token{Grant: Grant{Role: RoleViewer}})
+		require.ErrorIs(t, err, step.expected)
+	}
 }

@@ -25,6 +25,7 @@ var (
 	ErrNotFound        = errors.New("not found")
 	ErrLimitReached    = errors.New("limit reached")
 	ErrExceedsUser     = errors.New("a token cannot have more access than its user")
+	ErrLastAdmin       = errors.New("the cluster would have no admin of all sites")
 )
 
 var roleOrder = []Role{RoleViewer, RoleOperator, RoleAdmin}
@@ -46,6 +47,8 @@ func (g Grant) HasAllSites() bool { return len(g.Sites) == 0 }
 
 // HasSite reports whether the grant applies to the cameras of site.
 func (g Grant) HasSite(site string) bool { return g.HasAllSites() || slices.Contains(g.Sites, site) }
+
+func (g Grant) isClusterAdmin() bool { return g.Includes(Grant{Role: RoleAdmin}) }
 
 // Includes reports whether g allows everything that other does.
 func (g Grant) Includes(other Grant) bool {
@@ -72,6 +75,8 @@ type Principal struct {
 	Name string
 	// User is the caller's user name. It is empty for a token that belongs to no user.
 	User string
+	// Owner is the user on whose account the credential depends: User, or the user who created the token.
+	Owner string
 	Grant
 	subject subject
 }

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"golang.org/x/crypto/argon2"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/text/unicode/norm"
 )
 
@@ -24,34 +23,25 @@ const (
 	maxConcurrentHashes = 2
 )
 
-type passwordHasher struct {
-	slots *semaphore.Weighted
-}
-
-func newPasswordHasher() passwordHasher {
-	return passwordHasher{slots: semaphore.NewWeighted(maxConcurrentHashes)}
-}
-
-func (h passwordHasher) hashPassword(ctx context.Context, password string) (string, error) {
+func (s *Service) hashPassword(ctx context.Context, password string) (string, error) {
+	if err := s.hashSlots.Acquire(ctx, 1); err != nil {
+		return "", err
+	}
+	defer s.hashSlots.Release(1)
 	salt := make([]byte, saltSize)
 	rand.Read(salt)
-	return h.hashWithSalt(ctx, password, salt)
+	return hashWithSalt(password, salt), nil
 }
 
 // verifyPassword computes a hash even when storedHash is empty or malformed, which never matches.
-func (h passwordHasher) verifyPassword(ctx context.Context, storedHash, password string) (bool, error) {
+func verifyPassword(storedHash, password string) bool {
 	encodedSalt, _, _ := strings.Cut(strings.TrimPrefix(storedHash, hashPrefix), "$")
 	salt, _ := base64.RawStdEncoding.DecodeString(encodedSalt)
-	computed, err := h.hashWithSalt(ctx, password, salt)
-	return err == nil && subtle.ConstantTimeCompare([]byte(computed), []byte(storedHash)) == 1, err
+	return subtle.ConstantTimeCompare([]byte(hashWithSalt(password, salt)), []byte(storedHash)) == 1
 }
 
 // hashWithSalt normalizes password, because keyboards encode the same characters differently.
-func (h passwordHasher) hashWithSalt(ctx context.Context, password string, salt []byte) (string, error) {
-	if err := h.slots.Acquire(ctx, 1); err != nil {
-		return "", err
-	}
-	defer h.slots.Release(1)
+func hashWithSalt(password string, salt []byte) string {
 	hash := argon2.IDKey(norm.NFKC.Bytes([]byte(password)), salt, argonIterations, argonMemoryKiB, 1, hashSize)
-	return hashPrefix + base64.RawStdEncoding.EncodeToString(salt) + "$" + base64.RawStdEncoding.EncodeToString(hash), nil
+	return hashPrefix + base64.RawStdEncoding.EncodeToString(salt) + "$" + base64.RawStdEncoding.EncodeToString(hash)
 }

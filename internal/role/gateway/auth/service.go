@@ -7,6 +7,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -15,6 +17,7 @@ const (
 	userKind             = "user"
 	tokenKind            = "token"
 	revokedSessionKind   = "revoked_session"
+	layoutsKind          = "wall_layouts"
 	revokedBootstrapKind = "revoked_bootstrap_token"
 )
 
@@ -24,9 +27,15 @@ type Documents interface {
 	Get(kind, key string) (value []byte, revision int64)
 	// ListKeys returns the keys of a kind, in order.
 	ListKeys(kind string) []string
-	// Put fails unless the document still has expectedRevision.
-	Put(ctx context.Context, kind, key string, value []byte, expectedRevision int64) error
-	Delete(ctx context.Context, kind, key string) error
+	// Put and Delete fail, atomically, unless expected and each of guards are still current.
+	Put(ctx context.Context, expected Version, value []byte, guards []Version) error
+	Delete(ctx context.Context, expected Version, guards []Version) error
+}
+
+// Version is one revision of a document. Revision zero means that the document does not exist.
+type Version struct {
+	Kind, Key string
+	Revision  int64
 }
 
 // Options configures a Service.
@@ -45,7 +54,7 @@ type Service struct {
 	signingKey         []byte
 	bootstrapTokenHash []byte
 	now                func() time.Time
-	hasher             passwordHasher
+	hashSlots          *semaphore.Weighted
 	throttle           *loginThrottle
 }
 
@@ -63,7 +72,7 @@ func NewService(options Options) (*Service, error) {
 	}
 	return &Service{
 		documents: options.Documents, signingKey: signingKey, bootstrapTokenHash: options.BootstrapTokenHash,
-		now: options.Now, hasher: newPasswordHasher(), throttle: newLoginThrottle(),
+		now: options.Now, hashSlots: semaphore.NewWeighted(maxConcurrentHashes), throttle: newLoginThrottle(),
 	}, nil
 }
 
@@ -93,12 +102,21 @@ func listDocuments[T any](documents Documents, kind string) []T {
 }
 
 func storeDocument[T any](ctx context.Context, documents Documents, kind, key string, value T,
-	expectedRevision int64) error {
+	expectedRevision int64, guards ...Version) error {
 	data, err := json.Marshal(envelope[T]{Version: documentVersion, Value: value})
 	if err != nil {
 		return err
 	}
-	return documents.Put(ctx, kind, key, data, expectedRevision)
+	return documents.Put(ctx, Version{kind, key, expectedRevision}, data, guards)
+}
+
+func (s *Service) getVersion(kind, key string) Version {
+	_, revision := s.documents.Get(kind, key)
+	return Version{kind, key, revision}
+}
+
+func (s *Service) deleteDocument(ctx context.Context, kind, key string, guards ...Version) error {
+	return s.documents.Delete(ctx, s.getVersion(kind, key), guards)
 }
 
 func (s *Service) checkCount(kind string, limit int) error {

@@ -10,8 +10,9 @@ import (
 // SessionLifetime is how long a console session lasts after it was created or renewed.
 const SessionLifetime = 24 * time.Hour
 
-// maxPrunedPerSignOut exceeds one, so the revocation list shrinks, and is small, so sign-out is quick.
-const maxPrunedPerSignOut = 4
+// maxPrunedPerCall bounds the expired documents that a call deletes when it adds one. It exceeds one, so that their
+// number falls, and is small, so that the call is quick.
+const maxPrunedPerCall = 4
 
 var errInvalidSession = fmt.Errorf("%w: the session has ended: sign in again", ErrUnauthenticated)
 
@@ -61,7 +62,7 @@ func (s *Service) pruneRevokedSessions(ctx context.Context) {
 			continue
 		}
 		prunedCount++
-		if s.documents.Delete(ctx, revokedSessionKind, key) != nil || prunedCount == maxPrunedPerSignOut {
+		if s.deleteDocument(ctx, revokedSessionKind, key) != nil || prunedCount == maxPrunedPerCall {
 			return
 		}
 	}

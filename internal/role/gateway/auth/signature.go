@@ -18,7 +18,11 @@ const (
 	purposeSession    = "session/1"
 	purposeLink       = "link/1"
 	purposeCookieName = "cookie-name/1"
+	purposeETag       = "etag/1"
 )
+
+// etagLength is in base64 characters, which gives 96 bits.
+const etagLength = 16
 
 // MaxLinkLifetime is the longest validity of a signed link.
 const MaxLinkLifetime = 24 * time.Hour
@@ -67,6 +71,12 @@ func (s *Service) resolveSubject(credential subject) (Principal, error) {
 		return s.resolveToken(credential)
 	}
 	return s.resolveUser(credential)
+}
+
+// ComputeETag returns a strong entity tag of value. It is keyed, so it discloses no password in value.
+func (s *Service) ComputeETag(value any) string {
+	data, _ := json.Marshal(value) // users and camera declarations hold only strings, times and finite numbers
+	return `"` + s.computeMAC(purposeETag, string(data))[:etagLength] + `"`
 }
 
 func (s *Service) signClaims(purpose string, content claims) string {

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -19,6 +20,7 @@ const (
 	MaxTokenCount = 10000
 
 	tokenTextPrefix = "fct_"
+	tokenNamePrefix = "token:"
 	tokenIDLength   = 12
 )
 
@@ -29,9 +31,11 @@ var errInvalidToken = fmt.Errorf("%w: the token is unknown, expired or revoked: 
 type Token struct {
 	ID   string
 	Name string
-	// User and UserID are empty for a token that belongs to no user. Otherwise the token never
-	// allows more than its user currently may do.
-	User   string
+	// User is the user as whom the token acts, or empty for a token that acts under its own name.
+	User string
+	// Owner is the user who created a token without User, directly or through another token.
+	Owner string
+	// UserID is the ID of the user that GetOwner returns.
 	UserID string
 	Grant
 	Hash      []byte
@@ -40,14 +44,36 @@ type Token struct {
 	ExpiresAt time.Time // zero means never
 }
 
-// CreateToken stores a token with the Name, User, Grant, CreatedBy and ExpiresAt of template, and
-// returns it with its text. A token of a user inherits the role and the sites that template omits.
-func (s *Service) CreateToken(ctx context.Context, template Token) (Token, string, error) {
-	if err := s.checkCount(tokenKind, MaxTokenCount); err != nil {
+// GetOwner returns the user with whom the token ends, and whose current access it never exceeds. It is empty for a
+// token that descends from the bootstrap token and has no User.
+func (t Token) GetOwner() string {
+	if owner := cmp.Or(t.User, t.Owner); owner != "" || strings.HasPrefix(t.CreatedBy, tokenNamePrefix) {
+		return owner
+	}
+	return t.CreatedBy // A token of an earlier release has no Owner.
+}
+
+// belongsTo distinguishes the token's owner from a later user of the same name.
+func (t Token) belongsTo(user User) bool {
+	return t.UserID == user.ID || t.UserID == "" && !user.CreatedAt.After(t.CreatedAt)
+}
+
+func (t Token) isExpired(now time.Time) bool {
+	return !t.ExpiresAt.IsZero() && !now.Before(t.ExpiresAt)
+}
+
+// CreateToken stores a token with the Name, User, Grant and ExpiresAt of template, and returns it with its text.
+// The token inherits the role and the sites that template omits from its owner.
+func (s *Service) CreateToken(ctx context.Context, caller Principal, template Token) (Token, string, error) {
+	if err := s.reserveTokenCapacity(ctx); err != nil {
 		return Token{}, "", err
 	}
 	token := template
-	if token.User != "" {
+	token.CreatedBy = caller.Name
+	if token.User == "" {
+		token.Owner = caller.Owner
+	}
+	if token.GetOwner() != "" {
 		if err := s.bindToUser(&token); err != nil {
 			return Token{}, "", err
 		}
@@ -59,8 +85,25 @@ func (s *Service) CreateToken(ctx context.Context, template Token) (Token, strin
 	return token, text, storeDocument(ctx, s.documents, tokenKind, token.ID, token, 0)
 }
 
+// reserveTokenCapacity deletes expired tokens when the cluster has MaxTokenCount. Below that they stay listed.
+func (s *Service) reserveTokenCapacity(ctx context.Context) error {
+	if s.checkCount(tokenKind, MaxTokenCount) == nil {
+		return nil
+	}
+	expired := slices.DeleteFunc(s.ListTokens(), func(token Token) bool { return !token.isExpired(s.now()) })
+	if len(expired) == 0 {
+		return s.checkCount(tokenKind, MaxTokenCount)
+	}
+	for _, token := range expired[:min(len(expired), maxPrunedPerCall)] {
+		if err := s.deleteToken(ctx, token.ID); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (s *Service) bindToUser(token *Token) error {
-	user, err := s.GetUser(token.User)
+	user, err := s.GetUser(token.GetOwner())
 	if err != nil {
 		return err
 	}
@@ -93,9 +136,16 @@ func (s *Service) GetToken(id string) (Token, error) {
 // getBootstrapToken returns false once the token is revoked. Its hash is in the node's credentials
 // and the revocation is stored under that hash, so replacing the hash restores access to a cluster.
 func (s *Service) getBootstrapToken() (Token, bool) {
-	_, revision := s.documents.Get(revokedBootstrapKind, hex.EncodeToString(s.bootstrapTokenHash))
 	return Token{ID: BootstrapTokenID, Name: BootstrapTokenID, Grant: Grant{Role: RoleAdmin}, Hash: s.bootstrapTokenHash},
-		revision == 0
+		s.getTokenVersion(BootstrapTokenID).Revision == 0
+}
+
+// getTokenVersion returns the document that changes when the token is revoked.
+func (s *Service) getTokenVersion(id string) Version {
+	if id == BootstrapTokenID {
+		return s.getVersion(revokedBootstrapKind, hex.EncodeToString(s.bootstrapTokenHash))
+	}
+	return s.getVersion(tokenKind, id)
 }
 
 // ListTokens returns every token, ordered by ID.
@@ -109,11 +159,27 @@ func (s *Service) ListTokens() []Token {
 }
 
 // RevokeToken ends a token, and the sessions and links derived from it.
-func (s *Service) RevokeToken(ctx context.Context, id string) error {
-	if id == BootstrapTokenID {
-		return storeDocument(ctx, s.documents, revokedBootstrapKind, hex.EncodeToString(s.bootstrapTokenHash), s.now(), 0)
+func (s *Service) RevokeToken(ctx context.Context, caller Principal, token Token) (err error) {
+	var guards []Version
+	if token.isClusterAdmin() {
+		if guards, err = s.guardRemainingAdmin(caller, "", token.ID); err != nil {
+			return err
+		}
 	}
-	return s.documents.Delete(ctx, tokenKind, id)
+	if token.ID == BootstrapTokenID {
+		return storeDocument(ctx, s.documents, revokedBootstrapKind, s.getTokenVersion(token.ID).Key, s.now(), 0, guards...)
+	}
+	return s.deleteToken(ctx, token.ID, guards...)
+}
+
+func (s *Service) deleteToken(ctx context.Context, id string, guards ...Version) error {
+	if err := s.deleteDocument(ctx, tokenKind, id, guards...); err != nil {
+		return err
+	}
+	if version := s.getVersion(layoutsKind, tokenNamePrefix+id); version.Revision != 0 {
+		return s.documents.Delete(ctx, version, nil)
+	}
+	return nil
 }
 
 // AuthenticateToken verifies the text of a bearer token.
@@ -132,16 +198,21 @@ func (s *Service) AuthenticateToken(text string) (Principal, error) {
 
 func (s *Service) resolveToken(credential subject) (Principal, error) {
 	token, err := s.GetToken(credential.TokenID)
-	if err != nil || !token.ExpiresAt.IsZero() && !s.now().Before(token.ExpiresAt) {
+	if err != nil || token.isExpired(s.now()) {
 		return Principal{}, errInvalidToken
 	}
-	if token.User == "" {
-		return Principal{Name: "token:" + token.Name, Grant: token.Grant, subject: credential}, nil
+	principal := Principal{
+		Name: cmp.Or(token.User, tokenNamePrefix+token.Name), User: token.User, Owner: token.GetOwner(),
+		Grant: token.Grant, subject: credential,
 	}
-	user, err := s.GetUser(token.User)
+	if principal.Owner == "" {
+		return principal, nil
+	}
+	user, err := s.GetUser(principal.Owner)
 	grant, overlaps := token.intersect(user.Grant)
-	if err != nil || user.ID != token.UserID || !overlaps {
+	if err != nil || !token.belongsTo(user) || !overlaps {
 		return Principal{}, errInvalidToken
 	}
-	return Principal{Name: user.Name, User: user.Name, Grant: grant, subject: credential}, nil
+	principal.Grant = grant
+	return principal, nil
 }

@@ -34,15 +34,27 @@ func (s *Service) GetUser(name string) (User, error) {
 // ListUsers returns every user, ordered by name.
 func (s *Service) ListUsers() []User { return listDocuments[User](s.documents, userKind) }
 
+// UserChange names the user that a call changes, and who calls.
+type UserChange struct {
+	Caller Principal
+	Name   string
+	// Check may refuse the change. It gets the user that the change replaces, whose ID is empty if there is none.
+	Check func(current User) error
+}
+
 // PutUser creates or updates a user. A nil password keeps the current one, and an empty one disables
 // password sign-in. Changing the password ends the user's sessions.
-func (s *Service) PutUser(ctx context.Context, name string, grant Grant, password *string) (User, error) {
-	user, revision, found := loadDocument[User](s.documents, userKind, name)
+func (s *Service) PutUser(ctx context.Context, change UserChange, grant Grant, password *string) (User, error) {
+	previous, revision, found := loadDocument[User](s.documents, userKind, change.Name)
+	if err := change.Check(previous); err != nil {
+		return User{}, err
+	}
+	user := previous
 	if !found {
 		if err := s.checkCount(userKind, MaxUserCount); err != nil {
 			return User{}, err
 		}
-		user = User{Name: name, ID: rand.Text(), CreatedAt: s.now()}
+		user = User{Name: change.Name, ID: rand.Text(), CreatedAt: s.now()}
 	}
 	user.Grant = grant
 	if password != nil {
@@ -50,46 +62,67 @@ func (s *Service) PutUser(ctx context.Context, name string, grant Grant, passwor
 			return User{}, err
 		}
 	}
-	return user, storeDocument(ctx, s.documents, userKind, name, user, revision)
+	guards, err := s.guardUserChange(change, previous, user)
+	if err != nil {
+		return User{}, err
+	}
+	return user, storeDocument(ctx, s.documents, userKind, change.Name, user, revision, guards...)
 }
 
-// ChangePassword replaces a user's password after verifying the current one.
-func (s *Service) ChangePassword(ctx context.Context, attempt Login, newPassword string) error {
+func (s *Service) guardUserChange(change UserChange, before, after User) ([]Version, error) {
+	if before.isClusterAdmin() && !after.isClusterAdmin() || before.isSignInAdmin() && !after.isSignInAdmin() {
+		return s.guardRemainingAdmin(change.Caller, change.Name, "")
+	}
+	return nil, nil
+}
+
+// ChangePassword replaces a user's password after verifying the current one, and returns the principal of a sign-in
+// with newPassword.
+func (s *Service) ChangePassword(ctx context.Context, attempt Login, newPassword string) (Principal, error) {
 	user, revision, _ := loadDocument[User](s.documents, userKind, attempt.User)
-	if _, err := s.AuthenticatePassword(ctx, attempt); err != nil {
-		return err
+	principal, err := s.AuthenticatePassword(ctx, attempt)
+	if err != nil {
+		return Principal{}, err
 	}
 	if err := s.setPassword(ctx, &user, newPassword); err != nil {
-		return err
+		return Principal{}, err
 	}
-	return storeDocument(ctx, s.documents, userKind, attempt.User, user, revision)
+	principal.subject.PasswordID = user.PasswordID
+	return principal, storeDocument(ctx, s.documents, userKind, attempt.User, user, revision)
 }
 
 func (s *Service) setPassword(ctx context.Context, user *User, password string) (err error) {
 	user.PasswordHash, user.PasswordID = "", rand.Text()
 	if password != "" {
-		user.PasswordHash, err = s.hasher.hashPassword(ctx, password)
+		user.PasswordHash, err = s.hashPassword(ctx, password)
 	}
 	return err
 }
 
 // DeleteUser deletes a user. Its tokens, sessions and links stop working with that one write.
-func (s *Service) DeleteUser(ctx context.Context, name string) error {
-	if _, err := s.GetUser(name); err != nil {
+func (s *Service) DeleteUser(ctx context.Context, change UserChange) error {
+	user, revision, found := loadDocument[User](s.documents, userKind, change.Name)
+	if err := change.Check(user); err != nil {
+		return err
+	} else if !found {
+		return fmt.Errorf("user %q: %w", change.Name, ErrNotFound)
+	}
+	guards, err := s.guardUserChange(change, user, User{})
+	if err != nil {
 		return err
 	}
-	if err := s.documents.Delete(ctx, userKind, name); err != nil {
+	if err := s.documents.Delete(ctx, Version{userKind, user.Name, revision}, guards); err != nil {
 		return err
 	}
 	for _, token := range s.ListTokens() {
-		if token.User != name {
+		if token.GetOwner() != user.Name {
 			continue
 		}
-		if err := s.documents.Delete(ctx, tokenKind, token.ID); err != nil {
-			return fmt.Errorf("user %q is deleted, but its unusable token %s is still listed: %w", name, token.ID, err)
+		if err := s.deleteToken(ctx, token.ID); err != nil {
+			return fmt.Errorf("user %q is deleted, but its unusable token %s is still listed: %w", user.Name, token.ID, err)
 		}
 	}
-	return nil
+	return s.deleteDocument(ctx, layoutsKind, user.Name)
 }
 
 // Login is one attempt to sign in with a password.
@@ -102,15 +135,16 @@ type Login struct {
 
 // AuthenticatePassword verifies a login. An unknown user costs the same time as a wrong password.
 func (s *Service) AuthenticatePassword(ctx context.Context, attempt Login) (Principal, error) {
+	// Charging inside the slot keeps the attempts that wait for one from counting as failures.
+	if err := s.hashSlots.Acquire(ctx, 1); err != nil {
+		return Principal{}, err
+	}
+	defer s.hashSlots.Release(1)
 	if !s.throttle.charge(attempt, s.now()) {
 		return Principal{}, ErrThrottled
 	}
 	user, _, _ := loadDocument[User](s.documents, userKind, attempt.User)
-	matches, err := s.hasher.verifyPassword(ctx, user.PasswordHash, attempt.Password)
-	if err != nil {
-		return Principal{}, err
-	}
-	if !matches {
+	if !verifyPassword(user.PasswordHash, attempt.Password) {
 		return Principal{}, fmt.Errorf("%w: the user name or the password is wrong", ErrUnauthenticated)
 	}
 	s.throttle.refund(attempt)
@@ -122,5 +156,5 @@ func (s *Service) resolveUser(credential subject) (Principal, error) {
 	if err != nil || user.PasswordHash == "" || user.PasswordID != credential.PasswordID {
 		return Principal{}, fmt.Errorf("%w: the user was deleted or its password changed: sign in again", ErrUnauthenticated)
 	}
-	return Principal{Name: user.Name, User: user.Name, Grant: user.Grant, subject: credential}, nil
+	return Principal{Name: user.Name, User: user.Name, Owner: user.Name, Grant: user.Grant, subject: credential}, nil
 }

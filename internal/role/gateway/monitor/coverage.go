@@ -66,6 +66,9 @@ func computeCoverage(cameras []Camera, now clock.Time) api.Coverage {
 		if hasDisarmedZone(camera, now) {
 			site.DisarmedCameras = append(site.DisarmedCameras, camera.ID)
 		}
+		if camera.Spec.SubURL == "" {
+			site.CamerasWithoutSubstream = append(site.CamerasWithoutSubstream, camera.ID)
+		}
 		key, message, since := classifyProblem(camera)
 		if key.kind == "" {
 			continue

@@ -1,0 +1,37 @@
+package gateway
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/role/gateway/auth"
+)
+
+// alertClipMargin covers the offset between a camera's two streams, and the frames that a B-frame refers to.
+const alertClipMargin = 300 * time.Millisecond
+
+func (s *server) addAlertClipRoutes() {
+	addStreamRoute(s, route{
+		id: "view_snapshot_frame", method: http.MethodGet, path: "/alerts/{alert_id}/frame.mp4", role: auth.RoleViewer,
+		auditsView: true,
+		summary:    "Get the recorded frame of an alert, from the keyframe before it, whose time is in Faircam-Start-Time",
+	}, "video/mp4", s.writeAlertClip)
+}
+
+func (s *server) writeAlertClip(call *request, input *AlertPath) error {
+	event, err := s.findAlert(call, input.AlertID)
+	if err != nil {
+		return err
+	}
+	interval := clock.Interval{Start: event.Time, End: event.Time.Add(alertClipMargin)}
+	return s.streamVideo(call, interval, func(output *videoWriter) error {
+		start, err := s.library.FindStart(call, event.Camera, interval.Start)
+		if err != nil {
+			return err
+		}
+		call.writer.Header().Set("Faircam-Start-Time", start.String())
+		_, err = s.library.WriteMP4(call, output, event.Camera, interval)
+		return err
+	})
+}

@@ -1,0 +1,77 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+// spellings maps a folded name to the spelling that is in use. Camera IDs and sites are compared exactly everywhere,
+// so two that differ only in letter case, spacing or Unicode form are a typing error.
+type spellings map[string]string
+
+// checkName records name, and returns a problem if another spelling of it is in use.
+func (s spellings) checkName(location, name string) error {
+	key := strings.ToLower(norm.NFKC.String(strings.Join(strings.Fields(name), " ")))
+	if used, exists := s[key]; exists && used != name {
+		return newFieldProblem(location, name,
+			fmt.Sprintf("%q is in use and differs only in letter case or spacing: use that spelling, or another name", used))
+	}
+	s[key] = name
+	return nil
+}
+
+// cameraNames checks the IDs and the sites of the cameras in one request.
+type cameraNames struct {
+	cameras []cluster.Camera
+	// requestedSites is by camera ID. A site that all its cameras leave is not in use, so one request can rename it.
+	requestedSites map[string]string
+	ids, sites     spellings
+}
+
+// checkCamera accepts the names that stored already has, so that cameras with conflicting names stay editable.
+func (n *cameraNames) checkCamera(id, site string, stored *cluster.Camera) error {
+	if stored.ID == id && stored.Spec.Site == site {
+		return nil
+	}
+	if n.ids == nil {
+		n.indexCameras()
+	}
+	if err := n.ids.checkName("path.id", id); err != nil && stored.ID != id {
+		return err
+	}
+	return n.sites.checkName("body.site", site)
+}
+
+func (n *cameraNames) indexCameras() {
+	n.ids, n.sites = make(spellings, len(n.cameras)), spellings{}
+	sites := map[string]bool{}
+	for index := range n.cameras {
+		camera := &n.cameras[index]
+		n.ids[strings.ToLower(camera.ID)] = camera.ID
+		site, isRequested := n.requestedSites[camera.ID]
+		if camera.RemovedAt == 0 && (!isRequested || site == camera.Spec.Site) && !sites[camera.Spec.Site] {
+			sites[camera.Spec.Site] = true
+			_ = n.sites.checkName("", camera.Spec.Site) // of two stored spellings, the first stays
+		}
+	}
+}
+
+// checkGrantSites refuses a site that no camera has if cameras have another spelling of it.
+func (s *server) checkGrantSites(sites []string) error {
+	names := cameraNames{cameras: s.cameras.List()}
+	names.indexCameras()
+	for index, site := range sites {
+		err := names.sites.checkName(fmt.Sprintf("body.sites[%d]", index), site)
+		if err != nil && !slices.ContainsFunc(names.cameras, func(camera cluster.Camera) bool {
+			return camera.Spec.Site == site
+		}) {
+			return err
+		}
+	}
+	return nil
+}
