@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -41,14 +42,14 @@ func (c *Cluster) planNodes(stored *state) error {
 	generation := pki.NewGeneration(time.Now()) // a local node cannot join again after a revocation
 	for index, node := range c.Nodes {
 		credentials, err := stored.Authority.IssueCredentialsInGeneration(generation, node.Name, node.Role, "127.0.0.1",
-			"localhost", hostname, cmp.Or(listenHost, "::1"))
+			"localhost", hostname, cmp.Or(c.options.Nodes[index].Host, listenHost, "::1"))
 		if err != nil {
 			return err
 		}
 		if err := credentials.Save(c.getCredentialsPath(node)); err != nil {
 			return err
 		}
-		node.Command = append(c.buildCommand(node), c.options.Nodes[index].Args...)
+		node.Command = slices.Concat(c.options.Nodes[index].CommandPrefix, c.buildCommand(node), c.options.Nodes[index].Args)
 	}
 	return os.WriteFile(c.CAFile, []byte(stored.Authority.Root.Certificate), 0o600)
 }
@@ -58,7 +59,8 @@ func (c *Cluster) addNode(spec NodeSpec) error {
 	allocate := func(purpose string) string {
 		address, err := c.allocateAddress(spec.Name + "/" + purpose)
 		failure = errors.Join(failure, err)
-		return address
+		_, port, _ := net.SplitHostPort(address)
+		return net.JoinHostPort(cmp.Or(spec.Host, "127.0.0.1"), port)
 	}
 	node := &Node{
 		Name: spec.Name, Role: spec.Role, Machine: cmp.Or(spec.Machine, spec.Name), environment: spec.Environment,
@@ -77,6 +79,9 @@ func (c *Cluster) addNode(spec NodeSpec) error {
 	case spec.Role == cluster.RoleGateway:
 		node.roleAddress = allocate("api")
 		node.APIURL = "http://" + node.roleAddress
+		if spec.Host != "" {
+			node.APIURL = "https://" + node.roleAddress
+		}
 	}
 	c.APIURL = cmp.Or(c.APIURL, node.APIURL)
 	return failure

@@ -17,6 +17,10 @@ type NodeSpec struct {
 	FailureDomain string   // default: none
 	Args          []string // more flags of `faircam node`
 	Environment   []string // more KEY=value pairs
+	// Host replaces 127.0.0.1 in the node's addresses. It belongs to the network namespace that
+	// CommandPrefix enters.
+	Host          string
+	CommandPrefix []string
 }
 
 // Options configures Start.

@@ -21,6 +21,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster/pki"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/lab/checker"
+	"github.com/faircam/faircam/internal/lab/emulation"
 	"github.com/faircam/faircam/internal/lab/scenario"
 )
 
@@ -38,6 +39,9 @@ const (
 // testCluster is the cluster under test.
 type testCluster struct {
 	gateways *checker.Gateways
+	// consoles has the gateways as each console machine reaches them. It is never empty.
+	consoles []*checker.Gateways
+	network  *emulation.Network
 	// nodes can be started and signaled only when isLocal is true.
 	nodes   []*launcher.Node
 	isLocal bool
@@ -53,7 +57,7 @@ func (t *testCluster) close() {
 }
 
 func (c *Command) openCluster(ctx context.Context, plan *scenario.Plan, directory string) (*testCluster, error) {
-	t := &testCluster{isLocal: !c.isAttached()}
+	t := &testCluster{isLocal: !c.isAttached(), network: c.network}
 	var err error
 	if t.isLocal {
 		err = c.startLocalCluster(ctx, t, plan, directory)
@@ -63,6 +67,9 @@ func (c *Command) openCluster(ctx context.Context, plan *scenario.Plan, director
 	if err != nil {
 		t.close()
 		return nil, err
+	}
+	if len(t.consoles) == 0 {
+		t.consoles = append(t.consoles, t.gateways)
 	}
 	return t, nil
 }
@@ -84,6 +91,13 @@ func (c *Command) startLocalCluster(ctx context.Context, t *testCluster, plan *s
 		if member.Cores > 0 {
 			spec.Environment = []string{fmt.Sprintf("GOMAXPROCS=%d", member.Cores)}
 		}
+		if t.network != nil {
+			machine, err := t.network.AddMachine(member.Machine)
+			if err != nil {
+				return err
+			}
+			spec.Host, spec.CommandPrefix = machine.Host, machine.GetCommandPrefix()
+		}
 		options.Nodes = append(options.Nodes, spec)
 	}
 	c.logger.Info("starting the cluster", "node_count", len(plan.Nodes), "disk_quota", humanize.Bytes(uint64(quota)),
@@ -97,7 +111,11 @@ func (c *Command) startLocalCluster(ctx context.Context, t *testCluster, plan *s
 	t.injectFault = func(ctx context.Context, target *launcher.Node, fault string, parameters any) error {
 		return started.InjectFault(ctx, target.Name, fault, parameters)
 	}
-	return t.connectGateways(apiclient.Options{Token: started.AdminToken, CAFile: started.CAFile})
+	clientOptions := apiclient.Options{Token: started.AdminToken, CAFile: started.CAFile}
+	if err := t.connectGateways(clientOptions); err != nil || t.network == nil {
+		return err
+	}
+	return t.connectConsoles(clientOptions)
 }
 
 // chooseDiskQuota also checks that directory's file system can hold the retained video.

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/base/fairqueue"
+	"github.com/faircam/faircam/internal/lab/emulation"
 	"github.com/faircam/faircam/internal/lab/scenario"
 )
 
@@ -24,20 +25,21 @@ const maxShardCount = 1000
 
 // Command is the `faircam bench` subcommand.
 type Command struct {
-	Scenario       string           `arg:"" type:"path" help:"Scenario file."`
-	Report         string           `type:"path" help:"Write the JSON report to this file."`
-	Plot           string           `type:"path" help:"Write an SVG plot over time to this file."`
-	PlotWith       []string         `type:"existingfile" help:"Reports of other runs of the scenario to draw in the plot."`
-	Cameras        *int             `help:"Override the scenario's camera count."`
-	Seed           *uint64          `help:"Override the scenario's seed."`
-	ChaosCount     *int             `help:"Override the scenario's number of random faults."`
-	Scheduler      fairqueue.Policy `default:"drr" enum:"drr,fifo" help:"Scheduling policy of the local cluster. fifo is the experimental control."`
-	RequireTargets bool             `help:"Also fail when one of the scenario's targets is missed."`
-	WorkDir        string           `type:"path" help:"Directory in which the local cluster's temporary directory is created. Default: the system's."`
-	LatenessLimit  time.Duration    `default:"250ms" help:"Lateness of a local simulator above which the run is invalid."`
-	SaveRun        string           `type:"path" help:"Save everything that was observed to this file, for --load-run."`
-	LoadRun        string           `type:"path" help:"Run nothing, and compute the report from a file of --save-run."`
-	Verbose        bool             `help:"Log the checker's failed requests."`
+	Scenario          string           `arg:"" type:"path" help:"Scenario file."`
+	Report            string           `type:"path" help:"Write the JSON report to this file."`
+	Plot              string           `type:"path" help:"Write an SVG plot over time to this file."`
+	PlotWith          []string         `type:"existingfile" help:"Reports of other runs of the scenario to draw in the plot."`
+	Cameras           *int             `help:"Override the scenario's camera count."`
+	Seed              *uint64          `help:"Override the scenario's seed."`
+	ChaosCount        *int             `help:"Override the scenario's number of random faults."`
+	Scheduler         fairqueue.Policy `default:"drr" enum:"drr,fifo" help:"Scheduling policy of the local cluster. fifo is the experimental control."`
+	RequireTargets    bool             `help:"Also fail when one of the scenario's targets is missed."`
+	CongestionControl string           `placeholder:"NAME" enum:",bbr,cubic,reno" default:"" help:"TCP congestion control of the local cluster, whose machines then get separate network namespaces."`
+	WorkDir           string           `type:"path" help:"Directory in which the local cluster's temporary directory is created. Default: the system's."`
+	LatenessLimit     time.Duration    `default:"250ms" help:"Lateness of a local simulator above which the run is invalid."`
+	SaveRun           string           `type:"path" help:"Save everything that was observed to this file, for --load-run."`
+	LoadRun           string           `type:"path" help:"Run nothing, and compute the report from a file of --save-run."`
+	Verbose           bool             `help:"Log the checker's failed requests."`
 
 	Attach            []string          `group:"Attached runs" placeholder:"URL" help:"Gateways of a running cluster. Segments are read from the first one that works."`
 	ClusterFile       string            `group:"Attached runs" type:"path" help:"Attach to the cluster that this cluster.json describes."`
@@ -61,6 +63,8 @@ type Command struct {
 	Output io.Writer `kong:"-"`
 
 	logger *slog.Logger
+	// network is nil unless needsNetwork is true.
+	network *emulation.Network
 }
 
 // Run performs the scenario. It fails unless the run is valid and every promise held.
@@ -86,6 +90,14 @@ func (c *Command) Run(ctx context.Context) error {
 			return err
 		}
 		return c.publishReport(plan, record)
+	}
+	if c.needsNetwork(plan) {
+		if err := emulation.Isolate(); err != nil {
+			return err
+		}
+		if c.network, err = emulation.NewNetwork(c.CongestionControl); err != nil {
+			return err
+		}
 	}
 	return c.runCoordinator(ctx, plan)
 }

@@ -119,7 +119,7 @@ func (r *coordinator) chooseStart(ctx context.Context) error {
 }
 
 func (r *coordinator) measureScenario(ctx context.Context, record *runRecord) error {
-	local := r.newShard(r.plan, r.cluster.gateways, r.schedule)
+	local := r.newShard(r.plan, r.cluster, r.schedule)
 	steps := newTimeline(r, local)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {

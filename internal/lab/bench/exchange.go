@@ -170,7 +170,7 @@ func (c *Command) runRemoteShard(ctx context.Context, plan *scenario.Plan) error
 	}
 	times := schedule{start: time.Now().Add(time.Until(clusterStart) - offset.Offset), clusterOffset: offset}
 	c.logger.Info("timeline scheduled", "start", times.start.UTC().Format(time.RFC3339Nano), "shard_index", c.ShardIndex)
-	result, err := c.newShard(plan, attached.gateways, times).observeRun(ctx)
+	result, err := c.newShard(plan, attached, times).observeRun(ctx)
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/api/apiclient"
 	"github.com/faircam/faircam/internal/lab/checker"
 	"github.com/faircam/faircam/internal/lab/scenario"
@@ -34,6 +35,7 @@ type playbackSample struct {
 
 // player requests one clip after another.
 type player struct {
+	gateways     *checker.Gateways
 	chooseCamera func() scenario.Camera
 	// waitBeforeRead blocks until the player may read on, when the bytes so far would have played until
 	// deadline. It returns false to stop.
@@ -74,7 +76,8 @@ func (s *shard) startReaders(ctx context.Context, group *sync.WaitGroup) {
 func (s *shard) buildClient(step scenario.Step, index int) func(context.Context) {
 	cameras := s.plan.Cameras
 	random := rand.New(rand.NewPCG(step.Seed, uint64(index)))
-	p := player{chooseCamera: func() scenario.Camera {
+	gateways := s.consoles[index%len(s.consoles)]
+	p := player{gateways: gateways, chooseCamera: func() scenario.Camera {
 		return cameras[random.IntN(len(cameras))]
 	}, waitBeforeRead: checker.SleepUntil}
 	switch step.Fault {
@@ -88,24 +91,37 @@ func (s *shard) buildClient(step scenario.Step, index int) func(context.Context)
 	case scenario.StalledPlayers:
 		p.waitBeforeRead = stallUntilDone
 	case scenario.StalledConsumers:
-		return func(ctx context.Context) { s.stallConsumer(ctx, index) }
+		return func(ctx context.Context) { readEvents(ctx, gateways, index, nil, stallEventReader) }
+	case scenario.EventReaders:
+		return func(ctx context.Context) {
+			readEvents(ctx, gateways, index/len(s.consoles), allEventTypes, discardEvent)
+		}
 	default:
 		return nil
 	}
 	return func(ctx context.Context) { s.playClips(ctx, p) }
 }
 
-// stallConsumer subscribes to every event type and stops reading after the first event.
-func (s *shard) stallConsumer(ctx context.Context, index int) {
-	client, err := s.gateways.NewFailoverClient(index)
+var allEventTypes = []string{
+	api.EventAlert, api.EventAlertUpdate, api.EventSegment, api.EventGap, api.EventHealth, api.EventAnalysis,
+}
+
+func stallEventReader(ctx context.Context) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func discardEvent(context.Context) error { return nil }
+
+// readEvents subscribes to the events of every camera, and calls handle for each.
+func readEvents(ctx context.Context, gateways *checker.Gateways, gatewayIndex int, types []string,
+	handle func(context.Context) error) {
+	client, err := gateways.NewFailoverClient(gatewayIndex)
 	if err != nil {
 		return
 	}
 	defer client.Close()
-	_ = client.StreamEvents(ctx, apiclient.EventOptions{}, func(apiclient.Event) error {
-		<-ctx.Done()
-		return ctx.Err()
-	})
+	_ = client.StreamEvents(ctx, apiclient.EventOptions{Types: types}, func(apiclient.Event) error { return handle(ctx) })
 }
 
 func (s *shard) playClips(ctx context.Context, p player) {
@@ -115,7 +131,7 @@ func (s *shard) playClips(ctx context.Context, p player) {
 		sample := playbackSample{Camera: camera.ID, At: s.schedule.getElapsed()}
 		var err error
 		for attempt := 0; attempt == 0 || err != nil && attempt < playbackAttemptCount; attempt++ {
-			err = s.gateways.SendRequest(func(client *apiclient.Client) error {
+			err = p.gateways.SendRequest(func(client *apiclient.Client) error {
 				// Neither the end of the step nor a clip that lies in a gap is a failure.
 				if err := s.playClip(ctx, client, p, camera, buffer, &sample); ctx.Err() == nil &&
 					apiclient.GetStatusCode(err) != http.StatusNotFound {

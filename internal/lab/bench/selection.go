@@ -57,7 +57,7 @@ func (r *coordinator) listCandidates(selector scenario.NodeSelector) []*launcher
 // selectNodes chooses a step's nodes and marks them as faulty. A random choice prefers nodes without
 // another active fault.
 func (t *timeline) selectNodes(ctx context.Context, step scenario.Step) ([]*launcher.Node, error) {
-	if !step.Fault.TargetsNodes() {
+	if !step.Fault.TargetsNodes() || step.Consoles {
 		return nil, nil
 	}
 	selector := t.getSelector(step)

@@ -40,6 +40,7 @@ type shard struct {
 	clients  share
 	plan     *scenario.Plan
 	gateways *checker.Gateways
+	consoles []*checker.Gateways
 	schedule schedule
 	logger   *slog.Logger
 	verifier *simulator.Verifier
@@ -62,10 +63,11 @@ func (r *shardResult) merge(other shardResult) {
 	r.ClockOffsets = append(r.ClockOffsets, other.ClockOffsets...)
 }
 
-func (c *Command) newShard(plan *scenario.Plan, gateways *checker.Gateways, times schedule) *shard {
+func (c *Command) newShard(plan *scenario.Plan, target *testCluster, times schedule) *shard {
 	cameraShare, clientShare := c.getShares()
 	s := &shard{
-		clients: clientShare, plan: plan, gateways: gateways, schedule: times, logger: c.logger,
+		clients: clientShare, plan: plan, gateways: target.gateways, consoles: target.consoles, schedule: times,
+		logger:   c.logger,
 		verifier: simulator.NewVerifier(plan.Scenario.Seed),
 	}
 	var cameras []scenario.Camera
@@ -73,10 +75,11 @@ func (c *Command) newShard(plan *scenario.Plan, gateways *checker.Gateways, time
 		cameras = append(cameras, plan.Cameras[index])
 	}
 	config := s.buildObserverConfig(cameras)
+	config.Consoles = s.consoles
 	config.ConsumerCount = len(clientShare.listIndexes(plan.Scenario.Readers.AlertConsumers))
 	config.HasRoamingConsumer, config.ListsAlerts = clientShare.first == 0, c.ShardIndex == 0
 	for _, step := range plan.Steps {
-		if step.Fault.TargetsNodes() && step.Fault.Category() != scenario.CategoryDetector {
+		if step.Fault.TargetsNodes() && step.Fault.Category() != scenario.CategoryDetector && !step.Consoles {
 			config.RecheckTimes = append(config.RecheckTimes, step.At+recheckDelay, step.End()+recheckDelay)
 		}
 	}

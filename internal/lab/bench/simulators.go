@@ -18,6 +18,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/subprocess"
 	"github.com/faircam/faircam/internal/lab/checker"
+	"github.com/faircam/faircam/internal/lab/emulation"
 	"github.com/faircam/faircam/internal/lab/scenario"
 	"github.com/faircam/faircam/internal/simulation/simulator"
 )
@@ -115,7 +116,11 @@ func (c *Command) startSimulator(ctx context.Context, p *simulatorPool, director
 		return "", err
 	}
 	readyPath := filepath.Join(directory, name+".json")
-	process := exec.Command(cmp.Or(c.Executable, executable), "simulate", "--cameras=0", "--listen=127.0.0.1:0",
+	host := "127.0.0.1"
+	if c.network != nil {
+		host = emulation.RouterHost
+	}
+	process := exec.Command(cmp.Or(c.Executable, executable), "simulate", "--cameras=0", "--listen="+host+":0",
 		"--control-listen=127.0.0.1:0", "--ready-file="+readyPath, "--lateness-limit="+c.LatenessLimit.String())
 	process.Env = append(os.Environ(), "FAIRCAM_SIMULATOR_TOKEN="+token)
 	process.Stdout, process.Stderr = logFile, logFile
@@ -214,21 +219,32 @@ func buildCameraConfig(camera scenario.Camera) simulator.CameraConfig {
 // injectFault schedules a camera fault and returns each camera's own interval of it.
 func (p *simulatorPool) injectFault(ctx context.Context, step scenario.Step,
 	start time.Time) (map[string]checker.Interval, error) {
-	cameraIDs := map[*simulatorLink][]string{}
+	// Each site has its own uplink, so it gets its own injection. Other faults have one group.
+	groups := map[*simulatorLink]map[string][]string{}
+	for _, link := range p.links {
+		groups[link] = map[string][]string{}
+	}
 	p.mutex.Lock()
 	for _, index := range step.CameraIndexes {
-		camera := p.cameras[index]
-		cameraIDs[camera.link] = append(cameraIDs[camera.link], camera.ID)
+		camera, site := p.cameras[index], ""
+		if step.Fault == scenario.SharedUplink {
+			site = camera.Site
+		}
+		groups[camera.link][site] = append(groups[camera.link][site], camera.ID)
 	}
 	p.mutex.Unlock()
 	intervals := map[string]checker.Interval{}
 	return intervals, p.callAll(ctx, func(ctx context.Context, link *simulatorLink) error {
-		if len(cameraIDs[link]) == 0 {
-			return nil
-		}
 		fault := buildCameraFault(step)
 		fault.Start = link.convertFromRunTime(step.At, start)
-		entries, err := link.client.InjectFault(ctx, fault, cameraIDs[link]...)
+		var entries []simulator.Entry
+		for _, cameraIDs := range groups[link] {
+			added, err := link.client.InjectFault(ctx, fault, cameraIDs...)
+			if err != nil {
+				return err
+			}
+			entries = append(entries, added...)
+		}
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		for _, entry := range entries {
@@ -236,7 +252,7 @@ func (p *simulatorPool) injectFault(ctx context.Context, step scenario.Step,
 				Start: link.convertToRunTime(entry.Start, start), End: link.convertToRunTime(entry.End, start),
 			}
 		}
-		return err
+		return nil
 	})
 }
 

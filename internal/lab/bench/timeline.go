@@ -52,7 +52,7 @@ func (r *coordinator) checkTimeline() error {
 		return err
 	}
 	for _, step := range r.plan.Steps {
-		needsProcess := step.Fault.Category() == scenario.CategoryProcess
+		needsProcess := step.Fault.Category() == scenario.CategoryProcess || step.Fault.Category() == scenario.CategoryMachine
 		switch {
 		case step.Fault.Category() == scenario.CategoryCamera:
 			if err := buildCameraFault(step).Validate(); err != nil {
@@ -142,9 +142,12 @@ func (t *timeline) performStep(ctx context.Context, step scenario.Step, nodes []
 		return ctx.Err()
 	}
 	fault.Start = t.schedule.getElapsed()
-	if step.Fault.Category() == scenario.CategoryProcess {
+	switch step.Fault.Category() {
+	case scenario.CategoryProcess:
 		err = t.performProcessFault(ctx, step, nodes)
-	} else {
+	case scenario.CategoryMachine:
+		err = t.performMachineFault(ctx, step, nodes)
+	default:
 		err = applyToNodes(nodes, func(target *launcher.Node) error {
 			return t.performInjectedFault(ctx, step, target, nodes)
 		})

@@ -19,13 +19,14 @@ const (
 )
 
 // consumeAlerts follows the alert feed until ctx ends.
-func (o *Observer) consumeAlerts(ctx context.Context, gatewayIndex int, consumer *ConsumerObservation) error {
+func (o *Observer) consumeAlerts(ctx context.Context, gateways *Gateways, gatewayIndex int,
+	consumer *ConsumerObservation) error {
 	cursor := ""
 	for ; ; gatewayIndex++ {
 		streamContext, disconnect := context.WithCancel(ctx)
 		// The timer starts with the first event, because only an event gives a cursor to resume from.
 		var timer *time.Timer
-		err := o.streamAlerts(streamContext, gatewayIndex, consumer, cursor, func(eventID string) {
+		err := o.streamAlerts(streamContext, gateways, gatewayIndex, consumer, cursor, func(eventID string) {
 			cursor = eventID
 			if consumer.Roaming && timer == nil && o.getElapsed()+roamingOnlineTime < o.config.Duration {
 				timer = time.AfterFunc(roamingOnlineTime, disconnect)
@@ -39,9 +40,10 @@ func (o *Observer) consumeAlerts(ctx context.Context, gatewayIndex int, consumer
 	}
 }
 
-func (o *Observer) streamAlerts(ctx context.Context, gatewayIndex int, consumer *ConsumerObservation, cursor string,
+func (o *Observer) streamAlerts(ctx context.Context, gateways *Gateways, gatewayIndex int,
+	consumer *ConsumerObservation, cursor string,
 	onEvent func(eventID string)) error {
-	client, err := o.config.Gateways.NewFailoverClient(gatewayIndex)
+	client, err := gateways.NewFailoverClient(gatewayIndex)
 	if err != nil {
 		return err
 	}

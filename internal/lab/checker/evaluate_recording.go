@@ -200,7 +200,7 @@ func (e *evaluation) evaluateCauses(camera *cameraEvaluation, missing Interval, 
 		if exempt.Overlaps(missing) {
 			expected = append(expected, exempt.causes...)
 			// A change of owner abandons the frames that a congested connection has not delivered yet.
-			if isBetweenEpochs && exempt.fault.Type == scenario.Congest {
+			if isBetweenEpochs && (exempt.fault.Type == scenario.Congest || exempt.fault.Type == scenario.SharedUplink) {
 				expected = append(expected, cluster.CauseCaptureFailover)
 			}
 		}

@@ -38,6 +38,9 @@ func NewGateways(options apiclient.Options) (*Gateways, error) {
 	return g, nil
 }
 
+// ListURLs returns the gateways in order of preference.
+func (g *Gateways) ListURLs() []string { return slices.Clone(g.options.URLs) }
+
 // Close closes the idle connections.
 func (g *Gateways) Close() {
 	for _, client := range g.clients {

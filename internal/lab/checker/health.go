@@ -124,6 +124,7 @@ var cameraFaultCauses = map[scenario.Fault][]cluster.GapCause{
 	scenario.Freeze:          {cluster.CauseCameraStalled},
 	scenario.Trickle:         {cluster.CauseCameraStalled},
 	scenario.Congest:         {cluster.CauseCameraStalled, cluster.CauseCameraUnreachable},
+	scenario.SharedUplink:    {cluster.CauseCameraStalled, cluster.CauseCameraUnreachable},
 	scenario.Backlog:         {cluster.CauseCameraStalled},
 	scenario.Burst:           {cluster.CauseOverRate},
 	scenario.Malformed:       {cluster.CauseCorruptStream},
@@ -137,7 +138,8 @@ var clusterCauses = []cluster.GapCause{
 }
 
 // listExemptions decides when a camera is not healthy. Sharing a slow or failed disk, detector,
-// control node or gateway exempts no camera, and neither does a drain or a graceful restart.
+// control node or gateway exempts no camera, and neither does a drain or a graceful restart. The cameras
+// that a slow machine owned get the allowance of a failed one.
 func listExemptions(faults []Fault, camera *CameraTruth, tenures []Tenure) exemptions {
 	var list exemptions
 	if camera.CheckedFrom > 0 {
@@ -164,14 +166,14 @@ func listExemptions(faults []Fault, camera *CameraTruth, tenures []Tenure) exemp
 		if fault.Type == scenario.ColdRestart {
 			addExemption(fault.Start-failoverMargin, fault.End+outageRecoveryTime, scopeUnhealthy, clusterCauses)
 		}
-		if !fault.isMachineFailure() {
+		if !fault.isMachineFailure() && !fault.isSlowdown() {
 			continue
 		}
 		if camera.Priority != cluster.PriorityCritical && fault.hitsOwner(camera.ID, tenures) {
 			addExemption(fault.Start-failoverMargin, fault.Start+failoverRecoveryTime, scopeUnhealthy, clusterCauses)
 		}
 		// Beyond one failed record machine, video may wait in the spool but must not be lost.
-		if fault.countMachines(cluster.RoleRecord) > 1 {
+		if fault.isMachineFailure() && fault.countMachines(cluster.RoleRecord) > 1 {
 			addExemption(fault.Start-failoverMargin, fault.End+outageRecoveryTime, scopeLag, nil)
 		}
 	}

@@ -54,6 +54,9 @@ func (e *evaluation) measureFault(fault *Fault) FaultResult {
 	if fault.countMachines(cluster.RoleCapture) > 0 {
 		measures["failover_gap_ms.max"] = e.failoverGaps[fault].GetPercentiles().Max
 	}
+	if fault.isSlowdown() {
+		e.measureSlowMachine(measures, fault)
+	}
 	e.measureSampling(measures, Interval{fault.Start + samplingSettleTime, fault.End})
 	if delay, _, found := measureRecovery(e.countAnalyzedFrames(), fault.Interval, samplingRecoveryShare); found {
 		measures["sampling_recovery_ms"] = delay

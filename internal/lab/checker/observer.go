@@ -49,7 +49,9 @@ type Config struct {
 	Start, ClusterStart time.Time
 	Duration            time.Duration
 	Retention           time.Duration
-	// ConsumerCount clients follow the alerts of the whole cluster.
+	// ConsumerCount clients follow the alerts of the whole cluster. They are spread over Consoles, which
+	// holds the gateways as each console machine reaches them. The default is Gateways alone.
+	Consoles      []*Gateways
 	ConsumerCount int
 	// HasRoamingConsumer adds a client that keeps disconnecting and resuming on another gateway.
 	HasRoamingConsumer bool
@@ -75,6 +77,9 @@ type Observer struct {
 
 // NewObserver returns an observer that has not started.
 func NewObserver(config Config) *Observer {
+	if len(config.Consoles) == 0 {
+		config.Consoles = []*Gateways{config.Gateways}
+	}
 	o := &Observer{
 		config: config, watchers: map[string]*cameraWatcher{},
 		readBuffers: make(chan []byte, maxConcurrentReads), retryLog: rate.Sometimes{Interval: time.Second},
@@ -104,7 +109,8 @@ func (o *Observer) Run(ctx context.Context) (*Observations, error) {
 		})
 	}
 	clients := o.config.Gateways.clients
-	for _, client := range clients[:min(liveGatewayCount, len(clients))] {
+	// An observer without cameras follows no live events: an empty filter would select every camera.
+	for _, client := range clients[:min(liveGatewayCount, len(clients), liveGatewayCount*len(o.watchers))] {
 		startTask(func(ctx context.Context) error { return o.followLiveEvents(ctx, client) })
 	}
 	consumers := make([]ConsumerObservation, o.config.ConsumerCount)
@@ -112,7 +118,10 @@ func (o *Observer) Run(ctx context.Context) (*Observations, error) {
 		consumers = append(consumers, ConsumerObservation{Roaming: true})
 	}
 	for index := range consumers {
-		startTask(func(ctx context.Context) error { return o.consumeAlerts(ctx, index, &consumers[index]) })
+		startTask(func(ctx context.Context) error {
+			consoles := o.config.Consoles
+			return o.consumeAlerts(ctx, consoles[index%len(consoles)], index/len(consoles), &consumers[index])
+		})
 	}
 	var finiteTasks sync.WaitGroup
 	if o.config.ListsAlerts {

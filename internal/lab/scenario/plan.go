@@ -106,7 +106,7 @@ func GenerateCameras(s Scenario, prefix string, count int) []Camera {
 		bitrate := class.BitrateMbps * (1 + class.BitrateVariation*(2*random.Float64()-1))
 		cameras[index] = Camera{
 			ID:          fmt.Sprintf("%s-%05d", prefix, index),
-			Site:        fmt.Sprintf("site-%03d", index/camerasPerSite),
+			Site:        fmt.Sprintf("site-%03d", index/cmp.Or(s.Cameras.PerSite, camerasPerSite)),
 			BitrateMbps: max(minBitrateMbps, math.Round(bitrate*1000)/1000), Class: class,
 		}
 	}
@@ -180,7 +180,16 @@ func (p *Plan) addSteps(entries []Entry) {
 // selectCameras takes matching cameras from the front of order and moves them to its back, so that
 // entries share a camera only after all matching cameras have been used.
 func (p *Plan) selectCameras(selector CameraSelector, order []int) (selected, nextOrder []int) {
-	isMatch := func(index int) bool { return selector.Class == "" || p.Cameras[index].Class.Name == selector.Class }
+	sites := map[string]bool{}
+	for _, index := range order {
+		if len(sites) < selector.Sites {
+			sites[p.Cameras[index].Site] = true
+		}
+	}
+	isMatch := func(index int) bool {
+		camera := &p.Cameras[index]
+		return (selector.Class == "" || camera.Class.Name == selector.Class) && (selector.Sites == 0 || sites[camera.Site])
+	}
 	count := 0
 	for _, index := range order {
 		if isMatch(index) {

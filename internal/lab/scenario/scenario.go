@@ -55,6 +55,7 @@ type MachineGroup struct {
 // Cameras describes the simulated cameras.
 type Cameras struct {
 	Count   int     `yaml:"count"`
+	PerSite int     `yaml:"per_site"`
 	Classes []Class `yaml:"classes"`
 }
 
@@ -132,6 +133,7 @@ func Parse(data []byte) (Scenario, error) {
 	s := Scenario{
 		Seed:    1,
 		Cluster: Cluster{CostScale: 1, Retention: 30 * time.Second},
+		Cameras: Cameras{PerSite: camerasPerSite},
 		Readers: Readers{AlertConsumers: 2, ZipfExponent: 1.2},
 		Chaos:   Chaos{Start: 5 * time.Second, Interval: 5 * time.Second},
 	}

@@ -15,6 +15,8 @@ type Entry struct {
 	Duration time.Duration  `yaml:"duration"`
 	Cameras  CameraSelector `yaml:"cameras"`
 	Nodes    NodeSelector   `yaml:"nodes"`
+	// Consoles applies a link fault to the first console machine instead of Nodes.
+	Consoles bool `yaml:"consoles"`
 	// Cooldown adds to Chaos.Interval after this fault.
 	Cooldown time.Duration `yaml:"cooldown"`
 
@@ -23,15 +25,16 @@ type Entry struct {
 	External  bool          `yaml:"external"`
 	Tolerance time.Duration `yaml:"tolerance"`
 
-	Factor    float64       `yaml:"factor"`     // camera faults, slow_detector
+	Factor    float64       `yaml:"factor"`     // camera faults, slow_detector, lossy_link
 	Count     int           `yaml:"count"`      // reader faults, offer_cameras, flip_bit
 	Spread    time.Duration `yaml:"spread"`     // camera faults end uniformly within this time
 	Step      time.Duration `yaml:"step"`       // camera_clock_step, clock_step
 	SyncDelay time.Duration `yaml:"sync_delay"` // slow_disk
 	Pattern   string        `yaml:"pattern"`    // slow_disk
 	IOPS      int           `yaml:"iops"`       // limit_iops
-	Mbps      int           `yaml:"mbps"`       // limit_uplink
-	Direction string        `yaml:"direction"`  // partition
+	Mbps      int           `yaml:"mbps"`       // limit_uplink, limit_link
+	Cores     float64       `yaml:"cores"`      // limit_cpu
+	Direction string        `yaml:"direction"`  // partition, link faults
 	Peers     PeerSelector  `yaml:"peers"`      // partition
 }
 
@@ -43,6 +46,8 @@ type CameraSelector struct {
 	Class string  `yaml:"class"`
 	Share float64 `yaml:"share"`
 	Count int     `yaml:"count"`
+	// Sites chooses all cameras of this many sites.
+	Sites int `yaml:"sites"`
 	// SameAs names an entry, earlier in the file, whose cameras are used instead.
 	SameAs string `yaml:"same_as"`
 }
@@ -104,6 +109,7 @@ const (
 	Burst           Fault = "burst"
 	Trickle         Fault = "trickle"
 	Congest         Fault = "congest"
+	SharedUplink    Fault = "shared_uplink"
 	Flap            Fault = "flap"
 	HangHandshake   Fault = "hang_handshake"
 	Malformed       Fault = "malformed"
@@ -128,6 +134,10 @@ const (
 	Drain       Fault = "drain"
 	ClockStep   Fault = "clock_step"
 
+	LimitLink Fault = "limit_link"
+	LossyLink Fault = "lossy_link"
+	LimitCPU  Fault = "limit_cpu"
+
 	SlowDisk  Fault = "slow_disk"
 	HangDisk  Fault = "hang_disk"
 	SyncError Fault = "sync_error"
@@ -140,6 +150,7 @@ const (
 	CrashDetector Fault = "crash_detector"
 
 	StalledConsumers Fault = "stalled_consumers"
+	EventReaders     Fault = "event_readers"
 	StalledPlayers   Fault = "stalled_players"
 	UnpacedExports   Fault = "unpaced_exports"
 	IncidentPlayback Fault = "incident_playback"
@@ -155,6 +166,7 @@ const (
 	CategoryCamera   Category = iota + 1 // performed by the simulator
 	CategoryProcess                      // needs control of the node's process
 	CategoryNode                         // injected into a running node of any role
+	CategoryMachine                      // slows a machine of any role
 	CategoryDisk                         // injected into a record node
 	CategoryDetector                     // injected into a detect node
 	CategoryClient                       // performed through the public API
@@ -166,7 +178,9 @@ var categories = map[Fault]Category{
 	CameraClockStep: CategoryCamera, Backlog: CategoryCamera, RejectAuth: CategoryCamera,
 	BitrateIncrease: CategoryCamera, Intrusion: CategoryCamera, Disconnect: CategoryCamera, Reboot: CategoryCamera,
 	FreezeVideo: CategoryCamera, PacketLoss: CategoryCamera, EndlessFrame: CategoryCamera, Resolution: CategoryCamera,
-	Congest: CategoryCamera,
+	Congest: CategoryCamera, SharedUplink: CategoryCamera,
+
+	LimitLink: CategoryMachine, LossyLink: CategoryMachine, LimitCPU: CategoryMachine,
 
 	Kill: CategoryProcess, Terminate: CategoryProcess, Pause: CategoryProcess, PowerLoss: CategoryProcess,
 	OldDisk: CategoryProcess, EmptyDisk: CategoryProcess, RollingRestart: CategoryProcess, ColdRestart: CategoryProcess,
@@ -180,10 +194,14 @@ var categories = map[Fault]Category{
 
 	StalledConsumers: CategoryClient, StalledPlayers: CategoryClient, UnpacedExports: CategoryClient,
 	IncidentPlayback: CategoryClient, OfferCameras: CategoryClient, Observe: CategoryClient,
+	EventReaders: CategoryClient,
 }
 
 // Category returns the fault's category, or zero for an unknown fault.
 func (f Fault) Category() Category { return categories[f] }
+
+// IsLinkFault reports whether the fault acts on a machine's network link.
+func (f Fault) IsLinkFault() bool { return f == LimitLink || f == LossyLink }
 
 // TargetsNodes reports whether the fault uses Entry.Nodes.
 func (f Fault) TargetsNodes() bool {
@@ -209,6 +227,12 @@ func (e *Entry) setDefaults() {
 	if e.Fault == SlowDetector {
 		setDefault(&e.Factor, 20)
 	}
+	if e.Fault == LossyLink {
+		setDefault(&e.Factor, 0.05)
+	}
+	// All nodes of a machine share its link and its CPUs.
+	e.Nodes.WholeMachine = e.Nodes.WholeMachine || e.Fault.Category() == CategoryMachine
+	setDefault(&e.Cores, 0.3)
 	setDefault(&e.Count, 1)
 	setDefault(&e.Step, time.Minute)
 	setDefault(&e.SyncDelay, 2*time.Second)

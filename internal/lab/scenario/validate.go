@@ -17,7 +17,7 @@ import (
 const (
 	maxFileSize    = 1 << 20
 	maxCameraCount = 50_000
-	maxNodeCount   = 1000
+	maxNodeCount   = 5000
 	maxCoreCount   = 1024
 	maxClassCount  = 100
 	maxReaderCount = 10_000
@@ -60,6 +60,7 @@ func validateScenario(s Scenario) error {
 	l := &errorList{}
 	checkCluster(l, s.Cluster)
 	checkRange(l, "cameras.count", s.Cameras.Count, 1, maxCameraCount)
+	checkRange(l, "cameras.per_site", s.Cameras.PerSite, 1, maxCameraCount)
 	checkRange(l, "the length of cameras.classes", len(s.Cameras.Classes), 1, maxClassCount)
 	var classNames []string
 	for index, class := range s.Cameras.Classes {
@@ -138,7 +139,15 @@ func checkEntry(l *errorList, prefix string, e Entry, classNames []string) {
 	if e.Fault.Category() != CategoryCamera && e.Cameras != (CameraSelector{}) {
 		l.addf("%sfault is %q, which acts on no camera: remove cameras", prefix, e.Fault)
 	}
+	if e.Consoles && (!e.Fault.IsLinkFault() || e.Nodes != NodeSelector{}) {
+		l.addf("%sconsoles is true: use it only with limit_link or lossy_link, and without nodes", prefix)
+	}
 	e.setDefaults()
+	if e.Fault == LossyLink {
+		checkRange(l, prefix+"factor", e.Factor, 0, 1)
+	}
+	checkRange(l, prefix+"cores", e.Cores, 0.01, maxCoreCount)
+	checkRange(l, prefix+"cameras.sites", e.Cameras.Sites, 0, maxCameraCount)
 	checkRange(l, prefix+"at", e.At, 0, maxDuration)
 	checkRange(l, prefix+"duration", e.Duration, 0, maxDuration)
 	checkRange(l, prefix+"cooldown", e.Cooldown, 0, time.Hour)

@@ -45,8 +45,11 @@ func (c *congestion) updatePhase(now clock.Time) {
 	}
 }
 
-// writeBytes writes data to the client, with the delays of an active FaultCongest.
+// writeBytes writes data to the client, with the delays of an active FaultCongest or FaultSharedUplink.
 func (c *connection) writeBytes(data []byte) error {
+	if fault := c.congestion.fault; fault != nil && fault.uplink != nil {
+		return c.writeThroughUplink(fault, data)
+	}
 	for fault := c.congestion.fault; fault != nil && len(data) > 0; {
 		now := c.simulator.Now()
 		c.congestion.updatePhase(now)

@@ -47,6 +47,9 @@ const (
 	// FaultCongest stalls and throttles each connection independently, handshakes included, in seeded
 	// random phases of 0.2 to 8 s.
 	FaultCongest FaultKind = "congest"
+	// FaultSharedUplink passes all connections to the cameras of one injection through one link, which
+	// carries Factor (0.8) times the bitrate of their streams. A second session takes a share of it.
+	FaultSharedUplink FaultKind = "shared_uplink"
 	// FaultMalformed makes the RTP packets of a share Factor (0.2) of the frames invalid.
 	FaultMalformed FaultKind = "malformed"
 	// FaultPacketLoss omits one RTP packet from a share Factor (0.05) of the frames.
@@ -90,6 +93,8 @@ type Fault struct {
 	Period time.Duration  `json:"period,omitzero" yaml:"period"`
 	Offset time.Duration  `json:"offset,omitzero" yaml:"offset"`
 	Clock  ClockSelection `json:"clock,omitzero" yaml:"clock"`
+
+	uplink *uplink // of FaultSharedUplink
 }
 
 var faultDefaults = map[FaultKind]Fault{
@@ -106,6 +111,7 @@ var faultDefaults = map[FaultKind]Fault{
 	FaultBitrate:       {Factor: 1.5},
 	FaultTrickle:       {Factor: 0.05},
 	FaultCongest:       {},
+	FaultSharedUplink:  {Factor: 0.8},
 	FaultMalformed:     {Factor: 0.2},
 	FaultPacketLoss:    {Factor: 0.05},
 	FaultEndlessFrame:  {Factor: 10},

@@ -61,6 +61,9 @@ func (s *Simulator) InjectFault(fault Fault, cameraIDs ...string) ([]Entry, erro
 	}
 	fault = fault.applyDefaults()
 	fault.Start = max(fault.Start, s.Now())
+	if fault.Kind == FaultSharedUplink {
+		fault.uplink = newUplink(cameras, fault.Factor)
+	}
 	entries := make([]Entry, len(cameras))
 	for index, target := range cameras {
 		entries[index] = target.scheduleFault(fault)

@@ -51,7 +51,7 @@ func (c *connection) handleRequest(request *base.Request) error {
 		if err != nil {
 			return err
 		}
-		c.congestion.fault = state.findFault(state.now, FaultCongest)
+		c.congestion.fault = state.findFault(state.now, FaultCongest, FaultSharedUplink)
 		response = c.buildResponse(request, &state)
 		c.addCommonHeaders(response, &state)
 	} else if request.Method == base.Options {

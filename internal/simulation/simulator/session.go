@@ -124,7 +124,7 @@ func (s *session) runStep() error {
 	if err := s.checkOutage(&state); err != nil {
 		return err
 	}
-	s.congestion.fault = state.findFault(state.now, FaultCongest)
+	s.congestion.fault = state.findFault(state.now, FaultCongest, FaultSharedUplink)
 	if s.behavior.Keepalive == KeepaliveAny {
 		s.lastKeepalive = max(s.lastKeepalive, clock.Time(s.lastPacketTime.Load()))
 	}

@@ -76,11 +76,15 @@ func (t *timeline) findOutage(since clock.Time) *scheduledFault {
 	return nil
 }
 
+var delayingKinds = []FaultKind{
+	FaultFreeze, FaultFreezeVideo, FaultBacklog, FaultTrickle, FaultCongest, FaultSharedUplink,
+}
+
 // findDelayCause returns the kind of a fault that held video back in [since, now], or "".
 func (t *timeline) findDelayCause(since clock.Time) FaultKind {
 	for _, fault := range t.faults {
 		if fault.Start <= t.now && fault.end > since &&
-			slices.Contains([]FaultKind{FaultFreeze, FaultFreezeVideo, FaultBacklog, FaultTrickle, FaultCongest}, fault.Kind) {
+			slices.Contains(delayingKinds, fault.Kind) {
 			return fault.Kind
 		}
 	}

@@ -1,0 +1,39 @@
+package checker
+
+import (
+	"time"
+
+	"github.com/faircam/faircam/internal/lab/scenario"
+)
+
+// evacuationTime after a machine slows down, its cameras' new video should be recorded on time again.
+const evacuationTime = 3 * time.Second
+
+// isSlowdown reports whether the fault leaves a machine too little CPU or bandwidth.
+func (f *Fault) isSlowdown() bool { return f.Type.Category() == scenario.CategoryMachine }
+
+// measureSlowMachine adds the recording lag of the cameras that a slow machine owned, which the other
+// measures omit. The earlier video was captured before evacuationTime had passed, and the later after.
+func (e *evaluation) measureSlowMachine(measures Measures, fault *Fault) {
+	var earlier, later Distribution
+	window := Interval{fault.Start - fault.Tolerance - failoverMargin, fault.End + fault.Tolerance}
+	boundary := fault.Start + fault.Tolerance + evacuationTime
+	for _, camera := range e.cameras {
+		if !fault.hitsOwner(camera.ID, camera.observed.Tenures) || camera.hasOwnFault(window) {
+			continue
+		}
+		for _, segment := range camera.observed.Segments {
+			for sequence := segment.FirstSequence; segment.FrameCount > 0 && sequence <= segment.LastSequence; sequence++ {
+				switch at := camera.getCaptureTime(sequence); {
+				case !window.Contains(at):
+				case at < boundary:
+					earlier.AddSample(camera.ID, at, segment.AcknowledgedAt-at)
+				default:
+					later.AddSample(camera.ID, at, segment.AcknowledgedAt-at)
+				}
+			}
+		}
+	}
+	measures.AddPercentiles("slow_machine.earlier_lag_ms", earlier.GetPercentiles())
+	measures.AddPercentiles("slow_machine.later_lag_ms", later.GetPercentiles())
+}
