@@ -11,14 +11,15 @@ type CameraSpec struct {
 	SubURL   string `json:"sub_url" required:"false" doc:"RTSP URL of the analyzed stream. Without it there is no analysis."`
 	Username string `json:"username" required:"false"`
 	// Password is nil in every reply. In a request, nil keeps the stored password.
-	Password    *string           `json:"password,omitempty" writeOnly:"true" doc:"When omitted, the stored password is kept, provided that username and the hosts are unchanged."`
-	Name        string            `json:"name" required:"false"`
-	Site        string            `json:"site" required:"false"`
-	BitrateMbps float64           `json:"bitrate_mbps,omitempty" exclusiveMinimum:"0" doc:"The main stream's average rate. Default 4."`
-	Priority    string            `json:"priority,omitempty" doc:"normal (default), high or critical."`
-	Detector    string            `json:"detector,omitempty" doc:"motion (default), inference or synthetic."`
-	Zones       []Zone            `json:"zones" required:"false" doc:"Polygons of [x, y] in 0..1. An empty list is the whole frame."`
-	Detection   *DetectionOptions `json:"detection,omitempty"`
+	Password     *string           `json:"password,omitempty" writeOnly:"true" doc:"When omitted, the stored password is kept, provided that username and the hosts are unchanged."`
+	Name         string            `json:"name" required:"false"`
+	Site         string            `json:"site" required:"false"`
+	BitrateMbps  float64           `json:"bitrate_mbps,omitempty" exclusiveMinimum:"0" doc:"The main stream's average rate. Default 4."`
+	Priority     string            `json:"priority,omitempty" doc:"normal (default), high or critical."`
+	Detector     string            `json:"detector,omitempty" doc:"motion (default), inference or synthetic."`
+	Zones        []Zone            `json:"zones" required:"false" doc:"Polygons of [x, y] in 0..1. An empty list is the whole frame."`
+	Detection    *DetectionOptions `json:"detection,omitempty"`
+	ZoneSettings []ZoneSettings    `json:"zone_settings,omitempty" doc:"Names and schedules, by zone index."`
 	// TLSFingerprint pins a self-signed certificate.
 	TLSFingerprint string `json:"tls_fingerprint,omitempty" doc:"Hex SHA-256 of an rtsps camera's certificate. Without it the certificate must be trusted by the system."`
 }
@@ -32,6 +33,7 @@ type DetectionOptions struct {
 	DwellMillis   int     `json:"dwell_ms,omitempty" minimum:"0" maximum:"60000"`
 	Classes       []int   `json:"classes,omitempty" maxItems:"256" doc:"Inference class indexes that count as an intrusion."`
 	MinConfidence float64 `json:"min_confidence,omitempty" minimum:"0" maximum:"1"`
+	MaxObjectArea float64 `json:"max_object_area,omitempty" minimum:"0" maximum:"1" doc:"Share of the frame above which an object, such as a train, is no intrusion. Default: no limit."`
 }
 
 // Camera is a camera's declaration and live state. A reply can be edited and sent back to
@@ -57,6 +59,8 @@ type Camera struct {
 	FramesSkipped     uint64         `json:"frames_skipped" readOnly:"true"`
 	NewestAnalyzed    *time.Time     `json:"newest_analyzed" readOnly:"true" doc:"Capture time of the newest analyzed frame."`
 	DisarmedZones     []DisarmedZone `json:"disarmed_zones,omitempty" readOnly:"true"`
+	UnscheduledZones  []int          `json:"unscheduled_zones,omitempty" readOnly:"true" doc:"Indexes of the zones that are outside their schedule now."`
+	BlindCause        string         `json:"blind_cause,omitempty" readOnly:"true" doc:"covered, dark, defocused, frozen, turned_away or no_substream."`
 	// Stages is set by GET /cameras/{id}, and by GET /cameras with stages=true.
 	Stages []Stage `json:"stages,omitempty" readOnly:"true"`
 }

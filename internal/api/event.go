@@ -35,6 +35,11 @@ type Alert struct {
 	Zone        int           `json:"zone" doc:"Index in the camera's zones."`
 	Box         [4]float64    `json:"box" doc:"x, y, width and height in 0..1."`
 	Confidence  float64       `json:"confidence"`
+	Object      string        `json:"object,omitempty" doc:"What was seen: a class name such as person, or motion."`
+	Class       *int          `json:"class,omitempty" doc:"The model's class index."`
+	ZoneName    string        `json:"zone_name,omitempty"`
+	Position    [2]float64    `json:"position" doc:"x and y in 0..1 of the middle of the box's bottom edge: a person's feet."`
+	OnsetTime   *time.Time    `json:"onset_time,omitempty" doc:"When the object entered. Absent if it was in the zone when this analyzer started."`
 	SnapshotURL string        `json:"snapshot_url,omitempty" doc:"Path of the JPEG snapshot, if there is one."`
 	State       string        `json:"state" enum:"open,acknowledged,resolved"`
 	ReopenCount int           `json:"reopen_count"`
@@ -69,6 +74,10 @@ type Health struct {
 	Node    string    `json:"node,omitempty"`
 	Healthy bool      `json:"healthy" doc:"True when the problem has ended."`
 	Notice  bool      `json:"notice" doc:"True when nothing has failed, but the cluster lacks redundancy."`
+	Cause   string    `json:"cause,omitempty" doc:"For camera_blind: the cameras' blind_cause."`
+	Site    string    `json:"site,omitempty" doc:"For camera_blind: the cameras' site."`
+	Camera  string    `json:"camera,omitempty" doc:"For camera_blind: the camera, if there is only one."`
+	Cameras []string  `json:"cameras,omitempty" doc:"For camera_blind: the cameras of the site that became blind, or recovered, together."`
 	Message string    `json:"message"`
 }
 

@@ -76,6 +76,13 @@ func (c *cameraShowCommand) Run(ctx context.Context, s *Session) error {
 		{"Detector", fmt.Sprintf("%s at %.1f fps", camera.Detector, camera.SamplingFPS)}, {"Zones", len(camera.Zones)},
 		{"Frames", fmt.Sprintf("%d analyzed, %d skipped", camera.FramesAnalyzed, camera.FramesSkipped)},
 	}
+	for zone, settings := range camera.ZoneSettings {
+		state := "within its schedule"
+		if slices.Contains(camera.UnscheduledZones, zone) {
+			state = "outside its schedule"
+		}
+		rows = append(rows, []any{fmt.Sprint("Zone ", zone), joinNonEmpty(settings.Name, state)})
+	}
 	for _, zone := range camera.DisarmedZones {
 		rows = append(rows, []any{"Disarmed", fmt.Sprintf("zone %d until %s", zone.Zone, formatValue(zone.Until))})
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -26,6 +27,9 @@ type cameraAddCommand struct {
 	Priority       *string  `help:"normal (default), high or critical."`
 	Detector       *string  `help:"motion (default), inference or synthetic."`
 	Zones          string   `placeholder:"JSON" help:"Polygons of [x, y] in 0..1, such as [[[0,0],[1,0],[1,0.5]]]. [] is the whole frame."`
+	ZoneSettings   string   `placeholder:"JSON" help:"Names and weekly armed periods by zone, such as [{\"name\":\"Track\",\"schedule\":[{\"start\":\"05:00\",\"end\":\"01:00\"}]}]. [] removes them."`
+	MinObjectArea  *float64 `placeholder:"SHARE" help:"Share of the frame below which an object is no intrusion. 0 is the detector's default."`
+	MaxObjectArea  *float64 `placeholder:"SHARE" help:"Share of the frame above which an object, such as a train, is no intrusion. 0 is no limit."`
 	TLSFingerprint *string  `name:"tls-fingerprint" placeholder:"HEX" help:"SHA-256 of an rtsps camera's self-signed certificate."`
 }
 
@@ -45,6 +49,14 @@ func (c *cameraAddCommand) Run(ctx context.Context, s *Session) error {
 	if spec.Password, err = c.readPassword(ctx); err != nil {
 		return err
 	}
+	if c.ZoneSettings != "" {
+		if spec.ZoneSettings, err = api.ParseZoneSettings(c.ZoneSettings); err != nil {
+			return fmt.Errorf("--zone-settings %q is invalid: %w", c.ZoneSettings, err)
+		}
+	}
+	spec.Detection = cmp.Or(spec.Detection, &api.DetectionOptions{})
+	setIfGiven(&spec.Detection.MinObjectArea, c.MinObjectArea)
+	setIfGiven(&spec.Detection.MaxObjectArea, c.MaxObjectArea)
 	setIfGiven(&spec.MainURL, c.MainURL)
 	setIfGiven(&spec.SubURL, c.SubURL)
 	setIfGiven(&spec.Username, c.Username)

@@ -49,6 +49,8 @@ type DetectionOptions struct {
 	DwellMillis   int     `cbor:"DwellMillis"`
 	Classes       []int   `cbor:"Classes"` // inference class indexes that count as an intrusion
 	MinConfidence float64 `cbor:"MinConfidence"`
+	// MaxObjectArea is the share of the frame above which an object is no intrusion. Zero is no limit.
+	MaxObjectArea float64 `cbor:"MaxObjectArea,omitempty"`
 }
 
 // CameraSpec is what an operator declares about a camera.
@@ -67,6 +69,7 @@ type CameraSpec struct {
 	Detector       Detector         `cbor:"Detector"`
 	Zones          []Zone           `cbor:"Zones"` // empty means one zone, index 0, that covers the frame
 	Detection      DetectionOptions `cbor:"Detection"`
+	ZoneSettings   []ZoneSettings   `cbor:"ZoneSettings,omitempty"` // by zone index; may be shorter than Zones
 }
 
 // Camera is the durable control state of an admitted camera. Values from a view are read-only.

@@ -66,6 +66,10 @@ type Alert struct {
 	// there before the analyzer started. OnsetBox is the object's box at that time.
 	Onset    clock.Time `cbor:"Onset,omitempty"`
 	OnsetBox [4]float64 `cbor:"OnsetBox,omitzero"`
+	// Object names what was seen, and Class is a model's class index.
+	Object   string `cbor:"Object,omitempty"`
+	Class    *int   `cbor:"Class,omitempty"`
+	ZoneName string `cbor:"ZoneName,omitempty"`
 	// SnapshotNodes are the record nodes to which the snapshot was sent first.
 	SnapshotNodes []string `cbor:"SnapshotNodes,omitempty"`
 	// SameAs is the ID of an alert that the first release delivered instead of this one.

@@ -70,6 +70,8 @@ type AnalysisReport struct {
 	SlowDetectNodes []string `cbor:"SlowDetectNodes"`
 	// UsableDetectCount is the number of detect nodes that this node is connected to and that are not slow.
 	UsableDetectCount int `cbor:"UsableDetectCount"`
+	// BlindCameras has the cause for each camera that this node owns and that cannot see an intrusion.
+	BlindCameras map[string]BlindCause `cbor:"BlindCameras,omitempty"`
 }
 
 // DetectReport is a detect node's load.
@@ -92,4 +94,31 @@ type LaneStatus struct {
 	FramesSkipped    uint64        `cbor:"FramesSkipped"`
 	NewestAnalyzed   clock.Time    `cbor:"NewestAnalyzed"` // capture time
 	Stages           []StageStatus `cbor:"Stages"`
+	BlindCause       BlindCause    `cbor:"BlindCause,omitempty"`
 }
+
+// BlindCause says why a camera cannot see an intrusion. It is empty for a camera that can.
+type BlindCause string
+
+// Causes of blindness.
+const (
+	BlindCovered     BlindCause = "covered"
+	BlindDark        BlindCause = "dark"
+	BlindDefocused   BlindCause = "defocused"
+	BlindFrozen      BlindCause = "frozen"
+	BlindTurnedAway  BlindCause = "turned_away"
+	BlindNoSubstream BlindCause = "no_substream"
+)
+
+var blindMessages = map[BlindCause]string{
+	BlindCovered:   "the picture has no detail; check whether the lens is covered",
+	BlindDark:      "the picture is dark; check the lighting and whether the lens is covered",
+	BlindDefocused: "the picture is blurred; clean or focus the lens",
+	BlindFrozen:    "the picture does not change; restart the camera",
+	BlindTurnedAway: "the camera shows another view; turn it back, or accept the view by changing the camera's zones " +
+		"or name",
+	BlindNoSubstream: "no substream frames arrive; check sub_url and the camera",
+}
+
+// GetMessage returns the symptom and the operator's action.
+func (c BlindCause) GetMessage() string { return blindMessages[c] }

@@ -53,6 +53,10 @@ var columns = []column{
 	newNumberColumn("dwell_ms", 0, 60_000, func(c *fields) *int { return &c.DwellMillis }),
 	{name: "classes", parse: parseClasses, format: func(c *fields) string { return formatList(c.Classes) }},
 	newNumberColumn("min_confidence", 0, 1, func(c *fields) *float64 { return &c.MinConfidence }),
+	newNumberColumn("max_object_area", 0, 1, func(c *fields) *float64 { return &c.MaxObjectArea }),
+	{name: "zone_settings", parse: parseZoneSettings, format: func(c *fields) string {
+		return formatList(c.ZoneSettings)
+	}},
 	newTextColumn("tls_fingerprint", func(c *fields) *string { return &c.TLSFingerprint }),
 }
 
@@ -139,6 +143,14 @@ func parseZones(camera *fields, text string) error {
 		camera.Zones = append(camera.Zones, zone)
 	}
 	return nil
+}
+
+func parseZoneSettings(camera *fields, text string) (err error) {
+	camera.ZoneSettings = nil
+	if text != "" {
+		camera.ZoneSettings, err = api.ParseZoneSettings(text)
+	}
+	return err
 }
 
 func parseClasses(camera *fields, text string) error {

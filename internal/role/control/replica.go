@@ -90,7 +90,7 @@ func (r *replica) applyChanges(changes consensus.Changes) error {
 	r.watchersMutex.Lock()
 	defer r.watchersMutex.Unlock()
 	previousSettings, nodesChanged := r.state.header.Settings, false
-	var revocationKeys []string
+	var revocationKeys, siteKeys []string
 	for _, entry := range changes.Entries {
 		prefix, id := splitKey(entry.Key)
 		previousCamera := r.state.cameras[id]
@@ -110,6 +110,9 @@ func (r *replica) applyChanges(changes consensus.Changes) error {
 			controlclient.ApplyRevocation(r.revocations, r.state.documents[id])
 			revocationKeys = append(revocationKeys, entry.Key)
 		}
+		if prefix == documentPrefix && parseDocumentID(id).Kind == controlclient.SiteTimeZoneKind {
+			siteKeys = append(siteKeys, entry.Key)
+		}
 		nodesChanged = nodesChanged || prefix == nodePrefix
 	}
 	if nodesChanged {
@@ -120,6 +123,11 @@ func (r *replica) applyChanges(changes consensus.Changes) error {
 			if watcher.role == cluster.RoleGateway {
 				for _, entry := range changes.Entries {
 					watcher.changedKeys[entry.Key] = struct{}{}
+				}
+			}
+			if watcher.role == cluster.RoleCapture {
+				for _, key := range siteKeys {
+					watcher.changedKeys[key] = struct{}{}
 				}
 			}
 			for _, key := range revocationKeys {

@@ -206,7 +206,9 @@ func (s *server) convertAlert(event *cluster.Event) api.Alert {
 		ID: event.ID, Camera: event.Camera, CaptureTime: event.Time.Std(), Stale: s.isStale(event.Time), State: api.AlertOpen,
 		CameraName: camera.Spec.Name, Site: camera.Spec.Site, Priority: string(camera.Spec.Priority),
 		Detector: string(event.Alert.Detector), Zone: event.Alert.Zone, Box: event.Alert.Box,
-		Confidence: event.Alert.Confidence,
+		Confidence: event.Alert.Confidence, Object: event.Alert.Object, Class: event.Alert.Class,
+		ZoneName: event.Alert.ZoneName, Position: cluster.GetFootPosition(event.Alert.Box),
+		OnsetTime: api.ConvertOptionalTime(event.Alert.Onset),
 	}
 	if event.Alert.HasSnapshot {
 		alert.SnapshotURL = api.BasePath + "/alerts/" + url.PathEscape(event.ID) + "/snapshot.jpg"

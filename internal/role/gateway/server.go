@@ -33,6 +33,7 @@ var routeGroups = []func(*server){
 	(*server).addAdmissionRoutes,
 	(*server).addProbeRoutes,
 	(*server).addZoneRoutes,
+	(*server).addSiteRoutes,
 	(*server).addSegmentRoutes,
 	(*server).addGapRoutes,
 	(*server).addVideoRoutes,

@@ -17,12 +17,13 @@ func Format(spec cluster.CameraSpec) api.CameraSpec {
 		MainURL: RedactURL(spec.MainURL), SubURL: RedactURL(spec.SubURL), Username: spec.Username,
 		Name: spec.Name, Site: spec.Site, BitrateMbps: spec.BitrateMbps, TLSFingerprint: spec.TLSFingerprint,
 		Priority: string(spec.Priority), Detector: string(spec.Detector), Zones: make([]api.Zone, len(spec.Zones)),
+		ZoneSettings: formatZoneSettings(spec.ZoneSettings),
 	}
 	for index, zone := range spec.Zones {
 		public.Zones[index] = api.Zone(zone)
 	}
 	if options := spec.Detection; options.MinObjectArea != 0 || options.DwellMillis != 0 || len(options.Classes) > 0 ||
-		options.MinConfidence != 0 {
+		options.MinConfidence != 0 || options.MaxObjectArea != 0 {
 		public.Detection = new(api.DetectionOptions(options))
 	}
 	return public

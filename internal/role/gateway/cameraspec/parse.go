@@ -73,6 +73,8 @@ func Parse(input api.CameraInput, stored cluster.CameraSpec) (cluster.CameraSpec
 	if strings.TrimSpace(input.SubURL) != "" {
 		p.spec.SubURL = p.parseURL("body.sub_url", input.SubURL, stored.SubURL)
 	}
+	p.spec.ZoneSettings = p.parseZoneSettings(input.ZoneSettings, len(input.Zones))
+	p.checkObjectAreas()
 	p.checkTexts()
 	p.keepStoredPassword()
 	return p.spec, p.fieldErrors

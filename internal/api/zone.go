@@ -1,0 +1,42 @@
+package api
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+)
+
+// ZoneSettings holds the name and the weekly schedule of the zone with the same index.
+type ZoneSettings struct {
+	Name     string        `json:"name,omitempty"`
+	Schedule []ArmedPeriod `json:"schedule,omitempty" doc:"When the zone is armed, in the site's time zone. Default: always."`
+}
+
+// ArmedPeriod is a weekly interval of local time.
+type ArmedPeriod struct {
+	Days  []string `json:"days,omitempty" doc:"The days on which the period starts: mon, tue, wed, thu, fri, sat or sun. Default: all."`
+	Start string   `json:"start" doc:"HH:MM."`
+	End   string   `json:"end" doc:"HH:MM, up to 24:00. A time at or before start is on the next day."`
+}
+
+// Site is a group of cameras, such as a station.
+type Site struct {
+	Name        string `json:"name" readOnly:"true"`
+	TimeZone    string `json:"time_zone" doc:"IANA name, such as Asia/Jakarta. Zone schedules use it. Empty until it is set."`
+	CameraCount int    `json:"camera_count" readOnly:"true"`
+}
+
+// HealthCameraBlind is the Health.Kind of cameras that cannot see an intrusion.
+const HealthCameraBlind = "camera_blind"
+
+// ParseZoneSettings decodes a JSON list. It refuses unknown fields, since a misspelled one would
+// silently change a schedule.
+func ParseZoneSettings(text string) (settings []ZoneSettings, err error) {
+	decoder := json.NewDecoder(strings.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&settings); err != nil {
+		return nil, fmt.Errorf(
+			`%w: use a JSON list such as [{"name":"Track","schedule":[{"days":["mon"],"start":"05:00","end":"01:00"}]}]`, err)
+	}
+	return settings, nil
+}

@@ -1,0 +1,121 @@
+package gateway
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/role/gateway/auth"
+)
+
+func (s *server) addSiteRoutes() {
+	addRoute(s, route{
+		id: "list_sites", method: http.MethodGet, path: "/sites", role: auth.RoleViewer,
+		summary: "List the sites that have cameras or a time zone, ordered by name",
+	}, s.listSites)
+	addRoute(s, route{
+		id: "put_site", method: http.MethodPut, path: "/sites/{name}", role: auth.RoleAdmin, needsAllSites: true,
+		summary: "Set the time zone of a site's zone schedules",
+	}, s.putSite)
+	addRoute(s, route{
+		id: "delete_site", method: http.MethodDelete, path: "/sites/{name}", role: auth.RoleAdmin, needsAllSites: true,
+		summary: "Remove a site's time zone; its cameras stay",
+	}, s.deleteSite)
+}
+
+// SitePath names one site.
+type SitePath struct {
+	Name string `path:"name" maxLength:"200" doc:"The site field of the cameras."`
+}
+
+type putSiteInput struct {
+	SitePath
+	Body api.Site
+}
+
+func (s *server) listSites(call *request, _ *noInput) (*jsonReply[api.Page[api.Site]], error) {
+	sites := s.collectSites()
+	page := api.Page[api.Site]{Items: []api.Site{}}
+	for _, name := range slices.Sorted(maps.Keys(sites)) {
+		if name != "" && call.principal.HasSite(name) {
+			page.Items = append(page.Items, sites[name])
+		}
+	}
+	return replyWith(page)
+}
+
+func (s *server) collectSites() map[string]api.Site {
+	sites := map[string]api.Site{}
+	for _, document := range s.control.ListDocuments(controlclient.SiteTimeZoneKind) {
+		sites[document.Key] = api.Site{Name: document.Key, TimeZone: string(document.Value)}
+	}
+	cameras := s.cameras.List()
+	for index := range cameras {
+		if name := cameras[index].Spec.Site; cameras[index].RemovedAt == 0 {
+			sites[name] = api.Site{Name: name, TimeZone: sites[name].TimeZone, CameraCount: sites[name].CameraCount + 1}
+		}
+	}
+	return sites
+}
+
+func (s *server) putSite(call *request, input *putSiteInput) (*jsonReply[api.Site], error) {
+	name, zoneName := strings.TrimSpace(input.Name), strings.TrimSpace(input.Body.TimeZone)
+	location, err := time.LoadLocation(zoneName)
+	// These names load, but mean UTC or the time zone of whichever machine loads them.
+	if err != nil || slices.Contains([]string{"", "Local", "localtime", "posixrules"}, zoneName) {
+		return nil, newFieldProblem("body.time_zone", input.Body.TimeZone, "use an IANA name, such as Asia/Jakarta or UTC")
+	}
+	call.auditDetail = "time_zone=" + zoneName
+	if err := s.control.SetSiteLocation(call, name, location); err != nil {
+		return nil, err
+	}
+	return replyWith(api.Site{Name: name, TimeZone: zoneName, CameraCount: s.collectSites()[name].CameraCount})
+}
+
+func (s *server) deleteSite(call *request, input *SitePath) (*noContent, error) {
+	if err := s.control.SyncView(call); err != nil {
+		return nil, err
+	}
+	scheduled := s.selectCameras(call, func(camera *cluster.Camera) bool {
+		return camera.RemovedAt == 0 && camera.Spec.Site == input.Name && camera.Spec.HasSchedule()
+	})
+	if len(scheduled) > 0 {
+		return nil, newProblem(http.StatusConflict,
+			"%d cameras of site %q, such as %q, have zone schedules: remove those first", len(scheduled), input.Name,
+			scheduled[0].ID)
+	}
+	return nil, s.control.DeleteDocument(call, controlclient.SiteTimeZoneKind, input.Name, controlclient.AnyRevision)
+}
+
+// checkSiteTimeZone refuses a spec whose schedules have no time zone.
+func (s *server) checkSiteTimeZone(call *request, spec *cluster.CameraSpec) error {
+	if !spec.HasSchedule() || s.control.GetSiteLocation(spec.Site) != nil {
+		return nil
+	}
+	if spec.Site == "" {
+		return newFieldProblem("body.site", "", "a zone schedule uses the time zone of the camera's site: name a site")
+	}
+	// Another gateway may just have stored the time zone.
+	if err := s.control.SyncView(call); err != nil || s.control.GetSiteLocation(spec.Site) != nil {
+		return err
+	}
+	return newFieldProblem("body.site", spec.Site, fmt.Sprintf(
+		"a zone schedule needs the site's time zone: set it with PUT /sites/{name} or `faircam site set %q --time-zone NAME`",
+		spec.Site))
+}
+
+func (s *server) listUnscheduledZones(spec *cluster.CameraSpec, now clock.Time) (zones []int) {
+	for zone, settings := range spec.ZoneSettings {
+		if !settings.IsScheduled(now.Std(), s.control.GetSiteLocation(spec.Site)) {
+			zones = append(zones, zone)
+		}
+	}
+	return zones
+}
