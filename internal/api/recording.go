@@ -14,6 +14,8 @@ type Segment struct {
 	Size     int64     `json:"size"`
 	CRC32C   uint32    `json:"crc32c" format:"int64"`
 	Machines []string  `json:"machines" doc:"The machines that are known to hold a copy."`
+	// TimeErrorMillis is segment.AssumedTimeError for a segment that has no stored time error.
+	TimeErrorMillis int64 `json:"time_error_ms" doc:"Each frame was captured at its stored time, or up to this many milliseconds earlier."`
 	// AcknowledgedAt is set in segment events only.
 	AcknowledgedAt *time.Time `json:"acknowledged_at,omitempty"`
 }

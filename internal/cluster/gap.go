@@ -17,11 +17,13 @@ const (
 const (
 	CauseStarting           GapCause = "starting" // from admission or reconfiguration to the first keyframe
 	CauseCaptureFailover    GapCause = "capture_failover"
-	CauseCaptureStalled     GapCause = "capture_stalled" // the owner was paused and kept the camera
+	CauseCaptureStalled     GapCause = "capture_stalled" // the capture node was paused, or too slow to read the camera
 	CauseStorageUnavailable GapCause = "storage_unavailable"
 	CauseExpired            GapCause = "expired"
 	CauseDiskFull           GapCause = "disk_full"   // deleted before its retention ended
 	CauseUnavailable        GapCause = "unavailable" // stored on nodes that are unreachable now
 	CauseDataLost           GapCause = "data_lost"
-	CauseCameraRemoved      GapCause = "camera_removed"
+	// CauseDiscontinuity separates two sessions whose join is not proved. Frames may be missing, or none.
+	CauseDiscontinuity GapCause = "discontinuity"
+	CauseCameraRemoved GapCause = "camera_removed"
 )

@@ -29,6 +29,10 @@ const (
 	NodeRemoved         NodeState = "removed"         // gone for good; it holds no data
 )
 
+// FormatVersion numbers the disk and wire formats that this build reads. Version 1 adds the segment header with
+// a time error. A node writes a format only once every node reads it.
+const FormatVersion = 1
+
 // Node is the durable registration of a process.
 type Node struct {
 	Name    string `cbor:"Name"`
@@ -39,6 +43,9 @@ type Node struct {
 	Address  string    `cbor:"Address"` // host:port of the node's RPC listener
 	State    NodeState `cbor:"State"`
 	Capacity Capacity  `cbor:"Capacity"`
+	// FormatVersion is that of the node's build. It is zero until a leader that knows the field has stored it, so
+	// HasRegistration ignores it.
+	FormatVersion int `cbor:"FormatVersion,omitempty"`
 	// Settings are the flags of a control node, from which the leader derives the cluster's settings.
 	Settings Settings   `cbor:"Settings,omitzero"`
 	JoinedAt clock.Time `cbor:"JoinedAt"` // the first registration of this name; increases in commit order

@@ -10,8 +10,11 @@ import (
 
 const (
 	recordingLagLimit = 5 * time.Second
-	// captureTimeTolerance bounds the difference between a stored time and the true capture time.
+	// captureTimeTolerance bounds the difference between a stored time and the true capture time of a camera
+	// without a fault.
 	captureTimeTolerance = 500 * time.Millisecond
+	// boundTolerance covers the error of the cluster clock, and the decode times of B-frames.
+	boundTolerance = 130 * time.Millisecond
 )
 
 // recording is one camera's final state, read after all faults.
@@ -47,7 +50,10 @@ func (a *audit) checkRecording(gateway client, cameraID string) error {
 			a.addFinding("segment-bounds", listed.End, "%s %s %s does not bound its %d frames", cameraID, listed.ID,
 				listed.interval, len(frames))
 		}
-		final.frames = append(final.frames, frames...)
+		for _, stored := range frames {
+			stored.timeError = time.Duration(listed.TimeErrorMillis) * time.Millisecond
+			final.frames = append(final.frames, stored)
+		}
 	}
 	a.checkFrames(final)
 	a.checkDurability(final)
@@ -71,9 +77,11 @@ func (a *audit) checkFrames(final *recording) {
 				a.addFinding("frame-changed", current.captureTime, "%s frame %d", final.ID, current.sequence)
 			}
 		}
-		if offset := current.recordedTime.Sub(current.captureTime); offset.Abs() > captureTimeTolerance {
-			a.addFinding("frame-wrong-time", current.recordedTime, "%s frame is stored %s after its capture time", final.ID,
-				offset)
+		offset := current.recordedTime.Sub(current.captureTime)
+		if offset < -boundTolerance || offset > current.timeError+boundTolerance ||
+			offset > captureTimeTolerance && !a.isLossPermitted(final.ID, interval{current.captureTime, current.recordedTime}) {
+			a.addFinding("frame-wrong-time", current.recordedTime,
+				"%s frame is stored %s after its capture time, with a time error of %s", final.ID, offset, current.timeError)
 		}
 		if index == 0 {
 			continue
@@ -82,15 +90,18 @@ func (a *audit) checkFrames(final *recording) {
 		between := interval{previous.recordedTime, current.recordedTime}
 		missingCount := int64(current.sequence-previous.sequence) - 1
 		hasGap := slices.ContainsFunc(final.gaps, func(listed gap) bool { return listed.overlaps(between) })
+		isUnprovedJoin := slices.ContainsFunc(final.gaps, func(listed gap) bool {
+			return listed.overlaps(between) && listed.Cause == "discontinuity"
+		})
 		kind := ""
 		switch {
 		case missingCount < 0 || !between.End.After(between.Start):
 			kind = "frame-order"
 		case missingCount > 0 && !hasGap:
 			kind = "frames-missing-without-gap"
-		case missingCount > 0 && !current.keyframe:
+		case hasGap && !current.keyframe:
 			kind = "no-keyframe-after-gap"
-		case missingCount == 0 && hasGap:
+		case missingCount == 0 && hasGap && !isUnprovedJoin:
 			kind = "gap-without-missing-frames"
 		default:
 			continue

@@ -53,6 +53,8 @@ type segment struct {
 	Size       int
 	CRC32C     uint32
 	Machines   []string
+	// TimeErrorMillis is zero in the replies of a gateway that does not know the field.
+	TimeErrorMillis int `json:"time_error_ms"`
 }
 
 type gap struct {

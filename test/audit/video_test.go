@@ -21,6 +21,7 @@ type frame struct {
 	captureTime time.Time
 	// recordedTime is the time that faircam stored. Only frames of a segment have it.
 	recordedTime time.Time
+	timeError    time.Duration // of the frame's segment
 	keyframe     bool
 	// checksum covers the NAL units other than parameter sets.
 	checksum uint32

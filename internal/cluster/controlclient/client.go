@@ -114,8 +114,8 @@ func (c *Client) SetCapacity(capacity cluster.Capacity) {
 	config := c.env.Config
 	c.registration.Store(&cluster.Node{
 		Name: config.Name, Role: config.Role, Machine: config.Machine, Domain: string(config.FailureDomain),
-		Address:  config.Advertise,
-		Capacity: capacity, Settings: c.options.Settings,
+		Address:       config.Advertise,
+		FormatVersion: cluster.FormatVersion, Capacity: capacity, Settings: c.options.Settings,
 	})
 }
 

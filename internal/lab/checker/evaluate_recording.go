@@ -12,6 +12,9 @@ import (
 	"github.com/faircam/faircam/internal/lab/scenario"
 )
 
+// clockTolerance bounds the difference between the observer's estimates of the cluster's and the simulator's clocks.
+const clockTolerance = 50 * time.Millisecond
+
 // hole is a run of captured frames that no segment holds.
 type hole struct {
 	firstSequence, endSequence uint64
@@ -52,7 +55,7 @@ func (e *evaluation) evaluateRecording(camera *cameraEvaluation) {
 			e.addViolation(NewViolation(DuplicateFrame, camera.ID, current.Start,
 				"segment %s starts at frame %d, but frame %d was already recorded",
 				current.ID, current.FirstSequence, nextSequence-1))
-		case current.Start > previous.End:
+		case current.Start > previous.End && !camera.isUnprovedJoinPermitted(Interval{previous.End, current.Start}):
 			e.addViolation(NewViolation(FalseGap, camera.ID, previous.End,
 				"no frame is missing between segments %s and %s, but they are %v apart",
 				previous.ID, current.ID, current.Start-previous.End))
@@ -95,10 +98,16 @@ func findEpochBoundaries(segments []Segment) []bool {
 func (e *evaluation) evaluateSegmentTimes(camera *cameraEvaluation, segment *Segment, excess *excessTracker) {
 	firstTime := camera.getCaptureTime(segment.FirstSequence)
 	timestampError := segment.FirstFrameTime - firstTime
-	if timestampError.Abs() > maxTimestampError {
+	// With B-frames the stored time is the decode time, which precedes the capture by up to two frame intervals.
+	minError := -min(clockTolerance+2*time.Second/time.Duration(camera.FPS), maxTimestampError)
+	maxError := segment.TimeError + clockTolerance
+	if !camera.exemptions.covers(scopeLoss, firstTime) {
+		maxError = min(maxError, maxTimestampError)
+	}
+	if timestampError < minError || timestampError > maxError {
 		e.addViolation(NewViolation(WrongTimestamp, camera.ID, segment.FirstFrameTime,
-			"frame %d in segment %s is stamped %v after its capture",
-			segment.FirstSequence, segment.ID, timestampError))
+			"frame %d in segment %s is stamped %v after its capture, with a time error of %v",
+			segment.FirstSequence, segment.ID, timestampError, segment.TimeError))
 	}
 	if !camera.exemptions.covers(scopeContent, segment.FirstFrameTime) {
 		e.timestampError.AddSample(camera.ID, firstTime, timestampError.Abs())
@@ -162,6 +171,13 @@ func describeNextSegment(segments []Segment, holeEnd time.Duration) string {
 	return fmt.Sprintf("the next segment was first seen at %.3f s", segments[index].AcknowledgedAt.Seconds())
 }
 
+// isUnprovedJoinPermitted reports whether a gap without a missing frame is listed as a discontinuity, at a time
+// when a fault may cost the camera frames. At any other time every join must be proved.
+func (c *cameraEvaluation) isUnprovedJoinPermitted(gap Interval) bool {
+	causes, isCovered := findCauses(c.observed.Gaps, gap)
+	return isCovered && slices.Contains(causes, cluster.CauseDiscontinuity) && c.exemptions.overlaps(scopeLoss, gap)
+}
+
 func (c *cameraEvaluation) hasOwnFault(interval Interval) bool {
 	return slices.ContainsFunc(c.exemptions, func(e exemption) bool {
 		return e.fault.Cameras != nil && e.Overlaps(interval)
@@ -196,6 +212,9 @@ func (e *evaluation) countLostFrames(camera *cameraEvaluation, h hole, causes []
 func (e *evaluation) evaluateCauses(camera *cameraEvaluation, missing Interval, causes []cluster.GapCause,
 	isBetweenEpochs bool) {
 	var expected []cluster.GapCause
+	if isBetweenEpochs {
+		expected = append(expected, cluster.CauseDiscontinuity)
+	}
 	for _, exempt := range camera.exemptions {
 		if exempt.Overlaps(missing) {
 			expected = append(expected, exempt.causes...)

@@ -134,7 +134,7 @@ var cameraFaultCauses = map[scenario.Fault][]cluster.GapCause{
 }
 
 var clusterCauses = []cluster.GapCause{
-	cluster.CauseCaptureFailover, cluster.CauseCaptureStalled, cluster.CauseStorageUnavailable,
+	cluster.CauseCaptureFailover, cluster.CauseCaptureStalled, cluster.CauseStorageUnavailable, cluster.CauseDiscontinuity,
 }
 
 // listExemptions decides when a camera is not healthy. Sharing a slow or failed disk, detector,

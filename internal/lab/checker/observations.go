@@ -89,6 +89,8 @@ type Segment struct {
 	FirstSequence, LastSequence uint64
 	// FirstFrameTime is the time that the system gave to the first verified frame.
 	FirstFrameTime time.Duration
+	// TimeError is the segment's time_error_ms.
+	TimeError time.Duration
 }
 
 // Gap is one entry of a camera's gap index.

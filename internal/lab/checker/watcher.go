@@ -182,7 +182,11 @@ func (w *cameraWatcher) trackSegment(item api.Segment, learnedAt time.Duration) 
 		return known
 	}
 	tracked := &trackedSegment{
-		Segment: Segment{ID: item.ID, Interval: interval, AcknowledgedAt: learnedAt}, size: item.Size, checksum: item.CRC32C,
+		Segment: Segment{
+			ID: item.ID, Interval: interval, AcknowledgedAt: learnedAt,
+			TimeError: time.Duration(item.TimeErrorMillis) * time.Millisecond,
+		},
+		size: item.Size, checksum: item.CRC32C,
 	}
 	index := len(w.segments)
 	for index > 0 && w.segments[index-1].Start > interval.Start {

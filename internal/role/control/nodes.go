@@ -14,7 +14,7 @@ func (c *controller) reconcileNodes() {
 		node := stored
 		if registration := health.registration; registration != nil {
 			node.Name, node.Role, node.Machine = name, registration.Role, registration.Machine
-			node.Domain = registration.Domain
+			node.Domain, node.FormatVersion = registration.Domain, registration.FormatVersion
 			node.Address, node.Capacity, node.Settings = registration.Address, registration.Capacity, registration.Settings
 		}
 		if !exists {

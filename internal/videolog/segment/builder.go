@@ -67,23 +67,3 @@ func (b *Builder) Finish(camera string, interval clock.Interval) Segment {
 	*b = Builder{chunks: b.chunks[:0], scratch: b.scratch}
 	return result
 }
-
-// Trim returns a new plaintext segment with the frames of source that lie in bounds, or false when
-// there are none. The caller still owns source.
-func Trim(source Segment, bounds clock.Interval) (Segment, bool, error) {
-	frames, err := ParseFrames(source.Body.Bytes)
-	if err != nil {
-		return Segment{}, false, err
-	}
-	var builder Builder
-	for _, frame := range frames {
-		if bounds.Contains(frame.Time) {
-			builder.AddFrame(frame)
-		}
-	}
-	if builder.Size() == 0 {
-		return Segment{}, false, nil
-	}
-	interval := clock.Interval{Start: max(source.Start, bounds.Start), End: min(source.End, bounds.End)}
-	return builder.Finish(source.Camera, interval), true, nil
-}

@@ -124,7 +124,7 @@ func (c *Cipher) getKey(h Header) cipher.AEAD {
 
 func encodeAssociatedData(h Header) []byte {
 	h.Watermark = 0
-	return AppendHeader(make([]byte, 0, fixedHeaderSize+len(h.Camera)), h)
+	return AppendHeader(make([]byte, 0, fixedHeaderSize+len(h.Camera)+timeErrorSize), h)
 }
 
 func describeMismatch(h Header, field string) error {

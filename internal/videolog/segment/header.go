@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math"
+	"time"
 
 	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/base/clock"
@@ -16,9 +18,15 @@ const (
 	// MaxBodySize is the largest stored body, in bytes.
 	MaxBodySize = 12 << 20
 	// MaxHeaderSize is the largest encoded header, in bytes.
-	MaxHeaderSize = fixedHeaderSize + 255
+	MaxHeaderSize = fixedHeaderSize + 255 + timeErrorSize
+	// AssumedTimeError is the time error of a segment whose header has none.
+	AssumedTimeError = 2 * time.Second
 
-	headerVersion   = 1
+	// Version 2 adds the time error after the camera ID. A header without a time error is encoded as version 1.
+	versionWithoutTimeError = 1
+	versionWithTimeError    = 2
+
+	timeErrorSize   = 4
 	fixedHeaderSize = 55
 	flagEncrypted   = 1
 )
@@ -36,8 +44,8 @@ type Header struct {
 	Camera   string `cbor:"Camera"`
 	Epoch    uint32 `cbor:"Epoch"`
 	Sequence uint64 `cbor:"Sequence"` // consecutive from 1 in each epoch
-	// Start and End bound the frames' capture times as [Start, End). When no frame is missing
-	// between two segments, the first one's End equals the second one's Start.
+	// Start and End bound the frames' capture times as [Start, End). One segment's End equals the next
+	// one's Start only if it is proved that no frame is missing between them.
 	Start clock.Time `cbor:"Start"`
 	End   clock.Time `cbor:"End"`
 	// FirstKeyframe is the capture time of the first keyframe, or zero without one.
@@ -49,6 +57,22 @@ type Header struct {
 	CRC32C uint32 `cbor:"CRC32C"`
 	// Encrypted is true when the body has passed through Cipher.Seal.
 	Encrypted bool `cbor:"Encrypted"`
+	// TimeErrorMillis bounds how much earlier than its stored time each frame was captured. It is zero in a
+	// segment that was written while some node had a cluster.FormatVersion of 0.
+	TimeErrorMillis uint32 `cbor:"TimeErrorMillis,omitempty"`
+}
+
+// GetTimeError returns the stored time error, or else AssumedTimeError.
+func (h Header) GetTimeError() time.Duration {
+	if h.TimeErrorMillis == 0 {
+		return AssumedTimeError
+	}
+	return time.Duration(h.TimeErrorMillis) * time.Millisecond
+}
+
+// SetTimeError stores timeError, rounded up to a whole number of milliseconds that is at least 1.
+func (h *Header) SetTimeError(timeError time.Duration) {
+	h.TimeErrorMillis = uint32(min(max((timeError+time.Millisecond-1)/time.Millisecond, 1), math.MaxUint32))
 }
 
 // Segment is a header with its body. Whoever holds a Segment owns one reference to Body.
@@ -66,7 +90,11 @@ func AppendHeader(output []byte, h Header) []byte {
 	if h.Encrypted {
 		flags = flagEncrypted
 	}
-	output = append(output, headerVersion, flags, byte(len(h.Camera)))
+	version := byte(versionWithoutTimeError)
+	if h.TimeErrorMillis != 0 {
+		version = versionWithTimeError
+	}
+	output = append(output, version, flags, byte(len(h.Camera)))
 	output = binary.BigEndian.AppendUint32(output, h.Epoch)
 	output = binary.BigEndian.AppendUint64(output, h.Sequence)
 	output = binary.BigEndian.AppendUint64(output, uint64(h.Start))
@@ -75,7 +103,11 @@ func AppendHeader(output []byte, h Header) []byte {
 	output = binary.BigEndian.AppendUint64(output, h.Watermark)
 	output = binary.BigEndian.AppendUint32(output, h.Size)
 	output = binary.BigEndian.AppendUint32(output, h.CRC32C)
-	return append(output, h.Camera...)
+	output = append(output, h.Camera...)
+	if version == versionWithTimeError {
+		output = binary.BigEndian.AppendUint32(output, h.TimeErrorMillis)
+	}
+	return output
 }
 
 // ParseHeader decodes the header at the start of data and returns the bytes after it.
@@ -83,11 +115,11 @@ func ParseHeader(data []byte) (Header, []byte, error) {
 	if len(data) < fixedHeaderSize || len(data) < fixedHeaderSize+int(data[2]) {
 		return Header{}, nil, fmt.Errorf("%w: header is truncated at %d bytes", ErrCorrupt, len(data))
 	}
-	if data[0] != headerVersion || data[1]&^flagEncrypted != 0 {
+	if data[0] != versionWithoutTimeError && data[0] != versionWithTimeError || data[1]&^flagEncrypted != 0 {
 		return Header{}, nil, fmt.Errorf("%w: unsupported header version %d with flags %#x", ErrCorrupt, data[0], data[1])
 	}
 	size := fixedHeaderSize + int(data[2])
-	return Header{
+	header := Header{
 		Encrypted:     data[1] == flagEncrypted,
 		Epoch:         binary.BigEndian.Uint32(data[3:]),
 		Sequence:      binary.BigEndian.Uint64(data[7:]),
@@ -98,7 +130,16 @@ func ParseHeader(data []byte) (Header, []byte, error) {
 		Size:          binary.BigEndian.Uint32(data[47:]),
 		CRC32C:        binary.BigEndian.Uint32(data[51:]),
 		Camera:        string(data[fixedHeaderSize:size]),
-	}, data[size:], nil
+	}
+	rest := data[size:]
+	if data[0] == versionWithoutTimeError {
+		return header, rest, nil
+	}
+	if len(rest) < timeErrorSize || binary.BigEndian.Uint32(rest) == 0 {
+		return Header{}, nil, fmt.Errorf("%w: header of version %d has no time error", ErrCorrupt, data[0])
+	}
+	header.TimeErrorMillis = binary.BigEndian.Uint32(rest)
+	return header, rest[timeErrorSize:], nil
 }
 
 // FormatID returns the segment ID that the API shows.

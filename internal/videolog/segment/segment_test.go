@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -73,12 +74,13 @@ func TestBuilderJoinsFramesAcrossChunks(t *testing.T) {
 func TestOpenRejectsChangedSegments(t *testing.T) {
 	cipher, _ := NewCipher(make([]byte, KeySize))
 	for name, change := range map[string]func(*Segment){
-		"body":      func(s *Segment) { s.Body.Bytes[40] ^= 1 },
-		"truncated": func(s *Segment) { s.Body.Bytes = s.Body.Bytes[:5] },
-		"camera":    func(s *Segment) { s.Camera = "other" },
-		"sequence":  func(s *Segment) { s.Sequence++ },
-		"start":     func(s *Segment) { s.Start++ },
-		"flag":      func(s *Segment) { s.Encrypted = false },
+		"body":       func(s *Segment) { s.Body.Bytes[40] ^= 1 },
+		"truncated":  func(s *Segment) { s.Body.Bytes = s.Body.Bytes[:5] },
+		"camera":     func(s *Segment) { s.Camera = "other" },
+		"sequence":   func(s *Segment) { s.Sequence++ },
+		"start":      func(s *Segment) { s.Start++ },
+		"time error": func(s *Segment) { s.TimeErrorMillis++ },
+		"flag":       func(s *Segment) { s.Encrypted = false },
 	} {
 		built, _ := buildTestSegment()
 		cipher.Seal(&built)
@@ -88,13 +90,20 @@ func TestOpenRejectsChangedSegments(t *testing.T) {
 	}
 }
 
-func TestTrimKeepsFramesInBounds(t *testing.T) {
-	built, frames := buildTestSegment()
-	trimmed, found, err := Trim(built, clock.Interval{Start: 115, End: 140})
+func TestHeaderHasVersionTwoOnlyWithATimeError(t *testing.T) {
+	built, _ := buildTestSegment()
+	require.EqualValues(t, versionWithoutTimeError, AppendHeader(nil, built.Header)[0])
+	require.Equal(t, AssumedTimeError, built.GetTimeError())
+
+	built.SetTimeError(1500 * time.Microsecond)
+	encoded := AppendHeader(nil, built.Header)
+	header, rest, err := ParseHeader(append(encoded, "rest"...))
 	require.NoError(t, err)
-	require.True(t, found)
-	parsed, _ := ParseFrames(trimmed.Body.Bytes)
-	require.Equal(t, frames[2:4], parsed)
+	require.Equal(t, built.Header, header)
+	require.Equal(t, "rest", string(rest))
+	require.Equal(t, 2*time.Millisecond, header.GetTimeError())
+	_, _, err = ParseHeader(encoded[:len(encoded)-1])
+	require.ErrorIs(t, err, ErrCorrupt)
 }
 
 func TestParseIDAcceptsOnlyTheCanonicalForm(t *testing.T) {

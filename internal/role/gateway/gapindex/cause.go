@@ -127,7 +127,8 @@ func isOwnerReplacement(camera cluster.Camera, h hole) bool {
 func rankEvent(gap *cluster.Gap) int {
 	rank := rankClusterEvent
 	switch {
-	case gap.Cause == cluster.CauseStarting, gap.Cause == cluster.CauseCaptureFailover:
+	case gap.Cause == cluster.CauseStarting, gap.Cause == cluster.CauseCaptureFailover,
+		gap.Cause == cluster.CauseDiscontinuity:
 		return rankDerived // a new owner does not know why the video stopped
 	case isCameraFault(gap.Cause):
 		rank = rankCameraEvent

@@ -53,7 +53,8 @@ func makeSegment(camera string, sequence uint64, size int) segment.Segment {
 	_, _ = rand.NewChaCha8(seed).Read(body.Bytes)
 	interval := getInterval(sequence, sequence)
 	header := segment.Header{
-		Camera: camera, Epoch: testEpoch, Sequence: sequence, Start: interval.Start, End: interval.End,
+		TimeErrorMillis: uint32(sequence % 3 * 150), // both header versions
+		Camera:          camera, Epoch: testEpoch, Sequence: sequence, Start: interval.Start, End: interval.End,
 		Watermark: sequence - 1, Size: uint32(size), CRC32C: segment.ComputeChecksum(body.Bytes),
 	}
 	if sequence%3 == 1 {

@@ -14,6 +14,9 @@ const (
 	entryHasKeyframe
 )
 
+// The bits of an entry's flags from entryTimeErrorShift up hold the header's TimeErrorMillis.
+const entryTimeErrorShift = 6
+
 // indexFile is a decoded index file or checkpoint.
 type indexFile struct {
 	volumeID    uint64
@@ -63,7 +66,8 @@ func appendEntryBlock(output []byte, entries []entry) []byte {
 		var previousOffset, previousDuration int64
 		for _, stored := range entries {
 			header := stored.header
-			var flags, keyframeOffset int64
+			var keyframeOffset int64
+			flags := int64(header.TimeErrorMillis) << entryTimeErrorShift
 			if header.Encrypted {
 				flags |= entryEncrypted
 			}
@@ -95,7 +99,7 @@ func parseEntryBlock(data []byte) ([]entry, error) {
 	for index := range entries {
 		header := segment.Header{Camera: camera, Epoch: epoch, Sequence: firstSequence + uint64(index), Start: start}
 		flags, keyframeOffset := input.readVarint(), input.readVarint()
-		header.Encrypted = flags&entryEncrypted != 0
+		header.Encrypted, header.TimeErrorMillis = flags&entryEncrypted != 0, uint32(flags>>entryTimeErrorShift)
 		if flags&entryHasKeyframe != 0 {
 			header.FirstKeyframe = start + clock.Time(keyframeOffset)
 		}
