@@ -100,7 +100,7 @@ func FuzzTruncatedStreamYieldsAPrefixOfItsEvents(f *testing.F) {
 		}
 		parse := func(text string) []Event {
 			events := []Event{}
-			require.Error(t, parseEvents(strings.NewReader(text), new(""), func(event Event) error {
+			require.Error(t, parseEvents(strings.NewReader(text), "", func(event Event) error {
 				events = append(events, event)
 				return nil
 			}))

@@ -25,7 +25,7 @@ func (s *server) writeAlertClip(call *request, input *AlertPath) error {
 		return err
 	}
 	interval := clock.Interval{Start: event.Time, End: event.Time.Add(alertClipMargin)}
-	return s.streamVideo(call, interval, func(output *videoWriter) error {
+	return s.streamVideo(call, interval, func(output *bulkWriter) error {
 		start, err := s.library.FindStart(call, event.Camera, interval.Start)
 		if err != nil {
 			return err

@@ -162,8 +162,7 @@ func (s *server) writeSnapshot(call *request, input *AlertPath) error {
 		return fmt.Errorf("snapshot of alert %q: %w", event.ID, err)
 	}
 	call.writer.Header().Set("Cache-Control", "private, max-age=3600")
-	_, err = call.writer.Write(snapshot)
-	return err
+	return s.writeBulk(call, snapshot)
 }
 
 type updateAlertInput struct {

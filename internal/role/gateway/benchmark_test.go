@@ -103,8 +103,6 @@ func BenchmarkRoutes(b *testing.B) {
 // BenchmarkVideo reads 4 Mbit/s video: one segment from a record node, and 20 s from the cache.
 func BenchmarkVideo(b *testing.B) {
 	f := newFixture(b, func(config *Config) { config.VideoStreamMbps = 0 })
-	f.server.videoBandwidth, f.server.peakBandwidth = newBandwidthLimiter(0, bandwidthBurst),
-		newBandwidthLimiter(0, peakBurst)
 	start := f.putCamera("a", "")
 	f.advanceClock(time.Minute)
 	f.recordFrames("a", newOpaqueFrames(start, 20*time.Second, 20_000), 25)

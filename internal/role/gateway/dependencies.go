@@ -7,13 +7,14 @@ import (
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/eventlog"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
+	"github.com/faircam/faircam/internal/role/gateway/window"
 	"github.com/faircam/faircam/internal/videolog"
 )
 
 // dependencies are the gateway's connections to the rest of the cluster.
 type dependencies struct {
 	control   *controlclient.Client
-	reader    *videolog.Reader
+	reader    limitedReader
 	events    *eventlog.Query
 	publisher *eventlog.Publisher
 	feed      *eventlog.Feed
@@ -25,8 +26,9 @@ func connectDependencies(ctx context.Context, env *node.Env) (dependencies, erro
 		return dependencies{}, err
 	}
 	connected := dependencies{
-		control: control, reader: videolog.NewReader(env, control),
-		events: eventlog.NewLocatingQuery(env, control), publisher: eventlog.NewPublisher(env, control),
+		control: control,
+		reader:  limitedReader{Reader: videolog.NewReader(env, control), control: control, limiter: window.NewReadLimiter()},
+		events:  eventlog.NewLocatingQuery(env, control), publisher: eventlog.NewPublisher(env, control),
 		feed: eventlog.NewFeed(env, control),
 	}
 	connected.events.SetFeed(connected.feed)

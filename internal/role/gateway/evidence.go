@@ -60,7 +60,7 @@ type container struct {
 	createFile func(name string) (io.Writer, error)
 }
 
-func newZipContainer(output *videoWriter, baseName string) container {
+func newZipContainer(output *bulkWriter, baseName string) container {
 	output.call.writer.Header().Set("Content-Disposition", `attachment; filename="`+baseName+`.zip"`)
 	archive := zip.NewWriter(output)
 	return container{archive, func(name string) (io.Writer, error) {
@@ -70,7 +70,7 @@ func newZipContainer(output *videoWriter, baseName string) container {
 	}}
 }
 
-func newMultipartContainer(output *videoWriter, _ string) container {
+func newMultipartContainer(output *bulkWriter, _ string) container {
 	parts := multipart.NewWriter(output)
 	output.call.writer.Header().Set("Content-Type", parts.FormDataContentType())
 	return container{parts, func(name string) (io.Writer, error) { return parts.CreateFormFile("file", name) }}
@@ -93,13 +93,13 @@ func (f *lazyFile) Write(data []byte) (size int, err error) {
 }
 
 func (s *server) writeEvidence(call *request, input *evidenceInput,
-	newContainer func(*videoWriter, string) container) error {
+	newContainer func(*bulkWriter, string) container) error {
 	interval, err := s.parseVideoInterval(call, input.RangeQuery)
 	if err != nil {
 		return err
 	}
 	baseName := buildExportName(call.camera.ID, interval)
-	return s.streamVideo(call, interval, func(output *videoWriter) error {
+	return s.streamVideo(call, interval, func(output *bulkWriter) error {
 		call.writer.Header().Set(api.EstimatedSizeHeader, strconv.FormatInt(s.estimateSize(call, interval), 10))
 		files, digester := newContainer(output, baseName), evidence.NewDigester()
 		videoFile := &lazyFile{container: files, name: baseName + evidence.VideoSuffix}

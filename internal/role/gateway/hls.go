@@ -53,7 +53,7 @@ func (s *server) writePlaylist(call *request, input *VideoQuery) error {
 	if requested, err := input.parseInterval(); err == nil && requested.End != clock.MaxTime {
 		call.auditDetail = describeInterval(clock.Interval{Start: interval.Start, End: requested.End})
 	}
-	return s.streamVideo(call, interval, func(output *videoWriter) error {
+	return s.streamVideo(call, interval, func(output *bulkWriter) error {
 		playlist, err := s.library.BuildPlaylist(call, call.camera.ID, interval)
 		if err != nil {
 			return err
@@ -79,7 +79,7 @@ func (s *server) writeLivePlaylist(call *request, input *livePlaylistInput) erro
 	if err := call.checkLinkScope(clock.Interval{Start: recent.Start, End: clock.MaxTime}); err != nil {
 		return err
 	}
-	return s.streamVideo(call, recent, func(output *videoWriter) error {
+	return s.streamVideo(call, recent, func(output *bulkWriter) error {
 		if input.Origin != 0 {
 			playlist, err := s.library.BuildLivePlaylist(call, &call.camera,
 				video.LiveAnchor{Origin: recent.Start, Epoch: input.Epoch})
@@ -97,7 +97,7 @@ func (s *server) writeLivePlaylist(call *request, input *livePlaylistInput) erro
 	})
 }
 
-func encodePlaylist(output *videoWriter, playlist video.Playlist, link LinkQuery) error {
+func encodePlaylist(output *bulkWriter, playlist video.Playlist, link LinkQuery) error {
 	suffix := link.formatSuffix()
 	initURI := fmt.Sprintf("hls/init.mp4?start=%s%s", playlist.Origin, suffix)
 	if !playlist.IsLive {
@@ -122,7 +122,7 @@ func (s *server) writeInitSection(call *request, input *VideoQuery) error {
 	if err != nil {
 		return err
 	}
-	return s.streamVideo(call, interval, func(output *videoWriter) error {
+	return s.streamVideo(call, interval, func(output *bulkWriter) error {
 		return s.library.WriteInit(call, output, call.camera.ID, interval)
 	})
 }
@@ -145,7 +145,7 @@ func (s *server) writeMediaSegment(call *request, input *mediaSegmentInput) erro
 			fmt.Sprintf("it is more than %s after start: use a URL from a playlist", maxMediaSegmentDuration))
 	}
 	call.auditDetail = "video near " + interval.Start.Std().Truncate(maxMediaSegmentDuration).Format(time.RFC3339)
-	return s.streamVideo(call, interval, func(output *videoWriter) error {
+	return s.streamVideo(call, interval, func(output *bulkWriter) error {
 		return s.library.WriteMediaSegment(call, output, call.camera.ID, interval, origin)
 	})
 }

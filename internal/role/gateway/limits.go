@@ -3,29 +3,13 @@ package gateway
 import (
 	"net"
 	"net/http"
-	"slices"
 	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/time/rate"
 )
 
-const (
-	// videoNetworkShare of the gateway's bandwidth is for playback, so that alerts never queue behind it.
-	videoNetworkShare = 0.6
-	// Over any interval, all video stays within peakNetworkShare plus peakBurst bytes. Playbacks that start
-	// together would otherwise overflow the network's queue, and a lost alert waits for a retransmission.
-	peakNetworkShare = 0.75
-	peakBurst        = 2 * writeChunkSize
-	// A response sends its first startupSize bytes without waiting behind the others.
-	startupSize            = 256 << 10
-	reservedSlotsPerClient = 8
-	bandwidthBurst         = 8 << 20
-	// principalRefreshInterval is how soon a stream ends after its credential is revoked.
-	principalRefreshInterval = 500 * time.Millisecond
-)
+const reservedSlotsPerClient = 8
 
 // slotLimit bounds the concurrent streams of one kind. Past the limit it refuses instead of queueing.
 // The last quarter of the slots is for clients with few streams, so one client cannot take them all.
@@ -108,69 +92,4 @@ func (l *slotLimit) releaseSlot(client clientKey) {
 		delete(l.clientCounts, client)
 	}
 	l.gauge.Dec()
-}
-
-// newBandwidthLimiter returns a limiter of bytes. A rate of zero is unlimited.
-func newBandwidthLimiter(megabitsPerSecond float64, burst int) *rate.Limiter {
-	if megabitsPerSecond <= 0 {
-		return rate.NewLimiter(rate.Inf, burst)
-	}
-	return rate.NewLimiter(rate.Limit(megabitsPerSecond*1e6/8), burst)
-}
-
-// videoWriter paces one video response. Each response reserves one chunk of the shared bandwidth at
-// a time, so an unpaced export gets no more of it than a player that is behind.
-type videoWriter struct {
-	server      *server
-	call        *request
-	bandwidth   *rate.Limiter
-	refreshedAt time.Time
-	sentSize    int64
-}
-
-func (s *server) newVideoWriter(call *request) *videoWriter {
-	return &videoWriter{
-		server: s, call: call, bandwidth: newBandwidthLimiter(s.config.VideoStreamMbps, bandwidthBurst),
-		refreshedAt: time.Now(),
-	}
-}
-
-func (w *videoWriter) Write(data []byte) (int, error) {
-	if w.call.httpRequest.Method == http.MethodHead {
-		return 0, http.ErrBodyNotAllowed
-	}
-	writtenSize := 0
-	for chunk := range slices.Chunk(data, writeChunkSize) {
-		if err := w.waitForCredit(len(chunk)); err != nil {
-			return writtenSize, err
-		}
-		if err := w.server.peakBandwidth.WaitN(w.call, len(chunk)); err != nil {
-			return writtenSize, err
-		}
-		size, err := w.call.writer.Write(chunk)
-		writtenSize += size
-		if err != nil {
-			return writtenSize, err
-		}
-	}
-	return writtenSize, nil
-}
-
-func (w *videoWriter) waitForCredit(size int) error {
-	if time.Since(w.refreshedAt) > principalRefreshInterval {
-		w.refreshedAt = time.Now()
-		if err := w.server.refreshPrincipal(w.call); err != nil {
-			return err
-		}
-	}
-	isStarting := w.sentSize < startupSize
-	w.sentSize += int64(size)
-	if isStarting {
-		w.server.videoBandwidth.ReserveN(time.Now(), size)
-		return nil
-	}
-	if err := w.bandwidth.WaitN(w.call, size); err != nil {
-		return err
-	}
-	return w.server.videoBandwidth.WaitN(w.call, size)
 }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/role/gateway/window"
 )
 
 const (
@@ -106,6 +107,7 @@ func serveHTTP(ctx context.Context, env *node.Env, listener net.Listener, handle
 		MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog:       newHTTPErrorLog(env.Logger), ConnState: connectionSlots.newConnectionHook(),
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			window.EnableEarlyRetransmission(connection)
 			return context.WithValue(ctx, connectionKey{}, connection)
 		},
 	}

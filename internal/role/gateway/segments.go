@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"net/http"
-	"strconv"
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/clock"
@@ -81,9 +80,7 @@ func (s *server) readSegment(call *request, input *readSegmentInput) error {
 			return err
 		}
 		defer stored.Body.Release()
-		call.writer.Header().Set("Content-Length", strconv.Itoa(len(stored.Body.Bytes)))
-		_, err = call.writer.Write(stored.Body.Bytes)
-		return err
+		return s.writeBulk(call, stored.Body.Bytes)
 	})
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 	"github.com/faircam/faircam/internal/role/gateway/monitor"
 	"github.com/faircam/faircam/internal/role/gateway/video"
+	"github.com/faircam/faircam/internal/role/gateway/window"
 	"github.com/faircam/faircam/web"
 )
 
@@ -81,8 +82,7 @@ type server struct {
 	requestSlots    *slotLimit
 	videoSlots      *slotLimit
 	eventSlots      *slotLimit
-	videoBandwidth  *rate.Limiter
-	peakBandwidth   *rate.Limiter
+	sendWindow      *window.Sender
 	viewSyncLimiter *rate.Limiter
 	bodyBudget      *semaphore.Weighted
 	encodedEvents   eventCache
@@ -110,8 +110,7 @@ func newServer(env *node.Env, config Config, services dependencies) (*server, er
 		requestSlots:    newSlotLimit(env.Metrics, "request", config.APIMaxConnections),
 		videoSlots:      newSlotLimit(env.Metrics, "video", config.MaxVideoStreams),
 		eventSlots:      newSlotLimit(env.Metrics, "event", config.MaxEventStreams),
-		videoBandwidth:  newBandwidthLimiter(env.Config.NetworkMbps*videoNetworkShare, bandwidthBurst),
-		peakBandwidth:   newBandwidthLimiter(env.Config.NetworkMbps*peakNetworkShare, peakBurst),
+		sendWindow:      window.NewSender(),
 		viewSyncLimiter: rate.NewLimiter(maxViewSyncsPerSecond, maxViewSyncsPerSecond),
 		bodyBudget:      semaphore.NewWeighted(largeBodyBudgetBytes),
 		responseSeconds: promauto.With(env.Metrics).NewHistogramVec(prometheus.HistogramOpts{

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net/http"
 
+	"golang.org/x/time/rate"
+
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/media/mp4mux"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
@@ -52,7 +54,7 @@ func (s *server) writeVideo(call *request, input *VideoQuery) error {
 		return err
 	}
 	call.writer.Header().Set("Content-Disposition", `inline; filename="`+buildExportName(call.camera.ID, interval)+`.mp4"`)
-	return s.streamVideo(call, interval, func(output *videoWriter) error {
+	return s.streamVideo(call, interval, func(output *bulkWriter) error {
 		_, err := s.library.WriteMP4(call, output, call.camera.ID, interval)
 		return err
 	})
@@ -64,8 +66,15 @@ func buildExportName(cameraID string, interval clock.Interval) string {
 }
 
 // streamVideo calls write within the limits of a video stream, and explains an interval without video.
-func (s *server) streamVideo(call *request, interval clock.Interval, write func(*videoWriter) error) error {
-	err := s.videoSlots.runInSlot(call, func() error { return write(s.newVideoWriter(call)) })
+func (s *server) streamVideo(call *request, interval clock.Interval, write func(*bulkWriter) error) error {
+	err := s.videoSlots.runInSlot(call, func() error {
+		output := s.newBulkWriter(call)
+		defer output.Close()
+		if s.config.VideoStreamMbps > 0 {
+			output.bandwidth.SetLimit(rate.Limit(s.config.VideoStreamMbps * 1e6 / 8))
+		}
+		return write(output)
+	})
 	if errors.Is(err, http.ErrBodyNotAllowed) {
 		return nil // HEAD stops at the first byte
 	}

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -127,19 +126,6 @@ func TestStalledPlayerIsDisconnectedAndFreesItsSlot(t *testing.T) {
 	waitUntil(t, "the slot is free", func() bool { return f.get("/cameras/a/video.m3u8").status == http.StatusOK })
 	_, err = io.Copy(io.Discard, stalled)
 	require.Error(t, err, "a truncated file must not look complete")
-}
-
-func TestPlaybackStartsWhileExportsUseAllTheBandwidth(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t)
-	f.recordHistory()
-	f.server.videoBandwidth.SetLimit(1)
-	f.server.videoBandwidth.ReserveN(time.Now(), bandwidthBurst)
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-	defer cancel()
-	video, err := f.client.OpenVideo(ctx, "a", time.Time{}, time.Time{})
-	require.NoError(t, err)
-	require.NoError(t, video.Close())
 }
 
 func TestLongExportHasEveryFrameAndBypassesTheCache(t *testing.T) {

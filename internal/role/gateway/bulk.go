@@ -1,0 +1,128 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/role/gateway/window"
+	"github.com/faircam/faircam/internal/videolog"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+const (
+	// principalRefreshInterval is how soon a stream ends after its credential is revoked.
+	principalRefreshInterval = 500 * time.Millisecond
+	// videoStreamBurst bytes of a video response are exempt from --video-stream-mbps.
+	videoStreamBurst = 8 << 20
+)
+
+// openFlow gives a response its share of the send window. The caller closes the flow.
+func (s *server) openFlow(call *request) *window.Flow {
+	return s.sendWindow.OpenFlow(call.httpRequest.Context().Value(connectionKey{}).(net.Conn))
+}
+
+// bulkWriter writes a response's body through the send window, so that it delays no alert.
+type bulkWriter struct {
+	server      *server
+	call        *request
+	flow        *window.Flow
+	bandwidth   *rate.Limiter
+	refreshedAt time.Time
+}
+
+// newBulkWriter returns a writer without a rate limit, which the caller closes.
+func (s *server) newBulkWriter(call *request) *bulkWriter {
+	return &bulkWriter{
+		server: s, call: call, flow: s.openFlow(call), bandwidth: rate.NewLimiter(rate.Inf, videoStreamBurst),
+		refreshedAt: time.Now(),
+	}
+}
+
+// writeBulk sends data as the whole body of a response.
+func (s *server) writeBulk(call *request, data []byte) error {
+	call.writer.Header().Set("Content-Length", fmt.Sprint(len(data)))
+	if call.httpRequest.Method == http.MethodHead {
+		return nil
+	}
+	output := s.newBulkWriter(call)
+	defer output.Close()
+	_, err := output.Write(data)
+	return err
+}
+
+// Close ends the response's share of the send window.
+func (w *bulkWriter) Close() { w.flow.Close() }
+
+func (w *bulkWriter) Write(data []byte) (writtenSize int, err error) {
+	if w.call.httpRequest.Method == http.MethodHead {
+		return 0, http.ErrBodyNotAllowed
+	}
+	for chunk := range slices.Chunk(data, window.ChunkSize) {
+		if err := w.writeChunk(chunk); err != nil {
+			return writtenSize, err
+		}
+		writtenSize += len(chunk)
+	}
+	return writtenSize, nil
+}
+
+func (w *bulkWriter) writeChunk(chunk []byte) error {
+	if time.Since(w.refreshedAt) > principalRefreshInterval {
+		w.refreshedAt = time.Now()
+		if err := w.server.refreshPrincipal(w.call); err != nil {
+			return err
+		}
+	}
+	if err := w.bandwidth.WaitN(w.call, len(chunk)); err != nil {
+		return err
+	}
+	permission := w.flow.Request(len(chunk))
+	select {
+	case <-permission.Granted:
+	case <-w.call.Done():
+		return w.call.Err()
+	case <-time.After(w.call.writer.writeTimeout):
+		w.call.writer.failed = true
+		return os.ErrDeadlineExceeded
+	}
+	defer permission.Finish()
+	if _, err := w.call.writer.Write(chunk); err != nil {
+		return err
+	}
+	return w.call.writer.FlushError()
+}
+
+// limitedReader reads segments within a window, so that they do not fill the link on which events arrive.
+type limitedReader struct {
+	*videolog.Reader
+	control *controlclient.Client
+	limiter *window.ReadLimiter
+}
+
+// ReadSegment charges one second of the camera's bitrate, because the segment's size is unknown.
+func (r limitedReader) ReadSegment(ctx context.Context, cameraID string, epoch uint32,
+	sequence uint64) (result segment.Segment, err error) {
+	camera, _ := r.control.GetCamera(cameraID)
+	err = r.limiter.RunRead(ctx, cameraID, int64(camera.Spec.BitrateMbps*1e6/8), func() error {
+		result, err = r.Reader.ReadSegment(ctx, cameraID, epoch, sequence)
+		return err
+	})
+	return result, err
+}
+
+func (r limitedReader) ReadListedSegment(ctx context.Context, info videolog.SegmentInfo) (result segment.Segment,
+	err error) {
+	err = r.limiter.RunRead(ctx, info.Camera, int64(info.Size), func() error {
+		result, err = r.Reader.ReadListedSegment(ctx, info)
+		return err
+	})
+	return result, err
+}

@@ -1,0 +1,154 @@
+package gateway
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/eventlog"
+	"github.com/faircam/faircam/internal/role/gateway/window"
+)
+
+// eventStream writes server-sent events. Bulk events wait for the send window, and all others pass them.
+type eventStream struct {
+	server     *server
+	call       *request
+	urgent     *eventlog.Subscription
+	sentCursor string
+	deliveries []eventlog.Delivery
+	buffer     []byte
+
+	bulk *eventlog.Subscription
+	flow *window.Flow
+	// bulkBacklog has been drained and not yet encoded.
+	bulkBacklog []eventlog.Delivery
+	// bulkBatch waits for permission, which is nil while there is no batch.
+	bulkBatch  [][]byte
+	permission *window.Request
+}
+
+func isBulkEvent(eventType cluster.EventType) bool {
+	return eventType == cluster.EventSegment || eventType == cluster.EventAnalysis
+}
+
+// run returns nil when the stream ends in a way from which the consumer can resume.
+func (e *eventStream) run() error {
+	keepalive := time.NewTicker(api.KeepaliveInterval)
+	defer keepalive.Stop()
+	if _, err := io.WriteString(e.call.writer, "retry: 500\n"); err != nil {
+		return err
+	}
+	err := e.writeKeepalive()
+	for err == nil && e.call.httpRequest.Method != http.MethodHead {
+		bulkReady, granted := e.bulk.Ready(), (<-chan struct{})(nil)
+		if e.permission != nil {
+			bulkReady, granted = nil, e.permission.Granted
+		}
+		select {
+		case <-e.urgent.Ready():
+			err = e.writeUrgentEvents()
+		case <-bulkReady:
+			if e.bulkBacklog, err = e.bulk.Drain(nil); err == nil {
+				err = e.requestBulkBatch()
+			}
+		case <-granted:
+			err = e.writeBulkBatch()
+		case <-keepalive.C:
+			if err = e.server.refreshPrincipal(e.call); err == nil {
+				err = e.writeKeepalive()
+			}
+		case <-e.call.Done():
+			return nil
+		case <-e.server.stopping:
+			return nil
+		}
+	}
+	if errors.Is(err, eventlog.ErrOverflow) || errors.Is(err, eventlog.ErrClosed) {
+		return nil
+	}
+	return err
+}
+
+// writeKeepalive also sends the cursor, so that a consumer that has had no event can resume too.
+func (e *eventStream) writeKeepalive() error {
+	text := ": keepalive\n"
+	if cursor := e.urgent.GetCursor(); cursor != e.sentCursor {
+		text, e.sentCursor = text+"id: "+cursor+"\n", cursor
+	}
+	if _, err := io.WriteString(e.call.writer, text+"\n"); err != nil {
+		return err
+	}
+	return e.call.writer.FlushError()
+}
+
+// writeUrgentEvents encodes each event just before its write, which may block, so stale is current.
+func (e *eventStream) writeUrgentEvents() error {
+	var drainError error
+	e.deliveries, drainError = e.urgent.Drain(e.deliveries[:0])
+	defer clear(e.deliveries)
+	for _, delivery := range e.deliveries {
+		text, err := e.encodeIfVisible(delivery.Event)
+		if text != nil {
+			e.sentCursor = delivery.Cursor
+			err = e.writeEvent(text)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return errors.Join(drainError, e.call.writer.FlushError())
+}
+
+// requestBulkBatch takes about one chunk of events from bulkBacklog, and asks the send window for it.
+func (e *eventStream) requestBulkBatch() error {
+	size := 0
+	for ; len(e.bulkBacklog) > 0 && size < window.ChunkSize; e.bulkBacklog = e.bulkBacklog[1:] {
+		text, err := e.encodeIfVisible(e.bulkBacklog[0].Event)
+		if err != nil {
+			return err
+		}
+		if text != nil {
+			e.bulkBatch, size = append(e.bulkBatch, text), size+len(text)+len(e.sentCursor)
+		}
+	}
+	if size > 0 {
+		e.permission = e.flow.Request(size)
+	}
+	return nil
+}
+
+// writeBulkBatch repeats the last cursor in each event, because bulk events are not replayed.
+func (e *eventStream) writeBulkBatch() error {
+	for _, text := range e.bulkBatch {
+		if err := e.writeEvent(text); err != nil {
+			return err
+		}
+	}
+	if err := e.call.writer.FlushError(); err != nil {
+		return err
+	}
+	e.permission.Finish()
+	e.bulkBatch, e.permission = nil, nil
+	return e.requestBulkBatch()
+}
+
+// encodeIfVisible returns nil for an event of a site that the caller may not see.
+func (e *eventStream) encodeIfVisible(event *cluster.Event) ([]byte, error) {
+	encoded, err := e.server.encodeEvent(event)
+	if err != nil {
+		return nil, err
+	}
+	if event.Type != cluster.EventHealth && !e.call.principal.HasSite(encoded.site) {
+		return nil, nil
+	}
+	return encoded.text, nil
+}
+
+func (e *eventStream) writeEvent(text []byte) error {
+	e.buffer = append(append(append(append(e.buffer[:0], "id: "...), e.sentCursor...), '\n'), text...)
+	_, err := e.call.writer.Write(e.buffer)
+	return err
+}

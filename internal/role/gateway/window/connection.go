@@ -1,0 +1,111 @@
+package window
+
+import (
+	"crypto/tls"
+	"net"
+	"slices"
+	"time"
+)
+
+const (
+	// maxTLSRecordSize includes the record's header and tag.
+	maxTLSRecordSize = 17 << 10
+	// A socket may hold as many unsent bytes as it delivers in maxBacklogTime, which covers the polling delay.
+	maxBacklogTime = 4 * minPollInterval
+)
+
+// Socket is the sending side of a TCP connection. Values for the same connection must be equal.
+type Socket interface {
+	// GetState returns the zero value when the connection is closed or its state is unknown.
+	GetState() SocketState
+}
+
+// SocketState describes a Socket. Sizes are in bytes.
+type SocketState struct {
+	AcknowledgedSize, InFlightSize, UnsentSize int64
+	ReceiveWindow, SegmentSize                 int64
+	BytesPerSecond                             float64
+	MinRoundTripTime                           time.Duration
+}
+
+// getDelayedAckSize returns how many bytes a receiver may leave unacknowledged until its timer expires.
+func (s SocketState) getDelayedAckSize() int64 { return min(2*s.SegmentSize, maxTLSRecordSize) }
+
+// isBlockedByReceiver reports whether the receiver has no room for the unsent bytes.
+func (s SocketState) isBlockedByReceiver() bool {
+	return s.UnsentSize > 0 && s.InFlightSize+s.UnsentSize > s.ReceiveWindow
+}
+
+func (s SocketState) hasBacklog() bool {
+	return s.isBlockedByReceiver() || float64(s.UnsentSize) > s.BytesPerSecond*maxBacklogTime.Seconds()
+}
+
+type tcpSocket struct{ *net.TCPConn }
+
+func newSocket(conn net.Conn) tcpSocket {
+	if tlsConn, isTLS := conn.(*tls.Conn); isTLS {
+		conn = tlsConn.NetConn()
+	}
+	tcpConn, _ := conn.(*net.TCPConn)
+	return tcpSocket{tcpConn}
+}
+
+// connection follows the requests on one socket. The sender's mutex guards it.
+type connection struct {
+	socket      Socket
+	destination *destination
+	flowCount   int
+	requests    []*Request // in order of creation, until both windows have released them
+	polledAt    time.Time
+}
+
+// updateRequests advances each request by what the socket's state shows.
+func (c *connection) updateRequests(now time.Time) {
+	state, d := c.socket.GetState(), c.destination
+	c.polledAt = now
+	if state.MinRoundTripTime > 0 {
+		d.baseDelay = min(d.baseDelay, state.MinRoundTripTime)
+	}
+	isWireEmpty := state.InFlightSize <= state.getDelayedAckSize()
+	for _, r := range c.requests {
+		switch grantedAt := r.linkClaim.grantedAt; {
+		case !r.isEnqueued && !state.hasBacklog():
+			cost := int64(float64(r.linkClaim.size) * d.getQueuedShare())
+			r.isEnqueued, r.destinationClaim.cost, r.linkClaim.cost = true, cost, cost
+			d.window.enqueueClaim(r.flow.key, &r.destinationClaim)
+		case r.isWritten:
+			c.updateWrittenRequest(r, state, now)
+		case !grantedAt.IsZero() && isWireEmpty && now.Sub(grantedAt) > sendSettings.targetDelay:
+			c.releaseRequest(r) // the write waits for the client, as under HTTP/2 flow control
+		}
+	}
+	c.requests = slices.DeleteFunc(c.requests, func(r *Request) bool {
+		return r.destinationClaim.isReleased && r.linkClaim.isReleased
+	})
+}
+
+func (c *connection) updateWrittenRequest(r *Request, state SocketState, now time.Time) {
+	d, slack, sentSize := c.destination, state.getDelayedAckSize(), state.AcknowledgedSize+state.InFlightSize
+	if r.endOffset == 0 {
+		r.endOffset = sentSize + state.UnsentSize
+	}
+	if r.sentAt.IsZero() && sentSize >= r.endOffset-slack {
+		r.sentAt = now
+	}
+	isAcknowledged := state.AcknowledgedSize >= r.endOffset-slack
+	switch {
+	case isAcknowledged && r.linkClaim.size > slack && state != SocketState{}:
+		delay := now.Sub(r.sentAt) - d.baseDelay
+		d.window.completeClaim(&r.destinationClaim, delay, now)
+		d.link.completeClaim(&r.linkClaim, delay, now)
+		c.releaseRequest(r)
+	case isAcknowledged, state == SocketState{}, state.isBlockedByReceiver() && state.InFlightSize <= slack:
+		c.releaseRequest(r)
+	}
+}
+
+func (c *connection) releaseRequest(r *Request) {
+	r.isEnqueued = true
+	c.destination.window.releaseClaim(&r.destinationClaim)
+	c.destination.link.releaseClaim(&r.linkClaim)
+}

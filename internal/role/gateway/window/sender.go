@@ -1,0 +1,200 @@
+package window
+
+import (
+	"math"
+	"net"
+	"strconv"
+	"sync"
+	"time"
+)
+
+const (
+	// ChunkSize is the most that one Request should cover.
+	ChunkSize = 64 << 10
+	// The kernel does not signal acknowledgements, so sockets are polled. The interval of one socket grows
+	// with the age of its oldest request, by 1/pollBackoffDivisor of that age.
+	minPollInterval    = time.Millisecond
+	maxPollInterval    = 50 * time.Millisecond
+	pollBackoffDivisor = 16
+)
+
+var sendSettings = settings{
+	targetDelay: 12 * time.Millisecond, minLimit: ChunkSize / 8, initialLimit: 4 * ChunkSize, maxLimit: 32 * ChunkSize,
+	quantum: ChunkSize,
+}
+
+// Sender shares a gateway's network among bulk responses. It is safe for concurrent use.
+//
+// A request passes three stages. Its connection must have sent its earlier bytes, so that an alert on the
+// same connection finds no backlog in the socket. The window of its destination address then protects the
+// client's link, and is shared among that client's flows. The window of its local address protects the
+// gateway's link, and is shared among destinations.
+type Sender struct {
+	mutex        sync.Mutex
+	links        map[string]*window // by local address
+	destinations map[route]*destination
+	connections  map[Socket]*connection
+	// busy has the connections with requests. The poller runs while it is not empty.
+	busy      map[*connection]struct{}
+	isPolling bool
+	flowCount uint64
+}
+
+type route struct{ local, remote string }
+
+type destination struct {
+	route
+	window, link *window
+	// baseDelay is the smallest round-trip time of the destination's connections.
+	baseDelay       time.Duration
+	connectionCount int
+}
+
+// getQueuedShare returns the share of the bytes in flight that are in a queue, and not on the wire, when
+// the queueing delay is at its target. Only that share counts, so a distant client takes no more of a
+// window than a near one with the same rate.
+func (d *destination) getQueuedShare() float64 {
+	return float64(sendSettings.targetDelay) / (float64(sendSettings.targetDelay) + float64(d.baseDelay))
+}
+
+// NewSender returns a sender without flows.
+func NewSender() *Sender {
+	return &Sender{
+		links: map[string]*window{}, destinations: map[route]*destination{}, connections: map[Socket]*connection{},
+		busy: map[*connection]struct{}{},
+	}
+}
+
+// Flow is the bulk data of one response. It has at most one unfinished Request.
+type Flow struct {
+	sender     *Sender
+	connection *connection
+	key        string
+	request    *Request
+}
+
+// OpenFlow starts a flow on a TCP or TLS connection, which other flows may share. The caller closes it.
+func (s *Sender) OpenFlow(conn net.Conn) *Flow {
+	local, _, _ := net.SplitHostPort(conn.LocalAddr().String())
+	remote, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
+	if local == remote {
+		local = "" // this traffic does not leave the machine
+	}
+	return s.openSocketFlow(newSocket(conn), route{local, remote})
+}
+
+func (s *Sender) openSocketFlow(socket Socket, path route) *Flow {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.links[path.local] == nil {
+		s.links[path.local] = newWindow(sendSettings)
+	}
+	if s.destinations[path] == nil {
+		s.destinations[path] = &destination{
+			route: path, window: newWindow(sendSettings), link: s.links[path.local], baseDelay: math.MaxInt64,
+		}
+	}
+	if s.connections[socket] == nil {
+		s.connections[socket] = &connection{socket: socket, destination: s.destinations[path]}
+		s.destinations[path].connectionCount++
+	}
+	c := s.connections[socket]
+	c.flowCount++
+	s.flowCount++
+	return &Flow{sender: s, connection: c, key: strconv.FormatUint(s.flowCount, 36)}
+}
+
+// Close abandons an unfinished request. The bytes of finished ones count until they are acknowledged.
+func (f *Flow) Close() {
+	s, c := f.sender, f.connection
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if f.request != nil {
+		c.releaseRequest(f.request)
+	}
+	c.destination.window.waiting.Remove(f.key)
+	c.flowCount--
+	s.serveConnection(c)
+}
+
+// Request is the permission to write some bytes.
+type Request struct {
+	// Granted is closed when the caller may write.
+	Granted <-chan struct{}
+
+	flow                  *Flow
+	destinationClaim      claim
+	linkClaim             claim
+	createdAt             time.Time
+	isEnqueued, isWritten bool
+	// endOffset is the socket's offset after the request's bytes, and sentAt when TCP had sent them.
+	endOffset int64
+	sentAt    time.Time
+}
+
+// Request asks to write size bytes. After Granted, the caller writes and flushes them and calls Finish.
+func (f *Flow) Request(size int) *Request {
+	s, c := f.sender, f.connection
+	granted := make(chan struct{})
+	r := &Request{Granted: granted, flow: f, createdAt: time.Now()}
+	r.linkClaim = claim{size: int64(size), onGrant: func(time.Time) { close(granted) }}
+	r.destinationClaim = claim{size: int64(size), onGrant: func(time.Time) {
+		c.destination.link.enqueueClaim(c.destination.remote, &r.linkClaim)
+	}}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	f.request, c.requests = r, append(c.requests, r)
+	s.serveConnection(c)
+	return r
+}
+
+// Finish reports that the request's bytes are in the socket.
+func (r *Request) Finish() {
+	s, c := r.flow.sender, r.flow.connection
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	r.flow.request, r.isWritten = nil, true
+	s.serveConnection(c)
+}
+
+// serveConnection polls the socket and grants what that allows. The mutex must be held.
+func (s *Sender) serveConnection(c *connection) {
+	now, d := time.Now(), c.destination
+	c.updateRequests(now)
+	d.window.grantClaims(now)
+	d.link.grantClaims(now)
+	if len(c.requests) > 0 {
+		s.busy[c] = struct{}{}
+		if !s.isPolling {
+			s.isPolling = true
+			go s.pollConnections()
+		}
+		return
+	}
+	delete(s.busy, c)
+	if c.flowCount > 0 {
+		return
+	}
+	delete(s.connections, c.socket)
+	d.connectionCount--
+	if d.connectionCount == 0 {
+		delete(s.destinations, d.route)
+		d.link.waiting.Remove(d.remote)
+	}
+}
+
+func (s *Sender) pollConnections() {
+	for isPolling := true; isPolling; {
+		time.Sleep(minPollInterval)
+		s.mutex.Lock()
+		now := time.Now()
+		for c := range s.busy {
+			if now.Sub(c.polledAt) >= min(now.Sub(c.requests[0].createdAt)/pollBackoffDivisor, maxPollInterval) {
+				s.serveConnection(c)
+			}
+		}
+		isPolling = len(s.busy) > 0
+		s.isPolling = isPolling
+		s.mutex.Unlock()
+	}
+}
