@@ -18,7 +18,7 @@ func (p *pipeline) runMainStream(ctx context.Context, source streamSource) {
 	options := p.buildClientOptions(source)
 	options.BatchReads = true
 	// Only the frame that ends a segment affects the recording lag.
-	options.SamplingInterval, options.SamplingPhase = p.segmenter.duration, p.segmenter.phase
+
 	client := rtsp.NewClient(options)
 	defer client.Close()
 	p.wasLastFrameUsed = false
@@ -55,7 +55,7 @@ func (p *pipeline) runSession(ctx context.Context, client *rtsp.Client) error {
 	}
 	p.counters.sessions.Add(1)
 	return session.Run(ctx, func(frame media.Frame, lossBefore cluster.GapCause) error {
-		if !client.IsTimeConfirmed() {
+		if client.GetSessionClock().GetTimeError() > time.Second {
 			p.hasUnconfirmedTimes.Store(true)
 		}
 		return p.receiveFrame(ctx, frame, lossBefore)

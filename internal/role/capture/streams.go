@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/role/capture/analysis"
@@ -95,12 +96,15 @@ func (p *pipeline) runSubstream(ctx context.Context, source streamSource) {
 	options.SamplingInterval, options.SamplingPhase = 200*time.Millisecond, lane.GetSamplingPhase()
 	client := rtsp.NewClient(options)
 	defer client.Close()
+	var repeats repeatFilter
 	repeatAttempts(ctx, func() {
 		session, err := client.Dial(ctx)
 		if err == nil {
 			err = session.Run(ctx, func(frame media.Frame, _ cluster.GapCause) error {
 				p.substreamError.Store(nil)
-				p.offerFrame(lane, frame)
+				if repeats.acceptFrame(frame, p.env.Clock.Now()) {
+					p.offerFrame(lane, frame)
+				}
 				return nil
 			})
 		}
@@ -117,6 +121,21 @@ func (p *pipeline) offerFrame(lane *analysis.Lane, frame media.Frame) {
 	default:
 		lane.OfferMuted(frame)
 	}
+}
+
+// repeatFilter drops the cached frames with which a new session repeats an earlier one, up to the next keyframe.
+type repeatFilter struct {
+	lastTime      clock.Time
+	needsKeyframe bool
+}
+
+func (f *repeatFilter) acceptFrame(frame media.Frame, now clock.Time) bool {
+	isRepeated := frame.Time <= f.lastTime && f.lastTime < now // Otherwise the cluster clock has stepped back.
+	f.needsKeyframe = isRepeated || f.needsKeyframe && !frame.Keyframe
+	if !f.needsKeyframe {
+		f.lastTime = frame.Time
+	}
+	return !f.needsKeyframe
 }
 
 // repeatAttempts calls attempt until ctx ends, about redialInterval apart at the most frequent.

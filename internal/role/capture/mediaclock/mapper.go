@@ -1,24 +1,24 @@
-// Package mediaclock maps RTP timestamps to capture times on the cluster clock.
+// Package mediaclock bounds the capture times of RTP frames on the cluster clock.
 //
-// It works in two stages. The timeline turns timestamps into media time: it unwraps them, removes
-// clock steps, orders B-frames, and recognizes missing and resent frames. The anchor estimates the
-// offset from media time to cluster time from the least-delayed frame or sender report. A delay can
-// only make an arrival later, so a backlog or a batched read does not move that estimate.
+// It works in two stages. The first turns timestamps into media time: it unwraps them, removes clock steps, orders
+// B-frames, and recognizes missing and resent frames. The second bounds the origin, which is the cluster time of
+// media time zero:
+//
+//   - No packet arrives before its timestamp, so the least-delayed frame or sender report gives the upper bound.
+//   - A sender report is sent after the PLAY request, and a session starts at most one GOP before that request.
+//     These give the lower bound.
+//
+// A frame's time is its upper bound, and its time error is the distance to its lower bound.
 package mediaclock
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
 )
 
-const (
-	minFrameSpacing = 100 * time.Microsecond
-	// maxAnchorError bounds the difference between the times that two sessions give to one frame.
-	maxAnchorError = 400 * time.Millisecond
-)
+const minFrameSpacing = 100 * time.Microsecond
 
 // Sample describes one received frame.
 type Sample struct {
@@ -36,6 +36,8 @@ type Position struct {
 	LossBefore           bool
 	sample               Sample
 	decode, presentation time.Duration
+	latestOrigin         clock.Time // the upper bound of the origin when the frame arrived
+	isAfterStep          bool
 	steppedBack          bool
 	checkpoint           *checkpoint
 }
@@ -43,122 +45,141 @@ type Position struct {
 // checkpoint is a session's state before a backward step. The step may be the start of resent video that
 // this session never received, which shows only when the burst reaches a frame that it did.
 type checkpoint struct {
-	timeline timeline
-	anchor   anchor
+	state
 	restored bool
 }
 
-// Mapper keeps one camera stream's capture times strictly increasing across its sessions. The zero
-// value is ready. A Mapper and its sessions are not safe for concurrent use.
+type state struct {
+	timeline  timeline
+	origin    originBounds
+	startup   startupEstimator
+	stepCount int
+}
+
+// Mapper holds what the sessions of one camera stream learn for later ones. The zero value is ready. A Mapper and
+// its sessions are not safe for concurrent use.
 type Mapper struct {
-	lastTime             clock.Time
-	lastKeyframeTime     clock.Time
-	keyframeFingerprints [3]uint32 // of the last delivered keyframes, newest first
-	lastSession          *Session
-	cameraClock          cameraClock
-	startHistory         startHistory
+	// CameraClock is shared by the streams of one camera. If it is nil, StartSession creates one.
+	CameraClock *CameraClock
+	gopDuration time.Duration // the longest of the last session that measured one, or zero
 }
 
 // Session maps the timestamps of one RTP session.
 type Session struct {
-	mapper             *Mapper
-	timeline           timeline
-	anchor             anchor
-	lastDecode         time.Duration
-	order              presentationOrder
-	presentationOffset time.Duration
-	// earlyReport is the first sender report that arrived before the first frame.
-	earlyReport SenderReport
-	checkpoint  *checkpoint
-}
+	state
+	mapper     *Mapper
+	playTime   clock.Time
+	checkpoint *checkpoint
 
-// SenderReport is the camera's statement that an RTP timestamp corresponds to a time on its clock.
-type SenderReport struct {
-	Timestamp  uint32
-	CameraTime clock.Time
-	Arrival    clock.Time
+	// lastKeyframe is the media time of the latest keyframe, if keyframeCount is not zero.
+	lastKeyframe  time.Duration
+	keyframeCount int
+
+	// earlyReport is the first sender report that arrived before the first frame.
+	earlyReport         SenderReport
+	hasReport           bool
+	cameraOrigin        clock.Time // the origin on the camera's clock, by the last report
+	previousReportBound clock.Time
+	privateClock        CameraClock
+
+	// These describe the last frame of AssignTime.
+	lastTime           clock.Time
+	lastDecode         time.Duration
+	timeError          time.Duration
+	presentationOffset time.Duration
+	order              presentationOrder
 }
 
 // StartSession begins a session whose PLAY request is sent at now.
 func (m *Mapper) StartSession(now clock.Time) *Session {
-	return &Session{
-		mapper: m, timeline: timeline{history: new([historySize]uint64)},
-		anchor: anchor{startedAt: now, cameraClock: &m.cameraClock, opening: opening{
-			history: &m.startHistory, playTime: max(now, m.lastTime), previousEnd: m.lastTime,
-		}},
-	}
+	m.CameraClock = cmp.Or(m.CameraClock, &CameraClock{})
+	return &Session{mapper: m, playTime: now, state: state{timeline: timeline{history: new([historySize]uint64)}}}
 }
-
-// IsTimeConfirmed reports whether the latest frame's capture time is known to include no queueing delay.
-func (m *Mapper) IsTimeConfirmed() bool {
-	return m.lastSession != nil && m.lastSession.anchor.opening.isConfirmed
-}
-
-// ObservePlayResponse records the arrival of the response to PLAY. transitDelay estimates how long it was in transit.
-func (s *Session) ObservePlayResponse(arrival clock.Time, transitDelay time.Duration) {
-	s.anchor.opening.responseTime, s.anchor.opening.responseArrival = arrival.Add(-transitDelay), arrival
-}
-
-// MarkStartMissing records that the camera discarded the session's first frames, so that the time of the
-// PLAY request does not date the first one received.
-func (s *Session) MarkStartMissing() { s.anchor.opening.isStartMissing = true }
 
 // ObserveFrame locates the next received frame. It returns false for a frame received before.
 func (s *Session) ObserveFrame(sample Sample) (Position, bool) {
-	if s.anchor.anchored {
+	if s.startup.isAnchored {
 		s.checkpoint = nil
 	}
 	if s.timeline.isResent(sample, s.checkpoint != nil) {
 		if saved := s.checkpoint; saved != nil {
-			s.timeline, s.anchor, saved.restored = saved.timeline, saved.anchor, true
+			s.state, saved.restored = saved.state, true
 		}
 		return Position{}, false
 	}
-	previous := s.timeline
-	position := s.timeline.locateFrame(sample, s.anchor.getMediaTimeLimit(sample.Arrival))
-	if position.steppedBack && s.anchor.anchored {
-		s.checkpoint = &checkpoint{timeline: previous, anchor: s.anchor}
-		s.anchor.reopen(sample.Arrival)
+	previous, mediaTimeLimit := s.timeline, sample.Arrival.Sub(s.origin.getLatest())
+	if !s.startup.isAnchored {
+		mediaTimeLimit += maxBacklog / 2
 	}
-	position.checkpoint = s.checkpoint
-	s.anchor.observeFrame(position)
+	position := s.timeline.locateFrame(sample, mediaTimeLimit)
+	if position.steppedBack && s.startup.isAnchored {
+		s.checkpoint = &checkpoint{state: s.state}
+		s.checkpoint.timeline = previous
+		s.startup.restart(s.origin.getLatest(), sample.Arrival)
+	}
+	if position.isAfterStep {
+		s.stepCount++
+	}
+	s.boundStart(position, previous.frameCount == 0)
+	s.origin.observeFrame(position)
 	if report := s.earlyReport; report.Arrival != 0 {
 		s.earlyReport = SenderReport{}
 		s.ObserveSenderReport(report)
 	}
+	position.checkpoint, position.latestOrigin = s.checkpoint, s.origin.getLatest()
+	s.startup.observeFrame(position, position.latestOrigin)
 	return position, true
 }
 
-// ObserveSenderReport refines the mapping with an RTCP sender report.
-func (s *Session) ObserveSenderReport(report SenderReport) {
-	if s.timeline.frameCount == 0 {
-		s.earlyReport = cmp.Or(s.earlyReport, report)
+// boundStart derives the lower bound from the PLAY request. Only a session that starts with a keyframe can start
+// with cached video, and the keyframe after that one was captured after the request.
+func (s *Session) boundStart(position Position, isFirst bool) {
+	isKeyframe := position.sample.Keyframe
+	switch {
+	case isFirst && isKeyframe:
+		s.origin.earliest = s.playTime.Add(-cmp.Or(s.mapper.gopDuration, maxQueueDelay))
+	case isFirst:
+		s.origin.earliest = s.playTime.Add(-maxEncoderDelay)
+	case isKeyframe && s.keyframeCount < 2:
+		s.origin.raiseEarliest(s.playTime.Add(-position.presentation))
+	}
+	if !isKeyframe {
 		return
 	}
-	mediaTime, lead := s.timeline.locateTimestamp(report.Timestamp)
-	s.anchor.observeReport(report, mediaTime, lead)
+	if s.keyframeCount == 1 {
+		s.mapper.gopDuration = 0
+	}
+	if s.keyframeCount > 0 {
+		s.mapper.gopDuration = min(max(s.mapper.gopDuration, position.presentation-s.lastKeyframe), maxBacklog)
+	}
+	s.lastKeyframe = position.presentation
+	s.keyframeCount++
 }
 
-// IsAnchored reports whether AssignTime may be called. A session can open with a backlog, whose age
-// is known only once it has drained, so the caller holds frames until then. The same applies for a
-// moment after a backward step.
-func (s *Session) IsAnchored() bool { return s.anchor.anchored }
+// IsAnchored reports whether AssignTime may be called. A session can start with a backlog, whose age is known only
+// once it has drained, so the caller holds frames until then. The same applies for a moment after a backward step.
+func (s *Session) IsAnchored() bool { return s.startup.isAnchored }
 
 // ObserveIdle records that the caller has read everything that had arrived by now.
-func (s *Session) ObserveIdle(now clock.Time) { s.anchor.observeIdle(now) }
+func (s *Session) ObserveIdle(now clock.Time) { s.startup.observeIdle(now) }
 
 // ObservePause records that the caller could not read for duration, until now.
 func (s *Session) ObservePause(duration time.Duration, now clock.Time) {
-	s.anchor.observePause(duration, now)
+	s.startup.observePause(duration, now)
 }
 
 // ForceAnchor anchors the session on the frames observed so far, of which there must be at least one.
-func (s *Session) ForceAnchor() { s.anchor.anchored = true }
+func (s *Session) ForceAnchor() { s.startup.isAnchored = true }
 
 // AdjustClock accounts for a step of the clock that arrival times are read from.
 func (s *Session) AdjustClock(step time.Duration) {
-	s.anchor.adjustClock(step)
-	s.timeline.lastArrival = s.timeline.lastArrival.Add(step)
+	s.origin.adjustClock(step)
+	s.startup.adjustClock(step)
+	adjustTimes(step, &s.timeline.lastArrival, &s.playTime, &s.previousReportBound)
+	if step.Abs() >= minTimeError {
+		s.privateClock.forgetOffset()
+		s.mapper.CameraClock.forgetOffset()
+	}
 }
 
 // GetFrameInterval returns the usual time between frames, or zero while it is unknown.
@@ -167,47 +188,53 @@ func (s *Session) GetFrameInterval() time.Duration {
 	return usual
 }
 
-// AssignTime returns the capture time of a frame that is about to be delivered. It returns false if the
-// video up to that frame was delivered already.
+// AssignTime returns the upper bound of the capture time of a frame that is about to be delivered. The times of one
+// session increase strictly. It returns false for a frame that has turned out to be resent.
 func (s *Session) AssignTime(position Position) (clock.Time, bool) {
 	if position.checkpoint != nil && position.checkpoint.restored {
 		return 0, false
 	}
-	mapper, sample := s.mapper, position.sample
-	captureTime := s.anchor.opening.limitOrigin(s.anchor.origin).Add(position.decode)
-	if mapper.lastSession == s {
-		// A correction toward the past is spread over the next frames, at half their spacing.
-		captureTime = max(captureTime, min(mapper.lastTime.Add((position.decode-s.lastDecode)/2), sample.Arrival))
-	} else if mapper.wasDelivered(captureTime, sample, s.anchor.opening.isConfirmed) {
-		return 0, false
+	origin := s.origin.getLatest()
+	if s.startup.isUnsettled {
+		origin = max(origin, position.latestOrigin)
+	}
+	captureTime := origin.Add(position.decode)
+	if s.lastTime != 0 { // A correction toward the past is spread over the next frames, at half their spacing.
+		captureTime = max(captureTime, min(s.lastTime.Add((position.decode-s.lastDecode)/2), position.sample.Arrival))
 	}
 	presentationTime := captureTime
-	if sample.ReorderDepth > 0 {
+	if position.sample.ReorderDepth > 0 {
 		captureTime, presentationTime = s.order.assignTimes(position, captureTime)
 	}
-	captureTime = max(captureTime, mapper.lastTime.Add(minFrameSpacing))
+	captureTime = max(captureTime, s.lastTime.Add(minFrameSpacing))
 	s.presentationOffset = max(presentationTime.Sub(captureTime), 0)
-	mapper.lastTime, mapper.lastSession, s.lastDecode = captureTime, s, position.decode
-	if sample.Keyframe {
-		copy(mapper.keyframeFingerprints[1:], mapper.keyframeFingerprints[:])
-		mapper.lastKeyframeTime, mapper.keyframeFingerprints[0] = captureTime, sample.Fingerprint
-	}
+	s.timeError = max(captureTime.Sub(s.origin.earliest.Add(position.decode)), 0) + minTimeError
+	s.lastTime, s.lastDecode = captureTime, position.decode
 	return captureTime, true
 }
 
 // GetPresentationOffset returns the presentation time minus the decode time of AssignTime's last frame.
 func (s *Session) GetPresentationOffset() time.Duration { return s.presentationOffset }
 
-// wasDelivered reports whether an earlier session has delivered a new session's first keyframe.
-func (m *Mapper) wasDelivered(captureTime clock.Time, sample Sample, isTimeConfirmed bool) bool {
-	if sample.Arrival <= m.lastTime { // The cluster clock stepped back.
-		return false
+// GetTimeError returns how much earlier than its time AssignTime's last frame may have been captured.
+func (s *Session) GetTimeError() time.Duration { return s.timeError }
+
+// GetNextArrival returns when the next frame would arrive with the session's least delay, or zero before the first.
+func (s *Session) GetNextArrival() clock.Time {
+	if s.origin.latest == 0 {
+		return 0
 	}
-	if captureTime <= m.lastTime {
-		return true
-	}
-	// A constant picture repeats its keyframe, or alternates between two values of idr_pic_id.
-	isUnique := m.keyframeFingerprints[1] != 0 && !slices.Contains(m.keyframeFingerprints[1:], sample.Fingerprint)
-	return sample.Fingerprint == m.keyframeFingerprints[0] &&
-		(captureTime.Sub(m.lastKeyframeTime) < maxAnchorError || isUnique && !isTimeConfirmed)
+	return s.origin.latest.Add(s.origin.mediaTime + s.GetFrameInterval())
+}
+
+// Health describes the faults of a session's RTP clock.
+type Health struct {
+	// ClockRate is the clock's rate as a multiple of the declared one. It is zero unless the two differ.
+	ClockRate float64
+	StepCount int
+}
+
+// GetHealth returns the faults that the session has observed.
+func (s *Session) GetHealth() Health {
+	return Health{ClockRate: s.origin.getClockRate(), StepCount: s.stepCount}
 }

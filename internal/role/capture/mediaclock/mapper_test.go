@@ -1,6 +1,7 @@
 package mediaclock
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -15,6 +16,8 @@ const (
 	start    = clock.Time(1_800_000_000 * time.Second)
 	interval = 40 * time.Millisecond
 	gopSize  = 25
+	// accuracy allows for the drift allowance of a minute without a punctual frame.
+	accuracy = 31 * time.Millisecond
 )
 
 // timeFunction gives a deviation for the frame captured at an elapsed time.
@@ -53,11 +56,11 @@ type simulation struct {
 	duration                   time.Duration // default 1 minute
 	delay, rtpError, wallError timeFunction
 	discarded                  clock.Interval // of elapsed time
-	tolerance                  time.Duration  // beyond 2 ms
+	tolerance                  time.Duration  // beyond accuracy
 }
 
 // run checks every capture time against the truth, and that exactly the discarded frames count as lost.
-func (s simulation) run(t *testing.T, withReports bool) {
+func (s simulation) run(t *testing.T, withReports bool) *Session {
 	session := new(Mapper).StartSession(start.Add(s.delay.evaluate(0)))
 	var held []Position
 	for index := range int(max(s.duration, time.Minute) / interval) {
@@ -80,10 +83,15 @@ func (s simulation) run(t *testing.T, withReports bool) {
 		for session.ObserveIdle(sample.Arrival); session.IsAnchored() && len(held) > 0; held = held[1:] {
 			actual, _ := session.AssignTime(held[0])
 			truth := time.Duration(held[0].sample.Fingerprint) * interval
-			require.LessOrEqual(t, (actual.Sub(start) - truth).Abs(), s.tolerance+2*time.Millisecond, "at %v", truth)
+			require.LessOrEqual(t, (actual.Sub(start) - truth).Abs(), s.tolerance+accuracy, "at %v", truth)
+			require.LessOrEqual(t, actual.Sub(start)-truth, session.GetTimeError(), "lower bound at %v", truth)
+			if s.rtpError == nil || s.tolerance == 0 {
+				require.GreaterOrEqual(t, actual.Sub(start), truth-time.Millisecond, "upper bound at %v", truth)
+			}
 		}
 	}
 	require.Empty(t, held)
+	return session
 }
 
 // buildSample returns a punctual frame of a stream whose timestamp wraps after 10 s.
@@ -104,9 +112,9 @@ func TestCaptureTimes(t *testing.T) {
 	for name, test := range map[string]simulation{
 		"batched_reads": {duration: 20 * time.Minute, delay: getBatchDelay},
 		"fast_clock": {
-			duration: time.Hour, rtpError: buildDrift(100), wallError: buildDrift(100), delay: getBatchDelay,
+			duration: 20 * time.Minute, rtpError: buildDrift(100), wallError: buildDrift(100), delay: getBatchDelay,
 		},
-		"slow_clock":   {duration: time.Hour, rtpError: buildDrift(-100), wallError: buildDrift(-100)},
+		"slow_clock":   {duration: 20 * time.Minute, rtpError: buildDrift(-100), wallError: buildDrift(-100)},
 		"1970":         {wallError: buildStep(0, -time.Duration(start))},
 		"wall_step":    {wallError: buildStep(at, -time.Hour)},
 		"step_forward": {rtpError: buildStep(at, time.Hour), wallError: buildStep(at, time.Hour), delay: getBatchDelay},
@@ -130,7 +138,9 @@ func TestCaptureTimes(t *testing.T) {
 }
 
 func TestDelayedReportsKeepStreamOld(t *testing.T) {
-	simulation{duration: 4 * time.Minute, delay: buildStep(20*time.Second, 15*time.Second)}.run(t, true)
+	simulation{
+		duration: 4 * time.Minute, delay: buildStep(20*time.Second, 15*time.Second), tolerance: minTimeError,
+	}.run(t, true)
 }
 
 func TestGrowingCongestionDoesNotMoveCaptureTimes(t *testing.T) {
@@ -143,7 +153,7 @@ func TestGrowingCongestionDoesNotMoveCaptureTimes(t *testing.T) {
 }
 
 func TestCongestedReconnectKeepsCameraClockOffset(t *testing.T) {
-	var mapper Mapper
+	mapper := Mapper{CameraClock: &CameraClock{}}
 	for index, delay := range []time.Duration{0, 2 * time.Second, 900 * time.Millisecond} {
 		sample := buildSample(250 * index)
 		truth := sample.Arrival
@@ -153,7 +163,7 @@ func TestCongestedReconnectKeepsCameraClockOffset(t *testing.T) {
 		position, _ := session.ObserveFrame(sample)
 		session.ForceAnchor()
 		actual, _ := session.AssignTime(position)
-		require.Equal(t, truth, actual)
+		require.InDelta(t, 0, actual.Sub(truth), float64(accuracy))
 	}
 }
 
@@ -182,27 +192,83 @@ func TestResentFramesAreRejected(t *testing.T) {
 	}
 }
 
-func TestReconnectDoesNotRepeatVideo(t *testing.T) {
-	var mapper Mapper
-	deliverRange := func(first, end int) (delivered []int) {
-		session := mapper.StartSession(start)
-		var positions []Position
-		for index := first; index < end; index++ {
-			sample := buildSample(index)
-			sample.Timestamp, sample.Arrival = sample.Timestamp+uint32(first)*7919, buildSample(end-1).Arrival
-			position, _ := session.ObserveFrame(sample)
-			positions = append(positions, position)
+func TestDriftDoesNotWidenTheTimeError(t *testing.T) {
+	for _, partsPerMillion := range []time.Duration{-100, 100} {
+		drift := buildDrift(partsPerMillion)
+		session := simulation{duration: time.Hour, rtpError: drift, wallError: drift, delay: getBatchDelay}.run(t, true)
+		require.Less(t, session.GetTimeError(), minTimeError+10*time.Millisecond)
+		require.Zero(t, session.GetHealth())
+	}
+}
+
+func TestWrongClockRateIsFollowedAndReported(t *testing.T) {
+	for _, rate := range []float64{0.5, 0.8, 0.95, 1.2, 10.5} {
+		for _, withReports := range []bool{false, true} {
+			t.Run(fmt.Sprint(rate, "/", withReports), func(t *testing.T) {
+				session := simulation{
+					duration: 5 * time.Minute, tolerance: 2*time.Second - accuracy, delay: getBatchDelay,
+					rtpError: func(elapsed time.Duration) time.Duration { return time.Duration(float64(elapsed) * (rate - 1)) },
+				}.run(t, withReports)
+				require.InEpsilon(t, rate, session.GetHealth().ClockRate, 0.02)
+			})
 		}
+	}
+}
+
+func TestPausedClockIsCorrectedByTheNextReport(t *testing.T) {
+	session := new(Mapper).StartSession(start)
+	var actual clock.Time
+	for index := range 500 {
+		sample := buildSample(index)
+		sample.Arrival = sample.Arrival.Add(buildStep(100*interval, 4*time.Second)(time.Duration(index) * interval))
+		if index%125 == 0 {
+			session.ObserveSenderReport(SenderReport{sample.Timestamp, sample.Arrival, sample.Arrival})
+		}
+		position, _ := session.ObserveFrame(sample)
 		session.ForceAnchor()
-		for index, position := range positions {
-			if _, isNew := session.AssignTime(position); isNew {
-				delivered = append(delivered, first+index)
+		actual, _ = session.AssignTime(position)
+		if index > 125 {
+			require.InDelta(t, 0, sample.Arrival.Sub(actual), float64(accuracy))
+		}
+	}
+}
+
+func TestDelayedStreamGetsTheTimesOfTheOtherStream(t *testing.T) {
+	const delay = 3 * time.Second
+	var cameraClock CameraClock
+	sessions := map[time.Duration]*Session{}
+	for _, streamDelay := range []time.Duration{0, delay} {
+		sessions[streamDelay] = (&Mapper{CameraClock: &cameraClock}).StartSession(start)
+	}
+	for index := range 3000 {
+		for streamDelay, session := range sessions {
+			sample := buildSample(index)
+			truth := sample.Arrival.Add(-streamDelay)
+			if index%125 == 0 {
+				session.ObserveSenderReport(SenderReport{sample.Timestamp, truth.Add(time.Hour), sample.Arrival})
+			}
+			position, _ := session.ObserveFrame(sample)
+			session.ForceAnchor()
+			if actual, _ := session.AssignTime(position); index > 300 {
+				require.InDelta(t, 0, actual.Sub(truth), float64(accuracy), "frame %d delayed by %v", index, streamDelay)
+				require.InDelta(t, interval, session.GetNextArrival().Sub(sample.Arrival), float64(accuracy))
 			}
 		}
-		return delivered
 	}
-	require.Len(t, deliverRange(0, 60), 60)
-	require.Equal(t, []int{60, 61, 62}, deliverRange(50, 63))
+}
+
+func TestLongIntervalIsALossOnlyBeforeAKeyframe(t *testing.T) {
+	for _, resumeIndex := range []int{3 * gopSize, 3*gopSize + 7} {
+		session := new(Mapper).StartSession(start)
+		for index := range 5 * gopSize {
+			if resumeIndex-gopSize < index && index < resumeIndex {
+				continue
+			}
+			position, _ := session.ObserveFrame(buildSample(index))
+			session.ForceAnchor()
+			require.Equal(t, index == resumeIndex && index%gopSize == 0, position.LossBefore, "frame %d", index)
+		}
+	}
 }
 
 func TestBFramesGetEvenDecodeTimes(t *testing.T) {
@@ -251,10 +317,10 @@ func TestClusterClockCorrectionMovesCaptureTimes(t *testing.T) {
 
 func TestTimesIncreaseAndStayInThePastForAnyInput(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var mapper Mapper
+		mapper := Mapper{CameraClock: &CameraClock{}}
 		session, sample, previous := mapper.StartSession(start), Sample{Arrival: start}, clock.Time(0)
 		t.Repeat(map[string]func(*rapid.T){
-			"reconnect": func(*rapid.T) { session = mapper.StartSession(sample.Arrival) },
+			"reconnect": func(*rapid.T) { session, previous = mapper.StartSession(sample.Arrival), 0 },
 			"report": func(t *rapid.T) {
 				session.ObserveSenderReport(SenderReport{
 					rapid.Uint32().Draw(t, "timestamp"), clock.Time(rapid.Int64Min(0).Draw(t, "time")), sample.Arrival,
@@ -273,9 +339,20 @@ func TestTimesIncreaseAndStayInThePastForAnyInput(t *testing.T) {
 				if captureTime, isNew := session.AssignTime(position); isNew {
 					require.Greater(t, captureTime, previous)
 					require.Less(t, captureTime, sample.Arrival.Add(10*time.Millisecond))
+					require.GreaterOrEqual(t, session.GetTimeError(), minTimeError)
 					previous = captureTime
 				}
 			},
 		})
 	})
+}
+
+func TestReportWithMaximumCameraTimeDoesNotOverflow(t *testing.T) {
+	session, sample := new(Mapper).StartSession(start), buildSample(0)
+	sample.ReorderDepth = 1
+	session.ObserveSenderReport(SenderReport{Timestamp: sample.Timestamp - 1, CameraTime: math.MaxInt64, Arrival: start})
+	position, _ := session.ObserveFrame(sample)
+	session.ForceAnchor()
+	actual, _ := session.AssignTime(position)
+	require.Less(t, actual.Sub(start).Abs(), 2*interval)
 }

@@ -37,7 +37,7 @@ func TestCorrectionKeepsPresentationOrderOfBFrames(t *testing.T) {
 			require.IsIncreasing(t, presentationTimes)
 			lastIndex := len(indexes) - 1
 			require.Less(t, presentationTimes[lastIndex].Sub(buildSample(lastIndex).Arrival.Add(delay(time.Hour))).Abs(),
-				2*maxFutureTime)
+				2*accuracy)
 		})
 	}
 }

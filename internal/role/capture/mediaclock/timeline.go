@@ -14,8 +14,6 @@ const (
 	maxReorderDepth       = 8
 	// maxReorderRun bounds, in frame intervals, how far reordering moves a timestamp.
 	maxReorderRun = 9
-	// A longer advance before a frame that is not a keyframe is a loss; a shorter one is a variable frame rate.
-	minLossBeforeInterFrame = 500 * time.Millisecond
 	// maxTimestampJitter applies to cameras whose timestamps are irregular.
 	maxTimestampJitter = 150 * time.Millisecond
 	minForwardStep     = 100 * time.Millisecond
@@ -70,6 +68,7 @@ func (t *timeline) locateFrame(sample Sample, mediaTimeLimit time.Duration) Posi
 	var advanceTicks int64
 	if t.frameCount > 0 {
 		advanceTicks, position.LossBefore = t.classifyAdvance(sample, mediaTimeLimit)
+		position.isAfterStep = t.getAdvanceTicks(sample.Timestamp) != advanceTicks
 		position.steppedBack = t.getAdvanceTicks(sample.Timestamp) < min(advanceTicks, 0)
 	}
 	position.presentation = convertToDuration(t.newestTicks + advanceTicks)
@@ -103,12 +102,12 @@ func (t *timeline) classifyAdvance(sample Sample, mediaTimeLimit time.Duration) 
 		return advanceTicks, true // If it is in the future, the earlier frames were delayed.
 	}
 	if advance > 0 && (advance <= t.advances.latest*3/2 || mediaTime-mediaTimeLimit < minForwardStep) {
-		return advanceTicks, t.advances.isJump(advance, sample.Keyframe)
+		return advanceTicks, sample.Keyframe && t.advances.isJump(advance)
 	}
 	usual, _ := t.advances.getUsual()
 	elapsed := mediaTimeLimit - convertToDuration(t.newestTicks)
 	if silence := min(sample.Arrival.Sub(t.lastArrival), elapsed); silence > minRestartSilence+usual {
-		return convertToTicks(silence), true
+		return convertToTicks(silence), sample.Keyframe
 	}
 	if sample.ReorderDepth > 0 && !sample.Keyframe && t.pattern.count >= patternSize {
 		return t.pattern.predictAdvance(t.order.getInterval() / 2), false
@@ -141,19 +140,17 @@ func (h *advanceHistory) getUsual() (usual time.Duration, regular bool) {
 	return usual, len(sorted) == len(recent) && usual-sorted[0] <= usual/20
 }
 
-// isJump reports whether advance is too long for consecutive frames. A camera that discards encoded
-// frames resumes at a keyframe, so the threshold is lower there.
-func (h *advanceHistory) isJump(advance time.Duration, keyframe bool) bool {
+// isJump reports whether advance is unusually long. Before a keyframe that shows a loss, because a camera that
+// discards encoded frames resumes at one, possibly without skipping sequence numbers. Before any other frame it is a
+// change of the frame rate.
+func (h *advanceHistory) isJump(advance time.Duration) bool {
 	const maxFirstAdvance = 2500 * time.Millisecond
 	if advance <= h.latest*3/2 || h.count == 0 && advance <= maxFirstAdvance {
 		return false
 	}
-	switch usual, regular := h.getUsual(); {
-	case !keyframe:
-		return advance > max(3*usual, minLossBeforeInterFrame)
-	case regular:
+	usual, isRegular := h.getUsual()
+	if isRegular {
 		return advance > usual*7/4
-	default:
-		return advance > usual*7/4+maxTimestampJitter
 	}
+	return advance > usual*7/4+maxTimestampJitter
 }

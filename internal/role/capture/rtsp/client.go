@@ -31,6 +31,8 @@ type Options struct {
 	TLSFingerprint string
 	// Clock gives capture times. The default is the machine's clock.
 	Clock *clock.Clock
+	// CameraClock, unless nil, is shared with the camera's other stream.
+	CameraClock *mediaclock.CameraClock
 	// BatchReads reads the socket about ten times a second instead of at every packet. It saves most of
 	// the CPU time and delays frames by up to 100 ms plus one frame interval, so use it for recording and
 	// not for analysis. See journal/rtsp-receive-loop.md.
@@ -38,28 +40,32 @@ type Options struct {
 	// A non-zero SamplingInterval says that only the first frame of each slot is urgent. Slots start where
 	// capture time plus SamplingPhase is a multiple of the interval. The socket is then read when that
 	// frame is due, which delays it by at most 6 ms and saves the wakeups for the others.
-	// With BatchReads, that frame keeps its delay and the others can wait 100 ms longer.
 	SamplingInterval, SamplingPhase time.Duration
+	// GetUrgentTime, unless nil, returns the capture time of the next frame that must not wait longer than BatchReads
+	// says. Earlier frames can wait 100 ms longer. It is called on the goroutine of Session.Run.
+	GetUrgentTime func() clock.Time
 
 	// dialSocket replaces dialTCP in tests on a virtual clock.
 	dialSocket func(ctx context.Context, address string) (socket, error)
 }
 
-// Client connects to one stream repeatedly and keeps its timeline continuous. Its methods and those of
+// Client connects to one stream repeatedly. Its methods and those of
 // its sessions must not be called concurrently.
 //
 // When the watchdog ends a Run, the client keeps that connection suspended while the caller redials. If
 // it has video before a new connection delivers a frame, Run continues it with the very next frame, so a
 // backlog is recorded with its true capture times.
 type Client struct {
-	options     Options
-	mapper      mediaclock.Mapper
-	dialer      dialer
-	suspended   *receiver
-	suspendedAt time.Time
-	hasFrames   bool
-	lastCause   cluster.GapCause
-	optionsOnly bool
+	options      Options
+	mapper       mediaclock.Mapper
+	dialer       dialer
+	suspended    *receiver
+	suspendedAt  time.Time
+	hasFrames    bool
+	lastCause    cluster.GapCause
+	optionsOnly  bool
+	tracker      progressTracker
+	sessionClock *mediaclock.Session
 }
 
 // Session is a stream that is set up and ready to play.
@@ -73,7 +79,7 @@ func NewClient(options Options) *Client {
 	if options.Clock == nil {
 		options.Clock = clock.New()
 	}
-	return &Client{options: options}
+	return &Client{options: options, mapper: mediaclock.Mapper{CameraClock: options.CameraClock}}
 }
 
 // Dial runs the handshake up to SETUP, for at most DialTimeout. After the camera rejects the credentials,
@@ -93,10 +99,6 @@ func (c *Client) Dial(ctx context.Context) (*Session, error) {
 	return &Session{client: c, negotiated: negotiated}, nil
 }
 
-// IsTimeConfirmed reports whether the latest frame's capture time is known to include no queueing delay.
-// A FrameHandler may call it.
-func (c *Client) IsTimeConfirmed() bool { return c.mapper.IsTimeConfirmed() }
-
 // Close releases the connections that the client keeps between sessions.
 func (c *Client) Close() {
 	c.dialer.slowAttempt.abort()
@@ -107,7 +109,8 @@ func (c *Client) Close() {
 // It always returns an error, and releases the session.
 //
 // The first frame is a keyframe, with the cause of the client's latest error as lossBefore if the client
-// has delivered frames before, unless Run continues a suspended connection.
+// has delivered frames before, unless Run continues a suspended connection. A new session can repeat frames of an
+// earlier one, with earlier times.
 func (s *Session) Run(ctx context.Context, handler FrameHandler) error {
 	client, negotiated := s.client, s.negotiated
 	s.negotiated = nil
@@ -138,7 +141,7 @@ func (s *Session) Close() {
 
 func (c *Client) createReceiver(negotiated *negotiation) *receiver {
 	created := newReceiver(negotiated, c.options, &c.mapper)
-	created.optionsOnly = c.optionsOnly
+	created.optionsOnly, created.tracker = c.optionsOnly, &c.tracker
 	if c.hasFrames {
 		created.pipeline.lossBefore = c.lastCause
 	}
@@ -146,6 +149,8 @@ func (c *Client) createReceiver(negotiated *negotiation) *receiver {
 }
 
 func (c *Client) runReceiver(ctx context.Context, active *receiver, handler FrameHandler) (err error) {
+	c.sessionClock = active.pipeline.timing
+	defer c.tracker.markDisconnected()
 	if active.method == "" {
 		err = active.startRequest(base.Play, time.Now())
 	}

@@ -101,7 +101,7 @@ func (c *connection) fillBuffer(readSize int) (drained bool, err error) {
 	case count > 0: // TLS returns one record at a time, and repeats an error on the next read.
 		return count < len(free) && c.conn == net.Conn(c.socket), nil
 	case errors.Is(err, io.EOF):
-		return true, errors.New("camera closed the connection")
+		return true, errClosedByCamera
 	default:
 		return true, err
 	}

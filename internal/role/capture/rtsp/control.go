@@ -16,8 +16,6 @@ const maxKeepaliveInterval = 4 * time.Second
 type sessionControl struct {
 	*negotiation
 	optionsOnly bool
-	// announcedSequence is the PLAY response's sequence number of the first packet. It can be empty or malformed.
-	announcedSequence string
 
 	method         base.Method // of the latest request
 	unanswered     bool
@@ -62,15 +60,9 @@ func (c *sessionControl) handleResponse(reply *response) error {
 	}
 	c.unanswered = false
 	if c.method == base.Play {
-		c.announcedSequence = findParameter(reply.header.Get("RTP-Info"), "seq")
 		return checkStatus(base.Play, reply)
 	}
 	return nil
-}
-
-// isStartMissing reports whether the first video packet is not the one announced (RFC 2326 section 12.33).
-func (c *sessionControl) isStartMissing(firstSequence uint16) bool {
-	return parseLeadingInteger(c.announcedSequence, int(firstSequence)) != int(firstSequence)
 }
 
 // isGetParameterSuspect reports whether the session may have ended because of a GET_PARAMETER request

@@ -9,7 +9,8 @@ import (
 
 var (
 	// errSilent is the watchdog's error. The connection is intact and may deliver again.
-	errSilent = errors.New("camera sent no video")
+	errSilent         = errors.New("camera sent no video")
+	errClosedByCamera = errors.New("camera closed the connection")
 	// errSessionLimit means that the camera may accept a session once another is closed.
 	errSessionLimit = errors.New("it may have too many sessions")
 )

@@ -27,7 +27,6 @@ type negotiation struct {
 	videoChannel   int
 	sessionTimeout time.Duration
 	publicMethods  string
-	setupDate      responseDate
 }
 
 // negotiateStream runs the handshake up to SETUP. Credentials go only to the configured host and port.
@@ -119,7 +118,6 @@ func (n *negotiation) setUpTrack() error {
 	if err != nil {
 		return err
 	}
-	n.setupDate = parseResponseDate(reply, time.Now())
 	session := reply.header.Get("Session")
 	sessionID, _, _ := strings.Cut(session, ";")
 	n.sessionID = strings.TrimSpace(sessionID)

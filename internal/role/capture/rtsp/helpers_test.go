@@ -170,12 +170,14 @@ func recordCamera(t *testing.T, options Options, duration time.Duration, atFirst
 func recordFrames(t *testing.T, options Options, duration time.Duration, atFirstFrame func()) recording {
 	var result recording
 	var previousSequence uint64
-	verifier := simulator.NewVerifier(testSeed)
+	verifier, startedAt := simulator.NewVerifier(testSeed), time.Now()
 	require.NoError(t, receiveUntilCanceled(t.Context(), NewClient(options), &result.failures,
 		func(frame media.Frame, lossBefore cluster.GapCause) error {
 			truth, err := verifier.VerifyFrame(testCameraID, frame.Data)
 			require.NoError(t, err)
-			result.timeError = max(result.timeError, frame.Time.Add(frame.PresentationOffset).Sub(truth.CaptureTime).Abs())
+			// The upper bound allows for 500 ppm of drift since the last punctual frame.
+			lateness := frame.Time.Add(frame.PresentationOffset).Sub(truth.CaptureTime)
+			result.timeError = max(result.timeError, -lateness, lateness-time.Since(startedAt)/2000)
 			if count := len(result.frames); count == 0 {
 				require.True(t, frame.Keyframe)
 				result.failures = nil

@@ -116,7 +116,6 @@ func (p *pipeline) deliverFrame(pending *pendingFrame) {
 	if pending.brokenBy != "" {
 		p.lossBefore, p.decodable = cmp.Or(p.lossBefore, pending.brokenBy), false
 	} else if pending.position.LossBefore {
-		// Without skipped packets the encoder may merely have paused, so the frame is kept.
 		p.lossBefore = cmp.Or(p.lossBefore, cluster.CauseCameraStalled)
 	}
 	if p.handlerErr != nil || !p.decodable && !frame.Keyframe {

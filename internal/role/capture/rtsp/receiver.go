@@ -35,6 +35,7 @@ type receiver struct {
 	depacketizer depacketizer
 	pipeline     pipeline
 	watchdog     watchdog
+	tracker      *progressTracker
 	packetCount  int
 	// payloadTypeSeen is true once a packet had the payload type that the SDP declares.
 	payloadTypeSeen bool
@@ -44,6 +45,7 @@ func newReceiver(negotiated *negotiation, options Options, mapper *mediaclock.Ma
 	r := &receiver{
 		sessionControl: sessionControl{negotiation: negotiated},
 		clockTracker:   clockTracker{clock: options.Clock}, schedule: newReadSchedule(options),
+		tracker: &progressTracker{},
 	}
 	r.now, r.arrival, _ = r.clockTracker.readClocks()
 	r.pipeline = pipeline{parameters: newParameterTracker(r.track), timing: mapper.StartSession(r.arrival)}
@@ -76,6 +78,7 @@ func (r *receiver) receiveOnce() (err error) {
 	if r.pipeline.timing.IsAnchored() {
 		waited = r.schedule.getSleepDuration(r.clockTracker.clock.Now(), r.pipeline.recentTimes)
 	}
+	r.publishProgress(waited)
 	r.socket.suppressWakeups(waited > 0)
 	if waited > 0 {
 		time.Sleep(waited)
@@ -173,7 +176,6 @@ func (r *receiver) processMessages(consumeVideo bool) (foundVideo bool, err erro
 		case size == 0:
 			return false, err
 		case parsed.response != nil:
-			r.observePlayResponse(parsed.response)
 			err = r.handleResponse(parsed.response)
 		case len(parsed.packet) == 0:
 		case parsed.channel == r.videoChannel && !consumeVideo:
@@ -192,19 +194,9 @@ func (r *receiver) processMessages(consumeVideo bool) (foundVideo bool, err erro
 	}
 }
 
-// observePlayResponse takes the last response before the video, because a keepalive can already be pending.
-func (r *receiver) observePlayResponse(reply *response) {
-	if r.packetCount == 0 {
-		r.pipeline.timing.ObservePlayResponse(r.arrival, parseResponseDate(reply, r.now).estimateTransitDelay(r.setupDate))
-	}
-}
-
 func (r *receiver) handleVideoPacket(data []byte) {
 	var packet rtpPacket
 	valid := packet.parse(data)
-	if r.packetCount == 0 && r.isStartMissing(packet.sequence) {
-		r.pipeline.timing.MarkStartMissing()
-	}
 	switch {
 	case !valid:
 		r.depacketizer.flushMarked()

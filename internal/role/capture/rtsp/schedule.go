@@ -19,6 +19,9 @@ const (
 	// share the ticks, and so the thread wakeups.
 	sampleTransitTime  = 2 * time.Millisecond
 	sampleTickInterval = 4 * time.Millisecond
+	// One in earlyReadPeriod sampled frames is awaited before it is due. Reads that all follow the capture times would
+	// never show mediaclock that those times are too late.
+	earlyReadPeriod = 16
 )
 
 // batchPhase is common to all sessions of a process, so that they and the stages after them share
@@ -30,11 +33,13 @@ type readSchedule struct {
 	batchReads                      bool
 	batchSize                       int // bytes in the latest batch
 	samplingInterval, samplingPhase time.Duration
+	getUrgentTime                   func() clock.Time
 }
 
 func newReadSchedule(options Options) readSchedule {
 	return readSchedule{
 		batchReads: options.BatchReads, samplingInterval: options.SamplingInterval, samplingPhase: options.SamplingPhase,
+		getUrgentTime: options.GetUrgentTime,
 	}
 }
 
@@ -45,25 +50,24 @@ func (s *readSchedule) getSleepDuration(now clock.Time, recentTimes [3]clock.Tim
 	case s.batchReads && s.batchSize >= largeBatchSize:
 		return largeBatchInterval
 	case s.batchReads:
-		return s.getTimeToNextBatch(now, recentTimes[0])
+		return s.getTimeToNextBatch(now)
 	case s.samplingInterval == 0:
 		return 0
 	}
 	due := s.predictSampleTime(recentTimes).Add(sampleTransitTime)
+	if time.Duration(due)/s.samplingInterval%earlyReadPeriod == 0 {
+		due = due.Add(-2 * sampleTickInterval)
+	}
 	if due <= now {
 		return 0
 	}
 	return min(due.Sub(now), s.samplingInterval+sampleTransitTime) + getTimeToNextMultiple(due, sampleTickInterval)
 }
 
-// getTimeToNextBatch skips one tick if no slot starts before it and the socket buffer has ample room.
-func (s *readSchedule) getTimeToNextBatch(now, newestFrame clock.Time) time.Duration {
+// getTimeToNextBatch skips one tick if no urgent frame is due before it and the socket buffer has ample room.
+func (s *readSchedule) getTimeToNextBatch(now clock.Time) time.Duration {
 	untilTick := getTimeToNextMultiple(now.Add(batchPhase), batchInterval)
-	if s.samplingInterval == 0 || s.batchSize >= largeBatchSize/2 {
-		return untilTick
-	}
-	nextSlot := newestFrame.Add(getTimeToNextMultiple(newestFrame.Add(s.samplingPhase), s.samplingInterval))
-	if nextSlot <= now.Add(untilTick) {
+	if s.getUrgentTime == nil || s.batchSize >= largeBatchSize/2 || s.getUrgentTime() <= now.Add(untilTick) {
 		return untilTick
 	}
 	return untilTick + batchInterval

@@ -23,8 +23,8 @@ func TestSampledFrameIsReadWhenDue(t *testing.T) {
 		schedule := newReadSchedule(Options{SamplingInterval: samplingInterval, SamplingPhase: phase})
 		recentTimes := [3]clock.Time{newest, newest.Add(-interval), newest.Add(-2 * interval)}
 		sleep := schedule.getSleepDuration(newest, recentTimes)
-		require.Positive(t, sleep)
 		require.LessOrEqual(t, newest.Add(sleep).Sub(sample), 6*time.Millisecond)
+		require.True(t, sleep > 0 || sample.Sub(newest) <= 2*sampleTickInterval)
 		require.Zero(t, schedule.getSleepDuration(sample.Add(sampleTransitTime), recentTimes),
 			"a late frame is read as it arrives")
 	})
@@ -36,10 +36,14 @@ func TestSkippedBatchesNeverDelayTheStartOfASlot(t *testing.T) {
 		phase := time.Duration(rapid.Int64Range(0, int64(4*time.Second)).Draw(t, "phase"))
 		frameDelay := time.Duration(rapid.Int64Range(0, int64(80*time.Millisecond)).Draw(t, "frameDelay"))
 		getSlot := func(instant clock.Time) time.Duration { return time.Duration(instant.Add(phase)) / time.Second }
-		schedule := newReadSchedule(Options{BatchReads: true, SamplingInterval: time.Second, SamplingPhase: phase})
+		var newest clock.Time
+		schedule := newReadSchedule(Options{BatchReads: true, GetUrgentTime: func() clock.Time {
+			return newest.Add(getTimeToNextMultiple(newest.Add(phase), time.Second))
+		}})
 		start, readCount := clock.Time(time.Hour), 0
 		for now := start; now < start.Add(slotCount*time.Second); readCount++ {
-			newest, nextTick := now.Add(-frameDelay), now.Add(getTimeToNextMultiple(now.Add(batchPhase), batchInterval))
+			newest = now.Add(-frameDelay)
+			nextTick := now.Add(getTimeToNextMultiple(now.Add(batchPhase), batchInterval))
 			now = now.Add(schedule.getSleepDuration(now, [3]clock.Time{newest}))
 			if now != nextTick {
 				require.Equal(t, nextTick.Add(batchInterval), now)
