@@ -31,6 +31,9 @@ type playbackSample struct {
 	At        time.Duration
 	StartTime time.Duration // from the request to the first byte
 	Error     string
+	// Size bytes had arrived when the request ended, after Duration.
+	Size     int64
+	Duration time.Duration
 }
 
 // player requests one clip after another.
@@ -172,6 +175,7 @@ func (s *shard) playClip(ctx context.Context, client *apiclient.Client, p player
 		if timer.Stop() {
 			sample.StartTime = s.schedule.getElapsed() - sample.At
 		}
+		sample.Size, sample.Duration = sample.Size+int64(size), s.schedule.getElapsed()-sample.At
 		deadline = deadline.Add(time.Duration(float64(size) * 8 / camera.BitrateMbps * float64(time.Microsecond)))
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err

@@ -170,6 +170,11 @@ func (r *Report) addWindowMeasures(record *runRecord, measures checker.Measures,
 	}
 	var startTimes checker.Distribution
 	for _, sample := range record.Playbacks {
+		// A request's bytes are spread evenly over its duration.
+		if overlap := min(sample.At+sample.Duration, window.End) - max(sample.At, window.Start); overlap > 0 {
+			megabits := float64(sample.Size) * 8 / 1e6 * overlap.Seconds() / sample.Duration.Seconds()
+			measures["playback_mbps"] += megabits / window.Length().Seconds()
+		}
 		switch {
 		case !withTail.Contains(sample.At):
 		case sample.Error != "":

@@ -1,9 +1,11 @@
 package mp4mux
 
 import (
+	"bufio"
 	"fmt"
 	"io"
 	"math"
+	"sync"
 
 	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/base/clock"
@@ -19,7 +21,11 @@ const (
 	trunFields = 0xf01
 	// parameterSetAllowance is the payload reserved for inserted parameter sets.
 	parameterSetAllowance = 4096
+	// writeSize is the size of the writes into which a fragment's samples are gathered.
+	writeSize = 64 << 10
 )
+
+var bufferedWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeSize) }}
 
 // Fragment is one HLS media segment or part.
 type Fragment struct {
@@ -40,23 +46,28 @@ func WriteFragment(output io.Writer, fragment Fragment) error {
 	if start := fragment.Frames[0].Time; start < fragment.Origin {
 		return fmt.Errorf("fragment origin %v is after its first frame at %v: use an earlier origin", fragment.Origin, start)
 	}
-	size := 0
-	for _, frame := range fragment.Frames {
-		size += len(frame.Data)
-	}
 	builder := fragmentBuilder{origin: fragment.Origin}
-	defer builder.releasePayload()
-	builder.reservePayload(size + parameterSetAllowance)
+	defer builder.discardSamples()
 	for _, frame := range fragment.Frames {
 		builder.addFrame(frame, true)
 	}
-	return builder.flush(output, fragment.Sequence, fragment.End)
+	return builder.flush(output, fragment.Sequence, builder.getDecodeTicks(fragment.End))
 }
 
 type sample struct {
 	decodeTicks, presentationTicks int64
-	payloadOffset                  int
 	keyframe                       bool
+	// data is in buffer, or is the caller's frame data when buffer is nil.
+	data   []byte
+	buffer *bufferpool.Buffer
+}
+
+// copyData makes the sample independent of the caller's frame.
+func (s *sample) copyData() {
+	if s.buffer == nil {
+		s.buffer = bufferpool.Copy(s.data)
+		s.data = s.buffer.Bytes
+	}
 }
 
 // fragmentBuilder accumulates the samples of one fragment. It is reusable after flush.
@@ -64,26 +75,16 @@ type fragmentBuilder struct {
 	origin         clock.Time
 	minDecodeTicks int64 // keeps decode times distinct when frames are less than a tick apart
 	samples        []sample
-	payload        []byte
-	buffer         *bufferpool.Buffer // backs payload
+	payloadSize    int
 }
 
-// reservePayload makes room for size more bytes. It grows through the pool, because append would leave
-// several times the largest fragment as garbage for each response (journal/noisy-readers.md).
-func (b *fragmentBuilder) reservePayload(size int) {
-	size += len(b.payload)
-	if size > cap(b.payload) {
-		larger := bufferpool.Get(max(size, cap(b.payload)*3/2))
-		b.payload = append(larger.Bytes[:0], b.payload...)
-		b.buffer.Release()
-		b.buffer = larger
+// discardSamples returns the samples' buffers to the pool.
+func (b *fragmentBuilder) discardSamples() {
+	for _, discarded := range b.samples {
+		discarded.buffer.Release()
 	}
-}
-
-// releasePayload discards the accumulated samples and returns their buffer to the pool.
-func (b *fragmentBuilder) releasePayload() {
-	b.buffer.Release()
-	b.samples, b.payload, b.buffer = nil, nil, nil
+	clear(b.samples)
+	b.samples, b.payloadSize = b.samples[:0], 0
 }
 
 func (b *fragmentBuilder) getDecodeTicks(captureTime clock.Time) int64 {
@@ -93,22 +94,32 @@ func (b *fragmentBuilder) getDecodeTicks(captureTime clock.Time) int64 {
 func (b *fragmentBuilder) addFrame(frame media.Frame, includeParameters bool) {
 	decodeTicks := b.getDecodeTicks(frame.Time)
 	b.minDecodeTicks = decodeTicks + 1
-	b.samples = append(b.samples, sample{
+	added := sample{
 		decodeTicks: decodeTicks, presentationTicks: decodeTicks + convertToTicks(frame.PresentationOffset),
-		payloadOffset: len(b.payload), keyframe: frame.Keyframe,
-	})
-	b.reservePayload(len(frame.Data))
-	if includeParameters {
-		b.payload = bitstream.AppendSelfContained(b.payload, frame)
-	} else {
-		b.payload = append(b.payload, frame.Data...)
+		keyframe: frame.Keyframe, data: frame.Data,
 	}
+	if includeParameters && frame.Keyframe {
+		added.buffer = bufferpool.Get(len(frame.Data) + parameterSetAllowance)
+		added.data = bitstream.AppendSelfContained(added.buffer.Bytes[:0], frame)
+	}
+	b.addSample(added)
 }
 
-// flush writes the accumulated samples, of which there must be at least one. The last lasts until end.
-func (b *fragmentBuilder) flush(output io.Writer, sequence uint32, end clock.Time) error {
+func (b *fragmentBuilder) addSample(added sample) {
+	b.samples, b.payloadSize = append(b.samples, added), b.payloadSize+len(added.data)
+}
+
+func (b *fragmentBuilder) removeLastSample() sample {
+	last := b.samples[len(b.samples)-1]
+	b.samples, b.payloadSize = b.samples[:len(b.samples)-1], b.payloadSize-len(last.data)
+	return last
+}
+
+// flush writes the accumulated samples, of which there must be at least one. The last lasts until endTicks.
+func (b *fragmentBuilder) flush(output io.Writer, sequence uint32, endTicks int64) error {
+	defer b.discardSamples()
 	const moofSizeWithoutEntries = 88
-	entries := b.encodeEntries(end)
+	entries := b.encodeEntries(endTicks)
 	baseTicks := b.samples[0].decodeTicks
 	dataOffset := moofSizeWithoutEntries + len(entries) + boxHeaderSize
 	header := encodeBox("moof",
@@ -117,21 +128,22 @@ func (b *fragmentBuilder) flush(output io.Writer, sequence uint32, end clock.Tim
 			encodeBox("tfhd", encodeWords(defaultBaseIsMoof, trackID)),
 			encodeBox("tfdt", encodeWords(boxVersion1, uint32(baseTicks>>32), uint32(baseTicks))),
 			encodeBox("trun", encodeWords(boxVersion1|trunFields, uint32(len(b.samples)), uint32(dataOffset)), entries)))
-	header = append(appendWords(header, uint32(boxHeaderSize+len(b.payload))), "mdat"...)
-	if _, err := output.Write(header); err != nil {
-		return err
+	header = append(appendWords(header, uint32(boxHeaderSize+b.payloadSize)), "mdat"...)
+	buffered := bufferedWriters.Get().(*bufio.Writer)
+	defer bufferedWriters.Put(buffered)
+	defer buffered.Reset(nil)
+	buffered.Reset(output)
+	_, _ = buffered.Write(header) // Flush returns the first error
+	for _, current := range b.samples {
+		_, _ = buffered.Write(current.data)
 	}
-	if _, err := output.Write(b.payload); err != nil {
-		return err
-	}
-	b.samples, b.payload = b.samples[:0], b.payload[:0]
-	return nil
+	return buffered.Flush()
 }
 
-func (b *fragmentBuilder) encodeEntries(end clock.Time) []byte {
+func (b *fragmentBuilder) encodeEntries(endTicks int64) []byte {
 	entries := make([]byte, 0, 16*len(b.samples))
 	for index, current := range b.samples {
-		next := sample{decodeTicks: b.getDecodeTicks(end), payloadOffset: len(b.payload)}
+		next := sample{decodeTicks: endTicks}
 		if index+1 < len(b.samples) {
 			next = b.samples[index+1]
 		}
@@ -140,7 +152,7 @@ func (b *fragmentBuilder) encodeEntries(end clock.Time) []byte {
 			flags = syncSampleFlags
 		}
 		entries = appendWords(entries, uint32(min(next.decodeTicks-current.decodeTicks, math.MaxInt32)),
-			uint32(next.payloadOffset-current.payloadOffset), flags, uint32(current.presentationTicks-current.decodeTicks))
+			uint32(len(current.data)), flags, uint32(current.presentationTicks-current.decodeTicks))
 	}
 	return entries
 }

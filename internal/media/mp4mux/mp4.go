@@ -45,9 +45,33 @@ func NewMP4Writer(output io.Writer) *MP4Writer {
 	return &MP4Writer{output: countingWriter{output: output}, frameInterval: defaultFrameInterval}
 }
 
-// WriteFrame copies the next frame in decode order. It skips the frames that depend on video before
-// the first keyframe.
+// WriteFrame is BorrowFrame with a copy of the frame's data.
 func (w *MP4Writer) WriteFrame(frame media.Frame) error {
+	defer w.copyLastSample()
+	return w.BorrowFrame(frame)
+}
+
+func (w *MP4Writer) copyLastSample() {
+	if count := len(w.builder.samples); count > 0 {
+		w.builder.samples[count-1].copyData()
+	}
+}
+
+// ReturnFrames ends the writer's use of borrowed frames. It writes all but the last, whose duration is
+// still unknown, and copies that one.
+func (w *MP4Writer) ReturnFrames() error {
+	w.copyLastSample()
+	if len(w.builder.samples) < 2 {
+		return nil
+	}
+	last := w.builder.removeLastSample()
+	defer w.builder.addSample(last)
+	return w.flushFragment(last.decodeTicks)
+}
+
+// BorrowFrame adds the next frame in decode order. Its data must stay unchanged until ReturnFrames. It skips
+// the frames that depend on video before the first keyframe.
+func (w *MP4Writer) BorrowFrame(frame media.Frame) error {
 	if w.parameters == nil {
 		return w.startFile(frame)
 	}
@@ -62,14 +86,15 @@ func (w *MP4Writer) WriteFrame(frame media.Frame) error {
 	w.leadingUntil = 0
 	interval := frame.Time.Sub(w.previousTime)
 	if frame.Keyframe || w.isFragmentFull(frame.Time) {
-		if err := w.flushFragment(frame.Time); err != nil {
+		if err := w.flushFragment(w.builder.getDecodeTicks(frame.Time)); err != nil {
 			return err
 		}
 	}
 	w.parametersChanged = w.parametersChanged || frame.Keyframe && !frame.Parameters.Equal(w.parameters)
 	w.builder.addFrame(frame, w.parametersChanged)
 	if frame.Keyframe && interval > 3*w.frameInterval {
-		markBrokenLink(frame.Parameters.Codec, w.builder.payload)
+		w.copyLastSample()
+		markBrokenLink(frame.Parameters.Codec, w.builder.samples[0].data)
 	}
 	w.previousTime, w.frameInterval = frame.Time, min(interval, time.Second)
 	return nil
@@ -83,15 +108,15 @@ func (w *MP4Writer) Close() error {
 	if len(w.builder.samples) == 0 {
 		return nil
 	}
-	if err := w.flushFragment(w.previousTime.Add(w.frameInterval)); err != nil {
+	if err := w.flushFragment(w.builder.getDecodeTicks(w.previousTime.Add(w.frameInterval))); err != nil {
 		return err
 	}
 	_, err := w.output.Write(w.index.encode())
 	return err
 }
 
-// Release returns the writer's buffer to the pool, after Close or instead of it.
-func (w *MP4Writer) Release() { w.builder.releasePayload() }
+// Release returns the writer's buffers to the pool, after Close or instead of it.
+func (w *MP4Writer) Release() { w.builder.discardSamples() }
 
 func (w *MP4Writer) startFile(frame media.Frame) error {
 	if !frame.Keyframe {
@@ -104,16 +129,16 @@ func (w *MP4Writer) startFile(frame media.Frame) error {
 }
 
 func (w *MP4Writer) isFragmentFull(next clock.Time) bool {
-	return len(w.builder.payload) >= maxFragmentSize || len(w.builder.samples) >= maxFragmentSamples ||
+	return w.builder.payloadSize >= maxFragmentSize || len(w.builder.samples) >= maxFragmentSamples ||
 		w.builder.getDecodeTicks(next)-w.builder.samples[0].decodeTicks >= convertToTicks(maxFragmentDuration)
 }
 
-func (w *MP4Writer) flushFragment(end clock.Time) error {
+func (w *MP4Writer) flushFragment(endTicks int64) error {
 	if first := w.builder.samples[0]; first.keyframe {
 		w.index.addPoint(seekPoint{presentationTicks: first.presentationTicks, fileOffset: w.output.byteCount})
 	}
 	w.sequence++
-	return w.builder.flush(&w.output, w.sequence, end)
+	return w.builder.flush(&w.output, w.sequence, endTicks)
 }
 
 // markBrokenLink relabels an H.265 CRA picture after a gap as BLA, the standard's type for a splice point.

@@ -44,7 +44,7 @@ type cacheEntry struct {
 }
 
 // cache shares the segments that are in use, which coalesces concurrent reads of one segment, and
-// keeps idle ones up to capacity. Segments are immutable, so an entry is never invalid.
+// keeps idle ones while all together are within capacity. Segments are immutable, so an entry is never invalid.
 type cache struct {
 	reader       Reader
 	capacity     int64
@@ -78,7 +78,7 @@ func (c *cache) allowsReadAhead() bool {
 
 // acquireEntry starts to read a segment unless it is cached or being read. It does not block. The
 // caller calls releaseEntry.
-func (c *cache) acquireEntry(info videolog.SegmentInfo) *cacheEntry {
+func (c *cache) acquireEntry(ctx context.Context, info videolog.SegmentInfo) *cacheEntry {
 	key := segmentKey{info.Camera, info.Epoch, info.Sequence}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -90,8 +90,9 @@ func (c *cache) acquireEntry(info videolog.SegmentInfo) *cacheEntry {
 		entry = &cacheEntry{key: key, cost: int64(info.Size) + entryOverhead, loaded: make(chan struct{}), references: 1}
 		c.entries[key] = entry
 		c.inUseSize += entry.cost
+		c.evictIdleEntries()
 		c.loadCount.Add(1)
-		go c.loadEntry(entry, info)
+		go c.loadEntry(ctx, entry, info)
 	}
 	entry.references++
 	if c.idle.Remove(key) {
@@ -100,9 +101,9 @@ func (c *cache) acquireEntry(info videolog.SegmentInfo) *cacheEntry {
 	return entry
 }
 
-// loadEntry has its own context, because the read outlives a first user that disconnects.
-func (c *cache) loadEntry(entry *cacheEntry, info videolog.SegmentInfo) {
-	ctx, cancel := context.WithTimeout(context.Background(), readTimeout)
+// loadEntry ignores the end of ctx, because the read outlives a first user that disconnects.
+func (c *cache) loadEntry(ctx context.Context, entry *cacheEntry, info videolog.SegmentInfo) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), readTimeout)
 	defer cancel()
 	stored, err := c.reader.ReadListedSegment(ctx, info)
 	c.loadCount.Add(-1)
@@ -128,7 +129,13 @@ func (c *cache) releaseEntry(entry *cacheEntry) {
 		return
 	}
 	c.idle.Add(entry.key, entry)
-	for c.idleSize += entry.cost; c.idleSize > max(c.capacity, 0); {
+	c.idleSize += entry.cost
+	c.evictIdleEntries()
+}
+
+// evictIdleEntries requires the mutex.
+func (c *cache) evictIdleEntries() {
+	for c.idleSize > max(c.capacity-c.inUseSize, 0) {
 		key, oldest, _ := c.idle.RemoveOldest()
 		delete(c.entries, key)
 		c.idleSize -= oldest.cost

@@ -15,6 +15,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/role/gateway/window"
 	"github.com/faircam/faircam/internal/videolog"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
@@ -97,6 +98,7 @@ func (l *Library) FindStart(ctx context.Context, camera string, start clock.Time
 		return start, err
 	}
 	keyframeTime := start
+	ctx = window.WithPriority(ctx)
 	err = l.readSegments(ctx, []videolog.SegmentInfo{info}, clock.Interval{End: start + 1}, func(chunk Chunk) error {
 		for _, frame := range chunk.Frames {
 			if frame.Keyframe {
@@ -154,23 +156,23 @@ func (l *Library) ReadChunks(ctx context.Context, camera string, interval clock.
 
 func (l *Library) readSegments(ctx context.Context, segments []videolog.SegmentInfo, interval clock.Interval,
 	handle func(Chunk) error) error {
-	var window []*cacheEntry
+	var entries []*cacheEntry
 	defer func() {
-		for _, entry := range window {
+		for _, entry := range entries {
 			l.cache.releaseEntry(entry)
 		}
 	}()
 	for index, info := range segments {
-		for len(window) == 0 || len(window) <= readAheadCount && index+len(window) < len(segments) &&
+		for len(entries) == 0 || len(entries) <= readAheadCount && index+len(entries) < len(segments) &&
 			l.cache.allowsReadAhead() {
-			window = append(window, l.cache.acquireEntry(segments[index+len(window)]))
+			entries = append(entries, l.cache.acquireEntry(ctx, segments[index+len(entries)]))
 		}
-		body, readErr := window[0].waitForBody(ctx)
+		body, readErr := entries[0].waitForBody(ctx)
 		if err := deliverChunk(info, body, readErr, interval, handle); err != nil {
 			return err
 		}
-		l.cache.releaseEntry(window[0])
-		window = window[1:]
+		l.cache.releaseEntry(entries[0])
+		entries = entries[1:]
 	}
 	return nil
 }

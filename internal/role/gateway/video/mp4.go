@@ -39,8 +39,8 @@ func (l *Library) WriteMP4(ctx context.Context, output io.Writer, camera string,
 	err = l.ReadChunks(ctx, camera, interval, func(chunk Chunk) error {
 		shown := clock.Interval{End: chunk.Start}
 		for index, frame := range chunk.Frames {
-			if err := writer.WriteFrame(frame); err != nil {
-				return err
+			if err := writer.BorrowFrame(frame); err != nil {
+				return cmp.Or(writer.ReturnFrames(), err)
 			}
 			shown.Start, shown.End = shown.End, chunk.End
 			if index+1 < len(chunk.Frames) {
@@ -48,7 +48,7 @@ func (l *Library) WriteMP4(ctx context.Context, output io.Writer, camera string,
 			}
 			content.addFrame(frame, shown)
 		}
-		return nil
+		return writer.ReturnFrames()
 	})
 	if err != nil && !errors.Is(err, mp4mux.ErrCodecChanged) {
 		return nil, err

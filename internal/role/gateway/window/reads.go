@@ -2,6 +2,7 @@ package window
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 )
@@ -24,14 +25,28 @@ func NewReadLimiter() *ReadLimiter {
 	return &ReadLimiter{window: newWindow(readSettings), readCounts: map[string]int{}}
 }
 
+type priorityKey struct{}
+
+// WithPriority marks the reads of ctx as the start of a playback, which waits behind no other read.
+func WithPriority(ctx context.Context) context.Context {
+	return context.WithValue(ctx, priorityKey{}, true)
+}
+
 // RunRead calls read, which receives about size bytes, when the window has room. Reads with the same key
 // have one share of the window together.
 func (l *ReadLimiter) RunRead(ctx context.Context, key string, size int64, read func() error) (err error) {
 	granted := make(chan struct{})
 	c := &claim{size: size, cost: size, onGrant: func(time.Time) { close(granted) }}
+	hasPriority := ctx.Value(priorityKey{}) != nil
+	if hasPriority {
+		key = fmt.Sprintf("%p", c) // Expedite serves only the head of a flow
+	}
 	l.updateWindow(func() {
 		l.readCounts[key]++
 		l.window.enqueueClaim(key, c)
+		if hasPriority {
+			l.window.waiting.Expedite(key)
+		}
 	})
 	defer l.updateWindow(func() {
 		if err == nil {
