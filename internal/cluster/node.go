@@ -76,6 +76,9 @@ type Capacity struct {
 	DiskBytesPerSecond    float64 `cbor:"DiskBytesPerSecond"`   // record
 	DiskBytes             int64   `cbor:"DiskBytes"`            // record
 	FramesPerSecond       float64 `cbor:"FramesPerSecond"`      // detect
+	// SetupSlotCount is the number of session setups that a capture node runs at once. It is zero for a node of the
+	// previous release, which does not report its sessions.
+	SetupSlotCount int `cbor:"SetupSlotCount,omitempty"`
 	// IsFull is true while a record node has neither free nor expired space. It then refuses repair writes, and
 	// refuses live writes unless too few other members of their nodeset have space.
 	IsFull bool `cbor:"IsFull,omitempty"`

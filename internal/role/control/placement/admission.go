@@ -13,8 +13,8 @@ const (
 	decodeCoresPerCamera = 0.06
 	// rateHeadroom lets every camera exceed its declared bitrate by half.
 	rateHeadroom = 2.0 / 3
-	// maxCaptureShare is the largest share of any capture resource that admission reserves.
-	maxCaptureShare = 0.75
+	// MaxCaptureShare is the largest share of any capture resource that admission reserves.
+	MaxCaptureShare = 0.75
 )
 
 // DiskBandwidth is the Name of the Limit on the record nodes' disk write rate.
@@ -46,7 +46,7 @@ var resources = []resource{
 		func(d Demand, _ time.Duration) float64 { return float64(d.MainBytesPerSecond) },
 	},
 	{
-		"decode_cpu", "cores", cluster.RoleCapture, maxCaptureShare,
+		"decode_cpu", "cores", cluster.RoleCapture, MaxCaptureShare,
 		func(c cluster.Capacity) float64 { return c.Cores },
 		func(d Demand, _ time.Duration) float64 { return float64(d.DecoderCount) * decodeCoresPerCamera },
 	},

@@ -15,8 +15,8 @@ const (
 	balanceTolerance = 0.1
 )
 
-// getSaturation returns the declared resource of a capture node of which demand uses the largest share.
-func getSaturation(node *cluster.Node, demand Demand) (saturation float64, resourceName string) {
+// GetSaturation returns the declared resource of a capture node of which demand uses the largest share.
+func GetSaturation(node *cluster.Node, demand Demand) (saturation float64, resourceName string) {
 	for index := range resources {
 		if resource := &resources[index]; resource.role == cluster.RoleCapture {
 			if supply := resource.getSupply(node.Capacity); supply > 0 && resource.getUsage(demand, 0) > saturation*supply {
@@ -29,14 +29,19 @@ func getSaturation(node *cluster.Node, demand Demand) (saturation float64, resou
 
 // getUtilization returns the utilization of a capture node after adding extra to its load.
 func (l *Load) getUtilization(node *cluster.Node, extra Demand) float64 {
-	demand := l.owned[node.Name].Add(extra, 1)
-	saturation, _ := getSaturation(node, demand)
+	return GetUtilization(node, l.owned[node.Name].Add(extra, 1))
+}
+
+// GetUtilization returns the measure by which capture nodes are balanced. Unlike GetSaturation, it also grows
+// with demand on a node that declares no limit.
+func GetUtilization(node *cluster.Node, demand Demand) float64 {
+	saturation, _ := GetSaturation(node, demand)
 	return max(saturation, float64(demand.MainBytesPerSecond)/ingestBytesPerCore/getWeight(*node))
 }
 
 // FindExhaustedResource returns the resource that another camera would exceed on a capture node, or "".
 func (l *Load) FindExhaustedResource(node cluster.Node, spec *cluster.CameraSpec) string {
-	if saturation, resourceName := getSaturation(&node, l.owned[node.Name].Add(GetDemand(spec), 1)); saturation > 1 {
+	if saturation, resourceName := GetSaturation(&node, l.owned[node.Name].Add(GetDemand(spec), 1)); saturation > 1 {
 		return resourceName
 	}
 	return ""
@@ -44,8 +49,8 @@ func (l *Load) FindExhaustedResource(node cluster.Node, spec *cluster.CameraSpec
 
 // HasHeadroom reports whether a capture node with another camera stays within what admission would reserve.
 func (l *Load) HasHeadroom(node cluster.Node, spec *cluster.CameraSpec) bool {
-	saturation, _ := getSaturation(&node, l.owned[node.Name].Add(GetDemand(spec), 1))
-	return saturation <= maxCaptureShare
+	saturation, _ := GetSaturation(&node, l.owned[node.Name].Add(GetDemand(spec), 1))
+	return saturation <= MaxCaptureShare
 }
 
 // ChooseOwner returns the candidate that should own a camera. Among the candidates whose utilization

@@ -1,0 +1,157 @@
+package planner
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/faircam/faircam/internal/role/control/placement"
+)
+
+const (
+	// A node runs this many trials per setup slot. The budgets are separate, so that cameras that are offline cannot
+	// delay an evacuation.
+	evacuationTrialsPerSlot = 10
+	singleTrialsPerSlot     = 3
+	// balanceTolerance is the relative difference in utilization that counts as balanced.
+	balanceTolerance = 0.1
+)
+
+// rank orders the nodes that could take a camera. A search uses the best rank that has the capacity.
+type rank int
+
+const (
+	rankHealthy rank = iota
+	// rankUnproven is a node that keeps restarting, is being refilled after an evacuation, or would exceed the
+	// utilization that admission reserves.
+	rankUnproven
+	// rankImpaired is a node that is failing or has recently been evacuated.
+	rankImpaired
+	rankDraining
+	rankUnusable
+)
+
+func (n *node) computeRank(now time.Time) rank {
+	switch {
+	case !n.isAlive() || n.report.Stopping:
+		return rankUnusable
+	case n.isLeaving:
+		return rankDraining
+	// A takeover must fence all but one member of a nodeset, so one unreachable record node is no obstacle.
+	case n.isFailing || n.lacksDetector || n.report.UnreachableRecordCount > 1 || n.isLimited && n.backoff.isActive(now):
+		return rankImpaired
+	case n.isLimited || n.backoff.isRepeated(now):
+		return rankUnproven
+	default:
+		return rankHealthy
+	}
+}
+
+// search has the parameters of a choice of a node.
+type search struct {
+	maxRank rank
+	// isPlanned chooses by utilization and site. Otherwise the choice spreads the session setups, whose queue would
+	// lengthen the gap.
+	isPlanned bool
+	// hasBudget reports whether a node can start another trial. It is nil for a move without a trial.
+	hasBudget func(*State, *node) bool
+}
+
+var (
+	admissionSearch  = search{maxRank: rankDraining, isPlanned: true}
+	failoverSearch   = search{maxRank: rankDraining}
+	standbySearch    = search{maxRank: rankImpaired}
+	drainSearch      = search{maxRank: rankImpaired, isPlanned: true, hasBudget: (*State).hasDrainBudget}
+	evacuationSearch = search{maxRank: rankUnproven, hasBudget: (*State).hasEvacuationBudget}
+	lateCameraSearch = search{maxRank: rankUnproven, hasBudget: (*State).hasSingleBudget}
+)
+
+// reportsSessions is false for a node of the previous release, whose trials cannot be observed.
+func (n *node) reportsSessions() bool { return n.Capacity.SetupSlotCount > 0 }
+
+func (s *State) hasDrainBudget(n *node) bool {
+	return !n.reportsSessions() || n.evacuationTrialCount < evacuationTrialsPerSlot*n.Capacity.SetupSlotCount
+}
+
+func (s *State) hasEvacuationBudget(n *node) bool {
+	return n.maxWait <= s.waitLimit && s.hasDrainBudget(n)
+}
+
+func (s *State) hasSingleBudget(n *node) bool {
+	return n.maxWait <= s.waitLimit/2 && n.singleTrialCount < singleTrialsPerSlot*max(n.Capacity.SetupSlotCount, 1)
+}
+
+// getRankFor returns the rank of n as the next owner of c.
+func (n *node) getRankFor(c *camera) rank {
+	if n == c.owner || n.rank == rankUnusable {
+		return rankUnusable
+	}
+	switch saturation, _ := placement.GetSaturation(&n.Node, n.demand.Add(n.reserved, 1).Add(c.demand, 1)); {
+	case saturation > 1:
+		return rankUnusable
+	case saturation > placement.MaxCaptureShare || n == c.failedCandidate:
+		return max(n.rank, rankUnproven)
+	default:
+		return n.rank
+	}
+}
+
+// chooseNode returns the next owner of c, or nil if the nodes of the best rank have no capacity or no budget.
+func (s *State) chooseNode(c *camera, parameters search) *node {
+	eligible, bestRank := s.eligibleNodes[:0], parameters.maxRank
+	for _, n := range s.nodes {
+		if n.rank > bestRank || c.standby != nil && parameters.isPlanned && !s.areIndependent(n, c.standby) {
+			continue
+		}
+		nodeRank := n.getRankFor(c)
+		if nodeRank < bestRank {
+			eligible, bestRank = eligible[:0], nodeRank
+		}
+		if nodeRank == bestRank && (parameters.hasBudget == nil || parameters.hasBudget(s, n)) {
+			eligible = append(eligible, n)
+		}
+	}
+	s.eligibleNodes = eligible
+	if parameters.isPlanned {
+		return chooseBalanced(eligible, c.site)
+	}
+	return findMinimum(eligible, func(a, b *node) int {
+		return cmp.Or(cmp.Compare(a.getTrialsPerSlot(), b.getTrialsPerSlot()), cmp.Compare(a.utilization, b.utilization))
+	})
+}
+
+func (n *node) getTrialsPerSlot() float64 {
+	return float64(n.evacuationTrialCount+n.singleTrialCount) / float64(max(n.Capacity.SetupSlotCount, 1))
+}
+
+// chooseBalanced returns, among the nodes whose utilization is close to the lowest, the one with the fewest cameras of
+// site, so that the nodes share the reconnect storm of one switch.
+func chooseBalanced(nodes []*node, site *site) *node {
+	best := findMinimum(nodes, func(a, b *node) int { return cmp.Compare(a.utilization, b.utilization) })
+	if best == nil {
+		return nil
+	}
+	limit, bestLoad := best.utilization*(1+balanceTolerance/2), site.getLoad(best)
+	for _, n := range nodes {
+		if bestLoad == 0 || n.utilization > limit {
+			continue
+		}
+		if load := site.getLoad(n); load < bestLoad || load == bestLoad && n.utilization < best.utilization {
+			best, bestLoad = n, load
+		}
+	}
+	return best
+}
+
+func (s *site) getLoad(n *node) float64 { return float64(s.cameraCounts[n]) / n.getWeight() }
+
+func (n *node) getWeight() float64 { return cmp.Or(n.Capacity.Cores, 1) }
+
+// findMinimum returns the first minimal node, or nil if there is none.
+func findMinimum(nodes []*node, compare func(a, b *node) int) (minimum *node) {
+	for _, n := range nodes {
+		if minimum == nil || compare(n, minimum) < 0 {
+			minimum = n
+		}
+	}
+	return minimum
+}

@@ -1,0 +1,288 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+const (
+	// A node is silent after gapMargin times the 90th percentile of the nodes' longest recent heartbeat gaps, within
+	// these limits, and dead after deathFactor times as long. A gap is recent for one to two gapWindows.
+	minSilenceLimit = 500 * time.Millisecond
+	maxSilenceLimit = 2500 * time.Millisecond
+	gapMargin       = 1.5
+	deathFactor     = 2
+	gapWindow       = deathFactor * maxSilenceLimit
+
+	// A camera is late above lateReceiveDelay, or when its StorageWait exceeds both minLateStorageWait and twice that
+	// of the median node.
+	lateReceiveDelay   = 2 * cluster.MaxTimelyDelay
+	minLateStorageWait = 3 * cluster.MaxTimelyDelay
+	// failingShare is the margin by which the late share of a failing node's bitrate exceeds that of the median node.
+	failingShare = 0.4
+	// lateSiteShare of a site's bitrate that is late at other nodes shows that the site is at fault.
+	lateSiteShare = 0.1
+)
+
+// nodeHealth is the planner's assessment of a node.
+type nodeHealth struct {
+	report Report
+	// sessions has the zero value, which is timely, for a camera that the report omits.
+	sessions    map[*camera]cluster.SessionReport
+	lateCameras []*camera // among those that it owns
+	maxWait     time.Duration
+	lateShare   float64
+	// holdsVideo is true while the node is late in storing the video of a camera that it no longer owns.
+	holdsVideo bool
+	// longestGaps has the longest Silence of the current and the previous gapWindow.
+	longestGaps [2]time.Duration
+	// lastComparableAnalysis is when the node last had a usable detect node, or most of its peers had none either.
+	lastComparableAnalysis time.Time
+
+	isDead, isSilent, isFailing, isLeaving bool
+	// lacksDetector is true while only this node has no usable detect node.
+	lacksDetector     bool
+	diedAt, revivedAt time.Time
+	// isEvacuating is true from the first trial that a failing node loses until its last has ended.
+	isEvacuating bool
+	// isLimited is true from then until it has been refilled, one camera at a time.
+	isLimited bool
+	// backoff delays the refill after a lost trial, a death or a restart.
+	backoff retryBackoff
+	rank    rank
+}
+
+// NodeCondition is the planner's verdict on a capture node.
+type NodeCondition struct {
+	IsDead bool
+	// IsImpaired is true while the node is failing, and until its refill begins.
+	IsImpaired bool
+	// RefillTime is the time before which rebalancing gives the node no camera, or zero.
+	RefillTime time.Time
+	// TakesCameras is true if the node can replace one that is drained.
+	TakesCameras bool
+}
+
+// GetCondition returns the verdict of the latest Plan on the named node.
+func (s *State) GetCondition(name string) NodeCondition {
+	n := s.nodesByName[name]
+	if n == nil {
+		return NodeCondition{}
+	}
+	condition := NodeCondition{IsDead: n.isDead, IsImpaired: n.isFailing, TakesCameras: n.rank <= drainSearch.maxRank}
+	if n.backoff.isActive(s.now) {
+		condition.RefillTime, condition.IsImpaired = n.backoff.until, n.isFailing || n.isLimited
+	}
+	return condition
+}
+
+func (n *node) isAlive() bool { return !n.isDead && !n.isSilent }
+
+func (n *node) needsEvacuation() bool { return n.isSilent || n.isFailing || n.isLeaving }
+
+func isReceiveLate(session cluster.SessionReport) bool {
+	return session.ReceiveDelay > lateReceiveDelay
+}
+
+func (s *State) isStorageLate(session cluster.SessionReport) bool {
+	return session.StorageWait > s.waitLimit
+}
+
+func (s *site) isLateOutside(n *node) bool {
+	return float64(s.lateBitrate-s.lateBitrates[n]) > lateSiteShare*float64(s.bitrate)
+}
+
+// assessNodes derives the health of every node from reports.
+func (s *State) assessNodes(reports map[string]Report) {
+	for _, n := range s.nodes {
+		s.readReport(n, reports[n.Name])
+	}
+	s.detectSilence()
+	// An idle node has no delays, so it would make the others look late.
+	loaded := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool {
+		return !n.isAlive() || len(n.cameras) == 0 || n.report.Capture == nil
+	})
+	s.waitLimit = max(minLateStorageWait, 2*computePeerMedian(loaded, func(n *node) time.Duration { return n.maxWait }))
+	s.findLateCameras()
+	s.findFailingNodes(loaded)
+
+	var usableDomain string
+	s.hasSpareDomain = false
+	for _, n := range s.nodes {
+		n.rank = n.computeRank(s.now)
+		if n.rank <= standbySearch.maxRank {
+			usableDomain = cmp.Or(usableDomain, n.domain)
+			s.hasSpareDomain = s.hasSpareDomain || n.domain != usableDomain
+		}
+	}
+}
+
+func (s *State) readReport(n *node, report Report) {
+	if n.report.Incarnation != "" && report.Incarnation != n.report.Incarnation {
+		n.backoff.extend(s.now, nodeBackoffRange)
+	}
+	n.isLeaving = n.State != cluster.NodeActive || report.Stopping
+	previous := n.sessions
+	n.report, n.sessions, n.maxWait, n.holdsVideo = report, nil, 0, false
+	if report.Capture != nil && len(report.Capture.Sessions) > 0 && !n.isDead {
+		n.sessions = make(map[*camera]cluster.SessionReport, len(report.Capture.Sessions))
+		for _, session := range report.Capture.Sessions {
+			switch c := s.cameras[session.Camera]; {
+			case c == nil:
+			case c.owner == n:
+				n.sessions[c], n.maxWait = session, max(n.maxWait, session.StorageWait)
+			default:
+				n.sessions[c], n.holdsVideo = session, n.holdsVideo || session.StorageWait > minLateStorageWait
+			}
+		}
+	}
+	for c := range previous {
+		if c.owner == n && !n.isDead && report.Capture != nil && !isReceiveLate(n.sessions[c]) {
+			c.isAtFault = false
+		}
+	}
+}
+
+// detectSilence sets isSilent and isDead.
+func (s *State) detectSilence() {
+	isNewWindow := s.now.Sub(s.gapWindowStart) >= gapWindow
+	if isNewWindow {
+		s.gapWindowStart = s.now
+	}
+	wereAllDead := !slices.ContainsFunc(s.nodes, func(n *node) bool { return !n.isDead })
+	for _, n := range s.nodes {
+		if isNewWindow {
+			n.longestGaps = [2]time.Duration{0, n.longestGaps[0]}
+		}
+		if n.isDead && n.report.EchoedAt.After(n.diedAt) {
+			n.isDead, n.longestGaps, n.revivedAt = false, [2]time.Duration{}, n.report.EchoedAt
+			if wereAllDead {
+				s.resumedAt = s.now
+			}
+		}
+		n.longestGaps[0] = max(n.longestGaps[0], n.report.Silence)
+		if n.report.EchoedAt.After(n.revivedAt) { // The gap of a node that was dead says nothing about the others.
+			n.longestGaps[0] = max(n.longestGaps[0], n.report.EchoGap)
+		}
+	}
+	limit := s.computeSilenceLimit()
+	for _, n := range s.nodes {
+		if !n.isDead && n.report.Silence > deathFactor*limit {
+			n.isDead, n.diedAt = true, s.now
+		}
+		n.isSilent = !n.isDead && n.report.Silence > limit
+		if n.isDead {
+			n.backoff.extend(s.now, nodeBackoffRange)
+		}
+	}
+}
+
+// computeSilenceLimit omits the failure domain with the most overdue nodes, so that a rack fails as fast as a machine.
+// Silence beyond one domain is more likely a fault of the leader's network, and extends the limit.
+func (s *State) computeSilenceLimit() time.Duration {
+	overdueCounts, worstDomain := map[string]int{}, ""
+	for _, n := range s.nodes {
+		if !n.isDead && n.report.Silence > minSilenceLimit {
+			overdueCounts[n.domain]++
+			if overdueCounts[n.domain] > overdueCounts[worstDomain] {
+				worstDomain = n.domain
+			}
+		}
+	}
+	if len(overdueCounts) == 0 {
+		return minSilenceLimit
+	}
+	var gaps []time.Duration
+	for _, n := range s.nodes {
+		if !n.isDead && n.domain != worstDomain {
+			gaps = append(gaps, max(n.longestGaps[0], n.longestGaps[1]))
+		}
+	}
+	return min(max(time.Duration(gapMargin*float64(computeQuantile(gaps, 0.9))), minSilenceLimit), maxSilenceLimit)
+}
+
+// findLateCameras sets the lateCameras and lateShare of each node, and the late bitrates of each site.
+func (s *State) findLateCameras() {
+	for name, site := range s.sites {
+		clear(site.lateBitrates)
+		site.lateBitrate = 0
+		if site.bitrate == 0 {
+			delete(s.sites, name)
+		}
+	}
+	for _, n := range s.nodes {
+		var lateBitrate int64
+		n.lateCameras = n.lateCameras[:0]
+		for c, session := range n.sessions {
+			if c.owner != n || !isReceiveLate(session) && !s.isStorageLate(session) {
+				continue
+			}
+			n.lateCameras = append(n.lateCameras, c)
+			if isReceiveLate(session) && !c.isAtFault {
+				c.site.lateBitrate += c.getBitrate()
+				c.site.lateBitrates[n] += c.getBitrate()
+			}
+			if !c.isAtFault || s.isStorageLate(session) {
+				lateBitrate += c.getBitrate()
+			}
+		}
+		slices.SortFunc(n.lateCameras, func(a, b *camera) int { return cmp.Compare(a.id, b.id) })
+		n.lateShare = float64(lateBitrate) / float64(max(n.demand.MainBytesPerSecond, 1))
+	}
+}
+
+// findFailingNodes compares each node with the median of loaded. A node far below the mean load gets no margin.
+func (s *State) findFailingNodes(loaded []*node) {
+	medianShare := computePeerMedian(loaded, func(n *node) float64 { return n.lateShare })
+	var meanUtilization float64
+	var analyzingCount, stalledCount int
+	for _, n := range loaded {
+		meanUtilization += n.utilization / float64(len(loaded))
+	}
+	for _, n := range s.nodes {
+		if n.isAlive() && n.report.Analysis != nil && n.report.Analysis.UsableDetectCount > 0 {
+			analyzingCount++
+		} else if n.isAlive() && n.report.Analysis != nil {
+			stalledCount++
+		}
+	}
+	for _, n := range s.nodes {
+		// Nodes notice the start and the end of a shared outage of detect nodes at different times.
+		analysis := n.report.Analysis
+		if analysis == nil || analysis.UsableDetectCount > 0 || stalledCount > analyzingCount || n.isDead ||
+			n.lastComparableAnalysis.IsZero() {
+			n.lastComparableAnalysis = s.now
+		}
+		n.lacksDetector = s.now.Sub(n.lastComparableAnalysis) > minLateStorageWait
+		margin := failingShare
+		if n.utilization < meanUtilization/2 {
+			margin = 0
+		}
+		n.isFailing = !n.isDead && (n.lateShare > medianShare+margin || n.lacksDetector && n.demand.LaneCount > 0)
+	}
+}
+
+// computePeerMedian returns the lower median of nodes, which for two is the better one. A single node has no peer to
+// excuse it, so the result is zero.
+func computePeerMedian[Value cmp.Ordered](nodes []*node, getValue func(*node) Value) (median Value) {
+	if len(nodes) < 2 {
+		return median
+	}
+	values := make([]Value, len(nodes))
+	for index, n := range nodes {
+		values[index] = getValue(n)
+	}
+	return computeQuantile(values, 0.5)
+}
+
+// computeQuantile sorts values and rounds the index down. It returns zero if there are none.
+func computeQuantile[Value cmp.Ordered](values []Value, quantile float64) (result Value) {
+	if len(values) == 0 {
+		return result
+	}
+	slices.Sort(values)
+	return values[int(quantile*float64(len(values)-1))]
+}

@@ -1,0 +1,203 @@
+// Package planner decides which capture node records each camera.
+//
+// Plan is the only procedure that changes an owner. It does no I/O, reads no clock and starts no goroutine, so equal
+// states, reports and times give equal results. It does not diagnose causes. It relies on three mechanisms:
+//
+//  1. A node is compared with its peers, so a fault that they share moves nothing (health.go).
+//  2. A move is tested first: a candidate receives the camera beside the owner, and takes over only if it is timely
+//     (trial.go). Only the cameras of a dead node move without a trial.
+//  3. Trials are limited by each candidate's setup slots (candidate.go), and repetitions by backoffs (backoff.go).
+//
+// journal/planner.md has the measurements and the rejected designs.
+package planner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+// Report is what the leader knows about a capture node from its heartbeats.
+type Report struct {
+	// NodeReport is that of the latest heartbeat, which arrived at ReceivedAt. Both are zero before the first.
+	cluster.NodeReport
+	ReceivedAt  time.Time
+	Incarnation string
+	// Uptime is the age of the node's process.
+	Uptime time.Duration
+	// EchoedAt is the arrival of the latest heartbeat that confirmed the reply to its predecessor. Silence is the time
+	// since then, without the time in which the leader itself was not listening, and EchoGap the Silence that it ended.
+	EchoedAt         time.Time
+	Silence, EchoGap time.Duration
+	// UnreachableRecordCount is the number of record nodes that are up and do not answer the node.
+	UnreachableRecordCount int
+}
+
+// Assignment names the capture nodes of a camera, as the fields of cluster.Camera do.
+type Assignment struct{ Owner, Standby, Candidate string }
+
+// Change is a new assignment that the caller must store.
+type Change struct {
+	Camera string
+	Assignment
+	// Move is set, except for its Time, if Owner replaces another node.
+	Move *cluster.Move
+}
+
+// Plan advances state to now and returns the assignments that it has changed. reports has an entry for each node of
+// state. The cost is linear in the nodes, the reported sessions and the critical cameras.
+func Plan(state *State, reports map[string]Report, now time.Time) []Change {
+	state.now = now
+	state.assessNodes(reports)
+	state.replaceLostOwners()
+	state.decideTrials()
+	state.maintainStandbys()
+	state.evacuateNodes()
+	state.testLateCameras()
+	state.rebalanceNodes()
+	return state.takeChanges()
+}
+
+// PlaceCamera assigns a camera that has just been admitted or changed, using the health from the latest Plan.
+func PlaceCamera(state *State, stored *cluster.Camera) Assignment {
+	state.SetCamera(stored)
+	placed := state.cameras[stored.ID]
+	if placed.owner == state.unassigned {
+		if owner := state.chooseNode(placed, admissionSearch); owner != nil {
+			state.setOwner(placed, owner)
+		}
+	}
+	state.assignStandby(placed)
+	state.takeChanges()
+	return placed.getAssignment()
+}
+
+// replaceLostOwners moves the cameras whose owner is not recording at all, which needs no trial.
+func (s *State) replaceLostOwners() {
+	s.visitCameras(s.unassigned, admissionSearch, func(c *camera) bool { return s.failOver(c, admissionSearch) })
+	for _, n := range s.nodes {
+		switch {
+		case n.isDead && (n.diedAt.After(s.resumedAt) || s.now.Sub(s.resumedAt) >= deathFactor*maxSilenceLimit):
+			s.visitCameras(n, failoverSearch, func(c *camera) bool { return s.failOver(c, failoverSearch) })
+		case n.isAlive() && n.report.Capture != nil && n.report.Uptime < trialTimeout:
+			s.promoteOlderStandbys(n)
+		}
+	}
+}
+
+// failOver prefers the nodes that already have video. It returns false if no node has the capacity for c: overloading
+// the remaining nodes would lose their cameras too.
+func (s *State) failOver(c *camera, parameters search) bool {
+	successor := c.standby
+	if successor == nil || !successor.isAlive() {
+		successor = c.getCandidate()
+	}
+	if successor == nil || !successor.isAlive() {
+		successor = s.chooseNode(c, parameters)
+	}
+	if successor == nil {
+		return false
+	}
+	s.moveCamera(c, successor, cluster.Move{Reason: cluster.MoveOwnerDead})
+	successor.evacuationTrialCount++ // The session setup is still ahead, so the next camera prefers another node.
+	return true
+}
+
+// promoteOlderStandbys handles an owner that has crashed and returned before it was dead. A standby whose session is
+// older than the owner's process has the video since the crash.
+func (s *State) promoteOlderStandbys(owner *node) {
+	for _, c := range slices.Clone(owner.cameras) {
+		if c.standby == nil || !c.standby.isAlive() || s.now.Sub(c.movedAt) < owner.report.Uptime {
+			continue
+		}
+		keyframe := c.standby.sessions[c].FirstKeyframe
+		if keyframe != 0 && keyframe < owner.report.Capture.StartedAt {
+			s.moveCamera(c, c.standby, cluster.Move{Reason: cluster.MoveOwnerRestarted})
+		}
+	}
+}
+
+// evacuateNodes starts trials for all cameras of each node that is silent, failing or leaving.
+func (s *State) evacuateNodes() {
+	for _, n := range s.nodes {
+		parameters := evacuationSearch
+		switch {
+		case n.isDead || !n.needsEvacuation():
+			continue
+		case !n.isSilent && !n.isFailing:
+			parameters = drainSearch
+		}
+		s.visitCameras(n, parameters, func(c *camera) bool {
+			switch {
+			case c.trial != nil && !c.trial.replacesStandby:
+				c.trial.purpose = purposeEvacuation
+			case c.trial != nil && !n.isFailing:
+			case n.isFailing && !n.isLeaving && !n.isSilent && c.evacuationBackoff.isActive(s.now):
+			case parameters.isPlanned && c.isCritical && !c.hasSoleWriter:
+				// The owner may be a promoted standby that has yet to store the video since a failure.
+			default:
+				return s.startOwnerTrial(c, purposeEvacuation, parameters)
+			}
+			return true
+		})
+	}
+}
+
+// testLateCameras starts trials for the late cameras of the nodes that keep their other cameras.
+func (s *State) testLateCameras() {
+	for _, n := range s.nodes {
+		if n.isDead || n.needsEvacuation() {
+			continue
+		}
+		for _, c := range n.lateCameras {
+			if c.owner != n || c.trial != nil || c.backoff.isActive(s.now) {
+				continue
+			}
+			// A second session would add to the load of a site's congested uplink. A disconnected camera adds none.
+			session := n.sessions[c]
+			sharesUplink := isReceiveLate(session) && session.IsConnected
+			if isReceiveLate(session) && c.site.isLateOutside(n) || sharesUplink && c.site.backoff.isActive(s.now) {
+				continue
+			}
+			if s.startOwnerTrial(c, purposeLateCamera, lateCameraSearch) && sharesUplink {
+				c.site.backoff.extend(s.now, siteBackoffRange)
+			}
+		}
+	}
+}
+
+// visitCameras calls place for the cameras of n: the important ones first, because capacity may run out, and then the
+// large ones, which balances better. It stops once place fails and parameters leave no node even for the smallest.
+func (s *State) visitCameras(n *node, parameters search, place func(*camera) bool) {
+	if len(n.cameras) == 0 {
+		return
+	}
+	compareBitrates := func(a, b *camera) int { return cmp.Compare(a.getBitrate(), b.getBitrate()) }
+	ordered := slices.SortedFunc(slices.Values(n.cameras), func(a, b *camera) int {
+		return cmp.Or(b.weight-a.weight, compareBitrates(b, a), cmp.Compare(a.id, b.id))
+	})
+	smallest, hasRoom := slices.MinFunc(ordered, compareBitrates), true
+	for _, c := range ordered {
+		if (hasRoom || c.standby != nil || c.trial != nil) && !place(c) && hasRoom {
+			hasRoom = s.chooseNode(&camera{demand: smallest.demand, owner: n, site: smallest.site}, parameters) != nil
+		}
+	}
+}
+
+// moveCamera makes successor the owner of c and records why.
+func (s *State) moveCamera(c *camera, successor *node, move cluster.Move) {
+	predecessor := c.owner
+	s.setTrial(c, nil)
+	s.setOwner(c, successor)
+	if predecessor != s.unassigned {
+		move.From, move.FirstKeyframe = predecessor.Name, successor.sessions[c].FirstKeyframe
+		c.move, c.movedAt = &move, s.now
+	}
+	// A working predecessor keeps its session as the standby, so that the camera always has a second one.
+	if c.standby == successor && move.Reason.IsPlanned() {
+		s.setStandby(c, predecessor)
+	}
+	s.assignStandby(c)
+}

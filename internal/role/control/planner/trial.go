@@ -1,0 +1,218 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+const (
+	// minTrialDuration covers two heartbeats. It filters a short delay at the owner, and lets every node of a
+	// cluster-wide shutdown report it before any camera moves.
+	minTrialDuration = minSilenceLimit
+	trialTimeout     = 3 * time.Second
+	// maxKeyframeWait replaces trialTimeout while the candidate receives a long GOP in time.
+	maxKeyframeWait = 65 * time.Second
+	// redialAllowance is how much later than the candidate a working owner may connect to a camera that returns.
+	redialAllowance = minLateStorageWait
+)
+
+// purpose says why a trial runs.
+type purpose int
+
+const (
+	purposeLateCamera purpose = iota
+	purposeEvacuation
+	purposeRebalance
+)
+
+// trial is a second session of a camera, at a node that may replace its owner or its standby.
+type trial struct {
+	node            *node
+	purpose         purpose
+	replacesStandby bool
+	// startedAt is zero for a trial of an earlier leader, until the next Plan.
+	startedAt time.Time
+	// receivingSince is the start of the current run of reports in which node receives the camera in time, or zero.
+	receivingSince time.Time
+}
+
+// startOwnerTrial returns false if no node can run a trial for c.
+func (s *State) startOwnerTrial(c *camera, purpose purpose, parameters search) bool {
+	// A standby has the video that a late owner lacks. A planned move keeps it, unless no other node can take over.
+	var candidate *node
+	hasStandby := c.standby != nil && c.standby.isAlive() && !c.standby.isFailing
+	if !hasStandby || parameters.isPlanned {
+		candidate = s.chooseNode(c, parameters)
+	}
+	if candidate == nil && hasStandby && (!parameters.isPlanned || c.standby.getRankFor(c) <= parameters.maxRank) {
+		candidate = c.standby
+	}
+	if candidate != nil {
+		s.startTrial(c, &trial{node: candidate, purpose: purpose})
+	}
+	return candidate != nil
+}
+
+func (s *State) startTrial(c *camera, started *trial) {
+	started.startedAt = s.now
+	s.setTrial(c, started)
+	s.chargeBudget(c)
+}
+
+// chargeBudget counts the trial of c at its node. One that is certain to win stops counting after its session setup,
+// so that the wait for a keyframe does not delay the next.
+func (s *State) chargeBudget(c *camera) {
+	switch candidate := c.getCandidate(); {
+	case candidate == nil:
+	case c.trial.purpose != purposeEvacuation:
+		candidate.singleTrialCount++
+	case c.trial.receivingSince.IsZero() || !c.owner.isEvacuating && !c.owner.isLeaving && !c.trial.replacesStandby:
+		candidate.evacuationTrialCount++
+	}
+}
+
+// decideTrials commits the trials that have won, ends those that have lost, and charges the budgets for the rest.
+func (s *State) decideTrials() {
+	for _, c := range s.trialCameras {
+		if c.trial != nil {
+			s.decideTrial(c)
+		}
+	}
+	s.trialCameras = slices.DeleteFunc(s.trialCameras, func(c *camera) bool {
+		c.isListedInTrial = c.trial != nil
+		return c.trial == nil
+	})
+	evacuating := map[*node]bool{}
+	for _, n := range s.nodes {
+		n.evacuationTrialCount, n.singleTrialCount = 0, 0
+	}
+	for _, c := range s.trialCameras {
+		s.chargeBudget(c)
+		evacuating[c.owner] = evacuating[c.owner] || c.trial.purpose == purposeEvacuation && !c.trial.replacesStandby
+	}
+	for _, n := range s.nodes {
+		n.isEvacuating = n.isEvacuating && (n.isFailing || evacuating[n])
+	}
+}
+
+func (s *State) decideTrial(c *camera) {
+	t := c.trial
+	if t.startedAt.IsZero() {
+		t.startedAt = s.now
+	}
+	session, isReported := t.node.sessions[c]
+	ownerSession := c.owner.sessions[c]
+	// A camera whose delay varies must still be able to leave a working owner.
+	maxDelay := cluster.MaxTimelyDelay
+	if c.owner.isLeaving || t.replacesStandby {
+		maxDelay += ownerSession.ReceiveDelay
+	}
+	isReceiving := !t.node.reportsSessions() || session.IsConnected && session.ReceiveDelay < maxDelay
+	if !isReceiving {
+		t.receivingSince = time.Time{}
+	} else if t.receivingSince.IsZero() {
+		t.receivingSince = s.now
+	}
+
+	age := s.now.Sub(t.startedAt)
+	switch {
+	case t.node.isDead || t.node.isLeaving && (t.node != c.standby || c.owner.isLeaving):
+		s.setTrial(c, nil)
+		return
+	case age < minTrialDuration || t.node.isSilent:
+		return
+	}
+	isUsable := !t.node.isFailing || c.owner.isLeaving
+	isTimely := isUsable && isReceiving && (session.FirstKeyframe != 0 || !t.node.reportsSessions())
+	// The move of a camera that nobody receives in time can lose nothing that the trial would save.
+	isUntestable := isReceiveLate(ownerSession) && !c.owner.isFailing
+	reason := s.getMoveReason(c)
+	switch {
+	case t.replacesStandby && (isTimely || c.standby != nil && c.standby.isLeaving && (isUntestable || session.IsRefused)):
+		s.setTrial(c, nil)
+		s.setStandby(c, t.node)
+	case !t.replacesStandby && reason != "" && (isTimely || reason == cluster.MoveDrain && isUntestable):
+		s.commitTrial(c, cluster.Move{Reason: reason})
+	case isUsable && session.IsRefused && s.mustCloseFirst(c):
+		s.commitTrial(c, cluster.Move{Reason: s.getOwnerFault(c), ClosesFirst: true})
+	case age < trialTimeout || c.owner.isSilent:
+	case isReceiving && !isTimely && (reason != "" || t.replacesStandby) && age < maxKeyframeWait:
+	default:
+		c.isAtFault = c.isAtFault || isReported && !isReceiving && isReceiveLate(ownerSession)
+		s.abortTrial(c, isReceiving)
+	}
+}
+
+// getMoveReason returns why c should move to a timely candidate, or "" if it should stay.
+func (s *State) getMoveReason(c *camera) cluster.MoveReason {
+	owner, t := c.owner, c.trial
+	session := owner.sessions[c]
+	// A report of receive delay may predate a recovery of the camera that the candidate has seen first.
+	confirmedAt := t.receivingSince
+	if !session.IsConnected {
+		confirmedAt = confirmedAt.Add(redialAllowance)
+	}
+	isOwnerLate := s.isStorageLate(session) || owner.lacksDetector && c.demand.LaneCount > 0 ||
+		isReceiveLate(session) && !t.receivingSince.IsZero() && owner.report.ReceivedAt.After(confirmedAt)
+	switch {
+	case isOwnerLate || owner.isEvacuating && t.purpose == purposeEvacuation || owner.isLeaving:
+		return s.getOwnerFault(c)
+	case t.purpose == purposeRebalance:
+		return cluster.MoveRebalance
+	default:
+		return ""
+	}
+}
+
+// getOwnerFault returns the reason of a move that the owner's condition makes necessary.
+func (s *State) getOwnerFault(c *camera) cluster.MoveReason {
+	switch owner := c.owner; {
+	case owner.isLeaving && !owner.isFailing:
+		return cluster.MoveDrain
+	case owner.isFailing || owner.isEvacuating:
+		return cluster.MoveOwnerFailing
+	case s.isStorageLate(owner.sessions[c]):
+		return cluster.MoveStorageLate
+	default:
+		return cluster.MoveReceiveLate
+	}
+}
+
+// mustCloseFirst reports whether a camera that refuses a second session moves although that costs a gap. If it
+// refuses the owner too, the number of sessions is not the obstacle.
+func (s *State) mustCloseFirst(c *camera) bool {
+	session, isReported := c.owner.sessions[c]
+	if c.trial.replacesStandby || c.trial.purpose == purposeRebalance {
+		return false
+	}
+	return c.owner.isLeaving || (session.IsConnected || !isReported) &&
+		(c.owner.isEvacuating || s.isStorageLate(session) || c.owner.isFailing && isReceiveLate(session))
+}
+
+func (s *State) commitTrial(c *camera, move cluster.Move) {
+	if owner := c.owner; !move.Reason.IsPlanned() {
+		owner.backoff.extend(s.now, nodeBackoffRange)
+		c.backoff.extend(s.now, cameraBackoffRange)
+		// A refused session does not show that another node would do better.
+		if move.Reason == cluster.MoveOwnerFailing && (!move.ClosesFirst || s.isStorageLate(owner.sessions[c])) {
+			owner.isEvacuating, owner.isLimited = true, true
+		}
+		owner.rank = owner.computeRank(s.now)
+	}
+	c.failedCandidate, c.isAtFault = nil, c.isAtFault && move.Reason.IsPlanned()
+	s.moveCamera(c, c.trial.node, move)
+}
+
+// abortTrial ends a trial that has not won. wasReceiving is true if only the owner's recovery prevented the move.
+func (s *State) abortTrial(c *camera, wasReceiving bool) {
+	c.backoff.extend(s.now, cameraBackoffRange)
+	if !wasReceiving {
+		c.failedCandidate = c.trial.node
+		if c.trial.purpose == purposeEvacuation {
+			c.evacuationBackoff.extend(s.now, cameraBackoffRange)
+		}
+	}
+	s.setTrial(c, nil)
+}
