@@ -146,6 +146,7 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 // bitrate, so the declared bitrates fit in the half that session setups cannot take.
 func computeCapacity(env *node.Env, slotCount int) cluster.Capacity {
 	capacity := env.GetBaseCapacity()
+	capacity.SetupSlotCount = max(slotCount/2, 1)
 	if cost := env.Work.ScaleCost(cluster.EncodeCostPerMegabyte); cost > 0 {
 		capacity.EncodeBytesPerSecond = float64(slotCount) * 0.75 * 1e6 / cost.Seconds()
 	}

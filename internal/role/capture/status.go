@@ -56,6 +56,7 @@ func (s *supervisor) updateReport(pipelines []*pipeline, now clock.Time) {
 		AcknowledgedMbps:       s.acknowledgementRate.updateRate(s.counters.acknowledgedBits.Load(), now) / 1e6,
 		IsUplinkSaturated:      links.IsSaturated,
 		SpoolBytes:             s.spool.usedBytes.Load(),
+		Sessions:               listSessionReports(pipelines, now),
 		SlowRecordNodes:        links.SlowNodes,
 		UnreachableRecordNodes: links.UnreachableNodes,
 	}

@@ -128,7 +128,7 @@ func TestCamerasLeaveFailedAndStoppingOwners(t *testing.T) {
 	c.stopNode("capture-1")
 	leader.Stop()
 	waitUntil(t, "the remaining node owns all cameras", func() bool {
-		return len(c.clients["capture-0"].ListCameras()) == 12
+		return c.countOwned("capture-0") == 12 && len(c.clients["capture-0"].ListCameras()) == 12
 	})
 	assert.True(t, c.hasWarning("node_down"))
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/role/control/placement"
+	"github.com/faircam/faircam/internal/role/control/planner"
 )
 
 const maxBitrateMbps = 100_000
@@ -34,13 +35,12 @@ type admission struct {
 }
 
 func (c *controller) putCameras(request *controlclient.PutCamerasRequest) []controlclient.PutResult {
-	captures := c.classifyCaptureNodes()
 	total := admission{demand: c.load.Total, cameraCount: len(c.cameras), isStorageSaturated: c.isStorageSaturated()}
 	results := make([]controlclient.PutResult, len(request.Puts))
 	for index, put := range request.Puts {
 		result := c.admitCamera(put, &total)
 		if result.Changed && !request.DryRun {
-			c.placeCamera(result.Camera, captures)
+			applyAssignment(result.Camera, planner.PlaceCamera(c.planner, result.Camera))
 			result.Camera.Revision = c.storeCamera(*result.Camera).Revision
 		}
 		if result.Camera != nil {

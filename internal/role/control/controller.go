@@ -10,6 +10,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/role/control/consensus"
 	"github.com/faircam/faircam/internal/role/control/placement"
+	"github.com/faircam/faircam/internal/role/control/planner"
 )
 
 // maxSkippedRanges bounds header.Skipped.
@@ -26,14 +27,12 @@ type controller struct {
 	metrics     *metrics
 	listMembers func() map[string]bool
 
-	changedKeys   map[string]struct{} // since the last commit
-	load          *placement.Load
-	layout        *layout // nil after a node changed
-	lastScan      time.Time
-	nextPruning   time.Time
-	lastShedding  map[string]time.Time // by capture node
-	laggingSince  map[string]time.Time // by capture node
-	lastPromotion map[string]time.Time // of a late writer's standby, by camera
+	changedKeys map[string]struct{} // since the last commit
+	load        *placement.Load
+	planner     *planner.State
+	layout      *layout // nil after a node changed
+	lastScan    time.Time
+	nextPruning time.Time
 	// hasPendingWork is set when a scan stopped at its rate limit.
 	hasPendingWork bool
 }
@@ -50,12 +49,15 @@ func newController(loaded state, config Config, monitor *monitor, metrics *metri
 	c := &controller{
 		state: loaded, config: config, clock: monitor.clock, logger: monitor.logger, monitor: monitor, metrics: metrics,
 		listMembers: listMembers, changedKeys: map[string]struct{}{}, load: placement.NewLoad(),
-		lastShedding:  map[string]time.Time{},
-		lastPromotion: map[string]time.Time{}, laggingSince: map[string]time.Time{},
+		planner:     planner.NewState(),
 		nextPruning: time.Now().Add(scanInterval), // after every record node has reported
+	}
+	for _, node := range c.getLayout().ListNodes(cluster.RoleCapture) {
+		c.planner.SetNode(node)
 	}
 	for _, camera := range c.cameras {
 		c.load.ReplaceCamera(nil, camera)
+		c.planner.SetCamera(camera)
 	}
 	lastRevision := c.header.Revision
 	skipped := c.header.Skipped[max(0, len(c.header.Skipped)-maxSkippedRanges+1):]
@@ -93,6 +95,7 @@ func (c *controller) takeEntries() ([]consensus.Entry, error) {
 func (c *controller) storeCamera(camera cluster.Camera) *cluster.Camera {
 	camera.Revision = c.markChanged(cameraPrefix + camera.ID)
 	c.load.ReplaceCamera(c.cameras[camera.ID], &camera)
+	c.planner.SetCamera(&camera)
 	c.cameras[camera.ID] = &camera
 	return &camera
 }
@@ -107,6 +110,9 @@ func (c *controller) storeNode(node cluster.Node) {
 	node.Revision = c.markChanged(nodePrefix + node.Name)
 	c.nodes[node.Name] = node
 	c.layout, c.hasPendingWork = nil, true
+	if node.Role == cluster.RoleCapture {
+		c.planner.SetNode(node)
+	}
 	if node.Role == cluster.RoleControl {
 		c.updateSettings()
 	}
@@ -125,17 +131,12 @@ func (c *controller) getLayout() *layout {
 
 // runMaintenance does the periodic work. An idle cluster costs one pass over its cameras per scanInterval.
 func (c *controller) runMaintenance() {
-	captures := c.classifyCaptureNodes()
-	c.shedBlockedCameras(captures)
-	c.relieveLaggingNodes(captures)
-	c.rebalanceOwners(captures)
 	c.completeDecommissions()
 	if time.Now().After(c.nextPruning) && c.pruneCameras() {
 		c.nextPruning = time.Now().Add(pruningInterval)
 	}
 	if c.hasPendingWork || time.Since(c.lastScan) >= scanInterval {
 		c.hasPendingWork, c.lastScan = false, time.Now()
-		c.assignOwners(captures)
 		c.markOutdatedNodesets()
 		c.metrics.publishStatus(c.buildStatus())
 	}

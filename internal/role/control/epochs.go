@@ -48,16 +48,6 @@ func (c *controller) openEpoch(caller string, request *controlclient.OpenEpochRe
 	return camera.LastEpoch, nil
 }
 
-// isWriterHealthy reports whether the owner of camera's latest epoch is running and not isolated.
-func (c *controller) isWriterHealthy(camera *cluster.Camera) bool {
-	epoch, _ := camera.GetLatestEpoch()
-	if node, found := c.nodes[epoch.Owner]; !found || node.DownSince != 0 {
-		return false
-	}
-	health := c.monitor.getHealth(epoch.Owner)
-	return !health.isSuspected && !health.isIsolated() && health.reachability.evidence == nil
-}
-
 // copyEpoch returns a copy of a camera and a pointer to one of its epochs, which the caller may change.
 func (c *controller) copyEpoch(cameraID string, number uint32) (cluster.Camera, *cluster.Epoch, *controlclient.Error) {
 	camera, err := c.copyCamera(cameraID)

@@ -21,10 +21,9 @@ type harness struct {
 	*controller
 	t *testing.T
 	// running holds the heartbeat that each running node sends.
-	running        map[string]*controlclient.Heartbeat
-	commitCount    int
-	heartbeatDelay time.Duration
-	tickCount      int
+	running     map[string]*controlclient.Heartbeat
+	commitCount int
+	tickCount   int
 }
 
 func runHarness(t *testing.T, captureCount, recordCount, cameraCount int, test func(*testing.T, *harness)) {
@@ -74,13 +73,17 @@ func (h *harness) advanceTime(duration time.Duration) {
 	for range duration / tickInterval {
 		time.Sleep(tickInterval)
 		for _, heartbeat := range h.running {
-			heartbeat.Time = clock.FromStd(time.Now()).Add(-h.heartbeatDelay)
+			heartbeat.Time = clock.FromStd(time.Now())
 			h.monitor.recordHeartbeat(heartbeat)
 		}
 		h.monitor.checkNodes()
 		if len(h.monitor.changed) > 0 {
 			<-h.monitor.changed
 			h.reconcileNodes()
+		}
+		if len(h.monitor.checked) > 0 {
+			<-h.monitor.checked
+			h.runPlanner()
 		}
 		h.tickCount++
 		if h.tickCount%int(maintenanceInterval/tickInterval) == 0 {

@@ -15,7 +15,7 @@ const (
 	// maxBatchSize bounds the requests, and the changed objects, after which a batch is committed.
 	maxBatchSize  = 1024
 	commitTimeout = 10 * time.Second
-	// maintenanceInterval is the period of rebalancing, and scanInterval that of a pass over all cameras.
+	// maintenanceInterval is the period of runMaintenance, and scanInterval that of a pass over all cameras.
 	maintenanceInterval = time.Second
 	scanInterval        = 10 * time.Second
 )
@@ -51,14 +51,7 @@ func startLeader(ctx context.Context, s *server, replica *replica) *leader {
 		server: s, replica: replica, requests: make(chan *pendingRequest, maxBatchSize), stopped: ctx.Done(), cancel: cancel,
 		monitor: newMonitor(s.env.Config.Name, s.env.Config.Machine, s.env.Clock, s.env.Logger),
 	}
-	prober := &prober{monitor: l.monitor, replica: replica, client: s.env.Client}
-	l.group.Go(func() {
-		runPeriodically(ctx, tickInterval, func() {
-			for _, check := range l.monitor.checkNodes() {
-				l.group.Go(func() { prober.runCheck(ctx, check) })
-			}
-		})
-	})
+	l.group.Go(func() { runPeriodically(ctx, tickInterval, l.monitor.checkNodes) })
 	l.group.Go(func() {
 		runPeriodically(ctx, consensus.MaintenanceInterval, func() {
 			s.manager.Maintain(ctx, replica.listControlAddresses())
@@ -120,7 +113,11 @@ func (l *leader) runWriter(ctx context.Context) error {
 		case first := <-l.requests:
 			err = l.executeBatch(ctx, first)
 		case <-l.monitor.changed:
-			err = l.reconcileNodes(ctx)
+			l.controller.reconcileNodes()
+			err = l.commitVerdicts(ctx)
+		case <-l.monitor.checked:
+			l.controller.runPlanner()
+			err = l.commitVerdicts(ctx)
 		case <-ticker.C:
 			l.controller.runMaintenance()
 			if err = l.commitChanges(ctx); err == nil {
@@ -178,13 +175,15 @@ func (l *leader) executeBatch(ctx context.Context, first *pendingRequest) error 
 	return err
 }
 
-// reconcileNodes first proves that this leader still receives from a quorum. A leader that can send but
+// commitVerdicts first proves that this leader still receives from a quorum. A leader that can send but
 // not receive sees every node fail, and its successor would commit that proposal.
-func (l *leader) reconcileNodes(ctx context.Context) error {
+func (l *leader) commitVerdicts(ctx context.Context) error {
+	if len(l.controller.changedKeys) == 0 {
+		return nil
+	}
 	if err := l.confirmLeadership(ctx); err != nil {
 		return err
 	}
-	l.controller.reconcileNodes()
 	return l.commitChanges(ctx)
 }
 

@@ -8,10 +8,10 @@ import (
 )
 
 type metrics struct {
-	heartbeats, watchMessages, committedBytes prometheus.Counter
-	watches                                   prometheus.Gauge
-	commitSeconds                             prometheus.Histogram
-	cameraMoves, refusals                     *prometheus.CounterVec
+	heartbeats, watchMessages, committedBytes, trials prometheus.Counter
+	watches                                           prometheus.Gauge
+	commitSeconds                                     prometheus.Histogram
+	cameraMoves, refusals                             *prometheus.CounterVec
 	// Only the leader sets these.
 	cameras, reserved, limits, warnings *prometheus.GaugeVec
 }
@@ -39,6 +39,7 @@ func newMetrics(s *server) *metrics {
 		commitSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "commit_seconds", Help: "Duration of etcd write transactions.",
 		}),
+		trials:      newCounter("camera_trials_total", "Second sessions opened to test a move.").WithLabelValues(),
 		cameraMoves: newCounter("camera_moves_total", "Changes of a camera's owner.", "reason"),
 		refusals:    newCounter("admission_refusals_total", "Cameras that admission refused.", "resource"),
 		cameras:     newGauge("cameras", "Admitted cameras, by whether they have a running owner.", "state"),

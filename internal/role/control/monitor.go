@@ -10,15 +10,11 @@ import (
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/role/control/planner"
 )
 
-const (
-	// retryTimeout is how long heartbeats count although their replies are lost.
-	retryTimeout = 100 * time.Millisecond
-	// handoverDelay lets every node of a cluster-wide shutdown report it. Otherwise the last to report
-	// would get all cameras.
-	handoverDelay = 500 * time.Millisecond
-)
+// stablePeriod is how long record nodes must be healthy, and an epoch open, before nodesets are rebalanced.
+const stablePeriod = 10 * time.Second
 
 // nodeHealth is what the leader knows about a node from its heartbeats.
 type nodeHealth struct {
@@ -26,25 +22,24 @@ type nodeHealth struct {
 	machine      string
 	registration *cluster.Node // nil until this leader has heard from the node
 	incarnation  string
-	registeredAt time.Time
 	report       cluster.NodeReport
-	heardAt      time.Time
+	reportedAt   time.Time
+	// heardAt is the arrival of the latest echo: a heartbeat whose predecessor the node saw answered. A node that sends
+	// but does not receive cannot learn of its work, so its other heartbeats do not end its silence.
+	heardAt time.Time
+	// hasEchoed is false until the first echo, and again from a suspicion until the next.
+	hasEchoed bool
+	echoGap   time.Duration // the longest silence that an echo has ended since listCaptureReports
 	// timeoutStart is the earliest time from which its silence counts.
 	timeoutStart time.Time
 	// hasRestartedTimeout means that a stall of the leader has set timeoutStart since heardAt.
 	hasRestartedTimeout bool
-	// healthySince is the last time at which the node started, returned or had a problem.
-	healthySince       time.Time
-	isSuspected        bool
-	isHandingOver      bool // it has been stopping for handoverDelay
-	laggingReportCount int  // of consecutive heartbeats
-	retryingSince      time.Time
-	wallClockOffset    time.Duration
-	clockErrorBound    time.Duration
-	queueingDelay      time.Duration // of its heartbeats, smoothed
-
-	links        [len(links)]linkHealth
-	reachability reachabilityHealth
+	// healthySince is the last time at which the node started, returned or began to stop.
+	healthySince time.Time
+	// isSuspected is the planner's verdict for a capture node, and the monitor's own for any other.
+	isSuspected     bool
+	wallClockOffset time.Duration
+	clockErrorBound time.Duration
 }
 
 func (h *nodeHealth) isAlive() bool { return h.registration != nil && !h.isSuspected }
@@ -58,23 +53,21 @@ type monitor struct {
 	leaderName, leaderMachine string
 	clock                     *clock.Clock
 	logger                    *slog.Logger
-	// changed is signaled when the controller has something to store or cameras to move.
+	// changed is signaled when the controller has a registration or a suspicion to store.
 	changed chan struct{}
+	// checked is signaled after each check at which the reports are complete.
+	checked chan struct{}
 	// clockChosen is closed once the leader's clock is the cluster clock.
 	clockChosen chan struct{}
 
 	mutex         sync.Mutex
 	nodes         map[string]*nodeHealth
-	candidates    []cluster.Node  // capture nodes that take new cameras
+	successors    []string        // capture nodes that can take the cameras of one that stops
 	inactiveNodes map[string]bool // drained or leaving
 	samplingShare float64
 	checkedAt     time.Time
-	// lastCaptureReturn is when a capture node that was down last came back.
-	lastCaptureReturn clock.Time
 	// resumedAt is the time of the election, or the end of the leader's latest stall.
 	resumedAt time.Time
-	// allLateAt is the last time at which every capture machine was late.
-	allLateAt time.Time
 	// firstHeartbeatDue is the time from which the silence of a node that was never heard counts.
 	firstHeartbeatDue time.Time
 	timekeeping       timekeeping
@@ -85,7 +78,8 @@ type monitor struct {
 func newMonitor(leaderName, leaderMachine string, clusterClock *clock.Clock, logger *slog.Logger) *monitor {
 	m := &monitor{
 		leaderName: leaderName, leaderMachine: leaderMachine, clock: clusterClock, logger: logger,
-		changed: make(chan struct{}, 1), clockChosen: make(chan struct{}), nodes: map[string]*nodeHealth{},
+		changed: make(chan struct{}, 1), checked: make(chan struct{}, 1), clockChosen: make(chan struct{}),
+		nodes:         map[string]*nodeHealth{},
 		inactiveNodes: map[string]bool{},
 		checkedAt:     time.Now(), resumedAt: time.Now(),
 	}
@@ -133,10 +127,45 @@ func (m *monitor) listHealth() map[string]nodeHealth {
 	return copies
 }
 
-func (m *monitor) setCandidates(candidates []cluster.Node) {
+// listCaptureReports returns the planner's input as of the latest check, which has discounted any stall of the leader.
+func (m *monitor) listCaptureReports() (checkedAt time.Time, reports map[string]planner.Report) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.candidates = candidates
+	reports = map[string]planner.Report{}
+	for name, health := range m.nodes {
+		if health.role != cluster.RoleCapture {
+			continue
+		}
+		report := planner.Report{
+			NodeReport: health.report, ReceivedAt: health.reportedAt, Incarnation: health.incarnation,
+			Silence: health.getSilence(m.checkedAt), EchoGap: health.echoGap,
+		}
+		if health.hasEchoed {
+			report.EchoedAt = health.heardAt
+		}
+		reports[name], health.echoGap = report, 0
+	}
+	return m.checkedAt, reports
+}
+
+// setCaptureConditions adopts the planner's verdicts, and reports whether a node has died or returned.
+func (m *monitor) setCaptureConditions(getCondition func(name string) planner.NodeCondition) (isChanged bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.successors = m.successors[:0]
+	for name, health := range m.nodes {
+		if health.role != cluster.RoleCapture {
+			continue
+		}
+		condition := getCondition(name)
+		if condition.IsDead != health.isSuspected {
+			health.isSuspected, health.hasEchoed, isChanged = condition.IsDead, !condition.IsDead, true
+		}
+		if condition.TakesCameras {
+			m.successors = append(m.successors, name)
+		}
+	}
+	return isChanged
 }
 
 func (m *monitor) getSamplingShare() float64 {
@@ -164,13 +193,10 @@ func (m *monitor) recordHeartbeat(heartbeat *controlclient.Heartbeat) controlcli
 		return reply
 	}
 	m.recordProgress(health, heartbeat)
-	health.recordQueueingDelay(heartbeat, m.clock.Now())
 	reply.Time = m.recordClockSample(health, heartbeat)
 	if health.role == cluster.RoleCapture {
 		reply.SamplingShare = m.samplingShare
-		reply.HasSuccessor = slices.ContainsFunc(m.candidates, func(node cluster.Node) bool {
-			return node.Name != heartbeat.Name
-		})
+		reply.HasSuccessor = slices.ContainsFunc(m.successors, func(name string) bool { return name != heartbeat.Name })
 	}
 	reply.MeasureDisks = health.role == cluster.RoleRecord &&
 		time.Since(m.diskMeasurementStart) < diskMeasurementRequestPeriod
@@ -179,39 +205,21 @@ func (m *monitor) recordHeartbeat(heartbeat *controlclient.Heartbeat) controlcli
 
 func (m *monitor) recordProgress(health *nodeHealth, heartbeat *controlclient.Heartbeat) {
 	now := time.Now()
-	if !heartbeat.IsRetry {
-		health.retryingSince = time.Time{}
-	} else if health.retryingSince.IsZero() {
-		health.retryingSince = now
+	if health.report.Stopping != heartbeat.Report.Stopping {
+		health.healthySince = now
 	}
-	// A node that sends but does not receive cannot learn of its cameras, so it counts as silent.
-	if heartbeat.IsRetry && (health.isSuspected || now.Sub(health.retryingSince) > retryTimeout) {
+	health.report, health.reportedAt = heartbeat.Report, now
+	if heartbeat.IsRetry {
 		return
 	}
-	if health.isSuspected && health.role == cluster.RoleCapture {
-		m.lastCaptureReturn = m.clock.Now()
-	}
-	if health.isSuspected || health.report.Stopping != heartbeat.Report.Stopping {
-		health.isSuspected, health.isHandingOver, health.healthySince = false, false, now
+	if health.isSuspected && health.role != cluster.RoleCapture {
+		health.isSuspected, health.healthySince = false, now
 		concurrency.SendSignal(m.changed)
 	}
-	if report := heartbeat.Report.Capture; report != nil && len(report.OverdueStandbyCameras) > 0 &&
-		report.UnacknowledgedCount == 0 {
-		concurrency.SendSignal(m.changed)
+	if !m.hasStalled(now) {
+		health.echoGap = max(health.echoGap, health.getSilence(now))
 	}
-	health.report, health.heardAt, health.hasRestartedTimeout = heartbeat.Report, now, false
-	if !health.mayNeedRelief() {
-		health.laggingReportCount = 0
-	} else if health.laggingReportCount++; health.laggingReportCount >= minLaggingReportCount &&
-		health.laggingReportCount <= maxSignaledReportCount {
-		concurrency.SendSignal(m.changed)
-	}
-}
-
-func (m *monitor) getLastCaptureReturn() clock.Time {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.lastCaptureReturn
+	health.heardAt, health.hasEchoed, health.hasRestartedTimeout = now, true, false
 }
 
 func (m *monitor) registerNode(heartbeat *controlclient.Heartbeat) *nodeHealth {
@@ -221,7 +229,7 @@ func (m *monitor) registerNode(heartbeat *controlclient.Heartbeat) *nodeHealth {
 		health = &nodeHealth{
 			incarnation: heartbeat.Incarnation, heardAt: now, healthySince: now, isSuspected: health != nil &&
 				health.isSuspected,
-			registeredAt: now, timeoutStart: m.getGracePeriodEnd(),
+			timeoutStart: m.getGracePeriodEnd(),
 		}
 		m.nodes[heartbeat.Name] = health
 	}
@@ -232,8 +240,8 @@ func (m *monitor) registerNode(heartbeat *controlclient.Heartbeat) *nodeHealth {
 	return health
 }
 
-// checkNodes runs once per tickInterval, and returns the reachability checks that are due.
-func (m *monitor) checkNodes() []reachabilityCheck {
+// checkNodes runs once per tickInterval.
+func (m *monitor) checkNodes() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now := time.Now()
@@ -243,28 +251,11 @@ func (m *monitor) checkNodes() []reachabilityCheck {
 	m.checkedAt = now
 	m.suspectSilentNodes(now)
 	m.steerClock(now)
-
-	var captures []*nodeHealth
-	for _, health := range m.nodes {
-		if !health.isAlive() {
-			continue
-		}
-		if health.report.Stopping && !health.isHandingOver && now.Sub(health.healthySince) >= handoverDelay {
-			health.isHandingOver = true
-			concurrency.SendSignal(m.changed)
-		}
-		if health.report.Capture != nil && !health.report.Stopping {
-			captures = append(captures, health)
-		}
-	}
 	if now.Before(m.getGracePeriodEnd()) {
-		return nil // The reports are incomplete.
+		return // The reports are incomplete.
 	}
 	m.samplingShare = m.computeSamplingShare()
-	for index := range links {
-		m.checkLink(now, captures, index)
-	}
-	return scheduleReachabilityChecks(now, captures)
+	concurrency.SendSignal(m.checked)
 }
 
 func (m *monitor) computeSamplingShare() float64 {

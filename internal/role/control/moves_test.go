@@ -49,7 +49,8 @@ func (l *heartbeatLog) hasGap(start, end time.Time) bool {
 	return false
 }
 
-// moveChecker fails a test when a camera changes, unless a gap in a capture node's heartbeats explains it.
+// moveChecker fails a test when a camera changes other than by a trial, unless a gap in a capture node's
+// heartbeats explains it.
 type moveChecker struct {
 	*testCluster
 	logs    map[string]*heartbeatLog // by capture node
@@ -95,6 +96,7 @@ func (m *moveChecker) checkCameras() {
 			m.t.Logf("a heartbeat gap explains the move of %s from %s to %s", actual.ID, expected.Owner, actual.Owner)
 			expected.Owner, expected.Revision = actual.Owner, actual.Revision
 		}
+		expected.Candidate, expected.Revision, expected.LastMove = actual.Candidate, actual.Revision, actual.LastMove
 		assert.Equal(m.t, expected, actual)
 		m.cameras[index] = actual
 	}

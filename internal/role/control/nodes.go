@@ -7,7 +7,7 @@ import (
 	"github.com/faircam/faircam/internal/role/control/placement"
 )
 
-// reconcileNodes stores the registrations and failures that the monitor has seen, and moves cameras.
+// reconcileNodes stores the registrations and failures that the monitor has seen.
 func (c *controller) reconcileNodes() {
 	for name, health := range c.monitor.listHealth() {
 		stored, exists := c.nodes[name]
@@ -31,9 +31,6 @@ func (c *controller) reconcileNodes() {
 			c.storeNode(node)
 		}
 	}
-	captures := c.classifyCaptureNodes()
-	c.assignOwners(captures)
-	c.relieveLaggingNodes(captures)
 }
 
 // updateSettings applies the longest retention of any control node, so that a wrong flag on one of them
@@ -79,7 +76,6 @@ func (c *controller) setNodeState(request *controlclient.NodeStateRequest) *cont
 		node.State = request.State
 		c.storeNode(node)
 		c.monitor.expectNodes(c.nodes)
-		c.assignOwners(c.classifyCaptureNodes())
 	}
 	return err
 }

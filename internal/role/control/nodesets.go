@@ -7,6 +7,7 @@ import (
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/role/control/placement"
+	"github.com/faircam/faircam/internal/role/control/planner"
 )
 
 const (
@@ -106,4 +107,10 @@ func (c *controller) markOutdated(cameraID string, epochNumber uint32) {
 		c.storeCamera(camera)
 		c.hasPendingWork = true
 	}
+}
+
+// isSettled reports whether a camera may get a new epoch only for the sake of balance.
+func (c *controller) isSettled(camera *cluster.Camera) bool {
+	epoch, _ := camera.GetLatestEpoch()
+	return planner.MayRebalance(camera) && c.clock.Now().Sub(epoch.OpenedAt) >= stablePeriod
 }

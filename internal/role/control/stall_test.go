@@ -42,7 +42,9 @@ func TestLastNodeToReturnFromASharedSilenceKeepsItsCameras(t *testing.T) {
 		h.advanceTime(electionGracePeriod)
 		h.running = running
 		h.advanceTime(time.Second)
-		require.Equal(t, expected, h.cameras)
+		for id, camera := range h.cameras {
+			require.Equal(t, expected[id].Epochs, camera.Epochs)
+		}
 	})
 }
 

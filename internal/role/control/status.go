@@ -33,7 +33,7 @@ func (c *controller) buildStatus() *controlclient.Status {
 	for _, node := range c.listNodes() {
 		health := c.monitor.getHealth(node.Name)
 		c.addNodeStatus(status, node, &health)
-		addNodeWarnings(status, node, &health)
+		c.addNodeWarnings(status, node, &health)
 		if node.Role == cluster.RoleControl && !isLeaving(node) && node.Settings != status.Settings {
 			status.addWarning("settings_mismatch", node.Name,
 				"%s has --retention %s and the cluster uses %s: set the same value on every control node", node.Name,
@@ -79,7 +79,7 @@ func (c *controller) addNodeStatus(status *statusBuilder, node cluster.Node, hea
 	status.Nodes = append(status.Nodes, entry)
 }
 
-func addNodeWarnings(status *statusBuilder, node cluster.Node, health *nodeHealth) {
+func (c *controller) addNodeWarnings(status *statusBuilder, node cluster.Node, health *nodeHealth) {
 	name := node.Name
 	if node.State == cluster.NodeRemoved {
 		if health.isAlive() {
@@ -100,18 +100,8 @@ func addNodeWarnings(status *statusBuilder, node cluster.Node, health *nodeHealt
 			"the wall clock of %s differs from the cluster clock by %s: check NTP on machine %s", name,
 			health.wallClockOffset.Round(time.Second), node.Machine)
 	}
-	for index, link := range links {
-		if state := health.links[index]; state.isIsolated {
-			status.addWarning("capture_isolated", name,
-				"%s gets no cameras because it was cut off from the %s nodes: check its network", name, link.role)
-		} else if state.isStalled {
-			status.addWarning(link.warningCode, name, "%s gets no replies from the %s nodes: check them and the network", name,
-				link.role)
-		}
-	}
-	if evidence := health.reachability.evidence; evidence != nil {
-		status.addWarning("capture_isolated", name,
-			"%s gets no cameras because it cannot reach cameras that other nodes can: check its network", name)
+	if node.Role == cluster.RoleCapture {
+		c.addCaptureWarnings(status, name, &health.report)
 	}
 	if report := health.report.Record; report != nil {
 		for _, alarm := range report.Alarms {

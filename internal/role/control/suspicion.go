@@ -17,17 +17,10 @@ const (
 	coldStartGracePeriod = 4 * time.Second
 	// stallThreshold is the time between two checks that means the leader itself was not running.
 	stallThreshold = 500 * time.Millisecond
-	// massFailureTimeout applies when many capture machines are silent at once. The likely causes are a
-	// cold start and the leader's own network, and moving cameras helps with neither.
-	massFailureTimeout = 5 * time.Second
 )
 
 func (h *nodeHealth) getSilence(now time.Time) time.Duration {
 	return min(now.Sub(h.heardAt), now.Sub(h.timeoutStart))
-}
-
-func (h *nodeHealth) getFailureTimeout() time.Duration {
-	return missedHeartbeatLimit * controlclient.GetHeartbeatInterval(h.role)
 }
 
 func (m *monitor) getGracePeriodEnd() time.Time { return m.resumedAt.Add(electionGracePeriod) }
@@ -50,38 +43,16 @@ func (m *monitor) discountStall(now time.Time) {
 	m.timekeeping.postponeChoice(m.checkedAt, now)
 }
 
+// suspectSilentNodes leaves capture nodes to the planner, which compares their silence with that of their peers.
 func (m *monitor) suspectSilentNodes(now time.Time) {
 	if now.Before(m.getGracePeriodEnd()) {
 		return
 	}
-	hasSharedFault := m.detectMassFailure(now) || m.isOverloaded()
 	for _, health := range m.nodes {
-		timeout := health.getFailureTimeout()
-		if hasSharedFault && health.role == cluster.RoleCapture {
-			timeout = massFailureTimeout
-		}
-		if !health.isSuspected && health.getSilence(now) >= timeout {
+		if health.role != cluster.RoleCapture && !health.isSuspected &&
+			health.getSilence(now) >= missedHeartbeatLimit*controlclient.GetHeartbeatInterval(health.role) {
 			health.isSuspected = true
 			concurrency.SendSignal(m.changed)
 		}
 	}
-}
-
-// detectMassFailure reports whether several capture machines, and more than a tenth of them, are late.
-// If all were late, the failure lasts for another electionGracePeriod, because they return one by one.
-func (m *monitor) detectMassFailure(now time.Time) bool {
-	machines, lateMachines := map[string]bool{}, map[string]bool{}
-	for _, health := range m.nodes {
-		if health.role == cluster.RoleCapture && !health.isSuspected {
-			machines[health.machine] = true
-			if !health.retryingSince.IsZero() || health.getSilence(now) > health.getFailureTimeout()/2 {
-				lateMachines[health.machine] = true
-			}
-		}
-	}
-	isMassFailure := len(lateMachines) > max(1, len(machines)/10)
-	if isMassFailure && len(lateMachines) == len(machines) {
-		m.allLateAt = now
-	}
-	return isMassFailure || now.Sub(m.allLateAt) <= electionGracePeriod
 }

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"math"
 
 	"github.com/faircam/faircam/internal/cluster"
@@ -57,27 +56,25 @@ func (c counter[Key]) add(key Key, amount int64) {
 	}
 }
 
-// ownerKey qualifies a site or a node by a capture node.
+// ownerKey qualifies a record node by a capture node.
 type ownerKey struct{ owner, name string }
 
 // Load is the sum of the cameras' demand, in total and by node.
 type Load struct {
 	Total Demand
 
-	owned         map[string]Demand
-	siteCounts    counter[ownerKey]
-	standbyCounts counter[ownerKey]
-	cameraCounts  counter[string]
-	epochCounts   counter[string]
-	recordBytes   counter[string]   // per second, as one of the first CopyCount members of a nodeset
-	pairBytes     counter[ownerKey] // the same by writer
-	spareBytes    counter[ownerKey] // as a later member
+	owned        map[string]Demand
+	cameraCounts counter[string]
+	epochCounts  counter[string]
+	recordBytes  counter[string]   // per second, as one of the first CopyCount members of a nodeset
+	pairBytes    counter[ownerKey] // the same by writer
+	spareBytes   counter[ownerKey] // as a later member
 }
 
 // NewLoad returns the load of no cameras.
 func NewLoad() *Load {
 	return &Load{
-		owned: map[string]Demand{}, siteCounts: counter[ownerKey]{}, standbyCounts: counter[ownerKey]{},
+		owned:        map[string]Demand{},
 		cameraCounts: counter[string]{}, epochCounts: counter[string]{}, recordBytes: counter[string]{},
 		pairBytes: counter[ownerKey]{}, spareBytes: counter[ownerKey]{},
 	}
@@ -124,11 +121,6 @@ func (l *Load) addCamera(camera *cluster.Camera, sign int64) {
 	demand := GetDemand(&camera.Spec)
 	l.Total = l.Total.Add(demand, sign)
 	l.owned[camera.Owner] = l.owned[camera.Owner].Add(demand, sign)
-	l.siteCounts.add(ownerKey{camera.Owner, camera.Spec.Site}, sign)
-	if standby := cmp.Or(camera.Candidate, camera.Standby); standby != "" {
-		l.standbyCounts.add(ownerKey{camera.Owner, standby}, sign)
-		l.standbyCounts.add(ownerKey{name: standby}, sign)
-	}
 	l.addRecordLoad(camera, sign)
 }
 

@@ -21,8 +21,8 @@ type rank int
 
 const (
 	rankHealthy rank = iota
-	// rankUnproven is a node that keeps restarting, is being refilled after an evacuation, or would exceed the
-	// utilization that admission reserves.
+	// rankUnproven is a node that has recently lost a trial or its heartbeats, keeps restarting, is being refilled,
+	// or would exceed the utilization that admission reserves.
 	rankUnproven
 	// rankImpaired is a node that is failing or has recently been evacuated.
 	rankImpaired
@@ -39,7 +39,8 @@ func (n *node) computeRank(now time.Time) rank {
 	// A takeover must fence all but one member of a nodeset, so one unreachable record node is no obstacle.
 	case n.isFailing || n.lacksDetector || n.report.UnreachableRecordCount > 1 || n.isLimited && n.backoff.isActive(now):
 		return rankImpaired
-	case n.isLimited || n.backoff.isRepeated(now):
+	// A single restart, as in a rolling upgrade, says nothing against the new process.
+	case n.isLimited || n.backoff.isRepeated(now) || n.backoff.isActive(now) && n.report.Uptime > n.backoff.delay:
 		return rankUnproven
 	default:
 		return rankHealthy

@@ -60,6 +60,8 @@ type NodeCondition struct {
 	IsDead bool
 	// IsImpaired is true while the node is failing, and until its refill begins.
 	IsImpaired bool
+	// IsFlapping is true while the refill is delayed after three or more failures.
+	IsFlapping bool
 	// RefillTime is the time before which rebalancing gives the node no camera, or zero.
 	RefillTime time.Time
 	// TakesCameras is true if the node can replace one that is drained.
@@ -75,6 +77,7 @@ func (s *State) GetCondition(name string) NodeCondition {
 	condition := NodeCondition{IsDead: n.isDead, IsImpaired: n.isFailing, TakesCameras: n.rank <= drainSearch.maxRank}
 	if n.backoff.isActive(s.now) {
 		condition.RefillTime, condition.IsImpaired = n.backoff.until, n.isFailing || n.isLimited
+		condition.IsFlapping = n.backoff.delay > 2*nodeBackoffRange.initial
 	}
 	return condition
 }

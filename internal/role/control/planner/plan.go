@@ -28,7 +28,8 @@ type Report struct {
 	// Uptime is the age of the node's process.
 	Uptime time.Duration
 	// EchoedAt is the arrival of the latest heartbeat that confirmed the reply to its predecessor. Silence is the time
-	// since then, without the time in which the leader itself was not listening, and EchoGap the Silence that it ended.
+	// since then, without the time in which the leader itself was not listening, and EchoGap the longest Silence
+	// that an echo has ended since the previous Plan.
 	EchoedAt         time.Time
 	Silence, EchoGap time.Duration
 	// UnreachableRecordCount is the number of record nodes that are up and do not answer the node.

@@ -37,7 +37,8 @@ func (s *State) assignStandby(c *camera) {
 	}
 }
 
-// replaceImpairedStandby keeps a standby that is leaving, late or in the owner's failure domain until another has video.
+// replaceImpairedStandby keeps a standby that is leaving, late or in the owner's failure domain until
+// another has video.
 func (s *State) replaceImpairedStandby(c *camera) {
 	session := c.standby.sessions[c]
 	isLate := isReceiveLate(session) && !session.IsRefused && !isReceiveLate(c.owner.sessions[c]) &&

@@ -64,8 +64,7 @@ type camera struct {
 	isCritical bool
 	// hasSoleWriter is true once the owner has opened an epoch and sealed those of other nodes.
 	hasSoleWriter bool
-	// mayRebalance is false for a camera that changes its epoch, or has too many.
-	mayRebalance bool
+	mayRebalance  bool
 	// isAtFault is true from a trial in which the candidate could not receive the camera either, until the owner can.
 	// The camera's lateness then says nothing about its owner or its site.
 	isAtFault                  bool
@@ -150,12 +149,12 @@ func (s *State) indexCamera(c *camera, stored *cluster.Camera, running *trial) {
 			name: stored.Spec.Site, cameraCounts: map[*node]int{}, lateBitrates: map[*node]int64{},
 		}
 	}
-	c.demand, c.weight, c.site = placement.GetDemand(&stored.Spec), stored.Spec.Priority.Weight(), s.sites[stored.Spec.Site]
+	c.demand, c.weight, c.site = placement.GetDemand(&stored.Spec), stored.Spec.Priority.Weight(),
+		s.sites[stored.Spec.Site]
 	latest, _ := stored.GetLatestEpoch()
 	_, hasPredecessor := stored.FindPredecessor(stored.Owner)
 	c.hasSoleWriter = len(stored.Epochs) == 0 || latest.Owner == stored.Owner && !hasPredecessor
-	c.mayRebalance = c.hasSoleWriter && len(stored.Epochs) > 0 && len(stored.Epochs) < maxBalancedEpochCount &&
-		latest.Seal == nil && !latest.Outdated
+	c.mayRebalance = c.hasSoleWriter && MayRebalance(stored)
 	if c.isCritical && !c.isListedAsCritical {
 		c.isListedAsCritical, s.criticalCameras = true, append(s.criticalCameras, c)
 	}
@@ -174,6 +173,13 @@ func (s *State) indexCamera(c *camera, stored *cluster.Camera, running *trial) {
 	case stored.Candidate != "": // An earlier leader started it.
 		s.setTrial(c, &trial{node: s.getNode(stored.Candidate), replacesStandby: c.standby != nil})
 	}
+}
+
+// MayRebalance is false for a camera that is changing its epoch, or has too many to get another only for balance.
+func MayRebalance(camera *cluster.Camera) bool {
+	latest, exists := camera.GetLatestEpoch()
+	return exists && len(camera.Epochs) < maxBalancedEpochCount && latest.Owner == camera.Owner && latest.Seal == nil &&
+		!latest.Outdated
 }
 
 func (s *State) setOwner(c *camera, owner *node) {
