@@ -58,6 +58,7 @@ type Client struct {
 
 	registration atomic.Pointer[cluster.Node]
 	lastReply    atomic.Pointer[receivedReply]
+	generation   atomic.Pointer[cluster.ControlGeneration]
 	cancelWatch  atomic.Pointer[context.CancelFunc]
 
 	cancel context.CancelFunc
@@ -76,6 +77,7 @@ func Connect(ctx context.Context, env *node.Env, options Options) (*Client, erro
 	c.SetCapacity(options.Capacity)
 	c.serveProbes()
 	RegisterClockFault(env)
+	c.loadGeneration()
 	persistedWallOffset := c.loadView()
 	persistedRevision := c.GetRevision()
 

@@ -107,6 +107,7 @@ func (s *heartbeatSender) getRetryDelay() time.Duration {
 
 func (s *heartbeatSender) sendHeartbeat(ctx context.Context, isRetry bool) error {
 	heartbeat := Heartbeat{
+		Generation:  s.getGeneration(),
 		Incarnation: s.env.Incarnation, IsRetry: isRetry, Synchronized: s.env.Clock.IsSynchronized(),
 		WallClockOffset: s.env.Clock.GetWallOffset(), ClockErrorBound: s.env.Clock.ErrorBound(),
 	}
@@ -123,6 +124,7 @@ func (s *heartbeatSender) sendHeartbeat(ctx context.Context, isRetry bool) error
 	if result.err != nil {
 		return result.err
 	}
+	s.adoptGeneration(result.Generation)
 	s.router.selectAddress(result.address)
 	if result.NeedsRegistration {
 		return nil

@@ -50,6 +50,8 @@ type Request struct {
 	Caller     string       `cbor:"Caller,omitempty"`
 	CallerRole cluster.Role `cbor:"CallerRole,omitempty"`
 	Forwarded  bool         `cbor:"Forwarded,omitempty"` // a follower relayed it
+	// Generation is the highest that the sender has seen.
+	Generation cluster.ControlGeneration `cbor:"Generation,omitzero"`
 
 	FetchCameras   *FetchCamerasRequest `cbor:"FetchCameras,omitempty"`
 	FetchNodes     bool                 `cbor:"FetchNodes,omitempty"`
@@ -157,9 +159,11 @@ type RecoverRequest struct {
 
 // Heartbeat registers a node and reports its progress.
 type Heartbeat struct {
-	Name        string `cbor:"Name,omitempty"` // set by the receiver, from the certificate
-	Incarnation string `cbor:"Incarnation"`
-	Forwarded   bool   `cbor:"Forwarded,omitempty"`
+	// Generation is the highest that the sender has seen.
+	Generation  cluster.ControlGeneration `cbor:"Generation,omitzero"`
+	Name        string                    `cbor:"Name,omitempty"` // set by the receiver, from the certificate
+	Incarnation string                    `cbor:"Incarnation"`
+	Forwarded   bool                      `cbor:"Forwarded,omitempty"`
 	// IsRetry means that the node got no reply to its previous heartbeat.
 	IsRetry bool `cbor:"IsRetry,omitempty"`
 	// Registration is set unless the previous reply confirmed it.
@@ -174,10 +178,12 @@ type Heartbeat struct {
 
 // HeartbeatReply is the leader's answer to a Heartbeat.
 type HeartbeatReply struct {
-	Err               *Error `cbor:"Err,omitempty"`
-	NeedsRegistration bool   `cbor:"NeedsRegistration,omitempty"`
-	LeaderAddress     string `cbor:"LeaderAddress,omitempty"` // set when a follower relayed the heartbeat
-	IsLeader          bool   `cbor:"IsLeader,omitempty"`      // the caller is the leader, whose clock is the reference
+	// Generation is the highest that the sender has seen.
+	Generation        cluster.ControlGeneration `cbor:"Generation,omitzero"`
+	Err               *Error                    `cbor:"Err,omitempty"`
+	NeedsRegistration bool                      `cbor:"NeedsRegistration,omitempty"`
+	LeaderAddress     string                    `cbor:"LeaderAddress,omitempty"` // set when a follower relayed the heartbeat
+	IsLeader          bool                      `cbor:"IsLeader,omitempty"`      // the caller is the leader, whose clock is the reference
 	// Time is the cluster clock, or zero while a cold cluster has not chosen it.
 	Time          clock.Time `cbor:"Time"`
 	SamplingShare float64    `cbor:"SamplingShare,omitempty"`
@@ -188,6 +194,8 @@ type HeartbeatReply struct {
 
 // WatchRequest subscribes to the part of the control state that a node needs.
 type WatchRequest struct {
+	// Generation is the highest that the sender has seen.
+	Generation cluster.ControlGeneration `cbor:"Generation,omitzero"`
 	// Revision is that of the caller's view. Cameras that have not changed since are sent by ID only.
 	Revision int64 `cbor:"Revision"`
 }

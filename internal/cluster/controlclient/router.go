@@ -116,6 +116,7 @@ func (c *Client) callOnce(ctx context.Context, request Request) (Response, error
 		return Response{}, err
 	}
 	defer c.router.callSlots.Release(1)
+	request.Generation = c.getGeneration()
 	return ExecuteMethod.Call(ctx, c.env.Client, current.address, request)
 }
 

@@ -139,6 +139,8 @@ func (s *server) followElections(ctx context.Context, replica *replica) error {
 		select {
 		case <-leaderChanged:
 		case <-ticker.C:
+		case <-member.Superseded():
+			return consensus.ErrSuperseded
 		case <-member.Stopped():
 			return errors.New("etcd stopped")
 		case <-ctx.Done():

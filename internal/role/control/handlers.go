@@ -19,6 +19,9 @@ func (s *server) getLeaderAddress() string {
 }
 
 func (s *server) handleRequest(ctx context.Context, request controlclient.Request) (controlclient.Response, error) {
+	if err := s.manager.ObserveGeneration(request.Generation); err != nil {
+		return controlclient.Response{Err: controlclient.ErrUnavailable.WithMessage("%v", err)}, nil
+	}
 	if peer := rpc.GetPeer(ctx); !request.Forwarded || peer.Role != cluster.RoleControl {
 		request.Caller, request.CallerRole = peer.Name, peer.Role
 	}
@@ -46,6 +49,10 @@ func (s *server) handleRequest(ctx context.Context, request controlclient.Reques
 
 func (s *server) handleHeartbeat(ctx context.Context, heartbeat controlclient.Heartbeat) (controlclient.HeartbeatReply,
 	error) {
+	generation := s.manager.GetGeneration()
+	if err := s.manager.ObserveGeneration(heartbeat.Generation); err != nil {
+		return controlclient.HeartbeatReply{Err: controlclient.ErrUnavailable.WithMessage("%v", err)}, nil
+	}
 	if peer := rpc.GetPeer(ctx); !heartbeat.Forwarded || peer.Role != cluster.RoleControl {
 		heartbeat.Name = peer.Name
 		if heartbeat.Registration != nil {
@@ -54,7 +61,9 @@ func (s *server) handleHeartbeat(ctx context.Context, heartbeat controlclient.He
 	}
 	if leader := s.leader.Load(); leader != nil {
 		s.metrics.heartbeats.Inc()
-		return leader.monitor.recordHeartbeat(&heartbeat), nil
+		reply := leader.monitor.recordHeartbeat(&heartbeat)
+		reply.Generation = generation
+		return reply, nil
 	}
 	address := s.getLeaderAddress()
 	if heartbeat.Forwarded || address == "" {
@@ -69,7 +78,7 @@ func (s *server) handleHeartbeat(ctx context.Context, heartbeat controlclient.He
 func (s *server) handleWatch(ctx context.Context, request controlclient.WatchRequest,
 	send func(controlclient.ViewUpdate) error) error {
 	replica := s.replica.Load()
-	if replica == nil {
+	if replica == nil || s.manager.ObserveGeneration(request.Generation) != nil {
 		return controlclient.ErrUnavailable
 	}
 	s.metrics.watches.Inc()

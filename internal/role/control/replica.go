@@ -50,12 +50,6 @@ func (r *replica) getNode(name string) cluster.Node {
 	return r.state.nodes[name]
 }
 
-func (r *replica) getCamera(id string) *cluster.Camera {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	return r.state.cameras[id]
-}
-
 func (r *replica) listControlAddresses() (addresses []string) {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()

@@ -39,6 +39,7 @@ func TestMemberDoesNotTrustItsLogWhileAPeerMayBeSlow(t *testing.T) {
 			manager := &Manager{
 				env: network.NewEnv(t, "starting", cluster.RoleControl), config: Config{DiscoveryTimeout: time.Second},
 			}
+			manager.generation.Store(&cluster.ControlGeneration{})
 			manager.addPeerAddresses(test.peers)
 			facts := manager.collectFacts(t.Context(), time.Now().Add(-test.elapsed))
 			facts.hasLog = true

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +15,8 @@ import (
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 )
@@ -39,6 +43,9 @@ type peerState struct {
 	VoterCount int `cbor:"VoterCount"`
 	// HasPeerFlags means that the node's --control names another node.
 	HasPeerFlags bool `cbor:"HasPeerFlags"`
+	// Generation is the highest that the node has seen. The other fields are zero while its log is from an earlier one.
+	Generation   cluster.ControlGeneration `cbor:"Generation,omitzero"`
+	AppliedIndex uint64                    `cbor:"AppliedIndex,omitempty"`
 }
 
 // Manager starts this node's etcd member safely, and lets other control nodes join.
@@ -50,6 +57,9 @@ type Manager struct {
 	member         atomic.Pointer[Member]
 	peerAddresses  sync.Map // RPC addresses of the other control nodes, as keys
 	joinMutex      sync.Mutex
+
+	generation      atomic.Pointer[cluster.ControlGeneration]
+	generationMutex sync.Mutex // serializes the writes of generation
 
 	// Only Maintain uses these.
 	hasPeerFlags  map[string]bool // by RPC address
@@ -64,7 +74,24 @@ func NewManager(env *node.Env, config Config, mayJoin func(name string) bool) (*
 		return nil, err
 	}
 	m := &Manager{env: env, config: config, initialMembers: initialMembers, mayJoin: mayJoin}
+	if env.Credentials.Authority == nil {
+		return nil, errors.New("--credentials are not those of a control node")
+	}
+	generation, err := controlclient.ReadGeneration(filepath.Join(env.Config.DataDir, knownGenerationFile))
+	if err != nil {
+		return nil, err
+	}
+	m.generation.Store(&generation)
+	// etcd's peer transport has no option to ignore HTTPS_PROXY, and a control node makes no other HTTP request.
+	if err := os.Setenv("NO_PROXY", "*"); err != nil {
+		return nil, err
+	}
 	m.addPeerAddresses(env.Config.Control)
+	controlclient.RecoverQuorumMethod.Handle(env.Server, rpc.FromControl, m.recoverQuorum)
+	announceMethod.Handle(env.Server, rpc.FromControl,
+		func(_ context.Context, generation cluster.ControlGeneration) (rpc.Empty, error) {
+			return rpc.Empty{}, m.ObserveGeneration(generation)
+		})
 	exchangeStateMethod.Handle(env.Server, rpc.FromControl, m.exchangeState)
 	joinMethod.Handle(env.Server, rpc.FromControl, m.addLearner)
 	return m, nil
@@ -91,12 +118,17 @@ func (m *Manager) addPeerAddresses(addresses []string) {
 
 func (m *Manager) exchangeState(_ context.Context, addresses []string) (peerState, error) {
 	m.addPeerAddresses(addresses)
-	state := peerState{Name: m.env.Config.Name, HasPeerFlags: hasPeerFlags(m.env)}
+	return m.getPeerState(), nil
+}
+
+func (m *Manager) getPeerState() peerState {
+	state := peerState{Name: m.env.Config.Name, HasPeerFlags: hasPeerFlags(m.env), Generation: m.GetGeneration()}
 	member := m.member.Load()
-	if member == nil {
-		state.IsFresh = !m.hasLog()
-		return state, nil
+	if member == nil || member.generation < state.Generation.Number {
+		state.IsFresh = !m.hasLog() && state.Generation.Number == 0
+		return state
 	}
+	state.AppliedIndex = member.server.AppliedIndex()
 	// With pre-vote, the term leaves 1 only when a quorum is present.
 	state.IsVoting, state.IsLeader = member.isVoting(), member.IsLeader()
 	state.IsFresh = state.IsVoting && member.server.Term() <= 1
@@ -105,7 +137,7 @@ func (m *Manager) exchangeState(_ context.Context, addresses []string) (peerStat
 			state.VoterCount++
 		}
 	}
-	return state, nil
+	return state
 }
 
 // addLearner replaces the caller's membership, if any, with a learner that has a new member ID. No vote
@@ -113,7 +145,7 @@ func (m *Manager) exchangeState(_ context.Context, addresses []string) (peerStat
 func (m *Manager) addLearner(ctx context.Context, peerAddress string) (map[string]string, error) {
 	caller, member := rpc.GetPeer(ctx), m.member.Load()
 	switch {
-	case member == nil:
+	case member == nil || member.generation < m.GetGeneration().Number:
 		return nil, errors.New("etcd is not running on this node")
 	case caller.Name == m.env.Config.Name:
 		return nil, fmt.Errorf("control node %q is already running: choose another --name", caller.Name)
@@ -163,38 +195,51 @@ func (m *Manager) Maintain(ctx context.Context, controlAddresses []string) {
 	addresses := slices.DeleteFunc(slices.Clone(controlAddresses), func(address string) bool {
 		return m.hasPeerFlags[address]
 	})
+	m.announceGeneration(ctx, addresses)
 	states, _ := m.queryPeers(ctx, addresses)
 	for address, state := range states {
 		m.hasPeerFlags[address] = state.HasPeerFlags
 	}
 }
 
-// queryPeers returns the state of each other control node that answers, by RPC address, and the errors
-// of the rest.
+// queryPeers returns the state of each other control node that answers, by RPC address, and the errors of the rest. It
+// adopts their generations. A node of an earlier generation counts as one that is starting.
 func (m *Manager) queryPeers(ctx context.Context, addresses []string) (states map[string]peerState, failures []error) {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
 	knownAddresses := append(m.listPeerAddresses(), m.env.Config.Advertise)
 	var mutex sync.Mutex
-	var group sync.WaitGroup
 	states, names := map[string]peerState{}, map[string]bool{m.env.Config.Name: true}
-	for _, address := range addresses {
-		if address == m.env.Config.Advertise {
-			continue
+	callPeers(ctx, slices.DeleteFunc(slices.Clone(addresses), m.isOwnAddress), func(ctx context.Context, address string) {
+		state, err := exchangeStateMethod.Call(ctx, m.env.Client, address, knownAddresses)
+		if err == nil && state.Generation.Number > m.GetGeneration().Number {
+			err = m.ObserveGeneration(state.Generation)
 		}
-		group.Go(func() {
-			state, err := exchangeStateMethod.Call(ctx, m.env.Client, address, knownAddresses)
-			mutex.Lock()
-			defer mutex.Unlock()
-			if err != nil {
-				failures = append(failures, err)
-			} else if !names[state.Name] {
-				states[address], names[state.Name] = state, true
-			}
-		})
+		mutex.Lock()
+		defer mutex.Unlock()
+		if err != nil {
+			failures = append(failures, err)
+		} else if !names[state.Name] {
+			states[address], names[state.Name] = state, true
+		}
+	})
+	for address, state := range states {
+		if state.Generation.Number < m.GetGeneration().Number {
+			states[address] = peerState{Name: state.Name}
+		}
+	}
+	return states, failures
+}
+
+func (m *Manager) isOwnAddress(address string) bool { return address == m.env.Config.Advertise }
+
+// callPeers runs call for all addresses at once, and returns when all have finished or queryTimeout has passed.
+func callPeers(ctx context.Context, addresses []string, call func(ctx context.Context, address string)) {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	for _, address := range addresses {
+		group.Go(func() { call(ctx, address) })
 	}
 	group.Wait()
-	return states, failures
 }
 
 // Stop stops the member, if it is running.

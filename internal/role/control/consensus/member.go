@@ -41,20 +41,34 @@ type Member struct {
 	server *etcdserver.EtcdServer
 	// cutPeers maps the members that the partition fault has cut off to their names.
 	cutPeers map[types.ID]string
+
+	generation int64 // of its log
+	superseded <-chan struct{}
+	supersede  func()
+}
+
+// memberOptions says how a member starts.
+type memberOptions struct {
+	// peers maps member names to peer addresses. It and clusterState matter only without a log.
+	peers        map[string]string
+	clusterState string
+	generation   int64
+	// removesOtherMembers makes this member the only voter of the cluster in its log.
+	removesOtherMembers bool
 }
 
 // etcd preallocates two log files of 64 MB each by default, which would exceed a small disk quota.
 func init() { wal.SegmentSizeBytes = 2 << 20 }
 
-// startMember starts etcd. peers maps member names to peer addresses, and matters only without a log.
-func startMember(env *node.Env, config Config, peers map[string]string, clusterState string) (*Member, error) {
+func startMember(env *node.Env, config Config, start memberOptions) (*Member, error) {
 	var initialCluster []string
-	for name, address := range peers {
+	for name, address := range start.peers {
 		initialCluster = append(initialCluster, name+"=https://"+address)
 	}
 	options := embed.NewConfig()
 	options.Name, options.Dir = env.Config.Name, getDataDirectory(env)
-	options.InitialCluster, options.ClusterState = strings.Join(initialCluster, ","), clusterState
+	options.InitialCluster, options.ClusterState = strings.Join(initialCluster, ","), start.clusterState
+	options.ForceNewCluster = start.removesOtherMembers
 	options.ListenPeerUrls = []url.URL{{Scheme: "https", Host: config.PeerListen}}
 	options.AdvertisePeerUrls = []url.URL{{Scheme: "https", Host: config.PeerAdvertise}}
 	options.ListenClientUrls, options.AdvertiseClientUrls = nil, nil
@@ -78,7 +92,11 @@ func startMember(env *node.Env, config Config, peers map[string]string, clusterS
 	if err != nil {
 		return nil, fmt.Errorf("start etcd on --peer-listen %s: %w", config.PeerListen, err)
 	}
-	return &Member{env: env, etcd: etcd, server: etcd.Server, cutPeers: map[types.ID]string{}}, nil
+	current, supersede := context.WithCancel(context.Background())
+	return &Member{
+		env: env, etcd: etcd, server: etcd.Server, cutPeers: map[types.ID]string{},
+		generation: start.generation, superseded: current.Done(), supersede: supersede,
+	}, nil
 }
 
 func getDataDirectory(env *node.Env) string { return filepath.Join(env.Config.DataDir, "etcd") }
@@ -91,9 +109,6 @@ func writePeerCredentials(env *node.Env) (transport.TLSInfo, error) {
 		CertFile: keyPairPath, KeyFile: keyPairPath, TrustedCAFile: rootPath, ClientCertAuth: true,
 		MinVersion: tls.VersionTLS13,
 		ServerName: peerServerName, AllowedHostnames: []string{peerServerName}, SkipClientSANVerify: true,
-	}
-	if env.Credentials.Authority == nil {
-		return info, errors.New("--credentials are not those of a control node")
 	}
 	issued, err := env.Credentials.Authority.IssueCredentials(env.Config.Name, cluster.RoleControl, peerServerName)
 	if err != nil {
@@ -114,6 +129,9 @@ func (m *Member) close() {
 
 // Stopped is closed when the member has stopped, for example because its peers removed it.
 func (m *Member) Stopped() <-chan struct{} { return m.server.StopNotify() }
+
+// Superseded is closed when the node has learned of a later generation than that of this member's log.
+func (m *Member) Superseded() <-chan struct{} { return m.superseded }
 
 // LeaderChanged is closed by the next election.
 func (m *Member) LeaderChanged() <-chan struct{} { return m.server.LeaderChangedNotify() }

@@ -14,6 +14,8 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/faircam/faircam/internal/cluster"
 )
 
 const (
@@ -28,6 +30,8 @@ const (
 	readyTimeout = 15 * time.Second
 )
 
+const recoveryAdvice = "; if most control machines are lost for good, run `faircam recover-quorum` on this one"
+
 // errRetry marks a failed start that a later attempt may fix.
 var errRetry = errors.New("control node cannot join yet")
 
@@ -39,12 +43,15 @@ const (
 	actionRejoin                // discard the local log and catch up as a learner
 	actionResume                // vote with the local log
 	actionBootstrap             // create the cluster
+	actionRecover               // start a new generation
 )
 
 // startFacts is what a starting member knows.
 type startFacts struct {
 	peers              map[string]peerState
-	hasLog             bool
+	generation         cluster.ControlGeneration
+	isRecoveryPending  bool
+	hasLog             bool // of generation
 	isInitialMember    bool
 	initialMemberCount int
 	// hasDiscovered means that every known peer has answered, or the discovery timeout has passed.
@@ -69,10 +76,13 @@ func (f startFacts) hasQuorumWithoutSelf() bool {
 // chooseAction never trusts the local log while the peers have a quorum, because a member cannot tell
 // that its own disk was rolled back. For actionRejoin it also returns the leader's address.
 func (f startFacts) chooseAction() (startAction, string) {
+	if f.isRecoveryPending {
+		return actionRecover, ""
+	}
 	freshCount := 1
 	for address, peer := range f.peers {
 		// A leader of two voters may depend on this node's vote, and has then not yet stepped down.
-		if peer.IsLeader && (peer.VoterCount != 2 || f.hasQuorumWithoutSelf()) {
+		if peer.IsLeader && peer.Generation == f.generation && (peer.VoterCount != 2 || f.hasQuorumWithoutSelf()) {
 			return actionRejoin, address
 		}
 		if peer.IsFresh {
@@ -85,7 +95,7 @@ func (f startFacts) chooseAction() (startAction, string) {
 		return actionWait, ""
 	case f.hasLog:
 		return actionResume, ""
-	case f.isInitialMember && isClusterFresh && freshCount > f.initialMemberCount/2:
+	case f.generation.Number == 0 && f.isInitialMember && isClusterFresh && freshCount > f.initialMemberCount/2:
 		return actionBootstrap, ""
 	}
 	return actionWait, ""
@@ -104,8 +114,9 @@ func (m *Manager) Start(ctx context.Context) (*Member, error) {
 		member, err := m.executeAction(ctx, facts)
 		if err == nil {
 			m.member.Store(member)
+			_ = m.ObserveGeneration(cluster.ControlGeneration{}) // One that arrived during the start supersedes the member.
 			if err = member.waitUntilVoting(ctx); err == nil {
-				return member, os.RemoveAll(m.getDiscardedDirectory())
+				return member, m.finishStart(member)
 			}
 			m.Stop()
 		}
@@ -130,7 +141,8 @@ func (m *Manager) collectFacts(ctx context.Context, startedAt time.Time) startFa
 	// Without any answer there is no quorum to join, so waiting delays only a sole voter.
 	isPending := func(err error) bool { return status.Code(err) == codes.DeadlineExceeded || len(peers) == 0 }
 	return startFacts{
-		peers: peers, hasLog: m.hasLog(), hasDiscovered: timedOut || len(peers) > 0 && len(peers) == len(addresses),
+		generation: m.GetGeneration(), isRecoveryPending: m.isRecoveryPending(),
+		peers: peers, hasLog: m.hasCurrentLog(), hasDiscovered: timedOut || len(peers) > 0 && len(peers) == len(addresses),
 		isInitialMember: m.initialMembers[m.env.Config.Name] != "", initialMemberCount: len(m.initialMembers),
 		hasPendingPeer: slices.ContainsFunc(failures, isPending) && time.Since(startedAt) < pendingPeerTimeout,
 	}
@@ -139,25 +151,30 @@ func (m *Manager) collectFacts(ctx context.Context, startedAt time.Time) startFa
 func (m *Manager) executeAction(ctx context.Context, facts startFacts) (*Member, error) {
 	switch action, leaderAddress := facts.chooseAction(); action {
 	case actionRejoin:
-		member, err := m.rejoinAsLearner(ctx, leaderAddress)
+		member, err := m.rejoinAsLearner(ctx, leaderAddress, facts.generation)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", errRetry, err)
 		}
 		return member, nil
+	case actionRecover:
+		return m.startNewGeneration()
 	case actionResume:
-		return startMember(m.env, m.config, map[string]string{m.env.Config.Name: m.config.PeerAdvertise},
-			embed.ClusterStateFlagExisting)
+		return startMember(m.env, m.config, memberOptions{
+			peers: map[string]string{m.env.Config.Name: m.config.PeerAdvertise}, clusterState: embed.ClusterStateFlagExisting,
+			generation: facts.generation.Number,
+		})
 	case actionBootstrap:
 		if err := os.RemoveAll(getDataDirectory(m.env)); err != nil {
 			return nil, err
 		}
-		return startMember(m.env, m.config, m.initialMembers, embed.ClusterStateFlagNew)
+		return startMember(m.env, m.config, memberOptions{peers: m.initialMembers, clusterState: embed.ClusterStateFlagNew})
 	default:
-		return nil, fmt.Errorf("%w: %d other nodes of --control answer, and none is a leader", errRetry, len(facts.peers))
+		return nil, fmt.Errorf("%w: %d other nodes of --control answer, and none is a leader%s", errRetry, len(facts.peers),
+			recoveryAdvice)
 	}
 }
 
-func (m *Manager) rejoinAsLearner(ctx context.Context, leaderAddress string) (*Member, error) {
+func (m *Manager) rejoinAsLearner(ctx context.Context, leaderAddress string, generation cluster.ControlGeneration) (*Member, error) {
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
 	peers, err := joinMethod.Call(ctx, m.env.Client, leaderAddress, m.config.PeerAdvertise)
@@ -165,7 +182,7 @@ func (m *Manager) rejoinAsLearner(ctx context.Context, leaderAddress string) (*M
 		return nil, err
 	}
 	m.env.Logger.Info("joining the control cluster as a learner")
-	if m.hasLog() { // Keep the old log until the new one is complete.
+	if m.hasLog() && !m.isLogIncomplete() { // Keep the old log until the new one is complete.
 		if err := errors.Join(os.RemoveAll(m.getDiscardedDirectory()),
 			os.Rename(getDataDirectory(m.env), m.getDiscardedDirectory())); err != nil {
 			return nil, err
@@ -173,7 +190,20 @@ func (m *Manager) rejoinAsLearner(ctx context.Context, leaderAddress string) (*M
 	} else if err := os.RemoveAll(getDataDirectory(m.env)); err != nil {
 		return nil, err
 	}
-	return startMember(m.env, m.config, peers, embed.ClusterStateFlagExisting)
+	if err := m.labelLog(generation); err != nil {
+		return nil, err
+	}
+	if err := os.WriteFile(filepath.Join(getDataDirectory(m.env), learnerFile), nil, 0o600); err != nil {
+		return nil, err
+	}
+	return startMember(m.env, m.config, memberOptions{
+		peers: peers, clusterState: embed.ClusterStateFlagExisting, generation: generation.Number,
+	})
+}
+
+func (m *Manager) isLogIncomplete() bool {
+	_, err := os.Stat(filepath.Join(getDataDirectory(m.env), learnerFile))
+	return err == nil
 }
 
 func (m *Manager) hasLog() bool {
@@ -197,6 +227,8 @@ func (m *Member) waitUntilVoting(ctx context.Context) error {
 		select {
 		case <-ticker.C:
 			m.ApplyPartition()
+		case <-m.Superseded():
+			return fmt.Errorf("%w: %w", errRetry, ErrSuperseded)
 		case <-m.Stopped():
 			return fmt.Errorf("%w: its peers have removed its etcd member", errRetry)
 		case <-ctx.Done():
@@ -205,7 +237,7 @@ func (m *Member) waitUntilVoting(ctx context.Context) error {
 		if m.server.Leader() != 0 {
 			lastWithLeader = time.Now()
 		} else if time.Since(lastWithLeader) > readyTimeout {
-			return fmt.Errorf("%w: no quorum for %s", errRetry, readyTimeout)
+			return fmt.Errorf("%w: no quorum for %s%s", errRetry, readyTimeout, recoveryAdvice)
 		}
 	}
 	return nil
