@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"github.com/alecthomas/kong"
+	"github.com/cenkalti/backoff/v5"
 	"github.com/google/renameio/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
@@ -114,7 +116,18 @@ func (c *RestoreCommand) Run(ctx context.Context, parsed *kong.Context) error {
 }
 
 func (c *RestoreCommand) restoreState(ctx context.Context, content backupFile) error {
-	if err := c.startNodes(ctx, []cluster.Role{cluster.RoleControl}, c.Timeout); err != nil {
+	group, startContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return c.startNodes(startContext, []cluster.Role{cluster.RoleControl}, c.Timeout) })
+	// The new generation stops any former control node that returns. It cannot wait until this one is ready, because a
+	// node that has seen an earlier recovery prevents that.
+	if !c.Merge {
+		group.Go(func() error {
+			_, err := backoff.Retry(startContext, func() (string, error) { return c.startControlGeneration(startContext) },
+				backoff.WithMaxElapsedTime(c.Timeout))
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
 		return err
 	}
 	config, _, err := c.loadControlNode()

@@ -25,28 +25,38 @@ type recoverQuorumResult struct {
 }
 
 func (r recoverQuorumResult) String() string {
-	return fmt.Sprintf("%s leads, as the only control node. A former control node that returns discards its log and joins "+
-		"again.\nDecommission the lost machines, and join new control machines until there are three.\n", r.Leader)
+	return fmt.Sprintf(
+		"%s leads, as the only control node. A former control node that returns discards its log and joins "+
+			"again.\nDecommission the lost machines, and join new control machines until there are three.\n", r.Leader)
 }
 
 // Run asks the control node of this machine, which must be running, to continue without the others.
 func (c *RecoverQuorumCommand) Run(ctx context.Context) error {
-	config, credentials, err := c.loadControlNode()
+	name, err := c.startControlGeneration(ctx)
 	if err != nil {
 		return err
 	}
+	return printResult(recoverQuorumResult{Leader: name}, c.JSON)
+}
+
+// startControlGeneration returns the name of this machine's control node once it leads a new generation.
+func (l Layout) startControlGeneration(ctx context.Context) (name string, err error) {
+	config, credentials, err := l.loadControlNode()
+	if err != nil {
+		return "", err
+	}
 	tlsConfig, err := credentials.NewTLSConfig()
 	if err != nil {
-		return err
+		return "", err
 	}
 	client := rpc.NewClient(tlsConfig, nil)
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, recoverQuorumTimeout)
 	defer cancel()
-	name := config.getValue("name")
+	name = config.getValue("name")
 	if _, err := controlclient.RecoverQuorumMethod.Call(ctx, client, config.getReachableAddress("listen"),
 		rpc.Empty{}); err != nil {
-		return fmt.Errorf("control node %s has not recovered the quorum: %s", name, status.Convert(err).Message())
+		return "", fmt.Errorf("control node %s has not recovered the quorum: %s", name, status.Convert(err).Message())
 	}
-	return printResult(recoverQuorumResult{Leader: name}, c.JSON)
+	return name, nil
 }

@@ -56,7 +56,9 @@ func (c *Client) watchView(lifetime context.Context) {
 // receiveUpdates runs one watch and keeps knownRevision at the revision from which the next resumes.
 func (c *Client) receiveUpdates(ctx context.Context, address string, knownRevision *int64) error {
 	var cameras []*cluster.Camera
-	return WatchStream.Receive(ctx, c.env.Client, address, WatchRequest{Revision: *knownRevision, Generation: c.getGeneration()},
+	return WatchStream.Receive(ctx, c.env.Client, address, WatchRequest{
+		Revision: *knownRevision, Generation: c.getGeneration(),
+	},
 		func(update ViewUpdate) error {
 			if update.NeedsRecovery {
 				if err := c.uploadView(ctx, update.LostAfter); err != nil {

@@ -126,7 +126,11 @@ func (m *Manager) checkQuorumIsLost(ctx context.Context) error {
 	facts := startFacts{}
 	facts.peers, _ = m.queryPeers(ctx, m.listPeerAddresses())
 	self := m.getPeerState()
-	if member := m.member.Load(); member != nil && member.hasCaughtUp(ctx) {
+	member := m.member.Load()
+	if member != nil && member.isVoting() && len(member.ListMembers()) == 1 {
+		return nil // A restored control node uses the new generation to stop the members that it replaces.
+	}
+	if member != nil && member.hasCaughtUp(ctx) {
 		return fmt.Errorf("the control nodes have a quorum, and %s leads: decommission the lost ones instead",
 			member.GetLeaderName())
 	}

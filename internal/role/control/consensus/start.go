@@ -174,7 +174,8 @@ func (m *Manager) executeAction(ctx context.Context, facts startFacts) (*Member,
 	}
 }
 
-func (m *Manager) rejoinAsLearner(ctx context.Context, leaderAddress string, generation cluster.ControlGeneration) (*Member, error) {
+func (m *Manager) rejoinAsLearner(ctx context.Context, leaderAddress string,
+	generation cluster.ControlGeneration) (*Member, error) {
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
 	peers, err := joinMethod.Call(ctx, m.env.Client, leaderAddress, m.config.PeerAdvertise)
