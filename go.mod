@@ -29,7 +29,10 @@ require (
 	pgregory.net/rapid v1.3.0
 )
 
-require go.etcd.io/etcd/client/v3 v3.7.4 // indirect
+require (
+	github.com/coder/websocket v1.8.15 // indirect
+	go.etcd.io/etcd/client/v3 v3.7.4 // indirect
+)
 
 require (
 	github.com/DataDog/zstd v1.5.7 // indirect

@@ -58,23 +58,12 @@ func parseTime(text string, now time.Time) (time.Time, error) {
 		if parsed, err := time.Parse(layout+"Z07:00", normalized); err == nil {
 			return parsed, nil
 		}
-		if parsed, err := time.ParseInLocation(layout, normalized, now.Location()); err == nil {
-			return parsed, checkUnambiguous(text, parsed)
+		if wallClock, err := time.Parse(layout, normalized); err == nil {
+			return resolveLocalTime(text, wallClock, now.Location())
 		}
 	}
 	return time.Time{},
 		fmt.Errorf("%q is not a time: use 2027-01-08T09:30:00Z, the local time \"2027-01-08 09:30\", now, or 10m for ten minutes ago", text)
-}
-
-// checkUnambiguous refuses a local time that occurs twice because daylight saving time ends.
-func checkUnambiguous(text string, parsed time.Time) error {
-	for _, shift := range []time.Duration{-time.Hour, time.Hour} {
-		if other := parsed.Add(shift); other.Format(time.DateTime) == parsed.Format(time.DateTime) {
-			return fmt.Errorf("local time %q occurs twice: use %s or %s", text, parsed.Format(time.RFC3339),
-				other.Format(time.RFC3339))
-		}
-	}
-	return nil
 }
 
 // SearchRange is the interval of a list.

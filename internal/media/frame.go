@@ -62,6 +62,9 @@ type Frame struct {
 	Parameters *Parameters
 }
 
+// GetPresentationTime returns when the frame is shown.
+func (f Frame) GetPresentationTime() clock.Time { return f.Time.Add(f.PresentationOffset) }
+
 // AppendNALUnit appends nalUnit to data in the format of Frame.Data.
 func AppendNALUnit(data, nalUnit []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(data, uint32(len(nalUnit))), nalUnit...)

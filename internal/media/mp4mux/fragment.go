@@ -22,7 +22,8 @@ const (
 	// parameterSetAllowance is the payload reserved for inserted parameter sets.
 	parameterSetAllowance = 4096
 	// writeSize is the size of the writes into which a fragment's samples are gathered.
-	writeSize = 64 << 10
+	writeSize              = 64 << 10
+	moofSizeWithoutEntries = 88
 )
 
 var bufferedWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeSize) }}
@@ -35,9 +36,11 @@ type Fragment struct {
 	// End is when the last frame stops showing: the Time of the next fragment's first frame.
 	End    clock.Time
 	Frames []media.Frame
+	// FollowsGap says that video is missing between the previous fragment and the first frame, a keyframe.
+	FollowsGap bool
 }
 
-// WriteFragment writes fragment as one moof and one mdat box. Every keyframe carries its parameter
+// WriteFragment writes fragment as one moof and one mdat box. The first keyframe carries its parameter
 // sets, so the fragment decodes after an initialization section of the same codec at any resolution.
 func WriteFragment(output io.Writer, fragment Fragment) error {
 	if len(fragment.Frames) == 0 {
@@ -48,8 +51,13 @@ func WriteFragment(output io.Writer, fragment Fragment) error {
 	}
 	builder := fragmentBuilder{origin: fragment.Origin}
 	defer builder.discardSamples()
-	for _, frame := range fragment.Frames {
-		builder.addFrame(frame, true)
+	hasParameters := false
+	for index, frame := range fragment.Frames {
+		builder.addFrame(frame, !hasParameters)
+		hasParameters = hasParameters || frame.Keyframe
+		if index == 0 && fragment.FollowsGap && frame.Keyframe { // addFrame has copied it
+			markBrokenLink(frame.Parameters.Codec, builder.samples[0].data)
+		}
 	}
 	return builder.flush(output, fragment.Sequence, builder.getDecodeTicks(fragment.End))
 }
@@ -118,7 +126,6 @@ func (b *fragmentBuilder) removeLastSample() sample {
 // flush writes the accumulated samples, of which there must be at least one. The last lasts until endTicks.
 func (b *fragmentBuilder) flush(output io.Writer, sequence uint32, endTicks int64) error {
 	defer b.discardSamples()
-	const moofSizeWithoutEntries = 88
 	entries := b.encodeEntries(endTicks)
 	baseTicks := b.samples[0].decodeTicks
 	dataOffset := moofSizeWithoutEntries + len(entries) + boxHeaderSize

@@ -34,10 +34,9 @@ type MP4Writer struct {
 	sequence          uint32
 	parameters        *media.Parameters // of the initialization section; nil before the first keyframe
 	parametersChanged bool
-	// leadingUntil is the first keyframe's presentation time, until a later frame has been written.
-	leadingUntil  clock.Time
-	previousTime  clock.Time
-	frameInterval time.Duration
+	filter            StartFilter
+	previousTime      clock.Time
+	frameInterval     time.Duration
 }
 
 // NewMP4Writer returns a writer that writes nothing to output before the first keyframe.
@@ -72,6 +71,10 @@ func (w *MP4Writer) ReturnFrames() error {
 // BorrowFrame adds the next frame in decode order. Its data must stay unchanged until ReturnFrames. It skips
 // the frames that depend on video before the first keyframe.
 func (w *MP4Writer) BorrowFrame(frame media.Frame) error {
+	if w.filter.RejectFrame(frame) {
+		w.previousTime = frame.Time
+		return nil
+	}
 	if w.parameters == nil {
 		return w.startFile(frame)
 	}
@@ -79,11 +82,6 @@ func (w *MP4Writer) BorrowFrame(frame media.Frame) error {
 		return fmt.Errorf("%w: the camera switched from %v to %v at %v; export from that time separately",
 			ErrCodecChanged, w.parameters.Codec, frame.Parameters.Codec, frame.Time)
 	}
-	if !frame.Keyframe && frame.Time.Add(frame.PresentationOffset) < w.leadingUntil {
-		w.previousTime = frame.Time
-		return nil
-	}
-	w.leadingUntil = 0
 	interval := frame.Time.Sub(w.previousTime)
 	if frame.Keyframe || w.isFragmentFull(frame.Time) {
 		if err := w.flushFragment(w.builder.getDecodeTicks(frame.Time)); err != nil {
@@ -119,11 +117,7 @@ func (w *MP4Writer) Close() error {
 func (w *MP4Writer) Release() { w.builder.discardSamples() }
 
 func (w *MP4Writer) startFile(frame media.Frame) error {
-	if !frame.Keyframe {
-		return nil
-	}
 	w.parameters, w.builder.origin, w.previousTime = frame.Parameters, frame.Time, frame.Time
-	w.leadingUntil = frame.Time.Add(frame.PresentationOffset)
 	w.builder.addFrame(frame, false)
 	return WriteInit(&w.output, frame.Parameters)
 }

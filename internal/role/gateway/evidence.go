@@ -9,7 +9,6 @@ import (
 	"mime/multipart"
 	"net/http"
 	"strconv"
-	"time"
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/api/evidence"
@@ -20,10 +19,7 @@ import (
 	"github.com/faircam/faircam/internal/role/gateway/video"
 )
 
-const (
-	inFlightPollInterval = 200 * time.Millisecond
-	sizeSampleCount      = 60
-)
+const sizeSampleCount = 60
 
 func (s *server) addEvidenceRoutes() {
 	addStreamRoute(s, route{
@@ -94,12 +90,13 @@ func (f *lazyFile) Write(data []byte) (size int, err error) {
 
 func (s *server) writeEvidence(call *request, input *evidenceInput,
 	newContainer func(*bulkWriter, string) container) error {
-	interval, err := s.parseVideoInterval(call, input.RangeQuery)
+	interval, err := s.parseExportInterval(call, input.RangeQuery)
 	if err != nil {
 		return err
 	}
 	baseName := buildExportName(call.camera.ID, interval)
 	return s.streamVideo(call, interval, func(output *bulkWriter) error {
+		s.waitForRecorded(call, call.camera.ID, interval)
 		call.writer.Header().Set(api.EstimatedSizeHeader, strconv.FormatInt(s.estimateSize(call, interval), 10))
 		files, digester := newContainer(output, baseName), evidence.NewDigester()
 		videoFile := &lazyFile{container: files, name: baseName + evidence.VideoSuffix}
@@ -129,24 +126,13 @@ func (s *server) writeEvidence(call *request, input *evidenceInput,
 	})
 }
 
-// waitForRecorded waits for the part of interval that may still be on its way to the record nodes, and
-// returns what is recorded. It leaves errors to the export that follows.
-func (s *server) waitForRecorded(ctx context.Context, cameraID string, interval clock.Interval) []clock.Interval {
-	for ; ; time.Sleep(inFlightPollInterval) {
-		coverage, err := s.reader.ListRuns(ctx, cameraID, interval)
-		if err != nil || coverage.AcknowledgedUntil >= interval.End ||
-			s.env.Clock.Now().Sub(interval.End) > gapindex.InFlightTimeout {
-			return joinRuns(coverage.Runs, interval)
-		}
-	}
-}
-
 // estimateSize extrapolates the rate of the first segments of interval to all that is recorded of it.
 func (s *server) estimateSize(call *request, interval clock.Interval) int64 {
 	ctx, cancel := context.WithTimeout(call, defaultRouteTimeout)
 	defer cancel()
 	var recordedDuration, sampleDuration, sampleSize float64
-	for _, recorded := range s.waitForRecorded(ctx, call.camera.ID, interval) {
+	coverage, _ := s.reader.ListRuns(ctx, call.camera.ID, interval)
+	for _, recorded := range video.JoinRuns(coverage.Runs, interval) {
 		recordedDuration += float64(recorded.End - recorded.Start)
 	}
 	segments, _, _ := s.library.ListSegments(ctx, call.camera.ID, interval, sizeSampleCount)

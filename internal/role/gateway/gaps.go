@@ -17,8 +17,8 @@ import (
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 	"github.com/faircam/faircam/internal/role/gateway/gapindex"
 	"github.com/faircam/faircam/internal/role/gateway/monitor"
+	"github.com/faircam/faircam/internal/role/gateway/video"
 	"github.com/faircam/faircam/internal/videolog"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 // A gap that overlaps a requested interval is reported whole. The window that is read starts with
@@ -107,7 +107,7 @@ func (s *server) readCoverage(ctx context.Context, camera *cluster.Camera, inter
 	if facts.Log, err = s.readLogAround(ctx, facts, interval); err != nil {
 		return nil, nil, fmt.Errorf("list the video of camera %q: %w", camera.ID, err)
 	}
-	recorded := joinRuns(facts.Log.Runs, interval)
+	recorded := video.JoinRuns(facts.Log.Runs, interval)
 	if facts.Log.Window.End > facts.Log.AcknowledgedUntil {
 		if live := getLiveCamera(); live.IsReported {
 			facts.Status = live.Status
@@ -157,22 +157,6 @@ func (s *server) readLogAround(ctx context.Context, facts gapindex.Facts, interv
 			endMargin *= windowMarginFactor
 		}
 	}
-}
-
-// joinRuns clips runs to interval and joins those that touch.
-func joinRuns(runs []segment.Run, interval clock.Interval) []clock.Interval {
-	var joined []clock.Interval
-	for _, run := range runs {
-		clipped := clock.Interval{Start: max(run.Start, interval.Start), End: min(run.End, interval.End)}
-		switch last := len(joined) - 1; {
-		case clipped.Start >= clipped.End:
-		case last >= 0 && joined[last].End == clipped.Start:
-			joined[last].End = clipped.End
-		default:
-			joined = append(joined, clipped)
-		}
-	}
-	return joined
 }
 
 func convertGap(cameraID string, gap gapindex.Gap) api.Gap {

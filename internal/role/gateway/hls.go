@@ -1,12 +1,16 @@
 package gateway
 
 import (
+	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/url"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/media/mp4mux"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 	"github.com/faircam/faircam/internal/role/gateway/video"
 )
@@ -54,6 +58,7 @@ func (s *server) writePlaylist(call *request, input *VideoQuery) error {
 		call.auditDetail = describeInterval(clock.Interval{Start: interval.Start, End: requested.End})
 	}
 	return s.streamVideo(call, interval, func(output *bulkWriter) error {
+		s.waitForRecorded(call, call.camera.ID, interval)
 		playlist, err := s.library.BuildPlaylist(call, call.camera.ID, interval)
 		if err != nil {
 			return err
@@ -99,14 +104,22 @@ func (s *server) writeLivePlaylist(call *request, input *livePlaylistInput) erro
 
 func encodePlaylist(output *bulkWriter, playlist video.Playlist, link LinkQuery) error {
 	suffix := link.formatSuffix()
-	initURI := fmt.Sprintf("hls/init.mp4?start=%s%s", playlist.Origin, suffix)
-	if !playlist.IsLive {
-		initURI += "&end=" + playlist.MediaSegments[len(playlist.MediaSegments)-1].End.String()
+	buildInitURI := func(part video.MediaSegment) string {
+		if part.Parameters != nil { // The URI then stays the same in each reload of a live playlist.
+			return "hls/init.mp4?parameters=" + encodeParameters(part.Parameters) + suffix
+		}
+		return fmt.Sprintf("hls/init.mp4?start=%s&end=%s%s", part.Start, part.End, suffix)
 	}
-	return playlist.Encode(output, initURI, func(interval clock.Interval) string {
-		return fmt.Sprintf("hls/segment.m4s?start=%s&end=%s&origin=%d%s", interval.Start, interval.End, playlist.Origin,
-			suffix)
+	return playlist.Encode(output, buildInitURI, func(part video.MediaSegment) string {
+		return fmt.Sprintf("hls/segment.m4s?start=%s&end=%s&origin=%d&starts_decoding=%t%s", part.Start, part.End,
+			playlist.Origin,
+			part.StartsDecoding, suffix)
 	})
+}
+
+func encodeParameters(parameters *media.Parameters) string {
+	encoded, _ := json.Marshal(parameters) // It holds only bytes.
+	return base64.RawURLEncoding.EncodeToString(encoded)
 }
 
 // formatSuffix passes the signature on to the URLs in a playlist.
@@ -117,19 +130,37 @@ func (q LinkQuery) formatSuffix() string {
 	return "&" + signatureParameter + "=" + url.QueryEscape(q.Signature)
 }
 
-func (s *server) writeInitSection(call *request, input *VideoQuery) error {
+type initSectionInput struct {
+	VideoQuery
+	Parameters string `query:"parameters" maxLength:"32768" doc:"Set by the gateway in a playlist, instead of start and end."`
+}
+
+func (s *server) writeInitSection(call *request, input *initSectionInput) error {
+	if input.Parameters != "" {
+		var parameters media.Parameters
+		encoded, _ := base64.RawURLEncoding.DecodeString(input.Parameters)
+		if json.Unmarshal(encoded, &parameters) != nil {
+			return newFieldProblem("query.parameters", nil, "use a URL from a playlist")
+		}
+		return mp4mux.WriteInit(call.writer, &parameters)
+	}
 	interval, err := s.parseVideoInterval(call, input.RangeQuery)
 	if err != nil {
 		return err
 	}
 	return s.streamVideo(call, interval, func(output *bulkWriter) error {
-		return s.library.WriteInit(call, output, call.camera.ID, interval)
+		parameters, err := s.library.FindParameters(call, call.camera.ID, interval)
+		if err != nil {
+			return err
+		}
+		return mp4mux.WriteInit(output, parameters)
 	})
 }
 
 type mediaSegmentInput struct {
 	VideoQuery
-	Origin int64 `query:"origin" required:"true" minimum:"0" doc:"The capture time of media time zero, in Unix nanoseconds."`
+	Origin         int64 `query:"origin" required:"true" minimum:"0" doc:"The capture time of media time zero, in Unix nanoseconds."`
+	StartsDecoding bool  `query:"starts_decoding" doc:"Omit the frames that refer to earlier video."`
 }
 
 func (s *server) writeMediaSegment(call *request, input *mediaSegmentInput) error {
@@ -146,6 +177,7 @@ func (s *server) writeMediaSegment(call *request, input *mediaSegmentInput) erro
 	}
 	call.auditDetail = "video near " + interval.Start.Std().Truncate(maxMediaSegmentDuration).Format(time.RFC3339)
 	return s.streamVideo(call, interval, func(output *bulkWriter) error {
-		return s.library.WriteMediaSegment(call, output, call.camera.ID, interval, origin)
+		return s.library.WriteMediaSegment(call, output, call.camera.ID,
+			video.MediaSegment{Interval: interval, StartsDecoding: input.StartsDecoding}, origin)
 	})
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"net/url"
+	"strings"
 	"time"
 
 	"github.com/faircam/faircam/internal/api"
@@ -34,7 +36,7 @@ func (s *server) createPlaybackLink(call *request, input *playbackLinkInput) (*j
 		return signatureParameter + "=" + s.auth.SignLink(call.principal,
 			auth.LinkScope{Camera: call.camera.ID, Interval: interval}, link.ExpiresAt)
 	}
-	cameraURL := call.getOrigin() + api.BasePath + "/cameras/" + call.camera.ID
+	cameraURL := s.getPublicURL(call) + api.BasePath + "/cameras/" + call.camera.ID
 	if body.Start == nil && body.End == nil {
 		call.auditDetail = fmt.Sprintf("live, valid for %s", lifetime)
 		// The extra second covers the difference between two gateways' clocks.
@@ -61,10 +63,32 @@ func (s *server) createPlaybackLink(call *request, input *playbackLinkInput) (*j
 
 // getOrigin returns the scheme and host by which the caller reached the gateway.
 func (r *request) getOrigin() string {
+	host := cmp.Or(r.getForwardedHeader("X-Forwarded-Host"), r.httpRequest.Host)
 	if r.isHTTPS() {
-		return "https://" + r.httpRequest.Host
+		return "https://" + host
 	}
-	return "http://" + r.httpRequest.Host
+	return "http://" + host
+}
+
+// getPublicURL returns the URL under which the caller reaches the gateway's root.
+func (s *server) getPublicURL(call *request) string {
+	forwarded := call.getOrigin() + call.getForwardedHeader("X-Forwarded-Prefix")
+	return strings.TrimRight(cmp.Or(s.config.PublicURL, forwarded), "/")
+}
+
+func checkPublicURL(text string) error {
+	parsed, err := url.Parse(text)
+	if text != "" && (err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" ||
+		parsed.RawQuery != "") {
+		return fmt.Errorf("--public-url is %q: use http(s)://HOST[:PORT][/PREFIX]", text)
+	}
+	return nil
+}
+
+// getForwardedHeader returns the value that the proxy nearest to the client has set.
+func (r *request) getForwardedHeader(name string) string {
+	value, _, _ := strings.Cut(r.httpRequest.Header.Get(name), ",")
+	return strings.TrimSpace(value)
 }
 
 // isHTTPS also believes a reverse proxy: a caller that forges the header affects only its own reply.

@@ -16,7 +16,9 @@ import (
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/eventlog"
+	"github.com/faircam/faircam/internal/media/mp4mux"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
+	"github.com/faircam/faircam/internal/role/gateway/video"
 	"github.com/faircam/faircam/internal/videolog"
 )
 
@@ -34,6 +36,9 @@ var errorStatuses = []struct {
 	err    error
 	status int
 }{
+	{video.ErrChanged, http.StatusServiceUnavailable},
+	{video.ErrLiveViewExpired, http.StatusGone},
+	{mp4mux.ErrCodecChanged, http.StatusUnprocessableEntity},
 	{auth.ErrUnauthenticated, http.StatusUnauthorized},
 	{auth.ErrThrottled, http.StatusTooManyRequests},
 	{auth.ErrNotFound, http.StatusNotFound},

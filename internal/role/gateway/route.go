@@ -150,6 +150,11 @@ func (s *server) serveRoute(declaration *route, ctx huma.Context, next func(huma
 		s.auditor.recordCall(call, status)
 		s.responseSeconds.WithLabelValues(declaration.id, strconv.Itoa(status)).Observe(time.Since(startTime).Seconds())
 	}
+	if declaration.acceptsLink && httpRequest.URL.Query().Has(signatureParameter) {
+		// A browser sends no cookie or token to a wildcard origin, so the page reads only what the link grants.
+		writer.Header().Set("Access-Control-Allow-Origin", "*")
+		writer.Header().Set("Access-Control-Expose-Headers", "*")
+	}
 	if !declaration.public {
 		if err := s.authorizeCall(call); err != nil {
 			writeProblem(call.writer, convertError(err))

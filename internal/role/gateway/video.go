@@ -1,15 +1,29 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"strconv"
+	"strings"
+	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/media/mp4mux"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
+	"github.com/faircam/faircam/internal/role/gateway/gapindex"
+	"github.com/faircam/faircam/internal/role/gateway/video"
+)
+
+const (
+	inFlightPollInterval = 100 * time.Millisecond
+	// maxExportWait lets a script that an alert starts ask for the seconds after it. A later end means "until now".
+	maxExportWait = 30 * time.Second
 )
 
 func (s *server) addVideoRoutes() {
@@ -48,16 +62,68 @@ func (s *server) parseVideoInterval(call *request, query RangeQuery) (clock.Inte
 	return interval, call.checkLinkScope(interval)
 }
 
+// parseExportInterval is parseVideoInterval, after waiting for an end that is at most maxExportWait away.
+func (s *server) parseExportInterval(call *request, query RangeQuery) (clock.Interval, error) {
+	if requested, err := query.parseInterval(); err == nil && requested.End <= s.env.Clock.Now().Add(maxExportWait) {
+		concurrency.Sleep(call, requested.End.Sub(s.env.Clock.Now()))
+	}
+	return s.parseVideoInterval(call, query)
+}
+
+// waitForRecorded waits for the part of interval that may still be on its way to the record nodes. It leaves
+// errors to the read that follows.
+func (s *server) waitForRecorded(ctx context.Context, cameraID string, interval clock.Interval) {
+	ctx, cancel := context.WithTimeout(ctx, defaultRouteTimeout)
+	defer cancel()
+	for s.env.Clock.Now().Sub(interval.End) <= gapindex.InFlightTimeout && interval.Start < interval.End {
+		coverage, err := s.reader.ListRuns(ctx, cameraID, clock.Interval{Start: interval.End - 1, End: interval.End})
+		if err == nil && coverage.AcknowledgedUntil >= interval.End || !concurrency.Sleep(ctx, inFlightPollInterval) {
+			return
+		}
+	}
+}
+
 func (s *server) writeVideo(call *request, input *VideoQuery) error {
-	interval, err := s.parseVideoInterval(call, input.RangeQuery)
+	interval, err := s.parseExportInterval(call, input.RangeQuery)
 	if err != nil {
 		return err
 	}
-	call.writer.Header().Set("Content-Disposition", `inline; filename="`+buildExportName(call.camera.ID, interval)+`.mp4"`)
 	return s.streamVideo(call, interval, func(output *bulkWriter) error {
-		_, err := s.library.WriteMP4(call, output, call.camera.ID, interval)
-		return err
+		s.waitForRecorded(call, call.camera.ID, interval)
+		file, err := s.library.OpenFile(call, call.camera.ID, interval)
+		if errors.Is(err, video.ErrChanged) { // Its first segment has just expired.
+			file, err = s.library.OpenFile(call, call.camera.ID, interval)
+		}
+		if err != nil {
+			return err
+		}
+		call.writer.Header().Set("Content-Disposition",
+			`inline; filename="`+buildExportName(call.camera.ID, interval)+`.mp4"`)
+		requested, _ := input.parseInterval()
+		offset, length := writeFileHeader(call, file, requested.Start != 0 && requested.End == interval.End)
+		if length == 0 {
+			return nil
+		}
+		return file.WriteRange(call, output, offset, length)
 	})
+}
+
+// writeFileHeader answers the call's conditions and range, and returns the part of file that must follow. Unless
+// hasFixedInterval, the same URL gives another file later, so a range needs If-Range.
+func writeFileHeader(call *request, file *video.File, hasFixedInterval bool) (offset, length int64) {
+	head := call.httpRequest.Clone(call)
+	head.Method = http.MethodHead
+	if strings.Contains(head.Header.Get("Range"), ",") || !hasFixedInterval && head.Header.Get("If-Range") == "" {
+		head.Header.Del("Range")
+	}
+	call.writer.Header().Set("ETag", file.ETag)
+	content := io.NewSectionReader(nil, 0, file.Size)
+	http.ServeContent(call.writer, head, "", time.Time{}, content)
+	if call.writer.status < http.StatusMultipleChoices {
+		offset, _ = content.Seek(0, io.SeekCurrent)
+		length, _ = strconv.ParseInt(call.writer.Header().Get("Content-Length"), 10, 64)
+	}
+	return offset, length
 }
 
 // buildExportName needs no escaping: a camera ID is safe in a header and in a file name.

@@ -146,5 +146,6 @@ func TestLongExportHasEveryFrameAndBypassesTheCache(t *testing.T) {
 			}
 		}
 	}
-	require.EqualValues(t, 2*(1+16), lookupCount, "each export looks up its keyframe and its first 16 segments")
+	require.EqualValues(t, 2*(3+16), lookupCount,
+		"each export looks up its keyframe, its two ends and its first 16 segments")
 }

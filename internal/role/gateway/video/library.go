@@ -9,12 +9,14 @@ import (
 	"fmt"
 	"slices"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/media/mp4mux"
 	"github.com/faircam/faircam/internal/role/gateway/window"
 	"github.com/faircam/faircam/internal/videolog"
 	"github.com/faircam/faircam/internal/videolog/segment"
@@ -24,9 +26,13 @@ const (
 	// readAheadCount segments are read while one is sent.
 	readAheadCount = 2
 	listPageSize   = 256
+	// cachedFileCount files have at most 1.5 MB of index each.
+	cachedFileCount = 16
+	// cachedPlaylistItemCount bounds the parameter sets and the live positions that playlists reuse.
+	cachedPlaylistItemCount = 16384
 )
 
-// Reader is the part of replication.Reader that playback uses.
+// Reader is the part of videolog.Reader that playback uses.
 type Reader interface {
 	ListRuns(ctx context.Context, camera string, interval clock.Interval) (videolog.Coverage, error)
 	ListSegments(ctx context.Context, camera string, interval clock.Interval, limit int) (videolog.SegmentList, error)
@@ -38,14 +44,22 @@ type Reader interface {
 
 // Library serves one gateway's playback. It is safe for concurrent use.
 type Library struct {
-	reader       Reader
-	cache        *cache
-	scannerSlots scannerSlots
+	reader        Reader
+	cache         *cache
+	scannerSlots  scannerSlots
+	files         *lru.Cache[string, *File] // by ETag
+	parameters    *lru.Cache[segmentKey, *media.Parameters]
+	livePositions *lru.Cache[liveKey, livePosition]
 }
 
 // NewLibrary returns a library that caches up to cacheSize bytes of segments.
 func NewLibrary(reader Reader, cacheSize int64, registry prometheus.Registerer) *Library {
+	// The constructors fail only for a size below 1.
+	files, _ := lru.New[string, *File](cachedFileCount)
+	parameters, _ := lru.New[segmentKey, *media.Parameters](cachedPlaylistItemCount)
+	livePositions, _ := lru.New[liveKey, livePosition](cachedPlaylistItemCount)
 	return &Library{
+		files: files, parameters: parameters, livePositions: livePositions,
 		reader: reader, cache: newCache(reader, cacheSize, registry), scannerSlots: scannerSlots{cameras: map[string]bool{}},
 	}
 }
@@ -88,50 +102,70 @@ func checkAvailable(missingRanges []videolog.MissingRange) error {
 	return nil
 }
 
-// FindStart returns the time of the keyframe at or before start from which video is contiguous up
-// to start. Without one, such as in a gap, it returns start.
+// FindStart returns the time of the last keyframe that is shown at or before start and from which video is
+// contiguous up to start. Without one, such as in a gap, it returns start.
 func (l *Library) FindStart(ctx context.Context, camera string, start clock.Time) (clock.Time, error) {
+	keyframeTime, _, err := l.findKeyframe(ctx, camera, start)
+	return keyframeTime, err
+}
+
+// findKeyframe returns the result of FindStart and the first keyframe of its segment.
+func (l *Library) findKeyframe(ctx context.Context, camera string, start clock.Time) (keyframeTime,
+	segmentKeyframeTime clock.Time, err error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	info, found, err := l.reader.FindKeyframe(ctx, camera, start)
-	if err != nil || !found {
-		return start, err
-	}
-	keyframeTime := start
 	ctx = window.WithPriority(ctx)
-	err = l.readSegments(ctx, []videolog.SegmentInfo{info}, clock.Interval{End: start + 1}, func(chunk Chunk) error {
-		for _, frame := range chunk.Frames {
-			if frame.Keyframe {
-				keyframeTime = frame.Time
-			}
+	keyframeTime, segmentKeyframeTime = start, start
+	// With B-frames, a keyframe is shown later than its Time, and the frames before it belong to the previous GOP.
+	for latest, isShown := start, false; !isShown; latest = segmentKeyframeTime - 1 {
+		info, found, err := l.reader.FindKeyframe(ctx, camera, latest)
+		if err != nil || !found {
+			return keyframeTime, segmentKeyframeTime, err
 		}
-		return nil
-	})
-	return keyframeTime, err
+		keyframeTime, segmentKeyframeTime = info.FirstKeyframe, info.FirstKeyframe
+		err = l.readSegments(ctx, []videolog.SegmentInfo{info}, info.Interval(), func(chunk Chunk) error {
+			for _, frame := range chunk.Frames {
+				if frame.Keyframe && frame.GetPresentationTime() <= start {
+					keyframeTime, isShown = frame.Time, true
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return 0, 0, err
+		}
+	}
+	return keyframeTime, segmentKeyframeTime, nil
 }
 
 // Chunk is the part of one segment that lies in a requested interval.
 type Chunk struct {
 	clock.Interval
-	// Frames is not empty, and is valid only during the call that receives the chunk.
+	// Frames is valid only during the call that receives the chunk. It is empty while an earlier frame still shows.
 	Frames []media.Frame
+	// startsDecoding is true for the first chunk of a response and the first after each gap.
+	startsDecoding bool
 }
 
-// ReadChunks calls handle, in order, for the frames in interval that are acknowledged when it starts
-// or while it runs. It skips expired and lost segments, which are gaps, and after each gap it skips
-// to the next keyframe.
+// ReadChunks calls handle, in order, for the decodable frames in interval that are acknowledged when it
+// starts or while it runs. It skips expired and lost segments, which are gaps.
 func (l *Library) ReadChunks(ctx context.Context, camera string, interval clock.Interval,
 	handle func(Chunk) error) error {
-	var decodableUntil clock.Time
+	return l.readChunks(ctx, camera, interval, mp4mux.StartFilter{}, handle)
+}
+
+func (l *Library) readChunks(ctx context.Context, camera string, interval clock.Interval, filter mp4mux.StartFilter,
+	handle func(Chunk) error) error {
+	var previousEnd clock.Time
 	handleDecodable := func(chunk Chunk) error {
-		if decodableUntil != 0 && decodableUntil != chunk.Start {
-			index := slices.IndexFunc(chunk.Frames, func(frame media.Frame) bool { return frame.Keyframe })
-			if index < 0 {
-				return nil
-			}
-			chunk.Frames = chunk.Frames[index:]
+		if previousEnd != 0 && previousEnd != chunk.Start {
+			filter = mp4mux.StartFilter{}
 		}
-		decodableUntil = chunk.End
+		previousEnd, chunk.startsDecoding = chunk.End, !filter.HasKeyframe()
+		chunk.Frames = slices.DeleteFunc(chunk.Frames, filter.RejectFrame)
+		if !filter.HasKeyframe() {
+			return nil
+		}
 		return handle(chunk)
 	}
 	response := responseReader{library: l, camera: camera, interval: interval, handle: handleDecodable}
@@ -188,9 +222,9 @@ func deliverChunk(info videolog.SegmentInfo, body *bufferpool.Buffer, readErr er
 	}
 	interval = clock.Interval{Start: max(info.Start, interval.Start), End: min(info.End, interval.End)}
 	frames, err := segment.ParseFrames(body.Bytes)
-	frames = slices.DeleteFunc(frames, func(frame media.Frame) bool { return !interval.Contains(frame.Time) })
-	if len(frames) == 0 {
+	if err != nil {
 		return err
 	}
-	return handle(Chunk{interval, frames})
+	frames = slices.DeleteFunc(frames, func(frame media.Frame) bool { return !interval.Contains(frame.Time) })
+	return handle(Chunk{Interval: interval, Frames: frames})
 }

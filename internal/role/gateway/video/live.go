@@ -3,6 +3,7 @@ package video
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media/mp4mux"
 	"github.com/faircam/faircam/internal/videolog"
+	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 const (
@@ -20,7 +22,7 @@ const (
 )
 
 // LiveAnchor is where a live view began. It is part of the view's URL, so that every gateway numbers
-// the media segments alike and none keeps state for a viewer.
+// the media segments alike.
 type LiveAnchor struct {
 	Origin clock.Time
 	Epoch  uint32
@@ -39,54 +41,124 @@ func (l *Library) FindLiveAnchor(ctx context.Context, camera string, earliest cl
 	return LiveAnchor{Origin: max(origin, run.Start, earliest), Epoch: run.Epoch}, err
 }
 
+// ErrLiveViewExpired means that the segments from which a live playlist is numbered no longer exist.
+var ErrLiveViewExpired = errors.New("this gateway cannot continue a live playlist that began before the retention: " +
+	"open live.m3u8 again without origin and epoch")
+
+type liveKey struct {
+	camera string
+	anchor LiveAnchor
+}
+
+// livePosition is the numbering of a live view's latest playlist, from which the next one continues. It keeps
+// the numbers rising after the video at the anchor has expired. A value is immutable.
+type livePosition struct {
+	start clock.Time
+	// sequenceOffsets has the number of segments before each epoch, from the epoch at start on.
+	sequenceOffsets map[uint32]uint64
+	// gapCount gaps end at or before start, the last of them at lastGapEnd. gapEnds has the later ones.
+	lastGapEnd     clock.Time
+	gapCount       int
+	gapEnds        []clock.Time
+	targetDuration time.Duration
+}
+
 // BuildLivePlaylist returns the newest acknowledged video. Each stored segment is one media segment,
 // so the delay does not depend on the camera's GOP. A viewer causes no connection to the camera.
 func (l *Library) BuildLivePlaylist(ctx context.Context, camera *cluster.Camera, anchor LiveAnchor) (Playlist, error) {
-	coverage, err := l.listRuns(ctx, camera.ID, clock.Interval{Start: anchor.Origin, End: clock.MaxTime})
+	key := liveKey{camera.ID, anchor}
+	position, isKnown := l.livePositions.Get(key)
+	if !isKnown {
+		position = livePosition{start: anchor.Origin, sequenceOffsets: map[uint32]uint64{anchor.Epoch: 0}}
+	}
+	coverage, err := l.listRuns(ctx, camera.ID, clock.Interval{Start: position.start, End: clock.MaxTime})
 	if err != nil {
 		return Playlist{}, err
 	}
+	position.sequenceOffsets = computeSequenceOffsets(camera, position.sequenceOffsets)
+	hasExpired := slices.ContainsFunc(coverage.Missing, func(missing videolog.MissingRange) bool {
+		return missing.Cause == cluster.CauseExpired
+	})
+	if len(position.sequenceOffsets) == 0 || hasExpired && !isKnown {
+		return Playlist{}, ErrLiveViewExpired
+	}
 	window := clock.Interval{
-		Start: max(anchor.Origin, coverage.AcknowledgedUntil.Add(-liveWindow)), End: coverage.AcknowledgedUntil,
+		Start: max(position.start, coverage.AcknowledgedUntil.Add(-liveWindow)), End: coverage.AcknowledgedUntil,
 	}
 	segments, _, err := l.ListSegments(ctx, camera.ID, window, api.MaxPageSize)
 	if err != nil {
 		return Playlist{}, err
 	}
-	offsets := computeSequenceOffsets(camera, anchor)
 	segments = slices.DeleteFunc(segments, func(info videolog.SegmentInfo) bool {
-		_, isNumbered := offsets[info.Epoch]
-		return !isNumbered
+		return !position.isNumbered(info.Epoch)
 	})
 	if len(segments) == 0 {
 		return Playlist{}, cmp.Or(checkAvailable(coverage.Missing), mp4mux.ErrNoFrames)
 	}
+	position.advanceStart(max(segments[0].Start, anchor.Origin), coverage.Runs)
 	playlist := Playlist{
-		Origin: anchor.Origin, IsLive: true, MediaSequence: offsets[segments[0].Epoch] + segments[0].Sequence,
+		Origin: anchor.Origin, IsLive: true,
+		MediaSequence:         position.sequenceOffsets[segments[0].Epoch] + segments[0].Sequence,
+		DiscontinuitySequence: position.gapCount, TargetDuration: position.targetDuration,
 	}
+	if playlist.MediaSegments, err = l.buildLiveSegments(ctx, segments, anchor.Origin, position); err != nil {
+		return Playlist{}, err
+	}
+	playlist.raiseTargetDuration()
+	position.targetDuration = playlist.TargetDuration
+	l.livePositions.Add(key, position)
+	return playlist, nil
+}
+
+func (l *Library) buildLiveSegments(ctx context.Context, segments []videolog.SegmentInfo, origin clock.Time,
+	position livePosition) (parts []MediaSegment, _ error) {
 	for _, info := range segments {
-		playlist.MediaSegments = append(playlist.MediaSegments,
-			clock.Interval{Start: max(info.Start, anchor.Origin), End: info.End})
+		parameters, err := l.readParameters(ctx, info)
+		if err != nil && !errors.Is(err, videolog.ErrExpired) {
+			return nil, err
+		}
+		start := max(info.Start, origin)
+		parts = append(parts, MediaSegment{
+			Interval: clock.Interval{Start: start, End: info.End}, Parameters: parameters,
+			StartsDecoding: start == origin || start == position.lastGapEnd || slices.Contains(position.gapEnds, start),
+		})
 	}
+	return parts, nil
+}
+
+func (p *livePosition) isNumbered(epoch uint32) bool {
+	_, found := p.sequenceOffsets[epoch]
+	return found
+}
+
+// advanceStart adds the gaps between runs, and counts those that end at or before start.
+func (p *livePosition) advanceStart(start clock.Time, runs []segment.Run) {
+	gapEnds := slices.Clone(p.gapEnds)
 	var previousEnd clock.Time
-	for _, run := range coverage.Runs {
-		if _, isNumbered := offsets[run.Epoch]; isNumbered && run.Start <= segments[0].Start {
-			if previousEnd != 0 && previousEnd != run.Start {
-				playlist.DiscontinuitySequence++
+	for _, run := range runs {
+		if p.isNumbered(run.Epoch) {
+			if previousEnd != 0 && previousEnd != run.Start && !slices.Contains(gapEnds, run.Start) {
+				gapEnds = append(gapEnds, run.Start)
 			}
 			previousEnd = run.End
 		}
 	}
-	return playlist, nil
+	for len(gapEnds) > 0 && gapEnds[0] <= start {
+		p.gapCount++
+		p.lastGapEnd, gapEnds = gapEnds[0], gapEnds[1:]
+	}
+	p.start, p.gapEnds = start, gapEnds
 }
 
-// computeSequenceOffsets returns, for each epoch of a live view, the number of segments before it.
-// Imported video is left out: it would be inserted behind the live edge and renumber what follows.
-func computeSequenceOffsets(camera *cluster.Camera, anchor LiveAnchor) map[uint32]uint64 {
+// computeSequenceOffsets extends known to the camera's later epochs, and omits the pruned ones. Imported video
+// is left out: it would be inserted behind the live edge and renumber what follows.
+func computeSequenceOffsets(camera *cluster.Camera, known map[uint32]uint64) map[uint32]uint64 {
 	offsets := map[uint32]uint64{}
 	var segmentCount uint64
 	for _, epoch := range camera.Epochs {
-		if epoch.Import || epoch.Number < anchor.Epoch {
+		if offset, isKnown := known[epoch.Number]; isKnown {
+			segmentCount = offset
+		} else if epoch.Import || len(offsets) == 0 {
 			continue
 		}
 		offsets[epoch.Number] = segmentCount

@@ -9,22 +9,21 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/media/mp4mux"
+	"github.com/faircam/faircam/internal/videolog"
 )
 
 // Content lists the intervals of video in a file, in order. The first starts at media time zero.
 type Content []clock.Interval
 
-// addFrame extends the content over the time in which frame shows.
-func (c *Content) addFrame(frame media.Frame, shown clock.Interval) {
-	if last := len(*c) - 1; last >= 0 && (*c)[last].End == shown.Start {
-		(*c)[last].End = shown.End
-	} else if frame.Keyframe {
-		*c = append(*c, clock.Interval{Start: frame.Time, End: shown.End})
+func (c *Content) addChunk(chunk Chunk) {
+	if chunk.startsDecoding {
+		*c = append(*c, clock.Interval{Start: chunk.Frames[0].Time})
 	}
+	(*c)[len(*c)-1].End = chunk.End
 }
 
-// WriteMP4 writes the video from the keyframe at or before interval.Start as one file. It returns
-// playback.ErrNoFrames, and writes nothing, when interval has no video. After playback.ErrCodecChanged
+// WriteMP4 writes the video from the keyframe at or before interval.Start as one file of unknown length. It returns
+// mp4mux.ErrNoFrames, and writes nothing, when interval has no video. After mp4mux.ErrCodecChanged
 // the file is valid and has the returned content.
 func (l *Library) WriteMP4(ctx context.Context, output io.Writer, camera string,
 	interval clock.Interval) (content Content, err error) {
@@ -37,17 +36,12 @@ func (l *Library) WriteMP4(ctx context.Context, output io.Writer, camera string,
 	writer := mp4mux.NewMP4Writer(output)
 	defer writer.Release()
 	err = l.ReadChunks(ctx, camera, interval, func(chunk Chunk) error {
-		shown := clock.Interval{End: chunk.Start}
-		for index, frame := range chunk.Frames {
+		for _, frame := range chunk.Frames {
 			if err := writer.BorrowFrame(frame); err != nil {
 				return cmp.Or(writer.ReturnFrames(), err)
 			}
-			shown.Start, shown.End = shown.End, chunk.End
-			if index+1 < len(chunk.Frames) {
-				shown.End = chunk.Frames[index+1].Time
-			}
-			content.addFrame(frame, shown)
 		}
+		content.addChunk(chunk)
 		return writer.ReturnFrames()
 	})
 	if err != nil && !errors.Is(err, mp4mux.ErrCodecChanged) {
@@ -56,32 +50,52 @@ func (l *Library) WriteMP4(ctx context.Context, output io.Writer, camera string,
 	return content, cmp.Or(writer.Close(), err)
 }
 
-// WriteInit writes the HLS initialization section for the first frame in interval.
-func (l *Library) WriteInit(ctx context.Context, output io.Writer, camera string, interval clock.Interval) error {
+// FindParameters returns the parameter sets of the first segment in interval.
+func (l *Library) FindParameters(ctx context.Context, camera string, interval clock.Interval) (*media.Parameters,
+	error) {
 	segments, _, err := l.ListSegments(ctx, camera, interval, 1)
-	if err != nil {
-		return err
+	if err != nil || len(segments) == 0 {
+		return nil, cmp.Or(err, mp4mux.ErrNoFrames)
 	}
-	writeError := mp4mux.ErrNoFrames
-	err = l.readSegments(ctx, segments, interval, func(chunk Chunk) error {
-		writeError = mp4mux.WriteInit(output, chunk.Frames[0].Parameters)
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	return writeError
+	return l.readParameters(ctx, segments[0])
 }
 
-// WriteMediaSegment writes the frames in interval as an HLS media segment whose media time zero is
-// origin. Each stored segment becomes one fragment, so a long GOP needs no more memory than a short one.
-func (l *Library) WriteMediaSegment(ctx context.Context, output io.Writer, camera string, interval clock.Interval,
+// readParameters returns videolog.ErrExpired for a segment that has expired since it was listed.
+func (l *Library) readParameters(ctx context.Context, info videolog.SegmentInfo) (*media.Parameters, error) {
+	key := segmentKey{info.Camera, info.Epoch, info.Sequence}
+	parameters, found := l.parameters.Get(key)
+	if found {
+		return parameters, nil
+	}
+	err := l.readSegments(ctx, []videolog.SegmentInfo{info}, info.Interval(), func(chunk Chunk) error {
+		if len(chunk.Frames) > 0 {
+			parameters = chunk.Frames[0].Parameters
+			l.parameters.Add(key, parameters)
+		}
+		return nil
+	})
+	if parameters == nil {
+		return nil, cmp.Or(err, videolog.ErrExpired)
+	}
+	return parameters, nil
+}
+
+// WriteMediaSegment writes an HLS media segment whose media time zero is origin. Each stored segment
+// becomes one fragment, so a long GOP needs no more memory than a short one.
+func (l *Library) WriteMediaSegment(ctx context.Context, output io.Writer, camera string, part MediaSegment,
 	origin clock.Time) error {
+	filter := mp4mux.NewOpenFilter()
+	if part.StartsDecoding {
+		filter = mp4mux.StartFilter{}
+	}
 	var fragmentCount uint32
-	err := l.ReadChunks(ctx, camera, interval, func(chunk Chunk) error {
+	err := l.readChunks(ctx, camera, part.Interval, filter, func(chunk Chunk) error {
+		if len(chunk.Frames) == 0 {
+			return nil
+		}
 		fragmentCount++
 		return mp4mux.WriteFragment(output, mp4mux.Fragment{
-			Sequence: fragmentCount, Origin: origin, End: chunk.End, Frames: chunk.Frames,
+			Sequence: fragmentCount, Origin: origin, End: chunk.End, Frames: chunk.Frames, FollowsGap: chunk.startsDecoding,
 		})
 	})
 	if err == nil && fragmentCount == 0 {

@@ -1,7 +1,9 @@
 package video
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/media/mp4mux"
 	"github.com/faircam/faircam/internal/videolog"
 )
@@ -21,14 +24,25 @@ type Playlist struct {
 	// Origin is the capture time of media time zero.
 	Origin clock.Time
 	// MediaSegments is not empty. Where one does not start at the previous one's end, there is a gap.
-	MediaSegments         []clock.Interval
+	MediaSegments         []MediaSegment
 	MediaSequence         uint64
 	DiscontinuitySequence int
-	IsLive                bool
+	// TargetDuration is the longest media segment so far.
+	TargetDuration time.Duration
+	IsLive         bool
+}
+
+// MediaSegment is one entry of a Playlist.
+type MediaSegment struct {
+	clock.Interval
+	// StartsDecoding is true at the origin and after a gap.
+	StartsDecoding bool
+	// Parameters is nil where the playlist has not read them. They are then assumed to be the previous ones.
+	Parameters *media.Parameters
 }
 
 // BuildPlaylist divides the video from the keyframe at or before interval.Start into media segments
-// that start with keyframes. It returns playback.ErrNoFrames when interval has no video.
+// that start with keyframes. It returns mp4mux.ErrNoFrames when interval has no video.
 func (l *Library) BuildPlaylist(ctx context.Context, camera string, interval clock.Interval) (playlist Playlist,
 	err error) {
 	if interval.Start >= interval.End {
@@ -37,70 +51,109 @@ func (l *Library) BuildPlaylist(ctx context.Context, camera string, interval clo
 	if interval.Start, err = l.FindPlaylistStart(ctx, camera, interval.Start); err != nil {
 		return playlist, err
 	}
+	var segments []videolog.SegmentInfo
 	for remaining := interval; remaining.Start != 0; {
-		var segments []videolog.SegmentInfo
-		if segments, remaining.Start, err = l.ListSegments(ctx, camera, remaining, api.MaxPageSize); err != nil {
+		var page []videolog.SegmentInfo
+		if page, remaining.Start, err = l.ListSegments(ctx, camera, remaining, api.MaxPageSize); err != nil {
 			return playlist, err
 		}
-		for _, info := range segments {
-			playlist.appendSegment(info, interval)
-		}
+		segments = append(segments, page...)
+	}
+	changes := map[clock.Time]*media.Parameters{}
+	if err := l.findParameterChanges(ctx, segments, changes); err != nil {
+		return playlist, err
+	}
+	for _, info := range segments {
+		playlist.appendSegment(info, interval, changes[info.Start])
 	}
 	if len(playlist.MediaSegments) == 0 {
 		return playlist, mp4mux.ErrNoFrames
 	}
 	playlist.Origin = playlist.MediaSegments[0].Start
+	playlist.raiseTargetDuration()
 	return playlist, nil
+}
+
+// findParameterChanges bisects segments, and adds the new parameters to changes under the Start of each segment
+// at which they change. Headers do not show a change, so one that is undone within the halves stays in band only.
+func (l *Library) findParameterChanges(ctx context.Context, segments []videolog.SegmentInfo,
+	changes map[clock.Time]*media.Parameters) error {
+	if len(segments) < 2 {
+		return nil
+	}
+	first, err := l.readParameters(ctx, segments[0])
+	if errors.Is(err, videolog.ErrExpired) {
+		return l.findParameterChanges(ctx, segments[1:], changes)
+	} else if err != nil {
+		return err
+	}
+	last, err := l.readParameters(ctx, segments[len(segments)-1])
+	switch middle := len(segments) / 2; {
+	case err != nil || first.Codec == last.Codec && bytes.Equal(first.SPS, last.SPS):
+		return err
+	case len(segments) == 2:
+		changes[segments[1].Start] = last
+		return nil
+	default:
+		return errors.Join(l.findParameterChanges(ctx, segments[:middle+1], changes),
+			l.findParameterChanges(ctx, segments[middle:], changes))
+	}
 }
 
 // FindPlaylistStart returns where the playlist for start begins. It is not after FindStart's result.
 func (l *Library) FindPlaylistStart(ctx context.Context, camera string, start clock.Time) (clock.Time, error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	info, found, err := l.reader.FindKeyframe(ctx, camera, start)
-	if !found {
-		return start, err
-	}
-	return info.FirstKeyframe, err
+	_, segmentKeyframeTime, err := l.findKeyframe(ctx, camera, start)
+	return segmentKeyframeTime, err
 }
 
-func (p *Playlist) appendSegment(info videolog.SegmentInfo, interval clock.Interval) {
+func (p *Playlist) appendSegment(info videolog.SegmentInfo, interval clock.Interval, changed *media.Parameters) {
 	end, hasKeyframe := min(info.End, interval.End), interval.Contains(info.FirstKeyframe)
-	if count := len(p.MediaSegments); count > 0 && p.MediaSegments[count-1].End == info.Start {
+	count := len(p.MediaSegments)
+	isContiguous := count > 0 && p.MediaSegments[count-1].End == info.Start
+	if isContiguous {
 		last := &p.MediaSegments[count-1]
-		if !hasKeyframe || info.FirstKeyframe.Sub(last.Start) < minMediaSegmentDuration {
+		if !hasKeyframe || changed == nil && info.FirstKeyframe.Sub(last.Start) < minMediaSegmentDuration {
 			last.End = end
 			return
 		}
 		last.End = info.FirstKeyframe
 	}
 	if hasKeyframe {
-		p.MediaSegments = append(p.MediaSegments, clock.Interval{Start: info.FirstKeyframe, End: end})
+		p.MediaSegments = append(p.MediaSegments, MediaSegment{
+			Interval: clock.Interval{Start: info.FirstKeyframe, End: end}, StartsDecoding: !isContiguous, Parameters: changed,
+		})
 	}
 }
 
-// Encode writes the playlist. buildURI returns the URI of a media segment.
-func (p Playlist) Encode(output io.Writer, initURI string, buildURI func(clock.Interval) string) error {
-	longest := time.Second
-	for _, interval := range p.MediaSegments {
-		longest = max(longest, interval.End.Sub(interval.Start))
+func (p *Playlist) raiseTargetDuration() {
+	for _, part := range p.MediaSegments {
+		p.TargetDuration = max(p.TargetDuration, part.End.Sub(part.Start), time.Second)
 	}
+}
+
+// Encode writes the playlist, with the URIs of a media segment's initialization section and of the segment itself.
+func (p Playlist) Encode(output io.Writer, buildInitURI, buildURI func(MediaSegment) string) error {
 	text := fmt.Appendf(nil,
 		"#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:%.0f\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n",
-		math.Round(longest.Seconds()), p.MediaSequence, p.DiscontinuitySequence)
+		math.Round(p.TargetDuration.Seconds()), p.MediaSequence, p.DiscontinuitySequence)
 	if !p.IsLive {
-		text = append(text, "#EXT-X-PLAYLIST-TYPE:VOD\n#EXT-X-INDEPENDENT-SEGMENTS\n"...)
+		text = append(text, "#EXT-X-PLAYLIST-TYPE:VOD\n"...)
+	} else if p.MediaSegments[0].Start == p.Origin { // Only there is a live playlist certain to have a keyframe.
+		text = append(text, "#EXT-X-START:TIME-OFFSET=0\n"...)
 	}
-	text = fmt.Appendf(text, "#EXT-X-MAP:URI=\"%s\"\n", initURI)
-	for index, interval := range p.MediaSegments {
-		followsGap := index > 0 && p.MediaSegments[index-1].End != interval.Start
-		if followsGap {
+	var parameters *media.Parameters
+	for index, part := range p.MediaSegments {
+		hasChanged := part.Parameters != nil && !part.Parameters.Equal(parameters)
+		parameters = part.Parameters
+		// A live playlist numbers its discontinuities from the gaps alone. RFC 8216 section 4.3.2.3 allows that.
+		if index > 0 && (part.StartsDecoding || hasChanged && !p.IsLive) {
 			text = append(text, "#EXT-X-DISCONTINUITY\n"...)
 		}
-		if index == 0 || followsGap {
-			text = fmt.Appendf(text, "#EXT-X-PROGRAM-DATE-TIME:%s\n", interval.Start.Std().Format("2006-01-02T15:04:05.000Z"))
+		if index == 0 || part.StartsDecoding || hasChanged {
+			text = fmt.Appendf(text, "#EXT-X-MAP:URI=%q\n#EXT-X-PROGRAM-DATE-TIME:%s\n", buildInitURI(part),
+				part.Start.Std().Format("2006-01-02T15:04:05.000Z"))
 		}
-		text = fmt.Appendf(text, "#EXTINF:%.6f,\n%s\n", interval.End.Sub(interval.Start).Seconds(), buildURI(interval))
+		text = fmt.Appendf(text, "#EXTINF:%.6f,\n%s\n", part.End.Sub(part.Start).Seconds(), buildURI(part))
 	}
 	if !p.IsLive {
 		text = append(text, "#EXT-X-ENDLIST\n"...)

@@ -1,0 +1,169 @@
+package gateway
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/testutil/mediatest"
+)
+
+const h264OpenGOP = mediatest.H264BFrames + " -x264-params open-gop=1:b-pyramid=none"
+
+func (f *fixture) createIntervalLink(start clock.Time, from, until time.Duration) api.PlaybackLink {
+	return f.createLink(api.PlaybackLinkRequest{Start: new(start.Add(from).Std()), End: new(start.Add(until).Std())})
+}
+
+func encodeFrames(t *testing.T, source, encoderOptions string, start clock.Time) []media.Frame {
+	return mediatest.ShiftFrames(mediatest.ReadFrames(t, mediatest.EncodeClip(t, source, encoderOptions)),
+		start.Sub(mediatest.Origin))
+}
+
+func TestEveryRangeEqualsThatPartOfTheWholeFile(t *testing.T) {
+	t.Parallel()
+	for _, encoderOptions := range []string{h264OpenGOP, mediatest.H265OpenGOP} {
+		f := newFixture(t)
+		start, _ := f.recordClip(encoderOptions, 7)
+		path := fmt.Sprintf("/cameras/a/video.mp4?start=%s&end=%s", start.Add(1500*time.Millisecond),
+			start.Add(7500*time.Millisecond))
+		whole, other := f.get(path), f.startGateway(t, "gateway-1")
+		other.advanceClock(time.Minute)
+		require.Equal(t, strconv.Itoa(len(whole.body)), whole.header.Get("Content-Length"))
+		for range 40 {
+			first := rand.N(len(whole.body))
+			last := first + rand.N(len(whole.body)-first)
+			part := other.send(getAdminToken(), http.MethodGet, path, "", http.Header{
+				"Range": {fmt.Sprintf("bytes=%d-%d", first, last)}, "If-Range": {whole.header.Get("ETag")},
+			})
+			require.Equal(t, http.StatusPartialContent, part.status)
+			require.True(t, whole.body[first:last+1] == part.body, "bytes %d to %d", first, last)
+		}
+		growing := f.send(getAdminToken(), http.MethodGet, "/cameras/a/video.mp4", "", http.Header{"Range": {"bytes=100-"}})
+		require.Equal(t, http.StatusOK, growing.status, "a file without a fixed interval cannot be resumed")
+	}
+}
+
+func TestPlayerGetsTheDurationAndShapeAndSeeks(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	start, checksums := f.recordClip(mediatest.H264+" -vf setsar=4/3 -color_range pc", 10)
+	url := f.createIntervalLink(start, 0, 8*time.Second).MP4URL
+	response := f.getLink(url)
+	require.Equal(t, "*", response.header.Get("Access-Control-Allow-Origin"))
+	require.Contains(t, response.body, "pasp\x00\x00\x00\x04\x00\x00\x00\x03")
+	require.Contains(t, response.body, "colrnclx")
+	output, err := exec.Command("ffprobe", "-v", "error", "-show_entries", "format=duration", "-of", "csv=p=0",
+		url).Output()
+	require.NoError(t, err)
+	require.Equal(t, "8.000000\n", string(output))
+	sought := mediatest.RunFFmpeg(t, "-ss", "7.2", "-i", url, "-frames:v", "1", "-f", "framemd5", "-")
+	require.Contains(t, string(sought), checksums[180])
+}
+
+func TestExportAndPlaylistCoverTheirStartInPresentationTime(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	start := f.putCamera("a", "")
+	f.advanceClock(time.Minute)
+	path := mediatest.EncodeClip(t, "testsrc2=size=160x120:rate=25:duration=4", h264OpenGOP)
+	checksums, _ := mediatest.DecodeFile(t, path)
+	frames := mediatest.ShiftFrames(mediatest.ReadFrames(t, path), start.Sub(mediatest.Origin))
+	f.recordFrames("a", frames, 25)
+	for index := 45; index < 55; index++ {
+		shownAt := frames[0].PresentationOffset + time.Duration(index)*frameInterval
+		link := f.createIntervalLink(start, shownAt, shownAt+frameInterval)
+		for _, url := range []string{link.MP4URL, link.HLSURL} {
+			decoded, _ := mediatest.DecodeFile(t, url)
+			require.Contains(t, decoded, checksums[index], "frame %d from %s", index, url)
+			require.Subset(t, checksums, decoded, "a leading frame was decoded without its references")
+		}
+	}
+}
+
+func TestExportWaitsForVideoInFlight(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	start := f.putCamera("a", "")
+	frames := newOpaqueFrames(start, 2*time.Second, 100)
+	f.recordFrames("a", frames[:25], 25)
+	f.advanceClock(start.Add(1900 * time.Millisecond).Sub(f.getTime()))
+	path := fmt.Sprintf("/cameras/a/video.mp4?start=%s&end=%s", start, start.Add(2*time.Second))
+	early := make(chan testResponse)
+	go func() { early <- f.get(path) }()
+	time.Sleep(300 * time.Millisecond)
+	f.recordFrames("a", frames[25:], 25)
+	require.Equal(t, f.get(path).body, (<-early).body)
+}
+
+func TestCodecChangeNeverLooksLikeACompleteFile(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	start := f.putCamera("a", "")
+	f.advanceClock(time.Minute)
+	var frames []media.Frame
+	for index, options := range []string{mediatest.H264, mediatest.H265, mediatest.H264} {
+		frames = append(frames, encodeFrames(t, "testsrc2=size=160x120:rate=25:duration=1", options,
+			start.Add(time.Duration(index)*time.Second))...)
+	}
+	f.recordFrames("a", frames, 25)
+	require.Equal(t, http.StatusUnprocessableEntity,
+		f.getLink(f.createIntervalLink(start, 0, 2*time.Second).MP4URL).status)
+	response, err := http.Get(f.createIntervalLink(start, 0, 3*time.Second).MP4URL)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	size, _ := io.Copy(io.Discard, response.Body)
+	require.Less(t, size, response.ContentLength, "the declared length shows the failure behind an HTTP/1.0 proxy too")
+}
+
+func TestPlaylistsHaveAnInitializationSectionForEachPictureSize(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	start := f.putCamera("a", "")
+	f.advanceClock(10 * time.Second)
+	f.recordFrames("a", slices.Concat(
+		encodeFrames(t, "testsrc2=size=320x180:rate=25:duration=5", mediatest.H264, start),
+		encodeFrames(t, "testsrc2=size=640x480:rate=25:duration=2", mediatest.H264, start.Add(5*time.Second))), 25)
+	master := strings.Fields(f.getLink(f.createLink(api.PlaybackLinkRequest{}).HLSURL).body)
+	for _, url := range []string{
+		f.createIntervalLink(start, 0, 7*time.Second).HLSURL, "/cameras/a/" + master[len(master)-1],
+	} {
+		var sizes []string
+		for line := range strings.Lines(f.getLink(url).body) {
+			if uri, isMap := strings.CutPrefix(strings.TrimSpace(line), "#EXT-X-MAP:URI="); isMap {
+				_, entry, _ := strings.Cut(f.getLink("/cameras/a/"+strings.Trim(uri, `"`)).body, "avc1")
+				sizes = append(sizes, entry[24:28])
+			}
+		}
+		require.Equal(t, []string{"\x01\x40\x00\xb4", "\x02\x80\x01\xe0"}, sizes, url)
+	}
+}
+
+func TestLinksNameTheProxy(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.putCamera("a", "")
+	configured := f.startGateway(t, "gateway-1", func(config *Config) { config.PublicURL = "https://soc.example/video/" })
+	forwarded := http.Header{
+		"X-Forwarded-Host": {"soc.example"}, "X-Forwarded-Proto": {"https"}, "X-Forwarded-Prefix": {"/video"},
+	}
+	for gateway, header := range map[*testGateway]http.Header{f.testGateway: forwarded, configured: nil} {
+		var link api.PlaybackLink
+		require.NoError(t,
+			json.Unmarshal([]byte(gateway.send(getAdminToken(), http.MethodPost, "/cameras/a/playback-links", "", header).body),
+				&link))
+		require.True(t, strings.HasPrefix(link.HLSURL, "https://soc.example/video/api/v1/cameras/a/live.m3u8?"), link.HLSURL)
+	}
+}
