@@ -151,6 +151,7 @@ func (c *tokenRevokeCommand) Run(ctx context.Context, s *Session) error {
 type AuditCommand struct {
 	EventSearch
 	User    string `help:"Only this user's entries."`
+	Site    string `help:"Only the entries of this site's cameras."`
 	Action  string `help:"Only this operation, such as export_evidence."`
 	Options `embed:""`
 }
@@ -158,14 +159,14 @@ type AuditCommand struct {
 // Run lists who viewed, exported or changed what.
 func (c *AuditCommand) Run(ctx context.Context, s *Session) error {
 	entries, err := listNewest[api.AuditEntry](ctx, s, "/audit", c.EventSearch,
-		map[string]string{"user": c.User, "action": c.Action})
+		map[string]string{"user": c.User, "action": c.Action, "site": c.Site})
 	if err != nil {
 		return err
 	}
 	return printList(s, entries, "TIME USER ADDRESS ACTION STATUS TARGET DETAIL", func(entry api.AuditEntry) []any {
 		return []any{
 			entry.Time, entry.User, entry.Address, entry.Action, entry.Status,
-			cmp.Or(entry.Camera, strings.TrimPrefix(entry.Path, api.BasePath)), entry.Detail,
+			entry.Object, entry.Detail,
 		}
 	})
 }

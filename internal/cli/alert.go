@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -19,13 +20,14 @@ type AlertCommand struct {
 	Watch       alertWatchCommand       `cmd:"" help:"Print each alert as it is raised. With --json, one object per line."`
 	Acknowledge alertAcknowledgeCommand `cmd:"" aliases:"ack" help:"Tell the other operators that you handle an alert."`
 	Resolve     alertResolveCommand     `cmd:"" help:"Close an alert."`
+	Reopen      alertReopenCommand      `cmd:"" help:"Make an alert open again."`
 	Options     `embed:""`
 }
 
 type alertListCommand struct {
 	EventSearch
 	Site     string `help:"Only this site's alerts."`
-	State    string `help:"open, acknowledged or resolved."`
+	State    string `help:"open, acknowledged, resolved or unresolved."`
 	Priority string `help:"normal, high or critical."`
 }
 
@@ -36,8 +38,8 @@ func (c *alertListCommand) Run(ctx context.Context, s *Session) error {
 	if err != nil {
 		return err
 	}
-	return printList(s, alerts, "CAPTURE_TIME CAMERA SITE PRIORITY STATE ID", func(alert api.Alert) []any {
-		return []any{alert.CaptureTime, alert.Camera, alert.Site, alert.Priority, alert.State, alert.ID}
+	return printList(s, alerts, "CAPTURE_TIME CAMERA SITE PRIORITY STATE ID SAME_AS", func(alert api.Alert) []any {
+		return []any{alert.CaptureTime, alert.Camera, alert.Site, alert.Priority, alert.State, alert.ID, alert.SameAs}
 	})
 }
 
@@ -86,6 +88,9 @@ func (c *alertWatchCommand) Run(ctx context.Context, s *Session) error {
 func formatAlert(alert api.Alert) string {
 	line := fmt.Sprintf("%s  %-8s  %s  %s", formatValue(alert.CaptureTime), alert.Priority,
 		joinNonEmpty(alert.Camera, alert.Site, alert.CameraName), alert.ID)
+	if len(alert.SameAs) > 0 {
+		line += "  same as " + strings.Join(alert.SameAs, ", ")
+	}
 	if alert.Stale {
 		line += "  STALE"
 	}
@@ -117,4 +122,10 @@ type alertResolveCommand struct{ AlertUpdate }
 
 func (c *alertResolveCommand) Run(ctx context.Context, s *Session) error {
 	return c.sendUpdate(ctx, s, s.ResolveAlert)
+}
+
+type alertReopenCommand struct{ AlertUpdate }
+
+func (c *alertReopenCommand) Run(ctx context.Context, s *Session) error {
+	return c.sendUpdate(ctx, s, s.ReopenAlert)
 }

@@ -29,9 +29,11 @@ type RecordReport struct {
 	// IsSaturated is true while a disk has no spare write bandwidth, whatever the node's Capacity says.
 	IsSaturated bool `cbor:"IsSaturated,omitempty"`
 	// MeasuresBandwidth is true if the node measures its disks' sustained write rate on request.
-	MeasuresBandwidth bool         `cbor:"MeasuresBandwidth,omitempty"`
-	Alarms            []string     `cbor:"Alarms"`
-	Repair            RepairReport `cbor:"Repair"`
+	MeasuresBandwidth bool `cbor:"MeasuresBandwidth,omitempty"`
+	// Events is nil until the event store has started.
+	Events *EventStoreReport `cbor:"Events,omitempty"`
+	Alarms []string          `cbor:"Alarms"`
+	Repair RepairReport      `cbor:"Repair"`
 }
 
 // UsageBucket is the size of the volumes that end after the previous bucket's End, and at or before its own.

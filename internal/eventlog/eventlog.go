@@ -1,50 +1,48 @@
-// Package eventlog stores events on record nodes and delivers them to gateways.
+// Package eventlog has the protocol of the event group, and the client that writes and reads it.
 //
-// Stored events form a grow-only set in which each has a copy on two record machines, so writes
-// need no order, epoch or fence, and a read is complete when all machines but one have answered.
-// A Publisher writes events and streams them, a Store holds them, Query reads them, and a Feed
-// merges the streams of all publishers for any number of consumers.
+// Stored events are a grow-only set on one group of up to five record machines (cluster.EventGroup). A write goes to
+// all members and ends at a majority, and a read unites enough members to meet every majority. Package publisher
+// writes a node's events and streams them, package store is one record node's database, and package feed merges the
+// streams of all publishers on a gateway.
 package eventlog
 
 import (
-	"context"
 	"errors"
-	"slices"
+	"log/slog"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/rpc"
 )
 
 var (
-	// ErrIncomplete means that too many record machines failed to answer for a complete result.
+	// ErrIncomplete means that too few members of the event group answered for a complete result.
 	ErrIncomplete = errors.New("event history is incomplete")
 	// ErrNotFound means that no record node has the event or snapshot.
 	ErrNotFound = errors.New("event not found")
-	// ErrInvalidCursor means that a cursor did not come from a Feed.
-	ErrInvalidCursor = errors.New("invalid event cursor")
-	// ErrOverflow ends a subscription whose consumer fell behind. It resumes from its last cursor.
+	// ErrOverflow ends a stream or subscription whose consumer fell behind. It resumes from its last cursor.
 	ErrOverflow = errors.New("event consumer fell behind; reconnect with the last cursor")
-	// ErrClosed means that the publisher, feed or subscription was closed.
+	// ErrClosed means that the publisher, feed, subscription or store was closed.
 	ErrClosed = errors.New("event log is closed")
 )
 
-// Membership is the node's view of the cluster. *controlplane.Client implements it.
+// Membership is the node's view of the cluster. *controlclient.Client implements it.
 type Membership interface {
 	ListNodes(role cluster.Role) []cluster.Node
 	ListSubset(role cluster.Role) []cluster.Node
+	GetNode(name string) (cluster.Node, bool)
+	GetCamera(id string) (cluster.Camera, bool)
+	GetEventGroup() cluster.EventGroup
 }
 
-// Control is what a Store needs from the control plane. *controlplane.Client implements it.
-type Control interface {
-	Membership
-	GetSettings() cluster.Settings
-	FetchNodes(ctx context.Context) ([]cluster.Node, error)
-	FetchCameras(ctx context.Context, ids []string) ([]cluster.Camera, error)
-}
-
-func findNode(nodes []cluster.Node, name string) (cluster.Node, bool) {
-	index := slices.IndexFunc(nodes, func(candidate cluster.Node) bool { return candidate.Name == name })
-	if index < 0 {
-		return cluster.Node{}, false
-	}
-	return nodes[index], true
+// Environment is what a publisher, store or feed needs from its node.
+type Environment struct {
+	Name, Machine string
+	Logger        *slog.Logger
+	Clock         *clock.Clock
+	Metrics       prometheus.Registerer
+	Server        *rpc.Server
+	Client        *rpc.Client
 }

@@ -3,46 +3,38 @@ package eventlog
 import (
 	"cmp"
 	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 )
 
-// Calls to a Store.
 const (
-	writeMethod     rpc.Method[writeRequest, rpc.Empty]             = "eventlog.v1/Write"
-	listMethod      rpc.Method[ListOptions, readResponse]           = "eventlog.v1/List"
-	getMethod       rpc.Method[getRequest, readResponse]            = "eventlog.v1/Get"
-	replayMethod    rpc.Method[replayRequest, readResponse]         = "eventlog.v1/Replay"
-	inventoryMethod rpc.Method[inventoryRequest, inventoryResponse] = "eventlog.v1/Inventory"
-
-	removeFromIndexesMethod rpc.Method[[]IndexRemoval, readResponse] = "eventlog.v1/RemoveFromIndexes"
+	// ReadTimeout bounds one read from a store, and WriteTimeout one write with its fsync.
+	ReadTimeout  = 5 * time.Second
+	WriteTimeout = 2 * ReadTimeout
+	// MaxBatchSize bounds one write or page of records, in bytes.
+	MaxBatchSize = 256 << 10
 )
 
-// gapRangeStream is a stream from a Store. Its first item has all ranges, and later ones the additions.
-const gapRangeStream rpc.Stream[rpc.Empty, gapAnnouncement] = "eventlog.v1/FollowGapRanges"
-
-// relayMethod is a call to another gateway's Feed. The request maps a source to the caller's watermark.
-const relayMethod rpc.Method[map[string]clock.Time, relayResponse] = "eventlog.v1/Relay"
-
-// transientRelayStream is a publisher's transientStream, forwarded by another gateway's Feed or by a Store.
-const transientRelayStream rpc.Stream[transientRelayRequest, []cluster.Event] = "eventlog.v1/RelayTransient"
-
-// Streams from a Publisher.
+// Calls to a store. A request of the first release has no GroupVersion, so stores serve it until the group exists.
 const (
-	resumableStream rpc.Stream[resumableRequest, streamBatch]      = "eventlog.v1/FollowResumable"
-	transientStream rpc.Stream[cluster.EventType, []cluster.Event] = "eventlog.v1/FollowTransient"
+	WriteMethod    rpc.Method[WriteRequest, rpc.Empty]       = "eventlog.v1/Write"
+	ListMethod     rpc.Method[ListRequest, ReadResponse]     = "eventlog.v1/List"
+	GetMethod      rpc.Method[GetRequest, ReadResponse]      = "eventlog.v1/Get"
+	ReplayMethod   rpc.Method[ReplayRequest, ReadResponse]   = "eventlog.v1/Replay"
+	GetGroupMethod rpc.Method[rpc.Empty, cluster.EventGroup] = "eventlog.v1/GetGroup"
 )
 
-// selectCamerasMethod limits a transientStream to some cameras. The stream's ID is its metadata under streamIDKey.
-const (
-	selectCamerasMethod rpc.Method[selectRequest, rpc.Empty] = "eventlog.v1/SelectCameras"
-	streamIDKey         string                               = "faircam-stream-id"
-)
+// ErrOldGroup is a store's reply to a request whose GroupVersion is lower than one that it has seen.
+var ErrOldGroup = status.Error(codes.FailedPrecondition, "the event group has a newer version")
 
-// record is an event and its position in the stream of its publisher.
-type record struct {
+// Record is an event and its position in the stream of its publisher.
+type Record struct {
 	Event  cluster.Event `cbor:"1,keyasint"`
 	Source string        `cbor:"2,keyasint,omitempty"`
 	// Position is the time of publication, which increases strictly within a source. Unlike
@@ -50,106 +42,71 @@ type record struct {
 	Position clock.Time `cbor:"3,keyasint,omitempty"`
 	// Previous is the Position of the source's previous resumable event, or its start time.
 	Previous clock.Time `cbor:"4,keyasint,omitempty"`
-	// CoversFrom is the argument of Publisher.PublishAlert.
-	CoversFrom clock.Time `cbor:"5,keyasint,omitempty"`
-	// SupersededBy is the ID of the alert that a gateway delivered instead of this one.
+	// SupersededBy is how the first release stored Alert.SameAs. A store converts it.
 	SupersededBy string `cbor:"6,keyasint,omitempty"`
 }
 
-// estimateSize returns roughly the record's encoded size in bytes.
-func (r *record) estimateSize() int { return 256 + len(r.Event.Data) + len(r.Event.Snapshot) }
+// EstimateSize returns roughly the record's encoded size in bytes.
+func (r *Record) EstimateSize() int { return 384 + len(r.Event.Data) + len(r.Event.Snapshot) }
 
-func comparePositions(a, b record) int {
+// ComparePositions orders records for a replay.
+func ComparePositions(a, b Record) int {
 	return cmp.Or(cmp.Compare(a.Position, b.Position), strings.Compare(a.Source, b.Source))
 }
 
-// identity is equal for all copies of an event, whichever node published them.
-type identity struct {
+// Identity is equal for all copies of an event, whichever node published them.
+type Identity struct {
 	eventType  cluster.EventType
 	camera, id string
 }
 
-func getIdentity(event *cluster.Event) identity { return identity{event.Type, event.Camera, event.ID} }
+// GetIdentity returns the identity of event.
+func GetIdentity(event *cluster.Event) Identity { return Identity{event.Type, event.Camera, event.ID} }
 
-type writeRequest struct {
-	Partner string   `cbor:"Partner"` // the record node that receives the other copy
-	Records []record `cbor:"Records"`
+// WriteRequest stores records durably.
+type WriteRequest struct {
+	GroupVersion int64    `cbor:"GroupVersion,omitempty"`
+	Records      []Record `cbor:"Records"`
+	// SnapshotsOnly stores only the records' snapshots, which any record node accepts under any GroupVersion.
+	SnapshotsOnly bool `cbor:"SnapshotsOnly,omitempty"`
 }
 
-type getRequest struct {
+// ListRequest reads one page.
+type ListRequest struct {
+	ListOptions
+	GroupVersion int64 `cbor:"GroupVersion,omitempty"`
+}
+
+// GetRequest reads one alert.
+type GetRequest struct {
+	GroupVersion int64             `cbor:"GroupVersion,omitempty"`
 	Type         cluster.EventType `cbor:"Type"`
 	ID           string            `cbor:"ID"`
 	WithSnapshot bool              `cbor:"WithSnapshot"`
+	// SnapshotKey, if set, reads only that alert's snapshot, from any record node and under any GroupVersion.
+	SnapshotKey *Key `cbor:"SnapshotKey,omitempty"`
 }
 
-// positionRange is the positions in (After, Through].
-type positionRange struct {
+// PositionRange is the positions in (After, Through].
+type PositionRange struct {
 	After   clock.Time `cbor:"After"`
 	Through clock.Time `cbor:"Through"`
 }
 
-// replayRequest selects resumable events by source and position.
-type replayRequest struct {
-	Sources map[string]positionRange `cbor:"Sources"`
-	Others  positionRange            `cbor:"Others"` // applies to the sources that Sources omits
+// ReplayRequest selects resumable events by source and position.
+type ReplayRequest struct {
+	GroupVersion int64                    `cbor:"GroupVersion,omitempty"`
+	Sources      map[string]PositionRange `cbor:"Sources"`
+	Others       PositionRange            `cbor:"Others"` // applies to the sources that Sources omits
 	// LastPosition and LastSource are those of the previous page's last record.
 	LastPosition clock.Time `cbor:"LastPosition"`
 	LastSource   string     `cbor:"LastSource"`
 }
 
-type readResponse struct {
-	Records []record `cbor:"Records"`
+// ReadResponse is one store's part of a result.
+type ReadResponse struct {
+	Records []Record `cbor:"Records"`
 	More    bool     `cbor:"More"` // the limit cut the result
 	// Restoring means that the node may lack events that it once acknowledged.
 	Restoring bool `cbor:"Restoring"`
-}
-
-// gapAnnouncement states that the stream has now covered every gap event that the node stored before Time.
-type gapAnnouncement struct {
-	Ranges    gapRanges  `cbor:"Ranges,omitempty"`
-	Time      clock.Time `cbor:"Time"`
-	Restoring bool       `cbor:"Restoring"` // as in readResponse
-}
-
-// inventoryRequest asks for the events whose other copy was written to the caller.
-type inventoryRequest struct {
-	// Written bounds the time of the write. The callee sets a zero End after its newest write.
-	Written  clock.Interval `cbor:"Written"`
-	AfterKey []byte         `cbor:"AfterKey"`
-}
-
-type inventoryResponse struct {
-	Records []record   `cbor:"Records"`
-	End     clock.Time `cbor:"End"`     // for the later pages
-	LastKey []byte     `cbor:"LastKey"` // nil after the last page
-}
-
-type relayResponse struct {
-	Records []record `cbor:"Records"`
-	// Following lists the requested sources whose streams the callee receives.
-	Following []string `cbor:"Following"`
-}
-
-type transientRelayRequest struct {
-	Source string            `cbor:"Source"`
-	Type   cluster.EventType `cbor:"Type"`
-}
-
-type selectRequest struct {
-	StreamID string          `cbor:"StreamID"`
-	Version  uint64          `cbor:"Version"` // A delayed request does not replace one with a higher version.
-	Cameras  map[string]bool `cbor:"Cameras"` // empty selects all
-}
-
-type resumableRequest struct {
-	Machine string `cbor:"Machine"` // of the gateway
-}
-
-// streamBatch states that the stream has now carried every resumable event in (From, Through].
-type streamBatch struct {
-	Records []record   `cbor:"Records,omitempty"`
-	From    clock.Time `cbor:"From"`
-	Through clock.Time `cbor:"Through"`
-	// StoredThrough is the position up to which every event has two durable copies.
-	StoredThrough clock.Time `cbor:"StoredThrough"`
 }

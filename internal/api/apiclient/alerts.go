@@ -2,6 +2,7 @@ package apiclient
 
 import (
 	"context"
+	"crypto/rand"
 	"net/http"
 	"time"
 
@@ -18,11 +19,21 @@ func (c *Client) ListAlerts(ctx context.Context, camera string, start, end time.
 
 // AcknowledgeAlert tells the other operators that the caller is handling an alert.
 func (c *Client) AcknowledgeAlert(ctx context.Context, id, note string) (api.Alert, error) {
-	return Fetch[api.Alert](ctx, c, http.MethodPost, BuildPath("alerts", id, "acknowledge"), nil,
-		api.AlertNote{Note: note})
+	return c.updateAlert(ctx, id, "acknowledge", note)
+}
+
+// ReopenAlert makes an acknowledged or resolved alert open again.
+func (c *Client) ReopenAlert(ctx context.Context, id, note string) (api.Alert, error) {
+	return c.updateAlert(ctx, id, "reopen", note)
+}
+
+// updateAlert sends an idempotency key, so that a retry on another gateway stores no second update.
+func (c *Client) updateAlert(ctx context.Context, id, action, note string) (api.Alert, error) {
+	return Fetch[api.Alert](ctx, c, http.MethodPost, BuildPath("alerts", id, action), nil,
+		api.AlertNote{Note: note, IdempotencyKey: rand.Text()})
 }
 
 // ResolveAlert closes an alert.
 func (c *Client) ResolveAlert(ctx context.Context, id, note string) (api.Alert, error) {
-	return Fetch[api.Alert](ctx, c, http.MethodPost, BuildPath("alerts", id, "resolve"), nil, api.AlertNote{Note: note})
+	return c.updateAlert(ctx, id, "resolve", note)
 }

@@ -84,7 +84,8 @@ type NodeStatus struct {
 	CameraCount int `cbor:"CameraCount"`
 	// EpochCount is the number of epochs that include a record node. Decommissioning is complete when
 	// it is zero.
-	EpochCount int `cbor:"EpochCount"`
+	EpochCount    int  `cbor:"EpochCount"`
+	IsEventMember bool `cbor:"IsEventMember,omitempty"`
 	// WallClockOffset is the machine's wall clock minus the cluster clock.
 	WallClockOffset time.Duration `cbor:"WallClockOffset"`
 	ClockErrorBound time.Duration `cbor:"ClockErrorBound"`

@@ -19,7 +19,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/cluster/rpc"
-	"github.com/faircam/faircam/internal/eventlog"
+	eventpublisher "github.com/faircam/faircam/internal/eventlog/publisher"
 	"github.com/faircam/faircam/internal/role/capture/analysis"
 	"github.com/faircam/faircam/internal/videolog"
 )
@@ -65,7 +65,7 @@ type controlClient interface {
 	Subscribe() *controlclient.Subscription
 }
 
-// eventPublisher is the part of *eventlog.Publisher that the pipelines use.
+// eventPublisher is the part of *eventpublisher.Publisher that the pipelines use.
 type eventPublisher interface {
 	HasSubscriber(eventType cluster.EventType) bool
 	Publish(event cluster.Event)
@@ -114,7 +114,7 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 		return err
 	}
 	defer control.Close()
-	publisher := eventlog.NewPublisher(env, control)
+	publisher := eventpublisher.New(env.GetEventEnvironment(), control)
 	defer publisher.Close()
 	shared.control, shared.publisher = control, publisher
 	shared.dispatcher = analysis.NewDispatcher(env, control, publisher)

@@ -131,6 +131,7 @@ func (c *controller) getLayout() *layout {
 
 // runMaintenance does the periodic work. An idle cluster costs one pass over its cameras per scanInterval.
 func (c *controller) runMaintenance() {
+	c.updateEventGroup()
 	c.completeDecommissions()
 	if time.Now().After(c.nextPruning) && c.pruneCameras() {
 		c.nextPruning = time.Now().Add(pruningInterval)

@@ -84,7 +84,7 @@ func (r *replica) applyChanges(changes consensus.Changes) error {
 	r.watchersMutex.Lock()
 	defer r.watchersMutex.Unlock()
 	previousSettings, nodesChanged := r.state.header.Settings, false
-	var revocationKeys, siteKeys []string
+	var broadcastKeys, siteKeys []string
 	for _, entry := range changes.Entries {
 		prefix, id := splitKey(entry.Key)
 		previousCamera := r.state.cameras[id]
@@ -100,9 +100,9 @@ func (r *replica) applyChanges(changes consensus.Changes) error {
 			}
 		}
 		// A control node does not wait for its own view, so it serves no revoked node after a restart.
-		if prefix == documentPrefix && r.state.documents[id].Kind == controlclient.NodeRevocationKind {
+		if prefix == documentPrefix && controlclient.IsInEveryView(r.state.documents[id].Kind) {
 			controlclient.ApplyRevocation(r.revocations, r.state.documents[id])
-			revocationKeys = append(revocationKeys, entry.Key)
+			broadcastKeys = append(broadcastKeys, entry.Key)
 		}
 		if prefix == documentPrefix && parseDocumentID(id).Kind == controlclient.SiteTimeZoneKind {
 			siteKeys = append(siteKeys, entry.Key)
@@ -124,7 +124,7 @@ func (r *replica) applyChanges(changes consensus.Changes) error {
 					watcher.changedKeys[key] = struct{}{}
 				}
 			}
-			for _, key := range revocationKeys {
+			for _, key := range broadcastKeys {
 				watcher.changedKeys[key] = struct{}{}
 			}
 			if len(watcher.changedKeys) > 0 || !watcher.hasSnapshot || nodesChanged ||

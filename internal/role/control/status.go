@@ -55,6 +55,7 @@ func (c *controller) buildStatus() *controlclient.Status {
 		status.addWarning("cameras_unassigned", "",
 			"%d cameras have no running owner and are not recorded: start or add capture nodes", status.UnassignedCount)
 	}
+	c.addEventGroupStatus(status)
 	c.addResources(status)
 	c.addRedundancyWarnings(status)
 	return &status.Status

@@ -71,7 +71,7 @@ func (w *watcher) addAllObjects(update *controlclient.ViewUpdate, current *state
 		ids = maps.Keys(current.cameras)
 	}
 	for _, document := range current.documents {
-		if w.role == cluster.RoleGateway || document.Kind == controlclient.NodeRevocationKind ||
+		if w.role == cluster.RoleGateway || controlclient.IsInEveryView(document.Kind) ||
 			w.role == cluster.RoleCapture && document.Kind == controlclient.SiteTimeZoneKind {
 			update.Documents = append(update.Documents, document)
 		}

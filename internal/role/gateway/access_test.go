@@ -26,6 +26,7 @@ var expectedAccess = map[string]string{
 	"create_playback_link": "viewer",
 	"acknowledge_alert":    "operator",
 	"resolve_alert":        "operator",
+	"reopen_alert":         "operator",
 	"create_hold":          "operator",
 	"disarm_zone":          "operator",
 	"arm_zone":             "operator",

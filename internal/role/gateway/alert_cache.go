@@ -2,13 +2,13 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/eventlog"
 )
@@ -17,21 +17,20 @@ const (
 	cachedAlertCount    = 4096
 	cachedSnapshotCount = 128
 	// An alert is delivered before it is stored, so a new alert's snapshot is retried for this long.
-	snapshotStoreTimeout  = 3 * time.Second
-	snapshotRetryInterval = 50 * time.Millisecond
+	snapshotStoreTimeout = 3 * time.Second
 )
 
 // alertCache holds recent alerts and snapshots. Every console asks for a new alert's snapshot at the
-// same moment, and each lookup by ID would otherwise ask every record node.
+// same moment, and each lookup by ID would otherwise ask the event group.
 type alertCache struct {
-	query         *eventlog.Query
+	query         *eventlog.Client
 	clock         *clock.Clock
 	alerts        *lru.Cache[string, *cluster.Event]
 	snapshots     *lru.Cache[string, []byte]
 	snapshotReads singleflight.Group
 }
 
-func newAlertCache(query *eventlog.Query, clusterClock *clock.Clock) *alertCache {
+func newAlertCache(query *eventlog.Client, clusterClock *clock.Clock) *alertCache {
 	cache := &alertCache{query: query, clock: clusterClock}
 	cache.alerts, _ = lru.New[string, *cluster.Event](cachedAlertCount) // fails only for a size below 1
 	cache.snapshots, _ = lru.New[string, []byte](cachedSnapshotCount)
@@ -46,7 +45,7 @@ func (c *alertCache) getAlert(ctx context.Context, id string) (cluster.Event, er
 	}
 	ctx, cancel := context.WithTimeout(ctx, defaultRouteTimeout)
 	defer cancel()
-	event, err := c.query.Get(ctx, cluster.EventAlert, id)
+	event, err := c.query.GetAlert(ctx, id)
 	if err == nil {
 		c.addAlert(&event)
 	}
@@ -63,18 +62,21 @@ func (c *alertCache) getSnapshot(ctx context.Context, alert cluster.Event) ([]by
 	return snapshot.([]byte), err
 }
 
+// readSnapshot asks the nodes that the alert names, and every record node only once those should have the snapshot.
 func (c *alertCache) readSnapshot(ctx context.Context, alert cluster.Event) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, defaultRouteTimeout)
 	defer cancel()
-	for {
-		snapshot, err := c.query.GetSnapshot(ctx, alert.ID)
-		if err == nil {
-			c.snapshots.Add(alert.ID, snapshot)
-		}
-		if !errors.Is(err, eventlog.ErrNotFound) || c.clock.Now().Sub(alert.Alert.RaisedAt) > snapshotStoreTimeout ||
-			ctx.Err() != nil {
-			return snapshot, err
-		}
-		time.Sleep(snapshotRetryInterval)
+	snapshot, err := c.query.ReadSnapshot(ctx, &alert, false)
+	for err != nil && len(alert.Alert.SnapshotNodes) > 0 &&
+		c.clock.Now().Sub(alert.Alert.RaisedAt).Abs() < snapshotStoreTimeout &&
+		concurrency.Sleep(ctx, eventlog.RetryInterval) {
+		snapshot, err = c.query.ReadSnapshot(ctx, &alert, false)
 	}
+	if err != nil {
+		snapshot, err = c.query.ReadSnapshot(ctx, &alert, true)
+	}
+	if err == nil {
+		c.snapshots.Add(alert.ID, snapshot)
+	}
+	return snapshot, err
 }

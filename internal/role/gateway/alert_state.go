@@ -1,10 +1,15 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/clock"
@@ -12,91 +17,117 @@ import (
 	"github.com/faircam/faircam/internal/eventlog"
 )
 
-// alertUnresolved as the state parameter selects open and acknowledged alerts.
-const alertUnresolved = "unresolved"
-
-var (
-	// containingIndex maps a state parameter to the index that has all of its alerts.
-	containingIndex = map[string]eventlog.StateIndex{
-		api.AlertOpen: eventlog.OpenAlerts, api.AlertAcknowledged: eventlog.UnresolvedAlerts,
-		alertUnresolved: eventlog.UnresolvedAlerts,
-	}
-	// excludedIndexes maps the state of an update to the indexes that its alert leaves for good.
-	excludedIndexes = map[string][]eventlog.StateIndex{
-		api.AlertAcknowledged: {eventlog.OpenAlerts}, api.AlertResolved: {eventlog.OpenAlerts, eventlog.UnresolvedAlerts},
-	}
-)
-
-// joinUpdates converts the alert events that options selected, which are ordered by time. It removes those
-// from options.StateIndex whose removal a record node has missed.
-func (s *server) joinUpdates(ctx context.Context, events []cluster.Event, options eventlog.ListOptions) ([]api.Alert,
-	error) {
+// joinUpdates converts alert events, with their matches, updates and states.
+func (s *server) joinUpdates(ctx context.Context, events []cluster.Event) ([]api.Alert, error) {
 	if len(events) == 0 {
-		return []api.Alert{}, nil
+		return nil, nil
 	}
-	updateEvents, err := s.listAllEvents(ctx, selectUpdates(events, options))
+	set, err := s.readAlertSet(ctx, events, 1)
 	if err != nil {
 		return nil, err
 	}
-	updates, removalsByAlert := map[string][]api.AlertUpdate{}, map[string]eventlog.IndexRemoval{}
-	for index, event := range updateEvents {
-		var update api.AlertUpdate
-		if err := json.Unmarshal(event.Data, &update); err != nil {
-			return nil, fmt.Errorf("decode alert update %s: %w", event.ID, err)
-		}
-		updates[update.AlertID] = append(updates[update.AlertID], update)
-		if indexes := excludedIndexes[update.State]; len(indexes) > len(removalsByAlert[update.AlertID].Indexes) {
-			removalsByAlert[update.AlertID] = eventlog.IndexRemoval{Indexes: indexes, Update: &updateEvents[index]}
-		}
-	}
-	var removals []eventlog.IndexRemoval
-	for index := range events {
-		if removal := removalsByAlert[events[index].ID]; slices.Contains(removal.Indexes, options.StateIndex) {
-			removal.Alert = getEventKey(&events[index])
-			removals = append(removals, removal)
-		}
-	}
-	s.events.RemoveFromIndexes(ctx, removals)
 	return convertSlice(events, func(event cluster.Event) api.Alert {
-		return applyUpdates(s.convertAlert(&event), updates[event.ID])
+		alert, state := s.convertAlert(&event), set.GetState(&event)
+		alert.State, alert.ReopenCount, alert.Updates = state.State, state.ReopenCount, state.Updates
+		for _, match := range state.Matches {
+			alert.SameAs = append(alert.SameAs, match.ID)
+		}
+		return alert
 	}), nil
 }
 
-// selectUpdates returns the query for the updates of a page of alerts. An update is stored under the camera
-// and capture time of one copy of its alert, so they are in one range. A page from a state index can span the
-// whole history, so only the parts of that range near its alerts are read.
-func selectUpdates(alerts []cluster.Event, options eventlog.ListOptions) eventlog.ListOptions {
-	selection := eventlog.ListOptions{
-		Type: cluster.EventAlertUpdate, Cameras: options.Cameras,
-		Interval: getCopyInterval(alerts[0].Time, alerts[len(alerts)-1].Time),
-	}
-	if options.StateIndex == "" {
-		return selection
-	}
-	cameras := convertSlice(alerts, func(alert cluster.Event) string { return alert.Camera })
-	captureTimes := convertSlice(alerts, func(alert cluster.Event) clock.Time { return alert.Time })
-	slices.Sort(cameras)
-	slices.Sort(captureTimes)
-	selection.Cameras = slices.Compact(cameras)
-	for _, captureTime := range captureTimes {
-		window := getCopyInterval(captureTime, captureTime)
-		if last := len(selection.Windows) - 1; last >= 0 && window.Start <= selection.Windows[last].End {
-			selection.Windows[last].End = window.End
-		} else {
-			selection.Windows = append(selection.Windows, window)
+// readAlertSet reads the alerts and updates that are up to hopCount matches away from events.
+func (s *server) readAlertSet(ctx context.Context, events []cluster.Event, hopCount int) (*eventlog.AlertSet, error) {
+	options := eventlog.ListOptions{CameraWindows: map[string][]clock.Interval{}}
+	keys := convertSlice(events, func(event cluster.Event) eventlog.Key { return eventlog.GetKey(&event) })
+	slices.SortFunc(keys, func(a, b eventlog.Key) int { return cmp.Compare(a.Time, b.Time) })
+	options.Interval.Start = eventlog.GetMatchWindow(keys[0].Time, hopCount).Start
+	for _, key := range keys {
+		window, windows := eventlog.GetMatchWindow(key.Time, hopCount), options.CameraWindows[key.Camera]
+		if last := len(windows) - 1; last < 0 {
+			options.Cameras = append(options.Cameras, key.Camera)
+		} else if window.Start <= windows[last].End {
+			window.Start, windows = windows[last].Start, windows[:last]
 		}
+		options.CameraWindows[key.Camera], options.Interval.End = append(windows, window), window.End
 	}
-	return selection
+	var alerts, updates []cluster.Event
+	group, ctx := errgroup.WithContext(ctx)
+	for eventType, result := range map[cluster.EventType]*[]cluster.Event{
+		cluster.EventAlert: &alerts, cluster.EventAlertUpdate: &updates,
+	} {
+		typed := options
+		typed.Type = eventType
+		group.Go(func() (err error) {
+			*result, err = s.listAllEvents(ctx, typed)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return eventlog.NewAlertSet(alerts, updates)
 }
 
-// applyUpdates gives the same state for any order of concurrent updates: resolved is final.
-func applyUpdates(alert api.Alert, updates []api.AlertUpdate) api.Alert {
-	slices.SortStableFunc(updates, func(a, b api.AlertUpdate) int { return a.Time.Compare(b.Time) })
-	for _, update := range updates {
-		if alert.State != api.AlertResolved {
-			alert.State = update.State
+type updateAlertInput struct {
+	AlertPath
+	Body *api.AlertNote
+}
+
+func (s *server) updateAlert(call *request, input *updateAlertInput, state string) (*jsonReply[api.Alert], error) {
+	alert, err := s.findAlert(call, input.AlertID)
+	if err != nil {
+		return nil, err
+	}
+	body := *cmp.Or(input.Body, &api.AlertNote{})
+	call.auditDetail = body.Note
+	set, err := s.readAlertSet(call, []cluster.Event{alert}, 2)
+	if err != nil {
+		return nil, err
+	}
+	covered := []cluster.Event{alert}
+	for _, match := range set.GetState(&alert).Matches {
+		covered = append(covered, *match)
+	}
+	if update, isNeeded := s.buildUpdate(call, set, covered, state, body); isNeeded {
+		data, err := json.Marshal(update)
+		if err != nil {
+			return nil, err
+		}
+		event := cluster.Event{
+			Type: cluster.EventAlertUpdate, ID: update.ID, Camera: alert.Camera, Time: alert.Time, Data: data,
+			Origin: &cluster.EventOrigin{Site: call.site},
+		}
+		if err := s.publisher.Store(call, event, covered...); err != nil {
+			return nil, newProblem(http.StatusServiceUnavailable, "the update of alert %q is not stored yet; retry: %v",
+				alert.ID, err)
 		}
 	}
-	alert.Updates = updates
-	return alert
+	return s.getAlert(call, &input.AlertPath)
+}
+
+// buildUpdate returns the update of covered[0], whose matches are the rest of covered. For a repeated request it
+// returns the earlier update, which may not be stored yet.
+func (s *server) buildUpdate(call *request, set *eventlog.AlertSet, covered []cluster.Event, state string,
+	body api.AlertNote) (update api.AlertUpdate, isNeeded bool) {
+	alert, current := &covered[0], set.GetState(&covered[0])
+	update = api.AlertUpdate{
+		AlertID: alert.ID, Camera: alert.Camera, State: state, Note: body.Note, User: call.principal.Name,
+		Time: s.env.Clock.Now().Std(),
+	}
+	for index := range covered {
+		update.ReopenCount = max(update.ReopenCount, set.GetState(&covered[index]).ReopenCount)
+	}
+	if state == api.AlertOpen && current.State != api.AlertOpen {
+		update.ReopenCount++
+	}
+	key := cmp.Or(body.IdempotencyKey, fmt.Sprintf("%d %s", update.ReopenCount, update.Note))
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q", alert.ID, update.User, state, key))
+	update.ID = fmt.Sprintf("%x", digest[:16])
+	for _, earlier := range current.Updates {
+		if earlier.ID == update.ID {
+			return earlier, true
+		}
+	}
+	return update, state != api.AlertOpen || current.State != api.AlertOpen
 }

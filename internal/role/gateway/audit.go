@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -16,6 +17,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/eventlog"
+	eventpublisher "github.com/faircam/faircam/internal/eventlog/publisher"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 )
 
@@ -23,7 +25,7 @@ const (
 	// auditRepeatInterval is how long an identical view or refusal is not logged again.
 	auditRepeatInterval = 5 * time.Minute
 	recentAuditCount    = 65536
-	// auditStoreTimeout is how long the reply to a change waits for its entry to be on two machines.
+	// auditStoreTimeout is how long the reply to a change waits for its entry to be stored.
 	// After it, the entry is stored in the background.
 	auditStoreTimeout   = 500 * time.Millisecond
 	maxAuditDetailRunes = 8192
@@ -33,44 +35,62 @@ const (
 func (s *server) addAuditRoutes() {
 	addRoute(s, route{
 		id: "list_audit_entries", method: http.MethodGet, path: "/audit", role: auth.RoleAdmin,
-		summary: "List who viewed, exported or changed what; an admin of some sites sees their cameras' entries",
+		servesRecordings: true,
+		summary:          "List who viewed, exported or changed what; an admin of some sites sees their cameras' entries",
 	}, s.listAuditEntries)
 }
 
 type listAuditInput struct {
 	EventQuery
-	User   string `query:"user" doc:"Applied to each page, which can therefore be short or empty and still have a next_cursor."`
-	Action string `query:"action" doc:"An operation ID. Applied to each page."`
+	User   string `query:"user" doc:"A user's name, in any letter case."`
+	Action string `query:"action" doc:"An operation ID."`
 }
 
 func (s *server) listAuditEntries(call *request, input *listAuditInput) (*jsonReply[api.Page[api.AuditEntry]], error) {
-	options, err := s.parseEventQuery(call, input.EventQuery, nil)
+	query, err := s.parseEventQuery(call, cluster.EventAudit, input.EventQuery)
 	if err != nil {
 		return nil, err
 	}
-	options.Type = cluster.EventAudit
-	page, err := s.listEvents(call, options)
+	query.requireLabel(eventlog.UserField, strings.ToLower(input.User))
+	query.requireLabel(eventlog.ActionField, input.Action)
+	entries, next, err := readEventPage(call, s, query, func(events []cluster.Event) ([]*api.AuditEntry, error) {
+		entries := make([]*api.AuditEntry, len(events))
+		for index := range events {
+			var entry api.AuditEntry
+			if err := json.Unmarshal(events[index].Data, &entry); err != nil {
+				return nil, fmt.Errorf("decode audit entry %s: %w", events[index].ID, err)
+			}
+			entry.Object, entry.Site = describeObject(entry.Path), s.getEventSite(&events[index])
+			if (input.User == "" || strings.EqualFold(entry.User, input.User)) &&
+				(input.Action == "" || entry.Action == input.Action) {
+				entries[index] = &entry
+			}
+		}
+		return entries, nil
+	})
 	if err != nil {
 		return nil, err
 	}
-	entries := []api.AuditEntry{}
-	for _, event := range page.Events {
-		var entry api.AuditEntry
-		if err := json.Unmarshal(event.Data, &entry); err != nil {
-			return nil, fmt.Errorf("decode audit entry %s: %w", event.ID, err)
-		}
-		if (input.User == "" || strings.EqualFold(entry.User, input.User)) &&
-			(input.Action == "" || entry.Action == input.Action) {
-			entries = append(entries, entry)
-		}
+	return replyWith(api.Page[api.AuditEntry]{Items: entries, NextCursor: encodeEventCursor(call, next)})
+}
+
+// describeObject names what a path addresses, such as "user alice" or "hold h1 of camera c1".
+func describeObject(path string) string {
+	parts := strings.Split(strings.TrimPrefix(path, api.BasePath+"/"), "/")
+	if len(parts) == 1 || parts[0] == "session" {
+		return parts[0]
 	}
-	return replyWith(api.Page[api.AuditEntry]{Items: entries, NextCursor: encodeEventCursor(call, page.Next)})
+	object := strings.TrimSuffix(parts[0], "s") + " " + parts[1]
+	if len(parts) > 3 && parts[2] != "hls" {
+		return strings.TrimSuffix(parts[2], "s") + " " + parts[3] + " of " + object
+	}
+	return object
 }
 
 // auditor writes the audit log. It sees every call, so a new route cannot forget to log its changes.
 type auditor struct {
 	env       *node.Env
-	publisher *eventlog.Publisher
+	publisher *eventpublisher.Publisher
 	recent    *lru.Cache[auditKey, clock.Time]
 }
 
@@ -79,7 +99,7 @@ type auditKey struct {
 	status                                         int
 }
 
-func newAuditor(env *node.Env, publisher *eventlog.Publisher) *auditor {
+func newAuditor(env *node.Env, publisher *eventpublisher.Publisher) *auditor {
 	recent, _ := lru.New[auditKey, clock.Time](recentAuditCount) // fails only for a size below 1
 	return &auditor{env: env, publisher: publisher, recent: recent}
 }
@@ -101,12 +121,24 @@ func (a *auditor) recordCall(call *request, status int) {
 	}
 }
 
+// isLiveThumbnail reports whether call reads the picture of a new alert, as every open console does by itself. One
+// entry for each auditRepeatInterval stands for all of those, so that they do not multiply alerts by consoles.
+func isLiveThumbnail(call *request, now clock.Time) bool {
+	return call.route.auditsView && call.alertTime != 0 && now.Sub(call.alertTime) < api.StaleAge &&
+		call.principal.HasSite(call.site)
+}
+
 func (a *auditor) isRepeated(call *request, status int) bool {
 	key := auditKey{
 		user: call.principal.Name, tokenID: call.principal.GetTokenID(), address: call.getClientAddress(),
 		action: call.route.id, target: call.camera.ID, detail: call.auditDetail, status: status,
 	}
 	now := a.env.Clock.Now()
+	if isLiveThumbnail(call, now) {
+		key.target, key.detail = "", ""
+	} else if key.target == "" {
+		key.target = describeObject(fmt.Sprintf("%.*s", maxAuditPathRunes, call.httpRequest.URL.Path))
+	}
 	if loggedAt, found := a.recent.Peek(key); found && now.Sub(loggedAt) < auditRepeatInterval {
 		return true
 	}
@@ -124,5 +156,9 @@ func (a *auditor) buildEvent(call *request, status int) cluster.Event {
 		Detail: fmt.Sprintf("%.*s", maxAuditDetailRunes, call.auditDetail),
 	}
 	data, _ := json.Marshal(entry) // the entry holds only strings, integers and the current time
-	return cluster.Event{Type: cluster.EventAudit, ID: entry.ID, Camera: entry.Camera, Time: now, Data: data}
+	event := cluster.Event{Type: cluster.EventAudit, ID: entry.ID, Camera: entry.Camera, Time: now, Data: data}
+	if entry.Camera != "" {
+		event.Origin = &cluster.EventOrigin{Site: cmp.Or(call.site, call.camera.Spec.Site)}
+	}
+	return event
 }

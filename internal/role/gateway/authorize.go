@@ -28,10 +28,12 @@ func (s *server) authorizeCall(call *request) error {
 	id, namesCamera := call.httpRequest.PathValue("id"), strings.HasPrefix(call.route.path, cameraPathPrefix)
 	if namesCamera {
 		call.camera, _ = s.control.GetCamera(id) // the audit entry of a refusal names it too
+		call.site = call.camera.Spec.Site
 	}
 	err := checkRouteAccess(call.principal, call.route)
 	if err == nil && namesCamera && (call.camera.ID != "" || !call.route.createsCamera) {
 		call.camera, err = s.findCamera(call, id)
+		call.site = call.camera.Spec.Site
 	}
 	if err != nil {
 		return err
@@ -46,7 +48,8 @@ func (s *server) checkCameraFilter(call *request) error {
 			len(cameraIDs), maxFilterCameras))
 	}
 	for _, id := range cameraIDs {
-		if camera, exists := s.control.GetCamera(id); exists && !call.principal.HasSite(camera.Spec.Site) {
+		if camera, exists := s.control.GetCamera(id); exists && !call.route.servesRecordings &&
+			!call.principal.HasSite(camera.Spec.Site) {
 			return newSiteProblem(call.principal, id)
 		}
 	}
@@ -94,7 +97,7 @@ func (s *server) refreshPrincipal(call *request) error {
 		return err
 	}
 	call.principal = principal
-	if call.camera.ID != "" && !principal.HasSite(call.camera.Spec.Site) {
+	if call.camera.ID != "" && !principal.HasSite(call.site) {
 		return newSiteProblem(principal, call.camera.ID)
 	}
 	return checkRouteAccess(principal, call.route)
@@ -121,7 +124,7 @@ func (s *server) findCamera(call *request, id string) (cluster.Camera, error) {
 	if !found {
 		return camera, newProblem(http.StatusNotFound, "camera %.100q does not exist: use an ID from GET /cameras", id)
 	}
-	if !call.principal.HasSite(camera.Spec.Site) {
+	if !call.principal.HasSite(camera.Spec.Site) && !(call.route.servesRecordings && call.hasFormerSite(&camera)) {
 		return camera, newSiteProblem(call.principal, id)
 	}
 	return camera, nil
@@ -164,11 +167,12 @@ func (s *server) findFilterCameras(call *request) ([]string, error) {
 	return cameraIDs, nil
 }
 
-// isFormerCamera reports whether id has audit entries, which outlive a removed camera and its site.
+// isFormerCamera reports whether id has audit entries in the caller's sites, which outlive a removed camera.
 func (s *server) isFormerCamera(call *request, id string) bool {
+	options := eventlog.ListOptions{Type: cluster.EventAudit, Cameras: []string{id}, Limit: 1}
 	if !call.principal.HasAllSites() {
-		return false
+		options.Labels = append(options.Labels, makeLabels(eventlog.SiteField, call.principal.Sites...))
 	}
-	page, _ := s.events.List(call, eventlog.ListOptions{Type: cluster.EventAudit, Cameras: []string{id}, Limit: 1})
-	return len(page.Events) > 0
+	page, _ := s.events.List(call, options)
+	return len(page.Events) > 0 && call.principal.HasSite(s.getEventSite(&page.Events[0]))
 }

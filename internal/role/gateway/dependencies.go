@@ -6,6 +6,8 @@ import (
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/eventlog"
+	"github.com/faircam/faircam/internal/eventlog/feed"
+	eventpublisher "github.com/faircam/faircam/internal/eventlog/publisher"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 	"github.com/faircam/faircam/internal/role/gateway/window"
 	"github.com/faircam/faircam/internal/videolog"
@@ -15,9 +17,9 @@ import (
 type dependencies struct {
 	control   *controlclient.Client
 	reader    limitedReader
-	events    *eventlog.Query
-	publisher *eventlog.Publisher
-	feed      *eventlog.Feed
+	events    *eventlog.Client
+	publisher *eventpublisher.Publisher
+	feed      *feed.Feed
 }
 
 func connectDependencies(ctx context.Context, env *node.Env) (dependencies, error) {
@@ -28,10 +30,9 @@ func connectDependencies(ctx context.Context, env *node.Env) (dependencies, erro
 	connected := dependencies{
 		control: control,
 		reader:  limitedReader{Reader: videolog.NewReader(env, control), control: control, limiter: window.NewReadLimiter()},
-		events:  eventlog.NewLocatingQuery(env, control), publisher: eventlog.NewPublisher(env, control),
-		feed: eventlog.NewFeed(env, control),
+		events:  eventlog.NewClient(env.Client, control), publisher: eventpublisher.New(env.GetEventEnvironment(), control),
+		feed: feed.New(env.GetEventEnvironment(), control),
 	}
-	connected.events.SetFeed(connected.feed)
 	return connected, nil
 }
 

@@ -38,9 +38,8 @@ func (s *server) encodeEvent(event *cluster.Event) (*encodedEvent, error) {
 	if err != nil {
 		return nil, fmt.Errorf("encode %s event %s: %w", event.Type, event.ID, err)
 	}
-	camera, _ := s.control.GetCamera(event.Camera)
 	encoded := &encodedEvent{
-		event: event, stale: stale, site: camera.Spec.Site, text: fmt.Appendf(nil, "event: %s\ndata: %s\n\n", event.Type,
+		event: event, stale: stale, site: s.getEventSite(event), text: fmt.Appendf(nil, "event: %s\ndata: %s\n\n", event.Type,
 			data),
 	}
 	if event.Type != cluster.EventAnalysis { // these are large and have few consumers
@@ -53,7 +52,7 @@ func (s *server) encodeEventData(event *cluster.Event) ([]byte, error) {
 	switch {
 	case event.Alert != nil:
 		s.alertCache.addAlert(event)
-		return json.Marshal(s.convertAlert(event))
+		return json.Marshal(s.convertLiveAlert(event))
 	case event.Segment != nil:
 		s.reader.RecordAcknowledgement(event.Segment.Header)
 		item := convertSegment(event.Segment.Header, event.Segment.Machines)

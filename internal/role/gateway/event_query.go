@@ -6,51 +6,114 @@ import (
 	"slices"
 
 	"github.com/faircam/faircam/internal/api"
-	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/eventlog"
 )
 
-const (
-	// maxJoinedEvents bounds the events that one request reads in order to explain or annotate others.
-	maxJoinedEvents = 500_000
-	// A query by camera costs one index seek for each camera on each record node. Above
-	// maxIndexedCameras, a scan by time of scanPageFactor pages is tried first.
-	maxIndexedCameras = 200
-	scanPageFactor    = 4
-)
+// maxJoinedEvents bounds the events that one request reads in order to explain or annotate others.
+const maxJoinedEvents = 500_000
 
 // EventQuery selects a page of stored events.
 type EventQuery struct {
 	CameraFilter
 	RangeQuery
 	PageQuery
+	Site  string `query:"site" doc:"The camera's site at the time of the event."`
 	Order string `query:"order" enum:"asc,desc" default:"asc" doc:"desc lists the newest first."`
 }
 
-// parseEventQuery limits a query to the caller's sites and to the cameras that match, where nil
-// matches all. When no camera remains, the options have an empty interval.
-func (s *server) parseEventQuery(call *request, query EventQuery,
-	matches func(*cluster.Camera) bool) (options eventlog.ListOptions, err error) {
-	options = eventlog.ListOptions{Descending: query.Order == "desc", Limit: query.Limit}
-	if options.Interval, err = query.parseInterval(); err != nil {
-		return options, err
+// eventQuery is a list of events that is limited to sites.
+type eventQuery struct {
+	eventlog.ListOptions
+	sites []string // empty selects all
+}
+
+func makeLabels(field eventlog.LabelField, values ...string) []eventlog.Label {
+	return convertSlice(values, func(value string) eventlog.Label { return eventlog.MakeLabel(field, value) })
+}
+
+// requireLabel has no effect for an empty value.
+func (q *eventQuery) requireLabel(field eventlog.LabelField, value string) {
+	if value != "" {
+		q.Labels = append(q.Labels, makeLabels(field, value))
 	}
-	if options.After, err = decodeCursor[eventlog.Key](call, query.Cursor); err != nil {
-		return options, err
+}
+
+// parseEventQuery limits a query to the caller's sites.
+func (s *server) parseEventQuery(call *request, eventType cluster.EventType, input EventQuery) (eventQuery, error) {
+	query := eventQuery{
+		ListOptions: eventlog.ListOptions{Type: eventType, Descending: input.Order == "desc", Limit: input.Limit},
 	}
-	if options.Cameras, err = s.findFilterCameras(call); err != nil || matches == nil && call.principal.HasAllSites() {
-		return options, err
+	var err error
+	if query.Interval, err = input.parseInterval(); err != nil {
+		return query, err
 	}
-	cameras := s.selectCameras(call, func(camera *cluster.Camera) bool {
-		_, isListed := slices.BinarySearch(options.Cameras, camera.ID)
-		return (isListed || len(options.Cameras) == 0) && (matches == nil || matches(camera))
-	})
-	options.Cameras = convertSlice(cameras, func(camera *cluster.Camera) string { return camera.ID })
-	if len(cameras) == 0 {
-		options.Interval = clock.Interval{}
+	if query.After, err = decodeCursor[eventlog.Key](call, input.Cursor); err != nil {
+		return query, err
 	}
-	return options, nil
+	if query.Cameras, err = s.findFilterCameras(call); err != nil {
+		return query, err
+	}
+	switch {
+	case input.Site != "" && !call.principal.HasSite(input.Site):
+		query.Interval.End = query.Interval.Start
+	case input.Site != "":
+		query.sites = []string{input.Site}
+	case !call.principal.HasAllSites():
+		query.sites = call.principal.Sites
+	}
+	if len(query.sites) > 0 {
+		query.Labels = append(query.Labels, s.addCamerasWithoutOrigin(makeLabels(eventlog.SiteField, query.sites...),
+			func(camera *cluster.Camera) bool {
+				return slices.ContainsFunc(camera.ListSitePeriods(), func(period cluster.SitePeriod) bool {
+					return slices.Contains(query.sites, period.Site)
+				})
+			}))
+	}
+	return query, nil
+}
+
+// addCamerasWithoutOrigin extends labels to the matching cameras' events from the first release, which have no Origin.
+func (s *server) addCamerasWithoutOrigin(labels []eventlog.Label, matches func(*cluster.Camera) bool) []eventlog.Label {
+	cameras := s.cameras.List()
+	for index := range cameras {
+		if matches(&cameras[index]) {
+			labels = append(labels, eventlog.MakeLabel(eventlog.NoOriginField, cameras[index].ID))
+		}
+	}
+	return labels
+}
+
+// readEventPage returns query.Limit items, or fewer on the last page, and the key after which the next page starts.
+// convert returns an item for each event, or nil for one that does not match.
+func readEventPage[Item any](ctx context.Context, s *server, query eventQuery,
+	convert func([]cluster.Event) ([]*Item, error)) (items []Item, next *eventlog.Key, err error) {
+	items, limit := []Item{}, query.Limit
+	var lastKey eventlog.Key
+	// One more match shows that the next page is not empty.
+	for query.Limit++; ; query.Limit = min(2*query.Limit, api.MaxPageSize) {
+		page, err := s.listEvents(ctx, query.ListOptions)
+		if err != nil {
+			return nil, nil, err
+		}
+		events := slices.DeleteFunc(page.Events, func(event cluster.Event) bool {
+			return len(query.sites) > 0 && !slices.Contains(query.sites, s.getEventSite(&event))
+		})
+		converted, err := convert(events)
+		if err != nil {
+			return nil, nil, err
+		}
+		for index, item := range converted {
+			if item != nil && len(items) == limit {
+				return items, &lastKey, nil
+			} else if item != nil {
+				items, lastKey = append(items, *item), eventlog.GetKey(&events[index])
+			}
+		}
+		if query.After = page.Next; page.Next == nil {
+			return items, nil, nil
+		}
+	}
 }
 
 // listEvents returns one page. An empty interval has no events.
@@ -58,36 +121,7 @@ func (s *server) listEvents(ctx context.Context, options eventlog.ListOptions) (
 	if options.Interval.Start >= options.Interval.End {
 		return eventlog.Page{}, nil
 	}
-	if len(options.Cameras) > maxIndexedCameras && options.Windows == nil {
-		if page, isComplete, err := s.scanEvents(ctx, options); isComplete || err != nil {
-			return page, err
-		}
-	}
 	return s.events.List(ctx, options)
-}
-
-// scanEvents filters one larger page of all cameras' events by options.Cameras, which is sorted.
-// isComplete is false when too few of them match to fill the page.
-func (s *server) scanEvents(ctx context.Context, options eventlog.ListOptions) (page eventlog.Page, isComplete bool,
-	err error) {
-	scan := options
-	scan.Cameras, scan.Limit = nil, min(options.Limit*scanPageFactor, api.MaxPageSize)
-	if page, err = s.events.List(ctx, scan); err != nil {
-		return page, false, err
-	}
-	page.Events = slices.DeleteFunc(page.Events, func(event cluster.Event) bool {
-		_, isListed := slices.BinarySearch(options.Cameras, event.Camera)
-		return !isListed
-	})
-	if len(page.Events) <= options.Limit {
-		return page, page.Next == nil, nil
-	}
-	return eventlog.Page{Events: page.Events[:options.Limit], Next: new(getEventKey(&page.Events[options.Limit-1]))}, true,
-		nil
-}
-
-func getEventKey(event *cluster.Event) eventlog.Key {
-	return eventlog.Key{Time: event.Time, Camera: event.Camera, ID: event.ID}
 }
 
 func (s *server) listAllEvents(ctx context.Context, options eventlog.ListOptions) ([]cluster.Event, error) {

@@ -9,6 +9,7 @@ import (
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/eventlog"
+	"github.com/faircam/faircam/internal/eventlog/feed"
 	"github.com/faircam/faircam/internal/role/gateway/window"
 )
 
@@ -16,15 +17,15 @@ import (
 type eventStream struct {
 	server     *server
 	call       *request
-	urgent     *eventlog.Subscription
+	urgent     *feed.Subscription
 	sentCursor string
-	deliveries []eventlog.Delivery
+	deliveries []feed.Delivery
 	buffer     []byte
 
-	bulk *eventlog.Subscription
+	bulk *feed.Subscription
 	flow *window.Flow
 	// bulkBacklog has been drained and not yet encoded.
-	bulkBacklog []eventlog.Delivery
+	bulkBacklog []feed.Delivery
 	// bulkBatch waits for permission, which is nil while there is no batch.
 	bulkBatch  [][]byte
 	permission *window.Request

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/eventlog"
+	"github.com/faircam/faircam/internal/eventlog/feed"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 )
 
@@ -41,7 +41,7 @@ func (s *server) streamEvents(call *request, input *streamEventsInput) error {
 		location, cursor = "query.cursor", input.Cursor
 	}
 	return s.eventSlots.runInSlot(call, func() error {
-		urgentFilter := eventlog.Filter{Cameras: call.getQueryList("camera")}
+		urgentFilter := feed.Filter{Cameras: call.getQueryList("camera")}
 		bulkFilter := urgentFilter
 		for _, eventType := range types {
 			if isBulkEvent(eventType) {
@@ -51,7 +51,7 @@ func (s *server) streamEvents(call *request, input *streamEventsInput) error {
 			}
 		}
 		urgent, err := s.feed.Subscribe(urgentFilter, cursor)
-		if errors.Is(err, eventlog.ErrInvalidCursor) {
+		if errors.Is(err, feed.ErrInvalidCursor) {
 			return newFieldProblem(location, cursor, "use the id line of the last event received, or omit it to start now")
 		} else if err != nil {
 			return err

@@ -142,7 +142,7 @@ func TestOperatorsShareAlertState(t *testing.T) {
 func TestFilterOnManyCamerasListsEveryMatch(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	batch := newCameraBatch(maxIndexedCameras + 2)
+	batch := newCameraBatch(202)
 	batch[0].Priority = "high"
 	_, err := f.client.PutCameras(t.Context(), batch)
 	require.NoError(t, err)

@@ -24,15 +24,17 @@ const sizeSampleCount = 60
 func (s *server) addEvidenceRoutes() {
 	addStreamRoute(s, route{
 		id: "export_evidence_zip", method: http.MethodGet, path: "/cameras/{id}/evidence.zip", role: auth.RoleViewer,
-		auditsView: true,
-		summary:    "Download an interval as a zip file with an MP4 file and its signed manifest",
+		auditsView:       true,
+		servesRecordings: true,
+		summary:          "Download an interval as a zip file with an MP4 file and its signed manifest",
 	}, "application/zip", func(call *request, input *evidenceInput) error {
 		return s.writeEvidence(call, input, newZipContainer)
 	})
 	addStreamRoute(s, route{
 		id: "export_evidence", method: http.MethodGet, path: "/cameras/{id}/evidence", role: auth.RoleViewer,
-		auditsView: true,
-		summary:    "Stream the same two files as parts, which a program can store as they arrive",
+		auditsView:       true,
+		servesRecordings: true,
+		summary:          "Stream the same two files as parts, which a program can store as they arrive",
 	}, "multipart/form-data", func(call *request, input *evidenceInput) error {
 		return s.writeEvidence(call, input, newMultipartContainer)
 	})
@@ -150,7 +152,7 @@ func (s *server) buildManifest(call *request, interval clock.Interval, content v
 	interval.Start = min(interval.Start, content[0].Start)
 	_, gaps, err := s.readCoverage(ctx, &call.camera, interval)
 	manifest := evidence.Manifest{
-		Camera: call.camera.ID, CameraName: call.camera.Spec.Name, Site: call.camera.Spec.Site,
+		Camera: call.camera.ID, CameraName: call.camera.Spec.Name, Site: call.site,
 		Interval: convertInterval(interval), Recorded: convertSlice(content, convertInterval),
 		ExportedAt: s.env.Clock.Now().Std(), ExportedBy: call.principal.Name, Gateway: s.env.Config.Name,
 	}

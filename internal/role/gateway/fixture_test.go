@@ -26,7 +26,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/cluster/rpc"
-	"github.com/faircam/faircam/internal/eventlog"
+	eventpublisher "github.com/faircam/faircam/internal/eventlog/publisher"
 	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/role/record"
 	"github.com/faircam/faircam/internal/testutil/controltest"
@@ -48,7 +48,7 @@ type fixture struct {
 	control     *controltest.Cluster
 	stopRecord  map[string]func()
 	sender      *videolog.Sender
-	publisher   *eventlog.Publisher
+	publisher   *eventpublisher.Publisher
 	statuses    sync.Map // camera ID to cluster.CameraStatus
 	statusCalls atomic.Int64
 	isPaused    atomic.Bool
@@ -118,7 +118,8 @@ func newFixture(t testing.TB, options ...func(*Config)) *fixture {
 
 func (f *fixture) startCaptureNode(t testing.TB) {
 	env, control := f.control.Connect(t, "capture-0", cluster.RoleCapture, controlclient.Options{})
-	f.sender, f.publisher = videolog.NewSender(env, control, videolog.SenderConfig{}), eventlog.NewPublisher(env, control)
+	f.sender, f.publisher = videolog.NewSender(env, control, videolog.SenderConfig{}),
+		eventpublisher.New(env.GetEventEnvironment(), control)
 	t.Cleanup(f.sender.Close)
 	t.Cleanup(f.publisher.Close)
 	captureapi.GetCameraStatus.Handle(env.Server, rpc.FromGateway,

@@ -32,11 +32,13 @@ const (
 func (s *server) addGapRoutes() {
 	addRoute(s, route{
 		id: "list_gaps", method: http.MethodGet, path: "/cameras/{id}/gaps", role: auth.RoleViewer,
-		summary: "List the gaps that overlap an interval, with their causes, in order",
+		servesRecordings: true,
+		summary:          "List the gaps that overlap an interval, with their causes, in order",
 	}, s.listGaps)
 	addRoute(s, route{
 		id: "get_timeline", method: http.MethodGet, path: "/cameras/{id}/timeline", role: auth.RoleViewer,
-		summary: "Get the recorded intervals, gaps, holds and alerts that overlap an interval",
+		servesRecordings: true,
+		summary:          "Get the recorded intervals, gaps, holds and alerts that overlap an interval",
 	}, s.getTimeline)
 }
 
@@ -63,7 +65,7 @@ type timelineInput struct {
 }
 
 func (s *server) getTimeline(call *request, input *timelineInput) (*jsonReply[api.Timeline], error) {
-	interval, err := input.parseInterval()
+	interval, err := input.parseRecordedInterval(call)
 	if err != nil {
 		return nil, err
 	}

@@ -29,7 +29,7 @@ func (s *server) addHLSRoutes() {
 	declare := func(id, path, summary string) route {
 		return route{
 			id: id, method: http.MethodGet, path: path, summary: summary, role: auth.RoleViewer, acceptsLink: true,
-			auditsView: id != "read_hls_init",
+			auditsView: id != "read_hls_init", servesRecordings: id != "view_live",
 		}
 	}
 	addStreamRoute(s, declare("view_recording", "/cameras/{id}/video.m3u8", "Play an interval of at most 6 hours as HLS"),

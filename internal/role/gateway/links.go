@@ -18,7 +18,7 @@ const defaultLinkLifetime = time.Hour
 func (s *server) addLinkRoutes() {
 	addRoute(s, route{
 		id: "create_playback_link", method: http.MethodPost, path: "/cameras/{id}/playback-links", role: auth.RoleViewer,
-		summary: "Create expiring URLs for players that cannot send a token, such as VLC and ffplay",
+		servesRecordings: true, summary: "Create expiring URLs for players that cannot send a token, such as VLC and ffplay",
 	}, s.createPlaybackLink)
 }
 
@@ -38,6 +38,9 @@ func (s *server) createPlaybackLink(call *request, input *playbackLinkInput) (*j
 	}
 	cameraURL := s.getPublicURL(call) + api.BasePath + "/cameras/" + call.camera.ID
 	if body.Start == nil && body.End == nil {
+		if !call.principal.HasSite(call.site) {
+			return nil, newSiteProblem(call.principal, call.camera.ID)
+		}
 		call.auditDetail = fmt.Sprintf("live, valid for %s", lifetime)
 		// The extra second covers the difference between two gateways' clocks.
 		link.HLSURL = cameraURL + "/live.m3u8?" + signScope(clock.Interval{
@@ -50,6 +53,10 @@ func (s *server) createPlaybackLink(call *request, input *playbackLinkInput) (*j
 			"send a start and a later end, or neither for a live view")
 	}
 	interval := clock.Interval{Start: convertTime(*body.Start), End: convertTime(*body.End)}
+	interval, err := s.limitVideoToSites(call, interval)
+	if err != nil {
+		return nil, err
+	}
 	call.auditDetail = fmt.Sprintf("%s, valid for %s", describeInterval(interval), lifetime)
 	keyframeTime, err := s.library.FindPlaylistStart(call, call.camera.ID, interval.Start)
 	if err != nil {

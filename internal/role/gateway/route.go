@@ -12,6 +12,7 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 )
@@ -39,6 +40,9 @@ type route struct {
 	public        bool
 	// createsCamera lets {id} name a camera that does not exist.
 	createsCamera bool
+	// servesRecordings also admits the callers who have a former site of the camera. The handler returns only what was
+	// recorded in their sites: see request.limitToSites.
+	servesRecordings bool
 	// acceptsLink lets a signed link authenticate. The handler calls request.checkLinkScope.
 	acceptsLink bool
 	// auditsView logs a GET. The other methods are always logged.
@@ -59,6 +63,10 @@ type request struct {
 	principal   auth.Principal
 	// camera is the camera that the path names. Its ID is empty when there is none.
 	camera cluster.Camera
+	// site is the camera's site, or that of the recording or alert that the call reads.
+	site string
+	// alertTime is the capture time of the alert that the path names, if it names one.
+	alertTime clock.Time
 	// link is the scope of the signed link that authenticated the call, if one did.
 	link *auth.LinkScope
 	// auditDetail is what a handler adds to the call's audit entry. It must hold no secret.

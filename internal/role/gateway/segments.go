@@ -14,12 +14,14 @@ import (
 func (s *server) addSegmentRoutes() {
 	addRoute(s, route{
 		id: "list_segments", method: http.MethodGet, path: "/cameras/{id}/segments", role: auth.RoleViewer,
-		summary: "List the acknowledged segments that overlap an interval, in order",
+		servesRecordings: true,
+		summary:          "List the acknowledged segments that overlap an interval, in order",
 	}, s.listSegments)
 	addStreamRoute(s, route{
 		id: "read_segment", method: http.MethodGet, path: "/cameras/{id}/segments/{segment_id}", role: auth.RoleViewer,
-		auditsView: true,
-		summary:    "Read a segment's bytes, in which the camera's NAL units are unchanged",
+		auditsView:       true,
+		servesRecordings: true,
+		summary:          "Read a segment's bytes, in which the camera's NAL units are unchanged",
 	}, "application/octet-stream", s.readSegment)
 }
 
@@ -31,7 +33,7 @@ type cameraListInput struct {
 
 // parseRemainingInterval returns the part of the interval after the cursor, which is a time.
 func (input *cameraListInput) parseRemainingInterval(call *request) (clock.Interval, error) {
-	interval, err := input.parseInterval()
+	interval, err := input.parseRecordedInterval(call)
 	if err != nil {
 		return interval, err
 	}
@@ -80,6 +82,9 @@ func (s *server) readSegment(call *request, input *readSegmentInput) error {
 			return err
 		}
 		defer stored.Body.Release()
+		if err := call.checkRecordedInSites(clock.Interval{Start: stored.Start, End: stored.End}); err != nil {
+			return err
+		}
 		return s.writeBulk(call, stored.Body.Bytes)
 	})
 }

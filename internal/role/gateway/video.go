@@ -29,8 +29,9 @@ const (
 func (s *server) addVideoRoutes() {
 	addStreamRoute(s, route{
 		id: "export_video", method: http.MethodGet, path: "/cameras/{id}/video.mp4", role: auth.RoleViewer, acceptsLink: true,
-		auditsView: true,
-		summary:    "Stream an interval as one MP4 file, from the keyframe at or before start and across gaps",
+		auditsView:       true,
+		servesRecordings: true,
+		summary:          "Stream an interval as one MP4 file, from the keyframe at or before start and across gaps",
 	}, "video/mp4", s.writeVideo)
 }
 
@@ -50,6 +51,9 @@ type VideoQuery struct {
 // against the call's link and notes it for the audit log. It can be empty.
 func (s *server) parseVideoInterval(call *request, query RangeQuery) (clock.Interval, error) {
 	interval, err := query.parseInterval()
+	if err == nil {
+		interval, err = s.limitVideoToSites(call, interval)
+	}
 	if err != nil {
 		return interval, err
 	}

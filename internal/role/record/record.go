@@ -16,7 +16,7 @@ import (
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/node"
-	"github.com/faircam/faircam/internal/eventlog"
+	eventstore "github.com/faircam/faircam/internal/eventlog/store"
 	"github.com/faircam/faircam/internal/role/record/repair"
 	"github.com/faircam/faircam/internal/role/record/volume"
 	"github.com/faircam/faircam/internal/videolog"
@@ -40,7 +40,7 @@ type role struct {
 	// holds lists the held intervals by camera. Only followControl uses it.
 	holds map[string][]clock.Interval
 	// Heartbeats start before these exist.
-	events   atomic.Pointer[eventlog.Store]
+	events   atomic.Pointer[eventstore.Store]
 	repairer atomic.Pointer[repair.Repairer]
 }
 
@@ -98,13 +98,10 @@ func lockDisk(directory string) (io.Closer, error) {
 
 func (r *role) serve(ctx context.Context, control *controlclient.Client) error {
 	eventsDirectory := filepath.Join(r.env.Config.DataDir, "events")
-	events, err := eventlog.OpenStore(r.env, control, eventlog.StoreOptions{
+	events := eventstore.Open(r.env.GetEventEnvironment(), control, eventstore.Options{
 		Directory: eventsDirectory, BeforeSync: r.newSyncHook(eventsDirectory),
 		MaxSnapshotBytes: min(summarizeDisks(r.store.GetStatus()).CapacityBytes/100, maxSnapshotBytes),
 	})
-	if err != nil {
-		return err
-	}
 	defer r.closeWithTimeout("event store", events)
 	replica := videolog.NewReplica(r.env, control, r.store)
 	repairer := repair.New(r.env, control, r.store, repair.Options{

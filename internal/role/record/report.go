@@ -17,6 +17,7 @@ func (r *role) newReporter(ctx context.Context) func() cluster.NodeReport {
 		report := summarizeDisks(r.store.GetStatus())
 		events := r.events.Load()
 		if events != nil {
+			report.Events = events.GetReport()
 			if alarm := events.GetAlarm(); alarm != "" {
 				report.Alarms = append(report.Alarms, alarm)
 			}

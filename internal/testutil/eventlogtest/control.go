@@ -18,9 +18,10 @@ type State struct {
 	Cameras       []cluster.Camera
 	Settings      cluster.Settings
 	SamplingShare float64
+	EventGroup    cluster.EventGroup
 }
 
-// Control implements eventlog.Control and analysis.Control. The zero value is an empty cluster.
+// Control implements store.Control and analysis.Control. The zero value is an empty cluster.
 type Control struct {
 	mutex sync.Mutex
 	state State
@@ -55,15 +56,10 @@ func (c *Control) UpdateNode(name string, change func(*cluster.Node)) {
 	})
 }
 
-// FetchNodes returns all nodes.
-func (c *Control) FetchNodes(context.Context) (nodes []cluster.Node, err error) {
-	c.Update(func(state *State) { nodes = slices.Clone(state.Nodes) })
-	return nodes, nil
-}
-
 // ListNodes returns the nodes of a role that are not removed.
 func (c *Control) ListNodes(role cluster.Role) []cluster.Node {
-	nodes, _ := c.FetchNodes(context.Background())
+	var nodes []cluster.Node
+	c.Update(func(state *State) { nodes = slices.Clone(state.Nodes) })
 	return slices.DeleteFunc(nodes, func(existing cluster.Node) bool {
 		return existing.Role != role || existing.State == cluster.NodeRemoved
 	})
@@ -96,4 +92,22 @@ func (c *Control) GetSettings() (settings cluster.Settings) {
 func (c *Control) GetSamplingShare() (share float64) {
 	c.Update(func(state *State) { share = state.SamplingShare })
 	return share
+}
+
+// GetNode returns a node, which may be removed.
+func (c *Control) GetNode(name string) (node cluster.Node, found bool) {
+	c.Update(func(state *State) {
+		if index := slices.IndexFunc(state.Nodes, func(existing cluster.Node) bool {
+			return existing.Name == name
+		}); index >= 0 {
+			node, found = state.Nodes[index], true
+		}
+	})
+	return node, found
+}
+
+// GetEventGroup returns State.EventGroup.
+func (c *Control) GetEventGroup() (group cluster.EventGroup) {
+	c.Update(func(state *State) { group = state.EventGroup })
+	return group
 }

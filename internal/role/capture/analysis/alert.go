@@ -65,20 +65,16 @@ func (l *Lane) makeAlert(tracked *intrusion) cluster.Event {
 func (l *Lane) raiseAlert(tracked *intrusion) {
 	d, event, frameData := l.dispatcher, tracked.unraised.event, tracked.unraised.frameData
 	lookup, decoder := l.planLookup(tracked), l.getDecoder()
-	coversFrom := tracked.firstSeen.Add(-clearDuration)
-	if !tracked.hasOnset {
-		coversFrom = tracked.firstSeen.Add(-maxUnobservedDuration)
-	}
 	tracked.unraised, event.Alert.RaisedAt = nil, d.env.Clock.Now()
 	d.group.Go(func() {
 		event, isRepeat := d.agreeOnAlert(event, lookup)
 		if isRepeat {
-			d.publisher.PublishAlert(event, event.Time.Add(-clearDuration))
+			d.publisher.Publish(event)
 		} else {
 			withSnapshot := event
 			withSnapshot.Snapshot = d.encodeSnapshot(decoder, event.Time, frameData)
 			event.Alert.HasSnapshot = len(withSnapshot.Snapshot) > 0
-			d.publisher.PublishAlert(withSnapshot, coversFrom)
+			d.publisher.Publish(withSnapshot)
 			d.metrics.alerts.Inc()
 		}
 		d.mutex.Lock()

@@ -43,7 +43,7 @@ func TestEachIntrusionRaisesOneAlertWithSnapshot(t *testing.T) {
 	for index, alert := range alerts {
 		require.Equal(t, onsets[index], alert.Time)
 		require.True(t, alert.Alert.HasSnapshot)
-		snapshot, err := c.query.GetSnapshot(t.Context(), alert.ID)
+		snapshot, err := c.query.ReadSnapshot(t.Context(), &alert, true)
 		require.NoError(t, err)
 		require.Equal(t, intrusionPicture, string(snapshot))
 	}

@@ -16,6 +16,8 @@ import (
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/detector"
 	"github.com/faircam/faircam/internal/eventlog"
+	eventpublisher "github.com/faircam/faircam/internal/eventlog/publisher"
+	eventstore "github.com/faircam/faircam/internal/eventlog/store"
 	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/role/detect"
 	"github.com/faircam/faircam/internal/testutil/eventlogtest"
@@ -53,15 +55,15 @@ type testCluster struct {
 	eventlogtest.Control
 	t         testing.TB
 	detectors []*testDetector
-	query     *eventlog.Query
+	query     *eventlog.Client
 }
 
 func newTestCluster(t testing.TB, detectorCount int) *testCluster {
 	c := &testCluster{t: t}
 	for index := range 2 {
-		store, err := eventlog.OpenStore(c.AddNode(t, fmt.Sprint("record-", index), cluster.RoleRecord), c,
-			eventlog.StoreOptions{Directory: t.TempDir()})
-		require.NoError(t, err)
+		env := c.AddNode(t, fmt.Sprint("record-", index), cluster.RoleRecord)
+		c.UpdateNode(env.Config.Name, func(added *cluster.Node) { added.JoinedAt = env.Clock.Now() })
+		store := eventstore.Open(env.GetEventEnvironment(), c, eventstore.Options{Directory: t.TempDir()})
 		t.Cleanup(func() { require.NoError(t, store.Close()) })
 	}
 	for index := range detectorCount {
@@ -70,7 +72,7 @@ func newTestCluster(t testing.TB, detectorCount int) *testCluster {
 		t.Cleanup(detect.NewServer(fake.env, methods, 1, 400).Close)
 		c.detectors = append(c.detectors, fake)
 	}
-	c.query = eventlog.NewQuery(c.AddNode(t, "gateway-0", cluster.RoleGateway), c)
+	c.query = eventlog.NewClient(c.AddNode(t, "gateway-0", cluster.RoleGateway).Client, c)
 	t.Cleanup(c.query.Close)
 	return c
 }
@@ -82,7 +84,7 @@ func (c *testCluster) waitUntil(condition func() bool) {
 
 func (c *testCluster) startDispatcher(name string, options ...func(*node.Config)) *Dispatcher {
 	env := c.AddNode(c.t, name, cluster.RoleCapture, options...)
-	publisher := eventlog.NewPublisher(env, c)
+	publisher := eventpublisher.New(env.GetEventEnvironment(), c)
 	c.t.Cleanup(publisher.Close)
 	dispatcher := NewDispatcher(env, c, publisher)
 	c.t.Cleanup(dispatcher.Close)

@@ -11,6 +11,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/eventlog"
+	eventpublisher "github.com/faircam/faircam/internal/eventlog/publisher"
 )
 
 const (
@@ -32,7 +33,7 @@ type Control interface {
 type Dispatcher struct {
 	env        *node.Env
 	control    Control
-	publisher  *eventlog.Publisher
+	publisher  *eventpublisher.Publisher
 	intrusions intrusionLog
 	metrics    metrics
 	ctx        context.Context
@@ -51,10 +52,11 @@ type Dispatcher struct {
 }
 
 // NewDispatcher starts a dispatcher.
-func NewDispatcher(env *node.Env, control Control, publisher *eventlog.Publisher) *Dispatcher {
+func NewDispatcher(env *node.Env, control Control, publisher *eventpublisher.Publisher) *Dispatcher {
 	d := &Dispatcher{
-		env: env, control: control, publisher: publisher, intrusions: eventlog.NewIntrusionLog(env, control),
-		metrics: newMetrics(env.Metrics), pools: map[cluster.Detector]*pool{}, lanes: map[*Lane]struct{}{},
+		env: env, control: control, publisher: publisher,
+		intrusions: groupIntrusionLog{eventlog.NewClient(env.Client, control)},
+		metrics:    newMetrics(env.Metrics), pools: map[cluster.Detector]*pool{}, lanes: map[*Lane]struct{}{},
 		recoveryTimeout: defaultRecoveryTimeout, overlapTimeout: defaultOverlapTimeout,
 	}
 	d.ctx, d.cancel = context.WithCancel(context.Background())

@@ -20,7 +20,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/cluster/rpc"
-	"github.com/faircam/faircam/internal/eventlog"
+	"github.com/faircam/faircam/internal/eventlog/feed"
 )
 
 const (
@@ -34,7 +34,7 @@ const (
 type Service struct {
 	env     *node.Env
 	control *controlclient.Client
-	feed    *eventlog.Feed
+	feed    *feed.Feed
 	// encodeData returns an event's public JSON as of now.
 	encodeData   func(*cluster.Event) ([]byte, error)
 	isDelivering atomic.Bool
@@ -46,7 +46,7 @@ type Service struct {
 }
 
 // NewService returns a service that delivers once Run is called.
-func NewService(env *node.Env, control *controlclient.Client, feed *eventlog.Feed,
+func NewService(env *node.Env, control *controlclient.Client, feed *feed.Feed,
 	encodeData func(*cluster.Event) ([]byte, error)) *Service {
 	s := &Service{env: env, control: control, feed: feed, encodeData: encodeData, progress: map[string]progress{}}
 	getProgressMethod.Handle(env.Server, rpc.FromGateway, s.reportProgress)

@@ -8,7 +8,7 @@ import (
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
-	"github.com/faircam/faircam/internal/eventlog"
+	"github.com/faircam/faircam/internal/eventlog/feed"
 )
 
 // The suffix of a document kind is the version of its JSON.
@@ -101,7 +101,7 @@ func (s *Service) newDefinition(name string) (definition, error) {
 		return definition{},
 			controlclient.ErrConflict.WithMessage("the cluster has the limit of %d outputs: delete one first", maxOutputCount)
 	}
-	subscription, err := s.feed.Subscribe(eventlog.Filter{}, "")
+	subscription, err := s.feed.Subscribe(feed.Filter{}, "")
 	if err != nil {
 		return definition{}, err
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/eventlog"
+	"github.com/faircam/faircam/internal/eventlog/feed"
 )
 
 const (
@@ -63,7 +63,7 @@ func (w *worker) updateProgress(change func(*progress)) {
 // run subscribes again from its cursor whenever the feed drops it for falling behind.
 func (w *worker) run() {
 	defer w.sender.close()
-	var filter eventlog.Filter
+	var filter feed.Filter
 	for _, eventType := range w.Spec.Types {
 		filter.Types = append(filter.Types, cluster.EventType(eventType))
 	}
@@ -78,7 +78,7 @@ func (w *worker) run() {
 	}
 }
 
-func (w *worker) followSubscription(subscription *eventlog.Subscription) {
+func (w *worker) followSubscription(subscription *feed.Subscription) {
 	for {
 		select {
 		case <-subscription.Ready():
@@ -96,7 +96,7 @@ func (w *worker) followSubscription(subscription *eventlog.Subscription) {
 	}
 }
 
-func (w *worker) deliverBatch(deliveries []eventlog.Delivery) {
+func (w *worker) deliverBatch(deliveries []feed.Delivery) {
 	lanes := map[uint32][]*cluster.Event{}
 	for _, delivery := range deliveries {
 		lane := crc32.ChecksumIEEE([]byte(delivery.Event.Camera)) % laneCount

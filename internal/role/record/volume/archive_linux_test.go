@@ -18,7 +18,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/cluster/pki"
-	"github.com/faircam/faircam/internal/eventlog"
+	eventpublisher "github.com/faircam/faircam/internal/eventlog/publisher"
 	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/testutil/launchertest"
 	"github.com/faircam/faircam/internal/videolog/segment"
@@ -162,7 +162,7 @@ func (a *archive) storeEvents(b *testing.B, env *node.Env) {
 	defer control.Close()
 	require.NoError(b, control.SyncView(b.Context()))
 	require.Len(b, control.ListCameras(), referenceFeedCount)
-	publisher := eventlog.NewPublisher(env, control)
+	publisher := eventpublisher.New(env.GetEventEnvironment(), control)
 	defer publisher.Close()
 	var writers errgroup.Group
 	writers.SetLimit(2048)

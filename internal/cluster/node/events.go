@@ -1,0 +1,11 @@
+package node
+
+import "github.com/faircam/faircam/internal/eventlog"
+
+// GetEventEnvironment returns the part of the environment that the event log needs.
+func (e *Env) GetEventEnvironment() eventlog.Environment {
+	return eventlog.Environment{
+		Name: e.Config.Name, Machine: e.Config.Machine, Logger: e.Logger, Clock: e.Clock, Metrics: e.Metrics,
+		Server: e.Server, Client: e.Client,
+	}
+}

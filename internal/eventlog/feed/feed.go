@@ -1,0 +1,204 @@
+// Package feed merges the event streams of all publishers on a gateway, for any number of consumers.
+package feed
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/eventlog"
+)
+
+const (
+	// maxRecentEvents resumable events are kept in memory, so that most resumes read no disk.
+	maxRecentEvents = 1 << 14
+	// maxSourceLag is how far a source may lag and still bound the cursor's shared position.
+	maxSourceLag = time.Second
+	// maxLeadingSources bounds the cursor during a burst. The recent events of further sources are
+	// delivered again after a resume.
+	maxLeadingSources = 32
+)
+
+// Delivery is one event and the cursor that resumes after it.
+type Delivery struct {
+	Event  *cluster.Event // shared between consumers; read-only
+	Cursor string
+}
+
+type recentEvent struct {
+	record *eventlog.Record
+	cursor string
+	source *source
+}
+
+// Feed merges the events of all publishers on a gateway.
+type Feed struct {
+	env            eventlog.Environment
+	membership     eventlog.Membership
+	client         *eventlog.Client
+	startTime      clock.Time
+	ctx            context.Context
+	cancel         context.CancelFunc
+	group          sync.WaitGroup
+	writeBackReady chan struct{}
+	relayAttempts  *rate.Limiter
+
+	mutex            sync.Mutex
+	sources          map[string]*source
+	recent           []recentEvent               // in delivery order
+	recentAlerts     map[string][]*cluster.Event // those of recent, by camera
+	recentIdentities map[eventlog.Identity]struct{}
+	subscriptions    map[*Subscription]struct{}
+	selection        cameraSelection
+}
+
+// New starts following every capture and gateway node.
+func New(env eventlog.Environment, membership eventlog.Membership) *Feed {
+	f := &Feed{
+		env: env, membership: membership, client: eventlog.NewClient(env.Client, membership),
+		startTime: env.Clock.Now(), writeBackReady: make(chan struct{}, 1), recentAlerts: map[string][]*cluster.Event{},
+		sources: map[string]*source{}, recentIdentities: map[eventlog.Identity]struct{}{},
+		subscriptions: map[*Subscription]struct{}{},
+		selection:     cameraSelection{replaced: make(chan struct{})},
+		relayAttempts: rate.NewLimiter(maxRelayAttemptsPerSecond, maxRelayAttemptsPerSecond),
+	}
+	f.ctx, f.cancel = context.WithCancel(context.Background())
+	f.updateSources()
+	f.group.Go(func() {
+		for concurrency.Sleep(f.ctx, eventlog.HeartbeatInterval) {
+			f.updateSources()
+			f.shedConsumersIfIsolated()
+		}
+	})
+	f.group.Go(f.runBackfill)
+	f.group.Go(f.runWriteBack)
+	f.group.Go(f.runRelay)
+	relayMethod.Handle(env.Server, rpc.FromGateway, f.handleRelay)
+	eventlog.ServeTransientRelay(f.ctx, env, membership)
+	return f
+}
+
+// Subscribe starts after cursorText, or now when it is empty. Its error wraps ErrInvalidCursor.
+func (f *Feed) Subscribe(filter Filter, cursorText string) (*Subscription, error) {
+	start, err := parseCursor(cursorText)
+	if cursorText != "" && err != nil {
+		return nil, err
+	}
+	defer f.updateSources() // opens the streams of transient types
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.ctx.Err() != nil {
+		return nil, eventlog.ErrClosed
+	}
+	subscription := newSubscription(f, filter, cursorText)
+	f.subscriptions[subscription] = struct{}{}
+	if cursorText == "" {
+		subscription.cursor = f.encodeCursor()
+	} else {
+		f.startReplay(subscription, start)
+	}
+	return subscription, nil
+}
+
+// Broadcast delivers an event that is not stored, such as health, to this gateway's consumers.
+func (f *Feed) Broadcast(event cluster.Event) { f.deliverTransient([]cluster.Event{event}) }
+
+// Close ends all subscriptions, and waits up to 2 s to store the delivered events that no publisher
+// has confirmed.
+func (f *Feed) Close() {
+	f.mutex.Lock()
+	f.cancel()
+	for subscription := range f.subscriptions {
+		subscription.terminate(eventlog.ErrClosed)
+	}
+	f.mutex.Unlock()
+	f.group.Wait()
+	ctx, cancel := context.WithTimeout(context.Background(), eventlog.CloseTimeout)
+	defer cancel()
+	f.writeBack(ctx, 0)
+	f.client.Close()
+}
+
+func (f *Feed) deliverTransient(events []cluster.Event) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for subscription := range f.subscriptions {
+		for index := range events {
+			subscription.offerTransient(&events[index])
+		}
+	}
+}
+
+// deliverRecord passes a resumable event to the consumers and reports whether it was new. The caller
+// holds the mutex and has updated the source's watermark.
+func (f *Feed) deliverRecord(source *source, delivered eventlog.Record) bool {
+	source.lastEvent = max(source.lastEvent, delivered.Position)
+	if _, duplicate := f.recentIdentities[eventlog.GetIdentity(&delivered.Event)]; duplicate {
+		return false
+	}
+	// The cursor is encoded once for all consumers.
+	delivery := Delivery{Event: &delivered.Event, Cursor: f.encodeCursor()}
+	if event := delivery.Event; event.Alert != nil {
+		f.recentAlerts[event.Camera] = append(f.recentAlerts[event.Camera], event)
+	}
+	for subscription := range f.subscriptions {
+		subscription.offerResumable(delivery)
+	}
+	f.recentIdentities[eventlog.GetIdentity(delivery.Event)] = struct{}{}
+	f.recent = append(f.recent, recentEvent{&delivered, delivery.Cursor, source})
+	if len(f.recent) > maxRecentEvents {
+		oldest := f.recent[0]
+		oldest.source.recentStart = max(oldest.source.recentStart, oldest.record.Position)
+		delete(f.recentIdentities, eventlog.GetIdentity(&oldest.record.Event))
+		if event := &oldest.record.Event; event.Alert != nil {
+			f.recentAlerts[event.Camera] = f.recentAlerts[event.Camera][1:]
+			if len(f.recentAlerts[event.Camera]) == 0 {
+				delete(f.recentAlerts, event.Camera)
+			}
+		}
+		f.recent[0], f.recent = recentEvent{}, f.recent[1:]
+	}
+	return true
+}
+
+// ListMatches returns the IDs of the recently delivered alerts that match alert.
+func (f *Feed) ListMatches(alert *cluster.Event) (ids []string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, candidate := range f.recentAlerts[alert.Camera] {
+		if cluster.MatchAlerts(alert, candidate) {
+			ids = append(ids, candidate.ID)
+		}
+	}
+	return ids
+}
+
+// encodeCursor returns the position of a consumer that has everything delivered so far. Any
+// position from a source's last event to its watermark is equivalent, so the lowest watermark of
+// the punctual sources stands for all but those that lag or have a later event.
+func (f *Feed) encodeCursor() string {
+	now := f.env.Clock.Now()
+	current := cursor{shared: now}
+	for _, source := range f.sources {
+		current.newestJoin = max(current.newestJoin, source.node.JoinedAt)
+		if now.Sub(source.watermark) < maxSourceLag {
+			current.shared = min(current.shared, source.watermark)
+		}
+	}
+	leadingCount := 0
+	for _, source := range f.sources {
+		if source.watermark < current.shared {
+			current.exceptions = append(current.exceptions, cursorException{source.hash, source.watermark})
+		} else if source.lastEvent > current.shared && leadingCount < maxLeadingSources {
+			current.exceptions = append(current.exceptions, cursorException{source.hash, source.watermark})
+			leadingCount++
+		}
+	}
+	return current.encode()
+}

@@ -1,0 +1,111 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/metadata"
+
+	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/eventlog"
+)
+
+// maxRelayAttemptsPerSecond bounds all routes of a feed. Each attempt costs up to six TLS handshakes, and an
+// overloaded gateway takes every source for silent (journal/event-fan-out.md).
+const maxRelayAttemptsPerSecond = 20
+
+var errPathUnused = errors.New("another stream delivers the events of this source")
+
+// transientRoute receives one transient type from one source, directly or, while that stream is
+// silent, through another gateway or a record node. A capture node keeps its cameras when it reaches
+// no gateway, but not when it reaches no record node. One stream delivers at a time.
+type transientRoute struct {
+	feed      *Feed
+	source    *source
+	eventType cluster.EventType
+
+	mutex      sync.Mutex
+	generation uint64 // of the stream that delivers
+	receivedAt time.Time
+}
+
+func (r *transientRoute) followSource(ctx context.Context) {
+	address := r.feed.getSourceNode(r.source).Address
+	if r.eventType == cluster.EventSegment {
+		streamID := strconv.FormatUint(rand.Uint64(), 16)
+		selectContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		r.feed.group.Go(func() { r.feed.sendSelections(selectContext, address, streamID) })
+		ctx = metadata.AppendToOutgoingContext(ctx, eventlog.StreamIDKey, streamID)
+	}
+	_ = eventlog.ReceiveStream(ctx, r.feed.env.Client, eventlog.TransientStream, address, r.eventType,
+		eventlog.StreamTimeout,
+		r.newBatchHandler(false))
+}
+
+func (r *transientRoute) runRelay(ctx context.Context) {
+	request := eventlog.TransientRelayRequest{Source: r.feed.getSourceNode(r.source).Name, Type: r.eventType}
+	for concurrency.Sleep(ctx, pollInterval) {
+		if !r.isSilent() {
+			continue
+		}
+		silentSources, peerAddresses := r.feed.planRelay()
+		if _, isUnreachable := silentSources[request.Source]; !isUnreachable || r.feed.relayAttempts.Wait(ctx) != nil ||
+			!r.isSilent() {
+			continue
+		}
+		// Silent relays are not waited for: the next poll tries further ones.
+		for _, address := range append(peerAddresses, r.feed.sampleRecordAddresses()...) {
+			r.feed.group.Go(func() {
+				_ = eventlog.ReceiveStream(ctx, r.feed.env.Client, eventlog.TransientRelayStream, address, request,
+					silenceThreshold,
+					r.newBatchHandler(true))
+			})
+		}
+	}
+}
+
+func (r *transientRoute) isSilent() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return time.Since(r.receivedAt) > silenceThreshold
+}
+
+// newBatchHandler returns the handler of a new stream, which replaces the delivering one at its first
+// batch. A relayed stream replaces only a silent one.
+func (r *transientRoute) newBatchHandler(isRelayed bool) func([]cluster.Event) error {
+	var generation uint64
+	return func(events []cluster.Event) error {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if generation == 0 {
+			if isRelayed && time.Since(r.receivedAt) <= silenceThreshold {
+				return errPathUnused
+			}
+			r.generation++
+			generation = r.generation
+		}
+		if generation != r.generation {
+			return errPathUnused
+		}
+		r.receivedAt = time.Now()
+		r.feed.deliverTransient(events)
+		return nil
+	}
+}
+
+// sampleRecordAddresses returns the addresses of up to maxRelayPeers random record nodes that are up.
+func (f *Feed) sampleRecordAddresses() (addresses []string) {
+	records := f.membership.ListNodes(cluster.RoleRecord)
+	for _, index := range rand.Perm(len(records)) {
+		if records[index].DownSince == 0 && len(addresses) < maxRelayPeers {
+			addresses = append(addresses, records[index].Address)
+		}
+	}
+	return addresses
+}

@@ -1,0 +1,81 @@
+package publisher
+
+import (
+	"context"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/eventlog"
+)
+
+// transientFilter selects the events of one transientStream. The publisher's mutex protects it.
+type transientFilter struct {
+	eventType cluster.EventType
+	eventlog.SelectRequest
+}
+
+// HasSubscriber reports whether any gateway asks for a type that is not stored.
+func (p *Publisher) HasSubscriber(eventType cluster.EventType) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, filter := range p.transientFollowers {
+		if filter.eventType == eventType {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *Publisher) publishTransient(event cluster.Event) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for follower, filter := range p.transientFollowers {
+		if filter.eventType == event.Type && (len(filter.Cameras) == 0 || filter.Cameras[event.Camera]) {
+			follower.push(event)
+		}
+	}
+}
+
+func (p *Publisher) serveTransient(ctx context.Context, eventType cluster.EventType,
+	send func([]cluster.Event) error) error {
+	follower := newFollower[cluster.Event]()
+	streamID := strings.Join(metadata.ValueFromIncomingContext(ctx, eventlog.StreamIDKey), "")
+	p.mutex.Lock()
+	p.transientFollowers[follower] = &transientFilter{eventType, eventlog.SelectRequest{StreamID: streamID}}
+	p.mutex.Unlock()
+	defer func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		delete(p.transientFollowers, follower)
+	}()
+	return p.runStream(ctx, follower.ready, func() error {
+		p.mutex.Lock()
+		events, err := follower.takeItems()
+		p.mutex.Unlock()
+		if err != nil {
+			return err
+		}
+		defer concurrency.Sleep(ctx, transientBatchInterval)
+		return send(events)
+	})
+}
+
+func (p *Publisher) handleSelect(_ context.Context, request eventlog.SelectRequest) (rpc.Empty, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, filter := range p.transientFollowers {
+		if filter.StreamID == request.StreamID {
+			if request.Version > filter.Version {
+				filter.SelectRequest = request
+			}
+			return rpc.Empty{}, nil
+		}
+	}
+	return rpc.Empty{}, status.Errorf(codes.NotFound, "stream %q is not open", request.StreamID)
+}

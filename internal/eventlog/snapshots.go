@@ -1,0 +1,81 @@
+package eventlog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+// snapshotCopyCount record machines store each snapshot. They need not be in the event group.
+const snapshotCopyCount = 2
+
+// ChooseSnapshotNodes returns random available record nodes on distinct machines.
+func (c *Client) ChooseSnapshotNodes() (names []string) {
+	nodes, isUsed := c.membership.ListSubset(cluster.RoleRecord), map[string]bool{}
+	for _, index := range rand.Perm(len(nodes)) {
+		if node := nodes[index]; node.IsAvailable() && !isUsed[node.Machine] && len(names) < snapshotCopyCount {
+			names, isUsed[node.Machine] = append(names, node.Name), true
+		}
+	}
+	return names
+}
+
+// WriteSnapshots stores the snapshots of records on the named nodes. It returns when requiredCount of them have
+// succeeded; the other writes continue.
+func (c *Client) WriteSnapshots(ctx context.Context, names []string, requiredCount int, records []Record) error {
+	isComplete := func(succeeded map[string]bool) bool { return len(succeeded) >= requiredCount }
+	return c.callMembers(ctx, c.resolveNodes(names), isComplete, func(address string) error {
+		callContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), WriteTimeout)
+		defer cancel()
+		_, err := WriteMethod.Call(callContext, c.snapshotClient, address, WriteRequest{Records: records, SnapshotsOnly: true})
+		return err
+	})
+}
+
+func (c *Client) resolveNodes(names []string) (members []cluster.EventMember) {
+	for _, name := range names {
+		if node, found := c.membership.GetNode(name); found {
+			members = append(members, cluster.EventMember{Name: name, Address: node.Address})
+		}
+	}
+	return members
+}
+
+// ReadSnapshot returns an alert's JPEG, or ErrNotFound or ErrIncomplete. It asks the nodes that the alert names.
+// If searchesAll is true it asks every record node instead, which also finds a snapshot that was moved.
+func (c *Client) ReadSnapshot(ctx context.Context, alert *cluster.Event, searchesAll bool) ([]byte, error) {
+	members := c.resolveNodes(alert.Alert.SnapshotNodes)
+	if searchesAll {
+		members = cluster.NewPairQuorum(c.membership.ListNodes(cluster.RoleRecord)).Members
+	}
+	ctx, cancel := context.WithTimeout(ctx, ReadTimeout)
+	defer cancel()
+	request := GetRequest{Type: cluster.EventAlert, ID: alert.ID, WithSnapshot: true, SnapshotKey: new(GetKey(alert))}
+	var snapshot atomic.Pointer[[]byte]
+	var answerCount atomic.Int64
+	isComplete := func(answered map[string]bool) bool { return snapshot.Load() != nil || len(answered) == len(members) }
+	err := c.callMembers(ctx, members, isComplete, func(address string) error {
+		response, err := GetMethod.Call(ctx, c.snapshotClient, address, request)
+		if index := slices.IndexFunc(response.Records, hasSnapshot); index >= 0 {
+			snapshot.Store(&response.Records[index].Event.Snapshot)
+		} else if err == nil {
+			answerCount.Add(1)
+		}
+		return err
+	})
+	switch {
+	case snapshot.Load() != nil:
+		return *snapshot.Load(), nil
+	case len(members)-int(answerCount.Load()) < snapshotCopyCount: // too few are silent to have every copy
+		return nil, ErrNotFound
+	default:
+		return nil, errors.Join(ErrIncomplete, fmt.Errorf("read the snapshot of alert %q: %w", alert.ID, err))
+	}
+}
+
+func hasSnapshot(record Record) bool { return len(record.Event.Snapshot) > 0 }

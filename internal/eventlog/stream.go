@@ -1,0 +1,90 @@
+package eventlog
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/rpc"
+)
+
+const (
+	// HeartbeatInterval is the longest silence of a publisher's stream.
+	HeartbeatInterval = 250 * time.Millisecond
+	// StreamTimeout is the silence after which a stream is opened again on a new connection.
+	StreamTimeout = 3 * time.Second
+	// CloseTimeout is how long a stopping publisher or feed waits for its events to be stored.
+	CloseTimeout = 2 * time.Second
+	// StreamIDKey is the metadata key of a TransientStream's ID.
+	StreamIDKey = "faircam-stream-id"
+)
+
+// Calls to a publisher. SelectCamerasMethod limits a TransientStream to some cameras.
+const (
+	ResumableStream     rpc.Stream[ResumableRequest, StreamBatch]      = "eventlog.v1/FollowResumable"
+	TransientStream     rpc.Stream[cluster.EventType, []cluster.Event] = "eventlog.v1/FollowTransient"
+	SelectCamerasMethod rpc.Method[SelectRequest, rpc.Empty]           = "eventlog.v1/SelectCameras"
+)
+
+// TransientRelayStream is a publisher's TransientStream, forwarded by another gateway or by a record node.
+const TransientRelayStream rpc.Stream[TransientRelayRequest, []cluster.Event] = "eventlog.v1/RelayTransient"
+
+// TransientRelayRequest names the stream to forward.
+type TransientRelayRequest struct {
+	Source string            `cbor:"Source"`
+	Type   cluster.EventType `cbor:"Type"`
+}
+
+// SelectRequest sets the cameras of one TransientStream.
+type SelectRequest struct {
+	StreamID string          `cbor:"StreamID"`
+	Version  uint64          `cbor:"Version"` // A delayed request does not replace one with a higher version.
+	Cameras  map[string]bool `cbor:"Cameras"` // empty selects all
+}
+
+// ResumableRequest opens a ResumableStream.
+type ResumableRequest struct {
+	Machine string `cbor:"Machine"` // of the gateway
+}
+
+// StreamBatch states that the stream has now carried every resumable event in (From, Through].
+type StreamBatch struct {
+	Records []Record   `cbor:"Records,omitempty"`
+	From    clock.Time `cbor:"From"`
+	Through clock.Time `cbor:"Through"`
+	// StoredThrough is the position up to which every event is stored.
+	StoredThrough clock.Time `cbor:"StoredThrough"`
+}
+
+// ReceiveStream receives until the stream fails, handle fails, or timeout passes without an item. Each
+// stream has its own connection, so that alerts never queue behind segment events.
+func ReceiveStream[Request, Item any](ctx context.Context, client *rpc.Client, stream rpc.Stream[Request, Item],
+	address string, request Request, timeout time.Duration, handle func(Item) error) error {
+	client = client.Clone()
+	defer client.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(timeout, cancel)
+	defer watchdog.Stop()
+	return stream.Receive(ctx, client, address, request, func(item Item) error {
+		watchdog.Reset(timeout)
+		return handle(item)
+	})
+}
+
+// ServeTransientRelay forwards the stream of any capture node in membership, until lifetime ends.
+func ServeTransientRelay(lifetime context.Context, env Environment, membership Membership) {
+	TransientRelayStream.Handle(env.Server, rpc.FromGateway,
+		func(ctx context.Context, request TransientRelayRequest, send func([]cluster.Event) error) error {
+			source, found := membership.GetNode(request.Source)
+			if !found || source.Role != cluster.RoleCapture {
+				return fmt.Errorf("capture node %q is not in the view of %q", request.Source, env.Name)
+			}
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			defer context.AfterFunc(lifetime, cancel)()
+			return ReceiveStream(ctx, env.Client, TransientStream, source.Address, request.Type, StreamTimeout, send)
+		})
+}

@@ -1,0 +1,86 @@
+package control
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/eventlog/membership"
+)
+
+var eventGroupID = getDocumentID(&controlclient.Document{
+	Kind: controlclient.EventGroupKind, Key: controlclient.EventGroupKey,
+})
+
+// updateEventGroup forms the event group once every running node supports it, and then keeps its members current.
+func (c *controller) updateEventGroup() {
+	current := controlclient.DecodeEventGroup(c.documents[eventGroupID])
+	var candidates []membership.Candidate
+	for _, node := range c.listNodes() {
+		isRunning := node.DownSince == 0 && node.State != cluster.NodeRemoved
+		if isRunning && node.FormatVersion == 0 && current.Version == 0 {
+			return
+		}
+		if node.Role != cluster.RoleRecord {
+			continue
+		}
+		candidate := membership.Candidate{Node: node}
+		if report := c.monitor.getHealth(node.Name).report.Record; isRunning && report != nil {
+			candidate.Report = report.Events
+		} else if isRunning {
+			return // It may have a newer group than a restored control state.
+		}
+		candidates = append(candidates, candidate)
+	}
+	next, isChanged := membership.Plan(current, candidates, c.clock.Now())
+	if !isChanged {
+		return
+	}
+	value, _ := cbor.Marshal(next) // It has only strings and integers.
+	c.documents[eventGroupID] = controlclient.Document{
+		Kind: controlclient.EventGroupKind, Key: controlclient.EventGroupKey, Value: value,
+		Revision: c.markChanged(documentPrefix + eventGroupID),
+	}
+	c.logger.Info("event group changed", "members", listMemberNames(&next.Current), "is_copying", next.Previous != nil)
+}
+
+func listMemberNames(quorum *cluster.EventQuorum) (names []string) {
+	for _, member := range quorum.Members {
+		names = append(names, member.Name)
+	}
+	return names
+}
+
+// addEventGroupStatus marks the members, and warns when events cannot be stored or would not survive a domain.
+func (c *controller) addEventGroupStatus(status *statusBuilder) {
+	group := controlclient.DecodeEventGroup(c.documents[eventGroupID])
+	if group.Version == 0 {
+		return
+	}
+	working, domains, hasNamedDomain := map[string]bool{}, map[string]int{}, false
+	for index := range status.Nodes {
+		entry := &status.Nodes[index]
+		entry.IsEventMember = group.Current.HasMember(entry.Node.Name)
+		if report := entry.Report.Record; entry.Alive && (report == nil || report.Events == nil || !report.Events.HasFailed) {
+			working[entry.Node.Name] = true
+		}
+		if entry.IsEventMember {
+			domains[entry.Node.GetFailureDomain()]++
+			hasNamedDomain = hasNamedDomain || entry.Node.Domain != ""
+		}
+	}
+	if !group.IsStored(working) {
+		status.addWarning("event_group_unavailable", "", "too few members of the event group %q work, so alerts are "+
+			"delivered but not stored: start them, or remove those that are lost", listMemberNames(&group.Current))
+	}
+	for _, domain := range slices.Sorted(maps.Keys(domains)) {
+		if count := domains[domain]; hasNamedDomain && len(group.Current.Members)-count < group.Current.WriteCount {
+			status.addWarning("event_group_in_one_domain", "", "failure domain %q has %d of the event group's %d members, so "+
+				"events are not stored while it is down: put record machines in three domains", domain, count,
+				len(group.Current.Members))
+		}
+	}
+}

@@ -1,0 +1,65 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/eventlog"
+)
+
+// alertUnresolved as the state parameter selects open and acknowledged alerts.
+const alertUnresolved = "unresolved"
+
+type listAlertsInput struct {
+	EventQuery
+	Priority string `query:"priority" enum:"normal,high,critical" doc:"The camera's priority at the time of the alert."`
+	State    string `query:"state" enum:"open,acknowledged,resolved,unresolved"`
+}
+
+func (s *server) listAlerts(call *request, input *listAlertsInput) (*jsonReply[api.Page[api.Alert]], error) {
+	query, err := s.parseEventQuery(call, cluster.EventAlert, input.EventQuery)
+	if err != nil {
+		return nil, err
+	}
+	states := []string{input.State}
+	if input.State == alertUnresolved {
+		states = []string{api.AlertOpen, api.AlertAcknowledged}
+	}
+	if input.State != "" {
+		query.Labels = append(query.Labels, makeLabels(eventlog.StateField, states...))
+	}
+	if input.Priority != "" {
+		query.Labels = append(query.Labels, s.addCamerasWithoutOrigin(makeLabels(eventlog.PriorityField, input.Priority),
+			func(camera *cluster.Camera) bool { return string(camera.Spec.Priority) == input.Priority }))
+	}
+	alerts, next, err := s.readMatchingAlerts(call, query, func(alert *api.Alert) bool {
+		return (input.State == "" || slices.Contains(states, alert.State)) &&
+			(input.Priority == "" || alert.Priority == input.Priority)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return replyWith(api.Page[api.Alert]{Items: alerts, NextCursor: encodeEventCursor(call, next)})
+}
+
+// readAlerts returns one page of alerts with their updates. The caller has limited options to its sites.
+func (s *server) readAlerts(ctx context.Context, options eventlog.ListOptions) ([]api.Alert, *eventlog.Key, error) {
+	options.Type = cluster.EventAlert
+	return s.readMatchingAlerts(ctx, eventQuery{ListOptions: options}, func(*api.Alert) bool { return true })
+}
+
+func (s *server) readMatchingAlerts(ctx context.Context, query eventQuery,
+	matches func(*api.Alert) bool) ([]api.Alert, *eventlog.Key, error) {
+	return readEventPage(ctx, s, query, func(events []cluster.Event) ([]*api.Alert, error) {
+		alerts, err := s.joinUpdates(ctx, events)
+		selected := make([]*api.Alert, len(alerts))
+		for index := range alerts {
+			if matches(&alerts[index]) {
+				selected[index] = &alerts[index]
+			}
+		}
+		return selected, err
+	})
+}

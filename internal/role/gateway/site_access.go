@@ -1,0 +1,122 @@
+package gateway
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+// keyframeSearchLimit segments cover the longest GOP.
+const keyframeSearchLimit = 256
+
+// getEventOrigin returns the site, name and priority that an event's camera had at the time of the event. For an
+// event without an Origin it has the site from the camera's history, and the camera's present name and priority.
+func (s *server) getEventOrigin(event *cluster.Event) cluster.EventOrigin {
+	if event.Origin != nil {
+		return *event.Origin
+	}
+	camera, _ := s.control.GetCamera(event.Camera)
+	// Only stored events can be of an earlier camera with the same ID. A gap can start before the admission.
+	if event.Type.IsStored() && event.Type != cluster.EventGap && event.Time < camera.AdmittedAt {
+		return cluster.EventOrigin{}
+	}
+	return *camera.GetOriginAt(event.Time)
+}
+
+// getEventSite returns "" for an event that only callers with all sites may read.
+func (s *server) getEventSite(event *cluster.Event) string { return s.getEventOrigin(event).Site }
+
+func (r *request) hasFormerSite(camera *cluster.Camera) bool {
+	return slices.ContainsFunc(camera.SiteHistory, func(former cluster.FormerSite) bool {
+		return r.principal.HasSite(former.Site)
+	})
+}
+
+// listPermittedPeriods returns the longest intervals in which the call's camera was in the caller's sites.
+func (r *request) listPermittedPeriods() (permitted []clock.Interval) {
+	for _, period := range r.camera.ListSitePeriods() {
+		switch last := len(permitted) - 1; {
+		case !r.principal.HasSite(period.Site):
+		case last >= 0 && permitted[last].End == period.Interval.Start:
+			permitted[last].End = period.Interval.End
+		default:
+			permitted = append(permitted, period.Interval)
+		}
+	}
+	return permitted
+}
+
+// limitToSites returns the part of interval that the call's camera recorded in the caller's sites, and the permitted
+// period that contains it. It sets the call's site.
+func (r *request) limitToSites(interval clock.Interval) (limited, period clock.Interval, err error) {
+	limited, period = interval, clock.Interval{End: clock.MaxTime}
+	if !r.principal.HasAllSites() {
+		// An interval before the admission has no video, and is in the first period.
+		clamped := clock.Interval{Start: max(interval.Start, r.camera.AdmittedAt)}
+		clamped.End = max(interval.End, clamped.Start+1)
+		permitted := r.listPermittedPeriods()
+		overlapping := slices.DeleteFunc(slices.Clone(permitted), func(candidate clock.Interval) bool {
+			return !candidate.Overlaps(clamped)
+		})
+		if len(overlapping) != 1 {
+			return limited, period, r.newPeriodProblem(permitted)
+		}
+		period, limited.Start = overlapping[0], max(interval.Start, overlapping[0].Start)
+		limited.End = max(min(interval.End, period.End), limited.Start)
+	}
+	r.site = r.camera.GetOriginAt(limited.Start).Site
+	return limited, period, nil
+}
+
+func (r *request) newPeriodProblem(permitted []clock.Interval) error {
+	descriptions := convertSlice(permitted, func(period clock.Interval) string {
+		if period.End == clock.MaxTime {
+			return "from " + period.Start.String()
+		}
+		return "from " + describeInterval(period)
+	})
+	return newProblem(http.StatusForbidden,
+		"camera %q was in the sites of %s only %s: use a start and an end within one such interval",
+		r.camera.ID, r.principal.Name, strings.Join(descriptions, " and "))
+}
+
+// parseRecordedInterval is parseInterval limited to what the call's camera recorded in the caller's sites.
+func (q RangeQuery) parseRecordedInterval(call *request) (clock.Interval, error) {
+	interval, err := q.parseInterval()
+	if err == nil {
+		interval, _, err = call.limitToSites(interval)
+	}
+	return interval, err
+}
+
+// checkRecordedInSites refuses an interval of which the call's camera recorded any part outside the caller's sites.
+func (r *request) checkRecordedInSites(interval clock.Interval) error {
+	interval.Start = max(interval.Start, r.camera.AdmittedAt)
+	limited, _, err := r.limitToSites(interval)
+	if err == nil && limited != interval {
+		return r.newPeriodProblem(r.listPermittedPeriods())
+	}
+	return err
+}
+
+// limitVideoToSites is limitToSites for video, which starts at the keyframe before its interval. It moves the start
+// to the first keyframe of the permitted period.
+func (s *server) limitVideoToSites(call *request, interval clock.Interval) (clock.Interval, error) {
+	interval, period, err := call.limitToSites(interval)
+	if err != nil || period.Start <= call.camera.AdmittedAt || interval.Start.Sub(period.Start) > maxLiveAge {
+		return interval, err
+	}
+	segments, _,
+		err := s.library.ListSegments(call, call.camera.ID, clock.Interval{Start: period.Start, End: interval.End},
+		keyframeSearchLimit)
+	for _, info := range segments {
+		if info.FirstKeyframe >= period.Start {
+			interval.Start = min(max(interval.Start, info.FirstKeyframe), interval.End)
+			return interval, err
+		}
+	}
+	return clock.Interval{Start: interval.End, End: interval.End}, err
+}

@@ -1,0 +1,107 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/eventlog"
+	"github.com/faircam/faircam/internal/media"
+)
+
+func TestAccessFollowsTheSiteAtTheTimeOfRecording(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	east, west := f.createToken("admin", "east"), f.createToken("admin", "west")
+	eastClient, westClient := f.newClient(east.Token), f.newClient(west.Token)
+	admittedAt := f.putCamera("a", "east")
+	eastAlert := f.storeAlert("a", admittedAt)
+	_, err := eastClient.AcknowledgeAlert(t.Context(), eastAlert, "secret note")
+	require.NoError(t, err)
+	// The first release stored no origin.
+	unlabeled := newAlert("a", admittedAt+1)
+	unlabeled.Snapshot = nil
+	require.NoError(t, f.server.events.Write(t.Context(), []eventlog.Record{{Event: unlabeled}}))
+	time.Sleep(3 * frameInterval)
+	_, err = f.client.PutCamera(t.Context(), "a",
+		api.CameraSpec{MainURL: cameraURL, SubURL: cameraURL, Site: "west", Name: "New", Priority: "high"})
+	require.NoError(t, err)
+	camera, _ := f.server.control.GetCamera("a")
+	movedAt := camera.SiteHistory[0].Until
+	westAlert := newAlert("a", movedAt)
+	westAlert.Origin = camera.GetOriginAt(movedAt)
+	require.NoError(t, f.publisher.Store(t.Context(), westAlert))
+
+	// The move is inside the first GOP.
+	frames := newOpaqueFrames(movedAt.Add(-2*frameInterval), 3*time.Second, 100)
+	eastPicture := bytes.Repeat([]byte{0x41, 0x77}, 50)
+	frames[0].Data = media.AppendNALUnit(nil, eastPicture)
+	f.recordFrames("a", frames, 25)
+	f.advanceClock(4 * time.Second)
+
+	require.Equal(t, []string{eastAlert, unlabeled.ID}, listAlertIDs(t, eastClient, "camera=a"))
+	require.Equal(t, []string{eastAlert, unlabeled.ID}, listAlertIDs(t, f.client, "site=east"))
+	require.Equal(t, []string{westAlert.ID}, listAlertIDs(t, westClient, ""))
+	require.Empty(t, listAlertIDs(t, westClient, "site=east"))
+	kept := listPages[api.Alert](t, eastClient, "/alerts", "priority=normal")[0]
+	require.Equal(t, []string{"east", "normal"}, []string{kept.Site, kept.Priority})
+	require.NotEqual(t, "New", kept.CameraName)
+
+	send := func(token api.Token, path string) testResponse { return f.send(token.Token, http.MethodGet, path, "") }
+	oldRange := fmt.Sprintf("?start=%s&end=%s", admittedAt, movedAt)
+	newRange := fmt.Sprintf("?start=%s&end=%s", movedAt, f.getTime())
+	for _, path := range []string{"video.mp4", "video.m3u8", "evidence.zip", "segments", "gaps", "timeline"} {
+		path = "/cameras/a/" + path
+		require.Equal(t, []int{200, 403, 403, 200}, []int{
+			send(east, path+oldRange).status, send(west, path+oldRange).status,
+			send(east, path+newRange).status, send(west, path+newRange).status,
+		}, path)
+	}
+	for _, path := range []string{"", "/snapshot.jpg"} {
+		require.Equal(t, http.StatusOK, send(east, "/alerts/"+eastAlert+path).status)
+		require.Equal(t, http.StatusForbidden, send(west, "/alerts/"+eastAlert+path).status)
+	}
+	for _, path := range []string{"/cameras/a", "/cameras/a/live.m3u8", "/alerts/" + westAlert.ID} {
+		require.Equal(t, http.StatusForbidden, send(east, path).status, path)
+	}
+	require.Contains(t, send(east, "/cameras/a/video.mp4").body, string(eastPicture))
+	for _, path := range []string{"/cameras/a/video.mp4", "/cameras/a/evidence.zip", "/cameras/a/timeline", "/audit"} {
+		response := send(west, path)
+		require.Equal(t, http.StatusOK, response.status, path)
+		require.NotContains(t, response.body, string(eastPicture), path)
+		require.NotContains(t, response.body, "secret note", path)
+	}
+	require.Contains(t, send(east, "/audit").body, "secret note")
+	var segments api.Page[api.Segment]
+	require.NoError(t, json.Unmarshal([]byte(f.get("/cameras/a/segments").body), &segments))
+	require.Equal(t, http.StatusForbidden, send(west, "/cameras/a/segments/"+segments.Items[0].ID).status)
+	require.Equal(t, http.StatusOK, send(west, "/cameras/a/segments/"+segments.Items[1].ID).status)
+}
+
+func TestReusedCameraIDGivesNoAccessToTheEarlierCamerasEvents(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	longAgo := f.getTime().Add(-24 * time.Hour)
+	labeled, unlabeled := newAlert("platform-1", longAgo), newAlert("platform-1", longAgo+1)
+	labeled.Origin = &cluster.EventOrigin{Site: "east"}
+	require.NoError(t, f.server.events.Write(t.Context(), []eventlog.Record{{Event: labeled}, {Event: unlabeled}}))
+	f.putCamera("platform-1", "west")
+	east, west := f.createToken("admin", "east"), f.createToken("admin", "west")
+	require.Equal(t, []string{labeled.ID}, listAlertIDs(t, f.newClient(east.Token), ""))
+	require.Empty(t, listAlertIDs(t, f.newClient(west.Token), "camera=platform-1"))
+	require.Len(t, listAlertIDs(t, f.client, "start="+clock.Time(1).String()), 2)
+	timeline := f.send(west.Token, http.MethodGet, "/cameras/platform-1/timeline", "")
+	require.Equal(t, http.StatusOK, timeline.status)
+	for _, id := range []string{labeled.ID, unlabeled.ID} {
+		require.NotContains(t, timeline.body, id)
+		require.Equal(t, http.StatusForbidden, f.send(west.Token, http.MethodGet, "/alerts/"+id, "").status)
+	}
+}
