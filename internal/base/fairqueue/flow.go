@@ -34,6 +34,7 @@ type entry[T any] struct {
 	item       T
 	cost       int64
 	enqueuedAt time.Duration
+	sequence   uint64 // of the push, among all flows
 }
 
 type flow[T any] struct {

@@ -33,10 +33,10 @@ func (q *Queue[T]) Push(ctx context.Context, key string, item T, cost int64) err
 			q.signalAndUnlock()
 			return nil
 		}
-		credit := q.creditSignals[q.getCreditKey(key)]
+		credit := q.creditSignals[key]
 		if credit == nil {
 			credit = make(chan struct{})
-			q.creditSignals[q.getCreditKey(key)] = credit
+			q.creditSignals[key] = credit
 		}
 		q.mutex.Unlock()
 		select {
@@ -90,6 +90,14 @@ func (q *Queue[T]) Done(ticket Ticket[T], actualCost int64) {
 	q.scheduler.Done(ticket, actualCost)
 }
 
+// Configure is [Scheduler.Configure].
+func (q *Queue[T]) Configure(key string, config FlowConfig) {
+	q.mutex.Lock()
+	defer q.signalAndUnlock()
+	q.scheduler.Configure(key, config)
+	q.signalCredit(key)
+}
+
 // Stats is [Scheduler.Stats].
 func (q *Queue[T]) Stats(key string) Stats {
 	q.mutex.Lock()
@@ -104,16 +112,7 @@ func (q *Queue[T]) Len() int {
 	return q.scheduler.Len()
 }
 
-// getCreditKey maps every flow to one key under FIFO, where all flows share the credit.
-func (q *Queue[T]) getCreditKey(key string) string {
-	if q.scheduler.config.Policy == FIFO {
-		return ""
-	}
-	return key
-}
-
 func (q *Queue[T]) signalCredit(key string) {
-	key = q.getCreditKey(key)
 	if credit := q.creditSignals[key]; credit != nil {
 		close(credit)
 		delete(q.creditSignals, key)

@@ -8,8 +8,9 @@ type Policy string
 const (
 	// DRR is weighted deficit round robin, the default.
 	DRR Policy = "drr"
-	// FIFO is the experimental control: one shared queue of FIFOCapacity items in arrival order. It
-	// ignores every FlowConfig and Expedite.
+	// FIFO is the experimental control. It serves the oldest dispatchable item, and so ignores costs, weights and
+	// Expedite. Every limit of FlowConfig still applies, so only the order differs. Each dispatch is O(flows). It is off
+	// because a backlogged camera then delays all others: use it only to measure that (journal/fair-queueing.md).
 	FIFO Policy = "fifo"
 )
 
@@ -34,8 +35,8 @@ type Scheduler[T any] struct {
 	flows                        map[string]*flow[T]
 	urgentList, newList, oldList link[T]
 	current                      *flow[T] // the head of oldList, once its deficit has been refilled
-	arrivalOrder                 ring[*flow[T]]
 	length                       int
+	pushCount                    uint64
 }
 
 // NewScheduler returns an empty scheduler.
@@ -65,15 +66,11 @@ func (s *Scheduler[T]) Configure(key string, config FlowConfig) {
 // TryPush appends an item, or returns false when the flow has no credit.
 func (s *Scheduler[T]) TryPush(key string, item T, cost int64) bool {
 	f := s.getFlow(key)
-	if s.config.Policy == FIFO {
-		if s.length >= FIFOCapacity {
-			return false
-		}
-		s.arrivalOrder.push(f)
-	} else if !f.hasCredit(cost) {
+	if !f.hasCredit(cost) {
 		return false
 	}
-	f.entries.push(entry[T]{item, cost, s.config.Now()})
+	s.pushCount++
+	f.entries.push(entry[T]{item, cost, s.config.Now(), s.pushCount})
 	f.queuedCost += cost
 	s.length++
 	if f.entries.length == 1 {
@@ -180,10 +177,8 @@ func (s *Scheduler[T]) refill(f *flow[T]) {
 }
 
 func (s *Scheduler[T]) selectFlow() *flow[T] {
-	for s.arrivalOrder.length > 0 {
-		if f := s.arrivalOrder.pop(); f.entries.length > 0 {
-			return f
-		}
+	if s.config.Policy == FIFO {
+		return s.selectOldestFlow()
 	}
 	for f := s.urgentList.next.flow; f != nil; f = s.urgentList.next.flow {
 		f.newLink.unlink()
@@ -199,6 +194,16 @@ func (s *Scheduler[T]) selectFlow() *flow[T] {
 		f.newLink.unlink()
 	}
 	return s.selectOldFlow()
+}
+
+// selectOldestFlow returns the dispatchable flow whose first item arrived first.
+func (s *Scheduler[T]) selectOldestFlow() (oldest *flow[T]) {
+	for _, f := range s.flows {
+		if f.isDispatchable() && (oldest == nil || f.entries.peek().sequence < oldest.entries.peek().sequence) {
+			oldest = f
+		}
+	}
+	return oldest
 }
 
 func (s *Scheduler[T]) selectOldFlow() *flow[T] {

@@ -137,10 +137,17 @@ func TestExpediteAndRemove(t *testing.T) {
 	require.Zero(t, s.Len())
 }
 
-func TestFIFOServesInArrivalOrder(t *testing.T) {
-	s := NewScheduler[int](Config{Policy: FIFO, Flow: FlowConfig{MaxItems: 1}})
+func TestFIFOChangesOnlyTheOrder(t *testing.T) {
+	s := NewScheduler[int](Config{Policy: FIFO, Flow: FlowConfig{MaxItems: 4}})
 	pushKeys(s, "a", "a", "a", "b", "a")
+	require.False(t, s.TryPush("a", 0, 1), "MaxItems applies")
 	require.Equal(t, []string{"a", "a", "a", "b", "a"}, popKeys(s))
+
+	s.Configure("c", FlowConfig{MaxInFlight: 1})
+	pushKeys(s, "c", "c", "b")
+	first, _ := s.TryPop()
+	second, _ := s.TryPop()
+	require.Equal(t, []string{"c", "b"}, []string{first.Key, second.Key}, "MaxInFlight applies")
 }
 
 func newBackloggedScheduler(flowCount int) (serveOne func()) {

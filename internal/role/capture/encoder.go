@@ -15,17 +15,29 @@ import (
 // bytes, a storm's backlog would keep a healthy camera with a high bitrate below its own rate.
 const encodeQuantum = time.Second
 
-// encoder shares a fixed number of CPU slots between segments and session setups, each by DRR.
-// Setups take at most half of the slots, and no slot is held while waiting on the network.
-type encoder struct {
-	work        node.Work
-	slots       chan struct{}
-	encodeQueue *fairqueue.Queue[func()]
-	setupQueue  *fairqueue.Queue[func()]
+// The flows of encoder.classes.
+const (
+	encodeClass = "encode"
+	setupClass  = "setup"
+)
 
-	mutex         sync.Mutex
+// encoder shares a fixed number of CPU slots by DRR on two levels: between segments and session setups by their CPU
+// time, and within each class between cameras. Setups take at most half of the slots, and no slot is held while waiting
+// on the network.
+type encoder struct {
+	work      node.Work
+	slotCount int
+	// classes has one item for each camera that has a dispatchable job in the item's queue.
+	classes     *fairqueue.Queue[*fairqueue.Queue[encoderJob]]
+	encodeQueue *fairqueue.Queue[encoderJob]
+	setupQueue  *fairqueue.Queue[encoderJob]
+
+	mutex         sync.Mutex               // also keeps classes consistent with the two queues
 	pendingSetups map[string]*pendingSetup // by camera
 }
+
+// encoderJob runs in a slot and returns its reference cost.
+type encoderJob func() time.Duration
 
 // pendingSetup is a session setup that has not passed through a slot yet.
 type pendingSetup struct {
@@ -36,35 +48,55 @@ type pendingSetup struct {
 func newEncoder(slotCount int, policy fairqueue.Policy, work node.Work) *encoder {
 	oneSlot := fairqueue.FlowConfig{MaxInFlight: 1}
 	e := &encoder{
-		work: work, slots: make(chan struct{}, slotCount), pendingSetups: map[string]*pendingSetup{},
-		encodeQueue: fairqueue.NewQueue[func()](fairqueue.Config{
+		work: work, slotCount: slotCount, pendingSetups: map[string]*pendingSetup{},
+		classes: fairqueue.NewQueue[*fairqueue.Queue[encoderJob]](fairqueue.Config{
+			Policy: policy, Quantum: int64(cluster.SessionSetupCost),
+		}),
+		encodeQueue: fairqueue.NewQueue[encoderJob](fairqueue.Config{
 			Policy: policy, Quantum: int64(encodeQuantum), Flow: oneSlot,
 		}),
-		setupQueue: fairqueue.NewQueue[func()](fairqueue.Config{Policy: policy, Flow: oneSlot}),
+		setupQueue: fairqueue.NewQueue[encoderJob](fairqueue.Config{Policy: policy, Flow: oneSlot}),
 	}
-	if policy == fairqueue.FIFO {
-		e.setupQueue = e.encodeQueue
-	}
+	e.classes.Configure(setupClass, fairqueue.FlowConfig{MaxInFlight: max(slotCount/2, 1)})
 	return e
 }
 
 func (e *encoder) run(ctx context.Context) {
 	var group sync.WaitGroup
-	for range cap(e.slots) {
-		group.Go(func() { e.serveQueue(ctx, e.encodeQueue) })
-	}
-	for range max(cap(e.slots)/2, 1) {
-		group.Go(func() { e.serveQueue(ctx, e.setupQueue) })
+	for range e.slotCount {
+		group.Go(func() {
+			for class, err := e.classes.Pop(ctx); err == nil; class, err = e.classes.Pop(ctx) {
+				e.runJob(class)
+			}
+		})
 	}
 	group.Wait()
 }
 
-func (e *encoder) serveQueue(ctx context.Context, queue *fairqueue.Queue[func()]) {
-	serveJobs(ctx, queue, func(job func()) {
-		e.slots <- struct{}{}
-		job()
-		<-e.slots
-	})
+// runJob runs the next job of a class, and charges the class for it.
+func (e *encoder) runJob(class fairqueue.Ticket[*fairqueue.Queue[encoderJob]]) {
+	queue := class.Item
+	e.mutex.Lock()
+	job, _ := queue.TryPop()
+	e.mutex.Unlock()
+	cost := job.Item()
+
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	queue.Done(job, job.Cost)
+	if queue.Stats(job.Key).QueuedItems > 0 {
+		e.classes.TryPush(class.Key, queue, 0)
+	}
+	e.classes.Done(class, int64(cost))
+}
+
+// pushJob is called under mutex. The queues have no limit: the camera's backlog bounds its segments in this stage.
+func (e *encoder) pushJob(class string, queue *fairqueue.Queue[encoderJob], camera string, cost int64, job encoderJob) {
+	stats := queue.Stats(camera)
+	queue.TryPush(camera, job, cost)
+	if stats.QueuedItems+stats.InFlight == 0 {
+		e.classes.TryPush(class, queue, 0)
+	}
 }
 
 // serveJobs passes each job of queue to execute until ctx ends.
@@ -79,24 +111,25 @@ func serveJobs(ctx context.Context, queue *fairqueue.Queue[func()], execute func
 	}
 }
 
-// submitSegment calls done after the segment has passed through a slot. The camera's backlog bounds
-// the segments in this stage, so the call waits only under the FIFO policy.
+// submitSegment calls done after the segment has passed through a slot. It does not wait.
 func (e *encoder) submitSegment(s segment.Segment, declaredBytesPerSecond float64, done func()) {
-	cost := int64(float64(s.Size) / max(declaredBytesPerSecond, minBurstBytes/contractBurstSeconds) * float64(time.Second))
+	share := int64(float64(s.Size) / max(declaredBytesPerSecond,
+		minBurstBytes/contractBurstSeconds) * float64(time.Second))
 	enqueue := func() {
-		_ = e.encodeQueue.Push(context.Background(), s.Camera, func() {
-			e.work.Run(s.Body.Bytes, cluster.ComputeEncodeCost(int(s.Size)))
+		e.pushJob(encodeClass, e.encodeQueue, s.Camera, share, func() time.Duration {
+			cost := cluster.ComputeEncodeCost(int(s.Size))
+			e.work.Run(s.Body.Bytes, cost)
 			done()
-		}, cost)
+			return cost
+		})
 	}
 	e.mutex.Lock()
-	if setup := e.pendingSetups[s.Camera]; setup != nil && e.setupQueue != e.encodeQueue {
-		defer e.mutex.Unlock()
+	defer e.mutex.Unlock()
+	if setup := e.pendingSetups[s.Camera]; setup != nil {
 		setup.deferredSegments = append(setup.deferredSegments, enqueue)
-		return
+	} else {
+		enqueue()
 	}
-	e.mutex.Unlock()
-	enqueue()
 }
 
 // scheduleSetup queues the camera's session setup, after waiting for its previous one. The session
@@ -114,22 +147,20 @@ func (e *encoder) scheduleSetup(ctx context.Context, camera string) error {
 	}
 	setup := &pendingSetup{finished: make(chan struct{})}
 	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	e.pendingSetups[camera] = setup
-	e.mutex.Unlock()
-	err := e.setupQueue.Push(ctx, camera, func() {
+	e.pushJob(setupClass, e.setupQueue, camera, 1, func() time.Duration {
 		e.work.Run(nil, cluster.SessionSetupCost)
 		e.finishSetup(camera, setup)
-	}, 1)
-	if err != nil {
-		e.finishSetup(camera, setup)
-	}
-	return err
+		return cluster.SessionSetupCost
+	})
+	return nil
 }
 
 func (e *encoder) finishSetup(camera string, setup *pendingSetup) {
 	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	delete(e.pendingSetups, camera)
-	e.mutex.Unlock()
 	for _, enqueue := range setup.deferredSegments {
 		enqueue()
 	}

@@ -4,19 +4,53 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/base/fairqueue"
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/simulation/workload"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
-func runQueuedJobs(queue *fairqueue.Queue[func()]) {
-	for ticket, found := queue.TryPop(); found; ticket, found = queue.TryPop() {
-		ticket.Item()
-		queue.Done(ticket, ticket.Cost)
+// runQueuedJobs does the work of one slot until it is idle.
+func runQueuedJobs(e *encoder) {
+	for class, found := e.classes.TryPop(); found; class, found = e.classes.TryPop() {
+		e.runJob(class)
+	}
+}
+
+// workLog records the cost of each job.
+type workLog struct {
+	workload.Runner
+	costs []time.Duration
+}
+
+func (l *workLog) Run(_ []byte, cost time.Duration) { l.costs = append(l.costs, cost) }
+
+func TestSetupsAndSegmentsShareOneSlotByTime(t *testing.T) {
+	const setupCount, segmentsPerSetup = 20, 10
+	work := &workLog{}
+	e := newEncoder(1, fairqueue.DRR, work)
+	for index := range setupCount {
+		require.NoError(t, e.scheduleSetup(t.Context(), fmt.Sprint("returning-", index)))
+	}
+	for index := range setupCount * segmentsPerSetup {
+		header := segment.Header{Camera: fmt.Sprint("healthy-", index), Size: 500_000}
+		e.submitSegment(segment.Segment{Header: header, Body: bufferpool.Get(1)}, 500_000, func() {})
+	}
+	runQueuedJobs(e)
+	require.Len(t, work.costs, setupCount*(1+segmentsPerSetup))
+	var setupLead time.Duration
+	for _, cost := range work.costs {
+		if cost == cluster.SessionSetupCost {
+			setupLead += cost
+		} else {
+			setupLead -= cost
+		}
+		require.LessOrEqual(t, setupLead.Abs(), 2*cluster.SessionSetupCost)
 	}
 }
 
@@ -34,7 +68,7 @@ func TestEncoderSharesFollowDeclaredBitrates(t *testing.T) {
 		submitSeconds(fmt.Sprint("storm-", index), 500_000, 10)
 	}
 	submitSeconds("panorama", 2_000_000, segmentCount)
-	runQueuedJobs(e.encodeQueue)
+	runQueuedJobs(e)
 	for index, round := range slices.Collect(slices.Chunk(encoded, stormCameraCount+1))[:segmentCount] {
 		require.Contains(t, round, "panorama", "round %d", index)
 	}
@@ -48,9 +82,10 @@ func TestSegmentsWaitForTheirOwnSessionSetupOnly(t *testing.T) {
 		s := segment.Segment{Header: segment.Header{Camera: camera, Size: 1}, Body: bufferpool.Get(1)}
 		e.submitSegment(s, 1, func() { encoded = append(encoded, camera) })
 	}
-	runQueuedJobs(e.encodeQueue)
+	setup, _ := e.classes.TryPop()
+	runQueuedJobs(e)
 	require.Equal(t, []string{"healthy"}, encoded)
-	runQueuedJobs(e.setupQueue)
-	runQueuedJobs(e.encodeQueue)
+	e.runJob(setup)
+	runQueuedJobs(e)
 	require.Equal(t, []string{"healthy", "returning"}, encoded)
 }
