@@ -36,7 +36,7 @@ func TestAttachedRun(t *testing.T) {
 
 	command := newCommand(t, s)
 	command.Token, command.SimulatorToken = running.AdminToken, "simulator-token"
-	command.Credentials = filepath.Join(directory, "credentials", "gateway-0.json")
+	command.Credentials = filepath.Join(directory, "credentials", "control-0.json")
 	command.SaveRun, command.Plot = filepath.Join(directory, "saved.run"), filepath.Join(directory, "plot.svg")
 	command.ShardCount, command.Coordinator = 3, loopbacktest.ReserveAddress(t)
 	for _, gateway := range running.ListNodes(cluster.RoleGateway) {

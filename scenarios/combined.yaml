@@ -26,8 +26,8 @@ timeline:
   - {name: F3-hung-detector, at: 25s, duration: 20s, fault: hang_detector}
   - {name: F3-crashed-detector, at: 27s, duration: 18s, fault: crash_detector}
 targets:
-  - {measure: onset_to_alert_ms.max, max: 1000}
-  - {measure: onset_to_alert_ms.p99, max: 400}
+  - {measure: onset_to_alert_ms.max, max: 500}
+  - {measure: onset_to_alert_ms.p99, max: 300}
   - {measure: recording_lag_ms.max, max: 2000}
   - {measure: frame_age_ms.max, max: 1000}
   - {measure: resume_ms.max, during: F1-vanish, max: 3000}

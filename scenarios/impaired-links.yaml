@@ -1,8 +1,9 @@
 description: >
   Alerts beside more playback than the links carry. One gateway's link and one console machine's link
   are limited, another gateway loses 5% of the packets that it sends, and other clients take every event.
+  Then a gateway pauses and another dies.
 seed: 1
-duration: 40s
+duration: 50s
 cluster:
   retention: 30s
   cost_scale: 0.1
@@ -25,8 +26,12 @@ timeline:
   - {name: gateway-link, at: 12s, duration: 20s, fault: limit_link, mbps: 80, nodes: {name: gateway-3}}
   - {name: console-link, at: 12s, duration: 20s, fault: limit_link, mbps: 80, consoles: true}
   - {name: gateway-loss, at: 12s, duration: 20s, fault: lossy_link, direction: outbound, nodes: {name: gateway-2}}
+  - {name: gateway-pause, at: 37s, duration: 4s, fault: pause, nodes: {name: gateway-2}}
+  - {name: gateway-kill, at: 43s, duration: 3s, fault: kill, nodes: {name: gateway-3}}
 targets:
   - {measure: onset_to_alert_ms.max, during: free, max: 500}
   - {measure: playback_start_ms.p99, during: free, max: 500}
   - {measure: onset_to_alert_ms.max, during: impaired, max: 1000}
-  - {measure: rss_growth_mib.gateway, max: 128}
+  - {measure: playback_mbps, during: gateway-link, min: 120}
+  - {measure: onset_to_alert_ms.max, during: gateway-pause, max: 1000}
+  - {measure: onset_to_alert_ms.max, during: gateway-kill, max: 1000}

@@ -34,7 +34,7 @@ timeline:
   - {name: capture-kill, at: 65s, duration: 8s, fault: kill, nodes: {select: busiest_writer}}
 targets:
   - {measure: startup_ms, max: 15000}
-  - {measure: onset_to_alert_ms.max, during: F2, max: 1000}
+  - {measure: onset_to_alert_ms.max, during: F2, max: 500}
   - {measure: recording_lag_ms.max, during: F2, max: 2000}
   - {measure: resume_ms.max, during: F1, max: 3000}
-  - {measure: failover_gap_ms.max, during: capture-kill, max: 4000}
+  - {measure: failover_gap_ms.max, during: capture-kill, max: 2500}

@@ -36,7 +36,7 @@ type Command struct {
 	RequireTargets    bool             `help:"Also fail when one of the scenario's targets is missed."`
 	CongestionControl string           `placeholder:"NAME" enum:",bbr,cubic,reno" default:"" help:"TCP congestion control of the local cluster, whose machines then get separate network namespaces."`
 	WorkDir           string           `type:"path" help:"Directory in which the local cluster's temporary directory is created. Default: the system's."`
-	LatenessLimit     time.Duration    `default:"250ms" help:"Lateness of a local simulator above which the run is invalid."`
+	LatenessLimit     time.Duration    `default:"250ms" help:"Lateness of a local simulator above which the run is invalid. An observer may be four times as late."`
 	SaveRun           string           `type:"path" help:"Save everything that was observed to this file, for --load-run."`
 	LoadRun           string           `type:"path" help:"Run nothing, and compute the report from a file of --save-run."`
 	Verbose           bool             `help:"Log the checker's failed requests."`
@@ -47,9 +47,9 @@ type Command struct {
 	CAFile            string            `group:"Attached runs" env:"FAIRCAM_CA_FILE" type:"path" help:"PEM file with the gateways' certificate authority."`
 	Simulators        []string          `group:"Attached runs" placeholder:"URL" help:"Control URLs of running simulators. Their cameras are replaced. Default: start local ones."`
 	SimulatorToken    string            `group:"Attached runs" env:"FAIRCAM_SIMULATOR_TOKEN" help:"Token of the simulators. It also authenticates the shards."`
-	Credentials       string            `group:"Attached runs" type:"path" help:"Credentials file of any node, for injecting faults."`
+	Credentials       string            `group:"Attached runs" type:"path" help:"Credentials file of a control node, for injecting faults."`
 	MetricsPortOffset int               `group:"Attached runs" default:"1" help:"A node's metrics port minus its RPC port."`
-	External          map[string]string `group:"Attached runs" placeholder:"ENTRY=MACHINE[@TIME]" help:"Machine of an external timeline entry, and optionally its actual RFC 3339 time."`
+	External          map[string]string `group:"Attached runs" placeholder:"ENTRY=MACHINE[@START[/END]]" help:"Machine of an external timeline entry, and optionally its actual RFC 3339 times."`
 	StartAt           time.Time         `group:"Attached runs" help:"RFC 3339 start of the timeline. Default: as soon as every camera is recorded."`
 	KeepCameras       bool              `group:"Attached runs" help:"Leave the cameras admitted at the end."`
 	ShardCount        int               `group:"Attached runs" default:"1" help:"Number of checker shards."`

@@ -16,7 +16,7 @@ import (
 	"github.com/faircam/faircam/internal/lab/checker"
 )
 
-const runRecordVersion = 1
+const runRecordVersion = 2
 
 // runRecord is everything that a run observed. The report is a pure function of it. In a file and
 // between shards, records are CBOR compressed with gzip.
@@ -34,27 +34,6 @@ type runRecord struct {
 	StepMeasures map[string]checker.Measures
 	// Errors are the reasons for which the run is invalid.
 	Errors []string
-}
-
-// applyExternalFaults sets the actual machines and times of external faults.
-func (r *runRecord) applyExternalFaults(actual map[string]externalFault) {
-	for index := range r.Truth.Faults {
-		fault := &r.Truth.Faults[index]
-		external := actual[fault.Name]
-		if !external.time.IsZero() {
-			start := external.time.Sub(r.Start)
-			fault.Interval = checker.Interval{Start: start, End: start + fault.Length()}
-		}
-		if external.machine == "" || len(fault.Nodes) > 0 && fault.Nodes[0].Machine == external.machine {
-			continue
-		}
-		fault.Nodes, fault.OwnedCameras = nil, nil
-		for _, process := range r.Processes {
-			if process.Node.Machine == external.machine {
-				fault.Nodes = append(fault.Nodes, process.Node)
-			}
-		}
-	}
 }
 
 func loadRunRecord(path string) (*runRecord, error) {

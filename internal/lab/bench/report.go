@@ -17,7 +17,14 @@ import (
 	"github.com/faircam/faircam/internal/lab/scenario"
 )
 
-const reportVersion = 1
+const (
+	reportVersion = 1
+	// observerLatenessFactor times --lateness-limit is the delay of an observer that makes a run invalid.
+	observerLatenessFactor = 4
+	// No process should grow by more than rssGrowthTargetMiB. Above rssGrowthLimitMiB its memory is not bounded.
+	rssGrowthTargetMiB = 128.0
+	rssGrowthLimitMiB  = 4 * rssGrowthTargetMiB
+)
 
 // Report is the JSON file that --report writes. docs/scenarios.md describes its measures.
 type Report struct {
@@ -64,7 +71,7 @@ func (c *Command) publishReport(plan *scenario.Plan, record *runRecord) error {
 	}
 	record.applyExternalFaults(external)
 	startedAt := time.Now()
-	report := buildReport(plan.Scenario, record)
+	report := buildReport(plan.Scenario, record, observerLatenessFactor*c.LatenessLimit)
 	c.logger.Info("run evaluated", "elapsed", time.Since(startedAt).Round(time.Millisecond))
 	writeSummary(cmp.Or[io.Writer](c.Output, os.Stdout), report)
 	reportError := writeOutput(c.Report, func(file io.Writer) error {
@@ -98,14 +105,17 @@ func (c *Command) judgeReport(report *Report) error {
 	return nil
 }
 
-func buildReport(s scenario.Scenario, record *runRecord) *Report {
+func buildReport(s scenario.Scenario, record *runRecord, maxObserverDelay time.Duration) *Report {
 	run := checker.Interval{End: record.Truth.Duration}
 	report := &Report{
-		Version: reportVersion, Scenario: s.Name, Valid: len(record.Errors) == 0, InvalidReasons: record.Errors,
+		Version: reportVersion, Scenario: s.Name, InvalidReasons: record.Errors,
 		Scheduler: record.Scheduler, Seed: record.Seed, Start: record.Start.UTC(), Seconds: run.End.Seconds(),
 		Attached: record.Attached, CPUCount: record.CPUCount, Roles: summarizeUsage(record.Processes, run),
 		Result: checker.Evaluate(&record.Truth, record.Observations), TargetsMet: true, Targets: []TargetResult{},
 	}
+	report.checkObservers(maxObserverDelay)
+	report.checkMemory()
+	report.Valid = len(report.InvalidReasons) == 0
 	report.Passed = report.Valid && len(report.Violations) == 0
 	report.addRunMeasures(record)
 	report.addWindowMeasures(record, report.Measures, run)
@@ -113,11 +123,33 @@ func buildReport(s scenario.Scenario, record *runRecord) *Report {
 		maps.Copy(report.Faults[index].Measures, record.StepMeasures[fault.Name])
 		report.addWindowMeasures(record, report.Faults[index].Measures, fault.Interval)
 	}
-	for _, target := range s.Targets {
+	memoryTarget := scenario.Target{Measure: "rss_growth_mib", Max: new(rssGrowthTargetMiB)}
+	for _, target := range append(slices.Clone(s.Targets), memoryTarget) {
 		result := report.evaluateTarget(target)
 		report.Targets, report.TargetsMet = append(report.Targets, result), report.TargetsMet && result.Met
 	}
 	return report
+}
+
+func (r *Report) checkObservers(maxDelay time.Duration) {
+	for _, shard := range r.Shards {
+		if delay := shard.ObserverDelay; delay.Max > checker.ConvertToMilliseconds(maxDelay) {
+			r.InvalidReasons = append(r.InvalidReasons, fmt.Sprintf(
+				"the observer of shard %d fell behind by %.0f ms at %.0f s: give it and its gateways more CPU and bandwidth, "+
+					"or add shards",
+				shard.Index, delay.Max, delay.WorstSeconds))
+		}
+	}
+}
+
+func (r *Report) checkMemory() {
+	for _, role := range slices.Sorted(maps.Keys(r.Roles)) {
+		if growth := r.Roles[role].RSSGrowthMiB; growth > rssGrowthLimitMiB {
+			r.ViolationCounts[checker.MemoryGrowth]++
+			r.Violations = append(r.Violations, checker.NewViolation(checker.MemoryGrowth, "", 0,
+				"a %s node grew by %.0f MiB, and the limit is %.0f MiB", role, growth, rssGrowthLimitMiB))
+		}
+	}
 }
 
 func (r *Report) addRunMeasures(record *runRecord) {

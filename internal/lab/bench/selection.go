@@ -17,28 +17,6 @@ import (
 
 const selectionTimeout = 5 * time.Second
 
-// externalFault is one value of --external.
-type externalFault struct {
-	machine string
-	time    time.Time // zero when the fault happened as planned
-}
-
-func (c *Command) parseExternalFaults(plan *scenario.Plan) (map[string]externalFault, error) {
-	faults := map[string]externalFault{}
-	for name, value := range c.External {
-		if !slices.ContainsFunc(plan.Steps, func(step scenario.Step) bool { return step.External && step.Name == name }) {
-			return nil, fmt.Errorf("--external names %q: use the name of a timeline entry that has external set", name)
-		}
-		machine, timeText, hasTime := strings.Cut(value, "@")
-		actualTime, err := time.Parse(time.RFC3339, timeText)
-		if hasTime && err != nil {
-			return nil, fmt.Errorf("--external %s has time %q: use RFC 3339, such as 2030-01-02T15:04:05Z", name, timeText)
-		}
-		faults[name] = externalFault{machine: machine, time: actualTime}
-	}
-	return faults, nil
-}
-
 // getSelector returns the step's selector, or the machine that --external gives for it.
 func (r *coordinator) getSelector(step scenario.Step) scenario.NodeSelector {
 	if machine, _, _ := strings.Cut(r.External[step.Name], "@"); machine != "" {

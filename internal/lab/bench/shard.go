@@ -16,6 +16,9 @@ import (
 // Stored segments are verified again recheckDelay after the start and the end of each node fault.
 const recheckDelay = 500 * time.Millisecond
 
+// maxReadsPerShard lets eight shards on one machine share a gateway, which by default serves one client 768 streams.
+const maxReadsPerShard = 96
+
 // share is every count-th index, from first. It is empty unless first is in [0, count).
 type share struct{ first, count int }
 
@@ -75,7 +78,10 @@ func (c *Command) newShard(plan *scenario.Plan, target *testCluster, times sched
 		cameras = append(cameras, plan.Cameras[index])
 	}
 	config := s.buildObserverConfig(cameras)
-	config.Consoles = s.consoles
+	config.Consoles, config.ShardIndex, config.ReadsBackAtEnd = s.consoles, c.ShardIndex, target.isLocal
+	if c.ShardCount > 1 {
+		config.MaxReadCount = maxReadsPerShard
+	}
 	config.ConsumerCount = len(clientShare.listIndexes(plan.Scenario.Readers.AlertConsumers))
 	config.HasRoamingConsumer, config.ListsAlerts = clientShare.first == 0, c.ShardIndex == 0
 	for _, step := range plan.Steps {

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	maxSummaryFaultCount        = 20
+	maxSummaryFaultCount        = 40
 	maxSummaryViolationsPerKind = 3
 )
 
@@ -39,6 +39,7 @@ func writeSummary(output io.Writer, r *Report) {
 			cmp.Or(p.WorstCamera, "none"), p.WorstSeconds)
 	}
 	writeFaults(table, r.Faults)
+	writeShards(table, r.Shards)
 	writeRoles(table, r)
 	writeTargets(table, r.Targets)
 	writeVerdict(table, r)
@@ -65,6 +66,17 @@ func writeFaults(table io.Writer, faults []checker.FaultResult) {
 			}
 		}
 		fmt.Fprintln(table)
+	}
+}
+
+func writeShards(table io.Writer, shards []checker.ShardResult) {
+	if len(shards) < 2 {
+		return
+	}
+	fmt.Fprintln(table, "\nshard\talert ms\tlag ms\tage ms\tobserver delay ms")
+	for _, shard := range shards {
+		fmt.Fprintf(table, "%d\t%.0f\t%.0f\t%.0f\t%.0f\n", shard.Index, shard.OnsetToAlert.Max, shard.RecordingLag.Max,
+			shard.FrameAge.Max, shard.ObserverDelay.Max)
 	}
 }
 

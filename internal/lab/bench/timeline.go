@@ -79,7 +79,11 @@ func (t *timeline) performSteps(ctx context.Context) {
 	for index, step := range t.plan.Steps {
 		fault := &t.faults[index]
 		*fault = checker.Fault{Name: step.Name, Type: step.Fault, Interval: checker.Interval{Start: step.At, End: step.End()}}
-		if !t.schedule.sleepUntil(ctx, step.At-preparationTime) {
+		preparationStart := step.At - preparationTime
+		if step.External && !t.cluster.isLocal {
+			preparationStart -= step.Tolerance + probeInterval // so that an early fault is noticed
+		}
+		if !t.schedule.sleepUntil(ctx, preparationStart) {
 			break
 		}
 		stepGroup := &group
@@ -125,8 +129,7 @@ func (t *timeline) performStep(ctx context.Context, step scenario.Step, nodes []
 	case step.Fault.Category() == scenario.CategoryClient:
 		return nil // every shard runs its share of the clients
 	case step.External && !t.cluster.isLocal:
-		fault.Tolerance, fault.OwnedCameras = step.Tolerance, t.listOwnedCameras(ctx, nodes)
-		t.schedule.sleepUntil(ctx, step.End())
+		t.observeExternalFault(ctx, step, nodes, fault)
 		return nil
 	}
 	if step.Fault == scenario.OldDisk {

@@ -22,6 +22,7 @@ const (
 func (o *Observer) consumeAlerts(ctx context.Context, gateways *Gateways, gatewayIndex int,
 	consumer *ConsumerObservation) error {
 	cursor := ""
+	consumer.ShardIndex, consumer.GatewayCount = o.config.ShardIndex, len(gateways.clients)
 	for ; ; gatewayIndex++ {
 		streamContext, disconnect := context.WithCancel(ctx)
 		// The timer starts with the first event, because only an event gives a cursor to resume from.
@@ -92,10 +93,8 @@ func (o *Observer) listStoredAlerts(ctx context.Context) {
 func (o *Observer) addAlert(alert api.Alert, stored bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	known, found := o.result.Alerts[alert.ID]
-	if !found {
-		known = Alert{Camera: alert.Camera, CaptureTime: o.convertClusterTime(alert.CaptureTime)}
-	}
-	known.Stored = known.Stored || stored
-	o.result.Alerts[alert.ID] = known
+	o.result.Alerts[alert.ID] = Alert{
+		Camera: alert.Camera, CaptureTime: o.convertClusterTime(alert.CaptureTime), Stored: stored, SameAs: alert.SameAs,
+		LacksOnset: alert.OnsetTime == nil,
+	}.merge(o.result.Alerts[alert.ID])
 }

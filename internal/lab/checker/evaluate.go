@@ -35,6 +35,7 @@ type Result struct {
 	Measures        Measures     `json:"measures"`
 	// Faults has one item for each of Truth.Faults, in the same order.
 	Faults []FaultResult `json:"faults"`
+	Shards []ShardResult `json:"shards"`
 	Series []Point       `json:"series"`
 }
 
@@ -74,6 +75,9 @@ type evaluation struct {
 	alwaysHealthy struct{ onsetToAlert, recordingLag, frameAge Distribution }
 	// counts holds the totals of each counted measure, by second.
 	counts map[string][]int
+	shards map[int]*shardEvaluation
+	// checkedCounterCount is the number of cameras whose frame counters were checked.
+	checkedCounterCount int
 }
 
 type cameraEvaluation struct {
@@ -107,6 +111,7 @@ func Evaluate(truth *Truth, observations *Observations) Result {
 	for _, camera := range truth.Cameras {
 		e.evaluateRecording(e.cameras[camera.ID])
 		e.evaluateFrameAge(e.cameras[camera.ID])
+		e.evaluateFrameCounts(e.cameras[camera.ID])
 	}
 	e.evaluateAlerts()
 	return e.buildResult()
@@ -116,7 +121,7 @@ func newEvaluation(truth *Truth, observations *Observations) *evaluation {
 	secondCount := (truth.Duration + time.Second - 1) / time.Second
 	e := &evaluation{
 		truth: truth, observations: observations, run: Interval{0, truth.Duration},
-		cameras: map[string]*cameraEvaluation{}, counts: map[string][]int{},
+		cameras: map[string]*cameraEvaluation{}, counts: map[string][]int{}, shards: map[int]*shardEvaluation{},
 		onsetToAlert: make(timeSeries, secondCount), sampleToAlert: make(timeSeries, secondCount),
 		recordingLag: make(timeSeries, secondCount), frameAge: make(timeSeries, secondCount),
 		resumeTimes: map[*Fault]*Distribution{}, failoverGaps: map[*Fault]*Distribution{},
@@ -147,7 +152,7 @@ func newEvaluation(truth *Truth, observations *Observations) *evaluation {
 // addViolation drops the violations that a camera caused by sending something other than its log.
 func (e *evaluation) addViolation(violation Violation) {
 	switch violation.Kind {
-	case FrameChanged, DuplicateFrame, WrongTimestamp, FalseAlert, WrongStaleMark:
+	case FrameChanged, WrongTimestamp, FalseAlert, WrongStaleMark:
 		if camera := e.cameras[violation.Camera]; camera != nil &&
 			camera.exemptions.covers(scopeContent, violation.getTime()) {
 			return
@@ -172,6 +177,7 @@ func (e *evaluation) evaluateFrameAge(camera *cameraEvaluation) {
 		at, age := time.Duration(index)*frameAgePeriod, time.Duration(ageMS)*time.Millisecond
 		if !camera.exemptions.covers(scopeAnalysis, at) {
 			e.frameAge.addSample(camera.ID, at, age)
+			e.getShard(camera.observed.ShardIndex).frameAge.AddSample(camera.ID, at, age)
 			camera.addIfAlwaysHealthy(&e.alwaysHealthy.frameAge, at, age)
 			excess.addSample(at, age)
 		}
@@ -212,7 +218,7 @@ func (e *evaluation) buildResult() Result {
 		Violations: []Violation{}, ViolationCounts: map[Kind]int{}, CameraCount: len(e.truth.Cameras),
 		OnsetToAlert: e.onsetToAlert.getPercentiles(e.run), RecordingLag: e.recordingLag.getPercentiles(e.run),
 		FrameAge: e.frameAge.getPercentiles(e.run), Checked: e.observations.Counters,
-		Measures: e.measureRun(), Faults: []FaultResult{}, Series: e.buildSeries(),
+		Measures: e.measureRun(), Faults: []FaultResult{}, Series: e.buildSeries(), Shards: e.buildShardResults(),
 	}
 	slices.SortStableFunc(e.violations, func(a, b Violation) int { return cmp.Compare(a.Seconds, b.Seconds) })
 	for _, violation := range e.violations {

@@ -19,6 +19,7 @@ type intrusionKey struct {
 
 // consumerEvaluation indexes one consumer's deliveries.
 type consumerEvaluation struct {
+	shard         *shardEvaluation
 	roaming       bool
 	exemptions    exemptions
 	firstReceipts map[string]time.Duration // by alert ID
@@ -71,7 +72,8 @@ func (e *evaluation) matchAlerts() map[intrusionKey][]string {
 // evaluateDeliveries checks the stale mark of each delivery, and adds the stale alerts to staleIDs.
 func (e *evaluation) evaluateDeliveries(consumer ConsumerObservation, staleIDs map[string]bool) consumerEvaluation {
 	result := consumerEvaluation{
-		roaming: consumer.Roaming, exemptions: listConsumerExemptions(e.truth.Faults, consumer.Connections),
+		roaming: consumer.Roaming, exemptions: listConsumerExemptions(e.truth.Faults, consumer),
+		shard:         e.getShard(consumer.ShardIndex),
 		firstReceipts: make(map[string]time.Duration, len(consumer.Deliveries)),
 	}
 	for _, delivery := range consumer.Deliveries {
@@ -85,7 +87,7 @@ func (e *evaluation) evaluateDeliveries(consumer ConsumerObservation, staleIDs m
 		age := delivery.ReceivedAt - alert.CaptureTime
 		// A gateway that is paused after it marked an alert delivers an outdated mark.
 		isUnmarked := !delivery.Stale && age > api.StaleAge+staleTolerance &&
-			!result.exemptions.covers(scopeAnalysis, delivery.ReceivedAt)
+			!result.exemptions.covers(scopeContent, delivery.ReceivedAt)
 		if isUnmarked || delivery.Stale && age < api.StaleAge-staleTolerance {
 			e.addViolation(NewViolation(WrongStaleMark, alert.Camera, delivery.ReceivedAt,
 				"alert %s was delivered at age %v with stale=%t",
@@ -100,6 +102,10 @@ func (e *evaluation) evaluateIntrusion(camera *cameraEvaluation, intrusion Inter
 	onset := intrusion.Start
 	if len(alertIDs) > 1 {
 		e.addCount(measureDuplicateAlerts, onset)
+		if !e.permitsSeveralAlerts(camera, intrusion, alertIDs) {
+			e.addViolation(NewViolation(DuplicateAlert, camera.ID, onset, "intrusion %s on a %s camera raised alerts %v",
+				formatInterval(intrusion), camera.Priority, alertIDs))
+		}
 	}
 	// The lane must stay healthy for as long as the lowest sampling rate needs to see the intrusion.
 	if camera.exemptions.overlaps(scopeAnalysis, Interval{onset, onset + time.Second}) {
@@ -112,18 +118,16 @@ func (e *evaluation) evaluateIntrusion(camera *cameraEvaluation, intrusion Inter
 			formatInterval(intrusion), camera.Priority))
 		return
 	}
-	if len(alertIDs) > 1 && !camera.exemptions.overlaps(scopeAnalysis, intrusion) {
-		e.addViolation(NewViolation(DuplicateAlert, camera.ID, onset, "intrusion %s on a %s camera raised alerts %v",
-			formatInterval(intrusion), camera.Priority, alertIDs))
-	}
-	if !slices.ContainsFunc(alertIDs, func(id string) bool { return e.observations.Alerts[id].Stored }) {
-		e.addViolation(NewViolation(AlertNotStored, camera.ID, onset, "GET /alerts never returned alert %s", alertIDs[0]))
+	for _, id := range alertIDs {
+		if !e.observations.Alerts[id].Stored {
+			e.addViolation(NewViolation(AlertNotStored, camera.ID, onset, "GET /alerts never returned alert %s", id))
+		}
 	}
 	e.evaluateReceipts(camera.ID, onset, alertIDs, consumers)
 }
 
 // evaluateReceipts requires every consumer to receive an intrusion, and records the latency of the
-// slowest one whose gateway was healthy.
+// slowest one that had a working gateway.
 func (e *evaluation) evaluateReceipts(camera string, onset time.Duration, alertIDs []string,
 	consumers []consumerEvaluation) {
 	var all, judged []time.Duration
@@ -137,6 +141,7 @@ func (e *evaluation) evaluateReceipts(camera string, onset time.Duration, alertI
 		all = append(all, receivedAt-onset)
 		if !consumer.roaming && !consumer.exemptions.overlaps(scopeAnalysis, Interval{onset, receivedAt}) {
 			judged = append(judged, receivedAt-onset)
+			consumer.shard.onsetToAlert.AddSample(camera, onset, receivedAt-onset)
 		}
 	}
 	if len(missedIndexes) > 0 {

@@ -123,6 +123,8 @@ func (e *evaluation) addLagSample(camera *cameraEvaluation, captureTime time.Dur
 	excess *excessTracker) {
 	if e.run.Contains(captureTime) && !camera.exemptions.covers(scopeLag, captureTime) {
 		e.recordingLag.addSample(camera.ID, captureTime, segment.AcknowledgedAt-captureTime)
+		e.getShard(camera.observed.ShardIndex).recordingLag.AddSample(camera.ID, captureTime,
+			segment.AcknowledgedAt-captureTime)
 		camera.addIfAlwaysHealthy(&e.alwaysHealthy.recordingLag, captureTime, segment.AcknowledgedAt-captureTime)
 		excess.addSample(captureTime, segment.AcknowledgedAt-captureTime)
 	}
@@ -207,7 +209,7 @@ func (e *evaluation) countLostFrames(camera *cameraEvaluation, h hole, causes []
 	}
 }
 
-// evaluateCauses requires one of the causes that the injected faults explain, and rejects a
+// evaluateCauses requires the injected faults to explain every cause, and rejects a
 // camera-side cause when the camera had no fault.
 func (e *evaluation) evaluateCauses(camera *cameraEvaluation, missing Interval, causes []cluster.GapCause,
 	isBetweenEpochs bool) {
@@ -224,14 +226,11 @@ func (e *evaluation) evaluateCauses(camera *cameraEvaluation, missing Interval, 
 			}
 		}
 	}
-	isExpected := func(cause cluster.GapCause) bool { return slices.Contains(expected, cause) }
-	isRight := slices.ContainsFunc(causes, isExpected)
 	if !camera.hasOwnFault(missing) {
 		expected = clusterCauses
-		isRight = !slices.ContainsFunc(causes, func(cause cluster.GapCause) bool { return !isExpected(cause) })
 	}
-	if !isRight {
-		e.addViolation(NewViolation(WrongGapCause, camera.ID, missing.Start, "gap %s has causes %v, expected one of %v",
+	if slices.ContainsFunc(causes, func(cause cluster.GapCause) bool { return !slices.Contains(expected, cause) }) {
+		e.addViolation(NewViolation(WrongGapCause, camera.ID, missing.Start, "gap %s has causes %v, expected only %v",
 			formatInterval(missing), causes, expected))
 	}
 }

@@ -43,8 +43,8 @@ func newTestRun() *testRun {
 	}
 	for index, url := range []string{"http://first", "http://second"} {
 		r.observations.Consumers = append(r.observations.Consumers, ConsumerObservation{
-			Connections: []Connection{{GatewayURL: url}},
-			Deliveries:  []Delivery{{AlertID: "alert", ReceivedAt: time.Duration(30200+100*index) * time.Millisecond}},
+			GatewayCount: 2, Connections: []Connection{{GatewayURL: url}},
+			Deliveries: []Delivery{{AlertID: "alert", ReceivedAt: time.Duration(30200+100*index) * time.Millisecond}},
 		})
 	}
 	r.camera = &r.observations.Cameras[0]
@@ -87,6 +87,20 @@ func TestHealthFollowsFromInjectedFaults(t *testing.T) {
 		return func(r *testRun) {
 			r.addCameraFault(fault)
 			r.addGap(10, endSecond, cause)
+		}
+	}
+	raiseSecondAlert := func(fault scenario.Fault, second Alert) func(*testRun) {
+		return func(r *testRun) {
+			r.addNodeFault(fault, 30.2, ownerNode)
+			second.Camera, second.CaptureTime, second.Stored = testCamera, 31*time.Second, true
+			r.observations.Alerts["second"] = second
+		}
+	}
+	countFrames := func(count int64) func(*testRun) {
+		return func(r *testRun) {
+			r.observations.FrameCounts = map[string][]FrameCount{
+				testCamera: {{ownerNode.Name, 10, 0}, {ownerNode.Name, 10 + count, time.Minute}},
+			}
 		}
 	}
 	for _, test := range []struct {
@@ -155,10 +169,43 @@ func TestHealthFollowsFromInjectedFaults(t *testing.T) {
 		{"one consumer is late", func(r *testRun) {
 			r.observations.Consumers[1].Deliveries[0].ReceivedAt = 34 * time.Second
 		}, []Kind{LateAlert}},
-		{"consumer of a failed gateway is late", func(r *testRun) {
-			r.addNodeFault(scenario.Pause, 29, Node{APIURL: "http://second"})
+		{"consumer of a paused gateway is late", func(r *testRun) {
+			r.addNodeFault(scenario.Pause, 29, Node{APIURL: "http://second", Role: cluster.RoleGateway})
+			r.observations.Consumers[1].Deliveries[0].ReceivedAt = 34 * time.Second
+		}, []Kind{LateAlert}},
+		{"consumer of a partitioned gateway is late", func(r *testRun) {
+			r.addNodeFault(scenario.Partition, 29, Node{APIURL: "http://second", Role: cluster.RoleGateway})
 			r.observations.Consumers[1].Deliveries[0].ReceivedAt = 34 * time.Second
 		}, nil},
+		{"slow owner", failOver(scenario.LimitLink, ownerNode, 14, cluster.CauseCaptureFailover), nil},
+		{
+			"slow owner blames the camera", failOver(scenario.LimitCPU, ownerNode, 14, cluster.CauseCameraUnreachable),
+			[]Kind{WrongGapCause},
+		},
+		{
+			"another machine is slow", failOver(scenario.LimitLink, recordNodes[0], 14, cluster.CauseCaptureFailover),
+			[]Kind{FramesLost},
+		},
+		{"wrong cause beside a right one", func(r *testRun) {
+			loseFrames(scenario.Vanish, 22, cluster.CauseCameraUnreachable)(r)
+			r.camera.Gaps[0].End = 20 * time.Second
+			r.camera.Gaps = append(r.camera.Gaps, Gap{newInterval(20, 22), cluster.CauseAuthenticationFailed})
+		}, []Kind{WrongGapCause}},
+		{"repeated frames are recorded twice", func(r *testRun) {
+			r.addCameraFault(scenario.ResendOld)
+			r.camera.Segments[12].FirstSequence--
+			r.camera.Segments[12].FirstFrameTime -= time.Second / testFPS
+		}, []Kind{DuplicateFrame}},
+		{
+			"second alert in a drain", raiseSecondAlert(scenario.Drain, Alert{SameAs: []string{"alert"}}),
+			[]Kind{DuplicateAlert},
+		},
+		{"linked second alert after a crash", raiseSecondAlert(scenario.Kill, Alert{SameAs: []string{"alert"}}), nil},
+		{"unlinked second alert after a crash", raiseSecondAlert(scenario.Kill, Alert{}), []Kind{DuplicateAlert}},
+		{"second alert without an onset after a crash", raiseSecondAlert(scenario.Kill, Alert{LacksOnset: true}), nil},
+		{"unlinked second alert in a pause", raiseSecondAlert(scenario.Pause, Alert{}), nil},
+		{"all samples are counted", countFrames(300), nil},
+		{"skipped samples are not counted", countFrames(200), []Kind{UncountedSkips}},
 		{"consumer of a failed gateway misses an alert", func(r *testRun) {
 			r.addNodeFault(scenario.Kill, 29, Node{APIURL: "http://second"})
 			r.observations.Consumers[1].Deliveries = nil

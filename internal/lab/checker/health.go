@@ -47,7 +47,10 @@ type Fault struct {
 	Type scenario.Fault
 	// Tolerance is how much earlier or later an external fault may have happened.
 	Tolerance time.Duration
-	Nodes     []Node
+	// ObservedStart is when a node of an external fault stopped answering, or nil.
+	IsExternal    bool
+	ObservedStart *time.Duration
+	Nodes         []Node
 	// Cameras gives each camera's own interval of a camera fault.
 	Cameras map[string]Interval
 	// OwnedCameras were assigned to Nodes just before the fault.
@@ -207,22 +210,28 @@ func (f *Fault) countMachines(role cluster.Role) int {
 	return countDistinct(machines)
 }
 
-// listConsumerExemptions returns the intervals in which a consumer's own gateway had failed. Its
-// alerts may be late then, but it must still receive them all.
-func listConsumerExemptions(faults []Fault, connections []Connection) exemptions {
+// listConsumerExemptions returns the intervals in which a consumer's own gateway had failed. The stale
+// marks that it wrote may be outdated then. The alerts may be late only if the consumer has no other gateway,
+// or if its gateway is partitioned and still sends keepalives. It must receive them all in any case.
+func listConsumerExemptions(faults []Fault, consumer ConsumerObservation) exemptions {
 	var list exemptions
+	connections := consumer.Connections
 	for _, fault := range faults {
 		if !fault.isMachineFailure() && fault.Type != scenario.ColdRestart {
 			continue
 		}
 		interval := Interval{fault.Start - fault.Tolerance, fault.End + fault.Tolerance + gatewayRecoveryTime}
+		s := scopeContent
+		if fault.Type == scenario.Partition || fault.countMachines(cluster.RoleGateway) >= consumer.GatewayCount {
+			s |= scopeAnalysis
+		}
 		for index, connection := range connections {
 			isActive := connection.Time < interval.End &&
 				(index+1 == len(connections) || connections[index+1].Time > interval.Start)
 			if isActive && slices.ContainsFunc(fault.Nodes, func(node Node) bool {
 				return node.APIURL == connection.GatewayURL
 			}) {
-				list = append(list, exemption{Interval: interval, scope: scopeAnalysis})
+				list = append(list, exemption{Interval: interval, scope: s})
 				break
 			}
 		}

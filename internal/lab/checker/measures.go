@@ -44,6 +44,7 @@ func (e *evaluation) measureRun() Measures {
 	measures.AddPercentiles("always_healthy.onset_to_alert_ms", e.alwaysHealthy.onsetToAlert.GetPercentiles())
 	measures.AddPercentiles("always_healthy.recording_lag_ms", e.alwaysHealthy.recordingLag.GetPercentiles())
 	measures.AddPercentiles("always_healthy.frame_age_ms", e.alwaysHealthy.frameAge.GetPercentiles())
+	measures["cameras_with_checked_counters"] = float64(e.checkedCounterCount)
 	e.measureSampling(measures, e.run)
 	return measures
 }

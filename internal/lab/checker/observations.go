@@ -11,6 +11,7 @@ package checker
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/faircam/faircam/internal/cluster"
@@ -41,6 +42,9 @@ func formatInterval(i Interval) string {
 type Observations struct {
 	Cameras   []CameraObservation
 	Consumers []ConsumerObservation
+	Shards    []ShardObservation
+	// FrameCounts has each camera's counters at the start and at the end of the run, by camera ID.
+	FrameCounts map[string][]FrameCount
 	// Alerts holds every alert that was delivered or listed, by ID.
 	Alerts map[string]Alert
 	// MachineSegmentCounts counts the acknowledged segments on each machine, by second.
@@ -65,9 +69,10 @@ type Counters struct {
 
 // CameraObservation is what the API returned about one camera.
 type CameraObservation struct {
-	ID       string
-	Segments []Segment // in order of Start
-	Gaps     []Gap     // in order; an open gap ends when it was last listed
+	ID         string
+	ShardIndex int
+	Segments   []Segment // in order of Start
+	Gaps       []Gap     // in order; an open gap ends when it was last listed
 	// UnindexedSilences each run from the end of the acknowledged video to a gap query that showed
 	// no gap after it.
 	UnindexedSilences []Interval
@@ -105,19 +110,34 @@ type Tenure struct {
 	Node string
 }
 
-// Alert is the part of an alert that is the same in every delivery.
+// Alert combines what all deliveries and listings said about one alert.
 type Alert struct {
 	Camera      string
 	CaptureTime time.Duration
 	Stored      bool // GET /alerts returned it
+	SameAs      []string
+	LacksOnset  bool // its analyzer started when the object was already in the zone
+}
+
+func (a Alert) merge(other Alert) Alert {
+	a.Stored = a.Stored || other.Stored
+	for _, id := range other.SameAs {
+		if !slices.Contains(a.SameAs, id) {
+			a.SameAs = append(slices.Clip(a.SameAs), id)
+		}
+	}
+	return a
 }
 
 // ConsumerObservation is what one client of the alert feed received.
 type ConsumerObservation struct {
 	// Roaming consumers disconnect on purpose, so their latency is not judged.
-	Roaming     bool
-	Connections []Connection
-	Deliveries  []Delivery
+	Roaming    bool
+	ShardIndex int
+	// GatewayCount is the number of gateways among which the consumer can choose.
+	GatewayCount int
+	Connections  []Connection
+	Deliveries   []Delivery
 }
 
 // Connection is the start of a subscription, which lasts until the next one.
@@ -138,10 +158,10 @@ type Delivery struct {
 func (o *Observations) Merge(other *Observations) {
 	o.Cameras = append(o.Cameras, other.Cameras...)
 	o.Consumers = append(o.Consumers, other.Consumers...)
+	o.Shards = append(o.Shards, other.Shards...)
 	o.Violations = append(o.Violations, other.Violations...)
 	for id, alert := range other.Alerts {
-		alert.Stored = alert.Stored || o.Alerts[id].Stored
-		o.Alerts[id] = alert
+		o.Alerts[id] = alert.merge(o.Alerts[id])
 	}
 	for machine, counts := range other.MachineSegmentCounts {
 		for second, count := range counts {

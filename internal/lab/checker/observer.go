@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -26,10 +27,12 @@ const (
 
 	// Segment and analysis events are not replayed, so they are taken from this many gateways.
 	liveGatewayCount    = 2
-	maxFilteredCameras  = 500
+	maxFilteredCameras  = 2000
 	maxConcurrentAudits = 128
 	maxConcurrentProbes = 16
-	maxConcurrentReads  = 384
+	defaultMaxReadCount = 384
+	// Repeated reads get 1/rereadDivisor of the reads, so that a recheck does not double the gateway's load.
+	rereadDivisor = 12
 	// maxViolationsPerKind bounds the violations that one camera's watcher keeps of each kind.
 	maxViolationsPerKind = 1000
 )
@@ -55,10 +58,15 @@ type Config struct {
 	ConsumerCount int
 	// HasRoamingConsumer adds a client that keeps disconnecting and resuming on another gateway.
 	HasRoamingConsumer bool
-	// ListsAlerts makes this observer query the stored alerts. One observer of a run must do so.
+	// ListsAlerts makes this observer query the stored alerts and the frame counts. One observer of a run must do so.
 	ListsAlerts bool
 	// RecheckTimes are the times, in ascending order, at which stored segments are verified again.
 	RecheckTimes []time.Duration
+	// ReadsBackAtEnd verifies every retained segment again after the run.
+	ReadsBackAtEnd bool
+	// MaxReadCount bounds the concurrent reads of segments. Zero selects a default.
+	MaxReadCount int
+	ShardIndex   int
 	Logger       *slog.Logger
 }
 
@@ -67,12 +75,15 @@ type Observer struct {
 	config      Config
 	watchers    map[string]*cameraWatcher
 	readBuffers chan []byte
+	rereadSlots chan struct{}
+	startedAt   time.Duration
 	auditSlots  chan struct{}
 	probeSlots  chan struct{}
 	retryLog    rate.Sometimes
 
 	mutex  sync.Mutex
 	result Observations
+	shard  ShardObservation
 }
 
 // NewObserver returns an observer that has not started.
@@ -80,13 +91,20 @@ func NewObserver(config Config) *Observer {
 	if len(config.Consoles) == 0 {
 		config.Consoles = []*Gateways{config.Gateways}
 	}
+	readCount := cmp.Or(config.MaxReadCount, defaultMaxReadCount)
 	o := &Observer{
+		startedAt: time.Since(config.Start), rereadSlots: make(chan struct{}, readCount/rereadDivisor),
+		shard: ShardObservation{
+			Index: config.ShardIndex, TimerDelays: map[int]time.Duration{}, EventDelays: map[int]time.Duration{},
+		},
 		config: config, watchers: map[string]*cameraWatcher{},
-		readBuffers: make(chan []byte, maxConcurrentReads), retryLog: rate.Sometimes{Interval: time.Second},
+		readBuffers: make(chan []byte, readCount), retryLog: rate.Sometimes{Interval: time.Second},
 		auditSlots: make(chan struct{}, maxConcurrentAudits), probeSlots: make(chan struct{}, maxConcurrentProbes),
-		result: Observations{Alerts: map[string]Alert{}, MachineSegmentCounts: map[string][]int{}},
+		result: Observations{
+			Alerts: map[string]Alert{}, MachineSegmentCounts: map[string][]int{}, FrameCounts: map[string][]FrameCount{},
+		},
 	}
-	for range maxConcurrentReads {
+	for range readCount {
 		o.readBuffers <- nil
 	}
 	for index, camera := range config.Cameras {
@@ -108,6 +126,7 @@ func (o *Observer) Run(ctx context.Context) (*Observations, error) {
 			return nil
 		})
 	}
+	startTask(o.measureTimerDelay)
 	clients := o.config.Gateways.clients
 	// An observer without cameras follows no live events: an empty filter would select every camera.
 	for _, client := range clients[:min(liveGatewayCount, len(clients), liveGatewayCount*len(o.watchers))] {
@@ -126,6 +145,7 @@ func (o *Observer) Run(ctx context.Context) (*Observations, error) {
 	var finiteTasks sync.WaitGroup
 	if o.config.ListsAlerts {
 		finiteTasks.Go(func() { o.listStoredAlerts(groupContext) })
+		finiteTasks.Go(func() { o.listFrameCounts(groupContext) })
 	}
 	for _, watcher := range o.watchers {
 		finiteTasks.Go(func() { watcher.verifyRecording(groupContext) })
@@ -137,7 +157,7 @@ func (o *Observer) Run(ctx context.Context) (*Observations, error) {
 	if err := tasks.Wait(); err != nil {
 		return nil, fmt.Errorf("follow the event feed: %w", err)
 	}
-	o.result.Consumers = consumers
+	o.result.Consumers, o.result.Shards = consumers, []ShardObservation{o.shard}
 	for _, camera := range o.config.Cameras {
 		watcher := o.watchers[camera.ID]
 		o.result.Cameras = append(o.result.Cameras, watcher.buildObservation())
@@ -193,6 +213,9 @@ func (o *Observer) handleSegmentEvent(event apiclient.Event, receivedAt time.Dur
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	if item.AcknowledgedAt != nil {
+		o.addEventDelay(*item.AcknowledgedAt, receivedAt)
+	}
 	for _, machine := range item.Machines {
 		o.result.addMachineSegments(machine, int(receivedAt.Seconds()), 1)
 	}

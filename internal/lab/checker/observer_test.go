@@ -111,6 +111,8 @@ func (g *mockGateway) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	switch request.URL.Path {
 	case api.BasePath + "/events":
 		g.streamEvents(writer, request)
+	case api.BasePath + "/cameras":
+		_ = encoder.Encode(api.Page[api.Camera]{})
 	case api.BasePath + "/alerts":
 		_ = encoder.Encode(api.Page[api.Alert]{Items: g.alerts})
 	case cameraPath + "/gaps":

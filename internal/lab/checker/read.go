@@ -11,6 +11,10 @@ import (
 // readSegment fetches a segment and verifies its bytes. After a failure the segment stays pending.
 func (w *cameraWatcher) readSegment(ctx context.Context, tracked *trackedSegment) {
 	o := w.observer
+	if tracked.FrameCount > 0 {
+		o.rereadSlots <- struct{}{}
+		defer func() { <-o.rereadSlots }()
+	}
 	buffer := <-o.readBuffers
 	defer func() { o.readBuffers <- buffer }()
 	data, err := FetchReply(ctx, o.config.Gateways, func(ctx context.Context, client *apiclient.Client) ([]byte, error) {

@@ -31,9 +31,11 @@ const (
 	DuplicateAlert    Kind = "duplicate_alert"
 	FalseAlert        Kind = "false_alert"
 	WrongStaleMark    Kind = "wrong_stale_mark"
+	UncountedSkips    Kind = "uncounted_skips"
 
 	RecordingLag Kind = "recording_lag"
 	FrameAge     Kind = "frame_age"
+	MemoryGrowth Kind = "memory_growth"
 
 	FramesLost     Kind = "frames_lost"
 	UnclearRefusal Kind = "unclear_refusal"
@@ -44,8 +46,8 @@ var promises = map[Kind]string{
 	OutOfOrder: "P2", DuplicateFrame: "P2", SilentHole: "P2", FalseGap: "P2", WrongGapCause: "P2",
 	GapShownLate: "P2", WrongTimestamp: "P2",
 	MissedIntrusion: "P3", LateAlert: "P3", AlertNotDelivered: "P3", AlertNotStored: "P3",
-	DuplicateAlert: "P3", FalseAlert: "P3", WrongStaleMark: "P3",
-	RecordingLag: "P4", FrameAge: "P4",
+	DuplicateAlert: "P3", FalseAlert: "P3", WrongStaleMark: "P3", UncountedSkips: "P3",
+	RecordingLag: "P4", FrameAge: "P4", MemoryGrowth: "P4",
 	FramesLost: "P5", UnclearRefusal: "P5",
 }
 

@@ -72,7 +72,14 @@ func (w *cameraWatcher) verifyRecording(ctx context.Context) {
 	defer ticker.Stop()
 	ctx, cancel := context.WithDeadline(ctx, config.Start.Add(config.Duration+MaxSettleTime))
 	defer cancel()
-	for !w.finishIteration() && ctx.Err() == nil {
+	for needsReadBack := config.ReadsBackAtEnd; ctx.Err() == nil; {
+		if w.finishIteration() {
+			if !needsReadBack {
+				return
+			}
+			needsReadBack = false
+			w.scheduleReadBack()
+		}
 		select {
 		case <-ctx.Done():
 			continue
@@ -90,6 +97,19 @@ func (w *cameraWatcher) verifyRecording(ctx context.Context) {
 			}
 			w.readSegment(ctx, tracked)
 			w.auditIndexIfDue(ctx)
+		}
+	}
+	w.finishIteration()
+}
+
+// scheduleReadBack marks every segment that is not about to expire for another read and another listing.
+func (w *cameraWatcher) scheduleReadBack() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.nextAudit = w.observer.getElapsed()
+	for _, tracked := range w.segments {
+		if tracked.Start+w.observer.config.Retention-expiryTolerance-auditPeriod > w.nextAudit {
+			tracked.needsRead, tracked.needsList, w.pending[tracked] = true, true, struct{}{}
 		}
 	}
 }
@@ -122,6 +142,9 @@ func (w *cameraWatcher) finishIteration() bool {
 			continue
 		case tracked.AcknowledgedAt > tracked.Start+config.Retention-expiryTolerance-auditPeriod:
 			// For a healthy camera, so late an acknowledgement is a violation of its own.
+			w.observer.updateCounters(func(c *Counters) { c.LateSegmentCount++ })
+		case tracked.needsRead && tracked.readError == nil && tracked.FrameCount > 0 && !timedOut:
+			// It was verified once, and expired while its second read waited behind first reads.
 			w.observer.updateCounters(func(c *Counters) { c.LateSegmentCount++ })
 		case tracked.needsRead && tracked.readError == nil, !tracked.needsRead && tracked.listAttemptCount == 0:
 			w.observer.updateCounters(func(c *Counters) { c.UnreadSegmentCount++ })
@@ -259,7 +282,8 @@ func (w *cameraWatcher) buildObservation() CameraObservation {
 		segments[index] = tracked.Segment
 	}
 	return CameraObservation{
-		ID: w.camera.ID, Segments: segments, Gaps: w.gaps, UnindexedSilences: w.silences,
-		FrameAgesMS: w.analysis.agesMS, AnalyzedCounts: w.analysis.analyzedCounts, Tenures: w.analysis.tenures,
+		ID: w.camera.ID, ShardIndex: w.observer.config.ShardIndex, Segments: segments, Gaps: w.gaps,
+		UnindexedSilences: w.silences,
+		FrameAgesMS:       w.analysis.agesMS, AnalyzedCounts: w.analysis.analyzedCounts, Tenures: w.analysis.tenures,
 	}
 }
