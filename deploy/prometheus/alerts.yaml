@@ -35,7 +35,7 @@ groups:
         expr: max by (output) (increase(faircam_output_rejected_total[10m])) > 0
         labels: {severity: warning}
         annotations:
-          summary: Output {{ $labels.output }} called events invalid, and they were dropped.
+          summary: Output {{ $labels.output }} refused events. See faircam output refusals.
   - name: faircam-storage
     rules:
       - alert: FaircamSingleCopyVideo

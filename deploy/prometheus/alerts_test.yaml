@@ -57,7 +57,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, output: dispatch}
             exp_annotations:
-              summary: Output dispatch called events invalid, and they were dropped.
+              summary: Output dispatch refused events. See faircam output refusals.
       - alertname: FaircamSingleCopyVideo
         eval_time: 17m
         exp_alerts:

@@ -52,6 +52,7 @@ type Alert struct {
 // ReopenCount, and among those the one with the latest State, decides an alert's state.
 type AlertUpdate struct {
 	ID          string    `json:"id"`
+	SameAs      []string  `json:"same_as,omitempty" doc:"The alert's same_as when the update was made."`
 	AlertID     string    `json:"alert_id"`
 	Camera      string    `json:"camera"`
 	State       string    `json:"state" enum:"open,acknowledged,resolved"`

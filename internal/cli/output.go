@@ -11,11 +11,14 @@ import (
 
 // OutputCommand is `faircam output`.
 type OutputCommand struct {
-	Add     outputAddCommand    `cmd:"" aliases:"set" help:"Send events to a webhook or an MQTT broker, or change the given fields of an output."`
-	List    outputListCommand   `cmd:"" help:"List outputs with the state of their deliveries."`
-	Test    outputTestCommand   `cmd:"" help:"Send one test message."`
-	Remove  outputRemoveCommand `cmd:"" help:"Delete an output with its undelivered events."`
-	Options `embed:""`
+	Add      outputAddCommand      `cmd:"" aliases:"set" help:"Send events to a webhook or an MQTT broker, or change the given fields of an output."`
+	List     outputListCommand     `cmd:"" help:"List outputs with the state of their deliveries."`
+	Test     outputTestCommand     `cmd:"" help:"Send one test message."`
+	Refusals outputRefusalsCommand `cmd:"" help:"List the events that the receiver refused."`
+	Retry    outputRetryCommand    `cmd:"" help:"Send the refused events again."`
+	Dismiss  outputDismissCommand  `cmd:"" help:"Give up the refused events."`
+	Remove   outputRemoveCommand   `cmd:"" help:"Delete an output with its undelivered events."`
+	Options  `embed:""`
 }
 
 // OutputArgument names one output.
@@ -87,16 +90,17 @@ func (*outputListCommand) Run(ctx context.Context, s *Session) error {
 	if err != nil {
 		return err
 	}
-	return printList(s, outputs, "NAME URL TYPES SITES GATEWAY DELIVERED REJECTED STATE", func(output api.Output) []any {
-		state := "ok"
-		if output.FailingSince != nil {
-			state = "FAILING since " + formatValue(output.FailingSince) + ": " + output.LastError
-		}
-		return []any{
-			output.Name, output.URL, output.Types, formatSites(output.Sites), output.Gateway, output.DeliveredCount,
-			output.RejectedCount, state,
-		}
-	})
+	return printList(s, outputs, "NAME URL TYPES SITES GATEWAY DELIVERED PENDING REFUSED STATE",
+		func(output api.Output) []any {
+			state := joinNonEmpty("ok", output.Protocol)
+			if output.FailingSince != nil {
+				state = "FAILING since " + formatValue(output.FailingSince) + ": " + output.LastError
+			}
+			return []any{
+				output.Name, output.URL, output.Types, formatSites(output.Sites), output.Gateway, output.DeliveredCount,
+				output.PendingCount, output.RefusedCount, state,
+			}
+		})
 }
 
 type outputTestCommand struct{ OutputArgument }
@@ -115,4 +119,34 @@ func (c *outputRemoveCommand) Run(ctx context.Context, s *Session) error {
 		return err
 	}
 	return s.printResult(removal{c.Name}, "Deleted %s.", c.Name)
+}
+
+type outputRefusalsCommand struct{ OutputArgument }
+
+func (c *outputRefusalsCommand) Run(ctx context.Context, s *Session) error {
+	refusals, err := s.ListOutputRefusals(ctx, c.Name)
+	if err != nil {
+		return err
+	}
+	return printList(s, refusals, "REFUSED_AT TYPE CAMERA EVENT_TIME ERROR", func(refusal api.OutputRefusal) []any {
+		return []any{refusal.RefusedAt, refusal.Type, refusal.Camera, refusal.EventTime, refusal.Error}
+	})
+}
+
+type outputRetryCommand struct{ OutputArgument }
+
+func (c *outputRetryCommand) Run(ctx context.Context, s *Session) error {
+	if err := s.RetryOutputRefusals(ctx, c.Name); err != nil {
+		return err
+	}
+	return s.printResult(map[string]string{"retrying": c.Name}, "The events that %s refused are being sent again.", c.Name)
+}
+
+type outputDismissCommand struct{ OutputArgument }
+
+func (c *outputDismissCommand) Run(ctx context.Context, s *Session) error {
+	if err := s.DismissOutputRefusals(ctx, c.Name); err != nil {
+		return err
+	}
+	return s.printResult(map[string]string{"dismissed": c.Name}, "Dismissed the events that %s refused.", c.Name)
 }

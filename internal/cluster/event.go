@@ -16,13 +16,15 @@ const (
 	EventGap         EventType = "gap"
 	EventHealth      EventType = "health"    // uses Data; not stored
 	EventAudit       EventType = "audit"     // uses Data; stored, but not on the feed
-	EventRefusal EventType = "refusal" // an event that an output refused; uses Data; stored, but not on the feed
+	EventRefusal     EventType = "refusal"   // an event that an output refused; uses Data; stored, but not on the feed
 	EventAnalysis    EventType = "analysis"  // a capture node's analysis progress; uses Data; not stored
 	EventIntrusion   EventType = "intrusion" // alert state for a successor; stored, but not on the feed
 )
 
 // IsStored reports whether events of this type are kept on record nodes.
-func (t EventType) IsStored() bool { return t.IsResumable() || t == EventAudit || t == EventRefusal || t == EventIntrusion }
+func (t EventType) IsStored() bool {
+	return t.IsResumable() || t == EventAudit || t == EventRefusal || t == EventIntrusion
+}
 
 // IsResumable reports whether a feed cursor replays events of this type.
 func (t EventType) IsResumable() bool {

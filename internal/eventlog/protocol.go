@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// ReadTimeout bounds one read from a store, and WriteTimeout one write with its fsync.
-	ReadTimeout  = 5 * time.Second
+	// ReadTimeout bounds one read from a store.
+	ReadTimeout = 5 * time.Second
+	// WriteTimeout bounds one write with its fsync.
 	WriteTimeout = 2 * ReadTimeout
 	// MaxBatchSize bounds one write or page of records, in bytes.
 	MaxBatchSize = 256 << 10

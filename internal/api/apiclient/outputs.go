@@ -26,3 +26,18 @@ func (c *Client) DeleteOutput(ctx context.Context, name string) error {
 func (c *Client) TestOutput(ctx context.Context, name string) error {
 	return c.Call(ctx, http.MethodPost, BuildPath("outputs", name, "test"), nil, nil, nil)
 }
+
+// ListOutputRefusals returns the events that an output's receiver refused, oldest first.
+func (c *Client) ListOutputRefusals(ctx context.Context, name string) ([]api.OutputRefusal, error) {
+	return ListAll[api.OutputRefusal](ctx, c, BuildPath("outputs", name, "refusals"), nil)
+}
+
+// RetryOutputRefusals sends an output's refused events again, in the background.
+func (c *Client) RetryOutputRefusals(ctx context.Context, name string) error {
+	return c.Call(ctx, http.MethodPost, BuildPath("outputs", name, "refusals", "retry"), nil, nil, nil)
+}
+
+// DismissOutputRefusals gives up an output's refused events.
+func (c *Client) DismissOutputRefusals(ctx context.Context, name string) error {
+	return c.Call(ctx, http.MethodDelete, BuildPath("outputs", name, "refusals"), nil, nil, nil)
+}

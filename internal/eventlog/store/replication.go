@@ -170,8 +170,9 @@ func (s *Store) runReplication(ctx context.Context) {
 				copiers.Go(func() { s.runCopier(versionContext, client, group, member) })
 			}
 		}
-		for s.evaluateProgress(group, time.Since(startedAt)) == nil && s.control.GetEventGroup().Version <= group.Version &&
-			concurrency.Sleep(ctx, viewPollInterval) {
+		for isCurrent := true; isCurrent; {
+			isCurrent = s.evaluateProgress(group, time.Since(startedAt)) == nil && concurrency.Sleep(ctx, viewPollInterval) &&
+				s.control.GetEventGroup().Version <= group.Version
 		}
 		cancel()
 		copiers.Wait()

@@ -40,6 +40,7 @@ var expectedAccess = map[string]string{
 	"list_users":           "admin of all sites",
 	"get_user":             "admin of all sites",
 	"list_outputs":         "admin of all sites",
+	"list_output_refusals": "admin of all sites",
 	"list_tokens":          "admin of all sites",
 }
 

@@ -116,6 +116,9 @@ func (s *server) buildUpdate(call *request, set *eventlog.AlertSet, covered []cl
 		Time: s.env.Clock.Now().Std(),
 	}
 	for index := range covered {
+		if index > 0 {
+			update.SameAs = append(update.SameAs, covered[index].ID)
+		}
 		update.ReopenCount = max(update.ReopenCount, set.GetState(&covered[index]).ReopenCount)
 	}
 	if state == api.AlertOpen && current.State != api.AlertOpen {

@@ -81,7 +81,7 @@ func describeObject(path string) string {
 		return parts[0]
 	}
 	object := strings.TrimSuffix(parts[0], "s") + " " + parts[1]
-	if len(parts) > 3 && parts[2] != "hls" {
+	if len(parts) > 3 && (parts[2] == "holds" || parts[2] == "segments" || parts[2] == "zones") {
 		return strings.TrimSuffix(parts[2], "s") + " " + parts[3] + " of " + object
 	}
 	return object

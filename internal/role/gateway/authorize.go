@@ -124,7 +124,7 @@ func (s *server) findCamera(call *request, id string) (cluster.Camera, error) {
 	if !found {
 		return camera, newProblem(http.StatusNotFound, "camera %.100q does not exist: use an ID from GET /cameras", id)
 	}
-	if !call.principal.HasSite(camera.Spec.Site) && !(call.route.servesRecordings && call.hasFormerSite(&camera)) {
+	if !call.principal.HasSite(camera.Spec.Site) && (!call.route.servesRecordings || !call.hasFormerSite(&camera)) {
 		return camera, newSiteProblem(call.principal, id)
 	}
 	return camera, nil

@@ -8,12 +8,17 @@ import (
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/eventlog"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 	"github.com/faircam/faircam/internal/role/gateway/output"
 )
 
 func (s *server) addOutputRoutes() {
-	routes := outputRoutes{output.NewService(s.env, s.control, s.feed, s.encodeEventData)}
+	routes := outputRoutes{output.NewService(output.Options{
+		Environment: s.env.GetEventEnvironment(), Feed: s.feed, Events: s.events, Publisher: s.publisher,
+		EncodeData: s.encodeEventData, GetSite: s.getEventSite,
+	}, s.control)}
+	s.monitor.AddWarningSource(routes.service.ListWarnings)
 	s.backgroundTasks = append(s.backgroundTasks, routes.service.Run)
 	declare := func(id, method, path, summary string) route {
 		return route{id: id, method: method, path: path, summary: summary, role: auth.RoleAdmin, needsAllSites: true}
@@ -26,6 +31,16 @@ func (s *server) addOutputRoutes() {
 		"Delete an output with its undelivered events"), routes.deleteOutput)
 	addRoute(s, declare("test_output", http.MethodPost, "/outputs/{name}/test",
 		"Send one test message; 502 says why the receiver did not accept it"), routes.testOutput)
+	addRoute(s, declare("list_output_refusals", http.MethodGet, "/outputs/{name}/refusals",
+		"List the events that the receiver refused, oldest first"), routes.listRefusals)
+	addRoute(s, declare("retry_output_refusals", http.MethodPost, "/outputs/{name}/refusals/retry",
+		"Send the refused events again"), func(call *request, input *OutputPath) (*noContent, error) {
+		return nil, routes.service.RetryRefusals(call, input.Name)
+	})
+	addRoute(s, declare("dismiss_output_refusals", http.MethodDelete, "/outputs/{name}/refusals",
+		"Give up the refused events"), func(call *request, input *OutputPath) (*noContent, error) {
+		return nil, routes.service.DismissRefusals(call, input.Name)
+	})
 }
 
 type outputRoutes struct{ service *output.Service }
@@ -67,4 +82,22 @@ func (r outputRoutes) testOutput(call *request, input *OutputPath) (*noContent, 
 		return nil, newProblem(http.StatusBadGateway, "output %q did not accept the test message: %v", input.Name, err)
 	}
 	return nil, err
+}
+
+type listRefusalsInput struct {
+	OutputPath
+	PageQuery
+}
+
+func (r outputRoutes) listRefusals(call *request, input *listRefusalsInput) (*jsonReply[api.Page[api.OutputRefusal]],
+	error) {
+	after, err := decodeCursor[eventlog.Key](call, input.Cursor)
+	if err != nil {
+		return nil, err
+	}
+	items, next, err := r.service.ListRefusals(call, input.Name, after, input.Limit)
+	if err != nil {
+		return nil, err
+	}
+	return replyWith(api.Page[api.OutputRefusal]{Items: items, NextCursor: encodeEventCursor(call, next)})
 }

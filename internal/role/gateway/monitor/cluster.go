@@ -31,9 +31,10 @@ type Control interface {
 // Cluster polls the control leader, keeps a history and reports problems as they begin and end. It
 // is safe for concurrent use.
 type Cluster struct {
-	control  Control
-	clock    *clock.Clock
-	onHealth func(api.Health)
+	control        Control
+	clock          *clock.Clock
+	onHealth       func(api.Health)
+	warningSources []func() []controlclient.Warning
 	// refreshMutex orders refreshes, so that an older reply never replaces a newer one.
 	refreshMutex sync.Mutex
 
@@ -45,6 +46,11 @@ type Cluster struct {
 // NewCluster returns a monitor that calls onHealth, which must not block, for each change.
 func NewCluster(control Control, clusterClock *clock.Clock, onHealth func(api.Health)) *Cluster {
 	return &Cluster{control: control, clock: clusterClock, onHealth: onHealth}
+}
+
+// AddWarningSource adds conditions that this gateway knows itself. Call it before the first refresh.
+func (c *Cluster) AddWarningSource(listWarnings func() []controlclient.Warning) {
+	c.warningSources = append(c.warningSources, listWarnings)
 }
 
 // Run refreshes the status periodically until ctx ends.
@@ -73,6 +79,9 @@ func (c *Cluster) Refresh(ctx context.Context) {
 	}
 	if err != nil {
 		report = buildReportFromView(c.control)
+	}
+	for _, listWarnings := range c.warningSources {
+		report.Warnings = append(report.Warnings, listWarnings()...)
 	}
 	status := convertStatus(report, c.clock.Now())
 

@@ -167,7 +167,7 @@ func TestFailingReceiversDelayNoOther(t *testing.T) {
 	for _, alert := range alerts {
 		require.Equal(t, alert.Site == "Harbor", harbor.hasAlert(alert))
 	}
-	clitest.WaitUntil(t, "rejected events are dropped", func() bool {
+	clitest.WaitUntil(t, "rejected events are set aside", func() bool {
 		return getOutput(admin, "rejecting").RejectedCount >= 2
 	})
 	require.Regexp(t, "moved .*FAILING since .*HTTP 404", admin.Run("output", "list"))
@@ -214,7 +214,7 @@ func TestMosquittoReceivesEveryAlertAcrossARestart(t *testing.T) {
 	_, stopBroker := startProgram(t, admin.Directory, "mosquitto", "-c", "broker.conf")
 	admin.Run("output", "add", "bus", "mqtt://metro:wrong@"+address+"/soc/video")
 	clitest.WaitUntil(t, "the broker refuses the password", func() bool {
-		return strings.Contains(admin.RunFailing("output", "test", "bus"), "not Authorized")
+		return strings.Contains(strings.ToLower(admin.RunFailing("output", "test", "bus")), "not authorized")
 	})
 	admin.Run("output", "set", "bus", "mqtt://"+address+"/soc/video", "--password", "hunter2")
 
@@ -247,4 +247,114 @@ func TestMosquittoReceivesEveryAlertAcrossARestart(t *testing.T) {
 		return alert.Camera == clitest.FirstCamera
 	})].ID)
 	require.Equal(t, "soc/video/alert/Line 1%2F2 %23%2B/"+clitest.FirstCamera, topic)
+}
+
+// addSelectiveWebhook adds one that accepts every message except those of clitest.FirstCamera, for which it
+// calls reply.
+func addSelectiveWebhook(t *testing.T, admin clitest.Shell, name string, reply http.HandlerFunc) *receiver {
+	webhook := &receiver{t: t}
+	webhook.status.Store(http.StatusBadRequest)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		if strings.Contains(string(body), `"camera":"`+clitest.FirstCamera+`"`) && webhook.status.Load() != http.StatusOK {
+			reply(writer, request)
+		} else if len(body) > 0 {
+			webhook.addMessage(body, "", true)
+		}
+	}))
+	t.Cleanup(server.Close)
+	t.Cleanup(server.CloseClientConnections)
+	admin.Run("output", "add", name, server.URL)
+	return webhook
+}
+
+func TestWebhookThatIsSlowForOneCameraOrRefusesItDelaysNoOther(t *testing.T) {
+	t.Parallel()
+	_, admin := clitest.StartCluster(t, launcher.Options{})
+	var deferredCount atomic.Int32
+	refuse := func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusBadRequest) }
+	webhooks := []*receiver{
+		addSelectiveWebhook(t, admin, "refusing", refuse), addSelectiveWebhook(t, admin, "dismissed", refuse),
+		addSelectiveWebhook(t, admin, "slow", func(_ http.ResponseWriter, request *http.Request) {
+			<-request.Context().Done()
+		}),
+		addSelectiveWebhook(t, admin, "deferring", func(writer http.ResponseWriter, _ *http.Request) {
+			deferredCount.Add(1)
+			writer.Header().Set("Retry-After", "600")
+			writer.WriteHeader(http.StatusTooManyRequests)
+		}),
+	}
+	admin.AddCameras("Harbor", "Harbor")
+	isFaulty := func(alert api.Alert) bool { return alert.Camera == clitest.FirstCamera }
+	var alerts []api.Alert
+	for !slices.ContainsFunc(alerts, isFaulty) || isFaulty(alerts[len(alerts)-1]) {
+		alerts = waitForNewAlert(t, admin)
+	}
+	for _, webhook := range webhooks {
+		webhook.waitForAlerts(slices.DeleteFunc(slices.Clone(alerts), isFaulty))
+	}
+	require.EqualValues(t, 1, deferredCount.Load())
+	require.Positive(t, getOutput(admin, "slow").PendingCount)
+
+	hasProblem := func(name string) bool {
+		return slices.ContainsFunc(clitest.RunJSON[api.Status](admin, "status").Problems, func(problem api.Health) bool {
+			return problem.Kind == "output_refused" && strings.Contains(problem.Message, name)
+		})
+	}
+	clitest.WaitUntil(t, "the refusals are reported", func() bool {
+		return hasProblem("refusing") && hasProblem("dismissed")
+	})
+	require.Regexp(t, clitest.FirstCamera+" .*HTTP 400", admin.Run("output", "refusals", "refusing"))
+	for index, command := range [][]string{{"retry", "refusing"}, {"dismiss", "dismissed"}} {
+		webhooks[index].status.Store(http.StatusOK)
+		clitest.WaitUntil(t, "no refusal remains", func() bool {
+			if len(clitest.RunJSON[[]api.OutputRefusal](admin, "output", "refusals", command[1])) > 0 {
+				admin.Run("output", command[0], command[1])
+				time.Sleep(time.Second)
+			}
+			return !hasProblem(command[1])
+		})
+	}
+	webhooks[0].waitForAlerts(alerts)
+}
+
+//nolint:misspell // The broker's name has a double t.
+func TestAlertThatTheBrokerDeniesIsDeliveredOnceItIsAllowed(t *testing.T) {
+	t.Parallel()
+	started, admin := clitest.StartCluster(t, launcher.Options{})
+	address, err := started.ReserveAddress("broker")
+	require.NoError(t, err)
+	host, port, _ := net.SplitHostPort(address)
+	admin.WriteFile("broker.conf",
+		fmt.Sprintf("allow_anonymous true\nacl_file acl\npersistence true\nuser root\nlistener %s %s\n", port, host))
+	admin.WriteFile("acl", "topic read #\ntopic write faircam/status\n")
+	_, stopBroker := startProgram(t, admin.Directory, "mosquitto", "-c", "broker.conf")
+	admin.Run("output", "add", "bus", "mqtt://"+address)
+	readStatus := func() string {
+		output, _ := exec.Command("mosquitto_sub", "-h", host, "-p", port, "-t", "faircam/status", "-C", "1", "-W",
+			"1").Output()
+		return string(output)
+	}
+	clitest.WaitUntil(t, "the output is online before any event", func() bool {
+		return strings.Contains(readStatus(), `"online":true`)
+	})
+	admin.AddCameras("Harbor", "Harbor")
+	alerts := waitForNewAlert(t, admin)
+	clitest.WaitUntil(t, "the denial is reported", func() bool {
+		output := getOutput(admin, "bus")
+		return output.FailingSince != nil && strings.Contains(output.LastError, "not authorized")
+	})
+	output := getOutput(admin, "bus")
+	require.Equal(t, []any{uint64(0), "MQTT 5"}, []any{output.DeliveredCount, output.Protocol})
+
+	stopBroker()
+	admin.WriteFile("acl", "topic readwrite #\n")
+	startProgram(t, admin.Directory, "mosquitto", "-c", "broker.conf")
+	clitest.WaitUntil(t, "the denied alerts are delivered", func() bool {
+		return getOutput(admin, "bus").DeliveredCount >= uint64(len(alerts))
+	})
+	started.GetNode("gateway-0").Kill()
+	clitest.WaitUntil(t, "the broker publishes the last will", func() bool {
+		return strings.Contains(readStatus(), `"online":false`)
+	})
 }

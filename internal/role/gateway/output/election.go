@@ -33,7 +33,7 @@ func (s *Service) reportProgress(context.Context, rpc.Empty) (peerReport, error)
 // shouldDeliver reports whether this gateway delivers from now on. While none does, the first reachable
 // name starts, so a gateway that restarts takes nothing over. Of two that deliver, the later name stops.
 func (s *Service) shouldDeliver(ctx context.Context) bool {
-	name, isDelivering := s.env.Config.Name, s.isDelivering.Load()
+	name, isDelivering := s.options.Name, s.isDelivering.Load()
 	var peers []cluster.Node
 	for _, peer := range s.control.ListNodes(cluster.RoleGateway) {
 		switch {
@@ -67,7 +67,7 @@ func (s *Service) shouldDeliver(ctx context.Context) bool {
 func (s *Service) pollPeer(ctx context.Context, peer cluster.Node) peerReport {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	report, _ := getProgressMethod.Call(ctx, s.env.Client, peer.Address, rpc.Empty{})
+	report, _ := getProgressMethod.Call(ctx, s.options.Client, peer.Address, rpc.Empty{})
 	for name, current := range report.Progress {
 		s.mergeProgress(name, current)
 	}

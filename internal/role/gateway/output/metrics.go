@@ -7,7 +7,7 @@ var (
 	deliveredMetric = prometheus.NewDesc("faircam_output_delivered_total", "Messages that the receiver confirmed.",
 		outputLabel, nil)
 	rejectedMetric = prometheus.NewDesc("faircam_output_rejected_total",
-		"Messages that were dropped because the receiver called them invalid.", outputLabel, nil)
+		"Messages that the receiver refused, which are kept for an operator.", outputLabel, nil)
 	failingMetric = prometheus.NewDesc("faircam_output_failing_seconds", "How long deliveries have been retried, or 0.",
 		outputLabel, nil)
 )
@@ -28,7 +28,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	for _, output := range c.service.ListOutputs() {
 		failingSeconds := 0.0
 		if output.FailingSince != nil {
-			failingSeconds = c.service.env.Clock.Now().Std().Sub(*output.FailingSince).Seconds()
+			failingSeconds = c.service.options.Clock.Now().Std().Sub(*output.FailingSince).Seconds()
 		}
 		metrics <- prometheus.MustNewConstMetric(deliveredMetric, prometheus.CounterValue, float64(output.DeliveredCount),
 			output.Name)

@@ -4,103 +4,156 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
-	"net"
 	"net/url"
 	"strings"
 	"sync"
+	"time"
 	"unicode"
 
-	mqtt "github.com/eclipse/paho.mqtt.golang"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
 )
 
 const (
 	defaultTopicPrefix = "faircam"
-	qosAtLeastOnce     = 1
-	protocolVersion311 = 4
 	// Every broker must accept an alphanumeric client ID of this length.
 	clientIDLength = 23
+	// statusType is the type of the retained message that says whether a gateway is connected.
+	statusType = "status"
 )
 
-var defaultBrokerPorts = map[string]string{"mqtt": "1883", "mqtts": "8883"}
-
-// brokerSender replaces its client after any failure instead of letting the library reconnect, because
+// brokerSender replaces its connection after a failure instead of letting a library reconnect, because
 // the library would queue messages and the worker must know which the broker has confirmed.
 type brokerSender struct {
-	options     *mqtt.ClientOptions
+	options     connectOptions
 	topicPrefix string
+	connecting  singleflight.Group
+	lifetime    context.Context
+	cancel      context.CancelFunc
 
 	mutex   sync.Mutex
-	current *brokerConnection
+	current brokerConnection
 }
 
-type brokerConnection struct {
-	client    mqtt.Client
-	connected mqtt.Token
+// newBrokerSender announces its availability unless outputID is empty. All gateways use one client ID for an output,
+// so the broker publishes the last will of a lost gateway before it accepts the next one.
+func newBrokerSender(spec api.OutputSpec, target *url.URL, outputID string) *brokerSender {
+	b := &brokerSender{
+		options: connectOptions{
+			spec: spec, target: target, clientID: ("faircam" + outputID + rand.Text())[:clientIDLength],
+		},
+		topicPrefix: cmp.Or(strings.Trim(target.Path, "/"), defaultTopicPrefix),
+	}
+	b.lifetime, b.cancel = context.WithCancel(context.Background())
+	if outputID != "" {
+		b.options.will = new(b.buildStatus(false))
+	}
+	return b
 }
 
-func newBrokerSender(spec api.OutputSpec, target *url.URL) *brokerSender {
-	address := net.JoinHostPort(target.Hostname(), cmp.Or(target.Port(), defaultBrokerPorts[target.Scheme]))
-	options := mqtt.NewClientOptions().AddBroker(target.Scheme + "://" + address).SetProtocolVersion(protocolVersion311).
-		SetUsername(spec.Username).SetPassword(getPassword(spec)).SetTLSConfig(buildTLSConfig(spec)).
-		SetAutoReconnect(false).SetConnectTimeout(attemptTimeout).SetWriteTimeout(attemptTimeout)
-	return &brokerSender{options: options, topicPrefix: cmp.Or(strings.Trim(target.Path, "/"), defaultTopicPrefix)}
+func (b *brokerSender) buildStatus(isOnline bool) publication {
+	event := &cluster.Event{Type: statusType, ID: rand.Text(), Time: clock.FromStd(time.Now())}
+	outgoing, _ := buildMessage(event, "", fmt.Appendf(nil, `{"online":%t}`, isOnline)) // The data is valid JSON.
+	return publication{topic: b.buildTopic(outgoing), payload: outgoing.body, isRetained: true}
 }
 
 func (b *brokerSender) sendMessage(ctx context.Context, outgoing message) error {
-	connection := b.getConnection()
-	err := waitForToken(ctx, connection.connected)
-	if err == nil {
-		err = waitForToken(ctx, connection.client.Publish(b.buildTopic(outgoing), qosAtLeastOnce, false, outgoing.body))
-	}
+	connection, err := b.getConnection(ctx)
 	if err != nil {
-		b.dropConnection(connection)
+		return err
+	}
+	err = connection.publish(ctx, publication{topic: b.buildTopic(outgoing), payload: outgoing.body})
+	if err != nil && !errors.Is(err, errDenied) {
+		connection.close()
 	}
 	return err
 }
 
-func (b *brokerSender) getConnection() *brokerConnection {
+func (b *brokerSender) connect(ctx context.Context) error {
+	_, err := b.getConnection(ctx)
+	return err
+}
+
+func (b *brokerSender) getProtocol() string {
+	if connection := b.getOpenConnection(); connection != nil {
+		return connection.getProtocol()
+	}
+	return ""
+}
+
+func (b *brokerSender) getOpenConnection() brokerConnection {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.current == nil {
-		client := mqtt.NewClient(b.options.SetClientID(("faircam" + rand.Text())[:clientIDLength]))
-		b.current = &brokerConnection{client, client.Connect()}
+	if b.current == nil || !b.current.isOpen() {
+		return nil
 	}
 	return b.current
 }
 
-func (b *brokerSender) dropConnection(connection *brokerConnection) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if connection != nil && b.current == connection {
-		b.current = nil
-		go func() {
-			connection.connected.Wait()
-			connection.client.Disconnect(0)
-		}()
+func (b *brokerSender) getConnection(ctx context.Context) (brokerConnection, error) {
+	if connection := b.getOpenConnection(); connection != nil {
+		return connection, nil
+	}
+	select {
+	case result := <-b.connecting.DoChan("", func() (any, error) { return b.openConnection() }):
+		connection, _ := result.Val.(brokerConnection)
+		return connection, result.Err
+	case <-ctx.Done():
+		return nil, fmt.Errorf("the broker did not reply: %w", ctx.Err())
 	}
 }
 
-// close is called after the last sendMessage has returned.
-func (b *brokerSender) close() { b.dropConnection(b.current) }
+func (b *brokerSender) openConnection() (brokerConnection, error) {
+	if connection := b.getOpenConnection(); connection != nil {
+		return connection, nil
+	}
+	ctx, cancel := context.WithTimeout(b.lifetime, attemptTimeout)
+	defer cancel()
+	connection, err := connectVersion5(ctx, b.options)
+	if errors.Is(err, errUnsupportedVersion) {
+		connection, err = connectVersion311(ctx, b.options)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if b.options.will != nil {
+		// An access list that allows only the events' topics must not stop them.
+		if err = connection.publish(ctx, b.buildStatus(true)); errors.Is(err, errDenied) {
+			err = nil
+		}
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if err = cmp.Or(err, b.lifetime.Err()); err != nil {
+		go connection.close()
+		return nil, err
+	}
+	b.current = connection
+	return connection, nil
+}
 
-func waitForToken(ctx context.Context, token mqtt.Token) error {
-	select {
-	case <-token.Done():
-		return token.Error()
-	case <-ctx.Done():
-		return fmt.Errorf("the broker did not reply: %w", ctx.Err())
+// close is called after the last sendMessage has returned. The broker then publishes the last will.
+func (b *brokerSender) close() {
+	b.cancel()
+	if connection := b.getOpenConnection(); connection != nil {
+		connection.close()
 	}
 }
 
 func (b *brokerSender) buildTopic(outgoing message) string {
 	topic := b.topicPrefix + "/" + outgoing.eventType
-	if outgoing.camera == "" {
-		return topic
+	if outgoing.camera != "" || outgoing.site != "" {
+		topic += "/" + escapeTopicLevel(outgoing.site)
 	}
-	return topic + "/" + escapeTopicLevel(outgoing.site) + "/" + escapeTopicLevel(outgoing.camera)
+	if outgoing.camera != "" {
+		topic += "/" + escapeTopicLevel(outgoing.camera)
+	}
+	return topic
 }
 
 // escapeTopicLevel percent-encodes what would add a level, be a wildcard or make the broker disconnect.

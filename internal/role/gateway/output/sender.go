@@ -15,7 +15,7 @@ import (
 
 const attemptTimeout = 10 * time.Second
 
-// errRejected marks a failure that is about one message, so that repeating it would block the others.
+// errRejected marks a failure that is about one message, which repeating it does not cure.
 var errRejected = errors.New("the receiver rejected the message")
 
 // message is one attempt to deliver an event.
@@ -28,19 +28,27 @@ type message struct {
 type sender interface {
 	// sendMessage returns nil once the receiver has confirmed the message.
 	sendMessage(ctx context.Context, outgoing message) error
+	// connect opens the connection of a protocol that has a lasting one.
+	connect(ctx context.Context) error
+	getProtocol() string
 	close()
 }
 
-func newSender(spec api.OutputSpec) sender {
+// newSender takes an empty outputID for a test message.
+func newSender(spec api.OutputSpec, outputID string) sender {
 	if target, err := url.Parse(spec.URL); err == nil && isBroker(target) {
-		return newBrokerSender(spec, target)
+		return newBrokerSender(spec, target, outputID)
 	}
 	return newWebhookSender(spec)
 }
 
-func buildMessage(event *cluster.Event, site string, data []byte) (message, error) {
+func makeMessageID(event *cluster.Event) string {
 	identity := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", event.Type, event.Camera, event.ID))
-	id := fmt.Sprintf("msg_%x", identity[:16])
+	return fmt.Sprintf("msg_%x", identity[:16])
+}
+
+func buildMessage(event *cluster.Event, site string, data []byte) (message, error) {
+	id := makeMessageID(event)
 	body, err := json.Marshal(api.OutputMessage{ID: id, Type: string(event.Type), Time: event.Time.Std(), Data: data})
 	return message{id: id, eventType: string(event.Type), site: site, camera: event.Camera, body: body}, err
 }

@@ -1,7 +1,7 @@
 // Package output delivers events to webhooks and MQTT brokers, at least once.
 //
-// An output has no queue of its own: it is a cursor in the event feed, whose events are stored on two
-// record machines. One gateway delivers, with a separate worker for each output. The others poll it
+// An output has no durable queue of its own: it is a cursor in the event feed, whose events the event
+// group stores. One gateway delivers, with a separate worker for each output. The others poll it
 // for the cursors and take over when it stops answering, which needs no control node. The cursors are
 // also checkpointed in the control state, for the case that every gateway restarts.
 package output
@@ -18,9 +18,10 @@ import (
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
-	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/eventlog"
 	"github.com/faircam/faircam/internal/eventlog/feed"
+	"github.com/faircam/faircam/internal/eventlog/publisher"
 )
 
 const (
@@ -30,13 +31,22 @@ const (
 	idleCheckpointInterval = time.Minute
 )
 
+// Options is what a Service needs from its gateway.
+type Options struct {
+	eventlog.Environment
+	Feed      *feed.Feed
+	Events    *eventlog.Client
+	Publisher *publisher.Publisher
+	// EncodeData returns an event's public JSON as of now.
+	EncodeData func(*cluster.Event) ([]byte, error)
+	// GetSite returns the site of an event's camera at the time of the event.
+	GetSite func(*cluster.Event) string
+}
+
 // Service manages the outputs on one gateway.
 type Service struct {
-	env     *node.Env
-	control *controlclient.Client
-	feed    *feed.Feed
-	// encodeData returns an event's public JSON as of now.
-	encodeData   func(*cluster.Event) ([]byte, error)
+	options      Options
+	control      *controlclient.Client
 	isDelivering atomic.Bool
 	// followedName is the gateway that delivered at the last poll. Only Run uses it.
 	followedName string
@@ -46,11 +56,10 @@ type Service struct {
 }
 
 // NewService returns a service that delivers once Run is called.
-func NewService(env *node.Env, control *controlclient.Client, feed *feed.Feed,
-	encodeData func(*cluster.Event) ([]byte, error)) *Service {
-	s := &Service{env: env, control: control, feed: feed, encodeData: encodeData, progress: map[string]progress{}}
-	getProgressMethod.Handle(env.Server, rpc.FromGateway, s.reportProgress)
-	env.Metrics.MustRegister(collector{s})
+func NewService(options Options, control *controlclient.Client) *Service {
+	s := &Service{options: options, control: control, progress: map[string]progress{}}
+	getProgressMethod.Handle(options.Server, rpc.FromGateway, s.reportProgress)
+	options.Metrics.MustRegister(collector{s})
 	return s
 }
 
@@ -94,13 +103,14 @@ func (s *Service) TestOutput(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	outgoing, err := buildMessage(&cluster.Event{Type: "test", ID: rand.Text(), Time: s.env.Clock.Now()}, "", []byte("{}"))
+	outgoing, err := buildMessage(&cluster.Event{Type: "test", ID: rand.Text(), Time: s.options.Clock.Now()}, "",
+		[]byte("{}"))
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	receiver := newSender(stored.Spec)
+	receiver := newSender(stored.Spec, "")
 	defer receiver.close()
 	return receiver.sendMessage(ctx, outgoing)
 }

@@ -27,6 +27,8 @@ type definition struct {
 	Spec api.OutputSpec
 	// FirstCursor is the feed's position when the output was created.
 	FirstCursor string
+	// The refusals before RetryBefore are sent again, and those before DismissBefore are given up.
+	RetryBefore, DismissBefore clock.Time
 
 	revision int64
 }
@@ -38,6 +40,8 @@ type progress struct {
 	Cursor    string           `cbor:"Cursor"`
 	UpdatedAt clock.Time       `cbor:"UpdatedAt"`
 	Status    api.OutputStatus `cbor:"Status"`
+	// ClearedBefore is the time before which every refusal was retried or dismissed.
+	ClearedBefore clock.Time `cbor:"ClearedBefore,omitempty"`
 }
 
 func decodeDefinition(document controlclient.Document) (decoded definition, valid bool) {
@@ -101,7 +105,7 @@ func (s *Service) newDefinition(name string) (definition, error) {
 		return definition{},
 			controlclient.ErrConflict.WithMessage("the cluster has the limit of %d outputs: delete one first", maxOutputCount)
 	}
-	subscription, err := s.feed.Subscribe(feed.Filter{}, "")
+	subscription, err := s.options.Feed.Subscribe(feed.Filter{}, "")
 	if err != nil {
 		return definition{}, err
 	}

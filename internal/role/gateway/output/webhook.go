@@ -15,6 +15,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
+
 	"github.com/faircam/faircam/internal/api"
 )
 
@@ -34,7 +36,7 @@ func newWebhookSender(spec api.OutputSpec) *webhookSender {
 	return &webhookSender{spec: spec, client: &http.Client{
 		Transport: &http.Transport{
 			Proxy: http.ProxyFromEnvironment, TLSClientConfig: buildTLSConfig(spec), TLSHandshakeTimeout: attemptTimeout,
-			MaxConnsPerHost: laneCount, MaxIdleConnsPerHost: laneCount, IdleConnTimeout: time.Minute,
+			MaxConnsPerHost: maxInFlightCount, MaxIdleConnsPerHost: maxInFlightCount, IdleConnTimeout: time.Minute,
 		},
 		// A redirect would turn the POST into a GET, or send the event to a server that nobody configured.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
@@ -61,15 +63,32 @@ func (w *webhookSender) sendMessage(ctx context.Context, outgoing message) error
 	}
 	defer response.Body.Close()
 	_, _ = io.Copy(io.Discard, io.LimitReader(response.Body, maxReplySize)) // lets the connection be reused
+	retryAfter := parseRetryAfter(response.Header.Get("Retry-After"))
 	switch status := response.StatusCode; {
 	case status >= http.StatusOK && status < http.StatusMultipleChoices:
 		return nil
-	case status == http.StatusRequestEntityTooLarge, status == http.StatusUnprocessableEntity:
+	case retryAfter > 0:
+		return fmt.Errorf("the receiver replied with HTTP %d: %w", status, &backoff.RetryAfterError{Duration: retryAfter})
+	case status == http.StatusBadRequest, status == http.StatusRequestEntityTooLarge,
+		status == http.StatusUnprocessableEntity:
 		return fmt.Errorf("%w with HTTP %d", errRejected, status)
 	default:
 		return fmt.Errorf("the receiver replied with HTTP %d", status)
 	}
 }
+
+// parseRetryAfter reads seconds or an HTTP date. It returns at most zero for anything else.
+func parseRetryAfter(value string) time.Duration {
+	if seconds, err := strconv.ParseUint(value, 10, 32); err == nil {
+		return time.Duration(seconds) * time.Second
+	}
+	date, _ := http.ParseTime(value)
+	return time.Until(date)
+}
+
+func (*webhookSender) connect(context.Context) error { return nil }
+
+func (*webhookSender) getProtocol() string { return "" }
 
 func (w *webhookSender) close() { w.client.CloseIdleConnections() }
 

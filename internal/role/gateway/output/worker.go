@@ -1,30 +1,29 @@
 package output
 
 import (
+	"container/list"
 	"context"
 	"errors"
-	"hash/crc32"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/time/rate"
 
-	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/eventlog/feed"
 )
 
 const (
-	// laneCount messages of one output are in flight at most. A camera's events share a lane.
-	laneCount = 16
-
-	firstRetryInterval = 200 * time.Millisecond
-	maxRetryInterval   = 5 * time.Second
-	maxRejectionCount  = 3
-	errorLogInterval   = time.Minute
+	// maxPendingCount events of one output wait in memory. Further ones wait in the event group.
+	maxPendingCount = 1 << 15
+	// recentAlertCount alerts of each camera are compared with a new one.
+	recentAlertCount = 8
+	// idleInterval is how often an output without events advances its cursor and checks its connection.
+	idleInterval     = time.Second
+	errorLogInterval = time.Minute
 )
 
 // worker delivers one revision of one output. It blocks only itself: the feed never waits for it.
@@ -32,43 +31,80 @@ type worker struct {
 	definition
 	service     *Service
 	sender      sender
+	dispatcher  *dispatcher
 	ctx         context.Context
 	cancel      context.CancelFunc
+	startedAt   clock.Time
 	logThrottle rate.Sometimes
+	// recentAlerts has the alerts that were queued last, by camera. Only the subscription's goroutine uses it.
+	recentAlerts map[string][]*cluster.Event
 
 	mutex    sync.Mutex
 	progress progress
+	// unfinished has, for each event of the feed that is neither delivered nor refused, the cursor before it.
+	unfinished list.List
+	// readCursor is the cursor after everything that was read from the feed.
+	readCursor      string
+	connectionError error
+	// newRefusalCount counts the refusals since startedAt.
+	newRefusalCount uint64
 }
 
 func newWorker(ctx context.Context, service *Service, stored definition) *worker {
 	w := &worker{
-		definition: stored, service: service, sender: newSender(stored.Spec), progress: service.getProgress(stored),
+		definition: stored, service: service, sender: newSender(stored.Spec, stored.ID),
+		progress: service.getProgress(stored), recentAlerts: map[string][]*cluster.Event{},
+		startedAt: service.options.Clock.Now(),
 	}
 	w.ctx, w.cancel = context.WithCancel(ctx)
-	w.logThrottle.Interval = errorLogInterval
-	w.updateProgress(func(current *progress) { current.Status.Gateway = service.env.Config.Name })
+	w.logThrottle.Interval, w.readCursor = errorLogInterval, w.progress.Cursor
+	w.dispatcher = newDispatcher(w.ctx, w.sendEvent, w.storeRefusal)
+	w.updateProgress(func(current *progress) {
+		current.Status.Gateway = service.options.Name
+		current.ClearedBefore = max(current.ClearedBefore, stored.DismissBefore)
+	})
 	return w
 }
 
+// updateProgress applies change, which may be nil, and publishes the worker's state.
 func (w *worker) updateProgress(change func(*progress)) {
+	pendingCount, isFailing := w.dispatcher.getState()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.ctx.Err() == nil { // A canceled worker has skipped deliveries, so its cursor must not advance.
-		change(&w.progress)
-		w.progress.UpdatedAt = w.service.env.Clock.Now()
-		w.service.mergeProgress(w.Name, w.progress)
+	if w.ctx.Err() != nil { // A canceled worker has skipped deliveries, so its cursor must not advance.
+		return
 	}
+	if change != nil {
+		change(&w.progress)
+	}
+	w.progress.Cursor, w.progress.UpdatedAt = w.readCursor, w.service.options.Clock.Now()
+	if oldest := w.unfinished.Front(); oldest != nil {
+		w.progress.Cursor = oldest.Value.(string)
+	}
+	status := &w.progress.Status
+	status.PendingCount, status.Protocol = pendingCount, w.sender.getProtocol()
+	if !isFailing && w.connectionError == nil {
+		status.FailingSince = nil
+	} else if status.FailingSince == nil {
+		status.FailingSince = new(w.progress.UpdatedAt.Std())
+	}
+	w.service.mergeProgress(w.Name, w.progress)
 }
 
 // run subscribes again from its cursor whenever the feed drops it for falling behind.
 func (w *worker) run() {
+	var tasks sync.WaitGroup
 	defer w.sender.close()
+	defer w.dispatcher.wait()
+	defer tasks.Wait()
+	tasks.Go(w.maintainConnection)
+	tasks.Go(w.processRefusals)
 	var filter feed.Filter
 	for _, eventType := range w.Spec.Types {
 		filter.Types = append(filter.Types, cluster.EventType(eventType))
 	}
 	for isRunning := true; isRunning; isRunning = concurrency.Sleep(w.ctx, pollInterval) {
-		subscription, err := w.service.feed.Subscribe(filter, w.progress.Cursor)
+		subscription, err := w.service.options.Feed.Subscribe(filter, w.readCursor)
 		if err != nil {
 			w.recordFailure(err)
 			continue
@@ -78,11 +114,22 @@ func (w *worker) run() {
 	}
 }
 
+// maintainConnection connects before the first event, so that a broker that is down is visible without one.
+func (w *worker) maintainConnection() {
+	for isRunning := true; isRunning; isRunning = concurrency.Sleep(w.ctx, idleInterval) {
+		err := w.sender.connect(w.ctx)
+		w.updateProgress(func(*progress) { w.connectionError = err })
+		if err != nil {
+			w.recordFailure(err)
+		}
+	}
+}
+
 func (w *worker) followSubscription(subscription *feed.Subscription) {
-	for {
+	for w.dispatcher.waitForSpace(maxPendingCount) {
 		select {
 		case <-subscription.Ready():
-		case <-time.After(time.Second): // an idle cursor advances too, which keeps a replay short
+		case <-time.After(idleInterval):
 		case <-w.ctx.Done():
 			return
 		}
@@ -90,78 +137,68 @@ func (w *worker) followSubscription(subscription *feed.Subscription) {
 		if err != nil {
 			return
 		}
-		w.deliverBatch(deliveries)
+		for _, delivery := range deliveries {
+			w.queueDelivery(delivery)
+		}
 		cursor := subscription.GetCursor()
-		w.updateProgress(func(current *progress) { current.Cursor, current.Status.FailingSince = cursor, nil })
+		w.updateProgress(func(*progress) { w.readCursor = cursor })
 	}
 }
 
-func (w *worker) deliverBatch(deliveries []feed.Delivery) {
-	lanes := map[uint32][]*cluster.Event{}
-	for _, delivery := range deliveries {
-		lane := crc32.ChecksumIEEE([]byte(delivery.Event.Camera)) % laneCount
-		lanes[lane] = append(lanes[lane], delivery.Event)
+func (w *worker) queueDelivery(delivery feed.Delivery) {
+	event := delivery.Event
+	hasSite := event.Camera != "" || event.Origin != nil
+	isSelected := !hasSite || len(w.Spec.Sites) == 0 || slices.Contains(w.Spec.Sites, w.service.options.GetSite(event))
+	isNeeded := isSelected && w.addUnlessLinked(event)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if isNeeded {
+		element := w.unfinished.PushBack(w.readCursor)
+		w.dispatcher.addMessage(event, func() { w.updateProgress(func(*progress) { w.unfinished.Remove(element) }) })
 	}
-	var group sync.WaitGroup
-	for _, events := range lanes {
-		group.Go(func() {
-			for _, event := range events {
-				w.deliverEvent(event)
-			}
-		})
-	}
-	group.Wait()
+	w.readCursor = delivery.Cursor
 }
 
-// deliverEvent returns when the event is delivered, filtered out or rejected, or the worker is canceled.
-func (w *worker) deliverEvent(event *cluster.Event) {
-	camera, _ := w.service.control.GetCamera(event.Camera)
-	if event.Camera != "" && len(w.Spec.Sites) > 0 && !slices.Contains(w.Spec.Sites, camera.Spec.Site) {
-		return
+// addUnlessLinked returns false for an alert that matches one which this worker sends, so that the receiver gets
+// one message for an entry that two analyzers saw.
+func (w *worker) addUnlessLinked(event *cluster.Event) bool {
+	if event.Alert == nil {
+		return true
 	}
-	policy := backoff.NewExponentialBackOff()
-	policy.InitialInterval, policy.MaxInterval = firstRetryInterval, maxRetryInterval
-	for rejectionCount := 0; w.ctx.Err() == nil; concurrency.Sleep(w.ctx, policy.NextBackOff()) {
-		err := w.sendEvent(event, camera.Spec.Site)
-		if err == nil {
-			w.updateProgress(func(current *progress) {
-				current.Status.DeliveredCount++
-				current.Status.LastDeliveredAt = api.ConvertOptionalTime(w.service.env.Clock.Now())
-			})
-			return
-		}
-		w.recordFailure(err)
-		if errors.Is(err, errRejected) {
-			rejectionCount++
-		}
-		if rejectionCount == maxRejectionCount {
-			w.updateProgress(func(current *progress) { current.Status.RejectedCount++ })
-			return
-		}
+	recent := w.recentAlerts[event.Camera]
+	if slices.ContainsFunc(recent, func(sent *cluster.Event) bool { return cluster.MatchAlerts(event, sent) }) {
+		return false
 	}
+	w.recentAlerts[event.Camera] = append(recent[max(len(recent)+1-recentAlertCount, 0):], event)
+	return true
 }
 
 // sendEvent encodes the event for each attempt, so that an alert's stale mark is judged at delivery.
-func (w *worker) sendEvent(event *cluster.Event, site string) error {
+func (w *worker) sendEvent(ctx context.Context, event *cluster.Event) error {
 	var outgoing message
-	data, err := w.service.encodeData(event)
+	data, err := w.service.options.EncodeData(event)
 	if err == nil {
-		outgoing, err = buildMessage(event, site, data)
+		outgoing, err = buildMessage(event, w.service.options.GetSite(event), data)
 	}
 	if err != nil {
-		return errors.Join(errRejected, err)
+		err = errors.Join(errRejected, err)
+	} else {
+		err = w.sender.sendMessage(ctx, outgoing)
 	}
-	ctx, cancel := context.WithTimeout(w.ctx, attemptTimeout)
-	defer cancel()
-	return w.sender.sendMessage(ctx, outgoing)
+	if err != nil {
+		w.recordFailure(err)
+		return err
+	}
+	w.updateProgress(func(current *progress) {
+		current.Status.DeliveredCount++
+		current.Status.LastDeliveredAt = new(w.service.options.Clock.Now().Std())
+	})
+	return nil
 }
 
 func (w *worker) recordFailure(err error) {
 	w.updateProgress(func(current *progress) {
 		current.Status.LastError = err.Error()
-		if current.Status.FailingSince == nil {
-			current.Status.FailingSince = api.ConvertOptionalTime(w.service.env.Clock.Now())
-		}
-		w.logThrottle.Do(func() { w.service.env.Logger.Warn("output delivery failed", "output", w.Name, "error", err) })
+		w.logThrottle.Do(func() { w.service.options.Logger.Warn("output delivery failed", "output", w.Name, "error", err) })
 	})
 }

@@ -1,0 +1,222 @@
+package output
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+
+	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+const (
+	// maxInFlightCount messages of one output are sent at once. Cameras whose last attempt was slow or failed share
+	// maxSuspectCount of those, so however many they are, they leave the rest to the others.
+	maxInFlightCount = 64
+	maxSuspectCount  = maxInFlightCount / 2
+	// slowAttemptDuration is the delay that one camera may cause another.
+	slowAttemptDuration = time.Second
+
+	firstRetryInterval = 200 * time.Millisecond
+	maxRetryInterval   = attemptTimeout / 2
+	// maxRetryAfter bounds the delay that a receiver can request.
+	maxRetryAfter     = time.Hour
+	maxRejectionCount = 3
+	// maxBlockedDuration is how long a camera's attempts may be slow or fail while the receiver accepts those of
+	// others. Its failing messages, and those beyond maxBlockedCount, then become refusals, so that it holds back
+	// neither the output's cursor nor its memory.
+	maxBlockedDuration = time.Minute
+	maxBlockedCount    = 64
+)
+
+var errBacklog = errors.New("the receiver accepts this camera's messages more slowly than they occur")
+
+type pendingMessage struct {
+	event  *cluster.Event
+	finish func()
+}
+
+// cameraQueue has one camera's messages, which one goroutine sends in order.
+type cameraQueue struct {
+	messages  []pendingMessage
+	isFailing bool
+	// suspectSince is the start of the first of the consecutive attempts that were slow or failed, and blockedSince is
+	// when another camera's prompt success was first seen after it.
+	suspectSince, blockedSince time.Time
+}
+
+// dispatcher sends one output's messages with a queue for each camera. A camera has one attempt in flight, and slots
+// are granted in arrival order, so the cameras take turns.
+type dispatcher struct {
+	ctx  context.Context
+	send func(context.Context, *cluster.Event) error
+	// refuse keeps an event for an operator. It returns when that is durable or ctx has ended.
+	refuse              func(*cluster.Event, error)
+	slots, suspectSlots chan struct{}
+	finished            chan struct{}
+	group               sync.WaitGroup
+
+	mutex                      sync.Mutex
+	queues                     map[string]*cameraQueue
+	pendingCount, failingCount int
+	// lastPromptSuccess is the start of the latest attempt that succeeded within slowAttemptDuration.
+	lastPromptSuccess time.Time
+}
+
+func newDispatcher(ctx context.Context, send func(context.Context, *cluster.Event) error,
+	refuse func(*cluster.Event, error)) *dispatcher {
+	return &dispatcher{
+		ctx: ctx, send: send, refuse: refuse, queues: map[string]*cameraQueue{}, finished: make(chan struct{}, 1),
+		slots: make(chan struct{}, maxInFlightCount), suspectSlots: make(chan struct{}, maxSuspectCount),
+	}
+}
+
+// addMessage queues event, and calls finish once it is delivered or refused. It does not block.
+func (d *dispatcher) addMessage(event *cluster.Event, finish func()) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	queue := d.queues[event.Camera]
+	if queue == nil {
+		queue = &cameraQueue{}
+		d.queues[event.Camera] = queue
+	}
+	queue.messages = append(queue.messages, pendingMessage{event, finish})
+	if d.pendingCount++; len(queue.messages) == 1 {
+		d.group.Go(func() { d.runQueue(queue) })
+	}
+}
+
+func (d *dispatcher) getState() (pendingCount int, isFailing bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.pendingCount, d.failingCount > 0
+}
+
+// waitForSpace waits until fewer than limit messages are pending, and returns false if ctx ends first.
+func (d *dispatcher) waitForSpace(limit int) bool {
+	for count, _ := d.getState(); count >= limit && d.ctx.Err() == nil; count, _ = d.getState() {
+		select {
+		case <-d.finished:
+		case <-d.ctx.Done():
+		}
+	}
+	return d.ctx.Err() == nil
+}
+
+// wait returns when every queue is empty, or soon after ctx has ended.
+func (d *dispatcher) wait() { d.group.Wait() }
+
+func (d *dispatcher) runQueue(queue *cameraQueue) {
+	for isEmpty := false; !isEmpty; {
+		d.mutex.Lock()
+		head, isOverflowing := queue.messages[0], queue.isBlocked() && len(queue.messages) > maxBlockedCount
+		d.mutex.Unlock()
+		err := errBacklog
+		if !isOverflowing {
+			err = d.deliverMessage(queue, head.event)
+		}
+		if err != nil && d.ctx.Err() == nil {
+			d.refuse(head.event, err)
+		}
+		if d.ctx.Err() != nil {
+			return
+		}
+		d.mutex.Lock()
+		queue.messages[0], queue.messages = pendingMessage{}, queue.messages[1:]
+		d.pendingCount--
+		d.setFailing(queue, false)
+		if isEmpty = len(queue.messages) == 0; isEmpty && queue.suspectSince.IsZero() {
+			delete(d.queues, head.event.Camera)
+		}
+		d.mutex.Unlock()
+		head.finish()
+		concurrency.SendSignal(d.finished)
+	}
+}
+
+func (q *cameraQueue) isBlocked() bool {
+	return !q.blockedSince.IsZero() && time.Since(q.blockedSince) >= maxBlockedDuration
+}
+
+// deliverMessage repeats its attempts until one succeeds, or returns the error that makes event a refusal.
+func (d *dispatcher) deliverMessage(queue *cameraQueue, event *cluster.Event) error {
+	policy := backoff.NewExponentialBackOff()
+	policy.InitialInterval, policy.MaxInterval = firstRetryInterval, maxRetryInterval
+	for rejectionCount := 0; ; {
+		isRefused, err := d.runAttempt(queue, event)
+		if err == nil {
+			return nil
+		}
+		if errors.Is(err, errRejected) {
+			rejectionCount++
+		}
+		delay := policy.NextBackOff()
+		if requested, ok := errors.AsType[*backoff.RetryAfterError](err); ok {
+			delay = max(delay, min(requested.Duration, maxRetryAfter))
+		} else if isRefused || rejectionCount == maxRejectionCount {
+			return err
+		}
+		if !concurrency.Sleep(d.ctx, delay) || isRefused {
+			return err
+		}
+	}
+}
+
+// runAttempt reports isRefused for a failure of a blocked camera while the receiver still accepts other messages.
+func (d *dispatcher) runAttempt(queue *cameraQueue, event *cluster.Event) (isRefused bool, err error) {
+	if !queue.suspectSince.IsZero() { // Only this goroutine writes it.
+		if !d.acquireSlot(d.suspectSlots) {
+			return false, d.ctx.Err()
+		}
+		defer func() {
+			if err != nil { // This bounds the rate at which thousands of cameras retry a receiver that is down.
+				concurrency.Sleep(d.ctx, firstRetryInterval)
+			}
+			<-d.suspectSlots
+		}()
+	}
+	if !d.acquireSlot(d.slots) {
+		return false, d.ctx.Err()
+	}
+	ctx, cancel := context.WithTimeout(d.ctx, attemptTimeout)
+	start := time.Now()
+	err = d.send(ctx, event)
+	cancel()
+	<-d.slots
+
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.setFailing(queue, err != nil)
+	switch {
+	case err == nil && time.Since(start) < slowAttemptDuration:
+		queue.suspectSince, queue.blockedSince, d.lastPromptSuccess = time.Time{}, time.Time{}, start
+	case queue.suspectSince.IsZero():
+		queue.suspectSince = start
+	case time.Since(d.lastPromptSuccess) > maxBlockedDuration: // The receiver may be down for every camera.
+		queue.blockedSince = time.Time{}
+	case queue.blockedSince.IsZero() && d.lastPromptSuccess.After(queue.suspectSince):
+		queue.blockedSince = time.Now()
+	}
+	return queue.isBlocked(), err
+}
+
+func (d *dispatcher) acquireSlot(slots chan struct{}) bool {
+	select {
+	case slots <- struct{}{}:
+		return true
+	case <-d.ctx.Done():
+		return false
+	}
+}
+
+func (d *dispatcher) setFailing(queue *cameraQueue, isFailing bool) {
+	if isFailing && !queue.isFailing {
+		d.failingCount++
+	} else if !isFailing && queue.isFailing {
+		d.failingCount--
+	}
+	queue.isFailing = isFailing
+}

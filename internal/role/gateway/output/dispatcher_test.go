@@ -1,0 +1,141 @@
+package output
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+// simulatedReceiver runs a dispatcher on the fake clock of a synctest bubble.
+type simulatedReceiver struct {
+	*dispatcher
+	stop func()
+
+	resultMutex                    sync.Mutex
+	attemptTimes                   map[string][]time.Time // by camera
+	deliveredIDs                   map[string][]string
+	worstDelays                    map[string]time.Duration
+	addedCount, refusedCount       int
+	finishedCount, maxPendingCount int
+}
+
+func startReceiver(t *testing.T, reply func(ctx context.Context, camera string) error) *simulatedReceiver {
+	r := &simulatedReceiver{
+		attemptTimes: map[string][]time.Time{}, deliveredIDs: map[string][]string{}, worstDelays: map[string]time.Duration{},
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	r.dispatcher = newDispatcher(ctx, func(ctx context.Context, event *cluster.Event) error {
+		start := time.Now()
+		concurrency.Sleep(ctx, 20*time.Millisecond)
+		err := reply(ctx, event.Camera)
+		r.resultMutex.Lock()
+		defer r.resultMutex.Unlock()
+		if r.attemptTimes[event.Camera] = append(r.attemptTimes[event.Camera], start); err == nil {
+			r.deliveredIDs[event.Camera] = append(r.deliveredIDs[event.Camera], event.ID)
+			r.worstDelays[event.Camera] = max(r.worstDelays[event.Camera], time.Since(event.Time.Std()))
+		}
+		return err
+	}, func(*cluster.Event, error) { r.addCount(&r.refusedCount) })
+	r.stop = func() {
+		cancel()
+		r.wait()
+	}
+	return r
+}
+
+func (r *simulatedReceiver) addCount(count *int) {
+	r.resultMutex.Lock()
+	defer r.resultMutex.Unlock()
+	*count++
+}
+
+// raiseAlerts adds a message for each of cameraCount cameras every second.
+func (r *simulatedReceiver) raiseAlerts(cameraCount int, duration time.Duration) {
+	for end := time.Now().Add(duration); time.Now().Before(end); {
+		for index := range cameraCount {
+			r.addedCount++
+			r.addMessage(&cluster.Event{
+				Camera: fmt.Sprint(index), ID: fmt.Sprintf("%08d", r.addedCount), Time: clock.FromStd(time.Now()),
+			}, func() { r.addCount(&r.finishedCount) })
+			time.Sleep(time.Second / time.Duration(cameraCount))
+		}
+		pendingCount, _ := r.getState()
+		r.maxPendingCount = max(r.maxPendingCount, pendingCount)
+	}
+}
+
+func TestFaultyCamerasDelayNoOtherAndLoseNothing(t *testing.T) {
+	const cameraCount, faultyCount = 60, 40
+	for name, reply := range map[string]func(context.Context) error{
+		"slow":     func(ctx context.Context) error { concurrency.Sleep(ctx, 7*time.Second); return nil },
+		"hung":     func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() },
+		"rejected": func(context.Context) error { return errRejected },
+		"failing":  func(context.Context) error { return errors.New("HTTP 500") },
+		"deferred": func(context.Context) error { return backoff.RetryAfter(10) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := startReceiver(t, func(ctx context.Context, camera string) error {
+					if index, _ := strconv.Atoi(camera); index < faultyCount {
+						return reply(ctx)
+					}
+					return nil
+				})
+				r.raiseAlerts(cameraCount, 5*time.Minute)
+				r.stop()
+				deliveredCount := 0
+				for index := range cameraCount {
+					camera := fmt.Sprint(index)
+					deliveredCount += len(r.deliveredIDs[camera])
+					require.IsIncreasing(t, r.deliveredIDs[camera])
+					if index >= faultyCount {
+						require.Less(t, r.worstDelays[camera], 100*time.Millisecond)
+						require.GreaterOrEqual(t, len(r.deliveredIDs[camera]), 299)
+					}
+				}
+				require.Positive(t, r.refusedCount)
+				require.InDelta(t, deliveredCount+r.refusedCount, r.finishedCount, maxInFlightCount)
+				require.Less(t, r.maxPendingCount, faultyCount*2*maxBlockedCount)
+			})
+		})
+	}
+}
+
+func TestRetryAfterIsObeyed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startReceiver(t, func(context.Context, string) error { return backoff.RetryAfter(10) })
+		r.raiseAlerts(1, 25*time.Second)
+		r.stop()
+		require.Len(t, r.attemptTimes["0"], 3)
+	})
+}
+
+func TestOutageOfTheReceiverRefusesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		outage := clock.Interval{Start: clock.FromStd(time.Now().Add(5 * time.Second))}
+		outage.End = outage.Start.Add(5 * time.Minute)
+		r := startReceiver(t, func(context.Context, string) error {
+			if outage.Contains(clock.FromStd(time.Now())) {
+				return errors.New("connection refused")
+			}
+			return nil
+		})
+		r.raiseAlerts(100, 6*time.Minute)
+		r.wait()
+		r.stop()
+		require.Zero(t, r.refusedCount)
+		require.Equal(t, r.addedCount, r.finishedCount)
+	})
+}

@@ -1,0 +1,172 @@
+package output
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/eventlog"
+)
+
+// refusal is the Data of a cluster.EventRefusal.
+type refusal struct {
+	api.OutputRefusal
+	OutputID string `json:"output_id"`
+	Event    []byte `json:"event"` // a cluster.Event in CBOR
+}
+
+// storeRefusal keeps event in the event group until an operator retries or dismisses it.
+func (w *worker) storeRefusal(event *cluster.Event, cause error) {
+	now := w.service.options.Clock.Now()
+	encoded, _ := cbor.Marshal(event) // An event is plain data.
+	data, _ := json.Marshal(refusal{OutputID: w.ID, Event: encoded, OutputRefusal: api.OutputRefusal{
+		ID: makeMessageID(event), Type: string(event.Type), Camera: event.Camera, EventTime: event.Time.Std(),
+		RefusedAt: now.Std(), Error: cause.Error(),
+	}})
+	stored := cluster.Event{Type: cluster.EventRefusal, ID: rand.Text(), Time: now, Data: data}
+	for w.service.options.Publisher.Store(w.ctx, stored) != nil && concurrency.Sleep(w.ctx, idleInterval) {
+		w.recordFailure(cause)
+	}
+	w.updateProgress(func(current *progress) {
+		current.Status.RejectedCount++
+		current.Status.RefusedCount++
+		w.newRefusalCount++
+	})
+}
+
+// readRefusals returns a page of the refusals of an output.
+func (s *Service) readRefusals(ctx context.Context, outputID string, options eventlog.ListOptions) ([]refusal,
+	*eventlog.Key, error) {
+	options.Type = cluster.EventRefusal
+	options.Labels = [][]eventlog.Label{{eventlog.MakeLabel(eventlog.OutputField, outputID)}}
+	page, err := s.options.Events.List(ctx, options)
+	var refusals []refusal
+	for _, event := range page.Events {
+		var decoded refusal
+		if err := json.Unmarshal(event.Data, &decoded); err != nil {
+			return nil, nil, fmt.Errorf("decode refusal %q: %w", event.ID, err)
+		}
+		if decoded.OutputID == outputID {
+			refusals = append(refusals, decoded)
+		}
+	}
+	return refusals, page.Next, err
+}
+
+// visitRefusals passes each page of the worker's refusals in interval to visit, and returns false if ctx ends first.
+func (w *worker) visitRefusals(interval clock.Interval, visit func([]refusal)) bool {
+	for options := (eventlog.ListOptions{Interval: interval}); interval.Start < interval.End; {
+		refusals, next, err := w.service.readRefusals(w.ctx, w.ID, options)
+		if err != nil {
+			if !concurrency.Sleep(w.ctx, idleInterval) {
+				return false
+			}
+			continue
+		}
+		if visit(refusals); next == nil {
+			break
+		}
+		options.After = next
+	}
+	return w.ctx.Err() == nil
+}
+
+// processRefusals retries the refusals that the definition selects, and then counts those that remain.
+func (w *worker) processRefusals() {
+	w.mutex.Lock()
+	start := w.progress.ClearedBefore
+	w.mutex.Unlock()
+	if !w.visitRefusals(clock.Interval{Start: start, End: w.RetryBefore}, w.retryRefusals) {
+		return
+	}
+	start, remainingCount := max(start, w.RetryBefore), uint64(0)
+	w.updateProgress(func(current *progress) { current.ClearedBefore = start })
+	if w.visitRefusals(clock.Interval{Start: start, End: w.startedAt}, func(page []refusal) {
+		remainingCount += uint64(len(page))
+	}) {
+		w.updateProgress(func(current *progress) { current.Status.RefusedCount = remainingCount + w.newRefusalCount })
+	}
+}
+
+// retryRefusals returns when each of refusals is delivered, or has become a new refusal.
+func (w *worker) retryRefusals(refusals []refusal) {
+	finished := make(chan struct{}, len(refusals))
+	for _, refused := range refusals {
+		var event cluster.Event
+		if err := controlclient.Decoder.Unmarshal(refused.Event, &event); err != nil {
+			w.recordFailure(fmt.Errorf("decode refused message %s: %w", refused.ID, err))
+			finished <- struct{}{}
+			continue
+		}
+		w.dispatcher.addMessage(&event, func() { finished <- struct{}{} })
+	}
+	for range refusals {
+		select {
+		case <-finished:
+		case <-w.ctx.Done():
+			return
+		}
+	}
+}
+
+// ListRefusals returns a page of the events that an output's receiver refused, and that wait for an operator.
+func (s *Service) ListRefusals(ctx context.Context, name string, after *eventlog.Key,
+	limit int) ([]api.OutputRefusal, *eventlog.Key, error) {
+	stored, err := s.getDefinition(name)
+	if err != nil {
+		return nil, nil, err
+	}
+	start := max(s.getProgress(stored).ClearedBefore, stored.DismissBefore)
+	refusals, next, err := s.readRefusals(ctx, stored.ID,
+		eventlog.ListOptions{Interval: clock.Interval{Start: start}, After: after, Limit: limit})
+	items := make([]api.OutputRefusal, len(refusals))
+	for index := range refusals {
+		items[index] = refusals[index].OutputRefusal
+	}
+	return items, next, err
+}
+
+// RetryRefusals sends an output's refused events again, in the background.
+func (s *Service) RetryRefusals(ctx context.Context, name string) error {
+	return s.updateDefinition(ctx, name, func(stored *definition) { stored.RetryBefore = s.options.Clock.Now() })
+}
+
+// DismissRefusals gives up an output's refused events.
+func (s *Service) DismissRefusals(ctx context.Context, name string) error {
+	return s.updateDefinition(ctx, name, func(stored *definition) { stored.DismissBefore = s.options.Clock.Now() })
+}
+
+func (s *Service) updateDefinition(ctx context.Context, name string, change func(*definition)) error {
+	if err := s.control.SyncView(ctx); err != nil {
+		return err
+	}
+	stored, err := s.getDefinition(name)
+	if err != nil {
+		return err
+	}
+	change(&stored)
+	return s.storeDocument(ctx, definitionKind, name, stored, stored.revision)
+}
+
+// ListWarnings returns the outputs' conditions that need an operator.
+func (s *Service) ListWarnings() (warnings []controlclient.Warning) {
+	for _, output := range s.ListOutputs() {
+		if output.FailingSince != nil && s.options.Clock.Now().Std().Sub(*output.FailingSince) > maxRetryInterval {
+			warnings = append(warnings, controlclient.Warning{Code: "output_failing", Message: fmt.Sprintf(
+				"deliveries to output %q fail and are being retried: see faircam output list", output.Name)})
+		}
+		if output.RefusedCount > 0 {
+			warnings = append(warnings, controlclient.Warning{Code: "output_refused", Message: fmt.Sprintf(
+				"output %q refused events: see faircam output refusals %[1]s, and then retry or dismiss them", output.Name)})
+		}
+	}
+	return warnings
+}
