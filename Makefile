@@ -18,6 +18,7 @@ CLUSTER_PACKAGES := ./test/cameras ./scenarios ./test/audit
 
 test: tools build web-test
 	$(GO_TEST) -p 3 $$(go list ./... | grep -vxF "$$(go list $(CLUSTER_PACKAGES))")
+	go test ./internal/role/control/planner # its large simulations skip under -race
 	$(GO_TEST) -p 1 $(CLUSTER_PACKAGES)
 
 lint: tools web-lint web-check-bundle

@@ -2,7 +2,6 @@ package planner
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/faircam/faircam/internal/role/control/placement"
 )
@@ -30,12 +29,15 @@ const (
 	rankUnusable
 )
 
-func (n *node) computeRank(now time.Time) rank {
+func (s *State) computeRank(n *node) rank {
+	now := s.now
 	switch {
 	case !n.isAlive() || n.report.Stopping:
 		return rankUnusable
 	case n.isLeaving:
 		return rankDraining
+	case s.overdueDomain != "" && n.domain == s.overdueDomain: // Its heartbeat may only have been the last of its rack.
+		return rankImpaired
 	// A takeover must fence all but one member of a nodeset, so one unreachable record node is no obstacle.
 	case n.isFailing || n.lacksDetector || n.report.UnreachableRecordCount > 1 || n.isLimited && n.backoff.isActive(now):
 		return rankImpaired
@@ -53,7 +55,7 @@ type search struct {
 	// isPlanned chooses by utilization and site. Otherwise the choice spreads the session setups, whose queue would
 	// lengthen the gap.
 	isPlanned bool
-	// hasBudget reports whether a node can start another trial. It is nil for a move without a trial.
+	// hasBudget reports whether a node can start another trial. It is nil for no limit.
 	hasBudget func(*State, *node) bool
 }
 
@@ -63,6 +65,9 @@ var (
 	standbySearch    = search{maxRank: rankImpaired}
 	drainSearch      = search{maxRank: rankImpaired, isPlanned: true, hasBudget: (*State).hasDrainBudget}
 	evacuationSearch = search{maxRank: rankUnproven, hasBudget: (*State).hasEvacuationBudget}
+	// silenceSearch has no budget, because video is lost until a session is open, whereas a queued setup only delays it.
+	// It serves one failure domain at a time, so silence that the leader's network causes cannot double every session.
+	silenceSearch    = search{maxRank: rankImpaired}
 	lateCameraSearch = search{maxRank: rankUnproven, hasBudget: (*State).hasSingleBudget}
 )
 

@@ -115,7 +115,7 @@ func (s *State) assessNodes(reports map[string]Report) {
 	var usableDomain string
 	s.hasSpareDomain = false
 	for _, n := range s.nodes {
-		n.rank = n.computeRank(s.now)
+		n.rank = s.computeRank(n)
 		if n.rank <= standbySearch.maxRank {
 			usableDomain = cmp.Or(usableDomain, n.domain)
 			s.hasSpareDomain = s.hasSpareDomain || n.domain != usableDomain
@@ -183,15 +183,16 @@ func (s *State) detectSilence() {
 	}
 }
 
-// computeSilenceLimit omits the failure domain with the most overdue nodes, so that a rack fails as fast as a machine.
+// computeSilenceLimit sets and omits overdueDomain, so that a rack fails as fast as a machine.
 // Silence beyond one domain is more likely a fault of the leader's network, and extends the limit.
 func (s *State) computeSilenceLimit() time.Duration {
-	overdueCounts, worstDomain := map[string]int{}, ""
+	overdueCounts := map[string]int{}
+	s.overdueDomain = ""
 	for _, n := range s.nodes {
 		if !n.isDead && n.report.Silence > minSilenceLimit {
 			overdueCounts[n.domain]++
-			if overdueCounts[n.domain] > overdueCounts[worstDomain] {
-				worstDomain = n.domain
+			if overdueCounts[n.domain] > overdueCounts[s.overdueDomain] {
+				s.overdueDomain = n.domain
 			}
 		}
 	}
@@ -200,7 +201,7 @@ func (s *State) computeSilenceLimit() time.Duration {
 	}
 	var gaps []time.Duration
 	for _, n := range s.nodes {
-		if !n.isDead && n.domain != worstDomain {
+		if !n.isDead && n.domain != s.overdueDomain {
 			gaps = append(gaps, max(n.longestGaps[0], n.longestGaps[1]))
 		}
 	}

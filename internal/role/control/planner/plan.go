@@ -129,6 +129,8 @@ func (s *State) evacuateNodes() {
 			continue
 		case !n.isSilent && !n.isFailing:
 			parameters = drainSearch
+		case n.isSilent && n.domain == s.overdueDomain:
+			parameters = silenceSearch
 		}
 		s.visitCameras(n, parameters, func(c *camera) bool {
 			switch {

@@ -31,6 +31,8 @@ type State struct {
 	// hasSpareDomain is true if the usable nodes are in more than one failure domain.
 	hasSpareDomain bool
 	gapWindowStart time.Time
+	// overdueDomain is the failure domain with the most nodes whose heartbeats are overdue, or "".
+	overdueDomain string
 	// resumedAt is when a node last returned while all were dead. The others then get time to return too.
 	resumedAt    time.Time
 	rebalancedAt time.Time
@@ -106,7 +108,7 @@ func (s *State) SetNode(stored cluster.Node) {
 	n.Node, n.domain = stored, stored.GetFailureDomain()
 	n.isLeaving = stored.State != cluster.NodeActive || n.report.Stopping
 	n.addDemand(&n.demand, placement.Demand{}, 0)
-	n.rank = n.computeRank(s.now)
+	n.rank = s.computeRank(n)
 }
 
 // getNode returns the named node. One that SetNode has not added is dead.

@@ -199,7 +199,7 @@ func (s *State) commitTrial(c *camera, move cluster.Move) {
 		if move.Reason == cluster.MoveOwnerFailing && (!move.ClosesFirst || s.isStorageLate(owner.sessions[c])) {
 			owner.isEvacuating, owner.isLimited = true, true
 		}
-		owner.rank = owner.computeRank(s.now)
+		owner.rank = s.computeRank(owner)
 	}
 	c.failedCandidate, c.isAtFault = nil, c.isAtFault && move.Reason.IsPlanned()
 	s.moveCamera(c, c.trial.node, move)
