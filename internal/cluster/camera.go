@@ -150,6 +150,10 @@ type Epoch struct {
 	RequestID uint64 `cbor:"8,keyasint,omitempty"`
 	// IsPlanned is true when the previous writer was running and not isolated, as in a drain.
 	IsPlanned bool `cbor:"9,keyasint,omitempty"`
+	// Domains numbers the failure domain of each member, and the write quorum is then two domains. Without
+	// it, the write quorum is any two members.
+	Domains []byte      `cbor:"10,keyasint,omitempty"`
+	Format  EpochFormat `cbor:"11,keyasint,omitempty"`
 }
 
 // IsFinal reports whether the epoch has a seal that cannot change.

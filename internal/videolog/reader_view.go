@@ -23,7 +23,7 @@ func (r *Reader) confirmView(ctx context.Context, camera cluster.Camera, e exten
 	// Only control knows the seal of a fenced epoch or of an import.
 	isProvable := e.isExact && !e.isFenced && !e.epoch.Import
 	if isProvable && e.hasWriter && r.queryFences(ctx, protocol.ListMembers(r.control, e.epoch), camera.ID, e,
-		new(protocol.FenceQuery).AddResponse) {
+		protocol.NewFenceQuery(e.epoch).AddResponse) {
 		return nil, true
 	}
 	isInBackoff := r.isRefreshInBackoff()

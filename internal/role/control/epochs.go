@@ -62,24 +62,17 @@ func (c *controller) copyEpoch(cameraID string, number uint32) (cluster.Camera, 
 	return camera, &camera.Epochs[index], nil
 }
 
-// canReplaceSeal reports whether proposed is an epoch's first seal, or the final seal within the range
-// that a provisional one left open.
-func canReplaceSeal(stored, proposed *cluster.Seal) bool {
-	if stored == nil || proposed == nil {
-		return proposed != nil
-	}
-	return stored.ExtendableUntil != 0 && proposed.ExtendableUntil == 0 &&
-		proposed.LastSequence >= stored.LastSequence && proposed.End <= stored.ExtendableUntil
-}
-
 func (c *controller) commitSeal(request *controlclient.SealRequest) *controlclient.Error {
 	camera, epoch, err := c.copyEpoch(request.Camera, request.Epoch)
-	if seal := request.Seal; err == nil && canReplaceSeal(epoch.Seal, &seal) {
-		seal.SealedAt = c.clock.Now()
-		epoch.Seal, epoch.Outdated, epoch.RequestID = &seal, false, 0
+	if err != nil {
+		return err
+	}
+	proposal := request.Seal
+	proposal.SealedAt = c.clock.Now()
+	if epoch.ApplySeal(proposal) {
 		c.storeCamera(camera)
 	}
-	return err
+	return nil
 }
 
 func (c *controller) extendNodeset(request *controlclient.NodesetRequest) *controlclient.Error {

@@ -43,11 +43,11 @@ func TestEpochIsPlannedAfterADrainButNotAfterACrash(t *testing.T) {
 
 func TestOnlyAFinalSealInRangeReplacesAProvisionalOne(t *testing.T) {
 	provisional := &cluster.Seal{LastSequence: 5, End: 50, ExtendableUntil: 80}
-	assert.True(t, canReplaceSeal(provisional, &cluster.Seal{LastSequence: 8, End: 80}))
-	assert.False(t, canReplaceSeal(provisional, &cluster.Seal{LastSequence: 9, End: 81}))
-	assert.False(t, canReplaceSeal(provisional, &cluster.Seal{LastSequence: 4, End: 40}))
-	assert.False(t, canReplaceSeal(provisional, &cluster.Seal{LastSequence: 6, End: 60, ExtendableUntil: 80}))
-	assert.False(t, canReplaceSeal(&cluster.Seal{}, &cluster.Seal{}))
+	assert.True(t, (&cluster.Seal{LastSequence: 8, End: 80}).CanReplace(provisional))
+	assert.False(t, (&cluster.Seal{LastSequence: 9, End: 81}).CanReplace(provisional))
+	assert.False(t, (&cluster.Seal{LastSequence: 4, End: 40}).CanReplace(provisional))
+	assert.False(t, (&cluster.Seal{LastSequence: 6, End: 60, ExtendableUntil: 80}).CanReplace(provisional))
+	assert.False(t, (&cluster.Seal{}).CanReplace(&cluster.Seal{}))
 }
 
 func TestNodesetsFollowRecordNodes(t *testing.T) {

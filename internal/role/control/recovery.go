@@ -69,7 +69,7 @@ func (c *controller) recoverCamera(recovered *cluster.Camera) {
 		})
 		if !found && epoch.OpenedAt >= stored.ExpiredBefore {
 			merged.Epochs, isChanged = slices.Insert(merged.Epochs, index, epoch), true
-		} else if found && canReplaceSeal(merged.Epochs[index].Seal, epoch.Seal) {
+		} else if found && epoch.Seal.CanReplace(merged.Epochs[index].Seal) {
 			merged.Epochs[index], isChanged = epoch, true
 		}
 	}

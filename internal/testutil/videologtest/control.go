@@ -29,10 +29,7 @@ func UpdateEpoch(camera cluster.Camera, number uint32, update func(*cluster.Epoc
 func CommitSeal(camera cluster.Camera, number uint32, proposal cluster.Seal) (updated cluster.Camera,
 	stored cluster.Seal) {
 	updated = UpdateEpoch(camera, number, func(epoch *cluster.Epoch) {
-		if old := epoch.Seal; old == nil || old.ExtendableUntil != 0 && proposal.ExtendableUntil == 0 &&
-			proposal.LastSequence >= old.LastSequence && proposal.End <= old.ExtendableUntil {
-			epoch.Seal = &proposal
-		}
+		epoch.ApplySeal(proposal)
 		stored = *epoch.Seal
 	})
 	return updated, stored

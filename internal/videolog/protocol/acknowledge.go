@@ -8,7 +8,7 @@ import (
 )
 
 // commit describes an entry that, like all before it, has had enough durable copies. Every final
-// seal includes it. It is acknowledged once enough members know that, so that a BoundQuery finds it.
+// seal includes it. It is acknowledged once a write quorum knows that, so that a BoundQuery finds it.
 type commit struct {
 	header      segment.Header
 	machines    []string
@@ -21,7 +21,7 @@ func (w *Writer) commitEntries() {
 		if e.commit != nil {
 			continue
 		}
-		if e.countDurableCopies() < w.sender.copyCount {
+		if e.countDurableDomains() < w.sender.copyCount {
 			return
 		}
 		w.watermark = w.watermark.extendTo(e.Header)
@@ -38,7 +38,7 @@ func (w *Writer) acknowledgeEntries() {
 	w.commitEntries()
 	for w.hasCommittedEntry() {
 		oldest := w.window[0].commit
-		if !w.options.Import && w.countInformedMembers(oldest.header.Sequence) < CopyCount {
+		if !w.options.Import && w.countInformedDomains(oldest.header.Sequence) < CopyCount {
 			w.publishWatermark(oldest)
 			return
 		}
@@ -46,13 +46,14 @@ func (w *Writer) acknowledgeEntries() {
 	}
 }
 
-func (w *Writer) countInformedMembers(sequence uint64) (count int) {
+func (w *Writer) countInformedDomains(sequence uint64) int {
+	var domains domainSet
 	for _, m := range w.members {
 		if m.publishedSequence >= sequence {
-			count++
+			domains |= m.domainBit
 		}
 	}
-	return count
+	return domains.getCount()
 }
 
 // publishWatermark announces the watermark to the holders of pending, or to all members when it is

@@ -59,38 +59,41 @@ func (q *BoundQuery) AddTail(node string, response Response) {
 	q.extendVisible()
 }
 
-// getQuorumSize returns how many members must know a watermark before a reader shows it. It is one
-// in a nodeset of two, whose members both hold every committed segment.
-func (q *BoundQuery) getQuorumSize() int { return min(CopyCount, len(q.epoch.Nodeset)-1) }
+// isQuorum reports whether a reader may show a watermark that members know. One member suffices in a
+// nodeset of two, whose members both hold every committed segment.
+func (q *BoundQuery) isQuorum(members []string) bool {
+	return q.epoch.HasWriteQuorum(members) || len(q.epoch.Nodeset) <= CopyCount && len(members) > 0
+}
 
 // excludesNextSegment reports whether the tails prove that the segment after committed was neither
 // acknowledged nor shown before the query.
 func (q *BoundQuery) excludesNextSegment() bool {
-	reconciledCount := 0
+	var reconciled []string
 	for _, t := range q.tails {
 		if t.Reconciled {
-			reconciledCount++
+			reconciled = append(reconciled, t.node)
 		}
 	}
-	_, isFound, absentCount := locateSegment(q.tails, q.committed.Sequence+1)
-	return reconciledCount+q.getQuorumSize() > len(q.epoch.Nodeset) ||
-		absentCount+CopyCount > len(q.epoch.Nodeset) ||
+	_, isFound, nonHolders := locateSegment(q.tails, q.committed.Sequence+1)
+	return !q.isQuorum(q.epoch.ListOtherMembers(reconciled)) ||
+		!q.epoch.HasWriteQuorum(q.epoch.ListOtherMembers(nonHolders)) ||
 		!isFound && len(q.tails) >= q.presentCount
 }
 
 // extendVisible advances to committed if a quorum knows it, and to the watermarks in the listed
 // headers, which the writer had acknowledged.
 func (q *BoundQuery) extendVisible() {
-	informedCount, acknowledged := 0, findStoredWatermark(q.tails)
+	var informed []string
+	acknowledged := findStoredWatermark(q.tails)
 	for _, t := range q.tails {
 		if t.Watermark.Sequence >= q.committed.Sequence {
-			informedCount++
+			informed = append(informed, t.node)
 		}
 	}
 	if header, isFound, _ := locateSegment(q.tails, acknowledged); isFound {
 		q.visible = q.visible.Merge(Watermark{Start: q.committed.Start}.extendTo(header))
 	}
-	if informedCount >= q.getQuorumSize() || acknowledged >= q.committed.Sequence {
+	if q.isQuorum(informed) || acknowledged >= q.committed.Sequence {
 		q.visible = q.visible.Merge(q.committed)
 	}
 }

@@ -14,18 +14,24 @@ const (
 )
 
 // FenceQuery asks the members of an epoch whose owner has answered KindGetWatermark with StatusOK during
-// the read. Only a takeover can have ended that epoch, and it leaves at most one member unfenced.
-type FenceQuery struct{ unfencedCount int }
+// the read. Only a takeover can have ended that epoch, and it leaves no write quorum unfenced.
+type FenceQuery struct {
+	epoch    cluster.Epoch
+	unfenced []string
+}
+
+// NewFenceQuery starts a query of the members of epoch.
+func NewFenceQuery(epoch cluster.Epoch) *FenceQuery { return &FenceQuery{epoch: epoch} }
 
 // AddResponse merges the answer of a member. Each member answers at most once.
-func (q *FenceQuery) AddResponse(_ string, response Response) Verdict {
+func (q *FenceQuery) AddResponse(node string, response Response) Verdict {
 	if response.Status == StatusOK {
-		q.unfencedCount++
+		q.unfenced = append(q.unfenced, node)
 	}
 	switch {
 	case response.Status == StatusFenced:
 		return ViewOutdated
-	case q.unfencedCount >= CopyCount:
+	case q.epoch.HasWriteQuorum(q.unfenced):
 		return ViewConfirmed
 	default:
 		return Undecided

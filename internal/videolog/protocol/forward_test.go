@@ -31,7 +31,7 @@ func (s *simulation) forwardIntermittently() {
 func TestSimulationWithForwarding(t *testing.T) {
 	t.Parallel()
 	var forwardCount, acknowledgedCount uint64
-	for seed := uint64(1); seed <= getSeedCount()/4; seed++ {
+	for seed := uint64(1); seed <= *seedCount/4; seed++ {
 		s := newRandomSimulation(seed, "")
 		s.forwardIntermittently()
 		require.NoError(t, s.runRandomFaults(), "seed %d", seed)

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -10,11 +11,18 @@ import (
 
 const maxFailureBackoff = 4 * time.Second
 
+// domainSet is a bit set of an epoch's domain indexes.
+type domainSet uint64
+
+func (d domainSet) getCount() int { return bits.OnesCount64(uint64(d)) }
+
 // member is a writer's state for one node of its nodeset.
 type member struct {
 	writer  *Writer
 	link    *link
 	machine string
+	// domainBit has the bit of the member's Epoch.GetDomainIndex set.
+	domainBit domainSet
 
 	// After a failed request the member is unusable for retryInterval and a last resort for backoff.
 	failedAt, backoff time.Duration
@@ -45,6 +53,7 @@ func (w *Writer) enterEpoch(epoch cluster.Epoch) {
 	flow := buildFlowConfig(camera.Spec.BitrateMbps)
 	for _, name := range names {
 		m := &member{writer: w, link: w.sender.getLink(name), machine: GetMachine(w.sender.runtime, name)}
+		m.domainBit = 1 << epoch.GetDomainIndex(name)
 		m.link.memberCount++
 		m.link.queue.Configure(w.getFlowKey(), flow)
 		w.members = append(w.members, m)
@@ -125,14 +134,15 @@ func (m *member) sendAnnouncement(done func(Status)) {
 }
 
 // proveUnfenced lets a restarted replica accept writes while control is unreachable. A takeover
-// leaves at most one member unfenced, and none of a nodeset of two. If more than that accept the
-// epoch after the restart, no takeover had fenced its quorum before it.
+// leaves no write quorum unfenced, and no member of a nodeset of two. If more than that accept the
+// epoch after the restart, no takeover had completed its fence before it.
 func (m *member) proveUnfenced() {
 	if m.isProving {
 		return
 	}
 	generation, pendingCount := m.link.generation, 0
-	missingCount := min(CopyCount, len(m.writer.members)-1)
+	var acceptingDomains domainSet
+	requiredCount := min(CopyCount, len(m.writer.members)-1)
 	for _, other := range m.writer.members {
 		if other == m || !other.link.isReachable() {
 			continue
@@ -143,8 +153,8 @@ func (m *member) proveUnfenced() {
 			pendingCount--
 			m.isProving = pendingCount > 0
 			if status == StatusOK {
-				missingCount--
-				if missingCount == 0 {
+				acceptingDomains |= other.domainBit
+				if acceptingDomains.getCount() >= requiredCount && m.unfencedGeneration < generation {
 					m.unfencedGeneration, m.nextAnnouncement = generation, 0
 				}
 			}

@@ -177,7 +177,7 @@ func ListMembers(directory Directory, epoch cluster.Epoch) []string {
 	return members
 }
 
-// GetMachine returns the failure domain of a node, or the node's name when the view lacks it.
+// GetMachine returns the machine of a node, or the node's name when the view lacks it.
 func GetMachine(directory Directory, name string) string {
 	if node, found := directory.GetNode(name); found {
 		return node.Machine

@@ -54,14 +54,27 @@ func (e *entry) cancelWrites() {
 	e.writes = nil
 }
 
-func (e *entry) countDurableCopies() (count int) {
+// countDurableDomains returns the number of copies that count toward the write quorum.
+func (e *entry) countDurableDomains() int {
 	e.writes = slices.DeleteFunc(e.writes, (*write).isObsolete)
+	return e.collectDomains(func(w *write) bool { return w.isDurable }).getCount()
+}
+
+func (e *entry) collectDomains(isIncluded func(*write) bool) (domains domainSet) {
 	for _, w := range e.writes {
-		if w.isDurable {
-			count++
+		if isIncluded(w) {
+			domains |= w.member.domainBit
 		}
 	}
-	return count
+	return domains
+}
+
+// isViable reports whether the write is durable or on a link that is not graylisted.
+func (w *write) isViable() bool { return w.isDurable || !w.member.link.health.IsGraylisted() }
+
+// isTimely reports whether the write is durable, or viable and younger than hedgeDelay.
+func (w *write) isTimely() bool {
+	return w.isDurable || w.isViable() && w.member.link.sender.runtime.GetUptime()-w.queuedAt < hedgeDelay
 }
 
 func (e *entry) listMachines() []string {
@@ -81,13 +94,13 @@ func (s *Sender) earnHedgeTokens() {
 // placeCopies queues the further writes that e needs.
 func (w *Writer) placeCopies(e *entry) {
 	w.sender.cancelOverdueForwards(e)
-	if e.countDurableCopies() >= w.sender.copyCount {
+	if e.countDurableDomains() >= w.sender.copyCount {
 		return
 	}
 	isNew := len(e.writes) == 0
 	for {
 		candidate := w.selectMember(e)
-		if candidate == nil || !w.admitCopy(e, candidate.link) || !w.queueWrite(e, candidate) {
+		if candidate == nil || !w.admitCopy(e, candidate) || !w.queueWrite(e, candidate) {
 			break
 		}
 	}
@@ -96,30 +109,24 @@ func (w *Writer) placeCopies(e *entry) {
 	}
 }
 
-// admitCopy decides whether e is also written through candidate, and charges the hedge budget.
-func (w *Writer) admitCopy(e *entry, candidate *link) bool {
-	s, copyCount := w.sender, w.sender.copyCount
+// admitCopy decides whether e is also written to m, and charges the hedge budget.
+func (w *Writer) admitCopy(e *entry, m *member) bool {
+	s, copyCount, candidate := w.sender, w.sender.copyCount, m.link
 	if w.isForwarding() && e.findHolder() == nil {
 		copyCount = 1 // The second copy waits for its source.
 	}
-	if len(e.writes) < copyCount {
+	if domains := e.collectDomains(func(*write) bool { return true }); domains.getCount() < copyCount &&
+		domains&m.domainBit == 0 {
 		return true
 	}
-	// A viable write is durable or on a link that is not graylisted; a timely one is also not overdue.
-	viableCount, timelyCount, longestWait := 0, 0, time.Duration(0)
+	var longestWait time.Duration
 	for _, write := range e.writes {
-		wait := time.Duration(0)
 		if !write.isDurable {
-			wait = s.runtime.GetUptime() - write.queuedAt
-			longestWait = max(longestWait, wait, write.member.link.health.GetOldestAge())
-		}
-		if write.isDurable || !write.member.link.health.IsGraylisted() {
-			viableCount++
-			if wait < hedgeDelay {
-				timelyCount++
-			}
+			longestWait = max(longestWait, s.runtime.GetUptime()-write.queuedAt, write.member.link.health.GetOldestAge())
 		}
 	}
+	viableCount, timelyCount := e.collectDomains((*write).isViable).getCount(),
+		e.collectDomains((*write).isTimely).getCount()
 	switch {
 	case timelyCount >= copyCount || graylist.ScaleBySlowFactor(candidate.health.EstimateDelay()) > longestWait:
 		return false
@@ -133,12 +140,14 @@ func (w *Writer) admitCopy(e *entry, candidate *link) bool {
 	return true
 }
 
-// selectMember returns the first healthy member that can take e, or else the fastest of the others.
+// selectMember returns the first healthy member that can take e, or else the fastest of the others. It
+// skips the domains in which e has a timely write.
 func (w *Writer) selectMember(e *entry) (selected *member) {
 	now := w.sender.runtime.GetUptime()
+	timelyDomains := e.collectDomains((*write).isTimely)
 	for _, m := range w.members {
 		switch {
-		case !m.canTake(e):
+		case !m.canTake(e) || timelyDomains&m.domainBit != 0:
 		case !m.link.health.IsGraylisted() && now >= m.failedAt+m.backoff:
 			return m
 		case selected == nil ||

@@ -13,7 +13,7 @@ type reachabilityCheck struct {
 	pendingQueries map[string]bool          // by node
 }
 
-// canComplete reports whether a quorum of the epoch's members, and enough of the successor's, have answered.
+// canComplete reports whether enough of the epoch's members, and a write quorum of the successor's, have answered.
 func (r *recovery) canComplete() bool {
 	selectReachable := func(nodes []string) []string {
 		return slices.DeleteFunc(slices.Clone(nodes), func(node string) bool {
@@ -21,13 +21,13 @@ func (r *recovery) canComplete() bool {
 		})
 	}
 	return r.hasQuorum(selectReachable(r.epoch.Nodeset)) &&
-		len(selectReachable(r.successorNodeset)) >= min(CopyCount, len(r.successorNodeset))
+		(r.successor.Number == 0 || r.successor.HasWriteQuorum(r.reachableNodes))
 }
 
 // queryReachability sends a request without side effects to each node that has not answered one yet.
 func (r *recovery) queryReachability() {
 	runtime := r.sender.runtime
-	for _, node := range slices.Concat(ListMembers(runtime, r.epoch), r.successorNodeset) {
+	for _, node := range slices.Concat(ListMembers(runtime, r.epoch), r.successor.Nodeset) {
 		if r.pendingQueries[node] || runtime.GetUptime() < r.nextQueries[node] || slices.Contains(r.reachableNodes, node) {
 			continue
 		}

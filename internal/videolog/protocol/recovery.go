@@ -14,7 +14,8 @@ const (
 
 // recovery finds the seal of an epoch whose writer has failed or may still be running.
 //
-// It first fences all but one of the nodeset. It then asks those members for their tails in a round,
+// It first fences members until the others contain no write quorum. It then asks those members for their
+// tails in a round,
 // and uses an answer only if it comes from the incarnation that was fenced. All members that count
 // were therefore fenced at the same instant, the start of the round, which proveUnfenced relies on.
 type recovery struct {
@@ -95,16 +96,15 @@ func (r *recovery) hasQuorum(nodes []string) bool {
 	missing := slices.DeleteFunc(ListMembers(r.sender.runtime, r.epoch), func(node string) bool {
 		return slices.Contains(nodes, node)
 	})
-	if len(missing) != 1 || len(nodes) >= CopyCount {
-		return len(missing) <= 1
+	switch {
+	case r.epoch.HasWriteQuorum(missing):
+		return false
+	case len(missing) == 0 || len(nodes) >= CopyCount:
+		return true
 	}
 	// A single member cannot give the tail two copies. It suffices only when that lets the successor
 	// record on other machines; repair then adds the second copy.
-	usableCount := len(r.successorNodeset)
-	if slices.Contains(r.successorNodeset, missing[0]) {
-		usableCount--
-	}
-	return len(nodes) == 1 && usableCount >= CopyCount
+	return len(nodes) == 1 && r.successor.HasWriteQuorum(r.successor.ListOtherMembers(missing))
 }
 
 func (r *recovery) startRound() {

@@ -13,8 +13,8 @@ type sealer struct {
 	sender *Sender
 	camera string
 	epoch  cluster.Epoch
-	// successorNodeset is the nodeset of the epoch that waits for this seal.
-	successorNodeset []string
+	// successor is the epoch that waits for this seal, or zero.
+	successor cluster.Epoch
 
 	recovery     *recovery     // nil when the seal was known from the start
 	proposal     *cluster.Seal // nil until the recovery has decided
@@ -44,17 +44,17 @@ func (s *Sender) commitKnownSeal(camera string, epoch cluster.Epoch, seal cluste
 
 // sealForeignEpoch seals an epoch whose watermark this sender does not know, or completes its
 // provisional seal. An unfinished import is sealed as empty, and its writer starts again.
-func (s *Sender) sealForeignEpoch(camera string, epoch cluster.Epoch, successorNodeset []string) *sealer {
+func (s *Sender) sealForeignEpoch(camera string, epoch, successor cluster.Epoch) *sealer {
 	if job := s.findSealer(camera, epoch.Number); job != nil {
-		if successorNodeset != nil {
-			job.successorNodeset = successorNodeset
+		if successor.Number != 0 {
+			job.successor = successor
 		}
 		return job
 	}
 	if epoch.Import {
 		return s.commitKnownSeal(camera, epoch, cluster.Seal{})
 	}
-	job := &sealer{sender: s, camera: camera, epoch: epoch, successorNodeset: successorNodeset}
+	job := &sealer{sender: s, camera: camera, epoch: epoch, successor: successor}
 	s.sealers = append(s.sealers, job)
 	job.recovery = newRecovery(job)
 	job.recovery.tick()

@@ -157,7 +157,7 @@ func (s *Sender) SealAbandonedEpochs(camera cluster.Camera) {
 			return w.camera == camera.ID && w.options.Import == epoch.Import && w.state != stateStopped
 		})
 		if !isInUse {
-			s.sealForeignEpoch(camera.ID, epoch, nil)
+			s.sealForeignEpoch(camera.ID, epoch, cluster.Epoch{})
 		}
 	}
 }

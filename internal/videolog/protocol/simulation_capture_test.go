@@ -133,10 +133,10 @@ func (n *captureNode) OpenEpoch(id string, _ bool, done func(cluster.Camera, clu
 		if n.cameras[id].Owner != n.name {
 			return func() { done(cluster.Camera{}, cluster.Epoch{}, protocol.ErrRejected) }
 		}
-		camera, epoch := videologtest.AppendEpoch(n.cameras[id], cluster.Epoch{Owner: n.name, Nodeset: n.drawNodeset()})
+		camera, epoch := videologtest.AppendEpoch(n.cameras[id], n.drawEpoch())
 		n.cameras[id] = camera
-		n.writeTrace("%s opens %s epoch %d on %v", n.name, id, epoch.Number, epoch.Nodeset)
-		return func() { done(camera, epoch, nil) }
+		n.writeTrace("%s opens %s epoch %d on %v in domains %v", n.name, id, epoch.Number, epoch.Nodeset, epoch.Domains)
+		return func() { done(camera, n.mutation.changeOwnEpoch(epoch), nil) }
 	})
 }
 

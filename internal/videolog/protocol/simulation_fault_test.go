@@ -21,6 +21,7 @@ const (
 	withoutReconciliation mutation = "reconciliation"
 	withoutPublication    mutation = "publication"
 	withoutWriteBack      mutation = "write-back"
+	withoutWriteDomains   mutation = "two domains for a write"
 )
 
 func (m mutation) changeRequest(request *protocol.Request) {

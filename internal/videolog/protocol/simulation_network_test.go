@@ -32,6 +32,7 @@ type simulation struct {
 	cameraIDs   []string
 	cameras     map[string]cluster.Camera // the control state
 	nodesetSize int
+	domainCount int
 	// segmentPadding is appended to the payload of each segment.
 	segmentPadding []byte
 

@@ -57,6 +57,7 @@ func (s *simulation) recordCopy(header segment.Header, node string) {
 func (s *simulation) recordAcknowledgement(header segment.Header) {
 	s.writeTrace("%v is acknowledged", getSegmentID(header))
 	s.promised = append(s.promised, header)
+	s.checkAcknowledgedDomains(header)
 	key := segmentID{camera: header.Camera, epoch: header.Epoch}
 	s.visibleSequence[key] = max(s.visibleSequence[key], header.Sequence)
 	s.acknowledgedUntil[header.Camera] = max(s.acknowledgedUntil[header.Camera], header.End)
@@ -111,7 +112,7 @@ func (p *process) checkFenceQuery(camera cluster.Camera, epoch cluster.Epoch) {
 	p.Call(epoch.Owner, protocol.Request{Kind: protocol.KindGetWatermark, Camera: camera.ID, Epoch: epoch.Number},
 		func(response protocol.Response) {
 			if response.Status == protocol.StatusOK {
-				requireUnconfirmed(epoch.Nodeset, new(protocol.FenceQuery).AddResponse)
+				requireUnconfirmed(epoch.Nodeset, protocol.NewFenceQuery(epoch).AddResponse)
 			}
 		})
 }

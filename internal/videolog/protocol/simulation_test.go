@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"runtime/debug"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -21,20 +20,22 @@ import (
 )
 
 var (
-	seedCount  = flag.Uint64("seeds", 0, "number of simulated seeds (default 2000, or 100 with the race detector)")
+	seedCount  = flag.Uint64("seeds", 100, "number of simulated seeds; `make test-simulation` runs thousands")
 	replaySeed = flag.Uint64("seed", 0, "replay this seed of the simulation and print its trace")
 )
 
 type layout struct {
 	recordCount, nodesetSize, cameraCount int
-	senderConfig                          protocol.SenderConfig
-	mutation                              mutation
+	// domainCount is the number of racks over which the nodes are spread, or zero.
+	domainCount  int
+	senderConfig protocol.SenderConfig
+	mutation     mutation
 }
 
 // newSimulation returns a healthy cluster in which the first of three capture nodes owns all cameras.
 func newSimulation(seed uint64, l layout) *simulation {
 	s := &simulation{
-		random: rand.New(rand.NewPCG(seed, 0)), mutation: l.mutation, nodesetSize: l.nodesetSize,
+		random: rand.New(rand.NewPCG(seed, 0)), mutation: l.mutation, nodesetSize: l.nodesetSize, domainCount: l.domainCount,
 		processes: map[string]*process{}, cameras: map[string]cluster.Camera{}, blockedUntil: map[[2]string]time.Duration{},
 		oracle: oracle{
 			written: map[segmentID]segment.Header{}, holders: map[segmentID][]string{}, visibleSequence: map[segmentID]uint64{},
@@ -81,6 +82,7 @@ func (s *simulation) runRandomFaults() error {
 		loss: drawRate(0.03), longDelay: drawRate(0.1), diskError: drawRate(0.1), crashAfterReply: drawRate(0.2),
 	}
 	s.records[0].mayLoseDisk = true
+	faults := s.listFaults()
 	enabled := s.random.Perm(len(faults))[:1+s.random.IntN(len(faults))]
 	for s.now < 20*time.Second {
 		s.runFor(s.drawDuration(drawItem(s, []time.Duration{100 * time.Millisecond, 3 * time.Second})))
@@ -92,9 +94,11 @@ func (s *simulation) runRandomFaults() error {
 	return s.violation
 }
 
-func TestSimulation(t *testing.T) {
+func TestSimulation(t *testing.T) { runSeeds(t, newRandomSimulation) }
+
+func runSeeds(t *testing.T, create func(uint64, mutation) *simulation) {
 	if *replaySeed != 0 {
-		s := newRandomSimulation(*replaySeed, "")
+		s := create(*replaySeed, "")
 		s.trace = t.Output()
 		require.NoError(t, s.runRandomFaults())
 		return
@@ -102,26 +106,15 @@ func TestSimulation(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // the heap is tiny, so collection would dominate
 	group, ctx := errgroup.WithContext(t.Context())
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for seed, count := uint64(1), getSeedCount(); seed <= count && ctx.Err() == nil; seed++ {
+	for seed, count := uint64(1), *seedCount; seed <= count && ctx.Err() == nil; seed++ {
 		group.Go(func() error {
-			if err := newRandomSimulation(seed, "").runRandomFaults(); err != nil {
-				return fmt.Errorf("replay with -run 'TestSimulation$' -seed %d: %w", seed, err)
+			if err := create(seed, "").runRandomFaults(); err != nil {
+				return fmt.Errorf("replay with -run '%s$' -seed %d: %w", t.Name(), seed, err)
 			}
 			return nil
 		})
 	}
 	require.NoError(t, group.Wait())
-}
-
-func getSeedCount() uint64 {
-	info, _ := debug.ReadBuildInfo()
-	switch {
-	case *seedCount != 0:
-		return *seedCount
-	case slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}):
-		return 100
-	}
-	return 2000
 }
 
 func TestSimulationIsDeterministic(t *testing.T) {

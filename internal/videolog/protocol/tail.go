@@ -104,7 +104,7 @@ type sealDecision struct {
 
 // decideSeal returns the seal that includes every segment that the epoch's writer can have
 // acknowledged, given the tails of a quorum of fenced members. The seal is provisional when such a
-// segment may exist only on the member that has not answered.
+// segment may exist only on a member that has not answered.
 func decideSeal(epoch cluster.Epoch, tails []tail, haveAllAnswered bool, now clock.Time) sealDecision {
 	known, endLimit := Watermark{}, clock.MaxTime
 	if epoch.Seal != nil {
@@ -119,9 +119,8 @@ func decideSeal(epoch cluster.Epoch, tails []tail, haveAllAnswered bool, now clo
 		decision.tailStart = min(watermark.Sequence, max(known.Sequence, findStoredWatermark(tails))) + 1
 	}
 	for {
-		header, isFound, absentCount := locateSegment(tails, watermark.Sequence+1)
-		// With two copies, an acknowledged segment is absent from at most all but two members.
-		isUnacknowledged := absentCount >= len(epoch.Nodeset)-1 || isFound && header.End > endLimit
+		header, isFound, nonHolders := locateSegment(tails, watermark.Sequence+1)
+		isUnacknowledged := !epoch.HasWriteQuorum(epoch.ListOtherMembers(nonHolders)) || isFound && header.End > endLimit
 		if isFound && !isUnacknowledged {
 			watermark = watermark.extendTo(header)
 			continue
@@ -134,22 +133,22 @@ func decideSeal(epoch cluster.Epoch, tails []tail, haveAllAnswered bool, now clo
 	}
 }
 
-// locateSegment returns the header of a segment, and how many members prove that they never held it.
-func locateSegment(tails []tail, sequence uint64) (header segment.Header, isFound bool, absentCount int) {
+// locateSegment returns the header of a segment, and the members that prove that they never held it.
+func locateSegment(tails []tail, sequence uint64) (header segment.Header, isFound bool, nonHolders []string) {
 	for _, t := range tails {
 		if candidate, found := t.findHeader(sequence); found {
 			header, isFound = candidate, true
 		} else if t.Reconciled {
-			absentCount++
+			nonHolders = append(nonHolders, t.node)
 		}
 	}
-	return header, isFound, absentCount
+	return header, isFound, nonHolders
 }
 
 // computeEndLimit returns a time that no acknowledged segment ends after. Each has had a copy on
 // one of the members, which lists it or a later one, or has lost it before it restarted.
 func computeEndLimit(epoch cluster.Epoch, tails []tail, now clock.Time) (bound clock.Time) {
-	if len(tails) < len(epoch.Nodeset)-1 {
+	if epoch.HasWriteQuorum(epoch.ListOtherMembers(listNodes(tails))) {
 		return now // a member has been removed
 	}
 	for _, t := range tails {

@@ -200,11 +200,11 @@ func (w *Writer) sealEarlierEpochs() {
 	}
 	for _, epoch := range w.earlierEpochs {
 		if epoch.Seal == nil {
-			w.sender.sealForeignEpoch(w.camera, epoch, w.newestEpoch.Nodeset).addWaiter(onSealed)
+			w.sender.sealForeignEpoch(w.camera, epoch, w.newestEpoch).addWaiter(onSealed)
 			continue
 		}
 		if epoch.Seal.ExtendableUntil != 0 {
-			w.sender.sealForeignEpoch(w.camera, epoch, w.newestEpoch.Nodeset)
+			w.sender.sealForeignEpoch(w.camera, epoch, w.newestEpoch)
 		}
 		onSealed(*epoch.Seal, nil)
 	}

@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/bufferpool"
@@ -130,14 +129,16 @@ func (w *Writer) getStallDuration() time.Duration {
 	if len(w.window) == 0 {
 		return 0
 	}
-	// While two members complete writes of other cameras, this one only waits for its share of the links.
-	completionTimes := make([]time.Duration, CopyCount, CopyCount+len(w.members))
-	for _, m := range w.members {
-		completionTimes = append(completionTimes, m.link.health.GetLastSuccessTime())
+	// While a write quorum completes writes of other cameras, this one only waits for its share of the links.
+	progressAt := max(w.window[0].appendedAt, w.acknowledgedAt)
+	for _, first := range w.members {
+		for _, second := range w.members {
+			if first.domainBit != second.domainBit {
+				progressAt = max(progressAt, min(first.link.health.GetLastSuccessTime(), second.link.health.GetLastSuccessTime()))
+			}
+		}
 	}
-	slices.Sort(completionTimes)
-	return w.sender.runtime.GetUptime() - max(w.window[0].appendedAt, w.acknowledgedAt,
-		completionTimes[len(completionTimes)-CopyCount])
+	return w.sender.runtime.GetUptime() - progressAt
 }
 
 // Append adds a plaintext segment to a ready writer with credit. It takes the reference to the body
