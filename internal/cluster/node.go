@@ -52,11 +52,23 @@ type Node struct {
 	// DownSince is non-zero while the controller receives no heartbeats from the node. It is a hint:
 	// it does not change while the control nodes have no quorum.
 	DownSince clock.Time `cbor:"DownSince"`
-	Revision  int64      `cbor:"Revision"` // increases with every change
+	// DeclaredDeadSince is the DownSince of the outage during which an admin decommissioned the node.
+	DeclaredDeadSince clock.Time `cbor:"DeclaredDeadSince,omitempty"`
+	Revision          int64      `cbor:"Revision"` // increases with every change
 }
 
 // IsAvailable reports whether the node is up and takes new work.
 func (n Node) IsAvailable() bool { return n.State == NodeActive && n.DownSince == 0 }
+
+// IsLeaving reports whether the node is decommissioning or removed.
+func (n Node) IsLeaving() bool { return n.State == NodeDecommissioning || n.State == NodeRemoved }
+
+// IsDeclaredDead reports whether an admin has given up the node's data: it is removed, or was decommissioned
+// during its current outage. Seals and reads do not wait for it.
+func (n Node) IsDeclaredDead() bool {
+	return n.State == NodeRemoved || n.State == NodeDecommissioning && n.DownSince != 0 &&
+		n.DownSince == n.DeclaredDeadSince
+}
 
 // GetFailureDomain returns a name that is equal for nodes that one rack's or one machine's failure stops together.
 func (n Node) GetFailureDomain() string { return cmp.Or(n.Domain, n.Machine) }

@@ -50,9 +50,27 @@ type RepairReport struct {
 	// PendingBytes estimates what this node has yet to copy: SingleCopyBytes, and the video that is
 	// moving off decommissioning nodes.
 	PendingBytes int64 `cbor:"PendingBytes"`
+	// SingleDomainBytes estimates the video whose copies share a failure domain although the cluster has another.
+	SingleDomainBytes int64 `cbor:"SingleDomainBytes,omitempty"`
+	// EvacuationBytes has an entry for each decommissioning node that shares an epoch with this one. It is zero
+	// once none of this node's segments in those epochs depends on it.
+	EvacuationBytes map[string]int64 `cbor:"EvacuationBytes,omitempty"`
+	// Failure describes the newest error if rounds keep failing, or why nothing can be copied.
+	Failure string `cbor:"Failure,omitempty"`
 	// CopiedBytes counts from the time when PendingBytes last rose above zero.
 	CopiedBytes    int64   `cbor:"CopiedBytes"`
 	BytesPerSecond float64 `cbor:"BytesPerSecond"`
 	// TimeLeft is zero when nothing is pending or nothing is being copied.
 	TimeLeft time.Duration `cbor:"TimeLeft"`
+}
+
+// RepairTarget is an available record node that can take copies.
+type RepairTarget struct {
+	Name    string `cbor:"1,keyasint"`
+	Machine string `cbor:"2,keyasint"`
+	Domain  string `cbor:"3,keyasint"` // Node.GetFailureDomain
+	// AvailableBytes is the free and expired part of CapacityBytes.
+	AvailableBytes int64  `cbor:"4,keyasint"`
+	CapacityBytes  int64  `cbor:"5,keyasint"`
+	Address        string `cbor:"6,keyasint"`
 }

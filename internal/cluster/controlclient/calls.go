@@ -111,14 +111,20 @@ func (c *Client) DisarmZone(ctx context.Context, cameraID string, zone int, unti
 // OpenEpoch opens a new epoch with a new nodeset, and returns it with the camera as of that commit. It
 // fails with ErrNotOwner unless this node is the camera's Owner. Concurrent calls share one commit.
 func (c *Client) OpenEpoch(ctx context.Context, cameraID string) (cluster.Camera, cluster.Epoch, error) {
-	return c.callForEpoch(ctx, Request{OpenEpoch: &OpenEpochRequest{Camera: cameraID, RequestID: rand.Uint64()}})
+	return c.openEpoch(ctx, OpenEpochRequest{Camera: cameraID})
 }
 
 // OpenImportEpoch is OpenEpoch for an Import epoch, which any capture node may open.
 func (c *Client) OpenImportEpoch(ctx context.Context, cameraID string) (cluster.Camera, cluster.Epoch, error) {
-	return c.callForEpoch(ctx, Request{
-		OpenEpoch: &OpenEpochRequest{Camera: cameraID, Import: true, RequestID: rand.Uint64()},
-	})
+	return c.openEpoch(ctx, OpenEpochRequest{Camera: cameraID, Import: true})
+}
+
+func (c *Client) openEpoch(ctx context.Context, request OpenEpochRequest) (cluster.Camera, cluster.Epoch, error) {
+	request.RequestID, request.Format = rand.Uint64(), cluster.FormatEncrypted
+	if c.options.StoresPlaintext {
+		request.Format = cluster.FormatPlaintext
+	}
+	return c.callForEpoch(ctx, Request{OpenEpoch: &request})
 }
 
 // CommitSeal proposes an epoch's seal and returns the stored one, which differs from the proposal when
@@ -134,13 +140,20 @@ func (c *Client) CommitSeal(ctx context.Context, cameraID string, epochNumber ui
 	return *epoch.Seal, nil
 }
 
-// ExtendNodeset appends available record nodes to a sealed epoch's nodeset until three of its members
-// are available and not in unusable, or no other machine is. Repair calls it when it has too few
-// destinations.
-func (c *Client) ExtendNodeset(ctx context.Context, cameraID string, epochNumber uint32,
-	unusable ...string) (cluster.Epoch, error) {
+// FetchRepairTargets returns every available record node with its free space.
+func (c *Client) FetchRepairTargets(ctx context.Context) ([]cluster.RepairTarget, error) {
+	response, err := c.call(ctx, Request{FetchRepairTargets: true})
+	if err != nil {
+		return nil, err
+	}
+	return response.RepairTargets, nil
+}
+
+// ExtendNodeset adds an available record node to the nodeset of an epoch with a final seal.
+func (c *Client) ExtendNodeset(ctx context.Context, cameraID string, epochNumber uint32, member string) (cluster.Epoch,
+	error) {
 	_, epoch, err := c.callForEpoch(ctx, Request{
-		ExtendNodeset: &NodesetRequest{Camera: cameraID, Epoch: epochNumber, Unusable: unusable},
+		ExtendNodeset: &NodesetRequest{Camera: cameraID, Epoch: epochNumber, Member: member},
 	})
 	return epoch, err
 }
@@ -179,6 +192,14 @@ func (c *Client) Undrain(ctx context.Context, name string) error {
 // Decommission drains a node permanently. It becomes removed once no camera depends on it.
 func (c *Client) Decommission(ctx context.Context, name string) error {
 	return c.setNodeState(ctx, name, cluster.NodeDecommissioning)
+}
+
+// ForceDecommission is Decommission without the check that the other nodes have enough capacity.
+func (c *Client) ForceDecommission(ctx context.Context, name string) error {
+	_, err := c.call(ctx, Request{
+		SetNodeState: &NodeStateRequest{Node: name, State: cluster.NodeDecommissioning, IsForced: true},
+	})
+	return err
 }
 
 // MarkRemoved declares that a node which is decommissioning or down holds no data any more.

@@ -38,6 +38,8 @@ const persistedViewTimeout = 3 * time.Second
 type Options struct {
 	Capacity cluster.Capacity
 	Settings cluster.Settings // of a control node
+	// StoresPlaintext makes the epochs that this capture node opens cluster.FormatPlaintext.
+	StoresPlaintext bool
 	// Report is called for each heartbeat, from before Connect returns. It must not block.
 	Report func() cluster.NodeReport
 	// ListSilentCameras returns the IDs of the cameras that this capture node owns and that have sent

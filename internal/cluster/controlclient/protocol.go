@@ -53,24 +53,25 @@ type Request struct {
 	// Generation is the highest that the sender has seen.
 	Generation cluster.ControlGeneration `cbor:"Generation,omitzero"`
 
-	FetchCameras   *FetchCamerasRequest `cbor:"FetchCameras,omitempty"`
-	FetchNodes     bool                 `cbor:"FetchNodes,omitempty"`
-	FetchRevision  bool                 `cbor:"FetchRevision,omitempty"`
-	GetStatus      bool                 `cbor:"GetStatus,omitempty"`
-	PutCameras     *PutCamerasRequest   `cbor:"PutCameras,omitempty"`
-	RemoveCamera   *CameraRequest       `cbor:"RemoveCamera,omitempty"`
-	PutHold        *HoldRequest         `cbor:"PutHold,omitempty"`
-	ReleaseHold    *HoldRequest         `cbor:"ReleaseHold,omitempty"`
-	DisarmZone     *DisarmRequest       `cbor:"DisarmZone,omitempty"`
-	OpenEpoch      *OpenEpochRequest    `cbor:"OpenEpoch,omitempty"`
-	CommitSeal     *SealRequest         `cbor:"CommitSeal,omitempty"`
-	ExtendNodeset  *NodesetRequest      `cbor:"ExtendNodeset,omitempty"`
-	ShrinkNodeset  *NodesetRequest      `cbor:"ShrinkNodeset,omitempty"`
-	SetNodeState   *NodeStateRequest    `cbor:"SetNodeState,omitempty"`
-	FetchDocument  *Document            `cbor:"FetchDocument,omitempty"`
-	PutDocument    *Document            `cbor:"PutDocument,omitempty"`    // Revision is the expected revision
-	DeleteDocument *Document            `cbor:"DeleteDocument,omitempty"` // Revision is the expected revision
-	Recover        *RecoverRequest      `cbor:"Recover,omitempty"`
+	FetchCameras       *FetchCamerasRequest `cbor:"FetchCameras,omitempty"`
+	FetchNodes         bool                 `cbor:"FetchNodes,omitempty"`
+	FetchRevision      bool                 `cbor:"FetchRevision,omitempty"`
+	FetchRepairTargets bool                 `cbor:"FetchRepairTargets,omitempty"`
+	GetStatus          bool                 `cbor:"GetStatus,omitempty"`
+	PutCameras         *PutCamerasRequest   `cbor:"PutCameras,omitempty"`
+	RemoveCamera       *CameraRequest       `cbor:"RemoveCamera,omitempty"`
+	PutHold            *HoldRequest         `cbor:"PutHold,omitempty"`
+	ReleaseHold        *HoldRequest         `cbor:"ReleaseHold,omitempty"`
+	DisarmZone         *DisarmRequest       `cbor:"DisarmZone,omitempty"`
+	OpenEpoch          *OpenEpochRequest    `cbor:"OpenEpoch,omitempty"`
+	CommitSeal         *SealRequest         `cbor:"CommitSeal,omitempty"`
+	ExtendNodeset      *NodesetRequest      `cbor:"ExtendNodeset,omitempty"`
+	ShrinkNodeset      *NodesetRequest      `cbor:"ShrinkNodeset,omitempty"`
+	SetNodeState       *NodeStateRequest    `cbor:"SetNodeState,omitempty"`
+	FetchDocument      *Document            `cbor:"FetchDocument,omitempty"`
+	PutDocument        *Document            `cbor:"PutDocument,omitempty"`    // Revision is the expected revision
+	DeleteDocument     *Document            `cbor:"DeleteDocument,omitempty"` // Revision is the expected revision
+	Recover            *RecoverRequest      `cbor:"Recover,omitempty"`
 
 	// Guards are other documents that must have the given revisions for PutDocument or DeleteDocument to apply.
 	Guards []Document `cbor:"Guards,omitempty"`
@@ -80,13 +81,14 @@ type Request struct {
 type Response struct {
 	Err *Error `cbor:"Err,omitempty"`
 	// Revision is the revision of the control state after the operation.
-	Revision    int64             `cbor:"Revision"`
-	Cameras     []*cluster.Camera `cbor:"Cameras,omitempty"`
-	Nodes       []cluster.Node    `cbor:"Nodes,omitempty"` // requested, or referenced by Cameras
-	EpochNumber uint32            `cbor:"EpochNumber,omitempty"`
-	PutResults  []PutResult       `cbor:"PutResults,omitempty"`
-	Document    *Document         `cbor:"Document,omitempty"`
-	Status      *Status           `cbor:"Status,omitempty"`
+	Revision      int64                  `cbor:"Revision"`
+	Cameras       []*cluster.Camera      `cbor:"Cameras,omitempty"`
+	Nodes         []cluster.Node         `cbor:"Nodes,omitempty"` // requested, or referenced by Cameras
+	EpochNumber   uint32                 `cbor:"EpochNumber,omitempty"`
+	PutResults    []PutResult            `cbor:"PutResults,omitempty"`
+	Document      *Document              `cbor:"Document,omitempty"`
+	Status        *Status                `cbor:"Status,omitempty"`
+	RepairTargets []cluster.RepairTarget `cbor:"RepairTargets,omitempty"`
 }
 
 // FetchCamerasRequest reads cameras by ID.
@@ -120,9 +122,10 @@ type DisarmRequest struct {
 
 // OpenEpochRequest opens an epoch for the caller.
 type OpenEpochRequest struct {
-	Camera    string `cbor:"Camera"`
-	Import    bool   `cbor:"Import"`
-	RequestID uint64 `cbor:"RequestID"`
+	Camera    string              `cbor:"Camera"`
+	Import    bool                `cbor:"Import"`
+	RequestID uint64              `cbor:"RequestID"`
+	Format    cluster.EpochFormat `cbor:"Format,omitempty"`
 }
 
 // SealRequest proposes the seal of an epoch.
@@ -132,18 +135,19 @@ type SealRequest struct {
 	Seal   cluster.Seal `cbor:"Seal"`
 }
 
-// NodesetRequest changes the nodeset of a sealed epoch.
+// NodesetRequest changes the nodeset of an epoch with a final seal.
 type NodesetRequest struct {
-	Camera   string   `cbor:"Camera"`
-	Epoch    uint32   `cbor:"Epoch"`
-	Member   string   `cbor:"Member"` // to remove
-	Unusable []string `cbor:"Unusable"`
+	Camera string `cbor:"Camera"`
+	Epoch  uint32 `cbor:"Epoch"`
+	Member string `cbor:"Member"` // to add or to remove
 }
 
 // NodeStateRequest changes a node's administrative state.
 type NodeStateRequest struct {
 	Node  string            `cbor:"Node"`
 	State cluster.NodeState `cbor:"State"`
+	// IsForced decommissions the node although the others lack the capacity for the admitted cameras.
+	IsForced bool `cbor:"IsForced,omitempty"`
 }
 
 // RecoverRequest merges objects from a backup, or from a view that is newer than the control state.

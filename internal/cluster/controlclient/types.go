@@ -89,6 +89,14 @@ type NodeStatus struct {
 	// WallClockOffset is the machine's wall clock minus the cluster clock.
 	WallClockOffset time.Duration `cbor:"WallClockOffset"`
 	ClockErrorBound time.Duration `cbor:"ClockErrorBound"`
+	Decommission *DecommissionProgress `cbor:"Decommission,omitempty"` // nil unless the node is decommissioning
+}
+
+// DecommissionProgress is what remains until a record node's video has two copies elsewhere.
+type DecommissionProgress struct {
+	RemainingBytes int64 `cbor:"RemainingBytes"`
+	// WaitingFor lists the nodes that have yet to report that their part is complete.
+	WaitingFor []string `cbor:"WaitingFor"`
 }
 
 // ResourceStatus is the admission state of one resource.

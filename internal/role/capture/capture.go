@@ -107,7 +107,7 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	}
 	cameras := newSupervisor(shared)
 	control, err := controlclient.Connect(ctx, env, controlclient.Options{
-		Capacity: computeCapacity(env, slotCount), Report: cameras.getReport,
+		Capacity: computeCapacity(env, slotCount), Report: cameras.getReport, StoresPlaintext: config.StorePlaintext,
 		ListSilentCameras: cameras.listSilentCameras, ProbeCamera: checkReachability,
 	})
 	if err != nil {

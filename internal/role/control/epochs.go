@@ -38,12 +38,23 @@ func (c *controller) openEpoch(caller string, request *controlclient.OpenEpochRe
 		return 0, controlclient.ErrRefused.WithMessage("camera %q needs record nodes on %d machines and the cluster has %d",
 			camera.ID, placement.CopyCount, len(nodeset))
 	}
+	var domains []byte
+	if request.Format != cluster.FormatUndeclared {
+		domains = c.getLayout().NumberDomains(nodeset)
+	}
 	camera.LastEpoch++
 	camera.Epochs = slices.Concat(camera.Epochs, []cluster.Epoch{{
 		Number: camera.LastEpoch, Owner: caller, Nodeset: nodeset, OpenedAt: c.clock.Now(), Import: request.Import,
-		RequestID: request.RequestID,
+		RequestID: request.RequestID, Domains: domains, Format: request.Format,
 		IsPlanned: !request.Import && c.isWriterHealthy(&camera),
 	}})
+	for index := range camera.Epochs {
+		// The first release did not record --store-plaintext, so the camera's next writer stands in for it.
+		if epoch := &camera.Epochs[index]; epoch.Format == cluster.FormatUndeclared &&
+			request.Format == cluster.FormatPlaintext {
+			epoch.Format = cluster.FormatPlaintext
+		}
+	}
 	c.storeCamera(camera)
 	return camera.LastEpoch, nil
 }
@@ -75,34 +86,49 @@ func (c *controller) commitSeal(request *controlclient.SealRequest) *controlclie
 	return nil
 }
 
+// listRepairTargets returns the available record nodes that have reported their free space.
+func (c *controller) listRepairTargets() (targets []cluster.RepairTarget) {
+	for _, node := range c.getLayout().ListNodes(cluster.RoleRecord) {
+		if report := c.monitor.getHealth(node.Name).report.Record; node.IsAvailable() && report != nil {
+			targets = append(targets, cluster.RepairTarget{
+				Name: node.Name, Machine: node.Machine, Domain: node.GetFailureDomain(), Address: node.Address,
+				AvailableBytes: report.AvailableBytes, CapacityBytes: report.CapacityBytes,
+			})
+		}
+	}
+	return targets
+}
+
 func (c *controller) extendNodeset(request *controlclient.NodesetRequest) *controlclient.Error {
-	return c.replaceNodeset(request, func(nodeset []string) []string {
-		return c.getLayout().ExtendNodeset(request.Camera, nodeset, request.Unusable)
+	if node := c.nodes[request.Member]; node.Role != cluster.RoleRecord || !node.IsAvailable() {
+		return controlclient.ErrConflict.WithMessage("member %q is not an available record node", request.Member)
+	}
+	return c.replaceNodeset(request, func(epoch *cluster.Epoch) []string {
+		if slices.Contains(epoch.Nodeset, request.Member) {
+			return epoch.Nodeset
+		}
+		return append(slices.Clip(epoch.Nodeset), request.Member)
 	})
 }
 
 func (c *controller) shrinkNodeset(request *controlclient.NodesetRequest) *controlclient.Error {
-	return c.replaceNodeset(request, func(nodeset []string) []string {
-		return slices.DeleteFunc(slices.Clone(nodeset), func(member string) bool { return member == request.Member })
+	return c.replaceNodeset(request, func(epoch *cluster.Epoch) []string {
+		return epoch.ListOtherMembers([]string{request.Member})
 	})
 }
 
 func (c *controller) replaceNodeset(request *controlclient.NodesetRequest,
-	compute func([]string) []string) *controlclient.Error {
+	compute func(*cluster.Epoch) []string) *controlclient.Error {
 	camera, epoch, err := c.copyEpoch(request.Camera, request.Epoch)
 	if err != nil {
 		return err
 	}
-	nodeset := compute(epoch.Nodeset)
-	switch {
-	case epoch.Seal == nil:
-		return controlclient.ErrConflict.WithMessage("epoch %d of camera %q is open, so its nodeset is fixed", epoch.Number,
-			camera.ID)
-	case len(nodeset) < placement.CopyCount:
-		return controlclient.ErrConflict.WithMessage("epoch %d of camera %q needs %d members: extend its nodeset first",
-			epoch.Number, camera.ID, placement.CopyCount)
-	case !slices.Equal(nodeset, epoch.Nodeset):
-		epoch.Nodeset = nodeset
+	if !epoch.IsFinal() {
+		return controlclient.ErrConflict.WithMessage("epoch %d of camera %q has no final seal, so its nodeset is fixed",
+			epoch.Number, camera.ID)
+	}
+	if nodeset := compute(epoch); !slices.Equal(nodeset, epoch.Nodeset) {
+		epoch.Nodeset, epoch.Domains = nodeset, nil
 		c.storeCamera(camera)
 	}
 	return nil

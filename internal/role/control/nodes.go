@@ -1,6 +1,8 @@
 package control
 
 import (
+	"cmp"
+
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
@@ -60,20 +62,25 @@ func (c *controller) setNodeState(request *controlclient.NodeStateRequest) *cont
 		return controlclient.ErrNotFound.WithMessage("node %q does not exist", request.Node)
 	}
 	var err *controlclient.Error
+	isDeadRecordNode := node.Role == cluster.RoleRecord && node.DownSince != 0
 	switch {
+	case node.State == cluster.NodeDecommissioning && request.State == node.State && isDeadRecordNode:
 	case node.State == request.State, node.State == cluster.NodeRemoved && request.State == cluster.NodeDecommissioning:
 		return nil
 	case request.State == cluster.NodeActive:
 	case request.State == cluster.NodeDraining && !isLeaving(node):
 	case request.State == cluster.NodeDecommissioning,
 		request.State == cluster.NodeRemoved && (node.DownSince != 0 || isLeaving(node)):
-		err = c.checkRemainingMachines(node)
+		err = cmp.Or(c.checkRemainingMachines(node), c.checkRemainingCapacity(node, request.IsForced))
 	default:
 		err = controlclient.ErrConflict.WithMessage("node %q is %s and cannot become %s", node.Name, node.State,
 			request.State)
 	}
 	if err == nil {
-		node.State = request.State
+		node.State, node.DeclaredDeadSince = request.State, 0
+		if isDeadRecordNode && node.IsLeaving() {
+			node.DeclaredDeadSince = node.DownSince
+		}
 		c.storeNode(node)
 		c.monitor.expectNodes(c.nodes)
 	}
@@ -101,18 +108,4 @@ func (c *controller) checkRemainingMachines(leaving cluster.Node) *controlclient
 			"without node %q the control nodes have no quorum: add or start one first", leaving.Name)
 	}
 	return nil
-}
-
-// completeDecommissions marks the decommissioning nodes on which nothing depends as removed.
-func (c *controller) completeDecommissions() {
-	for name, node := range c.nodes {
-		if node.State != cluster.NodeDecommissioning || c.load.GetCameraCount(name)+c.load.GetEpochCount(name) > 0 {
-			continue
-		}
-		if node.Role != cluster.RoleRecord || node.DownSince != 0 || c.monitor.getHealth(name).report.Evacuated {
-			node.State = cluster.NodeRemoved
-			c.storeNode(node)
-			c.logger.Info("node is decommissioned", "peer", name)
-		}
-	}
 }

@@ -19,17 +19,15 @@ const (
 	maxBalancingRenewals = 20
 )
 
-// markOutdatedNodesets asks writers for a new epoch where it would have more usable members, or would
-// even out the load of the record nodes.
+// markOutdatedNodesets asks writers for a new epoch where it would have a better nodeset, or would even out
+// the load of the record nodes.
 func (c *controller) markOutdatedNodesets() {
-	usableMachines := map[string]string{}
-	for _, node := range c.getLayout().ListNodes(cluster.RoleRecord) {
-		if node.State == cluster.NodeActive &&
-			(node.DownSince == 0 || c.clock.Now().Sub(node.DownSince) < memberDownTimeout) {
-			usableMachines[node.Name] = node.Machine
-		}
-	}
-	bestCount := min(c.config.NodesetSize, len(slices.Compact(slices.Sorted(maps.Values(usableMachines)))))
+	usable := c.listUsableRecordNodes()
+	best := rateNodeset(slices.Collect(maps.Keys(usable)), usable)
+	best.memberCount, best.pairCount = min(best.memberCount, c.config.NodesetSize),
+		min(best.memberCount, placement.CopyCount)
+	isStable := c.areRecordNodesStable()
+	canSpan := isStable && placement.CountDomains(c.getLayout().ListWritableNodes()) > 1
 	markedCount, pendingCount := 0, 0
 	for _, camera := range c.cameras {
 		epoch, exists := camera.GetLatestEpoch()
@@ -37,41 +35,85 @@ func (c *controller) markOutdatedNodesets() {
 		case !exists || epoch.Seal != nil || camera.RemovedAt != 0:
 		case epoch.Outdated:
 			pendingCount++
-		case markedCount < maxRenewals && c.hasBetterNodeset(camera, &epoch, usableMachines, bestCount):
+		case c.needsPlainEpoch(camera, &epoch),
+			markedCount < maxRenewals && (c.hasBetterNodeset(camera, &epoch, usable, best) ||
+				canSpan && c.needsSpanningEpoch(&epoch)):
 			c.markOutdated(camera.ID, epoch.Number)
 			markedCount++
 		}
 	}
-	if markedCount == 0 && pendingCount < maxRenewals && c.areRecordNodesStable() {
+	if markedCount == 0 && pendingCount < maxRenewals && isStable {
 		c.rebalanceNodesets()
 	}
 }
 
-func (c *controller) hasBetterNodeset(camera *cluster.Camera, epoch *cluster.Epoch, usableMachines map[string]string,
-	bestCount int) bool {
-	usableCount := countUsableMachines(epoch.Nodeset, usableMachines)
-	if usableCount < len(epoch.Nodeset) && slices.ContainsFunc(epoch.Nodeset, func(member string) bool {
-		return isLeaving(c.nodes[member])
+// listUsableRecordNodes returns the writable record nodes, and the active ones that may be restarting.
+func (c *controller) listUsableRecordNodes() map[string]cluster.Node {
+	usable := map[string]cluster.Node{}
+	for _, node := range c.getLayout().ListWritableNodes() {
+		usable[node.Name] = node
+	}
+	for _, node := range c.getLayout().ListNodes(cluster.RoleRecord) {
+		if node.State == cluster.NodeActive && node.DownSince != 0 && c.clock.Now().Sub(node.DownSince) < memberDownTimeout {
+			usable[node.Name] = node
+		}
+	}
+	return usable
+}
+
+// needsPlainEpoch reports whether the writer is blocked because the members that are up contain no write
+// quorum, and would not be in a new epoch. That is the case when one of two failure domains is down.
+func (c *controller) needsPlainEpoch(camera *cluster.Camera, epoch *cluster.Epoch) bool {
+	listRunning := func(nodeset []string) []string {
+		return slices.DeleteFunc(slices.Clone(nodeset), func(member string) bool { return c.nodes[member].DownSince != 0 })
+	}
+	return epoch.Domains != nil && !epoch.HasWriteQuorum(listRunning(epoch.Nodeset)) &&
+		len(listRunning(c.chooseNodeset(camera, epoch.Owner))) >= placement.CopyCount
+}
+
+// needsSpanningEpoch reports whether the epoch accepts two copies in one failure domain, although its writer
+// can avoid that.
+func (c *controller) needsSpanningEpoch(epoch *cluster.Epoch) bool {
+	return epoch.Format != cluster.FormatUndeclared && c.getLayout().AllowsQuorumInOneDomain(epoch)
+}
+
+// nodesetRating counts the usable machines of a nodeset, those among its first two members, and their failure
+// domains up to placement.SpreadDomainCount.
+type nodesetRating struct{ memberCount, pairCount, domainCount int }
+
+func rateNodeset(nodeset []string, usable map[string]cluster.Node) (rating nodesetRating) {
+	machines, domains := make([]string, 0, placement.MaxNodesetSize), make([]string, 0, placement.MaxNodesetSize)
+	for index, member := range nodeset {
+		node, isUsable := usable[member]
+		if !isUsable || slices.Contains(machines, node.Machine) {
+			continue
+		}
+		machines = append(machines, node.Machine)
+		if index < placement.CopyCount {
+			rating.pairCount++
+		}
+		if !slices.Contains(domains, node.GetFailureDomain()) {
+			domains = append(domains, node.GetFailureDomain())
+		}
+	}
+	rating.memberCount, rating.domainCount = len(machines), min(len(domains), placement.SpreadDomainCount)
+	return rating
+}
+
+func (r nodesetRating) exceedsInAnyCount(other nodesetRating) bool {
+	return r.memberCount > other.memberCount || r.pairCount > other.pairCount || r.domainCount > other.domainCount
+}
+
+func (c *controller) hasBetterNodeset(camera *cluster.Camera, epoch *cluster.Epoch, usable map[string]cluster.Node,
+	best nodesetRating) bool {
+	current := rateNodeset(epoch.Nodeset, usable)
+	if current.memberCount < len(epoch.Nodeset) && slices.ContainsFunc(epoch.Nodeset, func(member string) bool {
+		return c.nodes[member].IsLeaving()
 	}) {
 		return true
 	}
-	pairCount := countUsableMachines(epoch.Nodeset[:min(placement.CopyCount, len(epoch.Nodeset))], usableMachines)
-	if usableCount >= bestCount && pairCount >= min(bestCount, placement.CopyCount) {
-		return false
-	}
-	proposed := c.chooseNodeset(camera, epoch.Owner)
-	return countUsableMachines(proposed, usableMachines) > usableCount ||
-		countUsableMachines(proposed[:min(placement.CopyCount, len(proposed))], usableMachines) > pairCount
-}
-
-func countUsableMachines(nodeset []string, usableMachines map[string]string) int {
-	machines := make([]string, 0, placement.MaxNodesetSize)
-	for _, member := range nodeset {
-		if machine, isUsable := usableMachines[member]; isUsable && !slices.Contains(machines, machine) {
-			machines = append(machines, machine)
-		}
-	}
-	return len(machines)
+	return best.exceedsInAnyCount(current) &&
+		rateNodeset(c.chooseNodeset(camera, epoch.Owner), usable).exceedsInAnyCount(current)
 }
 
 // areRecordNodesStable reports whether no record node has just started, or is about to return.

@@ -43,6 +43,8 @@ func (c *controller) executeRead(request *controlclient.Request, response *contr
 	case request.FetchRevision:
 	case request.FetchNodes:
 		response.Nodes = c.listNodes()
+	case request.FetchRepairTargets:
+		response.RepairTargets = c.listRepairTargets()
 	case request.GetStatus:
 		response.Status = c.buildStatus()
 	case request.FetchCameras != nil:
@@ -67,10 +69,10 @@ func (c *controller) executeEpochChange(request *controlclient.Request,
 	case request.CommitSeal != nil:
 		cameraID, response.EpochNumber = request.CommitSeal.Camera, request.CommitSeal.Epoch
 		response.Err = c.commitSeal(request.CommitSeal)
-	case request.ExtendNodeset != nil:
+	case request.ExtendNodeset != nil && request.CallerRole == cluster.RoleRecord:
 		cameraID, response.EpochNumber = request.ExtendNodeset.Camera, request.ExtendNodeset.Epoch
 		response.Err = c.extendNodeset(request.ExtendNodeset)
-	case request.ShrinkNodeset != nil:
+	case request.ShrinkNodeset != nil && request.CallerRole == cluster.RoleRecord:
 		cameraID, response.EpochNumber = request.ShrinkNodeset.Camera, request.ShrinkNodeset.Epoch
 		response.Err = c.shrinkNodeset(request.ShrinkNodeset)
 	default:

@@ -58,6 +58,7 @@ func (c *controller) buildStatus() *controlclient.Status {
 	c.addEventGroupStatus(status)
 	c.addResources(status)
 	c.addRedundancyWarnings(status)
+	c.addDomainWarnings(status)
 	return &status.Status
 }
 
@@ -73,6 +74,9 @@ func (c *controller) addNodeStatus(status *statusBuilder, node cluster.Node, hea
 	if health.registration != nil {
 		entry.LastHeartbeat = status.Time.Add(-time.Since(health.heardAt))
 		entry.WallClockOffset, entry.ClockErrorBound = health.wallClockOffset, health.clockErrorBound
+	}
+	if node.State == cluster.NodeDecommissioning {
+		entry.Decommission = new(c.getDecommissionProgress(node))
 	}
 	if entry.Alive {
 		status.UnassignedCount -= c.load.GetOwnedCount(node.Name)
@@ -105,6 +109,9 @@ func (c *controller) addNodeWarnings(status *statusBuilder, node cluster.Node, h
 		c.addCaptureWarnings(status, name, &health.report)
 	}
 	if report := health.report.Record; report != nil {
+		if failure := report.Repair.Failure; failure != "" {
+			status.addWarning("repair_failing", name, "%s cannot restore second copies: %s", name, failure)
+		}
 		for _, alarm := range report.Alarms {
 			status.addWarning("storage_alarm", name, "%s: %s", name, alarm)
 		}

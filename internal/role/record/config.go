@@ -24,7 +24,7 @@ type Config struct {
 	// for a file system on which direct I/O is slow. See journal/direct-io.md.
 	BufferedIO  bool          `name:"buffered-io" help:"Write video through the page cache instead of with direct I/O."`
 	ScrubPeriod time.Duration `default:"336h" help:"Time in which every stored byte is read and verified. 0 disables scrubbing."`
-	RepairDelay time.Duration `default:"15s" help:"Time for which a record node must be down before its copies are replaced."`
+	RepairDelay time.Duration `default:"15s" help:"Time for which a record node must be down before its copies are replaced. A drained node gets at least 4h."`
 	RepairRate  node.ByteSize `placeholder:"SIZE" help:"Video per second that this node sends, and receives, to restore second copies. Default: 12% of --network-mbps."`
 }
 

@@ -3,6 +3,7 @@
 package record
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -104,8 +105,11 @@ func (r *role) serve(ctx context.Context, control *controlclient.Client) error {
 	})
 	defer r.closeWithTimeout("event store", events)
 	replica := videolog.NewReplica(r.env, control, r.store)
-	repairer := repair.New(r.env, control, r.store, repair.Options{
-		DownTimeout: r.config.RepairDelay, BytesPerSecond: float64(r.config.RepairRate),
+	repairer := repair.New(r.env.Server, repair.Config{
+		Name: r.env.Config.Name, Control: control, Store: r.store, Client: r.env.Client, Cipher: r.env.Cipher,
+		GetTime: r.env.Clock.Now, Logger: r.env.Logger, DownTimeout: r.config.RepairDelay,
+		BytesPerSecond: cmp.Or(float64(r.config.RepairRate),
+			repair.DefaultNetworkShare*r.env.GetBaseCapacity().NetworkBytesPerSecond),
 	})
 	r.events.Store(events)
 	r.repairer.Store(repairer)

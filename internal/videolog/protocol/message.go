@@ -170,7 +170,7 @@ type Directory interface {
 func ListMembers(directory Directory, epoch cluster.Epoch) []string {
 	members := make([]string, 0, len(epoch.Nodeset))
 	for _, name := range epoch.Nodeset {
-		if node, _ := directory.GetNode(name); node.State != cluster.NodeRemoved {
+		if node, _ := directory.GetNode(name); !node.IsDeclaredDead() {
 			members = append(members, name)
 		}
 	}

@@ -103,39 +103,61 @@ func GetMinMachineCount(role cluster.Role) int {
 }
 
 // ComputeLimits returns the limits of admission. Each is the capacity of the active nodes without the
-// largest machine, or without the machines that are down if that is less. A role that has only its
-// minimum number of machines is admitted without slack.
+// largest failure domain, or without the machines that are down if that is less. Disk space, and a role
+// that cannot survive a domain, reserve only the largest machine. A role that has only its minimum number
+// of machines is admitted without slack.
 func (t *Topology) ComputeLimits(retention time.Duration) Limits {
 	limits := make(Limits, len(resources))
 	for index, resource := range resources {
-		active, available := map[string]float64{}, map[string]float64{}
-		for _, node := range t.byRole[resource.role] {
-			if node.State == cluster.NodeActive {
-				active[node.Machine] += resource.getSupply(node.Capacity)
-			}
-			if node.IsAvailable() {
-				available[node.Machine] += resource.getSupply(node.Capacity)
-			}
-		}
+		getMachine := func(node cluster.Node) string { return node.Machine }
+		isActive := func(node cluster.Node) bool { return node.State == cluster.NodeActive }
+		machines := t.listSupplies(resource, isActive, getMachine)
+		available := t.listSupplies(resource, cluster.Node.IsAvailable, getMachine)
+		domains := t.listSupplies(resource, isActive, cluster.Node.GetFailureDomain)
 		minMachineCount := GetMinMachineCount(resource.role)
-		supplies := slices.Sorted(maps.Values(active))
 		limit := Limit{
 			Name: resource.name, Unit: resource.unit, Role: resource.role, HasSlack: len(available) > minMachineCount,
-			Unlimited: len(available) >= minMachineCount && slices.Max(supplies) == 0,
+			Unlimited: len(available) >= minMachineCount && slices.Max(machines) == 0,
 			GetUsage:  func(demand Demand) float64 { return resource.getUsage(demand, retention) },
 		}
-		if len(supplies) > minMachineCount {
-			supplies = supplies[:len(supplies)-1]
+		if len(machines) > minMachineCount {
+			machines = machines[:len(machines)-1]
 		}
-		availableSupply := sumSupplies(slices.Sorted(maps.Values(available)), resource.role)
-		limit.Amount = resource.usableShare * min(sumSupplies(supplies, resource.role), availableSupply)
+		supply := min(sumSupplies(machines, resource.role), sumSupplies(available, resource.role))
+		if len(domains) > 1 {
+			supply = min(supply, sumSupplies(domains, resource.role))
+		}
+		if resource.isRate() && len(domains) > 1 && t.canSurviveDomain(resource.role) {
+			// With one domain left, both copies are in it.
+			remaining := domains[:len(domains)-1]
+			if len(remaining) == 1 {
+				supply = min(supply, remaining[0])
+			} else {
+				supply = min(supply, sumSupplies(remaining, resource.role))
+			}
+		}
+		limit.Amount = resource.usableShare * supply
 		limits[index] = limit
 	}
 	return limits
 }
 
-// sumSupplies returns the usable sum of the machines' supplies, which are in ascending order. A record
-// machine holds at most one copy, so it cannot contribute more than all the others together.
+func (r resource) isRate() bool { return r.unit != "B" }
+
+// listSupplies returns, in ascending order, the supply of each group of the included nodes.
+func (t *Topology) listSupplies(resource resource, isIncluded func(cluster.Node) bool,
+	getGroup func(cluster.Node) string) []float64 {
+	supplies := map[string]float64{}
+	for _, node := range t.byRole[resource.role] {
+		if isIncluded(node) {
+			supplies[getGroup(node)] += resource.getSupply(node.Capacity)
+		}
+	}
+	return slices.Sorted(maps.Values(supplies))
+}
+
+// sumSupplies returns the usable sum of the supplies of machines or domains, in ascending order. A record
+// machine or domain holds at most one copy, so it cannot contribute more than all the others together.
 func sumSupplies(supplies []float64, role cluster.Role) float64 {
 	var sum float64
 	for index, supply := range supplies {

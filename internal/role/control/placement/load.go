@@ -66,9 +66,10 @@ type Load struct {
 	owned        map[string]Demand
 	cameraCounts counter[string]
 	epochCounts  counter[string]
-	recordBytes  counter[string]   // per second, as one of the first CopyCount members of a nodeset
-	pairBytes    counter[ownerKey] // the same by writer
-	spareBytes   counter[ownerKey] // as a later member
+	recordBytes  counter[string]            // per second, as one of the first CopyCount members of a nodeset
+	pairBytes    counter[ownerKey]          // the same by writer
+	spareBytes   counter[ownerKey]          // as a later member
+	partnerBytes counter[[CopyCount]string] // by the first two members, in both orders
 }
 
 // NewLoad returns the load of no cameras.
@@ -76,7 +77,7 @@ func NewLoad() *Load {
 	return &Load{
 		owned:        map[string]Demand{},
 		cameraCounts: counter[string]{}, epochCounts: counter[string]{}, recordBytes: counter[string]{},
-		pairBytes: counter[ownerKey]{}, spareBytes: counter[ownerKey]{},
+		pairBytes: counter[ownerKey]{}, spareBytes: counter[ownerKey]{}, partnerBytes: counter[[CopyCount]string]{},
 	}
 }
 
@@ -132,6 +133,9 @@ func (l *Load) addRecordLoad(camera *cluster.Camera, sign int64) {
 	bytes := sign * GetDemand(&camera.Spec).MainBytesPerSecond
 	for index, member := range epoch.Nodeset {
 		if index < CopyCount {
+			if len(epoch.Nodeset) >= CopyCount {
+				l.partnerBytes.add([CopyCount]string{member, epoch.Nodeset[1-index]}, bytes)
+			}
 			l.recordBytes.add(member, bytes)
 			l.pairBytes.add(ownerKey{epoch.Owner, member}, bytes)
 		} else {

@@ -14,74 +14,79 @@ const (
 	MaxNodesetSize = 6
 )
 
+// partnerWeight trades the even load of a writer's members against the even spread of each member's partners.
+const partnerWeight = 8
+
 // ChooseNodeset returns up to size members of writer's record subset, on distinct machines, for a new
-// epoch of camera. The first CopyCount are those furthest below their share of writer's traffic.
+// epoch of camera. Each next member is in a failure domain with the fewest members so far. The first
+// CopyCount are far below their share of writer's traffic, and share little video with each other.
 func (l *Load) ChooseNodeset(camera *cluster.Camera, writer string, subset []Member, size int) []string {
 	l.addRecordLoad(camera, -1) // The new epoch replaces the current one.
 	defer l.addRecordLoad(camera, 1)
 	halfDemand := float64(GetDemand(&camera.Spec).MainBytesPerSecond) / 2
-	remaining := slices.Clone(subset)
+	remaining := make([]*Member, len(subset))
+	for index := range subset {
+		remaining[index] = &subset[index]
+	}
 	var nodeset []string
 	var hasDownMember bool
+	memberCounts := map[string]int{} // by failure domain
 	for len(nodeset) < size && len(remaining) > 0 {
-		bytes := l.pairBytes
-		if len(nodeset) >= CopyCount {
-			bytes = l.spareBytes
-		}
-		getScore := func(member *Member) float64 { // +Inf for an unavailable member
-			return (float64(bytes[ownerKey{writer, member.Node.Name}]) + halfDemand) / member.Share
-		}
-		best := slices.MinFunc(remaining, func(a, b Member) int {
-			if order := cmp.Or(cmp.Compare(getScore(&a), getScore(&b)),
-				cmp.Compare(getLastAlive(&b), getLastAlive(&a))); order != 0 {
-				return order
+		var best *cluster.Node
+		var bestRank memberRank
+		for _, member := range remaining {
+			node := &member.Node
+			rank := memberRank{
+				domainMemberCount: memberCounts[node.GetFailureDomain()], lastAlive: cmp.Or(node.DownSince, clock.MaxTime),
+				load: l.computeMemberLoad(writer, nodeset, member, halfDemand), hash: hashNames(camera.ID, node.Name),
 			}
-			return cmp.Compare(hashNames(camera.ID, a.Node.Name), hashNames(camera.ID, b.Node.Name))
-		}).Node
-		remaining = slices.DeleteFunc(remaining, func(member Member) bool { return member.Node.Machine == best.Machine })
-		// A seal needs all but one member, so a second member that is down would block it.
+			if member.Share == 0 {
+				rank.domainMemberCount = size
+			}
+			if best == nil || rank.compare(bestRank) < 0 {
+				best, bestRank = node, rank
+			}
+		}
+		remaining = slices.DeleteFunc(remaining, func(member *Member) bool { return member.Node.Machine == best.Machine })
+		// Two members that are down could be a write quorum, which would block the seal.
 		if best.DownSince == 0 || !hasDownMember || len(nodeset) < CopyCount {
 			nodeset = append(nodeset, best.Name)
+			memberCounts[best.GetFailureDomain()]++
 			hasDownMember = hasDownMember || best.DownSince != 0
 		}
 	}
 	return nodeset
 }
 
-func getLastAlive(member *Member) clock.Time { return cmp.Or(member.Node.DownSince, clock.MaxTime) }
+// memberRank orders the candidates for the next member of a nodeset. The lowest is chosen.
+type memberRank struct {
+	domainMemberCount int
+	load              float64
+	lastAlive         clock.Time
+	hash              uint64
+}
 
-// ExtendNodeset returns nodeset with available record nodes appended until CopyCount+1 members are
-// available and not in unusable. A new member shares no machine with one that may hold data.
-func (t *Topology) ExtendNodeset(cameraID string, nodeset, unusable []string) []string {
-	usedMachines := map[string]bool{}
-	var usable []string
-	for _, name := range nodeset {
-		node := t.nodes[name]
-		if node.IsAvailable() && !slices.Contains(unusable, name) {
-			usable = append(usable, name)
-		}
-		if node.State == cluster.NodeActive || node.State == cluster.NodeDraining {
-			usedMachines[node.Machine] = true
-		}
+func (r memberRank) compare(other memberRank) int {
+	return cmp.Or(cmp.Compare(r.domainMemberCount, other.domainMemberCount), cmp.Compare(r.load, other.load),
+		cmp.Compare(other.lastAlive, r.lastAlive), cmp.Compare(r.hash, other.hash))
+}
+
+// computeMemberLoad returns member's load relative to its share if it follows nodeset, which is +Inf for an
+// unavailable member.
+func (l *Load) computeMemberLoad(writer string, nodeset []string, member *Member, addedBytes float64) float64 {
+	key := ownerKey{writer, member.Node.Name}
+	if len(nodeset) >= CopyCount {
+		return (float64(l.spareBytes[key]) + addedBytes) / member.Share
 	}
-	nodeset = slices.Clone(nodeset)
-	// The peers of a surviving member come first, which keeps the connections of repair bounded.
-	candidates := t.GetRecordSubset(cmp.Or(usable...))
-	slices.SortFunc(candidates, func(a, b Member) int {
-		return cmp.Compare(hashNames(cameraID, a.Node.Name), hashNames(cameraID, b.Node.Name))
-	})
-	for _, target := range t.rings[cluster.RoleRecord] {
-		candidates = append(candidates, Member{Node: target.node})
+	load := (float64(l.pairBytes[key]) + addedBytes) / member.Share
+	// A writer with few cameras cannot divide them evenly, so the member's load from all writers counts too.
+	totalLoad := (float64(l.recordBytes[key.name]) + addedBytes) / getWeight(member.Node)
+	load *= totalLoad * totalLoad
+	if len(nodeset) == 1 {
+		partnerBytes := l.partnerBytes[[CopyCount]string{nodeset[0], member.Node.Name}]
+		load *= 1 + partnerWeight*float64(partnerBytes)/(float64(l.recordBytes[nodeset[0]])+addedBytes)
 	}
-	for _, candidate := range candidates {
-		node := candidate.Node
-		if len(usable) <= CopyCount && node.IsAvailable() && !usedMachines[node.Machine] &&
-			!slices.Contains(unusable, node.Name) {
-			nodeset, usable = append(nodeset, node.Name), append(usable, node.Name)
-			usedMachines[node.Machine] = true
-		}
-	}
-	return nodeset
+	return load
 }
 
 // RecordImbalance maps each available record node whose load differs from its share by more than the

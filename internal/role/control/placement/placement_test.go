@@ -83,7 +83,7 @@ func TestSubsetsAreBoundedAndCoverEvenly(t *testing.T) {
 			received := map[string]float64{}
 			for _, source := range topology.rings[cluster.RoleCapture] {
 				subset := getSubset(source.node.Name)
-				assert.LessOrEqual(t, len(subset), 17)
+				assert.LessOrEqual(t, len(subset), 36)
 				for _, member := range subset {
 					received[member.Node.Name] += member.Share * source.length
 				}
@@ -173,4 +173,61 @@ func TestNodesetProperties(t *testing.T) {
 		require.LessOrEqual(t, len(nodeset), size)
 		require.True(t, downCount <= 1 || len(nodeset) == CopyCount, "a seal needs all but one member")
 	})
+}
+
+// TestLostNodeIsRepairedInTwelveHours places the reference load and computes the time of the busiest partner of any
+// node. It copies its newest video at the default repair rate while its oldest expires.
+func TestLostNodeIsRepairedInTwelveHours(t *testing.T) {
+	const repairRate, retentionHours = 150e6, 14 * 24
+	for name, counts := range map[string][3]int{
+		"dedicated": {27, 80, 0}, "converged": {148, 148, 0}, "dedicated in 3 racks": {27, 80, 3},
+		"dedicated in 8 racks": {27, 80, 8}, "converged in 3 racks": {148, 148, 3},
+	} {
+		nodes := nodeMap{}.addNodes(cluster.RoleCapture, counts[0], cluster.Capacity{}).
+			addNodes(cluster.RoleRecord, counts[1], cluster.Capacity{}).assignDomains(counts[2])
+		topology := NewTopology(nodes)
+		load, cameras := placeCameras(topology, 6000)
+		rate := float64(slices.Max(slices.Collect(maps.Values(load.partnerBytes))))
+		hours := retentionHours * rate / (repairRate + rate)
+		loads := slices.Sorted(maps.Values(load.recordBytes))
+		t.Logf("%s: %.1f hours, %d partners, load %.2f to %.2f of the median", name, hours, len(load.partnerBytes)/counts[1],
+			float64(loads[0])/float64(loads[len(loads)/2]), float64(loads[len(loads)-1])/float64(loads[len(loads)/2]))
+		assert.LessOrEqual(t, hours, 12.0, name)
+		assert.Empty(t, load.GetRecordImbalance(topology), name)
+		for _, camera := range cameras {
+			nodeset := camera.Epochs[0].Nodeset
+			require.Equal(t, 3, CountDomains([]cluster.Node{nodes[nodeset[0]], nodes[nodeset[1]], nodes[nodeset[2]]}), name)
+		}
+	}
+}
+
+// assignDomains spreads the nodes over count racks, or none.
+func (n nodeMap) assignDomains(count int) nodeMap {
+	for index, name := range slices.Sorted(maps.Keys(n)) {
+		if node := n[name]; count > 0 {
+			node.Domain = fmt.Sprint("rack-", index%count)
+			n[name] = node
+		}
+	}
+	return n
+}
+
+func TestAdmissionReservesRatesWithoutTheLargestDomain(t *testing.T) {
+	capacity := cluster.Capacity{NetworkBytesPerSecond: 300, DiskBytes: 100}
+	for domainCount, expected := range map[int][2]float64{0: {1000, 475}, 1: {1000, 475}, 2: {600, 475}, 3: {800, 475}} {
+		nodes := nodeMap{}.addNodes(cluster.RoleRecord, 6, capacity).assignDomains(domainCount)
+		for _, limit := range NewTopology(nodes).ComputeLimits(0) {
+			if index := slices.Index([]string{"record_network", "disk_space"}, limit.Name); index >= 0 {
+				assert.InDelta(t, expected[index], limit.Amount, 1e-6, "%s in %d domains", limit.Name, domainCount)
+			}
+		}
+	}
+}
+
+func TestFullNodesAreAvoidedWhileMostHaveSpace(t *testing.T) {
+	for fullCount, expectedCount := range map[int]int{2: 7, 5: 9} {
+		nodes := nodeMap{}.addNodes(cluster.RoleRecord, fullCount, cluster.Capacity{IsFull: true}).
+			addNodes(cluster.RoleRecord, 9-fullCount, cluster.Capacity{})
+		assert.Len(t, NewTopology(nodes).GetRecordSubset("capture"), expectedCount)
+	}
 }

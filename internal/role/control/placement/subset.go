@@ -9,8 +9,9 @@ import (
 const (
 	// A role with at most fullSubsetSize available nodes is not divided into subsets.
 	fullSubsetSize = 16
-	// The window widths, in nodes of average weight.
-	recordWindowSize = 8
+	// The window widths, in nodes of average weight. recordWindowSize determines the number of partners that
+	// repair a lost node in parallel (journal/repair-time.md).
+	recordWindowSize = 24
 	detectWindowSize = 12
 	// minShare discards the rounding error of a share that is zero.
 	minShare = 1e-9
@@ -37,11 +38,13 @@ func (t *Topology) GetDetectSubset(name string) []Member {
 }
 
 // GetRecordSubset returns the record nodes of a capture node, or the peers of a record node. They are
-// on at least MaxNodesetSize machines if the cluster has that many. Nodes that are down or draining
-// are included only when too few machines are available.
+// on at least MaxNodesetSize machines and in SpreadDomainCount failure domains, if the cluster has that
+// many. Nodes that are down or draining are included only when too few machines are available.
 func (t *Topology) GetRecordSubset(name string) []Member {
 	members := t.computeShares(name, cluster.RoleRecord, recordWindowSize)
-	for size := recordWindowSize; countMachines(members) < MaxNodesetSize && size < len(t.rings[cluster.RoleRecord]); {
+	domainCount := min(SpreadDomainCount, CountDomains(t.ListWritableNodes()))
+	for size := recordWindowSize; size < len(t.rings[cluster.RoleRecord]) &&
+		(countMachines(members) < MaxNodesetSize || CountDomains(listMemberNodes(members)) < domainCount); {
 		size *= 2
 		members = t.computeShares(name, cluster.RoleRecord, size)
 	}
@@ -103,4 +106,12 @@ func countMachines(members []Member) int {
 		machines[member.Node.Machine] = true
 	}
 	return len(machines)
+}
+
+func listMemberNodes(members []Member) []cluster.Node {
+	nodes := make([]cluster.Node, len(members))
+	for index, member := range members {
+		nodes[index] = member.Node
+	}
+	return nodes
 }

@@ -29,7 +29,7 @@ func NewTopology(nodes map[string]cluster.Node) *Topology {
 		slices.SortFunc(members, func(a, b cluster.Node) int {
 			return cmp.Or(cmp.Compare(hashNames(a.Name), hashNames(b.Name)), cmp.Compare(a.Name, b.Name))
 		})
-		t.rings[role] = buildRing(members)
+		t.rings[role] = buildRing(excludeFullNodes(members))
 	}
 	return t
 }
@@ -41,6 +41,35 @@ func (t *Topology) ListNodes(role cluster.Role) []cluster.Node { return t.byRole
 type arc struct {
 	node          cluster.Node
 	start, length float64
+}
+
+// excludeFullNodes returns the nodes that have space, unless those lack the bandwidth for all writes or are too
+// few for a nodeset.
+func excludeFullNodes(nodes []cluster.Node) []cluster.Node {
+	var remaining []cluster.Node
+	var remainingWeight, totalWeight float64
+	for _, node := range nodes {
+		if !node.IsAvailable() {
+			continue
+		}
+		totalWeight += getWeight(node)
+		if !node.Capacity.IsFull {
+			remaining, remainingWeight = append(remaining, node), remainingWeight+getWeight(node)
+		}
+	}
+	if len(remaining) < MinNodesetSize || remainingWeight < rateHeadroom*totalWeight {
+		return nodes
+	}
+	return remaining
+}
+
+// ListWritableNodes returns the record nodes that new nodesets may prefer.
+func (t *Topology) ListWritableNodes() []cluster.Node {
+	nodes := make([]cluster.Node, len(t.rings[cluster.RoleRecord]))
+	for index, target := range t.rings[cluster.RoleRecord] {
+		nodes[index] = target.node
+	}
+	return nodes
 }
 
 // buildRing gives each available node an arc in proportion to its weight.

@@ -30,7 +30,6 @@ const waitTimeout = 30 * time.Second
 type testCluster struct {
 	t       *testing.T
 	origin  clock.Time // start of sequence 1, an hour ago
-	options Options
 	network *nodetest.MemoryNetwork
 	members map[string]*testMember
 
@@ -69,14 +68,18 @@ func (c *testCluster) openMember(name string, memory *vfs.Memory) {
 		DiskFailureTimeout: 100 * time.Millisecond,
 	})
 	require.NoError(c.t, err)
-	member := &testMember{env, memory, faulty, store, New(env, c, store, c.options), func() {
+	member := &testMember{env, memory, faulty, store, New(env.Server, Config{
+		Name: name, Control: c, Store: store, Client: env.Client, Cipher: env.Cipher, GetTime: env.Clock.Now,
+		Logger:      env.Logger,
+		DownTimeout: time.Second,
+	}), func() {
 		env.Close()
 		_ = store.Close()
 	}}
 	c.t.Cleanup(func() { member.stop() })
-	c.members[name] = member
 	c.updateNode(name, func(n *cluster.Node) {
-		*n = cluster.Node{Name: name, Address: env.Config.Advertise, State: cluster.NodeActive}
+		c.members[name] = member
+		*n = cluster.Node{Name: name, Machine: name, Address: env.Config.Advertise, State: cluster.NodeActive}
 	})
 }
 
@@ -92,8 +95,10 @@ func (c *testCluster) startRepair(names ...string) {
 
 func (c *testCluster) killMember(name string) {
 	c.members[name].stop()
-	delete(c.members, name)
-	c.updateNode(name, func(n *cluster.Node) { n.DownSince = clock.New().Now() })
+	c.updateNode(name, func(n *cluster.Node) {
+		delete(c.members, name)
+		n.DownSince = clock.New().Now()
+	})
 }
 
 func (c *testCluster) updateNode(name string, update func(*cluster.Node)) {
@@ -217,14 +222,28 @@ func (c *testCluster) ListNodes(cluster.Role) []cluster.Node {
 
 func (c *testCluster) GetSettings() cluster.Settings { return c.settings }
 
-func (c *testCluster) ExtendNodeset(_ context.Context, id string, _ uint32, _ ...string) (cluster.Epoch, error) {
-	return c.replaceNodeset(id, func(nodeset []string) []string {
-		for name, candidate := range c.nodes {
-			if candidate.IsAvailable() && !slices.Contains(nodeset, name) {
-				return append(nodeset, name)
-			}
+func (c *testCluster) SyncView(context.Context) error { return nil }
+
+func (c *testCluster) FetchRepairTargets(context.Context) (targets []cluster.RepairTarget, _ error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for name, member := range c.members {
+		if node, disk := c.nodes[name], member.store.GetStatus()[0]; node.IsAvailable() {
+			targets = append(targets, cluster.RepairTarget{
+				Name: name, Machine: node.Machine, Domain: node.GetFailureDomain(), Address: node.Address,
+				AvailableBytes: disk.AvailableBytes, CapacityBytes: disk.CapacityBytes,
+			})
 		}
-		return nodeset
+	}
+	return targets, nil
+}
+
+func (c *testCluster) ExtendNodeset(_ context.Context, id string, _ uint32, member string) (cluster.Epoch, error) {
+	return c.replaceNodeset(id, func(nodeset []string) []string {
+		if slices.Contains(nodeset, member) {
+			return nodeset
+		}
+		return append(nodeset, member)
 	})
 }
 

@@ -1,19 +1,29 @@
 package repair
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
+	"sort"
 	"sync"
+	"time"
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/role/record/volume"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 const (
-	getInventories rpc.Method[[]epochID, []holding] = "repair.v1/GetInventories"
-	requestRound   rpc.Method[rpc.Empty, rpc.Empty] = "repair.v1/RequestRound"
+	getInventories rpc.Method[[]inventoryQuery, []MemberInventory] = "repair.v1/GetInventories"
+	requestRound   rpc.Method[rpc.Empty, rpc.Empty]                = "repair.v1/RequestRound"
+)
+
+// One call asks about at most maxPageEpochs epochs, and its reply has at most maxPageRuns runs.
+const (
+	maxPageEpochs = 1000
+	maxPageRuns   = 50_000
 )
 
 type epochID struct {
@@ -21,23 +31,28 @@ type epochID struct {
 	Epoch  uint32 `cbor:"Epoch"`
 }
 
-// holding is a node's answer about one epoch.
-type holding struct {
+// inventoryQuery asks for the first RunLimit runs of an epoch that reach FirstSequence. The first release sets
+// neither field, and ignores both.
+type inventoryQuery struct {
+	epochID
+	FirstSequence uint64 `cbor:"FirstSequence,omitempty"`
+	RunLimit      int    `cbor:"RunLimit,omitempty"`
+}
+
+// MemberInventory is a node's answer about one epoch.
+type MemberInventory struct {
 	volume.Inventory
-	Horizon      segment.Run       `cbor:"Horizon"`
-	HorizonCause cluster.GapCause  `cbor:"HorizonCause"`
-	State        cluster.NodeState `cbor:"State"`
-	// IsWritable means that a disk is neither failed nor slow, and HasSpace that such a disk is not full.
-	IsWritable bool `cbor:"IsWritable"`
-	HasSpace   bool `cbor:"HasSpace"`
+	IsTruncated bool `cbor:"IsTruncated,omitempty"` // more runs follow
+	// State is the node's own view of its state, which can be newer than the caller's.
+	State cluster.NodeState `cbor:"State"`
+	// IsWritable means that a disk is neither failed nor slow. The sizes are the sums over such disks.
+	IsWritable     bool  `cbor:"IsWritable"`
+	AvailableBytes int64 `cbor:"AvailableBytes,omitempty"`
+	CapacityBytes  int64 `cbor:"CapacityBytes,omitempty"`
 }
 
-func (h holding) isLeaving() bool {
-	return h.State == cluster.NodeDecommissioning || h.State == cluster.NodeRemoved
-}
-
-func (r *Repairer) serveInventories(_ context.Context, ids []epochID) ([]holding, error) {
-	return r.listHoldings(ids), nil
+func (r *Repairer) serveInventories(_ context.Context, queries []inventoryQuery) ([]MemberInventory, error) {
+	return r.listLocalInventories(queries), nil
 }
 
 func (r *Repairer) serveRoundRequest(context.Context, rpc.Empty) (rpc.Empty, error) {
@@ -45,106 +60,204 @@ func (r *Repairer) serveRoundRequest(context.Context, rpc.Empty) (rpc.Empty, err
 	return rpc.Empty{}, nil
 }
 
-func (r *Repairer) listHoldings(ids []epochID) []holding {
-	self, _ := r.control.GetNode(r.env.Config.Name)
-	current := holding{State: self.State}
-	for _, disk := range r.store.GetStatus() {
+func (r *Repairer) listLocalInventories(queries []inventoryQuery) []MemberInventory {
+	self, _ := r.Control.GetNode(r.Name)
+	common := MemberInventory{State: self.State}
+	for _, disk := range r.Store.GetStatus() {
 		if disk.Failure == nil && !disk.IsSlow {
-			current.IsWritable, current.HasSpace = true, current.HasSpace || !disk.IsFull
+			common.IsWritable = true
+			common.AvailableBytes += disk.AvailableBytes
+			common.CapacityBytes += disk.CapacityBytes
 		}
 	}
-	holdings := make([]holding, len(ids))
-	for index, id := range ids {
-		// In this order, a segment that retention deletes meanwhile is behind the horizon.
-		current.Inventory = r.store.GetInventory(id.Camera, id.Epoch)
-		current.Horizon, current.HorizonCause = r.store.GetHorizon(id.Camera)
-		holdings[index] = current
+	answers := make([]MemberInventory, len(queries))
+	for index, query := range queries {
+		answer := common
+		answer.Inventory = r.Store.GetInventory(query.Camera, query.Epoch)
+		runs := answer.Runs
+		runs = runs[sort.Search(len(runs), func(index int) bool { return runs[index].Last >= query.FirstSequence }):]
+		answer.Runs = runs[:min(len(runs), cmp.Or(max(query.RunLimit, 0), len(runs)))]
+		answer.IsTruncated = len(answer.Runs) < len(runs)
+		answers[index] = answer
 	}
-	return holdings
+	return answers
 }
 
-// surveyEpochs returns the epochs that this node is a member of, each with the answers of its members.
-// It asks the other members only about epochs of which this node holds segments.
-func (r *Repairer) surveyEpochs(ctx context.Context) []*survey {
-	self := r.env.Config.Name
-	var surveys []*survey
-	for _, camera := range r.control.ListCameras() {
+// epochMemory is what a round leaves to the next one.
+type epochMemory struct {
+	watermark uint64
+	// finalInventories has each member's last answer from after the final seal.
+	finalInventories map[string]volume.Inventory
+}
+
+// collectInventories returns the epochs that this node is a member of. It asks the other members only about
+// epochs of which this node holds segments.
+func (r *Repairer) collectInventories(ctx context.Context, cameras []cluster.Camera) ([]*EpochInventory, error) {
+	var epochs []*EpochInventory
+	for _, camera := range cameras {
 		for _, epoch := range camera.Epochs {
-			if slices.Contains(epoch.Nodeset, self) {
-				surveys = append(surveys, &survey{camera: &camera, epoch: epoch, self: self})
+			if slices.Contains(epoch.Nodeset, r.Name) {
+				epochs = append(epochs, r.newEpochInventory(camera.ID, epoch))
 			}
 		}
 	}
-	questions := map[string][]*survey{}
-	for index, local := range r.listHoldings(listIDs(surveys)) {
-		s := surveys[index]
-		s.holdings = map[string]holding{self: local}
-		// Only a bound known before the question proves that the answers include every second copy.
-		s.lastSequence = max(local.Watermark, r.watermarks[s.getID()])
-		if s.epoch.Seal != nil {
-			s.lastSequence = s.epoch.Seal.LastSequence
+	epochsByMember := map[string][]*EpochInventory{}
+	for index, local := range r.listLocalInventories(buildQueries(epochs)) {
+		e := epochs[index]
+		e.getSelf().setAnswer(local)
+		// Only a bound known before the query proves that the answers include every second copy.
+		e.LastSequence = max(local.Watermark, r.memory[e.getID()].watermark)
+		if e.Epoch.Seal != nil {
+			e.LastSequence = e.Epoch.Seal.LastSequence
 		}
-		for _, member := range s.epoch.Nodeset {
-			if member != self && len(local.Runs) > 0 {
-				questions[member] = append(questions[member], s)
+		for _, member := range e.Epoch.Nodeset {
+			if member != r.Name && len(local.Runs) > 0 {
+				epochsByMember[member] = append(epochsByMember[member], e)
 			}
 		}
 	}
-	r.queryMembers(ctx, questions)
-	r.watermarks = map[epochID]uint64{}
-	for _, s := range surveys {
-		for _, answer := range s.holdings {
-			r.watermarks[s.getID()] = max(r.watermarks[s.getID()], answer.Watermark)
+	err := r.queryMembers(ctx, epochsByMember)
+	r.memory = make(map[epochID]epochMemory, len(epochs))
+	for _, e := range epochs {
+		r.memory[e.getID()] = e.summarizeAnswers()
+	}
+	return epochs, err
+}
+
+func (r *Repairer) newEpochInventory(camera string, epoch cluster.Epoch) *EpochInventory {
+	e := &EpochInventory{Camera: camera, Epoch: epoch, Self: r.Name, Members: make([]Member, len(epoch.Nodeset))}
+	for index, name := range epoch.Nodeset {
+		e.Members[index].Node, _ = r.Control.GetNode(name)
+		e.Members[index].Node.Name = name
+	}
+	return e
+}
+
+func (m *Member) setAnswer(answer MemberInventory) {
+	m.Presence, m.Inventory = Answered, answer
+	if !m.Node.IsLeaving() {
+		m.Node.State = answer.State
+	}
+}
+
+func (e *EpochInventory) summarizeAnswers() (memory epochMemory) {
+	for _, member := range e.Members {
+		memory.watermark = max(memory.watermark, member.Inventory.Watermark)
+		if e.Epoch.IsFinal() && (member.Presence == Answered || member.Presence == Absent) && member.Node.Name != e.Self {
+			if memory.finalInventories == nil {
+				memory.finalInventories = map[string]volume.Inventory{}
+			}
+			memory.finalInventories[member.Node.Name] = member.Inventory.Inventory
 		}
 	}
-	return surveys
+	return memory
 }
 
-func listIDs(surveys []*survey) []epochID {
-	ids := make([]epochID, len(surveys))
-	for index, s := range surveys {
-		ids[index] = s.getID()
+func buildQueries(epochs []*EpochInventory) []inventoryQuery {
+	queries := make([]inventoryQuery, len(epochs))
+	for index, e := range epochs {
+		queries[index].epochID = e.getID()
 	}
-	return ids
+	return queries
 }
 
-// queryMembers makes one call to each member. The connections last only for these calls, so an idle
-// node keeps none.
-func (r *Repairer) queryMembers(ctx context.Context, questions map[string][]*survey) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	client := r.env.Client.Clone()
+// queryMembers asks all members in parallel. The connections last only for these calls, so an idle node keeps none.
+func (r *Repairer) queryMembers(ctx context.Context, epochsByMember map[string][]*EpochInventory) (failures error) {
+	client := r.Client.Clone()
 	defer client.Close()
 	var calls sync.WaitGroup
 	var mutex sync.Mutex
-	for name, surveys := range questions {
-		member, found := r.control.GetNode(name)
-		if !found || r.isLost(member) {
+	failingSince := map[string]time.Time{}
+	for name, epochs := range epochsByMember {
+		member, found := r.Control.GetNode(name)
+		switch {
+		case !found || r.isLost(member):
+			continue
+		case member.DownSince != 0:
+			r.markAbsent(name, epochs)
 			continue
 		}
 		calls.Go(func() {
-			var answers []holding
-			if member.DownSince == 0 {
-				answers, _ = getInventories.Call(ctx, client, member.Address, listIDs(surveys)) // A failure gives no answers.
+			answers, err := fetchInventories(ctx, client, member.Address, buildQueries(epochs))
+			if err == nil {
+				for index, e := range epochs {
+					e.findMember(name).setAnswer(answers[index])
+				}
+				return
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			for index, s := range surveys {
-				if len(answers) == len(surveys) {
-					s.holdings[name] = answers[index]
-				} else {
-					s.hasSilentMember = true
-				}
+			failures = errors.Join(failures, fmt.Errorf("get the inventory of node %q: %w", name, err))
+			// A node that is up and cannot be asked has no copy that this node can rely on.
+			failingSince[name] = cmp.Or(r.failingSince[name], time.Now())
+			if time.Since(failingSince[name]) < r.getDownTimeout(member) {
+				r.markAbsent(name, epochs)
 			}
 		})
 	}
 	calls.Wait()
+	r.failingSince = failingSince
+	return failures
+}
+
+func (r *Repairer) markAbsent(name string, epochs []*EpochInventory) {
+	for _, e := range epochs {
+		member := e.findMember(name)
+		member.Presence = AbsentUnknown
+		if last, found := r.memory[e.getID()].finalInventories[name]; found {
+			member.Presence, member.Inventory.Inventory = Absent, last
+		}
+	}
+}
+
+// fetchInventories returns the whole answer to each query, from as many pages as that takes.
+func fetchInventories(ctx context.Context, client *rpc.Client, address string,
+	queries []inventoryQuery) ([]MemberInventory, error) {
+	answers := make([]MemberInventory, len(queries))
+	pending := make([]int, len(queries)) // indexes of the incomplete answers
+	for index := range pending {
+		pending[index] = index
+	}
+	for len(pending) > 0 {
+		page := make([]inventoryQuery, min(len(pending), maxPageEpochs))
+		for position := range page {
+			page[position] = queries[pending[position]]
+			page[position].RunLimit = maxPageRuns / len(page)
+		}
+		callContext, cancel := context.WithTimeout(ctx, callTimeout)
+		parts, err := getInventories.Call(callContext, client, address, page)
+		cancel()
+		if err != nil {
+			return nil, err
+		}
+		if len(parts) != len(page) {
+			return nil, fmt.Errorf("the reply has %d answers, expected %d", len(parts), len(page))
+		}
+		for position, part := range parts {
+			index := pending[position]
+			part.Runs = append(answers[index].Runs, part.Runs...)
+			answers[index] = part
+			if part.IsTruncated {
+				queries[index].FirstSequence = part.Runs[len(part.Runs)-1].Last + 1
+				pending = append(pending, index)
+			}
+		}
+		pending = pending[len(page):]
+	}
+	return answers, nil
 }
 
 // isLost reports whether a node's copies are to be replaced.
 func (r *Repairer) isLost(member cluster.Node) bool {
-	return member.State == cluster.NodeRemoved ||
-		member.DownSince != 0 && r.env.Clock.Now().Sub(member.DownSince) >= r.options.DownTimeout
+	return member.IsDeclaredDead() || member.DownSince != 0 &&
+		r.GetTime().Sub(member.DownSince) >= r.getDownTimeout(member)
+}
+
+func (r *Repairer) getDownTimeout(member cluster.Node) time.Duration {
+	if member.State == cluster.NodeDraining {
+		return max(r.DownTimeout, drainedDownTimeout)
+	}
+	return r.DownTimeout
 }
 
 // announceLosses asks the peers for a round at startup, because this node may have returned with an
@@ -153,7 +266,7 @@ func (r *Repairer) announceLosses(ctx context.Context) {
 	for {
 		r.requestPeerRounds(ctx)
 		select {
-		case <-r.store.Losses():
+		case <-r.Store.Losses():
 		case <-ctx.Done():
 			return
 		}
@@ -161,17 +274,21 @@ func (r *Repairer) announceLosses(ctx context.Context) {
 }
 
 func (r *Repairer) requestPeerRounds(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	callContext, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	client := r.env.Client.Clone()
+	client := r.Client.Clone()
 	var calls sync.WaitGroup
-	for _, peer := range r.control.ListNodes(cluster.RoleRecord) {
-		if peer.Name != r.env.Config.Name {
-			// After a failure, the peer's periodic round finds the loss.
-			calls.Go(func() { _, _ = requestRound.Call(ctx, client, peer.Address, rpc.Empty{}) })
+	for _, peer := range r.Control.ListNodes(cluster.RoleRecord) {
+		if peer.Name == r.Name || peer.DownSince != 0 {
+			continue
 		}
+		calls.Go(func() {
+			if _, err := requestRound.Call(callContext, client, peer.Address, rpc.Empty{}); err != nil && ctx.Err() == nil {
+				r.Logger.Info("cannot ask a peer to compare inventories; its periodic round does", "peer", peer.Name, "error", err)
+			}
+		})
 	}
 	calls.Wait()
 	client.Close()
-	<-ctx.Done() // This limits the rate of announcements.
+	<-callContext.Done() // This limits the rate of announcements.
 }

@@ -1,12 +1,13 @@
 package repair
 
 import (
-	"hash/crc32"
+	"cmp"
 	"slices"
 	"sort"
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/videolog/protocol"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -14,44 +15,165 @@ import (
 // of a full extent in the destination's index.
 const maxJobLength = 256
 
-// span is the range of sequences [first, end).
-type span struct{ first, end uint64 }
+// Span is the range of sequences [First, End).
+type Span struct{ First, End uint64 }
 
-func (s span) getLength() int64 { return int64(max(s.end, s.first) - s.first) }
+func (s Span) getLength() int64 { return int64(max(s.End, s.First) - s.First) }
 
-func (s span) intersect(other span) span {
-	return span{max(s.first, other.first), min(s.end, other.end)}
+func (s Span) intersect(other Span) Span {
+	return Span{max(s.First, other.First), min(s.End, other.End)}
 }
 
-// survey is what one round knows about an epoch. Its methods do no I/O.
-type survey struct {
-	camera *cluster.Camera
-	epoch  cluster.Epoch
-	self   string
-	// lastSequence is the highest sequence known to be acknowledged.
-	lastSequence uint64
-	holdings     map[string]holding // of the members that answered
-	// hasSilentMember means that a member neither answered nor counts as lost, and may hold any segment.
-	hasSilentMember bool
+// Presence says how a member's copies count.
+type Presence int
+
+// Values of Presence.
+const (
+	// Lost is a member whose copies are to be replaced.
+	Lost Presence = iota
+	// Answered is a member whose Inventory is current.
+	Answered
+	// Absent is a member that is expected back. Its Inventory is from after the final seal, and what that lists
+	// is not copied yet.
+	Absent
+	// AbsentUnknown is Absent without an Inventory, so the member may hold any segment.
+	AbsentUnknown
+)
+
+// Member is a node of an epoch's nodeset.
+type Member struct {
+	Node      cluster.Node
+	Presence  Presence
+	Inventory MemberInventory
 }
 
-// deficit is a range of this node's segments that needs another copy.
-type deficit struct {
-	span
-	holders []string
-	source  string // the holder that makes the copy
-	isHeld  bool
+func (m *Member) lists(sequence uint64) bool {
+	_, found := findRun(m.Inventory.Runs, sequence)
+	return found
 }
 
-// job is a part of a deficit with its destination.
-type job struct {
-	deficit
-	epochID
-	destination string
-	start       clock.Time // estimated
+// EpochInventory is what the node Self knows about one of its epochs.
+type EpochInventory struct {
+	Camera  string
+	Epoch   cluster.Epoch
+	Self    string
+	Members []Member // in the order of the nodeset
+	// LastSequence is the highest sequence known to be acknowledged.
+	LastSequence uint64
+	// Only HeldSpans, which are ordered by First, and the sequences from FirstUnexpired on are copied.
+	HeldSpans      []Span
+	FirstUnexpired uint64
 }
 
-func (s *survey) getID() epochID { return epochID{s.camera.ID, s.epoch.Number} }
+// Urgency orders the jobs of a node. The highest runs first.
+type Urgency int
+
+// Values of Urgency.
+const (
+	// SingleDomain is video with two copies in one failure domain.
+	SingleDomain Urgency = iota
+	// Evacuating is video with two copies, of which a decommissioning node has one.
+	Evacuating
+	SingleCopy
+	SingleCopyHeld
+)
+
+// Job copies consecutive segments of Self to one destination, which may have to join the nodeset first.
+type Job struct {
+	Span
+	Camera      string
+	Epoch       uint32
+	Destination cluster.RepairTarget
+	Urgency     Urgency
+	Start       clock.Time // estimated
+}
+
+// Plan is the work that Self has to do for one epoch.
+type Plan struct {
+	Jobs []Job
+	// Bytes estimates, by Urgency, what Self has to copy, including what has no job yet.
+	Bytes [SingleCopyHeld + 1]int64
+	// UnplacedBytes is the part of Bytes, without SingleDomain, for which no node has space.
+	UnplacedBytes int64
+	// IsReplicated means that each segment of Self has two copies on machines that stay in the cluster.
+	IsReplicated bool
+}
+
+// underReplicatedRange is a range of Self's segments that needs another copy.
+type underReplicatedRange struct {
+	Span
+	holders []*Member // that have answered
+	staying []cluster.Node
+	urgency Urgency
+	// isWaiting means that an absent member may have the missing copy.
+	isWaiting bool
+}
+
+// PlanEpoch decides what Self copies, and reserves the space in targets. It does no I/O. Each range has one
+// source: its first holder that stays in the cluster, or else its first holder.
+func PlanEpoch(inventory *EpochInventory, targets *Targets) Plan {
+	plan := Plan{IsReplicated: true}
+	for _, missing := range slices.Backward(inventory.clipExpired(inventory.listUnderReplicated())) {
+		plan.IsReplicated = plan.IsReplicated && missing.urgency == SingleDomain
+		source := missing.holders[0].Node
+		if len(missing.staying) > 0 {
+			source = missing.staying[0]
+		}
+		if source.Name != inventory.Self || missing.urgency == SingleDomain && !targets.hasOtherDomain(source) {
+			continue
+		}
+		plan.Bytes[missing.urgency] += missing.getLength() * inventory.getSegmentBytes()
+		if !missing.isWaiting {
+			plan.addJobs(inventory, missing, targets)
+		}
+	}
+	return plan
+}
+
+// addJobs places a range, newest part first.
+func (p *Plan) addJobs(inventory *EpochInventory, missing underReplicatedRange, targets *Targets) {
+	run, _ := findRun(inventory.getSelf().Inventory.Runs, missing.First)
+	segmentDuration := (run.End - run.Start) / clock.Time(run.Last-run.First+1)
+	selector := targets.newSelector(inventory, &missing)
+	for remaining := missing.Span; remaining.getLength() > 0; {
+		part := Span{max(remaining.First, (remaining.End-1)/maxJobLength*maxJobLength), remaining.End}
+		destination, length := selector.reserveSpace(part)
+		if length == 0 {
+			if missing.urgency != SingleDomain && inventory.Epoch.IsFinal() {
+				p.UnplacedBytes += remaining.getLength() * inventory.getSegmentBytes()
+			}
+			return
+		}
+		part.First = part.End - length
+		remaining.End = part.First
+		p.Jobs = append(p.Jobs, Job{
+			Span: part, Camera: inventory.Camera, Epoch: inventory.Epoch.Number, Destination: destination,
+			Urgency: missing.urgency, Start: run.Start + segmentDuration*clock.Time(part.First-run.First),
+		})
+	}
+}
+
+// SortJobs orders jobs by urgency, and then from the newest video, which has the longest time left to be lost in.
+func SortJobs(jobs []Job) {
+	slices.SortStableFunc(jobs, func(a, b Job) int {
+		return cmp.Or(cmp.Compare(b.Urgency, a.Urgency), cmp.Compare(b.Start, a.Start))
+	})
+}
+
+func (e *EpochInventory) getID() epochID { return epochID{e.Camera, e.Epoch.Number} }
+
+func (e *EpochInventory) findMember(name string) *Member {
+	if index := slices.Index(e.Epoch.Nodeset, name); index >= 0 {
+		return &e.Members[index]
+	}
+	return nil
+}
+
+func (e *EpochInventory) getSelf() *Member { return e.findMember(e.Self) }
+
+func (e *EpochInventory) getSegmentBytes() int64 {
+	return max(e.getSelf().Inventory.MeanSegmentBytes, 1)
+}
 
 // findRun returns the run that contains sequence.
 func findRun(runs []segment.Run, sequence uint64) (segment.Run, bool) {
@@ -62,100 +184,84 @@ func findRun(runs []segment.Run, sequence uint64) (segment.Run, bool) {
 	return runs[index], true
 }
 
-// listDeficits returns this node's acknowledged ranges that have fewer than two copies on members that
-// stay. The source is the holder that stays, or else the first holder.
-func (s *survey) listDeficits() (deficits []deficit) {
+// listUnderReplicated returns, in order, the acknowledged ranges of Self that need another copy unless they have
+// expired.
+func (e *EpochInventory) listUnderReplicated() (ranges []underReplicatedRange) {
 	var boundaries []uint64
-	for _, answer := range s.holdings {
-		for _, run := range answer.Runs {
-			boundaries = append(boundaries, min(run.First, s.lastSequence+1), min(run.Last, s.lastSequence)+1)
+	for _, member := range e.Members {
+		for _, run := range member.Inventory.Runs {
+			boundaries = append(boundaries, min(run.First, e.LastSequence+1), min(run.Last, e.LastSequence)+1)
 		}
 	}
 	slices.Sort(boundaries)
 	boundaries = slices.Compact(boundaries)
+	self := e.getSelf()
 	for index := 1; index < len(boundaries); index++ {
-		current := deficit{span: span{boundaries[index-1], boundaries[index]}}
-		var stayingHolders []string
-		for _, member := range s.epoch.Nodeset {
-			if _, found := findRun(s.holdings[member].Runs, current.first); found {
-				current.holders = append(current.holders, member)
-				if !s.holdings[member].isLeaving() {
-					stayingHolders = append(stayingHolders, member)
-				}
-			}
+		if !self.lists(boundaries[index-1]) {
+			continue
 		}
-		if len(stayingHolders) < 2 && slices.Contains(current.holders, s.self) {
-			current.source = append(stayingHolders, current.holders...)[0]
-			deficits = append(deficits, current)
+		if current, needsCopy := e.classifyRange(Span{boundaries[index-1], boundaries[index]}); needsCopy {
+			ranges = append(ranges, current)
 		}
 	}
-	return deficits
+	return ranges
 }
 
-// getExpiryTime returns the time up to which video has expired on any member. Members delete at
-// different moments, so a single copy before that time is normal. Deletion for lack of space is not
-// expiry: it is repaired on the members that have space.
-func (s *survey) getExpiryTime(retentionCutoff clock.Time) clock.Time {
-	expiryTime := max(retentionCutoff, s.camera.ExpiredBefore)
-	for _, answer := range s.holdings {
-		if answer.HorizonCause == cluster.CauseExpired {
-			expiryTime = max(expiryTime, answer.Horizon.End)
-		}
-	}
-	return expiryTime
-}
-
-// clipDeficits keeps the parts of deficits that lie in heldSpans, which are ordered by their first
-// sequence, or from firstUnexpired on.
-func clipDeficits(deficits []deficit, heldSpans []span, firstUnexpired uint64) (clipped []deficit) {
-	for _, remaining := range deficits {
-		keep := func(bounds span, isHeld bool) {
-			if part := remaining.intersect(bounds); part.getLength() > 0 {
-				clipped, remaining.first = append(clipped, deficit{part, remaining.holders, remaining.source, isHeld}), part.end
+// classifyRange takes a span of which each member lists all sequences or none.
+func (e *EpochInventory) classifyRange(span Span) (current underReplicatedRange, needsCopy bool) {
+	current.Span = span
+	for index := range e.Members {
+		member := &e.Members[index]
+		switch isListed := member.lists(span.First); {
+		case member.Presence == AbsentUnknown, member.Presence == Absent && isListed:
+			current.isWaiting = true
+		case member.Presence == Answered && isListed:
+			current.holders = append(current.holders, member)
+			if !member.Node.IsLeaving() && !current.hasCopyOn(member.Node.Machine) {
+				current.staying = append(current.staying, member.Node)
 			}
 		}
-		for _, held := range heldSpans {
-			keep(span{firstUnexpired, held.first}, false)
-			keep(held, true)
+	}
+	switch {
+	case len(current.holders) < protocol.CopyCount:
+		current.urgency = SingleCopy
+	case len(current.staying) < protocol.CopyCount:
+		current.urgency = Evacuating
+	default:
+		return current, e.Epoch.IsFinal() && !slices.ContainsFunc(current.staying, func(node cluster.Node) bool {
+			return node.GetFailureDomain() != current.staying[0].GetFailureDomain()
+		})
+	}
+	return current, true
+}
+
+func (r *underReplicatedRange) hasCopyOn(machine string) bool {
+	return slices.ContainsFunc(r.staying, func(node cluster.Node) bool { return node.Machine == machine })
+}
+
+func (r *underReplicatedRange) hasCopyIn(domain string) bool {
+	return slices.ContainsFunc(r.staying, func(node cluster.Node) bool { return node.GetFailureDomain() == domain })
+}
+
+// clipExpired keeps the parts of ranges that are held or unexpired.
+func (e *EpochInventory) clipExpired(ranges []underReplicatedRange) (clipped []underReplicatedRange) {
+	for _, remaining := range ranges {
+		keepPart := func(bounds Span, isHeld bool) {
+			part := remaining
+			part.Span = remaining.intersect(bounds)
+			if part.getLength() == 0 {
+				return
+			}
+			if isHeld && part.urgency == SingleCopy {
+				part.urgency = SingleCopyHeld
+			}
+			clipped, remaining.First = append(clipped, part), part.End
 		}
-		keep(span{firstUnexpired, remaining.end}, false)
+		for _, held := range e.HeldSpans {
+			keepPart(Span{e.FirstUnexpired, held.First}, false)
+			keepPart(held, true)
+		}
+		keepPart(Span{e.FirstUnexpired, remaining.End}, false)
 	}
 	return clipped
-}
-
-// listUnusableMembers returns the members that cannot keep a copy or take one.
-func (s *survey) listUnusableMembers() []string {
-	return slices.DeleteFunc(slices.Clone(s.epoch.Nodeset), func(member string) bool {
-		return s.holdings[member].State == cluster.NodeActive && s.holdings[member].IsWritable
-	})
-}
-
-// listJobs spreads a deficit over the members that can take it. It returns nothing when none can.
-func (s *survey) listJobs(missing deficit) (jobs []job) {
-	excluded := append(s.listUnusableMembers(), missing.holders...)
-	destinations := slices.DeleteFunc(slices.Clone(s.epoch.Nodeset), func(member string) bool {
-		return slices.Contains(excluded, member) || !missing.isHeld && !s.holdings[member].HasSpace
-	})
-	run, _ := findRun(s.holdings[s.self].Runs, missing.first)
-	segmentDuration := (run.End - run.Start) / clock.Time(run.Last-run.First+1)
-	for index := missing.first / maxJobLength; index*maxJobLength < missing.end; index++ {
-		part := missing
-		part.span = missing.intersect(span{index * maxJobLength, (index + 1) * maxJobLength})
-		candidates := slices.DeleteFunc(slices.Clone(destinations), func(member string) bool {
-			return !missing.isHeld && isBehindHorizon(run, part.first, s.holdings[member].Horizon)
-		})
-		if len(candidates) > 0 {
-			destination := candidates[(uint64(crc32.ChecksumIEEE([]byte(s.camera.ID)))+index)%uint64(len(candidates))]
-			jobs = append(jobs, job{part, s.getID(), destination, run.Start + segmentDuration*clock.Time(part.first-run.First)})
-		}
-	}
-	return jobs
-}
-
-// isBehindHorizon reports whether a sequence of run is at or before a member's deletion horizon.
-func isBehindHorizon(run segment.Run, sequence uint64, horizon segment.Run) bool {
-	if run.Epoch == horizon.Epoch {
-		return sequence <= horizon.Last
-	}
-	return run.Start < horizon.End
 }

@@ -16,28 +16,44 @@ type progress struct {
 	report                  cluster.RepairReport
 	windowStart, lastCopyAt time.Time
 	windowBytes             float64
+	// failure is the first error of the last round. Every round since failingSince has had one.
+	failure      error
+	failingSince time.Time
 }
 
-func (p *progress) setBacklog(singleCopyBytes, pendingBytes int64) {
+func (p *progress) setBacklog(backlog cluster.RepairReport) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.report.PendingBytes == 0 && pendingBytes > 0 {
-		p.report.CopiedBytes = 0
+	if p.report.PendingBytes > 0 || backlog.PendingBytes == 0 {
+		backlog.CopiedBytes = p.report.CopiedBytes
 	}
 	if time.Since(p.lastCopyAt) > rateWindow {
 		p.windowStart, p.windowBytes = time.Now(), 0
 	}
-	p.report.SingleCopyBytes, p.report.PendingBytes = singleCopyBytes, pendingBytes
+	p.report = backlog
+}
+
+func (p *progress) setFailure(err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.failure == nil {
+		p.failingSince = time.Now()
+	}
+	p.failure = err
 }
 
 // recordCopy counts bytes that have been sent. The backlog stays positive until a round confirms that
 // they are stored.
-func (p *progress) recordCopy(size int64, wasSingleCopy bool) {
+func (p *progress) recordCopy(size int64, urgency Urgency) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if urgency == SingleDomain {
+		p.report.SingleDomainBytes = max(p.report.SingleDomainBytes-size, 1)
+		return
+	}
 	p.report.CopiedBytes += size
 	p.report.PendingBytes = max(p.report.PendingBytes-size, 1)
-	if wasSingleCopy {
+	if urgency >= SingleCopy {
 		p.report.SingleCopyBytes = max(p.report.SingleCopyBytes-size, 1)
 	}
 	p.lastCopyAt, p.windowBytes = time.Now(), p.windowBytes+float64(size)
@@ -50,6 +66,9 @@ func (p *progress) getReport() cluster.RepairReport {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	report := p.report
+	if p.failure != nil && time.Since(p.failingSince) > rateWindow {
+		report.Failure = p.failure.Error()
+	}
 	if report.PendingBytes > 0 && p.windowBytes > 0 && time.Since(p.lastCopyAt) <= rateWindow {
 		report.BytesPerSecond = p.windowBytes / time.Since(p.windowStart).Seconds()
 		report.TimeLeft = time.Duration(float64(report.PendingBytes) / report.BytesPerSecond * float64(time.Second))

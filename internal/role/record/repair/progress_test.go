@@ -13,10 +13,10 @@ import (
 func TestTimeLeftFollowsTheCopyRate(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		var p progress
-		p.setBacklog(6000, 10_000)
+		p.setBacklog(cluster.RepairReport{SingleCopyBytes: 6000, PendingBytes: 10_000})
 		for range 10 {
 			time.Sleep(time.Second)
-			p.recordCopy(100, true)
+			p.recordCopy(100, SingleCopy)
 		}
 		expected := cluster.RepairReport{
 			SingleCopyBytes: 5000, PendingBytes: 9000, CopiedBytes: 1000, BytesPerSecond: 100, TimeLeft: 90 * time.Second,

@@ -1,7 +1,7 @@
 // Package repair keeps two copies of every acknowledged segment.
 //
 // Every record node compares its inventory with those of the other members of each nodeset, and sends
-// the segments that lack a second copy to another member. The holder of the remaining copy does the
+// the segments that lack a second copy to a record node with free space. The holder of the remaining copy does the
 // work, so repair needs no coordinator and no stored state, and all partners of a lost node copy in
 // parallel. A dead, wiped, rolled-back or replaced node, a failed disk and a corrupt segment all look
 // the same: a range that is missing from an inventory.
@@ -10,22 +10,25 @@ package repair
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"sync"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/role/record/volume"
+	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 const (
-	// defaultNetworkShare of the node's network bandwidth is used for repair. See journal/repair-time.md.
-	defaultNetworkShare = 0.12
+	// DefaultNetworkShare of the node's network bandwidth is used for repair. See journal/repair-time.md.
+	DefaultNetworkShare = 0.12
 
 	// Rounds start on events. idleInterval bounds the delay when a notification is lost.
 	idleInterval = time.Minute
@@ -33,57 +36,64 @@ const (
 	minRetryInterval = 250 * time.Millisecond
 	maxRetryInterval = 4 * time.Second
 	callTimeout      = 3 * time.Second
+	// drainedDownTimeout is the least time for which a drained node may be down, for a reboot or a repair of its
+	// hardware, before its copies are replaced.
+	drainedDownTimeout = 4 * time.Hour
 )
 
-// Control is what repair needs from the control plane. *controlplane.Client implements it.
+// Control is what repair needs from the control plane. *controlclient.Client implements it.
 type Control interface {
 	ListCameras() []cluster.Camera
 	GetCamera(id string) (cluster.Camera, bool)
 	GetNode(name string) (cluster.Node, bool)
 	ListNodes(role cluster.Role) []cluster.Node
 	GetSettings() cluster.Settings
-	ExtendNodeset(ctx context.Context, cameraID string, epochNumber uint32, unusable ...string) (cluster.Epoch, error)
+	ExtendNodeset(ctx context.Context, cameraID string, epochNumber uint32, member string) (cluster.Epoch, error)
+	FetchRepairTargets(ctx context.Context) ([]cluster.RepairTarget, error)
+	SyncView(ctx context.Context) error
 	ShrinkNodeset(ctx context.Context, cameraID string, epochNumber uint32, member string) (cluster.Epoch, error)
 }
 
-// Options configure a Repairer.
-type Options struct {
+// Config has the dependencies and settings of a Repairer.
+type Config struct {
+	Name    string // of this node
+	Control Control
+	Store   *volume.Store
+	Client  *rpc.Client
+	Cipher  *segment.Cipher
+	GetTime func() clock.Time
+	Logger  *slog.Logger
 	// DownTimeout is how long a node must be down before its copies are replaced.
 	DownTimeout time.Duration
-	// BytesPerSecond limits what this node sends, and separately what it receives. Zero means 12% of
-	// the node's network bandwidth.
+	// BytesPerSecond limits what this node sends, and separately what it receives. Zero sets no limit.
 	BytesPerSecond float64
 }
 
 // Repairer is one record node's part of repair.
 type Repairer struct {
-	env            *node.Env
-	control        Control
-	store          *volume.Store
-	options        Options
+	Config
 	sendLimiter    *rate.Limiter
 	receiveLimiter *rate.Limiter
 	receiveWindow  *semaphore.Weighted
 	roundRequests  chan struct{}
 	logLimiter     rate.Sometimes
 	progress       progress
-	// watermarks holds the highest watermark of each open epoch that the previous round saw.
-	watermarks map[epochID]uint64
+	// Only rounds use these. failingSince has the members that are up and did not answer the last round.
+	memory       map[epochID]epochMemory
+	failingSince map[string]time.Time
 }
 
-// New registers the RPC handlers of repair. Run does the repairing.
-func New(env *node.Env, control Control, store *volume.Store, options Options) *Repairer {
-	limit := rate.Limit(cmp.Or(options.BytesPerSecond, defaultNetworkShare*env.GetBaseCapacity().NetworkBytesPerSecond,
-		float64(rate.Inf)))
+// New registers the RPC handlers of repair on server. Run does the repairing.
+func New(server *rpc.Server, config Config) *Repairer {
+	limit := rate.Limit(cmp.Or(config.BytesPerSecond, float64(rate.Inf)))
 	r := &Repairer{
-		env: env, control: control, store: store, options: options,
-		sendLimiter: rate.NewLimiter(limit, burstBytes), receiveLimiter: rate.NewLimiter(limit, burstBytes),
+		Config: config, sendLimiter: rate.NewLimiter(limit, burstBytes), receiveLimiter: rate.NewLimiter(limit, burstBytes),
 		receiveWindow: semaphore.NewWeighted(receiveWindowBytes),
-		roundRequests: make(chan struct{}, 1), logLimiter: rate.Sometimes{Interval: 10 * time.Second},
+		roundRequests: make(chan struct{}, 1), logLimiter: rate.Sometimes{Interval: maxRoundTime},
 	}
-	getInventories.Handle(env.Server, rpc.FromRecord, r.serveInventories)
-	requestRound.Handle(env.Server, rpc.FromRecord, r.serveRoundRequest)
-	copyProtocol.Handle(env.Server, rpc.FromRecord, r.receiveCopies)
+	getInventories.Handle(server, rpc.FromRecord, r.serveInventories)
+	requestRound.Handle(server, rpc.FromRecord, r.serveRoundRequest)
+	copyProtocol.Handle(server, rpc.FromRecord, r.receiveCopies)
 	return r
 }
 
@@ -97,16 +107,17 @@ func (r *Repairer) Run(ctx context.Context) {
 	var notifier sync.WaitGroup
 	defer notifier.Wait()
 	notifier.Go(func() { r.announceLosses(ctx) })
-	retryInterval, wasRequested := minRetryInterval, true
+	retries := &backoff.ExponentialBackOff{InitialInterval: minRetryInterval, MaxInterval: maxRetryInterval, Multiplier: 2}
+	wasRequested := true
 	for ctx.Err() == nil {
 		isComplete, hasProgressed := r.runRound(ctx)
 		delay := idleInterval
 		switch {
 		case hasProgressed:
-			retryInterval = minRetryInterval
+			retries.Reset()
 			continue
 		case !isComplete:
-			delay, retryInterval = retryInterval, min(2*retryInterval, maxRetryInterval)
+			delay = retries.NextBackOff()
 		case wasRequested:
 			delay = maxRetryInterval // The next round's watermarks cover the segments that were in flight.
 		}

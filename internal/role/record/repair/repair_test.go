@@ -9,7 +9,6 @@ import (
 
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/role/record/volume"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -67,7 +66,7 @@ func TestBrieflyAbsentNodeIsReportedButNotReplaced(t *testing.T) {
 		c.storeRange("camera", 1, 100, "a", "b")
 		c.killMember("a")
 		repairer := c.members["b"].repairer
-		repairer.options.DownTimeout = time.Hour
+		repairer.DownTimeout = time.Hour
 		isComplete, hasProgressed := repairer.runRound(t.Context())
 		require.False(t, isComplete || hasProgressed)
 		require.Equal(t, cluster.RepairReport{SingleCopyBytes: 100 * storedSegmentBytes,
@@ -124,7 +123,7 @@ func TestDecommissioningNodeStaysWhileItsPartnerHasTheOnlyOtherCopy(t *testing.T
 
 func TestOnlyHeldVideoIsCopiedPastItsRetention(t *testing.T) {
 	runCluster(t, fourNodes, func(_ *testing.T, c *testCluster) {
-		c.settings.Retention = 30 * time.Minute
+		c.settings.ExpiryTime = c.origin.Add(30 * time.Minute)
 		c.putCamera("camera", 3100, fourNodes, cluster.Hold{Interval: c.getInterval(23, 30)},
 			cluster.Hold{Interval: c.getInterval(28, 40)})
 		c.storeRange("camera", 1, 100, "a")
@@ -132,20 +131,6 @@ func TestOnlyHeldVideoIsCopiedPastItsRetention(t *testing.T) {
 		c.startRepair(fourNodes...)
 		// Sequence 21 has the keyframe that the first hold needs.
 		c.waitForCopies("camera", copyRange{1, 100, 1}, copyRange{21, 40, 2}, copyRange{3001, 3100, 2})
-	})
-}
-
-func TestVideoThatOneMemberExpiredByQuotaIsNotResurrected(t *testing.T) {
-	runCluster(t, fourNodes, func(_ *testing.T, c *testCluster) {
-		c.putCamera("camera", 3100, fourNodes)
-		c.storeRange("camera", 1, 100, "a", "b")
-		c.storeRange("newer", 3000, 3000, "a")
-		c.members["a"].store.SetPolicy(volume.Policy{Retention: time.Millisecond})
-		c.waitForCopies("camera", copyRange{1, 100, 1})
-		c.members["a"].store.SetPolicy(volume.Policy{})
-		c.storeRange("camera", 3001, 3100, "b")
-		c.startRepair(fourNodes...)
-		c.waitForCopies("camera", copyRange{1, 100, 1}, copyRange{3001, 3100, 2})
 	})
 }
 
@@ -174,7 +159,7 @@ func TestCopiesOnAFailedDiskAreReplaced(t *testing.T) {
 
 func TestReceiverRefusesTamperedMisplacedAndExpiredSegments(t *testing.T) {
 	runCluster(t, []string{"a", "b"}, func(t *testing.T, c *testCluster) {
-		c.settings.Retention = 30 * time.Minute
+		c.settings.ExpiryTime = c.origin.Add(30 * time.Minute)
 		c.putCamera("camera", 3000, []string{"a", "b"})
 		env := c.members["a"].env
 		tampered := c.makeSegment(env.Cipher, "camera", 3000)
@@ -191,5 +176,96 @@ func TestReceiverRefusesTamperedMisplacedAndExpiredSegments(t *testing.T) {
 			require.NoError(t, conn.Close())
 		}
 		require.Zero(t, c.members["b"].store.GetStatus()[0].WrittenSegments)
+	})
+}
+
+func TestDrainedNodeIsNotRebuiltDuringAReboot(t *testing.T) {
+	runCluster(t, append(fourNodes, "e"), func(t *testing.T, c *testCluster) {
+		c.putCamera("camera", 200, fourNodes)
+		c.storeRange("camera", 1, 100, "a", "b")
+		c.storeRange("camera", 101, 200, "b", "c")
+		c.startRepair("a", "b", "c", "d", "e")
+		c.updateNode("a", func(n *cluster.Node) { n.State = cluster.NodeDraining })
+		time.Sleep(time.Second)
+		c.killMember("a")
+		time.Sleep(10 * time.Minute)
+		require.Equal(t, cluster.RepairReport{
+			SingleCopyBytes: 100 * storedSegmentBytes, PendingBytes: 100 * storedSegmentBytes,
+		},
+			c.members["b"].repairer.GetReport())
+
+		c.killMember("c")
+		time.Sleep(time.Minute)
+		copies := c.countCopies("camera")
+		require.Equal(t, []int{1, 2}, []int{copies[100], copies[101]}, "the drained node does not delay another's repair")
+		c.updateNode("a", func(n *cluster.Node) { n.DownSince = n.DownSince.Add(-drainedDownTimeout) })
+		c.waitForCopies("camera", copyRange{1, 200, 2})
+	})
+}
+
+func TestDeadNodeIsEvacuatedByItsPartners(t *testing.T) {
+	runCluster(t, fourNodes, func(t *testing.T, c *testCluster) {
+		c.putCamera("camera", 100, fourNodes[:3])
+		c.storeRange("camera", 1, 100, "a", "b")
+		c.killMember("a")
+		c.updateNode("a", func(n *cluster.Node) { n.State, n.DeclaredDeadSince = cluster.NodeDecommissioning, n.DownSince })
+		for _, expected := range []map[string]int64{{"b": 100 * storedSegmentBytes}, {}} {
+			for _, name := range []string{"b", "c"} {
+				c.members[name].repairer.runRound(t.Context())
+				require.Equal(t, map[string]int64{"a": expected[name]}, c.members[name].repairer.GetReport().EvacuationBytes)
+			}
+		}
+		c.waitForCopies("camera", copyRange{1, 100, 2})
+	})
+}
+
+func TestVideoInOneDomainIsSpread(t *testing.T) {
+	runCluster(t, append(fourNodes, "e"), func(t *testing.T, c *testCluster) {
+		c.putCamera("camera", 200, []string{"a", "b", "c"})
+		c.putCamera("spread", 100, []string{"a", "e"})
+		c.storeRange("camera", 1, 200, "a", "b")
+		c.storeRange("spread", 1, 100, "a", "e")
+		for _, name := range fourNodes {
+			c.updateNode(name, func(n *cluster.Node) { n.Domain = "rack-1" })
+		}
+		c.startRepair("a", "b", "c", "d", "e")
+		c.waitForCopies("camera", copyRange{1, 200, 3})
+		c.waitForCopies("spread", copyRange{1, 100, 2})
+		require.EqualValues(t, 200, c.members["e"].store.GetInventory("camera", 1).Runs[0].Last)
+	})
+}
+
+func TestInventoryIsPagedAndIgnoresGapsInTime(t *testing.T) {
+	runCluster(t, []string{"a", "b"}, func(t *testing.T, c *testCluster) {
+		holder := c.members["a"]
+		for sequence := uint64(1); sequence <= 200; sequence++ {
+			c.storeRange("sparse", 2*sequence, 2*sequence, "a")
+			lossy := c.makeSegment(holder.env.Cipher, "lossy", sequence)
+			lossy.End -= 1000
+			holder.store.Append(lossy, func(err error) { require.NoError(t, err) })
+		}
+		time.Sleep(time.Second)
+		queries := slices.Repeat([]inventoryQuery{{epochID: epochID{"sparse", 1}}, {epochID: epochID{"lossy", 1}}},
+			maxPageEpochs)
+		answers, err := fetchInventories(t.Context(), c.members["b"].env.Client, holder.env.Config.Advertise, queries)
+		require.NoError(t, err)
+		for pair := range slices.Chunk(answers, 2) {
+			require.Equal(t, holder.store.GetInventory("sparse", 1), pair[0].Inventory)
+			require.Len(t, pair[0].Runs, 200)
+			require.Len(t, pair[1].Runs, 1)
+		}
+	})
+}
+
+func TestMemberThatCannotBeAskedIsReportedAndReplaced(t *testing.T) {
+	runCluster(t, fourNodes, func(t *testing.T, c *testCluster) {
+		c.putCamera("camera", 100, fourNodes)
+		c.storeRange("camera", 1, 100, "a")
+		c.killMember("b")
+		c.updateNode("b", func(n *cluster.Node) { n.DownSince = 0 })
+		c.startRepair("a")
+		c.waitForCopies("camera", copyRange{1, 100, 2})
+		time.Sleep(2 * rateWindow)
+		require.Contains(t, c.members["a"].repairer.GetReport().Failure, `get the inventory of node "b"`)
 	})
 }

@@ -37,32 +37,38 @@ const (
 )
 
 // sendCopies runs one job.
-func (r *Repairer) sendCopies(ctx context.Context, j job) error {
-	destination, _ := r.control.GetNode(j.destination)
-	dialContext, cancel := context.WithTimeout(ctx, callTimeout)
+func (r *Repairer) sendCopies(ctx context.Context, job Job) error {
+	callContext, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	conn, err := copyProtocol.Dial(dialContext, r.env.Client, destination.Address)
-	if err == nil {
-		defer conn.Close()
-		defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	if !r.isMember(job.Destination.Name, job.Camera, job.Epoch) {
+		if _, err := r.Control.ExtendNodeset(callContext, job.Camera, job.Epoch, job.Destination.Name); err != nil {
+			return err
+		}
 	}
-	for sequence := j.first; sequence < j.end && err == nil; sequence++ {
-		err = r.sendSegment(ctx, conn, j, sequence)
-	}
-	if err == nil {
-		err = finishJob(conn)
-	}
+	conn, err := copyProtocol.Dial(callContext, r.Client, job.Destination.Address)
 	if err != nil {
-		return fmt.Errorf("segments %d to %d of epoch %d of camera %q to node %q: %w", j.first, j.end-1, j.Epoch, j.Camera,
-			j.destination, err)
+		return err
 	}
-	return nil
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	for sequence := job.First; sequence < job.End; sequence++ {
+		if err := r.sendSegment(ctx, conn, job, sequence); err != nil {
+			return err
+		}
+	}
+	return finishJob(conn)
 }
 
-func (r *Repairer) sendSegment(ctx context.Context, conn *rpc.FrameConn, j job, sequence uint64) error {
+func (r *Repairer) isMember(name, cameraID string, epochNumber uint32) bool {
+	camera, _ := r.Control.GetCamera(cameraID)
+	epoch, _ := camera.GetEpoch(epochNumber)
+	return slices.Contains(epoch.Nodeset, name)
+}
+
+func (r *Repairer) sendSegment(ctx context.Context, conn *rpc.FrameConn, job Job, sequence uint64) error {
 	readContext, cancel := context.WithTimeout(ctx, frameTimeout)
 	defer cancel()
-	item, err := r.store.ReadForRepair(readContext, j.Camera, j.Epoch, sequence)
+	item, err := r.Store.ReadForRepair(readContext, job.Camera, job.Epoch, sequence)
 	if err != nil {
 		return err
 	}
@@ -73,7 +79,7 @@ func (r *Repairer) sendSegment(ctx context.Context, conn *rpc.FrameConn, j job, 
 	if err := writeFrame(conn, frameSegment, segment.AppendHeader(nil, item.Header), item.Body.Bytes); err != nil {
 		return err
 	}
-	r.progress.recordCopy(int64(len(item.Body.Bytes)), len(j.holders) == 1)
+	r.progress.recordCopy(int64(len(item.Body.Bytes)), job.Urgency)
 	return nil
 }
 
@@ -143,7 +149,8 @@ func (r *Repairer) storeCopy(ctx context.Context, payload *bufferpool.Buffer, do
 	payload.Bytes = body
 	item, weight := segment.Segment{Header: header, Body: payload}, int64(max(len(body), minSegmentWeight))
 	if err == nil {
-		err = errors.Join(r.checkPlacement(header), r.env.Cipher.Verify(item), waitForBytes(ctx, r.receiveLimiter, len(body)))
+		err = errors.Join(r.checkPlacement(ctx, header), r.Cipher.Verify(item),
+			waitForBytes(ctx, r.receiveLimiter, len(body)))
 	}
 	if err == nil {
 		err = r.receiveWindow.Acquire(ctx, weight)
@@ -153,23 +160,27 @@ func (r *Repairer) storeCopy(ctx context.Context, payload *bufferpool.Buffer, do
 		done(err)
 		return
 	}
-	r.store.AppendRepaired(item, func(err error) {
+	r.Store.AppendRepaired(item, func(err error) {
 		r.receiveWindow.Release(weight)
 		done(err)
 	})
 }
 
 // checkPlacement refuses a copy that readers would not look for here, or that has expired.
-func (r *Repairer) checkPlacement(header segment.Header) error {
-	camera, _ := r.control.GetCamera(header.Camera)
-	if epoch, _ := camera.GetEpoch(header.Epoch); !slices.Contains(epoch.Nodeset, r.env.Config.Name) {
-		return fmt.Errorf("node %q is not in the nodeset of epoch %d", r.env.Config.Name, header.Epoch)
+func (r *Repairer) checkPlacement(ctx context.Context, header segment.Header) error {
+	if !r.isMember(r.Name, header.Camera, header.Epoch) {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		// The sender may just have added this node.
+		if err := r.Control.SyncView(ctx); !r.isMember(r.Name, header.Camera, header.Epoch) {
+			return errors.Join(fmt.Errorf("node %q is not in the nodeset of epoch %d", r.Name, header.Epoch), err)
+		}
 	}
-	horizon, _ := r.store.GetHorizon(header.Camera)
+	camera, _ := r.Control.GetCamera(header.Camera)
 	isHeld := slices.ContainsFunc(camera.Holds, func(hold cluster.Hold) bool {
 		return volume.GetHoldBounds(hold.Interval).Overlaps(header.Interval())
 	})
-	if !isHeld && header.End <= max(horizon.End, r.getRetentionCutoff()) {
+	if !isHeld && header.End <= r.Control.GetSettings().ExpiryTime {
 		return fmt.Errorf("segment %s has expired", segment.FormatID(header.Epoch, header.Sequence))
 	}
 	return nil

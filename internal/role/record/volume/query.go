@@ -12,6 +12,8 @@ import (
 // Inventory is what a store reliably holds of one epoch. It leaves out segments that gave read errors
 // and segments on a disk that has been failed or hung for Options.DiskFailureTimeout.
 type Inventory struct {
+	// Runs are the longest ranges of consecutive sequences. Unlike other runs they include gaps in time, so their
+	// number does not grow with a camera's packet loss.
 	Runs []segment.Run `cbor:"Runs"`
 	// Watermark is the highest Header.Watermark of the stored segments.
 	Watermark uint64 `cbor:"Watermark"`
@@ -42,8 +44,12 @@ func (t *stream) computeInventory() Inventory {
 	var totalBytes, segmentCount int64
 	for _, e := range t.extents {
 		totalBytes, segmentCount = totalBytes+int64(e.bytes), segmentCount+int64(e.length)
-		if e.isReliable() {
-			result.Runs = appendRun(result.Runs, e.getRun())
+		switch last := len(result.Runs) - 1; {
+		case !e.isReliable():
+		case last < 0 || e.first > result.Runs[last].Last+1:
+			result.Runs = append(result.Runs, e.getRun())
+		case e.getLast() > result.Runs[last].Last:
+			result.Runs[last].Last, result.Runs[last].End = e.getLast(), e.end
 		}
 	}
 	result.MeanSegmentBytes = totalBytes / segmentCount

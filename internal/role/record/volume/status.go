@@ -36,6 +36,8 @@ type DiskStatus struct {
 	// CapacityBytes is how much video the disk is certain to keep: its limit without the headroom,
 	// the preallocated space and the one volume that retention deletes at a time.
 	CapacityBytes int64
+	// AvailableBytes is the part of CapacityBytes that is free or holds expired video.
+	AvailableBytes int64
 	// HeldBytes is the size of the volumes that remain only because of holds.
 	HeldBytes   int64
 	QueuedBytes int64
@@ -73,6 +75,7 @@ func (d *disk) getStatus(now time.Time) DiskStatus {
 		QueuedBytes:   d.liveWriter.queuedBytes + d.repairWriter.queuedBytes,
 		VolumeCount:   len(d.volumes), CommitLatency: d.liveWriter.getRecentCommitTime(now), Failure: d.lastError,
 	}
+	status.AvailableBytes = max(status.CapacityBytes-d.usedBytes, 0)
 	status.IsSlow = status.CommitLatency >= slowCommitTime
 	status.IsSaturated = d.liveWriter.behindDuration >= saturationTime
 	status.IsFull = !d.lastFullAt.IsZero() && (now.Sub(d.lastFullAt) < fullAlarmDuration ||
