@@ -1,7 +1,7 @@
 TOOLS := $(CURDIR)/.tools
 export PATH := $(TOOLS)/bin:$(PATH):/usr/sbin
 
-.PHONY: build tools test lint
+.PHONY: build tools test lint test-simulation
 
 build:
 	CGO_ENABLED=0 go build -o bin/faircam ./cmd/faircam
@@ -24,3 +24,7 @@ test: tools build web-test
 lint: tools web-lint web-check-bundle
 	golangci-lint run
 	shellcheck .ci/run scripts/* deploy/debian/postinst deploy/debian/prerm
+
+# The race detector makes the single-threaded simulations 20 times slower and has nothing to find in them.
+test-simulation:
+	go test ./internal/videolog/protocol -seeds 2000

@@ -56,25 +56,34 @@ type Storage struct {
 
 // Repair is the progress of restoring two copies.
 type Repair struct {
-	SingleCopyBytes  int64   `json:"single_copy_bytes"`
-	PendingBytes     int64   `json:"pending_bytes" doc:"Still to copy, including the data of decommissioning nodes."`
-	CopiedBytes      int64   `json:"copied_bytes"`
-	BytesPerSecond   float64 `json:"bytes_per_second"`
-	RemainingSeconds float64 `json:"remaining_seconds"`
+	SingleCopyBytes   int64   `json:"single_copy_bytes"`
+	PendingBytes      int64   `json:"pending_bytes" doc:"Still to copy, including the data of decommissioning nodes."`
+	SingleDomainBytes int64   `json:"single_domain_bytes" doc:"Video whose two copies share a failure domain. It gets a third in another, as space allows."`
+	CopiedBytes       int64   `json:"copied_bytes"`
+	BytesPerSecond    float64 `json:"bytes_per_second"`
+	RemainingSeconds  float64 `json:"remaining_seconds"`
+}
+
+// Decommission is what remains until a record node's video has two copies on other nodes.
+type Decommission struct {
+	RemainingBytes int64    `json:"remaining_bytes"`
+	WaitingFor     []string `json:"waiting_for,omitempty" doc:"Nodes that have yet to report that their part is complete."`
+	DeclaredDead   bool     `json:"declared_dead" doc:"The node was down when it was decommissioned, so nothing waits for its data."`
 }
 
 // Node is one process of the cluster. Only the section of its role is set.
 type Node struct {
-	Name          string       `json:"name"`
-	Role          string       `json:"role"`
-	Machine       string       `json:"machine"`
-	FailureDomain string       `json:"failure_domain,omitempty" doc:"Rack or room of the machine, if one is named."`
-	Address       string       `json:"address"`
-	State         string       `json:"state" doc:"active, draining, decommissioning or removed."`
-	Alive         bool         `json:"alive"`
-	Capture       *CaptureNode `json:"capture,omitempty"`
-	Record        *RecordNode  `json:"record,omitempty"`
-	Detect        *DetectNode  `json:"detect,omitempty"`
+	Name          string        `json:"name"`
+	Role          string        `json:"role"`
+	Machine       string        `json:"machine"`
+	FailureDomain string        `json:"failure_domain,omitempty" doc:"Rack or room of the machine, if one is named."`
+	Address       string        `json:"address"`
+	State         string        `json:"state" doc:"active, draining, decommissioning or removed."`
+	Alive         bool          `json:"alive"`
+	Capture       *CaptureNode  `json:"capture,omitempty"`
+	Record        *RecordNode   `json:"record,omitempty"`
+	Detect        *DetectNode   `json:"detect,omitempty"`
+	Decommission  *Decommission `json:"decommission,omitempty" doc:"Set while the state is decommissioning."`
 	// CameraCount is the number of cameras that the node captures or takes writes for. A draining
 	// node may be stopped once it is zero.
 	CameraCount int `json:"camera_count"`

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -47,12 +48,19 @@ func (c *UndrainCommand) Run(ctx context.Context, s *Session) error {
 }
 
 // DecommissionCommand is `faircam decommission`.
-type DecommissionCommand struct{ NodeTransition }
+type DecommissionCommand struct {
+	NodeTransition
+	Force bool `help:"Proceed although the other nodes lack the capacity for the admitted cameras. They may then evict unexpired video."`
+}
 
 // Run waits until the nodes' data has two copies elsewhere.
 func (c *DecommissionCommand) Run(ctx context.Context, s *Session) error {
 	const outcome = "removed and can be erased. `faircam revoke machine` invalidates its certificates"
-	return c.runTransition(ctx, s, s.DecommissionNode, outcome, func(node api.Node) bool {
+	begin := s.DecommissionNode
+	if c.Force {
+		begin = s.ForceDecommissionNode
+	}
+	return c.runTransition(ctx, s, begin, outcome, func(node api.Node) bool {
 		return node.State == nodeRemoved
 	})
 }
@@ -111,8 +119,7 @@ func (t *NodeTransition) waitForNodes(ctx context.Context, s *Session, isDone fu
 		pending := slices.DeleteFunc(selectNodes(status, t.Target), isDone)
 		progress := "a control leader" // without one, the camera counts are unknown
 		if len(pending) > 0 {
-			progress = fmt.Sprintf("%s: %d cameras left; repair: %s", pending[0].Name, pending[0].CameraCount,
-				describeRepair(status.Storage.Repair))
+			progress = describeTransition(pending[0], status.Storage.Repair)
 		} else if status.ControlLeader != "" {
 			return selectNodes(status, t.Target), nil
 		}
@@ -121,4 +128,18 @@ func (t *NodeTransition) waitForNodes(ctx context.Context, s *Session, isDone fu
 		}
 		progressThrottle.Do(func() { printNote("Waiting for %s", progress) })
 	}
+}
+
+func describeTransition(node api.Node, repair api.Repair) string {
+	text := fmt.Sprintf("%s: %d cameras left", node.Name, node.CameraCount)
+	switch progress := node.Decommission; {
+	case progress == nil || node.Role != string(cluster.RoleRecord):
+	case !node.Alive && !progress.DeclaredDead:
+		text += "; it has gone down: start it, or repeat this command to give up its disks"
+	case progress.RemainingBytes > 0:
+		text += fmt.Sprintf(", %s to copy", formatBytes(progress.RemainingBytes))
+	case len(progress.WaitingFor) > 0:
+		text += ", not confirmed by " + strings.Join(progress.WaitingFor, ", ")
+	}
+	return text + "; repair: " + describeRepair(repair)
 }

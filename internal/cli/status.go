@@ -85,6 +85,10 @@ func buildStatusRows(status api.Status) [][]any {
 
 func describeRepair(repair api.Repair) string {
 	if repair.PendingBytes == 0 && repair.SingleCopyBytes == 0 {
+		if repair.SingleDomainBytes > 0 {
+			return formatBytes(repair.SingleDomainBytes) +
+				" has both copies in one failure domain, and is spread as space allows"
+		}
 		return "nothing to copy"
 	}
 	timeLeft := "time left unknown"

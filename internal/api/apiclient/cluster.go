@@ -35,6 +35,11 @@ func (c *Client) DecommissionNode(ctx context.Context, name string) error {
 	return c.Call(ctx, http.MethodPost, BuildPath("nodes", name, "decommission"), nil, nil, nil)
 }
 
+// ForceDecommissionNode is DecommissionNode even if the other nodes lack the capacity for the admitted cameras.
+func (c *Client) ForceDecommissionNode(ctx context.Context, name string) error {
+	return c.Call(ctx, http.MethodPost, BuildPath("nodes", name, "decommission"), url.Values{"force": {"true"}}, nil, nil)
+}
+
 // RevokeNode invalidates every certificate issued so far for a node, and every join token. A name that has
 // never registered needs allowUnregistered.
 func (c *Client) RevokeNode(ctx context.Context, name string, allowUnregistered bool) error {

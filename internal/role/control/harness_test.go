@@ -105,7 +105,9 @@ func (h *harness) takeOverCameras() {
 		if h.running[camera.Owner] == nil || previous.Owner == camera.Owner && !previous.Outdated {
 			continue
 		}
-		_, err := h.openEpoch(camera.Owner, &controlclient.OpenEpochRequest{Camera: id, RequestID: uint64(h.tickCount)})
+		_, err := h.openEpoch(camera.Owner, &controlclient.OpenEpochRequest{
+			Camera: id, RequestID: uint64(h.tickCount), Format: cluster.FormatEncrypted,
+		})
 		require.Nil(h.t, err)
 		if exists {
 			seal := cluster.Seal{LastSequence: 1, Start: previous.OpenedAt, End: h.clock.Now()}

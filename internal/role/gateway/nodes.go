@@ -11,7 +11,29 @@ type nodeInput struct {
 	Name string `path:"name" maxLength:"256" doc:"Node name."`
 }
 
+type decommissionInput struct {
+	Name  string `path:"name" maxLength:"256" doc:"Node name."`
+	Force bool   `query:"force" doc:"Proceed although the other nodes lack the capacity for the admitted cameras."`
+}
+
+func (s *server) decommissionNode(call *request, input *decommissionInput) (*noContent, error) {
+	decommission := s.control.Decommission
+	if input.Force {
+		decommission = s.control.ForceDecommission
+	}
+	if err := decommission(call, input.Name); err != nil {
+		return nil, err
+	}
+	s.monitor.Refresh(call)
+	return nil, nil
+}
+
 func (s *server) addNodeRoutes() {
+	addRoute(s, route{
+		id: "decommission_node", method: http.MethodPost, path: "/nodes/{name}/decommission",
+		role: auth.RoleAdmin, needsAllSites: true,
+		summary: "Drain a node for good and copy its data away; it is done when the node's state is removed",
+	}, s.decommissionNode)
 	for _, action := range []struct {
 		name, summary string
 		apply         func(ctx context.Context, nodeName string) error
@@ -21,10 +43,6 @@ func (s *server) addNodeRoutes() {
 			s.control.Drain,
 		},
 		{"undrain", "Let a drained or decommissioning node take work again", s.control.Undrain},
-		{
-			"decommission", "Drain a node for good and copy its data away; it is done when the node's state is removed",
-			s.control.Decommission,
-		},
 	} {
 		addRoute(s, route{
 			id: action.name + "_node", method: http.MethodPost, path: "/nodes/{name}/" + action.name,

@@ -138,10 +138,10 @@ func TestVideoOutlivesEveryDiskThatItWasWrittenTo(t *testing.T) {
 	<-c.GetNode("record-1").Exited()
 	c.waitForTwoCopies(segments)
 
-	require.NoError(t, c.API.DecommissionNode(t.Context(), "record-2"))
-	c.waitUntil(func(t *assert.CollectT) {
-		require.EqualValues(t, cluster.NodeRemoved, c.getNodeStatus(t, "record-2").State)
-	})
+	for _, name := range []string{"record-1", "record-2"} { // The first is dead.
+		require.NoError(t, c.API.DecommissionNode(t.Context(), name))
+		c.waitUntil(func(t *assert.CollectT) { require.EqualValues(t, cluster.NodeRemoved, c.getNodeStatus(t, name).State) })
+	}
 	c.GetNode("record-2").Kill()
 
 	c.GetNode("record-3").Kill()

@@ -52,6 +52,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 			float64(report.SingleCopyBytes),
 		},
 		{"pending_bytes", "Video that this node has yet to copy.", float64(report.PendingBytes)},
+		{"single_domain_bytes", "Video whose copies share a failure domain.", float64(report.SingleDomainBytes)},
 		{"copied_bytes", "Video copied in the current or latest repair.", float64(report.CopiedBytes)},
 		{"time_left_seconds", "Estimated time until nothing is pending.", report.TimeLeft.Seconds()},
 	})

@@ -16,7 +16,10 @@ type problemKey struct {
 }
 
 // noticeKinds describe how the cluster is built, not something that has failed.
-var noticeKinds = []string{"no_slack", "no_disk_isolation", "no_control_redundancy", "event_group_in_one_domain"}
+var noticeKinds = []string{
+	"no_slack", "no_disk_isolation", "no_control_redundancy", "event_group_in_one_domain",
+	"failure_domain_critical", "failure_domain_unnamed",
+}
 
 // listProblems returns the leader's warnings and those that follow from the nodes' reports, with
 // one problem for each kind and node.

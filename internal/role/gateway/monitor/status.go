@@ -26,6 +26,12 @@ func convertStatus(report controlclient.Status, now clock.Time) api.Status {
 			FailureDomain: reported.Node.Domain, Address: reported.Node.Address,
 			State: string(reported.Node.State), Alive: reported.Alive, CameraCount: reported.CameraCount,
 		}
+		if progress := reported.Decommission; progress != nil {
+			node.Decommission = &api.Decommission{
+				RemainingBytes: progress.RemainingBytes, WaitingFor: progress.WaitingFor,
+				DeclaredDead: reported.Node.IsDeclaredDead(),
+			}
+		}
 		if reported.Alive && reported.Node.State != cluster.NodeRemoved {
 			node.Capture = addCaptureReport(&status, reported.Report)
 			node.Record = addRecordReport(&status.Storage, reported.Report.Record, slowNodes[node.Name])
@@ -91,6 +97,7 @@ func addRecordReport(storage *api.Storage, report *cluster.RecordReport, isSlow 
 	storage.HeldBytes += report.HeldBytes
 	storage.Repair.SingleCopyBytes += report.Repair.SingleCopyBytes
 	storage.Repair.PendingBytes += report.Repair.PendingBytes
+	storage.Repair.SingleDomainBytes += report.Repair.SingleDomainBytes
 	storage.Repair.CopiedBytes += report.Repair.CopiedBytes
 	storage.Repair.BytesPerSecond += report.Repair.BytesPerSecond
 	storage.Repair.RemainingSeconds = max(storage.Repair.RemainingSeconds, report.Repair.TimeLeft.Seconds())
