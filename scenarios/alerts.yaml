@@ -36,6 +36,7 @@ targets:
   - {measure: onset_to_alert_ms.max, during: together, max: 500}
   - {measure: onset_to_alert_ms.p99, during: together, max: 300}
   - {measure: recording_lag_ms.max, during: together, max: 2000}
+  - {measure: playback_mbps, during: together, min: 1200}
   - {measure: playback_start_ms.p99, during: together, max: 500}
   - {measure: rss_growth_mib.gateway, during: together, max: 128}
   - {measure: onset_to_alert_ms.max, during: impaired, max: 1000}

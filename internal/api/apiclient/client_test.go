@@ -57,7 +57,7 @@ func TestStreamResumesAfterTheLastCompleteEventOfASilentGateway(t *testing.T) {
 	})
 	var received []string
 	errDone := errors.New("done")
-	err := client.StreamEvents(t.Context(), EventOptions{IdleTimeout: 2 * time.Second}, func(event Event) error {
+	err := client.StreamEvents(t.Context(), EventOptions{IdleTimeout: time.Hour}, func(event Event) error {
 		received = append(received, string(event.Data))
 		if len(received) == 2 {
 			return errDone
@@ -66,6 +66,25 @@ func TestStreamResumesAfterTheLastCompleteEventOfASilentGateway(t *testing.T) {
 	})
 	require.ErrorIs(t, err, errDone)
 	require.Equal(t, []string{"first", "after 1"}, received)
+}
+
+func TestStreamKeepsASilentGatewayThatDeliversFirst(t *testing.T) {
+	secondOpened, secondClosed := make(chan struct{}), make(chan struct{})
+	client := startServers(t, func(writer http.ResponseWriter, request *http.Request) {
+		<-secondOpened
+		fmt.Fprint(writer, "data: late\n\n")
+		http.NewResponseController(writer).Flush()
+		<-request.Context().Done()
+	}, func(_ http.ResponseWriter, request *http.Request) {
+		close(secondOpened)
+		<-request.Context().Done()
+		close(secondClosed)
+	})
+	err := client.StreamEvents(t.Context(), EventOptions{IdleTimeout: time.Hour}, func(event Event) error {
+		<-secondClosed
+		return errors.New(string(event.Data))
+	})
+	require.EqualError(t, err, "late")
 }
 
 func TestStreamReturnsARejection(t *testing.T) {

@@ -52,19 +52,27 @@ func newSocket(conn net.Conn) tcpSocket {
 
 // connection follows the requests on one socket. The sender's mutex guards it.
 type connection struct {
-	socket      Socket
-	destination *destination
-	flowCount   int
-	requests    []*Request // in order of creation, until both windows have released them
-	polledAt    time.Time
+	socket              Socket
+	destination         *destination
+	flowCount           int
+	requests            []*Request // in order of creation, until both windows have released them
+	polledAt, writtenAt time.Time
+}
+
+func (c *connection) isPollDue(now time.Time) bool {
+	interval := now.Sub(c.writtenAt) / waitingPollDivisor
+	if c.requests[0].isWritten {
+		interval = now.Sub(c.writtenAt) / inFlightPollDivisor
+	}
+	return now.Sub(c.polledAt) >= min(interval, maxPollInterval)
 }
 
 // updateRequests advances each request by what the socket's state shows.
 func (c *connection) updateRequests(now time.Time) {
 	state, d := c.socket.GetState(), c.destination
 	c.polledAt = now
-	if state.MinRoundTripTime > 0 {
-		d.baseDelay = min(d.baseDelay, state.MinRoundTripTime)
+	if d.baseDelay == 0 || state.MinRoundTripTime > 0 && state.MinRoundTripTime < d.baseDelay {
+		d.baseDelay = state.MinRoundTripTime
 	}
 	isWireEmpty := state.InFlightSize <= state.getDelayedAckSize()
 	for _, r := range c.requests {
@@ -75,7 +83,7 @@ func (c *connection) updateRequests(now time.Time) {
 			d.window.enqueueClaim(r.flow.key, &r.destinationClaim)
 		case r.isWritten:
 			c.updateWrittenRequest(r, state, now)
-		case !grantedAt.IsZero() && isWireEmpty && now.Sub(grantedAt) > sendSettings.targetDelay:
+		case !grantedAt.IsZero() && isWireEmpty && now.Sub(grantedAt) > linkSettings.targetDelay:
 			c.releaseRequest(r) // the write waits for the client, as under HTTP/2 flow control
 		}
 	}
@@ -95,9 +103,9 @@ func (c *connection) updateWrittenRequest(r *Request, state SocketState, now tim
 	isAcknowledged := state.AcknowledgedSize >= r.endOffset-slack
 	switch {
 	case isAcknowledged && r.linkClaim.size > slack && state != SocketState{}:
-		delay := now.Sub(r.sentAt) - d.baseDelay
-		d.window.completeClaim(&r.destinationClaim, delay, now)
-		d.link.completeClaim(&r.linkClaim, delay, now)
+		delay := now.Sub(r.sentAt)
+		d.window.completeClaim(&r.destinationClaim, delay, d.baseDelay, now)
+		d.link.completeClaim(&r.linkClaim, delay, d.baseDelay, now)
 		c.releaseRequest(r)
 	case isAcknowledged, state == SocketState{}, state.isBlockedByReceiver() && state.InFlightSize <= slack:
 		c.releaseRequest(r)

@@ -50,7 +50,7 @@ func (l *ReadLimiter) RunRead(ctx context.Context, key string, size int64, read 
 	})
 	defer l.updateWindow(func() {
 		if err == nil {
-			l.window.completeClaim(c, time.Since(c.grantedAt), time.Now())
+			l.window.completeClaim(c, time.Since(c.grantedAt), 0, time.Now())
 		} else {
 			l.window.releaseClaim(c)
 		}

@@ -1,7 +1,6 @@
 package window
 
 import (
-	"math"
 	"net"
 	"strconv"
 	"sync"
@@ -11,16 +10,25 @@ import (
 const (
 	// ChunkSize is the most that one Request should cover.
 	ChunkSize = 64 << 10
-	// The kernel does not signal acknowledgements, so sockets are polled. The interval of one socket grows
-	// with the age of its oldest request, by 1/pollBackoffDivisor of that age.
-	minPollInterval    = time.Millisecond
-	maxPollInterval    = 50 * time.Millisecond
-	pollBackoffDivisor = 16
+	// The kernel does not signal acknowledgements, so sockets are polled. The interval of one socket is the
+	// time since its last write, divided by inFlightPollDivisor while an acknowledgement is due and by
+	// waitingPollDivisor otherwise.
+	minPollInterval     = time.Millisecond
+	maxPollInterval     = 50 * time.Millisecond
+	inFlightPollDivisor = 16
+	waitingPollDivisor  = 4
 )
 
-var sendSettings = settings{
+var linkSettings = settings{
 	targetDelay: 12 * time.Millisecond, minLimit: ChunkSize / 8, initialLimit: 4 * ChunkSize, maxLimit: 32 * ChunkSize,
 	quantum: ChunkSize,
+}
+
+// A destination's delay includes the queue of the gateway's link. Its target is higher, so that its window
+// shrinks only for a queue of its own.
+var destinationSettings = settings{
+	targetDelay: 3 * linkSettings.targetDelay, minLimit: linkSettings.minLimit, initialLimit: linkSettings.initialLimit,
+	maxLimit: linkSettings.maxLimit, quantum: ChunkSize,
 }
 
 // Sender shares a gateway's network among bulk responses. It is safe for concurrent use.
@@ -54,7 +62,7 @@ type destination struct {
 // the queueing delay is at its target. Only that share counts, so a distant client takes no more of a
 // window than a near one with the same rate.
 func (d *destination) getQueuedShare() float64 {
-	return float64(sendSettings.targetDelay) / (float64(sendSettings.targetDelay) + float64(d.baseDelay))
+	return float64(linkSettings.targetDelay) / (float64(linkSettings.targetDelay) + float64(d.baseDelay))
 }
 
 // NewSender returns a sender without flows.
@@ -87,15 +95,15 @@ func (s *Sender) openSocketFlow(socket Socket, path route) *Flow {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.links[path.local] == nil {
-		s.links[path.local] = newWindow(sendSettings)
+		s.links[path.local] = newWindow(linkSettings)
 	}
 	if s.destinations[path] == nil {
 		s.destinations[path] = &destination{
-			route: path, window: newWindow(sendSettings), link: s.links[path.local], baseDelay: math.MaxInt64,
+			route: path, window: newWindow(destinationSettings), link: s.links[path.local],
 		}
 	}
 	if s.connections[socket] == nil {
-		s.connections[socket] = &connection{socket: socket, destination: s.destinations[path]}
+		s.connections[socket] = &connection{socket: socket, destination: s.destinations[path], writtenAt: time.Now()}
 		s.destinations[path].connectionCount++
 	}
 	c := s.connections[socket]
@@ -125,7 +133,6 @@ type Request struct {
 	flow                  *Flow
 	destinationClaim      claim
 	linkClaim             claim
-	createdAt             time.Time
 	isEnqueued, isWritten bool
 	// endOffset is the socket's offset after the request's bytes, and sentAt when TCP had sent them.
 	endOffset int64
@@ -136,7 +143,7 @@ type Request struct {
 func (f *Flow) Request(size int) *Request {
 	s, c := f.sender, f.connection
 	granted := make(chan struct{})
-	r := &Request{Granted: granted, flow: f, createdAt: time.Now()}
+	r := &Request{Granted: granted, flow: f}
 	r.linkClaim = claim{size: int64(size), onGrant: func(time.Time) { close(granted) }}
 	r.destinationClaim = claim{size: int64(size), onGrant: func(time.Time) {
 		c.destination.link.enqueueClaim(c.destination.remote, &r.linkClaim)
@@ -153,7 +160,7 @@ func (r *Request) Finish() {
 	s, c := r.flow.sender, r.flow.connection
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	r.flow.request, r.isWritten = nil, true
+	r.flow.request, r.isWritten, c.writtenAt = nil, true, time.Now()
 	s.serveConnection(c)
 }
 
@@ -189,7 +196,7 @@ func (s *Sender) pollConnections() {
 		s.mutex.Lock()
 		now := time.Now()
 		for c := range s.busy {
-			if now.Sub(c.polledAt) >= min(now.Sub(c.requests[0].createdAt)/pollBackoffDivisor, maxPollInterval) {
+			if c.isPollDue(now) {
 				s.serveConnection(c)
 			}
 		}

@@ -12,7 +12,6 @@
 package window
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -55,13 +54,14 @@ type window struct {
 	lastGrantTime time.Time
 	// The rest describes the time since adjustedAt.
 	adjustedAt time.Time
-	minDelay   time.Duration
-	wasFull    bool
+	// maxFactor is the change of the limit that would have given the least delayed transfer the target delay.
+	maxFactor float64
+	wasFull   bool
 }
 
 func newWindow(constants settings) *window {
 	return &window{
-		settings: constants, limit: constants.initialLimit, minDelay: math.MaxInt64,
+		settings: constants, limit: constants.initialLimit,
 		waiting: fairqueue.NewScheduler[*claim](fairqueue.Config{Quantum: constants.quantum}),
 	}
 }
@@ -97,7 +97,8 @@ func (w *window) releaseClaim(c *claim) {
 }
 
 // completeClaim ends a claim whose bytes have passed the queue after delay, and all that were granted earlier.
-func (w *window) completeClaim(c *claim, delay time.Duration, now time.Time) {
+// baseDelay is the part of delay that remains without a queue.
+func (w *window) completeClaim(c *claim, delay, baseDelay time.Duration, now time.Time) {
 	count := slices.Index(w.held, c) + 1
 	for _, passed := range w.held[:count] {
 		passed.isReleased, w.used = true, w.used-passed.cost
@@ -105,7 +106,7 @@ func (w *window) completeClaim(c *claim, delay time.Duration, now time.Time) {
 	w.held = slices.Delete(w.held, 0, count)
 	// A transfer that was granted before the last adjustment does not show its effect.
 	if !c.grantedAt.Before(w.adjustedAt) {
-		w.minDelay = min(w.minDelay, delay)
+		w.maxFactor = max(w.maxFactor, float64(w.targetDelay+baseDelay)/float64(max(delay, baseDelay, 1)))
 		if now.Sub(w.adjustedAt) >= 2*w.targetDelay {
 			w.adjustLimit(now)
 		}
@@ -113,9 +114,9 @@ func (w *window) completeClaim(c *claim, delay time.Duration, now time.Time) {
 }
 
 func (w *window) adjustLimit(now time.Time) {
-	factor := min(float64(w.targetDelay)/float64(max(w.minDelay, 1)), maxGrowthFactor)
+	factor := min(w.maxFactor, maxGrowthFactor)
 	if factor < 1 || w.wasFull {
 		w.limit = min(max(int64(float64(w.limit)*factor), w.minLimit), w.maxLimit)
 	}
-	w.adjustedAt, w.minDelay, w.wasFull = now, math.MaxInt64, false
+	w.adjustedAt, w.maxFactor, w.wasFull = now, 0, false
 }
