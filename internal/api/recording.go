@@ -64,14 +64,17 @@ type Hold struct {
 
 // PlaybackLinkRequest is the body of POST /cameras/{id}/playback-links.
 type PlaybackLinkRequest struct {
-	Start      *time.Time `json:"start,omitempty" doc:"Without start and end, the link is a live view."`
-	End        *time.Time `json:"end,omitempty"`
-	TTLSeconds int        `json:"ttl_seconds,omitempty" minimum:"1" maximum:"86400" doc:"Default 3600."`
+	Start        *time.Time `json:"start,omitempty" doc:"Without start and end, the link is a live view."`
+	End          *time.Time `json:"end,omitempty"`
+	TTLSeconds   int        `json:"ttl_seconds,omitempty" minimum:"1" maximum:"86400" doc:"Default 3600."`
+	UntilRevoked bool       `json:"until_revoked,omitempty" doc:"For a video wall: a live link that lasts as long as the API token that creates it."`
 }
 
 // PlaybackLink holds URLs that need no Authorization header until they expire.
 type PlaybackLink struct {
-	HLSURL    string    `json:"hls_url"`
-	MP4URL    string    `json:"mp4_url,omitempty" doc:"Absent for a live view."`
-	ExpiresAt time.Time `json:"expires_at"`
+	HLSURL     string    `json:"hls_url"`
+	MP4URL     string    `json:"mp4_url,omitempty" doc:"Absent for a live view."`
+	LiveMP4URL string    `json:"live_mp4_url,omitempty" doc:"Only for a live view. Add &stream=sub for the substream."`
+	RTSPURL    string    `json:"rtsp_url,omitempty" doc:"Only for a live view, on a gateway with --rtsp-listen. Replace /main with /sub for the substream."`
+	ExpiresAt  time.Time `json:"expires_at"`
 }

@@ -78,7 +78,7 @@ func (r SearchRange) buildQuery() url.Values {
 
 // VideoRange is an interval of one camera's video.
 type VideoRange struct {
-	Camera   string   `arg:"" help:"Camera ID."`
+	Camera   string   `arg:"" help:"Camera ID, or up to 64 with commas between them for a case."`
 	Start    Time     `required:"" placeholder:"TIME" help:"RFC 3339, a local '2027-01-08 09:30', or 10m for ten minutes ago."`
 	End      Time     `xor:"end" placeholder:"TIME" help:"Exclusive end. Default: now."`
 	Duration Duration `xor:"end" help:"Length instead of --end, such as 15m."`

@@ -7,11 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"mime"
-	"mime/multipart"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"time"
 
@@ -19,7 +16,6 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"golang.org/x/term"
 
-	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/api/apiclient"
 	"github.com/faircam/faircam/internal/api/evidence"
 )
@@ -31,7 +27,7 @@ const downloadBufferSize = 256 << 10
 // ExportCommand is `faircam export`.
 type ExportCommand struct {
 	VideoRange `embed:""`
-	Output     string `short:"o" default:"." placeholder:"PATH" help:"MP4 file to write, or a directory for CAMERA_START.mp4. The manifest goes beside it."`
+	Output     string `short:"o" default:"." placeholder:"PATH" help:"MP4 file to write, or a directory for CAMERA_START.mp4. The manifest goes beside it. A case is one zip file."`
 	Force      bool   `help:"Overwrite existing files."`
 	Options    `embed:""`
 }
@@ -48,18 +44,17 @@ func (c *ExportCommand) Run(ctx context.Context, s *Session) error {
 	if err != nil {
 		return err
 	}
-	response, err := s.Open(ctx, apiclient.BuildPath("cameras", c.Camera, "evidence"),
-		apiclient.BuildRangeQuery(c.Start.value, c.getEnd()))
-	if err != nil {
+	query := apiclient.BuildRangeQuery(c.Start.value, c.getEnd())
+	if strings.Contains(c.Camera, ",") {
+		return c.exportCase(ctx, s, query, key)
+	}
+	download := &evidenceDownload{ctx: ctx, session: s, camera: c.Camera, query: query}
+	defer download.close()
+	if err := download.openResponse(); err != nil {
 		return err
 	}
-	defer response.Body.Close()
-	_, parameters, _ := mime.ParseMediaType(response.Header.Get("Content-Type"))
-	estimatedSize, _ := strconv.ParseInt(response.Header.Get(api.EstimatedSizeHeader), 10, 64)
-	progress := newDownloadProgress(estimatedSize)
-	body := bufio.NewReaderSize(io.TeeReader(response.Body, progress), downloadBufferSize)
-	result, err := c.saveParts(multipart.NewReader(body, parameters["boundary"]), key)
-	progress.finish(err)
+	result, err := c.saveParts(download, key)
+	download.progress.finish(err)
 	if errors.Is(err, io.ErrUnexpectedEOF) {
 		return fmt.Errorf("the gateway could not complete the export, and no file was written: repeat the command (%w)", err)
 	} else if err != nil {
@@ -72,12 +67,8 @@ func (c *ExportCommand) Run(ctx context.Context, s *Session) error {
 	return printManifest(result.Manifest)
 }
 
-func (c *ExportCommand) saveParts(parts *multipart.Reader, key ed25519.PublicKey) (result exportResult, err error) {
-	part, err := parts.NextRawPart()
-	if err != nil {
-		return result, err
-	}
-	result.VideoFile = c.chooseVideoPath(part.FileName())
+func (c *ExportCommand) saveParts(download *evidenceDownload, key ed25519.PublicKey) (result exportResult, err error) {
+	result.VideoFile = c.chooseVideoPath(download.part.FileName())
 	result.ManifestFile = getManifestPath(result.VideoFile)
 	var files [2]*renameio.PendingFile
 	for index, path := range []string{result.VideoFile, result.ManifestFile} {
@@ -88,13 +79,14 @@ func (c *ExportCommand) saveParts(parts *multipart.Reader, key ed25519.PublicKey
 	}
 	videoFile, manifestFile, digester := files[0], files[1], evidence.NewDigester()
 	video := bufio.NewWriterSize(io.MultiWriter(videoFile, digester), downloadBufferSize)
-	if _, err := video.ReadFrom(part); err != nil {
+	if _, err := video.ReadFrom(download); err != nil {
 		return result, err
 	}
 	if err := video.Flush(); err != nil {
 		return result, err
 	}
-	if part, err = parts.NextRawPart(); err != nil {
+	part, err := download.parts.NextRawPart()
+	if err != nil {
 		return result, err
 	}
 	if result.Manifest, err = evidence.ReadManifest(io.TeeReader(part, manifestFile), key); err != nil {
@@ -106,8 +98,13 @@ func (c *ExportCommand) saveParts(parts *multipart.Reader, key ed25519.PublicKey
 	return result, errors.Join(videoFile.CloseAtomicallyReplace(), manifestFile.CloseAtomicallyReplace())
 }
 
+func (c *ExportCommand) isOutputDirectory() bool {
+	info, err := os.Stat(c.Output)
+	return err == nil && info.IsDir() || strings.HasSuffix(c.Output, "/")
+}
+
 func (c *ExportCommand) chooseVideoPath(defaultName string) string {
-	if info, err := os.Stat(c.Output); err == nil && info.IsDir() || strings.HasSuffix(c.Output, "/") {
+	if c.isOutputDirectory() {
 		return filepath.Join(c.Output, defaultName)
 	}
 	return trimVideoSuffix(c.Output) + evidence.VideoSuffix

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/faircam/faircam/internal/api"
 )
@@ -22,7 +23,11 @@ type holdAddCommand struct {
 }
 
 func (c *holdAddCommand) Run(ctx context.Context, s *Session) error {
-	hold, err := s.CreateHold(ctx, c.Camera, api.HoldRequest{Start: c.Start.value, End: c.getEnd(), Reason: c.Reason})
+	request := api.HoldRequest{Start: c.Start.value, End: c.getEnd(), Reason: c.Reason}
+	if strings.Contains(c.Camera, ",") {
+		return holdCase(ctx, s, api.CaseHoldRequest{Cameras: strings.Split(c.Camera, ","), HoldRequest: request})
+	}
+	hold, err := s.CreateHold(ctx, c.Camera, request)
 	if err != nil {
 		return err
 	}
@@ -39,6 +44,10 @@ func (c *holdListCommand) Run(ctx context.Context, s *Session) error {
 	if err != nil {
 		return err
 	}
+	return printHolds(s, holds)
+}
+
+func printHolds(s *Session, holds []api.Hold) error {
 	return printList(s, holds, "ID CAMERA START END CREATED_BY REASON", func(hold api.Hold) []any {
 		return []any{hold.ID, hold.Camera, hold.Start, hold.End, hold.CreatedBy, hold.Reason}
 	})

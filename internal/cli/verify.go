@@ -28,6 +28,7 @@ type verifyResult struct {
 	Valid    bool               `json:"valid"`
 	Error    string             `json:"error,omitempty"`
 	Manifest *evidence.Manifest `json:"manifest,omitempty"`
+	Case     *evidence.Case     `json:"case,omitempty"`
 }
 
 // Run fails unless the cluster's key signed the manifest and the video matches it.
@@ -36,7 +37,7 @@ func (c *VerifyCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	manifest, err := runUntilCanceled(ctx, func() (evidence.Manifest, error) { return c.verifyFiles(key) })
+	result, err := runUntilCanceled(ctx, func() (verifyResult, error) { return c.verifyExport(key) })
 	if err != nil {
 		if c.JSON {
 			_ = printJSON(verifyResult{Error: err.Error()}) // the exit status reports the failure too
@@ -44,10 +45,23 @@ func (c *VerifyCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("%s is NOT verified: %w", c.File, err)
 	}
 	if c.JSON {
-		return printJSON(verifyResult{Valid: true, Manifest: &manifest})
+		return printJSON(result)
 	}
 	fmt.Println("Verified: the video and its manifest are unchanged since the export.")
-	return printManifest(manifest)
+	if result.Case != nil {
+		return printCase(*result.Case)
+	}
+	return printManifest(*result.Manifest)
+}
+
+func (c *VerifyCommand) verifyExport(key ed25519.PublicKey) (verifyResult, error) {
+	if strings.EqualFold(filepath.Ext(c.File), ".zip") && c.OtherFile == "" {
+		if verified, err := evidence.VerifyCase(c.File, key); !errors.Is(err, evidence.ErrNotCase) {
+			return verifyResult{Valid: true, Case: &verified}, err
+		}
+	}
+	manifest, err := c.verifyFiles(key)
+	return verifyResult{Valid: true, Manifest: &manifest}, err
 }
 
 func (c *VerifyCommand) verifyFiles(key ed25519.PublicKey) (evidence.Manifest, error) {

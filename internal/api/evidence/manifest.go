@@ -73,6 +73,10 @@ type Gap struct {
 // of every byte before them.
 func SignManifest(manifest Manifest, key ed25519.PrivateKey) ([]byte, error) {
 	manifest.Format, manifest.KeyFingerprint = format, GetFingerprint(key.Public().(ed25519.PublicKey))
+	return signDocument(manifest, key)
+}
+
+func signDocument(manifest any, key ed25519.PrivateKey) ([]byte, error) {
 	encoded, err := json.MarshalIndent(manifest, "", "  ")
 	if err != nil {
 		return nil, fmt.Errorf("encode the manifest: %w", err)
@@ -82,26 +86,33 @@ func SignManifest(manifest Manifest, key ed25519.PrivateKey) ([]byte, error) {
 }
 
 // OpenManifest returns the content of a manifest file if key signed exactly these bytes.
-func OpenManifest(data []byte, key ed25519.PublicKey) (Manifest, error) {
+func OpenManifest(data []byte, key ed25519.PublicKey) (manifest Manifest, err error) {
+	if err := verifyDocument(data, key, format); err != nil {
+		return manifest, err
+	}
+	err = json.Unmarshal(data, &manifest)
+	return manifest, err
+}
+
+func verifyDocument(data []byte, key ed25519.PublicKey, format string) error {
 	signedSize := max(len(data)-len(fmt.Sprintf(trailerFormat, make([]byte, ed25519.SignatureSize))), 0)
 	trailer := trailerPattern.FindSubmatch(data[signedSize:])
 	if trailer == nil {
-		return Manifest{},
-			errors.New("the manifest does not end with its signature: it was changed, truncated or saved by an editor")
+		return errors.New("the manifest does not end with its signature: it was changed, truncated or saved by an editor")
 	}
 	signature, _ := hex.DecodeString(string(trailer[1])) // the pattern admits only hex digits
 	var manifest Manifest
 	decodeError := json.Unmarshal(data, &manifest)
 	if !ed25519.Verify(key, data[:signedSize], signature) {
 		if decodeError == nil && manifest.KeyFingerprint != GetFingerprint(key) {
-			return Manifest{},
-				fmt.Errorf("the manifest is not signed by key %s and names key %.80q: it was changed or is from another cluster",
-					GetFingerprint(key), manifest.KeyFingerprint)
+			return fmt.Errorf(
+				"the manifest is not signed by key %s and names key %.80q: it was changed or is from another cluster",
+				GetFingerprint(key), manifest.KeyFingerprint)
 		}
-		return Manifest{}, errors.New("the manifest does not match its signature: it was changed after the export")
+		return errors.New("the manifest does not match its signature: it was changed after the export")
 	}
 	if decodeError != nil || manifest.Format != format {
-		return Manifest{}, fmt.Errorf("the manifest has format %q, expected %q: use a newer faircam", manifest.Format, format)
+		return fmt.Errorf("the manifest has format %q, expected %q: use a newer faircam", manifest.Format, format)
 	}
-	return manifest, nil
+	return nil
 }

@@ -40,14 +40,22 @@ func (d *Digester) GetDigest() Digest {
 
 // ReadManifest is OpenManifest for a stream.
 func ReadManifest(input io.Reader, key ed25519.PublicKey) (Manifest, error) {
-	data, err := io.ReadAll(io.LimitReader(input, maxManifestSize+1))
+	data, err := readDocument(input)
 	if err != nil {
-		return Manifest{}, fmt.Errorf("read the manifest: %w", err)
-	}
-	if len(data) > maxManifestSize {
-		return Manifest{}, fmt.Errorf("the manifest exceeds the limit of %d bytes", maxManifestSize)
+		return Manifest{}, err
 	}
 	return OpenManifest(data, key)
+}
+
+func readDocument(input io.Reader) ([]byte, error) {
+	data, err := io.ReadAll(io.LimitReader(input, maxManifestSize+1))
+	if err != nil {
+		return nil, fmt.Errorf("read the manifest: %w", err)
+	}
+	if len(data) > maxManifestSize {
+		return nil, fmt.Errorf("the manifest exceeds the limit of %d bytes", maxManifestSize)
+	}
+	return data, nil
 }
 
 // CheckVideo returns an error unless actual is the digest that the manifest states.
@@ -95,14 +103,18 @@ func verifyExport(openVideo, openManifest func() (io.ReadCloser, error), key ed2
 	if err != nil {
 		return Manifest{}, err
 	}
+	return manifest, manifest.checkVideoFile(openVideo)
+}
+
+func (m Manifest) checkVideoFile(openVideo func() (io.ReadCloser, error)) error {
 	videoFile, err := openVideo()
 	if err != nil {
-		return Manifest{}, err
+		return err
 	}
 	defer videoFile.Close()
 	digester := NewDigester()
 	if _, err := io.Copy(digester, videoFile); err != nil {
-		return Manifest{}, fmt.Errorf("read the video: %w", err)
+		return fmt.Errorf("read the video: %w", err)
 	}
-	return manifest, manifest.CheckVideo(digester.GetDigest())
+	return m.CheckVideo(digester.GetDigest())
 }

@@ -50,6 +50,7 @@ func (s *server) addEvidenceRoutes() {
 type evidenceInput struct {
 	CameraPath
 	RangeQuery
+	VideoOffset int64 `query:"video_offset" minimum:"0" doc:"Omit this many bytes of the video, to continue a download. The manifest describes the whole video."`
 }
 
 // container writes several files to one response.
@@ -100,32 +101,50 @@ func (s *server) writeEvidence(call *request, input *evidenceInput,
 	return s.streamVideo(call, interval, func(output *bulkWriter) error {
 		s.waitForRecorded(call, call.camera.ID, interval)
 		call.writer.Header().Set(api.EstimatedSizeHeader, strconv.FormatInt(s.estimateSize(call, interval), 10))
-		files, digester := newContainer(output, baseName), evidence.NewDigester()
-		videoFile := &lazyFile{container: files, name: baseName + evidence.VideoSuffix}
-		content, err := s.library.WriteMP4(call, io.MultiWriter(videoFile, digester), call.camera.ID, interval)
-		tailCause := evidence.CauseNotYetAcknowledged
-		if errors.Is(err, mp4mux.ErrCodecChanged) {
-			tailCause = evidence.CauseCodecChanged
-		} else if err != nil {
-			return err
-		}
-		manifest, err := s.buildManifest(call, interval, content, tailCause)
+		files := newContainer(output, baseName)
+		manifest, err := s.exportCamera(call, interval, files, input.VideoOffset)
 		if err != nil {
 			return err
-		}
-		manifest.Video = evidence.Video{
-			File: videoFile.name, Digest: digester.GetDigest(), FirstFrameTime: content[0].Start.Std(),
 		}
 		signed, err := evidence.SignManifest(manifest, s.env.Credentials.SigningKey)
 		if err != nil {
 			return err
 		}
-		manifestFile := &lazyFile{container: files, name: baseName + evidence.ManifestSuffix}
-		if _, err := manifestFile.Write(signed); err != nil {
-			return err
-		}
-		return files.Close()
+		return files.closeWithFile(baseName+evidence.ManifestSuffix, signed)
 	})
+}
+
+func (c container) closeWithFile(name string, content []byte) error {
+	if _, err := (&lazyFile{container: c, name: name}).Write(content); err != nil {
+		return err
+	}
+	return c.Close()
+}
+
+// exportCamera adds the video of the call's camera to files, without its first videoOffset bytes, and returns
+// the manifest of the whole video.
+func (s *server) exportCamera(call *request, interval clock.Interval, files container,
+	videoOffset int64) (evidence.Manifest, error) {
+	videoFile, digester := &lazyFile{container: files,
+		name: buildExportName(call.camera.ID, interval) + evidence.VideoSuffix}, evidence.NewDigester()
+	if videoOffset > 0 {
+		if _, err := videoFile.Write(nil); err != nil {
+			return evidence.Manifest{}, err
+		}
+	}
+	content, err := s.library.WriteMP4(call, io.MultiWriter(video.SkipBytes(videoFile, videoOffset), digester),
+		call.camera.ID, interval)
+	tailCause := evidence.CauseNotYetAcknowledged
+	if errors.Is(err, mp4mux.ErrCodecChanged) {
+		tailCause = evidence.CauseCodecChanged
+	} else if err != nil {
+		return evidence.Manifest{}, err
+	}
+	manifest, err := s.buildManifest(call, interval, content, tailCause)
+	manifest.Video = evidence.Video{
+		File: videoFile.name, Digest: digester.GetDigest(), FirstFrameTime: content[0].Start.Std(),
+	}
+	return manifest, err
 }
 
 // estimateSize extrapolates the rate of the first segments of interval to all that is recorded of it.
@@ -149,7 +168,9 @@ func (s *server) buildManifest(call *request, interval clock.Interval, content v
 	tailCause string) (evidence.Manifest, error) {
 	ctx, cancel := context.WithTimeout(call, defaultRouteTimeout)
 	defer cancel()
-	interval.Start = min(interval.Start, content[0].Start)
+	if len(content) > 0 {
+		interval.Start = min(interval.Start, content[0].Start)
+	}
 	_, gaps, err := s.readCoverage(ctx, &call.camera, interval)
 	manifest := evidence.Manifest{
 		Camera: call.camera.ID, CameraName: call.camera.Spec.Name, Site: call.site,

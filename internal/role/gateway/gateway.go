@@ -21,6 +21,7 @@ type Config struct {
 	APIListen         string        `name:"api-listen" group:"Gateway" default:"127.0.0.1:8080" help:"Address of the HTTP API and the console. Beyond loopback it is served over HTTPS only."`
 	APITLSCertificate string        `name:"api-tls-certificate" group:"Gateway" type:"path" help:"PEM certificate chain for HTTPS, reloaded when it changes. Default: the node's own certificate."`
 	APITLSKey         string        `name:"api-tls-key" group:"Gateway" type:"path" help:"PEM private key of --api-tls-certificate."`
+	RTSPListen        string        `name:"rtsp-listen" group:"Gateway" placeholder:"HOST:PORT" help:"Serve live video over RTSP here, for video walls. Beyond loopback it is RTSPS only, with the API's certificate."`
 	PublicURL         string        `name:"public-url" group:"Gateway" placeholder:"URL" help:"Where clients reach the API through a proxy, such as https://soc.example/faircam. Playback links start with it. Default: the request's Host, X-Forwarded-Host, X-Forwarded-Proto and X-Forwarded-Prefix."`
 	APIWriteTimeout   time.Duration `name:"api-write-timeout" group:"Gateway" default:"60s" help:"Disconnect a client that accepts no data for this long."`
 	APIMaxConnections int           `name:"api-max-connections" group:"Gateway" default:"16384" help:"Most open HTTP connections, and most concurrent requests. One address gets three quarters."`

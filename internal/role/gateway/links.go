@@ -13,7 +13,10 @@ import (
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 )
 
-const defaultLinkLifetime = time.Hour
+const (
+	defaultLinkLifetime   = time.Hour
+	unlimitedLinkLifetime = 100 * 365 * 24 * time.Hour
+)
 
 func (s *server) addLinkRoutes() {
 	addRoute(s, route{
@@ -31,6 +34,13 @@ func (s *server) createPlaybackLink(call *request, input *playbackLinkInput) (*j
 	body := cmp.Or(input.Body, &api.PlaybackLinkRequest{})
 	now := s.env.Clock.Now()
 	lifetime := cmp.Or(time.Duration(body.TTLSeconds)*time.Second, defaultLinkLifetime)
+	if body.UntilRevoked {
+		if body.Start != nil || body.TTLSeconds != 0 || call.principal.GetTokenID() == "" {
+			return nil, newFieldProblem("body.until_revoked", true,
+				"send it without start, end and ttl_seconds, and with an API token, whose deletion revokes the link")
+		}
+		lifetime = unlimitedLinkLifetime
+	}
 	link := api.PlaybackLink{ExpiresAt: now.Add(lifetime).Std()}
 	signScope := func(interval clock.Interval) string {
 		return signatureParameter + "=" + s.auth.SignLink(call.principal,
@@ -43,9 +53,11 @@ func (s *server) createPlaybackLink(call *request, input *playbackLinkInput) (*j
 		}
 		call.auditDetail = fmt.Sprintf("live, valid for %s", lifetime)
 		// The extra second covers the difference between two gateways' clocks.
-		link.HLSURL = cameraURL + "/live.m3u8?" + signScope(clock.Interval{
+		query := signScope(clock.Interval{
 			Start: now.Add(-maxLiveAge - time.Second), End: clock.MaxTime,
 		})
+		link.HLSURL, link.LiveMP4URL = cameraURL+"/live.m3u8?"+query, cameraURL+"/live.mp4?"+query
+		link.RTSPURL = s.buildRTSPURL(call, query)
 		return replyWith(link)
 	}
 	if body.Start == nil || body.End == nil || !body.End.After(*body.Start) {

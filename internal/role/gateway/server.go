@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
+	"github.com/faircam/faircam/internal/role/gateway/live"
 	"github.com/faircam/faircam/internal/role/gateway/monitor"
 	"github.com/faircam/faircam/internal/role/gateway/video"
 	"github.com/faircam/faircam/internal/role/gateway/window"
@@ -39,6 +41,8 @@ var routeGroups = []func(*server){
 	(*server).addGapRoutes,
 	(*server).addVideoRoutes,
 	(*server).addHLSRoutes,
+	(*server).addLiveRoutes,
+	(*server).addCaseRoutes,
 	(*server).addLinkRoutes,
 	(*server).addHoldRoutes,
 	(*server).addEvidenceRoutes,
@@ -77,7 +81,10 @@ type server struct {
 	cameras    *monitor.Cameras
 	monitor    *monitor.Cluster
 	library    *video.Library
-	alertCache *alertCache
+	relays     *live.Relays
+	// rtspAddress has an empty Host without --rtsp-listen.
+	rtspAddress url.URL
+	alertCache  *alertCache
 
 	requestSlots    *slotLimit
 	videoSlots      *slotLimit
@@ -128,7 +135,7 @@ func newServer(env *node.Env, config Config, services dependencies) (*server, er
 	s.mux.HandleFunc("/api/", s.serveUnknownRoute)
 	s.mux.Handle("/", web.NewHandler())
 	s.addMonitoringRoutes()
-	return s, nil
+	return s, s.openRTSPListener()
 }
 
 func newAPIConfig() huma.Config {

@@ -1,0 +1,165 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster/captureapi"
+	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/media/livefeed"
+	"github.com/faircam/faircam/internal/media/mp4mux"
+	"github.com/faircam/faircam/internal/role/gateway/auth"
+	"github.com/faircam/faircam/internal/role/gateway/live"
+)
+
+const (
+	substreamName = "sub"
+	// liveFrameDuration is declared for each frame of live.mp4, which is sent before the next one is known.
+	// Each fragment carries its own time.
+	liveFrameDuration = 40 * time.Millisecond
+)
+
+// liveRoute also authorizes and audits the streams of the WebSocket and of RTSP.
+var liveRoute = route{
+	id: "view_live_stream", method: http.MethodGet, path: "/cameras/{id}/live.mp4", role: auth.RoleViewer,
+	acceptsLink: true,
+	auditsView:  true, summary: "Stream live video as fragmented MP4, frame by frame",
+}
+
+func (s *server) addLiveRoutes() {
+	s.relays = live.NewRelays(s.env.Client, func(cameraID string) string {
+		camera, _ := s.control.GetCamera(cameraID)
+		owner, _ := s.control.GetNode(camera.Owner)
+		return owner.Address
+	})
+	addStreamRoute(s, liveRoute, "video/mp4", s.writeLiveVideo)
+	addStreamRoute(s, route{
+		id: "open_live_socket", method: http.MethodGet, path: "/live", role: auth.RoleViewer,
+		summary: "Receive up to 64 live streams over one WebSocket",
+	}, "application/octet-stream", s.serveLiveSocket)
+}
+
+// liveViewer is one authorized view of a live stream.
+type liveViewer struct {
+	*livefeed.Viewer
+	server      *server
+	call        *request
+	closeViewer func()
+	checkedAt   time.Time
+}
+
+// openLiveViewer takes an authorized call for a camera. The caller calls closeViewer.
+func (s *server) openLiveViewer(call *request, streamName string, wakeup chan<- struct{}) (*liveViewer, error) {
+	viewer := &liveViewer{server: s, call: call}
+	if err := viewer.checkAccess(); err != nil {
+		return nil, err
+	}
+	if err := call.checkLinkScope(clock.Interval{Start: s.env.Clock.Now(), End: clock.MaxTime}); err != nil {
+		return nil, err
+	}
+	stream := captureapi.LiveStream{
+		Camera: call.camera.ID, IsSub: streamName == substreamName && call.camera.Spec.SubURL != "",
+	}
+	viewer.Viewer, viewer.closeViewer = s.relays.OpenViewer(stream, wakeup)
+	return viewer, nil
+}
+
+// checkAccess fails once the credential is revoked, or the camera is removed or leaves the caller's sites.
+func (v *liveViewer) checkAccess() error {
+	if time.Since(v.checkedAt) < principalRefreshInterval {
+		return nil
+	}
+	camera, found := v.server.control.GetCamera(v.call.camera.ID)
+	if !found || camera.RemovedAt != 0 {
+		return newProblem(http.StatusNotFound, "camera %q has been removed, so it has no live video", v.call.camera.ID)
+	}
+	v.call.camera, v.checkedAt = camera, time.Now()
+	return v.server.refreshPrincipal(v.call)
+}
+
+func newSilenceProblem(cameraID string) error {
+	return newProblem(http.StatusServiceUnavailable, "camera %q has sent no live video for %s: see its state, and retry",
+		cameraID, livefeed.MaxSilence)
+}
+
+// sendFrames calls send with each frame until it fails or the call ends. Only the first frame has a timeout, so
+// a view outlasts a failover or a camera's outage.
+func (s *server) sendFrames(ctx context.Context, call *request, streamName string, send func(media.Frame) error) error {
+	wakeup, checks, firstFrameTimeout := make(chan struct{}, 1), time.Tick(principalRefreshInterval),
+		time.After(livefeed.MaxSilence)
+	viewer, err := s.openLiveViewer(call, streamName, wakeup)
+	if err != nil {
+		return err
+	}
+	defer viewer.closeViewer()
+	for ; err == nil; err = cmp.Or(err, viewer.checkAccess()) {
+		if frame, found := viewer.PopFrame(); found {
+			err, firstFrameTimeout = send(frame.Frame), nil
+			frame.Release()
+			continue
+		}
+		select {
+		case <-wakeup:
+		case <-checks:
+		case <-firstFrameTimeout:
+			return newSilenceProblem(call.camera.ID)
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-s.stopping:
+			return nil
+		}
+	}
+	return err
+}
+
+type liveVideoInput struct {
+	CameraPath
+	LinkQuery
+	Stream string `query:"stream" enum:"main,sub" default:"main" doc:"A camera without a substream sends its main stream."`
+}
+
+func (s *server) writeLiveVideo(call *request, input *liveVideoInput) error {
+	call.writer.Header().Set("X-Accel-Buffering", "no")
+	return s.streamVideo(call, clock.Interval{}, func(output *bulkWriter) error {
+		var first media.Frame
+		var filter mp4mux.StartFilter
+		var fragmentCount uint32
+		return s.sendFrames(call, call, input.Stream, func(frame media.Frame) error {
+			if filter.RejectFrame(frame) {
+				return nil
+			}
+			if fragmentCount == 0 {
+				first = frame
+				call.writer.Header().Set("Faircam-Start-Time", frame.Time.String())
+				if err := mp4mux.WriteInit(output, frame.Parameters); err != nil {
+					return err
+				}
+			}
+			if frame.Parameters.Codec != first.Parameters.Codec {
+				return fmt.Errorf("%w: reconnect for the new codec, %v", mp4mux.ErrCodecChanged, frame.Parameters.Codec)
+			}
+			fragmentCount++
+			return mp4mux.WriteFragment(output, mp4mux.Fragment{
+				Sequence: fragmentCount, Origin: first.Time, End: frame.Time.Add(liveFrameDuration), Frames: []media.Frame{frame},
+			})
+		})
+	})
+}
+
+// authorizeLiveView checks and audits a view of one camera with the credentials of httpRequest.
+func (s *server) authorizeLiveView(httpRequest *http.Request, cameraID string) (*request, error) {
+	call := &request{
+		Context: httpRequest.Context(), route: &liveRoute, httpRequest: httpRequest.Clone(httpRequest.Context()),
+	}
+	call.httpRequest.SetPathValue("id", cameraID)
+	err, status := s.authorizeCall(call), http.StatusOK
+	if err != nil {
+		status = convertError(err).Status
+	}
+	s.auditor.recordCall(call, status)
+	return call, err
+}

@@ -1,0 +1,254 @@
+package gateway
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/coder/websocket/wsjson"
+
+	"github.com/faircam/faircam/internal/base/bufferpool"
+	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/media/bitstream"
+	"github.com/faircam/faircam/internal/media/livefeed"
+	"github.com/faircam/faircam/internal/media/mp4mux"
+	"github.com/faircam/faircam/internal/role/gateway/window"
+)
+
+const maxSocketStreamCount = 64
+
+// socketCommand is a client's text message.
+type socketCommand struct {
+	Subscribe *struct {
+		ID     uint32 `json:"id"`
+		Camera string `json:"camera"`
+		Stream string `json:"stream"`
+	} `json:"subscribe"`
+	Unsubscribe *uint32 `json:"unsubscribe"`
+}
+
+// socketNotice is the gateway's text message: a stream's decoder configuration, its error, or an empty keepalive.
+// A binary message is one frame: id:u32 is_keyframe:u8 presentation_unix_microseconds:i64 data, in big-endian.
+type socketNotice struct {
+	ID          *uint32 `json:"id,omitempty"`
+	Codec       string  `json:"codec,omitempty"`
+	Description []byte  `json:"description,omitempty"`
+	Error       string  `json:"error,omitempty"`
+	Status      int     `json:"status,omitempty"`
+}
+
+type socketStream struct {
+	*liveViewer
+	filter     mp4mux.StartFilter
+	parameters *media.Parameters // the latest that were sent
+	// frameAt is when the latest frame was sent, or zero after a notice of silence.
+	frameAt time.Time
+}
+
+// liveSocket sends its streams in turn, one frame each, on the handler's goroutine.
+type liveSocket struct {
+	server  *server
+	call    *request
+	conn    *websocket.Conn
+	flow    *window.Flow
+	wakeup  chan struct{}
+	streams map[uint32]*socketStream
+}
+
+func (s *server) serveLiveSocket(call *request, _ *noInput) error {
+	return s.videoSlots.runInSlot(call, func() error {
+		options := &websocket.AcceptOptions{}
+		if public, err := url.Parse(s.getPublicURL(call)); err == nil {
+			options.OriginPatterns = []string{public.Host}
+		}
+		conn, err := websocket.Accept(call.writer, call.httpRequest, options)
+		if err != nil {
+			return nil // Accept has written the refusal.
+		}
+		defer func() { _ = conn.CloseNow() }()
+		socket := liveSocket{
+			server: s, call: call, conn: conn, flow: s.openFlow(call), wakeup: make(chan struct{}, 1),
+			streams: map[uint32]*socketStream{},
+		}
+		defer socket.close()
+		_ = socket.run() // The client sees the closed connection.
+		return nil
+	})
+}
+
+func (l *liveSocket) close() {
+	l.flow.Close()
+	for id := range l.streams {
+		l.closeStream(id)
+	}
+}
+
+func (l *liveSocket) closeStream(id uint32) {
+	if stream, found := l.streams[id]; found {
+		stream.closeViewer()
+		delete(l.streams, id)
+	}
+}
+
+func (l *liveSocket) run() (err error) {
+	ctx, cancel := context.WithCancel(l.call)
+	defer cancel()
+	commands, checks := make(chan socketCommand), time.Tick(principalRefreshInterval)
+	go func() {
+		defer cancel()
+		for command := (socketCommand{}); wsjson.Read(ctx, l.conn, &command) == nil; command = (socketCommand{}) {
+			select {
+			case commands <- command:
+			case <-ctx.Done():
+			}
+		}
+	}()
+	for err == nil {
+		select {
+		case command := <-commands:
+			err = l.applyCommand(ctx, command)
+		case <-l.wakeup:
+			err = l.sendRound(ctx)
+		case <-checks:
+			err = l.checkStreams(ctx)
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-l.server.stopping:
+			return nil
+		}
+	}
+	return err
+}
+
+func (l *liveSocket) applyCommand(ctx context.Context, command socketCommand) error {
+	if command.Unsubscribe != nil {
+		l.closeStream(*command.Unsubscribe)
+	}
+	subscription := command.Subscribe
+	if subscription == nil {
+		return nil
+	}
+	l.closeStream(subscription.ID)
+	if len(l.streams) == maxSocketStreamCount {
+		return l.sendError(ctx, subscription.ID, newProblem(http.StatusTooManyRequests,
+			"a socket carries at most %d streams: unsubscribe from one", maxSocketStreamCount))
+	}
+	stream := &socketStream{frameAt: time.Now()}
+	call, err := l.server.authorizeLiveView(l.call.httpRequest, subscription.Camera)
+	if err == nil {
+		stream.liveViewer, err = l.server.openLiveViewer(call, subscription.Stream, l.wakeup)
+	}
+	if err != nil {
+		return l.sendError(ctx, subscription.ID, err)
+	}
+	l.streams[subscription.ID] = stream
+	return nil
+}
+
+func (l *liveSocket) checkStreams(ctx context.Context) error {
+	for id, stream := range l.streams {
+		problem := stream.checkAccess()
+		if problem != nil {
+			l.closeStream(id)
+		} else if !stream.frameAt.IsZero() && time.Since(stream.frameAt) > livefeed.MaxSilence {
+			problem, stream.frameAt = newSilenceProblem(stream.call.camera.ID), time.Time{}
+		}
+		if problem != nil {
+			if err := l.sendError(ctx, id, problem); err != nil {
+				return err
+			}
+		}
+	}
+	if err := l.server.refreshPrincipal(l.call); err != nil {
+		return err
+	}
+	return l.sendNotice(ctx, socketNotice{})
+}
+
+func (l *liveSocket) sendRound(ctx context.Context) error {
+	for id, stream := range l.streams {
+		if frame, found := stream.PopFrame(); found {
+			err := l.sendFrame(ctx, id, stream, frame.Frame)
+			frame.Release()
+			if err != nil {
+				return err
+			}
+			select {
+			case l.wakeup <- struct{}{}: // The stream may have more.
+			default:
+			}
+		}
+	}
+	return nil
+}
+
+func (l *liveSocket) sendFrame(ctx context.Context, id uint32, stream *socketStream, frame media.Frame) error {
+	if stream.filter.RejectFrame(frame) {
+		return nil
+	}
+	if !frame.Parameters.Equal(stream.parameters) {
+		stream.parameters = frame.Parameters
+		notice := socketNotice{
+			ID: &id, Codec: mp4mux.FormatCodec(frame.Parameters), Description: mp4mux.EncodeConfiguration(frame.Parameters),
+		}
+		if err := l.sendNotice(ctx, notice); err != nil {
+			return err
+		}
+	}
+	stream.frameAt = time.Now()
+	var flags byte
+	if frame.Keyframe {
+		flags = 1
+	}
+	buffer := bufferpool.Get(len(frame.Data) + 1<<10)
+	defer buffer.Release()
+	message := append(binary.BigEndian.AppendUint32(buffer.Bytes[:0], id), flags)
+	message = binary.BigEndian.AppendUint64(message, uint64(frame.GetPresentationTime().Std().UnixMicro()))
+	return l.sendMessage(ctx, websocket.MessageBinary, bitstream.AppendSelfContained(message, frame))
+}
+
+func (l *liveSocket) sendError(ctx context.Context, id uint32, err error) error {
+	problem := convertError(err)
+	return l.sendNotice(ctx, socketNotice{ID: &id, Error: problem.Detail, Status: problem.Status})
+}
+
+func (l *liveSocket) sendNotice(ctx context.Context, notice socketNotice) error {
+	encoded, _ := json.Marshal(notice) // It holds only strings, bytes and integers.
+	return l.sendMessage(ctx, websocket.MessageText, encoded)
+}
+
+func (l *liveSocket) sendMessage(ctx context.Context, kind websocket.MessageType, message []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, l.server.config.APIWriteTimeout)
+	defer cancel()
+	writer, err := l.conn.Writer(ctx, kind)
+	if err != nil {
+		return err
+	}
+	return writeThroughFlow(ctx, l.flow, message, func(chunk []byte, isLast bool) error {
+		if _, err := writer.Write(chunk); err != nil || !isLast {
+			return err
+		}
+		return writer.Close()
+	})
+}
+
+// writeThroughFlow calls write with each chunk of data when the send window has room for it.
+func writeThroughFlow(ctx context.Context, flow *window.Flow, data []byte,
+	write func(chunk []byte, isLast bool) error) (err error) {
+	for len(data) > 0 && err == nil {
+		size := min(len(data), window.ChunkSize)
+		permission := flow.Request(size)
+		select {
+		case <-permission.Granted:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		err, data = write(data[:size], size == len(data)), data[size:]
+		permission.Finish()
+	}
+	return err
+}
