@@ -2,6 +2,9 @@ module github.com/faircam/faircam
 
 go 1.26.8
 
+// Some cameras have certificates with negative serial numbers.
+godebug x509negativeserial=1
+
 require (
 	github.com/HdrHistogram/hdrhistogram-go v1.1.2
 	github.com/alecthomas/kong v1.17.0

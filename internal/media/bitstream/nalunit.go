@@ -77,9 +77,22 @@ func GetH264SliceType(nalUnit []byte) SliceType {
 	return SliceType(sliceType % 5)
 }
 
-// IsH264RecoveryPoint reports whether an SEI NAL unit starts with a recovery point message.
-func IsH264RecoveryPoint(nalUnit []byte) bool {
-	return len(nalUnit) > 1 && nalUnit[1] == seiRecoveryPoint
+// IsRecoveryPoint reports whether an SEI NAL unit has a recovery point among its messages.
+func IsRecoveryPoint(codec media.Codec, nalUnit []byte) bool {
+	// A type or size of 255 or more takes several bytes. Encoders send a recovery point before such messages.
+	for rest := nalUnit[min(GetHeaderSize(codec), len(nalUnit)):]; len(rest) > 2 && rest[0] != 0xff && rest[1] != 0xff; {
+		if rest[0] == seiRecoveryPoint {
+			return true
+		}
+		end := 2 + int(rest[1])
+		for index := 4; index < min(end, len(rest)); index++ {
+			if rest[index] == 3 && rest[index-1] == 0 && rest[index-2] == 0 { // The size omits emulation prevention bytes.
+				end++
+			}
+		}
+		rest = rest[min(end, len(rest)):]
+	}
+	return false
 }
 
 // GetPPSID returns the identifier of a picture parameter set, or false if it is malformed.

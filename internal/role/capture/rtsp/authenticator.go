@@ -23,8 +23,10 @@ const (
 
 var (
 	challengeParameter = regexp.MustCompile(`([\w-]+)\s*=\s*(?:"((?:[^"\\]|\\.)*)"|([^\s,]*))`)
-	quotedTextEscaper  = strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\r", "", "\n", "")
-	quotedTextDecoder  = strings.NewReplacer(`\\`, `\`, `\"`, `"`)
+	// challengeToken matches a parameter, or else the name of a scheme, of which one header can have several.
+	challengeToken    = regexp.MustCompile(challengeParameter.String() + `|[\w-]+`)
+	quotedTextEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\r", "", "\n", "")
+	quotedTextDecoder = strings.NewReplacer(`\\`, `\`, `\"`, `"`)
 )
 
 // authenticator answers Basic (RFC 7617) and Digest (RFC 2069 and RFC 7616) challenges.
@@ -34,6 +36,8 @@ type authenticator struct {
 	challenge          map[string]string
 	clientNonce        string
 	nonceCount         int
+	// isSHA256Rejected is for a camera that offers SHA-256 and accepts only MD5.
+	isSHA256Rejected bool
 }
 
 // acceptChallenges selects the strongest of the WWW-Authenticate values. It returns false if there are
@@ -43,12 +47,24 @@ func (a *authenticator) acceptChallenges(values []string) bool {
 		return false
 	}
 	a.scheme, a.clientNonce, a.nonceCount = schemeNone, rand.Text(), 0
-	for _, value := range values {
-		if offered, challenge := parseChallenge(value); offered > a.scheme {
+	for _, value := range splitChallenges(strings.Join(values, ", ")) {
+		if offered, challenge := parseChallenge(value); offered > a.scheme &&
+			(offered != schemeDigestSHA256 || !a.isSHA256Rejected) {
 			a.scheme, a.challenge = offered, challenge
 		}
 	}
 	return a.scheme != schemeNone
+}
+
+func splitChallenges(list string) (challenges []string) {
+	for _, token := range challengeToken.FindAllString(list, -1) {
+		if !strings.Contains(token, "=") {
+			challenges = append(challenges, token)
+		} else if len(challenges) > 0 {
+			challenges[len(challenges)-1] += " " + token
+		}
+	}
+	return challenges
 }
 
 func parseChallenge(value string) (scheme, map[string]string) {
@@ -58,11 +74,11 @@ func parseChallenge(value string) (scheme, map[string]string) {
 		challenge[strings.ToLower(match[1])] = quotedTextDecoder.Replace(match[2]) + match[3]
 	}
 	switch strings.TrimSuffix(strings.ToLower(name+" "+challenge["algorithm"]), "-sess") {
-	case "basic ":
+	case "basic ", "basic md5", "basic sha-256":
 		return schemeBasic, challenge
 	case "digest ", "digest md5":
 		return schemeDigestMD5, challenge
-	case "digest sha-256":
+	case "digest sha-256", "digest sha256":
 		return schemeDigestSHA256, challenge
 	default:
 		return schemeNone, nil

@@ -1,4 +1,5 @@
-// Package rtsp pulls H.264 and H.265 video from cameras over RTSP with interleaved TCP, or RTSPS.
+// Package rtsp pulls H.264 and H.265 video from cameras over RTSP or RTSPS with interleaved TCP, or over UDP
+// from a camera that refuses TCP.
 //
 // Bytes pass from the connection through the depacketizer and assembler, which build access units, to
 // the pipeline, which validates and times them. All of it runs on the goroutine that calls Session.Run.
@@ -44,6 +45,8 @@ type Options struct {
 	// GetUrgentTime, unless nil, returns the capture time of the next frame that must not wait longer than BatchReads
 	// says. Earlier frames can wait 100 ms longer. It is called on the goroutine of Session.Run.
 	GetUrgentTime func() clock.Time
+	// IsWatched, unless nil, reports whether every frame is urgent, because somebody watches the stream live.
+	IsWatched func() bool
 
 	// dialSocket replaces dialTCP in tests on a virtual clock.
 	dialSocket func(ctx context.Context, address string) (socket, error)
@@ -56,16 +59,16 @@ type Options struct {
 // it has video before a new connection delivers a frame, Run continues it with the very next frame, so a
 // backlog is recorded with its true capture times.
 type Client struct {
-	options      Options
-	mapper       mediaclock.Mapper
-	dialer       dialer
-	suspended    *receiver
-	suspendedAt  time.Time
-	hasFrames    bool
-	lastCause    cluster.GapCause
-	optionsOnly  bool
-	tracker      progressTracker
-	sessionClock *mediaclock.Session
+	options            Options
+	mapper             mediaclock.Mapper
+	dialer             dialer
+	suspended          *receiver
+	suspendedAt        time.Time
+	hasFrames          bool
+	lastCause          cluster.GapCause
+	forcesGetParameter bool
+	tracker            progressTracker
+	sessionClock       *mediaclock.Session
 }
 
 // Session is a stream that is set up and ready to play.
@@ -141,7 +144,7 @@ func (s *Session) Close() {
 
 func (c *Client) createReceiver(negotiated *negotiation) *receiver {
 	created := newReceiver(negotiated, c.options, &c.mapper)
-	created.optionsOnly, created.tracker = c.optionsOnly, &c.tracker
+	created.forcesGetParameter, created.tracker = c.forcesGetParameter, &c.tracker
 	if c.hasFrames {
 		created.pipeline.lossBefore = c.lastCause
 	}
@@ -167,12 +170,11 @@ func (c *Client) runReceiver(ctx context.Context, active *receiver, handler Fram
 		c.hasFrames = true
 		c.closeSuspended()
 	}
+	c.forcesGetParameter = active.needsGetParameter(time.Now())
 	if errors.Is(err, errSilent) && c.suspended == nil {
 		c.suspended, c.suspendedAt = active, time.Now()
 		return err
 	}
-	// A session without GET_PARAMETER that ends too clears the suspicion.
-	c.optionsOnly = active.isGetParameterSuspect()
 	active.release()
 	return err
 }

@@ -12,11 +12,14 @@ import (
 	"github.com/bluenviron/gortsplib/v5/pkg/base"
 
 	"github.com/faircam/faircam/internal/base/bufferpool"
+	"github.com/faircam/faircam/internal/cluster"
 )
 
 const (
 	minReadSize  = 4 << 10
 	writeTimeout = time.Second
+	// maxChannel bounds the channel of a packet that follows unknown bytes.
+	maxChannel = 15
 )
 
 // connection sends requests to a camera and splits what it receives into messages.
@@ -26,6 +29,9 @@ type connection struct {
 	authenticator authenticator
 	sessionID     string
 	requestCount  int
+	hasResponse   bool
+	// unknownByteCount counts the bytes that have been skipped since the last message.
+	unknownByteCount int
 
 	buffer *bufferpool.Buffer
 	unread []byte // the received part of buffer that is not parsed yet
@@ -45,9 +51,62 @@ func (c *connection) sendRequest(method base.Method, url *base.URL, extra base.H
 	if err != nil {
 		return err
 	}
+	return c.sendBytes(encoded)
+}
+
+func (c *connection) sendBytes(data []byte) error {
 	_ = c.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
-	_, err = c.conn.Write(encoded)
+	_, err := c.conn.Write(data)
 	return err
+}
+
+// answerRequest accepts the requests that only check the client.
+func (c *connection) answerRequest(request *cameraRequest) error {
+	reply := base.Response{
+		StatusCode: base.StatusNotImplemented, Header: base.Header{
+			"CSeq": {strconv.Itoa(parseLeadingInteger(request.sequence, 0))},
+		},
+	}
+	if request.method == base.Options || request.method == base.GetParameter || request.method == base.SetParameter {
+		reply.StatusCode = base.StatusOK
+	}
+	if c.sessionID != "" {
+		reply.Header["Session"] = base.HeaderValue{c.sessionID}
+	}
+	encoded, err := reply.Marshal()
+	if err != nil {
+		return err
+	}
+	return c.sendBytes(encoded)
+}
+
+// parseNextMessage is parseMessage on the unread bytes. After unknown bytes it accepts only a packet that looks like
+// RTP or RTCP, since their first byte occurs in video too.
+func (c *connection) parseNextMessage() (parsed message, size int, err error) {
+	data := c.unread
+	if c.unknownByteCount > 0 && len(data) > interleavedHeaderSize && data[0] == interleavedMagic &&
+		(data[1] > maxChannel || data[interleavedHeaderSize]>>6 != rtpVersion) {
+		parsed, size = message{isUnknown: true}, 1
+	} else if parsed, size, err = parseMessage(data); size == 0 {
+		return parsed, 0, err
+	}
+	switch {
+	case parsed.isUnknown && !c.hasResponse:
+		return parsed, 0, newError(cluster.CauseCorruptStream,
+			"camera sent byte %#02x where an RTSP response must start: check the port", data[0])
+	case parsed.isUnknown:
+		c.unknownByteCount++
+	case parsed.response != nil || parsed.packet != nil:
+		c.hasResponse, c.unknownByteCount = true, 0
+	}
+	return parsed, size, nil
+}
+
+// isFinalResponse rejects an informational response, and a repeated one to an earlier request. Some cameras always
+// answer with CSeq 0 or 1.
+func (c *connection) isFinalResponse(reply *response) bool {
+	sequence := parseLeadingInteger(reply.header.Get("CSeq"), 0)
+	return reply.status/100 != 1 && (sequence <= 1 || sequence >= c.requestCount)
 }
 
 // roundTrip sends a request and waits for its response, answering authentication challenges.
@@ -67,21 +126,36 @@ func (c *connection) roundTrip(method base.Method, url *base.URL, header base.He
 }
 
 // acceptChallenge reports whether a request that was challenged challengeCount times before should be
-// repeated. Cameras lock an account after a few failures, so only an expired nonce earns a third try.
+// repeated. Cameras lock an account after a few failures, so only an expired nonce or a second digest
+// algorithm earns a third try.
 func (c *connection) acceptChallenge(reply *response, challengeCount int) bool {
-	return reply.status == base.StatusUnauthorized &&
-		c.authenticator.acceptChallenges(reply.header.Values("WWW-Authenticate")) &&
-		(challengeCount == 0 || challengeCount == 1 && c.authenticator.isNonceStale())
+	if reply.status != base.StatusUnauthorized {
+		return false
+	}
+	rejected, challenges := c.authenticator.scheme, reply.header.Values("WWW-Authenticate")
+	switch {
+	case challengeCount > 1 || !c.authenticator.acceptChallenges(challenges):
+		return false
+	case challengeCount == 0 || c.authenticator.isNonceStale():
+		return true
+	default:
+		c.authenticator.isSHA256Rejected = rejected == schemeDigestSHA256
+		return c.authenticator.isSHA256Rejected && c.authenticator.acceptChallenges(challenges) &&
+			c.authenticator.scheme == schemeDigestMD5
+	}
 }
 
 func (c *connection) readResponse() (*response, error) {
 	for {
-		parsed, size, err := parseMessage(c.unread)
+		parsed, size, err := c.parseNextMessage()
 		if err == nil && size == 0 {
 			_, err = c.fillBuffer(minReadSize)
 		}
 		c.unread = c.unread[size:]
-		if err != nil || parsed.response != nil {
+		if parsed.request != nil {
+			err = c.answerRequest(parsed.request)
+		}
+		if err != nil || parsed.response != nil && c.isFinalResponse(parsed.response) {
 			return parsed.response, err
 		}
 	}

@@ -1,6 +1,7 @@
 package rtsp
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -11,11 +12,12 @@ import (
 const maxKeepaliveInterval = 4 * time.Second
 
 // sessionControl sends PLAY and the keepalives, whose responses arrive between the video packets.
-// Cameras count either OPTIONS or GET_PARAMETER as a keepalive, whatever they advertise or answer, so
-// it alternates between them.
+// Cameras count OPTIONS, GET_PARAMETER or receiver reports as a keepalive, so it sends all three. Some close the
+// connection on a GET_PARAMETER that they do not advertise, so that one needs forcesGetParameter.
 type sessionControl struct {
 	*negotiation
-	optionsOnly bool
+	forcesGetParameter bool
+	playedAt           time.Time
 
 	method         base.Method // of the latest request
 	unanswered     bool
@@ -25,6 +27,9 @@ type sessionControl struct {
 
 func (c *sessionControl) startRequest(method base.Method, now time.Time) error {
 	c.method, c.challengeCount = method, 0
+	if method == base.Play {
+		c.playedAt = now
+	}
 	c.nextKeepalive = now.Add(min(c.sessionTimeout/4, maxKeepaliveInterval))
 	return c.sendLatestRequest()
 }
@@ -39,19 +44,19 @@ func (c *sessionControl) sendLatestRequest() error {
 }
 
 func (c *sessionControl) sendKeepaliveIfDue(now time.Time) error {
-	switch {
-	case now.Before(c.nextKeepalive):
+	if now.Before(c.nextKeepalive) {
 		return nil
-	case c.method == base.Options && !c.optionsOnly:
-		return c.startRequest(base.GetParameter, now)
-	default:
-		return c.startRequest(base.Options, now)
 	}
+	method := base.Options
+	if c.method == base.Options && (c.forcesGetParameter || strings.Contains(c.publicMethods, string(base.GetParameter))) {
+		method = base.GetParameter
+	}
+	return cmp.Or(c.startRequest(method, now), c.sendBytes(appendInterleaved(nil, byte(c.videoChannel+1), receiverReport)))
 }
 
 // handleResponse ignores a failed keepalive: the watchdog decides whether the session is alive.
 func (c *sessionControl) handleResponse(reply *response) error {
-	if !c.unanswered {
+	if !c.unanswered || !c.isFinalResponse(reply) {
 		return nil
 	}
 	if c.acceptChallenge(reply, c.challengeCount) {
@@ -65,8 +70,12 @@ func (c *sessionControl) handleResponse(reply *response) error {
 	return nil
 }
 
-// isGetParameterSuspect reports whether the session may have ended because of a GET_PARAMETER request
-// that the camera does not advertise.
-func (c *sessionControl) isGetParameterSuspect() bool {
-	return c.method == base.GetParameter && !strings.Contains(c.publicMethods, string(base.GetParameter))
+// needsGetParameter returns forcesGetParameter for the session after this one, which has ended. A session that ends
+// soon after its timeout has not been kept alive, and one that ends on GET_PARAMETER does not tolerate it.
+func (c *sessionControl) needsGetParameter(now time.Time) bool {
+	if c.forcesGetParameter {
+		return c.method != base.GetParameter || !c.unanswered
+	}
+	age := now.Sub(c.playedAt)
+	return age > c.sessionTimeout*3/4 && age < 2*c.sessionTimeout
 }

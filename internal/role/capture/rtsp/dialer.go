@@ -11,7 +11,7 @@ const (
 	// DialTimeout is the longest that Client.Dial blocks.
 	DialTimeout = 600 * time.Millisecond
 	// slowHandshakeTimeout limits the one handshake per client that continues after Dial has returned.
-	slowHandshakeTimeout = 15 * time.Second
+	slowHandshakeTimeout = time.Minute
 
 	minAuthenticationBackoff = 2 * time.Second
 	maxAuthenticationBackoff = time.Minute
@@ -26,6 +26,7 @@ type dialResult struct {
 type dialAttempt struct {
 	result chan dialResult
 	cancel context.CancelFunc
+	start  time.Time
 }
 
 func startDialAttempt(options Options) dialAttempt {
@@ -36,7 +37,7 @@ func startDialAttempt(options Options) dialAttempt {
 		negotiated, err := negotiateStream(ctx, options)
 		result <- dialResult{negotiated, err}
 	}()
-	return dialAttempt{result: result, cancel: cancel}
+	return dialAttempt{result: result, cancel: cancel, start: time.Now()}
 }
 
 // abort cancels the handshake and waits for its goroutine.
@@ -102,7 +103,8 @@ func (d *dialer) awaitResult(ctx context.Context, options Options) dialResult {
 				d.slowAttempt, attempt = attempt, dialAttempt{}
 			}
 			return dialResult{err: newError(cluster.CauseCameraUnreachable,
-				"camera did not complete the RTSP handshake within %v: check its address, port and network", DialTimeout)}
+				"camera has not completed the RTSP handshake for %v, of at most %v: check its address, port and network",
+				time.Since(d.slowAttempt.start).Round(time.Second), slowHandshakeTimeout)}
 		case <-ctx.Done():
 			return dialResult{err: ctx.Err()}
 		}

@@ -3,6 +3,7 @@ package rtsp
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net"
 	"net/url"
 	"strings"
@@ -27,6 +28,8 @@ type negotiation struct {
 	videoChannel   int
 	sessionTimeout time.Duration
 	publicMethods  string
+	// transport is the Transport header of the response to SETUP.
+	transport string
 }
 
 // negotiateStream runs the handshake up to SETUP. Credentials go only to the configured host and port.
@@ -115,6 +118,10 @@ func (n *negotiation) setUpTrack() error {
 		trackURL = n.controlURL
 	}
 	reply, err := n.roundTrip(base.Setup, trackURL, base.Header{"Transport": {"RTP/AVP/TCP;unicast;interleaved=0-1"}})
+	// UDP would bypass TLS.
+	if err == nil && reply.status == base.StatusUnsupportedTransport && trackURL.Scheme == "rtsp" {
+		reply, err = n.setUpUDP(trackURL)
+	}
 	if err != nil {
 		return err
 	}
@@ -123,8 +130,27 @@ func (n *negotiation) setUpTrack() error {
 	n.sessionID = strings.TrimSpace(sessionID)
 	n.sessionTimeout = time.Duration(cmp.Or(parseLeadingInteger(findParameter(session, "timeout"), 0),
 		defaultSessionTimeoutSeconds)) * time.Second
-	n.videoChannel = parseLeadingInteger(findParameter(reply.header.Get("Transport"), "interleaved"), 0)
+	n.transport = reply.header.Get("Transport")
+	n.videoChannel = parseLeadingInteger(findParameter(n.transport, "interleaved"), 0)
 	return checkStatus(base.Setup, reply)
+}
+
+func (n *negotiation) setUpUDP(trackURL *base.URL) (*response, error) {
+	datagrams, err := listenUDP(n.socket)
+	if err != nil {
+		return nil, newError(cluster.CauseUnsupportedStream,
+			"camera refuses RTP over TCP, and no UDP port could be opened: %w", err)
+	}
+	n.socket = datagrams // Closing the connection closes the ports.
+	port := datagrams.getPort()
+	reply, err := n.roundTrip(base.Setup, trackURL, base.Header{
+		"Transport": {fmt.Sprintf("RTP/AVP;unicast;client_port=%d-%d", port, port+udpControlOffset)},
+	})
+	if err == nil {
+		datagrams.startReaders(parseLeadingInteger(findParameter(reply.header.Get("Transport"), "server_port"), 0), n.unread)
+		n.conn, n.unread = datagrams, nil
+	}
+	return reply, err
 }
 
 // tearDown ends the session without waiting for the response, and closes the connection.
@@ -186,7 +212,8 @@ func checkStatus(method base.Method, reply *response) error {
 		status == base.StatusInternalServerError:
 		return newError(cluster.CauseCameraUnreachable, prefix+"%w", method, status, text, errSessionLimit)
 	case status == base.StatusUnsupportedTransport:
-		return newError(cluster.CauseUnsupportedStream, prefix+"enable RTP over TCP on the camera", method, status, text)
+		return newError(cluster.CauseUnsupportedStream, prefix+"enable unicast RTP over TCP on the camera", method, status,
+			text)
 	default:
 		return newError(cluster.CauseUnsupportedStream, prefix+"check the path of the stream URL", method, status, text)
 	}

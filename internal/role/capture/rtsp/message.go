@@ -19,11 +19,19 @@ const (
 	maxBodySize           = 64 << 10
 )
 
-// message is one item of an RTSP connection. With neither packet nor response it is to be ignored.
+// message is one item of an RTSP connection. Without packet, response or request it is to be ignored.
 type message struct {
-	channel  int
-	packet   []byte // points into the read buffer
-	response *response
+	channel   int
+	packet    []byte // points into the read buffer
+	response  *response
+	request   *cameraRequest
+	isUnknown bool // a byte that starts no message
+}
+
+// cameraRequest is a request from the camera, such as an OPTIONS that checks whether the client is alive.
+type cameraRequest struct {
+	method   base.Method
+	sequence string
 }
 
 type response struct {
@@ -55,9 +63,10 @@ func parseMessage(data []byte) (parsed message, size int, err error) {
 
 // parseTextMessage accepts bare line feeds, any letter case and lines that are not header fields.
 func parseTextMessage(data []byte) (parsed message, size int, err error) {
-	if data[0] < 'A' || data[0] > 'Z' {
-		return message{}, 0,
-			newError(cluster.CauseCorruptStream, "camera sent byte %#02x where an RTSP message or packet must start", data[0])
+	if isStart, isCertain := matchTextStart(data); !isCertain {
+		return message{}, 0, nil
+	} else if !isStart {
+		return message{isUnknown: true}, 1, nil
 	}
 	headerSize := findHeaderEnd(data[:min(len(data), maxHeaderSize)])
 	if headerSize == 0 {
@@ -87,12 +96,33 @@ func parseTextMessage(data []byte) (parsed message, size int, err error) {
 		return message{}, 0,
 			newError(cluster.CauseUnsupportedStream, "the port answers HTTP, not RTSP: use the camera's RTSP port, usually 554")
 	}
-	if strings.HasPrefix(protocol, "RTSP/") { // Requests from the camera need no answer.
+	if strings.HasPrefix(protocol, "RTSP/") {
 		parsed.response = &response{
 			status: base.StatusCode(parseLeadingInteger(status, 0)), header: header, body: string(data[headerSize:size]),
 		}
+	} else {
+		parsed.request = &cameraRequest{method: base.Method(protocol), sequence: header.Get("CSeq")}
 	}
 	return parsed, size, nil
+}
+
+// textStarts are the beginnings of responses and of the requests that a server can send (RFC 2326 section 10).
+var textStarts = []string{
+	"RTSP/", "HTTP/", "OPTIONS ", "ANNOUNCE ", "GET_PARAMETER ", "SET_PARAMETER ", "REDIRECT ", "TEARDOWN ",
+	"PLAY_NOTIFY ", "PING ",
+}
+
+func matchTextStart(data []byte) (isStart, isCertain bool) {
+	for _, start := range textStarts {
+		if size := min(len(data), len(start)); string(data[:size]) == start[:size] {
+			return true, size == len(start)
+		}
+	}
+	return false, true
+}
+
+func appendInterleaved(output []byte, channel byte, packet []byte) []byte {
+	return append(binary.BigEndian.AppendUint16(append(output, interleavedMagic, channel), uint16(len(packet))), packet...)
 }
 
 // findHeaderEnd returns the offset after the first empty line, or zero.

@@ -2,9 +2,12 @@ package rtsp
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
+	"time"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/media/bitstream"
 )
@@ -14,6 +17,8 @@ const (
 	maxParameterSetSize = 4 << 10
 	// undeclaredReorderDepth covers a B-pyramid in an H.264 stream whose SPS gives no depth.
 	undeclaredReorderDepth = 2
+	// unmarkedRefreshInterval is the distance of the keyframes that are assumed in a stream that marks none.
+	unmarkedRefreshInterval = 4 * time.Second
 )
 
 // parameterTracker follows a stream's parameter sets. Those in the stream replace those in the SDP.
@@ -25,6 +30,9 @@ type parameterTracker struct {
 	// current holds the sets in force at the latest keyframe. It is nil until all of them are known.
 	current      *media.Parameters
 	reorderDepth int
+	// refreshedAt is the arrival of the latest frame that resets the decoder, and keyframeAt that of any keyframe or else
+	// of the first frame.
+	refreshedAt, keyframeAt clock.Time
 }
 
 func newParameterTracker(video track) parameterTracker {
@@ -37,7 +45,7 @@ func newParameterTracker(video track) parameterTracker {
 
 // inspectFrame learns a frame's parameter sets. It returns the frame's data, which is a copy if it needed
 // a repair, and whether decoding can start there.
-func (t *parameterTracker) inspectFrame(data []byte) (_ []byte, keyframe bool) {
+func (t *parameterTracker) inspectFrame(data []byte, arrival clock.Time) (_ []byte, keyframe bool) {
 	codec := t.latest.Codec
 	var hasSPS, hasPPS, hasRecoveryPoint bool
 	for nalUnit := range media.NALUnits(data) {
@@ -50,9 +58,9 @@ func (t *parameterTracker) inspectFrame(data []byte) (_ []byte, keyframe bool) {
 			t.storeSet(kind, nalUnit)
 			hasSPS, hasPPS = hasSPS || kind == bitstream.KindSPS, hasPPS || kind == bitstream.KindPPS
 		case bitstream.KindSEI:
-			hasRecoveryPoint = hasRecoveryPoint || bitstream.IsH264RecoveryPoint(nalUnit)
+			hasRecoveryPoint = hasRecoveryPoint || bitstream.IsRecoveryPoint(codec, nalUnit)
 		case bitstream.KindRefreshSlice, bitstream.KindOpenGOPSlice:
-			keyframe = true
+			keyframe, t.refreshedAt = true, arrival
 		case bitstream.KindSlice:
 			if codec == media.H264 { // Some encoders send no IDR frame after their first.
 				sliceType := bitstream.GetH264SliceType(nalUnit)
@@ -60,12 +68,20 @@ func (t *parameterTracker) inspectFrame(data []byte) (_ []byte, keyframe bool) {
 				if sliceType == bitstream.SliceB && t.reorderDepth == 0 {
 					t.reorderDepth = undeclaredReorderDepth
 				}
+			} else { // With intra refresh, x265 marks each cycle only by repeating the parameter sets.
+				keyframe = hasRecoveryPoint || hasSPS && arrival.Sub(t.refreshedAt) > maxSuspension
 			}
 		}
+	}
+	// A stream that marks nothing for longer than any supported GOP can only be using intra refresh.
+	t.keyframeAt = cmp.Or(t.keyframeAt, arrival)
+	if arrival.Sub(t.keyframeAt) > maxSuspension && !keyframe {
+		keyframe, arrival = true, arrival.Add(unmarkedRefreshInterval-maxSuspension)
 	}
 	if !keyframe || !t.activateSets() {
 		return data, false
 	}
+	t.keyframeAt = arrival
 	if !hasPPS && len(t.ppsByID) > 1 {
 		data = t.insertAllSets(data)
 	}

@@ -185,7 +185,8 @@ func TestSloppyResponse(t *testing.T) {
 	video, err := findVideoTrack(parsed.response.body)
 	require.NoError(t, err)
 	require.Equal(t,
-		track{codec: media.H264, payloadType: 97, control: "v", parameterSets: [][]byte{{0x67, 0x42}, {0x68, 0xce}}}, video)
+		track{codec: media.H264, payloadType: 97, clockRate: 90000, control: "v",
+			parameterSets: [][]byte{{0x67, 0x42}, {0x68, 0xce}}}, video)
 }
 
 func FuzzMessage(f *testing.F) {

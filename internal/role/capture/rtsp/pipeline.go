@@ -53,17 +53,19 @@ type pipeline struct {
 
 	// The watchdog reads these.
 	validCount, deliveredCount int
+	corruptCount               int
 }
 
 func (p *pipeline) handleUnit(unit *accessUnit) {
 	if unit.corrupt {
+		p.corruptCount++
 		p.brokenBy = cluster.CauseCorruptStream
 		return
 	}
 	if unit.packetsSkipped {
 		p.brokenBy = cmp.Or(p.brokenBy, cluster.CauseCameraStalled)
 	}
-	data, keyframe := p.parameters.inspectFrame(unit.data)
+	data, keyframe := p.parameters.inspectFrame(unit.data, unit.arrival)
 	position, isNew := p.timing.ObserveFrame(mediaclock.Sample{
 		Timestamp: unit.timestamp, Arrival: unit.arrival, Fingerprint: computeFingerprint(data),
 		Keyframe: keyframe, ReorderDepth: p.parameters.reorderDepth, FramesMissing: p.brokenBy != "",

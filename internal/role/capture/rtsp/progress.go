@@ -19,6 +19,7 @@ type Progress struct {
 	// IsConnected is true from the response to PLAY until the session ends or is suspended.
 	IsConnected bool
 	ClockHealth mediaclock.Health
+	Defects     Defects // of the latest session
 
 	// nextArrival is when the next frame is due. It is zero before the client's first frame.
 	nextArrival clock.Time
@@ -54,6 +55,7 @@ func (t *progressTracker) markDisconnected() {
 
 func (r *receiver) publishProgress(sleepDuration time.Duration) {
 	timing := r.pipeline.timing
+	r.defects.IgnoredUnitCount, r.defects.CorruptFrameCount = r.depacketizer.ignoredCount, r.pipeline.corruptCount
 	nextArrival := timing.GetNextArrival()
 	if nextArrival != 0 && r.depacketizer.marked { // A complete frame waits for the first packet of the next one.
 		nextArrival = nextArrival.Add(timing.GetFrameInterval())
@@ -61,7 +63,7 @@ func (r *receiver) publishProgress(sleepDuration time.Duration) {
 	r.tracker.mutex.Lock()
 	defer r.tracker.mutex.Unlock()
 	r.tracker.progress = Progress{
-		IsConnected: r.method != base.Play || !r.unanswered, ClockHealth: timing.GetHealth(),
+		IsConnected: r.method != base.Play || !r.unanswered, ClockHealth: timing.GetHealth(), Defects: r.defects,
 		nextArrival: max(nextArrival, r.tracker.progress.nextArrival), readAt: r.arrival, sleepDuration: sleepDuration,
 	}
 }

@@ -3,9 +3,11 @@ package rtsp
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"net"
 	"os"
+	"strconv"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
@@ -32,6 +34,11 @@ type receiver struct {
 	now     time.Time
 	arrival clock.Time
 
+	source       sourceFilter
+	packet       rtpPacket // the latest, kept here so that it is not allocated
+	scaler       timestampScaler
+	isWatched    func() bool
+	defects      Defects
 	depacketizer depacketizer
 	pipeline     pipeline
 	watchdog     watchdog
@@ -53,6 +60,10 @@ func newReceiver(negotiated *negotiation, options Options, mapper *mediaclock.Ma
 		codec: r.track.codec, lowLatency: !options.BatchReads, handleUnit: r.pipeline.handleUnit,
 		markerProbation: initialMarkerProbation,
 	}
+	r.depacketizer.hasDecodingOrder, r.scaler.clockRate, r.isWatched = r.track.hasDecodingOrder, int64(r.track.clockRate),
+		options.IsWatched
+	declared, err := strconv.ParseUint(findParameter(r.transport, "ssrc"), 16, 32)
+	r.source = sourceFilter{handlePacket: r.depacketizePacket, ssrc: uint32(declared), isDeclared: err == nil}
 	return r
 }
 
@@ -75,7 +86,8 @@ func (r *receiver) receiveFrames(ctx context.Context, handler FrameHandler, chec
 func (r *receiver) receiveOnce() (err error) {
 	var waited time.Duration
 	// Reads are not batched while the clock is being anchored, so that arrival times are exact.
-	if r.pipeline.timing.IsAnchored() {
+	isWatched := r.isWatched != nil && r.isWatched()
+	if r.pipeline.timing.IsAnchored() && !isWatched {
 		waited = r.schedule.getSleepDuration(r.clockTracker.clock.Now(), r.pipeline.recentTimes)
 	}
 	r.publishProgress(waited)
@@ -88,6 +100,10 @@ func (r *receiver) receiveOnce() (err error) {
 	}
 	if err != nil {
 		return err
+	}
+	r.source.switchIfSilent(r.arrival, r.pipeline.timing.GetFrameInterval())
+	if isWatched && len(r.unread) == 0 {
+		r.depacketizer.flushMarked()
 	}
 	return r.superviseSession(waited)
 }
@@ -171,21 +187,28 @@ func (r *receiver) readSocket(readSize int) (drained bool, err error) {
 // first video packet and returns true.
 func (r *receiver) processMessages(consumeVideo bool) (foundVideo bool, err error) {
 	for {
-		parsed, size, err := parseMessage(r.unread)
+		parsed, size, err := r.parseNextMessage()
+		if r.packetCount == 0 && len(parsed.packet) > rtpHeaderSize &&
+			int(parsed.packet[1]&^rtpMarkerFlag) == r.track.payloadType {
+			r.videoChannel = parsed.channel // Some cameras use another channel than they declare.
+		}
 		switch {
 		case size == 0:
 			return false, err
 		case parsed.response != nil:
 			err = r.handleResponse(parsed.response)
+		case parsed.request != nil:
+			err = r.answerRequest(parsed.request)
+		case parsed.isUnknown:
+			r.depacketizer.followsUnknownBytes = true
+			r.defects.UnknownByteCount++
 		case len(parsed.packet) == 0:
 		case parsed.channel == r.videoChannel && !consumeVideo:
 			return true, nil
 		case parsed.channel == r.videoChannel:
 			r.handleVideoPacket(parsed.packet)
 		case parsed.channel == r.videoChannel+1:
-			if report, valid := parseSenderReport(parsed.packet, r.arrival); valid {
-				r.pipeline.timing.ObserveSenderReport(report)
-			}
+			r.handleControlPacket(parsed.packet)
 		}
 		r.unread = r.unread[size:]
 		if err != nil {
@@ -194,24 +217,37 @@ func (r *receiver) processMessages(consumeVideo bool) (foundVideo bool, err erro
 	}
 }
 
+func (r *receiver) handleControlPacket(data []byte) {
+	data = findSenderReport(data)
+	if report, valid := parseSenderReport(data, r.arrival); valid &&
+		!r.source.isForeign(binary.BigEndian.Uint32(data[4:])) {
+		report.Timestamp = r.scaler.convertTimestamp(report.Timestamp)
+		r.pipeline.timing.ObserveSenderReport(report)
+	}
+}
+
 func (r *receiver) handleVideoPacket(data []byte) {
-	var packet rtpPacket
-	valid := packet.parse(data)
-	switch {
-	case !valid:
+	packet := &r.packet
+	if !packet.parse(data) { // The next sequence number shows whether it took the place of video.
+		r.defects.InvalidPacketCount++
 		r.depacketizer.flushMarked()
-		r.depacketizer.markCorrupt()
-	case int(packet.payloadType) == r.track.payloadType:
-		r.payloadTypeSeen = true
-		r.depacketizer.addPacket(&packet, r.arrival)
-	case r.payloadTypeSeen: // audio, metadata or RTCP on the video channel
+		r.depacketizer.followsUnknownBytes = true
+		return
+	}
+	isDeclared := int(packet.payloadType) == r.track.payloadType
+	r.payloadTypeSeen = r.payloadTypeSeen || isDeclared
+	if !isDeclared && (r.payloadTypeSeen || packet.payloadType < firstDynamicPayloadType) { // audio, metadata or RTCP
 		if packet.sequence == r.depacketizer.sequence.next {
 			r.depacketizer.sequence.next++
 		}
-		return
-	default:
-		r.depacketizer.addPacket(&packet, r.arrival)
+	} else if !r.source.addPacket(packet, r.arrival) {
+		r.defects.ForeignPacketCount++
 	}
+}
+
+func (r *receiver) depacketizePacket(packet *rtpPacket, arrival clock.Time) {
+	packet.timestamp = r.scaler.convertTimestamp(packet.timestamp)
+	r.depacketizer.addPacket(packet, arrival)
 	r.packetCount++
 }
 

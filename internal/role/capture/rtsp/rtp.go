@@ -10,19 +10,22 @@ import (
 
 // RFC 3550 sections 5.1 and 6.4.1.
 const (
-	rtpVersion           = 2
-	rtpHeaderSize        = 12
-	rtpPaddingFlag       = 0x20
-	rtpExtensionFlag     = 0x10
-	rtpMarkerFlag        = 0x80
-	rtcpTypeSenderReport = 200
-	rtcpSenderInfoEnd    = 20
-	ntpToUnixSeconds     = 2208988800
+	rtpVersion              = 2
+	rtpHeaderSize           = 12
+	rtpPaddingFlag          = 0x20
+	rtpExtensionFlag        = 0x10
+	rtpMarkerFlag           = 0x80
+	rtcpTypeSenderReport    = 200
+	videoClockRate          = 90000
+	firstDynamicPayloadType = 96
+	rtcpSenderInfoEnd       = 20
+	ntpToUnixSeconds        = 2208988800
 )
 
 type rtpPacket struct {
 	payload     []byte
 	timestamp   uint32
+	ssrc        uint32
 	sequence    uint16
 	payloadType uint8
 	marker      bool
@@ -48,10 +51,25 @@ func (p *rtpPacket) parse(data []byte) bool {
 	}
 	p.payload, p.payloadType, p.marker = data[start:end], data[1]&^rtpMarkerFlag, data[1]&rtpMarkerFlag != 0
 	p.sequence, p.timestamp = binary.BigEndian.Uint16(data[2:]), binary.BigEndian.Uint32(data[4:])
+	p.ssrc = binary.BigEndian.Uint32(data[8:])
 	return true
 }
 
-// parseSenderReport decodes the sender report that starts a compound RTCP packet.
+// receiverReport is an RTCP compound packet: a receiver report without blocks, and the CNAME "faircam".
+var receiverReport = []byte("\x80\xc9\x00\x01fcam\x81\xca\x00\x04fcam\x01\x07faircam\x00\x00\x00")
+
+// findSenderReport returns a compound RTCP packet from its first sender report on, or nil.
+func findSenderReport(data []byte) []byte {
+	for len(data) >= rtcpSenderInfoEnd && data[1] != rtcpTypeSenderReport {
+		data = data[min(4+4*int(binary.BigEndian.Uint16(data[2:])), len(data)):]
+	}
+	if len(data) < rtcpSenderInfoEnd {
+		return nil
+	}
+	return data
+}
+
+// parseSenderReport decodes the sender report at the start of data.
 func parseSenderReport(data []byte, arrival clock.Time) (mediaclock.SenderReport, bool) {
 	if len(data) < rtcpSenderInfoEnd || data[0]>>6 != rtpVersion || data[1] != rtcpTypeSenderReport {
 		return mediaclock.SenderReport{}, false

@@ -1,6 +1,7 @@
 package rtsp
 
 import (
+	"cmp"
 	"encoding/base64"
 	"slices"
 	"strings"
@@ -13,11 +14,14 @@ var codecsByName = map[string]media.Codec{"H264": media.H264, "H265": media.H265
 
 // track is the video track of a session description.
 type track struct {
-	codec          media.Codec
-	payloadType    int
-	control        string
-	sessionControl string
-	parameterSets  [][]byte
+	codec       media.Codec
+	payloadType int
+	clockRate   int
+	// hasDecodingOrder says that H.265 payloads have the DONL and DOND fields of RFC 7798 section 4.4.
+	hasDecodingOrder bool
+	control          string
+	sessionControl   string
+	parameterSets    [][]byte
 }
 
 // findVideoTrack returns the first H.264 or H.265 track. It reads only the lines that it needs, so a
@@ -27,10 +31,11 @@ func findVideoTrack(description string) (track, error) {
 	for _, section := range sections[1:] {
 		for _, mapping := range findAttributes(section, "rtpmap") {
 			payloadType, encoding, _ := strings.Cut(mapping, " ")
-			name, _, _ := strings.Cut(encoding, "/")
+			name, clockRate, _ := strings.Cut(encoding, "/")
 			if codec, found := codecsByName[strings.ToUpper(strings.TrimSpace(name))]; found {
 				return track{
 					codec: codec, payloadType: parseLeadingInteger(payloadType, -1), parameterSets: findParameterSets(section),
+					clockRate: cmp.Or(parseLeadingInteger(clockRate, 0), videoClockRate), hasDecodingOrder: hasDecodingOrder(section),
 					control: findControl(section), sessionControl: findControl(sections[0]),
 				}, nil
 			}
@@ -55,6 +60,13 @@ func findControl(section string) string {
 		return values[0]
 	}
 	return ""
+}
+
+func hasDecodingOrder(section string) bool {
+	return slices.ContainsFunc(findAttributes(section, "fmtp"), func(format string) bool {
+		_, list, _ := strings.Cut(format, " ")
+		return parseLeadingInteger(findParameter(list, "sprop-max-don-diff"), 0) > 0
+	})
 }
 
 func findParameterSets(section string) [][]byte {

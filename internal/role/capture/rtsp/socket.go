@@ -2,19 +2,12 @@ package rtsp
 
 import (
 	"context"
-	"crypto/sha256"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"os"
 	"runtime"
-	"strings"
 	"syscall"
-
-	"github.com/faircam/faircam/internal/cluster"
 )
 
 // batchLowWatermark keeps the kernel from waking the network poller for each packet. Linux also grows
@@ -96,32 +89,4 @@ func (s *tcpSocket) suppressWakeups(suppressed bool) {
 		}
 		_ = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, watermark)
 	})
-}
-
-// startTLS verifies the camera's certificate against fingerprint, or else against the system roots.
-func startTLS(ctx context.Context, conn net.Conn, serverName, fingerprint string) (net.Conn, error) {
-	config := &tls.Config{ServerName: serverName}
-	if expected := strings.ReplaceAll(fingerprint, ":", ""); expected != "" {
-		config.InsecureSkipVerify = true
-		config.VerifyConnection = func(state tls.ConnectionState) error {
-			if actual := computeCertificateFingerprint(state.PeerCertificates[0]); !strings.EqualFold(actual, expected) {
-				return newError(cluster.CauseAuthenticationFailed,
-					"camera certificate has SHA-256 fingerprint %s, not tls_fingerprint %s: update it if the certificate was "+
-						"replaced", actual, expected)
-			}
-			return nil
-		}
-	}
-	secured := tls.Client(conn, config)
-	err := secured.HandshakeContext(ctx)
-	if rejected, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
-		err = newError(cluster.CauseAuthenticationFailed,
-			"camera certificate is not trusted (%w): install its CA, or set tls_fingerprint to %s",
-			rejected.Err, computeCertificateFingerprint(rejected.UnverifiedCertificates[0]))
-	}
-	return secured, err
-}
-
-func computeCertificateFingerprint(certificate *x509.Certificate) string {
-	return fmt.Sprintf("%x", sha256.Sum256(certificate.Raw))
 }
