@@ -29,6 +29,7 @@ func BenchmarkControlPlane(b *testing.B) {
 	b.Run("6000-cameras", func(b *testing.B) { runLoad(b, 1, 0) })
 	b.Run("24000-cameras", func(b *testing.B) { runLoad(b, 4, 0) })
 	b.Run("14-days", func(b *testing.B) { runLoad(b, 1, 50) })
+	b.Run("300-epochs", func(b *testing.B) { runLoad(b, 1, 300) })
 }
 
 // loadCluster is a multiple of the reference layout of 160 machines.
