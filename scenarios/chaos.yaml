@@ -46,4 +46,4 @@ chaos:
     - {fault: flip_bit, duration: 2s, cooldown: 10s}
     - {fault: crash_detector, duration: 3s}
 targets:
-  - {measure: failover_gap_ms.max, max: 8000}
+  - {measure: failover_gap_ms.max, max: 6000}

@@ -20,8 +20,8 @@ readers:
 timeline:
   - {name: control-down, at: 20s, duration: 10m, fault: kill, nodes: {role: control, select: all}}
 targets:
-  - {measure: onset_to_alert_ms.max, max: 1000}
-  - {measure: onset_to_alert_ms.p99, max: 400}
+  - {measure: onset_to_alert_ms.max, max: 500}
+  - {measure: onset_to_alert_ms.p99, max: 300}
   - {measure: recording_lag_ms.max, max: 2000}
   - {measure: frame_age_ms.max, max: 1000}
   - {measure: playback_errors, max: 0}

@@ -31,10 +31,10 @@ timeline:
 targets:
   - {measure: unrecorded_frames, during: record-power-loss, max: 0}
   - {measure: unrecorded_frames, during: detect-pause, max: 0}
-  - {measure: failover_gap_ms.max, during: capture-kill, max: 4000}
-  - {measure: failover_gap_ms.max, during: capture-pause, max: 4000}
-  - {measure: failover_gap_ms.max, during: capture-partition, max: 4000}
-  - {measure: failover_gap_ms.max, during: leader-machine-kill, max: 8000}
+  - {measure: failover_gap_ms.max, during: capture-kill, max: 2500}
+  - {measure: failover_gap_ms.max, during: capture-pause, max: 2500}
+  - {measure: failover_gap_ms.max, during: capture-partition, max: 2500}
+  - {measure: failover_gap_ms.max, during: leader-machine-kill, max: 6000}
   - {measure: unrecorded_frames, during: drain, max: 0}
   - {measure: unrecorded_frames, during: rolling-restart, max: 0}
   - {measure: unrecorded_frames, during: control-down, max: 0}

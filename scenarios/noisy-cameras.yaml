@@ -36,7 +36,7 @@ timeline:
   - {at: 22s, duration: 5s, fault: reboot, cameras: {share: 0.01}}
 targets:
   - {measure: stale_alerts, during: backlog, min: 1}
-  - {measure: onset_to_alert_ms.max, max: 1000}
-  - {measure: onset_to_alert_ms.p99, max: 400}
+  - {measure: onset_to_alert_ms.max, max: 500}
+  - {measure: onset_to_alert_ms.p99, max: 300}
   - {measure: recording_lag_ms.max, max: 2000}
   - {measure: frame_age_ms.max, max: 1000}

@@ -26,8 +26,8 @@ timeline:
   - {at: 22s, duration: 3s, fault: intrusion, cameras: {share: 0.2}}
   - {at: 24s, duration: 16s, fault: incident_playback, count: 200}
 targets:
-  - {measure: onset_to_alert_ms.max, max: 1000}
-  - {measure: onset_to_alert_ms.p99, max: 400}
+  - {measure: onset_to_alert_ms.max, max: 500}
+  - {measure: onset_to_alert_ms.p99, max: 300}
   - {measure: recording_lag_ms.max, max: 2000}
   - {measure: frame_age_ms.max, max: 1000}
   - {measure: playback_errors, max: 0}

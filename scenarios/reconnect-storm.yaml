@@ -20,8 +20,8 @@ readers:
 timeline:
   - {name: storm, at: 10s, duration: 15s, fault: vanish, cameras: {share: 0.8}, spread: 2s}
 targets:
-  - {measure: onset_to_alert_ms.max, max: 1000}
-  - {measure: onset_to_alert_ms.p99, max: 400}
+  - {measure: onset_to_alert_ms.max, max: 500}
+  - {measure: onset_to_alert_ms.p99, max: 300}
   - {measure: recording_lag_ms.max, max: 2000}
   - {measure: frame_age_ms.max, max: 1000}
   - {measure: resume_ms.max, during: storm, max: 3000}

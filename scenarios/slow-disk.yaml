@@ -23,8 +23,8 @@ timeline:
   - {name: gradual, at: 50s, duration: 20s, fault: slow_disk, nodes: {select: busiest_disk}, pattern: gradual}
   - {name: intermittent, at: 90s, duration: 21s, fault: slow_disk, nodes: {select: busiest_disk}, pattern: intermittent}
 targets:
-  - {measure: onset_to_alert_ms.max, max: 1000}
-  - {measure: onset_to_alert_ms.p99, max: 400}
+  - {measure: onset_to_alert_ms.max, max: 500}
+  - {measure: onset_to_alert_ms.p99, max: 300}
   - {measure: recording_lag_ms.max, max: 2000}
   - {measure: frame_age_ms.max, max: 1000}
   - {measure: rss_growth_mib, during: sudden, max: 128}

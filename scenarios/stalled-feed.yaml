@@ -23,7 +23,7 @@ timeline:
   - {at: 22s, duration: 16s, fault: hang_detector}
   - {at: 29s, duration: 9s, fault: crash_detector}
 targets:
-  - {measure: onset_to_alert_ms.max, max: 1000}
-  - {measure: onset_to_alert_ms.p99, max: 400}
+  - {measure: onset_to_alert_ms.max, max: 500}
+  - {measure: onset_to_alert_ms.p99, max: 300}
   - {measure: recording_lag_ms.max, max: 2000}
   - {measure: frame_age_ms.max, max: 1000}

@@ -19,8 +19,8 @@ readers:
   alert_consumers: 20
   playbacks: 50
 targets:
-  - {measure: onset_to_alert_ms.max, max: 1000}
-  - {measure: onset_to_alert_ms.p99, max: 400}
+  - {measure: onset_to_alert_ms.max, max: 500}
+  - {measure: onset_to_alert_ms.p99, max: 300}
   - {measure: recording_lag_ms.max, max: 2000}
   - {measure: frame_age_ms.max, max: 1000}
   - {measure: playback_errors, max: 0}
