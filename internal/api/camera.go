@@ -48,6 +48,7 @@ type Camera struct {
 	StateSince        *time.Time     `json:"state_since" readOnly:"true"`
 	Owner             string         `json:"owner" readOnly:"true"`
 	Standby           string         `json:"standby,omitempty" readOnly:"true"`
+	LastMove          *CameraMove    `json:"last_move,omitempty" readOnly:"true"`
 	AdmittedAt        time.Time      `json:"admitted_at" readOnly:"true"`
 	AcknowledgedUntil *time.Time     `json:"acknowledged_until" readOnly:"true"`
 	RecordingLagMS    float64        `json:"recording_lag_ms" readOnly:"true"`

@@ -70,7 +70,7 @@ func (c *cameraShowCommand) Run(ctx context.Context, s *Session) error {
 		{"Main URL", camera.MainURL}, {"Sub URL", camera.SubURL}, {"Username", camera.Username},
 		{"Bitrate", fmt.Sprintf("%g Mbit/s declared, %.2f measured", camera.BitrateMbps, camera.MeasuredMbps)},
 		{"State", joinNonEmpty(camera.State, camera.Cause, camera.Message)}, {"Since", camera.StateSince},
-		{"Owner", camera.Owner}, {"Standby", camera.Standby},
+		{"Owner", camera.Owner}, {"Standby", camera.Standby}, {"Last move", camera.LastMove.String()},
 		{"Acknowledged until", camera.AcknowledgedUntil}, {"Recording lag", fmt.Sprintf("%.0f ms", camera.RecordingLagMS)},
 		{"Analysis", joinNonEmpty(camera.AnalysisState, camera.AnalysisMessage)},
 		{"Detector", fmt.Sprintf("%s at %.1f fps", camera.Detector, camera.SamplingFPS)}, {"Zones", len(camera.Zones)},

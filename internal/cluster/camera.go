@@ -99,6 +99,8 @@ type Camera struct {
 	Epochs []Epoch `cbor:"Epochs"`
 	// LastEpoch is the highest epoch number ever allocated.
 	LastEpoch uint32 `cbor:"LastEpoch"`
+	// PagedBefore is the epoch number below which control stores Epochs apart from the camera. No other role uses it.
+	PagedBefore uint32 `cbor:"PagedBefore,omitempty"`
 	// ExpiredBefore is the end of the newest epoch that was pruned from Epochs. Video missing before
 	// it has expired.
 	ExpiredBefore clock.Time `cbor:"ExpiredBefore"`

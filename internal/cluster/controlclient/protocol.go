@@ -198,6 +198,8 @@ type HeartbeatReply struct {
 
 // WatchRequest subscribes to the part of the control state that a node needs.
 type WatchRequest struct {
+	// AcceptsEpochDeltas allows ViewUpdate.RetainedEpochCounts.
+	AcceptsEpochDeltas bool `cbor:"AcceptsEpochDeltas,omitempty"`
 	// Generation is the highest that the sender has seen.
 	Generation cluster.ControlGeneration `cbor:"Generation,omitzero"`
 	// Revision is that of the caller's view. Cameras that have not changed since are sent by ID only.
@@ -224,6 +226,8 @@ type ViewUpdate struct {
 	Documents        []Document        `cbor:"Documents,omitempty"`
 	DeletedDocuments []Document        `cbor:"DeletedDocuments,omitempty"` // Kind and Key only
 	Subset           *Subset           `cbor:"Subset,omitempty"`           // nil when unchanged
+	// RetainedEpochCounts has, by camera ID, the number of leading epochs that Cameras omits because the view has them.
+	RetainedEpochCounts map[string]int `cbor:"RetainedEpochCounts,omitempty"`
 }
 
 // Subset is the bounded set of nodes to which a node sends new work.

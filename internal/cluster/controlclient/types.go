@@ -87,9 +87,9 @@ type NodeStatus struct {
 	EpochCount    int  `cbor:"EpochCount"`
 	IsEventMember bool `cbor:"IsEventMember,omitempty"`
 	// WallClockOffset is the machine's wall clock minus the cluster clock.
-	WallClockOffset time.Duration `cbor:"WallClockOffset"`
-	ClockErrorBound time.Duration `cbor:"ClockErrorBound"`
-	Decommission *DecommissionProgress `cbor:"Decommission,omitempty"` // nil unless the node is decommissioning
+	WallClockOffset time.Duration         `cbor:"WallClockOffset"`
+	ClockErrorBound time.Duration         `cbor:"ClockErrorBound"`
+	Decommission    *DecommissionProgress `cbor:"Decommission,omitempty"` // nil unless the node is decommissioning
 }
 
 // DecommissionProgress is what remains until a record node's video has two copies elsewhere.

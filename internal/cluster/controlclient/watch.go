@@ -57,7 +57,7 @@ func (c *Client) watchView(lifetime context.Context) {
 func (c *Client) receiveUpdates(ctx context.Context, address string, knownRevision *int64) error {
 	var cameras []*cluster.Camera
 	return WatchStream.Receive(ctx, c.env.Client, address, WatchRequest{
-		Revision: *knownRevision, Generation: c.getGeneration(),
+		Revision: *knownRevision, Generation: c.getGeneration(), AcceptsEpochDeltas: true,
 	},
 		func(update ViewUpdate) error {
 			if update.NeedsRecovery {
@@ -70,11 +70,30 @@ func (c *Client) receiveUpdates(ctx context.Context, address string, knownRevisi
 			cameras = append(cameras, update.Cameras...)
 			if !update.More {
 				update.Cameras, cameras = cameras, nil
+				if err := c.restoreRetainedEpochs(&update); err != nil {
+					*knownRevision = 0
+					return err
+				}
 				c.applyUpdate(&update, true)
 				*knownRevision = update.Revision
 			}
 			return nil
 		})
+}
+
+// restoreRetainedEpochs completes the cameras of update from the view.
+func (c *Client) restoreRetainedEpochs(update *ViewUpdate) error {
+	for _, camera := range update.Cameras {
+		if count := update.RetainedEpochCounts[camera.ID]; count > 0 {
+			previous, _ := c.GetCamera(camera.ID)
+			if count > len(previous.Epochs) {
+				return fmt.Errorf("an update retains %d epochs of camera %q, and the view has %d", count, camera.ID,
+					len(previous.Epochs))
+			}
+			camera.Epochs = slices.Concat(previous.Epochs[:count], camera.Epochs)
+		}
+	}
+	return nil
 }
 
 // uploadView sends the objects that the control state lost. Only gateways and capture nodes have

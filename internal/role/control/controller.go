@@ -80,7 +80,7 @@ func (c *controller) markChanged(key string) int64 {
 // takeEntries ends the open transaction and returns its writes.
 func (c *controller) takeEntries() ([]consensus.Entry, error) {
 	entries := make([]consensus.Entry, 0, len(c.changedKeys))
-	for key := range c.changedKeys {
+	for _, key := range slices.Sorted(maps.Keys(c.changedKeys)) {
 		entry, err := c.encodeEntry(key)
 		if err != nil {
 			return nil, err
@@ -96,6 +96,7 @@ func (c *controller) storeCamera(camera cluster.Camera) *cluster.Camera {
 	camera.Revision = c.markChanged(cameraPrefix + camera.ID)
 	c.load.ReplaceCamera(c.cameras[camera.ID], &camera)
 	c.planner.SetCamera(&camera)
+	c.updatePages(c.cameras[camera.ID], &camera)
 	c.cameras[camera.ID] = &camera
 	return &camera
 }
@@ -103,6 +104,7 @@ func (c *controller) storeCamera(camera cluster.Camera) *cluster.Camera {
 func (c *controller) deleteCamera(id string) {
 	c.markChanged(cameraPrefix + id)
 	c.load.ReplaceCamera(c.cameras[id], nil)
+	c.updatePages(c.cameras[id], nil)
 	delete(c.cameras, id)
 }
 

@@ -84,7 +84,7 @@ func (s *server) handleWatch(ctx context.Context, request controlclient.WatchReq
 	s.metrics.watches.Inc()
 	defer s.metrics.watches.Dec()
 	peer := rpc.GetPeer(ctx)
-	return replica.serveWatch(ctx, newWatcher(peer.Name, peer.Role, request.Revision),
+	return replica.serveWatch(ctx, newWatcher(peer.Name, peer.Role, request),
 		func(update controlclient.ViewUpdate) error {
 			s.metrics.watchMessages.Inc()
 			return send(update)

@@ -86,7 +86,8 @@ func (r *replica) applyChanges(changes consensus.Changes) error {
 	previousSettings, nodesChanged := r.state.header.Settings, false
 	var broadcastKeys, siteKeys []string
 	for _, entry := range changes.Entries {
-		prefix, id := splitKey(entry.Key)
+		key := getCameraKeyOfPage(entry.Key)
+		prefix, id := splitKey(key)
 		previousCamera := r.state.cameras[id]
 		if err := r.state.applyEntry(entry); err != nil {
 			return err
@@ -95,7 +96,7 @@ func (r *replica) applyChanges(changes consensus.Changes) error {
 			r.cameraIndex.replaceCamera(previousCamera, r.state.cameras[id])
 			for _, name := range listAffectedNodes(previousCamera, r.state.cameras[id]) {
 				for _, watcher := range r.watchers[name] {
-					watcher.changedKeys[entry.Key] = struct{}{}
+					watcher.changedKeys[key] = struct{}{}
 				}
 			}
 		}
@@ -116,7 +117,7 @@ func (r *replica) applyChanges(changes consensus.Changes) error {
 		for _, watcher := range watchers {
 			if watcher.role == cluster.RoleGateway {
 				for _, entry := range changes.Entries {
-					watcher.changedKeys[entry.Key] = struct{}{}
+					watcher.changedKeys[getCameraKeyOfPage(entry.Key)] = struct{}{}
 				}
 			}
 			if watcher.role == cluster.RoleCapture {

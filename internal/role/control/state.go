@@ -87,6 +87,10 @@ func (s *state) encodeEntry(key string) (consensus.Entry, error) {
 	switch prefix, id := splitKey(key); prefix {
 	case cameraPrefix:
 		object, exists = s.cameras[id]
+	case pagePrefix:
+		cameraID, firstNumber := parsePageID(id)
+		page := getPage(s.cameras[cameraID], firstNumber)
+		object, exists = page, len(page) > 0
 	case nodePrefix:
 		object, exists = s.nodes[id]
 	case documentPrefix:
@@ -95,8 +99,9 @@ func (s *state) encodeEntry(key string) (consensus.Entry, error) {
 	if !exists {
 		return consensus.Entry{Key: key}, nil
 	}
+	object, version := omitPagedEpochs(object)
 	encoded, err := cbor.Marshal(object)
-	return consensus.Entry{Key: key, Value: append([]byte{formatVersion}, encoded...)}, err
+	return consensus.Entry{Key: key, Value: append([]byte{version}, encoded...)}, err
 }
 
 // applyEntry stores an etcd entry. It ignores prefixes that a later version introduced.
@@ -104,8 +109,12 @@ func (s *state) applyEntry(entry consensus.Entry) (err error) {
 	switch prefix, id := splitKey(entry.Key); prefix {
 	case headerKey:
 		s.header, err = decodeValue[header](entry.Value)
+	case pagePrefix:
+		err = s.applyPageEntry(id, entry.Value)
 	case cameraPrefix:
+		previous := s.cameras[id]
 		err = storeValue(s.cameras, id, entry.Value)
+		restorePagedEpochs(previous, s.cameras[id])
 	case nodePrefix:
 		err = storeValue(s.nodes, id, entry.Value)
 	case documentPrefix:
@@ -130,8 +139,8 @@ func storeValue[Object any](objects map[string]Object, id string, value []byte) 
 }
 
 func decodeValue[Object any](value []byte) (object Object, err error) {
-	if len(value) == 0 || value[0] != formatVersion {
-		return object, fmt.Errorf("its format version is not %d: upgrade this node", formatVersion)
+	if len(value) == 0 || value[0] != formatVersion && value[0] != pagedFormatVersion {
+		return object, fmt.Errorf("its format version is above %d: upgrade this node", pagedFormatVersion)
 	}
 	err = controlclient.Decoder.Unmarshal(value[1:], &object)
 	return object, err

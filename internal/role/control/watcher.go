@@ -19,18 +19,24 @@ type watcher struct {
 	changedKeys   map[string]struct{}
 
 	hasSnapshot     bool
-	referencedNodes map[string]struct{} // by the cameras sent so far
-	sentNodes       map[string]int64    // revisions by name
+	referencedNodes map[string]struct{}        // by the cameras sent so far
+	sentNodes       map[string]int64           // revisions by name
+	sentEpochs      map[string][]cluster.Epoch // by camera; nil if each update has whole cameras
 	sentSubset      controlclient.Subset
 	sentSettings    cluster.Settings
 	sentTopology    *placement.Topology
 }
 
-func newWatcher(name string, role cluster.Role, knownRevision int64) *watcher {
-	return &watcher{
-		name: name, role: role, knownRevision: knownRevision, wake: make(chan struct{}, 1),
+func newWatcher(name string, role cluster.Role, request controlclient.WatchRequest) *watcher {
+	w := &watcher{
+		name: name, role: role, knownRevision: request.Revision, wake: make(chan struct{}, 1),
 		changedKeys: map[string]struct{}{}, referencedNodes: map[string]struct{}{name: {}}, sentNodes: map[string]int64{},
 	}
+	// A record node gets only its own few epochs of each camera.
+	if request.AcceptsEpochDeltas && role != cluster.RoleRecord {
+		w.sentEpochs = map[string][]cluster.Epoch{}
+	}
+	return w
 }
 
 // buildUpdate returns the next update, or nil if there is none.
@@ -91,6 +97,7 @@ func (w *watcher) addChangedObjects(update *controlclient.ViewUpdate, current *s
 				w.addCamera(update, camera)
 			} else {
 				update.DeletedCameras = append(update.DeletedCameras, id)
+				delete(w.sentEpochs, id)
 			}
 		case documentPrefix:
 			if document, exists := current.documents[id]; exists {
@@ -106,13 +113,30 @@ func (w *watcher) addCamera(update *controlclient.ViewUpdate, camera *cluster.Ca
 	if camera.Revision <= w.knownRevision {
 		update.UnchangedCameras = append(update.UnchangedCameras, camera.ID)
 	} else {
-		update.Cameras = append(update.Cameras, camera)
+		update.Cameras = append(update.Cameras, w.omitSentEpochs(update, camera))
+	}
+	if w.sentEpochs != nil {
+		w.sentEpochs[camera.ID] = camera.Epochs
 	}
 	if w.role != cluster.RoleGateway {
 		for name := range listCameraNodes(camera) {
 			w.referencedNodes[name] = struct{}{}
 		}
 	}
+}
+
+// omitSentEpochs returns camera without the leading epochs that the node already has.
+func (w *watcher) omitSentEpochs(update *controlclient.ViewUpdate, camera *cluster.Camera) *cluster.Camera {
+	count := cluster.CountEqualEpochs(w.sentEpochs[camera.ID], camera.Epochs)
+	if count == 0 {
+		return camera
+	}
+	if update.RetainedEpochCounts == nil {
+		update.RetainedEpochCounts = map[string]int{}
+	}
+	delta := *camera
+	delta.Epochs, update.RetainedEpochCounts[camera.ID] = camera.Epochs[count:], count
+	return &delta
 }
 
 func (w *watcher) addNodes(update *controlclient.ViewUpdate, current *state, topology *placement.Topology) {

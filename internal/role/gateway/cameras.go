@@ -91,6 +91,7 @@ func (s *server) convertCamera(live monitor.Camera) api.Camera {
 	status := live.Status
 	camera := api.Camera{
 		ID: live.ID, CameraSpec: cameraspec.Format(live.Spec), Owner: live.Owner, Standby: live.Standby,
+		LastMove:   api.NewCameraMove(live.LastMove),
 		ETag:       s.computeCameraETag(live.Camera),
 		AdmittedAt: live.AdmittedAt.Std(), DisarmedZones: listDisarmedZones(live.Camera, s.env.Clock.Now()),
 		State: string(status.State), Cause: string(status.Cause), Message: status.Message,
