@@ -15,6 +15,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/lab/bench"
 	"github.com/faircam/faircam/internal/lab/comparison"
+	"github.com/faircam/faircam/internal/role/record"
 	"github.com/faircam/faircam/internal/simulation/simulator"
 )
 
@@ -38,6 +39,11 @@ type commandLine struct {
 	User   cli.UserCommand   `cmd:"" group:"Operation" help:"Manage users."`
 	Token  cli.TokenCommand  `cmd:"" group:"Operation" help:"Manage API tokens."`
 	Audit  cli.AuditCommand  `cmd:"" group:"Operation" help:"List who viewed, exported or changed what."`
+
+	Retention cli.RetentionCommand `cmd:"" group:"Storage" help:"Show or change how long video is kept."`
+	Clock     cli.ClockCommand     `cmd:"" group:"Storage" help:"Show or confirm a clock step or downtime."`
+	Loss      cli.LossCommand      `cmd:"" group:"Storage" help:"List and acknowledge lost video."`
+	Disk      record.DiskCommand   `cmd:"" group:"Storage" help:"Prepare a replacement disk, on its machine."`
 
 	Export      cli.ExportCommand      `cmd:"" group:"Evidence" help:"Write an interval of video as an MP4 file with a signed manifest."`
 	Verify      cli.VerifyCommand      `cmd:"" group:"Evidence" help:"Check an export against the cluster's public key."`

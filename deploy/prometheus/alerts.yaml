@@ -38,6 +38,11 @@ groups:
           summary: Output {{ $labels.output }} refused events. See faircam output refusals.
   - name: faircam-storage
     rules:
+      - alert: FaircamVideoLost
+        expr: max by (cause) (faircam_cluster_unacknowledged_loss_seconds) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Held or unexpired video is lost ({{ $labels.cause }}). See faircam loss list, and acknowledge it.
       - alert: FaircamSingleCopyVideo
         expr: sum(faircam_repair_single_copy_bytes) > 0
         for: 5m

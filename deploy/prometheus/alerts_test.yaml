@@ -10,6 +10,7 @@ tests:
       - {series: 'faircam_cluster_max_frame_age_seconds', values: 2.9+0x10 3.1+0x10}
       - {series: 'faircam_output_failing_seconds{output="dispatch"}', values: 5+0x10 60+0x10}
       - {series: 'faircam_output_rejected_total{output="dispatch"}', values: 2+0x10 3+0x10}
+      - {series: 'faircam_cluster_unacknowledged_loss_seconds{cause="data_lost"}', values: 0+0x10 30+0x10}
       - {series: 'faircam_repair_single_copy_bytes', values: 0+0x10 1000+0x10}
       - {series: 'faircam_disk_failed{instance="r1",directory="/d1"}', values: 0+0x10 1+0x10}
       - {series: 'faircam_disk_full{instance="r1",directory="/d1"}', values: 0+0x10 1+0x10}
@@ -58,6 +59,12 @@ tests:
           - exp_labels: {severity: warning, output: dispatch}
             exp_annotations:
               summary: Output dispatch refused events. See faircam output refusals.
+      - alertname: FaircamVideoLost
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: critical, cause: data_lost}
+            exp_annotations:
+              summary: Held or unexpired video is lost (data_lost). See faircam loss list, and acknowledge it.
       - alertname: FaircamSingleCopyVideo
         eval_time: 17m
         exp_alerts:

@@ -70,16 +70,17 @@ type AlertNote struct {
 
 // Health reports that a problem of the cluster began or ended.
 type Health struct {
-	Time    time.Time `json:"time"`
-	Kind    string    `json:"kind" doc:"Such as node_down, slow_record_node, slow_detector, storage_alarm or control_unavailable."`
-	Node    string    `json:"node,omitempty"`
-	Healthy bool      `json:"healthy" doc:"True when the problem has ended."`
-	Notice  bool      `json:"notice" doc:"True when nothing has failed, but the cluster lacks redundancy."`
-	Cause   string    `json:"cause,omitempty" doc:"For camera_blind: the cameras' blind_cause."`
-	Site    string    `json:"site,omitempty" doc:"For camera_blind: the cameras' site."`
-	Camera  string    `json:"camera,omitempty" doc:"For camera_blind: the camera, if there is only one."`
-	Cameras []string  `json:"cameras,omitempty" doc:"For camera_blind: the cameras of the site that became blind, or recovered, together."`
-	Message string    `json:"message"`
+	Time     time.Time `json:"time"`
+	Kind     string    `json:"kind" doc:"Such as node_down, slow_record_node, slow_detector, storage_alarm or control_unavailable."`
+	Node     string    `json:"node,omitempty"`
+	Healthy  bool      `json:"healthy" doc:"True when the problem has ended."`
+	Critical bool      `json:"critical" doc:"True when acknowledged video is lost."`
+	Notice   bool      `json:"notice" doc:"True when nothing has failed, but the cluster lacks redundancy."`
+	Cause    string    `json:"cause,omitempty" doc:"For camera_blind: the cameras' blind_cause."`
+	Site     string    `json:"site,omitempty" doc:"For camera_blind: the cameras' site."`
+	Camera   string    `json:"camera,omitempty" doc:"For camera_blind: the camera, if there is only one."`
+	Cameras  []string  `json:"cameras,omitempty" doc:"For camera_blind: the cameras of the site that became blind, or recovered, together."`
+	Message  string    `json:"message"`
 }
 
 // AnalysisProgress is what one capture node reports every 100 ms. Frame age follows from it.

@@ -51,7 +51,9 @@ type Storage struct {
 	RetentionSeconds float64 `json:"retention_seconds"`
 	// CapacitySeconds is how much video the disks hold at the cameras' declared rates.
 	CapacitySeconds float64 `json:"capacity_seconds"`
-	Repair          Repair  `json:"repair"`
+	// UnacknowledgedLossSeconds sums, by cause, the lost video of all cameras that no admin has acknowledged.
+	UnacknowledgedLossSeconds map[string]float64 `json:"unacknowledged_loss_seconds,omitempty"`
+	Repair                    Repair             `json:"repair"`
 }
 
 // Repair is the progress of restoring two copies.

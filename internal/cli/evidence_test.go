@@ -48,7 +48,7 @@ func TestExportListsItsGapAndVerifiesOffline(t *testing.T) {
 		"has no video")
 	require.NoFileExists(t, admin.GetPath("empty.mp4"))
 
-	hold := clitest.RunJSON[api.Hold](admin, "hold", camera, "--start", "1m", "--duration", "1h", "--reason", "case 7")
+	hold := clitest.RunJSON[api.Hold](admin, "hold", camera, "--start", "1m", "--duration", "2m", "--reason", "case 7")
 	require.Regexp(t, hold.ID+".*case 7", admin.Run("hold", "list"))
 	admin.Run("hold", "release", hold.ID)
 	require.Empty(t, clitest.RunJSON[[]api.Hold](admin, "hold", "list"))

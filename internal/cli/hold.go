@@ -31,6 +31,9 @@ func (c *holdAddCommand) Run(ctx context.Context, s *Session) error {
 	if err != nil {
 		return err
 	}
+	if hold.Pending {
+		printNote("The hold is pending: a record node with its video has not stored it yet. See `faircam status`.")
+	}
 	return s.printResult(hold, "Hold %s keeps %s from %s to %s.", hold.ID, hold.Camera, formatValue(hold.Start),
 		formatValue(hold.End))
 }
@@ -48,8 +51,8 @@ func (c *holdListCommand) Run(ctx context.Context, s *Session) error {
 }
 
 func printHolds(s *Session, holds []api.Hold) error {
-	return printList(s, holds, "ID CAMERA START END CREATED_BY REASON", func(hold api.Hold) []any {
-		return []any{hold.ID, hold.Camera, hold.Start, hold.End, hold.CreatedBy, hold.Reason}
+	return printList(s, holds, "ID CAMERA START END PENDING CREATED_BY REASON", func(hold api.Hold) []any {
+		return []any{hold.ID, hold.Camera, hold.Start, hold.End, hold.Pending, hold.CreatedBy, hold.Reason}
 	})
 }
 

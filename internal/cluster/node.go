@@ -92,7 +92,7 @@ type Capacity struct {
 	// previous release, which does not report its sessions.
 	SetupSlotCount int `cbor:"SetupSlotCount,omitempty"`
 	// IsFull is true while a record node has neither free nor expired space. It then refuses repair writes, and
-	// refuses live writes unless too few other members of their nodeset have space.
+	// evicts video only for a live write that no other member of the nodeset has taken.
 	IsFull bool `cbor:"IsFull,omitempty"`
 }
 

@@ -16,9 +16,10 @@ type RecordReport struct {
 	HeldBytes int64 `cbor:"HeldBytes"`
 	// OldestVideo is the earliest capture time outside HeldBytes, or zero when it is unknown.
 	OldestVideo clock.Time `cbor:"OldestVideo"`
-	// NewestVideo is the latest capture time on the node's disks. The cluster clock is never set below it.
+	// NewestVideo is the latest time that the node found on its disks when it started. The cluster clock is
+	// never set below it.
 	NewestVideo clock.Time `cbor:"NewestVideo,omitempty"`
-	// Usage divides the video outside HeldBytes by age, oldest first.
+	// Usage divides the unexpired video outside HeldBytes by age, oldest first.
 	Usage []UsageBucket `cbor:"Usage,omitempty"`
 	// StoredRevision is the revision of the control state that the node enforces and has fsynced on its disks.
 	StoredRevision int64 `cbor:"StoredRevision,omitempty"`

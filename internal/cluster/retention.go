@@ -1,6 +1,11 @@
 package cluster
 
 import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
@@ -38,10 +43,13 @@ type Hold struct {
 	Reason    string         `cbor:"Reason"`
 	CreatedBy string         `cbor:"CreatedBy"`
 	CreatedAt clock.Time     `cbor:"CreatedAt"`
-	// PendingRevision is non-zero until every node that stores the hold's video has fsynced that revision.
-	PendingRevision int64 `cbor:"PendingRevision,omitempty"`
-	// ExpiryTime is Settings.ExpiryTime as of the hold's confirmation. Earlier video may have been deleted already.
-	ExpiryTime clock.Time `cbor:"ExpiryTime,omitempty"`
+	// Revision is that of the hold's creation. It is zero for a hold that is stored inside its camera's entry.
+	Revision int64 `cbor:"Revision,omitempty"`
+	// IsPending is true until every node that stores the hold's video has fsynced Revision.
+	IsPending bool `cbor:"IsPending,omitempty"`
+	// Stored is the part of Interval in which control has seen every acknowledged segment stored. A segment that is
+	// missing there later is a Loss, whatever its age.
+	Stored clock.Interval `cbor:"Stored,omitzero"`
 }
 
 // Loss is acknowledged video whose last copy was removed while it was held or unexpired.
@@ -51,4 +59,40 @@ type Loss struct {
 	DetectedAt clock.Time     `cbor:"3,keyasint"`
 	// AcknowledgedAt is zero while the loss is a critical problem.
 	AcknowledgedAt clock.Time `cbor:"4,keyasint,omitempty"`
+}
+
+// MaxRetention is the longest Settings.Retention.
+const MaxRetention = Retention(3660 * day)
+
+const day = 24 * time.Hour
+
+var retentionPattern = regexp.MustCompile(`^(?:(\d{1,5}(?:\.\d+)?)d)?(\d.*)?$`)
+
+// Retention is a flag or API value such as "14d", "1d12h" or "36h".
+type Retention time.Duration
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (r *Retention) UnmarshalText(text []byte) error {
+	if match := retentionPattern.FindStringSubmatch(strings.ToLower(string(text))); match != nil && len(text) > 0 {
+		days, _ := strconv.ParseFloat(cmp.Or(match[1], "0"), 64) // The pattern admits only valid numbers.
+		remainder, err := time.ParseDuration(cmp.Or(match[2], "0"))
+		total := days*float64(day) + float64(remainder)
+		if err == nil && (total == 0 || float64(time.Second) <= total && total <= float64(MaxRetention)) {
+			*r = Retention(time.Duration(days*float64(day)) + remainder)
+			return nil
+		}
+	}
+	return fmt.Errorf("retention %.40q is invalid: use 1s to %s with a unit, such as 14d or 36h, or 0 to keep what "+
+		"the disks hold", text, MaxRetention)
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (r Retention) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
+
+// String returns whole days as "14d", and other values like time.Duration.
+func (r Retention) String() string {
+	if r > 0 && time.Duration(r)%day == 0 {
+		return fmt.Sprintf("%dd", time.Duration(r)/day)
+	}
+	return time.Duration(r).String()
 }

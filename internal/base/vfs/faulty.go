@@ -3,6 +3,7 @@ package vfs
 import (
 	"io/fs"
 	"math/rand/v2"
+	"path/filepath"
 	"strings"
 	"sync"
 	"syscall"
@@ -22,6 +23,9 @@ type Faults struct {
 	Full bool `cbor:"Full"`
 	// IOPS serves reads, writes and syncs in arrival order at this rate, as a hard disk does.
 	IOPS int `cbor:"IOPS"`
+	// SeekTime, if set, makes each directory a hard disk with that mean access time, which transfers BytesPerSecond.
+	SeekTime       time.Duration `cbor:"SeekTime,omitempty"`
+	BytesPerSecond float64       `cbor:"BytesPerSecond,omitempty"`
 	// PathPrefix restricts the faults to paths that start with it.
 	PathPrefix string `cbor:"PathPrefix"`
 }
@@ -50,6 +54,7 @@ type Faulty struct {
 	faults    Faults
 	changed   chan struct{} // closed by SetFaults
 	busyUntil time.Time
+	hardDisks map[string]*hardDisk // by directory
 	freeBytes int64
 	unsynced  map[*faultyFile][]byteRange
 }
@@ -64,7 +69,10 @@ type faultyFile struct {
 
 // NewFaulty returns a wrapper of inner with no fault in force.
 func NewFaulty(inner FS) *Faulty {
-	return &Faulty{inner: inner, changed: make(chan struct{}), unsynced: map[*faultyFile][]byteRange{}}
+	return &Faulty{
+		inner: inner, changed: make(chan struct{}), unsynced: map[*faultyFile][]byteRange{},
+		hardDisks: map[string]*hardDisk{},
+	}
 }
 
 // SetFaults replaces the faults in force.
@@ -212,6 +220,7 @@ func (f *Faulty) SyncDirectory(path string) error {
 	if err := f.Inject(path, OperationSync); err != nil {
 		return err
 	}
+	f.waitForHardDisk(path, path, OperationSync, byteRange{})
 	return f.inner.SyncDirectory(path)
 }
 
@@ -230,6 +239,7 @@ func (f *faultyFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	if err := f.owner.Inject(f.path, OperationRead); err != nil {
 		return 0, err
 	}
+	f.owner.waitForHardDisk(filepath.Dir(f.path), f.path, OperationRead, byteRange{offset, int64(len(buffer))})
 	return f.File.ReadAt(buffer, offset)
 }
 
@@ -239,6 +249,7 @@ func (f *faultyFile) WriteBuffers(offset int64, buffers ...[]byte) error {
 		written.length += int64(len(buffer))
 	}
 	return f.owner.resizeFile(f.path, OperationWrite, offset+written.length, false, func() error {
+		f.owner.waitForHardDisk(filepath.Dir(f.path), f.path, OperationWrite, written)
 		f.owner.powerMutex.RLock()
 		defer f.owner.powerMutex.RUnlock()
 		f.owner.mutex.Lock()
@@ -260,6 +271,7 @@ func (f *faultyFile) Sync() error {
 	if err := f.owner.Inject(f.path, OperationSync); err != nil {
 		return err
 	}
+	f.owner.waitForHardDisk(filepath.Dir(f.path), f.path, OperationSync, byteRange{})
 	f.owner.powerMutex.RLock()
 	defer f.owner.powerMutex.RUnlock()
 	f.clearUnsyncedRanges()

@@ -19,8 +19,8 @@ const adminTokenFileName = "admin-token"
 
 // InitCommand is `faircam init`.
 type InitCommand struct {
-	Roles          []cluster.Role `default:"control,gateway" enum:"control,capture,record,detect,gateway" help:"Roles of this machine, from ${enum}. It always has control."`
-	Retention      time.Duration  `help:"How long video is kept, such as 336h for 14 days. Admission reserves the space. Default: whatever the disks hold."`
+	Roles          []cluster.Role    `default:"control,gateway" enum:"control,capture,record,detect,gateway" help:"Roles of this machine, from ${enum}. It always has control."`
+	Retention      cluster.Retention `placeholder:"DURATION" help:"How long video is kept, such as 14d. Admission reserves the space. Default: whatever the disks hold."`
 	MachineOptions `embed:""`
 	TokenOptions   `embed:""`
 	JSON           bool `help:"Print the result as JSON."`
@@ -44,7 +44,7 @@ func (c *InitCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	if err := renameio.WriteFile(c.getPath(adminTokenFileName), []byte(adminToken+"\n"), 0o600); err != nil {
 		return err
 	}
-	if err := c.installFirstMachine(ctx, authority, 0, c.Retention); err != nil {
+	if err := c.installFirstMachine(ctx, authority, 0, time.Duration(c.Retention)); err != nil {
 		return err
 	}
 	result, err := c.buildSummary()

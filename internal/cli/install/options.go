@@ -129,7 +129,7 @@ func (o *MachineOptions) buildConfig(role cluster.Role, membership enrollment.Me
 		config["peer-listen"], config["peer-advertise"] = o.buildAddress(listenHost, role, peerPortOffset),
 			o.buildAddress(o.Address, role, peerPortOffset)
 		config["join-listen"], config["retention"] = o.buildAddress(listenHost, role, joinPortOffset),
-			membership.Retention.String()
+			cluster.Retention(membership.Retention).String()
 	case role == cluster.RoleRecord && len(o.Disk) > 0:
 		config["disk"] = o.Disk
 	case role == cluster.RoleGateway && net.ParseIP(listenHost).IsLoopback():

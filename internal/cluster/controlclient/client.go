@@ -61,7 +61,10 @@ type Client struct {
 	registration atomic.Pointer[cluster.Node]
 	lastReply    atomic.Pointer[receivedReply]
 	generation   atomic.Pointer[cluster.ControlGeneration]
-	cancelWatch  atomic.Pointer[context.CancelFunc]
+	// duplicateSince is when the leader began to refuse this node because another process has its name.
+	duplicateSince atomic.Pointer[time.Time]
+	abortConnect   context.CancelCauseFunc
+	cancelWatch    atomic.Pointer[context.CancelFunc]
 
 	cancel context.CancelFunc
 	group  sync.WaitGroup
@@ -75,6 +78,8 @@ func Connect(ctx context.Context, env *node.Env, options Options) (*Client, erro
 		return nil, errors.New("--control is empty: list the host:port of the control nodes")
 	}
 	c := &Client{env: env, role: env.Config.Role, options: options, view: newView()}
+	ctx, c.abortConnect = context.WithCancelCause(ctx)
+	defer c.abortConnect(nil)
 	c.lastReply.Store(&receivedReply{})
 	c.SetCapacity(options.Capacity)
 	c.serveProbes()
@@ -95,9 +100,13 @@ func Connect(ctx context.Context, env *node.Env, options Options) (*Client, erro
 		waitContext, cancelWait = context.WithTimeout(ctx, persistedViewTimeout)
 		defer cancelWait()
 	}
-	if err := c.waitForView(waitContext, c.isRegistered); ctx.Err() != nil {
+	err := c.waitForView(waitContext, c.isRegistered)
+	if err != nil && c.duplicateSince.Load() != nil {
+		err = c.waitForView(ctx, c.isRegistered)
+	}
+	if ctx.Err() != nil {
 		c.Close()
-		return nil, ctx.Err()
+		return nil, context.Cause(ctx)
 	} else if err != nil {
 		if c.role != cluster.RoleControl { // A step would invalidate the samples from which a leader chooses the clock.
 			env.Clock.AssumeWallOffset(persistedWallOffset)

@@ -185,5 +185,6 @@ func (s *heartbeatSender) callAddress(ctx context.Context, address string, heart
 	if result.err == nil && result.Err != nil {
 		result.err = result.Err
 	}
+	s.recordDuplicateRefusal(result.err)
 	return result
 }

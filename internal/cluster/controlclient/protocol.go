@@ -72,6 +72,8 @@ type Request struct {
 	PutDocument        *Document            `cbor:"PutDocument,omitempty"`    // Revision is the expected revision
 	DeleteDocument     *Document            `cbor:"DeleteDocument,omitempty"` // Revision is the expected revision
 	Recover            *RecoverRequest      `cbor:"Recover,omitempty"`
+	Retention          *RetentionRequest    `cbor:"Retention,omitempty"`
+	MergeRecord        *Record              `cbor:"MergeRecord,omitempty"`
 
 	// Guards are other documents that must have the given revisions for PutDocument or DeleteDocument to apply.
 	Guards []Document `cbor:"Guards,omitempty"`
@@ -89,6 +91,8 @@ type Response struct {
 	Document      *Document              `cbor:"Document,omitempty"`
 	Status        *Status                `cbor:"Status,omitempty"`
 	RepairTargets []cluster.RepairTarget `cbor:"RepairTargets,omitempty"`
+	// IsMerged means that a MergeRecord may have changed the state.
+	IsMerged bool `cbor:"IsMerged,omitempty"`
 }
 
 // FetchCamerasRequest reads cameras by ID.

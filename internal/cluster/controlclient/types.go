@@ -12,6 +12,7 @@ const (
 	MaxCameraCount    = 50_000 // removed cameras count until their video expires
 	MaxNodeCount      = 4096
 	MaxHoldsPerCamera = 1000
+	MaxHoldCount      = 100_000
 	MaxDocumentCount  = 50_000
 	MaxDocumentBytes  = 64 << 10
 	MaxKeyBytes       = 256 // a camera ID, node name, document kind or document key
@@ -63,6 +64,7 @@ type Status struct {
 	Leader      string           `cbor:"Leader"`
 	Time        clock.Time       `cbor:"Time"`
 	Settings    cluster.Settings `cbor:"Settings"`
+	Retention   RetentionStatus  `cbor:"Retention"`
 	CameraCount int              `cbor:"CameraCount"` // admitted and not removed
 	// UnassignedCount cameras have no running owner.
 	UnassignedCount int `cbor:"UnassignedCount"`

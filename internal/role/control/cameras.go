@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -169,39 +168,6 @@ func (c *controller) removeCamera(id string) *controlclient.Error {
 	}
 	c.storeCamera(camera) // The new revision outranks an admission that is recovered from a view later.
 	return nil
-}
-
-func deleteHold(holds []cluster.Hold, id string) []cluster.Hold {
-	return slices.DeleteFunc(slices.Clone(holds), func(hold cluster.Hold) bool { return hold.ID == id })
-}
-
-func (c *controller) putHold(request *controlclient.HoldRequest) *controlclient.Error {
-	camera, err := c.copyCamera(request.Camera)
-	hold := request.Hold
-	if err = cmp.Or(err, validateKey("hold id", hold.ID)); err != nil {
-		return err
-	}
-	if hold.Interval.End <= hold.Interval.Start {
-		return controlclient.ErrInvalid.WithMessage("hold end %s is not after its start %s", hold.Interval.End,
-			hold.Interval.Start)
-	}
-	hold.CreatedAt = cmp.Or(hold.CreatedAt, c.clock.Now())
-	camera.Holds = append(deleteHold(camera.Holds, hold.ID), hold)
-	if len(camera.Holds) > controlclient.MaxHoldsPerCamera {
-		return controlclient.ErrInvalid.WithMessage("camera %q has the limit of %d holds: release one first", camera.ID,
-			controlclient.MaxHoldsPerCamera)
-	}
-	c.storeCamera(camera)
-	return nil
-}
-
-func (c *controller) releaseHold(request *controlclient.HoldRequest) *controlclient.Error {
-	camera, err := c.copyCamera(request.Camera)
-	if remaining := deleteHold(camera.Holds, request.Hold.ID); len(remaining) != len(camera.Holds) {
-		camera.Holds = remaining
-		c.storeCamera(camera)
-	}
-	return err
 }
 
 func (c *controller) disarmZone(request *controlclient.DisarmRequest) *controlclient.Error {

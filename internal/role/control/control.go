@@ -33,8 +33,8 @@ const (
 type Config struct {
 	consensus.Config `embed:""`
 
-	Retention   time.Duration `help:"How long video is kept, such as 336h for 14 days. Admission reserves the space. Default: whatever the disks hold. Use the same value on every control node."`
-	NodesetSize int           `default:"4" help:"Record nodes among which each camera chooses its two copies, from 4 to 6."`
+	Retention   cluster.Retention `placeholder:"DURATION" help:"How long a new cluster keeps video, such as 14d. Default: whatever the disks hold. Changing it later is a request like 'faircam retention set'; an unchanged value overrides nothing."`
+	NodesetSize int               `default:"4" help:"Record nodes among which each camera chooses its two copies, from 4 to 6."`
 }
 
 func (c *Config) validate() error {
@@ -44,9 +44,6 @@ func (c *Config) validate() error {
 	if c.NodesetSize < placement.MinNodesetSize || c.NodesetSize > placement.MaxNodesetSize {
 		return fmt.Errorf("--nodeset-size %d is invalid: use %d to %d", c.NodesetSize, placement.MinNodesetSize,
 			placement.MaxNodesetSize)
-	}
-	if c.Retention < 0 {
-		return fmt.Errorf("--retention %s is negative: use a duration such as 336h", c.Retention)
 	}
 	return nil
 }
@@ -105,7 +102,7 @@ func (s *server) serveMember(ctx context.Context, member *consensus.Member) erro
 	group.Go(func() error { return s.followElections(ctx, replica) })
 	group.Go(func() error {
 		client, err := controlclient.Connect(ctx, s.env, controlclient.Options{
-			Capacity: s.env.GetBaseCapacity(), Settings: cluster.Settings{Retention: s.config.Retention},
+			Capacity: s.env.GetBaseCapacity(), Settings: cluster.Settings{Retention: time.Duration(s.config.Retention)},
 		})
 		if err == nil {
 			<-ctx.Done()

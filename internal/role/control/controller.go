@@ -32,7 +32,7 @@ type controller struct {
 	planner     *planner.State
 	layout      *layout // nil after a node changed
 	lastScan    time.Time
-	nextPruning time.Time
+	deletion    deletionState
 	// hasPendingWork is set when a scan stopped at its rate limit.
 	hasPendingWork bool
 }
@@ -49,8 +49,7 @@ func newController(loaded state, config Config, monitor *monitor, metrics *metri
 	c := &controller{
 		state: loaded, config: config, clock: monitor.clock, logger: monitor.logger, monitor: monitor, metrics: metrics,
 		listMembers: listMembers, changedKeys: map[string]struct{}{}, load: placement.NewLoad(),
-		planner:     planner.NewState(),
-		nextPruning: time.Now().Add(scanInterval), // after every record node has reported
+		planner: planner.NewState(),
 	}
 	for _, node := range c.getLayout().ListNodes(cluster.RoleCapture) {
 		c.planner.SetNode(node)
@@ -62,7 +61,7 @@ func newController(loaded state, config Config, monitor *monitor, metrics *metri
 	lastRevision := c.header.Revision
 	skipped := c.header.Skipped[max(0, len(c.header.Skipped)-maxSkippedRanges+1):]
 	c.header.Skipped = append(slices.Clone(skipped), revisionRange{After: lastRevision, Before: c.markChanged(headerKey)})
-	c.updateSettings()
+	c.initializeRetention(lastRevision)
 	monitor.expectNodes(c.nodes)
 	return c
 }
@@ -97,6 +96,7 @@ func (c *controller) storeCamera(camera cluster.Camera) *cluster.Camera {
 	c.load.ReplaceCamera(c.cameras[camera.ID], &camera)
 	c.planner.SetCamera(&camera)
 	c.updatePages(c.cameras[camera.ID], &camera)
+	c.replaceHolds(c.cameras[camera.ID], &camera)
 	c.cameras[camera.ID] = &camera
 	return &camera
 }
@@ -110,13 +110,11 @@ func (c *controller) deleteCamera(id string) {
 
 func (c *controller) storeNode(node cluster.Node) {
 	node.Revision = c.markChanged(nodePrefix + node.Name)
+	c.applyRetentionFlag(c.nodes[node.Name], node)
 	c.nodes[node.Name] = node
 	c.layout, c.hasPendingWork = nil, true
 	if node.Role == cluster.RoleCapture {
 		c.planner.SetNode(node)
-	}
-	if node.Role == cluster.RoleControl {
-		c.updateSettings()
 	}
 }
 
@@ -124,7 +122,7 @@ func (c *controller) getLayout() *layout {
 	if c.layout == nil {
 		topology := placement.NewTopology(maps.Clone(c.nodes))
 		c.layout = &layout{
-			Topology: topology, limits: topology.ComputeLimits(c.header.Settings.Retention),
+			Topology: topology, limits: c.reserveHeldSpace(topology.ComputeLimits(c.header.Settings.Retention)),
 			recordSubsets: map[string][]placement.Member{},
 		}
 	}
@@ -135,9 +133,7 @@ func (c *controller) getLayout() *layout {
 func (c *controller) runMaintenance() {
 	c.updateEventGroup()
 	c.completeDecommissions()
-	if time.Now().After(c.nextPruning) && c.pruneCameras() {
-		c.nextPruning = time.Now().Add(pruningInterval)
-	}
+	c.maintainRetention()
 	if c.hasPendingWork || time.Since(c.lastScan) >= scanInterval {
 		c.hasPendingWork, c.lastScan = false, time.Now()
 		c.markOutdatedNodesets()

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 )
@@ -89,51 +88,6 @@ func TestNodesetsFollowRecordNodes(t *testing.T) {
 	})
 }
 
-func TestPruneEpochs(t *testing.T) {
-	atHour := func(hour int) clock.Time { return clock.Time(time.Duration(hour) * time.Hour) }
-	for name, test := range map[string]struct {
-		change          func(camera *cluster.Camera, horizons map[string]clock.Time)
-		expectedNumbers []uint32
-	}{
-		"expired": {func(*cluster.Camera, map[string]clock.Time) {}, []uint32{4}},
-		"one member has it": {func(_ *cluster.Camera, horizons map[string]clock.Time) {
-			horizons["b"] = atHour(25)
-		}, []uint32{2, 3, 4}},
-		"horizon is unknown": {
-			func(_ *cluster.Camera, horizons map[string]clock.Time) { delete(horizons, "b") }, []uint32{1, 2, 3, 4},
-		},
-		"open": {func(c *cluster.Camera, _ map[string]clock.Time) { c.Epochs[1].Seal = nil }, []uint32{2, 4}},
-		"provisional": {func(c *cluster.Camera, _ map[string]clock.Time) {
-			c.Epochs[1].Seal.ExtendableUntil = 1
-		}, []uint32{2, 4}},
-		"sealed recently": {func(c *cluster.Camera, _ map[string]clock.Time) {
-			c.Epochs[0].Seal.SealedAt = atHour(100)
-		}, []uint32{1, 4}},
-		"removed": {func(c *cluster.Camera, _ map[string]clock.Time) {
-			c.RemovedAt, c.Epochs[3].Seal = atHour(50), nil
-		}, nil},
-		"held": {func(c *cluster.Camera, _ map[string]clock.Time) {
-			c.Holds = []cluster.Hold{{Interval: clock.Interval{Start: atHour(21), End: atHour(22)}}}
-		}, []uint32{2, 4}},
-	} {
-		camera, horizons := cluster.Camera{}, map[string]clock.Time{"a": atHour(90), "b": atHour(90)}
-		for number := 1; number <= 4; number++ {
-			seal := &cluster.Seal{LastSequence: 1, End: atHour(10*number + 10), SealedAt: atHour(10*number + 10)}
-			camera.Epochs = append(camera.Epochs, cluster.Epoch{Number: uint32(number), Nodeset: []string{"a", "b"}, Seal: seal})
-		}
-		test.change(&camera, horizons)
-		if pruned, isChanged := pruneEpochs(&camera, atHour(100), horizons); isChanged {
-			camera = pruned
-			assert.NotZero(t, camera.ExpiredBefore, name)
-		}
-		var numbers []uint32
-		for _, epoch := range camera.Epochs {
-			numbers = append(numbers, epoch.Number)
-		}
-		assert.Equal(t, test.expectedNumbers, numbers, name)
-	}
-}
-
 func TestCameraLifecycle(t *testing.T) {
 	runHarness(t, 1, 2, 0, func(t *testing.T, h *harness) {
 		spec := cluster.CameraSpec{BitrateMbps: 4, Password: "secret"}
@@ -156,9 +110,9 @@ func TestCameraLifecycle(t *testing.T) {
 		require.Len(t, h.putCamera("a", spec).Camera.Removals, 1)
 
 		require.Nil(t, h.removeCamera("a"))
-		h.running["record-0"].Report.Record = &cluster.RecordReport{OldestVideo: h.clock.Now().Add(minEpochLifetime)}
-		h.running["record-1"].Report.Record = h.running["record-0"].Report.Record
-		h.advanceTime(minEpochLifetime + 3*pruningInterval)
+		h.header.Settings.Retention = time.Minute
+		h.deletion.fetchInventories = answerWithNothing
+		h.advanceTime(minEpochLifetime + 3*fullAuditInterval)
 		require.Empty(t, h.cameras)
 		h.putCamera("a", spec)
 		h.advanceTime(time.Second)
@@ -173,19 +127,6 @@ func TestChangingZonesArmsThem(t *testing.T) {
 		require.Nil(t, h.disarmZone(&controlclient.DisarmRequest{Camera: "a", Until: h.clock.Now().Add(time.Hour)}))
 		assert.Len(t, h.putCamera("a", cluster.CameraSpec{Name: "renamed", Zones: zones}).Camera.DisarmedUntil, 1)
 		assert.Empty(t, h.putCamera("a", cluster.CameraSpec{Zones: zones[1:]}).Camera.DisarmedUntil)
-	})
-}
-
-func TestLongestRetentionOfAnyControlNodeApplies(t *testing.T) {
-	runHarness(t, 0, 0, 0, func(t *testing.T, h *harness) {
-		h.config.Retention = time.Hour
-		for other, expected := range map[time.Duration]time.Duration{
-			time.Minute: time.Hour, 336 * time.Hour: 336 * time.Hour, 0: 0,
-		} {
-			h.startNode("control-1", cluster.RoleControl).Registration.Settings.Retention = other
-			h.advanceTime(time.Second)
-			assert.Equal(t, expected, h.header.Settings.Retention)
-		}
 	})
 }
 

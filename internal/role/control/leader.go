@@ -142,7 +142,12 @@ func (l *leader) loadState(ctx context.Context) error {
 		return err
 	}
 	l.controller = newController(loaded, l.config, l.monitor, l.metrics, l.replica.member.ListMembers)
-	return l.commitChanges(ctx)
+	l.controller.connectRecordNodes(ctx, l.env)
+	if err := l.commitChanges(ctx); err != nil {
+		return err
+	}
+	l.monitor.publishClock()
+	return nil
 }
 
 // executeBatch applies first and the requests queued behind it, and answers them after one commit.

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"sync"
@@ -22,6 +23,7 @@ type nodeHealth struct {
 	machine      string
 	registration *cluster.Node // nil until this leader has heard from the node
 	incarnation  string
+	duplicate    duplicateState
 	report       cluster.NodeReport
 	reportedAt   time.Time
 	// heardAt is the arrival of the latest echo: a heartbeat whose predecessor the node saw answered. A node that sends
@@ -184,6 +186,9 @@ func (m *monitor) recordHeartbeat(heartbeat *controlclient.Heartbeat) controlcli
 				"the cluster has the limit of %d node names: reuse the name of a removed node", controlclient.MaxNodeCount),
 		}
 	}
+	if err := health.checkDuplicate(heartbeat); err != nil {
+		return controlclient.HeartbeatReply{Err: err}
+	}
 	if heartbeat.Registration != nil {
 		health = m.registerNode(heartbeat)
 	}
@@ -229,7 +234,7 @@ func (m *monitor) registerNode(heartbeat *controlclient.Heartbeat) *nodeHealth {
 		health = &nodeHealth{
 			incarnation: heartbeat.Incarnation, heardAt: now, healthySince: now, isSuspected: health != nil &&
 				health.isSuspected,
-			timeoutStart: m.getGracePeriodEnd(),
+			timeoutStart: m.getGracePeriodEnd(), duplicate: cmp.Or(health, &nodeHealth{}).duplicate,
 		}
 		m.nodes[heartbeat.Name] = health
 	}

@@ -35,19 +35,6 @@ func (c *controller) reconcileNodes() {
 	}
 }
 
-// updateSettings applies the longest retention of any control node, so that a wrong flag on one of them
-// deletes no video. It must be part of a transaction.
-func (c *controller) updateSettings() {
-	retention := c.config.Retention
-	for _, node := range c.nodes {
-		if other := node.Settings.Retention; node.Role == cluster.RoleControl && !isLeaving(node) && retention != 0 &&
-			(other == 0 || other > retention) {
-			retention = other
-		}
-	}
-	c.header.Settings.Retention = retention
-}
-
 func (c *controller) getNextJoinTime() clock.Time {
 	next := c.clock.Now()
 	for _, node := range c.nodes {

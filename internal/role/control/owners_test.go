@@ -13,11 +13,11 @@ import (
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 )
 
-func TestIdleClusterWritesNothing(t *testing.T) {
+func TestIdleClusterWritesOncePerExpiryInterval(t *testing.T) {
 	runHarness(t, 3, 7, 50, func(t *testing.T, h *harness) {
 		expected := h.commitCount
-		h.advanceTime(2 * pruningInterval)
-		assert.Equal(t, expected, h.commitCount)
+		h.advanceTime(2 * fullAuditInterval)
+		assert.LessOrEqual(t, h.commitCount, expected+2, "only the confirmed time is committed")
 	})
 }
 

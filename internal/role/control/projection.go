@@ -85,7 +85,8 @@ func projectCamera(camera *cluster.Camera, name string, role cluster.Role) *clus
 	}
 	return &cluster.Camera{
 		ID: camera.ID, Revision: camera.Revision, AdmittedAt: camera.AdmittedAt, RemovedAt: camera.RemovedAt,
-		ExpiredBefore: camera.ExpiredBefore, Holds: camera.Holds, Epochs: epochs,
+		ExpiredBefore: camera.ExpiredBefore, Holds: camera.Holds, ReleasedHolds: camera.ReleasedHolds,
+		Losses: camera.Losses, Epochs: epochs, Spec: cluster.CameraSpec{BitrateMbps: camera.Spec.BitrateMbps},
 	}
 }
 
@@ -106,7 +107,9 @@ func redactCamera(camera *cluster.Camera, role cluster.Role) *cluster.Camera {
 func listAffectedNodes(previous, next *cluster.Camera) []string {
 	previous, next = cmp.Or(previous, &cluster.Camera{}), cmp.Or(next, &cluster.Camera{})
 	names := append(listCaptureNodes(previous), listCaptureNodes(next)...)
-	affectsAllEpochs := previous.RemovedAt != next.RemovedAt || !slices.Equal(previous.Holds, next.Holds)
+	affectsAllEpochs := previous.RemovedAt != next.RemovedAt || !slices.Equal(previous.Holds, next.Holds) ||
+		!slices.Equal(previous.ReleasedHolds, next.ReleasedHolds) || !slices.Equal(previous.Losses, next.Losses) ||
+		previous.Spec.BitrateMbps != next.Spec.BitrateMbps
 	for before, after := previous.Epochs, next.Epochs; len(before)+len(after) > 0; {
 		switch {
 		case len(before) > 0 && len(after) > 0 && !affectsAllEpochs && areEpochsEqual(&before[0], &after[0]):

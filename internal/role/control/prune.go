@@ -9,83 +9,46 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 )
 
-const (
-	// minEpochLifetime keeps a sealed epoch, or a removed camera, until a paused writer has seen it.
-	minEpochLifetime = time.Hour
-	// pruningInterval is long because each change makes every gateway persist its whole view.
-	pruningInterval = 10 * time.Minute
-	// maxPrunedCameras bounds the cameras that one transaction rewrites.
-	maxPrunedCameras = 500
-)
+// minEpochLifetime keeps a sealed epoch, or a removed camera, until a paused writer has seen it.
+const minEpochLifetime = time.Hour
 
-// pruneCameras deletes the epochs whose video has expired and is not held, and then removed cameras.
-func (c *controller) pruneCameras() (isComplete bool) {
-	now, horizons := c.clock.Now(), c.computeHorizons()
-	prunedCount := 0
-	for _, stored := range c.cameras {
-		if prunedCount == maxPrunedCameras {
-			return false
-		}
-		if camera, isChanged := pruneEpochs(stored, now, horizons); isChanged {
-			c.storeCamera(camera)
-			prunedCount++
-		} else if stored.RemovedAt != 0 && now.Sub(stored.RemovedAt) > minEpochLifetime &&
-			len(stored.Epochs)+len(stored.Holds) == 0 {
-			c.deleteCamera(stored.ID)
-			c.header.LastDeletedEpoch = max(c.header.LastDeletedEpoch, stored.LastEpoch)
-			prunedCount++
-		}
-	}
-	return true
-}
-
-// computeHorizons returns, for each record node, the time before which it keeps only held video.
-func (c *controller) computeHorizons() map[string]clock.Time {
-	horizons := map[string]clock.Time{}
-	for name, node := range c.nodes {
-		if node.Role != cluster.RoleRecord {
-			continue
-		}
-		if retention := c.header.Settings.Retention; retention > 0 {
-			horizons[name] = c.clock.Now().Add(-retention)
-		}
-		// The node's own report decides, so that one leader with a wrong --retention or clock cannot
-		// discard the epochs of video that is still stored.
-		if report := c.monitor.getHealth(name).report.Record; node.State == cluster.NodeRemoved {
-			horizons[name] = cmp.Or(horizons[name], clock.MaxTime)
-		} else if report != nil && report.OldestVideo != 0 && node.DownSince == 0 {
-			horizons[name] = min(cmp.Or(horizons[name], clock.MaxTime), report.OldestVideo)
-		}
-	}
-	return horizons
-}
-
-// pruneEpochs returns the camera without its expired epochs.
-func pruneEpochs(stored *cluster.Camera, now clock.Time, horizons map[string]clock.Time) (camera cluster.Camera,
-	isChanged bool) {
-	latest, _ := stored.GetLatestEpoch()
+// pruneEpochs removes from a copy of a camera the epochs that have expired, are not held, and of which every member
+// is removed or has reported nothing. It reports whether there were any.
+func (a *inventoryAudit) pruneEpochs(camera *cluster.Camera, inventories map[uint32]*epochInventory) bool {
+	latest, _ := camera.GetLatestEpoch()
+	var remaining []cluster.Epoch
 	var previousEnd clock.Time // bounds the start of an epoch whose seal does not have it
-	for index := range stored.Epochs {
-		epoch := &stored.Epochs[index]
-		interval, closedAt := getEpochInterval(stored, epoch, previousEnd)
+	for _, epoch := range camera.Epochs {
+		interval, closedAt := getEpochInterval(camera, &epoch, previousEnd)
 		if !epoch.Import && epoch.Seal != nil {
 			previousEnd = max(previousEnd, epoch.Seal.End)
 		}
-		isExpired := closedAt != 0 && now.Sub(closedAt) > minEpochLifetime &&
-			(epoch.Number != latest.Number || stored.RemovedAt != 0) &&
-			!slices.ContainsFunc(epoch.Nodeset, func(member string) bool { return horizons[member] < interval.End }) &&
-			!slices.ContainsFunc(stored.Holds, func(hold cluster.Hold) bool { return hold.Interval.Overlaps(interval) })
-		if isExpired && !isChanged {
-			camera, isChanged = *stored, true
-			camera.Epochs = slices.Clone(stored.Epochs[:index])
-		}
-		if isExpired {
+		inventory := inventories[epoch.Number]
+		isPrunable := closedAt != 0 && a.startTime.Sub(closedAt) > minEpochLifetime &&
+			(epoch.Number != latest.Number || camera.RemovedAt != 0) &&
+			(interval.End == 0 || interval.End <= a.expiryTime && inventory.isComplete && !inventory.hasSegments) &&
+			!slices.ContainsFunc(camera.Holds, func(hold cluster.Hold) bool { return hold.Interval.Overlaps(interval) })
+		if isPrunable {
 			camera.ExpiredBefore = max(camera.ExpiredBefore, interval.End)
-		} else if isChanged {
-			camera.Epochs = append(camera.Epochs, *epoch)
+		} else {
+			remaining = append(remaining, epoch)
 		}
 	}
-	return camera, isChanged
+	isChanged := len(remaining) < len(camera.Epochs)
+	camera.Epochs = remaining
+	return isChanged
+}
+
+// deleteRemovedCameras forgets the removed cameras that have no video, hold or unacknowledged loss.
+func (c *controller) deleteRemovedCameras() {
+	for id, camera := range c.cameras {
+		if camera.RemovedAt != 0 && c.clock.Now().Sub(camera.RemovedAt) > minEpochLifetime &&
+			len(camera.Epochs)+len(camera.Holds) == 0 && !slices.ContainsFunc(camera.Losses, isUnacknowledged) &&
+			len(c.changedKeys) < maxBatchSize {
+			c.deleteCamera(id)
+			c.header.LastDeletedEpoch = max(c.header.LastDeletedEpoch, camera.LastEpoch)
+		}
+	}
 }
 
 // getEpochInterval returns an interval that contains an epoch's readable video, and the time at which

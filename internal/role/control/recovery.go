@@ -26,6 +26,9 @@ func (c *controller) recoverObjects(request *controlclient.RecoverRequest, isAdm
 	if isRestore := request.FromBackup && isAdministrator; !isRestore && !isRecent {
 		return nil
 	}
+	if request.FromBackup && isAdministrator {
+		c.freezeExpiry()
+	}
 	for _, node := range request.Nodes {
 		c.recoverNode(node, request.LostAfter)
 	}
@@ -36,6 +39,7 @@ func (c *controller) recoverObjects(request *controlclient.RecoverRequest, isAdm
 		}
 	}
 	if isAdministrator {
+		defer c.mergeAccessCopies(request.Documents)
 		return c.recoverDocuments(request)
 	}
 	return nil
@@ -57,11 +61,12 @@ func (c *controller) recoverNode(recovered cluster.Node, lostAfter int64) {
 func (c *controller) recoverCamera(recovered *cluster.Camera) {
 	stored := cmp.Or(c.cameras[recovered.ID], &cluster.Camera{AdmittedAt: recovered.AdmittedAt})
 	merged := *stored
-	isChanged := stored.Revision < recovered.Revision
+	isChanged := stored.Revision < recovered.Revision || isPlaceholder(stored) && recovered.Revision != 0
 	if isChanged {
 		merged = *recovered
 	}
 	merged.AdmittedAt = min(stored.AdmittedAt, recovered.AdmittedAt)
+	isChanged = mergeHoldsAndLosses(&merged, stored, recovered) || isChanged
 	merged.Epochs = slices.Clone(stored.Epochs)
 	for _, epoch := range recovered.Epochs {
 		index, found := slices.BinarySearchFunc(merged.Epochs, epoch, func(a, b cluster.Epoch) int {
@@ -85,7 +90,8 @@ func (c *controller) recoverDocuments(request *controlclient.RecoverRequest) *co
 	for _, document := range request.Documents {
 		id := getDocumentID(&document)
 		recoveredIDs[id] = true
-		if document.Revision > max(c.documents[id].Revision, request.LostAfter) {
+		if document.Revision > max(c.documents[id].Revision, request.LostAfter) &&
+			document.Kind != controlclient.AccessCopyKind {
 			document.Revision = controlclient.AnyRevision
 			if _, err := c.putDocument(&document); err != nil {
 				return err

@@ -84,9 +84,9 @@ func (r *replica) applyChanges(changes consensus.Changes) error {
 	r.watchersMutex.Lock()
 	defer r.watchersMutex.Unlock()
 	previousSettings, nodesChanged := r.state.header.Settings, false
-	var broadcastKeys, siteKeys []string
+	var broadcastKeys, accessCopyKeys, siteKeys []string
 	for _, entry := range changes.Entries {
-		key := getCameraKeyOfPage(entry.Key)
+		key := getCameraKeyOfHold(getCameraKeyOfPage(entry.Key))
 		prefix, id := splitKey(key)
 		previousCamera := r.state.cameras[id]
 		if err := r.state.applyEntry(entry); err != nil {
@@ -108,6 +108,9 @@ func (r *replica) applyChanges(changes consensus.Changes) error {
 		if prefix == documentPrefix && parseDocumentID(id).Kind == controlclient.SiteTimeZoneKind {
 			siteKeys = append(siteKeys, entry.Key)
 		}
+		if prefix == documentPrefix && parseDocumentID(id).Kind == controlclient.AccessCopyKind {
+			accessCopyKeys = append(accessCopyKeys, key)
+		}
 		nodesChanged = nodesChanged || prefix == nodePrefix
 	}
 	if nodesChanged {
@@ -122,6 +125,11 @@ func (r *replica) applyChanges(changes consensus.Changes) error {
 			}
 			if watcher.role == cluster.RoleCapture {
 				for _, key := range siteKeys {
+					watcher.changedKeys[key] = struct{}{}
+				}
+			}
+			if watcher.role == cluster.RoleRecord {
+				for _, key := range accessCopyKeys {
 					watcher.changedKeys[key] = struct{}{}
 				}
 			}

@@ -17,6 +17,8 @@ func (c *controller) executeRequest(request *controlclient.Request) controlclien
 	case c.executeRead(request, &response):
 	case role != cluster.RoleDetect && c.executeEpochChange(request, &response):
 	case isAdministrator && c.executeAdministration(request, &response):
+	case request.MergeRecord != nil && role == cluster.RoleRecord:
+		response.IsMerged = c.mergeRecord(request.Caller, request.MergeRecord)
 	case request.Recover != nil && (isAdministrator || role == cluster.RoleCapture):
 		response.Err = c.recoverObjects(request.Recover, isAdministrator)
 	default:
@@ -95,6 +97,8 @@ func (c *controller) executeAdministration(request *controlclient.Request,
 		response.Err = c.putHold(request.PutHold)
 	case request.ReleaseHold != nil:
 		response.Err = c.releaseHold(request.ReleaseHold)
+	case request.Retention != nil:
+		response.Err = c.executeRetentionRequest(request.Retention)
 	case request.DisarmZone != nil:
 		response.Err = c.disarmZone(request.DisarmZone)
 	case request.SetNodeState != nil:
@@ -103,8 +107,10 @@ func (c *controller) executeAdministration(request *controlclient.Request,
 		response.Document, response.Err = c.fetchDocument(request.FetchDocument)
 	case request.PutDocument != nil:
 		response.Document, response.Err = c.putDocument(request.PutDocument, request.Guards...)
+		c.updateAccessCopy(request.PutDocument)
 	case request.DeleteDocument != nil:
 		response.Err = c.deleteDocument(request.DeleteDocument, request.Guards...)
+		c.updateAccessCopy(request.DeleteDocument)
 	default:
 		return false
 	}

@@ -55,8 +55,9 @@ func runWithSkewedLeader(t *testing.T, test func(*monitor)) {
 		leaderClock := clock.New()
 		leaderClock.SetWallSkew(time.Hour)
 		leaderClock.AssumeWallOffset(0)
-		test(newMonitor("leader", "leader", leaderClock, slog.New(slog.DiscardHandler)))
-		require.True(t, leaderClock.IsSynchronized())
+		monitor := newMonitor("leader", "leader", leaderClock, slog.New(slog.DiscardHandler))
+		test(monitor)
+		require.True(t, monitor.timekeeping.isChosen)
 		require.Zero(t, time.Since(leaderClock.Now().Std()))
 	})
 }

@@ -19,6 +19,7 @@ const (
 
 	headerKey      = "header/"
 	cameraPrefix   = "camera/"
+	holdPrefix     = "hold/"
 	nodePrefix     = "node/"
 	documentPrefix = "document/"
 )
@@ -29,8 +30,9 @@ var errUnreadableState = errors.New("the control state is unreadable")
 type header struct {
 	// Revision is the cluster time of the transaction in microseconds, or the previous revision plus one
 	// if that is greater. It therefore keeps increasing even after the state was lost or rolled back.
-	Revision int64            `cbor:"Revision"`
-	Settings cluster.Settings `cbor:"Settings"`
+	Revision  int64            `cbor:"Revision"`
+	Settings  cluster.Settings `cbor:"Settings"`
+	Retention retentionState   `cbor:"Retention"`
 	// LastDeletedEpoch is the highest epoch number of any deleted camera. New cameras start above it, so
 	// a reused camera ID never reuses an epoch number.
 	LastDeletedEpoch uint32 `cbor:"LastDeletedEpoch"`
@@ -86,7 +88,9 @@ func (s *state) encodeEntry(key string) (consensus.Entry, error) {
 	exists := true
 	switch prefix, id := splitKey(key); prefix {
 	case cameraPrefix:
-		object, exists = s.cameras[id]
+		object, exists = s.getCameraEntry(id)
+	case holdPrefix:
+		object, exists = s.getHoldEntry(id)
 	case pagePrefix:
 		cameraID, firstNumber := parsePageID(id)
 		page := getPage(s.cameras[cameraID], firstNumber)
@@ -113,8 +117,10 @@ func (s *state) applyEntry(entry consensus.Entry) (err error) {
 		err = s.applyPageEntry(id, entry.Value)
 	case cameraPrefix:
 		previous := s.cameras[id]
-		err = storeValue(s.cameras, id, entry.Value)
+		err = s.applyCameraEntry(id, entry.Value)
 		restorePagedEpochs(previous, s.cameras[id])
+	case holdPrefix:
+		err = s.applyHoldEntry(id, entry.Value)
 	case nodePrefix:
 		err = storeValue(s.nodes, id, entry.Value)
 	case documentPrefix:

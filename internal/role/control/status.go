@@ -34,11 +34,7 @@ func (c *controller) buildStatus() *controlclient.Status {
 		health := c.monitor.getHealth(node.Name)
 		c.addNodeStatus(status, node, &health)
 		c.addNodeWarnings(status, node, &health)
-		if node.Role == cluster.RoleControl && !isLeaving(node) && node.Settings != status.Settings {
-			status.addWarning("settings_mismatch", node.Name,
-				"%s has --retention %s and the cluster uses %s: set the same value on every control node", node.Name,
-				node.Settings.Retention, status.Settings.Retention)
-		}
+		addDuplicateWarning(status, node.Name, &health)
 		if report := health.report.Capture; report != nil && health.isAlive() {
 			for _, name := range report.SlowRecordNodes {
 				slowReportCounts[name]++
@@ -57,6 +53,7 @@ func (c *controller) buildStatus() *controlclient.Status {
 	}
 	c.addEventGroupStatus(status)
 	c.addResources(status)
+	c.addRetentionStatus(status)
 	c.addRedundancyWarnings(status)
 	c.addDomainWarnings(status)
 	return &status.Status

@@ -18,13 +18,19 @@ const (
 	steeringInterval = time.Second
 	maxSteeringStep  = 500 * time.Microsecond
 	steeringDeadband = 5 * time.Millisecond
-	// forwardStepThreshold is the lag behind the wall clocks, as after a suspend, that is corrected at once.
-	forwardStepThreshold = 10 * time.Second
+	// maxSteeredOffset is the largest lag behind the wall clocks that steering corrects. A larger one is a clock step,
+	// which the cluster clock takes only when an admin confirms it.
+	maxSteeredOffset = 10 * time.Second
 )
 
 // timekeeping is the leader's state for choosing and steering the cluster clock.
 type timekeeping struct {
-	isChosen       bool
+	isChosen bool
+	// isMeasured means that monotonic clocks have counted all time since the last commit. Otherwise the clock was
+	// chosen from wall clocks, and no node gets it before that step is committed.
+	isMeasured bool
+	// pendingStep is by how much most wall clocks are ahead, if that exceeds maxSteeredOffset.
+	pendingStep    time.Duration
 	choiceDeadline time.Time // zero until something needs the clock
 	// earliestChoice follows a stall of the leader, which makes the samples too old by its duration.
 	earliestChoice time.Time
@@ -68,7 +74,7 @@ func (m *monitor) recordClockSample(health *nodeHealth, heartbeat *controlclient
 			m.tryChooseClock(time.Now())
 		}
 	}
-	if !m.timekeeping.isChosen {
+	if !m.timekeeping.isMeasured {
 		return 0
 	}
 	return m.clock.Now()
@@ -85,20 +91,60 @@ func (m *monitor) tryChooseClock(now time.Time) {
 	if len(state.carriedOffsets) > 0 {
 		m.chooseClock(slices.Max(state.carriedOffsets))
 	} else if offset, found := findAgreement(offsets); found {
-		m.chooseClock(offset)
+		m.chooseWallClock(offset)
 	} else if now.After(state.choiceDeadline) {
-		m.chooseClock(offsets[(len(offsets)-1)/2]) // of two, the earlier, because a forward step can correct it
+		m.chooseWallClock(offsets[(len(offsets)-1)/2]) // of two, the earlier, because a forward step can correct it
 	}
 }
 
+// chooseClock adopts a clock that has run since the last commit.
 func (m *monitor) chooseClock(correction time.Duration) {
+	m.timekeeping.isMeasured = true
+	m.chooseWallClock(correction)
+}
+
+func (m *monitor) chooseWallClock(correction time.Duration) {
 	m.adjustClock(correction)
 	m.timekeeping.isChosen = true
 	close(m.clockChosen)
 }
 
+// publishClock lets the nodes have the clock. The leader calls it after its first commit.
+func (m *monitor) publishClock() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.timekeeping.isMeasured = true
+	m.adjustClock(0)
+}
+
+func (m *monitor) isClockMeasured() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.timekeeping.isMeasured
+}
+
+func (m *monitor) getPendingClockStep() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.timekeeping.pendingStep
+}
+
+// raiseClock steps the clock forward to floor, if it is earlier.
+func (m *monitor) raiseClock(floor clock.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if step := floor.Sub(m.clock.Now()); step > 0 {
+		m.adjustClock(step)
+		m.timekeeping.pendingStep = 0
+	}
+}
+
 func (m *monitor) adjustClock(correction time.Duration) {
-	m.clock.Adjust(correction, 0)
+	if m.timekeeping.isMeasured {
+		m.clock.Adjust(correction, 0)
+	} else { // The clock stays unsynchronized, so that no later leader takes it for a measured one.
+		m.clock.AssumeWallOffset(m.clock.GetWallOffset() - correction)
+	}
 	for _, health := range m.nodes {
 		health.wallClockOffset -= correction
 	}
@@ -128,7 +174,7 @@ func findAgreement(offsets []time.Duration) (time.Duration, bool) {
 }
 
 // steerClock moves the cluster clock toward the wall clocks, by as much as a strict majority of the
-// machines agrees on. It never steps backward.
+// machines agrees on. It never steps.
 func (m *monitor) steerClock(now time.Time) {
 	state := &m.timekeeping
 	if !state.isChosen {
@@ -137,7 +183,8 @@ func (m *monitor) steerClock(now time.Time) {
 		}
 		return
 	}
-	if now.Sub(state.steeredAt) < steeringInterval || now.Before(m.getGracePeriodEnd().Add(steeringInterval)) {
+	if !state.isMeasured || now.Sub(state.steeredAt) < steeringInterval ||
+		now.Before(m.getGracePeriodEnd().Add(steeringInterval)) {
 		return
 	}
 	state.steeredAt = now
@@ -150,10 +197,11 @@ func (m *monitor) steerClock(now time.Time) {
 	if len(offsets) == 1 && len(machines) > 1 {
 		return
 	}
-	switch lower, upper := offsets[(len(offsets)-1)/2], offsets[len(offsets)/2]; {
-	case lower > forwardStepThreshold:
-		m.logger.Warn("stepping the cluster clock forward to the wall clock of most machines", "step", lower)
-		m.adjustClock(lower)
+	lower, upper := offsets[(len(offsets)-1)/2], offsets[len(offsets)/2]
+	state.pendingStep = 0
+	switch {
+	case lower > maxSteeredOffset:
+		state.pendingStep = lower
 	case lower > steeringDeadband:
 		m.adjustClock(maxSteeringStep)
 	case upper < -steeringDeadband:

@@ -31,7 +31,7 @@ func TestColdClusterIgnoresAnyOneWallClock(t *testing.T) {
 					})
 					assert.Contains(t, []clock.Time{0, now}, reply.Time)
 				}
-				assert.True(t, leaderClock.IsSynchronized())
+				assert.False(t, leaderClock.IsSynchronized(), "the step from the last commit is not committed yet")
 				assert.Equal(t, now, leaderClock.Now())
 			})
 		}
@@ -45,7 +45,7 @@ func TestClusterClockFollowsOnlyAMajorityOfWallClocks(t *testing.T) {
 	}{
 		{1, time.Hour, 0},
 		{2, -time.Hour, 0},
-		{3, time.Hour, time.Hour},
+		{3, time.Hour, 0},
 		{3, time.Second, 50 * time.Millisecond},
 		{3, -time.Hour, -50 * time.Millisecond},
 	} {

@@ -51,7 +51,8 @@ func (w *watcher) buildUpdate(current *state, topology *placement.Topology,
 		}
 	}
 	update := &controlclient.ViewUpdate{
-		Snapshot: !w.hasSnapshot, Revision: current.header.Revision, Settings: current.header.Settings,
+		Snapshot: !w.hasSnapshot, Revision: current.header.Revision,
+		Settings: projectSettings(current.header.Settings, w.role),
 	}
 	referencedCount := len(w.referencedNodes)
 	if update.Snapshot {
@@ -78,6 +79,7 @@ func (w *watcher) addAllObjects(update *controlclient.ViewUpdate, current *state
 	}
 	for _, document := range current.documents {
 		if w.role == cluster.RoleGateway || controlclient.IsInEveryView(document.Kind) ||
+			w.role == cluster.RoleRecord && document.Kind == controlclient.AccessCopyKind ||
 			w.role == cluster.RoleCapture && document.Kind == controlclient.SiteTimeZoneKind {
 			update.Documents = append(update.Documents, document)
 		}

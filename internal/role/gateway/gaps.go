@@ -148,6 +148,7 @@ func (s *server) readLogAround(ctx context.Context, facts gapindex.Facts, interv
 		log.Unreadable = convertSlice(coverage.Missing, func(missing videolog.MissingRange) gapindex.Gap {
 			return gapindex.Gap{Interval: missing.Interval, Cause: missing.Cause}
 		})
+		log.Unreadable = gapindex.ApplyLosses(log.Unreadable, facts.Camera.Losses, s.control.GetSettings().ExpiryTime)
 		startIsCut, endIsCut := log.FindCutEdges(facts.Camera, interval)
 		if !startIsCut && !endIsCut {
 			return log, nil

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
 	"net/http"
@@ -18,6 +19,8 @@ import (
 const (
 	maxHoldDuration = 366 * 24 * time.Hour
 	holdIDLength    = 12
+	// holdConfirmationTimeout is how long a request waits before it returns its hold as pending.
+	holdConfirmationTimeout = 5 * time.Second
 )
 
 func (s *server) addHoldRoutes() {
@@ -84,6 +87,10 @@ func (s *server) createHold(call *request, input *createHoldInput) (*jsonReply[a
 	if err := s.control.PutHold(call, call.camera.ID, hold); err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(call, holdConfirmationTimeout)
+	defer cancel()
+	stored, found := s.control.WaitForHold(ctx, call.camera.ID, hold.ID)
+	hold.IsPending = !found || stored.IsPending
 	return replyWith(convertHold(call.camera.ID, hold))
 }
 
@@ -133,6 +140,7 @@ func getHoldSortKey(hold api.Hold) string {
 func convertHold(cameraID string, hold cluster.Hold) api.Hold {
 	return api.Hold{
 		ID: hold.ID, Camera: cameraID, CreatedBy: hold.CreatedBy, CreatedAt: hold.CreatedAt.Std(),
+		Pending:     hold.IsPending,
 		HoldRequest: api.HoldRequest{Start: hold.Interval.Start.Std(), End: hold.Interval.End.Std(), Reason: hold.Reason},
 	}
 }

@@ -45,6 +45,7 @@ var routeGroups = []func(*server){
 	(*server).addCaseRoutes,
 	(*server).addLinkRoutes,
 	(*server).addHoldRoutes,
+	(*server).addRetentionRoutes,
 	(*server).addEvidenceRoutes,
 	(*server).addAlertRoutes,
 	(*server).addAlertClipRoutes,
@@ -126,7 +127,7 @@ func newServer(env *node.Env, config Config, services dependencies) (*server, er
 		errorLogThrottle: rate.Sometimes{Interval: time.Second},
 	}
 	s.monitor = monitor.NewCluster(services.control, env.Clock, s.broadcastHealth)
-	s.backgroundTasks = append(s.backgroundTasks, s.monitor.Run)
+	s.backgroundTasks = append(s.backgroundTasks, s.monitor.Run, s.auditRetentionFlags)
 	env.Metrics.MustRegister(monitor.NewCollector(s.monitor, s.cameras))
 	s.api = humago.NewWithPrefix(s.mux, api.BasePath, newAPIConfig())
 	for _, addRoutes := range routeGroups {

@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// liveBandwidthShare of the measured rate is offered for recording. The rest is for reads and repair.
-	liveBandwidthShare = 0.6
+	// liveBandwidthShare of the measured rate is offered for recording. Cameras at 1.5 times their declared bitrate
+	// then use 75% of it. Above 79%, fsyncs of 400 ms make the lag exceed 5 s (journal/slow-fsync.md).
+	liveBandwidthShare = 0.5
 	measurementTimeout = time.Second
 	// assumedDiskBandwidth, a slow hard disk's rate, stands in when the measurement fails or times out.
 	assumedDiskBandwidth = 100e6

@@ -17,8 +17,8 @@ const (
 // Config holds the flags of the record role.
 type Config struct {
 	Disk           []string      `type:"path" placeholder:"DIR" help:"Directory for video. Repeat it for each disk. Default: volumes in --data-dir."`
-	DiskQuota      node.ByteSize `placeholder:"SIZE" help:"Space for video, divided equally among the disks. Default: 90% of each disk's available space."`
-	DiskBandwidth  node.ByteSize `placeholder:"SIZE" help:"Video per second that admission may assign to this node's disks. Default: 60% of their measured write rate."`
+	DiskQuota      node.ByteSize `placeholder:"SIZE" help:"Space for video on all disks together. Default: 90% of each disk's available space."`
+	DiskBandwidth  node.ByteSize `placeholder:"SIZE" help:"Video per second that admission may assign to this node's disks. Keep it below 79% of their sustained write rate. Default: 50% of the measured rate."`
 	CommitInterval time.Duration `default:"50ms" help:"Shortest time between two fsyncs of a disk. A longer one saves CPU and seeks, and adds to recording lag."`
 	// BufferedIO is off because it costs more CPU per byte and gains nothing on local disks. Turn it on
 	// for a file system on which direct I/O is slow. See journal/direct-io.md.

@@ -2,19 +2,23 @@ package record
 
 import (
 	"context"
-	"maps"
 	"math"
 	"time"
 
+	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
-	"github.com/faircam/faircam/internal/role/record/volume"
 )
 
 const (
 	// Each change of capacity is a write to the control state, so small ones are not published.
 	capacityTolerance     = 0.05
-	capacityCheckInterval = 10 * time.Second
+	capacityCheckInterval = time.Second
+	// A node is published as full from when less than the first share of its capacity is available, until the second
+	// is. An eviction frees about 3%, so it does not end that state.
+	fullShare, notFullShare = 0.01, 0.06
+	// recordDutyDivisor bounds the time spent on encoding the control record to one part in this many.
+	recordDutyDivisor = 10
 )
 
 // followControl applies changes of the view, and publishes changes of capacity, until ctx ends.
@@ -24,7 +28,7 @@ func (r *role) followControl(ctx context.Context, control *controlclient.Client,
 	defer subscription.Close()
 	ticker := time.NewTicker(capacityCheckInterval)
 	defer ticker.Stop()
-	published := r.getCapacity()
+	published := r.getCapacity(false)
 	var nodesRevision int64
 	for {
 		select {
@@ -32,7 +36,7 @@ func (r *role) followControl(ctx context.Context, control *controlclient.Client,
 			r.env.SetReady(true)
 			replicaReady = nil
 		case <-subscription.Ready():
-			r.applyPolicy(control, subscription.TakeChanges().CameraIDs) // The first changes are the whole view.
+			subscription.TakeChanges()
 			if revision := sumRecordNodeRevisions(control); revision != nodesRevision {
 				nodesRevision = revision
 				r.repairer.Load().RequestRound()
@@ -41,8 +45,9 @@ func (r *role) followControl(ctx context.Context, control *controlclient.Client,
 			published.DiskBytesPerSecond = r.bytesPerSecond
 			control.SetCapacity(published)
 		case <-ticker.C:
-			if current := r.getCapacity(); math.Abs(float64(current.DiskBytes-published.DiskBytes)) > capacityTolerance*float64(
-				published.DiskBytes) {
+			current := r.getCapacity(published.IsFull)
+			change := math.Abs(float64(current.DiskBytes - published.DiskBytes))
+			if current.IsFull != published.IsFull || change > capacityTolerance*float64(published.DiskBytes) {
 				published = current
 				control.SetCapacity(current)
 			}
@@ -60,26 +65,40 @@ func sumRecordNodeRevisions(control *controlclient.Client) (sum int64) {
 	return sum
 }
 
-// applyPolicy gives the store the current retention and holds.
-func (r *role) applyPolicy(control *controlclient.Client, changedCameraIDs []string) {
-	for _, id := range changedCameraIDs {
-		delete(r.holds, id)
-		camera, _ := control.GetCamera(id)
-		for _, hold := range camera.Holds {
-			r.holds[id] = append(r.holds[id], hold.Interval)
+// followRetention passes each change of the view to the store until ctx ends.
+func (r *role) followRetention(ctx context.Context, control *controlclient.Client) {
+	subscription := control.Subscribe()
+	defer subscription.Close()
+	var retry <-chan time.Time
+	for {
+		select {
+		case <-subscription.Ready():
+			subscription.TakeChanges()
+		case <-retry:
+		case <-ctx.Done():
+			return
 		}
+		start := time.Now()
+		if err := r.follower.Update(ctx, control); err != nil && ctx.Err() == nil {
+			r.env.Logger.Warn("the expiry time stays as it is until control answers", "error", err)
+			retry = time.After(capacityCheckInterval)
+		}
+		concurrency.Sleep(ctx, min(time.Since(start)*recordDutyDivisor, capacityCheckInterval))
 	}
-	r.store.SetPolicy(volume.Policy{Retention: control.GetSettings().Retention, Holds: maps.Clone(r.holds)})
 }
 
-func (r *role) getCapacity() cluster.Capacity {
+func (r *role) getCapacity(wasFull bool) cluster.Capacity {
 	capacity := r.env.GetBaseCapacity()
 	capacity.DiskBytesPerSecond = r.bytesPerSecond
+	var availableBytes int64
 	for _, disk := range r.store.GetStatus() {
 		if disk.Failure == nil {
-			capacity.DiskBytes += disk.CapacityBytes - disk.HeldBytes
+			capacity.DiskBytes += disk.CapacityBytes
+			availableBytes += disk.AvailableBytes
 		}
 	}
 	capacity.DiskBytes = max(capacity.DiskBytes, 1) // Zero would mean unlimited.
+	availableShare := float64(availableBytes) / float64(capacity.DiskBytes)
+	capacity.IsFull = availableShare < fullShare || wasFull && availableShare < notFullShare
 	return capacity
 }

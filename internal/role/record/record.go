@@ -13,12 +13,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/cluster/rpc"
 	eventstore "github.com/faircam/faircam/internal/eventlog/store"
 	"github.com/faircam/faircam/internal/role/record/repair"
+	"github.com/faircam/faircam/internal/role/record/retention"
 	"github.com/faircam/faircam/internal/role/record/volume"
 	"github.com/faircam/faircam/internal/videolog"
 )
@@ -38,8 +39,7 @@ type role struct {
 	store  *volume.Store
 	// bytesPerSecond is the disk bandwidth offered to admission.
 	bytesPerSecond float64
-	// holds lists the held intervals by camera. Only followControl uses it.
-	holds map[string][]clock.Interval
+	follower       *retention.Follower
 	// Heartbeats start before these exist.
 	events   atomic.Pointer[eventstore.Store]
 	repairer atomic.Pointer[repair.Repairer]
@@ -50,14 +50,22 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	if err := config.validate(); err != nil {
 		return err
 	}
-	r := &role{env: env, config: config, holds: map[string][]clock.Interval{}}
+	r := &role{env: env, config: config}
 	if err := r.openStore(); err != nil {
 		return err
 	}
 	defer r.closeWithTimeout("volume store", r.store)
+	var err error
+	if r.follower, err = retention.NewFollower(r.store); err != nil {
+		return err
+	}
+	controlclient.ListInventoriesMethod.Handle(env.Server, rpc.FromControl,
+		func(_ context.Context, ids []controlclient.EpochID) ([]controlclient.EpochInventory, error) {
+			return r.follower.ListInventories(ids), nil
+		})
 	r.bytesPerSecond = r.measureBandwidth(ctx)
 	control, err := controlclient.Connect(ctx, env,
-		controlclient.Options{Capacity: r.getCapacity(), Report: r.newReporter(ctx)})
+		controlclient.Options{Capacity: r.getCapacity(false), Report: r.newReporter(ctx)})
 	if err != nil {
 		return err
 	}
@@ -76,7 +84,7 @@ func (r *role) openStore() (err error) {
 		Directories: directories, QuotaBytes: int64(r.config.DiskQuota),
 		CommitInterval: r.config.CommitInterval, ScrubPeriod: r.config.ScrubPeriod, DiskFailureTimeout: r.config.RepairDelay,
 		Scheduler: r.env.Config.Scheduler, FS: fileSystem, Now: r.env.Clock.Now, Logger: r.env.Logger,
-		LockDirectory: lockDisk,
+		OpenDirectory: newDiskOpener(r.env, fileSystem, len(r.config.Disk) > 0).openDirectory,
 	})
 	if err != nil {
 		return fmt.Errorf("--disk %s: %w", strings.Join(directories, ","), err)
@@ -84,17 +92,6 @@ func (r *role) openStore() (err error) {
 	r.env.Logger.Info("opened the volume store", "duration", time.Since(start).String())
 	r.registerFaults()
 	return r.env.Metrics.Register(collector{r})
-}
-
-func lockDisk(directory string) (io.Closer, error) {
-	lock, err := node.LockDirectory(directory)
-	if err == nil {
-		return lock, nil
-	}
-	if holder := node.FindLockHolder(directory); holder != 0 {
-		return nil, fmt.Errorf("it is in use by process %d: stop that process or choose another directory", holder)
-	}
-	return nil, getRootCause(err) // The full message names --data-dir.
 }
 
 func (r *role) serve(ctx context.Context, control *controlclient.Client) error {
@@ -117,6 +114,7 @@ func (r *role) serve(ctx context.Context, control *controlclient.Client) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { replica.Run(ctx) })
 	tasks.Go(func() { repairer.Run(ctx) })
+	tasks.Go(func() { r.followRetention(ctx, control) })
 	bandwidths := make(chan float64)
 	if r.config.DiskBandwidth == 0 {
 		tasks.Go(func() { r.serveMeasurementRequests(ctx, control, bandwidths) })

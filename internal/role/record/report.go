@@ -15,6 +15,7 @@ import (
 func (r *role) newReporter(ctx context.Context) func() cluster.NodeReport {
 	return func() cluster.NodeReport {
 		report := summarizeDisks(r.store.GetStatus())
+		r.follower.AddToReport(&report)
 		events := r.events.Load()
 		if events != nil {
 			report.Events = events.GetReport()
@@ -40,7 +41,7 @@ func summarizeDisks(disks []volume.DiskStatus) (report cluster.RecordReport) {
 	for _, disk := range disks {
 		report.UsedBytes += disk.UsedBytes
 		report.CapacityBytes += disk.LimitBytes
-		report.AvailableBytes += max(disk.CapacityBytes-disk.UsedBytes, 0)
+		report.AvailableBytes += disk.AvailableBytes
 		report.HeldBytes += disk.HeldBytes
 		report.SyncLatency = max(report.SyncLatency, disk.CommitLatency)
 		report.IsSaturated = report.IsSaturated || disk.IsSaturated
@@ -62,10 +63,10 @@ func listAlarms(disk volume.DiskStatus) (alarms []string) {
 	} else if disk.IsSlow {
 		raise("is slow: check the disk and its other users")
 	} else if disk.IsSaturated {
-		raise("is saturated: set --disk-bandwidth to 60%% of its sustained write rate, and add disks or remove cameras")
+		raise("is saturated: set --disk-bandwidth to half of its sustained write rate, and add disks or remove cameras")
 	}
 	if disk.IsFull {
-		raise("is full, so its oldest unheld video is deleted before its retention ends: add space, shorten the " +
+		raise("is full, so it evicts unexpired, unheld video when no other node has space: add space, shorten the " +
 			"retention or remove cameras")
 	}
 	if !disk.LastCorruptionAt.IsZero() && time.Since(disk.LastCorruptionAt) < time.Hour {

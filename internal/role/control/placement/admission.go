@@ -52,7 +52,7 @@ var resources = []resource{
 	},
 	{"record_network", "B/s", cluster.RoleRecord, rateHeadroom, getNetworkSupply, getReplicatedRate},
 	{
-		DiskBandwidth, "B/s", cluster.RoleRecord, rateHeadroom,
+		DiskBandwidth, "B/s", cluster.RoleRecord, 1, // A node's declared bandwidth already leaves the headroom.
 		func(c cluster.Capacity) float64 { return c.DiskBytesPerSecond }, getReplicatedRate,
 	},
 	{

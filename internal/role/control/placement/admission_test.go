@@ -43,7 +43,7 @@ func TestEachResourceKeepsOneMachineInReserve(t *testing.T) {
 		"encoder_cpu":     {cluster.RoleCapture, cluster.Capacity{EncodeBytesPerSecond: 1e8}, 266},
 		"decode_cpu":      {cluster.RoleCapture, cluster.Capacity{Cores: 6}, 150},
 		"record_network":  {cluster.RoleRecord, cluster.Capacity{NetworkBytesPerSecond: 1e8}, 133},
-		"disk_bandwidth":  {cluster.RoleRecord, cluster.Capacity{DiskBytesPerSecond: 1e8}, 133},
+		"disk_bandwidth":  {cluster.RoleRecord, cluster.Capacity{DiskBytesPerSecond: 1e8}, 200},
 		"disk_space":      {cluster.RoleRecord, cluster.Capacity{DiskBytes: 101e9}, 191},
 		"detection":       {cluster.RoleDetect, cluster.Capacity{FramesPerSecond: 101}, 181},
 		"":                {cluster.RoleDetect, cluster.Capacity{}, 10_000},
@@ -71,7 +71,7 @@ func TestSlackIsCountedByMachine(t *testing.T) {
 			first.Machine, second.Machine = "record-6", "record-6"
 		}, 200},
 	} {
-		nodes := newNodes(4, map[cluster.Role]cluster.Capacity{cluster.RoleRecord: {DiskBytesPerSecond: 150.1e6}})
+		nodes := newNodes(4, map[cluster.Role]cluster.Capacity{cluster.RoleRecord: {DiskBytesPerSecond: 100.1e6}})
 		first, second := nodes["record-4"], nodes["record-5"]
 		test.change(&first, &second)
 		nodes[first.Name], nodes[second.Name] = first, second

@@ -4,6 +4,8 @@ import (
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/faircam/faircam/internal/cluster"
 )
 
 func newClusterMetric(name, help string, labels ...string) *prometheus.Desc {
@@ -17,6 +19,8 @@ var (
 		"site")
 	problemMetric = newClusterMetric("problem", "1 for each entry of problems in the status.", "kind", "node",
 		"notice")
+	lossMetric = newClusterMetric("unacknowledged_loss_seconds",
+		"Held or unexpired video that is lost, summed over the cameras, until an admin acknowledges it.", "cause")
 	recordingLagMetric = newClusterMetric("max_recording_lag_seconds", "Recording lag of the worst streaming camera.")
 	frameAgeMetric     = newClusterMetric("max_frame_age_seconds", "Frame age of the worst analyzed camera.")
 	samplingMetric     = newClusterMetric("sampling_fps", "Analysis rate of a camera with normal priority.")
@@ -49,6 +53,9 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	addGauge(recordingLagMetric, status.MaxRecordingLagMS/1000)
 	addGauge(frameAgeMetric, status.MaxFrameAgeMS/1000)
 	addGauge(samplingMetric, status.SamplingFPS)
+	for _, cause := range []cluster.GapCause{cluster.CauseDiskFull, cluster.CauseDataLost} {
+		addGauge(lossMetric, status.Storage.UnacknowledgedLossSeconds[string(cause)], string(cause))
+	}
 	for _, problem := range status.Problems {
 		addGauge(problemMetric, 1, problem.Kind, problem.Node, strconv.FormatBool(problem.Notice))
 	}

@@ -18,8 +18,11 @@ type problemKey struct {
 // noticeKinds describe how the cluster is built, not something that has failed.
 var noticeKinds = []string{
 	"no_slack", "no_disk_isolation", "no_control_redundancy", "event_group_in_one_domain",
-	"failure_domain_critical", "failure_domain_unnamed",
+	"failure_domain_critical", "failure_domain_unnamed", "downtime_unconfirmed",
 }
+
+// criticalKinds need an operator at once.
+var criticalKinds = []string{"video_lost"}
 
 // listProblems returns the leader's warnings and those that follow from the nodes' reports, with
 // one problem for each kind and node.
@@ -28,6 +31,7 @@ func listProblems(warnings []controlclient.Warning, status api.Status) []api.Hea
 	addProblem := func(kind, node, message string) {
 		problem := findOrAppend(&problems, indexes, problemKey{kind, node}, api.Health{
 			Time: status.Time, Kind: kind, Node: node, Notice: slices.Contains(noticeKinds, kind),
+			Critical: slices.Contains(criticalKinds, kind),
 		})
 		problem.Message = strings.TrimPrefix(problem.Message+"; "+message, "; ")
 	}

@@ -18,6 +18,10 @@ func convertStatus(report controlclient.Status, now clock.Time) api.Status {
 		SamplingFPS: cluster.ComputeSamplingRate(report.SamplingShare, cluster.PriorityNormal),
 		Storage:     api.Storage{RetentionSeconds: report.Settings.Retention.Seconds()},
 	}
+	status.Storage.UnacknowledgedLossSeconds = map[string]float64{}
+	for cause, duration := range report.Retention.LostDurations {
+		status.Storage.UnacknowledgedLossSeconds[string(cause)] = duration.Seconds()
+	}
 	slowNodes := findSlowNodes(report.Nodes)
 	for index, reported := range report.Nodes {
 		node := &status.Nodes[index]

@@ -18,6 +18,7 @@ type write struct {
 	segment.Segment
 	checksum uint32 // of the stored bytes
 	isRepair bool
+	mayEvict bool // set by admitLiveWrite
 	done     func(error)
 	reported atomic.Bool
 }
@@ -34,22 +35,20 @@ func (w *write) finish(err error) {
 	w.report(err)
 }
 
-// route keeps a camera on one disk for the length of an extent.
-type route struct {
-	disk           *disk
-	remainingCount int
-}
-
 // Append queues a live segment and takes over one reference to its body, which must not change
 // afterwards. It never blocks. It calls done exactly once, possibly before it returns, and with nil
 // only when the segment is fsynced and visible to queries. A segment that is already stored succeeds
 // without a write. done must not block; it may call the store.
+//
+// A store without free or expired space fails with ErrDiskFull, and evicts unexpired video only when the same
+// segment is appended again (see admitLiveWrite).
 func (s *Store) Append(item segment.Segment, done func(error)) {
 	s.submit(&write{Segment: item, done: done})
 }
 
 // AppendRepaired is Append for a repaired copy. It uses the repair share of the disk and separate
-// volumes, so that old video does not expire with new video.
+// volumes, so that old video does not expire with new video. It never evicts unexpired video, and fails
+// with ErrDiskFull instead.
 func (s *Store) AppendRepaired(item segment.Segment, done func(error)) {
 	s.submit(&write{Segment: item, isRepair: true, done: done})
 }
@@ -100,54 +99,12 @@ func (s *Store) tryEnqueue(pending *write) (isQueued bool, err error) {
 		stored.isReliable() {
 		return false, nil
 	}
-	d := s.routeCamera(pending.Camera, time.Now())
-	if d == nil {
-		return false, ErrUnavailable
-	}
-	destination := d.liveWriter
-	if pending.isRepair {
-		destination = d.repairWriter
+	destination, err := s.routeWrite(pending, time.Now())
+	if err != nil {
+		return false, err
 	}
 	if !destination.tryPush(pending) {
 		return false, ErrQueueFull
 	}
 	return true, nil
-}
-
-// routeCamera returns the disk for a camera's next segment, or nil when none accepts writes.
-func (s *Store) routeCamera(camera string, now time.Time) *disk {
-	current := s.routes[camera]
-	if current.remainingCount == 0 || !current.disk.isPreferred(now) {
-		next := s.selectDisk(now, (*disk).isPreferred)
-		if next == nil && (current.remainingCount == 0 || !current.disk.acceptsWrites(now)) {
-			next = s.selectDisk(now, (*disk).acceptsWrites)
-			if next == nil {
-				return nil
-			}
-		}
-		if next != nil {
-			current = route{next, maxExtentLength}
-		}
-	}
-	current.remainingCount--
-	s.routes[camera] = current
-	return current.disk
-}
-
-// selectDisk is stride scheduling weighted by disk size, so that all disks fill at the same rate.
-func (s *Store) selectDisk(now time.Time, isEligible func(*disk, time.Time) bool) (selected *disk) {
-	for _, d := range s.disks {
-		if isEligible(d, now) && (selected == nil || d.routingPass < selected.routingPass) {
-			selected = d
-		}
-	}
-	if selected != nil {
-		selected.routingPass += 1 / float64(max(selected.spaceLimit, selected.quota/volumesPerQuota))
-		for _, d := range s.disks {
-			if !isEligible(d, now) {
-				d.routingPass = selected.routingPass // An avoided disk earns no credit.
-			}
-		}
-	}
-	return selected
 }

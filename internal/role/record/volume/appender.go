@@ -4,8 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/faircam/faircam/internal/base/vfs"
 )
@@ -31,6 +34,9 @@ type appender struct {
 	// isOutOfSpace is set from an ENOSPC until the next success. It prevents further deletions on a
 	// file system where deleting frees no space.
 	isOutOfSpace bool
+	lastSyncTime time.Duration
+	// onClose, if set, runs under Store.mutex when a volume is closed.
+	onClose func()
 
 	volume                          *volume // nil between volumes
 	file                            vfs.File
@@ -43,7 +49,7 @@ func (a *appender) commit(writes []*write) error {
 	err := a.writeBatch(writes)
 	if errors.Is(err, syscall.ENOSPC) && !a.isOutOfSpace && !a.ignoresQuota {
 		a.disk.lowerSpaceLimit()
-		a.disk.reclaimSpace(0)
+		a.disk.reclaimSpace(0, mayEvict(writes))
 		err = a.writeBatch(writes)
 	}
 	a.isOutOfSpace = errors.Is(err, syscall.ENOSPC) || a.isOutOfSpace && err != nil
@@ -60,19 +66,16 @@ func (a *appender) writeBatch(writes []*write) (err error) {
 			a.closeVolume()
 		}
 	}()
+	var syncs errgroup.Group
 	if a.volume == nil {
 		if err := a.createVolume(); err != nil {
 			return err
 		}
+		// The commit waits for both syncs, so running them concurrently keeps it at one sync's duration.
+		syncs.Go(func() error { return a.disk.fs.SyncDirectory(a.disk.directory) })
 	}
 	layout := layOutBatch(a.volume.id, a.size, writes)
-	if err := a.preallocate(a.size + layout.size); err != nil {
-		return err
-	}
-	if err := layout.writeTo(a.file, writes); err != nil {
-		return err
-	}
-	if err := a.file.Sync(); err != nil {
+	if err := errors.Join(a.writeAndSync(layout, writes), syncs.Wait()); err != nil {
 		return err
 	}
 	a.size += layout.size
@@ -80,15 +83,28 @@ func (a *appender) writeBatch(writes []*write) (err error) {
 	return nil
 }
 
+func (a *appender) writeAndSync(layout batch, writes []*write) error {
+	if err := a.preallocate(a.size+layout.size, mayEvict(writes)); err != nil {
+		return err
+	}
+	if err := layout.writeTo(a.file, writes); err != nil {
+		return err
+	}
+	start := time.Now()
+	err := a.file.Sync()
+	a.lastSyncTime = time.Since(start)
+	return err
+}
+
+func mayEvict(writes []*write) bool {
+	return slices.ContainsFunc(writes, func(pending *write) bool { return pending.mayEvict })
+}
+
 func (a *appender) publishBatch(committed batch) {
 	d, s, v := a.disk, a.disk.store, a.volume
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	previousNewest := s.newestVideo
 	s.addEntries(v, committed.entries)
-	if s.newestVideo != previousNewest {
-		s.newestVideoAt = time.Now()
-	}
 	d.counters.WrittenBytes += committed.size
 	d.counters.WrittenSegments += int64(len(committed.entries))
 	v.size = a.size
@@ -113,17 +129,17 @@ func (a *appender) createVolume() error {
 	s.mutex.Lock()
 	d.volumes = append(d.volumes, v)
 	s.mutex.Unlock()
-	return d.fs.SyncDirectory(d.directory)
+	return nil
 }
 
 // preallocate extends the file to at least requiredSize, within the quota.
-func (a *appender) preallocate(requiredSize int64) error {
+func (a *appender) preallocate(requiredSize int64, mayEvict bool) error {
 	if requiredSize <= a.allocatedSize {
 		return nil
 	}
 	newSize := max(requiredSize, min(a.allocatedSize+preallocationStep, a.targetSize))
 	if !a.reserveSpace(newSize) {
-		a.disk.reclaimSpace(newSize - a.allocatedSize)
+		a.disk.reclaimSpace(newSize-a.allocatedSize, mayEvict)
 		if !a.reserveSpace(newSize) {
 			return ErrDiskFull
 		}
@@ -169,6 +185,9 @@ func (a *appender) closeVolume() {
 	_ = a.file.Close() // Every indexed batch has been synced.
 	a.disk.store.mutex.Lock()
 	a.volume.state = volumeClosed
+	if a.onClose != nil {
+		a.onClose()
+	}
 	a.disk.store.mutex.Unlock()
 	a.volume, a.file, a.size, a.allocatedSize = nil, nil, 0, 0
 	a.disk.indexerSignal.notify()

@@ -97,7 +97,7 @@ func TestTailCacheHidesNoCorruption(t *testing.T) {
 // A short retention gives many small entry blocks, which a limit on their number would evict.
 func TestRecentVideoIsListedWithoutIndexReads(t *testing.T) {
 	runWithStore(t, Options{}, func(t *testing.T, f *fixture) {
-		f.SetPolicy(Policy{Retention: 8 * time.Second})
+		f.followPolicy(Policy{Retention: 8 * time.Second})
 		cameras := makeCameraNames(1000)
 		f.recordRange(1, 6, 10, cameras...)
 		f.faulty.SetFaults(vfs.Faults{ReadError: true})

@@ -62,7 +62,7 @@ func openWithHook(t *testing.T, fileSystem vfs.FS, hook func(string, vfs.Operati
 
 // runWorkload records for long enough to rotate, index and expire volumes and to copy held video.
 func (r *crashRecorder) runWorkload(f *fixture) {
-	f.SetPolicy(crashPolicy)
+	f.followPolicy(crashPolicy)
 	for sequence := uint64(1); sequence <= 20; sequence++ {
 		time.Sleep(time.Second)
 		for index, camera := range crashCameras {
@@ -83,7 +83,7 @@ func (r *crashRecorder) runWorkload(f *fixture) {
 	_ = f.Close() // An injected error may fail the final indexing.
 }
 
-// listLosses returns the acknowledged segments that are neither readable nor explained by a horizon.
+// listLosses returns the acknowledged segments that are neither readable nor explained by a deletion watermark.
 func (image crashImage) listLosses(f *fixture) (losses []string) {
 	for _, camera := range crashCameras {
 		stored := f.verifySegments(camera)
@@ -130,7 +130,7 @@ func crashDuringRecovery(t *testing.T, image crashImage) (imageCount int) {
 	recorder := newCrashRecorder(image.memory.Crash(nil), 2)
 	recorder.acknowledged = image.acknowledged
 	f := openWithHook(t, recorder.memory, recorder.takeImages)
-	f.SetPolicy(crashPolicy)
+	f.followPolicy(crashPolicy)
 	synctest.Wait()
 	require.NoError(t, f.Close())
 	for _, nested := range recorder.images {

@@ -31,13 +31,13 @@ const (
 
 // disk is one directory of volumes, with its own writers, scheduler and quota.
 type disk struct {
-	store                        *Store
-	fs                           vfs.FS
-	directory                    string
-	liveWriter, repairWriter     *writer
-	gate                         *gate
-	indexerSignal, reclaimSignal signal
-	logLimiter                   rate.Sometimes
+	store                                      *Store
+	fs                                         vfs.FS
+	directory                                  string
+	liveWriter, repairWriter                   *writer
+	ioScheduler                                *ioScheduler
+	indexerSignal, reclaimSignal, recordSignal signal
+	logLimiter                                 rate.Sometimes
 	// reclaimMutex serializes retention passes.
 	reclaimMutex sync.Mutex
 
@@ -56,38 +56,48 @@ type disk struct {
 	usedBytes      int64
 	volumes        []*volume
 	volumeCounter  uint32
-	routingPass    float64
-	lastError      error // of the last commit
-	failingSince   time.Time
-	refuseUntil    time.Time
-	avoidUntil     time.Time
-	lastFullAt     time.Time
-	counters       Counters
+	// expiredBytes is the part of usedBytes that Policy.ExpiryTime allows to delete.
+	expiredBytes int64
+	// The expiry time applies to the volumes whose counter is below expiryCounterLimit.
+	expiryCounterLimit uint32
+	storedRevision     int64 // of the Record on this disk
+	// evictionBytes is the size of the live write for which the next retention pass may evict, or zero.
+	evictionBytes int64
+	lastError     error // of the last commit
+	failingSince  time.Time
+	refuseUntil   time.Time
+	avoidUntil    time.Time
+	lastFullAt    time.Time
+	counters      Counters
 }
 
 func newDisk(s *Store, directory string) *disk {
 	d := &disk{
 		store: s, fs: s.options.FS, directory: directory, lastError: ErrUnavailable,
-		indexerSignal: newSignal(), reclaimSignal: newSignal(), logLimiter: rate.Sometimes{Interval: time.Second},
+		indexerSignal: newSignal(), reclaimSignal: newSignal(), recordSignal: newSignal(),
+		logLimiter: rate.Sometimes{Interval: time.Second},
 	}
 	d.liveWriter, d.repairWriter = newWriter(d, false), newWriter(d, true)
-	d.gate = newGate(s.options.Scheduler, d.liveWriter.isBehind)
+	d.ioScheduler = newIOScheduler(s.options.Scheduler, d.liveWriter.isBehind)
 	return d
 }
 
 // start sets the quota and starts the disk's goroutines. The caller holds Store.mutex.
 func (d *disk) start(space vfs.Space) {
 	s := d.store
-	d.quota = s.options.QuotaBytes / int64(len(s.disks))
-	if d.quota == 0 {
+	d.quota = max(s.options.QuotaBytes/int64(len(s.disks)), d.usedBytes)
+	if s.options.QuotaBytes == 0 {
 		d.quota = max((d.usedBytes+space.AvailableBytes)/100*defaultQuotaPercent, MinDiskQuota)
 	}
 	d.spaceLimit = min(d.quota, d.usedBytes+space.AvailableBytes)
 	d.started = true
 	d.indexerSignal.notify()
+	d.recordSignal.notify()
 	s.goroutines.Go(func() {
 		var tasks sync.WaitGroup
-		for _, task := range []func(){d.liveWriter.run, d.repairWriter.run, d.runIndexer, d.runRetention, d.runScrubber} {
+		for _, task := range []func(){
+			d.liveWriter.run, d.repairWriter.run, d.runIndexer, d.runRetention, d.runScrubber, d.runRecordWriter,
+		} {
 			tasks.Go(task)
 		}
 		tasks.Wait()
@@ -136,9 +146,10 @@ func (d *disk) detachVolume(v *volume) {
 	v.setFileSizes(0, 0)
 	v.state = volumeDeleted
 	d.volumes = slices.DeleteFunc(d.volumes, func(other *volume) bool { return other == v })
+	d.countExpiredBytes()
 }
 
-// discardVolume deletes a volume that is empty or whose file is missing. It moves no horizon. The
+// discardVolume deletes a volume that is empty or whose file is missing. It moves no deletion watermark. The
 // caller holds the volume's fileMutex.
 func (d *disk) discardVolume(v *volume) error {
 	d.store.mutex.Lock()
@@ -183,7 +194,7 @@ func (d *disk) hasTimedOut() bool {
 func (d *disk) recordFailure(err error, now time.Time) {
 	if d.lastError == nil {
 		d.failingSince = now
-		time.AfterFunc(d.store.options.DiskFailureTimeout, d.store.lossSignal.notify)
+		time.AfterFunc(d.store.options.DiskFailureTimeout, d.store.reportLoss)
 	}
 	d.lastError, d.refuseUntil, d.avoidUntil = err, now.Add(failureBackoff), now.Add(slowDiskPenalty)
 	d.counters.WriteErrors++
@@ -194,7 +205,7 @@ func (d *disk) reportCorruption(message string, attributes ...any) {
 		counters.Corruptions, counters.LastCorruptionAt = counters.Corruptions+1, time.Now()
 	})
 	d.logError(message, attributes...)
-	d.store.lossSignal.notify()
+	d.store.reportLoss()
 }
 
 func (d *disk) updateCounters(update func(*Counters)) {

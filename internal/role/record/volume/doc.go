@@ -1,5 +1,6 @@
 // Package volume is a record node's segment store. It appends all cameras to large volume files with
-// one fdatasync per batch, on one or more disks, and deletes whole volumes by age and quota.
+// one fdatasync per batch, on one or more disks, and deletes whole volumes when control's expiry time
+// has passed them, or when a live write has no other space.
 //
 // The index has two levels. Extents, each of which summarizes up to 256 contiguous segments in one
 // volume, are in memory, so queries for runs never wait for a disk. Per-segment entries are in one

@@ -42,7 +42,7 @@ func TestFaultyDiskIsAvoidedAndUsedAgainAfterRecovery(t *testing.T) {
 		runWithStore(t, twoDisks, func(t *testing.T, f *fixture) {
 			f.recordRange(1, 2, 1000, "a", "b", "c")
 			time.Sleep(time.Second)
-			faults.PathPrefix = f.routes["a"].disk.directory
+			faults.PathPrefix = f.routes[routeKey{camera: "a"}].disk.directory
 			f.faulty.SetFaults(faults)
 			inFlight := startAppend(f.Store, makeSegment("a", 3, 1000))
 			synctest.Wait()
@@ -63,9 +63,12 @@ func TestFaultyDiskIsAvoidedAndUsedAgainAfterRecovery(t *testing.T) {
 			time.Sleep(time.Minute)
 			require.EqualValues(t, 1, f.GetInventory("a", testEpoch).Runs[0].First)
 			before := f.GetStatus()
-			f.appendRange(1, 1, 1000, "d", "e", "f", "g")
+			for range 2 {
+				time.Sleep(maxVolumeAge + time.Second)
+				f.appendRange(1, 1, 100_000, fmt.Sprint(time.Now().Unix()))
+			}
 			for index, after := range f.GetStatus() {
-				require.EqualValues(t, 2, after.WrittenSegments-before[index].WrittenSegments)
+				require.EqualValues(t, 1, after.WrittenSegments-before[index].WrittenSegments)
 			}
 		})
 	}
@@ -159,7 +162,7 @@ func TestIndexIsRebuiltFromTheVolumes(t *testing.T) {
 	}
 }
 
-func TestMissingVolumeLeavesTheIndexWithoutAHorizon(t *testing.T) {
+func TestMissingVolumeLeavesTheIndexWithoutADeletionWatermark(t *testing.T) {
 	runWithStore(t, Options{QuotaBytes: 2 << 20}, func(t *testing.T, f *fixture) {
 		f.recordRange(1, 20, 1000, "a")
 		require.NoError(t, f.memory.Remove(f.listFiles(volumeSuffix)[0]))
@@ -221,11 +224,11 @@ func TestDeletionStopsWhenItFreesNoSpace(t *testing.T) {
 			return nil
 		}
 		f := openFixture(t, memory, Options{QuotaBytes: 8 << 20, FS: faulty})
-		f.SetPolicy(Policy{Retention: time.Hour})
+		f.followPolicy(Policy{Retention: time.Hour})
 		f.recordRange(1, 100, 60_000, "a")
 		isFull.Store(true)
 		for range 100 {
-			require.ErrorIs(t, <-startAppend(f.Store, makeSegment("a", 101, 60_000)), ErrDiskFull)
+			require.ErrorIs(t, f.appendWithRetries("a", 101, 60_000), ErrDiskFull)
 			time.Sleep(time.Second)
 		}
 		require.Greater(t, len(f.verifySegments("a")), 80)
@@ -236,7 +239,7 @@ func TestReadsOfAHungDiskEndWithTheirContext(t *testing.T) {
 	runWithStore(t, Options{}, func(t *testing.T, f *fixture) {
 		f.appendRange(1, 1, 1000, "a")
 		f.faulty.SetFaults(vfs.Faults{Hang: true})
-		for range 2 * gateSlotCount {
+		for range 2 * ioSlotCount {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			_, err := f.Read(ctx, "a", testEpoch, 1)
 			cancel()

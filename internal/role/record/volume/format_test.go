@@ -55,8 +55,8 @@ func FuzzMetadataFiles(f *testing.F) {
 			contents, handles, _ := parseIndexFile(input, 5)
 			require.Len(t, handles, len(contents.blocks))
 		}
-		horizons, _ := parseHorizons(wrapPayload(kindHorizons, data))
-		require.LessOrEqual(t, len(horizons), len(data))
+		watermarks, _ := parseWatermarks(wrapPayload(kindWatermarks, data))
+		require.LessOrEqual(t, len(watermarks), len(data))
 		summaries, _ := splitCatalog(append(wrapPayload(kindSummary, data), data...))
 		for _, input := range summaries {
 			if parsed, err := parseSummary(input); err == nil {

@@ -23,7 +23,8 @@ const (
 	kindIndexHeader frameKind = 'I'
 	kindEntryBlock  frameKind = 'E'
 	kindSummary     frameKind = 'S'
-	kindHorizons    frameKind = 'H'
+	kindWatermarks  frameKind = 'H'
+	kindRecord      frameKind = 'R'
 )
 
 var (

@@ -2,11 +2,13 @@ package volume
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,6 +17,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
 	"github.com/faircam/faircam/internal/videolog/segment"
@@ -66,9 +69,10 @@ func makeSegment(camera string, sequence uint64, size int) segment.Segment {
 // fixture is a store on a crashable, fault-injecting file system.
 type fixture struct {
 	*Store
-	t      *testing.T
-	memory *vfs.Memory
-	faulty *vfs.Faulty
+	t              *testing.T
+	memory         *vfs.Memory
+	faulty         *vfs.Faulty
+	followedPolicy atomic.Pointer[Policy]
 }
 
 func openFixture(t *testing.T, memory *vfs.Memory, options Options) *fixture {
@@ -87,7 +91,7 @@ func openFixture(t *testing.T, memory *vfs.Memory, options Options) *fixture {
 		faulty.SetFaults(vfs.Faults{})
 		_ = store.Close()
 	})
-	return &fixture{store, t, memory, faulty}
+	return &fixture{Store: store, t: t, memory: memory, faulty: faulty}
 }
 
 // runWithStore runs a test on a fake clock.
@@ -95,12 +99,29 @@ func runWithStore(t *testing.T, options Options, test func(t *testing.T, f *fixt
 	clocktest.Run(t, func(t *testing.T) { test(t, openFixture(t, vfs.NewMemory(), options)) })
 }
 
+// followPolicy does what control does: it applies policy now and each second, with the expiry time of its Retention.
+func (f *fixture) followPolicy(policy Policy) {
+	applyPolicy := func() {
+		current := *f.followedPolicy.Load()
+		current.ExpiryTime = clock.FromStd(time.Now()).Add(-current.Retention)
+		f.SetPolicy(current)
+	}
+	if f.followedPolicy.Swap(&policy) == nil {
+		f.goroutines.Go(func() {
+			for concurrency.Sleep(f.ctx, time.Second) {
+				applyPolicy()
+			}
+		})
+	}
+	applyPolicy()
+}
+
 // reopenAfterCrash opens a second store on what a power loss would leave now.
 func (f *fixture) reopenAfterCrash() *fixture { return f.openOn(f.memory.Crash(nil)) }
 
 func (f *fixture) openOn(memory *vfs.Memory) *fixture {
 	options := f.options
-	options.FS = nil
+	options.FS, options.OpenDirectory = nil, nil
 	return openFixture(f.t, memory, options)
 }
 
@@ -118,8 +139,22 @@ func (f *fixture) appendRange(first, last uint64, size int, cameras ...string) {
 		for _, camera := range cameras {
 			results = append(results, startAppend(f.Store, makeSegment(camera, sequence, size)))
 		}
-		for _, result := range results {
-			require.NoError(f.t, <-result, "sequence %d", sequence)
+		for index, result := range results {
+			err := <-result
+			if errors.Is(err, ErrDiskFull) {
+				err = f.appendWithRetries(cameras[index], sequence, size)
+			}
+			require.NoError(f.t, err, "sequence %d", sequence)
+		}
+	}
+}
+
+// appendWithRetries repeats a refused append for 2 s, as a writer does whose other members refuse it too.
+func (f *fixture) appendWithRetries(camera string, sequence uint64, size int) error {
+	for deadline := time.Now().Add(2 * time.Second); ; time.Sleep(200 * time.Millisecond) {
+		err := <-startAppend(f.Store, makeSegment(camera, sequence, size))
+		if !errors.Is(err, ErrDiskFull) || time.Now().After(deadline) {
+			return err
 		}
 	}
 }

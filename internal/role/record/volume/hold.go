@@ -8,16 +8,17 @@ import (
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
-// copyHeldSegments copies the segments of a volume that policy holds to a new volume. A volume that
+// copyHeldSegments copies the segments of a volume that holdSet covers to a new volume. A volume that
 // has no other segments is pinned instead.
-func (d *disk) copyHeldSegments(v *volume, policy *Policy) (copiedBytes int64, isDeletable bool, err error) {
-	held, segmentCount, err := d.listHeldSegments(v, policy)
+func (d *disk) copyHeldSegments(v *volume, holdSet *holdSet) (copiedBytes int64, isDeletable bool, err error) {
+	held, segmentCount, err := d.listHeldSegments(v, holdSet)
 	if err != nil || len(held) == 0 {
 		return 0, err == nil, err
 	}
 	if len(held) == segmentCount {
 		d.store.mutex.Lock()
-		v.pinnedBy = policy
+		v.pinnedBy = holdSet
+		d.countExpiredBytes()
 		d.store.mutex.Unlock()
 		return 0, false, nil
 	}
@@ -37,14 +38,14 @@ func (d *disk) copyHeldSegments(v *volume, policy *Policy) (copiedBytes int64, i
 	return copiedBytes, true, nil
 }
 
-func (d *disk) listHeldSegments(v *volume, policy *Policy) (held []locatedSegment, segmentCount int, err error) {
+func (d *disk) listHeldSegments(v *volume, holdSet *holdSet) (held []locatedSegment, segmentCount int, err error) {
 	s := d.store
 	var overlapping []*extent
 	holds := map[*extent][]clock.Interval{}
 	s.mutex.Lock()
 	for _, e := range v.extents {
 		segmentCount += int(e.length)
-		holds[e] = e.listHolds(policy)
+		holds[e] = e.listHolds(holdSet)
 		if len(holds[e]) > 0 {
 			overlapping = append(overlapping, e)
 		}
@@ -68,8 +69,8 @@ func (d *disk) listHeldSegments(v *volume, policy *Policy) (held []locatedSegmen
 }
 
 // listHolds returns the holds that may keep segments of the extent. The caller holds Store.mutex.
-func (e *extent) listHolds(policy *Policy) (holds []clock.Interval) {
-	for _, hold := range policy.Holds[e.stream.camera] {
+func (e *extent) listHolds(holdSet *holdSet) (holds []clock.Interval) {
+	for _, hold := range holdSet.byCamera[e.stream.camera] {
 		if GetHoldBounds(hold).Overlaps(e.getRun().Interval()) {
 			holds = append(holds, hold)
 		}
@@ -104,11 +105,11 @@ func (d *disk) copyBatch(held []locatedSegment, destination *appender) error {
 }
 
 // hasNewHold reports whether the current policy holds video in a volume by a hold that an earlier
-// policy lacks. The caller holds Store.mutex.
-func (s *Store) hasNewHold(v *volume, earlier *Policy) bool {
+// set lacks. The caller holds Store.mutex.
+func (s *Store) hasNewHold(v *volume, earlier *holdSet) bool {
 	for _, e := range v.extents {
-		for _, hold := range e.listHolds(s.policy) {
-			if !slices.Contains(earlier.Holds[e.stream.camera], hold) {
+		for _, hold := range e.listHolds(s.holds) {
+			if !slices.Contains(earlier.byCamera[e.stream.camera], hold) {
 				return true
 			}
 		}

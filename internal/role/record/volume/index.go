@@ -148,7 +148,6 @@ func (s *Store) unlinkExtent(removed *extent) bool {
 	t.extents = t.extents[1:]
 	if len(t.extents) == 0 {
 		delete(s.streams, t.streamKey)
-		delete(s.routes, t.camera) // A camera that still records gets a new route with its next segment.
 	}
 	return true
 }

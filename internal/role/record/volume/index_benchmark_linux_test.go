@@ -153,9 +153,9 @@ func measureInventory(b *testing.B, store *Store, unit string) {
 func measureExpiry(b *testing.B, store *Store) {
 	before, start := store.GetStatus()[0], time.Now()
 	store.SetPolicy(Policy{
-		Retention: getBoundary(origin, 0, *indexDays*secondsPerDay).Sub(before.OldestVideo) - time.Hour,
+		Retention: 24 * time.Hour, ExpiryTime: before.OldestVideo.Add(time.Hour),
 	})
-	store.disks[0].reclaimSpace(0)
+	store.disks[0].reclaimSpace(0, false)
 	deletedCount := before.VolumeCount - store.GetStatus()[0].VolumeCount
 	require.True(b, slices.Contains([]int{0, 1}, deletedCount-3600/secondsPerVolume), "deleted %d volumes", deletedCount)
 	b.ReportMetric(time.Since(start).Seconds()*1e3/float64(deletedCount), "expiry-ms/volume")

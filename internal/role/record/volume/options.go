@@ -27,7 +27,7 @@ const (
 var (
 	ErrNotFound    = errors.New("segment is not stored on this node")
 	ErrQueueFull   = errors.New("disk queue is full")
-	ErrDiskFull    = errors.New("disk is full and has no deletable video")
+	ErrDiskFull    = errors.New("disk has no free or expired space")
 	ErrUnavailable = errors.New("disk is failed or hung")
 	ErrClosed      = errors.New("store is closed")
 )
@@ -36,7 +36,7 @@ var (
 type Options struct {
 	// Directories has one directory per disk.
 	Directories []string
-	// QuotaBytes is divided equally among the directories. With zero, each directory may use 90% of
+	// QuotaBytes bounds the sum of the directories (see distributeQuota). With zero, each directory may use 90% of
 	// the space available to it.
 	QuotaBytes int64
 	// CommitInterval is the shortest time between the starts of two batches that are not full.
@@ -46,8 +46,9 @@ type Options struct {
 	// DiskFailureTimeout is how long a disk may fail or hang before its segments stop counting as
 	// copies in GetInventory. Zero means one minute.
 	DiskFailureTimeout time.Duration
-	// LockDirectory, if set, runs before a directory is read. Its error makes that disk unusable.
-	LockDirectory func(directory string) (io.Closer, error)
+	// OpenDirectory runs before a directory is read. Its error makes that disk unusable, and its result is closed
+	// with the store. The default creates the directory.
+	OpenDirectory func(directory string) (io.Closer, error)
 	Scheduler     fairqueue.Policy
 	FS            vfs.FS
 	Now           func() clock.Time
@@ -58,11 +59,13 @@ func (o *Options) applyDefaults() {
 	o.CommitInterval = cmp.Or(o.CommitInterval, DefaultCommitInterval)
 	o.DiskFailureTimeout = cmp.Or(o.DiskFailureTimeout, time.Minute)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
-	if o.LockDirectory == nil {
-		o.LockDirectory = func(string) (io.Closer, error) { return io.NopCloser(nil), nil }
-	}
 	if o.FS == nil {
 		o.FS = vfs.OS{}
+	}
+	if fileSystem := o.FS; o.OpenDirectory == nil {
+		o.OpenDirectory = func(directory string) (io.Closer, error) {
+			return io.NopCloser(nil), fileSystem.MakeDirectory(directory)
+		}
 	}
 	if o.Now == nil {
 		o.Now = clock.New().Now

@@ -10,14 +10,22 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 )
 
-// Policy decides what retention deletes.
+// Policy is what control has committed about deletion. The store deletes nothing by its own clock.
 type Policy struct {
-	// Retention is how long video is kept. With zero, video is kept until the quota is reached, and
-	// its deletion then counts as expiry.
+	// ExpiryTime is the capture time at or before which unheld video has expired.
+	ExpiryTime clock.Time
+	// Retention bounds the age of an open volume. With zero, expired video stays until its space is needed.
 	Retention time.Duration
 	// Holds lists, by camera, the intervals whose segments are never deleted. See ExtendToKeyframe.
 	Holds map[string][]clock.Interval
+	// Weights has each camera's share of a backlogged disk, which is its declared bitrate in Mbit/s.
+	Weights map[string]int
+	// Record is written to every disk, and returned by GetRecoveredRecord after a restart.
+	Record Record
 }
+
+// holdSet is one version of Policy.Holds. Its address identifies that version.
+type holdSet struct{ byCamera map[string][]clock.Interval }
 
 // maxKeyframeDistance is how far a hold reaches back for a keyframe.
 const maxKeyframeDistance = time.Minute
@@ -42,27 +50,38 @@ func (s *Store) ExtendToKeyframe(ctx context.Context, camera string, epoch uint3
 	return extended, err
 }
 
-// SetPolicy replaces the retention policy, which the caller must not modify afterwards. Nothing is
-// deleted before the first call. Once it returns, no segment that policy holds is deleted.
+// SetPolicy applies a policy that has just been received from control, and which the caller must not modify
+// afterwards. Its ExpiryTime covers only the volumes that are closed now, so it never deletes later video whose
+// times are wrong. Nothing is deleted before the first policy. Once it returns, no held segment is deleted.
 func (s *Store) SetPolicy(policy Policy) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.policy != nil && s.policy.Retention == policy.Retention && maps.EqualFunc(s.policy.Holds, policy.Holds,
-		slices.Equal) {
-		return
-	}
-	s.policy = &policy
 	for _, d := range s.disks {
-		d.reclaimSignal.notify()
+		d.expiryCounterLimit = d.volumeCounter + 1
+		for _, v := range d.volumes {
+			if v.state == volumeOpen {
+				d.expiryCounterLimit = min(d.expiryCounterLimit, v.getCounter())
+			}
+		}
 	}
+	s.applyPolicy(&policy)
 }
 
-// getExpiryCutoff returns the time at or before which video has expired. The present counts as no
-// later than the newest video plus the monotonic time since it arrived, so a node that starts with
-// its clock set to the future deletes nothing. The caller holds Store.mutex.
-func (s *Store) getExpiryCutoff() clock.Time {
-	if s.policy.Retention == 0 {
-		return 0
+// RestorePolicy is SetPolicy for a policy that was not just received. Its ExpiryTime covers no further volumes.
+func (s *Store) RestorePolicy(policy Policy) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.applyPolicy(&policy)
+}
+
+func (s *Store) applyPolicy(policy *Policy) {
+	if s.holds == nil || !maps.EqualFunc(s.holds.byCamera, policy.Holds, slices.Equal) {
+		s.holds = &holdSet{policy.Holds}
 	}
-	return min(s.options.Now(), s.newestVideo.Add(time.Since(s.newestVideoAt))).Add(-s.policy.Retention)
+	s.policy = policy
+	for _, d := range s.disks {
+		d.countExpiredBytes()
+		d.reclaimSignal.notify()
+		d.recordSignal.notify()
+	}
 }

@@ -78,7 +78,7 @@ func (s *Store) findAndRead(ctx context.Context, key streamKey, sequence uint64,
 func (s *Store) readSegment(ctx context.Context, located locatedSegment, class ioClass) (segment.Segment, error) {
 	e, stored := located.loaded.extent, located.entry
 	d := e.volume.disk
-	body, err := runGated(ctx, d.gate, class, stored.header.Camera, int64(stored.size),
+	body, err := runScheduled(ctx, d.ioScheduler, class, stored.header.Camera, int64(stored.size),
 		func() (*bufferpool.Buffer, error) {
 			file, err := d.fs.Open(e.volume.getPath(volumeSuffix), vfs.Direct)
 			if err != nil {
@@ -143,9 +143,10 @@ func (s *Store) loadExtent(ctx context.Context, e *extent, class ioClass) (loade
 		return loadedExtent{e, entries}, nil
 	}
 	d := e.volume.disk
-	entries, err := runGated(ctx, d.gate, class, e.stream.camera, int64(snapshot.block.size), snapshot.readEntryBlock)
+	entries, err := runScheduled(ctx, d.ioScheduler, class, e.stream.camera, int64(snapshot.block.size),
+		snapshot.readEntryBlock)
 	if errors.Is(err, errInvalidMetadata) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
-		_, err = runGated(ctx, d.gate, classRepair, e.stream.camera, 0, func() (struct{}, error) {
+		_, err = runScheduled(ctx, d.ioScheduler, classRepair, e.stream.camera, 0, func() (struct{}, error) {
 			return struct{}{}, cmp.Or(d.rebuildIndex(e), errStaleExtent)
 		})
 	}

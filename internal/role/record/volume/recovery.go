@@ -33,23 +33,24 @@ func (r recoveredVolume) getStart() clock.Time {
 // recoveredDisk is the result of reading a disk at startup.
 type recoveredDisk struct {
 	*disk
-	volumes  []recoveredVolume
-	horizons map[string]horizon
-	space    vfs.Space
-	err      error
+	volumes    []recoveredVolume
+	watermarks map[string]deletionWatermark
+	record     storedRecord
+	space      vfs.Space
+	err        error
 }
 
 func (d *disk) readDisk() (result recoveredDisk) {
 	result.disk = d
-	result.err = d.fs.MakeDirectory(d.directory)
-	if result.err == nil {
-		d.directoryLock, result.err = d.store.options.LockDirectory(d.directory)
-	}
+	d.directoryLock, result.err = d.store.options.OpenDirectory(d.directory)
 	if result.err == nil {
 		result.space, result.err = d.fs.GetSpace(d.directory)
 	}
 	if result.err == nil {
-		result.horizons, result.err = d.readHorizons()
+		result.watermarks, result.err = d.readWatermarks()
+	}
+	if result.err == nil {
+		result.record, result.err = d.readRecord()
 	}
 	if result.err == nil {
 		result.volumes, result.err = d.readVolumes()
@@ -153,9 +154,11 @@ func (s *Store) attachDisks(disks ...recoveredDisk) {
 			s.options.Logger.Error("disk is unusable until the node restarts", "error", recovered.err)
 			continue
 		}
-		mergeHorizons(s.horizons, recovered.horizons)
+		mergeWatermarks(s.deletionWatermarks, recovered.watermarks)
+		s.attachRecord(recovered.disk, recovered.record)
 		recovered.start(recovered.space)
 	}
+	s.distributeQuota()
 }
 
 func (s *Store) attachVolume(recovered recoveredVolume) {
@@ -170,7 +173,7 @@ func (s *Store) attachVolume(recovered recoveredVolume) {
 		s.linkExtent(v, summarized.key, summarized.extent, summarized.watermark)
 	}
 	d.volumes, d.usedBytes = append(d.volumes, v), d.usedBytes+v.allocatedSize+v.indexSize
-	d.volumeCounter = max(d.volumeCounter, uint32(v.id>>32))
+	d.volumeCounter = max(d.volumeCounter, v.getCounter())
 }
 
 // removeFile removes a file that may not exist.

@@ -12,22 +12,22 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 )
 
-// headroomVolumes is how much of the quota retention keeps free, so that writers do not wait for it.
-const headroomVolumes = 2
-
 // retentionPass is the state at the start of one round of deletions.
 type retentionPass struct {
-	policy      *Policy
-	cutoff      clock.Time
-	excessBytes int64
-	// excessCause is the cause of deleting video that is newer than cutoff.
-	excessCause cluster.GapCause
+	holds *holdSet
+	// keepsExpired means that expired volumes are deleted only to remove excessBytes.
+	keepsExpired bool
+	excessBytes  int64
+	// candidates has the expired volumes and then, if the pass may evict, the others. Each part is oldest first.
+	candidates []deletion
 }
 
-// deletion is a volume whose held segments have been copied out.
+// deletion is a volume that a pass may delete.
 type deletion struct {
 	volume *volume
 	cause  cluster.GapCause
+	end    clock.Time
+	size   int64
 }
 
 func (d *disk) runRetention() {
@@ -42,162 +42,126 @@ func (d *disk) runRetention() {
 			d.refreshSpaceLimit()
 			d.probeFailedDisk()
 			d.store.expireTailCache()
+			d.store.expireRefusals()
 		case <-d.store.ctx.Done():
 			return
 		}
-		d.reclaimSpace(0)
+		d.reclaimSpace(0, false)
 	}
 }
 
-// getExcessBytes returns how much must be deleted to restore the headroom. The caller holds Store.mutex.
-func (d *disk) getExcessBytes() int64 {
-	return d.usedBytes + headroomVolumes*d.getFullVolumeSize() - d.spaceLimit
-}
-
-// refreshSpaceLimit follows the file system's free space. Once the limit has fallen into the headroom,
-// only a failed write lowers it further: where deleting frees no space, following the free space
-// would delete every volume.
-func (d *disk) refreshSpaceLimit() {
-	space, err := d.fs.GetSpace(d.directory)
-	d.store.mutex.Lock()
-	defer d.store.mutex.Unlock()
-	limit := min(d.quota, d.usedBytes+space.AvailableBytes)
-	isShort := space.AvailableBytes < headroomVolumes*d.getFullVolumeSize()
-	if err == nil && (limit > d.spaceLimit || !isShort || !d.isShortOfSpace) {
-		d.spaceLimit, d.isShortOfSpace = limit, isShort
-	}
-}
-
-// lowerSpaceLimit records that the file system has no space left.
-func (d *disk) lowerSpaceLimit() {
-	d.store.mutex.Lock()
-	defer d.store.mutex.Unlock()
-	d.spaceLimit, d.isShortOfSpace, d.lastFullAt = min(d.spaceLimit, d.usedBytes), true, time.Now()
-}
-
-// reclaimSpace deletes the expired volumes, and then the oldest ones until requiredBytes fit beside
-// the headroom.
-func (d *disk) reclaimSpace(requiredBytes int64) {
+// reclaimSpace deletes expired volumes so that requiredBytes fit beside the headroom, or all of them if there is a
+// retention. It continues with unexpired volumes only if mayEvict is set or admitLiveWrite has requested it.
+func (d *disk) reclaimSpace(requiredBytes int64, mayEvict bool) {
 	d.reclaimMutex.Lock()
 	defer d.reclaimMutex.Unlock()
-	pass := d.beginPass(requiredBytes)
-	if pass.policy == nil {
-		return
-	}
+	pass := d.beginPass(requiredBytes, mayEvict)
 	var deletions []deletion
-	for _, candidate := range d.listCandidates(pass) {
-		cause := cluster.CauseExpired
-		if candidate.end > pass.cutoff {
-			cause = pass.excessCause
-			if pass.excessBytes <= 0 {
-				break
-			}
+	for _, candidate := range pass.candidates {
+		if pass.excessBytes <= 0 && (pass.keepsExpired || candidate.cause != cluster.CauseExpired) {
+			break
 		}
-		copiedBytes, isDeletable, err := d.copyHeldSegments(candidate.volume, pass.policy)
+		copiedBytes, isDeletable, err := d.copyHeldSegments(candidate.volume, pass.holds)
 		if err != nil && d.store.ctx.Err() == nil {
 			d.logError("volume is kept because copying its held video failed", "error", err)
 		}
 		if isDeletable {
-			deletions = append(deletions, deletion{candidate.volume, cause})
+			deletions = append(deletions, candidate)
 			pass.excessBytes -= candidate.size - copiedBytes
 		}
 		if copiedBytes > 0 { // Deleting now bounds the space that copies take to one volume.
-			d.deleteVolumes(deletions, pass.policy)
+			d.deleteVolumes(deletions, pass.holds)
 			deletions = nil
 		}
 	}
-	d.deleteVolumes(deletions, pass.policy)
+	d.deleteVolumes(deletions, pass.holds)
 }
 
-func (d *disk) beginPass(requiredBytes int64) retentionPass {
+func (d *disk) beginPass(requiredBytes int64, mayEvict bool) retentionPass {
 	s := d.store
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	requiredBytes, mayEvict = max(requiredBytes, d.evictionBytes), mayEvict || d.evictionBytes > 0
+	d.evictionBytes = 0
 	if s.policy == nil || requiredBytes > d.spaceLimit {
 		return retentionPass{}
 	}
-	pass := retentionPass{s.policy, s.getExpiryCutoff(), d.getExcessBytes() + requiredBytes, cluster.CauseDiskFull}
-	if s.policy.Retention == 0 && d.spaceLimit == d.quota {
-		pass.excessCause = cluster.CauseExpired
-	}
-	return pass
-}
-
-type candidateVolume struct {
-	volume *volume
-	end    clock.Time
-	size   int64
-}
-
-// listCandidates returns the volumes that the pass may delete, oldest first.
-func (d *disk) listCandidates(pass retentionPass) (candidates []candidateVolume) {
-	d.store.mutex.Lock()
+	var expired, unexpired []deletion
 	for _, v := range d.volumes {
-		if v.state != volumeOpen && v.pinnedBy != pass.policy && (pass.excessBytes > 0 || v.interval.End <= pass.cutoff) {
-			candidates = append(candidates, candidateVolume{v, v.interval.End, v.allocatedSize + v.indexSize})
+		switch size := v.allocatedSize + v.indexSize; {
+		case !v.isDeletable():
+		case v.isExpired():
+			expired = append(expired, deletion{v, cluster.CauseExpired, v.interval.End, size})
+		case mayEvict:
+			unexpired = append(unexpired, deletion{v, cluster.CauseDiskFull, v.interval.End, size})
 		}
 	}
-	d.store.mutex.Unlock()
-	slices.SortFunc(candidates, func(a, b candidateVolume) int { return cmp.Compare(a.end, b.end) })
-	return candidates
+	compareEnds := func(a, b deletion) int { return cmp.Compare(a.end, b.end) }
+	slices.SortFunc(expired, compareEnds)
+	slices.SortFunc(unexpired, compareEnds)
+	return retentionPass{
+		holds: s.holds, keepsExpired: s.policy.Retention == 0, excessBytes: d.getExcessBytes() + requiredBytes,
+		candidates: slices.Concat(expired, unexpired),
+	}
 }
 
-// deleteVolumes makes the new horizons durable and then removes the volumes. On a disk too full for
-// the horizons file it works in the opposite order.
-func (d *disk) deleteVolumes(deletions []deletion, policy *Policy) {
+// deleteVolumes makes the new watermarks durable and then removes the volumes. On a disk too full for
+// the watermarks file it works in the opposite order.
+func (d *disk) deleteVolumes(deletions []deletion, holds *holdSet) {
 	if len(deletions) == 0 {
 		return
 	}
-	horizons := d.computeHorizons(deletions)
-	err := d.writeHorizons(horizons)
+	watermarks := d.computeWatermarks(deletions)
+	err := d.writeWatermarks(watermarks)
 	isFull := errors.Is(err, syscall.ENOSPC)
 	if err == nil || isFull {
 		err = nil
 		for _, deleted := range deletions {
-			err = errors.Join(err, d.deleteVolume(deleted, policy))
+			err = errors.Join(err, d.deleteVolume(deleted, holds))
 		}
 		err = errors.Join(err, d.fs.SyncDirectory(d.directory))
 	}
 	if isFull {
-		err = errors.Join(err, d.writeHorizons(horizons))
+		err = errors.Join(err, d.writeWatermarks(watermarks))
 	}
 	if err != nil {
 		d.logError("deleting volumes failed", "error", err)
 	}
 }
 
-func (d *disk) computeHorizons(deletions []deletion) map[string]horizon {
+func (d *disk) computeWatermarks(deletions []deletion) map[string]deletionWatermark {
 	d.store.mutex.Lock()
 	defer d.store.mutex.Unlock()
-	horizons := maps.Clone(d.store.horizons)
+	watermarks := maps.Clone(d.store.deletionWatermarks)
 	for _, deleted := range deletions {
-		deleted.advanceHorizons(horizons)
+		deleted.advanceWatermarks(watermarks)
 	}
-	return horizons
+	return watermarks
 }
 
-// advanceHorizons is called under Store.mutex.
-func (deleted deletion) advanceHorizons(horizons map[string]horizon) {
+// advanceWatermarks is called under Store.mutex.
+func (deleted deletion) advanceWatermarks(watermarks map[string]deletionWatermark) {
 	for _, e := range deleted.volume.extents {
-		if e.end > horizons[e.stream.camera].End {
-			horizons[e.stream.camera] = horizon{e.getRun(), deleted.cause}
+		if e.end > watermarks[e.stream.camera].End {
+			watermarks[e.stream.camera] = deletionWatermark{e.getRun(), deleted.cause}
 		}
 	}
 }
 
-func (d *disk) deleteVolume(deleted deletion, policy *Policy) error {
+func (d *disk) deleteVolume(deleted deletion, holds *holdSet) error {
 	v, s := deleted.volume, d.store
 	v.fileMutex.Lock()
 	defer v.fileMutex.Unlock()
 	s.mutex.Lock()
-	if s.hasNewHold(v, policy) {
+	if s.hasNewHold(v, holds) || deleted.cause == cluster.CauseExpired && !v.isExpired() {
 		s.mutex.Unlock()
 		return nil // SetPolicy has requested another pass.
 	}
-	deleted.advanceHorizons(s.horizons)
+	deleted.advanceWatermarks(s.deletionWatermarks)
 	if deleted.cause == cluster.CauseDiskFull {
 		d.lastFullAt = time.Now()
 		d.counters.EvictedBytes += v.size
+		s.recordEviction(v)
 	} else {
 		if time.Since(d.lastFullAt) >= fullAlarmDuration {
 			d.lastFullAt = time.Time{} // Retention fits again.

@@ -5,15 +5,18 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"time"
 
+	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/base/vfs"
+	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 const (
 	minScrubBytesPerSecond = 1 << 20
-	// minScrubCost is what a small segment counts as, which bounds the scrubber's reads per second.
-	minScrubCost = 256 << 10
+	// scrubReadSize is transferred by a hard disk in the time of about four seeks.
+	scrubReadSize = 8 << 20
 )
 
 // runScrubber verifies the closed volumes in a cycle, so that repair replaces a corrupt copy while
@@ -56,23 +59,59 @@ func (d *disk) refillScrubBudget(budget *int64) bool {
 	return s.ctx.Err() == nil
 }
 
-// scrubVolume reads a volume in file order. The read path handles whatever is damaged.
+// scrubVolume reads a volume in file order, scrubReadSize at a time.
 func (d *disk) scrubVolume(v *volume, budget *int64) {
-	s := d.store
-	segments := s.locateSegments(v)
+	segments := d.store.locateSegments(v)
 	slices.SortFunc(segments, func(a, b locatedSegment) int { return cmp.Compare(a.entry.offset, b.entry.offset) })
-	for _, located := range segments {
-		if !d.refillScrubBudget(budget) {
-			return
+	for len(segments) > 0 && d.refillScrubBudget(budget) {
+		start := segments[0].entry.offset
+		count := sort.Search(len(segments), func(index int) bool {
+			return segments[index].entry.offset >= start+scrubReadSize
+		})
+		last := segments[count-1].entry
+		size := last.offset + int64(last.size) - start
+		// The read path records whatever is damaged or readable again.
+		for _, located := range d.listSuspectSegments(v, segments[:count], size) {
+			item, err := d.store.readSegment(d.store.ctx, located, classRepair)
+			item.Body.Release()
+			if errors.Is(err, errStaleExtent) {
+				return
+			}
 		}
-		item, err := s.readSegment(s.ctx, located, classRepair)
-		item.Body.Release()
-		if errors.Is(err, errStaleExtent) {
-			return
-		}
-		*budget -= max(int64(located.entry.size), minScrubCost)
-		d.updateCounters(func(counters *Counters) { counters.ScrubbedBytes += int64(located.entry.size) })
+		segments = segments[count:]
+		*budget -= max(size, seekCost)
+		d.updateCounters(func(counters *Counters) { counters.ScrubbedBytes += size })
 	}
+}
+
+// listSuspectSegments reads size bytes that start with the first segment, and returns the segments that are not
+// known to be intact.
+func (d *disk) listSuspectSegments(v *volume, segments []locatedSegment, size int64) []locatedSegment {
+	start := segments[0].entry.offset
+	data, err := runScheduled(d.store.ctx, d.ioScheduler, classRepair, "", size, func() (*bufferpool.Buffer, error) {
+		file, err := d.fs.Open(v.getPath(volumeSuffix), vfs.Direct)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		return readRange(file, start, size)
+	})
+	if err != nil {
+		return segments
+	}
+	defer data.Release()
+	suspects := slices.DeleteFunc(slices.Clone(segments), func(located locatedSegment) bool {
+		body := data.Bytes[located.entry.offset-start:][:located.entry.size]
+		return segment.ComputeChecksum(body) == located.entry.checksum
+	})
+	d.store.mutex.Lock()
+	defer d.store.mutex.Unlock()
+	for _, located := range segments {
+		if located.loaded.extent.unreadable != 0 {
+			suspects = append(suspects, located)
+		}
+	}
+	return suspects
 }
 
 // locateSegments returns the segments of a volume whose entries can be loaded.

@@ -2,9 +2,11 @@ package volume
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
 )
 
 // DiskStatus.IsFull lasts this long after the last early deletion, and as long as no space is freed.
@@ -36,7 +38,7 @@ type DiskStatus struct {
 	// CapacityBytes is how much video the disk is certain to keep: its limit without the headroom,
 	// the preallocated space and the one volume that retention deletes at a time.
 	CapacityBytes int64
-	// AvailableBytes is the part of CapacityBytes that is free or holds expired video.
+	// AvailableBytes is the free and expired space: what can be written without an eviction.
 	AvailableBytes int64
 	// HeldBytes is the size of the volumes that remain only because of holds.
 	HeldBytes   int64
@@ -75,11 +77,13 @@ func (d *disk) getStatus(now time.Time) DiskStatus {
 		QueuedBytes:   d.liveWriter.queuedBytes + d.repairWriter.queuedBytes,
 		VolumeCount:   len(d.volumes), CommitLatency: d.liveWriter.getRecentCommitTime(now), Failure: d.lastError,
 	}
-	status.AvailableBytes = max(status.CapacityBytes-d.usedBytes, 0)
+	if d.lastError == nil {
+		status.AvailableBytes = max(d.getAvailableBytes(), 0)
+	}
 	status.IsSlow = status.CommitLatency >= slowCommitTime
 	status.IsSaturated = d.liveWriter.behindDuration >= saturationTime
-	status.IsFull = !d.lastFullAt.IsZero() && (now.Sub(d.lastFullAt) < fullAlarmDuration ||
-		d.usedBytes >= status.CapacityBytes)
+	status.IsFull = !d.lastFullAt.IsZero() &&
+		(now.Sub(d.lastFullAt) < fullAlarmDuration || d.usedBytes-d.expiredBytes >= status.CapacityBytes)
 	for _, v := range d.volumes {
 		if v.pinnedBy != nil {
 			status.HeldBytes += v.size
@@ -88,4 +92,38 @@ func (d *disk) getStatus(now time.Time) DiskStatus {
 		}
 	}
 	return status
+}
+
+// GetNewestVideo returns the latest End of any segment that has been stored since Open or was found by it.
+func (s *Store) GetNewestVideo() clock.Time {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.newestVideo
+}
+
+// ListUsage divides the unexpired volumes of the working disks, except those that are wholly held, into at most
+// maxCount buckets of about equal size, oldest first.
+func (s *Store) ListUsage(maxCount int) []cluster.UsageBucket {
+	var volumes []cluster.UsageBucket
+	var totalBytes int64
+	s.mutex.Lock()
+	for _, d := range s.disks {
+		for _, v := range d.volumes {
+			if d.lastError == nil && v.pinnedBy == nil && !v.isExpired() && len(v.extents) > 0 {
+				volumes = append(volumes, cluster.UsageBucket{End: v.interval.End, Bytes: v.size + v.indexSize})
+				totalBytes += v.size + v.indexSize
+			}
+		}
+	}
+	s.mutex.Unlock()
+	slices.SortFunc(volumes, func(a, b cluster.UsageBucket) int { return cmp.Compare(a.End, b.End) })
+	var buckets []cluster.UsageBucket
+	for _, next := range volumes {
+		if last := len(buckets) - 1; last >= 0 && buckets[last].Bytes <= totalBytes/int64(maxCount) {
+			buckets[last] = cluster.UsageBucket{End: next.End, Bytes: buckets[last].Bytes + next.Bytes}
+		} else {
+			buckets = append(buckets, next)
+		}
+	}
+	return buckets
 }

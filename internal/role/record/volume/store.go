@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
@@ -21,24 +22,29 @@ const (
 
 // Store holds a node's segments. It is safe for concurrent use.
 type Store struct {
-	options    Options
-	disks      []*disk
-	ctx        context.Context // ends at Close
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
-	lossSignal signal
+	options      Options
+	disks        []*disk
+	ctx          context.Context // ends at Close
+	cancel       context.CancelFunc
+	goroutines   sync.WaitGroup
+	lossSignal   signal
+	removalCount atomic.Int64
 
 	// mutex guards the fields below, and all in-memory state of disks, volumes and write queues.
-	mutex      sync.Mutex
-	streams    map[streamKey]*stream
-	horizons   map[string]horizon
-	routes     map[string]route
+	mutex              sync.Mutex
+	streams            map[streamKey]*stream
+	deletionWatermarks map[string]deletionWatermark
+	evictions          map[string]Eviction
+	// refusedAt has the time at which each live segment was first refused for lack of space.
+	refusedAt  map[segmentKey]time.Time
+	routes     map[routeKey]*writer
 	blockCache *sizedCache[*extent, []entry]
 	tailCache  *sizedCache[segmentKey, tailEntry]
-	policy     *Policy // nil until SetPolicy
-	// newestVideo is the latest End in the index, and newestVideoAt is when it was added.
-	newestVideo   clock.Time
-	newestVideoAt time.Time
+	policy     *Policy  // nil until SetPolicy or RestorePolicy
+	holds      *holdSet // replaced only when Policy.Holds changes
+	// recoveredRecord is the newest Record that was found on a disk.
+	recoveredRecord Record
+	newestVideo     clock.Time
 }
 
 // signal wakes one goroutine. Notifications that arrive while it is busy are coalesced.
@@ -58,8 +64,9 @@ func Open(options Options) (*Store, error) {
 	}
 	options.applyDefaults()
 	s := &Store{
-		options: options, lossSignal: newSignal(), tailCache: newTailCache(), newestVideoAt: time.Now(),
-		streams: map[streamKey]*stream{}, horizons: map[string]horizon{}, routes: map[string]route{},
+		options: options, lossSignal: newSignal(), tailCache: newTailCache(),
+		streams: map[streamKey]*stream{}, deletionWatermarks: map[string]deletionWatermark{}, routes: map[routeKey]*writer{},
+		evictions: map[string]Eviction{}, refusedAt: map[segmentKey]time.Time{},
 	}
 	s.blockCache = newBlockCache(blockCacheBytes)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -80,6 +87,7 @@ func Open(options Options) (*Store, error) {
 			select {
 			case late := <-results:
 				s.attachDisks(late)
+				s.reportLoss() // The inventory has changed.
 			case <-s.ctx.Done():
 			}
 		})
@@ -128,3 +136,11 @@ func (s *Store) Close() error {
 
 // Losses receives a value when segments may have left GetInventory for a reason other than retention.
 func (s *Store) Losses() <-chan struct{} { return s.lossSignal }
+
+// GetRemovalCount returns a number that rises whenever segments leave GetInventory for a reason other than expiry.
+func (s *Store) GetRemovalCount() int64 { return s.removalCount.Load() }
+
+func (s *Store) reportLoss() {
+	s.removalCount.Add(1)
+	s.lossSignal.notify()
+}

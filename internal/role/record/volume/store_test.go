@@ -190,9 +190,9 @@ func TestBurstingCameraDelaysAnotherByAtMostTwoBatches(t *testing.T) {
 			}
 		})
 	}
-	const batchTime = 2 * syncDelay // Each of these batches fills a volume, and so syncs the directory too.
+	const batchTime = syncDelay // Each of these batches creates a volume, whose directory sync must add no time.
 	require.LessOrEqual(t, waits[fairqueue.DRR], 2*batchTime)
-	require.Greater(t, waits[fairqueue.FIFO], 20*batchTime)
+	require.Greater(t, waits[fairqueue.FIFO], 15*batchTime, "the bursting camera's credit is 16 batches")
 }
 
 // startReaders reads one segment for 20 s from many goroutines, and returns a function that waits for

@@ -49,8 +49,23 @@ type volume struct {
 	// uncheckpointedBatches counts the batches after checkpointOffset, which recovery has to scan.
 	uncheckpointedBatches int
 	checkpointOffset      int64
-	// pinnedBy is the policy under which every segment of the volume is held.
-	pinnedBy *Policy
+	// pinnedBy is the set of holds under which every segment of the volume is held.
+	pinnedBy *holdSet
+}
+
+func (v *volume) getCounter() uint32 { return uint32(v.id >> 32) }
+
+// isDeletable reports whether deleting the volume may free space. The caller holds Store.mutex.
+func (v *volume) isDeletable() bool {
+	holds := v.disk.store.holds
+	return holds != nil && v.state != volumeOpen && v.pinnedBy != holds
+}
+
+// isExpired reports whether the volume ends at or before the expiry time and was closed before that time was
+// received. The caller holds Store.mutex.
+func (v *volume) isExpired() bool {
+	policy := v.disk.store.policy
+	return policy != nil && v.interval.End <= policy.ExpiryTime && v.getCounter() < v.disk.expiryCounterLimit
 }
 
 func (v *volume) getPath(suffix string) string {

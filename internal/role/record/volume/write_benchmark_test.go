@@ -52,7 +52,7 @@ func runReferenceLoad(b *testing.B, options Options) {
 	store, err := Open(options)
 	require.NoError(b, err)
 	defer store.Close()
-	store.SetPolicy(Policy{Retention: 8 * time.Second})
+	(&fixture{Store: store}).followPolicy(Policy{Retention: 8 * time.Second})
 	feeds, phases := make([]segment.Segment, referenceFeedCount), make([]time.Duration, referenceFeedCount)
 	for feed := range feeds {
 		feeds[feed], phases[feed] = makeSegment(getFeedName(feed), uint64(feed+1), getFeedSegmentBytes(feed)),

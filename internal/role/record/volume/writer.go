@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -10,17 +11,24 @@ import (
 )
 
 const (
-	// A batch takes segments until it has this many bytes. A writer has one unsynced batch at a time.
-	maxLiveBatchBytes   = 16 << 20
-	maxRepairBatchBytes = 4 << 20
+	// A batch takes segments until it has its limit of bytes. A writer has one unsynced batch at a time. The live
+	// limit is what arrives at maxLiveBytesPerSecond during one fsync, within these bounds, so that a slow fsync does
+	// not cap the write rate. See journal/slow-fsync.md.
+	minLiveBatchBytes     = 16 << 20
+	maxLiveBatchBytes     = 160 << 20
+	maxLiveBytesPerSecond = 400e6
+	maxRepairBatchBytes   = 4 << 20
 
-	writeQuantum         = 1 << 20
+	// writeQuantum is the credit of weight 1 in each round.
+	writeQuantum         = 256 << 10
 	maxQueuedPerCamera   = 256
 	maxCameraQueuedBytes = 32 << 20
-	// Above softQueuedBytes a writer accepts only cameras with nothing queued, so that a few cameras
-	// cannot take the queue from the rest.
+	// Above softQueuedBytes a writer refuses a camera with more than one round's credit queued, so that a few
+	// cameras cannot take the queue from the rest.
 	softQueuedBytes = 48 << 20
 	maxQueuedBytes  = 256 << 20
+	// defaultWeight is that of a camera of 4 Mbit/s.
+	defaultWeight = 4
 
 	// behindCommitTime is the commit duration from which the live writer counts as behind.
 	behindCommitTime = 150 * time.Millisecond
@@ -38,22 +46,26 @@ type writer struct {
 	queuedSignal, fullSignal signal
 
 	// Store.mutex guards the remaining fields.
-	queue          *fairqueue.Scheduler[*write]
-	queuedBytes    int64
-	inFlight       []*write
-	commitStart    time.Time
-	lastCommitTime time.Duration
-	behindDuration time.Duration // of the latest consecutive commits that were behind or left a backlog
+	queue       *fairqueue.Scheduler[*write]
+	queuedBytes int64
+	// weights has the weights that queue has been configured with.
+	weights map[string]int
+	// routedBytesPerSecond is the rate of the cameras that were routed here since the last volume was closed.
+	routedBytesPerSecond float64
+	lastSyncTime         time.Duration
+	inFlight             []*write
+	commitStart          time.Time
+	lastCommitTime       time.Duration
+	behindDuration       time.Duration // of the latest consecutive commits that were behind or left a backlog
 }
 
 func newWriter(d *disk, isRepair bool) *writer {
-	return &writer{
-		disk: d, isRepair: isRepair, appender: appender{disk: d}, queuedSignal: newSignal(), fullSignal: newSignal(),
-		queue: fairqueue.NewScheduler[*write](fairqueue.Config{
-			Policy: d.store.options.Scheduler, Quantum: writeQuantum,
-			Flow: fairqueue.FlowConfig{MaxItems: maxQueuedPerCamera, MaxCost: maxCameraQueuedBytes},
-		}),
+	w := &writer{
+		disk: d, isRepair: isRepair, queuedSignal: newSignal(), fullSignal: newSignal(), weights: map[string]int{},
+		queue: fairqueue.NewScheduler[*write](fairqueue.Config{Policy: d.store.options.Scheduler, Quantum: writeQuantum}),
 	}
+	w.appender = appender{disk: d, onClose: w.clearRoutes}
+	return w
 }
 
 // getBatchLimit is called under Store.mutex.
@@ -61,14 +73,16 @@ func (w *writer) getBatchLimit() int64 {
 	if w.isRepair {
 		return min(maxRepairBatchBytes, w.disk.getFullVolumeSize())
 	}
-	return min(maxLiveBatchBytes, w.disk.getFullVolumeSize())
+	arrivingBytes := int64(w.lastSyncTime.Seconds() * maxLiveBytesPerSecond)
+	return min(max(arrivingBytes, minLiveBatchBytes), maxLiveBatchBytes, w.disk.getFullVolumeSize())
 }
 
 // tryPush queues a write if there is room. The caller holds Store.mutex.
 func (w *writer) tryPush(pending *write) bool {
 	size := int64(len(pending.Body.Bytes))
-	isOverLimit := w.queuedBytes > maxQueuedBytes || w.queuedBytes > softQueuedBytes &&
-		w.queue.Stats(pending.Camera).QueuedItems > 0
+	weight := w.configureWeight(pending.Camera)
+	isOverLimit := w.queuedBytes > maxQueuedBytes ||
+		w.queuedBytes > softQueuedBytes && w.queue.Stats(pending.Camera).QueuedCost > int64(weight)*writeQuantum
 	if isOverLimit || !w.queue.TryPush(pending.Camera, pending, size) {
 		return false
 	}
@@ -80,6 +94,21 @@ func (w *writer) tryPush(pending *write) bool {
 		w.fullSignal.notify()
 	}
 	return true
+}
+
+// configureWeight gives the queue a camera's current weight, and returns it. The caller holds Store.mutex.
+func (w *writer) configureWeight(camera string) int {
+	weight := defaultWeight
+	if policy := w.disk.store.policy; policy != nil {
+		weight = cmp.Or(policy.Weights[camera], defaultWeight)
+	}
+	if w.weights[camera] != weight {
+		w.weights[camera] = weight
+		w.queue.Configure(camera, fairqueue.FlowConfig{
+			Weight: weight, MaxItems: maxQueuedPerCamera, MaxCost: maxCameraQueuedBytes,
+		})
+	}
+	return weight
 }
 
 // popWrites dequeues in DRR order until either limit is reached. The caller holds Store.mutex.
@@ -140,7 +169,7 @@ func (w *writer) commitWrites(writes []*write, size int64) {
 	d, s := w.disk, w.disk.store
 	if w.isRepair {
 		// This cannot fail: the context never ends, and the empty key has no other waiter.
-		release, _ := d.gate.acquire(context.Background(), classRepair, "", size)
+		release, _ := d.ioScheduler.acquire(context.Background(), classRepair, "", size)
 		defer release()
 	}
 	s.mutex.Lock()
@@ -169,6 +198,7 @@ func (w *writer) recordCommit(err error) {
 		d.store.cacheAwaitedWrites(w.inFlight, now.Sub(w.commitStart))
 	}
 	w.inFlight, w.lastCommitTime = nil, now.Sub(w.commitStart)
+	w.lastSyncTime = w.appender.lastSyncTime
 	w.behindDuration += w.lastCommitTime
 	d.counters.Commits++
 	d.counters.CommitTime += w.lastCommitTime
@@ -188,7 +218,7 @@ func (w *writer) recordCommit(err error) {
 func (w *writer) hasSpareBandwidth() bool {
 	w.disk.store.mutex.Lock()
 	defer w.disk.store.mutex.Unlock()
-	return w.getRecentCommitTime(time.Now()) < behindCommitTime && w.queuedBytes < w.getBatchLimit()/2
+	return w.getRecentCommitTime(time.Now()) < behindCommitTime && w.queuedBytes < minLiveBatchBytes/2
 }
 
 // handleSlowCommit moves the queue to other disks, and fails the batch once the disk counts as hung.

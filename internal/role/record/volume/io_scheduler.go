@@ -16,7 +16,7 @@ const (
 )
 
 const (
-	gateSlotCount  = 4
+	ioSlotCount    = 4
 	playbackWeight = 3
 	// seekCost is added to each operation: the bytes that a hard disk transfers in the time of one seek.
 	seekCost = 1 << 20
@@ -24,10 +24,10 @@ const (
 	maxWaitersPerCamera = 1024
 )
 
-// gate divides a disk's queue. The live writer never waits here: its share is reserved by bounding
-// what can be ahead of it to gateSlotCount operations, and to one while it is behind. Playback and
+// ioScheduler divides a disk's queue. The live writer never waits here: its share is reserved by bounding
+// what can be ahead of it to ioSlotCount operations, and to one while it is behind. Playback and
 // repair share those slots by weighted DRR, and the cameras of each class by DRR.
-type gate struct {
+type ioScheduler struct {
 	isLiveBehind func() bool
 
 	mutex     sync.Mutex
@@ -42,30 +42,26 @@ type waiter struct {
 	canceled bool
 }
 
-func newGate(policy fairqueue.Policy, isLiveBehind func() bool) *gate {
+func newIOScheduler(policy fairqueue.Policy, isLiveBehind func() bool) *ioScheduler {
 	config := fairqueue.Config{
 		Policy: policy, Quantum: 2 * seekCost, Flow: fairqueue.FlowConfig{MaxItems: maxWaitersPerCamera},
 	}
-	g := &gate{
+	g := &ioScheduler{
 		isLiveBehind: isLiveBehind,
-		classes:      fairqueue.NewScheduler[struct{}](fairqueue.Config{Quantum: seekCost}),
+		classes:      fairqueue.NewScheduler[struct{}](fairqueue.Config{Policy: policy, Quantum: seekCost}),
 		waiters: map[ioClass]*fairqueue.Scheduler[*waiter]{
 			classPlayback: fairqueue.NewScheduler[*waiter](config),
 			classRepair:   fairqueue.NewScheduler[*waiter](config),
 		},
-	}
-	if policy == fairqueue.FIFO {
-		g.usedSlots = -fairqueue.FIFOCapacity // The control sends everything straight to the device queue.
-		return g
 	}
 	g.classes.Configure(string(classPlayback), fairqueue.FlowConfig{Weight: playbackWeight})
 	g.classes.Configure(string(classRepair), fairqueue.FlowConfig{MaxInFlight: 1})
 	return g
 }
 
-// runGated runs an operation of size bytes in a slot of the gate. It returns when ctx ends even if
+// runScheduled runs an operation of size bytes in a slot of the scheduler. It returns when ctx ends even if
 // the disk is hung; the operation then keeps its slot, which bounds the blocked threads.
-func runGated[T any](ctx context.Context, g *gate, class ioClass, camera string, size int64,
+func runScheduled[T any](ctx context.Context, g *ioScheduler, class ioClass, camera string, size int64,
 	operation func() (T, error)) (T, error) {
 	var result, zero T
 	release, err := g.acquire(ctx, class, camera, size)
@@ -91,7 +87,8 @@ func runGated[T any](ctx context.Context, g *gate, class ioClass, camera string,
 }
 
 // acquire waits for a slot for an operation of size bytes. The caller calls release once afterwards.
-func (g *gate) acquire(ctx context.Context, class ioClass, camera string, size int64) (release func(), err error) {
+func (g *ioScheduler) acquire(ctx context.Context, class ioClass, camera string, size int64) (release func(),
+	err error) {
 	self := &waiter{granted: make(chan struct{})}
 	g.mutex.Lock()
 	if !g.waiters[class].TryPush(camera, self, size+seekCost) {
@@ -115,8 +112,8 @@ func (g *gate) acquire(ctx context.Context, class ioClass, camera string, size i
 	return nil, ctx.Err()
 }
 
-func (g *gate) grantSlots() {
-	for g.usedSlots < 1 || g.usedSlots < gateSlotCount && !g.isLiveBehind() {
+func (g *ioScheduler) grantSlots() {
+	for g.usedSlots < 1 || g.usedSlots < ioSlotCount && !g.isLiveBehind() {
 		classTicket, found := g.classes.TryPop()
 		if !found {
 			return

@@ -1,0 +1,144 @@
+package controlclient
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+// AccessCopyKind is the kind of the encrypted copies of users, tokens and revocations that record nodes keep for a
+// restore. Only control nodes have the key.
+const AccessCopyKind = "access_copy/1"
+
+// ListInventoriesMethod is served by record nodes. The leader finds losses and prunable epochs with it.
+const ListInventoriesMethod rpc.Method[[]EpochID, []EpochInventory] = "record.v1/ListInventories"
+
+// EpochID names an epoch.
+type EpochID struct {
+	Camera string `cbor:"1,keyasint"`
+	Epoch  uint32 `cbor:"2,keyasint"`
+}
+
+// EpochInventory is what one record node stores of an epoch, and what it has deleted of the epoch's camera.
+type EpochInventory struct {
+	Runs      []segment.Run `cbor:"1,keyasint,omitempty"` // readable copies
+	Watermark uint64        `cbor:"2,keyasint,omitempty"`
+	// HasSegments is also true for copies on a failed disk.
+	HasSegments bool `cbor:"3,keyasint,omitempty"`
+	// Deleted is the newest run that the node has deleted, with CauseExpired or CauseDiskFull.
+	Deleted      segment.Run      `cbor:"4,keyasint,omitzero"`
+	DeletedCause cluster.GapCause `cbor:"5,keyasint,omitempty"`
+	// EvictedUntil is the end of the newest evicted segment, and EvictedAt the time of the latest eviction.
+	EvictedUntil clock.Time `cbor:"6,keyasint,omitempty"`
+	EvictedAt    clock.Time `cbor:"7,keyasint,omitempty"`
+}
+
+// Record is the part of the control state that a record node keeps on its data disks.
+type Record struct {
+	Revision     int64             `cbor:"Revision"`
+	Settings     cluster.Settings  `cbor:"Settings"`
+	Cameras      []*cluster.Camera `cbor:"Cameras,omitempty"`
+	AccessCopies []Document        `cbor:"AccessCopies,omitempty"`
+}
+
+// RetentionRequest is an admin's decision about deletion. Exactly one of its pointers is set.
+type RetentionRequest struct {
+	// Set requests a retention. It fails with ErrConflict if it needs a confirmation and IsConfirmed is false.
+	Set         *time.Duration `cbor:"Set,omitempty"`
+	IsConfirmed bool           `cbor:"IsConfirmed,omitempty"`
+	// ConfirmClock is the true time, according to the admin.
+	ConfirmClock *clock.Time `cbor:"ConfirmClock,omitempty"`
+	// AcknowledgeLosses covers the losses that were detected at or before it.
+	AcknowledgeLosses *clock.Time `cbor:"AcknowledgeLosses,omitempty"`
+}
+
+// RetentionStatus lists what waits for an admin's decision.
+type RetentionStatus struct {
+	// Requested is the value of a changed --retention flag that needs a confirmation.
+	Requested *time.Duration `cbor:"Requested,omitempty"`
+	// IsFrozen is true from a restore until the retention is confirmed. Nothing expires meanwhile.
+	IsFrozen bool `cbor:"IsFrozen,omitempty"`
+	// UnconfirmedTime is the part of the stored video's age that no monotonic clock has measured.
+	UnconfirmedTime time.Duration `cbor:"UnconfirmedTime,omitempty"`
+	// PendingClockStep is by how much most machines' wall clocks are ahead of the cluster clock, or zero.
+	PendingClockStep time.Duration `cbor:"PendingClockStep,omitempty"`
+	// ClockStepBytes estimates the video, counting both copies, that a confirmation of the clock would expire.
+	ClockStepBytes int64 `cbor:"ClockStepBytes,omitempty"`
+	// LostDurations sums the unacknowledged losses of all cameras, by cause.
+	LostDurations map[cluster.GapCause]time.Duration `cbor:"LostDurations,omitempty"`
+}
+
+// SetRetention changes the retention, and withdraws a request that was made by flag. A change that can delete stored
+// video sooner, and any value after a restore, fails with ErrConflict unless isConfirmed is true.
+func (c *Client) SetRetention(ctx context.Context, retention time.Duration, isConfirmed bool) error {
+	_, err := c.call(ctx, Request{Retention: &RetentionRequest{Set: &retention, IsConfirmed: isConfirmed}})
+	return err
+}
+
+// ConfirmClock takes the pending clock step and lets all earlier ones count toward the age of video. It fails with
+// ErrConflict unless the resulting cluster time agrees with trueTime.
+func (c *Client) ConfirmClock(ctx context.Context, trueTime clock.Time) error {
+	_, err := c.call(ctx, Request{Retention: &RetentionRequest{ConfirmClock: &trueTime}})
+	return err
+}
+
+// AcknowledgeLosses ends the critical problem of the losses that were detected at or before detectedUntil.
+func (c *Client) AcknowledgeLosses(ctx context.Context, detectedUntil clock.Time) error {
+	_, err := c.call(ctx, Request{Retention: &RetentionRequest{AcknowledgeLosses: &detectedUntil}})
+	return err
+}
+
+// GetRecord returns a consistent copy of a record node's view. Its cameras are read-only.
+func (c *Client) GetRecord() Record {
+	c.view.mutex.RLock()
+	defer c.view.mutex.RUnlock()
+	record := Record{
+		Revision: c.view.revision, Settings: c.view.settings, Cameras: slices.Collect(maps.Values(c.view.cameras)),
+	}
+	for _, document := range c.view.documents {
+		if document.Kind == AccessCopyKind {
+			record.AccessCopies = append(record.AccessCopies, document)
+		}
+	}
+	return record
+}
+
+// MergeRecord gives control what a record node's disks have and its view lacks, and returns once the view has the
+// result.
+func (c *Client) MergeRecord(ctx context.Context, record Record) error {
+	isMerged := false
+	for first := true; first || len(record.Cameras)+len(record.AccessCopies) > 0; first = false {
+		part := record
+		cameraCount, copyCount := min(len(record.Cameras), camerasPerCall), min(len(record.AccessCopies), camerasPerCall)
+		part.Cameras, record.Cameras = record.Cameras[:cameraCount], record.Cameras[cameraCount:]
+		part.AccessCopies, record.AccessCopies = record.AccessCopies[:copyCount], record.AccessCopies[copyCount:]
+		response, err := c.call(ctx, Request{MergeRecord: &part})
+		if err != nil {
+			return err
+		}
+		isMerged = isMerged || response.IsMerged
+	}
+	if !isMerged {
+		return nil
+	}
+	return c.SyncView(ctx)
+}
+
+// WaitForHold returns a hold of the view once it is confirmed, or as it is when ctx ends.
+func (c *Client) WaitForHold(ctx context.Context, cameraID, holdID string) (hold cluster.Hold, found bool) {
+	_ = c.waitForView(ctx, func() bool { // The result says whether the hold is still pending.
+		camera, _ := c.GetCamera(cameraID)
+		index := slices.IndexFunc(camera.Holds, func(hold cluster.Hold) bool { return hold.ID == holdID })
+		if found = index >= 0; found {
+			hold = camera.Holds[index]
+		}
+		return found && !hold.IsPending
+	})
+	return hold, found
+}

@@ -1,0 +1,261 @@
+package control
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/role/control/placement"
+)
+
+const (
+	// The expiry time is committed expiryStepCount times per retention, within these bounds. Each commit makes every
+	// record node and gateway write its view.
+	expiryStepCount   = 32
+	minExpiryInterval = time.Second
+	maxExpiryInterval = 10 * time.Minute
+	// maxClockStepCount bounds retentionState.ClockSteps. Beyond it, the two oldest steps become one.
+	maxClockStepCount = 32
+)
+
+// retentionState is the committed state from which the leader computes Settings.ExpiryTime.
+type retentionState struct {
+	// ClockSteps are the intervals of cluster time that no monotonic clock measured and no admin confirmed, in order.
+	ClockSteps []clock.Interval `cbor:"ClockSteps,omitempty"`
+	// Requested is a changed --retention that waits for a confirmation.
+	Requested *time.Duration `cbor:"Requested,omitempty"`
+	// IsFrozen stops the expiry time after a loss of control state, which may have had a longer retention.
+	IsFrozen bool `cbor:"IsFrozen,omitempty"`
+	// ConfirmedRevision is when an admin last ended a freeze. An older copy of the state starts no new one.
+	ConfirmedRevision int64 `cbor:"ConfirmedRevision,omitempty"`
+	// CommittedAt is when the expiry time was last committed.
+	CommittedAt clock.Time `cbor:"CommittedAt,omitempty"`
+}
+
+// deletionState is the leader's volatile state for retention, holds and losses.
+type deletionState struct {
+	auditSchedule
+	holdCount int
+	// heldBytes is the space that admission reserves for holds.
+	heldBytes float64
+	// pendingHoldCameras has the IDs of the cameras with a pending hold, and lossCameras those with an
+	// unacknowledged loss.
+	pendingHoldCameras, lossCameras map[string]bool
+	accessCipher                    *accessCipher
+}
+
+func getRevisionTime(revision int64) clock.Time {
+	return clock.Time(revision * int64(time.Microsecond))
+}
+
+// initializeRetention is part of a leader's first transaction. lastRevision is zero in a new cluster.
+func (c *controller) initializeRetention(lastRevision int64) {
+	c.deletion = deletionState{
+		auditSchedule: newAuditSchedule(), pendingHoldCameras: map[string]bool{}, lossCameras: map[string]bool{},
+	}
+	for _, camera := range c.cameras {
+		c.indexHolds(&cluster.Camera{}, camera)
+	}
+	settings, lastCommit := &c.header.Settings, getRevisionTime(lastRevision)
+	if lastRevision == 0 {
+		settings.Retention = time.Duration(c.config.Retention)
+	}
+	c.monitor.raiseClock(lastCommit)
+	// A new state is given a step too, because record nodes may still have the video of a lost one.
+	if lastRevision == 0 || !c.monitor.isClockMeasured() {
+		c.addClockStep(clock.Interval{Start: lastCommit, End: c.clock.Now()})
+	}
+	c.layout = nil
+	isUpgrade := settings.LeaderRevision == 0
+	settings.LeaderRevision = c.header.Revision
+	if isUpgrade && settings.Retention > 0 {
+		settings.ExpiryTime = subtractMeasuredTime(c.clock.Now(), settings.Retention, c.header.Retention.ClockSteps)
+	}
+}
+
+// maintainRetention runs once per maintenanceInterval.
+func (c *controller) maintainRetention() {
+	c.enforceClockFloor()
+	c.confirmHolds()
+	if auditedUntil, isAudited := c.runAudits(); isAudited {
+		c.advanceExpiry(auditedUntil)
+	}
+}
+
+// enforceClockFloor keeps the clock from staying below stored video. It records the step in one transaction and takes
+// it in the next call, so that a failed commit cannot leave an unrecorded step.
+func (c *controller) enforceClockFloor() {
+	if steps := c.header.Retention.ClockSteps; len(steps) > 0 {
+		c.monitor.raiseClock(steps[len(steps)-1].End)
+	}
+	var newest clock.Time
+	for _, report := range c.listRecordReports() {
+		newest = max(newest, report.NewestVideo)
+	}
+	if now := c.clock.Now(); newest.Sub(now) > wallClockTolerance {
+		c.logger.Warn("stepping the cluster clock forward to the newest stored video", "step", newest.Sub(now))
+		c.addClockStep(clock.Interval{Start: now, End: newest})
+	}
+}
+
+func (c *controller) addClockStep(step clock.Interval) {
+	steps := slices.Clone(c.header.Retention.ClockSteps)
+	if last := len(steps) - 1; last >= 0 && step.Start <= steps[last].End {
+		steps[last].End = max(steps[last].End, step.End)
+	} else if step.Start < step.End {
+		steps = append(steps, step)
+	}
+	if len(steps) > maxClockStepCount {
+		steps[1].Start, steps = steps[0].Start, steps[1:]
+	}
+	c.markChanged(headerKey)
+	c.header.Retention.ClockSteps = steps
+}
+
+// subtractMeasuredTime returns the cluster time that precedes end by duration outside steps, or zero.
+func subtractMeasuredTime(end clock.Time, duration time.Duration, steps []clock.Interval) clock.Time {
+	for _, step := range slices.Backward(steps) {
+		measured := max(end.Sub(step.End), 0)
+		if measured >= duration {
+			break
+		}
+		end, duration = min(end, step.Start), duration-measured
+	}
+	return max(end.Add(-duration), 0)
+}
+
+// sumClockSteps returns the length of the parts of steps that follow start.
+func sumClockSteps(steps []clock.Interval, start clock.Time) (sum time.Duration) {
+	for _, step := range steps {
+		sum += max(step.End.Sub(max(step.Start, start)), 0)
+	}
+	return sum
+}
+
+// computeExpiry returns the expiry time that retention gives at now.
+func (c *controller) computeExpiry(retention time.Duration, now clock.Time, steps []clock.Interval) clock.Time {
+	if retention > 0 {
+		return subtractMeasuredTime(now, retention, steps)
+	}
+	buckets, excessBytes := c.listUsage(), -c.computeByteBudget()
+	for _, bucket := range buckets {
+		excessBytes += bucket.Bytes
+	}
+	var expiryTime clock.Time
+	for ; excessBytes > 0 && len(buckets) > 0; buckets = buckets[1:] {
+		expiryTime, excessBytes = buckets[0].End, excessBytes-buckets[0].Bytes
+	}
+	return min(expiryTime, now)
+}
+
+// advanceExpiry commits the expiry time of now, if the previous commit is old enough.
+func (c *controller) advanceExpiry(now clock.Time) {
+	settings, state := &c.header.Settings, &c.header.Retention
+	if state.IsFrozen {
+		return
+	}
+	expiryTime := max(settings.ExpiryTime, c.computeExpiry(settings.Retention, now, state.ClockSteps))
+	interval := maxExpiryInterval
+	if expiryTime > settings.ExpiryTime {
+		keptDuration := cmp.Or(settings.Retention, now.Sub(expiryTime))
+		interval = min(max(keptDuration/expiryStepCount, minExpiryInterval), maxExpiryInterval)
+	}
+	if now.Sub(state.CommittedAt) < interval {
+		return
+	}
+	c.markChanged(headerKey)
+	settings.ExpiryTime, state.CommittedAt = expiryTime, now
+	// The step of a new state starts at zero, and precedes every event of a new cluster.
+	var creationTime clock.Time
+	if len(state.ClockSteps) > 0 && state.ClockSteps[0].Start == 0 {
+		creationTime = state.ClockSteps[0].End
+	}
+	settings.ConfirmedTime = max(settings.ConfirmedTime, now.Add(-sumClockSteps(state.ClockSteps, creationTime)))
+}
+
+// listRecordReports returns the latest report of each record node that is up and not removed.
+func (c *controller) listRecordReports() map[string]*cluster.RecordReport {
+	reports := map[string]*cluster.RecordReport{}
+	for _, node := range c.getLayout().ListNodes(cluster.RoleRecord) {
+		report := c.monitor.getHealth(node.Name).report.Record
+		if report != nil && node.DownSince == 0 && node.State != cluster.NodeRemoved {
+			reports[node.Name] = report
+		}
+	}
+	return reports
+}
+
+// listUsage returns the unexpired video of all record nodes that are up, oldest first.
+func (c *controller) listUsage() (buckets []cluster.UsageBucket) {
+	for _, report := range c.listRecordReports() {
+		if report.StoredRevision == 0 && report.Usage == nil {
+			buckets = append(buckets, estimateUsage(report, c.clock.Now())...)
+		}
+		buckets = append(buckets, report.Usage...)
+	}
+	slices.SortFunc(buckets, func(a, b cluster.UsageBucket) int { return cmp.Compare(a.End, b.End) })
+	return slices.DeleteFunc(buckets, func(bucket cluster.UsageBucket) bool {
+		return bucket.End <= c.header.Settings.ExpiryTime
+	})
+}
+
+// estimateUsage assumes a constant rate for a node whose version reports no Usage.
+func estimateUsage(report *cluster.RecordReport, now clock.Time) (buckets []cluster.UsageBucket) {
+	for index := clock.Time(1); index <= expiryStepCount && report.OldestVideo != 0; index++ {
+		buckets = append(buckets, cluster.UsageBucket{
+			End:   report.OldestVideo + (now-report.OldestVideo)/expiryStepCount*index,
+			Bytes: (report.UsedBytes - report.HeldBytes) / expiryStepCount,
+		})
+	}
+	return buckets
+}
+
+// computePermanentLimits returns the admission limits, without holds, as if the nodes that are down or draining had
+// returned.
+func (c *controller) computePermanentLimits() placement.Limits {
+	nodes := maps.Clone(c.nodes)
+	for name, node := range nodes {
+		node.DownSince = 0
+		if node.State == cluster.NodeDraining {
+			node.State = cluster.NodeActive
+		}
+		nodes[name] = node
+	}
+	return placement.NewTopology(nodes).ComputeLimits(c.header.Settings.Retention)
+}
+
+// computeByteBudget returns the unheld video, counting both copies, that admission allows. An outage does not lower
+// it, because the expiry time cannot move back afterwards.
+func (c *controller) computeByteBudget() int64 {
+	limit := findDiskSpaceLimit(c.computePermanentLimits())
+	if limit.Amount == 0 {
+		return math.MaxInt64
+	}
+	budget := int64(limit.Amount)
+	for _, report := range c.listRecordReports() {
+		budget -= report.HeldBytes
+	}
+	return budget
+}
+
+// estimateExpiringBytes returns the stored video, counting both copies, that expiryTime would newly expire.
+func (c *controller) estimateExpiringBytes(expiryTime clock.Time) (total int64) {
+	for _, bucket := range c.listUsage() {
+		if bucket.End <= expiryTime {
+			total += bucket.Bytes
+		}
+	}
+	return total
+}
+
+// projectSettings leaves out the fields that change often for the roles that do not use them.
+func projectSettings(settings cluster.Settings, role cluster.Role) cluster.Settings {
+	if role == cluster.RoleRecord || role == cluster.RoleGateway {
+		return settings
+	}
+	return cluster.Settings{Retention: settings.Retention}
+}

@@ -1,0 +1,91 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+// Each hold with a Revision is an etcd entry of its own, so that a change of a camera does not rewrite its holds. The
+// camera's entry has instead one hold, with summaryHoldID, that covers them all. A version that ignores holdPrefix
+// therefore keeps the held video during an upgrade.
+const summaryHoldID = "upgrade-in-progress"
+
+func getHoldKey(cameraID, holdID string) string { return holdPrefix + cameraID + "\x00" + holdID }
+
+// getCameraKeyOfHold returns the key of the camera for the key of a hold, and any other key unchanged.
+func getCameraKeyOfHold(key string) string {
+	if prefix, id := splitKey(key); prefix == holdPrefix {
+		cameraID, _, _ := strings.Cut(id, "\x00")
+		return cameraPrefix + cameraID
+	}
+	return key
+}
+
+func hasOwnEntry(hold cluster.Hold) bool { return hold.Revision != 0 }
+
+func (s *state) getCameraEntry(id string) (*cluster.Camera, bool) {
+	camera, exists := s.cameras[id]
+	if !exists || !slices.ContainsFunc(camera.Holds, hasOwnEntry) {
+		return camera, exists
+	}
+	summary := cluster.Hold{ID: summaryHoldID, Interval: clock.Interval{Start: clock.MaxTime}}
+	for _, hold := range camera.Holds {
+		if hasOwnEntry(hold) {
+			summary.Interval.Start = min(summary.Interval.Start, hold.Interval.Start)
+			summary.Interval.End = max(summary.Interval.End, hold.Interval.End)
+		}
+	}
+	entry := *camera
+	entry.Holds = append(slices.DeleteFunc(slices.Clone(camera.Holds), hasOwnEntry), summary)
+	return &entry, true
+}
+
+func (s *state) getHoldEntry(id string) (cluster.Hold, bool) {
+	cameraID, holdID, _ := strings.Cut(id, "\x00")
+	for _, hold := range cmp.Or(s.cameras[cameraID], &cluster.Camera{}).Holds {
+		if hold.ID == holdID && hasOwnEntry(hold) {
+			return hold, true
+		}
+	}
+	return cluster.Hold{}, false
+}
+
+// applyCameraEntry replaces a camera, except for the holds that have entries of their own.
+func (s *state) applyCameraEntry(id string, value []byte) error {
+	previous := cmp.Or(s.cameras[id], &cluster.Camera{})
+	if err := storeValue(s.cameras, id, value); err != nil {
+		return err
+	}
+	if camera := s.cameras[id]; camera != nil {
+		camera.Holds = deleteHold(camera.Holds, summaryHoldID)
+		for _, hold := range previous.Holds {
+			if hasOwnEntry(hold) {
+				camera.Holds = append(camera.Holds, hold)
+			}
+		}
+	}
+	return nil
+}
+
+// applyHoldEntry may precede the entry of a new camera in the same transaction.
+func (s *state) applyHoldEntry(id string, value []byte) error {
+	cameraID, holdID, _ := strings.Cut(id, "\x00")
+	if s.cameras[cameraID] == nil && len(value) == 0 {
+		return nil
+	}
+	camera := *cmp.Or(s.cameras[cameraID], &cluster.Camera{ID: cameraID})
+	camera.Holds = deleteHold(camera.Holds, holdID)
+	if len(value) > 0 {
+		hold, err := decodeValue[cluster.Hold](value)
+		if err != nil {
+			return err
+		}
+		camera.Holds = append(camera.Holds, hold)
+	}
+	s.cameras[cameraID] = &camera
+	return nil
+}

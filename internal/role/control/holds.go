@@ -1,0 +1,216 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/role/control/placement"
+)
+
+const (
+	diskSpaceResource = "disk_space"
+	// holdAllowance lets holds exceed the admission limit by part of its 5% margin, so that a cluster that is full
+	// of cameras can still keep evidence.
+	holdAllowance = 1.02
+	// maxHeldShare of the space may be held when there is no retention to reserve the rest.
+	maxHeldShare = 0.5
+	// holdMargin covers the video back to the keyframe before a hold.
+	holdMargin = time.Minute
+)
+
+func findDiskSpaceLimit(limits placement.Limits) *placement.Limit {
+	return &limits[slices.IndexFunc(limits, func(limit placement.Limit) bool { return limit.Name == diskSpaceResource })]
+}
+
+// reserveHeldSpace adds the holds to the usage of disk space.
+func (c *controller) reserveHeldSpace(limits placement.Limits) placement.Limits {
+	limit := findDiskSpaceLimit(limits)
+	getCameraUsage := limit.GetUsage
+	limit.GetUsage = func(demand placement.Demand) float64 { return getCameraUsage(demand) + c.deletion.heldBytes }
+	return limits
+}
+
+// estimateHeldBytes returns the size of both copies of a camera's held intervals at its declared bitrate. It omits
+// the time in which the camera was not admitted and the video that was deleted before it was held.
+func estimateHeldBytes(camera *cluster.Camera) float64 {
+	intervals := make([]clock.Interval, len(camera.Holds))
+	for index, hold := range camera.Holds {
+		intervals[index] = clock.Interval{Start: max(hold.Interval.Start, hold.Stored.Start), End: hold.Interval.End}
+	}
+	slices.SortFunc(intervals, func(a, b clock.Interval) int { return cmp.Compare(a.Start, b.Start) })
+	var seconds float64
+	countedUntil := camera.AdmittedAt
+	for _, interval := range intervals {
+		end := min(interval.End, cmp.Or(camera.RemovedAt, clock.MaxTime))
+		seconds += max(end.Sub(max(interval.Start, countedUntil)), 0).Seconds()
+		countedUntil = max(countedUntil, end)
+	}
+	return placement.CopyCount * seconds * float64(placement.GetDemand(&camera.Spec).MainBytesPerSecond)
+}
+
+// replaceHolds adds the changed holds of a camera to the open transaction. previous may be nil.
+func (c *controller) replaceHolds(previous, next *cluster.Camera) {
+	previous = cmp.Or(previous, &cluster.Camera{})
+	if !slices.Equal(previous.Holds, next.Holds) {
+		occurrences := map[cluster.Hold]int{}
+		for _, hold := range slices.Concat(previous.Holds, next.Holds) {
+			occurrences[hold]++
+		}
+		for hold, count := range occurrences {
+			if count == 1 && hold.Revision != 0 {
+				c.markChanged(getHoldKey(next.ID, hold.ID))
+			}
+		}
+	}
+	c.indexHolds(previous, next)
+}
+
+// indexHolds updates the totals and the sets of cameras in deletionState.
+func (c *controller) indexHolds(previous, next *cluster.Camera) {
+	state := &c.deletion
+	state.holdCount += len(next.Holds) - len(previous.Holds)
+	state.heldBytes = max(state.heldBytes+estimateHeldBytes(next)-estimateHeldBytes(previous), 0)
+	delete(state.pendingHoldCameras, next.ID)
+	delete(state.lossCameras, next.ID)
+	if slices.ContainsFunc(next.Holds, func(hold cluster.Hold) bool { return hold.IsPending }) {
+		state.pendingHoldCameras[next.ID] = true
+	}
+	if slices.ContainsFunc(next.Losses, isUnacknowledged) {
+		state.lossCameras[next.ID] = true
+	}
+}
+
+func deleteHold(holds []cluster.Hold, id string) []cluster.Hold {
+	return slices.DeleteFunc(slices.Clone(holds), func(hold cluster.Hold) bool { return hold.ID == id })
+}
+
+func (c *controller) putHold(request *controlclient.HoldRequest) *controlclient.Error {
+	camera, err := c.copyCamera(request.Camera)
+	hold := request.Hold
+	if err = cmp.Or(err, validateKey("hold id", hold.ID)); err != nil {
+		return err
+	}
+	previousBytes := estimateHeldBytes(&camera)
+	camera.Holds = append(deleteHold(camera.Holds, hold.ID), hold)
+	switch {
+	case hold.Interval.End <= hold.Interval.Start:
+		return controlclient.ErrInvalid.WithMessage("hold end %s is not after its start %s", hold.Interval.End,
+			hold.Interval.Start)
+	case slices.Contains(camera.ReleasedHolds, hold.ID):
+		return controlclient.ErrConflict.WithMessage("hold %q of camera %q has been released", hold.ID, camera.ID)
+	case len(camera.Holds) > controlclient.MaxHoldsPerCamera:
+		return controlclient.ErrInvalid.WithMessage("camera %q has the limit of %d holds: release one first", camera.ID,
+			controlclient.MaxHoldsPerCamera)
+	case c.deletion.holdCount >= controlclient.MaxHoldCount:
+		return controlclient.ErrInvalid.WithMessage("the cluster has the limit of %d holds: release one first",
+			controlclient.MaxHoldCount)
+	}
+	if err := c.admitHold(camera.ID, estimateHeldBytes(&camera)-previousBytes); err != nil {
+		return err
+	}
+	hold.CreatedAt = cmp.Or(hold.CreatedAt, c.clock.Now())
+	hold.Revision, hold.IsPending, hold.Stored = c.markChanged(headerKey), true, clock.Interval{}
+	camera.Holds[len(camera.Holds)-1] = hold
+	c.storeCamera(camera)
+	return nil
+}
+
+// admitHold refuses a hold whose video would take the space that recording needs.
+func (c *controller) admitHold(cameraID string, addedBytes float64) *controlclient.Error {
+	limit := findDiskSpaceLimit(c.computePermanentLimits())
+	allowedBytes := limit.Amount * holdAllowance
+	if c.header.Settings.Retention == 0 {
+		allowedBytes = limit.Amount * maxHeldShare
+	}
+	freeBytes := max(allowedBytes-limit.GetUsage(c.load.Total)-c.deletion.heldBytes, 0)
+	if limit.Amount == 0 || addedBytes <= freeBytes {
+		return nil
+	}
+	err := controlclient.ErrRefused.WithMessage("the hold of camera %q is refused: %s is exhausted: its two copies need "+
+		"%s at the camera's bitrate_mbps, and recording and other holds leave %s; hold a shorter interval, export the "+
+		"video, release holds or add record machines", cameraID, limit.Name, humanize.Bytes(uint64(addedBytes)),
+		humanize.Bytes(uint64(freeBytes)))
+	err.Resource = limit.Name
+	return err
+}
+
+func (c *controller) releaseHold(request *controlclient.HoldRequest) *controlclient.Error {
+	camera, err := c.copyCamera(request.Camera)
+	if remaining := deleteHold(camera.Holds, request.Hold.ID); len(remaining) != len(camera.Holds) {
+		camera.Holds, camera.ReleasedHolds = remaining, appendReleasedHold(camera.ReleasedHolds, request.Hold.ID)
+		c.storeCamera(camera)
+	}
+	return err
+}
+
+func appendReleasedHold(ids []string, id string) []string {
+	return slices.Concat(ids[max(len(ids)+1-controlclient.MaxHoldsPerCamera, 0):], []string{id})
+}
+
+// confirmHolds ends the pending state of the holds that every node with their video has fsynced.
+func (c *controller) confirmHolds() {
+	if len(c.deletion.pendingHoldCameras) == 0 {
+		return
+	}
+	reports := c.listRecordReports()
+	for id := range c.deletion.pendingHoldCameras {
+		camera := *c.cameras[id]
+		camera.Holds = slices.Clone(camera.Holds)
+		for index, hold := range camera.Holds {
+			if hold.IsPending && c.isHoldStored(&camera, hold, reports) {
+				camera.Holds[index].IsPending = false
+			}
+		}
+		if len(c.changedKeys) < maxBatchSize && !slices.Equal(camera.Holds, c.cameras[id].Holds) {
+			c.storeCamera(camera)
+			c.deletion.requestedCameras[id] = true // The audit sets Hold.Stored.
+		}
+	}
+}
+
+func (c *controller) isHoldStored(camera *cluster.Camera, hold cluster.Hold,
+	reports map[string]*cluster.RecordReport) bool {
+	for _, epoch := range camera.Epochs {
+		if epoch.IsFinal() && (epoch.Seal.End <= hold.Interval.Start.Add(-holdMargin) ||
+			epoch.Seal.Start >= hold.Interval.End) {
+			continue
+		}
+		for _, member := range epoch.Nodeset {
+			report := reports[member]
+			if !c.nodes[member].IsDeclaredDead() && (report == nil || report.StoredRevision < hold.Revision) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// mergeHoldsAndLosses gives merged the holds, releases and losses of both versions of a camera, because only a release
+// ends a hold. It reports whether they differ from those of stored.
+func mergeHoldsAndLosses(merged, stored, recovered *cluster.Camera) (isChanged bool) {
+	merged.ReleasedHolds = stored.ReleasedHolds
+	for _, id := range recovered.ReleasedHolds {
+		if !slices.Contains(merged.ReleasedHolds, id) && len(merged.ReleasedHolds) < 2*controlclient.MaxHoldsPerCamera {
+			merged.ReleasedHolds = append(slices.Clip(merged.ReleasedHolds), id)
+		}
+	}
+	excludedIDs := map[string]bool{summaryHoldID: true}
+	for _, id := range merged.ReleasedHolds {
+		excludedIDs[id] = true
+	}
+	merged.Holds = nil
+	for _, hold := range slices.Concat(stored.Holds, recovered.Holds) {
+		if !excludedIDs[hold.ID] {
+			merged.Holds, excludedIDs[hold.ID] = append(merged.Holds, hold), true
+		}
+	}
+	merged.Losses = addLosses(stored.Losses, recovered.Losses)
+	return !slices.Equal(merged.Holds, stored.Holds) || !slices.Equal(merged.Losses, stored.Losses) ||
+		len(merged.ReleasedHolds) != len(stored.ReleasedHolds)
+}

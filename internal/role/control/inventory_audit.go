@@ -1,0 +1,305 @@
+package control
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+// An inventory audit compares what the members of each epoch store with what was acknowledged. It finds losses and
+// prunable epochs. The expiry time advances only while every reported removal has been audited, so a loss is always
+// judged against an expiry time that is no later than the removal's.
+const (
+	minAuditInterval = 2 * time.Second
+	// auditRepeatDelay is when a changed node is audited again. By then the writers of its open epochs have told the
+	// other members how much was acknowledged.
+	auditRepeatDelay = 20 * time.Second
+	// fullAuditInterval is long because pruning makes every gateway persist its whole view.
+	fullAuditInterval = 10 * time.Minute
+	inventoryTimeout  = 3 * time.Second
+	camerasPerQuery   = 250
+)
+
+// inventoryFetcher calls controlclient.ListInventoriesMethod on a record node.
+type inventoryFetcher func(member cluster.Node, ids []controlclient.EpochID) ([]controlclient.EpochInventory, error)
+
+// storageVersion changes whenever a record node may have lost copies.
+type storageVersion struct {
+	incarnation  string
+	removalCount int64
+	isRemoved    bool
+}
+
+// auditSchedule decides which cameras the next audit covers.
+type auditSchedule struct {
+	fetchInventories inventoryFetcher
+	running          *inventoryAudit
+	lastStart        time.Time
+	nextFullAudit    time.Time
+	auditedVersions  map[string]storageVersion // by node
+	repeatTimes      map[string]time.Time      // by node
+	requestedCameras map[string]bool
+}
+
+func newAuditSchedule() auditSchedule {
+	return auditSchedule{
+		lastStart: time.Now(), nextFullAudit: time.Now().Add(scanInterval), auditedVersions: map[string]storageVersion{},
+		repeatTimes: map[string]time.Time{}, requestedCameras: map[string]bool{},
+	}
+}
+
+// connectRecordNodes gives the controller its only I/O, which runs outside its goroutine, and the key of the access
+// copies that record nodes keep.
+func (c *controller) connectRecordNodes(ctx context.Context, env *node.Env) {
+	c.deletion.fetchInventories = func(member cluster.Node, ids []controlclient.EpochID) ([]controlclient.EpochInventory,
+		error) {
+		ctx, cancel := context.WithTimeout(ctx, inventoryTimeout)
+		defer cancel()
+		return controlclient.ListInventoriesMethod.Call(ctx, env.Client, member.Address, ids)
+	}
+	if authority := env.Credentials.Authority; authority != nil {
+		c.setAccessKey([]byte(authority.Root.PrivateKey))
+	}
+}
+
+// inventoryAudit is one pass over some cameras. Its goroutine owns it until done is closed.
+type inventoryAudit struct {
+	cameras   []*cluster.Camera
+	nodes     map[string]cluster.Node
+	fetch     inventoryFetcher
+	prunes    bool
+	startTime clock.Time
+	// expiryTime is the committed one, and getExpiryAt returns what a leader would have committed at a given time.
+	expiryTime  clock.Time
+	getExpiryAt func(clock.Time) clock.Time
+
+	silentNodes map[string]bool
+	// revised has the changed copies of cameras, each with the Revision that it was made from.
+	revised []cluster.Camera
+	done    chan struct{}
+}
+
+// epochInventory unites the answers of an epoch's members.
+type epochInventory struct {
+	// isComplete means that every member has answered or is declared dead.
+	isComplete, hasSegments bool
+	runs                    []segment.Run
+	watermark               uint64
+	expired                 segment.Run // the newest run of the camera that a member has expired
+	evictedUntil, evictedAt clock.Time
+}
+
+// runAudits applies a finished audit or starts a due one. If isAudited is true, every removal that was reported before
+// auditedUntil has been audited.
+func (c *controller) runAudits() (auditedUntil clock.Time, isAudited bool) {
+	schedule := &c.deletion.auditSchedule
+	if audit := schedule.running; audit != nil {
+		select {
+		case <-audit.done:
+			return audit.startTime, c.applyAudit(audit)
+		default:
+			return 0, false
+		}
+	}
+	changedVersions := c.listChangedStorage()
+	if time.Since(schedule.lastStart) < minAuditInterval {
+		return c.clock.Now(), len(changedVersions) == 0
+	}
+	isFull := time.Now().After(schedule.nextFullAudit)
+	if isFull {
+		schedule.nextFullAudit = time.Now().Add(fullAuditInterval)
+		c.deleteRemovedCameras()
+	}
+	cameras := c.selectAuditedCameras(changedVersions, isFull)
+	if len(cameras) == 0 {
+		return c.clock.Now(), true
+	}
+	schedule.running, schedule.lastStart = c.newAudit(cameras, isFull), time.Now()
+	go schedule.running.run()
+	return 0, false
+}
+
+// listChangedStorage returns the versions of the record nodes that may have lost copies since their last audit.
+func (c *controller) listChangedStorage() map[string]storageVersion {
+	changed := map[string]storageVersion{}
+	for name, member := range c.nodes {
+		if member.Role != cluster.RoleRecord {
+			continue
+		}
+		var version storageVersion // of a node that is down, so that its return is a change
+		if health := c.monitor.getHealth(name); member.IsDeclaredDead() {
+			version.isRemoved = true
+		} else if report := health.report.Record; member.DownSince == 0 && report != nil {
+			version.incarnation, version.removalCount = health.incarnation, report.RemovalCount
+		}
+		if audited, wasAudited := c.deletion.auditedVersions[name]; !wasAudited || audited != version {
+			changed[name] = version
+		}
+	}
+	return changed
+}
+
+func (c *controller) selectAuditedCameras(changedVersions map[string]storageVersion,
+	isFull bool) (cameras []*cluster.Camera) {
+	schedule, dueNodes := &c.deletion.auditSchedule, map[string]bool{}
+	for name, repeatTime := range schedule.repeatTimes {
+		if time.Now().After(repeatTime) {
+			dueNodes[name] = true
+			delete(schedule.repeatTimes, name)
+		}
+	}
+	for name, version := range changedVersions {
+		_, wasAudited := schedule.auditedVersions[name]
+		schedule.auditedVersions[name] = version
+		if version != (storageVersion{}) || !wasAudited {
+			dueNodes[name], schedule.repeatTimes[name] = true, time.Now().Add(auditRepeatDelay)
+		}
+	}
+	if !isFull && len(dueNodes)+len(schedule.requestedCameras) == 0 {
+		return nil
+	}
+	hasDueMember := func(epoch cluster.Epoch) bool {
+		return slices.ContainsFunc(epoch.Nodeset, func(member string) bool { return dueNodes[member] })
+	}
+	for id, camera := range c.cameras {
+		if isFull || schedule.requestedCameras[id] || slices.ContainsFunc(camera.Epochs, hasDueMember) {
+			cameras = append(cameras, camera)
+		}
+	}
+	clear(schedule.requestedCameras)
+	return cameras
+}
+
+func (c *controller) newAudit(cameras []*cluster.Camera, prunes bool) *inventoryAudit {
+	settings, state := c.header.Settings, c.header.Retention
+	var budgetExpiry clock.Time
+	if settings.Retention == 0 {
+		budgetExpiry = c.computeExpiry(0, c.clock.Now(), nil)
+	}
+	return &inventoryAudit{
+		cameras: cameras, nodes: maps.Clone(c.nodes), fetch: c.deletion.fetchInventories, prunes: prunes,
+		startTime: c.clock.Now(), expiryTime: settings.ExpiryTime, silentNodes: map[string]bool{},
+		done: make(chan struct{}),
+		getExpiryAt: func(instant clock.Time) clock.Time {
+			if state.IsFrozen {
+				return 0
+			} else if settings.Retention == 0 {
+				return budgetExpiry
+			}
+			return subtractMeasuredTime(instant, settings.Retention, state.ClockSteps)
+		},
+	}
+}
+
+// applyAudit stores the revised cameras, up to one transaction's worth per call, and reports whether it has finished.
+func (c *controller) applyAudit(audit *inventoryAudit) (isComplete bool) {
+	schedule := &c.deletion.auditSchedule
+	for ; len(audit.revised) > 0; audit.revised = audit.revised[1:] {
+		if len(c.changedKeys) >= maxBatchSize {
+			return false
+		}
+		revised := audit.revised[0]
+		if stored := c.cameras[revised.ID]; stored != nil && stored.Revision == revised.Revision {
+			c.logNewLosses(stored, &revised)
+			c.storeCamera(revised)
+		} else {
+			schedule.requestedCameras[revised.ID] = true
+		}
+	}
+	for name := range audit.silentNodes {
+		schedule.repeatTimes[name] = time.Now().Add(auditRepeatDelay)
+	}
+	schedule.running = nil
+	return true
+}
+
+func (a *inventoryAudit) run() {
+	defer close(a.done)
+	for cameras := range slices.Chunk(a.cameras, camerasPerQuery) {
+		inventories := a.queryMembers(cameras)
+		// Members answer at different moments, so a segment that is being written or moved can be missed. A new loss
+		// counts only where a second query, after the first has ended, finds it too.
+		suspected := map[string][]cluster.Loss{}
+		var suspects []*cluster.Camera
+		for _, camera := range cameras {
+			if losses := a.findNewLosses(camera, inventories[camera.ID]); len(losses) > 0 {
+				suspected[camera.ID], suspects = losses, append(suspects, camera)
+			}
+		}
+		maps.Copy(inventories, a.queryMembers(suspects))
+		for _, camera := range cameras {
+			a.reviseCamera(camera, inventories[camera.ID], suspected[camera.ID])
+		}
+	}
+}
+
+func (a *inventoryAudit) reviseCamera(stored *cluster.Camera, inventories map[uint32]*epochInventory,
+	suspected []cluster.Loss) {
+	camera := *stored
+	confirmed := intersectLosses(a.findNewLosses(stored, inventories), suspected)
+	camera.Losses = addLosses(removeFoundVideo(stored.Losses, inventories), confirmed)
+	camera.Holds = extendStoredIntervals(stored, inventories)
+	isPruned := a.prunes && a.pruneEpochs(&camera, inventories)
+	if isPruned || !slices.Equal(camera.Losses, stored.Losses) || !slices.Equal(camera.Holds, stored.Holds) {
+		a.revised = append(a.revised, camera)
+	}
+}
+
+// queryMembers returns the inventory of each epoch, by camera and epoch number. It makes one call to each member.
+func (a *inventoryAudit) queryMembers(cameras []*cluster.Camera) map[string]map[uint32]*epochInventory {
+	inventories, questions := map[string]map[uint32]*epochInventory{}, map[string][]controlclient.EpochID{}
+	for _, camera := range cameras {
+		inventories[camera.ID] = map[uint32]*epochInventory{}
+		for _, epoch := range camera.Epochs {
+			inventory := &epochInventory{isComplete: true}
+			inventories[camera.ID][epoch.Number] = inventory
+			for _, name := range epoch.Nodeset {
+				switch member, exists := a.nodes[name]; {
+				case member.IsDeclaredDead():
+				case !exists || member.DownSince != 0 || a.silentNodes[name] || a.fetch == nil:
+					inventory.isComplete = false
+				default:
+					questions[name] = append(questions[name], controlclient.EpochID{Camera: camera.ID, Epoch: epoch.Number})
+				}
+			}
+		}
+	}
+	var calls sync.WaitGroup
+	var mutex sync.Mutex
+	for name, ids := range questions {
+		calls.Go(func() {
+			answers, _ := a.fetch(a.nodes[name], ids) // A failure gives no answers.
+			mutex.Lock()
+			defer mutex.Unlock()
+			for index, id := range ids {
+				if inventory := inventories[id.Camera][id.Epoch]; len(answers) == len(ids) {
+					inventory.addAnswer(answers[index])
+				} else {
+					inventory.isComplete, a.silentNodes[name] = false, true
+				}
+			}
+		})
+	}
+	calls.Wait()
+	return inventories
+}
+
+func (i *epochInventory) addAnswer(answer controlclient.EpochInventory) {
+	i.hasSegments = i.hasSegments || answer.HasSegments
+	i.runs = segment.MergeRuns(slices.Concat(i.runs, answer.Runs))
+	i.watermark = max(i.watermark, answer.Watermark)
+	if answer.DeletedCause == cluster.CauseDiskFull {
+		i.evictedUntil = max(i.evictedUntil, answer.Deleted.End)
+	} else if answer.Deleted.End > i.expired.End {
+		i.expired = answer.Deleted
+	}
+	i.evictedUntil, i.evictedAt = max(i.evictedUntil, answer.EvictedUntil), max(i.evictedAt, answer.EvictedAt)
+}

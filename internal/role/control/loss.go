@@ -1,0 +1,231 @@
+package control
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+// maxLossesPerCamera bounds Camera.Losses. Beyond it, the two oldest losses become one.
+const maxLossesPerCamera = 256
+
+func isUnacknowledged(loss cluster.Loss) bool { return loss.AcknowledgedAt == 0 }
+
+func intersectIntervals(a, b clock.Interval) (clock.Interval, bool) {
+	common := clock.Interval{Start: max(a.Start, b.Start), End: min(a.End, b.End)}
+	return common, common.Start < common.End
+}
+
+// listMissingRuns returns the acknowledged segments of a camera that no member stores. The times of each result reach
+// to the neighboring stored segments, so they can include time in which the camera sent nothing.
+func listMissingRuns(camera *cluster.Camera, inventories map[uint32]*epochInventory) (missing []segment.Run) {
+	previousEnd := camera.AdmittedAt
+	for _, epoch := range camera.Epochs {
+		inventory, seal := inventories[epoch.Number], cmp.Or(epoch.Seal, &cluster.Seal{})
+		next := segment.Run{Epoch: epoch.Number, First: 1, Start: cmp.Or(seal.Start, previousEnd)}
+		if !epoch.Import {
+			previousEnd = max(previousEnd, seal.End)
+		}
+		if !inventory.isComplete || epoch.Import && epoch.Seal == nil {
+			continue
+		}
+		lastSequence, runs := inventory.watermark, inventory.runs
+		if epoch.Seal != nil {
+			lastSequence = seal.LastSequence
+			runs = append(slices.Clip(runs), segment.Run{First: lastSequence + 1, Last: lastSequence, Start: seal.End})
+		}
+		for _, run := range runs {
+			// A run beyond lastSequence does not bound the time of the acknowledged segments before it.
+			if next.First < run.First && run.First <= lastSequence+1 {
+				next.Last, next.End = run.First-1, run.Start
+				missing = append(missing, next)
+			}
+			if run.First <= lastSequence {
+				next.First, next.Start = run.Last+1, run.End
+			}
+		}
+	}
+	return missing
+}
+
+// findNewLosses returns the missing video that is held or was unexpired when it was removed, and is not yet recorded.
+func (a *inventoryAudit) findNewLosses(camera *cluster.Camera, inventories map[uint32]*epochInventory) []cluster.Loss {
+	var losses []cluster.Loss
+	for _, missing := range listMissingRuns(camera, inventories) {
+		inventory := inventories[missing.Epoch]
+		expiredUntil := max(a.expiryTime, camera.ExpiredBefore, inventory.expired.End)
+		if inventory.expired.Epoch == missing.Epoch && inventory.expired.Last >= missing.Last {
+			expiredUntil = missing.End
+		}
+		cause := cluster.CauseDataLost
+		if inventory.evictedUntil > max(missing.Start, expiredUntil) {
+			cause, expiredUntil = cluster.CauseDiskFull, max(expiredUntil, a.getExpiryAt(inventory.evictedAt))
+		}
+		if unexpired, found := intersectIntervals(missing.Interval(), clock.Interval{
+			Start: expiredUntil, End: clock.MaxTime,
+		}); found {
+			losses = addLosses(losses, []cluster.Loss{{Interval: unexpired, Cause: cause, DetectedAt: a.startTime}})
+		}
+		for _, hold := range camera.Holds {
+			if held, found := intersectIntervals(missing.Interval(), hold.Stored); found {
+				losses = addLosses(losses, []cluster.Loss{{Interval: held, Cause: cluster.CauseDataLost, DetectedAt: a.startTime}})
+			}
+		}
+	}
+	for _, recorded := range camera.Losses {
+		losses = subtractInterval(losses, recorded.Interval)
+	}
+	return losses
+}
+
+// extendStoredIntervals returns a camera's holds with Hold.Stored extended to the video that is stored now.
+func extendStoredIntervals(camera *cluster.Camera, inventories map[uint32]*epochInventory) []cluster.Hold {
+	if len(camera.Holds) == 0 {
+		return camera.Holds
+	}
+	holds, missingRuns := slices.Clone(camera.Holds), listMissingRuns(camera, inventories)
+	for index, hold := range holds {
+		stored, isComplete := clock.Interval{Start: clock.MaxTime}, true
+		for _, epoch := range camera.Epochs {
+			interval, closedAt := getEpochInterval(camera, &epoch, 0)
+			inventory := inventories[epoch.Number]
+			isComplete = isComplete && (inventory.isComplete || closedAt != 0 && !interval.Overlaps(hold.Interval))
+			for _, run := range inventory.runs {
+				if held, found := intersectIntervals(run.Interval(), hold.Interval); found {
+					stored = clock.Interval{Start: min(stored.Start, held.Start), End: max(stored.End, held.End)}
+				}
+			}
+		}
+		switch {
+		case hold.IsPending || stored.End <= hold.Stored.End:
+		case hold.Stored.End != 0:
+			holds[index].Stored.End = stored.End
+		case isComplete:
+			for _, missing := range missingRuns { // These had expired before the hold was confirmed.
+				if missing.End < stored.End {
+					stored.Start = max(stored.Start, missing.End)
+				}
+			}
+			holds[index].Stored = stored
+		}
+	}
+	return holds
+}
+
+// removeFoundVideo returns losses without the video that is stored again, as after the return of a disk.
+func removeFoundVideo(losses []cluster.Loss, inventories map[uint32]*epochInventory) []cluster.Loss {
+	for _, inventory := range inventories {
+		for index := 0; index < len(inventory.runs) && len(losses) > 0; index++ {
+			losses = subtractInterval(losses, inventory.runs[index].Interval())
+		}
+	}
+	return losses
+}
+
+// subtractInterval returns the parts of losses outside interval.
+func subtractInterval(losses []cluster.Loss, interval clock.Interval) (remaining []cluster.Loss) {
+	for _, loss := range losses {
+		before, after := loss, loss
+		before.Interval.End = min(loss.Interval.End, interval.Start)
+		after.Interval.Start = max(loss.Interval.Start, interval.End)
+		for _, part := range []cluster.Loss{before, after} {
+			if part.Interval.Start < part.Interval.End {
+				remaining = append(remaining, part)
+			}
+		}
+	}
+	return remaining
+}
+
+// intersectLosses returns the parts of losses that lie in others.
+func intersectLosses(losses, others []cluster.Loss) (common []cluster.Loss) {
+	for _, loss := range losses {
+		for _, other := range others {
+			if interval, found := intersectIntervals(loss.Interval, other.Interval); found {
+				common = append(common, loss)
+				common[len(common)-1].Interval = interval
+			}
+		}
+	}
+	return common
+}
+
+// addLosses returns recorded with the parts of added that it lacks, in order.
+func addLosses(recorded, added []cluster.Loss) []cluster.Loss {
+	for _, loss := range recorded {
+		added = subtractInterval(added, loss.Interval)
+	}
+	losses := slices.Concat(recorded, added)
+	slices.SortFunc(losses, func(a, b cluster.Loss) int { return cmp.Compare(a.Interval.Start, b.Interval.Start) })
+	excessCount := len(losses) - maxLossesPerCamera
+	var merged []cluster.Loss
+	for index, loss := range losses {
+		if index == 0 {
+			merged = append(merged, loss)
+			continue
+		}
+		last := &merged[len(merged)-1]
+		isContinuation := last.Interval.End == loss.Interval.Start && last.Cause == loss.Cause &&
+			isUnacknowledged(*last) == isUnacknowledged(loss)
+		if !isContinuation && index > excessCount {
+			merged = append(merged, loss)
+			continue
+		}
+		last.Interval.End, last.DetectedAt = loss.Interval.End, max(last.DetectedAt, loss.DetectedAt)
+		last.AcknowledgedAt = min(last.AcknowledgedAt, loss.AcknowledgedAt)
+	}
+	return merged
+}
+
+func (c *controller) logNewLosses(stored, revised *cluster.Camera) {
+	added := revised.Losses
+	for _, loss := range stored.Losses {
+		added = subtractInterval(added, loss.Interval)
+	}
+	for _, loss := range added {
+		c.logger.Error("acknowledged video is lost", "camera", stored.ID, "start", loss.Interval.Start.String(), "end",
+			loss.Interval.End.String(), "cause", loss.Cause)
+	}
+}
+
+func (c *controller) acknowledgeLosses(detectedUntil clock.Time) {
+	for id := range c.deletion.lossCameras {
+		camera := *c.cameras[id]
+		camera.Losses = slices.Clone(camera.Losses)
+		for index, loss := range camera.Losses {
+			if isUnacknowledged(loss) && loss.DetectedAt <= detectedUntil {
+				camera.Losses[index].AcknowledgedAt = c.clock.Now()
+			}
+		}
+		if !slices.Equal(camera.Losses, c.cameras[id].Losses) {
+			camera.Losses = addLosses(camera.Losses, nil)
+			c.storeCamera(camera)
+		}
+	}
+}
+
+func (c *controller) addLossStatus(status *statusBuilder) {
+	if len(c.deletion.lossCameras) == 0 {
+		return
+	}
+	durations := map[cluster.GapCause]time.Duration{}
+	var total time.Duration
+	for id := range c.deletion.lossCameras {
+		for _, loss := range c.cameras[id].Losses {
+			if isUnacknowledged(loss) {
+				duration := loss.Interval.End.Sub(loss.Interval.Start)
+				durations[loss.Cause] += duration
+				total += duration
+			}
+		}
+	}
+	status.Retention.LostDurations = durations
+	status.addWarning("video_lost", "", "%s of held or unexpired video of %d cameras is lost %v: see `faircam loss "+
+		"list`, remove the cause, and run `faircam loss acknowledge`", total.Round(time.Second),
+		len(c.deletion.lossCameras), slices.Sorted(maps.Keys(durations)))
+}

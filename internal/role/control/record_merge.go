@@ -1,0 +1,81 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+)
+
+// isLostRevision reports whether revision was committed to a state that this one does not continue.
+func (c *controller) isLostRevision(revision int64) bool {
+	return revision > c.header.Revision || slices.ContainsFunc(c.header.Skipped, func(skipped revisionRange) bool {
+		return skipped.After < revision && revision < skipped.Before
+	})
+}
+
+// isPlaceholder reports whether a camera is known only from record nodes, which do not have its address.
+func isPlaceholder(camera *cluster.Camera) bool {
+	return camera.RemovedAt != 0 && camera.Spec.MainURL == "" && camera.Spec.BitrateMbps == 0
+}
+
+// mergeRecord takes from a record node what the state lacks. Each node calls it before it obeys a new leader. Holds
+// are always merged. The rest is merged only from a lost revision, since the state may have dropped it on purpose.
+func (c *controller) mergeRecord(caller string, record *controlclient.Record) (isChanged bool) {
+	isLost := c.isLostRevision(record.Revision)
+	// Without a retention in either state, the expiry time follows from the disks and there is nothing to confirm.
+	hasRetention := record.Settings.Retention != 0 || c.header.Settings.Retention != 0
+	if isLost && hasRetention && record.Revision > c.header.Retention.ConfirmedRevision {
+		c.freezeExpiry()
+		// The state may have advanced under an outdated retention. No node with a newer record has obeyed it yet.
+		c.markChanged(headerKey)
+		c.header.Settings.ExpiryTime = min(c.header.Settings.ExpiryTime, record.Settings.ExpiryTime)
+	}
+	for _, camera := range record.Cameras {
+		if camera == nil || validateKey("camera id", camera.ID) != nil {
+			continue
+		}
+		if isLost {
+			c.mergeLostCamera(caller, camera)
+		} else if stored := c.cameras[camera.ID]; stored != nil {
+			merged := *stored
+			if mergeHoldsAndLosses(&merged, stored, &cluster.Camera{Holds: camera.Holds}) {
+				c.storeCamera(merged)
+				isChanged = true
+			}
+		}
+	}
+	if isLost && len(record.AccessCopies) > 0 {
+		c.mergeAccessCopies(record.AccessCopies)
+	}
+	return isChanged || isLost
+}
+
+// mergeLostCamera merges the holds, losses and epochs of a record node's projection of a camera.
+func (c *controller) mergeLostCamera(caller string, projected *cluster.Camera) {
+	if c.cameras[projected.ID] == nil {
+		c.logger.Warn("a camera is known only from record nodes: add it again to record it", "camera", projected.ID)
+		c.storeCamera(cluster.Camera{
+			ID: projected.ID, AdmittedAt: projected.AdmittedAt, ExpiredBefore: projected.ExpiredBefore,
+			RemovedAt: c.clock.Now(),
+		})
+	}
+	recovered := *projected
+	recovered.Revision = 0 // Its other fields replace nothing.
+	for _, epoch := range recovered.Epochs {
+		recovered.LastEpoch = max(recovered.LastEpoch, epoch.Number)
+	}
+	c.recoverCamera(&recovered)
+	c.deletion.requestedCameras[projected.ID] = true
+
+	// Repair may have added the caller to a nodeset after the backup.
+	camera := *c.cameras[projected.ID]
+	camera.Epochs = slices.Clone(camera.Epochs)
+	for index, epoch := range camera.Epochs {
+		if _, isStored := projected.GetEpoch(epoch.Number); isStored && !slices.Contains(epoch.Nodeset, caller) {
+			camera.Epochs[index].Nodeset = append(slices.Clip(epoch.Nodeset), caller)
+			c.storeCamera(camera)
+			camera.Epochs = slices.Clone(camera.Epochs)
+		}
+	}
+}

@@ -1,0 +1,184 @@
+package control
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+)
+
+const (
+	// clockConfirmationTolerance is how far an admin's time may be from the time that they confirm.
+	clockConfirmationTolerance = time.Minute
+	// Unconfirmed time is reported once it keeps video longer than one commit of the expiry time does.
+	minReportedClockStep = maxExpiryInterval
+)
+
+func (c *controller) executeRetentionRequest(request *controlclient.RetentionRequest) *controlclient.Error {
+	switch {
+	case request.Set != nil:
+		return c.setRetention(*request.Set, request.IsConfirmed)
+	case request.ConfirmClock != nil:
+		return c.confirmClock(*request.ConfirmClock)
+	case request.AcknowledgeLosses != nil:
+		c.acknowledgeLosses(*request.AcknowledgeLosses)
+		return nil
+	default:
+		return controlclient.ErrInvalid.WithMessage("the retention operation is unknown to the control leader")
+	}
+}
+
+// needsConfirmation reports whether retention can delete any stored video sooner than the committed one. It does not
+// depend on the reports of record nodes, which are incomplete after a restart.
+func (c *controller) needsConfirmation(retention time.Duration) bool {
+	current := c.header.Settings.Retention
+	if c.header.Retention.IsFrozen {
+		return true
+	} else if retention == current || current != 0 && retention > current {
+		return false
+	}
+	for _, camera := range c.cameras {
+		if len(camera.Epochs) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// describeRetention states what a confirmation of retention would delete.
+func (c *controller) describeRetention(retention time.Duration) string {
+	steps := c.header.Retention.ClockSteps
+	if c.header.Retention.IsFrozen {
+		steps = nil
+	}
+	expiryTime := c.computeExpiry(retention, c.clock.Now(), steps)
+	description := fmt.Sprintf("a retention of %s, instead of %s, expires about %s of stored video now",
+		formatRetention(retention), formatRetention(c.header.Settings.Retention),
+		humanize.Bytes(uint64(c.estimateExpiringBytes(expiryTime))))
+	if expiryTime > c.header.Settings.ExpiryTime {
+		description += ", which is all unheld video before " + expiryTime.Std().Format(time.RFC3339)
+	}
+	return description
+}
+
+func formatRetention(retention time.Duration) string {
+	if retention == 0 {
+		return "whatever the disks hold"
+	}
+	return cluster.Retention(retention).String()
+}
+
+func (c *controller) setRetention(retention time.Duration, isConfirmed bool) *controlclient.Error {
+	if retention < 0 || retention > time.Duration(cluster.MaxRetention) {
+		return controlclient.ErrInvalid.WithMessage("retention %s is invalid: use 0 to %s", retention, cluster.MaxRetention)
+	}
+	if !isConfirmed && c.needsConfirmation(retention) {
+		return controlclient.ErrConflict.WithMessage(
+			"%s. Nothing has changed: to go ahead, repeat the request with confirm (--confirm)", c.describeRetention(retention))
+	}
+	state, revision := &c.header.Retention, c.markChanged(headerKey)
+	if state.IsFrozen {
+		state.IsFrozen, state.ClockSteps, state.ConfirmedRevision = false, nil, revision
+	}
+	c.logger.Info("the retention is set", "retention", formatRetention(retention), "previous",
+		formatRetention(c.header.Settings.Retention))
+	c.header.Settings.Retention, state.Requested, c.layout = retention, nil, nil
+	return nil
+}
+
+// applyRetentionFlag treats a control node's restart with another --retention as a request. It must be part of a
+// transaction.
+func (c *controller) applyRetentionFlag(previous, next cluster.Node) {
+	retention := next.Settings.Retention
+	if next.Role != cluster.RoleControl || previous.Name == "" || previous.Settings.Retention == retention ||
+		next.Settings != c.getRegisteredSettings(next.Name) {
+		return
+	}
+	isApplied := c.setRetention(retention, false) == nil
+	if !isApplied {
+		c.header.Retention.Requested = &retention
+		c.logger.Warn("a changed --retention waits for a confirmation", "peer", next.Name, "retention",
+			formatRetention(retention))
+	}
+	c.header.Settings.FlagChange = cluster.RetentionFlagChange{
+		Time: c.clock.Now(), Node: next.Name, Retention: retention, IsApplied: isApplied,
+	}
+}
+
+// getRegisteredSettings returns the flags of a running node, as opposed to those that a backup has for it.
+func (c *controller) getRegisteredSettings(name string) cluster.Settings {
+	if registration := c.monitor.getHealth(name).registration; registration != nil {
+		return registration.Settings
+	}
+	return cluster.Settings{Retention: -1}
+}
+
+func (c *controller) confirmClock(trueTime clock.Time) *controlclient.Error {
+	proposed := c.clock.Now().Add(c.monitor.getPendingClockStep())
+	if difference := proposed.Sub(trueTime); difference.Abs() > clockConfirmationTolerance {
+		return controlclient.ErrConflict.WithMessage(
+			"time %s differs by %s from the cluster's %s, so nothing is confirmed: correct the time server, or the time "+
+				"in the request", trueTime.Std().Format(time.RFC3339), difference.Abs().Round(time.Second),
+			proposed.Std().Format(time.RFC3339))
+	}
+	c.logger.Info("the cluster clock is confirmed", "step", c.monitor.getPendingClockStep())
+	c.monitor.raiseClock(proposed)
+	c.markChanged(headerKey)
+	c.header.Retention.ClockSteps = nil
+	return nil
+}
+
+// freezeExpiry stops the expiry time until an admin confirms the retention.
+func (c *controller) freezeExpiry() {
+	if !c.header.Retention.IsFrozen {
+		c.logger.Warn("control state was restored or lost; nothing expires until the retention is confirmed")
+		c.markChanged(headerKey)
+		c.header.Retention.IsFrozen = true
+	}
+}
+
+func (c *controller) addRetentionStatus(status *statusBuilder) {
+	state, settings, now := c.header.Retention, c.header.Settings, c.clock.Now()
+	result := &status.Retention
+	result.Requested, result.IsFrozen = state.Requested, state.IsFrozen
+	result.PendingClockStep = c.monitor.getPendingClockStep()
+	oldestVideo := now
+	for index := range status.Nodes {
+		if report := status.Nodes[index].Report.Record; report != nil {
+			if report.OldestVideo != 0 {
+				oldestVideo = min(oldestVideo, report.OldestVideo)
+			}
+			summary := *report
+			summary.Usage, status.Nodes[index].Report.Record = nil, &summary
+		}
+	}
+	if settings.Retention > 0 {
+		result.UnconfirmedTime = sumClockSteps(state.ClockSteps, max(oldestVideo, settings.ExpiryTime))
+		if result.UnconfirmedTime+result.PendingClockStep > 0 {
+			result.ClockStepBytes = c.estimateExpiringBytes(now.Add(result.PendingClockStep - settings.Retention))
+		}
+	}
+	switch {
+	case state.IsFrozen:
+		status.addWarning("retention_unconfirmed", "", "control state was restored or lost, so no video expires and the "+
+			"disks will fill: confirm the retention, which is %s, with `faircam retention set`",
+			formatRetention(settings.Retention))
+	case state.Requested != nil:
+		status.addWarning("retention_unconfirmed", "", "a control node was restarted with --retention %[1]s, and the "+
+			"cluster keeps %[2]s: see what it would delete with `faircam retention set %[1]s`, or withdraw it with "+
+			"`faircam retention set %[2]s`", cluster.Retention(*state.Requested), cluster.Retention(settings.Retention))
+	case result.UnconfirmedTime >= minReportedClockStep:
+		status.addWarning("downtime_unconfirmed", "", "%s passed while no node was running, and video is kept that much "+
+			"longer: if the time is right, run `faircam clock confirm`", result.UnconfirmedTime.Round(time.Minute))
+	}
+	if result.PendingClockStep > 0 {
+		status.addWarning("clock_step_unconfirmed", "", "most machines' clocks are %s ahead of the cluster clock, which "+
+			"does not follow them: correct the time server or, if they are right, run `faircam clock confirm`",
+			result.PendingClockStep.Round(time.Second))
+	}
+	c.addLossStatus(status)
+}

@@ -1,0 +1,130 @@
+// Package retention makes a record node's store obey the expiry time and the holds that control has committed. It
+// keeps that state on the data disks, and gives it back to a control plane that has lost it.
+package retention
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"reflect"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/role/record/volume"
+)
+
+// recordVersion precedes the CBOR of a stored controlclient.Record.
+const recordVersion = 1
+
+// Control is the part of *controlclient.Client that a Follower uses.
+type Control interface {
+	GetRecord() controlclient.Record
+	MergeRecord(ctx context.Context, record controlclient.Record) error
+}
+
+// Follower passes the control state to a store. One goroutine calls Update.
+type Follower struct {
+	store *volume.Store
+	// record is what the store obeys, and policy its translation.
+	record controlclient.Record
+	policy volume.Policy
+	// newestVideo is the latest time that was found on the disks.
+	newestVideo clock.Time
+}
+
+// NewFollower applies the newest record on the store's disks, so that a node without control deletes only what control
+// has already allowed.
+func NewFollower(store *volume.Store) (*Follower, error) {
+	f, stored := &Follower{store: store, newestVideo: store.GetNewestVideo()}, store.GetRecoveredRecord()
+	if stored.Revision == 0 {
+		return f, nil
+	}
+	if len(stored.Data) == 0 || stored.Data[0] != recordVersion {
+		return nil, errors.New("the control record on the disks has a later format version: upgrade faircam")
+	}
+	if err := controlclient.Decoder.Unmarshal(stored.Data[1:], &f.record); err != nil {
+		return nil, fmt.Errorf("decode the control record on the disks: %w", err)
+	}
+	f.newestVideo = max(f.newestVideo, clock.Time(stored.Revision*1000)) // A revision is a time in microseconds.
+	f.policy = buildPolicy(f.record, stored.Data)
+	store.RestorePolicy(f.policy)
+	return f, nil
+}
+
+// Update applies control's view if it is newer than the record. A new leader may have been restored from a backup, so
+// it first gets the record's revision and whatever the view lacks. Until that succeeds, the store obeys the record's
+// expiry time and the holds of both.
+func (f *Follower) Update(ctx context.Context, control Control) error {
+	view := control.GetRecord()
+	if view.Revision <= f.record.Revision {
+		return nil
+	}
+	for mergedRevision := f.record.Revision; f.record.Revision != 0 && view.Settings.LeaderRevision > mergedRevision; {
+		interim := f.policy
+		interim.Holds = listHolds(slices.Concat(f.record.Cameras, view.Cameras))
+		f.store.RestorePolicy(interim)
+		if err := control.MergeRecord(ctx, findDifference(f.record, view)); err != nil {
+			return fmt.Errorf("merge the control record: %w", err)
+		}
+		mergedRevision, view = view.Settings.LeaderRevision, control.GetRecord()
+	}
+	data, err := cbor.Marshal(view)
+	if err != nil {
+		return fmt.Errorf("encode the control record: %w", err)
+	}
+	f.record, f.policy = view, buildPolicy(view, append([]byte{recordVersion}, data...))
+	f.store.SetPolicy(f.policy)
+	return nil
+}
+
+// findDifference returns record with only the cameras and access copies that differ from those of view.
+func findDifference(record, view controlclient.Record) controlclient.Record {
+	cameras, copies := map[string]*cluster.Camera{}, map[string]string{}
+	for _, camera := range view.Cameras {
+		cameras[camera.ID] = camera
+	}
+	for _, document := range view.AccessCopies {
+		copies[document.Key] = string(document.Value)
+	}
+	record.Cameras = slices.DeleteFunc(slices.Clone(record.Cameras), func(camera *cluster.Camera) bool {
+		return reflect.DeepEqual(camera, cameras[camera.ID])
+	})
+	record.AccessCopies = slices.DeleteFunc(slices.Clone(record.AccessCopies), func(document controlclient.Document) bool {
+		return copies[document.Key] == string(document.Value)
+	})
+	return record
+}
+
+func buildPolicy(record controlclient.Record, data []byte) volume.Policy {
+	weights := map[string]int{}
+	for _, camera := range record.Cameras {
+		weights[camera.ID] = int(math.Ceil(camera.Spec.BitrateMbps))
+	}
+	return volume.Policy{
+		ExpiryTime: record.Settings.ExpiryTime, Retention: record.Settings.Retention, Holds: listHolds(record.Cameras),
+		Weights: weights, Record: volume.Record{Revision: record.Revision, Data: data},
+	}
+}
+
+// listHolds returns the held intervals by camera, in an order that does not depend on the order of the holds.
+func listHolds(cameras []*cluster.Camera) map[string][]clock.Interval {
+	holds := map[string][]clock.Interval{}
+	for _, camera := range cameras {
+		for _, hold := range camera.Holds {
+			holds[camera.ID] = append(holds[camera.ID], hold.Interval)
+		}
+	}
+	for id, intervals := range holds {
+		slices.SortFunc(intervals, func(a, b clock.Interval) int {
+			return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End))
+		})
+		holds[id] = slices.Compact(intervals)
+	}
+	return holds
+}

@@ -1,0 +1,110 @@
+package volume
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+)
+
+// activeDiskBytesPerSecond is the rate that a disk takes before the next one is used: a fifth of a hard disk's
+// sequential rate. Few disks are written at a time, so that batches are large and the other disks serve reads.
+// See journal/hard-disks.md.
+const activeDiskBytesPerSecond = 40e6
+
+// routeKey selects an entry of Store.routes. A camera stays with one writer until that writer closes its volume, so
+// that its extents are long.
+type routeKey struct {
+	camera   string
+	isRepair bool
+}
+
+// routeWrite returns the writer for a segment. Like every function in this file, it is called under Store.mutex.
+func (s *Store) routeWrite(pending *write, now time.Time) (*writer, error) {
+	key, size := routeKey{pending.Camera, pending.isRepair}, int64(len(pending.Body.Bytes))
+	hasSpace := func(w *writer) bool { return w.disk.getAvailableBytes() >= size }
+	current := s.routes[key]
+	if current != nil && current.disk.isPreferred(now) && hasSpace(current) {
+		return current, nil
+	}
+	writers := s.listWorkingWriters(pending.isRepair, now)
+	if len(writers) == 0 {
+		return nil, ErrUnavailable
+	}
+	if !slices.ContainsFunc(writers, hasSpace) {
+		if pending.isRepair || !s.admitLiveWrite(pending, now) {
+			return nil, ErrDiskFull
+		}
+		return requestEviction(writers, size), nil
+	}
+	writers = slices.DeleteFunc(writers, func(w *writer) bool { return !hasSpace(w) })
+	selected := slices.MinFunc(writers, func(a, b *writer) int {
+		return cmp.Or(
+			compareTrueFirst(a.disk.isPreferred(now), b.disk.isPreferred(now)),
+			compareTrueFirst(a == current, b == current),
+			compareLoad(a, b),
+			cmp.Compare(b.disk.getAvailableShare(), a.disk.getAvailableShare()),
+		)
+	})
+	if selected != current {
+		s.routes[key] = selected
+		selected.routedBytesPerSecond += float64(size) / max(pending.End.Sub(pending.Start), time.Millisecond).Seconds()
+	}
+	return selected, nil
+}
+
+func (s *Store) listWorkingWriters(isRepair bool, now time.Time) (writers []*writer) {
+	for _, d := range s.disks {
+		switch {
+		case !d.acceptsWrites(now):
+		case isRepair:
+			writers = append(writers, d.repairWriter)
+		default:
+			writers = append(writers, d.liveWriter)
+		}
+	}
+	return writers
+}
+
+// requestEviction selects the disk with the oldest unheld video, and starts a deletion there.
+func requestEviction(writers []*writer, size int64) *writer {
+	selected := slices.MinFunc(writers, func(a, b *writer) int {
+		return cmp.Compare(a.disk.getOldestDeletableEnd(), b.disk.getOldestDeletableEnd())
+	})
+	selected.disk.evictionBytes = max(selected.disk.evictionBytes, size, 1)
+	selected.disk.reclaimSignal.notify()
+	return selected
+}
+
+// compareLoad orders writers that are in use and below activeDiskBytesPerSecond first, then those of idle disks, and
+// then the others by their disk's rate.
+func compareLoad(a, b *writer) int {
+	hasSpareRate := func(w *writer) bool {
+		return w.routedBytesPerSecond > 0 && w.routedBytesPerSecond < activeDiskBytesPerSecond
+	}
+	getDiskRate := func(w *writer) float64 {
+		return w.disk.liveWriter.routedBytesPerSecond + w.disk.repairWriter.routedBytesPerSecond
+	}
+	return cmp.Or(compareTrueFirst(hasSpareRate(a), hasSpareRate(b)), cmp.Compare(getDiskRate(a), getDiskRate(b)))
+}
+
+func compareTrueFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	default:
+		return 1
+	}
+}
+
+func (d *disk) getAvailableShare() float64 {
+	return float64(d.getAvailableBytes()) / float64(max(d.spaceLimit, 1))
+}
+
+// clearRoutes lets the writer's cameras choose a disk again, which rotates the writes over all disks.
+func (w *writer) clearRoutes() {
+	maps.DeleteFunc(w.disk.store.routes, func(_ routeKey, current *writer) bool { return current == w })
+	w.routedBytesPerSecond = 0
+}
