@@ -5,6 +5,8 @@ import "slices"
 // MaxEventGroupSize members survive the failure of any two.
 const MaxEventGroupSize = 5
 
+const pairSize = 2
+
 // EventGroup names the record nodes that store all events. Version zero stands for a cluster whose nodes do not all
 // support the group yet, in which an event is on any two record machines.
 type EventGroup struct {
@@ -46,7 +48,7 @@ type EventStoreReport struct {
 func NewMajorityQuorum(nodes []Node) EventQuorum { return newQuorum(nodes, len(nodes)/2+1) }
 
 // NewPairQuorum returns the quorum of group version zero, which writes to any two machines of nodes.
-func NewPairQuorum(nodes []Node) EventQuorum { return newQuorum(nodes, 2) }
+func NewPairQuorum(nodes []Node) EventQuorum { return newQuorum(nodes, pairSize) }
 
 func newQuorum(nodes []Node, writeCount int) EventQuorum {
 	quorum, machines := EventQuorum{WriteCount: writeCount}, map[string]bool{}
@@ -94,6 +96,11 @@ func (g *EventGroup) GetReadQuorum() *EventQuorum {
 		return g.Previous
 	}
 	return &g.Current
+}
+
+// MayReadPairs reports whether the read quorum can be that of version zero, whose members do not copy each other.
+func (g *EventGroup) MayReadPairs() bool {
+	return g.Version == 0 || g.Previous != nil && g.Previous.WriteCount <= pairSize
 }
 
 // IsStored reports whether an event that the nodes in names have acknowledged under this version is stored.

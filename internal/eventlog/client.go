@@ -173,13 +173,13 @@ func (c *Client) Write(ctx context.Context, records []Record) error {
 
 // readQuorum returns the responses of a read quorum, or what it received and ErrIncomplete.
 func readQuorum[Request any](ctx context.Context, c *Client, method rpc.Method[Request, ReadResponse],
-	buildRequest func(groupVersion int64) Request) ([]ReadResponse, error) {
+	buildRequest func(*cluster.EventGroup) Request) ([]ReadResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, ReadTimeout)
 	defer cancel()
 	var mutex sync.Mutex
 	var responses []ReadResponse
 	err := c.repeatWhileTransient(ctx, func(group cluster.EventGroup) error {
-		quorum, request := group.GetReadQuorum(), buildRequest(group.Version)
+		quorum, request := group.GetReadQuorum(), buildRequest(&group)
 		return c.callMembers(ctx, quorum.Members, quorum.HasReadQuorum, func(address string) error {
 			response, err := method.Call(ctx, c.client, address, request)
 			if err != nil {

@@ -3,6 +3,7 @@ package eventlog
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/faircam/faircam/internal/base/clock"
@@ -72,8 +73,12 @@ type Page struct {
 
 // List returns one page, or an error that wraps ErrIncomplete. A page of large events can be shorter than the limit.
 func (c *Client) List(ctx context.Context, options ListOptions) (Page, error) {
-	responses, err := readQuorum(ctx, c, ListMethod, func(version int64) ListRequest {
-		return ListRequest{ListOptions: options, GroupVersion: version}
+	responses, err := readQuorum(ctx, c, ListMethod, func(group *cluster.EventGroup) ListRequest {
+		request := ListRequest{ListOptions: options, GroupVersion: group.Version}
+		if group.MayReadPairs() {
+			request.Labels = addEarlierStates(options.Labels)
+		}
+		return request
 	})
 	if err != nil {
 		return Page{}, err
@@ -96,11 +101,24 @@ func (c *Client) List(ctx context.Context, options ListOptions) (Page, error) {
 	return page, nil
 }
 
+// addEarlierStates widens the state labels in lists, for stores that can have an alert without its updates.
+func addEarlierStates(lists [][]Label) [][]Label {
+	lists = slices.Clone(lists)
+	for index := range lists {
+		for rank := len(AlertStates) - 1; rank > 0; rank-- {
+			if slices.Contains(lists[index], MakeLabel(StateField, AlertStates[rank])) {
+				lists[index] = append(slices.Clip(lists[index]), MakeLabel(StateField, AlertStates[rank-1]))
+			}
+		}
+	}
+	return lists
+}
+
 // GetAlert returns the alert with the given ID, or ErrNotFound or ErrIncomplete.
 func (c *Client) GetAlert(ctx context.Context, id string) (cluster.Event, error) {
 	for attempt := 1; ; attempt++ {
-		responses, err := readQuorum(ctx, c, GetMethod, func(version int64) GetRequest {
-			return GetRequest{GroupVersion: version, Type: cluster.EventAlert, ID: id}
+		responses, err := readQuorum(ctx, c, GetMethod, func(group *cluster.EventGroup) GetRequest {
+			return GetRequest{GroupVersion: group.Version, Type: cluster.EventAlert, ID: id}
 		})
 		if records, _ := mergeResponses(responses, ListOptions{}.compareRecords); len(records) > 0 {
 			return records[0].Event, nil
@@ -119,8 +137,8 @@ func (c *Client) GetAlert(ctx context.Context, id string) (cluster.Event, error)
 func (c *Client) Replay(ctx context.Context, request *ReplayRequest,
 	receive func(records []Record, isComplete bool) bool) error {
 	for {
-		responses, err := readQuorum(ctx, c, ReplayMethod, func(version int64) ReplayRequest {
-			request.GroupVersion = version
+		responses, err := readQuorum(ctx, c, ReplayMethod, func(group *cluster.EventGroup) ReplayRequest {
+			request.GroupVersion = group.Version
 			return *request
 		})
 		records, more := mergeResponses(responses, ComparePositions)
