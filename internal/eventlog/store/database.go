@@ -25,7 +25,9 @@ import (
 const (
 	// corruptionMarker is a file that makes the next start discard the database and copy it from the other members.
 	corruptionMarker = "CORRUPT"
-	cacheSize        = 32 << 20
+	// cacheSize includes the memtables.
+	cacheSize    = 64 << 20
+	memTableSize = 8 << 20
 	// diskRetryInterval separates the attempts to open the database, and those of a flush or compaction that fails.
 	diskRetryInterval = time.Second
 )
@@ -69,6 +71,7 @@ func (d *database) open(fileSystem vfs.FS) error {
 func (d *database) openPebble(fileSystem vfs.FS) error {
 	options := &pebble.Options{
 		FS: fileSystem, Logger: d, FormatMajorVersion: pebble.FormatTableFormatV6, CacheSize: cacheSize,
+		MemTableSize: memTableSize,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				d.isCorrupt.CompareAndSwap(false, d.getFailure() == nil)
@@ -203,6 +206,9 @@ func (d *database) close() error {
 	return d.pebble.Close()
 }
 
+// Most lookups are for an absent key, which only a filter answers without a block of the last level.
+var lookupOptions = pebble.IterOptions{UseL6Filters: true}
+
 // reader reads a snapshot or a transaction.
 type reader struct {
 	source pebble.Reader
@@ -222,12 +228,12 @@ func (r *reader) close() (err error) {
 func (r *reader) getIterator(table byte) (iterator *pebble.Iterator, err error) {
 	if r.isOutdated {
 		for _, outdated := range r.iterators {
-			outdated.SetOptions(&pebble.IterOptions{})
+			outdated.SetOptions(&lookupOptions)
 		}
 		r.isOutdated = false
 	}
 	if iterator = r.iterators[table]; iterator == nil {
-		if iterator, err = r.source.NewIter(nil); err != nil {
+		if iterator, err = r.source.NewIter(&lookupOptions); err != nil {
 			return nil, err
 		}
 		if r.iterators == nil {

@@ -17,11 +17,15 @@ import (
 )
 
 func writeEvents(target *store.Store, events ...cluster.Event) error {
+	return target.WriteRecords(0, makeRecords(events))
+}
+
+func makeRecords(events []cluster.Event) []eventlog.Record {
 	records := make([]eventlog.Record, len(events))
 	for index, event := range events {
 		records[index] = eventlog.Record{Event: event, Source: "capture-0" + string(event.Type), Position: event.Time}
 	}
-	return target.WriteRecords(0, records)
+	return records
 }
 
 func TestAcknowledgedEventSurvivesPowerLoss(t *testing.T) {

@@ -20,7 +20,7 @@ const (
 	labelTable    = 'l' // type, label, suffix: empty
 	idTable       = 'i' // "alert", ID, camera: key in recordTable
 	replayTable   = 'r' // source, position: key in recordTable
-	sequenceTable = 'w' // storedRecord.Sequence: key in recordTable
+	sequenceTable = 'w' // storedRecord.Sequence: 8 bytes of computeDigest, key in recordTable
 	snapshotTable = 'b' // key in recordTable: JPEG
 	metadataTable = 'm'
 )

@@ -74,7 +74,7 @@ func makeUpdate(t require.TestingT, id string, alert cluster.Event, state string
 // The alerts form chains, in which each matches only its neighbours.
 func TestStateLabelsDoNotDependOnTheOrderOfWrites(t *testing.T) {
 	t.Parallel()
-	c, runCount := eventlogtest.NewCluster(t, 1), 0
+	c, runCount := eventlogtest.NewCluster(t, 2), 0
 	rapid.Check(t, func(t *rapid.T) {
 		runCount++
 		var alerts, events []cluster.Event
@@ -94,8 +94,8 @@ func TestStateLabelsDoNotDependOnTheOrderOfWrites(t *testing.T) {
 		}
 		events = rapid.Permutation(append(events, alerts...)).Draw(t, "order")
 		split := rapid.IntRange(0, len(events)).Draw(t, "split")
-		require.NoError(t, writeEvents(c.GetStore("record-0"), events[:split]...))
-		require.NoError(t, writeEvents(c.GetStore("record-0"), events...))
+		require.NoError(t, c.Client.Write(t.Context(), makeRecords(events[:split])))
+		require.NoError(t, c.Client.Write(t.Context(), makeRecords(events)))
 		for stateIndex, state := range eventlog.AlertStates {
 			var expected []string
 			for index, rank := range expectedRanks {

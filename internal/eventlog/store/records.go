@@ -3,6 +3,8 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"github.com/faircam/faircam/internal/api"
@@ -32,7 +34,8 @@ func (r *reader) loadRecord(key databaseKey) (*storedRecord, error) {
 func visitIndexEntries(stored *storedRecord, visit func(key databaseKey, value []byte)) {
 	event := &stored.Event
 	recordKey, suffix := makeRecordKey(event), makeSuffix(eventlog.GetKey(event))
-	visit(makeSequenceKey(stored.Sequence), recordKey)
+	visit(makeSequenceKey(stored.Sequence), append(binary.BigEndian.AppendUint64(nil, computeDigest(&stored.Record)),
+		recordKey...))
 	for _, label := range eventlog.ListLabels(event) {
 		visit(makeLabelPrefix(event.Type, label).addBytes(suffix), nil)
 	}
@@ -69,17 +72,40 @@ func (t *transaction) findVersion(event *cluster.Event) (*storedRecord, error) {
 // compareVersions orders the versions of one event. Every member keeps the lowest, so all converge. Versions differ
 // when a request is repeated on another gateway, and when two analyzers of the first release raised one ID.
 func compareVersions(a, b *eventlog.Record) int {
-	getRank := func(version *eventlog.Record) (rank int) {
-		if version.Position == 0 {
-			rank += 2
-		}
-		if version.Event.Alert == nil || version.Event.Alert.SameAs == "" {
-			rank++
-		}
-		return rank
-	}
-	return cmp.Or(cmp.Compare(a.Event.Time, b.Event.Time), cmp.Compare(getRank(a), getRank(b)),
+	return cmp.Or(cmp.Compare(a.Event.Time, b.Event.Time), cmp.Compare(getVersionRank(a), getVersionRank(b)),
 		bytes.Compare(a.Event.Data, b.Event.Data))
+}
+
+func getVersionRank(version *eventlog.Record) (rank int) {
+	if version.Position == 0 {
+		rank += 2
+	}
+	if version.Event.Alert == nil || version.Event.Alert.SameAs == "" {
+		rank++
+	}
+	return rank
+}
+
+// computeDigest identifies a version of an event by what compareVersions reads.
+func computeDigest(version *eventlog.Record) uint64 {
+	digest := sha256.Sum256(slices.Concat(makeRecordKey(&version.Event), []byte{byte(getVersionRank(version))},
+		version.Event.Data))
+	return binary.BigEndian.Uint64(digest[:])
+}
+
+// commitRecords stores records in one transaction with the writes of prepare.
+func (s *Store) commitRecords(records []eventlog.Record, prepare func(*transaction) error) error {
+	err := s.database.commit(func(t *transaction) error {
+		err := prepare(t)
+		for index := 0; index < len(records) && err == nil; index++ {
+			err = s.addRecord(t, records[index])
+		}
+		return err
+	})
+	for index := 0; index < len(records) && err == nil; index++ {
+		s.replication.recentDigests.Add(computeDigest(&records[index]), struct{}{})
+	}
+	return err
 }
 
 // addRecord stores written unless the store has an equal or lower version of it.

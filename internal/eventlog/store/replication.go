@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
+	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/rpc"
@@ -22,26 +22,6 @@ const (
 	// copyInterval is how often a member asks each other member for the events that it may have missed.
 	copyInterval = time.Second
 )
-
-// copyMethod reads another store's records in the order of their writes.
-const copyMethod rpc.Method[copyRequest, copyResponse] = "eventlog.v1/Copy"
-
-// copyCursor is a position in another store's writes.
-type copyCursor struct {
-	DatabaseID string     `cbor:"1,keyasint"`
-	Sequence   clock.Time `cbor:"2,keyasint"`
-}
-
-type copyRequest struct {
-	// GroupVersion is adopted durably before the read, so the callee accepts no later write of an older version.
-	GroupVersion int64      `cbor:"1,keyasint"`
-	After        copyCursor `cbor:"2,keyasint"`
-}
-
-type copyResponse struct {
-	eventlog.ReadResponse
-	Last copyCursor `cbor:"Last"`
-}
 
 // membership is the durable part of a store's role in the event group.
 type membership struct {
@@ -67,7 +47,9 @@ type replication struct {
 	copiedVersion atomic.Int64
 	// fencedVersion is a version whose adoption is known to be durable.
 	fencedVersion atomic.Int64
-	// pageMutex lets one copied page be stored at a time.
+	// recentDigests has the versions of events that were stored last, which a copy need not fetch.
+	recentDigests *lru.Cache[uint64, struct{}]
+	// pageMutex lets one page be fetched and stored at a time, so that each event comes from one member.
 	pageMutex sync.Mutex
 
 	mutex sync.Mutex
@@ -247,76 +229,4 @@ func (s *Store) runCopier(ctx context.Context, client *rpc.Client, group cluster
 			delay = copyInterval
 		}
 	}
-}
-
-// copyPage stores the next page of peer's records, and the position after it.
-func (s *Store) copyPage(ctx context.Context, client *rpc.Client, groupVersion int64,
-	peer cluster.EventMember) (copyResponse, error) {
-	request := copyRequest{GroupVersion: groupVersion}
-	err := s.database.read(func(r *reader) error {
-		_, err := r.decodeValue(makePeerKey(peer.Name), &request.After)
-		return err
-	})
-	if err != nil {
-		return copyResponse{}, err
-	}
-	callContext, cancel := context.WithTimeout(ctx, eventlog.WriteTimeout)
-	defer cancel()
-	response, err := copyMethod.Call(callContext, client, peer.Address, request)
-	if err != nil || len(response.Records) == 0 {
-		return response, err
-	}
-	s.replication.pageMutex.Lock()
-	defer s.replication.pageMutex.Unlock()
-	var busyTime time.Duration
-	err = s.database.commit(func(t *transaction) (err error) {
-		start := time.Now()
-		for index := 0; index < len(response.Records) && err == nil; index++ {
-			err = s.addRecord(t, response.Records[index])
-		}
-		t.encodeValue(makePeerKey(peer.Name), response.Last)
-		busyTime = time.Since(start)
-		return err
-	})
-	if response.More { // A long copy takes half of a core, and of the write mutex.
-		concurrency.Sleep(ctx, busyTime)
-	}
-	return response, err
-}
-
-func (s *Store) handleCopy(_ context.Context, request copyRequest) (response copyResponse, err error) {
-	if err := s.checkOpen(); err != nil {
-		return response, err
-	}
-	// The commit also waits for writes of an older version that are being applied.
-	if request.GroupVersion > s.replication.fencedVersion.Load() {
-		if err := s.WriteRecords(request.GroupVersion, nil); err != nil {
-			return response, err
-		}
-		s.replication.fencedVersion.Store(request.GroupVersion)
-	}
-	response.Last = copyCursor{DatabaseID: s.replication.getMembership().DatabaseID}
-	if request.After.DatabaseID == response.Last.DatabaseID {
-		response.Last = request.After
-	}
-	response.ReadResponse, err = readEvents(s, request.GroupVersion, &response.Last, (*reader).readSequence)
-	return response, err
-}
-
-// readSequence returns the records after cursor, and advances it.
-func (r *reader) readSequence(cursor *copyCursor) (response eventlog.ReadResponse, err error) {
-	size := 0
-	err = r.scanRange(makeSequenceKey(cursor.Sequence+1), databaseKey{sequenceTable + 1}, false,
-		func(key, recordKey []byte) error {
-			if response.More = size > eventlog.MaxBatchSize; response.More {
-				return errStopScan
-			}
-			found, err := r.loadRecord(recordKey)
-			if found != nil {
-				response.Records, size = append(response.Records, found.Record), size+found.EstimateSize()
-			}
-			cursor.Sequence = decodeTime(key[1:])
-			return err
-		})
-	return response, err
 }

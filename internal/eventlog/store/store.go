@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -78,6 +79,7 @@ func Open(env eventlog.Environment, control Control, options Options) *Store {
 		},
 		writeSlots: make(chan struct{}, maxConcurrentWrites),
 	}
+	s.replication.recentDigests, _ = lru.New[uint64, struct{}](recentDigestCount) // fails only for a size below 1
 	ctx, cancel := context.WithCancel(context.Background())
 	s.cancel = cancel
 	opened := make(chan struct{})
@@ -148,7 +150,8 @@ func (s *Store) registerHandlers() {
 	eventlog.GetGroupMethod.Handle(server, writers, func(context.Context, rpc.Empty) (cluster.EventGroup, error) {
 		return s.replication.getMembership().Group, nil
 	})
-	copyMethod.Handle(server, rpc.FromRecord, s.handleCopy)
+	listWritesMethod.Handle(server, rpc.FromRecord, s.handleListWrites)
+	fetchWritesMethod.Handle(server, rpc.FromRecord, s.handleFetchWrites)
 }
 
 // checkOpen returns why the store cannot serve requests, or nil.
@@ -225,13 +228,7 @@ func checkWriter(role cluster.Role, request eventlog.WriteRequest) error {
 
 // WriteRecords stores records durably on this node, or returns eventlog.ErrOldGroup.
 func (s *Store) WriteRecords(groupVersion int64, records []eventlog.Record) error {
-	return s.database.commit(func(t *transaction) error {
-		err := s.adoptVersion(t, groupVersion)
-		for index := 0; index < len(records) && err == nil; index++ {
-			err = s.addRecord(t, records[index])
-		}
-		return err
-	})
+	return s.commitRecords(records, func(t *transaction) error { return s.adoptVersion(t, groupVersion) })
 }
 
 // readEvents runs read unless the store has seen a version above groupVersion.
