@@ -38,10 +38,11 @@ type Interval struct {
 // Timeline is everything that happened to one camera in an interval.
 type Timeline struct {
 	Interval
-	Recorded []Interval `json:"recorded"`
-	Gaps     []Gap      `json:"gaps"`
-	Holds    []Hold     `json:"holds"`
-	Alerts   []Alert    `json:"alerts" doc:"Newest first."`
+	Recorded  []Interval `json:"recorded"`
+	Gaps      []Gap      `json:"gaps"`
+	NextStart *time.Time `json:"next_start,omitempty" doc:"Set when recorded and gaps stop at this time because of recorded_limit. Request the rest with it as start."`
+	Holds     []Hold     `json:"holds"`
+	Alerts    []Alert    `json:"alerts" doc:"Newest first."`
 	// AlertsTruncated is true when the interval has older alerts than those in Alerts.
 	AlertsTruncated bool `json:"alerts_truncated"`
 }

@@ -101,10 +101,11 @@ type Camera struct {
 	LastEpoch uint32 `cbor:"LastEpoch"`
 	// PagedBefore is the epoch number below which control stores Epochs apart from the camera. No other role uses it.
 	PagedBefore uint32 `cbor:"PagedBefore,omitempty"`
-	// ExpiredBefore is the end of the newest epoch that was pruned from Epochs. Video missing before
-	// it has expired.
-	ExpiredBefore clock.Time `cbor:"ExpiredBefore"`
-	Holds         []Hold     `cbor:"Holds"`
+	// ExpiredBefore is the end of the newest epoch that was pruned from Epochs. Held epochs remain before it, between
+	// PrunedIntervals. Use ListPrunedIntervals and RecordPruning.
+	ExpiredBefore   clock.Time       `cbor:"ExpiredBefore"`
+	PrunedIntervals []clock.Interval `cbor:"PrunedIntervals,omitempty"`
+	Holds           []Hold           `cbor:"Holds"`
 	// ReleasedHolds has the IDs of the latest released holds, so that no older copy of the state revives them.
 	ReleasedHolds []string `cbor:"ReleasedHolds,omitempty"`
 	// Losses is ordered and disjoint, and outlives the epochs of the lost video.

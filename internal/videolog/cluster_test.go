@@ -47,6 +47,16 @@ type recordNode struct {
 	env *node.Env
 	// beforeRead, if set before the first read, runs before each one.
 	beforeRead func(sequence uint64)
+	// listError, if set, fails every listing.
+	listError error
+}
+
+func (n *recordNode) ListRuns(ctx context.Context, camera string, epoch uint32, interval clock.Interval,
+	limit int) ([]segment.Run, error) {
+	if n.listError != nil {
+		return nil, n.listError
+	}
+	return n.Store.ListRuns(ctx, camera, epoch, interval, limit)
 }
 
 func (n *recordNode) Read(ctx context.Context, camera string, epoch uint32, sequence uint64) (segment.Segment, error) {
@@ -65,7 +75,8 @@ func (n *recordNode) Append(s segment.Segment, done func(error)) {
 type captureNode struct {
 	*testCluster
 	*videolog.Sender
-	env *node.Env
+	env    *node.Env
+	format cluster.EpochFormat
 }
 
 // runCluster runs test on a virtual clock, so that no timeout depends on the speed of the host.
@@ -112,7 +123,10 @@ func (c *testCluster) startReader(role cluster.Role) *videolog.Reader {
 }
 
 func (c *testCluster) startCapture(config videolog.SenderConfig) *captureNode {
-	capture := &captureNode{testCluster: c, env: c.addNode(cluster.RoleCapture)}
+	capture := &captureNode{testCluster: c, env: c.addNode(cluster.RoleCapture), format: cluster.FormatEncrypted}
+	if config.StorePlaintext {
+		capture.format = cluster.FormatPlaintext
+	}
 	capture.Sender = videolog.NewSender(capture.env, capture, config)
 	c.t.Cleanup(capture.Close)
 	return capture
@@ -233,7 +247,7 @@ func (n *captureNode) appendEpoch(id string, epoch cluster.Epoch) (cluster.Camer
 	if !found {
 		return camera, epoch, controlclient.ErrNotOwner
 	}
-	epoch.Owner = n.env.Config.Name
+	epoch.Owner, epoch.Format = n.env.Config.Name, n.format
 	for _, record := range n.records {
 		epoch.Nodeset = append(epoch.Nodeset, record.env.Config.Name)
 	}

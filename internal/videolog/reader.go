@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -44,6 +45,11 @@ type Reader struct {
 	cipher      *segment.Cipher
 	client      *transport.Client
 	hedgeBudget *rate.Limiter
+	logger      *slog.Logger
+	logLimit    rate.Sometimes
+	// AcceptsUndeclaredPlaintext trusts the unencrypted segments of epochs that the first release wrote. It is set
+	// before the first read.
+	AcceptsUndeclaredPlaintext bool
 
 	refreshFailedAt atomic.Pointer[time.Time]
 
@@ -69,7 +75,8 @@ func NewReader(env *node.Env, control Control) *Reader {
 	epochs, _ := simplelru.NewLRU[epochKey, epochState](cachedEpochCount, nil) // fails only for a size below 1
 	return &Reader{
 		control: control, cipher: env.Cipher, client: transport.NewClient(env.Client, control),
-		hedgeBudget: rate.NewLimiter(readHedgesPerSecond, readHedgeBurst), epochs: epochs,
+		hedgeBudget: rate.NewLimiter(readHedgesPerSecond, readHedgeBurst), epochs: epochs, logger: env.Logger,
+		logLimit: rate.Sometimes{Interval: requiredAnswerTimeout},
 	}
 }
 
@@ -132,6 +139,7 @@ func (r *Reader) queryNodes(ctx context.Context, nodes []string, request protoco
 		select {
 		case received := <-answers:
 			pending = slices.DeleteFunc(pending, func(name string) bool { return name == received.node })
+			r.logRefusal(request.Camera, received.DescribeRefusal(received.node))
 			timeout = accept(received)
 		case <-time.After(max(timeout-max(silence, time.Since(startedAt)), computeMinTimeout(timeout))):
 			if len(answers) == 0 {
@@ -140,6 +148,12 @@ func (r *Reader) queryNodes(ctx context.Context, nodes []string, request protoco
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+func (r *Reader) logRefusal(camera, refusal string) {
+	if refusal != "" {
+		r.logLimit.Do(func() { r.logger.Warn("a read of video failed on one node", "camera", camera, "error", refusal) })
 	}
 }
 

@@ -9,11 +9,11 @@ import (
 	"github.com/faircam/faircam/internal/videolog/protocol"
 )
 
-// fetchOpenExtent returns the extent of an unsealed epoch, from its owner or else from its members.
-func (r *Reader) fetchOpenExtent(ctx context.Context, camera string, epoch cluster.Epoch) extent {
+// fetchOpenEpoch returns the visible part of an unsealed epoch, from its owner or else from its members.
+func (r *Reader) fetchOpenEpoch(ctx context.Context, camera string, epoch cluster.Epoch) visibleEpoch {
 	key, members := epochKey{camera, epoch.Number}, protocol.ListMembers(r.control, epoch)
 	query := protocol.NewBoundQuery(camera, epoch, len(members), r.getEpochState(key).watermark)
-	result := extent{epoch: epoch}
+	result := visibleEpoch{epoch: epoch}
 	request := protocol.Request{Kind: protocol.KindGetWatermark, Camera: camera, Epoch: epoch.Number}
 	r.queryNodes(ctx, []string{epoch.Owner}, request, usefulAnswerTimeout, func(received answer) time.Duration {
 		query.AddOwnerResponse(received.Response)
@@ -43,24 +43,25 @@ func (r *Reader) queryTails(ctx context.Context, members []string, query *protoc
 	})
 }
 
-// resolveCurrentExtents is resolveExtents for a camera in the view. If interval reaches the end of the
+// resolveCurrentEpochs is resolveEpochs for a camera in the view. If interval reaches the end of the
 // log, it confirms that the view lacks no epoch or seal. It reports an end that stays uncertain as
 // unavailable.
-func (r *Reader) resolveCurrentExtents(ctx context.Context, id string, interval clock.Interval) ([]extent, Coverage,
+func (r *Reader) resolveCurrentEpochs(ctx context.Context, id string, interval clock.Interval) ([]visibleEpoch,
+	Coverage,
 	error) {
 	camera, err := r.getCamera(ctx, id, 0)
 	if err != nil {
 		return nil, Coverage{}, err
 	}
-	extents, coverage := r.resolveExtents(ctx, camera, interval, false)
+	epochs, coverage := r.resolveEpochs(ctx, camera, interval, false)
 	if coverage.AcknowledgedUntil >= interval.End && !coverage.hasUncertainTail {
-		return extents, coverage, nil
+		return epochs, coverage, nil
 	}
 	newest := coverage.newest
 	newest.isExact, newest.isFenced = coverage.Exact, coverage.isFenced
 	current, isConfirmed := r.confirmView(ctx, camera, newest)
 	if current != nil {
-		extents, coverage = r.resolveExtents(ctx, *current, interval, true)
+		epochs, coverage = r.resolveEpochs(ctx, *current, interval, true)
 	}
 	coverage.Exact = coverage.Exact && isConfirmed
 	if !coverage.Exact && coverage.AcknowledgedUntil < interval.End {
@@ -68,5 +69,5 @@ func (r *Reader) resolveCurrentExtents(ctx context.Context, id string, interval 
 		coverage.Missing = protocol.AppendMissing(coverage.Missing, uncertain, interval, cluster.CauseUnavailable)
 		coverage.hasUncertainTail = coverage.hasUncertainTail || uncertain.Overlaps(interval)
 	}
-	return extents, coverage, nil
+	return epochs, coverage, nil
 }

@@ -102,7 +102,8 @@ func TestScannerHandlesChangesSinceTheListing(t *testing.T) {
 
 func TestScannerOfAControlNodeGetsNoVideo(t *testing.T) {
 	runWithStoredLog(t, func(t *testing.T, c *testCluster) {
-		require.Len(t, c.scanSegments(c.startReader(cluster.RoleControl), c.listAllSegments()), scannedCount)
+		require.Len(t, c.scanSegments(c.startReader(cluster.RoleControl), c.listAllSegments()[:videolog.MinScanLength]),
+			videolog.MinScanLength)
 	})
 }
 

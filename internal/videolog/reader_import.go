@@ -13,7 +13,7 @@ import (
 // resolveUnseenImports returns the imports that the view lacks and that lie in the gaps of coverage within
 // interval. If control does not answer, it reports as unavailable the gaps that such an import may fill.
 func (r *Reader) resolveUnseenImports(ctx context.Context, coverage *Coverage,
-	interval clock.Interval) (extents []extent) {
+	interval clock.Interval) (epochs []visibleEpoch) {
 	known := coverage.camera
 	gaps := coverage.listGaps(clock.Interval{
 		Start: max(interval.Start, known.AdmittedAt), End: min(interval.End, coverage.AcknowledgedUntil),
@@ -31,11 +31,11 @@ func (r *Reader) resolveUnseenImports(ctx context.Context, coverage *Coverage,
 	for _, epoch := range current.Epochs {
 		if epoch.Import && epoch.Seal != nil && mayBeUnseenImport(known, epoch.Number) &&
 			slices.ContainsFunc(gaps, clock.Interval{Start: epoch.Seal.Start, End: epoch.Seal.End}.Overlaps) {
-			extents = append(extents, extent{epoch: epoch, bound: protocol.GetSealWatermark(*epoch.Seal), isExact: true})
+			epochs = append(epochs, visibleEpoch{epoch: epoch, bound: protocol.GetSealWatermark(*epoch.Seal), isExact: true})
 		}
 	}
-	sortByStart(extents, func(e extent) clock.Time { return e.bound.Start })
-	return extents
+	sortByStart(epochs, func(e visibleEpoch) clock.Time { return e.bound.Start })
+	return epochs
 }
 
 func mayBeUnseenImport(known cluster.Camera, number uint32) bool {

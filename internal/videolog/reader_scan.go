@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/videolog/segment"
 	"github.com/faircam/faircam/internal/videolog/transport"
 )
@@ -56,12 +57,20 @@ func (s *Scanner) ReadNext(ctx context.Context, upcoming []SegmentInfo) (segment
 		if err != nil {
 			s.failedAt[s.node] = time.Now()
 			s.Close()
-		} else if s.reader.openSegment(&received, upcoming[0].Header) {
+		} else if s.reader.openSegment(&received, upcoming[0].Header, s.getFormat(upcoming[0].Header)) == nil {
 			return received, nil
 		}
 		received.Body.Release()
 	}
 	return s.reader.ReadListedSegment(ctx, upcoming[0]) // finds another copy, or the cause of its absence
+}
+
+func (s *Scanner) getFormat(id segment.Header) cluster.EpochFormat {
+	camera, _ := s.reader.control.GetCamera(id.Camera)
+	if epoch, found := camera.GetEpoch(id.Epoch); found {
+		return epoch.Format
+	}
+	return cluster.FormatEncrypted
 }
 
 // connectToHolder reports whether the stream leads to a holder of upcoming[0].

@@ -42,7 +42,7 @@ func (r *Reader) ReadListedSegment(ctx context.Context, info SegmentInfo) (resul
 	e, err := r.waitUntilVisible(ctx, info.Header)
 	if err == nil {
 		info.End = min(info.End, e.bound.End)
-		result, err = r.readFromNodes(ctx, info.Header, r.orderSources(info, e))
+		result, err = r.readFromNodes(ctx, info.Header, e.epoch.Format, r.orderSources(info, e))
 	}
 	if err != nil {
 		err = fmt.Errorf("segment %s of camera %q: %w", segment.FormatID(info.Epoch, info.Sequence), info.Camera, err)
@@ -58,18 +58,18 @@ func (r *Reader) RecordAcknowledgement(header segment.Header) {
 	})
 }
 
-// waitUntilVisible returns the extent that contains a segment.
-func (r *Reader) waitUntilVisible(ctx context.Context, id segment.Header) (extent, error) {
+// waitUntilVisible returns the epoch that contains a segment.
+func (r *Reader) waitUntilVisible(ctx context.Context, id segment.Header) (visibleEpoch, error) {
 	for deadline := time.Now().Add(sealTimeout); time.Now().Before(deadline); {
 		camera, err := r.getCamera(ctx, id.Camera, id.Epoch)
 		if err != nil {
-			return extent{}, err
+			return visibleEpoch{}, err
 		}
-		e, err := r.findExtent(ctx, camera, id)
+		e, err := r.findVisibleEpoch(ctx, camera, id)
 		if errors.Is(err, errBeyondWatermark) {
 			current, isConfirmed := r.confirmView(ctx, camera, e)
 			if current != nil {
-				e, err = r.findExtent(ctx, *current, id)
+				e, err = r.findVisibleEpoch(ctx, *current, id)
 			}
 			if errors.Is(err, errBeyondWatermark) && isConfirmed && e.isExact && !e.isFenced {
 				err = ErrNotFound
@@ -79,26 +79,26 @@ func (r *Reader) waitUntilVisible(ctx context.Context, id segment.Header) (exten
 			return e, err
 		}
 		if !concurrency.Sleep(ctx, retryDelay) {
-			return extent{}, ctx.Err()
+			return visibleEpoch{}, ctx.Err()
 		}
 	}
-	return extent{}, ErrUnavailable
+	return visibleEpoch{}, ErrUnavailable
 }
 
-// findExtent returns the extent of the epoch of id, with an error unless it contains the segment.
-func (r *Reader) findExtent(ctx context.Context, camera cluster.Camera, id segment.Header) (extent, error) {
+// findVisibleEpoch returns the visible part of the epoch of id, with an error unless it contains the segment.
+func (r *Reader) findVisibleEpoch(ctx context.Context, camera cluster.Camera, id segment.Header) (visibleEpoch, error) {
 	epoch, found := camera.GetEpoch(id.Epoch)
 	switch {
 	case id.Epoch == 0 || id.Sequence == 0 || id.Epoch > camera.LastEpoch || !found && camera.ExpiredBefore == 0:
-		return extent{}, ErrNotFound
+		return visibleEpoch{}, ErrNotFound
 	case !found:
-		return extent{}, ErrExpired
+		return visibleEpoch{}, ErrExpired
 	}
 	isVisible := func(bound protocol.Watermark) bool { return id.Sequence <= bound.Sequence }
 	if announced := r.getEpochState(epochKey{id.Camera, id.Epoch}).announced; epoch.Seal == nil && isVisible(announced) {
-		return extent{epoch: epoch, bound: announced}, nil
+		return visibleEpoch{epoch: epoch, bound: announced}, nil
 	}
-	switch e := r.resolveExtent(ctx, id.Camera, epoch, isVisible); {
+	switch e := r.resolveEpoch(ctx, id.Camera, epoch, isVisible); {
 	case isVisible(e.bound):
 		return e, nil
 	case epoch.Seal == nil:
@@ -111,7 +111,7 @@ func (r *Reader) findExtent(ctx context.Context, camera cluster.Camera, id segme
 }
 
 // orderSources returns the epoch's members, the likeliest holders of the segment first.
-func (r *Reader) orderSources(info SegmentInfo, e extent) []string {
+func (r *Reader) orderSources(info SegmentInfo, e visibleEpoch) []string {
 	previous := r.getEpochState(epochKey{info.Camera, info.Epoch}).source
 	getScore := func(node string) (score int) {
 		if slices.Contains(info.Nodes, node) {
@@ -129,7 +129,8 @@ func (r *Reader) orderSources(info SegmentInfo, e extent) []string {
 
 // readFromNodes asks nodes in turn until one returns a valid copy. It moves on when a node fails,
 // lacks the segment or exceeds readHedgeDelay.
-func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, nodes []string) (segment.Segment, error) {
+func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, format cluster.EpochFormat,
+	nodes []string) (segment.Segment, error) {
 	request := protocol.NewReadRequest(id)
 	// The body of an answer that arrives after the return is left to the garbage collector.
 	answers := make(chan answer, len(nodes))
@@ -148,14 +149,25 @@ func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, nodes []s
 		select {
 		case received := <-answers:
 			answerCount++
-			if r.openSegment(&received.Segment, id) {
+			err := r.openSegment(&received.Segment, id, format)
+			if err == nil {
 				r.mergeEpochState(epochKey{id.Camera, id.Epoch}, epochState{source: received.node})
 				return received.Segment, nil
 			}
 			received.Segment.Body.Release()
 			horizon = horizon.Merge(received.Horizon)
-			if received.Status != protocol.StatusOK && received.Status != protocol.StatusNotFound {
-				failure = ErrUnavailable
+			refusal := received.DescribeRefusal(received.node)
+			switch {
+			case refusal != "":
+				r.logRefusal(id.Camera, refusal)
+				failure = fmt.Errorf("%w: %s", ErrUnavailable, refusal)
+			case received.Status == protocol.StatusOK:
+				r.logRefusal(id.Camera, fmt.Sprintf("node %s returned an invalid copy: %s", received.node, err))
+				if errors.Is(failure, ErrDataLost) {
+					failure = fmt.Errorf("%w: %w", ErrDataLost, err)
+				}
+			case received.Status != protocol.StatusNotFound && !errors.Is(failure, ErrUnavailable):
+				failure = fmt.Errorf("%w: node %s is unreachable", ErrUnavailable, received.node)
 			}
 			askNextNode()
 		case <-time.After(readHedgeDelay):
@@ -181,8 +193,18 @@ func (r *Reader) allowsHedge(node string, waitTime time.Duration) bool {
 		min(waitTime, r.client.GetSilence(node, protocol.KindRead)) >= maxReadHedgeDelay || r.hedgeBudget.Allow()
 }
 
-// openSegment makes s plaintext and reports whether it is an intact copy of the segment id.
-func (r *Reader) openSegment(s *segment.Segment, id segment.Header) bool {
-	return s.Body != nil && s.Camera == id.Camera && s.Epoch == id.Epoch && s.Sequence == id.Sequence &&
-		r.cipher.Open(s) == nil
+// openSegment makes s plaintext and verifies that it is an intact copy of the segment id. Whoever can write to a disk
+// can forge a checksum, so an unencrypted copy is accepted only if control says that the epoch has such copies.
+func (r *Reader) openSegment(s *segment.Segment, id segment.Header, format cluster.EpochFormat) error {
+	switch {
+	case s.Body == nil || s.Camera != id.Camera || s.Epoch != id.Epoch || s.Sequence != id.Sequence:
+		return errors.New("the answer lacks the requested segment")
+	case s.Encrypted || format == cluster.FormatPlaintext:
+	case format != cluster.FormatUndeclared:
+		return errors.New("the copy is unencrypted although its epoch is encrypted")
+	case !r.AcceptsUndeclaredPlaintext:
+		return errors.New(
+			"the copy is unencrypted: if --store-plaintext recorded it, start the gateways with --read-plaintext")
+	}
+	return r.cipher.Open(s)
 }

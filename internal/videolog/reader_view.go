@@ -15,10 +15,10 @@ const (
 	refreshBackoff = 5 * time.Second
 )
 
-// confirmView checks that nothing acknowledged follows e, an extent of the view's camera that was
+// confirmView checks that nothing acknowledged follows e, an epoch of the view's camera that was
 // resolved during this read. It returns control's camera when that supersedes the view, and false when
 // neither the record nodes nor control can confirm the view.
-func (r *Reader) confirmView(ctx context.Context, camera cluster.Camera, e extent) (current *cluster.Camera,
+func (r *Reader) confirmView(ctx context.Context, camera cluster.Camera, e visibleEpoch) (current *cluster.Camera,
 	isConfirmed bool) {
 	// Only control knows the seal of a fenced epoch or of an import.
 	isProvable := e.isExact && !e.isFenced && !e.epoch.Import
@@ -43,14 +43,14 @@ func (r *Reader) confirmView(ctx context.Context, camera cluster.Camera, e exten
 
 // excludeSuccessor reports whether the record nodes prove that camera lacks no epoch. Only a gateway's
 // view has all of them; other roles read intervals whose end they already know.
-func (r *Reader) excludeSuccessor(ctx context.Context, camera cluster.Camera, e extent) bool {
+func (r *Reader) excludeSuccessor(ctx context.Context, camera cluster.Camera, e visibleEpoch) bool {
 	records := r.control.ListNodes(cluster.RoleRecord)
 	query := protocol.NewSuccessorQuery(records, camera.LastEpoch, e.epoch.Number != 0 && e.epoch.Seal == nil)
 	return r.queryFences(ctx, listNames(records), camera.ID, e, query.AddResponse)
 }
 
 // queryFences asks nodes about the epoch of e until addResponse decides, and reports whether it confirms the view.
-func (r *Reader) queryFences(ctx context.Context, nodes []string, camera string, e extent,
+func (r *Reader) queryFences(ctx context.Context, nodes []string, camera string, e visibleEpoch,
 	addResponse func(string, protocol.Response) protocol.Verdict) bool {
 	verdict, request := protocol.Undecided, protocol.Request{
 		Kind: protocol.KindGetFence, Camera: camera, Epoch: e.epoch.Number,

@@ -17,7 +17,7 @@ import (
 var (
 	ErrNotFound    = errors.New("no such acknowledged segment")
 	ErrExpired     = errors.New("the segment was deleted by retention")
-	ErrUnavailable = errors.New("the nodes that hold the data are unreachable")
+	ErrUnavailable = errors.New("no node that holds the data can serve it")
 	ErrDataLost    = errors.New("no record node holds a valid copy")
 )
 

@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/testutil/videologtest"
 	"github.com/faircam/faircam/internal/videolog"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
@@ -123,4 +125,36 @@ func (c *testCluster) readFirstSegment() (segment.Segment, error) {
 	require.NoError(c.t, err)
 	c.reader.RecordAcknowledgement(stored.Header)
 	return c.reader.ReadSegment(c.t.Context(), cameraID, 1, 1)
+}
+
+func TestUnencryptedCopyIsReadOnlyFromAPlaintextEpoch(t *testing.T) {
+	runCluster(t, 2, func(t *testing.T, c *testCluster) {
+		c.startCapture(videolog.SenderConfig{}).recordSeconds(0)
+		substitute := func(record *recordNode) {
+			forged := buildSecond(cameraID, 1, 40_000)
+			forged.Epoch, forged.Sequence, forged.Start, forged.End = 1, 1, toTime(0), toTime(1)
+			record.DeleteSegments(func(segment.Header) bool { return true })
+			record.Insert(forged)
+		}
+		substitute(c.records[0])
+		stored, err := c.reader.ReadSegment(t.Context(), cameraID, 1, 1)
+		require.NoError(t, err)
+		require.Equal(t, buildSecond(cameraID, 0, 40_000).Body.Bytes, stored.Body.Bytes, "the genuine copy is read")
+
+		substitute(c.records[1])
+		c.reader.AcceptsUndeclaredPlaintext = true
+		_, err = c.reader.ReadSegment(t.Context(), cameraID, 1, 1)
+		require.ErrorIs(t, err, videolog.ErrDataLost)
+
+		c.mutex.Lock()
+		c.cameras[cameraID] = videologtest.UpdateEpoch(c.cameras[cameraID], 1, func(e *cluster.Epoch) {
+			e.Format = cluster.FormatUndeclared
+		})
+		c.mutex.Unlock()
+		_, err = c.reader.ReadSegment(t.Context(), cameraID, 1, 1)
+		require.NoError(t, err)
+		c.reader.AcceptsUndeclaredPlaintext = false
+		_, err = c.reader.ReadSegment(t.Context(), cameraID, 1, 1)
+		require.ErrorContains(t, err, "--read-plaintext")
+	})
 }

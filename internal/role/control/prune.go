@@ -27,9 +27,9 @@ func (a *inventoryAudit) pruneEpochs(camera *cluster.Camera, inventories map[uin
 		isPrunable := closedAt != 0 && a.startTime.Sub(closedAt) > minEpochLifetime &&
 			(epoch.Number != latest.Number || camera.RemovedAt != 0) &&
 			(interval.End == 0 || interval.End <= a.expiryTime && inventory.isComplete && !inventory.hasSegments) &&
-			!slices.ContainsFunc(camera.Holds, func(hold cluster.Hold) bool { return hold.Interval.Overlaps(interval) })
+			!camera.IsHeld(interval)
 		if isPrunable {
-			camera.ExpiredBefore = max(camera.ExpiredBefore, interval.End)
+			camera.RecordPruning(interval)
 		} else {
 			remaining = append(remaining, epoch)
 		}

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"io"
+	"math"
 	"mime/multipart"
 	"net/http"
 	"strconv"
@@ -171,7 +172,8 @@ func (s *server) buildManifest(call *request, interval clock.Interval, content v
 	if len(content) > 0 {
 		interval.Start = min(interval.Start, content[0].Start)
 	}
-	_, gaps, err := s.readCoverage(ctx, &call.camera, interval)
+	covered, err := s.readCoverage(ctx, &call.camera, interval, math.MaxInt32)
+	gaps := covered.gaps
 	manifest := evidence.Manifest{
 		Camera: call.camera.ID, CameraName: call.camera.Spec.Name, Site: call.site,
 		Interval: convertInterval(interval), Recorded: convertSlice(content, convertInterval),

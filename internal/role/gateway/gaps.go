@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -18,15 +19,13 @@ import (
 	"github.com/faircam/faircam/internal/role/gateway/gapindex"
 	"github.com/faircam/faircam/internal/role/gateway/monitor"
 	"github.com/faircam/faircam/internal/role/gateway/video"
-	"github.com/faircam/faircam/internal/videolog"
 )
 
-// A gap that overlaps a requested interval is reported whole. The window that is read starts with
-// initialWindowMargin on each side, and a side that cuts a gap grows by windowMarginFactor.
 const (
-	initialWindowMargin = time.Minute
-	windowMarginFactor  = 60
-	maxWindowMargin     = 100 * time.Hour
+	// A gap that overlaps a requested interval is reported whole, so the window that is read has a margin.
+	windowMargin = time.Minute
+	// marginRunCount is the number of runs that are expected in the margin before an interval.
+	marginRunCount = 128
 )
 
 func (s *server) addGapRoutes() {
@@ -47,13 +46,16 @@ func (s *server) listGaps(call *request, input *cameraListInput) (*jsonReply[api
 	if err != nil {
 		return nil, err
 	}
-	_, gaps, err := s.readCoverage(call, &call.camera, interval)
+	covered, err := s.readCoverage(call, &call.camera, interval, input.Limit+1)
 	if err != nil {
 		return nil, err
 	}
-	page, err := selectPage(call, input.PageQuery, gaps, func(gap gapindex.Gap) clock.Time { return gap.End })
+	page, err := selectPage(call, input.PageQuery, covered.gaps, func(gap gapindex.Gap) clock.Time { return gap.End })
 	if err != nil {
 		return nil, err
+	}
+	if page.NextCursor == "" && covered.truncatedAt != 0 {
+		page.NextCursor = encodeCursor(call, covered.truncatedAt)
 	}
 	return replyWithPage(page, func(gap gapindex.Gap) api.Gap { return convertGap(call.camera.ID, gap) })
 }
@@ -61,7 +63,8 @@ func (s *server) listGaps(call *request, input *cameraListInput) (*jsonReply[api
 type timelineInput struct {
 	CameraPath
 	RangeQuery
-	AlertLimit int `query:"alert_limit" default:"1000" minimum:"1" maximum:"10000"`
+	AlertLimit    int `query:"alert_limit" default:"1000" minimum:"1" maximum:"10000"`
+	RecordedLimit int `query:"recorded_limit" default:"5000" minimum:"1" maximum:"100000" doc:"Most recorded intervals. With more, the reply has next_start."`
 }
 
 func (s *server) getTimeline(call *request, input *timelineInput) (*jsonReply[api.Timeline], error) {
@@ -74,9 +77,10 @@ func (s *server) getTimeline(call *request, input *timelineInput) (*jsonReply[ap
 	result.Interval = convertInterval(clock.Interval{Start: start, End: max(start, min(interval.End, s.env.Clock.Now()))})
 	group, ctx := errgroup.WithContext(call)
 	group.Go(func() error {
-		recorded, gaps, err := s.readCoverage(ctx, &call.camera, interval)
-		result.Recorded = convertSlice(recorded, convertInterval)
-		result.Gaps = convertSlice(gaps, func(gap gapindex.Gap) api.Gap { return convertGap(call.camera.ID, gap) })
+		covered, err := s.readCoverage(ctx, &call.camera, interval, input.RecordedLimit)
+		result.Recorded = convertSlice(covered.recorded, convertInterval)
+		result.Gaps = convertSlice(covered.gaps, func(gap gapindex.Gap) api.Gap { return convertGap(call.camera.ID, gap) })
+		result.NextStart = api.ConvertOptionalTime(covered.truncatedAt)
 		return err
 	})
 	group.Go(func() error {
@@ -93,71 +97,118 @@ func (s *server) getTimeline(call *request, input *timelineInput) (*jsonReply[ap
 	return replyWith(result)
 }
 
-// readCoverage returns the recorded intervals, clipped to interval, and the whole gaps that overlap it.
-func (s *server) readCoverage(ctx context.Context, camera *cluster.Camera, interval clock.Interval) ([]clock.Interval,
-	[]gapindex.Gap, error) {
+// coverage has the recorded intervals, clipped to a requested interval, and the whole gaps that overlap it.
+type coverage struct {
+	recorded []clock.Interval
+	gaps     []gapindex.Gap
+	// truncatedAt is non-zero if both end at that time, before the requested interval does.
+	truncatedAt clock.Time
+}
+
+// readCoverage returns the coverage of interval up to the end of its first runLimit runs.
+func (s *server) readCoverage(ctx context.Context, camera *cluster.Camera, interval clock.Interval,
+	runLimit int) (result coverage, err error) {
 	facts := gapindex.Facts{Camera: *camera, Now: s.env.Clock.Now()}
 	interval.Start = max(interval.Start, camera.AdmittedAt)
 	if interval.Start >= min(interval.End, facts.Now) {
-		return nil, nil, nil
+		return result, nil
 	}
 	getLiveCamera := sync.OnceValue(func() monitor.Camera { return s.cameras.GetStatus(ctx, camera) })
-	if interval.End >= facts.Now.Add(-initialWindowMargin) {
+	if interval.End >= facts.Now.Add(-windowMargin) {
 		go getLiveCamera() // in parallel, so that a paused owner costs one timeout and not two
 	}
-	var err error
-	if facts.Log, err = s.readLogAround(ctx, facts, interval); err != nil {
-		return nil, nil, fmt.Errorf("list the video of camera %q: %w", camera.ID, err)
+	if facts.Log, err = s.readLogAround(ctx, facts, interval, runLimit); err != nil {
+		return result, fmt.Errorf("list the video of camera %q: %w", camera.ID, err)
 	}
-	recorded := video.JoinRuns(facts.Log.Runs, interval)
+	if facts.Log.Window.End < interval.End {
+		interval.End, result.truncatedAt = facts.Log.Window.End, facts.Log.Window.End
+	}
 	if facts.Log.Window.End > facts.Log.AcknowledgedUntil {
 		if live := getLiveCamera(); live.IsReported {
 			facts.Status = live.Status
 		}
 	}
-	if eventInterval, needed := gapindex.FindEventInterval(facts, interval); needed {
-		facts.Events, err = s.listAllEvents(ctx, eventlog.ListOptions{
-			Type: cluster.EventGap, Cameras: []string{camera.ID}, Interval: eventInterval,
-		})
-		if err != nil {
-			return nil, nil, fmt.Errorf("read the gap causes of camera %q: %w", camera.ID, err)
-		}
-		facts.Events = slices.DeleteFunc(facts.Events, func(event cluster.Event) bool { return event.Gap == nil })
+	if err := s.readGapEvents(ctx, &facts, interval); err != nil {
+		return result, fmt.Errorf("read the gap causes of camera %q: %w", camera.ID, err)
 	}
-	return recorded, slices.DeleteFunc(gapindex.FindGaps(facts), func(gap gapindex.Gap) bool {
+	result.recorded = video.JoinRuns(facts.Log.Runs, interval)
+	result.gaps = slices.DeleteFunc(gapindex.FindGaps(facts), func(gap gapindex.Gap) bool {
 		return !gap.Overlaps(interval)
-	}), nil
+	})
+	return result, nil
 }
 
-func (s *server) readLogAround(ctx context.Context, facts gapindex.Facts, interval clock.Interval) (gapindex.Log,
-	error) {
-	startMargin, endMargin := initialWindowMargin, initialWindowMargin
-	for {
-		window := clock.Interval{Start: facts.Camera.AdmittedAt, End: clock.MaxTime}
-		if startMargin < maxWindowMargin {
-			window.Start = max(window.Start, interval.Start.Add(-startMargin))
+// readGapEvents sets facts.Events to those that explain the gaps in interval.
+func (s *server) readGapEvents(ctx context.Context, facts *gapindex.Facts, interval clock.Interval) error {
+	hasNoGap := func(event cluster.Event) bool { return event.Gap == nil }
+	options := eventlog.ListOptions{Type: cluster.EventGap, Cameras: []string{facts.Camera.ID}}
+	for _, held := range facts.Log.ListHeldExpiredIntervals(facts.Camera) {
+		latest := options
+		latest.Interval, latest.Descending, latest.Limit = clock.Interval{End: held.End}, true, marginRunCount
+		page, err := s.listEvents(ctx, latest)
+		if err != nil {
+			return err
 		}
-		if endMargin < maxWindowMargin && interval.End < facts.Now.Add(-endMargin) {
-			window.End = interval.End.Add(endMargin)
+		slices.Reverse(page.Events)
+		facts.Log.ExcludeAnnouncedGaps(held, slices.DeleteFunc(page.Events, hasNoGap))
+	}
+	var isNeeded bool
+	if options.Interval, isNeeded = gapindex.FindEventInterval(*facts, interval); !isNeeded {
+		return nil
+	}
+	events, err := s.listAllEvents(ctx, options)
+	facts.Events = slices.DeleteFunc(events, hasNoGap)
+	return err
+}
+
+// readLogAround returns a window that cuts no gap that overlaps interval. It ends within interval if that has more
+// than runLimit runs. A side that cuts a gap grows to the nearest video, and then to the end of the log.
+func (s *server) readLogAround(ctx context.Context, facts gapindex.Facts, interval clock.Interval,
+	runLimit int) (gapindex.Log, error) {
+	addMargins := func(inner clock.Interval) clock.Interval {
+		outer := clock.Interval{Start: max(facts.Camera.AdmittedAt, inner.Start.Add(-windowMargin)), End: clock.MaxTime}
+		if inner.End != 0 && inner.End < facts.Now.Add(-windowMargin) {
+			outer.End = inner.End.Add(windowMargin)
 		}
-		coverage, err := s.reader.ListRuns(ctx, facts.Camera.ID, window)
+		return outer
+	}
+	window, leadingRunCount := addMargins(interval), marginRunCount
+	for attempt := 0; ; attempt++ {
+		listed, err := s.reader.ListFirstRuns(ctx, facts.Camera.ID, window, leadingRunCount+runLimit)
 		if err != nil {
 			return gapindex.Log{}, err
 		}
-		log := gapindex.Log{Window: window, Runs: coverage.Runs, AcknowledgedUntil: coverage.AcknowledgedUntil}
-		log.Unreadable = convertSlice(coverage.Missing, func(missing videolog.MissingRange) gapindex.Gap {
-			return gapindex.Gap{Interval: missing.Interval, Cause: missing.Cause}
-		})
+		first := sort.Search(len(listed.Runs), func(index int) bool { return listed.Runs[index].End > interval.Start })
+		if listed.IsTruncated && first > leadingRunCount {
+			leadingRunCount = 4 * first
+			continue
+		}
+		log := gapindex.Log{Window: window, Runs: listed.Runs, AcknowledgedUntil: listed.AcknowledgedUntil}
+		if listed.IsTruncated || len(log.Runs) > first+runLimit {
+			log.Runs = log.Runs[:first+runLimit]
+			log.Window.End = log.Runs[len(log.Runs)-1].End
+		}
+		for _, missing := range listed.Missing {
+			if missing.Start < log.Window.End {
+				log.Unreadable = append(log.Unreadable, gapindex.Gap(missing))
+			}
+		}
 		log.Unreadable = gapindex.ApplyLosses(log.Unreadable, facts.Camera.Losses, s.control.GetSettings().ExpiryTime)
-		startIsCut, endIsCut := log.FindCutEdges(facts.Camera, interval)
+		startIsCut, endIsCut := log.FindCutEdges(facts.Camera, clock.Interval{
+			Start: interval.Start, End: min(interval.End, log.Window.End),
+		})
 		if !startIsCut && !endIsCut {
 			return log, nil
 		}
+		grown := addMargins(clock.Interval{})
+		if attempt == 0 {
+			grown = addMargins(clock.Interval{Start: listed.PreviousEnd, End: listed.NextStart})
+		}
 		if startIsCut {
-			startMargin *= windowMarginFactor
+			window.Start = grown.Start
 		}
 		if endIsCut {
-			endMargin *= windowMarginFactor
+			window.End = grown.End
 		}
 	}
 }

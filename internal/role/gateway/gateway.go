@@ -29,6 +29,9 @@ type Config struct {
 	VideoStreamMbps   float64       `group:"Gateway" default:"1000" help:"Highest rate of one video download, in Mbit/s. 0 is unlimited."`
 	MaxVideoStreams   int           `group:"Gateway" default:"1024" help:"Most concurrent video responses."`
 	MaxEventStreams   int           `group:"Gateway" default:"4096" help:"Most concurrent event feed consumers."`
+	// ReadPlaintext is off because a forged unencrypted segment would be served and signed. Turn it on while the
+	// cluster keeps video that the first release recorded with --store-plaintext. See journal/plaintext-segments.md.
+	ReadPlaintext bool `group:"Gateway" help:"Trust unencrypted segments that the first release recorded with --store-plaintext."`
 }
 
 func (c Config) checkLimits() error {
@@ -63,6 +66,7 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 		return err
 	}
 	defer services.close()
+	services.reader.AcceptsUndeclaredPlaintext = config.ReadPlaintext
 	s, err := newServer(env, config, services)
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package protocol
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
@@ -14,6 +15,8 @@ import (
 type MissingRange struct {
 	clock.Interval
 	Cause cluster.GapCause
+	// Message is the error with which a member answered, if that makes the range unavailable.
+	Message string
 }
 
 // SegmentInfo is a listed segment with the locations of its copies.
@@ -33,6 +36,7 @@ type Listing struct {
 	runs         []segment.Run
 	segments     []SegmentInfo
 	horizon      Horizon
+	refusal      string // of the first member that answered with an error
 }
 
 // NewListing returns an empty listing. bound is the epoch's seal, or a watermark that was obtained
@@ -44,7 +48,11 @@ func NewListing(request Request, bound Watermark, memberCount int) *Listing {
 // AddResponse merges the answer of one member. A failure says nothing about what the member holds.
 func (l *Listing) AddResponse(node string, response Response) {
 	if response.Status != StatusOK {
+		l.refusal = cmp.Or(l.refusal, response.DescribeRefusal(node))
 		return
+	}
+	if response.ListedUntil > l.request.Interval.Start {
+		l.request.Interval.End = min(l.request.Interval.End, response.ListedUntil)
 	}
 	l.pendingCount--
 	l.horizon = l.horizon.Merge(response.Horizon)
@@ -74,6 +82,7 @@ func (l *Listing) addHeaders(node string, headers []segment.Header) {
 		}
 	}
 	slices.SortFunc(l.segments, func(a, b SegmentInfo) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	l.segments = slices.DeleteFunc(l.segments, func(info SegmentInfo) bool { return info.Start >= l.GetEnd() })
 	l.segments = l.segments[:min(len(l.segments), l.request.Limit)]
 }
 
@@ -108,6 +117,17 @@ func (l *Listing) GetProgress() Progress {
 	return Complete
 }
 
+// GetEnd returns the end of the interval that the listing describes, which a truncated answer makes earlier than the
+// requested one.
+func (l *Listing) GetEnd() clock.Time { return l.request.Interval.End }
+
+// GetOuterRuns returns the nearest known run on each side of the interval.
+func (l *Listing) GetOuterRuns() (runs []segment.Run) {
+	first := sort.Search(len(l.runs), func(index int) bool { return l.runs[index].End > l.request.Interval.Start })
+	end := sort.Search(len(l.runs), func(index int) bool { return l.runs[index].Start >= l.GetEnd() })
+	return slices.Concat(l.runs[max(first-1, 0):first], l.runs[end:min(end+1, len(l.runs))])
+}
+
 // ListRuns returns the runs that overlap the requested interval.
 func (l *Listing) ListRuns() []segment.Run {
 	return slices.DeleteFunc(slices.Clone(l.runs), func(run segment.Run) bool {
@@ -138,6 +158,11 @@ func (l *Listing) ListMissing() []MissingRange {
 			}
 		}
 		previous = run
+	}
+	for index := range missing {
+		if missing[index].Cause == cluster.CauseUnavailable {
+			missing[index].Message = l.refusal
+		}
 	}
 	return missing
 }

@@ -5,6 +5,7 @@
 package protocol
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
@@ -117,6 +118,8 @@ type Request struct {
 	Interval clock.Interval `cbor:"8,keyasint,omitzero"`
 	Limit    int            `cbor:"9,keyasint,omitzero"`
 	Source   string         `cbor:"10,keyasint,omitzero"`
+	// RunLimit lets KindList end its answer, at Response.ListedUntil, after that many runs in Interval.
+	RunLimit int `cbor:"11,keyasint,omitzero"`
 	// Segment travels in binary form. The reference to its body moves with the request.
 	Segment segment.Segment `cbor:"-"`
 }
@@ -150,8 +153,18 @@ type Response struct {
 	// NewestEpoch is at least every epoch of the camera that has been announced to any incarnation of
 	// the replica. It is nil until the replica has relearned its fences.
 	NewestEpoch *uint32 `cbor:"13,keyasint,omitzero"`
+	// ListedUntil is non-zero if Runs and Headers answer only for the requested interval before that time.
+	ListedUntil clock.Time `cbor:"14,keyasint,omitzero"`
 	// Segment travels in binary form. The reference to its body moves with the response.
 	Segment segment.Segment `cbor:"-"`
+}
+
+// DescribeRefusal returns the error with which node answered, or "" if it succeeded or did not answer.
+func (r *Response) DescribeRefusal(node string) string {
+	if r.Status != StatusFailed {
+		return ""
+	}
+	return fmt.Sprintf("node %s answered with an error: %s", node, r.Message)
 }
 
 // Horizon is the newest run of a camera that a record node has deleted on purpose.

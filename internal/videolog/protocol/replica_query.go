@@ -14,7 +14,9 @@ import (
 // Limits of one KindList response, which keep it within a frame.
 const (
 	MaxListedHeaders = 10_000
-	MaxListedRuns    = 200_000
+	maxPageRuns      = 10_000
+	// MaxListedRuns applies to the first release's readers, which set no RunLimit and cannot continue a listing.
+	MaxListedRuns = 200_000
 )
 
 var allTime = clock.Interval{End: clock.MaxTime}
@@ -104,16 +106,21 @@ func (r *Replica) readStoredWatermark(ctx context.Context, request Request) (Wat
 
 func (r *Replica) listSegments(ctx context.Context, request Request) Response {
 	response := Response{Status: StatusOK}
-	var err error
+	runLimit := MaxListedRuns
+	if request.RunLimit > 0 {
+		runLimit = min(request.RunLimit, maxPageRuns) + 1 // with the nearest run before Interval
+	}
 	// The order of the three reads makes the headers cover the runs, and the horizon cover any deletion.
-	if response.Runs, err = r.config.Store.ListRuns(ctx, request.Camera, request.Epoch, request.Interval,
-		MaxListedRuns+1); err != nil {
+	runs, err := r.config.Store.ListRuns(ctx, request.Camera, request.Epoch, request.Interval, runLimit+1)
+	switch {
+	case err != nil:
 		return describeFailure(err)
+	case len(runs) > MaxListedRuns:
+		return describeFailure(fmt.Errorf("interval has more than %d runs: upgrade the node that asks", MaxListedRuns))
+	case len(runs) > runLimit && runs[runLimit].Start < request.Interval.End:
+		request.Interval.End, response.ListedUntil = runs[runLimit].Start, runs[runLimit].Start
 	}
-	if len(response.Runs) > MaxListedRuns {
-		return describeFailure(fmt.Errorf("interval has %d runs, above the limit of %d: query a shorter one",
-			len(response.Runs), MaxListedRuns))
-	}
+	response.Runs = runs
 	if request.Limit > 0 {
 		limit := min(request.Limit, MaxListedHeaders)
 		if response.Headers, err = r.config.Store.ListHeaders(ctx, request.Camera, request.Epoch, 1, request.Interval,

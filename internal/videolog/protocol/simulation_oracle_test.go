@@ -187,12 +187,14 @@ func (p *process) checkListing(camera string, epoch cluster.Epoch, bound protoco
 	interval := clock.Interval{Start: start, End: start.Add(p.drawDuration(5*time.Second) + 1)}
 	request := protocol.Request{
 		Kind: protocol.KindList, Camera: camera, Epoch: epoch.Number, Interval: interval, Limit: 100,
+		RunLimit: 1 + p.random.IntN(8),
 	}
 	listing := protocol.NewListing(request, bound, len(epoch.Nodeset))
 	for _, node := range epoch.Nodeset {
 		p.Call(node, request, func(response protocol.Response) {
 			listing.AddResponse(node, response)
 			listed, missing, runs := listing.ListSegments(), listing.ListMissing(), listing.ListRuns()
+			interval.End = listing.GetEnd()
 			for sequence := uint64(1); sequence <= bound.Sequence; sequence++ {
 				header := p.written[segmentID{camera, epoch.Number, sequence}]
 				if !header.Interval().Overlaps(interval) {

@@ -49,7 +49,9 @@ func explainHole(facts Facts, h hole) []Gap {
 			gaps = append(gaps, Gap{clock.Interval{Start: current.time, End: end}, current.cause, current.message})
 		}
 	}
-	gaps = overlayCause(gaps, clock.Interval{End: facts.Camera.ExpiredBefore}, cluster.CauseExpired)
+	if !facts.Camera.IsHeld(h.Interval) { // Otherwise its events are kept.
+		gaps = overlayCause(gaps, clock.Interval{End: facts.Camera.ExpiredBefore}, cluster.CauseExpired)
+	}
 	for _, removal := range listRemovals(facts.Camera) {
 		gaps = overlayCause(gaps, removal, cluster.CauseCameraRemoved)
 	}
@@ -102,7 +104,7 @@ func deriveMarker(camera cluster.Camera, h hole) marker {
 		return h.Contains(removal.Start) && removal.Start.Sub(h.Start) < InFlightTimeout
 	}
 	switch {
-	case h.Start == camera.AdmittedAt && camera.ExpiredBefore <= h.Start:
+	case h.Start == camera.AdmittedAt && (camera.ExpiredBefore <= h.Start || camera.IsHeld(h.Interval)):
 		derived.cause = cluster.CauseStarting
 	case slices.ContainsFunc(listRemovals(camera), precedesRemoval):
 		derived.cause = cluster.CauseCameraRemoved

@@ -9,8 +9,8 @@ import (
 	"github.com/faircam/faircam/internal/videolog/protocol"
 )
 
-// extent is the visible part of an epoch.
-type extent struct {
+// visibleEpoch is the visible part of an epoch.
+type visibleEpoch struct {
 	epoch cluster.Epoch
 	bound protocol.Watermark
 	// isExact means that nothing beyond bound had been acknowledged when it was obtained.
@@ -19,37 +19,40 @@ type extent struct {
 	hasWriter, isFenced bool
 }
 
-// resolveExtent returns the seal of an epoch, or its watermark. It makes no request when
+// resolveEpoch returns the seal of an epoch, or its watermark. It makes no request when
 // isSufficient accepts the cached watermark.
-func (r *Reader) resolveExtent(ctx context.Context, camera string, epoch cluster.Epoch,
-	isSufficient func(protocol.Watermark) bool) extent {
+func (r *Reader) resolveEpoch(ctx context.Context, camera string, epoch cluster.Epoch,
+	isSufficient func(protocol.Watermark) bool) visibleEpoch {
 	switch {
 	case epoch.Seal != nil:
-		return extent{epoch: epoch, bound: protocol.GetSealWatermark(*epoch.Seal), isExact: epoch.Seal.ExtendableUntil == 0}
+		return visibleEpoch{
+			epoch: epoch, bound: protocol.GetSealWatermark(*epoch.Seal), isExact: epoch.Seal.ExtendableUntil == 0,
+		}
 	case epoch.Import:
-		return extent{epoch: epoch, isExact: true}
+		return visibleEpoch{epoch: epoch, isExact: true}
 	}
 	if cached := r.getEpochState(epochKey{camera, epoch.Number}).watermark; isSufficient(cached) {
-		return extent{epoch: epoch, bound: cached}
+		return visibleEpoch{epoch: epoch, bound: cached}
 	}
-	return r.fetchOpenExtent(ctx, camera, epoch)
+	return r.fetchOpenEpoch(ctx, camera, epoch)
 }
 
-// resolveExtents returns the extents that overlap interval, ordered by start, and the part of the
+// resolveEpochs returns the epochs that overlap interval, ordered by start, and the part of the
 // coverage that follows from the epochs alone. isCurrent means that camera was read linearizably;
 // otherwise a fenced epoch may already have a longer seal.
-func (r *Reader) resolveExtents(ctx context.Context, camera cluster.Camera, interval clock.Interval,
-	isCurrent bool) ([]extent, Coverage) {
+func (r *Reader) resolveEpochs(ctx context.Context, camera cluster.Camera, interval clock.Interval,
+	isCurrent bool) ([]visibleEpoch, Coverage) {
 	coverage := Coverage{
 		AcknowledgedUntil: camera.ExpiredBefore, Exact: true, isSealed: true, camera: camera, isCurrent: isCurrent,
 	}
-	coverage.Missing = protocol.AppendMissing(nil, clock.Interval{End: camera.ExpiredBefore}, interval,
-		cluster.CauseExpired)
-	var extents []extent
+	for _, pruned := range camera.ListPrunedIntervals() {
+		coverage.Missing = protocol.AppendMissing(coverage.Missing, pruned, interval, cluster.CauseExpired)
+	}
+	var epochs []visibleEpoch
 	var previousEnd clock.Time
 	isPreviousEndExact, isPreviousFenced := true, false
 	for _, epoch := range camera.Epochs {
-		e := r.resolveExtent(ctx, camera.ID, epoch, func(cached protocol.Watermark) bool {
+		e := r.resolveEpoch(ctx, camera.ID, epoch, func(cached protocol.Watermark) bool {
 			return max(previousEnd, cached.End) >= interval.End
 		})
 		if !epoch.Import {
@@ -75,10 +78,12 @@ func (r *Reader) resolveExtents(ctx context.Context, camera cluster.Camera, inte
 			coverage.newest, coverage.isFenced = e, coverage.isFenced || e.isFenced
 		}
 		if e.bound.Sequence > 0 && interval.Overlaps(clock.Interval{Start: e.bound.Start, End: e.bound.End}) {
-			extents = append(extents, e)
+			epochs = append(epochs, e)
+		} else if e.bound.Sequence > 0 {
+			coverage.addNeighbor(clock.Interval{Start: e.bound.Start, End: e.bound.End}, interval)
 		}
 	}
 	coverage.AcknowledgedUntil, coverage.Exact = max(coverage.AcknowledgedUntil, previousEnd), isPreviousEndExact
-	sortByStart(extents, func(e extent) clock.Time { return e.bound.Start })
-	return extents, coverage
+	sortByStart(epochs, func(e visibleEpoch) clock.Time { return e.bound.Start })
+	return epochs, coverage
 }

@@ -1,0 +1,163 @@
+package videolog
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/videolog/protocol"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+const concurrentEpochCount = 16
+
+// Coverage is what a camera's log holds in an interval.
+type Coverage struct {
+	// Runs overlap the interval, are not clipped to it, and are in time order.
+	Runs []segment.Run
+	// Missing is in time order, is clipped to the interval, and overlaps no run.
+	Missing []MissingRange
+	// IsTruncated means that the result ends with its last run, before the end of the interval.
+	IsTruncated bool
+	// PreviousEnd and NextStart estimate where the nearest video outside the interval ends and starts. They are
+	// zero if there is none.
+	PreviousEnd, NextStart clock.Time
+	// AcknowledgedUntil is the End of the camera's newest visible segment. It is only a lower bound
+	// unless Exact is set, which means that nothing later was acknowledged before the query. No
+	// node is asked when the log is already known to extend past the interval.
+	AcknowledgedUntil clock.Time
+	Exact             bool
+
+	camera    cluster.Camera
+	isCurrent bool // camera was read linearizably
+	isSealed  bool
+	newest    visibleEpoch // the last epoch that is not an import
+	isFenced  bool         // describes any unsealed epoch
+	// hasUncertainTail means that Missing includes the unknown end of an unsealed epoch.
+	hasUncertainTail bool
+}
+
+// ListRuns returns the coverage of interval. It reports an uncertain end of the log as unavailable
+// and does not wait for a seal.
+func (r *Reader) ListRuns(ctx context.Context, camera string, interval clock.Interval) (Coverage, error) {
+	return r.ListFirstRuns(ctx, camera, interval, math.MaxInt32)
+}
+
+// ListFirstRuns is ListRuns with at most limit runs, at a cost that does not depend on the later ones.
+func (r *Reader) ListFirstRuns(ctx context.Context, camera string, interval clock.Interval, limit int) (Coverage,
+	error) {
+	epochs, coverage, err := r.resolveCurrentEpochs(ctx, camera, interval)
+	if err != nil {
+		return Coverage{}, err
+	}
+	interval = r.addRuns(ctx, &coverage, epochs, interval, limit)
+	r.addRuns(ctx, &coverage, r.resolveUnseenImports(ctx, &coverage, interval), interval, limit)
+	return coverage, ctx.Err()
+}
+
+// listCameraRuns returns the coverage of a camera that was read linearizably, up to the known end of its log.
+func (r *Reader) listCameraRuns(ctx context.Context, camera cluster.Camera, interval clock.Interval) (Coverage, error) {
+	epochs, coverage := r.resolveEpochs(ctx, camera, interval, true)
+	r.addRuns(ctx, &coverage, epochs, interval, math.MaxInt32)
+	return coverage, ctx.Err()
+}
+
+// addRuns lists epochs, which are ordered by start, and keeps the first limit runs. It returns the part of
+// interval that coverage then describes.
+func (r *Reader) addRuns(ctx context.Context, coverage *Coverage, epochs []visibleEpoch, interval clock.Interval,
+	limit int) clock.Interval {
+	coverage.addListings(nil) // orders Missing even without an epoch
+	for batch := range slices.Chunk(epochs, concurrentEpochCount) {
+		if batch[0].bound.Start >= interval.End {
+			break
+		}
+		pages := make([][]*protocol.Listing, len(batch))
+		var queries sync.WaitGroup
+		for index, e := range batch {
+			queries.Go(func() { pages[index] = r.listEpochRuns(ctx, coverage.camera.ID, e, interval, limit+1) })
+		}
+		queries.Wait()
+		listings := slices.Concat(pages...)
+		coverage.addListings(listings)
+		for _, listing := range listings {
+			for _, run := range listing.GetOuterRuns() {
+				coverage.addNeighbor(run.Interval(), interval)
+			}
+		}
+		if len(coverage.Runs) > limit {
+			coverage.Runs, coverage.IsTruncated = coverage.Runs[:limit], true
+			interval.End = coverage.Runs[limit-1].End
+		}
+	}
+	coverage.Missing = slices.DeleteFunc(coverage.Missing, func(missing MissingRange) bool {
+		return missing.Start >= interval.End
+	})
+	return interval
+}
+
+// listEpochRuns returns consecutive pages that cover interval, or that have at least count runs.
+func (r *Reader) listEpochRuns(ctx context.Context, camera string, e visibleEpoch, interval clock.Interval,
+	count int) (pages []*protocol.Listing) {
+	for count > 0 && interval.Start < interval.End && ctx.Err() == nil {
+		page := r.listEpoch(ctx, e, protocol.Request{Camera: camera, Interval: interval, RunLimit: count + 1})
+		// The next page may repeat the last run.
+		pages, count, interval.Start = append(pages, page), count-max(len(page.ListRuns())-1, 0), page.GetEnd()
+	}
+	return pages
+}
+
+// listEpoch completes request as a KindList of e, and sends it to the members.
+func (r *Reader) listEpoch(ctx context.Context, e visibleEpoch, request protocol.Request) *protocol.Listing {
+	request.Kind, request.Epoch = protocol.KindList, e.epoch.Number
+	members := protocol.ListMembers(r.control, e.epoch)
+	listing := protocol.NewListing(request, e.bound, len(members))
+	r.queryNodes(ctx, members, request, requiredAnswerTimeout, func(received answer) time.Duration {
+		listing.AddResponse(received.node, received.Response)
+		return listingTimeouts[listing.GetProgress()]
+	})
+	return listing
+}
+
+// addListings merges the results of the epochs. An import's run can lie within a missing range.
+func (c *Coverage) addListings(listings []*protocol.Listing) {
+	candidates := c.Missing
+	for _, listing := range listings {
+		c.Runs, candidates = append(c.Runs, listing.ListRuns()...), append(candidates, listing.ListMissing()...)
+	}
+	c.Runs = segment.MergeRuns(c.Runs)
+	sortByStart(c.Runs, func(run segment.Run) clock.Time { return run.Start })
+	sortByStart(candidates, func(missing MissingRange) clock.Time { return missing.Start })
+	occupied := make([]clock.Interval, len(c.Runs))
+	for index, run := range c.Runs {
+		occupied[index] = run.Interval()
+	}
+	c.Missing = nil
+	var previousEnd clock.Time
+	for _, candidate := range candidates {
+		candidate.Start = max(candidate.Start, previousEnd)
+		previousEnd = max(previousEnd, candidate.End)
+		for _, part := range clock.SubtractIntervals(candidate.Interval, occupied) {
+			if last := len(c.Missing) - 1; last >= 0 && c.Missing[last].End == part.Start &&
+				c.Missing[last].Cause == candidate.Cause {
+				c.Missing[last].End = part.End
+			} else {
+				candidate.Interval = part
+				c.Missing = append(c.Missing, candidate)
+			}
+		}
+	}
+}
+
+// addNeighbor takes the time span of video that may lie outside interval.
+func (c *Coverage) addNeighbor(video, interval clock.Interval) {
+	if video.End <= interval.Start {
+		c.PreviousEnd = max(c.PreviousEnd, video.End)
+	} else if video.Start >= interval.End {
+		c.NextStart = min(cmp.Or(c.NextStart, video.Start), video.Start)
+	}
+}
