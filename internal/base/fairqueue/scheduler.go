@@ -14,9 +14,6 @@ const (
 	FIFO Policy = "fifo"
 )
 
-// FIFOCapacity is the length of the shared queue under the FIFO policy.
-const FIFOCapacity = 4096
-
 // Config configures a Scheduler or Queue.
 type Config struct {
 	Policy Policy

@@ -121,6 +121,7 @@ func (l *leader) runWriter(ctx context.Context) error {
 		case <-ticker.C:
 			l.controller.runMaintenance()
 			if err = l.commitChanges(ctx); err == nil {
+				l.replica.shareCameras(l.controller.cameras)
 				err = l.removeLeavingMembers(ctx)
 			}
 		case <-ctx.Done():

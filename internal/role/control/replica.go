@@ -77,6 +77,18 @@ func (r *replica) cloneState(ctx context.Context, etcdRevision int64) (state, er
 	}
 }
 
+// shareCameras replaces each of the leader's cameras with the replica's copy of the same revision, so that the leader
+// holds one copy of the epochs and not two. All of the leader's changes must be committed.
+func (r *replica) shareCameras(cameras map[string]*cluster.Camera) {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	for id, camera := range cameras {
+		if applied := r.state.cameras[id]; applied != nil && applied != camera && applied.Revision == camera.Revision {
+			cameras[id] = applied
+		}
+	}
+}
+
 // applyChanges stores committed entries and wakes the watchers that they concern.
 func (r *replica) applyChanges(changes consensus.Changes) error {
 	r.mutex.Lock()
@@ -85,20 +97,15 @@ func (r *replica) applyChanges(changes consensus.Changes) error {
 	defer r.watchersMutex.Unlock()
 	previousSettings, nodesChanged := r.state.header.Settings, false
 	var broadcastKeys, accessCopyKeys, siteKeys []string
+	previousCameras := map[string]*cluster.Camera{} // One camera can have many entries.
 	for _, entry := range changes.Entries {
 		key := getCameraKeyOfHold(getCameraKeyOfPage(entry.Key))
 		prefix, id := splitKey(key)
-		previousCamera := r.state.cameras[id]
+		if _, isListed := previousCameras[id]; prefix == cameraPrefix && !isListed {
+			previousCameras[id] = r.state.cameras[id]
+		}
 		if err := r.state.applyEntry(entry); err != nil {
 			return err
-		}
-		if prefix == cameraPrefix {
-			r.cameraIndex.replaceCamera(previousCamera, r.state.cameras[id])
-			for _, name := range listAffectedNodes(previousCamera, r.state.cameras[id]) {
-				for _, watcher := range r.watchers[name] {
-					watcher.changedKeys[key] = struct{}{}
-				}
-			}
 		}
 		// A control node does not wait for its own view, so it serves no revoked node after a restart.
 		if prefix == documentPrefix && controlclient.IsInEveryView(r.state.documents[id].Kind) {
@@ -112,6 +119,17 @@ func (r *replica) applyChanges(changes consensus.Changes) error {
 			accessCopyKeys = append(accessCopyKeys, key)
 		}
 		nodesChanged = nodesChanged || prefix == nodePrefix
+	}
+	for id, previous := range previousCameras {
+		r.cameraIndex.replaceCamera(previous, r.state.cameras[id])
+		if len(r.watchers) == 0 {
+			continue
+		}
+		for _, name := range listAffectedNodes(previous, r.state.cameras[id]) {
+			for _, watcher := range r.watchers[name] {
+				watcher.changedKeys[cameraPrefix+id] = struct{}{}
+			}
+		}
 	}
 	if nodesChanged {
 		r.topology = placement.NewTopology(maps.Clone(r.state.nodes))

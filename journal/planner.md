@@ -1,0 +1,76 @@
+# One planner
+
+## Problem
+
+Control had 14 rules that moved cameras, in about 1,000 lines with 25 durations. Each diagnosed one cause from counts in
+the heartbeat, and each was added for one failing scenario. The next fault still broke a promise:
+
+| fault | result with the rules |
+| --- | --- |
+| One of 15 converged machines gets 100 Mbit/s for 25 s | 43.7 s of lag, 35 losses of frames, 30 gaps that blamed the camera |
+| One of 3 capture nodes shares a core with busy loops | 8 to 23 s of lag, lost frames, a missed intrusion |
+| One capture node restarts every 65 s, among 6,000 cameras | 31,000 epochs an hour |
+
+The guard against a shared fault existed in five forms, and an operator could not tell why a camera had moved.
+
+## Options
+
+All were tried in a fluid model of 6,000 cameras, with 26 scenarios on two layouts.
+
+1. **Fixed thresholds, and a capacity that falls multiplicatively while a node is late.** Rejected. With every disk slow,
+   every node was late, the capacities fell to 4% of the load, and a crash then left a gap of 26 s. With one budget for all
+   moves, 800 offline cameras delayed a failover to 6 s. Late heartbeats alone caused 5,000 moves. None of nine settings
+   met every target.
+2. **Compare each node with its peers, and test a move before making it (chosen).** A shared fault shifts the median and
+   moves nothing. A wrong suspicion costs a second session for 3 s and no epoch. Nothing has to know the cause.
+
+Forwarding the second copy stays: it halves the time to empty a slow node, from 17.5 to 9 s. Segments that end at
+keyframes take the failover gap from 2.8 to 2.0 s. Congested stations lose about 15% more video than with no planner,
+because a trial takes a share of their uplink.
+
+## From the model to the product
+
+`Plan` was first run inside that model, beside the model's own planner. Worst of three seeds, dedicated layout:
+
+| scenario | the model's planner | first version | now |
+| --- | --- | --- | --- |
+| a node dies: gap | 2.0 s | 2.0 s | |
+| a link of 100 Mbit/s: gap, and lag of the earlier video | 1.9, 9.0 s | 1.9, 9.1 s | |
+| noisy heartbeats: moves | 0 | 328 | 0 |
+| the leader hears 40% of the nodes: moves | 0 | 41 | 0 |
+| a quarter of the nodes at 80%: gap, lag | 0, 4.4 s | 2.3, 10.5 s | 0, 4.4 s |
+
+- Rebalancing counted the load that trials had reserved, so trials that were about to lose looked like an imbalance. It now
+  projects only its own trials.
+- Heartbeat gaps were sampled once per plan. Heartbeats that arrive in a burst then hid the gap before them.
+- I had capped an evacuation at 75% of a receiver's capacity, as the old rules did. With a quarter of the nodes slow the rest
+  need 84%. A node above 75% is now a second choice.
+- A slow node that had been declared dead came back empty and healthy, and took 273 cameras from the other slow nodes. A node
+  that lost its heartbeats without a restart is now a second choice too.
+
+The model's limit in Mbit/s, which grows at a fixed rate, is not needed. A node is either being refilled, one camera at a
+time, or it is not. One difference remains: while a node that is still slow is refilled, the model's planner lost no video
+in six seeds and this one lost 0.4 s of one run's 6,000 cameras.
+
+## What the model lacked
+
+`planner/simulation_test.go` adds two and three nodes, racks, standbys, drains and redial delays.
+
+| case | first result | mechanism |
+| --- | --- | --- |
+| Two or three nodes, one dies | 3 s of gap: ten trials per slot covered half of the cameras | The nodes of the one most silent failure domain have no trial budget. A queued setup delays video; an unopened session loses it. 2 s. |
+| A rack dies | 3 s: trials went to the rack's other nodes, whose heartbeats were 200 ms younger | That domain is the last choice, and it is left out of the 90th percentile of gaps. 2 s. |
+| A camera returns | by reasoning: the candidate can connect 600 ms before the owner redials, and would win | The owner must report being late after the candidate has received the camera, and 750 ms later if it is disconnected. |
+| A node has three cameras, two offline | by reasoning: it is failing for ever | A camera that a candidate cannot receive either does not count against its owner. Timely cameras move only after a late one has won. |
+| A cold start | the first node got every camera | When a node returns while all are dead, the others get 5 s. |
+| A cluster-wide shutdown | the last node to report got every camera | No trial ends within 500 ms. |
+| A node restarts every 65 s | one failover and one refill each time | The refill waits 30 s, doubling up to an hour. 14 restarts cost at most five moves per camera of that node. |
+
+A new leader knows no heartbeat gaps. In one of eight seeds with noisy heartbeats it declared a node dead in its first
+3 s, which moved 36 cameras and lost no video. A cautious start would add 1 to 4 s to the gap when a capture node dies
+with the leader, so it has none.
+
+## Cost
+
+`go test -bench DesignLimit ./internal/role/control/planner`, 24,000 cameras on 600 capture nodes: an idle plan takes
+0.5 ms, placing every camera 1.7 s, and a plan for 200 dead nodes 0.4 s.
