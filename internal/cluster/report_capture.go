@@ -95,6 +95,12 @@ type CameraStatus struct {
 	MeasuredMbps      float64       `cbor:"MeasuredMbps"`
 	Stages            []StageStatus `cbor:"Stages"`
 	Analysis          LaneStatus    `cbor:"Analysis"`
+	// TimeError is that of the segment that ends at AcknowledgedUntil, or zero if it is unknown.
+	TimeError time.Duration `cbor:"TimeError,omitempty"`
+	// HasPendingCredentials is true while the sessions use earlier credentials than the camera's spec has.
+	HasPendingCredentials bool `cbor:"HasPendingCredentials,omitempty"`
+	// Warnings describe faults of the camera that cost no video.
+	Warnings []string `cbor:"Warnings,omitempty"`
 }
 
 // StageStatus describes one camera's queue at one shared stage.

@@ -10,6 +10,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/videolog"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
@@ -151,6 +152,19 @@ func TestReaderReportsUncertainTailUntilSeal(t *testing.T) {
 		require.Len(t, list.Segments, 3)
 		require.Empty(t, list.Missing)
 	})
+}
+
+// buildFrames returns the frames first to last of a 25 fps camera, as a session with skew times them.
+func buildFrames(first, last int, skew time.Duration) segment.Segment {
+	getTime := func(index int) clock.Time { return toTime(0).Add(time.Duration(index)*40*time.Millisecond + skew) }
+	var builder segment.Builder
+	for index := first; index <= last; index++ {
+		builder.AddFrame(media.Frame{
+			Time: getTime(index), Keyframe: index%250 == 0, Parameters: &media.Parameters{},
+			Data: media.AppendNALUnit(nil, []byte{byte(index)}),
+		})
+	}
+	return builder.Finish(cameraID, clock.Interval{Start: getTime(first), End: getTime(last + 1)})
 }
 
 func TestFindKeyframe(t *testing.T) {

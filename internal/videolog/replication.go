@@ -25,9 +25,7 @@ var (
 var (
 	ErrFenced           = protocol.ErrFenced
 	ErrClosed           = protocol.ErrClosed
-	ErrImportTooEarly   = errors.New("the camera's current writer has not yet acknowledged past the imported segments")
 	ErrImportInProgress = errors.New("another node is importing video of the camera")
-	ErrImportUnmatched  = errors.New("the imported segments have no frame in common with an adjacent run")
 )
 
 type (

@@ -11,7 +11,6 @@ import (
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/videolog/protocol"
-	"github.com/faircam/faircam/internal/videolog/segment"
 	"github.com/faircam/faircam/internal/videolog/transport"
 )
 
@@ -29,8 +28,6 @@ type SenderConfig struct {
 	DisableGraylisting bool
 	// StorePlaintext sends bodies inside TLS instead of encrypting them once. See capture.Config.
 	StorePlaintext bool
-	// OnImport is called for each imported segment after its epoch's seal. It may be nil and must not block.
-	OnImport func(header segment.Header, machines []string)
 }
 
 // SenderStatus describes the links to the record nodes that the sender uses.
@@ -47,7 +44,6 @@ type Sender struct {
 	control      Control
 	client       *transport.Client
 	reader       *Reader
-	onImport     func(segment.Header, []string)
 	startedAt    time.Time
 	ctx          context.Context
 	cancel       context.CancelFunc
@@ -65,7 +61,7 @@ type Sender struct {
 // NewSender starts a sender, which also serves its writers' watermarks to readers.
 func NewSender(env *node.Env, control Control, config SenderConfig) *Sender {
 	s := &Sender{
-		env: env, control: control, reader: NewReader(env, control), onImport: config.OnImport, startedAt: time.Now(),
+		env: env, control: control, reader: NewReader(env, control), startedAt: time.Now(),
 		logLimit: rate.Sometimes{Interval: 5 * time.Second},
 	}
 	s.client = s.reader.client

@@ -100,6 +100,9 @@ func (w *Writer) PreviousEnd() (end clock.Time) {
 	return end
 }
 
+// WaitForCredit blocks while the window is full.
+func (w *Writer) WaitForCredit(ctx context.Context) error { return w.waitUntil(ctx, w.core.HasCredit) }
+
 // Append queues a plaintext segment, which must not start before the previous one's End or before
 // PreviousEnd. It blocks while the window is full. It takes the body's reference only on success.
 func (w *Writer) Append(ctx context.Context, s segment.Segment) error {

@@ -14,8 +14,10 @@ const Probe rpc.Method[ProbeRequest, ProbeResult] = "capture.v1/Probe"
 
 // StatusRequest selects cameras.
 type StatusRequest struct {
-	Cameras       []string `cbor:"Cameras"` // empty selects all
-	IncludeStages bool     `cbor:"IncludeStages"`
+	Cameras []string `cbor:"Cameras"` // empty selects all
+	// IncludeStandbys also selects the cameras that the node receives without owning or writing them.
+	IncludeStandbys bool `cbor:"IncludeStandbys,omitempty"`
+	IncludeStages   bool `cbor:"IncludeStages"`
 }
 
 // ProbeRequest names a stream.

@@ -21,20 +21,25 @@ func (p *pipeline) handleAcknowledgement(header segment.Header, machines []strin
 	if header.Start != p.acknowledgedUntil.load() {
 		p.contiguousSince.store(header.Start)
 	}
+	p.timeError.Store(int64(header.GetTimeError()))
 	p.acknowledgedUntil.store(header.End)
 	p.lastAcknowledgement.store(now)
 	p.recordingLag.Store(int64(now.Sub(header.Start)))
 	p.counters.recordingLag.Observe(now.Sub(header.Start).Seconds())
 	p.counters.acknowledgedBits.Add(
 		uint64(header.End.Sub(header.Start).Seconds() * p.camera.Load().Spec.BitrateMbps * 1e6))
+	p.counters.acknowledgedBytes.Add(uint64(header.Size))
 	p.publishSegment(header, machines, now)
+	if isPartial := p.backlog.acknowledgePart(header); isPartial {
+		p.importer.start(p.backlog)
+	}
 }
 
 // publishRecoveredSegments announces the segments that a predecessor may have stored without learning of
 // it. The seal is their acknowledgement. A listing can omit a slow holder, so it is repeated.
 func (p *pipeline) publishRecoveredSegments(ctx context.Context, logEnd clock.Time) {
 	now := p.env.Clock.Now()
-	interval := clock.Interval{Start: max(p.ownerWatermark.load(), logEnd.Add(-maxRecoveredDuration)), End: logEnd}
+	interval := clock.Interval{Start: max(p.writerWatermark.load(), logEnd.Add(-maxRecoveredDuration)), End: logEnd}
 	if interval.Start >= logEnd || !p.publisher.HasSubscriber(cluster.EventSegment) {
 		return
 	}

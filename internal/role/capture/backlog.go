@@ -1,7 +1,8 @@
 package capture
 
 import (
-	"context"
+	"cmp"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,263 +13,275 @@ import (
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
-// maxMemorySegments is the number of waiting segments beyond which new ones go to the spool.
-const maxMemorySegments = 4
+var errNotHeld = errors.New("the segment was settled or passed to the writer meanwhile")
 
-type backlogEntry struct {
-	segment.Segment        // Body is nil while the segment is only in the spool, and after removal
-	path            string // of the spool file, if any
-	isEncoded       bool
-}
-
-// backlog is one camera's ordered queue from the segmenter to the replication writer. Its memory is
-// bounded by credit; the spool extends it. It has one producer and one consumer.
+// backlog holds one camera's segments on one node, in order of arrival, for as long as the log may lack them. It
+// outlives a pipeline. A segment's body and spool file are released only when it is settled:
+//
+//   - the node's writer or an import has had all of it acknowledged, or
+//   - the log has certainly passed it, and has no gap in which any of its frames can be placed.
 type backlog struct {
 	camera string
 	spool  *spool
-	gaps   *gapTracker // explains the gaps between the segments of an import; nil after a restart
-	// available and creditReturned each wake one waiter.
-	available      chan struct{}
-	creditReturned chan struct{}
-	memoryBytes    atomic.Int64
-	memoryLimit    atomic.Int64
+	budget *memoryBudget
+	// gaps is the tracker of the latest pipeline, or nil.
+	gaps        atomic.Pointer[gapTracker]
+	isReceiving atomic.Bool
+	lastSession atomic.Uint64
+	// importingSince is when the importer first found frames that the log still lacks, or zero.
+	importingSince atomicTime
 
-	mutex   sync.Mutex
-	entries []*backlogEntry
-	// splitUntil is the end of the segments that splitBefore has handed over.
-	splitUntil clock.Time
+	// Each of these wakes one waiter: the writer, the main stream and the importer.
+	writable, creditReturned, offered chan struct{}
+	// creditBytes is the memory of the segments that are not offered. The camera has credit up to creditLimit.
+	creditBytes, creditLimit atomic.Int64
+
+	// The segments with a serial up to recoveredCount are from an earlier process.
+	recoveredCount    uint64
+	describeRecovered func()
+
+	mutex       sync.Mutex
+	segments    []*heldSegment
+	lastSerial  uint64
+	isImporting bool
 }
 
-func newBacklog(camera string, spool *spool) *backlog {
+func newBacklog(camera string, spool *spool, budget *memoryBudget) *backlog {
 	return &backlog{
-		camera: camera, spool: spool, available: make(chan struct{}, 1), creditReturned: make(chan struct{}, 1),
+		camera: camera, spool: spool, budget: budget,
+		writable: make(chan struct{}, 1), creditReturned: make(chan struct{}, 1), offered: make(chan struct{}, 1),
 	}
 }
 
-// push appends a segment. It can be taken only after markEncoded.
-func (b *backlog) push(s segment.Segment) *backlogEntry {
-	entry := &backlogEntry{Segment: s}
-	b.memoryBytes.Add(int64(s.Size))
+// push appends a pending segment. It can be written only after markEncoded.
+func (b *backlog) push(held *heldSegment) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.entries = append(b.entries, entry)
-	return entry
+	b.lastSerial++
+	held.serial, b.segments = b.lastSerial, append(b.segments, held)
+	b.chargeMemory(held, 1)
 }
 
-// markEncoded makes entry available, and schedules it for the spool when the consumer is behind.
-func (b *backlog) markEncoded(entry *backlogEntry, maySpool bool) {
+// markEncoded makes held writable, and schedules it for the spool if it has to wait.
+func (b *backlog) markEncoded(held *heldSegment) {
 	b.mutex.Lock()
-	entry.isEncoded = true
-	isBehind := b.entries[0] != entry &&
-		(len(b.entries) > maxMemorySegments || b.memoryBytes.Load() > b.memoryLimit.Load()/2)
+	defer b.mutex.Unlock()
+	held.isEncoded = true
+	if b.shouldSpool(held) {
+		b.scheduleSpooling(held)
+	}
+	concurrency.SendSignal(b.writable)
+}
+
+// findSerial returns the index of the first segment whose serial is at least serial. The mutex must be held.
+func (b *backlog) findSerial(serial uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(b.segments, serial, func(held *heldSegment, serial uint64) int {
+		return cmp.Compare(held.serial, serial)
+	})
+}
+
+// findSegment returns the first segment after afterSerial for which accept is true, or nil. accept runs with the
+// mutex held.
+func (b *backlog) findSegment(afterSerial uint64, accept func(*heldSegment) bool) *heldSegment {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	start, _ := b.findSerial(afterSerial + 1)
+	if index := slices.IndexFunc(b.segments[start:], accept); index >= 0 {
+		return b.segments[start+index]
+	}
+	return nil
+}
+
+// hasState returns a predicate for findSegment.
+func hasState(states ...heldState) func(*heldSegment) bool {
+	return func(held *heldSegment) bool { return slices.Contains(states, held.state) }
+}
+
+// countSegments returns the number of segments in state.
+func (b *backlog) countSegments(state heldState) (count int) {
+	b.findSegment(0, func(held *heldSegment) bool {
+		if held.state == state {
+			count++
+		}
+		return false
+	})
+	return count
+}
+
+// updateStates sets the state of each segment to the result of choose, which runs with the mutex held.
+func (b *backlog) updateStates(choose func(*heldSegment) heldState) {
+	b.mutex.Lock()
+	var obsoleteFiles []spoolFile
+	for _, held := range b.segments {
+		state := choose(held)
+		if state == held.state {
+			continue
+		}
+		b.chargeMemory(held, -1)
+		held.state = state
+		if state == stateOffered {
+			concurrency.SendSignal(b.offered)
+		}
+		if state == stateSettled {
+			if held.file.exists() {
+				obsoleteFiles = append(obsoleteFiles, held.file)
+			}
+			held.body.Release()
+			held.body, held.file = nil, spoolFile{}
+		}
+		b.chargeMemory(held, 1)
+	}
+	b.pruneSettled()
 	b.mutex.Unlock()
-	concurrency.SendSignal(b.available)
-	if isBehind && maySpool {
-		b.spool.queue.TryPush(b.camera, func() { b.moveToSpool(entry) }, int64(entry.Size))
+	for _, file := range obsoleteFiles {
+		b.spool.scheduleRemoval(b.camera, file)
 	}
 }
 
-func (b *backlog) hasCredit() bool { return b.memoryBytes.Load() <= b.memoryLimit.Load() }
+// pruneSettled removes the settled segments that no join needs. Of consecutive ones, it keeps those from the last
+// keyframe on, and the first if it follows a segment that is not settled. The mutex must be held.
+func (b *backlog) pruneSettled() {
+	isNeeded := true
+	for index, held := range slices.Backward(b.segments) {
+		if held.state != stateSettled {
+			isNeeded = true
+			continue
+		}
+		if !isNeeded && (index == 0 || b.segments[index-1].state == stateSettled) {
+			b.segments[index] = nil
+		}
+		isNeeded = isNeeded && held.FirstKeyframe == 0
+	}
+	b.segments = slices.DeleteFunc(b.segments, func(held *heldSegment) bool { return held == nil })
+}
 
-func (b *backlog) waitForCredit(ctx context.Context) error {
-	for !b.hasCredit() {
-		select {
-		case <-b.creditReturned:
-		case <-ctx.Done():
-			return ctx.Err()
+// offerUntil offers the pending segments with a serial up to lastSerial.
+func (b *backlog) offerUntil(lastSerial uint64) {
+	b.updateStates(func(held *heldSegment) heldState {
+		if held.state == statePending && held.serial <= lastSerial {
+			return stateOffered
+		}
+		return held.state
+	})
+}
+
+// trimRing takes an interval that the log certainly covers without a gap. It settles the pending segments that
+// certainly lie within it, and offers those that may start before it.
+func (b *backlog) trimRing(recorded clock.Interval) {
+	b.updateStates(func(held *heldSegment) heldState {
+		switch {
+		case held.state != statePending:
+		case held.frames[0].Earliest < recorded.Start:
+			return stateOffered
+		case held.End <= recorded.End:
+			return stateSettled
+		}
+		return held.state
+	})
+}
+
+// discardSegment gives up a segment whose body is unreadable. Its neighbors are then not contiguous.
+func (b *backlog) discardSegment(unreadable *heldSegment, err error) {
+	b.spool.reportError(err)
+	b.updateStates(func(held *heldSegment) heldState {
+		if held == unreadable {
+			return stateSettled
+		}
+		return held.state
+	})
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.segments = slices.DeleteFunc(b.segments, func(held *heldSegment) bool { return held == unreadable })
+}
+
+// loadBody returns a reference to the plaintext of held.
+func (b *backlog) loadBody(held *heldSegment) (*bufferpool.Buffer, error) {
+	b.mutex.Lock()
+	body, file := held.body, held.file
+	if body != nil {
+		body.Retain()
+	}
+	b.mutex.Unlock()
+	if body != nil {
+		return body, nil
+	}
+	if !file.exists() {
+		return nil, errNotHeld
+	}
+	loaded, err := b.spool.readSegment(file)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if err != nil && !held.file.exists() {
+		err = errNotHeld
+	}
+	return loaded.Body, err
+}
+
+// recordWrite notes an attempt to store a part of held. The node's writer passes the buffer that it appends, and an
+// import passes nil. If that buffer is held's own body, the writer keeps the only copy in memory.
+func (b *backlog) recordWrite(held *heldSegment, part storedPart, appended *bufferpool.Buffer) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	held.writes = append(held.writes[max(len(held.writes)+1-maxRecordedWrites, 0):], part)
+	if appended == nil || held.state == stateSettled {
+		return
+	}
+	b.chargeMemory(held, -1)
+	held.state = stateWriting
+	if appended == held.body {
+		held.body.Release()
+		held.body = nil
+	}
+	b.chargeMemory(held, 1)
+}
+
+// acknowledgePart takes the header of an acknowledged segment. The held segment is settled if all of it is stored.
+// Otherwise the rest may belong in another gap.
+func (b *backlog) acknowledgePart(header segment.Header) (isPartial bool) {
+	b.updateStates(func(held *heldSegment) heldState {
+		part := held.findWrite(header)
+		if part == nil {
+			return held.state
+		}
+		part.isAcknowledged = true
+		if part.to-part.from == len(held.frames) || held.state == stateSettled {
+			return stateSettled
+		}
+		isPartial = true
+		return stateOffered
+	})
+	concurrency.SendSignal(b.writable)
+	return isPartial
+}
+
+func (h *heldSegment) findWrite(header segment.Header) *storedPart {
+	if len(h.writes) == 0 {
+		return nil
+	}
+	for index, part := range slices.Backward(h.writes) {
+		if part.Interval == header.Interval() && part.checksum == header.CRC32C {
+			return &h.writes[index]
 		}
 	}
 	return nil
 }
 
-// take removes and returns the oldest segment. A segment whose spool file is unreadable is returned
-// with a nil Body.
-func (b *backlog) take() (segment.Segment, bool) {
-	entry, found := b.removeOldest(clock.MaxTime)
-	if !found || entry.path == "" {
-		return entry.Segment, found
-	}
-	defer b.spool.removeSegment(entry.path, entry.Header)
-	loaded, err := b.spool.readSegment(entry.path)
-	if err != nil {
-		b.spool.reportError(err)
-		return entry.Segment, true
-	}
-	return loaded, true
-}
-
-// copyNewest returns a copy of the last segment of a backlog that is not empty.
-func (b *backlog) copyNewest() (segment.Segment, error) {
+// returnUnacknowledged offers the segments of a closed writer's window, whose references it takes.
+func (b *backlog) returnUnacknowledged(unacknowledged []segment.Segment) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.copyEntry(b.entries[len(b.entries)-1])
-}
-
-// copyEntry requires the mutex.
-func (b *backlog) copyEntry(entry *backlogEntry) (segment.Segment, error) {
-	if entry.Body == nil {
-		return b.spool.readSegment(entry.path)
-	}
-	return cloneSegment(entry.Segment), nil
-}
-
-// putBack returns taken segments, in order, to the front of the queue.
-func (b *backlog) putBack(segments ...segment.Segment) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	for index, s := range segments {
-		b.entries = slices.Insert(b.entries, index, &backlogEntry{Segment: s, isEncoded: true})
-		b.memoryBytes.Add(int64(s.Size))
-	}
-}
-
-// discardUntil drops the segments that end at or before limit.
-func (b *backlog) discardUntil(limit clock.Time) {
-	for entry, found := b.removeOldest(limit); found; entry, found = b.removeOldest(limit) {
-		entry.Body.Release()
-		if entry.path != "" {
-			b.spool.removeSegment(entry.path, entry.Header)
+	for _, returned := range unacknowledged {
+		for _, held := range b.segments {
+			if held.state != stateWriting || held.findWrite(returned.Header) == nil {
+				continue
+			}
+			b.chargeMemory(held, -1)
+			if held.body == nil && !held.file.exists() {
+				held.body, returned.Body = returned.Body, nil
+			}
+			held.state = stateOffered
+			b.chargeMemory(held, 1)
 		}
+		returned.Body.Release()
 	}
-}
-
-// trimRecorded drops the segments that end within recorded, an interval that the log holds without a
-// gap. It first passes the segments that start before that interval to offer.
-func (b *backlog) trimRecorded(recorded clock.Interval, offer func(*backlog)) {
-	if b.getUnsplitStart() < recorded.Start {
-		offer(b.splitBefore(recorded.Start))
-	}
-	if start := b.getUnsplitStart(); start < recorded.Start { // The next segment was not available yet.
-		recorded.End = min(recorded.End, start)
-	}
-	b.discardUntil(recorded.End)
-}
-
-// getUnsplitStart returns a lower bound of the Start of each segment that was never split off, future ones included.
-func (b *backlog) getUnsplitStart() clock.Time {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if len(b.entries) == 0 {
-		return b.splitUntil
-	}
-	return max(b.entries[0].Start, b.splitUntil)
-}
-
-// split is splitBefore for all available segments.
-func (b *backlog) split() *backlog { return b.splitBefore(clock.MaxTime) }
-
-// splitBefore moves the available segments that start before limit to a new backlog. Copies of the
-// last one, and of those in memory before it, stay for a splice or a later import to match.
-func (b *backlog) splitBefore(limit clock.Time) *backlog {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	moved := newBacklog(b.camera, b.spool)
-	removedCount := 0
-	for index, entry := range b.entries {
-		if !entry.isEncoded || entry.Start >= limit {
-			break
-		}
-		duplicate := *entry
-		if entry.Body == nil {
-			removedCount = index + 1
-		} else {
-			duplicate.Segment = cloneSegment(entry.Segment)
-			moved.memoryBytes.Add(int64(entry.Size))
-		}
-		moved.entries, b.splitUntil = append(moved.entries, &duplicate), max(b.splitUntil, entry.End)
-	}
-	for _, entry := range b.entries[:removedCount] {
-		b.detachBody(entry).Release()
-	}
-	b.entries = b.entries[removedCount:]
-	if removedCount > 0 && removedCount == len(moved.entries) {
-		if last, err := b.copyEntry(moved.entries[removedCount-1]); err == nil { // The importer reports an error.
-			b.entries = slices.Insert(b.entries, 0, &backlogEntry{Segment: last, isEncoded: true})
-			b.memoryBytes.Add(int64(last.Size))
-		}
-	}
-	return moved
-}
-
-// reclaimCredit schedules every segment for the spool if more than half of the credit is used.
-func (b *backlog) reclaimCredit() {
-	if usedBytes := b.memoryBytes.Load(); usedBytes > b.memoryLimit.Load()/2 {
-		b.spool.queue.TryPush(b.camera, b.moveAllToSpool, usedBytes)
-	}
-}
-
-// moveAllToSpool frees the backlog's memory as far as the spool has room.
-func (b *backlog) moveAllToSpool() {
-	b.mutex.Lock()
-	entries := slices.Clone(b.entries)
-	b.mutex.Unlock()
-	for _, entry := range entries {
-		b.moveToSpool(entry)
-	}
-}
-
-// describe returns the number of segments and the interval that they span.
-func (b *backlog) describe() (int, clock.Interval) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if len(b.entries) == 0 {
-		return 0, clock.Interval{}
-	}
-	return len(b.entries), clock.Interval{Start: b.entries[0].Start, End: b.entries[len(b.entries)-1].End}
-}
-
-func (b *backlog) isEmpty() bool {
-	count, _ := b.describe()
-	return count == 0
-}
-
-func (b *backlog) removeOldest(endLimit clock.Time) (backlogEntry, bool) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if len(b.entries) == 0 || !b.entries[0].isEncoded || b.entries[0].End > endLimit {
-		return backlogEntry{}, false
-	}
-	removed := *b.entries[0]
-	b.detachBody(b.entries[0])
-	b.entries = b.entries[1:]
-	return removed, true
-}
-
-// detachBody returns the credit of the entry's body. The mutex must be held.
-func (b *backlog) detachBody(entry *backlogEntry) (body *bufferpool.Buffer) {
-	body, entry.Body = entry.Body, nil
-	if body != nil {
-		b.memoryBytes.Add(-int64(entry.Size))
-		concurrency.SendSignal(b.creditReturned)
-	}
-	return body
-}
-
-// moveToSpool writes a copy, so that the consumer never waits for a spool write.
-func (b *backlog) moveToSpool(entry *backlogEntry) {
-	b.mutex.Lock()
-	if entry.Body == nil || !entry.isEncoded {
-		b.mutex.Unlock()
-		return
-	}
-	duplicate := cloneSegment(entry.Segment)
-	b.mutex.Unlock()
-
-	path, err := b.spool.writeSegment(duplicate)
-	if err != nil {
-		b.spool.reportError(err)
-		return
-	}
-	b.mutex.Lock()
-	entry.path = path
-	body := b.detachBody(entry)
-	b.mutex.Unlock()
-	if body == nil { // taken during the write
-		b.spool.removeSegment(path, duplicate.Header)
-	}
-	body.Release()
-}
-
-func cloneSegment(s segment.Segment) segment.Segment {
-	return segment.Segment{Header: s.Header, Body: bufferpool.Copy(s.Body.Bytes)}
 }

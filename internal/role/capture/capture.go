@@ -1,6 +1,6 @@
 // Package capture is the role that pulls cameras. Each camera has a pipeline:
 //
-//	main stream -> segmenter -> encoder slot -> backlog (memory, then spool) -> splicer -> replication
+//	main stream -> segmenter -> encoder slot -> backlog (memory, then spool) -> join -> replication
 //	substream   -> analysis lane
 package capture
 
@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/vfs"
@@ -28,7 +29,7 @@ import (
 type Config struct {
 	EncoderSlots    int           `help:"Concurrent encodings and session setups. Default: two thirds of --cores."`
 	SpoolQuota      node.ByteSize `default:"10GB" help:"Disk space for video that waits for two record nodes."`
-	SegmentDuration time.Duration `default:"1s" help:"Longest segment, from 100ms to 1.5s."`
+	SegmentDuration time.Duration `default:"1s" help:"Length of a segment, from 100ms to 1.5s. Segments end at keyframes if the GOP permits."`
 	// StorePlaintext lets video be salvaged from a disk without the cluster's data key. It is off because
 	// it exposes the disks and costs a TLS pass on every hop. Turn it on only where the disks are
 	// encrypted underneath and recovery must not depend on a backup (journal/encrypt-once.md).
@@ -61,6 +62,7 @@ type controlClient interface {
 	GetCamera(id string) (cluster.Camera, bool)
 	FetchCamera(ctx context.Context, id string) (cluster.Camera, error)
 	GetNode(name string) (cluster.Node, bool)
+	FetchNodes(ctx context.Context) ([]cluster.Node, error)
 	HasSuccessor() bool
 	Subscribe() *controlclient.Subscription
 }
@@ -84,8 +86,10 @@ type services struct {
 	spool      *spool
 	importer   *importer
 	pauses     pauseDetector
-	phases     phaseAllocator
+	budget     memoryBudget
 	counters   *counters
+	// canStoreTimeError is false during an upgrade from a version that cannot read a segment's time error.
+	canStoreTimeError atomic.Bool
 }
 
 // Run captures the cameras that control assigns to this node, until ctx ends.
@@ -101,11 +105,11 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 			env.Logger),
 	}
 	shared.importer = newImporter(shared)
-	recovered, err := shared.spool.recoverBacklogs()
+	recovered, err := recoverBacklogs(shared.spool, &shared.budget)
 	if err != nil {
 		return err
 	}
-	cameras := newSupervisor(shared)
+	cameras := newSupervisor(shared, recovered)
 	control, err := controlclient.Connect(ctx, env, controlclient.Options{
 		Capacity: computeCapacity(env, slotCount), Report: cameras.getReport, StoresPlaintext: config.StorePlaintext,
 		ListSilentCameras: cameras.listSilentCameras, ProbeCamera: checkReachability,
@@ -121,9 +125,7 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	defer shared.dispatcher.Close()
 	shared.reader = videolog.NewReader(env, control)
 	defer shared.reader.Close()
-	shared.sender = videolog.NewSender(env, control, videolog.SenderConfig{
-		StorePlaintext: config.StorePlaintext, OnImport: shared.importer.handleImport,
-	})
+	shared.sender = videolog.NewSender(env, control, videolog.SenderConfig{StorePlaintext: config.StorePlaintext})
 	defer shared.sender.Close()
 
 	// The workers outlive ctx, because recording continues during the handover.
@@ -133,12 +135,13 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	defer stopWorkers()
 	workers.Go(func() { shared.encoder.run(workerContext) })
 	workers.Go(func() { shared.spool.run(workerContext) })
+	workers.Go(func() { shared.waitForFormatSupport(workerContext) })
 
 	captureapi.GetCameraStatus.Handle(env.Server, rpc.FromGateway.Or(rpc.FromCapture), cameras.getCameraStatus)
 	captureapi.Probe.Handle(env.Server, rpc.FromGateway, shared.probeStream)
 	cameras.registerMetrics()
 	env.SetReady(true)
-	cameras.run(ctx, recovered)
+	cameras.run(ctx)
 	return nil
 }
 

@@ -2,6 +2,7 @@ package capture
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -29,14 +30,20 @@ type latencies struct{ sync, read, control, view, connect time.Duration }
 // testCluster runs the product's pipelines, senders and replicas for one camera inside a synctest
 // bubble. It models control, the disks and the camera.
 type testCluster struct {
-	t         *testing.T
-	network   *nodetest.MemoryNetwork
-	clock     *clock.Clock
-	origin    clock.Time // of frame 0
-	gopLength int
-	reader    *videolog.Reader
-	latencies atomic.Pointer[latencies]
-	// segmentEvents has the ID of each published segment event.
+	t       *testing.T
+	network *nodetest.MemoryNetwork
+	clock   *clock.Clock
+	origin  clock.Time // of frame 0
+	model   cameraModel
+	seed    uint64
+	// isUpgrading makes the nodes that start next write no time errors.
+	isUpgrading  bool
+	sessionCount atomic.Int32
+	lastSession  atomic.Uint32
+	downNodes    sync.Map // by name, to a bool
+	reader       *videolog.Reader
+	latencies    atomic.Pointer[latencies]
+	// segmentEvents has the header of each published segment event, by ID.
 	segmentEvents sync.Map
 
 	mutex     sync.Mutex
@@ -44,10 +51,10 @@ type testCluster struct {
 	gapEvents []cluster.Event
 }
 
-func startTestCluster(t *testing.T, priority cluster.Priority, gopLength int) *testCluster {
+func startTestCluster(t *testing.T, priority cluster.Priority, model cameraModel) *testCluster {
 	c := &testCluster{
-		t: t, network: nodetest.NewMemoryNetwork(t), clock: clock.New(), gopLength: gopLength,
-		camera: cluster.Camera{ID: testCameraID, Spec: cluster.CameraSpec{BitrateMbps: 1, Priority: priority}},
+		t: t, network: nodetest.NewMemoryNetwork(t), clock: clock.New(), model: model,
+		camera: cluster.Camera{ID: testCameraID, Spec: cluster.CameraSpec{BitrateMbps: 0.2, Priority: priority}},
 	}
 	c.origin = c.clock.Now()
 	c.latencies.Store(&latencies{})
@@ -85,6 +92,30 @@ func (c *testCluster) assignCamera(owner, standby string) {
 	c.updateCamera(func(camera *cluster.Camera) { camera.Owner, camera.Standby = owner, standby })
 }
 
+// moveCamera makes owner the owner, as the planner does. move needs only its reason and its optional fields.
+func (c *testCluster) moveCamera(owner, standby string, move cluster.Move) {
+	c.logStep("owner %q, standby %q after %s", owner, standby, move.Reason)
+	c.updateCamera(func(camera *cluster.Camera) {
+		if camera.Owner != owner {
+			move.From, move.Time = camera.Owner, c.clock.Now()
+			camera.LastMove = move
+		}
+		camera.Owner, camera.Standby, camera.Candidate = owner, standby, ""
+	})
+}
+
+func (c *testCluster) setCandidate(name string) {
+	c.logStep("candidate %q", name)
+	c.updateCamera(func(camera *cluster.Camera) { camera.Candidate = name })
+}
+
+func (c *testCluster) listCaptureNames() (names []string) {
+	for index := range 32 {
+		names = append(names, fmt.Sprint("capture-", index))
+	}
+	return names
+}
+
 func (c *testCluster) setLatencies(next latencies) {
 	c.logStep("sync %s, read %s, control %s, view %s, connect %s", next.sync, next.read, next.control, next.view,
 		next.connect)
@@ -95,7 +126,7 @@ func (c *testCluster) HasSubscriber(cluster.EventType) bool { return true }
 
 func (c *testCluster) Publish(event cluster.Event) {
 	if event.Type == cluster.EventSegment {
-		c.segmentEvents.Store(event.ID, true)
+		c.segmentEvents.Store(event.ID, event.Segment.Header)
 		return
 	}
 	c.mutex.Lock()
@@ -124,12 +155,24 @@ func (s *testStore) Read(ctx context.Context, camera string, epoch uint32, seque
 type testControl struct {
 	controlClient // the methods that the tests do not reach
 	*testCluster
-	name string
-	view atomic.Pointer[cluster.Camera] // nil for a view without delay
+	name          string
+	view          atomic.Pointer[cluster.Camera] // nil for a view without delay
+	isPartitioned atomic.Bool
 }
 
 func (c *testControl) waitForNetwork(ctx context.Context) {
 	concurrency.Sleep(ctx, c.latencies.Load().control)
+}
+
+var errPartitioned = errors.New("control is unreachable")
+
+// checkConnection fails after a delay while the node is partitioned.
+func (c *testControl) checkConnection(ctx context.Context) error {
+	if !c.isPartitioned.Load() {
+		return nil
+	}
+	concurrency.Sleep(ctx, time.Second)
+	return errPartitioned
 }
 
 func (c *testControl) GetCamera(string) (cluster.Camera, bool) {
@@ -140,7 +183,7 @@ func (c *testControl) GetCamera(string) (cluster.Camera, bool) {
 	hasOpenEpoch := slices.ContainsFunc(camera.Epochs, func(epoch cluster.Epoch) bool {
 		return epoch.Owner == c.name && !epoch.IsFinal()
 	})
-	if camera.Owner != c.name && camera.Standby != c.name && !hasOpenEpoch {
+	if !isAssignedTo(camera, c.name) && !hasOpenEpoch {
 		return cluster.Camera{}, false
 	}
 	return *camera, true
@@ -152,7 +195,11 @@ func (c *testControl) ListCameras() []cluster.Camera {
 }
 
 func (c *testControl) GetNode(name string) (cluster.Node, bool) {
-	return cluster.Node{Name: name, Machine: name, Address: name}, true
+	peer := cluster.Node{Name: name, Machine: name, Address: name}
+	if isDown, _ := c.downNodes.Load(name); isDown == true && name != c.name {
+		peer.DownSince = c.origin
+	}
+	return peer, true
 }
 
 func (c *testControl) ListNodes(cluster.Role) []cluster.Node { return nil }
@@ -160,6 +207,9 @@ func (c *testControl) ListNodes(cluster.Role) []cluster.Node { return nil }
 func (c *testControl) SyncView(context.Context) error { return nil }
 
 func (c *testControl) FetchCamera(ctx context.Context, _ string) (cluster.Camera, error) {
+	if err := c.checkConnection(ctx); err != nil {
+		return cluster.Camera{}, err
+	}
 	defer c.waitForNetwork(ctx)
 	return c.getCamera(), nil
 }
@@ -178,6 +228,9 @@ func (c *testControl) OpenImportEpoch(ctx context.Context, _ string) (cluster.Ca
 
 func (c *testControl) appendEpoch(ctx context.Context, epoch cluster.Epoch) (_ cluster.Camera, _ cluster.Epoch,
 	err error) {
+	if err := c.checkConnection(ctx); err != nil {
+		return cluster.Camera{}, cluster.Epoch{}, err
+	}
 	defer c.waitForNetwork(ctx)
 	epoch.Owner, epoch.Nodeset, epoch.OpenedAt, epoch.IsPlanned = c.name, testNodeset, c.clock.Now(), !epoch.Import
 	updated := c.updateCamera(func(camera *cluster.Camera) {
@@ -193,6 +246,9 @@ func (c *testControl) appendEpoch(ctx context.Context, epoch cluster.Epoch) (_ c
 
 func (c *testControl) CommitSeal(ctx context.Context, _ string, number uint32, seal cluster.Seal) (stored cluster.Seal,
 	_ error) {
+	if err := c.checkConnection(ctx); err != nil {
+		return stored, err
+	}
 	defer c.waitForNetwork(ctx)
 	seal.SealedAt = c.clock.Now()
 	c.updateCamera(func(camera *cluster.Camera) { *camera, stored = videologtest.CommitSeal(*camera, number, seal) })

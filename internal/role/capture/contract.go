@@ -47,7 +47,7 @@ func (c *rateContract) chargeSegment(header segment.Header) bool {
 	weight := min(seconds/rateAveragePeriod.Seconds(), 1)
 	c.measuredMbps += weight * (float64(header.Size)*8/1e6/seconds - c.measuredMbps)
 
-	c.debtBytes = max(c.debtBytes-header.End.Sub(c.lastEnd).Seconds()*c.bytesPerSecond*contractRateFactor, 0)
+	c.debtBytes = max(c.debtBytes-max(header.End.Sub(c.lastEnd), 0).Seconds()*c.bytesPerSecond*contractRateFactor, 0)
 	c.lastEnd = header.End
 	if c.debtBytes > computeBurstBytes(c.bytesPerSecond) {
 		c.lastExcess = header.End

@@ -54,7 +54,8 @@ func (g *gapTracker) publishCause() {
 	}
 }
 
-// closeGap notes that recording started or resumed with a frame captured at end.
+// closeGap notes that recording started or resumed with a frame captured at end. If that is before the gap, the
+// gap is empty.
 func (g *gapTracker) closeGap(end clock.Time) {
 	g.publishCause()
 	g.mutex.Lock()
@@ -83,25 +84,51 @@ func (g *gapTracker) publishFollowingGaps(importedEnd clock.Time, publisher even
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for index, gap := range g.closed {
-		if !gap.isPublished && gap.since.Sub(importedEnd).Abs() < maxUnmatchedOverlap {
+		if !gap.isPublished && gap.since.Sub(importedEnd).Abs() < overdueMargin {
 			publisher.Publish(newGapEvent(g.camera, gap.since, gap.Gap))
 			g.closed[index].isPublished = true
 		}
 	}
 }
 
-// explainTakeoverGap returns the cause of the gap between a predecessor's video and this node's. It
-// is the failover, unless this node had the same gap in a session of its own.
-func (g *gapTracker) explainTakeoverGap(interval clock.Interval) cluster.Gap {
+// explainTakeoverGap returns the cause of the gap between a predecessor's video and this node's. It is
+// takeoverCause, unless this node had the same gap in a session of its own or the gap may lack no frame.
+func (g *gapTracker) explainTakeoverGap(interval clock.Interval, takeoverCause cluster.GapCause) cluster.Gap {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	index := slices.IndexFunc(g.closed, func(gap gapState) bool { return gap.End == interval.End })
-	if index < 0 || g.closed[index].since.Sub(interval.Start) > maxFrameInterval {
-		return cluster.Gap{Cause: cluster.CauseCaptureFailover, End: interval.End}
+	switch {
+	case interval.End.Sub(interval.Start) < defaultFrameInterval:
+		return cluster.Gap{Cause: cluster.CauseDiscontinuity, End: interval.End}
+	case index < 0 || g.closed[index].since.Sub(interval.Start) > maxFrameInterval:
+		return cluster.Gap{Cause: takeoverCause, End: interval.End}
 	}
 	gap := g.closed[index].Gap
 	gap.IsConfirmed = true
 	return gap
+}
+
+func isConnectivityCause(cause cluster.GapCause) bool {
+	return cause == cluster.CauseCameraStalled || cause == cluster.CauseCameraUnreachable
+}
+
+// replaceConnectivityCauses gives replacement's cause to the gaps that end after since and blame the connection to
+// the camera. It publishes again those that were published, and the gap index prefers a cause in the cluster.
+func (g *gapTracker) replaceConnectivityCauses(since clock.Time, replacement cluster.Gap, publisher eventPublisher) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	replaceCause := func(gap *gapState) {
+		if isConnectivityCause(gap.Cause) && (gap.End == 0 || gap.End > since) {
+			gap.Cause, gap.Message = replacement.Cause, replacement.Message
+			if gap.isPublished {
+				publisher.Publish(newGapEvent(g.camera, gap.since, gap.Gap))
+			}
+		}
+	}
+	for index := range g.closed {
+		replaceCause(&g.closed[index])
+	}
+	replaceCause(&g.state)
 }
 
 func (g *gapTracker) getState() gapState {

@@ -10,6 +10,8 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 )
 
+const testOrigin = clock.Time(1_800_000_000 * time.Second)
+
 func TestGapEventsCoverEachCauseOnce(t *testing.T) {
 	var events []cluster.Event
 	gaps := gapTracker{publish: func(event cluster.Event) bool {
@@ -38,9 +40,9 @@ func TestTakeoverGapIsTheCamerasOnlyWhenTheStandbySawItBegin(t *testing.T) {
 	gaps.setCause(cluster.Gap{Cause: cluster.CauseCameraStalled}, start, start)
 	gaps.closeGap(end)
 	require.Equal(t, cluster.Gap{Cause: cluster.CauseCameraStalled, End: end, IsConfirmed: true},
-		gaps.explainTakeoverGap(clock.Interval{Start: start, End: end}))
+		gaps.explainTakeoverGap(clock.Interval{Start: start, End: end}, cluster.CauseCaptureFailover))
 	require.Equal(t, cluster.Gap{Cause: cluster.CauseCaptureFailover, End: end},
-		gaps.explainTakeoverGap(clock.Interval{Start: start.Add(-3 * time.Second), End: end}))
+		gaps.explainTakeoverGap(clock.Interval{Start: start.Add(-3 * time.Second), End: end}, cluster.CauseCaptureFailover))
 }
 
 func TestNewWriterPublishesTheGapsInItsUnwrittenVideo(t *testing.T) {

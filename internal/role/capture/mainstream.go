@@ -6,83 +6,118 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/role/capture/mediaclock"
 	"github.com/faircam/faircam/internal/role/capture/rtsp"
 )
 
 // cameraBufferDuration is how long a typical camera buffers before it discards frames.
 const cameraBufferDuration = 2 * time.Second
 
-func (p *pipeline) runMainStream(ctx context.Context, source streamSource) {
-	options := p.buildClientOptions(source)
-	options.BatchReads = true
-	// Only the frame that ends a segment affects the recording lag.
-
-	client := rtsp.NewClient(options)
-	defer client.Close()
-	p.wasLastFrameUsed = false
-	if p.segmenter.getReceivedUntil() != 0 {
-		p.recordLoss(cluster.Gap{Cause: cluster.CauseStarting, Message: "the camera's URL or credentials changed"})
-	}
-	repeatAttempts(ctx, func() {
-		isResuming := p.gaps.getState().Cause != ""
-		err := p.runSession(ctx, client)
-		if ctx.Err() != nil {
-			return
-		}
-		p.recordLoss(cluster.Gap{Cause: rtsp.GetCause(err), Message: fmt.Sprint(err)})
-		// A stalled camera and a vanished one look alike until the next attempt.
-		if isResuming || rtsp.GetCause(err) != cluster.CauseCameraStalled {
-			p.gaps.publishCause()
-		}
-	})
-	p.segmenter.markDiscontinuity()
+// mainStream is the state of the goroutine that receives a pipeline's main stream.
+type mainStream struct {
+	*pipeline
+	client       *rtsp.Client
+	sessionClock *mediaclock.Session
+	session      uint64
 }
 
-func (p *pipeline) runSession(ctx context.Context, client *rtsp.Client) error {
-	session, err := client.Dial(ctx)
+func (p *pipeline) runMainStream(ctx context.Context, source streamSource) {
+	options := p.buildClientOptions(source)
+	// Only the frame that ends a segment affects the recording lag.
+	options.BatchReads, options.GetUrgentTime = true, p.segmenter.predictSegmentEnd
+	options.CameraClock = &p.cameraClock
+	m := &mainStream{pipeline: p, client: rtsp.NewClient(options)}
+	defer m.client.Close()
+	p.mainClient.Store(m.client)
+	if p.segmenter.getReceivedUntil() != 0 {
+		p.recordLoss(cluster.Gap{Cause: cluster.CauseStarting, Message: "the camera's URL changed"})
+	}
+	repeatAttempts(ctx, func() {
+		for m.runAttempt(ctx) {
+			concurrency.Sleep(ctx, tickInterval)
+		}
+	})
+	p.segmenter.finishOpenSegment()
+	p.backlog.isReceiving.Store(false)
+}
+
+func (p *pipeline) getProgress() rtsp.Progress {
+	if client := p.mainClient.Load(); client != nil {
+		return client.GetProgress()
+	}
+	return rtsp.Progress{}
+}
+
+// runAttempt runs one session. It returns true if the camera should be dialed again at once, because the previous
+// owner is just closing the only session that the camera allows.
+func (m *mainStream) runAttempt(ctx context.Context) (isReleaseImminent bool) {
+	isResuming := m.gaps.getState().Cause != ""
+	err := m.runSession(ctx)
+	if ctx.Err() != nil {
+		return false
+	}
+	isRefused := m.streamingSince.load() == 0 && rtsp.IsRefusal(err)
+	m.isRefused.Store(isRefused)
+	move := m.camera.Load().LastMove
+	isReleaseImminent = isRefused && m.isOwner() && move.ClosesFirst && m.env.Clock.Now().Sub(move.Time) < stallThreshold
+	if _, hasOtherSession := m.findActiveNode(); isReleaseImminent || isRefused && hasOtherSession && !m.isStandby() {
+		m.recordLoss(cluster.Gap{Cause: cluster.CauseDiscontinuity, Message: fmt.Sprint("no second session: ", err)})
+		return isReleaseImminent
+	}
+	m.recordLoss(cluster.Gap{Cause: rtsp.GetCause(err), Message: fmt.Sprint(err)})
+	// A stalled camera and a vanished one look alike until the next attempt.
+	if isResuming || rtsp.GetCause(err) != cluster.CauseCameraStalled {
+		m.gaps.publishCause()
+	}
+	return false
+}
+
+func (m *mainStream) runSession(ctx context.Context) error {
+	session, err := m.dialCamera(ctx, m.client)
 	if err != nil {
 		return err
 	}
 	defer session.Close()
-	p.gaps.publishCause()
-	if err := p.encoder.scheduleSetup(ctx, p.id); err != nil {
+	m.isRefused.Store(false)
+	m.gaps.publishCause()
+	if err := m.encoder.scheduleSetup(ctx, m.id); err != nil {
 		return err
 	}
-	if p.camera.Load().Spec.Priority == cluster.PriorityCritical {
-		p.encoder.setupQueue.Expedite(p.id) // A long wait would make the standby take over.
+	if m.camera.Load().Spec.Priority == cluster.PriorityCritical {
+		m.encoder.setupQueue.Expedite(m.id) // A long wait would make the standby take over.
 	}
-	p.counters.sessions.Add(1)
+	m.counters.sessions.Add(1)
 	return session.Run(ctx, func(frame media.Frame, lossBefore cluster.GapCause) error {
-		if client.GetSessionClock().GetTimeError() > time.Second {
-			p.hasUnconfirmedTimes.Store(true)
+		if sessionClock := m.client.GetSessionClock(); sessionClock != m.sessionClock {
+			m.sessionClock, m.session = sessionClock, m.backlog.lastSession.Add(1)
 		}
-		return p.receiveFrame(ctx, frame, lossBefore)
+		return m.receiveFrame(ctx, newReceivedFrame(frame, m.sessionClock, m.session), lossBefore)
 	})
 }
 
-func (p *pipeline) receiveFrame(ctx context.Context, frame media.Frame, lossBefore cluster.GapCause) error {
+// newReceivedFrame takes the last frame to which sessionClock has assigned a time.
+func newReceivedFrame(frame media.Frame, sessionClock *mediaclock.Session, session uint64) receivedFrame {
+	return receivedFrame{
+		Frame: frame, timeError: sessionClock.GetTimeError(), lowerBoundGain: sessionClock.GetLowerBoundGain(),
+		session: session,
+	}
+}
+
+func (p *pipeline) receiveFrame(ctx context.Context, frame receivedFrame, lossBefore cluster.GapCause) error {
 	now := p.env.Clock.Now()
 	p.lastArrival.store(now)
-	isResuming := p.streamingSince.load() == 0
-	switch {
-	case lossBefore != "" && !isResuming:
-		p.recordLoss(cluster.Gap{Cause: lossBefore})
-		isResuming = true
-	case lossBefore == "" && isResuming && p.wasLastFrameUsed:
-		p.segmenter.cancelDiscontinuity() // a silent connection has released its backlog
-	case isResuming && frame.Keyframe && p.segmenter.isNextFrameTime(frame.Time):
-		p.segmenter.cancelDiscontinuity() // a new session starts where the last one ended
+	frame.isAfterLoss = lossBefore != ""
+	if frame.isAfterLoss && p.streamingSince.load() != 0 {
+		p.recordLoss(describeLoss(lossBefore))
 	}
-	if !p.segmenter.addFrame(frame, now) {
-		p.wasLastFrameUsed = false
-		return nil
-	}
-	p.wasLastFrameUsed = true
-	if isResuming {
-		p.streamingSince.store(frame.Time)
-		p.gaps.closeGap(frame.Time)
+	if runStart := p.segmenter.addFrame(frame, now); runStart != 0 && p.streamingSince.load() == 0 {
+		// If a silent connection has released its backlog, runStart is before the gap, which is then empty.
+		p.streamingSince.store(runStart)
+		p.backlog.isReceiving.Store(true)
+		p.gaps.closeGap(runStart)
 	}
 	if p.backlog.hasCredit() {
 		return nil
@@ -90,48 +125,96 @@ func (p *pipeline) receiveFrame(ctx context.Context, frame media.Frame, lossBefo
 	return p.applyBackpressure(ctx)
 }
 
-// isNextFrameTime reports whether captureTime is that of the frame that follows a discontinuity's last.
-func (s *segmenter) isNextFrameTime(captureTime clock.Time) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return captureTime.Sub(s.lastFrame.Add(s.frameInterval)).Abs() < s.frameInterval/2
+// describeLoss explains frames that are missing within a session.
+func describeLoss(cause cluster.GapCause) cluster.Gap {
+	if cause == cluster.CauseCorruptStream {
+		return cluster.Gap{Cause: cause, Message: "the camera sent a malformed or incomplete frame"}
+	}
+	return cluster.Gap{Cause: cause, Message: "the camera skipped frames"}
 }
 
 // applyBackpressure stops reading this camera's socket until its backlog has credit again.
 func (p *pipeline) applyBackpressure(ctx context.Context) error {
+	gap := p.describeBackpressure()
+	p.backpressureGap.Store(&gap)
 	defer func() { p.lastBackpressure.store(p.env.Clock.Now()) }()
 	buffered, cancel := context.WithTimeout(ctx, cameraBufferDuration)
 	defer cancel()
 	if p.backlog.waitForCredit(buffered) == nil {
 		return nil
 	}
-	p.streamingSince.store(0)
-	p.gaps.setCause(p.describeBackpressure(), p.segmenter.markDiscontinuity(), p.env.Clock.Now())
+	p.openGap(gap, p.segmenter.finishOpenSegment())
 	p.gaps.publishCause()
 	return p.backlog.waitForCredit(ctx)
 }
 
+// describeBackpressure finds the cause of a lack of credit in the segments that use the credit.
 func (p *pipeline) describeBackpressure() cluster.Gap {
-	if measuredMbps, isOverRate := p.contract.getState(); isOverRate {
+	var size, seconds float64
+	var waitsForEncoder bool
+	p.backlog.findSegment(0, func(held *heldSegment) bool {
+		if held.state == statePending && held.body != nil {
+			waitsForEncoder = waitsForEncoder || size == 0 && !held.isEncoded
+			size, seconds = size+float64(held.Size), seconds+held.End.Sub(held.Start).Seconds()
+		}
+		return false
+	})
+	declaredMbps := p.camera.Load().Spec.BitrateMbps
+	measuredMbps, isOverRate := p.contract.getState()
+	switch waitingMbps := size * 8 / 1e6 / max(seconds, defaultFrameInterval.Seconds()); {
+	case isOverRate || waitingMbps > contractRateFactor*declaredMbps:
 		return cluster.Gap{Cause: cluster.CauseOverRate, Message: fmt.Sprintf(
-			"the camera sends %.1f Mbit/s but bitrate_mbps is %g: lower its rate or raise bitrate_mbps", measuredMbps,
-			p.camera.Load().Spec.BitrateMbps)}
+			"the camera sends %.1f Mbit/s but bitrate_mbps is %g: lower its rate or raise bitrate_mbps",
+			max(measuredMbps, waitingMbps), declaredMbps)}
+	case waitsForEncoder:
+		return p.describeSlowNode()
 	}
 	return cluster.Gap{
 		Cause: cluster.CauseStorageUnavailable, Message: "neither two record nodes nor the spool accept video",
 	}
 }
 
+func (s *services) describeSlowNode() cluster.Gap {
+	return cluster.Gap{
+		Cause: cluster.CauseCaptureStalled, Message: "capture node " + s.env.Config.Name + " was paused or too slow",
+	}
+}
+
 // recordLoss ends the contiguous video. A loss that began while this node was not reading the
 // socket is the cluster's, whatever the session reports.
 func (p *pipeline) recordLoss(gap cluster.Gap) {
-	videoEnd, now := p.segmenter.markDiscontinuity(), p.env.Clock.Now()
+	videoEnd, now := p.segmenter.finishOpenSegment(), p.env.Clock.Now()
 	switch wasStreaming := p.streamingSince.load() != 0; {
-	case wasStreaming && p.pauses.explainsLoss(videoEnd, now):
-		gap = cluster.Gap{Cause: cluster.CauseCaptureStalled, Message: "capture node " + p.env.Config.Name + " was paused"}
+	case wasStreaming && p.pauses.explainsLoss(videoEnd, now), isConnectivityCause(gap.Cause) && p.hasLostTrial():
+		gap = p.describeSlowNode()
 	case wasStreaming && p.lastBackpressure.load() > videoEnd:
-		gap = p.describeBackpressure()
+		gap = *p.backpressureGap.Load()
 	}
+	p.openGap(gap, videoEnd)
+}
+
+func (p *pipeline) openGap(gap cluster.Gap, videoEnd clock.Time) {
 	p.streamingSince.store(0)
-	p.gaps.setCause(gap, videoEnd, now)
+	p.backlog.isReceiving.Store(false)
+	p.gaps.setCause(gap, videoEnd, p.env.Clock.Now())
+}
+
+// hasLostTrial reports whether another node has taken the camera because it received or stored it sooner.
+func (p *pipeline) hasLostTrial() bool {
+	move, hasMoved := p.getLostMove()
+	return hasMoved && !move.Reason.IsPlanned() && move.FirstKeyframe != 0 && !p.isAssigned()
+}
+
+// observeReceiveDelay runs on each tick. After a lost trial, the gaps since the session became late are this node's
+// fault and not the camera's.
+func (p *pipeline) observeReceiveDelay(now clock.Time) {
+	if p.getReceiveDelay(now) > cluster.MaxTimelyDelay {
+		if now.Sub(p.lateInterval.End) > stallThreshold {
+			p.lateInterval.Start = now
+		}
+		p.lateInterval.End = now
+	}
+	if p.hasLostTrial() && now.Sub(p.lateInterval.End) <= stallThreshold {
+		p.gaps.replaceConnectivityCauses(p.lateInterval.Start, p.describeSlowNode(), p.publisher)
+	}
 }

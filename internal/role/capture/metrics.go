@@ -12,10 +12,12 @@ import (
 )
 
 type counters struct {
-	ingestBytes, sessions, gaps atomic.Uint64
-	acknowledgedBits            atomic.Uint64 // at the cameras' declared bitrates
-	recordingLag                prometheus.Histogram
-	gapLogLimiter               rate.Sometimes
+	ingestBytes, sessions, gaps                                  atomic.Uint64
+	acknowledgedBytes                                            atomic.Uint64
+	provedJoins, unprovedJoins, importedSegments, unplacedFrames atomic.Uint64
+	acknowledgedBits                                             atomic.Uint64 // at the cameras' declared bitrates
+	recordingLag                                                 prometheus.Histogram
+	gapLogLimiter                                                rate.Sometimes
 }
 
 func newCounters(registry prometheus.Registerer) *counters {
@@ -25,6 +27,14 @@ func newCounters(registry prometheus.Registerer) *counters {
 			Name: "faircam_capture_recording_lag_seconds", Help: "Acknowledgement time minus the start of each segment.",
 			Buckets: []float64{0.5, 1, 1.1, 1.25, 1.5, 2, 3, 5, 10, 60},
 		}),
+	}
+}
+
+func (c *counters) countJoin(isProved bool) {
+	if isProved {
+		c.provedJoins.Add(1)
+	} else {
+		c.unprovedJoins.Add(1)
 	}
 }
 
@@ -43,6 +53,15 @@ func (s *supervisor) registerMetrics() {
 	addCounter("ingest_bytes_total", "Main-stream bytes accepted for recording.", &s.counters.ingestBytes)
 	addCounter("sessions_total", "Main-stream sessions set up.", &s.counters.sessions)
 	addCounter("gaps_total", "Gaps opened.", &s.counters.gaps)
+	addCounter("proved_joins_total", "Times that video was proved to continue the log.", &s.counters.provedJoins)
+	addCounter("unproved_joins_total", "Times that video was appended after a gap.", &s.counters.unprovedJoins)
+	addCounter("imported_segments_total", "Segments stored in gaps of a log.", &s.counters.importedSegments)
+	addCounter("unplaced_frames_total",
+		"Received frames that were left in a listed gap because their position in the log could not be proved.",
+		&s.counters.unplacedFrames)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "faircam_capture_unacknowledged_memory_bytes", Help: "Memory of the video that waits for storage.",
+	}, func() float64 { return float64(s.budget.usedBytes.Load()) })
 	addCounter("spool_errors_total", "Failed spool operations, including those on a full spool.", &s.spool.errorCount)
 	addGauge("cameras", "Owned cameras.", func(r *cluster.CaptureReport) float64 { return float64(r.CameraCount) })
 	addGauge("streaming_cameras", "Owned cameras that deliver frames.", func(r *cluster.CaptureReport) float64 {

@@ -2,53 +2,58 @@ package capture
 
 import (
 	"context"
-	"encoding/binary"
 	"sync"
 	"sync/atomic"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/faircam/faircam/internal/base/clock"
-	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/captureapi"
 	"github.com/faircam/faircam/internal/cluster/rpc"
-	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/videolog"
 )
-
-// testFrameSize gives 1 Mbit/s.
-const testFrameSize = 5000
 
 // testNode is a capture node whose pipelines receive modeled sessions instead of RTSP.
 type testNode struct {
 	*supervisor
 	cluster *testCluster
 	client  *testControl
-	// sessionOffset is the error of the capture times of this node's sessions.
-	sessionOffset time.Duration
-	isStalled     atomic.Bool // makes the camera discard the frames of this node's session
-	stopSession   func()      // nil without a session
+
+	isStalled      atomic.Bool  // makes the camera discard the frames of this node's session
+	mustReconnect  atomic.Bool  // makes the camera close this node's session
+	receiveDelay   atomic.Int64 // of the camera's packets, in nanoseconds
+	hasCrashed     atomic.Bool
+	receivedFrames sync.Map // by index
+
+	stopProcess context.CancelFunc
+	stopSession func() // nil without a session
 }
 
-func (c *testCluster) startCapture(name string, sessionOffset time.Duration) *testNode {
+func (c *testCluster) startCapture(name string) *testNode {
+	return c.startCaptureWithSpool(name, vfs.NewMemory())
+}
+
+func (c *testCluster) startCaptureWithSpool(name string, spoolDisk vfs.FS) *testNode {
 	env, client := c.network.NewEnv(c.t, name, cluster.RoleCapture), &testControl{testCluster: c, name: name}
 	client.view.Store(&cluster.Camera{})
 	shared := &services{
 		env: env, config: Config{SegmentDuration: time.Second}, control: client, publisher: c,
 		counters: newCounters(env.Metrics),
 		reader:   videolog.NewReader(env, client),
+		sender:   videolog.NewSender(env, client, videolog.SenderConfig{}),
 		encoder:  newEncoder(2, env.Config.Scheduler, env.Work),
-		spool:    newSpool(vfs.NewMemory(), "spool", 1<<30, env.Cipher, env.Logger),
+		spool:    newSpool(spoolDisk, "spool", 1<<30, env.Cipher, env.Logger),
 	}
+	shared.canStoreTimeError.Store(!c.isUpgrading)
 	shared.importer = newImporter(shared)
-	shared.sender = videolog.NewSender(env, client, videolog.SenderConfig{OnImport: shared.importer.handleImport})
-	_, err := shared.spool.recoverBacklogs()
+	recovered, err := recoverBacklogs(shared.spool, &shared.budget)
 	require.NoError(c.t, err)
-	n := &testNode{supervisor: newSupervisor(shared), cluster: c, client: client, sessionOffset: sessionOffset}
-	captureapi.GetCameraStatus.Handle(env.Server, rpc.FromGateway.Or(rpc.FromCapture), n.getCameraStatus)
+	processContext, stopProcess := context.WithCancel(c.t.Context())
+	n := &testNode{supervisor: newSupervisor(shared, recovered), cluster: c, client: client, stopProcess: stopProcess}
+	captureapi.GetCameraStatus.Handle(env.Server, rpc.FromCapture, n.getCameraStatus)
 
 	workerContext, stopWorkers := context.WithCancel(context.Background())
 	var group sync.WaitGroup
@@ -56,15 +61,53 @@ func (c *testCluster) startCapture(name string, sessionOffset time.Duration) *te
 	group.Go(func() { shared.spool.run(workerContext) })
 	group.Go(func() {
 		defer stopWorkers()
-		n.supervisePipeline(c.t.Context())
+		for _, b := range recovered {
+			shared.importer.start(b)
+		}
+		n.supervisePipeline(processContext)
 	})
 	c.t.Cleanup(func() {
 		group.Wait()
+		n.setPartitioned(false)
 		shared.sender.Close()
 		shared.reader.Close()
 		time.Sleep(time.Minute) // ends the last polls
 	})
 	return n
+}
+
+// setPartitioned cuts the node off from every other node, but not from the camera.
+func (n *testNode) setPartitioned(isPartitioned bool) {
+	var rules rpc.PartitionRules
+	if isPartitioned {
+		rules.BlockTo = append(n.cluster.listCaptureNames(), testNodeset...)
+		rules.BlockFrom = rules.BlockTo
+	}
+	n.env.Partition.SetRules(rules)
+	n.client.isPartitioned.Store(isPartitioned)
+	n.cluster.downNodes.Store(n.env.Config.Name, isPartitioned)
+}
+
+// crash stops the node for good, and returns its spool as a new process would find it.
+func (n *testNode) crash() vfs.FS {
+	n.cluster.logStep("%s crashes", n.env.Config.Name)
+	n.hasCrashed.Store(true)
+	n.setPartitioned(true)
+	synctest.Wait()
+	disk := vfs.NewMemory()
+	require.NoError(n.cluster.t, disk.MakeDirectory("spool"))
+	names, _ := n.spool.fileSystem.ListDirectory("spool")
+	for _, name := range names {
+		if content, err := vfs.ReadFile(n.spool.fileSystem, "spool/"+name); err == nil {
+			require.NoError(n.cluster.t, vfs.ReplaceFile(disk, "spool/"+name, content))
+		}
+	}
+	n.stopProcess()
+	return disk
+}
+
+func (n *testNode) noteReceived(identity frameIdentity) {
+	n.receivedFrames.Store(int(identity.Index), true)
 }
 
 // supervisePipeline is supervisor.run with a view that is polled.
@@ -76,9 +119,10 @@ func (n *testNode) supervisePipeline(ctx context.Context) {
 			n.finishPipeline(finished)
 			n.reconcileSession()
 		case <-ticks:
-			n.standbys.pollOwners(n.listPipelines())
+			n.supervisePipelines(n.listPipelines(), n.env.Clock.Now())
 			camera := n.cluster.getCamera()
-			if camera.Revision != n.client.view.Load().Revision && time.Since(viewUpdatedAt) >= n.cluster.latencies.Load().view {
+			if !n.client.isPartitioned.Load() && camera.Revision != n.client.view.Load().Revision &&
+				time.Since(viewUpdatedAt) >= n.cluster.latencies.Load().view {
 				viewUpdatedAt = time.Now()
 				n.client.view.Store(&camera)
 				n.reconcileSession()
@@ -101,49 +145,13 @@ func (n *testNode) finishPipeline(finished *pipeline) {
 func (n *testNode) reconcileSession() {
 	n.reconcileCamera(testCameraID)
 	if running := n.getPipeline(testCameraID); running != nil && n.stopSession == nil {
-		task := streamTask{run: func(ctx context.Context, _ streamSource) { n.sendFrames(ctx, running) }}
+		task := streamTask{run: func(ctx context.Context, _ streamSource) { n.receiveCamera(ctx, running) }}
 		task.setSource(context.Background(), streamSource{url: "modeled"})
-		n.stopSession = task.stop
+		n.stopSession = sync.OnceFunc(task.stop)
+		stopSession, stopPipeline := n.stopSession, running.stop
+		running.stop = func() { // The product's session ends before the final flush.
+			stopSession()
+			stopPipeline()
+		}
 	}
-}
-
-// sendFrames models a session of a camera that discards the frames which wait for cameraBufferDuration.
-func (n *testNode) sendFrames(ctx context.Context, receiver *pipeline) {
-	defer receiver.segmenter.markDiscontinuity()
-	c := n.cluster
-	concurrency.Sleep(ctx, c.latencies.Load().connect)
-	var lossBefore cluster.GapCause
-	for index := c.getFrameIndex(); ; index++ {
-		age := c.clock.Now().Sub(c.getFrameTime(index))
-		if age > cameraBufferDuration {
-			lossBefore = cluster.CauseCameraStalled
-			continue
-		}
-		if !concurrency.Sleep(ctx, -age) || ctx.Err() != nil {
-			return
-		}
-		if n.isStalled.Load() {
-			lossBefore = cluster.CauseCameraStalled
-			receiver.recordLoss(cluster.Gap{Cause: lossBefore})
-			continue
-		}
-		if lossBefore != "" {
-			c.logStep("%s has not read the frames before %d", n.env.Config.Name, index)
-		}
-		payload := make([]byte, testFrameSize)
-		binary.BigEndian.PutUint32(payload, uint32(index))
-		_ = receiver.receiveFrame(ctx, media.Frame{
-			Time: c.getFrameTime(index).Add(n.sessionOffset), Keyframe: index%c.gopLength == 0,
-			Data: media.AppendNALUnit(nil, payload), Parameters: testParameters,
-		}, lossBefore)
-		lossBefore = ""
-	}
-}
-
-func (c *testCluster) getFrameIndex() int {
-	return int(c.clock.Now().Sub(c.origin) / defaultFrameInterval)
-}
-
-func (c *testCluster) getFrameTime(index int) clock.Time {
-	return c.origin.Add(time.Duration(index) * defaultFrameInterval)
 }

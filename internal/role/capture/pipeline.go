@@ -10,6 +10,8 @@ import (
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/role/capture/analysis"
+	"github.com/faircam/faircam/internal/role/capture/mediaclock"
+	"github.com/faircam/faircam/internal/role/capture/rtsp"
 	"github.com/faircam/faircam/internal/videolog"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
@@ -30,7 +32,6 @@ type pipeline struct {
 	startedAt clock.Time
 	segmenter *segmenter
 	backlog   *backlog
-	overlap   *backlog // for importOverlap, or nil; belongs to the goroutine of runTenures
 	contract  rateContract
 	gaps      gapTracker
 	stop      context.CancelFunc
@@ -38,49 +39,60 @@ type pipeline struct {
 	camera            atomic.Pointer[cluster.Camera]
 	specChanged       chan struct{}
 	assignmentChanged chan struct{}
-	writer            atomic.Pointer[videolog.Writer] // nil unless this node writes the log
-	lane              atomic.Pointer[analysis.Lane]   // nil without a substream
-	cancelTenure      atomic.Pointer[context.CancelFunc]
-	substreamError    atomic.Pointer[error]
+	// wasOwner is set once this node has been the owner, and wasStandby while its latest role is the standby.
+	wasOwner, wasStandby atomic.Bool
+
+	// The state of the streams.
+	credentials    atomic.Pointer[credentials] // for new sessions
+	cameraClock    mediaclock.CameraClock
+	mainClient     atomic.Pointer[rtsp.Client]
+	lane           atomic.Pointer[analysis.Lane] // nil without a substream
+	substreamError atomic.Pointer[error]
+	isRefused      atomic.Bool // see cluster.SessionReport
+	lastArrival    atomicTime  // of a main-stream frame
+	// streamingSince is the capture time of the keyframe from which the video is contiguous, or zero during a gap.
+	streamingSince   atomicTime
+	lastBackpressure atomicTime
+	backpressureGap  atomic.Pointer[cluster.Gap] // explains the latest backpressure
+	// lateInterval is the latest interval in which the main stream was late. It belongs to the supervisor's goroutine.
+	lateInterval clock.Interval
+
+	// The state of this node's writer.
+	writer              atomic.Pointer[videolog.Writer] // nil unless this node writes the log
+	cancelWriter        atomic.Pointer[context.CancelFunc]
+	takeoverStart       atomicTime // zero unless this node is fencing its predecessor or writing
+	writerEnd           atomicTime // when this node last stopped writing
+	lastAcknowledgement atomicTime
+	acknowledgedUntil   atomicTime
+	contiguousSince     atomicTime // the log has no gap from here to acknowledgedUntil
+	// recordingLag and timeError describe the last acknowledged segment, in nanoseconds.
+	recordingLag, timeError atomic.Int64
+
+	// What other nodes' writers have reported.
+	writerProgress  atomic.Pointer[writerProgress]
+	writerWatermark atomicTime // the highest AcknowledgedUntil
+	passedUntil     atomicTime // a capture time that the log has certainly passed
 	// isOwnerFailing is set on a standby whose owner does not analyze the camera.
 	isOwnerFailing atomic.Bool
-	// wasStandby is set once this node has been the standby. A later standby has no older video.
-	wasStandby atomic.Bool
-	// hasUnconfirmedTimes is set once a main-stream frame may be older than its capture time.
-	hasUnconfirmedTimes atomic.Bool
-
-	lastArrival         atomicTime // of a main-stream frame
-	ownerWatermark      atomicTime // the AcknowledgedUntil that a standby last saw
-	tenureEnd           atomicTime // when this node last stopped writing
-	lastAcknowledgement atomicTime
-	lastBackpressure    atomicTime
-	streamingSince      atomicTime // capture time of the first frame after the last gap; zero during a gap
-	acknowledgedUntil   atomicTime
-	contiguousSince     atomicTime   // the log has no gap from here to acknowledgedUntil
-	recordingLag        atomic.Int64 // of the last acknowledged segment, in nanoseconds
-	wasLastFrameUsed    bool         // by the segmenter; belongs to the main stream's goroutine
 }
 
-// startPipeline sends the pipeline to finished once it has stopped. Its backlog then holds the video
-// that was not acknowledged.
-func startPipeline(shared *services, camera cluster.Camera, finished chan<- *pipeline) *pipeline {
+// startPipeline sends the pipeline to finished once it has stopped. held then has the video that was not
+// acknowledged.
+func startPipeline(shared *services, camera cluster.Camera, held *backlog, finished chan<- *pipeline) *pipeline {
 	ctx, stop := context.WithCancel(context.Background())
 	p := &pipeline{
-		services: shared, id: camera.ID, startedAt: shared.env.Clock.Now(), backlog: newBacklog(camera.ID, shared.spool),
-		stop:        stop,
+		services: shared, id: camera.ID, startedAt: shared.env.Clock.Now(), backlog: held, stop: stop,
 		specChanged: make(chan struct{}, 1), assignmentChanged: make(chan struct{}, 1),
 	}
 	p.segmenter = newSegmenter(camera.ID, shared.config.SegmentDuration, p.submitSegment)
-	phase, releasePhase := shared.phases.allocatePhase(p.segmenter.phase, p.segmenter.duration, camera.Spec.BitrateMbps)
-	p.segmenter.phase = phase
 	p.gaps.camera, p.gaps.publish, p.gaps.state.since = camera.ID, p.publishGap, p.startedAt
 	if len(camera.Epochs) == 0 && len(camera.Removals) == 0 {
 		p.gaps.state.since = camera.AdmittedAt
 	}
+	held.gaps.Store(&p.gaps)
 	p.update(camera)
 	go func() {
 		p.run(ctx)
-		releasePhase()
 		finished <- p
 	}()
 	return p
@@ -92,7 +104,7 @@ func (p *pipeline) run(ctx context.Context) {
 	inputEnded := make(chan struct{})
 	var group sync.WaitGroup
 	group.Go(func() {
-		p.runTenures(ctx, writeContext, inputEnded)
+		p.runOwnership(ctx, writeContext, inputEnded)
 		p.stop()
 	})
 	p.superviseStreams(ctx)
@@ -103,16 +115,21 @@ func (p *pipeline) run(ctx context.Context) {
 
 func (p *pipeline) update(camera cluster.Camera) {
 	p.camera.Store(&camera)
-	p.wasStandby.CompareAndSwap(false, p.isStandby())
+	if p.isOwner() || p.isStandby() {
+		p.wasOwner.CompareAndSwap(false, p.isOwner())
+		p.wasStandby.Store(!p.isOwner())
+	}
 	bytesPerSecond := camera.Spec.BitrateMbps * 1e6 / 8
 	p.contract.setRate(bytesPerSecond)
-	p.backlog.memoryLimit.Store(int64(computeBurstBytes(bytesPerSecond)))
+	p.backlog.creditLimit.Store(int64(computeBurstBytes(bytesPerSecond)))
 	concurrency.SendSignal(p.specChanged)
 	concurrency.SendSignal(p.assignmentChanged)
 }
 
 func (p *pipeline) isOwner() bool   { return p.camera.Load().Owner == p.env.Config.Name }
 func (p *pipeline) isStandby() bool { return p.camera.Load().Standby == p.env.Config.Name }
+
+func (p *pipeline) isCandidate() bool { return p.camera.Load().Candidate == p.env.Config.Name }
 
 func (p *pipeline) isAssigned() bool { return isAssignedTo(p.camera.Load(), p.env.Config.Name) }
 
@@ -128,12 +145,15 @@ func (p *pipeline) findPredecessor() (name string, found bool) {
 	return p.camera.Load().FindPredecessor(p.env.Config.Name)
 }
 
-func (p *pipeline) submitSegment(s segment.Segment) {
-	p.counters.ingestBytes.Add(uint64(s.Size))
-	isWithinContract := p.contract.chargeSegment(s.Header)
-	entry := p.backlog.push(s)
-	p.encoder.submitSegment(s, p.camera.Load().Spec.BitrateMbps*1e6/8, func() {
-		p.backlog.markEncoded(entry, isWithinContract)
+func (p *pipeline) submitSegment(held *heldSegment) {
+	p.counters.ingestBytes.Add(uint64(held.Size))
+	held.isOverRate, held.finishedAt = !p.contract.chargeSegment(held.Header), p.env.Clock.Now()
+	held.isRing = p.writer.Load() == nil && p.takeoverStart.load() == 0
+	plaintext := segment.Segment{Header: held.Header, Body: held.body.Retain()}
+	p.backlog.push(held)
+	p.encoder.submitSegment(plaintext, p.camera.Load().Spec.BitrateMbps*1e6/8, func() {
+		plaintext.Body.Release()
+		p.backlog.markEncoded(held)
 	})
 }
 

@@ -10,7 +10,7 @@ import (
 
 func (s *services) probeStream(ctx context.Context, request captureapi.ProbeRequest) (captureapi.ProbeResult, error) {
 	info, err := rtsp.Probe(ctx, s.buildClientOptions(streamSource{
-		request.URL, request.Username, request.Password, request.TLSFingerprint,
+		request.URL, request.TLSFingerprint, credentials{request.Username, request.Password},
 	}))
 	if err != nil {
 		return captureapi.ProbeResult{Cause: rtsp.GetCause(err), Message: err.Error()}, nil

@@ -6,6 +6,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/role/capture/join"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -15,75 +16,137 @@ const (
 	// overdueMargin is how long past its duration a segment waits for the frame that would end it.
 	overdueMargin        = 250 * time.Millisecond
 	defaultFrameInterval = 40 * time.Millisecond
-	minFrameInterval     = time.Millisecond
+	minFrameInterval     = 100 * time.Microsecond
 	maxFrameInterval     = time.Second
 )
 
-// segmenter cuts one camera's frames into segments. Segments end on a time grid whose phase differs
-// between cameras, so cameras that connect together do not write together.
+// receivedFrame is a frame of the main stream.
+type receivedFrame struct {
+	media.Frame
+	timeError      time.Duration
+	lowerBoundGain time.Duration // see mediaclock.Session.GetLowerBoundGain
+	// session differs between the RTSP sessions of one backlog.
+	session     uint64
+	isAfterLoss bool
+}
+
+// segmenter cuts one camera's frames into segments. They end at keyframes when the GOP permits, so that a failed
+// node leaves whole GOPs. Within a session, End equals the next Start exactly if no frame is missing.
 type segmenter struct {
-	camera   string
-	duration time.Duration
-	phase    time.Duration         // a segment ends where capture time plus phase is a multiple of duration
-	emit     func(segment.Segment) // called in order, with the mutex held
-	// handoverTime is an additional boundary. The video after it is left to a successor.
-	handoverTime atomicTime
+	camera string
+	// maxDuration exceeds --segment-duration a little, so that a GOP of about that length is one segment.
+	maxDuration time.Duration
+	emit        func(*heldSegment) // called in order, with the mutex held
 
-	mutex         sync.Mutex
-	builder       segment.Builder
-	parameters    *media.Parameters
-	start         clock.Time // of the open segment, or else the end of the last one
-	boundary      clock.Time // the first frame at or after it starts the next segment
-	openedAt      clock.Time // arrival of the open segment's first frame
-	lastFrame     clock.Time
-	frameInterval time.Duration
-	isContiguous  bool // no frame is missing after lastFrame
+	mutex      sync.Mutex
+	builder    segment.Builder
+	frames     []join.Frame // of the open segment
+	parameters *media.Parameters
+	start      clock.Time // of the open segment, or else the end of the last one
+	openedAt   clock.Time // arrival of the open segment's first frame
+	// previousChecksum is the CRC32C of the segment that the open one continues.
+	previousChecksum optionalChecksum
+
+	session        uint64
+	lowerBoundGain time.Duration
+	runStart       clock.Time // of the contiguous video; zero while it waits for a keyframe
+	lastFrame      join.Frame
+	lastKeyframe   clock.Time
+	frameInterval  time.Duration
+	gopDuration    time.Duration // of the last complete GOP, or zero
 }
 
-func newSegmenter(camera string, duration time.Duration, emit func(segment.Segment)) *segmenter {
-	phase := time.Duration(segment.ComputeChecksum([]byte(camera)))
-	return &segmenter{camera: camera, duration: duration, phase: phase, emit: emit, frameInterval: defaultFrameInterval}
+func newSegmenter(camera string, duration time.Duration, emit func(*heldSegment)) *segmenter {
+	return &segmenter{
+		camera: camera, maxDuration: duration + duration/16, emit: emit, frameInterval: defaultFrameInterval,
+	}
 }
 
-// addFrame returns false for a frame that it cannot use: after a discontinuity, video resumes only
-// at a keyframe that is later than what is already recorded.
-func (s *segmenter) addFrame(frame media.Frame, now clock.Time) bool {
+// addFrame returns the time of the keyframe from which the video is contiguous up to frame. It returns zero for a
+// frame that it drops: after a loss, video resumes only at a keyframe.
+func (s *segmenter) addFrame(frame receivedFrame, now clock.Time) (runStart clock.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isContiguous {
-		frame.Time = max(frame.Time, s.start, s.lastFrame+1)
-		// The estimate grows slowly, because a segment that ends too late would hide the gap after it.
-		s.frameInterval = min(max(frame.Time.Sub(s.lastFrame), s.frameInterval*3/4, minFrameInterval), s.frameInterval*5/4,
-			maxFrameInterval)
-	} else {
-		if !frame.Keyframe || frame.Time < s.start {
-			return false
+	described := join.DescribeFrame(frame.Frame, frame.timeError)
+	if frame.isAfterLoss || frame.session != s.session {
+		s.finishSegment(s.lastFrame.Latest.Add(s.frameInterval))
+		s.runStart = 0
+	}
+	switch {
+	case s.runStart != 0:
+		described.Latest = max(frame.Time, s.start, s.lastFrame.Latest.Add(minFrameInterval))
+		s.observeInterval(described)
+		s.raiseLowerBounds(frame.lowerBoundGain - s.lowerBoundGain)
+	case !frame.Keyframe:
+		return 0
+	default:
+		if frame.session == s.session {
+			described.Latest = max(frame.Time, s.start.Add(join.MinGap))
 		}
-		s.start, s.isContiguous = frame.Time, true
+		s.session, s.previousChecksum = frame.session, optionalChecksum{}
+		s.start, s.runStart, s.lastKeyframe = described.Latest, described.Latest, described.Latest
 	}
-	if handoverTime := s.handoverTime.load(); handoverTime > s.start {
-		s.boundary = min(s.boundary, handoverTime)
-	}
-	if frame.Time >= s.boundary || s.builder.Size()+len(frame.Data) > targetSegmentBytes ||
-		!frame.Parameters.Equal(s.parameters) {
+	frame.Time, s.lowerBoundGain = described.Latest, frame.lowerBoundGain
+	if s.endsSegment(frame.Frame) {
 		s.finishSegment(frame.Time)
 	}
 	if s.builder.Size() == 0 {
-		s.boundary = frame.Time.Add(s.duration - (time.Duration(frame.Time)+s.phase)%s.duration)
 		s.parameters, s.openedAt = frame.Parameters, now
+		s.frames = make([]join.Frame, 0, min(s.maxDuration/s.frameInterval+2, 256))
 	}
-	s.builder.AddFrame(frame)
-	s.lastFrame = frame.Time
-	return true
+	s.builder.AddFrame(frame.Frame)
+	s.frames, s.lastFrame = append(s.frames, described), described
+	return s.runStart
 }
 
-// markDiscontinuity ends the open segment because frames are missing after it, and returns the end
-// of the video so far.
-func (s *segmenter) markDiscontinuity() clock.Time {
+// observeInterval takes the frame that follows lastFrame.
+func (s *segmenter) observeInterval(next join.Frame) {
+	interval := next.Latest.Sub(s.lastFrame.Latest)
+	// The estimate grows slowly, because a segment that ends too late would shorten the gap after it.
+	s.frameInterval = min(max(interval, s.frameInterval*3/4, minFrameInterval), s.frameInterval*5/4, maxFrameInterval)
+	if next.KeyframeHash != 0 {
+		s.gopDuration, s.lastKeyframe = next.Latest.Sub(s.lastKeyframe), next.Latest
+	}
+}
+
+// raiseLowerBounds corrects the frames of the open segment, at a session's first sender report or second keyframe.
+func (s *segmenter) raiseLowerBounds(gain time.Duration) {
+	for index := 0; gain > 0 && index < len(s.frames); index++ {
+		s.frames[index].Earliest = min(s.frames[index].Earliest.Add(gain), s.frames[index].Latest)
+	}
+}
+
+func (s *segmenter) endsSegment(frame media.Frame) bool {
+	elapsed := frame.Time.Sub(s.start)
+	return frame.Keyframe && elapsed+s.gopDuration > s.maxDuration ||
+		elapsed >= s.maxDuration || s.gopDuration > s.maxDuration && elapsed >= s.getExpectedDuration() ||
+		s.builder.Size()+len(frame.Data) > targetSegmentBytes || !frame.Parameters.Equal(s.parameters)
+}
+
+// getExpectedDuration returns the longest multiple or even part of the GOP that is at most maxDuration.
+func (s *segmenter) getExpectedDuration() time.Duration {
+	if s.gopDuration <= s.maxDuration {
+		return s.maxDuration.Truncate(s.gopDuration)
+	}
+	return s.gopDuration / ((s.gopDuration-1)/s.maxDuration + 1)
+}
+
+// predictSegmentEnd returns the capture time of the frame that is expected to end the open segment.
+func (s *segmenter) predictSegmentEnd() clock.Time {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.finishSegment(s.lastFrame.Add(s.frameInterval))
-	s.isContiguous = false
+	if s.gopDuration == 0 {
+		return s.start
+	}
+	return s.start.Add(s.getExpectedDuration())
+}
+
+// finishOpenSegment ends the open segment and returns the end of the video so far. A later frame can still
+// continue that video.
+func (s *segmenter) finishOpenSegment() clock.Time {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.finishSegment(s.lastFrame.Latest.Add(s.frameInterval))
 	return s.start
 }
 
@@ -91,8 +154,8 @@ func (s *segmenter) markDiscontinuity() clock.Time {
 func (s *segmenter) finishOverdueSegment(now clock.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if now.Sub(s.openedAt) > s.duration+overdueMargin {
-		s.finishSegment(s.lastFrame.Add(s.frameInterval))
+	if now.Sub(s.openedAt) > s.maxDuration+overdueMargin {
+		s.finishSegment(s.lastFrame.Latest.Add(s.frameInterval))
 	}
 }
 
@@ -100,19 +163,29 @@ func (s *segmenter) finishOverdueSegment(now clock.Time) {
 func (s *segmenter) getReceivedUntil() clock.Time {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return max(s.start, s.lastFrame)
+	return max(s.start, s.lastFrame.Latest)
+}
+
+// hasCertainlyPassed reports whether the newest frame was captured after t.
+func (s *segmenter) hasCertainlyPassed(t clock.Time) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.lastFrame.Earliest > t
 }
 
 func (s *segmenter) finishSegment(end clock.Time) {
-	if s.builder.Size() > 0 {
-		s.emit(s.builder.Finish(s.camera, clock.Interval{Start: s.start, End: end}))
-		s.start = end
+	if s.builder.Size() == 0 {
+		return
 	}
-}
-
-// cancelDiscontinuity undoes markDiscontinuity when the next frame follows the last one after all.
-func (s *segmenter) cancelDiscontinuity() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.isContiguous = true
+	finished := s.builder.Finish(s.camera, clock.Interval{Start: s.start, End: end})
+	var timeError time.Duration
+	for _, frame := range s.frames {
+		timeError = max(timeError, frame.Latest.Sub(frame.Earliest))
+	}
+	finished.SetTimeError(timeError)
+	s.emit(&heldSegment{
+		Header: finished.Header, session: s.session, previousChecksum: s.previousChecksum, frames: s.frames,
+		body: finished.Body,
+	})
+	s.start, s.frames, s.previousChecksum = end, nil, optionalChecksum{finished.CRC32C, true}
 }

@@ -1,25 +1,64 @@
 package capture
 
 import (
+	"time"
+
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 )
 
 // listSessionReports returns CaptureReport.Sessions.
-func listSessionReports(pipelines []*pipeline, now clock.Time) (sessions []cluster.SessionReport) {
+func (s *supervisor) listSessionReports(pipelines []*pipeline, now clock.Time) (sessions []cluster.SessionReport) {
 	for _, p := range pipelines {
-		cause := p.gaps.getState().Cause
-		session := cluster.SessionReport{
-			Camera: p.id, ReceiveDelay: max(now.Sub(max(p.lastArrival.load(), p.startedAt))-2*tickInterval, 0),
-			FirstKeyframe: p.streamingSince.load(), IsConnected: p.lastArrival.load() != 0 && cause == "",
-			IsRefused: cause != "" && cause != cluster.CauseCameraUnreachable && cause != cluster.CauseCameraStalled,
+		session := p.getSessionReport(now)
+		if p.isOwner() && p.gaps.getState().Cause == cluster.CauseAuthenticationFailed {
+			session.ReceiveDelay = 0 // The camera answers, and a trial's logins could lock its account.
 		}
-		if p.isResponsible() {
-			session.StorageWait = p.getRecordNodeWait(now)
-		}
-		if p.isAssigned() && !p.isOwner() || max(session.ReceiveDelay, session.StorageWait) > cluster.MaxTimelyDelay {
+		if p.isStandby() || p.isCandidate() || max(session.ReceiveDelay, session.StorageWait) > cluster.MaxTimelyDelay {
 			sessions = append(sessions, session)
 		}
 	}
+	for id, b := range s.backlogs {
+		if wait := b.getImportWait(now); wait > cluster.MaxTimelyDelay && s.getPipeline(id) == nil {
+			sessions = append(sessions, cluster.SessionReport{Camera: id, StorageWait: wait})
+		}
+	}
 	return sessions
+}
+
+func (p *pipeline) getSessionReport(now clock.Time) cluster.SessionReport {
+	session := cluster.SessionReport{
+		Camera: p.id, ReceiveDelay: p.getReceiveDelay(now), StorageWait: p.getRecordNodeWait(now),
+		IsConnected: p.getProgress().IsConnected, IsRefused: p.isRefused.Load(),
+	}
+	if !p.isAssigned() {
+		session.StorageWait = max(session.StorageWait, p.backlog.getImportWait(now))
+	}
+	if !p.isSetupPending() {
+		session.FirstKeyframe = p.streamingSince.load()
+	}
+	return session
+}
+
+// isSetupPending reports whether the session's setup still waits for an encoder slot.
+func (p *pipeline) isSetupPending() bool {
+	p.encoder.mutex.Lock()
+	defer p.encoder.mutex.Unlock()
+	return p.encoder.pendingSetups[p.id] != nil
+}
+
+// getReceiveDelay returns SessionReport.ReceiveDelay.
+func (p *pipeline) getReceiveDelay(now clock.Time) time.Duration {
+	if delay, found := p.getProgress().GetReceiveDelay(now); found {
+		return delay
+	}
+	return now.Sub(max(p.startedAt, p.lastArrival.load()))
+}
+
+// getImportWait returns for how long the importer has had frames to write, or zero.
+func (b *backlog) getImportWait(now clock.Time) time.Duration {
+	if since := b.importingSince.load(); since != 0 {
+		return now.Sub(since)
+	}
+	return 0
 }

@@ -1,7 +1,6 @@
 package capture
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -9,7 +8,6 @@ import (
 	"io"
 	"log/slog"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +25,14 @@ const spoolQuantumBytes = 512 << 10
 const spoolWorkerCount = 4
 
 var errSpoolFull = errors.New("the spool is full: restore two record nodes or raise --spool-quota")
+
+// spoolFile locates a segment in the spool. The zero value is no file.
+type spoolFile struct {
+	path   string
+	header segment.Header // as stored
+}
+
+func (f spoolFile) exists() bool { return f.header.Camera != "" }
 
 // spool keeps unacknowledged segments on the local disk. Each file is one segment: its versioned
 // header, then its encrypted body. The authentication tag reveals a torn file.
@@ -59,8 +65,8 @@ func (s *spool) run(ctx context.Context) {
 	group.Wait()
 }
 
-// recoverBacklogs returns what an earlier process left, one backlog per camera.
-func (s *spool) recoverBacklogs() (map[string]*backlog, error) {
+// listFiles returns what an earlier process left. It removes the files that have no valid header.
+func (s *spool) listFiles() (files []spoolFile, _ error) {
 	if err := s.fileSystem.MakeDirectory(s.directory); err != nil {
 		return nil, fmt.Errorf("create spool: %w", err)
 	}
@@ -68,33 +74,28 @@ func (s *spool) recoverBacklogs() (map[string]*backlog, error) {
 	if err != nil {
 		return nil, fmt.Errorf("list spool: %w", err)
 	}
-	backlogs := map[string]*backlog{}
 	for _, name := range names {
 		path := filepath.Join(s.directory, name)
 		header, err := s.readHeader(path)
-		if err != nil {
+		if errors.Is(err, segment.ErrCorrupt) {
 			s.reportError(errors.Join(err, s.fileSystem.Remove(path)))
-			continue
+		} else if err != nil {
+			s.reportError(err)
+		} else {
+			files = append(files, spoolFile{path: path, header: header})
+			s.usedBytes.Add(getSpoolFileSize(header))
 		}
-		if backlogs[header.Camera] == nil {
-			backlogs[header.Camera] = newBacklog(header.Camera, s)
-		}
-		recovered := backlogs[header.Camera]
-		recovered.entries = append(recovered.entries, &backlogEntry{
-			Segment: segment.Segment{Header: header}, path: path, isEncoded: true,
-		})
-		s.usedBytes.Add(getSpoolFileSize(header))
 	}
-	for _, recovered := range backlogs {
-		slices.SortFunc(recovered.entries, func(a, b *backlogEntry) int { return cmp.Compare(a.Start, b.Start) })
-	}
-	return backlogs, nil
+	return files, nil
 }
 
+// isFull reports whether a segment of the usual maximum size would exceed the quota.
+func (s *spool) isFull() bool { return s.usedBytes.Load()+targetSegmentBytes > s.quota }
+
 // writeSegment encrypts and stores plaintext, and releases its body.
-func (s *spool) writeSegment(plaintext segment.Segment) (path string, err error) {
+func (s *spool) writeSegment(plaintext segment.Segment) (_ spoolFile, err error) {
 	defer func() { plaintext.Body.Release() }()
-	path = filepath.Join(s.directory, rand.Text())
+	path := filepath.Join(s.directory, rand.Text())
 	if s.usedBytes.Add(getSpoolFileSize(plaintext.Header)) > s.quota {
 		err = errSpoolFull
 	} else {
@@ -104,21 +105,27 @@ func (s *spool) writeSegment(plaintext segment.Segment) (path string, err error)
 	if err != nil {
 		s.usedBytes.Add(-getSpoolFileSize(plaintext.Header))
 	}
-	return path, err
+	return spoolFile{path: path, header: plaintext.Header}, err
 }
 
-func (s *spool) readSegment(path string) (segment.Segment, error) {
-	content, err := vfs.ReadFile(s.fileSystem, path)
+// readSegment returns the plaintext of stored. The caller releases its body.
+func (s *spool) readSegment(stored spoolFile) (segment.Segment, error) {
+	file, err := s.fileSystem.Open(stored.path, 0)
 	if err != nil {
 		return segment.Segment{}, err
 	}
-	header, body, err := segment.ParseHeader(content)
-	if err != nil {
-		return segment.Segment{}, err
+	defer file.Close()
+	result := segment.Segment{
+		Header: stored.header, Body: bufferpool.Get(int(stored.header.Size) + segment.CipherOverhead),
 	}
-	result := segment.Segment{Header: header, Body: bufferpool.Copy(body)}
-	err = s.cipher.Open(&result)
-	return result, err
+	if _, err = file.ReadAt(result.Body.Bytes, int64(len(segment.AppendHeader(nil, stored.header)))); err == nil {
+		err = s.cipher.Open(&result)
+	}
+	if err != nil {
+		result.Body.Release()
+		return segment.Segment{}, fmt.Errorf("read spool file %s: %w", stored.path, err)
+	}
+	return result, nil
 }
 
 func (s *spool) readHeader(path string) (segment.Header, error) {
@@ -132,13 +139,23 @@ func (s *spool) readHeader(path string) (segment.Header, error) {
 		return segment.Header{}, err
 	}
 	header, _, err := segment.ParseHeader(prefix)
+	if err == nil && header.Size > segment.MaxBodySize {
+		err = fmt.Errorf("%w: spool file %s declares %d bytes", segment.ErrCorrupt, path, header.Size)
+	}
 	return header, err
 }
 
-func (s *spool) removeSegment(path string, header segment.Header) {
-	s.usedBytes.Add(-getSpoolFileSize(header))
-	if err := s.fileSystem.Remove(path); err != nil {
+func (s *spool) removeSegment(stored spoolFile) {
+	s.usedBytes.Add(-getSpoolFileSize(stored.header))
+	if err := s.fileSystem.Remove(stored.path); err != nil {
 		s.reportError(err)
+	}
+}
+
+// scheduleRemoval does not block. A file that outlives the process is offered to the log again, which has it.
+func (s *spool) scheduleRemoval(camera string, stored spoolFile) {
+	if !s.queue.TryPush(camera, func() { s.removeSegment(stored) }, 1) {
+		go s.removeSegment(stored)
 	}
 }
 

@@ -12,74 +12,93 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/captureapi"
+	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 const (
-	ownerPollInterval = 200 * time.Millisecond
-	ownerPollTimeout  = 400 * time.Millisecond
-	// maxOwnerFrameAge is above the frame age of a camera at the 1 fps floor.
-	maxOwnerFrameAge = 1400 * time.Millisecond
-	// maxOwnerDelay is how long after a segment's end its acknowledgement may take, hedging and polling included.
-	maxOwnerDelay = 1400 * time.Millisecond
-	// ringMargin keeps recorded frames for the splice and for an import to match.
-	ringMargin = 500 * time.Millisecond
+	writerPollInterval = 200 * time.Millisecond
+	writerPollTimeout  = 2 * writerPollInterval
+	// maxWriterDelay is how long after a segment's end its acknowledgement may take, hedging and polling included.
+	maxWriterDelay = 1400 * time.Millisecond
 )
 
-// standbyMonitor asks the owners of this node's standby cameras for their progress, without control.
-// A standby keeps the video that its owner has not acknowledged, and raises alerts while its owner
-// does not analyze. A successor likewise leaves the alerts to a predecessor that still works.
-type standbyMonitor struct {
+// writerProgress is what another node has last reported about its writer of a camera.
+type writerProgress struct {
+	node              string
+	acknowledgedUntil clock.Time
+	// recorded is an interval of capture time in which the log certainly has every frame.
+	recorded clock.Interval
+	// isSilent is true if the last poll got no answer, and hasStopped if the node answered without the camera.
+	isSilent, hasStopped bool
+}
+
+func newWriterProgress(status cluster.CameraStatus) writerProgress {
+	return writerProgress{acknowledgedUntil: status.AcknowledgedUntil, recorded: clock.Interval{
+		Start: status.ContiguousSince, End: status.AcknowledgedUntil.Add(-cmp.Or(status.TimeError, segment.AssumedTimeError)),
+	}}
+}
+
+// writerMonitor asks the writers of the cameras that this node receives but does not write for their progress,
+// without control. A standby, a candidate or a successor keeps the video that the writer may not have stored.
+type writerMonitor struct {
 	*services
-	activePolls sync.Map // by owner name
+	activePolls sync.Map // by node name
 	polls       sync.WaitGroup
 }
 
-func (m *standbyMonitor) pollOwners(pipelines []*pipeline) {
-	byOwner := map[string]map[string]*pipeline{}
-	for _, standby := range pipelines {
-		owner, found := standby.findActiveNode()
-		if !found || owner == "" {
+func (m *writerMonitor) pollWriters(pipelines []*pipeline) {
+	byWriter := map[string]map[string]*pipeline{}
+	for _, follower := range pipelines {
+		name, found := follower.findActiveNode()
+		if !found || name == "" {
 			continue
 		}
-		if byOwner[owner] == nil {
-			byOwner[owner] = map[string]*pipeline{}
+		if byWriter[name] == nil {
+			byWriter[name] = map[string]*pipeline{}
 		}
-		byOwner[owner][standby.id] = standby
+		byWriter[name][follower.id] = follower
 	}
-	for owner, standbys := range byOwner {
-		if _, isActive := m.activePolls.LoadOrStore(owner, true); !isActive {
+	for name, followers := range byWriter {
+		if _, isActive := m.activePolls.LoadOrStore(name, true); !isActive {
 			m.polls.Go(func() {
-				defer m.activePolls.Delete(owner)
-				next := time.After(ownerPollInterval - tickInterval/2)
-				m.pollOwner(owner, standbys)
+				defer m.activePolls.Delete(name)
+				next := time.After(writerPollInterval - tickInterval/2)
+				m.pollWriter(name, followers)
 				<-next
 			})
 		}
 	}
 }
 
-func (m *standbyMonitor) pollOwner(name string, standbys map[string]*pipeline) {
-	statuses, _ := m.fetchStatuses(name, slices.Collect(maps.Keys(standbys))) // an error leaves no statuses
+func (m *writerMonitor) pollWriter(name string, followers map[string]*pipeline) {
+	statuses, err := m.fetchStatuses(name, slices.Collect(maps.Keys(followers)), false)
 	for _, status := range statuses {
-		if standby := standbys[status.Camera]; standby != nil {
-			standby.followOwner(status, m.env.Clock.Now())
-			delete(standbys, status.Camera)
+		if follower := followers[status.Camera]; follower != nil {
+			follower.followWriter(name, newWriterProgress(status))
+			analyzedUntil := cmp.Or(status.Analysis.NewestAnalyzed, follower.startedAt)
+			follower.isOwnerFailing.Store(m.env.Clock.Now().Sub(analyzedUntil) > maxWriterDelay)
+			delete(followers, status.Camera)
 		}
 	}
-	for _, standby := range standbys {
-		standby.isOwnerFailing.Store(true)
+	for _, follower := range followers {
+		progress := follower.getWriterProgress(name)
+		progress.node, progress.isSilent, progress.hasStopped = name, err != nil, err == nil
+		follower.writerProgress.Store(&progress)
+		follower.isOwnerFailing.Store(true)
 	}
 }
 
-// fetchStatuses returns the statuses of those cameras that the named node owns or still writes.
-func (s *services) fetchStatuses(name string, ids []string) ([]cluster.CameraStatus, error) {
+// fetchStatuses returns the statuses of those cameras that the named node owns or still writes. With includeStandbys
+// it also returns those that it only receives.
+func (s *services) fetchStatuses(name string, ids []string, includeStandbys bool) ([]cluster.CameraStatus, error) {
 	peer, found := s.control.GetNode(name)
 	if !found {
 		return nil, fmt.Errorf("capture node %q is not in the view", name)
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), ownerPollTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), writerPollTimeout)
 	defer cancel()
-	return captureapi.GetCameraStatus.Call(ctx, s.env.Client, peer.Address, captureapi.StatusRequest{Cameras: ids})
+	return captureapi.GetCameraStatus.Call(ctx, s.env.Client, peer.Address,
+		captureapi.StatusRequest{Cameras: ids, IncludeStandbys: includeStandbys})
 }
 
 // findActiveNode returns the other node that records the camera for now.
@@ -93,36 +112,48 @@ func (p *pipeline) findActiveNode() (name string, found bool) {
 	return p.camera.Load().Owner, !p.isOwner()
 }
 
+func (p *pipeline) followWriter(name string, progress writerProgress) {
+	progress.node = name
+	p.writerProgress.Store(&progress)
+	p.writerWatermark.store(max(p.writerWatermark.load(), progress.acknowledgedUntil))
+	if p.writer.Load() == nil && progress.recorded.Start < progress.acknowledgedUntil {
+		p.passedUntil.store(max(p.passedUntil.load(), progress.recorded.End))
+		p.backlog.trimRing(progress.recorded)
+		p.importer.start(p.backlog)
+	}
+}
+
+// getWriterProgress returns the zero value unless the latest poll was of the named node.
+func (p *pipeline) getWriterProgress(name string) writerProgress {
+	if progress := p.writerProgress.Load(); progress != nil && progress.node == name {
+		return *progress
+	}
+	return writerProgress{}
+}
+
+// getMaxWriterLag returns how far the log of a working writer can be behind the camera.
+func (p *pipeline) getMaxWriterLag() time.Duration { return p.config.SegmentDuration + maxWriterDelay }
+
 // isOwnerOverdue reports whether this standby holds more unacknowledged video than a working owner leaves.
 func (p *pipeline) isOwnerOverdue() bool {
 	since := p.streamingSince.load()
-	stored := max(since, p.ownerWatermark.load(), p.tenureEnd.load())
+	stored := max(since, p.writerWatermark.load(), p.writerEnd.load())
 	return since != 0 && p.isStandby() && !p.isResponsible() &&
-		p.segmenter.getReceivedUntil().Sub(stored) > p.config.SegmentDuration+maxOwnerDelay
+		p.segmenter.getReceivedUntil().Sub(stored) > p.getMaxWriterLag()
 }
 
-// hasOverlap reports whether this node's video starts before the end of the log, as far as it knows that.
+// hasOverlap reports whether the log has certainly passed the first keyframe of this node's contiguous video.
 func (p *pipeline) hasOverlap() bool {
 	since := p.streamingSince.load()
-	return since != 0 && p.ownerWatermark.load() > since.Add(spliceOverlap)
+	return since != 0 && p.passedUntil.load() > since
 }
 
-// canReplaceStandby reports whether this node is the next standby and gains nothing by waiting. A former
-// owner that still writes cannot stand by for itself.
+// canReplaceStandby reports whether this node is the candidate and gains nothing by waiting. A former owner that
+// still writes cannot stand by for itself.
 func (p *pipeline) canReplaceStandby(now clock.Time) bool {
-	if p.camera.Load().Candidate != p.env.Config.Name || p.writer.Load() != nil {
+	if !p.isCandidate() || p.writer.Load() != nil {
 		return false
 	}
 	age := now.Sub(p.startedAt)
-	return p.hasOverlap() || age > maxKeyframeWait || age > failedKeyframeWait && p.gaps.getState().Cause != ""
-}
-
-func (p *pipeline) followOwner(status cluster.CameraStatus, now clock.Time) {
-	p.isOwnerFailing.Store(now.Sub(cmp.Or(status.Analysis.NewestAnalyzed, p.startedAt)) > maxOwnerFrameAge)
-	p.ownerWatermark.store(max(p.ownerWatermark.load(), status.AcknowledgedUntil))
-	since := cmp.Or(status.ContiguousSince, status.Since) // An owner of the previous release reports only Since.
-	if !p.isResponsible() && since < status.AcknowledgedUntil {
-		recorded := clock.Interval{Start: since.Add(ringMargin), End: status.AcknowledgedUntil.Add(-ringMargin)}
-		p.backlog.trimRecorded(recorded, p.startImport)
-	}
+	return p.hasOverlap() || age > maxKeyframeWait || age > stallThreshold && p.gaps.getState().Cause != ""
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/faircam/faircam/internal/base/fairqueue"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/captureapi"
+	"github.com/faircam/faircam/internal/role/capture/mediaclock"
 )
 
 const (
@@ -56,7 +57,7 @@ func (s *supervisor) updateReport(pipelines []*pipeline, now clock.Time) {
 		AcknowledgedMbps:       s.acknowledgementRate.updateRate(s.counters.acknowledgedBits.Load(), now) / 1e6,
 		IsUplinkSaturated:      links.IsSaturated,
 		SpoolBytes:             s.spool.usedBytes.Load(),
-		Sessions:               listSessionReports(pipelines, now),
+		Sessions:               s.listSessionReports(pipelines, now),
 		SlowRecordNodes:        links.SlowNodes,
 		UnreachableRecordNodes: links.UnreachableNodes,
 	}
@@ -122,7 +123,7 @@ func (s *supervisor) getCameraStatus(_ context.Context, request captureapi.Statu
 	now := s.env.Clock.Now()
 	statuses := make([]cluster.CameraStatus, 0, len(selected))
 	for _, running := range selected {
-		if running != nil && running.isResponsible() {
+		if running != nil && (running.isResponsible() || request.IncludeStandbys) {
 			statuses = append(statuses, running.getStatus(now, request.IncludeStages))
 		}
 	}
@@ -134,26 +135,21 @@ func (p *pipeline) isSilent(now clock.Time) bool {
 	return now.Sub(p.lastArrival.load()) > silenceThreshold && p.backlog.hasCredit()
 }
 
-// getStorageWait returns how long the oldest finished segment has waited for its acknowledgement.
-func (p *pipeline) getStorageWait(now clock.Time) (wait time.Duration) {
-	if count, span := p.backlog.describe(); count > 1 {
-		wait = now.Sub(span.Start) - p.config.SegmentDuration
+// getStorageWait returns how long the oldest finished segment has waited for this node's writer.
+func (p *pipeline) getStorageWait(now clock.Time) time.Duration {
+	if oldest := p.backlog.findSegment(0, hasState(statePending, stateWriting)); oldest != nil {
+		return now.Sub(oldest.finishedAt)
 	}
-	if writer := p.writer.Load(); writer != nil {
-		if status := writer.GetStatus(); status.UnacknowledgedCount > 0 {
-			wait = max(wait, status.Wait)
-		}
-	}
-	return wait
+	return 0
 }
 
-// getRecordNodeWait is getStorageWait, except for a successor that has not opened its epoch yet. That
-// one waits for its predecessor, and control would mistake it for a node that cannot store video.
+// getRecordNodeWait is getStorageWait since the takeover began. Before it, a node waits for another node's writer,
+// and control would mistake it for one that cannot store video.
 func (p *pipeline) getRecordNodeWait(now clock.Time) time.Duration {
-	if epoch, found := p.camera.Load().GetLatestEpoch(); found && epoch.Seal == nil && epoch.Owner != p.env.Config.Name {
-		return 0
+	if start := p.takeoverStart.load(); start != 0 {
+		return min(p.getStorageWait(now), now.Sub(start))
 	}
-	return p.getStorageWait(now)
+	return 0
 }
 
 // describeOpenGap also reports a session that receives bytes but no new frame, which its
@@ -178,8 +174,8 @@ func (p *pipeline) describeOpenGap(now clock.Time) gapState {
 // frames are older than a predecessor's, or a stall has only just ended.
 func (p *pipeline) isLogStalled(now clock.Time) bool {
 	logEnd := p.acknowledgedUntil.load()
-	return p.streamingSince.load() < logEnd.Add(maxUnmatchedOverlap) &&
-		now.Sub(max(logEnd, p.lastAcknowledgement.load())) >= stallThreshold && p.backlog.isEmpty()
+	return p.streamingSince.load() < logEnd.Add(overdueMargin) &&
+		now.Sub(max(logEnd, p.lastAcknowledgement.load())) >= stallThreshold && p.getStorageWait(now) == 0
 }
 
 func (p *pipeline) getStatus(now clock.Time, includeStages bool) cluster.CameraStatus {
@@ -190,6 +186,8 @@ func (p *pipeline) getStatus(now clock.Time, includeStages bool) cluster.CameraS
 		RecordingLag: max(wait, time.Duration(p.recordingLag.Load())),
 	}
 	status.ContiguousSince = p.contiguousSince.load() // after AcknowledgedUntil, which is stored last
+	status.TimeError, status.HasPendingCredentials = time.Duration(p.timeError.Load()), p.hasPendingCredentials()
+	status.Warnings = listClockWarnings(p.getProgress().ClockHealth)
 	status.MeasuredMbps, _ = p.contract.getState()
 	switch since := p.streamingSince.load(); {
 	case gap.Cause != "":
@@ -213,13 +211,25 @@ func (p *pipeline) getStatus(now clock.Time, includeStages bool) cluster.CameraS
 	return status
 }
 
+func listClockWarnings(health mediaclock.Health) (warnings []string) {
+	if health.ClockRate != 0 {
+		warnings = append(warnings, fmt.Sprintf("the camera's RTP clock runs at %.3g times its declared rate, so capture "+
+			"times follow the arrival times: update its firmware", health.ClockRate))
+	}
+	if health.StepCount > 0 {
+		warnings = append(warnings, fmt.Sprintf("the camera's RTP timestamps have stepped %d times in this session: "+
+			"check its time server", health.StepCount))
+	}
+	return warnings
+}
+
 func (p *pipeline) describeStages(now clock.Time) []cluster.StageStatus {
 	describeQueue := func(name string, stats fairqueue.Stats) cluster.StageStatus {
 		return cluster.StageStatus{Stage: name, QueueDepth: stats.QueuedItems, InFlight: stats.InFlight, Wait: stats.Wait}
 	}
 	waiting, writing := cluster.StageStatus{Stage: "backlog"}, cluster.StageStatus{Stage: "replication"}
-	if count, span := p.backlog.describe(); count > 0 {
-		waiting.QueueDepth, waiting.Wait = count, max(now.Sub(span.Start)-p.config.SegmentDuration, 0)
+	if oldest := p.backlog.findSegment(0, hasState(statePending)); oldest != nil {
+		waiting.QueueDepth, waiting.Wait = p.backlog.countSegments(statePending), now.Sub(oldest.finishedAt)
 	}
 	if writer := p.writer.Load(); writer != nil {
 		status := writer.GetStatus()

@@ -15,19 +15,17 @@ import (
 // redialInterval is the mean time between the starts of two connection attempts.
 const redialInterval = 400 * time.Millisecond
 
-// streamSource is the part of a camera's spec whose change needs a new session.
+// streamSource is the part of a camera's spec whose change needs a new connection. The sources of the main stream
+// and the substream have no credentials.
 type streamSource struct {
-	url, username, password, tlsFingerprint string
-}
-
-func newStreamSource(url string, spec cluster.CameraSpec) streamSource {
-	return streamSource{url, spec.Username, spec.Password, spec.TLSFingerprint}
+	url, tlsFingerprint string
+	credentials         credentials
 }
 
 func (s *services) buildClientOptions(source streamSource) rtsp.Options {
 	return rtsp.Options{
-		URL: source.url, Username: source.username, Password: source.password, TLSFingerprint: source.tlsFingerprint,
-		Clock: s.env.Clock,
+		URL: source.url, Username: source.credentials.username, Password: source.credentials.password,
+		TLSFingerprint: source.tlsFingerprint, Clock: s.env.Clock,
 	}
 }
 
@@ -65,6 +63,8 @@ func (t *streamTask) setSource(ctx context.Context, source streamSource) {
 // superviseStreams keeps the sessions and the analysis lane in line with the camera's spec.
 func (p *pipeline) superviseStreams(ctx context.Context) {
 	main, sub := streamTask{run: p.runMainStream}, streamTask{run: p.runSubstream}
+	verifier := streamTask{run: p.verifyCredentials}
+	defer verifier.setSource(ctx, streamSource{})
 	defer main.setSource(ctx, streamSource{})
 	defer sub.setSource(ctx, streamSource{})
 	for {
@@ -74,8 +74,18 @@ func (p *pipeline) superviseStreams(ctx context.Context) {
 		case <-p.specChanged:
 		}
 		camera := p.camera.Load()
-		main.setSource(ctx, newStreamSource(camera.Spec.MainURL, camera.Spec))
-		if source := newStreamSource(camera.Spec.SubURL, camera.Spec); source != sub.source {
+		source := streamSource{url: camera.Spec.MainURL, tlsFingerprint: camera.Spec.TLSFingerprint}
+		if source != main.source {
+			verifier.setSource(ctx, streamSource{})
+			p.useConfiguredCredentials()
+		}
+		main.setSource(ctx, source)
+		verifier.setSource(ctx, streamSource{source.url, source.tlsFingerprint, p.getConfiguredCredentials()})
+		source.url = camera.Spec.SubURL
+		if source.url == "" {
+			source = streamSource{}
+		}
+		if source != sub.source {
 			sub.setSource(ctx, streamSource{})
 			if source.url != "" {
 				p.lane.Store(p.dispatcher.OpenLane(*camera))
@@ -94,11 +104,12 @@ func (p *pipeline) runSubstream(ctx context.Context, source streamSource) {
 	defer p.lane.Store(nil)
 	options := p.buildClientOptions(source)
 	options.SamplingInterval, options.SamplingPhase = 200*time.Millisecond, lane.GetSamplingPhase()
+	options.CameraClock = &p.cameraClock
 	client := rtsp.NewClient(options)
 	defer client.Close()
 	var repeats repeatFilter
 	repeatAttempts(ctx, func() {
-		session, err := client.Dial(ctx)
+		session, err := p.dialCamera(ctx, client)
 		if err == nil {
 			err = session.Run(ctx, func(frame media.Frame, _ cluster.GapCause) error {
 				p.substreamError.Store(nil)

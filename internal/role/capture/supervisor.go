@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/node"
@@ -16,28 +18,30 @@ import (
 
 const (
 	tickInterval = 100 * time.Millisecond
-	// handoverTimeout lets a successor wait for the keyframe of the longest supported GOP.
-	handoverTimeout = maxKeyframeWait + 10*time.Second
+	// shutdownTimeout lets a successor wait for the keyframe of the longest supported GOP.
+	shutdownTimeout = maxKeyframeWait + 2*handoverTimeout
 )
 
 // supervisor runs one pipeline for each camera that this node owns, stands by for or still writes.
 type supervisor struct {
 	*services
-	standbys *standbyMonitor
+	writers  *writerMonitor
 	finished chan *pipeline
 
-	isStopping                      atomic.Bool
-	report                          atomic.Pointer[cluster.NodeReport]
-	ingestRate, acknowledgementRate rateMeter
+	isStopping                                   atomic.Bool
+	report                                       atomic.Pointer[cluster.NodeReport]
+	ingestRate, acknowledgementRate, storageRate rateMeter
+	// backlogs has those of the pipelines and those that wait for an import. It belongs to run's goroutine.
+	backlogs map[string]*backlog
 
 	mutex     sync.Mutex
 	pipelines map[string]*pipeline // changed only by run's goroutine
 }
 
-func newSupervisor(shared *services) *supervisor {
+func newSupervisor(shared *services, recovered map[string]*backlog) *supervisor {
 	s := &supervisor{
-		services: shared, standbys: &standbyMonitor{services: shared},
-		finished: make(chan *pipeline), pipelines: map[string]*pipeline{},
+		services: shared, writers: &writerMonitor{services: shared},
+		backlogs: recovered, finished: make(chan *pipeline), pipelines: map[string]*pipeline{},
 	}
 	s.report.Store(&cluster.NodeReport{
 		Capture: &cluster.CaptureReport{StartedAt: computeProcessStart(shared.env.Clock.Now())},
@@ -45,9 +49,9 @@ func newSupervisor(shared *services) *supervisor {
 	return s
 }
 
-func (s *supervisor) run(ctx context.Context, recovered map[string]*backlog) {
-	for _, remaining := range recovered {
-		s.importer.start(remaining)
+func (s *supervisor) run(ctx context.Context) {
+	for _, recovered := range s.backlogs {
+		s.importer.start(recovered)
 	}
 	changes := s.control.Subscribe()
 	defer changes.Close()
@@ -56,7 +60,7 @@ func (s *supervisor) run(ctx context.Context, recovered map[string]*backlog) {
 	s.isStopping.Store(true)
 	s.env.SetReady(false)
 	if !errors.Is(context.Cause(ctx), node.ErrInterrupted) {
-		deadline := time.Now().Add(handoverTimeout)
+		deadline := time.Now().Add(shutdownTimeout)
 		s.superviseWhile(changes, func() bool {
 			return time.Now().Before(deadline) && s.control.HasSuccessor() && len(s.listPipelines()) > 0
 		})
@@ -72,7 +76,7 @@ func (s *supervisor) run(ctx context.Context, recovered map[string]*backlog) {
 
 // finishImports first waits for the polls of other owners, because a reply can start an import.
 func (s *supervisor) finishImports() {
-	s.standbys.polls.Wait()
+	s.writers.polls.Wait()
 	s.importer.close()
 }
 
@@ -96,13 +100,25 @@ func (s *supervisor) superviseWhile(changes *controlclient.Subscription, conditi
 
 func (s *supervisor) handleTick() {
 	now := s.env.Clock.Now()
-	s.pauses.recordTick(now)
 	pipelines := s.listPipelines()
+	s.supervisePipelines(pipelines, now)
+	s.updateReport(pipelines, now)
+}
+
+func (s *supervisor) supervisePipelines(pipelines []*pipeline, now clock.Time) {
+	s.pauses.recordTick(now)
 	for _, running := range pipelines {
 		running.segmenter.finishOverdueSegment(now)
+		running.observeReceiveDelay(now)
+		if running.shouldReleaseSession(now) {
+			running.stop()
+		}
 	}
-	s.standbys.pollOwners(pipelines)
-	s.updateReport(pipelines, now)
+	maps.DeleteFunc(s.backlogs, func(id string, b *backlog) bool {
+		return s.getPipeline(id) == nil && b.findSegment(0, hasState(statePending, stateWriting, stateOffered)) == nil
+	})
+	s.budget.setAcknowledgementRate(s.storageRate.updateRate(s.counters.acknowledgedBytes.Load(), now))
+	s.writers.pollWriters(pipelines)
 }
 
 func (s *supervisor) reconcileCamera(id string) {
@@ -116,7 +132,10 @@ func (s *supervisor) reconcileCamera(id string) {
 	case running != nil:
 		running.leaveView()
 	case isAdmitted && isAssignedTo(&camera, s.env.Config.Name) && !s.isStopping.Load():
-		started := startPipeline(s.services, camera, s.finished)
+		if s.backlogs[id] == nil {
+			s.backlogs[id] = newBacklog(id, s.spool, &s.budget)
+		}
+		started := startPipeline(s.services, camera, s.backlogs[id], s.finished)
 		s.mutex.Lock()
 		s.pipelines[id] = started
 		s.mutex.Unlock()
@@ -127,7 +146,7 @@ func (s *supervisor) removePipeline(finished *pipeline) {
 	s.mutex.Lock()
 	delete(s.pipelines, finished.id)
 	s.mutex.Unlock()
-	finished.startImport(finished.backlog)
+	finished.offerUntil(math.MaxUint64)
 }
 
 func (s *supervisor) getPipeline(id string) *pipeline {

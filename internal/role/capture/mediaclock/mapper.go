@@ -219,6 +219,10 @@ func (s *Session) GetPresentationOffset() time.Duration { return s.presentationO
 // GetTimeError returns how much earlier than its time AssignTime's last frame may have been captured.
 func (s *Session) GetTimeError() time.Duration { return s.timeError }
 
+// GetLowerBoundGain returns how much the session's evidence has raised its lower bound so far. The time error of a
+// frame falls by each later increase of it.
+func (s *Session) GetLowerBoundGain() time.Duration { return s.origin.gain }
+
 // GetNextArrival returns when the next frame would arrive with the session's least delay, or zero before the first.
 func (s *Session) GetNextArrival() clock.Time {
 	if s.origin.latest == 0 {

@@ -38,6 +38,7 @@ type originBounds struct {
 	// before the first frame. reportLatest is the upper bound from sender reports, or zero.
 	latest, reportLatest clock.Time
 	earliest             clock.Time
+	gain                 time.Duration // the sum of the rises of earliest that hold for past frames too
 	mediaTime            time.Duration // of the newest frame
 	// slowRate is the drift allowance of an RTP clock that seems slow, and otherwise zero.
 	slowRate float64
@@ -91,7 +92,7 @@ func (o *originBounds) observeFrame(position Position) {
 // raiseEarliest applies a lower bound, unless the upper bound disproves it.
 func (o *originBounds) raiseEarliest(bound clock.Time) {
 	if bound.Sub(o.getLatest()) < minTimeError {
-		o.earliest = max(o.earliest, bound)
+		o.gain, o.earliest = o.gain+max(bound.Sub(o.earliest), 0), max(o.earliest, bound)
 	}
 }
 

@@ -1,0 +1,193 @@
+package capture
+
+import (
+	"context"
+	"encoding/binary"
+	"math/rand/v2"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/role/capture/mediaclock"
+)
+
+// testFrameSize gives 200 kbit/s.
+const testFrameSize = 1000
+
+var testParameters = &media.Parameters{Codec: media.H264, SPS: []byte{0x67}, PPS: []byte{0x68}}
+
+type cameraKind string
+
+const (
+	ordinaryCamera      cameraKind = "ordinary"
+	perSessionEncoder   cameraKind = "per_session_encoder"
+	stillScene          cameraKind = "still"
+	loopedVideo         cameraKind = "loop"
+	singleSessionCamera cameraKind = "single_session"
+)
+
+// cameraModel describes a camera of 25 fps.
+type cameraModel struct {
+	kind                                cameraKind
+	gopLength, loopLength               int
+	omitsReports, cachesGOP, hasBFrames bool
+	driftPPM                            int64
+}
+
+// frameIdentity is the ground truth of a frame. It travels in a delimiter, which no join compares.
+type frameIdentity struct{ Index, Session uint32 }
+
+func (m cameraModel) buildFrame(identity frameIdentity, gopIndex int) media.Frame {
+	content := uint64(identity.Index)
+	switch m.kind {
+	case perSessionEncoder:
+		content |= uint64(identity.Session) << 32
+	case stillScene:
+		content = uint64(gopIndex)
+	case loopedVideo:
+		content %= uint64(m.loopLength)
+	}
+	delimiter, _ := binary.Append([]byte{9}, binary.BigEndian, identity)
+	slice := binary.BigEndian.AppendUint64(append(make([]byte, 0, testFrameSize), 1), content)
+	return media.Frame{
+		Keyframe: gopIndex == 0, Parameters: testParameters,
+		Data: media.AppendNALUnit(media.AppendNALUnit(nil, delimiter), slice[:testFrameSize]),
+	}
+}
+
+func parseIdentity(frame media.Frame) (identity frameIdentity) {
+	_, _ = binary.Decode(frame.Data[5:], binary.BigEndian, &identity)
+	return identity
+}
+
+// getPresentationIndex returns the index of the frame that is shown when the frame at index is decoded. With B-frames
+// the order is I P B B P B B, and a GOP has 3n+1 frames.
+func (m cameraModel) getPresentationIndex(index, gopIndex int) int {
+	switch {
+	case !m.hasBFrames:
+		return index
+	case gopIndex == 0:
+		return index - 2
+	case gopIndex%3 == 1:
+		return index
+	}
+	return index - 3
+}
+
+// testSession is one RTSP session of a node, with the product's clock.
+type testSession struct {
+	*testNode
+	receiver *pipeline
+	timing   *mediaclock.Session
+	id       uint32
+	serial   uint64
+	held     []heldFrame
+}
+
+type heldFrame struct {
+	media.Frame
+	position   mediaclock.Position
+	lossBefore cluster.GapCause
+}
+
+// receiveCamera connects to the camera again whenever a session ends.
+func (n *testNode) receiveCamera(ctx context.Context, receiver *pipeline) {
+	defer receiver.backlog.isReceiving.Store(false)
+	defer receiver.segmenter.finishOpenSegment()
+	var mapper mediaclock.Mapper
+	for c := n.cluster; concurrency.Sleep(ctx, c.latencies.Load().connect+time.Millisecond); {
+		gap := cluster.Gap{Cause: cluster.CauseDiscontinuity}
+		if c.sessionCount.Add(1) == 1 || c.model.kind != singleSessionCamera {
+			session := &testSession{
+				testNode: n, receiver: receiver, timing: mapper.StartSession(c.clock.Now()), id: c.lastSession.Add(1),
+				serial: receiver.backlog.lastSession.Add(1),
+			}
+			session.receiveFrames(ctx)
+			gap.Cause = cluster.CauseCameraUnreachable
+		}
+		c.sessionCount.Add(-1)
+		if ctx.Err() == nil {
+			receiver.recordLoss(gap)
+			concurrency.Sleep(ctx, tickInterval)
+		}
+	}
+}
+
+// receiveFrames models a camera that discards the frames which wait for cameraBufferDuration, up to a keyframe.
+func (s *testSession) receiveFrames(ctx context.Context) {
+	c, model := s.cluster, s.cluster.model
+	random := rand.New(rand.NewPCG(c.seed, uint64(s.id)))
+	transit, playTime := time.Duration(random.Int64N(int64(60*time.Millisecond))), c.clock.Now()
+	first, gopPhase := c.getFrameIndex()+1, 0
+	if model.kind == perSessionEncoder {
+		gopPhase = first
+	} else if model.cachesGOP {
+		first = (first - 1) / model.gopLength * model.gopLength
+	}
+	getTimestamp := func(t clock.Time) uint32 {
+		return uint32(t.Sub(c.origin).Microseconds() * (1e6 + model.driftPPM) * 9 / 100 / 1e6)
+	}
+	var lossBefore cluster.GapCause
+	needsKeyframe, nextReport := true, playTime
+	for index := first; !s.mustReconnect.CompareAndSwap(true, false); index++ {
+		sentAt, gopIndex := max(c.getFrameTime(index), playTime), (index-gopPhase)%model.gopLength
+		isLate := c.clock.Now().Sub(sentAt) > cameraBufferDuration+transit+s.getReceiveDelay()
+		if !concurrency.Sleep(ctx, sentAt.Add(transit+s.getReceiveDelay()).Sub(c.clock.Now())) || ctx.Err() != nil {
+			return
+		}
+		if isLate || s.isStalled.Load() {
+			if s.isStalled.Load() && s.receiver.streamingSince.load() != 0 || s.receiver.lastArrival.load() == 0 {
+				s.receiver.recordLoss(cluster.Gap{Cause: cluster.CauseCameraStalled})
+			}
+			lossBefore, needsKeyframe = cluster.CauseCameraStalled, true
+			continue
+		}
+		if !model.omitsReports && sentAt >= nextReport {
+			s.timing.ObserveSenderReport(mediaclock.SenderReport{
+				Timestamp: getTimestamp(sentAt), CameraTime: sentAt.Add(time.Hour), Arrival: c.clock.Now(),
+			})
+			nextReport = sentAt.Add(5 * time.Second)
+		}
+		frame := model.buildFrame(frameIdentity{uint32(index), s.id}, gopIndex)
+		sample := mediaclock.Sample{
+			Timestamp: getTimestamp(c.getFrameTime(model.getPresentationIndex(index, gopIndex))), Arrival: c.clock.Now(),
+			Fingerprint: uint32(index), Keyframe: frame.Keyframe, FramesMissing: lossBefore != "",
+		}
+		if model.hasBFrames {
+			sample.ReorderDepth = 1
+		}
+		if needsKeyframe = needsKeyframe && !frame.Keyframe; needsKeyframe && lossBefore != "" {
+			continue
+		}
+		position, _ := s.timing.ObserveFrame(sample)
+		if !needsKeyframe {
+			s.held, lossBefore = append(s.held, heldFrame{frame, position, lossBefore}), ""
+		}
+		if c.getFrameTime(index+1).Add(transit+s.getReceiveDelay()) > c.clock.Now() {
+			s.timing.ObserveIdle(c.clock.Now())
+		}
+		s.deliverFrames(ctx)
+	}
+}
+
+func (s *testSession) getReceiveDelay() time.Duration { return time.Duration(s.receiveDelay.Load()) }
+
+func (s *testSession) deliverFrames(ctx context.Context) {
+	for ; s.timing.IsAnchored() && len(s.held) > 0; s.held = s.held[1:] {
+		next := s.held[0]
+		next.Time, _ = s.timing.AssignTime(next.position)
+		next.PresentationOffset = s.timing.GetPresentationOffset()
+		s.noteReceived(parseIdentity(next.Frame))
+		_ = s.receiver.receiveFrame(ctx, newReceivedFrame(next.Frame, s.timing, s.serial), next.lossBefore)
+	}
+}
+
+func (c *testCluster) getFrameIndex() int {
+	return int(c.clock.Now().Sub(c.origin) / defaultFrameInterval)
+}
+
+func (c *testCluster) getFrameTime(index int) clock.Time {
+	return c.origin.Add(time.Duration(index) * defaultFrameInterval)
+}

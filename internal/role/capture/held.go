@@ -1,0 +1,208 @@
+package capture
+
+import (
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/bufferpool"
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/role/capture/join"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+// maxRecordedWrites bounds the attempts to store one segment that are remembered.
+const maxRecordedWrites = 8
+
+type heldState int
+
+const (
+	statePending heldState = iota // waits for this node's writer, or in a standby's ring
+	stateWriting                  // in the window of this node's writer
+	stateOffered                  // the log may lack it, so the importer checks
+	stateSettled                  // stored or given up; only its description remains, as proof for joins
+)
+
+type optionalChecksum struct {
+	value   uint32
+	isKnown bool
+}
+
+// heldSegment is a segment as its session delivered it. What is written of it is a storedPart.
+type heldSegment struct {
+	segment.Header
+	session uint64
+	serial  uint64 // increases along the backlog
+	// previousChecksum is the CRC32C of the segment that this one continues.
+	previousChecksum optionalChecksum
+	finishedAt       clock.Time
+	// frames is nil for a recovered segment until backlog.describeRecovered.
+	frames []join.Frame
+	// isRing is set for a standby's video, and isOverRate for video above the camera's rate contract.
+	isRing, isOverRate bool
+	// unprovedSince is when the importer first found a gap for it without a proof at either edge, or zero.
+	unprovedSince clock.Time
+
+	// backlog.mutex guards these.
+	state      heldState
+	isEncoded  bool
+	isSpooling bool
+	body       *bufferpool.Buffer // nil while only the spool or the writer has it
+	file       spoolFile
+	writes     []storedPart
+}
+
+// storedPart is an attempt to store frames[from:to] of a heldSegment as one segment of the log.
+type storedPart struct {
+	clock.Interval
+	checksum       uint32
+	from, to       int
+	isAcknowledged bool
+}
+
+func (h *heldSegment) continues(previous *heldSegment) bool {
+	return h.session == previous.session && h.Start == previous.End
+}
+
+func (h *heldSegment) isWritable() bool {
+	return h.isEncoded && (h.state == statePending || h.state == stateOffered)
+}
+
+// logEdge is the start or the end of a gap, with the CRC32C of the stored segment that is next to it.
+type logEdge struct {
+	time     clock.Time
+	checksum optionalChecksum
+}
+
+// isAt reports whether the segment at edge is this part, whose Start or End is boundary.
+func (p storedPart) isAt(edge logEdge, boundary clock.Time) bool {
+	return boundary == edge.time && (p.isAcknowledged || edge.checksum == optionalChecksum{p.checksum, true})
+}
+
+// heldRun is a snapshot of contiguous segments of a backlog.
+type heldRun struct {
+	join.Run
+	segments []*heldSegment
+	offsets  []int // of each segment's first frame in Frames, followed by len(Frames)
+	// isGrowing is true if the session may deliver the next frame, or a segment still waits for the encoder.
+	isGrowing bool
+}
+
+// getRun returns the run that contains first. Its writable part starts at first.
+func (b *backlog) getRun(first *heldSegment) (heldRun, bool) {
+	if first.isRecovered(b) {
+		b.describeRecovered()
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	index, found := b.findSerial(first.serial)
+	if !found || !first.isWritable() {
+		return heldRun{}, false
+	}
+	start, end := index, index+1
+	for start > 0 && b.segments[start].continues(b.segments[start-1]) {
+		start--
+	}
+	for end < len(b.segments) && b.segments[end].continues(b.segments[end-1]) {
+		end++
+	}
+	run := heldRun{segments: slices.Clone(b.segments[start:end])}
+	for _, held := range run.segments {
+		run.offsets, run.Frames = append(run.offsets, len(run.Frames)), append(run.Frames, held.frames...)
+	}
+	run.offsets, run.End = append(run.offsets, len(run.Frames)), b.segments[end-1].End
+	limit := index
+	for limit < end && b.segments[limit].isWritable() {
+		limit++
+	}
+	run.First, run.Limit = run.offsets[index-start], run.offsets[limit-start]
+	run.isGrowing = limit == len(b.segments) && b.isReceiving.Load() || limit < end && !b.segments[limit].isEncoded
+	return run, true
+}
+
+func (h *heldSegment) isRecovered(b *backlog) bool { return h.serial <= b.recoveredCount }
+
+// locateOwnEdge returns the index in run.Frames of the frame after edge, if this node has written the stored
+// segment at edge from run's session. isStart selects the start of a gap.
+func (b *backlog) locateOwnEdge(run heldRun, edge logEdge, isStart bool) join.KnownIndex {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	first := run.segments[0]
+	for _, held := range slices.Backward(b.segments) {
+		for _, part := range held.writes {
+			boundary, index := part.Start, part.from
+			if isStart {
+				boundary, index = part.End, part.to
+			}
+			if held.session != first.session || !part.isAt(edge, boundary) {
+				continue
+			}
+			switch position := slices.Index(run.segments, held); {
+			case position >= 0:
+				index += run.offsets[position]
+			case held.serial < first.serial:
+				index = -1
+			default:
+				index = len(run.Frames) + 1
+			}
+			return join.KnownIndex{Index: index, IsKnown: true}
+		}
+	}
+	return join.KnownIndex{}
+}
+
+// findSegment returns the position in r.segments of the frame with the given index.
+func (r heldRun) findSegment(index int) int {
+	position, found := slices.BinarySearch(r.offsets, index)
+	if !found {
+		position--
+	}
+	return position
+}
+
+// getInterval returns the interval that Frames[from:to] cover in their session.
+func (r heldRun) getInterval(from, to int) clock.Interval {
+	if to == len(r.Frames) {
+		return clock.Interval{Start: r.Frames[from].Latest, End: r.End}
+	}
+	return clock.Interval{Start: r.Frames[from].Latest, End: r.Frames[to].Latest}
+}
+
+// buildPart returns the segment that stores frames[part.from:part.to] in part.Interval. It consumes body, and
+// returns that same buffer if no frame is dropped or moved.
+func (h *heldSegment) buildPart(body *bufferpool.Buffer, part storedPart, times join.TimeMap) (segment.Segment, error) {
+	var timeError time.Duration
+	isUnchanged := part.to-part.from == len(h.frames)
+	for _, frame := range h.frames[part.from:part.to] {
+		mapped := times.MapTime(frame.Latest)
+		timeError, isUnchanged = max(timeError, mapped.Sub(frame.Earliest)), isUnchanged && mapped == frame.Latest
+	}
+	result := segment.Segment{Header: h.Header, Body: body}
+	if !isUnchanged {
+		defer body.Release()
+		frames, err := segment.ParseFrames(body.Bytes)
+		if err != nil {
+			return segment.Segment{}, err
+		}
+		var builder segment.Builder
+		for _, frame := range frames[part.from:part.to] {
+			presentation := times.MapTime(frame.Time.Add(frame.PresentationOffset))
+			frame.Time = times.MapTime(frame.Time)
+			frame.PresentationOffset = presentation.Sub(frame.Time)
+			builder.AddFrame(frame)
+		}
+		result = builder.Finish(h.Camera, part.Interval)
+	}
+	result.Start, result.End = part.Start, part.End
+	result.SetTimeError(timeError)
+	return result, nil
+}
+
+// describeFrames returns the frames of a plaintext segment, each with the segment's time error.
+func describeFrames(plaintext segment.Segment) ([]join.Frame, error) {
+	frames, err := segment.ParseFrames(plaintext.Body.Bytes)
+	described := make([]join.Frame, len(frames))
+	for index, frame := range frames {
+		described[index] = join.DescribeFrame(frame, plaintext.GetTimeError())
+	}
+	return described, err
+}

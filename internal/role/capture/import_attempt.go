@@ -1,0 +1,230 @@
+package capture
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/role/capture/join"
+	"github.com/faircam/faircam/internal/videolog"
+)
+
+// maxImportSegments is the size of one import epoch. Its segments become visible together.
+const maxImportSegments = 16
+
+var (
+	errLogBehind    = errors.New("the camera's log has not continued past the video yet")
+	errProofPending = errors.New("the video that can prove the join has not arrived yet")
+)
+
+// importAttempt fills at most one gap from one run, or else settles the run's offered segments.
+type importAttempt struct {
+	*importer
+	backlog     *backlog
+	neighbors   *neighborReader
+	run         heldRun
+	hasProgress bool
+
+	listing videolog.GapListing
+	// passedUntil is a capture time that the listed log has certainly passed. Gaps from gapLimit on are after the run.
+	passedUntil, gapLimit clock.Time
+}
+
+// gapFill is the part of a run that belongs in one gap.
+type gapFill struct {
+	join.Placement
+	times join.TimeMap
+}
+
+func (a *importAttempt) importRun() error {
+	ctx, cancel := context.WithTimeout(a.ctx, videolog.MaxImportDuration)
+	defer cancel()
+	// Most runs hold nothing that the log lacks, and then no epoch is opened.
+	fill, err := a.planFill(ctx)
+	switch {
+	case err != nil:
+		return err
+	case fill == nil:
+		a.backlog.importingSince.store(0)
+		return a.settleRun()
+	case !fill.IsStartProved && !fill.IsEndProved:
+		// A short piece in the middle of a gap may not suffice for a proof, so a node that has an edge goes first.
+		first := a.run.segments[a.run.findSegment(a.run.First)]
+		first.unprovedSince = cmp.Or(first.unprovedSince, a.env.Clock.Now())
+		if a.env.Clock.Now().Sub(first.unprovedSince) < handoverTimeout {
+			return errProofPending
+		}
+	}
+	a.backlog.importingSince.store(cmp.Or(a.backlog.importingSince.load(), a.env.Clock.Now()))
+	epoch, err := a.sender.OpenImport(ctx, a.listing.Camera)
+	if err != nil {
+		return err
+	}
+	defer epoch.Abandon()
+	// Every earlier import is sealed now and any later one seals this one, so the gaps cannot change.
+	if fill, err = a.planFill(ctx); fill == nil {
+		return err
+	}
+	if err := a.appendFill(ctx, epoch, *fill); err != nil {
+		return err
+	}
+	imported, err := epoch.Commit(ctx)
+	for _, info := range imported {
+		a.hasProgress = true
+		a.backlog.acknowledgePart(info.Header)
+		a.counters.importedSegments.Add(1)
+		if gaps := a.backlog.gaps.Load(); gaps != nil {
+			gaps.publishFollowingGaps(info.End, a.publisher)
+		}
+		a.publishSegment(info.Header, info.Machines, a.env.Clock.Now())
+	}
+	if err == nil {
+		a.explainRemainder(fill.times.Target)
+	}
+	return err
+}
+
+// planFill returns the frames for the earliest gap that the run has any for, or nil.
+func (a *importAttempt) planFill(ctx context.Context) (_ *gapFill, err error) {
+	span := clock.Interval{Start: a.run.Frames[a.run.First].Earliest, End: a.run.getInterval(0, a.run.Limit).End}
+	window := clock.Interval{Start: span.Start.Add(-maxJoinDistance), End: span.End.Add(maxJoinDistance)}
+	if a.listing, err = a.sender.FetchGaps(ctx, a.backlog.camera, window); err != nil {
+		return nil, err
+	}
+	if err := a.findPassedTime(ctx, span); err != nil {
+		return nil, err
+	}
+	for _, missing := range a.listing.Missing {
+		if missing.Cause == cluster.CauseUnavailable && missing.End >= span.Start && missing.Start < a.gapLimit {
+			return nil, fmt.Errorf("list the gaps from %s: %w", missing.Start, videolog.ErrUnavailable)
+		}
+	}
+	for _, gap := range a.listing.Gaps {
+		if gap.End <= span.Start || gap.Start >= a.gapLimit {
+			continue
+		}
+		if fill, err := a.fitGap(ctx, gap); fill != nil || err != nil {
+			return fill, err
+		}
+	}
+	return nil, nil
+}
+
+// findPassedTime sets passedUntil and gapLimit from the time errors of the log's segments at the end of span.
+func (a *importAttempt) findPassedTime(ctx context.Context, span clock.Interval) error {
+	logEnd, windowEnd := a.listing.AcknowledgedUntil, span.End.Add(maxJoinDistance)
+	a.passedUntil, a.gapLimit = max(logEnd.Add(-maxJoinDistance), a.listing.Camera.ExpiredBefore), windowEnd
+	if a.listing.IsFinal {
+		a.passedUntil = clock.MaxTime
+	}
+	if logEnd <= span.Start {
+		return nil
+	}
+	interval := clock.Interval{Start: min(span.End, logEnd-1), End: min(logEnd, windowEnd)}
+	list, err := a.reader.ListSegments(ctx, a.backlog.camera, interval, 0)
+	for _, info := range list.Segments {
+		a.passedUntil = max(a.passedUntil, info.End.Add(-info.GetTimeError()))
+		if info.End.Add(-info.GetTimeError()) >= span.End {
+			a.gapLimit = info.End
+			break
+		}
+	}
+	return err
+}
+
+func (a *importAttempt) fitGap(ctx context.Context, interval clock.Interval) (_ *gapFill, err error) {
+	run, gap := a.run, join.Gap{Interval: interval}
+	var truncatedAt clock.Time
+	if gap.Left, err = a.neighbors.readLeft(ctx, a.listing.Runs, gap.Start, &run); err != nil {
+		return nil, err
+	}
+	if gap.Right, truncatedAt, err = a.neighbors.readRight(ctx, a.listing.Runs, gap.End, &run); err != nil {
+		return nil, err
+	}
+	placement := join.Fit(gap, run.Run)
+	switch {
+	case placement.IsEndProved || placement.From >= run.Limit:
+	case truncatedAt == a.listing.AcknowledgedUntil && !a.listing.IsFinal:
+		return nil, errProofPending
+	case run.isGrowing && placement.To == run.Limit:
+		return nil, errProofPending
+	}
+	if placement.IsEmpty() {
+		return nil, nil
+	}
+	times := join.NewTimeMap(run.getInterval(placement.From, placement.To), interval, placement)
+	if !times.HasRoom(minFrameInterval) {
+		return nil, nil
+	}
+	return &gapFill{Placement: placement, times: times}, nil
+}
+
+// appendFill appends the first maxImportSegments segments of fill. The next attempt continues after them.
+func (a *importAttempt) appendFill(ctx context.Context, epoch *videolog.ImportEpoch, fill gapFill) error {
+	first, last := a.run.findSegment(fill.From), a.run.findSegment(fill.To-1)
+	for position := first; position <= min(last, first+maxImportSegments-1); position++ {
+		held, offset := a.run.segments[position], a.run.offsets[position]
+		part := storedPart{
+			Interval: clock.Interval{Start: fill.times.MapTime(held.Start), End: fill.times.MapTime(held.End)},
+			from:     max(fill.From-offset, 0), to: min(fill.To-offset, len(held.frames)),
+		}
+		if position == first {
+			part.Start = fill.times.Target.Start
+		}
+		if position == last {
+			part.End = fill.times.Target.End
+		}
+		if err := epoch.WaitForCredit(ctx); err != nil {
+			return err
+		}
+		appended, err := a.buildSegment(a.backlog, held, &part, fill.times)
+		if err != nil {
+			return err
+		}
+		a.backlog.recordWrite(held, part, nil)
+		if err := epoch.Append(ctx, appended); err != nil {
+			appended.Body.Release()
+			return err
+		}
+	}
+	return nil
+}
+
+// settleRun settles the offered segments that the log has passed, when no gap can take any of their frames.
+func (a *importAttempt) settleRun() (err error) {
+	writable := a.run.segments[a.run.findSegment(a.run.First):a.run.findSegment(a.run.Limit)]
+	a.backlog.updateStates(func(held *heldSegment) heldState {
+		if held.state != stateOffered || held.serial < writable[0].serial || held.serial > writable[len(writable)-1].serial {
+			return held.state
+		}
+		if held.End > a.passedUntil {
+			err = errLogBehind
+			return held.state
+		}
+		a.hasProgress = true
+		for _, frame := range held.frames {
+			if slices.ContainsFunc(a.listing.Gaps, func(gap clock.Interval) bool { return gap.Contains(frame.Latest) }) {
+				a.counters.unplacedFrames.Add(1)
+			}
+		}
+		return stateSettled
+	})
+	return err
+}
+
+// explainRemainder publishes the cause of what an import in filled has left of its gap, where the run has video
+// for all of that remainder or no frame fits in it.
+func (a *importAttempt) explainRemainder(filled clock.Interval) {
+	gap := a.listing.Gaps[slices.IndexFunc(a.listing.Gaps, filled.Overlaps)]
+	for _, rest := range []clock.Interval{{Start: gap.Start, End: filled.Start}, {Start: filled.End, End: gap.End}} {
+		isCovered := a.run.Frames[0].Latest <= rest.Start && rest.End <= a.run.End
+		if rest.Start < rest.End && (isCovered || rest.End.Sub(rest.Start) < defaultFrameInterval) {
+			a.publisher.Publish(newGapEvent(a.backlog.camera, rest.Start,
+				cluster.Gap{Cause: cluster.CauseDiscontinuity, End: rest.End}))
+		}
+	}
+}

@@ -1,0 +1,218 @@
+// Package join decides which frames of a session belong in a gap of a camera's log, and whether they are contiguous
+// with the video on either side. It is pure, and serves takeovers, reconnections and imports alike.
+//
+// An edge of a gap is joined only with a proof, of which there are two:
+//
+//   - The node's own records show that the stored frame at the edge is a frame of the same session.
+//   - The log and the session have an equal keyframe whose time bounds overlap. It must not repeat within the
+//     combined width of those bounds, and one of the two must have that much contiguous video to show it.
+//
+// Without a proof, the frames start at a keyframe that the log cannot have, end before the first one that it may
+// have, and stay MinGap away from the edge. So a frame is never stored twice and never missing without a gap.
+package join
+
+import (
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/media/bitstream"
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// Frame describes a frame that was captured between Earliest and Latest, inclusive.
+type Frame struct {
+	Earliest, Latest clock.Time
+	// KeyframeHash identifies the content of a keyframe. It is zero for any other frame.
+	KeyframeHash uint64
+}
+
+// DescribeFrame returns the Frame of a frame that was captured at its Time or up to timeError earlier.
+func DescribeFrame(frame media.Frame, timeError time.Duration) Frame {
+	described := Frame{Earliest: frame.Time.Add(-timeError), Latest: frame.Time}
+	if !frame.Keyframe {
+		return described
+	}
+	size, checksum := uint64(1), uint32(0)
+	for nalUnit := range media.NALUnits(frame.Data) {
+		switch bitstream.GetKind(frame.Parameters.Codec, nalUnit[0]) {
+		case bitstream.KindVPS, bitstream.KindSPS, bitstream.KindPPS, bitstream.KindDelimiter:
+			// A camera may add these to the first frame of a session.
+		default:
+			size, checksum = size+uint64(len(nalUnit)), crc32.Update(checksum, castagnoliTable, nalUnit)
+		}
+	}
+	described.KeyframeHash = size<<32 | uint64(checksum)
+	return described
+}
+
+func (f Frame) isKeyframe() bool { return f.KeyframeHash != 0 }
+
+func (f Frame) getTimeError() time.Duration { return f.Latest.Sub(f.Earliest) }
+
+func (f Frame) mayCoincide(other Frame) bool {
+	return f.Earliest <= other.Latest && other.Earliest <= f.Latest
+}
+
+func (f Frame) mayBeSameKeyframe(other Frame) bool {
+	return f.isKeyframe() && f.KeyframeHash == other.KeyframeHash && f.mayCoincide(other)
+}
+
+// Gap is an interval in which the log has no video. Its End is clock.MaxTime at the end of the log.
+type Gap struct {
+	clock.Interval
+	// Left and Right are contiguous stored frames that end and start at the gap. Each is empty if it is unreadable
+	// or absent.
+	Left, Right []Frame
+}
+
+// Run is contiguous video of one session.
+type Run struct {
+	Frames []Frame
+	End    clock.Time // of the last frame
+	// Only Frames[First:Limit] can be written. The others serve as proof.
+	First, Limit int
+	// OwnStart is the index of the frame that follows the gap's left neighbor, and OwnEnd that of its right neighbor,
+	// if those are frames of the same session. An index outside Frames lies in an earlier or later run.
+	OwnStart, OwnEnd KnownIndex
+}
+
+// KnownIndex is an optional index.
+type KnownIndex struct {
+	Index   int
+	IsKnown bool
+}
+
+// Placement says that Run.Frames[From:To] belong in a gap.
+type Placement struct {
+	From, To                   int
+	IsStartProved, IsEndProved bool
+}
+
+// IsEmpty reports whether no frame belongs in the gap.
+func (p Placement) IsEmpty() bool { return p.From >= p.To }
+
+// Fit returns the frames of run that belong in gap.
+func Fit(gap Gap, run Run) Placement {
+	isNew := func(keyframe Frame) bool {
+		return !slices.ContainsFunc(gap.Left, keyframe.mayBeSameKeyframe) &&
+			!slices.ContainsFunc(gap.Right, keyframe.mayBeSameKeyframe)
+	}
+	placement := Placement{From: run.First, To: run.Limit}
+	start := run.OwnStart
+	if !start.IsKnown {
+		start = alignFrames(gap.Left, run.Frames, slices.Backward(gap.Left))
+		start.Index += len(gap.Left)
+	}
+	if start.IsKnown {
+		placement.From = max(start.Index, run.First)
+		placement.IsStartProved = start.Index > 0 && start.Index >= run.First
+	}
+	for ; !placement.IsStartProved && placement.From < run.Limit; placement.From++ {
+		if first := run.Frames[placement.From]; first.isKeyframe() && (start.IsKnown || gap.isAfterLeft(first) && isNew(first)) {
+			break
+		}
+	}
+	if gap.End == clock.MaxTime || placement.IsEmpty() {
+		return placement
+	}
+
+	end := run.OwnEnd
+	if !end.IsKnown {
+		end = alignFrames(gap.Right, run.Frames, slices.All(gap.Right))
+	}
+	if end.IsKnown {
+		placement.To = min(end.Index, run.Limit)
+		placement.IsEndProved = end.Index <= run.Limit && end.Index < len(run.Frames)
+		return placement
+	}
+	for placement.To = placement.From; placement.To < run.Limit; placement.To++ {
+		next := run.Frames[placement.To]
+		if next.Latest >= gap.End.Add(-2*MinGap) || next.isKeyframe() && (!gap.isBeforeRight(next) || !isNew(next)) {
+			break
+		}
+	}
+	return placement
+}
+
+// alignFrames returns the index in held of stored[0]. It tries the keyframes of stored in the order of candidates.
+func alignFrames(stored, held []Frame, candidates func(yield func(int, Frame) bool)) KnownIndex {
+	for storedIndex, keyframe := range candidates {
+		if !keyframe.isKeyframe() {
+			continue
+		}
+		for heldIndex, other := range held {
+			if !keyframe.mayBeSameKeyframe(other) {
+				continue
+			}
+			width := max(keyframe.Latest.Sub(other.Earliest), other.Latest.Sub(keyframe.Earliest))
+			if isUnique(stored, storedIndex, width) || isUnique(held, heldIndex, width) {
+				return KnownIndex{Index: heldIndex - storedIndex, IsKnown: true}
+			}
+		}
+	}
+	return KnownIndex{}
+}
+
+// isUnique reports whether frames show that the keyframe frames[index] does not repeat within width of itself.
+func isUnique(frames []Frame, index int, width time.Duration) bool {
+	keyframe := frames[index]
+	widened := keyframe
+	widened.Earliest, widened.Latest = keyframe.Earliest.Add(-width), keyframe.Latest.Add(width)
+	return (frames[0].Latest <= widened.Earliest || frames[len(frames)-1].Earliest >= widened.Latest) &&
+		!slices.ContainsFunc(frames[:index], widened.mayBeSameKeyframe) &&
+		!slices.ContainsFunc(frames[index+1:], widened.mayBeSameKeyframe)
+}
+
+// isAfterLeft reports whether a keyframe that g.Left lacks follows it: certainly, or possibly while g.Left reaches
+// back past its lower bound, so that it cannot belong before g.Left either.
+func (g Gap) isAfterLeft(keyframe Frame) bool {
+	if len(g.Left) == 0 {
+		return keyframe.Earliest >= g.Start
+	}
+	first, last := g.Left[0], g.Left[len(g.Left)-1]
+	return keyframe.Earliest > last.Latest || keyframe.Latest > last.Earliest && first.Latest <= keyframe.Earliest
+}
+
+// isBeforeRight mirrors isAfterLeft for a keyframe whose upper bound is before g.End.
+func (g Gap) isBeforeRight(keyframe Frame) bool {
+	return len(g.Right) == 0 || keyframe.Latest < g.Right[0].Earliest ||
+		keyframe.Latest <= g.Right[len(g.Right)-1].Earliest
+}
+
+// NeedsEarlierFrames reports whether stored frames before left, which is not empty, could change Fit's result.
+func (r Run) NeedsEarlierFrames(left []Frame) bool {
+	last := left[len(left)-1]
+	if r.Frames[len(r.Frames)-1].Latest < last.Earliest {
+		return false
+	}
+	var anchor Frame // the last keyframe that is certainly before the gap, or else the first one
+	for _, frame := range r.Frames {
+		if frame.isKeyframe() && (!anchor.isKeyframe() || frame.Latest <= last.Earliest) {
+			anchor = frame
+		}
+	}
+	if !anchor.isKeyframe() || anchor.Earliest > last.Latest {
+		return false
+	}
+	width := anchor.getTimeError() + max(last.getTimeError(), left[0].getTimeError())
+	return left[0].Latest > anchor.Latest.Add(-2*width)
+}
+
+// NeedsLaterFrames reports whether stored frames after right, which is not empty, could change Fit's result.
+func (r Run) NeedsLaterFrames(right []Frame) bool {
+	first, last := right[0], right[len(right)-1]
+	if r.Frames[len(r.Frames)-1].Latest < first.Earliest {
+		return false
+	}
+	var width time.Duration
+	for _, frame := range r.Frames {
+		if frame.mayBeSameKeyframe(first) {
+			width = max(width, frame.getTimeError()+first.getTimeError())
+		}
+	}
+	return last.Earliest < first.Latest.Add(width)
+}

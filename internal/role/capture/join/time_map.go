@@ -1,0 +1,58 @@
+package join
+
+import (
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+)
+
+const (
+	// MinGap is the length of the gap at a join without a proof, if the log has room for it.
+	MinGap = time.Millisecond
+	// minEndSlope is the share of its spacing that a frame keeps when it moves back to fit before the gap's end.
+	minEndSlope = 1.0 / 32
+)
+
+// TimeMap clamps the times of contiguous frames into a gap. A frame that is too early moves forward at half its
+// spacing. One that is too late precedes the gap's end, so an earlier time is still its upper bound.
+type TimeMap struct {
+	// Target is the interval that the frames cover in the log.
+	Target clock.Interval
+
+	source, room clock.Interval
+	endSlope     float64
+}
+
+// NewTimeMap returns the map for placement. source starts at its first frame and ends with its last one.
+func NewTimeMap(source, gap clock.Interval, placement Placement) TimeMap {
+	m := TimeMap{source: source, room: gap}
+	margin := min(MinGap, gap.End.Sub(gap.Start)/4)
+	if !placement.IsStartProved {
+		m.room.Start = gap.Start.Add(margin)
+	}
+	if !placement.IsEndProved && gap.End != clock.MaxTime {
+		m.room.End = gap.End.Add(-margin)
+		m.source.End = max(min(source.End, m.room.End), source.Start+1)
+	}
+	m.endSlope = min(minEndSlope, float64(m.room.End-m.room.Start)/float64(m.source.End-m.source.Start))
+	m.Target = clock.Interval{Start: m.MapTime(m.source.Start), End: m.MapTime(m.source.End)}
+	if placement.IsStartProved {
+		m.Target.Start = gap.Start
+	}
+	if placement.IsEndProved {
+		m.Target.End = gap.End
+	}
+	return m
+}
+
+// HasRoom reports whether the gap is long enough to keep times that are minSpacing apart distinct.
+func (m TimeMap) HasRoom(minSpacing time.Duration) bool { return m.endSlope*float64(minSpacing) >= 2 }
+
+// MapTime returns the time in the log of a decode or presentation time of the session. It is monotonic.
+func (m TimeMap) MapTime(t clock.Time) clock.Time {
+	mapped := max(t, m.room.Start+(t-m.source.Start)/2)
+	if m.room.End == clock.MaxTime {
+		return mapped
+	}
+	return min(mapped, max(m.room.End-clock.Time(float64(m.source.End-t)*m.endSlope), m.room.Start))
+}

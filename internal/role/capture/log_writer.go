@@ -1,0 +1,196 @@
+package capture
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/role/capture/join"
+	"github.com/faircam/faircam/internal/videolog"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+// tailReadTimeout bounds the wait for the end of the log. A join without it loses no frame, since an import
+// offers the skipped ones again.
+const tailReadTimeout = 3 * time.Second
+
+// logWriter appends a pipeline's backlog to the camera's log, from one takeover until the writer is closed.
+type logWriter struct {
+	*pipeline
+	writer *videolog.Writer
+	// takeoverCause explains a gap after the predecessor's video.
+	takeoverCause cluster.GapCause
+
+	logEnd logEdge
+	last   *heldSegment // the segment that ends at logEnd, if this writer has appended it
+	// lastSerial is that of the last segment that was appended or left to the importer.
+	lastSerial uint64
+	neighbors  *neighborReader // nil unless a join is in progress
+}
+
+// writeLog moves the backlog into the log until the writer is fenced or the input has ended.
+func (p *pipeline) writeLog(ctx context.Context, writer *videolog.Writer, takeoverCause cluster.GapCause,
+	inputEnded <-chan struct{}) {
+	w := &logWriter{pipeline: p, writer: writer, takeoverCause: takeoverCause, logEnd: logEdge{time: writer.PreviousEnd()}}
+	p.contiguousSince.store(w.logEnd.time)
+	p.acknowledgedUntil.store(w.logEnd.time)
+	p.writer.Store(writer)
+	p.gaps.publishClosedGaps(w.logEnd.time)
+	defer w.close()
+	go p.publishRecoveredSegments(context.WithoutCancel(ctx), w.logEnd.time)
+	for {
+		next, isReady := w.findNextSegment()
+		if isReady {
+			if w.writeSegment(ctx, next) != nil {
+				return
+			}
+			continue
+		}
+		if next == nil && inputEnded == nil {
+			_ = writer.Flush(ctx) // close offers whatever was not acknowledged.
+			return
+		}
+		select {
+		case <-p.backlog.writable:
+		case <-inputEnded:
+			inputEnded = nil
+		case <-writer.Fenced():
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// close offers what the node still holds, which may fill the gap before the successor's first frame.
+func (w *logWriter) close() {
+	w.backlog.returnUnacknowledged(w.writer.Close())
+	w.writerEnd.store(w.env.Clock.Now())
+	w.contiguousSince.store(clock.MaxTime)
+	w.pipeline.writer.Store(nil)
+	w.offerUntil(math.MaxUint64)
+}
+
+// findNextSegment returns the next segment that may follow the log, or nil, and whether it can be written now.
+func (w *logWriter) findNextSegment() (next *heldSegment, isReady bool) {
+	next = w.backlog.findSegment(w.lastSerial, func(held *heldSegment) bool {
+		isReady = held.isEncoded
+		return held.state == statePending || held.state == stateOffered && held.End.Add(maxJoinDistance) > w.logEnd.time
+	})
+	if next == nil || !isReady {
+		return next, false
+	}
+	return next, !w.budget.isExceeded() || w.backlog.findSegment(0, hasState(stateWriting)) == nil
+}
+
+// writeSegment appends held, or the first frames after it that follow the log.
+func (w *logWriter) writeSegment(ctx context.Context, held *heldSegment) error {
+	if err := w.writer.WaitForCredit(ctx); err != nil {
+		return err
+	}
+	if w.last != nil && held.continues(w.last) {
+		return w.appendPart(ctx, held, 0, true)
+	}
+	run, found := w.backlog.getRun(held)
+	if !found {
+		w.lastSerial = held.serial
+		return nil
+	}
+	placement, err := w.fitRun(ctx, run)
+	if err != nil {
+		return err
+	}
+	position := run.findSegment(min(placement.From, run.Limit))
+	if position > 0 {
+		w.lastSerial = run.segments[position-1].serial
+		w.offerUntil(w.lastSerial)
+	}
+	if placement.IsEmpty() {
+		return nil
+	}
+	w.counters.countJoin(placement.IsStartProved)
+	return w.appendPart(ctx, run.segments[position], placement.From-run.offsets[position], placement.IsStartProved)
+}
+
+// fitRun returns the frames of run that follow the log. It reads the log only if they may overlap it.
+func (w *logWriter) fitRun(ctx context.Context, run heldRun) (join.Placement, error) {
+	gap := join.Gap{Interval: clock.Interval{Start: w.logEnd.time, End: clock.MaxTime}}
+	run.OwnStart = w.backlog.locateOwnEdge(run, w.logEnd, true)
+	if placement := join.Fit(gap, run.Run); run.OwnStart.IsKnown || placement.From == run.First {
+		return placement, nil
+	}
+	if err := w.writer.Flush(ctx); err != nil {
+		return join.Placement{}, err
+	}
+	if w.neighbors == nil {
+		w.neighbors = newNeighborReader(w.reader, w.backlog)
+	}
+	readContext, cancel := context.WithTimeout(ctx, tailReadTimeout)
+	defer cancel()
+	repeatAttempts(readContext, func() {
+		tail := clock.Interval{Start: gap.Start.Add(-maxJoinDistance), End: gap.Start}
+		coverage, err := w.reader.ListRuns(readContext, w.id, tail)
+		if err == nil {
+			gap.Left, err = w.neighbors.readLeft(readContext, coverage.Runs, gap.Start, &run)
+		}
+		if err == nil {
+			cancel()
+		}
+	})
+	return join.Fit(gap, run.Run), ctx.Err()
+}
+
+// appendPart appends held.frames[from:]. isProved says whether they are contiguous with the log.
+func (w *logWriter) appendPart(ctx context.Context, held *heldSegment, from int, isProved bool) error {
+	source := clock.Interval{Start: held.frames[from].Latest, End: held.End}
+	times := join.NewTimeMap(source, clock.Interval{Start: w.logEnd.time, End: clock.MaxTime},
+		join.Placement{IsStartProved: isProved})
+	part := storedPart{Interval: times.Target, from: from, to: len(held.frames)}
+	w.lastSerial = held.serial
+	appended, err := w.buildSegment(w.backlog, held, &part, times)
+	if errors.Is(err, errNotHeld) {
+		return nil
+	}
+	if err != nil {
+		w.publishGap(newGapEvent(w.id, max(held.Start, w.logEnd.time), cluster.Gap{
+			Cause: cluster.CauseStorageUnavailable, Message: "a spool file is unreadable",
+		}))
+		return nil
+	}
+	if !isProved && w.last == nil && w.logEnd.time != 0 { // The predecessor could not announce this gap.
+		gap := w.gaps.explainTakeoverGap(clock.Interval{Start: w.logEnd.time, End: source.Start}, w.takeoverCause)
+		gap.End = part.Start
+		w.publishGap(newGapEvent(w.id, w.logEnd.time, gap))
+	}
+	w.backlog.recordWrite(held, part, appended.Body)
+	if err := w.writer.Append(ctx, appended); err != nil {
+		w.backlog.returnUnacknowledged([]segment.Segment{appended})
+		return err
+	}
+	w.logEnd, w.last, w.neighbors = logEdge{part.End, optionalChecksum{part.checksum, true}}, held, nil
+	return nil
+}
+
+// buildSegment returns the segment that stores part of held, and sets part's checksum. It discards a held segment
+// that is unreadable.
+func (s *services) buildSegment(b *backlog, held *heldSegment, part *storedPart,
+	times join.TimeMap) (built segment.Segment, err error) {
+	body, err := b.loadBody(held)
+	if err == nil {
+		built, err = held.buildPart(body, *part, times)
+	}
+	if err != nil {
+		if !errors.Is(err, errNotHeld) {
+			b.discardSegment(held, err)
+		}
+		return built, err
+	}
+	if !s.canStoreTimeError.Load() {
+		built.TimeErrorMillis = 0
+	}
+	part.checksum = built.CRC32C
+	return built, nil
+}

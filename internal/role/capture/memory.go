@@ -1,0 +1,171 @@
+package capture
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+const (
+	// maxMemorySegments is the number of a camera's waiting segments beyond which new ones go to the spool.
+	maxMemorySegments = 4
+	// baseMemoryBudget is the memory for unacknowledged video of a node that can store none.
+	baseMemoryBudget = 48 << 20
+	// maxStorageLatency is the latency up to which the budget does not limit a node's throughput.
+	maxStorageLatency = 2 * time.Second
+)
+
+// memoryBudget bounds the unacknowledged video that a node keeps in memory, apart from the rings of its standbys.
+// Above it, each camera has one segment in flight and the rest goes to the spool.
+type memoryBudget struct {
+	usedBytes atomic.Int64
+	// inFlightAllowance is what the current acknowledgement rate has in flight at maxStorageLatency.
+	inFlightAllowance atomic.Int64
+}
+
+func (m *memoryBudget) setAcknowledgementRate(bytesPerSecond float64) {
+	m.inFlightAllowance.Store(int64(bytesPerSecond * maxStorageLatency.Seconds()))
+}
+
+func (m *memoryBudget) isExceeded() bool {
+	return m.usedBytes.Load() > baseMemoryBudget+m.inFlightAllowance.Load()
+}
+
+// chargeMemory adds the memory of held, times sign, to the camera's credit and the node's budget. The mutex must
+// be held.
+func (b *backlog) chargeMemory(held *heldSegment, sign int64) {
+	size := sign * int64(held.Size)
+	if held.state == stateWriting {
+		b.budget.usedBytes.Add(size)
+	}
+	if held.body == nil {
+		return
+	}
+	if !held.isRing || held.state != statePending {
+		b.budget.usedBytes.Add(size)
+	}
+	if held.state == statePending {
+		b.creditBytes.Add(size)
+		if sign < 0 {
+			concurrency.SendSignal(b.creditReturned)
+		}
+	}
+}
+
+// hasCredit reports whether the camera may be read. With the node's budget and its spool both full, a camera may
+// have only one waiting segment.
+func (b *backlog) hasCredit() bool {
+	usedBytes, limit := b.creditBytes.Load(), b.creditLimit.Load()
+	if usedBytes > limit/contractBurstSeconds*contractRateFactor && b.budget.isExceeded() && b.spool.isFull() {
+		return false
+	}
+	return usedBytes <= limit
+}
+
+func (b *backlog) waitForCredit(ctx context.Context) error {
+	for !b.hasCredit() {
+		select {
+		case <-b.creditReturned:
+		case <-time.After(redialInterval): // The spool may have room again.
+			b.spoolSegments(func(held *heldSegment) bool { return !held.isOverRate })
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// shouldSpool reports whether a segment that has just been encoded should wait on the disk. Video above the rate
+// contract does not use the spool. The mutex must be held.
+func (b *backlog) shouldSpool(encoded *heldSegment) bool {
+	index, _ := b.findSerial(encoded.serial)
+	pendingCount, isWriting := 0, false
+	for _, held := range b.segments[:index] {
+		isWriting = isWriting || held.state == stateWriting
+		if held.state == statePending {
+			pendingCount++
+		}
+	}
+	return !encoded.isOverRate && (pendingCount >= maxMemorySegments ||
+		pendingCount > 0 && b.creditBytes.Load() > b.creditLimit.Load()/2 ||
+		(pendingCount > 0 || isWriting) && !encoded.isRing && b.budget.isExceeded())
+}
+
+// spoolSegments schedules the writable segments in memory for which accept is true for the spool.
+func (b *backlog) spoolSegments(accept func(*heldSegment) bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, held := range b.segments {
+		if accept(held) {
+			b.scheduleSpooling(held)
+		}
+	}
+}
+
+// scheduleSpooling requires the mutex.
+func (b *backlog) scheduleSpooling(held *heldSegment) {
+	if held.isWritable() && held.body != nil && !held.isSpooling {
+		held.isSpooling = b.spool.queue.TryPush(b.camera, func() { b.moveToSpool(held) }, int64(held.Size))
+	}
+}
+
+// moveAllToSpool saves the segments in memory, as far as the spool has room, before the process exits.
+func (b *backlog) moveAllToSpool() {
+	b.mutex.Lock()
+	segments := slices.Clone(b.segments)
+	b.mutex.Unlock()
+	for _, held := range segments {
+		b.moveToSpool(held)
+	}
+}
+
+// moveToSpool holds no lock during the write, so that the writer never waits for the spool.
+func (b *backlog) moveToSpool(held *heldSegment) {
+	b.mutex.Lock()
+	body := held.body
+	if body == nil || held.state == stateWriting {
+		held.isSpooling = false
+		b.mutex.Unlock()
+		return
+	}
+	plaintext := segment.Segment{Header: held.Header, Body: body.Retain()}
+	b.mutex.Unlock()
+
+	plaintext.Sequence = encodePreviousChecksum(held.previousChecksum)
+	file, err := b.spool.writeSegment(plaintext)
+	b.mutex.Lock()
+	held.isSpooling = false
+	isUsed := err == nil && held.state != stateSettled && !held.file.exists()
+	if isUsed {
+		b.chargeMemory(held, -1)
+		held.body.Release()
+		held.body, held.file = nil, file
+		b.chargeMemory(held, 1)
+	}
+	b.mutex.Unlock()
+	if err != nil {
+		b.spool.reportError(err)
+	} else if !isUsed {
+		b.spool.removeSegment(file)
+	}
+}
+
+// A spool file belongs to no epoch, so its Sequence holds the CRC32C of the segment that it continues, plus
+// hasPreviousChecksum. After a restart that proves the join with the log.
+const hasPreviousChecksum = math.MaxUint32 + 1
+
+func encodePreviousChecksum(checksum optionalChecksum) uint64 {
+	if !checksum.isKnown {
+		return 0
+	}
+	return hasPreviousChecksum | uint64(checksum.value)
+}
+
+func decodePreviousChecksum(sequence uint64) optionalChecksum {
+	return optionalChecksum{uint32(sequence), sequence&hasPreviousChecksum != 0}
+}

@@ -1,0 +1,94 @@
+package capture
+
+import (
+	"context"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/videolog"
+)
+
+const (
+	// maxKeyframeWait covers the longest supported GOP.
+	maxKeyframeWait = 65 * time.Second
+	// handoverTimeout is how long either node of a handover waits for a session or a peer that does not work.
+	handoverTimeout = 5 * time.Second
+)
+
+// runOwnership writes the camera's log whenever this node is its owner. It returns when the node has no role and its
+// session is no longer needed, or when ctx ends. writeContext outlives ctx for the final flush.
+func (p *pipeline) runOwnership(ctx, writeContext context.Context, inputEnded <-chan struct{}) {
+	for ctx.Err() == nil && p.isAssigned() {
+		if p.isOwner() {
+			p.runWriter(ctx, writeContext, inputEnded)
+		}
+		// After a fence or a refusal, the view may not show the new owner yet.
+		select {
+		case <-p.assignmentChanged:
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+		}
+		p.waitUntilReplaced(ctx)
+	}
+}
+
+func (p *pipeline) runWriter(ctx, writeContext context.Context, inputEnded <-chan struct{}) {
+	writeContext, cancel := context.WithCancel(writeContext)
+	defer cancel()
+	p.cancelWriter.Store(&cancel)
+	ctx, cancelTakeover := context.WithCancel(ctx)
+	context.AfterFunc(writeContext, cancelTakeover)
+	cause := p.waitForHandover(ctx)
+	if !p.isOwner() {
+		return
+	}
+	p.takeoverStart.store(p.env.Clock.Now())
+	defer p.takeoverStart.store(0)
+	// The takeover has no timeout. While the seal is impossible, the backlog grows in the spool.
+	writer, err := p.sender.TakeOver(ctx, p.id, videolog.TakeoverOptions{OnAcknowledge: p.handleAcknowledgement})
+	if err == nil {
+		p.writeLog(writeContext, writer, cause, inputEnded)
+	}
+}
+
+// waitForHandover returns when this node should fence its predecessor, with the cause of any gap between their video.
+func (p *pipeline) waitForHandover(ctx context.Context) cluster.GapCause {
+	for start := p.env.Clock.Now(); ctx.Err() == nil && p.isOwner(); time.Sleep(tickInterval / 2) {
+		if cause := p.decideHandover(start, p.env.Clock.Now()); cause != "" {
+			return cause
+		}
+	}
+	return cluster.CauseCaptureFailover
+}
+
+// decideHandover returns the empty cause while a working predecessor's log has yet to pass this node's first keyframe.
+// A fence loses no frame, but before that time it leaves a gap until the predecessor's import.
+func (p *pipeline) decideHandover(start, now clock.Time) cluster.GapCause {
+	name, found := p.findPredecessor()
+	peer, _ := p.control.GetNode(name)
+	move, progress, firstKeyframe := p.camera.Load().LastMove, p.getWriterProgress(name), p.streamingSince.load()
+	switch {
+	case !found, move.From == name && !move.Reason.IsPlanned(), progress.hasStopped,
+		peer.DownSince != 0 && progress.isSilent:
+		return cluster.CauseCaptureFailover
+	case p.hasOverlap():
+		return cluster.CauseDiscontinuity
+	case firstKeyframe != 0:
+		if now.Sub(max(progress.acknowledgedUntil, firstKeyframe)) > p.getMaxWriterLag() {
+			return cluster.CauseCaptureFailover
+		}
+		if progress.acknowledgedUntil != 0 && now.Sub(progress.acknowledgedUntil) > handoverTimeout {
+			return cluster.CauseCaptureFailover
+		}
+	case move.From == name && move.ClosesFirst, now.Sub(start) > maxKeyframeWait,
+		now.Sub(start) > handoverTimeout && p.hasSessionFailed(now):
+		return cluster.CauseDiscontinuity // The camera may accept this node only after the fence.
+	}
+	return ""
+}
+
+// hasSessionFailed is false for a session that only waits for its first keyframe.
+func (p *pipeline) hasSessionFailed(now clock.Time) bool {
+	return p.gaps.getState().Cause != "" && p.isSilent(now)
+}

@@ -1,0 +1,104 @@
+package capture
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+)
+
+// leaveView notes that control has assigned the camera to other nodes and sealed this node's epochs.
+func (p *pipeline) leaveView() {
+	camera := *p.camera.Load()
+	camera.Owner, camera.Standby, camera.Candidate, camera.Epochs = "", "", "", nil
+	p.update(camera)
+	p.isOwnerFailing.Store(false)
+	if cancel := p.cancelWriter.Load(); cancel != nil {
+		(*cancel)()
+	}
+}
+
+// getLostMove returns the move by which this pipeline lost the camera, if it has not had it since.
+func (p *pipeline) getLostMove() (cluster.Move, bool) {
+	move := p.camera.Load().LastMove
+	return move, move.From == p.env.Config.Name && move.Time > p.startedAt && !p.isOwner()
+}
+
+// shouldReleaseSession reports whether the session must end although the node may still write: it has lost its
+// trial, the camera allows only one session, or the node is too slow and needs its link and CPU for the held video.
+func (p *pipeline) shouldReleaseSession(now clock.Time) bool {
+	if p.isAssigned() {
+		return false
+	}
+	move, hasMoved := p.getLostMove()
+	switch {
+	case !p.wasOwner.Load() && !p.wasStandby.Load():
+		return true
+	case !hasMoved || p.wasStandby.Load():
+		return false
+	}
+	return move.ClosesFirst || !move.Reason.IsPlanned() && move.FirstKeyframe != 0 &&
+		(p.segmenter.hasCertainlyPassed(move.FirstKeyframe) || now.Sub(move.Time) > handoverTimeout)
+}
+
+// waitUntilReplaced keeps the session of a pipeline without a role until other nodes have all later video. A fence
+// does not prove that: the node that sent it may have lost the camera too.
+func (p *pipeline) waitUntilReplaced(ctx context.Context) {
+	start := time.Now()
+	for lastReply := start; ctx.Err() == nil && !p.isAssigned() && p.streamingSince.load() != 0; {
+		assignment := p.camera.Load()
+		isNeeded, err := p.isSessionNeeded(ctx)
+		if err == nil {
+			lastReply = time.Now()
+		}
+		// After a change of the assignment, the node that answered may rely on this session in turn.
+		isReleased := err == nil && !isNeeded && assignment == p.camera.Load()
+		if isReleased || time.Since(lastReply) > handoverTimeout || time.Since(start) > maxKeyframeWait {
+			return
+		}
+		select {
+		case <-p.assignmentChanged:
+		case <-time.After(writerPollInterval):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// isSessionNeeded is false once this session overlaps the video of a later writer, and that video overlaps the
+// standby's. A node that cannot connect is not awaited, because the camera may limit its sessions.
+func (p *pipeline) isSessionNeeded(ctx context.Context) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
+	defer cancel()
+	camera, err := p.control.FetchCamera(ctx, p.id)
+	if errors.Is(err, controlclient.ErrNotFound) || camera.RemovedAt != 0 {
+		return false, nil
+	}
+	if err != nil {
+		return true, err
+	}
+	statuses, err := p.fetchStatuses(camera.Owner, []string{p.id}, false)
+	if len(statuses) == 0 {
+		return true, err
+	}
+	owner := newWriterProgress(statuses[0])
+	if statuses[0].Cause != "" {
+		return false, nil
+	}
+	if owner.acknowledgedUntil <= max(owner.recorded.Start, p.acknowledgedUntil.load()) ||
+		!p.segmenter.hasCertainlyPassed(owner.recorded.Start) {
+		return true, nil
+	}
+	if camera.Standby == "" || camera.Standby == camera.Owner {
+		return false, nil
+	}
+	if statuses, err = p.fetchStatuses(camera.Standby, []string{p.id}, true); len(statuses) == 0 {
+		return true, errors.Join(err, errNoStatus)
+	}
+	standby := statuses[0]
+	return standby.Cause == "" && (standby.ReceivedUntil == 0 || standby.Since >= owner.recorded.End), nil
+}
+
+var errNoStatus = errors.New("the node does not report the camera")
