@@ -9,6 +9,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/faircam/faircam/internal/base/version"
 	"github.com/faircam/faircam/internal/cli"
 	"github.com/faircam/faircam/internal/cli/install"
 	"github.com/faircam/faircam/internal/cli/up"
@@ -18,9 +19,6 @@ import (
 	"github.com/faircam/faircam/internal/role/record"
 	"github.com/faircam/faircam/internal/simulation/simulator"
 )
-
-// version is set by the linker in release builds.
-var version = "development"
 
 type commandLine struct {
 	Version  kong.VersionFlag   `help:"Print the version."`
@@ -61,6 +59,7 @@ type commandLine struct {
 	Revoke        cli.RevokeCommand            `cmd:"" group:"Machines" help:"Invalidate the join tokens, or the certificates of a machine."`
 	Backup        install.BackupCommand        `cmd:"" group:"Machines" help:"Write the keys and the control state to a file, on a control machine."`
 	Restore       install.RestoreCommand       `cmd:"" group:"Machines" help:"Create a new first control machine from a backup."`
+	SupportBundle install.SupportBundleCommand `cmd:"" group:"Machines" help:"Write the status and this machine's configuration, metrics and logs to a file, without secrets."`
 	RecoverQuorum install.RecoverQuorumCommand `cmd:"" group:"Machines" help:"Make this control machine the only one, after most control machines are lost for good."`
 }
 
@@ -73,7 +72,7 @@ func buildParserOptions(ctx context.Context) []kong.Option {
 	return []kong.Option{
 		kong.Name("faircam"),
 		kong.Description("Records RTSP cameras on two machines each and raises intrusion alerts."),
-		kong.Vars{"version": version},
+		kong.Vars{"version": version.Get()},
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.Configuration(node.LoadConfigFile),

@@ -36,6 +36,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Output {{ $labels.output }} refused events. See faircam output refusals.
+      - alert: FaircamCameraLosesVideo
+        expr: sum by (camera) (increase(faircam_capture_gap_seconds_total[10m])) > 60
+        labels: {severity: critical}
+        annotations:
+          summary: Camera {{ $labels.camera }} lost over a tenth of the last 10 minutes. See faircam camera gaps.
   - name: faircam-storage
     rules:
       - alert: FaircamVideoLost
@@ -85,9 +90,32 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No gateway reports, so operators get no alerts and the camera rules have no data.
-      - alert: FaircamClusterProblem
-        expr: max by (kind, node) (faircam_cluster_problem{notice="false"})
+      - alert: FaircamNodeNotScraped
+        expr: up{job="faircam"} == 0
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: The cluster reports {{ $labels.kind }} {{ $labels.node }}. faircam status names the fix.
+          summary: '{{ $labels.instance }} gives no metrics, so the rules for its disks and events have no data.'
+      - alert: FaircamNodesMissingFromScrapeConfig
+        expr: count(max by (node) (faircam_cluster_node_info)) - count(up{job="faircam"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $value }} nodes are not among the targets of job faircam. Add their metrics ports.'
+      - alert: FaircamMachinesDown
+        expr: >-
+          count by (failure_domain) (max by (failure_domain, machine) (faircam_cluster_node_info{failure_domain!=""}
+          and on (node) faircam_cluster_problem{kind="node_down"})) > 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $value }} machines of {{ $labels.failure_domain }} are down. Check its power and switch.'
+      - alert: FaircamClusterProblem
+        expr: >-
+          max by (kind, node) (faircam_cluster_problem{notice="false"}) * on (node) group_left (machine, failure_domain)
+          max by (node, machine, failure_domain) (faircam_cluster_node_info)
+          or on (kind, node) max by (kind, node) (faircam_cluster_problem{notice="false"})
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The cluster reports {{ $labels.kind }} {{ $labels.node }}{{ with $labels.machine }} on {{ . }}{{ end }}. faircam status names the fix.

@@ -113,3 +113,45 @@ tests:
           - exp_labels: {severity: warning, kind: node_down, node: r1-record}
             exp_annotations:
               summary: The cluster reports node_down r1-record. faircam status names the fix.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="faircam", instance="a:7321"}', values: 0x20}
+      - {series: 'faircam_cluster_node_info{node="a-record", machine="a", failure_domain="rack-1"}', values: 1x20}
+      - {series: 'faircam_cluster_node_info{node="b-record", machine="b", failure_domain="rack-1"}', values: 1x20}
+      - {series: 'faircam_cluster_problem{kind="node_down", node="a-record", notice="false"}', values: 1x20}
+      - {series: 'faircam_cluster_problem{kind="node_down", node="b-record", notice="false"}', values: 1x20}
+      - {series: 'faircam_capture_gap_seconds_total{camera="flapping", cause="camera_unreachable"}', values: 0+30x20}
+    alert_rule_test:
+      - alertname: FaircamNodeNotScraped
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: faircam, instance: "a:7321"}
+            exp_annotations:
+              summary: a:7321 gives no metrics, so the rules for its disks and events have no data.
+      - alertname: FaircamNodesMissingFromScrapeConfig
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: 1 nodes are not among the targets of job faircam. Add their metrics ports.
+      - alertname: FaircamMachinesDown
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical, failure_domain: rack-1}
+            exp_annotations:
+              summary: 2 machines of rack-1 are down. Check its power and switch.
+      - alertname: FaircamClusterProblem
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, kind: node_down, node: a-record, machine: a, failure_domain: rack-1}
+            exp_annotations:
+              summary: The cluster reports node_down a-record on a. faircam status names the fix.
+          - exp_labels: {severity: warning, kind: node_down, node: b-record, machine: b, failure_domain: rack-1}
+            exp_annotations:
+              summary: The cluster reports node_down b-record on b. faircam status names the fix.
+      - alertname: FaircamCameraLosesVideo
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical, camera: flapping}
+            exp_annotations:
+              summary: Camera flapping lost over a tenth of the last 10 minutes. See faircam camera gaps.

@@ -7,8 +7,9 @@ type Status struct {
 	Time    time.Time `json:"time"`
 	Gateway string    `json:"gateway" doc:"The node that replied."`
 	Healthy bool      `json:"healthy" doc:"True when every problem is only a notice."`
-	// ControlLeader is empty while the control nodes have no leader or cannot be reached.
-	ControlLeader     string       `json:"control_leader"`
+	// ControlLeader is empty while the control nodes have no leader or cannot be reached. The lags, rates and
+	// storage figures are then unknown, and zero.
+	ControlLeader     string       `json:"control_leader" doc:"Empty without a leader. The lags, rates and storage figures are then unknown, and zero."`
 	Problems          []Health     `json:"problems"`
 	Cameras           CameraCounts `json:"cameras"`
 	MaxRecordingLagMS float64      `json:"max_recording_lag_ms"`
@@ -82,6 +83,7 @@ type Node struct {
 	Address       string        `json:"address"`
 	State         string        `json:"state" doc:"active, draining, decommissioning or removed."`
 	Alive         bool          `json:"alive"`
+	Version       string        `json:"version,omitempty" doc:"Absent for a node that has not reported, or that runs the first release."`
 	Capture       *CaptureNode  `json:"capture,omitempty"`
 	Record        *RecordNode   `json:"record,omitempty"`
 	Detect        *DetectNode   `json:"detect,omitempty"`

@@ -39,6 +39,7 @@ type evidenceDownload struct {
 func (d *evidenceDownload) openResponse() error {
 	d.close()
 	d.query.Set("video_offset", strconv.FormatInt(d.offset, 10))
+	//nolint:bodyclose // d.close closes it.
 	response, err := d.session.Open(d.ctx, apiclient.BuildPath("cameras", d.camera, "evidence"), d.query)
 	if err != nil {
 		return err

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -64,8 +63,16 @@ func buildStatusRows(status api.Status) [][]any {
 			reservations = append(reservations, fmt.Sprintf("%s %.0f%%", resource.Name, 100*resource.Reserved/resource.Limit))
 		}
 	}
+	if status.ControlLeader == "" {
+		return [][]any{
+			{"Cluster", health + ", control leader NONE"},
+			{"Recording", fmt.Sprintf("%d of %d cameras; lag unknown", cameras.Recording, cameras.Total)},
+			{"Analysis", fmt.Sprintf("%d of %d cameras; frame age unknown", cameras.Analyzed, cameras.Analyzable)},
+			{"Storage", "unknown"}, {"Retention", retention}, {"Repair", "unknown"},
+		}
+	}
 	return [][]any{
-		{"Cluster", health + ", control leader " + cmp.Or(status.ControlLeader, "NONE")},
+		{"Cluster", health + ", control leader " + status.ControlLeader},
 		{
 			"Recording", fmt.Sprintf("%d of %d cameras, %.0f Mbit/s, worst lag %.0f ms", cameras.Recording, cameras.Total,
 				status.IngestMbps, status.MaxRecordingLagMS),
@@ -105,11 +112,11 @@ func (c *StatusCommand) printNodes(nodes []api.Node) error {
 		nodes = slices.DeleteFunc(nodes, func(node api.Node) bool { return node.Alive && node.State == nodeActive })
 		fmt.Printf("\n%d of %d nodes are up and active. --nodes lists them.\n", totalCount-len(nodes), totalCount)
 	}
-	return printSection(nodes, "NODE ROLE MACHINE STATE LOAD", func(node api.Node) []any {
+	return printSection(nodes, "NODE ROLE MACHINE STATE LOAD VERSION", func(node api.Node) []any {
 		if !node.Alive {
-			return []any{node.Name, node.Role, node.Machine, node.State + ", DOWN", ""}
+			return []any{node.Name, node.Role, node.Machine, node.State + ", DOWN", "", node.Version}
 		}
-		return []any{node.Name, node.Role, node.Machine, node.State, describeLoad(node)}
+		return []any{node.Name, node.Role, node.Machine, node.State, describeLoad(node), node.Version}
 	})
 }
 

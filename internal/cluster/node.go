@@ -99,6 +99,8 @@ type Capacity struct {
 // NodeReport is the volatile status that a node sends with each heartbeat. Only the section
 // of the node's role is set.
 type NodeReport struct {
+	// Version names the build. It is empty on a node of the first release.
+	Version string `cbor:"Version,omitempty"`
 	// Stopping is true after SIGTERM: the node asks for its work to be moved.
 	Stopping bool `cbor:"Stopping"`
 	// Evacuated is true once a decommissioning record node's events have two copies elsewhere.

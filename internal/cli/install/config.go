@@ -52,8 +52,8 @@ func (c nodeConfig) encode() ([]byte, error) {
 	return append([]byte(configHeader), data...), err
 }
 
-// replaceControlAddresses returns the file's content, with its comments, and with addresses as control.
-func replaceControlAddresses(path string, addresses []string) ([]byte, error) {
+// replaceValues returns the file's content, with its comments, and with the keys that values has replaced.
+func replaceValues(path string, values nodeConfig) ([]byte, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -64,10 +64,11 @@ func replaceControlAddresses(path string, addresses []string) ([]byte, error) {
 	}
 	for _, mapping := range document.Content {
 		for pair := range slices.Chunk(mapping.Content, 2) {
-			if normalizeFlagName(pair[0].Value) != "control" {
+			value, found := values[normalizeFlagName(pair[0].Value)]
+			if !found {
 				continue
 			}
-			if err := pair[1].Encode(addresses); err != nil {
+			if err := pair[1].Encode(value); err != nil {
 				return nil, err
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"os/user"
 	"strconv"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 
@@ -59,6 +60,8 @@ func (o *MachineOptions) installNodes(ctx context.Context, membership enrollment
 		return fmt.Errorf("%s belongs to another cluster: stop its nodes and move their configuration and data away, or "+
 			"give another --directory", o.getPath(""))
 	}
+	// The service's user must enter the directories that root creates. Files with secrets set their own mode.
+	defer syscall.Umask(syscall.Umask(0o022))
 	owner, err := o.getAccount(ctx)
 	if err != nil {
 		return err
@@ -93,7 +96,7 @@ func (o *MachineOptions) writeNodeFiles(role cluster.Role, membership enrollment
 		fmt.Fprintf(os.Stderr,
 			"Keeping %s except for its control addresses. To change it, edit it, or delete it and repeat this command.\n",
 			configPath)
-		content, err := replaceControlAddresses(configPath, membership.ControlAddresses)
+		content, err := replaceValues(configPath, o.selectUpdatedValues(role, membership))
 		if err != nil {
 			return err
 		}

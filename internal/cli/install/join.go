@@ -33,6 +33,7 @@ func (c *JoinCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	if len(c.Server) > 0 {
 		servers = c.Server
 	}
+	c.findsAddress = c.Replace
 	if err := c.prepare(c.Roles, servers[0], parsed.Model); err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -16,6 +17,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/enrollment"
 	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/cluster/pki"
 )
 
 // A node's ports are its RPC port plus these offsets.
@@ -40,7 +42,7 @@ type MachineOptions struct {
 	Machine       string             `placeholder:"NAME" help:"Name of this machine, unique in the cluster. Its nodes are named NAME-ROLE. Default: the host name."`
 	FailureDomain node.FailureDomain `placeholder:"NAME" help:"Rack or room of this machine. The two copies of a segment go to different ones. Default: the installed value, or else the machine is its own."`
 	Address       string             `placeholder:"HOST" help:"IP address or DNS name at which the other machines reach this one. Default: the address on the route to the control node, or this machine's only one."`
-	APIHost       []string           `name:"api-host" placeholder:"HOST" help:"Further DNS name or IP address for the gateway's HTTPS certificate."`
+	APIHost       []string           `name:"api-host" placeholder:"HOST" help:"Further DNS name or IP address for the gateway's HTTPS certificate. Default: those of the installed certificate."`
 	Disk          []string           `type:"path" placeholder:"DIR" help:"Directory for a record node's video. Repeat it for each disk. Default: in the data directory."`
 	Set           []string           `sep:"none" placeholder:"[ROLE.]FLAG=VALUE" help:"Flag of 'faircam node' for the configuration of one role or of all, such as record.disk-quota=40TB. Repeatable."`
 	BasePort      int                `default:"7300" help:"RPC port of control. Capture, record, detect and gateway use 10, 20, 30 and 40 more. Metrics are at RPC + 1, control's peers and joins at + 2 and + 3, and the API at the gateway's + 3."`
@@ -49,6 +51,9 @@ type MachineOptions struct {
 
 	roles    []cluster.Role
 	settings []setting
+	// installedAddress is the host in the installed configurations. With findsAddress it is not the default of Address.
+	installedAddress string
+	findsAddress     bool
 }
 
 // prepare validates the options and applies their defaults. server is a control node's address, if any.
@@ -88,7 +93,14 @@ func (o *MachineOptions) adoptInstalledIdentity() error {
 			return err
 		}
 		host, _, _ := net.SplitHostPort(config.getValue("advertise"))
-		o.Address = cmp.Or(o.Address, host)
+		o.installedAddress = host
+		if !o.findsAddress {
+			o.Address = cmp.Or(o.Address, host)
+		}
+		if role == cluster.RoleGateway && len(o.APIHost) == 0 {
+			o.APIHost = slices.DeleteFunc(listCertificateHosts(config.getValue("credentials")),
+				func(name string) bool { return name == host })
+		}
 		o.FailureDomain = cmp.Or(o.FailureDomain, node.FailureDomain(config.getValue("failure-domain")))
 		installed := config.getValue("machine")
 		o.Machine = cmp.Or(o.Machine, installed)
@@ -102,11 +114,44 @@ func (o *MachineOptions) adoptInstalledIdentity() error {
 	return nil
 }
 
-func (o *MachineOptions) describeMachine() enrollment.Machine {
-	return enrollment.Machine{
-		Name: o.Machine, Roles: o.roles, Hosts: append([]string{o.Address, o.Machine, "localhost", "127.0.0.1"},
-			o.APIHost...),
+// listCertificateHosts returns nothing for missing or damaged credentials, which a join replaces.
+func listCertificateHosts(credentialsPath string) []string {
+	credentials, err := pki.LoadCredentials(credentialsPath)
+	if err != nil {
+		return nil
 	}
+	certificate, err := credentials.Node.Parse()
+	if err != nil {
+		return nil
+	}
+	hosts := certificate.Leaf.DNSNames
+	for _, address := range certificate.Leaf.IPAddresses {
+		hosts = append(hosts, address.String())
+	}
+	return hosts
+}
+
+// selectUpdatedValues returns what changes in an installed configuration: the control nodes, and the host of each
+// address if the machine has a new one.
+func (o *MachineOptions) selectUpdatedValues(role cluster.Role, membership enrollment.Membership) nodeConfig {
+	values := nodeConfig{"control": membership.ControlAddresses}
+	installed, _ := loadNodeConfig(o.getConfigPath(role)) // prepare has read it
+	for flag := range installed {
+		host, port, _ := net.SplitHostPort(installed.getValue(flag))
+		switch {
+		case host != o.installedAddress || host == o.Address:
+		case strings.HasSuffix(flag, "advertise"):
+			values[flag] = net.JoinHostPort(o.Address, port)
+		case strings.HasSuffix(flag, "listen"):
+			values[flag] = net.JoinHostPort(chooseListenHost(o.Address), port)
+		}
+	}
+	return values
+}
+
+func (o *MachineOptions) describeMachine() enrollment.Machine {
+	hosts := append([]string{o.Address, o.Machine, "localhost", "127.0.0.1"}, o.APIHost...)
+	return enrollment.Machine{Name: o.Machine, Roles: o.roles, Hosts: slices.Compact(slices.Sorted(slices.Values(hosts)))}
 }
 
 func (o *MachineOptions) buildAddress(host string, role cluster.Role, offset int) string {

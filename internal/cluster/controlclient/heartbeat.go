@@ -11,6 +11,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/base/version"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 )
@@ -114,6 +115,7 @@ func (s *heartbeatSender) sendHeartbeat(ctx context.Context, isRetry bool) error
 	if s.options.Report != nil {
 		heartbeat.Report = s.options.Report()
 	}
+	heartbeat.Report.Version = version.Get()
 	registration := s.registration.Load()
 	if registration != s.registered {
 		heartbeat.Registration = registration

@@ -7,12 +7,18 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/faircam/faircam/internal/base/version"
 )
 
 func newRegistry(env *Env) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(
 		collectors.NewGoCollector(),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "faircam_build_info", Help: "1, with the version of this node as a label.",
+			ConstLabels: prometheus.Labels{"version": version.Get()},
+		}, func() float64 { return 1 }),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "faircam_calibrated_work_seconds_total",

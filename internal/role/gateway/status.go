@@ -5,6 +5,7 @@ import (
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
+	"github.com/faircam/faircam/internal/role/gateway/monitor"
 )
 
 func (s *server) addStatusRoutes() {
@@ -26,8 +27,8 @@ func (s *server) addStatusRoutes() {
 
 func (s *server) getStatus(call *request, _ *noInput) (*jsonReply[api.Status], error) {
 	status := s.monitor.GetStatus()
-	status.Gateway, status.Cameras = s.env.Config.Name, s.cameras.GetCoverage(call.principal.HasSite).Cameras
-	status.Time = s.env.Clock.Now().Std()
+	status.Gateway, status.Time = s.env.Config.Name, s.env.Clock.Now().Std()
+	monitor.AddCoverage(&status, s.cameras.GetCoverage(call.principal.HasSite))
 	return replyWith(status)
 }
 

@@ -24,6 +24,8 @@ var (
 	recordingLagMetric = newClusterMetric("max_recording_lag_seconds", "Recording lag of the worst streaming camera.")
 	frameAgeMetric     = newClusterMetric("max_frame_age_seconds", "Frame age of the worst analyzed camera.")
 	samplingMetric     = newClusterMetric("sampling_fps", "Analysis rate of a camera with normal priority.")
+	nodeMetric         = newClusterMetric("node_info", "1 for each node of the cluster.", "node", "role", "machine",
+		"failure_domain", "version")
 )
 
 type collector struct {
@@ -50,8 +52,15 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	if status.Time.IsZero() {
 		return
 	}
-	addGauge(recordingLagMetric, status.MaxRecordingLagMS/1000)
-	addGauge(frameAgeMetric, status.MaxFrameAgeMS/1000)
+	if status.ControlLeader != "" { // Otherwise they are unknown.
+		addGauge(recordingLagMetric, status.MaxRecordingLagMS/1000)
+		addGauge(frameAgeMetric, status.MaxFrameAgeMS/1000)
+	}
+	for _, node := range status.Nodes {
+		if node.State != string(cluster.NodeRemoved) {
+			addGauge(nodeMetric, 1, node.Name, node.Role, node.Machine, node.FailureDomain, node.Version)
+		}
+	}
 	addGauge(samplingMetric, status.SamplingFPS)
 	for _, cause := range []cluster.GapCause{cluster.CauseDiskFull, cluster.CauseDataLost} {
 		addGauge(lossMetric, status.Storage.UnacknowledgedLossSeconds[string(cause)], string(cause))

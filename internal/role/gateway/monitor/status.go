@@ -28,7 +28,8 @@ func convertStatus(report controlclient.Status, now clock.Time) api.Status {
 		*node = api.Node{
 			Name: reported.Node.Name, Role: string(reported.Node.Role), Machine: reported.Node.Machine,
 			FailureDomain: reported.Node.Domain, Address: reported.Node.Address,
-			State: string(reported.Node.State), Alive: reported.Alive, CameraCount: reported.CameraCount,
+			State: string(reported.Node.State), Alive: reported.Alive, Version: reported.Report.Version,
+			CameraCount: reported.CameraCount,
 		}
 		if progress := reported.Decommission; progress != nil {
 			node.Decommission = &api.Decommission{
