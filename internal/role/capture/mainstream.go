@@ -22,13 +22,14 @@ type mainStream struct {
 	client       *rtsp.Client
 	sessionClock *mediaclock.Session
 	session      uint64
+	repeats      repeatFilter
 }
 
 func (p *pipeline) runMainStream(ctx context.Context, source streamSource) {
 	options := p.buildClientOptions(source)
 	// Only the frame that ends a segment affects the recording lag.
 	options.BatchReads, options.GetUrgentTime = true, p.segmenter.predictSegmentEnd
-	options.CameraClock = &p.cameraClock
+	options.CameraClock, options.IsWatched = &p.cameraClock, p.mainFeed.HasViewers
 	m := &mainStream{pipeline: p, client: rtsp.NewClient(options)}
 	defer m.client.Close()
 	p.mainClient.Store(m.client)
@@ -93,6 +94,9 @@ func (m *mainStream) runSession(ctx context.Context) error {
 	return session.Run(ctx, func(frame media.Frame, lossBefore cluster.GapCause) error {
 		if sessionClock := m.client.GetSessionClock(); sessionClock != m.sessionClock {
 			m.sessionClock, m.session = sessionClock, m.backlog.lastSession.Add(1)
+		}
+		if m.repeats.acceptFrame(frame, m.env.Clock.Now()) {
+			m.mainFeed.Offer(frame)
 		}
 		return m.receiveFrame(ctx, newReceivedFrame(frame, m.sessionClock, m.session), lossBefore)
 	})

@@ -12,7 +12,8 @@ import (
 )
 
 type counters struct {
-	ingestBytes, sessions, gaps                                  atomic.Uint64
+	ingestBytes, sessions                                        atomic.Uint64
+	gaps, gapSeconds                                             *prometheus.CounterVec
 	acknowledgedBytes                                            atomic.Uint64
 	provedJoins, unprovedJoins, importedSegments, unplacedFrames atomic.Uint64
 	acknowledgedBits                                             atomic.Uint64 // at the cameras' declared bitrates
@@ -22,6 +23,12 @@ type counters struct {
 
 func newCounters(registry prometheus.Registerer) *counters {
 	return &counters{
+		gaps: promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
+			Name: "faircam_capture_gaps_total", Help: "Gaps opened.",
+		}, []string{"cause"}),
+		gapSeconds: promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
+			Name: "faircam_capture_gap_seconds_total", Help: "Duration of the gaps that have ended.",
+		}, []string{"camera", "cause"}),
 		gapLogLimiter: rate.Sometimes{Interval: time.Second},
 		recordingLag: promauto.With(registry).NewHistogram(prometheus.HistogramOpts{
 			Name: "faircam_capture_recording_lag_seconds", Help: "Acknowledgement time minus the start of each segment.",
@@ -52,7 +59,9 @@ func (s *supervisor) registerMetrics() {
 	}
 	addCounter("ingest_bytes_total", "Main-stream bytes accepted for recording.", &s.counters.ingestBytes)
 	addCounter("sessions_total", "Main-stream sessions set up.", &s.counters.sessions)
-	addCounter("gaps_total", "Gaps opened.", &s.counters.gaps)
+	// A series exists from the start, so that a query of a node without gaps has a result.
+	s.counters.gaps.WithLabelValues(string(cluster.CauseStarting))
+	s.counters.gapSeconds.WithLabelValues("", string(cluster.CauseStarting))
 	addCounter("proved_joins_total", "Times that video was proved to continue the log.", &s.counters.provedJoins)
 	addCounter("unproved_joins_total", "Times that video was appended after a gap.", &s.counters.unprovedJoins)
 	addCounter("imported_segments_total", "Segments stored in gaps of a log.", &s.counters.importedSegments)

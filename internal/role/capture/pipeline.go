@@ -9,6 +9,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/media/livefeed"
 	"github.com/faircam/faircam/internal/role/capture/analysis"
 	"github.com/faircam/faircam/internal/role/capture/mediaclock"
 	"github.com/faircam/faircam/internal/role/capture/rtsp"
@@ -43,13 +44,14 @@ type pipeline struct {
 	wasOwner, wasStandby atomic.Bool
 
 	// The state of the streams.
-	credentials    atomic.Pointer[credentials] // for new sessions
-	cameraClock    mediaclock.CameraClock
-	mainClient     atomic.Pointer[rtsp.Client]
-	lane           atomic.Pointer[analysis.Lane] // nil without a substream
-	substreamError atomic.Pointer[error]
-	isRefused      atomic.Bool // see cluster.SessionReport
-	lastArrival    atomicTime  // of a main-stream frame
+	credentials       atomic.Pointer[credentials] // for new sessions
+	mainFeed, subFeed livefeed.Feed
+	cameraClock       mediaclock.CameraClock
+	mainClient        atomic.Pointer[rtsp.Client]
+	lane              atomic.Pointer[analysis.Lane] // nil without a substream
+	substreamError    atomic.Pointer[error]
+	isRefused         atomic.Bool // see cluster.SessionReport
+	lastArrival       atomicTime  // of a main-stream frame
 	// streamingSince is the capture time of the keyframe from which the video is contiguous, or zero during a gap.
 	streamingSince   atomicTime
 	lastBackpressure atomicTime
@@ -81,6 +83,7 @@ type pipeline struct {
 func startPipeline(shared *services, camera cluster.Camera, held *backlog, finished chan<- *pipeline) *pipeline {
 	ctx, stop := context.WithCancel(context.Background())
 	p := &pipeline{
+		mainFeed: livefeed.Feed{MinRetainedGOP: minRetainedMainGOP},
 		services: shared, id: camera.ID, startedAt: shared.env.Clock.Now(), backlog: held, stop: stop,
 		specChanged: make(chan struct{}, 1), assignmentChanged: make(chan struct{}, 1),
 	}
@@ -108,6 +111,8 @@ func (p *pipeline) run(ctx context.Context) {
 		p.stop()
 	})
 	p.superviseStreams(ctx)
+	p.mainFeed.Reset()
+	p.subFeed.Reset()
 	close(inputEnded)
 	defer time.AfterFunc(flushTimeout, stopWriting).Stop()
 	group.Wait()
@@ -162,11 +167,13 @@ func (p *pipeline) publishGap(event cluster.Event) bool {
 		return false
 	}
 	if event.Gap.End == 0 {
-		gapCount := p.counters.gaps.Add(1)
+		p.counters.gaps.WithLabelValues(string(event.Gap.Cause)).Inc()
 		p.counters.gapLogLimiter.Do(func() {
-			p.env.Logger.Warn("camera is not recorded", "camera", p.id, "cause", event.Gap.Cause, "error", event.Gap.Message,
-				"gap_count", gapCount)
+			p.env.Logger.Warn("camera is not recorded", "camera", p.id, "cause", event.Gap.Cause, "error", event.Gap.Message)
 		})
+	} else if event.Time != 0 {
+		p.counters.gapSeconds.WithLabelValues(p.id, string(event.Gap.Cause)).Add(max(event.Gap.End.Sub(event.Time).Seconds(),
+			0))
 	}
 	p.publisher.Publish(event)
 	return true

@@ -187,7 +187,8 @@ func (p *pipeline) getStatus(now clock.Time, includeStages bool) cluster.CameraS
 	}
 	status.ContiguousSince = p.contiguousSince.load() // after AcknowledgedUntil, which is stored last
 	status.TimeError, status.HasPendingCredentials = time.Duration(p.timeError.Load()), p.hasPendingCredentials()
-	status.Warnings = listClockWarnings(p.getProgress().ClockHealth)
+	progress := p.getProgress()
+	status.Warnings = append(listClockWarnings(progress.ClockHealth), progress.Defects.ListWarnings()...)
 	status.MeasuredMbps, _ = p.contract.getState()
 	switch since := p.streamingSince.load(); {
 	case gap.Cause != "":

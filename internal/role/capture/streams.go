@@ -104,7 +104,7 @@ func (p *pipeline) runSubstream(ctx context.Context, source streamSource) {
 	defer p.lane.Store(nil)
 	options := p.buildClientOptions(source)
 	options.SamplingInterval, options.SamplingPhase = 200*time.Millisecond, lane.GetSamplingPhase()
-	options.CameraClock = &p.cameraClock
+	options.CameraClock, options.IsWatched = &p.cameraClock, p.subFeed.HasViewers
 	client := rtsp.NewClient(options)
 	defer client.Close()
 	var repeats repeatFilter
@@ -115,6 +115,7 @@ func (p *pipeline) runSubstream(ctx context.Context, source streamSource) {
 				p.substreamError.Store(nil)
 				if repeats.acceptFrame(frame, p.env.Clock.Now()) {
 					p.offerFrame(lane, frame)
+					p.subFeed.Offer(frame)
 				}
 				return nil
 			})
