@@ -6,8 +6,8 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 )
 
-// MaxOverdueStandbyCameras bounds the size of a CaptureReport.
-const MaxOverdueStandbyCameras = 64
+// MaxReadyStandbyCameras bounds CaptureReport.ReadyStandbyCameras.
+const MaxReadyStandbyCameras = 64
 
 // CaptureReport is a capture node's progress.
 type CaptureReport struct {
@@ -21,22 +21,12 @@ type CaptureReport struct {
 	UnreachableCount int `cbor:"UnreachableCount"`
 	// UnacknowledgedCount cameras hold video and have had no acknowledgement for 2 s. It is
 	// CameraCount when video waits and no camera has had one for 750 ms.
-	UnacknowledgedCount int `cbor:"UnacknowledgedCount"`
-	// LaggingCount cameras have a finished segment that has waited 750 ms for its acknowledgement.
-	LaggingCount         int           `cbor:"LaggingCount"`
+	UnacknowledgedCount  int           `cbor:"UnacknowledgedCount"`
 	MaxRecordingLag      time.Duration `cbor:"MaxRecordingLag"`
 	IngestBytesPerSecond float64       `cbor:"IngestBytesPerSecond"`
 	SpoolBytes           int64         `cbor:"SpoolBytes"`
-	// DeclaredMbps is the bitrate of the cameras that the node writes, also during their handover.
-	DeclaredMbps float64 `cbor:"DeclaredMbps,omitempty"`
-	// AcknowledgedMbps is the video acknowledged in the last second, counted at the declared bitrates.
-	AcknowledgedMbps float64 `cbor:"AcknowledgedMbps,omitempty"`
-	// IsUplinkSaturated means that half of the links to record nodes wait for their sockets.
-	IsUplinkSaturated bool `cbor:"IsUplinkSaturated,omitempty"`
-	// OverdueStandbyCameras are up to MaxOverdueStandbyCameras cameras of which this node, as their
-	// standby, holds video that the owner should have stored by now.
-	OverdueStandbyCameras []string `cbor:"OverdueStandbyCameras,omitempty"`
-	// ReadyStandbyCameras are up to as many cameras of which this node, their Candidate, can become the standby.
+	// ReadyStandbyCameras are up to MaxReadyStandbyCameras cameras of which this node, their Candidate, can become the
+	// standby. Only a leader of the previous release reads it.
 	ReadyStandbyCameras []string `cbor:"ReadyStandbyCameras,omitempty"`
 	// SlowRecordNodes are the record nodes that this node avoids.
 	SlowRecordNodes []string `cbor:"SlowRecordNodes"`

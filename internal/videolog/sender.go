@@ -34,7 +34,6 @@ type SenderConfig struct {
 type SenderStatus struct {
 	SlowNodes        []string
 	UnreachableNodes []string
-	IsSaturated      bool // the node's uplink limits its writes
 	ReachableCount   int
 }
 
@@ -84,7 +83,6 @@ func NewSender(env *node.Env, control Control, config SenderConfig) *Sender {
 // GetStatus returns the state of the links.
 func (s *Sender) GetStatus() (status SenderStatus) {
 	s.runCore(func() {
-		status.IsSaturated = s.core.IsSaturated()
 		for _, link := range s.core.ListLinks() {
 			if !link.IsReachable {
 				status.UnreachableNodes = append(status.UnreachableNodes, link.Node)

@@ -28,7 +28,6 @@ import (
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/node"
-	"github.com/faircam/faircam/internal/cluster/rpc"
 )
 
 // persistedViewTimeout is how long Connect waits for a leader before it uses the persisted view.
@@ -42,12 +41,6 @@ type Options struct {
 	StoresPlaintext bool
 	// Report is called for each heartbeat, from before Connect returns. It must not block.
 	Report func() cluster.NodeReport
-	// ListSilentCameras returns the IDs of the cameras that this capture node owns and that have sent
-	// no main-stream frame for 1 s.
-	ListSilentCameras func() []string
-	// ProbeCamera returns nil if this capture node can reach the camera's main stream. The controller
-	// compares probes from two nodes to distinguish an isolated owner from a camera outage.
-	ProbeCamera func(ctx context.Context, spec cluster.CameraSpec) error
 }
 
 // Client is a node's connection to the control plane. It is safe for concurrent use.
@@ -82,7 +75,6 @@ func Connect(ctx context.Context, env *node.Env, options Options) (*Client, erro
 	defer c.abortConnect(nil)
 	c.lastReply.Store(&receivedReply{})
 	c.SetCapacity(options.Capacity)
-	c.serveProbes()
 	RegisterClockFault(env)
 	c.loadGeneration()
 	persistedWallOffset := c.loadView()
@@ -150,19 +142,4 @@ func (c *Client) waitForView(ctx context.Context, condition func() bool) error {
 			return ctx.Err()
 		}
 	}
-}
-
-func (c *Client) serveProbes() {
-	if c.options.ListSilentCameras == nil || c.options.ProbeCamera == nil {
-		return
-	}
-	ListSilentCamerasMethod.Handle(c.env.Server, rpc.FromControl, func(context.Context, rpc.Empty) ([]string, error) {
-		return c.options.ListSilentCameras(), nil
-	})
-	ProbeCameraMethod.Handle(c.env.Server, rpc.FromControl,
-		func(ctx context.Context, spec cluster.CameraSpec) (bool, error) {
-			ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
-			defer cancel()
-			return c.options.ProbeCamera(ctx, spec) == nil, nil
-		})
 }

@@ -18,16 +18,6 @@ const (
 	WatchStream     rpc.Stream[WatchRequest, ViewUpdate]  = "control.v1/Watch"
 )
 
-// Methods that a capture node's Client serves for the controller.
-const (
-	ListSilentCamerasMethod rpc.Method[rpc.Empty, []string] = "control.v1/ListSilentCameras"
-	// ProbeCameraMethod reports whether the node reached the camera within ProbeTimeout.
-	ProbeCameraMethod rpc.Method[cluster.CameraSpec, bool] = "control.v1/ProbeCamera"
-)
-
-// ProbeTimeout bounds one call of Options.ProbeCamera.
-const ProbeTimeout = 500 * time.Millisecond
-
 // DiskMeasurementDuration is how long record nodes write to measure their disks' sustained rate.
 const DiskMeasurementDuration = time.Minute
 

@@ -26,8 +26,6 @@ func (p *pipeline) handleAcknowledgement(header segment.Header, machines []strin
 	p.lastAcknowledgement.store(now)
 	p.recordingLag.Store(int64(now.Sub(header.Start)))
 	p.counters.recordingLag.Observe(now.Sub(header.Start).Seconds())
-	p.counters.acknowledgedBits.Add(
-		uint64(header.End.Sub(header.Start).Seconds() * p.camera.Load().Spec.BitrateMbps * 1e6))
 	p.counters.acknowledgedBytes.Add(uint64(header.Size))
 	p.publishSegment(header, machines, now)
 	if isPartial := p.backlog.acknowledgePart(header); isPartial {

@@ -112,7 +112,6 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	cameras := newSupervisor(shared, recovered)
 	control, err := controlclient.Connect(ctx, env, controlclient.Options{
 		Capacity: computeCapacity(env, slotCount), Report: cameras.getReport, StoresPlaintext: config.StorePlaintext,
-		ListSilentCameras: cameras.listSilentCameras, ProbeCamera: checkReachability,
 	})
 	if err != nil {
 		return err

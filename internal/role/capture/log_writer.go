@@ -68,7 +68,6 @@ func (p *pipeline) writeLog(ctx context.Context, writer *videolog.Writer, takeov
 // close offers what the node still holds, which may fill the gap before the successor's first frame.
 func (w *logWriter) close() {
 	w.backlog.returnUnacknowledged(w.writer.Close())
-	w.writerEnd.store(w.env.Clock.Now())
 	w.contiguousSince.store(clock.MaxTime)
 	w.pipeline.writer.Store(nil)
 	w.offerUntil(math.MaxUint64)

@@ -16,7 +16,6 @@ type counters struct {
 	gaps, gapSeconds                                             *prometheus.CounterVec
 	acknowledgedBytes                                            atomic.Uint64
 	provedJoins, unprovedJoins, importedSegments, unplacedFrames atomic.Uint64
-	acknowledgedBits                                             atomic.Uint64 // at the cameras' declared bitrates
 	recordingLag                                                 prometheus.Histogram
 	gapLogLimiter                                                rate.Sometimes
 }

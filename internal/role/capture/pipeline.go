@@ -63,7 +63,6 @@ type pipeline struct {
 	writer              atomic.Pointer[videolog.Writer] // nil unless this node writes the log
 	cancelWriter        atomic.Pointer[context.CancelFunc]
 	takeoverStart       atomicTime // zero unless this node is fencing its predecessor or writing
-	writerEnd           atomicTime // when this node last stopped writing
 	lastAcknowledgement atomicTime
 	acknowledgedUntil   atomicTime
 	contiguousSince     atomicTime // the log has no gap from here to acknowledgedUntil

@@ -3,7 +3,6 @@ package capture
 import (
 	"context"
 
-	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/captureapi"
 	"github.com/faircam/faircam/internal/role/capture/rtsp"
 )
@@ -19,8 +18,4 @@ func (s *services) probeStream(ctx context.Context, request captureapi.ProbeRequ
 		OK: true, Codec: info.Codec.String(), Width: info.Width, Height: info.Height, FPS: info.FramesPerSecond,
 		BitrateMbps: info.BitrateMbps,
 	}, nil
-}
-
-func checkReachability(ctx context.Context, spec cluster.CameraSpec) error {
-	return rtsp.CheckReachability(ctx, spec.MainURL)
 }

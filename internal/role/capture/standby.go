@@ -134,14 +134,6 @@ func (p *pipeline) getWriterProgress(name string) writerProgress {
 // getMaxWriterLag returns how far the log of a working writer can be behind the camera.
 func (p *pipeline) getMaxWriterLag() time.Duration { return p.config.SegmentDuration + maxWriterDelay }
 
-// isOwnerOverdue reports whether this standby holds more unacknowledged video than a working owner leaves.
-func (p *pipeline) isOwnerOverdue() bool {
-	since := p.streamingSince.load()
-	stored := max(since, p.writerWatermark.load(), p.writerEnd.load())
-	return since != 0 && p.isStandby() && !p.isResponsible() &&
-		p.segmenter.getReceivedUntil().Sub(stored) > p.getMaxWriterLag()
-}
-
 // hasOverlap reports whether the log has certainly passed the first keyframe of this node's contiguous video.
 func (p *pipeline) hasOverlap() bool {
 	since := p.streamingSince.load()

@@ -54,8 +54,6 @@ func (s *supervisor) updateReport(pipelines []*pipeline, now clock.Time) {
 	report := &cluster.CaptureReport{
 		StartedAt:              computeProcessStart(now),
 		IngestBytesPerSecond:   s.ingestRate.updateRate(s.counters.ingestBytes.Load(), now),
-		AcknowledgedMbps:       s.acknowledgementRate.updateRate(s.counters.acknowledgedBits.Load(), now) / 1e6,
-		IsUplinkSaturated:      links.IsSaturated,
 		SpoolBytes:             s.spool.usedBytes.Load(),
 		Sessions:               s.listSessionReports(pipelines, now),
 		SlowRecordNodes:        links.SlowNodes,
@@ -64,23 +62,14 @@ func (s *supervisor) updateReport(pipelines []*pipeline, now clock.Time) {
 	var longestWait time.Duration
 	var lastAcknowledgement clock.Time
 	for _, owned := range pipelines {
-		wait := owned.getRecordNodeWait(now)
-		if owned.writer.Load() != nil { // During a handover, the writer is not the owner.
-			report.DeclaredMbps += owned.camera.Load().Spec.BitrateMbps
-			if wait > nodeStallThreshold {
-				report.LaggingCount++
-			}
-		}
 		if !owned.isOwner() {
-			if owned.isOwnerOverdue() && len(report.OverdueStandbyCameras) < cluster.MaxOverdueStandbyCameras {
-				report.OverdueStandbyCameras = append(report.OverdueStandbyCameras, owned.id)
-			}
-			if owned.canReplaceStandby(now) && len(report.ReadyStandbyCameras) < cluster.MaxOverdueStandbyCameras {
+			if owned.canReplaceStandby(now) && len(report.ReadyStandbyCameras) < cluster.MaxReadyStandbyCameras {
 				report.ReadyStandbyCameras = append(report.ReadyStandbyCameras, owned.id)
 			}
 			continue
 		}
 		report.CameraCount++
+		wait := owned.getRecordNodeWait(now)
 		longestWait, lastAcknowledgement = max(longestWait, wait), max(lastAcknowledgement, owned.lastAcknowledgement.load())
 		if wait > storageWaitThreshold && now.Sub(owned.lastAcknowledgement.load()) > storageWaitThreshold {
 			report.UnacknowledgedCount++
@@ -97,18 +86,6 @@ func (s *supervisor) updateReport(pipelines []*pipeline, now clock.Time) {
 		report.UnacknowledgedCount = report.CameraCount
 	}
 	s.report.Store(&cluster.NodeReport{Capture: report, Analysis: s.dispatcher.GetReport()})
-}
-
-func (s *supervisor) listSilentCameras() (ids []string) {
-	now := s.env.Clock.Now()
-	for _, owned := range s.listPipelines() {
-		// A camera that waits for its first keyframe is not silent.
-		hasStarted := owned.lastArrival.load() != 0 || owned.gaps.getState().Cause != ""
-		if owned.isOwner() && hasStarted && owned.isSilent(now) {
-			ids = append(ids, owned.id)
-		}
-	}
-	return ids
 }
 
 func (s *supervisor) getCameraStatus(_ context.Context, request captureapi.StatusRequest) ([]cluster.CameraStatus,

@@ -28,9 +28,9 @@ type supervisor struct {
 	writers  *writerMonitor
 	finished chan *pipeline
 
-	isStopping                                   atomic.Bool
-	report                                       atomic.Pointer[cluster.NodeReport]
-	ingestRate, acknowledgementRate, storageRate rateMeter
+	isStopping              atomic.Bool
+	report                  atomic.Pointer[cluster.NodeReport]
+	ingestRate, storageRate rateMeter
 	// backlogs has those of the pipelines and those that wait for an import. It belongs to run's goroutine.
 	backlogs map[string]*backlog
 
