@@ -1,8 +1,11 @@
 package videolog_test
 
 import (
+	"context"
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -10,6 +13,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/testutil/videologtest"
 	"github.com/faircam/faircam/internal/videolog"
+	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 // BenchmarkReadSegment includes both ends of the connection. Run it with -cpu 1 for bytes per core.
@@ -73,4 +77,43 @@ func BenchmarkAcknowledgeSegment(b *testing.B) {
 			writer.Append(b.Context(), videologtest.BuildSegment(cameraID, toInterval(second, second+1), payload)))
 		require.NoError(b, writer.Flush(b.Context()))
 	}
+}
+
+// BenchmarkSmallSegmentBesideLargeOnes measures the acknowledgement of 25 kB while four other cameras send 4 MB
+// segments as fast as they can.
+func BenchmarkSmallSegmentBesideLargeOnes(b *testing.B) {
+	c := startCluster(b, 4)
+	capture := c.startCapture(videolog.SenderConfig{})
+	writer := capture.recordSeconds()
+	ctx, cancel := context.WithCancel(b.Context())
+	var others errgroup.Group
+	for index := range 4 {
+		id := fmt.Sprint("large-", index)
+		c.mutex.Lock()
+		c.cameras[id] = cluster.Camera{ID: id}
+		c.mutex.Unlock()
+		other, err := capture.TakeOver(ctx, id, videolog.TakeoverOptions{})
+		require.NoError(b, err)
+		others.Go(func() (err error) {
+			payload := make([]byte, 4e6)
+			for second := 0; err == nil; second++ {
+				err = other.Append(ctx, videologtest.BuildSegment(id, toInterval(second, second+1), payload))
+				for _, record := range c.records {
+					record.DeleteSegments(func(segment.Header) bool { return true })
+				}
+			}
+			return err
+		})
+	}
+	var durations []time.Duration
+	for second := 0; b.Loop(); second++ {
+		start := time.Now()
+		require.NoError(b, writer.Append(ctx, buildSecond(cameraID, second, 25_000)))
+		require.NoError(b, writer.Flush(ctx))
+		durations = append(durations, time.Since(start))
+	}
+	cancel()
+	require.ErrorIs(b, others.Wait(), context.Canceled)
+	slices.Sort(durations)
+	b.ReportMetric(durations[len(durations)*99/100].Seconds()*1000, "p99-ms")
 }

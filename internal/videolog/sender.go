@@ -22,8 +22,7 @@ const (
 // SenderConfig has the switches of a Sender. The zero value is the default.
 type SenderConfig struct {
 	// DisableHedging and DisableGraylisting gain nothing in production: each one raises the recording
-	// lag under a slow disk. They exist to measure that (journal/replica-selection.md), and the fifo
-	// scheduler implies both.
+	// lag under a slow disk. They exist to measure that (journal/replica-selection.md).
 	DisableHedging     bool
 	DisableGraylisting bool
 	// StorePlaintext sends bodies inside TLS instead of encrypting them once. See capture.Config.
@@ -50,6 +49,8 @@ type Sender struct {
 	logLimit     rate.Sometimes
 	failureCount atomic.Uint64
 
+	remoteSpools sync.Map // *remoteSpool by camera
+
 	mutex sync.Mutex
 	core  *protocol.Sender
 	// callbacks are the users' callbacks, which one goroutine at a time runs in order without the mutex.
@@ -67,8 +68,8 @@ func NewSender(env *node.Env, control Control, config SenderConfig) *Sender {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	coreConfig := protocol.SenderConfig{
 		Name: env.Config.Name, Policy: env.Config.Scheduler,
-		DisableHedging:     config.DisableHedging || env.Config.IsFIFO(),
-		DisableGraylisting: config.DisableGraylisting || env.Config.IsFIFO(),
+		DisableHedging:     config.DisableHedging,
+		DisableGraylisting: config.DisableGraylisting,
 	}
 	if !config.StorePlaintext {
 		coreConfig.Cipher = env.Cipher

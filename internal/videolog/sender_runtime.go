@@ -29,6 +29,13 @@ func (r senderRuntime) Send(node string, request protocol.Request, sent func(), 
 	r.client.Send(node, request, func() { r.runCore(sent) }, r.wrapCallback(node, request.Camera, done))
 }
 
+func (r senderRuntime) RunConcurrently(work, done func()) {
+	r.startTask(func() {
+		work()
+		r.runCore(done)
+	})
+}
+
 func (r senderRuntime) wrapCallback(node, camera string, done func(protocol.Response)) func(protocol.Response) {
 	return func(response protocol.Response) {
 		if response.Message != "" {
@@ -43,7 +50,7 @@ func (r senderRuntime) OpenEpoch(id string, isImport bool, done func(cluster.Cam
 	if isImport {
 		openEpoch = r.control.OpenImportEpoch
 	}
-	r.startControlCall(func() {
+	r.startTask(func() {
 		camera, epoch, err := openEpoch(r.ctx, id)
 		err = r.classifyError(id, err)
 		r.runCore(func() { done(camera, epoch, err) })
@@ -51,16 +58,16 @@ func (r senderRuntime) OpenEpoch(id string, isImport bool, done func(cluster.Cam
 }
 
 func (r senderRuntime) CommitSeal(camera string, epoch uint32, seal cluster.Seal, done func(cluster.Seal, error)) {
-	r.startControlCall(func() {
+	r.startTask(func() {
 		stored, err := r.control.CommitSeal(r.ctx, camera, epoch, seal)
 		err = r.classifyError(camera, err)
 		r.runCore(func() { done(stored, err) })
 	})
 }
 
-func (r senderRuntime) startControlCall(call func()) {
+func (r senderRuntime) startTask(task func()) {
 	if r.ctx.Err() == nil {
-		r.group.Go(call)
+		r.group.Go(task)
 	}
 }
 

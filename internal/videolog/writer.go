@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/videolog/protocol"
 	"github.com/faircam/faircam/internal/videolog/segment"
@@ -116,13 +115,8 @@ func (w *Writer) Append(ctx context.Context, s segment.Segment) error {
 	}
 }
 
-// tryAppend first makes sure that the pool has a buffer for the ciphertext. The core encrypts with the
-// mutex held, and on a busy machine new memory takes so long that every link of the node would stall,
-// and so return no buffer either (journal/reconnect-storm.md).
 func (w *Writer) tryAppend(s segment.Segment) (hadCredit bool, err error) {
-	reserved := bufferpool.Get(int(s.Size) + segment.CipherOverhead)
 	w.sender.runCore(func() {
-		reserved.Release()
 		hadCredit = w.core.HasCredit()
 		if hadCredit {
 			err = w.core.Append(s)

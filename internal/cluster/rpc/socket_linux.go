@@ -12,7 +12,7 @@ import (
 )
 
 // maxUnsentBytes bounds the FIFO in the kernel, which would otherwise grow to 4 MiB behind the link scheduler.
-const maxUnsentBytes = 512 << 10
+const maxUnsentBytes = 128 << 10
 
 // setSocketOptions bounds the send queue, and TCP's exponential backoff, which would keep the connection
 // silent long after a partition heals. A kernel that lacks an option keeps its default.

@@ -15,8 +15,9 @@ const (
 	// through other replicas, so these limits also bound abandoned writes.
 	maxInFlightBytesPerLink    = 32 << 20
 	maxInFlightWritesPerCamera = 4
-	// maxUnsentBytes bounds the FIFO between the link's scheduler and its socket.
-	maxUnsentBytes = 512 << 10
+	// maxUnsentBytes bounds the FIFO between the link's scheduler and its socket, apart from the last write. Above
+	// zero, it lets small segments share a system call.
+	maxUnsentBytes = 64 << 10
 	// linkQuantum is a quarter second of 1 Mbit/s. defaultFlowMbps applies to a camera outside the view.
 	linkQuantum     = 32 << 10
 	defaultFlowMbps = 4

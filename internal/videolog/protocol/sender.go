@@ -39,6 +39,8 @@ type Runtime interface {
 	Call(node string, request Request, done func(Response))
 	// Send is Call that also reports when the request has left the send queue.
 	Send(node string, request Request, sent func(), done func(Response))
+	// RunConcurrently runs work in parallel with the Sender, and then calls done.
+	RunConcurrently(work, done func())
 	OpenEpoch(camera string, isImport bool, done func(cluster.Camera, cluster.Epoch, error))
 	// CommitSeal proposes a seal and passes the stored one to done.
 	CommitSeal(camera string, epoch uint32, seal cluster.Seal, done func(cluster.Seal, error))
@@ -160,6 +162,15 @@ func (s *Sender) SealAbandonedEpochs(camera cluster.Camera) {
 			s.sealForeignEpoch(camera.ID, epoch, cluster.Epoch{})
 		}
 	}
+}
+
+// FindBlockedEpoch returns the number of the epoch that camera's writer has opened and cannot enter, because an
+// earlier epoch has no seal yet.
+func (s *Sender) FindBlockedEpoch(camera string) (number uint32, found bool) {
+	if w := s.writersByCamera[camera]; w != nil && w.state == stateSealing {
+		return w.newestEpoch.Number, true
+	}
+	return 0, false
 }
 
 // HasUncommittedSeals reports whether a decided seal is still on its way to control.

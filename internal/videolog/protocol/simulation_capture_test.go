@@ -104,6 +104,15 @@ func (n *captureNode) closeFeed(id string) {
 	}
 }
 
+func (n *captureNode) RunConcurrently(work, done func()) {
+	delay := time.Duration(0)
+	if n.longDelay > 0 && n.drawBool(n.longDelay) {
+		delay = n.drawDuration(time.Second)
+	}
+	work()
+	n.scheduleAction(delay, done)
+}
+
 func (n *captureNode) GetCamera(id string) (cluster.Camera, bool) {
 	camera, found := n.view[id]
 	return camera, found

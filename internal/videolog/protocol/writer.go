@@ -82,8 +82,10 @@ type Writer struct {
 type entry struct {
 	segment.Segment
 	appendedAt time.Duration
-	writes     []*write
-	commit     *commit // nil until the watermark includes the entry
+	// isEncrypting means that the entry is numbered and still has its plaintext body.
+	isEncrypting bool
+	writes       []*write
+	commit       *commit // nil until the watermark includes the entry
 }
 
 // OpenWriter starts the takeover of a camera. It fences this sender's previous writer of the camera.
@@ -219,18 +221,32 @@ func (w *Writer) advance() {
 			w.numberEntry(e, w.acknowledged.Sequence+uint64(index)+1)
 		}
 		isLeftToSuccessor := e.Start >= w.successorStart && w.sender.runtime.GetUptime() < w.successorExpiry
-		if e.Sequence != 0 && e.commit == nil && !isLeftToSuccessor {
+		if e.Sequence != 0 && !e.isEncrypting && e.commit == nil && !isLeftToSuccessor {
 			w.placeCopies(e)
 		}
 	}
 }
 
+// numberEntry starts the encryption, which authenticates the number. It runs concurrently, so that one camera's
+// segment delays no other camera's writes.
 func (w *Writer) numberEntry(e *entry, sequence uint64) {
-	e.Epoch, e.Sequence, e.Watermark = w.epoch.Number, sequence, w.acknowledged.Sequence
-	// A body that no longer matches its checksum gets no authentication tag, so replicas reject it.
-	if cipher := w.sender.config.Cipher; cipher != nil && cipher.Verify(e.Segment) == nil {
-		cipher.Seal(&e.Segment)
-	}
+	e.Epoch, e.Sequence, e.Watermark, e.isEncrypting = w.epoch.Number, sequence, w.acknowledged.Sequence, true
+	stored, cipher := e.Segment, w.sender.config.Cipher
+	stored.Body.Retain()
+	w.sender.runtime.RunConcurrently(func() {
+		// A body that no longer matches its checksum gets no authentication tag, so replicas reject it.
+		if cipher != nil && cipher.Verify(stored) == nil {
+			cipher.Seal(&stored)
+		}
+	}, func() {
+		if e.Epoch != stored.Epoch { // resetEntry has run meanwhile
+			stored.Body.Release()
+			return
+		}
+		e.Body.Release()
+		e.Segment, e.isEncrypting = stored, false
+		w.advance()
+	})
 }
 
 // resetEntry undoes numberEntry.
@@ -243,5 +259,5 @@ func (w *Writer) resetEntry(e *entry) {
 		// Open fails only if memory was corrupted since Seal. Replicas then reject the checksum.
 		_ = w.sender.config.Cipher.Open(&e.Segment)
 	}
-	e.Epoch, e.Sequence, e.Watermark = 0, 0, 0
+	e.Epoch, e.Sequence, e.Watermark, e.isEncrypting = 0, 0, 0, false
 }
