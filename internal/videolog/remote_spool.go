@@ -14,7 +14,7 @@ import (
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
-// ErrNotBlocked means that a camera's writer waits for no seal, so it can write its segments itself.
+// ErrNotBlocked means that a seal is not what keeps a camera's writer from writing.
 var ErrNotBlocked = errors.New("the camera's writer is not waiting for a seal")
 
 // RemoteHandle locates an unacknowledged segment on the record nodes.
@@ -100,7 +100,8 @@ func (s *Sender) copyToQuorum(ctx context.Context, epoch cluster.Epoch, stored s
 			return len(others) == 0 || epoch.HasWriteQuorum([]string{others[0], member})
 		})
 		if index >= 0 {
-			asked, remaining = []string{remaining[index]}, slices.Delete(remaining, index, index+1)
+			asked = []string{remaining[index]}
+			remaining = slices.Delete(remaining, index, index+1)
 			request := protocol.Request{Kind: protocol.KindCopy, Camera: stored.Camera, Epoch: stored.Epoch, Segment: stored}
 			stored.Body.Retain()
 			s.client.Call(asked[0], request, func(response protocol.Response) { answers <- answer{asked[0], response} })

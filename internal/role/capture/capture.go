@@ -126,6 +126,7 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	defer shared.reader.Close()
 	shared.sender = videolog.NewSender(env, control, videolog.SenderConfig{StorePlaintext: config.StorePlaintext})
 	defer shared.sender.Close()
+	shared.spool.remote = remoteSpool{ctx, shared.sender}
 
 	// The workers outlive ctx, because recording continues during the handover.
 	workerContext, stopWorkers := context.WithCancel(context.WithoutCancel(ctx))

@@ -48,25 +48,30 @@ type testCluster struct {
 
 	mutex     sync.Mutex
 	camera    cluster.Camera
+	nodeset   []string // of new epochs
 	gapEvents []cluster.Event
 }
 
 func startTestCluster(t *testing.T, priority cluster.Priority, model cameraModel) *testCluster {
 	c := &testCluster{
-		t: t, network: nodetest.NewMemoryNetwork(t), clock: clock.New(), model: model,
+		t: t, network: nodetest.NewMemoryNetwork(t), clock: clock.New(), model: model, nodeset: testNodeset,
 		camera: cluster.Camera{ID: testCameraID, Spec: cluster.CameraSpec{BitrateMbps: 0.2, Priority: priority}},
 	}
 	c.origin = c.clock.Now()
 	c.latencies.Store(&latencies{})
 	for _, name := range testNodeset {
-		replica := videolog.NewReplica(c.network.NewEnv(t, name, cluster.RoleRecord), &testControl{testCluster: c},
-			&testStore{cluster: c})
-		go replica.Run(t.Context())
-		<-replica.Ready()
+		c.startReplica(name)
 	}
 	c.reader = videolog.NewReader(c.network.NewEnv(t, "gateway", cluster.RoleGateway), &testControl{testCluster: c})
 	t.Cleanup(c.reader.Close)
 	return c
+}
+
+func (c *testCluster) startReplica(name string) {
+	replica := videolog.NewReplica(c.network.NewEnv(c.t, name, cluster.RoleRecord), &testControl{testCluster: c},
+		&testStore{cluster: c})
+	go replica.Run(c.t.Context())
+	<-replica.Ready()
 }
 
 func (c *testCluster) logStep(format string, arguments ...any) {
@@ -232,12 +237,13 @@ func (c *testControl) appendEpoch(ctx context.Context, epoch cluster.Epoch) (_ c
 		return cluster.Camera{}, cluster.Epoch{}, err
 	}
 	defer c.waitForNetwork(ctx)
-	epoch.Owner, epoch.Nodeset, epoch.OpenedAt, epoch.IsPlanned = c.name, testNodeset, c.clock.Now(), !epoch.Import
+	epoch.Owner, epoch.OpenedAt, epoch.IsPlanned = c.name, c.clock.Now(), !epoch.Import
 	updated := c.updateCamera(func(camera *cluster.Camera) {
 		if !epoch.Import && camera.Owner != c.name {
 			err = controlclient.ErrNotOwner
 			return
 		}
+		epoch.Nodeset = c.nodeset
 		*camera, epoch = videologtest.AppendEpoch(*camera, epoch)
 		c.logStep("%s opens epoch %d, import %t", c.name, epoch.Number, epoch.Import)
 	})

@@ -151,7 +151,7 @@ func (w *logWriter) appendPart(ctx context.Context, held *heldSegment, from int,
 	w.lastSerial = held.serial
 	appended, err := w.buildSegment(w.backlog, held, &part, times)
 	if errors.Is(err, errNotHeld) {
-		return nil
+		return ctx.Err()
 	}
 	if err != nil {
 		w.publishGap(newGapEvent(w.id, max(held.Start, w.logEnd.time), cluster.Gap{

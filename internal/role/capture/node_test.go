@@ -52,6 +52,7 @@ func (c *testCluster) startCaptureWithSpool(name string, spoolDisk vfs.FS) *test
 	recovered, err := recoverBacklogs(shared.spool, &shared.budget)
 	require.NoError(c.t, err)
 	processContext, stopProcess := context.WithCancel(c.t.Context())
+	shared.spool.remote = remoteSpool{processContext, shared.sender}
 	n := &testNode{supervisor: newSupervisor(shared, recovered), cluster: c, client: client, stopProcess: stopProcess}
 	captureapi.GetCameraStatus.Handle(env.Server, rpc.FromCapture, n.getCameraStatus)
 

@@ -22,7 +22,8 @@ import (
 
 const spoolQuantumBytes = 512 << 10
 
-const spoolWorkerCount = 4
+// spoolWorkerCount covers 200 cameras whose segments each wait 80 ms for the record nodes of a remoteSpool.
+const spoolWorkerCount = 16
 
 var errSpoolFull = errors.New("the spool is full: restore two record nodes or raise --spool-quota")
 
@@ -43,6 +44,7 @@ type spool struct {
 	cipher     *segment.Cipher
 	logger     *slog.Logger
 	queue      *fairqueue.Queue[func()]
+	remote     remoteSpool // set before run
 
 	usedBytes  atomic.Int64
 	errorCount atomic.Uint64
@@ -83,7 +85,9 @@ func (s *spool) listFiles() (files []spoolFile, _ error) {
 			s.reportError(err)
 		} else {
 			files = append(files, spoolFile{path: path, header: header})
-			s.usedBytes.Add(getSpoolFileSize(header))
+			if header.Encrypted {
+				s.usedBytes.Add(getSpoolFileSize(header))
+			}
 		}
 	}
 	return files, nil
@@ -97,11 +101,11 @@ func (s *spool) writeSegment(plaintext segment.Segment) (_ spoolFile, err error)
 	defer func() { plaintext.Body.Release() }()
 	path := filepath.Join(s.directory, rand.Text())
 	if s.usedBytes.Add(getSpoolFileSize(plaintext.Header)) > s.quota {
-		err = errSpoolFull
-	} else {
-		s.cipher.Seal(&plaintext)
-		err = vfs.ReplaceFile(s.fileSystem, path, segment.AppendHeader(nil, plaintext.Header), plaintext.Body.Bytes)
+		s.usedBytes.Add(-getSpoolFileSize(plaintext.Header))
+		return spoolFile{path: path, header: plaintext.Header}, s.writeRemoteSegment(path, plaintext)
 	}
+	s.cipher.Seal(&plaintext)
+	err = vfs.ReplaceFile(s.fileSystem, path, segment.AppendHeader(nil, plaintext.Header), plaintext.Body.Bytes)
 	if err != nil {
 		s.usedBytes.Add(-getSpoolFileSize(plaintext.Header))
 	}
@@ -110,6 +114,9 @@ func (s *spool) writeSegment(plaintext segment.Segment) (_ spoolFile, err error)
 
 // readSegment returns the plaintext of stored. The caller releases its body.
 func (s *spool) readSegment(stored spoolFile) (segment.Segment, error) {
+	if stored.isRemote() {
+		return s.readRemoteSegment(stored)
+	}
 	file, err := s.fileSystem.Open(stored.path, 0)
 	if err != nil {
 		return segment.Segment{}, err
@@ -146,7 +153,9 @@ func (s *spool) readHeader(path string) (segment.Header, error) {
 }
 
 func (s *spool) removeSegment(stored spoolFile) {
-	s.usedBytes.Add(-getSpoolFileSize(stored.header))
+	if !stored.isRemote() {
+		s.usedBytes.Add(-getSpoolFileSize(stored.header))
+	}
 	if err := s.fileSystem.Remove(stored.path); err != nil {
 		s.reportError(err)
 	}

@@ -165,12 +165,15 @@ func (s *Sender) SealAbandonedEpochs(camera cluster.Camera) {
 }
 
 // FindBlockedEpoch returns the number of the epoch that camera's writer has opened and cannot enter, because an
-// earlier epoch has no seal yet.
+// earlier epoch has no seal yet, although a write quorum of its members has answered.
 func (s *Sender) FindBlockedEpoch(camera string) (number uint32, found bool) {
-	if w := s.writersByCamera[camera]; w != nil && w.state == stateSealing {
-		return w.newestEpoch.Number, true
+	w := s.writersByCamera[camera]
+	if w == nil || w.state != stateSealing {
+		return 0, false
 	}
-	return 0, false
+	return w.newestEpoch.Number, slices.ContainsFunc(s.sealers, func(job *sealer) bool {
+		return job.camera == camera && job.recovery != nil && w.newestEpoch.HasWriteQuorum(job.recovery.reachableNodes)
+	})
 }
 
 // HasUncommittedSeals reports whether a decided seal is still on its way to control.
