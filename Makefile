@@ -1,7 +1,7 @@
 TOOLS := $(CURDIR)/.tools
 export PATH := $(TOOLS)/bin:$(PATH):/usr/sbin
 
-.PHONY: build tools test lint test-simulation
+.PHONY: benchmark-age build tools test lint test-simulation
 
 build:
 	CGO_ENABLED=0 go build -o bin/faircam ./cmd/faircam
@@ -20,6 +20,11 @@ test: tools build web-test
 	$(GO_TEST) -p 3 $$(go list ./... | grep -vxF "$$(go list $(CLUSTER_PACKAGES))")
 	go test ./internal/role/control/planner # its large simulations skip under -race
 	$(GO_TEST) -p 1 $(CLUSTER_PACKAGES)
+
+# Ages the event store, the video store and the control state to 400 days, and fails if a cost doubles after day 30.
+benchmark-age:
+	FAIRCAM_BENCHMARK_AGE=1 go test -count 1 -timeout 60m -v -run '^TestAge$$' \
+		./internal/eventlog/store ./internal/role/record/volume ./internal/role/control
 
 lint: tools web-lint web-check-bundle
 	golangci-lint run

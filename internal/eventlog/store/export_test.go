@@ -1,6 +1,12 @@
 package store
 
-import "github.com/cockroachdb/pebble/v2"
+import (
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/faircam/faircam/internal/eventlog"
+)
 
 // GetPebble returns the open database.
 func (s *Store) GetPebble() *pebble.DB { return s.database.pebble }
@@ -19,4 +25,10 @@ func (s *Store) CountKeys() (map[string]int, error) {
 	})
 	delete(counts, string(metadataTable))
 	return counts, err
+}
+
+// ListLocally reads one page without a call.
+func (s *Store) ListLocally(options eventlog.ListOptions) error {
+	_, err := readEvents(s, math.MaxInt64, eventlog.ListRequest{ListOptions: options}, (*reader).listRecords)
+	return err
 }

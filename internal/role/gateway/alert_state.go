@@ -96,7 +96,7 @@ func (s *server) updateAlert(call *request, input *updateAlertInput, state strin
 		}
 		event := cluster.Event{
 			Type: cluster.EventAlertUpdate, ID: update.ID, Camera: alert.Camera, Time: alert.Time, Data: data,
-			Origin: &cluster.EventOrigin{Site: call.site},
+			Origin: &cluster.EventOrigin{Site: call.getSite()},
 		}
 		if err := s.publisher.Store(call, event, covered...); err != nil {
 			return nil, newProblem(http.StatusServiceUnavailable, "the update of alert %q is not stored yet; retry: %v",

@@ -61,8 +61,8 @@ func (s *server) findAlert(call *request, id string) (cluster.Event, error) {
 		return event, err
 	}
 	call.camera, _ = s.control.GetCamera(event.Camera)
-	call.camera.ID, call.site, call.alertTime = event.Camera, s.getEventSite(&event), event.Time
-	if !call.principal.HasSite(call.site) {
+	call.camera.ID, call.recordedSite, call.alertTime = event.Camera, new(s.getEventSite(&event)), event.Time
+	if !call.principal.HasSite(call.getSite()) {
 		return event, newProblem(http.StatusForbidden,
 			"alert %q was raised outside the sites of %s, which are %q: ask an admin for access", id, call.principal.Name,
 			call.principal.Sites)

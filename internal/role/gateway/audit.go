@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -125,7 +124,7 @@ func (a *auditor) recordCall(call *request, status int) {
 // entry for each auditRepeatInterval stands for all of those, so that they do not multiply alerts by consoles.
 func isLiveThumbnail(call *request, now clock.Time) bool {
 	return call.route.auditsView && call.alertTime != 0 && now.Sub(call.alertTime) < api.StaleAge &&
-		call.principal.HasSite(call.site)
+		call.principal.HasSite(call.getSite())
 }
 
 func (a *auditor) isRepeated(call *request, status int) bool {
@@ -158,7 +157,7 @@ func (a *auditor) buildEvent(call *request, status int) cluster.Event {
 	data, _ := json.Marshal(entry) // the entry holds only strings, integers and the current time
 	event := cluster.Event{Type: cluster.EventAudit, ID: entry.ID, Camera: entry.Camera, Time: now, Data: data}
 	if entry.Camera != "" {
-		event.Origin = &cluster.EventOrigin{Site: cmp.Or(call.site, call.camera.Spec.Site)}
+		event.Origin = &cluster.EventOrigin{Site: call.getSite()}
 	}
 	return event
 }

@@ -28,12 +28,10 @@ func (s *server) authorizeCall(call *request) error {
 	id, namesCamera := call.httpRequest.PathValue("id"), strings.HasPrefix(call.route.path, cameraPathPrefix)
 	if namesCamera {
 		call.camera, _ = s.control.GetCamera(id) // the audit entry of a refusal names it too
-		call.site = call.camera.Spec.Site
 	}
 	err := checkRouteAccess(call.principal, call.route)
 	if err == nil && namesCamera && (call.camera.ID != "" || !call.route.createsCamera) {
 		call.camera, err = s.findCamera(call, id)
-		call.site = call.camera.Spec.Site
 	}
 	if err != nil {
 		return err
@@ -97,7 +95,7 @@ func (s *server) refreshPrincipal(call *request) error {
 		return err
 	}
 	call.principal = principal
-	if call.camera.ID != "" && !principal.HasSite(call.site) {
+	if call.camera.ID != "" && !principal.HasSite(call.getSite()) {
 		return newSiteProblem(principal, call.camera.ID)
 	}
 	return checkRouteAccess(principal, call.route)

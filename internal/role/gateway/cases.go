@@ -19,12 +19,14 @@ const maxCaseCameraCount = 64
 func (s *server) addCaseRoutes() {
 	addStreamRoute(s, route{
 		id: "export_case", method: http.MethodGet, path: "/case.zip", role: auth.RoleViewer, auditsView: true,
-		summary: "Download an interval of up to 64 cameras as a zip file with one signed manifest",
+		servesRecordings: true,
+		summary:          "Download an interval of up to 64 cameras as a zip file with one signed manifest",
 	}, "application/zip", s.writeCase)
 	addRoute(s, route{
 		id: "create_case_holds", method: http.MethodPost, path: "/case-holds", role: auth.RoleOperator,
-		status:  http.StatusCreated,
-		summary: "Keep an interval of up to 64 cameras past retention, as one hold for each that has video",
+		status:           http.StatusCreated,
+		servesRecordings: true,
+		summary:          "Keep an interval of up to 64 cameras past retention, as one hold for each that has video",
 	}, s.createCaseHolds)
 }
 

@@ -175,7 +175,7 @@ func (s *server) buildManifest(call *request, interval clock.Interval, content v
 	covered, err := s.readCoverage(ctx, &call.camera, interval, math.MaxInt32)
 	gaps := covered.gaps
 	manifest := evidence.Manifest{
-		Camera: call.camera.ID, CameraName: call.camera.Spec.Name, Site: call.site,
+		Camera: call.camera.ID, CameraName: call.camera.Spec.Name, Site: call.getSite(),
 		Interval: convertInterval(interval), Recorded: convertSlice(content, convertInterval),
 		ExportedAt: s.env.Clock.Now().Std(), ExportedBy: call.principal.Name, Gateway: s.env.Config.Name,
 	}

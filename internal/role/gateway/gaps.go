@@ -72,7 +72,7 @@ func (s *server) getTimeline(call *request, input *timelineInput) (*jsonReply[ap
 	if err != nil {
 		return nil, err
 	}
-	result := api.Timeline{Holds: listCameraHolds(&call.camera, interval)}
+	result := api.Timeline{Holds: listCameraHolds(call, &call.camera, interval)}
 	start := max(interval.Start, call.camera.AdmittedAt)
 	result.Interval = convertInterval(clock.Interval{Start: start, End: max(start, min(interval.End, s.env.Clock.Now()))})
 	group, ctx := errgroup.WithContext(call)

@@ -26,16 +26,19 @@ const (
 func (s *server) addHoldRoutes() {
 	addRoute(s, route{
 		id: "list_holds", method: http.MethodGet, path: "/holds", role: auth.RoleViewer,
-		summary: "List holds, ordered by camera and start",
+		servesRecordings: true,
+		summary:          "List holds, ordered by camera and start",
 	}, s.listHolds)
 	addRoute(s, route{
 		id: "create_hold", method: http.MethodPost, path: "/cameras/{id}/holds", role: auth.RoleOperator,
-		status:  http.StatusCreated,
-		summary: "Keep an interval of video past retention",
+		status:           http.StatusCreated,
+		servesRecordings: true,
+		summary:          "Keep an interval of video past retention",
 	}, s.createHold)
 	addRoute(s, route{
 		id: "release_hold", method: http.MethodDelete, path: "/cameras/{id}/holds/{hold_id}", role: auth.RoleAdmin,
-		summary: "Release a hold; its video is deleted if it is past retention",
+		servesRecordings: true,
+		summary:          "Release a hold; its video is deleted if it is past retention",
 	}, s.releaseHold)
 }
 
@@ -50,9 +53,11 @@ func (s *server) listHolds(call *request, input *listHoldsInput) (*jsonReply[api
 		return nil, err
 	}
 	holds := []api.Hold{}
-	for _, camera := range s.selectCameras(call, func(camera *cluster.Camera) bool { return len(camera.Holds) > 0 }) {
-		if len(cameraIDs) == 0 || slices.Contains(cameraIDs, camera.ID) {
-			holds = append(holds, listCameraHolds(camera, clock.Interval{End: clock.MaxTime})...)
+	cameras := s.cameras.List()
+	for index := range cameras {
+		if camera := &cameras[index]; len(camera.Holds) > 0 &&
+			(len(cameraIDs) == 0 || slices.Contains(cameraIDs, camera.ID)) {
+			holds = append(holds, listCameraHolds(call, camera, clock.Interval{End: clock.MaxTime})...)
 		}
 	}
 	page, err := selectPage(call, input.PageQuery, holds, getHoldSortKey)
@@ -72,6 +77,9 @@ func (s *server) createHold(call *request, input *createHoldInput) (*jsonReply[a
 	if duration := interval.End.Sub(interval.Start); duration <= 0 || duration > maxHoldDuration {
 		return nil, newFieldProblem("body.end", input.Body.End.Format(time.RFC3339Nano),
 			fmt.Sprintf("use a time after start %s, by at most %.0f days", interval.Start, maxHoldDuration.Hours()/24))
+	}
+	if err := call.checkRecordedInSites(interval); err != nil {
+		return nil, err
 	}
 	if s.isCertainlyEmpty(call, interval) {
 		return nil, newProblem(http.StatusUnprocessableEntity,
@@ -113,18 +121,19 @@ func (s *server) releaseHold(call *request, input *releaseHoldInput) (*noContent
 	}
 	camera, _ := s.control.GetCamera(call.camera.ID)
 	index := slices.IndexFunc(camera.Holds, func(hold cluster.Hold) bool { return hold.ID == input.HoldID })
-	if index < 0 {
+	if index < 0 || !call.mayReadHold(&camera, camera.Holds[index]) {
 		return nil, newProblem(http.StatusNotFound, "camera %q has no hold %.100q: use an ID from GET /holds", call.camera.ID,
 			input.HoldID)
 	}
+	call.recordedSite = &camera.GetOriginAt(camera.Holds[index].Interval.Start).Site
 	call.auditDetail = describeHold(camera.Holds[index])
 	return nil, s.control.ReleaseHold(call, camera.ID, input.HoldID)
 }
 
-func listCameraHolds(camera *cluster.Camera, interval clock.Interval) []api.Hold {
+func listCameraHolds(call *request, camera *cluster.Camera, interval clock.Interval) []api.Hold {
 	holds := []api.Hold{}
 	for _, hold := range camera.Holds {
-		if hold.Interval.Overlaps(interval) {
+		if hold.Interval.Overlaps(interval) && call.mayReadHold(camera, hold) {
 			holds = append(holds, convertHold(camera.ID, hold))
 		}
 	}

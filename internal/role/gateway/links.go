@@ -48,7 +48,7 @@ func (s *server) createPlaybackLink(call *request, input *playbackLinkInput) (*j
 	}
 	cameraURL := s.getPublicURL(call) + api.BasePath + "/cameras/" + call.camera.ID
 	if body.Start == nil && body.End == nil {
-		if !call.principal.HasSite(call.site) {
+		if !call.principal.HasSite(call.getSite()) {
 			return nil, newSiteProblem(call.principal, call.camera.ID)
 		}
 		call.auditDetail = fmt.Sprintf("live, valid for %s", lifetime)

@@ -63,8 +63,8 @@ type request struct {
 	principal   auth.Principal
 	// camera is the camera that the path names. Its ID is empty when there is none.
 	camera cluster.Camera
-	// site is the camera's site, or that of the recording or alert that the call reads.
-	site string
+	// recordedSite is the site of the recording or alert that the call reads, if it reads one.
+	recordedSite *string
 	// alertTime is the capture time of the alert that the path names, if it names one.
 	alertTime clock.Time
 	// link is the scope of the signed link that authenticated the call, if one did.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"strings"
@@ -28,6 +29,14 @@ func (s *server) getEventOrigin(event *cluster.Event) cluster.EventOrigin {
 
 // getEventSite returns "" for an event that only callers with all sites may read.
 func (s *server) getEventSite(event *cluster.Event) string { return s.getEventOrigin(event).Site }
+
+// getSite returns the site of what the call reads or changes.
+func (r *request) getSite() string { return *cmp.Or(r.recordedSite, &r.camera.Spec.Site) }
+
+// mayReadHold reports whether hold starts while camera was in one of the caller's sites.
+func (r *request) mayReadHold(camera *cluster.Camera, hold cluster.Hold) bool {
+	return r.principal.HasSite(camera.GetOriginAt(hold.Interval.Start).Site)
+}
 
 func (r *request) hasFormerSite(camera *cluster.Camera) bool {
 	return slices.ContainsFunc(camera.SiteHistory, func(former cluster.FormerSite) bool {
@@ -67,7 +76,7 @@ func (r *request) limitToSites(interval clock.Interval) (limited, period clock.I
 		period, limited.Start = overlapping[0], max(interval.Start, overlapping[0].Start)
 		limited.End = max(min(interval.End, period.End), limited.Start)
 	}
-	r.site = r.camera.GetOriginAt(limited.Start).Site
+	r.recordedSite = &r.camera.GetOriginAt(limited.Start).Site
 	return limited, period, nil
 }
 
@@ -95,6 +104,7 @@ func (q RangeQuery) parseRecordedInterval(call *request) (clock.Interval, error)
 // checkRecordedInSites refuses an interval of which the call's camera recorded any part outside the caller's sites.
 func (r *request) checkRecordedInSites(interval clock.Interval) error {
 	interval.Start = max(interval.Start, r.camera.AdmittedAt)
+	interval.End = max(interval.End, interval.Start)
 	limited, _, err := r.limitToSites(interval)
 	if err == nil && limited != interval {
 		return r.newPeriodProblem(r.listPermittedPeriods())

@@ -80,6 +80,18 @@ func TestAccessFollowsTheSiteAtTheTimeOfRecording(t *testing.T) {
 		require.NotContains(t, response.body, "secret note", path)
 	}
 	require.Contains(t, send(east, "/audit").body, "secret note")
+	require.Equal(t, http.StatusForbidden, send(west, "/case.zip"+oldRange+"&camera=a").status)
+	require.Equal(t, http.StatusOK, send(east, "/case.zip"+oldRange+"&camera=a").status)
+
+	holdRequest := fmt.Sprintf(`{"start":%q,"end":%q,"reason":"secret case"}`, admittedAt, movedAt)
+	require.Equal(t, http.StatusForbidden, f.send(west.Token, http.MethodPost, "/cameras/a/holds", holdRequest).status)
+	var hold api.Hold
+	require.NoError(t, json.Unmarshal([]byte(f.send(east.Token, http.MethodPost, "/cameras/a/holds", holdRequest).body),
+		&hold))
+	require.Contains(t, send(east, "/holds").body, "secret case")
+	require.NotContains(t, send(west, "/holds").body+send(west, "/audit").body, "secret case")
+	require.Equal(t, http.StatusNotFound, f.send(west.Token, http.MethodDelete, "/cameras/a/holds/"+hold.ID, "").status)
+
 	var segments api.Page[api.Segment]
 	require.NoError(t, json.Unmarshal([]byte(f.get("/cameras/a/segments").body), &segments))
 	require.Equal(t, http.StatusForbidden, send(west, "/cameras/a/segments/"+segments.Items[0].ID).status)

@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -16,6 +15,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/testutil/clocktest"
 )
 
 // simulatedReceiver runs a dispatcher on the fake clock of a synctest bubble.
@@ -86,7 +86,7 @@ func TestFaultyCamerasDelayNoOtherAndLoseNothing(t *testing.T) {
 		"deferred": func(context.Context) error { return backoff.RetryAfter(10) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			clocktest.Run(t, func(t *testing.T) {
 				r := startReceiver(t, func(ctx context.Context, camera string) error {
 					if index, _ := strconv.Atoi(camera); index < faultyCount {
 						return reply(ctx)
@@ -114,7 +114,7 @@ func TestFaultyCamerasDelayNoOtherAndLoseNothing(t *testing.T) {
 }
 
 func TestRetryAfterIsObeyed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		r := startReceiver(t, func(context.Context, string) error { return backoff.RetryAfter(10) })
 		r.raiseAlerts(1, 25*time.Second)
 		r.stop()
@@ -123,7 +123,7 @@ func TestRetryAfterIsObeyed(t *testing.T) {
 }
 
 func TestOutageOfTheReceiverRefusesNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		outage := clock.Interval{Start: clock.FromStd(time.Now().Add(5 * time.Second))}
 		outage.End = outage.Start.Add(5 * time.Minute)
 		r := startReceiver(t, func(context.Context, string) error {
