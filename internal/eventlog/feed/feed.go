@@ -193,6 +193,9 @@ func (f *Feed) encodeCursor() string {
 	}
 	leadingCount := 0
 	for _, source := range f.sources {
+		if source.isRetired {
+			continue
+		}
 		if source.watermark < current.shared {
 			current.exceptions = append(current.exceptions, cursorException{source.hash, source.watermark})
 		} else if source.lastEvent > current.shared && leadingCount < maxLeadingSources {

@@ -276,3 +276,25 @@ func TestSegmentEventsFlowOnlyWhileSubscribed(t *testing.T) {
 	subscription.Close()
 	c.WaitUntil(func() bool { return !publisher.HasSubscriber(cluster.EventSegment) })
 }
+
+func TestRemovedPublishersLeaveTheCursor(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 2)
+	expected := c.StoreAlerts(c.StartPublisher("capture-0"), "early", 1)
+	feed := c.startFeed("gateway-0")
+	c.waitUntilFollowing(feed)
+	subscription := c.subscribeAlerts(feed, "")
+	firstCursor := subscription.GetCursor()
+	expected = append(expected, c.StoreAlerts(c.StartPublisher("capture-1"), "last", 1)...)
+	c.receiveUntil(subscription, expected[1])
+	c.UpdateNode("capture-1", func(node *cluster.Node) { node.State = cluster.NodeRemoved })
+	c.WaitUntil(func() bool {
+		feed.mutex.Lock()
+		defer feed.mutex.Unlock()
+		source := feed.sources["capture-1"]
+		source.receivedAt = time.Now().Add(-2 * idlePollDelay)
+		parsed, err := parseCursor(feed.encodeCursor())
+		return err == nil && source.isRetired && parsed.getPosition("capture-1", 0) == parsed.shared
+	})
+	c.receiveUntil(c.subscribeAlerts(feed, firstCursor), expected[1])
+}

@@ -38,7 +38,9 @@ func (f *Feed) runBackfill() {
 		}
 		f.mutex.Lock()
 		for name := range request.Sources {
-			f.sources[name].coveredAt = time.Now()
+			source := f.sources[name]
+			source.coveredAt = time.Now()
+			source.isRetired = source.wasListed && !source.listed && time.Since(source.receivedAt) > idlePollDelay
 		}
 		for source, streamStart := range streamStarts {
 			source.watermark = max(source.watermark, streamStart)
@@ -57,6 +59,9 @@ func (f *Feed) planBackfill() (eventlog.ReplayRequest, map[*source]clock.Time) {
 	now := time.Now()
 	request, streamStarts := eventlog.ReplayRequest{Sources: map[string]eventlog.PositionRange{}}, map[*source]clock.Time{}
 	for name, source := range f.sources {
+		if source.isRetired {
+			continue
+		}
 		idle := !source.listed || source.node.DownSince != 0 && f.env.Clock.Now().Sub(source.node.DownSince) > idlePollDelay
 		if source.watermark < source.streamStart || source.isSilent(now) &&
 			(!idle || now.Sub(source.polledAt) > idlePollInterval) {

@@ -38,6 +38,9 @@ type source struct {
 	polledAt  time.Time
 	connected bool
 	listed    bool // in the membership
+	// wasListed and isRetired describe a publisher that has been removed. It is retired once the record nodes have been
+	// read for its last events, and is then neither polled nor named in cursors.
+	wasListed, isRetired bool
 	// unconfirmed are delivered events that are not known to be stored.
 	unconfirmed map[clock.Time]unconfirmedRecord
 	// streams cancels each running stream. The resumable stream has the empty type.
@@ -59,7 +62,7 @@ func (f *Feed) updateSources() {
 	}
 	for _, member := range nodes {
 		source := f.getSource(member.Name)
-		source.node, source.listed = member, true
+		source.node, source.listed, source.wasListed, source.isRetired = member, true, true, false
 	}
 	for _, source := range f.sources {
 		f.setStream(source, "", source.listed)

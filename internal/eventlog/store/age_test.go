@@ -15,6 +15,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/measure"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/eventlog"
 	"github.com/faircam/faircam/internal/eventlog/store"
 	"github.com/faircam/faircam/internal/testutil/agetest"
@@ -22,7 +23,7 @@ import (
 	"github.com/faircam/faircam/internal/testutil/nodetest"
 )
 
-var maxDailyEvents = flag.Float64("age.daily-events", 6000, "events of one day, above which every rate is scaled down")
+var maxDailyEvents = flag.Float64("age.daily-events", 3000, "events of one day, above which every rate is scaled down")
 
 const (
 	passInterval = 5 * time.Minute
@@ -40,7 +41,9 @@ type agedStore struct {
 	control *countingControl
 	clock   *clock.Clock
 	scale   float64
-	// passCosts has the CPU time of each expiry pass of the latest day. The first of a day reads from the oldest event.
+	client  *rpc.Client
+	address string
+	// passCosts has the CPU time of each expiry pass of the latest day.
 	passCosts []float64
 }
 
@@ -113,7 +116,10 @@ func (a *agedStore) measureCosts() agetest.Costs {
 		"a camera's gaps for a day": {Type: cluster.EventGap, Cameras: []string{"camera-00001"}, Interval: lastDay},
 	} {
 		options.Limit = 100
-		costs[name+", µs"] = agetest.MeasureMicroseconds(func() { require.NoError(a.t, a.ListLocally(options)) })
+		costs[name+", µs"] = agetest.MeasureMicroseconds(func() {
+			_, err := eventlog.ListMethod.Call(a.t.Context(), a.client, a.address, eventlog.ListRequest{ListOptions: options})
+			require.NoError(a.t, err)
+		})
 	}
 	return costs
 }
@@ -125,6 +131,7 @@ func TestAge(t *testing.T) {
 			2*(site.FlappingCount*gapsPerFlapping+site.LossyCount*gapsPerLossy)
 		aged := &agedStore{
 			t: t, site: site, clock: env.Clock, control: &countingControl{Control: &eventlogtest.Control{}},
+			client: nodetest.NewEnv(t, "gateway-0", cluster.RoleGateway).Client, address: env.Server.Address(),
 			scale: min(*maxDailyEvents/float64(dailyCount), 1),
 		}
 		t.Logf("%.2g of the site's %d daily events", aged.scale, dailyCount)

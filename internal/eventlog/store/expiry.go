@@ -130,7 +130,7 @@ func (s *Store) expireType(ctx context.Context, eventType cluster.EventType, exp
 					t.deleteRecord(due.storedRecord)
 				}
 			}
-			return nil
+			return t.advanceOldestTime(eventType)
 		})
 		if err != nil {
 			return err

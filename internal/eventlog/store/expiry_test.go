@@ -51,6 +51,9 @@ func TestExpiryKeepsHeldEventsAuditEntriesAndTheCurrentGapCause(t *testing.T) {
 		require.Equal(t, ids, c.ListIDs(t, eventlog.ListOptions{Type: eventType}), eventType)
 	}
 
+	require.NoError(t, writeEvents(target, eventlogtest.MakeAlert("late", now.Add(-70*day))))
+	require.Equal(t, []string{"late", "60", "14"}, c.ListIDs(t, allAlerts))
+
 	// Without the hold and the camera, the next day's pass leaves no key of any event.
 	c.Update(func(state *eventlogtest.State) { state.Settings.ConfirmedTime, state.Cameras = now.Add(400*day), nil })
 	nodeClock.Adjust(day, 0)

@@ -1,11 +1,7 @@
 package store
 
 import (
-	"math"
-
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/faircam/faircam/internal/eventlog"
 )
 
 // GetPebble returns the open database.
@@ -25,10 +21,4 @@ func (s *Store) CountKeys() (map[string]int, error) {
 	})
 	delete(counts, string(metadataTable))
 	return counts, err
-}
-
-// ListLocally reads one page without a call.
-func (s *Store) ListLocally(options eventlog.ListOptions) error {
-	_, err := readEvents(s, math.MaxInt64, eventlog.ListRequest{ListOptions: options}, (*reader).listRecords)
-	return err
 }

@@ -88,7 +88,7 @@ func (u *labelUnion) findFirst(r *reader, remaining suffixRange) (databaseKey, e
 		if cursor.window != nil {
 			bounds.narrow(databaseKey{}.addTime(cursor.window.Start), databaseKey{}.addTime(cursor.window.End))
 		}
-		key, err := r.seekKey(cursor.prefix.addBytes(bounds.lower), cursor.prefix.addBytes(bounds.upper), bounds.descending)
+		key, err := r.seekSuffix(cursor.prefix, bounds)
 		if err != nil {
 			return nil, err
 		}
@@ -107,6 +107,28 @@ func (u *labelUnion) findFirst(r *reader, remaining suffixRange) (databaseKey, e
 		(*u)[index] = cursor
 	}
 	return nil, nil
+}
+
+// seekSuffix returns the first key under prefix in the order of bounds, or nil. It changes the iterator's bounds only
+// for another prefix or end, so consecutive seeks continue from the current position.
+func (r *reader) seekSuffix(prefix databaseKey, bounds suffixRange) (databaseKey, error) {
+	iterator, err := r.getIterator(prefix[0])
+	if err != nil || bytes.Compare(bounds.lower, bounds.upper) >= 0 {
+		return nil, err
+	}
+	lower, upper := prefix.addBytes(bounds.lower), prefix.addBytes(bounds.upper)
+	var found bool
+	if bounds.descending {
+		iterator.SetBounds(lower, prefix.getPrefixEnd())
+		found = iterator.SeekLT(upper)
+	} else {
+		iterator.SetBounds(prefix, upper)
+		found = iterator.SeekGE(lower)
+	}
+	if !found {
+		return nil, iterator.Error()
+	}
+	return slices.Clone(iterator.Key()), nil
 }
 
 func buildUnions(options eventlog.ListOptions) (unions []labelUnion) {
@@ -138,6 +160,7 @@ func buildUnions(options eventlog.ListOptions) (unions []labelUnion) {
 // It intersects the labels by seeking each to the others' position, so a query costs at most one seek for each label
 // list and each entry of its rarest list.
 func (r *reader) visitRecords(options eventlog.ListOptions, visit func(*storedRecord) error) error {
+	options.Interval.Start = max(options.Interval.Start, r.oldestTimes.get(options.Type))
 	prefix, remaining, unions := makeRecordPrefix(options.Type), newSuffixRange(options), buildUnions(options)
 	if len(unions) == 0 {
 		return r.scanRange(prefix.addBytes(remaining.lower), prefix.addBytes(remaining.upper), options.Descending,

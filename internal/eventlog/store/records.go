@@ -138,6 +138,7 @@ func normalizeRecord(written *eventlog.Record) {
 func (s *Store) insertRecord(t *transaction, written eventlog.Record) error {
 	s.lastSequence = max(s.lastSequence+1, s.env.Clock.Now())
 	stored := &storedRecord{Record: written, Sequence: s.lastSequence}
+	t.oldestTimes.include(&stored.Event)
 	t.encodeValue(makeRecordKey(&stored.Event), stored)
 	visitIndexEntries(stored, t.setValue)
 	if stored.Event.Type != cluster.EventAlert && stored.Event.Type != cluster.EventAlertUpdate {

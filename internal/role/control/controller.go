@@ -136,6 +136,7 @@ func (c *controller) runMaintenance() {
 	c.maintainRetention()
 	if c.hasPendingWork || time.Since(c.lastScan) >= scanInterval {
 		c.hasPendingWork, c.lastScan = false, time.Now()
+		c.deleteRemovedNodes()
 		c.markOutdatedNodesets()
 		c.metrics.publishStatus(c.buildStatus())
 	}

@@ -27,6 +27,7 @@ var expectedAccess = map[string]string{
 	"acknowledge_alert":    "operator",
 	"resolve_alert":        "operator",
 	"reopen_alert":         "operator",
+	"create_case_holds":    "operator",
 	"create_hold":          "operator",
 	"disarm_zone":          "operator",
 	"arm_zone":             "operator",

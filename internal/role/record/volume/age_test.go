@@ -28,6 +28,8 @@ type agedStore struct {
 	policy Policy
 	now    clock.Time
 	week   int
+	// lastDays has the last day of recording of each camera that is in the node's view.
+	lastDays map[string]int
 }
 
 func (a *agedStore) getCamera(feed int) string {
@@ -65,7 +67,17 @@ func (a *agedStore) simulateDay(day int) {
 			}
 		}
 	}
-	a.policy.Holds = holds
+	a.policy.Holds, a.policy.Weights = holds, map[string]int{}
+	for feed := range agedFeedCount {
+		a.lastDays[a.getCamera(feed)] = day
+	}
+	for camera, lastDay := range a.lastDays {
+		if time.Duration(day-lastDay-1)*agetest.Day <= agetest.Retention || holds[camera] != nil {
+			a.policy.Weights[camera] = 1
+		} else {
+			delete(a.lastDays, camera)
+		}
+	}
 	for period := range periodsPerDay {
 		a.appendPeriod(day%7*periodsPerDay + period)
 		time.Sleep(3 * maintenanceInterval)
@@ -98,7 +110,10 @@ func TestAge(t *testing.T) {
 	agetest.ForEachSite(t, func(t *testing.T, site agetest.Site) {
 		runWithStore(t, Options{}, func(t *testing.T, f *fixture) {
 			// Policy.Retention only closes each volume after a second of the fake clock.
-			aged := &agedStore{fixture: f, site: site, now: origin, policy: Policy{Retention: volumesPerRetention * time.Second}}
+			aged := &agedStore{
+				fixture: f, lastDays: map[string]int{}, site: site, now: origin,
+				policy: Policy{Retention: volumesPerRetention * time.Second},
+			}
 			f.SetPolicy(aged.policy)
 			agetest.CompareCosts(t, aged.simulateDay, aged.measureCosts)
 		})

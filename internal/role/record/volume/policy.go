@@ -64,6 +64,7 @@ func (s *Store) SetPolicy(policy Policy) {
 			}
 		}
 	}
+	s.dropUnusedWatermarks(&policy)
 	s.applyPolicy(&policy)
 }
 

@@ -3,7 +3,9 @@ package volume
 import (
 	"errors"
 	"io/fs"
+	"maps"
 	"path/filepath"
+	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/vfs"
@@ -11,7 +13,11 @@ import (
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
-const watermarksName = "horizons"
+const (
+	watermarksName = "horizons"
+	// watermarkLifetime outlasts a view that lacks cameras because the control state is being restored.
+	watermarkLifetime = 24 * time.Hour
+)
 
 // deletionWatermark is a camera's newest run that retention has deleted.
 type deletionWatermark struct {
@@ -26,6 +32,15 @@ func (s *Store) GetHorizon(camera string) (segment.Run, cluster.GapCause) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.deletionWatermarks[camera].Run, s.deletionWatermarks[camera].cause
+}
+
+// dropUnusedWatermarks forgets the expired watermarks of the cameras that policy.Weights omits. Control has pruned
+// their epochs on this node, so nobody asks for them. The caller holds Store.mutex.
+func (s *Store) dropUnusedWatermarks(policy *Policy) {
+	maps.DeleteFunc(s.deletionWatermarks, func(camera string, watermark deletionWatermark) bool {
+		_, hasEpochs := policy.Weights[camera]
+		return policy.Weights != nil && !hasEpochs && watermark.End.Add(watermarkLifetime) <= policy.ExpiryTime
+	})
 }
 
 func mergeWatermarks(destination, source map[string]deletionWatermark) {

@@ -1,0 +1,25 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+func TestOnlyRemovedNodesThatStayDownAreForgotten(t *testing.T) {
+	runHarness(t, 5, 4, 0, func(t *testing.T, h *harness) {
+		h.changeNodeState("capture-0", cluster.NodeDecommissioning)
+		h.changeNodeState("capture-1", cluster.NodeDecommissioning)
+		delete(h.running, "capture-1")
+		delete(h.running, "capture-2")
+		h.advanceTime(time.Minute)
+		require.Len(t, h.nodes, 9)
+		time.Sleep(removedNodeLifetime)
+		h.advanceTime(time.Minute)
+		require.Len(t, h.nodes, 8)
+		require.NotContains(t, h.nodes, "capture-1")
+	})
+}
