@@ -175,6 +175,13 @@ func (s *server) writeMediaSegment(call *request, input *mediaSegmentInput) erro
 		return newFieldProblem("query.end", input.End,
 			fmt.Sprintf("it is more than %s after start: use a URL from a playlist", maxMediaSegmentDuration))
 	}
+	if requested, _ := input.parseInterval(); interval.Start == call.camera.AdmittedAt {
+		// A camera can start its first session with a keyframe that it captured before the admission.
+		interval.Start = max(requested.Start, origin, interval.End.Add(-maxMediaSegmentDuration))
+	}
+	if err := call.checkLinkScope(interval); err != nil {
+		return err
+	}
 	call.auditDetail = "video near " + interval.Start.Std().Truncate(maxMediaSegmentDuration).Format(time.RFC3339)
 	return s.streamVideo(call, interval, func(output *bulkWriter) error {
 		return s.library.WriteMediaSegment(call, output, call.camera.ID,
