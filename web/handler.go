@@ -12,10 +12,9 @@ import (
 //go:embed dist
 var bundle embed.FS
 
-// contentSecurityPolicy allows the gateway's own origin only. Media Source Extensions and frames
-// decoded in the browser need blob: URLs.
+// contentSecurityPolicy allows the gateway's own origin only. Snapshots are cached as blob: URLs.
 const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; font-src 'self'; connect-src 'self'; " +
-	"img-src 'self' blob:; media-src blob:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+	"img-src 'self' blob:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
 // NewHandler returns the handler of the console's files, to be mounted at "/". The files hold no
 // data, so it requires no credentials.

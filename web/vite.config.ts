@@ -1,9 +1,7 @@
 import { defineConfig } from 'vitest/config';
 
 export default defineConfig({
-  // The light build omits subtitles, alternate audio and DRM. It has the types of the full build.
-  resolve: { alias: [{ find: /^hls\.js$/, replacement: 'hls.js/light' }] },
-  server: { proxy: process.env.FAIRCAM_URL ? { '/api': process.env.FAIRCAM_URL } : {} },
+  server: { proxy: process.env.FAIRCAM_URL ? { '/api': { target: process.env.FAIRCAM_URL, ws: true } } : {} },
   build: {
     // The Content-Security-Policy allows no data: URL.
     assetsInlineLimit: 0,
@@ -14,7 +12,7 @@ export default defineConfig({
         // The bundle is committed, so a change to src/ must not rewrite the libraries' files.
         codeSplitting: {
           groups: [
-            { name: 'hls', test: /node_modules[\\/]hls\.js/ },
+            { name: 'media', test: /node_modules[\\/]mediabunny/ },
             { name: 'vendor', test: /node_modules/ },
           ],
         },

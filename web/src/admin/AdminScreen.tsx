@@ -4,16 +4,25 @@ import { SegmentedControl } from '../ui/fields';
 import { EmptyState } from '../ui/indicators';
 import { AuditPanel } from './AuditPanel';
 import { CameraPanel } from './CameraPanel';
+import { OutputPanel } from './OutputPanel';
+import { SitePanel } from './SitePanel';
 import { TokenPanel } from './TokenPanel';
 import { UserPanel } from './UserPanel';
 
-const PANELS = { cameras: CameraPanel, users: UserPanel, tokens: TokenPanel, audit_log: AuditPanel };
+const PANELS = {
+  cameras: CameraPanel,
+  sites: SitePanel,
+  users: UserPanel,
+  tokens: TokenPanel,
+  outputs: OutputPanel,
+  audit_log: AuditPanel,
+};
 type Tab = keyof typeof PANELS;
 
 export function AdminScreen() {
   const [tab, setTab] = useState<Tab>('cameras');
   if (!hasRole('admin')) return <EmptyState title="This screen needs the admin role" />;
-  const tabs: Tab[] = isClusterAdmin.value ? ['cameras', 'users', 'tokens', 'audit_log'] : ['cameras', 'audit_log'];
+  const tabs: Tab[] = isClusterAdmin.value ? (Object.keys(PANELS) as Tab[]) : ['cameras', 'sites', 'audit_log'];
   const ActivePanel = PANELS[tab];
   return (
     <main class="screen tabbed-screen">

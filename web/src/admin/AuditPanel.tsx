@@ -1,33 +1,44 @@
 import { useState } from 'preact/hooks';
-import { queryAuditPage } from '../api/queries';
+import { queryApiDocument, queryAuditPage } from '../api/queries';
 import type { AuditEntry } from '../api/types';
-import { formatDateTime, formatIdentifier } from '../lib/format';
-import { SECOND } from '../lib/time';
+import { formatDateTime, localizeTimes } from '../lib/format';
+import { encodeTime, HOUR, SECOND } from '../lib/time';
 import { useQuery } from '../state/polling';
 import { Button } from '../ui/Button';
-import { SearchBox } from '../ui/fields';
+import { FilterSelect, SearchBox, TimeFilter } from '../ui/fields';
 import { Badge, ErrorMessage } from '../ui/indicators';
 import { Panel } from '../ui/Panel';
 import { Table, type Column } from '../ui/Table';
+import { formatAction, listAuditedActions } from './audit-actions';
+
+interface AuditFilter {
+  user: string;
+  camera: string;
+  action?: string;
+  start?: number;
+  end?: number;
+}
 
 const COLUMNS: Column<AuditEntry>[] = [
   { title: 'Time', width: '150px', render: (entry) => <time>{formatDateTime(entry.time)}</time> },
   { title: 'User', width: '1fr', render: (entry) => entry.user },
   { title: 'Address', width: '120px', render: (entry) => entry.address },
-  { title: 'Action', width: '150px', render: (entry) => formatIdentifier(entry.action) },
-  { title: 'Camera', width: '1fr', render: (entry) => entry.camera },
+  { title: 'Action', width: '170px', render: (entry) => formatAction(entry.action) },
+  { title: 'Object', width: '1.5fr', render: (entry) => entry.object ?? entry.camera },
   {
     title: 'Status',
     width: '50px',
     render: ({ status }) => <Badge severity={status < 400 ? 'neutral' : 'danger'}>{status}</Badge>,
   },
-  { title: 'Detail', width: '4fr', render: (entry) => entry.detail ?? entry.path },
+  { title: 'Detail', width: '4fr', render: (entry) => localizeTimes(entry.detail ?? '') },
 ];
 
 export function AuditPanel() {
-  const [filter, setFilter] = useState({ user: '', camera: '' });
+  const [filter, setFilter] = useState<AuditFilter>({ user: '', camera: '' });
   const [cursors, setCursors] = useState<string[]>([]);
-  const { data, error } = useQuery(queryAuditPage({ ...filter, cursor: cursors.at(-1) }), 10 * SECOND);
+  const [start, end] = [filter.start, filter.end].map((time) => time && encodeTime(time));
+  const { data, error } = useQuery(queryAuditPage({ ...filter, start, end, cursor: cursors.at(-1) }), 10 * SECOND);
+  const apiDocument = useQuery(queryApiDocument(), HOUR).data;
   const nextCursor = data?.next_cursor ?? '';
 
   function changeFilter(change: Partial<typeof filter>) {
@@ -37,8 +48,6 @@ export function AuditPanel() {
 
   const toolbar = (
     <>
-      <SearchBox label="Exact username" value={filter.user} onChange={(user) => changeFilter({ user })} />
-      <SearchBox label="Exact camera ID" value={filter.camera} onChange={(camera) => changeFilter({ camera })} />
       <Button disabled={cursors.length === 0} onClick={() => setCursors(cursors.slice(0, -1))}>
         Newer
       </Button>
@@ -52,13 +61,22 @@ export function AuditPanel() {
   );
   return (
     <Panel title="Audit log" toolbar={toolbar}>
+      <div class="toolbar filter-bar">
+        <SearchBox label="Exact username" value={filter.user} onChange={(user) => changeFilter({ user })} />
+        <SearchBox label="Exact camera ID" value={filter.camera} onChange={(camera) => changeFilter({ camera })} />
+        <FilterSelect
+          label="Action"
+          allLabel="All actions"
+          options={apiDocument ? listAuditedActions(apiDocument) : []}
+          formatOption={formatAction}
+          value={filter.action}
+          onChange={(action) => changeFilter({ action })}
+        />
+        <TimeFilter label="From" value={filter.start} onChange={(time) => changeFilter({ start: time })} />
+        <TimeFilter label="Before" value={filter.end} onChange={(time) => changeFilter({ end: time })} />
+      </div>
       <ErrorMessage error={error} />
-      <Table
-        columns={COLUMNS}
-        items={error ? [] : data?.items}
-        getKey={(entry) => entry.id}
-        emptyTitle={nextCursor ? 'No entries on this page. Select Older to continue.' : 'No entries'}
-      />
+      <Table columns={COLUMNS} items={error ? [] : data?.items} getKey={(entry) => entry.id} emptyTitle="No entries" />
     </Panel>
   );
 }

@@ -1,10 +1,9 @@
 import { useState } from 'preact/hooks';
-import { probeCamera, probeSpec, putCamera } from '../api/commands';
-import { hasStatus } from '../api/http';
-import { queryCamera } from '../api/queries';
+import { probeSpec, putCamera } from '../api/commands';
 import { DETECTORS, PRIORITIES, type Camera, type CameraSpec } from '../api/types';
+import { trackFirstConnection } from '../camera/camera-health';
 import { Probe } from '../camera/Probe';
-import { storeCamera } from '../state/directory';
+import { siteNames, storeCamera } from '../state/directory';
 import { Dialog } from '../ui/Dialog';
 import { SelectField, TextField } from '../ui/fields';
 
@@ -21,41 +20,34 @@ const DEFAULT_SPEC: CameraSpec = {
 };
 const CONNECTION_FIELDS = ['main_url', 'sub_url', 'username', 'password', 'tls_fingerprint'] as const;
 
-/** PUT also replaces, so adding a camera under a mistyped ID would otherwise redirect an existing one. */
-async function checkIdIsUnused(id: string): Promise<void> {
-  try {
-    await queryCamera(id).load();
-  } catch (error) {
-    if (hasStatus(error, 404)) return;
-    throw error;
-  }
-  throw new Error(`ID "${id}" belongs to an existing camera: enter another ID, or edit that camera.`);
-}
+const PERCENT = 100;
 
 /** Edits camera, or adds one when it is undefined. */
 export function CameraDialog({ camera }: { camera?: Camera }) {
   const [id, setId] = useState(camera?.id ?? '');
   const [fields, setFields] = useState<CameraSpec>(camera ?? DEFAULT_SPEC);
   const [bitrate, setBitrate] = useState(String(fields.bitrate_mbps));
-  const spec = { ...fields, bitrate_mbps: Number(bitrate), password: fields.password || undefined };
+  const [maxArea, setMaxArea] = useState(
+    String(Number(((fields.detection?.max_object_area ?? 0) * PERCENT).toFixed(4)) || ''),
+  );
+  const detection = { ...fields.detection, max_object_area: Number(maxArea) / PERCENT };
+  const spec = { ...fields, detection, bitrate_mbps: Number(bitrate), password: fields.password || undefined };
   const bindText = (name: 'name' | 'site' | 'detector' | (typeof CONNECTION_FIELDS)[number]) => ({
     value: fields[name] ?? '',
     onChange: (value: string) => setFields((previous) => ({ ...previous, [name]: value })),
   });
 
   async function saveCamera() {
-    if (!camera) await checkIdIsUnused(id);
-    storeCamera(await putCamera(id, spec));
+    const saved = await putCamera(id, spec, camera?.etag);
+    storeCamera(saved);
+    if (camera?.state === 'removed' || CONNECTION_FIELDS.some((name) => spec[name] !== camera?.[name]))
+      void trackFirstConnection(saved);
   }
-  // Only the probe of an admitted camera can use its stored password.
-  const isConnectionStored =
-    camera && camera.state !== 'removed' && CONNECTION_FIELDS.every((name) => spec[name] === camera[name]);
-
   return (
     <Dialog title={camera ? `Edit camera ${camera.id}` : 'Add camera'} submitLabel="Save" onSubmit={saveCamera}>
       <div class="columns">
         <TextField label="ID" required disabled={!!camera} value={id} onChange={(value) => setId(value.trim())} />
-        <TextField label="Site" {...bindText('site')} />
+        <TextField label="Site" suggestions={siteNames.value} {...bindText('site')} />
         <TextField label="Name" {...bindText('name')} />
       </div>
       <TextField label="Main stream URL" placeholder="rtsp://192.0.2.10/main" required {...bindText('main_url')} />
@@ -91,12 +83,16 @@ export function CameraDialog({ camera }: { camera?: Camera }) {
         <SelectField label="Detector" options={DETECTORS} {...bindText('detector')} />
         <TextField label="Bitrate (Mbit/s)" type="number" required value={bitrate} onChange={setBitrate} />
       </div>
+      <TextField
+        label="Largest object (% of the picture)"
+        type="number"
+        placeholder="No limit"
+        hint="A larger one, such as a train, raises no alert."
+        value={maxArea}
+        onChange={setMaxArea}
+      />
       <Probe
-        sendProbe={() =>
-          isConnectionStored
-            ? probeCamera(id)
-            : probeSpec(Object.fromEntries(CONNECTION_FIELDS.map((name) => [name, spec[name]])))
-        }
+        sendProbe={() => probeSpec(Object.fromEntries(CONNECTION_FIELDS.map((name) => [name, spec[name]])), camera?.id)}
       />
     </Dialog>
   );

@@ -1,7 +1,7 @@
 import { Plus } from 'lucide-preact';
 import { useState } from 'preact/hooks';
 import { createToken, revokeToken, type Grant } from '../api/commands';
-import { queryTokens } from '../api/queries';
+import { queryTokens, queryUsers } from '../api/queries';
 import type { Token } from '../api/types';
 import { formatDateTime, formatIdentifier, formatQuantity, formatSiteLimit } from '../lib/format';
 import { DAY, SECOND } from '../lib/time';
@@ -22,6 +22,7 @@ const COLUMNS: Column<Token>[] = [
   { title: 'Role', width: '100px', render: (token) => formatIdentifier(token.role) },
   { title: 'Sites', width: '2fr', render: (token) => formatSiteLimit(token.sites) },
   { title: 'Created by', width: '1fr', render: (token) => token.created_by },
+  { title: 'Ends with', width: '1fr', render: (token) => token.owner },
   {
     title: 'Expires',
     width: '150px',
@@ -68,12 +69,14 @@ export function TokenPanel() {
 
 function TokenDialog() {
   const [name, setName] = useState('');
+  const { data: users = [] } = useQuery(queryUsers());
+  const [user, setUser] = useState('');
   const [lifetimeDays, setLifetimeDays] = useState(90);
   const [grant, setGrant] = useState<Grant>({ role: 'viewer', sites: [] });
 
   async function saveToken() {
     const ttlSeconds = lifetimeDays === Infinity ? undefined : (lifetimeDays * DAY) / SECOND;
-    const { token = '' } = await createToken({ ...grant, name, ttl_seconds: ttlSeconds });
+    const { token = '' } = await createToken({ ...grant, name, user: user || undefined, ttl_seconds: ttlSeconds });
     openDialog(
       <Dialog title={`Token ${name}`}>
         <CopyField label="Secret" hint="Copy it now: it is not shown again." value={token} />
@@ -93,6 +96,14 @@ function TokenDialog() {
           onChange={setLifetimeDays}
         />
       </div>
+      <SelectField
+        label="Belongs to"
+        hint="The token ends when that user is deleted, and never has more access. Give a service a user of its own."
+        options={['', ...users.map((other) => other.name)]}
+        formatOption={(option) => option || 'Me'}
+        value={user}
+        onChange={setUser}
+      />
       <GrantFields grant={grant} onChange={setGrant} />
     </Dialog>
   );

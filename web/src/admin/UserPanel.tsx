@@ -31,8 +31,8 @@ const COLUMNS: Column<User>[] = [
         <ConfirmButton
           label="Delete"
           target={`user ${user.name}`}
-          consequence="The user's sessions, tokens and playback links stop working."
-          onConfirm={() => deleteUser(user.name)}
+          consequence="The user's sessions and playback links stop working, and so does every token that the user has or created."
+          onConfirm={() => deleteUser(user)}
         />
       </>
     ),
@@ -66,12 +66,7 @@ function UserDialog({ user }: { user?: User }) {
   const [password, setPassword] = useState('');
   const [grant, setGrant] = useState<Grant>({ role: user?.role ?? 'viewer', sites: user?.sites ?? [] });
 
-  async function saveUser() {
-    if (!user && (await queryUsers().load()).some((existing) => existing.name.toLowerCase() === name.toLowerCase())) {
-      throw new Error(`Username "${name}" exists: enter another name, or edit that user.`);
-    }
-    await putUser(name, { ...grant, password: password || undefined });
-  }
+  const saveUser = () => putUser(name, { ...grant, password: password || undefined }, user?.etag);
 
   return (
     <Dialog title={user ? `Edit user ${user.name}` : 'Add user'} submitLabel="Save" onSubmit={saveUser}>

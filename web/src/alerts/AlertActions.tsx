@@ -1,38 +1,41 @@
-import { Check, CheckCheck, MessageSquare } from 'lucide-preact';
-import { useRef, useState } from 'preact/hooks';
+import { Check, CheckCheck, MessageSquare, Undo2 } from 'lucide-preact';
+import { useRef } from 'preact/hooks';
 import type { Alert, AlertAction } from '../api/types';
+import { createDraftStore } from '../state/drafts';
 import { Button } from '../ui/Button';
 import { ErrorMessage } from '../ui/indicators';
 import { useAction } from '../ui/use-action';
-import { useShortcuts } from '../ui/use-shortcuts';
+import { ANY_CHARACTER, useShortcuts } from '../ui/use-shortcuts';
 import { submitAlertAction } from './store';
 
 const MAX_NOTE_LENGTH = 2000;
 
-/** Unsent notes by alert ID, so that opening the video does not discard one. */
-const draftNotes = new Map<string, string>();
+/** By alert ID. */
+const noteDrafts = createDraftStore<string>('notes');
+
+/** Sends the note as it is now. What the operator types until the reply arrives stays in the draft. */
+async function submitDraft(id: string, action: AlertAction): Promise<void> {
+  const sentNote = noteDrafts.getDraft(id) ?? '';
+  await submitAlertAction(id, action, sentNote);
+  const note = noteDrafts.getDraft(id);
+  if (note?.startsWith(sentNote)) noteDrafts.setDraft(id, note.slice(sentNote.length).trimStart() || undefined);
+}
 
 export function AlertActions({ alert }: { alert: Alert }) {
-  const [note, setNote] = useState(draftNotes.get(alert.id) ?? '');
+  const note = noteDrafts.getDraft(alert.id) ?? '';
   const noteRef = useRef<HTMLTextAreaElement>(null);
   const { run, isPending, error } = useAction();
   const isOpen = alert.state === 'open';
   const isResolved = alert.state === 'resolved';
 
-  function changeNote(text: string) {
-    setNote(text);
-    if (text) draftNotes.set(alert.id, text);
-    else draftNotes.delete(alert.id);
-  }
-  const submitAction = (action: AlertAction) =>
-    run(() => submitAlertAction(alert.id, action, note).then(() => changeNote('')));
+  const submitAction = (action: AlertAction) => run(() => submitDraft(alert.id, action));
   const bindAction = (action: AlertAction, isAllowed: boolean) => (event: KeyboardEvent) => {
     if (isAllowed && !isPending && !event.repeat) submitAction(action);
   };
   useShortcuts({
-    a: bindAction('acknowledge', isOpen),
-    r: bindAction('resolve', !isResolved),
-    n: () => noteRef.current?.focus(),
+    'alt+a': bindAction('acknowledge', isOpen),
+    'alt+r': bindAction('resolve', !isResolved),
+    [ANY_CHARACTER]: () => noteRef.current?.focus(),
   });
 
   return (
@@ -42,9 +45,9 @@ export function AlertActions({ alert }: { alert: Alert }) {
         rows={2}
         maxLength={MAX_NOTE_LENGTH}
         aria-label="Note"
-        placeholder="Note for the other operators"
+        placeholder="Type a note for the other operators"
         value={note}
-        onInput={(event) => changeNote(event.currentTarget.value)}
+        onInput={(event) => noteDrafts.setDraft(alert.id, event.currentTarget.value || undefined)}
         onKeyDown={(event) => {
           if (event.key === 'Escape') event.currentTarget.blur();
         }}
@@ -70,6 +73,9 @@ export function AlertActions({ alert }: { alert: Alert }) {
           onClick={() => submitAction('resolve')}
         >
           Resolve
+        </Button>
+        <Button icon={Undo2} disabled={isPending || isOpen} onClick={() => submitAction('reopen')}>
+          Reopen
         </Button>
       </div>
       <ErrorMessage error={error} />

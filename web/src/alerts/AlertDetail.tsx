@@ -1,11 +1,13 @@
 import { Play, Radio } from 'lucide-preact';
 import type { AlertUpdate } from '../api/types';
-import { formatDateTime, formatIdentifier, formatSite, formatTime } from '../lib/format';
+import { formatDateTime, formatIdentifier, formatTime } from '../lib/format';
+import { LivePicture } from '../live/LivePicture';
 import { buildCameraLink } from '../state/router';
 import { hasRole } from '../state/session';
 import { Age, PropertyList } from '../ui/indicators';
 import { useShortcuts } from '../ui/use-shortcuts';
-import type { TrackedAlert } from './alert-set';
+import { findStateUpdate, type TrackedAlert } from './alert-set';
+import { describeAlertSource, describeIntrusion } from './alert-text';
 import { AlertActions } from './AlertActions';
 import { AlertBadges } from './AlertBadges';
 import { buildPlaybackLink } from './playback-link';
@@ -13,24 +15,27 @@ import { Snapshot } from './Snapshot';
 
 /** An update that repeats a state only carries a note. */
 function describeUpdate(alert: TrackedAlert, update: AlertUpdate): string {
-  const isRepetition = alert.updates.find(({ state }) => state === update.state) !== update;
-  return isRepetition && update.note ? 'added a note' : update.state;
+  if (findStateUpdate(alert, update) !== update && update.note) return 'added a note';
+  return update.state === 'open' ? 'reopened' : update.state;
 }
 
 export function AlertDetail({ alert }: { alert: TrackedAlert }) {
-  useShortcuts({ v: () => location.assign(buildPlaybackLink(alert)) });
+  useShortcuts({ 'alt+v': () => location.assign(buildPlaybackLink(alert)) });
   return (
     <>
       <header class="toolbar">
-        <h1 class="grow">
-          {formatSite(alert.site)} · {alert.camera_name || alert.camera}
-        </h1>
+        <h1 class="grow">{describeAlertSource(alert)}</h1>
         <AlertBadges alert={alert} />
       </header>
       <div class="panel-body stack">
-        <a href={buildPlaybackLink(alert)} tabIndex={-1}>
-          <Snapshot alert={alert} />
-        </a>
+        <div class="columns">
+          <a href={buildPlaybackLink(alert)} tabIndex={-1}>
+            <Snapshot alert={alert} />
+          </a>
+          <a class="snapshot" href={buildCameraLink([alert.camera])} tabIndex={-1}>
+            <LivePicture camera={alert.camera} />
+          </a>
+        </div>
         <div class="columns">
           <a class="button" href={buildPlaybackLink(alert)}>
             <Play size={15} />
@@ -43,6 +48,7 @@ export function AlertDetail({ alert }: { alert: TrackedAlert }) {
         </div>
         <PropertyList
           properties={{
+            Seen: describeIntrusion(alert),
             State: formatIdentifier(alert.state),
             Captured: (
               <>
@@ -52,14 +58,15 @@ export function AlertDetail({ alert }: { alert: TrackedAlert }) {
                 </span>
               </>
             ),
-            Camera: `${alert.camera}, zone ${alert.zone + 1}, ${alert.priority} priority`,
+            Camera: `${alert.camera}, ${alert.priority} priority`,
             Detector: `${formatIdentifier(alert.detector)}, ${Math.round(alert.confidence * 100)}% confidence`,
+            Analyzers: alert.same_as.length > 0 ? `${alert.same_as.length + 1} raised this alert` : undefined,
           }}
         />
         {hasRole('operator') && <AlertActions alert={alert} />}
         <ul class="alert-history" aria-label="History">
           {alert.updates.toReversed().map((update) => (
-            <li key={update.time}>
+            <li key={update.id}>
               <div class="row">
                 <span class="grow">
                   <strong>{update.user}</strong> {describeUpdate(alert, update)}

@@ -1,14 +1,15 @@
 import { Play } from 'lucide-preact';
 import { formatIdentifier, formatSite, formatTime } from '../lib/format';
 import { Age } from '../ui/indicators';
-import type { TrackedAlert } from './alert-set';
+import { findStateUpdate, type TrackedAlert } from './alert-set';
+import { describeIntrusion } from './alert-text';
 import { AlertBadges, PRIORITY_SEVERITIES } from './AlertBadges';
 import { buildPlaybackLink } from './playback-link';
 import { Snapshot } from './Snapshot';
 import { selectAlert } from './view-state';
 
 export function AlertRow({ alert, isSelected }: { alert: TrackedAlert; isSelected: boolean }) {
-  const stateUpdate = alert.updates.find((update) => update.state === alert.state);
+  const stateUpdate = findStateUpdate(alert);
   const noteUpdate = alert.updates.findLast((update) => update.note);
   return (
     <article
@@ -28,12 +29,12 @@ export function AlertRow({ alert, isSelected }: { alert: TrackedAlert; isSelecte
           <AlertBadges alert={alert} />
         </div>
         <div class="truncate muted">
-          Intrusion in zone {alert.zone + 1} · {alert.camera}
+          {describeIntrusion(alert)} · {alert.camera}
         </div>
       </div>
       <div class="truncate align-right">
         <div class="truncate">
-          {formatIdentifier(alert.state)}
+          {stateUpdate?.state === 'open' ? 'Reopened' : formatIdentifier(alert.state)}
           {stateUpdate && ` by ${stateUpdate.user}`}
         </div>
         <div class="truncate muted">

@@ -1,60 +1,84 @@
 import { ListChecks } from 'lucide-preact';
+import { useMemo } from 'preact/hooks';
 import { PRIORITIES } from '../api/types';
-import { formatCount, formatIdentifier, formatQuantity } from '../lib/format';
+import { formatCount, formatIdentifier, formatSite } from '../lib/format';
+import { cameraDirectory, camerasById, siteNames } from '../state/directory';
 import { hasRole } from '../state/session';
 import { Button } from '../ui/Button';
 import { openDialog } from '../ui/Dialog';
-import { SearchBox, SegmentedControl, Select } from '../ui/fields';
+import { FilterSelect, SearchBox, SegmentedControl, Select, TimeFilter } from '../ui/fields';
 import { ResolveAllDialog } from './ResolveAllDialog';
-import { openAlerts } from './store';
-import { listedAlerts, minimumPriority, searchText, STATE_FILTERS, stateCounts, stateFilter } from './view-state';
+import { alertFilter, changeFilter, listedAlerts, STATE_FILTERS, stateCounts, type AlertFilter } from './view-state';
 
 const PRIORITY_FILTER_LABELS = { normal: 'All priorities', high: 'High and critical', critical: 'Critical only' };
 
-function clearFilters(): void {
-  searchText.value = '';
-  minimumPriority.value = 'normal';
-}
+const updateFilter = (change: Partial<AlertFilter>) => changeFilter({ ...alertFilter.value, ...change });
 
 export function AlertToolbar() {
-  const counts = stateCounts.value;
-  const hiddenCount = openAlerts.value.length - counts.open;
+  const filter = alertFilter.value;
+  const unresolved = listedAlerts.value.filter((alert) => alert.state !== 'resolved');
+  const directory = cameraDirectory.value;
+  const siteCameras = useMemo(
+    () => directory?.filter(({ site }) => site === filter.site) ?? [],
+    [directory, filter.site],
+  );
+
   return (
     <>
       <header class="toolbar alert-toolbar">
         <SegmentedControl
           label="State"
           options={STATE_FILTERS}
-          value={stateFilter.value}
-          onChange={(value) => (stateFilter.value = value)}
+          value={filter.state}
+          onChange={(state) => updateFilter({ state })}
           formatOption={(option) => (
             <>
-              {formatIdentifier(option)} <small>{formatCount(counts[option])}</small>
+              {formatIdentifier(option)} <small>{formatCount(stateCounts.value[option])}</small>
             </>
           )}
         />
-        <Select
-          label="Priority"
-          options={PRIORITIES}
-          value={minimumPriority.value}
-          onChange={(value) => (minimumPriority.value = value)}
-          formatOption={(option) => PRIORITY_FILTER_LABELS[option]}
-        />
-        <SearchBox label="Site or camera" value={searchText.value} onChange={(value) => (searchText.value = value)} />
+        <SearchBox label="Site or camera" value={filter.search} onChange={(search) => updateFilter({ search })} />
         {hasRole('operator') && (
           <Button
             icon={ListChecks}
             title="Resolve all listed alerts"
-            disabled={stateFilter.value === 'resolved' || listedAlerts.value.length === 0}
-            onClick={() => openDialog(<ResolveAllDialog alerts={listedAlerts.value} />)}
+            disabled={unresolved.length === 0}
+            onClick={() => openDialog(<ResolveAllDialog alerts={unresolved} />)}
           />
         )}
       </header>
-      {hiddenCount > 0 && (
-        <button class="message" data-severity="warning" onClick={clearFilters}>
-          The filters hide {formatQuantity(hiddenCount, 'open alert')}. <strong>Clear filters</strong>
-        </button>
-      )}
+      <div class="toolbar filter-bar">
+        <Select
+          label="Priority"
+          options={PRIORITIES}
+          value={filter.minimumPriority}
+          onChange={(minimumPriority) => updateFilter({ minimumPriority })}
+          formatOption={(option) => PRIORITY_FILTER_LABELS[option]}
+        />
+        <FilterSelect
+          label="Site"
+          allLabel="All sites"
+          options={siteNames.value}
+          formatOption={formatSite}
+          value={filter.site}
+          onChange={(site) => updateFilter({ site, camera: undefined })}
+        />
+        <FilterSelect
+          label="Camera"
+          allLabel={filter.site === undefined ? 'Cameras of a site' : 'All cameras'}
+          options={siteCameras.map(({ id }) => id)}
+          formatOption={formatCameraOption}
+          value={filter.camera}
+          onChange={(camera) => updateFilter({ camera })}
+        />
+        <TimeFilter label="From" value={filter.start} onChange={(start) => updateFilter({ start })} />
+        <TimeFilter label="Before" value={filter.end} onChange={(end) => updateFilter({ end })} />
+      </div>
     </>
   );
+}
+
+function formatCameraOption(id: string): string {
+  const camera = camerasById.value.get(id);
+  return camera?.name ? `${camera.name} (${id})` : id;
 }

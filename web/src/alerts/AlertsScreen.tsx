@@ -1,6 +1,9 @@
 import './alerts.css';
 import { BellOff } from 'lucide-preact';
 import { useEffect } from 'preact/hooks';
+import { encodeTime } from '../lib/time';
+import { getNow } from '../state/clock';
+import { useQuery } from '../state/polling';
 import { hasRole } from '../state/session';
 import { EmptyState, ErrorMessage } from '../ui/indicators';
 import { useShortcuts } from '../ui/use-shortcuts';
@@ -8,40 +11,63 @@ import { VirtualList } from '../ui/VirtualList';
 import { AlertDetail } from './AlertDetail';
 import { AlertRow } from './AlertRow';
 import { AlertToolbar } from './AlertToolbar';
-import { historyStatus } from './feed';
+import { HISTORY_DURATION_MS, historyStatus, loadAlerts } from './feed';
+import { NewestAlertBar } from './NewestAlertBar';
 import { isAlertListTruncated } from './store';
-import { listedAlerts, moveSelection, selectAlert, selectedAlert, stateFilter } from './view-state';
+import {
+  alertFilter,
+  freezeOrder,
+  isOrderFrozen,
+  listedAlerts,
+  moveSelection,
+  releaseOrder,
+  selectedAlert,
+  selectInitialAlert,
+} from './view-state';
 
 const ROW_HEIGHT = 60;
 
+/** Loads the alerts of a time filter that the history does not cover. */
+function useOlderAlerts(): string | undefined {
+  const { site, camera, start, end } = alertFilter.value;
+  const isCovered = !isAlertListTruncated.peek() && (start ?? end ?? Infinity) > getNow() - HISTORY_DURATION_MS;
+  const parameters = { site, camera, start: start && encodeTime(start), end: end && encodeTime(end) };
+  const isNeeded = !isCovered && Object.values(parameters).some(Boolean);
+  return useQuery({
+    key: JSON.stringify(parameters),
+    load: async (signal) => (isNeeded ? loadAlerts(parameters, signal) : undefined),
+  }).error;
+}
+
 export function AlertsScreen() {
   const selected = selectedAlert.value;
-  const mostUrgent = listedAlerts.value[0];
-  // A new alert never changes an existing selection, so an action always applies to the alert that the operator sees.
-  useEffect(() => {
-    if (!selected) selectAlert(mostUrgent);
-  }, [selected, mostUrgent]);
+  const filterError = useOlderAlerts();
+  useEffect(selectInitialAlert);
+  useEffect(() => releaseOrder, []);
   useShortcuts({ arrowdown: () => moveSelection(1), arrowup: () => moveSelection(-1) });
 
   return (
     <main class="screen alerts-screen">
       <section class="panel" aria-label="Alerts">
         <AlertToolbar />
-        <ErrorMessage error={historyStatus.value.error} />
-        <VirtualList
-          items={listedAlerts.value}
-          rowHeight={ROW_HEIGHT}
-          getKey={(alert) => alert.id}
-          revealedKey={selected?.id}
-          renderRow={(alert) => <AlertRow alert={alert} isSelected={alert === selected} />}
-          placeholder={
-            historyStatus.value.isLoaded ? (
-              <EmptyState icon={BellOff} title={`No ${stateFilter.value} alerts`} />
-            ) : (
-              <EmptyState title="Loading…" />
-            )
-          }
-        />
+        <NewestAlertBar />
+        <div class="alert-list" onPointerMove={freezeOrder} onPointerLeave={releaseOrder}>
+          <VirtualList
+            items={listedAlerts.value}
+            rowHeight={ROW_HEIGHT}
+            getKey={(alert) => alert.id}
+            revealedKey={selected?.id}
+            renderRow={(alert) => <AlertRow alert={alert} isSelected={alert === selected} />}
+            placeholder={
+              historyStatus.value.isLoaded ? (
+                <EmptyState icon={BellOff} title={`No ${alertFilter.value.state} alerts`} />
+              ) : (
+                <EmptyState title="Loading…" />
+              )
+            }
+          />
+        </div>
+        <ErrorMessage error={historyStatus.value.error ?? filterError} />
         <AlertListFooter />
       </section>
       <aside class="panel" aria-label="Selected alert">
@@ -51,19 +77,21 @@ export function AlertsScreen() {
   );
 }
 
+function describeList(): string {
+  if (isAlertListTruncated.value) return 'The list is full: use the filters to load others.';
+  return isOrderFrozen.value
+    ? 'Rows stay in place under the pointer.'
+    : 'The last 24 hours, by state, priority and age.';
+}
+
 function AlertListFooter() {
   return (
     <footer class="panel-footer row">
-      <span class="grow">
-        {isAlertListTruncated.value
-          ? 'The list is full: older alerts are only on the camera timelines.'
-          : 'The last 24 hours, by state, priority and age.'}
-      </span>
-      <kbd>↑</kbd>
-      <kbd>↓</kbd> select <kbd>V</kbd> video
+      <span class="grow truncate">{describeList()}</span>
+      <kbd>↑↓</kbd> select <kbd>Alt+V</kbd> video
       {hasRole('operator') && (
         <>
-          <kbd>A</kbd> acknowledge <kbd>R</kbd> resolve <kbd>N</kbd> note
+          <kbd>Alt+A</kbd> acknowledge <kbd>Alt+R</kbd> resolve
         </>
       )}
     </footer>

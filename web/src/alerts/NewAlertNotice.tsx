@@ -1,25 +1,26 @@
-import { formatSite } from '../lib/format';
-import { SECOND } from '../lib/time';
-import { currentTime } from '../state/clock';
+import { formatCount } from '../lib/format';
+import { route } from '../state/router';
+import { describeAlertSource, describeIntrusion } from './alert-text';
 import { PRIORITY_SEVERITIES } from './AlertBadges';
-import { openAlerts } from './store';
-import { selectAlert } from './view-state';
+import { recentAlerts } from './store';
+import { revealAlert } from './view-state';
 
-const NOTICE_DURATION_MS = 20 * SECOND;
-
-/** Names the most urgent recent alert, for an operator who is on another screen or has scrolled the list. */
+/** Names the most urgent recent alert, for an operator who is on another screen. */
 export function NewAlertNotice() {
-  const earliestTime = currentTime.value - NOTICE_DURATION_MS;
-  const alert = openAlerts.value.find(({ time }) => time > earliestTime);
-  if (!alert) return null;
+  const [alert, ...others] = recentAlerts.value;
+  if (!alert || route.value.path === '/alerts') return null;
   return (
     <a
-      class="badge truncate new-alert-notice"
+      class="new-alert-notice"
       href="#/alerts"
       data-severity={PRIORITY_SEVERITIES[alert.priority]}
-      onClick={() => selectAlert(alert)}
+      onClick={() => revealAlert(alert)}
     >
-      New: {formatSite(alert.site)} · {alert.camera_name || alert.camera}
+      <strong class="truncate">New: {describeAlertSource(alert)}</strong>
+      <small class="truncate">
+        {describeIntrusion(alert)}
+        {others.length > 0 && `, and ${formatCount(others.length)} more`}
+      </small>
     </a>
   );
 }

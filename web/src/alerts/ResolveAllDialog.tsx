@@ -1,55 +1,87 @@
 import { useState } from 'preact/hooks';
-import type { Alert } from '../api/types';
 import { createLimiter } from '../lib/async';
-import { formatCount, formatQuantity } from '../lib/format';
+import { formatCount, formatDateTime, formatQuantity } from '../lib/format';
+import { session } from '../state/session';
 import { Dialog } from '../ui/Dialog';
-import { TextField } from '../ui/fields';
+import { Checkbox, TextField } from '../ui/fields';
 import { Meter } from '../ui/indicators';
 import { useUnmountSignal } from '../ui/use-unmount-signal';
-import { submitAlertAction } from './store';
+import { findStateUpdate, type TrackedAlert } from './alert-set';
+import { describeAlertSource } from './alert-text';
+import { findAlert, submitAlertAction } from './store';
 
 const limitRequests = createLimiter(3);
 
-/** Resolves the alerts that were listed when the dialog opened, and none that arrive later. */
-export function ResolveAllDialog({ alerts }: { alerts: Alert[] }) {
-  const [note, setNote] = useState('');
-  const [remainingIds] = useState(() => new Set(alerts.map((alert) => alert.id)));
-  const [resolvedCount, setResolvedCount] = useState(0);
-  const unmountSignal = useUnmountSignal();
-  const criticalCount = alerts.filter((alert) => alert.priority === 'critical').length;
+const isHandledByOther = (alert: TrackedAlert) =>
+  alert.state === 'acknowledged' && findStateUpdate(alert)?.user !== session.value?.name;
 
-  async function resolveRemaining() {
+/** Resolves the alerts that were listed when the dialog opened, and none that arrive later. */
+export function ResolveAllDialog({ alerts }: { alerts: TrackedAlert[] }) {
+  const [note, setNote] = useState('');
+  const [includesOthers, setIncludesOthers] = useState(false);
+  const [doneCount, setDoneCount] = useState(0);
+  const unmountSignal = useUnmountSignal();
+  const othersCount = alerts.filter(isHandledByOther).length;
+  const isIncluded = (alert: TrackedAlert) =>
+    alert.state !== 'resolved' && (includesOthers || !isHandledByOther(alert));
+  const included = alerts.filter(isIncluded);
+
+  async function resolveAlerts() {
     let hasEnded = false;
     async function resolveAlert(id: string) {
       if (hasEnded || unmountSignal.aborted) return;
-      await submitAlertAction(id, 'resolve', note);
-      remainingIds.delete(id);
-      setResolvedCount(alerts.length - remainingIds.size);
+      const current = findAlert(id);
+      if (current && isIncluded(current)) await submitAlertAction(id, 'resolve', note);
+      setDoneCount((count) => count + 1);
     }
-    await Promise.all([...remainingIds].map((id) => limitRequests(() => resolveAlert(id)))).finally(
-      () => (hasEnded = true),
-    );
+    setDoneCount(0);
+    await Promise.all(included.map(({ id }) => limitRequests(() => resolveAlert(id)))).finally(() => (hasEnded = true));
   }
 
   return (
     <Dialog
-      title={`Resolve ${formatQuantity(alerts.length, 'alert')}?`}
+      title={`Resolve ${formatQuantity(included.length, 'alert')}?`}
       submitLabel="Resolve all"
-      onSubmit={resolveRemaining}
+      onSubmit={resolveAlerts}
+      isSubmitDisabled={included.length === 0}
+      pendingNotice="Closing this stops at the next alert."
       isDestructive
     >
-      <p>They are resolved for every operator, and cannot be reopened.</p>
-      {criticalCount > 0 && (
-        <p class="message" data-severity="warning">
-          Critical alerts among them: {formatCount(criticalCount)}.
-        </p>
+      <p>They are resolved for every operator. Each can be reopened.</p>
+      <ul class="choice-list" aria-label="Affected cameras">
+        {[...Map.groupBy(included, (alert) => alert.camera)].map(([camera, group]) => (
+          <CameraSummary key={camera} alerts={group} />
+        ))}
+      </ul>
+      {othersCount > 0 && (
+        <Checkbox
+          label={`Also resolve ${formatQuantity(othersCount, 'alert')} that another operator has acknowledged`}
+          value={includesOthers}
+          onChange={setIncludesOthers}
+        />
       )}
       <TextField label="Note" required value={note} onChange={setNote} />
-      {resolvedCount > 0 && (
+      {doneCount > 0 && (
         <div>
-          <Meter value={resolvedCount} limit={alerts.length} />
+          <Meter value={doneCount} limit={included.length} />
         </div>
       )}
     </Dialog>
+  );
+}
+
+function CameraSummary({ alerts }: { alerts: TrackedAlert[] }) {
+  const [oldest] = alerts.toSorted((first, second) => first.time - second.time);
+  const criticalCount = alerts.filter((alert) => alert.priority === 'critical').length;
+  if (!oldest) return null;
+  return (
+    <li class="row">
+      <strong class="grow truncate" title={oldest.camera}>
+        {describeAlertSource(oldest)}
+      </strong>
+      {formatQuantity(alerts.length, 'alert')}
+      {criticalCount > 0 && `, ${formatCount(criticalCount)} critical`}
+      <small>since {formatDateTime(oldest.time)}</small>
+    </li>
   );
 }

@@ -8,17 +8,16 @@ import { getCachedSnapshot, loadSnapshot } from './snapshot-cache';
 
 /** The frame that raised an alert, with the detected object's bounding box. */
 export function Snapshot({ alert }: { alert: TrackedAlert }) {
-  const { id, camera, time, snapshot_url } = alert;
+  const { id, time, snapshot_url } = alert;
   const [image, setImage] = useState<{ url?: string; error?: string }>({ url: getCachedSnapshot(id) });
   useEffect(
     () =>
-      startTask((signal) =>
-        loadSnapshot({ id, camera, time, snapshot_url }, signal).then(
-          (url) => setImage({ url }),
-          (error: unknown) => setImage({ error: `No snapshot: ${describeError(error)}` }),
-        ),
-      ),
-    [id, camera, time, snapshot_url],
+      startTask(async (signal) => {
+        const showError = (error: unknown) => setImage({ error: `No snapshot: ${describeError(error)}` });
+        const url = await loadSnapshot({ id, time, snapshot_url }, showError, signal);
+        if (url) setImage({ url });
+      }),
+    [id, time, snapshot_url],
   );
 
   const [left, top, width, height] = alert.box.map(toPercent);

@@ -9,6 +9,7 @@ function createAlert(id: string, time: number, fields: Partial<Alert> = {}): Ale
     ...camera,
     id,
     capture_time: encodeTime(time),
+    raised_at: encodeTime(time),
     stale: false,
     priority: 'normal',
     state: 'open',
@@ -17,8 +18,8 @@ function createAlert(id: string, time: number, fields: Partial<Alert> = {}): Ale
   };
 }
 
-function createUpdate(state: AlertUpdate['state'], time: number): AlertUpdate {
-  return { alert_id: 'a', state, user: 'mei', time: encodeTime(time) };
+function createUpdate(state: AlertUpdate['state'], time: number, reopen_count = 0): AlertUpdate {
+  return { id: String(time), reopen_count, alert_id: 'a', state, user: 'mei', time: encodeTime(time) };
 }
 
 const listIds = (alerts: AlertSet) => alerts.sortAndTrim().map((alert) => alert.id);
@@ -43,10 +44,10 @@ test('a replay neither reopens an alert nor marks it stale', () => {
   expect(alerts.addAlert(createAlert('a', 1))).toBe(true);
   alerts.addUpdate(createUpdate('acknowledged', 2));
   expect(alerts.addAlert(createAlert('a', 1, { stale: true }))).toBe(false);
-  expect(alerts.sortAndTrim()).toMatchObject([{ state: 'acknowledged', stale: false }]);
+  expect(alerts.sortAndTrim()).toMatchObject([{ state: 'acknowledged', isLate: false }]);
 });
 
-test('resolved is final for any order and repetition of updates', () => {
+test('resolved outranks acknowledged for any order and repetition of updates', () => {
   const [resolved, acknowledged] = [createUpdate('resolved', 2), createUpdate('acknowledged', 3)];
   for (const updates of [
     [resolved, acknowledged, acknowledged],
@@ -57,7 +58,7 @@ test('resolved is final for any order and repetition of updates', () => {
     alerts.addAlert(createAlert('a', 1));
     for (const update of updates) alerts.addUpdate(update);
     alerts.addAlert(createAlert('a', 1, { state: 'acknowledged', updates: [acknowledged] }));
-    expect(alerts.sortAndTrim()).toMatchObject([{ state: 'resolved', updates: [resolved, acknowledged] }]);
+    expect(alerts.sortAndTrim()).toMatchObject([{ state: 'resolved', updates: [acknowledged, resolved] }]);
   }
 });
 
@@ -69,4 +70,38 @@ test('evicts the least urgent alerts and reports the loss of an unresolved one',
   expect([listIds(alerts), alerts.hasOverflowed]).toEqual([['critical', 'older'], false]);
   alerts.addAlert(createAlert('newer', 4));
   expect([listIds(alerts), alerts.hasOverflowed]).toEqual([['critical', 'newer'], true]);
+});
+
+test('a reopening outranks the earlier updates, even one with a later clock', () => {
+  const alerts = new AlertSet(10);
+  alerts.addAlert(createAlert('a', 1));
+  alerts.addUpdate(createUpdate('open', 3, 1));
+  alerts.addUpdate(createUpdate('resolved', 4));
+  expect(alerts.sortAndTrim()).toMatchObject([{ state: 'open' }]);
+});
+
+test('linked alerts are one entry in any order of arrival', () => {
+  const [first, second, third] = [
+    createAlert('a', 1),
+    createAlert('b', 1),
+    createAlert('c', 1, { same_as: ['a', 'b'] }),
+  ];
+  for (const order of [
+    [first, second, third],
+    [third, second, first],
+    [second, third, first],
+  ]) {
+    const alerts = new AlertSet(10);
+    for (const alert of order) alerts.addAlert(alert);
+    alerts.addUpdate(createUpdate('resolved', 2));
+    expect(alerts.sortAndTrim()).toMatchObject([{ state: 'resolved', same_as: { length: 2 } }]);
+  }
+});
+
+test('only an alert that was raised or delivered late is late', () => {
+  const alerts = new AlertSet(10);
+  alerts.addAlert(createAlert('old', 3, { stale: true }));
+  alerts.addAlert(createAlert('raised late', 2, { stale: true, raised_at: encodeTime(20_000) }));
+  alerts.addAlert(createAlert('delivered late', 1, { stale: true }), true);
+  expect(alerts.sortAndTrim().map((alert) => alert.isLate)).toEqual([false, true, true]);
 });

@@ -1,17 +1,18 @@
 /** Fills the alert store from the event stream and from the stored history. */
 import { signal } from '@preact/signals';
 import type { ServerEvent } from '../api/event-parser';
-import { streamEvents } from '../api/event-stream';
-import { describeError, hasStatus } from '../api/http';
+import { SILENCE_TIMEOUT_MS } from '../api/event-stream';
+import { describeError, hasStatus, type QueryParameters } from '../api/http';
 import { queryAlert, queryNewestAlerts } from '../api/queries';
 import { PRIORITIES, type Alert, type AlertUpdate } from '../api/types';
 import { createLimiter, sleep } from '../lib/async';
-import { DAY, SECOND } from '../lib/time';
+import { DAY, encodeTime, SECOND } from '../lib/time';
 import { getNow } from '../state/clock';
+import type { FeedMessage } from './feed-worker';
 import { playSound } from './sound';
 import { isAlertListTruncated, MAX_ALERT_COUNT, storeAlert, storeUpdate } from './store';
 
-const HISTORY_DURATION_MS = DAY;
+export const HISTORY_DURATION_MS = DAY;
 const RETRY_DELAY_MS = 3 * SECOND;
 
 interface FeedStatus {
@@ -28,15 +29,18 @@ function setFeedState(state: FeedStatus['state']): void {
   if (feedStatus.value.state !== state) feedStatus.value = { state, since: getNow() };
 }
 
+export async function loadAlerts(parameters: QueryParameters, signal?: AbortSignal): Promise<void> {
+  const page = await queryNewestAlerts({ ...parameters, limit: MAX_ALERT_COUNT }).load(signal);
+  for (const alert of page.items) storeAlert(alert);
+  if (page.next_cursor) isAlertListTruncated.value = true;
+}
+
 async function loadHistory(signal: AbortSignal): Promise<void> {
   while (!signal.aborted) {
     try {
       // One query for each priority, so that normal alerts never displace a critical one.
-      for (const priority of PRIORITIES.toReversed()) {
-        const page = await queryNewestAlerts(priority, getNow() - HISTORY_DURATION_MS, MAX_ALERT_COUNT).load(signal);
-        page.items.forEach(storeAlert);
-        if (page.next_cursor) isAlertListTruncated.value = true;
-      }
+      for (const priority of PRIORITIES.toReversed())
+        await loadAlerts({ priority, start: encodeTime(getNow() - HISTORY_DURATION_MS) }, signal);
       historyStatus.value = { isLoaded: true };
       return;
     } catch (error) {
@@ -62,21 +66,50 @@ async function loadAlert(id: string, signal: AbortSignal): Promise<void> {
   }
 }
 
-/** Runs until signal aborts. The history is read after the stream connects, so that no alert falls between the two. */
-export function runAlertFeed(signal: AbortSignal): Promise<void> {
-  function onConnect(isResumed: boolean) {
-    setFeedState('connected');
-    if (!isResumed) void loadHistory(signal);
+function handleEvent({ type, data }: ServerEvent, signal: AbortSignal): void {
+  if (type === 'alert') {
+    const alert = JSON.parse(data) as Alert;
+    if (storeAlert(alert, alert.stale)) playSound(alert.priority);
+  } else if (type === 'alert_update') {
+    const update = JSON.parse(data) as AlertUpdate;
+    if (!storeUpdate(update)) void loadAlert(update.alert_id, signal);
   }
-  function onEvent({ type, data }: ServerEvent) {
-    if (type === 'alert') {
-      const alert = JSON.parse(data) as Alert;
-      if (storeAlert(alert)) playSound(alert.priority);
-    } else if (type === 'alert_update') {
-      const update = JSON.parse(data) as AlertUpdate;
-      if (!storeUpdate(update)) void loadAlert(update.alert_id, signal);
+}
+
+/** Receives from the worker until signal aborts or the worker is silent. */
+async function readWorker(name: string, signal: AbortSignal): Promise<void> {
+  // HTTPS has HTTP/2, and a shared worker does not inherit a certificate exception that the user has accepted.
+  const port =
+    location.protocol === 'http:'
+      ? new SharedWorker(new URL('./feed-worker.ts', import.meta.url), { type: 'module', name }).port
+      : new Worker(new URL('./feed-worker.ts', import.meta.url), { type: 'module' });
+  let hasHistory = false;
+  let messageCount = 0;
+  port.onmessage = ({ data: message }: MessageEvent<FeedMessage>) => {
+    messageCount++;
+    if (message.state) setFeedState(message.state);
+    else if (message.event) handleEvent(message.event, signal);
+    // The history is read after the stream connects, so that no alert falls between the two.
+    if (message.state === 'connected' && !(message.isResumed && hasHistory)) {
+      hasHistory = true;
+      void loadHistory(signal);
     }
+  };
+  const closePort = () => port.postMessage('close');
+  addEventListener('pagehide', closePort);
+  let previousCount: number;
+  do {
+    previousCount = messageCount;
+    await sleep(SILENCE_TIMEOUT_MS, signal);
+  } while (messageCount > previousCount && !signal.aborted);
+  removeEventListener('pagehide', closePort);
+  closePort();
+}
+
+/** Runs until signal aborts. Over plain HTTP, tabs with equal scope share a worker. */
+export async function runAlertFeed(scope: string, signal: AbortSignal): Promise<void> {
+  while (!signal.aborted) {
+    await readWorker(scope, signal);
+    setFeedState('disconnected');
   }
-  const onDisconnect = () => setFeedState('disconnected');
-  return streamEvents(['alert', 'alert_update'], { onConnect, onEvent, onDisconnect }, signal);
 }

@@ -10,11 +10,11 @@ const MAX_CACHED_COUNT = 300;
 const DEBOUNCE_MS = 80;
 const LOAD_TIMEOUT_MS = 10 * SECOND;
 const TYPICAL_RECORDING_LAG_MS = 1.4 * SECOND;
-const RETRY_DELAYS_MS = [SECOND, 2 * SECOND, 4 * SECOND];
+const MAX_RETRY_DELAY_MS = 10 * SECOND;
 /** The main stream's frames are not aligned with those of the analyzed substream. */
 const FRAME_ALIGNMENT_MS = 100;
 
-type SnapshotSource = Pick<TrackedAlert, 'id' | 'camera' | 'time' | 'snapshot_url'>;
+type SnapshotSource = Pick<TrackedAlert, 'id' | 'time' | 'snapshot_url'>;
 
 /** Object URLs by alert ID, in the order of loading. */
 const cachedUrls = new Map<string, string>();
@@ -23,30 +23,36 @@ const limitLoads = createLimiter(2);
 
 export const getCachedSnapshot = (alertId: string) => cachedUrls.get(alertId);
 
-/** Returns an object URL of the detector's snapshot, or of the recorded frame for an alert that has none. */
-export async function loadSnapshot(source: SnapshotSource, signal: AbortSignal): Promise<string> {
+/**
+ * Returns an object URL of the detector's snapshot, or of the recorded frame for an alert that has none. It tries until
+ * signal aborts or the picture has expired, and passes each failure to onError.
+ */
+export async function loadSnapshot(
+  source: SnapshotSource,
+  onError: (error: unknown) => void,
+  signal: AbortSignal,
+): Promise<string | undefined> {
   const untilRecorded = source.snapshot_url ? 0 : source.time + TYPICAL_RECORDING_LAG_MS - getNow();
-  let lastError: unknown;
-  for (const delay of [Math.max(DEBOUNCE_MS, untilRecorded), ...RETRY_DELAYS_MS]) {
-    await sleep(delay, signal);
-    signal.throwIfAborted();
+  await sleep(Math.max(DEBOUNCE_MS, untilRecorded), signal);
+  for (let delay = SECOND; !signal.aborted; delay = Math.min(2 * delay, MAX_RETRY_DELAY_MS)) {
     try {
       return await limitLoads(
         async () => cachedUrls.get(source.id) ?? cacheImage(source.id, await fetchImage(source, signal)),
       );
     } catch (error) {
+      onError(error);
       const hasExpired = hasStatus(error, 404, 410) && getNow() - source.time > MINUTE;
-      if (hasExpired) throw error;
-      lastError = error;
+      if (hasExpired) break;
     }
+    await sleep(delay, signal);
   }
-  throw lastError;
+  return undefined;
 }
 
 async function fetchImage(source: SnapshotSource, cancellation: AbortSignal): Promise<Blob> {
   const signal = AbortSignal.any([cancellation, AbortSignal.timeout(LOAD_TIMEOUT_MS)]);
   if (source.snapshot_url) return (await fetchResponse(source.snapshot_url, { signal })).blob();
-  return decodeRecordedFrame(source.camera, source.time + FRAME_ALIGNMENT_MS, signal);
+  return decodeRecordedFrame(source.id, source.time + FRAME_ALIGNMENT_MS, signal);
 }
 
 function cacheImage(alertId: string, image: Blob): string {

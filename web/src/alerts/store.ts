@@ -1,12 +1,21 @@
 import { computed, signal } from '@preact/signals';
 import { updateAlert } from '../api/commands';
+import { ApiError } from '../api/http';
 import type { Alert, AlertAction, AlertUpdate } from '../api/types';
+import { SECOND } from '../lib/time';
+import { currentTime } from '../state/clock';
 import { AlertSet, type TrackedAlert } from './alert-set';
 
 export const MAX_ALERT_COUNT = 10_000;
 /** A burst of events causes one sort and one render in each such interval. */
 const PUBLISH_INTERVAL_MS = 100;
 
+const RECENT_DURATION_MS = 20 * SECOND;
+/** An action is sent once for each of these timeouts, until a reply arrives. */
+const ACTION_TIMEOUTS_MS = [3 * SECOND, 6 * SECOND, 12 * SECOND];
+
+/** The idempotency keys of the actions that have no reply, so that the operator's own retry is no second action. */
+const unconfirmedKeys = new Map<string, string>();
 const alertSet = new AlertSet(MAX_ALERT_COUNT);
 let isPublishScheduled = false;
 let publishTime = -Infinity;
@@ -15,6 +24,10 @@ let publishTime = -Infinity;
 export const alerts = signal<TrackedAlert[]>([]);
 export const openAlerts = computed(() => alerts.value.filter((alert) => alert.state === 'open'));
 
+/** The open alerts of the last RECENT_DURATION_MS, with the most urgent first. */
+export const recentAlerts = computed(() =>
+  openAlerts.value.filter(({ time }) => time > currentTime.value - RECENT_DURATION_MS),
+);
 /** True when a size limit left alerts out of the list. */
 export const isAlertListTruncated = signal(false);
 
@@ -32,9 +45,9 @@ function publishAlerts(): void {
 }
 
 /** Returns true if the alert is new. */
-export function storeAlert(alert: Alert): boolean {
+export function storeAlert(alert: Alert, wasDeliveredLate = false): boolean {
   schedulePublish();
-  return alertSet.addAlert(alert);
+  return alertSet.addAlert(alert, wasDeliveredLate);
 }
 
 /** Returns false if the update's alert is unknown. */
@@ -43,7 +56,24 @@ export function storeUpdate(update: AlertUpdate): boolean {
   return alertSet.addUpdate(update);
 }
 
+export const findAlert = (id: string) => alertSet.findEntry(id);
+
 /** The state changes only after the cluster has stored the action. */
 export async function submitAlertAction(id: string, action: AlertAction, note: string): Promise<void> {
-  storeAlert(await updateAlert(id, action, note.trim()));
+  const description = JSON.stringify([id, action, note.trim()]);
+  const body = { note: note.trim(), idempotency_key: unconfirmedKeys.get(description) ?? crypto.randomUUID() };
+  unconfirmedKeys.set(description, body.idempotency_key);
+  let lastError: unknown;
+  for (const timeoutMs of ACTION_TIMEOUTS_MS) {
+    if (lastError) await new Promise((resolve) => setTimeout(resolve, SECOND));
+    try {
+      storeAlert(await updateAlert(id, action, body, AbortSignal.timeout(timeoutMs)));
+      unconfirmedKeys.delete(description);
+      return;
+    } catch (error) {
+      if (error instanceof ApiError && error.status < 500) throw error;
+      lastError = error;
+    }
+  }
+  throw lastError;
 }

@@ -1,24 +1,44 @@
 /** The filter and selection of the Alerts screen. They persist while the operator is on another screen. */
-import { computed, signal } from '@preact/signals';
+import { batch, computed, signal } from '@preact/signals';
 import { PRIORITIES, type Alert, type Priority } from '../api/types';
 import { clamp } from '../lib/math';
 import { createMatcher } from '../lib/search';
+import { containsTime } from '../lib/time';
+import type { TrackedAlert } from './alert-set';
 import { alerts } from './store';
 
 export const STATE_FILTERS = ['unresolved', 'open', 'acknowledged', 'resolved'] as const;
 export type StateFilter = (typeof STATE_FILTERS)[number];
 
-export const stateFilter = signal<StateFilter>('unresolved');
-export const minimumPriority = signal<Priority>('normal');
-export const searchText = signal('');
-/** The selected alert as it was when it was selected. */
-const selection = signal<Alert | undefined>(undefined);
+export interface AlertFilter {
+  state: StateFilter;
+  minimumPriority: Priority;
+  search: string;
+  site?: string;
+  camera?: string;
+  start?: number;
+  end?: number;
+}
 
+export const DEFAULT_FILTER: AlertFilter = { state: 'unresolved', minimumPriority: 'normal', search: '' };
+export const alertFilter = signal(DEFAULT_FILTER);
+/** The selected alert as it was when it was selected. Null once a filter has hidden it. */
+const selection = signal<Alert | null | undefined>(undefined);
+/** The row index of each alert while the pointer is over the list. */
+const frozenIndexes = signal<Map<string, number> | undefined>(undefined);
+
+/** The alerts that match everything but the state. */
 const matchingAlerts = computed(() => {
-  const matches = createMatcher(searchText.value);
-  const priorities = PRIORITIES.slice(PRIORITIES.indexOf(minimumPriority.value));
+  const { minimumPriority, search, site, camera, start = -Infinity, end = Infinity } = alertFilter.value;
+  const matches = createMatcher(search);
+  const priorities = PRIORITIES.slice(PRIORITIES.indexOf(minimumPriority));
   return alerts.value.filter(
-    (alert) => priorities.includes(alert.priority) && matches(alert.site, alert.camera_name, alert.camera),
+    (alert) =>
+      priorities.includes(alert.priority) &&
+      (site ?? alert.site) === alert.site &&
+      (camera ?? alert.camera) === alert.camera &&
+      containsTime({ start, end }, alert.time) &&
+      matches(alert.site, alert.camera_name, alert.camera),
   );
 });
 
@@ -28,24 +48,64 @@ export const stateCounts = computed((): Record<StateFilter, number> => {
   return { ...counts, unresolved: counts.open + counts.acknowledged };
 });
 
+function hasFilteredState({ state }: Alert): boolean {
+  return alertFilter.value.state === 'unresolved' ? state !== 'resolved' : state === alertFilter.value.state;
+}
+
+/** While the order is frozen, every row keeps its index whatever its state becomes, and new rows are appended. */
 export const listedAlerts = computed(() => {
-  const filter = stateFilter.value;
-  return matchingAlerts.value.filter(({ state }) =>
-    filter === 'unresolved' ? state !== 'resolved' : state === filter,
-  );
+  const indexes = frozenIndexes.value;
+  const listed = matchingAlerts.value.filter((alert) => hasFilteredState(alert) || indexes?.has(alert.id));
+  if (!indexes) return listed;
+  for (const { id } of listed) if (!indexes.has(id)) indexes.set(id, indexes.size);
+  return listed.sort((first, second) => (indexes.get(first.id) ?? 0) - (indexes.get(second.id) ?? 0));
 });
 
-export const selectedAlert = computed(() => {
-  const id = selection.value?.id;
-  return alerts.value.find((alert) => alert.id === id);
+export const isOrderFrozen = computed(() => frozenIndexes.value !== undefined);
+
+export function freezeOrder(): void {
+  frozenIndexes.value ??= new Map(listedAlerts.value.map(({ id }, index) => [id, index]));
+}
+
+export function releaseOrder(): void {
+  frozenIndexes.value = undefined;
+}
+
+/** It stays selected when its state changes, so that the operator can go on or undo. */
+export const selectedAlert = computed((): TrackedAlert | undefined => {
+  const id = selection.value?.id ?? '';
+  return alerts.value.find((alert) => alert.id === id || alert.same_as.includes(id));
 });
+
+const isListed = (id?: string) => listedAlerts.value.some((alert) => alert.id === id);
+
+/** Deselects an alert that the new filter hides, so that no key changes an alert that is not in the list. */
+export function changeFilter(filter: AlertFilter): void {
+  batch(() => {
+    releaseOrder();
+    alertFilter.value = filter;
+    if (!isListed(selectedAlert.value?.id)) selection.value = null;
+  });
+}
 
 export function selectAlert(alert: Alert | undefined): void {
   selection.value = alert;
 }
 
+/** Selects alert from outside the list, and clears the filter if that hides it. */
+export function revealAlert(alert: Alert): void {
+  if (!isListed(alert.id)) changeFilter(DEFAULT_FILTER);
+  selectAlert(alert);
+}
+
+/** A new alert never changes a selection, so an action always applies to the alert that the operator sees. */
+export function selectInitialAlert(): void {
+  if (selection.value === undefined) selectAlert(listedAlerts.value[0]);
+}
+
 /** Moves the selection by rowOffset rows. From an alert that was just handled, it moves to the most urgent one. */
 export function moveSelection(rowOffset: number): void {
+  releaseOrder();
   const listed = listedAlerts.value;
   const previous = selection.value;
   const index = listed.findIndex(({ id, state }) => id === previous?.id && state === previous.state);

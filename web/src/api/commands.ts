@@ -1,5 +1,5 @@
 /** The API's requests that have an effect. */
-import { encodeInterval, type Interval } from '../lib/time';
+import { encodeInterval, encodeTime, type Interval } from '../lib/time';
 import { encodePath, requestJson } from './http';
 import type * as api from './types';
 
@@ -18,19 +18,31 @@ export const deleteSession = () => requestJson('DELETE', '/session');
 export const changePassword = (body: { current_password: string; new_password: string }) =>
   requestJson('PUT', '/session/password', { body });
 
-export const updateAlert = (id: string, action: api.AlertAction, note: string) =>
-  requestJson<api.Alert>('POST', encodePath`/alerts/${id}/${action}`, { body: { note } });
+export const putLayout = (body: api.Layout) => requestJson('PUT', '/session/layouts', { body });
 
-export const putCamera = (id: string, body: api.CameraSpec) =>
-  requestJson<api.Camera>('PUT', encodePath`/cameras/${id}`, { body });
+export const updateAlert = (
+  id: string,
+  action: api.AlertAction,
+  body: { note: string; idempotency_key: string },
+  signal: AbortSignal,
+) => requestJson<api.Alert>('POST', encodePath`/alerts/${id}/${action}`, { body, signal });
 
+/** With etag, a change requires that the resource has not changed. Without it, that the resource does not exist. */
+const requireVersion = (etag?: string): Record<string, string> =>
+  etag ? { 'If-Match': etag } : { 'If-None-Match': '*' };
+
+export const putCamera = (id: string, body: api.CameraSpec, etag?: string) =>
+  requestJson<api.Camera>('PUT', encodePath`/cameras/${id}`, { body, headers: requireVersion(etag) });
+export const putSite = (name: string, timeZone: string) =>
+  requestJson<api.Site>('PUT', encodePath`/sites/${name}`, { body: { time_zone: timeZone } });
 export const removeCamera = (id: string) => requestJson('DELETE', encodePath`/cameras/${id}`);
 
 export const probeCamera = (id: string) =>
   requestJson<api.Page<api.ProbeResult>>('POST', encodePath`/cameras/${id}/probe`);
 
-export const probeSpec = (body: Partial<api.CameraSpec>) =>
-  requestJson<api.Page<api.ProbeResult>>('POST', '/probe', { body });
+/** With camera, an omitted password is that camera's stored one. */
+export const probeSpec = (body: Partial<api.CameraSpec>, camera?: string) =>
+  requestJson<api.Page<api.ProbeResult>>('POST', '/probe', { body, parameters: { camera } });
 
 export const disarmZone = (id: string, zone: number, durationSeconds: number) =>
   requestJson<unknown>('PUT', encodePath`/cameras/${id}/zones/${zone}/disarm`, {
@@ -40,27 +52,43 @@ export const disarmZone = (id: string, zone: number, durationSeconds: number) =>
 export const armZone = (id: string, zone: number) =>
   requestJson('DELETE', encodePath`/cameras/${id}/zones/${zone}/disarm`);
 
-export const createHold = (id: string, interval: Interval, reason: string) =>
-  requestJson<api.Hold>('POST', encodePath`/cameras/${id}/holds`, { body: { ...encodeInterval(interval), reason } });
+export const createHolds = (cameras: string[], interval: Interval, reason: string) =>
+  requestJson<api.Page<api.Hold>>('POST', '/case-holds', { body: { cameras, ...encodeInterval(interval), reason } });
 
 export const releaseHold = (hold: api.Hold) =>
   requestJson('DELETE', encodePath`/cameras/${hold.camera}/holds/${hold.id}`);
 
 /** Without interval, the link is a live view. */
 export const createPlaybackLink = (id: string, interval?: Interval) =>
-  requestJson<{ hls_url: string; expires_at: string }>('POST', encodePath`/cameras/${id}/playback-links`, {
-    body: interval ? encodeInterval(interval) : {},
-  });
+  requestJson<{ hls_url: string; rtsp_url?: string; expires_at: string }>(
+    'POST',
+    encodePath`/cameras/${id}/playback-links`,
+    {
+      body: interval ? encodeInterval(interval) : {},
+    },
+  );
 
-export const updateNode = (name: string, action: NodeAction) =>
-  requestJson<unknown>('POST', encodePath`/nodes/${name}/${action}`);
+export const updateNode = (name: string, action: NodeAction, force?: true) =>
+  requestJson<unknown>('POST', encodePath`/nodes/${name}/${action}`, { parameters: { force } });
 
-export const putUser = (name: string, body: Grant & { password?: string }) =>
-  requestJson<api.User>('PUT', encodePath`/users/${name}`, { body });
+/** Without confirm, a change that deletes video fails with status 409 and a message that says how much. */
+export const setRetention = (retention: string, confirm: boolean) =>
+  requestJson<api.Retention>('PUT', '/retention', { body: { retention, confirm } });
+export const confirmClock = (time: number) =>
+  requestJson<api.Retention>('POST', '/clock/confirm', { body: { time: encodeTime(time) } });
+export const acknowledgeLosses = (detectedUntil: string, note: string) =>
+  requestJson('POST', '/losses/acknowledge', { body: { detected_until: detectedUntil, note } });
 
-export const deleteUser = (name: string) => requestJson('DELETE', encodePath`/users/${name}`);
-
-export const createToken = (body: Grant & { name: string; ttl_seconds?: number }) =>
+export const putUser = (name: string, body: Grant & { password?: string }, etag?: string) =>
+  requestJson<api.User>('PUT', encodePath`/users/${name}`, { body, headers: requireVersion(etag) });
+export const deleteUser = ({ name, etag }: api.User) =>
+  requestJson('DELETE', encodePath`/users/${name}`, { headers: requireVersion(etag) });
+export const createToken = (body: Grant & { name: string; user?: string; ttl_seconds?: number }) =>
   requestJson<api.Token>('POST', '/tokens', { body });
 
 export const revokeToken = (id: string) => requestJson('DELETE', encodePath`/tokens/${id}`);
+
+export const retryRefusals = (output: string) =>
+  requestJson<unknown>('POST', encodePath`/outputs/${output}/refusals/retry`);
+export const dismissRefusals = (output: string) =>
+  requestJson<unknown>('DELETE', encodePath`/outputs/${output}/refusals`);

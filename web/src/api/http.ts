@@ -1,13 +1,22 @@
-import { signal } from '@preact/signals';
+import { formatIdentifier, formatServerMessage } from '../lib/format';
 
 const BASE_PATH = '/api/v1';
 /** Above the longest timeout of the gateway, which is 30 s for a probe. */
 const REQUEST_TIMEOUT_MS = 35_000;
 
+const NO_RESPONSE_MESSAGE = 'The gateway does not respond. Check the network connection.';
+
 export type QueryParameters = Record<string, string | number | boolean | undefined>;
 
-/** Counts the replies with status 401, so that the session can be checked after each. */
-export const unauthorizedCount = signal(0);
+/** Dispatches "unauthorized" for each reply with status 401, so that the session can be checked. */
+export const httpEvents = new EventTarget();
+
+/** RFC 9457 problem details. */
+interface Problem {
+  detail?: string;
+  resource?: string;
+  errors?: { location: string; message: string }[];
+}
 
 /** An error reply of the gateway. */
 export class ApiError extends Error {
@@ -24,6 +33,8 @@ export function hasStatus(error: unknown, ...statuses: number[]): boolean {
 }
 
 export function describeError(error: unknown): string {
+  // Reading a body fails with these errors when its connection breaks or times out.
+  if (error instanceof TypeError || error instanceof DOMException) return NO_RESPONSE_MESSAGE;
   return error instanceof Error ? error.message : String(error);
 }
 
@@ -44,30 +55,46 @@ export function buildUrl(path: string, parameters: QueryParameters = {}): string
 /** Like fetch, but throws ApiError for a status outside 200..299. */
 export async function fetchResponse(url: string | URL, options: RequestInit): Promise<Response> {
   const response = await fetch(url, options).catch((cause: unknown) => {
-    throw new Error('The gateway does not respond. Check the network connection.', { cause });
+    throw new Error(NO_RESPONSE_MESSAGE, { cause });
   });
   if (response.ok) return response;
-  if (response.status === 401 && url !== buildUrl('/session')) unauthorizedCount.value++;
-  const problem = (await response.json().catch(() => ({}))) as { detail?: string };
-  throw new ApiError(response.status, problem.detail ?? `The request failed with HTTP status ${response.status}.`);
+  if (response.status === 401 && url !== buildUrl('/session')) httpEvents.dispatchEvent(new Event('unauthorized'));
+  const problem = (await response.json().catch(() => ({}))) as Problem;
+  throw new ApiError(response.status, describeProblem(response.status, problem));
+}
+
+/** The detail of a server-side failure names internal calls, which an operator cannot act on. */
+function describeProblem(status: number, { detail, resource, errors }: Problem): string {
+  if (status >= 500 && !resource)
+    return 'Part of the cluster does not respond. Try again; the Cluster screen shows what has failed.';
+  if (status === 401 && !detail?.includes('password')) return 'The token or the session is not valid. Sign in again.';
+  const fieldMessages = errors?.map(({ location, message }) => {
+    const field = formatIdentifier(location.replace(/^.*\.|\[.*$/g, '')).replace(/\b(url|id)\b/i, (word) =>
+      word.toUpperCase(),
+    );
+    return `${field}: ${message}`;
+  });
+  return formatServerMessage(fieldMessages?.join('. ') ?? detail ?? `The request failed with HTTP status ${status}.`);
 }
 
 interface RequestOptions {
   parameters?: QueryParameters;
   body?: unknown;
+  headers?: Record<string, string>;
   signal?: AbortSignal;
 }
 
 export async function requestJson<Reply = undefined>(
   method: string,
   path: string,
-  { parameters, body, signal }: RequestOptions = {},
+  { parameters, body, headers, signal }: RequestOptions = {},
 ): Promise<Reply> {
   const timeout = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
   const response = await fetchResponse(buildUrl(path, parameters), {
     method,
     signal: signal ? AbortSignal.any([signal, timeout]) : timeout,
-    ...(body !== undefined && { headers: { 'Content-Type': 'application/json' }, body: JSON.stringify(body) }),
+    headers: { 'Content-Type': 'application/json', ...headers },
+    body: JSON.stringify(body),
   });
   const text = await response.text();
   return (text === '' ? undefined : JSON.parse(text)) as Reply;

@@ -37,10 +37,19 @@ export const queryCamera = (id: string) => queryJson<api.Camera>(encodePath`/cam
 export const queryAlert = (id: string) => queryJson<api.Alert>(encodePath`/alerts/${id}`);
 export const queryHolds = () => queryAllPages<api.Hold>('/holds');
 export const queryUsers = () => queryAllPages<api.User>('/users');
+export const querySites = () => queryAllPages<api.Site>('/sites');
+export const queryLayouts = () => queryAllPages<api.Layout>('/session/layouts');
+export const queryUnreachableVideo = () => queryAllPages<api.UnreachableVideo>('/status/unreachable-video');
+export const queryOutputs = () => queryAllPages<api.Output>('/outputs');
+export const queryRefusals = (output: string) =>
+  queryJson<api.Page<api.OutputRefusal>>(encodePath`/outputs/${output}/refusals`, { limit: 200 });
+export const queryApiDocument = () => queryJson<api.ApiDocument>('/openapi.json');
+export const queryRetention = () => queryJson<api.Retention>('/retention');
+export const queryLosses = () => queryAllPages<api.Loss>('/losses');
 export const queryTokens = () => queryAllPages<api.Token>('/tokens');
 
-export const queryNewestAlerts = (priority: api.Priority, start: number, limit: number) =>
-  queryJson<api.Page<api.Alert>>('/alerts', { priority, start: encodeTime(start), limit, order: 'desc' });
+export const queryNewestAlerts = (parameters: QueryParameters) =>
+  queryJson<api.Page<api.Alert>>('/alerts', { ...parameters, order: 'desc' });
 
 export const queryAuditPage = (parameters: QueryParameters) =>
   queryJson<api.Page<api.AuditEntry>>('/audit', { ...parameters, order: 'desc' });
@@ -54,8 +63,11 @@ export const queryStatusHistory = (start: number, points: number) =>
 /** Returns the URL of a camera's playlist or download. */
 export function buildMediaUrl(
   id: string,
-  file: 'live.m3u8' | 'video.m3u8' | 'video.mp4' | 'evidence.zip',
+  file: 'video.m3u8' | 'video.mp4' | 'evidence.zip',
   interval?: Interval,
 ): string {
   return buildUrl(encodePath`/cameras/${id}/${file}`, interval && encodeInterval(interval));
 }
+
+export const buildCaseUrl = (cameras: string[], interval: Interval) =>
+  buildUrl('/case.zip', { camera: cameras.join(), ...encodeInterval(interval) });

@@ -23,6 +23,7 @@ export interface User {
   role: Role;
   sites: string[];
   has_password: boolean;
+  etag: string;
   created_at: string;
 }
 
@@ -32,9 +33,27 @@ export interface Token {
   user?: string;
   role: Role;
   sites: string[];
+  owner?: string;
   created_by: string;
   expires_at: string | null;
   token?: string;
+}
+
+export interface Output {
+  name: string;
+  url: string;
+  pending_count: number;
+  refused_count: number;
+  failing_since: string | null;
+  last_error?: string;
+}
+
+export interface OutputRefusal {
+  id: string;
+  type: string;
+  camera?: string;
+  event_time: string;
+  error: string;
 }
 
 export interface AuditEntry {
@@ -44,6 +63,7 @@ export interface AuditEntry {
   address: string;
   action: string;
   path: string;
+  object?: string;
   camera?: string;
   status: number;
   detail?: string;
@@ -52,6 +72,31 @@ export interface AuditEntry {
 /** A position in the frame, with x and y in 0..1. */
 export type Point = [x: number, y: number];
 export type Zone = Point[];
+
+export const WEEKDAYS = ['mon', 'tue', 'wed', 'thu', 'fri', 'sat', 'sun'];
+
+/** start and end are HH:MM in the site's time zone. An end at or before start is on the next day. */
+export interface ArmedPeriod {
+  days?: string[];
+  start: string;
+  end: string;
+}
+
+export interface ZoneSettings {
+  name?: string;
+  schedule?: ArmedPeriod[];
+}
+
+export interface Site {
+  name: string;
+  time_zone: string;
+  camera_count: number;
+}
+
+export interface Layout {
+  name: string;
+  cameras: string[];
+}
 
 export interface CameraSpec {
   main_url: string;
@@ -64,11 +109,15 @@ export interface CameraSpec {
   priority: Priority;
   detector: string;
   zones: Zone[];
+  zone_settings?: ZoneSettings[];
+  detection?: { min_object_area?: number; max_object_area?: number };
   tls_fingerprint?: string;
 }
 
 export interface Camera extends CameraSpec {
   id: string;
+  etag: string;
+  acknowledged_until: string | null;
   state: 'connecting' | 'recording' | 'spooling' | 'offline' | 'removed';
   cause?: string;
   message?: string;
@@ -82,6 +131,11 @@ export interface Camera extends CameraSpec {
   frames_analyzed: number;
   frames_skipped: number;
   disarmed_zones?: { zone: number; until: string }[];
+  unscheduled_zones?: number[];
+  blind_cause?: string;
+  credentials_pending?: boolean;
+  warnings?: string[];
+  last_move?: { from: string; reason: string; time: string };
   stages?: Stage[];
 }
 
@@ -105,7 +159,7 @@ export interface ProbeResult {
 }
 
 export type AlertState = 'open' | 'acknowledged' | 'resolved';
-export type AlertAction = 'acknowledge' | 'resolve';
+export type AlertAction = 'acknowledge' | 'resolve' | 'reopen';
 
 export interface Alert {
   id: string;
@@ -113,10 +167,15 @@ export interface Alert {
   camera_name: string;
   site: string;
   capture_time: string;
+  raised_at: string;
   stale: boolean;
   priority: Priority;
   detector: string;
   zone: number;
+  zone_name?: string;
+  object?: string;
+  position?: Point;
+  same_as?: string[];
   box: [x: number, y: number, width: number, height: number];
   confidence: number;
   snapshot_url?: string;
@@ -125,8 +184,11 @@ export interface Alert {
 }
 
 export interface AlertUpdate {
+  id: string;
   alert_id: string;
-  state: Exclude<AlertState, 'open'>;
+  same_as?: string[];
+  state: AlertState;
+  reopen_count: number;
   note?: string;
   user: string;
   time: string;
@@ -145,6 +207,7 @@ export interface Hold {
   start: string;
   end: string;
   reason: string;
+  pending: boolean;
   created_by: string;
   created_at: string;
 }
@@ -155,6 +218,14 @@ export interface Timeline {
   holds: Hold[];
   alerts: Alert[];
   alerts_truncated: boolean;
+  /** Set when recorded and gaps stop at this time, because there are too many. */
+  next_start?: string;
+}
+
+export interface UnreachableVideo {
+  camera: string;
+  intervals: { start: string; end: string }[];
+  nodes: string[];
 }
 
 export interface CameraCounts {
@@ -166,7 +237,8 @@ export interface CameraCounts {
 
 export interface CoverageGroup {
   site: string;
-  kind: 'not_recording' | 'not_analyzed';
+  /** Only the console makes groups of kind unwatched. */
+  kind: 'not_recording' | 'not_analyzed' | 'unwatched';
   cause: string;
   message: string;
   since: string | null;
@@ -176,6 +248,7 @@ export interface CoverageGroup {
 export interface SiteCoverage extends CameraCounts {
   site: string;
   disarmed_cameras?: string[];
+  cameras_without_substream?: string[];
 }
 
 export interface Coverage {
@@ -189,6 +262,7 @@ export interface Health {
   kind: string;
   node?: string;
   notice: boolean;
+  critical: boolean;
   message: string;
 }
 
@@ -196,9 +270,11 @@ export interface ClusterNode {
   name: string;
   role: string;
   machine: string;
+  failure_domain?: string;
   state: 'active' | 'draining' | 'decommissioning' | 'removed';
   alive: boolean;
   camera_count: number;
+  decommission?: { remaining_bytes: number; waiting_for?: string[]; declared_dead: boolean };
   capture?: { ingest_mbps: number; max_recording_lag_ms: number; max_frame_age_ms: number; spool_bytes: number };
   record?: { used_bytes: number; capacity_bytes: number; sync_latency_ms: number; slow: boolean; alarms?: string[] };
   detect?: { worker_count: number; fps: number; capacity_fps: number; slow: boolean };
@@ -213,11 +289,28 @@ export interface ClusterStorage {
   capacity_seconds: number;
   repair: {
     single_copy_bytes: number;
+    single_domain_bytes: number;
     pending_bytes: number;
     copied_bytes: number;
     bytes_per_second: number;
     remaining_seconds: number;
   };
+}
+
+export interface Retention {
+  retention_seconds: number;
+  requested_seconds: number | null;
+  frozen: boolean;
+  clock: { time: string; pending_step_seconds: number; unconfirmed_seconds: number; expiring_bytes: number };
+}
+
+export interface Loss {
+  camera: string;
+  start: string;
+  end: string;
+  cause: string;
+  detected_at: string;
+  acknowledged_at: string | null;
 }
 
 export interface AdmissionResource {
@@ -244,4 +337,9 @@ export interface Status extends StatusSample {
   sampling_fps: number;
   resources: AdmissionResource[];
   nodes: ClusterNode[];
+}
+
+/** The part of the API's OpenAPI document that names its operations. */
+export interface ApiDocument {
+  paths: Record<string, Record<string, { operationId: string }>>;
 }

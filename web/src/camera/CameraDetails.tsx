@@ -1,9 +1,19 @@
 import { probeCamera } from '../api/commands';
 import type { Camera, Stage } from '../api/types';
-import { formatBitrate, formatCount, formatIdentifier, formatLatency } from '../lib/format';
+import {
+  formatBitrate,
+  formatCount,
+  formatDateTime,
+  formatIdentifier,
+  formatLatency,
+  formatServerMessage,
+} from '../lib/format';
 import { hasRole } from '../state/session';
 import { PropertyList } from '../ui/indicators';
 import { Probe } from './Probe';
+
+const PENDING_CREDENTIALS_TEXT =
+  'The camera has not accepted the new credentials yet. It is still recorded through its earlier session.';
 
 function describeStage({ queue_depth, wait_ms, skips = {} }: Stage): string {
   const skipTexts = Object.entries(skips).map(
@@ -13,7 +23,8 @@ function describeStage({ queue_depth, wait_ms, skips = {} }: Stage): string {
 }
 
 export function CameraDetails({ camera }: { camera: Camera }) {
-  const stages = camera.stages ?? [];
+  const { stages = [], last_move: move } = camera;
+  const warnings = [...(camera.warnings ?? []), ...(camera.credentials_pending ? [PENDING_CREDENTIALS_TEXT] : [])];
   return (
     <>
       <PropertyList
@@ -21,19 +32,27 @@ export function CameraDetails({ camera }: { camera: Camera }) {
           ID: camera.id,
           State: formatIdentifier(camera.state),
           Cause: camera.cause && formatIdentifier(camera.cause),
-          Detail: camera.message,
+          Detail: formatServerMessage(camera.message ?? ''),
           Priority: formatIdentifier(camera.priority),
           'Recording lag': formatLatency(camera.recording_lag_ms),
           Bitrate: `${camera.measured_mbps.toFixed(1)} of ${formatBitrate(camera.bitrate_mbps)}`,
           Owner: camera.owner,
           Standby: camera.standby,
+          'Last move':
+            move && `From ${move.from} at ${formatDateTime(move.time)}: ${formatIdentifier(move.reason).toLowerCase()}`,
         }}
       />
+      {warnings.map((warning) => (
+        <p key={warning} class="message" data-severity="warning">
+          {formatServerMessage(warning)}
+        </p>
+      ))}
       <h2>Analysis</h2>
       <PropertyList
         properties={{
           State: formatIdentifier(camera.analysis_state),
-          Detail: camera.analysis_message,
+          Blind: camera.blind_cause && formatIdentifier(camera.blind_cause),
+          Detail: formatServerMessage(camera.analysis_message ?? ''),
           Detector: formatIdentifier(camera.detector),
           'Sampling rate': `${camera.sampling_fps.toFixed(1)} fps`,
           Frames: `${formatCount(camera.frames_analyzed)} analyzed, ${formatCount(camera.frames_skipped)} skipped`,

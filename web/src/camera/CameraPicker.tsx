@@ -1,19 +1,20 @@
-import { Minus, Plus } from 'lucide-preact';
+import { LayoutGrid, Minus, Plus } from 'lucide-preact';
 import { useMemo, useState } from 'preact/hooks';
 import type { Camera } from '../api/types';
 import { formatSite } from '../lib/format';
 import { cameraDirectory, getCameraName, searchCameras } from '../state/directory';
+import { buildWallLink } from '../state/router';
 import { Button } from '../ui/Button';
 import { SearchBox } from '../ui/fields';
 import { EmptyState, StatusLabel } from '../ui/indicators';
 import { VirtualList } from '../ui/VirtualList';
 import { getCameraHealth } from './camera-health';
-import { MAX_CAMERA_COUNT } from './workspace';
 
 const ROW_HEIGHT = 30;
 
 interface CameraPickerProps {
   shownIds: string[];
+  maxCount: number;
   onChange: (ids: string[]) => void;
 }
 
@@ -39,7 +40,7 @@ export function CameraPicker(props: CameraPickerProps) {
         revealedKey={props.shownIds[0]}
         getKey={(row) => (typeof row === 'string' ? `site ${row}` : row.id)}
         renderRow={(row) =>
-          typeof row === 'string' ? <h2 class="truncate">{formatSite(row)}</h2> : <CameraRow camera={row} {...props} />
+          typeof row === 'string' ? <SiteHeading site={row} /> : <CameraRow camera={row} {...props} />
         }
         placeholder={<EmptyState title={cameras ? 'No cameras' : 'Loading…'} />}
       />
@@ -47,7 +48,21 @@ export function CameraPicker(props: CameraPickerProps) {
   );
 }
 
-function CameraRow({ camera, shownIds, onChange }: CameraPickerProps & { camera: Camera }) {
+function SiteHeading({ site }: { site: string }) {
+  const cameras = cameraDirectory.value?.filter((camera) => camera.site === site && camera.state !== 'removed') ?? [];
+  return (
+    <a
+      class="row site-heading"
+      href={buildWallLink(cameras.map(({ id }) => id))}
+      title="Show the whole site on the wall"
+    >
+      <h2 class="grow truncate">{formatSite(site)}</h2>
+      <LayoutGrid size={14} />
+    </a>
+  );
+}
+
+function CameraRow({ camera, shownIds, maxCount, onChange }: CameraPickerProps & { camera: Camera }) {
   const { id } = camera;
   const isShown = shownIds.includes(id);
   const health = getCameraHealth(camera);
@@ -68,7 +83,7 @@ function CameraRow({ camera, shownIds, onChange }: CameraPickerProps & { camera:
           icon={Plus}
           variant="plain"
           title={`Add ${id} to the view`}
-          disabled={shownIds.length >= MAX_CAMERA_COUNT}
+          disabled={shownIds.length >= maxCount}
           onClick={() => onChange([...shownIds, id])}
         />
       )}

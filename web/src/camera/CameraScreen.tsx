@@ -6,32 +6,42 @@ import { Timeline } from '../timeline/Timeline';
 import { TimelineFooter } from '../timeline/TimelineFooter';
 import { useTracks } from '../timeline/use-tracks';
 import { EmptyState } from '../ui/indicators';
-import { inspectedCamera } from '../zones/ZoneOverlay';
+import { inspectedCamera, zoneDrafts } from '../zones/ZoneOverlay';
 import { CameraPicker } from './CameraPicker';
 import { Inspector } from './Inspector';
 import { TransportBar } from './TransportBar';
 import { VideoTile } from './VideoTile';
 import { MAX_CAMERA_COUNT, Workspace } from './workspace';
 
+/** Browsers limit history.replaceState to about three calls a second. */
+const ADDRESS_INTERVAL_MS = 500;
+
 export function CameraScreen() {
   const { parameters } = route.value;
   const ids = getCameraIds(route.value).slice(0, MAX_CAMERA_COUNT);
   const [workspace] = useState(() => new Workspace());
-  const [requestedFocus, setRequestedFocus] = useState<string>();
   const tracks = useTracks(ids, workspace.viewport);
-  const focusedTrack = tracks.find((track) => track.camera === requestedFocus) ?? tracks[0];
+  const focusedTrack = tracks.find((track) => track.camera === workspace.requestedFocus.value) ?? tracks[0];
   const focusedId = focusedTrack?.camera;
-  const isEditingZones = inspectedCamera.value !== undefined && workspace.zoneDraft.value?.camera === focusedId;
+  const isEditingZones = inspectedCamera.value !== undefined && zoneDrafts.getDraft(focusedId ?? '') !== undefined;
 
   useEffect(() => workspace.startPlayback(), [workspace]);
-  useLayoutEffect(
-    () => workspace.jumpTo(Date.parse(parameters.get('time') ?? '') || undefined),
-    [workspace, parameters],
-  );
+  useLayoutEffect(() => {
+    workspace.jumpTo(Date.parse(parameters.get('time') ?? '') || undefined);
+    workspace.playhead.setPaused(parameters.has('paused'));
+    // The address follows the playhead, so that a reload, a bookmark or the Back button returns to the position.
+    let address = location.hash;
+    const timer = setInterval(() => {
+      if (location.hash !== address) return; // a navigation whose event has not arrived yet
+      history.replaceState(null, '', workspace.buildLink(getCameraIds(route.peek())));
+      address = location.hash;
+    }, ADDRESS_INTERVAL_MS);
+    return () => clearInterval(timer);
+  }, [workspace, parameters]);
 
   return (
     <main class="screen camera-screen">
-      <CameraPicker shownIds={ids} onChange={(next) => workspace.showCameras(next)} />
+      <CameraPicker shownIds={ids} maxCount={MAX_CAMERA_COUNT} onChange={(next) => workspace.showCameras(next)} />
       {focusedTrack ? (
         <>
           <section class="panel" aria-label="Player">
@@ -42,12 +52,12 @@ export function CameraScreen() {
                   id={id}
                   workspace={workspace}
                   isFocused={id === focusedId}
-                  onFocus={() => setRequestedFocus(id)}
+                  onFocus={() => (workspace.requestedFocus.value = id)}
                   onClose={() => workspace.showCameras(ids.filter((other) => other !== id))}
                 />
               ))}
             </div>
-            <TransportBar workspace={workspace} camera={focusedTrack.camera} />
+            <TransportBar workspace={workspace} camera={focusedTrack.camera} cameras={ids} />
             <Timeline workspace={workspace} tracks={tracks} />
             <TimelineFooter workspace={workspace} />
           </section>

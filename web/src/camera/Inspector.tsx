@@ -11,6 +11,7 @@ import { SegmentedControl } from '../ui/fields';
 import { EmptyState, ErrorMessage } from '../ui/indicators';
 import { Panel } from '../ui/Panel';
 import { VirtualList } from '../ui/VirtualList';
+import { zoneDrafts } from '../zones/ZoneOverlay';
 import { ZonePanel } from '../zones/ZonePanel';
 import { CameraDetails } from './CameraDetails';
 import type { Workspace } from './workspace';
@@ -25,7 +26,7 @@ interface InspectorProps {
 
 /** The side panel of the focused camera. */
 export function Inspector({ workspace, track }: InspectorProps) {
-  const [tab, setTab] = useState<(typeof TABS)[number]>('events');
+  const [tab, setTab] = useState<(typeof TABS)[number]>(zoneDrafts.getDraft(track.camera) ? 'zones' : 'events');
   return (
     <Panel title={getCameraTitle(track.camera)}>
       <div class="toolbar inspector-tabs">
@@ -34,7 +35,7 @@ export function Inspector({ workspace, track }: InspectorProps) {
       {tab === 'events' ? (
         <EventList workspace={workspace} track={track} />
       ) : (
-        <CameraTab key={track.camera} workspace={workspace} track={track} tab={tab} />
+        <CameraTab key={track.camera} track={track} tab={tab} />
       )}
     </Panel>
   );
@@ -56,23 +57,22 @@ function EventList({ workspace, track }: InspectorProps) {
         </button>
       )}
       placeholder={
-        <EmptyState title="No events">Alerts, gaps and holds in the timeline's interval appear here.</EmptyState>
+        track.isLoaded ? (
+          <EmptyState title="No events">Alerts, gaps and holds in the timeline's interval appear here.</EmptyState>
+        ) : (
+          <EmptyState title={track.warning ? 'The events cannot be loaded' : 'Loading…'}>{track.warning}</EmptyState>
+        )
       }
     />
   );
 }
 
-function CameraTab({ workspace, track, tab }: InspectorProps & { tab: 'zones' | 'status' }) {
+function CameraTab({ track, tab }: { track: Track; tab: 'zones' | 'status' }) {
   const { data: camera, error } = useQuery(queryCamera(track.camera), 2 * SECOND);
   return (
     <div class="panel-body stack">
       <ErrorMessage error={error} />
-      {camera &&
-        (tab === 'zones' ? (
-          <ZonePanel camera={camera} draft={workspace.zoneDraft} />
-        ) : (
-          <CameraDetails camera={camera} />
-        ))}
+      {camera && (tab === 'zones' ? <ZonePanel camera={camera} /> : <CameraDetails camera={camera} />)}
     </div>
   );
 }

@@ -11,7 +11,7 @@ const MODES = ['live', 'recording'] as const;
 export function PlaybackLinkDialog({ camera, interval: initialInterval }: ClipProps) {
   const [mode, setMode] = useState<(typeof MODES)[number]>('live');
   const [interval, changeInterval] = useState(initialInterval);
-  const title = `HLS link to ${getCameraTitle(camera)}`;
+  const title = `Link to ${getCameraTitle(camera)}`;
 
   async function createLink() {
     const link = await createPlaybackLink(camera, mode === 'live' ? undefined : interval);
@@ -22,6 +22,7 @@ export function PlaybackLinkDialog({ camera, interval: initialInterval }: ClipPr
           value={new URL(link.hls_url, location.origin).href}
           hint={`Anyone who has it can watch until ${formatDateTime(link.expires_at)}.`}
         />
+        {link.rtsp_url && <CopyField label="RTSP URL for a video wall" value={link.rtsp_url} />}
       </Dialog>,
     );
   }

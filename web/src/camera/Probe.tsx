@@ -1,7 +1,7 @@
 import { Activity } from 'lucide-preact';
 import { useState } from 'preact/hooks';
 import type { Page, ProbeResult } from '../api/types';
-import { formatIdentifier } from '../lib/format';
+import { formatIdentifier, formatServerMessage } from '../lib/format';
 import { Button } from '../ui/Button';
 import { ErrorMessage } from '../ui/indicators';
 import { useAction } from '../ui/use-action';
@@ -17,7 +17,7 @@ function describeResult({
 }: ProbeResult): string {
   return ok
     ? `${codec.toUpperCase()}, ${width}×${height}, ${fps.toFixed(0)} fps`
-    : `${formatIdentifier(cause)}: ${message}`;
+    : `${formatIdentifier(cause)}: ${formatServerMessage(message)}`;
 }
 
 /** A button that tests a camera's streams from a capture node, and its results. */

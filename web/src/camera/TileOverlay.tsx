@@ -2,12 +2,16 @@ import { SkipForward, TriangleAlert, VideoOff } from 'lucide-preact';
 import { queryTimeline } from '../api/queries';
 import { formatDateTime, formatLatency } from '../lib/format';
 import { containsTime, getDuration, MINUTE, SECOND } from '../lib/time';
+import { NoLiveVideo } from '../live/LivePicture';
 import type { CameraPlayer } from '../player/camera-player';
 import { useQuery } from '../state/polling';
 import { convertGap } from '../timeline/entries';
 import { Button } from '../ui/Button';
 import { EmptyState } from '../ui/indicators';
 import type { Workspace } from './workspace';
+
+/** The playhead and the API's times are rounded to milliseconds independently. */
+const ROUNDING_MS = 1;
 
 interface OverlayProps {
   id: string;
@@ -20,11 +24,12 @@ export function TileOverlay({ player, ...props }: OverlayProps & { player: Camer
   if (state === 'ready') return null;
   return (
     <div class="tile-overlay">
-      {player.isBuffering() && <EmptyState title="Loading…" />}
-      {state === 'no_video' && <GapNotice {...props} />}
+      {(state === 'loading' || state === 'pending') && <EmptyState title="Loading…" />}
+      {state === 'no_video' &&
+        (props.workspace.playhead.isLive.value ? <NoLiveVideo camera={props.id} /> : <GapNotice {...props} />)}
       {state === 'failed' && (
         <EmptyState icon={TriangleAlert} title="The video cannot be played">
-          {player.failureMessage.value} Retrying.
+          {player.failureMessage.value}
         </EmptyState>
       )}
     </div>
@@ -32,7 +37,7 @@ export function TileOverlay({ player, ...props }: OverlayProps & { player: Camer
 }
 
 function GapNotice({ id, workspace }: OverlayProps) {
-  const time = workspace.playhead.time.value;
+  const time = workspace.playhead.time.value + ROUNDING_MS;
   const start = Math.floor(time / MINUTE) * MINUTE;
   const { data, error } = useQuery(queryTimeline(id, { start, end: start + MINUTE }), SECOND);
   const gap = data?.gaps.map(convertGap).find((candidate) => containsTime(candidate, time));

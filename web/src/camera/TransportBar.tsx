@@ -3,6 +3,7 @@ import { ExportDialog } from '../evidence/ExportDialog';
 import { HoldDialog } from '../evidence/HoldDialog';
 import { formatDay, formatTime } from '../lib/format';
 import { encodeTime, SECOND } from '../lib/time';
+import { isLiveSocketAvailable } from '../live/live-socket';
 import { hasRole } from '../state/session';
 import { Button } from '../ui/Button';
 import { openDialog } from '../ui/Dialog';
@@ -14,36 +15,40 @@ import type { Workspace } from './workspace';
 
 const SPEEDS = [0.25, 0.5, 1, 2, 4, 8];
 const SKIP_MS = 10 * SECOND;
-/** One frame at 25 fps. */
-const STEP_MS = 40;
+
+interface TransportBarProps {
+  workspace: Workspace;
+  /** The focused camera. */
+  camera: string;
+  cameras: string[];
+}
 
 /** The playback controls, and the actions on the focused camera. */
-export function TransportBar({ workspace, camera }: { workspace: Workspace; camera: string }) {
-  const { playhead } = workspace;
+export function TransportBar({ workspace, camera, cameras }: TransportBarProps) {
+  const { playhead, players } = workspace;
   const isPaused = playhead.isPaused.value;
   const isLive = playhead.isLive.value;
-  const togglePause = () => playhead.setPaused(!isPaused);
+  const liveLabel = isLiveSocketAvailable.value ? 'Live' : 'Live, delayed';
+  const togglePause = () => (playhead.isPaused.value ? playhead.setPaused(false) : players.pauseOn(camera));
   const skipTime = (offset: number) => workspace.jumpTo(playhead.time.value + offset);
-  function stepFrame(offset: number) {
-    playhead.setPaused(true);
-    skipTime(offset);
-  }
+  const stepFrame = (direction: 1 | -1) => players.stepFrame(camera, direction);
+
   useShortcuts({
     ' ': togglePause,
     arrowleft: () => skipTime(-SKIP_MS),
     arrowright: () => skipTime(SKIP_MS),
-    ',': () => stepFrame(-STEP_MS),
-    '.': () => stepFrame(STEP_MS),
+    ',': () => stepFrame(-1),
+    '.': () => stepFrame(1),
     l: () => workspace.jumpTo(),
   });
   const openClipDialog = (ClipDialog: typeof ExportDialog) =>
-    openDialog(<ClipDialog camera={camera} interval={workspace.getClipInterval()} />);
+    openDialog(<ClipDialog cameras={cameras} selectedCameras={[camera]} interval={workspace.getClipInterval()} />);
 
   return (
     <div class="toolbar transport-bar">
       <div>
         <Button icon={RotateCcw} variant="plain" title="Back 10 s (←)" onClick={() => skipTime(-SKIP_MS)} />
-        <Button icon={StepBack} variant="plain" title="Step back (,)" onClick={() => stepFrame(-STEP_MS)} />
+        <Button icon={StepBack} variant="plain" title="Step back (,)" onClick={() => stepFrame(-1)} />
         <Button
           icon={isPaused ? Play : Pause}
           title={isPaused ? 'Play (Space)' : 'Pause (Space)'}
@@ -54,7 +59,7 @@ export function TransportBar({ workspace, camera }: { workspace: Workspace; came
           variant="plain"
           title="Step forward (.)"
           disabled={isLive}
-          onClick={() => stepFrame(STEP_MS)}
+          onClick={() => stepFrame(1)}
         />
         <Button
           icon={RotateCw}
@@ -75,10 +80,14 @@ export function TransportBar({ workspace, camera }: { workspace: Workspace; came
       )}
       <PlayheadTime workspace={workspace} />
       <Button icon={Radio} title="Live view (L)" isPressed={isLive} onClick={() => workspace.jumpTo()}>
-        {isLive ? 'Live' : 'Go live'}
+        {isLive ? liveLabel : 'Go live'}
       </Button>
       <span class="grow" />
-      <Button icon={Link} title="Link for VLC or ffplay" onClick={() => openClipDialog(PlaybackLinkDialog)} />
+      <Button
+        icon={Link}
+        title="Link for VLC or ffplay"
+        onClick={() => openDialog(<PlaybackLinkDialog camera={camera} interval={workspace.getClipInterval()} />)}
+      />
       {hasRole('operator') && (
         <Button icon={Lock} onClick={() => openClipDialog(HoldDialog)}>
           Hold
@@ -101,6 +110,7 @@ function PlayheadTime({ workspace }: { workspace: Workspace }) {
     >
       <time class="playhead-time" dateTime={encodeTime(time)}>
         {formatDay(time)} <strong class="clock-time">{formatTime(time)}</strong>
+        {workspace.playhead.isPaused.value && encodeTime(time).slice(-5, -1)}
       </time>
     </Button>
   );

@@ -17,20 +17,16 @@ interface VideoTileProps {
 
 export function VideoTile({ id, workspace, isFocused, onFocus, onClose }: VideoTileProps) {
   const tileRef = useRef<HTMLDivElement>(null);
-  const videoRef = useRef<HTMLVideoElement>(null);
+  const canvasRef = useRef<HTMLCanvasElement>(null);
   const [player, setPlayer] = useState<CameraPlayer>();
-  const [aspectRatio, setAspectRatio] = useState(16 / 9);
 
   useEffect(() => {
-    if (!videoRef.current) return;
-    const created = workspace.players.addPlayer(videoRef.current, id);
+    if (!canvasRef.current) return;
+    const created = workspace.players.addPlayer(canvasRef.current, id);
     setPlayer(created);
     return () => workspace.players.removePlayer(created);
   }, [workspace, id]);
 
-  function readAspectRatio({ videoWidth, videoHeight }: HTMLVideoElement) {
-    if (videoHeight > 0) setAspectRatio(videoWidth / videoHeight);
-  }
   const toggleFullscreen = () =>
     void (document.fullscreenElement ? document.exitFullscreen() : tileRef.current?.requestFullscreen());
 
@@ -44,9 +40,9 @@ export function VideoTile({ id, workspace, isFocused, onFocus, onClose }: VideoT
       onPointerDown={onFocus}
       onFocusIn={onFocus}
     >
-      <div class="video-frame" style={{ '--aspect-ratio': String(aspectRatio) }}>
-        <video ref={videoRef} muted playsInline onResize={(event) => readAspectRatio(event.currentTarget)} />
-        <ZoneOverlay camera={id} draft={workspace.zoneDraft} />
+      <div class="video-frame">
+        <canvas ref={canvasRef} />
+        <ZoneOverlay camera={id} />
       </div>
       {player && <TileOverlay id={id} player={player} workspace={workspace} />}
       <header class="row">

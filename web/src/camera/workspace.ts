@@ -1,24 +1,28 @@
 import { signal } from '@preact/signals';
-import { containsTime, MINUTE, SECOND, type Interval } from '../lib/time';
+import { containsTime, MINUTE, roundOutward, SECOND, type Interval } from '../lib/time';
+import { isLiveSocketAvailable } from '../live/live-socket';
 import { PlayerGroup } from '../player/player-group';
-import { LIVE_DELAY_MS, Playhead } from '../player/playhead';
+import { Playhead } from '../player/playhead';
 import { getNow } from '../state/clock';
 import { buildCameraLink } from '../state/router';
 import { followTime, panViewport, revealTime, zoomViewport } from '../timeline/viewport';
-import type { ZoneDraft } from '../zones/draft';
 
 export const MAX_CAMERA_COUNT = 4;
 const INITIAL_SPAN_MS = 5 * MINUTE;
 const DEFAULT_CLIP_RADIUS_MS = 30 * SECOND;
 
+/** Without the live socket, live view plays the recording this far behind. It covers a segment and its storage. */
+const RECORDED_LIVE_DELAY_MS = 4 * SECOND;
+const getLiveTime = () => getNow() - (isLiveSocketAvailable.value ? 0 : RECORDED_LIVE_DELAY_MS);
+
 /** The state that the parts of the Cameras screen share. */
 export class Workspace {
-  readonly playhead = new Playhead(getNow);
+  readonly playhead = new Playhead(getLiveTime);
   readonly players = new PlayerGroup(this.playhead);
   readonly viewport = signal(panViewport({ start: 0, end: INITIAL_SPAN_MS }, Infinity, getNow()));
   readonly selection = signal<Interval | undefined>(undefined);
-  /** Set while the zones of the focused camera are being edited. */
-  readonly zoneDraft = signal<ZoneDraft | undefined>(undefined);
+  /** The camera on which the side panel and the buttons act, if it is on the screen. */
+  readonly requestedFocus = signal<string | undefined>(undefined);
 
   /** Returns the function that stops the playback. */
   startPlayback(): () => void {
@@ -47,16 +51,23 @@ export class Workspace {
 
   /** Changes the cameras on the screen and keeps the position. */
   showCameras(ids: string[]): void {
-    location.assign(buildCameraLink(ids, this.playhead.isLive.value ? undefined : this.playhead.time.value));
+    location.assign(this.buildLink(ids));
+  }
+
+  /** Returns the link to the current position. */
+  buildLink(ids: string[]): string {
+    const { isLive, time, isPaused } = this.playhead;
+    return buildCameraLink(ids, isLive.value ? undefined : time.value, isPaused.value);
   }
 
   /** Returns the selection, or else the minute around the playhead, rounded outward to whole seconds. */
   getClipInterval(): Interval {
     const time = this.playhead.time.value;
-    const { start, end } = this.selection.value ?? {
-      start: time - DEFAULT_CLIP_RADIUS_MS,
-      end: Math.min(time + DEFAULT_CLIP_RADIUS_MS, getNow() - LIVE_DELAY_MS),
-    };
-    return { start: Math.floor(start / SECOND) * SECOND, end: Math.ceil(end / SECOND) * SECOND };
+    return roundOutward(
+      this.selection.value ?? {
+        start: time - DEFAULT_CLIP_RADIUS_MS,
+        end: Math.min(time + DEFAULT_CLIP_RADIUS_MS, getNow()),
+      },
+    );
   }
 }

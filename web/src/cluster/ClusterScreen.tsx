@@ -14,7 +14,7 @@ export function ClusterScreen() {
     <main class="screen cluster-screen">
       <ClusterStatistics status={status} />
       <LatencyPanel status={status} />
-      <ProblemPanel problems={status.problems} />
+      <ProblemPanel status={status} />
       <NodePanel status={status} />
       <AdmissionPanel resources={status.resources} />
     </main>

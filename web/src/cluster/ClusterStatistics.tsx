@@ -1,8 +1,11 @@
 import type { ClusterStorage, Status } from '../api/types';
 import { formatBitrate, formatBytes, formatCount, formatDuration } from '../lib/format';
 import { SECOND } from '../lib/time';
+import { isClusterAdmin } from '../state/session';
+import { openDialog } from '../ui/Dialog';
 import { Age, Meter, Statistic } from '../ui/indicators';
 import { FULL_SAMPLING_FPS } from './budgets';
+import { RetentionDialog } from './RetentionDialog';
 
 export function ClusterStatistics({ status }: { status: Status }) {
   const { cameras, storage } = status;
@@ -48,7 +51,12 @@ function RetentionStatistic({
       <div>
         {retention_seconds > 0
           ? `Configured: ${formatDuration(retention_seconds * SECOND)}`
-          : 'Limited by disk space only'}
+          : 'Limited by disk space only'}{' '}
+        {isClusterAdmin.value && (
+          <button class="link" title="Change the retention" onClick={() => openDialog(<RetentionDialog />)}>
+            Change
+          </button>
+        )}
       </div>
       {oldest_video && (
         <div>
@@ -77,6 +85,7 @@ function RepairStatistic({ repair }: { repair: ClusterStorage['repair'] }) {
       severity={hasSingleCopy ? 'warning' : undefined}
     >
       {hasSingleCopy || repair.pending_bytes > 0 ? progress : 'Nothing to repair'}
+      {repair.single_domain_bytes > 0 && <div>{formatBytes(repair.single_domain_bytes)} is in one failure domain</div>}
     </Statistic>
   );
 }

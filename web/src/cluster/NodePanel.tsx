@@ -3,7 +3,7 @@ import { updateNode, type NodeAction } from '../api/commands';
 import type { ClusterNode, Status } from '../api/types';
 import { formatCount, formatIdentifier } from '../lib/format';
 import { isClusterAdmin } from '../state/session';
-import { ConfirmButton } from '../ui/Dialog';
+import { ConfirmButton, sendWithOverride } from '../ui/Dialog';
 import { SegmentedControl } from '../ui/fields';
 import { StatusLabel } from '../ui/indicators';
 import { Panel } from '../ui/Panel';
@@ -18,13 +18,25 @@ const CONSEQUENCES: Record<NodeAction, string> = {
   decommission: 'Its stored video is copied to other nodes, and then it is removed from the cluster.',
 };
 
+const DEAD_NODE_CONSEQUENCE =
+  'It is declared dead. Its video is rebuilt from the other copies, and any that only it has is lost.';
+
+const decommissionNode = (name: string) =>
+  sendWithOverride(`Decommission ${name} anyway?`, 'Decommission anyway', (force) =>
+    updateNode(name, 'decommission', force || undefined),
+  );
+
 export function NodePanel({ status }: { status: Status }) {
   const [role, setRole] = useState('all');
   const selectNodes = (filter: string) => status.nodes.filter((node) => filter === 'all' || node.role === filter);
   const columns: Column<ClusterNode>[] = [
     { title: 'Node', width: '1fr', render: (node) => <strong>{node.name}</strong> },
     { title: 'State', width: '132px', render: (node) => <StatusLabel {...getNodeHealth(node)} /> },
-    { title: 'Machine', width: '1fr', render: (node) => node.machine },
+    {
+      title: 'Machine',
+      width: '1fr',
+      render: (node) => [node.failure_domain, node.machine].filter(Boolean).join(' · '),
+    },
     {
       title: 'Cameras',
       width: '56px',
@@ -69,8 +81,8 @@ function NodeActions({ node }: { node: ClusterNode }) {
     <ConfirmButton
       label={formatIdentifier(action)}
       target={node.name}
-      consequence={CONSEQUENCES[action]}
-      onConfirm={() => updateNode(node.name, action)}
+      consequence={action === 'decommission' && !node.alive ? DEAD_NODE_CONSEQUENCE : CONSEQUENCES[action]}
+      onConfirm={() => (action === 'decommission' ? decommissionNode(node.name) : updateNode(node.name, action))}
     />
   );
   const canDecommission = node.state === 'draining' || (node.state === 'active' && !node.alive);

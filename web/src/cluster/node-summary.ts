@@ -15,6 +15,7 @@ const SEVERITY_ORDER: Severity[] = ['danger', 'warning', 'info', 'ok', 'neutral'
 
 export function getNodeHealth(node: ClusterNode): { severity: Severity; title: string } {
   if (node.state === 'removed') return { severity: 'neutral', title: 'Removed' };
+  if (node.state === 'decommissioning') return { severity: 'info', title: 'Decommissioning' };
   if (!node.alive) return { severity: 'danger', title: 'Down' };
   if (node.record?.alarms?.length) return { severity: 'danger', title: 'Storage alarm' };
   if (node.record?.slow) return { severity: 'warning', title: 'Slow disk' };
@@ -31,9 +32,13 @@ export function sortNodes(nodes: ClusterNode[]): ClusterNode[] {
 }
 
 export function describeLoad(
-  { name, role, alive, capture, record, detect }: ClusterNode,
+  { name, role, alive, capture, record, detect, decommission }: ClusterNode,
   controlLeader: string,
 ): string {
+  if (decommission) {
+    const { remaining_bytes, waiting_for } = decommission;
+    return `${formatBytes(remaining_bytes)} left to copy${waiting_for ? ` · waiting for ${waiting_for.join(', ')}` : ''}`;
+  }
   if (!alive) return '';
   if (role === 'control') return name === controlLeader ? 'Leader' : 'Follower';
   const parts: string[] = [];

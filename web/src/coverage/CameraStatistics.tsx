@@ -19,7 +19,11 @@ export function CameraStatistics({ counts: { total, recording, analyzable, analy
       >
         {formatCount(analyzed)} of {formatCount(analyzable)} substreams are analyzed
       </Statistic>
-      <Statistic label="Without a substream" value={formatCount(total - analyzable)}>
+      <Statistic
+        label="Without a substream"
+        value={formatCount(total - analyzable)}
+        severity={analyzable < total ? 'warning' : undefined}
+      >
         Recorded only: these never raise alerts
       </Statistic>
     </>

@@ -11,9 +11,18 @@ import { CameraStatistics } from './CameraStatistics';
 import { ProblemGroups } from './ProblemGroups';
 import { SiteTable } from './SiteTable';
 
-function groupDisarmedCameras({ site, disarmed_cameras: cameras }: SiteCoverage): CoverageGroup[] {
-  const message = "an operator suspended a zone's alerts: see the camera's Zones tab";
-  return cameras ? [{ site, kind: 'not_analyzed', cause: 'zone_disarmed', message, since: null, cameras }] : [];
+/** Returns the cameras that work and still raise no alerts. */
+function groupUnwatchedCameras({ site, disarmed_cameras, cameras_without_substream }: SiteCoverage): CoverageGroup[] {
+  const createGroup = (cause: string, message: string, cameras?: string[]): CoverageGroup[] =>
+    cameras ? [{ site, kind: 'unwatched', cause, message, since: null, cameras }] : [];
+  return [
+    ...createGroup(
+      'zone_disarmed',
+      "an operator suspended a zone's alerts: see the camera's Zones tab",
+      disarmed_cameras,
+    ),
+    ...createGroup('no_substream_url', 'recorded only: an admin can add a substream URL', cameras_without_substream),
+  ];
 }
 
 export function CoverageScreen() {
@@ -21,9 +30,8 @@ export function CoverageScreen() {
   const { data } = coverage.value;
   if (!data) return <EmptyState title="Loading…" />;
   const matches = createMatcher(search);
-  const disarmedGroups = data.sites.flatMap(groupDisarmedCameras);
-  const groups = [...data.groups, ...disarmedGroups];
-  const disarmedCount = disarmedGroups.reduce((sum, group) => sum + group.cameras.length, 0);
+  const groups = [...data.groups, ...data.sites.flatMap(groupUnwatchedCameras)];
+  const disarmedCount = data.sites.reduce((sum, site) => sum + (site.disarmed_cameras?.length ?? 0), 0);
   const affectedSiteCount = new Set(groups.map((group) => group.site)).size;
   return (
     <main class="screen coverage-screen">

@@ -1,8 +1,8 @@
 import { ChevronDown, ChevronRight, ShieldCheck } from 'lucide-preact';
 import { useState } from 'preact/hooks';
 import type { CoverageGroup } from '../api/types';
-import { formatIdentifier, formatQuantity, formatSite, formatTime } from '../lib/format';
-import { getCameraTitle } from '../state/directory';
+import { formatIdentifier, formatQuantity, formatServerMessage, formatSite, formatTime } from '../lib/format';
+import { camerasById, getCameraName, getCameraTitle } from '../state/directory';
 import { buildCameraLink } from '../state/router';
 import { Age, Badge, EmptyState } from '../ui/indicators';
 import { VirtualList } from '../ui/VirtualList';
@@ -46,7 +46,7 @@ export function ProblemGroups({ groups }: { groups: CoverageGroup[] }) {
       renderRow={renderRow}
       placeholder={
         <EmptyState icon={ShieldCheck} title="Full coverage">
-          Every camera is recording, and every substream is analyzed.
+          Every camera is recorded and watched.
         </EmptyState>
       }
     />
@@ -62,20 +62,21 @@ function GroupHeading({
   isExpanded: boolean;
   onToggle: () => void;
 }) {
+  const message = formatServerMessage(group.message);
   const Chevron = isExpanded ? ChevronDown : ChevronRight;
   return (
-    <button class="list-row coverage-group" aria-expanded={isExpanded} title={group.message} onClick={onToggle}>
+    <button class="list-row coverage-group" aria-expanded={isExpanded} title={message} onClick={onToggle}>
       <Chevron size={15} class="muted" />
       <span>
         <Badge severity={group.kind === 'not_recording' ? 'danger' : 'warning'}>{formatIdentifier(group.kind)}</Badge>
       </span>
       <span>
         <strong class="truncate">{formatSite(group.site)}</strong>
-        <small>{formatQuantity(group.cameras.length, 'camera')}</small>
+        <small class="truncate">{describeMembers(group.cameras)}</small>
       </span>
       <span>
         {formatIdentifier(group.cause)}
-        <small class="truncate">{group.message}</small>
+        <small class="truncate">{message}</small>
       </span>
       {group.since && (
         <span class="align-right">
@@ -85,6 +86,11 @@ function GroupHeading({
       )}
     </button>
   );
+}
+
+function describeMembers(ids: string[]): string {
+  const onlyCamera = ids.length === 1 ? camerasById.value.get(ids[0] ?? '') : undefined;
+  return onlyCamera ? getCameraName(onlyCamera) : formatQuantity(ids.length, 'camera');
 }
 
 function CameraLinks({ ids }: { ids: string[] }) {

@@ -4,11 +4,12 @@ import { Meter, StatusLabel, type Severity } from '../ui/indicators';
 import { Table, type Column } from '../ui/Table';
 
 const countNotRecording = (site: SiteCoverage) => site.total - site.recording;
-const countNotAnalyzed = (site: SiteCoverage) => site.analyzable - site.analyzed;
+const countWatched = (site: SiteCoverage) => Math.max(site.analyzed - (site.disarmed_cameras?.length ?? 0), 0);
+const countUnwatched = (site: SiteCoverage) => site.total - countWatched(site);
 
 function getSeverity(site: SiteCoverage): Severity {
   if (countNotRecording(site) > 0) return 'danger';
-  return countNotAnalyzed(site) > 0 ? 'warning' : 'ok';
+  return countUnwatched(site) > 0 ? 'warning' : 'ok';
 }
 
 function renderRatio(value: number, limit: number, severityIfBelow: Severity) {
@@ -29,14 +30,14 @@ const COLUMNS: Column<SiteCoverage>[] = [
     render: (site) => <StatusLabel severity={getSeverity(site)} title={formatSite(site.site)} />,
   },
   { title: 'Recording', width: '1fr', render: (site) => renderRatio(site.recording, site.total, 'danger') },
-  { title: 'Analyzed', width: '1fr', render: (site) => renderRatio(site.analyzed, site.analyzable, 'warning') },
+  { title: 'Watched', width: '1fr', render: (site) => renderRatio(countWatched(site), site.total, 'warning') },
 ];
 
 /** Lists the sites with the most missing cameras first. */
 export function SiteTable({ sites }: { sites: SiteCoverage[] }) {
   const sorted = sites.toSorted(
     (first, second) =>
-      countNotRecording(second) - countNotRecording(first) || countNotAnalyzed(second) - countNotAnalyzed(first),
+      countNotRecording(second) - countNotRecording(first) || countUnwatched(second) - countUnwatched(first),
   );
   return <Table columns={COLUMNS} items={sorted} getKey={({ site }) => site} emptyTitle="No sites" />;
 }

@@ -1,10 +1,9 @@
 import { queryTimeline } from '../api/queries';
 import { formatBytes, formatDuration, formatIdentifier, formatQuantity } from '../lib/format';
-import { getDuration, parseInterval, SECOND } from '../lib/time';
+import { getDuration, parseInterval, SECOND, type Interval } from '../lib/time';
 import { camerasById } from '../state/directory';
 import { useQuery, type QueryState } from '../state/polling';
 import { ErrorMessage } from '../ui/indicators';
-import type { ClipProps } from './IntervalFields';
 
 const BYTES_PER_MEGABIT = 125_000;
 
@@ -12,25 +11,37 @@ interface ClipContent {
   recordedDuration: number;
   estimatedBytes: number;
   gapCauses: string[];
+  /** True when there are too many gaps to count. */
+  isPartial: boolean;
 }
 
 /** Reads what is stored in an interval, so that the operator knows before an export or a hold. */
-export function useClipContent({ camera, interval }: ClipProps): QueryState<ClipContent> {
-  const { data: timeline, error } = useQuery(queryTimeline(camera, interval), 2 * SECOND);
+export function useClipContent(cameras: string[], interval: Interval): QueryState<ClipContent> {
+  async function load(signal?: AbortSignal): Promise<ClipContent> {
+    const content: ClipContent = { recordedDuration: 0, estimatedBytes: 0, gapCauses: [], isPartial: false };
+    for (const camera of cameras) {
+      const { recorded, gaps, next_start } = await queryTimeline(camera, interval).load(signal);
+      const duration = recorded.reduce((sum, part) => sum + getDuration(parseInterval(part)), 0);
+      content.isPartial ||= next_start !== undefined;
+      content.recordedDuration += duration;
+      content.estimatedBytes +=
+        (duration / SECOND) * (camerasById.value.get(camera)?.bitrate_mbps ?? 0) * BYTES_PER_MEGABIT;
+      content.gapCauses.push(...gaps.map((gap) => gap.cause));
+    }
+    return content;
+  }
+  const state = useQuery({ key: JSON.stringify([cameras, interval]), load }, 2 * SECOND);
   if (getDuration(interval) <= 0) return {};
-  if (!timeline || error) return { error };
-  const recordedDuration = timeline.recorded.reduce((sum, recorded) => sum + getDuration(parseInterval(recorded)), 0);
-  const bitrateMbps = camerasById.value.get(camera)?.bitrate_mbps ?? 0;
-  const estimatedBytes = (recordedDuration / SECOND) * bitrateMbps * BYTES_PER_MEGABIT;
-  return { data: { recordedDuration, estimatedBytes, gapCauses: timeline.gaps.map((gap) => gap.cause) } };
+  return state.error ? { error: state.error } : state;
 }
 
 export function ClipSummary({ data, error }: QueryState<ClipContent>) {
   if (!data) return <ErrorMessage error={error} />;
-  const { recordedDuration, estimatedBytes, gapCauses } = data;
+  const { recordedDuration, estimatedBytes, gapCauses, isPartial } = data;
   const causeList = [...new Set(gapCauses)].map(formatIdentifier).join(', ').toLowerCase();
   return (
     <p class="message" data-severity={gapCauses.length > 0 || recordedDuration === 0 ? 'warning' : 'ok'}>
+      {isPartial && 'At least '}
       {recordedDuration > 0
         ? `${formatDuration(recordedDuration)} of video, about ${formatBytes(estimatedBytes)}. `
         : 'No video is stored in this interval. '}

@@ -1,11 +1,11 @@
 import { useState } from 'preact/hooks';
 import { buildUrl } from '../api/http';
-import { buildMediaUrl } from '../api/queries';
-import { getCameraTitle } from '../state/directory';
+import { buildCaseUrl, buildMediaUrl } from '../api/queries';
 import { Dialog } from '../ui/Dialog';
 import { SegmentedControl } from '../ui/fields';
+import { CameraChoice, describeCameras } from './CameraChoice';
 import { ClipSummary, useClipContent } from './ClipSummary';
-import { IntervalFields, type ClipProps } from './IntervalFields';
+import { IntervalFields, type CaseProps } from './IntervalFields';
 
 const FORMATS = ['evidence.zip', 'video.mp4'] as const;
 const FORMAT_LABELS = { 'evidence.zip': 'Signed evidence', 'video.mp4': 'MP4 only' };
@@ -15,31 +15,38 @@ function startDownload(url: string): void {
   Object.assign(document.createElement('a'), { href: url, download: '' }).click();
 }
 
-export function ExportDialog({ camera, interval: initialInterval }: ClipProps) {
+export function ExportDialog({ cameras, selectedCameras, interval: initialInterval }: CaseProps) {
+  const [selected, setSelected] = useState(selectedCameras);
   const [interval, changeInterval] = useState(initialInterval);
   const [format, setFormat] = useState<(typeof FORMATS)[number]>('evidence.zip');
-  const content = useClipContent({ camera, interval });
+  const isCase = selected.length > 1;
+  const content = useClipContent(selected, interval);
   return (
     <Dialog
-      title={`Export ${getCameraTitle(camera)}`}
+      title={`Export ${describeCameras(selected)}`}
       submitLabel="Download"
       isSubmitDisabled={!content.data?.recordedDuration}
-      onSubmit={() => startDownload(buildMediaUrl(camera, format, interval))}
+      onSubmit={() =>
+        startDownload(isCase ? buildCaseUrl(selected, interval) : buildMediaUrl(selected[0] ?? '', format, interval))
+      }
     >
-      <SegmentedControl
-        label="Format"
-        options={FORMATS}
-        formatOption={(option) => FORMAT_LABELS[option]}
-        value={format}
-        onChange={setFormat}
-      />
+      {!isCase && (
+        <SegmentedControl
+          label="Format"
+          options={FORMATS}
+          formatOption={(option) => FORMAT_LABELS[option]}
+          value={format}
+          onChange={setFormat}
+        />
+      )}
+      <CameraChoice cameras={cameras} selected={selected} onChange={setSelected} />
       <IntervalFields interval={interval} onChange={changeInterval} />
       <ClipSummary {...content} />
-      {format === 'evidence.zip' ? (
+      {isCase || format === 'evidence.zip' ? (
         <p class="muted">
-          A ZIP file with a standard MP4 and a signed manifest of its hashes and gaps. Check it offline with{' '}
-          <span class="monospace">faircam verify</span> and the cluster's{' '}
-          <a href={buildUrl('/evidence-key.pem')} download>
+          A ZIP file with a standard MP4 of each camera, and one signed manifest of their hashes and gaps. Check it
+          offline with <span class="monospace">faircam verify</span> and the cluster's{' '}
+          <a href={buildUrl('/evidence-key.pem')} download="faircam-evidence-key.pem">
             public key
           </a>
           .

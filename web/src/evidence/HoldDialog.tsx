@@ -1,22 +1,38 @@
 import { useState } from 'preact/hooks';
-import { createHold } from '../api/commands';
-import { getCameraTitle } from '../state/directory';
-import { Dialog } from '../ui/Dialog';
+import { createHolds } from '../api/commands';
+import { Dialog, openDialog } from '../ui/Dialog';
 import { TextField } from '../ui/fields';
+import { CameraChoice, describeCameras } from './CameraChoice';
 import { ClipSummary, useClipContent } from './ClipSummary';
-import { IntervalFields, type ClipProps } from './IntervalFields';
+import { IntervalFields, type CaseProps } from './IntervalFields';
 
-export function HoldDialog({ camera, interval: initialInterval }: ClipProps) {
+export const PENDING_HOLD_TEXT =
+  'A record node with this video has not stored the hold yet. Until it has, it may delete its copy.';
+
+export function HoldDialog({ cameras, selectedCameras, interval: initialInterval }: CaseProps) {
+  const [selected, setSelected] = useState(selectedCameras);
   const [interval, changeInterval] = useState(initialInterval);
   const [reason, setReason] = useState('');
-  const content = useClipContent({ camera, interval });
+  const content = useClipContent(selected, interval);
+  async function saveHolds() {
+    const { items } = await createHolds(selected, interval, reason.trim());
+    if (!items.some((hold) => hold.pending)) return;
+    openDialog(
+      <Dialog title="The hold is pending">
+        <p>{PENDING_HOLD_TEXT} The Holds screen shows when it is confirmed.</p>
+      </Dialog>,
+    );
+  }
+
   return (
     <Dialog
-      title={`Hold ${getCameraTitle(camera)}`}
+      title={`Hold ${describeCameras(selected)}`}
       submitLabel="Create hold"
-      onSubmit={() => createHold(camera, interval, reason)}
+      isSubmitDisabled={selected.length === 0}
+      onSubmit={saveHolds}
     >
       <TextField label="Reason" placeholder="Case number or description" required value={reason} onChange={setReason} />
+      <CameraChoice cameras={cameras} selected={selected} onChange={setSelected} />
       <IntervalFields interval={interval} onChange={changeInterval} />
       <ClipSummary {...content} />
       <p class="muted">The video stays on two machines past retention, until an admin releases the hold.</p>

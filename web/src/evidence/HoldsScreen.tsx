@@ -4,7 +4,7 @@ import { queryHolds } from '../api/queries';
 import type { Hold } from '../api/types';
 import { formatDateTime, formatDuration } from '../lib/format';
 import { createMatcher } from '../lib/search';
-import { getDuration, parseInterval } from '../lib/time';
+import { getDuration, parseInterval, SECOND } from '../lib/time';
 import { getCameraTitle } from '../state/directory';
 import { useQuery } from '../state/polling';
 import { buildCameraLink } from '../state/router';
@@ -12,10 +12,11 @@ import { hasRole } from '../state/session';
 import { Button } from '../ui/Button';
 import { ConfirmButton, openDialog } from '../ui/Dialog';
 import { SearchBox } from '../ui/fields';
-import { ErrorMessage } from '../ui/indicators';
+import { Badge, ErrorMessage } from '../ui/indicators';
 import { Panel } from '../ui/Panel';
 import { Table, type Column } from '../ui/Table';
 import { ExportDialog } from './ExportDialog';
+import { PENDING_HOLD_TEXT } from './HoldDialog';
 
 const COLUMNS: Column<Hold>[] = [
   {
@@ -27,14 +28,25 @@ const COLUMNS: Column<Hold>[] = [
   },
   { title: 'Start', width: '150px', render: (hold) => formatDateTime(hold.start) },
   { title: 'Duration', width: '100px', render: (hold) => formatDuration(getDuration(parseInterval(hold))) },
+  {
+    title: 'State',
+    width: '90px',
+    render: ({ pending }) =>
+      pending ? (
+        <Badge severity="warning" title={PENDING_HOLD_TEXT}>
+          Pending
+        </Badge>
+      ) : (
+        'Confirmed'
+      ),
+  },
   { title: 'Reason', width: '2fr', render: (hold) => hold.reason },
   { title: 'Created', width: '1.3fr', render: (hold) => `${formatDateTime(hold.created_at)} by ${hold.created_by}` },
-  { title: '', width: '140px', isRightAligned: true, render: (hold) => <HoldActions hold={hold} /> },
 ];
 
 export function HoldsScreen() {
   const [search, setSearch] = useState('');
-  const { data, error } = useQuery(queryHolds());
+  const { data, error } = useQuery(queryHolds(), 10 * SECOND);
   const matches = createMatcher(search);
   const holds = data
     ?.filter((hold) => matches(getCameraTitle(hold.camera), hold.camera, hold.reason, hold.created_by))
@@ -47,7 +59,15 @@ export function HoldsScreen() {
       >
         <ErrorMessage error={error} />
         <Table
-          columns={COLUMNS}
+          columns={[
+            ...COLUMNS,
+            {
+              title: '',
+              width: '140px',
+              isRightAligned: true,
+              render: (hold) => <HoldActions hold={hold} holds={data ?? []} />,
+            },
+          ]}
           items={holds}
           getKey={(hold) => hold.id}
           emptyTitle="No holds. Create one on a camera's timeline."
@@ -57,13 +77,19 @@ export function HoldsScreen() {
   );
 }
 
-function HoldActions({ hold }: { hold: Hold }) {
+/** The holds with one interval and one reason are a case, which is exported as a whole. */
+function HoldActions({ hold, holds }: { hold: Hold; holds: Hold[] }) {
+  function openExportDialog() {
+    const caseHolds = holds.filter(
+      ({ start, end, reason }) => start === hold.start && end === hold.end && reason === hold.reason,
+    );
+    const cameras = [...new Set(caseHolds.map(({ camera }) => camera))];
+    openDialog(<ExportDialog cameras={cameras} selectedCameras={cameras} interval={parseInterval(hold)} />);
+  }
+
   return (
     <>
-      <Button
-        variant="plain"
-        onClick={() => openDialog(<ExportDialog camera={hold.camera} interval={parseInterval(hold)} />)}
-      >
+      <Button variant="plain" onClick={openExportDialog}>
         Export
       </Button>
       {hasRole('admin') && (

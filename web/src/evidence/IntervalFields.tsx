@@ -10,6 +10,13 @@ export interface ClipProps {
   interval: Interval;
 }
 
+/** The properties of a dialog that acts on an interval of some of the cameras on the screen. */
+export interface CaseProps {
+  cameras: string[];
+  selectedCameras: string[];
+  interval: Interval;
+}
+
 export function IntervalFields({ interval, onChange }: { interval: Interval; onChange: (interval: Interval) => void }) {
   // An incomplete input has an empty value, which is kept here and blocks the form's submission.
   const [texts, setTexts] = useState({ start: formatInputTime(interval.start), end: formatInputTime(interval.end) });

@@ -1,5 +1,12 @@
 import { expect, onTestFinished, test, vi } from 'vitest';
-import { formatBytes, formatDuration, formatInputTime, formatLatency, formatTimeZone } from './format';
+import {
+  formatBytes,
+  formatDuration,
+  formatInputTime,
+  formatLatency,
+  formatTimeZone,
+  formatServerMessage,
+} from './format';
 import { DAY, HOUR, MINUTE } from './time';
 
 test('formats durations', () => {
@@ -24,4 +31,15 @@ test('an input time is local and parses back to the same instant', () => {
   const time = Date.parse('2030-01-01T20:00:00Z');
   expect([formatInputTime(time), formatTimeZone(time)]).toEqual(['2030-01-02T01:30:00', 'UTC+05:30']);
   expect(Date.parse(formatInputTime(time))).toBe(time);
+});
+
+test.each([
+  ['camera "a" does not exist: use an ID from GET /cameras', 'Camera "a" does not exist'],
+  ['record-1 is silent since 2030-01-01T00:00:00.25Z', 'record-1 is silent since 2030-01-01 00:00:00'],
+  [
+    'cannot reach record-1: rpc error: code = Unavailable desc = EOF; check it',
+    'Cannot reach record-1: no reply; check it',
+  ],
+])('formats the server message %j', (message, expected) => {
+  expect(formatServerMessage(message)).toBe(expected);
 });

@@ -71,3 +71,18 @@ export function formatIdentifier(identifier: string): string {
 
 export const formatSite = (site: string) => site || 'No site';
 export const formatSiteLimit = (sites: string[]) => sites.join(', ') || 'All sites';
+
+/** The API counts zones from 0, and the console from 1. */
+export const formatZone = (index: number, name?: string) => name || `Zone ${index + 1}`;
+
+/** Rewrites the RFC 3339 times in text. */
+export const localizeTimes = (text: string) =>
+  text.replace(/\d{4}-\d\d-\d\dT[\d:.]+Z/g, (time) => formatDateTime(time));
+
+/** Adapts a sentence that the gateway wrote for API clients: its times become local, and transport details go. */
+export function formatServerMessage(message: string): string {
+  const text = localizeTimes(message)
+    .replace(/:? ?(rpc error: code|context deadline exceeded|context canceled)[^;]*/g, ': no reply')
+    .replace(/[:;] [^:;]*\b((GET|PUT|POST|DELETE) \/|with --force|with confirm).*$/, '');
+  return /^[a-z]+ /.test(text) ? text.charAt(0).toUpperCase() + text.slice(1) : text;
+}

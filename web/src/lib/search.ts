@@ -1,10 +1,19 @@
-/** Returns a predicate that is true when its fields together contain every word of search, in any letter case. */
+const removeAccents = (text: string) => text.normalize('NFKD').replace(/\p{M}/gu, '').toLowerCase();
+
+/** A number in word matches only that number, so north-1 does not find north-10. A prefix such as 00 matches any. */
+function compileWord(word: string): RegExp {
+  const start = /^\d/.test(word) ? '(?<!\\d)' : '';
+  const end = /(?<!\d)[1-9]\d*$/.test(word) ? '(?!\\d)' : '';
+  return new RegExp(start + word.replace(/[\\^$.*+?()[\]{}|]/g, '\\$&') + end);
+}
+
+/** Returns a predicate that is true when its fields together contain every word of search, in any case or accent. */
 export function createMatcher(search: string): (...fields: string[]) => boolean {
-  const words = search.toLowerCase().split(/\s+/).filter(Boolean);
-  if (words.length === 0) return () => true;
+  const patterns = removeAccents(search).split(/\s+/).filter(Boolean).map(compileWord);
+  if (patterns.length === 0) return () => true;
   return (...fields) => {
-    const text = fields.join(' ').toLowerCase();
-    return words.every((word) => text.includes(word));
+    const text = removeAccents(fields.join(' '));
+    return patterns.every((pattern) => pattern.test(text));
   };
 }
 

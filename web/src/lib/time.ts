@@ -17,6 +17,12 @@ export const hasOverlap = (first: Interval, second: Interval) => first.start < s
 /** Returns 0 for interval.start and 1 for interval.end. */
 export const getFraction = (interval: Interval, time: number) => (time - interval.start) / getDuration(interval);
 
+/** Rounds to whole seconds. */
+export const roundOutward = ({ start, end }: Interval): Interval => ({
+  start: Math.floor(start / SECOND) * SECOND,
+  end: Math.ceil(end / SECOND) * SECOND,
+});
+
 export const encodeTime = (time: number) => new Date(time).toISOString();
 export const encodeInterval = ({ start, end }: Interval) => ({ start: encodeTime(start), end: encodeTime(end) });
 

@@ -1,19 +1,24 @@
-import { SECOND } from '../lib/time';
+import { batch } from '@preact/signals';
+import { startTask } from '../lib/async';
 import { CameraPlayer } from './camera-player';
 import type { Playhead } from './playhead';
 
-const TICK_INTERVAL_MS = 100;
-/** A throttled background tab must not skip video. */
-const MAX_TICK_MS = SECOND;
+/** If decoding one step takes longer, playback slows down. A background tab therefore skips no video. */
+const MAX_STEP_MS = 250;
+/** The step where there is no frame to step from: one frame at 25 fps. */
+const DEFAULT_FRAME_DURATION_MS = 40;
 
-/** Keeps several cameras at one playhead. In a recording, all wait while any one is buffering. */
+/**
+ * Keeps several cameras at one playhead. The playhead advances together with the pictures, after every camera has
+ * decoded its frame, so the time on the screen is that of the pictures at any speed.
+ */
 export class PlayerGroup {
   private readonly players = new Set<CameraPlayer>();
 
   constructor(private readonly playhead: Playhead) {}
 
-  addPlayer(video: HTMLVideoElement, camera: string): CameraPlayer {
-    const player = new CameraPlayer(video, camera, this.playhead);
+  addPlayer(canvas: HTMLCanvasElement, camera: string): CameraPlayer {
+    const player = new CameraPlayer(canvas, camera, this.playhead);
     this.players.add(player);
     return player;
   }
@@ -23,16 +28,52 @@ export class PlayerGroup {
     player.close();
   }
 
+  /** A pause in live view keeps the frame of camera that is on the screen. */
+  pauseOn(camera: string): void {
+    const { playhead } = this;
+    const player = this.findPlayer(camera);
+    if (playhead.isLive.value && player?.state.value === 'ready') playhead.time.value = player.picture.time;
+    playhead.setPaused(true);
+  }
+
+  /** Pauses, and moves by one frame of camera. */
+  stepFrame(camera: string, direction: 1 | -1): void {
+    this.pauseOn(camera);
+    const time = this.playhead.time.value;
+    const player = this.findPlayer(camera);
+    if (player?.isBuffering(time)) return;
+    this.playhead.seekTo(player?.findAdjacentTime(time, direction) ?? time + direction * DEFAULT_FRAME_DURATION_MS);
+  }
+
   /** Returns the function that stops the playback. */
   startPlayback(): () => void {
-    let previousTickTime = performance.now();
-    const timer = setInterval(() => {
-      const tickTime = performance.now();
-      const isBuffering = !this.playhead.isLive.value && [...this.players].some((player) => player.isBuffering());
-      if (!isBuffering) this.playhead.advanceTime(Math.min(tickTime - previousTickTime, MAX_TICK_MS));
-      previousTickTime = tickTime;
-      for (const player of this.players) player.followPlayhead(isBuffering);
-    }, TICK_INTERVAL_MS);
-    return () => clearInterval(timer);
+    return startTask(async (signal) => {
+      for (let previousTime = performance.now(); !signal.aborted;) {
+        const stepTime = await new Promise(requestAnimationFrame);
+        await this.showNextFrames(Math.min(Math.max(stepTime - previousTime, 0), MAX_STEP_MS));
+        previousTime = stepTime;
+      }
+    });
+  }
+
+  private async showNextFrames(elapsedMs: number): Promise<void> {
+    const { playhead } = this;
+    const players = [...this.players];
+    const initialTime = playhead.time.value;
+    const nextTime = playhead.computeNextTime(elapsedMs);
+    const mustWait =
+      !playhead.isLive.value &&
+      players.some((player) => player.isBuffering(initialTime) || player.isBuffering(nextTime));
+    const time = mustWait ? initialTime : nextTime;
+    const showFunctions = await Promise.all(players.map((player) => player.prepareFrame(time)));
+    batch(() => {
+      for (const showFrame of showFunctions) showFrame();
+      const wasInterrupted = playhead.time.value !== initialTime || playhead.isPaused.value;
+      if (!wasInterrupted) playhead.advanceTo(time);
+    });
+  }
+
+  private findPlayer(camera: string): CameraPlayer | undefined {
+    return [...this.players].find((player) => player.camera === camera);
   }
 }

@@ -1,5 +1,5 @@
 import { expect, test } from 'vitest';
-import { LIVE_DELAY_MS, Playhead } from './playhead';
+import { Playhead } from './playhead';
 
 const getPosition = (playhead: Playhead) => [playhead.time.value, playhead.isLive.value];
 
@@ -7,23 +7,23 @@ test('live follows the clock, and a pause resumes where it stopped', () => {
   let now = 100_000;
   const playhead = new Playhead(() => now);
   now = 200_000;
-  playhead.advanceTime(100);
-  expect(getPosition(playhead)).toEqual([200_000 - LIVE_DELAY_MS, true]);
+  playhead.advanceTo(playhead.computeNextTime(100));
+  expect(getPosition(playhead)).toEqual([200_000, true]);
 
   playhead.setPaused(true);
   now = 300_000;
-  playhead.advanceTime(100);
+  playhead.advanceTo(playhead.computeNextTime(100));
   playhead.setPaused(false);
-  playhead.advanceTime(100);
-  expect(getPosition(playhead)).toEqual([200_100 - LIVE_DELAY_MS, false]);
+  playhead.advanceTo(playhead.computeNextTime(100));
+  expect(getPosition(playhead)).toEqual([200_100, false]);
 });
 
 test('fast playback becomes live at normal speed when it reaches the present', () => {
   const playhead = new Playhead(() => 100_000);
   playhead.seekTo(77_000);
   playhead.speed.value = 8;
-  playhead.advanceTime(1000);
+  playhead.advanceTo(playhead.computeNextTime(1000));
   expect(getPosition(playhead)).toEqual([85_000, false]);
-  playhead.advanceTime(1000);
-  expect([...getPosition(playhead), playhead.speed.value]).toEqual([100_000 - LIVE_DELAY_MS, true, 1]);
+  playhead.advanceTo(playhead.computeNextTime(1000));
+  expect([...getPosition(playhead), playhead.speed.value]).toEqual([100_000, true, 1]);
 });

@@ -1,8 +1,6 @@
 import { signal } from '@preact/signals';
 import { SECOND } from '../lib/time';
 
-/** Covers a segment's duration, its acknowledgement and one playlist reload. */
-export const LIVE_DELAY_MS = 4 * SECOND;
 /** Fast playback switches to live at this distance from the present. */
 const CATCH_UP_DISTANCE_MS = 8 * SECOND;
 
@@ -13,7 +11,8 @@ export class Playhead {
   readonly isPaused = signal(false);
   readonly speed = signal(1);
 
-  constructor(private readonly getNow: () => number) {
+  /** getLiveTime returns the capture time that live view shows now. */
+  constructor(private readonly getLiveTime: () => number) {
     this.switchToLive();
   }
 
@@ -21,11 +20,11 @@ export class Playhead {
     this.isLive.value = true;
     this.isPaused.value = false;
     this.speed.value = 1;
-    this.time.value = this.getNow() - LIVE_DELAY_MS;
+    this.time.value = this.getLiveTime();
   }
 
   seekTo(time: number): void {
-    if (time > this.getNow() - LIVE_DELAY_MS) {
+    if (time > this.getLiveTime()) {
       this.switchToLive();
     } else {
       this.isLive.value = false;
@@ -39,11 +38,14 @@ export class Playhead {
   }
 
   /** A live playhead follows the clock whatever elapsedMs is. */
-  advanceTime(elapsedMs: number): void {
-    if (this.isPaused.value) return;
-    const time = this.time.value + elapsedMs * this.speed.value;
-    const hasCaughtUp = this.speed.value > 1 && time > this.getNow() - CATCH_UP_DISTANCE_MS;
-    if (this.isLive.value || hasCaughtUp) this.switchToLive();
-    else this.seekTo(time);
+  computeNextTime(elapsedMs: number): number {
+    if (this.isLive.value) return this.getLiveTime();
+    return this.time.value + (this.isPaused.value ? 0 : elapsedMs * this.speed.value);
+  }
+
+  advanceTo(time: number): void {
+    const hasCaughtUp = this.speed.value > 1 && time > this.getLiveTime() - CATCH_UP_DISTANCE_MS;
+    if (hasCaughtUp) this.switchToLive();
+    else this.time.value = time;
   }
 }

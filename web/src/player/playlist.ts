@@ -1,44 +1,24 @@
-/** Reads and rewrites the gateway's video.m3u8 playlists. */
-import { SECOND } from '../lib/time';
+/** Reads the gateway's video.m3u8 playlists. */
+import { parseInterval, type Interval } from '../lib/time';
 
-/** Video older than the recording lag budget is either stored or missing. */
-const SETTLE_TIME_MS = 5 * SECOND;
-const END_TAG = '#EXT-X-ENDLIST\n';
-
-interface ParsedPlaylist {
-  initUri: string;
-  segmentUris: string[];
-  /** The capture time of media time zero. */
-  start: number;
-  end: number;
+/** Video from a keyframe, without a gap. The last segment of a playlist can be longer in a later one. */
+export interface MediaSegment extends Interval {
+  /** Its media time zero is start. */
+  url: URL;
+  initUrl: URL;
 }
 
-export function parsePlaylist(text: string): ParsedPlaylist {
-  const playlist: ParsedPlaylist = { initUri: '', segmentUris: [], start: 0, end: 0 };
-  for (const line of text.split('\n')) {
-    const [, tag, value = ''] = /^#([\w-]+):?(.*)$/.exec(line) ?? [];
-    if (tag === 'EXT-X-MAP') playlist.initUri = value.split('"')[1] ?? '';
-    else if (tag === 'EXTINF') playlist.end += parseFloat(value) * SECOND;
-    else if (tag === 'EXT-X-PROGRAM-DATE-TIME') {
-      playlist.end = Date.parse(value);
-      playlist.start ||= playlist.end;
-    } else if (!tag && line) playlist.segmentUris.push(line);
-  }
-  return playlist;
-}
-
-/**
- * The gateway ends every playlist at the newest stored frame. While requestedEnd is not yet recorded,
- * this removes the end tag, so that the player reloads the playlist and continues. It also withholds
- * the last media segment while that still grows, because a listed segment must never change.
- */
-export function reopenPlaylist(
-  text: string,
-  requestedEnd: number,
-  now: number,
-): { text: string; hasWithheldSegment: boolean } {
-  if (requestedEnd < now - SETTLE_TIME_MS) return { text, hasWithheldSegment: false };
-  const hasWithheldSegment = parsePlaylist(text).end > now - SETTLE_TIME_MS;
-  const length = text.lastIndexOf(hasWithheldSegment ? '#EXTINF' : END_TAG);
-  return { text: text.slice(0, length).replace('PLAYLIST-TYPE:VOD', 'PLAYLIST-TYPE:EVENT'), hasWithheldSegment };
+export function parsePlaylist(text: string, playlistUrl: string): MediaSegment[] {
+  return text
+    .split('\n')
+    .filter((line) => line && !line.startsWith('#'))
+    .map((line) => {
+      const url = new URL(line, playlistUrl);
+      const bounds = { start: url.searchParams.get('start') ?? '', end: url.searchParams.get('end') ?? '' };
+      const interval = parseInterval(bounds);
+      url.searchParams.set('origin', `${interval.start}000000`);
+      url.searchParams.set('starts_decoding', 'true');
+      // The playlist's own initialization section is that of its first segment, which may expire or have another size.
+      return { ...interval, url, initUrl: new URL(`init.mp4?${new URLSearchParams(bounds).toString()}`, url) };
+    });
 }

@@ -2,7 +2,7 @@ import { useState } from 'preact/hooks';
 import { changePassword } from '../api/commands';
 import { formatIdentifier, formatSiteLimit } from '../lib/format';
 import { clusterStatus } from '../state/cluster';
-import { session, signOut } from '../state/session';
+import { keepSessionDuring, session, signOut } from '../state/session';
 import { Button } from '../ui/Button';
 import { Dialog, openDialog } from '../ui/Dialog';
 import { TextField } from '../ui/fields';
@@ -28,7 +28,16 @@ export function AccountDialog() {
 function PasswordDialog() {
   const [currentPassword, setCurrentPassword] = useState('');
   const [newPassword, setNewPassword] = useState('');
-  const savePassword = () => changePassword({ current_password: currentPassword, new_password: newPassword });
+
+  async function savePassword() {
+    await keepSessionDuring(() => changePassword({ current_password: currentPassword, new_password: newPassword }));
+    openDialog(
+      <Dialog title="Password changed">
+        <p>You stay signed in here. Your other sessions and your playback links have ended.</p>
+      </Dialog>,
+    );
+  }
+
   return (
     <Dialog title="Change password" submitLabel="Save" onSubmit={savePassword}>
       <TextField

@@ -4,16 +4,16 @@ import { useEffect, useErrorBoundary } from 'preact/hooks';
 import { AdminScreen } from '../admin/AdminScreen';
 import { AlertsScreen } from '../alerts/AlertsScreen';
 import { runAlertFeed } from '../alerts/feed';
-import { describeError } from '../api/http';
 import { CameraScreen } from '../camera/CameraScreen';
 import { ClusterScreen } from '../cluster/ClusterScreen';
 import { CoverageScreen } from '../coverage/CoverageScreen';
 import { HoldsScreen } from '../evidence/HoldsScreen';
 import { startTask } from '../lib/async';
+import { WallScreen } from '../live/WallScreen';
 import { pollCluster } from '../state/cluster';
 import { pollDirectory } from '../state/directory';
 import { route } from '../state/router';
-import { session } from '../state/session';
+import { getScope, session } from '../state/session';
 import { Button } from '../ui/Button';
 import { DialogOutlet } from '../ui/Dialog';
 import { EmptyState } from '../ui/indicators';
@@ -24,6 +24,7 @@ import { TopBar } from './TopBar';
 const SCREENS: Record<string, FunctionComponent> = {
   '/alerts': AlertsScreen,
   '/coverage': CoverageScreen,
+  '/wall': WallScreen,
   '/cameras': CameraScreen,
   '/holds': HoldsScreen,
   '/cluster': ClusterScreen,
@@ -32,13 +33,13 @@ const SCREENS: Record<string, FunctionComponent> = {
 
 export function App() {
   if (session.value === undefined) return null;
-  return session.value ? <Console /> : <SignInScreen />;
+  return session.value ? <Console scope={getScope(session.value)} /> : <SignInScreen />;
 }
 
-function Console() {
+function Console({ scope }: { scope: string }) {
   useEffect(
-    () => startTask((signal) => Promise.all([runAlertFeed(signal), pollCluster(signal), pollDirectory(signal)])),
-    [],
+    () => startTask((signal) => Promise.all([runAlertFeed(scope, signal), pollCluster(signal), pollDirectory(signal)])),
+    [scope],
   );
   const { path } = route.value;
   return (
@@ -58,7 +59,7 @@ function ScreenBoundary({ path }: { path: string }) {
   if (error) {
     return (
       <EmptyState title="This screen failed">
-        {describeError(error)}
+        <small>{error instanceof Error && error.message}</small>
         <Button onClick={resetError}>Retry</Button>
       </EmptyState>
     );

@@ -1,38 +1,62 @@
-import { WifiOff } from 'lucide-preact';
+import { EyeOff, WifiOff, type LucideIcon } from 'lucide-preact';
+import type { ComponentChildren } from 'preact';
 import { useEffect } from 'preact/hooks';
 import { feedStatus } from '../alerts/feed';
 import { playSound } from '../alerts/sound';
-import { formatTime } from '../lib/format';
+import { formatIdentifier, formatTime } from '../lib/format';
 import { SECOND } from '../lib/time';
-import { clusterStatus, coverage } from '../state/cluster';
+import { clusterStatus, coverage, detectionOutage } from '../state/cluster';
 import { directoryError } from '../state/directory';
 import { Age, ErrorMessage } from '../ui/indicators';
 
 const SOUND_INTERVAL_MS = 5 * SECOND;
 
-/** Says, above every screen, that what it shows is not current. */
+/** Says, above every screen, that no alerts can arrive or that what the screen shows is not current. */
 export function ConnectionBanner() {
   const { state, since } = feedStatus.value;
-  if (state === 'disconnected') return <DisconnectedBanner since={since} />;
+  if (state === 'disconnected') {
+    return (
+      <OutageBanner icon={WifiOff} title="Alert feed disconnected: you are not receiving alerts" dimsScreen>
+        Disconnected since {formatTime(since)}, <Age since={since} /> ago. Missed alerts appear when it has reconnected.
+      </OutageBanner>
+    );
+  }
+  if (detectionOutage.value) {
+    return (
+      <OutageBanner icon={EyeOff} title="No camera is watched: intrusions raise no alerts">
+        {detectionOutage.value}
+      </OutageBanner>
+    );
+  }
   const error = clusterStatus.value.error ?? coverage.value.error ?? directoryError.value;
-  return <ErrorMessage error={error && `Camera and cluster state is out of date: ${error}`} />;
+  if (error) return <ErrorMessage error={`Camera and cluster state is out of date. ${error}`} />;
+  const critical = clusterStatus.value.data?.problems.find((problem) => problem.critical);
+  return critical ? (
+    <a class="message" data-severity="danger" href="#/cluster">
+      <strong>{formatIdentifier(critical.kind)}.</strong> The Cluster screen shows the cameras and times.
+    </a>
+  ) : null;
 }
 
-function DisconnectedBanner({ since }: { since: number }) {
+interface OutageBannerProps {
+  icon: LucideIcon;
+  title: string;
+  dimsScreen?: boolean;
+  children: ComponentChildren;
+}
+
+function OutageBanner({ icon: Icon, title, dimsScreen = false, children }: OutageBannerProps) {
   useEffect(() => {
     const timer = setInterval(() => playSound('disconnected'), SOUND_INTERVAL_MS);
     return () => clearInterval(timer);
   }, []);
   return (
-    <div class="disconnected-banner" role="alert">
-      <WifiOff size={28} />
+    <div class="outage-banner" role="alert" data-dims-screen={dimsScreen}>
+      <Icon size={28} />
       <div class="grow">
-        <h1>Alert feed disconnected: you are not receiving alerts</h1>
-        Disconnected since {formatTime(since)}. Reconnecting automatically; missed alerts will then appear.
+        <h1>{title}</h1>
+        <span aria-live="off">{children}</span>
       </div>
-      <strong aria-hidden>
-        <Age since={since} />
-      </strong>
     </div>
   );
 }

@@ -1,4 +1,4 @@
-import { Bell, Cctv, Lock, Server, Settings, ShieldCheck, UserRound, type LucideIcon } from 'lucide-preact';
+import { Bell, Cctv, LayoutGrid, Lock, Server, Settings, ShieldCheck, UserRound, type LucideIcon } from 'lucide-preact';
 import { useEffect } from 'preact/hooks';
 import { feedStatus } from '../alerts/feed';
 import { PRIORITY_SEVERITIES } from '../alerts/AlertBadges';
@@ -7,8 +7,8 @@ import { SoundButton } from '../alerts/SoundButton';
 import { openAlerts } from '../alerts/store';
 import { formatCount, formatDay, formatTime, formatTimeZone } from '../lib/format';
 import { currentTime } from '../state/clock';
-import { cameraProblems, clusterStatus } from '../state/cluster';
-import { buildCameraLink, lastCameraIds, route } from '../state/router';
+import { cameraProblems, clusterStatus, detectionOutage } from '../state/cluster';
+import { buildCameraLink, buildWallLink, lastCameraIds, route } from '../state/router';
 import { hasRole, session } from '../state/session';
 import { Button } from '../ui/Button';
 import { openDialog } from '../ui/Dialog';
@@ -20,16 +20,19 @@ const FEED_INDICATORS = {
   connecting: { severity: 'warning', title: 'Connecting' },
   connected: { severity: 'ok', title: 'Feed live' },
   disconnected: { severity: 'danger', title: 'Feed down' },
+  unwatched: { severity: 'danger', title: 'No detection' },
 } as const;
+const TITLE_PREFIXES: Record<string, string> = { disconnected: 'DISCONNECTED · ', unwatched: 'NO DETECTION · ' };
 
 export function TopBar() {
   const openCount = openAlerts.value.length;
   const highestPriority = openAlerts.value[0]?.priority ?? 'normal';
   const failureCount = clusterStatus.value.data?.problems.filter((problem) => !problem.notice).length;
-  const feedState = feedStatus.value.state;
+  const { state } = feedStatus.value;
+  const feedState = state === 'connected' && detectionOutage.value ? 'unwatched' : state;
 
   useEffect(() => {
-    const prefix = feedState === 'disconnected' ? 'DISCONNECTED · ' : openCount > 0 ? `(${openCount}) ` : '';
+    const prefix = TITLE_PREFIXES[feedState] ?? (openCount > 0 ? `(${openCount}) ` : '');
     document.title = `${prefix}faircam`;
     return () => void (document.title = 'Signed out · faircam');
   }, [feedState, openCount]);
@@ -46,7 +49,18 @@ export function TopBar() {
           severity={PRIORITY_SEVERITIES[highestPriority]}
         />
         <NavigationLink path="/coverage" icon={ShieldCheck} label="Coverage" count={cameraProblems.value.size} />
-        <NavigationLink path="/cameras" href={buildCameraLink(lastCameraIds.value)} icon={Cctv} label="Cameras" />
+        <NavigationLink
+          path="/wall"
+          href={buildWallLink(lastCameraIds.value['/wall'] ?? [])}
+          icon={LayoutGrid}
+          label="Wall"
+        />
+        <NavigationLink
+          path="/cameras"
+          href={buildCameraLink(lastCameraIds.value['/cameras'] ?? [])}
+          icon={Cctv}
+          label="Cameras"
+        />
         <NavigationLink path="/holds" icon={Lock} label="Holds" />
         <NavigationLink path="/cluster" icon={Server} label="Cluster" count={failureCount} />
         {hasRole('admin') && <NavigationLink path="/admin" icon={Settings} label="Admin" />}

@@ -18,6 +18,19 @@ export const cameraProblems = computed(() => {
   return problems;
 });
 
+/** Says why no camera can raise an alert, although the feed is connected. Undefined if any can. */
+export const detectionOutage = computed(() => {
+  const status = clusterStatus.value.data;
+  if (!status || status.cameras.total === 0) return undefined;
+  const { analyzable, analyzed } = status.cameras;
+  const isRoleDown = (role: string) => !status.nodes.some((node) => node.role === role && node.alive);
+  if (isRoleDown('capture')) return 'Every capture node is down, so nothing is recorded either.';
+  if (analyzable === 0) return undefined;
+  if (isRoleDown('detect')) return 'Every detect node is down.';
+  const hasFailure = coverage.value.data?.groups.some(({ cause }) => cause !== 'starting');
+  return analyzed === 0 && hasFailure ? 'The Coverage screen shows the causes.' : undefined;
+});
+
 async function loadStatus(signal?: AbortSignal): Promise<Status> {
   const requestTime = Date.now();
   const status = await queryStatus().load(signal);

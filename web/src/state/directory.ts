@@ -18,6 +18,8 @@ export const cameraDirectory = signal<Camera[] | undefined>(undefined);
 export const directoryError = signal<string | undefined>(undefined);
 export const camerasById = computed(() => new Map(cameraDirectory.value?.map((camera) => [camera.id, camera])));
 
+export const siteNames = computed(() => [...new Set(cameraDirectory.value?.map((camera) => camera.site))]);
+
 export const getCameraName = (camera: Camera) => camera.name || camera.id;
 
 /** Returns "site · name", or id for a camera that is not in the directory. */

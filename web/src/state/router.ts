@@ -14,14 +14,14 @@ function parseRoute(fragment: string): Route {
 
 export const route = signal(parseRoute(''));
 
-/** The cameras that the Cameras screen showed last. */
-export const lastCameraIds = signal<string[]>([]);
+/** The cameras that each screen showed last, by path. */
+export const lastCameraIds = signal<Record<string, string[]>>({});
 
 export const getCameraIds = ({ parameters }: Route) => [...new Set(parameters.get('ids')?.split(',').filter(Boolean))];
 
 function readLocation(): void {
   route.value = parseRoute(location.hash);
-  if (route.value.path === '/cameras') lastCameraIds.value = getCameraIds(route.value);
+  lastCameraIds.value = { ...lastCameraIds.value, [route.value.path]: getCameraIds(route.value) };
 }
 
 export function startRouter(): void {
@@ -29,9 +29,12 @@ export function startRouter(): void {
   readLocation();
 }
 
+const encodeIds = (ids: string[]) => ids.map(encodeURIComponent).join(',');
+
+export const buildWallLink = (ids: string[]) => `#/wall?ids=${encodeIds(ids)}`;
+
 /** Returns the link that plays the cameras from time, or live without time. */
-export function buildCameraLink(ids: string[], time?: number): string {
-  return (
-    `#/cameras?ids=${ids.map(encodeURIComponent).join(',')}` + (time === undefined ? '' : `&time=${encodeTime(time)}`)
-  );
+export function buildCameraLink(ids: string[], time?: number, isPaused = false): string {
+  const position = time === undefined ? '' : `&time=${encodeTime(time)}${isPaused ? '&paused' : ''}`;
+  return `#/cameras?ids=${encodeIds(ids)}${position}`;
 }

@@ -1,9 +1,10 @@
 import { computed, signal } from '@preact/signals';
 import { createSession, deleteSession, type Credentials } from '../api/commands';
-import { describeError, hasStatus, unauthorizedCount } from '../api/http';
+import { describeError, hasStatus, httpEvents } from '../api/http';
 import { querySession } from '../api/queries';
 import { ROLES, type Role, type Session } from '../api/types';
 import { MINUTE } from '../lib/time';
+import { clearDrafts } from './drafts';
 
 /** Undefined until the first reply, and null while signed out. */
 export const session = signal<Session | null | undefined>(undefined);
@@ -15,6 +16,8 @@ export const signInNotice = signal<string | undefined>(undefined);
 export const isClusterAdmin = computed(() => hasRole('admin') && session.value?.sites.length === 0);
 
 let hasEndedSession = false;
+/** Settles when no request is replacing the session's cookie. */
+let cookieReplacement: Promise<unknown> = Promise.resolve();
 
 export function hasRole(role: Role): boolean {
   return !!session.value && ROLES.indexOf(session.value.role) >= ROLES.indexOf(role);
@@ -26,19 +29,30 @@ export async function signIn(credentials: Credentials): Promise<void> {
 
 export async function signOut(): Promise<void> {
   await deleteSession();
+  clearDrafts();
   location.reload();
 }
 
+/** Sessions with equal scopes see the same data. */
+export const getScope = ({ name, sites }: Session) => JSON.stringify([name, sites]);
+
 /** Reloads the page if it holds data of another user or of other sites. */
 function setSession(next: Session): void {
-  const getScope = ({ name, sites }: Session) => JSON.stringify([name, sites]);
   const previous = session.value;
   if (hasEndedSession || (previous && getScope(previous) !== getScope(next))) location.reload();
   else if (previous?.role !== next.role) session.value = next;
 }
 
+/** Runs a request that ends the current cookie and sets a new one. A status 401 in between does not end the session. */
+export async function keepSessionDuring(sendRequest: () => Promise<unknown>): Promise<void> {
+  const reply = sendRequest();
+  cookieReplacement = Promise.allSettled([reply]);
+  await reply;
+}
+
 /** Renews the cookie and reads the current role. A network failure does not end a session. */
 async function renewSession(): Promise<void> {
+  await cookieReplacement;
   try {
     setSession(await querySession().load());
   } catch (error) {
@@ -71,6 +85,6 @@ export function startSession(): void {
   };
   if (!consumeLinkToken()) void renewSession();
   addEventListener('hashchange', consumeLinkToken);
-  unauthorizedCount.subscribe(renewIfSignedIn);
+  httpEvents.addEventListener('unauthorized', renewIfSignedIn);
   setInterval(renewIfSignedIn, MINUTE);
 }

@@ -1,11 +1,12 @@
 /** Converts a timeline reply to the entries that are drawn and listed. */
-import type { Gap, Timeline } from '../api/types';
-import { formatIdentifier } from '../lib/format';
+import { describeIntrusion } from '../alerts/alert-text';
+import type { Alert, Gap, Timeline } from '../api/types';
+import { formatIdentifier, formatServerMessage } from '../lib/format';
 import { hasOverlap, parseInterval, type Interval } from '../lib/time';
 import type { Severity } from '../ui/indicators';
 
 /** Gaps with these causes are not failures. */
-const EXPECTED_CAUSES = ['expired', 'starting', 'camera_removed'];
+const EXPECTED_CAUSES = ['expired', 'starting', 'camera_removed', 'discontinuity'];
 
 export interface TimelineEntry extends Interval {
   key: string;
@@ -22,8 +23,17 @@ export function convertGap(gap: Gap): TimelineEntry {
     kind: 'gap',
     severity: EXPECTED_CAUSES.includes(gap.cause) ? 'neutral' : 'danger',
     title: `Gap: ${formatIdentifier(gap.cause).toLowerCase()}`,
-    detail: gap.message,
+    detail: gap.message && formatServerMessage(gap.message),
   };
+}
+
+/** Keeps the first alert of each entry that several analyzers saw. */
+function dropLinkedAlerts(alerts: Alert[]): Alert[] {
+  const seenIds = new Set<string>();
+  return alerts.filter(({ id, same_as = [] }) => {
+    seenIds.add(id);
+    return !same_as.some((other) => seenIds.has(other));
+  });
 }
 
 /** Returns the entries in drawing order. */
@@ -42,15 +52,15 @@ export function convertTimeline({ recorded, gaps, holds, alerts }: Timeline): Ti
       key: hold.id,
       kind: 'hold',
       severity: 'neutral',
-      title: `Hold by ${hold.created_by}`,
+      title: `${hold.pending ? 'Pending hold' : 'Hold'} by ${hold.created_by}`,
       detail: hold.reason,
     })),
-    ...alerts.map((alert): TimelineEntry => ({
+    ...dropLinkedAlerts(alerts).map((alert): TimelineEntry => ({
       ...parseInterval({ start: alert.capture_time, end: alert.capture_time }),
       key: alert.id,
       kind: 'alert',
       severity: alert.state === 'resolved' ? 'neutral' : 'warning',
-      title: `Intrusion in zone ${alert.zone + 1}`,
+      title: describeIntrusion(alert),
       detail: formatIdentifier(alert.state),
     })),
   ];

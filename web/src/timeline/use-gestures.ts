@@ -29,15 +29,22 @@ function getPointerFraction(event: { clientX: number; currentTarget: Element }):
   return (event.clientX - bounds.left) / bounds.width;
 }
 
+/** Looks under the selection and the playhead, which cover the tracks. */
+function getPointerCamera({ clientX, clientY }: PointerEvent): string | undefined {
+  const track = document.elementsFromPoint(clientX, clientY).find((element) => element.matches('[data-camera]'));
+  return track?.getAttribute('data-camera') ?? undefined;
+}
+
 export const getTimeAt = (viewport: Interval, fraction: number) => viewport.start + fraction * getDuration(viewport);
 
 /** A click seeks, a drag pans, a drag with Shift selects, and the wheel zooms. */
-export function useGestures({ viewport, selection, playhead }: Workspace) {
+export function useGestures({ viewport, selection, playhead, requestedFocus }: Workspace) {
   const [hover, setHover] = useState<HoverPosition>();
   const dragRef = useRef<Drag>(null);
 
   function onPointerDown(event: TrackPointerEvent) {
     if (event.button !== 0) return;
+    requestedFocus.value = getPointerCamera(event) ?? requestedFocus.value;
     event.currentTarget.setPointerCapture(event.pointerId);
     const startTime = getTimeAt(viewport.value, getPointerFraction(event));
     dragRef.current = {
@@ -51,7 +58,7 @@ export function useGestures({ viewport, selection, playhead }: Workspace) {
 
   function onPointerMove(event: TrackPointerEvent) {
     const fraction = getPointerFraction(event);
-    setHover({ fraction, camera: (event.target as Element).closest<HTMLElement>('[data-camera]')?.dataset.camera });
+    setHover({ fraction, camera: getPointerCamera(event) });
     const drag = dragRef.current;
     if (!drag) return;
     drag.hasMoved ||= Math.abs(event.clientX - drag.startX) > DRAG_THRESHOLD_PX;

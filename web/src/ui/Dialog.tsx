@@ -1,15 +1,17 @@
 import { signal } from '@preact/signals';
-import type { ComponentChildren, VNode } from 'preact';
+import { cloneElement, type ComponentChildren, type VNode } from 'preact';
 import { useLayoutEffect, useRef } from 'preact/hooks';
+import { describeError, hasStatus } from '../api/http';
 import { Button } from './Button';
 import { ErrorMessage } from './indicators';
 import { useAction } from './use-action';
 
 const activeDialog = signal<VNode | null>(null);
+let openedCount = 0;
 
 /** Shows dialog instead of the current one. It outlives the virtualized row that opened it. */
 export function openDialog(dialog: VNode): void {
-  activeDialog.value = dialog;
+  activeDialog.value = cloneElement(dialog, { key: ++openedCount }); // a new key discards the previous dialog's state
 }
 
 function closeDialog(): void {
@@ -25,6 +27,8 @@ interface DialogProps {
   onSubmit?: () => unknown;
   isDestructive?: boolean;
   isSubmitDisabled?: boolean;
+  /** Shown while onSubmit runs. */
+  pendingNotice?: string;
   secondaryActions?: ComponentChildren;
   children: ComponentChildren;
 }
@@ -35,6 +39,7 @@ export function Dialog({
   onSubmit,
   isDestructive,
   isSubmitDisabled,
+  pendingNotice = 'The request has been sent and cannot be canceled.',
   secondaryActions,
   children,
 }: DialogProps) {
@@ -46,7 +51,12 @@ export function Dialog({
     event.preventDefault();
     const submittedDialog = activeDialog.value;
     action.run(async () => {
-      await onSubmit?.();
+      try {
+        await onSubmit?.();
+      } catch (error) {
+        if (activeDialog.value === null) openDialog(<FailureDialog title={title} error={describeError(error)} />);
+        throw error;
+      }
       if (activeDialog.value === submittedDialog) closeDialog();
     });
   }
@@ -59,8 +69,8 @@ export function Dialog({
         <ErrorMessage error={action.error} />
         <footer class="row">
           {secondaryActions}
-          <span class="grow" />
-          <Button onClick={closeDialog}>{onSubmit ? 'Cancel' : 'Close'}</Button>
+          <small class="grow">{action.isPending && pendingNotice}</small>
+          <Button onClick={closeDialog}>{onSubmit && !action.isPending ? 'Cancel' : 'Close'}</Button>
           {onSubmit && (
             <Button
               type="submit"
@@ -73,6 +83,15 @@ export function Dialog({
         </footer>
       </form>
     </dialog>
+  );
+}
+
+/** Reports the failure of a request whose dialog was closed before the reply. */
+function FailureDialog({ title, error }: { title: string; error: string }) {
+  return (
+    <Dialog title={`Failed: ${title.replace(/\?$/, '')}`}>
+      <ErrorMessage error={error} />
+    </Dialog>
   );
 }
 
@@ -97,4 +116,24 @@ export function ConfirmButton({ label, target, consequence, onConfirm }: Confirm
       {label}
     </Button>
   );
+}
+
+/** Runs send(false). If the cluster refuses with status 409, shows its reason and offers send(true). */
+export async function sendWithOverride(
+  title: string,
+  overrideLabel: string,
+  send: (isOverridden: boolean) => Promise<unknown>,
+): Promise<void> {
+  try {
+    await send(false);
+  } catch (error) {
+    if (!hasStatus(error, 409)) throw error;
+    openDialog(
+      <Dialog title={title} submitLabel={overrideLabel} onSubmit={() => send(true)} isDestructive>
+        <p class="message" data-severity="warning">
+          {describeError(error)}
+        </p>
+      </Dialog>,
+    );
+  }
 }

@@ -1,6 +1,7 @@
 import { Search } from 'lucide-preact';
 import type { ComponentChildren } from 'preact';
-import { formatIdentifier } from '../lib/format';
+import { useId, useLayoutEffect, useRef } from 'preact/hooks';
+import { formatIdentifier, formatInputTime } from '../lib/format';
 
 interface FieldProps<Value> {
   label: string;
@@ -27,7 +28,11 @@ interface TextFieldProps extends FieldProps<string> {
   disabled?: boolean;
   placeholder?: string;
   autocomplete?: string;
+  /** Values that the browser offers while the user types. */
+  suggestions?: readonly string[];
 }
+
+const NOT_BLANK_PATTERN = '.*\\S.*';
 
 export function TextField({
   label,
@@ -35,8 +40,10 @@ export function TextField({
   onChange,
   type = 'text',
   autocomplete = 'off',
+  suggestions,
   ...attributes
 }: TextFieldProps) {
+  const listId = useId();
   // Preact's input attributes are a union by type, which a variable of several types does not match.
   const typeAttributes = { type: type as 'text', step: type === 'number' ? 'any' : 1 };
   return (
@@ -45,9 +52,18 @@ export function TextField({
         {...attributes}
         {...typeAttributes}
         autocomplete={autocomplete}
+        pattern={attributes.required && type === 'text' ? NOT_BLANK_PATTERN : undefined}
+        list={suggestions && listId}
         spellcheck={false}
         onInput={(event) => onChange(event.currentTarget.value)}
       />
+      {suggestions && (
+        <datalist id={listId}>
+          {suggestions.map((value) => (
+            <option key={value} value={value} />
+          ))}
+        </datalist>
+      )}
     </Field>
   );
 }
@@ -128,5 +144,58 @@ export function CopyField({ label, hint, value }: Omit<FieldProps<string>, 'onCh
     <Field label={label} hint={hint}>
       <input class="monospace" readOnly value={value} onFocus={(event) => event.currentTarget.select()} />
     </Field>
+  );
+}
+
+interface FilterSelectProps extends FieldProps<string | undefined> {
+  /** The text of the value undefined. */
+  allLabel: string;
+  options: readonly string[];
+  formatOption: (option: string) => string;
+}
+
+export function FilterSelect({ label, allLabel, options, value, onChange, formatOption }: FilterSelectProps) {
+  return (
+    <select
+      aria-label={label}
+      disabled={options.length === 0}
+      onChange={(event) => onChange(options[event.currentTarget.selectedIndex - 1])}
+    >
+      <option selected={value === undefined}>{allLabel}</option>
+      {options.map((option) => (
+        <option key={option} selected={option === value}>
+          {formatOption(option)}
+        </option>
+      ))}
+    </select>
+  );
+}
+
+/** An optional time, to the minute. */
+export function TimeFilter({ label, value, onChange }: FieldProps<number | undefined>) {
+  const ref = useRef<HTMLInputElement>(null);
+  // An incomplete input has an empty value, so writing that back on every render would erase what is being typed.
+  useLayoutEffect(() => {
+    const input = ref.current;
+    if (input && input !== document.activeElement) input.value = value ? formatInputTime(value).slice(0, -3) : '';
+  }, [value]);
+  return (
+    <label class="row time-filter">
+      <small>{label}</small>
+      <input
+        ref={ref}
+        type="datetime-local"
+        onChange={(event) => onChange(Date.parse(event.currentTarget.value) || undefined)}
+      />
+    </label>
+  );
+}
+
+export function Checkbox({ label, value, onChange }: FieldProps<boolean>) {
+  return (
+    <label class="row">
+      <input type="checkbox" checked={value} onChange={(event) => onChange(event.currentTarget.checked)} />
+      {label}
+    </label>
   );
 }

@@ -1,7 +1,7 @@
 import { useState } from 'preact/hooks';
 import { armZone, disarmZone } from '../api/commands';
 import type { Camera } from '../api/types';
-import { formatDuration, formatTime } from '../lib/format';
+import { formatDuration, formatTime, formatZone } from '../lib/format';
 import { HOUR, MINUTE, SECOND } from '../lib/time';
 import { getCameraTitle } from '../state/directory';
 import { hasRole } from '../state/session';
@@ -10,6 +10,7 @@ import { Dialog, openDialog } from '../ui/Dialog';
 import { SegmentedControl } from '../ui/fields';
 import { Badge, ErrorMessage } from '../ui/indicators';
 import { useAction } from '../ui/use-action';
+import { describePeriod } from './ScheduleEditor';
 
 const DISARM_DURATIONS = [5 * MINUTE, 15 * MINUTE, HOUR, 4 * HOUR, 8 * HOUR];
 
@@ -22,6 +23,7 @@ interface ZoneProps {
 export function ZoneArming({ camera, zone }: ZoneProps) {
   const { run, isPending, error } = useAction();
   const disarmedUntil = camera.disarmed_zones?.find((disarmed) => disarmed.zone === zone)?.until;
+  const settings = camera.zone_settings?.[zone];
   const button = disarmedUntil ? (
     <Button disabled={isPending} onClick={() => run(() => armZone(camera.id, zone))}>
       Arm now
@@ -34,13 +36,18 @@ export function ZoneArming({ camera, zone }: ZoneProps) {
       <div class="row">
         <div class="grow">
           <h2>
-            Zone {zone + 1} {camera.zones.length === 0 && <small>whole frame</small>}
+            {formatZone(zone, settings?.name)} {camera.zones.length === 0 && <small>whole frame</small>}
           </h2>
           {disarmedUntil ? (
             <Badge severity="warning">Disarmed until {formatTime(disarmedUntil)}</Badge>
           ) : (
-            <small>Armed</small>
+            <small>{camera.unscheduled_zones?.includes(zone) ? 'Outside its schedule: not armed' : 'Armed'}</small>
           )}
+          {settings?.schedule?.map((period, index) => (
+            <div key={index} class="muted">
+              {describePeriod(period)}
+            </div>
+          ))}
         </div>
         {hasRole('operator') && button}
       </div>
@@ -53,7 +60,7 @@ function DisarmDialog({ camera, zone }: ZoneProps) {
   const [duration, setDuration] = useState(15 * MINUTE);
   return (
     <Dialog
-      title={`Disarm zone ${zone + 1} of ${getCameraTitle(camera.id)}?`}
+      title={`Disarm ${formatZone(zone, camera.zone_settings?.[zone]?.name)} of ${getCameraTitle(camera.id)}?`}
       submitLabel={`Disarm for ${formatDuration(duration)}`}
       onSubmit={() => disarmZone(camera.id, zone, duration / SECOND)}
       isDestructive

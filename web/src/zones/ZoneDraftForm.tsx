@@ -1,32 +1,47 @@
 import { Trash2 } from 'lucide-preact';
 import { putCamera } from '../api/commands';
 import { queryCamera } from '../api/queries';
-import { formatQuantity } from '../lib/format';
+import type { Camera } from '../api/types';
+import { formatQuantity, formatZone } from '../lib/format';
 import { Button } from '../ui/Button';
 import { ErrorMessage } from '../ui/indicators';
 import { useAction } from '../ui/use-action';
 import { useShortcuts } from '../ui/use-shortcuts';
-import { closePath, MAX_ZONE_COUNT, MIN_VERTEX_COUNT, removeZone, type ZoneDraft } from './draft';
+import {
+  closePath,
+  describeZones,
+  MAX_ZONE_COUNT,
+  MIN_VERTEX_COUNT,
+  removeZone,
+  updateSettings,
+  type ZoneDraft,
+} from './draft';
+import { ScheduleEditor } from './ScheduleEditor';
 
 interface ZoneDraftFormProps {
+  camera: Camera;
   draft: ZoneDraft;
   /** Called with undefined when the editing ends. */
   onChange: (draft: ZoneDraft | undefined) => void;
 }
 
-export function ZoneDraftForm({ draft, onChange }: ZoneDraftFormProps) {
+export function ZoneDraftForm({ camera, draft, onChange }: ZoneDraftFormProps) {
   const { run, isPending, error } = useAction();
   useShortcuts({ escape: () => onChange({ ...draft, openPath: [] }) });
 
   async function saveZones() {
-    const { zones, openPath } = closePath(draft);
+    const { zones, settings, openPath } = closePath(draft);
     if (openPath.length > 0) {
       throw new Error(
         `The new zone has ${formatQuantity(openPath.length, 'point')}: draw at least ${MIN_VERTEX_COUNT}, or press Esc to discard it.`,
       );
     }
-    // PUT replaces every field, so the others are read just before.
-    await putCamera(draft.camera, { ...(await queryCamera(draft.camera).load()), zones });
+    // Another admin's change to any other field is kept.
+    const current = await queryCamera(camera.id).load();
+    if (current.state === 'removed') throw new Error('The camera was removed, so its zones are not saved.');
+    if (describeZones(current) !== draft.base)
+      throw new Error('Someone else changed these zones while you edited them. Cancel to see their change.');
+    await putCamera(camera.id, { ...current, zones, zone_settings: settings }, current.etag);
     onChange(undefined);
   }
 
@@ -36,18 +51,31 @@ export function ZoneDraftForm({ draft, onChange }: ZoneDraftFormProps) {
         Click in the picture to draw a zone, and click its first point to close it. Drag a point to move it, drag the
         middle of an edge to add one, and right-click to delete one. Saving a change arms every zone.
       </p>
-      {draft.zones.map((zone, index) => (
-        <div key={index} class="row">
-          <span class="grow">
-            <strong>Zone {index + 1}</strong> <small>{formatQuantity(zone.length, 'point')}</small>
-          </span>
-          <Button
-            icon={Trash2}
-            variant="plain"
-            title={`Delete zone ${index + 1}`}
-            onClick={() => onChange(removeZone(draft, index))}
+      {Array.from({ length: Math.max(draft.zones.length, 1) }, (_, index) => (
+        <fieldset key={index} class="zone-fields" aria-label={formatZone(index)}>
+          <div class="row">
+            <input
+              class="grow"
+              aria-label="Name"
+              placeholder={formatZone(index)}
+              value={draft.settings[index]?.name ?? ''}
+              onInput={(event) => onChange(updateSettings(draft, index, { name: event.currentTarget.value }))}
+            />
+            {draft.zones[index] && (
+              <Button
+                icon={Trash2}
+                variant="plain"
+                title={`Delete zone ${index + 1}`}
+                onClick={() => onChange(removeZone(draft, index))}
+              />
+            )}
+          </div>
+          <ScheduleEditor
+            site={camera.site}
+            schedule={draft.settings[index]?.schedule ?? []}
+            onChange={(schedule) => onChange(updateSettings(draft, index, { schedule }))}
           />
-        </div>
+        </fieldset>
       ))}
       {draft.zones.length === 0 && <p>Without zones, the whole frame is watched.</p>}
       {draft.zones.length >= MAX_ZONE_COUNT && <p>A camera has at most {MAX_ZONE_COUNT} zones.</p>}

@@ -72,7 +72,7 @@ export function ZoneEditor({ draft, onChange }: { draft: ZoneDraft; onChange: (d
       onLostPointerCapture={() => (draggedVertex.current = null)}
       onContextMenu={(event) => event.preventDefault()}
     >
-      <ZoneShapes zones={draft.zones} openPath={draft.openPath} />
+      <ZoneShapes zones={draft.zones} settings={draft.settings} openPath={draft.openPath} />
       {handles}
       {draft.openPath.map((point, index) => (
         <span

@@ -1,22 +1,22 @@
-import type { Signal } from '@preact/signals';
 import { PenLine } from 'lucide-preact';
 import { useLayoutEffect } from 'preact/hooks';
 import type { Camera } from '../api/types';
 import { hasRole } from '../state/session';
 import { Button } from '../ui/Button';
-import type { ZoneDraft } from './draft';
+import { createDraft } from './draft';
 import { ZoneArming } from './ZoneArming';
 import { ZoneDraftForm } from './ZoneDraftForm';
-import { inspectedCamera } from './ZoneOverlay';
+import { inspectedCamera, zoneDrafts } from './ZoneOverlay';
 
-export function ZonePanel({ camera, draft }: { camera: Camera; draft: Signal<ZoneDraft | undefined> }) {
+export function ZonePanel({ camera }: { camera: Camera }) {
   useLayoutEffect(() => {
     inspectedCamera.value = camera;
     return () => (inspectedCamera.value = undefined);
   }, [camera]);
 
-  if (draft.value?.camera === camera.id)
-    return <ZoneDraftForm draft={draft.value} onChange={(next) => (draft.value = next)} />;
+  const draft = zoneDrafts.getDraft(camera.id);
+  if (draft)
+    return <ZoneDraftForm camera={camera} draft={draft} onChange={(next) => zoneDrafts.setDraft(camera.id, next)} />;
   return (
     <>
       {camera.analysis_state === 'disabled' && (
@@ -28,7 +28,7 @@ export function ZonePanel({ camera, draft }: { camera: Camera; draft: Signal<Zon
         <ZoneArming key={zone} camera={camera} zone={zone} />
       ))}
       {hasRole('admin') && camera.state !== 'removed' && (
-        <Button icon={PenLine} onClick={() => (draft.value = { camera: camera.id, zones: camera.zones, openPath: [] })}>
+        <Button icon={PenLine} onClick={() => zoneDrafts.setDraft(camera.id, createDraft(camera))}>
           Edit zones
         </Button>
       )}

@@ -1,11 +1,18 @@
-import type { Point, Zone } from '../api/types';
+import type { Point, Zone, ZoneSettings } from '../api/types';
+import { formatZone } from '../lib/format';
 import { toPercent } from '../lib/math';
 import { getMeanPoint } from './draft';
 
 export const positionPoint = ([x, y]: Point) => ({ left: toPercent(x), top: toPercent(y) });
 
-/** Draws numbered polygons over the frame. */
-export function ZoneShapes({ zones, openPath = [] }: { zones: Zone[]; openPath?: Point[] }) {
+interface ZoneShapesProps {
+  zones: Zone[];
+  settings?: ZoneSettings[];
+  openPath?: Point[];
+}
+
+/** Draws named polygons over the frame. */
+export function ZoneShapes({ zones, settings, openPath = [] }: ZoneShapesProps) {
   return (
     <>
       <svg viewBox="0 0 1 1" preserveAspectRatio="none">
@@ -16,7 +23,7 @@ export function ZoneShapes({ zones, openPath = [] }: { zones: Zone[]; openPath?:
       </svg>
       {zones.map((zone, index) => (
         <span key={index} class="zone-label" style={positionPoint(getMeanPoint(zone))}>
-          Zone {index + 1}
+          {formatZone(index, settings?.[index]?.name)}
         </span>
       ))}
     </>

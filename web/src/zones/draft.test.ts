@@ -16,7 +16,7 @@ const TRIANGLE: Zone = [
   [1, 0],
   [0, 1],
 ];
-const createDraft = (zones: Zone[]): ZoneDraft => ({ camera: 'north-1', zones, openPath: [] });
+const createDraft = (zones: Zone[]): ZoneDraft => ({ base: '', settings: [], zones, openPath: [] });
 
 test('a path becomes a zone only with three vertices', () => {
   expect(closePath(TRIANGLE.slice(0, 2).reduce(extendPath, createDraft([]))).zones).toEqual([]);

@@ -1,5 +1,5 @@
 /** Edits of a camera's zones. Each function returns a new draft. */
-import type { Point, Zone } from '../api/types';
+import type { Camera, Point, Zone, ZoneSettings } from '../api/types';
 import { clamp } from '../lib/math';
 
 export const MAX_ZONE_COUNT = 16;
@@ -7,8 +7,11 @@ export const MIN_VERTEX_COUNT = 3;
 export const MAX_VERTEX_COUNT = 64;
 
 export interface ZoneDraft {
-  camera: string;
+  /** The result of describeZones when the editing began. */
+  base: string;
   zones: Zone[];
+  /** By zone index. Without zones, index 0 is the whole frame. */
+  settings: ZoneSettings[];
   /** The vertices of the polygon that is being drawn. */
   openPath: Point[];
 }
@@ -16,6 +19,17 @@ export interface ZoneDraft {
 export interface VertexIndex {
   zone: number;
   vertex: number;
+}
+
+export const describeZones = (camera: Camera) => JSON.stringify([camera.zones, camera.zone_settings ?? []]);
+
+export function createDraft(camera: Camera): ZoneDraft {
+  return { base: describeZones(camera), zones: camera.zones, settings: camera.zone_settings ?? [], openPath: [] };
+}
+
+export function updateSettings(draft: ZoneDraft, index: number, change: ZoneSettings): ZoneDraft {
+  const settings = Array.from({ length: Math.max(draft.zones.length, 1) }, (_, other) => draft.settings[other] ?? {});
+  return { ...draft, settings: settings.with(index, { ...settings[index], ...change }) };
 }
 
 const normalizeCoordinate = (value: number) => Math.round(clamp(value, 0, 1) * 10_000) / 10_000;
@@ -54,7 +68,7 @@ export function removeVertex(draft: ZoneDraft, index: VertexIndex): ZoneDraft {
 }
 
 export function removeZone(draft: ZoneDraft, index: number): ZoneDraft {
-  return { ...draft, zones: draft.zones.toSpliced(index, 1) };
+  return { ...draft, zones: draft.zones.toSpliced(index, 1), settings: draft.settings.toSpliced(index, 1) };
 }
 
 export function getMeanPoint(points: Point[]): Point {

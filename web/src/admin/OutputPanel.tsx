@@ -1,0 +1,88 @@
+import { dismissRefusals, retryRefusals } from '../api/commands';
+import { queryOutputs, queryRefusals } from '../api/queries';
+import type { Output } from '../api/types';
+import { formatCount, formatDateTime, formatIdentifier, formatServerMessage } from '../lib/format';
+import { SECOND } from '../lib/time';
+import { getCameraTitle } from '../state/directory';
+import { useQuery } from '../state/polling';
+import { Button } from '../ui/Button';
+import { ConfirmButton, Dialog, openDialog } from '../ui/Dialog';
+import { ErrorMessage, StatusLabel } from '../ui/indicators';
+import { Panel } from '../ui/Panel';
+import { Table, type Column } from '../ui/Table';
+
+const COLUMNS: Column<Output>[] = [
+  { title: 'Name', width: '1fr', render: (output) => <strong>{output.name}</strong> },
+  { title: 'URL', width: '2fr', render: (output) => output.url },
+  {
+    title: 'State',
+    width: '100px',
+    render: (output) =>
+      output.failing_since ? (
+        <StatusLabel severity="danger" title="Failing" />
+      ) : (
+        <StatusLabel severity="ok" title="Working" />
+      ),
+  },
+  { title: 'Pending', width: '60px', isRightAligned: true, render: (output) => formatCount(output.pending_count) },
+  { title: 'Refused', width: '60px', isRightAligned: true, render: (output) => formatCount(output.refused_count) },
+  { title: 'Last error', width: '2fr', render: (output) => formatServerMessage(output.last_error ?? '') },
+  {
+    title: '',
+    width: '120px',
+    isRightAligned: true,
+    render: (output) =>
+      output.refused_count > 0 && (
+        <Button variant="plain" onClick={() => openDialog(<RefusalDialog name={output.name} />)}>
+          Show refused
+        </Button>
+      ),
+  },
+];
+
+export function OutputPanel() {
+  const { data, error } = useQuery(queryOutputs(), 2 * SECOND);
+  return (
+    <Panel title="Webhooks and MQTT brokers">
+      <ErrorMessage error={error} />
+      <Table
+        columns={COLUMNS}
+        items={data}
+        getKey={({ name }) => name}
+        emptyTitle="No outputs. Add one with faircam output add."
+      />
+    </Panel>
+  );
+}
+
+function RefusalDialog({ name }: { name: string }) {
+  const { data, error } = useQuery(queryRefusals(name));
+  const dismissButton = (
+    <ConfirmButton
+      label="Dismiss"
+      target={`the refused events of ${name}`}
+      consequence="The receiver never gets them. The alerts themselves stay."
+      onConfirm={() => dismissRefusals(name)}
+    />
+  );
+  return (
+    <Dialog
+      title={`Events that ${name} refused`}
+      submitLabel="Send again"
+      onSubmit={() => retryRefusals(name)}
+      secondaryActions={dismissButton}
+    >
+      <ErrorMessage error={error} />
+      <ul class="choice-list">
+        {data?.items.map((refusal) => (
+          <li key={refusal.id}>
+            {formatDateTime(refusal.event_time)} · {formatIdentifier(refusal.type)}
+            {refusal.camera && ` · ${getCameraTitle(refusal.camera)}`}
+            <div class="muted">{refusal.error}</div>
+          </li>
+        ))}
+      </ul>
+      {data?.next_cursor && <small>There are more. The buttons act on all of them.</small>}
+    </Dialog>
+  );
+}

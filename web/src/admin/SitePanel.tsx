@@ -1,0 +1,55 @@
+import { useState } from 'preact/hooks';
+import { putSite } from '../api/commands';
+import { querySites } from '../api/queries';
+import type { Site } from '../api/types';
+import { formatCount, formatSite } from '../lib/format';
+import { useQuery } from '../state/polling';
+import { Button } from '../ui/Button';
+import { Dialog, openDialog } from '../ui/Dialog';
+import { TextField } from '../ui/fields';
+import { ErrorMessage } from '../ui/indicators';
+import { Panel } from '../ui/Panel';
+import { Table, type Column } from '../ui/Table';
+
+const COLUMNS: Column<Site>[] = [
+  { title: 'Site', width: '1fr', render: (site) => <strong>{formatSite(site.name)}</strong> },
+  { title: 'Cameras', width: '100px', render: (site) => formatCount(site.camera_count) },
+  { title: 'Time zone', width: '2fr', render: (site) => site.time_zone || 'Not set: zones cannot have schedules' },
+  {
+    title: '',
+    width: '60px',
+    isRightAligned: true,
+    render: (site) =>
+      site.name && (
+        <Button variant="plain" onClick={() => openDialog(<SiteDialog site={site} />)}>
+          Edit
+        </Button>
+      ),
+  },
+];
+
+export function SitePanel() {
+  const { data, error } = useQuery(querySites());
+  return (
+    <Panel title="Sites">
+      <ErrorMessage error={error} />
+      <Table columns={COLUMNS} items={data} getKey={(site) => site.name} emptyTitle="No sites. Give a camera one." />
+    </Panel>
+  );
+}
+
+function SiteDialog({ site }: { site: Site }) {
+  const [timeZone, setTimeZone] = useState(site.time_zone || Intl.DateTimeFormat().resolvedOptions().timeZone);
+  return (
+    <Dialog title={`Edit site ${site.name}`} submitLabel="Save" onSubmit={() => putSite(site.name, timeZone.trim())}>
+      <TextField
+        label="Time zone"
+        hint="The schedules of the site's zones follow it, including daylight saving time."
+        required
+        suggestions={Intl.supportedValuesOf('timeZone')}
+        value={timeZone}
+        onChange={setTimeZone}
+      />
+    </Dialog>
+  );
+}

@@ -1,0 +1,27 @@
+import type { ApiDocument } from '../api/types';
+import { formatIdentifier } from '../lib/format';
+
+/** The audit log's actions are the API's operation IDs. These are the ones whose ID does not read well. */
+const ACTION_LABELS: Record<string, string> = {
+  put_camera: 'Save camera',
+  put_cameras: 'Import cameras',
+  put_user: 'Save user',
+  put_site: 'Save site',
+  put_output: 'Save output',
+  put_layout: 'Save layout',
+  probe_spec: 'Probe unsaved camera',
+  read_hls_segment: 'Download recording for playback',
+  view_snapshot: 'View alert snapshot',
+  view_snapshot_frame: 'View alert thumbnail',
+};
+
+export const formatAction = (action: string) => ACTION_LABELS[action] ?? formatIdentifier(action);
+
+/** Returns the operations that change something or show video, ordered by label. */
+export function listAuditedActions({ paths }: ApiDocument): string[] {
+  return Object.values(paths)
+    .flatMap((operations) => Object.entries(operations))
+    .filter(([method, { operationId }]) => method !== 'get' || /^(view|export)_/.test(operationId))
+    .map(([, { operationId }]) => operationId)
+    .sort((first, second) => formatAction(first).localeCompare(formatAction(second)));
+}

@@ -1,0 +1,42 @@
+/**
+ * Holds the alert feed. As a shared worker it serves all tabs: over HTTP/1.1 a browser has six connections to a
+ * gateway, so a feed for each tab would leave none for requests.
+ */
+import type { ServerEvent } from '../api/event-parser';
+import { EventStream, MISSED_KEEPALIVE_MS } from '../api/event-stream';
+
+export type FeedMessage =
+  { state: 'connected'; isResumed: boolean } | { state: 'disconnected' } | { state?: undefined; event?: ServerEvent };
+
+const ports = new Set<{ postMessage: (message: FeedMessage) => void }>('postMessage' in self ? [self] : []);
+/** What a tab that connects now is told. It has missed every earlier event. */
+let initialMessage: FeedMessage | undefined;
+
+function broadcastMessage(message: FeedMessage): void {
+  for (const port of ports) port.postMessage(message);
+}
+
+// A tab sends one message, when it stops listening.
+addEventListener('message', () => close());
+addEventListener('connect', (event) => {
+  for (const port of (event as MessageEvent).ports) {
+    ports.add(port);
+    port.onmessage = () => ports.delete(port);
+    if (initialMessage) port.postMessage(initialMessage);
+  }
+});
+
+new EventStream(['alert', 'alert_update'], {
+  onConnect(isResumed) {
+    initialMessage = { state: 'connected', isResumed: false };
+    broadcastMessage({ state: 'connected', isResumed });
+  },
+  onDisconnect() {
+    initialMessage = { state: 'disconnected' };
+    broadcastMessage(initialMessage);
+  },
+  onEvent: (event) => broadcastMessage({ event }),
+});
+
+// A browser can end a worker without telling its tabs, so they treat silence as a lost feed.
+setInterval(() => broadcastMessage({}), MISSED_KEEPALIVE_MS);

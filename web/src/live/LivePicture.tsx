@@ -1,0 +1,61 @@
+import { VideoOff } from 'lucide-preact';
+import { useLayoutEffect, useRef, useState } from 'preact/hooks';
+import { formatIdentifier } from '../lib/format';
+import { Picture } from '../player/picture';
+import { cameraProblems } from '../state/cluster';
+import { isPageVisible } from '../state/visibility';
+import { EmptyState } from '../ui/indicators';
+import { isLiveSocketAvailable } from './live-socket';
+import { LiveVideo } from './live-video';
+
+const STATUS_INTERVAL_MS = 100;
+
+/** A camera's substream. It is covered whenever it is not current, so that a frozen frame never passes for video. */
+export function LivePicture({ camera }: { camera: string }) {
+  const canvasRef = useRef<HTMLCanvasElement>(null);
+  const [state, setState] = useState('loading');
+  const [failureMessage, setFailureMessage] = useState<string>();
+  const isVisible = isPageVisible.value;
+
+  useLayoutEffect(() => {
+    if (!canvasRef.current || !isVisible) return;
+    const video = new LiveVideo(new Picture(canvasRef.current), camera, 'sub');
+    const timer = setInterval(() => {
+      const status = video.getStatus();
+      setState(status.state);
+      setFailureMessage(status.state === 'failed' ? status.message : undefined);
+    }, STATUS_INTERVAL_MS);
+    return () => {
+      clearInterval(timer);
+      video.close();
+    };
+  }, [camera, isVisible]);
+
+  return (
+    <div class="live-picture" data-camera={camera} data-state={state}>
+      <canvas ref={canvasRef} />
+      {state !== 'ready' && (
+        <div class="tile-overlay">
+          {state === 'loading' ? (
+            <EmptyState title="Loading…" />
+          ) : (
+            <NoLiveVideo camera={camera} detail={failureMessage} />
+          )}
+        </div>
+      )}
+    </div>
+  );
+}
+
+export function NoLiveVideo({ camera, detail }: { camera: string; detail?: string }) {
+  const problem = cameraProblems.value.get(camera);
+  return (
+    <EmptyState icon={VideoOff} title="No live video">
+      {isLiveSocketAvailable.value
+        ? problem
+          ? formatIdentifier(problem.cause)
+          : detail
+        : 'The gateway is unreachable, or a proxy does not pass WebSockets.'}
+    </EmptyState>
+  );
+}

@@ -1,0 +1,85 @@
+import { FRAME_AGE_BUDGET_MS } from '../cluster/budgets';
+import { formatServerMessage } from '../lib/format';
+import type { PlayerStatus } from '../player/camera-player';
+import { UNSUPPORTED_CODEC_MESSAGE } from '../player/clip';
+import type { Picture } from '../player/picture';
+import { getNow } from '../state/clock';
+import { subscribeToLiveVideo, type StreamName } from './live-socket';
+
+/** A decoder that has this many frames waiting when a keyframe arrives drops them. */
+const MAX_WAITING_FRAME_COUNT = 10;
+const MICROSECONDS_PER_MS = 1000;
+
+/** Decodes a camera's frames as they arrive, and draws the newest at each screen refresh. It buffers nothing. */
+export class LiveVideo {
+  private readonly startTime = performance.now();
+  private readonly unsubscribe: () => void;
+  private config?: VideoDecoderConfig;
+  private decoder?: VideoDecoder;
+  private undrawnFrame?: VideoFrame;
+  private failureMessage?: string;
+
+  constructor(
+    private readonly picture: Picture,
+    camera: string,
+    stream: StreamName,
+  ) {
+    this.unsubscribe = subscribeToLiveVideo({
+      camera,
+      stream,
+      onConfig: (config) => {
+        this.closeDecoder();
+        this.config = { ...config, optimizeForLatency: true };
+      },
+      onFrame: (chunk) => this.decodeChunk(chunk),
+      onError: (message) => (this.failureMessage = formatServerMessage(message)),
+    });
+  }
+
+  /** A picture that is older than the frame age budget is never reported as ready. */
+  getStatus(): PlayerStatus {
+    if (getNow() - this.picture.time < FRAME_AGE_BUDGET_MS) return { state: 'ready' };
+    if (this.failureMessage) return { state: 'failed', message: this.failureMessage };
+    return { state: performance.now() - this.startTime < FRAME_AGE_BUDGET_MS ? 'loading' : 'no_video' };
+  }
+
+  close(): void {
+    this.unsubscribe();
+    this.closeDecoder();
+    this.undrawnFrame?.close();
+    this.undrawnFrame = undefined;
+  }
+
+  private decodeChunk(chunk: EncodedVideoChunk): void {
+    const isUsable = this.decoder?.state === 'configured' && this.decoder.decodeQueueSize < MAX_WAITING_FRAME_COUNT;
+    if (chunk.type === 'key' && this.config && !isUsable) {
+      this.closeDecoder();
+      this.decoder = new VideoDecoder({
+        output: (frame) => this.scheduleDraw(frame),
+        error: ({ name }) =>
+          (this.failureMessage =
+            name === 'NotSupportedError' ? UNSUPPORTED_CODEC_MESSAGE : 'The live video cannot be decoded.'),
+      });
+      this.decoder.configure(this.config);
+    }
+    if (this.decoder?.state === 'configured') this.decoder.decode(chunk);
+  }
+
+  private scheduleDraw(frame: VideoFrame): void {
+    this.failureMessage = undefined;
+    if (this.undrawnFrame) this.undrawnFrame.close();
+    else requestAnimationFrame(() => this.drawNewestFrame());
+    this.undrawnFrame = frame;
+  }
+
+  private drawNewestFrame(): void {
+    const frame = this.undrawnFrame;
+    this.undrawnFrame = undefined;
+    if (frame) this.picture.drawFrame(frame, Math.ceil(frame.timestamp / MICROSECONDS_PER_MS));
+  }
+
+  private closeDecoder(): void {
+    if (this.decoder?.state === 'configured') this.decoder.close();
+    this.decoder = undefined;
+  }
+}

@@ -1,0 +1,73 @@
+import { BufferSource, EncodedPacketSink, Input, MP4, VideoSampleSink, type VideoSample } from 'mediabunny';
+import { SECOND } from '../lib/time';
+
+export const UNSUPPORTED_CODEC_MESSAGE = "This browser cannot decode the camera's codec. Use a link for VLC.";
+/** Far below a frame's duration, and above the rounding of MP4 ticks to microseconds. */
+const TIMESTAMP_TOLERANCE_SECONDS = 0.0001;
+
+interface ClipFrame {
+  /** The capture time, rounded up to a millisecond. */
+  time: number;
+  /** In the file's seconds. */
+  timestamp: number;
+  isKeyframe: boolean;
+}
+
+/** A downloaded MP4 file that starts with a keyframe. */
+export class Clip {
+  private decoding?: { samples: AsyncGenerator<VideoSample, void>; index: number };
+
+  private constructor(
+    private readonly sink: VideoSampleSink,
+    /** In presentation order. */
+    readonly frames: ClipFrame[],
+    readonly start: number,
+    /** When the last frame stops showing. */
+    readonly end: number,
+  ) {}
+
+  /** start is the capture time of the file's time zero. */
+  static async parseFile(file: ArrayBuffer, start: number): Promise<Clip> {
+    const track = await new Input({ source: new BufferSource(file), formats: [MP4] }).getPrimaryVideoTrack();
+    if (!track || !(await track.canDecode())) throw new Error(UNSUPPORTED_CODEC_MESSAGE);
+    const frames: ClipFrame[] = [];
+    let end = start;
+    for await (const packet of new EncodedPacketSink(track).packets(undefined, undefined, { metadataOnly: true })) {
+      const { timestamp, duration, type } = packet;
+      frames.push({ time: Math.ceil(start + timestamp * SECOND), timestamp, isKeyframe: type === 'key' });
+      end = Math.max(end, start + (timestamp + duration) * SECOND);
+    }
+    frames.sort((first, second) => first.timestamp - second.timestamp);
+    return new Clip(new VideoSampleSink(track), frames, start, end);
+  }
+
+  /** Returns the index of the frame that shows at time. */
+  findFrameIndex(time: number): number {
+    return Math.max(
+      this.frames.findLastIndex((frame) => frame.time <= time),
+      0,
+    );
+  }
+
+  /** Continues from the previous call's frame unless a keyframe is nearer. The caller closes the result. */
+  async decodeFrame(index: number): Promise<VideoSample> {
+    const timestamp = this.frames[index]?.timestamp ?? 0;
+    const previousIndex = this.decoding?.index ?? Infinity;
+    if (index <= previousIndex || this.frames.slice(previousIndex + 2, index + 1).some((frame) => frame.isKeyframe))
+      this.releaseDecoder();
+    const { samples } = (this.decoding = {
+      samples: this.decoding?.samples ?? this.sink.samples(timestamp + TIMESTAMP_TOLERANCE_SECONDS),
+      index,
+    });
+    for (let next = await samples.next(); !next.done; next = await samples.next()) {
+      if (next.value.timestamp > timestamp - TIMESTAMP_TOLERANCE_SECONDS) return next.value;
+      next.value.close();
+    }
+    throw new Error('The frame cannot be decoded.');
+  }
+
+  releaseDecoder(): void {
+    void this.decoding?.samples.return();
+    this.decoding = undefined;
+  }
+}

@@ -1,0 +1,154 @@
+import { describeError, fetchResponse, hasStatus } from '../api/http';
+import { buildMediaUrl } from '../api/queries';
+import { RECORDING_LAG_BUDGET_MS } from '../cluster/budgets';
+import { createLimiter } from '../lib/async';
+import { containsTime, hasOverlap, MINUTE, SECOND, type Interval } from '../lib/time';
+import { getNow } from '../state/clock';
+import { Clip } from './clip';
+import { parsePlaylist, type MediaSegment } from './playlist';
+
+/** The playlist's extent around the playhead. */
+const PLAYLIST_EXTENT = { before: 30 * SECOND, after: 5 * MINUTE };
+/** Used after status 503, which the gateway returns when any part of the interval is unavailable. */
+const REDUCED_PLAYLIST_EXTENT = { before: 0, after: 10 * SECOND };
+const PLAYLIST_RELOAD_INTERVAL_MS = 500;
+const RETRY_DELAY_MS = 2 * SECOND;
+const LOAD_TIMEOUT_MS = 15 * SECOND;
+/** Bounds the difference between a frame's decode time, which playlists have, and its presentation time. */
+const MAX_REORDER_MS = 500;
+
+/** In state "pending", the video is being recorded and is not listed yet. */
+export type Absence = { state: 'loading' | 'pending' | 'no_video' } | { state: 'failed'; message: string };
+
+interface Listing {
+  window: Interval;
+  segments: MediaSegment[];
+  /** A time before this that is in no segment has no video. */
+  completeUntil: number;
+}
+
+interface Download {
+  segment: MediaSegment;
+  controller: AbortController;
+  result: Clip | Absence;
+  retryTime: number;
+}
+
+const convertError = (error: unknown): Absence =>
+  hasStatus(error, 404, 410) ? { state: 'no_video' } : { state: 'failed', message: describeError(error) };
+
+/** One camera's stored video around the playhead. Each segment loads and fails by itself. */
+export class Recording {
+  private listing?: Listing;
+  private listingFailure?: Absence;
+  private nextListingTime = 0;
+  private readonly downloads = new Map<string, Download>();
+  private readonly lifetime = new AbortController();
+  /** Over HTTP/1.1 a browser has six connections, and four cameras must leave one for an operator's action. */
+  private readonly limitRequests = createLimiter(1);
+
+  constructor(private readonly camera: string) {}
+
+  /** Starts loading the video from time to time + lookAheadMs, and discards the rest. */
+  loadAround(time: number, lookAheadMs: number): void {
+    const needed = { start: time - MAX_REORDER_MS, end: time + lookAheadMs };
+    const listing = this.getListing(time);
+    if ((!listing || listing.completeUntil < needed.end) && performance.now() >= this.nextListingTime)
+      void this.loadListing(time);
+    const segments = listing?.segments.filter((segment) => hasOverlap(segment, needed)) ?? [];
+    for (const [key, download] of this.downloads) {
+      const isListed = segments.some(({ url }) => url.href === key);
+      // A clip whose segment has grown plays on while the longer one loads.
+      if (isListed || (download.result instanceof Clip && hasOverlap(download.segment, needed))) continue;
+      download.controller.abort();
+      this.downloads.delete(key);
+    }
+    for (const segment of segments) {
+      const isCovered = [...this.downloads.values()].some(
+        (other) =>
+          other.segment.start === segment.start && other.segment.end > needed.end && other.result instanceof Clip,
+      );
+      if (!isCovered && performance.now() >= (this.downloads.get(segment.url.href)?.retryTime ?? 0))
+        void this.loadClip(segment);
+    }
+  }
+
+  /** Returns the clip that has the frame at time, or the reason why there is none. */
+  findClip(time: number): Clip | Absence {
+    const listing = this.getListing(time);
+    if (!listing) return this.listingFailure ?? { state: 'loading' };
+    const segment = listing.segments.findLast(({ start }) => start <= time);
+    const unlisted: Absence =
+      time < listing.completeUntil ? { state: 'no_video' } : (this.listingFailure ?? { state: 'pending' });
+    if (!segment || time >= segment.end + MAX_REORDER_MS) return unlisted;
+    for (const { segment: loaded, result } of this.downloads.values()) {
+      if (loaded.start === segment.start && result instanceof Clip && time < result.end) return result;
+    }
+    const result = this.downloads.get(segment.url.href)?.result ?? { state: 'loading' };
+    if (!(result instanceof Clip)) return result;
+    return time < Math.min(segment.end, result.end + MAX_REORDER_MS) ? result : unlisted;
+  }
+
+  close(): void {
+    this.lifetime.abort();
+  }
+
+  private getListing(time: number): Listing | undefined {
+    return this.listing && containsTime(this.listing.window, time) ? this.listing : undefined;
+  }
+
+  private async loadListing(time: number): Promise<void> {
+    this.nextListingTime = Infinity;
+    const current = this.getListing(time);
+    const getWindow = ({ before, after }: typeof PLAYLIST_EXTENT) => ({ start: time - before, end: time + after });
+    // Reloads of one window share one entry in the audit log.
+    const window = current && current.completeUntil < current.window.end ? current.window : getWindow(PLAYLIST_EXTENT);
+    try {
+      this.listing = await this.fetchListing(window).catch((error: unknown) => {
+        if (!hasStatus(error, 503)) throw error;
+        return this.fetchListing(getWindow(REDUCED_PLAYLIST_EXTENT));
+      });
+      this.listingFailure = undefined;
+    } catch (error) {
+      this.listingFailure = convertError(error);
+    }
+    this.nextListingTime = performance.now() + (this.listingFailure ? RETRY_DELAY_MS : PLAYLIST_RELOAD_INTERVAL_MS);
+  }
+
+  private async fetchListing(window: Interval): Promise<Listing> {
+    const settledUntil = getNow() - RECORDING_LAG_BUDGET_MS;
+    const url = new URL(buildMediaUrl(this.camera, 'video.m3u8', window), location.href);
+    const text = await this.limitRequests(() => this.fetchBlob(url)).then(
+      (body) => body.text(),
+      (error: unknown) => {
+        if (!hasStatus(error, 404, 410)) throw error;
+        return '';
+      },
+    );
+    const segments = parsePlaylist(text, url.href);
+    return { window, segments, completeUntil: Math.min(window.end, Math.max(settledUntil, segments.at(-1)?.end ?? 0)) };
+  }
+
+  /** During a retry the failure stays, so a broken camera neither flickers nor blocks the others. */
+  private async loadClip(segment: MediaSegment): Promise<void> {
+    const result = this.downloads.get(segment.url.href)?.result ?? { state: 'loading' };
+    const download: Download = { segment, controller: new AbortController(), result, retryTime: Infinity };
+    this.downloads.set(segment.url.href, download);
+    const { signal } = download.controller;
+    try {
+      const parts = await this.limitRequests(async () => [
+        await this.fetchBlob(segment.initUrl, signal),
+        await this.fetchBlob(segment.url, signal),
+      ]);
+      download.result = await Clip.parseFile(await new Blob(parts).arrayBuffer(), segment.start);
+    } catch (error) {
+      download.result = convertError(error);
+      download.retryTime = performance.now() + RETRY_DELAY_MS;
+    }
+  }
+
+  private async fetchBlob(url: URL, ...cancellations: AbortSignal[]): Promise<Blob> {
+    const signal = AbortSignal.any([this.lifetime.signal, AbortSignal.timeout(LOAD_TIMEOUT_MS), ...cancellations]);
+    return (await fetchResponse(url, { signal })).blob();
+  }
+}
