@@ -1,6 +1,8 @@
 import { execSync } from 'node:child_process';
 import { chromium, type Locator, type Page } from 'playwright-core';
 import { expect, onTestFinished } from 'vitest';
+import { DAY, SECOND } from '../src/lib/time';
+import { PASSWORD } from './cluster';
 
 /**
  * Opens url in a new Chromium from PATH, whose time zone differs from the cluster's. The test fails on
@@ -8,7 +10,12 @@ import { expect, onTestFinished } from 'vitest';
  */
 export async function openPage(url: string): Promise<Page> {
   const browser = await chromium.launch({ executablePath: execSync('command -v chromium').toString().trim() });
-  const page = await browser.newPage({ viewport: { width: 1600, height: 900 }, timezoneId: 'Asia/Kolkata' });
+  const context = await browser.newContext({
+    viewport: { width: 1600, height: 900 },
+    timezoneId: 'Asia/Kolkata',
+    ignoreHTTPSErrors: true,
+  });
+  const page = await context.newPage();
   const violations: string[] = [];
   page.on('pageerror', (error) => violations.push(error.stack ?? error.message));
   page.on('console', (message) => {
@@ -19,7 +26,8 @@ export async function openPage(url: string): Promise<Page> {
     // Chromium's own form controls load data: URLs.
     if (protocol !== 'data:' && origin !== new URL(url).origin) violations.push(request.url());
   });
-  onTestFinished(async () => {
+  onTestFinished(async ({ task }) => {
+    if (task.result?.state === 'fail') console.log(await page.locator('body').ariaSnapshot());
     await browser.close();
     expect(violations).toEqual([]);
   });
@@ -27,6 +35,20 @@ export async function openPage(url: string): Promise<Page> {
   return page;
 }
 
+export async function signInWithPassword(url: string, username: string): Promise<Page> {
+  const page = await openPage(url);
+  await page.getByLabel('Username').fill(username);
+  await page.getByLabel('Password').fill(PASSWORD);
+  await getButton(page, 'Sign in').click();
+  await page
+    .getByRole('banner')
+    .getByText(/Feed live|No detection/)
+    .waitFor();
+  return page;
+}
+
+export const goToFragment = (page: Page, fragment: string) =>
+  page.evaluate((target) => location.assign(target), fragment);
 export const getButton = (scope: Page | Locator, name: string) => scope.getByRole('button', { name, exact: true });
 export const getAlertRows = (page: Page, text = '') => page.getByRole('article').filter({ hasText: text });
 export const openScreen = (page: Page, name: string) => page.getByRole('banner').getByRole('link', { name }).click();
@@ -40,17 +62,59 @@ export async function readPlayheadTime(page: Page): Promise<number> {
   return Date.parse((await page.locator('.playhead-time').getAttribute('datetime')) ?? '');
 }
 
-/** Waits until each of expectedCount videos has decoded another second of frames. */
+/** Returns the capture time of each picture that is not covered. */
+export function readPictureTimes(page: Page): Promise<number[]> {
+  return page
+    .locator('[data-state=ready] canvas')
+    .evaluateAll((canvases) => canvases.map((canvas) => Number(canvas.dataset.captureTime)));
+}
+
+/** Waits until each of expectedCount pictures has advanced by another second. */
 export async function waitForPlayback(page: Page, expectedCount: number): Promise<void> {
-  const countFrames = () =>
-    page
-      .locator('.video-tile[data-state=ready] video')
-      .evaluateAll((videos: HTMLVideoElement[]) =>
-        videos.map((video) => video.getVideoPlaybackQuality().totalVideoFrames),
-      );
-  let initialCounts: number[] = [];
-  await expect.poll(async () => (initialCounts = await countFrames())).toHaveLength(expectedCount);
+  let initialTimes: number[] = [];
+  await expect.poll(async () => (initialTimes = await readPictureTimes(page))).toHaveLength(expectedCount);
   await expect
-    .poll(async () => (await countFrames()).filter((count, index) => count > (initialCounts[index] ?? 0) + 25))
+    .poll(async () =>
+      (await readPictureTimes(page)).filter((time, index) => time > (initialTimes[index] ?? 0) + SECOND),
+    )
     .toHaveLength(expectedCount);
+}
+
+/**
+ * Returns, for each picture, the playhead's time minus the start of the second that the simulator has drawn into the
+ * picture's top left corner. It is independent of what the player believes that it shows.
+ */
+export function measurePictureOffsets(page: Page): Promise<number[]> {
+  return page.evaluate(
+    ([day, second]) => {
+      // The rows of each 5x7 digit. A dot is 2x2 pixels, and a character is 16 pixels wide.
+      const digits = [
+        '14 17 17 17 17 17 14',
+        '4 12 4 4 4 4 14',
+        '14 17 1 2 4 8 31',
+        '14 17 1 6 1 17 14',
+        '2 6 10 18 31 2 2',
+        '31 16 30 1 1 17 14',
+        '6 8 16 30 17 17 14',
+        '31 1 2 4 8 8 8',
+        '14 17 17 14 17 17 14',
+        '14 17 17 15 1 2 12',
+      ];
+      const playheadTime = Date.parse(document.querySelector('.playhead-time')?.getAttribute('datetime') ?? '');
+      return [...document.querySelectorAll('canvas')].map((canvas) => {
+        const pixels = canvas.getContext('2d')?.getImageData(0, 0, 128, 16).data ?? [];
+        const readRow = (index: number, row: number) =>
+          [0, 1, 2, 3, 4].reduce(
+            (bits, column) =>
+              2 * bits + Number((pixels[4 * (128 * (1 + 2 * row) + 16 * index + 3 + 2 * column)] ?? 0) > 128),
+            0,
+          );
+        const readDigit = (index: number) =>
+          digits.indexOf([0, 1, 2, 3, 4, 5, 6].map((row) => readRow(index, row)).join(' '));
+        const seconds = [0, 3, 6].reduce((sum, index) => 60 * sum + 10 * readDigit(index) + readDigit(index + 1), 0);
+        return ((playheadTime - seconds * second + day / 2) % day) - day / 2;
+      });
+    },
+    [DAY, SECOND] as const,
+  );
 }

@@ -5,9 +5,10 @@ import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from 'no
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { expect, vi } from 'vitest';
-import type { CameraSpec, Coverage, Page } from '../src/api/types';
+import type { CameraSpec, Coverage, Page, Role } from '../src/api/types';
 
 export const EXECUTABLE = process.env.FAIRCAM_TEST_EXECUTABLE ?? join(import.meta.dirname, '../../bin/faircam');
+export const PASSWORD = 'correct horse';
 const STARTUP_TIMEOUT = { timeout: 60_000, interval: 500 };
 const SIGN_IN_LINK_PATTERN = /http\S+#token=\S+(?=\s)/;
 
@@ -26,11 +27,19 @@ export interface TestCamera extends Partial<CameraSpec> {
   id: string;
 }
 
+/** A camera of the simulator's camera file. */
+export interface SimulatedCamera {
+  id: string;
+  main?: object;
+  behavior?: object;
+}
+
 export class TestCluster {
   readonly directory = mkdtempSync(join(tmpdir(), 'faircam-console-'));
   /** The link that `faircam up` printed. */
   signInLink = '';
   private readonly processes: ChildProcess[] = [];
+  private readonly restartedPids = new Map<string, number>();
   private output = '';
 
   async startNodes(...flags: string[]): Promise<void> {
@@ -40,12 +49,12 @@ export class TestCluster {
   }
 
   /** Serves cameras. streamSettings are fields of the simulator's camera file. */
-  async startSimulator(cameras: TestCamera[], streamSettings: object): Promise<void> {
+  async startSimulator(cameras: SimulatedCamera[], streamSettings: object): Promise<void> {
     const [cameraFile, readyFile] = [join(this.directory, 'cameras.yaml'), join(this.directory, 'simulator.json')];
     writeFileSync(
       cameraFile,
       JSON.stringify(
-        cameras.map(({ id }) => ({ id, ...streamSettings })),
+        cameras.map(({ id, main, behavior }) => ({ id, ...streamSettings, ...(main && { main }), behavior })),
         null,
         1,
       ),
@@ -102,12 +111,20 @@ export class TestCluster {
     return JSON.parse(text || 'null') as Reply;
   }
 
-  signalNode(name: string, signal: NodeJS.Signals): void {
-    process.kill(this.findNode(name).pid, signal);
+  /** Creates or resets a user whose password is PASSWORD. */
+  async putUser(name: string, role: Role): Promise<void> {
+    await this.requestJson('PUT', `/users/${name}`, { role, password: PASSWORD });
   }
 
-  restartNode(name: string): void {
-    this.startProcess(...this.findNode(name).command);
+  signalNode(name: string, signal: NodeJS.Signals): void {
+    process.kill(this.getPid(name), signal);
+  }
+
+  async restartNode(name: string, ...flags: string[]): Promise<void> {
+    const node = this.findNode(name);
+    this.signalNode(name, 'SIGKILL');
+    await vi.waitFor(() => expect(existsSync(`/proc/${this.getPid(name)}`)).toBe(false), STARTUP_TIMEOUT);
+    this.restartedPids.set(name, this.startProcess(...node.command, ...flags));
   }
 
   readClusterFile(): ClusterFile {
@@ -120,7 +137,11 @@ export class TestCluster {
     rmSync(this.directory, { recursive: true });
   }
 
-  private findNode(name: string) {
+  private getPid(name: string): number {
+    return this.restartedPids.get(name) ?? this.findNode(name).pid;
+  }
+
+  findNode(name: string) {
     const node = this.readClusterFile().nodes.find((candidate) => candidate.name === name);
     if (!node) throw new Error(`cluster.json has no node ${name}`);
     return node;
@@ -130,9 +151,11 @@ export class TestCluster {
     return JSON.parse(readFileSync(join(this.directory, name), 'utf8'));
   }
 
-  private startProcess(command: string, ...args: string[]): void {
+  /** Returns the ID of a process that ends with the cluster. */
+  startProcess(command: string, ...args: string[]): number {
     const child = spawn(command, args);
     for (const stream of [child.stdout, child.stderr]) stream.on('data', (chunk) => (this.output += String(chunk)));
     this.processes.push(child);
+    return child.pid ?? NaN;
   }
 }

@@ -5,7 +5,7 @@ import type { Locator } from 'playwright-core';
 import { afterAll, beforeAll, expect, test, vi } from 'vitest';
 import type { Alert, Page, Timeline } from '../src/api/types';
 import { containsTime, encodeTime, parseInterval, SECOND } from '../src/lib/time';
-import { getButton, openPage, readPlayheadTime, waitForPlayback } from './browser';
+import { getButton, openPage, openScreen, readPlayheadTime, waitForPlayback } from './browser';
 import { EXECUTABLE, TestCluster } from './cluster';
 
 const cluster = new TestCluster();
@@ -35,7 +35,7 @@ test('an alert leads to playing video and to an export that verifies', async () 
   await expect
     .poll(() => row.getByAltText('Snapshot').evaluate((image: HTMLImageElement) => image.naturalWidth))
     .toBeGreaterThan(0);
-  expect(await row.innerText()).toMatch(new RegExp(`${alert.site} · ${alert.camera_name}\\s+Intrusion`));
+  expect(await row.innerText()).toMatch(new RegExp(`${alert.site} · ${alert.camera_name}\\s.* in zone 1`));
 
   await row.getByRole('link', { name: 'Video' }).click();
   expect(page.url()).toContain(`ids=${alert.camera}&time=${encodeTime(captureTime - 10 * SECOND)}`);
@@ -48,6 +48,7 @@ test('an alert leads to playing video and to an export that verifies', async () 
 
   await getButton(page, 'Export').click();
   const keyPath = await downloadFile(page.getByRole('link', { name: 'public key' }));
+  expect(keyPath).toMatch(/\.pem$/);
   const exportPath = await downloadFile(getButton(page, 'Download'));
   const verifyExport = () =>
     spawnSync(EXECUTABLE, ['verify', exportPath, '--key', keyPath, '--json'], { encoding: 'utf8', env: {} });
@@ -62,4 +63,12 @@ test('an alert leads to playing video and to an export that verifies', async () 
   bytes.writeUInt8(bytes.readUInt8(index) ^ 1, index);
   writeFileSync(exportPath, bytes);
   expect(verifyExport().status).toBe(1);
+});
+
+test('faircam inject makes a simulated camera fail', async () => {
+  const page = await openPage(cluster.signInLink);
+  const flags = ['inject', 'outage', 'cam-002', `--data-dir=${cluster.directory}/data`];
+  expect(spawnSync(EXECUTABLE, flags, { encoding: 'utf8' }).stdout).toContain('outage on cam-002');
+  await openScreen(page, 'Coverage');
+  await page.getByRole('button', { name: /Platform 2 Camera unreachable/ }).waitFor();
 });

@@ -1,0 +1,145 @@
+import type { Page as BrowserPage } from 'playwright-core';
+import { afterAll, beforeAll, expect, test, vi } from 'vitest';
+import type { Alert, Page } from '../src/api/types';
+import { getAlertRows, getButton, signInWithPassword, submitDialog } from './browser';
+import { TestCluster } from './cluster';
+
+const CRITICAL_IDS = Array.from({ length: 9 }, (_, index) => `south-${index + 1}`);
+const NORTH_IDS = ['north-1', 'north-2', 'north-3', 'north-4', 'north-10'];
+
+const cluster = new TestCluster();
+beforeAll(async () => {
+  await cluster.startNodes('--disk-quota=2GB', '--control=1');
+  const cameras = [
+    ...NORTH_IDS.map((id) => ({ id, site: 'Suárez', bitrate_mbps: 0.1 })),
+    ...CRITICAL_IDS.map((id) => ({ id, site: 'South', bitrate_mbps: 0.1, priority: 'critical' as const })),
+  ];
+  const stream = { bitrate_mbps: 0.05, fps: 10 };
+  await cluster.startSimulator(cameras, { main: stream, sub: stream });
+  await cluster.admitCameras(cameras);
+  await cluster.putUser('mei', 'operator');
+  await raiseAlerts(...CRITICAL_IDS, 'north-1', 'north-2', 'north-10');
+});
+afterAll(() => cluster.close());
+
+const signIn = () => signInWithPassword(cluster.readClusterFile().api_url, 'mei');
+const listAlerts = async (...cameras: string[]) =>
+  (await cluster.requestJson<Page<Alert>>('GET', `/alerts?camera=${cameras.join()}`)).items;
+const getRow = (page: BrowserPage, camera: string) =>
+  page.getByRole('article').filter({ hasText: new RegExp(`${camera}(?!\\d)`) });
+
+async function raiseAlerts(...cameras: string[]): Promise<void> {
+  await cluster.injectCameraFault('intrusion', cameras, 2);
+  await vi.waitFor(async () => expect(await listAlerts(...cameras)).toHaveLength(cameras.length), 30_000);
+}
+
+test('a new alert is named above nine critical ones, and moves no row under the pointer', async () => {
+  const page = await signIn();
+  await page.setViewportSize({ width: 1100, height: 700 });
+  await getAlertRows(page).first().waitFor();
+  await raiseAlerts('north-3');
+  await page.getByRole('button', { name: /^New: Suárez · north-3/ }).click({ trial: true });
+
+  await page.getByRole('searchbox').fill('Suarez');
+  const link = getRow(page, 'north-3').getByRole('link', { name: 'Video' });
+  await link.hover();
+  await raiseAlerts('north-4');
+  await getRow(page, 'north-4').waitFor();
+  await page.mouse.down();
+  await page.mouse.up();
+  await expect.poll(() => page.url()).toContain('ids=north-3');
+});
+
+test('typing on a row writes a note, a hidden alert takes no key, and a resolved one reopens', async () => {
+  const page = await signIn();
+  await getRow(page, 'south-1').click();
+  await page.keyboard.type('guard sent');
+  await page.reload();
+  await getRow(page, 'south-1').click();
+  expect(await page.getByLabel('Note').inputValue()).toBe('guard sent');
+
+  await page.getByRole('searchbox').fill('north');
+  await page.getByText('No alert selected').waitFor();
+  await page.keyboard.press('Alt+r');
+  await page.getByRole('searchbox').fill('');
+  await getRow(page, 'south-1').click();
+  expect(await listAlerts('south-1')).toMatchObject([{ state: 'open' }]);
+
+  await page.keyboard.press('Alt+r');
+  await getButton(page, 'Reopen').click();
+  await getRow(page, 'south-1').getByText('Reopened by mei').waitFor();
+  expect(await listAlerts('south-1')).toMatchObject([{ state: 'open', updates: [{ note: 'guard sent' }, {}] }]);
+});
+
+test('a lost reply causes no error and no second note, and what is typed meanwhile stays', async () => {
+  const page = await signIn();
+  await getRow(page, 'south-2').click();
+  const note = page.getByLabel('Note');
+  await page.route(
+    '**/acknowledge',
+    async (route) => {
+      await route.fetch();
+      await note.fill('first second');
+      await route.abort();
+    },
+    { times: 1 },
+  );
+  await note.fill('first');
+  await getButton(page, 'Acknowledge').click();
+  await expect.poll(() => note.inputValue()).toBe('second');
+  expect(await page.getByRole('alert').count()).toBe(0);
+  expect(await listAlerts('south-2')).toMatchObject([{ updates: [{ note: 'first' }] }]);
+});
+
+test('with seven tabs, every feed is live and an action completes', async () => {
+  const page = await signIn();
+  const tabs = await Promise.all(Array.from({ length: 6 }, () => page.context().newPage()));
+  for (const tab of tabs) {
+    await tab.goto(page.url());
+    await tab.getByRole('searchbox').fill('south-3');
+  }
+  await getRow(page, 'south-3').click();
+  await getButton(page, 'Acknowledge').click();
+  for (const tab of tabs) await getRow(tab, 'south-3').getByText('Acknowledged by mei').waitFor();
+});
+
+test("Resolve all names its cameras, and spares other cameras and another operator's alert", async () => {
+  const [acknowledged] = await listAlerts('north-2');
+  await cluster.requestJson('POST', `/alerts/${acknowledged?.id ?? ''}/acknowledge`, {});
+  const page = await signIn();
+  const dialog = page.getByRole('dialog');
+  async function resolveAll(expectedCameras: string[]) {
+    await getButton(page, 'Resolve all listed alerts').click();
+    const names = await dialog.getByRole('listitem').locator('strong').allInnerTexts();
+    expect(names.sort()).toEqual(expectedCameras.map((id) => `Suárez · ${id}`));
+    await dialog.getByLabel('Note').fill('Drill');
+    await submitDialog(page, 'Resolve all');
+  }
+  await page.getByRole('searchbox').fill('north-1');
+  await resolveAll(['north-1']);
+  await page.getByRole('searchbox').fill('');
+  await page.getByLabel('Site', { exact: true }).selectOption('Suárez');
+  await page.getByLabel('From').fill('2099-01-01T00:00');
+  await page.getByText('No unresolved alerts').waitFor();
+  await page.getByLabel('From').fill('');
+  await page.getByLabel('Camera', { exact: true }).selectOption('north-10');
+  await resolveAll(['north-10']);
+  await page.getByLabel('Camera', { exact: true }).selectOption('All cameras');
+  await resolveAll(['north-3', 'north-4']);
+  expect(await listAlerts('north-2')).toMatchObject([{ state: 'acknowledged' }]);
+});
+
+test('after a reload an alert is old and not late, and a failed picture is retried', async () => {
+  await expect.poll(() => listAlerts('south-4')).toMatchObject([{ stale: true }]);
+  const page = await signIn();
+  await page.route(/frame\.mp4|snapshot\.jpg/, (route) => route.abort());
+  await page.reload();
+  const row = getRow(page, 'south-4');
+  await row.getByText('Old', { exact: true }).waitFor();
+  expect(await page.getByText('Stale').count()).toBe(0);
+  await row.getByTitle('No snapshot').waitFor();
+  await page.unrouteAll();
+  await row.getByAltText('Snapshot').waitFor();
+  const views = await cluster.requestJson<Page<unknown>>('GET', '/audit?action=view_recording&camera=south-4');
+  expect(views.items).toEqual([]);
+});

@@ -1,0 +1,184 @@
+import type { Page as BrowserPage } from 'playwright-core';
+import { afterAll, beforeAll, expect, test, vi } from 'vitest';
+import type { Camera, Gap, Page } from '../src/api/types';
+import { parseInterval, SECOND } from '../src/lib/time';
+import { buildCameraLink } from '../src/state/router';
+import {
+  getButton,
+  goToFragment,
+  measurePictureOffsets,
+  openPage,
+  readPictureTimes,
+  readPlayheadTime,
+  waitForPlayback,
+} from './browser';
+import { TestCluster } from './cluster';
+
+/** The simulator draws the time into a picture of this height or more. */
+const STREAM = { bitrate_mbps: 0.5, height: 360 };
+const CAMERAS = [
+  { id: 'fps-10', main: { ...STREAM, fps: 10 } },
+  { id: 'fps-50', main: { ...STREAM, fps: 50, height: 720, bitrate_mbps: 2 } },
+  { id: 'b-frames', main: { ...STREAM, b_frames: true } },
+  { id: 'long-gop', main: { ...STREAM, gop: '10s' } },
+];
+const IDS = CAMERAS.map(({ id }) => id);
+/** The drawn time changes at a P-frame, and a frame shows for up to 100 ms. */
+const CLOCK_TOLERANCE_MS = 300;
+
+const cluster = new TestCluster();
+let startTime = 0;
+beforeAll(async () => {
+  await cluster.startNodes('--disk-quota=2GB', '--control=1');
+  await cluster.startSimulator(CAMERAS, { sub: { bitrate_mbps: 0.1 } });
+  await cluster.admitCameras(IDS.map((id) => ({ id })));
+  startTime = Date.now();
+  await waitForVideo('long-gop', startTime + 2 * SECOND);
+});
+afterAll(() => cluster.close());
+
+async function waitForVideo(id: string, time: number): Promise<void> {
+  const readEnd = async () =>
+    Date.parse((await cluster.requestJson<Camera>('GET', `/cameras/${id}`)).acknowledged_until ?? '');
+  await vi.waitUntil(async () => (await readEnd()) > time, { timeout: 60 * SECOND, interval: 200 });
+}
+
+async function openPlayer(ids: string[], time?: number, isPaused = false): Promise<BrowserPage> {
+  const page = await openPage(cluster.signInLink);
+  await page.getByText('Feed live').waitFor();
+  await goToFragment(page, buildCameraLink(ids, time, isPaused));
+  await expect.poll(() => readPictureTimes(page)).toHaveLength(ids.length);
+  return page;
+}
+
+async function expectPicturesAtPlayhead(page: BrowserPage): Promise<void> {
+  for (const offset of await measurePictureOffsets(page)) {
+    expect(offset).toBeGreaterThan(-CLOCK_TOLERANCE_MS);
+    expect(offset).toBeLessThan(SECOND + CLOCK_TOLERANCE_MS);
+  }
+}
+
+/** Presses key, and returns by how much the picture's time changes. */
+async function stepFrame(page: BrowserPage, key: string): Promise<number> {
+  const [before = NaN] = await readPictureTimes(page);
+  await page.keyboard.press(key);
+  let after = before;
+  await expect
+    .poll(async () => (after = (await readPictureTimes(page))[0] ?? before), { interval: 10 })
+    .not.toBe(before);
+  return after - before;
+}
+
+test.each([
+  ['fps-10', 100],
+  ['fps-50', 20],
+  ['b-frames', 40],
+])('a step on %s is one frame of %i ms', async (id, frameDuration) => {
+  await waitForVideo(id, startTime + 4 * SECOND);
+  const page = await openPlayer([id], startTime, true);
+  // At 10 fps, 25 steps cross a boundary between media segments.
+  const count = frameDuration === 100 ? 25 : 5;
+  for (const [key, direction] of [
+    ['.', 1],
+    [',', -1],
+  ] as const) {
+    for (let index = 0; index < count; index++)
+      expect(Math.abs((await stepFrame(page, key)) - direction * frameDuration)).toBeLessThan(frameDuration / 4);
+  }
+  await expectPicturesAtPlayhead(page);
+});
+
+test('playing into a gap leaves the last frame before it', async () => {
+  await cluster.injectCameraFault('disconnect', ['b-frames'], 2);
+  const findGap = async () =>
+    (await cluster.requestJson<Page<Gap>>('GET', '/cameras/b-frames/gaps')).items.find(
+      (gap) => gap.end && Date.parse(gap.start) > startTime,
+    );
+  const gap = parseInterval(await vi.waitUntil(findGap, { timeout: 30 * SECOND, interval: 200 }));
+  await waitForVideo('b-frames', gap.end + SECOND);
+  const page = await openPlayer(['b-frames'], gap.start - 300, true);
+  await page.keyboard.press(' ');
+  await page.locator('.video-tile[data-state=no_video]').waitFor();
+  await page.keyboard.press(' ');
+  const shownTime = Number(await page.locator('canvas').getAttribute('data-capture-time'));
+  expect(Math.abs(shownTime - gap.start)).toBeLessThan(CLOCK_TOLERANCE_MS);
+  await goToFragment(page, buildCameraLink(['b-frames'], gap.start - 1, true));
+  await expect.poll(() => readPictureTimes(page)).toHaveLength(1);
+  await expectPicturesAtPlayhead(page);
+});
+
+test('a missing segment ahead of the playhead costs no earlier frame', async () => {
+  const page = await openPage(cluster.signInLink);
+  const expiryTime = startTime + 2 * SECOND;
+  let missingTime = Infinity;
+  await page.route('**/hls/*', (route) => {
+    const start = Date.parse(new URL(route.request().url()).searchParams.get('start') ?? '');
+    if (start < expiryTime) return route.continue();
+    missingTime = Math.min(missingTime, start);
+    return route.fulfill({ status: 404, json: {} });
+  });
+  await page.getByText('Feed live').waitFor();
+  await goToFragment(page, buildCameraLink(['fps-50'], startTime));
+  await page.locator('.video-tile[data-state=no_video]').waitFor();
+  expect(missingTime - Number(await page.locator('canvas').getAttribute('data-capture-time'))).toBeLessThan(
+    CLOCK_TOLERANCE_MS,
+  );
+});
+
+test('a pause in live view keeps the picture at a long GOP, and playback continues from it', async () => {
+  const page = await openPlayer(['long-gop']);
+  await waitForPlayback(page, 1);
+  await page.keyboard.press(' ');
+  const pauseTime = await readPlayheadTime(page);
+  for (let count = 0; count < 20; count++) {
+    await page.waitForTimeout(100);
+    expect(await readPictureTimes(page)).toEqual([expect.closeTo(pauseTime, -2)]);
+    await expectPicturesAtPlayhead(page);
+  }
+  await page.keyboard.press(' ');
+  await waitForPlayback(page, 1);
+});
+
+test('Space pauses after a click on another control, and a reload keeps the position', async () => {
+  const page = await openPlayer(['fps-10'], startTime + 11 * SECOND);
+  await getButton(page, 'Back 10 s (←)').click();
+  await page.keyboard.press(' ');
+  await getButton(page, 'Play (Space)').waitFor();
+  await page.getByLabel('Speed').dispatchEvent('pointerdown');
+  await page.getByLabel('Speed').press(' ');
+  await getButton(page, 'Pause (Space)').click();
+  const time = await readPlayheadTime(page);
+  expect(time).toBeGreaterThan(startTime);
+  await expect.poll(() => page.url()).toContain(buildCameraLink(['fps-10'], time, true));
+  await page.reload();
+  await getButton(page, 'Play (Space)').waitFor();
+  expect(await readPlayheadTime(page)).toBe(time);
+});
+
+test("a selection on the second camera's row exports that camera, and a failed timeline is not empty", async () => {
+  const page = await openPlayer(['fps-10', 'fps-50'], startTime, true);
+  await page.locator('.timeline-track[data-camera=fps-50]').hover();
+  await page.keyboard.down('Shift');
+  await page.mouse.down();
+  await page.locator('.timeline-track[data-camera=fps-50]').hover({ position: { x: 20, y: 10 }, force: true });
+  await page.mouse.up();
+  await page.keyboard.up('Shift');
+  await getButton(page, 'Export').click();
+  await page.getByRole('dialog', { name: 'Export fps-50' }).waitFor();
+  await page.route('**/timeline?*', (route) => route.abort());
+  await page.getByText('The events cannot be loaded').waitFor();
+});
+
+test('at 8× on a slow CPU, four pictures match the time', async () => {
+  await waitForVideo('long-gop', startTime + 22 * SECOND);
+  const ids = ['fps-50', 'fps-10', 'long-gop', 'b-frames'];
+  const page = await openPlayer(ids, startTime, true);
+  await (await page.context().newCDPSession(page)).send('Emulation.setCPUThrottlingRate', { rate: 3 });
+  await page.getByLabel('Speed').selectOption('8×');
+  await getButton(page, 'Play (Space)').click();
+  while ((await readPlayheadTime(page)) < startTime + 10 * SECOND) {
+    // The last camera has a gap, in which its picture is covered.
+    for (const offset of (await measurePictureOffsets(page)).slice(0, 3))
+      expect(Math.abs(offset - SECOND / 2)).toBeLessThan(SECOND / 2 + CLOCK_TOLERANCE_MS);
+  }
+});
