@@ -46,6 +46,7 @@ type NodeCounts struct {
 	Record  int `default:"4" help:"Number of record nodes."`
 	Detect  int `default:"2" help:"Number of detect nodes."`
 	Gateway int `default:"1" help:"Number of gateways."`
+	Racks   int `help:"Spread each role's nodes over this many failure domains, named rack-0, rack-1 and so on."`
 }
 
 // MaxNodesPerRole is the largest count that NodeCounts.Validate accepts.
@@ -65,6 +66,9 @@ func (c NodeCounts) listRoles() []roleCount {
 
 // Validate checks that the counts make a working cluster.
 func (c NodeCounts) Validate() error {
+	if c.Racks < 0 || c.Racks > MaxNodesPerRole {
+		return fmt.Errorf("--racks is %d: use 0 to %d", c.Racks, MaxNodesPerRole)
+	}
 	for _, entry := range c.listRoles() {
 		if entry.count < entry.minimum || entry.count > MaxNodesPerRole {
 			return fmt.Errorf("--%s is %d: use %d to %d", entry.role, entry.count, entry.minimum, MaxNodesPerRole)
@@ -78,7 +82,11 @@ func (c NodeCounts) BuildSpecs() []NodeSpec {
 	var specs []NodeSpec
 	for _, entry := range c.listRoles() {
 		for index := range entry.count {
-			specs = append(specs, NodeSpec{Name: fmt.Sprintf("%s-%d", entry.role, index), Role: entry.role})
+			spec := NodeSpec{Name: fmt.Sprintf("%s-%d", entry.role, index), Role: entry.role}
+			if c.Racks > 0 {
+				spec.FailureDomain = fmt.Sprint("rack-", index%c.Racks)
+			}
+			specs = append(specs, spec)
 		}
 	}
 	return specs

@@ -86,7 +86,8 @@ func (c *Command) startLocalCluster(ctx context.Context, t *testCluster, plan *s
 	}
 	for _, member := range plan.Nodes {
 		spec := launcher.NodeSpec{
-			Name: member.Name, Role: member.Role, Machine: member.Machine, Args: settings.Arguments[member.Role],
+			Name: member.Name, Role: member.Role, Machine: member.Machine, FailureDomain: member.Domain,
+			Args: settings.Arguments[member.Role],
 		}
 		if member.Cores > 0 {
 			spec.Environment = []string{fmt.Sprintf("GOMAXPROCS=%d", member.Cores)}
@@ -222,7 +223,8 @@ func (c *Command) discoverNodes(ctx context.Context, t *testCluster) error {
 		port, _ := strconv.Atoi(portText)
 		if member.Alive {
 			t.nodes = append(t.nodes, &launcher.Node{
-				Name: member.Name, Role: cluster.Role(member.Role), Machine: member.Machine, Address: member.Address,
+				Name: member.Name, Role: cluster.Role(member.Role), Machine: member.Machine, FailureDomain: member.FailureDomain,
+				Address:    member.Address,
 				MetricsURL: "http://" + net.JoinHostPort(host, strconv.Itoa(port+c.MetricsPortOffset)),
 				APIURL:     gatewayURLs[member.Name],
 			})

@@ -28,7 +28,8 @@ func (r *coordinator) getSelector(step scenario.Step) scenario.NodeSelector {
 func (r *coordinator) listCandidates(selector scenario.NodeSelector) []*launcher.Node {
 	return slices.DeleteFunc(slices.Clone(r.cluster.nodes), func(member *launcher.Node) bool {
 		return member.Role != cmp.Or(selector.Role, member.Role) || member.Name != cmp.Or(selector.Name, member.Name) ||
-			member.Machine != cmp.Or(selector.Machine, member.Machine)
+			member.Machine != cmp.Or(selector.Machine, member.Machine) ||
+			member.FailureDomain != cmp.Or(selector.Domain, member.FailureDomain)
 	})
 }
 

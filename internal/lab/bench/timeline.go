@@ -160,7 +160,9 @@ func (t *timeline) performStep(ctx context.Context, step scenario.Step, nodes []
 }
 
 func describeNode(member *launcher.Node) checker.Node {
-	return checker.Node{Name: member.Name, Role: member.Role, Machine: member.Machine, APIURL: member.APIURL}
+	return checker.Node{
+		Name: member.Name, Role: member.Role, Machine: member.Machine, Domain: member.FailureDomain, APIURL: member.APIURL,
+	}
 }
 
 // listOwnedCameras returns the cameras assigned to nodes. It never delays the fault: without a reply

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -62,6 +63,7 @@ type Node struct {
 	Name    string
 	Role    cluster.Role
 	Machine string
+	Domain  string
 	APIURL  string
 }
 
@@ -175,8 +177,8 @@ func listExemptions(faults []Fault, camera *CameraTruth, tenures []Tenure) exemp
 		if camera.Priority != cluster.PriorityCritical && fault.hitsOwner(camera.ID, tenures) {
 			addExemption(fault.Start-failoverMargin, fault.Start+failoverRecoveryTime, scopeUnhealthy, clusterCauses)
 		}
-		// Beyond one failed record machine, video may wait in the spool but must not be lost.
-		if fault.isMachineFailure() && fault.countMachines(cluster.RoleRecord) > 1 {
+		// Beyond one failed record machine or named failure domain, video may wait in the spool but must not be lost.
+		if fault.isMachineFailure() && fault.countDomains(cluster.RoleRecord) > 1 {
 			addExemption(fault.Start-failoverMargin, fault.End+outageRecoveryTime, scopeLag, nil)
 		}
 	}
@@ -208,6 +210,16 @@ func (f *Fault) countMachines(role cluster.Role) int {
 		}
 	}
 	return countDistinct(machines)
+}
+
+func (f *Fault) countDomains(role cluster.Role) int {
+	var domains []string
+	for _, node := range f.Nodes {
+		if node.Role == role {
+			domains = append(domains, cmp.Or(node.Domain, node.Machine))
+		}
+	}
+	return countDistinct(domains)
 }
 
 // listConsumerExemptions returns the intervals in which a consumer's own gateway had failed. The stale

@@ -38,6 +38,7 @@ type Node struct {
 	Name    string
 	Role    cluster.Role
 	Machine string
+	Domain  string
 	Cores   int
 }
 
@@ -86,7 +87,7 @@ func listNodes(groups []MachineGroup) []Node {
 			for _, role := range group.Roles {
 				name := fmt.Sprintf("%s-%d", role, roleCounts[role])
 				nodes = append(nodes, Node{
-					Name: name, Role: role, Machine: fmt.Sprintf("machine-%d", machineCount), Cores: group.Cores,
+					Name: name, Role: role, Machine: fmt.Sprintf("machine-%d", machineCount), Domain: group.Domain, Cores: group.Cores,
 				})
 				roleCounts[role]++
 			}

@@ -48,6 +48,8 @@ type Cluster struct {
 type MachineGroup struct {
 	Count int            `yaml:"count"`
 	Roles []cluster.Role `yaml:"roles"`
+	// Domain is the --failure-domain of the group's machines.
+	Domain string `yaml:"domain"`
 	// Cores is the GOMAXPROCS of each node. Zero leaves it at the number of CPUs.
 	Cores int `yaml:"cores"`
 }

@@ -52,12 +52,13 @@ type CameraSelector struct {
 	SameAs string `yaml:"same_as"`
 }
 
-// NodeSelector chooses nodes when the fault starts. Role, Name and Machine filter the candidates, and
+// NodeSelector chooses nodes when the fault starts. Role, Name, Machine and Domain filter the candidates, and
 // Select orders them.
 type NodeSelector struct {
 	Role    cluster.Role `yaml:"role"`
 	Name    string       `yaml:"name"`
 	Machine string       `yaml:"machine"`
+	Domain  string       `yaml:"domain"`
 	Select  string       `yaml:"select"`
 	Count   int          `yaml:"count"`
 	// WholeMachine adds every node that shares a machine with a chosen one.
@@ -241,7 +242,7 @@ func (e *Entry) setDefaults() {
 	setDefault(&e.Mbps, 100)
 	setDefault(&e.Direction, DirectionBoth)
 	setDefault(&e.Tolerance, 2*time.Second)
-	if e.Fault == RollingRestart || e.Fault == ColdRestart || e.Nodes.Machine != "" {
+	if e.Fault == RollingRestart || e.Fault == ColdRestart || e.Nodes.Machine != "" || e.Nodes.Domain != "" {
 		setDefault(&e.Nodes.Select, SelectAll)
 	}
 	setDefault(&e.Nodes.Select, SelectRandom)
