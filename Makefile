@@ -1,10 +1,11 @@
 TOOLS := $(CURDIR)/.tools
 export PATH := $(TOOLS)/bin:$(PATH):/usr/sbin
+export FAIRCAM_ONNXRUNTIME_LIBRARY ?= $(TOOLS)/onnxruntime/lib/libonnxruntime.so
 
 .PHONY: benchmark-age build tools test lint test-simulation
 
 build:
-	CGO_ENABLED=0 go build -o bin/faircam ./cmd/faircam
+	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
 tools:
 	scripts/install-tools $(TOOLS)

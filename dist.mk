@@ -1,4 +1,4 @@
-# `make dist` writes a static binary, a tarball and a Debian package to dist/.
+# `make dist` writes the static binary, its companion, a tarball and a Debian package to dist/.
 # Example: make dist VERSION=1.2.0 GOARCH=arm64
 DIST_DIRECTORY ?= dist
 

@@ -1,38 +1,43 @@
-// Package detector defines the two halves of a detection method and the protocol between them.
-// A Decoder runs on the camera's capture node, sees every compressed frame and holds all per-camera
-// state. A Detector runs on any detect node, sees sampled frames in batches and holds none.
+// Package detector defines what the parts of detection share: decoded pictures, detections, and the
+// protocol between capture and detect nodes. All per-camera state is on the camera's capture node, which
+// decodes, finds motion and tracks. A Detector runs on any detect node and sees sampled frames in batches.
 package detector
 
 import (
 	"context"
-	"log/slog"
+	"image"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/media"
 )
 
 const (
 	// MaxFrameSize is the largest analysis frame, in bytes. A larger one is skipped.
 	MaxFrameSize = 1 << 20
-	// MaxDetections is the number of detections per frame that reach the capture node.
-	MaxDetections = 64
+	// MaxDetections is the number of detections per frame that are tracked.
+	MaxDetections = 256
+	// SlotDuration is the capture time between two samples of a camera.
+	SlotDuration = time.Second / cluster.MaxSamplingFPS
 )
 
 // Input is one sampled frame. Its fields are valid only during the call to Detect.
 type Input struct {
 	Camera  string
-	Data    []byte // what the Decoder emitted, or media.Frame.Data for a method without a Decoder
+	Data    []byte // an encoded Picture, or media.Frame.Data for a method that does not decode
 	Zones   []cluster.Zone
 	Options cluster.DetectionOptions
 }
 
-// Detection is one object inside one zone. The capture node applies dwell time and disarming.
+// Detection is one object in one zone.
 type Detection struct {
-	Zone       int        `cbor:"Zone"`
-	Box        [4]float64 `cbor:"Box"` // x, y, width and height in 0..1
-	Confidence float64    `cbor:"Confidence"`
+	Zone       int     `cbor:"Zone"`
+	Box        Box     `cbor:"Box"`
+	Confidence float64 `cbor:"Confidence"`
+	Object     string  `cbor:"Object,omitempty"` // such as "person"
+	Class      *int    `cbor:"Class,omitempty"`  // a model's class index
+	// Area is the share of the frame that the object covers. Zero means the area of Box.
+	Area float64 `cbor:"Area,omitempty"`
 }
 
 // Result is the outcome for one Input. A frame with Err set counts as skipped, never as empty, and
@@ -48,42 +53,40 @@ type Detector interface {
 	Detect(ctx context.Context, inputs []Input) []Result
 }
 
-// Decoder turns one camera's compressed frames into analysis frames.
-type Decoder interface {
-	// Decode takes the next frame without blocking; frame.Data is valid only during the call. The
-	// decoder reports each frame once to its Sink, from any goroutine, by Emit or Skip.
-	Decode(frame media.Frame)
-	// GetError returns why frames are not being decoded and what to do, or nil. It does not block.
-	GetError() error
-	// EncodeSnapshot returns a JPEG for an alert. captureTime and data are those of an earlier Emit.
-	// It runs concurrently with the other methods, and may be called after Close.
-	EncodeSnapshot(captureTime clock.Time, data []byte) ([]byte, error)
-	// Close stops the decoder and waits for it. A concurrent or later Decode must be harmless.
-	Close()
+// PictureDetector is a Detector whose inputs are encoded Pictures.
+type PictureDetector interface {
+	Detector
+	// GetPictureBounds returns the size above which a picture gives no better result.
+	GetPictureBounds() image.Point
 }
 
-// Sink receives a Decoder's output. Its methods never block.
+// Sink receives a decoder's output. The decoder accounts for each frame once.
 type Sink interface {
-	// Emit offers one analysis frame for sampling. It copies data.
-	Emit(captureTime clock.Time, data []byte)
-	// Skip accounts for frames that will not be emitted, with a snake_case reason.
+	// Emit analyzes a sampled picture, which is valid only during the call. A decoder makes one call at a
+	// time, and the call's duration counts toward the camera's share of decoding.
+	Emit(captureTime clock.Time, picture Picture)
+	// Skip accounts for frames that will not be emitted, with a snake_case reason. It does not block.
 	Skip(reason string, frameCount int)
 }
 
-// NotSampled is the Skip reason for frames that a Decoder omits on purpose because the stream is
-// faster than the sampling rate. They do not count as skipped.
-const NotSampled = "not_sampled"
+// Reasons for which a decoder skips frames.
+const (
+	// NotSampled frames are between two samples. They do not count as skipped.
+	NotSampled            = "not_sampled"
+	SkipDecoderFailed     = "decoder_failed"
+	SkipDecoderOverloaded = "decoder_overloaded"
+	SkipAwaitingKeyframe  = "awaiting_keyframe"
+)
 
-// DecoderOptions configures a Decoder. The lane replaces its decoder when the camera's detector,
-// zones or detection options change.
-type DecoderOptions struct {
-	Camera cluster.Camera
-	Logger *slog.Logger
-	Sink   Sink
-	// SamplingPhase places the lane's sampling slots: one starts wherever the capture time plus
-	// SamplingPhase is a multiple of 200 ms, and its first frame is sampled.
-	SamplingPhase time.Duration
+// StartsSlot reports whether the frame at captureTime is sampled, given the previous frame's time. A
+// slot starts wherever the capture time plus phase is a multiple of SlotDuration.
+func StartsSlot(previous, captureTime clock.Time, phase time.Duration) bool {
+	// Without this threshold, a 5 fps stream whose frames jitter around a slot boundary would lose some.
+	const jitterThreshold = SlotDuration * 95 / 100
+	return GetSlot(previous, phase) != GetSlot(captureTime, phase) || captureTime.Sub(previous) >= jitterThreshold
 }
 
-// NewDecoderFunc creates a Decoder without blocking. Failures are reported by GetError.
-type NewDecoderFunc func(DecoderOptions) Decoder
+// GetSlot returns the index of the sampling slot that contains captureTime.
+func GetSlot(captureTime clock.Time, phase time.Duration) int64 {
+	return int64(captureTime.Add(phase)) / int64(SlotDuration)
+}

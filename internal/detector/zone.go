@@ -14,9 +14,18 @@ func ContainsPoint(zone cluster.Zone, x, y float64) bool {
 	return inside
 }
 
+// FindStandingZones returns the indexes of the zones that contain a point within margin of the middle of
+// the bottom edge of box, where a person's feet are. Without zones it returns index 0, the whole frame.
+func FindStandingZones(zones []cluster.Zone, box Box, margin float64) []int {
+	// The bottom edge of the frame is inside a zone that ends there.
+	const maxCoordinate = 0.998
+	feet := cluster.GetFootPosition(box)
+	return FindOverlappingZones(zones, Box{feet[0] - margin, min(feet[1], maxCoordinate) - margin, 2 * margin, 2 * margin})
+}
+
 // FindOverlappingZones returns the indexes of the zones that box (x, y, width, height) overlaps.
 // Without zones it returns index 0, the whole frame.
-func FindOverlappingZones(zones []cluster.Zone, box [4]float64) []int {
+func FindOverlappingZones(zones []cluster.Zone, box Box) []int {
 	if len(zones) == 0 {
 		return []int{0}
 	}
@@ -29,7 +38,7 @@ func FindOverlappingZones(zones []cluster.Zone, box [4]float64) []int {
 	return indexes
 }
 
-func overlapsBox(zone cluster.Zone, box [4]float64) bool {
+func overlapsBox(zone cluster.Zone, box Box) bool {
 	for index, from := range zone {
 		if intersectsBox(from, zone[(index+1)%len(zone)], box) {
 			return true
@@ -39,7 +48,7 @@ func overlapsBox(zone cluster.Zone, box [4]float64) bool {
 }
 
 // intersectsBox clips the line segment against both axes of box (Liang-Barsky).
-func intersectsBox(from, to [2]float64, box [4]float64) bool {
+func intersectsBox(from, to [2]float64, box Box) bool {
 	enter, exit := 0.0, 1.0
 	for axis := range 2 {
 		low, high, delta := box[axis]-from[axis], box[axis]+box[axis+2]-from[axis], to[axis]-from[axis]

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"image/jpeg"
 	"io"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -159,7 +161,7 @@ func checkIntrusionAlert(t *testing.T, client *apiclient.Client, alerts []receiv
 	require.Greater(t, green>>8, uint32(190), "the snapshot shows the object")
 }
 
-func TestMissingFFmpegStopsOnlyAnalysis(t *testing.T) {
+func TestMissingFFmpegAndCompanionStopOnlyAnalysis(t *testing.T) {
 	clip := mediatest.EncodeClip(t, "testsrc2=duration=30:size=160x90", mediatest.H264)
 	nodes := launcher.NodeCounts{Control: 1, Capture: 1, Record: 2, Detect: 1, Gateway: 1}.BuildSpecs()
 	for index := range nodes {
@@ -167,7 +169,9 @@ func TestMissingFFmpegStopsOnlyAnalysis(t *testing.T) {
 			nodes[index].Environment = []string{"PATH=" + t.TempDir()}
 		}
 	}
-	client := launchertest.StartCluster(t, launcher.Options{Nodes: nodes}).API
+	executable := filepath.Join(t.TempDir(), "faircam")
+	require.NoError(t, exec.Command("cp", launchertest.GetExecutable(t), executable).Run())
+	client := launchertest.StartCluster(t, launcher.Options{Nodes: nodes, Executable: executable}).API
 	url := mediatest.ServeWithMediaMTX(t, clip)
 	_, err := client.PutCamera(t.Context(), "camera", api.CameraSpec{MainURL: url, SubURL: url})
 	require.NoError(t, err)

@@ -25,6 +25,7 @@ type Command struct {
 	Counts    launcher.NodeCounts `embed:""`
 	Simulate  int                 `placeholder:"N" help:"Add N simulated cameras, with an intrusion somewhere every few seconds."`
 	DiskQuota node.ByteSize       `placeholder:"SIZE" help:"Disk space of the whole cluster, such as 40GB. Default: a quarter of the free space, at most 20GB."`
+	Model     ModelFlags          `embed:""`
 }
 
 // Run runs the cluster until ctx ends.
@@ -40,6 +41,7 @@ func (c *Command) Run(ctx context.Context) error {
 		return err
 	}
 	specs := c.Counts.BuildSpecs()
+	c.Model.AddToNodes(specs)
 	fmt.Printf("Starting %d nodes in %s\n", len(specs), c.DataDir)
 	cluster, err := launcher.Start(ctx, launcher.Options{
 		DataDir: c.DataDir, Nodes: specs, Listen: c.Listen, DiskQuota: int64(quota),

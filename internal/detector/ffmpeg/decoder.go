@@ -1,33 +1,22 @@
 // Package ffmpeg decodes, samples and scales one camera's video in a supervised ffmpeg subprocess. A
-// process that is missing, exits or hangs affects only that camera's analysis, and is replaced.
+// process that is missing, exits or hangs affects only that camera's analysis, and is replaced. Package
+// decode uses it for the streams that its shared workers cannot take.
 package ffmpeg
 
 import (
 	"context"
 	"fmt"
+	"io"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/detector"
 	"github.com/faircam/faircam/internal/media"
-)
-
-// Every picture is scaled to Width by Height, whatever its aspect ratio.
-const (
-	Width             = 640
-	Height            = 360
-	RawSize           = Width * Height * 3 / 2
-	PicturesPerSecond = 5
-)
-
-// Reasons for which a Decoder skips frames.
-const (
-	SkipFailed           = "decoder_failed"
-	SkipOverloaded       = "decoder_overloaded"
-	SkipAwaitingKeyframe = "awaiting_keyframe"
 )
 
 const (
@@ -37,19 +26,16 @@ const (
 	maxRestartDelay   = 10 * time.Second
 )
 
-// Format is the encoding of the output pictures.
-type Format int
+// Options configures a Decoder.
+type Options struct {
+	Logger        *slog.Logger
+	Sink          detector.Sink
+	SamplingPhase time.Duration // of detector.StartsSlot
+}
 
-// Picture formats.
-const (
-	Raw Format = iota // planar YUV 4:2:0 in video range, RawSize bytes
-	JPEG
-)
-
-// Decoder implements detector.Decoder except for EncodeSnapshot.
+// Decoder is one camera's decoder.
 type Decoder struct {
-	options      detector.DecoderOptions
-	format       Format
+	options      Options
 	queue        frameQueue
 	failure      atomic.Pointer[error]
 	pictureCount atomic.Int64
@@ -58,9 +44,9 @@ type Decoder struct {
 }
 
 // Start returns a decoder that emits pictures to options.Sink, one call at a time.
-func Start(options detector.DecoderOptions, format Format) *Decoder {
+func Start(options Options) *Decoder {
 	ctx, cancel := context.WithCancel(context.Background())
-	d := &Decoder{options: options, format: format, cancel: cancel, done: make(chan struct{})}
+	d := &Decoder{options: options, cancel: cancel, done: make(chan struct{})}
 	d.queue.ready, d.queue.open = make(chan struct{}, 1), true
 	go d.superviseProcess(ctx)
 	return d
@@ -89,14 +75,15 @@ func (d *Decoder) Close() {
 
 func (d *Decoder) superviseProcess(ctx context.Context) {
 	defer close(d.done)
-	for delay := minRestartDelay; ; delay = min(2*delay, maxRestartDelay) {
+	delays := &backoff.ExponentialBackOff{InitialInterval: minRestartDelay, Multiplier: 2, MaxInterval: maxRestartDelay}
+	for {
 		err := d.runProcess(ctx)
-		d.skipFrames(SkipFailed, d.queue.reset(false))
+		d.skipFrames(detector.SkipDecoderFailed, d.queue.reset(false))
 		if ctx.Err() == nil && d.failure.Swap(&err) == nil {
 			d.options.Logger.Warn("video decoder failed", "error", err)
-			delay = minRestartDelay
+			delays.Reset()
 		}
-		if !concurrency.Sleep(ctx, delay) {
+		if !concurrency.Sleep(ctx, delays.NextBackOff()) {
 			return
 		}
 		d.queue.reset(true)
@@ -108,37 +95,37 @@ func (d *Decoder) runProcess(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	running, err := startProcess(ctx, d.format)
+	first, found := d.queue.waitForFrame(ctx)
+	if !found {
+		return ctx.Err()
+	}
+	running, err := startProcess(ctx, first.Parameters)
 	if err != nil {
 		return fmt.Errorf("cannot start ffmpeg (%w): install ffmpeg 5.1 or later on the PATH of the capture node", err)
 	}
-	group.Go(func() error { return d.writeFrames(ctx, running) })
+	group.Go(func() error { return d.writeFrames(ctx, running, first) })
 	group.Go(func() error { return d.readPictures(running) })
+	group.Go(func() error {
+		_, _ = io.Copy(&running.stderr, running.errorOutput)
+		return nil
+	})
 	group.Go(func() error { return d.detectHang(ctx) })
 	err = group.Wait()
 	_ = running.command.Wait()
 	return fmt.Errorf("ffmpeg failed and is restarted (%w; %v; output %q): if this persists, check that the capture node "+
 		"has spare CPU time and that its ffmpeg is 5.1 or later and can play sub_url", err, running.command.ProcessState,
-		running.stderr.data)
+		running.stderr.String())
 }
 
-func (d *Decoder) writeFrames(ctx context.Context, running *process) error {
-	for {
-		frame, found := d.queue.popFrame()
-		if !found {
-			select {
-			case <-ctx.Done():
-				return ctx.Err()
-			case <-d.queue.ready:
-				continue
-			}
-		}
+func (d *Decoder) writeFrames(ctx context.Context, running *process, first queuedFrame) error {
+	for frame, found := first, true; found; frame, found = d.queue.waitForFrame(ctx) {
 		err := running.writeFrame(frame.Frame, d.options.SamplingPhase)
 		frame.buffer.Release()
 		if err != nil {
 			return err
 		}
 	}
+	return ctx.Err()
 }
 
 func (d *Decoder) readPictures(running *process) error {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/md5"
 	"fmt"
-	"image/jpeg"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -34,16 +33,16 @@ type recordingSink struct {
 	accountedCount atomic.Int64
 }
 
-func (s *recordingSink) Emit(captureTime clock.Time, data []byte) {
+func (s *recordingSink) Emit(captureTime clock.Time, picture detector.Picture) {
 	s.accountedCount.Add(1)
-	s.pictures <- emittedPicture{captureTime, bytes.Clone(data)}
+	s.pictures <- emittedPicture{captureTime, bytes.Clone(picture.Data)}
 }
 
 func (s *recordingSink) Skip(_ string, frameCount int) { s.accountedCount.Add(int64(frameCount)) }
 
-func startDecoder(t *testing.T, format Format) (*Decoder, *recordingSink) {
+func startDecoder(t *testing.T) (*Decoder, *recordingSink) {
 	sink := &recordingSink{pictures: make(chan emittedPicture, 1000)}
-	decoder := Start(detector.DecoderOptions{Logger: slog.New(slog.DiscardHandler), Sink: sink}, format)
+	decoder := Start(Options{Logger: slog.New(slog.DiscardHandler), Sink: sink})
 	t.Cleanup(decoder.Close)
 	return decoder, sink
 }
@@ -64,7 +63,7 @@ func TestPicturesHaveTheirCaptureTimes(t *testing.T) {
 		path := mediatest.EncodeClip(t, "testsrc2=duration=2:size=640x360", encoder)
 		frames := mediatest.ReadFrames(t, path)
 		checksums, _ := mediatest.DecodeFile(t, path)
-		decoder, sink := startDecoder(t, Raw)
+		decoder, sink := startDecoder(t)
 		for _, frame := range frames {
 			decoder.Decode(frame)
 		}
@@ -81,17 +80,15 @@ func TestPicturesHaveTheirCaptureTimes(t *testing.T) {
 func TestPictureDoesNotWaitForLaterFrames(t *testing.T) {
 	for _, encoder := range []string{mediatest.H264, mediatest.H265} {
 		small := mediatest.ReadFrames(t, mediatest.EncodeClip(t, "testsrc2=duration=2:size=320x180", encoder))
-		large := mediatest.ReadFrames(t, mediatest.EncodeClip(t, "testsrc2=duration=1:size=704x576", encoder))
-		decoder, sink := startDecoder(t, JPEG)
+		large := mediatest.ReadFrames(t, mediatest.EncodeClip(t, "testsrc2=duration=1:size=1280x720", encoder))
+		decoder, sink := startDecoder(t)
 		for index, frame := range mediatest.ShiftFrames(slices.Concat(small, mediatest.ShiftFrames(large, 2*time.Second)),
 			time.Millisecond) {
 			decoder.Decode(frame)
 			if index%5 == 0 {
 				picture := receivePicture(t, decoder, sink)
 				require.Equal(t, frame.Time, picture.captureTime)
-				config, err := jpeg.DecodeConfig(bytes.NewReader(picture.data))
-				require.NoError(t, err)
-				require.Equal(t, [2]int{Width, Height}, [2]int{config.Width, config.Height})
+				require.Len(t, picture.data, 640*360*3/2)
 			}
 		}
 	}
@@ -108,7 +105,7 @@ func TestFailedProcessIsReportedAndReplaced(t *testing.T) {
 			require.NoError(t, os.WriteFile(filepath.Join(directory, "ffmpeg"), []byte("#!/bin/sh\n"+script), 0o700))
 		}
 		t.Setenv("PATH", directory)
-		decoder, sink := startDecoder(t, Raw)
+		decoder, sink := startDecoder(t)
 		frameCount := feedUntil(t, decoder, frames, 0, func() bool { return decoder.GetError() != nil })
 		require.ErrorContains(t, decoder.GetError(), expectedMessage)
 		t.Setenv("PATH", workingPath)

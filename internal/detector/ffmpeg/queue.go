@@ -1,6 +1,7 @@
 package ffmpeg
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/detector"
 	"github.com/faircam/faircam/internal/media"
 )
 
@@ -15,7 +17,6 @@ import (
 const (
 	maxQueuedSize     = media.MaxFrameSize
 	maxInFlightCount  = 1024
-	minInterruption   = 500 * time.Millisecond
 	timestampRounding = 50 * time.Microsecond
 )
 
@@ -28,13 +29,11 @@ type queuedFrame struct {
 type frameQueue struct {
 	ready chan struct{}
 
-	mutex            sync.Mutex
-	open             bool
-	decodable        bool
-	frames           []queuedFrame
-	queuedSize       int
-	previousTime     clock.Time
-	previousInterval time.Duration
+	mutex      sync.Mutex
+	open       bool
+	continuity Continuity
+	frames     []queuedFrame
+	queuedSize int
 	// inFlight holds the sorted presentation times of the frames that are queued or inside ffmpeg.
 	inFlight []clock.Time
 }
@@ -43,27 +42,38 @@ type frameQueue struct {
 func (q *frameQueue) pushFrame(frame media.Frame) (skipReason string) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	// After an interruption the references are missing, and the decoding errors would look like motion.
-	interval := frame.Time.Sub(q.previousTime)
-	q.decodable = q.decodable && interval <= max(minInterruption, 3*q.previousInterval)
-	q.previousTime, q.previousInterval = frame.Time, min(interval, time.Minute)
+	isDecodable := q.continuity.AddFrame(frame)
 	switch {
 	case !q.open:
-		return SkipFailed
+		return detector.SkipDecoderFailed
 	case q.queuedSize+len(frame.Data) > maxQueuedSize || len(q.inFlight) >= maxInFlightCount:
-		q.decodable = false
-		return SkipOverloaded
-	case !q.decodable && !frame.Keyframe:
-		return SkipAwaitingKeyframe
+		q.continuity.Interrupt()
+		return detector.SkipDecoderOverloaded
+	case !isDecodable:
+		return detector.SkipAwaitingKeyframe
 	}
 	buffer := bufferpool.Copy(frame.Data)
 	frame.Data = buffer.Bytes
-	q.frames, q.queuedSize, q.decodable = append(q.frames, queuedFrame{frame, buffer}), q.queuedSize+len(frame.Data), true
+	q.frames, q.queuedSize = append(q.frames, queuedFrame{frame, buffer}), q.queuedSize+len(frame.Data)
 	presentation := frame.Time.Add(frame.PresentationOffset)
 	index, _ := slices.BinarySearch(q.inFlight, presentation)
 	q.inFlight = slices.Insert(q.inFlight, index, presentation)
 	concurrency.SendSignal(q.ready)
 	return ""
+}
+
+// waitForFrame returns the first frame once there is one, or false when ctx ends.
+func (q *frameQueue) waitForFrame(ctx context.Context) (queuedFrame, bool) {
+	for {
+		if frame, found := q.popFrame(); found {
+			return frame, true
+		}
+		select {
+		case <-ctx.Done():
+			return queuedFrame{}, false
+		case <-q.ready:
+		}
+	}
 }
 
 func (q *frameQueue) popFrame() (queuedFrame, bool) {
@@ -109,6 +119,7 @@ func (q *frameQueue) reset(open bool) (droppedCount int) {
 		frame.buffer.Release()
 	}
 	droppedCount = len(q.inFlight)
-	q.open, q.decodable, q.frames, q.queuedSize, q.inFlight = open, false, nil, 0, nil
+	q.open, q.frames, q.queuedSize, q.inFlight = open, nil, 0, nil
+	q.continuity.Interrupt()
 	return droppedCount
 }

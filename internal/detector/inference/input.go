@@ -2,134 +2,129 @@ package inference
 
 import (
 	"bytes"
-	"encoding/binary"
-	"encoding/json"
+	"cmp"
 	"fmt"
 	"image"
-	"image/color"
-	"image/jpeg"
-	"math"
 	"slices"
 
-	"github.com/faircam/faircam/internal/detector/ffmpeg"
+	"github.com/faircam/faircam/internal/detector"
 )
 
 const (
-	datatypeBytes     = "BYTES"
-	datatypeUint8     = "UINT8"
-	datatypeFloat32   = "FP32"
 	channelCount      = 3
 	maxInputDimension = 2048
+	// Detection networks need a width and a height that are multiples of sizeStep.
+	sizeStep = 32
+	// paddingLevel is the gray with which YOLO models are letterboxed in training.
+	paddingLevel = 114
 )
 
-// inputFormat converts JPEG pictures to the tensor that a model declares.
-type inputFormat struct {
-	declared      tensor
-	size          image.Point
+// inputShape is what a model declares about its input.
+type inputShape struct {
+	declared      Tensor
+	size          image.Point // zero in a variable dimension
+	maxLength     int         // of a variable dimension
 	channelsFirst bool
-	binary        bool
-	// elements holds the wire encoding of each 8-bit value; in JSON it ends with a comma.
-	elements [256][]byte
 }
 
-func newInputFormat(declared tensor, useBinary bool, pixelMaximum float64) (*inputFormat, error) {
-	format := &inputFormat{declared: declared, size: image.Pt(ffmpeg.Width, ffmpeg.Height), binary: useBinary}
-	shape := declared.Shape
-	if declared.Datatype == datatypeBytes && len(shape) > 0 && slices.Max(shape) <= 1 {
-		return format, nil
+func parseInputShape(signature *Signature) (inputShape, error) {
+	declared := signature.Input
+	parsed, shape := inputShape{declared: declared, maxLength: detector.PictureLength}, declared.Shape
+	if signature.TrainedLength > 0 {
+		parsed.maxLength = signature.TrainedLength
 	}
-	if declared.Datatype != datatypeUint8 && declared.Datatype != datatypeFloat32 || len(shape) != 4 || shape[0] > 1 ||
-		shape[1] != channelCount && shape[3] != channelCount || slices.Max(shape) > maxInputDimension {
-		return nil, fmt.Errorf("input %q is %s %v: use BYTES [N], or UINT8 or FP32 [N,3,H,W] or [N,H,W,3] with N "+
-			"variable or 1 and H and W up to %d",
-			declared.Name, declared.Datatype, shape, maxInputDimension)
+	if declared.Datatype == DatatypeBytes && len(shape) > 0 && slices.Max(shape) <= 1 {
+		return parsed, nil
+	}
+	if !slices.Contains([]string{DatatypeUint8, DatatypeFloat16, DatatypeFloat32}, declared.Datatype) || len(shape) != 4 ||
+		shape[0] > 1 || shape[1] != channelCount && shape[3] != channelCount || slices.Max(shape) > maxInputDimension {
+		return parsed, fmt.Errorf("input %q is %s %v: use BYTES [N], or UINT8, FP16 or FP32 [N,3,H,W] or [N,H,W,3] with N "+
+			"variable or 1 and H and W up to %d", declared.Name, declared.Datatype, shape, maxInputDimension)
 	}
 	heightAndWidth := shape[1:3]
-	format.channelsFirst = shape[1] == channelCount
-	if format.channelsFirst {
+	parsed.channelsFirst = shape[1] == channelCount
+	if parsed.channelsFirst {
 		heightAndWidth = shape[2:4]
 	}
-	for index, variableSize := range []int{384, 640} { // Detection networks need multiples of 32.
-		if heightAndWidth[index] <= 0 {
-			heightAndWidth[index] = variableSize
+	parsed.size = image.Pt(max(heightAndWidth[1], 0), max(heightAndWidth[0], 0))
+	return parsed, nil
+}
+
+func (s *inputShape) getBounds() image.Point {
+	return image.Pt(max(cmp.Or(s.size.X, s.maxLength), 2), max(cmp.Or(s.size.Y, s.maxLength), 2))
+}
+
+// computeSize returns the input's size for a picture. A variable dimension has little padding, which would
+// cost as much as the picture does.
+func (s *inputShape) computeSize(pictureSize image.Point) image.Point {
+	if s.declared.Datatype == DatatypeBytes {
+		return pictureSize
+	}
+	padded := detector.FitSize(pictureSize,
+		s.getBounds()).Add(image.Pt(sizeStep-1, sizeStep-1)).Div(sizeStep).Mul(sizeStep)
+	return image.Pt(cmp.Or(s.size.X, padded.X), cmp.Or(s.size.Y, padded.Y))
+}
+
+// appendPicture adds a picture to input, and returns the part of the input that it covers.
+func (s *inputShape) appendPicture(input *Input, picture detector.Picture, where placement,
+	isBGR bool) image.Rectangle {
+	size := s.computeSize(picture.Size)
+	area := image.Rectangle{Max: size}
+	if len(input.Shape) == 0 {
+		input.Name, input.Datatype, input.Shape = s.declared.Name, s.declared.Datatype, []int{0, size.Y, size.X, channelCount}
+		if s.declared.Datatype == DatatypeBytes {
+			input.Shape = slices.Concat([]int{0}, slices.Repeat([]int{1}, len(s.declared.Shape)-1))
+		} else if s.channelsFirst {
+			input.Shape = []int{0, channelCount, size.Y, size.X}
 		}
 	}
-	format.size = image.Pt(heightAndWidth[1], heightAndWidth[0])
-	for value := range format.elements {
-		format.elements[value] = format.encodeElement(value, pixelMaximum)
+	input.Shape[0]++
+	if s.declared.Datatype == DatatypeBytes {
+		input.Files = append(input.Files, picture.EncodeJPEG())
+		return area
 	}
-	return format, nil
+	if where != stretched {
+		area.Max = detector.FitSize(picture.Size, image.Pt(max(size.X, 2), max(size.Y, 2)))
+	}
+	if where == letterboxedCenter {
+		area = area.Add(size.Sub(area.Max).Div(2))
+	}
+	// A picture's sides are even, so an odd area takes all but its last row or column.
+	if scaledSize := area.Size().Add(image.Pt(1, 1)).Div(2).Mul(2); scaledSize != picture.Size {
+		scaled := detector.NewPicture(scaledSize)
+		picture.ScaleInto(scaled)
+		picture = scaled
+	}
+	pixels := bytes.Repeat([]byte{paddingLevel}, channelCount*size.X*size.Y)
+	s.convertPixels(pixels, size, area.Intersect(image.Rectangle{Max: size}), picture, isBGR)
+	if input.Pixels == nil {
+		input.Pixels = pixels
+	} else {
+		input.Pixels = append(input.Pixels, pixels...)
+	}
+	return area
 }
 
-func (f *inputFormat) encodeElement(value int, pixelMaximum float64) []byte {
-	scaled := float32(value)
-	if f.declared.Datatype == datatypeFloat32 {
-		scaled = float32(float64(value) * pixelMaximum / 255)
-	}
-	switch {
-	case !f.binary:
-		return fmt.Appendf(nil, "%.4g,", scaled)
-	case f.declared.Datatype == datatypeFloat32:
-		return binary.LittleEndian.AppendUint32(nil, math.Float32bits(scaled))
-	default:
-		return []byte{byte(value)}
-	}
-}
-
-func (f *inputFormat) acceptsBatches() bool { return f.declared.Shape[0] < 0 }
-
-// appendPicture appends one picture's elements to the contents of a tensor.
-func (f *inputFormat) appendPicture(contents, picture []byte) ([]byte, error) {
-	switch {
-	case f.declared.Datatype != datatypeBytes:
-		return f.appendPixels(contents, picture)
-	case f.binary:
-		return append(binary.LittleEndian.AppendUint32(contents, uint32(len(picture))), picture...), nil
-	default:
-		base64Text, err := json.Marshal(picture)
-		return append(append(contents, base64Text...), ','), err
-	}
-}
-
-// appendPixels stretches the picture to the model's size by nearest-neighbor sampling, as RGB.
-func (f *inputFormat) appendPixels(contents, picture []byte) ([]byte, error) {
-	decoded, err := jpeg.Decode(bytes.NewReader(picture))
-	source, isColor := decoded.(*image.YCbCr)
-	if err != nil || !isColor {
-		return contents, fmt.Errorf("analysis frame of %d bytes is not a color JPEG: run one faircam version on all nodes",
-			len(picture))
-	}
-	pixelCount := f.size.X * f.size.Y
+// convertPixels writes the picture to area of an input of the given size, by the matrix of BT.601.
+func (s *inputShape) convertPixels(pixels []byte, size image.Point, area image.Rectangle, picture detector.Picture,
+	isBGR bool) {
 	pixelStride, channelStride := channelCount, 1
-	if f.channelsFirst {
-		pixelStride, channelStride = 1, pixelCount
+	if s.channelsFirst {
+		pixelStride, channelStride = 1, size.X*size.Y
 	}
-	values := make([]byte, channelCount*pixelCount)
-	for y := range f.size.Y {
-		for x := range f.size.X {
-			pixel := source.YCbCrAt(x*source.Rect.Dx()/f.size.X, y*source.Rect.Dy()/f.size.Y)
-			index := (y*f.size.X + x) * pixelStride
-			values[index], values[index+channelStride], values[index+2*channelStride] = color.YCbCrToRGB(pixel.Y, pixel.Cb,
-				pixel.Cr)
+	reds, greens, blues := pixels, pixels[channelStride:], pixels[2*channelStride:]
+	if isBGR {
+		reds, blues = blues, reds
+	}
+	clamp := func(value int32) byte { return byte(min(max(value>>8, 0), 255)) }
+	planes := picture.GetPlanes()
+	for y := range area.Dy() {
+		index, chromaOffset := ((area.Min.Y+y)*size.X+area.Min.X)*pixelStride, y/2*planes[1].Size.X
+		blueRow, redRow := planes[1].Data[chromaOffset:], planes[2].Data[chromaOffset:]
+		for x, value := range planes[0].Data[y*picture.Size.X:][:area.Dx()] {
+			luma, blue, red := 298*(int32(value)-16)+128, int32(blueRow[x/2])-128, int32(redRow[x/2])-128
+			reds[index], greens[index], blues[index] = clamp(luma+409*red), clamp(luma-100*blue-208*red), clamp(luma+516*blue)
+			index += pixelStride
 		}
 	}
-	contents = slices.Grow(contents, len(values)*len(f.elements[128]))
-	for _, value := range values {
-		contents = append(contents, f.elements[value]...)
-	}
-	return contents, nil
-}
-
-// buildTensor returns the request input for the contents of pictureCount pictures, and its binary data.
-func (f *inputFormat) buildTensor(contents []byte, pictureCount int) (tensor, []byte) {
-	input := tensor{Name: f.declared.Name, Datatype: f.declared.Datatype, Shape: []int{pictureCount}}
-	for _, size := range f.declared.Shape[1:] {
-		input.Shape = append(input.Shape, max(size, 1))
-	}
-	if f.binary {
-		input.Parameters = map[string]any{"binary_data_size": len(contents)}
-		return input, contents
-	}
-	input.Data = slices.Concat([]byte("["), contents[:len(contents)-1], []byte("]"))
-	return input, nil
 }

@@ -1,114 +1,146 @@
 package motion
 
-import (
-	"encoding/binary"
-	"image"
-	"slices"
-
-	"github.com/faircam/faircam/internal/detector/ffmpeg"
-)
+import "github.com/faircam/faircam/internal/cluster"
 
 const (
-	// A cell is foreground when it differs from the background by more than minContrast luma levels and
-	// noiseFactor median residuals, which is 4 standard deviations.
-	minContrast  = 12
-	noiseFactor  = 6
-	learningRate = 0.02
-	// An object that has not moved for a minute becomes background.
-	maxForegroundAge = 60 * ffmpeg.PicturesPerSecond
-	// More foreground than this is a new scene: the camera moved or switched to infrared.
-	maxForegroundCount = cellCount * 6 / 10
-	// Luma outside these limits may be clipped, so its response to a change of lighting is unknown.
-	minUnclippedLuma, maxUnclippedLuma = 18, 233
+	// A cell has changed when it differs from the background by noiseFactor median residuals, which is four
+	// standard deviations, and by an eighth of the scene's mean luma within minContrast..maxContrast levels.
+	noiseFactor              = 6
+	minContrast, maxContrast = 8, 14
+	// The background follows unchanged cells with a time constant of learningPeriod pictures.
+	learningPeriod = 16
+	// An object that has not moved for maxStillCount pictures becomes background.
+	maxStillCount = 5 * 60 * cluster.MaxSamplingFPS
+	// minNeighborCount of 3x3 cells must have changed, which removes noise and lines of one cell.
+	minNeighborCount = 4
 )
 
-// backgroundModel is one camera's running estimate of the empty scene.
+// backgroundModel is one camera's running estimate of the empty scene, and its differences from the
+// current picture.
 type backgroundModel struct {
-	initialized         bool
-	background, current grid
-	foregroundAge       [cellCount]uint16
+	background, current, previous grid[color]
+	// stillCounts has, for each changed cell, the number of pictures since it last differed from the previous.
+	stillCounts grid[uint16]
+	changed     grid[uint8] // 1 for a cell that differs from the background
+	foreground  grid[uint8] // changed, without noise
+	// covered is 1 inside the objects of the previous picture. Their parts that resemble the background
+	// are not learned.
+	covered   grid[uint8]
+	lighting  lightingTable
+	threshold int32
 }
 
-// findForeground compares a luma plane with the background, and learns from it.
-func (m *backgroundModel) findForeground(luma []byte) mask {
-	computeCellMeans(luma, &m.current)
-	if m.initialized {
-		estimate, noise := estimateLighting(&m.background, &m.current)
-		if foreground, count := m.classifyCells(estimate, max(minContrast, noiseFactor*noise)); count <= maxForegroundCount {
-			m.removeGhosts(&foreground, estimate)
-			return foreground
+// getExpected returns the background's color under the current lighting.
+func (m *backgroundModel) getExpected(index int) color {
+	return m.lighting.apply(m.background.cells[index])
+}
+
+// compareCells sets m.changed, learns from the other cells, and returns the number of changed ones.
+func (m *backgroundModel) compareCells() (changedCount int) {
+	estimate, noise, meanLuma := estimateLighting(m.background.cells, m.current.cells)
+	m.lighting.update(estimate)
+	contrast := min(max(meanLuma/8*min(estimate.gain, 1), minContrast), maxContrast)
+	m.threshold = int32(levelScale * max(contrast, noiseFactor*noise))
+	cells := m.current.cells
+	backgrounds, changed, stillCounts := m.background.cells[:len(cells)], m.changed.cells[:len(cells)],
+		m.stillCounts.cells[:len(cells)]
+	covered := m.covered.cells[:len(cells)]
+	for index, current := range cells {
+		background := &backgrounds[index]
+		target := current
+		if expected := m.lighting.apply(*background); current.computeDistance(expected) <= m.threshold ||
+			m.isExplainedByNeighbors(index) {
+			changed[index], stillCounts[index] = 0, 0
+			if covered[index] != 0 {
+				target = expected
+			}
+		} else {
+			// A covered cell follows the lighting, so that one mapping still fits every cell.
+			changed[index], target = 1, expected
+			changedCount++
+			m.countStillPicture(index)
+		}
+		background.luma += (target.luma - background.luma) / learningPeriod
+		background.blue += (target.blue - background.blue) / learningPeriod
+		background.red += (target.red - background.red) / learningPeriod
+	}
+	return changedCount
+}
+
+// isExplainedByNeighbors reports whether the cell is within the range of the background's 3x3 cells. That
+// tolerates what the alignment leaves: fractions of a cell, rotation and parallax.
+func (m *backgroundModel) isExplainedByNeighbors(index int) bool {
+	center, size := m.background.getPoint(index), m.background.size
+	low := m.background.cells[index]
+	high := low
+	for y := max(center.Y-1, 0); y < min(center.Y+2, size.Y); y++ {
+		for _, cell := range m.background.getRow(y)[max(center.X-1, 0):min(center.X+2, size.X)] {
+			low = color{min(low.luma, cell.luma), min(low.blue, cell.blue), min(low.red, cell.red)}
+			high = color{max(high.luma, cell.luma), max(high.blue, cell.blue), max(high.red, cell.red)}
 		}
 	}
-	m.initialized, m.background, m.foregroundAge = true, m.current, [cellCount]uint16{}
-	return mask{}
+	litLow, litHigh := m.lighting.apply(low), m.lighting.apply(high)
+	// The sensor clips, and a clipped background can be any amount brighter.
+	litLow.luma = min(litLow.luma, maxUnclippedLuma*levelScale)
+	litHigh.luma = max(litHigh.luma, minUnclippedLuma*levelScale)
+	if high.luma > maxUnclippedLuma*levelScale {
+		litHigh.luma = max(litHigh.luma, high.luma)
+	}
+	// No change of lighting is exactly linear, so the range includes a part of the way back to no change.
+	// Learning from a shaking camera blurs the background, so the range also grows with its own width.
+	lumaError := max(litHigh.luma-high.luma, high.luma-litHigh.luma)/8 +
+		(litHigh.luma-litLow.luma)/3
+	current := m.current.cells[index]
+	nearest := color{
+		min(max(current.luma, litLow.luma-lumaError), litHigh.luma+lumaError),
+		min(max(current.blue, m.lighting.minChroma(low.blue)), -m.lighting.minChroma(-high.blue)),
+		min(max(current.red, m.lighting.minChroma(low.red)), -m.lighting.minChroma(-high.red)),
+	}
+	return current.computeDistance(nearest) <= m.threshold*3/4
 }
 
-func computeCellMeans(luma []byte, means *grid) {
-	const alternateBytes = 0x00ff00ff
-	for index := range means {
-		offset := (index/gridWidth*ffmpeg.Width + index%gridWidth) * cellSize
-		var sums uint32 // two 16-bit lanes
-		for row := range cellSize {
-			pixels := binary.LittleEndian.Uint32(luma[offset+row*ffmpeg.Width:])
-			sums += pixels&alternateBytes + pixels>>8&alternateBytes
-		}
-		means[index] = float32(sums&0xffff+sums>>16) / (cellSize * cellSize)
+func (m *backgroundModel) countStillPicture(index int) {
+	switch count := &m.stillCounts.cells[index]; {
+	case m.current.cells[index].computeDistance(m.previous.cells[index]) > m.threshold:
+		*count = 0
+	case *count < maxStillCount:
+		*count++
+	default:
+		m.absorbCell(index)
 	}
 }
 
-func (m *backgroundModel) classifyCells(estimate lighting, baseThreshold float32) (foreground mask, count int) {
-	darkest, brightest := min(slices.Min(m.current[:]), minUnclippedLuma), max(slices.Max(m.current[:]), maxUnclippedLuma)
-	for index, current := range &m.current {
-		background := m.background[index]
-		expected := estimate.predictLuma(background)
-		// No change of lighting is exactly linear, so a larger one is allowed a larger error.
-		threshold := baseThreshold + getMagnitude(expected-background)/4
-		switch {
-		case getMagnitude(current-expected) <= threshold:
-			m.foregroundAge[index], expected = 0, current
-		case getMagnitude(current-min(max(expected, darkest), brightest)) <= threshold:
-			m.foregroundAge[index] = 0
-		case isClipped(background) && getMagnitude(expected-background) > threshold:
-			m.absorbCell(index, estimate)
-			continue
-		case m.foregroundAge[index] >= maxForegroundAge:
-
-			m.absorbCell(index, estimate)
-			continue
-		default:
-			m.foregroundAge[index]++
-			foreground.setBit(index)
-			count++
-		}
-		// A covered cell follows the lighting, so that one mapping still fits every cell.
-		m.background[index] = min(max(background+learningRate*(expected-background), 0), 255)
-	}
-	return foreground, count
+// absorbCell makes the cell's current color its background.
+func (m *backgroundModel) absorbCell(index int) {
+	m.background.cells[index], m.stillCounts.cells[index] = m.lighting.revert(m.current.cells[index]), 0
 }
 
-func (m *backgroundModel) absorbCell(index int, estimate lighting) {
-	m.background[index] = min(max((m.current[index]-estimate.offset)/max(estimate.gain, 0.1), 0), 255)
-	m.foregroundAge[index] = 0
-}
-
-// removeGhosts absorbs the areas that an object in the background has left. Such an area has its outline
-// in the background and none in the current picture. It would otherwise hide new intrusions for a minute.
-func (m *backgroundModel) removeGhosts(foreground *mask, estimate lighting) {
-	for cells := range findObjects(*foreground) {
-		var currentOutline, backgroundOutline float32
-		for _, cell := range cells {
-			for _, direction := range [...]image.Point{{-1, 0}, {1, 0}, {0, -1}, {0, 1}} {
-				if neighbor := cell.Add(direction); neighbor.In(gridBounds) && !foreground.isSet(getCellIndex(neighbor)) {
-					inside, outside := getCellIndex(cell), getCellIndex(neighbor)
-					currentOutline += getMagnitude(m.current[inside] - m.current[outside])
-					backgroundOutline += estimate.gain * getMagnitude(m.background[inside]-m.background[outside])
-				}
+// removeNoise sets m.foreground from m.changed.
+func (m *backgroundModel) removeNoise() {
+	size := m.changed.size
+	for y := range size.Y {
+		upper, middle, lower := m.changed.getRow(max(y-1, 0)), m.changed.getRow(y), m.changed.getRow(min(y+1, size.Y-1))
+		output := m.foreground.getRow(y)
+		clear(output)
+		for x, isChanged := range middle {
+			if isChanged == 0 {
+				continue
+			}
+			left, right := max(x-1, 0), min(x+1, size.X-1)
+			if upper[left]+upper[x]+upper[right]+middle[left]+1+middle[right]+lower[left]+lower[x]+lower[right] >=
+				minNeighborCount {
+				output[x] = 1
 			}
 		}
-		if currentOutline < backgroundOutline/3 {
-			for _, cell := range cells {
-				foreground.clearBit(getCellIndex(cell))
-				m.absorbCell(getCellIndex(cell), estimate)
+	}
+}
+
+func (m *backgroundModel) markCoveredCells(objects []component) {
+	clear(m.covered.cells)
+	for _, found := range objects {
+		for offset, column := range found.computeSpans() {
+			for y := column.top; y < column.bottom; y++ {
+				m.covered.getRow(y)[found.bounds.Min.X+offset] = 1
 			}
 		}
 	}

@@ -1,82 +1,53 @@
-// Package motion detects foreground objects by background subtraction. The capture node keeps each
-// camera's background model and sends a foreground mask of 1.8 kB; the detect node finds the objects in
-// the mask and matches them with the zones.
 package motion
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"image"
-	"iter"
 
-	"github.com/faircam/faircam/internal/detector/ffmpeg"
+	"github.com/faircam/faircam/internal/detector"
 )
 
+// A mask is maskVersion, then one bit per cell of a maskWidth by maskHeight grid in row-major order.
 const (
-	// A cell is the mean of cellSize by cellSize pixels, which divides sensor noise by cellSize.
-	cellSize    = 4
-	gridWidth   = ffmpeg.Width / cellSize
-	gridHeight  = ffmpeg.Height / cellSize
-	cellCount   = gridWidth * gridHeight
-	maskVersion = 1
-	// Cells at most this far apart belong to one object, since parts of it can match the background.
-	joinDistance = 2
+	maskVersion           = 1
+	maskWidth, maskHeight = 160, 90
+	// maskMinObjectArea is the default of the release that sends masks, whose background is not aligned.
+	maskMinObjectArea = 0.002
 )
 
-var gridBounds = image.Rect(0, 0, gridWidth, gridHeight)
+// MaskDetector finds the objects in the foreground masks that capture nodes of the first release send to
+// detect nodes. It keeps their cameras analyzed during a rolling upgrade.
+type MaskDetector struct{}
 
-// mask has one bit per cell in row-major order, set for foreground.
-type mask [cellCount / 8]byte
-
-func getCellIndex(cell image.Point) int { return cell.Y*gridWidth + cell.X }
-
-func (m *mask) isSet(index int) bool { return m[index/8]>>(index%8)&1 != 0 }
-func (m *mask) setBit(index int)     { m[index/8] |= 1 << (index % 8) }
-func (m *mask) clearBit(index int)   { m[index/8] &^= 1 << (index % 8) }
-
-func (m *mask) encode() []byte { return append([]byte{maskVersion}, m[:]...) }
-
-func decodeMask(data []byte) (mask, error) {
-	if len(data) != 1+len(mask{}) || data[0] != maskVersion {
-		return mask{},
-			fmt.Errorf("analysis frame of %d bytes is not a version %d motion mask: run one faircam version on all nodes",
-				len(data), maskVersion)
+// Detect implements detector.Detector.
+func (MaskDetector) Detect(_ context.Context, inputs []detector.Input) []detector.Result {
+	results := make([]detector.Result, len(inputs))
+	for index, input := range inputs {
+		results[index].Detections, results[index].Err = detectInMask(input)
 	}
-	return mask(data[1:]), nil
+	return results
 }
 
-// findObjects iterates over the connected components. Each slice is valid until the next.
-func findObjects(foreground mask) iter.Seq[[]image.Point] {
-	return func(yield func([]image.Point) bool) {
-		var cells []image.Point
-		for index := range cellCount {
-			if foreground.isSet(index) {
-				cells = foreground.extractObject(image.Pt(index%gridWidth, index/gridWidth), cells[:0])
-				if !yield(cells) {
-					return
-				}
-			}
+func detectInMask(input detector.Input) (detections []detector.Detection, err error) {
+	mask := newGrid[uint8](image.Pt(maskWidth, maskHeight))
+	if len(input.Data) != 1+len(mask.cells)/8 || input.Data[0] != maskVersion {
+		return nil, fmt.Errorf("analysis frame of %d bytes is not a version %d motion mask", len(input.Data), maskVersion)
+	}
+	for index := range mask.cells {
+		mask.cells[index] = input.Data[1+index/8] >> (index % 8) & 1
+	}
+	minCellCount := cmp.Or(input.Options.MinObjectArea, maskMinObjectArea) * float64(len(mask.cells))
+	for _, found := range extractComponents(&mask) {
+		box, cellCount := found.getBox(mask.size), float64(len(found.cells))
+		if cellCount < minCellCount || len(input.Zones) == 0 && isTextOverlay(box) {
+			continue
+		}
+		for _, zone := range detector.FindStandingZones(input.Zones, box, 0) {
+			detections = append(detections,
+				detector.Detection{Zone: zone, Box: box, Confidence: cellCount / (cellCount + minCellCount)})
 		}
 	}
-}
-
-// extractObject clears the component that contains start, and appends its cells to the empty slice cells.
-func (m *mask) extractObject(start image.Point, cells []image.Point) []image.Point {
-	m.clearBit(getCellIndex(start))
-	cells = append(cells, start)
-	for next := 0; next < len(cells); next++ {
-		neighborhood := getCellBounds(cells[next]).Inset(-joinDistance).Intersect(gridBounds)
-		for y := neighborhood.Min.Y; y < neighborhood.Max.Y; y++ {
-			for x := neighborhood.Min.X; x < neighborhood.Max.X; x++ {
-				if index := getCellIndex(image.Pt(x, y)); m.isSet(index) {
-					m.clearBit(index)
-					cells = append(cells, image.Pt(x, y))
-				}
-			}
-		}
-	}
-	return cells
-}
-
-func getCellBounds(cell image.Point) image.Rectangle {
-	return image.Rectangle{Min: cell, Max: cell.Add(image.Pt(1, 1))}
+	return detections, nil
 }

@@ -1,144 +1,200 @@
 package motion
 
 import (
-	"bytes"
 	"image"
-	"image/color"
-	"image/jpeg"
+	"math"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/detector"
-	"github.com/faircam/faircam/internal/detector/ffmpeg"
+	"github.com/faircam/faircam/internal/detector/tracking"
+	"github.com/faircam/faircam/internal/testutil/mediatest"
 )
 
-var (
-	lowerRightTriangle = cluster.Zone{{1, 0}, {1, 1}, {0, 1}}
-	insideObject       = image.Rect(480, 240, 512, 312)
-	outsideObject      = image.Rect(80, 60, 112, 132)
-)
+var lowerHalf = cluster.Zone{{0, 0.5}, {1, 0.5}, {1, 1}, {0, 1}}
 
-// scene is a picture of tiles of different brightness, with an optional dark object.
-type scene struct {
-	gainChange, offset float64
-	noiseAmplitude     float64 // uniform, in luma levels each way
-	object             image.Rectangle
+// entry is a reported object, with the index of its picture and its feet in pixels.
+type entry struct {
+	index int
+	feet  image.Point
 }
 
-func (s scene) render(random *rand.Rand) []byte {
-	picture := bytes.Repeat([]byte{128}, ffmpeg.RawSize)
-	for index := range lumaSize {
-		point := image.Pt(index%ffmpeg.Width, index/ffmpeg.Width)
-		luma := float64(90 + (point.X/50*37+point.Y/70*53)%110)
-		if point.In(s.object) {
-			luma = 40
+// listEntries analyzes pictureCount pictures at 5 fps, with lowerHalf as the zone.
+func listEntries(options cluster.DetectionOptions, pictureCount int, getScene func(index int) mediatest.Scene) []entry {
+	spec := &cluster.CameraSpec{Detector: cluster.DetectorMotion, Zones: []cluster.Zone{lowerHalf}, Detection: options}
+	var analyzer Analyzer
+	var entries []entry
+	tracker, random := tracking.NewTracker(tracking.MakeConfig(spec)), rand.New(rand.NewPCG(1, 2))
+	for index := range pictureCount {
+		sightings := tracking.LocateObjects(spec, analyzer.Analyze(getScene(index).Render(random), spec),
+			func(int) bool { return true })
+		for _, track := range tracker.ObserveFrame(clock.Time(time.Hour+time.Duration(index)*detector.SlotDuration),
+			sightings) {
+			feet := cluster.GetFootPosition(track.Detection.Box)
+			entries = append(entries, entry{index, image.Pt(int(feet[0]*640), int(feet[1]*360))})
 		}
-		picture[index] = byte(min(max(luma*(1+s.gainChange)+s.offset+s.noiseAmplitude*(2*random.Float64()-1), 16), 235))
 	}
-	return picture
+	return entries
 }
 
-// detectScenes returns the detections of each scene in turn.
-func detectScenes(t *testing.T, input detector.Input, scenes ...scene) [][]detector.Detection {
-	var model backgroundModel
-	var detections [][]detector.Detection
-	random := rand.New(rand.NewPCG(1, 2))
-	for _, current := range scenes {
-		foreground := model.findForeground(current.render(random))
-		input.Data = foreground.encode()
-		result := Detector{}.Detect(t.Context(), []detector.Input{input})[0]
-		require.NoError(t, result.Err)
-		detections = append(detections, result.Detections)
+// getWalker returns a person who walks down at x, and whose feet enter lowerHalf in picture entryIndex.
+func getWalker(index, entryIndex, x int, size image.Point) image.Rectangle {
+	if index < entryIndex-5 {
+		return image.Rectangle{}
 	}
-	return detections
+	bottom := 186 + 8*(index-entryIndex)
+	return image.Rect(x, bottom-size.Y, x+size.X, bottom)
 }
 
-func TestOnlyObjectInsideZoneIsDetected(t *testing.T) {
-	input := detector.Input{Zones: []cluster.Zone{{{0, 0}, {0.05, 0}, {0, 0.05}}, lowerRightTriangle}}
-	detections := detectScenes(t, input, scene{}, scene{object: outsideObject}, scene{object: insideObject}, scene{})
-	require.Empty(t, detections[1])
-	require.Len(t, detections[2], 1)
-	require.Equal(t, 1, detections[2][0].Zone)
-	require.InDeltaSlice(t, []float64{0.75, 0.667, 0.05, 0.2}, detections[2][0].Box[:], 0.001)
-	require.Empty(t, detections[3])
+var personSize = image.Pt(24, 60)
+
+func requireEntry(t *testing.T, actual entry, entryIndex, x int) {
+	t.Helper()
+	require.True(t, actual.index >= entryIndex && actual.index <= entryIndex+4, "%v is not within 1 s of %d", actual,
+		entryIndex)
+	require.InDelta(t, x, actual.feet.X, 24)
 }
 
-func TestMinObjectArea(t *testing.T) {
-	small := scene{object: image.Rect(480, 240, 492, 252)}
-	require.Empty(t, detectScenes(t, detector.Input{}, scene{}, small)[1])
-	require.Len(t, detectScenes(t, detector.Input{Options: cluster.DetectionOptions{MinObjectArea: 0.0005}}, scene{},
-		small)[1], 1)
-}
-
-func TestOnScreenClockCountsOnlyInsideExplicitZone(t *testing.T) {
-	digits := scene{object: image.Rect(500, 336, 620, 352)}
-	require.Empty(t, detectScenes(t, detector.Input{}, scene{}, digits)[1])
-	require.Len(t, detectScenes(t, detector.Input{Zones: []cluster.Zone{lowerRightTriangle}}, scene{}, digits)[1], 1)
-}
-
-func TestNoiseAndLightingHideNoObjectAndAreNone(t *testing.T) {
-	for name, changed := range map[string]scene{
-		"noise": {noiseAmplitude: 45}, "brighter": {offset: 60}, "darker": {offset: -50},
-		"dimmed":      {gainChange: -0.55, noiseAmplitude: 10},
-		"overexposed": {gainChange: 0.6}, "lower_contrast": {gainChange: -0.4, offset: 70},
+func TestOnlyWalkerAlertsUnderDisturbances(t *testing.T) {
+	const disturbanceIndex, entryIndex = 4, 14
+	darkenLeft := func(point image.Point, luma float64) float64 {
+		return luma - (luma-16)*0.4*float64(1-min(point.X/251, 1))
+	}
+	for name, disturb := range map[string]func(scene *mediatest.Scene, index int){
+		"noise":       func(scene *mediatest.Scene, _ int) { scene.NoiseAmplitude = 25 },
+		"knock":       func(scene *mediatest.Scene, _ int) { scene.Shift = image.Pt(2, 0) },
+		"large knock": func(scene *mediatest.Scene, _ int) { scene.Shift = image.Pt(-17, 11) },
+		"drift":       func(scene *mediatest.Scene, index int) { scene.Shift = image.Pt(index, index/2) },
+		"shake":       func(scene *mediatest.Scene, index int) { scene.Shift = image.Pt(index*7%9-4, index*5%7-3) },
+		"failed lamp": func(scene *mediatest.Scene, _ int) { scene.Light = darkenLeft },
+		"flicker": func(scene *mediatest.Scene, index int) {
+			scene.Light = func(_ image.Point, luma float64) float64 { return luma * (1 - 0.4*float64(index%2)) }
+		},
+		"overexposure": func(scene *mediatest.Scene, _ int) {
+			scene.Light = func(_ image.Point, luma float64) float64 { return luma * 1.5 }
+		},
+		"headlight": func(scene *mediatest.Scene, index int) {
+			scene.Light = func(point image.Point, luma float64) float64 {
+				x, y := float64(point.X-640+30*index), float64(point.Y-220)
+				return luma + (235-luma)*0.6*math.Exp(-x*x/6000-y*y/1500)
+			}
+		},
 	} {
-		occupied := changed
-		occupied.object = insideObject
-		detections := detectScenes(t, detector.Input{}, scene{noiseAmplitude: changed.noiseAmplitude}, changed, scene{},
-			changed, occupied)
-		require.Equal(t, make([][]detector.Detection, 4), detections[:4], name)
-		require.Len(t, detections[4], 1, name)
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			entries := listEntries(cluster.DetectionOptions{}, entryIndex+6, func(index int) (scene mediatest.Scene) {
+				scene.Objects = []image.Rectangle{getWalker(index, entryIndex, 150, personSize)}
+				if index >= disturbanceIndex {
+					disturb(&scene, index)
+				}
+				return scene
+			})
+			require.Len(t, entries, 1)
+			requireEntry(t, entries[0], entryIndex, 162)
+		})
 	}
 }
 
-func TestDepartedObjectLeavesNoDetection(t *testing.T) {
-	detections := detectScenes(t, detector.Input{}, scene{object: insideObject}, scene{}, scene{object: insideObject})
-	require.Empty(t, detections[1])
-	require.Len(t, detections[2], 1)
+func TestWalkerAlertsOnTopOfLitter(t *testing.T) {
+	t.Parallel()
+	entries := listEntries(cluster.DetectionOptions{}, 35, func(index int) (scene mediatest.Scene) {
+		scene.Objects = []image.Rectangle{getWalker(index, 22, 150, personSize)}
+		if index >= 2 {
+			scene.Objects = append(scene.Objects, image.Rect(168, 182, 210, 200))
+		}
+		return scene
+	})
+	require.Len(t, entries, 2)
+	requireEntry(t, entries[1], 22, 162)
 }
 
-func TestStationaryObjectIsDetectedForOneMinute(t *testing.T) {
-	var model backgroundModel
-	random := rand.New(rand.NewPCG(1, 2))
-	model.findForeground(scene{}.render(random))
-	occupied := scene{object: insideObject, offset: 20}.render(random)
-	for range maxForegroundAge {
-		require.NotZero(t, model.findForeground(occupied))
+func TestDistantWalkerAlertsByDefault(t *testing.T) {
+	t.Parallel()
+	getScene := func(index int) mediatest.Scene {
+		return mediatest.Scene{Objects: []image.Rectangle{getWalker(index, 7, 300, image.Pt(6, 16))}, NoiseAmplitude: 4}
 	}
-	require.Zero(t, model.findForeground(occupied))
+	require.Len(t, listEntries(cluster.DetectionOptions{}, 12, getScene), 1)
+	require.Empty(t, listEntries(cluster.DetectionOptions{MinObjectArea: 0.002}, 12, getScene))
 }
 
-func TestSnapshotShowsTheAnalyzedPicture(t *testing.T) {
-	var source maskDecoder
-	random := rand.New(rand.NewPCG(1, 2))
-	source.retainPicture(1, scene{object: insideObject}.render(random))
-	source.retainPicture(2, scene{}.render(random))
-	snapshot, err := source.EncodeSnapshot(1, nil)
-	require.NoError(t, err)
-	picture, err := jpeg.Decode(bytes.NewReader(snapshot))
-	require.NoError(t, err)
-	require.InDelta(t, 28, color.GrayModel.Convert(picture.At(496, 276)).(color.Gray).Y, 3)
-	_, err = source.EncodeSnapshot(3, nil)
-	require.Error(t, err)
+func TestTrainIsIgnoredAndWalkerIsNot(t *testing.T) {
+	// The train fills the width from picture 13, and has left in picture 24.
+	getTrain := func(index, top int) image.Rectangle { return image.Rect(700-56*index, top, 1344-56*index, top+110) }
+	for name, test := range map[string]struct {
+		trainTop, entryIndex int
+		getPerson            func(index int) image.Rectangle
+	}{
+		"after":  {200, 25, func(index int) image.Rectangle { return getWalker(index, 25, 150, personSize) }},
+		"beside": {250, 14, func(index int) image.Rectangle { return getWalker(min(index, 18), 14, 150, personSize) }},
+		"in front": {100, 14, func(index int) image.Rectangle {
+			return image.Rect(150, 190, 150+24*min(index/14, 1), 250)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			entries := listEntries(cluster.DetectionOptions{MaxObjectArea: 0.1}, 30, func(index int) mediatest.Scene {
+				return mediatest.Scene{Objects: []image.Rectangle{getTrain(index, test.trainTop), test.getPerson(index)}}
+			})
+			require.Len(t, entries, 1)
+			requireEntry(t, entries[0], test.entryIndex, 162)
+		})
+	}
 }
 
-func FuzzDetectObjects(f *testing.F) {
-	f.Add(bytes.Repeat([]byte{maskVersion}, 1+len(mask{})))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		detections, _ := detectObjects(detector.Input{Data: data, Zones: []cluster.Zone{lowerRightTriangle}})
-		for _, found := range detections {
-			require.LessOrEqual(t, max(found.Box[0]+found.Box[2], found.Box[1]+found.Box[3]), 1.0001)
+func TestDepartedObjectDoesNotAlert(t *testing.T) {
+	t.Parallel()
+	require.Empty(t, listEntries(cluster.DetectionOptions{}, 10, func(index int) mediatest.Scene {
+		return mediatest.Scene{Objects: []image.Rectangle{image.Rect(480, 240, 512-32*min(index/2, 1), 312)}}
+	}))
+}
+
+func TestOnScreenClockCountsOnlyWithZones(t *testing.T) {
+	for expectedCount, zones := range [][]cluster.Zone{nil, {lowerHalf}} {
+		var analyzer Analyzer
+		spec := &cluster.CameraSpec{Zones: zones}
+		analyzer.Analyze(mediatest.Scene{}.Render(nil), spec)
+		digits := mediatest.Scene{Objects: []image.Rectangle{image.Rect(500, 336, 620, 352)}}
+		require.Len(t, analyzer.Analyze(digits.Render(nil), spec), expectedCount)
+	}
+}
+
+func TestMaskOfFirstRelease(t *testing.T) {
+	mask := append([]byte{maskVersion}, make([]byte, maskWidth*maskHeight/8)...)
+	for y := 54; y < 72; y++ {
+		mask[1+(y*maskWidth+80)/8] = 0xff
+	}
+	results := MaskDetector{}.Detect(t.Context(), []detector.Input{{Data: mask, Zones: []cluster.Zone{lowerHalf}}, {}})
+	require.Len(t, results[0].Detections, 1)
+	require.InDeltaSlice(t, []float64{0.5, 0.6, 0.05, 0.2}, results[0].Detections[0].Box[:], 1e-9)
+	require.ErrorContains(t, results[1].Err, "not a version 1 motion mask")
+}
+
+func FuzzAnalyze(f *testing.F) {
+	f.Add([]byte{16, 235, 128, 7, 200}, uint8(0))
+	f.Fuzz(func(t *testing.T, pattern []byte, height uint8) {
+		var analyzer Analyzer
+		picture := detector.NewPicture(image.Pt(detector.PictureLength, 64+2*int(height%16)))
+		for runLength := 1; runLength < 100 && len(pattern) > 0; runLength *= 3 {
+			for index := range picture.Data {
+				picture.Data[index] = pattern[index/runLength%len(pattern)]
+			}
+			spec := &cluster.CameraSpec{Detection: cluster.DetectionOptions{MaxObjectArea: 0.01}}
+			for _, found := range analyzer.Analyze(picture, spec) {
+				require.LessOrEqual(t, max(found.Box[0]+found.Box[2], found.Box[1]+found.Box[3]), 1.0001)
+			}
 		}
 	})
 }
 
-func BenchmarkFindForeground(b *testing.B) {
-	var model backgroundModel
-	picture := scene{noiseAmplitude: 5}.render(rand.New(rand.NewPCG(1, 2)))
+func BenchmarkAnalyze(b *testing.B) {
+	var analyzer Analyzer
+	picture := mediatest.Scene{NoiseAmplitude: 5}.Render(rand.New(rand.NewPCG(1, 2)))
 	for b.Loop() {
-		model.findForeground(picture)
+		analyzer.Analyze(picture, &cluster.CameraSpec{})
 	}
 }

@@ -120,7 +120,10 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	publisher := eventpublisher.New(env.GetEventEnvironment(), control)
 	defer publisher.Close()
 	shared.control, shared.publisher = control, publisher
-	shared.dispatcher = analysis.NewDispatcher(env, control, publisher)
+	shared.dispatcher = analysis.NewDispatcher(analysis.Config{
+		NodeName: env.Config.Name, Clock: env.Clock, Client: env.Client, Server: env.Server, Metrics: env.Metrics,
+		Logger: env.Logger, Scheduler: env.Config.Scheduler, CoreCount: int(env.Config.Cores),
+	}, control, publisher)
 	defer shared.dispatcher.Close()
 	shared.reader = videolog.NewReader(env, control)
 	defer shared.reader.Close()

@@ -8,7 +8,6 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
-	"github.com/faircam/faircam/internal/role/capture/analysis"
 	"github.com/faircam/faircam/internal/role/capture/rtsp"
 )
 
@@ -114,7 +113,7 @@ func (p *pipeline) runSubstream(ctx context.Context, source streamSource) {
 			err = session.Run(ctx, func(frame media.Frame, _ cluster.GapCause) error {
 				p.substreamError.Store(nil)
 				if repeats.acceptFrame(frame, p.env.Clock.Now()) {
-					p.offerFrame(lane, frame)
+					lane.Offer(frame)
 					p.subFeed.Offer(frame)
 				}
 				return nil
@@ -122,17 +121,6 @@ func (p *pipeline) runSubstream(ctx context.Context, source streamSource) {
 		}
 		p.substreamError.Store(&err)
 	})
-}
-
-func (p *pipeline) offerFrame(lane *analysis.Lane, frame media.Frame) {
-	switch _, isActiveElsewhere := p.findActiveNode(); {
-	case !isActiveElsewhere:
-		lane.Offer(frame)
-	case p.isOwnerFailing.Load():
-		lane.OfferAsBackup(frame)
-	default:
-		lane.OfferMuted(frame)
-	}
 }
 
 // repeatFilter drops the cached frames with which a new session repeats an earlier one, up to the next keyframe.

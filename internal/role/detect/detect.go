@@ -51,14 +51,17 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	if err := config.applyDefaults(env.Config); err != nil {
 		return err
 	}
-	detectors, err := newDetectors(config.DetectorConfig)
-	if err != nil {
-		return err
-	}
 	// With every processor busy in a batch, Go polls the network only every 10 ms.
 	runtime.GOMAXPROCS(config.Workers + 2)
 	if err := lowerPriority(config.DetectNice); err != nil {
 		env.Logger.Warn("detection keeps its normal CPU priority", "detect_nice", config.DetectNice, "error", err)
+	}
+	// The companions inherit the priority, and outlive ctx until the server has closed.
+	detectorContext, stopDetectors := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopDetectors()
+	detectors, err := newDetectors(detectorContext, config.DetectorConfig, config.Workers)
+	if err != nil {
+		return err
 	}
 	server := NewServer(env, detectors, config.Workers, config.DetectFPS)
 	defer server.Close()

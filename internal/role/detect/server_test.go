@@ -50,7 +50,9 @@ func TestSyntheticDetectorAppliesZonesAndRejectsRealFrames(t *testing.T) {
 	}
 	require.NoError(t, detector.WriteRequests(conn, detector.Request{Header: header, Data: frame}))
 	expected := detector.FrameResult{
-		ID: 7, Detections: []detector.Detection{{Zone: 1, Box: [4]float64{0.8, 0.8, 0.2, 0.2}, Confidence: 1}},
+		ID: 7, Detections: []detector.Detection{
+			{Zone: 1, Box: [4]float64{0.8, 0.8, 0.2, 0.2}, Confidence: 1, Object: "person"},
+		},
 	}
 	require.Equal(t, []detector.FrameResult{expected}, readReply(t, conn).Results)
 

@@ -21,8 +21,6 @@ const (
 	// worker, is at least saturatedBatchSize. At the reference cost that is 89% of its capacity.
 	saturatedBatchSize   = 5
 	saturationBatchCount = 16
-	// fifoFillTimeout bounds how long the experimental control waits to fill a batch.
-	fifoFillTimeout = time.Second
 )
 
 // job is one queued frame.
@@ -74,9 +72,14 @@ func (s *stage) makeReply(client *client) detector.Reply {
 		totalFPS += demandFPS
 	}
 	window := math.Round(s.demandFPS[client] / totalFPS * float64(s.workerCount*windowPerWorker))
-	return detector.Reply{
+	reply := detector.Reply{
 		Window: max(int(window), minWindow), WorkerCount: s.workerCount, Saturated: s.meanBatchSize >= saturatedBatchSize,
 	}
+	if pictures, takesPictures := s.detector.(detector.PictureDetector); takesPictures {
+		bounds := pictures.GetPictureBounds()
+		reply.PictureBounds = [2]int{bounds.X, bounds.Y}
+	}
+	return reply
 }
 
 func (s *stage) runWorker(ctx context.Context) {
@@ -89,21 +92,12 @@ func (s *stage) runWorker(ctx context.Context) {
 	}
 }
 
-// collectBatch waits for one frame and adds those that are ready. Only the FIFO control waits for more.
+// collectBatch waits for one frame and adds those that are ready.
 func (s *stage) collectBatch(ctx context.Context, batch []fairqueue.Ticket[job]) []fairqueue.Ticket[job] {
 	s.fillMutex.Lock()
 	defer s.fillMutex.Unlock()
 	ticket, err := s.queue.Pop(ctx)
-	popNext := s.queue.TryPop
-	if s.server.env.Config.IsFIFO() {
-		fillContext, cancel := context.WithTimeout(ctx, fifoFillTimeout)
-		defer cancel()
-		popNext = func() (fairqueue.Ticket[job], bool) {
-			ticket, err := s.queue.Pop(fillContext)
-			return ticket, err == nil
-		}
-	}
-	for found := err == nil; found; ticket, found = popNext() {
+	for found := err == nil; found; ticket, found = s.queue.TryPop() {
 		batch = append(batch, ticket)
 		if len(batch) == detector.MaxBatchSize {
 			break

@@ -71,8 +71,12 @@ func (s *server) encodeEventData(event *cluster.Event) ([]byte, error) {
 // broadcastHealth delivers a change that this gateway observed to its own consumers.
 func (s *server) broadcastHealth(health api.Health) {
 	if data, err := json.Marshal(health); err == nil {
-		s.feed.Broadcast(cluster.Event{
-			Type: cluster.EventHealth, ID: rand.Text(), Time: clock.FromStd(health.Time), Data: data,
-		})
+		event := cluster.Event{
+			Type: cluster.EventHealth, ID: rand.Text(), Camera: health.Camera, Time: clock.FromStd(health.Time), Data: data,
+		}
+		if len(health.Cameras) > 0 { // Only the users and the outputs of their site get it.
+			event.Origin = &cluster.EventOrigin{Site: health.Site}
+		}
+		s.feed.Broadcast(event)
 	}
 }

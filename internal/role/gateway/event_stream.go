@@ -142,7 +142,7 @@ func (e *eventStream) encodeIfVisible(event *cluster.Event) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if event.Type != cluster.EventHealth && !e.call.principal.HasSite(encoded.site) {
+	if (event.Type != cluster.EventHealth || event.Origin != nil) && !e.call.principal.HasSite(encoded.site) {
 		return nil, nil
 	}
 	return encoded.text, nil

@@ -34,7 +34,7 @@ func (d markerDetector) Detect(_ context.Context, inputs []detector.Input) []det
 		} else if found.Intrusion {
 			for _, zone := range detector.FindOverlappingZones(input.Zones, found.Box) {
 				results[index].Detections = append(results[index].Detections,
-					detector.Detection{Zone: zone, Box: found.Box, Confidence: 1})
+					detector.Detection{Zone: zone, Box: found.Box, Confidence: 1, Object: "person"})
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/node"
@@ -18,6 +19,7 @@ type State struct {
 	Cameras       []cluster.Camera
 	Settings      cluster.Settings
 	SamplingShare float64
+	SiteLocations map[string]*time.Location
 	EventGroup    cluster.EventGroup
 }
 
@@ -110,4 +112,10 @@ func (c *Control) GetNode(name string) (node cluster.Node, found bool) {
 func (c *Control) GetEventGroup() (group cluster.EventGroup) {
 	c.Update(func(state *State) { group = state.EventGroup })
 	return group
+}
+
+// GetSiteLocation returns the site's entry in State.SiteLocations.
+func (c *Control) GetSiteLocation(site string) (location *time.Location) {
+	c.Update(func(state *State) { location = state.SiteLocations[site] })
+	return location
 }

@@ -2,6 +2,7 @@
 package launchertest
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
@@ -27,7 +28,7 @@ var buildExecutable = sync.OnceValues(func() (string, error) {
 	}
 	root := filepath.Dir(strings.TrimSpace(string(moduleFile)))
 	path := filepath.Join(root, "bin", "faircam")
-	if output, err := exec.Command("go", "-C", root, "build", "-o", path, "./cmd/faircam").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "-C", root, "build", "-o", "bin/", "./cmd/...").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build faircam: %w\n%s", err, output)
 	}
 	return path, nil
@@ -45,7 +46,7 @@ func GetExecutable(t testing.TB) string {
 // control node, two capture nodes, three record nodes, one detect node and one gateway.
 func StartCluster(t testing.TB, options launcher.Options) *launcher.Cluster {
 	t.Helper()
-	options.Executable = GetExecutable(t)
+	options.Executable = cmp.Or(options.Executable, GetExecutable(t))
 	if options.DataDir == "" {
 		options.DataDir = t.TempDir()
 	}

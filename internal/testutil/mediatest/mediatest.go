@@ -102,7 +102,7 @@ func ReadFrames(t testing.TB, path string) []media.Frame {
 func DecodeFile(t testing.TB, path string) (checksums []string, times []time.Duration) {
 	t.Helper()
 	output := RunFFmpeg(t, append([]string{"-threads", "1", "-i", path},
-		strings.Fields("-autoscale 0 -fps_mode passthrough -enc_time_base 1:1000 -f framemd5 -")...)...)
+		strings.Fields("-noautoscale -fps_mode passthrough -enc_time_base 1:1000 -f framemd5 -")...)...)
 	for line := range strings.Lines(string(output)) {
 		if fields := strings.Fields(strings.ReplaceAll(line, ",", " ")); line[0] != '#' {
 			milliseconds, err := strconv.Atoi(fields[2])

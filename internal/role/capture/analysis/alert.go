@@ -1,119 +1,128 @@
 package analysis
 
 import (
-	"crypto/sha256"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/detector"
+	"github.com/faircam/faircam/internal/detector/tracking"
 )
 
-const intrusionSaveInterval = time.Second
+// The methods of Lane in this file run under the dispatcher's mutex.
 
-// unraisedAlert is an alert and the analysis frame for its snapshot.
-type unraisedAlert struct {
-	event     cluster.Event
-	frameData []byte
+// maxHeldCount bounds a lane's held alerts, each of which retains a picture.
+const maxHeldCount = 64
+
+// alert is the entry of one tracked object. Its event never changes once it is published.
+type alert struct {
+	event cluster.Event
+	track *tracking.Track
+	// isEarly is true if the object may have entered before this lane started to see the camera.
+	isEarly bool
+	// frame and heldAt are set until the alert is published.
+	frame  analysisFrame
+	heldAt time.Time
+	// position is the publisher's position of the event, or zero while its snapshot is encoded.
+	position clock.Time
 }
 
-// makeAlertID depends only on what two nodes that analyze the same frames agree on. Distinct
-// intrusions begin at least clearDuration apart, so periods of that length tell them apart, and
-// usually absorb a difference of one slot between the nodes.
-func makeAlertID(cameraID string, zone int, firstSlot int64) string {
-	digest := sha256.Sum256(fmt.Appendf(nil, "%d/%s", zone, cameraID))
-	return fmt.Sprintf("%010x-%x", firstSlot/int64(clearDuration/slotDuration), digest[:8])
-}
-
-// applyDetections runs under the dispatcher's mutex.
+// applyDetections takes the result of the newest analyzed frame.
 func (l *Lane) applyDetections(frame analysisFrame, detections []detector.Detection) {
-	detections = slices.DeleteFunc(detections, func(detected detector.Detection) bool {
-		return frame.time < l.camera.DisarmedUntil[detected.Zone]
-	})
-	confirmed, ended := l.tracker.observeFrame(frame.time, detections)
-	for _, tracked := range confirmed {
-		tracked.unraised = &unraisedAlert{event: l.makeAlert(tracked), frameData: slices.Clone(frame.data.Bytes)}
+	l.newestAnalyzed = frame.time
+	spec := &l.camera.Spec
+	isArmed := func(zone int) bool {
+		return zone >= 0 && frame.time >= l.camera.DisarmedUntil[zone] && (!spec.HasSchedule() ||
+			spec.GetZoneSettings(zone).IsScheduled(frame.time.Std(), l.dispatcher.control.GetSiteLocation(spec.Site)))
 	}
-	for _, tracked := range ended {
-		l.saveIntrusion(tracked)
+	var sightings []tracking.Sighting
+	if frame.isPicture {
+		sightings = tracking.LocateObjects(spec, detections, isArmed)
+	} else {
+		sightings = tracking.MergeZones(detections, isArmed)
 	}
-	for _, tracked := range l.tracker.intrusions {
-		if tracked.unraised != nil && !l.muted.Load() {
-			l.raiseAlert(tracked)
-		} else if tracked.lastSeen.Sub(tracked.savedAt) >= intrusionSaveInterval {
-			l.saveIntrusion(tracked)
-		}
+	for _, track := range l.tracker.ObserveFrame(frame.time, sightings) {
+		l.alerts.held = append(l.alerts.held, &alert{
+			event: l.makeAlertEvent(track), track: track, frame: frame.retain(), heldAt: time.Now(),
+			isEarly: track.ObservedBeforeEntry < tracking.InterruptionThreshold,
+		})
+	}
+	if l.alerts.isPublishing || len(l.alerts.held) > maxHeldCount {
+		l.publishHeldAlerts()
 	}
 }
 
-func (l *Lane) makeAlert(tracked *intrusion) cluster.Event {
-	detected := tracked.detection
+func (l *Lane) makeAlertEvent(track *tracking.Track) cluster.Event {
+	found := track.Detection
+	details := &cluster.Alert{
+		Detector: l.camera.Spec.Detector, Zone: found.Zone, ZoneName: l.camera.Spec.GetZoneSettings(found.Zone).Name,
+		Box: found.Box, Confidence: found.Confidence, Object: found.Object, Class: found.Class,
+		Node: l.dispatcher.config.NodeName,
+	}
+	if track.ObservedBeforeEntry > 0 {
+		details.Onset, details.OnsetBox = track.EnteredAt, track.EntryBox
+	}
 	return cluster.Event{
-		Type: cluster.EventAlert, Camera: l.camera.ID, Time: tracked.lastSeen,
-		ID: makeAlertID(l.camera.ID, detected.Zone, l.sampler.getSlot(tracked.firstSeen)),
-		Alert: &cluster.Alert{
-			Detector: l.camera.Spec.Detector, Zone: detected.Zone, Box: detected.Box, Confidence: detected.Confidence,
-			Node: l.dispatcher.env.Config.Name,
-		},
+		Type: cluster.EventAlert, Camera: l.camera.ID, Time: track.LastSeen, Alert: details,
+		ID: fmt.Sprintf("%010x-%016x", track.LastSeen.Std().Unix(), rand.Uint64()),
 	}
 }
 
-// raiseAlert publishes in the background. If another node has alerted the same intrusion, it
-// publishes that alert again, in case that node died before it was delivered.
-func (l *Lane) raiseAlert(tracked *intrusion) {
-	d, event, frameData := l.dispatcher, tracked.unraised.event, tracked.unraised.frameData
-	lookup, decoder := l.planLookup(tracked), l.getDecoder()
-	tracked.unraised, event.Alert.RaisedAt = nil, d.env.Clock.Now()
-	d.group.Go(func() {
-		event, isRepeat := d.agreeOnAlert(event, lookup)
-		if isRepeat {
+// publishHeldAlerts publishes in the background, without waiting for any other node.
+func (l *Lane) publishHeldAlerts() {
+	d := l.dispatcher
+	for _, next := range l.alerts.held {
+		next.event.Alert.RaisedAt, next.event.Alert.HasSnapshot = d.config.Clock.Now(), next.frame.isPicture
+		event, frame := next.event, next.frame
+		event.Alert, next.frame = new(*event.Alert), analysisFrame{}
+		l.alerts.published = append(l.alerts.published, next)
+		d.group.Go(func() {
+			if frame.isPicture {
+				picture, _ := detector.ParsePicture(frame.data.Bytes) // Picture.Encode has made it.
+				event.Snapshot = picture.EncodeJPEG()
+			}
+			frame.data.Release()
 			d.publisher.Publish(event)
-		} else {
-			withSnapshot := event
-			withSnapshot.Snapshot = d.encodeSnapshot(decoder, event.Time, frameData)
-			event.Alert.HasSnapshot = len(withSnapshot.Snapshot) > 0
-			d.publisher.Publish(withSnapshot)
 			d.metrics.alerts.Inc()
+			position := d.publisher.GetPosition()
+			d.mutex.Lock()
+			defer d.mutex.Unlock()
+			next.position = position
+		})
+	}
+	l.alerts.held = nil
+	l.forgetPublishedAlerts()
+}
+
+// dropHeldAlerts removes the held alerts for which isCovered is true.
+func (l *Lane) dropHeldAlerts(isCovered func(*alert) bool) {
+	l.alerts.held = slices.DeleteFunc(l.alerts.held, func(held *alert) bool {
+		covered := isCovered(held)
+		if covered {
+			held.frame.data.Release()
 		}
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		tracked.alert = &event
-		l.saveIntrusion(tracked)
+		return covered
 	})
 }
 
-func (d *Dispatcher) encodeSnapshot(decoder detector.Decoder, captureTime clock.Time, frameData []byte) []byte {
-	if decoder == nil {
-		return nil
-	}
-	snapshot, err := decoder.EncodeSnapshot(captureTime, frameData)
-	if err != nil {
-		d.metrics.snapshotErrors.Inc()
-		d.metrics.snapshotErrorLog.Do(func() { d.env.Logger.Warn("alert has no snapshot", "error", err) })
-		return nil
-	}
-	return snapshot
+func (a *alert) isStored(storedPosition clock.Time) bool {
+	return a.position != 0 && a.position <= storedPosition
 }
 
-// saveIntrusion logs the state for the camera's next analyzer. It runs under the dispatcher's mutex.
-func (l *Lane) saveIntrusion(tracked *intrusion) {
-	if tracked.alert == nil {
+// forgetPublishedAlerts removes the stored alerts whose object no other lane can still report.
+func (l *Lane) forgetPublishedAlerts() {
+	if len(l.alerts.published) == 0 {
 		return
 	}
-	tracked.savedAt = tracked.lastSeen
-	d, state := l.dispatcher, cluster.Event{
-		Type: cluster.EventIntrusion, Camera: tracked.alert.Camera, Time: tracked.lastSeen,
-		ID:        fmt.Sprintf("%s/%d/%t", tracked.alert.ID, tracked.lastSeen, tracked.ended),
-		Intrusion: &cluster.Intrusion{AlertEvent: *tracked.alert, Open: !tracked.ended},
+	storedPosition := l.dispatcher.publisher.GetStoredPosition()
+	l.alerts.published = slices.DeleteFunc(l.alerts.published, func(published *alert) bool {
+		return published.isStored(storedPosition) && l.newestAnalyzed.Sub(published.track.LastSeen).Abs() > handoverTimeout
+	})
+	// While nothing is stored, the oldest alert holds back the watermark and the newest ones are reported.
+	if excess := len(l.alerts.published) - maxHeldCount; excess > 0 {
+		l.alerts.published = slices.Delete(l.alerts.published, 1, 1+excess)
 	}
-	d.group.Go(func() { d.intrusions.Save(d.getCamera(state.Camera), state) })
-}
-
-// getCamera returns the camera with its current epochs, which a lane's copy may lack.
-func (d *Dispatcher) getCamera(id string) cluster.Camera {
-	camera, _ := d.control.GetCamera(id)
-	camera.ID = id
-	return camera
 }

@@ -1,6 +1,9 @@
 package analysis
 
 import (
+	"bytes"
+	"image"
+	"image/jpeg"
 	"testing"
 	"time"
 
@@ -8,170 +11,120 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/detector"
-	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/testutil/eventlogtest"
+	"github.com/faircam/faircam/internal/testutil/mediatest"
 )
 
-const decodingDetector cluster.Detector = "decoding"
-
-// testDecoder emits frames unchanged.
-type testDecoder struct{ sink detector.Sink }
-
-func (d testDecoder) Decode(frame media.Frame)                               { d.sink.Emit(frame.Time, frame.Data) }
-func (testDecoder) GetError() error                                          { return nil }
-func (testDecoder) Close()                                                   {}
-func (testDecoder) EncodeSnapshot(_ clock.Time, data []byte) ([]byte, error) { return data, nil }
-
-func init() {
-	decoders[decodingDetector] = func(options detector.DecoderOptions) detector.Decoder {
-		return testDecoder{options.Sink}
-	}
-}
-
-func TestEachIntrusionRaisesOneAlertWithSnapshot(t *testing.T) {
-	c := newTestCluster(t, 1)
-	lane := c.openLane(c.startDispatcher("capture-0"), "camera", decodingDetector)
-	var onsets []clock.Time
-	for range 2 {
-		lane.analyzeFrames(12, emptyPicture)
-		onsets = append(onsets, lane.captureTime.Add(slotDuration))
-		lane.analyzeFrames(10, intrusionPicture)
-	}
-	alerts := c.waitForEvents(cluster.EventAlert, 2)
-	require.Len(t, alerts, 2)
-	for index, alert := range alerts {
-		require.Equal(t, onsets[index], alert.Time)
-		require.True(t, alert.Alert.HasSnapshot)
-		snapshot, err := c.query.ReadSnapshot(t.Context(), &alert, true)
-		require.NoError(t, err)
-		require.Equal(t, intrusionPicture, string(snapshot))
-	}
-}
-
-func TestMutedLaneHoldsItsAlertAndKeepsTheOnset(t *testing.T) {
-	c := newTestCluster(t, 1)
-	lane := c.openLane(c.startDispatcher("capture-0"), "camera", decodingDetector)
-	analyzeMuted := func(frameCount int, picture string) {
-		for range frameCount {
-			lane.captureTime = lane.captureTime.Add(slotDuration)
-			lane.OfferMuted(media.Frame{Time: lane.captureTime, Data: []byte(picture)})
-			lane.waitUntilAnalyzed()
-		}
-	}
-	analyzeMuted(2, intrusionPicture)
-	analyzeMuted(12, emptyPicture)
-	onset := lane.captureTime.Add(slotDuration)
-	analyzeMuted(3, intrusionPicture)
-	unmutedAt := lane.dispatcher.env.Clock.Now()
-	lane.analyzeFrames(1, emptyPicture)
-	alerts := c.waitForEvents(cluster.EventAlert, 1)
-	require.Len(t, alerts, 1)
-	require.Equal(t, onset, alerts[0].Time)
-	require.Greater(t, alerts[0].Alert.RaisedAt, unmutedAt)
-}
-
-func TestDisarmedZoneAlertsWhenItIsArmedAgain(t *testing.T) {
+func TestEachObjectRaisesOneAlert(t *testing.T) {
 	c := newTestCluster(t, 1)
 	lane := c.openLane(c.startDispatcher("capture-0"), "camera", cluster.DetectorSynthetic)
-	camera, armedAt := lane.camera, lane.captureTime.Add(5*slotDuration)
-	camera.DisarmedUntil = map[int]clock.Time{0: armedAt}
-	lane.Update(camera)
-	lane.analyzeFrames(8, intrusionPicture)
-	require.Equal(t, armedAt, c.waitForEvents(cluster.EventAlert, 1)[0].Time)
-}
-
-func (l *testLane) waitForAlertID() (id string) {
-	l.cluster.waitUntil(func() bool {
-		l.dispatcher.mutex.Lock()
-		defer l.dispatcher.mutex.Unlock()
-		if alert := l.tracker.intrusions[0].alert; alert != nil {
-			id = alert.ID
+	var onsets []clock.Time
+	for _, picture := range []string{"A", "AB", "", "A"} {
+		if picture != "" {
+			onsets = append(onsets, lane.captureTime.Add(slotDuration))
 		}
-		return id != ""
-	})
-	return id
+		lane.analyzeFrames(12, picture)
+	}
+	alerts := c.waitForEvents(cluster.EventAlert, 3)
+	require.Len(t, alerts, 3)
+	for index, alert := range alerts {
+		require.Equal(t, onsets[index], alert.Time)
+		require.Equal(t, index > 0, alert.Alert.Onset == alert.Time, "the first object is in the first frame")
+	}
+	require.Equal(t, [4]float64(objectBoxes['B']), alerts[1].Alert.Box)
 }
 
-func TestParallelAnalyzersAndSuccessorAgreeOnTheAlert(t *testing.T) {
-	c := newTestCluster(t, 1)
-	var lanes []*testLane
-	for _, name := range []string{"owner", "standby", "successor"} {
-		dispatcher := c.startDispatcher(name)
-		dispatcher.recoveryTimeout, dispatcher.overlapTimeout = time.Minute, 0
-		lanes = append(lanes, c.openLane(dispatcher, "camera", cluster.DetectorSynthetic))
-	}
-	owner, standby, successor := lanes[0], lanes[1], lanes[2]
-	standby.captureTime = standby.captureTime.Add(time.Millisecond)
-	for _, lane := range []*testLane{owner, standby} {
-		lane.analyzeFrames(2, emptyPicture)
-		lane.analyzeFrames(41, intrusionPicture)
-	}
-	require.Equal(t, owner.waitForAlertID(), standby.waitForAlertID())
-	c.waitUntil(func() bool {
-		states := c.waitForEvents(cluster.EventIntrusion, 1)
-		return owner.captureTime.Sub(states[len(states)-1].Time) < intrusionSaveInterval
-	})
-
-	successor.captureTime = owner.captureTime.Add(4 * time.Second)
-	successor.analyzeFrames(2, intrusionPicture)
-	require.Equal(t, owner.waitForAlertID(), successor.waitForAlertID())
-	require.Len(t, c.waitForEvents(cluster.EventAlert, 1), 1)
-}
-
-func TestDistinctIntrusionsHaveDistinctIDs(t *testing.T) {
-	for slot := range int64(20) {
-		id := makeAlertID("camera", 0, slot)
-		require.NotContains(t, []string{
-			makeAlertID("camera", 0, slot+int64(clearDuration/slotDuration)), makeAlertID("camera", 1, slot),
-			makeAlertID("other", 0, slot),
-		}, id)
-	}
-}
-
-func TestFindContinuedAlert(t *testing.T) {
-	const second = clock.Time(time.Second)
-	alert := cluster.Event{ID: "earlier", Time: 10 * second, Alert: &cluster.Alert{}}
-	open := cluster.Event{Time: 20 * second, Intrusion: &cluster.Intrusion{AlertEvent: alert, Open: true}}
-	ended := cluster.Event{Time: 20 * second, Intrusion: &cluster.Intrusion{AlertEvent: alert}}
-	for name, test := range map[string]struct {
-		states    []cluster.Event
-		zone      int
-		seen      clock.Time
-		continued bool
-	}{
-		"open":                   {[]cluster.Event{open}, 0, 25 * second, true},
-		"open too long ago":      {[]cluster.Event{open}, 0, 26 * second, false},
-		"other zone":             {[]cluster.Event{open}, 1, 21 * second, false},
-		"ended":                  {[]cluster.Event{ended, open}, 0, 23 * second, false},
-		"buffered frame":         {[]cluster.Event{ended, open}, 0, 19 * second, true},
-		"frame before the alert": {[]cluster.Event{open}, 0, 3 * second, false},
+func TestZoneAlertsOnceItIsArmed(t *testing.T) {
+	// The lane's first frame is at 16:00 UTC on a Wednesday, which is 01:00 on Thursday in Tokyo.
+	tokyo := time.FixedZone("JST", 9*60*60)
+	armedAt := clock.Time(1000*time.Hour + time.Minute)
+	for name, change := range map[string]func(*cluster.Camera){
+		"disarmed": func(camera *cluster.Camera) { camera.DisarmedUntil = map[int]clock.Time{0: armedAt} },
+		"scheduled": func(camera *cluster.Camera) {
+			camera.Spec.ZoneSettings[0].Schedule = []cluster.ArmedPeriod{
+				{Days: []time.Weekday{time.Thursday}, StartMinute: 61, EndMinute: 120},
+			}
+		},
 	} {
-		found := findContinuedAlert(test.states, test.zone, clock.Interval{Start: test.seen, End: test.seen})
-		require.Equal(t, test.continued, found != nil, name)
+		c := newTestCluster(t, 1)
+		c.Update(func(state *eventlogtest.State) { state.SiteLocations = map[string]*time.Location{"east": tokyo} })
+		lane := c.openLane(c.startDispatcher("capture-0"), "camera", cluster.DetectorSynthetic)
+		camera := lane.camera
+		camera.Spec.Site, camera.Spec.ZoneSettings = "east", []cluster.ZoneSettings{{Name: "Track"}}
+		change(&camera)
+		lane.Update(camera)
+		lane.captureTime = armedAt.Add(-5 * slotDuration)
+		lane.analyzeFrames(8, intrusionPicture)
+		alert := c.waitForEvents(cluster.EventAlert, 1)[0]
+		require.Equal(t, armedAt, alert.Time, name)
+		require.Equal(t, "Track", alert.Alert.ZoneName)
 	}
 }
 
-func TestSuccessorWithSlowRecordNodesRepeatsTheAlert(t *testing.T) {
-	c := newTestCluster(t, 1)
-	owner := c.openLane(c.startDispatcher("owner"), "camera", cluster.DetectorSynthetic)
-	owner.analyzeFrames(2, emptyPicture)
-	owner.analyzeFrames(2, intrusionPicture)
-	c.waitForEvents(cluster.EventIntrusion, 1)
-
-	dispatcher := c.startDispatcher("successor")
-	require.GreaterOrEqual(t, dispatcher.recoveryTimeout, time.Second, "the default outlasts the partition below")
-	dispatcher.recoveryTimeout = time.Minute // A stall of the host prolongs the partition.
-	successor := c.openLane(dispatcher, "camera", cluster.DetectorSynthetic)
-	var rules rpc.PartitionRules
-	for _, record := range c.ListNodes(cluster.RoleRecord) {
-		rules.BlockFrom = append(rules.BlockFrom, record.Name)
+// analyzePictures bypasses the decoder.
+func (l *testLane) analyzePictures(count int, scene mediatest.Scene) {
+	picture := scene.Render(nil)
+	for range count {
+		l.captureTime = l.captureTime.Add(slotDuration)
+		l.pictures.Emit(l.captureTime, picture)
+		l.waitUntilAnalyzed()
 	}
-	partition := successor.dispatcher.env.Partition
-	partition.SetRules(rules)
-	successor.captureTime = owner.captureTime.Add(4 * time.Second)
-	successor.analyzeFrames(1, intrusionPicture)
-	time.Sleep(200 * time.Millisecond)
-	partition.SetRules(rpc.PartitionRules{})
-	require.Equal(t, owner.waitForAlertID(), successor.waitForAlertID())
+}
+
+var occupiedScene = mediatest.Scene{Objects: []image.Rectangle{image.Rect(300, 200, 340, 300)}}
+
+func TestMotionNeedsNoDetectNode(t *testing.T) {
+	c := newTestCluster(t, 0)
+	lane := c.openLane(c.startDispatcher("capture-0"), "camera", cluster.DetectorMotion)
+	lane.analyzePictures(2, mediatest.Scene{})
+	lane.analyzePictures(4, occupiedScene)
+	alert := c.waitForEvents(cluster.EventAlert, 1)[0]
+	require.Equal(t, "motion", alert.Alert.Object)
+	c.waitUntil(func() bool {
+		snapshot, _ := c.query.ReadSnapshot(t.Context(), &alert, true)
+		config, err := jpeg.DecodeConfig(bytes.NewReader(snapshot))
+		return err == nil && config.Width == 640 && config.Height == 360
+	})
+}
+
+func TestModelSkipsUnchangedZonesAndKeepsStandingPerson(t *testing.T) {
+	c := newTestCluster(t, 1)
+	lane := c.openLane(c.startDispatcher("capture-0"), "camera", cluster.DetectorInference)
+	camera := lane.camera
+	camera.Spec.Zones, camera.Spec.Detection.DwellMillis = []cluster.Zone{{{0, 0.5}, {1, 0.5}, {1, 1}, {0, 1}}}, 3000
+	lane.Update(camera)
+	lane.analyzePictures(10, mediatest.Scene{})
+	lane.analyzePictures(5, mediatest.Scene{Objects: []image.Rectangle{image.Rect(0, 0, 40, 100)}})
+	require.EqualValues(t, resultsPerChange, c.detectors[0].receivedCount.Load())
+	onset := lane.captureTime.Add(slotDuration)
+	lane.analyzePictures(resultsPerChange+int(maxResultAge/slotDuration), occupiedScene)
+	require.EqualValues(t, 2*resultsPerChange+1, c.detectors[0].receivedCount.Load())
+	require.Equal(t, onset.Add(3*time.Second), c.waitForEvents(cluster.EventAlert, 1)[0].Time)
+}
+
+func TestPictureIsConvertedForEachDetectNode(t *testing.T) {
+	picture := occupiedScene.Render(nil)
+	for bounds, expected := range map[[2]int]image.Point{
+		{}: {640, 360}, {416, 416}: {416, 234}, {1280, 1280}: {640, 360},
+	} {
+		data := (&request{frame: analysisFrame{0, picture.Encode(picture.Size), true}, pictureBounds: bounds}).convertFrame()
+		converted, err := detector.ParsePicture(data.Bytes)
+		require.NoError(t, err)
+		require.Equal(t, expected, converted.Size)
+		require.InDelta(t, 40, converted.Data[expected.Y*7/10*expected.X+expected.X/2], 2)
+		require.Equal(t, bounds == [2]int{}, bytes.HasPrefix(data.Bytes, []byte{0xff, 0xd8}), "the first release takes JPEG")
+	}
+}
+
+func TestOwnerReportsBlindCamera(t *testing.T) {
+	c := newTestCluster(t, 0)
+	dispatcher := c.startDispatcher("capture-0")
+	covered := c.openLane(dispatcher, "covered", cluster.DetectorMotion)
+	covered.analyzePictures(60, mediatest.Scene{Light: func(image.Point, float64) float64 { return 90 }})
+	covered.receivedAt.Store(readMonotonicTime())
+	c.openLane(dispatcher, "silent", cluster.DetectorSynthetic).receivedAt.Add(-int64(time.Minute))
+	require.Equal(t, map[string]cluster.BlindCause{"covered": cluster.BlindCovered, "silent": cluster.BlindNoSubstream},
+		dispatcher.GetReport().BlindCameras)
+	require.Equal(t, cluster.BlindCovered.GetMessage(), covered.GetStatus().Message)
 }

@@ -54,12 +54,14 @@ func startLoad(b *testing.B, detectorCount int, cameraCounts ...int) *loadedClus
 				spec.Priority = cluster.PriorityHigh
 			}
 			c.lanes = append(c.lanes,
-				c.dispatchers[index].OpenLane(cluster.Camera{ID: fmt.Sprint("camera-", len(c.lanes)), Spec: spec}))
+				c.dispatchers[index].OpenLane(cluster.Camera{
+					ID: fmt.Sprint("camera-", len(c.lanes)), Owner: fmt.Sprint("capture-", index), Spec: spec,
+				}))
 		}
 	}
 	data := media.AppendNALUnit(media.AppendNALUnit(nil, (&marker.Marker{}).AppendNALUnit(nil)),
 		make([]byte, 1_000_000/8/substreamFPS))
-	spacing, frameCount, clock := time.Second/substreamFPS/time.Duration(len(c.lanes)), 0, c.dispatchers[0].env.Clock
+	spacing, frameCount, clock := time.Second/substreamFPS/time.Duration(len(c.lanes)), 0, c.captureEnvs[0].Clock
 	next := clock.Now()
 	runUntilEnd(b, time.Millisecond, func() {
 		for ; next < clock.Now(); next, frameCount = next.Add(spacing), frameCount+1 {
@@ -105,7 +107,7 @@ func (c *loadedCluster) measureLanes(b *testing.B, faults ...detector.Fault) {
 	}
 	start := time.Now()
 	for index, fault := range faults {
-		require.NoError(b, node.InjectFault(b.Context(), c.dispatchers[0].env.Client, c.detectEnvs[index].Server.Address(),
+		require.NoError(b, node.InjectFault(b.Context(), c.captureEnvs[0].Client, c.detectEnvs[index].Server.Address(),
 			detector.FaultName, fault))
 	}
 	var ages []time.Duration

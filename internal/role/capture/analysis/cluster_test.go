@@ -24,11 +24,15 @@ import (
 )
 
 const (
+	slotDuration     = detector.SlotDuration
 	emptyPicture     = "empty"
-	intrusionPicture = "intrusion"
+	intrusionPicture = "A"
 )
 
-// testDetector reports an object in frames that equal intrusionPicture.
+var objectBoxes = map[byte]detector.Box{'A': {0.1, 0.6, 0.1, 0.2}, 'B': {0.7, 0.6, 0.1, 0.2}}
+
+// testDetector reports the objects that a frame names by their keys in objectBoxes. In a picture it reports
+// object A if the pixel in the middle of occupiedScene's object is dark.
 type testDetector struct {
 	env           *node.Env
 	receivedCount atomic.Int64
@@ -44,8 +48,15 @@ func (d *testDetector) Detect(_ context.Context, inputs []detector.Input) []dete
 	for index, input := range inputs {
 		if d.failing.Load() {
 			results[index].Err = errors.New("model server is down")
-		} else if string(input.Data) == intrusionPicture {
-			results[index].Detections = []detector.Detection{{Confidence: 1}}
+			continue
+		}
+		if picture, err := detector.ParsePicture(input.Data); err == nil {
+			input.Data = []byte(map[bool]string{true: intrusionPicture}[picture.Data[250*640+320] < 60])
+		}
+		for _, key := range input.Data {
+			if box, isObject := objectBoxes[key]; isObject {
+				results[index].Detections = append(results[index].Detections, detector.Detection{Box: box, Confidence: 1})
+			}
 		}
 	}
 	return results
@@ -53,9 +64,10 @@ func (d *testDetector) Detect(_ context.Context, inputs []detector.Input) []dete
 
 type testCluster struct {
 	eventlogtest.Control
-	t         testing.TB
-	detectors []*testDetector
-	query     *eventlog.Client
+	t           testing.TB
+	detectors   []*testDetector
+	captureEnvs []*node.Env
+	query       *eventlog.Client
 }
 
 func newTestCluster(t testing.TB, detectorCount int) *testCluster {
@@ -68,7 +80,7 @@ func newTestCluster(t testing.TB, detectorCount int) *testCluster {
 	}
 	for index := range detectorCount {
 		fake := &testDetector{env: c.AddNode(t, fmt.Sprint("detect-", index), cluster.RoleDetect)}
-		methods := map[cluster.Detector]detector.Detector{cluster.DetectorSynthetic: fake, decodingDetector: fake}
+		methods := map[cluster.Detector]detector.Detector{cluster.DetectorSynthetic: fake, cluster.DetectorInference: fake}
 		t.Cleanup(detect.NewServer(fake.env, methods, 1, 400).Close)
 		c.detectors = append(c.detectors, fake)
 	}
@@ -86,7 +98,11 @@ func (c *testCluster) startDispatcher(name string, options ...func(*node.Config)
 	env := c.AddNode(c.t, name, cluster.RoleCapture, options...)
 	publisher := eventpublisher.New(env.GetEventEnvironment(), c)
 	c.t.Cleanup(publisher.Close)
-	dispatcher := NewDispatcher(env, c, publisher)
+	dispatcher := NewDispatcher(Config{
+		NodeName: name, Clock: env.Clock, Client: env.Client, Server: env.Server, Metrics: env.Metrics, Logger: env.Logger,
+		Scheduler: env.Config.Scheduler,
+	}, c, publisher)
+	c.captureEnvs = append(c.captureEnvs, env)
 	c.t.Cleanup(dispatcher.Close)
 	return dispatcher
 }
@@ -110,9 +126,13 @@ type testLane struct {
 }
 
 func (c *testCluster) openLane(dispatcher *Dispatcher, cameraID string, detector cluster.Detector) *testLane {
-	lane := dispatcher.OpenLane(cluster.Camera{
-		ID: cameraID, Owner: dispatcher.env.Config.Name, Spec: cluster.CameraSpec{Detector: detector},
+	return c.openCamera(dispatcher, cluster.Camera{
+		ID: cameraID, Owner: dispatcher.config.NodeName, Spec: cluster.CameraSpec{Detector: detector},
 	})
+}
+
+func (c *testCluster) openCamera(dispatcher *Dispatcher, camera cluster.Camera) *testLane {
+	lane := dispatcher.OpenLane(camera)
 	c.t.Cleanup(lane.Close)
 	c.waitUntil(func() bool { return dispatcher.GetReport().UsableDetectCount == len(c.detectors) })
 	return &testLane{lane, c, clock.Time(1000 * time.Hour)}
@@ -131,7 +151,8 @@ func (l *testLane) waitUntilAnalyzed() {
 	l.cluster.t.Helper()
 	l.cluster.waitUntil(func() bool {
 		status := l.GetStatus()
-		return status.NewestAnalyzed == l.captureTime && status.Stages[0].InFlight+status.Stages[0].QueueDepth == 0
+		stage := status.Stages[len(status.Stages)-1]
+		return status.NewestAnalyzed == l.captureTime && stage.InFlight+stage.QueueDepth == 0
 	})
 }
 

@@ -1,17 +1,22 @@
-// Package analysis is the lossy, latest-frame-wins path of a capture node. A Lane samples one
-// camera into a one-frame mailbox, the Dispatcher sends mailboxes to detect nodes in DRR order as
-// credit allows, and the lane turns the results into one alert per intrusion.
+// Package analysis is the lossy, latest-frame-wins path of a capture node. A Lane decodes one camera if
+// its method needs pictures. It finds motion itself; for any other method it samples into a one-frame
+// mailbox, which the Dispatcher sends to a detect node in DRR order as credit allows. The lane tracks the
+// detected objects and raises one alert for each.
 package analysis
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/fairqueue"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/cluster/node"
-	"github.com/faircam/faircam/internal/eventlog"
-	eventpublisher "github.com/faircam/faircam/internal/eventlog/publisher"
+	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/detector/decode"
 )
 
 const (
@@ -22,53 +27,78 @@ const (
 	refreshInterval = 100 * time.Millisecond
 )
 
-// Control is what a Dispatcher needs from the control plane. *controlplane.Client implements it.
+// Control is what a Dispatcher needs from the control plane. *controlclient.Client implements it.
 type Control interface {
-	eventlog.Membership
-	GetCamera(id string) (cluster.Camera, bool)
+	GetNode(name string) (cluster.Node, bool)
+	ListSubset(role cluster.Role) []cluster.Node
 	GetSamplingShare() float64
+	GetSiteLocation(site string) *time.Location
 }
 
-// Dispatcher shares the detect nodes among the lanes of one capture node.
-type Dispatcher struct {
-	env        *node.Env
-	control    Control
-	publisher  *eventpublisher.Publisher
-	intrusions intrusionLog
-	metrics    metrics
-	ctx        context.Context
-	cancel     context.CancelFunc
-	group      sync.WaitGroup
+// Publisher is what a Dispatcher needs from the event log. *publisher.Publisher implements it.
+type Publisher interface {
+	Publish(event cluster.Event)
+	HasSubscriber(eventType cluster.EventType) bool
+	GetPosition() clock.Time
+	GetStoredPosition() clock.Time
+}
 
-	recoveryTimeout, overlapTimeout time.Duration
+// Config holds the parts of its node that a Dispatcher uses.
+type Config struct {
+	NodeName  string
+	Clock     *clock.Clock
+	Client    *rpc.Client
+	Server    *rpc.Server
+	Metrics   prometheus.Registerer
+	Logger    *slog.Logger
+	Scheduler fairqueue.Policy
+	CoreCount int // for decoding
+}
+
+// Dispatcher shares the decoders and the detect nodes among the lanes of one capture node.
+type Dispatcher struct {
+	config    Config
+	control   Control
+	publisher Publisher
+	decoding  *decode.Stage
+	metrics   metrics
+	ctx       context.Context
+	cancel    context.CancelFunc
+	group     sync.WaitGroup
 
 	// mutex protects the fields below and those of every pool, link and lane. No I/O, frame copy or
-	// call to control happens under it.
+	// call to a decode.Stream happens under it.
 	mutex           sync.Mutex
 	pools           map[cluster.Detector]*pool
 	lanes           map[*Lane]struct{}
+	closedReports   map[string]closedReport // by camera
+	activePolls     map[string]bool         // by peer
 	lastRequestID   uint64
 	detectNodeCount int
 }
 
 // NewDispatcher starts a dispatcher.
-func NewDispatcher(env *node.Env, control Control, publisher *eventpublisher.Publisher) *Dispatcher {
+func NewDispatcher(config Config, control Control, publisher Publisher) *Dispatcher {
 	d := &Dispatcher{
-		env: env, control: control, publisher: publisher,
-		intrusions: groupIntrusionLog{eventlog.NewClient(env.Client, control)},
-		metrics:    newMetrics(env.Metrics), pools: map[cluster.Detector]*pool{}, lanes: map[*Lane]struct{}{},
-		recoveryTimeout: defaultRecoveryTimeout, overlapTimeout: defaultOverlapTimeout,
+		config: config, control: control, publisher: publisher, metrics: newMetrics(config.Metrics),
+		decoding: decode.NewStage(decode.Config{
+			WorkerCount: config.CoreCount, Policy: config.Scheduler, Logger: config.Logger,
+		}),
+		pools: map[cluster.Detector]*pool{}, lanes: map[*Lane]struct{}{},
+		closedReports: map[string]closedReport{}, activePolls: map[string]bool{},
 	}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
+	getAlertReports.Handle(config.Server, rpc.FromCapture, d.listAlertReports)
 	omitted := false
 	d.runPeriodically(timeoutCheckInterval, func(elapsed time.Duration) {
 		omitted = elapsed > pauseThreshold && !omitted
-		if !omitted && !env.Config.IsFIFO() {
+		if !omitted {
 			d.checkTimeouts()
 		}
 	})
 	d.runPeriodically(refreshInterval, func(time.Duration) {
 		d.refreshPools()
+		d.pollPeers()
 		d.publishProgress()
 	})
 	d.runPeriodically(time.Second, d.updateSamplingRates)
@@ -78,15 +108,17 @@ func NewDispatcher(env *node.Env, control Control, publisher *eventpublisher.Pub
 // OpenLane starts analyzing a camera. It does not block.
 func (d *Dispatcher) OpenLane(camera cluster.Camera) *Lane {
 	lane := &Lane{dispatcher: d, sampler: newSampler(camera.ID), skipCounts: map[string]uint64{}}
+	lane.pictures.lane, lane.alerts.openedAt = lane, d.config.Clock.Now()
+	lane.receivedAt.Store(readMonotonicTime())
 	lane.Update(camera)
 	return lane
 }
 
 // Close stops the dispatcher. Close the lanes before it and the publisher after it.
 func (d *Dispatcher) Close() {
+	d.decoding.Close()
 	d.cancel()
 	d.group.Wait()
-	d.intrusions.Close()
 }
 
 // runPeriodically calls task with the time since its previous call.

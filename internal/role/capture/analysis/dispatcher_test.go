@@ -14,6 +14,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/detector"
+	"github.com/faircam/faircam/internal/testutil/nodetest"
 )
 
 func TestLatestFrameWinsAndEveryFrameIsCounted(t *testing.T) {
@@ -79,21 +80,26 @@ func TestIdleSuspendedLinkReplacesTheLastUsableOneWhenThatHangs(t *testing.T) {
 	require.False(t, hung.isUsable())
 }
 
-func TestFIFOControlWaitsForHungDetectorAndResendsAfterCrash(t *testing.T) {
+func TestFIFOChangesOnlyTheOrderSoHungDetectorIsAvoided(t *testing.T) {
 	c := newTestCluster(t, 2)
 	dispatcher := c.startDispatcher("capture-0", func(config *node.Config) { config.Scheduler = fairqueue.FIFO })
 	lane := c.openLane(dispatcher, "camera", cluster.DetectorSynthetic)
 	c.detectors[0].gate.Lock()
 	defer c.detectors[0].gate.Unlock()
 	offerUntilHeld(c, lane)
-	heldTime := lane.captureTime
-	require.Never(t, func() bool {
-		return lane.GetStatus().NewestAnalyzed == heldTime
-	}, 4*minFrameTimeout, time.Millisecond)
-	lane.offerFrame(time.Millisecond, emptyPicture)
+	lane.waitUntilAnalyzed()
+}
+
+func TestFrameOfCrashedDetectorIsResent(t *testing.T) {
+	c := newTestCluster(t, 2)
+	lane := c.openLane(c.startDispatcher("capture-0"), "camera", cluster.DetectorSynthetic)
+	c.detectors[0].gate.Lock()
+	defer c.detectors[0].gate.Unlock()
+	offerUntilHeld(c, lane)
 	c.detectors[0].env.Close()
 	lane.waitUntilAnalyzed()
-	require.Equal(t, map[string]uint64{skipDetectorLost: 1}, lane.GetStatus().Stages[0].Skips)
+	status := lane.GetStatus()
+	require.Equal(t, status.FramesReceived, status.FramesAnalyzed)
 }
 
 func TestNodeWithoutLanesIsNotReportedAsCutOff(t *testing.T) {
@@ -149,7 +155,10 @@ func TestUnconfiguredDetectorIsNamedInStatus(t *testing.T) {
 }
 
 func TestFramesThatAreDueTogetherShareALinkUpToOneBatch(t *testing.T) {
-	dispatcher := &Dispatcher{env: &node.Env{}, pools: map[cluster.Detector]*pool{}, lanes: map[*Lane]struct{}{}}
+	dispatcher := &Dispatcher{
+		config: Config{Clock: nodetest.NewEnv(t, "capture-0", cluster.RoleCapture).Clock},
+		pools:  map[cluster.Detector]*pool{}, lanes: map[*Lane]struct{}{},
+	}
 	pool := dispatcher.getPool(cluster.DetectorSynthetic)
 	for range 3 {
 		pool.links = append(pool.links, &link{
@@ -163,7 +172,7 @@ func TestFramesThatAreDueTogetherShareALinkUpToOneBatch(t *testing.T) {
 	}
 	dispatcher.mutex.Lock()
 	for lane := range dispatcher.lanes {
-		lane.fillMailbox(analysisFrame{clock.Time(time.Hour), bufferpool.Get(1)}, time.Now())
+		lane.fillMailbox(analysisFrame{time: clock.Time(time.Hour), data: bufferpool.Get(1)}, time.Now())
 	}
 	dispatcher.mutex.Unlock()
 	require.Eventually(t, func() bool {

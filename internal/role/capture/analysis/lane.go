@@ -10,10 +10,12 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/detector"
+	"github.com/faircam/faircam/internal/detector/decode"
+	"github.com/faircam/faircam/internal/detector/tracking"
 	"github.com/faircam/faircam/internal/media"
 )
 
-// Reasons for skipping a frame. A decoder can add its own.
+// Reasons for skipping a frame. A decoder adds its own.
 const (
 	skipOverload        = "overload"   // above the camera's fair share
 	skipSuperseded      = "superseded" // the next sample arrived before a detector had credit
@@ -28,30 +30,35 @@ const (
 // A shorter one would let cameras that are paced at the floor displace those of higher priority.
 const floorDueAfter = time.Second / cluster.MinSamplingFPS
 
-// mutedBackoff is how long muted lanes stop sampling after a detector was saturated.
-const mutedBackoff = 10 * time.Second
-
 // analysisFrame owns one reference to its data. The zero value is no frame.
 type analysisFrame struct {
-	time clock.Time
-	data *bufferpool.Buffer
+	time      clock.Time
+	data      *bufferpool.Buffer
+	isPicture bool // data is an encoded detector.Picture, not a compressed frame
 }
 
-// Lane is one camera's analysis. Keep it open across reconnects.
+func (f analysisFrame) retain() analysisFrame {
+	f.data.Retain()
+	return f
+}
+
+// Lane is one camera's analysis. Keep it open across reconnects. Every node that receives the camera runs
+// one, and the lanes decide among themselves which of them publishes alerts.
 type Lane struct {
 	dispatcher    *Dispatcher
-	decoder       atomic.Pointer[detector.Decoder] // nil for a method that takes compressed frames
+	stream        atomic.Pointer[decode.Stream] // nil for a method that takes compressed frames
+	pictures      pictureSink
 	receivedCount atomic.Uint64
-	muted         atomic.Bool
-	isBackup      atomic.Bool // another node may raise the same alerts
-	updateMutex   sync.Mutex  // serializes Update and Close
+	receivedAt    atomic.Int64 // of the last frame, or when the lane was opened; see readMonotonicTime
+	updateMutex   sync.Mutex   // serializes Update and Close
 
 	// The dispatcher's mutex protects the rest.
 	camera  cluster.Camera
-	pool    *pool // nil before the first Update and after Close
+	pool    *pool // nil for a method that needs no detect node, and after Close
 	closed  bool
 	sampler sampler
-	tracker tracker
+	tracker *tracking.Tracker
+	alerts  alertState
 	// mailbox is the newest frame, sampled or not, so that a resend carries the newest picture.
 	mailbox analysisFrame
 	// mailboxReason accounts for the mailbox frame if it is replaced while no sample is due.
@@ -62,9 +69,11 @@ type Lane struct {
 	emittedAt     time.Time
 	resumedAt     time.Time // when the first frame after the last outage arrived
 	dispatchedAt  time.Time
+	modelResult   modelResult
+	blindCause    cluster.BlindCause // as of the last picture
 
 	analyzedCount  uint64
-	skipCounts     map[string]uint64 // includes detection.NotSampled
+	skipCounts     map[string]uint64 // includes detector.NotSampled
 	newestAnalyzed clock.Time
 	lastResultID   uint64 // of the request that newestAnalyzed is from
 	rate           rateWindow
@@ -74,33 +83,33 @@ type Lane struct {
 	failedAt      time.Time
 }
 
+var processStart = time.Now()
+
+// readMonotonicTime returns nanoseconds that fit in an atomic integer.
+func readMonotonicTime() int64 { return int64(time.Since(processStart)) }
+
 // Offer takes a substream frame. It never blocks and does not retain frame.Data.
-func (l *Lane) Offer(frame media.Frame) { l.receiveFrame(frame, false, false) }
-
-// OfferAsBackup is Offer for a node that only suspects the camera's writer of having failed. An alert
-// that no other node has raised waits for claimDelay, so that both nodes agree on its ID.
-func (l *Lane) OfferAsBackup(frame media.Frame) { l.receiveFrame(frame, true, false) }
-
-// OfferMuted is Offer for a standby. The lane decodes, and analyzes while detectors have spare
-// capacity, but holds its alerts until the next Offer. It therefore takes over with a current
-// background model, and knows the onset, and so the alert ID, of each open intrusion.
-func (l *Lane) OfferMuted(frame media.Frame) { l.receiveFrame(frame, true, true) }
-
-func (l *Lane) receiveFrame(frame media.Frame, isBackup, muted bool) {
-	l.isBackup.Store(isBackup)
-	l.muted.Store(muted)
+func (l *Lane) Offer(frame media.Frame) {
 	l.receivedCount.Add(1)
-	if decoder := l.getDecoder(); decoder != nil {
-		decoder.Decode(frame)
-	} else {
-		laneSink{l}.Emit(frame.Time, frame.Data)
+	l.receivedAt.Store(readMonotonicTime())
+	if stream := l.stream.Load(); stream != nil {
+		stream.Decode(frame)
+		return
 	}
+	if len(frame.Data) > detector.MaxFrameSize {
+		l.pictures.Skip(skipTooLarge, 1)
+		return
+	}
+	data := bufferpool.Copy(frame.Data)
+	l.dispatcher.mutex.Lock()
+	defer l.dispatcher.mutex.Unlock()
+	l.fillMailbox(analysisFrame{time: frame.Time, data: data}, time.Now())
 }
 
-// GetSamplingPhase returns the lane's detection.DecoderOptions.SamplingPhase.
+// GetSamplingPhase returns the phase of detector.StartsSlot.
 func (l *Lane) GetSamplingPhase() time.Duration { return l.sampler.phase }
 
-// Update applies a changed camera.
+// Update applies a changed camera. Call it for a change of the owner too.
 func (l *Lane) Update(camera cluster.Camera) {
 	l.updateMutex.Lock()
 	defer l.updateMutex.Unlock()
@@ -108,60 +117,78 @@ func (l *Lane) Update(camera cluster.Camera) {
 		return
 	}
 	d, previous, next := l.dispatcher, &l.camera.Spec, &camera.Spec
-	restart := l.pool == nil || previous.Detector != next.Detector ||
+	restarts := l.tracker == nil || previous.Detector != next.Detector ||
 		!reflect.DeepEqual(previous.Zones, next.Zones) || !reflect.DeepEqual(previous.Detection, next.Detection)
-	if restart {
-		l.stopAnalysis()
-		l.startDecoder(camera)
-	}
+	l.pictures.mutex.Lock()
+	defer l.pictures.mutex.Unlock()
+	l.pictures.configure(*next, restarts)
+	l.configureStream(camera.ID, next)
+
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	l.camera = camera
-	if restart {
-		l.tracker, l.lastResultID = newTracker(camera.Spec), d.lastRequestID
-		l.pool = d.getPool(next.Detector)
-		l.pool.laneCounts[camera.ID]++
+	if restarts {
+		l.leavePool()
+		l.tracker, l.lastResultID = tracking.NewTracker(tracking.MakeConfig(next)), d.lastRequestID
+		l.modelResult = modelResult{}
+		if next.Detector != cluster.DetectorMotion {
+			l.pool = d.getPool(next.Detector)
+			l.pool.laneCounts[camera.ID]++
+		}
 		d.lanes[l] = struct{}{}
 	}
-	l.pool.configureFlow(camera)
+	if !isDecoded(next.Detector) {
+		l.blindCause = ""
+	}
+	l.camera = camera
+	if l.pool != nil {
+		l.pool.configureFlow(camera)
+	}
+	l.applyOwner()
 }
 
 // Close stops the lane.
 func (l *Lane) Close() {
 	l.updateMutex.Lock()
 	defer l.updateMutex.Unlock()
-	l.stopAnalysis()
-	l.closed = true
-}
-
-func (l *Lane) getDecoder() detector.Decoder {
-	if decoder := l.decoder.Load(); decoder != nil {
-		return *decoder
+	if stream := l.stream.Load(); stream != nil {
+		stream.Close()
 	}
-	return nil
-}
-
-func (l *Lane) startDecoder(camera cluster.Camera) {
-	newDecoder := decoders[camera.Spec.Detector]
-	if newDecoder == nil {
-		l.decoder.Store(nil)
-		return
+	d := l.dispatcher
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if !l.closed {
+		l.leavePool()
+		l.closeAlerts()
+		l.closed = true
+		delete(d.lanes, l)
 	}
-	l.decoder.Store(new(newDecoder(detector.DecoderOptions{
-		Camera: camera, Logger: l.dispatcher.env.Logger.With("camera", camera.ID), Sink: laneSink{l},
-		SamplingPhase: l.sampler.phase,
-	})))
 }
 
-func (l *Lane) stopAnalysis() {
+func isDecoded(method cluster.Detector) bool {
+	return method == cluster.DetectorMotion || method == cluster.DetectorInference
+}
+
+// configureStream keeps an existing decoder, which would otherwise wait for a keyframe.
+func (l *Lane) configureStream(cameraID string, spec *cluster.CameraSpec) {
+	switch stream := l.stream.Load(); {
+	case stream == nil && isDecoded(spec.Detector):
+		l.stream.Store(l.dispatcher.decoding.Open(decode.Options{
+			Camera: cameraID, Weight: spec.Priority.Weight(), SamplingPhase: l.sampler.phase, Sink: &l.pictures,
+		}))
+	case stream == nil:
+	case isDecoded(spec.Detector):
+		stream.SetWeight(spec.Priority.Weight())
+	default:
+		l.stream.Store(nil)
+		l.dispatcher.group.Go(stream.Close) // It can wait for a call to Emit, which needs l.pictures.mutex.
+	}
+}
+
+// leavePool runs under the dispatcher's mutex.
+func (l *Lane) leavePool() {
 	if l.pool == nil {
 		return
 	}
-	if decoder := l.getDecoder(); decoder != nil {
-		decoder.Close()
-	}
-	l.dispatcher.mutex.Lock()
-	defer l.dispatcher.mutex.Unlock()
 	if l.inFlight != nil {
 		l.finishRequest()
 		l.countSkips(skipReconfigured, 1)
@@ -169,25 +196,4 @@ func (l *Lane) stopAnalysis() {
 	l.discardMailbox(skipReconfigured)
 	l.pool.removeLane(l.camera.ID)
 	l.pool, l.due, l.queued, l.detectorError = nil, false, false, ""
-	delete(l.dispatcher.lanes, l)
-}
-
-// laneSink implements detector.Sink.
-type laneSink struct{ lane *Lane }
-
-func (s laneSink) Emit(captureTime clock.Time, data []byte) {
-	if len(data) > detector.MaxFrameSize {
-		s.Skip(skipTooLarge, 1)
-		return
-	}
-	frame := analysisFrame{captureTime, bufferpool.Copy(data)}
-	s.lane.dispatcher.mutex.Lock()
-	defer s.lane.dispatcher.mutex.Unlock()
-	s.lane.fillMailbox(frame, time.Now())
-}
-
-func (s laneSink) Skip(reason string, frameCount int) {
-	s.lane.dispatcher.mutex.Lock()
-	defer s.lane.dispatcher.mutex.Unlock()
-	s.lane.countSkips(reason, frameCount)
 }

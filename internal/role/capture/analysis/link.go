@@ -3,10 +3,12 @@ package analysis
 import (
 	"context"
 	"fmt"
+	"image"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/base/fairqueue"
 	"github.com/faircam/faircam/internal/cluster"
@@ -31,11 +33,12 @@ const (
 
 // request is a frame that a link has accepted and its detector has not answered.
 type request struct {
-	header detector.RequestHeader
-	frame  analysisFrame
-	sentAt time.Time
-	lane   *Lane // nil for a probe
-	ticket fairqueue.Ticket[*Lane]
+	header        detector.RequestHeader
+	frame         analysisFrame
+	sentAt        time.Time
+	lane          *Lane // nil for a probe
+	ticket        fairqueue.Ticket[*Lane]
+	pictureBounds [2]int // of the link's last reply
 }
 
 // link is the connection to one detect node for one method.
@@ -83,7 +86,7 @@ func (l *link) runConnection(ctx context.Context) error {
 	defer cancel()
 	handshakeTimer := time.AfterFunc(dialTimeout, cancel)
 	defer handshakeTimer.Stop()
-	conn, err := detector.Protocol.Dial(ctx, dispatcher.env.Client, l.address)
+	conn, err := detector.Protocol.Dial(ctx, dispatcher.config.Client, l.address)
 	if err != nil {
 		return err
 	}
@@ -132,10 +135,25 @@ func writeRequests(ctx context.Context, conn *rpc.FrameConn, sendQueue <-chan *r
 func writeBatch(conn *rpc.FrameConn, batch []*request) error {
 	requests := make([]detector.Request, 0, detector.MaxBatchSize)
 	for _, next := range batch {
-		defer next.frame.data.Release()
-		requests = append(requests, detector.Request{Header: next.header, Data: next.frame.data.Bytes})
+		data := next.convertFrame()
+		defer data.Release()
+		requests = append(requests, detector.Request{Header: next.header, Data: data.Bytes})
 	}
 	return detector.WriteRequests(conn, requests...)
+}
+
+// convertFrame exchanges one reference to the frame for the bytes that the detect node takes.
+func (r *request) convertFrame() *bufferpool.Buffer {
+	if !r.frame.isPicture {
+		return r.frame.data
+	}
+	defer r.frame.data.Release()
+	picture, _ := detector.ParsePicture(r.frame.data.Bytes) // Picture.Encode has made it.
+	bounds := image.Pt(min(r.pictureBounds[0], picture.Size.X), min(r.pictureBounds[1], picture.Size.Y))
+	if bounds.X <= 0 || bounds.Y <= 0 {
+		return bufferpool.Copy(picture.EncodeJPEG())
+	}
+	return picture.Encode(detector.FitSize(picture.Size, bounds))
 }
 
 func (l *link) handleReply(reply detector.Reply) {
@@ -188,6 +206,7 @@ func (l *link) hasCredit() bool { return l.isUsable() && len(l.outstanding) < l.
 // sendRequest never blocks, because sendQueue holds a full window.
 func (l *link) sendRequest(next *request) {
 	l.outstanding, l.sentAt = append(l.outstanding, next), next.sentAt
+	next.pictureBounds = l.credit.PictureBounds
 	next.frame.data.Retain() // for the writer
 	l.sendQueue <- next
 }
@@ -211,7 +230,7 @@ func (l *link) estimateDelay(now time.Time) float64 {
 
 // suspend resends the link's frames elsewhere and excludes it until a probe is answered in time.
 func (l *link) suspend(skipReason string, now time.Time) {
-	if !l.suspended && !l.pool.dispatcher.env.Config.IsFIFO() {
+	if !l.suspended {
 		l.suspended, l.suspendedAt = true, now
 	}
 	l.postponeProbe(now)

@@ -6,19 +6,22 @@ import (
 	"github.com/faircam/faircam/internal/detector"
 )
 
+// silentBackoff is how long silent lanes stop sampling after a detector was saturated.
+const silentBackoff = 10 * time.Second
+
 // The methods in this file run under the dispatcher's mutex.
 
 func (l *Lane) fillMailbox(frame analysisFrame, now time.Time) {
-	if l.pool == nil {
-		l.mailbox = frame
-		l.discardMailbox(skipReconfigured)
+	if l.pool == nil || frame.isPicture != isDecoded(l.camera.Spec.Detector) {
+		frame.data.Release()
+		l.countSkips(skipReconfigured, 1)
 		return
 	}
 	if previous := l.sampler.previousFrame; previous != 0 && frame.time.Sub(previous) >= minOutage {
 		l.resumedAt = now
 	}
 	decision := l.sampler.classifyFrame(frame.time, l.getSamplingRate(now))
-	if l.muted.Load() && now.Sub(l.pool.saturatedAt) < mutedBackoff {
+	if l.alerts.isSilent() && now.Sub(l.pool.saturatedAt) < silentBackoff {
 		decision = betweenSamples
 	}
 	reason := [...]string{betweenSamples: detector.NotSampled, aboveShare: skipOverload, sampled: skipSuperseded}[decision]
@@ -70,7 +73,7 @@ func (l *Lane) finishRequest() {
 // is the same frame when no other has arrived.
 func (l *Lane) abandonRequest(reason string, now time.Time) {
 	if l.mailbox.data == nil {
-		l.mailbox = analysisFrame{l.inFlight.frame.time, l.inFlight.frame.data.Retain()}
+		l.mailbox = l.inFlight.frame.retain()
 	} else {
 		l.countSkips(reason, 1)
 	}
@@ -95,7 +98,8 @@ func (l *Lane) receiveResult(from *link, answered *request, result detector.Fram
 		l.scheduleMailbox(now)
 	}
 	if result.Error == "" && l.pool == from.pool && answered.header.ID > l.lastResultID {
-		l.lastResultID, l.newestAnalyzed = answered.header.ID, answered.frame.time
+		l.lastResultID = answered.header.ID
+		l.modelResult.addResult(answered.frame.time, result.Detections)
 		l.applyDetections(answered.frame, result.Detections)
 	}
 }

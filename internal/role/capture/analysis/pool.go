@@ -7,6 +7,7 @@ import (
 	"github.com/faircam/faircam/internal/base/fairqueue"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/detector"
+	"github.com/faircam/faircam/internal/detector/tracking"
 )
 
 const (
@@ -47,7 +48,7 @@ type pool struct {
 func newPool(dispatcher *Dispatcher, detector cluster.Detector) *pool {
 	return &pool{
 		dispatcher: dispatcher, detector: detector, laneCounts: map[string]int{},
-		scheduler: fairqueue.NewScheduler[*Lane](fairqueue.Config{Policy: dispatcher.env.Config.Scheduler}),
+		scheduler: fairqueue.NewScheduler[*Lane](fairqueue.Config{Policy: dispatcher.config.Scheduler}),
 	}
 }
 
@@ -136,8 +137,11 @@ func (p *pool) takeMailbox(ticket fairqueue.Ticket[*Lane], now time.Time) *reque
 		ID: p.dispatcher.lastRequestID, Camera: lane.camera.ID, DemandFPS: p.demandFPS,
 		Zones: lane.camera.Spec.Zones, Options: lane.camera.Spec.Detection,
 	}
+	if lane.mailbox.isPicture { // The lane tracks objects outside the zones too.
+		p.lastHeader.Zones, p.lastHeader.Options = nil, tracking.MakeModelOptions(&lane.camera.Spec)
+	}
 	p.lastFrame.data.Release()
-	p.lastFrame = analysisFrame{lane.mailbox.time, lane.mailbox.data.Retain()}
+	p.lastFrame = lane.mailbox.retain()
 	lane.inFlight = &request{header: p.lastHeader, frame: lane.mailbox, sentAt: now, lane: lane, ticket: ticket}
 	lane.mailbox, lane.due, lane.queued, lane.dispatchedAt = analysisFrame{}, false, false, now
 	return lane.inFlight
@@ -153,19 +157,14 @@ func (p *pool) sendProbes(now time.Time) {
 	}
 }
 
-// chooseLink returns the link with credit that is expected to answer first, or nil. The FIFO control
-// takes turns instead.
+// chooseLink returns the link with credit that is expected to answer first, or nil.
 func (p *pool) chooseLink(now time.Time, excluded *link) (best *link) {
-	bestScore, isFIFO := 0.0, p.dispatcher.env.Config.IsFIFO()
+	bestScore := 0.0
 	for _, link := range p.links {
 		if link == excluded || !link.hasCredit() {
 			continue
 		}
-		score := link.estimateDelay(now)
-		if isFIFO {
-			score = -now.Sub(link.sentAt).Seconds()
-		}
-		if best == nil || score < bestScore {
+		if score := link.estimateDelay(now); best == nil || score < bestScore {
 			best, bestScore = link, score
 		}
 	}

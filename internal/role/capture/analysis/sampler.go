@@ -8,13 +8,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
-)
-
-const (
-	slotDuration = time.Second / cluster.MaxSamplingFPS
-	// A frame that follows the previous one by jitterThreshold is a candidate even in the same
-	// slot. Otherwise a 5 fps stream whose frames jitter around a slot boundary would lose some.
-	jitterThreshold = slotDuration * 95 / 100
+	"github.com/faircam/faircam/internal/detector"
 )
 
 type samplingDecision int
@@ -37,22 +31,18 @@ type sampler struct {
 func newSampler(cameraID string) sampler {
 	digest := sha256.Sum256([]byte(cameraID))
 	return sampler{
-		phase:  time.Duration(binary.BigEndian.Uint64(digest[:]) % uint64(slotDuration)),
+		phase:  time.Duration(binary.BigEndian.Uint64(digest[:]) % uint64(detector.SlotDuration)),
 		credit: float64(digest[8]) / 256,
 	}
 }
 
-func (s *sampler) getSlot(captureTime clock.Time) int64 {
-	return int64(captureTime.Add(s.phase)) / int64(slotDuration)
-}
-
 func (s *sampler) classifyFrame(captureTime clock.Time, rateFPS float64) samplingDecision {
-	slotCount := s.getSlot(captureTime) - s.getSlot(s.previousFrame)
-	interval := captureTime.Sub(s.previousFrame)
+	previous := s.previousFrame
 	s.previousFrame = captureTime
-	if slotCount == 0 && interval < jitterThreshold {
+	if !detector.StartsSlot(previous, captureTime, s.phase) {
 		return betweenSamples
 	}
+	slotCount := detector.GetSlot(captureTime, s.phase) - detector.GetSlot(previous, s.phase)
 	s.credit += float64(max(slotCount, 1)) * rateFPS / cluster.MaxSamplingFPS
 	if s.credit < 1 {
 		return aboveShare

@@ -18,12 +18,12 @@ const (
 // samplingShares are the shares in force on one node. Zero does not limit the rate.
 type samplingShares struct{ established, resumed float64 }
 
-// laneCensus counts a pool's lanes that have demand, by priority.
-type laneCensus struct{ established, resumed map[cluster.Priority]int }
+// laneCounts counts a pool's lanes that have demand, by priority.
+type laneCounts struct{ established, resumed map[cluster.Priority]int }
 
 // divideShare redistributes the frames that share grants to a node. Established lanes are served first,
 // and resumed ones get the rest but at least the floor, so a reconnect storm slows its own cameras first.
-func divideShare(share float64, lanes laneCensus) samplingShares {
+func divideShare(share float64, lanes laneCounts) samplingShares {
 	if share <= 0 || share >= cluster.MaxSamplingFPS || len(lanes.resumed) == 0 {
 		return samplingShares{share, share}
 	}
@@ -45,8 +45,8 @@ func (l *Lane) getSamplingRate(now time.Time) float64 {
 	return cluster.ComputeSamplingRate(l.pool.shares.established, l.camera.Spec.Priority)
 }
 
-func (p *pool) countLanes(now time.Time) laneCensus {
-	lanes := laneCensus{map[cluster.Priority]int{}, map[cluster.Priority]int{}}
+func (p *pool) countLanes(now time.Time) laneCounts {
+	lanes := laneCounts{map[cluster.Priority]int{}, map[cluster.Priority]int{}}
 	for lane := range p.dispatcher.lanes {
 		switch {
 		case lane.pool != p || !lane.hasDemand(now):

@@ -9,7 +9,7 @@ import (
 )
 
 func TestResumedLanesYieldToEstablishedOnes(t *testing.T) {
-	lanes := laneCensus{
+	lanes := laneCounts{
 		established: map[cluster.Priority]int{cluster.PriorityNormal: 200},
 		resumed:     map[cluster.Priority]int{cluster.PriorityNormal: 800},
 	}

@@ -9,10 +9,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/time/rate"
 
+	"github.com/faircam/faircam/internal/base/fairqueue"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/detector"
+	"github.com/faircam/faircam/internal/detector/blindness"
 )
 
 const (
@@ -25,12 +26,11 @@ const (
 )
 
 type metrics struct {
-	latency          prometheus.Histogram
-	skipped          *prometheus.CounterVec
-	alerts           prometheus.Counter
-	suspensions      prometheus.Counter
-	snapshotErrors   prometheus.Counter
-	snapshotErrorLog *rate.Sometimes
+	latency     prometheus.Histogram
+	skipped     *prometheus.CounterVec
+	alerts      prometheus.Counter
+	suspensions prometheus.Counter
+	unchanged   prometheus.Counter
 }
 
 func newMetrics(registry prometheus.Registerer) metrics {
@@ -46,8 +46,8 @@ func newMetrics(registry prometheus.Registerer) metrics {
 		alerts: newCounter("faircam_alerts_total", "Alerts raised by this node."),
 		suspensions: newCounter("faircam_analysis_detector_timeouts_total",
 			"Times that a detect node held a frame past its timeout."),
-		snapshotErrors:   newCounter("faircam_analysis_snapshot_errors_total", "Alerts whose snapshot could not be encoded."),
-		snapshotErrorLog: &rate.Sometimes{Interval: time.Second},
+		unchanged: newCounter("faircam_analysis_frames_unchanged_total",
+			"Frames analyzed without the model, because their zones had not changed."),
 	}
 }
 
@@ -86,8 +86,13 @@ func (d *Dispatcher) updateSamplingRates(elapsed time.Duration) {
 // GetStatus returns the lane's state.
 func (l *Lane) GetStatus() cluster.LaneStatus {
 	var decoderError error
-	if decoder := l.getDecoder(); decoder != nil {
-		decoderError = decoder.GetError()
+	var stages []cluster.StageStatus
+	if stream := l.stream.Load(); stream != nil {
+		var stats fairqueue.Stats
+		stats, decoderError = stream.GetStatus()
+		stages = []cluster.StageStatus{
+			{Stage: "decode", QueueDepth: stats.QueuedItems, InFlight: stats.InFlight, Wait: stats.Wait},
+		}
 	}
 	l.dispatcher.mutex.Lock()
 	defer l.dispatcher.mutex.Unlock()
@@ -106,7 +111,7 @@ func (l *Lane) GetStatus() cluster.LaneStatus {
 		Message: l.describeProblem(decoderError), SamplingFPS: l.rate.getRate(), NewestAnalyzed: l.newestAnalyzed,
 		FramesReceived: l.receivedCount.Load(), FramesNotSampled: l.skipCounts[detector.NotSampled],
 		FramesAnalyzed: l.analyzedCount,
-		Stages:         []cluster.StageStatus{stage},
+		Stages:         append(stages, stage), BlindCause: l.getBlindCause(),
 	}
 	status.Healthy = status.Message == ""
 	for _, count := range stage.Skips {
@@ -115,27 +120,44 @@ func (l *Lane) GetStatus() cluster.LaneStatus {
 	return status
 }
 
-func (l *Lane) isReceiving(now time.Time) bool { return now.Sub(l.emittedAt) < receiveTimeout }
+// getSilence returns the time since the last substream frame.
+func (l *Lane) getSilence() time.Duration {
+	return time.Duration(readMonotonicTime() - l.receivedAt.Load())
+}
 
-// hasDemand reports whether the lane counts toward fair shares.
-func (l *Lane) hasDemand(now time.Time) bool { return l.isReceiving(now) && !l.muted.Load() }
+func (l *Lane) getBlindCause() cluster.BlindCause {
+	if l.getSilence() > blindness.Delay {
+		return cluster.BlindNoSubstream
+	}
+	return l.blindCause
+}
+
+// hasDemand reports whether the lane counts toward the fair shares of the detect nodes.
+func (l *Lane) hasDemand(now time.Time) bool {
+	return now.Sub(l.emittedAt) < receiveTimeout && !l.alerts.isSilent()
+}
 
 func (l *Lane) getFrameAge() time.Duration {
-	clock := l.dispatcher.env.Clock
+	clock := l.dispatcher.config.Clock
 	return clock.Now().Sub(l.newestAnalyzed) + clock.ErrorBound()
 }
 
 // describeProblem returns "" for a healthy lane.
 func (l *Lane) describeProblem(decoderError error) string {
 	switch {
-	case l.pool == nil:
+	case l.closed:
 		return "analysis is stopped"
+	case l.getBlindCause() != "":
+		return l.getBlindCause().GetMessage()
 	case decoderError != nil:
 		return decoderError.Error()
 	case l.newestAnalyzed != 0 && l.getFrameAge() < maxHealthyFrameAge:
 		return ""
-	case !l.isReceiving(time.Now()):
-		return "no substream frames arrive; check sub_url and the camera"
+	case l.getSilence() > receiveTimeout || l.receivedCount.Load() == 0:
+		return cluster.BlindNoSubstream.GetMessage()
+	case l.pool == nil:
+		return fmt.Sprintf("no picture of the last %s has been decoded; check the capture node's CPU load and the "+
+			"substream's keyframe interval", maxHealthyFrameAge)
 	case l.detectorError != "":
 		return l.detectorError
 	case len(l.pool.links) == 0:
@@ -152,13 +174,18 @@ func (l *Lane) describeProblem(decoderError error) string {
 func (d *Dispatcher) GetReport() *cluster.AnalysisReport {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	now, report := time.Now(), &cluster.AnalysisReport{LaneCounts: map[cluster.Priority]int{}}
+	now, report := time.Now(), &cluster.AnalysisReport{
+		LaneCounts: map[cluster.Priority]int{}, BlindCameras: map[string]cluster.BlindCause{},
+	}
 	for lane := range d.lanes {
 		if lane.hasDemand(now) {
 			report.LaneCounts[lane.camera.Spec.Priority]++
-			if lane.newestAnalyzed != 0 {
-				report.MaxFrameAge = max(report.MaxFrameAge, lane.getFrameAge())
-			}
+		}
+		if lane.newestAnalyzed != 0 && lane.getSilence() < receiveTimeout && !lane.alerts.isSilent() {
+			report.MaxFrameAge = max(report.MaxFrameAge, lane.getFrameAge())
+		}
+		if cause := lane.getBlindCause(); cause != "" && lane.alerts.isOwner {
+			report.BlindCameras[lane.camera.ID] = cause
 		}
 	}
 	usable, slow := map[string]bool{}, map[string]bool{}
@@ -190,14 +217,14 @@ func (d *Dispatcher) publishProgress() {
 		return
 	}
 	d.mutex.Lock()
-	now, newest := d.env.Clock.Now(), make(map[string]int64, len(d.lanes))
+	now, newest := d.config.Clock.Now(), make(map[string]int64, len(d.lanes))
 	for lane := range d.lanes {
-		if lane.newestAnalyzed != 0 && !lane.muted.Load() {
+		if lane.newestAnalyzed != 0 && !lane.alerts.isSilent() {
 			newest[lane.camera.ID] = max(newest[lane.camera.ID], lane.newestAnalyzed.Std().UnixMilli())
 		}
 	}
 	d.mutex.Unlock()
-	if data, err := json.Marshal(progress{d.env.Config.Name, now.Std(), newest}); err == nil {
+	if data, err := json.Marshal(progress{d.config.NodeName, now.Std(), newest}); err == nil {
 		d.publisher.Publish(cluster.Event{Type: cluster.EventAnalysis, Time: now, Data: data})
 	}
 }

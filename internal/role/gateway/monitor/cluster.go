@@ -22,6 +22,7 @@ const (
 type Control interface {
 	GetRevision() int64
 	ListCameras() []cluster.Camera
+	GetCamera(id string) (cluster.Camera, bool)
 	GetNode(name string) (cluster.Node, bool)
 	ListNodes(role cluster.Role) []cluster.Node
 	GetSettings() cluster.Settings
@@ -41,6 +42,7 @@ type Cluster struct {
 	mutex   sync.Mutex
 	status  api.Status
 	history history
+	blind   blindTracker
 }
 
 // NewCluster returns a monitor that calls onHealth, which must not block, for each change.
@@ -96,6 +98,9 @@ func (c *Cluster) Refresh(ctx context.Context) {
 	c.status = status
 	if err == nil {
 		c.history.addSample(status)
+		for _, change := range c.blind.update(report.Nodes, c.control.GetCamera, c.clock.Now()) {
+			c.onHealth(change)
+		}
 	}
 }
 

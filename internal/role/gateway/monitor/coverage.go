@@ -11,7 +11,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 )
 
-// causeAnalysisUnhealthy is the cause of the api.NotAnalyzed groups.
+// causeAnalysisUnhealthy is the cause of the api.NotAnalyzed groups whose cameras are not blind.
 const causeAnalysisUnhealthy = "analysis_unhealthy"
 
 type groupKey struct {
@@ -132,7 +132,8 @@ func classifyProblem(camera Camera) (key groupKey, message string, since clock.T
 		return groupKey{site, api.NotRecording, string(cmp.Or(status.Cause, cluster.CauseStarting))}, status.Message,
 			status.Since
 	case camera.GetAnalysisState() == api.AnalysisUnhealthy:
-		return groupKey{site, api.NotAnalyzed, causeAnalysisUnhealthy}, status.Analysis.Message,
+		return groupKey{site, api.NotAnalyzed, cmp.Or(string(status.Analysis.BlindCause), causeAnalysisUnhealthy)},
+			status.Analysis.Message,
 			status.Analysis.NewestAnalyzed
 	default:
 		return groupKey{}, "", 0

@@ -1,0 +1,113 @@
+package companion
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/subprocess"
+)
+
+const (
+	programName = "faircam-companion"
+	// startTimeout covers loading a model of several hundred MB on a busy machine.
+	startTimeout = time.Minute
+	// CallTimeout is the time without a reply after which a decoder or a model has hung.
+	CallTimeout = 10 * time.Second
+	// socketBufferSize lets one write hold a picture.
+	socketBufferSize = 1 << 20
+)
+
+// ErrUnavailable means that the companion or a library that it needs is missing or refuses its
+// arguments. Starting it again gives the same result.
+var ErrUnavailable = errors.New(programName + " is unavailable")
+
+// Process is a running companion. It is not safe for concurrent use.
+type Process struct {
+	command *exec.Cmd
+	cancel  context.CancelFunc
+	conn    *net.UnixConn
+	stderr  subprocess.TailBuffer
+	buffer  []byte
+}
+
+func findProgram() (string, error) {
+	if executable, err := os.Executable(); err == nil {
+		if path, err := exec.LookPath(filepath.Join(filepath.Dir(executable), programName)); err == nil {
+			return path, nil
+		}
+	}
+	return exec.LookPath(programName)
+}
+
+// Start runs the companion that is beside this executable or on the PATH, and waits until it is ready.
+// The process is killed when ctx ends.
+func Start(ctx context.Context, arguments ...string) (*Process, error) {
+	path, err := findProgram()
+	if err != nil {
+		return nil, fmt.Errorf("%w: install it in the directory of faircam (%w)", ErrUnavailable, err)
+	}
+	conn, childSocket, err := subprocess.NewSocketPair(socketBufferSize)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	p := &Process{command: exec.CommandContext(ctx, path, arguments...), cancel: cancel, conn: conn}
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	subprocess.BindToParent(p.command)
+	p.command.Env = append(subprocess.ListPublicEnvironment(), "GOMAXPROCS=1")
+	p.command.Stdin, p.command.Stderr, p.command.WaitDelay = childSocket, &p.stderr, time.Second
+	err = p.command.Start()
+	_ = childSocket.Close()
+	if err != nil {
+		cancel()
+		if errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ENOEXEC) { // such as a system without glibc
+			return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
+		return nil, err
+	}
+	var first greeting
+	_ = conn.SetDeadline(time.Now().Add(startTimeout))
+	if _, err := readMessage(conn, &first, &p.buffer); err != nil {
+		return nil, p.closeWithError(err)
+	}
+	if first.Error != "" {
+		p.Close()
+		return nil, fmt.Errorf("%w: %s", ErrUnavailable, first.Error)
+	}
+	return p, nil
+}
+
+// GetPID returns the process's ID, which is also that of its process group.
+func (p *Process) GetPID() int { return p.command.Process.Pid }
+
+// Call sends a request and decodes the reply. The returned payload is valid until the next call. After an
+// error the process has been stopped.
+func (p *Process) Call(request any, payload []byte, reply any) ([]byte, error) {
+	_ = p.conn.SetDeadline(time.Now().Add(CallTimeout))
+	err := writeMessage(p.conn, request, payload)
+	if err == nil {
+		payload, err = readMessage(p.conn, reply, &p.buffer)
+	}
+	if err != nil {
+		return nil, p.closeWithError(err)
+	}
+	return payload, nil
+}
+
+// Close kills the process and waits for it.
+func (p *Process) Close() {
+	p.cancel()
+	_ = p.command.Wait()
+}
+
+func (p *Process) closeWithError(cause error) error {
+	p.Close()
+	return fmt.Errorf("%s failed (%w; %v; output %q)", programName, cause, p.command.ProcessState, p.stderr.String())
+}

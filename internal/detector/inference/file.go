@@ -1,0 +1,107 @@
+package inference
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"image"
+	"sync"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/detector"
+	"github.com/faircam/faircam/internal/detector/companion"
+)
+
+// Command is the companion's subcommand that answers each Request with a Reply. Its arguments are the
+// model file and the runtime library, which is empty for the system's.
+const Command = "infer"
+
+// Request has one detector.Input's Data as its payload.
+type Request struct {
+	Layout  Layout                   `cbor:"1,keyasint"`
+	Zones   []cluster.Zone           `cbor:"2,keyasint"`
+	Options cluster.DetectionOptions `cbor:"3,keyasint"`
+}
+
+// Reply is the result for one picture.
+type Reply struct {
+	Detections    []detector.Detection `cbor:"1,keyasint,omitempty"`
+	Error         string               `cbor:"2,keyasint,omitempty"`
+	PictureBounds [2]int               `cbor:"3,keyasint"`
+}
+
+// fileDetector runs each picture on one thread of one companion. On a CPU, a batch is no faster than its
+// pictures in turn, so the pictures of a batch go to different companions.
+type fileDetector struct {
+	ctx    context.Context
+	config Config
+	bounds image.Point
+	slots  chan struct{}
+
+	mutex sync.Mutex
+	idle  []*companion.Process // the most recently used one is last, and has warm caches
+}
+
+func newFileDetector(ctx context.Context, config Config, workerCount int) (*fileDetector, error) {
+	d := &fileDetector{ctx: ctx, config: config, slots: make(chan struct{}, workerCount)}
+	probe := detector.NewPicture(image.Pt(detector.PictureLength, detector.PictureLength*9/16))
+	reply, err := d.detectPicture(ctx, detector.Input{Data: probe.Encode(probe.Size).Bytes})
+	if err != nil {
+		return nil, fmt.Errorf("--inference-model-file %q: %w", config.ModelFile, err)
+	}
+	d.bounds = image.Pt(reply.PictureBounds[0], reply.PictureBounds[1])
+	return d, nil
+}
+
+// GetPictureBounds implements detector.PictureDetector.
+func (d *fileDetector) GetPictureBounds() image.Point { return d.bounds }
+
+// Detect implements detector.Detector.
+func (d *fileDetector) Detect(ctx context.Context, inputs []detector.Input) []detector.Result {
+	results := make([]detector.Result, len(inputs))
+	var group sync.WaitGroup
+	for index, input := range inputs {
+		group.Go(func() {
+			reply, err := d.detectPicture(ctx, input)
+			results[index] = detector.Result{Detections: reply.Detections, Err: err}
+		})
+	}
+	group.Wait()
+	return results
+}
+
+func (d *fileDetector) detectPicture(ctx context.Context, input detector.Input) (reply Reply, err error) {
+	select {
+	case d.slots <- struct{}{}:
+		defer func() { <-d.slots }()
+	case <-ctx.Done():
+		return reply, ctx.Err()
+	}
+	process, err := d.takeProcess()
+	if err != nil {
+		return reply, err
+	}
+	if _, err := process.Call(Request{d.config.Layout, input.Zones, input.Options}, input.Data, &reply); err != nil {
+		return reply, err
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.idle = append(d.idle, process)
+	if reply.Error != "" {
+		return reply, errors.New(reply.Error)
+	}
+	return reply, nil
+}
+
+// takeProcess returns an idle companion, or starts one.
+func (d *fileDetector) takeProcess() (*companion.Process, error) {
+	d.mutex.Lock()
+	if last := len(d.idle) - 1; last >= 0 {
+		defer d.mutex.Unlock()
+		process := d.idle[last]
+		d.idle = d.idle[:last]
+		return process, nil
+	}
+	d.mutex.Unlock()
+	return companion.Start(d.ctx, Command, d.config.ModelFile, d.config.RuntimeLibrary)
+}

@@ -1,0 +1,123 @@
+// Package motion detects objects by background subtraction, on the capture node. For each picture it aligns
+// the background with the camera, fits one change of lighting to the whole scene, and groups the cells that
+// still differ. It then discards the groups that are ghosts or local lighting.
+package motion
+
+import (
+	"cmp"
+	"image"
+	"math"
+	"slices"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/detector"
+)
+
+const (
+	// ObjectName is the Detection.Object of everything that this package finds.
+	ObjectName = "motion"
+	// DefaultMinObjectArea is the share of the frame that an object must cover: 70 pixels of 640x360.
+	DefaultMinObjectArea = 0.0003
+	// minFragmentCellCount is the smallest part of an object that counts.
+	minFragmentCellCount = 4
+	// maxPersonArea is the share of the frame above which an object is not assumed to be one person.
+	maxPersonArea = 0.15
+	// A larger share of changed cells is a new scene: the camera has turned or switched to infrared.
+	maxChangedArea = 0.7
+)
+
+// Analyzer holds one camera's background. The zero value is ready to use.
+type Analyzer struct {
+	model         backgroundModel
+	aligner       aligner
+	staticObjects []staticObject
+}
+
+// Analyze returns the objects in the whole picture, without their zones.
+func (a *Analyzer) Analyze(picture detector.Picture, spec *cluster.CameraSpec) []detector.Detection {
+	m, size := &a.model, picture.Size.Div(2)
+	if m.current.size != size {
+		a.restart(picture)
+		return nil
+	}
+	m.current, m.previous = m.previous, m.current
+	loadColors(picture, &m.current)
+	if shift := a.aligner.estimateShift(&m.background, &m.current); shift != (image.Point{}) {
+		a.followCamera(shift)
+	}
+	cellCount := float64(len(m.current.cells))
+	if float64(m.compareCells()) > maxChangedArea*cellCount {
+		a.restart(picture)
+		return nil
+	}
+	maxArea := cmp.Or(spec.Detection.MaxObjectArea, 1)
+	objects := a.findObjects(int(min(maxArea, maxPersonArea) * cellCount))
+	minCellCount := int(math.Ceil(cmp.Or(spec.Detection.MinObjectArea, DefaultMinObjectArea) * cellCount))
+	var detections []detector.Detection
+	for index := 0; index < len(objects); index++ {
+		found := &objects[index]
+		box, area := found.getBox(size), float64(found.computeFilledArea())/cellCount
+		if len(found.cells) < minCellCount || len(spec.Zones) == 0 && isTextOverlay(box) {
+			continue
+		}
+		detections = append(detections, detector.Detection{
+			Box: box, Area: area, Object: ObjectName,
+			Confidence: float64(len(found.cells)) / float64(len(found.cells)+minCellCount),
+		})
+		if area > maxArea {
+			objects = append(objects, found.findProtrusions(size)...)
+		}
+	}
+	return detections
+}
+
+func (a *Analyzer) restart(picture detector.Picture) {
+	size := picture.Size.Div(2)
+	*a = Analyzer{model: backgroundModel{
+		background: newGrid[color](size), current: newGrid[color](size), previous: newGrid[color](size),
+		stillCounts: newGrid[uint16](size), changed: newGrid[uint8](size), foreground: newGrid[uint8](size),
+		covered: newGrid[uint8](size),
+	}}
+	loadColors(picture, &a.model.current)
+	copy(a.model.background.cells, a.model.current.cells)
+}
+
+// followCamera shifts everything that the analyzer has learned by whole cells, which loses no detail.
+func (a *Analyzer) followCamera(shift image.Point) {
+	m := &a.model
+	m.background.shiftCells(shift, &m.current)
+	m.previous.shiftCells(shift, &m.current)
+	m.stillCounts.shiftCells(shift, nil)
+	a.staticObjects = nil // The shifted stillCounts make them static again.
+}
+
+// findObjects returns the moving objects and the static ones.
+func (a *Analyzer) findObjects(maxPersonCellCount int) (objects []component) {
+	m := &a.model
+	a.staticObjects = slices.DeleteFunc(a.staticObjects, func(object staticObject) bool {
+		return !m.subtractObject(&object)
+	})
+	m.removeNoise()
+	for _, found := range mergeFragments(m.findObjects(minFragmentCellCount), maxPersonCellCount) {
+		if isPartOfObject(found.bounds, a.staticObjects, maxPersonCellCount) {
+			continue
+		}
+		if object, isStatic := m.makeStaticObject(found); isStatic && len(a.staticObjects) < detector.MaxDetections {
+			a.staticObjects = append(a.staticObjects, object)
+		} else {
+			objects = append(objects, found)
+		}
+	}
+	for _, object := range a.staticObjects {
+		objects = append(objects, object.component)
+	}
+	m.markCoveredCells(objects)
+	return objects
+}
+
+// isTextOverlay reports whether box is one line of text at the top or bottom, such as the camera's clock.
+func isTextOverlay(box detector.Box) bool {
+	const maxLineHeight, margin = 0.07, 0.12
+	top, height := box[1], box[3]
+	return height <= maxLineHeight && (top+height <= margin || top >= 1-margin)
+}

@@ -1,0 +1,78 @@
+package detector
+
+import (
+	"encoding/binary"
+	"image"
+	"slices"
+)
+
+// ScaleInto resamples p bilinearly, as the training pipelines of detection models do.
+func (p Picture) ScaleInto(destination Picture) {
+	if p.Size == destination.Size {
+		copy(destination.Data, p.Data)
+		return
+	}
+	destinations := destination.GetPlanes()
+	for index, plane := range p.GetPlanes() {
+		plane.scaleInto(destinations[index])
+	}
+}
+
+// tap is the pair of source indexes of one destination index. weight is the second one's, in 1/256.
+type tap struct{ first, second, weight uint32 }
+
+func computeTaps(sourceLength, destinationLength int) []tap {
+	taps := make([]tap, destinationLength)
+	for index := range taps {
+		position := max((2*index+1)*sourceLength*128/destinationLength-128, 0)
+		taps[index] = tap{uint32(position >> 8), uint32(min(position>>8+1, sourceLength-1)), uint32(position & 255)}
+	}
+	return taps
+}
+
+func (p Plane) getRow(y int) []byte { return p.Data[y*p.Size.X:][:p.Size.X] }
+
+func (p Plane) scaleInto(destination Plane) {
+	columns := computeTaps(p.Size.X, destination.Size.X)
+	for y, row := range computeTaps(p.Size.Y, destination.Size.Y) {
+		upper, lower, output := p.getRow(int(row.first)), p.getRow(int(row.second)), destination.getRow(y)
+		for x, column := range columns {
+			left := uint32(upper[column.first])*(256-row.weight) + uint32(lower[column.first])*row.weight
+			right := uint32(upper[column.second])*(256-row.weight) + uint32(lower[column.second])*row.weight
+			output[x] = byte((left*(256-column.weight) + right*column.weight + 1<<15) >> 16)
+		}
+	}
+}
+
+// CellSize is the side of a Cells cell, in pixels. The mean of a cell has a quarter of the pixels' noise.
+const CellSize = 4
+
+// Cells holds the mean luma of each cell of a picture, in row-major order.
+type Cells struct {
+	Size  image.Point
+	Means []float32
+}
+
+// Update computes the cells of picture, in c's memory if it suffices.
+func (c *Cells) Update(picture Picture) {
+	const alternateBytes = 0x00ff00ff
+	c.Size = picture.Size.Div(CellSize)
+	c.Means = slices.Grow(c.Means[:0], c.Size.X*c.Size.Y)[:c.Size.X*c.Size.Y]
+	stride := picture.Size.X
+	for y := range c.Size.Y {
+		rows, means := picture.Data[y*CellSize*stride:], c.Means[y*c.Size.X:][:c.Size.X]
+		for x := range means {
+			var sums uint32 // two 16-bit lanes
+			for row := range CellSize {
+				pixels := binary.LittleEndian.Uint32(rows[row*stride+x*CellSize:])
+				sums += pixels&alternateBytes + pixels>>8&alternateBytes
+			}
+			means[x] = float32(sums&0xffff+sums>>16) / (CellSize * CellSize)
+		}
+	}
+}
+
+// CopyFrom makes c equal to source.
+func (c *Cells) CopyFrom(source *Cells) {
+	c.Size, c.Means = source.Size, append(c.Means[:0], source.Means...)
+}

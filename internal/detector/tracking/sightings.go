@@ -1,0 +1,72 @@
+package tracking
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/detector"
+)
+
+const (
+	defaultMotionDwell = 300 * time.Millisecond
+	// DefaultMinConfidence applies to a model's detections if the camera sets none.
+	DefaultMinConfidence = 0.5
+	// edgeMargin is the share of an object's height by which its feet must leave a zone.
+	edgeMargin = 0.1
+)
+
+// MakeConfig returns the tracker's options for a camera.
+func MakeConfig(spec *cluster.CameraSpec) Config {
+	config := Config{
+		Dwell: time.Duration(spec.Detection.DwellMillis) * time.Millisecond, MaxArea: spec.Detection.MaxObjectArea,
+	}
+	if spec.Detector == cluster.DetectorMotion {
+		config.Dwell = cmp.Or(config.Dwell, defaultMotionDwell)
+	}
+	return config
+}
+
+// MakeModelOptions returns the options with which a detect node also reports uncertain objects.
+func MakeModelOptions(spec *cluster.CameraSpec) cluster.DetectionOptions {
+	options := spec.Detection
+	options.MinConfidence = cmp.Or(options.MinConfidence, DefaultMinConfidence) / 2
+	return options
+}
+
+// LocateObjects gives each detection of the whole picture the first armed zone that contains its feet.
+func LocateObjects(spec *cluster.CameraSpec, detections []detector.Detection, isArmed func(zone int) bool) []Sighting {
+	findZone := func(box detector.Box, margin float64) int {
+		zones := detector.FindStandingZones(spec.Zones, box, margin)
+		if index := slices.IndexFunc(zones, isArmed); index >= 0 {
+			return zones[index]
+		}
+		return NoZone
+	}
+	sightings := make([]Sighting, len(detections))
+	for index, detection := range detections {
+		detection.Zone = findZone(detection.Box, 0)
+		isAtEdge := detection.Zone == NoZone && findZone(detection.Box, edgeMargin*detection.Box[3]) != NoZone
+		isWeak := spec.Detector == cluster.DetectorInference && detection.Zone != NoZone &&
+			detection.Confidence < cmp.Or(spec.Detection.MinConfidence, DefaultMinConfidence)
+		sightings[index] = Sighting{Detection: detection, IsUncertain: isAtEdge || isWeak}
+	}
+	return sightings
+}
+
+// MergeZones converts detections that a detector has listed once for each of their zones.
+func MergeZones(detections []detector.Detection, isArmed func(zone int) bool) (sightings []Sighting) {
+	for _, detection := range detections {
+		if !isArmed(detection.Zone) {
+			detection.Zone = NoZone
+		}
+		index := slices.IndexFunc(sightings, func(other Sighting) bool { return other.Box == detection.Box })
+		if index < 0 {
+			sightings = append(sightings, Sighting{Detection: detection})
+		} else if sightings[index].Zone == NoZone {
+			sightings[index].Zone = detection.Zone
+		}
+	}
+	return sightings
+}

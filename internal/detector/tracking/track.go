@@ -1,0 +1,135 @@
+package tracking
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/detector"
+)
+
+const (
+	// An object's size is the square root of its box's area, at least minSize. It is expected within one size
+	// of its predicted position, plus maxSpeedError sizes per second of prediction.
+	minSize       = 0.02
+	maxSpeedError = 1.5
+	// maxInitialSpeed applies to an object with one sighting, in frame lengths per second.
+	maxInitialSpeed = 0.75
+	// maxPrediction bounds the time over which a velocity is extrapolated.
+	maxPrediction = time.Second
+	// An object that would exceed Config.MaxArea within growthPrediction is not reported yet. A train is
+	// small in its first frames.
+	growthPrediction = 2 * time.Second
+)
+
+// Track is one object. Its exported fields change with each frame.
+type Track struct {
+	Detection detector.Detection // the latest
+	LastSeen  clock.Time
+	// EnteredAt is the first frame of the object's stay in the zones, or zero. EntryBox is its box then.
+	EnteredAt clock.Time
+	EntryBox  detector.Box
+	// ObservedBeforeEntry is for how long the tracker had received frames at EnteredAt.
+	ObservedBeforeEntry time.Duration
+
+	firstSeen    clock.Time
+	lastInside   clock.Time
+	lastInterval time.Duration // between the last two sightings
+	velocity     [2]float64    // per second
+	entryArea    float64
+	isReported   bool
+	isOversized  bool
+}
+
+func getArea(detection *detector.Detection) float64 {
+	return cmp.Or(detection.Area, detection.Box.GetArea())
+}
+
+// computeCost returns how unlike the track's next sighting the given one is.
+func (t *Track) computeCost(captureTime clock.Time, sighting *Sighting) (cost float64, isPossible bool) {
+	last, next := t.Detection.Box, sighting.Box
+	size, nextSize := max(math.Sqrt(last.GetArea()), minSize), max(math.Sqrt(next.GetArea()), minSize)
+	if t.Detection.Object != sighting.Object || t.isOversized && !t.canBeRemainder(captureTime, next) {
+		return 0, false
+	}
+	elapsed := min(captureTime.Sub(t.LastSeen).Abs(), maxPrediction).Seconds()
+	from, to := cluster.GetFootPosition(last), cluster.GetFootPosition(next)
+	distance := min(math.Hypot(to[0]-from[0], to[1]-from[1]),
+		math.Hypot(to[0]-from[0]-t.velocity[0]*elapsed, to[1]-from[1]-t.velocity[1]*elapsed))
+	radius := min(size, nextSize) * (1 + maxSpeedError*elapsed)
+	if t.firstSeen == t.LastSeen && !t.isReported && captureTime.Sub(t.LastSeen) <= dwellResetDuration {
+		radius = max(radius, maxInitialSpeed*elapsed)
+	}
+	// Among equally close tracks, the one that was seen last and has the same size wins.
+	cost = distance/max(size, nextSize) + math.Abs(math.Log(size/nextSize)) + elapsed/2
+	return cost, distance <= radius || last.ComputeOverlap(next) >= minCoveredOverlap
+}
+
+// canBeRemainder reports whether box can be the visible part of an oversized object in the next frame, such
+// as the end of a leaving train, and not a person where that object was.
+func (t *Track) canBeRemainder(captureTime clock.Time, box detector.Box) bool {
+	last := t.Detection.Box
+	hasSameExtent := box[2] > 0.7*last[2] || box[3] > 0.7*last[3]
+	return captureTime.Sub(t.LastSeen).Abs() <= dwellResetDuration+t.lastInterval &&
+		(box.GetArea() > last.GetArea()/2 || hasSameExtent && box.TouchesFrameEdge())
+}
+
+func (t *Track) addSighting(captureTime clock.Time, sighting Sighting, maxArea float64) {
+	if t.LastSeen != 0 && captureTime > t.LastSeen {
+		t.lastInterval = captureTime.Sub(t.LastSeen)
+		from, to, elapsed := cluster.GetFootPosition(t.Detection.Box), cluster.GetFootPosition(sighting.Box),
+			t.lastInterval.Seconds()
+		weight := 0.5
+		if t.firstSeen == t.LastSeen {
+			weight = 1
+		}
+		for axis := range t.velocity {
+			t.velocity[axis] += weight * ((to[axis]-from[axis])/elapsed - t.velocity[axis])
+		}
+	}
+	t.Detection, t.LastSeen = sighting.Detection, captureTime
+	t.isOversized = t.isOversized || maxArea > 0 && getArea(&t.Detection) > maxArea
+}
+
+func (t *Track) updateZone(captureTime clock.Time, sighting Sighting, observedSince clock.Time) {
+	switch {
+	case sighting.IsUncertain && t.isReported:
+		t.lastInside = captureTime
+	case sighting.IsUncertain || sighting.Zone == NoZone:
+	case t.EnteredAt == 0:
+		t.EnteredAt, t.EntryBox, t.ObservedBeforeEntry = captureTime, sighting.Box, captureTime.Sub(observedSince)
+		t.entryArea = getArea(&sighting.Detection)
+		fallthrough
+	default:
+		t.lastInside = captureTime
+	}
+}
+
+// isEntryDue runs once for each frame, after every track has its sighting.
+func (t *Track) isEntryDue(captureTime clock.Time, config Config) bool {
+	absence, stay := captureTime.Sub(t.lastInside).Abs(), captureTime.Sub(t.EnteredAt)
+	switch {
+	case t.isReported && absence >= clearDuration && t.LastSeen == captureTime,
+		!t.isReported && absence >= dwellResetDuration:
+		t.EnteredAt, t.isReported = 0, false
+		return false
+	case t.isReported || t.isOversized || absence > 0 || stay < config.Dwell:
+		return false
+	case config.MaxArea == 0 || !t.Detection.Box.TouchesFrameEdge() || stay >= growthPrediction:
+		return true
+	default:
+		area := getArea(&t.Detection)
+		return stay > 0 && area+(area-t.entryArea)*growthPrediction.Seconds()/stay.Seconds() <= config.MaxArea
+	}
+}
+
+func (t *Track) hasEnded(captureTime clock.Time, sightings []Sighting) bool {
+	return captureTime.Sub(t.LastSeen).Abs() >= clearDuration &&
+		!slices.ContainsFunc(sightings, func(other Sighting) bool {
+			return t.isReported && other.Box.GetArea() > t.Detection.Box.GetArea() &&
+				other.Box.ComputeOverlap(t.Detection.Box) >= minCoveredOverlap
+		})
+}
