@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -17,6 +19,7 @@ import (
 const (
 	// secondConnectionDelay is the silence after which a keepalive has been missed, with a margin for the network.
 	secondConnectionDelay = 2*api.KeepaliveInterval + reconnectDelay
+	maxOpenConnections    = 3
 	defaultIdleTimeout    = 2 * time.Second
 	reconnectDelay        = 100 * time.Millisecond
 )
@@ -56,7 +59,7 @@ type eventStream struct {
 	options  EventOptions
 	messages chan streamMessage
 	group    sync.WaitGroup
-	// open has one connection, or two of which neither has delivered since the second was opened.
+	// open has one connection, or several of which none has delivered since the second was opened.
 	open      map[*streamConnection]struct{}
 	nextIndex int64
 }
@@ -89,13 +92,13 @@ func (s *eventStream) handleMessage(ctx context.Context, message streamMessage, 
 		if message.event.Data != nil {
 			return handle(message.event)
 		}
-	case len(s.open) == 1 && len(s.client.urls) > 1:
+	case len(s.open) < min(len(s.client.urls), maxOpenConnections):
 		s.openConnection(ctx, 0)
 	}
 	return nil
 }
 
-// keepConnection closes the other connection, whose events would be the same.
+// keepConnection closes the other connections, whose events would be the same.
 func (s *eventStream) keepConnection(kept *streamConnection) {
 	for connection := range s.open {
 		if connection != kept {
@@ -129,10 +132,10 @@ func (s *eventStream) replaceConnection(ctx context.Context, failed *streamConne
 // openConnection resumes after delay, on the next gateway to which no connection is open.
 func (s *eventStream) openConnection(ctx context.Context, delay time.Duration) {
 	gatewayCount := int64(len(s.client.urls))
-	for other := range s.open {
-		if other.gatewayIndex == s.nextIndex {
-			s.nextIndex = (s.nextIndex + 1) % gatewayCount
-		}
+	for slices.ContainsFunc(slices.Collect(maps.Keys(s.open)), func(other *streamConnection) bool {
+		return other.gatewayIndex == s.nextIndex
+	}) {
+		s.nextIndex = (s.nextIndex + 1) % gatewayCount
 	}
 	connectionContext, cancel := context.WithCancelCause(ctx)
 	connection, options := &streamConnection{gatewayIndex: s.nextIndex, cancel: cancel}, s.options

@@ -172,7 +172,7 @@ func (s *shard) playClip(ctx context.Context, client *apiclient.Client, p player
 	defer video.Close()
 	for deadline := time.Now(); ; {
 		size, err := video.Read(buffer)
-		if timer.Stop() {
+		if timer.Stop() && sample.StartTime == 0 {
 			sample.StartTime = s.schedule.getElapsed() - sample.At
 		}
 		sample.Size, sample.Duration = sample.Size+int64(size), s.schedule.getElapsed()-sample.At

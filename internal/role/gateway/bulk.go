@@ -1,12 +1,12 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
 	"net/http"
 	"os"
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -65,39 +65,33 @@ func (w *bulkWriter) Write(data []byte) (writtenSize int, err error) {
 	if w.call.httpRequest.Method == http.MethodHead {
 		return 0, http.ErrBodyNotAllowed
 	}
-	for chunk := range slices.Chunk(data, window.ChunkSize) {
-		if err := w.writeChunk(chunk); err != nil {
-			return writtenSize, err
-		}
-		writtenSize += len(chunk)
+	for size := 0; writtenSize < len(data) && err == nil; writtenSize += size {
+		size, err = w.writeChunk(data[writtenSize:])
 	}
-	return writtenSize, nil
+	return writtenSize, err
 }
 
-func (w *bulkWriter) writeChunk(chunk []byte) error {
+// writeChunk writes as much of the start of data as one request allows.
+func (w *bulkWriter) writeChunk(data []byte) (int, error) {
 	if time.Since(w.refreshedAt) > principalRefreshInterval {
 		w.refreshedAt = time.Now()
 		if err := w.server.refreshPrincipal(w.call); err != nil {
-			return err
+			return 0, err
 		}
 	}
-	if err := w.bandwidth.WaitN(w.call, len(chunk)); err != nil {
-		return err
-	}
-	permission := w.flow.Request(len(chunk))
+	permission := w.flow.Request(min(len(data), window.ChunkSize))
 	select {
 	case <-permission.Granted:
 	case <-w.call.Done():
-		return w.call.Err()
+		return 0, w.call.Err()
 	case <-time.After(w.call.writer.writeTimeout):
 		w.call.writer.failed = true
-		return os.ErrDeadlineExceeded
+		return 0, os.ErrDeadlineExceeded
 	}
-	defer permission.Finish()
-	if _, err := w.call.writer.Write(chunk); err != nil {
-		return err
-	}
-	return w.call.writer.FlushError()
+	size, err := w.call.writer.Write(data[:permission.Size])
+	err = cmp.Or(err, w.call.writer.FlushError())
+	permission.Finish()
+	return size, cmp.Or(err, w.bandwidth.WaitN(w.call, size))
 }
 
 // limitedReader reads segments within a window, so that they do not fill the link on which events arrive.

@@ -10,6 +10,10 @@ import (
 const (
 	// maxTLSRecordSize includes the record's header and tag.
 	maxTLSRecordSize = 17 << 10
+	// framingSize covers the headers that HTTP and TLS add to one chunk.
+	framingSize = 512
+	// minWriteSize is written even to a full receiver, because TCP probes a closed window only for unsent bytes.
+	minWriteSize = 4 << 10
 	// A socket may hold as many unsent bytes as it delivers in maxBacklogTime, which covers the polling delay.
 	maxBacklogTime = 4 * minPollInterval
 )
@@ -52,8 +56,10 @@ func newSocket(conn net.Conn) tcpSocket {
 
 // connection follows the requests on one socket. The sender's mutex guards it.
 type connection struct {
-	socket              Socket
-	destination         *destination
+	socket      Socket
+	destination *destination
+	// knowsReceiveWindow stays false before Linux 5.4.
+	knowsReceiveWindow  bool
 	flowCount           int
 	requests            []*Request // in order of creation, until both windows have released them
 	polledAt, writtenAt time.Time
@@ -70,17 +76,15 @@ func (c *connection) isPollDue(now time.Time) bool {
 // updateRequests advances each request by what the socket's state shows.
 func (c *connection) updateRequests(now time.Time) {
 	state, d := c.socket.GetState(), c.destination
-	c.polledAt = now
+	c.polledAt, c.knowsReceiveWindow = now, c.knowsReceiveWindow || state.ReceiveWindow > 0
 	if d.baseDelay == 0 || state.MinRoundTripTime > 0 && state.MinRoundTripTime < d.baseDelay {
 		d.baseDelay = state.MinRoundTripTime
 	}
 	isWireEmpty := state.InFlightSize <= state.getDelayedAckSize()
 	for _, r := range c.requests {
 		switch grantedAt := r.linkClaim.grantedAt; {
-		case !r.isEnqueued && !state.hasBacklog():
-			cost := int64(float64(r.linkClaim.size) * d.getQueuedShare())
-			r.isEnqueued, r.destinationClaim.cost, r.linkClaim.cost = true, cost, cost
-			d.window.enqueueClaim(r.flow.key, &r.destinationClaim)
+		case !r.isEnqueued:
+			c.enqueueIfReady(r, state)
 		case r.isWritten:
 			c.updateWrittenRequest(r, state, now)
 		case !grantedAt.IsZero() && isWireEmpty && now.Sub(grantedAt) > linkSettings.targetDelay:
@@ -90,6 +94,24 @@ func (c *connection) updateRequests(now time.Time) {
 	c.requests = slices.DeleteFunc(c.requests, func(r *Request) bool {
 		return r.destinationClaim.isReleased && r.linkClaim.isReleased
 	})
+}
+
+// enqueueIfReady lets r wait while the socket has a backlog, or while acknowledgements that are due will
+// make more room.
+func (c *connection) enqueueIfReady(r *Request, state SocketState) {
+	size := int64(r.Size)
+	if c.knowsReceiveWindow {
+		room := state.ReceiveWindow - state.InFlightSize - state.UnsentSize - framingSize
+		size = min(size, max(room, minWriteSize))
+	}
+	if state.hasBacklog() || size < int64(r.Size)/2 && state.InFlightSize > state.getDelayedAckSize() {
+		return
+	}
+	r.Size, r.isEnqueued = int(size), true
+	for _, part := range []*claim{&r.destinationClaim, &r.linkClaim} {
+		part.size, part.cost = size, int64(float64(size)*c.destination.getQueuedShare())
+	}
+	c.destination.window.enqueueClaim(r.flow.key, &r.destinationClaim)
 }
 
 func (c *connection) updateWrittenRequest(r *Request, state SocketState, now time.Time) {

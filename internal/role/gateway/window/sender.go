@@ -129,6 +129,9 @@ func (f *Flow) Close() {
 type Request struct {
 	// Granted is closed when the caller may write.
 	Granted <-chan struct{}
+	// Size is how many of the bytes the receiver has room for, and is valid after Granted. A caller that can
+	// divide its data writes no more. Bytes that wait in the socket later leave it outside the window.
+	Size int
 
 	flow                  *Flow
 	destinationClaim      claim
@@ -143,9 +146,9 @@ type Request struct {
 func (f *Flow) Request(size int) *Request {
 	s, c := f.sender, f.connection
 	granted := make(chan struct{})
-	r := &Request{Granted: granted, flow: f}
-	r.linkClaim = claim{size: int64(size), onGrant: func(time.Time) { close(granted) }}
-	r.destinationClaim = claim{size: int64(size), onGrant: func(time.Time) {
+	r := &Request{Granted: granted, Size: size, flow: f}
+	r.linkClaim = claim{onGrant: func(time.Time) { close(granted) }}
+	r.destinationClaim = claim{onGrant: func(time.Time) {
 		c.destination.link.enqueueClaim(c.destination.remote, &r.linkClaim)
 	}}
 	s.mutex.Lock()
