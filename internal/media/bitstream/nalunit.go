@@ -102,30 +102,38 @@ func GetPPSID(codec media.Codec, nalUnit []byte) (uint8, bool) {
 	return uint8(id), err == nil && id <= 255
 }
 
-// AppendSelfContained appends frame.Data to output. If the frame is a keyframe that lacks a parameter
-// set, it inserts frame.Parameters, so that a decoder can start there.
+// AppendSelfContained appends both results of SplitSelfContained to output.
 func AppendSelfContained(output []byte, frame media.Frame) []byte {
+	head, tail := SplitSelfContained(frame)
+	return append(append(output, head...), tail...)
+}
+
+// SplitSelfContained returns frame.Data in two parts, of which tail is not a copy. If the frame is a keyframe that
+// lacks a parameter set, head ends with frame.Parameters, so that a decoder can start there.
+func SplitSelfContained(frame media.Frame) (head, tail []byte) {
 	if !frame.Keyframe {
-		return append(output, frame.Data...)
+		return nil, frame.Data
 	}
 	parameters := frame.Parameters
 	var present [KindDelimiter + 1]bool
 	for nalUnit := range media.NALUnits(frame.Data) {
 		present[GetKind(parameters.Codec, nalUnit[0])] = true
 	}
-	complete := present[KindSPS] && present[KindPPS] && (present[KindVPS] || len(parameters.VPS) == 0)
-	for nalUnit := range media.NALUnits(frame.Data) {
-		kind := GetKind(parameters.Codec, nalUnit[0])
-		// A delimiter must stay first, and a repeated VPS or SPS invalidates the sets that refer to it.
-		if !complete && kind != KindDelimiter && kind != KindVPS && kind != KindSPS {
-			for _, set := range [][]byte{parameters.VPS, parameters.SPS, parameters.PPS} {
-				if len(set) > 0 {
-					output = media.AppendNALUnit(output, set)
-				}
-			}
-			complete = true
-		}
-		output = media.AppendNALUnit(output, nalUnit)
+	if present[KindSPS] && present[KindPPS] && (present[KindVPS] || len(parameters.VPS) == 0) {
+		return nil, frame.Data
 	}
-	return output
+	// A delimiter must stay first, and a repeated VPS or SPS invalidates the sets that refer to it.
+	for nalUnit := range media.NALUnits(frame.Data) {
+		if kind := GetKind(parameters.Codec, nalUnit[0]); kind != KindDelimiter && kind != KindVPS && kind != KindSPS {
+			break
+		}
+		head = media.AppendNALUnit(head, nalUnit)
+	}
+	tail = frame.Data[len(head):]
+	for _, set := range [][]byte{parameters.VPS, parameters.SPS, parameters.PPS} {
+		if len(set) > 0 {
+			head = media.AppendNALUnit(head, set)
+		}
+	}
+	return head, tail
 }

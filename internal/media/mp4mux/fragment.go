@@ -19,8 +19,6 @@ const (
 	defaultBaseIsMoof  = 0x020000
 	// trunFields selects the data offset and each sample's duration, size, flags and composition offset.
 	trunFields = 0xf01
-	// parameterSetAllowance is the payload reserved for inserted parameter sets.
-	parameterSetAllowance = 4096
 	// writeSize is the size of the writes into which a fragment's samples are gathered.
 	writeSize              = 64 << 10
 	moofSizeWithoutEntries = 88
@@ -55,7 +53,8 @@ func WriteFragment(output io.Writer, fragment Fragment) error {
 	for index, frame := range fragment.Frames {
 		builder.addFrame(frame, !hasParameters)
 		hasParameters = hasParameters || frame.Keyframe
-		if index == 0 && fragment.FollowsGap && frame.Keyframe { // addFrame has copied it
+		if index == 0 && fragment.FollowsGap && frame.Keyframe {
+			builder.samples[0].copyData()
 			markBrokenLink(frame.Parameters.Codec, builder.samples[0].data)
 		}
 	}
@@ -65,10 +64,14 @@ func WriteFragment(output io.Writer, fragment Fragment) error {
 type sample struct {
 	decodeTicks, presentationTicks int64
 	keyframe                       bool
+	// head precedes data, and holds inserted parameter sets.
+	head []byte
 	// data is in buffer, or is the caller's frame data when buffer is nil.
 	data   []byte
 	buffer *bufferpool.Buffer
 }
+
+func (s *sample) getSize() int { return len(s.head) + len(s.data) }
 
 // copyData makes the sample independent of the caller's frame.
 func (s *sample) copyData() {
@@ -106,20 +109,19 @@ func (b *fragmentBuilder) addFrame(frame media.Frame, includeParameters bool) {
 		decodeTicks: decodeTicks, presentationTicks: decodeTicks + convertToTicks(frame.PresentationOffset),
 		keyframe: frame.Keyframe, data: frame.Data,
 	}
-	if includeParameters && frame.Keyframe {
-		added.buffer = bufferpool.Get(len(frame.Data) + parameterSetAllowance)
-		added.data = bitstream.AppendSelfContained(added.buffer.Bytes[:0], frame)
+	if includeParameters {
+		added.head, added.data = bitstream.SplitSelfContained(frame)
 	}
 	b.addSample(added)
 }
 
 func (b *fragmentBuilder) addSample(added sample) {
-	b.samples, b.payloadSize = append(b.samples, added), b.payloadSize+len(added.data)
+	b.samples, b.payloadSize = append(b.samples, added), b.payloadSize+added.getSize()
 }
 
 func (b *fragmentBuilder) removeLastSample() sample {
 	last := b.samples[len(b.samples)-1]
-	b.samples, b.payloadSize = b.samples[:len(b.samples)-1], b.payloadSize-len(last.data)
+	b.samples, b.payloadSize = b.samples[:len(b.samples)-1], b.payloadSize-last.getSize()
 	return last
 }
 
@@ -142,6 +144,7 @@ func (b *fragmentBuilder) flush(output io.Writer, sequence uint32, endTicks int6
 	buffered.Reset(output)
 	_, _ = buffered.Write(header) // Flush returns the first error
 	for _, current := range b.samples {
+		_, _ = buffered.Write(current.head)
 		_, _ = buffered.Write(current.data)
 	}
 	return buffered.Flush()
@@ -159,7 +162,7 @@ func (b *fragmentBuilder) encodeEntries(endTicks int64) []byte {
 			flags = syncSampleFlags
 		}
 		entries = appendWords(entries, uint32(min(next.decodeTicks-current.decodeTicks, math.MaxInt32)),
-			uint32(len(current.data)), flags, uint32(current.presentationTicks-current.decodeTicks))
+			uint32(current.getSize()), flags, uint32(current.presentationTicks-current.decodeTicks))
 	}
 	return entries
 }
