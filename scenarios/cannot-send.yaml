@@ -5,6 +5,7 @@ seed: 1
 duration: 75s
 cluster:
   retention: 30s
+  disk_quota: 20GB # of which the spools get a tenth
   cost_scale: 0.1
   machines:
     - {count: 1, roles: [control, gateway]}

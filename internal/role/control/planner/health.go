@@ -10,15 +10,15 @@ import (
 
 const (
 	// A node is silent after gapMargin times the 90th percentile of the nodes' longest recent heartbeat gaps, within
-	// these limits, and dead after deathFactor times as long. A gap is recent for one to two gapWindows.
+	// these limits, and dead after deathFactor times as long.
 	minSilenceLimit = 500 * time.Millisecond
 	maxSilenceLimit = 2500 * time.Millisecond
 	gapMargin       = 1.5
 	deathFactor     = 2
-	gapWindow       = deathFactor * maxSilenceLimit
+	recentWindow    = deathFactor * maxSilenceLimit
 
-	// A camera is late above lateReceiveDelay, or when its StorageWait exceeds both minLateStorageWait and twice that
-	// of the median node.
+	// A camera is late above lateReceiveDelay, or when its StorageWait exceeds both minLateStorageWait and twice the
+	// recent maximum of the median node.
 	lateReceiveDelay   = 2 * cluster.MaxTimelyDelay
 	minLateStorageWait = 3 * cluster.MaxTimelyDelay
 	// failingShare is the margin by which the late share of a failing node's bitrate exceeds that of the median node.
@@ -26,6 +26,13 @@ const (
 	// lateSiteShare of a site's bitrate that is late at other nodes shows that the site is at fault.
 	lateSiteShare = 0.1
 )
+
+// recentMaximum is the maximum of the values from the current and the previous recentWindow.
+type recentMaximum struct{ current, previous time.Duration }
+
+func (m *recentMaximum) add(value time.Duration) { m.current = max(m.current, value) }
+func (m *recentMaximum) get() time.Duration      { return max(m.current, m.previous) }
+func (m *recentMaximum) startWindow()            { *m = recentMaximum{previous: m.current} }
 
 // nodeHealth is the planner's assessment of a node.
 type nodeHealth struct {
@@ -37,8 +44,7 @@ type nodeHealth struct {
 	lateShare   float64
 	// holdsVideo is true while the node is late in storing the video of a camera that it no longer owns.
 	holdsVideo bool
-	// longestGaps has the longest Silence of the current and the previous gapWindow.
-	longestGaps [2]time.Duration
+	gaps       recentMaximum // of its heartbeats
 	// lastComparableAnalysis is when the node last had a usable detect node, or most of its peers had none either.
 	lastComparableAnalysis time.Time
 
@@ -100,7 +106,15 @@ func (s *site) isLateOutside(n *node) bool {
 
 // assessNodes derives the health of every node from reports.
 func (s *State) assessNodes(reports map[string]Report) {
+	isNewWindow := s.now.Sub(s.windowStart) >= recentWindow
+	if isNewWindow {
+		s.windowStart = s.now
+		s.medianWaits.startWindow()
+	}
 	for _, n := range s.nodes {
+		if isNewWindow {
+			n.gaps.startWindow()
+		}
 		s.readReport(n, reports[n.Name])
 	}
 	s.detectSilence()
@@ -108,7 +122,9 @@ func (s *State) assessNodes(reports map[string]Report) {
 	loaded := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool {
 		return !n.isAlive() || len(n.cameras) == 0 || n.report.Capture == nil
 	})
-	s.waitLimit = max(minLateStorageWait, 2*computePeerMedian(loaded, func(n *node) time.Duration { return n.maxWait }))
+	// The nodes work off the backlog of a shared outage at different rates, so the median counts while it is recent.
+	s.medianWaits.add(computePeerMedian(loaded, func(n *node) time.Duration { return n.maxWait }))
+	s.waitLimit = max(minLateStorageWait, 2*s.medianWaits.get())
 	s.findLateCameras()
 	s.findFailingNodes(loaded)
 
@@ -151,24 +167,17 @@ func (s *State) readReport(n *node, report Report) {
 
 // detectSilence sets isSilent and isDead.
 func (s *State) detectSilence() {
-	isNewWindow := s.now.Sub(s.gapWindowStart) >= gapWindow
-	if isNewWindow {
-		s.gapWindowStart = s.now
-	}
 	wereAllDead := !slices.ContainsFunc(s.nodes, func(n *node) bool { return !n.isDead })
 	for _, n := range s.nodes {
-		if isNewWindow {
-			n.longestGaps = [2]time.Duration{0, n.longestGaps[0]}
-		}
 		if n.isDead && n.report.EchoedAt.After(n.diedAt) {
-			n.isDead, n.longestGaps, n.revivedAt = false, [2]time.Duration{}, n.report.EchoedAt
+			n.isDead, n.gaps, n.revivedAt = false, recentMaximum{}, n.report.EchoedAt
 			if wereAllDead {
 				s.resumedAt = s.now
 			}
 		}
-		n.longestGaps[0] = max(n.longestGaps[0], n.report.Silence)
+		n.gaps.add(n.report.Silence)
 		if n.report.EchoedAt.After(n.revivedAt) { // The gap of a node that was dead says nothing about the others.
-			n.longestGaps[0] = max(n.longestGaps[0], n.report.EchoGap)
+			n.gaps.add(n.report.EchoGap)
 		}
 	}
 	limit := s.computeSilenceLimit()
@@ -202,7 +211,7 @@ func (s *State) computeSilenceLimit() time.Duration {
 	var gaps []time.Duration
 	for _, n := range s.nodes {
 		if !n.isDead && n.domain != s.overdueDomain {
-			gaps = append(gaps, max(n.longestGaps[0], n.longestGaps[1]))
+			gaps = append(gaps, n.gaps.get())
 		}
 	}
 	return min(max(time.Duration(gapMargin*float64(computeQuantile(gaps, 0.9))), minSilenceLimit), maxSilenceLimit)

@@ -166,6 +166,18 @@ func TestOfflineCamerasDoNotMakeTheirOwnerFail(t *testing.T) {
 	assert.Less(t, s.trialCount, 20*len(owned), "the trials back off")
 }
 
+func TestUnevenRecoveryFromAStorageOutageMovesNothing(t *testing.T) {
+	s := newSimulation(threeNodes, 1, 50, 0, false)
+	s.nodes[0].outboundMbps = 500
+	for _, n := range s.nodes {
+		s.schedule(10, func() { n.blockedSiteCount = len(s.siteMbps) })
+		s.schedule(20, func() { n.blockedSiteCount = 0 })
+	}
+	s.runUntil(50)
+	assert.Empty(t, slices.DeleteFunc(s.listReasons(), cluster.MoveReason.IsPlanned))
+	assert.Zero(t, s.computeOutcome().otherLoss)
+}
+
 func TestDetectorOutageMovesNothingButIsolationDoes(t *testing.T) {
 	s := newSimulation(threeNodes, 1, 60, 0, false)
 	for index, n := range s.nodes { // The nodes notice the start and the end at different times.

@@ -27,10 +27,11 @@ type State struct {
 	eligibleNodes                 []*node // reused by chooseNode
 
 	// waitLimit is the StorageWait above which a camera is late.
-	waitLimit time.Duration
+	waitLimit   time.Duration
+	medianWaits recentMaximum
 	// hasSpareDomain is true if the usable nodes are in more than one failure domain.
 	hasSpareDomain bool
-	gapWindowStart time.Time
+	windowStart    time.Time // of every recentMaximum
 	// overdueDomain is the failure domain with the most nodes whose heartbeats are overdue, or "".
 	overdueDomain string
 	// resumedAt is when a node last returned while all were dead. The others then get time to return too.
