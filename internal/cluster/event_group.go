@@ -13,8 +13,8 @@ type EventGroup struct {
 	// Version increases with every change. A member rejects requests with a lower one.
 	Version int64       `cbor:"1,keyasint"`
 	Current EventQuorum `cbor:"2,keyasint"`
-	// Previous is set until a write quorum of Current has copied it. Until then, writes need a quorum of both, and
-	// reads use Previous.
+	// Previous is set until a write quorum of Current has copied it. Until then, writes and reads need a quorum of
+	// both: Previous has every stored event, and Current rejects a reader that does not know a later version.
 	Previous *EventQuorum `cbor:"3,keyasint,omitempty"`
 }
 
@@ -44,8 +44,16 @@ type EventStoreReport struct {
 	NewerGroup *EventGroup `cbor:"3,keyasint,omitempty"`
 }
 
-// NewMajorityQuorum returns the quorum of nodes, which are on distinct machines, that writes to a majority.
-func NewMajorityQuorum(nodes []Node) EventQuorum { return newQuorum(nodes, len(nodes)/2+1) }
+// NewMajorityQuorum returns the quorum of nodes, which are on distinct machines, that writes and reads a majority.
+// Any two reads then share a member, so a copy under a new version stops the readers of the old one. Only two nodes
+// are read from either, so that one can be down.
+func NewMajorityQuorum(nodes []Node) EventQuorum {
+	quorum := newQuorum(nodes, len(nodes)/2+1)
+	if len(nodes) > pairSize {
+		quorum.ReadCount = quorum.WriteCount
+	}
+	return quorum
+}
 
 // NewPairQuorum returns the quorum of group version zero, which writes to any two machines of nodes.
 func NewPairQuorum(nodes []Node) EventQuorum { return newQuorum(nodes, pairSize) }
@@ -90,8 +98,8 @@ func (q *EventQuorum) HasReadQuorum(names map[string]bool) bool {
 	return completeCount >= q.ReadCount
 }
 
-// GetReadQuorum returns the quorum that has every stored event.
-func (g *EventGroup) GetReadQuorum() *EventQuorum {
+// GetSource returns the quorum that has every stored event.
+func (g *EventGroup) GetSource() *EventQuorum {
 	if g.Previous != nil {
 		return g.Previous
 	}
@@ -106,6 +114,11 @@ func (g *EventGroup) MayReadPairs() bool {
 // IsStored reports whether an event that the nodes in names have acknowledged under this version is stored.
 func (g *EventGroup) IsStored(names map[string]bool) bool {
 	return g.Current.HasWriteQuorum(names) && (g.Previous == nil || g.Previous.HasWriteQuorum(names))
+}
+
+// IsRead reports whether the nodes in names, which have accepted a read under this version, have every stored event.
+func (g *EventGroup) IsRead(names map[string]bool) bool {
+	return g.Current.HasReadQuorum(names) && (g.Previous == nil || g.Previous.HasReadQuorum(names))
 }
 
 // HasMember reports whether the node with the given name is in Current or Previous.

@@ -179,8 +179,8 @@ func readQuorum[Request any](ctx context.Context, c *Client, method rpc.Method[R
 	var mutex sync.Mutex
 	var responses []ReadResponse
 	err := c.repeatWhileTransient(ctx, func(group cluster.EventGroup) error {
-		quorum, request := group.GetReadQuorum(), buildRequest(&group)
-		return c.callMembers(ctx, quorum.Members, quorum.HasReadQuorum, func(address string) error {
+		request := buildRequest(&group)
+		return c.callMembers(ctx, group.ListMembers(), group.IsRead, func(address string) error {
 			response, err := method.Call(ctx, c.client, address, request)
 			if err != nil {
 				return err

@@ -41,11 +41,11 @@ func Plan(current cluster.EventGroup, candidates []Candidate, now clock.Time) (c
 	case len(members) < minGroupSize:
 	case current.Version == 0:
 		next.Current, next.Previous = cluster.NewMajorityQuorum(members), new(cluster.NewPairQuorum(listNodes(candidates)))
-	case current.Previous != nil && isCopied:
-		next.Previous = nil
 	case !hasMembers(&current.Current, members):
 		// During a change every stored event is on a write quorum of Previous, so Current can change again.
-		next.Current, next.Previous = cluster.NewMajorityQuorum(members), current.GetReadQuorum()
+		next.Current, next.Previous = cluster.NewMajorityQuorum(members), current.GetSource()
+	case isCopied:
+		next.Previous = nil
 	}
 	next.Current = refreshQuorum(next.Current, candidates, false)
 	if next.Previous != nil {

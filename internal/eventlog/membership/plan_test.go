@@ -89,7 +89,7 @@ func TestMemberIsReplacedOnlyAfterTheDelayAndOnlyByAWorkingNode(t *testing.T) {
 	require.Equal(t, group, planUntilStable(t, group, candidates))
 	spare.Report.IsUsable = true
 	changing, _ := Plan(group, candidates, now)
-	require.Equal(t, &group.Current, changing.GetReadQuorum())
+	require.Equal(t, &group.Current, changing.GetSource())
 	_, isChanged := Plan(changing, candidates, now)
 	require.False(t, isChanged, "reads use the previous members until the new ones have copied them")
 	group = planUntilStable(t, changing, candidates)

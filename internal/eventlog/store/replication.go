@@ -175,7 +175,7 @@ func (s *Store) needsPeer(group cluster.EventGroup, name string) bool {
 
 // evaluateProgress decides whether the store is complete, and whether it has copied the read quorum of group.
 func (s *Store) evaluateProgress(group cluster.EventGroup, uptime time.Duration) error {
-	quorum, hasHistory := group.GetReadQuorum(), s.replication.getMembership().HasHistory
+	quorum, hasHistory := group.GetSource(), s.replication.getMembership().HasHistory
 	sources, isAllCopied, isAnswerExpected := map[string]bool{}, true, false
 	s.replication.mutex.Lock()
 	for _, member := range quorum.Members {

@@ -27,7 +27,7 @@ func convertStatus(report controlclient.Status, now clock.Time) api.Status {
 		node := &status.Nodes[index]
 		*node = api.Node{
 			Name: reported.Node.Name, Role: string(reported.Node.Role), Machine: reported.Node.Machine,
-			FailureDomain: reported.Node.Domain, Address: reported.Node.Address,
+			FailureDomain: reported.Node.Domain, Address: reported.Node.Address, EventMember: reported.IsEventMember,
 			State: string(reported.Node.State), Alive: reported.Alive, Version: reported.Report.Version,
 			CameraCount: reported.CameraCount,
 		}
