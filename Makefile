@@ -2,7 +2,7 @@ TOOLS := $(CURDIR)/.tools
 export PATH := $(TOOLS)/bin:$(PATH):/usr/sbin
 export FAIRCAM_ONNXRUNTIME_LIBRARY ?= $(TOOLS)/onnxruntime/lib/libonnxruntime.so
 
-.PHONY: benchmark-age build tools test lint test-simulation
+.PHONY: benchmark-age benchmark-footage build tools test lint test-simulation
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -26,6 +26,11 @@ test: tools build web-test
 benchmark-age:
 	FAIRCAM_BENCHMARK_AGE=1 go test -count 1 -timeout 60m -v -run '^TestAge$$' \
 		./internal/eventlog/store ./internal/role/record/volume ./internal/role/control
+
+# Scores the detectors on real video and measures their cost. test/footage/doc.go lists the files of FOOTAGE.
+benchmark-footage: tools build
+	FAIRCAM_FOOTAGE='$(abspath $(or $(FOOTAGE),$(error set FOOTAGE to the directory of the clips and the model)))' \
+		FAIRCAM_TEST_EXECUTABLE=$(CURDIR)/bin/faircam go test -count 1 -timeout 60m -v ./test/footage
 
 lint: tools web-lint web-check-bundle
 	golangci-lint run

@@ -10,7 +10,9 @@ import (
 )
 
 const (
-	defaultMotionDwell = 300 * time.Millisecond
+	// By default, a moving object must be in two samples inside a zone, and in three altogether.
+	defaultMotionDwell  = detector.SlotDuration * 3 / 4
+	defaultMotionMinAge = detector.SlotDuration * 3 / 2
 	// DefaultMinConfidence applies to a model's detections if the camera sets none.
 	DefaultMinConfidence = 0.5
 	// edgeMargin is the share of an object's height by which its feet must leave a zone.
@@ -22,8 +24,8 @@ func MakeConfig(spec *cluster.CameraSpec) Config {
 	config := Config{
 		Dwell: time.Duration(spec.Detection.DwellMillis) * time.Millisecond, MaxArea: spec.Detection.MaxObjectArea,
 	}
-	if spec.Detector == cluster.DetectorMotion {
-		config.Dwell = cmp.Or(config.Dwell, defaultMotionDwell)
+	if spec.Detector == cluster.DetectorMotion && config.Dwell == 0 {
+		config.Dwell, config.MinAge = defaultMotionDwell, defaultMotionMinAge
 	}
 	return config
 }

@@ -116,7 +116,8 @@ func (t *Track) isEntryDue(captureTime clock.Time, config Config) bool {
 		!t.isReported && absence >= dwellResetDuration:
 		t.EnteredAt, t.isReported = 0, false
 		return false
-	case t.isReported || t.isOversized || absence > 0 || stay < config.Dwell:
+	case t.isReported || t.isOversized || absence > 0 || stay < config.Dwell ||
+		captureTime.Sub(t.firstSeen) < config.MinAge:
 		return false
 	case config.MaxArea == 0 || !t.Detection.Box.TouchesFrameEdge() || stay >= growthPrediction:
 		return true

@@ -43,6 +43,7 @@ type Sighting struct {
 // Config holds a camera's options.
 type Config struct {
 	Dwell   time.Duration // from entering a zone until the entry is reported
+	MinAge  time.Duration // from the first sighting anywhere until an entry is reported
 	MaxArea float64       // share of the frame above which an object is ignored; zero is no limit
 }
 

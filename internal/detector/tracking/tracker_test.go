@@ -43,9 +43,9 @@ func TestEachObjectEntersOnce(t *testing.T) {
 		"low confidence":          {0, []string{"wwa" + repeat("w", 20) + "a"}, []int{2}},
 		"short outage":            {0, []string{"a" + repeat(" ", 20) + "a"}, []int{0}},
 		"long outage":             {0, []string{"a" + repeat(" ", 29) + "a"}, []int{0, 30}},
-		"below dwell time":        {defaultMotionDwell, []string{"aa..aa..a"}, nil},
-		"dwell time":              {defaultMotionDwell, []string{"oaaaa"}, []int{3}},
-		"dwell at 1 fps":          {defaultMotionDwell, []string{"a    a"}, []int{5}},
+		"below dwell time":        {300 * time.Millisecond, []string{"aa..aa..a"}, nil},
+		"dwell time":              {300 * time.Millisecond, []string{"oaaaa"}, []int{3}},
+		"dwell at 1 fps":          {300 * time.Millisecond, []string{"a    a"}, []int{5}},
 	} {
 		tracker := NewTracker(Config{Dwell: test.dwell})
 		var actual []int
@@ -70,7 +70,7 @@ func TestEachObjectEntersOnce(t *testing.T) {
 func TestMovingObjectEntersOnceAtAnySpeed(t *testing.T) {
 	for _, size := range []float64{0.015, 0.05, 0.2} {
 		for _, step := range []float64{0, 0.01, 0.05, 0.12} {
-			tracker, entryCount := NewTracker(Config{Dwell: defaultMotionDwell}), 0
+			tracker, entryCount := NewTracker(Config{Dwell: 300 * time.Millisecond}), 0
 			for slot := range 7 {
 				box := detector.Box{float64(slot) * step, 0.5, size, 2 * size}
 				entryCount += len(tracker.ObserveFrame(getSlotTime(slot), []Sighting{{Detection: detector.Detection{Box: box}}}))

@@ -1,0 +1,108 @@
+package footage
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/bluenviron/gortsplib/v5"
+	"github.com/bluenviron/gortsplib/v5/pkg/base"
+	"github.com/bluenviron/gortsplib/v5/pkg/description"
+	"github.com/bluenviron/gortsplib/v5/pkg/format"
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/testutil/loopbacktest"
+)
+
+const leadInInterval = 200 * time.Millisecond
+
+// cameraServer plays clips over RTSP in real time, so that each frame's capture time is known.
+type cameraServer struct {
+	*gortsplib.Server
+	t       *testing.T
+	streams sync.Map // by path
+	players sync.WaitGroup
+	// started is closed at startTime. Until then each stream repeats its first frame.
+	started   chan struct{}
+	startTime time.Time
+}
+
+func startCameraServer(t *testing.T) *cameraServer {
+	s := &cameraServer{t: t, started: make(chan struct{})}
+	s.Server = &gortsplib.Server{Handler: s, RTSPAddress: loopbacktest.ReserveAddress(t), WriteQueueSize: 4096}
+	require.NoError(t, s.Start())
+	t.Cleanup(s.Close)
+	t.Cleanup(s.players.Wait)
+	return s
+}
+
+func (s *cameraServer) findStream(path string) (*base.Response, *gortsplib.ServerStream, error) {
+	if stream, found := s.streams.Load(strings.TrimPrefix(path, "/")); found {
+		return &base.Response{StatusCode: base.StatusOK}, stream.(*gortsplib.ServerStream), nil
+	}
+	return &base.Response{StatusCode: base.StatusNotFound}, nil, nil
+}
+
+func (s *cameraServer) OnDescribe(ctx *gortsplib.ServerHandlerOnDescribeCtx) (*base.Response, *gortsplib.ServerStream,
+	error) {
+	return s.findStream(ctx.Path)
+}
+
+func (s *cameraServer) OnSetup(ctx *gortsplib.ServerHandlerOnSetupCtx) (*base.Response, *gortsplib.ServerStream,
+	error) {
+	return s.findStream(ctx.Path)
+}
+
+func (*cameraServer) OnPlay(*gortsplib.ServerHandlerOnPlayCtx) (*base.Response, error) {
+	return &base.Response{StatusCode: base.StatusOK}, nil
+}
+
+// startClips begins every clip, and returns the capture time of their first frames.
+func (s *cameraServer) startClips() time.Time {
+	s.startTime = time.Now().Add(2 * leadInInterval)
+	close(s.started)
+	return s.startTime
+}
+
+// addStream returns the URL of a stream that repeats frames from the keyframe at firstIndex.
+func (s *cameraServer) addStream(name string, frames []media.Frame, firstIndex int) string {
+	codec := &format.H264{
+		PayloadTyp: 96, PacketizationMode: 1, SPS: frames[0].Parameters.SPS, PPS: frames[0].Parameters.PPS,
+	}
+	video := &description.Media{Type: description.MediaTypeVideo, Formats: []format.Format{codec}}
+	stream := &gortsplib.ServerStream{Server: s.Server, Desc: &description.Session{Medias: []*description.Media{video}}}
+	require.NoError(s.t, stream.Initialize())
+	encoder, err := codec.CreateEncoder()
+	require.NoError(s.t, err)
+	s.streams.Store(name, stream)
+	origin, ctx := time.Now(), s.t.Context()
+	sendFrame := func(frame media.Frame, captureTime time.Time) bool {
+		isRunning := concurrency.Sleep(ctx, time.Until(captureTime))
+		packets, _ := encoder.Encode(slices.Collect(media.NALUnits(frame.Data)))
+		for _, packet := range packets {
+			packet.Timestamp = uint32(captureTime.Sub(origin).Microseconds() * 9 / 100)
+			_ = stream.WritePacketRTPWithNTP(video, packet, captureTime)
+		}
+		return isRunning
+	}
+	s.players.Go(func() {
+		defer stream.Close()
+		for next, isWaiting := origin,
+			true; isWaiting && sendFrame(frames[firstIndex], next); next = next.Add(leadInInterval) {
+			select {
+			case <-s.started:
+				isWaiting = false
+			default:
+			}
+		}
+		interval := frames[1].Time.Sub(frames[0].Time)
+		for count := 0; ctx.Err() == nil; count++ {
+			sendFrame(frames[(firstIndex+count)%len(frames)], s.startTime.Add(time.Duration(count)*interval))
+		}
+	})
+	return "rtsp://" + s.RTSPAddress + "/" + name
+}
