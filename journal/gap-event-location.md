@@ -1,5 +1,7 @@
 # Finding a camera's gap events
 
+Replaced: see [event-group.md](event-group.md) and [event-labels.md](event-labels.md).
+
 ## Problem
 
 An event is on any two record nodes, so the cause of a gap took one call to every node. When 800 cameras of `metro-local`

@@ -1,5 +1,7 @@
 # Listing the open alerts
 
+Replaced: see [event-group.md](event-group.md) and [event-labels.md](event-labels.md).
+
 ## Problem
 
 `state=open` filtered each page after reading its alerts and their updates. With 100 open alerts among 420,000, a list read
