@@ -41,27 +41,29 @@ type DetectionOptions struct {
 type Camera struct {
 	ID string `json:"id" readOnly:"true"`
 	CameraSpec
-	ETag              string         `json:"etag" readOnly:"true" doc:"The value for If-Match. It changes when the camera is edited or removed."`
-	State             string         `json:"state" readOnly:"true" doc:"connecting, recording, spooling, offline or removed."`
-	Cause             string         `json:"cause,omitempty" readOnly:"true" doc:"The gap cause while the camera is not recorded."`
-	Message           string         `json:"message,omitempty" readOnly:"true"`
-	StateSince        *time.Time     `json:"state_since" readOnly:"true"`
-	Owner             string         `json:"owner" readOnly:"true"`
-	Standby           string         `json:"standby,omitempty" readOnly:"true"`
-	LastMove          *CameraMove    `json:"last_move,omitempty" readOnly:"true"`
-	AdmittedAt        time.Time      `json:"admitted_at" readOnly:"true"`
-	AcknowledgedUntil *time.Time     `json:"acknowledged_until" readOnly:"true"`
-	RecordingLagMS    float64        `json:"recording_lag_ms" readOnly:"true"`
-	MeasuredMbps      float64        `json:"measured_mbps" readOnly:"true"`
-	AnalysisState     string         `json:"analysis_state" readOnly:"true" doc:"healthy, unhealthy or disabled."`
-	AnalysisMessage   string         `json:"analysis_message,omitempty" readOnly:"true"`
-	SamplingFPS       float64        `json:"sampling_fps" readOnly:"true"`
-	FramesAnalyzed    uint64         `json:"frames_analyzed" readOnly:"true"`
-	FramesSkipped     uint64         `json:"frames_skipped" readOnly:"true"`
-	NewestAnalyzed    *time.Time     `json:"newest_analyzed" readOnly:"true" doc:"Capture time of the newest analyzed frame."`
-	DisarmedZones     []DisarmedZone `json:"disarmed_zones,omitempty" readOnly:"true"`
-	UnscheduledZones  []int          `json:"unscheduled_zones,omitempty" readOnly:"true" doc:"Indexes of the zones that are outside their schedule now."`
-	BlindCause        string         `json:"blind_cause,omitempty" readOnly:"true" doc:"covered, dark, defocused, frozen, turned_away or no_substream."`
+	ETag               string         `json:"etag" readOnly:"true" doc:"The value for If-Match. It changes when the camera is edited or removed."`
+	State              string         `json:"state" readOnly:"true" doc:"connecting, recording, spooling, offline or removed."`
+	Cause              string         `json:"cause,omitempty" readOnly:"true" doc:"The gap cause while the camera is not recorded."`
+	Message            string         `json:"message,omitempty" readOnly:"true"`
+	Warnings           []string       `json:"warnings,omitempty" readOnly:"true" doc:"Faults of the camera that cost no video, such as a wrong RTP clock."`
+	CredentialsPending bool           `json:"credentials_pending,omitempty" readOnly:"true" doc:"True while recording continues with the previous username and password, because the camera has not accepted the new ones yet."`
+	StateSince         *time.Time     `json:"state_since" readOnly:"true"`
+	Owner              string         `json:"owner" readOnly:"true"`
+	Standby            string         `json:"standby,omitempty" readOnly:"true"`
+	LastMove           *CameraMove    `json:"last_move,omitempty" readOnly:"true"`
+	AdmittedAt         time.Time      `json:"admitted_at" readOnly:"true"`
+	AcknowledgedUntil  *time.Time     `json:"acknowledged_until" readOnly:"true"`
+	RecordingLagMS     float64        `json:"recording_lag_ms" readOnly:"true"`
+	MeasuredMbps       float64        `json:"measured_mbps" readOnly:"true"`
+	AnalysisState      string         `json:"analysis_state" readOnly:"true" doc:"healthy, unhealthy or disabled."`
+	AnalysisMessage    string         `json:"analysis_message,omitempty" readOnly:"true"`
+	SamplingFPS        float64        `json:"sampling_fps" readOnly:"true"`
+	FramesAnalyzed     uint64         `json:"frames_analyzed" readOnly:"true"`
+	FramesSkipped      uint64         `json:"frames_skipped" readOnly:"true"`
+	NewestAnalyzed     *time.Time     `json:"newest_analyzed" readOnly:"true" doc:"Capture time of the newest analyzed frame."`
+	DisarmedZones      []DisarmedZone `json:"disarmed_zones,omitempty" readOnly:"true"`
+	UnscheduledZones   []int          `json:"unscheduled_zones,omitempty" readOnly:"true" doc:"Indexes of the zones that are outside their schedule now."`
+	BlindCause         string         `json:"blind_cause,omitempty" readOnly:"true" doc:"covered, dark, defocused, frozen, turned_away or no_substream."`
 	// Stages is set by GET /cameras/{id}, and by GET /cameras with stages=true.
 	Stages []Stage `json:"stages,omitempty" readOnly:"true"`
 }

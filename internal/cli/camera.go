@@ -76,6 +76,14 @@ func (c *cameraShowCommand) Run(ctx context.Context, s *Session) error {
 		{"Detector", fmt.Sprintf("%s at %.1f fps", camera.Detector, camera.SamplingFPS)}, {"Zones", len(camera.Zones)},
 		{"Frames", fmt.Sprintf("%d analyzed, %d skipped", camera.FramesAnalyzed, camera.FramesSkipped)},
 	}
+	if camera.CredentialsPending {
+		rows = append(rows, []any{
+			"Credentials", "pending: the camera has not accepted them, so the previous ones are in use",
+		})
+	}
+	for _, warning := range camera.Warnings {
+		rows = append(rows, []any{"Warning", warning})
+	}
 	for zone, settings := range camera.ZoneSettings {
 		state := "within its schedule"
 		if slices.Contains(camera.UnscheduledZones, zone) {

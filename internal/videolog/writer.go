@@ -13,12 +13,8 @@ import (
 
 // TakeoverOptions configures Sender.TakeOver.
 type TakeoverOptions struct {
-	// WaitUntil delays the fence, while the old owner progresses, until it has acknowledged this time.
-	WaitUntil clock.Time
 	// OnAcknowledge is called in order for each acknowledged segment. It must not block.
 	OnAcknowledge func(header segment.Header, machines []string)
-	// OnHandover is called with the WaitUntil of each successor. It must not block.
-	OnHandover func(clock.Time)
 }
 
 // Writer appends to one camera's log. It is safe for concurrent use.
@@ -33,15 +29,10 @@ type Writer struct {
 // TakeOver opens an epoch, and fences and seals the earlier ones. It retries until ctx ends, unless
 // control refuses because this node is not the camera's owner.
 func (s *Sender) TakeOver(ctx context.Context, camera string, options TakeoverOptions) (*Writer, error) {
-	coreOptions := protocol.WriterOptions{WaitUntil: options.WaitUntil}
+	var coreOptions protocol.WriterOptions
 	if options.OnAcknowledge != nil {
 		coreOptions.OnAcknowledge = func(header segment.Header, machines []string) {
 			s.callbacks = append(s.callbacks, func() { options.OnAcknowledge(header, machines) })
-		}
-	}
-	if options.OnHandover != nil {
-		coreOptions.OnHandover = func(end clock.Time) {
-			s.callbacks = append(s.callbacks, func() { options.OnHandover(end) })
 		}
 	}
 	return s.openWriter(ctx, camera, coreOptions)

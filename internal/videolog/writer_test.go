@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/videolog"
@@ -96,25 +95,6 @@ func TestTakeoverAfterMachineWithBothRolesFails(t *testing.T) {
 		c.requireSeconds(0, 1, 2, 3)
 		_, err := c.records[2].Read(t.Context(), cameraID, 1, 3)
 		require.NoError(t, err, "the tail has a second copy")
-	})
-}
-
-func TestHandoverWaitsForPreviousOwner(t *testing.T) {
-	runCluster(t, 3, func(t *testing.T, c *testCluster) {
-		previousWriter := c.startCapture(videolog.SenderConfig{}).recordSeconds(0)
-		successor := c.startCapture(videolog.SenderConfig{})
-		var writer *videolog.Writer
-		var group errgroup.Group
-		group.Go(func() (err error) {
-			writer, err = successor.TakeOver(t.Context(), cameraID, videolog.TakeoverOptions{WaitUntil: toTime(4)})
-			return err
-		})
-		for second := 1; second < 4; second++ {
-			time.Sleep(200 * time.Millisecond)
-			require.NoError(t, previousWriter.Append(t.Context(), buildSecond(cameraID, second, 40_000)))
-		}
-		require.NoError(t, group.Wait())
-		require.Equal(t, toTime(4), writer.PreviousEnd())
 	})
 }
 

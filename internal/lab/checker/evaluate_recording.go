@@ -55,7 +55,8 @@ func (e *evaluation) evaluateRecording(camera *cameraEvaluation) {
 			e.addViolation(NewViolation(DuplicateFrame, camera.ID, current.Start,
 				"segment %s starts at frame %d, but frame %d was already recorded",
 				current.ID, current.FirstSequence, nextSequence-1))
-		case current.Start > previous.End && !camera.isUnprovedJoinPermitted(Interval{previous.End, current.Start}):
+		case current.Start > previous.End && !camera.isUnprovedJoinPermitted(Interval{previous.End, current.Start},
+			current.TimeError):
 			e.addViolation(NewViolation(FalseGap, camera.ID, previous.End,
 				"no frame is missing between segments %s and %s, but they are %v apart",
 				previous.ID, current.ID, current.Start-previous.End))
@@ -157,7 +158,7 @@ func (e *evaluation) evaluateHole(camera *cameraEvaluation, h hole) {
 		case exempt.scope&scopeLoss == 0 || !exempt.Overlaps(missing):
 		case isCameraFault && missing.Start <= own.End:
 			e.resumeTimes[exempt.fault].AddSample(camera.ID, own.End, missing.End-own.End)
-		case !isCameraFault && !camera.hasOwnFault(missing):
+		case !isCameraFault && !camera.hasOwnFault(missing) && e.failoverGaps[exempt.fault] != nil:
 			e.failoverGaps[exempt.fault].AddSample(camera.ID, missing.Start, missing.Length())
 		}
 	}
@@ -173,11 +174,20 @@ func describeNextSegment(segments []Segment, holeEnd time.Duration) string {
 	return fmt.Sprintf("the next segment was first seen at %.3f s", segments[index].AcknowledgedAt.Seconds())
 }
 
-// isUnprovedJoinPermitted reports whether a gap without a missing frame is listed as a discontinuity, at a time
-// when a fault may cost the camera frames. At any other time every join must be proved.
-func (c *cameraEvaluation) isUnprovedJoinPermitted(gap Interval) bool {
-	causes, isCovered := findCauses(c.observed.Gaps, gap)
-	return isCovered && slices.Contains(causes, cluster.CauseDiscontinuity) && c.exemptions.overlaps(scopeLoss, gap)
+// isUnprovedJoinPermitted reports whether a gap without a missing frame is listed, is explained by the next segment's
+// timeError, and lies where a fault may cost the camera frames. At any other time every join must be proved.
+func (c *cameraEvaluation) isUnprovedJoinPermitted(gap Interval, timeError time.Duration) bool {
+	_, isCovered := findCauses(c.observed.Gaps, gap)
+	return isCovered && gap.Length() <= timeError && c.exemptions.overlaps(scopeLoss, gap)
+}
+
+// changesOwner reports whether a node began to analyze the camera during interval.
+func (c *cameraEvaluation) changesOwner(interval Interval) bool {
+	return slices.ContainsFunc(c.observed.Tenures, func(tenure Tenure) bool {
+		return interval.Contains(tenure.Start) && slices.ContainsFunc(c.observed.Tenures, func(earlier Tenure) bool {
+			return earlier.Start < tenure.Start && earlier.Node != tenure.Node
+		})
+	})
 }
 
 func (c *cameraEvaluation) hasOwnFault(interval Interval) bool {
@@ -220,9 +230,16 @@ func (e *evaluation) evaluateCauses(camera *cameraEvaluation, missing Interval, 
 	for _, exempt := range camera.exemptions {
 		if exempt.Overlaps(missing) {
 			expected = append(expected, exempt.causes...)
+			if exempt.fault.Type != scenario.Congest && exempt.fault.Type != scenario.SharedUplink {
+				continue
+			}
 			// A change of owner abandons the frames that a congested connection has not delivered yet.
-			if isBetweenEpochs && (exempt.fault.Type == scenario.Congest || exempt.fault.Type == scenario.SharedUplink) {
+			if isBetweenEpochs {
 				expected = append(expected, cluster.CauseCaptureFailover)
+			}
+			// Another node that then received the camera sooner has shown that the congestion was the owner's.
+			if camera.changesOwner(Interval{missing.Start - failoverMargin, exempt.End}) {
+				expected = append(expected, cluster.CauseCaptureStalled)
 			}
 		}
 	}

@@ -21,6 +21,8 @@ type CameraTruth struct {
 	ID       string
 	Priority cluster.Priority
 	Analyzed bool
+	// HasSingleSession is true for a camera that refuses a second session, and so has a gap at each change of owner.
+	HasSingleSession bool
 	// CheckedFrom is zero unless the camera was admitted during the run.
 	CheckedFrom time.Duration
 	// The main-stream frame with sequence OriginSequence+n was captured at Origin + n/FPS. Origin is
@@ -151,6 +153,12 @@ func listExemptions(faults []Fault, camera *CameraTruth, tenures []Tenure) exemp
 		list = append(list, exemption{
 			Interval: Interval{0, camera.CheckedFrom}, scope: scopeLag | scopeAnalysis, fault: &Fault{},
 		})
+	}
+	for index := 1; camera.HasSingleSession && index < len(tenures); index++ {
+		if previous, next := tenures[index-1], tenures[index]; previous.Node != next.Node {
+			change := Interval{min(previous.End, next.Start) - failoverMargin, next.Start + cameraRecoveryTime + camera.GOP}
+			list = append(list, exemption{Interval: change, scope: scopeUnhealthy, fault: &Fault{}, causes: clusterCauses})
+		}
 	}
 	for index := range faults {
 		fault := &faults[index]

@@ -27,7 +27,6 @@ type backlog struct {
 	// gaps is the tracker of the latest pipeline, or nil.
 	gaps        atomic.Pointer[gapTracker]
 	isReceiving atomic.Bool
-	lastSession atomic.Uint64
 	// importingSince is when the importer first found frames that the log still lacks, or zero.
 	importingSince atomicTime
 
@@ -171,7 +170,7 @@ func (b *backlog) trimRing(recorded clock.Interval) {
 	b.updateStates(func(held *heldSegment) heldState {
 		switch {
 		case held.state != statePending:
-		case held.frames[0].Earliest < recorded.Start:
+		case held.getFrame(0).Earliest < recorded.Start:
 			return stateOffered
 		case held.End <= recorded.End:
 			return stateSettled

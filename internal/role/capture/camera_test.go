@@ -82,7 +82,7 @@ type testSession struct {
 	receiver *pipeline
 	timing   *mediaclock.Session
 	id       uint32
-	serial   uint64
+	identity *rtspSession
 	held     []heldFrame
 }
 
@@ -102,7 +102,7 @@ func (n *testNode) receiveCamera(ctx context.Context, receiver *pipeline) {
 		if c.sessionCount.Add(1) == 1 || c.model.kind != singleSessionCamera {
 			session := &testSession{
 				testNode: n, receiver: receiver, timing: mapper.StartSession(c.clock.Now()), id: c.lastSession.Add(1),
-				serial: receiver.backlog.lastSession.Add(1),
+				identity: &rtspSession{},
 			}
 			session.receiveFrames(ctx)
 			gap.Cause = cluster.CauseCameraUnreachable
@@ -180,7 +180,7 @@ func (s *testSession) deliverFrames(ctx context.Context) {
 		next.Time, _ = s.timing.AssignTime(next.position)
 		next.PresentationOffset = s.timing.GetPresentationOffset()
 		s.noteReceived(parseIdentity(next.Frame))
-		_ = s.receiver.receiveFrame(ctx, newReceivedFrame(next.Frame, s.timing, s.serial), next.lossBefore)
+		_ = s.receiver.receiveFrame(ctx, newReceivedFrame(next.Frame, s.timing, s.identity), next.lossBefore)
 	}
 }
 

@@ -68,10 +68,14 @@ func (g *gapTracker) closeGap(end clock.Time) {
 	g.state = gapState{since: end}
 }
 
-// publishClosedGaps publishes the gaps after logEnd that ended before this node became the writer.
+// publishClosedGaps publishes the gaps after logEnd that ended before this node became the writer. An open gap
+// that is not published yet explains nothing before logEnd.
 func (g *gapTracker) publishClosedGaps(logEnd clock.Time) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	if g.state.Cause != "" && !g.state.isPublished {
+		g.state.since = max(g.state.since, logEnd)
+	}
 	for index, gap := range g.closed {
 		if !gap.isPublished && gap.since > logEnd {
 			g.closed[index].isPublished = g.publish(newGapEvent(g.camera, gap.since, gap.Gap))

@@ -2,6 +2,7 @@ package capture
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/bufferpool"
@@ -27,15 +28,22 @@ type optionalChecksum struct {
 	isKnown bool
 }
 
+// rtspSession identifies one session of a camera.
+type rtspSession struct {
+	// lowerBoundGain is the latest value of mediaclock.Session.GetLowerBoundGain.
+	lowerBoundGain atomic.Int64
+}
+
 // heldSegment is a segment as its session delivered it. What is written of it is a storedPart.
 type heldSegment struct {
 	segment.Header
-	session uint64
+	session *rtspSession
 	serial  uint64 // increases along the backlog
 	// previousChecksum is the CRC32C of the segment that this one continues.
 	previousChecksum optionalChecksum
 	finishedAt       clock.Time
-	// frames is nil for a recovered segment until backlog.describeRecovered.
+	// frames is nil for a recovered segment until backlog.describeRecovered. Each Earliest excludes the session's
+	// lowerBoundGain, so that later evidence also tightens it. getFrame adds it.
 	frames []join.Frame
 	// isRing is set for a standby's video, and isOverRate for video above the camera's rate contract.
 	isRing, isOverRate bool
@@ -63,6 +71,13 @@ func (h *heldSegment) continues(previous *heldSegment) bool {
 	return h.session == previous.session && h.Start == previous.End
 }
 
+// getFrame returns frames[index] with the session's current lower bound.
+func (h *heldSegment) getFrame(index int) join.Frame {
+	frame := h.frames[index]
+	frame.Earliest = min(frame.Earliest+clock.Time(h.session.lowerBoundGain.Load()), frame.Latest)
+	return frame
+}
+
 func (h *heldSegment) isWritable() bool {
 	return h.isEncoded && (h.state == statePending || h.state == stateOffered)
 }
@@ -87,7 +102,7 @@ type heldRun struct {
 	isGrowing bool
 }
 
-// getRun returns the run that contains first. Its writable part starts at first.
+// getRun returns the run that contains first. Its writable part is the longest one around first.
 func (b *backlog) getRun(first *heldSegment) (heldRun, bool) {
 	if first.isRecovered(b) {
 		b.describeRecovered()
@@ -107,10 +122,16 @@ func (b *backlog) getRun(first *heldSegment) (heldRun, bool) {
 	}
 	run := heldRun{segments: slices.Clone(b.segments[start:end])}
 	for _, held := range run.segments {
-		run.offsets, run.Frames = append(run.offsets, len(run.Frames)), append(run.Frames, held.frames...)
+		run.offsets = append(run.offsets, len(run.Frames))
+		for index := range held.frames {
+			run.Frames = append(run.Frames, held.getFrame(index))
+		}
 	}
 	run.offsets, run.End = append(run.offsets, len(run.Frames)), b.segments[end-1].End
 	limit := index
+	for index > start && b.segments[index-1].isWritable() {
+		index--
+	}
 	for limit < end && b.segments[limit].isWritable() {
 		limit++
 	}
@@ -159,20 +180,13 @@ func (r heldRun) findSegment(index int) int {
 	return position
 }
 
-// getInterval returns the interval that Frames[from:to] cover in their session.
-func (r heldRun) getInterval(from, to int) clock.Interval {
-	if to == len(r.Frames) {
-		return clock.Interval{Start: r.Frames[from].Latest, End: r.End}
-	}
-	return clock.Interval{Start: r.Frames[from].Latest, End: r.Frames[to].Latest}
-}
-
 // buildPart returns the segment that stores frames[part.from:part.to] in part.Interval. It consumes body, and
 // returns that same buffer if no frame is dropped or moved.
 func (h *heldSegment) buildPart(body *bufferpool.Buffer, part storedPart, times join.TimeMap) (segment.Segment, error) {
 	var timeError time.Duration
 	isUnchanged := part.to-part.from == len(h.frames)
-	for _, frame := range h.frames[part.from:part.to] {
+	for index := part.from; index < part.to; index++ {
+		frame := h.getFrame(index)
 		mapped := times.MapTime(frame.Latest)
 		timeError, isUnchanged = max(timeError, mapped.Sub(frame.Earliest)), isUnchanged && mapped == frame.Latest
 	}

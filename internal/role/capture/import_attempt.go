@@ -90,7 +90,7 @@ func (a *importAttempt) importRun() error {
 
 // planFill returns the frames for the earliest gap that the run has any for, or nil.
 func (a *importAttempt) planFill(ctx context.Context) (_ *gapFill, err error) {
-	span := clock.Interval{Start: a.run.Frames[a.run.First].Earliest, End: a.run.getInterval(0, a.run.Limit).End}
+	span := clock.Interval{Start: a.run.Frames[a.run.First].Earliest, End: a.run.GetEnd(a.run.Limit)}
 	window := clock.Interval{Start: span.Start.Add(-maxJoinDistance), End: span.End.Add(maxJoinDistance)}
 	if a.listing, err = a.sender.FetchGaps(ctx, a.backlog.camera, window); err != nil {
 		return nil, err
@@ -156,7 +156,7 @@ func (a *importAttempt) fitGap(ctx context.Context, interval clock.Interval) (_ 
 	if placement.IsEmpty() {
 		return nil, nil
 	}
-	times := join.NewTimeMap(run.getInterval(placement.From, placement.To), interval, placement)
+	times := join.NewTimeMap(run.Run, interval, placement)
 	if !times.HasRoom(minFrameInterval) {
 		return nil, nil
 	}

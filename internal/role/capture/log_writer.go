@@ -103,9 +103,9 @@ func (w *logWriter) writeSegment(ctx context.Context, held *heldSegment) error {
 		return err
 	}
 	position := run.findSegment(min(placement.From, run.Limit))
-	if position > 0 {
-		w.lastSerial = run.segments[position-1].serial
-		w.offerUntil(w.lastSerial)
+	if position > 0 { // A later proof can still take these segments back.
+		w.lastSerial = max(w.lastSerial, run.segments[position-1].serial)
+		w.offerUntil(run.segments[position-1].serial)
 	}
 	if placement.IsEmpty() {
 		return nil
@@ -144,9 +144,9 @@ func (w *logWriter) fitRun(ctx context.Context, run heldRun) (join.Placement, er
 
 // appendPart appends held.frames[from:]. isProved says whether they are contiguous with the log.
 func (w *logWriter) appendPart(ctx context.Context, held *heldSegment, from int, isProved bool) error {
-	source := clock.Interval{Start: held.frames[from].Latest, End: held.End}
-	times := join.NewTimeMap(source, clock.Interval{Start: w.logEnd.time, End: clock.MaxTime},
-		join.Placement{IsStartProved: isProved})
+	times := join.NewTimeMap(join.Run{Frames: held.frames, End: held.End},
+		clock.Interval{Start: w.logEnd.time, End: clock.MaxTime},
+		join.Placement{From: from, To: len(held.frames), IsStartProved: isProved})
 	part := storedPart{Interval: times.Target, from: from, to: len(held.frames)}
 	w.lastSerial = held.serial
 	appended, err := w.buildSegment(w.backlog, held, &part, times)
@@ -160,7 +160,7 @@ func (w *logWriter) appendPart(ctx context.Context, held *heldSegment, from int,
 		return nil
 	}
 	if !isProved && w.last == nil && w.logEnd.time != 0 { // The predecessor could not announce this gap.
-		gap := w.gaps.explainTakeoverGap(clock.Interval{Start: w.logEnd.time, End: source.Start}, w.takeoverCause)
+		gap := w.gaps.explainTakeoverGap(clock.Interval{Start: w.logEnd.time, End: held.frames[from].Latest}, w.takeoverCause)
 		gap.End = part.Start
 		w.publishGap(newGapEvent(w.id, w.logEnd.time, gap))
 	}

@@ -21,8 +21,9 @@ type mainStream struct {
 	*pipeline
 	client       *rtsp.Client
 	sessionClock *mediaclock.Session
-	session      uint64
-	repeats      repeatFilter
+	session *rtspSession
+	refusedSince clock.Time
+	repeats repeatFilter
 }
 
 func (p *pipeline) runMainStream(ctx context.Context, source streamSource) {
@@ -60,13 +61,19 @@ func (m *mainStream) runAttempt(ctx context.Context) (isReleaseImminent bool) {
 	if ctx.Err() != nil {
 		return false
 	}
+	now, move := m.env.Clock.Now(), m.camera.Load().LastMove
 	isRefused := m.streamingSince.load() == 0 && rtsp.IsRefusal(err)
-	m.isRefused.Store(isRefused)
-	move := m.camera.Load().LastMove
-	isReleaseImminent = isRefused && m.isOwner() && move.ClosesFirst && m.env.Clock.Now().Sub(move.Time) < stallThreshold
-	if _, hasOtherSession := m.findActiveNode(); isReleaseImminent || isRefused && hasOtherSession && !m.isStandby() {
-		m.recordLoss(cluster.Gap{Cause: cluster.CauseDiscontinuity, Message: fmt.Sprint("no second session: ", err)})
-		return isReleaseImminent
+	if wasRefused := m.isRefused.Swap(isRefused); isRefused && (!wasRefused || m.mayOtherNodeHaveSession(err)) {
+		m.refusedSince = now
+	}
+	// Another node's session takes a moment to close, and until then a refusal is not the camera's fault.
+	isAfterMove := m.isOwner() && now.Sub(move.Time) < stallThreshold
+	if isRefused && now.Sub(m.refusedSince) < stallThreshold &&
+		(rtsp.IsSessionLimit(err) || isAfterMove && move.ClosesFirst || m.mayOtherNodeHaveSession(err)) {
+		if m.gaps.getState().Cause == "" {
+			m.recordLoss(cluster.Gap{Cause: cluster.CauseDiscontinuity, Message: fmt.Sprint("no second session: ", err)})
+		}
+		return isAfterMove
 	}
 	m.recordLoss(cluster.Gap{Cause: rtsp.GetCause(err), Message: fmt.Sprint(err)})
 	// A stalled camera and a vanished one look alike until the next attempt.
@@ -76,14 +83,24 @@ func (m *mainStream) runAttempt(ctx context.Context) (isReleaseImminent bool) {
 	return false
 }
 
+// mayOtherNodeHaveSession reports whether a refusal is better explained by another node's session than by a fault
+// of the camera.
+func (m *mainStream) mayOtherNodeHaveSession(refusal error) bool {
+	if _, isActiveElsewhere := m.findActiveNode(); isActiveElsewhere {
+		return !m.isStandby()
+	}
+	return m.camera.Load().Candidate != "" && rtsp.IsSessionLimit(refusal)
+}
+
 func (m *mainStream) runSession(ctx context.Context) error {
 	session, err := m.dialCamera(ctx, m.client)
 	if err != nil {
 		return err
 	}
 	defer session.Close()
-	m.isRefused.Store(false)
-	m.gaps.publishCause()
+	if m.gaps.getState().Cause != cluster.CauseDiscontinuity {
+		m.gaps.publishCause()
+	}
 	if err := m.encoder.scheduleSetup(ctx, m.id); err != nil {
 		return err
 	}
@@ -93,7 +110,8 @@ func (m *mainStream) runSession(ctx context.Context) error {
 	m.counters.sessions.Add(1)
 	return session.Run(ctx, func(frame media.Frame, lossBefore cluster.GapCause) error {
 		if sessionClock := m.client.GetSessionClock(); sessionClock != m.sessionClock {
-			m.sessionClock, m.session = sessionClock, m.backlog.lastSession.Add(1)
+			m.isRefused.Store(false)
+			m.sessionClock, m.session = sessionClock, &rtspSession{}
 		}
 		if m.repeats.acceptFrame(frame, m.env.Clock.Now()) {
 			m.mainFeed.Offer(frame)
@@ -103,11 +121,9 @@ func (m *mainStream) runSession(ctx context.Context) error {
 }
 
 // newReceivedFrame takes the last frame to which sessionClock has assigned a time.
-func newReceivedFrame(frame media.Frame, sessionClock *mediaclock.Session, session uint64) receivedFrame {
-	return receivedFrame{
-		Frame: frame, timeError: sessionClock.GetTimeError(), lowerBoundGain: sessionClock.GetLowerBoundGain(),
-		session: session,
-	}
+func newReceivedFrame(frame media.Frame, sessionClock *mediaclock.Session, session *rtspSession) receivedFrame {
+	session.lowerBoundGain.Store(int64(sessionClock.GetLowerBoundGain()))
+	return receivedFrame{Frame: frame, timeError: sessionClock.GetTimeError(), session: session}
 }
 
 func (p *pipeline) receiveFrame(ctx context.Context, frame receivedFrame, lossBefore cluster.GapCause) error {
@@ -203,22 +219,27 @@ func (p *pipeline) openGap(gap cluster.Gap, videoEnd clock.Time) {
 	p.gaps.setCause(gap, videoEnd, p.env.Clock.Now())
 }
 
-// hasLostTrial reports whether another node has taken the camera because it received or stored it sooner.
+// hasLostTrial reports whether another node has taken the camera because it received or stored it sooner. A candidate
+// also wins when a stalled camera resumes, so the move counts only if this node has stayed late after it.
 func (p *pipeline) hasLostTrial() bool {
 	move, hasMoved := p.getLostMove()
-	return hasMoved && !move.Reason.IsPlanned() && move.FirstKeyframe != 0 && !p.isAssigned()
+	return hasMoved && !move.Reason.IsPlanned() && move.FirstKeyframe != 0 && !p.isAssigned() &&
+		(p.lateUntil.load().Sub(move.Time) > redialInterval || p.isStorageLate.Load())
 }
 
 // observeReceiveDelay runs on each tick. After a lost trial, the gaps since the session became late are this node's
 // fault and not the camera's.
 func (p *pipeline) observeReceiveDelay(now clock.Time) {
 	if p.getReceiveDelay(now) > cluster.MaxTimelyDelay {
-		if now.Sub(p.lateInterval.End) > stallThreshold {
-			p.lateInterval.Start = now
+		if now.Sub(p.lateUntil.load()) > stallThreshold {
+			p.lateSince.store(now)
 		}
-		p.lateInterval.End = now
+		p.lateUntil.store(now)
 	}
-	if p.hasLostTrial() && now.Sub(p.lateInterval.End) <= stallThreshold {
-		p.gaps.replaceConnectivityCauses(p.lateInterval.Start, p.describeSlowNode(), p.publisher)
+	if p.isOwner() {
+		p.isStorageLate.Store(p.getRecordNodeWait(now) > nodeStallThreshold)
+	}
+	if p.hasLostTrial() && now.Sub(p.lateUntil.load()) <= stallThreshold {
+		p.gaps.replaceConnectivityCauses(p.lateSince.load(), p.describeSlowNode(), p.publisher)
 	}
 }

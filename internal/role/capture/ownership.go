@@ -63,6 +63,7 @@ func (p *pipeline) waitForHandover(ctx context.Context) cluster.GapCause {
 }
 
 // decideHandover returns the empty cause while a working predecessor's log has yet to pass this node's first keyframe.
+// The log must also be long enough to show that the keyframe does not repeat within its time error.
 // A fence loses no frame, but before that time it leaves a gap until the predecessor's import.
 func (p *pipeline) decideHandover(start, now clock.Time) cluster.GapCause {
 	name, found := p.findPredecessor()
@@ -72,7 +73,7 @@ func (p *pipeline) decideHandover(start, now clock.Time) cluster.GapCause {
 	case !found, move.From == name && !move.Reason.IsPlanned(), progress.hasStopped,
 		peer.DownSince != 0 && progress.isSilent:
 		return cluster.CauseCaptureFailover
-	case p.hasOverlap():
+	case p.hasOverlap() && p.segmenter.hasTightBounds(firstKeyframe.Sub(progress.recorded.Start)/4):
 		return cluster.CauseDiscontinuity
 	case firstKeyframe != 0:
 		if now.Sub(max(progress.acknowledgedUntil, firstKeyframe)) > p.getMaxWriterLag() {

@@ -56,8 +56,9 @@ type pipeline struct {
 	streamingSince   atomicTime
 	lastBackpressure atomicTime
 	backpressureGap  atomic.Pointer[cluster.Gap] // explains the latest backpressure
-	// lateInterval is the latest interval in which the main stream was late. It belongs to the supervisor's goroutine.
-	lateInterval clock.Interval
+	// lateSince and lateUntil bound the latest interval in which the main stream was late.
+	lateSince, lateUntil atomicTime
+	isStorageLate        atomic.Bool // as of the last tick at which this node was the owner
 
 	// The state of this node's writer.
 	writer              atomic.Pointer[videolog.Writer] // nil unless this node writes the log

@@ -24,7 +24,7 @@ func recoverBacklogs(spool *spool, budget *memoryBudget) (map[string]*backlog, e
 	for camera, runs := range runsByCamera {
 		b := newBacklog(camera, spool, budget)
 		for _, run := range runs {
-			session := b.lastSession.Add(1)
+			session := &rtspSession{}
 			for _, held := range run {
 				held.session = session
 				b.push(held)

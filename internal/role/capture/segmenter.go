@@ -23,10 +23,8 @@ const (
 // receivedFrame is a frame of the main stream.
 type receivedFrame struct {
 	media.Frame
-	timeError      time.Duration
-	lowerBoundGain time.Duration // see mediaclock.Session.GetLowerBoundGain
-	// session differs between the RTSP sessions of one backlog.
-	session     uint64
+	timeError   time.Duration
+	session     *rtspSession
 	isAfterLoss bool
 }
 
@@ -47,13 +45,12 @@ type segmenter struct {
 	// previousChecksum is the CRC32C of the segment that the open one continues.
 	previousChecksum optionalChecksum
 
-	session        uint64
-	lowerBoundGain time.Duration
-	runStart       clock.Time // of the contiguous video; zero while it waits for a keyframe
-	lastFrame      join.Frame
-	lastKeyframe   clock.Time
-	frameInterval  time.Duration
-	gopDuration    time.Duration // of the last complete GOP, or zero
+	session       *rtspSession
+	runStart      clock.Time // of the contiguous video; zero while it waits for a keyframe
+	lastFrame     join.Frame
+	lastKeyframe  clock.Time
+	frameInterval time.Duration
+	gopDuration   time.Duration // of the last complete GOP, or zero
 }
 
 func newSegmenter(camera string, duration time.Duration, emit func(*heldSegment)) *segmenter {
@@ -76,7 +73,6 @@ func (s *segmenter) addFrame(frame receivedFrame, now clock.Time) (runStart cloc
 	case s.runStart != 0:
 		described.Latest = max(frame.Time, s.start, s.lastFrame.Latest.Add(minFrameInterval))
 		s.observeInterval(described)
-		s.raiseLowerBounds(frame.lowerBoundGain - s.lowerBoundGain)
 	case !frame.Keyframe:
 		return 0
 	default:
@@ -86,7 +82,7 @@ func (s *segmenter) addFrame(frame receivedFrame, now clock.Time) (runStart cloc
 		s.session, s.previousChecksum = frame.session, optionalChecksum{}
 		s.start, s.runStart, s.lastKeyframe = described.Latest, described.Latest, described.Latest
 	}
-	frame.Time, s.lowerBoundGain = described.Latest, frame.lowerBoundGain
+	frame.Time = described.Latest
 	if s.endsSegment(frame.Frame) {
 		s.finishSegment(frame.Time)
 	}
@@ -95,7 +91,9 @@ func (s *segmenter) addFrame(frame receivedFrame, now clock.Time) (runStart cloc
 		s.frames = make([]join.Frame, 0, min(s.maxDuration/s.frameInterval+2, 256))
 	}
 	s.builder.AddFrame(frame.Frame)
-	s.frames, s.lastFrame = append(s.frames, described), described
+	s.lastFrame = described
+	described.Earliest -= clock.Time(s.session.lowerBoundGain.Load())
+	s.frames = append(s.frames, described)
 	return s.runStart
 }
 
@@ -106,13 +104,6 @@ func (s *segmenter) observeInterval(next join.Frame) {
 	s.frameInterval = min(max(interval, s.frameInterval*3/4, minFrameInterval), s.frameInterval*5/4, maxFrameInterval)
 	if next.KeyframeHash != 0 {
 		s.gopDuration, s.lastKeyframe = next.Latest.Sub(s.lastKeyframe), next.Latest
-	}
-}
-
-// raiseLowerBounds corrects the frames of the open segment, at a session's first sender report or second keyframe.
-func (s *segmenter) raiseLowerBounds(gain time.Duration) {
-	for index := 0; gain > 0 && index < len(s.frames); index++ {
-		s.frames[index].Earliest = min(s.frames[index].Earliest.Add(gain), s.frames[index].Latest)
 	}
 }
 
@@ -173,19 +164,28 @@ func (s *segmenter) hasCertainlyPassed(t clock.Time) bool {
 	return s.lastFrame.Earliest > t
 }
 
+// hasTightBounds reports whether the time error is at most limit, or will not fall any more since the contiguous
+// video has a second keyframe.
+func (s *segmenter) hasTightBounds(limit time.Duration) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.lastFrame.Latest.Sub(s.lastFrame.Earliest) <= limit || s.lastKeyframe > s.runStart
+}
+
 func (s *segmenter) finishSegment(end clock.Time) {
 	if s.builder.Size() == 0 {
 		return
 	}
 	finished := s.builder.Finish(s.camera, clock.Interval{Start: s.start, End: end})
-	var timeError time.Duration
-	for _, frame := range s.frames {
-		timeError = max(timeError, frame.Latest.Sub(frame.Earliest))
-	}
-	finished.SetTimeError(timeError)
-	s.emit(&heldSegment{
+	held := &heldSegment{
 		Header: finished.Header, session: s.session, previousChecksum: s.previousChecksum, frames: s.frames,
 		body: finished.Body,
-	})
+	}
+	var timeError time.Duration
+	for index, frame := range held.frames {
+		timeError = max(timeError, frame.Latest.Sub(held.getFrame(index).Earliest))
+	}
+	held.SetTimeError(timeError)
+	s.emit(held)
 	s.start, s.frames, s.previousChecksum = end, nil, optionalChecksum{finished.CRC32C, true}
 }

@@ -29,8 +29,9 @@ func (s *supervisor) listSessionReports(pipelines []*pipeline, now clock.Time) (
 func (p *pipeline) getSessionReport(now clock.Time) cluster.SessionReport {
 	session := cluster.SessionReport{
 		Camera: p.id, ReceiveDelay: p.getReceiveDelay(now), StorageWait: p.getRecordNodeWait(now),
-		IsConnected: p.getProgress().IsConnected, IsRefused: p.isRefused.Load(),
+		IsConnected: p.getProgress().IsConnected,
 	}
+	session.IsRefused = p.isRefused.Load() && !session.IsConnected
 	if !p.isAssigned() {
 		session.StorageWait = max(session.StorageWait, p.backlog.getImportWait(now))
 	}

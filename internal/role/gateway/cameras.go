@@ -95,6 +95,7 @@ func (s *server) convertCamera(live monitor.Camera) api.Camera {
 		ETag:       s.computeCameraETag(live.Camera),
 		AdmittedAt: live.AdmittedAt.Std(), DisarmedZones: listDisarmedZones(live.Camera, s.env.Clock.Now()),
 		State: string(status.State), Cause: string(status.Cause), Message: status.Message,
+		Warnings: status.Warnings, CredentialsPending: status.HasPendingCredentials,
 		StateSince:        api.ConvertOptionalTime(status.Since),
 		AcknowledgedUntil: api.ConvertOptionalTime(status.AcknowledgedUntil),
 		RecordingLagMS:    api.ConvertToMilliseconds(status.RecordingLag), MeasuredMbps: status.MeasuredMbps,

@@ -65,6 +65,11 @@ type Behavior struct {
 	// SessionStart selects the first frame of a session.
 	SessionStart SessionStart `json:"session_start,omitzero" yaml:"session_start"`
 
+	// DropsBeforePacketizing makes discarded frames leave no hole in the RTP sequence numbers.
+	DropsBeforePacketizing bool `json:"drops_before_packetizing,omitzero" yaml:"drops_before_packetizing"`
+	// SingleSession answers SETUP and PLAY with 453 while another session plays the same stream.
+	SingleSession bool `json:"single_session,omitzero" yaml:"single_session"`
+
 	// WrapTimestamp makes the RTP timestamp wrap 2 s into each session.
 	WrapTimestamp bool `json:"wrap_timestamp,omitzero" yaml:"wrap_timestamp"`
 	// WrapSequence makes the RTP sequence number wrap about 2 s into each session.

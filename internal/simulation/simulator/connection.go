@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -87,13 +88,21 @@ func (s *Simulator) serveConnection(socket net.Conn) {
 		return
 	}
 	s.goroutines.Go(func() { c.readRequests(reader) })
+	releaseStream := sync.OnceFunc(func() {
+		if c.session != nil && c.session.isPlaying {
+			c.stream.isReserved.Store(false)
+		}
+	})
+	defer releaseStream()
 	for c.session == nil || !c.session.isPlaying {
 		request, err := c.waitUntil(s.Now().Add(requestTimeout), c.requests)
 		if err != nil || request == nil || c.handleRequest(request) != nil {
 			return
 		}
 	}
-	if outage, ok := errors.AsType[faultError](c.session.run()); ok && outage.fault.Kind == FaultVanish {
+	err = c.session.run()
+	releaseStream()
+	if outage, ok := errors.AsType[faultError](err); ok && outage.fault.Kind == FaultVanish {
 		// Send neither FIN nor RST. The client closes the connection long before this deadline.
 		_, _ = c.waitUntil(outage.fault.end.Add(time.Hour), nil)
 	}

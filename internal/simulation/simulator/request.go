@@ -220,6 +220,8 @@ func (c *connection) handleSetup(request *base.Request) *base.Response {
 		return newResponse(base.StatusNotFound)
 	case !isTCP:
 		return newResponse(base.StatusUnsupportedTransport)
+	case c.session == nil && c.stream.isReserved.Load():
+		return newResponse(base.StatusNotEnoughBandwidth)
 	case c.session == nil:
 		c.session = &session{connection: c, id: c.simulator.lastSessionID.Add(1)}
 	case c.session.isPlaying:
@@ -244,7 +246,8 @@ func (c *connection) handlePlay(request *base.Request, state *timeline) *base.Re
 		return newResponse(base.StatusOK)
 	case c.session.tracks[videoTrack] == nil:
 		return newResponse(base.StatusMethodNotValidInThisState)
-	case c.stream.camera.sessionCount.Load() >= maxSessionCount:
+	case c.stream.camera.sessionCount.Load() >= maxSessionCount,
+		c.behavior.SingleSession && !c.stream.isReserved.CompareAndSwap(false, true):
 		return newResponse(base.StatusNotEnoughBandwidth)
 	}
 	c.session.startPlaying(state)

@@ -168,8 +168,10 @@ func (s *session) advanceBuffer(state *timeline) clock.Time {
 	}
 	if oldest := state.now.Add(-bufferDuration); captureTime < oldest {
 		keyframe := s.stream.getNextKeyframe(state, oldest)
-		// Each discarded frame takes one sequence number, within the RTP limit for a valid jump.
-		s.tracks[videoTrack].SequenceNumber += uint16(min(keyframe-s.nextSequence, 1000))
+		if !s.behavior.DropsBeforePacketizing {
+			// Each discarded frame takes one sequence number, within the RTP limit for a valid jump.
+			s.tracks[videoTrack].SequenceNumber += uint16(min(keyframe-s.nextSequence, 1000))
+		}
 		s.discardFrames(keyframe, state.findDelayCause(captureTime))
 		s.flushDiscard()
 	}

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
@@ -20,6 +21,9 @@ type videoStream struct {
 	gopLength      uint64
 	gopPhase       uint64
 	deltaFrameSize float64
+
+	// isReserved is true while a session plays a stream of a camera with Behavior.SingleSession.
+	isReserved atomic.Bool
 
 	// These are guarded by camera.mutex. Existing elements are never modified.
 	faults      []*scheduledFault

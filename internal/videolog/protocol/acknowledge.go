@@ -84,8 +84,7 @@ func (w *Writer) acknowledgeOldestEntry() {
 	w.window = slices.Delete(w.window, 0, 1)
 	w.windowBytes -= int(e.Size)
 	w.acknowledged = w.acknowledged.extendTo(e.commit.header)
-	w.acknowledgedEnd, w.acknowledgedAt = e.End, w.sender.runtime.GetUptime()
-	w.lastLatency = w.acknowledgedAt - e.appendedAt
+	w.acknowledgedEnd, w.lastLatency = e.End, w.sender.runtime.GetUptime()-e.appendedAt
 	w.sender.counters.Acknowledged++
 	if w.options.OnAcknowledge != nil {
 		w.options.OnAcknowledge(e.commit.header, e.commit.machines)

@@ -143,8 +143,7 @@ type Response struct {
 	Uptime     time.Duration `cbor:"7,keyasint,omitzero"`
 	Runs       []segment.Run `cbor:"8,keyasint,omitzero"`
 	Horizon    Horizon       `cbor:"9,keyasint,omitzero"`
-	// StallDuration is how long a writer has held segments while fewer than two of its members completed any write.
-	StallDuration time.Duration `cbor:"10,keyasint,omitzero"`
+	// Key 10 is reserved: the previous release sends a duration in it.
 	// Committed is a watermark that too few members may know: an owner's, whose Watermark is the
 	// acknowledged prefix, or the highest that readers have given a replica.
 	Committed Watermark `cbor:"11,keyasint,omitzero"`

@@ -132,13 +132,8 @@ func (s *Sender) Tick() {
 // in this or any later epoch of this node; with StatusFenced the watermark is a lower bound.
 func (s *Sender) GetWatermark(request Request) Response {
 	if w := s.writersByCamera[request.Camera]; w != nil && w.epoch.Number == request.Epoch {
-		if request.Interval.End != 0 {
-			w.recordSuccessor(request.Interval.End)
-		}
 		if w.isWriting() {
-			return Response{
-				Status: StatusOK, Watermark: w.acknowledged, Committed: w.watermark, StallDuration: w.getStallDuration(),
-			}
+			return Response{Status: StatusOK, Watermark: w.acknowledged, Committed: w.watermark}
 		}
 		return Response{Status: StatusFenced, Watermark: w.acknowledged, Committed: w.watermark}
 	}

@@ -75,9 +75,6 @@ func (n *captureNode) advanceFeed(id string) {
 			n.recordAcknowledgement(header)
 		}}
 		start := n.GetClusterTime().Add(-n.drawDuration(time.Second))
-		if n.drawBool(0.5) {
-			options.WaitUntil = n.GetClusterTime()
-		}
 		n.feeds[id] = &feed{n.sender.OpenWriter(id, options), start}
 	case f == nil:
 	case f.writer.Err() != nil:

@@ -9,14 +9,6 @@ import (
 )
 
 const (
-	// A handover stops waiting for an owner that does not answer or whose watermark does not advance.
-	handoverReplyTimeout    = 300 * time.Millisecond
-	handoverStallLimit      = time.Second
-	handoverProgressTimeout = 2 * time.Second
-	// An owner that is working through a backlog gets longer. A fence would only make it send that again.
-	laggingOwnerTimeout = 5 * time.Second
-	maxHandoverDuration = 5 * time.Minute
-
 	// drainTimeout bounds how long a rollover waits for the old epoch's writes.
 	drainTimeout = 500 * time.Millisecond
 )
@@ -26,84 +18,19 @@ type transition struct {
 	isRolloverDue bool
 	isOpening     bool
 	nextOpen      time.Duration
-	deadline      time.Duration // of the handover or the drain
-
-	// previousOwnerEnd is the watermark of the previous owner, which last advanced at progressAt.
-	previousOwnerEnd clock.Time
-	progressAt       time.Duration
-	hasAdvanced      bool
-	hasBacklog       bool // in the previous owner's last answer
-	isPolling        bool
-	polledAt         time.Duration
+	deadline      time.Duration // of the drain
 
 	newestEpoch   cluster.Epoch
 	earlierEpochs []cluster.Epoch // of the same kind as newestEpoch, as of its opening
 }
 
 func (w *Writer) advanceTransition() {
-	if w.state == stateHandover && w.pollPreviousOwner() {
-		w.state = stateOpening
-	}
 	switch {
 	case w.state == stateOpening, w.state == stateActive && w.isRolloverDue:
 		w.openEpoch()
 	case w.state == stateDraining:
 		w.finishRollover()
 	}
-}
-
-// pollPreviousOwner reports whether the handover is over.
-func (w *Writer) pollPreviousOwner() bool {
-	runtime := w.sender.runtime
-	now := runtime.GetUptime()
-	camera, _ := runtime.GetCamera(w.camera)
-	epoch, found := camera.GetLatestEpoch()
-	progressTimeout := handoverProgressTimeout
-	if w.hasAdvanced || w.hasBacklog && now-w.polledAt < handoverStallLimit {
-		progressTimeout = laggingOwnerTimeout
-	}
-	if !found || epoch.Seal != nil || epoch.Owner == w.sender.config.Name || w.previousOwnerEnd >= w.options.WaitUntil ||
-		now >= w.deadline || now-w.progressAt > progressTimeout {
-		return true
-	}
-	if w.isPolling {
-		return now-w.polledAt > handoverReplyTimeout && !w.shouldWaitForSilentOwner(epoch.Owner)
-	}
-	w.isPolling, w.polledAt = true, now
-	request := Request{
-		Kind: KindGetWatermark, Camera: w.camera, Epoch: epoch.Number, Interval: clock.Interval{End: w.options.WaitUntil},
-	}
-	runtime.Call(epoch.Owner, request, func(response Response) {
-		w.isPolling, w.hasBacklog = false, response.StallDuration > 0
-		if response.Watermark.End > w.previousOwnerEnd {
-			w.hasAdvanced = w.previousOwnerEnd != 0
-			w.previousOwnerEnd, w.progressAt = response.Watermark.End, runtime.GetUptime()
-		}
-		isProgressing := response.Status == StatusOK && (w.hasAdvanced || response.StallDuration < handoverStallLimit)
-		if w.state == stateHandover && (!isProgressing || w.previousOwnerEnd >= w.options.WaitUntil) {
-			w.state = stateOpening
-			w.advance()
-		}
-	})
-	return false
-}
-
-// shouldWaitForSilentOwner reports whether an owner that does not answer may still reach WaitUntil.
-// While control hears from it, it is probably cut off from this node only, and writes on time.
-func (w *Writer) shouldWaitForSilentOwner(name string) bool {
-	runtime := w.sender.runtime
-	owner, _ := runtime.GetNode(name)
-	hasAnswered := w.previousOwnerEnd != 0
-	return owner.DownSince == 0 &&
-		(hasAnswered || runtime.GetClusterTime().Sub(w.options.WaitUntil) < handoverProgressTimeout)
-}
-
-// recordSuccessor handles a poll of a successor that waits for the watermark to pass start.
-func (w *Writer) recordSuccessor(start clock.Time) {
-	if start != w.successorStart && w.options.OnHandover != nil {
-		w.options.OnHandover(start)
-	}
-	w.successorStart, w.successorExpiry = start, w.sender.runtime.GetUptime()+handoverReplyTimeout
 }
 
 // pollView stops a writer whose newest epoch is sealed, and opens another when control asks for it.

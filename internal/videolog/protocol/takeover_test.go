@@ -7,9 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/videolog/protocol"
 )
 
 const forever = time.Hour
@@ -40,15 +38,6 @@ func (s *simulation) failOver() {
 	}
 }
 
-// startHandover moves the first camera to the second capture node.
-func (s *simulation) startHandover(waitUntil clock.Time) *protocol.Writer {
-	writer := s.captures[1].sender.OpenWriter(s.cameraIDs[0],
-		protocol.WriterOptions{WaitUntil: waitUntil, OnChange: func() {}})
-	s.captures[1].feeds[s.cameraIDs[0]] = &feed{writer: writer}
-	s.assignOwner(s.cameraIDs[0], s.captures[1])
-	return writer
-}
-
 func requireRecording(t *testing.T, s *simulation) {
 	t.Helper()
 	for _, id := range s.cameraIDs {
@@ -70,51 +59,6 @@ func TestTakeoverWaitsForNeitherDeadMachineNorHungDisk(t *testing.T) {
 	s.runFor(2 * time.Second)
 	requireRecording(t, s)
 	requireValidLogs(t, s)
-}
-
-func TestHandoverDoesNotWaitForOwnerWithoutStorage(t *testing.T) {
-	s := startRecording(3, 1)
-	for _, record := range s.records {
-		s.blockPath(s.captures[0].name, record.name, forever)
-	}
-	s.runFor(2 * time.Second)
-	s.assignOwner(s.cameraIDs[0], s.captures[1])
-	writer := s.captures[1].sender.OpenWriter(s.cameraIDs[0],
-		protocol.WriterOptions{WaitUntil: s.GetClusterTime(), OnChange: func() {}})
-	s.runFor(90 * time.Millisecond)
-	require.True(t, writer.IsReady())
-}
-
-func TestHandoverWaitsForLaggingOwnerThatAdvances(t *testing.T) {
-	s := startRecording(3, 1)
-	waitUntil := s.GetClusterTime().Add(40 * time.Second)
-	writer := s.startHandover(waitUntil)
-	for range 14 {
-		s.runFor(time.Second)
-		s.captures[0].pausedUntil = s.now + 2500*time.Millisecond
-		s.runFor(2500 * time.Millisecond)
-	}
-	require.GreaterOrEqual(t, writer.PreviousEnd(), waitUntil)
-}
-
-func TestHandoverWaitsForHealthyOwnerThatOnlyTheSuccessorCannotReach(t *testing.T) {
-	s := startRecording(3, 1)
-	s.blockPath(s.captures[1].name, s.captures[0].name, forever)
-	waitUntil := s.GetClusterTime().Add(time.Second)
-	writer := s.startHandover(waitUntil)
-	s.runFor(3 * time.Second)
-	require.GreaterOrEqual(t, writer.PreviousEnd(), waitUntil)
-}
-
-func TestHandoverEndsWhenAnOwnerThatHasAnsweredIsDown(t *testing.T) {
-	s := startRecording(3, 1)
-	writer := s.startHandover(s.GetClusterTime().Add(time.Minute))
-	s.runFor(time.Second)
-	s.captures[0].pausedUntil = forever
-	s.runFor(time.Second)
-	s.captures[0].crashFor(forever)
-	s.runFor(200 * time.Millisecond)
-	require.True(t, writer.IsReady())
 }
 
 func TestRestartedReplicaCountsTowardSealOnceReconciled(t *testing.T) {

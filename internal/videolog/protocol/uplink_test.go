@@ -27,11 +27,3 @@ func TestSaturatedUplinkCarriesNoThirdCopies(t *testing.T) {
 	require.True(t, s.captures[0].sender.IsSaturated())
 	require.Equal(t, before.Hedges+before.Graylistings, after.Hedges+after.Graylistings)
 }
-
-func TestSlowOwnerIsNotFencedBeforeItsSuccessorsFirstFrame(t *testing.T) {
-	s := startSlowUplink(t)
-	waitUntil := s.GetClusterTime()
-	writer := s.startHandover(waitUntil)
-	s.runFor(time.Minute)
-	require.GreaterOrEqual(t, writer.PreviousEnd(), waitUntil)
-}

@@ -21,9 +21,8 @@ const (
 type writerState int
 
 const (
-	stateHandover writerState = iota // waiting for the previous owner to pass WaitUntil
-	stateOpening                     // waiting for the first epoch
-	stateSealing                     // waiting for the seals of the epochs before newestEpoch
+	stateOpening writerState = iota // waiting for the first epoch
+	stateSealing                    // waiting for the seals of the epochs before newestEpoch
 	stateActive
 	stateDraining // finishing the numbered segments before a rollover to newestEpoch
 	stateStopped
@@ -33,13 +32,8 @@ const (
 type WriterOptions struct {
 	// Import selects an import epoch instead of a takeover.
 	Import bool
-	// WaitUntil delays the takeover, while the previous owner progresses, until that has acknowledged
-	// this time.
-	WaitUntil clock.Time
 	// OnAcknowledge is called in order for each acknowledged segment.
 	OnAcknowledge func(header segment.Header, machines []string)
-	// OnHandover is called with the WaitUntil of each successor. It may be nil.
-	OnHandover func(clock.Time)
 	// OnChange is called when IsReady, Err or the window may have changed.
 	OnChange func()
 }
@@ -71,10 +65,6 @@ type Writer struct {
 	windowBytes     int
 	previousEnd     clock.Time
 	acknowledgedEnd clock.Time
-	acknowledgedAt  time.Duration
-	// Until successorExpiry, a successor waits to write the video from successorStart on.
-	successorStart  clock.Time
-	successorExpiry time.Duration
 	lastLatency     time.Duration
 }
 
@@ -91,8 +81,6 @@ type entry struct {
 // OpenWriter starts the takeover of a camera. It fences this sender's previous writer of the camera.
 func (s *Sender) OpenWriter(camera string, options WriterOptions) *Writer {
 	w := &Writer{sender: s, camera: camera, options: options}
-	w.progressAt = s.runtime.GetUptime()
-	w.deadline = w.progressAt + maxHandoverDuration
 	if !options.Import {
 		if previous := s.writersByCamera[camera]; previous != nil {
 			previous.stop(ErrFenced)
@@ -125,22 +113,6 @@ func (w *Writer) GetStatus() WriterStatus {
 		status.Wait = w.sender.runtime.GetUptime() - w.window[0].appendedAt
 	}
 	return status
-}
-
-func (w *Writer) getStallDuration() time.Duration {
-	if len(w.window) == 0 {
-		return 0
-	}
-	// While a write quorum completes writes of other cameras, this one only waits for its share of the links.
-	progressAt := max(w.window[0].appendedAt, w.acknowledgedAt)
-	for _, first := range w.members {
-		for _, second := range w.members {
-			if first.domainBit != second.domainBit {
-				progressAt = max(progressAt, min(first.link.health.GetLastSuccessTime(), second.link.health.GetLastSuccessTime()))
-			}
-		}
-	}
-	return w.sender.runtime.GetUptime() - progressAt
 }
 
 // Append adds a plaintext segment to a ready writer with credit. It takes the reference to the body
@@ -220,8 +192,7 @@ func (w *Writer) advance() {
 		if e.Sequence == 0 && w.state == stateActive {
 			w.numberEntry(e, w.acknowledged.Sequence+uint64(index)+1)
 		}
-		isLeftToSuccessor := e.Start >= w.successorStart && w.sender.runtime.GetUptime() < w.successorExpiry
-		if e.Sequence != 0 && !e.isEncrypting && e.commit == nil && !isLeftToSuccessor {
+		if e.Sequence != 0 && !e.isEncrypting && e.commit == nil {
 			w.placeCopies(e)
 		}
 	}

@@ -80,6 +80,14 @@ type Run struct {
 	OwnStart, OwnEnd KnownIndex
 }
 
+// GetEnd returns the end of Frames[:count].
+func (r Run) GetEnd(count int) clock.Time {
+	if count == len(r.Frames) {
+		return r.End
+	}
+	return r.Frames[count].Latest
+}
+
 // KnownIndex is an optional index.
 type KnownIndex struct {
 	Index   int
@@ -112,7 +120,8 @@ func Fit(gap Gap, run Run) Placement {
 		placement.IsStartProved = start.Index > 0 && start.Index >= run.First
 	}
 	for ; !placement.IsStartProved && placement.From < run.Limit; placement.From++ {
-		if first := run.Frames[placement.From]; first.isKeyframe() && (start.IsKnown || gap.isAfterLeft(first) && isNew(first)) {
+		if first := run.Frames[placement.From]; first.isKeyframe() &&
+			(start.IsKnown || gap.isAfterLeft(first) && isNew(first)) {
 			break
 		}
 	}

@@ -23,16 +23,18 @@ type TimeMap struct {
 	endSlope     float64
 }
 
-// NewTimeMap returns the map for placement. source starts at its first frame and ends with its last one.
-func NewTimeMap(source, gap clock.Interval, placement Placement) TimeMap {
-	m := TimeMap{source: source, room: gap}
+// NewTimeMap returns the map for a placement of run that is not empty.
+func NewTimeMap(run Run, gap clock.Interval, placement Placement) TimeMap {
+	m := TimeMap{
+		source: clock.Interval{Start: run.Frames[placement.From].Latest, End: run.GetEnd(placement.To)}, room: gap,
+	}
 	margin := min(MinGap, gap.End.Sub(gap.Start)/4)
 	if !placement.IsStartProved {
 		m.room.Start = gap.Start.Add(margin)
 	}
 	if !placement.IsEndProved && gap.End != clock.MaxTime {
 		m.room.End = gap.End.Add(-margin)
-		m.source.End = max(min(source.End, m.room.End), source.Start+1)
+		m.source.End = min(m.source.End, max(m.room.End, run.Frames[placement.To-1].Latest.Add(MinGap)))
 	}
 	m.endSlope = min(minEndSlope, float64(m.room.End-m.room.Start)/float64(m.source.End-m.source.Start))
 	m.Target = clock.Interval{Start: m.MapTime(m.source.Start), End: m.MapTime(m.source.End)}

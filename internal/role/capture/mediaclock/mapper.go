@@ -121,6 +121,7 @@ func (s *Session) ObserveFrame(sample Sample) (Position, bool) {
 		s.stepCount++
 	}
 	s.boundStart(position, previous.frameCount == 0)
+	position.LossBefore = position.LossBefore || s.mayHaveLostInterFrames(position, previous)
 	s.origin.observeFrame(position)
 	if report := s.earlyReport; report.Arrival != 0 {
 		s.earlyReport = SenderReport{}
@@ -129,6 +130,25 @@ func (s *Session) ObserveFrame(sample Sample) (Position, bool) {
 	position.checkpoint, position.latestOrigin = s.checkpoint, s.origin.getLatest()
 	s.startup.observeFrame(position, position.latestOrigin)
 	return position, true
+}
+
+// mayHaveLostInterFrames handles a session that has had only keyframes, and so has no usual interval. The camera has
+// a low frame rate, or it discards the rest of each GOP, which it does only while it is behind.
+func (s *Session) mayHaveLostInterFrames(position Position, previous timeline) bool {
+	advance := position.presentation - convertToDuration(previous.newestTicks)
+	if !position.sample.Keyframe || previous.frameCount == 0 || previous.interAdvances.count > 0 ||
+		advance <= maxTimestampJitter {
+		return false
+	}
+	origin := s.origin.getLatest()
+	if position.presentation < maxQueueDelay { // The upper bound may still include a queue.
+		origin = s.origin.earliest
+	}
+	lateness := position.sample.Arrival.Sub(origin.Add(position.presentation))
+	if !s.hasReport && origin == s.origin.earliest { // That bound is up to two intervals before the capture.
+		lateness -= 2 * advance
+	}
+	return lateness >= minLateness
 }
 
 // boundStart derives the lower bound from the PLAY request. Only a session that starts with a keyframe can start

@@ -271,6 +271,23 @@ func TestLongIntervalIsALossOnlyBeforeAKeyframe(t *testing.T) {
 	}
 }
 
+func TestLateKeyframesWithoutTheirGOPsAreLosses(t *testing.T) {
+	for name, test := range map[string]struct {
+		interFrameCount int
+		delay           time.Duration
+	}{"after inter frames": {3, 0}, "from the start": {0, 1500 * time.Millisecond}, "low frame rate": {0, 0}} {
+		session, first := new(Mapper).StartSession(start), buildSample(0)
+		session.ObserveSenderReport(SenderReport{first.Timestamp, start, first.Arrival.Add(test.delay)})
+		for index := range 6 * gopSize {
+			if sample := buildSample(index); sample.Keyframe || index <= test.interFrameCount {
+				sample.Arrival = sample.Arrival.Add(test.delay)
+				position, _ := session.ObserveFrame(sample)
+				require.Equal(t, index >= gopSize && name != "low frame rate", position.LossBefore, "%s: frame %d", name, index)
+			}
+		}
+	}
+}
+
 func TestBFramesGetEvenDecodeTimes(t *testing.T) {
 	session := new(Mapper).StartSession(start)
 	for decodeIndex, index := range []int{0, 4, 2, 1, 3, 8, 6, 5, 7, 9, 10, 12, 11} {

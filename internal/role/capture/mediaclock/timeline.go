@@ -28,10 +28,11 @@ type timeline struct {
 	newestTimestamp uint32
 	newestTicks     int64
 	lastArrival     clock.Time
-	advances        advanceHistory
-	pattern         reorderPattern
-	order           decodeOrder
-	history         *[historySize]uint64
+	// interAdvances has the advances before frames that are not keyframes, which no loss can lengthen.
+	advances, interAdvances advanceHistory
+	pattern                 reorderPattern
+	order                   decodeOrder
+	history                 *[historySize]uint64
 }
 
 func convertToDuration(ticks int64) time.Duration { return time.Duration(ticks * 100_000 / 9) }
@@ -79,6 +80,9 @@ func (t *timeline) locateFrame(sample Sample, mediaTimeLimit time.Duration) Posi
 	}
 	if advanceTicks > 0 && !sample.FramesMissing {
 		t.advances.addAdvance(convertToDuration(advanceTicks))
+		if !sample.Keyframe {
+			t.interAdvances.addAdvance(convertToDuration(advanceTicks))
+		}
 	}
 	position.decode = t.order.assignDecodeTime(position)
 	t.history[t.frameCount%historySize] = getIdentity(sample)
@@ -102,7 +106,7 @@ func (t *timeline) classifyAdvance(sample Sample, mediaTimeLimit time.Duration) 
 		return advanceTicks, true // If it is in the future, the earlier frames were delayed.
 	}
 	if advance > 0 && (advance <= t.advances.latest*3/2 || mediaTime-mediaTimeLimit < minForwardStep) {
-		return advanceTicks, sample.Keyframe && t.advances.isJump(advance)
+		return advanceTicks, sample.Keyframe && t.isJump(advance)
 	}
 	usual, _ := t.advances.getUsual()
 	elapsed := mediaTimeLimit - convertToDuration(t.newestTicks)
@@ -137,14 +141,18 @@ func (h *advanceHistory) getUsual() (usual time.Duration, regular bool) {
 	sorted := recent[:min(h.count, len(recent))]
 	slices.Sort(sorted)
 	usual = sorted[max(len(sorted)-2, 0)]
-	return usual, len(sorted) == len(recent) && usual-sorted[0] <= usual/20
+	return usual, len(sorted) > 2 && usual-sorted[0] <= usual/20
 }
 
 // isJump reports whether advance is unusually long. Before a keyframe that shows a loss, because a camera that
 // discards encoded frames resumes at one, possibly without skipping sequence numbers. Before any other frame it is a
 // change of the frame rate.
-func (h *advanceHistory) isJump(advance time.Duration) bool {
+func (t *timeline) isJump(advance time.Duration) bool {
 	const maxFirstAdvance = 2500 * time.Millisecond
+	h := &t.interAdvances
+	if h.count == 0 {
+		h = &t.advances
+	}
 	if advance <= h.latest*3/2 || h.count == 0 && advance <= maxFirstAdvance {
 		return false
 	}

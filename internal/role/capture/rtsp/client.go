@@ -93,8 +93,9 @@ func (c *Client) Dial(ctx context.Context) (*Session, error) {
 	}
 	negotiated, err := c.dialer.dial(ctx, c.options)
 	if err != nil {
-		if errors.Is(err, errSessionLimit) {
+		if errors.Is(err, errSessionLimit) && c.suspended != nil { // The stalled session uses up the camera's limit.
 			c.closeSuspended()
+			err = newError(cluster.CauseCameraStalled, "%w, and %w", errSilent, err)
 		}
 		c.lastCause = GetCause(err)
 		return nil, err

@@ -79,6 +79,9 @@ func (c *Client) SetCredentials(username, password string) {
 	}
 }
 
+// IsSessionLimit reports whether the camera's answer in err says that it may have too many sessions.
+func IsSessionLimit(err error) bool { return errors.Is(err, errSessionLimit) }
+
 // IsRefusal reports whether err means that the camera answered with an error or closed the connection, as one does
 // that allows a single session.
 func IsRefusal(err error) bool {

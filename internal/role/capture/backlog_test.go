@@ -1,0 +1,174 @@
+package capture
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/base/vfs"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/testutil/clocktest"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+// startRecording returns a cluster in which capture-0 has recorded an ordinary camera for 5 s.
+func startRecording(t *testing.T) (*testCluster, *testNode) {
+	c := startTestCluster(t, cluster.PriorityNormal, cameraModel{kind: ordinaryCamera, gopLength: 250})
+	owner := c.startCapture("capture-0")
+	c.assignCamera("capture-0", "")
+	time.Sleep(15 * time.Second)
+	return c, owner
+}
+
+func countSpoolFiles(t *testing.T, disk vfs.FS) int {
+	names, err := disk.ListDirectory("spool")
+	require.NoError(t, err)
+	return len(names)
+}
+
+func TestSpoolFileOutlivesItsUnacknowledgedWrite(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, owner := startRecording(t)
+		owner.setPartitioned(true)
+		time.Sleep(30 * time.Second)
+		c.setLatencies(latencies{sync: 4 * time.Second})
+		owner.setPartitioned(false)
+		time.Sleep(10 * time.Second)
+		held := owner.getPipeline(testCameraID).backlog
+		writing := held.findSegment(0, func(held *heldSegment) bool {
+			return held.state == stateWriting && held.file.exists()
+		})
+		require.NotNil(t, writing, "the writer has taken a spooled segment")
+		_, err := owner.spool.readSegment(writing.file)
+		require.NoError(t, err)
+
+		c.setLatencies(latencies{})
+		time.Sleep(30 * time.Second)
+		c.requireEveryFrame(c.getFrameIndex() - 50)
+		require.Zero(t, countSpoolFiles(t, owner.spool.fileSystem))
+	})
+}
+
+func TestRecoveredSpoolContinuesTheLogInsideAGOP(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, owner := startRecording(t)
+		owner.setPartitioned(true)
+		owner.budget.usedBytes.Add(baseMemoryBudget) // Each camera then has only one segment in the writer's window.
+		time.Sleep(1500 * time.Millisecond)
+		held := owner.getPipeline(testCameraID).backlog
+		(*owner.getPipeline(testCameraID).cancelWriter.Load())()
+		time.Sleep(20 * time.Second)
+		held.moveAllToSpool()
+		disk := owner.crash()
+		c.startCapture("capture-1")
+		c.moveCamera("capture-1", "", cluster.Move{Reason: cluster.MoveOwnerDead})
+		time.Sleep(10 * time.Second)
+		restarted := c.startCaptureWithSpool("capture-2", disk)
+		time.Sleep(10 * time.Second)
+
+		summary := c.requireValidLog()
+		require.Equal(t, 1, summary.gapCount)
+		for index := summary.first; index < 35*25; index++ {
+			require.True(t, summary.isStored[index], "frame %d", index)
+		}
+		require.Zero(t, restarted.spool.usedBytes.Load())
+	})
+}
+
+func TestImportWaitsInTheSpoolUntilTheCameraRecordsAgain(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		_, owner := startRecording(t)
+		running := owner.getPipeline(testCameraID)
+		owner.setPartitioned(true)
+		time.Sleep(10 * time.Second)
+		owner.stopSession()
+		(*running.cancelWriter.Load())()
+		synctest.Wait()
+		offeredCount := running.backlog.countSegments(stateOffered)
+		require.Positive(t, offeredCount)
+		owner.cluster.assignCamera("capture-1", "")
+		owner.setPartitioned(false)
+		time.Sleep(2 * time.Minute)
+		require.GreaterOrEqual(t, countSpoolFiles(t, owner.spool.fileSystem), offeredCount)
+
+		owner.cluster.startCapture("capture-1")
+		time.Sleep(30 * time.Second)
+		require.Zero(t, owner.cluster.countLostFrames(owner.cluster.requireValidLog(), []*testNode{owner}))
+		require.Zero(t, countSpoolFiles(t, owner.spool.fileSystem))
+	})
+}
+
+func TestTornSpoolFileCostsOnlyItsOwnVideo(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, owner := startRecording(t)
+		owner.setPartitioned(true)
+		time.Sleep(20 * time.Second)
+		torn := owner.getPipeline(testCameraID).backlog.findSegment(0, func(held *heldSegment) bool {
+			return held.file.exists()
+		})
+		require.NoError(t, vfs.ReplaceFile(owner.spool.fileSystem, torn.file.path, []byte("torn")))
+		owner.setPartitioned(false)
+		time.Sleep(20 * time.Second)
+		summary := c.requireValidLog()
+		require.Equal(t, 1, summary.gapCount)
+		require.Less(t, c.countLostFrames(summary, []*testNode{owner}), c.model.gopLength+25, "up to the next keyframe")
+	})
+}
+
+func TestNodeAboveItsMemoryBudgetKeepsOneSegmentOfACameraInMemory(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, owner := startRecording(t)
+		owner.setPartitioned(true)
+		time.Sleep(2 * maxStorageLatency)
+		inFlightBytes := owner.budget.usedBytes.Load()
+		owner.budget.usedBytes.Add(baseMemoryBudget)
+		time.Sleep(15 * time.Second)
+		require.LessOrEqual(t, owner.budget.usedBytes.Load()-baseMemoryBudget, inFlightBytes)
+		owner.setPartitioned(false)
+		time.Sleep(15 * time.Second)
+		c.requireEveryFrame(c.getFrameIndex() - 50)
+	})
+}
+
+func TestBackpressureNamesItsCause(t *testing.T) {
+	for expected, test := range map[cluster.GapCause]struct {
+		size      uint32
+		isEncoded bool
+	}{
+		cluster.CauseOverRate: {2_000_000, true}, cluster.CauseCaptureStalled: {500_000, false},
+		cluster.CauseStorageUnavailable: {500_000, true},
+	} {
+		clocktest.Run(t, func(t *testing.T) {
+			_, owner := startRecording(t)
+			p := &pipeline{services: owner.services, backlog: newBacklog("other", owner.spool, &memoryBudget{})}
+			p.camera.Store(&cluster.Camera{Spec: cluster.CameraSpec{BitrateMbps: 4}})
+			s, segments := newTestSegmenter()
+			s.addFrame(newTestFrame(&rtspSession{}, 0, 25), 0)
+			s.finishOpenSegment()
+			held := (*segments)[0]
+			held.Size, held.End, held.isEncoded = test.size, held.Start.Add(time.Second), test.isEncoded
+			p.backlog.push(held)
+			require.Equal(t, expected, p.describeBackpressure().Cause)
+		})
+	}
+}
+
+func TestContractAllowsBurstsButNotASustainedExcess(t *testing.T) {
+	countExcess := func(megabytesPerSecond float64, seconds int) (excessCount int) {
+		contract := rateContract{bytesPerSecond: 0.5e6}
+		for second := range seconds {
+			start := testOrigin.Add(time.Duration(second) * time.Second)
+			if !contract.chargeSegment(segment.Header{
+				Start: start, End: start.Add(time.Second), Size: uint32(megabytesPerSecond * 1e6),
+			}) {
+				excessCount++
+			}
+		}
+		return excessCount
+	}
+	require.Zero(t, countExcess(0.75, 600))
+	require.Zero(t, countExcess(2, 4))
+	require.InDelta(t, 80, countExcess(5, 100), 2)
+}

@@ -1,0 +1,161 @@
+package capture
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/testutil/clocktest"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+func (c *testCluster) hasGapEvent(cause cluster.GapCause, start time.Duration) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.ContainsFunc(c.gapEvents, func(event cluster.Event) bool {
+		return event.Gap.Cause == cause && event.Time.Sub(c.origin).Round(time.Second) == start
+	})
+}
+
+func startNodes(t *testing.T, priority cluster.Priority, model cameraModel) (*testCluster, []*testNode) {
+	c := startTestCluster(t, priority, model)
+	return c, []*testNode{c.startCapture("capture-0"), c.startCapture("capture-1"), c.startCapture("capture-2")}
+}
+
+func TestOwnerThatDiesAfterItsStandbyWasReplacedLosesNoFrame(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64, random *rand.Rand) {
+		c, nodes := startNodes(t, cluster.PriorityCritical, cameraModel{gopLength: drawItem(random, 25, 100, 250)})
+		c.seed = seed
+		c.assignCamera("capture-0", "capture-1")
+		time.Sleep(12*time.Second + drawDuration(random, 10*time.Second))
+		c.assignCamera("capture-0", "capture-2")
+		time.Sleep(drawDuration(random, 2*time.Second))
+		nodes[0].crash()
+		time.Sleep(time.Second)
+		c.moveCamera("capture-2", "", cluster.Move{Reason: cluster.MoveOwnerDead})
+		time.Sleep(20 * time.Second)
+		summary := c.requireValidLog()
+		require.Equal(t, summary.last-summary.first+1, len(summary.isStored), "stored frames")
+	})
+}
+
+func TestSlowOwnerReleasesItsSessionAndImportsWhatItHolds(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
+		c.assignCamera("capture-0", "")
+		time.Sleep(5 * time.Second)
+		nodes[0].isStalled.Store(true)
+		time.Sleep(time.Second)
+		nodes[0].isStalled.Store(false)
+		c.setLatencies(latencies{sync: 4 * time.Second})
+		time.Sleep(1500 * time.Millisecond)
+		c.moveCamera("capture-1", "", c.runTrial(nodes[1], cluster.MoveOwnerFailing, time.Minute))
+		c.setLatencies(latencies{})
+		time.Sleep(500 * time.Millisecond)
+		require.EqualValues(t, 1, c.sessionCount.Load())
+		require.Equal(t, "capture-1", c.getCamera().Epochs[1].Owner)
+		time.Sleep(10 * time.Second)
+		summary := c.requireValidLog()
+		require.Zero(t, c.countLostFrames(summary, nodes))
+		require.Equal(t, 1, summary.gapCount)
+		require.True(t, c.hasGapEvent(cluster.CauseCaptureStalled, 5*time.Second), "the gap before the lost trial")
+	})
+}
+
+func TestLosingTrialNeitherFencesNorKeepsItsSession(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
+		c.assignCamera("capture-0", "")
+		time.Sleep(5 * time.Second)
+		move := c.runTrial(nodes[1], "", time.Minute)
+		time.Sleep(2 * time.Second)
+		report := nodes[1].getPipeline(testCameraID).getSessionReport(c.clock.Now())
+		require.Equal(t, move.FirstKeyframe, report.FirstKeyframe)
+		require.Less(t, report.ReceiveDelay, cluster.MaxTimelyDelay)
+		require.Zero(t, report.StorageWait)
+		c.setCandidate("")
+		time.Sleep(3 * tickInterval)
+		require.EqualValues(t, 1, c.sessionCount.Load())
+		time.Sleep(5 * time.Second)
+		require.Len(t, c.getCamera().Epochs, 1)
+		c.requireIdleNodes(nodes)
+	})
+}
+
+func TestSingleSessionCameraIsReleasedFirst(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{kind: singleSessionCamera, gopLength: 25})
+		c.assignCamera("capture-0", "")
+		time.Sleep(5 * time.Second)
+		c.moveCamera("capture-1", "", c.runTrial(nodes[1], cluster.MoveDrain, 1500*time.Millisecond))
+		time.Sleep(5 * time.Second)
+		summary := c.requireValidLog()
+		require.Equal(t, 1, summary.gapCount)
+		require.LessOrEqual(t, summary.last-summary.first+1-len(summary.isStored), c.model.gopLength)
+		require.Zero(t, c.countLostFrames(summary, nodes))
+		require.True(t, c.hasGapEvent(cluster.CauseDiscontinuity, 6*time.Second))
+	})
+}
+
+func TestReconnectWithACachedGOPRepeatsAndLosesNothing(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 100, cachesGOP: true})
+		c.assignCamera("capture-0", "")
+		time.Sleep(10 * time.Second)
+		nodes[0].mustReconnect.Store(true)
+		time.Sleep(10 * time.Second)
+		c.requireEveryFrame(c.getFrameIndex() - 50)
+	})
+}
+
+func TestSuccessorThatConnectsLateLeavesTheWriterRunning(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 250})
+		c.assignCamera("capture-0", "")
+		time.Sleep(17 * time.Second)
+		nodes[1].isStalled.Store(true)
+		c.assignCamera("capture-1", "")
+		time.Sleep(2500 * time.Millisecond)
+		nodes[1].isStalled.Store(false)
+		time.Sleep(15 * time.Second)
+		c.requireEveryFrame(800)
+		require.Len(t, c.getCamera().Epochs, 2)
+	})
+}
+
+func TestStandbyFillsTheGapsOfItsWriterAndExplainsItsOwn(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, nodes := startNodes(t, cluster.PriorityCritical, cameraModel{gopLength: 25})
+		c.assignCamera("capture-0", "capture-1")
+		for _, n := range []*testNode{nodes[0], nodes[1], nodes[1], nodes[0], nodes[0], nodes[0]} {
+			time.Sleep(3 * time.Second)
+			n.isStalled.Store(!n.isStalled.Load())
+		}
+		time.Sleep(10 * time.Second)
+		summary := c.requireValidLog()
+		require.Equal(t, 1, summary.gapCount)
+		require.Zero(t, c.countLostFrames(summary, nodes))
+		require.True(t, c.hasGapEvent(cluster.CauseCameraStalled, 6*time.Second))
+	})
+}
+
+func TestDrainDuringAnUpgradeIsProvedWithAssumedTimeErrors(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c := startTestCluster(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
+		c.isUpgrading = true
+		for _, name := range c.listCaptureNames()[:2] {
+			c.startCapture(name)
+			c.assignCamera(name, "")
+			time.Sleep(10 * time.Second)
+		}
+		c.requireEveryFrame(c.getFrameIndex() - 50)
+		c.segmentEvents.Range(func(_, header any) bool {
+			require.Zero(t, header.(segment.Header).TimeErrorMillis)
+			return true
+		})
+	})
+}
