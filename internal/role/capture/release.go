@@ -79,6 +79,11 @@ func (p *pipeline) isSessionNeeded(ctx context.Context) (bool, error) {
 	if err != nil {
 		return true, err
 	}
+	if known := p.camera.Load(); known.LastMove != camera.LastMove { // The camera left the view before the move showed.
+		updated := *known
+		updated.LastMove = camera.LastMove
+		p.camera.CompareAndSwap(known, &updated)
+	}
 	statuses, err := p.fetchStatuses(camera.Owner, []string{p.id}, false)
 	if len(statuses) == 0 {
 		return true, err
