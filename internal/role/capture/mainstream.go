@@ -21,9 +21,9 @@ type mainStream struct {
 	*pipeline
 	client       *rtsp.Client
 	sessionClock *mediaclock.Session
-	session *rtspSession
+	session      *rtspSession
 	refusedSince clock.Time
-	repeats repeatFilter
+	repeats      repeatFilter
 }
 
 func (p *pipeline) runMainStream(ctx context.Context, source streamSource) {
