@@ -14,16 +14,15 @@ const (
 	EventAlertUpdate EventType = "alert_update" // an operator's action; uses Data
 	EventSegment     EventType = "segment"      // an acknowledgement; not stored
 	EventGap         EventType = "gap"
-	EventHealth      EventType = "health"    // uses Data; not stored
-	EventAudit       EventType = "audit"     // uses Data; stored, but not on the feed
-	EventRefusal     EventType = "refusal"   // an event that an output refused; uses Data; stored, but not on the feed
-	EventAnalysis    EventType = "analysis"  // a capture node's analysis progress; uses Data; not stored
-	EventIntrusion   EventType = "intrusion" // alert state for a successor; stored, but not on the feed
+	EventHealth      EventType = "health"   // uses Data; not stored
+	EventAudit       EventType = "audit"    // uses Data; stored, but not on the feed
+	EventRefusal     EventType = "refusal"  // an event that an output refused; uses Data; stored, but not on the feed
+	EventAnalysis    EventType = "analysis" // a capture node's analysis progress; uses Data; not stored
 )
 
 // IsStored reports whether events of this type are kept on record nodes.
 func (t EventType) IsStored() bool {
-	return t.IsResumable() || t == EventAudit || t == EventRefusal || t == EventIntrusion
+	return t.IsResumable() || t == EventAudit || t == EventRefusal
 }
 
 // IsResumable reports whether a feed cursor replays events of this type.
@@ -37,12 +36,11 @@ type Event struct {
 	ID     string    `cbor:"ID"`
 	Camera string    `cbor:"Camera"`
 	// Time orders queries: an alert's capture time, a gap's start, a segment's start.
-	Time      clock.Time    `cbor:"Time"`
-	Alert     *Alert        `cbor:"Alert,omitempty"`
-	Gap       *Gap          `cbor:"Gap,omitempty"`
-	Segment   *SegmentEvent `cbor:"Segment,omitempty"`
-	Data      []byte        `cbor:"Data,omitempty"` // JSON, defined by the gateway
-	Intrusion *Intrusion    `cbor:"Intrusion,omitempty"`
+	Time    clock.Time    `cbor:"Time"`
+	Alert   *Alert        `cbor:"Alert,omitempty"`
+	Gap     *Gap          `cbor:"Gap,omitempty"`
+	Segment *SegmentEvent `cbor:"Segment,omitempty"`
+	Data    []byte        `cbor:"Data,omitempty"` // JSON, defined by the gateway
 	// Snapshot is an alert's JPEG image. It is stored apart, and is absent from feeds and queries.
 	Snapshot []byte `cbor:"Snapshot,omitempty"`
 	// Origin is set for alerts, their updates and audit entries of a camera, unless the first release stored them.
@@ -77,14 +75,6 @@ type Alert struct {
 	SnapshotNodes []string `cbor:"SnapshotNodes,omitempty"`
 	// SameAs is the ID of an alert that the first release delivered instead of this one.
 	SameAs string `cbor:"SameAs,omitempty"`
-}
-
-// Intrusion is the state at Event.Time of an intrusion that has been alerted.
-type Intrusion struct {
-	AlertEvent Event `cbor:"AlertEvent"` // without its snapshot
-	Open       bool  `cbor:"Open"`
-	// IsClaim marks a proposal of AlertEvent's ID. That alert is not published yet, and may never be.
-	IsClaim bool `cbor:"IsClaim,omitempty"`
 }
 
 // Gap states that video missing from Event.Time onward, up to the next recorded frame or the next

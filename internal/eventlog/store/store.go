@@ -135,11 +135,8 @@ func (s *Store) openDatabase(ctx context.Context) bool {
 func (s *Store) registerHandlers() {
 	server, writers := s.env.Server, rpc.FromCapture.Or(rpc.FromRecord).Or(rpc.FromGateway)
 	eventlog.WriteMethod.Handle(server, writers, s.handleWrite)
-	eventlog.ListMethod.Handle(server, rpc.FromGateway.Or(rpc.FromCapture),
-		func(ctx context.Context, request eventlog.ListRequest) (eventlog.ReadResponse, error) {
-			if rpc.GetPeer(ctx).Role == cluster.RoleCapture && request.Type != cluster.EventIntrusion {
-				return eventlog.ReadResponse{}, status.Error(codes.PermissionDenied, "a capture node may list only intrusions")
-			}
+	eventlog.ListMethod.Handle(server, rpc.FromGateway,
+		func(_ context.Context, request eventlog.ListRequest) (eventlog.ReadResponse, error) {
 			return readEvents(s, request.GroupVersion, request, (*reader).listRecords)
 		})
 	eventlog.ReplayMethod.Handle(server, rpc.FromGateway,
@@ -216,8 +213,7 @@ func (s *Store) handleWrite(ctx context.Context, request eventlog.WriteRequest) 
 func checkWriter(role cluster.Role, request eventlog.WriteRequest) error {
 	for index := range request.Records {
 		eventType := request.Records[index].Event.Type
-		isCameraEvent := eventType == cluster.EventAlert || eventType == cluster.EventGap ||
-			eventType == cluster.EventIntrusion || !eventType.IsStored()
+		isCameraEvent := eventType == cluster.EventAlert || eventType == cluster.EventGap || !eventType.IsStored()
 		if role == cluster.RoleCapture && !isCameraEvent ||
 			role == cluster.RoleRecord && !request.SnapshotsOnly && request.GroupVersion != 0 {
 			return status.Errorf(codes.PermissionDenied, "a %s node may not write an event of type %q", role, eventType)
