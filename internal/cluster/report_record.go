@@ -23,6 +23,8 @@ type RecordReport struct {
 	Usage []UsageBucket `cbor:"Usage,omitempty"`
 	// StoredRevision is the revision of the control state that the node enforces and has fsynced on its disks.
 	StoredRevision int64 `cbor:"StoredRevision,omitempty"`
+	// ExpiryTime is the latest that the node has obeyed. After a restore it can be later than control's.
+	ExpiryTime clock.Time `cbor:"ExpiryTime,omitempty"`
 	// RemovalCount rises whenever copies leave the node for a reason other than expiry.
 	RemovalCount int64 `cbor:"RemovalCount,omitempty"`
 	// SyncLatency is the commit time of the slowest disk.

@@ -18,6 +18,9 @@ type Settings struct {
 	Retention time.Duration `cbor:"Retention"`
 	// ExpiryTime is the capture time at or before which unheld video has expired. Zero expires nothing.
 	ExpiryTime clock.Time `cbor:"ExpiryTime,omitempty"`
+	// LostExpiryTime is the latest ExpiryTime of a control state that was lost. It deletes nothing, but video that is
+	// missing before it is not a Loss.
+	LostExpiryTime clock.Time `cbor:"LostExpiryTime,omitempty"`
 	// ConfirmedTime is a recent cluster time minus the clock steps that no admin has confirmed. An age that is
 	// counted from it is never overstated. Zero expires nothing.
 	ConfirmedTime clock.Time `cbor:"ConfirmedTime,omitempty"`
@@ -27,6 +30,9 @@ type Settings struct {
 	// FlagChange is the latest change of a control node's --retention. Gateways write it to the audit log.
 	FlagChange RetentionFlagChange `cbor:"FlagChange,omitzero"`
 }
+
+// GetLatestExpiryTime returns the time up to which control has ever allowed video to be deleted.
+func (s Settings) GetLatestExpiryTime() clock.Time { return max(s.ExpiryTime, s.LostExpiryTime) }
 
 // RetentionFlagChange is a request for a retention that was made by restarting a control node.
 type RetentionFlagChange struct {

@@ -150,8 +150,10 @@ func (o *MachineOptions) selectUpdatedValues(role cluster.Role, membership enrol
 }
 
 func (o *MachineOptions) describeMachine() enrollment.Machine {
-	hosts := append([]string{o.Address, o.Machine, "localhost", "127.0.0.1"}, o.APIHost...)
-	return enrollment.Machine{Name: o.Machine, Roles: o.roles, Hosts: slices.Compact(slices.Sorted(slices.Values(hosts)))}
+	names := slices.Sorted(slices.Values(append([]string{o.Machine, "localhost", "127.0.0.1"}, o.APIHost...)))
+	names = slices.DeleteFunc(slices.Compact(names), func(name string) bool { return name == o.Address })
+	// The join server takes the first host as the machine's address.
+	return enrollment.Machine{Name: o.Machine, Roles: o.roles, Hosts: append([]string{o.Address}, names...)}
 }
 
 func (o *MachineOptions) buildAddress(host string, role cluster.Role, offset int) string {

@@ -64,6 +64,7 @@ type Request struct {
 	Recover            *RecoverRequest      `cbor:"Recover,omitempty"`
 	Retention          *RetentionRequest    `cbor:"Retention,omitempty"`
 	MergeRecord        *Record              `cbor:"MergeRecord,omitempty"`
+	StoredRevision     int64                `cbor:"StoredRevision,omitempty"` // see ReportStoredRevision
 
 	// Guards are other documents that must have the given revisions for PutDocument or DeleteDocument to apply.
 	Guards []Document `cbor:"Guards,omitempty"`

@@ -17,12 +17,13 @@ import (
 const AccessCopyKind = "access_copy/1"
 
 // ListInventoriesMethod is served by record nodes. The leader finds losses and prunable epochs with it.
-const ListInventoriesMethod rpc.Method[[]EpochID, []EpochInventory] = "record.v1/ListInventories"
+const ListInventoriesMethod rpc.Method[[]InventoryQuery, []EpochInventory] = "record.v1/ListInventories"
 
-// EpochID names an epoch.
-type EpochID struct {
-	Camera string `cbor:"1,keyasint"`
-	Epoch  uint32 `cbor:"2,keyasint"`
+// InventoryQuery asks for an EpochInventory.
+type InventoryQuery struct {
+	Camera string           `cbor:"1,keyasint"`
+	Epoch  uint32           `cbor:"2,keyasint"`
+	Holds  []clock.Interval `cbor:"3,keyasint,omitempty"`
 }
 
 // EpochInventory is what one record node stores of an epoch, and what it has deleted of the epoch's camera.
@@ -37,6 +38,9 @@ type EpochInventory struct {
 	// EvictedUntil is the end of the newest evicted segment, and EvictedAt the time of the latest eviction.
 	EvictedUntil clock.Time `cbor:"6,keyasint,omitempty"`
 	EvictedAt    clock.Time `cbor:"7,keyasint,omitempty"`
+	// Held has, for each of InventoryQuery.Holds, its part from the first to the last stored frame, or zero. Runs
+	// cannot tell that, because they span the times in which the camera sent nothing.
+	Held []clock.Interval `cbor:"8,keyasint,omitempty"`
 }
 
 // Record is the part of the control state that a record node keeps on its data disks.
@@ -141,4 +145,10 @@ func (c *Client) WaitForHold(ctx context.Context, cameraID, holdID string) (hold
 		return found && !hold.IsPending
 	})
 	return hold, found
+}
+
+// ReportStoredRevision sends RecordReport.StoredRevision ahead of the next heartbeat, to confirm holds sooner.
+func (c *Client) ReportStoredRevision(ctx context.Context, revision int64) error {
+	_, err := c.call(ctx, Request{StoredRevision: revision})
+	return err
 }

@@ -31,7 +31,8 @@ type agedControl struct {
 }
 
 // listInventories answers as record nodes that keep exactly the unexpired and the held video.
-func (a *agedControl) listInventories(_ cluster.Node, ids []controlclient.EpochID) ([]controlclient.EpochInventory,
+func (a *agedControl) listInventories(_ cluster.Node,
+	ids []controlclient.InventoryQuery) ([]controlclient.EpochInventory,
 	error) {
 	answers := make([]controlclient.EpochInventory, len(ids))
 	for index, id := range ids {

@@ -45,7 +45,9 @@ type deletionState struct {
 	// pendingHoldCameras has the IDs of the cameras with a pending hold, and lossCameras those with an
 	// unacknowledged loss.
 	pendingHoldCameras, lossCameras map[string]bool
-	accessCipher                    *accessCipher
+	// storedRevisions has the highest RecordReport.StoredRevision of each record node.
+	storedRevisions map[string]int64
+	accessCipher    *accessCipher
 }
 
 func getRevisionTime(revision int64) clock.Time {
@@ -56,6 +58,7 @@ func getRevisionTime(revision int64) clock.Time {
 func (c *controller) initializeRetention(lastRevision int64) {
 	c.deletion = deletionState{
 		auditSchedule: newAuditSchedule(), pendingHoldCameras: map[string]bool{}, lossCameras: map[string]bool{},
+		storedRevisions: map[string]int64{},
 	}
 	for _, camera := range c.cameras {
 		c.indexHolds(&cluster.Camera{}, camera)
@@ -80,6 +83,9 @@ func (c *controller) initializeRetention(lastRevision int64) {
 // maintainRetention runs once per maintenanceInterval.
 func (c *controller) maintainRetention() {
 	c.enforceClockFloor()
+	for name, report := range c.listRecordReports() {
+		c.deletion.storedRevisions[name] = max(c.deletion.storedRevisions[name], report.StoredRevision)
+	}
 	c.confirmHolds()
 	if auditedUntil, isAudited := c.runAudits(); isAudited {
 		c.advanceExpiry(auditedUntil)
@@ -103,12 +109,13 @@ func (c *controller) enforceClockFloor() {
 }
 
 func (c *controller) addClockStep(step clock.Interval) {
-	steps := slices.Clone(c.header.Retention.ClockSteps)
-	if last := len(steps) - 1; last >= 0 && step.Start <= steps[last].End {
-		steps[last].End = max(steps[last].End, step.End)
-	} else if step.Start < step.End {
-		steps = append(steps, step)
+	steps := c.header.Retention.ClockSteps
+	for len(steps) > 0 && steps[len(steps)-1].End >= step.Start {
+		last := steps[len(steps)-1]
+		step = clock.Interval{Start: min(step.Start, last.Start), End: max(step.End, last.End)}
+		steps = steps[:len(steps)-1]
 	}
+	steps = append(slices.Clone(steps), step)
 	if len(steps) > maxClockStepCount {
 		steps[1].Start, steps = steps[0].Start, steps[1:]
 	}
@@ -169,12 +176,17 @@ func (c *controller) advanceExpiry(now clock.Time) {
 	}
 	c.markChanged(headerKey)
 	settings.ExpiryTime, state.CommittedAt = expiryTime, now
-	// The step of a new state starts at zero, and precedes every event of a new cluster.
-	var creationTime clock.Time
-	if len(state.ClockSteps) > 0 && state.ClockSteps[0].Start == 0 {
-		creationTime = state.ClockSteps[0].End
+	// The step of a new state precedes every event of a new cluster.
+	unconfirmed := sumClockSteps(state.ClockSteps, getCreationTime(state.ClockSteps))
+	settings.ConfirmedTime = max(settings.ConfirmedTime, now.Add(-unconfirmed))
+}
+
+// getCreationTime returns the end of the step that a new state starts with, or zero once that is confirmed.
+func getCreationTime(steps []clock.Interval) clock.Time {
+	if len(steps) == 0 || steps[0].Start != 0 {
+		return 0
 	}
-	settings.ConfirmedTime = max(settings.ConfirmedTime, now.Add(-sumClockSteps(state.ClockSteps, creationTime)))
+	return steps[0].End
 }
 
 // listRecordReports returns the latest report of each record node that is up and not removed.

@@ -155,15 +155,11 @@ func appendReleasedHold(ids []string, id string) []string {
 
 // confirmHolds ends the pending state of the holds that every node with their video has fsynced.
 func (c *controller) confirmHolds() {
-	if len(c.deletion.pendingHoldCameras) == 0 {
-		return
-	}
-	reports := c.listRecordReports()
 	for id := range c.deletion.pendingHoldCameras {
 		camera := *c.cameras[id]
 		camera.Holds = slices.Clone(camera.Holds)
 		for index, hold := range camera.Holds {
-			if hold.IsPending && c.isHoldStored(&camera, hold, reports) {
+			if hold.IsPending && c.isHoldStored(&camera, hold) {
 				camera.Holds[index].IsPending = false
 			}
 		}
@@ -174,16 +170,14 @@ func (c *controller) confirmHolds() {
 	}
 }
 
-func (c *controller) isHoldStored(camera *cluster.Camera, hold cluster.Hold,
-	reports map[string]*cluster.RecordReport) bool {
+func (c *controller) isHoldStored(camera *cluster.Camera, hold cluster.Hold) bool {
 	for _, epoch := range camera.Epochs {
 		if epoch.IsFinal() && (epoch.Seal.End <= hold.Interval.Start.Add(-holdMargin) ||
 			epoch.Seal.Start >= hold.Interval.End) {
 			continue
 		}
 		for _, member := range epoch.Nodeset {
-			report := reports[member]
-			if !c.nodes[member].IsDeclaredDead() && (report == nil || report.StoredRevision < hold.Revision) {
+			if !c.nodes[member].IsDeclaredDead() && c.deletion.storedRevisions[member] < hold.Revision {
 				return false
 			}
 		}

@@ -29,7 +29,8 @@ const (
 )
 
 // inventoryFetcher calls controlclient.ListInventoriesMethod on a record node.
-type inventoryFetcher func(member cluster.Node, ids []controlclient.EpochID) ([]controlclient.EpochInventory, error)
+type inventoryFetcher func(member cluster.Node, queries []controlclient.InventoryQuery) ([]controlclient.EpochInventory,
+	error)
 
 // storageVersion changes whenever a record node may have lost copies.
 type storageVersion struct {
@@ -59,11 +60,12 @@ func newAuditSchedule() auditSchedule {
 // connectRecordNodes gives the controller its only I/O, which runs outside its goroutine, and the key of the access
 // copies that record nodes keep.
 func (c *controller) connectRecordNodes(ctx context.Context, env *node.Env) {
-	c.deletion.fetchInventories = func(member cluster.Node, ids []controlclient.EpochID) ([]controlclient.EpochInventory,
+	c.deletion.fetchInventories = func(member cluster.Node,
+		queries []controlclient.InventoryQuery) ([]controlclient.EpochInventory,
 		error) {
 		ctx, cancel := context.WithTimeout(ctx, inventoryTimeout)
 		defer cancel()
-		return controlclient.ListInventoriesMethod.Call(ctx, env.Client, member.Address, ids)
+		return controlclient.ListInventoriesMethod.Call(ctx, env.Client, member.Address, queries)
 	}
 	if authority := env.Credentials.Authority; authority != nil {
 		c.setAccessKey([]byte(authority.Root.PrivateKey))
@@ -80,6 +82,8 @@ type inventoryAudit struct {
 	// expiryTime is the committed one, and getExpiryAt returns what a leader would have committed at a given time.
 	expiryTime  clock.Time
 	getExpiryAt func(clock.Time) clock.Time
+	// obeyedExpiry is the latest expiry time that a record node may have obeyed, also under a lost state.
+	obeyedExpiry clock.Time
 
 	silentNodes map[string]bool
 	// revised has the changed copies of cameras, each with the Revision that it was made from.
@@ -92,6 +96,7 @@ type epochInventory struct {
 	// isComplete means that every member has answered or is declared dead.
 	isComplete, hasSegments bool
 	runs                    []segment.Run
+	held                    map[clock.Interval]clock.Interval // the stored part of each queried hold
 	watermark               uint64
 	expired                 segment.Run // the newest run of the camera that a member has expired
 	evictedUntil, evictedAt clock.Time
@@ -184,10 +189,14 @@ func (c *controller) newAudit(cameras []*cluster.Camera, prunes bool) *inventory
 	if settings.Retention == 0 {
 		budgetExpiry = c.computeExpiry(0, c.clock.Now(), nil)
 	}
+	obeyedExpiry := settings.GetLatestExpiryTime()
+	for _, report := range c.listRecordReports() {
+		obeyedExpiry = max(obeyedExpiry, report.ExpiryTime)
+	}
 	return &inventoryAudit{
 		cameras: cameras, nodes: maps.Clone(c.nodes), fetch: c.deletion.fetchInventories, prunes: prunes,
 		startTime: c.clock.Now(), expiryTime: settings.ExpiryTime, silentNodes: map[string]bool{},
-		done: make(chan struct{}),
+		done: make(chan struct{}), obeyedExpiry: obeyedExpiry,
 		getExpiryAt: func(instant clock.Time) clock.Time {
 			if state.IsFrozen {
 				return 0
@@ -245,7 +254,7 @@ func (a *inventoryAudit) reviseCamera(stored *cluster.Camera, inventories map[ui
 	suspected []cluster.Loss) {
 	camera := *stored
 	confirmed := intersectLosses(a.findNewLosses(stored, inventories), suspected)
-	camera.Losses = addLosses(removeFoundVideo(stored.Losses, inventories), confirmed)
+	camera.Losses = addLosses(removeFoundVideo(stored, inventories), confirmed)
 	camera.Holds = extendStoredIntervals(stored, inventories)
 	isPruned := a.prunes && a.pruneEpochs(&camera, inventories)
 	if isPruned || !slices.Equal(camera.Losses, stored.Losses) || !slices.Equal(camera.Holds, stored.Holds) {
@@ -255,11 +264,14 @@ func (a *inventoryAudit) reviseCamera(stored *cluster.Camera, inventories map[ui
 
 // queryMembers returns the inventory of each epoch, by camera and epoch number. It makes one call to each member.
 func (a *inventoryAudit) queryMembers(cameras []*cluster.Camera) map[string]map[uint32]*epochInventory {
-	inventories, questions := map[string]map[uint32]*epochInventory{}, map[string][]controlclient.EpochID{}
+	inventories, questions := map[string]map[uint32]*epochInventory{}, map[string][]controlclient.InventoryQuery{}
 	for _, camera := range cameras {
 		inventories[camera.ID] = map[uint32]*epochInventory{}
 		for _, epoch := range camera.Epochs {
 			inventory := &epochInventory{isComplete: true}
+			query := controlclient.InventoryQuery{
+				Camera: camera.ID, Epoch: epoch.Number, Holds: listGrowingHolds(camera, &epoch),
+			}
 			inventories[camera.ID][epoch.Number] = inventory
 			for _, name := range epoch.Nodeset {
 				switch member, exists := a.nodes[name]; {
@@ -267,21 +279,21 @@ func (a *inventoryAudit) queryMembers(cameras []*cluster.Camera) map[string]map[
 				case !exists || member.DownSince != 0 || a.silentNodes[name] || a.fetch == nil:
 					inventory.isComplete = false
 				default:
-					questions[name] = append(questions[name], controlclient.EpochID{Camera: camera.ID, Epoch: epoch.Number})
+					questions[name] = append(questions[name], query)
 				}
 			}
 		}
 	}
 	var calls sync.WaitGroup
 	var mutex sync.Mutex
-	for name, ids := range questions {
+	for name, queries := range questions {
 		calls.Go(func() {
-			answers, _ := a.fetch(a.nodes[name], ids) // A failure gives no answers.
+			answers, _ := a.fetch(a.nodes[name], queries) // A failure gives no answers.
 			mutex.Lock()
 			defer mutex.Unlock()
-			for index, id := range ids {
-				if inventory := inventories[id.Camera][id.Epoch]; len(answers) == len(ids) {
-					inventory.addAnswer(answers[index])
+			for index, query := range queries {
+				if inventory := inventories[query.Camera][query.Epoch]; len(answers) == len(queries) {
+					inventory.addAnswer(query, answers[index])
 				} else {
 					inventory.isComplete, a.silentNodes[name] = false, true
 				}
@@ -292,9 +304,15 @@ func (a *inventoryAudit) queryMembers(cameras []*cluster.Camera) map[string]map[
 	return inventories
 }
 
-func (i *epochInventory) addAnswer(answer controlclient.EpochInventory) {
+func (i *epochInventory) addAnswer(query controlclient.InventoryQuery, answer controlclient.EpochInventory) {
 	i.hasSegments = i.hasSegments || answer.HasSegments
 	i.runs = segment.MergeRuns(slices.Concat(i.runs, answer.Runs))
+	for index, held := range answer.Held[:min(len(answer.Held), len(query.Holds))] {
+		if i.held == nil {
+			i.held = map[clock.Interval]clock.Interval{}
+		}
+		i.held[query.Holds[index]] = uniteIntervals(i.held[query.Holds[index]], held)
+	}
 	i.watermark = max(i.watermark, answer.Watermark)
 	if answer.DeletedCause == cluster.CauseDiskFull {
 		i.evictedUntil = max(i.evictedUntil, answer.Deleted.End)

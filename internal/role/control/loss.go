@@ -21,6 +21,25 @@ func intersectIntervals(a, b clock.Interval) (clock.Interval, bool) {
 	return common, common.Start < common.End
 }
 
+// uniteIntervals returns the smallest interval that contains a and b, of which either may be zero.
+func uniteIntervals(a, b clock.Interval) clock.Interval {
+	if a.End == 0 || b.End == 0 {
+		return cmp.Or(a, b)
+	}
+	return clock.Interval{Start: min(a.Start, b.Start), End: max(a.End, b.End)}
+}
+
+// listGrowingHolds returns the intervals of the holds whose Hold.Stored an epoch may extend.
+func listGrowingHolds(camera *cluster.Camera, epoch *cluster.Epoch) (intervals []clock.Interval) {
+	interval, closedAt := getEpochInterval(camera, epoch, 0)
+	for _, hold := range camera.Holds {
+		if hold.Stored.End < hold.Interval.End && (closedAt == 0 || interval.Overlaps(hold.Interval)) {
+			intervals = append(intervals, hold.Interval)
+		}
+	}
+	return intervals
+}
+
 // listMissingRuns returns the acknowledged segments of a camera that no member stores. The times of each result reach
 // to the neighboring stored segments, so they can include time in which the camera sent nothing.
 func listMissingRuns(camera *cluster.Camera, inventories map[uint32]*epochInventory) (missing []segment.Run) {
@@ -58,7 +77,7 @@ func (a *inventoryAudit) findNewLosses(camera *cluster.Camera, inventories map[u
 	var losses []cluster.Loss
 	for _, missing := range listMissingRuns(camera, inventories) {
 		inventory := inventories[missing.Epoch]
-		expiredUntil := max(a.expiryTime, camera.ExpiredBefore, inventory.expired.End)
+		expiredUntil := max(a.obeyedExpiry, camera.ExpiredBefore, inventory.expired.End)
 		if inventory.expired.Epoch == missing.Epoch && inventory.expired.Last >= missing.Last {
 			expiredUntil = missing.End
 		}
@@ -90,16 +109,12 @@ func extendStoredIntervals(camera *cluster.Camera, inventories map[uint32]*epoch
 	}
 	holds, missingRuns := slices.Clone(camera.Holds), listMissingRuns(camera, inventories)
 	for index, hold := range holds {
-		stored, isComplete := clock.Interval{Start: clock.MaxTime}, true
+		stored, isComplete := clock.Interval{}, true
 		for _, epoch := range camera.Epochs {
 			interval, closedAt := getEpochInterval(camera, &epoch, 0)
 			inventory := inventories[epoch.Number]
 			isComplete = isComplete && (inventory.isComplete || closedAt != 0 && !interval.Overlaps(hold.Interval))
-			for _, run := range inventory.runs {
-				if held, found := intersectIntervals(run.Interval(), hold.Interval); found {
-					stored = clock.Interval{Start: min(stored.Start, held.Start), End: max(stored.End, held.End)}
-				}
-			}
+			stored = uniteIntervals(stored, inventory.held[hold.Interval])
 		}
 		switch {
 		case hold.IsPending || stored.End <= hold.Stored.End:
@@ -117,11 +132,19 @@ func extendStoredIntervals(camera *cluster.Camera, inventories map[uint32]*epoch
 	return holds
 }
 
-// removeFoundVideo returns losses without the video that is stored again, as after the return of a disk.
-func removeFoundVideo(losses []cluster.Loss, inventories map[uint32]*epochInventory) []cluster.Loss {
-	for _, inventory := range inventories {
-		for index := 0; index < len(inventory.runs) && len(losses) > 0; index++ {
-			losses = subtractInterval(losses, inventory.runs[index].Interval())
+// removeFoundVideo returns a camera's losses without the video that is stored again, as after the return of a disk.
+func removeFoundVideo(camera *cluster.Camera, inventories map[uint32]*epochInventory) []cluster.Loss {
+	losses, previousEnd := camera.Losses, max(camera.AdmittedAt, camera.ExpiredBefore)
+	for _, epoch := range camera.Epochs {
+		for index := 0; index < len(inventories[epoch.Number].runs) && len(losses) > 0; index++ {
+			run := inventories[epoch.Number].runs[index]
+			if run.First == 1 && !epoch.Import { // listMissingRuns may have started it this early.
+				run.Start = min(run.Start, previousEnd)
+			}
+			losses = subtractInterval(losses, run.Interval())
+		}
+		if !epoch.Import {
+			previousEnd = max(previousEnd, cmp.Or(epoch.Seal, &cluster.Seal{End: clock.MaxTime}).End)
 		}
 	}
 	return losses

@@ -11,8 +11,8 @@ import (
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 )
 
-func answerWithNothing(_ cluster.Node, ids []controlclient.EpochID) ([]controlclient.EpochInventory, error) {
-	return make([]controlclient.EpochInventory, len(ids)), nil
+func answerWithNothing(_ cluster.Node, queries []controlclient.InventoryQuery) ([]controlclient.EpochInventory, error) {
+	return make([]controlclient.EpochInventory, len(queries)), nil
 }
 
 func TestOnlyExpiredUnheldEpochsThatNoMemberStoresArePruned(t *testing.T) {

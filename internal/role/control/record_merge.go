@@ -7,11 +7,18 @@ import (
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 )
 
-// isLostRevision reports whether revision was committed to a state that this one does not continue.
-func (c *controller) isLostRevision(revision int64) bool {
-	return revision > c.header.Revision || slices.ContainsFunc(c.header.Skipped, func(skipped revisionRange) bool {
-		return skipped.After < revision && revision < skipped.Before
-	})
+// findLostRange reports whether a record comes from a state that this one does not continue, and after which revision
+// the two diverge. Revisions are times, and a restored state can start with its clock behind, so their order alone
+// cannot tell: a record is also lost if this state does not know its leader.
+func (c *controller) findLostRange(record *controlclient.Record) (lostAfter int64, isLost bool) {
+	isKnownLeader := record.Settings.LeaderRevision == 0 || record.Revision <= c.header.Skipped[0].After
+	for _, skipped := range c.header.Skipped {
+		if skipped.After < record.Revision && record.Revision < skipped.Before {
+			return skipped.After, true
+		}
+		isKnownLeader = isKnownLeader || skipped.Before == record.Settings.LeaderRevision
+	}
+	return c.header.Skipped[0].After, !isKnownLeader
 }
 
 // isPlaceholder reports whether a camera is known only from record nodes, which do not have its address.
@@ -22,13 +29,18 @@ func isPlaceholder(camera *cluster.Camera) bool {
 // mergeRecord takes from a record node what the state lacks. Each node calls it before it obeys a new leader. Holds
 // are always merged. The rest is merged only from a lost revision, since the state may have dropped it on purpose.
 func (c *controller) mergeRecord(caller string, record *controlclient.Record) (isChanged bool) {
-	isLost := c.isLostRevision(record.Revision)
+	lostAfter, isLost := c.findLostRange(record)
+	if latest := record.Settings.GetLatestExpiryTime(); isLost && latest > c.header.Settings.LostExpiryTime {
+		c.markChanged(headerKey)
+		c.header.Settings.LostExpiryTime = latest
+	}
 	// Without a retention in either state, the expiry time follows from the disks and there is nothing to confirm.
 	hasRetention := record.Settings.Retention != 0 || c.header.Settings.Retention != 0
 	if isLost && hasRetention && record.Revision > c.header.Retention.ConfirmedRevision {
-		c.freezeExpiry()
+		c.freezeExpiry(getRevisionTime(lostAfter))
 		// The state may have advanced under an outdated retention. No node with a newer record has obeyed it yet.
 		c.markChanged(headerKey)
+		c.header.Settings.LostExpiryTime = c.header.Settings.GetLatestExpiryTime()
 		c.header.Settings.ExpiryTime = min(c.header.Settings.ExpiryTime, record.Settings.ExpiryTime)
 	}
 	for _, camera := range record.Cameras {

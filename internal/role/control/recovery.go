@@ -27,7 +27,7 @@ func (c *controller) recoverObjects(request *controlclient.RecoverRequest, isAdm
 		return nil
 	}
 	if request.FromBackup && isAdministrator {
-		c.freezeExpiry()
+		c.freezeExpiry(c.clock.Now())
 	}
 	for _, node := range request.Nodes {
 		c.recoverNode(node, request.LostAfter)

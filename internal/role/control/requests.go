@@ -17,6 +17,9 @@ func (c *controller) executeRequest(request *controlclient.Request) controlclien
 	case c.executeRead(request, &response):
 	case role != cluster.RoleDetect && c.executeEpochChange(request, &response):
 	case isAdministrator && c.executeAdministration(request, &response):
+	case request.StoredRevision != 0 && role == cluster.RoleRecord:
+		c.deletion.storedRevisions[request.Caller] = request.StoredRevision
+		c.confirmHolds()
 	case request.MergeRecord != nil && role == cluster.RoleRecord:
 		response.IsMerged = c.mergeRecord(request.Caller, request.MergeRecord)
 	case request.Recover != nil && (isAdministrator || role == cluster.RoleCapture):

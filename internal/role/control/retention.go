@@ -51,11 +51,7 @@ func (c *controller) needsConfirmation(retention time.Duration) bool {
 
 // describeRetention states what a confirmation of retention would delete.
 func (c *controller) describeRetention(retention time.Duration) string {
-	steps := c.header.Retention.ClockSteps
-	if c.header.Retention.IsFrozen {
-		steps = nil
-	}
-	expiryTime := c.computeExpiry(retention, c.clock.Now(), steps)
+	expiryTime := c.computeExpiry(retention, c.clock.Now(), c.header.Retention.ClockSteps)
 	description := fmt.Sprintf("a retention of %s, instead of %s, expires about %s of stored video now",
 		formatRetention(retention), formatRetention(c.header.Settings.Retention),
 		humanize.Bytes(uint64(c.estimateExpiringBytes(expiryTime))))
@@ -82,7 +78,7 @@ func (c *controller) setRetention(retention time.Duration, isConfirmed bool) *co
 	}
 	state, revision := &c.header.Retention, c.markChanged(headerKey)
 	if state.IsFrozen {
-		state.IsFrozen, state.ClockSteps, state.ConfirmedRevision = false, nil, revision
+		state.IsFrozen, state.ConfirmedRevision = false, revision
 	}
 	c.logger.Info("the retention is set", "retention", formatRetention(retention), "previous",
 		formatRetention(c.header.Settings.Retention))
@@ -132,11 +128,12 @@ func (c *controller) confirmClock(trueTime clock.Time) *controlclient.Error {
 	return nil
 }
 
-// freezeExpiry stops the expiry time until an admin confirms the retention.
-func (c *controller) freezeExpiry() {
+// freezeExpiry stops the expiry time until an admin confirms the retention. The lost state, which began at lostSince,
+// may have had clock steps, so all time since then counts as one.
+func (c *controller) freezeExpiry(lostSince clock.Time) {
 	if !c.header.Retention.IsFrozen {
 		c.logger.Warn("control state was restored or lost; nothing expires until the retention is confirmed")
-		c.markChanged(headerKey)
+		c.addClockStep(clock.Interval{Start: lostSince, End: c.clock.Now()})
 		c.header.Retention.IsFrozen = true
 	}
 }
@@ -171,6 +168,9 @@ func (c *controller) addRetentionStatus(status *statusBuilder) {
 		status.addWarning("retention_unconfirmed", "", "a control node was restarted with --retention %[1]s, and the "+
 			"cluster keeps %[2]s: see what it would delete with `faircam retention set %[1]s`, or withdraw it with "+
 			"`faircam retention set %[2]s`", cluster.Retention(*state.Requested), cluster.Retention(settings.Retention))
+	case result.UnconfirmedTime > 0 && oldestVideo < getCreationTime(state.ClockSteps):
+		status.addWarning("clock_step_unconfirmed", "", "the age of the video from before the restore is not confirmed, so "+
+			"it is kept for another retention and the disks may fill: if the time is right, run `faircam clock confirm`")
 	case result.UnconfirmedTime >= minReportedClockStep:
 		status.addWarning("downtime_unconfirmed", "", "%s passed while no node was running, and video is kept that much "+
 			"longer: if the time is right, run `faircam clock confirm`", result.UnconfirmedTime.Round(time.Minute))

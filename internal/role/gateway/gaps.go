@@ -193,7 +193,8 @@ func (s *server) readLogAround(ctx context.Context, facts gapindex.Facts, interv
 				log.Unreadable = append(log.Unreadable, gapindex.Gap(missing))
 			}
 		}
-		log.Unreadable = gapindex.ApplyLosses(log.Unreadable, facts.Camera.Losses, s.control.GetSettings().ExpiryTime)
+		log.Unreadable = gapindex.ApplyLosses(log.Unreadable, facts.Camera.Losses,
+			s.control.GetSettings().GetLatestExpiryTime())
 		startIsCut, endIsCut := log.FindCutEdges(facts.Camera, clock.Interval{
 			Start: interval.Start, End: min(interval.End, log.Window.End),
 		})

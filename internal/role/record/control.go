@@ -75,6 +75,11 @@ func (r *role) followRetention(ctx context.Context, control *controlclient.Clien
 		case <-subscription.Ready():
 			subscription.TakeChanges()
 		case <-retry:
+		case <-r.store.RecordStored():
+			if revision := r.store.GetStoredRevision(); revision != 0 && r.follower.HasPendingHold() {
+				_ = control.ReportStoredRevision(ctx, revision) // The next heartbeat repeats it.
+			}
+			continue
 		case <-ctx.Done():
 			return
 		}

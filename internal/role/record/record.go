@@ -60,8 +60,8 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 		return err
 	}
 	controlclient.ListInventoriesMethod.Handle(env.Server, rpc.FromControl,
-		func(_ context.Context, ids []controlclient.EpochID) ([]controlclient.EpochInventory, error) {
-			return r.follower.ListInventories(ids), nil
+		func(_ context.Context, queries []controlclient.InventoryQuery) ([]controlclient.EpochInventory, error) {
+			return r.follower.ListInventories(queries), nil
 		})
 	r.bytesPerSecond = r.measureBandwidth(ctx)
 	control, err := controlclient.Connect(ctx, env,

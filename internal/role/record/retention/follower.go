@@ -10,6 +10,7 @@ import (
 	"math"
 	"reflect"
 	"slices"
+	"sync/atomic"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -28,12 +29,14 @@ type Control interface {
 	MergeRecord(ctx context.Context, record controlclient.Record) error
 }
 
-// Follower passes the control state to a store. One goroutine calls Update.
+// Follower passes the control state to a store. One goroutine calls Update and HasPendingHold.
 type Follower struct {
 	store *volume.Store
 	// record is what the store obeys, and policy its translation.
 	record controlclient.Record
 	policy volume.Policy
+	// latestExpiryTime is that of record, for other goroutines.
+	latestExpiryTime atomic.Int64
 	// newestVideo is the latest time that was found on the disks.
 	newestVideo clock.Time
 }
@@ -54,6 +57,7 @@ func NewFollower(store *volume.Store) (*Follower, error) {
 	f.newestVideo = max(f.newestVideo, clock.Time(stored.Revision*1000)) // A revision is a time in microseconds.
 	f.policy = buildPolicy(f.record, stored.Data)
 	store.RestorePolicy(f.policy)
+	f.latestExpiryTime.Store(int64(f.record.Settings.GetLatestExpiryTime()))
 	return f, nil
 }
 
@@ -65,22 +69,32 @@ func (f *Follower) Update(ctx context.Context, control Control) error {
 	if view.Revision <= f.record.Revision {
 		return nil
 	}
-	for mergedRevision := f.record.Revision; f.record.Revision != 0 && view.Settings.LeaderRevision > mergedRevision; {
+	// A leader that reports no LeaderRevision cannot merge.
+	knownLeader := f.record.Settings.LeaderRevision
+	for f.record.Revision != 0 && view.Settings.LeaderRevision != 0 && view.Settings.LeaderRevision != knownLeader {
 		interim := f.policy
 		interim.Holds = listHolds(slices.Concat(f.record.Cameras, view.Cameras))
 		f.store.RestorePolicy(interim)
 		if err := control.MergeRecord(ctx, findDifference(f.record, view)); err != nil {
 			return fmt.Errorf("merge the control record: %w", err)
 		}
-		mergedRevision, view = view.Settings.LeaderRevision, control.GetRecord()
+		knownLeader, view = view.Settings.LeaderRevision, control.GetRecord()
 	}
 	data, err := cbor.Marshal(view)
 	if err != nil {
 		return fmt.Errorf("encode the control record: %w", err)
 	}
 	f.record, f.policy = view, buildPolicy(view, append([]byte{recordVersion}, data...))
+	f.latestExpiryTime.Store(int64(view.Settings.GetLatestExpiryTime()))
 	f.store.SetPolicy(f.policy)
 	return nil
+}
+
+// HasPendingHold reports whether control waits for a record node to store a hold of this node's cameras.
+func (f *Follower) HasPendingHold() bool {
+	return slices.ContainsFunc(f.record.Cameras, func(camera *cluster.Camera) bool {
+		return slices.ContainsFunc(camera.Holds, func(hold cluster.Hold) bool { return hold.IsPending })
+	})
 }
 
 // findDifference returns record with only the cameras and access copies that differ from those of view.

@@ -1,6 +1,11 @@
 package retention
 
 import (
+	"cmp"
+	"context"
+	"math"
+
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 )
@@ -12,22 +17,36 @@ const usageBucketCount = 32
 // safe for concurrent use.
 func (f *Follower) AddToReport(report *cluster.RecordReport) {
 	report.NewestVideo, report.Usage = f.newestVideo, f.store.ListUsage(usageBucketCount)
+	report.ExpiryTime = clock.Time(f.latestExpiryTime.Load())
 	report.StoredRevision, report.RemovalCount = f.store.GetStoredRevision(), f.store.GetRemovalCount()
 }
 
 // ListInventories answers controlclient.ListInventoriesMethod. It is safe for concurrent use.
-func (f *Follower) ListInventories(ids []controlclient.EpochID) []controlclient.EpochInventory {
-	answers := make([]controlclient.EpochInventory, len(ids))
-	for index, id := range ids {
+func (f *Follower) ListInventories(queries []controlclient.InventoryQuery) []controlclient.EpochInventory {
+	answers := make([]controlclient.EpochInventory, len(queries))
+	for index, query := range queries {
 		// In this order, a segment that is deleted meanwhile is covered by Deleted.
-		inventory := f.store.GetInventory(id.Camera, id.Epoch)
-		deleted, cause := f.store.GetHorizon(id.Camera)
-		eviction := f.store.GetEviction(id.Camera)
+		inventory := f.store.GetInventory(query.Camera, query.Epoch)
+		deleted, cause := f.store.GetHorizon(query.Camera)
+		eviction := f.store.GetEviction(query.Camera)
 		answers[index] = controlclient.EpochInventory{
 			Runs: inventory.Runs, Watermark: inventory.Watermark,
 			HasSegments: len(inventory.Runs) > 0 || inventory.MeanSegmentBytes > 0,
 			Deleted:     deleted, DeletedCause: cause, EvictedUntil: eviction.End, EvictedAt: eviction.Time,
 		}
+		for _, hold := range query.Holds {
+			answers[index].Held = append(answers[index].Held, f.findStoredPart(query, hold))
+		}
 	}
 	return answers
+}
+
+func (f *Follower) findStoredPart(query controlclient.InventoryQuery, hold clock.Interval) (stored clock.Interval) {
+	runs, _ := f.store.ListRuns(context.Background(), query.Camera, query.Epoch, hold, math.MaxInt32) // It never fails.
+	for _, run := range runs {
+		if run.Interval().Overlaps(hold) {
+			stored = clock.Interval{Start: cmp.Or(stored.Start, max(run.Start, hold.Start)), End: min(run.End, hold.End)}
+		}
+	}
+	return stored
 }

@@ -53,6 +53,9 @@ func (s *Store) GetStoredRevision() int64 {
 	return revision
 }
 
+// RecordStored receives a value when GetStoredRevision may have risen.
+func (s *Store) RecordStored() <-chan struct{} { return s.recordStoredSignal }
+
 // attachRecord is called under Store.mutex.
 func (s *Store) attachRecord(d *disk, stored storedRecord) {
 	d.storedRevision, d.expiryCounterLimit = stored.Revision, stored.expiryCounterLimit
@@ -98,6 +101,7 @@ func (d *disk) writeRecord() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	d.storedRevision = policy.Record.Revision
+	s.recordStoredSignal.notify()
 	return nil
 }
 

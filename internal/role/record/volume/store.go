@@ -22,13 +22,14 @@ const (
 
 // Store holds a node's segments. It is safe for concurrent use.
 type Store struct {
-	options      Options
-	disks        []*disk
-	ctx          context.Context // ends at Close
-	cancel       context.CancelFunc
-	goroutines   sync.WaitGroup
-	lossSignal   signal
-	removalCount atomic.Int64
+	options            Options
+	disks              []*disk
+	ctx                context.Context // ends at Close
+	cancel             context.CancelFunc
+	goroutines         sync.WaitGroup
+	lossSignal         signal
+	recordStoredSignal signal
+	removalCount       atomic.Int64
 
 	// mutex guards the fields below, and all in-memory state of disks, volumes and write queues.
 	mutex              sync.Mutex
@@ -64,7 +65,7 @@ func Open(options Options) (*Store, error) {
 	}
 	options.applyDefaults()
 	s := &Store{
-		options: options, lossSignal: newSignal(), tailCache: newTailCache(),
+		options: options, lossSignal: newSignal(), recordStoredSignal: newSignal(), tailCache: newTailCache(),
 		streams: map[streamKey]*stream{}, deletionWatermarks: map[string]deletionWatermark{}, routes: map[routeKey]*writer{},
 		evictions: map[string]Eviction{}, refusedAt: map[segmentKey]time.Time{},
 	}

@@ -1,0 +1,66 @@
+package install_test
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/testutil/clitest"
+)
+
+func TestRestoreFromAnOldBackupLosesNoHoldRevocationOrVideo(t *testing.T) {
+	t.Parallel()
+	m := newMachines(t)
+	first := clitest.RunJSON[installation](m.Shell,
+		m.buildArguments(1, "init", "--roles", "gateway,capture,detect", "--retention", "1m")...)
+	for _, index := range []int{2, 3} {
+		m.Run(m.buildArguments(index, "join", first.JoinToken, "--roles", "record")...)
+	}
+	admin := m.WithGateway(first.APIURL, first.AdminToken)
+	waitForAliveCount(t, admin, 6)
+	admin.WithInput("correct horse").Run("user", "add", "removed", "--password-stdin")
+	admin.WithInput("correct horse").Run("user", "add", "demoted", "--role", "admin", "--password-stdin")
+	token := clitest.RunJSON[api.Token](admin, "token", "create", "wall", "--role", "viewer")
+	m.Run("backup", "cluster.backup", "--directory", "m1")
+
+	admin.Run("user", "remove", "removed")
+	admin.Run("user", "set", "demoted", "--role", "viewer")
+	admin.Run("token", "revoke", token.ID)
+	admin.Run("retention", "set", "2m")
+	admin.AddCameras("Harbor")
+	admin.WaitForVideo(2 * time.Second)
+	export := []string{"export", clitest.FirstCamera, "--start", "1h", "--end", time.Now().Format(time.RFC3339Nano), "-o"}
+	admin.Run(append(export, "before.mp4")...)
+	hold := clitest.RunJSON[api.Hold](admin, "hold", clitest.FirstCamera, "--start", "1m", "--reason", "case 7")
+	require.False(t, hold.Pending)
+	m.killMachine("m1")
+	require.NoError(t, os.RemoveAll(m.GetPath("m1")))
+
+	restored := clitest.RunJSON[installation](m.Shell,
+		m.buildArguments(4, "restore", "cluster.backup", "--roles", "gateway,capture,detect")...)
+	for _, index := range []int{2, 3} {
+		m.Run("stop", "--directory", fmt.Sprint("m", index))
+		m.Run(m.buildArguments(index, "join", m.Run("join-token", "--directory", "m4"), "--roles", "record")...)
+	}
+	admin = m.WithGateway(restored.APIURL, first.AdminToken)
+	clitest.WaitUntil(t, "the hold is back", func() bool {
+		return len(clitest.RunJSON[[]api.Hold](admin, "hold", "list")) == 1
+	})
+	require.Equal(t, hold.HoldRequest, clitest.RunJSON[[]api.Hold](admin, "hold", "list")[0].HoldRequest)
+	users := clitest.RunJSON[[]api.User](admin, "user", "list")
+	require.Len(t, users, 1)
+	require.Equal(t, "viewer", users[0].Role)
+	require.NotContains(t, admin.Run("token", "list"), token.ID)
+	admin.AddCameras("Harbor") // Only the backup has the addresses of cameras.
+	admin.WaitForVideo(time.Second)
+	admin.Run(append(export, "after.mp4")...)
+	admin.Run("verify", "after.mp4", "before.manifest.json")
+
+	require.True(t, clitest.RunJSON[api.Retention](admin, "retention").Frozen)
+	require.Contains(t, admin.RunFailing("retention", "set", "14d"), "--confirm")
+	require.False(t, clitest.RunJSON[api.Retention](admin, "retention", "set", "14d", "--confirm").Frozen)
+}

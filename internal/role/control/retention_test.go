@@ -1,0 +1,152 @@
+package control
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+)
+
+func (h *harness) holdLastMinute(cameraID, holdID, reason string) *controlclient.Error {
+	return h.putHold(&controlclient.HoldRequest{Camera: cameraID, Hold: cluster.Hold{
+		ID: holdID, Reason: reason, Interval: clock.Interval{Start: h.clock.Now().Add(-time.Minute), End: h.clock.Now()},
+	}})
+}
+
+func TestEachHoldIsWrittenOnceAndAnOlderVersionStillKeepsItsVideo(t *testing.T) {
+	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
+		stored, writtenBytes := newState(), 0
+		var cameraEntry []byte
+		for index := range controlclient.MaxHoldsPerCamera {
+			time.Sleep(time.Millisecond)
+			require.Nil(t, h.holdLastMinute("0", fmt.Sprint(index), strings.Repeat("x", 1000)))
+			entries, err := h.takeEntries()
+			require.NoError(t, err)
+			for _, entry := range entries {
+				require.NoError(t, stored.applyEntry(entry))
+				writtenBytes += len(entry.Value)
+				if entry.Key == cameraPrefix+"0" {
+					cameraEntry = entry.Value
+				}
+			}
+		}
+		require.Less(t, writtenBytes, controlclient.MaxHoldsPerCamera*3000)
+		holds := h.cameras["0"].Holds
+		require.ElementsMatch(t, holds, stored.cameras["0"].Holds)
+
+		seenByOlderVersion, err := decodeValue[cluster.Camera](cameraEntry)
+		require.NoError(t, err)
+		require.Equal(t, clock.Interval{Start: holds[0].Interval.Start, End: holds[len(holds)-1].Interval.End},
+			seenByOlderVersion.Holds[0].Interval)
+	})
+}
+
+func TestHoldsAndCamerasShareTheDiskSpace(t *testing.T) {
+	runHarness(t, 1, 3, 0, func(t *testing.T, h *harness) {
+		require.Nil(t, h.setRetention(time.Hour, true))
+		h.setRecordCapacity(cluster.Capacity{DiskBytes: 10e9}, cluster.RecordReport{}) // 5.3 camera-hours
+		for _, id := range []string{"a", "b", "c", "d"} {
+			h.putCamera(id, cluster.CameraSpec{BitrateMbps: 4})
+		}
+		holdNext := func(id string, duration time.Duration) *controlclient.Error {
+			return h.putHold(&controlclient.HoldRequest{Camera: "a", Hold: cluster.Hold{
+				ID: id, Interval: clock.Interval{Start: h.clock.Now(), End: h.clock.Now().Add(duration)},
+			}})
+		}
+		require.ErrorContains(t, holdNext("day", 24*time.Hour), "need 86 GB")
+		require.Nil(t, holdNext("hour", time.Hour))
+		require.Nil(t, holdNext("the same hour", time.Hour))
+		put := controlclient.CameraPut{ID: "e", Spec: cluster.CameraSpec{BitrateMbps: 4}}
+		require.ErrorContains(t, h.putCameras(&controlclient.PutCamerasRequest{Puts: []controlclient.CameraPut{put}})[0].Err,
+			"disk_space")
+		for _, id := range []string{"hour", "the same hour"} {
+			require.Nil(t, h.releaseHold(&controlclient.HoldRequest{Camera: "a", Hold: cluster.Hold{ID: id}}))
+		}
+		h.putCamera(put.ID, put.Spec)
+	})
+}
+
+func TestHoldIsPendingUntilEveryMemberHasStoredIt(t *testing.T) {
+	runHarness(t, 1, 3, 1, func(t *testing.T, h *harness) {
+		require.Nil(t, h.holdLastMinute("0", "hold", ""))
+		revision := h.cameras["0"].Holds[0].Revision
+		h.running["record-0"].Report.Record = &cluster.RecordReport{StoredRevision: revision}
+		h.running["record-1"].Report.Record = &cluster.RecordReport{StoredRevision: revision}
+		h.running["record-2"].Report.Record = &cluster.RecordReport{StoredRevision: revision - 1}
+		h.advanceTime(time.Minute)
+		require.True(t, h.cameras["0"].Holds[0].IsPending)
+
+		h.executeRequest(&controlclient.Request{Caller: "record-2", CallerRole: cluster.RoleRecord, StoredRevision: revision})
+		require.False(t, h.cameras["0"].Holds[0].IsPending)
+	})
+}
+
+func TestUpgradeImportsTheRetentionAndWhatHasExpired(t *testing.T) {
+	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
+		released := h.clone()
+		released.header.Settings, released.header.Retention = cluster.Settings{Retention: time.Hour}, retentionState{}
+		h.electLeader(released)
+		require.Equal(t, time.Hour, h.header.Settings.Retention, "the leader's own flag is zero")
+		require.Equal(t, h.clock.Now().Add(-time.Hour), h.header.Settings.ExpiryTime)
+	})
+}
+
+func TestRolledBackStateDoesNotExpireVideoUnderItsOldRetention(t *testing.T) {
+	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
+		require.Nil(t, h.setRetention(time.Minute, true))
+		h.advanceTime(time.Second)
+		image := h.clone()
+		require.Nil(t, h.setRetention(time.Hour, false))
+		h.advanceTime(5 * time.Minute)
+		record := &controlclient.Record{Revision: h.header.Revision, Settings: h.header.Settings}
+
+		h.electLeader(image)
+		h.advanceTime(10 * time.Second)
+		require.Greater(t, h.header.Settings.ExpiryTime, record.Settings.ExpiryTime)
+		require.True(t, h.mergeRecord("record-0", record))
+		h.advanceTime(time.Minute)
+		require.Equal(t, record.Settings.ExpiryTime, h.header.Settings.ExpiryTime)
+		require.ErrorIs(t, h.setRetention(time.Minute, false), controlclient.ErrConflict)
+	})
+}
+
+func TestRecordNodeCannotForgeOrReplayAnAccessCopy(t *testing.T) {
+	runHarness(t, 0, 0, 0, func(t *testing.T, h *harness) {
+		putUser := func(key, value string) controlclient.Document {
+			user := &controlclient.Document{Kind: "user", Key: "mei", Value: []byte(value), Revision: controlclient.AnyRevision}
+			h.setAccessKey([]byte(key))
+			require.Nil(t, h.executeRequest(&controlclient.Request{CallerRole: cluster.RoleGateway, PutDocument: user}).Err)
+			h.advanceTime(time.Second)
+			return h.documents[getAccessCopyID(getDocumentID(user))]
+		}
+		forged, older := putUser("guessed key", "forged"), putUser("key", "admin")
+		renamed := putUser("key", "viewer")
+		require.NotContains(t, string(renamed.Value), "viewer")
+		renamed.Key = "user\x00other"
+
+		h.mergeAccessCopies([]controlclient.Document{forged, older, renamed})
+		require.Equal(t, "viewer", string(h.documents["user\x00mei"].Value))
+		require.NotContains(t, h.documents, renamed.Key)
+	})
+}
+
+func TestCloneWithTheSameAddressLosesTheNameToTheOriginal(t *testing.T) {
+	runHarness(t, 0, 1, 0, func(t *testing.T, h *harness) {
+		original := h.running["record-0"]
+		clone := *original
+		clone.Incarnation = "clone"
+		require.Nil(t, h.monitor.recordHeartbeat(&clone).Err, "it cannot be told from a restart yet")
+		for range 30 {
+			h.advanceTime(tickInterval)
+			h.monitor.recordHeartbeat(&clone)
+		}
+		require.Nil(t, h.monitor.recordHeartbeat(original).Err)
+		require.ErrorIs(t, h.monitor.recordHeartbeat(&clone).Err, controlclient.ErrDuplicate)
+	})
+}
