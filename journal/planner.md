@@ -60,7 +60,7 @@ in six seeds and this one lost 0.4 s of one run's 6,000 cameras.
 | --- | --- | --- |
 | Two or three nodes, one dies | 3 s of gap: ten trials per slot covered half of the cameras | The nodes of the one most silent failure domain have no trial budget. A queued setup delays video; an unopened session loses it. 2 s. |
 | A rack dies | 3 s: trials went to the rack's other nodes, whose heartbeats were 200 ms younger | That domain is the last choice, and it is left out of the 90th percentile of gaps. 2 s. |
-| A camera returns | by reasoning: the candidate can connect 600 ms before the owner redials, and would win | The owner must report being late after the candidate has received the camera, and 750 ms later if it is disconnected. |
+| A camera returns | by reasoning: the candidate can connect 600 ms before the owner redials, and would win | The owner must still be late 750 ms after the candidate has received the camera. I first applied that only to a disconnected owner; real runs then blamed the cluster for frozen cameras, whose owners were connected. |
 | A node has three cameras, two offline | by reasoning: it is failing for ever | A camera that a candidate cannot receive either does not count against its owner. Timely cameras move only after a late one has won. |
 | A cold start | the first node got every camera | When a node returns while all are dead, the others get 5 s. |
 | A cluster-wide shutdown | the last node to report got every camera | No trial ends within 500 ms. |

@@ -14,7 +14,7 @@ const (
 	trialTimeout     = 3 * time.Second
 	// maxKeyframeWait replaces trialTimeout while the candidate receives a long GOP in time.
 	maxKeyframeWait = 65 * time.Second
-	// redialAllowance is how much later than the candidate a working owner may connect to a camera that returns.
+	// redialAllowance is how much later than the candidate a working owner may receive a camera that has recovered.
 	redialAllowance = minLateStorageWait
 )
 
@@ -149,11 +149,7 @@ func (s *State) decideTrial(c *camera) {
 func (s *State) getMoveReason(c *camera) cluster.MoveReason {
 	owner, t := c.owner, c.trial
 	session := owner.sessions[c]
-	// A report of receive delay may predate a recovery of the camera that the candidate has seen first.
-	confirmedAt := t.receivingSince
-	if !session.IsConnected {
-		confirmedAt = confirmedAt.Add(redialAllowance)
-	}
+	confirmedAt := t.receivingSince.Add(redialAllowance)
 	isOwnerLate := s.isStorageLate(session) || owner.lacksDetector && c.demand.LaneCount > 0 ||
 		isReceiveLate(session) && !t.receivingSince.IsZero() && owner.report.ReceivedAt.After(confirmedAt)
 	switch {
