@@ -98,7 +98,7 @@ func startClusterWith(t testing.TB, recordCount int,
 	}
 	for range recordCount {
 		record := &recordNode{env: c.addNode(cluster.RoleRecord)}
-		replica := videolog.NewReplica(record.env, &captureNode{testCluster: c}, record)
+		replica := videolog.NewReplica(record.env.GetVideoEnvironment(), &captureNode{testCluster: c}, record)
 		go replica.Run(t.Context())
 		<-replica.Ready()
 		c.records = append(c.records, record)
@@ -117,7 +117,7 @@ func (c *testCluster) addNode(role cluster.Role) *node.Env {
 }
 
 func (c *testCluster) startReader(role cluster.Role) *videolog.Reader {
-	reader := videolog.NewReader(c.addNode(role), &captureNode{testCluster: c})
+	reader := videolog.NewReader(c.addNode(role).GetVideoEnvironment(), &captureNode{testCluster: c})
 	c.t.Cleanup(reader.Close)
 	return reader
 }
@@ -127,7 +127,7 @@ func (c *testCluster) startCapture(config videolog.SenderConfig) *captureNode {
 	if config.StorePlaintext {
 		capture.format = cluster.FormatPlaintext
 	}
-	capture.Sender = videolog.NewSender(capture.env, capture, config)
+	capture.Sender = videolog.NewSender(capture.env.GetVideoEnvironment(), capture, config)
 	c.t.Cleanup(capture.Close)
 	return capture
 }

@@ -69,7 +69,7 @@ func (s *Sender) OpenImport(ctx context.Context, camera cluster.Camera) (_ *Impo
 // hasPrecedingImport reports whether a node with precedence over this one is importing. Each import
 // aborts the unfinished ones, so two nodes with slow storage would abort each other's forever.
 func (s *Sender) hasPrecedingImport(camera cluster.Camera) bool {
-	ranks, name := []string{camera.Standby, camera.Owner}, s.env.Config.Name
+	ranks, name := []string{camera.Standby, camera.Owner}, s.env.Name
 	return slices.ContainsFunc(camera.Epochs, func(epoch cluster.Epoch) bool {
 		return epoch.Import && epoch.Seal == nil && s.env.Clock.Now().Sub(epoch.OpenedAt) < MaxImportDuration &&
 			cmp.Or(slices.Index(ranks, epoch.Owner)-slices.Index(ranks, name), cmp.Compare(epoch.Owner, name)) > 0

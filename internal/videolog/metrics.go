@@ -26,8 +26,8 @@ func (c senderCollector) Describe(output chan<- *prometheus.Desc) {
 
 func (c senderCollector) Collect(output chan<- prometheus.Metric) {
 	var counters protocol.Counters
-	var links []protocol.LinkStatus
-	c.runCore(func() { counters, links = c.core.GetCounters(), c.core.ListLinks() })
+	var connections []protocol.ConnectionStatus
+	c.runCore(func() { counters, connections = c.core.GetCounters(), c.core.ListConnections() })
 	for event, count := range map[string]uint64{
 		"acknowledgement": counters.Acknowledged, "write": counters.Writes, "forward": counters.Forwards,
 		"hedge": counters.Hedges,
@@ -36,8 +36,9 @@ func (c senderCollector) Collect(output chan<- prometheus.Metric) {
 	} {
 		output <- prometheus.MustNewConstMetric(eventsMetric, prometheus.CounterValue, float64(count), event)
 	}
-	for _, link := range links {
-		output <- prometheus.MustNewConstMetric(inFlightMetric, prometheus.GaugeValue, float64(link.InFlightBytes), link.Node)
+	for _, connection := range connections {
+		output <- prometheus.MustNewConstMetric(inFlightMetric, prometheus.GaugeValue, float64(connection.InFlightBytes),
+			connection.Node)
 	}
 	status := c.GetStatus()
 	for state, count := range map[string]int{

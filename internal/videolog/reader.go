@@ -15,11 +15,11 @@ import (
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
-	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/videolog/protocol"
 	"github.com/faircam/faircam/internal/videolog/segment"
 	"github.com/faircam/faircam/internal/videolog/transport"
+	"github.com/faircam/faircam/internal/videolog/videoenv"
 )
 
 const (
@@ -71,7 +71,7 @@ type epochState struct {
 }
 
 // NewReader returns a reader, which the caller closes.
-func NewReader(env *node.Env, control Control) *Reader {
+func NewReader(env videoenv.Environment, control Control) *Reader {
 	epochs, _ := simplelru.NewLRU[epochKey, epochState](cachedEpochCount, nil) // fails only for a size below 1
 	return &Reader{
 		control: control, cipher: env.Cipher, client: transport.NewClient(env.Client, control),

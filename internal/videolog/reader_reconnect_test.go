@@ -37,7 +37,7 @@ func startQueriedNode(t *testing.T, beforeReply func(context.Context)) (*node.En
 			beforeReply(ctx)
 			reply(protocol.Response{Status: protocol.StatusOK})
 		})
-	reader := NewReader(gateway, nameResolver{})
+	reader := NewReader(gateway.GetVideoEnvironment(), nameResolver{})
 	t.Cleanup(reader.Close)
 	return gateway, func() (status protocol.Status) {
 		reader.queryNodes(t.Context(), []string{"record-0"}, protocol.Request{Kind: protocol.KindList}, requiredAnswerTimeout,

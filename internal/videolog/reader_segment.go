@@ -134,7 +134,7 @@ func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, format cl
 	request := protocol.NewReadRequest(id)
 	// The body of an answer that arrives after the return is left to the garbage collector.
 	answers := make(chan answer, len(nodes))
-	var horizon protocol.Horizon
+	var lastDeletion protocol.LastDeletion
 	failure := ErrDataLost
 	askedCount, askedAt := 0, time.Now()
 	askNextNode := func() {
@@ -155,7 +155,7 @@ func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, format cl
 				return received.Segment, nil
 			}
 			received.Segment.Body.Release()
-			horizon = horizon.Merge(received.Horizon)
+			lastDeletion = lastDeletion.Merge(received.LastDeletion)
 			refusal := received.DescribeRefusal(received.node)
 			switch {
 			case refusal != "":
@@ -171,7 +171,7 @@ func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, format cl
 			}
 			askNextNode()
 		case <-time.After(readHedgeDelay):
-			if answerCount == len(nodes)-1 && horizon.Covers(id.Epoch, id.Sequence, id.End) {
+			if answerCount == len(nodes)-1 && lastDeletion.Covers(id.Epoch, id.Sequence, id.End) {
 				return segment.Segment{}, ErrExpired
 			}
 			if askedCount < len(nodes) && r.allowsHedge(nodes[askedCount-1], time.Since(askedAt)) {
@@ -181,7 +181,7 @@ func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, format cl
 			return segment.Segment{}, ctx.Err()
 		}
 	}
-	if horizon.Covers(id.Epoch, id.Sequence, id.End) {
+	if lastDeletion.Covers(id.Epoch, id.Sequence, id.End) {
 		failure = ErrExpired
 	}
 	return segment.Segment{}, failure

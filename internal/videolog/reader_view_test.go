@@ -33,7 +33,7 @@ func (v *staleView) FetchCamera(ctx context.Context, id string) (cluster.Camera,
 func (c *testCluster) disconnectReader() *staleView {
 	view := &staleView{captureNode: &captureNode{testCluster: c, env: c.addNode(cluster.RoleGateway)}, isControlDown: true}
 	view.camera, _ = c.GetCamera(cameraID)
-	c.reader = videolog.NewReader(view.env, view)
+	c.reader = videolog.NewReader(view.env.GetVideoEnvironment(), view)
 	c.t.Cleanup(c.reader.Close)
 	return view
 }

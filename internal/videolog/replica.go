@@ -11,10 +11,10 @@ import (
 
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/videolog/protocol"
 	"github.com/faircam/faircam/internal/videolog/transport"
+	"github.com/faircam/faircam/internal/videolog/videoenv"
 )
 
 const (
@@ -24,7 +24,7 @@ const (
 
 // Replica serves a record node's store to writers and readers.
 type Replica struct {
-	env     *node.Env
+	env     videoenv.Environment
 	control Control
 	core    *protocol.Replica
 	client  *transport.Client // reads forwarded segments
@@ -32,7 +32,7 @@ type Replica struct {
 }
 
 // NewReplica starts serving store, which must have recovered its index.
-func NewReplica(env *node.Env, control Control, store Store) *Replica {
+func NewReplica(env videoenv.Environment, control Control, store Store) *Replica {
 	startedAt, client := time.Now(), transport.NewClient(env.Client, control)
 	r := &Replica{env: env, control: control, client: client, ready: make(chan struct{}),
 		core: protocol.NewReplica(protocol.ReplicaConfig{

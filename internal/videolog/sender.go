@@ -8,10 +8,10 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/videolog/protocol"
 	"github.com/faircam/faircam/internal/videolog/transport"
+	"github.com/faircam/faircam/internal/videolog/videoenv"
 )
 
 const (
@@ -29,7 +29,7 @@ type SenderConfig struct {
 	StorePlaintext bool
 }
 
-// SenderStatus describes the links to the record nodes that the sender uses.
+// SenderStatus describes the connections to the record nodes that the sender uses.
 type SenderStatus struct {
 	SlowNodes        []string
 	UnreachableNodes []string
@@ -38,7 +38,7 @@ type SenderStatus struct {
 
 // Sender writes the logs of one capture node's cameras. It is safe for concurrent use.
 type Sender struct {
-	env          *node.Env
+	env          videoenv.Environment
 	control      Control
 	client       *transport.Client
 	reader       *Reader
@@ -59,7 +59,7 @@ type Sender struct {
 }
 
 // NewSender starts a sender, which also serves its writers' watermarks to readers.
-func NewSender(env *node.Env, control Control, config SenderConfig) *Sender {
+func NewSender(env videoenv.Environment, control Control, config SenderConfig) *Sender {
 	s := &Sender{
 		env: env, control: control, reader: NewReader(env, control), startedAt: time.Now(),
 		logLimit: rate.Sometimes{Interval: 5 * time.Second},
@@ -67,7 +67,7 @@ func NewSender(env *node.Env, control Control, config SenderConfig) *Sender {
 	s.client = s.reader.client
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	coreConfig := protocol.SenderConfig{
-		Name: env.Config.Name, Policy: env.Config.Scheduler,
+		Name: env.Name, Policy: env.Scheduler,
 		DisableHedging:     config.DisableHedging,
 		DisableGraylisting: config.DisableGraylisting,
 	}
@@ -81,17 +81,17 @@ func NewSender(env *node.Env, control Control, config SenderConfig) *Sender {
 	return s
 }
 
-// GetStatus returns the state of the links.
+// GetStatus returns the state of the connections.
 func (s *Sender) GetStatus() (status SenderStatus) {
 	s.runCore(func() {
-		for _, link := range s.core.ListLinks() {
-			if !link.IsReachable {
-				status.UnreachableNodes = append(status.UnreachableNodes, link.Node)
+		for _, connection := range s.core.ListConnections() {
+			if !connection.IsReachable {
+				status.UnreachableNodes = append(status.UnreachableNodes, connection.Node)
 				continue
 			}
 			status.ReachableCount++
-			if link.IsGraylisted {
-				status.SlowNodes = append(status.SlowNodes, link.Node)
+			if connection.IsGraylisted {
+				status.SlowNodes = append(status.SlowNodes, connection.Node)
 			}
 		}
 	})

@@ -125,9 +125,10 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 		Logger: env.Logger, Scheduler: env.Config.Scheduler, CoreCount: int(env.Config.Cores),
 	}, control, publisher)
 	defer shared.dispatcher.Close()
-	shared.reader = videolog.NewReader(env, control)
+	shared.reader = videolog.NewReader(env.GetVideoEnvironment(), control)
 	defer shared.reader.Close()
-	shared.sender = videolog.NewSender(env, control, videolog.SenderConfig{StorePlaintext: config.StorePlaintext})
+	shared.sender = videolog.NewSender(env.GetVideoEnvironment(), control,
+		videolog.SenderConfig{StorePlaintext: config.StorePlaintext})
 	defer shared.sender.Close()
 	shared.spool.remote = remoteSpool{ctx, shared.sender}
 

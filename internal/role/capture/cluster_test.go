@@ -62,13 +62,15 @@ func startTestCluster(t *testing.T, priority cluster.Priority, model cameraModel
 	for _, name := range testNodeset {
 		c.startReplica(name)
 	}
-	c.reader = videolog.NewReader(c.network.NewEnv(t, "gateway", cluster.RoleGateway), &testControl{testCluster: c})
+	c.reader = videolog.NewReader(c.network.NewEnv(t, "gateway", cluster.RoleGateway).GetVideoEnvironment(),
+		&testControl{testCluster: c})
 	t.Cleanup(c.reader.Close)
 	return c
 }
 
 func (c *testCluster) startReplica(name string) {
-	replica := videolog.NewReplica(c.network.NewEnv(c.t, name, cluster.RoleRecord), &testControl{testCluster: c},
+	replica := videolog.NewReplica(c.network.NewEnv(c.t, name, cluster.RoleRecord).GetVideoEnvironment(),
+		&testControl{testCluster: c},
 		&testStore{cluster: c})
 	go replica.Run(c.t.Context())
 	<-replica.Ready()

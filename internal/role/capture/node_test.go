@@ -42,8 +42,8 @@ func (c *testCluster) startCaptureWithSpool(name string, spoolDisk vfs.FS) *test
 	shared := &services{
 		env: env, config: Config{SegmentDuration: time.Second}, control: client, publisher: c,
 		counters: newCounters(env.Metrics),
-		reader:   videolog.NewReader(env, client),
-		sender:   videolog.NewSender(env, client, videolog.SenderConfig{}),
+		reader:   videolog.NewReader(env.GetVideoEnvironment(), client),
+		sender:   videolog.NewSender(env.GetVideoEnvironment(), client, videolog.SenderConfig{}),
 		encoder:  newEncoder(2, env.Config.Scheduler, env.Work),
 		spool:    newSpool(spoolDisk, "spool", 1<<30, env.Cipher, env.Logger),
 	}

@@ -29,8 +29,10 @@ func connectDependencies(ctx context.Context, env *node.Env) (dependencies, erro
 	}
 	connected := dependencies{
 		control: control,
-		reader:  limitedReader{Reader: videolog.NewReader(env, control), control: control, limiter: window.NewReadLimiter()},
-		events:  eventlog.NewClient(env.Client, control), publisher: eventpublisher.New(env.GetEventEnvironment(), control),
+		reader: limitedReader{
+			Reader: videolog.NewReader(env.GetVideoEnvironment(), control), control: control, limiter: window.NewReadLimiter(),
+		},
+		events: eventlog.NewClient(env.Client, control), publisher: eventpublisher.New(env.GetEventEnvironment(), control),
 		feed: feed.New(env.GetEventEnvironment(), control),
 	}
 	return connected, nil

@@ -118,7 +118,7 @@ func newFixture(t testing.TB, options ...func(*Config)) *fixture {
 
 func (f *fixture) startCaptureNode(t testing.TB) {
 	env, control := f.control.Connect(t, "capture-0", cluster.RoleCapture, controlclient.Options{})
-	f.sender, f.publisher = videolog.NewSender(env, control, videolog.SenderConfig{}),
+	f.sender, f.publisher = videolog.NewSender(env.GetVideoEnvironment(), control, videolog.SenderConfig{}),
 		eventpublisher.New(env.GetEventEnvironment(), control)
 	t.Cleanup(f.sender.Close)
 	t.Cleanup(f.publisher.Close)

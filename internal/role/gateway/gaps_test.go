@@ -123,7 +123,7 @@ func TestGapsInAHoldKeepTheirCausesWhenLaterEpochsArePruned(t *testing.T) {
 		require.NoError(t, f.storeClosedGap(at(10*index+11), at(10*index+20), cause))
 	}
 	view := prunedView{f.server.control, cluster.Hold{Interval: clock.Interval{Start: at(15), End: at(41)}}}
-	reader := videolog.NewReader(f.control.NewEnv(t, "reader", cluster.RoleGateway), view)
+	reader := videolog.NewReader(f.control.NewEnv(t, "reader", cluster.RoleGateway).GetVideoEnvironment(), view)
 	defer reader.Close()
 	s := &server{env: f.server.env, dependencies: f.server.dependencies, cameras: f.server.cameras}
 	s.reader.Reader = reader

@@ -101,7 +101,7 @@ func (r *role) serve(ctx context.Context, control *controlclient.Client) error {
 		MaxSnapshotBytes: min(summarizeDisks(r.store.GetStatus()).CapacityBytes/100, maxSnapshotBytes),
 	})
 	defer r.closeWithTimeout("event store", events)
-	replica := videolog.NewReplica(r.env, control, r.store)
+	replica := videolog.NewReplica(r.env.GetVideoEnvironment(), control, r.store)
 	repairer := repair.New(r.env.Server, repair.Config{
 		Name: r.env.Config.Name, Control: control, Store: r.store, Client: r.env.Client, Cipher: r.env.Cipher,
 		GetTime: r.env.Clock.Now, Logger: r.env.Logger, DownTimeout: r.config.RepairDelay,

@@ -38,9 +38,9 @@ type storedSegment struct {
 // Store implements the queries of protocol.Store. Its user adds an Append that calls Insert.
 // The zero value is empty and ready.
 type Store struct {
-	mutex    sync.Mutex
-	logs     map[logKey][]storedSegment
-	horizons map[string]segment.Run
+	mutex         sync.Mutex
+	logs          map[logKey][]storedSegment
+	lastDeletions map[string]segment.Run
 }
 
 func findSequence(log []storedSegment, sequence uint64) (int, bool) {
@@ -54,7 +54,7 @@ func (m *Store) Insert(s segment.Segment) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.logs == nil {
-		m.logs, m.horizons = map[logKey][]storedSegment{}, map[string]segment.Run{}
+		m.logs, m.lastDeletions = map[logKey][]storedSegment{}, map[string]segment.Run{}
 	}
 	key := logKey{s.Camera, s.Epoch}
 	if index, found := findSequence(m.logs[key], s.Sequence); !found {
@@ -75,8 +75,8 @@ func (m *Store) DeleteSegments(match func(segment.Header) bool) {
 // ExpireSegments deletes the segments that end at or before limit, as retention does.
 func (m *Store) ExpireSegments(limit clock.Time) {
 	m.DeleteSegments(func(header segment.Header) bool {
-		if header.End <= limit && header.End > m.horizons[header.Camera].End {
-			m.horizons[header.Camera] = header.Run()
+		if header.End <= limit && header.End > m.lastDeletions[header.Camera].End {
+			m.lastDeletions[header.Camera] = header.Run()
 		}
 		return header.End <= limit
 	})
@@ -151,9 +151,9 @@ func (m *Store) ListRuns(_ context.Context, camera string, epoch uint32, interva
 	return runs[:min(len(runs), limit)], nil
 }
 
-// GetHorizon implements protocol.Store.
-func (m *Store) GetHorizon(camera string) (segment.Run, cluster.GapCause) {
+// GetLastDeletion implements protocol.Store.
+func (m *Store) GetLastDeletion(camera string) (segment.Run, cluster.GapCause) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.horizons[camera], cluster.CauseExpired
+	return m.lastDeletions[camera], cluster.CauseExpired
 }

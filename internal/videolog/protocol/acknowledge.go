@@ -61,10 +61,10 @@ func (w *Writer) countInformedDomains(sequence uint64) int {
 func (w *Writer) publishWatermark(pending *commit) {
 	isHolder := func(m *member) bool { return slices.Contains(pending.machines, m.machine) }
 	isHedged := w.sender.runtime.GetUptime()-pending.committedAt >= hedgeDelay || w.sender.IsSaturated() ||
-		slices.ContainsFunc(w.members, func(m *member) bool { return isHolder(m) && !m.link.isReachable() })
+		slices.ContainsFunc(w.members, func(m *member) bool { return isHolder(m) && !m.connection.isReachable() })
 	for _, m := range w.members {
 		isSelected := isHedged || isHolder(m)
-		if !isSelected || m.isPublishing || m.publishedSequence >= pending.header.Sequence || !m.link.isReachable() {
+		if !isSelected || m.isPublishing || m.publishedSequence >= pending.header.Sequence || !m.connection.isReachable() {
 			continue
 		}
 		sequence := w.watermark.Sequence

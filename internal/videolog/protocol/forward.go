@@ -39,20 +39,20 @@ func (s *Sender) cancelOverdueForwards(e *entry) {
 	}
 }
 
-// sendForward bypasses the link's scheduler, because the request has no body. The writer's window bounds
+// sendForward bypasses the connection's scheduler, because the request has no body. The writer's window bounds
 // the requests in flight.
-func (l *link) sendForward(write *write, source string) {
+func (c *connection) sendForward(write *write, source string) {
 	write.isForwarded = true
-	l.sender.counters.Writes++
-	l.sender.counters.Forwards++
-	l.health.BeginRequest(write.queuedAt)
+	c.sender.counters.Writes++
+	c.sender.counters.Forwards++
+	c.health.BeginRequest(write.queuedAt)
 	request := write.member.buildRequest(KindForward)
 	request.Source, request.Sequence = source, write.entry.Sequence
-	l.sender.runtime.Call(l.node, request, func(response Response) {
+	c.sender.runtime.Call(c.node, request, func(response Response) {
 		if response.Status != StatusOK && response.Status != StatusFenced {
-			l.sender.suspendForwarding()
+			c.sender.suspendForwarding()
 		}
-		l.finishWrite(write, response)
+		c.finishWrite(write, response)
 	})
 }
 

@@ -6,8 +6,8 @@ import (
 	"github.com/faircam/faircam/internal/base/graylist"
 )
 
-// writeLimits bound the age of the oldest unanswered write above which a link is graylisted. A graylisted
-// link receives a third copy of a segment as a probe, one at a time.
+// writeLimits bound the age of the oldest unanswered write above which a connection is graylisted. A graylisted
+// connection receives a third copy of a segment as a probe, one at a time.
 var writeLimits = graylist.Limits{MinSlowAge: 400 * time.Millisecond, MaxSlowAge: 3 * time.Second}
 
 const (
@@ -15,20 +15,21 @@ const (
 	saturationLifetime = time.Second
 )
 
-// detectSaturation notes whether half of the links wait for their sockets although they complete writes.
+// detectSaturation notes whether half of the connections wait for their sockets although they complete writes.
 // This node's uplink is then the bottleneck, and a third copy would delay every other segment.
 func (s *Sender) detectSaturation() {
 	now, blockedCount := s.runtime.GetUptime(), 0
-	for _, l := range s.links {
-		if l.unsentBytes > 0 && l.health.GetLastSuccessTime() > max(l.unsentSince+minSaturationWait, now-saturationLifetime) {
+	for _, c := range s.connections {
+		if c.unsentBytes > 0 && c.health.GetLastSuccessTime() > max(c.unsentSince+minSaturationWait, now-saturationLifetime) {
 			blockedCount++
 		}
 	}
-	if blockedCount >= max(CopyCount, len(s.links)/2) {
+	if blockedCount >= max(CopyCount, len(s.connections)/2) {
 		s.saturatedUntil = now + saturationLifetime
-		s.hedgeTokens = min(s.hedgeTokens, 1) // The links may be congested separately, so hedges continue without a burst.
+		// The connections may be congested separately, so hedges continue without a burst.
+		s.hedgeTokens = min(s.hedgeTokens, 1)
 	}
-	// First copies alone may block fewer links.
+	// First copies alone may block fewer connections.
 	if blockedCount > 0 && (s.IsSaturated() || s.isForwarding()) {
 		s.forwardingUntil = now + saturationLifetime
 	}
@@ -37,16 +38,16 @@ func (s *Sender) detectSaturation() {
 // IsSaturated reports whether the node's uplink has limited its writes within saturationLifetime.
 func (s *Sender) IsSaturated() bool { return s.runtime.GetUptime() < s.saturatedUntil }
 
-func (s *Sender) graylistSlowLinks() {
+func (s *Sender) graylistSlowConnections() {
 	if s.config.DisableGraylisting {
 		return
 	}
-	for _, l := range s.links {
-		isLimitedByUplink := s.IsSaturated() && l.unsentBytes > 0 && l.health.HasRecentSuccess()
-		if l.isReachable() && !isLimitedByUplink && l.health.GraylistIfSlow() {
+	for _, c := range s.connections {
+		isLimitedByUplink := s.IsSaturated() && c.unsentBytes > 0 && c.health.HasRecentSuccess()
+		if c.isReachable() && !isLimitedByUplink && c.health.GraylistIfSlow() {
 			s.counters.Graylistings++
 		}
 	}
 }
 
-func (l *link) isProbeDue() bool { return l.inFlightBytes == 0 && l.health.IsProbeDue() }
+func (c *connection) isProbeDue() bool { return c.inFlightBytes == 0 && c.health.IsProbeDue() }

@@ -35,7 +35,7 @@ type Listing struct {
 	pendingCount int
 	runs         []segment.Run
 	segments     []SegmentInfo
-	horizon      Horizon
+	lastDeletion LastDeletion
 	refusal      string // of the first member that answered with an error
 }
 
@@ -55,7 +55,7 @@ func (l *Listing) AddResponse(node string, response Response) {
 		l.request.Interval.End = min(l.request.Interval.End, response.ListedUntil)
 	}
 	l.pendingCount--
-	l.horizon = l.horizon.Merge(response.Horizon)
+	l.lastDeletion = l.lastDeletion.Merge(response.LastDeletion)
 	for _, run := range response.Runs {
 		if run.Last > l.bound.Sequence {
 			run.Last, run.End = l.bound.Sequence, l.bound.End
@@ -145,15 +145,15 @@ func (l *Listing) ListMissing() []MissingRange {
 	previous := segment.Run{End: l.bound.Start}
 	for _, run := range append(slices.Clip(l.runs), segment.Run{First: l.bound.Sequence + 1, Start: l.bound.End}) {
 		if run.First > previous.Last+1 {
-			deletedUntil := min(max(previous.End, l.horizon.Run.End), run.Start)
+			deletedUntil := min(max(previous.End, l.lastDeletion.Run.End), run.Start)
 			cause := cluster.CauseUnavailable
 			if l.pendingCount == 0 {
 				cause = cluster.CauseDataLost
 			}
 			missing = AppendMissing(missing, clock.Interval{Start: previous.End, End: deletedUntil}, l.request.Interval,
-				l.horizon.Cause)
+				l.lastDeletion.Cause)
 			// If deletion accounts for every missing sequence, the rest was never recorded.
-			if !l.horizon.Covers(l.request.Epoch, run.First-1, run.Start) {
+			if !l.lastDeletion.Covers(l.request.Epoch, run.First-1, run.Start) {
 				missing = AppendMissing(missing, clock.Interval{Start: deletedUntil, End: run.Start}, l.request.Interval, cause)
 			}
 		}
@@ -176,8 +176,8 @@ func AppendMissing(missing []MissingRange, interval, bounds clock.Interval, caus
 	return append(missing, MissingRange{Interval: clipped, Cause: cause})
 }
 
-// Merge returns the later horizon.
-func (h Horizon) Merge(other Horizon) Horizon {
+// Merge returns the later last deletion.
+func (h LastDeletion) Merge(other LastDeletion) LastDeletion {
 	if other.Run.End > h.Run.End {
 		return other
 	}
@@ -185,6 +185,6 @@ func (h Horizon) Merge(other Horizon) Horizon {
 }
 
 // Covers reports whether deletion has reached a segment that ends at or before end.
-func (h Horizon) Covers(epoch uint32, sequence uint64, end clock.Time) bool {
+func (h LastDeletion) Covers(epoch uint32, sequence uint64, end clock.Time) bool {
 	return h.Run.End != 0 && (h.Run.End >= end || h.Run.Epoch == epoch && h.Run.Last >= sequence)
 }

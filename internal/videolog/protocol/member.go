@@ -18,16 +18,16 @@ func (d domainSet) getCount() int { return bits.OnesCount64(uint64(d)) }
 
 // member is a writer's state for one node of its nodeset.
 type member struct {
-	writer  *Writer
-	link    *link
-	machine string
+	writer     *Writer
+	connection *connection
+	machine    string
 	// domainBit has the bit of the member's Epoch.GetDomainIndex set.
 	domainBit domainSet
 
 	// After a failed request the member is unusable for retryInterval and a last resort for backoff.
 	failedAt, backoff time.Duration
 
-	// announcedGeneration is the link generation in which the replica last accepted the epoch, and
+	// announcedGeneration is the connection generation in which the replica last accepted the epoch, and
 	// unfencedGeneration the one for which Request.Unfenced has been proved.
 	announcedGeneration, unfencedGeneration uint64
 	isAnnouncing, isProving                 bool
@@ -52,10 +52,10 @@ func (w *Writer) enterEpoch(epoch cluster.Epoch) {
 	camera, _ := w.sender.runtime.GetCamera(w.camera)
 	flow := buildFlowConfig(camera.Spec.BitrateMbps)
 	for _, name := range names {
-		m := &member{writer: w, link: w.sender.getLink(name), machine: GetMachine(w.sender.runtime, name)}
+		m := &member{writer: w, connection: w.sender.getConnection(name), machine: GetMachine(w.sender.runtime, name)}
 		m.domainBit = 1 << epoch.GetDomainIndex(name)
-		m.link.memberCount++
-		m.link.queue.Configure(w.getFlowKey(), flow)
+		m.connection.memberCount++
+		m.connection.queue.Configure(w.getFlowKey(), flow)
 		w.members = append(w.members, m)
 	}
 	w.options.OnChange()
@@ -67,13 +67,13 @@ func (w *Writer) leaveEpoch() {
 		w.resetEntry(e)
 	}
 	for _, m := range w.members {
-		m.link.memberCount--
-		m.link.queue.Remove(w.getFlowKey())
+		m.connection.memberCount--
+		m.connection.queue.Remove(w.getFlowKey())
 	}
 	w.members = nil
 }
 
-// getFlowKey returns the writer's key in the link schedulers. No camera ID contains a NUL byte.
+// getFlowKey returns the writer's key in the connection schedulers. No camera ID contains a NUL byte.
 func (w *Writer) getFlowKey() string {
 	if w.options.Import {
 		return w.camera + "\x00" + segment.FormatID(w.epoch.Number, 0)
@@ -86,7 +86,7 @@ func (m *member) isCurrent() bool { return slices.Contains(m.writer.members, m) 
 func (m *member) buildRequest(kind Kind) Request {
 	return Request{
 		Kind: kind, Camera: m.writer.camera, Epoch: m.writer.epoch.Number, Watermark: m.writer.watermark,
-		Incarnation: m.link.incarnation, Unfenced: m.unfencedGeneration == m.link.generation,
+		Incarnation: m.connection.incarnation, Unfenced: m.unfencedGeneration == m.connection.generation,
 	}
 }
 
@@ -94,7 +94,7 @@ func (m *member) buildRequest(kind Kind) Request {
 func (m *member) applyStatus(status Status) {
 	switch status {
 	case StatusOK:
-		m.announcedGeneration, m.backoff = m.link.generation, 0
+		m.announcedGeneration, m.backoff = m.connection.generation, 0
 	case StatusFenced:
 		m.writer.stop(ErrFenced)
 	default:
@@ -107,8 +107,8 @@ func (m *member) applyStatus(status Status) {
 // that has restarted: it knows from then on which of its earlier copies can still count.
 func (w *Writer) announceEpoch() {
 	for _, m := range w.members {
-		if w.options.Import || m.announcedGeneration == m.link.generation || m.isAnnouncing ||
-			!m.link.isReachable() || w.sender.runtime.GetUptime() < m.nextAnnouncement {
+		if w.options.Import || m.announcedGeneration == m.connection.generation || m.isAnnouncing ||
+			!m.connection.isReachable() || w.sender.runtime.GetUptime() < m.nextAnnouncement {
 			continue
 		}
 		m.isAnnouncing = true
@@ -122,9 +122,9 @@ func (w *Writer) announceEpoch() {
 }
 
 func (m *member) sendAnnouncement(done func(Status)) {
-	generation := m.link.generation
-	m.writer.sender.runtime.Call(m.link.node, m.buildRequest(KindAnnounce), func(response Response) {
-		if !m.link.acceptResponse(generation, response) || !m.isCurrent() {
+	generation := m.connection.generation
+	m.writer.sender.runtime.Call(m.connection.node, m.buildRequest(KindAnnounce), func(response Response) {
+		if !m.connection.acceptResponse(generation, response) || !m.isCurrent() {
 			done(StatusUnavailable)
 			return
 		}
@@ -140,11 +140,11 @@ func (m *member) proveUnfenced() {
 	if m.isProving {
 		return
 	}
-	generation, pendingCount := m.link.generation, 0
+	generation, pendingCount := m.connection.generation, 0
 	var acceptingDomains domainSet
 	requiredCount := min(CopyCount, len(m.writer.members)-1)
 	for _, other := range m.writer.members {
-		if other == m || !other.link.isReachable() {
+		if other == m || !other.connection.isReachable() {
 			continue
 		}
 		m.isProving = true

@@ -139,10 +139,10 @@ type Response struct {
 	// Reconciled states that a sequence above Watermark that Headers omits was never acknowledged
 	// with a copy on this replica. Without it the answer for such a sequence is "unknown": the copy
 	// may have been lost when the replica restarted, Uptime ago.
-	Reconciled bool          `cbor:"6,keyasint,omitzero"`
-	Uptime     time.Duration `cbor:"7,keyasint,omitzero"`
-	Runs       []segment.Run `cbor:"8,keyasint,omitzero"`
-	Horizon    Horizon       `cbor:"9,keyasint,omitzero"`
+	Reconciled   bool          `cbor:"6,keyasint,omitzero"`
+	Uptime       time.Duration `cbor:"7,keyasint,omitzero"`
+	Runs         []segment.Run `cbor:"8,keyasint,omitzero"`
+	LastDeletion LastDeletion  `cbor:"9,keyasint,omitzero"`
 	// Key 10 is reserved: the previous release sends a duration in it.
 	// Committed is a watermark that too few members may know: an owner's, whose Watermark is the
 	// acknowledged prefix, or the highest that readers have given a replica.
@@ -166,8 +166,8 @@ func (r *Response) DescribeRefusal(node string) string {
 	return fmt.Sprintf("node %s answered with an error: %s", node, r.Message)
 }
 
-// Horizon is the newest run of a camera that a record node has deleted on purpose.
-type Horizon struct {
+// LastDeletion is the newest run of a camera that a record node has deleted on purpose.
+type LastDeletion struct {
 	Run   segment.Run      `cbor:"Run"`
 	Cause cluster.GapCause `cbor:"Cause"`
 }

@@ -18,14 +18,16 @@ const (
 type write struct {
 	entry       *entry
 	member      *member
-	generation  uint64 // of the link
+	generation  uint64 // of the connection
 	queuedAt    time.Duration
 	isForwarded bool
 	isDurable   bool
 	isCancelled bool
 }
 
-func (w *write) isObsolete() bool { return w.isCancelled || w.generation != w.member.link.generation }
+func (w *write) isObsolete() bool {
+	return w.isCancelled || w.generation != w.member.connection.generation
+}
 
 func (w *write) buildRequest() Request {
 	request := w.member.buildRequest(KindWrite)
@@ -69,12 +71,12 @@ func (e *entry) collectDomains(isIncluded func(*write) bool) (domains domainSet)
 	return domains
 }
 
-// isViable reports whether the write is durable or on a link that is not graylisted.
-func (w *write) isViable() bool { return w.isDurable || !w.member.link.health.IsGraylisted() }
+// isViable reports whether the write is durable or on a connection that is not graylisted.
+func (w *write) isViable() bool { return w.isDurable || !w.member.connection.health.IsGraylisted() }
 
 // isTimely reports whether the write is durable, or viable and younger than hedgeDelay.
 func (w *write) isTimely() bool {
-	return w.isDurable || w.isViable() && w.member.link.sender.runtime.GetUptime()-w.queuedAt < hedgeDelay
+	return w.isDurable || w.isViable() && w.member.connection.sender.runtime.GetUptime()-w.queuedAt < hedgeDelay
 }
 
 func (e *entry) listMachines() []string {
@@ -111,7 +113,7 @@ func (w *Writer) placeCopies(e *entry) {
 
 // admitCopy decides whether e is also written to m, and charges the hedge budget.
 func (w *Writer) admitCopy(e *entry, m *member) bool {
-	s, copyCount, candidate := w.sender, w.sender.copyCount, m.link
+	s, copyCount, candidate := w.sender, w.sender.copyCount, m.connection
 	if w.isForwarding() && e.findHolder() == nil {
 		copyCount = 1 // The second copy waits for its source.
 	}
@@ -122,7 +124,7 @@ func (w *Writer) admitCopy(e *entry, m *member) bool {
 	var longestWait time.Duration
 	for _, write := range e.writes {
 		if !write.isDurable {
-			longestWait = max(longestWait, s.runtime.GetUptime()-write.queuedAt, write.member.link.health.GetOldestAge())
+			longestWait = max(longestWait, s.runtime.GetUptime()-write.queuedAt, write.member.connection.health.GetOldestAge())
 		}
 	}
 	viableCount, timelyCount := e.collectDomains((*write).isViable).getCount(),
@@ -148,10 +150,10 @@ func (w *Writer) selectMember(e *entry) (selected *member) {
 	for _, m := range w.members {
 		switch {
 		case !m.canTake(e) || timelyDomains&m.domainBit != 0:
-		case !m.link.health.IsGraylisted() && now >= m.failedAt+m.backoff:
+		case !m.connection.health.IsGraylisted() && now >= m.failedAt+m.backoff:
 			return m
 		case selected == nil ||
-			m.backoff+m.link.health.EstimateDelay() < selected.backoff+selected.link.health.EstimateDelay():
+			m.backoff+m.connection.health.EstimateDelay() < selected.backoff+selected.connection.health.EstimateDelay():
 			selected = m
 		}
 	}
@@ -159,28 +161,28 @@ func (w *Writer) selectMember(e *entry) (selected *member) {
 }
 
 func (m *member) canTake(e *entry) bool {
-	return m.link.isReachable() &&
+	return m.connection.isReachable() &&
 		m.writer.sender.runtime.GetUptime() >= m.failedAt+min(m.backoff, retryInterval) &&
 		!slices.ContainsFunc(e.writes, func(w *write) bool { return w.member.machine == m.machine })
 }
 
 func (w *Writer) probeGraylistedMembers(e *entry) {
 	for _, m := range w.members {
-		if m.link.isProbeDue() && m.canTake(e) && w.queueWrite(e, m) {
-			m.link.health.RecordProbe()
+		if m.connection.isProbeDue() && m.canTake(e) && w.queueWrite(e, m) {
+			m.connection.health.RecordProbe()
 			w.sender.counters.Probes++
 		}
 	}
 }
 
 func (w *Writer) queueWrite(e *entry, m *member) bool {
-	queued := &write{entry: e, member: m, generation: m.link.generation, queuedAt: w.sender.runtime.GetUptime()}
+	queued := &write{entry: e, member: m, generation: m.connection.generation, queuedAt: w.sender.runtime.GetUptime()}
 	if holder := e.findHolder(); holder != nil && w.isForwarding() {
-		m.link.sendForward(queued, holder.link.node)
-	} else if !m.link.queue.TryPush(w.getFlowKey(), queued, int64(e.Size)+1) {
+		m.connection.sendForward(queued, holder.connection.node)
+	} else if !m.connection.queue.TryPush(w.getFlowKey(), queued, int64(e.Size)+1) {
 		return false
 	}
 	e.writes = append(e.writes, queued)
-	m.link.dispatchWrites()
+	m.connection.dispatchWrites()
 	return true
 }

@@ -31,7 +31,7 @@ func (r *recovery) queryReachability() {
 		if r.pendingQueries[node] || runtime.GetUptime() < r.nextQueries[node] || slices.Contains(r.reachableNodes, node) {
 			continue
 		}
-		r.sender.getLink(node) // ListLinks then reports the node if it stays silent
+		r.sender.getConnection(node) // ListConnections then reports the node if it stays silent
 		r.pendingQueries[node] = true
 		runtime.Call(node, Request{Kind: KindGetFence, Camera: r.camera, Epoch: r.epoch.Number}, func(response Response) {
 			r.pendingQueries[node], r.nextQueries[node] = false, runtime.GetUptime()+retryInterval

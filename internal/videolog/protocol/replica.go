@@ -29,8 +29,8 @@ type Store interface {
 		limit int) ([]segment.Header, error)
 	// ListRuns returns, in order, the first limit of the runs that overlap interval and the nearest one on either side.
 	ListRuns(ctx context.Context, camera string, epoch uint32, interval clock.Interval, limit int) ([]segment.Run, error)
-	// GetHorizon returns the newest run of the camera that was deleted on purpose, and why.
-	GetHorizon(camera string) (segment.Run, cluster.GapCause)
+	// GetLastDeletion returns the newest run of the camera that was deleted on purpose, and why.
+	GetLastDeletion(camera string) (segment.Run, cluster.GapCause)
 }
 
 // ReplicaConfig holds the dependencies of a Replica.

@@ -110,7 +110,7 @@ func (r *Replica) listSegments(ctx context.Context, request Request) Response {
 	if request.RunLimit > 0 {
 		runLimit = min(request.RunLimit, maxPageRuns) + 1 // with the nearest run before Interval
 	}
-	// The order of the three reads makes the headers cover the runs, and the horizon cover any deletion.
+	// The order of the three reads makes the headers cover the runs, and the last deletion cover any deletion.
 	runs, err := r.config.Store.ListRuns(ctx, request.Camera, request.Epoch, request.Interval, runLimit+1)
 	switch {
 	case err != nil:
@@ -128,7 +128,7 @@ func (r *Replica) listSegments(ctx context.Context, request Request) Response {
 			return describeFailure(err)
 		}
 	}
-	response.Horizon = r.getHorizon(request.Camera)
+	response.LastDeletion = r.getLastDeletion(request.Camera)
 	return response
 }
 
@@ -140,7 +140,7 @@ func (r *Replica) readSegment(ctx context.Context, request Request) Response {
 	if !errors.Is(err, segment.ErrCorrupt) && !r.isAbsent(ctx, request) {
 		return describeFailure(err)
 	}
-	return Response{Status: StatusNotFound, Horizon: r.getHorizon(request.Camera)}
+	return Response{Status: StatusNotFound, LastDeletion: r.getLastDeletion(request.Camera)}
 }
 
 func (r *Replica) isAbsent(ctx context.Context, request Request) bool {
@@ -148,7 +148,7 @@ func (r *Replica) isAbsent(ctx context.Context, request Request) bool {
 	return err == nil && (len(headers) == 0 || headers[0].Sequence != request.Sequence)
 }
 
-func (r *Replica) getHorizon(camera string) Horizon {
-	run, cause := r.config.Store.GetHorizon(camera)
-	return Horizon{Run: run, Cause: cause}
+func (r *Replica) getLastDeletion(camera string) LastDeletion {
+	run, cause := r.config.Store.GetLastDeletion(camera)
+	return LastDeletion{Run: run, Cause: cause}
 }

@@ -61,14 +61,14 @@ type Counters struct {
 	Acknowledged, Writes, Forwards, Hedges, Probes, Graylistings, Rollovers, ProvisionalSeals uint64
 }
 
-// LinkStatus is the state of the link to one record node.
-type LinkStatus struct {
+// ConnectionStatus is the state of the connection to one record node.
+type ConnectionStatus struct {
 	Node                      string
 	IsReachable, IsGraylisted bool
 	InFlightBytes             int64
 }
 
-// Sender is the capture side of the protocol: one node's writers, the links that they share, and
+// Sender is the capture side of the protocol: one node's writers, the connections that they share, and
 // the seals in progress. It is single-threaded.
 type Sender struct {
 	config    SenderConfig
@@ -80,7 +80,7 @@ type Sender struct {
 	// Iteration is over slices only, which keeps the order of work deterministic.
 	writers         []*Writer
 	writersByCamera map[string]*Writer // without imports
-	links           []*link
+	connections     []*connection
 	sealers         []*sealer
 	saturatedUntil  time.Duration
 	hedgeTokens     float64
@@ -102,18 +102,18 @@ func NewSender(config SenderConfig, runtime Runtime) *Sender {
 func (s *Sender) Tick() {
 	now := s.runtime.GetUptime()
 	s.detectSaturation()
-	// After a pause of this process, replies are waiting unread and every link looks slow.
+	// After a pause of this process, replies are waiting unread and every connection looks slow.
 	if now-s.lastTick < hedgeDelay {
-		s.graylistSlowLinks()
+		s.graylistSlowConnections()
 	}
 	s.lastTick = now
 	isPollDue := now >= s.nextViewPoll
 	if isPollDue {
 		s.nextViewPoll = now + viewPollInterval
-		s.links = slices.DeleteFunc(s.links, (*link).closeIfUnused)
+		s.connections = slices.DeleteFunc(s.connections, (*connection).closeIfUnused)
 	}
-	for _, l := range s.links {
-		l.pingIfIdle()
+	for _, c := range s.connections {
+		c.pingIfIdle()
 	}
 	for _, w := range s.writers {
 		if isPollDue {
@@ -179,13 +179,13 @@ func (s *Sender) HasUncommittedSeals() bool {
 // GetCounters returns the event counts.
 func (s *Sender) GetCounters() Counters { return s.counters }
 
-// ListLinks returns the state of every link in use whose first ping has ended or is overdue.
-func (s *Sender) ListLinks() []LinkStatus {
-	var statuses []LinkStatus
-	for _, l := range s.links {
-		if l.generation > 0 || l.isSilent() {
-			statuses = append(statuses, LinkStatus{
-				l.node, l.isReachable() && !l.isSilent(), l.health.IsGraylisted(), l.inFlightBytes,
+// ListConnections returns the state of every connection in use whose first ping has ended or is overdue.
+func (s *Sender) ListConnections() []ConnectionStatus {
+	var statuses []ConnectionStatus
+	for _, c := range s.connections {
+		if c.generation > 0 || c.isSilent() {
+			statuses = append(statuses, ConnectionStatus{
+				c.node, c.isReachable() && !c.isSilent(), c.health.IsGraylisted(), c.inFlightBytes,
 			})
 		}
 	}

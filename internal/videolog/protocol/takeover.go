@@ -78,7 +78,7 @@ func (w *Writer) beginTransition(camera cluster.Camera, next cluster.Epoch) {
 		}
 	}
 	for _, name := range next.Nodeset {
-		w.sender.getLink(name) // connects while the earlier epochs are sealed
+		w.sender.getConnection(name) // connects while the earlier epochs are sealed
 	}
 	if w.state == stateOpening {
 		w.sealEarlierEpochs()

@@ -27,7 +27,7 @@ func (f *Follower) ListInventories(queries []controlclient.InventoryQuery) []con
 	for index, query := range queries {
 		// In this order, a segment that is deleted meanwhile is covered by Deleted.
 		inventory := f.store.GetInventory(query.Camera, query.Epoch)
-		deleted, cause := f.store.GetHorizon(query.Camera)
+		deleted, cause := f.store.GetLastDeletion(query.Camera)
 		eviction := f.store.GetEviction(query.Camera)
 		answers[index] = controlclient.EpochInventory{
 			Runs: inventory.Runs, Watermark: inventory.Watermark,

@@ -87,7 +87,7 @@ func (r *crashRecorder) runWorkload(f *fixture) {
 func (image crashImage) listLosses(f *fixture) (losses []string) {
 	for _, camera := range crashCameras {
 		stored := f.verifySegments(camera)
-		deleted, _ := f.GetHorizon(camera)
+		deleted, _ := f.GetLastDeletion(camera)
 		for _, header := range image.acknowledged {
 			hasExpired := header.End <= deleted.End && !slices.ContainsFunc(crashPolicy.Holds[camera],
 				header.Interval().Overlaps)
@@ -113,7 +113,7 @@ func TestPowerLossAtEveryOperationLosesNothingAcknowledged(t *testing.T) {
 		f := openWithHook(t, recorder.memory, recorder.takeImages)
 		recorder.runWorkload(f)
 		require.Len(t, recorder.acknowledged, 60)
-		deleted, _ := f.GetHorizon("held")
+		deleted, _ := f.GetLastDeletion("held")
 		require.Greater(t, deleted.Last, uint64(5), "the workload expires video past the hold")
 		nestedCount := 0
 		for index, image := range recorder.images {

@@ -169,7 +169,7 @@ func TestMissingVolumeLeavesTheIndexWithoutADeletionWatermark(t *testing.T) {
 		_, err := f.Read(t.Context(), "a", testEpoch, 1)
 		require.ErrorIs(t, err, ErrNotFound)
 		f.requireRuns("a", makeRun(17, 20))
-		deleted, _ := f.GetHorizon("a")
+		deleted, _ := f.GetLastDeletion("a")
 		require.Zero(t, deleted)
 	})
 }

@@ -22,7 +22,7 @@ func makeHolds(camera string, first, last uint64) map[string][]clock.Interval {
 // number of segments in the run.
 func (f *fixture) requireWatermark(camera string, last uint64, expectedCause cluster.GapCause) int {
 	f.t.Helper()
-	deleted, cause := f.GetHorizon(camera)
+	deleted, cause := f.GetLastDeletion(camera)
 	require.Equal(f.t, expectedCause, cause)
 	f.requireRuns(camera, makeRun(deleted.Last+1, last))
 	return int(last - deleted.Last)

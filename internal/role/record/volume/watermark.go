@@ -25,10 +25,10 @@ type deletionWatermark struct {
 	cause cluster.GapCause
 }
 
-// GetHorizon returns the camera's latest-ending run that retention deleted on this node, with
+// GetLastDeletion returns the camera's latest-ending run that retention deleted on this node, with
 // cluster.CauseExpired or cluster.CauseDiskFull. It returns a zero run when none was deleted. Held
 // segments remain readable before the deletion watermark.
-func (s *Store) GetHorizon(camera string) (segment.Run, cluster.GapCause) {
+func (s *Store) GetLastDeletion(camera string) (segment.Run, cluster.GapCause) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.deletionWatermarks[camera].Run, s.deletionWatermarks[camera].cause

@@ -39,7 +39,7 @@ type (
 	SegmentInfo = protocol.SegmentInfo
 )
 
-// Control is the part of *controlplane.Client that replication uses.
+// Control is the part of *controlclient.Client that the package uses.
 type Control interface {
 	protocol.Directory
 	ListCameras() []cluster.Camera
