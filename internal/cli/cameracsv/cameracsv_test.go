@@ -106,3 +106,11 @@ func FuzzRead(f *testing.F) {
 		require.LessOrEqual(t, len(cameras), strings.Count(text, "\n")+strings.Count(text, "\r"))
 	})
 }
+
+func TestInvisibleDifferencesDoNotChangeASite(t *testing.T) {
+	table, err := Read(strings.NewReader("id,site\na,Sua\u0301rez\u00a0Norte\nb,Su\u00e1rez Sur"), "utf-8")
+	require.NoError(t, err)
+	entries, _ := table.BuildEntries([]api.Camera{{ID: "b", CameraSpec: api.CameraSpec{Site: "Sua\u0301rez Sur"}}})
+	require.Equal(t, []string{"Su\u00e1rez Norte", "Sua\u0301rez Sur"},
+		[]string{entries[0].Camera.Site, entries[1].Camera.Site})
+}

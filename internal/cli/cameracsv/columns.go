@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/faircam/faircam/internal/api"
 )
 
@@ -38,8 +40,8 @@ type column struct {
 
 var columns = []column{
 	newTextColumn(idColumn, func(c *fields) *string { return &c.ID }, "cameraid"),
-	newTextColumn("name", func(c *fields) *string { return &c.Name }, "cameraname"),
-	newTextColumn("site", func(c *fields) *string { return &c.Site }, "sitename"),
+	newLabelColumn("name", func(c *fields) *string { return &c.Name }, "cameraname"),
+	newLabelColumn("site", func(c *fields) *string { return &c.Site }, "sitename"),
 	newTextColumn(mainURLColumn, func(c *fields) *string { return &c.MainURL }, "mainstream", "mainstreamurl"),
 	newTextColumn("sub_url", func(c *fields) *string { return &c.SubURL }, "substream", "substreamurl"),
 	newTextColumn("username", func(c *fields) *string { return &c.Username }, "user"),
@@ -81,6 +83,23 @@ func newTextColumn(name string, getField func(*fields) *string, aliases ...strin
 		}
 		return *getField(camera)
 	}}
+}
+
+// newLabelColumn is a text column whose invisible differences are removed: decomposed accents and no-break spaces would
+// otherwise move a camera to a site that no user is granted. A stored value that differs only in those is kept.
+func newLabelColumn(name string, getField func(*fields) *string, aliases ...string) column {
+	normalize := func(text string) string { return norm.NFC.String(strings.ReplaceAll(text, "\u00a0", " ")) }
+	label := newTextColumn(name, getField, aliases...)
+	parseText := label.parse
+	label.parse = func(camera *fields, text string) error {
+		stored := *getField(camera)
+		err := parseText(camera, normalize(text))
+		if *getField(camera) == normalize(stored) {
+			*getField(camera) = stored
+		}
+		return err
+	}
+	return label
 }
 
 func newNumberColumn[T int | float64](name string, minimum, maximum float64, getField func(*fields) *T,
