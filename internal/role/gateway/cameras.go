@@ -43,6 +43,9 @@ func (s *server) listCameras(call *request, input *listCamerasInput) (*jsonReply
 	if err != nil {
 		return nil, err
 	}
+	if err := s.reserveListItems(call, len(page.Items)); err != nil {
+		return nil, err
+	}
 	live := api.Page[monitor.Camera]{
 		Items: s.cameras.GetStatuses(call, page.Items, input.Stages), NextCursor: page.NextCursor,
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
@@ -20,9 +21,8 @@ const (
 	// maxBodyValueCount bounds the JSON values of a body, or of one item of a batch. Validation allocates about 1 KB for
 	// an invalid value of 3 bytes, so the body's size does not bound its memory. The largest camera has 3,500 values.
 	maxBodyValueCount = 16_000
-	// A body above smallBodyBytes is read only while it has its size reserved in largeBodyBudgetBytes.
-	smallBodyBytes       = 16 << 10
-	largeBodyBudgetBytes = maxBatchBodyBytes + 8*defaultMaxBodyBytes
+	// A body above smallBodyBytes is read only while it has one of bodySlots. Usual requests are smaller.
+	smallBodyBytes = 1 << 10
 )
 
 var bodyFormats = map[string]huma.Format{
@@ -42,21 +42,38 @@ func unmarshalBody(data []byte, target any) error {
 	return json.Unmarshal(data, target)
 }
 
-// runInBodyBudget calls serve when the bodies in memory leave room for the call's.
-func (s *server) runInBodyBudget(call *request, serve func()) {
-	size := cmp.Or(call.route.maxBodyBytes, defaultMaxBodyBytes)
+// bodySlots bounds the requests whose bodies are in memory. Anonymous callers and batches have slots of their own, so
+// that they delay no other request.
+type bodySlots struct {
+	anonymous, ordinary, batch *semaphore.Weighted
+}
+
+func newBodySlots() bodySlots {
+	return bodySlots{
+		anonymous: semaphore.NewWeighted(8), ordinary: semaphore.NewWeighted(32), batch: semaphore.NewWeighted(1),
+	}
+}
+
+// runInSlot calls serve once the call's body has a slot, if it needs one.
+func (b bodySlots) runInSlot(call *request, serve func()) {
+	size, slots := cmp.Or(call.route.maxBodyBytes, defaultMaxBodyBytes), b.ordinary
 	if length := call.httpRequest.ContentLength; length >= 0 {
 		size = min(size, length)
 	}
-	if size > smallBodyBytes {
+	if call.route.public {
+		slots = b.anonymous
+	} else if size > defaultMaxBodyBytes {
+		slots = b.batch
+	}
+	if size > smallBodyBytes && call.route.method != http.MethodGet {
 		ctx, cancel := context.WithTimeout(call, bodyReadTimeout)
 		defer cancel()
-		if s.bodyBudget.Acquire(ctx, max(size, defaultMaxBodyBytes)) != nil {
+		if slots.Acquire(ctx, 1) != nil {
 			writeProblem(call.writer, newProblem(http.StatusServiceUnavailable,
 				"this gateway is processing other large requests: retry, or use another gateway"))
 			return
 		}
-		defer s.bodyBudget.Release(max(size, defaultMaxBodyBytes))
+		defer slots.Release(1)
 	}
 	serve()
 }

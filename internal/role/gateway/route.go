@@ -71,6 +71,8 @@ type request struct {
 	link *auth.LinkScope
 	// auditDetail is what a handler adds to the call's audit entry. It must hold no secret.
 	auditDetail string
+	// listedItemCount is the call's share of server.listBudget.
+	listedItemCount int64
 }
 
 type requestKey struct{}
@@ -169,7 +171,8 @@ func (s *server) serveRoute(declaration *route, ctx huma.Context, next func(huma
 			return
 		}
 	}
-	s.runInBodyBudget(call, func() { next(huma.WithValue(ctx, requestKey{}, call)) })
+	defer func() { s.listBudget.Release(call.listedItemCount) }()
+	s.bodySlots.runInSlot(call, func() { next(huma.WithValue(ctx, requestKey{}, call)) })
 }
 
 func (s *server) reportError(call *request, err error) *api.Problem {

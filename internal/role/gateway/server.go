@@ -92,7 +92,8 @@ type server struct {
 	eventSlots      *slotLimit
 	sendWindow      *window.Sender
 	viewSyncLimiter *rate.Limiter
-	bodyBudget      *semaphore.Weighted
+	bodySlots       bodySlots
+	listBudget      *semaphore.Weighted
 	encodedEvents   eventCache
 
 	responseSeconds  *prometheus.HistogramVec
@@ -120,7 +121,8 @@ func newServer(env *node.Env, config Config, services dependencies) (*server, er
 		eventSlots:      newSlotLimit(env.Metrics, "event", config.MaxEventStreams),
 		sendWindow:      window.NewSender(),
 		viewSyncLimiter: rate.NewLimiter(maxViewSyncsPerSecond, maxViewSyncsPerSecond),
-		bodyBudget:      semaphore.NewWeighted(largeBodyBudgetBytes),
+		bodySlots:       newBodySlots(),
+		listBudget:      semaphore.NewWeighted(maxListedItemCount),
 		responseSeconds: promauto.With(env.Metrics).NewHistogramVec(prometheus.HistogramOpts{
 			Name: "faircam_gateway_response_seconds", Help: "Time from an API request to its response header.",
 		}, []string{"operation", "status"}),

@@ -27,6 +27,9 @@ func (s *server) addTokenRoutes() {
 }
 
 func (s *server) listTokens(call *request, input *PageQuery) (*jsonReply[api.Page[api.Token]], error) {
+	if err := s.reserveListItems(call, auth.MaxTokenCount); err != nil {
+		return nil, err
+	}
 	page, err := selectPage(call, *input, s.auth.ListTokens(), func(token auth.Token) string { return token.ID })
 	if err != nil {
 		return nil, err

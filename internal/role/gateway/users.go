@@ -45,6 +45,9 @@ type UserPath struct {
 }
 
 func (s *server) listUsers(call *request, input *PageQuery) (*jsonReply[api.Page[api.User]], error) {
+	if err := s.reserveListItems(call, auth.MaxUserCount); err != nil {
+		return nil, err
+	}
 	page, err := selectPage(call, *input, s.auth.ListUsers(), func(user auth.User) string { return user.Name })
 	if err != nil {
 		return nil, err
