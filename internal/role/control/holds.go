@@ -185,6 +185,11 @@ func (c *controller) isHoldStored(camera *cluster.Camera, hold cluster.Hold) boo
 	return true
 }
 
+// mayBeHeld reports whether an open epoch may have held video.
+func mayBeHeld(camera *cluster.Camera, epoch *cluster.Epoch) bool {
+	return slices.ContainsFunc(camera.Holds, func(hold cluster.Hold) bool { return hold.Interval.End > epoch.OpenedAt })
+}
+
 // mergeHoldsAndLosses gives merged the holds, releases and losses of both versions of a camera, because only a release
 // ends a hold. It reports whether they differ from those of stored.
 func mergeHoldsAndLosses(merged, stored, recovered *cluster.Camera) (isChanged bool) {

@@ -72,7 +72,8 @@ func (c *controller) recoverCamera(recovered *cluster.Camera) {
 		index, found := slices.BinarySearchFunc(merged.Epochs, epoch, func(a, b cluster.Epoch) int {
 			return cmp.Compare(a.Number, b.Number)
 		})
-		if !found && epoch.OpenedAt >= stored.ExpiredBefore {
+		// A sealed epoch that opened before ExpiredBefore can be held. If it is not, it is pruned again.
+		if !found && (epoch.Seal != nil || epoch.OpenedAt >= stored.ExpiredBefore || mayBeHeld(&merged, &epoch)) {
 			merged.Epochs, isChanged = slices.Insert(merged.Epochs, index, epoch), true
 		} else if found && epoch.Seal.CanReplace(merged.Epochs[index].Seal) {
 			merged.Epochs[index], isChanged = epoch, true

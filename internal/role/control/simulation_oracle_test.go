@@ -42,6 +42,8 @@ type trackedSegment struct {
 	removal           removalKind
 	mustPage          bool
 	provableStepCount int
+	// wasUnlocatable means that after a restore only nodes outside its nodeset had it, and they were unreachable.
+	wasUnlocatable bool
 }
 
 // oracle knows what the admin intends, and checks the product against it.
@@ -161,6 +163,7 @@ func (s *simulation) observeControl() {
 		if tracked.index >= o.expiredCount && tracked.End <= camera.ExpiredBefore {
 			s.reportViolation("protected_epoch_pruned", tracked.Header)
 		}
+		tracked.wasUnlocatable = tracked.wasUnlocatable || len(tracked.holders) > 0 && !s.isLocatable(tracked)
 		if tracked.mustPage && o.isProtected(tracked) {
 			s.checkLossIsListed(camera, tracked)
 		}
@@ -242,7 +245,7 @@ func (o *oracle) isLossJustified(camera string, loss cluster.Loss) bool {
 	})
 	for _, tracked := range o.segments {
 		if tracked.Camera == camera && loss.Interval.Overlaps(tracked.Interval()) {
-			if tracked.removal > removedByExpiry {
+			if tracked.removal > removedByExpiry || tracked.wasUnlocatable {
 				return true
 			}
 			isPause = false
