@@ -50,6 +50,7 @@ type testCluster struct {
 	camera    cluster.Camera
 	nodeset   []string // of new epochs
 	gapEvents []cluster.Event
+	maxLag    time.Duration // of any announced segment
 }
 
 func startTestCluster(t *testing.T, priority cluster.Priority, model cameraModel) *testCluster {
@@ -134,6 +135,9 @@ func (c *testCluster) HasSubscriber(cluster.EventType) bool { return true }
 func (c *testCluster) Publish(event cluster.Event) {
 	if event.Type == cluster.EventSegment {
 		c.segmentEvents.Store(event.ID, event.Segment.Header)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.maxLag = max(c.maxLag, event.Segment.AcknowledgedAt.Sub(event.Time))
 		return
 	}
 	c.mutex.Lock()

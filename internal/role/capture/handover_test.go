@@ -43,6 +43,25 @@ func TestOwnerThatDiesAfterItsStandbyWasReplacedLosesNoFrame(t *testing.T) {
 	})
 }
 
+func TestFormerOwnerThatIsPromotedAgainContinuesWithinItsGOP(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64, random *rand.Rand) {
+		c, nodes := startNodes(t, cluster.PriorityCritical, cameraModel{gopLength: drawItem(random, 100, 250)})
+		c.seed = seed
+		c.assignCamera("capture-0", "capture-1")
+		time.Sleep(12*time.Second + drawDuration(random, 10*time.Second))
+		c.moveCamera("capture-1", "capture-0", cluster.Move{Reason: cluster.MoveDrain})
+		time.Sleep(drawDuration(random, 3*time.Second))
+		nodes[1].crash()
+		time.Sleep(time.Second)
+		c.moveCamera("capture-0", "capture-2", cluster.Move{Reason: cluster.MoveOwnerDead})
+		time.Sleep(12 * time.Second)
+		c.requireEveryFrame(c.getFrameIndex() - 50)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		require.Less(t, c.maxLag, 4*time.Second)
+	})
+}
+
 func TestSlowOwnerReleasesItsSessionAndImportsWhatItHolds(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})

@@ -24,16 +24,17 @@ const (
 // Above it, each camera has one segment in flight and the rest goes to the spool.
 type memoryBudget struct {
 	usedBytes atomic.Int64
-	// inFlightAllowance is what the current acknowledgement rate has in flight at maxStorageLatency.
-	inFlightAllowance atomic.Int64
+	// inFlightBytes is what the node's throughput has in flight at maxStorageLatency.
+	inFlightBytes atomic.Int64
 }
 
-func (m *memoryBudget) setAcknowledgementRate(bytesPerSecond float64) {
-	m.inFlightAllowance.Store(int64(bytesPerSecond * maxStorageLatency.Seconds()))
+// setThroughput takes the rate at which live video is stored: the lesser of the ingest and acknowledgement rates.
+func (m *memoryBudget) setThroughput(bytesPerSecond float64) {
+	m.inFlightBytes.Store(int64(bytesPerSecond * maxStorageLatency.Seconds()))
 }
 
 func (m *memoryBudget) isExceeded() bool {
-	return m.usedBytes.Load() > baseMemoryBudget+m.inFlightAllowance.Load()
+	return m.usedBytes.Load() > max(baseMemoryBudget, m.inFlightBytes.Load())
 }
 
 // chargeMemory adds the memory of held, times sign, to the camera's credit and the node's budget. The mutex must

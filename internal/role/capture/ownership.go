@@ -69,9 +69,10 @@ func (p *pipeline) decideHandover(start, now clock.Time) cluster.GapCause {
 	name, found := p.findPredecessor()
 	peer, _ := p.control.GetNode(name)
 	move, progress, firstKeyframe := p.camera.Load().LastMove, p.getWriterProgress(name), p.streamingSince.load()
+	isTimely := !progress.isSilent && now.Sub(progress.acknowledgedUntil) <= p.getMaxWriterLag()
 	switch {
-	case !found, move.From == name && !move.Reason.IsPlanned(), progress.hasStopped,
-		peer.DownSince != 0 && progress.isSilent:
+	case !found, progress.hasStopped, peer.DownSince != 0 && progress.isSilent,
+		move.From == name && !move.Reason.IsPlanned() && (firstKeyframe == 0 || !isTimely):
 		return cluster.CauseCaptureFailover
 	case p.hasOverlap() && p.segmenter.hasTightBounds(firstKeyframe.Sub(progress.recorded.Start)/4):
 		return cluster.CauseDiscontinuity

@@ -117,7 +117,8 @@ func (s *supervisor) supervisePipelines(pipelines []*pipeline, now clock.Time) {
 	maps.DeleteFunc(s.backlogs, func(id string, b *backlog) bool {
 		return s.getPipeline(id) == nil && b.findSegment(0, hasState(statePending, stateWriting, stateOffered)) == nil
 	})
-	s.budget.setAcknowledgementRate(s.storageRate.updateRate(s.counters.acknowledgedBytes.Load(), now))
+	s.budget.setThroughput(min(s.storageRate.updateRate(s.counters.acknowledgedBytes.Load(), now),
+		s.ingestRate.updateRate(s.counters.ingestBytes.Load(), now)))
 	s.writers.pollWriters(pipelines)
 }
 
