@@ -1,5 +1,7 @@
 package cluster
 
+import "github.com/faircam/faircam/internal/base/clock"
+
 // GapCause explains why an interval of a camera has no video.
 type GapCause string
 
@@ -27,3 +29,12 @@ const (
 	CauseDiscontinuity GapCause = "discontinuity"
 	CauseCameraRemoved GapCause = "camera_removed"
 )
+
+// NextKeyframe describes the keyframe that follows a stored segment in its writer's session. It lets a successor
+// whose video starts with that keyframe prove the join.
+type NextKeyframe struct {
+	SegmentEnd clock.Time `cbor:"1,keyasint"`
+	Hash       uint64     `cbor:"2,keyasint"`
+	Earliest   clock.Time `cbor:"3,keyasint"`
+	Latest     clock.Time `cbor:"4,keyasint"`
+}

@@ -28,7 +28,13 @@ func (p *pipeline) handleAcknowledgement(header segment.Header, machines []strin
 	p.counters.recordingLag.Observe(now.Sub(header.Start).Seconds())
 	p.counters.acknowledgedBytes.Add(uint64(header.Size))
 	p.publishSegment(header, machines, now)
-	if isPartial := p.backlog.acknowledgePart(header); isPartial {
+	next, isPartial := p.backlog.acknowledgePart(header)
+	if next.KeyframeHash != 0 {
+		p.nextKeyframe.Store(&cluster.NextKeyframe{
+			SegmentEnd: header.End, Hash: next.KeyframeHash, Earliest: next.Earliest, Latest: next.Latest,
+		})
+	}
+	if isPartial {
 		p.importer.start(p.backlog)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/role/capture/join"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -235,14 +236,14 @@ func (b *backlog) recordWrite(held *heldSegment, part storedPart, appended *buff
 }
 
 // acknowledgePart takes the header of an acknowledged segment. The held segment is settled if all of it is stored.
-// Otherwise the rest may belong in another gap.
-func (b *backlog) acknowledgePart(header segment.Header) (isPartial bool) {
+// Otherwise the rest may belong in another gap. next is the frame that ended the held segment.
+func (b *backlog) acknowledgePart(header segment.Header) (next join.Frame, isPartial bool) {
 	b.updateStates(func(held *heldSegment) heldState {
 		part := held.findWrite(header)
 		if part == nil {
 			return held.state
 		}
-		part.isAcknowledged = true
+		part.isAcknowledged, next = true, held.next
 		if part.to-part.from == len(held.frames) || held.state == stateSettled {
 			return stateSettled
 		}
@@ -250,7 +251,7 @@ func (b *backlog) acknowledgePart(header segment.Header) (isPartial bool) {
 		return stateOffered
 	})
 	concurrency.SendSignal(b.writable)
-	return isPartial
+	return next, isPartial
 }
 
 func (h *heldSegment) findWrite(header segment.Header) *storedPart {

@@ -62,6 +62,21 @@ func TestFormerOwnerThatIsPromotedAgainContinuesWithinItsGOP(t *testing.T) {
 	})
 }
 
+func TestLogThatEndsJustBeforeTheSuccessorsFirstKeyframeIsJoined(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
+		c.assignCamera("capture-0", "")
+		time.Sleep(5500 * time.Millisecond)
+		move := c.runTrial(nodes[1], cluster.MoveOwnerDead, time.Minute)
+		time.Sleep(500 * time.Millisecond)
+		nodes[0].crash()
+		c.moveCamera("capture-1", "", move)
+		time.Sleep(5 * time.Second)
+		require.InDelta(t, 0, c.getCamera().Epochs[0].Seal.End.Sub(move.FirstKeyframe), float64(100*time.Millisecond))
+		c.requireEveryFrame(c.getFrameIndex() - 50)
+	})
+}
+
 func TestSlowOwnerReleasesItsSessionAndImportsWhatItHolds(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})

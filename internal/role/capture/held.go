@@ -45,6 +45,8 @@ type heldSegment struct {
 	// frames is nil for a recovered segment until backlog.describeRecovered. Each Earliest excludes the session's
 	// lowerBoundGain, so that later evidence also tightens it. getFrame adds it.
 	frames []join.Frame
+	// next is the frame that ended the segment, or zero.
+	next join.Frame
 	// isRing is set for a standby's video, and isOverRate for video above the camera's rate contract.
 	isRing, isOverRate bool
 	// unprovedSince is when the importer first found a gap for it without a proof at either edge, or zero.

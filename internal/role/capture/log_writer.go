@@ -124,6 +124,11 @@ func (w *logWriter) fitRun(ctx context.Context, run heldRun) (join.Placement, er
 	if err := w.writer.Flush(ctx); err != nil {
 		return join.Placement{}, err
 	}
+	if progress := w.writerProgress.Load(); progress != nil && progress.nextKeyframe != nil {
+		if next := progress.nextKeyframe; next.SegmentEnd == gap.Start {
+			gap.Next = join.Frame{Earliest: next.Earliest, Latest: next.Latest, KeyframeHash: next.Hash}
+		}
+	}
 	if w.neighbors == nil {
 		w.neighbors = newNeighborReader(w.reader, w.backlog)
 	}

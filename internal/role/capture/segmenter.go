@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -66,7 +67,7 @@ func (s *segmenter) addFrame(frame receivedFrame, now clock.Time) (runStart cloc
 	defer s.mutex.Unlock()
 	described := join.DescribeFrame(frame.Frame, frame.timeError)
 	if frame.isAfterLoss || frame.session != s.session {
-		s.finishSegment(s.lastFrame.Latest.Add(s.frameInterval))
+		s.finishSegment(join.Frame{})
 		s.runStart = 0
 	}
 	switch {
@@ -84,7 +85,7 @@ func (s *segmenter) addFrame(frame receivedFrame, now clock.Time) (runStart cloc
 	}
 	frame.Time = described.Latest
 	if s.endsSegment(frame.Frame) {
-		s.finishSegment(frame.Time)
+		s.finishSegment(described)
 	}
 	if s.builder.Size() == 0 {
 		s.parameters, s.openedAt = frame.Parameters, now
@@ -137,7 +138,7 @@ func (s *segmenter) predictSegmentEnd() clock.Time {
 func (s *segmenter) finishOpenSegment() clock.Time {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.finishSegment(s.lastFrame.Latest.Add(s.frameInterval))
+	s.finishSegment(join.Frame{})
 	return s.start
 }
 
@@ -146,7 +147,7 @@ func (s *segmenter) finishOverdueSegment(now clock.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if now.Sub(s.openedAt) > s.maxDuration+overdueMargin {
-		s.finishSegment(s.lastFrame.Latest.Add(s.frameInterval))
+		s.finishSegment(join.Frame{})
 	}
 }
 
@@ -172,14 +173,16 @@ func (s *segmenter) hasTightBounds(limit time.Duration) bool {
 	return s.lastFrame.Latest.Sub(s.lastFrame.Earliest) <= limit || s.lastKeyframe > s.runStart
 }
 
-func (s *segmenter) finishSegment(end clock.Time) {
+// finishSegment ends the open segment at next, or after the usual interval if next is zero.
+func (s *segmenter) finishSegment(next join.Frame) {
 	if s.builder.Size() == 0 {
 		return
 	}
+	end := cmp.Or(next.Latest, s.lastFrame.Latest.Add(s.frameInterval))
 	finished := s.builder.Finish(s.camera, clock.Interval{Start: s.start, End: end})
 	held := &heldSegment{
 		Header: finished.Header, session: s.session, previousChecksum: s.previousChecksum, frames: s.frames,
-		body: finished.Body,
+		next: next, body: finished.Body,
 	}
 	var timeError time.Duration
 	for index, frame := range held.frames {

@@ -27,15 +27,18 @@ type writerProgress struct {
 	node              string
 	acknowledgedUntil clock.Time
 	// recorded is an interval of capture time in which the log certainly has every frame.
-	recorded clock.Interval
+	recorded     clock.Interval
+	nextKeyframe *cluster.NextKeyframe
 	// isSilent is true if the last poll got no answer, and hasStopped if the node answered without the camera.
 	isSilent, hasStopped bool
 }
 
 func newWriterProgress(status cluster.CameraStatus) writerProgress {
-	return writerProgress{acknowledgedUntil: status.AcknowledgedUntil, recorded: clock.Interval{
-		Start: status.ContiguousSince, End: status.AcknowledgedUntil.Add(-cmp.Or(status.TimeError, segment.AssumedTimeError)),
-	}}
+	return writerProgress{acknowledgedUntil: status.AcknowledgedUntil, nextKeyframe: status.NextKeyframe,
+		recorded: clock.Interval{
+			Start: status.ContiguousSince,
+			End:   status.AcknowledgedUntil.Add(-cmp.Or(status.TimeError, segment.AssumedTimeError)),
+		}}
 }
 
 // writerMonitor asks the writers of the cameras that this node receives but does not write for their progress,

@@ -67,6 +67,9 @@ type Gap struct {
 	// Left and Right are contiguous stored frames that end and start at the gap. Each is empty if it is unreadable
 	// or absent.
 	Left, Right []Frame
+	// Next is the keyframe that followed Left in its writer's session, if that writer has reported one. Segments end at
+	// keyframes, so it is often the only frame that a successor has in common with that session.
+	Next Frame
 }
 
 // Run is contiguous video of one session.
@@ -76,7 +79,8 @@ type Run struct {
 	// Only Frames[First:Limit] can be written. The others serve as proof.
 	First, Limit int
 	// OwnStart is the index of the frame that follows the gap's left neighbor, and OwnEnd that of its right neighbor,
-	// if those are frames of the same session. An index outside Frames lies in an earlier or later run.
+	// if those are frames of the same session. A negative index lies in an earlier run, and one above
+	// len(Frames) in a later run.
 	OwnStart, OwnEnd KnownIndex
 }
 
@@ -112,12 +116,16 @@ func Fit(gap Gap, run Run) Placement {
 	placement := Placement{From: run.First, To: run.Limit}
 	start := run.OwnStart
 	if !start.IsKnown {
-		start = alignFrames(gap.Left, run.Frames, slices.Backward(gap.Left))
+		known := gap.Left
+		if len(known) > 0 && gap.Next.isKeyframe() {
+			known = append(slices.Clip(known), gap.Next)
+		}
+		start = alignFrames(known, run.Frames, slices.Backward(known))
 		start.Index += len(gap.Left)
 	}
 	if start.IsKnown {
 		placement.From = max(start.Index, run.First)
-		placement.IsStartProved = start.Index > 0 && start.Index >= run.First
+		placement.IsStartProved = start.Index >= run.First
 	}
 	for ; !placement.IsStartProved && placement.From < run.Limit; placement.From++ {
 		if first := run.Frames[placement.From]; first.isKeyframe() &&

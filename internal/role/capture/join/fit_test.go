@@ -69,6 +69,7 @@ func (c testCamera) openSession(random *rand.Rand, id, first, end int, width tim
 type storedFrame struct {
 	Frame
 	session, index int
+	next           Frame // the following frame of its session, if any
 	start, end     clock.Time
 }
 
@@ -83,6 +84,9 @@ func (l testLog) readGap(position int, run Run) Gap {
 	gap := Gap{Interval: clock.Interval{End: clock.MaxTime}}
 	if position > 0 {
 		gap.Start = l[position-1].end
+		if position%2 == 0 { // Its writer has reported the next frame.
+			gap.Next = l[position-1].next
+		}
 	}
 	for next := position - 1; next >= 0 && (next == position-1 || l.isContiguousAt(next+1)); next-- {
 		if len(gap.Left) > 0 && len(gap.Left)%segmentLength == 0 && !run.NeedsEarlierFrames(gap.Left) {
@@ -136,6 +140,9 @@ func storeFrames(session testSession, gap Gap, placement Placement) (stored []st
 			Frame: frame, session: session.id, index: session.firstIndex + placement.From + offset, start: frame.Latest,
 		})
 	}
+	if placement.To < len(session.Frames) {
+		stored[len(stored)-1].next = session.Frames[placement.To]
+	}
 	stored[0].start, stored[len(stored)-1].end = times.Target.Start, times.Target.End
 	return stored
 }
@@ -181,6 +188,7 @@ func TestNoOrderOfSessionsLeavesASilentHoleOrADuplicate(t *testing.T) {
 			session := camera.openSession(random, id+1, first, first+1+random.IntN(400), width)
 			early := session
 			early.Limit = 1 + random.IntN(session.Limit)
+			early.Limit = max(early.Limit-drawItem(random, 0, early.Limit%camera.gopLength), 1)
 			parts = append(parts, early, session)
 		}
 		random.Shuffle(len(parts), func(a, b int) { parts[a], parts[b] = parts[b], parts[a] })
