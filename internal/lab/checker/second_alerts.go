@@ -17,7 +17,8 @@ func (e *evaluation) permitsSeveralAlerts(camera *cameraEvaluation, intrusion In
 	unlinkedCount := 0
 	for index, id := range alertIDs {
 		alert := e.observations.Alerts[id]
-		if !(lostAnalysis && alert.LacksOnset) && !slices.ContainsFunc(alertIDs[:index], func(other string) bool {
+		cannotBeLinked := lostAnalysis && alert.LacksOnset
+		if !cannotBeLinked && !slices.ContainsFunc(alertIDs[:index], func(other string) bool {
 			return slices.Contains(alert.SameAs, other) || slices.Contains(e.observations.Alerts[other].SameAs, id)
 		}) {
 			unlinkedCount++

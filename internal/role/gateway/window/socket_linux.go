@@ -3,6 +3,7 @@ package window
 import (
 	"net"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -25,8 +26,12 @@ func EnableEarlyRetransmission(conn net.Conn) {
 // GetState implements Socket.
 func (s tcpSocket) GetState() (state SocketState) {
 	s.useDescriptor(func(descriptor int) {
-		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-		if err != nil || info.State == unix.BPF_TCP_CLOSE {
+		// unix.GetsockoptTCPInfo allocates its result, which was 40% of a busy gateway's garbage.
+		var info unix.TCPInfo
+		size := uint32(unix.SizeofTCPInfo)
+		_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO,
+			uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+		if errno != 0 || info.State == unix.BPF_TCP_CLOSE {
 			return
 		}
 		state = SocketState{
