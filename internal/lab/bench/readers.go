@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,6 +35,15 @@ type playbackSample struct {
 	// Size bytes had arrived when the request ended, after Duration.
 	Size     int64
 	Duration time.Duration
+}
+
+// showsCameraFault reports whether the clip ends while its camera has a fault. The gateway then waits for video
+// that may still arrive.
+func (p playbackSample) showsCameraFault(faults []checker.Fault) bool {
+	return slices.ContainsFunc(faults, func(fault checker.Fault) bool {
+		own, found := fault.Cameras[p.Camera]
+		return found && own.Overlaps(checker.Interval{Start: p.At - clipDelay, End: p.At})
+	})
 }
 
 // player requests one clip after another.

@@ -200,7 +200,7 @@ func (r *Report) addWindowMeasures(record *runRecord, measures checker.Measures,
 	if cores := summarizeUsage(record.Processes, window)[cluster.RoleDetect].Cores; cores > 0 && secondCount > 0 {
 		measures["frames_per_detector_core"] = frameCount / secondCount / cores
 	}
-	var startTimes checker.Distribution
+	var startTimes, faultyStartTimes checker.Distribution
 	for _, sample := range record.Playbacks {
 		// A request's bytes are spread evenly over its duration.
 		if overlap := min(sample.At+sample.Duration, window.End) - max(sample.At, window.Start); overlap > 0 {
@@ -214,10 +214,15 @@ func (r *Report) addWindowMeasures(record *runRecord, measures checker.Measures,
 		case sample.StartTime > 0:
 			measures["playback_errors"] += 0
 			measures["playbacks"]++
-			startTimes.AddSample(sample.Camera, sample.At, sample.StartTime)
+			if sample.showsCameraFault(record.Truth.Faults) {
+				faultyStartTimes.AddSample(sample.Camera, sample.At, sample.StartTime)
+			} else {
+				startTimes.AddSample(sample.Camera, sample.At, sample.StartTime)
+			}
 		}
 	}
 	measures.AddPercentiles("playback_start_ms", startTimes.GetPercentiles())
+	measures.AddPercentiles("faulty_camera.playback_start_ms", faultyStartTimes.GetPercentiles())
 	for name, value := range measures {
 		measures[name] = math.Round(value*1e4) / 1e4
 	}
