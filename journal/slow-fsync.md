@@ -1,0 +1,30 @@
+# Slow fsyncs on every disk
+
+## Problem
+
+With 400 ms per fsync on all record nodes, 250 cameras lagged by 27.5 s. Hedging cannot help when every node is slow. A commit had at most
+16 MiB, which caps a disk at 42 MB/s, and the first commit of each volume synced the directory and then the file.
+
+## Limit
+
+With an fsync of s seconds and a disk that is busy transferring for a share u of the time, a commit cycle takes T = s / (1 - u). A segment
+of 1 s waits for up to two cycles, so the lag is 1 + 2T. For s = 0.4 that reaches 5 s at u = 0.8, and a commit then has 150 MB.
+
+## Changes
+
+- The batch limit is what arrives at 400 MB/s during the last fsync, from 16 to 160 MiB. A fixed 160 MiB would let a bursting camera into
+  every commit of a fast disk, and 64 MiB is too little above u = 0.55.
+- The directory is synced concurrently with the first commit. Creating volumes ahead would also work, but empty volumes would disturb the
+  order of volume IDs, on which the expiry time and the copying of held video rely. By itself this halves a volume's first commit, from two
+  fsyncs to one. On a device that serializes the two it gains nothing.
+- `--disk-bandwidth` is admitted in full; it was two thirds. The default is half of the measured rate, so cameras at 1.5 times their
+  declared bitrate give u = 0.75.
+- A backlogged disk is shared by declared bitrate instead of equally.
+
+150 feeds on one modelled disk (`go test ./internal/role/record/volume -run SlowFsync -v`), slowest wait for a commit:
+
+| u | before | after | limit, 2T |
+| --- | --- | --- | --- |
+| 0.1 | 7.3 s, and 3,414 of 6,000 segments refused | 0.89 s | 0.89 s |
+| 0.5 | 9.4 s, and 3,840 refused | 1.61 s | 1.6 s |
+| 0.75 | not run | 3.27 s | 3.2 s |
