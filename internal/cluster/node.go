@@ -94,6 +94,8 @@ type Capacity struct {
 	// IsFull is true while a record node has neither free nor expired space. It then refuses repair writes, and
 	// evicts video only for a live write that no other member of the nodeset has taken.
 	IsFull bool `cbor:"IsFull,omitempty"`
+	// HasFailedDisk is true while DiskBytes leaves out a failed or missing disk.
+	HasFailedDisk bool `cbor:"HasFailedDisk,omitempty"`
 }
 
 // NodeReport is the volatile status that a node sends with each heartbeat. Only the section

@@ -75,7 +75,7 @@ func (c *BackupCommand) Run(ctx context.Context) error {
 type RestoreCommand struct {
 	File           *os.File       `arg:"" help:"File from 'faircam backup', or - for standard input."`
 	Roles          []cluster.Role `default:"control,gateway" enum:"control,capture,record,detect,gateway" help:"Roles of this machine, from ${enum}. It always has control."`
-	Merge          bool           `help:"Merge into the control node that is installed here. This brings back users and tokens that were deleted after the backup."`
+	Merge          bool           `help:"Merge into the control node that is installed here. This brings back outputs that were deleted after the backup."`
 	MachineOptions `embed:""`
 	JSON           bool `help:"Print the result as JSON."`
 }

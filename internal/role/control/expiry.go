@@ -32,6 +32,8 @@ type retentionState struct {
 	IsFrozen bool `cbor:"IsFrozen,omitempty"`
 	// ConfirmedRevision is when an admin last ended a freeze. An older copy of the state starts no new one.
 	ConfirmedRevision int64 `cbor:"ConfirmedRevision,omitempty"`
+	// DiskSpaceLimit is the result of computeDiskSpaceLimit at the last commit of the expiry time.
+	DiskSpaceLimit float64 `cbor:"DiskSpaceLimit,omitempty"`
 	// CommittedAt is when the expiry time was last committed.
 	CommittedAt clock.Time `cbor:"CommittedAt,omitempty"`
 }
@@ -175,7 +177,7 @@ func (c *controller) advanceExpiry(now clock.Time) {
 		return
 	}
 	c.markChanged(headerKey)
-	settings.ExpiryTime, state.CommittedAt = expiryTime, now
+	settings.ExpiryTime, state.CommittedAt, state.DiskSpaceLimit = expiryTime, now, c.computeDiskSpaceLimit()
 	// The step of a new state precedes every event of a new cluster.
 	unconfirmed := sumClockSteps(state.ClockSteps, getCreationTime(state.ClockSteps))
 	settings.ConfirmedTime = max(settings.ConfirmedTime, now.Add(-unconfirmed))
@@ -240,14 +242,30 @@ func (c *controller) computePermanentLimits() placement.Limits {
 	return placement.NewTopology(nodes).ComputeLimits(c.header.Settings.Retention)
 }
 
-// computeByteBudget returns the unheld video, counting both copies, that admission allows. An outage does not lower
-// it, because the expiry time cannot move back afterwards.
+// computeDiskSpaceLimit returns the space that admission allows. Like a node that is down, a failed or missing disk
+// first takes the space that is in reserve, because the expiry time cannot move back when it returns.
+func (c *controller) computeDiskSpaceLimit() float64 {
+	var workingBytes float64
+	hasFailedDisk := false
+	for _, node := range c.getLayout().ListNodes(cluster.RoleRecord) {
+		if !node.IsLeaving() {
+			workingBytes += float64(node.Capacity.DiskBytes)
+			hasFailedDisk = hasFailedDisk || node.Capacity.HasFailedDisk
+		}
+	}
+	limit := findDiskSpaceLimit(c.computePermanentLimits()).Amount
+	if hasFailedDisk {
+		return max(limit, min(c.header.Retention.DiskSpaceLimit, workingBytes))
+	}
+	return limit
+}
+
+// computeByteBudget returns the unheld video, counting both copies, that a cluster without a retention keeps.
 func (c *controller) computeByteBudget() int64 {
-	limit := findDiskSpaceLimit(c.computePermanentLimits())
-	if limit.Amount == 0 {
+	budget := int64(c.computeDiskSpaceLimit())
+	if budget == 0 {
 		return math.MaxInt64
 	}
-	budget := int64(limit.Amount)
 	for _, report := range c.listRecordReports() {
 		budget -= report.HeldBytes
 	}

@@ -87,6 +87,24 @@ func TestHoldIsPendingUntilEveryMemberHasStoredIt(t *testing.T) {
 	})
 }
 
+func TestMissingDiskExpiresNothingInAClusterWithoutARetention(t *testing.T) {
+	runHarness(t, 0, 3, 0, func(t *testing.T, h *harness) {
+		report := cluster.RecordReport{Usage: []cluster.UsageBucket{{End: h.clock.Now(), Bytes: 6e9}}}
+		h.setRecordCapacity(cluster.Capacity{DiskBytes: 10e9}, report)
+		h.advanceTime(maxExpiryInterval)
+		shrunk := *h.running["record-0"].Registration
+		shrunk.Capacity = cluster.Capacity{DiskBytes: 1e9, HasFailedDisk: true}
+		h.running["record-0"].Registration, h.running["record-0"].Report.Record = &shrunk, &cluster.RecordReport{}
+		h.advanceTime(2 * maxExpiryInterval)
+		require.Zero(t, h.header.Settings.ExpiryTime)
+
+		h.running["record-0"].Registration = new(shrunk)
+		h.running["record-0"].Registration.Capacity.HasFailedDisk = false // The admin has removed its --disk.
+		h.advanceTime(maxExpiryInterval)
+		require.NotZero(t, h.header.Settings.ExpiryTime)
+	})
+}
+
 func TestUpgradeImportsTheRetentionAndWhatHasExpired(t *testing.T) {
 	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
 		released := h.clone()

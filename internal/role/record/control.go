@@ -47,7 +47,8 @@ func (r *role) followControl(ctx context.Context, control *controlclient.Client,
 		case <-ticker.C:
 			current := r.getCapacity(published.IsFull)
 			change := math.Abs(float64(current.DiskBytes - published.DiskBytes))
-			if current.IsFull != published.IsFull || change > capacityTolerance*float64(published.DiskBytes) {
+			if current.IsFull != published.IsFull || current.HasFailedDisk != published.HasFailedDisk ||
+				change > capacityTolerance*float64(published.DiskBytes) {
 				published = current
 				control.SetCapacity(current)
 			}
@@ -97,6 +98,7 @@ func (r *role) getCapacity(wasFull bool) cluster.Capacity {
 	capacity.DiskBytesPerSecond = r.bytesPerSecond
 	var availableBytes int64
 	for _, disk := range r.store.GetStatus() {
+		capacity.HasFailedDisk = capacity.HasFailedDisk || disk.Failure != nil
 		if disk.Failure == nil {
 			capacity.DiskBytes += disk.CapacityBytes
 			availableBytes += disk.AvailableBytes
