@@ -120,6 +120,8 @@ type Request struct {
 	Source   string         `cbor:"10,keyasint,omitzero"`
 	// RunLimit lets KindList end its answer, at Response.ListedUntil, after that many runs in Interval.
 	RunLimit int `cbor:"11,keyasint,omitzero"`
+	// Digest is that of an encrypted Segment. Without it, the replica decrypts the body to verify it.
+	Digest segment.Digest `cbor:"12,keyasint,omitempty"`
 	// Segment travels in binary form. The reference to its body moves with the request.
 	Segment segment.Segment `cbor:"-"`
 }

@@ -31,6 +31,7 @@ func (w *write) isObsolete() bool {
 
 func (w *write) buildRequest() Request {
 	request := w.member.buildRequest(KindWrite)
+	request.Digest = w.entry.digest
 	if w.member.writer.options.Import {
 		request.Kind = KindCopy
 	}

@@ -249,6 +249,9 @@ func (r *Replica) validateSegment(request Request) error {
 		return fmt.Errorf("%w: header %+v is invalid for camera %q, epoch %d", segment.ErrCorrupt, s.Header, request.Camera,
 			request.Epoch)
 	}
+	if s.Encrypted && request.Digest != nil {
+		return request.Digest.Verify(s)
+	}
 	return r.config.Cipher.Verify(s)
 }
 

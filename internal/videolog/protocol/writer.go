@@ -71,6 +71,7 @@ type Writer struct {
 // entry is a segment in the window. Its Sequence is zero until it is numbered.
 type entry struct {
 	segment.Segment
+	digest     segment.Digest // of the encrypted body
 	appendedAt time.Duration
 	// isEncrypting means that the entry is numbered and still has its plaintext body.
 	isEncrypting bool
@@ -204,10 +205,12 @@ func (w *Writer) numberEntry(e *entry, sequence uint64) {
 	e.Epoch, e.Sequence, e.Watermark, e.isEncrypting = w.epoch.Number, sequence, w.acknowledged.Sequence, true
 	stored, cipher := e.Segment, w.sender.config.Cipher
 	stored.Body.Retain()
+	var digest segment.Digest
 	w.sender.runtime.RunConcurrently(func() {
 		// A body that no longer matches its checksum gets no authentication tag, so replicas reject it.
 		if cipher != nil && cipher.Verify(stored) == nil {
 			cipher.Seal(&stored)
+			digest = segment.ComputeDigest(stored)
 		}
 	}, func() {
 		if e.Epoch != stored.Epoch { // resetEntry has run meanwhile
@@ -215,7 +218,7 @@ func (w *Writer) numberEntry(e *entry, sequence uint64) {
 			return
 		}
 		e.Body.Release()
-		e.Segment, e.isEncrypting = stored, false
+		e.Segment, e.digest, e.isEncrypting = stored, digest, false
 		w.advance()
 	})
 }
