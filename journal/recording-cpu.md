@@ -82,3 +82,27 @@ All six runs of that form passed, at `1faf295` on an idle 32-vCPU AMD EPYC VM. T
 
 The first row does not compare with runs on a block device: the record nodes took 1.1 cores instead of 0.6, and 4.4 in the VM's first
 run, presumably because they allocate and fill the tmpfs pages themselves.
+
+## Removing what was not plain Go
+
+The assembly was own cryptography, `vmsplice` depended on the allocator, Reno helped only nodes on one machine, and the race tests
+never ran the raw system calls. Each removal is one commit. The eight builds ran at the same time, each on its own two CPUs of an idle
+32-vCPU AMD EPYC VM, with `faircam compare --cameras 200 --duration 12s` on tmpfs. The CPUs rotated between rounds. A first round, on
+memory that the VM had never touched, gave 135 to 151 and three failed runs, and is left out.
+
+| removed | cameras per core in five rounds | median | cost by itself |
+| --- | --- | --- | --- |
+| nothing (`e315d2c`) | 397, 417, 414, 389, 394 | 397 | |
+| GHASH assembly | 369, 386, 383, 353, 358 | 369 | 7% |
+| `vmsplice` | 354, 356, 347, 346, 348 | 348 | 6% |
+| Reno on loopback | 332, 329, 339, 316, 321 | 329 | 5% |
+| Re-execution for timer slack, which the launcher and the unit now set | 353, 339, 362, 323, 320 | 339 | none |
+| Huge pages | 338, 353, 340, 317, 322 | 338 | none resolved |
+| Raw system calls | 322, 333, 321, 317, 322 | 322 | 5% |
+| (added: joins, live view and the rest up to `2a5814e`) | 319, 311, 310, 282, 283 | 310 | 4% |
+
+Huge pages and the raw calls were to stay only for 5% between separate machines. Neither exceeded that on loopback, where there is
+no network to dilute it, so they were not measured between machines.
+
+Afterwards, at 300 cameras on a disk, a record node spent 30% of its CPU decrypting each copy to check its tag, and 15% in the
+kernel's context switches. A capture node spent 26% sending, 12% encrypting, 9% copying, 8% reading cameras and 6% on CRC32C.

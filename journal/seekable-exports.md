@@ -1,0 +1,45 @@
+# Exports with a length, an index and ranges
+
+**Problem.** `video.mp4` was a fragmented file of unknown length. Chromium showed 2.24 s for 60 s and could not seek, `curl -C`
+could not resume, and behind nginx, which speaks HTTP/1.0 upstream, an aborted response looked complete.
+
+| option | why not |
+| --- | --- |
+| Write the file to the gateway's disk first | A gateway has no disk budget, and 24 hours is 43 GB before the first byte. |
+| Read all video once to learn the sizes | The same wait, without the disk. |
+| Store each segment's frame count and size of samples in the index | A format change that old video lacks. |
+| An HTTP trailer, or `Transfer-Encoding` only | The proxy drops both. |
+| **Pad each segment's fragment to a size that its header bounds** | Chosen. |
+
+A stored body has 21 bytes for each frame and the parameter sets once. A fragment needs 16 bytes for each frame, at most one
+copy of the parameter sets, and 104 bytes. So `size + 104` always suffices, and a `free` box takes the rest: about 0.05% at
+4 Mbit/s. Only the two clipped ends are read in advance. Their codecs are compared, so most codec changes are refused before the
+first byte. The `sidx` has at most 8,192 entries, which are also the positions from which a range is written.
+
+`BenchmarkExportStart`, means of five on a machine at a load average of 60, each with a file that the gateway had not seen:
+
+| video | first byte | resumed in the middle |
+| --- | --- | --- |
+| 10 s | 4 ms | 5 ms |
+| 1 hour | 44 ms | 34 ms |
+| 24 hours | 554 ms | 585 ms |
+
+The time is the listing of headers. A gateway keeps the layout of its last 16 long files, so a player's seeks do not repeat it.
+
+Signed evidence still uses the streaming writer. It must survive video that expires during the export and end at a codec change,
+and the manifest describes what was written. A file with a promised length can do neither. `faircam export` resumes it with
+`video_offset`: the gateway reads from the start for the hash and sends only the rest.
+
+## Playlists
+
+- **Picture size.** An initialization section for every media segment would be exact, but a browser then waits for a keyframe
+  after each one, and live segments need not start with one. Recordings bisect their segments for changes and name a new
+  section after each gap. A change that is undone inside one half stays in band only. Live playlists read every segment's
+  parameter sets, which the player is about to fetch anyway, and put them into the section's URL, so that it is the same in each reload.
+- **Numbers past the retention.** They were sums over the epochs and gaps since the view began, and fell when those were pruned.
+  Numbering by time needs `EXT-X-GAP` and segments that do not start at keyframes. A count in the control state would cover
+  epochs but not gaps. Each gateway now continues from its last reply, and answers 410 if it has none and the start has expired.
+- **Open GOPs.** Dropping the leading frames made hls.js and `<video>` play x264's open GOPs, live and recorded, with seeks.
+  **Not with `b-pyramid` as well:** the first P-frame then tells the decoder to release pictures from before the keyframe, which
+  ffmpeg only logs and Chromium treats as fatal. The only cure is to rewrite slice headers or to insert a made-up IDR picture,
+  and an export holds the camera's own frames, so neither was built.
