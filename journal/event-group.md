@@ -39,10 +39,11 @@ with nine nodes, arbitrary changes and views up to two versions old:
 The in-process fault tests had passed, because all their stores see a new version at once.
 `TestReaderWithAnOldViewIsRejectedOrGetsEveryStoredEvent` now runs the real planner and quorum rules with old views.
 
-The last row is open. Two members are read from either, so that one can be down. If a third machine joins while one
-member and a gateway are cut off from all the rest, that gateway's lists lack the new events without an error. Requiring
-both members to end the change would close it, but a new cluster passes through two members for a second or two, and a
-crash then would stop storage until an operator acts.
+The last row needed one more rule. Two members are read from either, so that one can be down. If a third machine joined while
+one member and a gateway were cut off from all the rest, that gateway's lists lacked the new events without an error. A change
+from two members now ends only when both have adopted it, or the missing one has failed or is decommissioned. Until then
+events wait in their publishers, as they do in a group of two with one member down. Requiring a control connection for a read
+from one member was rejected: a two-machine site would lose its alert lists with its control machine.
 
 **"State labels are always exact."** A rolling upgrade of a running cluster listed no resolved alerts while record nodes
 were mixed: an alert and its update were on different pairs. Until the group exists, a query now includes the earlier

@@ -44,7 +44,7 @@ func Plan(current cluster.EventGroup, candidates []Candidate, now clock.Time) (c
 	case !hasMembers(&current.Current, members):
 		// During a change every stored event is on a write quorum of Previous, so Current can change again.
 		next.Current, next.Previous = cluster.NewMajorityQuorum(members), current.GetSource()
-	case isCopied:
+	case isCopied && !mayServeOldVersion(current, candidates):
 		next.Previous = nil
 	}
 	next.Current = refreshQuorum(next.Current, candidates, false)
@@ -57,6 +57,21 @@ func Plan(current cluster.EventGroup, candidates []Candidate, now clock.Time) (c
 	// A version that follows the clock also exceeds those that a restored backup lacks.
 	next.Version = max(current.Version+1, now.Std().UnixMicro())
 	return next, true
+}
+
+// mayServeOldVersion reports whether a member of a previous group of two, which answers reads alone, may not know the
+// current version. A reader that is cut off with it would miss the events that the new group stores.
+func mayServeOldVersion(group cluster.EventGroup, candidates []Candidate) bool {
+	if group.Previous == nil || group.Previous.ReadCount > 1 {
+		return false
+	}
+	copied := listCopiedMembers(group, candidates)
+	return slices.ContainsFunc(candidates, func(candidate Candidate) bool {
+		hasFailed := candidate.Report != nil && candidate.Report.HasFailed
+		// A running node that is no member any longer copies nothing, and learns the version from its view.
+		hasAdopted := copied[candidate.Name] || candidate.DownSince == 0 && !group.Current.HasMember(candidate.Name)
+		return group.Previous.HasMember(candidate.Name) && !hasAdopted && !candidate.isLeaving() && !hasFailed
+	})
 }
 
 func listNodes(candidates []Candidate) (nodes []cluster.Node) {

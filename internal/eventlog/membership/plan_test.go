@@ -102,3 +102,13 @@ func TestNodesOfOneMachineCountOnce(t *testing.T) {
 	require.Zero(t, planUntilStable(t, cluster.EventGroup{}, candidates[:3]).Version)
 	require.Len(t, planUntilStable(t, cluster.EventGroup{}, candidates).Current.Members, 2)
 }
+
+func TestGroupOfTwoStaysInForceUntilBothMembersKnowItsSuccessor(t *testing.T) {
+	candidates := makeCandidates(3)
+	group := planUntilStable(t, cluster.EventGroup{}, candidates[:2])
+	candidates[0].DownSince = now
+	group = planUntilStable(t, group, candidates)
+	require.False(t, group.IsStored(map[string]bool{candidates[1].Name: true, candidates[2].Name: true}))
+	candidates[0].DownSince = 0
+	require.Nil(t, planUntilStable(t, group, candidates).Previous)
+}
