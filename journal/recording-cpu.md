@@ -106,3 +106,19 @@ no network to dilute it, so they were not measured between machines.
 
 Afterwards, at 300 cameras on a disk, a record node spent 30% of its CPU decrypting each copy to check its tag, and 15% in the
 kernel's context switches. A capture node spent 26% sending, 12% encrypting, 9% copying, 8% reading cameras and 6% on CRC32C.
+
+## A keyed hash instead of a decryption
+
+The writer now hashes the ciphertext with HighwayHash under a random key, and sends key and hash under TLS. A record node checks
+that: 6.6 GB/s against 3.0 for `Open`, on a busy machine. A CRC of the ciphertext would be cheaper, but whoever can change packets
+can preserve it, and the copy would be acknowledged and unreadable. GMAC from the standard library had saved only a quarter
+([encrypt-once.md](encrypt-once.md)). A request without the hash, as from the first release, is still decrypted.
+
+| 300 cameras on a disk, alternating | cameras per core | median | record nodes' cores |
+| --- | --- | --- | --- |
+| before | 304, 267, 273, 280 | 277 | 0.41 to 0.47 |
+| with the hash | 299, 314, 313, 290 | 306 | 0.35 to 0.37 |
+
+That wins back 11% of the 22% that the removals and the new features cost. Twice tuned MediaMTX is about 490 cameras per core, or
+0.61 cores for these 300 against 0.98. Encryption, the hashes, the checksums and the kernel's three receives and two sends take about
+half of what is left, and context switches a fifth, so no single further change reaches it.

@@ -7,7 +7,7 @@ import (
 	"github.com/minio/highwayhash"
 )
 
-// Digest authenticates one encrypted body between two nodes, at a fifth of the cost of Cipher.Verify
+// Digest authenticates one encrypted body between two nodes, at less than half the cost of Cipher.Verify
 // (journal/recording-cpu.md). It is a random key and the body's HighwayHash-128 under it. It must travel under TLS,
 // with the header, because whoever knows it can forge a body.
 type Digest []byte
