@@ -25,7 +25,7 @@ smaller, and a simultaneous double failure more likely to lose something. Only t
 a bounded subset. Shares are uneven too: a node's largest partner has 24 to 65 of its 150 feeds (median 36). That partner
 needs 3.7 days at 50 MB/s and 1.5 days at 150 MB/s; the worst needs 5.5 and 2.5. The default is now 12% of the declared
 network, and receivers are limited too, because their link also carries live video. Placement that balanced pairs as well
-as nodes would bring 1.5 days down to 12 hours. It is not built.
+as nodes would bring 1.5 days down to 12 hours. It was built later: see [repair-destinations.md](repair-destinations.md).
 
 ## Measured
 

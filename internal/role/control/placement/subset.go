@@ -10,7 +10,7 @@ const (
 	// A role with at most fullSubsetSize available nodes is not divided into subsets.
 	fullSubsetSize = 16
 	// The window widths, in nodes of average weight. recordWindowSize determines the number of partners that
-	// repair a lost node in parallel (journal/repair-time.md).
+	// repair a lost node in parallel (journal/repair-destinations.md).
 	recordWindowSize = 24
 	detectWindowSize = 12
 	// minShare discards the rounding error of a share that is zero.

@@ -1,0 +1,27 @@
+# Listing a camera with many gaps, and gaps in a hold
+
+**Problem.** Packet loss gives a camera 60,000 runs a day. A replica refused a listing above 200,000, and the reader reported the refusal as
+unreachable nodes. Each page of `/gaps` read the whole remaining interval. A timeline took 0.7 s at 19,000 gaps.
+
+A replica now ends its answer at a run limit and says up to which time it is complete. The reader trusts the earliest such time of all answers.
+A gap that crosses the requested interval used to widen the window 60-fold, which could read 60 hours of runs. The listing now says where
+the nearest video is, and the second read goes straight there.
+
+`BenchmarkTimelineOfLossyCamera`: 61,714 gaps, 30 requests each, on a 32-core machine with a load average above 40.
+
+| request | mean | worst |
+| --- | --- | --- |
+| `/segments`, first page | 11 ms | 21 ms |
+| `/gaps`, first page | 27 ms | 64 ms |
+| timeline, first 5,000 intervals | 98 ms | 127 ms |
+| timeline, the whole day | 1,474 ms | 1,937 ms |
+
+The whole day misses 200 ms. Most of its CPU time is the event stores' reading of one event for each gap. Merging short gaps in the
+timeline would be fast, but would show missing video as recorded, so the timeline has `next_start` instead.
+
+## False `expired` in a hold
+
+Control kept one time, the end of the newest pruned epoch, and everything missing before it was called expired, also between held segments.
+Consecutive epoch numbers cannot show that nothing was pruned between two epochs, because empty epochs are pruned after an hour. Control
+therefore stores the pruned intervals, joined wherever no hold lies between them. At a hold's edge the neighboring segment is deleted, so the log
+cannot tell where it ended. There the gap events decide.
