@@ -38,8 +38,8 @@ func (c *controller) addDomainWarnings(status *statusBuilder) {
 		}
 		if domain, found := placement.FindCriticalDomain(nodes, minCount); found {
 			status.addWarning("failure_domain_critical", "",
-				"the %s role needs %d machines and has fewer outside failure domain %s: add or move %s machines to "+
-					"another domain", role, minCount, domain, role)
+				"the %s role would stop if failure domain %s failed, because fewer than its minimum machine count of %d "+
+					"would remain: add or move %s machines to another domain", role, domain, minCount, role)
 		}
 	}
 }
