@@ -22,6 +22,10 @@ owners keep writing, and a fenced replica that restarts without control and can 
 **Wrong guess.** I first erased the domains at the final seal, to save space. Seed 105 then confirmed a stale view from two
 members of one rack. They are now erased only when repair changes the nodeset.
 
+I also let one fenced member seal when all the others shared a domain. Seed 299 then sealed a segment that never had a second copy.
+A seal needs two answering members again, as before, unless the epoch has only two. Placement gives every nodeset two members
+outside any one domain when the cluster has them.
+
 Writers of the first release ignore domains, so a fence by domain would be unsafe for them. They declare no format when they open
 an epoch, and get a plain one.
 

@@ -102,9 +102,9 @@ func (r *recovery) hasQuorum(nodes []string) bool {
 	case len(missing) == 0 || len(nodes) >= CopyCount:
 		return true
 	}
-	// A single member cannot give the tail two copies. It suffices only when that lets the successor
-	// record on other machines; repair then adds the second copy.
-	return len(nodes) == 1 && r.successor.HasWriteQuorum(r.successor.ListOtherMembers(missing))
+	// A single member cannot give the tail two copies. It suffices only if the epoch has just one other
+	// member and the successor can record without that one; repair then adds the second copy.
+	return len(nodes) == 1 && len(missing) == 1 && r.successor.HasWriteQuorum(r.successor.ListOtherMembers(missing))
 }
 
 func (r *recovery) startRound() {
