@@ -47,8 +47,33 @@ Sending each alert through two gateways does not help when the console's own lin
 | The polling interval grew with the time that a request had waited | With 83 playbacks a client, acknowledgements were seen 50 ms late and each client got 16 Mbit/s. Every alert target was met, because no video flowed. | Run 16. Scenarios now have a target for `playback_mbps`. |
 | A client's window had the same target as the link's | It shrank for a queue that others had built. A client 100 ms away got 8 Mbit/s of its 200. | The simulated link in `sender_test.go` |
 | The limit changed by `target / queueing delay` | That ignores the bytes on the wire, so a distant client oscillated, with 157 ms of queue. It is now `(target + base) / delay`. | The same |
-| A chunk larger than the receive window was released, and its rest left later | Paced players have windows of about 100 KB, so much of the video bypassed the window. The RTT was 35 to 46 ms on a 2 ms path. Writes now fit the receive window. | Run 17 |
+| A chunk larger than the receive window was released, and its rest left later | Paced players have windows of about 100 KB, so much of the video bypassed the window. Writes now fit the receive window. I had also blamed it for an RTT of 40 ms on a 2 ms path, but that stayed; it is probably the players' delayed acknowledgements. | Run 17 |
 | At most two connections in the client | One console machine's second gateway stalled too, and the third was tried only after 2 s. | Run 17 |
+
+## Runs on separate machines
+
+`alerts.yaml`, 600 cameras on 15 converged machines, with three gateways and six console machines: 38 shared VMs whose traffic passes user-space
+tunnels. The numbering continues [separate-machines.md](separate-machines.md). Runs 17 to 19 were valid and held P1 to P5; run 16 was not evaluated with its fault times. Figures are ms.
+
+| run | code | TCP | F1 to F3: max, p99 | impaired links | gateway paused | gateway killed | playback under F1 to F3, Mbit/s | its start, p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| target | | | 500, 300 | 1,000 | 1,000 | 1,000 | | 500 |
+| 16 | before `67ffb44` | BBR | 240, 226 | 281 | 799 | 486 | **96** | none began |
+| 17 | `67ffb44` | BBR | 376, 283 | 873 | **2,176** | 614 | 1,981 | **2,957**, all cameras |
+| 18 | `a4731c8` | CUBIC | 296, 232 | 595 | 739 | 438 | 1,926 | 102 |
+| 19 | just before `fb07854` | BBR | 337, 238 | 779 | 774 | 355 | 1,776 | 145 |
+
+- The changes between runs 17 and 18 were not measured one by one. The impaired window is slower than the prototype's 330 ms. It also has F1 to F3
+  and 12 readers of every event, but which of them costs the difference was not measured.
+- A clip that ends during its camera's outage starts after about 2.6 s, because the gateway waits for video that may still arrive. Runs 18 and 19 had
+  a p99 of 2,675 and 2,688 ms with those clips. They are now reported as `faulty_camera.playback_start_ms`.
+- **Missed:** a gateway grew by 217 and 256 MiB in runs 18 and 19. In run 18 it had grown by 126 to 136 MiB with its own 167 playbacks before any link
+  fault; the peak came when it took over those of a killed gateway.
+- One export between two idle VMs with BBR, alternated, at the default limit of 1,000 Mbit/s: `62b128f` 881, 992, 945, 922; the window 770, 939, 997, 959.
+- One export from the loaded cluster took 885 to 990 Mbit/s with CUBIC, and 986, 904, 942 and 535 beside another from a client 100 ms away, which got 143 to 169.
+  With BBR it took 339 to 430 alone and 359 to 401 beside that client, which got 176 to 187. The lower rate with BBR was not traced.
+
+`TCP_RTO_MIN_US` by itself, on `impaired-links.yaml`, alternated: the worst alert was 457 and 511 ms without it, and 319 and 341 ms with it.
 
 ## Memory
 

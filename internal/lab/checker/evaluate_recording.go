@@ -230,6 +230,10 @@ func (e *evaluation) evaluateCauses(camera *cameraEvaluation, missing Interval, 
 	for _, exempt := range camera.exemptions {
 		if exempt.Overlaps(missing) {
 			expected = append(expected, exempt.causes...)
+			// The camera closes its sessions first. The rejection is known only from the next handshake.
+			if exempt.fault.Type == scenario.RejectAuth && len(causes) > 1 && causes[0] == cluster.CauseCameraUnreachable {
+				causes = causes[1:]
+			}
 			if exempt.fault.Type != scenario.Congest && exempt.fault.Type != scenario.SharedUplink {
 				continue
 			}

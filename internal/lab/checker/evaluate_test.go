@@ -186,6 +186,11 @@ func TestHealthFollowsFromInjectedFaults(t *testing.T) {
 			"another machine is slow", failOver(scenario.LimitLink, recordNodes[0], 14, cluster.CauseCaptureFailover),
 			[]Kind{FramesLost},
 		},
+		{"closed session before a rejected login", func(r *testRun) {
+			loseFrames(scenario.RejectAuth, 22, cluster.CauseCameraUnreachable)(r)
+			r.camera.Gaps[0].End = 11 * time.Second
+			r.camera.Gaps = append(r.camera.Gaps, Gap{newInterval(11, 22), cluster.CauseAuthenticationFailed})
+		}, nil},
 		{"wrong cause beside a right one", func(r *testRun) {
 			loseFrames(scenario.Vanish, 22, cluster.CauseCameraUnreachable)(r)
 			r.camera.Gaps[0].End = 20 * time.Second
