@@ -11,6 +11,9 @@ import (
 // Cells at most joinDistance apart belong to one component, since parts of an object can match the background.
 const joinDistance = 2
 
+// A part of a train that is lower than maxTrimHeight cells, such as a wheel or a lamp, is not a person in front of it.
+const maxTrimHeight = 10
+
 // component is a set of foreground cells.
 type component struct {
 	cells  []image.Point
@@ -79,16 +82,18 @@ func (c *component) computeFilledArea() (cellCount int) {
 
 // isLine reports whether the component is long and thin, as the edge of a shadow is.
 func (c *component) isLine() bool {
-	const maxThickness, minLength = 4, 40
-	length := max(c.bounds.Dx(), c.bounds.Dy())
-	return length >= minLength && len(c.cells) <= maxThickness*length
+	// An upright line is measured by its bounds, and a slanted one, which must be longer, by its cells.
+	const maxThickness, minUprightLength, minSlantedLength = 4, 16, 40
+	length, thickness := max(c.bounds.Dx(), c.bounds.Dy()), min(c.bounds.Dx(), c.bounds.Dy())
+	return length >= minUprightLength && thickness < maxThickness ||
+		length >= minSlantedLength && len(c.cells) <= maxThickness*length
 }
 
 func getArea(bounds image.Rectangle) int { return bounds.Dx() * bounds.Dy() }
 
 // mergeFragments joins each component to a larger one that surrounds it, or that it continues upward or
 // downward, as legs do a torso across a belt that matches the background. An object above maxCellCount takes
-// only what it surrounds, so that a person beside a train stays separate.
+// only what it surrounds and its trim, so that a person beside a train stays separate.
 func mergeFragments(components []component, maxCellCount int) (merged []component) {
 	slices.SortStableFunc(components, func(a, b component) int { return len(b.cells) - len(a.cells) })
 	var spans [][]span
@@ -102,7 +107,9 @@ func mergeFragments(components []component, maxCellCount int) (merged []componen
 			column := spans[index][center.X-bounds.Min.X]
 			gap := max(fragment.bounds.Min.Y-bounds.Max.Y, bounds.Min.Y-fragment.bounds.Max.Y)
 			isUpright := bounds.Dx() < 2*bounds.Dy() && len(merged[index].cells) <= maxCellCount
-			if column.top <= center.Y && center.Y < column.bottom || isUpright && gap <= bounds.Dy()/10 {
+			isTrim := len(merged[index].cells) > maxCellCount && fragment.bounds.Dy() < maxTrimHeight &&
+				max(fragment.bounds.Min.Y-column.bottom, column.top-fragment.bounds.Max.Y) < maxTrimHeight
+			if column.top <= center.Y && center.Y < column.bottom || isUpright && gap <= bounds.Dy()/10 || isTrim {
 				break
 			}
 		}
@@ -120,7 +127,6 @@ func mergeFragments(components []component, maxCellCount int) (merged []componen
 // findProtrusions returns the narrow parts that extend below the lower edge of a large component: the legs of
 // people who stand in front of a train. They are what a morphological opening of that edge removes.
 func (c *component) findProtrusions(gridSize image.Point) (protrusions []component) {
-	const minHeight = 6
 	spans, radius := c.computeSpans(), gridSize.X/12
 	filterBottoms := func(bottoms []int, choose func([]int) int) (filtered []int) {
 		for x := range bottoms {
@@ -134,7 +140,7 @@ func (c *component) findProtrusions(gridSize image.Point) (protrusions []compone
 	}
 	var current component
 	for x, edge := range append(filterBottoms(filterBottoms(bottoms, slices.Min), slices.Max), gridSize.Y) {
-		if x < len(bottoms) && bottoms[x]-edge >= minHeight {
+		if x < len(bottoms) && bottoms[x]-edge >= maxTrimHeight {
 			for y := edge; y < bottoms[x]; y++ {
 				current.addCell(image.Pt(c.bounds.Min.X+x, y))
 			}

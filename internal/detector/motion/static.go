@@ -14,7 +14,10 @@ const staticStillCount = 2 * cluster.MaxSamplingFPS
 // taken out of the foreground, so that a person who passes in front of it is a separate component.
 type staticObject struct {
 	component
-	colors []color // by index in cells
+	// indexes are those of all cells within the object's spans, since a part that resembles the background
+	// changes by turns with the noise. colors has their appearance.
+	indexes []int
+	colors  []color
 }
 
 func (m *backgroundModel) countStillCells(found *component, minPictureCount uint16) (count int) {
@@ -31,8 +34,11 @@ func (m *backgroundModel) makeStaticObject(found component) (_ staticObject, isS
 		return staticObject{}, false
 	}
 	object := staticObject{component: found}
-	for _, cell := range found.cells {
-		object.colors = append(object.colors, m.current.cells[m.changed.getIndex(cell)])
+	for offset, column := range found.computeSpans() {
+		for y := column.top; y < column.bottom; y++ {
+			index := m.changed.getIndex(image.Pt(found.bounds.Min.X+offset, y))
+			object.indexes, object.colors = append(object.indexes, index), append(object.colors, m.current.cells[index])
+		}
 	}
 	return object, true
 }
@@ -43,34 +49,35 @@ func (m *backgroundModel) subtractObject(object *staticObject) bool {
 	// A column has moved if this many of its cells have. A passing person covers few columns of a train.
 	const minMovedCount = 3
 	isUnchanged := func(position int) bool {
-		index := m.changed.getIndex(object.cells[position])
-		return m.changed.cells[index] != 0 && m.current.cells[index].computeDistance(object.colors[position]) <= m.threshold
+		return m.current.cells[object.indexes[position]].computeDistance(object.colors[position]) <= m.threshold
 	}
-	movedCounts, movedColumnCount := make([]int, object.bounds.Dx()), 0
-	for position, cell := range object.cells {
-		if count := &movedCounts[cell.X-object.bounds.Min.X]; !isUnchanged(position) {
+	movedCounts, movedColumnCount, foregroundCount := make([]int, object.bounds.Dx()), 0, 0
+	for position, index := range object.indexes {
+		foregroundCount += int(m.changed.cells[index])
+		if !isUnchanged(position) {
+			count := &movedCounts[m.changed.getPoint(index).X-object.bounds.Min.X]
 			*count++
 			if *count == min(minMovedCount, object.bounds.Dy()) {
 				movedColumnCount++
 			}
 		}
 	}
-	if 5*movedColumnCount > 2*len(movedCounts) {
+	if 5*movedColumnCount > 2*len(movedCounts) || 2*foregroundCount < len(object.cells) {
 		return false
 	}
-	for position, cell := range object.cells {
+	for position, index := range object.indexes {
 		if isUnchanged(position) {
-			m.changed.cells[m.changed.getIndex(cell)] = 0
+			m.changed.cells[index] = 0
 		}
 	}
 	return true
 }
 
 // isPartOfObject reports whether bounds is a moving part of a static object of at most maxCellCount cells,
-// such as an arm of a standing person.
+// such as an arm of a standing person, or the trim of a larger one.
 func isPartOfObject(bounds image.Rectangle, objects []staticObject, maxCellCount int) bool {
 	return slices.ContainsFunc(objects, func(object staticObject) bool {
-		return len(object.cells) <= maxCellCount &&
+		return (len(object.cells) <= maxCellCount || bounds.Dy() < maxTrimHeight) &&
 			2*getArea(bounds.Intersect(object.bounds.Inset(-joinDistance))) > getArea(bounds)
 	})
 }
