@@ -88,10 +88,13 @@ func (a *audit) checkIntrusion(cameraID string, intrusion interval, stored []ale
 	}
 	if len(alerts) > 1 {
 		kind := "alert-duplicated"
-		// docs/alerts.md permits a second ID when the new analyzer cannot learn of the first.
+		// A second ID is permitted when the new analyzer cannot learn of the first. After a crash or a pause it
+		// must be linked, unless that analyzer did not see the onset.
+		isExplained := len(alerts) == 2 && (slices.Contains(alerts[0].SameAs, alerts[1].ID) ||
+			alerts[0].OnsetTime == nil || alerts[1].OnsetTime == nil)
 		if a.hasFault(intrusion, func(fault faultRecord) bool {
-			return fault.name == "kill/cluster" || strings.HasPrefix(fault.name, "partition") &&
-				strings.HasSuffix(fault.name, "/capture")
+			return fault.name == "kill/cluster" || strings.HasSuffix(fault.name, "/capture") &&
+				(strings.HasPrefix(fault.name, "partition") || isExplained && isUnplanned(fault))
 		}) {
 			kind = "note/alert-duplicated"
 		}
@@ -116,6 +119,10 @@ func (a *audit) checkIntrusion(cameraID string, intrusion interval, stored []ale
 				consumerIndex, event.gateway, event.call.End.Sub(intrusion.Start))
 		}
 	}
+}
+
+func isUnplanned(fault faultRecord) bool {
+	return !strings.HasPrefix(fault.name, "drain") && !strings.HasPrefix(fault.name, "term")
 }
 
 // checkAlertLists allows for the storage of an alert to follow its delivery by alertLatencyLimit.

@@ -64,7 +64,9 @@ type gap struct {
 
 type alert struct {
 	ID, Camera, State string
-	CaptureTime       time.Time `json:"capture_time"`
+	CaptureTime       time.Time  `json:"capture_time"`
+	OnsetTime         *time.Time `json:"onset_time"`
+	SameAs            []string   `json:"same_as"`
 	Stale             bool
 }
 

@@ -29,6 +29,8 @@ func (e *evaluation) permitsSeveralAlerts(camera *cameraEvaluation, intrusion In
 		switch {
 		case fault.Type == scenario.ColdRestart:
 			return lostAnalysis && unlinkedCount <= 1
+		case fault.Type == scenario.Partition && around.Overlaps(intrusion) && unlinkedCount <= 1:
+			return true // A standby or a successor that cannot reach the owner must assume that it has failed.
 		case !around.Overlaps(intrusion) || !fault.hitsOwner(camera.ID, camera.observed.Tenures):
 			return false
 		case fault.isCrash():

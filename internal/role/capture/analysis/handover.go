@@ -30,7 +30,7 @@ const (
 // alertReport is a lane's answer to a poll.
 type alertReport struct {
 	IsPublishing bool `cbor:"1,keyasint,omitempty"`
-	// Progress is the capture time up to which the lane has analyzed, and has stored what it published.
+	// Progress is the capture time up to which the lane has analyzed.
 	Progress clock.Time `cbor:"2,keyasint,omitempty"`
 	// Watermark is the capture time up to which every alert of the camera is stored.
 	Watermark clock.Time      `cbor:"3,keyasint,omitempty"`
@@ -107,16 +107,17 @@ func (l *Lane) closeAlerts() {
 func (l *Lane) makeAlertReport() alertReport {
 	l.forgetPublishedAlerts()
 	report := alertReport{IsPublishing: l.alerts.isPublishing, Progress: l.newestAnalyzed}
+	watermark := l.newestAnalyzed
 	for _, published := range l.alerts.published {
 		isStored := published.isStored(l.dispatcher.publisher.GetStoredPosition())
 		if !isStored {
-			report.Progress = min(report.Progress, published.event.Time-1)
+			watermark = min(watermark, published.event.Time-1)
 		}
 		report.Alerts = append(report.Alerts,
 			reportedAlert{published.event, isStored, published.track.LastSeen, published.track.Detection.Box})
 	}
 	if report.IsPublishing {
-		l.alerts.watermark = report.Progress
+		l.alerts.watermark = watermark
 	}
 	report.Watermark = l.alerts.watermark
 	return report
@@ -135,7 +136,13 @@ func (l *Lane) applyPeerReport(report alertReport, isReachable bool, polledAt ti
 				return (other.IsStored || !report.IsPublishing) && held.isSameObject(&other)
 			})
 	})
-	state.isPeerLate = l.dispatcher.config.Clock.Now().Sub(max(report.Progress, state.openedAt)) > maxPeerFrameAge
+	// An owner that cannot store its alerts still delivers them, so a standby only keeps holding its own. A
+	// predecessor that cannot store them has lost the camera for that reason.
+	progress := report.Progress
+	if state.isOwner {
+		progress = report.Watermark
+	}
+	state.isPeerLate = l.dispatcher.config.Clock.Now().Sub(max(progress, state.openedAt)) > maxPeerFrameAge
 	// After an outage of the camera or of the detect nodes both lanes are late, and resume within one slot.
 	hasMissedAlert := state.isPeerLate && len(state.held) > 0 &&
 		polledAt.Sub(state.held[0].heldAt) >= detector.SlotDuration

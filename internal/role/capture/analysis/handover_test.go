@@ -135,6 +135,24 @@ func TestEveryPersonHasAnAlertThroughAnyHandover(t *testing.T) {
 	})
 }
 
+func TestStandbyHoldsUnstoredAlertUntilItsOwnerFails(t *testing.T) {
+	clusterClock := nodetest.NewEnv(t, "clock", cluster.RoleCapture).Clock
+	owner, standby := newSteppedLane("first", clusterClock), newSteppedLane("second", clusterClock)
+	standby.alerts.openedAt = 0
+	start := clusterClock.Now().Add(-time.Minute)
+	for _, lane := range []steppedLane{owner, standby} {
+		for slot := range 2 * time.Minute / slotDuration {
+			frame := analysisFrame{time: start.Add(slot * slotDuration), data: bufferpool.Get(1)}
+			lane.runLocked(func() { lane.applyDetections(frame, []detector.Detection{{Box: objectBoxes['A']}}) })
+		}
+	}
+	standby.alerts.held[0].heldAt = start.Std()
+	standby.poll(owner, true)
+	require.Empty(t, standby.publisher.events)
+	standby.poll(owner, false)
+	require.Len(t, standby.publisher.events, 1)
+}
+
 func TestStandbyPublishesOnlyWhatItsOwnerDidNot(t *testing.T) {
 	for _, fault := range []string{"crash", "stall"} {
 		c := newTestCluster(t, 1)
