@@ -73,3 +73,50 @@ Reading the list code showed two ways in which a withheld ID reached a client an
 | --- | --- |
 | The publisher stores the alert before a gateway stores the mark. | A list also applies its own gateway's decision. |
 | The replacement is before the list's interval, or on another page. | Every list looks up replacements by ID, as state indexes did. |
+
+# Replacement: one immutable alert per tracked object
+
+Everything above was removed: the time-bucket ID, the lookup in the intrusion log, the claim, and the marks that hid
+copies. It had two faults that no further rule could mend.
+
+- The unit was "something is in zone N", so a newspaper in a zone hid every later person.
+- Analyzers agreed on a name before publishing, over a store that may lose writes. One lost "ended" record made the next
+  intrusion of a `critical` camera reuse the old ID, which gateways then dropped.
+
+## Options, in a model of 100,000 scenes
+
+| design | result |
+| --- | --- |
+| Fold both analyzers' observations into one alert, by time, by track or by onset | Two gateways delivered different IDs in 12 to 21% of scenes, and the grouping hid a person in 20 to 50%. |
+| Immutable alerts; a standby publishes what is after the owner's watermark | Misses people, because the two confirm one entry at different frames. |
+| The same with a margin of 1.2 s, and `same_as` for matching onsets (chosen) | No miss. Two IDs in 1.1% of crashes and 56% of lasting false suspicions, 99.7% of them linked. |
+
+## What the implementation added
+
+- **The lanes poll each other themselves.** The role follows from `Camera.Owner`, so the recording code no longer tells a
+  lane whether it is muted or a backup.
+- **A new owner waits for its predecessor's last report.** Otherwise an entry in the last poll interval of a drain gets two
+  IDs. The predecessor publishes until its successor analyzes, and its report outlives its lane by 5 s.
+- **An object that is present when a lane starts has no onset.** It matches a reported alert by its latest box instead, or
+  every drain would repeat the alerts of whoever stands in a zone. After a crash without a standby there is no report, so
+  such an object alerts again, unlinked. Linking it by position was rejected: a second person at the same spot would be
+  acknowledged with the first.
+- **The watermark is in confirmation time, not onset time,** so that a dwell time of a minute does not hold it back.
+- **Wrong guess: judging lateness by the watermark.** During an outage of the record nodes every standby took its owner for
+  late, and doubled each alert that the owner had delivered. A standby now judges by the analyzed frames, and keeps holding
+  an alert until the owner has stored its own.
+- A partition between owner and standby gives two linked IDs. The standby cannot tell it from a crash.
+
+A property test runs both lanes through drains, crashes and false suspicions with random storage delays. It requires an alert
+for every person, and permits a second one only under a false suspicion, linked.
+
+## Tracking
+
+Objects are tracked in the whole picture, so that a person who leaves a zone is not continued by another who enters there.
+Matching by box centers broke whenever a walker's blob merged with someone's behind them (one extra alert in `campus`);
+the feet are stable, so they are matched. Letting a new track inherit from any vanished reported one hid the second entry
+of `campus`, where someone steps in just where another has stepped out. It now inherits only from one that vanished
+inside a zone.
+
+The synthetic path is unchanged. `scenarios/detection-latency.yaml`, three alternating runs each: p99 of onset to alert
+199.9, 206.3 and 201.5 ms before, and 203.1, 201.5 and 202.3 ms after.

@@ -15,3 +15,35 @@ timestamps. A test checks that each picture comes out before the next frame goes
   were cells that straddle a clipped area. The threshold now grows by a quarter of the predicted change.
 - Without zones, the simulator's on-screen clock raised alerts (a box of 8 by 4 cells, against a minimum of 29 cells). A
   larger minimum would miss distant people, so only single text lines near the top or bottom are ignored.
+
+# Second version: real footage
+
+The first version was tuned on rendered scenes. On real clips it needed `min_object_area` 0.0003 for a distant walker, took
+a shift of 2 pixels for an object, missed 20 of 20 crossings on a drifting camera, and alerted on every train, lamp and headlight.
+
+The whole detector now runs on the capture node. It needs the components there anyway, to learn, and labelling a mask cost
+less than sending it. Detect nodes keep the mask reader only for capture nodes of the first release.
+
+Each change with what it did by itself, on clips of 80 s at 5 fps:
+
+| change | effect |
+| --- | --- |
+| Cells of 2x2 pixels with chroma, shifted by whole cells to follow the camera, compared with the range of 3x3 neighbors | All entries of the drifting clip, with 2 false alerts. Chroma is needed: an orange vest has the floor's luma. |
+| Widening that range by a third, and searching further when the near search is poor | Shaking by 5 pixels: 7 false alerts to 0. |
+| Texture correlation for small components too | Shadows on hazard tape: 2 false alerts to 0. |
+| No learning inside the previous picture's objects | A train with the pavement's color left ghosts: 2 false alerts to 0. |
+| A static object keeps its whole area, and a train its low parts | A waiting train at night: 22 false alerts to 2. |
+| Dropping thin lines | The edge of a failed lamp: 1 to 0. |
+| Two samples in the zone for an object that is already tracked, not three | The slowest entry: 0.9 s to 0.5 s of capture time. |
+
+What failed:
+
+- **Explaining a small component by a local shift.** It did not remove the shadows that it was meant for, absorbed parts of
+  people in front of stripes, and so added 6 alerts.
+- **Telling lighting by a soft outline.** A beam over tiles of different brightness has a sharp outline wherever the tiles do.
+  What separates them is whether the outline is an edge that the background lacks: 0 of it for the beam, over 0.8 for a person.
+- **Gain about luma 0.** Video black is 16, so one lamp gave grass and white paper different gains.
+- **Requiring movement** would silence litter, and also a figure that appears and stands. Litter alerts once and hides nothing.
+
+A person in front of high-contrast stripes breaks into parts, which can alert separately. A person wholly in front of a moving
+train is not separable by subtraction. The model has neither problem.
