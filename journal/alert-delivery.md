@@ -96,3 +96,8 @@ Each figure is the range, over 8 intrusions, from the onset until the console sh
 | Behind nginx, HTTP/2 | 903 to 1,337 |
 | Behind nginx, HTTP/1.1 | 278 to 671 |
 | Behind nginx, HTTP/2 with `sndbuf=64k` (now in `deploy/nginx`) | 187 to 394 |
+
+## A rehearsal of the design limit
+
+`design-limit.yaml` with 1,300 cameras on 32 machines, 16 to each of two 8-core VMs, and the code of run 19, was valid and held P1 to P5.
+The worst alert took 352 ms and the failover gap was 2.0 s. The lag under the slow disk, 2,025 ms, missed its target.
