@@ -28,3 +28,13 @@ of 1 s waits for up to two cycles, so the lag is 1 + 2T. For s = 0.4 that reache
 | 0.1 | 7.3 s, and 3,414 of 6,000 segments refused | 0.89 s | 0.89 s |
 | 0.5 | 9.4 s, and 3,840 refused | 1.61 s | 1.6 s |
 | 0.75 | not run | 3.27 s | 3.2 s |
+
+`scenarios/slow-fsync.yaml` (300 cameras on 4 record nodes), one run each on a machine with a load average above 100 on 32 cores:
+
+| video stored on | worst lag | RSS growth |
+| --- | --- | --- |
+| a virtual disk, with direct I/O | 2.4 s | 105 MiB |
+| tmpfs | 17.6 s, a failure | 277 MiB |
+
+The first guess for the failure was a window in the transport. In a half-size run on tmpfs, a commit of 50 MB took up to 1.15 s: the copy
+into memory got so little CPU that u was above the limit. The same run on the disk had commits of 0.44 s and lagged by 2.1 s.
