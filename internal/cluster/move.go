@@ -1,10 +1,6 @@
 package cluster
 
-import (
-	"slices"
-
-	"github.com/faircam/faircam/internal/base/clock"
-)
+import "github.com/faircam/faircam/internal/base/clock"
 
 // MoveReason says why a camera changed its owner.
 type MoveReason string
@@ -34,10 +30,4 @@ type Move struct {
 	FirstKeyframe clock.Time `cbor:"4,keyasint,omitempty"`
 	// ClosesFirst is true if the camera refused the new owner's session. From closes its own at once.
 	ClosesFirst bool `cbor:"5,keyasint,omitempty"`
-}
-
-// Involves reports whether a capture node has a role for the camera, or an epoch that can still change.
-func (c *Camera) Involves(nodeName string) bool {
-	return c.Owner == nodeName || c.Standby == nodeName || c.Candidate == nodeName ||
-		slices.ContainsFunc(c.Epochs, func(epoch Epoch) bool { return epoch.Owner == nodeName && !epoch.IsFinal() })
 }

@@ -40,8 +40,15 @@ func (p *pipeline) shouldReleaseSession(now clock.Time) bool {
 	case !hasMoved || p.wasStandby.Load():
 		return false
 	}
-	return move.ClosesFirst || !move.Reason.IsPlanned() && (now.Sub(move.Time) > handoverTimeout ||
-		move.FirstKeyframe != 0 && p.segmenter.hasCertainlyPassed(move.FirstKeyframe))
+	isOverdue := now.Sub(move.Time) > handoverTimeout
+	switch {
+	case move.ClosesFirst || move.Reason.IsPlanned():
+		return move.ClosesFirst
+	case move.FirstKeyframe != 0:
+		return isOverdue || p.segmenter.hasCertainlyPassed(move.FirstKeyframe)
+	default: // The successor may be unable to connect, so only a session that adds to this node's overload ends.
+		return isOverdue && p.getReceiveDelay(now) > cluster.MaxTimelyDelay
+	}
 }
 
 // waitUntilReplaced keeps the session of a pipeline without a role until other nodes have all later video. A fence

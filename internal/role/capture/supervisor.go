@@ -128,9 +128,6 @@ func (s *supervisor) reconcileCamera(id string) {
 	switch running := s.getPipeline(id); {
 	case running != nil && isAdmitted:
 		running.update(camera)
-		if !camera.Involves(s.env.Config.Name) { // The view keeps the camera only to deliver LastMove.
-			running.leaveView()
-		}
 	case running != nil && found:
 		running.stop()
 	case running != nil:

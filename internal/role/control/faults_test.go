@@ -77,8 +77,7 @@ func TestOwnerThatSendsButDoesNotReceiveIsReplaced(t *testing.T) {
 	waitUntil(t, "the cameras have moved", func() bool { return c.countOwned("capture-1") == 4 })
 	partition.SetRules(rpc.PartitionRules{})
 	waitUntil(t, "the node is up and has no cameras", func() bool {
-		return !c.hasWarning("node_down") && !slices.ContainsFunc(c.clients["capture-0"].ListCameras(),
-			func(camera cluster.Camera) bool { return camera.Involves("capture-0") })
+		return !c.hasWarning("node_down") && len(c.clients["capture-0"].ListCameras()) == 0
 	})
 }
 

@@ -55,10 +55,6 @@ func isInView(camera *cluster.Camera, nodeName string) bool {
 // listCaptureNodes returns, with repeats, the capture nodes whose views include a camera.
 func listCaptureNodes(camera *cluster.Camera) []string {
 	names := []string{camera.Owner, camera.Standby, camera.Candidate}
-	// A slow node gets one update for the move and the seal. It must still learn of the move, to release its session.
-	if move := camera.LastMove; move.From != "" && !move.Reason.IsPlanned() {
-		names = append(names, move.From)
-	}
 	for index := range camera.Epochs {
 		if epoch := &camera.Epochs[index]; !epoch.IsFinal() && epoch.Owner != camera.Owner {
 			names = append(names, epoch.Owner)

@@ -10,6 +10,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -18,17 +19,18 @@ import (
 
 // Config holds the gateway's settings.
 type Config struct {
-	APIListen         string        `name:"api-listen" group:"Gateway" default:"127.0.0.1:8080" help:"Address of the HTTP API and the console. Beyond loopback it is served over HTTPS only."`
-	APITLSCertificate string        `name:"api-tls-certificate" group:"Gateway" type:"path" help:"PEM certificate chain for HTTPS, reloaded when it changes. Default: the node's own certificate."`
-	APITLSKey         string        `name:"api-tls-key" group:"Gateway" type:"path" help:"PEM private key of --api-tls-certificate."`
-	RTSPListen        string        `name:"rtsp-listen" group:"Gateway" placeholder:"HOST:PORT" help:"Serve live video over RTSP here, for video walls. Beyond loopback it is RTSPS only, with the API's certificate."`
-	PublicURL         string        `name:"public-url" group:"Gateway" placeholder:"URL" help:"Where clients reach the API through a proxy, such as https://soc.example/faircam. Playback links start with it. Default: the request's Host, X-Forwarded-Host, X-Forwarded-Proto and X-Forwarded-Prefix."`
-	APIWriteTimeout   time.Duration `name:"api-write-timeout" group:"Gateway" default:"60s" help:"Disconnect a client that accepts no data for this long."`
-	APIMaxConnections int           `name:"api-max-connections" group:"Gateway" default:"16384" help:"Most open HTTP connections, and most concurrent requests. One address gets three quarters."`
-	PlaybackCache     node.ByteSize `group:"Gateway" default:"32MiB" help:"Memory for recently played segments, which viewers of one camera share."`
-	VideoStreamMbps   float64       `group:"Gateway" default:"1000" help:"Highest rate of one video download, in Mbit/s. 0 is unlimited."`
-	MaxVideoStreams   int           `group:"Gateway" default:"1024" help:"Most concurrent video responses."`
-	MaxEventStreams   int           `group:"Gateway" default:"4096" help:"Most concurrent event feed consumers."`
+	APIListen         string         `name:"api-listen" group:"Gateway" default:"127.0.0.1:8080" help:"Address of the HTTP API and the console. Beyond loopback it is served over HTTPS only."`
+	APITLSCertificate string         `name:"api-tls-certificate" group:"Gateway" type:"path" help:"PEM certificate chain for HTTPS, reloaded when it changes. Default: the node's own certificate."`
+	APITLSKey         string         `name:"api-tls-key" group:"Gateway" type:"path" help:"PEM private key of --api-tls-certificate."`
+	RTSPListen        string         `name:"rtsp-listen" group:"Gateway" placeholder:"HOST:PORT" help:"Serve live video over RTSP here, for video walls. Beyond loopback it is RTSPS only, with the API's certificate."`
+	PublicURL         string         `name:"public-url" group:"Gateway" placeholder:"URL" help:"Where clients reach the API through a proxy, such as https://soc.example/faircam. Playback links start with it. Default: the request's Host, X-Forwarded-Host, X-Forwarded-Proto and X-Forwarded-Prefix."`
+	APITrustedProxies []netip.Prefix `name:"api-trusted-proxies" group:"Gateway" placeholder:"CIDR" help:"Load balancers, such as 10.0.0.5/32, whose X-Forwarded-For names the client for the audit log and for per-address limits."`
+	APIWriteTimeout   time.Duration  `name:"api-write-timeout" group:"Gateway" default:"60s" help:"Disconnect a client that accepts no data for this long."`
+	APIMaxConnections int            `name:"api-max-connections" group:"Gateway" default:"16384" help:"Most open HTTP connections, and most concurrent requests. One address gets three quarters."`
+	PlaybackCache     node.ByteSize  `group:"Gateway" default:"32MiB" help:"Memory for recently played segments, which viewers of one camera share."`
+	VideoStreamMbps   float64        `group:"Gateway" default:"1000" help:"Highest rate of one video download, in Mbit/s. 0 is unlimited."`
+	MaxVideoStreams   int            `group:"Gateway" default:"1024" help:"Most concurrent video responses."`
+	MaxEventStreams   int            `group:"Gateway" default:"4096" help:"Most concurrent event feed consumers."`
 	// ReadPlaintext is off because a forged unencrypted segment would be served and signed. Turn it on while the
 	// cluster keeps video that the first release recorded with --store-plaintext. See journal/plaintext-segments.md.
 	ReadPlaintext bool `group:"Gateway" help:"Trust unencrypted segments that the first release recorded with --store-plaintext."`

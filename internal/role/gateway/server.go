@@ -167,6 +167,7 @@ func (s *server) ServeHTTP(output http.ResponseWriter, httpRequest *http.Request
 			newProblem(http.StatusForbidden, "%v: call the API from the console's own origin or outside a browser", err))
 		return
 	}
+	applyForwardedAddress(httpRequest, s.config.APITrustedProxies)
 	// HTTP/2 carries many requests on one connection, so the limit on connections does not bound them.
 	client := clientKey{address: (&request{httpRequest: httpRequest}).getClientAddress()}
 	if !s.requestSlots.acquireSlot(client) {

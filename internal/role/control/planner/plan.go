@@ -134,9 +134,6 @@ func (s *State) evacuateNodes() {
 		}
 		s.visitCameras(n, parameters, func(c *camera) bool {
 			switch {
-			case !parameters.isPlanned && c.hasUsableStandby() && c.getCandidate() != nil:
-				s.setTrial(c, nil) // The standby already has the video that the candidate has yet to receive.
-				return s.startOwnerTrial(c, purposeEvacuation, parameters)
 			case c.trial != nil && !c.trial.replacesStandby:
 				c.trial.purpose = purposeEvacuation
 			case c.trial != nil && !n.isFailing:

@@ -38,15 +38,11 @@ type trial struct {
 	receivingSince time.Time
 }
 
-func (c *camera) hasUsableStandby() bool {
-	return c.standby != nil && c.standby.isAlive() && !c.standby.isFailing
-}
-
 // startOwnerTrial returns false if no node can run a trial for c.
 func (s *State) startOwnerTrial(c *camera, purpose purpose, parameters search) bool {
 	// A standby has the video that a late owner lacks. A planned move keeps it, unless no other node can take over.
 	var candidate *node
-	hasStandby := c.hasUsableStandby()
+	hasStandby := c.standby != nil && c.standby.isAlive() && !c.standby.isFailing
 	if !hasStandby || parameters.isPlanned {
 		candidate = s.chooseNode(c, parameters)
 	}
