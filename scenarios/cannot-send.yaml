@@ -1,6 +1,6 @@
 description: >
   A capture node with 52 cameras keeps receiving them, and for 15 s nothing that it sends reaches the cluster. Later
-  every record node is down for as long, so no move can help and only a memory budget limits the growth.
+  no capture node reaches a record node for as long, so no move can help and only a memory budget limits the growth.
 seed: 1
 duration: 75s
 cluster:
@@ -18,7 +18,7 @@ cameras:
   count: 156
 timeline:
   - {name: one-node, at: 8s, duration: 15s, fault: partition, direction: outbound, nodes: {name: capture-0}}
-  - {name: every-node, at: 40s, duration: 15s, fault: kill, nodes: {role: record, count: 4}}
+  - {name: every-node, at: 40s, duration: 15s, fault: partition, peers: {role: record}, nodes: {role: capture, select: all}}
 targets:
   - {measure: failover_gap_ms.max, during: one-node, max: 2500}
   - {measure: rss_growth_mib, during: one-node, max: 128}

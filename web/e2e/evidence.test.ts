@@ -1,11 +1,14 @@
 import { spawnSync } from 'node:child_process';
+import { once } from 'node:events';
 import { readFileSync, writeFileSync } from 'node:fs';
+import { createServer } from 'node:http';
+import type { AddressInfo } from 'node:net';
 import { join } from 'node:path';
 import type { Locator } from 'playwright-core';
-import { afterAll, beforeAll, expect, test, vi } from 'vitest';
+import { afterAll, beforeAll, expect, onTestFinished, test, vi } from 'vitest';
 import type { Alert, Page, Timeline } from '../src/api/types';
-import { containsTime, encodeTime, parseInterval, SECOND } from '../src/lib/time';
-import { getButton, openPage, openScreen, readPlayheadTime, waitForPlayback } from './browser';
+import { containsTime, encodeTime, MINUTE, parseInterval, SECOND } from '../src/lib/time';
+import { getButton, openPage, openScreen, readPlayheadTime, submitDialog, waitForPlayback } from './browser';
 import { EXECUTABLE, TestCluster } from './cluster';
 
 const cluster = new TestCluster();
@@ -71,4 +74,42 @@ test('faircam inject makes a simulated camera fail', async () => {
   expect(spawnSync(EXECUTABLE, flags, { encoding: 'utf8' }).stdout).toContain('outage on cam-002');
   await openScreen(page, 'Coverage');
   await page.getByRole('button', { name: /Platform 2 Camera unreachable/ }).waitFor();
+});
+
+test('an admin sees the alerts that a webhook refused, and sends them again', async () => {
+  let status = 400;
+  const receiver = createServer((_, response) => response.writeHead(status).end()).listen(0, '127.0.0.1');
+  onTestFinished(() => void receiver.close());
+  await once(receiver, 'listening');
+  await cluster.requestJson('PUT', '/outputs/guards', {
+    url: `http://127.0.0.1:${(receiver.address() as AddressInfo).port}`,
+  });
+  const page = await openPage(cluster.signInLink);
+  await openScreen(page, 'Admin');
+  await getButton(page, 'Outputs').click();
+  await getButton(page, 'Show refused').click();
+  await page.getByRole('dialog').getByText('Alert · Central · Platform').first().waitFor();
+  status = 204;
+  await submitDialog(page, 'Send again');
+  await getButton(page, 'Show refused').waitFor({ state: 'detached' });
+});
+
+test('two dead record nodes are decommissioned, and their lost video is shown until it is acknowledged', async () => {
+  const { items } = await cluster.requestJson<Page<{ machines: string[] }>>('GET', '/cameras/cam-001/segments');
+  const names = items[1]?.machines ?? [];
+  for (const name of names) cluster.signalNode(name, 'SIGKILL');
+  const page = await openPage(cluster.signInLink);
+  await openScreen(page, 'Cluster');
+  for (const name of names) {
+    await getButton(page.getByRole('row').filter({ hasText: new RegExp(`^${name}`) }), 'Decommission').click();
+    await page.getByText('It is declared dead').waitFor();
+    await submitDialog(page, 'Decommission');
+  }
+  const banner = page.getByRole('link', { name: 'Video lost' });
+  await banner.waitFor({ timeout: MINUTE });
+  await getButton(page, 'Review').click();
+  await page.getByRole('dialog').getByText('Central · Platform 1').first().waitFor();
+  await page.getByLabel('Note').fill('Flooded rack');
+  await submitDialog(page, 'Acknowledge');
+  await banner.waitFor({ state: 'detached' });
 });

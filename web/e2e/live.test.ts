@@ -23,7 +23,7 @@ afterAll(() => cluster.close());
 async function openWall(site: string) {
   const page = await openPage(cluster.signInLink);
   await openScreen(page, 'Wall');
-  await page.getByRole('link', { name: site }).click();
+  await page.getByRole('link', { name: site, exact: true }).click();
   return page;
 }
 

@@ -40,7 +40,12 @@ async function waitUntilReady(address: string): Promise<void> {
 }
 
 async function startGateway(name: string): Promise<void> {
-  await cluster.restartNode(name, `--api-tls-certificate=${certificate}`, `--api-tls-key=${key}`);
+  await cluster.restartNode(
+    name,
+    `--api-tls-certificate=${certificate}`,
+    `--api-tls-key=${key}`,
+    '--api-trusted-proxies=127.0.0.1/32',
+  );
   await waitUntilReady(getApiAddress(name));
 }
 

@@ -90,7 +90,7 @@ async function measureScreens(page: Page): Promise<void> {
     recordResult(`${screen}: DOM elements`, await page.locator('*').count());
     await measureFrames(page, `${screen}: scrolling`, 2000, 200);
     recordResult(`${screen}: search, ms`, await measureInput(page, { search: `camera-${CAMERA_COUNT - 1}` }));
-    expect(await page.locator('.virtual-row > :not(h2)').count()).toBe(1);
+    expect(await page.locator('.virtual-row > :not(.site-heading)').count()).toBe(1);
   }
 }
 

@@ -22,15 +22,20 @@ interface AuditFilter {
 const COLUMNS: Column<AuditEntry>[] = [
   { title: 'Time', width: '150px', render: (entry) => <time>{formatDateTime(entry.time)}</time> },
   { title: 'User', width: '1fr', render: (entry) => entry.user },
-  { title: 'Address', width: '120px', render: (entry) => entry.address },
+  { title: 'Address', width: '100px', render: (entry) => entry.address },
   { title: 'Action', width: '170px', render: (entry) => formatAction(entry.action) },
-  { title: 'Object', width: '1.5fr', render: (entry) => entry.object ?? entry.camera },
+  { title: 'Camera', width: '1fr', render: (entry) => entry.camera },
+  {
+    title: 'Object',
+    width: '1.5fr',
+    render: (entry) => (entry.object === `camera ${entry.camera ?? ''}` ? '' : entry.object),
+  },
   {
     title: 'Status',
     width: '50px',
     render: ({ status }) => <Badge severity={status < 400 ? 'neutral' : 'danger'}>{status}</Badge>,
   },
-  { title: 'Detail', width: '4fr', render: (entry) => localizeTimes(entry.detail ?? '') },
+  { title: 'Detail', width: '2.5fr', render: (entry) => localizeTimes(entry.detail ?? '') },
 ];
 
 export function AuditPanel() {

@@ -34,6 +34,7 @@ export function AlertDetail({ alert }: { alert: TrackedAlert }) {
           </a>
           <a class="snapshot" href={buildCameraLink([alert.camera])} tabIndex={-1}>
             <LivePicture camera={alert.camera} />
+            <span class="picture-caption">Live</span>
           </a>
         </div>
         <div class="columns">

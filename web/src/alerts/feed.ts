@@ -78,7 +78,7 @@ function handleEvent({ type, data }: ServerEvent, signal: AbortSignal): void {
 
 /** Receives from the worker until signal aborts or the worker is silent. */
 async function readWorker(name: string, signal: AbortSignal): Promise<void> {
-  // HTTPS has HTTP/2, and a shared worker does not inherit a certificate exception that the user has accepted.
+  // Over HTTPS the gateway has HTTP/2, so each tab can have its own feed.
   const port =
     location.protocol === 'http:'
       ? new SharedWorker(new URL('./feed-worker.ts', import.meta.url), { type: 'module', name }).port

@@ -5,12 +5,14 @@ import { LiveVideo } from '../live/live-video';
 import { Clip } from './clip';
 import { Picture } from './picture';
 import type { Playhead } from './playhead';
-import { Recording, type Absence } from './recording';
+import { Recording, RETRY_DELAY_MS, type Absence } from './recording';
 
 /** At normal speed. */
 const LOOK_AHEAD_MS = 3 * SECOND;
 /** While video loads, a picture that is this close to the playhead stays uncovered. */
 const MAX_HELD_PICTURE_OFFSET_MS = SECOND;
+
+const DECODE_FAILURE: Absence = { state: 'failed', message: 'The browser cannot decode this part.' };
 
 export type PlayerStatus = Absence | { state: 'ready' };
 
@@ -22,7 +24,8 @@ export class CameraPlayer {
   private readonly recording: Recording;
   private liveVideo?: LiveVideo;
   /** The frame that was decoded last. */
-  private decoded?: { clip: Clip; index: number; failure?: Absence };
+  private decoded?: { clip: Clip; index: number };
+  private nextDecodeTime = 0;
 
   constructor(
     canvas: HTMLCanvasElement,
@@ -48,8 +51,8 @@ export class CameraPlayer {
     if (!(clip instanceof Clip)) return () => this.setStatus(clip, time);
     const index = clip.findFrameIndex(time);
     const previous = this.decoded;
-    if (previous?.clip === clip && (previous.index === index || previous.failure))
-      return () => this.setStatus(previous.failure ?? { state: 'ready' }, time);
+    if (previous?.clip === clip && previous.index === index) return () => this.setStatus({ state: 'ready' }, time);
+    if (performance.now() < this.nextDecodeTime) return () => this.setStatus(DECODE_FAILURE, time);
     if (previous?.clip !== clip) previous?.clip.releaseDecoder();
     try {
       this.decoded = { clip, index };
@@ -60,9 +63,10 @@ export class CameraPlayer {
         this.setStatus({ state: 'ready' }, time);
       };
     } catch {
-      const failure: Absence = { state: 'failed', message: 'The browser cannot decode this part.' };
-      this.decoded = { clip, index, failure };
-      return () => this.setStatus(failure, time);
+      clip.releaseDecoder();
+      this.decoded = undefined;
+      this.nextDecodeTime = performance.now() + RETRY_DELAY_MS;
+      return () => this.setStatus(DECODE_FAILURE, time);
     }
   }
 

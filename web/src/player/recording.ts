@@ -12,7 +12,7 @@ const PLAYLIST_EXTENT = { before: 30 * SECOND, after: 5 * MINUTE };
 /** Used after status 503, which the gateway returns when any part of the interval is unavailable. */
 const REDUCED_PLAYLIST_EXTENT = { before: 0, after: 10 * SECOND };
 const PLAYLIST_RELOAD_INTERVAL_MS = 500;
-const RETRY_DELAY_MS = 2 * SECOND;
+export const RETRY_DELAY_MS = 2 * SECOND;
 const LOAD_TIMEOUT_MS = 15 * SECOND;
 /** Bounds the difference between a frame's decode time, which playlists have, and its presentation time. */
 const MAX_REORDER_MS = 500;

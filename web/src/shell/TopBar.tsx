@@ -72,7 +72,7 @@ export function TopBar() {
       <SoundButton />
       <Clock />
       <Button icon={UserRound} variant="plain" title="Account" onClick={() => openDialog(<AccountDialog />)}>
-        {session.value?.name}
+        <span class="dispensable">{session.value?.name}</span>
       </Button>
     </header>
   );
@@ -108,7 +108,8 @@ function Clock() {
   const now = currentTime.value;
   return (
     <time class="muted" title="The cluster's clock, in this workstation's time zone">
-      {formatDay(now)} <strong class="clock-time">{formatTime(now)}</strong> {formatTimeZone(now)}
+      <span class="dispensable">{formatDay(now)}</span> <strong class="clock-time">{formatTime(now)}</strong>{' '}
+      {formatTimeZone(now)}
     </time>
   );
 }

@@ -4,7 +4,6 @@ import { describeError, hasStatus, httpEvents } from '../api/http';
 import { querySession } from '../api/queries';
 import { ROLES, type Role, type Session } from '../api/types';
 import { MINUTE } from '../lib/time';
-import { clearDrafts } from './drafts';
 
 /** Undefined until the first reply, and null while signed out. */
 export const session = signal<Session | null | undefined>(undefined);
@@ -29,7 +28,6 @@ export async function signIn(credentials: Credentials): Promise<void> {
 
 export async function signOut(): Promise<void> {
   await deleteSession();
-  clearDrafts();
   location.reload();
 }
 
