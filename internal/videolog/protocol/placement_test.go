@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/base/graylist"
 	"github.com/faircam/faircam/internal/videolog/protocol"
 )
 
@@ -61,6 +62,24 @@ func TestSlowDiskIsLeftEarlyWhileTheOthersAreLoaded(t *testing.T) {
 	s.records[0].syncLatency = 2 * time.Second
 	s.runFor(4 * time.Second)
 	require.Less(t, s.maxLag, 1600*time.Millisecond)
+}
+
+// A write waits until it is slow in comparison with the slowest normal fsync, and is then repeated at the next tick.
+func TestSlowDiskCostsOneDetectionAndOneMoreFsyncWithAnySeed(t *testing.T) {
+	const minSyncLatency, maxSyncLatency = 300 * time.Millisecond, 600 * time.Millisecond
+	const maxOtherDelay = 70 * time.Millisecond // the lag of this simulation beyond its fsync
+	maxLag := graylist.ScaleBySlowFactor(maxSyncLatency) + protocol.TickInterval + maxSyncLatency + maxOtherDelay
+	for seed := range uint64(10) {
+		s := newSimulation(seed+2, layout{recordCount: 8, nodesetSize: 5, cameraCount: 60})
+		s.runFor(3 * time.Second)
+		for _, record := range s.records {
+			record.syncLatency = minSyncLatency
+		}
+		s.runFor(5 * time.Second)
+		s.records[0].syncLatency = 2 * time.Second
+		s.runFor(4 * time.Second)
+		require.Less(t, s.maxLag, maxLag, "seed %d", seed+2)
+	}
 }
 
 func TestClusterWideSlowdownAddsNoLoad(t *testing.T) {

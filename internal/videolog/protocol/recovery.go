@@ -102,8 +102,12 @@ func (r *recovery) hasQuorum(nodes []string) bool {
 	case len(missing) == 0 || len(nodes) >= CopyCount:
 		return true
 	}
-	// A single member cannot give the tail two copies. It suffices only if the epoch has just one other
-	// member and the successor can record without that one; repair then adds the second copy.
+	// In a nodeset of CopyCount, proveUnfenced takes one member's answer as proof, so both must be fenced.
+	if len(r.epoch.Nodeset) == CopyCount {
+		return false
+	}
+	// A single member cannot give the tail two copies. It suffices only if just one other member is not
+	// declared dead and the successor can record without that one; repair then adds the second copy.
 	return len(nodes) == 1 && len(missing) == 1 && r.successor.HasWriteQuorum(r.successor.ListOtherMembers(missing))
 }
 

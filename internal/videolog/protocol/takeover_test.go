@@ -157,6 +157,7 @@ func TestTwoRecordMachinesResumeWhenOneIsReplaced(t *testing.T) {
 
 		s.addRecordNode()
 		s.markOutdated(s.cameraIDs[0])
+		s.records[0].isRemoved = doesOwnerFail // A successor cannot tell a dead member from one that is cut off.
 		s.runFor(6 * time.Second)
 		requireValidLogs(t, s)
 	}
@@ -200,4 +201,25 @@ func TestSuccessorThatCannotRecordLeavesTheOwnerWriting(t *testing.T) {
 	s.runFor(9 * time.Second)
 	require.Len(t, s.cameras[s.cameraIDs[0]].Epochs, 2)
 	requireRecording(t, s)
+}
+
+func TestOwnerOfTwoMembersAcknowledgesNothingPastASealWhenOneRestartsWithoutControl(t *testing.T) {
+	s := startRecording(2, 1)
+	owner, successor, restarted := s.captures[0], s.captures[1], s.records[0]
+	s.blockPath(controlName, owner.name, forever)
+	s.blockPath(owner.name, controlName, forever)
+	s.blockPath(successor.name, s.records[1].name, forever)
+	s.runFor(100 * time.Millisecond)
+	owner.pausedUntil = s.now + 5*time.Second
+	s.addRecordNode()
+	s.assignOwner(s.cameraIDs[0], successor)
+	s.runFor(4 * time.Second)
+	s.blockPath(restarted.name, controlName, forever)
+	restarted.crashFor(0)
+	s.runFor(10 * time.Second)
+	require.NoError(t, s.violation)
+
+	clear(s.blockedUntil)
+	s.runFor(15 * time.Second)
+	requireValidLogs(t, s)
 }
