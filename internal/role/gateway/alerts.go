@@ -92,8 +92,15 @@ func (s *server) writeSnapshot(call *request, input *AlertPath) error {
 			event.Camera, event.Time)
 	}
 	snapshot, err := s.alertCache.getSnapshot(call, event)
-	if err != nil {
-		return fmt.Errorf("snapshot of alert %q: %w", event.ID, err)
+	switch {
+	case errors.Is(err, eventlog.ErrNotFound):
+		return newProblem(http.StatusNotFound, "no running record node has the snapshot of alert %q, which was deleted for "+
+			"space or lost with the nodes %q: play the video of camera %q at %s", event.ID, event.Alert.SnapshotNodes,
+			event.Camera, event.Time)
+	case err != nil:
+		return fmt.Errorf(
+			"snapshot of alert %q is on the record nodes %q: start them, or play the video of camera %q at %s: %w",
+			event.ID, event.Alert.SnapshotNodes, event.Camera, event.Time, err)
 	}
 	call.writer.Header().Set("Cache-Control", "private, max-age=3600")
 	return s.writeBulk(call, snapshot)

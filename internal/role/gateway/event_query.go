@@ -4,14 +4,21 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/eventlog"
 )
 
 // maxJoinedEvents bounds the events that one request reads in order to explain or annotate others.
 const maxJoinedEvents = 500_000
+
+// maxConcurrentEventReads bounds the cores that one request takes on each member of the event group.
+const maxConcurrentEventReads = 4
 
 // EventQuery selects a page of stored events.
 type EventQuery struct {
@@ -134,9 +141,40 @@ func (s *server) listAllEvents(ctx context.Context, options eventlog.ListOptions
 		}
 		options.After = page.Next
 	}
-	return nil, newProblem(http.StatusUnprocessableEntity,
-		"the interval has more than %d %s events: move start and end closer together",
-		maxJoinedEvents, options.Type)
+	return nil, newTooManyEventsProblem(options.Type)
+}
+
+// listEventsConcurrently is listAllEvents in ascending order, with options.Interval divided at the ascending
+// boundaries.
+func (s *server) listEventsConcurrently(ctx context.Context, options eventlog.ListOptions,
+	boundaries []clock.Time) ([]cluster.Event, error) {
+	edges := slices.Concat([]clock.Time{options.Interval.Start}, boundaries, []clock.Time{options.Interval.End})
+	parts := make([][]cluster.Event, len(edges)-1)
+	var eventCount atomic.Int64
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentEventReads)
+	for index := range parts {
+		part := options
+		part.Interval = clock.Interval{
+			Start: max(edges[index], options.Interval.Start), End: min(edges[index+1], options.Interval.End),
+		}
+		group.Go(func() (err error) {
+			parts[index], err = s.listAllEvents(ctx, part)
+			if eventCount.Add(int64(len(parts[index]))) > maxJoinedEvents {
+				return newTooManyEventsProblem(options.Type)
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return slices.Concat(parts...), nil
+}
+
+func newTooManyEventsProblem(eventType cluster.EventType) error {
+	return newProblem(http.StatusUnprocessableEntity,
+		"the interval has more than %d %s events: move start and end closer together", maxJoinedEvents, eventType)
 }
 
 func encodeEventCursor(call *request, next *eventlog.Key) string {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -26,6 +27,10 @@ const (
 	windowMargin = time.Minute
 	// marginRunCount is the number of runs that are expected in the margin before an interval.
 	marginRunCount = 128
+	// runsPerEventRead is the number of runs whose gap events one read covers. They are expected to fit in one page.
+	runsPerEventRead = 1250
+	// maxUnpagedRunCount bounds the timeline of a client that has not asked for pages.
+	maxUnpagedRunCount = 200_000
 )
 
 func (s *server) addGapRoutes() {
@@ -64,7 +69,7 @@ type timelineInput struct {
 	CameraPath
 	RangeQuery
 	AlertLimit    int `query:"alert_limit" default:"1000" minimum:"1" maximum:"10000"`
-	RecordedLimit int `query:"recorded_limit" default:"5000" minimum:"1" maximum:"100000" doc:"Most recorded intervals. With more, the reply has next_start."`
+	RecordedLimit int `query:"recorded_limit" minimum:"1" maximum:"100000" doc:"Most recorded intervals; with more, the reply has next_start. Without it the reply is complete, or 422 above 200,000."`
 }
 
 func (s *server) getTimeline(call *request, input *timelineInput) (*jsonReply[api.Timeline], error) {
@@ -77,7 +82,11 @@ func (s *server) getTimeline(call *request, input *timelineInput) (*jsonReply[ap
 	result.Interval = convertInterval(clock.Interval{Start: start, End: max(start, min(interval.End, s.env.Clock.Now()))})
 	group, ctx := errgroup.WithContext(call)
 	group.Go(func() error {
-		covered, err := s.readCoverage(ctx, &call.camera, interval, input.RecordedLimit)
+		covered, err := s.readCoverage(ctx, &call.camera, interval, cmp.Or(input.RecordedLimit, maxUnpagedRunCount))
+		if err == nil && input.RecordedLimit == 0 && covered.truncatedAt != 0 {
+			return newProblem(http.StatusUnprocessableEntity, "the interval has more than %d recorded intervals: "+
+				"move start and end closer together, or set recorded_limit and follow next_start", maxUnpagedRunCount)
+		}
 		result.Recorded = convertSlice(covered.recorded, convertInterval)
 		result.Gaps = convertSlice(covered.gaps, func(gap gapindex.Gap) api.Gap { return convertGap(call.camera.ID, gap) })
 		result.NextStart = api.ConvertOptionalTime(covered.truncatedAt)
@@ -156,7 +165,11 @@ func (s *server) readGapEvents(ctx context.Context, facts *gapindex.Facts, inter
 	if options.Interval, isNeeded = gapindex.FindEventInterval(*facts, interval); !isNeeded {
 		return nil
 	}
-	events, err := s.listAllEvents(ctx, options)
+	var boundaries []clock.Time
+	for index := runsPerEventRead; index < len(facts.Log.Runs); index += runsPerEventRead {
+		boundaries = append(boundaries, facts.Log.Runs[index].Start)
+	}
+	events, err := s.listEventsConcurrently(ctx, options, boundaries)
 	facts.Events = slices.DeleteFunc(events, hasNoGap)
 	return err
 }

@@ -79,6 +79,22 @@ func TestGapsOfALossyCameraAreTheSameInPagesOfAnySize(t *testing.T) {
 	require.Equal(t, expected.Gaps[count:count+1], inside.Gaps, "a gap is reported whole")
 }
 
+func TestTimelineIsCompleteUnlessTheClientAsksForPages(t *testing.T) {
+	t.Parallel()
+	const count = 6000
+	f := newFixture(t)
+	admission := f.putCamera("a", "")
+	f.advanceClock(6 * time.Hour)
+	f.recordLossyVideo(admission.Add(time.Second), count)
+	timeline, err := f.client.GetTimeline(t.Context(), "a", time.Time{}, time.Time{})
+	require.NoError(t, err)
+	require.Nil(t, timeline.NextStart)
+	require.Len(t, timeline.Recorded, count)
+	for _, gap := range timeline.Gaps[1:count] {
+		require.EqualValues(t, cluster.CauseCorruptStream, gap.Cause, gap.Start)
+	}
+}
+
 // prunedView is the control plane after it has pruned the first and the fourth epoch of every camera.
 type prunedView struct {
 	videolog.Control
@@ -142,7 +158,7 @@ func BenchmarkTimelineOfLossyCamera(b *testing.B) {
 	f.advanceClock(25 * time.Hour)
 	f.recordLossyVideo(admission.Add(time.Second), int(24*time.Hour/lossyGapInterval))
 	for name, path := range map[string]string{
-		"first page": "/cameras/a/timeline", "whole day": "/cameras/a/timeline?recorded_limit=100000",
+		"first page": "/cameras/a/timeline?recorded_limit=5000", "whole day": "/cameras/a/timeline",
 		"gaps": "/cameras/a/gaps", "segments": "/cameras/a/segments",
 	} {
 		b.Run(name, func(b *testing.B) {

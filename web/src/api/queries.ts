@@ -4,6 +4,8 @@ import { buildUrl, encodePath, requestJson, type QueryParameters } from './http'
 import type * as api from './types';
 
 const MAX_PAGE_SIZE = 10_000;
+/** Timelines are polled, so each reply is bounded. One that stops early has next_start, which callers must show. */
+const MAX_RECORDED_INTERVALS = 5000;
 
 /** A repeatable read. Queries with equal keys return the same data. */
 export interface Query<Data> {
@@ -55,7 +57,10 @@ export const queryAuditPage = (parameters: QueryParameters) =>
   queryJson<api.Page<api.AuditEntry>>('/audit', { ...parameters, order: 'desc' });
 
 export const queryTimeline = (id: string, interval: Interval) =>
-  queryJson<api.Timeline>(encodePath`/cameras/${id}/timeline`, encodeInterval(interval));
+  queryJson<api.Timeline>(encodePath`/cameras/${id}/timeline`, {
+    ...encodeInterval(interval),
+    recorded_limit: MAX_RECORDED_INTERVALS,
+  });
 
 export const queryStatusHistory = (start: number, points: number) =>
   queryJson<api.Page<api.StatusSample>>('/status/history', { start: encodeTime(start), points });
