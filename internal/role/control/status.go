@@ -52,6 +52,7 @@ func (c *controller) buildStatus() *controlclient.Status {
 			"%d cameras have no running owner and are not recorded: start or add capture nodes", status.UnassignedCount)
 	}
 	c.addEventGroupStatus(status)
+	c.addOutdatedNodeWarnings(status)
 	c.addResources(status)
 	c.addRetentionStatus(status)
 	c.addRedundancyWarnings(status)
