@@ -54,7 +54,7 @@ type DiskStatus struct {
 	IsSlow  bool
 	// IsSaturated is true while live video has arrived for several seconds as fast as the disk writes it.
 	IsSaturated bool
-	// IsFull is true while the disk deletes video before its retention ends, or has no space for writes.
+	// IsFull is true while the disk evicts video, or its file system has less space than the quota needs.
 	IsFull bool
 }
 
