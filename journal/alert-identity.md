@@ -118,5 +118,8 @@ the feet are stable, so they are matched. Letting a new track inherit from any v
 of `campus`, where someone steps in just where another has stepped out. It now inherits only from one that vanished
 inside a zone.
 
+Requiring the model to see an object twice was tried against one false alert, in which a passer-by's box took in a tripod that
+stands in the zone. It did not remove that alert, and delayed a dark entry to 1.2 s in 3 of 6 runs, so it was removed.
+
 The synthetic path is unchanged. `scenarios/detection-latency.yaml`, three alternating runs each: p99 of onset to alert
 199.9, 206.3 and 201.5 ms before, and 203.1, 201.5 and 202.3 ms after.

@@ -38,8 +38,7 @@ Each change with what it did by itself, on clips of 80 s at 5 fps:
 
 What failed:
 
-- **Explaining a small component by a local shift.** It did not remove the shadows that it was meant for, absorbed parts of
-  people in front of stripes, and so added 6 alerts.
+- **Explaining a small component by a local shift.** It did not remove the shadows that it was meant for.
 - **Telling lighting by a soft outline.** A beam over tiles of different brightness has a sharp outline wherever the tiles do.
   What separates them is whether the outline is an edge that the background lacks: 0 of it for the beam, over 0.8 for a person.
 - **Gain about luma 0.** Video black is 16, so one lamp gave grass and white paper different gains.

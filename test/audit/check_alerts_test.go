@@ -122,7 +122,7 @@ func (a *audit) checkIntrusion(cameraID string, intrusion interval, stored []ale
 }
 
 func isUnplanned(fault faultRecord) bool {
-	return !strings.HasPrefix(fault.name, "drain") && !strings.HasPrefix(fault.name, "term")
+	return !strings.HasPrefix(fault.name, "drain") && !strings.HasPrefix(fault.name, "terminate")
 }
 
 // checkAlertLists allows for the storage of an alert to follow its delivery by alertLatencyLimit.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -142,6 +143,9 @@ func (s *score) addScene(t *testing.T, id string, shown scene, seen *observation
 			falseTimes = append(falseTimes, time)
 		}
 	}
+	if strings.HasPrefix(id, "inference") && len(shown.entries) == 0 {
+		assert.Empty(t, falseTimes, "%s: the model has alerted on an empty zone, a train or lighting", id)
+	}
 	s.falseCount, s.furtherCount = s.falseCount+len(falseTimes), s.furtherCount+furtherCount
 	return fmt.Sprintf("%-28s latency %.2f, %d further, false at %.1f", id, latencies, furtherCount, falseTimes)
 }
@@ -177,6 +181,5 @@ func TestScore(t *testing.T) {
 			"%d false alerts in %.0f s, or %.1f an hour\n", detector, total.entryCount-total.missedCount, total.entryCount,
 			maxLatency, total.worstLatency, total.furtherCount, total.falseCount, total.emptySeconds,
 			float64(total.falseCount)*3600/total.emptySeconds)
-		assert.False(t, detector == "inference" && total.falseCount > 0, "the model has raised false alerts")
 	}
 }

@@ -13,8 +13,6 @@ const (
 	// By default, a moving object must be in two samples inside a zone, and in three altogether.
 	defaultMotionDwell  = detector.SlotDuration * 3 / 4
 	defaultMotionMinAge = detector.SlotDuration * 3 / 2
-	// A model must see an object in two samples, since it can mistake anything for a person in one.
-	modelMinAge = detector.SlotDuration * 3 / 4
 	// DefaultMinConfidence applies to a model's detections if the camera sets none.
 	DefaultMinConfidence = 0.5
 	// edgeMargin is the share of an object's height by which its feet must leave a zone.
@@ -28,9 +26,6 @@ func MakeConfig(spec *cluster.CameraSpec) Config {
 	}
 	if spec.Detector == cluster.DetectorMotion && config.Dwell == 0 {
 		config.Dwell, config.MinAge = defaultMotionDwell, defaultMotionMinAge
-	}
-	if spec.Detector == cluster.DetectorInference {
-		config.MinAge = modelMinAge
 	}
 	return config
 }
