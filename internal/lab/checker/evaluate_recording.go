@@ -55,7 +55,7 @@ func (e *evaluation) evaluateRecording(camera *cameraEvaluation) {
 			e.addViolation(NewViolation(DuplicateFrame, camera.ID, current.Start,
 				"segment %s starts at frame %d, but frame %d was already recorded",
 				current.ID, current.FirstSequence, nextSequence-1))
-		case current.Start > previous.End && !camera.isUnprovedJoinPermitted(Interval{previous.End, current.Start},
+		case current.Start > previous.End && !e.isUnprovedJoinPermitted(camera, Interval{previous.End, current.Start},
 			current.TimeError):
 			e.addViolation(NewViolation(FalseGap, camera.ID, previous.End,
 				"no frame is missing between segments %s and %s, but they are %v apart",
@@ -174,20 +174,29 @@ func describeNextSegment(segments []Segment, holeEnd time.Duration) string {
 	return fmt.Sprintf("the next segment was first seen at %.3f s", segments[index].AcknowledgedAt.Seconds())
 }
 
-// isUnprovedJoinPermitted reports whether a gap without a missing frame is listed, is explained by the next segment's
-// timeError, and lies where a fault may cost the camera frames. At any other time every join must be proved.
-func (c *cameraEvaluation) isUnprovedJoinPermitted(gap Interval, timeError time.Duration) bool {
-	_, isCovered := findCauses(c.observed.Gaps, gap)
-	return isCovered && gap.Length() <= timeError && c.exemptions.overlaps(scopeLoss, gap)
+// isUnprovedJoinPermitted reports whether a gap without a missing frame is listed and within the next segment's
+// timeError. It must lie where a fault may cost the camera frames, or be a discontinuity at a failure of its owner.
+// At any other time every join must be proved.
+func (e *evaluation) isUnprovedJoinPermitted(camera *cameraEvaluation, gap Interval, timeError time.Duration) bool {
+	causes, isCovered := findCauses(camera.observed.Gaps, gap)
+	isOwnerFailure := func(fault Fault) bool {
+		return fault.isMachineFailure() && fault.hitsOwner(camera.ID, camera.observed.Tenures) &&
+			gap.Overlaps(Interval{
+				fault.Start - fault.Tolerance - failoverMargin, fault.Start + fault.Tolerance + failoverMargin,
+			})
+	}
+	return isCovered && gap.Length() <= timeError && (camera.exemptions.overlaps(scopeLoss, gap) ||
+		slices.Contains(causes, cluster.CauseDiscontinuity) && slices.ContainsFunc(e.truth.Faults, isOwnerFailure))
 }
 
-// changesOwner reports whether a node began to analyze the camera during interval.
+// changesOwner reports whether a later epoch begins during interval.
 func (c *cameraEvaluation) changesOwner(interval Interval) bool {
-	return slices.ContainsFunc(c.observed.Tenures, func(tenure Tenure) bool {
-		return interval.Contains(tenure.Start) && slices.ContainsFunc(c.observed.Tenures, func(earlier Tenure) bool {
-			return earlier.Start < tenure.Start && earlier.Node != tenure.Node
-		})
-	})
+	for index, isBetweenEpochs := range findEpochBoundaries(c.observed.Segments) {
+		if isBetweenEpochs && interval.Contains(c.observed.Segments[index].Start) {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *cameraEvaluation) hasOwnFault(interval Interval) bool {
@@ -242,7 +251,7 @@ func (e *evaluation) evaluateCauses(camera *cameraEvaluation, missing Interval, 
 				expected = append(expected, cluster.CauseCaptureFailover)
 			}
 			// Another node that then received the camera sooner has shown that the congestion was the owner's.
-			if camera.changesOwner(Interval{missing.Start - failoverMargin, exempt.End}) {
+			if camera.changesOwner(Interval{missing.Start, exempt.End}) {
 				expected = append(expected, cluster.CauseCaptureStalled)
 			}
 		}

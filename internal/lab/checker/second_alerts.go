@@ -24,6 +24,9 @@ func (e *evaluation) permitsSeveralAlerts(camera *cameraEvaluation, intrusion In
 			unlinkedCount++
 		}
 	}
+	if camera.HasSingleSession && lostAnalysis && unlinkedCount <= 1 { // Each of its moves is like a failover.
+		return true
+	}
 	return slices.ContainsFunc(e.truth.Faults, func(fault Fault) bool {
 		around := Interval{fault.Start - fault.Tolerance - failoverMargin, fault.End + fault.Tolerance + failoverRecoveryTime}
 		switch {

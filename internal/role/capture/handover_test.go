@@ -36,7 +36,7 @@ func TestOwnerThatDiesAfterItsStandbyWasReplacedLosesNoFrame(t *testing.T) {
 		time.Sleep(drawDuration(random, 2*time.Second))
 		nodes[0].crash()
 		time.Sleep(time.Second)
-		c.moveCamera("capture-2", "", cluster.Move{Reason: cluster.MoveOwnerDead})
+		c.moveCamera("capture-2", "capture-3", cluster.Move{Reason: cluster.MoveOwnerDead})
 		time.Sleep(20 * time.Second)
 		summary := c.requireValidLog()
 		require.Equal(t, summary.last-summary.first+1, len(summary.isStored), "stored frames")

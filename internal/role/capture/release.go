@@ -96,6 +96,7 @@ func (p *pipeline) isSessionNeeded(ctx context.Context) (bool, error) {
 		return true, err
 	}
 	owner := newWriterProgress(statuses[0])
+	p.followWriter(camera.Owner, owner) // The camera has left the view, so no poll offers what the log lacks.
 	if statuses[0].Cause != "" {
 		return false, nil
 	}

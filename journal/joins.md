@@ -1,0 +1,47 @@
+# Joins are proved or listed
+
+## The problem
+
+A frame's time was an estimate without a bound, and it also decided whether two sessions were contiguous. A wrong
+estimate was a silent hole. It happened under congestion without RTCP, when a camera froze as it moved, in a takeover
+of looped video (up to 15 s), and when a `critical` camera's owner died just after its standby was replaced. Three
+matchers (reconnect, takeover, import) had tolerances of 200 ms, 400 ms, 2 s and 15 s, and an import stretched times
+linearly to fit its gap.
+
+## Options
+
+| option | result |
+| --- | --- |
+| One more tolerance for each failing case | That is how the three matchers arose. |
+| Store overlapping runs and merge them when read | In an executable model, 842 of 1,000 seeds withdrew video that had been shown, and 180 had a silent hole: a keyframe that is unique in both runs proves nothing in a loop. Repaired, 908 still changed one epoch's segments when another expired or was unreachable. |
+| **Decide when writing, with bounds and proofs** | No overlap, hole, repeat or time outside its bound in 100,000 seeds of that model. Built. |
+
+A stored time is an upper bound, with a time error. `join.Fit` places a run of one session in one gap of the log, for
+takeovers, reconnections and imports. An edge without a proof keeps a gap of at least 1 ms.
+
+## What the product needed beyond the model
+
+| finding | found by | change |
+| --- | --- | --- |
+| A lower bound that only decays at 500 ppm is 43 s wide after a day. | arithmetic | Both bounds follow small changes between punctual windows. After an hour at 100 ppm the time error is still under 110 ms. |
+| The substream's reads are timed by the estimate, so an upper bound that rises with the drift allowance would never be corrected. | reading | One sampled frame in 16 is awaited before it is due. |
+| Until the second keyframe, a session without RTCP that starts with a keyframe has an error of 10 s. A log younger than about 20 s could not prove such a join, and drains listed 1 ms gaps. | `joins.yaml` | Held frames follow their session's lower bound, a later proof takes skipped segments back, and a successor with a wide bound waits for its second keyframe. |
+| Inferring that correction from the stored times was wrong: while a queue drains, times are compressed and every frame looked like a correction. 3 of 24 fault seeds had a time outside its bound. | `TestStackedFaultsLeaveAValidLog` | The clock reports the correction itself. |
+| With segments that end at keyframes, a failing owner's log often ends just before the successor's first frame. They share no frame, so no frame was missing and a gap was listed: 9 in one run of `handover-faults.yaml`. | that scenario | The writer's status describes the keyframe that ended its last segment. |
+| A short piece that a lost trial imported into the middle of a gap was too short for any proof, and cost 42 frames that another node held (1 of 120 seeds). | `TestOwnerChangesBetweenRunningNodesLoseNoFrame` | An import without a proof at either edge waits 5 s for one that has a proof. |
+| A congested camera that drops frames before packetizing sends keyframe after keyframe. The second long interval was "usual", and 24 frames were missing without a gap. | the simulator's new camera | The usual interval is measured only before frames that are not keyframes. Without any, a late keyframe is a loss. |
+| Clamping the end of an unproved placement put frames after their segment's end. | the property test of `Fit`, seed 7 | The end is clamped no earlier than the last frame. |
+| A candidate also wins its trial when a frozen camera resumes, and the camera's gap became the cluster's. | `joins.yaml` | A lost trial changes earlier causes only if the node stayed late after the move. |
+
+Rejected on the way: proving a join by an equal time to the nanosecond. A successor's clamped times are the
+predecessor's plus multiples of half an interval, so they can meet its other segments exactly. The proof uses the
+segment's checksum too, and a spool file names the checksum of the segment that it continues.
+
+## The price
+
+STACKED
+
+Times without RTCP are honest and less accurate under congestion than the guesses were. On a link that is stalled or
+throttled 70% of the time, the largest error of a session has a median of 5 to 8 ms, and a p99 of 1.8 s (a camera that
+starts with its next frame) to 8.0 s (a cached keyframe), in 500 sessions each. The guesses had a p99 of 0.04 to 3.0 s,
+and no bound. An alert's capture time has the same error and does not state it.
