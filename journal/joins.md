@@ -39,7 +39,23 @@ segment's checksum too, and a spool file names the checksum of the segment that 
 
 ## The price
 
-STACKED
+Never repeating a frame leaves some received frames in a listed gap. `faircam_capture_unplaced_frames_total` counts
+them. These are the seeds with any such frame, of 597 with seven stacked faults each, on the product's capture, replication
+and clock code (`go test ./internal/role/capture -run Stacked -v -seeds 600 -first-seed 1000`):
+
+| camera | with RTCP | without |
+| --- | --- | --- |
+| ordinary | 3 of 104 | 5 of 94 |
+| looped video | 0 of 53 | 3 of 46 |
+| one session | 0 of 46 | 2 of 54 |
+| byte-identical still scene | 6 of 55 | 36 of 45 |
+| an encoder per session | 27 of 49 | 31 of 51 |
+
+The other three seeds had B-frames. Two failed a wrong check, which held the decode time against the capture time: after
+a loss it is extrapolated, and only the presentation time is an upper bound. The corrected check showed two real faults. An
+import clamped the presentation times of its last frames into the gap too, 21 ms before their capture. And after a loss
+of fewer frames than the reorder run, the keyframe took a lost frame's decode time, which left the import too little room
+(98 ms). With both fixed, those seeds and 100 new ones pass.
 
 Times without RTCP are honest and less accurate under congestion than the guesses were. On a link that is stalled or
 throttled 70% of the time, the largest error of a session has a median of 5 to 8 ms, and a p99 of 1.8 s (a camera that

@@ -13,8 +13,9 @@ const (
 	// captureTimeTolerance bounds the difference between a stored time and the true capture time of a camera
 	// without a fault.
 	captureTimeTolerance = 500 * time.Millisecond
-	// boundTolerance covers the error of the cluster clock, and the decode times of B-frames.
-	boundTolerance = 130 * time.Millisecond
+	// boundTolerance covers the error of the cluster clock, and reorderTolerance the decode times of B-frames.
+	boundTolerance   = 50 * time.Millisecond
+	reorderTolerance = 200 * time.Millisecond
 )
 
 // recording is one camera's final state, read after all faults.
@@ -78,7 +79,7 @@ func (a *audit) checkFrames(final *recording) {
 			}
 		}
 		offset := current.recordedTime.Sub(current.captureTime)
-		if offset < -boundTolerance || offset > current.timeError+boundTolerance ||
+		if offset < -boundTolerance-reorderTolerance || offset > current.timeError+boundTolerance ||
 			offset > captureTimeTolerance && !a.isLossPermitted(final.ID, interval{current.captureTime, current.recordedTime}) {
 			a.addFinding("frame-wrong-time", current.recordedTime,
 				"%s frame is stored %s after its capture time, with a time error of %s", final.ID, offset, current.timeError)

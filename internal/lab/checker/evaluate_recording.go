@@ -99,8 +99,8 @@ func findEpochBoundaries(segments []Segment) []bool {
 func (e *evaluation) evaluateSegmentTimes(camera *cameraEvaluation, segment *Segment, excess *excessTracker) {
 	firstTime := camera.getCaptureTime(segment.FirstSequence)
 	timestampError := segment.FirstFrameTime - firstTime
-	// With B-frames the stored time is the decode time, which precedes the capture by up to two frame intervals.
-	minError := -min(clockTolerance+2*time.Second/time.Duration(camera.FPS), maxTimestampError)
+	// With B-frames the stored time is the decode time, which precedes the capture by up to five frame intervals.
+	minError := -min(clockTolerance+5*time.Second/time.Duration(camera.FPS), maxTimestampError)
 	maxError := segment.TimeError + clockTolerance
 	if !camera.exemptions.covers(scopeLoss, firstTime) {
 		maxError = min(maxError, maxTimestampError)

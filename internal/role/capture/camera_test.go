@@ -37,7 +37,11 @@ type cameraModel struct {
 }
 
 // frameIdentity is the ground truth of a frame. It travels in a delimiter, which no join compares.
-type frameIdentity struct{ Index, Session uint32 }
+type frameIdentity struct {
+	Index, Session uint32
+	// CaptureIndex differs from Index, which is in decode order, only with B-frames.
+	CaptureIndex int32
+}
 
 func (m cameraModel) buildFrame(identity frameIdentity, gopIndex int) media.Frame {
 	content := uint64(identity.Index)
@@ -150,7 +154,8 @@ func (s *testSession) receiveFrames(ctx context.Context) {
 			})
 			nextReport = sentAt.Add(5 * time.Second)
 		}
-		frame := model.buildFrame(frameIdentity{uint32(index), s.id}, gopIndex)
+		frame := model.buildFrame(frameIdentity{uint32(index), s.id, int32(model.getPresentationIndex(index, gopIndex))},
+			gopIndex)
 		sample := mediaclock.Sample{
 			Timestamp: getTimestamp(c.getFrameTime(model.getPresentationIndex(index, gopIndex))), Arrival: c.clock.Now(),
 			Fingerprint: uint32(index), Keyframe: frame.Keyframe, FramesMissing: lossBefore != "",

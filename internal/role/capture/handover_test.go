@@ -131,7 +131,8 @@ func TestSingleSessionCameraIsReleasedFirst(t *testing.T) {
 		require.Equal(t, 1, summary.gapCount)
 		require.LessOrEqual(t, summary.last-summary.first+1-len(summary.isStored), c.model.gopLength)
 		require.Zero(t, c.countLostFrames(summary, nodes))
-		require.True(t, c.hasGapEvent(cluster.CauseDiscontinuity, 6*time.Second))
+		require.True(t,
+			c.hasGapEvent(cluster.CauseDiscontinuity, c.getCamera().Epochs[0].Seal.End.Sub(c.origin).Round(time.Second)))
 	})
 }
 

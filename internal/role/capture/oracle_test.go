@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -55,7 +56,7 @@ func (c *testCluster) requireValidLog() logSummary {
 			case frame.Time <= previousTime || !listed.Interval().Contains(frame.Time):
 				c.t.Fatalf("%s: the time of frame %v is out of order", id, identity)
 			}
-			c.requireTimeInBounds(identity, frame.Time, listed.GetTimeError())
+			c.requireTimeInBounds(frame, listed.GetTimeError())
 			summary.isStored[int(identity.Index)] = true
 			previous, previousTime, isContiguous = identity, frame.Time, true
 		}
@@ -75,14 +76,17 @@ func (c *testCluster) requireValidLog() logSummary {
 	return summary
 }
 
-func (c *testCluster) requireTimeInBounds(identity frameIdentity, stored clock.Time, timeError time.Duration) {
-	earliest, latest := c.getFrameTime(int(identity.Index)), c.getFrameTime(int(identity.Index))
-	if c.model.hasBFrames { // The stored time is the decode time, which precedes the transmission.
-		earliest, latest = earliest.Add(-4*defaultFrameInterval), latest.Add(-3*defaultFrameInterval)
+// requireTimeInBounds checks that the presentation time is an upper bound of the capture time, and the decode time
+// minus timeError a lower bound of the latest capture time that it can stand for.
+func (c *testCluster) requireTimeInBounds(frame media.Frame, timeError time.Duration) {
+	identity := parseIdentity(frame)
+	captureTime, decodeTime := c.getFrameTime(int(identity.CaptureIndex)), c.getFrameTime(int(identity.Index))
+	if c.model.hasBFrames {
+		decodeTime = decodeTime.Add(-3 * defaultFrameInterval)
 	}
-	if stored < earliest.Add(-boundTolerance) || stored.Add(-timeError) > latest.Add(boundTolerance) {
-		c.t.Fatalf("frame %v is stored %s after its capture, with a time error of %s", identity, stored.Sub(latest),
-			timeError)
+	lateness := frame.Time.Add(frame.PresentationOffset).Sub(captureTime)
+	if lateness < -boundTolerance || frame.Time.Add(-timeError) > decodeTime.Add(boundTolerance) {
+		c.t.Fatalf("frame %v is stored %s after its capture, with a time error of %s", identity, lateness, timeError)
 	}
 }
 

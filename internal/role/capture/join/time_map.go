@@ -56,5 +56,8 @@ func (m TimeMap) MapTime(t clock.Time) clock.Time {
 	if m.room.End == clock.MaxTime {
 		return mapped
 	}
+	if t > m.source.End { // The presentation time of one of the last frames keeps its distance from their end.
+		return min(mapped, m.room.End+t-m.source.End)
+	}
 	return min(mapped, max(m.room.End-clock.Time(float64(m.source.End-t)*m.endSlope), m.room.Start))
 }

@@ -28,7 +28,8 @@ func (o *decodeOrder) getInterval() time.Duration {
 }
 
 func (o *decodeOrder) assignDecodeTime(position Position) time.Duration {
-	if position.LossBefore {
+	isAfterLoss := position.LossBefore || position.sample.FramesMissing
+	if isAfterLoss {
 		o.pendingCount = 0
 	}
 	pending := append(o.pending[:o.pendingCount], position.presentation)
@@ -38,7 +39,7 @@ func (o *decodeOrder) assignDecodeTime(position Position) time.Duration {
 	if surplus := len(pending) - min(position.sample.ReorderDepth, maxReorderDepth); surplus > 0 {
 		decode = pending[surplus-1]
 		o.pendingCount = copy(pending, pending[surplus:])
-		if o.started && !position.LossBefore {
+		if o.started && !isAfterLoss {
 			o.interval = decode - o.lastDecode
 		}
 	} else {
