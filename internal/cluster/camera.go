@@ -171,6 +171,8 @@ type Seal struct {
 	// ExtendableUntil is non-zero while the seal is provisional: an unreachable record node may hold
 	// acknowledged segments after End, up to this time. A final seal in that range replaces it once.
 	ExtendableUntil clock.Time `cbor:"5,keyasint,omitempty"`
+	// IsTailLost means that members that are declared dead may hold acknowledged segments after End.
+	IsTailLost bool `cbor:"6,keyasint,omitempty"`
 }
 
 // FindPredecessor returns the latest owner of an unsealed epoch other than nodeName. It may still be writing the log.

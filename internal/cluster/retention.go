@@ -65,6 +65,8 @@ type Loss struct {
 	DetectedAt clock.Time     `cbor:"3,keyasint"`
 	// AcknowledgedAt is zero while the loss is a critical problem.
 	AcknowledgedAt clock.Time `cbor:"4,keyasint,omitempty"`
+	// IsAfterSeal means that the loss follows a seal with IsTailLost, so no epoch accounts for its time.
+	IsAfterSeal bool `cbor:"5,keyasint,omitempty"`
 }
 
 // MaxRetention is the longest Settings.Retention.

@@ -81,6 +81,7 @@ func (c *controller) commitSeal(request *controlclient.SealRequest) *controlclie
 	proposal := request.Seal
 	proposal.SealedAt = c.clock.Now()
 	if epoch.ApplySeal(proposal) {
+		c.recordLostTail(&camera, epoch)
 		c.storeCamera(camera)
 	}
 	return nil

@@ -102,6 +102,30 @@ func (a *inventoryAudit) findNewLosses(camera *cluster.Camera, inventories map[u
 	return losses
 }
 
+// recordLostTail adds the time from the end of a seal with IsTailLost until the last write quorum of dead members was
+// down. No remaining node knows how much of it was acknowledged.
+func (c *controller) recordLostTail(camera *cluster.Camera, epoch *cluster.Epoch) {
+	if !epoch.Seal.IsTailLost || epoch.Import {
+		return
+	}
+	lost := clock.Interval{Start: cmp.Or(epoch.Seal.End, epoch.OpenedAt)}
+	for _, member := range epoch.Nodeset {
+		downSince := c.nodes[member].DownSince
+		if epoch.HasWriteQuorum(slices.DeleteFunc(slices.Clone(epoch.Nodeset), func(other string) bool {
+			return !c.nodes[other].IsDeclaredDead() || c.nodes[other].DownSince < downSince
+		})) {
+			lost.End = max(lost.End, downSince)
+		}
+	}
+	if lost.Start < lost.End {
+		stored := *camera
+		camera.Losses = addLosses(camera.Losses, []cluster.Loss{
+			{Interval: lost, Cause: cluster.CauseDataLost, DetectedAt: c.clock.Now(), IsAfterSeal: true},
+		})
+		c.logNewLosses(&stored, camera)
+	}
+}
+
 // extendStoredIntervals returns a camera's holds with Hold.Stored extended to the video that is stored now.
 func extendStoredIntervals(camera *cluster.Camera, inventories map[uint32]*epochInventory) []cluster.Hold {
 	if len(camera.Holds) == 0 {
@@ -139,6 +163,11 @@ func removeFoundVideo(camera *cluster.Camera, inventories map[uint32]*epochInven
 		for index := 0; index < len(inventories[epoch.Number].runs) && len(losses) > 0; index++ {
 			run := inventories[epoch.Number].runs[index]
 			if run.First == 1 && !epoch.Import { // listMissingRuns may have started it this early.
+				for _, loss := range losses {
+					if loss.IsAfterSeal && loss.Interval.Start < run.Start {
+						previousEnd = max(previousEnd, loss.Interval.End)
+					}
+				}
 				run.Start = min(run.Start, previousEnd)
 			}
 			losses = subtractInterval(losses, run.Interval())
@@ -201,6 +230,7 @@ func addLosses(recorded, added []cluster.Loss) []cluster.Loss {
 		}
 		last.Interval.End, last.DetectedAt = loss.Interval.End, max(last.DetectedAt, loss.DetectedAt)
 		last.AcknowledgedAt = min(last.AcknowledgedAt, loss.AcknowledgedAt)
+		last.IsAfterSeal = last.IsAfterSeal || loss.IsAfterSeal
 	}
 	return merged
 }

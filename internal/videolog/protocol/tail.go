@@ -128,6 +128,8 @@ func decideSeal(epoch cluster.Epoch, tails []tail, haveAllAnswered bool, now clo
 		decision.seal = watermark.toSeal()
 		if !isUnacknowledged && !haveAllAnswered {
 			decision.seal.ExtendableUntil = max(watermark.End, computeEndLimit(epoch, tails, now), 1)
+		} else if !isUnacknowledged {
+			decision.seal.IsTailLost = epoch.HasWriteQuorum(epoch.ListOtherMembers(listNodes(tails)))
 		}
 		return decision
 	}

@@ -52,6 +52,11 @@ func explainHole(facts Facts, h hole) []Gap {
 	if !facts.Camera.IsHeld(h.Interval) { // Otherwise its events are kept.
 		gaps = overlayCause(gaps, clock.Interval{End: facts.Camera.ExpiredBefore}, cluster.CauseExpired)
 	}
+	for _, loss := range facts.Camera.Losses {
+		if loss.IsAfterSeal && loss.Interval.Overlaps(h.Interval) {
+			gaps = overlayCause(gaps, loss.Interval, loss.Cause)
+		}
+	}
 	for _, removal := range listRemovals(facts.Camera) {
 		gaps = overlayCause(gaps, removal, cluster.CauseCameraRemoved)
 	}
