@@ -63,3 +63,34 @@ the unacknowledged video, as a listed gap.
 On a converged machine it would cut a camera's traffic from 21 to 13 Mbit/s by arithmetic: 0.3 Gbit/s for 40 cameras, on a link of 10.
 But the owner's machine would be a member of all its nodesets. Its death would use up the one failure that a seal tolerates, and
 any second member that is rebooting would block the takeover. The slow link that it helps already gets one copy, through forwarding.
+
+## Sealing an epoch of two members
+
+**Problem.** A successor could seal such an epoch through one member, if it could record elsewhere. A restarted member without
+control takes the other member's answer as proof that it was never fenced. The two rules do not intersect: in a scripted
+simulation the old owner's epoch was confirmed as the newest after its seal. Random seeds missed it, since clusters with nodesets
+of two never had a third machine.
+
+| option | result |
+| --- | --- |
+| Require two answers for the proof | With two record machines and no control, one restart stops recording. |
+| Store the fence on disk | A new write in the takeover, and a disk that is rolled back forgets it. Not built. |
+| Require both members for the seal (chosen) | If the owner and one of two machines die, the successor spools until that machine returns or is decommissioned, as in larger nodesets. |
+
+## A seal without the holders
+
+**Problem.** On a real cluster the owner and both holders were killed, and the holders decommissioned. The successor's video was
+complete, but the 4 s acknowledged before were a gap with the cause `starting`, and the status had no problem. A spare member
+learns the watermark only with a write, so the seal was empty, and the loss audit compares only sequences below a seal.
+
+A provisional seal would let returning disks extend it, but it would also block pruning and the decommission without a limit.
+Instead the seal says that its tail is lost, and control records a loss from its end until the dead members went down.
+
+**Wrong guess.** The first system test passed with the remote spool disabled, even through an outage of 32 s: the test camera
+buffered what the capture node did not read. It now waits until the running record nodes hold the overflow.
+
+## The limit of the slow-disk simulation
+
+With normal fsyncs of 300 to 600 ms and one disk at 2 s or more, 40 seeds give a worst lag of 1.39 to 1.73 s, and 10 exceed the
+test's 1.6 s. The design bounds it by 1.8 times the slowest normal fsync, one tick and one more fsync: 1.8 s. The 1.6 s was one
+sample. That test is unchanged, and a second checks the derived bound with ten other seeds.

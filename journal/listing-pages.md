@@ -19,6 +19,13 @@ the nearest video is, and the second read goes straight there.
 The whole day misses 200 ms. Most of its CPU time is the event stores' reading of one event for each gap. Merging short gaps in the
 timeline would be fast, but would show missing video as recorded, so the timeline has `next_start` instead.
 
+**Mistake.** The limit was at first a default. A client of the first release does not know `next_start`, so it took the first 5,000
+intervals for the whole day. Now only a request with `recorded_limit` is cut.
+
+The gap events are read in up to four concurrent parts. Run side by side at a load average above 200, the whole day took 2.15 s
+instead of 2.87 s, and the first page 216 ms instead of 173 ms (means of 8; too noisy to rank). The CPU time is the same. Encoding the
+day's JSON alone takes about 160 ms, so 200 ms for the day needs a reply that summarizes gaps, and causes that are stored with the runs.
+
 ## False `expired` in a hold
 
 Control kept one time, the end of the newest pruned epoch, and everything missing before it was called expired, also between held segments.
