@@ -37,9 +37,6 @@ type Config struct {
 	EnableProfiling      bool             `group:"Testing" help:"Serve /debug/pprof on --metrics-listen."`
 }
 
-// IsFIFO reports whether the node runs the experimental control policy.
-func (c Config) IsFIFO() bool { return c.Scheduler == fairqueue.FIFO }
-
 // FailureDomain is the value of --failure-domain.
 type FailureDomain string
 
