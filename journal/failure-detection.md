@@ -1,5 +1,7 @@
 # Failure detection
 
+The move rules in this entry have been replaced; see `planner.md`.
+
 ## An isolated owner or a camera outage
 
 Counts cannot tell them apart: a node with three cameras, all behind one dead switch, reports the same as a node that

@@ -1,5 +1,7 @@
 # Partial partitions
 
+The move rules in this entry have been replaced; see `planner.md`.
+
 ## Problem
 
 `chaos.yaml --cameras 36 --chaos-count 25 --seed 347` had one lag of 6.3 s under `partition-partial`, which cuts one

@@ -74,3 +74,35 @@ with the leader, so it has none.
 
 `go test -bench DesignLimit ./internal/role/control/planner`, 24,000 cameras on 600 capture nodes: an idle plan takes
 0.5 ms, placing every camera 1.7 s, and a plan for 200 dead nodes 0.4 s.
+
+## Runs
+
+`scenarios/slow-machines.yaml`, seed 2401, on 30 VMs: 600 cameras on 15 converged machines with 5 cores, reference costs, BBR.
+One run. It showed no violation of a promise, but it is formally invalid: the injected partition blocked the reply to its
+own request, so its end was not confirmed. The entry now cuts only the traffic to record nodes, and has not been run again.
+
+| fault | gap | lag of its cameras from 3 s later | earlier video stored after | other cameras' lag |
+| --- | --- | --- | --- | --- |
+| link of 100 Mbit/s for 25 s | 1.5 s | 1.5 s | **21.3 s** | 1.7 s |
+| a fifth of a core for 20 s | 0 | 1.4 s | **22.9 s** | 3.1 s |
+| two stations at 90% | | | | 1.3 s |
+| 400 ms fsyncs everywhere, 80 feeds a disk | | | | 2.2 s |
+| a capture node cannot send (RSS up 81 MiB) | 2.0 s | | | 1.5 s |
+| a machine dies | 2.03 s | | | 1.3 s |
+
+The worst alert took 249 ms. The largest growth of a process was 288 MiB, against a target of 128.
+
+**The earlier video misses its 15 s.** The cameras move within 2.5 s, but the slow node's imports take about 20 s. One cause
+was found: a slow node received its move and the seal as one deletion from its view, so it kept its sessions and asked
+control about each. The camera now stays in its view. The figures above include that fix, so the rest is in the import
+itself, which runs eight cameras at a time and reads both neighbours of each gap. That was not profiled.
+
+On single VMs with 5 cores:
+
+- `slow-uplink.yaml` fails P4 on one camera, at 5.6 s. The node sent 85 of its 170 Mbit/s, and counted as failing only after
+  4.5 s; until then its cameras left three per slot.
+- `slow-fsync.yaml` (150 feeds a disk) reached 19 s of lag with 4.2 cores busy. On a larger host it held 2.4 s.
+- `reconnect-storm.yaml` at 60 cameras blamed the cluster for one camera's outage, on a VM that was short of CPU.
+
+An overloaded host showed one more fault. After a storage outage the nodes worked off their backlogs at different rates, the
+last looked late beside the others, and its evacuation made the next one late. The median wait now counts for 5 to 10 s.

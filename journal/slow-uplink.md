@@ -1,5 +1,7 @@
 # Relieving a capture node with a slow uplink
 
+The move rules in this entry have been replaced; see `planner.md`.
+
 ## Problem
 
 On separate machines, a node that could not send its video reached 12.7 s of lag (`separate-machines.md`). The
