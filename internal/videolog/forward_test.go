@@ -32,12 +32,12 @@ func TestReplicaStoresAnEncryptedSegmentFromAnotherUnlessFenced(t *testing.T) {
 
 	written := buildSecond(cameraID, 0, 40_000)
 	written.Epoch, written.Sequence = 1, 1
-	env.Cipher.Seal(&written)
+	env.Cipher.Encrypt(&written)
 	requireStatus(protocol.StatusOK, 0, protocol.Request{Kind: protocol.KindWrite, Segment: written})
 	requireStatus(protocol.StatusOK, 1, forward)
 	stored, err := c.records[1].Read(t.Context(), cameraID, 1, 1)
 	require.NoError(t, err)
-	require.NoError(t, env.Cipher.Open(&stored))
+	require.NoError(t, env.Cipher.Decrypt(&stored))
 	require.Equal(t, buildSecond(cameraID, 0, 40_000).Body.Bytes, stored.Body.Bytes)
 
 	requireStatus(protocol.StatusOK, 2, protocol.Request{Kind: protocol.KindFence})

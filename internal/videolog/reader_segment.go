@@ -206,5 +206,5 @@ func (r *Reader) openSegment(s *segment.Segment, id segment.Header, format clust
 		return errors.New(
 			"the copy is unencrypted: if --store-plaintext recorded it, start the gateways with --read-plaintext")
 	}
-	return r.cipher.Open(s)
+	return r.cipher.Decrypt(s)
 }

@@ -44,7 +44,7 @@ func (s *Sender) StoreRemotely(ctx context.Context, plaintext segment.Segment) (
 	stored := plaintext
 	stored.Epoch, stored.Sequence, stored.Watermark = epoch.Number, sequence, 0
 	stored.Body.Retain()
-	s.reader.cipher.Seal(&stored)
+	s.reader.cipher.Encrypt(&stored)
 	defer stored.Body.Release()
 	holders, err := s.copyToQuorum(ctx, epoch, stored)
 	return RemoteHandle{Epoch: epoch.Number, Sequence: sequence, Nodes: holders}, err

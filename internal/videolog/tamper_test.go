@@ -91,7 +91,7 @@ func TestSegmentTamperedInTransitIsNeitherStoredNorAcknowledged(t *testing.T) {
 	for _, record := range c.records {
 		stored, err := record.Read(t.Context(), cameraID, 1, 1)
 		require.NoError(t, err)
-		require.NoError(t, record.env.Cipher.Open(&stored))
+		require.NoError(t, record.env.Cipher.Decrypt(&stored))
 		require.Equal(t, expected, stored.Body.Bytes)
 	}
 }

@@ -66,7 +66,7 @@ func BenchmarkSegmentTransport(b *testing.B) {
 		sealed := segment.Segment{Header: header, Body: bufferpool.Copy(body)}
 		measureTransport(b, func() {
 			sealed.Body.Bytes = sealed.Body.Bytes[:benchmarkSegmentSize]
-			cipher.Seal(&sealed)
+			cipher.Encrypt(&sealed)
 		}, func() error { return readAnswer(conn, conn.WriteFrameWithCiphertext(0, nil, sealed.Body.Bytes)) })
 	})
 }

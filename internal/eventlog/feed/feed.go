@@ -181,7 +181,7 @@ func (f *Feed) ListMatches(alert *cluster.Event) (ids []string) {
 
 // encodeCursor returns the position of a consumer that has everything delivered so far. Any
 // position from a source's last event to its watermark is equivalent, so the lowest watermark of
-// the punctual sources stands for all but those that lag or have a later event.
+// the timely sources stands for all but those that lag or have a later event.
 func (f *Feed) encodeCursor() string {
 	now := f.env.Clock.Now()
 	current := cursor{shared: now}

@@ -104,7 +104,7 @@ func (s *spool) writeSegment(plaintext segment.Segment) (_ spoolFile, err error)
 		s.usedBytes.Add(-getSpoolFileSize(plaintext.Header))
 		return spoolFile{path: path, header: plaintext.Header}, s.writeRemoteSegment(path, plaintext)
 	}
-	s.cipher.Seal(&plaintext)
+	s.cipher.Encrypt(&plaintext)
 	err = vfs.ReplaceFile(s.fileSystem, path, segment.AppendHeader(nil, plaintext.Header), plaintext.Body.Bytes)
 	if err != nil {
 		s.usedBytes.Add(-getSpoolFileSize(plaintext.Header))
@@ -126,7 +126,7 @@ func (s *spool) readSegment(stored spoolFile) (segment.Segment, error) {
 		Header: stored.header, Body: bufferpool.Get(int(stored.header.Size) + segment.CipherOverhead),
 	}
 	if _, err = file.ReadAt(result.Body.Bytes, int64(len(segment.AppendHeader(nil, stored.header)))); err == nil {
-		err = s.cipher.Open(&result)
+		err = s.cipher.Decrypt(&result)
 	}
 	if err != nil {
 		result.Body.Release()

@@ -209,7 +209,7 @@ func (w *Writer) numberEntry(e *entry, sequence uint64) {
 	w.sender.runtime.RunConcurrently(func() {
 		// A body that no longer matches its checksum gets no authentication tag, so replicas reject it.
 		if cipher != nil && cipher.Verify(stored) == nil {
-			cipher.Seal(&stored)
+			cipher.Encrypt(&stored)
 			digest = segment.ComputeDigest(stored)
 		}
 	}, func() {
@@ -230,8 +230,8 @@ func (w *Writer) resetEntry(e *entry) {
 		shared := e.Body // a send queue may still refer to it
 		e.Body = bufferpool.Copy(shared.Bytes)
 		shared.Release()
-		// Open fails only if memory was corrupted since Seal. Replicas then reject the checksum.
-		_ = w.sender.config.Cipher.Open(&e.Segment)
+		// Decrypt fails only if memory was corrupted since Encrypt. Replicas then reject the checksum.
+		_ = w.sender.config.Cipher.Decrypt(&e.Segment)
 	}
 	e.Epoch, e.Sequence, e.Watermark, e.isEncrypting = 0, 0, 0, false
 }

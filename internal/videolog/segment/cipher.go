@@ -16,7 +16,7 @@ import (
 const (
 	// KeySize is the size of the cluster's data key, in bytes.
 	KeySize = 32
-	// CipherOverhead is what Seal adds to a body: the GCM tag, then the nonce.
+	// CipherOverhead is what Encrypt adds to a body: the GCM tag, then the nonce.
 	CipherOverhead = tagSize + nonceSize
 
 	tagSize   = 16
@@ -47,28 +47,28 @@ func NewCipher(dataKey []byte) (*Cipher, error) {
 	return &Cipher{dataKey: dataKey, keys: keys}, err
 }
 
-// Seal replaces the body of s with its ciphertext, and releases the plaintext.
-func (c *Cipher) Seal(s *Segment) {
+// Encrypt replaces the body of s with its ciphertext, and releases the plaintext.
+func (c *Cipher) Encrypt(s *Segment) {
 	plaintext := s.Body
 	defer plaintext.Release()
 	nonce := make([]byte, nonceSize)
 	_, _ = rand.Read(nonce) // never fails
 	s.Body, s.Encrypted = bufferpool.Get(len(plaintext.Bytes)+CipherOverhead), true
-	sealed := c.getKey(s.Header).Seal(s.Body.Bytes[:0], nonce, plaintext.Bytes, encodeAssociatedData(s.Header))
-	s.Body.Bytes = append(sealed, nonce...)
+	ciphertext := c.getKey(s.Header).Seal(s.Body.Bytes[:0], nonce, plaintext.Bytes, encodeAssociatedData(s.Header))
+	s.Body.Bytes = append(ciphertext, nonce...)
 }
 
-// Open makes the body of s plaintext, in place, and verifies it against the header. The caller must
+// Decrypt makes the body of s plaintext, in place, and verifies it against the header. The caller must
 // hold the only reference to an encrypted body. After an error the body's contents are unspecified.
-func (c *Cipher) Open(s *Segment) error {
+func (c *Cipher) Decrypt(s *Segment) error {
 	if !s.Encrypted {
 		return verifyChecksum(*s)
 	}
-	sealed, nonce, err := splitBody(*s)
+	ciphertext, nonce, err := splitBody(*s)
 	if err != nil {
 		return err
 	}
-	plaintext, err := c.getKey(s.Header).Open(sealed[:0], nonce, sealed, encodeAssociatedData(s.Header))
+	plaintext, err := c.getKey(s.Header).Open(ciphertext[:0], nonce, ciphertext, encodeAssociatedData(s.Header))
 	if err != nil {
 		return describeMismatch(s.Header, "authentication tag")
 	}
@@ -81,13 +81,14 @@ func (c *Cipher) Verify(s Segment) error {
 	if !s.Encrypted {
 		return verifyChecksum(s)
 	}
-	sealed, nonce, err := splitBody(s)
+	ciphertext, nonce, err := splitBody(s)
 	if err != nil {
 		return err
 	}
-	scratch := bufferpool.Get(len(sealed))
+	scratch := bufferpool.Get(len(ciphertext))
 	defer scratch.Release()
-	if _, err := c.getKey(s.Header).Open(scratch.Bytes[:0], nonce, sealed, encodeAssociatedData(s.Header)); err != nil {
+	if _, err := c.getKey(s.Header).Open(scratch.Bytes[:0], nonce, ciphertext,
+		encodeAssociatedData(s.Header)); err != nil {
 		return describeMismatch(s.Header, "authentication tag")
 	}
 	return nil
@@ -101,7 +102,7 @@ func verifyChecksum(s Segment) error {
 }
 
 // splitBody returns an encrypted body's ciphertext with its tag, and its nonce.
-func splitBody(s Segment) (sealed, nonce []byte, err error) {
+func splitBody(s Segment) (ciphertext, nonce []byte, err error) {
 	body := s.Body.Bytes
 	if len(body) != int(s.Size)+CipherOverhead {
 		return nil, nil, describeMismatch(s.Header, "size")

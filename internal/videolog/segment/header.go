@@ -55,7 +55,7 @@ type Header struct {
 	// Size and CRC32C describe the plaintext body.
 	Size   uint32 `cbor:"Size"`
 	CRC32C uint32 `cbor:"CRC32C"`
-	// Encrypted is true when the body has passed through Cipher.Seal.
+	// Encrypted is true when the body has passed through Cipher.Encrypt.
 	Encrypted bool `cbor:"Encrypted"`
 	// TimeErrorMillis bounds how much earlier than its stored time each frame was captured. It is zero in a
 	// segment that was written while some node had a cluster.FormatVersion of 0.

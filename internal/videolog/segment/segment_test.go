@@ -34,7 +34,7 @@ func TestSegmentRoundTrip(t *testing.T) {
 	require.Equal(t, clock.Time(110), built.FirstKeyframe)
 	cipher, err := NewCipher(make([]byte, KeySize))
 	require.NoError(t, err)
-	cipher.Seal(&built)
+	cipher.Encrypt(&built)
 	require.False(t, bytes.Contains(built.Body.Bytes, frames[0].Data))
 
 	header, rest, err := ParseHeader(append(AppendHeader(nil, built.Header), "rest"...))
@@ -44,7 +44,7 @@ func TestSegmentRoundTrip(t *testing.T) {
 
 	built.Watermark++
 	require.NoError(t, cipher.Verify(built))
-	require.NoError(t, cipher.Open(&built))
+	require.NoError(t, cipher.Decrypt(&built))
 	require.Equal(t, built.CRC32C, ComputeChecksum(built.Body.Bytes))
 	parsed, err := ParseFrames(built.Body.Bytes)
 	require.NoError(t, err)
@@ -71,7 +71,7 @@ func TestBuilderJoinsFramesAcrossChunks(t *testing.T) {
 	}
 }
 
-func TestOpenRejectsChangedSegments(t *testing.T) {
+func TestDecryptRejectsChangedSegments(t *testing.T) {
 	cipher, _ := NewCipher(make([]byte, KeySize))
 	for name, change := range map[string]func(*Segment){
 		"body":       func(s *Segment) { s.Body.Bytes[40] ^= 1 },
@@ -83,10 +83,10 @@ func TestOpenRejectsChangedSegments(t *testing.T) {
 		"flag":       func(s *Segment) { s.Encrypted = false },
 	} {
 		built, _ := buildTestSegment()
-		cipher.Seal(&built)
+		cipher.Encrypt(&built)
 		change(&built)
 		require.ErrorIs(t, cipher.Verify(built), ErrCorrupt, name)
-		require.ErrorIs(t, cipher.Open(&built), ErrCorrupt, name)
+		require.ErrorIs(t, cipher.Decrypt(&built), ErrCorrupt, name)
 	}
 }
 
@@ -143,10 +143,10 @@ func FuzzParseSegment(f *testing.F) {
 func BenchmarkVerify(b *testing.B) {
 	const size = 500_000
 	cipher, _ := NewCipher(make([]byte, KeySize))
-	sealed := Segment{Header: Header{Size: size}, Body: bufferpool.Get(size)}
-	cipher.Seal(&sealed)
+	encrypted := Segment{Header: Header{Size: size}, Body: bufferpool.Get(size)}
+	cipher.Encrypt(&encrypted)
 	b.SetBytes(size)
 	for b.Loop() {
-		require.NoError(b, cipher.Verify(sealed))
+		require.NoError(b, cipher.Verify(encrypted))
 	}
 }

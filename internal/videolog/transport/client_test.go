@@ -68,13 +68,13 @@ func TestAnswersInAnyOrderReachTheirCallsWithTheirSegments(t *testing.T) {
 				sent := videologtest.BuildSegment("a", clock.Interval{Start: 1, End: 2}, make([]byte, 1+100*sequence))
 				expected := sent.Header
 				if sequence%2 == 0 {
-					server.Cipher.Seal(&sent)
+					server.Cipher.Encrypt(&sent)
 				}
 				response := <-startCall(client, serverName, protocol.Request{
 					Kind: protocol.KindCopy, Sequence: sequence, Segment: sent,
 				})
 				assert.Equal(t, sequence, response.Incarnation)
-				assert.NoError(t, server.Cipher.Open(&response.Segment))
+				assert.NoError(t, server.Cipher.Decrypt(&response.Segment))
 				assert.Equal(t, expected, response.Segment.Header)
 			})
 		}

@@ -1,7 +1,7 @@
 // Package transport carries the requests of the replication protocol over rpc.FrameConn. Calls are
 // multiplexed by ID, answered in any order, and batched into one frame when several are queued.
 // Segment bodies are sent and received without a copy. An encrypted body bypasses TLS, so whoever
-// receives one must pass it through segment.Cipher's Verify or Open, or check its segment.Digest.
+// receives one must pass it through segment.Cipher's Verify or Decrypt, or check its segment.Digest.
 package transport
 
 import (

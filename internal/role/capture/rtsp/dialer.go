@@ -1,8 +1,11 @@
 package rtsp
 
 import (
+	"cmp"
 	"context"
 	"time"
+
+	"github.com/cenkalti/backoff/v5"
 
 	"github.com/faircam/faircam/internal/cluster"
 )
@@ -57,7 +60,7 @@ func (a *dialAttempt) abort() {
 type dialer struct {
 	slowAttempt       dialAttempt
 	authenticationErr error
-	backoff           time.Duration
+	delays            *backoff.ExponentialBackOff // nil until the camera rejects the credentials
 	retryAt           time.Time
 }
 
@@ -69,11 +72,13 @@ func (d *dialer) dial(ctx context.Context, options Options) (*negotiation, error
 	switch {
 	case result.err == nil:
 		d.slowAttempt.abort()
-		d.backoff = 0
+		d.delays = nil
 	case GetCause(result.err) == cluster.CauseAuthenticationFailed:
 		d.slowAttempt.abort()
-		d.backoff = min(max(2*d.backoff, minAuthenticationBackoff), maxAuthenticationBackoff)
-		d.authenticationErr, d.retryAt = result.err, time.Now().Add(d.backoff)
+		d.delays = cmp.Or(d.delays, &backoff.ExponentialBackOff{
+			InitialInterval: minAuthenticationBackoff, Multiplier: 2, MaxInterval: maxAuthenticationBackoff,
+		})
+		d.authenticationErr, d.retryAt = result.err, time.Now().Add(d.delays.NextBackOff())
 	}
 	return result.negotiated, result.err
 }

@@ -136,7 +136,7 @@ func (c *testCluster) makeSegment(cipher *segment.Cipher, camera string, sequenc
 	if sequence%5 != 1 {
 		item.FirstKeyframe = 0
 	}
-	cipher.Seal(&item)
+	cipher.Encrypt(&item)
 	return item
 }
 
@@ -163,7 +163,7 @@ func (c *testCluster) countCopies(camera string) map[uint64]int {
 			math.MaxInt)
 		for _, header := range headers {
 			item, err := member.store.Read(context.Background(), camera, 1, header.Sequence)
-			if err == nil && member.env.Cipher.Open(&item) == nil {
+			if err == nil && member.env.Cipher.Decrypt(&item) == nil {
 				counts[header.Sequence]++
 			}
 		}

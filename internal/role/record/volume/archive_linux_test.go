@@ -111,7 +111,7 @@ func (a *archive) writeVolumes(b *testing.B, cipher *segment.Cipher, playable ma
 		g.buildSegment = func(feed, second int, header segment.Header) (built segment.Segment) {
 			if playable[position{feed, second}] {
 				built = buildPlayableSegment(position{feed, second}, header)
-				cipher.Seal(&built)
+				cipher.Encrypt(&built)
 			}
 			return built
 		}
