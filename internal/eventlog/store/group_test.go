@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,6 +40,8 @@ func TestAnyTwoMembersCanBeDown(t *testing.T) {
 			require.NoError(t, source.Store(t.Context(), event))
 			expected = append(expected, event.ID)
 			require.Equal(t, expected, c.ListIDs(t, allAlerts))
+			_, err := c.Client.GetAlert(t.Context(), "absent")
+			require.ErrorIs(t, err, eventlog.ErrNotFound)
 		}
 	}
 	c.BlockTraffic("reader")
@@ -197,6 +200,10 @@ func TestWipedMemberCountsForNothingUntilItHasCopied(t *testing.T) {
 	c.StartStore("record-0", store.Options{})
 	_, err := c.Client.List(t.Context(), allAlerts)
 	require.ErrorIs(t, err, eventlog.ErrIncomplete)
+	require.Never(t, func() bool {
+		_, err := c.Client.List(t.Context(), allAlerts)
+		return err == nil
+	}, 500*time.Millisecond, 10*time.Millisecond)
 	c.RestartStore("record-1")
 	c.WaitUntil(c.GetStore("record-0").IsComplete)
 	c.StopStore("record-1")
@@ -206,7 +213,7 @@ func TestWipedMemberCountsForNothingUntilItHasCopied(t *testing.T) {
 func TestColdRestartWithTwoMembersDown(t *testing.T) {
 	t.Parallel()
 	c := eventlogtest.NewCluster(t, 5)
-	members, expected := c.WaitForGroup(5), c.StoreAlerts(c.StartPublisher("capture-0"), "alert", 50)
+	members, expected := c.WaitForGroup(5), c.StoreAlerts(c.StartPublisher("capture-0"), "alert", 900)
 	for _, name := range members {
 		c.StopStore(name)
 	}
@@ -252,6 +259,27 @@ func TestHungDisksOfAMinorityDelayNoWrite(t *testing.T) {
 	for index := range 20 {
 		require.NoError(t, source.Store(t.Context(), eventlogtest.MakeAlert(fmt.Sprint(index), 1)))
 	}
+}
+
+func TestHungDisksOfAMajorityPreventAWrite(t *testing.T) {
+	t.Parallel()
+	c := eventlogtest.NewCluster(t, 2)
+	var isHung atomic.Bool
+	for _, name := range []string{"hung-0", "hung-1", "hung-2"} {
+		c.StartStore(name, store.Options{BeforeSync: func() error {
+			if isHung.Load() {
+				<-t.Context().Done()
+			}
+			return nil
+		}})
+	}
+	c.WaitForGroup(5)
+	source := c.StartPublisher("capture-0")
+	require.NoError(t, source.Store(t.Context(), eventlogtest.MakeAlert("first", 1)))
+	isHung.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), 400*time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, source.Store(ctx, eventlogtest.MakeAlert("second", 2)), context.DeadlineExceeded)
 }
 
 func TestDecommissionedNodesHandOverEventsAndSnapshots(t *testing.T) {

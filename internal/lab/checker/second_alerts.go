@@ -3,6 +3,7 @@ package checker
 import (
 	"slices"
 
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/lab/scenario"
 )
 
@@ -32,7 +33,8 @@ func (e *evaluation) permitsSeveralAlerts(camera *cameraEvaluation, intrusion In
 		switch {
 		case fault.Type == scenario.ColdRestart:
 			return lostAnalysis && unlinkedCount <= 1
-		case fault.Type == scenario.Partition && around.Overlaps(intrusion) && unlinkedCount <= 1:
+		case fault.Type == scenario.Partition && fault.countMachines(cluster.RoleCapture) > 0 &&
+			around.Overlaps(intrusion) && unlinkedCount <= 1:
 			return true // A standby or a successor that cannot reach the owner must assume that it has failed.
 		case !around.Overlaps(intrusion) || !fault.hitsOwner(camera.ID, camera.observed.Tenures):
 			return false
