@@ -150,7 +150,8 @@ func checkCLI(t *testing.T, c *cluster, mainURL string) {
 	require.NoError(t, err, key)
 	require.NoError(t, os.WriteFile(keyFile, []byte(key), 0o600))
 	for _, arguments := range [][]string{
-		{"camera", "import", cameraFile}, {"camera", "list"}, {"camera", "show", "imported"}, {"camera", "export"},
+		{"camera", "import", cameraFile, "--allow-shared-urls"},
+		{"camera", "list"}, {"camera", "show", "imported"}, {"camera", "export"},
 		{"status"},
 		{"export", "cam-001", "--start", "1m", "--end", "now", "--output", videoFile},
 		{"verify", videoFile, "--key", keyFile},

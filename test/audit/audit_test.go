@@ -34,14 +34,17 @@ type audit struct {
 	subscribedCount atomic.Int32
 	// window is the capture time that is checked.
 	window interval
-	// Before upgradeStart, every node runs the previous release.
-	upgradeStart time.Time
+	// hasReleaseNode is true while any node runs the previous release, which it does until upgradeEnd.
+	hasReleaseNode atomic.Bool
+	upgradeEnd     time.Time
+	// restoredAt is when the control state was restored from a backup.
+	restoredAt time.Time
 }
 
 // TestFixedFaults is the short audit. Late answers are logged and do not fail it.
 func TestFixedFaults(t *testing.T) {
 	t.Parallel()
-	a := startAudit(t, getExecutable(), layout{3, 2, 3, 2, 2}, 6)
+	a := startAudit(startCluster(t, getExecutable(), layout{3, 2, 3, 2, 2}), 6)
 	names := []string{
 		"terminate/capture", "kill/gateway", "pause/record", "kill/capture", "wipe/record",
 		"disconnect/camera", "outage/control", "kill/cluster",
@@ -67,7 +70,7 @@ func TestRandomFaults(t *testing.T) {
 	pattern, err := regexp.Compile(*faultsFlag)
 	require.NoError(t, err, "-faults")
 	require.Greater(t, *maxFaultFlag, time.Second, "-max-fault-duration")
-	a := startAudit(t, getExecutable(), counts, *cameraCountFlag)
+	a := startAudit(startCluster(t, getExecutable(), counts, fmt.Sprint("--racks=", *rackCountFlag)), *cameraCountFlag)
 	names := slices.DeleteFunc(a.listFaultNames(), func(name string) bool { return !pattern.MatchString(name) })
 	require.NotEmpty(t, names, "-faults %q matches none of %v", *faultsFlag, a.listFaultNames())
 	a.runFaults(func(yield func(string, time.Duration) bool) {
@@ -92,13 +95,15 @@ func (a *audit) finishLongAudit() {
 	a.reportFindings(a.t, true)
 }
 
-func startAudit(t *testing.T, executable string, counts layout, cameraCount int) *audit {
+func startAudit(c *cluster, cameraCount int) *audit {
+	t := c.t
 	require.Greater(t, cameraCount, faultyCameraCount, "-cameras")
 	a := &audit{
-		cluster: startCluster(t, executable, counts), simulator: startSimulator(t, cameraCount, 0.25),
+		cluster: c, simulator: startSimulator(t, cameraCount, 0.25),
 		random: rand.New(rand.NewPCG(*seedFlag, 0)), registers: map[string]*register{},
 	}
 	a.gateways = a.getClients()
+	a.hasReleaseNode.Store(c.executable != getExecutable())
 	a.counts, a.cameraFrames = map[string]int{}, map[string]map[uint64]uint32{}
 	a.alertEvents = make([][]observation[alert], len(a.gateways)+1)
 	if *namespaceFlag {
@@ -136,6 +141,11 @@ func (a *audit) runFaults(faults func(yield func(name string, duration time.Dura
 	require.Eventually(a.t, func() bool {
 		return int(a.subscribedCount.Load()) == len(a.alertEvents)
 	}, processTimeout, 50*time.Millisecond)
+	for _, id := range a.simulator.cameraIDs {
+		segments, err := listItems[segment](a.gateways[0], "cameras/"+id+"/segments?")
+		require.NoError(a.t, err)
+		a.initialSegments = append(a.initialSegments, segments...)
+	}
 	a.window.Start = time.Now()
 	for index := range readersPerGateway * len(a.gateways) {
 		clients.Go(func() {
@@ -143,6 +153,8 @@ func (a *audit) runFaults(faults func(yield func(name string, duration time.Dura
 		})
 	}
 	for index, gateway := range a.gateways {
+		clients.Go(func() { a.watchLiveView(faultsCtx, gateway, rand.New(rand.NewPCG(*seedFlag, uint64(2000+index)))) })
+		clients.Go(func() { a.trackOwners(faultsCtx, gateway) })
 		clients.Go(func() { a.followLiveVideo(faultsCtx, gateway) })
 		clients.Go(func() { a.exportLongVideos(faultsCtx, gateway, rand.New(rand.NewPCG(*seedFlag, uint64(1000+index)))) })
 	}
@@ -209,10 +221,12 @@ func (a *audit) checkHistory() {
 		}
 	}
 	a.checkWrites()
+	a.checkNoLoss()
 	a.checkAvailability()
 	a.checkSecrets()
 	for _, name := range []string{
 		"compared_frames", "segment_events", "segment_lists", "gap_lists", "videos", "intrusions", "writes",
+		"live_view_frames", "export_ranges",
 	} {
 		if a.counts[name] == 0 {
 			a.addFinding("nothing-checked", time.Now(), "the count of %s is 0", name)
@@ -224,8 +238,10 @@ func (a *audit) checkHistory() {
 func (a *audit) checkAvailability() {
 	for _, read := range a.failedReads {
 		if !a.hasFault(read.call, func(fault faultRecord) bool {
+			isEventRead := strings.Contains(read.value.Error(), "GET alerts")
 			return fault.stopsService || strings.Contains(fault.target, read.gateway) ||
-				strings.HasSuffix(fault.name, "/capture")
+				strings.HasSuffix(fault.name, "/capture") ||
+				!isEventRead && (slices.Contains(fault.unavailableCameras, read.cameraID) || a.hasFailedOwner(fault, read.cameraID))
 		}) {
 			a.addFinding("late/read-failed", read.call.End, "%s, called %s: %v", read.gateway, read.call, read.value)
 		}

@@ -4,7 +4,6 @@ package audit
 
 import (
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -23,7 +22,7 @@ func (a *audit) checkAlerts(gateway client, cameraID string, intrusions []interv
 	}
 	for _, kept := range stored {
 		if a.window.contains(kept.CaptureTime) && !slices.ContainsFunc(intrusions, kept.matchesIntrusion) {
-			a.addFinding("alert-without-intrusion", kept.CaptureTime, "%s %s", cameraID, kept.ID)
+			a.addFinding("alert-without-intrusion", kept.CaptureTime, "%s %s", cameraID, kept)
 		}
 	}
 	deliveredAt := map[string]time.Time{}
@@ -38,6 +37,7 @@ func (a *audit) checkAlerts(gateway client, cameraID string, intrusions []interv
 			a.checkStaleFlag(event.value, event.gateway, interval{
 				event.call.End.Add(-min(deliveryTolerance, event.call.End.Sub(event.call.Start))), event.call.End,
 			})
+			a.checkAlertUnchanged(event.value, stored)
 			if !slices.ContainsFunc(stored, func(kept alert) bool {
 				return kept.ID == event.value.ID
 			}) && !a.isBeforeClusterKill(event.call.End) {
@@ -87,19 +87,7 @@ func (a *audit) checkIntrusion(cameraID string, intrusion interval, stored []ale
 		a.addFinding("intrusion-missed", intrusion.End, "%s (%s) %s", cameraID, priority, intrusion)
 	}
 	if len(alerts) > 1 {
-		kind := "alert-duplicated"
-		// A second ID is permitted when the new analyzer cannot learn of the first. After a crash or a pause it
-		// must be linked, unless that analyzer did not see the onset.
-		isExplained := len(alerts) == 2 && (slices.Contains(alerts[0].SameAs, alerts[1].ID) ||
-			alerts[0].OnsetTime == nil || alerts[1].OnsetTime == nil)
-		if a.hasFault(intrusion, func(fault faultRecord) bool {
-			return fault.name == "kill/cluster" || strings.HasSuffix(fault.name, "/capture") &&
-				(strings.HasPrefix(fault.name, "partition") || isExplained && isUnplanned(fault))
-		}) {
-			kind = "note/alert-duplicated"
-		}
-		a.addFinding(kind, intrusion.End, "%s (%s) %s has alerts at %s and %s", cameraID, priority, intrusion,
-			formatTime(alerts[0].CaptureTime), formatTime(alerts[1].CaptureTime))
+		a.checkSecondAlerts(cameraID, intrusion, alerts)
 	}
 	for consumerIndex, events := range eventsByConsumer {
 		for _, kept := range alerts {
@@ -121,10 +109,6 @@ func (a *audit) checkIntrusion(cameraID string, intrusion interval, stored []ale
 	}
 }
 
-func isUnplanned(fault faultRecord) bool {
-	return !strings.HasPrefix(fault.name, "drain") && !strings.HasPrefix(fault.name, "terminate")
-}
-
 // checkAlertLists allows for the storage of an alert to follow its delivery by alertLatencyLimit.
 func (a *audit) checkAlertLists(cameraID string, stored []alert, deliveredAt map[string]time.Time) {
 	for _, list := range filterByCamera(a.alertLists, cameraID) {
@@ -132,6 +116,7 @@ func (a *audit) checkAlertLists(cameraID string, stored []alert, deliveredAt map
 		listedIDs := map[string]bool{}
 		for _, listed := range list.value {
 			a.checkStaleFlag(listed, list.gateway, list.call)
+			a.checkAlertUnchanged(listed, stored)
 			if listedIDs[listed.ID] || listed.Camera != cameraID || !list.query.contains(listed.CaptureTime) {
 				a.addFinding("alert-list-wrong-item", list.call.End, "%s %s %s has %+v", list.gateway, cameraID, list.query, listed)
 			}
@@ -139,9 +124,11 @@ func (a *audit) checkAlertLists(cameraID string, stored []alert, deliveredAt map
 		}
 		for _, kept := range stored {
 			at, isDelivered := deliveredAt[kept.ID]
-			// Two analyzers can store one ID with slightly different capture times.
-			isInQuery := list.query.contains(kept.CaptureTime.Add(-clockTolerance)) &&
-				list.query.contains(kept.CaptureTime.Add(clockTolerance))
+			margin := time.Duration(0)
+			if kept.CaptureTime.Before(a.upgradeEnd) {
+				margin = clockTolerance // Two analyzers of the release can store one ID with different capture times.
+			}
+			isInQuery := list.query.contains(kept.CaptureTime.Add(-margin)) && list.query.contains(kept.CaptureTime.Add(margin))
 			if isDelivered && isInQuery && !listedIDs[kept.ID] && list.call.Start.Sub(at) > alertLatencyLimit {
 				a.addFinding("list-omits-alert", list.call.End, "%s %s, called %s, lacks %s, delivered at %s", list.gateway,
 					cameraID, list.call, kept.ID, formatTime(at))

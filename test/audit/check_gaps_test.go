@@ -15,7 +15,9 @@ var cameraCauses = []string{
 	"camera_unreachable", "camera_stalled", "authentication_failed", "unsupported_stream", "over_rate", "corrupt_stream",
 }
 
-func isGatewayFault(fault faultRecord) bool { return strings.HasSuffix(fault.name, "/gateway") }
+func isGatewayFault(fault faultRecord) bool {
+	return strings.HasSuffix(fault.name, "/gateway") || strings.HasSuffix(fault.name, "/rack")
+}
 
 func (a *audit) isLossPermitted(cameraID string, during interval) bool {
 	return a.hasFault(during, func(fault faultRecord) bool { return slices.Contains(fault.lossyCameras, cameraID) })

@@ -61,6 +61,7 @@ func (a *audit) checkRecording(gateway client, cameraID string) error {
 	a.checkSegmentEvents(final)
 	a.checkSegmentLists(final)
 	a.checkVideos(final)
+	a.checkLiveStreams(final)
 	a.checkCoverage(final)
 	a.checkGapLists(final)
 	return nil
@@ -134,10 +135,16 @@ func (a *audit) checkDurability(final *recording) {
 			!final.isAcknowledgedBefore(event.value.ID, event.call.End) &&
 			!a.isLossPermitted(final.ID, interval{event.value.Start, event.call.End}) &&
 			!a.hasFault(interval{event.value.Start, event.call.End}, isGatewayFault) {
-			a.addFinding("late/recording", event.call.End, "%s %s has a lag of %s", final.ID, event.value.ID, lag)
+			kind := "late/recording"
+			if a.hasFault(interval{event.value.Start, event.call.End}, func(fault faultRecord) bool {
+				return fault.delaysRecording
+			}) {
+				kind = "note/recording-waits-for-pair"
+			}
+			a.addFinding(kind, event.call.End, "%s %s has a lag of %s", final.ID, event.value.ID, lag)
 		}
 		checkSegment(event.value, event.gateway, event.call.End)
-		if !event.value.hasTwoMachines() {
+		if !event.value.hasTwoMachines() || a.countFailureDomains(event.value.Machines) < 2 {
 			a.addFinding("segment-single-copy", event.call.End, "%s %s was acknowledged on %v", final.ID, event.value.ID,
 				event.value.Machines)
 		}
@@ -171,8 +178,7 @@ func (a *audit) checkSegmentEvents(final *recording) {
 			continue
 		}
 		kind := "late/segment-event"
-		isFromRelease := kept.End.Before(a.upgradeStart) // Release 717eac7 has no events for imports.
-		if isFromRelease || a.hasFault(kept.interval, func(fault faultRecord) bool {
+		if a.hasFault(kept.interval, func(fault faultRecord) bool {
 			return fault.target != "" && len(fault.lossyCameras) > 0
 		}) {
 			kind = "note/segment-event"

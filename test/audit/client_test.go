@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"strings"
@@ -64,10 +65,11 @@ type gap struct {
 
 type alert struct {
 	ID, Camera, State string
-	CaptureTime       time.Time  `json:"capture_time"`
-	OnsetTime         *time.Time `json:"onset_time"`
-	SameAs            []string   `json:"same_as"`
+	CaptureTime       time.Time `json:"capture_time"`
 	Stale             bool
+	// OnsetTime is zero if the object was in the zone when the analyzer started.
+	OnsetTime time.Time `json:"onset_time"`
+	SameAs    []string  `json:"same_as"`
 }
 
 type camera struct {
@@ -99,6 +101,10 @@ func (r reply) decodeJSON(value any) error {
 
 // sendRequest sends a string body unchanged, and any other non-nil body as JSON.
 func (c client) sendRequest(method, path string, body any) reply {
+	return c.sendRequestWithHeader(method, path, body, nil)
+}
+
+func (c client) sendRequestWithHeader(method, path string, body any, header http.Header) reply {
 	var data []byte
 	if text, ok := body.(string); ok {
 		data = []byte(text)
@@ -112,6 +118,7 @@ func (c client) sendRequest(method, path string, body any) reply {
 	if err != nil {
 		return reply{body: []byte(err.Error())}
 	}
+	maps.Copy(request.Header, header)
 	request.Header.Set("Content-Type", "application/json")
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)

@@ -98,6 +98,36 @@ func (c *cluster) removeCluster() {
 	c.t.Logf("node logs are in %s/logs", c.directory)
 }
 
+// getFlag returns the last value of a flag in the node's command, or "".
+func (n *node) getFlag(name string) string {
+	for _, argument := range slices.Backward(n.Command) {
+		if value, ok := strings.CutPrefix(argument, "--"+name+"="); ok {
+			return value
+		}
+	}
+	return ""
+}
+
+// setFlag replaces every occurrence of a flag in the node's command with one for each of values.
+func (n *node) setFlag(name string, values ...string) {
+	n.Command = slices.DeleteFunc(slices.Clone(n.Command), func(argument string) bool {
+		return strings.HasPrefix(argument, "--"+name+"=")
+	})
+	for _, value := range values {
+		n.Command = append(n.Command, "--"+name+"="+value)
+	}
+}
+
+// restartNodesInTurn stops each node, calls change, and waits until the node is ready again.
+func (c *cluster) restartNodesInTurn(nodes []*node, change func(*node)) {
+	for _, member := range nodes {
+		c.stopNodes(syscall.SIGTERM, member)
+		change(member)
+		c.startNodes(member)
+		require.NoError(c.t, waitUntil(processTimeout, c.checkReadiness))
+	}
+}
+
 func (c *cluster) getNodes(role string) []*node {
 	return slices.DeleteFunc(slices.Clone(c.Nodes), func(member *node) bool { return member.Role != role })
 }
@@ -152,7 +182,6 @@ func (c *cluster) runCLI(arguments ...string) (string, error) {
 func startProcess(t *testing.T, logPath string, groupID int, arguments []string) int {
 	logFile, err := os.OpenFile(logPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	require.NoError(t, err)
-	defer logFile.Close()
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Dir, command.Stdout, command.Stderr = "/", logFile, logFile
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -160,7 +189,12 @@ func startProcess(t *testing.T, logPath string, groupID int, arguments []string)
 		command.SysProcAttr.Credential = &syscall.Credential{Gid: uint32(groupID)}
 	}
 	require.NoError(t, command.Start())
-	go func() { _ = command.Wait() }()
+	go func() {
+		defer logFile.Close()
+		_ = command.Wait() // ProcessState has the result.
+		fmt.Fprintf(logFile, "audit: process %d ended at %s: %s\n", command.Process.Pid, formatTime(time.Now()),
+			command.ProcessState)
+	}()
 	return command.Process.Pid
 }
 

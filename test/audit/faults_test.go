@@ -33,6 +33,7 @@ func (a *audit) listFaultNames() []string {
 		"kill/cluster", "terminate/cluster", "outage/control", "outage/capture", "outage/record", "outage/gateway",
 		"outage/detect",
 		"disconnect/camera", "vanish/camera", "freeze_video/camera", "reject_auth/camera", "kill/storage", "throttle/record",
+		"throttle/capture", "starve/capture",
 	}
 	actions := []string{"kill", "restart", "pause", "terminate", "wipe", "rollback"}
 	if *namespaceFlag {
@@ -50,7 +51,7 @@ func (a *audit) listFaultNames() []string {
 			names = append(names, "drain/"+role)
 		}
 	}
-	return names
+	return append(names, a.listGroupFaultNames()...)
 }
 
 func (a *audit) hasSpareNode(role string) bool {
@@ -62,7 +63,14 @@ func (a *audit) hasSpareNode(role string) bool {
 func (a *audit) runFault(name string, duration time.Duration) error {
 	action, role, _ := strings.Cut(name, "/")
 	fault := faultRecord{name: name, interval: interval{Start: time.Now()}, causes: captureCauses}
+	a.recordOwners(a.gateways[0])
 	switch {
+	case operatorFaults[name] != nil:
+		operatorFaults[name](a, &fault, duration)
+	case role == "pair":
+		a.runPairFault(&fault, action, duration)
+	case role == "rack":
+		a.runRackFault(&fault, action, duration)
 	case role == "camera":
 		// The audit's own RTSP sessions leave out these cameras.
 		fault.lossyCameras, fault.causes = a.simulator.cameraIDs[:faultyCameraCount], cameraFaultCauses[action]
@@ -73,6 +81,7 @@ func (a *audit) runFault(name string, duration time.Duration) error {
 		a.runCameraFault(action, fault.lossyCameras, duration)
 	case role == "cluster":
 		fault.lossyCameras, fault.stopsService = a.simulator.cameraIDs, true
+		fault.failedNodes, fault.isCrash = a.Nodes, true
 		a.restartCluster(action, duration)
 	case role == "storage":
 		fault.stopsService = true
@@ -89,6 +98,11 @@ func (a *audit) runFault(name string, duration time.Duration) error {
 	fault.End = time.Now()
 	if elapsed := fault.End.Sub(undoneAt); elapsed > recoveryLimit {
 		a.addFinding("note/slow-recovery", fault.End, "%s after the fault was undone", elapsed)
+	}
+	if role != "camera" && !fault.stopsService {
+		fault.lossyCameras = slices.DeleteFunc(slices.Clone(fault.lossyCameras), func(id string) bool {
+			return !a.hasFailedOwner(fault, id)
+		})
 	}
 	a.faults = append(a.faults, fault)
 	a.t.Logf("%s %s %s, undone at %s", fault.interval, name, fault.target, formatTime(undoneAt))
@@ -122,8 +136,10 @@ func (a *audit) setPermittedEffects(fault *faultRecord, action string, target *n
 	if target.Role != "capture" || hasSpare && (action == "drain" || action == "terminate" || action == "upgrade") {
 		return
 	}
+	fault.failedNodes = append(fault.failedNodes, target)
+	fault.isCrash = slices.Contains([]string{"kill", "restart", "terminate", "wipe", "rollback"}, action)
 	for _, id := range a.simulator.cameraIDs {
-		// Rebalancing can move a camera to the target at any time, so the owner is not compared.
+		// runFault removes the cameras that the target did not own.
 		if !hasSpare || !a.simulator.isCritical(id) {
 			fault.lossyCameras = append(fault.lossyCameras, id)
 		}
@@ -158,13 +174,20 @@ func (a *audit) runNodeFault(fault *faultRecord, action string, target *node, du
 		target.Command[0] = getExecutable()
 		a.restartDrainedNode(target, syscall.SIGTERM)
 	case "throttle":
-		for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-			pauseNode(target, 15*time.Millisecond)
-		}
+		throttleNode(target, 15*time.Millisecond, duration)
+	case "starve":
+		throttleNode(target, 200*time.Millisecond, duration)
 	default:
 		a.blockLinks(a.pickLinks(fault, action, target)...)
 		time.Sleep(duration)
 		a.blockLinks()
+	}
+}
+
+// throttleNode lets target run for 1 ms after each pause.
+func throttleNode(target *node, pause, duration time.Duration) {
+	for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		pauseNode(target, pause)
 	}
 }
 
@@ -186,14 +209,22 @@ func (a *audit) restartDrainedNode(target *node, signal syscall.Signal) {
 	}
 }
 
+func (c *cluster) copyWhilePaused(target *node, source, destination string) {
+	sendSignal(target.PID, syscall.SIGSTOP)
+	defer sendSignal(target.PID, syscall.SIGCONT)
+	time.Sleep(50 * time.Millisecond)
+	c.copyDirectory(source, destination)
+}
+
+func (c *cluster) copyDirectory(source, destination string) {
+	output, err := exec.Command("cp", "-a", "-T", source, destination).CombinedOutput()
+	require.NoError(c.t, err, "cp: %s", output)
+}
+
 // rollBackDisk restarts target on a copy of its data directory that is duration old.
 func (a *audit) rollBackDisk(target *node, duration time.Duration) {
 	snapshot := target.DataDir + ".snapshot"
-	sendSignal(target.PID, syscall.SIGSTOP)
-	time.Sleep(50 * time.Millisecond)
-	output, err := exec.Command("cp", "-a", target.DataDir, snapshot).CombinedOutput()
-	sendSignal(target.PID, syscall.SIGCONT)
-	require.NoError(a.t, err, "cp: %s", output)
+	a.copyWhilePaused(target, target.DataDir, snapshot)
 	time.Sleep(duration)
 	a.stopNodes(syscall.SIGKILL, target)
 	require.NoError(a.t, os.RemoveAll(target.DataDir))

@@ -28,11 +28,12 @@ var (
 	faultsFlag   = flag.String("faults", "", "regular expression for the fault names of TestRandomFaults")
 	layoutFlag   = flag.String("layout", "3,3,4,2,2",
 		"control, capture, record, detect and gateway counts of TestRandomFaults")
+	rackCountFlag   = flag.Int("racks", 0, "failure domains of TestRandomFaults; 3 or more enable the faults of a rack")
 	cameraCountFlag = flag.Int("cameras", 24, "camera count of TestRandomFaults")
 	releaseFlag     = flag.String("release", "",
 		"executable of the previous release for the upgrade tests; empty skips them")
 	namespaceFlag = flag.Bool("namespace", false,
-		"run in a new network namespace, which enables partitions; needs root, ip and nft")
+		"run in new network and mount namespaces, for partitions and full disks; needs root, ip and nft")
 )
 
 func TestMain(m *testing.M) {
@@ -78,7 +79,9 @@ func runInNewNamespace(parentNamespace string) error {
 	command := exec.Command("/proc/self/exe", os.Args[1:]...)
 	command.Env = append(os.Environ(), namespaceVariable+"="+parentNamespace)
 	command.Stdout, command.Stderr = os.Stdout, os.Stderr
-	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Pdeathsig: syscall.SIGKILL}
+	command.SysProcAttr = &syscall.SysProcAttr{
+		Cloneflags: syscall.CLONE_NEWNET, Unshareflags: syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL,
+	}
 	return command.Run()
 }
 

@@ -33,11 +33,13 @@ func runUpgradeAudit(t *testing.T, planUpgrade func(*audit) []string) {
 	if *releaseFlag == "" {
 		t.Skip("needs -release; see docs/audit.md")
 	}
-	a := startAudit(t, *releaseFlag, layout{3, 3, 5, 2, 2}, 15)
+	a := startAudit(startCluster(t, *releaseFlag, layout{3, 3, 5, 2, 2}), 15)
 	a.runFaults(func(yield func(string, time.Duration) bool) {
-		if yieldFaults(yield, "freeze_video/camera", "kill/capture", "reject_auth/camera") {
-			a.upgradeStart = time.Now()
-			yieldFaults(yield, append(planUpgrade(a), "wipe/record")...)
+		if yieldFaults(yield, "freeze_video/camera", "kill/capture", "reject_auth/camera") &&
+			yieldFaults(yield, planUpgrade(a)...) {
+			a.upgradeEnd = time.Now()
+			a.hasReleaseNode.Store(false)
+			yieldFaults(yield, "wipe/record", "kill/pair")
 		}
 	})
 	a.finishLongAudit()

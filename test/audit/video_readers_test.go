@@ -3,9 +3,11 @@
 package audit
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"time"
 )
 
@@ -69,12 +71,41 @@ func (a *audit) recordSegmentRead(gateway client, acknowledged segment) {
 func (a *audit) recordExport(gateway client, last segment, leadTime time.Duration) {
 	query := interval{last.Start.Add(-leadTime), last.End}
 	recordRead(a, &a.videos, gateway, last.Camera, query, func() ([]frame, error) {
-		response := gateway.sendRequest("GET", "cameras/"+last.Camera+"/video.mp4?"+query.getQuery(), nil)
+		path := "cameras/" + last.Camera + "/video.mp4?" + query.getQuery()
+		response := gateway.sendRequest("GET", path, nil)
 		if !response.isSuccess() {
 			return nil, fmt.Errorf("video.mp4: %s", response)
 		}
+		if leadTime%4 == 0 {
+			a.checkExportRange(path, response, int(leadTime/4))
+		}
 		return parseMP4(response.body)
 	})
+}
+
+// checkExportRange resumes a download on any gateway. One ETag must always stand for the same bytes.
+// selector is a random number that chooses the gateway and the offset.
+func (a *audit) checkExportRange(path string, whole reply, selector int) {
+	if a.hasReleaseNode.Load() {
+		return
+	}
+	gateway, offset, tag := a.gateways[selector%len(a.gateways)], selector%len(whole.body), whole.header.Get("ETag")
+	if tag == "" {
+		a.addCount("exports_without_etag", 1)
+		return
+	}
+	rest := gateway.sendRequestWithHeader("GET", path, nil, http.Header{
+		"Range": {fmt.Sprintf("bytes=%d-", offset)}, "If-Range": {tag},
+	})
+	switch {
+	case rest.status == http.StatusPartialContent && bytes.Equal(rest.body, whole.body[offset:]):
+		a.addCount("export_ranges", 1)
+	case rest.status == http.StatusOK && rest.header.Get("ETag") != tag:
+		a.addCount("changed_exports", 1)
+	case rest.status != 0 && rest.status != http.StatusServiceUnavailable:
+		a.addFinding("mp4-wrong-range", time.Now(), "%s %s from byte %d of %d: status %d with %d bytes", gateway.name, path,
+			offset, len(whole.body), rest.status, len(rest.body))
+	}
 }
 
 func readSegment(gateway client, listed segment) ([]frame, error) {

@@ -22,7 +22,9 @@ type register struct {
 	acknowledged string
 	uncertain    []string
 	writtenAt    time.Time
-	readValue    func(client) (string, error)
+	// survivesRestore is true for a confirmed hold and an alert's state, which record nodes keep.
+	survivesRestore bool
+	readValue       func(client) (string, error)
 }
 
 // writeRandomly changes cameras, holds and alert states, one request at a time.
@@ -33,10 +35,7 @@ func (a *audit) writeRandomly(ctx context.Context, random *rand.Rand) {
 		extraPath := fmt.Sprint("cameras/extra-", random.IntN(6))
 		switch random.IntN(5) {
 		case 0:
-			spec := maps.Clone(a.simulator.specs[cameraID])
-			spec["name"] = name
-			a.recordWrite(gateway, a.getFieldRegister("cameras/"+cameraID, "name", ""), name,
-				gateway.sendRequest("PUT", "cameras/"+cameraID, spec))
+			a.renameCamera(gateway, pickRandom(random, a.gateways), cameraID, name)
 		case 1:
 			spec := object{"name": name, "main_url": "rtsp://" + a.simulator.RTSPAddress + "/missing/main", "bitrate_mbps": 0.1}
 			a.recordWrite(gateway, a.getFieldRegister(extraPath, "name", absent), name,
@@ -53,10 +52,32 @@ func (a *audit) writeRandomly(ctx context.Context, random *rand.Rand) {
 	}
 }
 
+// renameCamera then requires otherGateway to refuse an update with the ETag from before the change.
+func (a *audit) renameCamera(gateway, otherGateway client, cameraID, name string) {
+	path, spec := "cameras/"+cameraID, maps.Clone(a.simulator.specs[cameraID])
+	staleTag := gateway.sendRequest("GET", path, nil).header.Get("ETag")
+	spec["name"] = name
+	response := gateway.sendRequest("PUT", path, spec)
+	a.recordWrite(gateway, a.getFieldRegister(path, "name", ""), name, response)
+	if !response.isSuccess() || staleTag == "" || staleTag == response.header.Get("ETag") || a.hasReleaseNode.Load() {
+		return
+	}
+	spec["name"] = "stale " + name
+	switch response = otherGateway.sendRequestWithHeader("PUT", path, spec,
+		http.Header{"If-Match": {staleTag}}); response.status {
+	case http.StatusPreconditionFailed:
+		a.addCount("stale_updates", 1)
+	case 0, http.StatusServiceUnavailable:
+	default:
+		a.addFinding("write-stale-accepted", time.Now(), "%s %s with a stale If-Match: %s", otherGateway.name, path, response)
+	}
+}
+
 // getFieldRegister returns the register for a field of the resource at path.
 func (a *audit) getFieldRegister(path, field, initialValue string) *register {
 	if a.registers[path] == nil {
 		a.registers[path] = &register{name: path, acknowledged: initialValue,
+			survivesRestore: strings.HasPrefix(path, "alerts/"),
 			readValue: func(gateway client) (string, error) {
 				var resource object
 				response := gateway.sendRequest("GET", path, nil)
@@ -74,20 +95,22 @@ func (a *audit) getFieldRegister(path, field, initialValue string) *register {
 func (a *audit) writeHold(gateway client, cameraID string, release bool) {
 	type hold struct{ ID string }
 	var created hold
+	var state struct{ Pending bool }
 	response := gateway.sendRequest("POST", "cameras/"+cameraID+"/holds", object{
 		"start": time.Now().Add(-5 * time.Second), "end": time.Now(),
 	})
-	if response.decodeJSON(&created) != nil {
+	if response.decodeJSON(&created) != nil || response.decodeJSON(&state) != nil {
 		return
 	}
 	path := "cameras/" + cameraID + "/holds/" + created.ID
-	a.registers[path] = &register{name: path, readValue: func(gateway client) (string, error) {
-		holds, err := listItems[hold](gateway, "holds?limit=5&camera="+cameraID)
-		if slices.Contains(holds, created) {
-			return "held", nil
-		}
-		return absent, err
-	}}
+	a.registers[path] = &register{name: path, survivesRestore: !state.Pending && !release,
+		readValue: func(gateway client) (string, error) {
+			holds, err := listItems[hold](gateway, "holds?limit=5&camera="+cameraID)
+			if slices.Contains(holds, created) {
+				return "held", nil
+			}
+			return absent, err
+		}}
 	a.recordWrite(gateway, a.registers[path], "held", response)
 	if release {
 		a.recordWrite(gateway, a.registers[path], absent, gateway.sendRequest("DELETE", path, nil))
@@ -136,6 +159,9 @@ func (r *register) permitsValue(value string) bool {
 
 func (a *audit) checkWrites() {
 	for _, target := range a.registers {
+		if !target.survivesRestore && target.writtenAt.Before(a.restoredAt) {
+			continue
+		}
 		for _, gateway := range a.gateways {
 			if read, err := target.readValue(gateway); err != nil {
 				a.addFinding("write-unreadable", time.Now(), "%s %s: %v", gateway.name, target.name, err)
@@ -171,12 +197,11 @@ func (a *audit) checkAcknowledgedAlertLists() {
 	}
 }
 
-// checkOpenAlertLists requires the lists of open and unresolved alerts to agree with the unfiltered list. That
-// one has large pages, because a page boundary can show a superseded alert.
+// checkOpenAlertLists requires the lists of open and unresolved alerts to agree with the unfiltered list.
 func (a *audit) checkOpenAlertLists() {
 	for index, state := range []string{"open", "unresolved"} {
 		gateway := a.gateways[index%len(a.gateways)]
-		stored, storedError := listItems[alert](gateway, "alerts?limit=1000")
+		stored, storedError := listItems[alert](gateway, "alerts?limit=11")
 		listed, listedError := listItems[alert](gateway, "alerts?limit=7&state="+state)
 		if err := errors.Join(storedError, listedError); err != nil {
 			a.addFinding("alerts-unreadable", time.Now(), "%v", err)

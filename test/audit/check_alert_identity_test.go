@@ -1,0 +1,92 @@
+//go:build linux
+
+package audit
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const ownerPollInterval = 250 * time.Millisecond
+
+func (raised alert) String() string {
+	return fmt.Sprintf("{%s at %s, onset %s, same_as %v, %s}", raised.ID, formatTime(raised.CaptureTime),
+		formatTime(raised.OnsetTime), raised.SameAs, raised.State)
+}
+
+func (a *audit) trackOwners(ctx context.Context, gateway client) {
+	for sleepContext(ctx, ownerPollInterval) {
+		a.recordOwners(gateway)
+	}
+}
+
+func (a *audit) recordOwners(gateway client) {
+	sentAt := time.Now()
+	cameras, _ := listItems[camera](gateway, "cameras?limit=1000") // Another gateway reports the owners meanwhile.
+	for _, listed := range cameras {
+		appendLocked(&a.history, &a.owners, observation[string]{
+			cameraID: listed.ID, call: interval{sentAt, time.Now()}, value: listed.Owner,
+		})
+	}
+}
+
+// hasFailedOwner reports whether one of the fault's failed nodes owned the camera at any time of the fault.
+func (a *audit) hasFailedOwner(fault faultRecord, cameraID string) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	during := fault.addMargin(2 * ownerPollInterval)
+	return slices.ContainsFunc(a.owners, func(owner observation[string]) bool {
+		return owner.cameraID == cameraID && owner.call.overlaps(during) &&
+			slices.ContainsFunc(fault.failedNodes, func(failed *node) bool { return failed.Name == owner.value })
+	})
+}
+
+// checkSecondAlerts accepts several IDs for one intrusion only around a failure of the camera's owner, and after a
+// crash only if same_as links them.
+func (a *audit) checkSecondAlerts(cameraID string, intrusion interval, alerts []alert) {
+	isLinked, lacksOnset := true, false
+	for index, later := range alerts[1:] {
+		lacksOnset = lacksOnset || later.OnsetTime.IsZero()
+		isLinked = isLinked && slices.ContainsFunc(alerts[:index+1], func(earlier alert) bool {
+			return slices.Contains(earlier.SameAs, later.ID) && slices.Contains(later.SameAs, earlier.ID)
+		})
+	}
+	var kind string
+	switch {
+	case !a.hasFault(intrusion, func(fault faultRecord) bool { return a.hasFailedOwner(fault, cameraID) }):
+		kind = "alert-duplicated"
+		if a.hasMachineStall(intrusion) {
+			kind = "late/alert-duplicated" // The owner was paused, although not by a fault of the audit.
+		}
+	case isLinked || a.hasFault(intrusion, func(fault faultRecord) bool {
+		// After a restart of all nodes, no report of the first alert exists.
+		return a.hasFailedOwner(fault, cameraID) && (!fault.isCrash || fault.name == "kill/cluster")
+	}):
+		a.addCount("second_alerts", 1)
+		return
+	case lacksOnset:
+		kind = "known/alert-repeated-by-successor"
+	default:
+		kind = "alert-not-linked"
+	}
+	a.addFinding(kind, intrusion.End, "%s (%s) %s has %v", cameraID, a.simulator.specs[cameraID]["priority"], intrusion,
+		alerts)
+}
+
+// checkAlertUnchanged compares an alert that a client saw with the stored one. Those of the release can change.
+func (a *audit) checkAlertUnchanged(seen alert, stored []alert) {
+	index := slices.IndexFunc(stored, func(kept alert) bool { return kept.ID == seen.ID })
+	if index >= 0 && seen.CaptureTime.After(a.upgradeEnd) &&
+		(!stored[index].CaptureTime.Equal(seen.CaptureTime) || !stored[index].OnsetTime.Equal(seen.OnsetTime)) {
+		a.addFinding("alert-changed", seen.CaptureTime, "%s is finally %s", seen, stored[index])
+	}
+}
+
+// hasMachineStall reports whether the audit's own process was stalled during an interval.
+func (h *history) hasMachineStall(during interval) bool {
+	return slices.ContainsFunc(h.findings, func(found finding) bool {
+		return found.kind == "note/machine-stalled" && during.addMargin(time.Second).contains(found.time)
+	})
+}
