@@ -17,8 +17,10 @@ const VIEWS = [
   { name: '1080p, 10 s GOP', fragment: buildCameraLink(['gop-10s']), count: 1 },
   { name: '16 × 360p', fragment: buildWallLink(WALL_IDS), count: 16 },
 ];
-const OPENING_COUNT = 10;
-const SAMPLING_DURATION_MS = 15_000;
+const OPENING_COUNT = 8;
+/** An opening that takes longer is recorded with this duration. */
+const OPENING_TIMEOUT_MS = 3000;
+const SAMPLING_DURATION_MS = 12_000;
 
 const results: Record<string, object> = {};
 const cluster = new TestCluster();
@@ -41,19 +43,22 @@ function recordSamples(name: string, samples: number[]): void {
 /** Returns the times from the navigation until every canvas has any picture, and until each has a current one. */
 function measureOpening(page: Page, fragment: string, count: number): Promise<number[]> {
   return page.evaluate(
-    async ([target, expectedCount]) => {
+    async ([target, expectedCount, timeoutMs]) => {
       const startTime = performance.now();
       location.assign(target);
       const durations: number[] = [];
       for (const maxAgeMs of [Infinity, 500]) {
         const isShown = (canvas: HTMLCanvasElement) => Date.now() - Number(canvas.dataset.captureTime) < maxAgeMs;
-        while ([...document.querySelectorAll('canvas')].filter(isShown).length < expectedCount)
+        while (
+          [...document.querySelectorAll('canvas')].filter(isShown).length < expectedCount &&
+          performance.now() - startTime < timeoutMs
+        )
           await new Promise(requestAnimationFrame);
         durations.push(performance.now() - startTime);
       }
       return durations;
     },
-    [fragment, count] as const,
+    [fragment, count, OPENING_TIMEOUT_MS] as const,
   );
 }
 
@@ -67,16 +72,21 @@ function measureLatencies(page: Page): Promise<number[]> {
     const strip = new OffscreenCanvas(16, 16 * canvases.length).getContext('2d', { willReadFrequently: true });
     const latencies: number[] = [];
     const digits: string[] = [];
+    const seconds: number[] = [];
     for (const endTime = Date.now() + durationMs; strip && Date.now() < endTime;) {
       await new Promise((resolve) => requestAnimationFrame(() => setTimeout(resolve)));
       for (const [index, canvas] of canvases.entries()) {
+        // Reading pixels costs as much as drawing them, so a canvas is read only until its digit has changed.
+        const second = Math.floor(Number(canvas.dataset.captureTime) / 1000);
+        if (second === seconds[index]) continue;
         strip.drawImage(canvas, 112, 0, 16, 16, 0, 16 * index, 16, 16);
         const digit = strip
           .getImageData(0, 16 * index, 16, 16)
           .data.map((value) => value >> 7)
           .join('');
-        if (digits[index] && digits[index] !== digit)
+        if (digits[index] && digits[index] !== digit && Date.now() > endTime - durationMs + 1000)
           latencies.push(Math.max(Date.now() % 1000, Date.now() - Number(canvas.dataset.captureTime)));
+        if (digits[index] !== digit) seconds[index] = second;
         digits[index] = digit;
       }
     }

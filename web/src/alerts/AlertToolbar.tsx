@@ -65,7 +65,7 @@ export function AlertToolbar() {
         />
         <FilterSelect
           label="Camera"
-          allLabel={filter.site === undefined ? 'Cameras of a site' : 'All cameras'}
+          allLabel="All cameras"
           options={siteCameras.map(({ id }) => id)}
           formatOption={formatCameraOption}
           value={filter.camera}

@@ -8,6 +8,7 @@ import { subscribeToLiveVideo, type StreamName } from './live-socket';
 
 /** A decoder that has this many frames waiting when a keyframe arrives drops them. */
 const MAX_WAITING_FRAME_COUNT = 10;
+const MAX_DRAW_INTERVAL_MS = 500;
 const MICROSECONDS_PER_MS = 1000;
 
 /** Decodes a camera's frames as they arrive, and draws the newest at each screen refresh. It buffers nothing. */
@@ -17,6 +18,7 @@ export class LiveVideo {
   private config?: VideoDecoderConfig;
   private decoder?: VideoDecoder;
   private undrawnFrame?: VideoFrame;
+  private drawTime = -Infinity;
   private failureMessage?: string;
 
   constructor(
@@ -67,6 +69,13 @@ export class LiveVideo {
 
   private scheduleDraw(frame: VideoFrame): void {
     this.failureMessage = undefined;
+    // Without a GPU, drawing a frame takes longer than decoding it, so a decoder that is behind would stay behind.
+    const isBehind = (this.decoder?.decodeQueueSize ?? 0) > 1;
+    if (isBehind && performance.now() - this.drawTime < MAX_DRAW_INTERVAL_MS) {
+      frame.close();
+      return;
+    }
+    this.drawTime = performance.now();
     if (this.undrawnFrame) this.undrawnFrame.close();
     else requestAnimationFrame(() => this.drawNewestFrame());
     this.undrawnFrame = frame;
