@@ -13,7 +13,7 @@ import (
 
 func TestFaultsAreUnreachableWithoutTheFlag(t *testing.T) {
 	for _, isEnabled := range []bool{true, false} {
-		env := nodetest.NewEnv(t, "record-0", cluster.RoleRecord, func(config *node.Config) {
+		env := nodetest.NewEnv(t, "control-0", cluster.RoleControl, func(config *node.Config) {
 			config.EnableFaultInjection = isEnabled
 		})
 		err := node.InjectFault(t.Context(), env.Client, env.Config.Advertise, node.PartitionFault,

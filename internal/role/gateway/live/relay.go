@@ -4,6 +4,7 @@ package live
 
 import (
 	"context"
+	"hash/crc32"
 	"sync"
 	"time"
 
@@ -63,7 +64,8 @@ func (r *Relays) OpenViewer(stream captureapi.LiveStream, wakeup chan<- struct{}
 
 func (r *Relays) runRelay(ctx context.Context, stream captureapi.LiveStream, feed *livefeed.Feed) {
 	defer feed.Reset()
-	var latestTime clock.Time
+	var latestTime, keyframeTime clock.Time
+	var keyframeChecksum uint32
 	for isRunning := true; isRunning; isRunning = concurrency.Sleep(ctx, ownerCheckInterval) {
 		address, needsKeyframe := r.getOwnerAddress(stream.Camera), true
 		ownerContext, cancel := context.WithCancel(ctx)
@@ -77,7 +79,17 @@ func (r *Relays) runRelay(ctx context.Context, stream captureapi.LiveStream, fee
 		}()
 		// Viewers notice a failure as silence.
 		_ = captureapi.ReceiveLive(ownerContext, r.client, address, stream, func(frame media.Frame) {
-			needsKeyframe = frame.Time <= latestTime || needsKeyframe && !frame.Keyframe
+			isRepeated := frame.Time <= latestTime
+			if frame.Keyframe {
+				// A new owner starts with its latest keyframe, to which it can give a later time than the previous owner did.
+				checksum := crc32.ChecksumIEEE(frame.Data)
+				isRepeated = isRepeated || needsKeyframe && checksum == keyframeChecksum &&
+					frame.Time.Sub(keyframeTime) < livefeed.MaxSilence
+				if !isRepeated {
+					keyframeTime, keyframeChecksum = frame.Time, checksum
+				}
+			}
+			needsKeyframe = isRepeated || needsKeyframe && !frame.Keyframe
 			if !needsKeyframe {
 				latestTime = frame.Time
 				feed.Offer(frame)
