@@ -39,6 +39,24 @@ the newest decoded frame is drawn at each screen refresh. If the socket does not
 The browser tests read the clock that the simulator draws into the picture, because the player's own report of what it
 shows would have passed with the old faults too.
 
+## Live view, measured
+
+`make build && cd web && npx vitest run --dir e2e live.benchmark.ts`: headless Chromium without a GPU, beside the cluster and the
+simulator on one 32-vCPU AMD EPYC VM that other jobs shared (load average 106 falling to 29; the benchmark ran at nice -10).
+One run; median and maximum in ms. Capture to screen is read from the clock in the picture, ends after the frame is drawn,
+and includes up to 40 ms until the camera's next frame. The first picture is the GOP's keyframe; a current one is under 500 ms old.
+
+| view | capture to screen | first picture | current picture |
+| --- | --- | --- | --- |
+| 1080p, 1 s GOP | 82, 103 | 139, 196 | 153, 646 |
+| 1080p, 10 s GOP | 86, 106 | 189, 260 | 895, 2,488 |
+| 16 tiles of 360p, until the last tile | 133, 272 | 497, 655 | 1,335, 1,972 |
+
+The first version drew the newest frame at every refresh, also while it decoded the GOP that a new viewer receives. At a
+10 s GOP and on the wall it then had no current picture within 3 s, and the wall's median was 535 ms. Now a decoder that is
+behind draws twice a second. The load differed between the runs (75 to 270 in the first), and the measurement became
+cheaper too, so the gain of that change alone is not known. A current picture at a long GOP needs the whole GOP decoded.
+
 ## Costs
 
 - With an open GOP, the few frames that lead a segment's keyframe refer to the previous segment and are not shown.
