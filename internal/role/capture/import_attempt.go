@@ -163,8 +163,14 @@ func (a *importAttempt) fitGap(ctx context.Context, interval clock.Interval) (_ 
 	return &gapFill{Placement: placement, times: times}, nil
 }
 
-// appendFill appends the first maxImportSegments segments of fill. The next attempt continues after them.
+// appendFill stores the first maxImportSegments segments of fill. The next attempt continues after them.
 func (a *importAttempt) appendFill(ctx context.Context, epoch *videolog.ImportEpoch, fill gapFill) error {
+	select {
+	case a.transferSlots <- struct{}{}:
+		defer func() { <-a.transferSlots }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	first, last := a.run.findSegment(fill.From), a.run.findSegment(fill.To-1)
 	for position := first; position <= min(last, first+maxImportSegments-1); position++ {
 		held, offset := a.run.segments[position], a.run.offsets[position]
@@ -191,7 +197,7 @@ func (a *importAttempt) appendFill(ctx context.Context, epoch *videolog.ImportEp
 			return err
 		}
 	}
-	return nil
+	return epoch.Flush(ctx)
 }
 
 // settleRun settles the offered segments that the log has passed, when no gap can take any of their frames.

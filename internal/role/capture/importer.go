@@ -13,7 +13,10 @@ import (
 )
 
 const (
-	maxConcurrentImports = 8
+	// An import is about 20 round trips and one transfer. On a congested link the round trips dominate, so many imports
+	// run at once, and only maxImportTransfers of them hold a writer's window of video.
+	maxConcurrentImports = 64
+	maxImportTransfers   = 8
 	// An import waits for the log to continue after a gap, which takes about one segment. After flushTimeout without
 	// progress, its video moves to the spool and the delay grows with the wait.
 	minImportRetryDelay = 250 * time.Millisecond
@@ -24,18 +27,19 @@ const (
 // has no timeout: a segment that is after the end of the log waits in the spool until the camera records again.
 type importer struct {
 	*services
-	slots      chan struct{}
-	ctx        context.Context
-	cancel     context.CancelFunc
-	group      sync.WaitGroup
-	logLimiter rate.Sometimes
+	slots         chan struct{}
+	transferSlots chan struct{}
+	ctx           context.Context
+	cancel        context.CancelFunc
+	group         sync.WaitGroup
+	logLimiter    rate.Sometimes
 }
 
 func newImporter(shared *services) *importer {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &importer{
 		services: shared, slots: make(chan struct{}, maxConcurrentImports), ctx: ctx, cancel: cancel,
-		logLimiter: rate.Sometimes{Interval: time.Minute},
+		transferSlots: make(chan struct{}, maxImportTransfers), logLimiter: rate.Sometimes{Interval: time.Minute},
 	}
 }
 
@@ -79,10 +83,11 @@ func (b *backlog) finishImporting() bool {
 }
 
 func (i *importer) importBacklog(b *backlog) {
+	neighbors := newNeighborReader(i.reader, b) // An attempt that is repeated reads no segment again.
 	for lastProgress, lastOffer := time.Now(), time.Now(); !b.finishImporting(); {
-		hasProgress, err := i.importRuns(b)
+		hasProgress, err := i.importRuns(b, neighbors)
 		if hasProgress {
-			lastProgress = time.Now()
+			lastProgress, neighbors = time.Now(), newNeighborReader(i.reader, b)
 			continue
 		}
 		if time.Since(lastProgress) >= flushTimeout || i.budget.isExceeded() {
@@ -109,10 +114,9 @@ func (i *importer) importBacklog(b *backlog) {
 }
 
 // importRuns makes one attempt for each run of offered segments, and returns the last reason to wait.
-func (i *importer) importRuns(b *backlog) (hasProgress bool, err error) {
+func (i *importer) importRuns(b *backlog, neighbors *neighborReader) (hasProgress bool, err error) {
 	i.slots <- struct{}{}
 	defer func() { <-i.slots }()
-	neighbors := newNeighborReader(i.reader, b)
 	for first := b.findSegment(0, hasState(stateOffered)); first != nil && i.ctx.Err() == nil; {
 		lastSerial := first.serial
 		if run, found := b.getRun(first); found {
