@@ -1,36 +1,58 @@
 package cluster
 
 import (
+	"cmp"
 	"math"
 	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
 )
 
 const (
 	// MaxOnsetDifference is how far apart two analyzers may see the onset of one entry.
 	MaxOnsetDifference = 600 * time.Millisecond
-	// MaxMatchDistance bounds the difference between the capture times of matching alerts, which follow their
-	// onsets by the same dwell time. A search for matches or updates reads this far on both sides.
+	// MaxMatchDistance bounds the difference between the capture times of matching alerts. A search for matches or
+	// updates reads this far on both sides.
 	MaxMatchDistance = 5 * time.Second
 	// maxOnsetBoxWidths bounds the distance between the centers of the onset boxes.
 	maxOnsetBoxWidths = 2
 )
 
-// MatchAlerts reports whether two analyzers raised the alerts a and b for the same entry. It is symmetric, not
-// transitive, and reads only immutable fields.
+// MatchAlerts reports whether same_as links the alerts a and b: their onsets match, or one analyzer found an object
+// where the other saw it enter, and had no frames at that time. It is symmetric, not transitive, and reads only
+// immutable fields.
 func MatchAlerts(a, b *Event) bool {
-	if a.Alert == nil || b.Alert == nil || a.Camera != b.Camera || a.ID == b.ID ||
-		a.Time.Sub(b.Time).Abs() > MaxMatchDistance {
+	if !areComparable(a, b) {
 		return false
 	}
 	first, second := a.Alert, b.Alert
-	if first.SameAs == b.ID || second.SameAs == a.ID {
-		return true
-	}
-	return first.Node != second.Node && first.Zone == second.Zone && first.Onset != 0 && second.Onset != 0 &&
-		first.Onset.Sub(second.Onset).Abs() <= MaxOnsetDifference && areBoxesNear(first.OnsetBox, second.OnsetBox)
+	return MatchOnsets(a, b) || !first.IsAdditional && !second.IsAdditional && haveSamePosition(first, second) &&
+		first.getEarliestOnset() <= cmp.Or(second.Onset, b.Time).Add(MaxOnsetDifference) &&
+		second.getEarliestOnset() <= cmp.Or(first.Onset, a.Time).Add(MaxOnsetDifference)
 }
 
-func areBoxesNear(a, b [4]float64) bool {
+// MatchOnsets reports whether two analyzers saw the same entry happen. Only such a match may keep one of the alerts
+// from being published or sent.
+func MatchOnsets(a, b *Event) bool {
+	if !areComparable(a, b) {
+		return false
+	}
+	first, second := a.Alert, b.Alert
+	return first.SameAs == b.ID || second.SameAs == a.ID || first.Onset != 0 && second.Onset != 0 &&
+		first.Onset.Sub(second.Onset).Abs() <= MaxOnsetDifference && haveSamePosition(first, second)
+}
+
+func areComparable(a, b *Event) bool {
+	return a.Alert != nil && b.Alert != nil && a.Camera == b.Camera && a.ID != b.ID &&
+		a.Time.Sub(b.Time).Abs() <= MaxMatchDistance
+}
+
+// getEarliestOnset returns zero for an alert without an onset.
+func (a *Alert) getEarliestOnset() clock.Time { return a.Onset.Add(-a.OnsetUncertainty) }
+
+// haveSamePosition reports whether different analyzers first saw the objects at one position of one zone.
+func haveSamePosition(first, second *Alert) bool {
+	a, b := cmp.Or(first.OnsetBox, first.Box), cmp.Or(second.OnsetBox, second.Box)
 	distance := math.Hypot(a[0]+a[2]/2-b[0]-b[2]/2, a[1]+a[3]/2-b[1]-b[3]/2)
-	return distance <= maxOnsetBoxWidths*max(a[2], b[2])
+	return first.Node != second.Node && first.Zone == second.Zone && distance <= maxOnsetBoxWidths*max(a[2], b[2])
 }

@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"time"
+
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
@@ -64,9 +66,14 @@ type Alert struct {
 	Node        string     `cbor:"Node"` // the capture node that raised the alert
 	RaisedAt    clock.Time `cbor:"RaisedAt"`
 	// Onset is the capture time of the object's first detection. It is zero if the object may have been
-	// there before the analyzer started. OnsetBox is the object's box at that time.
+	// there before the analyzer started. OnsetBox is the box of that detection in either case.
 	Onset    clock.Time `cbor:"Onset,omitempty"`
 	OnsetBox [4]float64 `cbor:"OnsetBox,omitzero"`
+	// OnsetUncertainty is the duration of the samples that the analyzer skipped right before Onset.
+	OnsetUncertainty time.Duration `cbor:"OnsetUncertainty,omitempty"`
+	// IsAdditional marks an object without Onset in whose frame another object has an alert. Of the objects that an
+	// analyzer finds when it starts, only one can therefore be linked to an earlier alert.
+	IsAdditional bool `cbor:"IsAdditional,omitempty"`
 	// Object names what was seen, and Class is a model's class index.
 	Object   string `cbor:"Object,omitempty"`
 	Class    *int   `cbor:"Class,omitempty"`

@@ -34,6 +34,10 @@ type Track struct {
 	EntryBox  detector.Box
 	// ObservedBeforeEntry is for how long the tracker had received frames at EnteredAt.
 	ObservedBeforeEntry time.Duration
+	// SkippedBeforeEntry is the duration of the samples that are missing right before EnteredAt.
+	SkippedBeforeEntry time.Duration
+	// IsFirstInZones is true if the frame that confirmed the entry showed no other reported object.
+	IsFirstInZones bool
 
 	firstSeen    clock.Time
 	lastInside   clock.Time
@@ -94,14 +98,14 @@ func (t *Track) addSighting(captureTime clock.Time, sighting Sighting, maxArea f
 	t.isOversized = t.isOversized || maxArea > 0 && getArea(&t.Detection) > maxArea
 }
 
-func (t *Track) updateZone(captureTime clock.Time, sighting Sighting, observedSince clock.Time) {
+func (t *Track) updateZone(captureTime clock.Time, sighting Sighting, observed, skipped time.Duration) {
 	switch {
 	case sighting.IsUncertain && t.isReported:
 		t.lastInside = captureTime
 	case sighting.IsUncertain || sighting.Zone == NoZone:
 	case t.EnteredAt == 0:
-		t.EnteredAt, t.EntryBox, t.ObservedBeforeEntry = captureTime, sighting.Box, captureTime.Sub(observedSince)
-		t.entryArea = getArea(&sighting.Detection)
+		t.EnteredAt, t.EntryBox, t.entryArea = captureTime, sighting.Box, getArea(&sighting.Detection)
+		t.ObservedBeforeEntry, t.SkippedBeforeEntry = observed, skipped
 		fallthrough
 	default:
 		t.lastInside = captureTime

@@ -63,6 +63,7 @@ func (t *Tracker) ObserveFrame(captureTime clock.Time, sightings []Sighting) (en
 	if captureTime.Sub(t.observedUntil).Abs() > InterruptionThreshold {
 		t.observedSince = captureTime
 	}
+	skipped := max(captureTime.Sub(t.observedUntil).Round(detector.SlotDuration)-detector.SlotDuration, 0)
 	t.observedUntil = captureTime
 	t.tracks = slices.DeleteFunc(t.tracks, func(track *Track) bool {
 		return captureTime.Sub(track.LastSeen).Abs() > maxUnobservedDuration
@@ -81,7 +82,7 @@ func (t *Tracker) ObserveFrame(captureTime clock.Time, sightings []Sighting) (en
 			t.tracks = append(t.tracks, track)
 		}
 		track.addSighting(captureTime, sightings[index], t.config.MaxArea)
-		track.updateZone(captureTime, sightings[index], t.observedSince)
+		track.updateZone(captureTime, sightings[index], captureTime.Sub(t.observedSince), skipped)
 	}
 	for _, track := range t.tracks {
 		if track.isEntryDue(captureTime, t.config) && t.decideEntry(captureTime, track) {
@@ -137,6 +138,9 @@ func (t *Tracker) decideEntry(captureTime clock.Time, track *Track) bool {
 			return false
 		}
 	}
+	track.IsFirstInZones = !slices.ContainsFunc(t.tracks, func(other *Track) bool {
+		return other.isReported && other.LastSeen == captureTime
+	})
 	track.isReported = true
 	return true
 }

@@ -60,10 +60,12 @@ func (l *Lane) makeAlertEvent(track *tracking.Track) cluster.Event {
 	details := &cluster.Alert{
 		Detector: l.camera.Spec.Detector, Zone: found.Zone, ZoneName: l.camera.Spec.GetZoneSettings(found.Zone).Name,
 		Box: found.Box, Confidence: found.Confidence, Object: found.Object, Class: found.Class,
-		Node: l.dispatcher.config.NodeName,
+		Node: l.dispatcher.config.NodeName, OnsetBox: track.EntryBox,
 	}
 	if track.ObservedBeforeEntry > 0 {
-		details.Onset, details.OnsetBox = track.EnteredAt, track.EntryBox
+		details.Onset, details.OnsetUncertainty = track.EnteredAt, track.SkippedBeforeEntry
+	} else {
+		details.IsAdditional = !track.IsFirstInZones
 	}
 	return cluster.Event{
 		Type: cluster.EventAlert, Camera: l.camera.ID, Time: track.LastSeen, Alert: details,

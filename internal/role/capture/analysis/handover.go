@@ -159,7 +159,7 @@ func (l *Lane) applyPeerReport(report alertReport, isReachable bool, polledAt ti
 // isSameObject compares onsets. An object that was already present when this lane started has no comparable
 // onset, so its latest position counts instead.
 func (a *alert) isSameObject(other *reportedAlert) bool {
-	return cluster.MatchAlerts(&a.event, &other.Event) ||
+	return cluster.MatchOnsets(&a.event, &other.Event) ||
 		a.isEarly && a.track.LastSeen.Sub(other.LastSeen).Abs() <= cluster.MaxOnsetDifference &&
 			a.track.Detection.Box.ComputeOverlap(other.LastBox) >= tracking.MinSameObjectOverlap
 }

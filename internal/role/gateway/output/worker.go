@@ -166,7 +166,7 @@ func (w *worker) addUnlessLinked(event *cluster.Event) bool {
 		return true
 	}
 	recent := w.recentAlerts[event.Camera]
-	if slices.ContainsFunc(recent, func(sent *cluster.Event) bool { return cluster.MatchAlerts(event, sent) }) {
+	if slices.ContainsFunc(recent, func(sent *cluster.Event) bool { return cluster.MatchOnsets(event, sent) }) {
 		return false
 	}
 	w.recentAlerts[event.Camera] = append(recent[max(len(recent)+1-recentAlertCount, 0):], event)
