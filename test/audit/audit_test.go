@@ -61,7 +61,7 @@ func yieldFaults(yield func(string, time.Duration) bool, names ...string) bool {
 // TestRandomFaults is the long audit. It repeats all faults in seeded order for -duration.
 func TestRandomFaults(t *testing.T) {
 	if *durationFlag == 0 {
-		t.Skip("needs -duration; see docs/audit.md")
+		t.Skip("needs -duration; see docs/design/testing.md")
 	}
 	var counts layout
 	_, err := fmt.Sscanf(*layoutFlag, "%d,%d,%d,%d,%d", &counts.control, &counts.capture, &counts.record, &counts.detect,

@@ -18,7 +18,7 @@ const recoveryLimit = 15 * time.Second
 var (
 	roles         = []string{"control", "capture", "record", "detect", "gateway"}
 	captureCauses = []string{"capture_failover", "capture_stalled", "discontinuity"}
-	// cameraFaultCauses has the gap causes that docs/scenarios.md requires for each simulator fault.
+	// cameraFaultCauses has the gap causes that docs/operate.md gives for each simulator fault.
 	cameraFaultCauses = map[string][]string{
 		"disconnect":   {"camera_unreachable"},
 		"vanish":       {"camera_unreachable", "camera_stalled"},

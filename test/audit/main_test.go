@@ -1,7 +1,7 @@
 //go:build linux
 
 // Package audit checks faircam's promises from outside. It drives the real binary through its
-// public interface and imports no product code. See docs/audit.md.
+// public interface and imports no product code. See docs/design/testing.md.
 package audit
 
 import (

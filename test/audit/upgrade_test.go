@@ -31,7 +31,7 @@ func TestUpgradeAfterCrash(t *testing.T) {
 // runs the faults that planUpgrade returns, and makes the upgraded nodes repair that data.
 func runUpgradeAudit(t *testing.T, planUpgrade func(*audit) []string) {
 	if *releaseFlag == "" {
-		t.Skip("needs -release; see docs/audit.md")
+		t.Skip("needs -release; see docs/design/testing.md")
 	}
 	a := startAudit(startCluster(t, *releaseFlag, layout{3, 3, 5, 2, 2}), 15)
 	a.runFaults(func(yield func(string, time.Duration) bool) {
