@@ -124,6 +124,9 @@ func startAudit(c *cluster, cameraCount int) *audit {
 	a.simulator.admitCameras(t, a.gateways[0])
 	admittedAt := time.Now()
 	require.NoError(t, waitUntil(processTimeout, func() error { return a.checkRecovery(admittedAt) }))
+	if !a.hasReleaseNode.Load() {
+		a.waitForEventGroup()
+	}
 	return a
 }
 
@@ -141,11 +144,7 @@ func (a *audit) runFaults(faults func(yield func(name string, duration time.Dura
 	require.Eventually(a.t, func() bool {
 		return int(a.subscribedCount.Load()) == len(a.alertEvents)
 	}, processTimeout, 50*time.Millisecond)
-	for _, id := range a.simulator.cameraIDs {
-		segments, err := listItems[segment](a.gateways[0], "cameras/"+id+"/segments?")
-		require.NoError(a.t, err)
-		a.initialSegments = append(a.initialSegments, segments...)
-	}
+	a.recordSegmentLocations()
 	a.window.Start = time.Now()
 	for index := range readersPerGateway * len(a.gateways) {
 		clients.Go(func() {

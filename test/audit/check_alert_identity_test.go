@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -43,18 +44,24 @@ func (a *audit) hasFailedOwner(fault faultRecord, cameraID string) bool {
 	})
 }
 
+func isCapturePartition(fault faultRecord) bool {
+	return strings.HasPrefix(fault.name, "partition") && len(fault.failedNodes) > 0
+}
+
 // checkSecondAlerts accepts several IDs for one intrusion only around a failure of the camera's owner, and after a
-// crash only if same_as links them.
+// crash only if same_as links them. A standby that is cut off must assume such a failure.
 func (a *audit) checkSecondAlerts(cameraID string, intrusion interval, alerts []alert) {
-	isLinked, lacksOnset := true, false
+	isLinked := true
 	for index, later := range alerts[1:] {
-		lacksOnset = lacksOnset || later.OnsetTime.IsZero()
 		isLinked = isLinked && slices.ContainsFunc(alerts[:index+1], func(earlier alert) bool {
 			return slices.Contains(earlier.SameAs, later.ID) && slices.Contains(later.SameAs, earlier.ID)
 		})
 	}
 	var kind string
 	switch {
+	case isLinked && a.simulator.isCritical(cameraID) && a.hasFault(intrusion, isCapturePartition):
+		a.addCount("second_alerts", 1)
+		return
 	case !a.hasFault(intrusion, func(fault faultRecord) bool { return a.hasFailedOwner(fault, cameraID) }):
 		kind = "alert-duplicated"
 		if a.hasMachineStall(intrusion) {
@@ -66,8 +73,6 @@ func (a *audit) checkSecondAlerts(cameraID string, intrusion interval, alerts []
 	}):
 		a.addCount("second_alerts", 1)
 		return
-	case lacksOnset:
-		kind = "known/alert-repeated-by-successor"
 	default:
 		kind = "alert-not-linked"
 	}

@@ -4,6 +4,7 @@ package audit
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -31,8 +32,9 @@ func (a *audit) checkAlerts(gateway client, cameraID string, intrusions []interv
 		events = filterByCamera(events, cameraID)
 		eventsByConsumer = append(eventsByConsumer, events)
 		for _, event := range events {
-			if first, ok := deliveredAt[event.value.ID]; !ok || event.call.End.Before(first) {
-				deliveredAt[event.value.ID] = event.call.End
+			storableAt := a.getStorableTime(event)
+			if first, ok := deliveredAt[event.value.ID]; !ok || storableAt.Before(first) {
+				deliveredAt[event.value.ID] = storableAt
 			}
 			a.checkStaleFlag(event.value, event.gateway, interval{
 				event.call.End.Add(-min(deliveryTolerance, event.call.End.Sub(event.call.Start))), event.call.End,
@@ -52,6 +54,16 @@ func (a *audit) checkAlerts(gateway client, cameraID string, intrusions []interv
 	}
 	a.checkAlertLists(cameraID, stored, deliveredAt)
 	return nil
+}
+
+// getStorableTime returns the time of a delivery, or the end of the partition for one inside a rack that is cut off
+// from the event group's majority.
+func (a *audit) getStorableTime(event observation[alert]) time.Time {
+	if fault := a.getLatestFault(event.call.End); fault.name == "partition/rack" && fault.contains(event.call.End) &&
+		strings.Contains(fault.target, event.gateway) {
+		return fault.End
+	}
+	return event.call.End
 }
 
 // isBeforeClusterKill reports whether every node was killed before an alert delivered at that time had to be stored.

@@ -29,6 +29,16 @@ func (a *audit) isCausePermitted(cameraID, cause string, during interval) bool {
 	})
 }
 
+// isJoinWithoutTail reports whether a discontinuity lacks no frame, and lies where both copies of the camera's video
+// were down. A successor then cannot read the frames that prove its join.
+func (a *audit) isJoinWithoutTail(final *recording, listed gap) bool {
+	next := slices.IndexFunc(final.frames, func(stored frame) bool { return !stored.recordedTime.Before(listed.End) })
+	return listed.Cause == "discontinuity" && next > 0 && final.frames[next].sequence == final.frames[next-1].sequence+1 &&
+		a.hasFault(listed.interval, func(fault faultRecord) bool {
+			return slices.Contains(fault.unavailableCameras, final.ID)
+		})
+}
+
 // checkCoverage requires segments and gaps to cover each instant once, and a fault to explain each gap.
 func (a *audit) checkCoverage(final *recording) {
 	var parts []interval
@@ -43,6 +53,8 @@ func (a *audit) checkCoverage(final *recording) {
 		a.addCount("gaps", 1)
 		kind := ""
 		switch {
+		case a.isJoinWithoutTail(final, listed):
+			kind = "note/join-unproved"
 		case !a.isLossPermitted(final.ID, listed.interval):
 			kind = "frames-lost"
 		case !a.isCausePermitted(final.ID, listed.Cause, listed.interval):

@@ -7,10 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 // minRecordCountForPair is the size from which any two record nodes may fail.
@@ -33,6 +37,19 @@ func (a *audit) listGroupFaultNames() (names []string) {
 	return names
 }
 
+// waitForEventGroup returns once the event group has its full size, and so survives the promised failures.
+// Only the control nodes' logs show the end of a membership change.
+func (c *cluster) waitForEventGroup() {
+	memberCount := min(len(c.getNodes("record")), minRecordCountForPair)
+	pattern := regexp.MustCompile(fmt.Sprintf(`"members":\[("[^"]+",?){%d}\],"is_copying":false`, memberCount))
+	require.Eventually(c.t, func() bool {
+		return slices.ContainsFunc(c.getNodes("control"), func(member *node) bool {
+			log, _ := os.ReadFile(member.LogFile)
+			return pattern.Match(log)
+		})
+	}, processTimeout, 100*time.Millisecond, "no control node has logged an event group of %d members", memberCount)
+}
+
 // countFailureDomains counts a machine without a named domain as its own.
 func (a *audit) countFailureDomains(machines []string) int {
 	domains := map[string]bool{}
@@ -51,6 +68,7 @@ func (a *audit) runPairFault(fault *faultRecord, action string, duration time.Du
 	pair := []*node{nodes[order[0]], nodes[order[1]]}
 	// In named domains, the two other members of a nodeset can share one, and the pair can prevent a seal.
 	fault.delaysRecording = pair[0].getFlag("failure-domain") != pair[1].getFlag("failure-domain")
+	a.recordSegmentLocations() // Repair may have added copies since the acknowledgement.
 	a.failNodes(action, pair, func() { a.probeEventGroup(a.gateways, duration) })
 	a.setUnavailableCameras(fault, pair)
 }
@@ -61,6 +79,14 @@ func (a *audit) pickBothHolders() []*node {
 	return slices.DeleteFunc(a.getNodes("record"), func(member *node) bool {
 		return !slices.Contains(machines, member.Name)
 	})
+}
+
+func (a *audit) recordSegmentLocations() {
+	for _, id := range a.simulator.cameraIDs {
+		segments, err := listItems[segment](a.gateways[0], "cameras/"+id+"/segments?")
+		require.NoError(a.t, err)
+		a.listedSegments = append(a.listedSegments, segments...)
+	}
 }
 
 // setUnavailableCameras permits failed reads of each camera that ever had a segment only on the two nodes.
@@ -77,7 +103,7 @@ func (a *audit) setUnavailableCameras(fault *faultRecord, pair []*node) {
 	for _, event := range a.segmentEvents {
 		addCamera(event.value)
 	}
-	for _, seen := range a.initialSegments {
+	for _, seen := range a.listedSegments {
 		addCamera(seen)
 	}
 }

@@ -38,8 +38,7 @@ type faultRecord struct {
 }
 
 // finding is a broken promise. A kind that starts with "late/" is about time alone, and one that
-// starts with "note/" is behavior that the documents permit. One that starts with "known/" is an unfixed fault,
-// which fails only the long audit.
+// starts with "note/" is behavior that the documents permit.
 type finding struct {
 	kind, detail string
 	time         time.Time
@@ -47,23 +46,23 @@ type finding struct {
 
 // history is everything that the clients sent and received.
 type history struct {
-	mutex           sync.Mutex
-	cameraFrames    map[string]map[uint64]uint32 // checksums by camera and sequence, from the audit's RTSP sessions
-	initialSegments []segment                    // from before the first event
-	segmentEvents   []observation[segment]
-	gapEvents       []observation[gap]
-	alertEvents     [][]observation[alert] // by consumer
-	segmentLists    []observation[[]segment]
-	gapLists        []observation[[]gap]
-	alertLists      []observation[[]alert]
-	cameraReads     []observation[camera]
-	owners          []observation[string]
-	liveStreams     []observation[[]frame]
-	videos          []observation[[]frame]
-	failedReads     []observation[error]
-	faults          []faultRecord
-	findings        []finding
-	counts          map[string]int
+	mutex          sync.Mutex
+	cameraFrames   map[string]map[uint64]uint32 // checksums by camera and sequence, from the audit's RTSP sessions
+	listedSegments []segment                    // from before the first event and each fault of a pair
+	segmentEvents  []observation[segment]
+	gapEvents      []observation[gap]
+	alertEvents    [][]observation[alert] // by consumer
+	segmentLists   []observation[[]segment]
+	gapLists       []observation[[]gap]
+	alertLists     []observation[[]alert]
+	cameraReads    []observation[camera]
+	owners         []observation[string]
+	liveStreams    []observation[[]frame]
+	videos         []observation[[]frame]
+	failedReads    []observation[error]
+	faults         []faultRecord
+	findings       []finding
+	counts         map[string]int
 }
 
 func appendLocked[Item any](h *history, items *[]Item, item Item) {
@@ -118,8 +117,7 @@ func (h *history) reportFindings(t *testing.T, requireTiming bool) {
 			text += "\n" + formatTime(found.time) + " " + strings.TrimSpace(found.detail)
 		}
 		t.Log(text)
-		if !strings.HasPrefix(key, "note/") &&
-			(requireTiming || !strings.HasPrefix(key, "late/") && !strings.HasPrefix(key, "known/")) {
+		if !strings.HasPrefix(key, "note/") && (requireTiming || !strings.HasPrefix(key, "late/")) {
 			t.Fail()
 		}
 	}

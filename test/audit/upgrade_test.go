@@ -39,6 +39,7 @@ func runUpgradeAudit(t *testing.T, planUpgrade func(*audit) []string) {
 			yieldFaults(yield, planUpgrade(a)...) {
 			a.upgradeEnd = time.Now()
 			a.hasReleaseNode.Store(false)
+			a.waitForEventGroup()
 			yieldFaults(yield, "wipe/record", "kill/pair")
 		}
 	})
