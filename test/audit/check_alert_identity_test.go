@@ -59,7 +59,8 @@ func (a *audit) checkSecondAlerts(cameraID string, intrusion interval, alerts []
 	}
 	var kind string
 	switch {
-	case isLinked && a.simulator.isCritical(cameraID) && a.hasFault(intrusion, isCapturePartition):
+	case isLinked && a.simulator.isCritical(cameraID) && a.hasFault(intrusion, isCapturePartition),
+		isLinked && intrusion.Start.Before(a.upgradeEnd): // The changelog states this for a move between releases.
 		a.addCount("second_alerts", 1)
 		return
 	case !a.hasFault(intrusion, func(fault faultRecord) bool { return a.hasFailedOwner(fault, cameraID) }):

@@ -103,7 +103,11 @@ func (a *audit) checkIntrusion(cameraID string, intrusion interval, stored []ale
 	}
 	for consumerIndex, events := range eventsByConsumer {
 		for _, kept := range alerts {
-			if !slices.ContainsFunc(events, func(event observation[alert]) bool { return event.value.ID == kept.ID }) {
+			if !slices.ContainsFunc(events, func(event observation[alert]) bool {
+				// A gateway of the release delivers only one of the linked alerts.
+				return event.value.ID == kept.ID ||
+					kept.CaptureTime.Before(a.upgradeEnd) && slices.Contains(kept.SameAs, event.value.ID)
+			}) {
 				a.addFinding("alert-not-delivered", kept.CaptureTime, "consumer %d never received %s of %s", consumerIndex, kept.ID,
 					cameraID)
 			}
