@@ -8,8 +8,8 @@ import { PASSWORD } from './cluster';
  * Opens url in a new Chromium from PATH, whose time zone differs from the cluster's. The test fails on
  * an uncaught exception, a Content-Security-Policy violation or a request to another origin.
  */
-export async function openPage(url: string): Promise<Page> {
-  const browser = await chromium.launch({ executablePath: execSync('command -v chromium').toString().trim() });
+export async function openPage(url: string, args: string[] = []): Promise<Page> {
+  const browser = await chromium.launch({ executablePath: execSync('command -v chromium').toString().trim(), args });
   const context = await browser.newContext({
     viewport: { width: 1600, height: 900 },
     timezoneId: 'Asia/Kolkata',

@@ -2,6 +2,7 @@
 import { spawn, type ChildProcess } from 'node:child_process';
 import { once } from 'node:events';
 import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
+import { createServer, type AddressInfo } from 'node:net';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { expect, vi } from 'vitest';
@@ -32,6 +33,14 @@ export interface SimulatedCamera {
   id: string;
   main?: object;
   behavior?: object;
+}
+
+export async function findFreeAddress(): Promise<string> {
+  const server = createServer().listen(0, '127.0.0.1');
+  await once(server, 'listening');
+  const { port } = server.address() as AddressInfo;
+  await once(server.close(), 'close');
+  return `127.0.0.1:${port}`;
 }
 
 export class TestCluster {
@@ -69,12 +78,15 @@ export class TestCluster {
     await vi.waitFor(() => expect(existsSync(readyFile), this.output).toBe(true), STARTUP_TIMEOUT);
   }
 
+  getStreamUrl(id: string, stream: string): string {
+    return `rtsp://${(this.readJson('simulator.json') as SimulatorFile).rtsp_address}/${id}/${stream}`;
+  }
+
   /** Admits cameras to a cluster that has none, and waits until they are recorded and analyzed. */
   async admitCameras(cameras: TestCamera[]): Promise<void> {
-    const address = (this.readJson('simulator.json') as SimulatorFile).rtsp_address;
     const items = cameras.map((camera) => ({
-      main_url: `rtsp://${address}/${camera.id}/main`,
-      sub_url: `rtsp://${address}/${camera.id}/sub`,
+      main_url: this.getStreamUrl(camera.id, 'main'),
+      sub_url: this.getStreamUrl(camera.id, 'sub'),
       detector: 'synthetic',
       ...camera,
     }));

@@ -1,13 +1,11 @@
 /** The console over HTTPS, through nginx with deploy/nginx/faircam.conf and two gateways. */
 import { execFileSync } from 'node:child_process';
-import { once } from 'node:events';
 import { readFileSync, writeFileSync } from 'node:fs';
-import { createServer, type AddressInfo } from 'node:net';
 import { join } from 'node:path';
 import { afterAll, beforeAll, expect, test, vi } from 'vitest';
 import type { Status } from '../src/api/types';
 import { getAlertRows, getButton, signInWithPassword, waitForPlayback } from './browser';
-import { TestCluster } from './cluster';
+import { findFreeAddress, TestCluster } from './cluster';
 
 /** gateway-0 stays on plain HTTP for the test's own calls. */
 const GATEWAYS = ['gateway-1', 'gateway-2'];
@@ -16,14 +14,6 @@ const CAMERAS = [{ id: 'first' }, { id: 'second' }];
 const cluster = new TestCluster();
 const [certificate, key] = [join(cluster.directory, 'certificate.pem'), join(cluster.directory, 'key.pem')];
 let url = '';
-
-async function findFreeAddress(): Promise<string> {
-  const server = createServer().listen(0, '127.0.0.1');
-  await once(server, 'listening');
-  const { port } = server.address() as AddressInfo;
-  await once(server.close(), 'close');
-  return `127.0.0.1:${port}`;
-}
 
 function getApiAddress(gateway: string): string {
   return (
