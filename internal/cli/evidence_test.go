@@ -15,7 +15,7 @@ import (
 	"github.com/faircam/faircam/internal/testutil/mediatest"
 )
 
-// openSSLScript is the one in docs/evidence.md.
+// openSSLScript is the one in docs/console.md.
 const openSSLScript = `
 head -n -2 case.manifest.json > signed
 tail -n 2 case.manifest.json | cut -s -d '"' -f 4 | tr a-f A-F | basenc --base16 -d > signature

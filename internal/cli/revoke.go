@@ -59,7 +59,7 @@ func (c *revokeMachineCommand) Run(ctx context.Context, s *Session) (err error) 
 		}
 		revoked = append(revoked, node.Name)
 		if key, found := retainedKeyWarnings[cluster.Role(node.Role)]; found {
-			printNote("%s still holds %s: erase its disk, or see docs/revocation.md if it was stolen.", node.Name, key)
+			printNote("%s still holds %s: erase its disk, or see docs/security.md if it was stolen.", node.Name, key)
 		}
 	}
 	if err != nil {

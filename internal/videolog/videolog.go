@@ -2,7 +2,7 @@
 // through a [Sender], a record node runs a [Replica], and any node reads through a [Reader].
 //
 // The decisions are made by the cores in package protocol. This package connects them to the
-// network, the control plane and the clock. docs/replication.md states the invariants.
+// network, the control plane and the clock. docs/design/storage.md states the invariants.
 package videolog
 
 import (

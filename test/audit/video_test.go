@@ -59,7 +59,7 @@ func parseLengthPrefixedFrames(data cryptobyte.String) ([]frame, error) {
 	return parseFrames(units), nil
 }
 
-// parseSegment verifies body against listed and decodes it as docs/storage-formats.md specifies.
+// parseSegment verifies body against listed and decodes it as docs/design/storage.md specifies.
 func parseSegment(listed segment, body cryptobyte.String) (frames []frame, err error) {
 	if checksum := crc32.Checksum(body, castagnoli); len(body) != listed.Size || checksum != listed.CRC32C {
 		return nil, fmt.Errorf("size %d and crc32c %d, expected %d and %d", len(body), checksum, listed.Size, listed.CRC32C)

@@ -1,5 +1,5 @@
 // Package evidence defines an export of video that can be verified offline: an MP4 file and a
-// manifest that the cluster has signed. docs/evidence.md specifies the format.
+// manifest that the cluster has signed. docs/console.md specifies the format.
 package evidence
 
 import (

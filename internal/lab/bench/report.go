@@ -26,7 +26,7 @@ const (
 	rssGrowthLimitMiB  = 4 * rssGrowthTargetMiB
 )
 
-// Report is the JSON file that --report writes. docs/scenarios.md describes its measures.
+// Report is the JSON file that --report writes. docs/design/testing.md describes its measures.
 type Report struct {
 	Version  int    `json:"version"`
 	Scenario string `json:"scenario"`

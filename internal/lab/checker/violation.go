@@ -8,7 +8,7 @@ import (
 // Kind names one way to break a promise.
 type Kind string
 
-// Kinds of violation. docs/scenarios.md describes each.
+// Kinds of violation. docs/design/testing.md describes each.
 const (
 	SegmentLost    Kind = "segment_lost"
 	SegmentChanged Kind = "segment_changed"

@@ -18,7 +18,7 @@ import (
 	"github.com/faircam/faircam/internal/simulation/simulator"
 )
 
-// Scenario is the contents of a scenario file. docs/scenarios.md describes every field.
+// Scenario is the contents of a scenario file. docs/design/testing.md describes every field.
 type Scenario struct {
 	Name        string        `yaml:"name"`
 	Description string        `yaml:"description"`

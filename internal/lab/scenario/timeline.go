@@ -97,7 +97,7 @@ const (
 // Fault is the type of a timeline entry.
 type Fault string
 
-// Faults. docs/scenarios.md describes each.
+// Faults. docs/design/testing.md describes each.
 const (
 	Vanish          Fault = "vanish"
 	Disconnect      Fault = "disconnect"

@@ -1,7 +1,7 @@
 // Package protocol holds the cores of replication: [Sender] with its writers and takeovers,
 // [Replica], and the reader's [Listing]. They start no goroutine, read no clock and do no I/O of
 // their own, so the same code runs in the product and in a deterministic simulation.
-// docs/replication.md states the invariants.
+// docs/design/storage.md states the invariants.
 package protocol
 
 import (

@@ -5,7 +5,7 @@
 // The index has two levels. Extents, each of which summarizes up to 256 contiguous segments in one
 // volume, are in memory, so queries for runs never wait for a disk. Per-segment entries are in one
 // index file per volume. Both levels can be rebuilt from the volumes. Queries return only durable
-// segments. docs/storage.md states the invariants and formats.
+// segments. docs/design/storage.md states the invariants and formats.
 //
 // Lock order: disk.reclaimMutex, volume.fileMutex, Store.mutex. No I/O happens under Store.mutex.
 package volume
