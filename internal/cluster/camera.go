@@ -136,27 +136,28 @@ func (c *Camera) GetLatestEpoch() (Epoch, bool) {
 
 // Epoch is the part of a camera's log that one writer appends. Epochs dominate the size of the control state, so
 // their fields have integer keys.
+// Control holds millions, so the fields are ordered to need no padding.
 type Epoch struct {
 	Number uint32 `cbor:"1,keyasint"`
-	Owner  string `cbor:"2,keyasint"`
+	// Import marks an epoch that fills gaps with video that a fenced owner still held. It neither
+	// fences nor is fenced by other epochs, and readers ignore it until it is sealed.
+	Import bool `cbor:"5,keyasint,omitempty"`
+	// Outdated asks the writer to continue in a new epoch, which gets a better nodeset.
+	Outdated bool `cbor:"7,keyasint,omitempty"`
+	// IsPlanned is true when the previous writer was running and not isolated, as in a drain.
+	IsPlanned bool        `cbor:"9,keyasint,omitempty"`
+	Format    EpochFormat `cbor:"11,keyasint,omitempty"`
+	Owner     string      `cbor:"2,keyasint"`
 	// Nodeset lists record nodes on distinct machines, in order of preference: record load is even
 	// when writers use the first two.
 	Nodeset  []string   `cbor:"3,keyasint"`
 	OpenedAt clock.Time `cbor:"4,keyasint"`
-	// Import marks an epoch that fills gaps with video that a fenced owner still held. It neither
-	// fences nor is fenced by other epochs, and readers ignore it until it is sealed.
-	Import bool  `cbor:"5,keyasint,omitempty"`
-	Seal   *Seal `cbor:"6,keyasint,omitempty"` // nil while the epoch is open
-	// Outdated asks the writer to continue in a new epoch, which gets a better nodeset.
-	Outdated bool `cbor:"7,keyasint,omitempty"`
+	Seal     *Seal      `cbor:"6,keyasint,omitempty"` // nil while the epoch is open
 	// RequestID identifies the call that opened the epoch, so that its retry opens no second one.
 	RequestID uint64 `cbor:"8,keyasint,omitempty"`
-	// IsPlanned is true when the previous writer was running and not isolated, as in a drain.
-	IsPlanned bool `cbor:"9,keyasint,omitempty"`
 	// Domains numbers the failure domain of each member, and the write quorum is then two domains. Without
 	// it, the write quorum is any two members.
-	Domains []byte      `cbor:"10,keyasint,omitempty"`
-	Format  EpochFormat `cbor:"11,keyasint,omitempty"`
+	Domains []byte `cbor:"10,keyasint,omitempty"`
 }
 
 // IsFinal reports whether the epoch has a seal that cannot change.

@@ -16,6 +16,9 @@ const (
 	minGarbageBytes      = 16 << 20
 	// A heap may always hold 1/liveBytesPerGarbageByte of its live bytes as garbage.
 	liveBytesPerGarbageByte = 20
+	// Above largeHeapBytes of scannable memory, as on a control node with long histories, the limit grows at this ratio.
+	largeHeapBytes               = 64 << 20
+	scannableBytesPerGarbageByte = 4
 )
 
 // manageMemory trims the buffer pool and, unless GOGC is set, starts garbage collections until ctx ends.
@@ -75,8 +78,8 @@ func (p *collectionPacer) isCollectionDue(sample heapSample) bool {
 		p.garbageBytes = 0
 		return false
 	}
-	if p.garbageBytes+addedBytes/2 < max(sample.scannableBytes, minGarbageBytes,
-		sample.liveBytes/liveBytesPerGarbageByte) {
+	scanLimit := min(sample.scannableBytes, max(largeHeapBytes, sample.scannableBytes/scannableBytesPerGarbageByte))
+	if p.garbageBytes+addedBytes/2 < max(scanLimit, minGarbageBytes, sample.liveBytes/liveBytesPerGarbageByte) {
 		return false
 	}
 	p.garbageBytes = 0
