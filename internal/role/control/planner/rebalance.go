@@ -107,6 +107,8 @@ func (s *State) chooseRefill(target *projection, ascending []*projection) (best 
 
 func (s *State) canRebalance(c *camera, target *node) bool {
 	keepsStandby := c.standby == nil || c.standby == target || s.areIndependent(c.standby, target)
+	// A successor would not wait for this backlog, so the move would add an import to a storage outage.
+	hasBacklog := c.owner.sessions[c].StorageWait > trialTimeout
 	return c.mayRebalance && c.trial == nil && !c.isAtFault && !c.backoff.isActive(s.now) && c.site.lateBitrate == 0 &&
-		target.getRankFor(c) <= rankUnproven && keepsStandby
+		target.getRankFor(c) <= rankUnproven && keepsStandby && !hasBacklog
 }
