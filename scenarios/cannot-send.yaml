@@ -18,7 +18,7 @@ cameras:
   count: 156
 timeline:
   - {name: one-node, at: 8s, duration: 15s, fault: partition, direction: outbound, nodes: {name: capture-0}}
-  - {name: every-node, at: 40s, duration: 15s, fault: partition, peers: {role: record}, nodes: {role: capture, select: all}}
+  - {name: every-node, at: 40s, duration: 15s, fault: partition, peers: {role: capture}, nodes: {role: record, select: all}}
 targets:
   - {measure: failover_gap_ms.max, during: one-node, max: 2500}
   - {measure: rss_growth_mib, during: one-node, max: 128}
