@@ -26,7 +26,6 @@ func (p *pipeline) handleAcknowledgement(header segment.Header, machines []strin
 	p.lastAcknowledgement.store(now)
 	p.recordingLag.Store(int64(now.Sub(header.Start)))
 	p.counters.recordingLag.Observe(now.Sub(header.Start).Seconds())
-	p.counters.acknowledgedBytes.Add(uint64(header.Size))
 	p.publishSegment(header, machines, now)
 	next, isPartial := p.backlog.acknowledgePart(header)
 	if next.KeyframeHash != 0 {

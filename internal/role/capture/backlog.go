@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/base/clock"
@@ -60,6 +61,9 @@ func (b *backlog) push(held *heldSegment) {
 	b.lastSerial++
 	held.serial, b.segments = b.lastSerial, append(b.segments, held)
 	b.chargeMemory(held, 1)
+	if b.shouldSpool(held) {
+		b.scheduleSpooling(held)
+	}
 }
 
 // markEncoded makes held writable, and schedules it for the spool if it has to wait.
@@ -194,6 +198,16 @@ func (b *backlog) discardSegment(unreadable *heldSegment, err error) {
 	b.segments = slices.DeleteFunc(b.segments, func(held *heldSegment) bool { return held == unreadable })
 }
 
+// retainBody returns a reference to the plaintext of held, or nil if it is not in memory.
+func (b *backlog) retainBody(held *heldSegment) *bufferpool.Buffer {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if held.body == nil {
+		return nil
+	}
+	return held.body.Retain()
+}
+
 // loadBody returns a reference to the plaintext of held.
 func (b *backlog) loadBody(held *heldSegment) (*bufferpool.Buffer, error) {
 	b.mutex.Lock()
@@ -227,7 +241,7 @@ func (b *backlog) recordWrite(held *heldSegment, part storedPart, appended *buff
 		return
 	}
 	b.chargeMemory(held, -1)
-	held.state = stateWriting
+	held.state, held.appendedAt = stateWriting, time.Now()
 	if appended == held.body {
 		held.body.Release()
 		held.body = nil
@@ -244,6 +258,9 @@ func (b *backlog) acknowledgePart(header segment.Header) (next join.Frame, isPar
 			return held.state
 		}
 		part.isAcknowledged, next = true, held.next
+		if held.state == stateWriting {
+			b.budget.recordAcknowledgement(header.Size, time.Since(held.appendedAt))
+		}
 		if part.to-part.from == len(held.frames) || held.state == stateSettled {
 			return stateSettled
 		}

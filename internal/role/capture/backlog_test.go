@@ -55,7 +55,7 @@ func TestRecoveredSpoolContinuesTheLogInsideAGOP(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		c, owner := startRecording(t)
 		owner.setPartitioned(true)
-		owner.budget.usedBytes.Add(baseMemoryBudget) // Each camera then has only one segment in the writer's window.
+		owner.budget.writingBytes.Add(baseMemoryBudget) // Each camera then has only one segment in the writer's window.
 		time.Sleep(1500 * time.Millisecond)
 		held := owner.getPipeline(testCameraID).backlog
 		(*owner.getPipeline(testCameraID).cancelWriter.Load())()
@@ -122,10 +122,10 @@ func TestNodeAboveItsMemoryBudgetKeepsOneSegmentOfACameraInMemory(t *testing.T) 
 		c, owner := startRecording(t)
 		owner.setPartitioned(true)
 		time.Sleep(2 * maxStorageLatency)
-		inFlightBytes := owner.budget.usedBytes.Load()
-		owner.budget.usedBytes.Add(baseMemoryBudget)
+		inFlightBytes := owner.budget.getUsedBytes()
+		owner.budget.writingBytes.Add(baseMemoryBudget)
 		time.Sleep(15 * time.Second)
-		require.LessOrEqual(t, owner.budget.usedBytes.Load()-baseMemoryBudget, inFlightBytes)
+		require.LessOrEqual(t, owner.budget.getUsedBytes()-baseMemoryBudget, inFlightBytes)
 		owner.setPartitioned(false)
 		time.Sleep(15 * time.Second)
 		c.requireEveryFrame(c.getFrameIndex() - 50)

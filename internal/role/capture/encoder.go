@@ -111,18 +111,27 @@ func serveJobs(ctx context.Context, queue *fairqueue.Queue[func()], execute func
 	}
 }
 
-// submitSegment calls done after the segment has passed through a slot. It does not wait.
-func (e *encoder) submitSegment(s segment.Segment, declaredBytesPerSecond float64, done func()) {
-	share := int64(float64(s.Size) / max(declaredBytesPerSecond,
-		minBurstBytes/contractBurstSeconds) * float64(time.Second))
-	enqueue := func() {
-		e.pushJob(encodeClass, e.encodeQueue, s.Camera, share, func() time.Duration {
-			cost := cluster.ComputeEncodeCost(int(s.Size))
-			e.work.Run(s.Body.Bytes, cost)
-			done()
-			return cost
-		})
-	}
+// encodeBody does the work for one segment in the caller's slot, and returns its cost.
+func (e *encoder) encodeBody(body []byte) time.Duration {
+	cost := cluster.ComputeEncodeCost(len(body))
+	e.work.Run(body, cost)
+	return cost
+}
+
+// encodeAndWait returns once body has passed through a slot.
+func (e *encoder) encodeAndWait(header segment.Header, declaredBytesPerSecond float64, body []byte) {
+	done := make(chan struct{})
+	e.submitSegment(header, declaredBytesPerSecond, func() time.Duration {
+		defer close(done)
+		return e.encodeBody(body)
+	})
+	<-done
+}
+
+// submitSegment queues the job that encodes a segment. It does not wait.
+func (e *encoder) submitSegment(s segment.Header, declaredBytesPerSecond float64, job encoderJob) {
+	seconds := float64(s.Size) / max(declaredBytesPerSecond, minBurstBytes/contractBurstSeconds)
+	enqueue := func() { e.pushJob(encodeClass, e.encodeQueue, s.Camera, int64(seconds*float64(time.Second)), job) }
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if setup := e.pendingSetups[s.Camera]; setup != nil {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/base/fairqueue"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/simulation/workload"
@@ -39,7 +38,7 @@ func TestSetupsAndSegmentsShareOneSlotByTime(t *testing.T) {
 	}
 	for index := range setupCount * segmentsPerSetup {
 		header := segment.Header{Camera: fmt.Sprint("healthy-", index), Size: 500_000}
-		e.submitSegment(segment.Segment{Header: header, Body: bufferpool.Get(1)}, 500_000, func() {})
+		e.submitSegment(header, 500_000, func() time.Duration { return e.encodeBody(make([]byte, header.Size)) })
 	}
 	runQueuedJobs(e)
 	require.Len(t, work.costs, setupCount*(1+segmentsPerSetup))
@@ -60,8 +59,11 @@ func TestEncoderSharesFollowDeclaredBitrates(t *testing.T) {
 	var encoded []string
 	submitSeconds := func(camera string, bytesPerSecond, secondCount int) {
 		for range secondCount {
-			s := segment.Segment{Header: segment.Header{Camera: camera, Size: uint32(bytesPerSecond)}, Body: bufferpool.Get(1)}
-			e.submitSegment(s, float64(bytesPerSecond), func() { encoded = append(encoded, camera) })
+			s := segment.Header{Camera: camera, Size: uint32(bytesPerSecond)}
+			e.submitSegment(s, float64(bytesPerSecond), func() time.Duration {
+				encoded = append(encoded, camera)
+				return 0
+			})
 		}
 	}
 	for index := range stormCameraCount {
@@ -79,8 +81,11 @@ func TestSegmentsWaitForTheirOwnSessionSetupOnly(t *testing.T) {
 	require.NoError(t, e.scheduleSetup(t.Context(), "returning"))
 	var encoded []string
 	for _, camera := range []string{"returning", "healthy"} {
-		s := segment.Segment{Header: segment.Header{Camera: camera, Size: 1}, Body: bufferpool.Get(1)}
-		e.submitSegment(s, 1, func() { encoded = append(encoded, camera) })
+		s := segment.Header{Camera: camera, Size: 1}
+		e.submitSegment(s, 1, func() time.Duration {
+			encoded = append(encoded, camera)
+			return 0
+		})
 	}
 	setup, _ := e.classes.TryPop()
 	runQueuedJobs(e)

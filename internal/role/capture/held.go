@@ -51,6 +51,8 @@ type heldSegment struct {
 	isRing, isOverRate bool
 	// unprovedSince is when the importer first found a gap for it without a proof at either edge, or zero.
 	unprovedSince clock.Time
+	// isEncodingDeferred is set while the segment has passed the encoder without the work, which precedes its storage.
+	isEncodingDeferred atomic.Bool
 
 	// backlog.mutex guards these.
 	state      heldState
@@ -59,6 +61,7 @@ type heldSegment struct {
 	body       *bufferpool.Buffer // nil while only the spool or the writer has it
 	file       spoolFile
 	writes     []storedPart
+	appendedAt time.Time // to this node's writer
 }
 
 // storedPart is an attempt to store frames[from:to] of a heldSegment as one segment of the log.

@@ -138,6 +138,9 @@ func (a *importAttempt) findPassedTime(ctx context.Context, span clock.Interval)
 
 func (a *importAttempt) fitGap(ctx context.Context, interval clock.Interval) (_ *gapFill, err error) {
 	run, gap := a.run, join.Gap{Interval: interval}
+	if run.isGrowing && run.GetEnd(run.Limit) <= gap.End {
+		return nil, errProofPending // Reading the neighbors now would take the link from the session that is behind.
+	}
 	var truncatedAt clock.Time
 	if gap.Left, err = a.neighbors.readLeft(ctx, a.listing.Runs, gap.Start, &run); err != nil {
 		return nil, err

@@ -85,6 +85,7 @@ func (b *backlog) finishImporting() bool {
 func (i *importer) importBacklog(b *backlog) {
 	neighbors := newNeighborReader(i.reader, b) // An attempt that is repeated reads no segment again.
 	for lastProgress, lastOffer := time.Now(), time.Now(); !b.finishImporting(); {
+		idleDuration := min(time.Since(lastProgress), time.Since(lastOffer)) // A slow attempt does not delay the next.
 		hasProgress, err := i.importRuns(b, neighbors)
 		if hasProgress {
 			lastProgress, neighbors = time.Now(), newNeighborReader(i.reader, b)
@@ -99,7 +100,7 @@ func (i *importer) importBacklog(b *backlog) {
 			})
 		}
 		delay := minImportRetryDelay
-		if idleDuration := min(time.Since(lastProgress), time.Since(lastOffer)); idleDuration >= flushTimeout {
+		if idleDuration >= flushTimeout {
 			delay = min(idleDuration/2, maxImportRetryDelay)
 		}
 		select {

@@ -182,8 +182,14 @@ func (w *logWriter) appendPart(ctx context.Context, held *heldSegment, from int,
 // that is unreadable.
 func (s *services) buildSegment(b *backlog, held *heldSegment, part *storedPart,
 	times join.TimeMap) (built segment.Segment, err error) {
+	// Without this charge, every writer would pass the budget's check while the others read their spool files.
+	s.budget.writingBytes.Add(int64(held.Size))
+	defer s.budget.writingBytes.Add(-int64(held.Size))
 	body, err := b.loadBody(held)
 	if err == nil {
+		if held.isEncodingDeferred.Swap(false) {
+			s.encoder.encodeAndWait(held.Header, float64(b.creditLimit.Load())/contractBurstSeconds, body.Bytes)
+		}
 		built, err = held.buildPart(body, *part, times)
 	}
 	if err != nil {

@@ -4,51 +4,27 @@ import (
 	"context"
 	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
-const (
-	// maxMemorySegments is the number of a camera's waiting segments beyond which new ones go to the spool.
-	maxMemorySegments = 4
-	// baseMemoryBudget is the memory for unacknowledged video of a node that can store none.
-	baseMemoryBudget = 48 << 20
-	// maxStorageLatency is the latency up to which the budget does not limit a node's throughput.
-	maxStorageLatency = 2 * time.Second
-)
-
-// memoryBudget bounds the unacknowledged video that a node keeps in memory, apart from the rings of its standbys.
-// Above it, each camera has one segment in flight and the rest goes to the spool.
-type memoryBudget struct {
-	usedBytes atomic.Int64
-	// inFlightBytes is what the node's throughput has in flight at maxStorageLatency.
-	inFlightBytes atomic.Int64
-}
-
-// setThroughput takes the rate at which live video is stored: the lesser of the ingest and acknowledgement rates.
-func (m *memoryBudget) setThroughput(bytesPerSecond float64) {
-	m.inFlightBytes.Store(int64(bytesPerSecond * maxStorageLatency.Seconds()))
-}
-
-func (m *memoryBudget) isExceeded() bool {
-	return m.usedBytes.Load() > max(baseMemoryBudget, m.inFlightBytes.Load())
-}
+// maxMemorySegments is the number of a camera's waiting segments beyond which new ones go to the spool.
+const maxMemorySegments = 4
 
 // chargeMemory adds the memory of held, times sign, to the camera's credit and the node's budget. The mutex must
 // be held.
 func (b *backlog) chargeMemory(held *heldSegment, sign int64) {
 	size := sign * int64(held.Size)
 	if held.state == stateWriting {
-		b.budget.usedBytes.Add(size)
+		b.budget.writingBytes.Add(size)
 	}
 	if held.body == nil {
 		return
 	}
 	if !held.isRing || held.state != statePending {
-		b.budget.usedBytes.Add(size)
+		b.budget.waitingBytes.Add(size)
 	}
 	if held.state == statePending {
 		b.creditBytes.Add(size)
@@ -58,11 +34,11 @@ func (b *backlog) chargeMemory(held *heldSegment, sign int64) {
 	}
 }
 
-// hasCredit reports whether the camera may be read. With the node's budget and its spool both full, a camera may
-// have only one waiting segment.
+// hasCredit reports whether the camera may be read. While the spool is behind, the credit is one second at
+// the rate of the camera's contract.
 func (b *backlog) hasCredit() bool {
 	usedBytes, limit := b.creditBytes.Load(), b.creditLimit.Load()
-	if usedBytes > limit/contractBurstSeconds*contractRateFactor && b.budget.isExceeded() && b.spool.isFull() {
+	if usedBytes > limit/contractBurstSeconds*contractRateFactor && b.budget.isSpoolBehind() {
 		return false
 	}
 	return usedBytes <= limit
@@ -81,10 +57,10 @@ func (b *backlog) waitForCredit(ctx context.Context) error {
 	return nil
 }
 
-// shouldSpool reports whether a segment that has just been encoded should wait on the disk. Video above the rate
-// contract does not use the spool. The mutex must be held.
-func (b *backlog) shouldSpool(encoded *heldSegment) bool {
-	index, _ := b.findSerial(encoded.serial)
+// shouldSpool reports whether a new segment should wait on the disk. Video above the rate contract does not use the
+// spool. The mutex must be held.
+func (b *backlog) shouldSpool(added *heldSegment) bool {
+	index, _ := b.findSerial(added.serial)
 	pendingCount, isWriting := 0, false
 	for _, held := range b.segments[:index] {
 		isWriting = isWriting || held.state == stateWriting
@@ -92,12 +68,12 @@ func (b *backlog) shouldSpool(encoded *heldSegment) bool {
 			pendingCount++
 		}
 	}
-	return !encoded.isOverRate && (pendingCount >= maxMemorySegments ||
-		pendingCount > 0 && b.creditBytes.Load() > b.creditLimit.Load()/2 ||
-		(pendingCount > 0 || isWriting) && !encoded.isRing && b.budget.isExceeded())
+	hasLongQueue := pendingCount >= maxMemorySegments || pendingCount > 0 && b.creditBytes.Load() > b.creditLimit.Load()/2
+	return !added.isOverRate && (added.isEncoded && hasLongQueue ||
+		(pendingCount > 0 || isWriting) && !added.isRing && b.budget.isExceeded())
 }
 
-// spoolSegments schedules the writable segments in memory for which accept is true for the spool.
+// spoolSegments schedules the waiting segments in memory for which accept is true for the spool.
 func (b *backlog) spoolSegments(accept func(*heldSegment) bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -110,7 +86,7 @@ func (b *backlog) spoolSegments(accept func(*heldSegment) bool) {
 
 // scheduleSpooling requires the mutex.
 func (b *backlog) scheduleSpooling(held *heldSegment) {
-	if held.isWritable() && held.body != nil && !held.isSpooling {
+	if held.state != stateWriting && held.body != nil && !held.isSpooling {
 		held.isSpooling = b.spool.queue.TryPush(b.camera, func() { b.moveToSpool(held) }, int64(held.Size))
 	}
 }

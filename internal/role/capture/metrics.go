@@ -14,7 +14,6 @@ import (
 type counters struct {
 	ingestBytes, sessions                                        atomic.Uint64
 	gaps, gapSeconds                                             *prometheus.CounterVec
-	acknowledgedBytes                                            atomic.Uint64
 	provedJoins, unprovedJoins, importedSegments, unplacedFrames atomic.Uint64
 	recordingLag                                                 prometheus.Histogram
 	gapLogLimiter                                                rate.Sometimes
@@ -69,7 +68,7 @@ func (s *supervisor) registerMetrics() {
 		&s.counters.unplacedFrames)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "faircam_capture_unacknowledged_memory_bytes", Help: "Memory of the video that waits for storage.",
-	}, func() float64 { return float64(s.budget.usedBytes.Load()) })
+	}, func() float64 { return float64(s.budget.getUsedBytes()) })
 	addCounter("spool_errors_total", "Failed spool operations, including those on a full spool.", &s.spool.errorCount)
 	addGauge("cameras", "Owned cameras.", func(r *cluster.CaptureReport) float64 { return float64(r.CameraCount) })
 	addGauge("streaming_cameras", "Owned cameras that deliver frames.", func(r *cluster.CaptureReport) float64 {

@@ -114,7 +114,7 @@ func (c *testCluster) requireIdleNodes(nodes []*testNode) {
 		if camera := c.getCamera(); !n.hasCrashed.Load() && !isAssignedTo(&camera, n.getName()) {
 			require.Nil(c.t, n.getPipeline(testCameraID), "pipeline of %s", n.getName())
 			require.Zero(c.t, n.spool.usedBytes.Load(), "spool of %s", n.getName())
-			require.Zero(c.t, n.budget.usedBytes.Load(), "memory of %s", n.getName())
+			require.Zero(c.t, n.budget.getUsedBytes(), "memory of %s", n.getName())
 		}
 	}
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/faircam/faircam/internal/role/capture/mediaclock"
 	"github.com/faircam/faircam/internal/role/capture/rtsp"
 	"github.com/faircam/faircam/internal/videolog"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 // flushTimeout bounds the wait of a stopping pipeline for its last acknowledgements.
@@ -154,12 +153,19 @@ func (p *pipeline) findPredecessor() (name string, found bool) {
 func (p *pipeline) submitSegment(held *heldSegment) {
 	p.counters.ingestBytes.Add(uint64(held.Size))
 	held.isOverRate, held.finishedAt = !p.contract.chargeSegment(held.Header), p.env.Clock.Now()
-	held.isRing = p.writer.Load() == nil && p.takeoverStart.load() == 0
-	plaintext := segment.Segment{Header: held.Header, Body: held.body.Retain()}
+	held.isRing = p.isAssigned() && p.writer.Load() == nil && p.takeoverStart.load() == 0
 	p.backlog.push(held)
-	p.encoder.submitSegment(plaintext, p.camera.Load().Spec.BitrateMbps*1e6/8, func() {
-		plaintext.Body.Release()
-		p.backlog.markEncoded(held)
+	p.encoder.submitSegment(held.Header, p.camera.Load().Spec.BitrateMbps*1e6/8, func() time.Duration {
+		defer p.backlog.markEncoded(held)
+		body := p.backlog.retainBody(held)
+		defer body.Release()
+		// A slot never waits for the spool. A node that has lost the camera, perhaps for lack of CPU, stores only the
+		// part of its video that the successor lacks.
+		if body == nil || !p.isAssigned() {
+			held.isEncodingDeferred.Store(true)
+			return 0
+		}
+		return p.encoder.encodeBody(body.Bytes)
 	})
 }
 

@@ -40,14 +40,13 @@ func (p *pipeline) shouldReleaseSession(now clock.Time) bool {
 	case !hasMoved || p.wasStandby.Load():
 		return false
 	}
-	isOverdue := now.Sub(move.Time) > handoverTimeout
 	switch {
 	case move.ClosesFirst || move.Reason.IsPlanned():
 		return move.ClosesFirst
 	case move.FirstKeyframe != 0:
-		return isOverdue || p.segmenter.hasCertainlyPassed(move.FirstKeyframe)
+		return now.Sub(move.FirstKeyframe) > handoverTimeout || p.segmenter.hasCertainlyPassed(move.FirstKeyframe)
 	default: // The successor may be unable to connect, so only a session that adds to this node's overload ends.
-		return isOverdue && p.getReceiveDelay(now) > cluster.MaxTimelyDelay
+		return now.Sub(move.Time) > handoverTimeout && p.getReceiveDelay(now) > cluster.MaxTimelyDelay
 	}
 }
 

@@ -93,9 +93,6 @@ func (s *spool) listFiles() (files []spoolFile, _ error) {
 	return files, nil
 }
 
-// isFull reports whether a segment of the usual maximum size would exceed the quota.
-func (s *spool) isFull() bool { return s.usedBytes.Load()+targetSegmentBytes > s.quota }
-
 // writeSegment encrypts and stores plaintext, and releases its body.
 func (s *spool) writeSegment(plaintext segment.Segment) (_ spoolFile, err error) {
 	defer func() { plaintext.Body.Release() }()

@@ -32,7 +32,7 @@ func TestSuccessorThatCannotSealKeepsMoreVideoThanItsSpoolHolds(t *testing.T) {
 				time.Sleep(5 * time.Minute)
 				require.Nil(t, c.getCamera().Epochs[0].Seal)
 				require.LessOrEqual(t, successor.spool.usedBytes.Load(), successor.spool.quota)
-				require.Less(t, successor.budget.usedBytes.Load(), int64(targetSegmentBytes))
+				require.Less(t, successor.budget.getUsedBytes(), int64(targetSegmentBytes))
 
 				// The segments of the last seconds are only in memory.
 				lastIndex := c.getFrameIndex() - 75

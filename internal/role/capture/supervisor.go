@@ -28,9 +28,9 @@ type supervisor struct {
 	writers  *writerMonitor
 	finished chan *pipeline
 
-	isStopping              atomic.Bool
-	report                  atomic.Pointer[cluster.NodeReport]
-	ingestRate, storageRate rateMeter
+	isStopping atomic.Bool
+	report     atomic.Pointer[cluster.NodeReport]
+	ingestRate rateMeter
 	// backlogs has those of the pipelines and those that wait for an import. It belongs to run's goroutine.
 	backlogs map[string]*backlog
 
@@ -117,8 +117,7 @@ func (s *supervisor) supervisePipelines(pipelines []*pipeline, now clock.Time) {
 	maps.DeleteFunc(s.backlogs, func(id string, b *backlog) bool {
 		return s.getPipeline(id) == nil && b.findSegment(0, hasState(statePending, stateWriting, stateOffered)) == nil
 	})
-	s.budget.setThroughput(min(s.storageRate.updateRate(s.counters.acknowledgedBytes.Load(), now),
-		s.ingestRate.updateRate(s.counters.ingestBytes.Load(), now)))
+	s.budget.updateWindow(s.ingestRate.updateRate(s.counters.ingestBytes.Load(), now), now)
 	s.writers.pollWriters(pipelines)
 }
 

@@ -9,14 +9,12 @@ const (
 	forwardBackoff = 10 * time.Second
 )
 
+// isForwarding reports whether the writers send one copy of each segment, which a second member then reads
+// from the first. That halves the load on a saturated uplink (journal/slow-uplink.md).
 func (s *Sender) isForwarding() bool {
 	now := s.runtime.GetUptime()
 	return now >= s.forwardingFrom && now < s.forwardingUntil
 }
-
-// isForwarding reports whether the writer sends one copy of each segment, which a second member then reads
-// from the first. That halves the load on a saturated uplink (journal/slow-uplink.md).
-func (w *Writer) isForwarding() bool { return !w.options.Import && w.sender.isForwarding() }
 
 func (s *Sender) suspendForwarding() { s.forwardingFrom = s.runtime.GetUptime() + forwardBackoff }
 
@@ -47,6 +45,9 @@ func (c *connection) sendForward(write *write, source string) {
 	c.sender.counters.Forwards++
 	c.health.BeginRequest(write.queuedAt)
 	request := write.member.buildRequest(KindForward)
+	if write.member.writer.options.Import {
+		request.Kind = KindForwardCopy
+	}
 	request.Source, request.Sequence = source, write.entry.Sequence
 	c.sender.runtime.Call(c.node, request, func(response Response) {
 		if response.Status != StatusOK && response.Status != StatusFenced {
@@ -65,7 +66,11 @@ func (r *Replica) storeForwardedSegment(request Request, respond func(Response))
 			respond(Response{Status: StatusNotFound, Message: response.Message})
 			return
 		}
-		request.Kind, request.Segment = KindWrite, response.Segment
+		kind := KindWrite
+		if request.Kind == KindForwardCopy {
+			kind = KindCopy
+		}
+		request.Kind, request.Segment = kind, response.Segment
 		r.storeSegment(request, respond)
 	})
 }

@@ -47,6 +47,8 @@ const (
 	// KindForward is KindWrite without a segment: the replica reads the segment Sequence from the node
 	// Source. StatusNotFound means that it could not.
 	KindForward
+	// KindForwardCopy is to KindCopy what KindForward is to KindWrite.
+	KindForwardCopy
 )
 
 // Status is the outcome of a Request. The values are part of the wire format.

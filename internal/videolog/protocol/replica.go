@@ -122,7 +122,7 @@ func (r *Replica) Handle(ctx context.Context, request Request, reply func(Respon
 		respond(Response{Status: r.admitRequest(request)})
 	case KindWrite, KindCopy:
 		r.storeSegment(request, respond)
-	case KindForward:
+	case KindForward, KindForwardCopy:
 		r.storeForwardedSegment(request, respond)
 	case KindFence:
 		r.fenceEpoch(request.Camera, request.Epoch)
