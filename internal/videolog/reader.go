@@ -41,12 +41,13 @@ const (
 
 // Reader reads acknowledged segments on any node. It is safe for concurrent use.
 type Reader struct {
-	control     Control
-	cipher      *segment.Cipher
-	client      *transport.Client
-	hedgeBudget *rate.Limiter
-	logger      *slog.Logger
-	logLimit    rate.Sometimes
+	control         Control
+	cipher          *segment.Cipher
+	client          *transport.Client
+	hedgeBudget     *rate.Limiter
+	backgroundSlots chan struct{}
+	logger          *slog.Logger
+	logLimit        rate.Sometimes
 	// AcceptsUndeclaredPlaintext trusts the unencrypted segments of epochs that the first release wrote. It is set
 	// before the first read.
 	AcceptsUndeclaredPlaintext bool
@@ -76,7 +77,8 @@ func NewReader(env videoenv.Environment, control Control) *Reader {
 	return &Reader{
 		control: control, cipher: env.Cipher, client: transport.NewClient(env.Client, control),
 		hedgeBudget: rate.NewLimiter(readHedgesPerSecond, readHedgeBurst), epochs: epochs, logger: env.Logger,
-		logLimit: rate.Sometimes{Interval: requiredAnswerTimeout},
+		backgroundSlots: make(chan struct{}, maxBackgroundReads),
+		logLimit:        rate.Sometimes{Interval: requiredAnswerTimeout},
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
@@ -23,6 +25,8 @@ const (
 	maxBusyReadDelay    = 3 * time.Second
 	readHedgesPerSecond = 20
 	readHedgeBurst      = 200
+	// maxBackgroundReads keeps the queue of a slow link short.
+	maxBackgroundReads = 16
 	// sealTimeout is how long a read waits for the uncertain end of an epoch to become known.
 	sealTimeout = 5 * time.Second
 )
@@ -38,11 +42,30 @@ func (r *Reader) ReadSegment(ctx context.Context, camera string, epoch uint32, s
 }
 
 // ReadListedSegment is ReadSegment for a segment whose locations are known.
-func (r *Reader) ReadListedSegment(ctx context.Context, info SegmentInfo) (result segment.Segment, err error) {
+func (r *Reader) ReadListedSegment(ctx context.Context, info SegmentInfo) (segment.Segment, error) {
+	return r.readSegment(ctx, info, r.hedgeBudget)
+}
+
+// ReadSegmentInBackground is ReadSegment for a caller whose own link may be the bottleneck. It asks a second node
+// only when the first is silent or very late.
+func (r *Reader) ReadSegmentInBackground(ctx context.Context, camera string, epoch uint32,
+	sequence uint64) (segment.Segment, error) {
+	select {
+	case r.backgroundSlots <- struct{}{}:
+		defer func() { <-r.backgroundSlots }()
+	case <-ctx.Done():
+		return segment.Segment{}, ctx.Err()
+	}
+	id := segment.Header{Camera: camera, Epoch: epoch, Sequence: sequence, End: clock.MaxTime}
+	return r.readSegment(ctx, SegmentInfo{Header: id}, rate.NewLimiter(0, 0))
+}
+
+func (r *Reader) readSegment(ctx context.Context, info SegmentInfo,
+	hedgeBudget *rate.Limiter) (result segment.Segment, err error) {
 	e, err := r.waitUntilVisible(ctx, info.Header)
 	if err == nil {
 		info.End = min(info.End, e.bound.End)
-		result, err = r.readFromNodes(ctx, info.Header, e.epoch.Format, r.orderSources(info, e))
+		result, err = r.readFromNodes(ctx, info.Header, e.epoch.Format, r.orderSources(info, e), hedgeBudget)
 	}
 	if err != nil {
 		err = fmt.Errorf("segment %s of camera %q: %w", segment.FormatID(info.Epoch, info.Sequence), info.Camera, err)
@@ -130,7 +153,7 @@ func (r *Reader) orderSources(info SegmentInfo, e visibleEpoch) []string {
 // readFromNodes asks nodes in turn until one returns a valid copy. It moves on when a node fails,
 // lacks the segment or exceeds readHedgeDelay.
 func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, format cluster.EpochFormat,
-	nodes []string) (segment.Segment, error) {
+	nodes []string, hedgeBudget *rate.Limiter) (segment.Segment, error) {
 	request := protocol.NewReadRequest(id)
 	// The body of an answer that arrives after the return is left to the garbage collector.
 	answers := make(chan answer, len(nodes))
@@ -174,7 +197,7 @@ func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, format cl
 			if answerCount == len(nodes)-1 && lastDeletion.Covers(id.Epoch, id.Sequence, id.End) {
 				return segment.Segment{}, ErrExpired
 			}
-			if askedCount < len(nodes) && r.allowsHedge(nodes[askedCount-1], time.Since(askedAt)) {
+			if askedCount < len(nodes) && (r.isOverdue(nodes[askedCount-1], time.Since(askedAt)) || hedgeBudget.Allow()) {
 				askNextNode()
 			}
 		case <-ctx.Done():
@@ -187,10 +210,10 @@ func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, format cl
 	return segment.Segment{}, failure
 }
 
-// allowsHedge reports whether a read that has waited for node may also ask another.
-func (r *Reader) allowsHedge(node string, waitTime time.Duration) bool {
+// isOverdue reports whether a read that has waited for node may ask another without a budget.
+func (r *Reader) isOverdue(node string, waitTime time.Duration) bool {
 	return waitTime >= maxBusyReadDelay ||
-		min(waitTime, r.client.GetSilence(node, protocol.KindRead)) >= maxReadHedgeDelay || r.hedgeBudget.Allow()
+		min(waitTime, r.client.GetSilence(node, protocol.KindRead)) >= maxReadHedgeDelay
 }
 
 // openSegment makes s plaintext and verifies that it is an intact copy of the segment id. Whoever can write to a disk

@@ -54,7 +54,7 @@ func (s *Sender) StoreRemotely(ctx context.Context, plaintext segment.Segment) (
 func (s *Sender) LoadRemotely(ctx context.Context, camera string, handle RemoteHandle) (segment.Segment, error) {
 	id := segment.Header{Camera: camera, Epoch: handle.Epoch, Sequence: handle.Sequence, End: clock.MaxTime}
 	holders := protocol.ListMembers(s.control, cluster.Epoch{Nodeset: handle.Nodes})
-	loaded, err := s.reader.readFromNodes(ctx, id, cluster.FormatEncrypted, holders)
+	loaded, err := s.reader.readFromNodes(ctx, id, cluster.FormatEncrypted, holders, s.reader.hedgeBudget)
 	loaded.Epoch, loaded.Sequence = 0, 0
 	return loaded, err
 }

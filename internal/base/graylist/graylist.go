@@ -83,7 +83,7 @@ func (p *Peer) RecordSuccess(queuedAt time.Duration) {
 	}
 	p.nextProbe = max(p.nextProbe, now+probeInterval)
 	p.fastProbeCount++
-	if p.EstimateDelay() > p.getSlowAge()*3/4 {
+	if p.EstimateDelay() > p.GetSlowAge()*3/4 {
 		p.fastProbeCount = 0
 	} else if p.fastProbeCount >= requiredFastProbes {
 		p.isGraylisted, p.recoveredAt = false, now
@@ -92,7 +92,7 @@ func (p *Peer) RecordSuccess(queuedAt time.Duration) {
 
 // GraylistIfSlow reports whether this call has graylisted the peer.
 func (p *Peer) GraylistIfSlow() bool {
-	if age := p.GetOldestAge(); p.isGraylisted || age <= p.group.limits.MinSlowAge || age <= p.getSlowAge() {
+	if age := p.GetOldestAge(); p.isGraylisted || age <= p.group.limits.MinSlowAge || age <= p.GetSlowAge() {
 		return false
 	}
 	now := p.group.getNow()
@@ -138,8 +138,8 @@ func (p *Peer) EstimateDelay() time.Duration {
 	return p.GetOldestAge()
 }
 
-// getSlowAge returns the request age above which p is slow.
-func (p *Peer) getSlowAge() time.Duration {
+// GetSlowAge returns the request age above which p is slow.
+func (p *Peer) GetSlowAge() time.Duration {
 	var delays []time.Duration
 	for _, other := range p.group.peers {
 		if other != p && !other.isGraylisted && other.isReachable() {

@@ -83,12 +83,13 @@ func (b *backlog) finishImporting() bool {
 }
 
 func (i *importer) importBacklog(b *backlog) {
-	neighbors := newNeighborReader(i.reader, b) // An attempt that is repeated reads no segment again.
+	// An attempt that is repeated reads no segment again.
+	neighbors := newNeighborReader(i.reader.ReadSegmentInBackground, b)
 	for lastProgress, lastOffer := time.Now(), time.Now(); !b.finishImporting(); {
 		idleDuration := min(time.Since(lastProgress), time.Since(lastOffer)) // A slow attempt does not delay the next.
 		hasProgress, err := i.importRuns(b, neighbors)
 		if hasProgress {
-			lastProgress, neighbors = time.Now(), newNeighborReader(i.reader, b)
+			lastProgress, neighbors = time.Now(), newNeighborReader(i.reader.ReadSegmentInBackground, b)
 			continue
 		}
 		if time.Since(lastProgress) >= flushTimeout || i.budget.isExceeded() {

@@ -17,10 +17,12 @@ const maxJoinDistance = 2 * maxKeyframeWait
 // neighborReader reads the stored frames on both sides of the gaps of one camera. It keeps the descriptions of the
 // segments that it has read, so it serves one join or import.
 type neighborReader struct {
-	reader  *videolog.Reader
-	backlog *backlog
-	cache   map[segmentID]storedSegment
+	fetchSegment segmentFetcher
+	backlog      *backlog
+	cache        map[segmentID]storedSegment
 }
+
+type segmentFetcher func(ctx context.Context, camera string, epoch uint32, sequence uint64) (segment.Segment, error)
 
 type segmentID struct {
 	epoch    uint32
@@ -32,8 +34,8 @@ type storedSegment struct {
 	frames   []join.Frame
 }
 
-func newNeighborReader(reader *videolog.Reader, b *backlog) *neighborReader {
-	return &neighborReader{reader: reader, backlog: b, cache: map[segmentID]storedSegment{}}
+func newNeighborReader(fetchSegment segmentFetcher, b *backlog) *neighborReader {
+	return &neighborReader{fetchSegment: fetchSegment, backlog: b, cache: map[segmentID]storedSegment{}}
 }
 
 // readLeft returns the frames before gapStart that join.Fit needs for run, and sets run.OwnStart. logRuns is in time
@@ -97,7 +99,7 @@ func (r *neighborReader) readSegment(ctx context.Context, id segmentID) (storedS
 	if cached, found := r.cache[id]; found {
 		return cached, nil
 	}
-	plaintext, err := r.reader.ReadSegment(ctx, r.backlog.camera, id.epoch, id.sequence)
+	plaintext, err := r.fetchSegment(ctx, r.backlog.camera, id.epoch, id.sequence)
 	if err != nil {
 		return storedSegment{}, err
 	}

@@ -130,7 +130,7 @@ func (w *logWriter) fitRun(ctx context.Context, run heldRun) (join.Placement, er
 		}
 	}
 	if w.neighbors == nil {
-		w.neighbors = newNeighborReader(w.reader, w.backlog)
+		w.neighbors = newNeighborReader(w.reader.ReadSegment, w.backlog)
 	}
 	readContext, cancel := context.WithTimeout(ctx, tailReadTimeout)
 	defer cancel()

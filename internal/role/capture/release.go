@@ -37,17 +37,17 @@ func (p *pipeline) shouldReleaseSession(now clock.Time) bool {
 	switch {
 	case !p.wasOwner.Load() && !p.wasStandby.Load():
 		return true
-	case !hasMoved || p.wasStandby.Load():
+	case p.wasStandby.Load():
 		return false
-	}
-	switch {
-	case move.ClosesFirst || move.Reason.IsPlanned():
+	case hasMoved && (move.ClosesFirst || move.Reason.IsPlanned()):
 		return move.ClosesFirst
-	case move.FirstKeyframe != 0:
+	case hasMoved && move.FirstKeyframe != 0:
 		return now.Sub(move.FirstKeyframe) > handoverTimeout || p.segmenter.hasCertainlyPassed(move.FirstKeyframe)
-	default: // The successor may be unable to connect, so only a session that adds to this node's overload ends.
-		return now.Sub(move.Time) > handoverTimeout && p.getReceiveDelay(now) > cluster.MaxTimelyDelay
 	}
+	// The successor may be unable to connect, so only a session that adds to this node's overload ends. On a full link
+	// that session also keeps the node from learning of the move.
+	return p.getReceiveDelay(now) > cluster.MaxTimelyDelay &&
+		(now.Sub(p.lateSince.load()) > handoverTimeout || hasMoved && now.Sub(move.Time) > handoverTimeout)
 }
 
 // waitUntilReplaced keeps the session of a pipeline without a role until other nodes have all later video. A fence

@@ -13,8 +13,8 @@ import (
 const (
 	// A write is in flight until the replica answers, even after its segment has been acknowledged
 	// through other replicas, so these limits also bound abandoned writes.
-	maxInFlightBytesPerConnection = 32 << 20
-	maxInFlightWritesPerCamera    = 4
+	baseInFlightBytes          = 16 << 20
+	maxInFlightWritesPerCamera = 4
 	// maxUnsentBytes bounds the FIFO between the connection's scheduler and its socket, apart from the last write. Above
 	// zero, it lets small segments share a system call.
 	maxUnsentBytes = 64 << 10
@@ -31,7 +31,9 @@ type connection struct {
 	sender      *Sender
 	node        string
 	memberCount int
-	queue       *fairqueue.Scheduler[*write]
+	// declaredBytesPerSecond is the rate of the cameras whose steady pair includes the node.
+	declaredBytesPerSecond int64
+	queue                  *fairqueue.Scheduler[*write]
 
 	// incarnation is the replica's, or zero while it is unreachable. generation increases with each
 	// change of it. Only an answer to a request of the current generation counts.
@@ -120,9 +122,16 @@ func (c *connection) acceptResponse(generation uint64, response Response) bool {
 	return false
 }
 
+// hasCredit lets the window grow to twice the bandwidth-delay product at a latency that the other record nodes share.
+// A fixed window would cap the throughput when every disk is slow (journal/slow-fsync.md).
+func (c *connection) hasCredit() bool {
+	return c.inFlightBytes < baseInFlightBytes ||
+		float64(c.inFlightBytes) < 2*float64(c.declaredBytesPerSecond)*c.health.GetSlowAge().Seconds()
+}
+
 // dispatchWrites sends queued writes while the connection has credit.
 func (c *connection) dispatchWrites() {
-	for c.inFlightBytes < maxInFlightBytesPerConnection && c.unsentBytes < maxUnsentBytes {
+	for c.hasCredit() && c.unsentBytes < maxUnsentBytes {
 		ticket, found := c.queue.TryPop()
 		if !found {
 			return

@@ -23,6 +23,8 @@ type member struct {
 	machine    string
 	// domainBit has the bit of the member's Epoch.GetDomainIndex set.
 	domainBit domainSet
+	// declaredBytesPerSecond is zero for a spare and for an import.
+	declaredBytesPerSecond int64
 
 	// After a failed request the member is unusable for retryInterval and a last resort for backoff.
 	failedAt, backoff time.Duration
@@ -51,9 +53,13 @@ func (w *Writer) enterEpoch(epoch cluster.Epoch) {
 	}
 	camera, _ := w.sender.runtime.GetCamera(w.camera)
 	flow := buildFlowConfig(camera.Spec.BitrateMbps)
-	for _, name := range names {
+	for index, name := range names {
 		m := &member{writer: w, connection: w.sender.getConnection(name), machine: GetMachine(w.sender.runtime, name)}
 		m.domainBit = 1 << epoch.GetDomainIndex(name)
+		if index < CopyCount && !w.options.Import {
+			m.declaredBytesPerSecond = int64(camera.Spec.BitrateMbps * 1e6 / 8)
+		}
+		m.connection.declaredBytesPerSecond += m.declaredBytesPerSecond
 		m.connection.memberCount++
 		m.connection.queue.Configure(w.getFlowKey(), flow)
 		w.members = append(w.members, m)
@@ -67,6 +73,7 @@ func (w *Writer) leaveEpoch() {
 		w.resetEntry(e)
 	}
 	for _, m := range w.members {
+		m.connection.declaredBytesPerSecond -= m.declaredBytesPerSecond
 		m.connection.memberCount--
 		m.connection.queue.Remove(w.getFlowKey())
 	}
