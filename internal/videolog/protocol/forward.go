@@ -9,14 +9,24 @@ const (
 	forwardBackoff = 10 * time.Second
 )
 
-// isForwarding reports whether the writers send one copy of each segment, which a second member then reads
-// from the first. That halves the load on a saturated uplink (journal/slow-uplink.md).
 func (s *Sender) isForwarding() bool {
 	now := s.runtime.GetUptime()
 	return now >= s.forwardingFrom && now < s.forwardingUntil
 }
 
-func (s *Sender) suspendForwarding() { s.forwardingFrom = s.runtime.GetUptime() + forwardBackoff }
+// isForwarding reports whether the writer sends one copy of each segment, which a second member then reads
+// from the first. That halves the load on a saturated uplink (journal/slow-uplink.md). An import does not wait for
+// the saturation, because it sends as fast as the uplink permits.
+func (w *Writer) isForwarding() bool {
+	if w.options.Import {
+		return !w.hasFailedForward
+	}
+	return w.sender.isForwarding()
+}
+
+func (w *Writer) suspendForwarding() {
+	w.hasFailedForward, w.sender.forwardingFrom = true, w.sender.runtime.GetUptime()+forwardBackoff
+}
 
 // findHolder returns a member with a durable copy of e, or nil.
 func (e *entry) findHolder() *member {
@@ -28,11 +38,11 @@ func (e *entry) findHolder() *member {
 	return nil
 }
 
-func (s *Sender) cancelOverdueForwards(e *entry) {
-	for _, w := range e.writes {
-		if w.isForwarded && !w.isDurable && s.runtime.GetUptime()-w.queuedAt > forwardTimeout {
-			w.isCancelled = true
-			s.suspendForwarding()
+func (w *Writer) cancelOverdueForwards(e *entry) {
+	for _, write := range e.writes {
+		if write.isForwarded && !write.isDurable && w.sender.runtime.GetUptime()-write.queuedAt > forwardTimeout {
+			write.isCancelled = true
+			w.suspendForwarding()
 		}
 	}
 }
@@ -51,7 +61,7 @@ func (c *connection) sendForward(write *write, source string) {
 	request.Source, request.Sequence = source, write.entry.Sequence
 	c.sender.runtime.Call(c.node, request, func(response Response) {
 		if response.Status != StatusOK && response.Status != StatusFenced {
-			c.sender.suspendForwarding()
+			write.member.writer.suspendForwarding()
 		}
 		c.finishWrite(write, response)
 	})

@@ -96,7 +96,7 @@ func (s *Sender) earnHedgeTokens() {
 
 // placeCopies queues the further writes that e needs.
 func (w *Writer) placeCopies(e *entry) {
-	w.sender.cancelOverdueForwards(e)
+	w.cancelOverdueForwards(e)
 	if e.countDurableDomains() >= w.sender.copyCount {
 		return
 	}
@@ -115,7 +115,7 @@ func (w *Writer) placeCopies(e *entry) {
 // admitCopy decides whether e is also written to m, and charges the hedge budget.
 func (w *Writer) admitCopy(e *entry, m *member) bool {
 	s, copyCount, candidate := w.sender, w.sender.copyCount, m.connection
-	if s.isForwarding() && e.findHolder() == nil {
+	if w.isForwarding() && e.findHolder() == nil {
 		copyCount = 1 // The second copy waits for its source.
 	}
 	if domains := e.collectDomains(func(*write) bool { return true }); domains.getCount() < copyCount &&
@@ -178,7 +178,7 @@ func (w *Writer) probeGraylistedMembers(e *entry) {
 
 func (w *Writer) queueWrite(e *entry, m *member) bool {
 	queued := &write{entry: e, member: m, generation: m.connection.generation, queuedAt: w.sender.runtime.GetUptime()}
-	if holder := e.findHolder(); holder != nil && w.sender.isForwarding() {
+	if holder := e.findHolder(); holder != nil && w.isForwarding() {
 		m.connection.sendForward(queued, holder.connection.node)
 	} else if !m.connection.queue.TryPush(w.getFlowKey(), queued, int64(e.Size)+1) {
 		return false

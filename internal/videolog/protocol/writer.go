@@ -61,11 +61,12 @@ type Writer struct {
 	acknowledged Watermark
 	transition
 
-	window          []*entry
-	windowBytes     int
-	previousEnd     clock.Time
-	acknowledgedEnd clock.Time
-	lastLatency     time.Duration
+	window           []*entry
+	windowBytes      int
+	previousEnd      clock.Time
+	acknowledgedEnd  clock.Time
+	lastLatency      time.Duration
+	hasFailedForward bool
 }
 
 // entry is a segment in the window. Its Sequence is zero until it is numbered.
