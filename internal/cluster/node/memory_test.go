@@ -11,7 +11,9 @@ import (
 func TestGarbageLimitFollowsScannableMemory(t *testing.T) {
 	for name, test := range map[string]struct{ liveMiB, scannableMiB, expectedMiB int64 }{
 		"an empty heap":        {0, 0, 16},
-		"an index of pointers": {200, 220, 220},
+		"an index of pointers": {50, 60, 60},
+		"a large index":        {200, 220, 64},
+		"long epoch histories": {800, 800, 200},
 		"video buffers":        {160, 4, 16},
 		"many video buffers":   {8000, 4, 400},
 	} {

@@ -14,8 +14,9 @@ func (c *controller) runPlanner() {
 	for name, report := range reports {
 		if report.Capture != nil {
 			report.Uptime = c.clock.Now().Sub(report.Capture.StartedAt)
-			report.UnreachableRecordCount = len(slices.DeleteFunc(slices.Clone(report.Capture.UnreachableRecordNodes),
-				func(record string) bool { return c.nodes[record].DownSince != 0 }))
+			report.DownRecordNodes = slices.DeleteFunc(slices.Clone(report.Capture.UnreachableRecordNodes),
+				func(record string) bool { return c.nodes[record].DownSince == 0 })
+			report.UnreachableRecordCount = len(report.Capture.UnreachableRecordNodes) - len(report.DownRecordNodes)
 			reports[name] = report
 		}
 	}

@@ -97,7 +97,29 @@ func isReceiveLate(session cluster.SessionReport) bool {
 }
 
 func (s *State) isStorageLate(session cluster.SessionReport) bool {
-	return session.StorageWait > s.waitLimit
+	return session.StorageWait > s.waitLimit && s.now.Sub(s.cameras[session.Camera].lackedQuorumAt) > recentWindow
+}
+
+// findCamerasWithoutQuorum sets lackedQuorumAt. A record node has failed once it is down or most capture nodes cannot
+// reach it. A trial does not test storage, so it would move such a camera to a node that cannot even seal its epoch.
+func (s *State) findCamerasWithoutQuorum(loaded []*node) {
+	unreachableCounts := map[string]int{}
+	for _, n := range loaded {
+		for _, record := range n.report.Capture.UnreachableRecordNodes {
+			unreachableCounts[record]++
+		}
+	}
+	for _, n := range loaded {
+		failed := slices.DeleteFunc(slices.Clone(n.report.Capture.UnreachableRecordNodes), func(record string) bool {
+			return unreachableCounts[record] <= max(len(loaded)/2, 1) && !slices.Contains(n.report.DownRecordNodes, record)
+		})
+		for c, session := range n.sessions {
+			if epoch := &c.openEpoch; len(failed) > 0 && session.StorageWait > 0 && epoch.Number != 0 &&
+				(epoch.HasWriteQuorum(failed) || !epoch.HasWriteQuorum(epoch.ListOtherMembers(failed))) {
+				c.lackedQuorumAt = s.now
+			}
+		}
+	}
 }
 
 func (s *site) isLateOutside(n *node) bool {
@@ -125,6 +147,7 @@ func (s *State) assessNodes(reports map[string]Report) {
 	// The nodes work off the backlog of a shared outage at different rates, so the median counts while it is recent.
 	s.medianWaits.add(computePeerMedian(loaded, func(n *node) time.Duration { return n.maxWait }))
 	s.waitLimit = max(minLateStorageWait, 2*s.medianWaits.get())
+	s.findCamerasWithoutQuorum(loaded)
 	s.findLateCameras()
 	s.findFailingNodes(loaded)
 

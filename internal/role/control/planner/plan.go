@@ -34,6 +34,8 @@ type Report struct {
 	Silence, EchoGap time.Duration
 	// UnreachableRecordCount is the number of record nodes that are up and do not answer the node.
 	UnreachableRecordCount int
+	// DownRecordNodes are the other record nodes that do not answer it.
+	DownRecordNodes []string
 }
 
 // Assignment names the capture nodes of a camera, as the fields of cluster.Camera do.

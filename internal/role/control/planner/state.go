@@ -64,6 +64,10 @@ type camera struct {
 	ownerIndex     int // in owner.cameras
 	trial          *trial
 
+	openEpoch cluster.Epoch // the oldest that a successor must seal, or zero
+	// lackedQuorumAt is when the camera last waited for storage while no node could write or seal openEpoch.
+	lackedQuorumAt time.Time
+
 	isCritical bool
 	// hasSoleWriter is true once the owner has opened an epoch and sealed those of other nodes.
 	hasSoleWriter bool
@@ -157,6 +161,12 @@ func (s *State) indexCamera(c *camera, stored *cluster.Camera, running *trial) {
 	latest, _ := stored.GetLatestEpoch()
 	_, hasPredecessor := stored.FindPredecessor(stored.Owner)
 	c.hasSoleWriter = len(stored.Epochs) == 0 || latest.Owner == stored.Owner && !hasPredecessor
+	c.openEpoch = cluster.Epoch{}
+	if index := slices.IndexFunc(stored.Epochs, func(epoch cluster.Epoch) bool {
+		return epoch.Seal == nil && !epoch.Import
+	}); index >= 0 {
+		c.openEpoch = stored.Epochs[index]
+	}
 	c.mayRebalance = c.hasSoleWriter && MayRebalance(stored)
 	if c.isCritical && !c.isListedAsCritical {
 		c.isListedAsCritical, s.criticalCameras = true, append(s.criticalCameras, c)

@@ -1,0 +1,51 @@
+package capture
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/base/bufferpool"
+	"github.com/faircam/faircam/internal/base/vfs"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+func TestBudgetFollowsTheStorageLatency(t *testing.T) {
+	const ingestRate = 100e6
+	for name, test := range map[string]struct {
+		storageRate, expectedBytes float64
+		latency                    time.Duration
+	}{
+		"fast disks":           {ingestRate, 10e6, 50 * time.Millisecond},
+		"a draining spool":     {5 * ingestRate, 20e6, 100 * time.Millisecond},
+		"slow disks":           {ingestRate, 400e6, 3 * time.Second},
+		"the end of an outage": {ingestRate, 0, 15 * time.Second},
+	} {
+		var budget memoryBudget
+		for tick := range 20 {
+			budget.recordAcknowledgement(uint32(test.storageRate*tickInterval.Seconds()), test.latency)
+			budget.updateWindow(ingestRate, testOrigin.Add(time.Duration(tick)*tickInterval))
+		}
+		require.InDelta(t, test.expectedBytes, budget.windowBytes.Load(), 1e6, name)
+	}
+}
+
+func TestHungSpoolLowersTheCreditOfCameras(t *testing.T) {
+	const cameraCount, segmentSize = 52, 500_000
+	hungSpool := newSpool(vfs.NewMemory(), "spool", 1<<40, nil, nil) // No worker runs.
+	var budget memoryBudget
+	backlogs := make([]*backlog, cameraCount)
+	for index := range backlogs {
+		backlogs[index] = newBacklog(testCameraID, hungSpool, &budget)
+		backlogs[index].creditLimit.Store(int64(computeBurstBytes(segmentSize)))
+	}
+	for range 15 {
+		for _, b := range backlogs {
+			if b.hasCredit() {
+				b.push(&heldSegment{Header: segment.Header{Size: segmentSize}, body: bufferpool.Get(1)})
+			}
+		}
+	}
+	require.EqualValues(t, cameraCount*(contractRateFactor+1)*segmentSize, budget.getUsedBytes())
+}
