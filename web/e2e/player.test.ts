@@ -139,6 +139,25 @@ test('a pause in live view keeps the picture at a long GOP, and playback continu
   await waitForPlayback(page, 1);
 });
 
+test('live view that opens late in a long GOP shows its keyframe as an earlier picture', async () => {
+  const page = await openPage(cluster.signInLink);
+  await page.getByText('Feed live').waitFor();
+  await page.routeWebSocket('**/live', (socket) =>
+    socket.connectToServer().onMessage((message) => {
+      // A frame has a u32 ID, a keyframe flag and its capture time in microseconds. Only keyframes pass, 5 s older.
+      if (typeof message !== 'string') {
+        if (!message[4]) return;
+        message.writeBigInt64BE(message.readBigInt64BE(5) - 5_000_000n, 5);
+      }
+      socket.send(message);
+    }),
+  );
+  await goToFragment(page, buildCameraLink(['long-gop']));
+  await page.reload();
+  await page.getByText('Earlier picture').waitFor();
+  expect(await page.locator('.tile-overlay').count()).toBe(0);
+});
+
 test('Space pauses after a click on another control, and a reload keeps the position', async () => {
   const page = await openPlayer(['fps-10'], startTime + 11 * SECOND);
   await getButton(page, 'Back 10 s (←)').click();

@@ -2,7 +2,7 @@ import { SkipForward, TriangleAlert, VideoOff } from 'lucide-preact';
 import { queryTimeline } from '../api/queries';
 import { formatDateTime, formatLatency } from '../lib/format';
 import { containsTime, getDuration, MINUTE, SECOND } from '../lib/time';
-import { NoLiveVideo } from '../live/LivePicture';
+import { NoLiveVideo, StillNotice } from '../live/LivePicture';
 import type { CameraPlayer } from '../player/camera-player';
 import { useQuery } from '../state/polling';
 import { convertGap } from '../timeline/entries';
@@ -22,6 +22,7 @@ interface OverlayProps {
 export function TileOverlay({ player, ...props }: OverlayProps & { player: CameraPlayer }) {
   const state = player.state.value;
   if (state === 'ready') return null;
+  if (state === 'still') return <StillNotice />;
   return (
     <div class="tile-overlay">
       {(state === 'loading' || state === 'pending') && <EmptyState title="Loading…" />}

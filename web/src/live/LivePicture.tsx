@@ -10,7 +10,7 @@ import { LiveVideo } from './live-video';
 
 const STATUS_INTERVAL_MS = 100;
 
-/** A camera's substream. It is covered whenever it is not current, so that a frozen frame never passes for video. */
+/** A camera's substream. It is covered or labeled unless it is current, so that a frozen frame never passes for video. */
 export function LivePicture({ camera }: { camera: string }) {
   const canvasRef = useRef<HTMLCanvasElement>(null);
   const [state, setState] = useState('loading');
@@ -34,7 +34,8 @@ export function LivePicture({ camera }: { camera: string }) {
   return (
     <div class="live-picture" data-camera={camera} data-state={state}>
       <canvas ref={canvasRef} />
-      {state !== 'ready' && (
+      {state === 'still' && <StillNotice />}
+      {state !== 'ready' && state !== 'still' && (
         <div class="tile-overlay">
           {state === 'loading' ? (
             <EmptyState title="Loading…" />
@@ -45,6 +46,10 @@ export function LivePicture({ camera }: { camera: string }) {
       )}
     </div>
   );
+}
+
+export function StillNotice() {
+  return <strong class="still-notice">Earlier picture: waiting for live video</strong>;
 }
 
 export function NoLiveVideo({ camera, detail }: { camera: string; detail?: string }) {

@@ -19,6 +19,7 @@ export class LiveVideo {
   private decoder?: VideoDecoder;
   private undrawnFrame?: VideoFrame;
   private drawTime = -Infinity;
+  private hasBeenCurrent = false;
   private failureMessage?: string;
 
   constructor(
@@ -38,10 +39,14 @@ export class LiveVideo {
     });
   }
 
-  /** A picture that is older than the frame age budget is never reported as ready. */
+  /** A picture that is older than the frame age budget is never ready. It is a still until the first current one. */
   getStatus(): PlayerStatus {
-    if (getNow() - this.picture.time < FRAME_AGE_BUDGET_MS) return { state: 'ready' };
+    if (getNow() - this.picture.time < FRAME_AGE_BUDGET_MS) {
+      this.hasBeenCurrent = true;
+      return { state: 'ready' };
+    }
     if (this.failureMessage) return { state: 'failed', message: this.failureMessage };
+    if (!this.hasBeenCurrent && !Number.isNaN(this.picture.time)) return { state: 'still' };
     return { state: performance.now() - this.startTime < FRAME_AGE_BUDGET_MS ? 'loading' : 'no_video' };
   }
 

@@ -14,7 +14,7 @@ const MAX_HELD_PICTURE_OFFSET_MS = SECOND;
 
 const DECODE_FAILURE: Absence = { state: 'failed', message: 'The browser cannot decode this part.' };
 
-export type PlayerStatus = Absence | { state: 'ready' };
+export type PlayerStatus = Absence | { state: 'ready' | 'still' };
 
 /** Shows one camera on a canvas, at a playhead's capture time or live. */
 export class CameraPlayer {
