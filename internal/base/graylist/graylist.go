@@ -6,6 +6,8 @@ package graylist
 import (
 	"slices"
 	"time"
+
+	"github.com/cenkalti/backoff/v5"
 )
 
 const (
@@ -43,16 +45,19 @@ type Peer struct {
 	group       *Group
 	isReachable func() bool
 	// queuedTimes has the time at which each unanswered request was queued, in ascending order.
-	queuedTimes                        []time.Duration
-	lastLatency, lastSuccessTime       time.Duration
-	isGraylisted                       bool
-	probeDelay, recoveredAt, nextProbe time.Duration
-	fastProbeCount                     int
+	queuedTimes                  []time.Duration
+	lastLatency, lastSuccessTime time.Duration
+	isGraylisted                 bool
+	probeBackoff                 backoff.ExponentialBackOff
+	recoveredAt, nextProbe       time.Duration
+	fastProbeCount               int
 }
 
 // AddPeer adds a peer. Its delay counts toward the median only while isReachable returns true.
 func (g *Group) AddPeer(isReachable func() bool) *Peer {
-	peer := &Peer{group: g, isReachable: isReachable}
+	peer := &Peer{group: g, isReachable: isReachable, probeBackoff: backoff.ExponentialBackOff{
+		InitialInterval: minProbeDelay, MaxInterval: maxProbeDelay, Multiplier: 2,
+	}}
 	g.peers = append(g.peers, peer)
 	return peer
 }
@@ -97,10 +102,9 @@ func (p *Peer) GraylistIfSlow() bool {
 	}
 	now := p.group.getNow()
 	if now-p.recoveredAt > relapseWindow {
-		p.probeDelay = 0
+		p.probeBackoff.Reset()
 	}
-	p.probeDelay = min(max(2*p.probeDelay, minProbeDelay), maxProbeDelay)
-	p.isGraylisted, p.fastProbeCount, p.nextProbe = true, 0, now+p.probeDelay
+	p.isGraylisted, p.fastProbeCount, p.nextProbe = true, 0, now+p.probeBackoff.NextBackOff()
 	return true
 }
 

@@ -5,11 +5,16 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
+
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
-const maxFailureBackoff = 4 * time.Second
+// failureBackoff has no jitter, which keeps the protocol deterministic.
+var failureBackoff = backoff.ExponentialBackOff{
+	InitialInterval: retryInterval, MaxInterval: 4 * time.Second, Multiplier: 2,
+}
 
 // domainSet is a bit set of an epoch's domain indexes.
 type domainSet uint64
@@ -28,6 +33,7 @@ type member struct {
 
 	// After a failed request the member is unusable for retryInterval and a last resort for backoff.
 	failedAt, backoff time.Duration
+	backoffPolicy     backoff.ExponentialBackOff
 
 	// announcedGeneration is the connection generation in which the replica last accepted the epoch, and
 	// unfencedGeneration the one for which Request.Unfenced has been proved.
@@ -55,7 +61,7 @@ func (w *Writer) enterEpoch(epoch cluster.Epoch) {
 	flow := buildFlowConfig(camera.Spec.BitrateMbps)
 	for index, name := range names {
 		m := &member{writer: w, connection: w.sender.getConnection(name), machine: GetMachine(w.sender.runtime, name)}
-		m.domainBit = 1 << epoch.GetDomainIndex(name)
+		m.domainBit, m.backoffPolicy = 1<<epoch.GetDomainIndex(name), failureBackoff
 		if index < CopyCount && !w.options.Import {
 			m.declaredBytesPerSecond = int64(camera.Spec.BitrateMbps * 1e6 / 8)
 		}
@@ -102,11 +108,12 @@ func (m *member) applyStatus(status Status) {
 	switch status {
 	case StatusOK:
 		m.announcedGeneration, m.backoff = m.connection.generation, 0
+		m.backoffPolicy.Reset()
 	case StatusFenced:
 		m.writer.stop(ErrFenced)
 	default:
 		m.failedAt = m.writer.sender.runtime.GetUptime()
-		m.backoff = min(max(2*m.backoff, retryInterval), maxFailureBackoff)
+		m.backoff = m.backoffPolicy.NextBackOff()
 	}
 }
 
