@@ -155,7 +155,7 @@ func callControlNode(authority *pki.Authority, config nodeConfig, call func(*con
 	}
 	defer env.Client.Close()
 	env.Clock.Adjust(0, 0)
-	client := controlclient.ConnectAdministrator(env, config.getReachableAddress("listen"))
+	client := controlclient.ConnectAdministrator(env.GetControlEnvironment(), config.getReachableAddress("listen"))
 	defer client.Close()
 	return call(client)
 }

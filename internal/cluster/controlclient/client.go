@@ -27,7 +27,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/cluster/controlclient/controlenv"
 )
 
 // persistedViewTimeout is how long Connect waits for a leader before it uses the persisted view.
@@ -45,7 +45,7 @@ type Options struct {
 
 // Client is a node's connection to the control plane. It is safe for concurrent use.
 type Client struct {
-	env     *node.Env
+	env     controlenv.Environment
 	role    cluster.Role
 	options Options
 	view    *view
@@ -66,16 +66,15 @@ type Client struct {
 // Connect registers the node and returns once its clock is synchronized and its view is current. If no
 // leader answers for 3 s and the node has a persisted view, Connect returns with that view. ctx bounds
 // only this wait: the client runs until Close, so that a stopping node can hand over its work.
-func Connect(ctx context.Context, env *node.Env, options Options) (*Client, error) {
-	if len(env.Config.Control) == 0 && env.Config.Role != cluster.RoleControl {
+func Connect(ctx context.Context, env controlenv.Environment, options Options) (*Client, error) {
+	if len(env.ControlAddresses) == 0 && env.Role != cluster.RoleControl {
 		return nil, errors.New("--control is empty: list the host:port of the control nodes")
 	}
-	c := &Client{env: env, role: env.Config.Role, options: options, view: newView()}
+	c := &Client{env: env, role: env.Role, options: options, view: newView()}
 	ctx, c.abortConnect = context.WithCancelCause(ctx)
 	defer c.abortConnect(nil)
 	c.lastReply.Store(&receivedReply{})
 	c.SetCapacity(options.Capacity)
-	RegisterClockFault(env)
 	c.loadGeneration()
 	persistedWallOffset := c.loadView()
 	persistedRevision := c.GetRevision()
@@ -116,16 +115,15 @@ func (c *Client) Close() {
 
 // SetCapacity replaces the capacity that the node offers. Each change is a durable write.
 func (c *Client) SetCapacity(capacity cluster.Capacity) {
-	config := c.env.Config
 	c.registration.Store(&cluster.Node{
-		Name: config.Name, Role: config.Role, Machine: config.Machine, Domain: string(config.FailureDomain),
-		Address:       config.Advertise,
+		Name: c.env.Name, Role: c.env.Role, Machine: c.env.Machine, Domain: c.env.FailureDomain,
+		Address:       c.env.Address,
 		FormatVersion: cluster.FormatVersion, Capacity: capacity, Settings: c.options.Settings,
 	})
 }
 
 func (c *Client) isRegistered() bool {
-	stored, _ := c.GetNode(c.env.Config.Name)
+	stored, _ := c.GetNode(c.env.Name)
 	return c.view.isWatched() && stored.DownSince == 0 && stored.HasRegistration(*c.registration.Load())
 }
 

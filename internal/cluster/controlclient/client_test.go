@@ -1,6 +1,7 @@
 package controlclient
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -17,14 +18,37 @@ func TestPersistedClockOffsetDoesNotStepAControlNode(t *testing.T) {
 		clocktest.Run(t, func(t *testing.T) {
 			env := nodetest.NewMemoryNetwork(t).NewEnv(t, "node", role)
 			env.Config.Control, env.Config.DataDir = []string{"stopped"}, t.TempDir()
-			previous := &Client{env: env, role: role, view: newView()}
+			previous := &Client{env: env.GetControlEnvironment(), role: role, view: newView()}
 			previous.applyUpdate(&ViewUpdate{Snapshot: true, Revision: 1}, false)
 			require.NoError(t, previous.saveView(time.Hour))
 
-			client, err := Connect(t.Context(), env, Options{})
+			client, err := Connect(t.Context(), env.GetControlEnvironment(), Options{})
 			require.NoError(t, err)
 			client.Close()
 			require.Equal(t, expectedOffset, env.Clock.GetWallOffset())
 		})
 	}
+}
+
+func TestConnectWithoutALeaderNeedsAPersistedView(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		env := nodetest.NewMemoryNetwork(t).NewEnv(t, "node", cluster.RoleCapture).GetControlEnvironment()
+		env.ControlAddresses, env.DataDirectory = nil, t.TempDir()
+		_, err := Connect(t.Context(), env, Options{})
+		require.ErrorContains(t, err, "--control")
+
+		env.ControlAddresses = []string{"stopped"}
+		ctx, cancel := context.WithTimeout(t.Context(), 10*persistedViewTimeout)
+		defer cancel()
+		_, err = Connect(ctx, env, Options{})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+
+		previous := &Client{env: env, role: env.Role, view: newView()}
+		previous.applyUpdate(&ViewUpdate{Snapshot: true, Revision: 7, Cameras: []*cluster.Camera{{ID: "camera"}}}, false)
+		require.NoError(t, previous.saveView(0))
+		client, err := Connect(t.Context(), env, Options{})
+		require.NoError(t, err)
+		defer client.Close()
+		require.Len(t, client.ListCameras(), 1)
+	})
 }

@@ -52,7 +52,7 @@ func (c *Client) getGeneration() cluster.ControlGeneration {
 
 // loadGeneration continues after an error, because the next heartbeat reply restores the generation.
 func (c *Client) loadGeneration() {
-	generation, err := ReadGeneration(filepath.Join(c.env.Config.DataDir, generationFileName))
+	generation, err := ReadGeneration(filepath.Join(c.env.DataDirectory, generationFileName))
 	if err != nil {
 		c.env.Logger.Warn("ignoring the stored control generation", "error", err)
 	}
@@ -65,7 +65,7 @@ func (c *Client) adoptGeneration(generation cluster.ControlGeneration) {
 		return
 	}
 	c.generation.Store(&generation)
-	if err := WriteGeneration(filepath.Join(c.env.Config.DataDir, generationFileName), generation); err != nil {
+	if err := WriteGeneration(filepath.Join(c.env.DataDirectory, generationFileName), generation); err != nil {
 		c.env.Logger.Warn("the control generation is not stored", "error", err)
 	}
 }

@@ -29,7 +29,7 @@ func startHeartbeats(t *testing.T, options Options, handle func(ctx context.Cont
 			})
 	}
 	client := &Client{
-		env: env, options: options, role: cluster.RoleCapture, view: newView(),
+		env: env.GetControlEnvironment(), options: options, role: cluster.RoleCapture, view: newView(),
 		router: newRouter(t.Context(), env.Config.Control[0]),
 	}
 	client.lastReply.Store(&receivedReply{})

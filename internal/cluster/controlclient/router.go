@@ -69,9 +69,9 @@ func (r *router) preferLeader(address string) {
 
 // listControlAddresses returns the configured control nodes and those that have joined since.
 func (c *Client) listControlAddresses() []string {
-	addresses := slices.Clone(c.env.Config.Control)
+	addresses := slices.Clone(c.env.ControlAddresses)
 	if c.role == cluster.RoleControl {
-		addresses = append(addresses, c.env.Config.Advertise)
+		addresses = append(addresses, c.env.Address)
 	}
 	for _, node := range c.ListNodes(cluster.RoleControl) {
 		addresses = append(addresses, node.Address)

@@ -75,7 +75,7 @@ func decodeSnapshot(data []byte) (snapshotFile, error) {
 
 // loadView reads the persisted view, if any, and returns the wall clock offset saved with it.
 func (c *Client) loadView() time.Duration {
-	data, err := os.ReadFile(filepath.Join(c.env.Config.DataDir, viewFileName))
+	data, err := os.ReadFile(filepath.Join(c.env.DataDirectory, viewFileName))
 	var file snapshotFile
 	if err == nil {
 		file, err = decodeSnapshot(data)
@@ -124,7 +124,7 @@ func (c *Client) saveView(wallClockOffset time.Duration) error {
 	if err != nil {
 		return err
 	}
-	directory := c.env.Config.DataDir
+	directory := c.env.DataDirectory
 	return renameio.WriteFile(filepath.Join(directory, viewFileName), data, 0o600, renameio.WithTempDir(directory))
 }
 

@@ -76,6 +76,7 @@ func Open(config Config, credentials *pki.Credentials, logger *slog.Logger) (*En
 	env.Server = rpc.NewServer(listener, tlsConfig, env.Partition)
 	env.Client = rpc.NewClient(tlsConfig, env.Partition)
 	env.Client.Revocations = &env.Server.Revocations
+	registerClockFault(env)
 	RegisterFault(env, PartitionFault, func(rules rpc.PartitionRules) error {
 		env.Partition.SetRules(rules)
 		return nil

@@ -8,7 +8,6 @@ import (
 
 	"github.com/faircam/faircam/internal/api/apiclient"
 	"github.com/faircam/faircam/internal/cli/launcher"
-	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/lab/scenario"
@@ -59,7 +58,7 @@ func (t *timeline) performInjectedFault(ctx context.Context, step scenario.Step,
 	case scenario.HangDetector:
 		return holdParameter(detectorFault, "Hang", true)
 	case scenario.ClockStep:
-		return holdParameter(controlclient.ClockFault, "Skew", step.Step)
+		return holdParameter(node.ClockFault, "Skew", step.Step)
 	case scenario.CrashDetector:
 		return t.crashDetector(ctx, step, target)
 	case scenario.FlipBit:

@@ -110,7 +110,7 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 		return err
 	}
 	cameras := newSupervisor(shared, recovered)
-	control, err := controlclient.Connect(ctx, env, controlclient.Options{
+	control, err := controlclient.Connect(ctx, env.GetControlEnvironment(), controlclient.Options{
 		Capacity: computeCapacity(env, slotCount), Report: cameras.getReport, StoresPlaintext: config.StorePlaintext,
 	})
 	if err != nil {

@@ -69,7 +69,6 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 		return err
 	}
 	s.metrics = newMetrics(s)
-	controlclient.RegisterClockFault(env)
 	controlclient.ExecuteMethod.Handle(env.Server, rpc.FromAnyRole, s.handleRequest)
 	controlclient.HeartbeatMethod.Handle(env.Server, rpc.FromAnyRole, s.handleHeartbeat)
 	controlclient.WatchStream.Handle(env.Server, rpc.FromAnyRole, s.handleWatch)
@@ -101,7 +100,7 @@ func (s *server) serveMember(ctx context.Context, member *consensus.Member) erro
 	group.Go(func() error { return member.Watch(ctx, replica.applyChanges) })
 	group.Go(func() error { return s.followElections(ctx, replica) })
 	group.Go(func() error {
-		client, err := controlclient.Connect(ctx, s.env, controlclient.Options{
+		client, err := controlclient.Connect(ctx, s.env.GetControlEnvironment(), controlclient.Options{
 			Capacity: s.env.GetBaseCapacity(), Settings: cluster.Settings{Retention: time.Duration(s.config.Retention)},
 		})
 		if err == nil {

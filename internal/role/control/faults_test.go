@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 )
@@ -93,8 +92,8 @@ func TestClusterClockIgnoresTheSkewOfTheOnlyControlNode(t *testing.T) {
 				assert.WithinDuration(t, time.Now(), control.Env.Clock.Now().Std(), time.Second)
 				assert.WithinDuration(t, time.Now(), c.envs["capture-0"].Clock.Now().Std(), time.Second)
 			}
-			parameters := controlclient.ClockFaultParameters{Skew: skew}
-			require.NoError(t, node.InjectFault(t.Context(), control.Env.Client, control.Address, controlclient.ClockFault,
+			parameters := node.ClockFaultParameters{Skew: skew}
+			require.NoError(t, node.InjectFault(t.Context(), control.Env.Client, control.Address, node.ClockFault,
 				parameters))
 			checkClocks()
 			control.Stop()

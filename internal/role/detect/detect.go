@@ -68,7 +68,7 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 
 	capacity := env.GetBaseCapacity()
 	capacity.FramesPerSecond = config.DetectFPS
-	control, err := controlclient.Connect(ctx, env, controlclient.Options{
+	control, err := controlclient.Connect(ctx, env.GetControlEnvironment(), controlclient.Options{
 		Capacity: capacity,
 		Report: func() cluster.NodeReport {
 			return cluster.NodeReport{Stopping: ctx.Err() != nil, Detect: server.GetReport()}

@@ -18,7 +18,7 @@ import (
 	"github.com/faircam/faircam/internal/api/apiclient"
 	"github.com/faircam/faircam/internal/cli/launcher"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/testutil/clitest"
 )
 
@@ -75,9 +75,9 @@ func TestWrongClocksAndMistypedRetentionDeleteNothingUntilConfirmed(t *testing.T
 	c := startCluster(t, launcher.Options{Retention: time.Minute}, 3, 2, 0.3)
 	admin, segments := c.newShell(), c.recordFor(2*time.Second)
 
-	for _, node := range c.Nodes {
-		require.NoError(t, c.InjectFault(t.Context(), node.Name, controlclient.ClockFault,
-			controlclient.ClockFaultParameters{Skew: 2 * time.Hour}))
+	for _, target := range c.Nodes {
+		require.NoError(t, c.InjectFault(t.Context(), target.Name, node.ClockFault,
+			node.ClockFaultParameters{Skew: 2 * time.Hour}))
 	}
 	c.waitForProblem("clock_step_unconfirmed")
 	require.WithinDuration(t, time.Now(), clitest.RunJSON[api.Retention](admin, "clock").Clock.Time, 10*time.Second)

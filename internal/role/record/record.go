@@ -64,7 +64,7 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 			return r.follower.ListInventories(queries), nil
 		})
 	r.bytesPerSecond = r.measureBandwidth(ctx)
-	control, err := controlclient.Connect(ctx, env,
+	control, err := controlclient.Connect(ctx, env.GetControlEnvironment(),
 		controlclient.Options{Capacity: r.getCapacity(false), Report: r.newReporter(ctx)})
 	if err != nil {
 		return err

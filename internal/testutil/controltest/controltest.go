@@ -117,7 +117,7 @@ func (c *Cluster) Connect(t testing.TB, name string, role cluster.Role, clientOp
 	env := c.NewEnv(t, name, role, options...)
 	ctx, cancel := context.WithTimeout(t.Context(), connectTimeout)
 	defer cancel()
-	client, err := controlclient.Connect(ctx, env, clientOptions)
+	client, err := controlclient.Connect(ctx, env.GetControlEnvironment(), clientOptions)
 	require.NoError(t, err)
 	t.Cleanup(client.Close)
 	return env, client

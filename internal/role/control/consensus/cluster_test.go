@@ -218,3 +218,23 @@ func TestPeerTransportIgnoresTheProxyVariables(t *testing.T) {
 	require.NoError(t, err)
 	assert.Nil(t, selected)
 }
+
+func TestMinorityNeitherCommitsNorConfirmsItsGuard(t *testing.T) {
+	t.Parallel()
+	nodes := startNodes(t, 3)
+	nodes[0].putKey(t, "before")
+	member := nodes[0].waitUntilVoting(t)
+	nodes[1].stop()
+	nodes[2].stop()
+	for _, entries := range [][]Entry{nil, {{"uncertain", []byte("1")}}} {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		_, err := member.Commit(ctx, guardKey, 0, entries)
+		cancel()
+		require.Error(t, err)
+	}
+	nodes[1].start(t)
+	nodes[2].start(t)
+	for _, n := range nodes {
+		assert.Contains(t, n.listKeys(t), "before")
+	}
+}

@@ -158,7 +158,7 @@ func (a *archive) restoreCameras(b *testing.B, env *node.Env) {
 }
 
 func (a *archive) storeEvents(b *testing.B, env *node.Env) {
-	control := controlclient.ConnectAdministrator(env, a.GetNode("control-0").Address)
+	control := controlclient.ConnectAdministrator(env.GetControlEnvironment(), a.GetNode("control-0").Address)
 	defer control.Close()
 	require.NoError(b, control.SyncView(b.Context()))
 	require.Len(b, control.ListCameras(), referenceFeedCount)

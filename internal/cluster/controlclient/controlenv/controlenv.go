@@ -1,0 +1,24 @@
+// Package controlenv declares what package controlclient needs of a node. It is a package of its own so that neither
+// that package nor package node imports the other.
+package controlenv
+
+import (
+	"log/slog"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/rpc"
+)
+
+// Environment is the argument of controlclient's constructors.
+type Environment struct {
+	Name, Machine, FailureDomain string
+	Role                         cluster.Role
+	Incarnation                  string
+	Address                      string // at which other nodes reach this one
+	ControlAddresses             []string
+	DataDirectory                string
+	Logger                       *slog.Logger
+	Clock                        *clock.Clock
+	Client                       *rpc.Client
+}
