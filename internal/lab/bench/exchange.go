@@ -24,7 +24,7 @@ import (
 const (
 	shardJoinTimeout   = 10 * time.Minute
 	shardResultTimeout = checker.MaxSettleTime + time.Minute
-	maxResultSize      = 2 << 30
+	maxResultSize      = 16 << 30 // a saved run holds the results of all shards
 	planHeader         = "Faircam-Plan"
 )
 
