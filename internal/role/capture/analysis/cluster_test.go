@@ -138,7 +138,7 @@ func (c *testCluster) openCamera(dispatcher *Dispatcher, camera cluster.Camera) 
 	return &testLane{lane, c, clock.Time(1000 * time.Hour)}
 }
 
-// offerFrame does not wait for dispatchDelay, so the frame is in flight on return if a link has credit.
+// offerFrame does not wait for dispatchDelay, so the frame is in flight on return if a connection has credit.
 func (l *testLane) offerFrame(interval time.Duration, picture string) {
 	l.captureTime = l.captureTime.Add(interval)
 	l.Offer(media.Frame{Time: l.captureTime, Data: []byte(picture)})

@@ -66,7 +66,7 @@ type Dispatcher struct {
 	cancel    context.CancelFunc
 	group     sync.WaitGroup
 
-	// mutex protects the fields below and those of every pool, link and lane. No I/O, frame copy or
+	// mutex protects the fields below and those of every pool, connection and lane. No I/O, frame copy or
 	// call to a decode.Stream happens under it.
 	mutex           sync.Mutex
 	pools           map[cluster.Detector]*pool
@@ -155,7 +155,7 @@ func (d *Dispatcher) refreshPools() {
 	d.detectNodeCount = len(nodes)
 	now := time.Now()
 	for _, pool := range d.pools {
-		pool.updateLinks(nodes)
+		pool.updateConnections(nodes)
 		pool.updateShare(share, now)
 		pool.dispatchFrames(now)
 	}

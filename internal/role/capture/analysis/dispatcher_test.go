@@ -63,14 +63,14 @@ func TestHungDetectorIsAvoidedUntilItRecovers(t *testing.T) {
 	c.waitUntil(func() bool { return dispatcher.GetReport().UsableDetectCount == 2 })
 }
 
-func TestIdleSuspendedLinkReplacesTheLastUsableOneWhenThatHangs(t *testing.T) {
+func TestIdleSuspendedConnectionReplacesTheLastUsableOneWhenThatHangs(t *testing.T) {
 	p, start := newPool(newTestCluster(t, 0).startDispatcher("capture-0"), cluster.DetectorSynthetic), time.Now()
 	credit := detector.Reply{Window: 1}
-	hung := &link{pool: p, credit: credit, outstanding: []*request{{sentAt: start}}}
-	idle := &link{
+	hung := &connection{pool: p, credit: credit, outstanding: []*request{{sentAt: start}}}
+	idle := &connection{
 		pool: p, credit: credit, suspended: true, latency: 100 * time.Millisecond, nextProbeAt: start.Add(maxProbeInterval),
 	}
-	p.links = []*link{hung, idle}
+	p.connections = []*connection{hung, idle}
 	p.checkTimeouts(start.Add(200 * time.Millisecond))
 	require.False(t, idle.isUsable())
 	for range 2 {
@@ -154,14 +154,14 @@ func TestUnconfiguredDetectorIsNamedInStatus(t *testing.T) {
 	})
 }
 
-func TestFramesThatAreDueTogetherShareALinkUpToOneBatch(t *testing.T) {
+func TestFramesThatAreDueTogetherShareAConnectionUpToOneBatch(t *testing.T) {
 	dispatcher := &Dispatcher{
 		config: Config{Clock: nodetest.NewEnv(t, "capture-0", cluster.RoleCapture).Clock},
 		pools:  map[cluster.Detector]*pool{}, lanes: map[*Lane]struct{}{},
 	}
 	pool := dispatcher.getPool(cluster.DetectorSynthetic)
 	for range 3 {
-		pool.links = append(pool.links, &link{
+		pool.connections = append(pool.connections, &connection{
 			pool: pool, credit: detector.Reply{Window: 24}, sendQueue: make(chan *request, 24),
 		})
 	}
@@ -176,6 +176,6 @@ func TestFramesThatAreDueTogetherShareALinkUpToOneBatch(t *testing.T) {
 	}
 	dispatcher.mutex.Unlock()
 	require.Eventually(t, func() bool {
-		return len(pool.links[0].sendQueue) == detector.MaxBatchSize && len(pool.links[1].sendQueue) == 3
+		return len(pool.connections[0].sendQueue) == detector.MaxBatchSize && len(pool.connections[1].sendQueue) == 3
 	}, 20*time.Second, time.Millisecond)
 }

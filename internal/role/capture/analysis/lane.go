@@ -78,9 +78,9 @@ type Lane struct {
 	lastResultID   uint64 // of the request that newestAnalyzed is from
 	rate           rateWindow
 	// detectorError is set from a failed frame until the next analyzed one.
-	detectorError string
-	failedLink    *link
-	failedAt      time.Time
+	detectorError    string
+	failedConnection *connection
+	failedAt         time.Time
 }
 
 var processStart = time.Now()

@@ -84,12 +84,12 @@ func (l *Lane) abandonRequest(reason string, now time.Time) {
 }
 
 // receiveResult also uses the late result of an abandoned request, unless a newer one has arrived.
-func (l *Lane) receiveResult(from *link, answered *request, result detector.FrameResult, now time.Time) {
+func (l *Lane) receiveResult(from *connection, answered *request, result detector.FrameResult, now time.Time) {
 	if l.inFlight == answered {
 		l.finishRequest()
 		l.detectorError = result.Error
 		if result.Error != "" {
-			l.failedLink, l.failedAt = from, now
+			l.failedConnection, l.failedAt = from, now
 			l.countSkips(skipDetectorError, 1)
 		} else {
 			l.analyzedCount++

@@ -13,7 +13,7 @@ import (
 const (
 	// dispatchDelay collects the frames that the substreams read at one shared tick.
 	dispatchDelay = 500 * time.Microsecond
-	// A frame times out after timeoutFactor times the median link's latency, within these bounds.
+	// A frame times out after timeoutFactor times the median connection's latency, within these bounds.
 	// The lower bound leaves time for one resend within a 400 ms budget of which sampling takes 200.
 	timeoutFactor   = 3
 	minFrameTimeout = 80 * time.Millisecond
@@ -23,21 +23,21 @@ const (
 	minOverloadTimeout = 250 * time.Millisecond
 	// connectionTimeout is the age of an unanswered request at which its connection is replaced.
 	connectionTimeout = 5 * time.Second
-	// errorAvoidance is how long a lane prefers other links after one returned an error.
+	// errorAvoidance is how long a lane prefers other connections after one returned an error.
 	errorAvoidance = 10 * time.Second
 )
 
-// pool schedules the lanes of one detection method onto its links. The dispatcher's mutex protects it.
+// pool schedules the lanes of one detection method onto its connections. The dispatcher's mutex protects it.
 type pool struct {
 	dispatcher   *Dispatcher
 	detector     cluster.Detector
 	scheduler    *fairqueue.Scheduler[*Lane]
 	laneCounts   map[string]int // by camera, which can have two lanes while one is closing
-	links        []*link
+	connections  []*connection
 	shares       samplingShares
 	isOverloaded bool
 	saturatedAt  time.Time
-	demandFPS    float64 // per usable link
+	demandFPS    float64 // per usable connection
 	// lastHeader and lastFrame are those of the last request, which probes repeat.
 	lastHeader detector.RequestHeader
 	lastFrame  analysisFrame
@@ -64,15 +64,15 @@ func (p *pool) removeLane(cameraID string) {
 	}
 }
 
-// updateLinks keeps one link to each node. Draining nodes are used only when there is no other.
-func (p *pool) updateLinks(nodes []cluster.Node) {
+// updateConnections keeps one connection to each node. Draining nodes are used only when there is no other.
+func (p *pool) updateConnections(nodes []cluster.Node) {
 	active := slices.DeleteFunc(slices.Clone(nodes), func(node cluster.Node) bool {
 		return node.State != cluster.NodeActive
 	})
 	if len(active) > 0 {
 		nodes = active
 	}
-	p.links = slices.DeleteFunc(p.links, func(existing *link) bool {
+	p.connections = slices.DeleteFunc(p.connections, func(existing *connection) bool {
 		obsolete := !slices.ContainsFunc(nodes, existing.connectsTo)
 		if obsolete {
 			existing.stop()
@@ -80,8 +80,8 @@ func (p *pool) updateLinks(nodes []cluster.Node) {
 		return obsolete
 	})
 	for _, node := range nodes {
-		if !slices.ContainsFunc(p.links, func(existing *link) bool { return existing.connectsTo(node) }) {
-			p.links = append(p.links, startLink(p, node))
+		if !slices.ContainsFunc(p.connections, func(existing *connection) bool { return existing.connectsTo(node) }) {
+			p.connections = append(p.connections, startConnection(p, node))
 		}
 	}
 }
@@ -100,13 +100,13 @@ func (p *pool) scheduleDispatch() {
 	})
 }
 
-// dispatchFrames sends due mailboxes while any link has credit. Up to a batch of them goes to the same
-// link, so that they share a write, the detector's cost per batch and a reply.
+// dispatchFrames sends due mailboxes while any connection has credit. Up to a batch of them goes to the same
+// connection, so that they share a write, the detector's cost per batch and a reply.
 func (p *pool) dispatchFrames(now time.Time) {
-	var target *link
+	var target *connection
 	for frameCount := 0; p.scheduler.Len() > 0; frameCount++ {
 		if frameCount%detector.MaxBatchSize == 0 || !target.hasCredit() {
-			target, frameCount = p.chooseLink(now, nil), 0
+			target, frameCount = p.chooseConnection(now, nil), 0
 		}
 		if target == nil {
 			return
@@ -120,8 +120,8 @@ func (p *pool) dispatchFrames(now time.Time) {
 			p.scheduler.Done(ticket, 0)
 			continue
 		}
-		if target == lane.failedLink && now.Sub(lane.failedAt) < errorAvoidance {
-			if other := p.chooseLink(now, target); other != nil {
+		if target == lane.failedConnection && now.Sub(lane.failedAt) < errorAvoidance {
+			if other := p.chooseConnection(now, target); other != nil {
 				target = other
 			}
 		}
@@ -147,36 +147,36 @@ func (p *pool) takeMailbox(ticket fairqueue.Ticket[*Lane], now time.Time) *reque
 	return lane.inFlight
 }
 
-// sendProbes tests suspended links with a duplicate of the last frame, so that no camera waits for a probe.
+// sendProbes tests suspended connections with a duplicate of the last frame, so that no camera waits for a probe.
 func (p *pool) sendProbes(now time.Time) {
-	for _, link := range p.links {
-		if link.suspended && link.credit.Window > 0 && len(link.outstanding) == 0 && now.After(link.nextProbeAt) {
+	for _, connection := range p.connections {
+		if connection.suspended && connection.credit.Window > 0 && len(connection.outstanding) == 0 && now.After(connection.nextProbeAt) {
 			p.lastFrame.data.Retain()
-			link.sendRequest(&request{header: p.lastHeader, frame: p.lastFrame, sentAt: now})
+			connection.sendRequest(&request{header: p.lastHeader, frame: p.lastFrame, sentAt: now})
 		}
 	}
 }
 
-// chooseLink returns the link with credit that is expected to answer first, or nil.
-func (p *pool) chooseLink(now time.Time, excluded *link) (best *link) {
+// chooseConnection returns the connection with credit that is expected to answer first, or nil.
+func (p *pool) chooseConnection(now time.Time, excluded *connection) (best *connection) {
 	bestScore := 0.0
-	for _, link := range p.links {
-		if link == excluded || !link.hasCredit() {
+	for _, connection := range p.connections {
+		if connection == excluded || !connection.hasCredit() {
 			continue
 		}
-		if score := link.estimateDelay(now); best == nil || score < bestScore {
-			best, bestScore = link, score
+		if score := connection.estimateDelay(now); best == nil || score < bestScore {
+			best, bestScore = connection, score
 		}
 	}
 	return best
 }
 
-// computeFrameTimeout also returns the number of usable links.
+// computeFrameTimeout also returns the number of usable connections.
 func (p *pool) computeFrameTimeout() (time.Duration, int) {
 	latencies := make([]time.Duration, 0, 32)
-	for _, link := range p.links {
-		if link.isUsable() {
-			latencies = append(latencies, link.latency)
+	for _, connection := range p.connections {
+		if connection.isUsable() {
+			latencies = append(latencies, connection.latency)
 		}
 	}
 	if len(latencies) == 0 {
@@ -190,28 +190,30 @@ func (p *pool) computeFrameTimeout() (time.Duration, int) {
 	return min(timeout, maxFrameTimeout), len(latencies)
 }
 
-// checkTimeouts suspends each link that holds a frame past the timeout and resends its frames. The
-// last usable link stays, because a late result is better than none, until a much faster one is resumed.
+// checkTimeouts suspends each connection that holds a frame past the timeout and resends its frames. The
+// last usable connection stays, because a late result is better than none, until a much faster one is resumed.
 func (p *pool) checkTimeouts(now time.Time) {
 	timeout, usableCount := p.computeFrameTimeout()
-	for _, link := range p.links {
-		switch age := link.getOldestAge(now); {
+	for _, connection := range p.connections {
+		switch age := connection.getOldestAge(now); {
 		case age > connectionTimeout:
-			link.disconnect()
-		case age > timeout && link.isUsable() && usableCount > 1:
+			connection.disconnect()
+		case age > timeout && connection.isUsable() && usableCount > 1:
 			usableCount--
 			p.dispatcher.metrics.suspensions.Inc()
-			link.suspend(skipDetectorTimeout, now)
-		case link.suspended && link.credit.Window > 0 && len(link.outstanding) == 0 &&
-			!p.hasLinkWithin(max(timeout, timeoutFactor*link.latency), now):
-			link.suspended = false
+			connection.suspend(skipDetectorTimeout, now)
+		case connection.suspended && connection.credit.Window > 0 && len(connection.outstanding) == 0 &&
+			!p.hasConnectionWithin(max(timeout, timeoutFactor*connection.latency), now):
+			connection.suspended = false
 		}
 	}
 	p.dispatchFrames(now)
 	p.sendProbes(now)
 }
 
-// hasLinkWithin reports whether a usable link holds no request older than maxAge.
-func (p *pool) hasLinkWithin(maxAge time.Duration, now time.Time) bool {
-	return slices.ContainsFunc(p.links, func(l *link) bool { return l.isUsable() && l.getOldestAge(now) <= maxAge })
+// hasConnectionWithin reports whether a usable connection holds no request older than maxAge.
+func (p *pool) hasConnectionWithin(maxAge time.Duration, now time.Time) bool {
+	return slices.ContainsFunc(p.connections, func(c *connection) bool {
+		return c.isUsable() && c.getOldestAge(now) <= maxAge
+	})
 }

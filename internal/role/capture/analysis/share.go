@@ -63,10 +63,10 @@ func (p *pool) countLanes(now time.Time) laneCounts {
 // too low therefore never idles detectors, and recovery does not wait for control.
 func (p *pool) updateShare(share float64, now time.Time) {
 	usableCount := 0
-	for _, link := range p.links {
-		if link.isUsable() {
+	for _, connection := range p.connections {
+		if connection.isUsable() {
 			usableCount++
-			if link.credit.Saturated {
+			if connection.credit.Saturated {
 				p.saturatedAt = now
 			}
 		}

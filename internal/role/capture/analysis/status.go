@@ -21,7 +21,7 @@ const (
 	maxHealthyFrameAge = 3 * time.Second
 	// receiveTimeout is the time without frames after which a lane has no demand.
 	receiveTimeout = 1500 * time.Millisecond
-	// A link is reported as slow once it has been suspended or silent for slowReportDelay.
+	// A connection is reported as slow once it has been suspended or silent for slowReportDelay.
 	slowReportDelay = time.Second
 )
 
@@ -160,10 +160,10 @@ func (l *Lane) describeProblem(decoderError error) string {
 			"substream's keyframe interval", maxHealthyFrameAge)
 	case l.detectorError != "":
 		return l.detectorError
-	case len(l.pool.links) == 0:
+	case len(l.pool.connections) == 0:
 		return "no detect node is registered; start one"
-	case !slices.ContainsFunc(l.pool.links, (*link).isUsable):
-		return "no detect node is usable: " + l.pool.links[0].credit.Refusal
+	case !slices.ContainsFunc(l.pool.connections, (*connection).isUsable):
+		return "no detect node is usable: " + l.pool.connections[0].credit.Refusal
 	default:
 		return fmt.Sprintf("no frame of the last %s has been analyzed; check the detect nodes and the camera's network",
 			maxHealthyFrameAge)
@@ -190,11 +190,12 @@ func (d *Dispatcher) GetReport() *cluster.AnalysisReport {
 	}
 	usable, slow := map[string]bool{}, map[string]bool{}
 	for _, pool := range d.pools {
-		for _, link := range pool.links {
-			if link.getOldestAge(now) > slowReportDelay || link.suspended && now.Sub(link.suspendedAt) > slowReportDelay {
-				slow[link.name] = true
-			} else if link.isUsable() {
-				usable[link.name] = true
+		for _, connection := range pool.connections {
+			if connection.getOldestAge(now) > slowReportDelay ||
+				connection.suspended && now.Sub(connection.suspendedAt) > slowReportDelay {
+				slow[connection.name] = true
+			} else if connection.isUsable() {
+				usable[connection.name] = true
 			}
 		}
 	}

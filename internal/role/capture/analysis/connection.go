@@ -24,25 +24,25 @@ const (
 	minProbeInterval  = 20 * time.Millisecond
 	maxProbeInterval  = time.Second
 	probeBackoffReset = 5 * time.Second
-	// latencySmoothing is the number of results over which a link's latency is averaged.
+	// latencySmoothing is the number of results over which a connection's latency is averaged.
 	latencySmoothing = 8
-	// A link that has been unused for idleDiscountPeriod is assumed twice as fast as last measured,
-	// so that every link is tried again.
+	// A connection that has been unused for idleDiscountPeriod is assumed twice as fast as last measured,
+	// so that every connection is tried again.
 	idleDiscountPeriod = 200 * time.Millisecond
 )
 
-// request is a frame that a link has accepted and its detector has not answered.
+// request is a frame that a connection has accepted and its detector has not answered.
 type request struct {
 	header        detector.RequestHeader
 	frame         analysisFrame
 	sentAt        time.Time
 	lane          *Lane // nil for a probe
 	ticket        fairqueue.Ticket[*Lane]
-	pictureBounds [2]int // of the link's last reply
+	pictureBounds [2]int // of the connection's last reply
 }
 
-// link is the connection to one detect node for one method.
-type link struct {
+// connection is the connection to one detect node for one method.
+type connection struct {
 	pool          *pool
 	name, address string
 	stop          context.CancelFunc
@@ -60,38 +60,38 @@ type link struct {
 	nextProbeAt   time.Time
 }
 
-func startLink(pool *pool, node cluster.Node) *link {
+func startConnection(pool *pool, node cluster.Node) *connection {
 	ctx, cancel := context.WithCancel(pool.dispatcher.ctx)
-	l := &link{pool: pool, name: node.Name, address: node.Address, stop: cancel}
+	c := &connection{pool: pool, name: node.Name, address: node.Address, stop: cancel}
 	pool.dispatcher.group.Go(func() {
 		for {
-			l.handleDisconnect(l.runConnection(ctx))
+			c.handleDisconnect(c.runStream(ctx))
 			if !concurrency.Sleep(ctx, redialInterval) {
 				return
 			}
 		}
 	})
-	return l
+	return c
 }
 
-func (l *link) connectsTo(node cluster.Node) bool {
-	return l.name == node.Name && l.address == node.Address
+func (c *connection) connectsTo(node cluster.Node) bool {
+	return c.name == node.Name && c.address == node.Address
 }
 
-func (l *link) runConnection(ctx context.Context) error {
-	dispatcher := l.pool.dispatcher
+func (c *connection) runStream(ctx context.Context) error {
+	dispatcher := c.pool.dispatcher
 	var writer sync.WaitGroup
 	defer writer.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	handshakeTimer := time.AfterFunc(dialTimeout, cancel)
 	defer handshakeTimer.Stop()
-	conn, err := detector.Protocol.Dial(ctx, dispatcher.config.Client, l.address)
+	conn, err := detector.Protocol.Dial(ctx, dispatcher.config.Client, c.address)
 	if err != nil {
 		return err
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	if err := conn.WriteFrame(detector.KindHello, []byte(l.pool.detector)); err != nil {
+	if err := conn.WriteFrame(detector.KindHello, []byte(c.pool.detector)); err != nil {
 		return err
 	}
 	reply, err := detector.ReadReply(conn)
@@ -99,14 +99,14 @@ func (l *link) runConnection(ctx context.Context) error {
 
 	sendQueue := make(chan *request, maxWindow)
 	dispatcher.mutex.Lock()
-	l.disconnect, l.sendQueue = cancel, sendQueue
+	c.disconnect, c.sendQueue = cancel, sendQueue
 	dispatcher.mutex.Unlock()
 	writer.Go(func() {
 		defer cancel()
 		writeRequests(ctx, conn, sendQueue)
 	})
 	for ; err == nil; reply, err = detector.ReadReply(conn) {
-		l.handleReply(reply)
+		c.handleReply(reply)
 	}
 	return err
 }
@@ -156,105 +156,105 @@ func (r *request) convertFrame() *bufferpool.Buffer {
 	return picture.Encode(detector.FitSize(picture.Size, bounds))
 }
 
-func (l *link) handleReply(reply detector.Reply) {
-	l.pool.dispatcher.mutex.Lock()
-	defer l.pool.dispatcher.mutex.Unlock()
+func (c *connection) handleReply(reply detector.Reply) {
+	c.pool.dispatcher.mutex.Lock()
+	defer c.pool.dispatcher.mutex.Unlock()
 	now := time.Now()
-	l.credit = reply
-	l.credit.Window = min(reply.Window, maxWindow)
+	c.credit = reply
+	c.credit.Window = min(reply.Window, maxWindow)
 	for _, result := range reply.Results {
-		index := slices.IndexFunc(l.outstanding, func(sent *request) bool { return sent.header.ID == result.ID })
+		index := slices.IndexFunc(c.outstanding, func(sent *request) bool { return sent.header.ID == result.ID })
 		if index < 0 {
 			continue
 		}
-		answered := l.outstanding[index]
-		l.outstanding = slices.Delete(l.outstanding, index, index+1)
+		answered := c.outstanding[index]
+		c.outstanding = slices.Delete(c.outstanding, index, index+1)
 		if latency := now.Sub(answered.sentAt); answered.lane == nil {
-			l.finishProbe(latency, now)
+			c.finishProbe(latency, now)
 		} else {
-			l.latency += (latency - l.latency) / latencySmoothing
-			answered.lane.receiveResult(l, answered, result, now)
+			c.latency += (latency - c.latency) / latencySmoothing
+			answered.lane.receiveResult(c, answered, result, now)
 		}
 		answered.frame.data.Release()
 	}
-	l.pool.dispatchFrames(now)
+	c.pool.dispatchFrames(now)
 }
 
-func (l *link) handleDisconnect(cause error) {
-	l.pool.dispatcher.mutex.Lock()
-	defer l.pool.dispatcher.mutex.Unlock()
+func (c *connection) handleDisconnect(cause error) {
+	c.pool.dispatcher.mutex.Lock()
+	defer c.pool.dispatcher.mutex.Unlock()
 	now := time.Now()
-	l.credit = detector.Reply{
-		Refusal: fmt.Sprintf("%s is unreachable (%v); restart it or add a detect node", l.name, cause),
+	c.credit = detector.Reply{
+		Refusal: fmt.Sprintf("%s is unreachable (%v); restart it or add a detect node", c.name, cause),
 	}
-	if len(l.outstanding) > 0 {
-		l.suspend(skipDetectorLost, now)
+	if len(c.outstanding) > 0 {
+		c.suspend(skipDetectorLost, now)
 	}
-	for _, lost := range l.outstanding {
+	for _, lost := range c.outstanding {
 		lost.frame.data.Release()
 	}
-	l.outstanding = nil
-	l.pool.dispatchFrames(now)
+	c.outstanding = nil
+	c.pool.dispatchFrames(now)
 }
 
 // The methods below run under the dispatcher's mutex.
 
-func (l *link) isUsable() bool { return l.credit.Window > 0 && !l.suspended }
+func (c *connection) isUsable() bool { return c.credit.Window > 0 && !c.suspended }
 
-func (l *link) hasCredit() bool { return l.isUsable() && len(l.outstanding) < l.credit.Window }
+func (c *connection) hasCredit() bool { return c.isUsable() && len(c.outstanding) < c.credit.Window }
 
 // sendRequest never blocks, because sendQueue holds a full window.
-func (l *link) sendRequest(next *request) {
-	l.outstanding, l.sentAt = append(l.outstanding, next), next.sentAt
-	next.pictureBounds = l.credit.PictureBounds
+func (c *connection) sendRequest(next *request) {
+	c.outstanding, c.sentAt = append(c.outstanding, next), next.sentAt
+	next.pictureBounds = c.credit.PictureBounds
 	next.frame.data.Retain() // for the writer
-	l.sendQueue <- next
+	c.sendQueue <- next
 }
 
-func (l *link) getOldestAge(now time.Time) time.Duration {
-	if len(l.outstanding) == 0 {
+func (c *connection) getOldestAge(now time.Time) time.Duration {
+	if len(c.outstanding) == 0 {
 		return 0
 	}
-	return now.Sub(l.outstanding[0].sentAt)
+	return now.Sub(c.outstanding[0].sentAt)
 }
 
 // estimateDelay returns a score in seconds. It includes the age of the oldest request, so a detector
 // that hangs stops receiving frames well before its timeout.
-func (l *link) estimateDelay(now time.Time) float64 {
-	if len(l.outstanding) == 0 {
-		return l.latency.Seconds() / (1 + now.Sub(l.sentAt).Seconds()/idleDiscountPeriod.Seconds())
+func (c *connection) estimateDelay(now time.Time) float64 {
+	if len(c.outstanding) == 0 {
+		return c.latency.Seconds() / (1 + now.Sub(c.sentAt).Seconds()/idleDiscountPeriod.Seconds())
 	}
-	backlog := float64(len(l.outstanding)) / float64(max(l.credit.WorkerCount, 1))
-	return max(l.latency, l.getOldestAge(now), time.Microsecond).Seconds() * (1 + backlog)
+	backlog := float64(len(c.outstanding)) / float64(max(c.credit.WorkerCount, 1))
+	return max(c.latency, c.getOldestAge(now), time.Microsecond).Seconds() * (1 + backlog)
 }
 
-// suspend resends the link's frames elsewhere and excludes it until a probe is answered in time.
-func (l *link) suspend(skipReason string, now time.Time) {
-	if !l.suspended {
-		l.suspended, l.suspendedAt = true, now
+// suspend resends the connection's frames elsewhere and excludes it until a probe is answered in time.
+func (c *connection) suspend(skipReason string, now time.Time) {
+	if !c.suspended {
+		c.suspended, c.suspendedAt = true, now
 	}
-	l.postponeProbe(now)
-	for _, sent := range l.outstanding {
+	c.postponeProbe(now)
+	for _, sent := range c.outstanding {
 		if sent.lane != nil && sent.lane.inFlight == sent {
 			sent.lane.abandonRequest(skipReason, now)
 		}
 	}
 }
 
-func (l *link) postponeProbe(now time.Time) {
-	if now.Sub(l.nextProbeAt) > probeBackoffReset {
-		l.probeInterval = 0
+func (c *connection) postponeProbe(now time.Time) {
+	if now.Sub(c.nextProbeAt) > probeBackoffReset {
+		c.probeInterval = 0
 	}
-	l.probeInterval = min(max(2*l.probeInterval, minProbeInterval), maxProbeInterval)
-	l.nextProbeAt = now.Add(l.probeInterval)
+	c.probeInterval = min(max(2*c.probeInterval, minProbeInterval), maxProbeInterval)
+	c.nextProbeAt = now.Add(c.probeInterval)
 }
 
 // finishProbe demands a margin below the timeout, because a probe meets an unloaded detector.
-func (l *link) finishProbe(latency time.Duration, now time.Time) {
-	l.latency = latency
-	if timeout, _ := l.pool.computeFrameTimeout(); latency < timeout*2/3 {
-		l.suspended = false
+func (c *connection) finishProbe(latency time.Duration, now time.Time) {
+	c.latency = latency
+	if timeout, _ := c.pool.computeFrameTimeout(); latency < timeout*2/3 {
+		c.suspended = false
 	} else {
-		l.postponeProbe(now)
+		c.postponeProbe(now)
 	}
 }
