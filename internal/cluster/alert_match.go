@@ -13,20 +13,25 @@ const (
 	MaxOnsetDifference = 600 * time.Millisecond
 	// MaxMatchDistance bounds the difference between the capture times of matching alerts. A search for matches or
 	// updates reads this far on both sides.
-	MaxMatchDistance = 5 * time.Second
+	MaxMatchDistance = 30 * time.Second
+	// MaxPositionMatchDistance is that bound for alerts of which neither names the other.
+	MaxPositionMatchDistance = 5 * time.Second
 	// maxOnsetBoxWidths bounds the distance between the centers of the onset boxes.
 	maxOnsetBoxWidths = 2
 )
 
-// MatchAlerts reports whether same_as links the alerts a and b: their onsets match, or one analyzer found an object
-// where the other saw it enter, and had no frames at that time. It is symmetric, not transitive, and reads only
-// immutable fields.
+// MatchAlerts reports whether same_as links the alerts a and b: their onsets match, one continues the other, or one
+// analyzer found an object where the other saw it enter, and had no frames at that time. It is symmetric, not
+// transitive, and reads only immutable fields.
 func MatchAlerts(a, b *Event) bool {
 	if !areComparable(a, b) {
 		return false
 	}
 	first, second := a.Alert, b.Alert
-	return MatchOnsets(a, b) || !first.IsAdditional && !second.IsAdditional && haveSamePosition(first, second) &&
+	if MatchOnsets(a, b) || first.Continues == b.ID || second.Continues == a.ID {
+		return true
+	}
+	return !first.IsAdditional && !second.IsAdditional && haveSamePosition(a, b) &&
 		first.getEarliestOnset() <= cmp.Or(second.Onset, b.Time).Add(MaxOnsetDifference) &&
 		second.getEarliestOnset() <= cmp.Or(first.Onset, a.Time).Add(MaxOnsetDifference)
 }
@@ -39,7 +44,7 @@ func MatchOnsets(a, b *Event) bool {
 	}
 	first, second := a.Alert, b.Alert
 	return first.SameAs == b.ID || second.SameAs == a.ID || first.Onset != 0 && second.Onset != 0 &&
-		first.Onset.Sub(second.Onset).Abs() <= MaxOnsetDifference && haveSamePosition(first, second)
+		first.Onset.Sub(second.Onset).Abs() <= MaxOnsetDifference && haveSamePosition(a, b)
 }
 
 func areComparable(a, b *Event) bool {
@@ -51,8 +56,10 @@ func areComparable(a, b *Event) bool {
 func (a *Alert) getEarliestOnset() clock.Time { return a.Onset.Add(-a.OnsetUncertainty) }
 
 // haveSamePosition reports whether different analyzers first saw the objects at one position of one zone.
-func haveSamePosition(first, second *Alert) bool {
-	a, b := cmp.Or(first.OnsetBox, first.Box), cmp.Or(second.OnsetBox, second.Box)
+func haveSamePosition(first, second *Event) bool {
+	a, b := cmp.Or(first.Alert.OnsetBox, first.Alert.Box), cmp.Or(second.Alert.OnsetBox, second.Alert.Box)
 	distance := math.Hypot(a[0]+a[2]/2-b[0]-b[2]/2, a[1]+a[3]/2-b[1]-b[3]/2)
-	return first.Node != second.Node && first.Zone == second.Zone && distance <= maxOnsetBoxWidths*max(a[2], b[2])
+	isSameAnalyzer := first.Alert.Node == second.Alert.Node && first.Alert.AnalyzerStart == second.Alert.AnalyzerStart
+	return !isSameAnalyzer && first.Alert.Zone == second.Alert.Zone &&
+		first.Time.Sub(second.Time).Abs() <= MaxPositionMatchDistance && distance <= maxOnsetBoxWidths*max(a[2], b[2])
 }

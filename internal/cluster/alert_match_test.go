@@ -28,6 +28,8 @@ func TestMatchAlerts(t *testing.T) {
 		"found in another zone":  {time.Second, Alert{OnsetBox: box, Zone: 1}, false, false, false},
 		"found by the same node": {time.Second, Alert{OnsetBox: box, Node: "owner"}, false, false, false},
 		"found beside another":   {time.Second, Alert{OnsetBox: box, IsAdditional: true}, false, false, false},
+		"found after a restart":  {time.Second, Alert{OnsetBox: box, Node: "owner", AnalyzerStart: 1}, false, true, false},
+		"continued elsewhere":    {20 * time.Second, Alert{OnsetBox: otherBox, Continues: "first"}, false, true, false},
 		"first release":          {200 * time.Millisecond, Alert{Box: box}, false, true, false},
 	} {
 		second := Event{ID: "second", Time: onset.Add(test.delay), Alert: &test.alert}

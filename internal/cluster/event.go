@@ -65,6 +65,8 @@ type Alert struct {
 	HasSnapshot bool       `cbor:"HasSnapshot"`
 	Node        string     `cbor:"Node"` // the capture node that raised the alert
 	RaisedAt    clock.Time `cbor:"RaisedAt"`
+	// AnalyzerStart tells apart the analyzers that Node runs before and after a restart or a move of the camera.
+	AnalyzerStart clock.Time `cbor:"AnalyzerStart,omitempty"`
 	// Onset is the capture time of the object's first detection. It is zero if the object may have been
 	// there before the analyzer started. OnsetBox is the box of that detection in either case.
 	Onset    clock.Time `cbor:"Onset,omitempty"`
@@ -72,8 +74,10 @@ type Alert struct {
 	// OnsetUncertainty is the duration of the samples that the analyzer skipped right before Onset.
 	OnsetUncertainty time.Duration `cbor:"OnsetUncertainty,omitempty"`
 	// IsAdditional marks an object without Onset in whose frame another object has an alert. Of the objects that an
-	// analyzer finds when it starts, only one can therefore be linked to an earlier alert.
+	// analyzer finds when it starts, only one can therefore be linked by its position alone.
 	IsAdditional bool `cbor:"IsAdditional,omitempty"`
+	// Continues is the ID of the previous analyzer's alert for an object that it last saw where this one was found.
+	Continues string `cbor:"Continues,omitempty"`
 	// Object names what was seen, and Class is a model's class index.
 	Object   string `cbor:"Object,omitempty"`
 	Class    *int   `cbor:"Class,omitempty"`

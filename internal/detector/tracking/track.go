@@ -52,6 +52,19 @@ func getArea(detection *detector.Detection) float64 {
 	return cmp.Or(detection.Area, detection.Box.GetArea())
 }
 
+// IsInZone reports whether the object is in a zone as of the frame at captureTime, which may have missed it.
+func (t *Track) IsInZone(captureTime clock.Time) bool {
+	return captureTime.Sub(t.lastInside).Abs() < dwellResetDuration
+}
+
+// CanContinue reports whether a tracker that had last seen an object in lastBox at lastSeen could have taken this
+// track's entry for that object.
+func (t *Track) CanContinue(lastSeen clock.Time, lastBox detector.Box) bool {
+	earlier := Track{Detection: detector.Detection{Box: lastBox}, LastSeen: lastSeen, isReported: true}
+	_, isPossible := earlier.computeCost(t.EnteredAt, &Sighting{Detection: detector.Detection{Box: t.EntryBox}})
+	return isPossible && t.EnteredAt.Sub(lastSeen).Abs() <= maxUnobservedDuration
+}
+
 // computeCost returns how unlike the track's next sighting the given one is.
 func (t *Track) computeCost(captureTime clock.Time, sighting *Sighting) (cost float64, isPossible bool) {
 	last, next := t.Detection.Box, sighting.Box

@@ -23,6 +23,8 @@ type alert struct {
 	track *tracking.Track
 	// isEarly is true if the object may have entered before this lane started to see the camera.
 	isEarly bool
+	// isFromPeer is true if event is another lane's alert for this lane's track.
+	isFromPeer bool
 	// frame and heldAt are set until the alert is published.
 	frame  analysisFrame
 	heldAt time.Time
@@ -60,7 +62,7 @@ func (l *Lane) makeAlertEvent(track *tracking.Track) cluster.Event {
 	details := &cluster.Alert{
 		Detector: l.camera.Spec.Detector, Zone: found.Zone, ZoneName: l.camera.Spec.GetZoneSettings(found.Zone).Name,
 		Box: found.Box, Confidence: found.Confidence, Object: found.Object, Class: found.Class,
-		Node: l.dispatcher.config.NodeName, OnsetBox: track.EntryBox,
+		Node: l.dispatcher.config.NodeName, AnalyzerStart: l.alerts.openedAt, OnsetBox: track.EntryBox,
 	}
 	if track.ObservedBeforeEntry > 0 {
 		details.Onset, details.OnsetUncertainty = track.EnteredAt, track.SkippedBeforeEntry
@@ -78,6 +80,7 @@ func (l *Lane) publishHeldAlerts() {
 	d := l.dispatcher
 	for _, next := range l.alerts.held {
 		next.event.Alert.RaisedAt, next.event.Alert.HasSnapshot = d.config.Clock.Now(), next.frame.isPicture
+		l.alerts.linkToPeerAlert(next)
 		event, frame := next.event, next.frame
 		event.Alert, next.frame = new(*event.Alert), analysisFrame{}
 		l.alerts.published = append(l.alerts.published, next)
@@ -111,7 +114,7 @@ func (l *Lane) dropHeldAlerts(isCovered func(*alert) bool) {
 }
 
 func (a *alert) isStored(storedPosition clock.Time) bool {
-	return a.position != 0 && a.position <= storedPosition
+	return a.isFromPeer || a.position != 0 && a.position <= storedPosition
 }
 
 // forgetPublishedAlerts removes the stored alerts whose object no other lane can still report.
@@ -123,8 +126,12 @@ func (l *Lane) forgetPublishedAlerts() {
 	l.alerts.published = slices.DeleteFunc(l.alerts.published, func(published *alert) bool {
 		return published.isStored(storedPosition) && l.newestAnalyzed.Sub(published.track.LastSeen).Abs() > handoverTimeout
 	})
-	// While nothing is stored, the oldest alert holds back the watermark and the newest ones are reported.
+	// The oldest unstored alert holds back the watermark, and the newest ones are reported.
 	if excess := len(l.alerts.published) - maxHeldCount; excess > 0 {
-		l.alerts.published = slices.Delete(l.alerts.published, 1, 1+excess)
+		oldest := slices.IndexFunc(l.alerts.published, func(a *alert) bool { return !a.isStored(storedPosition) })
+		if 0 <= oldest && oldest < excess {
+			l.alerts.published[excess] = l.alerts.published[oldest]
+		}
+		l.alerts.published = slices.Delete(l.alerts.published, 0, excess)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/faircam/faircam/internal/base/fairqueue"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/detector"
 	"github.com/faircam/faircam/internal/detector/decode"
 )
 
@@ -30,6 +31,7 @@ const (
 // Control is what a Dispatcher needs from the control plane. *controlclient.Client implements it.
 type Control interface {
 	GetNode(name string) (cluster.Node, bool)
+	ListNodes(role cluster.Role) []cluster.Node
 	ListSubset(role cluster.Role) []cluster.Node
 	GetSamplingShare() float64
 	GetSiteLocation(site string) *time.Location
@@ -71,8 +73,9 @@ type Dispatcher struct {
 	mutex           sync.Mutex
 	pools           map[cluster.Detector]*pool
 	lanes           map[*Lane]struct{}
-	closedReports   map[string]closedReport // by camera
-	activePolls     map[string]bool         // by peer
+	closedReports   map[string]retainedReport // by camera
+	replicas        map[string]retainedReport // by camera
+	activePolls     map[string]bool           // by peer
 	lastRequestID   uint64
 	detectNodeCount int
 }
@@ -85,10 +88,14 @@ func NewDispatcher(config Config, control Control, publisher Publisher) *Dispatc
 			WorkerCount: config.CoreCount, Policy: config.Scheduler, Logger: config.Logger,
 		}),
 		pools: map[cluster.Detector]*pool{}, lanes: map[*Lane]struct{}{},
-		closedReports: map[string]closedReport{}, activePolls: map[string]bool{},
+		closedReports: map[string]retainedReport{}, replicas: map[string]retainedReport{},
+		activePolls: map[string]bool{},
 	}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	getAlertReports.Handle(config.Server, rpc.FromCapture, d.listAlertReports)
+	putReportReplicas.Handle(config.Server, rpc.FromCapture, d.storeReplicas)
+	getReportReplica.Handle(config.Server, rpc.FromCapture, d.getReplica)
+	d.runPeriodically(detector.SlotDuration, func(time.Duration) { d.replicateReports() })
 	omitted := false
 	d.runPeriodically(timeoutCheckInterval, func(elapsed time.Duration) {
 		omitted = elapsed > pauseThreshold && !omitted
@@ -111,6 +118,11 @@ func (d *Dispatcher) OpenLane(camera cluster.Camera) *Lane {
 	lane.pictures.lane, lane.alerts.openedAt = lane, d.config.Clock.Now()
 	lane.receivedAt.Store(readMonotonicTime())
 	lane.Update(camera)
+	predecessor := camera.Owner // This node, if it has restarted.
+	if predecessor == d.config.NodeName && d.config.Clock.Now().Sub(camera.LastMove.Time) < replicaRetention {
+		predecessor = camera.LastMove.From
+	}
+	d.group.Go(func() { d.fetchReplica(lane, camera.ID, predecessor) })
 	return lane
 }
 

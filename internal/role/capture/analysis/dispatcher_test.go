@@ -14,6 +14,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/detector"
+	"github.com/faircam/faircam/internal/testutil/eventlogtest"
 	"github.com/faircam/faircam/internal/testutil/nodetest"
 )
 
@@ -156,8 +157,9 @@ func TestUnconfiguredDetectorIsNamedInStatus(t *testing.T) {
 
 func TestFramesThatAreDueTogetherShareAConnectionUpToOneBatch(t *testing.T) {
 	dispatcher := &Dispatcher{
-		config: Config{Clock: nodetest.NewEnv(t, "capture-0", cluster.RoleCapture).Clock},
-		pools:  map[cluster.Detector]*pool{}, lanes: map[*Lane]struct{}{},
+		control: &eventlogtest.Control{},
+		config:  Config{Clock: nodetest.NewEnv(t, "capture-0", cluster.RoleCapture).Clock},
+		pools:   map[cluster.Detector]*pool{}, lanes: map[*Lane]struct{}{},
 	}
 	pool := dispatcher.getPool(cluster.DetectorSynthetic)
 	for range 3 {

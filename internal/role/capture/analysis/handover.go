@@ -43,6 +43,8 @@ type reportedAlert struct {
 	IsStored bool          `cbor:"2,keyasint,omitempty"`
 	LastSeen clock.Time    `cbor:"3,keyasint"`
 	LastBox  detector.Box  `cbor:"4,keyasint"`
+	// IsInZone is true if the object had neither left the zones nor vanished at the report's Progress.
+	IsInZone bool `cbor:"5,keyasint,omitempty"`
 }
 
 // alertState is a lane's part in the protocol.
@@ -52,14 +54,15 @@ type alertState struct {
 	isPeerLate            bool
 	openedAt              clock.Time
 	ownerSince            time.Time
-	watermark             clock.Time // as of the last report, this lane's or its peer's
+	watermark             clock.Time  // as of the last report, this lane's or its peer's
+	peerReport            alertReport // the latest, from a poll or a replica
 	held, published       []*alert
 }
 
-// closedReport is the last report of a closed lane, which its successor may not have read yet.
-type closedReport struct {
+// retainedReport is the last report of a closed lane or of another node's, which its successor may not have read yet.
+type retainedReport struct {
 	alertReport
-	closedAt time.Time
+	expiresAt time.Time
 }
 
 // isSilent reports whether another node is expected to publish the camera's alerts.
@@ -101,7 +104,7 @@ func (l *Lane) stopPublishing() {
 func (l *Lane) closeAlerts() {
 	l.dropHeldAlerts(func(*alert) bool { return true })
 	l.stopPublishing()
-	l.dispatcher.closedReports[l.camera.ID] = closedReport{l.makeAlertReport(), time.Now()}
+	l.dispatcher.closedReports[l.camera.ID] = retainedReport{l.makeAlertReport(), time.Now().Add(handoverTimeout)}
 }
 
 func (l *Lane) makeAlertReport() alertReport {
@@ -113,8 +116,11 @@ func (l *Lane) makeAlertReport() alertReport {
 		if !isStored {
 			watermark = min(watermark, published.event.Time-1)
 		}
-		report.Alerts = append(report.Alerts,
-			reportedAlert{published.event, isStored, published.track.LastSeen, published.track.Detection.Box})
+		track := published.track
+		report.Alerts = append(report.Alerts, reportedAlert{
+			Event: published.event, IsStored: isStored, LastSeen: track.LastSeen, LastBox: track.Detection.Box,
+			IsInZone: track.IsInZone(l.newestAnalyzed),
+		})
 	}
 	if report.IsPublishing {
 		l.alerts.watermark = watermark
@@ -131,11 +137,17 @@ func (l *Lane) applyPeerReport(report alertReport, isReachable bool, polledAt ti
 		state.watermark = max(state.watermark, report.Watermark)
 	}
 	l.dropHeldAlerts(func(held *alert) bool {
-		return held.event.Time <= report.Watermark.Add(-watermarkMargin) ||
-			slices.ContainsFunc(report.Alerts, func(other reportedAlert) bool {
-				return (other.IsStored || !report.IsPublishing) && held.isSameObject(&other)
-			})
+		index := slices.IndexFunc(report.Alerts, func(other reportedAlert) bool {
+			return (other.IsStored || !report.IsPublishing) && held.isSameObject(&other)
+		})
+		if index >= 0 { // This lane's own successor needs it too.
+			state.published = append(state.published,
+				&alert{event: report.Alerts[index].Event, track: held.track, isFromPeer: true})
+		}
+		return index >= 0 || held.event.Time <= report.Watermark.Add(-watermarkMargin)
 	})
+	l.forgetPublishedAlerts()
+	state.retainPeerReport(report)
 	// An owner that cannot store its alerts still delivers them, so a standby only keeps holding its own. A
 	// predecessor that cannot store them has lost the camera for that reason.
 	progress := report.Progress

@@ -15,6 +15,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/detector"
+	"github.com/faircam/faircam/internal/testutil/eventlogtest"
 	"github.com/faircam/faircam/internal/testutil/nodetest"
 )
 
@@ -51,7 +52,7 @@ func newSteppedLane(name string, clusterClock *clock.Clock) steppedLane {
 	d := &Dispatcher{
 		config:    Config{NodeName: name, Clock: clusterClock, Logger: slog.New(slog.DiscardHandler)},
 		publisher: publisher, metrics: newMetrics(prometheus.NewRegistry()), pools: map[cluster.Detector]*pool{},
-		lanes: map[*Lane]struct{}{}, closedReports: map[string]closedReport{},
+		lanes: map[*Lane]struct{}{}, closedReports: map[string]retainedReport{}, control: &eventlogtest.Control{},
 	}
 	return steppedLane{d.OpenLane(makeOwnedCamera("first")), publisher}
 }
@@ -178,5 +179,56 @@ func TestStandbyPublishesOnlyWhatItsOwnerDidNot(t *testing.T) {
 		require.Len(t, alerts, 2)
 		require.Equal(t, []string{"owner", "standby"}, []string{alerts[0].Alert.Node, alerts[1].Alert.Node}, fault)
 		require.Equal(t, standby.captureTime, alerts[1].Alert.Onset)
+	}
+}
+
+func TestSuccessorOfCrashedOwnerLinksOnlyTheReportedObject(t *testing.T) {
+	c := newTestCluster(t, 1)
+	owner := c.openLane(c.startDispatcher("owner"), "camera", cluster.DetectorSynthetic)
+	dispatcher := c.startDispatcher("successor")
+	owner.analyzeFrames(1, "")
+	owner.analyzeFrames(int(2*cluster.MaxPositionMatchDistance/slotDuration), "A")
+	c.waitUntil(func() bool {
+		replica, _ := dispatcher.getReplica(t.Context(), "camera")
+		return replica.Progress == owner.captureTime
+	})
+	first := c.waitForEvents(cluster.EventAlert, 1)[0]
+	c.captureEnvs[0].Close()
+	camera := makeOwnedCamera("successor")
+	camera.LastMove = cluster.Move{From: "owner", Reason: cluster.MoveOwnerDead, Time: dispatcher.config.Clock.Now()}
+	successor := c.openCamera(dispatcher, camera)
+	c.waitUntil(func() bool {
+		dispatcher.mutex.Lock()
+		defer dispatcher.mutex.Unlock()
+		return successor.alerts.peerReport.Progress != 0
+	})
+	successor.captureTime = owner.captureTime.Add(2 * time.Second)
+	successor.analyzeFrames(1, "BA")
+	for _, alert := range c.waitForEvents(cluster.EventAlert, 3)[1:] {
+		require.Equal(t, alert.Alert.Box == objectBoxes['A'], cluster.MatchAlerts(&first, &alert))
+		require.False(t, cluster.MatchOnsets(&first, &alert))
+	}
+}
+
+func TestRepeatedDrainsRepeatNoAlert(t *testing.T) {
+	clusterClock := nodetest.NewEnv(t, "clock", cluster.RoleCapture).Clock
+	captureTime := clusterClock.Now()
+	analyzeFrame := func(lanes ...steppedLane) {
+		captureTime = captureTime.Add(slotDuration)
+		for _, lane := range lanes {
+			frame := analysisFrame{time: captureTime, data: bufferpool.Get(1)}
+			lane.runLocked(func() { lane.applyDetections(frame, []detector.Detection{{Box: objectBoxes['A']}}) })
+		}
+	}
+	owner := newSteppedLane("first", clusterClock)
+	for _, name := range []string{"second", "third"} {
+		successor := newSteppedLane(name, clusterClock)
+		analyzeFrame(owner, successor)
+		owner.Close()
+		successor.Update(makeOwnedCamera(name))
+		successor.poll(owner, true)
+		require.True(t, successor.alerts.isPublishing)
+		require.Empty(t, successor.publisher.events, name)
+		owner = successor
 	}
 }

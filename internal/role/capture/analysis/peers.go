@@ -37,9 +37,9 @@ func (d *Dispatcher) listAlertReports(_ context.Context, cameraIDs []string) (ma
 func (d *Dispatcher) pollPeers() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	maps.DeleteFunc(d.closedReports, func(_ string, report closedReport) bool {
-		return time.Since(report.closedAt) > handoverTimeout
-	})
+	for _, reports := range []map[string]retainedReport{d.closedReports, d.replicas} {
+		maps.DeleteFunc(reports, func(_ string, report retainedReport) bool { return time.Now().After(report.expiresAt) })
+	}
 	followers := map[string]map[*Lane]string{} // camera IDs by lane, by peer
 	for lane := range d.lanes {
 		if peer := lane.alerts.peer; peer != "" && !d.activePolls[peer] {
