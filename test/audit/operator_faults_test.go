@@ -306,7 +306,21 @@ func (a *audit) restoreBackup(fault *faultRecord, _ time.Duration) {
 	a.Nodes = slices.DeleteFunc(a.Nodes, func(member *node) bool { return member.Role == "control" })
 	a.startNodes(a.getNodes("gateway")...)
 	a.checkProblem("retention_unconfirmed", "")
-	if response := a.gateways[0].sendRequest("GET", removedUserPath, nil); response.status != http.StatusNotFound {
-		a.addFinding("write-lost", time.Now(), "GET %s after the restore: %s", removedUserPath, response)
+	a.checkRemovedUser()
+}
+
+// checkRemovedUser allows the record nodes recoveryLimit to reconnect. Until then, only the backup's users are known.
+func (a *audit) checkRemovedUser() {
+	start, foundAt := time.Now(), time.Time{}
+	if err := waitUntil(recoveryLimit, func() error {
+		if response := a.gateways[0].sendRequest("GET", removedUserPath, nil); response.status != http.StatusNotFound {
+			foundAt = time.Now()
+			return fmt.Errorf("GET %s after the restore: %s", removedUserPath, response)
+		}
+		return nil
+	}); err != nil {
+		a.addFinding("write-lost", time.Now(), "%v", err)
+	} else if !foundAt.IsZero() {
+		a.addFinding("note/removed-user-restored", foundAt, "it was removed again within %s", time.Since(start))
 	}
 }
