@@ -123,6 +123,9 @@ func (p *Peer) IsIdle() bool { return len(p.queuedTimes) == 0 }
 // GetLastSuccessTime returns the time of the last RecordSuccess, or zero.
 func (p *Peer) GetLastSuccessTime() time.Duration { return p.lastSuccessTime }
 
+// GetLastLatency returns the latency of the last success, or zero.
+func (p *Peer) GetLastLatency() time.Duration { return p.lastLatency }
+
 // HasRecentSuccess reports whether the last latency is recent enough to predict the next.
 func (p *Peer) HasRecentSuccess() bool { return p.group.getNow()-p.lastSuccessTime <= latencyLifetime }
 

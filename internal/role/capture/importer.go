@@ -16,7 +16,7 @@ const (
 	// An import is about 20 round trips and one transfer. On a congested link the round trips dominate, so many imports
 	// run at once, and only maxImportTransfers of them hold a writer's window of video.
 	maxConcurrentImports = 64
-	maxImportTransfers   = 8
+	maxImportTransfers   = 16
 	// An import waits for the log to continue after a gap, which takes about one segment. After flushTimeout without
 	// progress, its video moves to the spool and the delay grows with the wait.
 	minImportRetryDelay = 250 * time.Millisecond

@@ -15,10 +15,9 @@ func (s *Sender) isForwarding() bool {
 }
 
 // isForwarding reports whether the writer sends one copy of each segment, which a second member then reads
-// from the first. That halves the load on a saturated uplink (journal/slow-uplink.md). An import does not wait for
-// the saturation, because it sends as fast as the uplink permits.
+// from the first. That halves the load on a saturated uplink (journal/slow-uplink.md).
 func (w *Writer) isForwarding() bool {
-	if w.options.Import {
+	if w.isBackground() {
 		return !w.hasFailedForward
 	}
 	return w.sender.isForwarding()
@@ -39,8 +38,12 @@ func (e *entry) findHolder() *member {
 }
 
 func (w *Writer) cancelOverdueForwards(e *entry) {
+	timeout := forwardTimeout
+	if w.isBackground() {
+		timeout = writeLimits.MaxSlowAge
+	}
 	for _, write := range e.writes {
-		if write.isForwarded && !write.isDurable && w.sender.runtime.GetUptime()-write.queuedAt > forwardTimeout {
+		if write.isForwarded && !write.isDurable && w.sender.runtime.GetUptime()-write.queuedAt > timeout {
 			write.isCancelled = true
 			w.suspendForwarding()
 		}

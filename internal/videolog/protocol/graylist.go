@@ -13,6 +13,7 @@ var writeLimits = graylist.Limits{MinSlowAge: 400 * time.Millisecond, MaxSlowAge
 const (
 	minSaturationWait  = 100 * time.Millisecond
 	saturationLifetime = time.Second
+	probePauseFactor   = 10
 )
 
 // detectSaturation notes whether half of the connections wait for their sockets although they complete writes.
@@ -50,4 +51,10 @@ func (s *Sender) graylistSlowConnections() {
 	}
 }
 
-func (c *connection) isProbeDue() bool { return c.inFlightBytes == 0 && c.health.IsProbeDue() }
+// isProbeDue pauses in proportion to the last latency. A probe is a whole segment, so those of all capture nodes would
+// otherwise keep the link of a slow machine full.
+func (c *connection) isProbeDue() bool {
+	pause := min(probePauseFactor*c.health.GetLastLatency(), writeLimits.MaxSlowAge)
+	return c.inFlightBytes == 0 && c.health.IsProbeDue() &&
+		c.sender.runtime.GetUptime() >= c.health.GetLastSuccessTime()+pause
+}

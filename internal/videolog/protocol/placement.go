@@ -94,6 +94,10 @@ func (s *Sender) earnHedgeTokens() {
 	s.hedgeTokens = min(s.hedgeTokens+hedgeRatio, max(minHedgeBurst, float64(len(s.writers))/2))
 }
 
+// isBackground reports whether the writer imports on a node that has lost all its cameras. Its own link is then the
+// likely bottleneck, and every redundant copy delays the other imports.
+func (w *Writer) isBackground() bool { return w.options.Import && len(w.sender.writersByCamera) == 0 }
+
 // placeCopies queues the further writes that e needs.
 func (w *Writer) placeCopies(e *entry) {
 	w.cancelOverdueForwards(e)
@@ -107,7 +111,7 @@ func (w *Writer) placeCopies(e *entry) {
 			break
 		}
 	}
-	if isNew {
+	if isNew && !w.isBackground() {
 		w.probeGraylistedMembers(e)
 	}
 }
@@ -132,6 +136,8 @@ func (w *Writer) admitCopy(e *entry, m *member) bool {
 		e.collectDomains((*write).isTimely).getCount()
 	switch {
 	case timelyCount >= copyCount || graylist.ScaleBySlowFactor(candidate.health.EstimateDelay()) > longestWait:
+		return false
+	case w.isBackground() && longestWait <= writeLimits.MaxSlowAge:
 		return false
 	case viableCount < copyCount && (!candidate.health.IsGraylisted() || longestWait > writeLimits.MaxSlowAge):
 		return true // leaving a graylisted node is exempt from the budget
