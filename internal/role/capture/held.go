@@ -204,7 +204,7 @@ func (h *heldSegment) buildPart(body *bufferpool.Buffer, part storedPart, times 
 		}
 		var builder segment.Builder
 		for _, frame := range frames[part.from:part.to] {
-			presentation := times.MapTime(frame.Time.Add(frame.PresentationOffset))
+			presentation := times.MapPresentationTime(frame.Time.Add(frame.PresentationOffset))
 			frame.Time = times.MapTime(frame.Time)
 			frame.PresentationOffset = presentation.Sub(frame.Time)
 			builder.AddFrame(frame)

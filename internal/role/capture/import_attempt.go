@@ -163,6 +163,9 @@ func (a *importAttempt) fitGap(ctx context.Context, interval clock.Interval) (_ 
 	if !times.HasRoom(minFrameInterval) {
 		return nil, nil
 	}
+	if len(gap.Right) > 0 {
+		times.EndOffset = gap.Right[0].PresentationOffset
+	}
 	return &gapFill{Placement: placement, times: times}, nil
 }
 

@@ -28,11 +28,15 @@ type Frame struct {
 	Earliest, Latest clock.Time
 	// KeyframeHash identifies the content of a keyframe. It is zero for any other frame.
 	KeyframeHash uint64
+	// PresentationOffset is that of media.Frame.
+	PresentationOffset time.Duration
 }
 
 // DescribeFrame returns the Frame of a frame that was captured at its Time or up to timeError earlier.
 func DescribeFrame(frame media.Frame, timeError time.Duration) Frame {
-	described := Frame{Earliest: frame.Time.Add(-timeError), Latest: frame.Time}
+	described := Frame{
+		Earliest: frame.Time.Add(-timeError), Latest: frame.Time, PresentationOffset: frame.PresentationOffset,
+	}
 	if !frame.Keyframe {
 		return described
 	}

@@ -18,6 +18,8 @@ const (
 type TimeMap struct {
 	// Target is the interval that the frames cover in the log.
 	Target clock.Interval
+	// EndOffset is the PresentationOffset of the stored frame after the gap.
+	EndOffset time.Duration
 
 	source, room clock.Interval
 	endSlope     float64
@@ -50,14 +52,21 @@ func NewTimeMap(run Run, gap clock.Interval, placement Placement) TimeMap {
 // HasRoom reports whether the gap is long enough to keep times that are minSpacing apart distinct.
 func (m TimeMap) HasRoom(minSpacing time.Duration) bool { return m.endSlope*float64(minSpacing) >= 2 }
 
-// MapTime returns the time in the log of a decode or presentation time of the session. It is monotonic.
-func (m TimeMap) MapTime(t clock.Time) clock.Time {
+// MapTime returns the time in the log of a decode time of the session. It is monotonic.
+func (m TimeMap) MapTime(t clock.Time) clock.Time { return m.clampTime(t, 0) }
+
+// MapPresentationTime is MapTime for a presentation time. That is clamped to the presentation time of the frame after
+// the gap, because a decode time can precede the capture of earlier frames.
+func (m TimeMap) MapPresentationTime(t clock.Time) clock.Time { return m.clampTime(t, m.EndOffset) }
+
+func (m TimeMap) clampTime(t clock.Time, endOffset time.Duration) clock.Time {
 	mapped := max(t, m.room.Start+(t-m.source.Start)/2)
 	if m.room.End == clock.MaxTime {
 		return mapped
 	}
-	if t > m.source.End { // The presentation time of one of the last frames keeps its distance from their end.
-		return min(mapped, m.room.End+t-m.source.End)
+	sourceEnd, roomEnd := m.source.End.Add(endOffset), m.room.End.Add(endOffset)
+	if t > sourceEnd { // The presentation time of one of the last frames keeps its distance from their end.
+		return min(mapped, roomEnd+t-sourceEnd)
 	}
-	return min(mapped, max(m.room.End-clock.Time(float64(m.source.End-t)*m.endSlope), m.room.Start))
+	return min(mapped, max(roomEnd-clock.Time(float64(sourceEnd-t)*m.endSlope), m.room.Start))
 }
