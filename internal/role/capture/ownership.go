@@ -74,7 +74,7 @@ func (p *pipeline) decideHandover(start, now clock.Time) cluster.GapCause {
 	case !found, progress.hasStopped, peer.DownSince != 0 && progress.isSilent,
 		move.From == name && !move.Reason.IsPlanned() && (firstKeyframe == 0 || !isTimely):
 		return cluster.CauseCaptureFailover
-	case p.hasOverlap() && p.segmenter.hasTightBounds(firstKeyframe.Sub(progress.recorded.Start)/4):
+	case p.hasOverlap() && !p.isProofPending(progress, now.Sub(start)):
 		return cluster.CauseDiscontinuity
 	case firstKeyframe != 0:
 		if now.Sub(max(progress.acknowledgedUntil, firstKeyframe)) > p.getMaxWriterLag() {
@@ -88,6 +88,18 @@ func (p *pipeline) decideHandover(start, now clock.Time) cluster.GapCause {
 		return cluster.CauseDiscontinuity // The camera may accept this node only after the fence.
 	}
 	return ""
+}
+
+// isProofPending reports whether the predecessor's contiguous video is still too short to show that a common keyframe
+// does not repeat within the time errors. It may never be long enough if the camera keeps losing frames.
+func (p *pipeline) isProofPending(progress writerProgress, waited time.Duration) bool {
+	timeError, gopDuration := p.segmenter.getTiming()
+	commonKeyframe := p.streamingSince.load()
+	if gopDuration != 0 {
+		commonKeyframe = max(commonKeyframe, progress.acknowledgedUntil.Add(-gopDuration))
+	}
+	required := timeError + 2*progress.acknowledgedUntil.Sub(progress.recorded.End)
+	return commonKeyframe.Sub(progress.recorded.Start) < required && waited < handoverTimeout+2*required
 }
 
 // hasSessionFailed is false for a session that only waits for its first keyframe.

@@ -96,11 +96,13 @@ func (p *pipeline) isSessionNeeded(ctx context.Context) (bool, error) {
 	}
 	owner := newWriterProgress(statuses[0])
 	p.followWriter(camera.Owner, owner) // The camera has left the view, so no poll offers what the log lacks.
-	if statuses[0].Cause != "" {
-		return false, nil
+	if statuses[0].Cause != "" {        // An owner that receives video has a cause while it cannot join it to the log.
+		return p.env.Clock.Now().Sub(statuses[0].ReceivedUntil) < silenceThreshold, nil
 	}
-	if owner.acknowledgedUntil <= max(owner.recorded.Start, p.acknowledgedUntil.load()) ||
-		!p.segmenter.hasCertainlyPassed(owner.recorded.Start) {
+	// The owner first writes what it still holds of earlier sessions, which says nothing about its current one.
+	overlapStart := max(owner.recorded.Start, statuses[0].Since)
+	if statuses[0].ReceivedUntil == 0 || owner.acknowledgedUntil <= max(overlapStart, p.acknowledgedUntil.load()) ||
+		!p.segmenter.hasCertainlyPassed(overlapStart) {
 		return true, nil
 	}
 	if camera.Standby == "" || camera.Standby == camera.Owner {

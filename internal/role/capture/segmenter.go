@@ -165,12 +165,11 @@ func (s *segmenter) hasCertainlyPassed(t clock.Time) bool {
 	return s.lastFrame.Earliest > t
 }
 
-// hasTightBounds reports whether the time error is at most limit, or will not fall any more since the contiguous
-// video has a second keyframe.
-func (s *segmenter) hasTightBounds(limit time.Duration) bool {
+// getTiming returns the time error of the newest frame, and the duration of the last complete GOP or zero.
+func (s *segmenter) getTiming() (timeError, gopDuration time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.lastFrame.Latest.Sub(s.lastFrame.Earliest) <= limit || s.lastKeyframe > s.runStart
+	return s.lastFrame.Latest.Sub(s.lastFrame.Earliest), s.gopDuration
 }
 
 // finishSegment ends the open segment at next, or after the usual interval if next is zero.
