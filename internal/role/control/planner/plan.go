@@ -136,7 +136,7 @@ func (s *State) evacuateNodes() {
 		}
 		s.visitCameras(n, parameters, func(c *camera) bool {
 			switch {
-			case c.trial != nil && !c.trial.replacesStandby:
+			case c.trial != nil && !c.trial.replacesStandby && (parameters.isPlanned || !c.hasVideoOnlyAtStandby()):
 				c.trial.purpose = purposeEvacuation
 			case c.trial != nil && !n.isFailing:
 			case n.isFailing && !n.isLeaving && !n.isSilent && c.evacuationBackoff.isActive(s.now):

@@ -55,6 +55,12 @@ func (s *State) startOwnerTrial(c *camera, purpose purpose, parameters search) b
 	return candidate != nil
 }
 
+// hasVideoOnlyAtStandby reports whether c.trial.node still waits for a keyframe while a working standby has one.
+func (c *camera) hasVideoOnlyAtStandby() bool {
+	return c.standby != nil && c.standby.isAlive() && !c.standby.isFailing &&
+		c.standby.sessions[c].FirstKeyframe != 0 && c.trial.node.sessions[c].FirstKeyframe == 0
+}
+
 func (s *State) startTrial(c *camera, started *trial) {
 	started.startedAt = s.now
 	s.setTrial(c, started)
