@@ -15,10 +15,10 @@ cluster:
 cameras:
   count: 36
   classes:
-    - {name: no-reports, bitrate_mbps: 0.3, record_only: true, behavior: {no_sender_reports: true}}
+    - {name: no-reports, bitrate_mbps: 0.3, sub_bitrate_mbps: 0.05, behavior: {no_sender_reports: true}}
     - name: cached
       bitrate_mbps: 0.3
-      record_only: true
+      sub_bitrate_mbps: 0.05
       gop: 2s
       behavior: {no_sender_reports: true, session_start: last_keyframe}
     - {name: dropping, bitrate_mbps: 0.3, sub_bitrate_mbps: 0.05, behavior: {drops_before_packetizing: true, drift_ppm: 100}}

@@ -46,6 +46,8 @@ type Alert struct {
 	RaisedAt    time.Time     `json:"raised_at" doc:"When the analyzer raised the alert."`
 	SameAs      []string      `json:"same_as,omitempty" doc:"IDs of the alerts that another analyzer raised for the same entry."`
 	Updates     []AlertUpdate `json:"updates,omitempty" doc:"Oldest first, including those of the alerts in same_as."`
+
+	TimeErrorMillis int64 `json:"time_error_ms,omitempty" doc:"The frame was captured at capture_time, or up to this many milliseconds earlier. Absent if unknown."`
 }
 
 // AlertUpdate is an operator's action on an alert and on those in its same_as. The update with the highest

@@ -67,6 +67,8 @@ type Alert struct {
 	RaisedAt    clock.Time `cbor:"RaisedAt"`
 	// AnalyzerStart tells apart the analyzers that Node runs before and after a restart or a move of the camera.
 	AnalyzerStart clock.Time `cbor:"AnalyzerStart,omitempty"`
+	// TimeError is how much earlier than Event.Time the frame may have been captured, or zero if that is unknown.
+	TimeError time.Duration `cbor:"TimeError,omitempty"`
 	// Onset is the capture time of the object's first detection. It is zero if the object may have been
 	// there before the analyzer started. OnsetBox is the box of that detection in either case.
 	Onset    clock.Time `cbor:"Onset,omitempty"`

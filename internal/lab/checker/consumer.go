@@ -95,6 +95,6 @@ func (o *Observer) addAlert(alert api.Alert, stored bool) {
 	defer o.mutex.Unlock()
 	o.result.Alerts[alert.ID] = Alert{
 		Camera: alert.Camera, CaptureTime: o.convertClusterTime(alert.CaptureTime), Stored: stored, SameAs: alert.SameAs,
-		LacksOnset: alert.OnsetTime == nil,
+		LacksOnset: alert.OnsetTime == nil, TimeError: time.Duration(alert.TimeErrorMillis) * time.Millisecond,
 	}.merge(o.result.Alerts[alert.ID])
 }

@@ -54,6 +54,10 @@ func (e *evaluation) matchAlerts() map[intrusionKey][]string {
 			continue
 		}
 		bestIndex, bestDistance := -1, maxTimestampError
+		bounds := Interval{alert.CaptureTime - alert.TimeError - clockTolerance, alert.CaptureTime + camera.getMaxEarliness()}
+		if camera.exemptions.overlaps(scopeLoss, bounds) { // As for a segment, only the stated error limits it then.
+			bestDistance = max(bestDistance, alert.TimeError+clockTolerance)
+		}
 		for index, intrusion := range camera.Intrusions {
 			if distance := max(intrusion.Start-alert.CaptureTime, alert.CaptureTime-intrusion.End); distance < bestDistance {
 				bestIndex, bestDistance = index, distance
@@ -61,6 +65,11 @@ func (e *evaluation) matchAlerts() map[intrusionKey][]string {
 		}
 		if key := (intrusionKey{camera.ID, bestIndex}); bestIndex >= 0 {
 			alertIDs[key] = append(alertIDs[key], id)
+			if intrusion := camera.Intrusions[bestIndex]; alert.TimeError != 0 && !bounds.Overlaps(intrusion) {
+				e.addViolation(NewViolation(WrongTimestamp, camera.ID, alert.CaptureTime,
+					"alert %s has a time error of %v, but its intrusion was visible in %s",
+					id, alert.TimeError, formatInterval(intrusion)))
+			}
 		} else if e.run.Contains(alert.CaptureTime) {
 			e.addViolation(NewViolation(FalseAlert, camera.ID, alert.CaptureTime,
 				"no intrusion was visible at the capture time of alert %s", id))

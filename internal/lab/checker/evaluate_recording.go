@@ -96,12 +96,16 @@ func findEpochBoundaries(segments []Segment) []bool {
 	return isBetweenEpochs
 }
 
+// getMaxEarliness returns how long before its capture a frame may be stamped. With B-frames the stored time is the
+// decode time, which precedes the capture by up to five frame intervals.
+func (c *cameraEvaluation) getMaxEarliness() time.Duration {
+	return min(clockTolerance+5*time.Second/time.Duration(c.FPS), maxTimestampError)
+}
+
 func (e *evaluation) evaluateSegmentTimes(camera *cameraEvaluation, segment *Segment, excess *excessTracker) {
 	firstTime := camera.getCaptureTime(segment.FirstSequence)
 	timestampError := segment.FirstFrameTime - firstTime
-	// With B-frames the stored time is the decode time, which precedes the capture by up to five frame intervals.
-	minError := -min(clockTolerance+5*time.Second/time.Duration(camera.FPS), maxTimestampError)
-	maxError := segment.TimeError + clockTolerance
+	minError, maxError := -camera.getMaxEarliness(), segment.TimeError+clockTolerance
 	if !camera.exemptions.covers(scopeLoss, firstTime) {
 		maxError = min(maxError, maxTimestampError)
 	}

@@ -114,7 +114,8 @@ type Tenure struct {
 type Alert struct {
 	Camera      string
 	CaptureTime time.Duration
-	Stored      bool // GET /alerts returned it
+	TimeError   time.Duration // zero if the alert states none
+	Stored      bool          // GET /alerts returned it
 	SameAs      []string
 	LacksOnset  bool // its analyzer started when the object was already in the zone
 }

@@ -113,6 +113,7 @@ func (p *pipeline) runSubstream(ctx context.Context, source streamSource) {
 			err = session.Run(ctx, func(frame media.Frame, _ cluster.GapCause) error {
 				p.substreamError.Store(nil)
 				if repeats.acceptFrame(frame, p.env.Clock.Now()) {
+					lane.ObserveTimeError(frame.Time, client.GetSessionClock().GetTimeError())
 					lane.Offer(frame)
 					p.subFeed.Offer(frame)
 				}

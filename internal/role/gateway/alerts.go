@@ -115,7 +115,7 @@ func (s *server) convertAlert(event *cluster.Event) api.Alert {
 		Detector: string(event.Alert.Detector), Zone: event.Alert.Zone, Box: event.Alert.Box,
 		Confidence: event.Alert.Confidence, Object: event.Alert.Object, Class: event.Alert.Class,
 		ZoneName: event.Alert.ZoneName, Position: cluster.GetFootPosition(event.Alert.Box),
-		OnsetTime: api.ConvertOptionalTime(event.Alert.Onset),
+		OnsetTime: api.ConvertOptionalTime(event.Alert.Onset), TimeErrorMillis: event.Alert.TimeError.Milliseconds(),
 	}
 	if event.Alert.HasSnapshot {
 		alert.SnapshotURL = api.BasePath + "/alerts/" + url.PathEscape(event.ID) + "/snapshot.jpg"

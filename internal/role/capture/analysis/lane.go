@@ -48,6 +48,7 @@ type Lane struct {
 	dispatcher    *Dispatcher
 	stream        atomic.Pointer[decode.Stream] // nil for a method that takes compressed frames
 	pictures      pictureSink
+	timeErrors    timeErrorHistory
 	receivedCount atomic.Uint64
 	receivedAt    atomic.Int64 // of the last frame, or when the lane was opened; see readMonotonicTime
 	updateMutex   sync.Mutex   // serializes Update and Close
