@@ -30,11 +30,13 @@ const (
 	CauseCameraRemoved GapCause = "camera_removed"
 )
 
-// NextKeyframe describes the keyframe that follows a stored segment in its writer's session. It lets a successor
+// NextKeyframe describes the keyframe that follows a written segment in its writer's session. It lets a successor
 // whose video starts with that keyframe prove the join.
 type NextKeyframe struct {
 	SegmentEnd clock.Time `cbor:"1,keyasint"`
 	Hash       uint64     `cbor:"2,keyasint"`
 	Earliest   clock.Time `cbor:"3,keyasint"`
 	Latest     clock.Time `cbor:"4,keyasint"`
+	// SegmentChecksum is the CRC32C of the segment's plaintext.
+	SegmentChecksum uint32 `cbor:"5,keyasint"`
 }

@@ -87,8 +87,8 @@ type CameraStatus struct {
 	Analysis          LaneStatus    `cbor:"Analysis"`
 	// TimeError is that of the segment that ends at AcknowledgedUntil, or zero if it is unknown.
 	TimeError time.Duration `cbor:"TimeError,omitempty"`
-	// NextKeyframe follows the last acknowledged segment that ended at a keyframe.
-	NextKeyframe *NextKeyframe `cbor:"NextKeyframe,omitempty"`
+	// NextKeyframes follow the segments at which a seal can end the log: the last acknowledged one and later ones.
+	NextKeyframes []NextKeyframe `cbor:"NextKeyframes,omitempty"`
 	// HasPendingCredentials is true while the sessions use earlier credentials than the camera's spec has.
 	HasPendingCredentials bool `cbor:"HasPendingCredentials,omitempty"`
 	// Warnings describe faults of the camera that cost no video.

@@ -27,13 +27,7 @@ func (p *pipeline) handleAcknowledgement(header segment.Header, machines []strin
 	p.recordingLag.Store(int64(now.Sub(header.Start)))
 	p.counters.recordingLag.Observe(now.Sub(header.Start).Seconds())
 	p.publishSegment(header, machines, now)
-	next, isPartial := p.backlog.acknowledgePart(header)
-	if next.KeyframeHash != 0 {
-		p.nextKeyframe.Store(&cluster.NextKeyframe{
-			SegmentEnd: header.End, Hash: next.KeyframeHash, Earliest: next.Earliest, Latest: next.Latest,
-		})
-	}
-	if isPartial {
+	if isPartial := p.backlog.acknowledgePart(header); isPartial {
 		p.importer.start(p.backlog)
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/concurrency"
-	"github.com/faircam/faircam/internal/role/capture/join"
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -250,14 +250,14 @@ func (b *backlog) recordWrite(held *heldSegment, part storedPart, appended *buff
 }
 
 // acknowledgePart takes the header of an acknowledged segment. The held segment is settled if all of it is stored.
-// Otherwise the rest may belong in another gap. next is the frame that ended the held segment.
-func (b *backlog) acknowledgePart(header segment.Header) (next join.Frame, isPartial bool) {
+// Otherwise the rest may belong in another gap.
+func (b *backlog) acknowledgePart(header segment.Header) (isPartial bool) {
 	b.updateStates(func(held *heldSegment) heldState {
 		part := held.findWrite(header)
 		if part == nil {
 			return held.state
 		}
-		part.isAcknowledged, next = true, held.next
+		part.isAcknowledged = true
 		if held.state == stateWriting {
 			b.budget.recordAcknowledgement(header.Size, time.Since(held.appendedAt))
 		}
@@ -268,7 +268,23 @@ func (b *backlog) acknowledgePart(header segment.Header) (next join.Frame, isPar
 		return stateOffered
 	})
 	concurrency.SendSignal(b.writable)
-	return next, isPartial
+	return isPartial
+}
+
+// listNextKeyframes returns CameraStatus.NextKeyframes.
+func (b *backlog) listNextKeyframes(acknowledgedUntil clock.Time) (keyframes []cluster.NextKeyframe) {
+	b.findSegment(0, func(held *heldSegment) bool {
+		for _, part := range held.writes {
+			if next := held.next; next.KeyframeHash != 0 && part.to == len(held.frames) && part.End >= acknowledgedUntil {
+				keyframes = append(keyframes, cluster.NextKeyframe{
+					SegmentEnd: part.End, SegmentChecksum: part.checksum,
+					Hash: next.KeyframeHash, Earliest: next.Earliest, Latest: next.Latest,
+				})
+			}
+		}
+		return false
+	})
+	return keyframes
 }
 
 func (h *heldSegment) findWrite(header segment.Header) *storedPart {

@@ -105,6 +105,7 @@ type heldRun struct {
 	offsets  []int // of each segment's first frame in Frames, followed by len(Frames)
 	// isGrowing is true if the session may deliver the next frame, or a segment still waits for the encoder.
 	isGrowing bool
+	leftEdge  logEdge // the start of the gap, once neighborReader.readLeft has read the segment before it
 }
 
 // getRun returns the run that contains first. Its writable part is the longest one around first.

@@ -57,7 +57,8 @@ func (r *neighborReader) readLeft(ctx context.Context, logRuns []segment.Run, ga
 				return left, ignoreDeletion(err)
 			}
 			if len(left) == 0 {
-				run.OwnStart = r.backlog.locateOwnEdge(*run, logEdge{gapStart, optionalChecksum{stored.checksum, true}}, true)
+				run.leftEdge = logEdge{gapStart, optionalChecksum{stored.checksum, true}}
+				run.OwnStart = r.backlog.locateOwnEdge(*run, run.leftEdge, true)
 			}
 			left = slices.Concat(stored.frames, left)
 		}

@@ -124,11 +124,6 @@ func (w *logWriter) fitRun(ctx context.Context, run heldRun) (join.Placement, er
 	if err := w.writer.Flush(ctx); err != nil {
 		return join.Placement{}, err
 	}
-	if progress := w.writerProgress.Load(); progress != nil && progress.nextKeyframe != nil {
-		if next := progress.nextKeyframe; next.SegmentEnd == gap.Start {
-			gap.Next = join.Frame{Earliest: next.Earliest, Latest: next.Latest, KeyframeHash: next.Hash}
-		}
-	}
 	if w.neighbors == nil {
 		w.neighbors = newNeighborReader(w.reader.ReadSegment, w.backlog)
 	}
@@ -144,6 +139,13 @@ func (w *logWriter) fitRun(ctx context.Context, run heldRun) (join.Placement, er
 			cancel()
 		}
 	})
+	if progress := w.writerProgress.Load(); progress != nil {
+		for _, next := range progress.nextKeyframes {
+			if run.leftEdge == (logEdge{next.SegmentEnd, optionalChecksum{next.SegmentChecksum, true}}) {
+				gap.Next = join.Frame{Earliest: next.Earliest, Latest: next.Latest, KeyframeHash: next.Hash}
+			}
+		}
+	}
 	return join.Fit(gap, run.Run), ctx.Err()
 }
 

@@ -66,7 +66,6 @@ type pipeline struct {
 	lastAcknowledgement atomicTime
 	acknowledgedUntil   atomicTime
 	contiguousSince     atomicTime // the log has no gap from here to acknowledgedUntil
-	nextKeyframe        atomic.Pointer[cluster.NextKeyframe]
 	// recordingLag and timeError describe the last acknowledged segment, in nanoseconds.
 	recordingLag, timeError atomic.Int64
 

@@ -27,14 +27,14 @@ type writerProgress struct {
 	node              string
 	acknowledgedUntil clock.Time
 	// recorded is an interval of capture time in which the log certainly has every frame.
-	recorded     clock.Interval
-	nextKeyframe *cluster.NextKeyframe
+	recorded      clock.Interval
+	nextKeyframes []cluster.NextKeyframe
 	// isSilent is true if the last poll got no answer, and hasStopped if the node answered without the camera.
 	isSilent, hasStopped bool
 }
 
 func newWriterProgress(status cluster.CameraStatus) writerProgress {
-	return writerProgress{acknowledgedUntil: status.AcknowledgedUntil, nextKeyframe: status.NextKeyframe,
+	return writerProgress{acknowledgedUntil: status.AcknowledgedUntil, nextKeyframes: status.NextKeyframes,
 		recorded: clock.Interval{
 			Start: status.ContiguousSince,
 			End:   status.AcknowledgedUntil.Add(-cmp.Or(status.TimeError, segment.AssumedTimeError)),

@@ -165,7 +165,7 @@ func (p *pipeline) getStatus(now clock.Time, includeStages bool) cluster.CameraS
 	status.ContiguousSince = p.contiguousSince.load() // after AcknowledgedUntil, which is stored last
 	status.TimeError, status.HasPendingCredentials = time.Duration(p.timeError.Load()), p.hasPendingCredentials()
 	progress := p.getProgress()
-	status.NextKeyframe = p.nextKeyframe.Load()
+	status.NextKeyframes = p.backlog.listNextKeyframes(status.AcknowledgedUntil)
 	status.Warnings = append(listClockWarnings(progress.ClockHealth), progress.Defects.ListWarnings()...)
 	status.MeasuredMbps, _ = p.contract.getState()
 	switch since := p.streamingSince.load(); {
