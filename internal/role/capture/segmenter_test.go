@@ -10,7 +10,7 @@ import (
 	"github.com/faircam/faircam/internal/role/capture/join"
 )
 
-// newTestFrame returns a frame of a punctual camera of 25 fps.
+// newTestFrame returns a frame of a timely camera of 25 fps.
 func newTestFrame(session *rtspSession, index, gopLength int) receivedFrame {
 	frame := cameraModel{}.buildFrame(frameIdentity{Index: uint32(index)}, index%gopLength)
 	frame.Time = testOrigin.Add(time.Duration(index) * defaultFrameInterval)

@@ -50,7 +50,7 @@ type checkpoint struct {
 }
 
 type state struct {
-	timeline  timeline
+	unwrapper unwrapper
 	origin    originBounds
 	startup   startupEstimator
 	stepCount int
@@ -93,7 +93,7 @@ type Session struct {
 // StartSession begins a session whose PLAY request is sent at now.
 func (m *Mapper) StartSession(now clock.Time) *Session {
 	m.CameraClock = cmp.Or(m.CameraClock, &CameraClock{})
-	return &Session{mapper: m, playTime: now, state: state{timeline: timeline{history: new([historySize]uint64)}}}
+	return &Session{mapper: m, playTime: now, state: state{unwrapper: unwrapper{history: new([historySize]uint64)}}}
 }
 
 // ObserveFrame locates the next received frame. It returns false for a frame received before.
@@ -101,20 +101,20 @@ func (s *Session) ObserveFrame(sample Sample) (Position, bool) {
 	if s.startup.isAnchored {
 		s.checkpoint = nil
 	}
-	if s.timeline.isResent(sample, s.checkpoint != nil) {
+	if s.unwrapper.isResent(sample, s.checkpoint != nil) {
 		if saved := s.checkpoint; saved != nil {
 			s.state, saved.restored = saved.state, true
 		}
 		return Position{}, false
 	}
-	previous, mediaTimeLimit := s.timeline, sample.Arrival.Sub(s.origin.getLatest())
+	previous, mediaTimeLimit := s.unwrapper, sample.Arrival.Sub(s.origin.getLatest())
 	if !s.startup.isAnchored {
 		mediaTimeLimit += maxBacklog / 2
 	}
-	position := s.timeline.locateFrame(sample, mediaTimeLimit)
+	position := s.unwrapper.locateFrame(sample, mediaTimeLimit)
 	if position.steppedBack && s.startup.isAnchored {
 		s.checkpoint = &checkpoint{state: s.state}
-		s.checkpoint.timeline = previous
+		s.checkpoint.unwrapper = previous
 		s.startup.restart(s.origin.getLatest(), sample.Arrival)
 	}
 	if position.isAfterStep {
@@ -134,7 +134,7 @@ func (s *Session) ObserveFrame(sample Sample) (Position, bool) {
 
 // mayHaveLostInterFrames handles a session that has had only keyframes, and so has no usual interval. The camera has
 // a low frame rate, or it discards the rest of each GOP, which it does only while it is behind.
-func (s *Session) mayHaveLostInterFrames(position Position, previous timeline) bool {
+func (s *Session) mayHaveLostInterFrames(position Position, previous unwrapper) bool {
 	advance := position.presentation - convertToDuration(previous.newestTicks)
 	if !position.sample.Keyframe || previous.frameCount == 0 || previous.interAdvances.count > 0 ||
 		advance <= maxTimestampJitter {
@@ -195,7 +195,7 @@ func (s *Session) ForceAnchor() { s.startup.isAnchored = true }
 func (s *Session) AdjustClock(step time.Duration) {
 	s.origin.adjustClock(step)
 	s.startup.adjustClock(step)
-	adjustTimes(step, &s.timeline.lastArrival, &s.playTime, &s.previousReportBound)
+	adjustTimes(step, &s.unwrapper.lastArrival, &s.playTime, &s.previousReportBound)
 	if step.Abs() >= minTimeError {
 		s.privateClock.forgetOffset()
 		s.mapper.CameraClock.forgetOffset()
@@ -204,7 +204,7 @@ func (s *Session) AdjustClock(step time.Duration) {
 
 // GetFrameInterval returns the usual time between frames, or zero while it is unknown.
 func (s *Session) GetFrameInterval() time.Duration {
-	usual, _ := s.timeline.advances.getUsual()
+	usual, _ := s.unwrapper.advances.getUsual()
 	return usual
 }
 

@@ -16,7 +16,7 @@ const (
 	start    = clock.Time(1_800_000_000 * time.Second)
 	interval = 40 * time.Millisecond
 	gopSize  = 25
-	// accuracy allows for the drift allowance of a minute without a punctual frame.
+	// accuracy allows for the drift allowance of a minute without a timely frame.
 	accuracy = 31 * time.Millisecond
 )
 
@@ -94,7 +94,7 @@ func (s simulation) run(t *testing.T, withReports bool) *Session {
 	return session
 }
 
-// buildSample returns a punctual frame of a stream whose timestamp wraps after 10 s.
+// buildSample returns a timely frame of a stream whose timestamp wraps after 10 s.
 func buildSample(index int) Sample {
 	return Sample{
 		Timestamp: uint32(math.MaxUint32 - 900_000 + int64(index)*3600), Fingerprint: uint32(index),

@@ -11,7 +11,7 @@ const (
 	// maxDrift is the largest rate error of a working clock.
 	maxDrift = 500e-6
 	// minTimeError covers the cluster clock's error, and the inaccuracy of a camera's sender reports. A frame that
-	// arrives within it of the upper bound is punctual.
+	// arrives within it of the upper bound is timely.
 	minTimeError = 100 * time.Millisecond
 	// maxEncoderDelay is how long before PLAY a session's first frame can be captured, unless it is a keyframe.
 	maxEncoderDelay = time.Second
@@ -49,8 +49,8 @@ type originBounds struct {
 	window         window
 	previousBound  clock.Time // window.bound of the previous window
 	initial        window     // the first window, with latest at its end as its bound
-	punctualLatest clock.Time // latest at the end of the last punctual window
-	punctualUntil  clock.Time
+	timelyLatest   clock.Time // latest at the end of the last timely window
+	timelyUntil    clock.Time
 	lateCount      int // of consecutive late windows
 	wrongRateCount int // of consecutive windows in which the RTP clock seemed slow or fast
 }
@@ -106,15 +106,15 @@ func (o *originBounds) resolveContradiction() {
 func (o *originBounds) finishWindow(now clock.Time) {
 	if o.previousBound == 0 {
 		o.initial = window{start: o.window.start, bound: o.latest, mediaTime: o.window.mediaTime}
-		o.previousBound, o.punctualLatest, o.punctualUntil = o.window.bound, o.latest, o.window.start
+		o.previousBound, o.timelyLatest, o.timelyUntil = o.window.bound, o.latest, o.window.start
 	}
 	lateness, growth := o.window.bound.Sub(o.latest), o.window.bound.Sub(o.previousBound)
 	if lateness < minTimeError {
-		// A small change between punctual windows is drift, which moves both bounds.
-		if drift := o.latest.Sub(o.punctualLatest); drift.Abs() < minTimeError {
+		// A small change between timely windows is drift, which moves both bounds.
+		if drift := o.latest.Sub(o.timelyLatest); drift.Abs() < minTimeError {
 			o.earliest = o.earliest.Add(drift)
 		}
-		o.punctualLatest, o.punctualUntil = o.latest, o.window.start
+		o.timelyLatest, o.timelyUntil = o.latest, o.window.start
 	}
 	// A stream that loses frames, catches up or hardly advances is congested.
 	span := now.Sub(o.window.start)
@@ -134,9 +134,9 @@ func (o *originBounds) finishWindow(now clock.Time) {
 // updateSlowRate lets latest follow the arrivals while the RTP clock may be slow. A growing queue looks the same,
 // so earliest follows only by the part that exceeds maxQueueDelay.
 func (o *originBounds) updateSlowRate(lateness time.Duration) {
-	// A slow clock's lateness is proportional to the session's age, so it was punctual only at the start.
-	age, punctualAge := o.window.start.Sub(o.initial.start), o.punctualUntil.Sub(o.initial.start)
-	isProportional := punctualAge.Seconds()*lateness.Seconds() <= 1.5*minTimeError.Seconds()*age.Seconds()
+	// A slow clock's lateness is proportional to the session's age, so it was timely only at the start.
+	age, timelyAge := o.window.start.Sub(o.initial.start), o.timelyUntil.Sub(o.initial.start)
+	isProportional := timelyAge.Seconds()*lateness.Seconds() <= 1.5*minTimeError.Seconds()*age.Seconds()
 	isSlow := o.lateCount >= lateWindowsWithReports ||
 		!o.doReportsAgree && (o.lateCount >= lateWindowsWithoutReports || o.lateCount >= 2 && isProportional)
 	if isSlow {
@@ -171,7 +171,7 @@ func (o *originBounds) getClockRate() float64 {
 
 func (o *originBounds) adjustClock(step time.Duration) {
 	adjustTimes(step, &o.latest, &o.reportLatest, &o.earliest, &o.window.start, &o.window.bound, &o.previousBound,
-		&o.initial.start, &o.initial.bound, &o.punctualLatest, &o.punctualUntil)
+		&o.initial.start, &o.initial.bound, &o.timelyLatest, &o.timelyUntil)
 }
 
 // adjustTimes adds step to each of times that is not zero.

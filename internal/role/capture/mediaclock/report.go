@@ -57,11 +57,11 @@ func (c *CameraClock) forgetOffset() {
 // ObserveSenderReport tightens the bounds with an RTCP sender report. Its timestamp is that of the moment at which
 // the camera sent it, which lies between the PLAY request and its arrival.
 func (s *Session) ObserveSenderReport(report SenderReport) {
-	if s.timeline.frameCount == 0 {
+	if s.unwrapper.frameCount == 0 {
 		s.earlyReport = cmp.Or(s.earlyReport, report)
 		return
 	}
-	mediaTime, lead := s.timeline.locateTimestamp(report.Timestamp)
+	mediaTime, lead := s.unwrapper.locateTimestamp(report.Timestamp)
 	if lead > maxBacklog {
 		return // The report belongs to a clock step whose first frame has not been observed yet.
 	}

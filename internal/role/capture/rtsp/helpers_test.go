@@ -175,7 +175,7 @@ func recordFrames(t *testing.T, options Options, duration time.Duration, atFirst
 		func(frame media.Frame, lossBefore cluster.GapCause) error {
 			truth, err := verifier.VerifyFrame(testCameraID, frame.Data)
 			require.NoError(t, err)
-			// The upper bound allows for 500 ppm of drift since the last punctual frame.
+			// The upper bound allows for 500 ppm of drift since the last timely frame.
 			lateness := frame.Time.Add(frame.PresentationOffset).Sub(truth.CaptureTime)
 			result.timeError = max(result.timeError, -lateness, lateness-time.Since(startedAt)/2000)
 			if count := len(result.frames); count == 0 {

@@ -21,8 +21,8 @@ const (
 	minRestartSilence = time.Second
 )
 
-// timeline converts one session's RTP timestamps to media time, which is zero at the first frame.
-type timeline struct {
+// unwrapper converts one session's RTP timestamps to media time, which is zero at the first frame.
+type unwrapper struct {
 	frameCount int
 	// The frame with the latest presentation time, as received and in unwrapped ticks without steps.
 	newestTimestamp uint32
@@ -43,61 +43,61 @@ func getIdentity(sample Sample) uint64 {
 	return uint64(sample.Timestamp)<<32 | uint64(sample.Fingerprint)
 }
 
-func (t *timeline) getAdvanceTicks(timestamp uint32) int64 {
-	return int64(int32(timestamp - t.newestTimestamp))
+func (u *unwrapper) getAdvanceTicks(timestamp uint32) int64 {
+	return int64(int32(timestamp - u.newestTimestamp))
 }
 
 // isResent searches the history, unless the frame simply follows the newest and afterStep is false.
-func (t *timeline) isResent(sample Sample, afterStep bool) bool {
+func (u *unwrapper) isResent(sample Sample, afterStep bool) bool {
 	// A frame resent from before a backward step appears to be far ahead.
-	if advance := convertToDuration(t.getAdvanceTicks(sample.Timestamp)); !afterStep && advance > 0 &&
+	if advance := convertToDuration(u.getAdvanceTicks(sample.Timestamp)); !afterStep && advance > 0 &&
 		advance < time.Second {
 		return false
 	}
-	return slices.Contains(t.history[:min(t.frameCount, historySize)], getIdentity(sample))
+	return slices.Contains(u.history[:min(u.frameCount, historySize)], getIdentity(sample))
 }
 
 // locateTimestamp returns the media time of timestamp, and how far that is ahead of the newest frame.
-func (t *timeline) locateTimestamp(timestamp uint32) (mediaTime, lead time.Duration) {
-	advanceTicks := t.getAdvanceTicks(timestamp)
-	return convertToDuration(t.newestTicks + advanceTicks), convertToDuration(advanceTicks)
+func (u *unwrapper) locateTimestamp(timestamp uint32) (mediaTime, lead time.Duration) {
+	advanceTicks := u.getAdvanceTicks(timestamp)
+	return convertToDuration(u.newestTicks + advanceTicks), convertToDuration(advanceTicks)
 }
 
 // locateFrame adds a frame. mediaTimeLimit is the media time of a frame captured just as it arrived.
-func (t *timeline) locateFrame(sample Sample, mediaTimeLimit time.Duration) Position {
+func (u *unwrapper) locateFrame(sample Sample, mediaTimeLimit time.Duration) Position {
 	position := Position{sample: sample}
 	var advanceTicks int64
-	if t.frameCount > 0 {
-		advanceTicks, position.LossBefore = t.classifyAdvance(sample, mediaTimeLimit)
-		position.isAfterStep = t.getAdvanceTicks(sample.Timestamp) != advanceTicks
-		position.steppedBack = t.getAdvanceTicks(sample.Timestamp) < min(advanceTicks, 0)
+	if u.frameCount > 0 {
+		advanceTicks, position.LossBefore = u.classifyAdvance(sample, mediaTimeLimit)
+		position.isAfterStep = u.getAdvanceTicks(sample.Timestamp) != advanceTicks
+		position.steppedBack = u.getAdvanceTicks(sample.Timestamp) < min(advanceTicks, 0)
 	}
-	position.presentation = convertToDuration(t.newestTicks + advanceTicks)
-	t.newestTimestamp, t.newestTicks = sample.Timestamp-uint32(min(advanceTicks, 0)), t.newestTicks+max(advanceTicks, 0)
+	position.presentation = convertToDuration(u.newestTicks + advanceTicks)
+	u.newestTimestamp, u.newestTicks = sample.Timestamp-uint32(min(advanceTicks, 0)), u.newestTicks+max(advanceTicks, 0)
 	// The keyframe of a closed GOP interrupts the pattern, which continues after it.
-	if !sample.Keyframe || convertToDuration(advanceTicks) > t.order.getInterval()*3/2 {
-		t.pattern.addAdvance(advanceTicks)
+	if !sample.Keyframe || convertToDuration(advanceTicks) > u.order.getInterval()*3/2 {
+		u.pattern.addAdvance(advanceTicks)
 	}
 	if advanceTicks > 0 && !sample.FramesMissing {
-		t.advances.addAdvance(convertToDuration(advanceTicks))
+		u.advances.addAdvance(convertToDuration(advanceTicks))
 		if !sample.Keyframe {
-			t.interAdvances.addAdvance(convertToDuration(advanceTicks))
+			u.interAdvances.addAdvance(convertToDuration(advanceTicks))
 		}
 	}
-	position.decode = t.order.assignDecodeTime(position)
-	t.history[t.frameCount%historySize] = getIdentity(sample)
-	t.frameCount++
-	t.lastArrival = sample.Arrival
+	position.decode = u.order.assignDecodeTime(position)
+	u.history[u.frameCount%historySize] = getIdentity(sample)
+	u.frameCount++
+	u.lastArrival = sample.Arrival
 	return position
 }
 
 // classifyAdvance returns the frame's distance from the newest one with any clock step removed.
-func (t *timeline) classifyAdvance(sample Sample, mediaTimeLimit time.Duration) (advanceTicks int64, lossBefore bool) {
-	advanceTicks = t.getAdvanceTicks(sample.Timestamp)
-	mediaTime, advance := t.locateTimestamp(sample.Timestamp)
+func (u *unwrapper) classifyAdvance(sample Sample, mediaTimeLimit time.Duration) (advanceTicks int64, lossBefore bool) {
+	advanceTicks = u.getAdvanceTicks(sample.Timestamp)
+	mediaTime, advance := u.locateTimestamp(sample.Timestamp)
 	if sample.ReorderDepth > 0 && advance != 0 {
-		withinRun := advance.Abs() <= maxReorderRun*t.order.getInterval()
-		if advance > 0 && withinRun || advance < 0 && !sample.Keyframe && (withinRun || mediaTime > t.order.lastDecode) {
+		withinRun := advance.Abs() <= maxReorderRun*u.order.getInterval()
+		if advance > 0 && withinRun || advance < 0 && !sample.Keyframe && (withinRun || mediaTime > u.order.lastDecode) {
 			return advanceTicks, false
 		}
 	}
@@ -105,18 +105,18 @@ func (t *timeline) classifyAdvance(sample Sample, mediaTimeLimit time.Duration) 
 	if advance > 0 && sample.FramesMissing && mediaTime-mediaTimeLimit < maxBacklog/2 {
 		return advanceTicks, true // If it is in the future, the earlier frames were delayed.
 	}
-	if advance > 0 && (advance <= t.advances.latest*3/2 || mediaTime-mediaTimeLimit < minForwardStep) {
-		return advanceTicks, sample.Keyframe && t.isJump(advance)
+	if advance > 0 && (advance <= u.advances.latest*3/2 || mediaTime-mediaTimeLimit < minForwardStep) {
+		return advanceTicks, sample.Keyframe && u.isJump(advance)
 	}
-	usual, _ := t.advances.getUsual()
-	elapsed := mediaTimeLimit - convertToDuration(t.newestTicks)
-	if silence := min(sample.Arrival.Sub(t.lastArrival), elapsed); silence > minRestartSilence+usual {
+	usual, _ := u.advances.getUsual()
+	elapsed := mediaTimeLimit - convertToDuration(u.newestTicks)
+	if silence := min(sample.Arrival.Sub(u.lastArrival), elapsed); silence > minRestartSilence+usual {
 		return convertToTicks(silence), sample.Keyframe
 	}
-	if sample.ReorderDepth > 0 && !sample.Keyframe && t.pattern.count >= patternSize {
-		return t.pattern.predictAdvance(t.order.getInterval() / 2), false
+	if sample.ReorderDepth > 0 && !sample.Keyframe && u.pattern.count >= patternSize {
+		return u.pattern.predictAdvance(u.order.getInterval() / 2), false
 	}
-	return convertToTicks(t.order.getInterval()), false
+	return convertToTicks(u.order.getInterval()), false
 }
 
 // advanceHistory remembers the latest increases of the presentation time.
@@ -147,11 +147,11 @@ func (h *advanceHistory) getUsual() (usual time.Duration, regular bool) {
 // isJump reports whether advance is unusually long. Before a keyframe that shows a loss, because a camera that
 // discards encoded frames resumes at one, possibly without skipping sequence numbers. Before any other frame it is a
 // change of the frame rate.
-func (t *timeline) isJump(advance time.Duration) bool {
+func (u *unwrapper) isJump(advance time.Duration) bool {
 	const maxFirstAdvance = 2500 * time.Millisecond
-	h := &t.interAdvances
+	h := &u.interAdvances
 	if h.count == 0 {
-		h = &t.advances
+		h = &u.advances
 	}
 	if advance <= h.latest*3/2 || h.count == 0 && advance <= maxFirstAdvance {
 		return false
