@@ -346,7 +346,7 @@ A model that wrote none of the product reviewed the changes from c013f5e to f0d3
 | --- | --- | --- |
 | D1 | A delivered alert vanished from a gateway's lists. After a restart, the gateway delivered another node's alert that covered it, and marked the stored one, which it had never received, as superseded (6c1c1a2). | Fixed in 9bb3cbe, with `TestAlertDeliveredBeforeAGatewayRestartStaysListed`. |
 | D2 | A consumer that joins a gateway whose other consumers filter by camera misses segment events until the capture nodes have the wider selection, which takes one round trip (f0888a1). Before, only a gateway's first consumer had such a delay. | Open. These events are live only. |
-| D3 | A congested first session without sender reports can be dated later than before (d434a28). In the mid-GOP case of `TestCongestedOpeningWithoutSenderReports`, the error is 40 ms if the camera's clock is 0 or 500 ms into a second, 980 ms at 950 ms, and 1,042 ms without `Date` headers. The test's limit is 41 ms. | A trade-off for cameras that start slowly. [Cameras](../docs/cameras.md#congestion-without-sender-reports) has the rates. |
+| D3 | A congested first session without sender reports can be dated later than before (d434a28). In the mid-GOP case of `TestCongestedOpeningWithoutSenderReports`, the error is 40 ms if the camera's clock is 0 or 500 ms into a second, 980 ms at 950 ms, and 1,042 ms without `Date` headers. The test's limit is 41 ms. | A trade-off for cameras that start slowly. [Cameras](../docs/cameras.md#capture-time) has the rates. |
 
 By reading only: a capture node of c013f5e rejects `SelectCameras` and sends every event, and the gateway repeats the call every 200 ms.
 Reading found no defect in the claims, halved segments, segment phases, standby promotion, drains, import skew or the limit on relay attempts.
@@ -396,3 +396,97 @@ was deleted, because its error is now 960 ms, and three cases without usable hea
 
 **D3 is fixed only for cameras without the headers.** With them, the mid-GOP case still has an error of 980 ms if the camera's second changes
 between its two responses: at 6 of 100 clock phases, from 940 ms. The test uses phase 0.
+
+## Fifth audit
+
+A model that wrote none of the product, and changed none of it, audited the changes since 62b128f. Clusters ran five at a time on
+10 exclusive vCPUs of a shared machine, with their data on a memory file system.
+
+### Promises and their checks
+
+| promise | check |
+| --- | --- |
+| P1: two copies, unchanged | Every segment that a client saw is in the final listing, and is read without each holder in turn. Frames equal the audit's own RTSP session. |
+| P2: order, no silent hole, true causes | Segments and gaps tile the time since admission. Each missing frame has a gap, whose cause matches the fault and never changes. Times are within their stated error. |
+| P3, P4: alerts in 3 s, lag under 5 s | Each intrusion in the simulator's log reaches every consumer and the lists. A second ID needs a failure of the owner, and `same_as` after a crash. |
+| P5: no lost frame | Only a faulty camera, or one without a standby whose owner failed, may have a gap. |
+| Reads are complete or fail; changes are durable and conditional | Real-time order of lists, exports, ranges, live view, writes and ETags. |
+| Two of five record nodes; one of three racks | The parts `pairs`, `racks` and `recovery`. |
+| No operator mistake deletes video; a loss is reported | `deletion`, `recovery`, `TestFullDisks` and `TestColdStartWithWrongClocks`. |
+| Data of 62b128f opens, and an upgrade loses no frame | Both upgrade parts. |
+
+Not checked: fsync, frame age, overload, slow links and disks, outputs, access by site, real detectors, and any target at scale.
+
+### The operator faults against 62b128f
+
+That release has no retention route, so an uncommitted adapter set the retention by flag, omitted the checks of new routes and
+shortened two timeouts. Each fault ran once, alone. As a control, `pause/record` passed.
+
+| fault | result at 62b128f |
+| --- | --- |
+| `mistype/retention`, `boot/image`, `step/clock` | Fail: acknowledged segments are deleted. |
+| `move/disk` | Fails: the node creates its missing mount. |
+| `fill/disk` | Fails: 205 failed reads, and no alarm within 8 s. |
+| `clone/machine` | Fails: no problem is reported. |
+| `kill/pair` | Fails: all 8 probes of the alert lists and the audit log, and 50 other reads. |
+| `TestFullDisks` | Fails: an oversized hold is accepted, and adding disks under a quota leaves gaps. |
+| `TestColdStartWithWrongClocks` | Fails with clocks 2 hours behind. |
+| `add/disk` without a quota, `starve/capture` | Pass, so they show no improvement. |
+| Racks, `lose/quorum`, `restore/backup` | Not run. |
+
+### Findings
+
+| | finding | cause | state |
+| --- | --- | --- | --- |
+| E1 | A camera's outage was `capture_failover` with `limit=2`, and `camera_unreachable` otherwise. | A page that ends at an import takes it for a new owner. Shown in a unit test; inferred for the runs. | Open. |
+| E2 | A segment list gave 503 once, as the control leader stopped. | By reading: a gap with an unsealed import is `unavailable` until control answers. | Open. |
+| E3 | A 503 said "fewer than 2 record machines are registered" in a cluster of eight. | A member was cut off while the event group formed. | Open. |
+| E4 | A camera's outage of 6 s became `capture_failover` permanently. | A trial won as the camera returned. By reading, a candidate confirms a cause only if it saw the gap begin. | Open. |
+| E5 | A successor, or a restarted owner, repeated an alert without `same_as`. | Alerts without an onset, or from one node name, never matched. | Fixed in 254adda and 8a005fc. |
+| E6 | Two moves within 2 s repeated an alert, without a failure. | A node did not pass on its predecessor's alerts. | Fixed in 8a005fc. |
+| E7 | With two record nodes down, the planner evacuated healthy capture nodes. | It blamed them for the storage wait. | Fixed in bc275bc. |
+| E8 | A camera with a healthy owner and no standby had two linked IDs, 1 ms apart, with two record nodes down. | Not traced. | Open. |
+
+The documents permit three things that the audit reports as notes. With two record nodes down in different racks, some cameras acknowledge
+nothing until one returns (9.3 s of lag). A camera that moves while its newest video is unreadable gets a `discontinuity` without a
+missing frame. After a restore, a removed user exists until a record node reconnects (0.2 and 0.4 s).
+
+The audit's own false findings, all corrected. Each correction permits more than the rule of 22f79da, and nobody else reviewed them.
+
+- It failed two record nodes before the event group had five members.
+- It did not know where repair had put copies.
+- It required the majority to list an alert that was delivered inside a rack that was cut off.
+- It rejected a linked second ID from a standby that was cut off, and from a move between releases.
+- It rejected the `discontinuity` and the removed user above. It now allows 15 s for the user.
+
+### Review of changed tests
+
+Scenario files and the checker's evaluation rules were read as diffs. Of the tests that kept their names, changed bounds were
+extracted by a script. 163 test names of 62b128f are gone, most with their mechanisms. They were matched to replacements by name,
+and only six were read.
+
+| change | as strict? | verdict |
+| --- | --- | --- |
+| Scenario targets | Stricter | Alerts from 1,000 to 500 ms, failover gaps from 4 to 2.5 s. The memory target of `metro` now applies to every run. |
+| Checker: causes, repeated frames, stored alerts, dead gateways (397b481) | Stricter | Every cause must be right, not one of them. |
+| Checker: a time may be over 500 ms late during a fault of the camera or its owner | **No** | Accepted: it must be within the stated error, and can no longer be early. |
+| Checker: a listed unproved join, a linked second ID, a single-session camera's gap | **No** | Accepted: the design states each, and the first two need a fault. |
+| `TestCongestedOpeningWithoutSenderReports` replaced (471f886) | **No** | A limit of 41 ms became "within the stated error". The README lists this limit. |
+| Record nodes in a subset, 17 to 36 (d3ce57b) | **No** | Accepted: it is the price of repair in 12 hours. |
+| FIFO must delay a camera by 15 batches, not 20 | For the product | FIFO now has the same credit as DRR. |
+| An idle cluster may commit the expiry time | Slightly weaker | The count is still bounded. |
+| `TestDemotedOwnerWithAFullWindowKeepsReadingTheCamera` deleted | **No** | No replacement was found. A port of it passed. |
+| `cannot-send` names the record nodes as the target (03aa7b6) | For frames and alerts; not for lag | Accepted: nothing can be acknowledged in that partition. |
+
+### Runs
+
+"Short tests" is `go test -race ./test/audit`. Other rows are `test/audit/run 2m SEED JOBS 62b128f PARTS`.
+
+| commit | seed | parts | faults | findings |
+| --- | --- | --- | --- | --- |
+| 6f58880 | 1 | short tests | 19 | E1, E5 |
+| 6f58880 | 61001 | all but `short` | 153 | E1, E2, E3, E5, E6, E7; six parts failed |
+| 31801b9 | 61101 | `capture`, `short`, `racks`, `pairs`, upgrades | 71 | E5, E6, E7; two parts failed |
+| f51ae75 | 1 | short tests, three times | 57 | All failed: E4 once, the removed user twice |
+| eb6a2aa | 61101 | `capture`, `control`, `racks`, `recovery` | 45 | E8; one part failed |
+| eb6a2aa | 1 | `TestRecoveryFaults`, three times | 18 | none |
