@@ -100,6 +100,7 @@ func TestSmallScenariosKeepThePromises(t *testing.T) {
 	}{
 		{"failover", 0.5}, {"chaos", 1}, {"cold-restart", 0.6}, {"slow-disk", 0.3}, {"noisy-cameras", 0.7},
 		{"combined", 0.5}, {"reconnect-storm", 0.4}, {"stalled-feed", 0.4}, {"overload", 0.4}, {"noisy-readers", 0.3},
+		{"cannot-send", 0.5}, {"station-uplink", 0.6},
 	} {
 		group.Go(func() error {
 			t.Run(test.name, func(t *testing.T) {
