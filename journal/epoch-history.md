@@ -36,3 +36,10 @@ the whole camera once, and the replies to its two calls have it too; and after a
 take one core for 4 s. Only option 2 would remove those.
 
 The first version indexed a camera again for each of its pages, which doubled the time to restart every control node.
+
+## Halving it
+
+Ordering the fields of `Epoch` takes it from 128 to 96 bytes, and a heap with more than 256 MiB to scan is now collected when its
+garbage is a quarter of that. The keys of the stored format are the same. Together, on 10 cores of its own, the leader took 869 MiB
+instead of 1,812, and 0.093 idle cores instead of 0.086. Neither was measured by itself. An earlier run at the lowest priority on a busy
+host failed while loading the histories, with a cancelled call that was not traced. Equal nodesets could share their 64 bytes; not built.

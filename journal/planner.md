@@ -106,3 +106,34 @@ On single VMs with 5 cores:
 
 An overloaded host showed one more fault. After a storage outage the nodes worked off their backlogs at different rates, the
 last looked late beside the others, and its evacuation made the next one late. The median wait now counts for 5 to 10 s.
+
+## Why a slow machine's earlier video was late
+
+Traced by logging each step of each import and the link's byte counters. Each row adds to those above. They are single runs of
+`slow-link.yaml` cut to 36 s, and one version varies by 5 s, so only the traces show what each change removed.
+
+| change | what the trace had shown | earlier video, s |
+| --- | --- | --- |
+| 8 imports at a time | | 20.9 |
+| 64 | | 20.7 |
+| No read of the neighbors until the session has reached the gap's end | Reads competed with the late sessions, and timed out after 10 s | 17.6 |
+| Imports may forward; a slow attempt does not lengthen the retry delay | Forwarding stayed suspended from the congestion, so this gained nothing | 19.2, 20.5 |
+| An import's reads are not hedged | by reasoning: on a slow link every read passes the 100 ms after which it is sent twice | 19.3 |
+| A session that has been late for 5 s closes once the node has no role | The node had been declared dead and never saw its move, so its sessions filled the link until 10 s | 16.6 |
+| Every import forwards | The link still carried 67 MB for about 28 MB, since all peers looked slow | 19.5, 14.7 |
+| A node without cameras neither hedges nor probes, and has 16 transfers | The inbound link stayed full, although the node had no session | 19.4, 18.9, 18.1 |
+| A probe of a graylisted record node waits ten times the last latency | | 16.6, 13.1 |
+
+The import itself now takes 4 to 5 s. The rest is the time until the node hears, through its full link, that it has lost its cameras:
+4 to 9 s. It cannot close its sessions on its own, because that silence looks like an outage of control. The emulated queue holds 1,000
+packets of up to 64 KiB, which is deeper than a switch port's.
+
+With a fifth of a core, 75% of the CPU went to the encoder, mostly for video that the successor had. A former owner now encodes only what it
+imports: 16.5 s before, 9.8 and 9.1 s after. With 59 cameras on that node it is still 16.3 s.
+
+## Moves that cannot help
+
+- An empty node was refilled during a storage outage, because it had no wait of its own. Each move added an import. A camera that has waited
+  for more than 3 s is no longer rebalanced.
+- With two record nodes down, healthy capture nodes were evacuated. A trial tests reception and not storage, and the successor could not
+  even seal. A wait no longer counts while the members that are down, or that most capture nodes cannot reach, prevent a write or a seal.

@@ -38,3 +38,21 @@ of 1 s waits for up to two cycles, so the lag is 1 + 2T. For s = 0.4 that reache
 
 The first guess for the failure was a window in the transport. In a half-size run on tmpfs, a commit of 50 MB took up to 1.15 s: the copy
 into memory got so little CPU that u was above the limit. The same run on the disk had commits of 0.44 s and lagged by 2.1 s.
+
+## The first guess was right after all
+
+Two windows capped the throughput at a latency that the promise permits. A connection had 32 MiB in flight, which at this scenario's
+25 MB/s is 1.3 s. A capture node's budget was 2 s of video. Short CPU pushed the latency past the first, and the lag then grew without bound.
+
+A connection now has the larger of 16 MiB and twice its cameras' declared rate times the graylist's limit. That limit follows the
+median of the other record nodes, so one slow disk gets no larger window. The smaller base also took a record node's growth
+while spools drain from 105 to 56 MiB. One run each, on tmpfs:
+
+| case | before | after |
+| --- | --- | --- |
+| `slow-fsync.yaml` on 10 cores | | 2.1 s, RSS up 116 MiB |
+| the same with every process on 3 cores (both windows changed) | 16.5 s, 871 violations, 280 MiB | **6.2 s**, 1 violation, 177 MiB |
+| fsyncs of 1.3 s, 240 cameras on two capture nodes (only the connection's window changed, and a larger spool) | 26 s, a full spool, 6,382 frames lost | 17.7 s, no loss, a record node up 417 MiB |
+
+The last case is beyond the target. In its first run the full spools made one capture node receive late, and the planner moved all its
+cameras to the other. That is not fixed.
