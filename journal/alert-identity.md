@@ -123,3 +123,37 @@ stands in the zone. It did not remove that alert, and delayed a dark entry to 1.
 
 The synthetic path is unchanged. `scenarios/detection-latency.yaml`, three alternating runs each: p99 of onset to alert
 199.9, 206.3 and 201.5 ms before, and 203.1, 201.5 and 202.3 ms after.
+
+## Objects that an analyzer finds in the zone
+
+The decision above to leave such an alert unlinked was wrong. A successor, a restarted owner and an owner that returns from
+a partition all start with the object in the zone. With an intrusion every 10 s, `leader-faults` and `partitions` had 15 unlinked
+second IDs, each without an onset, and the checker rejected 5.
+
+| option | result |
+| --- | --- |
+| Drop the alert if it matches the dead owner's last report | Not built. Nobody saw the outage, so the object can be someone else. |
+| Link it to another analyzer's alert of the last 5 s within two box widths | All 59 second IDs of those scenarios are linked. With intrusions of 20 s across two crashes and two drains, 1 of 7. |
+| Also copy each owner's report to one other capture node, and link by the object's last box (chosen) | 6 of 6 in that run. The first rule stays for a former owner, which has nobody to ask. |
+| Put the report into the heartbeat | Not built. It would be lost whenever the control leader fails with the owner. |
+
+Neither link withholds anything: the alert is published and outputs send it. It does share the first alert's state, so
+someone who takes another's position during an outage can appear as acknowledged. Each link is therefore one to one, and a
+further object stays unlinked. Lists read 30 s around each alert for matches, so an older first alert is not linked.
+
+- The long run also showed a duplicate without any failure. A lane reported only its own alerts, so the second of two moves
+  repeated the first owner's. It now reports those that it took over too.
+- Matching required different node names, which a restarted owner does not have. It now compares the lanes' start times too.
+- A node of `62b128f` publishes whenever it writes or suspects its owner, and relied on the removed intrusion log. A rolling
+  upgrade had 2 second IDs in 142 intrusions. They can be linked but not prevented.
+
+## Alerts beyond the labelled entries
+
+The benchmark counted 26 to 29 such alerts for `motion`. The first entry of `campus` is two people, so one in each of its 12 variants
+is right. Most others came when those two parted after 2 s as one blob: the covered track stayed where it was, and ended. It now moves
+with its cover. Replaying the same detections through both trackers gives 192 alerts before and 165 after, with every entry in both.
+What remains is a person whom a stripe, drawn over the clip, cuts in two.
+
+The model finds the first entry of `campus-infrared` 0.9 to 1 s late in 3 of 5 sampling phases, and one run delivered it after 1.05 s.
+The change test passes every one of those frames; YOLOX-Nano scores them 0.25, 0.48, 0.48 and 0.37. A `min_confidence` of 0.45 would find
+the entry 0.6 s earlier. The default stays at 0.5, because changing it for one clip would fit it to that clip.

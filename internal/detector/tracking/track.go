@@ -3,7 +3,6 @@ package tracking
 import (
 	"cmp"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
@@ -46,6 +45,7 @@ type Track struct {
 	entryArea    float64
 	isReported   bool
 	isOversized  bool
+	isCovered    bool // by a larger object, in the latest frame
 }
 
 func getArea(detection *detector.Detection) float64 {
@@ -144,10 +144,32 @@ func (t *Track) isEntryDue(captureTime clock.Time, config Config) bool {
 	}
 }
 
-func (t *Track) hasEnded(captureTime clock.Time, sightings []Sighting) bool {
-	return captureTime.Sub(t.LastSeen).Abs() >= clearDuration &&
-		!slices.ContainsFunc(sightings, func(other Sighting) bool {
-			return t.isReported && other.Box.GetArea() > t.Detection.Box.GetArea() &&
-				other.Box.ComputeOverlap(t.Detection.Box) >= minCoveredOverlap
-		})
+// followCover moves the box of a reported object that has no sighting with the larger one that covers it. Two people
+// who walk as one blob then keep their tracks until they part.
+func (t *Track) followCover(captureTime clock.Time, sightings []Sighting) {
+	box, wasCovered := &t.Detection.Box, t.isCovered
+	if t.isCovered = false; !t.isReported || t.LastSeen == captureTime {
+		return
+	}
+	predicted := *box
+	if elapsed := captureTime.Sub(t.LastSeen); elapsed <= splitDuration {
+		predicted[0], predicted[1] = box[0]+t.velocity[0]*elapsed.Seconds(), box[1]+t.velocity[1]*elapsed.Seconds()
+	}
+	for _, cover := range sightings {
+		overlap := max(cover.Box.ComputeOverlap(*box), cover.Box.ComputeOverlap(predicted))
+		isInZone := cover.Zone != NoZone && t.Detection.Zone != NoZone
+		t.isCovered = cover.Box.GetArea() > box.GetArea() &&
+			(overlap >= minCoveredOverlap || wasCovered && isInZone && overlap >= MinSameObjectOverlap)
+		if !t.isCovered {
+			continue
+		}
+		for axis := 0; axis < 2 && isInZone; axis++ {
+			box[axis] = max(min(box[axis], cover.Box[axis]+cover.Box[axis+2]-box[axis+2]), cover.Box[axis])
+		}
+		return
+	}
+}
+
+func (t *Track) hasEnded(captureTime clock.Time) bool {
+	return captureTime.Sub(t.LastSeen).Abs() >= clearDuration && !t.isCovered
 }

@@ -88,8 +88,9 @@ func (t *Tracker) ObserveFrame(captureTime clock.Time, sightings []Sighting) (en
 		if track.isEntryDue(captureTime, t.config) && t.decideEntry(captureTime, track) {
 			entered = append(entered, track)
 		}
+		track.followCover(captureTime, sightings)
 	}
-	t.tracks = slices.DeleteFunc(t.tracks, func(track *Track) bool { return track.hasEnded(captureTime, sightings) })
+	t.tracks = slices.DeleteFunc(t.tracks, func(track *Track) bool { return track.hasEnded(captureTime) })
 	if excess := len(t.tracks) - 2*detector.MaxDetections; excess > 0 {
 		slices.SortStableFunc(t.tracks, func(a, b *Track) int { return cmp.Compare(a.LastSeen, b.LastSeen) })
 		t.tracks = slices.Delete(t.tracks, 0, excess)

@@ -92,3 +92,23 @@ func TestObjectIsInTheFirstArmedZoneOfItsFeet(t *testing.T) {
 	merged := MergeZones([]detector.Detection{{Zone: 0}, {Zone: 1}, {Zone: 2}}, func(zone int) bool { return zone > 0 })
 	require.Equal(t, []Sighting{{Detection: detector.Detection{Zone: 1}}}, merged)
 }
+
+func TestPersonsWhoMergeAndPartEnterOnceEach(t *testing.T) {
+	for _, finalCount := range []int{2, 3} {
+		tracker, entryCount := NewTracker(Config{}), 0
+		for slot := range 26 {
+			left, width, count := 0.1+0.015*float64(slot), 0.04, 2
+			if slot >= 20 {
+				count = finalCount
+			} else if slot >= 4 {
+				width, count = 0.09, 1
+			}
+			sightings := make([]Sighting, count)
+			for index := range sightings {
+				sightings[index].Box = detector.Box{left + 0.05*float64(index), 0.5, width, 0.2}
+			}
+			entryCount += len(tracker.ObserveFrame(getSlotTime(slot), sightings))
+		}
+		require.Equal(t, finalCount, entryCount)
+	}
+}
