@@ -154,6 +154,6 @@ is right. Most others came when those two parted after 2 s as one blob: the cove
 with its cover. Replaying the same detections through both trackers gives 192 alerts before and 165 after, with every entry in both.
 What remains is a person whom a stripe, drawn over the clip, cuts in two.
 
-The model finds the first entry of `campus-infrared` 0.9 to 1 s late in 3 of 5 sampling phases, and one run delivered it after 1.05 s.
+The model finds the first entry of `campus-infrared` 0.9 to 1 s late in 3 of 5 sampling phases, and 2 of 4 runs delivered it after 1.02 and 1.05 s.
 The change test passes every one of those frames; YOLOX-Nano scores them 0.25, 0.48, 0.48 and 0.37. A `min_confidence` of 0.45 would find
 the entry 0.6 s earlier. The default stays at 0.5, because changing it for one clip would fit it to that clip.
