@@ -131,6 +131,15 @@ packets of up to 64 KiB, which is deeper than a switch port's.
 With a fifth of a core, 75% of the CPU went to the encoder, mostly for video that the successor had. A former owner now encodes only what it
 imports: 16.5 s before, 9.8 and 9.1 s after. With 59 cameras on that node it is still 16.3 s.
 
+The shipped scenarios afterwards, on 10 cores of one host, every run:
+
+| scenario | result |
+| --- | --- |
+| `slow-link.yaml` | Earlier video after 14.2 and **17.5 s**, and 12.9 s with seed 9123. RSS up 61 MiB at most. |
+| `slow-cpu.yaml` | One run met every target. In the other, later video lagged **5.09 s**: the cameras moved 3.3 s after the fault. A critical camera also alerted **twice** before any move, probably from a slow standby. |
+| `cannot-send.yaml`, `station-uplink.yaml`, `slow-disk.yaml` at 240 cameras | Every target. |
+| `slow-uplink.yaml` | A false gap of 1 ms; then a pass, once writers reported the keyframe after unacknowledged segments. |
+
 ## Moves that cannot help
 
 - An empty node was refilled during a storage outage, because it had no wait of its own. Each move added an import. A camera that has waited
