@@ -17,8 +17,9 @@ import (
 const maxImportSegments = 16
 
 var (
-	errLogBehind    = errors.New("the camera's log has not continued past the video yet")
-	errProofPending = errors.New("the video that can prove the join has not arrived yet")
+	errLogBehind      = errors.New("the camera's log has not continued past the video yet")
+	errProofPending   = errors.New("the video that can prove the join has not arrived yet")
+	errNextGapPending = fmt.Errorf("another import may fill the next gap: %w", errProofPending)
 )
 
 // importAttempt fills at most one gap from one run, or else settles the run's offered segments.
@@ -103,15 +104,18 @@ func (a *importAttempt) planFill(ctx context.Context) (_ *gapFill, err error) {
 			return nil, fmt.Errorf("list the gaps from %s: %w", missing.Start, videolog.ErrUnavailable)
 		}
 	}
+	var pendingErr error
 	for _, gap := range a.listing.Gaps {
 		if gap.End <= span.Start || gap.Start >= a.gapLimit {
 			continue
 		}
-		if fill, err := a.fitGap(ctx, gap); fill != nil || err != nil {
+		if fill, err := a.fitGap(ctx, gap); errors.Is(err, errNextGapPending) {
+			pendingErr = err
+		} else if fill != nil || err != nil {
 			return fill, err
 		}
 	}
-	return nil, nil
+	return nil, pendingErr
 }
 
 // findPassedTime sets passedUntil and gapLimit from the time errors of the log's segments at the end of span.
@@ -155,6 +159,8 @@ func (a *importAttempt) fitGap(ctx context.Context, interval clock.Interval) (_ 
 		return nil, errProofPending
 	case run.isGrowing && placement.To == run.Limit:
 		return nil, errProofPending
+	case placement.IsEmpty() && truncatedAt != 0 && a.env.Clock.Now().Sub(truncatedAt) < maxImportRetryDelay:
+		return nil, errNextGapPending
 	}
 	if placement.IsEmpty() {
 		return nil, nil
