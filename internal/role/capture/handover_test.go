@@ -194,3 +194,17 @@ func TestDrainDuringAnUpgradeIsProvedWithAssumedTimeErrors(t *testing.T) {
 		})
 	})
 }
+
+func TestDemotedOwnerWithAFullWindowKeepsReadingTheCamera(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, nodes := startNodes(t, cluster.PriorityCritical, cameraModel{gopLength: 25})
+		c.assignCamera("capture-0", "capture-1")
+		time.Sleep(5 * time.Second)
+		since := nodes[0].getPipeline(testCameraID).streamingSince.load()
+		c.setLatencies(latencies{sync: 30 * time.Second})
+		time.Sleep(11 * time.Second)
+		c.assignCamera("capture-1", "capture-0")
+		time.Sleep(10 * time.Second)
+		require.Equal(t, since, nodes[0].getPipeline(testCameraID).streamingSince.load())
+	})
+}
