@@ -97,13 +97,16 @@ func (g *gapTracker) publishFollowingGaps(importedEnd clock.Time, publisher even
 
 // explainTakeoverGap returns the cause of the gap between a predecessor's video and this node's. It is
 // takeoverCause, unless this node had the same gap in a session of its own or the gap may lack no frame.
-func (g *gapTracker) explainTakeoverGap(interval clock.Interval, takeoverCause cluster.GapCause) cluster.Gap {
+// isAfterTrial means that this node began to dial because a running predecessor received the camera late or not at all.
+func (g *gapTracker) explainTakeoverGap(interval clock.Interval, takeoverCause cluster.GapCause,
+	isAfterTrial bool) cluster.Gap {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	index := slices.IndexFunc(g.closed, func(gap gapState) bool { return gap.End == interval.End })
 	switch {
 	case interval.End.Sub(interval.Start) < defaultFrameInterval:
 		return cluster.Gap{Cause: cluster.CauseDiscontinuity, End: interval.End}
+	case index >= 0 && isAfterTrial && isConnectivityCause(g.closed[index].Cause):
 	case index < 0 || g.closed[index].since.Sub(interval.Start) > maxFrameInterval:
 		return cluster.Gap{Cause: takeoverCause, End: interval.End}
 	}

@@ -34,15 +34,18 @@ func TestGapEventsCoverEachCauseOnce(t *testing.T) {
 	}, events)
 }
 
-func TestTakeoverGapIsTheCamerasOnlyWhenTheStandbySawItBegin(t *testing.T) {
+func TestTakeoverGapIsTheCamerasOnlyWhenAStandbySawItBeginOrATrialFailedToo(t *testing.T) {
 	start, end := testOrigin, testOrigin.Add(12*time.Second)
 	gaps := gapTracker{publish: func(cluster.Event) bool { return false }}
 	gaps.setCause(cluster.Gap{Cause: cluster.CauseCameraStalled}, start, start)
 	gaps.closeGap(end)
 	require.Equal(t, cluster.Gap{Cause: cluster.CauseCameraStalled, End: end, IsConfirmed: true},
-		gaps.explainTakeoverGap(clock.Interval{Start: start, End: end}, cluster.CauseCaptureFailover))
+		gaps.explainTakeoverGap(clock.Interval{Start: start, End: end}, cluster.CauseCaptureFailover, false))
+	longer := clock.Interval{Start: start.Add(-3 * time.Second), End: end}
 	require.Equal(t, cluster.Gap{Cause: cluster.CauseCaptureFailover, End: end},
-		gaps.explainTakeoverGap(clock.Interval{Start: start.Add(-3 * time.Second), End: end}, cluster.CauseCaptureFailover))
+		gaps.explainTakeoverGap(longer, cluster.CauseCaptureFailover, false))
+	require.Equal(t, cluster.Gap{Cause: cluster.CauseCameraStalled, End: end, IsConfirmed: true},
+		gaps.explainTakeoverGap(longer, cluster.CauseCaptureFailover, true))
 }
 
 func TestNewWriterPublishesTheGapsInItsUnwrittenVideo(t *testing.T) {
