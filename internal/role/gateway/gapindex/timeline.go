@@ -130,11 +130,13 @@ func findHoles(camera cluster.Camera, log Log) []hole {
 	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.Start, b.Start) })
 
 	var holes []hole
+	var listedSince clock.Time
 	previous := span{Interval: clock.Interval{End: max(camera.AdmittedAt, log.Window.Start)}}
 	for _, next := range append(spans, span{Interval: clock.Interval{Start: end, End: end}}) {
 		if previous.End < next.Start {
 			found := hole{Interval: clock.Interval{Start: previous.End, End: next.Start}, before: previous.run, after: next.run}
-			holes = append(holes, skipImports(camera, log.Runs, found))
+			listedSince = cmp.Or(listedSince, found.Start)
+			holes = append(holes, skipImports(camera, log.Runs, listedSince, found))
 		}
 		if next.End > previous.End {
 			previous = next
@@ -154,8 +156,8 @@ func isContinuation(camera cluster.Camera, before, after *segment.Run) bool {
 }
 
 // skipImports gives the remainder of a partly imported gap the writer's runs as its neighbors, so that
-// it keeps the cause of the whole gap.
-func skipImports(camera cluster.Camera, runs []segment.Run, h hole) hole {
+// it keeps the cause of the whole gap. listedSince is the start of the first hole.
+func skipImports(camera cluster.Camera, runs []segment.Run, listedSince clock.Time, h hole) hole {
 	findOwnerRun := func(index, step int) *segment.Run {
 		for ; index >= 0 && index < len(runs); index += step {
 			if epoch, _ := camera.GetEpoch(runs[index].Epoch); !epoch.Import {
@@ -166,10 +168,30 @@ func skipImports(camera cluster.Camera, runs []segment.Run, h hole) hole {
 	}
 	nextIndex := sort.Search(len(runs), func(index int) bool { return runs[index].Start >= h.End })
 	before, after := findOwnerRun(nextIndex-1, -1), findOwnerRun(nextIndex, 1)
+	if before == nil && after != nil && after.First > 1 && h.before != nil { // The writer's run is not listed.
+		before = &segment.Run{Epoch: after.Epoch, Last: after.First - 1, End: listedSince}
+	}
+	if after == nil && before != nil && h.after != nil {
+		after = predictNextRun(camera, before)
+	}
 	if before != nil && after != nil && isContinuation(camera, before, after) {
 		h.before, h.after, h.importedLength = before, after, h.Start.Sub(before.End)
 	}
 	return h
+}
+
+// predictNextRun returns the epoch and the first sequence of the writers' run that follows before, or nil.
+func predictNextRun(camera cluster.Camera, before *segment.Run) *segment.Run {
+	for _, epoch := range camera.Epochs {
+		next := segment.Run{Epoch: epoch.Number, First: 1}
+		if epoch.Number == before.Epoch {
+			next.First = before.Last + 1
+		}
+		if epoch.Number >= before.Epoch && !epoch.Import && (epoch.Seal == nil || epoch.Seal.LastSequence >= next.First) {
+			return &next
+		}
+	}
+	return nil
 }
 
 func mergeGaps(gaps []Gap) []Gap {

@@ -109,6 +109,13 @@ func TestFindGaps(t *testing.T) {
 			Log:    Log{Runs: []segment.Run{newRun(1, 1, 0, 10), newRun(2, 1, 10, 12), newRun(1, 2, 13, 99)}},
 			Events: []cluster.Event{newEvent(10, cluster.CauseCameraStalled, toTime(13))},
 		}, []string{"12-13 camera_stalled"}},
+		"a page that ends with an import": {Facts{
+			Camera: cluster.Camera{
+				Epochs: []cluster.Epoch{{Number: 1, Owner: "capture-0"}, {Number: 2, Owner: "capture-1", Import: true}},
+			},
+			Log:    Log{Runs: []segment.Run{newRun(1, 1, 0, 10), newRun(2, 1, 12, 99)}},
+			Events: []cluster.Event{newEvent(10, cluster.CauseCameraStalled, 0)},
+		}, []string{"10-12 camera_stalled"}},
 		"a stall during a drain": {Facts{
 			Camera: cluster.Camera{
 				Epochs: []cluster.Epoch{{Number: 1, Owner: "capture-0"}, {Number: 2, Owner: "capture-1", IsPlanned: true}},
