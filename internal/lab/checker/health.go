@@ -155,7 +155,9 @@ func listExemptions(faults []Fault, camera *CameraTruth, tenures []Tenure) exemp
 		})
 	}
 	for index := 1; camera.HasSingleSession && index < len(tenures); index++ {
-		if previous, next := tenures[index-1], tenures[index]; previous.Node != next.Node {
+		// The tenure of a lost trial lies within the owner's.
+		previous := slices.MaxFunc(tenures[:index], func(a, b Tenure) int { return cmp.Compare(a.End, b.End) })
+		if next := tenures[index]; previous.Node != next.Node {
 			change := Interval{min(previous.End, next.Start) - failoverMargin, next.Start + cameraRecoveryTime + camera.GOP}
 			list = append(list, exemption{Interval: change, scope: scopeUnhealthy, fault: &Fault{}, causes: clusterCauses})
 		}
