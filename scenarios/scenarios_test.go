@@ -94,6 +94,14 @@ func TestSmallScenariosKeepThePromises(t *testing.T) {
 	t.Parallel()
 	var group errgroup.Group
 	group.SetLimit(concurrentRunCount)
+	group.Go(func() error {
+		t.Run("joins", func(t *testing.T) { // It is small, and its faults depend on each other's times.
+			s, err := scenario.ReadFile("joins.yaml")
+			require.NoError(t, err)
+			requirePassingRun(t, s)
+		})
+		return nil
+	})
 	for _, test := range []struct {
 		name      string
 		timeScale float64
