@@ -119,13 +119,14 @@ func isConnectivityCause(cause cluster.GapCause) bool {
 	return cause == cluster.CauseCameraStalled || cause == cluster.CauseCameraUnreachable
 }
 
-// replaceConnectivityCauses gives replacement's cause to the gaps that end after since and blame the connection to
+// replaceConnectivityCauses gives replacement's cause to the gaps that overlap interval and blame the connection to
 // the camera. It publishes again those that were published, and the gap index prefers a cause in the cluster.
-func (g *gapTracker) replaceConnectivityCauses(since clock.Time, replacement cluster.Gap, publisher eventPublisher) {
+func (g *gapTracker) replaceConnectivityCauses(interval clock.Interval, replacement cluster.Gap,
+	publisher eventPublisher) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	replaceCause := func(gap *gapState) {
-		if isConnectivityCause(gap.Cause) && (gap.End == 0 || gap.End > since) {
+		if isConnectivityCause(gap.Cause) && gap.since < interval.End && (gap.End == 0 || gap.End > interval.Start) {
 			gap.Cause, gap.Message = replacement.Cause, replacement.Message
 			if gap.isPublished {
 				publisher.Publish(newGapEvent(g.camera, gap.since, gap.Gap))

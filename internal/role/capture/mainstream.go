@@ -205,7 +205,8 @@ func (s *services) describeSlowNode() cluster.Gap {
 func (p *pipeline) recordLoss(gap cluster.Gap) {
 	videoEnd, now := p.segmenter.finishOpenSegment(), p.env.Clock.Now()
 	switch wasStreaming := p.streamingSince.load() != 0; {
-	case wasStreaming && p.pauses.explainsLoss(videoEnd, now), isConnectivityCause(gap.Cause) && p.hasLostTrial():
+	case wasStreaming && p.pauses.explainsLoss(videoEnd, now),
+		isConnectivityCause(gap.Cause) && p.hasLostTrial() && videoEnd < p.camera.Load().LastMove.FirstKeyframe:
 		gap = p.describeSlowNode()
 	case wasStreaming && p.lastBackpressure.load() > videoEnd:
 		gap = *p.backpressureGap.Load()
@@ -240,6 +241,8 @@ func (p *pipeline) observeReceiveDelay(now clock.Time) {
 		p.isStorageLate.Store(p.getRecordNodeWait(now) > nodeStallThreshold)
 	}
 	if p.hasLostTrial() && now.Sub(p.lateUntil.load()) <= stallThreshold {
-		p.gaps.replaceConnectivityCauses(p.lateSince.load(), p.describeSlowNode(), p.publisher)
+		// A gap in the log after the successor's first keyframe was in the successor's session too.
+		interval := clock.Interval{Start: p.lateSince.load(), End: p.camera.Load().LastMove.FirstKeyframe}
+		p.gaps.replaceConnectivityCauses(interval, p.describeSlowNode(), p.publisher)
 	}
 }
