@@ -55,7 +55,8 @@ func (e *evaluation) matchAlerts() map[intrusionKey][]string {
 		}
 		bestIndex, bestDistance := -1, maxTimestampError
 		bounds := Interval{alert.CaptureTime - alert.TimeError - clockTolerance, alert.CaptureTime + camera.getMaxEarliness()}
-		if camera.exemptions.overlaps(scopeLoss, bounds) { // As for a segment, only the stated error limits it then.
+		// As for a segment, only the stated error limits it during a fault. Intrusions after the run are unknown.
+		if e.run.Contains(alert.CaptureTime) && camera.exemptions.overlaps(scopeLoss, bounds) {
 			bestDistance = max(bestDistance, alert.TimeError+clockTolerance)
 		}
 		for index, intrusion := range camera.Intrusions {
