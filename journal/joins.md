@@ -60,4 +60,17 @@ of fewer frames than the reorder run, the keyframe took a lost frame's decode ti
 Times without RTCP are honest and less accurate under congestion than the guesses were. On a link that is stalled or
 throttled 70% of the time, the largest error of a session has a median of 5 to 8 ms, and a p99 of 1.8 s (a camera that
 starts with its next frame) to 8.0 s (a cached keyframe), in 500 sessions each. The guesses had a p99 of 0.04 to 3.0 s,
-and no bound. An alert's capture time has the same error and does not state it.
+and no bound. An alert states its frame's error. `stale` ignores it, or every alert in a session's first GOP without RTCP would be stale.
+
+## Found by 2,000 seeds and by repeated scenarios
+
+| finding | found by | change |
+| --- | --- | --- |
+| A predecessor closed its session once the owner had acknowledged later video, which was left from the owner's earlier session. | owner-change seed 1837 | The overlap counts from the owner's current session. |
+| An import gave up 104 frames, because a second gap, filled 3 s later, left its right neighbour too short for a proof. | seed 186 | It waits up to 15 s for that gap. |
+| Imported B-frames were clamped to the next decode time, up to 36 ms before their capture. | stacked-fault seed 1850 | They are clamped to the next presentation time. |
+| A successor that connects during a freeze keeps an error of 4 s after its second keyframe. It fenced a log with 2 s of contiguous video, and 17 frames were lost. | 2 of 12 seeds of `joins.yaml` | It waits until the log is longer than the errors, and the predecessor stays while the owner receives. |
+| A seal ended the log at a segment whose acknowledgement the slow writer never saw, so its next keyframe was unreported: a gap of 1 ms. | `slow-uplink.yaml` | The status covers unacknowledged segments, with their checksums. |
+| A draining owner lost its storage while the candidate waited for a GOP of 10 s: 7.3 s of lag. | `handover-faults.yaml` | The trial moves to the standby: 3.7 s. |
+
+Open: on half of its uplink, a node's video of the first second lagged up to 5.2 s in 2 of 4 runs of `slow-uplink.yaml`.
