@@ -255,7 +255,7 @@ func (a *inventoryAudit) reviseCamera(stored *cluster.Camera, inventories map[ui
 	camera := *stored
 	confirmed := intersectLosses(a.findNewLosses(stored, inventories), suspected)
 	camera.Losses = addLosses(removeFoundVideo(stored, inventories), confirmed)
-	camera.Holds = extendStoredIntervals(stored, inventories)
+	camera.Holds = a.extendStoredIntervals(stored, inventories)
 	isPruned := a.prunes && a.pruneEpochs(&camera, inventories)
 	if isPruned || !slices.Equal(camera.Losses, stored.Losses) || !slices.Equal(camera.Holds, stored.Holds) {
 		a.revised = append(a.revised, camera)

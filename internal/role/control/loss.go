@@ -33,15 +33,16 @@ func uniteIntervals(a, b clock.Interval) clock.Interval {
 func listGrowingHolds(camera *cluster.Camera, epoch *cluster.Epoch) (intervals []clock.Interval) {
 	interval, closedAt := getEpochInterval(camera, epoch, 0)
 	for _, hold := range camera.Holds {
-		if hold.Stored.End < hold.Interval.End && (closedAt == 0 || interval.Overlaps(hold.Interval)) {
+		isPartial := hold.Stored.End < hold.Interval.End || hold.Stored.Start > hold.Interval.Start
+		if isPartial && (closedAt == 0 || interval.Overlaps(hold.Interval)) {
 			intervals = append(intervals, hold.Interval)
 		}
 	}
 	return intervals
 }
 
-// listMissingRuns returns the acknowledged segments of a camera that no member stores. The times of each result reach
-// to the neighboring stored segments, so they can include time in which the camera sent nothing.
+// listMissingRuns returns the acknowledged segments of a camera that no member reported. The times of each result
+// reach to the neighboring stored segments, so they can include time in which the camera sent nothing.
 func listMissingRuns(camera *cluster.Camera, inventories map[uint32]*epochInventory) (missing []segment.Run) {
 	previousEnd := camera.AdmittedAt
 	for _, epoch := range camera.Epochs {
@@ -50,7 +51,7 @@ func listMissingRuns(camera *cluster.Camera, inventories map[uint32]*epochInvent
 		if !epoch.Import {
 			previousEnd = max(previousEnd, seal.End)
 		}
-		if !inventory.isComplete || epoch.Import && epoch.Seal == nil {
+		if epoch.Import && epoch.Seal == nil {
 			continue
 		}
 		lastSequence, runs := inventory.watermark, inventory.runs
@@ -77,6 +78,9 @@ func (a *inventoryAudit) findNewLosses(camera *cluster.Camera, inventories map[u
 	var losses []cluster.Loss
 	for _, missing := range listMissingRuns(camera, inventories) {
 		inventory := inventories[missing.Epoch]
+		if !inventory.isComplete {
+			continue
+		}
 		expiredUntil := max(a.obeyedExpiry, camera.ExpiredBefore, inventory.expired.End)
 		if inventory.expired.Epoch == missing.Epoch && inventory.expired.Last >= missing.Last {
 			expiredUntil = missing.End
@@ -127,7 +131,8 @@ func (c *controller) recordLostTail(camera *cluster.Camera, epoch *cluster.Epoch
 }
 
 // extendStoredIntervals returns a camera's holds with Hold.Stored extended to the video that is stored now.
-func extendStoredIntervals(camera *cluster.Camera, inventories map[uint32]*epochInventory) []cluster.Hold {
+func (a *inventoryAudit) extendStoredIntervals(camera *cluster.Camera,
+	inventories map[uint32]*epochInventory) []cluster.Hold {
 	if len(camera.Holds) == 0 {
 		return camera.Holds
 	}
@@ -140,18 +145,17 @@ func extendStoredIntervals(camera *cluster.Camera, inventories map[uint32]*epoch
 			isComplete = isComplete && (inventory.isComplete || closedAt != 0 && !interval.Overlaps(hold.Interval))
 			stored = uniteIntervals(stored, inventory.held[hold.Interval])
 		}
-		switch {
-		case hold.IsPending || stored.End <= hold.Stored.End:
-		case hold.Stored.End != 0:
-			holds[index].Stored.End = stored.End
-		case isComplete:
-			for _, missing := range missingRuns { // These had expired before the hold was confirmed.
-				if missing.End < stored.End {
-					stored.Start = max(stored.Start, missing.End)
-				}
-			}
-			holds[index].Stored = stored
+		// A silent member may have later video of the hold, behind segments that expired before it was confirmed.
+		isEndKnown := isComplete || stored.End >= min(hold.Interval.End, a.obeyedExpiry)
+		if hold.IsPending || stored.End == 0 || hold.Stored.End == 0 && !isEndKnown {
+			continue
 		}
+		for _, missing := range missingRuns { // These may have expired before the hold was confirmed.
+			if missing.End < max(stored.End, hold.Stored.End) || missing.Start < hold.Stored.Start {
+				stored.Start = max(stored.Start, missing.End)
+			}
+		}
+		holds[index].Stored = uniteIntervals(hold.Stored, stored)
 	}
 	return holds
 }

@@ -64,8 +64,21 @@ func CompareCosts(t *testing.T, simulateDay func(day int), measureCosts func() C
 	}
 }
 
+// waitUntilIdle lets background work such as a compaction finish, whose CPU time is not an operation's.
+func waitUntilIdle() {
+	const window = 5 * minSampleTime
+	for {
+		start := measure.GetOwnCPUTime()
+		time.Sleep(window)
+		if measure.GetOwnCPUTime()-start < window/20 {
+			return
+		}
+	}
+}
+
 // MeasureMicroseconds returns the process's CPU time for one call of operation.
 func MeasureMicroseconds(operation func()) float64 {
+	waitUntilIdle()
 	lowest := math.Inf(1)
 	for range sampleCount {
 		start, callCount := measure.GetOwnCPUTime(), 0
