@@ -91,3 +91,31 @@ to pass through it. Some were fenced and imported 12 s late. One camera that sta
 seconds. The others are at 158 s on seven nodes, which suggests a record or checker machine.
 
 **Cold start of 18.8 s.** Three capture nodes were relieved during it. **The gateway's 153 MiB** was not traced; record nodes grew by 50 MiB.
+
+## Rehearsals of the converged layout
+
+600 cameras on 15 converged machines, with three gateways and six console machines: 36 VMs, BBR. None is a pass.
+
+| scenario, seed | commit | outcome |
+| --- | --- | --- |
+| `metro`, 2001 | `4ed5d03` | Completed, but I deleted the report before I had a copy. The saved run, 48 MB, had made the transfer fail. |
+| `slow-machines`, 2101 | `77eaa92` | The same mistake. Evaluate on the coordinator's machine, and copy only the report. |
+| `metro`, 2201 | `ef8892a` with `6509732` | **Failed P3, P4 and P5**; see below. |
+| `metro`, 2301, and `slow-machines`, 2401 | `3c5a473` | The machines were released early in the timelines. No result. |
+
+In the third, one VM was lost at 358 s, outside the timeline. Control had moved ten of its cameras as late at 182 s. Of the 57 losses
+of frames and 4 duplicate alerts, all that the report lists are at those two times. Three cameras lagged by 8.3 to 23.6 s when the timeline
+then paused a second machine. That double failure is the likely cause; it was not traced.
+
+| measure | target | seed 2201 |
+| --- | --- | --- |
+| alert under F1 to F3: max, p99 | 500, 300 ms | **707, 366 ms** |
+| lag under F1 to F3 | 2 s | 1.63 s |
+| playback start, p99 | 500 ms | 109 ms |
+| alert with impaired links | 1,000 ms | **1,592 ms** |
+| slow machine: later lag, earlier video, gap | 5, 15, 4 s | 1.6, **21.1**, 1.7 s |
+| failover gap | 2.5 s | 2.0 s |
+| RSS growth of a capture node, and of a gateway | 128 MiB | **301, 239 MiB** |
+
+The alert misses were not traced. In the first run, a gateway with 167 playbacks had 203 MiB of RSS, and pooled
+buffers were 70 of its 105 MiB of live heap.
