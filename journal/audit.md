@@ -438,14 +438,15 @@ shortened two timeouts. Each fault ran once, alone. As a control, `pause/record`
 
 | | finding | cause | state |
 | --- | --- | --- | --- |
-| E1 | A camera's outage was `capture_failover` with `limit=2`, and `camera_unreachable` otherwise. | A page that ends at an import takes it for a new owner. Shown in a unit test; inferred for the runs. | Open. |
+| E1 | A camera's outage was `capture_failover` with `limit=2`, and `camera_unreachable` otherwise. | A page that ends at an import takes it for a new owner. Shown in a unit test; inferred for the runs. | Changed in ac66ae3. |
 | E2 | A segment list gave 503 once, as the control leader stopped. | By reading: a gap with an unsealed import is `unavailable` until control answers. | Open. |
 | E3 | A 503 said "fewer than 2 record machines are registered" in a cluster of eight. | A member was cut off while the event group formed. | Open. |
-| E4 | A camera's outage of 6 s became `capture_failover` permanently. | A trial won as the camera returned. By reading, a candidate confirms a cause only if it saw the gap begin. | Open. |
+| E4 | A camera's outage of 6 s became `capture_failover` permanently. | A trial won as the camera returned. By reading, a candidate confirms a cause only if it saw the gap begin. | Changed in 9b90af5. |
 | E5 | A successor, or a restarted owner, repeated an alert without `same_as`. | Alerts without an onset, or from one node name, never matched. | Fixed in 254adda and 8a005fc. |
 | E6 | Two moves within 2 s repeated an alert, without a failure. | A node did not pass on its predecessor's alerts. | Fixed in 8a005fc. |
 | E7 | With two record nodes down, the planner evacuated healthy capture nodes. | It blamed them for the storage wait. | Fixed in bc275bc. |
-| E8 | A camera with a healthy owner and no standby had two linked IDs, 1 ms apart, with two record nodes down. | Not traced. | Open. |
+| E8 | A camera with a healthy owner and no standby had two linked IDs, 1 ms apart, with two record nodes down. So had a `critical` camera while another capture node was starved. | Not traced. One failed poll of the owner may make a standby or candidate publish. | Open. |
+| E9 | After a rack was killed, a segment was acknowledged on two machines of one rack. | By reading: a takeover counts a recovered segment's holders, and chooses its second one, without their domains. | Open. |
 
 The documents permit three things that the audit reports as notes. With two record nodes down in different racks, some cameras acknowledge
 nothing until one returns (9.3 s of lag). A camera that moves while its newest video is unreadable gets a `discontinuity` without a
@@ -475,10 +476,15 @@ and only six were read.
 | Record nodes in a subset, 17 to 36 (d3ce57b) | **No** | Accepted: it is the price of repair in 12 hours. |
 | FIFO must delay a camera by 15 batches, not 20 | For the product | FIFO now has the same credit as DRR. |
 | An idle cluster may commit the expiry time | Slightly weaker | The count is still bounded. |
-| `TestDemotedOwnerWithAFullWindowKeepsReadingTheCamera` deleted | **No** | No replacement was found. A port of it passed. |
+| `TestDemotedOwnerWithAFullWindowKeepsReadingTheCamera` deleted | **No** | No replacement was found. Restored in 4ccfb8a. |
 | `cannot-send` names the record nodes as the target (03aa7b6) | For frames and alerts; not for lag | Accepted: nothing can be acknowledged in that partition. |
+| Checker: an alert matches an intrusion within its time error (41f0406, e20164a) | **No**, during a fault | Accepted: as for segments, and the stated error is now checked. |
+| Checker: a single-session camera's move after a lost trial (40b09f4) | Slightly weaker | Accepted: the rule had missed a real change of owner. |
 
 ### Runs
+
+No run of the current product found a lost or changed segment, a silent hole or a missed intrusion. The whole audit at 7264483 compared
+357,192 frames and 1,302 intrusions. It preceded the changes for E1 and E4.
 
 "Short tests" is `go test -race ./test/audit`. Other rows are `test/audit/run 2m SEED JOBS 62b128f PARTS`.
 
@@ -490,3 +496,6 @@ and only six were read.
 | f51ae75 | 1 | short tests, three times | 57 | All failed: E4 once, the removed user twice |
 | eb6a2aa | 61101 | `capture`, `control`, `racks`, `recovery` | 45 | E8; one part failed |
 | eb6a2aa | 1 | `TestRecoveryFaults`, three times | 18 | none |
+| 1e2a406 | 61201 | `capture`, `control`, `racks`, `wide`, `rolling-upgrade` | 71 | none |
+| 7264483 | 1 | short tests, three times | 57 | none; 112 to 117 s |
+| 7264483 | 61301 | **all 13** | 164 | **Failed:** E1 in `wide`, E8 in `pairs`, E9 in `racks` |
