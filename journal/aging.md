@@ -29,3 +29,10 @@ The large site has 2.2 million events a day, and writing 400 days of them would 
 every event rate down to 3,000 a day (`-age.daily-events`); the small site runs at its full rate. The video store gets one
 segment for each feed and 4 hours, and 100 runs for a lossy feed. A held event at the old end brings back the deletion
 markers behind it, until Pebble compacts them.
+
+## A compaction in the measurement
+
+A whole run on a busy machine failed, with ratios of 2.1 to 2.7 for event lists and 3.6 for the expiry pass. In a profile of day 400's lists,
+44% of the process's CPU time was a compaction that the compressed days had left running. The benchmark now waits until the process is idle
+before it times a query. On two CPUs of its own it then passed for both sites. The expiry pass is still timed beside compactions; its ratio
+was 1.1 in the profiled run, so that check can fail on a busy machine.

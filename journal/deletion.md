@@ -81,3 +81,10 @@ the pending state of holds failed in none of 100, because a node that is cut off
 - A needless alarm is possible for video of unknown age: behind an unconfirmed step, or before a camera's long pause once every node
   that expired it has lost its disk or evicted.
 - There is no way back from a future clock that a cold start or an admin has chosen.
+
+## A hold that is confirmed while a member is silent
+
+Seed 1001 of 2,000 labelled lost held video as expired. `Hold.Stored` was first set only when every member had answered. One stayed silent
+from the confirmation until both copies were lost, after the retention. Now the answers at hand set it, and a later audit can extend it in both
+directions. It still waits if a silent member could have later video behind expired segments, since those would then count as lost.
+All 2,000 seeds pass. They took 38 minutes by extrapolation in one process, and take 81 s with one process for each seed.

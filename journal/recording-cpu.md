@@ -122,3 +122,10 @@ can preserve it, and the copy would be acknowledged and unreadable. GMAC from th
 That wins back 11% of the 22% that the removals and the new features cost. Twice tuned MediaMTX is about 490 cameras per core, or
 0.61 cores for these 300 against 0.98. Encryption, the hashes, the checksums and the kernel's three receives and two sends take about
 half of what is left, and context switches a fifth, so no single further change reaches it.
+
+## Between machines
+
+Profiles of 12 s on a converged VM with 40 cameras (`4ed5d03`). Capture used 0.46 cores, of which 0.28 were calibrated work. Of the rest, system
+calls took 23% and the scheduler 22%; encryption, hash and checksum together 7%. Record used 0.18 cores: 30% in system calls, 17% in the scheduler, 6% on
+hash and checksum. So on small machines the cost is per message, not per byte. Batching control messages is the untried step.
+At 6,000 cameras capture and record used 11.8 cores per 1,000 without the calibrated work.

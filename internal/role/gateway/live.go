@@ -82,8 +82,8 @@ func (v *liveViewer) checkAccess() error {
 }
 
 func newSilenceProblem(cameraID string) error {
-	return newProblem(http.StatusServiceUnavailable, "camera %q has sent no live video for %s: see its state, and retry",
-		cameraID, livefeed.MaxSilence)
+	return newProblem(http.StatusServiceUnavailable, "no decodable frame of camera %q has arrived for %s: "+
+		"check its state and its keyframe interval, and retry", cameraID, livefeed.MaxSilence)
 }
 
 // sendFrames calls send with each frame until it fails or the call ends. Only the first frame has a timeout, so
