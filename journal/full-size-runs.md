@@ -15,3 +15,10 @@ accepts that only around an injected failure of the camera's owner, and it was n
 
 Neither cause is confirmed. The 1.38 s alert began 0.1 s after the links were capped, and the worst from 10 s later was 903 ms. That suggests the video
 already in flight under the old send window. The RSS growth of 259 MiB was not traced.
+
+## 24,000 cameras, `90fe682`, seed 2302
+
+All 1,806 nodes started, and admission took 30 s. Before the first fault, cameras were already changing epochs and listings timed out. The worst lag
+under F2 was 121 s. The run is invalid: all 24 checker shards and two simulators fell behind. It reported 66,316 segments not listed, 2,435 silent
+holes, 2,132 losses of frames and 377 missed intrusions; how many are real is unknown. Record nodes used 68 cores and gateways 64, and one of each grew
+by over 600 MiB. Nothing was traced. The first release was far better on as many hosts, so suspect the event group's load and the planner's trials.
