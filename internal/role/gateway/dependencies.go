@@ -23,7 +23,8 @@ type dependencies struct {
 }
 
 func connectDependencies(ctx context.Context, env *node.Env) (dependencies, error) {
-	control, err := controlclient.Connect(ctx, env.GetControlEnvironment(), controlclient.Options{Capacity: env.GetBaseCapacity()})
+	control, err := controlclient.Connect(ctx, env.GetControlEnvironment(),
+		controlclient.Options{Capacity: env.GetBaseCapacity()})
 	if err != nil {
 		return dependencies{}, err
 	}

@@ -62,7 +62,8 @@ func (l *Lane) makeAlertEvent(track *tracking.Track) cluster.Event {
 	details := &cluster.Alert{
 		Detector: l.camera.Spec.Detector, Zone: found.Zone, ZoneName: l.camera.Spec.GetZoneSettings(found.Zone).Name,
 		Box: found.Box, Confidence: found.Confidence, Object: found.Object, Class: found.Class,
-		Node: l.dispatcher.config.NodeName, AnalyzerStart: l.alerts.openedAt, OnsetBox: track.EntryBox, TimeError: l.timeErrors.getTimeError(track.LastSeen),
+		Node: l.dispatcher.config.NodeName, AnalyzerStart: l.alerts.openedAt, OnsetBox: track.EntryBox,
+		TimeError: l.timeErrors.getTimeError(track.LastSeen),
 	}
 	if track.ObservedBeforeEntry > 0 {
 		details.Onset, details.OnsetUncertainty = track.EnteredAt, track.SkippedBeforeEntry

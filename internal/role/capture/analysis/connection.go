@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
+
 	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/base/fairqueue"
@@ -48,21 +50,24 @@ type connection struct {
 	stop          context.CancelFunc
 
 	// The dispatcher's mutex protects the rest.
-	disconnect    context.CancelFunc // ends the current connection
-	sendQueue     chan *request
-	credit        detector.Reply // the last reply; Window is zero without a connection
-	outstanding   []*request     // in the order sent
-	sentAt        time.Time
-	latency       time.Duration
-	suspended     bool // it gets probes only
-	suspendedAt   time.Time
-	probeInterval time.Duration
-	nextProbeAt   time.Time
+	disconnect   context.CancelFunc // ends the current connection
+	sendQueue    chan *request
+	credit       detector.Reply // the last reply; Window is zero without a connection
+	outstanding  []*request     // in the order sent
+	sentAt       time.Time
+	latency      time.Duration
+	suspended    bool // it gets probes only
+	suspendedAt  time.Time
+	probeBackoff backoff.ExponentialBackOff
+	nextProbeAt  time.Time
 }
 
 func startConnection(pool *pool, node cluster.Node) *connection {
 	ctx, cancel := context.WithCancel(pool.dispatcher.ctx)
 	c := &connection{pool: pool, name: node.Name, address: node.Address, stop: cancel}
+	c.probeBackoff = backoff.ExponentialBackOff{
+		InitialInterval: minProbeInterval, MaxInterval: maxProbeInterval, Multiplier: 2,
+	}
 	pool.dispatcher.group.Go(func() {
 		for {
 			c.handleDisconnect(c.runStream(ctx))
@@ -243,10 +248,9 @@ func (c *connection) suspend(skipReason string, now time.Time) {
 
 func (c *connection) postponeProbe(now time.Time) {
 	if now.Sub(c.nextProbeAt) > probeBackoffReset {
-		c.probeInterval = 0
+		c.probeBackoff.Reset()
 	}
-	c.probeInterval = min(max(2*c.probeInterval, minProbeInterval), maxProbeInterval)
-	c.nextProbeAt = now.Add(c.probeInterval)
+	c.nextProbeAt = now.Add(c.probeBackoff.NextBackOff())
 }
 
 // finishProbe demands a margin below the timeout, because a probe meets an unloaded detector.

@@ -150,7 +150,8 @@ func (p *pool) takeMailbox(ticket fairqueue.Ticket[*Lane], now time.Time) *reque
 // sendProbes tests suspended connections with a duplicate of the last frame, so that no camera waits for a probe.
 func (p *pool) sendProbes(now time.Time) {
 	for _, connection := range p.connections {
-		if connection.suspended && connection.credit.Window > 0 && len(connection.outstanding) == 0 && now.After(connection.nextProbeAt) {
+		if connection.suspended && connection.credit.Window > 0 && len(connection.outstanding) == 0 &&
+			now.After(connection.nextProbeAt) {
 			p.lastFrame.data.Retain()
 			connection.sendRequest(&request{header: p.lastHeader, frame: p.lastFrame, sentAt: now})
 		}
