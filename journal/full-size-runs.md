@@ -22,3 +22,6 @@ All 1,806 nodes started, and admission took 30 s. Before the first fault, camera
 under F2 was 121 s. The run is invalid: all 24 checker shards and two simulators fell behind. It reported 66,316 segments not listed, 2,435 silent
 holes, 2,132 losses of frames and 377 missed intrusions; how many are real is unknown. Record nodes used 68 cores and gateways 64, and one of each grew
 by over 600 MiB. Nothing was traced. The first release was far better on as many hosts, so suspect the event group's load and the planner's trials.
+
+Two changes since the passing rehearsal of 32 machines add work, by reading; neither is measured. `findReplicaHolder` lists and hashes every capture
+node up to five times a second on each of them. `MaxMatchDistance` rose from 5 to 30 s, which widens every search for an alert's matches.

@@ -74,3 +74,6 @@ and no bound. An alert states its frame's error. `stale` ignores it, or every al
 | A draining owner lost its storage while the candidate waited for a GOP of 10 s: 7.3 s of lag. | `handover-faults.yaml` | The trial moves to the standby: 3.7 s. |
 
 Open: on half of its uplink, a node's video of the first second lagged up to 5.2 s in 2 of 4 runs of `slow-uplink.yaml`.
+
+`joins.yaml` passed 15 of 20 new seeds, run concurrently on a saturated host. Seeds 303, 313 and 316 had duplicate alerts around moves, 306 a gap
+of 1 ms after two quick moves, and 314 blamed the camera for a killed owner's gap, possibly through 9b90af5. `congestion.yaml` passed 1 of 3.

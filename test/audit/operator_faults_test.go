@@ -309,7 +309,7 @@ func (a *audit) restoreBackup(fault *faultRecord, _ time.Duration) {
 	a.checkRemovedUser()
 }
 
-// checkRemovedUser allows the record nodes recoveryLimit to reconnect. Until then, only the backup's users are known.
+// checkRemovedUser fails the long audit if the user exists at all, and the short one if it does for recoveryLimit.
 func (a *audit) checkRemovedUser() {
 	start, foundAt := time.Now(), time.Time{}
 	if err := waitUntil(recoveryLimit, func() error {
@@ -321,6 +321,6 @@ func (a *audit) checkRemovedUser() {
 	}); err != nil {
 		a.addFinding("write-lost", time.Now(), "%v", err)
 	} else if !foundAt.IsZero() {
-		a.addFinding("note/removed-user-restored", foundAt, "it was removed again within %s", time.Since(start))
+		a.addFinding("late/removed-user-restored", foundAt, "it was removed again within %s", time.Since(start))
 	}
 }
