@@ -76,8 +76,8 @@ test.each([
 ])('a step on %s is one frame of %i ms', async (id, frameDuration) => {
   await waitForVideo(id, startTime + 4 * SECOND);
   const page = await openPlayer([id], startTime, true);
-  // At 10 fps, 25 steps cross a boundary between media segments.
-  const count = frameDuration === 100 ? 25 : 5;
+  // The steps of 2.5 s cross a boundary between media segments, wherever they start.
+  const count = (2.5 * SECOND) / frameDuration;
   for (const [key, direction] of [
     ['.', 1],
     [',', -1],
@@ -86,6 +86,18 @@ test.each([
       expect(Math.abs((await stepFrame(page, key)) - direction * frameDuration)).toBeLessThan(frameDuration / 4);
   }
   await expectPicturesAtPlayhead(page);
+});
+
+test('a step into a segment that is still loading is one frame', async () => {
+  const page = await openPage(cluster.signInLink);
+  await page.route('**/hls/segment.m4s*', async (route) => {
+    await new Promise((resolve) => setTimeout(resolve, 2 * SECOND));
+    await route.continue();
+  });
+  await page.getByText('Feed live').waitFor();
+  await goToFragment(page, buildCameraLink(['b-frames'], startTime + SECOND, true));
+  await expect.poll(() => readPictureTimes(page)).toHaveLength(1);
+  for (let index = 0; index < 63; index++) expect(Math.abs((await stepFrame(page, '.')) - 40)).toBeLessThan(10);
 });
 
 test('playing into a gap leaves the last frame before it', async () => {

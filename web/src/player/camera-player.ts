@@ -5,7 +5,7 @@ import { LiveVideo } from '../live/live-video';
 import { Clip } from './clip';
 import { Picture } from './picture';
 import type { Playhead } from './playhead';
-import { Recording, RETRY_DELAY_MS, type Absence } from './recording';
+import { isWaiting, Recording, RETRY_DELAY_MS, type Absence } from './recording';
 
 /** At normal speed. */
 const LOOK_AHEAD_MS = 3 * SECOND;
@@ -21,7 +21,7 @@ export class CameraPlayer {
   readonly state = signal<PlayerStatus['state']>('loading');
   readonly failureMessage = signal('');
   readonly picture: Picture;
-  private readonly recording: Recording;
+  readonly recording: Recording;
   private liveVideo?: LiveVideo;
   /** The frame that was decoded last. */
   private decoded?: { clip: Clip; index: number };
@@ -39,7 +39,7 @@ export class CameraPlayer {
   /** Returns true while the video at time is on its way, so that the playhead must not pass it. */
   isBuffering(time: number): boolean {
     const clip = this.recording.findClip(time);
-    return !(clip instanceof Clip) && (clip.state === 'loading' || clip.state === 'pending');
+    return !(clip instanceof Clip) && isWaiting(clip);
   }
 
   /** Decodes the frame at time, and returns the function that shows it. */
@@ -70,14 +70,6 @@ export class CameraPlayer {
     }
   }
 
-  /** Returns a time at which the frame after (1) or before (-1) the one at time shows, if that one is loaded. */
-  findAdjacentTime(time: number, direction: 1 | -1): number | undefined {
-    const clip = this.recording.findClip(time);
-    if (!(clip instanceof Clip)) return undefined;
-    const adjacent = clip.frames[clip.findFrameIndex(time) + direction];
-    return adjacent?.time ?? (direction > 0 ? Math.ceil(clip.end) : clip.start - 1);
-  }
-
   close(): void {
     this.liveVideo?.close();
     this.recording.close();
@@ -99,8 +91,7 @@ export class CameraPlayer {
   }
 
   private setStatus(status: PlayerStatus, time: number): void {
-    const isWaiting = status.state === 'loading' || status.state === 'pending';
-    const isHeld = isWaiting && Math.abs(this.picture.time - time) < MAX_HELD_PICTURE_OFFSET_MS;
+    const isHeld = isWaiting(status) && Math.abs(this.picture.time - time) < MAX_HELD_PICTURE_OFFSET_MS;
     if (status.state === 'failed') this.failureMessage.value = status.message;
     this.state.value = isHeld ? 'ready' : status.state;
   }

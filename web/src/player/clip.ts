@@ -41,6 +41,11 @@ export class Clip {
     return new Clip(new VideoSampleSink(track), frames, start, end);
   }
 
+  /** With B-frames it is after start. */
+  get firstFrameTime(): number {
+    return this.frames[0]?.time ?? this.start;
+  }
+
   /** Returns the index of the frame that shows at time. */
   findFrameIndex(time: number): number {
     return Math.max(

@@ -2,6 +2,7 @@ import { batch } from '@preact/signals';
 import { startTask } from '../lib/async';
 import { CameraPlayer } from './camera-player';
 import type { Playhead } from './playhead';
+import { isWaiting } from './recording';
 
 /** If decoding one step takes longer, playback slows down. A background tab therefore skips no video. */
 const MAX_STEP_MS = 250;
@@ -14,6 +15,8 @@ const DEFAULT_FRAME_DURATION_MS = 40;
  */
 export class PlayerGroup {
   private readonly players = new Set<CameraPlayer>();
+  /** A step from time, which waits for its video. */
+  private pendingStep?: { camera: string; direction: 1 | -1; time: number };
 
   constructor(private readonly playhead: Playhead) {}
 
@@ -39,10 +42,8 @@ export class PlayerGroup {
   /** Pauses, and moves by one frame of camera. */
   stepFrame(camera: string, direction: 1 | -1): void {
     this.pauseOn(camera);
-    const time = this.playhead.time.value;
-    const player = this.findPlayer(camera);
-    if (player?.isBuffering(time)) return;
-    this.playhead.seekTo(player?.findAdjacentTime(time, direction) ?? time + direction * DEFAULT_FRAME_DURATION_MS);
+    this.pendingStep = { camera, direction, time: this.playhead.time.value };
+    this.applyPendingStep();
   }
 
   /** Returns the function that stops the playback. */
@@ -56,7 +57,20 @@ export class PlayerGroup {
     });
   }
 
+  /** Any other move of the playhead, or resuming the playback, cancels the step. */
+  private applyPendingStep(): void {
+    const { playhead, pendingStep } = this;
+    if (pendingStep?.time === playhead.time.value && playhead.isPaused.value) {
+      const { camera, direction, time } = pendingStep;
+      const target = this.findPlayer(camera)?.recording.findAdjacentTime(time, direction);
+      if (typeof target === 'object' && isWaiting(target)) return;
+      playhead.seekTo(typeof target === 'number' ? target : time + direction * DEFAULT_FRAME_DURATION_MS);
+    }
+    this.pendingStep = undefined;
+  }
+
   private async showNextFrames(elapsedMs: number): Promise<void> {
+    this.applyPendingStep();
     const { playhead } = this;
     const players = [...this.players];
     const initialTime = playhead.time.value;

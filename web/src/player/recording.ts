@@ -20,6 +20,9 @@ const MAX_REORDER_MS = 500;
 /** In state "pending", the video is being recorded and is not listed yet. */
 export type Absence = { state: 'loading' | 'pending' | 'no_video' } | { state: 'failed'; message: string };
 
+/** Returns true if the video is on its way. */
+export const isWaiting = ({ state }: { state: string }) => state === 'loading' || state === 'pending';
+
 interface Listing {
   window: Interval;
   segments: MediaSegment[];
@@ -77,20 +80,56 @@ export class Recording {
   findClip(time: number): Clip | Absence {
     const listing = this.getListing(time);
     if (!listing) return this.listingFailure ?? { state: 'loading' };
-    const segment = listing.segments.findLast(({ start }) => start <= time);
+    const index = listing.segments.findLastIndex(({ start }) => start <= time);
+    const [previous, segment] = [listing.segments[index - 1], listing.segments[index]];
     const unlisted: Absence =
       time < listing.completeUntil ? { state: 'no_video' } : (this.listingFailure ?? { state: 'pending' });
-    if (!segment || time >= segment.end + MAX_REORDER_MS) return unlisted;
-    for (const { segment: loaded, result } of this.downloads.values()) {
-      if (loaded.start === segment.start && result instanceof Clip && time < result.end) return result;
+    // Past completeUntil, a clip can lack B-frames that show before its last frame.
+    if (!segment || time >= Math.min(segment.end + MAX_REORDER_MS, listing.completeUntil)) return unlisted;
+    const result = this.findSegmentClip(segment, time);
+    // With B-frames, a segment's last frames show after the next segment's start, which is a decode time.
+    if (previous?.end === segment.start && time < segment.start + MAX_REORDER_MS) {
+      const earlier = this.findSegmentClip(previous, time);
+      const changeTime = result instanceof Clip ? result.firstFrameTime : earlier instanceof Clip ? earlier.end : 0;
+      if (time < changeTime && (earlier instanceof Clip || isWaiting(earlier))) return earlier;
     }
-    const result = this.downloads.get(segment.url.href)?.result ?? { state: 'loading' };
     if (!(result instanceof Clip)) return result;
-    return time < Math.min(segment.end, result.end + MAX_REORDER_MS) ? result : unlisted;
+    return time < Math.max(result.end, Math.min(segment.end, result.end + MAX_REORDER_MS)) ? result : unlisted;
+  }
+
+  /**
+   * Returns a time at which the frame after (1) or before (-1) the one at time shows. It returns an Absence if there is
+   * no frame at time, or if the next frame is on its way.
+   */
+  findAdjacentTime(time: number, direction: 1 | -1): number | Absence {
+    const clip = this.findClip(time);
+    if (!(clip instanceof Clip)) return clip;
+    const index = clip.findFrameIndex(time);
+    const segments = this.listing?.segments ?? [];
+    if (direction < 0) {
+      const hasPredecessor = segments.some(({ end }) => end === clip.start);
+      return clip.frames[index - 1]?.time ?? (hasPredecessor ? clip.firstFrameTime : clip.start) - 1;
+    }
+    const nextTime = clip.frames[index + 1]?.time;
+    const end = segments.find(({ start }) => start === clip.start)?.end;
+    const successor = nextTime === undefined ? segments.find(({ start }) => start === end) : undefined;
+    const target = nextTime ?? Math.ceil(clip.end);
+    const next = successor ? this.findSegmentClip(successor, target) : this.findClip(target);
+    if (!(next instanceof Clip)) return isWaiting(next) ? next : target;
+    const shownTime = clip.frames[index]?.time ?? time;
+    return next.frames.find((frame) => frame.time > shownTime)?.time ?? target;
   }
 
   close(): void {
     this.lifetime.abort();
+  }
+
+  /** Prefers a shorter clip that was listed earlier, as long as it has every frame up to time. */
+  private findSegmentClip(segment: MediaSegment, time: number): Clip | Absence {
+    for (const { segment: loaded, result } of this.downloads.values()) {
+      if (loaded.start === segment.start && result instanceof Clip && time < loaded.end) return result;
+    }
+    return this.downloads.get(segment.url.href)?.result ?? { state: 'loading' };
   }
 
   private getListing(time: number): Listing | undefined {
