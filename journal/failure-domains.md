@@ -29,6 +29,19 @@ outside any one domain when the cluster has them.
 Writers of the first release ignore domains, so a fence by domain would be unsafe for them. They declare no format when they open
 an epoch, and get a plain one.
 
+## A seal acknowledges too
+
+**Problem.** The audit saw a segment acknowledged on two machines of one rack, a second after another rack died. The simulation
+checked domains only in the writer's acknowledgements. With the same check at each seal, seed 10 failed, as did a rack's power loss.
+One count of "two members" had survived the conversion: a takeover gave the tail a second copy on the next member of the nodeset.
+
+The takeover now copies until the holders are a write quorum. It accepts one domain only if no member of another has answered
+within 750 ms, which one failure among three domains cannot cause. A listing also waits for holders in two domains, and the successor
+publishes a recovered segment's event only with those. 3,000 seeds pass, with and without domains.
+
+Falling back to the same rack when the other rack's member refuses the copy was rejected. That is a second failure, which already blocks
+a seal, and the successor's spool loses nothing meanwhile.
+
 ## Measured
 
 `scenarios/racks.yaml` on 20 virtual machines with 62 cores: 240 cameras, 1.07 Gbit/s, three racks of four machines. The power loss

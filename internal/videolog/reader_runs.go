@@ -115,7 +115,7 @@ func (r *Reader) listEpochRuns(ctx context.Context, camera string, e visibleEpoc
 func (r *Reader) listEpoch(ctx context.Context, e visibleEpoch, request protocol.Request) *protocol.Listing {
 	request.Kind, request.Epoch = protocol.KindList, e.epoch.Number
 	members := protocol.ListMembers(r.control, e.epoch)
-	listing := protocol.NewListing(request, e.bound, len(members))
+	listing := protocol.NewListing(request, e.epoch, e.bound, len(members))
 	r.queryNodes(ctx, members, request, requiredAnswerTimeout, func(received answer) time.Duration {
 		listing.AddResponse(received.node, received.Response)
 		return listingTimeouts[listing.GetProgress()]

@@ -2,10 +2,12 @@ package capture
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/videolog"
 	"github.com/faircam/faircam/internal/videolog/protocol"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
@@ -47,7 +49,7 @@ func (p *pipeline) publishRecoveredSegments(ctx context.Context, logEnd clock.Ti
 		for _, recovered := range list.Segments {
 			if last := list.Segments[len(list.Segments)-1]; recovered.Epoch == last.Epoch &&
 				recovered.Sequence > last.Watermark {
-				if len(recovered.Machines) < protocol.CopyCount {
+				if !p.isReplicated(recovered) {
 					return
 				}
 				p.publishSegment(recovered.Header, recovered.Machines, now)
@@ -58,6 +60,19 @@ func (p *pipeline) publishRecoveredSegments(ctx context.Context, logEnd clock.Ti
 			}
 		}
 	})
+}
+
+// isReplicated reports whether the listed holders are a write quorum, or two machines while only one failure domain
+// of the epoch is up.
+func (p *pipeline) isReplicated(info videolog.SegmentInfo) bool {
+	camera, _ := p.control.GetCamera(p.id)
+	epoch, _ := camera.GetEpoch(info.Epoch)
+	running := slices.DeleteFunc(slices.Clone(epoch.Nodeset), func(member string) bool {
+		node, _ := p.control.GetNode(member)
+		return node.DownSince != 0
+	})
+	return len(info.Machines) >= protocol.CopyCount &&
+		(epoch.Domains == nil || epoch.HasWriteQuorum(info.Nodes) || !epoch.HasWriteQuorum(running))
 }
 
 func (s *services) publishSegment(header segment.Header, machines []string, now clock.Time) {

@@ -31,6 +31,7 @@ type SegmentInfo struct {
 // whichever members have not answered.
 type Listing struct {
 	request      Request
+	epoch        cluster.Epoch
 	bound        Watermark
 	pendingCount int
 	runs         []segment.Run
@@ -41,8 +42,8 @@ type Listing struct {
 
 // NewListing returns an empty listing. bound is the epoch's seal, or a watermark that was obtained
 // before the request was sent; its Start may be any lower bound.
-func NewListing(request Request, bound Watermark, memberCount int) *Listing {
-	return &Listing{request: request, bound: bound, pendingCount: memberCount}
+func NewListing(request Request, epoch cluster.Epoch, bound Watermark, memberCount int) *Listing {
+	return &Listing{request: request, epoch: epoch, bound: bound, pendingCount: memberCount}
 }
 
 // AddResponse merges the answer of one member. A failure says nothing about what the member holds.
@@ -93,7 +94,7 @@ type Progress int
 const (
 	// MissingSegments means that a member that has not answered may hold more segments.
 	MissingSegments Progress = iota
-	// MissingLocations means that every segment is listed, but not with all of its copies.
+	// MissingLocations means that every segment is listed, but not with a write quorum of copies.
 	MissingLocations
 	// MissingExpired means that only segments are missing that other members have already deleted.
 	MissingExpired
@@ -109,7 +110,7 @@ func (l *Listing) GetProgress() Progress {
 	case len(missing) > 0 && l.pendingCount >= CopyCount,
 		slices.ContainsFunc(missing, func(r MissingRange) bool { return r.Cause == cluster.CauseUnavailable }):
 		return MissingSegments
-	case slices.ContainsFunc(l.segments, func(info SegmentInfo) bool { return len(info.Nodes) < CopyCount }):
+	case slices.ContainsFunc(l.segments, func(info SegmentInfo) bool { return !l.epoch.HasWriteQuorum(info.Nodes) }):
 		return MissingLocations
 	case len(missing) > 0:
 		return MissingExpired

@@ -3,6 +3,8 @@ package protocol
 import (
 	"slices"
 	"time"
+
+	"github.com/faircam/faircam/internal/cluster"
 )
 
 const (
@@ -15,8 +17,7 @@ const (
 // recovery finds the seal of an epoch whose writer has failed or may still be running.
 //
 // It first fences members until the others contain no write quorum. It then asks those members for their
-// tails in a round,
-// and uses an answer only if it comes from the incarnation that was fenced. All members that count
+// tails in a round, and uses an answer only if it comes from the incarnation that was fenced. All members that count
 // were therefore fenced at the same instant, the start of the round, which proveUnfenced relies on.
 type recovery struct {
 	*sealer
@@ -147,30 +148,50 @@ func (r *recovery) startRound() {
 	}
 }
 
-// evaluateTails proposes the seal once it is decided and all of its segments have two copies. It
+// replicationLevel orders sets of members by the failures that their copies survive.
+type replicationLevel int
+
+const (
+	levelOneMachine replicationLevel = iota
+	levelOneDomain
+	levelWriteQuorum
+)
+
+func getReplicationLevel(epoch cluster.Epoch, members []string) replicationLevel {
+	switch {
+	case epoch.HasWriteQuorum(members):
+		return levelWriteQuorum
+	case len(members) >= CopyCount:
+		return levelOneDomain
+	}
+	return levelOneMachine
+}
+
+// evaluateTails proposes the seal once it is decided and a write quorum holds each of its segments. If the members
+// that answer within lastMemberTimeout contain none, their level suffices and repair adds the missing copy. It
 // starts copies only if mayCopy is set, because an outstanding answer often shows the second copy.
 func (r *recovery) evaluateTails(mayCopy bool) {
 	if r.roundCount == 0 || !r.hasQuorum(listNodes(r.tails)) {
 		return
 	}
-	presentCount := len(ListMembers(r.sender.runtime, r.epoch))
-	decision := decideSeal(r.epoch, r.tails, len(r.tails) >= presentCount, r.sender.runtime.GetClusterTime())
+	present := ListMembers(r.sender.runtime, r.epoch)
+	decision := decideSeal(r.epoch, r.tails, len(r.tails) >= len(present), r.sender.runtime.GetClusterTime())
 	isProvisional := decision.seal.ExtendableUntil != 0
-	requiredCount := min(CopyCount, len(r.tails))
+	requiredLevel := getReplicationLevel(r.epoch, listNodes(r.tails))
 	if isProvisional && r.epoch.Seal != nil {
 		return
 	}
-	if (isProvisional || requiredCount < min(CopyCount, presentCount)) &&
+	if (isProvisional || requiredLevel < getReplicationLevel(r.epoch, present)) &&
 		r.sender.runtime.GetUptime()-r.quorumAt < lastMemberTimeout {
 		return
 	}
 	isReplicated := true
 	for sequence := decision.tailStart; sequence <= decision.seal.LastSequence; sequence++ {
 		// Only a committed segment can lack a holder here, and repair restores its copies.
-		if holders := r.listHolders(sequence); len(holders) > 0 && len(holders) < requiredCount {
+		if holders := r.listHolders(sequence); len(holders) > 0 && getReplicationLevel(r.epoch, holders) < requiredLevel {
 			isReplicated = false
 			if mayCopy {
-				r.copySegment(sequence, holders)
+				r.copySegment(sequence, holders, requiredLevel)
 			}
 		}
 	}
@@ -200,14 +221,18 @@ func (r *recovery) listHolders(sequence uint64) []string {
 	return holders
 }
 
-// copySegment relays a segment from its holder, and tries another destination every hedgeDelay.
-func (r *recovery) copySegment(sequence uint64, holders []string) {
+// copySegment relays a segment from its holder to a member that raises it to requiredLevel, and tries another
+// destination every hedgeDelay.
+func (r *recovery) copySegment(sequence uint64, holders []string, requiredLevel replicationLevel) {
 	runtime := r.sender.runtime
 	if r.copies[sequence] == nil {
 		r.copies[sequence] = &tailCopy{}
 	}
 	progress := r.copies[sequence]
-	candidates := slices.DeleteFunc(listNodes(r.tails), func(node string) bool { return slices.Contains(holders, node) })
+	candidates := slices.DeleteFunc(listNodes(r.tails), func(node string) bool {
+		return slices.Contains(holders, node) ||
+			getReplicationLevel(r.epoch, append(slices.Clip(holders), node)) < requiredLevel
+	})
 	if runtime.GetUptime() < progress.nextAttempt || progress.pendingCount >= len(candidates) {
 		return
 	}

@@ -159,6 +159,8 @@ func (n *captureNode) CommitSeal(id string, epoch uint32, seal cluster.Seal, don
 	n.callControl(func() { done(cluster.Seal{}, errControlUnavailable) }, func() func() {
 		camera, stored := videologtest.CommitSeal(n.cameras[id], epoch, seal)
 		n.cameras[id] = camera
+		sealed, _ := camera.GetEpoch(epoch)
+		n.checkSealedDomains(id, sealed, stored)
 		n.writeTrace("%s proposes %+v for %s epoch %d; stored is %+v", n.name, seal, id, epoch, stored)
 		return func() { done(stored, nil) }
 	})

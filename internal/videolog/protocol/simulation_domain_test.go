@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/videolog/protocol"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -48,6 +49,22 @@ func (s *simulation) checkAcknowledgedDomains(header segment.Header) {
 		s.requireTrue(slices.ContainsFunc(holders, func(name string) bool {
 			return s.getDomain(name) != s.getDomain(holders[0])
 		}), "%v is acknowledged with copies only on %v", getSegmentID(header), holders)
+	}
+}
+
+// checkSealedDomains requires two domains for each segment of a seal, which acknowledges the tail.
+func (s *simulation) checkSealedDomains(camera string, epoch cluster.Epoch, seal cluster.Seal) {
+	domains := map[int]bool{}
+	for _, record := range s.records {
+		if epoch.Domains != nil && !record.isRemoved && slices.Contains(epoch.Nodeset, record.name) {
+			domains[epoch.GetDomainIndex(record.name)] = true
+		}
+	}
+	if len(domains)-s.maxFailedDomainCount < protocol.CopyCount {
+		return
+	}
+	for sequence := uint64(1); sequence <= seal.LastSequence; sequence++ {
+		s.checkAcknowledgedDomains(s.written[segmentID{camera, epoch.Number, sequence}])
 	}
 }
 
@@ -160,4 +177,27 @@ func TestWriterWithOneDomainLeftWaitsForAPlainEpoch(t *testing.T) {
 	s.runFor(3 * time.Second)
 	requireRecording(t, s)
 	requireValidLogs(t, s)
+}
+
+func TestTakeoverCopiesTheTailToASecondDomain(t *testing.T) {
+	for seed := range uint64(20) {
+		s := newSimulation(seed, layout{recordCount: 4, nodesetSize: 4, domainCount: 2, cameraCount: 5})
+		s.maxFailedDomainCount = 0
+		s.runFor(3 * time.Second)
+		for _, record := range s.records {
+			if s.getDomain(record.name) == 1 {
+				s.blockPath(s.captures[0].name, record.name, forever)
+			}
+		}
+		s.runFor(time.Second)
+		s.failOver()
+		for _, record := range s.records {
+			if s.getDomain(record.name) == 1 {
+				record.crashFor(0) // It can then no longer prove that it lacks the tail.
+			}
+		}
+		s.runFor(5 * time.Second)
+		require.NoError(t, s.violation, "seed %d", seed)
+		requireRecording(t, s)
+	}
 }

@@ -36,6 +36,8 @@ type oracle struct {
 	exactReadAt     time.Duration
 	// allowsSingleCopy leaves only an actual loss to reveal a missing second copy.
 	allowsSingleCopy bool
+	// maxFailedDomainCount is the number of domains without which a seal may have to be decided.
+	maxFailedDomainCount int
 }
 
 func (s *simulation) requireTrue(condition bool, format string, arguments ...any) {
@@ -189,7 +191,7 @@ func (p *process) checkListing(camera string, epoch cluster.Epoch, bound protoco
 		Kind: protocol.KindList, Camera: camera, Epoch: epoch.Number, Interval: interval, Limit: 100,
 		RunLimit: 1 + p.random.IntN(8),
 	}
-	listing := protocol.NewListing(request, bound, len(epoch.Nodeset))
+	listing := protocol.NewListing(request, epoch, bound, len(epoch.Nodeset))
 	for _, node := range epoch.Nodeset {
 		p.Call(node, request, func(response protocol.Response) {
 			listing.AddResponse(node, response)

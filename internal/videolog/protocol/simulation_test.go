@@ -40,6 +40,7 @@ func newSimulation(seed uint64, l layout) *simulation {
 		oracle: oracle{
 			written: map[segmentID]segment.Header{}, holders: map[segmentID][]string{}, visibleSequence: map[segmentID]uint64{},
 			acknowledgedUntil: map[string]clock.Time{}, allowsSingleCopy: l.mutation == withoutSecondCopy,
+			maxFailedDomainCount: 1,
 		},
 	}
 	s.startProcess(controlName)
