@@ -101,13 +101,15 @@ func (m *mainStream) runSession(ctx context.Context) error {
 	if m.gaps.getState().Cause != cluster.CauseDiscontinuity {
 		m.gaps.publishCause()
 	}
-	if err := m.encoder.scheduleSetup(ctx, m.id); err != nil {
-		return err
+	if !session.IsResumed() {
+		if err := m.encoder.scheduleSetup(ctx, m.id); err != nil {
+			return err
+		}
+		if m.camera.Load().Spec.Priority == cluster.PriorityCritical {
+			m.encoder.setupQueue.Expedite(m.id) // A long wait would make the standby take over.
+		}
+		m.counters.sessions.Add(1)
 	}
-	if m.camera.Load().Spec.Priority == cluster.PriorityCritical {
-		m.encoder.setupQueue.Expedite(m.id) // A long wait would make the standby take over.
-	}
-	m.counters.sessions.Add(1)
 	return session.Run(ctx, func(frame media.Frame, lossBefore cluster.GapCause) error {
 		if sessionClock := m.client.GetSessionClock(); sessionClock != m.sessionClock {
 			m.isRefused.Store(false)

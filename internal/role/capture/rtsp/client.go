@@ -135,6 +135,9 @@ func (s *Session) Run(ctx context.Context, handler FrameHandler) error {
 	return err
 }
 
+// IsResumed reports whether the session continues a suspended connection, and so needs no setup.
+func (s *Session) IsResumed() bool { return s.negotiated == nil }
+
 // Close releases a session that will not be run. After Run it does nothing.
 func (s *Session) Close() {
 	if s.negotiated != nil {
