@@ -3,7 +3,6 @@ package capture
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/faircam/faircam/internal/base/clock"
@@ -16,8 +15,9 @@ const maxClosedGapCount = 64
 // gapState is a camera's open gap. Cause is empty while frames are recorded.
 type gapState struct {
 	cluster.Gap
-	since       clock.Time
-	isPublished bool
+	since        clock.Time
+	followsVideo bool // since is the end of this node's video
+	isPublished  bool
 }
 
 // gapTracker publishes the cause of each interval in which a camera's frames are missing.
@@ -37,7 +37,7 @@ func (g *gapTracker) setCause(gap cluster.Gap, videoEnd, now clock.Time) {
 	defer g.mutex.Unlock()
 	switch {
 	case g.state.Cause == "":
-		g.state = gapState{since: cmp.Or(videoEnd, g.state.since)}
+		g.state = gapState{since: cmp.Or(videoEnd, g.state.since), followsVideo: videoEnd != 0}
 	case g.state.Cause != gap.Cause && g.state.isPublished:
 		g.publishState(now)
 		g.state = gapState{since: now}
@@ -95,24 +95,28 @@ func (g *gapTracker) publishFollowingGaps(importedEnd clock.Time, publisher even
 	}
 }
 
-// explainTakeoverGap returns the cause of the gap between a predecessor's video and this node's. It is
-// takeoverCause, unless this node had the same gap in a session of its own or the gap may lack no frame.
-// isAfterTrial means that this node began to dial because a running predecessor received the camera late or not at all.
+// explainTakeoverGap returns the cause of the gap between a predecessor's video and this node's. It is takeoverCause,
+// unless the gap may lack no frame or this node had the same gap. Blaming the connection to the camera takes two
+// observations, because a first handshake can be slow for any reason: this node's video stopped with the log's, or the
+// predecessor kept running without video.
 func (g *gapTracker) explainTakeoverGap(interval clock.Interval, takeoverCause cluster.GapCause,
-	isAfterTrial bool) cluster.Gap {
+	wasPredecessorSilent bool) cluster.Gap {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	index := slices.IndexFunc(g.closed, func(gap gapState) bool { return gap.End == interval.End })
-	switch {
-	case interval.End.Sub(interval.Start) < defaultFrameInterval:
+	if interval.End.Sub(interval.Start) < defaultFrameInterval {
 		return cluster.Gap{Cause: cluster.CauseDiscontinuity, End: interval.End}
-	case index >= 0 && isAfterTrial && isConnectivityCause(g.closed[index].Cause):
-	case index < 0 || g.closed[index].since.Sub(interval.Start) > maxFrameInterval:
-		return cluster.Gap{Cause: takeoverCause, End: interval.End}
 	}
-	gap := g.closed[index].Gap
-	gap.IsConfirmed = true
-	return gap
+	for _, own := range g.closed {
+		isSameGap := own.since.Sub(interval.Start) <= maxFrameInterval
+		if isConnectivityCause(own.Cause) {
+			isSameGap = isSameGap && own.followsVideo || wasPredecessorSilent
+		}
+		if isSameGap && own.End == interval.End {
+			own.IsConfirmed = true
+			return own.Gap
+		}
+	}
+	return cluster.Gap{Cause: takeoverCause, End: interval.End}
 }
 
 func isConnectivityCause(cause cluster.GapCause) bool {

@@ -48,6 +48,16 @@ func TestTakeoverGapIsTheCamerasOnlyWhenAStandbySawItBeginOrATrialFailedToo(t *t
 		gaps.explainTakeoverGap(longer, cluster.CauseCaptureFailover, true))
 }
 
+func TestSlowFirstHandshakeDoesNotMakeAFailoverTheCamerasFault(t *testing.T) {
+	interval := clock.Interval{Start: testOrigin, End: testOrigin.Add(2 * time.Second)}
+	gaps := gapTracker{publish: func(cluster.Event) bool { return false }}
+	gaps.state.since = testOrigin.Add(600 * time.Millisecond)
+	gaps.setCause(cluster.Gap{Cause: cluster.CauseCameraUnreachable}, 0, testOrigin.Add(1200*time.Millisecond))
+	gaps.closeGap(interval.End)
+	require.Equal(t, cluster.CauseCaptureFailover,
+		gaps.explainTakeoverGap(interval, cluster.CauseCaptureFailover, false).Cause)
+}
+
 func TestNewWriterPublishesTheGapsInItsUnwrittenVideo(t *testing.T) {
 	tracker := gapTracker{publish: func(cluster.Event) bool { return false }}
 	for _, start := range []clock.Time{10, 30, 50} {

@@ -77,6 +77,29 @@ func TestLogThatEndsJustBeforeTheSuccessorsFirstKeyframeIsJoined(t *testing.T) {
 	})
 }
 
+func TestTakeoverGapIsTheCamerasOnlyIfThePredecessorLostTheVideoToo(t *testing.T) {
+	for _, isOwnerKilled := range []bool{true, false} {
+		clocktest.Run(t, func(t *testing.T) {
+			c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
+			c.assignCamera("capture-0", "")
+			time.Sleep(5200 * time.Millisecond)
+			nodes[0].isStalled.Store(true)
+			if isOwnerKilled {
+				nodes[0].crash()
+			}
+			nodes[1].isStalled.Store(true)
+			time.AfterFunc(2*time.Second, func() { nodes[1].isStalled.Store(false) })
+			c.moveCamera("capture-1", "", c.runTrial(nodes[1], cluster.MoveOwnerFailing, time.Minute))
+			time.Sleep(5 * time.Second)
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			require.Equal(t, !isOwnerKilled, slices.ContainsFunc(c.gapEvents, func(event cluster.Event) bool {
+				return event.Gap.IsConfirmed && event.Gap.Cause == cluster.CauseCameraStalled
+			}))
+		})
+	}
+}
+
 func TestSlowOwnerReleasesItsSessionAndImportsWhatItHolds(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})

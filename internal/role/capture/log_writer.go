@@ -167,9 +167,8 @@ func (w *logWriter) appendPart(ctx context.Context, held *heldSegment, from int,
 		return nil
 	}
 	if !isProved && w.last == nil && w.logEnd.time != 0 { // The predecessor could not announce this gap.
-		reason := w.camera.Load().LastMove.Reason
 		gap := w.gaps.explainTakeoverGap(clock.Interval{Start: w.logEnd.time, End: held.frames[from].Latest},
-			w.takeoverCause, reason == cluster.MoveReceiveLate || reason == cluster.MoveOwnerFailing)
+			w.takeoverCause, w.writerSilentAt.load() > w.logEnd.time)
 		gap.End = part.Start
 		w.publishGap(newGapEvent(w.id, w.logEnd.time, gap))
 	}

@@ -136,6 +136,24 @@ func TestDrainsOfAnOrdinaryCameraListNoGapAtAnyTime(t *testing.T) {
 	})
 }
 
+func TestPlannedMovesInQuickSuccessionListNoGap(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64, random *rand.Rand) {
+		c, nodes := startRandomCluster(t, seed, random, ordinaryCamera)
+		c.setLatencies(latencies{
+			sync: drawDuration(random, 300*time.Millisecond), view: drawDuration(random, 300*time.Millisecond),
+			control: drawDuration(random, 100*time.Millisecond), connect: drawDuration(random, 300*time.Millisecond),
+		})
+		for range 6 {
+			next := c.drawOtherNode(random, nodes)
+			c.replaceOwner(next, c.runTrial(next, cluster.MoveDrain, time.Minute))
+			time.Sleep(drawDuration(random, drawItem(random, time.Second, 6*time.Second)))
+		}
+		time.Sleep(time.Minute)
+		c.requireEveryFrame(c.getFrameIndex() - 50)
+		c.requireIdleNodes(nodes)
+	})
+}
+
 func TestOwnerChangesBetweenRunningNodesLoseNoFrame(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64, random *rand.Rand) {
 		c, nodes := startRandomCluster(t, seed, random, ordinaryCamera)

@@ -73,8 +73,8 @@ type pipeline struct {
 	writerProgress  atomic.Pointer[writerProgress]
 	writerWatermark atomicTime // the highest AcknowledgedUntil
 	passedUntil     atomicTime // a capture time that the log has certainly passed
-	// isOwnerFailing is set on a standby whose owner does not analyze the camera.
-	isOwnerFailing atomic.Bool
+	// writerSilentAt is the latest time at which a running writer had received no frame for silenceThreshold.
+	writerSilentAt atomicTime
 }
 
 // startPipeline sends the pipeline to finished once it has stopped. held then has the video that was not
@@ -141,8 +141,9 @@ func isAssignedTo(camera *cluster.Camera, name string) bool {
 	return camera.Owner == name || camera.Standby == name || camera.Candidate == name
 }
 
-// isResponsible is true for both the old writer and its successor during a handover.
-func (p *pipeline) isResponsible() bool { return p.writer.Load() != nil || p.isOwner() }
+// isResponsible is true for both the old writer and its successor during a handover. A node that has begun its
+// takeover stays responsible when the camera moves on, so that the next owner waits for its video.
+func (p *pipeline) isResponsible() bool { return p.takeoverStart.load() != 0 || p.isOwner() }
 
 // findPredecessor returns the other node that may still be writing the camera's log.
 func (p *pipeline) findPredecessor() (name string, found bool) {
@@ -152,7 +153,7 @@ func (p *pipeline) findPredecessor() (name string, found bool) {
 func (p *pipeline) submitSegment(held *heldSegment) {
 	p.counters.ingestBytes.Add(uint64(held.Size))
 	held.isOverRate, held.finishedAt = !p.contract.chargeSegment(held.Header), p.env.Clock.Now()
-	held.isRing = p.isAssigned() && p.writer.Load() == nil && p.takeoverStart.load() == 0
+	held.isRing = p.isAssigned() && p.takeoverStart.load() == 0
 	p.backlog.push(held)
 	p.encoder.submitSegment(held.Header, p.camera.Load().Spec.BitrateMbps*1e6/8, func() time.Duration {
 		defer p.backlog.markEncoded(held)

@@ -15,7 +15,6 @@ func (p *pipeline) leaveView() {
 	camera := *p.camera.Load()
 	camera.Owner, camera.Standby, camera.Candidate, camera.Epochs = "", "", "", nil
 	p.update(camera)
-	p.isOwnerFailing.Store(false)
 	if cancel := p.cancelWriter.Load(); cancel != nil {
 		(*cancel)()
 	}

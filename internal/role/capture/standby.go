@@ -78,8 +78,9 @@ func (m *writerMonitor) pollWriter(name string, followers map[string]*pipeline) 
 	for _, status := range statuses {
 		if follower := followers[status.Camera]; follower != nil {
 			follower.followWriter(name, newWriterProgress(status))
-			analyzedUntil := cmp.Or(status.Analysis.NewestAnalyzed, follower.startedAt)
-			follower.isOwnerFailing.Store(m.env.Clock.Now().Sub(analyzedUntil) > maxWriterDelay)
+			if now := m.env.Clock.Now(); now.Sub(status.ReceivedUntil) > silenceThreshold {
+				follower.writerSilentAt.store(now)
+			}
 			delete(followers, status.Camera)
 		}
 	}
@@ -87,7 +88,6 @@ func (m *writerMonitor) pollWriter(name string, followers map[string]*pipeline) 
 		progress := follower.getWriterProgress(name)
 		progress.node, progress.isSilent, progress.hasStopped = name, err != nil, err == nil
 		follower.writerProgress.Store(&progress)
-		follower.isOwnerFailing.Store(true)
 	}
 }
 
