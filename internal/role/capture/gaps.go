@@ -157,5 +157,8 @@ func (g *gapTracker) publishState(end clock.Time) bool {
 
 func newGapEvent(camera string, start clock.Time, gap cluster.Gap) cluster.Event {
 	id := fmt.Sprintf("%x-%x-%s", int64(start), int64(gap.End), gap.Cause)
+	if gap.IsConfirmed { // The event log would drop it as a duplicate of the node's unconfirmed event.
+		id += "-confirmed"
+	}
 	return cluster.Event{Type: cluster.EventGap, ID: id, Camera: camera, Time: start, Gap: &gap}
 }

@@ -48,6 +48,21 @@ func TestTakeoverGapIsTheCamerasOnlyWhenAStandbySawItBeginOrATrialFailedToo(t *t
 		gaps.explainTakeoverGap(longer, cluster.CauseCaptureFailover, true))
 }
 
+func TestConfirmationOfAPublishedGapIsANewEvent(t *testing.T) {
+	interval := clock.Interval{Start: testOrigin, End: testOrigin.Add(3 * time.Second)}
+	var publishedIDs []string
+	gaps := gapTracker{publish: func(event cluster.Event) bool {
+		publishedIDs = append(publishedIDs, event.ID)
+		return true
+	}}
+	gaps.setCause(cluster.Gap{Cause: cluster.CauseCameraStalled}, interval.Start, interval.Start)
+	gaps.closeGap(interval.End)
+	confirmed := gaps.explainTakeoverGap(interval, cluster.CauseCaptureFailover, false)
+	require.True(t, confirmed.IsConfirmed)
+	require.Len(t, publishedIDs, 2)
+	require.NotContains(t, publishedIDs, newGapEvent("", interval.Start, confirmed).ID)
+}
+
 func TestSlowFirstHandshakeDoesNotMakeAFailoverTheCamerasFault(t *testing.T) {
 	interval := clock.Interval{Start: testOrigin, End: testOrigin.Add(2 * time.Second)}
 	gaps := gapTracker{publish: func(cluster.Event) bool { return false }}
