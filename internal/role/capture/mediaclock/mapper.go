@@ -81,6 +81,8 @@ type Session struct {
 	cameraOrigin        clock.Time // the origin on the camera's clock, by the last report
 	previousReportBound clock.Time
 	privateClock        CameraClock
+	// offsetConfirmedSince is the arrival of the first of the consecutive reports that agree with CameraClock.
+	offsetConfirmedSince clock.Time
 
 	// These describe the last frame of AssignTime.
 	lastTime           clock.Time

@@ -167,6 +167,36 @@ func TestCongestedReconnectKeepsCameraClockOffset(t *testing.T) {
 	}
 }
 
+func TestSlowAnswerToPlayInheritsTheLowerBoundOfAnotherSession(t *testing.T) {
+	const playDelay, firstIndex = 6 * time.Second, 500
+	// runSession returns the last frame's time error. A queue as long as clockStep hides it from the first report.
+	runSession := func(session *Session, firstIndex int, clockStep time.Duration) time.Duration {
+		for index := firstIndex; index < firstIndex+300; index++ {
+			sample := buildSample(index)
+			truth := sample.Arrival
+			sample.Arrival = max(truth, buildSample(firstIndex).Arrival.Add(clockStep))
+			if index%125 == 0 {
+				session.ObserveSenderReport(SenderReport{sample.Timestamp, truth.Add(clockStep), sample.Arrival})
+			}
+			position, _ := session.ObserveFrame(sample)
+			session.ForceAnchor()
+			actual, _ := session.AssignTime(position)
+			require.LessOrEqual(t, actual.Sub(truth), session.GetTimeError(), "frame %d, step %v", index, clockStep)
+		}
+		return session.GetTimeError()
+	}
+	for _, clockStep := range []time.Duration{0, 3 * time.Second} {
+		var mapper Mapper
+		runSession(mapper.StartSession(start), 0, 0)
+		slow := mapper.StartSession(buildSample(firstIndex).Arrival.Add(-playDelay))
+		if timeError := runSession(slow, firstIndex, clockStep); clockStep == 0 {
+			require.Less(t, timeError, 2*minTimeError)
+		} else {
+			require.Greater(t, timeError, playDelay, "step %v", clockStep)
+		}
+	}
+}
+
 func TestResentFramesAreRejected(t *testing.T) {
 	session := new(Mapper).StartSession(start)
 	for index := 100; index < 300; index++ {

@@ -27,6 +27,26 @@ type CameraClock struct {
 	updatedAt   clock.Time
 	confirmedAt clock.Time // when a report last came within minTimeError of offset
 	steppedAt   clock.Time
+	tightest    offsetBounds // of any recent report
+}
+
+// offsetBounds bounds cluster time minus camera time at the arrival of a report.
+type offsetBounds struct {
+	lower, upper time.Duration
+	arrival      clock.Time
+}
+
+// exchangeBounds keeps the tighter of own and the earlier bounds. It returns the earlier lower bound, and whether own
+// has the same upper bound, which shows that the camera's clock has not been set since.
+func (c *CameraClock) exchangeBounds(own offsetBounds) (lower time.Duration, isConfirmed bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	earlier, age := c.tightest, own.arrival.Sub(c.tightest.arrival).Abs()
+	lower, isRecent := earlier.lower-time.Duration(float64(age)*maxDrift), age < 2*maxBacklog
+	if !isRecent || own.upper-own.lower <= earlier.upper-lower {
+		c.tightest = own
+	}
+	return lower, isRecent && (own.upper-earlier.upper).Abs() < minTimeError
 }
 
 // observeReport returns the upper bound of the offset and the time of its last confirmation. After a step, reports
@@ -51,7 +71,7 @@ func (c *CameraClock) observeReport(report SenderReport, isAfterStep bool) (time
 func (c *CameraClock) forgetOffset() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.confirmedAt = 0
+	c.confirmedAt, c.tightest = 0, offsetBounds{}
 }
 
 // ObserveSenderReport tightens the bounds with an RTCP sender report. Its timestamp is that of the moment at which
@@ -97,4 +117,20 @@ func (s *Session) ObserveSenderReport(report SenderReport) {
 	origin.reportLatest, s.previousReportBound = bound, cameraOrigin.Add(offset)
 	origin.raiseEarliest(playBound)
 	origin.resolveContradiction()
+	s.inheritLowerBound(cameraClock, report)
+}
+
+// inheritLowerBound tightens a lower bound that a slow answer to PLAY has left wide, with that of another session. One
+// report could agree with that session by chance, if the camera's clock has advanced by as much as a queue delays it.
+func (s *Session) inheritLowerBound(cameraClock *CameraClock, report SenderReport) {
+	own := offsetBounds{s.origin.earliest.Sub(s.cameraOrigin), report.Arrival.Sub(report.CameraTime), report.Arrival}
+	lower, isConfirmed := cameraClock.exchangeBounds(own)
+	switch {
+	case !isConfirmed:
+		s.offsetConfirmedSince = 0
+	case s.offsetConfirmedSince == 0:
+		s.offsetConfirmedSince = report.Arrival
+	case report.Arrival.Sub(s.offsetConfirmedSince) >= windowDuration && lower-own.lower >= minLateness:
+		s.origin.raiseEarliest(s.cameraOrigin.Add(lower))
+	}
 }
