@@ -87,6 +87,8 @@ type CameraStatus struct {
 	Analysis          LaneStatus    `cbor:"Analysis"`
 	// TimeError is that of the segment that ends at AcknowledgedUntil, or zero if it is unknown.
 	TimeError time.Duration `cbor:"TimeError,omitempty"`
+	// LastAcknowledgement is when the writer last had a segment acknowledged, or zero.
+	LastAcknowledgement clock.Time `cbor:"LastAcknowledgement,omitempty"`
 	// NextKeyframes follow the segments at which a seal can end the log: the last acknowledged one and later ones.
 	NextKeyframes []NextKeyframe `cbor:"NextKeyframes,omitempty"`
 	// HasPendingCredentials is true while the sessions use earlier credentials than the camera's spec has.

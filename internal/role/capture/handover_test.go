@@ -123,6 +123,22 @@ func TestSlowOwnerReleasesItsSessionAndImportsWhatItHolds(t *testing.T) {
 	})
 }
 
+func TestLateOwnerWhoseLogAdvancesFinishesItsVideoWithoutAnImport(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
+		c.assignCamera("capture-0", "")
+		time.Sleep(5 * time.Second)
+		c.setLatencies(latencies{sync: 1700 * time.Millisecond})
+		time.Sleep(3500 * time.Millisecond)
+		move := c.runTrial(nodes[1], cluster.MoveStorageLate, time.Minute)
+		time.Sleep(300 * time.Millisecond)
+		c.moveCamera("capture-1", "", move)
+		time.Sleep(10 * time.Second)
+		c.requireEveryFrame(c.getFrameIndex() - 100)
+		require.Len(t, c.getCamera().Epochs, 2)
+	})
+}
+
 func TestLosingTrialNeitherFencesNorKeepsItsSession(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})

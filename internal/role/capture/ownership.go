@@ -64,15 +64,16 @@ func (p *pipeline) waitForHandover(ctx context.Context) cluster.GapCause {
 
 // decideHandover returns the empty cause while a working predecessor's log has yet to pass this node's first keyframe.
 // The log must also be long enough to show that the keyframe does not repeat within its time error.
-// A fence loses no frame, but before that time it leaves a gap until the predecessor's import.
+// A fence loses no frame, but before that time it cancels the writes in flight, and leaves a gap until the
+// predecessor's import. So a predecessor that is late is awaited too, for as long as its log advances.
 func (p *pipeline) decideHandover(start, now clock.Time) cluster.GapCause {
 	name, found := p.findPredecessor()
 	peer, _ := p.control.GetNode(name)
 	move, progress, firstKeyframe := p.camera.Load().LastMove, p.getWriterProgress(name), p.streamingSince.load()
-	isTimely := !progress.isSilent && now.Sub(progress.acknowledgedUntil) <= p.getMaxWriterLag()
+	isAdvancing := !progress.isSilent && now.Sub(progress.advancedAt) <= p.getMaxWriterLag()
 	switch {
 	case !found, progress.hasStopped, peer.DownSince != 0 && progress.isSilent,
-		move.From == name && !move.Reason.IsPlanned() && (firstKeyframe == 0 || !isTimely):
+		move.From == name && !move.Reason.IsPlanned() && (firstKeyframe == 0 || !isAdvancing):
 		return cluster.CauseCaptureFailover
 	case p.hasOverlap() && !p.isProofPending(progress, now.Sub(start)):
 		return cluster.CauseDiscontinuity

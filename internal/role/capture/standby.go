@@ -26,6 +26,7 @@ const (
 type writerProgress struct {
 	node              string
 	acknowledgedUntil clock.Time
+	advancedAt        clock.Time // when acknowledgedUntil last increased
 	// recorded is an interval of capture time in which the log certainly has every frame.
 	recorded      clock.Interval
 	nextKeyframes []cluster.NextKeyframe
@@ -34,11 +35,14 @@ type writerProgress struct {
 }
 
 func newWriterProgress(status cluster.CameraStatus) writerProgress {
-	return writerProgress{acknowledgedUntil: status.AcknowledgedUntil, nextKeyframes: status.NextKeyframes,
+	return writerProgress{
+		acknowledgedUntil: status.AcknowledgedUntil, nextKeyframes: status.NextKeyframes,
+		advancedAt: max(status.LastAcknowledgement, status.AcknowledgedUntil),
 		recorded: clock.Interval{
 			Start: status.ContiguousSince,
 			End:   status.AcknowledgedUntil.Add(-cmp.Or(status.TimeError, segment.AssumedTimeError)),
-		}}
+		},
+	}
 }
 
 // writerMonitor asks the writers of the cameras that this node receives but does not write for their progress,

@@ -160,7 +160,7 @@ func (p *pipeline) getStatus(now clock.Time, includeStages bool) cluster.CameraS
 	status := cluster.CameraStatus{
 		Camera: p.id, State: cluster.CameraRecording, Cause: gap.Cause, Message: gap.Message, Since: gap.since,
 		AcknowledgedUntil: p.acknowledgedUntil.load(), ReceivedUntil: p.segmenter.getReceivedUntil(),
-		RecordingLag: max(wait, time.Duration(p.recordingLag.Load())),
+		RecordingLag: max(wait, time.Duration(p.recordingLag.Load())), LastAcknowledgement: p.lastAcknowledgement.load(),
 	}
 	status.ContiguousSince = p.contiguousSince.load() // after AcknowledgedUntil, which is stored last
 	status.TimeError, status.HasPendingCredentials = time.Duration(p.timeError.Load()), p.hasPendingCredentials()
