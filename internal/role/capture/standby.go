@@ -35,6 +35,9 @@ type writerProgress struct {
 }
 
 func newWriterProgress(status cluster.CameraStatus) writerProgress {
+	if status.ContiguousSince == clock.MaxTime { // The node has no writer, so its times are from an earlier epoch.
+		return writerProgress{nextKeyframes: status.NextKeyframes}
+	}
 	return writerProgress{
 		acknowledgedUntil: status.AcknowledgedUntil, nextKeyframes: status.NextKeyframes,
 		advancedAt: max(status.LastAcknowledgement, status.AcknowledgedUntil),
