@@ -8,6 +8,8 @@ import (
 	"os"
 	"runtime"
 	"syscall"
+
+	"github.com/faircam/faircam/internal/base/rawsocket"
 )
 
 // batchLowWatermark keeps the kernel from waking the network poller for each packet. Linux also grows
@@ -24,7 +26,7 @@ type socket interface {
 }
 
 type tcpSocket struct {
-	*net.TCPConn
+	net.Conn
 	raw               syscall.RawConn
 	nonBlocking       bool
 	wakeupsSuppressed bool
@@ -42,13 +44,12 @@ func dialTCP(ctx context.Context, address string) (socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &tcpSocket{TCPConn: conn.(*net.TCPConn)}
-	if s.raw, err = s.SyscallConn(); err != nil {
+	s := &tcpSocket{Conn: rawsocket.Wrap(conn)}
+	if s.raw, err = conn.(*net.TCPConn).SyscallConn(); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
 	s.readOnce = func(descriptor uintptr) {
-		s.readCount, s.readErr = syscall.Read(int(descriptor), s.destination)
-		s.readCount = max(s.readCount, 0)
+		s.readCount, s.readErr = rawsocket.Read(descriptor, s.destination)
 	}
 	return s, nil
 }
@@ -57,7 +58,7 @@ func (s *tcpSocket) setNonBlocking(nonBlocking bool) { s.nonBlocking = nonBlocki
 
 func (s *tcpSocket) Read(destination []byte) (int, error) {
 	if !s.nonBlocking {
-		return s.TCPConn.Read(destination)
+		return s.Conn.Read(destination)
 	}
 	s.destination = destination
 	err := s.raw.Control(s.readOnce)
