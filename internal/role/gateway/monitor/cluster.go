@@ -9,6 +9,7 @@ import (
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 )
@@ -16,6 +17,9 @@ import (
 const (
 	pollInterval = 500 * time.Millisecond
 	pollTimeout  = 2 * time.Second
+	// maxNodeStatusRate bounds the entries per second that the leader builds and sends for the polls of all gateways.
+	// Each poll has one for every node, and delays the planner and every other request (journal/cluster-size.md).
+	maxNodeStatusRate = 4000
 )
 
 // Control is the part of *controlplane.Client that monitoring reads.
@@ -57,16 +61,19 @@ func (c *Cluster) AddWarningSource(listWarnings func() []controlclient.Warning) 
 
 // Run refreshes the status periodically until ctx ends.
 func (c *Cluster) Run(ctx context.Context) {
-	ticker := time.NewTicker(pollInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			c.Refresh(ctx)
+	for concurrency.Sleep(ctx, computePollInterval(c.control.ListNodes(""))) {
+		c.Refresh(ctx)
+	}
+}
+
+func computePollInterval(nodes []cluster.Node) time.Duration {
+	entryCount := 0
+	for index := range nodes {
+		if nodes[index].Role == cluster.RoleGateway && nodes[index].DownSince == 0 {
+			entryCount += len(nodes)
 		}
 	}
+	return max(pollInterval, time.Duration(entryCount)*time.Second/maxNodeStatusRate)
 }
 
 // Refresh reads the leader's status now.
