@@ -45,6 +45,7 @@ type Reader struct {
 	cipher          *segment.Cipher
 	client          *transport.Client
 	hedgeBudget     *rate.Limiter
+	broadcastBudget *rate.Limiter
 	backgroundSlots chan struct{}
 	logger          *slog.Logger
 	logLimit        rate.Sometimes
@@ -77,6 +78,7 @@ func NewReader(env videoenv.Environment, control Control) *Reader {
 	return &Reader{
 		control: control, cipher: env.Cipher, client: transport.NewClient(env.Client, control),
 		hedgeBudget: rate.NewLimiter(readHedgesPerSecond, readHedgeBurst), epochs: epochs, logger: env.Logger,
+		broadcastBudget: rate.NewLimiter(broadcastRate, broadcastBurst),
 		backgroundSlots: make(chan struct{}, maxBackgroundReads),
 		logLimit:        rate.Sometimes{Interval: requiredAnswerTimeout},
 	}

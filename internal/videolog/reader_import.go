@@ -44,14 +44,21 @@ func mayBeUnseenImport(known cluster.Camera, number uint32) bool {
 }
 
 // listUnseenCopies returns the parts of gaps for which a record node holds segments that may belong to an
-// import whose seal known lacks.
+// import whose seal known lacks. If it may not ask them, that is all of gaps.
 func (r *Reader) listUnseenCopies(ctx context.Context, known cluster.Camera,
 	gaps []clock.Interval) (missing []MissingRange) {
+	records, isAdmitted := r.admitBroadcast()
+	if !isAdmitted {
+		for _, gap := range gaps {
+			missing = protocol.AppendMissing(missing, gap, gap, cluster.CauseUnavailable)
+		}
+		return missing
+	}
 	request := protocol.Request{
 		Kind: protocol.KindGetFence, Camera: known.ID,
 		Interval: clock.Interval{Start: gaps[0].Start, End: gaps[len(gaps)-1].End},
 	}
-	r.queryNodes(ctx, listNames(r.control.ListNodes(cluster.RoleRecord)), request, usefulAnswerTimeout,
+	r.queryNodes(ctx, listNames(records), request, usefulAnswerTimeout,
 		func(received answer) time.Duration {
 			for _, run := range received.Runs {
 				if mayBeUnseenImport(known, run.Epoch) {

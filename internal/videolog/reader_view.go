@@ -10,9 +10,13 @@ import (
 
 const (
 	// refreshTimeout bounds the read of a camera from control that checks the view. For refreshBackoff
-	// after a failure, reads ask control only if the record nodes cannot confirm the view.
+	// after a failure, or until a success, reads ask control only if the record nodes cannot confirm the view.
 	refreshTimeout = time.Second
 	refreshBackoff = 5 * time.Second
+	// broadcastRate bounds the requests per second of the queries that go to every record node in control's place. A
+	// control leader that is only slow would otherwise multiply each read by the size of the cluster.
+	broadcastRate  = 4000
+	broadcastBurst = 2 * broadcastRate
 )
 
 // confirmView checks that nothing acknowledged follows e, an epoch of the view's camera that was
@@ -44,9 +48,23 @@ func (r *Reader) confirmView(ctx context.Context, camera cluster.Camera, e visib
 // excludeSuccessor reports whether the record nodes prove that camera lacks no epoch. Only a gateway's
 // view has all of them; other roles read intervals whose end they already know.
 func (r *Reader) excludeSuccessor(ctx context.Context, camera cluster.Camera, e visibleEpoch) bool {
-	records := r.control.ListNodes(cluster.RoleRecord)
+	records, isAdmitted := r.admitBroadcast()
+	if !isAdmitted {
+		return false
+	}
 	query := protocol.NewSuccessorQuery(records, camera.LastEpoch, e.epoch.Number != 0 && e.epoch.Seal == nil)
 	return r.queryFences(ctx, listNames(records), camera.ID, e, query.AddResponse)
+}
+
+// admitBroadcast returns all record nodes, and whether broadcastRate allows a request to each.
+func (r *Reader) admitBroadcast() (records []cluster.Node, isAdmitted bool) {
+	// The budget may go into debt, so that a refusal need not list the nodes.
+	if r.broadcastBudget.Tokens() <= 0 {
+		return nil, false
+	}
+	records = r.control.ListNodes(cluster.RoleRecord)
+	r.broadcastBudget.ReserveN(time.Now(), min(len(records), broadcastBurst))
+	return records, true
 }
 
 // queryFences asks nodes about the epoch of e until addResponse decides, and reports whether it confirms the view.
@@ -70,8 +88,10 @@ func (r *Reader) refreshCamera(ctx context.Context, id string) (cluster.Camera, 
 	fetchCtx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
 	camera, err := r.control.FetchCamera(fetchCtx, id)
-	if now := time.Now(); err != nil && ctx.Err() == nil {
-		r.refreshFailedAt.Store(&now)
+	if err == nil {
+		r.refreshFailedAt.Store(nil)
+	} else if ctx.Err() == nil {
+		r.refreshFailedAt.Store(new(time.Now()))
 	}
 	return camera, err == nil
 }

@@ -110,3 +110,18 @@ func TestReaderConfirmsEndWithoutControlAndOneMachine(t *testing.T) {
 		})
 	}
 }
+
+func TestReaderBeyondItsBroadcastBudgetReportsEndAsUnavailable(t *testing.T) {
+	const recordCount = 4
+	runCluster(t, recordCount, func(_ *testing.T, c *testCluster) {
+		owner := c.startCapture(videolog.SenderConfig{})
+		owner.recordSeconds(0, 1)
+		view := c.disconnectReader()
+		owner.crash()
+		c.reader.LimitBroadcasts(recordCount)
+		c.requireMissing(toInterval(0, 9))
+		c.requireUnavailableFrom(2)
+		view.isControlDown = false
+		c.requireMissing(toInterval(0, 9))
+	})
+}
