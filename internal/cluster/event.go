@@ -47,6 +47,8 @@ type Event struct {
 	Snapshot []byte `cbor:"Snapshot,omitempty"`
 	// Origin is set for alerts, their updates and audit entries of a camera, unless the first release stored them.
 	Origin *EventOrigin `cbor:"Origin,omitempty"`
+	// Cameras are those that the Data of an analysis event names. Only its publisher has them.
+	Cameras []string `cbor:"-"`
 }
 
 // EventOrigin is the state of an event's camera at the time of the event.

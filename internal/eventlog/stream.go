@@ -13,6 +13,9 @@ import (
 const (
 	// HeartbeatInterval is the longest silence of a publisher's stream.
 	HeartbeatInterval = 250 * time.Millisecond
+	// IdleHeartbeatInterval replaces it for a TransientStream with an ID. That belongs to a gateway, which judges the
+	// path by its ResumableStream.
+	IdleHeartbeatInterval = StreamTimeout / 3
 	// StreamTimeout is the silence after which a stream is opened again on a new connection.
 	StreamTimeout = 3 * time.Second
 	// CloseTimeout is how long a stopping publisher or feed waits for its events to be stored.

@@ -3,6 +3,7 @@ package feed
 import (
 	"context"
 	"maps"
+	"slices"
 
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
@@ -12,7 +13,7 @@ import (
 // maxSelectedCameras bounds the sum of the subscriptions' camera counts. Above it, a gateway receives all events.
 const maxSelectedCameras = 2048
 
-// cameraSelection is the cameras whose segment events a gateway's consumers need. It is immutable.
+// cameraSelection is the cameras whose transient events a gateway's consumers need. It is immutable.
 type cameraSelection struct {
 	cameras  map[string]bool // empty selects all
 	version  uint64
@@ -23,7 +24,7 @@ type cameraSelection struct {
 func (f *Feed) updateSelection() {
 	cameras, totalCount := map[string]bool{}, 0
 	for subscription := range f.subscriptions {
-		if !subscription.hasType(cluster.EventSegment) {
+		if !slices.ContainsFunc(transientTypes, subscription.hasType) {
 			continue
 		}
 		totalCount += len(subscription.cameras)
@@ -39,13 +40,18 @@ func (f *Feed) updateSelection() {
 	}
 }
 
-// sendSelections keeps the selection of one segment stream current until ctx ends. A stream starts
+// sendSelections keeps the selection of one transient stream current until ctx ends. A stream starts
 // with all cameras. Without a selection, the cluster's work would grow with cameras times gateways.
-func (f *Feed) sendSelections(ctx context.Context, address, streamID string) {
+func (f *Feed) sendSelections(ctx context.Context, address, streamID string, eventType cluster.EventType) {
 	for ctx.Err() == nil {
 		f.mutex.Lock()
 		selection := f.selection
 		f.mutex.Unlock()
+		if eventType == cluster.EventAnalysis && len(selection.cameras) > 0 {
+			// A publisher of the first release looks up an analysis event by its empty Camera.
+			selection.cameras = maps.Clone(selection.cameras)
+			selection.cameras[""] = true
+		}
 		if selection.version > 0 &&
 			f.sendSelection(ctx, address, eventlog.SelectRequest{
 				StreamID: streamID, Version: selection.version, Cameras: selection.cameras,

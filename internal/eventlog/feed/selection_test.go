@@ -57,3 +57,35 @@ func TestPublisherSendsSegmentEventsOfSubscribedCamerasOnly(t *testing.T) {
 	waitUntilDelivered(subscribe(many...), "camera-7")
 	c.waitUntilSelected(feed, 0)
 }
+
+func TestPublisherSendsAnalysisEventsThatNameASubscribedCamera(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 0)
+	publisher, feed := c.StartPublisher("capture-0"), c.startFeed("gateway-0")
+	filter := Filter{Types: []cluster.EventType{cluster.EventAnalysis}, Cameras: []string{"a"}}
+	subscription, err := feed.Subscribe(filter, "")
+	require.NoError(t, err)
+	// A stream starts with all events, so the pair is repeated until only its second event arrives.
+	var attemptCount int
+	deliveredIDs := map[string]bool{}
+	c.WaitUntil(func() bool {
+		deliveries, _ := subscription.Drain(nil)
+		for _, delivery := range deliveries {
+			deliveredIDs[delivery.Event.ID] = true
+		}
+		for attempt := range attemptCount {
+			if deliveredIDs[fmt.Sprint("named-", attempt)] && !deliveredIDs[fmt.Sprint("other-", attempt)] &&
+				deliveredIDs[fmt.Sprint("named-", attempt-1)] {
+				return true
+			}
+		}
+		publisher.Publish(cluster.Event{
+			Type: cluster.EventAnalysis, ID: fmt.Sprint("other-", attemptCount), Cameras: []string{"b"},
+		})
+		publisher.Publish(cluster.Event{
+			Type: cluster.EventAnalysis, ID: fmt.Sprint("named-", attemptCount), Cameras: []string{"b", "a"},
+		})
+		attemptCount++
+		return false
+	})
+}

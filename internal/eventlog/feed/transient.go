@@ -36,29 +36,28 @@ type transientRoute struct {
 
 func (r *transientRoute) followSource(ctx context.Context) {
 	address := r.feed.getSourceNode(r.source).Address
-	if r.eventType == cluster.EventSegment {
-		streamID := strconv.FormatUint(rand.Uint64(), 16)
-		selectContext, cancel := context.WithCancel(ctx)
-		defer cancel()
-		r.feed.group.Go(func() { r.feed.sendSelections(selectContext, address, streamID) })
-		ctx = metadata.AppendToOutgoingContext(ctx, eventlog.StreamIDKey, streamID)
-	}
-	_ = eventlog.ReceiveStream(ctx, r.feed.env.Client, eventlog.TransientStream, address, r.eventType,
-		eventlog.StreamTimeout,
-		r.newBatchHandler(false))
+	streamID := strconv.FormatUint(rand.Uint64(), 16)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// The publisher refuses a selection until the stream is open.
+	startSelections := sync.OnceFunc(func() {
+		r.feed.group.Go(func() { r.feed.sendSelections(ctx, address, streamID, r.eventType) })
+	})
+	handleBatch := r.newBatchHandler(false)
+	_ = eventlog.ReceiveStream(metadata.AppendToOutgoingContext(ctx, eventlog.StreamIDKey, streamID), r.feed.env.Client,
+		eventlog.TransientStream, address, r.eventType, eventlog.StreamTimeout, func(events []cluster.Event) error {
+			startSelections()
+			return handleBatch(events)
+		})
 }
 
 func (r *transientRoute) runRelay(ctx context.Context) {
 	request := eventlog.TransientRelayRequest{Source: r.feed.getSourceNode(r.source).Name, Type: r.eventType}
 	for concurrency.Sleep(ctx, pollInterval) {
-		if !r.isSilent() {
+		if !r.needsRelay() || r.feed.relayAttempts.Wait(ctx) != nil || !r.needsRelay() {
 			continue
 		}
-		silentSources, peerAddresses := r.feed.planRelay()
-		if _, isUnreachable := silentSources[request.Source]; !isUnreachable || r.feed.relayAttempts.Wait(ctx) != nil ||
-			!r.isSilent() {
-			continue
-		}
+		_, peerAddresses := r.feed.planRelay()
 		// Silent relays are not waited for: the next poll tries further ones.
 		for _, address := range append(peerAddresses, r.feed.sampleRecordAddresses()...) {
 			r.feed.group.Go(func() {
@@ -70,10 +69,13 @@ func (r *transientRoute) runRelay(ctx context.Context) {
 	}
 }
 
-func (r *transientRoute) isSilent() bool {
+// needsRelay reports whether this route and the resumable stream of a running source are both silent.
+func (r *transientRoute) needsRelay() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return time.Since(r.receivedAt) > silenceThreshold
+	r.feed.mutex.Lock()
+	defer r.feed.mutex.Unlock()
+	return time.Since(r.receivedAt) > silenceThreshold && r.source.isRunning() && r.source.isSilent(time.Now())
 }
 
 // newBatchHandler returns the handler of a new stream, which replaces the delivering one at its first

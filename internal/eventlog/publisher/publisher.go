@@ -44,6 +44,7 @@ type Publisher struct {
 	env                 eventlog.Environment
 	membership          eventlog.Membership
 	client              *eventlog.Client
+	startedAt           time.Time
 	ctx                 context.Context
 	cancel              context.CancelFunc
 	group               sync.WaitGroup
@@ -70,7 +71,7 @@ func New(env eventlog.Environment, membership eventlog.Membership) *Publisher {
 	start, metrics := env.Clock.Now(), promauto.With(env.Metrics)
 	p := &Publisher{
 		env: env, membership: membership, client: eventlog.NewClient(env.Client, membership),
-		writeReady: make(chan struct{}, 1),
+		startedAt: time.Now(), writeReady: make(chan struct{}, 1),
 		pendingGauge: metrics.NewGauge(prometheus.GaugeOpts{
 			Name: "faircam_events_pending", Help: "Published events that the event group has not stored yet."}),
 		dropCounter: metrics.NewCounter(prometheus.CounterOpts{

@@ -45,17 +45,20 @@ func (f *follower[T]) takeItems() ([]T, error) {
 	return items, nil
 }
 
-// runStream calls sendBatch now, whenever ready fires, and at each heartbeat.
-func (p *Publisher) runStream(ctx context.Context, ready <-chan struct{}, sendBatch func() error) error {
-	ticker := time.NewTicker(eventlog.HeartbeatInterval)
-	defer ticker.Stop()
+// runStream calls sendBatch now, whenever ready fires, and at each multiple of heartbeatInterval since the publisher's
+// start, so that the streams of all gateways share one wakeup.
+func (p *Publisher) runStream(ctx context.Context, ready <-chan struct{}, heartbeatInterval time.Duration,
+	sendBatch func() error) error {
+	heartbeat := time.NewTimer(heartbeatInterval)
+	defer heartbeat.Stop()
 	for {
 		if err := sendBatch(); err != nil {
 			return err
 		}
+		heartbeat.Reset(heartbeatInterval - time.Since(p.startedAt)%heartbeatInterval)
 		select {
 		case <-ready:
-		case <-ticker.C:
+		case <-heartbeat.C:
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-p.ctx.Done():
@@ -74,7 +77,7 @@ func (p *Publisher) serveResumable(ctx context.Context, request eventlog.Resumab
 		defer p.mutex.Unlock()
 		delete(p.resumableFollowers, follower)
 	}()
-	return p.runStream(ctx, follower.ready, func() error {
+	return p.runStream(ctx, follower.ready, eventlog.HeartbeatInterval, func() error {
 		entries, batch, err := p.takeStreamBatch(follower)
 		if err != nil {
 			return err

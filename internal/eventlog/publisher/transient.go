@@ -2,6 +2,7 @@ package publisher
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"google.golang.org/grpc/codes"
@@ -20,6 +21,11 @@ type transientFilter struct {
 	eventlog.SelectRequest
 }
 
+func (f *transientFilter) isMatch(event *cluster.Event) bool {
+	return f.eventType == event.Type && (len(f.Cameras) == 0 || event.Camera != "" && f.Cameras[event.Camera] ||
+		slices.ContainsFunc(event.Cameras, func(camera string) bool { return f.Cameras[camera] }))
+}
+
 // HasSubscriber reports whether any gateway asks for a type that is not stored.
 func (p *Publisher) HasSubscriber(eventType cluster.EventType) bool {
 	p.mutex.Lock()
@@ -36,7 +42,7 @@ func (p *Publisher) publishTransient(event cluster.Event) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for follower, filter := range p.transientFollowers {
-		if filter.eventType == event.Type && (len(filter.Cameras) == 0 || filter.Cameras[event.Camera]) {
+		if filter.isMatch(&event) {
 			follower.push(event)
 		}
 	}
@@ -54,7 +60,11 @@ func (p *Publisher) serveTransient(ctx context.Context, eventType cluster.EventT
 		defer p.mutex.Unlock()
 		delete(p.transientFollowers, follower)
 	}()
-	return p.runStream(ctx, follower.ready, func() error {
+	heartbeatInterval := eventlog.HeartbeatInterval
+	if streamID != "" {
+		heartbeatInterval = eventlog.IdleHeartbeatInterval
+	}
+	return p.runStream(ctx, follower.ready, heartbeatInterval, func() error {
 		p.mutex.Lock()
 		events, err := follower.takeItems()
 		p.mutex.Unlock()

@@ -226,6 +226,8 @@ func (d *Dispatcher) publishProgress() {
 	}
 	d.mutex.Unlock()
 	if data, err := json.Marshal(progress{d.config.NodeName, now.Std(), newest}); err == nil {
-		d.publisher.Publish(cluster.Event{Type: cluster.EventAnalysis, Time: now, Data: data})
+		d.publisher.Publish(cluster.Event{
+			Type: cluster.EventAnalysis, Time: now, Data: data, Cameras: slices.Collect(maps.Keys(newest)),
+		})
 	}
 }
