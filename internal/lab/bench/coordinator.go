@@ -96,6 +96,10 @@ func (r *coordinator) chooseStart(ctx context.Context) error {
 	if err := r.shards.waitForShards(ctx); err != nil {
 		return err
 	}
+	listed, err := r.cluster.fetchCameras(ctx)
+	if err != nil {
+		return err
+	}
 	if _, err := r.simulators.measureClocks(ctx); err != nil {
 		return err
 	}
@@ -112,14 +116,16 @@ func (r *coordinator) chooseStart(ctx context.Context) error {
 		}
 	}
 	r.schedule = schedule{start: time.Now().Add(leadTime), clusterOffset: offset}
-	r.shards.announceStart(r.schedule.getClusterStart())
+	r.shards.announceStart(startMessage{
+		r.schedule.getClusterStart(), divideCameras(r.plan.Cameras, listed, r.ShardCount-r.ConsoleShardCount),
+	})
 	r.logger.Info("timeline scheduled", "start", r.schedule.start.UTC().Format(time.RFC3339Nano), "duration",
 		r.plan.Scenario.Duration)
 	return nil
 }
 
 func (r *coordinator) measureScenario(ctx context.Context, record *runRecord) error {
-	local := r.newShard(r.plan, r.cluster, r.schedule)
+	local := r.newShard(r.plan, r.cluster, r.schedule, r.shards.start.CameraIndexes)
 	steps := newTimeline(r, local)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {

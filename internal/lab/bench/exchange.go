@@ -20,7 +20,7 @@ import (
 )
 
 // Shards exchange only data with the coordinator. Each reads its own copy of the scenario, fetches
-// the start time with GET /v1/shards/{index}/start and sends its result with PUT .../result.
+// a startMessage with GET /v1/shards/{index}/start and sends its result with PUT .../result.
 const (
 	shardJoinTimeout   = 10 * time.Minute
 	shardResultTimeout = checker.MaxSettleTime + time.Minute
@@ -28,15 +28,22 @@ const (
 	planHeader         = "Faircam-Plan"
 )
 
+// startMessage starts a shard.
+type startMessage struct {
+	ClusterStart time.Time
+	// CameraIndexes has, for each shard that verifies cameras, their indexes in the plan.
+	CameraIndexes [][]int
+}
+
 // shardServer is the coordinator's end of the exchange. With one shard it does not listen.
 type shardServer struct {
 	server        *http.Server
 	authorization string
 	fingerprint   string
 	shardCount    int
-	// clusterStart is set before started is closed.
-	started      chan struct{}
-	clusterStart time.Time
+	// start is set before started is closed.
+	started chan struct{}
+	start   startMessage
 
 	mutex   sync.Mutex
 	joined  map[int]bool
@@ -98,7 +105,7 @@ func (s *shardServer) handleStart(writer http.ResponseWriter, request *http.Requ
 	s.mutex.Unlock()
 	select {
 	case <-s.started:
-		_ = encodeCompressed(writer, s.clusterStart)
+		_ = encodeCompressed(writer, s.start)
 	case <-request.Context().Done():
 	}
 }
@@ -120,8 +127,8 @@ func (s *shardServer) waitForShards(ctx context.Context) error {
 	})
 }
 
-func (s *shardServer) announceStart(clusterStart time.Time) {
-	s.clusterStart = clusterStart
+func (s *shardServer) announceStart(start startMessage) {
+	s.start = start
 	close(s.started)
 }
 
@@ -164,13 +171,13 @@ func (c *Command) runRemoteShard(ctx context.Context, plan *scenario.Plan) error
 	if err != nil {
 		return err
 	}
-	var clusterStart time.Time
-	if err := c.callCoordinator(ctx, plan, http.MethodGet, "start", nil, &clusterStart); err != nil {
+	var start startMessage
+	if err := c.callCoordinator(ctx, plan, http.MethodGet, "start", nil, &start); err != nil {
 		return err
 	}
-	times := schedule{start: time.Now().Add(time.Until(clusterStart) - offset.Offset), clusterOffset: offset}
+	times := schedule{start: time.Now().Add(time.Until(start.ClusterStart) - offset.Offset), clusterOffset: offset}
 	c.logger.Info("timeline scheduled", "start", times.start.UTC().Format(time.RFC3339Nano), "shard_index", c.ShardIndex)
-	result, err := c.newShard(plan, attached, times).observeRun(ctx)
+	result, err := c.newShard(plan, attached, times, start.CameraIndexes).observeRun(ctx)
 	if err != nil {
 		return err
 	}

@@ -1,13 +1,17 @@
 package bench
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/lab/checker"
 	"github.com/faircam/faircam/internal/lab/scenario"
 	"github.com/faircam/faircam/internal/simulation/simulator"
@@ -19,6 +23,9 @@ const recheckDelay = 500 * time.Millisecond
 // maxReadsPerShard lets eight shards on one machine share a gateway, which by default serves one client 768 streams.
 const maxReadsPerShard = 96
 
+// minGroupsPerShard gives a shard several owners, so that it does not take one slow node for its own delay.
+const minGroupsPerShard = 16
+
 // share is every count-th index, from first. It is empty unless first is in [0, count).
 type share struct{ first, count int }
 
@@ -29,13 +36,33 @@ func (s share) listIndexes(total int) (indexes []int) {
 	return indexes
 }
 
-// getShares returns this shard's share of the cameras and of the API clients.
-func (c *Command) getShares() (cameras, clients share) {
-	cameras = share{c.ShardIndex, c.ShardCount - c.ConsoleShardCount}
-	if c.ConsoleShardCount == 0 {
-		return cameras, cameras
+// getClientShare returns this shard's share of the API clients.
+func (c *Command) getClientShare() share {
+	count := cmp.Or(c.ConsoleShardCount, c.ShardCount)
+	return share{c.ShardIndex - (c.ShardCount - count), count}
+}
+
+// divideCameras gives each of shardCount shards an equal number of indexes of cameras. It keeps the cameras of an owner
+// together, because each pair of a capture node and a shard's gateway costs the node ten messages a second.
+func divideCameras(cameras []scenario.Camera, listed []api.Camera, shardCount int) [][]int {
+	owners := map[string]string{}
+	for _, camera := range listed {
+		owners[camera.ID] = camera.Owner
 	}
-	return cameras, share{c.ShardIndex - cameras.count, c.ConsoleShardCount}
+	groupSize := max(len(cameras)/shardCount/minGroupsPerShard, 1)
+	order, groups, ownedCounts := make([]int, len(cameras)), make([]string, len(cameras)), map[string]int{}
+	for index, camera := range cameras {
+		owner := owners[camera.ID]
+		hash := sha256.Sum256(fmt.Append(nil, owner, "/", ownedCounts[owner]/groupSize)) // Adjacent names share a host.
+		order[index], groups[index] = index, string(hash[:])
+		ownedCounts[owner]++
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(groups[a], groups[b]) })
+	divided := make([][]int, shardCount)
+	for index := range divided {
+		divided[index] = slices.Sorted(slices.Values(order[index*len(order)/shardCount : (index+1)*len(order)/shardCount]))
+	}
+	return divided
 }
 
 // shard verifies a share of the cameras and runs a share of the API clients.
@@ -66,16 +93,18 @@ func (r *shardResult) merge(other shardResult) {
 	r.ClockOffsets = append(r.ClockOffsets, other.ClockOffsets...)
 }
 
-func (c *Command) newShard(plan *scenario.Plan, target *testCluster, times schedule) *shard {
-	cameraShare, clientShare := c.getShares()
+func (c *Command) newShard(plan *scenario.Plan, target *testCluster, times schedule, cameraIndexes [][]int) *shard {
+	clientShare := c.getClientShare()
 	s := &shard{
 		clients: clientShare, plan: plan, gateways: target.gateways, consoles: target.consoles, schedule: times,
 		logger:   c.logger,
 		verifier: simulator.NewVerifier(plan.Scenario.Seed),
 	}
 	var cameras []scenario.Camera
-	for _, index := range cameraShare.listIndexes(len(plan.Cameras)) {
-		cameras = append(cameras, plan.Cameras[index])
+	if c.ShardIndex < len(cameraIndexes) {
+		for _, index := range cameraIndexes[c.ShardIndex] {
+			cameras = append(cameras, plan.Cameras[index])
+		}
 	}
 	config := s.buildObserverConfig(cameras)
 	config.Consoles, config.ShardIndex, config.ReadsBackAtEnd = s.consoles, c.ShardIndex, target.isLocal

@@ -1,22 +1,49 @@
 package bench
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/lab/scenario"
 )
 
-func TestShardsDivideCamerasAndClients(t *testing.T) {
-	for consoleShardCount, expected := range map[int]struct{ cameras, clients [][]int }{
-		0: {[][]int{{0, 3}, {1}, {2}}, [][]int{{0, 3}, {1}, {2}}},
-		1: {[][]int{{0, 2}, {1, 3}, nil}, [][]int{nil, nil, {0, 1, 2, 3}}},
-		2: {[][]int{{0, 1, 2, 3}, nil, nil}, [][]int{nil, {0, 2}, {1, 3}}},
+func TestShardsDivideClients(t *testing.T) {
+	for consoleShardCount, expected := range map[int][][]int{
+		0: {{0, 3}, {1}, {2}}, 1: {nil, nil, {0, 1, 2, 3}}, 2: {nil, {0, 2}, {1, 3}},
 	} {
 		for index := range 3 {
 			command := Command{ShardCount: 3, ShardIndex: index, ConsoleShardCount: consoleShardCount}
-			cameras, clients := command.getShares()
-			require.Equal(t, expected.cameras[index], cameras.listIndexes(4))
-			require.Equal(t, expected.clients[index], clients.listIndexes(4))
+			require.Equal(t, expected[index], command.getClientShare().listIndexes(4))
+		}
+	}
+}
+
+func TestEachCameraHasOneShardWithFewOwners(t *testing.T) {
+	for _, test := range []struct{ cameraCount, ownerCount, shardCount, minOwnerCount, maxOwnerCount int }{
+		{4, 2, 3, 1, 2}, {6000, 27, 30, 4, 27}, {24000, 592, 24, minGroupsPerShard, 27},
+	} {
+		var cameras []scenario.Camera
+		var listed []api.Camera
+		var expected []int
+		for index := range test.cameraCount {
+			cameras, expected = append(cameras, scenario.Camera{ID: fmt.Sprint(index)}), append(expected, index)
+			listed = append(listed, api.Camera{ID: fmt.Sprint(index), Owner: fmt.Sprint("capture-", index%test.ownerCount)})
+		}
+		divided := divideCameras(cameras, listed, test.shardCount)
+		require.Len(t, divided, test.shardCount)
+		require.Equal(t, expected, slices.Sorted(slices.Values(slices.Concat(divided...))))
+		for _, indexes := range divided {
+			require.InDelta(t, test.cameraCount/test.shardCount, len(indexes), 1)
+			owners := map[string]bool{}
+			for _, index := range indexes {
+				owners[listed[index].Owner] = true
+			}
+			require.GreaterOrEqual(t, len(owners), test.minOwnerCount)
+			require.LessOrEqual(t, len(owners), test.maxOwnerCount)
 		}
 	}
 }
