@@ -253,7 +253,7 @@ func (s *State) findLateCameras() {
 		var lateBitrate int64
 		n.lateCameras = n.lateCameras[:0]
 		for c, session := range n.sessions {
-			if c.owner != n || !isReceiveLate(session) && !s.isStorageLate(session) {
+			if c.owner != n || s.now.Sub(c.releasedAt) < trialTimeout || !isReceiveLate(session) && !s.isStorageLate(session) {
 				continue
 			}
 			n.lateCameras = append(n.lateCameras, c)

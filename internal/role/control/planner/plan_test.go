@@ -101,6 +101,19 @@ func TestDrainMovesCamerasThatAreOfflineOrAllowOneSession(t *testing.T) {
 	}
 }
 
+func TestNoTrialCompetesForTheOnlySessionAfterAMove(t *testing.T) {
+	s := newSimulation(threeNodes, 1, 20, 0, false)
+	for _, c := range s.cameras {
+		c.allowsOneSession, c.halfOpenUntil = true, 11.5 // The cameras take about a second to free their sessions.
+	}
+	s.runUntil(10)
+	drainedCount := s.countOwned(s.nodes[0])
+	s.setState(s.nodes[0], cluster.NodeDraining)
+	s.runUntil(20)
+	assert.Zero(t, s.countOwned(s.nodes[0]))
+	assert.Equal(t, drainedCount, s.trialCount)
+}
+
 func TestDrainKeepsACameraThatNoOtherNodeReaches(t *testing.T) {
 	s := newSimulation(threeNodes, 1, 40, 0, false)
 	for _, c := range s.cameras {

@@ -78,6 +78,9 @@ type camera struct {
 	backoff, evacuationBackoff retryBackoff
 	failedCandidate            *node // of the latest trial, if it was not timely
 	movedAt                    time.Time
+	// releasedAt is the latest move with ClosesFirst. For trialTimeout after it the camera is not late, because the
+	// owner's delay includes the refusals, and a candidate could take the only session before the owner does.
+	releasedAt time.Time
 
 	isChanged, isListedAsCritical, isListedInTrial bool
 	move                                           *cluster.Move // since the last takeChanges

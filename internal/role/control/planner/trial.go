@@ -143,6 +143,7 @@ func (s *State) decideTrial(c *camera) {
 		s.commitTrial(c, cluster.Move{Reason: reason})
 	case isUsable && session.IsRefused && s.mustCloseFirst(c):
 		s.commitTrial(c, cluster.Move{Reason: s.getOwnerFault(c), ClosesFirst: true})
+		c.releasedAt = s.now
 	case age < trialTimeout || c.owner.isSilent:
 	case isReceiving && !isTimely && (reason != "" || t.replacesStandby) && age < maxKeyframeWait:
 	default:
