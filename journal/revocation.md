@@ -30,6 +30,29 @@ leader that every node refuses. The API therefore requires decommissioning first
 
 Not built: rotation of the root, video and evidence keys. A stolen control machine is therefore not covered.
 
+## Credentials after a restore
+
+**Problem.** A user, token, join token or certificate that was revoked after a backup was valid again until a record node merged its
+copies: 0.2 to 0.4 s in the audit, and as long as the operator needs to rejoin a machine when the address changes. It had been left
+because the recovery was thought to need the backup's credentials. It does not: `join-token` and `join` use only the control node's keys.
+
+| when credentials return | verdict |
+| --- | --- |
+| After the first record node | That node may have been down during the revocation. |
+| After all | One dead machine, or the rack that took the control machines, would always need the override. |
+| **After a majority of the backup's record nodes** | Chosen. A revocation is missed only if that majority missed it. A wiped or new node does not count. |
+
+| override | verdict |
+| --- | --- |
+| A token that `restore` prints | A second kind of admin token in the gateways, and a secret in the terminal, for a rare case. |
+| **`accept-credentials` on a control machine** | Chosen. It has the cluster's key anyway, like `recover-quorum`. |
+
+The suspension starts with the state's first transaction, from a file that `restore` writes. Starting it with the upload of the backup
+would leave seconds in which a revoked gateway certificate could store a user. Earlier certificates of record nodes may only watch and
+merge; their view has no secret. Only control enforces this, because record nodes that refused the surviving capture nodes would stop
+recording. So a revoked certificate can still call a node that was installed after the restore, until the revocation returns.
+A surviving gateway with its old certificate keeps serving from its own, newer view.
+
 ## Upgrade check
 
 One scripted run on loopback: five machines installed by dfb58a1, three of them with control, and one camera.

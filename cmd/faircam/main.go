@@ -48,19 +48,20 @@ type commandLine struct {
 	EvidenceKey cli.EvidenceKeyCommand `cmd:"" group:"Evidence" help:"Print the cluster's public key."`
 	Hold        cli.HoldCommand        `cmd:"" group:"Evidence" help:"Keep video past retention."`
 
-	Init          install.InitCommand          `cmd:"" group:"Machines" help:"Create a cluster on its first machine."`
-	Join          install.JoinCommand          `cmd:"" group:"Machines" help:"Add this machine to a cluster."`
-	JoinToken     install.TokenCommand         `cmd:"" group:"Machines" help:"Print a new join token, on a control machine."`
-	Start         install.StartCommand         `cmd:"" group:"Machines" help:"Start this machine's nodes and wait until they are ready."`
-	Stop          install.StopCommand          `cmd:"" group:"Machines" help:"Stop this machine's nodes, which first hand over their work."`
-	Drain         cli.DrainCommand             `cmd:"" group:"Machines" help:"Move the work of a node or a machine away, and wait for it."`
-	Undrain       cli.UndrainCommand           `cmd:"" group:"Machines" help:"Let a node or a machine take work again."`
-	Decommission  cli.DecommissionCommand      `cmd:"" group:"Machines" help:"Remove a node or a machine for good, and wait until its video is copied away."`
-	Revoke        cli.RevokeCommand            `cmd:"" group:"Machines" help:"Invalidate the join tokens, or the certificates of a machine."`
-	Backup        install.BackupCommand        `cmd:"" group:"Machines" help:"Write the keys and the control state to a file, on a control machine."`
-	Restore       install.RestoreCommand       `cmd:"" group:"Machines" help:"Create a new first control machine from a backup."`
-	SupportBundle install.SupportBundleCommand `cmd:"" group:"Machines" help:"Write the status and this machine's configuration, metrics and logs to a file, without secrets."`
-	RecoverQuorum install.RecoverQuorumCommand `cmd:"" group:"Machines" help:"Make this control machine the only one, after most control machines are lost for good."`
+	Init              install.InitCommand              `cmd:"" group:"Machines" help:"Create a cluster on its first machine."`
+	Join              install.JoinCommand              `cmd:"" group:"Machines" help:"Add this machine to a cluster."`
+	JoinToken         install.TokenCommand             `cmd:"" group:"Machines" help:"Print a new join token, on a control machine."`
+	Start             install.StartCommand             `cmd:"" group:"Machines" help:"Start this machine's nodes and wait until they are ready."`
+	Stop              install.StopCommand              `cmd:"" group:"Machines" help:"Stop this machine's nodes, which first hand over their work."`
+	Drain             cli.DrainCommand                 `cmd:"" group:"Machines" help:"Move the work of a node or a machine away, and wait for it."`
+	Undrain           cli.UndrainCommand               `cmd:"" group:"Machines" help:"Let a node or a machine take work again."`
+	Decommission      cli.DecommissionCommand          `cmd:"" group:"Machines" help:"Remove a node or a machine for good, and wait until its video is copied away."`
+	Revoke            cli.RevokeCommand                `cmd:"" group:"Machines" help:"Invalidate the join tokens, or the certificates of a machine."`
+	Backup            install.BackupCommand            `cmd:"" group:"Machines" help:"Write the keys and the control state to a file, on a control machine."`
+	Restore           install.RestoreCommand           `cmd:"" group:"Machines" help:"Create a new first control machine from a backup."`
+	AcceptCredentials install.AcceptCredentialsCommand `cmd:"" group:"Machines" help:"Accept a restored backup's users, tokens and certificates when most record machines are lost, on a control machine."`
+	SupportBundle     install.SupportBundleCommand     `cmd:"" group:"Machines" help:"Write the status and this machine's configuration, metrics and logs to a file, without secrets."`
+	RecoverQuorum     install.RecoverQuorumCommand     `cmd:"" group:"Machines" help:"Make this control machine the only one, after most control machines are lost for good."`
 }
 
 func main() {

@@ -29,6 +29,8 @@ type Settings struct {
 	LeaderRevision int64 `cbor:"LeaderRevision,omitempty"`
 	// FlagChange is the latest change of a control node's --retention. Gateways write it to the audit log.
 	FlagChange RetentionFlagChange `cbor:"FlagChange,omitzero"`
+	// AreCredentialsSuspended is true while a restored state may lack revocations. Gateways then refuse every caller.
+	AreCredentialsSuspended bool `cbor:"AreCredentialsSuspended,omitempty"`
 }
 
 // GetLatestExpiryTime returns the time up to which control has ever allowed video to be deleted.

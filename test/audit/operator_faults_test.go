@@ -305,22 +305,21 @@ func (a *audit) restoreBackup(fault *faultRecord, _ time.Duration) {
 		"--set=join-listen="+a.getNodes("control")[1].getFlag("peer-listen"))
 	a.Nodes = slices.DeleteFunc(a.Nodes, func(member *node) bool { return member.Role == "control" })
 	a.startNodes(a.getNodes("gateway")...)
+	a.checkRemovedUser()
 	a.checkProblem("retention_unconfirmed", "")
 	a.checkRemovedUser()
 }
 
-// checkRemovedUser fails the long audit if the user exists at all, and the short one if it does for recoveryLimit.
+// checkRemovedUser requires that the first response after the restore, other than 503, does not have the user.
 func (a *audit) checkRemovedUser() {
-	start, foundAt := time.Now(), time.Time{}
-	if err := waitUntil(recoveryLimit, func() error {
-		if response := a.gateways[0].sendRequest("GET", removedUserPath, nil); response.status != http.StatusNotFound {
-			foundAt = time.Now()
-			return fmt.Errorf("GET %s after the restore: %s", removedUserPath, response)
+	var response reply
+	for deadline := time.Now().Add(problemLimit); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		response = a.gateways[0].sendRequest("GET", removedUserPath, nil)
+		if response.status != 0 && response.status != http.StatusServiceUnavailable {
+			break
 		}
-		return nil
-	}); err != nil {
-		a.addFinding("write-lost", time.Now(), "%v", err)
-	} else if !foundAt.IsZero() {
-		a.addFinding("late/removed-user-restored", foundAt, "it was removed again within %s", time.Since(start))
+	}
+	if response.status != http.StatusNotFound {
+		a.addFinding("write-lost", time.Now(), "GET %s after the restore: %s", removedUserPath, response)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -102,6 +103,9 @@ func (c *RestoreCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	if err := c.installFirstMachine(ctx, content.Authority, generation, content.Retention); err != nil {
 		return err
 	}
+	if err := c.writeRestoreGeneration(generation); err != nil {
+		return err
+	}
 	if err := c.restoreState(ctx, content); err != nil {
 		return fmt.Errorf("the state is not restored, so repeat the command with --merge: %w", err)
 	}
@@ -112,7 +116,21 @@ func (c *RestoreCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	if err != nil {
 		return err
 	}
+	if !c.Merge {
+		fmt.Fprintln(os.Stderr, "Users and tokens are refused until most record machines have reconnected and returned "+
+			"later revocations. If they are lost, run `faircam accept-credentials` here.")
+	}
 	return printResult(result, c.JSON)
+}
+
+// writeRestoreGeneration makes the control node suspend earlier credentials, if it creates a new state.
+func (c *RestoreCommand) writeRestoreGeneration(generation pki.Generation) error {
+	config, _, err := c.loadControlNode()
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(filepath.Join(config.getValue("data-dir"), controlclient.RestoreFileName),
+		[]byte(generation.String()), 0o644, renameio.IgnoreUmask())
 }
 
 func (c *RestoreCommand) restoreState(ctx context.Context, content backupFile) error {

@@ -135,6 +135,7 @@ func TestBackupRestoresKeysAndStateIntoANewControlPlane(t *testing.T) {
 		m.Run(m.buildArguments(index, "join", m.Run("join-token", "--directory", "m4"), "--roles", roles)...)
 	}
 	viewer := m.WithGateway(restored.APIURL, viewerToken)
+	waitForAcceptance(t, viewer)
 	viewer.WaitForVideo(time.Second)
 	viewer.Run(append(export, "after.mp4")...)
 	viewer.Run("verify", "after.mp4", "before.manifest.json")

@@ -2,6 +2,7 @@ package install_test
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/testutil/clitest"
 )
 
@@ -42,11 +44,18 @@ func TestRestoreFromAnOldBackupLosesNoHoldRevocationOrVideo(t *testing.T) {
 
 	restored := clitest.RunJSON[installation](m.Shell,
 		m.buildArguments(4, "restore", "cluster.backup", "--roles", "gateway,capture,detect")...)
+	revoked := m.WithGateway(restored.APIURL, token.Token)
 	for _, index := range []int{2, 3} {
+		require.Contains(t, revoked.RunFailing("camera", "list"), "accept-credentials", "before machine %d", index)
 		m.Run("stop", "--directory", fmt.Sprint("m", index))
 		m.Run(m.buildArguments(index, "join", m.Run("join-token", "--directory", "m4"), "--roles", "record")...)
 	}
 	admin = m.WithGateway(restored.APIURL, first.AdminToken)
+	clitest.WaitUntil(t, "the token is accepted", func() bool {
+		revoked.RunFailing("camera", "list")
+		_, _, err := admin.Try("status")
+		return err == nil
+	})
 	clitest.WaitUntil(t, "the hold is back", func() bool {
 		return len(clitest.RunJSON[[]api.Hold](admin, "hold", "list")) == 1
 	})
@@ -63,4 +72,54 @@ func TestRestoreFromAnOldBackupLosesNoHoldRevocationOrVideo(t *testing.T) {
 	require.True(t, clitest.RunJSON[api.Retention](admin, "retention").Frozen)
 	require.Contains(t, admin.RunFailing("retention", "set", "14d"), "--confirm")
 	require.False(t, clitest.RunJSON[api.Retention](admin, "retention", "set", "14d", "--confirm").Frozen)
+}
+
+func TestRestoreWithoutRecordMachinesRefusesCredentialsUntilTheAdminAcceptsThem(t *testing.T) {
+	t.Parallel()
+	m := newMachines(t)
+	first := clitest.RunJSON[installation](m.Shell, m.buildArguments(1, "init", "--roles", "gateway,record")...)
+	m.Run("backup", "cluster.backup", "--directory", "m1")
+	m.killMachine("m1")
+
+	restored := clitest.RunJSON[installation](m.Shell,
+		m.buildArguments(2, "restore", "cluster.backup", "--address", m.subnet+".1")...)
+	admin := m.WithGateway(restored.APIURL, first.AdminToken)
+	m.Run(m.buildArguments(3, "join", m.Run("join-token", "--directory", "m2"), "--roles", "record,capture")...)
+	m.Run("stop", "--directory", "m2")
+	m.Run("start", "--directory", "m2")
+	require.Contains(t, admin.RunFailing("status"), "accept-credentials", "an empty record node has no revocations")
+	require.True(t, m.isAccepted("m3/capture.credentials.json"))
+	require.False(t, m.isAccepted("m1/gateway.credentials.json"))
+	require.False(t, m.isAccepted("m1/record.credentials.json"))
+	require.Zero(t, m.watchView("m1/gateway.credentials.json"))
+
+	require.Contains(t, m.Run("accept-credentials", "--directory", "m2"), "revoke those again")
+	waitForAcceptance(t, admin)
+	require.True(t, m.isAccepted("m1/gateway.credentials.json"))
+	require.NotZero(t, m.watchView("m1/gateway.credentials.json"))
+	require.Contains(t, m.RunFailing(m.buildArguments(4, "join", first.JoinToken, "--roles", "detect")...),
+		"token is revoked")
+	m.Run(m.buildArguments(2, "restore", "cluster.backup", "--merge", "--address", m.subnet+".1")...)
+	require.Contains(t, m.Run("accept-credentials", "--directory", "m2"), "nothing has changed")
+}
+
+// waitForAcceptance returns once a restored cluster accepts the token of shell.
+func waitForAcceptance(t *testing.T, shell clitest.Shell) {
+	t.Helper()
+	clitest.WaitUntil(t, "the token is accepted", func() bool {
+		_, _, err := shell.Try("camera", "list")
+		return err == nil
+	})
+}
+
+// watchView returns the revision that the control node of machine 1 sends to a caller with the credentials at path.
+func (m machines) watchView(path string) (revision int64) {
+	client := m.newClient(path)
+	defer client.Close()
+	_ = controlclient.WatchStream.Receive(m.t.Context(), client, m.subnet+".1:7300", controlclient.WatchRequest{},
+		func(update controlclient.ViewUpdate) error {
+			revision = update.Revision
+			return io.EOF
+		})
+	return revision
 }

@@ -13,17 +13,21 @@ import (
 	"github.com/faircam/faircam/internal/testutil/clitest"
 )
 
-// isAccepted reports whether the control node of machine 1 answers a caller with the credentials at path.
-func (m machines) isAccepted(path string) bool {
+func (m machines) newClient(path string) *rpc.Client {
 	credentials, err := pki.LoadCredentials(m.GetPath(path))
 	require.NoError(m.t, err)
 	tlsConfig, err := credentials.NewTLSConfig()
 	require.NoError(m.t, err)
-	client := rpc.NewClient(tlsConfig, nil)
+	return rpc.NewClient(tlsConfig, nil)
+}
+
+// isAccepted reports whether the control node of machine 1 answers a caller with the credentials at path.
+func (m machines) isAccepted(path string) bool {
+	client := m.newClient(path)
 	defer client.Close()
-	_, err = controlclient.ExecuteMethod.Call(m.t.Context(), client, m.subnet+".1:7300",
+	response, err := controlclient.ExecuteMethod.Call(m.t.Context(), client, m.subnet+".1:7300",
 		controlclient.Request{FetchNodes: true})
-	return err == nil
+	return err == nil && response.Err == nil
 }
 
 func TestRevokedTokenAndMachineAreRefusedAndAReplacementJoins(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/pki"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 )
 
@@ -37,9 +38,10 @@ func GetHeartbeatInterval(role cluster.Role) time.Duration {
 // Request is one linearizable operation. Exactly one operation field is set.
 type Request struct {
 	// The control node that receives the request sets the caller from its certificate.
-	Caller     string       `cbor:"Caller,omitempty"`
-	CallerRole cluster.Role `cbor:"CallerRole,omitempty"`
-	Forwarded  bool         `cbor:"Forwarded,omitempty"` // a follower relayed it
+	Caller           string         `cbor:"Caller,omitempty"`
+	CallerRole       cluster.Role   `cbor:"CallerRole,omitempty"`
+	CallerGeneration pki.Generation `cbor:"CallerGeneration,omitempty"`
+	Forwarded        bool           `cbor:"Forwarded,omitempty"` // a follower relayed it
 	// Generation is the highest that the sender has seen.
 	Generation cluster.ControlGeneration `cbor:"Generation,omitzero"`
 
@@ -65,6 +67,7 @@ type Request struct {
 	Retention          *RetentionRequest    `cbor:"Retention,omitempty"`
 	MergeRecord        *Record              `cbor:"MergeRecord,omitempty"`
 	StoredRevision     int64                `cbor:"StoredRevision,omitempty"` // see ReportStoredRevision
+	AcceptCredentials  bool                 `cbor:"AcceptCredentials,omitempty"`
 
 	// Guards are other documents that must have the given revisions for PutDocument or DeleteDocument to apply.
 	Guards []Document `cbor:"Guards,omitempty"`
@@ -159,10 +162,12 @@ type RecoverRequest struct {
 // Heartbeat registers a node and reports its progress.
 type Heartbeat struct {
 	// Generation is the highest that the sender has seen.
-	Generation  cluster.ControlGeneration `cbor:"Generation,omitzero"`
-	Name        string                    `cbor:"Name,omitempty"` // set by the receiver, from the certificate
-	Incarnation string                    `cbor:"Incarnation"`
-	Forwarded   bool                      `cbor:"Forwarded,omitempty"`
+	Generation       cluster.ControlGeneration `cbor:"Generation,omitzero"`
+	Name             string                    `cbor:"Name,omitempty"`             // set by the receiver, from the certificate
+	CallerRole       cluster.Role              `cbor:"CallerRole,omitempty"`       // like Name
+	CallerGeneration pki.Generation            `cbor:"CallerGeneration,omitempty"` // like Name
+	Incarnation      string                    `cbor:"Incarnation"`
+	Forwarded        bool                      `cbor:"Forwarded,omitempty"`
 	// IsRetry means that the node got no reply to its previous heartbeat.
 	IsRetry bool `cbor:"IsRetry,omitempty"`
 	// Registration is set unless the previous reply confirmed it.

@@ -49,6 +49,8 @@ type Record struct {
 	Settings     cluster.Settings  `cbor:"Settings"`
 	Cameras      []*cluster.Camera `cbor:"Cameras,omitempty"`
 	AccessCopies []Document        `cbor:"AccessCopies,omitempty"`
+	// HasMore is true in each part of a MergeRecord but the last.
+	HasMore bool `cbor:"HasMore,omitempty"`
 }
 
 // RetentionRequest is an admin's decision about deletion. Exactly one of its pointers is set.
@@ -122,6 +124,7 @@ func (c *Client) MergeRecord(ctx context.Context, record Record) error {
 		cameraCount, copyCount := min(len(record.Cameras), camerasPerCall), min(len(record.AccessCopies), camerasPerCall)
 		part.Cameras, record.Cameras = record.Cameras[:cameraCount], record.Cameras[cameraCount:]
 		part.AccessCopies, record.AccessCopies = record.AccessCopies[:copyCount], record.AccessCopies[copyCount:]
+		part.HasMore = len(record.Cameras)+len(record.AccessCopies) > 0
 		response, err := c.call(ctx, Request{MergeRecord: &part})
 		if err != nil {
 			return err

@@ -18,6 +18,16 @@ const (
 	JoinRevocationKey  = "all"
 )
 
+// RestoreFileName is the file in which `faircam restore` gives the control node that it installs the pki.Generation of
+// the restore. It is in the node's data directory.
+const RestoreFileName = "restore-generation"
+
+// AcceptCredentials ends Settings.AreCredentialsSuspended. Only AdministratorName may call it.
+func (c *Client) AcceptCredentials(ctx context.Context) error {
+	_, err := c.call(ctx, Request{AcceptCredentials: true})
+	return err
+}
+
 // ApplyRevocation passes document to revocations if it revokes a node's certificates.
 func ApplyRevocation(revocations *rpc.Revocations, document Document) {
 	if document.Kind == NodeRevocationKind {

@@ -16,8 +16,9 @@ import (
 // Peer is the authenticated identity of the other end of a connection.
 type Peer struct {
 	net.Addr
-	Name string
-	Role cluster.Role
+	Name       string
+	Role       cluster.Role
+	Generation pki.Generation // of its certificate
 }
 
 // GetPeer returns the caller of the handler that received ctx.
@@ -34,7 +35,6 @@ type peerConn struct {
 	*tls.Conn
 	socket      *socket
 	peer        Peer
-	generation  pki.Generation // of the peer's certificate
 	revocations *Revocations
 }
 
@@ -61,10 +61,9 @@ func authenticate(ctx context.Context, conn net.Conn, wrap func(net.Conn, *tls.C
 	transport.partition, transport.peerName = partition, subject.CommonName
 	identity := Peer{
 		Addr: conn.RemoteAddr(), Name: subject.CommonName, Role: cluster.Role(strings.Join(subject.OrganizationalUnit, "")),
+		Generation: pki.GetGeneration(certificate),
 	}
-	authenticated := &peerConn{
-		Conn: secure, socket: transport, peer: identity, generation: pki.GetGeneration(certificate), revocations: revocations,
-	}
+	authenticated := &peerConn{Conn: secure, socket: transport, peer: identity, revocations: revocations}
 	if err := revocations.admitConnection(authenticated); err != nil {
 		_ = conn.Close()
 		return nil, fmt.Errorf("node %q at %s: %w", identity.Name, identity.Addr, err)

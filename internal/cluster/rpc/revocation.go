@@ -37,7 +37,7 @@ func (r *Revocations) Revoke(nodeName string, minGeneration pki.Generation) {
 }
 
 func (r *Revocations) isRevoked(conn *peerConn) bool {
-	return conn.generation < r.minGenerations[conn.peer.Name]
+	return conn.peer.Generation < r.minGenerations[conn.peer.Name]
 }
 
 // admitConnection tracks conn until it is closed, or returns ErrRevoked.

@@ -18,6 +18,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/cluster/pki"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/role/control/consensus"
 	"github.com/faircam/faircam/internal/role/control/placement"
@@ -35,6 +36,8 @@ type Config struct {
 
 	Retention   cluster.Retention `placeholder:"DURATION" help:"How long a new cluster keeps video, such as 14d. Default: whatever the disks hold. Changing it later is a request like 'faircam retention set'; an unchanged value overrides nothing."`
 	NodesetSize int               `default:"4" help:"Record nodes among which each camera chooses its two copies, from 4 to 6."`
+
+	restoreGeneration pki.Generation // see readRestoreGeneration
 }
 
 func (c *Config) validate() error {
@@ -63,8 +66,11 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	if err := config.validate(); err != nil {
 		return err
 	}
-	s := &server{env: env, config: config}
 	var err error
+	if config.restoreGeneration, err = readRestoreGeneration(env.Config.DataDir); err != nil {
+		return err
+	}
+	s := &server{env: env, config: config}
 	if s.manager, err = consensus.NewManager(env, config.Config, s.mayJoin); err != nil {
 		return err
 	}
@@ -92,6 +98,7 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 func (s *server) serveMember(ctx context.Context, member *consensus.Member) error {
 	group, ctx := errgroup.WithContext(ctx)
 	replica := newReplica(member, &s.env.Server.Revocations, ctx.Done())
+	replica.minGeneration.Store(int64(s.config.restoreGeneration))
 	s.replica.Store(replica)
 	defer s.replica.Store(nil)
 	s.env.SetReady(true)

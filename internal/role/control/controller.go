@@ -61,6 +61,9 @@ func newController(loaded state, config Config, monitor *monitor, metrics *metri
 	lastRevision := c.header.Revision
 	skipped := c.header.Skipped[max(0, len(c.header.Skipped)-maxSkippedRanges+1):]
 	c.header.Skipped = append(slices.Clone(skipped), revisionRange{After: lastRevision, Before: c.markChanged(headerKey)})
+	if lastRevision == 0 {
+		c.suspendCredentials(config.restoreGeneration)
+	}
 	c.initializeRetention(lastRevision)
 	monitor.expectNodes(c.nodes)
 	return c

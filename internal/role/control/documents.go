@@ -8,6 +8,9 @@ import (
 )
 
 func (c *controller) fetchDocument(request *controlclient.Document) (*controlclient.Document, *controlclient.Error) {
+	if raised := c.raiseGeneration(request); raised != nil {
+		return raised, nil
+	}
 	if stored, exists := c.documents[getDocumentID(request)]; exists {
 		return &stored, nil
 	}

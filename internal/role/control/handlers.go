@@ -23,9 +23,12 @@ func (s *server) handleRequest(ctx context.Context, request controlclient.Reques
 		return controlclient.Response{Err: controlclient.ErrUnavailable.WithMessage("%v", err)}, nil
 	}
 	if peer := rpc.GetPeer(ctx); !request.Forwarded || peer.Role != cluster.RoleControl {
-		request.Caller, request.CallerRole = peer.Name, peer.Role
+		request.Caller, request.CallerRole, request.CallerGeneration = peer.Name, peer.Role, peer.Generation
 	}
 	if leader := s.leader.Load(); leader != nil {
+		if err := s.restrictRequest(&request); err != nil {
+			return controlclient.Response{Err: err}, nil
+		}
 		return leader.submitRequest(ctx, &request), nil
 	}
 	replica, address := s.replica.Load(), s.getLeaderAddress()
@@ -54,12 +57,15 @@ func (s *server) handleHeartbeat(ctx context.Context, heartbeat controlclient.He
 		return controlclient.HeartbeatReply{Err: controlclient.ErrUnavailable.WithMessage("%v", err)}, nil
 	}
 	if peer := rpc.GetPeer(ctx); !heartbeat.Forwarded || peer.Role != cluster.RoleControl {
-		heartbeat.Name = peer.Name
+		heartbeat.Name, heartbeat.CallerRole, heartbeat.CallerGeneration = peer.Name, peer.Role, peer.Generation
 		if heartbeat.Registration != nil {
 			heartbeat.Registration.Name, heartbeat.Registration.Role = peer.Name, peer.Role
 		}
 	}
 	if leader := s.leader.Load(); leader != nil {
+		if heartbeat.CallerRole != cluster.RoleRecord && s.isSuspended(heartbeat.CallerRole, heartbeat.CallerGeneration) {
+			return controlclient.HeartbeatReply{Err: errCertificateSuspended}, nil
+		}
 		s.metrics.heartbeats.Inc()
 		reply := leader.monitor.recordHeartbeat(&heartbeat)
 		reply.Generation = generation
@@ -86,6 +92,10 @@ func (s *server) handleWatch(ctx context.Context, request controlclient.WatchReq
 	peer := rpc.GetPeer(ctx)
 	return replica.serveWatch(ctx, newWatcher(peer.Name, peer.Role, request),
 		func(update controlclient.ViewUpdate) error {
+			// A replica that was empty when the watch began learns of a suspension only with the state.
+			if peer.Role != cluster.RoleRecord && s.isSuspended(peer.Role, peer.Generation) {
+				return errCertificateSuspended
+			}
 			s.metrics.watchMessages.Inc()
 			return send(update)
 		})

@@ -60,6 +60,9 @@ func (c *controller) mergeRecord(caller string, record *controlclient.Record) (i
 	if isLost && len(record.AccessCopies) > 0 {
 		c.mergeAccessCopies(record.AccessCopies)
 	}
+	if isLost && !record.HasMore {
+		c.addMergedNode(caller)
+	}
 	return isChanged || isLost
 }
 

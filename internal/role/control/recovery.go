@@ -21,13 +21,16 @@ const (
 // recoverObjects merges the objects of a backup, or of a view that has changes which the state has lost.
 func (c *controller) recoverObjects(request *controlclient.RecoverRequest, isAdministrator bool) *controlclient.Error {
 	isRecent := slices.ContainsFunc(c.header.Skipped, func(skipped revisionRange) bool {
-		return skipped.After == request.LostAfter && c.clock.Now().Std().Sub(time.UnixMicro(skipped.Before)) < recoveryPeriod
+		// A suspended node could not upload its view before AcceptedRevision.
+		age := c.clock.Now().Sub(getRevisionTime(max(skipped.Before, c.header.Restore.AcceptedRevision)))
+		return skipped.After == request.LostAfter && age < recoveryPeriod
 	})
 	if isRestore := request.FromBackup && isAdministrator; !isRestore && !isRecent {
 		return nil
 	}
 	if request.FromBackup && isAdministrator {
 		c.freezeExpiry(c.clock.Now())
+		c.requireRecordMajority(request.Nodes)
 	}
 	for _, node := range request.Nodes {
 		c.recoverNode(node, request.LostAfter)

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
@@ -21,6 +22,8 @@ type replica struct {
 	member      *consensus.Member
 	revocations *rpc.Revocations
 	stopped     <-chan struct{}
+	// minGeneration is header.getMinGeneration. Heartbeats read it, and must not wait for mutex.
+	minGeneration atomic.Int64
 	// recordSnapshotMutex serializes the snapshots of record nodes, each of which may read most epochs. All
 	// of them reconnect when a control node fails, and must not delay a capture failover.
 	recordSnapshotMutex sync.Mutex
@@ -119,6 +122,9 @@ func (r *replica) applyChanges(changes consensus.Changes) error {
 			accessCopyKeys = append(accessCopyKeys, key)
 		}
 		nodesChanged = nodesChanged || prefix == nodePrefix
+	}
+	if r.state.header.Revision != 0 {
+		r.minGeneration.Store(int64(r.state.header.getMinGeneration()))
 	}
 	for id, previous := range previousCameras {
 		r.cameraIndex.replaceCamera(previous, r.state.cameras[id])

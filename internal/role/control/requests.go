@@ -102,6 +102,8 @@ func (c *controller) executeAdministration(request *controlclient.Request,
 		response.Err = c.releaseHold(request.ReleaseHold)
 	case request.Retention != nil:
 		response.Err = c.executeRetentionRequest(request.Retention)
+	case request.AcceptCredentials && request.Caller == controlclient.AdministratorName:
+		c.acceptCredentials()
 	case request.DisarmZone != nil:
 		response.Err = c.disarmZone(request.DisarmZone)
 	case request.SetNodeState != nil:

@@ -33,6 +33,7 @@ type header struct {
 	Revision  int64            `cbor:"Revision"`
 	Settings  cluster.Settings `cbor:"Settings"`
 	Retention retentionState   `cbor:"Retention"`
+	Restore   restoreState     `cbor:"Restore,omitzero"`
 	// LastDeletedEpoch is the highest epoch number of any deleted camera. New cameras start above it, so
 	// a reused camera ID never reuses an epoch number.
 	LastDeletedEpoch uint32 `cbor:"LastDeletedEpoch"`

@@ -57,6 +57,8 @@ func (d controlDocuments) Get(kind, key string) ([]byte, int64) {
 	return document.Value, document.Revision
 }
 
+func (d controlDocuments) IsSuspended() bool { return d.control.GetSettings().AreCredentialsSuspended }
+
 func (d controlDocuments) ListKeys(kind string) []string {
 	return convertSlice(d.control.ListDocuments(kind),
 		func(document controlclient.Document) string { return document.Key })

@@ -40,6 +40,7 @@ var errorStatuses = []struct {
 	{video.ErrLiveViewExpired, http.StatusGone},
 	{mp4mux.ErrCodecChanged, http.StatusUnprocessableEntity},
 	{auth.ErrUnauthenticated, http.StatusUnauthorized},
+	{auth.ErrSuspended, http.StatusServiceUnavailable},
 	{auth.ErrThrottled, http.StatusTooManyRequests},
 	{auth.ErrNotFound, http.StatusNotFound},
 	{auth.ErrExceedsUser, http.StatusUnprocessableEntity},

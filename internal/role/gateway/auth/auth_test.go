@@ -26,6 +26,11 @@ func (d memoryDocuments) Get(kind, key string) ([]byte, int64) {
 
 func (d memoryDocuments) ListKeys(kind string) []string { return slices.Sorted(maps.Keys(d[kind])) }
 
+// suspensionKind has documents while memoryDocuments is suspended.
+const suspensionKind = "suspension"
+
+func (d memoryDocuments) IsSuspended() bool { return len(d[suspensionKind]) > 0 }
+
 func (d memoryDocuments) checkVersions(versions []Version) error {
 	for _, version := range versions {
 		if _, revision := d.Get(version.Kind, version.Key); revision != version.Revision {
@@ -166,6 +171,32 @@ func TestRevokedSessionsArePruned(t *testing.T) {
 		*now = now.Add(SessionLifetime * 2 / 3)
 	}
 	require.Equal(t, []string{"b", "c"}, service.documents.ListKeys(revokedSessionKind))
+}
+
+func TestSuspensionRefusesEveryKindOfCredential(t *testing.T) {
+	service, now := newTestService(t)
+	putUser(t, service, Grant{Role: RoleViewer}, new("correct password"))
+	login := Login{User: "mei", Password: "correct password"}
+	principal, err := service.AuthenticatePassword(t.Context(), login)
+	require.NoError(t, err)
+	_, token, err := service.CreateToken(t.Context(), principal, Token{Name: "wall", User: "mei"})
+	require.NoError(t, err)
+	cookie, link := service.CreateSession(principal), service.SignLink(principal, LinkScope{}, now.Add(time.Hour))
+	requireResults := func(expected error) {
+		results := map[string]error{}
+		_, results["password"] = service.AuthenticatePassword(t.Context(), login)
+		_, results["token"] = service.AuthenticateToken(token)
+		_, results["session"] = service.AuthenticateSession(cookie)
+		_, _, results["link"] = service.AuthenticateLink(link)
+		_, results["stream"] = service.Refresh(principal)
+		for kind, err := range results {
+			require.ErrorIs(t, err, expected, kind)
+		}
+	}
+	service.documents.(memoryDocuments)[suspensionKind] = service.documents.(memoryDocuments)[userKind]
+	requireResults(ErrSuspended)
+	delete(service.documents.(memoryDocuments), suspensionKind)
+	requireResults(nil)
 }
 
 func TestFailedLoginsAreLimitedByAddress(t *testing.T) {

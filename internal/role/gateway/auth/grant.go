@@ -26,6 +26,9 @@ var (
 	ErrLimitReached    = errors.New("limit reached")
 	ErrExceedsUser     = errors.New("a token cannot have more access than its user")
 	ErrLastAdmin       = errors.New("the cluster would have no admin of all sites")
+	ErrSuspended       = errors.New("the cluster was restored from a backup, and refuses all users and tokens until " +
+		"most record machines have returned later revocations: start or rejoin them or, if they are lost, run " +
+		"`faircam accept-credentials` on a control machine")
 )
 
 var roleOrder = []Role{RoleViewer, RoleOperator, RoleAdmin}

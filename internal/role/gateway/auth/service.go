@@ -27,6 +27,8 @@ type Documents interface {
 	Get(kind, key string) (value []byte, revision int64)
 	// ListKeys returns the keys of a kind, in order.
 	ListKeys(kind string) []string
+	// IsSuspended reports whether the documents may lack revocations, after a restore.
+	IsSuspended() bool
 	// Put and Delete fail, atomically, unless expected and each of guards are still current.
 	Put(ctx context.Context, expected Version, value []byte, guards []Version) error
 	Delete(ctx context.Context, expected Version, guards []Version) error

@@ -61,7 +61,17 @@ func (s *Service) Refresh(principal Principal) (Principal, error) {
 	return s.resolveSubject(principal.subject)
 }
 
+// resolveSubject checks the suspension on both sides of its reads, because one update of the cache can start or end it.
 func (s *Service) resolveSubject(credential subject) (Principal, error) {
+	wasSuspended := s.documents.IsSuspended()
+	principal, err := s.loadPrincipal(credential)
+	if wasSuspended || s.documents.IsSuspended() {
+		return Principal{}, ErrSuspended
+	}
+	return principal, err
+}
+
+func (s *Service) loadPrincipal(credential subject) (Principal, error) {
 	if credential.SessionID != "" {
 		if _, revision := s.documents.Get(revokedSessionKind, credential.SessionID); revision != 0 {
 			return Principal{}, errInvalidSession

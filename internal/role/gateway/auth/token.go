@@ -184,6 +184,9 @@ func (s *Service) deleteToken(ctx context.Context, id string, guards ...Version)
 
 // AuthenticateToken verifies the text of a bearer token.
 func (s *Service) AuthenticateToken(text string) (Principal, error) {
+	if s.documents.IsSuspended() {
+		return Principal{}, ErrSuspended
+	}
 	id := BootstrapTokenID
 	if rest, hasID := strings.CutPrefix(text, tokenTextPrefix); hasID {
 		id, _, _ = strings.Cut(rest, "_")

@@ -135,6 +135,9 @@ type Login struct {
 
 // AuthenticatePassword verifies a login. An unknown user costs the same time as a wrong password.
 func (s *Service) AuthenticatePassword(ctx context.Context, attempt Login) (Principal, error) {
+	if s.documents.IsSuspended() {
+		return Principal{}, ErrSuspended
+	}
 	// Charging inside the slot keeps the attempts that wait for one from counting as failures.
 	if err := s.hashSlots.Acquire(ctx, 1); err != nil {
 		return Principal{}, err

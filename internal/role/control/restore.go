@@ -1,0 +1,140 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/cluster/pki"
+)
+
+// A backup lacks later revocations, so a restored state suspends every earlier credential from its first transaction
+// until a majority of the backup's record nodes have merged their access copies, or an admin accepts the credentials.
+// Gateways refuse users and tokens meanwhile, and control refuses certificates. Earlier join tokens stay invalid.
+
+// restoreState is the committed progress of a restore. It is zero in a state that `faircam restore` did not create.
+type restoreState struct {
+	// Generation is at most that of each certificate and join token that was issued by or after the restore.
+	Generation pki.Generation `cbor:"Generation"`
+	// RequiredCount is the length of MergedNodes that ends the suspension. It is zero until the backup is merged.
+	RequiredCount int      `cbor:"RequiredCount,omitempty"`
+	MergedNodes   []string `cbor:"MergedNodes,omitempty"`
+	// AcceptedRevision is when the suspension ended.
+	AcceptedRevision int64 `cbor:"AcceptedRevision,omitempty"`
+}
+
+var errCertificateSuspended = controlclient.ErrUnavailable.WithMessage("the cluster was restored from a backup, and " +
+	"refuses earlier certificates until most record machines have returned their revocations")
+
+// readRestoreGeneration returns zero unless `faircam restore` has installed the node.
+func readRestoreGeneration(dataDirectory string) (pki.Generation, error) {
+	path := filepath.Join(dataDirectory, controlclient.RestoreFileName)
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	generation := pki.ParseGeneration(string(content))
+	if generation <= 0 {
+		return 0, fmt.Errorf("%s contains %.40q, expected a positive integer: repeat `faircam restore` with --merge", path,
+			content)
+	}
+	return generation, nil
+}
+
+// getMinGeneration returns the generation below which certificates are suspended.
+func (h *header) getMinGeneration() pki.Generation {
+	if h.Settings.AreCredentialsSuspended {
+		return h.Restore.Generation
+	}
+	return 0
+}
+
+// isSuspended reports whether a certificate may have been revoked in the lost state. A control node has the key that
+// signs certificates, so refusing it would protect nothing.
+func (s *server) isSuspended(role cluster.Role, generation pki.Generation) bool {
+	replica := s.replica.Load()
+	return role != cluster.RoleControl && (replica == nil || int64(generation) < replica.minGeneration.Load())
+}
+
+// restrictRequest reduces the request of a suspended record node to the operations that merge its record.
+func (s *server) restrictRequest(request *controlclient.Request) *controlclient.Error {
+	if !s.isSuspended(request.CallerRole, request.CallerGeneration) {
+		return nil
+	}
+	if request.CallerRole != cluster.RoleRecord || request.MergeRecord == nil && !request.FetchRevision {
+		return errCertificateSuspended
+	}
+	*request = controlclient.Request{
+		Caller: request.Caller, CallerRole: request.CallerRole, MergeRecord: request.MergeRecord,
+		FetchRevision: request.FetchRevision,
+	}
+	return nil
+}
+
+// suspendCredentials is part of the first transaction of a new state.
+func (c *controller) suspendCredentials(generation pki.Generation) {
+	c.header.Restore, c.header.Settings.AreCredentialsSuspended = restoreState{Generation: generation}, generation != 0
+}
+
+// requireRecordMajority sets RequiredCount from the nodes of a backup. One without record nodes may predate them.
+func (c *controller) requireRecordMajority(nodes []cluster.Node) {
+	if !c.header.Settings.AreCredentialsSuspended || c.header.Restore.RequiredCount != 0 {
+		return
+	}
+	recordCount := 0
+	for _, node := range nodes {
+		if node.Role == cluster.RoleRecord && !node.IsLeaving() {
+			recordCount++
+		}
+	}
+	c.markChanged(headerKey)
+	c.header.Restore.RequiredCount = recordCount/2 + 1
+	c.evaluateSuspension()
+}
+
+// addMergedNode counts a record node whose record of the lost state is completely merged.
+func (c *controller) addMergedNode(name string) {
+	restore := &c.header.Restore
+	if c.header.Settings.AreCredentialsSuspended && !slices.Contains(restore.MergedNodes, name) {
+		c.markChanged(headerKey)
+		restore.MergedNodes = append(slices.Clip(restore.MergedNodes), name)
+		c.evaluateSuspension()
+	}
+}
+
+func (c *controller) evaluateSuspension() {
+	if restore := c.header.Restore; restore.RequiredCount != 0 && len(restore.MergedNodes) >= restore.RequiredCount {
+		c.acceptCredentials()
+	} else {
+		c.logger.Warn("credentials from before the restore are refused until more record nodes return their revocations",
+			"merged_count", len(restore.MergedNodes), "required_count", restore.RequiredCount)
+	}
+}
+
+func (c *controller) acceptCredentials() {
+	if restore := &c.header.Restore; c.header.Settings.AreCredentialsSuspended {
+		c.logger.Info("credentials from before the restore are accepted", "merged_count", len(restore.MergedNodes),
+			"required_count", restore.RequiredCount)
+		restore.MergedNodes, restore.AcceptedRevision = nil, c.markChanged(headerKey)
+		c.header.Settings.AreCredentialsSuspended = false
+	}
+}
+
+// raiseGeneration returns the requested revocation with the generation of the restore, or nil unless that is higher.
+// New certificates and join tokens thereby get that generation, and earlier join tokens are refused.
+func (c *controller) raiseGeneration(request *controlclient.Document) *controlclient.Document {
+	stored, generation := c.documents[getDocumentID(request)], c.header.Restore.Generation
+	isRevocation := request.Kind == controlclient.NodeRevocationKind || request.Kind == controlclient.JoinRevocationKind
+	if !isRevocation || pki.ParseGeneration(string(stored.Value)) >= generation {
+		return nil
+	}
+	stored.Kind, stored.Key, stored.Value = request.Kind, request.Key, []byte(generation.String())
+	return &stored
+}
