@@ -26,7 +26,10 @@ const (
 	maxReportedErrors = 4
 )
 
-var errRestoring = errors.New("it is copying events from the other members")
+var (
+	errRestoring = errors.New("it is copying events from the other members")
+	errNoAnswer  = errors.New("no answer")
+)
 
 // Client writes and reads the event group.
 type Client struct {
@@ -118,7 +121,12 @@ func (c *Client) callMembers(ctx context.Context, members []cluster.EventMember,
 		select {
 		case ended = <-results:
 		case <-ctx.Done():
-			return errors.Join(ctx.Err(), failure)
+			for _, member := range members {
+				if !succeeded[member.Name] && failure.failures[member.Name] == nil {
+					failure.failures[member.Name] = errNoAnswer
+				}
+			}
+			return fmt.Errorf("%w: %w", ctx.Err(), failure)
 		}
 		if ended.err == nil {
 			if succeeded[ended.name] = true; isComplete(succeeded) {

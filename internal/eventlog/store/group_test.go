@@ -53,6 +53,21 @@ func TestAnyTwoMembersCanBeDown(t *testing.T) {
 	require.ErrorContains(t, err, members[0])
 }
 
+func TestTimedOutReadNamesTheSilentMembers(t *testing.T) {
+	t.Parallel()
+	c := eventlogtest.NewCluster(t, 5)
+	members := c.WaitForGroup(5)
+	c.BlockTraffic("reader", members...)
+	// A cancelled call can end before the client sees the cancellation, so the read is repeated to cover both orders.
+	for range 20 {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		_, err := c.Client.List(ctx, allAlerts)
+		cancel()
+		require.ErrorIs(t, err, eventlog.ErrIncomplete)
+		require.ErrorContains(t, err, "5 members of the event group are unavailable (record-0: ")
+	}
+}
+
 func TestEventsSurviveTheReplacementOfEveryMember(t *testing.T) {
 	t.Parallel()
 	c := eventlogtest.NewCluster(t, 10)
