@@ -122,3 +122,22 @@ func TestAnnouncedImportIsListedWithAnOutdatedView(t *testing.T) {
 		require.Len(t, coverage.Runs, 1)
 	})
 }
+
+func TestSegmentListWaitsForTheSealOfAnImportDuringAnElection(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		capture := c.startCapture(videolog.SenderConfig{})
+		capture.recordSeconds(0, 2, 4)
+		view := c.disconnectReader()
+		require.NoError(t, capture.Import(t.Context(), cameraID, buildSeconds(1, 1)))
+
+		page, err := c.reader.ListSegments(t.Context(), cameraID, toInterval(0, 3), 0)
+		require.NoError(t, err)
+		require.Equal(t, []videolog.MissingRange{{Interval: toInterval(1, 2), Cause: cluster.CauseUnavailable}}, page.Missing)
+
+		view.isControlDown, view.electionEnd = false, time.Now().Add(3*time.Second)
+		page, err = c.reader.ListSegments(t.Context(), cameraID, toInterval(0, 3), 0)
+		require.NoError(t, err)
+		require.Empty(t, page.Missing)
+		require.Len(t, page.Segments, 3)
+	})
+}

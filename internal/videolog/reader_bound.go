@@ -54,7 +54,7 @@ func (r *Reader) resolveCurrentEpochs(ctx context.Context, id string, interval c
 		return nil, Coverage{}, err
 	}
 	epochs, coverage := r.resolveEpochs(ctx, camera, interval, false)
-	if coverage.AcknowledgedUntil >= interval.End && !coverage.hasUncertainTail {
+	if coverage.AcknowledgedUntil >= interval.End && !coverage.mayLackSeal {
 		return epochs, coverage, nil
 	}
 	newest := coverage.newest
@@ -67,7 +67,7 @@ func (r *Reader) resolveCurrentEpochs(ctx context.Context, id string, interval c
 	if !coverage.Exact && coverage.AcknowledgedUntil < interval.End {
 		uncertain := clock.Interval{Start: max(coverage.AcknowledgedUntil, camera.AdmittedAt), End: clock.MaxTime}
 		coverage.Missing = protocol.AppendMissing(coverage.Missing, uncertain, interval, cluster.CauseUnavailable)
-		coverage.hasUncertainTail = coverage.hasUncertainTail || uncertain.Overlaps(interval)
+		coverage.mayLackSeal = coverage.mayLackSeal || uncertain.Overlaps(interval)
 	}
 	return epochs, coverage, nil
 }

@@ -60,7 +60,7 @@ func (r *Reader) resolveEpochs(ctx context.Context, camera cluster.Camera, inter
 			if e.bound.Sequence > 0 {
 				if !isPreviousEndExact || isPreviousFenced {
 					unknown.End = cmp.Or(e.bound.Start, e.bound.End)
-					coverage.hasUncertainTail = coverage.hasUncertainTail || unknown.Start < unknown.End && unknown.Overlaps(interval)
+					coverage.mayLackSeal = coverage.mayLackSeal || unknown.Start < unknown.End && unknown.Overlaps(interval)
 				}
 				e.bound.Start, previousEnd, isPreviousEndExact = max(e.bound.Start, previousEnd), max(previousEnd, e.bound.End),
 					true

@@ -26,7 +26,8 @@ func (r *Reader) resolveUnseenImports(ctx context.Context, coverage *Coverage,
 	}
 	current, found := r.refreshCamera(ctx, known.ID)
 	if !found {
-		coverage.Missing = append(coverage.Missing, r.listUnseenCopies(ctx, known, gaps)...)
+		unseen := r.listUnseenCopies(ctx, known, gaps)
+		coverage.Missing, coverage.mayLackSeal = append(coverage.Missing, unseen...), coverage.mayLackSeal || len(unseen) > 0
 	}
 	for _, epoch := range current.Epochs {
 		if epoch.Import && epoch.Seal != nil && mayBeUnseenImport(known, epoch.Number) &&

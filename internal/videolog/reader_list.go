@@ -31,12 +31,12 @@ type SegmentList struct {
 	Missing   []MissingRange
 	Truncated bool
 
-	hasUncertainTail bool
+	mayLackSeal bool
 }
 
 // ListSegments returns the first limit acknowledged segments that overlap interval, in time order.
-// A limit outside 1 to MaxListLimit means MaxListLimit. A page that reaches an uncertain end of the
-// log waits up to sealTimeout for it to become known, and then reports it as unavailable.
+// A limit outside 1 to MaxListLimit means MaxListLimit. A page that depends on an unknown seal, of the end
+// of the log or of an import, waits up to sealTimeout for it, and then reports that interval as unavailable.
 func (r *Reader) ListSegments(ctx context.Context, camera string, interval clock.Interval, limit int) (SegmentList,
 	error) {
 	if limit < 1 || limit > MaxListLimit {
@@ -44,7 +44,7 @@ func (r *Reader) ListSegments(ctx context.Context, camera string, interval clock
 	}
 	for deadline := time.Now().Add(sealTimeout); ; {
 		list, err := r.listPage(ctx, camera, interval, limit)
-		if err != nil || !list.hasUncertainTail || time.Now().After(deadline) {
+		if err != nil || !list.mayLackSeal || time.Now().After(deadline) {
 			return list, err
 		}
 		if !concurrency.Sleep(ctx, retryDelay) {
@@ -87,7 +87,7 @@ func (r *Reader) listPage(ctx context.Context, camera string, interval clock.Int
 			return missing.Start >= segments[limit-1].End
 		})
 	}
-	list.hasUncertainTail = coverage.hasUncertainTail &&
+	list.mayLackSeal = coverage.mayLackSeal &&
 		slices.ContainsFunc(list.Missing, func(missing MissingRange) bool {
 			return missing.Cause == cluster.CauseUnavailable
 		})

@@ -38,8 +38,8 @@ type Coverage struct {
 	isSealed  bool
 	newest    visibleEpoch // the last epoch that is not an import
 	isFenced  bool         // describes any unsealed epoch
-	// hasUncertainTail means that Missing includes the unknown end of an unsealed epoch.
-	hasUncertainTail bool
+	// mayLackSeal means that Missing includes the unknown end of an unsealed epoch, or an import whose seal is unknown.
+	mayLackSeal bool
 }
 
 // ListRuns returns the coverage of interval. It reports an uncertain end of the log as unavailable

@@ -27,7 +27,7 @@ const (
 	readHedgeBurst      = 200
 	// maxBackgroundReads keeps the queue of a slow link short.
 	maxBackgroundReads = 16
-	// sealTimeout is how long a read waits for the uncertain end of an epoch to become known.
+	// sealTimeout is how long a read waits for the seal of an epoch to become known.
 	sealTimeout = 5 * time.Second
 )
 

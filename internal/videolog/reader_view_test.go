@@ -18,12 +18,13 @@ type staleView struct {
 	*captureNode
 	camera        cluster.Camera
 	isControlDown bool
+	electionEnd   time.Time // control is also down until then
 }
 
 func (v *staleView) GetCamera(string) (cluster.Camera, bool) { return v.camera, true }
 
 func (v *staleView) FetchCamera(ctx context.Context, id string) (cluster.Camera, error) {
-	if v.isControlDown {
+	if v.isControlDown || time.Now().Before(v.electionEnd) {
 		return cluster.Camera{}, controlclient.ErrUnavailable
 	}
 	return v.captureNode.FetchCamera(ctx, id)
