@@ -14,6 +14,9 @@ Saves replaced whole cameras and users, so a form that was seconds old undid a d
 The gateway compares the tag on a current view and sends the declaration that it saw, which the leader compares again
 in the write. Under a leader of the previous release only the first comparison is made.
 
+Outputs were missed at first, although `output set` also reads, edits and writes, and may wait for a password in between. It could bring
+back a deleted receiver. An output's tag is its document's revision, which deliveries do not change.
+
 ## The last admin
 
 Counting the other admins before a write lets two admins demote each other at once. A write that takes admin access

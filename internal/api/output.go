@@ -19,6 +19,7 @@ type OutputSpec struct {
 // Output is a receiver of events, with the state of its deliveries.
 type Output struct {
 	Name string `json:"name"`
+	ETag string `json:"etag" doc:"The value for If-Match."`
 	OutputSpec
 	OutputStatus
 }

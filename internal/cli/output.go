@@ -7,6 +7,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/api/apiclient"
 )
 
 // OutputCommand is `faircam output`.
@@ -43,9 +44,9 @@ func (c *outputAddCommand) Run(ctx context.Context, s *Session) error {
 	if err != nil {
 		return err
 	}
-	var spec api.OutputSpec
+	spec, precondition := api.OutputSpec{}, apiclient.RequireAbsence()
 	if index := slices.IndexFunc(outputs, func(output api.Output) bool { return output.Name == c.Name }); index >= 0 {
-		spec = outputs[index].OutputSpec
+		spec, precondition = outputs[index].OutputSpec, apiclient.RequireETag(outputs[index].ETag)
 	}
 	if spec.Password, err = c.readPassword(ctx); err != nil {
 		return err
@@ -62,7 +63,7 @@ func (c *outputAddCommand) Run(ctx context.Context, s *Session) error {
 		spec.CACertificate = string(c.ReceiverCA)
 	}
 	warnAboutUnknownSites(ctx, s, c.Site)
-	output, err := s.PutOutput(ctx, c.Name, spec)
+	output, err := s.PutOutputIf(ctx, precondition, c.Name, spec)
 	if err != nil {
 		return err
 	} else if output.Secret != "" {

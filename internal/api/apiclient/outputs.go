@@ -7,9 +7,10 @@ import (
 	"github.com/faircam/faircam/internal/api"
 )
 
-// PutOutput creates or replaces an output. The reply has a webhook's secret only if it is new.
-func (c *Client) PutOutput(ctx context.Context, name string, spec api.OutputSpec) (api.Output, error) {
-	return Fetch[api.Output](ctx, c, http.MethodPut, BuildPath("outputs", name), nil, spec)
+// PutOutputIf creates or replaces an output if precondition holds. The reply has a webhook's secret only if it is new.
+func (c *Client) PutOutputIf(ctx context.Context, precondition Precondition, name string,
+	spec api.OutputSpec) (api.Output, error) {
+	return putIf[api.Output](ctx, c, precondition, BuildPath("outputs", name), spec)
 }
 
 // ListOutputs returns every output with the state of its deliveries, ordered by name.

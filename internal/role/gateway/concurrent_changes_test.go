@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"runtime"
 	"slices"
 	"strings"
@@ -42,8 +43,11 @@ func TestOnlyOneChangeAppliesToAnETag(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	gateways, admin := []*testGateway{f.testGateway, f.startGateway(t, "gateway-1")}, getAdminToken()
+	receiver := httptest.NewServer(http.NotFoundHandler())
+	defer receiver.Close()
 	for path, format := range map[string]string{
 		"/cameras/a": `{"main_url":"` + cameraURL + `","name":"%d"}`, "/users/mei": `{"role":"viewer","sites":["%d"]}`,
+		"/outputs/soc": `{"url":"` + receiver.URL + `/%d"}`,
 	} {
 		put := func(index int, header http.Header) testResponse {
 			return gateways[index%2].send(admin, http.MethodPut, path, fmt.Sprintf(format, index), header)
@@ -53,7 +57,13 @@ func TestOnlyOneChangeAppliesToAnETag(t *testing.T) {
 		}
 		require.Equal(t, []int{200, 412, 412, 412}, putConcurrently(0, http.Header{"If-None-Match": {"*"}}), path)
 		etag := put(4, nil).header.Get("ETag")
-		require.Equal(t, etag, f.get(path).header.Get("ETag"))
+		if path == "/outputs/soc" { // Outputs are only listed.
+			outputs, err := f.client.ListOutputs(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, etag, outputs[0].ETag)
+		} else {
+			require.Equal(t, etag, f.get(path).header.Get("ETag"))
+		}
 		require.Equal(t, []int{200, 412, 412, 412}, putConcurrently(5, http.Header{"If-Match": {etag}}), path)
 		require.Equal(t, 412, f.send(admin, http.MethodDelete, path, "", http.Header{"If-Match": {etag}}).status)
 

@@ -50,8 +50,18 @@ type OutputPath struct {
 	Name string `path:"name" doc:"Output name."`
 }
 
-type putOutputInput struct {
+// OutputChange names one output, and the conditions of its change.
+type OutputChange struct {
 	OutputPath
+	Preconditions
+}
+
+func (c *OutputChange) checkOutputETag(currentETag string) error {
+	return c.checkETag(fmt.Sprintf("output %.100q", c.Name), currentETag)
+}
+
+type putOutputInput struct {
+	OutputChange
 	Body api.OutputSpec
 }
 
@@ -59,8 +69,8 @@ func (r outputRoutes) listOutputs(*request, *noInput) (*jsonReply[api.Page[api.O
 	return replyWith(api.Page[api.Output]{Items: r.service.ListOutputs()})
 }
 
-func (r outputRoutes) putOutput(call *request, input *putOutputInput) (*jsonReply[api.Output], error) {
-	result, err := r.service.PutOutput(call, input.Name, input.Body)
+func (r outputRoutes) putOutput(call *request, input *putOutputInput) (*taggedReply[api.Output], error) {
+	result, err := r.service.PutOutput(call, input.Name, input.Body, input.checkOutputETag)
 	if fieldError, ok := errors.AsType[*api.FieldError](err); ok {
 		return nil, newFieldProblem(fieldError.Location, fieldError.Value, fieldError.Message)
 	} else if err != nil {
@@ -69,11 +79,11 @@ func (r outputRoutes) putOutput(call *request, input *putOutputInput) (*jsonRepl
 	if target, err := url.Parse(result.URL); err == nil { // the path may be a secret
 		call.auditDetail = fmt.Sprintf("%s://%s, types %q, sites %q", target.Scheme, target.Host, result.Types, result.Sites)
 	}
-	return replyWith(result)
+	return &taggedReply[api.Output]{ETag: result.ETag, Body: result}, nil
 }
 
-func (r outputRoutes) deleteOutput(call *request, input *OutputPath) (*noContent, error) {
-	return nil, r.service.DeleteOutput(call, input.Name)
+func (r outputRoutes) deleteOutput(call *request, input *OutputChange) (*noContent, error) {
+	return nil, r.service.DeleteOutput(call, input.Name, input.checkOutputETag)
 }
 
 func (r outputRoutes) testOutput(call *request, input *OutputPath) (*noContent, error) {

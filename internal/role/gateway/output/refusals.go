@@ -153,7 +153,8 @@ func (s *Service) updateDefinition(ctx context.Context, name string, change func
 		return err
 	}
 	change(&stored)
-	return s.storeDocument(ctx, definitionKind, name, stored, stored.revision)
+	_, err = s.storeDocument(ctx, definitionKind, name, stored, stored.revision)
+	return err
 }
 
 // ListWarnings returns the outputs' conditions that need an operator.

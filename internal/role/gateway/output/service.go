@@ -148,8 +148,11 @@ func (s *Service) runCheckpoints(ctx context.Context) {
 		for _, stored := range definitions {
 			current, previous := s.getProgress(stored), saved[stored.Name]
 			isDue := current.Status != previous.Status || current.UpdatedAt.Sub(previous.UpdatedAt) > idleCheckpointInterval
-			if s.isDelivering.Load() && isDue && s.storeDocument(writeContext, progressKind, stored.Name, current,
-				controlclient.AnyRevision) == nil {
+			if !s.isDelivering.Load() || !isDue {
+				continue
+			}
+			_, err := s.storeDocument(writeContext, progressKind, stored.Name, current, controlclient.AnyRevision)
+			if err == nil {
 				saved[stored.Name] = current
 			}
 		}

@@ -1,9 +1,12 @@
 package output
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
+	"strconv"
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/clock"
@@ -69,35 +72,64 @@ func (s *Service) getDefinition(name string) (definition, error) {
 	return decoded, nil
 }
 
-func (s *Service) storeDocument(ctx context.Context, kind, name string, value any, expectedRevision int64) error {
+func (s *Service) storeDocument(ctx context.Context, kind, name string, value any,
+	expectedRevision int64) (revision int64, err error) {
 	data, err := json.Marshal(value)
-	if err == nil {
-		_, err = s.control.PutDocument(ctx, kind, name, data, expectedRevision)
+	if err != nil {
+		return 0, err
 	}
-	return err
+	document, err := s.control.PutDocument(ctx, kind, name, data, expectedRevision)
+	return document.Revision, err
+}
+
+// getETag returns the entity tag of an output, which is empty until it is stored.
+func (d *definition) getETag() string {
+	if d.revision == 0 {
+		return ""
+	}
+	return strconv.Quote(strconv.FormatInt(d.revision, 10))
 }
 
 // PutOutput creates an output, which receives every later event, or replaces the spec of one, which
-// keeps its undelivered events. Invalid input is an *api.FieldError.
-func (s *Service) PutOutput(ctx context.Context, name string, spec api.OutputSpec) (api.Output, error) {
-	if err := s.control.SyncView(ctx); err != nil {
-		return api.Output{}, err
-	}
-	stored, err := s.getDefinition(name)
-	if err != nil {
-		if stored, err = s.newDefinition(name); err != nil {
+// keeps its undelivered events. An error of checkETag, which gets the tag of the replaced output, cancels that.
+// Invalid input is an *api.FieldError.
+func (s *Service) PutOutput(ctx context.Context, name string, spec api.OutputSpec,
+	checkETag func(string) error) (api.Output, error) {
+	for {
+		stored, previousSecret, err := s.prepareDefinition(ctx, name, spec, checkETag)
+		if err != nil {
 			return api.Output{}, err
 		}
+		stored.revision, err = s.storeDocument(ctx, definitionKind, name, stored, stored.revision)
+		if errors.Is(err, controlclient.ErrConflict) {
+			continue
+		}
+		result := s.describeOutput(stored)
+		if stored.Spec.Secret != previousSecret {
+			result.Secret = stored.Spec.Secret
+		}
+		return result, err
 	}
-	previousSecret := stored.Spec.Secret
-	if stored.Spec, err = parseSpec(name, spec, stored.Spec); err != nil {
-		return api.Output{}, err
+}
+
+// prepareDefinition applies spec to the current definition of an output, or to a new one.
+func (s *Service) prepareDefinition(ctx context.Context, name string, spec api.OutputSpec,
+	checkETag func(string) error) (stored definition, previousSecret string, err error) {
+	if err := s.control.SyncView(ctx); err != nil {
+		return stored, "", err
 	}
-	result := s.describeOutput(stored)
-	if stored.Spec.Secret != previousSecret {
-		result.Secret = stored.Spec.Secret
+	stored, notFound := s.getDefinition(name)
+	if err := checkETag(stored.getETag()); err != nil {
+		return stored, "", err
 	}
-	return result, s.storeDocument(ctx, definitionKind, name, stored, stored.revision)
+	if notFound != nil {
+		if stored, err = s.newDefinition(name); err != nil {
+			return stored, "", err
+		}
+	}
+	previousSecret = stored.Spec.Secret
+	stored.Spec, err = parseSpec(name, spec, stored.Spec)
+	return stored, previousSecret, err
 }
 
 func (s *Service) newDefinition(name string) (definition, error) {
@@ -113,18 +145,23 @@ func (s *Service) newDefinition(name string) (definition, error) {
 	return definition{Name: name, ID: rand.Text(), FirstCursor: subscription.GetCursor()}, nil
 }
 
-// DeleteOutput stops an output and drops its undelivered events.
-func (s *Service) DeleteOutput(ctx context.Context, name string) error {
-	if err := s.control.SyncView(ctx); err != nil {
-		return err
+// DeleteOutput stops an output and drops its undelivered events, unless checkETag returns an error for its tag.
+func (s *Service) DeleteOutput(ctx context.Context, name string, checkETag func(string) error) error {
+	for {
+		if err := s.control.SyncView(ctx); err != nil {
+			return err
+		}
+		stored, notFound := s.getDefinition(name)
+		if err := cmp.Or(checkETag(stored.getETag()), notFound); err != nil {
+			return err
+		}
+		err := s.control.DeleteDocument(ctx, definitionKind, name, stored.revision)
+		if err == nil {
+			return s.control.DeleteDocument(ctx, progressKind, name, controlclient.AnyRevision)
+		} else if !errors.Is(err, controlclient.ErrConflict) {
+			return err
+		}
 	}
-	if _, err := s.getDefinition(name); err != nil {
-		return err
-	}
-	if err := s.control.DeleteDocument(ctx, definitionKind, name, controlclient.AnyRevision); err != nil {
-		return err
-	}
-	return s.control.DeleteDocument(ctx, progressKind, name, controlclient.AnyRevision)
 }
 
 // ListOutputs returns the outputs by name, without their secrets.
@@ -138,7 +175,9 @@ func (s *Service) ListOutputs() []api.Output {
 
 func (s *Service) describeOutput(stored definition) api.Output {
 	stored.Spec.Password, stored.Spec.Secret = nil, ""
-	return api.Output{Name: stored.Name, OutputSpec: stored.Spec, OutputStatus: s.getProgress(stored).Status}
+	return api.Output{
+		Name: stored.Name, ETag: stored.getETag(), OutputSpec: stored.Spec, OutputStatus: s.getProgress(stored).Status,
+	}
 }
 
 // getProgress returns the newest progress that this gateway knows.
