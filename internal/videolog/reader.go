@@ -53,6 +53,8 @@ type Reader struct {
 	// before the first read.
 	AcceptsUndeclaredPlaintext bool
 
+	ctx             context.Context // ends at Close
+	cancel          context.CancelFunc
 	refreshFailedAt atomic.Pointer[time.Time]
 
 	mutex  sync.Mutex
@@ -75,7 +77,9 @@ type epochState struct {
 // NewReader returns a reader, which the caller closes.
 func NewReader(env videoenv.Environment, control Control) *Reader {
 	epochs, _ := simplelru.NewLRU[epochKey, epochState](cachedEpochCount, nil) // fails only for a size below 1
+	ctx, cancel := context.WithCancel(context.Background())
 	return &Reader{
+		ctx: ctx, cancel: cancel,
 		control: control, cipher: env.Cipher, client: transport.NewClient(env.Client, control),
 		hedgeBudget: rate.NewLimiter(readHedgesPerSecond, readHedgeBurst), epochs: epochs, logger: env.Logger,
 		broadcastBudget: rate.NewLimiter(broadcastRate, broadcastBurst),
@@ -85,7 +89,10 @@ func NewReader(env videoenv.Environment, control Control) *Reader {
 }
 
 // Close closes the reader's connections.
-func (r *Reader) Close() { r.client.Close() }
+func (r *Reader) Close() {
+	r.cancel()
+	r.client.Close()
+}
 
 // mergeEpochState adds what update knows to the cache and returns the result.
 func (r *Reader) mergeEpochState(key epochKey, update epochState) epochState {

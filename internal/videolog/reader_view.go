@@ -83,17 +83,27 @@ func (r *Reader) queryFences(ctx context.Context, nodes []string, camera string,
 	return verdict == protocol.ViewConfirmed
 }
 
-// refreshCamera reads a camera linearizably, and returns false when control does not answer.
+// refreshCamera reads a camera linearizably, and returns false when control does not answer. The request outlives ctx,
+// or else callers with a timeout below refreshTimeout would never start the backoff.
 func (r *Reader) refreshCamera(ctx context.Context, id string) (cluster.Camera, bool) {
-	fetchCtx, cancel := context.WithTimeout(ctx, refreshTimeout)
-	defer cancel()
-	camera, err := r.control.FetchCamera(fetchCtx, id)
-	if err == nil {
-		r.refreshFailedAt.Store(nil)
-	} else if ctx.Err() == nil {
-		r.refreshFailedAt.Store(new(time.Now()))
+	fetched := make(chan cluster.Camera, 1)
+	go func() {
+		defer close(fetched)
+		fetchCtx, cancel := context.WithTimeout(r.ctx, refreshTimeout)
+		defer cancel()
+		if camera, err := r.control.FetchCamera(fetchCtx, id); err == nil {
+			r.refreshFailedAt.Store(nil)
+			fetched <- camera
+		} else {
+			r.refreshFailedAt.Store(new(time.Now()))
+		}
+	}()
+	select {
+	case camera, found := <-fetched:
+		return camera, found
+	case <-ctx.Done():
+		return cluster.Camera{}, false
 	}
-	return camera, err == nil
 }
 
 func (r *Reader) isRefreshInBackoff() bool {

@@ -19,11 +19,15 @@ type staleView struct {
 	camera        cluster.Camera
 	isControlDown bool
 	electionEnd   time.Time // control is also down until then
+	isSilent      bool      // calls end only with their context
 }
 
 func (v *staleView) GetCamera(string) (cluster.Camera, bool) { return v.camera, true }
 
 func (v *staleView) FetchCamera(ctx context.Context, id string) (cluster.Camera, error) {
+	if v.isSilent {
+		<-ctx.Done()
+	}
 	if v.isControlDown || time.Now().Before(v.electionEnd) {
 		return cluster.Camera{}, controlclient.ErrUnavailable
 	}
@@ -124,5 +128,26 @@ func TestReaderBeyondItsBroadcastBudgetReportsEndAsUnavailable(t *testing.T) {
 		c.requireUnavailableFrom(2)
 		view.isControlDown = false
 		c.requireMissing(toInterval(0, 9))
+	})
+}
+
+func TestReadsWithAShortTimeoutStopWaitingForControl(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		owner := c.startCapture(videolog.SenderConfig{})
+		owner.recordSeconds(0, 1)
+		owner.crash()
+		c.disconnectReader().isSilent = true
+		listRuns := func() (videolog.Coverage, error) {
+			ctx, cancel := context.WithTimeout(t.Context(), 700*time.Millisecond)
+			defer cancel()
+			return c.reader.ListRuns(ctx, cameraID, allTime)
+		}
+		_, err := listRuns()
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		time.Sleep(time.Second)
+		coverage, err := listRuns()
+		require.NoError(t, err)
+		require.True(t, coverage.Exact)
+		require.Equal(t, toTime(2), coverage.AcknowledgedUntil)
 	})
 }
