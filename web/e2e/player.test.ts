@@ -25,6 +25,8 @@ const CAMERAS = [
 const IDS = CAMERAS.map(({ id }) => id);
 /** The drawn time changes at a P-frame, and a frame shows for up to 100 ms. */
 const CLOCK_TOLERANCE_MS = 300;
+/** For up to 250 steps, each of which also has its own timeout. */
+const STEP_TEST_TIMEOUT_MS = 600 * SECOND;
 
 const cluster = new TestCluster();
 let startTime = 0;
@@ -73,7 +75,7 @@ test.each([
   ['fps-10', 100],
   ['fps-50', 20],
   ['b-frames', 40],
-])('a step on %s is one frame of %i ms', async (id, frameDuration) => {
+])('a step on %s is one frame of %i ms', { timeout: STEP_TEST_TIMEOUT_MS }, async (id, frameDuration) => {
   await waitForVideo(id, startTime + 4 * SECOND);
   const page = await openPlayer([id], startTime, true);
   // The steps of 2.5 s cross a boundary between media segments, wherever they start.
@@ -106,8 +108,10 @@ test('playing into a gap leaves the last frame before it', async () => {
     (await cluster.requestJson<Page<Gap>>('GET', '/cameras/b-frames/gaps')).items.find(
       (gap) => gap.end && Date.parse(gap.start) > startTime,
     );
-  const gap = parseInterval(await vi.waitUntil(findGap, { timeout: 30 * SECOND, interval: 200 }));
-  await waitForVideo('b-frames', gap.end + SECOND);
+  const waitForGap = async () => parseInterval(await vi.waitUntil(findGap, { timeout: 30 * SECOND, interval: 200 }));
+  await waitForVideo('b-frames', (await waitForGap()).end + SECOND);
+  // A gap's start is final once the video after it is acknowledged.
+  const gap = await waitForGap();
   const page = await openPlayer(['b-frames'], gap.start - 300, true);
   await page.keyboard.press(' ');
   await page.locator('.video-tile[data-state=no_video]').waitFor();
@@ -166,8 +170,8 @@ test('live view that opens late in a long GOP shows its keyframe as an earlier p
   );
   await goToFragment(page, buildCameraLink(['long-gop']));
   await page.reload();
-  await page.getByText('Earlier picture').waitFor();
-  expect(await page.locator('.tile-overlay').count()).toBe(0);
+  // One query tests both, because a stall between two would show the overlay of a lost connection.
+  await page.locator('body:not(:has(.tile-overlay))').getByText('Earlier picture').waitFor();
 });
 
 test('Space pauses after a click on another control, and a reload keeps the position', async () => {
