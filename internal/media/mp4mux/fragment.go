@@ -1,11 +1,10 @@
 package mp4mux
 
 import (
-	"bufio"
 	"fmt"
 	"io"
 	"math"
-	"sync"
+	"slices"
 
 	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/base/clock"
@@ -18,13 +17,9 @@ const (
 	nonSyncSampleFlags = 0x01010000
 	defaultBaseIsMoof  = 0x020000
 	// trunFields selects the data offset and each sample's duration, size, flags and composition offset.
-	trunFields = 0xf01
-	// writeSize is the size of the writes into which a fragment's samples are gathered.
-	writeSize              = 64 << 10
+	trunFields             = 0xf01
 	moofSizeWithoutEntries = 88
 )
-
-var bufferedWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeSize) }}
 
 // Fragment is one HLS media segment or part.
 type Fragment struct {
@@ -41,24 +36,34 @@ type Fragment struct {
 // WriteFragment writes fragment as one moof and one mdat box. The first keyframe carries its parameter
 // sets, so the fragment decodes after an initialization section of the same codec at any resolution.
 func WriteFragment(output io.Writer, fragment Fragment) error {
+	parts, err := encodeFragment(fragment)
+	if err != nil {
+		return err
+	}
+	return WriteParts(output, parts)
+}
+
+// encodeFragment returns parts that refer to the frames' data.
+func encodeFragment(fragment Fragment) (parts [][]byte, err error) {
 	if len(fragment.Frames) == 0 {
-		return ErrNoFrames
+		return nil, ErrNoFrames
 	}
 	if start := fragment.Frames[0].Time; start < fragment.Origin {
-		return fmt.Errorf("fragment origin %v is after its first frame at %v: use an earlier origin", fragment.Origin, start)
+		return nil, fmt.Errorf("fragment origin %v is after its first frame at %v: use an earlier origin",
+			fragment.Origin, start)
 	}
-	builder := fragmentBuilder{origin: fragment.Origin}
-	defer builder.discardSamples()
+	builder := fragmentBuilder{origin: fragment.Origin, samples: make([]sample, 0, len(fragment.Frames))}
 	hasParameters := false
 	for index, frame := range fragment.Frames {
 		builder.addFrame(frame, !hasParameters)
 		hasParameters = hasParameters || frame.Keyframe
-		if index == 0 && fragment.FollowsGap && frame.Keyframe {
-			builder.samples[0].copyData()
-			markBrokenLink(frame.Parameters.Codec, builder.samples[0].data)
+		if first := &builder.samples[0]; index == 0 && fragment.FollowsGap && frame.Keyframe &&
+			frame.Parameters.Codec == media.H265 {
+			first.data = slices.Clone(first.data)
+			markBrokenLink(frame.Parameters.Codec, first.data)
 		}
 	}
-	return builder.flush(output, fragment.Sequence, builder.getDecodeTicks(fragment.End))
+	return builder.encodeParts(fragment.Sequence, builder.getDecodeTicks(fragment.End)), nil
 }
 
 type sample struct {
@@ -128,6 +133,10 @@ func (b *fragmentBuilder) removeLastSample() sample {
 // flush writes the accumulated samples, of which there must be at least one. The last lasts until endTicks.
 func (b *fragmentBuilder) flush(output io.Writer, sequence uint32, endTicks int64) error {
 	defer b.discardSamples()
+	return WriteParts(output, b.encodeParts(sequence, endTicks))
+}
+
+func (b *fragmentBuilder) encodeParts(sequence uint32, endTicks int64) [][]byte {
 	entries := b.encodeEntries(endTicks)
 	baseTicks := b.samples[0].decodeTicks
 	dataOffset := moofSizeWithoutEntries + len(entries) + boxHeaderSize
@@ -138,16 +147,15 @@ func (b *fragmentBuilder) flush(output io.Writer, sequence uint32, endTicks int6
 			encodeBox("tfdt", encodeWords(boxVersion1, uint32(baseTicks>>32), uint32(baseTicks))),
 			encodeBox("trun", encodeWords(boxVersion1|trunFields, uint32(len(b.samples)), uint32(dataOffset)), entries)))
 	header = append(appendWords(header, uint32(boxHeaderSize+b.payloadSize)), "mdat"...)
-	buffered := bufferedWriters.Get().(*bufio.Writer)
-	defer bufferedWriters.Put(buffered)
-	defer buffered.Reset(nil)
-	buffered.Reset(output)
-	_, _ = buffered.Write(header) // Flush returns the first error
+	const otherPartCount = 4 // header, one sample's head and padding
+	parts := append(make([][]byte, 0, len(b.samples)+otherPartCount), header)
 	for _, current := range b.samples {
-		_, _ = buffered.Write(current.head)
-		_, _ = buffered.Write(current.data)
+		if len(current.head) > 0 {
+			parts = append(parts, current.head)
+		}
+		parts = append(parts, current.data)
 	}
-	return buffered.Flush()
+	return parts
 }
 
 func (b *fragmentBuilder) encodeEntries(endTicks int64) []byte {

@@ -48,22 +48,23 @@ func EncodeIndexedHeader(parameters *media.Parameters, entries []IndexEntry) []b
 
 // WritePaddedFragment writes exactly size bytes: fragment, which may have no frames, and then a free box.
 func WritePaddedFragment(output io.Writer, fragment Fragment, size int64) error {
-	counter := countingWriter{output: output}
+	var parts [][]byte
 	if len(fragment.Frames) > 0 {
-		if err := WriteFragment(&counter, fragment); err != nil {
+		var err error
+		if parts, err = encodeFragment(fragment); err != nil {
 			return err
 		}
 	}
-	_, err := counter.Write(append(encodeWords(uint32(size-counter.byteCount)), "free"...))
-	for err == nil && counter.byteCount < size {
-		_, err = counter.Write(zeros[:min(size-counter.byteCount, int64(len(zeros)))])
+	paddingSize := size - int64(MeasureParts(parts))
+	parts = append(parts, append(encodeWords(uint32(paddingSize)), "free"...))
+	for paddingSize -= boxHeaderSize; paddingSize > 0; paddingSize -= int64(len(zeros)) {
+		parts = append(parts, zeros[:min(paddingSize, int64(len(zeros)))])
 	}
-	return err
+	return WriteParts(output, parts)
 }
 
 // MeasureFragment returns the smallest size for WritePaddedFragment.
 func MeasureFragment(fragment Fragment) int64 {
-	counter := countingWriter{output: io.Discard}
-	_ = WriteFragment(&counter, fragment) // A fragment without frames has no bytes.
-	return counter.byteCount + boxHeaderSize
+	parts, _ := encodeFragment(fragment) // A fragment without frames has no bytes.
+	return int64(MeasureParts(parts)) + boxHeaderSize
 }

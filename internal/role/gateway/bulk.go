@@ -11,7 +11,9 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/media/mp4mux"
 	"github.com/faircam/faircam/internal/role/gateway/window"
 	"github.com/faircam/faircam/internal/videolog"
 	"github.com/faircam/faircam/internal/videolog/segment"
@@ -36,13 +38,14 @@ type bulkWriter struct {
 	flow        *window.Flow
 	bandwidth   *rate.Limiter
 	refreshedAt time.Time
+	timeout     *time.Timer // runs while a request waits
 }
 
 // newBulkWriter returns a writer without a rate limit, which the caller closes.
 func (s *server) newBulkWriter(call *request) *bulkWriter {
 	return &bulkWriter{
 		server: s, call: call, flow: s.openFlow(call), bandwidth: rate.NewLimiter(rate.Inf, videoStreamBurst),
-		refreshedAt: time.Now(),
+		refreshedAt: time.Now(), timeout: time.NewTimer(call.writer.writeTimeout),
 	}
 }
 
@@ -61,37 +64,62 @@ func (s *server) writeBulk(call *request, data []byte) error {
 // Close ends the response's share of the send window.
 func (w *bulkWriter) Close() { w.flow.Close() }
 
-func (w *bulkWriter) Write(data []byte) (writtenSize int, err error) {
-	if w.call.httpRequest.Method == http.MethodHead {
-		return 0, http.ErrBodyNotAllowed
+func (w *bulkWriter) Write(data []byte) (int, error) {
+	if err := w.WriteParts([][]byte{data}); err != nil {
+		return 0, err
 	}
-	for size := 0; writtenSize < len(data) && err == nil; writtenSize += size {
-		size, err = w.writeChunk(data[writtenSize:])
-	}
-	return writtenSize, err
+	return len(data), nil
 }
 
-// writeChunk writes as much of the start of data as one request allows.
-func (w *bulkWriter) writeChunk(data []byte) (int, error) {
+// WriteParts implements mp4mux.PartWriter.
+func (w *bulkWriter) WriteParts(parts [][]byte) error {
+	if w.call.httpRequest.Method == http.MethodHead {
+		return http.ErrBodyNotAllowed
+	}
+	unwritten := net.Buffers(parts)
+	for size := mp4mux.MeasureParts(parts); size > 0; {
+		permission, err := w.waitForPermission(min(size, window.ChunkSize))
+		if err != nil {
+			return err
+		}
+		err = w.writeChunk(&unwritten, permission.Size)
+		permission.Finish()
+		if err = cmp.Or(err, w.bandwidth.WaitN(w.call, permission.Size)); err != nil {
+			return err
+		}
+		size -= permission.Size
+	}
+	return nil
+}
+
+func (w *bulkWriter) waitForPermission(size int) (*window.Request, error) {
 	if time.Since(w.refreshedAt) > principalRefreshInterval {
 		w.refreshedAt = time.Now()
 		if err := w.server.refreshPrincipal(w.call); err != nil {
-			return 0, err
+			return nil, err
 		}
 	}
-	permission := w.flow.Request(min(len(data), window.ChunkSize))
+	permission := w.flow.Request(size)
+	w.timeout.Reset(w.call.writer.writeTimeout)
+	defer w.timeout.Stop()
 	select {
 	case <-permission.Granted:
+		return permission, nil
 	case <-w.call.Done():
-		return 0, w.call.Err()
-	case <-time.After(w.call.writer.writeTimeout):
+		return nil, w.call.Err()
+	case <-w.timeout.C:
 		w.call.writer.failed = true
-		return 0, os.ErrDeadlineExceeded
+		return nil, os.ErrDeadlineExceeded
 	}
-	size, err := w.call.writer.Write(data[:permission.Size])
-	err = cmp.Or(err, w.call.writer.FlushError())
-	permission.Finish()
-	return size, cmp.Or(err, w.bandwidth.WaitN(w.call, size))
+}
+
+// writeChunk takes size bytes from unwritten. Only a granted write has a buffer, so the window also bounds those.
+func (w *bulkWriter) writeChunk(unwritten *net.Buffers, size int) error {
+	chunk := bufferpool.Get(size)
+	defer chunk.Release()
+	_, _ = unwritten.Read(chunk.Bytes) // It returns io.EOF with the last bytes.
+	_, err := w.call.writer.Write(chunk.Bytes)
+	return cmp.Or(err, w.call.writer.FlushError())
 }
 
 // limitedReader reads segments within a window, so that they do not fill the link on which events arrive.

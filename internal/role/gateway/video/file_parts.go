@@ -146,14 +146,30 @@ func SkipBytes(output io.Writer, skipSize int64) io.Writer {
 }
 
 func (w *rangeWriter) Write(data []byte) (_ int, err error) {
+	if selected := w.selectBytes(data); len(selected) > 0 {
+		_, err = w.output.Write(selected)
+	}
+	return len(data), cmp.Or(err, w.checkRemaining())
+}
+
+// WriteParts implements mp4mux.PartWriter.
+func (w *rangeWriter) WriteParts(parts [][]byte) error {
+	for index := range parts {
+		parts[index] = w.selectBytes(parts[index])
+	}
+	return cmp.Or(mp4mux.WriteParts(w.output, parts), w.checkRemaining())
+}
+
+func (w *rangeWriter) selectBytes(data []byte) []byte {
 	start := min(w.skipSize, int64(len(data)))
 	size := min(w.remainingSize, int64(len(data))-start)
 	w.skipSize, w.remainingSize = w.skipSize-start, w.remainingSize-size
-	if size > 0 {
-		_, err = w.output.Write(data[start : start+size])
+	return data[start : start+size]
+}
+
+func (w *rangeWriter) checkRemaining() error {
+	if w.remainingSize == 0 {
+		return errRangeWritten
 	}
-	if err == nil && w.remainingSize == 0 {
-		err = errRangeWritten
-	}
-	return len(data), err
+	return nil
 }
