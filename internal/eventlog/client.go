@@ -213,6 +213,9 @@ func readQuorum[Request any](ctx context.Context, c *Client, method rpc.Method[R
 // mergeResponses returns the distinct records in order, up to the earliest point at which a limit
 // cut a response. more reports whether there was such a point.
 func mergeResponses(responses []ReadResponse, compare func(a, b Record) int) (records []Record, more bool) {
+	if len(responses) == 1 {
+		return responses[0].Records, responses[0].More && len(responses[0].Records) > 0
+	}
 	var cutoff *Record
 	for _, response := range responses {
 		if response.More && len(response.Records) > 0 {

@@ -110,4 +110,6 @@ type ReadResponse struct {
 	More    bool     `cbor:"More"` // the limit cut the result
 	// Restoring means that the node may lack events that it once acknowledged.
 	Restoring bool `cbor:"Restoring"`
+	// PackedGaps replaces Records in the reply to ListOptions.PackGaps.
+	PackedGaps []byte `cbor:"PackedGaps,omitempty"`
 }

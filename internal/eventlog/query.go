@@ -44,6 +44,8 @@ type ListOptions struct {
 	Labels [][]Label `cbor:"Labels,omitempty"`
 	// CameraWindows limits cameras in Cameras to ascending, disjoint parts of Interval.
 	CameraWindows map[string][]clock.Interval `cbor:"CameraWindows,omitempty"`
+	// PackGaps says that the caller needs only the key and the Gap of one camera's gap events.
+	PackGaps bool `cbor:"PackGaps,omitempty"`
 }
 
 // GetLimit returns the page size.
@@ -52,6 +54,11 @@ func (o ListOptions) GetLimit() int {
 		return defaultPageSize
 	}
 	return min(o.Limit, maxPageSize)
+}
+
+// HasPackedReply reports whether a store may answer with ReadResponse.PackedGaps.
+func (o ListOptions) HasPackedReply() bool {
+	return o.PackGaps && o.Type == cluster.EventGap && len(o.Cameras) == 1
 }
 
 func (o ListOptions) compareRecords(a, b Record) int {
@@ -80,6 +87,9 @@ func (c *Client) List(ctx context.Context, options ListOptions) (Page, error) {
 		}
 		return request
 	})
+	if err == nil && options.HasPackedReply() {
+		responses, err = unpackResponses(responses, options.Cameras[0])
+	}
 	if err != nil {
 		return Page{}, err
 	}
@@ -88,9 +98,11 @@ func (c *Client) List(ctx context.Context, options ListOptions) (Page, error) {
 		records, more = records[:limit], true
 	}
 	// Two analyzers of the first release can store one ID with different times, until the members have exchanged them.
-	page, isListed := Page{Events: make([]cluster.Event, 0, len(records))}, make(map[Identity]bool, len(records))
+	page, isListed := Page{Events: make([]cluster.Event, 0, len(records))}, map[Identity]bool{}
 	for index := range records {
-		if event := &records[index].Event; !isListed[GetIdentity(event)] {
+		if event := &records[index].Event; event.Type == cluster.EventGap { // Its ID includes its time.
+			page.Events = append(page.Events, *event)
+		} else if !isListed[GetIdentity(event)] {
 			isListed[GetIdentity(event)] = true
 			page.Events = append(page.Events, *event)
 		}

@@ -13,7 +13,7 @@ func sortByStart[T any](items []T, getStart func(T) clock.Time) {
 
 // listGaps returns the parts of interval in which c has neither a run nor a missing range.
 func (c *Coverage) listGaps(interval clock.Interval) []clock.Interval {
-	var occupied []clock.Interval
+	occupied := make([]clock.Interval, 0, len(c.Runs)+len(c.Missing))
 	for _, run := range c.Runs {
 		occupied = append(occupied, run.Interval())
 	}

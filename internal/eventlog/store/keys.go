@@ -17,7 +17,7 @@ const formatVersion = 3
 // flipped, so keys sort by their fields. An event's suffix is its time, camera and ID.
 const (
 	recordTable   = 't' // type, suffix: storedRecord
-	labelTable    = 'l' // type, label, suffix: empty
+	labelTable    = 'l' // type, label, suffix: empty, or eventlog.PackGap of a gap event
 	idTable       = 'i' // "alert", ID, camera: key in recordTable
 	replayTable   = 'r' // source, position: key in recordTable
 	sequenceTable = 'w' // storedRecord.Sequence: 8 bytes of computeDigest, key in recordTable

@@ -199,6 +199,9 @@ func (r *reader) visitRecords(options eventlog.ListOptions, visit func(*storedRe
 }
 
 func (r *reader) listRecords(request eventlog.ListRequest) (response eventlog.ReadResponse, err error) {
+	if request.HasPackedReply() {
+		return r.listPackedGaps(request.ListOptions)
+	}
 	size := 0
 	err = r.visitRecords(request.ListOptions, func(found *storedRecord) error {
 		if response.More = len(response.Records) == request.GetLimit() || size > maxPageBytes; response.More {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -107,6 +108,42 @@ func TestStateLabelsDoNotDependOnTheOrderOfWrites(t *testing.T) {
 				Type: cluster.EventAlert, Cameras: []string{alerts[0].Camera},
 				Labels: [][]eventlog.Label{{eventlog.MakeLabel(eventlog.StateField, state)}},
 			}), state)
+		}
+	})
+}
+
+func TestPackedGapsEqualTheirRecords(t *testing.T) {
+	t.Parallel()
+	c := eventlogtest.NewCluster(t, 3)
+	cameras := []string{"a", "a-1"}
+	var events []cluster.Event
+	for index := range 60 {
+		events = append(events, cluster.Event{
+			Type: cluster.EventGap, ID: fmt.Sprint(index), Camera: cameras[index%2], Time: clock.Time(1 + index/4),
+			Gap: &cluster.Gap{
+				Cause: cluster.CauseCameraStalled, Message: strings.Repeat("é", index%3*100), End: clock.Time(index % 5 * 100),
+				IsConfirmed: index%7 == 0,
+			},
+		})
+	}
+	require.NoError(t, c.Client.Write(t.Context(), makeRecords(events)))
+	rapid.Check(t, func(t *rapid.T) {
+		start := rapid.IntRange(0, 10).Draw(t, "start")
+		options := eventlog.ListOptions{
+			Type: cluster.EventGap, Cameras: []string{rapid.SampledFrom(cameras).Draw(t, "camera")},
+			Interval:   clock.Interval{Start: clock.Time(start), End: clock.Time(start + rapid.IntRange(2, 9).Draw(t, "length"))},
+			Descending: rapid.Bool().Draw(t, "descending"), Limit: rapid.IntRange(3, 20).Draw(t, "limit"),
+		}
+		for isFirst := true; isFirst || options.After != nil; isFirst = false {
+			options.PackGaps = false
+			expected, err := c.Client.List(t.Context(), options)
+			require.NoError(t, err)
+			require.NotEmpty(t, expected.Events)
+			options.PackGaps = true
+			actual, err := c.Client.List(t.Context(), options)
+			require.NoError(t, err)
+			require.Equal(t, expected, actual)
+			options.After = actual.Next
 		}
 	})
 }

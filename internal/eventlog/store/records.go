@@ -36,8 +36,12 @@ func visitIndexEntries(stored *storedRecord, visit func(key databaseKey, value [
 	recordKey, suffix := makeRecordKey(event), makeSuffix(eventlog.GetKey(event))
 	visit(makeSequenceKey(stored.Sequence), append(binary.BigEndian.AppendUint64(nil, computeDigest(&stored.Record)),
 		recordKey...))
+	var labelValue []byte
+	if event.Type == cluster.EventGap && event.Gap != nil {
+		labelValue = eventlog.PackGap(event.Gap)
+	}
 	for _, label := range eventlog.ListLabels(event) {
-		visit(makeLabelPrefix(event.Type, label).addBytes(suffix), nil)
+		visit(makeLabelPrefix(event.Type, label).addBytes(suffix), labelValue)
 	}
 	if event.Type == cluster.EventAlert {
 		visit(makeIDPrefix(event.Type, event.ID).addString(event.Camera), recordKey)

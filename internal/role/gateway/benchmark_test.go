@@ -57,13 +57,17 @@ func (f *fixture) populate(cameraCount, minuteCount int) clock.Time {
 func (f *fixture) benchmarkGet(b *testing.B, path string) {
 	b.ReportAllocs()
 	for b.Loop() {
-		response, err := f.client.Open(b.Context(), path, nil)
-		require.NoError(b, err)
-		size, err := io.Copy(io.Discard, response.Body)
-		require.NoError(b, err)
-		require.NoError(b, response.Body.Close())
-		b.SetBytes(size)
+		b.SetBytes(f.downloadBody(b, path))
 	}
+}
+
+func (f *fixture) downloadBody(b *testing.B, path string) (size int64) {
+	response, err := f.client.Open(b.Context(), path, nil)
+	require.NoError(b, err)
+	size, err = io.Copy(io.Discard, response.Body)
+	require.NoError(b, err)
+	require.NoError(b, response.Body.Close())
+	return size
 }
 
 func BenchmarkRoutes(b *testing.B) {

@@ -135,7 +135,11 @@ func (s *server) listAllEvents(ctx context.Context, options eventlog.ListOptions
 	var events []cluster.Event
 	for options.Limit = api.MaxPageSize; len(events) < maxJoinedEvents; {
 		page, err := s.listEvents(ctx, options)
-		events = append(events, page.Events...)
+		if events == nil {
+			events = page.Events
+		} else {
+			events = append(events, page.Events...)
+		}
 		if err != nil || page.Next == nil {
 			return events, err
 		}

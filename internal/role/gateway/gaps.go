@@ -150,7 +150,7 @@ func (s *server) readCoverage(ctx context.Context, camera *cluster.Camera, inter
 // readGapEvents sets facts.Events to those that explain the gaps in interval.
 func (s *server) readGapEvents(ctx context.Context, facts *gapindex.Facts, interval clock.Interval) error {
 	hasNoGap := func(event cluster.Event) bool { return event.Gap == nil }
-	options := eventlog.ListOptions{Type: cluster.EventGap, Cameras: []string{facts.Camera.ID}}
+	options := eventlog.ListOptions{Type: cluster.EventGap, Cameras: []string{facts.Camera.ID}, PackGaps: true}
 	for _, held := range facts.Log.ListHeldExpiredIntervals(facts.Camera) {
 		latest := options
 		latest.Interval, latest.Descending, latest.Limit = clock.Interval{End: held.End}, true, marginRunCount

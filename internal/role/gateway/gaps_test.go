@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
-	"net/http"
 	"net/url"
 	"slices"
 	"testing"
@@ -165,7 +164,7 @@ func BenchmarkTimelineOfLossyCamera(b *testing.B) {
 			var durations []time.Duration
 			for b.Loop() {
 				start := time.Now()
-				require.Equal(b, http.StatusOK, f.get(path).status)
+				f.downloadBody(b, path)
 				durations = append(durations, time.Since(start))
 			}
 			slices.Sort(durations)

@@ -26,8 +26,8 @@ const (
 )
 
 var bodyFormats = map[string]huma.Format{
-	"application/json": {Marshal: huma.DefaultJSONFormat.Marshal, Unmarshal: unmarshalBody},
-	"json":             {Marshal: huma.DefaultJSONFormat.Marshal, Unmarshal: unmarshalBody},
+	"application/json": {Marshal: marshalBody, Unmarshal: unmarshalBody},
+	"json":             {Marshal: marshalBody, Unmarshal: unmarshalBody},
 }
 
 // unmarshalBody refuses data with more than maxBodyValueCount values, unless target decodes itself.

@@ -57,6 +57,7 @@ func (l *Listing) AddResponse(node string, response Response) {
 	}
 	l.pendingCount--
 	l.lastDeletion = l.lastDeletion.Merge(response.LastDeletion)
+	l.runs = slices.Grow(l.runs, len(response.Runs))
 	for _, run := range response.Runs {
 		if run.Last > l.bound.Sequence {
 			run.Last, run.End = l.bound.Sequence, l.bound.End

@@ -37,7 +37,8 @@ const (
 
 // explainHole divides a hole into gaps that have one cause each.
 func explainHole(facts Facts, h hole) []Gap {
-	markers := collectMarkers(facts, h)
+	var storage [4]marker // enough for most holes, of which a day can have 60,000
+	markers := appendMarkers(storage[:0], facts, h)
 	slices.SortStableFunc(markers, func(a, b marker) int { return cmp.Or(cmp.Compare(a.time, b.time), a.rank-b.rank) })
 	var gaps []Gap
 	for index, current := range markers {
@@ -49,7 +50,7 @@ func explainHole(facts Facts, h hole) []Gap {
 			gaps = append(gaps, Gap{clock.Interval{Start: current.time, End: end}, current.cause, current.message})
 		}
 	}
-	if !facts.Camera.IsHeld(h.Interval) { // Otherwise its events are kept.
+	if h.Start < facts.Camera.ExpiredBefore && !facts.Camera.IsHeld(h.Interval) { // A hold keeps its events.
 		gaps = overlayCause(gaps, clock.Interval{End: facts.Camera.ExpiredBefore}, cluster.CauseExpired)
 	}
 	for _, loss := range facts.Camera.Losses {
@@ -63,8 +64,8 @@ func explainHole(facts Facts, h hole) []Gap {
 	return absorbFailedStart(mergeGaps(gaps))
 }
 
-func collectMarkers(facts Facts, h hole) []marker {
-	markers := []marker{deriveMarker(facts.Camera, h)}
+func appendMarkers(markers []marker, facts Facts, h hole) []marker {
+	markers = append(markers, deriveMarker(facts.Camera, h))
 	for _, removal := range facts.Camera.Removals {
 		if h.Contains(removal.End) {
 			markers = append(markers, marker{time: removal.End, cause: cluster.CauseStarting})

@@ -60,14 +60,15 @@ func (h hole) getEventStart() clock.Time { return h.Start.Add(-h.importedLength 
 
 // FindGaps returns the gaps in facts.Log.Window, in time order. Adjacent gaps have different causes.
 func FindGaps(facts Facts) []Gap {
-	var gaps []Gap
+	holes := findHoles(facts.Camera, facts.Log)
+	gaps := slices.Grow([]Gap(nil), len(facts.Log.Unreadable)+len(holes))
 	for _, gap := range facts.Log.Unreadable {
 		gap.Start = max(gap.Start, facts.Camera.AdmittedAt)
 		if gap.Start < gap.End {
 			gaps = append(gaps, gap)
 		}
 	}
-	for _, hole := range findHoles(facts.Camera, facts.Log) {
+	for _, hole := range holes {
 		gaps = append(gaps, explainHole(facts, hole)...)
 	}
 	for _, hole := range findTailHoles(facts) {
@@ -129,7 +130,7 @@ func findHoles(camera cluster.Camera, log Log) []hole {
 	}
 	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.Start, b.Start) })
 
-	var holes []hole
+	holes := make([]hole, 0, len(spans)+1)
 	var listedSince clock.Time
 	previous := span{Interval: clock.Interval{End: max(camera.AdmittedAt, log.Window.Start)}}
 	for _, next := range append(spans, span{Interval: clock.Interval{Start: end, End: end}}) {

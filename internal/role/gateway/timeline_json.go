@@ -1,0 +1,94 @@
+package gateway
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"io"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/faircam/faircam/internal/api"
+)
+
+const timelineBufferSize = 64 << 10
+
+// marshalBody writes the JSON of a reply.
+func marshalBody(output io.Writer, body any) error {
+	if timeline, isTimeline := body.(api.Timeline); isTimeline && len(timeline.Recorded) > 0 && len(timeline.Gaps) > 0 {
+		return marshalTimeline(output, timeline)
+	}
+	return huma.DefaultJSONFormat.Marshal(output, body)
+}
+
+// marshalTimeline writes the same bytes as encoding/json, which needs 150 ms and a buffer of 12 MB for the two long
+// lists of a lossy camera's day (journal/listing-pages.md).
+func marshalTimeline(output io.Writer, timeline api.Timeline) error {
+	recorded, gaps := timeline.Recorded, timeline.Gaps
+	timeline.Recorded, timeline.Gaps = nil, nil
+	var others bytes.Buffer
+	err := huma.DefaultJSONFormat.Marshal(&others, timeline)
+	if err != nil {
+		return err
+	}
+	head, tail, _ := bytes.Cut(others.Bytes(), []byte(`"recorded":null,"gaps":null`))
+	encoder := timelineEncoder{output: bufio.NewWriterSize(output, timelineBufferSize)}
+	encoder.writeText(string(head) + `"recorded":[`)
+	for index, interval := range recorded {
+		encoder.writeSeparator(index)
+		encoder.writeTime(`{"start":`, &interval.Start)
+		encoder.writeTime(`,"end":`, &interval.End)
+		encoder.writeText("}")
+	}
+	encoder.writeText(`],"gaps":[`)
+	for index, gap := range gaps {
+		encoder.writeSeparator(index)
+		encoder.writeString(`{"camera":`, gap.Camera)
+		encoder.writeTime(`,"start":`, &gap.Start)
+		encoder.writeTime(`,"end":`, gap.End)
+		encoder.writeString(`,"cause":`, gap.Cause)
+		if gap.Message != "" {
+			encoder.writeString(`,"message":`, gap.Message)
+		}
+		encoder.writeText("}")
+	}
+	encoder.writeText("]" + string(tail))
+	return cmp.Or(encoder.err, encoder.output.Flush())
+}
+
+// timelineEncoder leaves write errors to output.Flush.
+type timelineEncoder struct {
+	output *bufio.Writer
+	err    error
+}
+
+func (e *timelineEncoder) writeText(text string) { _, _ = e.output.WriteString(text) }
+
+func (e *timelineEncoder) writeSeparator(index int) {
+	if index > 0 {
+		e.writeText(",")
+	}
+}
+
+func (e *timelineEncoder) writeTime(prefix string, value *time.Time) {
+	e.writeText(prefix)
+	if value == nil {
+		e.writeText("null")
+		return
+	}
+	_, _ = e.output.Write(append(value.AppendFormat(append(e.output.AvailableBuffer(), '"'), time.RFC3339Nano), '"'))
+}
+
+func (e *timelineEncoder) writeString(prefix, value string) {
+	e.writeText(prefix)
+	for _, character := range []byte(value) {
+		if character < ' ' || character > '~' || character == '"' || character == '\\' {
+			var escaped bytes.Buffer
+			e.err = cmp.Or(e.err, huma.DefaultJSONFormat.Marshal(&escaped, value))
+			_, _ = e.output.Write(bytes.TrimSuffix(escaped.Bytes(), []byte("\n")))
+			return
+		}
+	}
+	_, _ = e.output.Write(append(append(append(e.output.AvailableBuffer(), '"'), value...), '"'))
+}

@@ -1,0 +1,32 @@
+package gateway
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/base/clock"
+)
+
+// The generators fill every field by reflection, so a field that marshalTimeline lacks fails the test.
+func TestTimelineHasTheBytesOfTheStandardEncoder(t *testing.T) {
+	times := rapid.Map(rapid.Int64Min(0), func(value int64) time.Time { return clock.Time(value).Std() })
+	config := rapid.MakeConfig{Types: map[reflect.Type]*rapid.Generator[any]{reflect.TypeFor[time.Time](): times.AsAny()}}
+	rapid.Check(t, func(t *rapid.T) {
+		timeline := api.Timeline{
+			Recorded: rapid.SliceOf(rapid.MakeCustom[api.Interval](config)).Draw(t, "recorded"),
+			Gaps:     rapid.SliceOf(rapid.MakeCustom[api.Gap](config)).Draw(t, "gaps"),
+			Holds:    []api.Hold{{ID: `"recorded":null,"gaps":null`}},
+		}
+		var expected, actual bytes.Buffer
+		require.NoError(t, huma.DefaultJSONFormat.Marshal(&expected, timeline))
+		require.NoError(t, marshalBody(&actual, timeline))
+		require.Equal(t, expected.String(), actual.String())
+	})
+}
