@@ -170,13 +170,31 @@ func (s *heartbeatSender) deliverHeartbeat(ctx context.Context, heartbeat Heartb
 			results <- attempt
 		})
 	}
-	for range addresses {
-		result = <-results
-		if result.err == nil {
-			break
+	return chooseResult(results, len(addresses), s.router.current.Load().address)
+}
+
+// chooseResult returns the first success among resultCount results, or that of currentAddress if it follows within
+// the first one's round trip. A new route restarts the watch and every call, which adds to the load of a slow node or
+// leader and keeps the node from learning of its moves.
+func chooseResult(results <-chan heartbeatResult, resultCount int, currentAddress string) (chosen heartbeatResult) {
+	var timeout <-chan time.Time
+	for range resultCount {
+		select {
+		case result := <-results:
+			switch {
+			case result.err == nil && result.address == currentAddress:
+				return result
+			case timeout != nil:
+			case result.err == nil:
+				chosen, timeout = result, time.After(result.receivedAt.Sub(result.sentAt))
+			default:
+				chosen = result
+			}
+		case <-timeout:
+			return chosen
 		}
 	}
-	return result
+	return chosen
 }
 
 func (s *heartbeatSender) callAddress(ctx context.Context, address string, heartbeat Heartbeat) heartbeatResult {

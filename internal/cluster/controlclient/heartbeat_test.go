@@ -55,6 +55,27 @@ func TestHeartbeatFindsTheOnlyReachableControlNodeBeforeSuspicion(t *testing.T) 
 	})
 }
 
+func TestRetryKeepsARouteThatIsAboutAsFastAsTheOthers(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		var callCount atomic.Int64
+		client := startHeartbeats(t, Options{}, func(ctx context.Context, index int) error {
+			switch {
+			case index > 0:
+				time.Sleep(100 * time.Millisecond)
+			case callCount.Add(1) == 3:
+				<-ctx.Done()
+			default:
+				time.Sleep(150 * time.Millisecond)
+			}
+			return ctx.Err()
+		})
+		initial := client.router.current.Load()
+		time.Sleep(3 * time.Second)
+		require.Greater(t, callCount.Load(), int64(4))
+		require.Same(t, initial, client.lastReply.Load().route)
+	})
+}
+
 func TestSilentOldLeaderDoesNotDelayFindingTheNewOne(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		var isElected atomic.Bool
