@@ -23,7 +23,7 @@ const (
 	// rankUnproven is a node that has recently lost a trial or its heartbeats, keeps restarting, is being refilled,
 	// or would exceed the utilization that admission reserves.
 	rankUnproven
-	// rankImpaired is a node that is failing or has recently been evacuated.
+	// rankImpaired is a node that is failing or overloaded, or has recently been evacuated.
 	rankImpaired
 	rankDraining
 	rankUnusable
@@ -37,6 +37,8 @@ func (s *State) computeRank(n *node) rank {
 	case n.isLeaving:
 		return rankDraining
 	case s.overdueDomain != "" && n.domain == s.overdueDomain: // Its heartbeat may only have been the last of its rack.
+		return rankImpaired
+	case s.isNodeOverloaded(n):
 		return rankImpaired
 	// A takeover must fence all but one member of a nodeset, so one unreachable record node is no obstacle.
 	case n.isFailing || n.lacksDetector || n.report.UnreachableRecordCount > 1 || n.isLimited && n.backoff.isActive(now):

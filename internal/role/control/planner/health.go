@@ -25,6 +25,8 @@ const (
 	failingShare = 0.4
 	// lateSiteShare of a site's bitrate that is late at other nodes shows that the site is at fault.
 	lateSiteShare = 0.1
+	// minOverloadedCount keeps the separate faults of two nodes from counting as an overload of a small cluster.
+	minOverloadedCount = 3
 )
 
 // recentMaximum is the maximum of the values from the current and the previous recentWindow.
@@ -52,6 +54,8 @@ type nodeHealth struct {
 	// lacksDetector is true while only this node has no usable detect node.
 	lacksDetector     bool
 	diedAt, revivedAt time.Time
+	// overloadedAt is when the node was last late both with its heartbeats and with its video.
+	overloadedAt time.Time
 	// isEvacuating is true from the first trial that a failing node loses until its last has ended.
 	isEvacuating bool
 	// isLimited is true from then until it has been refilled, one camera at a time.
@@ -139,6 +143,7 @@ func (s *State) assessNodes(reports map[string]Report) {
 		}
 		s.readReport(n, reports[n.Name])
 	}
+	s.detectOverload()
 	s.detectSilence()
 	// An idle node has no delays, so it would make the others look late.
 	loaded := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool {
@@ -188,6 +193,30 @@ func (s *State) readReport(n *node, report Report) {
 	}
 }
 
+// detectOverload sets overloadedAt and isOverloaded. Unlike lateness, overload is not relative to the peers: late
+// heartbeats alone can be the leader's fault, and late video alone that of the disks or the cameras.
+func (s *State) detectOverload() {
+	var runningCount, overloadedCount int
+	for _, n := range s.nodes {
+		if n.report.Capture == nil || s.now.Sub(n.report.ReceivedAt) > maxSilenceLimit {
+			continue
+		}
+		if max(n.gaps.get(), n.report.Silence) > minSilenceLimit &&
+			slices.ContainsFunc(n.report.Capture.Sessions, func(session cluster.SessionReport) bool {
+				return session.StorageWait > minLateStorageWait || session.IsConnected && isReceiveLate(session)
+			}) {
+			n.overloadedAt = s.now
+		}
+		runningCount++
+		if s.isNodeOverloaded(n) {
+			overloadedCount++
+		}
+	}
+	s.isOverloaded = overloadedCount >= minOverloadedCount && overloadedCount > runningCount/2
+}
+
+func (s *State) isNodeOverloaded(n *node) bool { return s.now.Sub(n.overloadedAt) < recentWindow }
+
 // detectSilence sets isSilent and isDead.
 func (s *State) detectSilence() {
 	wereAllDead := !slices.ContainsFunc(s.nodes, func(n *node) bool { return !n.isDead })
@@ -205,10 +234,14 @@ func (s *State) detectSilence() {
 	}
 	limit := s.computeSilenceLimit()
 	for _, n := range s.nodes {
-		if !n.isDead && n.report.Silence > deathFactor*limit {
+		silence := n.report.Silence
+		if s.isOverloaded { // A node that reads its replies too late to echo them is no worse than its successors.
+			silence = min(silence, s.now.Sub(n.report.ReceivedAt))
+		}
+		if !n.isDead && silence > deathFactor*limit {
 			n.isDead, n.diedAt = true, s.now
 		}
-		n.isSilent = !n.isDead && n.report.Silence > limit
+		n.isSilent = !n.isDead && silence > limit
 		if n.isDead {
 			n.backoff.extend(s.now, nodeBackoffRange)
 		}
@@ -297,7 +330,8 @@ func (s *State) findFailingNodes(loaded []*node) {
 		if n.utilization < meanUtilization/2 {
 			margin = 0
 		}
-		n.isFailing = !n.isDead && (n.lateShare > medianShare+margin || n.lacksDetector && n.demand.LaneCount > 0)
+		n.isFailing = !n.isDead && !s.isOverloaded &&
+			(n.lateShare > medianShare+margin || n.lacksDetector && n.demand.LaneCount > 0)
 	}
 }
 

@@ -3,7 +3,8 @@
 // Plan is the only procedure that changes an owner. It does no I/O, reads no clock and starts no goroutine, so equal
 // states, reports and times give equal results. It does not diagnose causes. It relies on three mechanisms:
 //
-//  1. A node is compared with its peers, so a fault that they share moves nothing (health.go).
+//  1. A node is compared with its peers, so a fault that they share moves nothing, and nor does an overload of
+//     most of them (health.go).
 //  2. A move is tested first: a candidate receives the camera beside the owner, and takes over only if it is timely
 //     (trial.go). Only the cameras of a dead node move without a trial.
 //  3. Trials are limited by each candidate's setup slots (candidate.go), and repetitions by backoffs (backoff.go).
@@ -58,8 +59,10 @@ func Plan(state *State, reports map[string]Report, now time.Time) []Change {
 	state.decideTrials()
 	state.maintainStandbys()
 	state.evacuateNodes()
-	state.testLateCameras()
-	state.rebalanceNodes()
+	if !state.isOverloaded {
+		state.testLateCameras()
+		state.rebalanceNodes()
+	}
 	return state.takeChanges()
 }
 

@@ -107,6 +107,8 @@ type simulation struct {
 	siteShares, siteMbps []float64
 	diskLatency          float64
 	hasNoisyHeartbeats   bool
+	// echoLossShare of a saturated node's heartbeats follow one that timed out, because it read the reply too late.
+	echoLossShare float64
 
 	state           *State // nil without a leader
 	leaderElectedAt float64
@@ -432,8 +434,9 @@ func (s *simulation) exchangeHeartbeats(n *simulatedNode) {
 		if n.isSaturated {
 			delay += 0.05 + 0.15*s.random.Float64()
 		}
+		isEcho := !n.isDeaf && (!n.isSaturated || s.echoLossShare == 0 || s.random.Float64() > s.echoLossShare)
 		if !n.isDown {
-			n.inFlight = append(n.inFlight, heartbeat{s.now + delay - stepDuration/2, !n.isDeaf, s.buildReport(n)})
+			n.inFlight = append(n.inFlight, heartbeat{s.now + delay - stepDuration/2, isEcho, s.buildReport(n)})
 		}
 	}
 	for len(n.inFlight) > 0 && n.inFlight[0].arrivesAt <= s.now {

@@ -29,6 +29,9 @@ type State struct {
 	// waitLimit is the StorageWait above which a camera is late.
 	waitLimit   time.Duration
 	medianWaits recentMaximum
+	// isOverloaded is true while most nodes are. Every trial and move adds work, so only the cameras of nodes that leave,
+	// or send nothing at all, then get any.
+	isOverloaded bool
 	// hasSpareDomain is true if the usable nodes are in more than one failure domain.
 	hasSpareDomain bool
 	windowStart    time.Time // of every recentMaximum
