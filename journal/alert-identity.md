@@ -157,3 +157,67 @@ What remains is a person whom a stripe, drawn over the clip, cuts in two.
 The model finds the first entry of `campus-infrared` 0.9 to 1 s late in 3 of 5 sampling phases, and 2 of 4 runs delivered it after 1.02 and 1.05 s.
 The change test passes every one of those frames; YOLOX-Nano scores them 0.25, 0.48, 0.48 and 0.37. A `min_confidence` of 0.45 would find
 the entry 0.6 s earlier. The default stays at 0.5, because changing it for one clip would fit it to that clip.
+
+# Second alerts beside a healthy owner
+
+The 6,000-camera run failed on two such alerts, and the audit's E8 is the same fault. Three rules of the handover allowed them.
+
+| rule | how it gave a second ID |
+| --- | --- |
+| One failed poll (400 ms) made a standby or a candidate publish everything that it held. | A standby that lacks CPU or bandwidth fails its own polls. |
+| Only a held alert was compared with the peer's, and only with the peer's latest report. | A lane that had started to publish raised an alert for an object that it confirmed after its predecessor. |
+| An object without an onset matched only a box of the same 600 ms. | A successor's first frame can be from a cached GOP, or follow a pause of the camera. |
+
+Longer timeouts were not tried, because each leaves the same race. `handover.go` states the four rules that replaced these.
+
+- Polls carry reports both ways, and every lane keeps each published alert with its object's stay. Matching runs before every
+  decision, whoever publishes.
+- The role of publisher is handed over: a new owner starts when each former one has answered without a claim.
+- A failed poll decides nothing. Waits count timer ticks, so a slow process does not take its own delay for its peer's.
+- A lane that knows an unstored alert publishes it again under the same ID, where it used to raise its own.
+
+The cost: if an owner dies and control does not move the camera, its standby alerts after 1.4 s instead of 0.4 s. A standby that hears
+nothing from its owner for 1.4 s still raises a second alert, because it cannot tell that from a crash.
+
+The simulation runs four dispatchers through trials, moves in consecutive steps, late views, lost polls, stalled followers and outages of
+the event group. 11,000 seeds give each person one ID within 3 s. Removing one rule at a time shows what it covers:
+
+| mutation | first failing seed |
+| --- | --- |
+| A failed poll counts as silence | 0 |
+| A new owner does not wait for answers | 0 |
+| Unstored alerts are not published again | 2, with a failing owner |
+| Overdue alerts are not raised | 0, with a failing owner |
+| Waits continue across a pause of the process | 10,275 |
+| `ActivePeers` is ignored | none in 11,000, so it has a test of its own, which fails at seed 0 |
+
+## Links by position share nothing
+
+A link without two onsets can join two persons, and the console showed them as one row with one state.
+
+| option | verdict |
+| --- | --- |
+| Keep such links in `same_as`, and share state only between matching onsets | Built first. The console and every client that groups by `same_as` would still hide the second person. |
+| A separate field, `possibly_same_as` (chosen) | `same_as` has one meaning again, and no client changes. Both checkers accept either field where they accepted `same_as`. |
+
+The replicas of reports were removed. Each node hashed its list of capture nodes five times a second to choose a holder. A capture node's
+view has only the nodes that its cameras name, so in a large cluster an owner and its successor could choose different holders. All that
+a replica still gave was a hint. An object that has stayed for more than 5 s when an owner without a standby crashes now alerts again
+with no link, and lists read 5 s around an alert instead of 30 s.
+
+## The late infrared entry
+
+The cause is underexposure. The person enters at the frame's edge, and scores 0.53 in the gray clip and 0.28 in the same clip at 40% brightness.
+Amplifying that picture restores 0.54. Area averaging instead of bilinear scaling, tried against the noise, changed nothing (0.26 to 0.28).
+
+Options were judged on every person of both clips at 2 fps, not on that entry. The table counts those of the 1,012 daylight detections (model-labelled) that
+still score 0.5, and in parentheses the detections that daylight lacks.
+
+| input | color, 40% | gray, 40% | gray, 25% |
+| --- | --- | --- | --- |
+| Unchanged | 950 (1) | 900 (1) | 910 (2) |
+| Gain on luma and chroma | 936 (0) | 930 (0) | 931 (1) |
+| The same with area averaging | 943 (0) | 933 (0) | 933 (1) |
+| Gain on luma only (chosen; the same for gray pictures) | 947 (0) | 930 (0) | 931 (1) |
+
+The gain makes the 99th percentile of the luma white, and is at most 4. Neither constant was tuned, and `min_confidence` is unchanged.

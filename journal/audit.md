@@ -445,7 +445,7 @@ shortened two timeouts. Each fault ran once, alone. As a control, `pause/record`
 | E5 | A successor, or a restarted owner, repeated an alert without `same_as`. | Alerts without an onset, or from one node name, never matched. | Fixed in 254adda and 8a005fc. |
 | E6 | Two moves within 2 s repeated an alert, without a failure. | A node did not pass on its predecessor's alerts. | Fixed in 8a005fc. |
 | E7 | With two record nodes down, the planner evacuated healthy capture nodes. | It blamed them for the storage wait. | Fixed in bc275bc. |
-| E8 | A camera with a healthy owner and no standby had two linked IDs, 1 ms apart, with two record nodes down. So had a `critical` camera while another capture node was starved. | Not traced. One failed poll of the owner may make a standby or candidate publish. | Open. |
+| E8 | A camera with a healthy owner and no standby had two linked IDs, 1 ms apart, with two record nodes down. So had a `critical` camera while another capture node was starved. | One failed poll of the owner made a standby or candidate publish. | [Fixed](alert-identity.md#second-alerts-beside-a-healthy-owner). |
 | E9 | After a rack was killed, a segment was acknowledged on two machines of one rack. | By reading: a takeover counts a recovered segment's holders, and chooses its second one, without their domains. | Open. |
 
 The documents permit three things that the audit reports as notes. With two record nodes down in different racks, some cameras acknowledge

@@ -47,6 +47,8 @@ type Alert struct {
 	SameAs      []string      `json:"same_as,omitempty" doc:"IDs of the alerts that another analyzer raised for the same entry."`
 	Updates     []AlertUpdate `json:"updates,omitempty" doc:"Oldest first, including those of the alerts in same_as."`
 
+	PossiblySameAs []string `json:"possibly_same_as,omitempty" doc:"IDs of another analyzer's alerts at this position, where one of the two did not see the entry. Each can be another person, and has its own state."`
+
 	TimeErrorMillis int64 `json:"time_error_ms,omitempty" doc:"The frame was captured at capture_time, or up to this many milliseconds earlier. Absent if unknown."`
 }
 

@@ -91,6 +91,9 @@ func formatAlert(alert api.Alert) string {
 	if len(alert.SameAs) > 0 {
 		line += "  same as " + strings.Join(alert.SameAs, ", ")
 	}
+	if len(alert.PossiblySameAs) > 0 {
+		line += "  possibly same as " + strings.Join(alert.PossiblySameAs, ", ")
+	}
 	if alert.Stale {
 		line += "  STALE"
 	}

@@ -13,31 +13,25 @@ const (
 	MaxOnsetDifference = 600 * time.Millisecond
 	// MaxMatchDistance bounds the difference between the capture times of matching alerts. A search for matches or
 	// updates reads this far on both sides.
-	MaxMatchDistance = 30 * time.Second
-	// MaxPositionMatchDistance is that bound for alerts of which neither names the other.
-	MaxPositionMatchDistance = 5 * time.Second
+	MaxMatchDistance = 5 * time.Second
 	// maxOnsetBoxWidths bounds the distance between the centers of the onset boxes.
 	maxOnsetBoxWidths = 2
 )
 
-// MatchAlerts reports whether same_as links the alerts a and b: their onsets match, one continues the other, or one
-// analyzer found an object where the other saw it enter, and had no frames at that time. It is symmetric, not
-// transitive, and reads only immutable fields.
-func MatchAlerts(a, b *Event) bool {
-	if !areComparable(a, b) {
+// MatchPositions reports whether one analyzer found an object where another saw one, and had no frames when that one
+// entered. They can be two persons, so the alerts share nothing. It is false if MatchOnsets is true.
+func MatchPositions(a, b *Event) bool {
+	if !areComparable(a, b) || MatchOnsets(a, b) {
 		return false
 	}
 	first, second := a.Alert, b.Alert
-	if MatchOnsets(a, b) || first.Continues == b.ID || second.Continues == a.ID {
-		return true
-	}
 	return !first.IsAdditional && !second.IsAdditional && haveSamePosition(a, b) &&
 		first.getEarliestOnset() <= cmp.Or(second.Onset, b.Time).Add(MaxOnsetDifference) &&
 		second.getEarliestOnset() <= cmp.Or(first.Onset, a.Time).Add(MaxOnsetDifference)
 }
 
-// MatchOnsets reports whether two analyzers saw the same entry happen. Only such a match may keep one of the alerts
-// from being published or sent.
+// MatchOnsets reports whether two analyzers saw the same entry happen. Such alerts share their state, and outputs send
+// one of them. It is symmetric, not transitive, and reads only immutable fields.
 func MatchOnsets(a, b *Event) bool {
 	if !areComparable(a, b) {
 		return false
@@ -61,5 +55,5 @@ func haveSamePosition(first, second *Event) bool {
 	distance := math.Hypot(a[0]+a[2]/2-b[0]-b[2]/2, a[1]+a[3]/2-b[1]-b[3]/2)
 	isSameAnalyzer := first.Alert.Node == second.Alert.Node && first.Alert.AnalyzerStart == second.Alert.AnalyzerStart
 	return !isSameAnalyzer && first.Alert.Zone == second.Alert.Zone &&
-		first.Time.Sub(second.Time).Abs() <= MaxPositionMatchDistance && distance <= maxOnsetBoxWidths*max(a[2], b[2])
+		distance <= maxOnsetBoxWidths*max(a[2], b[2])
 }

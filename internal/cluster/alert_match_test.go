@@ -29,15 +29,15 @@ func TestMatchAlerts(t *testing.T) {
 		"found by the same node": {time.Second, Alert{OnsetBox: box, Node: "owner"}, false, false, false},
 		"found beside another":   {time.Second, Alert{OnsetBox: box, IsAdditional: true}, false, false, false},
 		"found after a restart":  {time.Second, Alert{OnsetBox: box, Node: "owner", AnalyzerStart: 1}, false, true, false},
-		"continued elsewhere":    {20 * time.Second, Alert{OnsetBox: otherBox, Continues: "first"}, false, true, false},
 		"first release":          {200 * time.Millisecond, Alert{Box: box}, false, true, false},
 	} {
 		second := Event{ID: "second", Time: onset.Add(test.delay), Alert: &test.alert}
 		if test.hasOnset {
 			second.Alert.Onset = second.Time
 		}
-		require.Equal(t, test.isLinked, MatchAlerts(&first, &second), name)
-		require.Equal(t, test.isLinked, MatchAlerts(&second, &first), name)
+		require.Equal(t, test.isLinked && !test.haveSameOnsets, MatchPositions(&first, &second), name)
+		require.Equal(t, test.isLinked && !test.haveSameOnsets, MatchPositions(&second, &first), name)
+		require.Equal(t, test.haveSameOnsets, MatchOnsets(&second, &first), name)
 		require.Equal(t, test.haveSameOnsets, MatchOnsets(&first, &second), name)
 	}
 }

@@ -80,8 +80,6 @@ type Alert struct {
 	// IsAdditional marks an object without Onset in whose frame another object has an alert. Of the objects that an
 	// analyzer finds when it starts, only one can therefore be linked by its position alone.
 	IsAdditional bool `cbor:"IsAdditional,omitempty"`
-	// Continues is the ID of the previous analyzer's alert for an object that it last saw where this one was found.
-	Continues string `cbor:"Continues,omitempty"`
 	// Object names what was seen, and Class is a model's class index.
 	Object   string `cbor:"Object,omitempty"`
 	Class    *int   `cbor:"Class,omitempty"`

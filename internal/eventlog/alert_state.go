@@ -18,10 +18,11 @@ var AlertStates = []string{api.AlertOpen, api.AlertAcknowledged, api.AlertResolv
 
 // AlertState is what follows from an alert's matches and from the updates of all of them.
 type AlertState struct {
-	State       string
-	ReopenCount int
-	Matches     []*cluster.Event
-	Updates     []api.AlertUpdate // oldest first
+	State            string
+	ReopenCount      int
+	Matches          []*cluster.Event  // have the same onset, and share the updates
+	PositionMatchIDs []string          // share nothing
+	Updates          []api.AlertUpdate // oldest first
 }
 
 // AlertSet has alerts and their updates. It computes the same states for any order of arrival.
@@ -74,7 +75,10 @@ func (s *AlertSet) GetState(alert *cluster.Event) AlertState {
 		if candidate.Time >= window.End {
 			break
 		}
-		if cluster.MatchAlerts(alert, candidate) {
+		if cluster.MatchPositions(alert, candidate) {
+			state.PositionMatchIDs = append(state.PositionMatchIDs, candidate.ID)
+		}
+		if cluster.MatchOnsets(alert, candidate) {
 			state.Matches = append(state.Matches, candidate)
 			state.Updates = append(state.Updates, s.updates[candidate.ID]...)
 		}

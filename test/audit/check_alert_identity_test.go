@@ -13,8 +13,8 @@ import (
 const ownerPollInterval = 250 * time.Millisecond
 
 func (raised alert) String() string {
-	return fmt.Sprintf("{%s at %s, onset %s, same_as %v, %s}", raised.ID, formatTime(raised.CaptureTime),
-		formatTime(raised.OnsetTime), raised.SameAs, raised.State)
+	return fmt.Sprintf("{%s at %s, onset %s, linked to %v, %s}", raised.ID, formatTime(raised.CaptureTime),
+		formatTime(raised.OnsetTime), raised.listLinkedIDs(), raised.State)
 }
 
 func (a *audit) trackOwners(ctx context.Context, gateway client) {
@@ -49,12 +49,12 @@ func isCapturePartition(fault faultRecord) bool {
 }
 
 // checkSecondAlerts accepts several IDs for one intrusion only around a failure of the camera's owner, and after a
-// crash only if same_as links them. A standby that is cut off must assume such a failure.
+// crash only if they are linked. A standby that is cut off must assume such a failure.
 func (a *audit) checkSecondAlerts(cameraID string, intrusion interval, alerts []alert) {
 	isLinked := true
 	for index, later := range alerts[1:] {
 		isLinked = isLinked && slices.ContainsFunc(alerts[:index+1], func(earlier alert) bool {
-			return slices.Contains(earlier.SameAs, later.ID) && slices.Contains(later.SameAs, earlier.ID)
+			return slices.Contains(earlier.listLinkedIDs(), later.ID) && slices.Contains(later.listLinkedIDs(), earlier.ID)
 		})
 	}
 	var kind string

@@ -106,7 +106,7 @@ func (a *audit) checkIntrusion(cameraID string, intrusion interval, stored []ale
 			if !slices.ContainsFunc(events, func(event observation[alert]) bool {
 				// A gateway of the release delivers only one of the linked alerts.
 				return event.value.ID == kept.ID ||
-					kept.CaptureTime.Before(a.upgradeEnd) && slices.Contains(kept.SameAs, event.value.ID)
+					kept.CaptureTime.Before(a.upgradeEnd) && slices.Contains(kept.listLinkedIDs(), event.value.ID)
 			}) {
 				a.addFinding("alert-not-delivered", kept.CaptureTime, "consumer %d never received %s of %s", consumerIndex, kept.ID,
 					cameraID)

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 )
@@ -68,8 +69,13 @@ type alert struct {
 	CaptureTime       time.Time `json:"capture_time"`
 	Stale             bool
 	// OnsetTime is zero if the object was in the zone when the analyzer started.
-	OnsetTime time.Time `json:"onset_time"`
-	SameAs    []string  `json:"same_as"`
+	OnsetTime      time.Time `json:"onset_time"`
+	SameAs         []string  `json:"same_as"`
+	PossiblySameAs []string  `json:"possibly_same_as"`
+}
+
+func (raised alert) listLinkedIDs() []string {
+	return slices.Concat(raised.SameAs, raised.PossiblySameAs)
 }
 
 type camera struct {

@@ -39,7 +39,8 @@ type Track struct {
 	IsFirstInZones bool
 
 	firstSeen    clock.Time
-	lastInside   clock.Time
+	stay         Stay
+	successor    *Track        // has taken over the stay that this track had last
 	lastInterval time.Duration // between the last two sightings
 	velocity     [2]float64    // per second
 	entryArea    float64
@@ -52,23 +53,12 @@ func getArea(detection *detector.Detection) float64 {
 	return cmp.Or(detection.Area, detection.Box.GetArea())
 }
 
-// IsInZone reports whether the object is in a zone as of the frame at captureTime, which may have missed it.
-func (t *Track) IsInZone(captureTime clock.Time) bool {
-	return captureTime.Sub(t.lastInside).Abs() < dwellResetDuration
-}
-
-// CanContinue reports whether a tracker that had last seen an object in lastBox at lastSeen could have taken this
-// track's entry for that object.
-func (t *Track) CanContinue(lastSeen clock.Time, lastBox detector.Box) bool {
-	earlier := Track{Detection: detector.Detection{Box: lastBox}, LastSeen: lastSeen, isReported: true}
-	_, isPossible := earlier.computeCost(t.EnteredAt, &Sighting{Detection: detector.Detection{Box: t.EntryBox}})
-	return isPossible && t.EnteredAt.Sub(lastSeen).Abs() <= maxUnobservedDuration
-}
+func getSize(box detector.Box) float64 { return max(math.Sqrt(box.GetArea()), minSize) }
 
 // computeCost returns how unlike the track's next sighting the given one is.
 func (t *Track) computeCost(captureTime clock.Time, sighting *Sighting) (cost float64, isPossible bool) {
 	last, next := t.Detection.Box, sighting.Box
-	size, nextSize := max(math.Sqrt(last.GetArea()), minSize), max(math.Sqrt(next.GetArea()), minSize)
+	size, nextSize := getSize(last), getSize(next)
 	if t.Detection.Object != sighting.Object || t.isOversized && !t.canBeRemainder(captureTime, next) {
 		return 0, false
 	}
@@ -112,22 +102,29 @@ func (t *Track) addSighting(captureTime clock.Time, sighting Sighting, maxArea f
 }
 
 func (t *Track) updateZone(captureTime clock.Time, sighting Sighting, observed, skipped time.Duration) {
+	position := Position{captureTime, sighting.Box}
 	switch {
 	case sighting.IsUncertain && t.isReported:
-		t.lastInside = captureTime
 	case sighting.IsUncertain || sighting.Zone == NoZone:
+		return
 	case t.EnteredAt == 0:
 		t.EnteredAt, t.EntryBox, t.entryArea = captureTime, sighting.Box, getArea(&sighting.Detection)
-		t.ObservedBeforeEntry, t.SkippedBeforeEntry = observed, skipped
-		fallthrough
-	default:
-		t.lastInside = captureTime
+		t.ObservedBeforeEntry, t.SkippedBeforeEntry, t.successor = observed, skipped, nil
+		t.stay = Stay{First: position, Last: position}
+		if observed >= interruptionThreshold {
+			t.stay.EarliestEntry = captureTime.Add(-skipped)
+		}
 	}
+	// After that long without frames this can be another object, which the earlier one's alert must not stand for.
+	if absence := captureTime.Sub(t.stay.Last.Time).Abs(); absence >= clearDuration && observed < absence {
+		t.stay = Stay{First: position}
+	}
+	t.stay.Last = position
 }
 
 // isEntryDue runs once for each frame, after every track has its sighting.
 func (t *Track) isEntryDue(captureTime clock.Time, config Config) bool {
-	absence, stay := captureTime.Sub(t.lastInside).Abs(), captureTime.Sub(t.EnteredAt)
+	absence, stay := captureTime.Sub(t.stay.Last.Time).Abs(), captureTime.Sub(t.EnteredAt)
 	switch {
 	case t.isReported && absence >= clearDuration && t.LastSeen == captureTime,
 		!t.isReported && absence >= dwellResetDuration:
@@ -159,7 +156,7 @@ func (t *Track) followCover(captureTime clock.Time, sightings []Sighting) {
 		overlap := max(cover.Box.ComputeOverlap(*box), cover.Box.ComputeOverlap(predicted))
 		isInZone := cover.Zone != NoZone && t.Detection.Zone != NoZone
 		t.isCovered = cover.Box.GetArea() > box.GetArea() &&
-			(overlap >= minCoveredOverlap || wasCovered && isInZone && overlap >= MinSameObjectOverlap)
+			(overlap >= minCoveredOverlap || wasCovered && isInZone && overlap >= minSameObjectOverlap)
 		if !t.isCovered {
 			continue
 		}

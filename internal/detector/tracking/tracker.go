@@ -17,15 +17,15 @@ const (
 	// maxUnobservedDuration is the longest time for which an object is followed while frames are missing or
 	// another object covers it. After a longer one, a repeated alert is safer than none.
 	maxUnobservedDuration = 5500 * time.Millisecond
-	// InterruptionThreshold is the interval without frames after which an entry's time is unknown. It exceeds
+	// interruptionThreshold is the interval without frames after which an entry's time is unknown. It exceeds
 	// the frame interval at the lowest sampling rate.
-	InterruptionThreshold = 1500 * time.Millisecond
+	interruptionThreshold = 1500 * time.Millisecond
 	// dwellResetDuration is the absence that restarts the dwell time: two samples.
 	dwellResetDuration = detector.SlotDuration * 3 / 2
 	// splitDuration is how long a part that has separated from a reported object must last to be another object.
 	splitDuration = detector.SlotDuration * 3 / 2
-	// MinSameObjectOverlap and minCoveredOverlap are values of Box.ComputeOverlap.
-	MinSameObjectOverlap = 0.3
+	// minSameObjectOverlap and minCoveredOverlap are values of Box.ComputeOverlap.
+	minSameObjectOverlap = 0.3
 	minCoveredOverlap    = 0.7
 )
 
@@ -60,7 +60,7 @@ func NewTracker(config Config) *Tracker { return &Tracker{config: config} }
 
 // ObserveFrame returns the tracks whose entry this frame confirms.
 func (t *Tracker) ObserveFrame(captureTime clock.Time, sightings []Sighting) (entered []*Track) {
-	if captureTime.Sub(t.observedUntil).Abs() > InterruptionThreshold {
+	if captureTime.Sub(t.observedUntil).Abs() > interruptionThreshold {
 		t.observedSince = captureTime
 	}
 	skipped := max(captureTime.Sub(t.observedUntil).Round(detector.SlotDuration)-detector.SlotDuration, 0)
@@ -125,7 +125,7 @@ func (t *Tracker) matchSightings(captureTime clock.Time, sightings []Sighting) [
 // decideEntry reports whether track is a new object, and not a part or the continuation of a reported one.
 func (t *Tracker) decideEntry(captureTime clock.Time, track *Track) bool {
 	for _, other := range t.tracks {
-		if !other.isReported || other.Detection.Box.ComputeOverlap(track.EntryBox) < MinSameObjectOverlap {
+		if !other.isReported || other.Detection.Box.ComputeOverlap(track.EntryBox) < minSameObjectOverlap {
 			continue
 		}
 		if other.LastSeen == captureTime {
@@ -135,7 +135,7 @@ func (t *Tracker) decideEntry(captureTime clock.Time, track *Track) bool {
 		} else if other.Detection.Zone != NoZone && track.EnteredAt.Sub(other.LastSeen).Abs() <= splitDuration+
 			track.lastInterval {
 			// The reported object has vanished where and when this one entered.
-			other.isReported, other.EnteredAt, track.isReported = false, 0, true
+			other.isReported, other.EnteredAt, other.successor, track.isReported = false, 0, track, true
 			return false
 		}
 	}

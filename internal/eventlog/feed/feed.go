@@ -167,16 +167,18 @@ func (f *Feed) deliverRecord(source *source, delivered eventlog.Record) bool {
 	return true
 }
 
-// ListMatches returns the IDs of the recently delivered alerts that match alert.
-func (f *Feed) ListMatches(alert *cluster.Event) (ids []string) {
+// ListMatches returns the IDs of the recently delivered alerts that match alert by onset, and only by position.
+func (f *Feed) ListMatches(alert *cluster.Event) (onsetMatchIDs, positionMatchIDs []string) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, candidate := range f.recentAlerts[alert.Camera] {
-		if cluster.MatchAlerts(alert, candidate) {
-			ids = append(ids, candidate.ID)
+		if cluster.MatchOnsets(alert, candidate) {
+			onsetMatchIDs = append(onsetMatchIDs, candidate.ID)
+		} else if cluster.MatchPositions(alert, candidate) {
+			positionMatchIDs = append(positionMatchIDs, candidate.ID)
 		}
 	}
-	return ids
+	return onsetMatchIDs, positionMatchIDs
 }
 
 // encodeCursor returns the position of a consumer that has everything delivered so far. Any

@@ -222,7 +222,9 @@ func TestMatchingAlertsAreBothDeliveredAndLinked(t *testing.T) {
 		c.StartPublisher(name).Publish(alerts[index])
 	}
 	c.receiveUntil(subscription, "owner", "standby")
-	require.Equal(t, []string{"owner"}, feed.ListMatches(&alerts[1]))
+	onsetMatchIDs, positionMatchIDs := feed.ListMatches(&alerts[1])
+	require.Equal(t, []string{"owner"}, onsetMatchIDs)
+	require.Empty(t, positionMatchIDs)
 	c.WaitUntilListed("owner", "standby")
 }
 

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"context"
+	"slices"
 	"time"
 	"unique"
 
@@ -94,7 +95,8 @@ func (o *Observer) addAlert(alert api.Alert, stored bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.result.Alerts[alert.ID] = Alert{
-		Camera: alert.Camera, CaptureTime: o.convertClusterTime(alert.CaptureTime), Stored: stored, SameAs: alert.SameAs,
+		Camera: alert.Camera, CaptureTime: o.convertClusterTime(alert.CaptureTime), Stored: stored,
+		SameAs:     slices.Concat(alert.SameAs, alert.PossiblySameAs),
 		LacksOnset: alert.OnsetTime == nil, TimeError: time.Duration(alert.TimeErrorMillis) * time.Millisecond,
 	}.merge(o.result.Alerts[alert.ID])
 }

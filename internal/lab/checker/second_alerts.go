@@ -9,7 +9,7 @@ import (
 
 // permitsSeveralAlerts reports whether one intrusion may have all of alertIDs. That needs a fault of the
 // camera, or a failure of its owner. An owner that has crashed cannot be taken for a slow one, so the alerts
-// must then be linked by same_as, unless the successor of a camera without a standby saw no onset.
+// must then be linked, unless the successor of a camera without a standby saw no onset.
 func (e *evaluation) permitsSeveralAlerts(camera *cameraEvaluation, intrusion Interval, alertIDs []string) bool {
 	if camera.hasOwnFault(intrusion) {
 		return true

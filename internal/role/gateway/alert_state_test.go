@@ -47,6 +47,21 @@ func (f *fixture) storeAlertOfNode(camera, node string, onset clock.Time) string
 	return event.ID
 }
 
+func TestAlertLinkedByPositionHasItsOwnState(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	start := f.putCamera("a", "")
+	first, found := f.storeAlertOfNode("a", "owner", start), newAlert("a", start.Add(2*time.Second))
+	found.Alert.Node = "successor"
+	require.NoError(t, f.publisher.Store(t.Context(), found))
+	acknowledged, err := f.client.AcknowledgeAlert(t.Context(), first, "")
+	require.NoError(t, err)
+	require.Equal(t, []string{found.ID}, acknowledged.PossiblySameAs)
+	require.Empty(t, acknowledged.SameAs, "clients show the alerts in same_as as one")
+	require.Empty(t, acknowledged.Updates[0].SameAs)
+	require.Equal(t, []string{found.ID}, listAlertIDs(t, f.client, "state=open"))
+}
+
 func TestUpdateCoversDirectMatchesOnly(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)

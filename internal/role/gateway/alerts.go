@@ -126,7 +126,7 @@ func (s *server) convertAlert(event *cluster.Event) api.Alert {
 // convertLiveAlert is convertAlert for the feed, where the matches are the alerts that this gateway has delivered.
 func (s *server) convertLiveAlert(event *cluster.Event) api.Alert {
 	alert := s.convertAlert(event)
-	alert.SameAs = s.feed.ListMatches(event)
+	alert.SameAs, alert.PossiblySameAs = s.feed.ListMatches(event)
 	return alert
 }
 

@@ -1,6 +1,7 @@
 package analysis
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -14,22 +15,31 @@ import (
 
 // The methods of Lane in this file run under the dispatcher's mutex.
 
-// maxHeldCount bounds a lane's held alerts, each of which retains a picture.
-const maxHeldCount = 64
+const (
+	// maxAlertCount bounds a lane's held alerts and its known ones. Each can retain a picture.
+	maxAlertCount = 64
+	// alertRetention is how long after its object's stay an alert is reported, and a closed lane's report is served.
+	alertRetention = 5 * time.Second
+)
 
-// alert is the entry of one tracked object. Its event never changes once it is published.
+// alert is the entry of one object. Its event never changes once any lane has published it.
 type alert struct {
 	event cluster.Event
-	track *tracking.Track
-	// isEarly is true if the object may have entered before this lane started to see the camera.
-	isEarly bool
-	// isFromPeer is true if event is another lane's alert for this lane's track.
-	isFromPeer bool
-	// frame and heldAt are set until the alert is published.
-	frame  analysisFrame
-	heldAt time.Time
-	// position is the publisher's position of the event, or zero while its snapshot is encoded.
-	position clock.Time
+	stay  tracking.Stay
+	// track is this lane's track of the object during the stay, or nil. trackedUntil is that track's last sighting.
+	track        *tracking.Track
+	trackedUntil clock.Time
+	frame        analysisFrame // for the snapshot, until the event is sent or stored
+	waited       time.Duration // running time
+	// isSent is true once this lane has published the event. position is then the publisher's position of it, or
+	// zero while its snapshot is encoded.
+	isSent, isStored bool
+	position         clock.Time
+}
+
+func (a *alert) releaseFrame() {
+	a.frame.data.Release()
+	a.frame = analysisFrame{}
 }
 
 // applyDetections takes the result of the newest analyzed frame.
@@ -46,14 +56,33 @@ func (l *Lane) applyDetections(frame analysisFrame, detections []detector.Detect
 	} else {
 		sightings = tracking.MergeZones(detections, isArmed)
 	}
-	for _, track := range l.tracker.ObserveFrame(frame.time, sightings) {
-		l.alerts.held = append(l.alerts.held, &alert{
-			event: l.makeAlertEvent(track), track: track, frame: frame.retain(), heldAt: time.Now(),
-			isEarly: track.ObservedBeforeEntry < tracking.InterruptionThreshold,
-		})
+	entered := l.tracker.ObserveFrame(frame.time, sightings)
+	l.extendStays()
+	for _, track := range entered {
+		held := l.makeAlert(track)
+		held.event, held.frame = l.makeAlertEvent(track), frame.retain()
+		l.alerts.held = append(l.alerts.held, held)
 	}
-	if l.alerts.isPublishing || len(l.alerts.held) > maxHeldCount {
-		l.publishHeldAlerts()
+	l.decideAlerts()
+}
+
+// makeAlert leaves the event empty.
+func (l *Lane) makeAlert(track *tracking.Track) *alert {
+	stay := l.tracker.GetStay(track)
+	stay.TimeError = l.timeErrors.getTimeError(stay.First.Time)
+	return &alert{stay: stay, track: track, trackedUntil: stay.Last.Time}
+}
+
+func (l *Lane) extendStays() {
+	for _, next := range slices.Concat(l.alerts.held, l.alerts.known) {
+		if next.track != nil {
+			next.track = l.tracker.FindContinuation(next.track)
+		}
+		if next.track != nil {
+			stay := l.tracker.GetStay(next.track)
+			next.stay.Extend(stay)
+			next.trackedUntil = stay.Last.Time
+		}
 	}
 }
 
@@ -76,63 +105,98 @@ func (l *Lane) makeAlertEvent(track *tracking.Track) cluster.Event {
 	}
 }
 
-// publishHeldAlerts publishes in the background, without waiting for any other node.
-func (l *Lane) publishHeldAlerts() {
-	d := l.dispatcher
-	for _, next := range l.alerts.held {
-		next.event.Alert.RaisedAt, next.event.Alert.HasSnapshot = d.config.Clock.Now(), next.frame.isPicture
-		l.alerts.linkToPeerAlert(next)
-		event, frame := next.event, next.frame
-		event.Alert, next.frame = new(*event.Alert), analysisFrame{}
-		l.alerts.published = append(l.alerts.published, next)
-		d.group.Go(func() {
-			if frame.isPicture {
-				picture, _ := detector.ParsePicture(frame.data.Bytes) // Picture.Encode has made it.
-				event.Snapshot = picture.EncodeJPEG()
-			}
-			frame.data.Release()
-			d.publisher.Publish(event)
-			d.metrics.alerts.Inc()
-			position := d.publisher.GetPosition()
-			d.mutex.Lock()
-			defer d.mutex.Unlock()
-			next.position = position
-		})
-	}
-	l.alerts.held = nil
-	l.forgetPublishedAlerts()
-}
-
-// dropHeldAlerts removes the held alerts for which isCovered is true.
-func (l *Lane) dropHeldAlerts(isCovered func(*alert) bool) {
-	l.alerts.held = slices.DeleteFunc(l.alerts.held, func(held *alert) bool {
-		covered := isCovered(held)
-		if covered {
-			held.frame.data.Release()
-		}
-		return covered
-	})
-}
-
-func (a *alert) isStored(storedPosition clock.Time) bool {
-	return a.isFromPeer || a.position != 0 && a.position <= storedPosition
-}
-
-// forgetPublishedAlerts removes the stored alerts whose object no other lane can still report.
-func (l *Lane) forgetPublishedAlerts() {
-	if len(l.alerts.published) == 0 {
+// matchKnownAlerts gives each known alert to at most one of this lane's objects, the most similar pairs first. A held
+// alert of such an object is never published. An object can match before its dwell time has confirmed it.
+func (l *Lane) matchKnownAlerts() {
+	state := &l.alerts
+	if len(state.known) == 0 {
 		return
 	}
-	storedPosition := l.dispatcher.publisher.GetStoredPosition()
-	l.alerts.published = slices.DeleteFunc(l.alerts.published, func(published *alert) bool {
-		return published.isStored(storedPosition) && l.newestAnalyzed.Sub(published.track.LastSeen).Abs() > handoverTimeout
-	})
-	// The oldest unstored alert holds back the watermark, and the newest ones are reported.
-	if excess := len(l.alerts.published) - maxHeldCount; excess > 0 {
-		oldest := slices.IndexFunc(l.alerts.published, func(a *alert) bool { return !a.isStored(storedPosition) })
-		if 0 <= oldest && oldest < excess {
-			l.alerts.published[excess] = l.alerts.published[oldest]
+	objects := slices.Clone(state.held)
+	for _, track := range l.tracker.ListEnteredTracks() {
+		hasTrack := func(other *alert) bool { return other.track == track }
+		if !slices.ContainsFunc(state.held, hasTrack) && !slices.ContainsFunc(state.known, hasTrack) {
+			objects = append(objects, l.makeAlert(track))
 		}
-		l.alerts.published = slices.Delete(l.alerts.published, 0, excess)
 	}
+	type pair struct {
+		known, object *alert
+		cost          float64
+	}
+	var pairs []pair
+	for _, known := range state.known {
+		for _, object := range objects {
+			if known.track != nil && known.track == object.track {
+				pairs = append(pairs, pair{known, object, -1})
+			} else if known.track == nil && known.trackedUntil < object.stay.First.Time {
+				if cost, isSameObject := tracking.CompareStays(known.stay, object.stay); isSameObject {
+					pairs = append(pairs, pair{known, object, cost})
+				}
+			}
+		}
+	}
+	slices.SortStableFunc(pairs, func(a, b pair) int { return cmp.Compare(a.cost, b.cost) })
+	isMatched := map[*alert]bool{}
+	for _, next := range pairs {
+		known, object := next.known, next.object
+		if isMatched[known] || isMatched[object] {
+			continue
+		}
+		isMatched[known], isMatched[object] = true, true
+		known.track, known.trackedUntil = object.track, object.trackedUntil
+		known.waited = max(known.waited, object.waited)
+		known.stay.Extend(object.stay)
+		if !known.isSent && known.frame.data == nil {
+			known.frame, object.frame = object.frame, analysisFrame{}
+		}
+		object.releaseFrame()
+	}
+	state.held = slices.DeleteFunc(state.held, func(held *alert) bool { return isMatched[held] })
+}
+
+// raiseAlert publishes a held alert, which the caller removes from the held ones.
+func (l *Lane) raiseAlert(held *alert) {
+	held.event.Alert.RaisedAt, held.event.Alert.HasSnapshot = l.dispatcher.config.Clock.Now(), held.frame.isPicture
+	l.alerts.known = append(l.alerts.known, held)
+	l.dispatcher.metrics.alerts.Inc()
+	l.sendAlert(held)
+}
+
+// sendAlert publishes a known alert in the background. Gateways and the event group keep one event of each ID.
+func (l *Lane) sendAlert(known *alert) {
+	d, event, frame := l.dispatcher, known.event, known.frame
+	event.Alert, known.frame, known.isSent = new(*event.Alert), analysisFrame{}, true
+	d.group.Go(func() {
+		if frame.isPicture {
+			picture, _ := detector.ParsePicture(frame.data.Bytes) // Picture.Encode has made it.
+			event.Snapshot = picture.EncodeJPEG()
+		}
+		frame.data.Release()
+		d.publisher.Publish(event)
+		position := d.publisher.GetPosition()
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		known.position = position
+	})
+}
+
+// isExpired reports whether no object of this lane, or of one that keeps up with it, can still match stay.
+func (l *Lane) isExpired(stay tracking.Stay) bool {
+	return l.newestAnalyzed != 0 && l.newestAnalyzed.Sub(stay.Last.Time).Abs() > alertRetention
+}
+
+// pruneKnownAlerts notes which alerts are stored, and removes the expired ones.
+func (l *Lane) pruneKnownAlerts() {
+	state := &l.alerts
+	slices.SortStableFunc(state.known, func(a, b *alert) int { return cmp.Compare(a.stay.Last.Time, b.stay.Last.Time) })
+	excess := len(state.known) - maxAlertCount
+	state.known = slices.DeleteFunc(state.known, func(known *alert) bool {
+		known.isStored = known.isStored ||
+			known.position != 0 && known.position <= l.dispatcher.publisher.GetStoredPosition()
+		isRemoved := excess > 0 || (known.isStored || known.isSent) && known.track == nil && l.isExpired(known.stay)
+		if excess--; isRemoved || known.isStored {
+			known.releaseFrame()
+		}
+		return isRemoved
+	})
 }

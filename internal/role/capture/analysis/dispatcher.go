@@ -16,7 +16,6 @@ import (
 	"github.com/faircam/faircam/internal/base/fairqueue"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/rpc"
-	"github.com/faircam/faircam/internal/detector"
 	"github.com/faircam/faircam/internal/detector/decode"
 )
 
@@ -31,7 +30,6 @@ const (
 // Control is what a Dispatcher needs from the control plane. *controlclient.Client implements it.
 type Control interface {
 	GetNode(name string) (cluster.Node, bool)
-	ListNodes(role cluster.Role) []cluster.Node
 	ListSubset(role cluster.Role) []cluster.Node
 	GetSamplingShare() float64
 	GetSiteLocation(site string) *time.Location
@@ -74,7 +72,6 @@ type Dispatcher struct {
 	pools           map[cluster.Detector]*pool
 	lanes           map[*Lane]struct{}
 	closedReports   map[string]retainedReport // by camera
-	replicas        map[string]retainedReport // by camera
 	activePolls     map[string]bool           // by peer
 	lastRequestID   uint64
 	detectNodeCount int
@@ -88,14 +85,10 @@ func NewDispatcher(config Config, control Control, publisher Publisher) *Dispatc
 			WorkerCount: config.CoreCount, Policy: config.Scheduler, Logger: config.Logger,
 		}),
 		pools: map[cluster.Detector]*pool{}, lanes: map[*Lane]struct{}{},
-		closedReports: map[string]retainedReport{}, replicas: map[string]retainedReport{},
-		activePolls: map[string]bool{},
+		closedReports: map[string]retainedReport{}, activePolls: map[string]bool{},
 	}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
-	getAlertReports.Handle(config.Server, rpc.FromCapture, d.listAlertReports)
-	putReportReplicas.Handle(config.Server, rpc.FromCapture, d.storeReplicas)
-	getReportReplica.Handle(config.Server, rpc.FromCapture, d.getReplica)
-	d.runPeriodically(detector.SlotDuration, func(time.Duration) { d.replicateReports() })
+	exchangeAlertReports.Handle(config.Server, rpc.FromCapture, d.answerPoll)
 	omitted := false
 	d.runPeriodically(timeoutCheckInterval, func(elapsed time.Duration) {
 		omitted = elapsed > pauseThreshold && !omitted
@@ -103,9 +96,9 @@ func NewDispatcher(config Config, control Control, publisher Publisher) *Dispatc
 			d.checkTimeouts()
 		}
 	})
-	d.runPeriodically(refreshInterval, func(time.Duration) {
+	d.runPeriodically(refreshInterval, func(elapsed time.Duration) {
 		d.refreshPools()
-		d.pollPeers()
+		d.pollPeers(elapsed)
 		d.publishProgress()
 	})
 	d.runPeriodically(time.Second, d.updateSamplingRates)
@@ -115,14 +108,10 @@ func NewDispatcher(config Config, control Control, publisher Publisher) *Dispatc
 // OpenLane starts analyzing a camera. It does not block.
 func (d *Dispatcher) OpenLane(camera cluster.Camera) *Lane {
 	lane := &Lane{dispatcher: d, sampler: newSampler(camera.ID), skipCounts: map[string]uint64{}}
-	lane.pictures.lane, lane.alerts.openedAt = lane, d.config.Clock.Now()
+	lane.pictures.lane = lane
+	lane.alerts = alertState{openedAt: d.config.Clock.Now(), peers: map[string]*peerState{}}
 	lane.receivedAt.Store(readMonotonicTime())
 	lane.Update(camera)
-	predecessor := camera.Owner // This node, if it has restarted.
-	if predecessor == d.config.NodeName && d.config.Clock.Now().Sub(camera.LastMove.Time) < replicaRetention {
-		predecessor = camera.LastMove.From
-	}
-	d.group.Go(func() { d.fetchReplica(lane, camera.ID, predecessor) })
 	return lane
 }
 

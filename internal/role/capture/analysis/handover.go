@@ -1,7 +1,7 @@
 package analysis
 
 import (
-	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -11,167 +11,315 @@ import (
 	"github.com/faircam/faircam/internal/detector/tracking"
 )
 
-// A camera's owner publishes each alert at once. A lane on any other node tracks the same objects, holds
-// their alerts and polls the owner. It drops those that the owner's report covers, and publishes the rest if
-// the owner is late or unreachable. A new owner likewise holds its alerts until its predecessor has stopped
-// publishing. Every doubt therefore ends in a second alert, which cluster.MatchAlerts links, and never in none.
+// The lanes of one camera exchange reports with the owner's and with former owners'. Four rules give each object one ID:
+//
+//  1. No lane raises an alert for an object that matches a known alert, which is one that any lane has published.
+//     If that alert is not stored within maxPeerLag, the lane publishes it again under the same ID.
+//  2. One lane is the publisher, and raises alerts at once. A lane claims that role when its node becomes the owner,
+//     and keeps the claim until it hears a later claimant that analyzes. It starts when each peer has answered without
+//     an earlier claim, or has been silent for maxPeerLag.
+//  3. Every other lane holds its alerts. It drops one when a publisher has analyzed confirmationMargin past it.
+//  4. It raises one when the publisher has fallen maxPeerLag behind it, or has been silent for that long.
+//
+// Doubt therefore ends in a second alert, never in none. Waits count running time: one refreshInterval for each timer
+// tick, however late. A process that was paused or lacks CPU does not take its own delay for its peer's.
 //
 // The methods of Lane in this file run under the dispatcher's mutex.
 
 const (
-	// watermarkMargin is how much later than this lane another can confirm the same entry.
-	watermarkMargin = 2 * cluster.MaxOnsetDifference
-	// maxPeerFrameAge is above the frame age of a camera at the lowest sampling rate.
-	maxPeerFrameAge = floorDueAfter + 2*detector.SlotDuration
-	// handoverTimeout bounds the wait for a predecessor that does not learn of the move.
-	handoverTimeout = 5 * time.Second
+	// confirmationMargin is how much later than this lane another can confirm the same entry.
+	confirmationMargin = 2 * cluster.MaxOnsetDifference
+	// maxPeerLag is above the frame age of a camera at the lowest sampling rate.
+	maxPeerLag = floorDueAfter + 2*detector.SlotDuration
+	// suspicionDelay is the silence of its peers after which a lane samples even under overload.
+	suspicionDelay = 2 * detector.SlotDuration
 )
 
-// alertReport is a lane's answer to a poll.
+// alertReport is a lane's state, in a poll or in the answer to one. The zero value stands for no lane.
 type alertReport struct {
-	IsPublishing bool `cbor:"1,keyasint,omitempty"`
+	IsPublisher bool `cbor:"1,keyasint,omitempty"`
+	// HasClaim is true for the publisher too. Term is the time of the move that began the claim.
+	HasClaim bool       `cbor:"2,keyasint,omitempty"`
+	Term     clock.Time `cbor:"3,keyasint,omitempty"`
 	// Progress is the capture time up to which the lane has analyzed.
-	Progress clock.Time `cbor:"2,keyasint,omitempty"`
-	// Watermark is the capture time up to which every alert of the camera is stored.
-	Watermark clock.Time      `cbor:"3,keyasint,omitempty"`
-	Alerts    []reportedAlert `cbor:"4,keyasint,omitempty"`
+	Progress clock.Time `cbor:"4,keyasint,omitempty"`
+	// Published is the latest run of frames of which the lane has published every alert.
+	Published clock.Interval  `cbor:"5,keyasint,omitzero"`
+	TimeError time.Duration   `cbor:"6,keyasint,omitempty"` // at Published.End
+	Alerts    []reportedAlert `cbor:"7,keyasint,omitempty"`
+	// ActivePeers may still publish. After moves in quick succession, the new owner's view does not name them all.
+	ActivePeers []string `cbor:"8,keyasint,omitempty"`
 }
 
-// reportedAlert is a recent alert with the latest sighting of its object.
+// reportedAlert is a known alert.
 type reportedAlert struct {
 	Event    cluster.Event `cbor:"1,keyasint"`
-	IsStored bool          `cbor:"2,keyasint,omitempty"`
-	LastSeen clock.Time    `cbor:"3,keyasint"`
-	LastBox  detector.Box  `cbor:"4,keyasint"`
-	// IsInZone is true if the object had neither left the zones nor vanished at the report's Progress.
-	IsInZone bool `cbor:"5,keyasint,omitempty"`
+	Stay     tracking.Stay `cbor:"2,keyasint"`
+	IsStored bool          `cbor:"3,keyasint,omitempty"`
 }
 
-// alertState is a lane's part in the protocol.
-type alertState struct {
-	isOwner, isPublishing bool
-	peer                  string // the node that is polled, or ""
-	isPeerLate            bool
-	openedAt              clock.Time
-	ownerSince            time.Time
-	watermark             clock.Time  // as of the last report, this lane's or its peer's
-	peerReport            alertReport // the latest, from a poll or a replica
-	held, published       []*alert
-}
-
-// retainedReport is the last report of a closed lane or of another node's, which its successor may not have read yet.
+// retainedReport is the last report of a closed lane, which its successor may not have read yet.
 type retainedReport struct {
 	alertReport
 	expiresAt time.Time
 }
 
+// peerState describes another node that is, or may still be, the camera's publisher.
+type peerState struct {
+	report  alertReport   // the latest, without its alerts
+	silence time.Duration // running time since that report
+	// hasAnswered is true if the peer has answered a poll with this lane's current claim.
+	hasAnswered bool
+}
+
+// alertState is a lane's part in the protocol.
+type alertState struct {
+	isOwner, hasClaim, isPublisher, isPeerLate bool
+	term                                       clock.Time
+	openedAt                                   clock.Time
+	published                                  clock.Interval // see alertReport
+	peers                                      map[string]*peerState
+	held, known                                []*alert
+}
+
 // isSilent reports whether another node is expected to publish the camera's alerts.
-func (s *alertState) isSilent() bool { return !s.isOwner && !s.isPublishing && !s.isPeerLate }
+func (s *alertState) isSilent() bool { return !s.isOwner && !s.isPublisher && !s.isPeerLate }
 
-// applyOwner follows l.camera.Owner. A lane that has lost the camera continues to publish until its
-// successor analyzes.
-func (l *Lane) applyOwner() {
-	state, name := &l.alerts, l.dispatcher.config.NodeName
-	switch wasOwner := state.isOwner; {
-	case l.camera.Owner != name:
-		state.isOwner, state.peer = false, l.camera.Owner
-		if state.peer == "" { // The camera has left this node's view.
-			l.stopPublishing()
+func (s *alertState) isAwaitingHandover() bool { return s.hasClaim && !s.isPublisher }
+
+// arePeersSilent reports whether there are peers, and none has been heard for duration.
+func (s *alertState) arePeersSilent(duration time.Duration) bool {
+	for _, peer := range s.peers {
+		if peer.silence < duration {
+			return false
 		}
-	case !wasOwner:
-		predecessor, _ := l.camera.FindPredecessor(name)
-		state.isOwner, state.peer, state.ownerSince = true, cmp.Or(state.peer, predecessor), time.Now()
-		move := l.camera.LastMove
-		if state.peer == "" || state.isPublishing || move.From == state.peer && move.Reason == cluster.MoveOwnerDead {
-			l.startPublishing()
-		}
+	}
+	return len(s.peers) > 0
+}
+
+func (l *Lane) addPeer(name string) {
+	if name != "" && name != l.dispatcher.config.NodeName && l.alerts.peers[name] == nil {
+		l.alerts.peers[name] = &peerState{}
 	}
 }
 
-func (l *Lane) startPublishing() {
-	l.alerts.isPublishing = true
-	if l.alerts.isOwner {
-		l.alerts.peer = ""
+// applyMove follows l.camera.Owner, which is empty once the camera has left this node's view.
+func (l *Lane) applyMove() {
+	d, state, move := l.dispatcher, &l.alerts, l.camera.LastMove
+	state.isOwner = l.camera.Owner == d.config.NodeName
+	if state.isOwner {
+		state.term = move.Time
 	}
-	l.publishHeldAlerts()
-}
-
-func (l *Lane) stopPublishing() {
-	l.makeAlertReport() // for the final watermark
-	l.alerts.isPublishing, l.alerts.isPeerLate = false, false
-}
-
-func (l *Lane) closeAlerts() {
-	l.dropHeldAlerts(func(*alert) bool { return true })
-	l.stopPublishing()
-	l.dispatcher.closedReports[l.camera.ID] = retainedReport{l.makeAlertReport(), time.Now().Add(handoverTimeout)}
+	l.addKnownAlerts(d.closedReports[l.camera.ID].Alerts)
+	l.addPeer(l.camera.Owner)
+	if l.camera.Owner != "" {
+		l.addPeer(move.From)
+	}
+	for _, epoch := range l.camera.Epochs {
+		if epoch.Seal == nil && !epoch.Import {
+			l.addPeer(epoch.Owner)
+		}
+	}
+	for name, peer := range state.peers {
+		peer.hasAnswered = false
+		node, found := d.control.GetNode(name)
+		isDead := !found || node.DownSince != 0 || name == move.From && move.Reason == cluster.MoveOwnerDead
+		if isDead && state.isOwner {
+			peer.silence = max(peer.silence, maxPeerLag)
+		}
+	}
+	l.decideAlerts()
 }
 
 func (l *Lane) makeAlertReport() alertReport {
-	l.forgetPublishedAlerts()
-	report := alertReport{IsPublishing: l.alerts.isPublishing, Progress: l.newestAnalyzed}
-	watermark := l.newestAnalyzed
-	for _, published := range l.alerts.published {
-		isStored := published.isStored(l.dispatcher.publisher.GetStoredPosition())
-		if !isStored {
-			watermark = min(watermark, published.event.Time-1)
+	l.pruneKnownAlerts()
+	state := &l.alerts
+	report := alertReport{
+		IsPublisher: state.isPublisher, HasClaim: state.hasClaim, Term: state.term,
+		Progress: l.newestAnalyzed, Published: state.published, TimeError: l.timeErrors.getTimeError(state.published.End),
+	}
+	for name, peer := range state.peers {
+		if (!peer.hasAnswered || peer.report.HasClaim) && peer.silence < maxPeerLag {
+			report.ActivePeers = append(report.ActivePeers, name)
 		}
-		track := published.track
-		report.Alerts = append(report.Alerts, reportedAlert{
-			Event: published.event, IsStored: isStored, LastSeen: track.LastSeen, LastBox: track.Detection.Box,
-			IsInZone: track.IsInZone(l.newestAnalyzed),
-		})
 	}
-	if report.IsPublishing {
-		l.alerts.watermark = watermark
+	for _, known := range state.known {
+		report.Alerts = append(report.Alerts, reportedAlert{Event: known.event, Stay: known.stay, IsStored: known.isStored})
 	}
-	report.Watermark = l.alerts.watermark
 	return report
 }
 
-// applyPeerReport takes the result of a poll that began at polledAt. report is the zero value if the peer has
-// no lane for the camera, or is not reachable.
-func (l *Lane) applyPeerReport(report alertReport, isReachable bool, polledAt time.Time) {
+func (l *Lane) addKnownAlerts(alerts []reportedAlert) {
 	state := &l.alerts
-	if !state.isPublishing {
-		state.watermark = max(state.watermark, report.Watermark)
-	}
-	l.dropHeldAlerts(func(held *alert) bool {
-		index := slices.IndexFunc(report.Alerts, func(other reportedAlert) bool {
-			return (other.IsStored || !report.IsPublishing) && held.isSameObject(&other)
-		})
-		if index >= 0 { // This lane's own successor needs it too.
-			state.published = append(state.published,
-				&alert{event: report.Alerts[index].Event, track: held.track, isFromPeer: true})
+	for _, reported := range alerts {
+		index := slices.IndexFunc(state.known, func(known *alert) bool { return known.event.ID == reported.Event.ID })
+		if index >= 0 {
+			state.known[index].stay.Extend(reported.Stay)
+			state.known[index].isStored = state.known[index].isStored || reported.IsStored
+		} else if reported.Event.Alert != nil && !l.isExpired(reported.Stay) {
+			state.known = append(state.known, &alert{event: reported.Event, stay: reported.Stay, isStored: reported.IsStored})
 		}
-		return index >= 0 || held.event.Time <= report.Watermark.Add(-watermarkMargin)
-	})
-	l.forgetPublishedAlerts()
-	state.retainPeerReport(report)
-	// An owner that cannot store its alerts still delivers them, so a standby only keeps holding its own. A
-	// predecessor that cannot store them has lost the camera for that reason.
-	progress := report.Progress
-	if state.isOwner {
-		progress = report.Watermark
-	}
-	state.isPeerLate = l.dispatcher.config.Clock.Now().Sub(max(progress, state.openedAt)) > maxPeerFrameAge
-	// After an outage of the camera or of the detect nodes both lanes are late, and resume within one slot.
-	hasMissedAlert := state.isPeerLate && len(state.held) > 0 &&
-		polledAt.Sub(state.held[0].heldAt) >= detector.SlotDuration
-	switch {
-	case !isReachable || hasMissedAlert:
-		l.startPublishing()
-	case state.isOwner && (!report.IsPublishing || time.Since(state.ownerSince) > handoverTimeout):
-		l.startPublishing()
-	case !state.isOwner && !state.isPeerLate && report.Progress != 0:
-		l.stopPublishing()
 	}
 }
 
-// isSameObject compares onsets. An object that was already present when this lane started has no comparable
-// onset, so its latest position counts instead.
-func (a *alert) isSameObject(other *reportedAlert) bool {
-	return cluster.MatchOnsets(&a.event, &other.Event) ||
-		a.isEarly && a.track.LastSeen.Sub(other.LastSeen).Abs() <= cluster.MaxOnsetDifference &&
-			a.track.Detection.Box.ComputeOverlap(other.LastBox) >= tracking.MinSameObjectOverlap
+// hasLaterClaim reports whether the node name, which sent report, has owned the camera after this one. The first
+// release has no terms.
+func (l *Lane) hasLaterClaim(name string, report alertReport) bool {
+	return report.HasClaim && (report.Term > l.alerts.term ||
+		name == l.camera.Owner && (report.Term == 0 || report.Term == l.alerts.term))
+}
+
+// applyPoll takes the report in a poll by the node name.
+func (l *Lane) applyPoll(name string, report alertReport) {
+	if report.HasClaim {
+		l.addPeer(name)
+	}
+	l.applyReport(name, report)
+}
+
+// applyAnswer takes the report with which the node name has answered this lane's report sent.
+func (l *Lane) applyAnswer(name string, sent, report alertReport) {
+	if peer := l.alerts.peers[name]; peer != nil {
+		peer.hasAnswered = sent.HasClaim == l.alerts.hasClaim && sent.Term == l.alerts.term
+	}
+	for _, other := range report.ActivePeers {
+		if _, found := l.dispatcher.control.GetNode(other); found && l.alerts.isAwaitingHandover() {
+			l.addPeer(other)
+		}
+	}
+	l.applyReport(name, report)
+}
+
+func (l *Lane) applyReport(name string, report alertReport) {
+	l.addKnownAlerts(report.Alerts)
+	if peer := l.alerts.peers[name]; peer != nil {
+		report.Alerts = nil
+		peer.report, peer.silence = report, 0
+	}
+	l.decideAlerts()
+}
+
+// advanceRunningTime runs at each timer tick. After a pause of this process, which fails its polls, the waits restart.
+func (l *Lane) advanceRunningTime(wasPaused bool) {
+	advance := func(wait *time.Duration) {
+		if wasPaused {
+			*wait = 0
+		}
+		*wait += refreshInterval
+	}
+	state, progress := &l.alerts, l.alerts.openedAt
+	for _, peer := range state.peers {
+		advance(&peer.silence)
+		progress = max(progress, peer.report.Published.End)
+	}
+	for _, next := range slices.Concat(state.held, state.known) {
+		advance(&next.waited)
+	}
+	state.isPeerLate = state.arePeersSilent(suspicionDelay) ||
+		len(state.peers) > 0 && l.dispatcher.config.Clock.Now().Sub(progress) > maxPeerLag
+	l.decideAlerts()
+}
+
+// decideAlerts applies the rules after any change of the lane's state.
+func (l *Lane) decideAlerts() {
+	state := &l.alerts
+	l.matchKnownAlerts()
+	l.updateClaim()
+	if !state.isPublisher {
+		l.decideHeldAlerts()
+		state.isPublisher = l.canStartPublishing()
+	}
+	if state.isPublisher {
+		state.published = l.tracker.GetObservedInterval()
+	}
+	if state.isPublisher || len(state.held) > maxAlertCount {
+		for _, held := range state.held {
+			l.raiseAlert(held)
+		}
+		state.held = nil
+	}
+	for _, known := range state.known {
+		if !known.isSent && !known.isStored && known.waited >= maxPeerLag {
+			l.sendAlert(known)
+		}
+	}
+	l.pruneKnownAlerts()
+	maps.DeleteFunc(state.peers, func(name string, peer *peerState) bool {
+		isFinished := peer.hasAnswered && !peer.report.HasClaim || peer.silence > alertRetention
+		return isFinished && name != l.camera.Owner && !state.isAwaitingHandover()
+	})
+}
+
+// updateClaim also ends the claim of a former owner that knows no successor, because it could not hear of one.
+func (l *Lane) updateClaim() {
+	state := &l.alerts
+	hasClaim := state.isOwner || state.hasClaim && len(state.peers) > 0
+	for name, peer := range state.peers {
+		isAnalyzing := peer.report.Progress != 0 && l.newestAnalyzed.Sub(peer.report.Progress) <= maxPeerLag
+		if peer.silence < maxPeerLag && l.hasLaterClaim(name, peer.report) && (isAnalyzing || peer.report.IsPublisher) {
+			hasClaim = false
+		}
+	}
+	for _, peer := range state.peers {
+		peer.hasAnswered = peer.hasAnswered && hasClaim == state.hasClaim
+	}
+	state.hasClaim, state.isPublisher = hasClaim, hasClaim && state.isPublisher
+}
+
+// canStartPublishing disregards a later claimant, which waits for this lane in turn.
+func (l *Lane) canStartPublishing() bool {
+	for name, peer := range l.alerts.peers {
+		if peer.silence < maxPeerLag && (!peer.hasAnswered || peer.report.HasClaim && !l.hasLaterClaim(name, peer.report)) {
+			return false
+		}
+	}
+	return l.alerts.hasClaim
+}
+
+// decideHeldAlerts applies rules 3 and 4.
+func (l *Lane) decideHeldAlerts() {
+	state := &l.alerts
+	state.held = slices.DeleteFunc(state.held, func(held *alert) bool {
+		var peerLead time.Duration // how far a publisher that saw the entry has analyzed past the alert
+		for _, peer := range state.peers {
+			if published := peer.report.Published; published.Start <= held.stay.First.Time {
+				lead := published.End.Sub(held.event.Time)
+				if lead-peer.report.TimeError >= confirmationMargin {
+					held.releaseFrame()
+					return true
+				}
+				peerLead = max(peerLead, lead)
+			}
+			if peer.report.HasClaim && !peer.report.IsPublisher { // Its own held alert goes first.
+				peerLead = max(peerLead, min(peer.report.Progress.Sub(held.event.Time), cluster.MaxOnsetDifference))
+			}
+		}
+		isOverdue := len(state.peers) > 0 && held.waited-peerLead >= maxPeerLag || state.arePeersSilent(maxPeerLag)
+		if isOverdue {
+			l.raiseAlert(held)
+		}
+		return isOverdue
+	})
+}
+
+// closeAlerts publishes what would otherwise be lost: unstored alerts, and held ones whose objects had left before
+// the publisher's first frame.
+func (l *Lane) closeAlerts() {
+	state := &l.alerts
+	for _, known := range state.known {
+		if !known.isSent && !known.isStored {
+			l.sendAlert(known)
+		}
+	}
+	for _, held := range state.held {
+		isUnseen := slices.ContainsFunc(slices.Collect(maps.Values(state.peers)), func(peer *peerState) bool {
+			return peer.report.IsPublisher && !held.stay.IsOngoing && held.stay.Last.Time < peer.report.Published.Start
+		})
+		if isUnseen {
+			l.raiseAlert(held)
+		}
+		held.releaseFrame()
+	}
+	state.held, state.hasClaim, state.isPublisher = nil, false, false
+	l.dispatcher.closedReports[l.camera.ID] = retainedReport{l.makeAlertReport(), time.Now().Add(alertRetention)}
 }

@@ -140,11 +140,14 @@ func (l *Lane) Update(camera cluster.Camera) {
 	if !isDecoded(next.Detector) {
 		l.blindCause = ""
 	}
+	hasMoved := l.camera.Owner != camera.Owner || l.camera.LastMove != camera.LastMove
 	l.camera = camera
 	if l.pool != nil {
 		l.pool.configureFlow(camera)
 	}
-	l.applyOwner()
+	if hasMoved {
+		l.applyMove()
+	}
 }
 
 // Close stops the lane.

@@ -7,89 +7,109 @@ import (
 	"slices"
 	"time"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster/captureapi"
 	"github.com/faircam/faircam/internal/cluster/rpc"
-	"github.com/faircam/faircam/internal/detector"
 )
 
-// getAlertReports returns the report of each requested camera for which the node has or has just had a lane.
-const getAlertReports rpc.Method[[]string, map[string]alertReport] = "analysis.v1/GetAlertReports"
+// exchangeAlertReports answers with the report of each polled camera for which the node has or has just had a lane.
+const exchangeAlertReports rpc.Method[alertPoll, map[string]alertReport] = "analysis.v1/ExchangeAlertReports"
 
-// pollTimeout is the silence after which a peer counts as unreachable.
-const pollTimeout = 2 * detector.SlotDuration
+// pollTimeout only ends a call. A failed poll decides nothing, and a late answer still counts.
+const pollTimeout = 2 * maxPeerLag
 
-func (d *Dispatcher) listAlertReports(_ context.Context, cameraIDs []string) (map[string]alertReport, error) {
+// alertPoll has the reports of those lanes of Node that have the called node as a peer.
+type alertPoll struct {
+	Node    string                 `cbor:"1,keyasint"`
+	Reports map[string]alertReport `cbor:"2,keyasint"` // by camera
+}
+
+func (d *Dispatcher) answerPoll(_ context.Context, poll alertPoll) (map[string]alertReport, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	reports := make(map[string]alertReport, len(cameraIDs))
-	for _, id := range cameraIDs {
-		reports[id] = d.closedReports[id].alertReport
+	reports := make(map[string]alertReport, len(poll.Reports))
+	for cameraID := range poll.Reports {
+		reports[cameraID] = d.closedReports[cameraID].alertReport
 	}
 	for lane := range d.lanes {
-		if _, isRequested := reports[lane.camera.ID]; isRequested {
+		if report, isPolled := poll.Reports[lane.camera.ID]; isPolled {
+			lane.applyPoll(poll.Node, report)
 			reports[lane.camera.ID] = lane.makeAlertReport()
 		}
 	}
 	return reports, nil
 }
 
-// pollPeers starts one call to each node that a lane follows, unless the previous one is in progress.
-func (d *Dispatcher) pollPeers() {
+// outgoingPoll is a poll with the lanes that it is from.
+type outgoingPoll struct {
+	alertPoll
+	lanes []*Lane
+}
+
+func (d *Dispatcher) pollPeers(elapsed time.Duration) {
+	for name, poll := range d.preparePolls(elapsed) {
+		d.group.Go(func() {
+			reports, err := d.sendPoll(name, poll.alertPoll)
+			d.finishPoll(name, poll, reports, err)
+		})
+	}
+}
+
+// preparePolls advances the running time, and returns a poll for each peer that has none in progress. elapsed is the
+// time since the previous call.
+func (d *Dispatcher) preparePolls(elapsed time.Duration) map[string]*outgoingPoll {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for _, reports := range []map[string]retainedReport{d.closedReports, d.replicas} {
-		maps.DeleteFunc(reports, func(_ string, report retainedReport) bool { return time.Now().After(report.expiresAt) })
-	}
-	followers := map[string]map[*Lane]string{} // camera IDs by lane, by peer
+	maps.DeleteFunc(d.closedReports, func(_ string, report retainedReport) bool {
+		return time.Now().After(report.expiresAt)
+	})
+	polls := map[string]*outgoingPoll{}
 	for lane := range d.lanes {
-		if peer := lane.alerts.peer; peer != "" && !d.activePolls[peer] {
-			if followers[peer] == nil {
-				followers[peer] = map[*Lane]string{}
+		lane.advanceRunningTime(elapsed > maxPeerLag)
+		for name := range lane.alerts.peers {
+			if !d.activePolls[name] {
+				d.activePolls[name] = true
+				polls[name] = &outgoingPoll{alertPoll: alertPoll{d.config.NodeName, map[string]alertReport{}}}
 			}
-			followers[peer][lane] = lane.camera.ID
+			if poll := polls[name]; poll != nil {
+				poll.Reports[lane.camera.ID], poll.lanes = lane.makeAlertReport(), append(poll.lanes, lane)
+			}
 		}
 	}
-	for peer, lanes := range followers {
-		d.activePolls[peer] = true
-		d.group.Go(func() { d.pollPeer(peer, lanes) })
-	}
+	return polls
 }
 
-func (d *Dispatcher) pollPeer(peer string, lanes map[*Lane]string) {
-	start := time.Now()
-	reports, err := d.fetchAlertReports(peer, slices.Collect(maps.Values(lanes)))
+func (d *Dispatcher) finishPoll(name string, poll *outgoingPoll, reports map[string]alertReport, err error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	delete(d.activePolls, peer)
-	// A call that outlasts its timeout by far says that this process was paused, and nothing about the peer.
-	if d.ctx.Err() != nil || time.Since(start) > 2*pollTimeout {
-		return
-	}
-	for lane, cameraID := range lanes {
-		if !lane.closed && lane.alerts.peer == peer {
-			lane.applyPeerReport(reports[cameraID], err == nil, start)
+	delete(d.activePolls, name)
+	for _, lane := range poll.lanes {
+		if err == nil && !lane.closed {
+			lane.applyAnswer(name, poll.Reports[lane.camera.ID], reports[lane.camera.ID])
 		}
 	}
 }
 
-func (d *Dispatcher) fetchAlertReports(name string, cameraIDs []string) (map[string]alertReport, error) {
+func (d *Dispatcher) sendPoll(name string, poll alertPoll) (map[string]alertReport, error) {
 	peer, found := d.control.GetNode(name)
 	if !found {
 		return nil, fmt.Errorf("capture node %q is not in the view", name)
 	}
 	ctx, cancel := context.WithTimeout(d.ctx, pollTimeout)
 	defer cancel()
-	reports, err := getAlertReports.Call(ctx, d.config.Client, peer.Address, cameraIDs)
-	if err == nil {
-		return reports, nil
+	reports, err := exchangeAlertReports.Call(ctx, d.config.Client, peer.Address, poll)
+	if err == nil || peer.FormatVersion != 0 {
+		return reports, err
 	}
 	// A node of the first release reports only its progress, and only while it publishes.
 	statuses, err := captureapi.GetCameraStatus.Call(ctx, d.config.Client, peer.Address,
-		captureapi.StatusRequest{Cameras: cameraIDs})
+		captureapi.StatusRequest{Cameras: slices.Collect(maps.Keys(poll.Reports))})
 	reports = map[string]alertReport{}
-	for _, status := range statuses {
-		progress := status.Analysis.NewestAnalyzed
-		reports[status.Camera] = alertReport{IsPublishing: true, Progress: progress, Watermark: progress}
+	for _, camera := range statuses {
+		progress := camera.Analysis.NewestAnalyzed
+		reports[camera.Camera] = alertReport{
+			IsPublisher: true, HasClaim: true, Progress: progress, Published: clock.Interval{End: progress},
+		}
 	}
 	return reports, err
 }
