@@ -71,7 +71,7 @@ func (m *Model) Detect(ctx context.Context, inputs []detector.Input) []detector.
 		picture, err := detector.ParsePicture(inputs[index].Data)
 		if results[index].Err = err; err == nil {
 			size := state.input.computeSize(picture.Size)
-			batches[size] = append(batches[size], task{&inputs[index], picture, &results[index]})
+			batches[size] = append(batches[size], task{&inputs[index], normalizeExposure(picture), &results[index]})
 		}
 	}
 	var group sync.WaitGroup

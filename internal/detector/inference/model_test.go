@@ -26,12 +26,13 @@ var (
 	cellCount = CountGridCells(inputSize)
 )
 
-// makeRedInput returns a red 16:9 picture.
+// makeRedInput returns a red 16:9 picture. Bright rows at its bottom make it well exposed.
 func makeRedInput() detector.Input {
 	picture := detector.NewPicture(image.Pt(640, 360))
 	for index, plane := range picture.GetPlanes() {
 		copy(plane.Data, slices.Repeat([]byte{[]byte{81, 90, 240}[index]}, len(plane.Data)))
 	}
+	copy(picture.GetPlanes()[0].Data[350*640:], slices.Repeat([]byte{whiteLevel}, 10*640))
 	return detector.Input{Data: picture.Encode(picture.Size).Bytes}
 }
 
