@@ -16,9 +16,8 @@ type CaptureReport struct {
 	// Sessions has an entry for each camera of which the node is the Standby or the Candidate, and for each other
 	// camera whose ReceiveDelay or StorageWait exceeds MaxTimelyDelay. An omitted camera is timely.
 	Sessions []SessionReport `cbor:"Sessions,omitempty"`
-	// StreamingCount cameras deliver main-stream frames, and UnreachableCount cannot be connected.
-	StreamingCount   int `cbor:"StreamingCount"`
-	UnreachableCount int `cbor:"UnreachableCount"`
+	// StreamingCount cameras deliver main-stream frames.
+	StreamingCount int `cbor:"StreamingCount"`
 	// UnacknowledgedCount cameras hold video and have had no acknowledgement for 2 s. It is
 	// CameraCount when video waits and no camera has had one for 750 ms.
 	UnacknowledgedCount  int           `cbor:"UnacknowledgedCount"`

@@ -159,11 +159,11 @@ func (b *backlog) pruneSettled() {
 	b.segments = slices.DeleteFunc(b.segments, func(held *heldSegment) bool { return held == nil })
 }
 
-// offerUntil offers the pending segments with a serial up to lastSerial.
-func (b *backlog) offerUntil(lastSerial uint64) {
+// setState gives state to the segments for which accept is true. accept runs with the mutex held.
+func (b *backlog) setState(state heldState, accept func(*heldSegment) bool) {
 	b.updateStates(func(held *heldSegment) heldState {
-		if held.state == statePending && held.serial <= lastSerial {
-			return stateOffered
+		if accept(held) {
+			return state
 		}
 		return held.state
 	})
@@ -187,15 +187,11 @@ func (b *backlog) trimRing(recorded clock.Interval) {
 // discardSegment gives up a segment whose body is unreadable. Its neighbors are then not contiguous.
 func (b *backlog) discardSegment(unreadable *heldSegment, err error) {
 	b.spool.reportError(err)
-	b.updateStates(func(held *heldSegment) heldState {
-		if held == unreadable {
-			return stateSettled
-		}
-		return held.state
-	})
+	isUnreadable := func(held *heldSegment) bool { return held == unreadable }
+	b.setState(stateSettled, isUnreadable)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.segments = slices.DeleteFunc(b.segments, func(held *heldSegment) bool { return held == unreadable })
+	b.segments = slices.DeleteFunc(b.segments, isUnreadable)
 }
 
 // retainBody returns a reference to the plaintext of held, or nil if it is not in memory.
@@ -288,9 +284,6 @@ func (b *backlog) listNextKeyframes(acknowledgedUntil clock.Time) (keyframes []c
 }
 
 func (h *heldSegment) findWrite(header segment.Header) *storedPart {
-	if len(h.writes) == 0 {
-		return nil
-	}
 	for index, part := range slices.Backward(h.writes) {
 		if part.Interval == header.Interval() && part.checksum == header.CRC32C {
 			return &h.writes[index]

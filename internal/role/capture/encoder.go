@@ -99,18 +99,6 @@ func (e *encoder) pushJob(class string, queue *fairqueue.Queue[encoderJob], came
 	}
 }
 
-// serveJobs passes each job of queue to execute until ctx ends.
-func serveJobs(ctx context.Context, queue *fairqueue.Queue[func()], execute func(job func())) {
-	for {
-		ticket, err := queue.Pop(ctx)
-		if err != nil {
-			return
-		}
-		execute(ticket.Item)
-		queue.Done(ticket, ticket.Cost)
-	}
-}
-
 // encodeBody does the work for one segment in the caller's slot, and returns its cost.
 func (e *encoder) encodeBody(body []byte) time.Duration {
 	cost := cluster.ComputeEncodeCost(len(body))

@@ -3,6 +3,7 @@ package capture
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -45,7 +46,9 @@ func newImporter(shared *services) *importer {
 
 // offerUntil leaves the pending segments with a serial up to lastSerial to the importer.
 func (p *pipeline) offerUntil(lastSerial uint64) {
-	p.backlog.offerUntil(lastSerial)
+	p.backlog.setState(stateOffered, func(held *heldSegment) bool {
+		return held.state == statePending && held.serial <= lastSerial
+	})
 	p.importer.start(p.backlog)
 }
 
@@ -72,10 +75,8 @@ func (i *importer) close() {
 func (b *backlog) finishImporting() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for _, held := range b.segments {
-		if held.state == stateOffered {
-			return false
-		}
+	if slices.ContainsFunc(b.segments, hasState(stateOffered)) {
+		return false
 	}
 	b.isImporting = false
 	b.importingSince.store(0)
@@ -129,12 +130,7 @@ func (i *importer) importRuns(b *backlog, neighbors *neighborReader) (hasProgres
 		}
 		switch {
 		case errors.Is(err, controlclient.ErrNotFound): // The camera was removed and its video has expired.
-			b.updateStates(func(held *heldSegment) heldState {
-				if held.state == stateOffered {
-					return stateSettled
-				}
-				return held.state
-			})
+			b.setState(stateSettled, hasState(stateOffered))
 			return true, nil
 		case err != nil && !errors.Is(err, videolog.ErrUnavailable) && !errors.Is(err, errProofPending):
 			return hasProgress, err // The later runs would fail in the same way.

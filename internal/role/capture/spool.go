@@ -62,7 +62,12 @@ func newSpool(fileSystem vfs.FS, directory string, quota int64, cipher *segment.
 func (s *spool) run(ctx context.Context) {
 	var group sync.WaitGroup
 	for range spoolWorkerCount {
-		group.Go(func() { serveJobs(ctx, s.queue, func(job func()) { job() }) })
+		group.Go(func() {
+			for job, err := s.queue.Pop(ctx); err == nil; job, err = s.queue.Pop(ctx) {
+				job.Item()
+				s.queue.Done(job, job.Cost)
+			}
+		})
 	}
 	group.Wait()
 }

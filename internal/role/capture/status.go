@@ -78,8 +78,6 @@ func (s *supervisor) updateReport(pipelines []*pipeline, now clock.Time) {
 			report.StreamingCount++
 			report.MaxRecordingLag = max(report.MaxRecordingLag, owned.getStorageWait(now),
 				time.Duration(owned.recordingLag.Load()))
-		} else if owned.gaps.getState().Cause == cluster.CauseCameraUnreachable {
-			report.UnreachableCount++
 		}
 	}
 	if min(longestWait, now.Sub(lastAcknowledgement)) > nodeStallThreshold {
