@@ -96,7 +96,8 @@ type Gap struct {
 	Cause   GapCause   `cbor:"Cause"`
 	Message string     `cbor:"Message"`
 	End     clock.Time `cbor:"End"`
-	// IsConfirmed is true when a second capture node had the same gap, so it is not the owner's fault.
+	// IsConfirmed is true when a second capture node had the same gap, or the owner's session had recovered before the
+	// camera moved. The gap is then not the owner's fault.
 	IsConfirmed bool `cbor:"IsConfirmed,omitempty"`
 }
 

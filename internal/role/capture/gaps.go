@@ -123,24 +123,25 @@ func isConnectivityCause(cause cluster.GapCause) bool {
 	return cause == cluster.CauseCameraStalled || cause == cluster.CauseCameraUnreachable
 }
 
-// replaceConnectivityCauses gives replacement's cause to the gaps that overlap interval and blame the connection to
-// the camera. It publishes again those that were published, and the gap index prefers a cause in the cluster.
-func (g *gapTracker) replaceConnectivityCauses(interval clock.Interval, replacement cluster.Gap,
-	publisher eventPublisher) {
+// reviseConnectivityGaps calls revise for the gaps that overlap interval and blame the connection to the camera. It
+// publishes a changed gap again if it was published, and the gap index prefers a cause in the cluster.
+func (g *gapTracker) reviseConnectivityGaps(interval clock.Interval, publisher eventPublisher,
+	revise func(*cluster.Gap)) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	replaceCause := func(gap *gapState) {
+	reviseGap := func(gap *gapState) {
+		previous := gap.Gap
 		if isConnectivityCause(gap.Cause) && gap.since < interval.End && (gap.End == 0 || gap.End > interval.Start) {
-			gap.Cause, gap.Message = replacement.Cause, replacement.Message
-			if gap.isPublished {
-				publisher.Publish(newGapEvent(g.camera, gap.since, gap.Gap))
-			}
+			revise(&gap.Gap)
+		}
+		if gap.isPublished && gap.Gap != previous {
+			publisher.Publish(newGapEvent(g.camera, gap.since, gap.Gap))
 		}
 	}
 	for index := range g.closed {
-		replaceCause(&g.closed[index])
+		reviseGap(&g.closed[index])
 	}
-	replaceCause(&g.state)
+	reviseGap(&g.state)
 }
 
 func (g *gapTracker) getState() gapState {

@@ -100,6 +100,28 @@ func TestTakeoverGapIsTheCamerasOnlyIfThePredecessorLostTheVideoToo(t *testing.T
 	}
 }
 
+func TestOwnerThatRecoversBeforeItsMoveConfirmsTheCamerasGap(t *testing.T) {
+	for _, hasRecovered := range []bool{true, false} {
+		clocktest.Run(t, func(t *testing.T) {
+			c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
+			c.assignCamera("capture-0", "")
+			time.Sleep(5200 * time.Millisecond)
+			nodes[0].isStalled.Store(true)
+			time.Sleep(2200 * time.Millisecond)
+			nodes[0].isStalled.Store(!hasRecovered)
+			c.moveCamera("capture-1", "", c.runTrial(nodes[1], cluster.MoveOwnerFailing, time.Minute))
+			time.Sleep(time.Second)
+			nodes[0].isStalled.Store(false)
+			time.Sleep(5 * time.Second)
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			require.Equal(t, hasRecovered, slices.ContainsFunc(c.gapEvents, func(event cluster.Event) bool {
+				return event.Gap.IsConfirmed && event.Gap.Cause == cluster.CauseCameraStalled
+			}))
+		})
+	}
+}
+
 func TestSlowOwnerReleasesItsSessionAndImportsWhatItHolds(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})

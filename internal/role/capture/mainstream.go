@@ -231,7 +231,7 @@ func (p *pipeline) hasLostTrial() bool {
 }
 
 // observeReceiveDelay runs on each tick. After a lost trial, the gaps since the session became late are this node's
-// fault and not the camera's.
+// fault and not the camera's. They are the camera's if the session had recovered before the move.
 func (p *pipeline) observeReceiveDelay(now clock.Time) {
 	if p.getReceiveDelay(now) > cluster.MaxTimelyDelay {
 		if now.Sub(p.lateUntil.load()) > stallThreshold {
@@ -242,9 +242,17 @@ func (p *pipeline) observeReceiveDelay(now clock.Time) {
 	if p.isOwner() {
 		p.isStorageLate.Store(p.getRecordNodeWait(now) > nodeStallThreshold)
 	}
-	if p.hasLostTrial() && now.Sub(p.lateUntil.load()) <= stallThreshold {
-		// A gap in the log after the successor's first keyframe was in the successor's session too.
-		interval := clock.Interval{Start: p.lateSince.load(), End: p.camera.Load().LastMove.FirstKeyframe}
-		p.gaps.replaceConnectivityCauses(interval, p.describeSlowNode(), p.publisher)
+	move, hasMoved := p.getLostMove()
+	// A gap in the log after the successor's first keyframe was in the successor's session too.
+	interval := clock.Interval{Start: p.lateSince.load(), End: move.FirstKeyframe}
+	switch lateUntil := p.lateUntil.load(); {
+	case !hasMoved || now.Sub(lateUntil) > stallThreshold:
+	case p.hasLostTrial():
+		slow := p.describeSlowNode()
+		p.gaps.reviseConnectivityGaps(interval, p.publisher, func(gap *cluster.Gap) {
+			gap.Cause, gap.Message = slow.Cause, slow.Message
+		})
+	case lateUntil < move.Time:
+		p.gaps.reviseConnectivityGaps(interval, p.publisher, func(gap *cluster.Gap) { gap.IsConfirmed = true })
 	}
 }
