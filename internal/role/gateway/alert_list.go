@@ -34,7 +34,7 @@ func (s *server) listAlerts(call *request, input *listAlertsInput) (*jsonReply[a
 		query.Labels = append(query.Labels, s.addCamerasWithoutOrigin(makeLabels(eventlog.PriorityField, input.Priority),
 			func(camera *cluster.Camera) bool { return string(camera.Spec.Priority) == input.Priority }))
 	}
-	alerts, next, err := s.readMatchingAlerts(call, query, func(alert *api.Alert) bool {
+	alerts, next, err := s.readMatchingAlerts(call, call, query, func(alert *api.Alert) bool {
 		return (input.State == "" || slices.Contains(states, alert.State)) &&
 			(input.Priority == "" || alert.Priority == input.Priority)
 	})
@@ -45,14 +45,15 @@ func (s *server) listAlerts(call *request, input *listAlertsInput) (*jsonReply[a
 }
 
 // readAlerts returns one page of alerts with their updates. The caller has limited options to its sites.
-func (s *server) readAlerts(ctx context.Context, options eventlog.ListOptions) ([]api.Alert, *eventlog.Key, error) {
+func (s *server) readAlerts(ctx context.Context, call *request,
+	options eventlog.ListOptions) ([]api.Alert, *eventlog.Key, error) {
 	options.Type = cluster.EventAlert
-	return s.readMatchingAlerts(ctx, eventQuery{ListOptions: options}, func(*api.Alert) bool { return true })
+	return s.readMatchingAlerts(ctx, call, eventQuery{ListOptions: options}, func(*api.Alert) bool { return true })
 }
 
-func (s *server) readMatchingAlerts(ctx context.Context, query eventQuery,
+func (s *server) readMatchingAlerts(ctx context.Context, call *request, query eventQuery,
 	matches func(*api.Alert) bool) ([]api.Alert, *eventlog.Key, error) {
-	return readEventPage(ctx, s, query, func(events []cluster.Event) ([]*api.Alert, error) {
+	return readEventPage(ctx, s, call, query, func(events []cluster.Event) ([]*api.Alert, error) {
 		alerts, err := s.joinUpdates(ctx, events)
 		selected := make([]*api.Alert, len(alerts))
 		for index := range alerts {

@@ -52,7 +52,7 @@ func (s *server) listAuditEntries(call *request, input *listAuditInput) (*jsonRe
 	}
 	query.requireLabel(eventlog.UserField, strings.ToLower(input.User))
 	query.requireLabel(eventlog.ActionField, input.Action)
-	entries, next, err := readEventPage(call, s, query, func(events []cluster.Event) ([]*api.AuditEntry, error) {
+	entries, next, err := readEventPage(call, s, call, query, func(events []cluster.Event) ([]*api.AuditEntry, error) {
 		entries := make([]*api.AuditEntry, len(events))
 		for index := range events {
 			var entry api.AuditEntry

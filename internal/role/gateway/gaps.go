@@ -93,7 +93,7 @@ func (s *server) getTimeline(call *request, input *timelineInput) (*jsonReply[ap
 		return err
 	})
 	group.Go(func() error {
-		alerts, next, err := s.readAlerts(ctx, eventlog.ListOptions{
+		alerts, next, err := s.readAlerts(ctx, call, eventlog.ListOptions{
 			Cameras: []string{call.camera.ID}, Interval: interval, Descending: true, Limit: input.AlertLimit,
 		})
 		result.Alerts, result.AlertsTruncated = alerts, next != nil
@@ -136,6 +136,12 @@ func (s *server) readCoverage(ctx context.Context, camera *cluster.Camera, inter
 		if live := getLiveCamera(); live.IsReported {
 			facts.Status = live.Status
 		}
+	}
+	if runCount := int64(min(len(facts.Log.Runs), maxListedItemCount)); runCount > unreservedEventCount {
+		if s.gapEventBudget.Acquire(ctx, runCount) != nil {
+			return result, newListBudgetProblem()
+		}
+		defer s.gapEventBudget.Release(runCount)
 	}
 	if err := s.readGapEvents(ctx, &facts, interval); err != nil {
 		return result, fmt.Errorf("read the gap causes of camera %q: %w", camera.ID, err)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -52,12 +53,27 @@ func (s *server) listHolds(call *request, input *listHoldsInput) (*jsonReply[api
 	if err != nil {
 		return nil, err
 	}
-	holds := []api.Hold{}
-	cameras := s.cameras.List()
+	after, err := decodeCursor[string](call, input.Cursor)
+	if err != nil {
+		return nil, err
+	}
+	previousCameraID, _, _ := strings.Cut(*cmp.Or(after, new("")), " ")
+	var selected []*cluster.Camera
+	cameras, holdCount := s.cameras.List(), 0
 	for index := range cameras {
-		if camera := &cameras[index]; len(camera.Holds) > 0 &&
+		if camera := &cameras[index]; len(camera.Holds) > 0 && camera.ID >= previousCameraID &&
 			(len(cameraIDs) == 0 || slices.Contains(cameraIDs, camera.ID)) {
-			holds = append(holds, listCameraHolds(call, camera, clock.Interval{End: clock.MaxTime})...)
+			selected, holdCount = append(selected, camera), holdCount+len(camera.Holds)
+		}
+	}
+	if err := s.reserveListItems(call, min(holdCount, input.Limit)); err != nil {
+		return nil, err
+	}
+	holds := []api.Hold{}
+	for ; len(selected) > 0 && len(holds) <= input.Limit; selected = selected[1:] {
+		holds = append(holds, listCameraHolds(call, selected[0], clock.Interval{End: clock.MaxTime})...)
+		if selected[0].ID == previousCameraID {
+			holds = slices.DeleteFunc(holds, func(hold api.Hold) bool { return getHoldSortKey(hold) <= *after })
 		}
 	}
 	page, err := selectPage(call, input.PageQuery, holds, getHoldSortKey)
@@ -137,7 +153,7 @@ func listCameraHolds(call *request, camera *cluster.Camera, interval clock.Inter
 			holds = append(holds, convertHold(camera.ID, hold))
 		}
 	}
-	slices.SortFunc(holds, func(a, b api.Hold) int { return strings.Compare(getHoldSortKey(a), getHoldSortKey(b)) })
+	slices.SortFunc(holds, func(a, b api.Hold) int { return cmp.Or(a.Start.Compare(b.Start), cmp.Compare(a.ID, b.ID)) })
 	return holds
 }
 

@@ -6,16 +6,30 @@ import (
 	"github.com/faircam/faircam/internal/api"
 )
 
-// maxListedItemCount bounds the cameras, users and tokens in all replies that are being built or sent. An item takes
-// about 3 KB until its reply is written.
-const maxListedItemCount = 4 * api.MaxPageSize
+const (
+	// maxListedItemCount bounds the cameras, users, tokens, holds and events in all replies that are being built or
+	// sent. An item takes about 3 KB until its reply is written.
+	maxListedItemCount = 4 * api.MaxPageSize
+	// unreservedEventCount is the number of events that a list reads before it needs a reservation.
+	unreservedEventCount = 1000
+)
 
 // reserveListItems waits until itemCount more items fit in maxListedItemCount. They are released after the reply.
 func (s *server) reserveListItems(call *request, itemCount int) error {
 	if s.listBudget.Acquire(call, int64(itemCount)) != nil {
-		return newProblem(http.StatusServiceUnavailable,
-			"this gateway is sending other long lists: retry, or use another gateway")
+		return newListBudgetProblem()
 	}
 	call.listedItemCount += int64(itemCount)
 	return nil
+}
+
+// releaseListItems returns the part of a reservation that the reply does not need.
+func (s *server) releaseListItems(call *request, itemCount int) {
+	call.listedItemCount -= int64(itemCount)
+	s.listBudget.Release(int64(itemCount))
+}
+
+func newListBudgetProblem() error {
+	return newProblem(http.StatusServiceUnavailable,
+		"this gateway is sending other long lists: retry, or use another gateway")
 }

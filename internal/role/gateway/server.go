@@ -94,7 +94,10 @@ type server struct {
 	viewSyncLimiter *rate.Limiter
 	bodySlots       bodySlots
 	listBudget      *semaphore.Weighted
-	encodedEvents   eventCache
+	// gapEventBudget bounds the runs whose gap events are in memory. It is separate from listBudget, because a timeline
+	// needs both and could otherwise deadlock.
+	gapEventBudget *semaphore.Weighted
+	encodedEvents  eventCache
 
 	responseSeconds  *prometheus.HistogramVec
 	errorLogThrottle rate.Sometimes
@@ -123,6 +126,7 @@ func newServer(env *node.Env, config Config, services dependencies) (*server, er
 		viewSyncLimiter: rate.NewLimiter(maxViewSyncsPerSecond, maxViewSyncsPerSecond),
 		bodySlots:       newBodySlots(),
 		listBudget:      semaphore.NewWeighted(maxListedItemCount),
+		gapEventBudget:  semaphore.NewWeighted(maxListedItemCount),
 		responseSeconds: promauto.With(env.Metrics).NewHistogramVec(prometheus.HistogramOpts{
 			Name: "faircam_gateway_response_seconds", Help: "Time from an API request to its response header.",
 		}, []string{"operation", "status"}),
