@@ -96,7 +96,9 @@ test('an admin sees the alerts that a webhook refused, and sends them again', as
 
 test('two dead record nodes are decommissioned, and their lost video is shown until it is acknowledged', async () => {
   const { items } = await cluster.requestJson<Page<{ machines: string[] }>>('GET', '/cameras/cam-001/segments');
-  const names = items[1]?.machines ?? [];
+  // A slow write leaves a third copy.
+  const names = items.slice(1).find(({ machines }) => machines.length === 2)?.machines ?? [];
+  expect(names).toHaveLength(2);
   for (const name of names) cluster.signalNode(name, 'SIGKILL');
   const page = await openPage(cluster.signInLink);
   await openScreen(page, 'Cluster');

@@ -1,6 +1,7 @@
 import { afterAll, beforeAll, expect, onTestFinished, test } from 'vitest';
 import type { Alert, Camera, Hold, Page, Retention, Role } from '../src/api/types';
-import { encodeTime, SECOND } from '../src/lib/time';
+import { SECOND } from '../src/lib/time';
+import { buildCameraLink } from '../src/state/router';
 import {
   getAlertRows,
   getButton,
@@ -73,15 +74,14 @@ test('a site outage is one coverage row, and then a gap with its cause', async (
     .toEqual([expect.stringMatching(/Not recording\s+Harbor\s+3 cameras\s+Camera unreachable/)]);
   await page.getByText('Full coverage').waitFor();
 
-  await page.evaluate(
-    (time) => location.assign(`#/cameras?ids=harbor-1&time=${time}`),
-    encodeTime(outageTime + SECOND),
-  );
+  // The player is paused, so that it is still in the gap when a slow browser gets to the button.
+  await goToFragment(page, buildCameraLink(['harbor-1'], outageTime + SECOND, true));
   await page.locator('.video-tile').getByText('Gap: camera unreachable').waitFor();
   await page.locator('.timeline-track [data-kind=gap][data-severity=danger]').hover();
   await page.getByRole('tooltip').getByText('Gap: camera unreachable').waitFor();
   await getButton(page, 'Skip gap').click();
   expect(await readPlayheadTime(page)).toBeGreaterThan(outageTime + 11 * SECOND);
+  await getButton(page, 'Play (Space)').click();
   await waitForPlayback(page, 1);
 });
 
@@ -248,7 +248,7 @@ test('a password change is confirmed and keeps the session', async () => {
   await page.getByLabel('Current password').fill(PASSWORD);
   await page.getByLabel('New password').fill('battery staple');
   await getButton(page, 'Save').click();
-  await page.getByText('Password changed').waitFor();
+  await page.getByRole('heading', { name: 'Password changed' }).waitFor();
   await page.reload();
   await page.getByText('Feed live').waitFor();
 });

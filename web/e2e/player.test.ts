@@ -113,13 +113,19 @@ test('playing into a gap leaves the last frame before it', async () => {
   // A gap's start is final once the video after it is acknowledged.
   const gap = await waitForGap();
   const page = await openPlayer(['b-frames'], gap.start - 300, true);
+  // The page reads the time itself, because the gap can end before a slow test gets a reply.
+  const recorder = await page.locator('.video-tile').evaluateHandle((tile: HTMLElement) => ({
+    timeInGap: new Promise<number>((resolve) =>
+      new MutationObserver(() => {
+        if (tile.dataset.state === 'no_video') resolve(Number(tile.querySelector('canvas')?.dataset.captureTime));
+      }).observe(tile, { attributeFilter: ['data-state'] }),
+    ),
+  }));
   await page.keyboard.press(' ');
-  await page.locator('.video-tile[data-state=no_video]').waitFor();
-  await page.keyboard.press(' ');
-  const shownTime = Number(await page.locator('canvas').getAttribute('data-capture-time'));
+  const shownTime = await recorder.evaluate(({ timeInGap }) => timeInGap);
   expect(Math.abs(shownTime - gap.start)).toBeLessThan(CLOCK_TOLERANCE_MS);
   await goToFragment(page, buildCameraLink(['b-frames'], gap.start - 1, true));
-  await expect.poll(() => readPictureTimes(page)).toHaveLength(1);
+  await expect.poll(() => readPictureTimes(page)).toEqual([expect.closeTo(gap.start, -3)]);
   await expectPicturesAtPlayhead(page);
 });
 

@@ -52,12 +52,30 @@ export function buildUrl(path: string, parameters: QueryParameters = {}): string
   return BASE_PATH + path + (query.size > 0 ? `?${query.toString()}` : '');
 }
 
+/** Settles when no request is replacing the session's cookie. */
+let cookieReplacement: Promise<unknown> = Promise.resolve();
+let replacementCount = 0;
+
+export const waitForCookie = () => cookieReplacement;
+
+/** Runs a request that ends the current cookie and sets a new one. A GET that gets status 401 in between is repeated. */
+export async function keepSessionDuring(sendRequest: () => Promise<unknown>): Promise<void> {
+  const reply = sendRequest().finally(() => replacementCount++);
+  cookieReplacement = Promise.allSettled([reply]);
+  await reply;
+}
+
 /** Like fetch, but throws ApiError for a status outside 200..299. */
 export async function fetchResponse(url: string | URL, options: RequestInit): Promise<Response> {
+  const initialReplacementCount = replacementCount;
   const response = await fetch(url, options).catch((cause: unknown) => {
     throw new Error(NO_RESPONSE_MESSAGE, { cause });
   });
   if (response.ok) return response;
+  if (response.status === 401 && (options.method ?? 'GET') === 'GET') {
+    await cookieReplacement;
+    if (replacementCount !== initialReplacementCount) return fetchResponse(url, options);
+  }
   if (response.status === 401 && url !== buildUrl('/session')) httpEvents.dispatchEvent(new Event('unauthorized'));
   const problem = (await response.json().catch(() => ({}))) as Problem;
   throw new ApiError(response.status, describeProblem(response.status, problem));

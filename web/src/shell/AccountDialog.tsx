@@ -1,8 +1,9 @@
 import { useState } from 'preact/hooks';
 import { changePassword } from '../api/commands';
+import { keepSessionDuring } from '../api/http';
 import { formatIdentifier, formatSiteLimit } from '../lib/format';
 import { clusterStatus } from '../state/cluster';
-import { keepSessionDuring, session, signOut } from '../state/session';
+import { session, signOut } from '../state/session';
 import { Button } from '../ui/Button';
 import { Dialog, openDialog } from '../ui/Dialog';
 import { TextField } from '../ui/fields';

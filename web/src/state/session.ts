@@ -1,6 +1,6 @@
 import { computed, signal } from '@preact/signals';
 import { createSession, deleteSession, type Credentials } from '../api/commands';
-import { describeError, hasStatus, httpEvents } from '../api/http';
+import { describeError, hasStatus, httpEvents, waitForCookie } from '../api/http';
 import { querySession } from '../api/queries';
 import { ROLES, type Role, type Session } from '../api/types';
 import { MINUTE } from '../lib/time';
@@ -15,8 +15,6 @@ export const signInNotice = signal<string | undefined>(undefined);
 export const isClusterAdmin = computed(() => hasRole('admin') && session.value?.sites.length === 0);
 
 let hasEndedSession = false;
-/** Settles when no request is replacing the session's cookie. */
-let cookieReplacement: Promise<unknown> = Promise.resolve();
 
 export function hasRole(role: Role): boolean {
   return !!session.value && ROLES.indexOf(session.value.role) >= ROLES.indexOf(role);
@@ -41,16 +39,9 @@ function setSession(next: Session): void {
   else if (previous?.role !== next.role) session.value = next;
 }
 
-/** Runs a request that ends the current cookie and sets a new one. A status 401 in between does not end the session. */
-export async function keepSessionDuring(sendRequest: () => Promise<unknown>): Promise<void> {
-  const reply = sendRequest();
-  cookieReplacement = Promise.allSettled([reply]);
-  await reply;
-}
-
 /** Renews the cookie and reads the current role. A network failure does not end a session. */
 async function renewSession(): Promise<void> {
-  await cookieReplacement;
+  await waitForCookie();
   try {
     setSession(await querySession().load());
   } catch (error) {
