@@ -100,17 +100,27 @@ export function measurePictureOffsets(page: Page): Promise<number[]> {
         '14 17 17 14 17 17 14',
         '14 17 17 15 1 2 12',
       ];
+      const dots = Array.from({ length: 35 }, (_, index) => ({ row: Math.floor(index / 5), column: index % 5 }));
+      const glyphs = digits.map((rows) =>
+        dots.map(({ row, column }) => (Number(rows.split(' ')[row]) >> (4 - column)) & 1),
+      );
       const playheadTime = Date.parse(document.querySelector('.playhead-time')?.getAttribute('datetime') ?? '');
       return [...document.querySelectorAll('canvas')].map((canvas) => {
         const pixels = canvas.getContext('2d')?.getImageData(0, 0, 128, 16).data ?? [];
-        const readRow = (index: number, row: number) =>
-          [0, 1, 2, 3, 4].reduce(
-            (bits, column) =>
-              2 * bits + Number((pixels[4 * (128 * (1 + 2 * row) + 16 * index + 3 + 2 * column)] ?? 0) > 128),
-            0,
+        const readLevels = (index: number) =>
+          dots.map(({ row, column }) =>
+            Math.round((pixels[4 * (128 * (1 + 2 * row) + 16 * index + 3 + 2 * column)] ?? 0) / 127.5),
           );
-        const readDigit = (index: number) =>
-          digits.indexOf([0, 1, 2, 3, 4, 5, 6].map((row) => readRow(index, row)).join(' '));
+        // A B-frame at the change of a second is the mean of two pictures, and reads as the earlier.
+        const readDigit = (index: number) => {
+          const levels = readLevels(index).join();
+          const digit = glyphs.findIndex((glyph, value) =>
+            [glyph, glyphs[value + 1], glyphs[0]].some(
+              (next) => glyph.map((bit, dot) => bit + (next?.[dot] ?? NaN)).join() === levels,
+            ),
+          );
+          return digit < 0 ? NaN : digit;
+        };
         const seconds = [0, 3, 6].reduce((sum, index) => 60 * sum + 10 * readDigit(index) + readDigit(index + 1), 0);
         return ((playheadTime - seconds * second + day / 2) % day) - day / 2;
       });

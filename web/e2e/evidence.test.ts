@@ -6,7 +6,7 @@ import type { AddressInfo } from 'node:net';
 import { join } from 'node:path';
 import type { Locator } from 'playwright-core';
 import { afterAll, beforeAll, expect, onTestFinished, test, vi } from 'vitest';
-import type { Alert, Page, Timeline } from '../src/api/types';
+import type { Alert, Loss, Page, Timeline } from '../src/api/types';
 import { containsTime, encodeTime, MINUTE, parseInterval, SECOND } from '../src/lib/time';
 import { getButton, openPage, openScreen, readPlayheadTime, submitDialog, waitForPlayback } from './browser';
 import { EXECUTABLE, TestCluster } from './cluster';
@@ -111,7 +111,19 @@ test('two dead record nodes are decommissioned, and their lost video is shown un
   await banner.waitFor({ timeout: MINUTE });
   await getButton(page, 'Review').click();
   await page.getByRole('dialog').getByText('Central · Platform 1').first().waitFor();
-  await page.getByLabel('Note').fill('Flooded rack');
-  await submitDialog(page, 'Acknowledge');
-  await banner.waitFor({ state: 'detached' });
+  const acknowledgeLosses = async () => {
+    await page.getByLabel('Note').fill('Flooded rack');
+    await submitDialog(page, 'Acknowledge');
+  };
+  await acknowledgeLosses();
+  // The dialog omits a loss that is detected after it opened, such as the other camera's.
+  while (await banner.isVisible()) {
+    const { items: losses } = await cluster.requestJson<Page<Loss>>('GET', '/losses');
+    expect(losses.some((loss) => loss.acknowledged_at)).toBe(true);
+    if (losses.some((loss) => !loss.acknowledged_at)) {
+      await getButton(page, 'Review').click();
+      await acknowledgeLosses();
+    }
+    await page.waitForTimeout(200);
+  }
 });

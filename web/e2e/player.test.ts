@@ -91,6 +91,7 @@ test.each([
 });
 
 test('a step into a segment that is still loading is one frame', async () => {
+  await waitForVideo('b-frames', startTime + 5 * SECOND);
   const page = await openPage(cluster.signInLink);
   await page.route('**/hls/segment.m4s*', async (route) => {
     await new Promise((resolve) => setTimeout(resolve, 2 * SECOND));
@@ -99,7 +100,10 @@ test('a step into a segment that is still loading is one frame', async () => {
   await page.getByText('Feed live').waitFor();
   await goToFragment(page, buildCameraLink(['b-frames'], startTime + SECOND, true));
   await expect.poll(() => readPictureTimes(page)).toHaveLength(1);
-  for (let index = 0; index < 63; index++) expect(Math.abs((await stepFrame(page, '.')) - 40)).toBeLessThan(10);
+  for (let index = 0; index < 63; index++) {
+    expect(Math.abs((await stepFrame(page, '.')) - 40)).toBeLessThan(10);
+    await expectPicturesAtPlayhead(page);
+  }
 });
 
 test('playing into a gap leaves the last frame before it', async () => {
