@@ -60,7 +60,8 @@ func (*memoryPublisher) HasSubscriber(cluster.EventType) bool { return false }
 type simulatedPerson struct {
 	entryStep, exitStep int
 	x, speed            float64
-	alertSteps          map[string]int // when each ID was first delivered
+	alertSteps          map[string]int  // when each ID was first delivered
+	alerts              []cluster.Event // one for each ID
 	isStored            bool
 }
 
@@ -312,7 +313,9 @@ func (s *simulation) runNode(node *simulatedNode) {
 	publisher := node.publisher
 	for _, event := range publisher.events[node.deliveredCount:] {
 		person := s.persons[*event.Alert.Class]
-		person.alertSteps[event.ID] = cmp.Or(person.alertSteps[event.ID], s.step)
+		if person.alertSteps[event.ID] == 0 {
+			person.alertSteps[event.ID], person.alerts = s.step, append(person.alerts, event)
+		}
 		s.logf("%s sends %s's alert for person %d", node.name, event.Alert.Node, *event.Alert.Class)
 	}
 	node.deliveredCount = len(publisher.events)
@@ -377,7 +380,7 @@ func TestHealthyOwnersGiveEachPersonOneID(t *testing.T) {
 }
 
 // The standby alerts in time whether or not control moves the camera. Only an alert that the owner raised as it failed
-// can have a second ID.
+// can have a second ID. After a crash or a partition, the two match by onset.
 func TestStandbyAlertsWhenItsOwnerFails(t *testing.T) {
 	runSeeds(t, func(t *testing.T, s *simulation, seed int) {
 		s.camera.Standby = "b"
@@ -385,7 +388,6 @@ func TestStandbyAlertsWhenItsOwnerFails(t *testing.T) {
 		faultEnd, moveStep := faultStep+s.drawSteps(5, 60), faultStep+s.drawSteps(10, 100)
 		if fault == 0 {
 			s.storageOutage[0] = min(s.storageOutage[0], faultStep-s.drawSteps(0, 10))
-			s.storageOutage[0] = max(s.storageOutage[0], faultStep-2*stepsPerSecond)
 			s.storageOutage[1], faultEnd = faultStep+s.drawSteps(0, 20), faultStep
 		}
 		for _, person := range s.run(t, seed, func() {
@@ -399,7 +401,8 @@ func TestStandbyAlertsWhenItsOwnerFails(t *testing.T) {
 			}
 		}) {
 			lastStep := map[bool]int{false: person.entryStep, true: person.exitStep}[fault == 1] // A pause ends tracks.
-			if lastStep < faultStep-stepsPerSecond || person.entryStep > faultEnd+stepsPerSecond {
+			if lastStep < faultStep-stepsPerSecond || person.entryStep > faultEnd+stepsPerSecond ||
+				fault != 1 && (len(person.alerts) > 2 || !cluster.MatchOnsets(&person.alerts[0], &person.alerts[1])) {
 				s.failTest(t, seed, slices.Index(s.persons, person))
 			}
 		}
