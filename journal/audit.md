@@ -438,19 +438,19 @@ shortened two timeouts. Each fault ran once, alone. As a control, `pause/record`
 
 | | finding | cause | state |
 | --- | --- | --- | --- |
-| E1 | A camera's outage was `capture_failover` with `limit=2`, and `camera_unreachable` otherwise. | A page that ends at an import takes it for a new owner. Shown in a unit test; inferred for the runs. | Changed in ac66ae3. |
-| E2 | A segment list gave 503 once, as the control leader stopped. | By reading: a gap with an unsealed import is `unavailable` until control answers. | Open. |
-| E3 | A 503 said "fewer than 2 record machines are registered" in a cluster of eight. | A member was cut off while the event group formed. | Open. |
+| E1 | A camera's outage was `capture_failover` with `limit=2`, and `camera_unreachable` otherwise. | A page that ends at an import takes it for a new owner. Shown in a unit test; inferred for the runs. | Fixed in ac66ae3. `wide` passes with the failing seed 61311, and with 61011. |
+| E2 | A segment list gave 503 once, as the control leader stopped. | A gap with an unsealed import was `unavailable` at once if control did not answer within 1 s. Shown in a unit test; inferred for the run. | Fixed in c62a720: the list waits up to 5 s, as for the end of the log. In a longer outage it still fails, since only control knows whether the import is visible. |
+| E3 | A 503 said "fewer than 2 record machines are registered" in a cluster of eight. | A member was cut off while the event group formed, and a call that timed out listed no failed member. | Fixed in 2db5c4f: the error names the silent members. |
 | E4 | A camera's outage of 6 s became `capture_failover` permanently. | A trial won as the camera returned. By reading, a candidate confirms a cause only if it saw the gap begin. | Changed in 9b90af5. |
 | E5 | A successor, or a restarted owner, repeated an alert without `same_as`. | Alerts without an onset, or from one node name, never matched. | Fixed in 254adda and 8a005fc. |
 | E6 | Two moves within 2 s repeated an alert, without a failure. | A node did not pass on its predecessor's alerts. | Fixed in 8a005fc. |
 | E7 | With two record nodes down, the planner evacuated healthy capture nodes. | It blamed them for the storage wait. | Fixed in bc275bc. |
 | E8 | A camera with a healthy owner and no standby had two linked IDs, 1 ms apart, with two record nodes down. So had a `critical` camera while another capture node was starved. | One failed poll of the owner made a standby or candidate publish. | [Fixed](alert-identity.md#second-alerts-beside-a-healthy-owner). |
-| E9 | After a rack was killed, a segment was acknowledged on two machines of one rack. | By reading: a takeover counts a recovered segment's holders, and chooses its second one, without their domains. | Open. |
+| E9 | After a rack was killed, a segment was acknowledged on two machines of one rack. | A takeover counted a recovered segment's holders, and chose its second one, without their domains. | [Fixed](failure-domains.md#a-seal-acknowledges-too) in 9b3f945. `racks` does not show it with the failing seed 61309, 71009 or 71109. |
 
-The documents permit three things that the audit reports as notes. With two record nodes down in different racks, some cameras acknowledge
+The documents permit two things that the audit reports as notes. With two record nodes down in different racks, some cameras acknowledge
 nothing until one returns (9.3 s of lag). A camera that moves while its newest video is unreadable gets a `discontinuity` without a
-missing frame. After a restore, a removed user exists until a record node reconnects (0.2 and 0.4 s).
+missing frame.
 
 The audit's own false findings, all corrected. Each correction permits more than the rule of 22f79da, and nobody else reviewed them.
 
@@ -458,7 +458,7 @@ The audit's own false findings, all corrected. Each correction permits more than
 - It did not know where repair had put copies.
 - It required the majority to list an alert that was delivered inside a rack that was cut off.
 - It rejected a linked second ID from a standby that was cut off, and from a move between releases.
-- It rejected the `discontinuity` and the removed user above. It now allows 15 s for the user.
+- It rejected the `discontinuity` above.
 
 ### Review of changed tests
 
@@ -499,9 +499,12 @@ No run of the current product found a lost or changed segment, a silent hole or 
 | 1e2a406 | 61201 | `capture`, `control`, `racks`, `wide`, `rolling-upgrade` | 71 | none |
 | 7264483 | 1 | short tests, three times | 57 | none; 112 to 117 s |
 | 7264483 | 61301 | **all 13** | 164 | **Failed:** E1 in `wide`, E8 in `pairs`, E9 in `racks` |
+| 067137e | 61301 | `racks`, `recovery` | 19 | **`racks` failed:** a failover gap of 5.0 s in the control leader's rack. The audit allowed 4 s; the target for that case is 6 s. |
+| 1f1ac46 | 71001, 71101, 71201 | `racks` twice, `recovery` | 29 | none |
+| 87230be | 61301, 61001 | `wide` twice, `control` | 42 | none |
 
-### The removed user is a product fault
+### The removed user was a product fault
 
-eb6a2aa gave that check 15 s after it had failed twice. The finding was true: after a restore, a removed user exists until a record node
-reconnects. It fails the long audit again; the short one keeps the 15 s. It is not fixed, because rejoining the record machines relies on the
-backup's credentials, so refusing them all would prevent the recovery.
+After a restore, a removed user existed until a record node reconnected (0.2 and 0.4 s). eb6a2aa gave that check 15 s after it had failed twice,
+although the finding was true. 067137e [fixed it](revocation.md#credentials-after-a-restore). The check has no allowance again, and now also
+judges the restored gateway's first reply.

@@ -39,7 +39,17 @@ the owner follows, so no migration is needed.
 | 2,000 invalid sign-ins of 16 KB | 604 MiB, and the next step ended the gateway | Every body above 1 KiB needs a slot. | no rise above 287 MiB |
 | 20 lists of 5,000 users, then of 10,000 tokens | 519 MiB | Replies share a budget of 40,000 items. | 264 to 289 MiB |
 | 100 lists of 24,000 cameras | ended the gateway while the budget was taken after the states were collected | It is taken before. | 459 MiB, 12 s |
+| 100 lists of 6,000 holds with reasons of 1,000 characters | ended the gateway | They take the budget, and a page converts only its own cameras. | 349 MiB, 0.9 s |
+| 100 lists of their audit entries | ended the gateway | A list of events takes the budget once it has read 1,000. | 512 MiB, 5.9 s |
 | 20 correct sign-ins at once | 10 refused | An attempt is charged when it gets a hashing slot, not while it waits. | 200 succeed in 7 to 8 s |
 
 The first design exempted bodies below 16 KiB as harmless. Validation multiplies a body of empty objects by about 20,
 and anonymous callers can send thousands.
+
+Reserving the `limit` of every event list was rejected: the console and the CLI always ask for 10,000, so four slow readers would have
+blocked every short alert list. Gap lists have a budget of their own, which they hold only while they read causes. In one process with the
+record nodes, 100 lists of 10,000 gaps took 1,310 MiB of heap before and 365 MiB after, and 100 such timelines 824 and 304 MiB. Segment
+lists have no budget: 100 of 10,000 segments took 472 and 563 MiB in those two runs.
+
+**The limit of 100,000 holds was not reached.** On a heavily loaded machine, about 18,000 took nine minutes, with at most 317 MiB on the
+control node and 554 MiB on a record node. A record node rewrites all its holds to confirm one, and here each of two nodes had every hold.

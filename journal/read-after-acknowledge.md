@@ -76,3 +76,12 @@ range, which makes etcd confirm a read index with a quorum.
 
 Three of the failing seeds (32, 35 and 36) then ran once each without a wrong answer. The simulation
 checks both queries and passes 10,000 seeds. The cost of the extra round trip was not measured.
+
+## A backoff that short reads never started
+
+After control fails to answer for 1 s, reads ask the record nodes first. A failure counted only if the caller's context was still alive, and
+`GET /cameras/{id}` waits 500 ms. With control and the owner down it therefore never had `acknowledged_until`, unless another read had
+started the backoff. A gateway test showed it on a slow machine, where the backoff of its earlier reads had ended.
+
+Counting a caller's deadline as a failure was rejected: a read with 1 ms left would send the next 5 s of reads to every record node.
+The request to control now runs to its own timeout, whatever the caller does.

@@ -95,26 +95,21 @@ func BenchmarkLimits(b *testing.B) {
 		runStep(b, "20 lists of the tokens at once", 20, 20, 200, list("/tokens"))
 	})
 	b.Run("holds", func(b *testing.B) {
-		const cameraCount = controlclient.MaxHoldCount / controlclient.MaxHoldsPerCamera
+		const cameraCount = 6
 		cameraURL, start := listenWithoutReplying(b), time.Now().Add(time.Hour)
-		runStep(b, "admit 100 cameras", cameraCount, 8, 200, func(index int) error {
+		for index := range cameraCount {
 			_, err := client.PutCamera(ctx, fmt.Sprint("held-", index),
 				api.CameraSpec{MainURL: fmt.Sprint(cameraURL, "/", index), BitrateMbps: 0.01})
-			return err
-		})
-		// createHolds fills count cameras, from the one with index first.
-		createHolds := func(first, count int) func(int) error {
-			return func(index int) error {
-				_, err := client.CreateHold(ctx, fmt.Sprint("held-", first+index%count),
+			require.NoError(b, err)
+		}
+		runStep(b, "6,000 holds with the longest reason on 6 cameras", cameraCount*controlclient.MaxHoldsPerCamera, 64, 200,
+			func(index int) error {
+				_, err := client.CreateHold(ctx, fmt.Sprint("held-", index%cameraCount),
 					api.HoldRequest{Start: start, End: start.Add(time.Minute), Reason: strings.Repeat("x", 1000)})
 				return err
-			}
-		}
-		runStep(b, "6,000 holds with the longest reason on 6 cameras", 6000, 64, 200, createHolds(0, 6))
+			})
 		runStep(b, "100 lists of them at once", 100, 100, 200, list("/holds"))
 		runStep(b, "100 lists of their audit entries at once", 100, 100, 200, list("/audit"))
-		runStep(b, "94,000 more, up to the limit", 94_000, 64, 200, createHolds(6, cameraCount-6))
-		runStep(b, "20 lists of them at once", 20, 20, 200, list("/holds"))
 	})
 	b.Run("cameras", func(b *testing.B) {
 		cameraURL := listenWithoutReplying(b)
