@@ -104,6 +104,7 @@ func (p *pipeline) runSubstream(ctx context.Context, source streamSource) {
 	options := p.buildClientOptions(source)
 	options.SamplingInterval, options.SamplingPhase = 200*time.Millisecond, lane.GetSamplingPhase()
 	options.CameraClock, options.IsWatched = &p.cameraClock, p.subFeed.HasViewers
+	options.CoreCount = max(int(p.env.Config.Cores), 1)
 	client := rtsp.NewClient(options)
 	defer client.Close()
 	var repeats repeatFilter

@@ -19,6 +19,8 @@ const (
 	// share the ticks, and so the thread wakeups.
 	sampleTransitTime  = 2 * time.Millisecond
 	sampleTickInterval = 4 * time.Millisecond
+	// singleCoreTickInterval bounds the ticks per core. Each one costs a wakeup, a request to a detect node and a reply.
+	singleCoreTickInterval = 16 * time.Millisecond
 	// One in earlyReadPeriod sampled frames is awaited before it is due. Reads that all follow the capture times would
 	// never show mediaclock that those times are too late.
 	earlyReadPeriod = 16
@@ -33,13 +35,18 @@ type readSchedule struct {
 	batchReads                      bool
 	batchSize                       int // bytes in the latest batch
 	samplingInterval, samplingPhase time.Duration
+	tickInterval                    time.Duration
 	getUrgentTime                   func() clock.Time
 }
 
 func newReadSchedule(options Options) readSchedule {
+	tickInterval := sampleTickInterval
+	if options.CoreCount > 0 {
+		tickInterval = max(tickInterval, singleCoreTickInterval/time.Duration(options.CoreCount))
+	}
 	return readSchedule{
 		batchReads: options.BatchReads, samplingInterval: options.SamplingInterval, samplingPhase: options.SamplingPhase,
-		getUrgentTime: options.GetUrgentTime,
+		tickInterval: tickInterval, getUrgentTime: options.GetUrgentTime,
 	}
 }
 
@@ -56,12 +63,12 @@ func (s *readSchedule) getSleepDuration(now clock.Time, recentTimes [3]clock.Tim
 	}
 	due := s.predictSampleTime(recentTimes).Add(sampleTransitTime)
 	if time.Duration(due)/s.samplingInterval%earlyReadPeriod == 0 {
-		due = due.Add(-2 * sampleTickInterval)
+		due = due.Add(-sampleTickInterval - s.tickInterval)
 	}
 	if due <= now {
 		return 0
 	}
-	return min(due.Sub(now), s.samplingInterval+sampleTransitTime) + getTimeToNextMultiple(due, sampleTickInterval)
+	return min(due.Sub(now), s.samplingInterval+sampleTransitTime) + getTimeToNextMultiple(due, s.tickInterval)
 }
 
 // getTimeToNextBatch skips one tick if no urgent frame is due before it and the socket buffer has ample room.

@@ -30,6 +30,18 @@ func TestSampledFrameIsReadWhenDue(t *testing.T) {
 	})
 }
 
+func TestSingleCoreReadsSampledFramesOnItsLongerTicks(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		newest := clock.Time(rapid.Int64Range(1e18, 2e18).Draw(t, "newest"))
+		sample := newest.Add(samplingInterval)
+		schedule := newReadSchedule(Options{SamplingInterval: samplingInterval, CoreCount: 1})
+		recentTimes := [3]clock.Time{newest, newest.Add(-samplingInterval), newest.Add(-2 * samplingInterval)}
+		readTime := newest.Add(schedule.getSleepDuration(newest, recentTimes))
+		require.Zero(t, time.Duration(readTime)%singleCoreTickInterval)
+		require.LessOrEqual(t, readTime.Sub(sample), sampleTransitTime+singleCoreTickInterval)
+	})
+}
+
 func TestSkippedBatchesNeverDelayTheStartOfASlot(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const slotCount = 20
