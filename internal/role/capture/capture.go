@@ -86,6 +86,7 @@ type services struct {
 	spool      *spool
 	importer   *importer
 	pauses     pauseDetector
+	gate       tickGate
 	budget     memoryBudget
 	counters   *counters
 	// canStoreTimeError is false during an upgrade from a version that cannot read a segment's time error.

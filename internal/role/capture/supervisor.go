@@ -103,6 +103,7 @@ func (s *supervisor) handleTick() {
 	pipelines := s.listPipelines()
 	s.supervisePipelines(pipelines, now)
 	s.updateReport(pipelines, now)
+	s.gate.recordTick()
 }
 
 func (s *supervisor) supervisePipelines(pipelines []*pipeline, now clock.Time) {
