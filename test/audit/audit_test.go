@@ -91,6 +91,10 @@ func (a *audit) finishLongAudit() {
 	a.checkAcknowledgedAlertLists()
 	a.checkOpenAlertLists()
 	a.checkCameraFilters()
+	if *namespaceFlag {
+		a.checkFrameAges()
+		a.checkWebhookDeliveries()
+	}
 	a.checkEachCopy()
 	a.reportFindings(a.t, true)
 }
@@ -105,6 +109,7 @@ func startAudit(c *cluster, cameraCount int) *audit {
 	a.gateways = a.getClients()
 	a.hasReleaseNode.Store(c.executable != getExecutable())
 	a.counts, a.cameraFrames = map[string]int{}, map[string]map[uint64]uint32{}
+	a.analyzedTimes = map[string][]observation[time.Time]{}
 	a.alertEvents = make([][]observation[alert], len(a.gateways)+1)
 	if *namespaceFlag {
 		// Each node needs its own group ID before it can be partitioned.
@@ -120,6 +125,9 @@ func startAudit(c *cluster, cameraCount int) *audit {
 			defer a.mutex.Unlock()
 			checksums[received.sequence] = received.checksum
 		})
+	}
+	if *namespaceFlag {
+		a.startWebhookReceiver()
 	}
 	a.simulator.admitCameras(t, a.gateways[0])
 	admittedAt := time.Now()
@@ -156,6 +164,11 @@ func (a *audit) runFaults(faults func(yield func(name string, duration time.Dura
 		clients.Go(func() { a.trackOwners(faultsCtx, gateway) })
 		clients.Go(func() { a.followLiveVideo(faultsCtx, gateway) })
 		clients.Go(func() { a.exportLongVideos(faultsCtx, gateway, rand.New(rand.NewPCG(*seedFlag, uint64(1000+index)))) })
+	}
+	if *namespaceFlag {
+		for _, gateway := range a.gateways {
+			consumers.Go(func() { a.consumeAnalysisEvents(consumersCtx, gateway) })
+		}
 	}
 	clients.Go(func() { a.writeRandomly(faultsCtx, rand.New(rand.NewPCG(*seedFlag, 1))) })
 	clients.Go(func() { a.measureStalls(faultsCtx) })
@@ -233,13 +246,12 @@ func (a *audit) checkHistory() {
 	}
 }
 
-// checkAvailability requires reads to succeed while control, record or detect nodes fail.
+// checkAvailability requires a read to succeed unless its gateway, the camera's owner or both of its copies failed.
 func (a *audit) checkAvailability() {
 	for _, read := range a.failedReads {
 		if !a.hasFault(read.call, func(fault faultRecord) bool {
 			isEventRead := strings.Contains(read.value.Error(), "GET alerts")
 			return fault.stopsService || strings.Contains(fault.target, read.gateway) ||
-				strings.HasSuffix(fault.name, "/capture") ||
 				!isEventRead && (slices.Contains(fault.unavailableCameras, read.cameraID) || a.hasFailedOwner(fault, read.cameraID))
 		}) {
 			a.addFinding("late/read-failed", read.call.End, "%s, called %s: %v", read.gateway, read.call, read.value)

@@ -27,25 +27,52 @@ func (a *audit) recordOwners(gateway client) {
 	sentAt := time.Now()
 	cameras, _ := listItems[camera](gateway, "cameras?limit=1000") // Another gateway reports the owners meanwhile.
 	for _, listed := range cameras {
-		appendLocked(&a.history, &a.owners, observation[string]{
-			cameraID: listed.ID, call: interval{sentAt, time.Now()}, value: listed.Owner,
+		appendLocked(&a.history, &a.assignments, observation[camera]{
+			cameraID: listed.ID, call: interval{sentAt, time.Now()}, value: listed,
 		})
 	}
 }
 
-// hasFailedOwner reports whether one of the fault's failed nodes owned the camera at any time of the fault.
-func (a *audit) hasFailedOwner(fault faultRecord, cameraID string) bool {
+// listAssignments returns what the gateways reported about a camera's nodes during an interval.
+func (a *audit) listAssignments(cameraID string, during interval) (assignments []camera) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	during := fault.addMargin(2 * ownerPollInterval)
-	return slices.ContainsFunc(a.owners, func(owner observation[string]) bool {
-		return owner.cameraID == cameraID && owner.call.overlaps(during) &&
-			slices.ContainsFunc(fault.failedNodes, func(failed *node) bool { return failed.Name == owner.value })
+	during = during.addMargin(2 * ownerPollInterval)
+	for _, observed := range a.assignments {
+		if observed.cameraID == cameraID && observed.call.overlaps(during) {
+			assignments = append(assignments, observed.value)
+		}
+	}
+	return assignments
+}
+
+func (f faultRecord) hasFailedNode(name string) bool {
+	return slices.ContainsFunc(f.failedNodes, func(failed *node) bool { return failed.Name == name })
+}
+
+// hasFailedOwner reports whether one of the fault's failed nodes owned the camera at any time of the fault.
+func (a *audit) hasFailedOwner(fault faultRecord, cameraID string) bool {
+	return slices.ContainsFunc(a.listAssignments(cameraID, fault.interval), func(assigned camera) bool {
+		return fault.hasFailedNode(assigned.Owner)
 	})
 }
 
-func isCapturePartition(fault faultRecord) bool {
-	return strings.HasPrefix(fault.name, "partition") && len(fault.failedNodes) > 0
+// hasPartitionedStandby reports whether a partition cut off the camera's standby during an interval.
+func (a *audit) hasPartitionedStandby(cameraID string, during interval) bool {
+	return a.hasFault(during, func(fault faultRecord) bool {
+		return strings.HasPrefix(fault.name, "partition") &&
+			slices.ContainsFunc(a.listAssignments(cameraID, fault.interval), func(assigned camera) bool {
+				return fault.hasFailedNode(assigned.Standby)
+			})
+	})
+}
+
+// isMovedDuringUpgrade reports whether the camera changed owner around an intrusion that precedes the upgrade's end.
+func (a *audit) isMovedDuringUpgrade(cameraID string, intrusion interval) bool {
+	assignments := a.listAssignments(cameraID, intrusion.addMargin(alertLatencyLimit))
+	return intrusion.Start.Before(a.upgradeEnd) && slices.ContainsFunc(assignments, func(assigned camera) bool {
+		return assigned.Owner != assignments[0].Owner
+	})
 }
 
 // checkSecondAlerts accepts several IDs for one intrusion only around a failure of the camera's owner, and after a
@@ -57,10 +84,13 @@ func (a *audit) checkSecondAlerts(cameraID string, intrusion interval, alerts []
 			return slices.Contains(earlier.listLinkedIDs(), later.ID) && slices.Contains(later.listLinkedIDs(), earlier.ID)
 		})
 	}
+	if slices.ContainsFunc(alerts, func(raised alert) bool { return len(raised.SameAs) == 0 }) {
+		a.addCount("second_alerts_without_same_as", 1)
+	}
 	var kind string
 	switch {
-	case isLinked && a.simulator.isCritical(cameraID) && a.hasFault(intrusion, isCapturePartition),
-		isLinked && intrusion.Start.Before(a.upgradeEnd): // The changelog states this for a move between releases.
+	case isLinked && a.hasPartitionedStandby(cameraID, intrusion),
+		isLinked && a.isMovedDuringUpgrade(cameraID, intrusion): // The changelog states this for a move between releases.
 		a.addCount("second_alerts", 1)
 		return
 	case !a.hasFault(intrusion, func(fault faultRecord) bool { return a.hasFailedOwner(fault, cameraID) }):
@@ -68,6 +98,9 @@ func (a *audit) checkSecondAlerts(cameraID string, intrusion interval, alerts []
 		if a.hasMachineStall(intrusion) {
 			kind = "late/alert-duplicated" // The owner was paused, although not by a fault of the audit.
 		}
+	case isLinked && a.simulator.isCritical(cameraID) && len(alerts[1].SameAs) == 0 &&
+		!a.hasFault(intrusion, func(fault faultRecord) bool { return !fault.isCrash || fault.stopsService }):
+		kind = "late/alert-linked-by-position" // A standby that keeps up sees the onset too.
 	case isLinked || a.hasFault(intrusion, func(fault faultRecord) bool {
 		// After a restart of all nodes, no report of the first alert exists.
 		return a.hasFailedOwner(fault, cameraID) && (!fault.isCrash || fault.name == "kill/cluster")

@@ -8,8 +8,12 @@ import (
 	"time"
 )
 
-// failoverGapTarget is the longest gap after the failure of one capture node, at a 1 s GOP.
-const failoverGapTarget = 4 * time.Second
+// The longest gap at a 1 s GOP when a capture node fails, when it is slow, and when the control leader fails with it.
+const (
+	failoverGapTarget   = 2500 * time.Millisecond
+	slowNodeGapTarget   = 4 * time.Second
+	leaderLossGapTarget = 6 * time.Second
+)
 
 var cameraCauses = []string{
 	"camera_unreachable", "camera_stalled", "authentication_failed", "unsupported_stream", "over_rate", "corrupt_stream",
@@ -27,6 +31,19 @@ func (a *audit) isCausePermitted(cameraID, cause string, during interval) bool {
 	return a.hasFault(during, func(fault faultRecord) bool {
 		return slices.Contains(fault.lossyCameras, cameraID) && slices.Contains(fault.causes, cause)
 	})
+}
+
+// getGapTarget returns the longest gap that the faults during an interval may cause.
+func (a *audit) getGapTarget(during interval) time.Duration {
+	switch {
+	case a.hasFault(during, func(fault faultRecord) bool { return fault.includesLeader }):
+		return leaderLossGapTarget
+	case a.hasFault(during, func(fault faultRecord) bool {
+		return fault.name == "throttle/capture" || fault.name == "starve/capture"
+	}):
+		return slowNodeGapTarget
+	}
+	return failoverGapTarget
 }
 
 // isJoinWithoutTail reports whether a discontinuity lacks no frame, and lies where both copies of the camera's video
@@ -59,7 +76,7 @@ func (a *audit) checkCoverage(final *recording) {
 			kind = "frames-lost"
 		case !a.isCausePermitted(final.ID, listed.Cause, listed.interval):
 			kind = "gap-wrong-cause"
-		case slices.Contains(captureCauses, listed.Cause) && listed.End.Sub(listed.Start) > failoverGapTarget:
+		case slices.Contains(captureCauses, listed.Cause) && listed.End.Sub(listed.Start) > a.getGapTarget(listed.interval):
 			kind = "late/failover"
 		default:
 			continue

@@ -79,9 +79,9 @@ func (raised alert) listLinkedIDs() []string {
 }
 
 type camera struct {
-	ID, Name, State, Owner string
-	AdmittedAt             time.Time `json:"admitted_at"`
-	AcknowledgedUntil      time.Time `json:"acknowledged_until"`
+	ID, Name, State, Owner, Standby string
+	AdmittedAt                      time.Time `json:"admitted_at"`
+	AcknowledgedUntil               time.Time `json:"acknowledged_until"`
 }
 
 // client calls one gateway.

@@ -109,19 +109,24 @@ func (a *audit) runFault(name string, duration time.Duration) error {
 	return err
 }
 
-// pickTarget returns a random node of role, and prefers the control leader.
-func (a *audit) pickTarget(action, role string) *node {
+// getLeaderName returns "" if the status is unavailable.
+func (a *audit) getLeaderName() string {
 	var status struct {
 		Leader string `json:"control_leader"`
 	}
 	_ = a.gateways[0].getJSON("status", &status)
-	nodes := a.getNodes(role)
+	return status.Leader
+}
+
+// pickTarget returns a random node of role, and prefers the control leader.
+func (a *audit) pickTarget(action, role string) *node {
+	leaderName, nodes := a.getLeaderName(), a.getNodes(role)
 	if action == "upgrade" {
 		nodes = slices.DeleteFunc(nodes, func(member *node) bool { return member.Command[0] == getExecutable() })
 	}
 	target, preferLeader := pickRandom(a.random, nodes), a.random.IntN(4) > 0
 	if index := slices.IndexFunc(nodes, func(member *node) bool {
-		return member.Name == status.Leader
+		return member.Name == leaderName
 	}); index >= 0 && preferLeader {
 		return nodes[index]
 	}

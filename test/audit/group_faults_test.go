@@ -114,8 +114,10 @@ func (a *audit) runRackFault(fault *faultRecord, action string, duration time.Du
 	nodes := slices.DeleteFunc(slices.Clone(a.Nodes), func(member *node) bool {
 		return member.getFlag("failure-domain") != domain
 	})
+	leaderName := a.getLeaderName()
 	for _, member := range nodes {
 		a.setPermittedEffects(fault, action, member)
+		fault.includesLeader = fault.includesLeader || member.Name == leaderName
 	}
 	fault.target = joinNodeNames(nodes)
 	gateways := slices.DeleteFunc(slices.Clone(a.gateways), func(gateway client) bool {

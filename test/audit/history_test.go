@@ -27,6 +27,8 @@ type faultRecord struct {
 	// failedNodes crashed, or were paused, slow or cut off. A drained node has not failed.
 	failedNodes []*node
 	isCrash     bool
+	// includesLeader is true if the control leader failed together with a capture node.
+	includesLeader bool
 	// unavailableCameras have video of which both copies are on failedNodes.
 	unavailableCameras []string
 	// delaysRecording turns a recording lag into a note.
@@ -56,7 +58,9 @@ type history struct {
 	gapLists       []observation[[]gap]
 	alertLists     []observation[[]alert]
 	cameraReads    []observation[camera]
-	owners         []observation[string]
+	assignments    []observation[camera]
+	analyzedTimes  map[string][]observation[time.Time] // each camera's newest analyzed frames
+	webhookAlerts  []alert
 	liveStreams    []observation[[]frame]
 	videos         []observation[[]frame]
 	failedReads    []observation[error]
