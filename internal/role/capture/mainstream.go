@@ -111,7 +111,7 @@ func (m *mainStream) runSession(ctx context.Context) error {
 		m.counters.sessions.Add(1)
 	}
 	return session.Run(ctx, func(frame media.Frame, lossBefore cluster.GapCause) error {
-		m.gate.waitIfOverdue(ctx)
+		m.gate.waitIfOverdue()
 		if sessionClock := m.client.GetSessionClock(); sessionClock != m.sessionClock {
 			m.isRefused.Store(false)
 			m.sessionClock, m.session = sessionClock, &rtspSession{}

@@ -157,6 +157,7 @@ func (p *pipeline) submitSegment(held *heldSegment) {
 	p.backlog.push(held)
 	p.encoder.submitSegment(held.Header, p.camera.Load().Spec.BitrateMbps*1e6/8, func() time.Duration {
 		defer p.backlog.markEncoded(held)
+		p.gate.waitIfOverdue()
 		body := p.backlog.retainBody(held)
 		defer body.Release()
 		// A slot never waits for the spool. A node that has lost the camera, perhaps for lack of CPU, stores only the

@@ -112,7 +112,7 @@ func (p *pipeline) runSubstream(ctx context.Context, source streamSource) {
 		session, err := p.dialCamera(ctx, client)
 		if err == nil {
 			err = session.Run(ctx, func(frame media.Frame, _ cluster.GapCause) error {
-				p.gate.waitIfOverdue(ctx)
+				p.gate.waitIfOverdue()
 				p.substreamError.Store(nil)
 				if repeats.acceptFrame(frame, p.env.Clock.Now()) {
 					lane.ObserveTimeError(frame.Time, client.GetSessionClock().GetTimeError())

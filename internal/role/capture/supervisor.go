@@ -83,6 +83,7 @@ func (s *supervisor) finishImports() {
 func (s *supervisor) superviseWhile(changes *controlclient.Subscription, condition func() bool) {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
+	defer s.gate.open()
 	for condition() {
 		select {
 		case <-changes.Ready():

@@ -15,7 +15,7 @@ func TestSessionsWaitForAnOverdueTickOnlyWithinTheCameraBuffer(t *testing.T) {
 		var gate tickGate
 		measureWait := func() time.Duration {
 			start := time.Now()
-			gate.waitIfOverdue(t.Context())
+			gate.waitIfOverdue()
 			return time.Since(start)
 		}
 		require.Zero(t, measureWait(), "before the first tick")
@@ -27,6 +27,12 @@ func TestSessionsWaitForAnOverdueTickOnlyWithinTheCameraBuffer(t *testing.T) {
 		time.AfterFunc(tickInterval, gate.recordTick)
 		require.Equal(t, tickInterval, measureWait())
 
+		time.Sleep(time.Second)
+		time.AfterFunc(tickInterval, gate.open)
+		require.Equal(t, tickInterval, measureWait())
+		require.Zero(t, measureWait(), "the supervisor has stopped")
+
+		gate.recordTick()
 		time.Sleep(time.Second)
 		require.Less(t, time.Second+measureWait(), cameraBufferDuration)
 		require.Zero(t, measureWait(), "the supervisor is still blocked")
