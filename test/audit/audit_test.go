@@ -233,6 +233,7 @@ func (a *audit) checkHistory() {
 		}
 	}
 	a.checkWrites()
+	a.checkUnknownAlerts()
 	a.checkNoLoss()
 	a.checkAvailability()
 	a.checkSecrets()

@@ -60,6 +60,7 @@ type history struct {
 	cameraReads    []observation[camera]
 	assignments    []observation[camera]
 	analyzedTimes  map[string][]observation[time.Time] // each camera's newest analyzed frames
+	unknownAlerts  []observation[observation[alert]]   // deliveries whose acknowledgement got status 404
 	webhookAlerts  []alert
 	liveStreams    []observation[[]frame]
 	videos         []observation[[]frame]

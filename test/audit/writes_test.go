@@ -128,8 +128,9 @@ func (a *audit) acknowledgeNewestAlert(gateway client) {
 	path := "alerts/" + newest.value.ID
 	response := gateway.sendRequest("POST", path+"/acknowledge", object{})
 	if response.status == http.StatusNotFound {
-		a.addFinding("late/alert-not-found", time.Now(), "%s: acknowledge %s, delivered at %s: %s", gateway.name, path,
-			formatTime(newest.call.End), response)
+		appendLocked(&a.history, &a.unknownAlerts, observation[observation[alert]]{
+			gateway: gateway.name, call: interval{End: time.Now()}, value: newest,
+		})
 		return
 	}
 	a.recordWrite(gateway, a.getFieldRegister(path, "state", "open"), "acknowledged", response)
@@ -155,6 +156,19 @@ func (a *audit) recordWrite(gateway client, target *register, value string, resp
 
 func (r *register) permitsValue(value string) bool {
 	return value == r.acknowledged || slices.Contains(r.uncertain, value)
+}
+
+// checkUnknownAlerts accepts status 404 for a delivered alert only from the other side of a partition.
+func (a *audit) checkUnknownAlerts() {
+	for _, refusal := range a.unknownAlerts {
+		event := refusal.value
+		if a.getStorableTime(event).After(refusal.call.End) && refusal.gateway != event.gateway {
+			a.addCount("alerts_behind_partition", 1)
+			continue
+		}
+		a.addFinding("late/alert-not-found", refusal.call.End, "%s refused to acknowledge %s, which %s delivered at %s",
+			refusal.gateway, event.value.ID, event.gateway, formatTime(event.call.End))
+	}
 }
 
 func (a *audit) checkWrites() {
