@@ -243,3 +243,32 @@ func TestReadsKeepTheInboundQueueShortBesideAHungDisk(t *testing.T) {
 		assert.Empty(t, limiter.readCounts)
 	})
 }
+
+// A burst raises the limit to its maximum before the rate falls.
+func TestReadQueueStaysShortWhenTheLinkRateFalls(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		const readSize, playerCount, duration = 500_000, 100, 8 * time.Second
+		limiter, n := NewReadLimiter(), &fakeNetwork{link: fakeLink{mbps: 10_000}}
+		read := func() error {
+			var arrival time.Time
+			n.update(func() { arrival = n.link.passBytes(time.Now(), readSize) })
+			time.Sleep(time.Until(arrival) + 5*time.Millisecond)
+			return nil
+		}
+		for index := range playerCount {
+			n.flows.Go(func() {
+				for startTime := time.Now(); time.Since(startTime) < duration; {
+					assert.NoError(t, limiter.RunRead(t.Context(), fmt.Sprint(index), readSize, read))
+					if time.Since(startTime) > time.Second {
+						time.Sleep(time.Second/2 + time.Duration(index)*time.Second/playerCount)
+					}
+				}
+			})
+		}
+		time.Sleep(duration / 2)
+		limiter.updateWindow(func() { assert.Equal(t, readSettings.maxLimit, limiter.window.limit) })
+		n.update(func() { n.link.mbps, n.link.maxDelay = 150, 0 })
+		n.flows.Wait()
+		assert.Less(t, n.link.maxDelay, 200*time.Millisecond)
+	})
+}

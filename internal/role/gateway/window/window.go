@@ -5,6 +5,9 @@
 // what it requests from record nodes. Both use a window whose limit follows the smallest delay of recent
 // transfers toward a target, and which waiting transfers share by deficit round robin.
 //
+// That limit describes the link as it was, and changes only after a round trip through the queue. The bytes in
+// flight are therefore also bounded by those that were recently delivered, which fall at once with the link's rate.
+//
 // A window stands for one FIFO queue. When a transfer completes, every transfer that was granted before
 // it has left that queue and waits for something else, such as a dead client or a slow disk. It then
 // stops counting. At most one limit of bytes is therefore granted per round trip, and stalled transfers
@@ -12,6 +15,7 @@
 package window
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -51,6 +55,12 @@ type window struct {
 	used    int64
 	limit   int64
 
+	// deliveredSize is the size of the claims that were released before deliveredAt, and decays over twice the target
+	// delay. releasedSize has the later ones.
+	deliveredSize float64
+	deliveredAt   time.Time
+	releasedSize  int64
+
 	lastGrantTime time.Time
 	// The rest describes the time since adjustedAt.
 	adjustedAt time.Time
@@ -73,9 +83,14 @@ func (w *window) enqueueClaim(key string, c *claim) {
 
 // grantClaims grants as many waiting claims as the limit allows.
 func (w *window) grantClaims(now time.Time) {
+	if elapsed := now.Sub(w.deliveredAt); elapsed > 0 {
+		w.deliveredSize, w.deliveredAt = w.deliveredSize*math.Exp(-float64(elapsed)/float64(2*w.targetDelay)), now
+	}
+	w.deliveredSize, w.releasedSize = w.deliveredSize+float64(w.releasedSize), 0
+	limit := min(w.limit, max(int64(w.deliveredSize), w.minLimit))
 	for w.waiting.Len() > 0 {
-		if w.used >= w.limit && len(w.held) >= minHeldCount && now.Sub(w.lastGrantTime) < probeInterval {
-			w.wasFull = true
+		if w.used >= limit && len(w.held) >= minHeldCount && now.Sub(w.lastGrantTime) < probeInterval {
+			w.wasFull = w.wasFull || w.used >= w.limit
 			return
 		}
 		ticket, _ := w.waiting.TryPop()
@@ -92,6 +107,7 @@ func (w *window) grantClaims(now time.Time) {
 func (w *window) releaseClaim(c *claim) {
 	if index := slices.Index(w.held, c); index >= 0 {
 		w.held, w.used = slices.Delete(w.held, index, index+1), w.used-c.cost
+		w.releasedSize += c.size
 	}
 	c.isReleased = true
 }
@@ -101,7 +117,7 @@ func (w *window) releaseClaim(c *claim) {
 func (w *window) completeClaim(c *claim, delay, baseDelay time.Duration, now time.Time) {
 	count := slices.Index(w.held, c) + 1
 	for _, passed := range w.held[:count] {
-		passed.isReleased, w.used = true, w.used-passed.cost
+		passed.isReleased, w.used, w.releasedSize = true, w.used-passed.cost, w.releasedSize+passed.size
 	}
 	w.held = slices.Delete(w.held, 0, count)
 	// A transfer that was granted before the last adjustment does not show its effect.
