@@ -110,8 +110,10 @@ func BenchmarkVideo(b *testing.B) {
 	start := f.putCamera("a", "")
 	f.advanceClock(time.Minute)
 	f.recordFrames("a", newOpaqueFrames(start, 20*time.Second, 20_000), 25)
-	for _, path := range []string{"segments/1-1", "video.mp4"} {
-		b.Run(path, func(b *testing.B) { f.benchmarkGet(b, "/cameras/a/"+path) })
+	for name, path := range map[string]string{
+		"segment": "segments/1-1", "video.mp4": fmt.Sprintf("video.mp4?end=%s", start.Add(20*time.Second)),
+	} {
+		b.Run(name, func(b *testing.B) { f.benchmarkGet(b, "/cameras/a/"+path) })
 	}
 }
 

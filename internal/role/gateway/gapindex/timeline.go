@@ -131,13 +131,17 @@ func findHoles(camera cluster.Camera, log Log) []hole {
 	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.Start, b.Start) })
 
 	holes := make([]hole, 0, len(spans)+1)
+	hasImports := slices.ContainsFunc(camera.Epochs, func(epoch cluster.Epoch) bool { return epoch.Import })
 	var listedSince clock.Time
 	previous := span{Interval: clock.Interval{End: max(camera.AdmittedAt, log.Window.Start)}}
 	for _, next := range append(spans, span{Interval: clock.Interval{Start: end, End: end}}) {
 		if previous.End < next.Start {
 			found := hole{Interval: clock.Interval{Start: previous.End, End: next.Start}, before: previous.run, after: next.run}
 			listedSince = cmp.Or(listedSince, found.Start)
-			holes = append(holes, skipImports(camera, log.Runs, listedSince, found))
+			if hasImports || found.before == nil || found.after == nil {
+				found = skipImports(camera, log.Runs, listedSince, found)
+			}
+			holes = append(holes, found)
 		}
 		if next.End > previous.End {
 			previous = next
