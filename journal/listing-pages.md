@@ -26,6 +26,22 @@ The gap events are read in up to four concurrent parts. Run side by side at a lo
 instead of 2.87 s, and the first page 216 ms instead of 173 ms (means of 8; too noisy to rank). The CPU time is the same. Encoding the
 day's JSON alone takes about 160 ms, so 200 ms for the day needs a reply that summarizes gaps, and causes that are stored with the runs.
 
+## Gaps in the index
+
+A profile of the whole day gave 1.3 s of CPU in the event stores, which sought and decoded each record, 0.6 s for encoding and decoding
+the replies, and 0.15 s for `encoding/json`. Each row adds to the one above.
+
+| change | allocated MB | allocations |
+| --- | --- | --- |
+| None | 633 | 3,430,000 |
+| A camera's index entry holds the gap. A store copies these into its reply, equal replies are decoded once, and the two long lists are streamed as JSON. | 369 | 438,000 |
+| Slices are sized in advance, and the benchmark discards the body | 225 | 244,000 |
+
+Alternated on 10 reserved cores, with the whole cluster in one process, 20 requests each: the mean fell from 621, 573 and 632 ms to 186, 221 and 266 ms, and the
+worst from 740, 768 and 755 ms to 254, 280 and 335 ms. The first page's worst fell from 78 and 93 to 53 and 66 ms. The steps were timed only at a load average
+above 100, which ranks nothing. **The day still misses 200 ms.** Of the remaining CPU time, about 130 ms is the listing of runs in seven consecutive
+pages of CBOR from two replicas, 105 ms the events, 45 ms the causes and 25 ms the JSON. Packing the runs is the next step.
+
 ## False `expired` in a hold
 
 Control kept one time, the end of the newest pruned epoch, and everything missing before it was called expired, also between held segments.

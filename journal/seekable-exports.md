@@ -43,3 +43,22 @@ and the manifest describes what was written. A file with a promised length can d
   **Not with `b-pyramid` as well:** the first P-frame then tells the decoder to release pictures from before the keyframe, which
   ffmpeg only logs and Chromium treats as fatal. The only cure is to rewrite slice headers or to insert a made-up IDR picture,
   and an export holds the camera's own frames, so neither was built.
+
+### The same fault in WebCodecs
+
+The table counts the non-IDR keyframes of x264 streams (`open-gop=1`, 14 s of `testsrc2`) from which Chromium 156's `VideoDecoder` failed,
+with no faircam code involved. From the others, every frame was bit-identical to a decode from the IDR picture.
+
+| x264 settings | failed starts |
+| --- | --- |
+| `keyint=25` | 5 of 13 |
+| `keyint=25:b-adapt=0` | 13 of 13 |
+| `keyint=25:b-pyramid=none` | 2 of 13 |
+| `keyint=24:b-adapt=0`, 8 s | 0 of 8; 8 of 8 when the leading frames, or only their reference frames, are kept |
+
+So the B-pyramid is not the condition, and the console is affected too. The first P-frame unmarks pictures by their distance in `frame_num`.
+ffmpeg's command line reports `mmco: unref short failure` and decodes every frame, and fails like Chromium with `-err_detect explode`. A start probably works
+only when ffmpeg's filling of the gap in `frame_num` happens to create those pictures: the failure without a pyramid that I traced had `frame_num` 0.
+The WebCodecs registration asks for an IDR picture at a start, and allowing recovery points is an open proposal (w3c/webcodecs pull request 910).
+An earlier start does not help, since x264 writes no second IDR picture. A cure that holds for hardware decoders too must make the keyframe an IDR
+picture and renumber every later slice. It was not built, and the docs tell users to choose closed GOPs.

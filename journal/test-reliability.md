@@ -64,3 +64,20 @@ processes, so they run alone. The scenarios average 4.4 cores. Two copies passed
 browser tests all failed. Motion decoders run at a low priority and starved beside other test binaries in 2 of 27 runs.
 A camera's clock step or resend during a pause of the whole host gave capture times that were wrong by 0.5 to 6.9 s; no
 test covers that double fault.
+
+## Browser tests on two cores
+
+One failure of the browser tests in CI led to repeating them on slow machines: five copies at once, each on two cores. The first ten such runs had five
+failures, and one of three runs on starved cores failed. One run on ten cores had shown nothing.
+
+| failure | cause | fix |
+| --- | --- | --- |
+| "Sign in again" beside "Password changed" | **Product.** A poll with the old cookie got 401. | A read that overlaps the change is repeated. |
+| A picture was 6 s from the playhead | A B-frame at the change of a second is the mean of two digits, which the test misread. It needs no load. | The reader knows the blend, and one test now reads every frame of 2.5 s. |
+| A third decommission was refused | A slow write had left three or four copies, and the test killed every holder. | It takes a segment with two. |
+| "Video lost" stayed | Probably the second camera's loss was detected after the dialog opened, which the dialog omits by design. | The test acknowledges what the API still lists. |
+| "Skip gap" was gone; the picture was from after a gap | Playback had left the gap. | A paused link; the page records the picture itself. |
+| A gap's start moved | It was read while the video around it was in flight. | It is read again after the acknowledgement. |
+| A click was lost | Probably a banner ended and moved the button. | The test waits for the banners to end. |
+| An overlay beside "Earlier picture" | A stall between two queries. | One query. |
+| 250 steps took over 120 s | Starved cores. Each step has its own timeout. | A longer timeout for the whole test. |
