@@ -80,4 +80,8 @@ failures, and one of three runs on starved cores failed. One run on ten cores ha
 | A gap's start moved | It was read while the video around it was in flight. | It is read again after the acknowledgement. |
 | A click was lost | Probably a banner ended and moved the button. | The test waits for the banners to end. |
 | An overlay beside "Earlier picture" | A stall between two queries. | One query. |
-| 250 steps took over 120 s | Starved cores. Each step has its own timeout. | A longer timeout for the whole test. |
+| 250 steps took over 120 s | Starved cores. Each step has its own timeout. | A test may take 300 s. |
+
+Five further copies shared their cores with a benchmark and were stopped after 8 minutes, with nine failures. In four, control had no leader; the
+tests' own API calls now repeat after 503. In three, playback was slower than a third of real time, and that wait is now longer. Two clicks that timed out
+were not traced. With much less than a core for each browser and cluster, these tests are not reliable.
