@@ -262,12 +262,22 @@ type clockOffset struct {
 	Offset, ErrorBound time.Duration
 }
 
-// measureClock intersects the bounds that several status requests put on the cluster clock, and
-// returns the offset nearest to zero within them. A slow reply therefore adds no bias.
-func (t *testCluster) measureClock(ctx context.Context) (clockOffset, error) {
+// measureClock repeats sampleClock until its replies agree, because a gateway's estimate of the cluster
+// clock changes in steps while the cluster starts.
+func (t *testCluster) measureClock(ctx context.Context) (offset clockOffset, err error) {
 	if _, err := t.waitForStatus(ctx, statusTimeout); err != nil {
 		return clockOffset{}, err
 	}
+	err = pollUntil(ctx, statusTimeout, 200*time.Millisecond, func() (err error) {
+		offset, err = t.sampleClock(ctx)
+		return err
+	})
+	return offset, err
+}
+
+// sampleClock intersects the bounds that several status requests put on the cluster clock, and
+// returns the offset nearest to zero within them. A slow reply therefore adds no bias.
+func (t *testCluster) sampleClock(ctx context.Context) (clockOffset, error) {
 	lowest, highest := time.Duration(-1<<62), time.Duration(1<<62)
 	for range clockSampleCount {
 		sentAt := time.Now()
