@@ -25,3 +25,26 @@ by over 600 MiB. Nothing was traced. The first release was far better on as many
 
 Two changes since the passing rehearsal of 32 machines add work, by reading; neither is measured. `findReplicaHolder` lists and hashes every capture
 node up to five times a second on each of them. `MaxMatchDistance` rose from 5 to 30 s, which widens every search for an alert's matches.
+
+## A quarter of the design limit, `cff4a10`, seed 2501
+
+5,840 cameras on 144 machines, 16 to each of 9 hosts. P1 to P5 held: the worst alert took 401 ms and the worst lag 1,841 ms. RSS grew by 138 MiB.
+The hosts were 75 to 90% busy, with up to 30% of steal. A machine's capture, record and detect nodes used 0.15, 0.095 and 0.055 cores, and its share of the
+tunnel about 0.1. So the event group, my first suspect, was not the cause of the collapse: its members spent 0.1 to 0.15 cores in the store.
+The full run had saturated its hosts, and the planner's moves then added load.
+
+## 24,000 cameras, `7f33d43`, seed 2604
+
+600 machines, 10 to each of 60 hosts. **The timeline never began, so nothing was verified.** One of 27 shards sampled the cluster clock while the control
+leader changed, 2 s after the cold start. Its replies disagreed by 24 ms and it exited, and the coordinator waited for it. A shard now samples again.
+I had scripted the run to the end without a check between its steps, and waited another 200 s for a report that could not come. That took 86 core-hours
+of the 105 that were left, so the run was not repeated.
+
+What the logs show of the five minutes, without the checker's reads and the consoles: admission took 20 s, the median host was 54% busy, and there was no collapse.
+Each change of a machine's liveness kept the leader's 8 cores about 75% busy for 2 s, against 40% otherwise. After the second of two kills the leader lost its
+leadership, and the killed record node was declared down only after 9.7 s.
+
+## Slow machines on 29 VMs, `7d29e3c`, seed 2601
+
+Failed P3: a `critical` camera alerted twice, 3 s after its owner's machine was limited to 0.2 cores. That machine's earlier video was stored after 22.1 s, when
+the limit ended, and its RSS grew by 168 MiB. It had spent its CPU on live sessions that were no longer its own. Every other target was met.
