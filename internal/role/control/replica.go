@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,6 +28,8 @@ type replica struct {
 	// recordSnapshotMutex serializes the snapshots of record nodes, each of which may read most epochs. All
 	// of them reconnect when a control node fails, and must not delay a capture failover.
 	recordSnapshotMutex sync.Mutex
+	// updateSlots keeps half of the cores for raft and the heartbeats. The change of one node wakes every watcher.
+	updateSlots chan struct{}
 
 	mutex        sync.RWMutex
 	state        state
@@ -44,6 +47,7 @@ func newReplica(member *consensus.Member, revocations *rpc.Revocations, stopped 
 	return &replica{
 		member: member, revocations: revocations, stopped: stopped, state: newState(), topology: placement.NewTopology(nil),
 		updated: make(chan struct{}), cameraIndex: cameraIndex{}, watchers: map[string][]*watcher{},
+		updateSlots: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 2)),
 	}
 }
 
@@ -204,6 +208,8 @@ func (r *replica) buildUpdate(ctx context.Context, w *watcher) *controlclient.Vi
 		r.recordSnapshotMutex.Lock()
 		defer r.recordSnapshotMutex.Unlock()
 	}
+	r.updateSlots <- struct{}{}
+	defer func() { <-r.updateSlots }()
 	if ctx.Err() != nil {
 		return nil
 	}

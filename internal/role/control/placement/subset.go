@@ -1,7 +1,7 @@
 package placement
 
 import (
-	"slices"
+	"sort"
 
 	"github.com/faircam/faircam/internal/cluster"
 )
@@ -42,7 +42,7 @@ func (t *Topology) GetDetectSubset(name string) []Member {
 // many. Nodes that are down or draining are included only when too few machines are available.
 func (t *Topology) GetRecordSubset(name string) []Member {
 	members := t.computeShares(name, cluster.RoleRecord, recordWindowSize)
-	domainCount := min(SpreadDomainCount, CountDomains(t.ListWritableNodes()))
+	domainCount := min(SpreadDomainCount, t.writableDomainCount)
 	for size := recordWindowSize; size < len(t.rings[cluster.RoleRecord]) &&
 		(countMachines(members) < MaxNodesetSize || CountDomains(listMemberNodes(members)) < domainCount); {
 		size *= 2
@@ -64,7 +64,8 @@ func (t *Topology) computeShares(name string, role cluster.Role, windowSize int)
 	source := t.getArc(name)
 	window := float64(windowSize) / float64(len(ring))
 	var members []Member
-	for _, target := range ring {
+	for index := range ring {
+		target := &ring[index]
 		share := target.length
 		if len(ring) > max(fullSubsetSize, windowSize) {
 			share = 0
@@ -88,7 +89,7 @@ func (t *Topology) getArc(name string) arc {
 		return arc{length: 1.0 / fullSubsetSize}
 	}
 	hash := hashNames(name)
-	return ring[max(0, slices.IndexFunc(ring, func(a arc) bool { return hashNames(a.node.Name) >= hash }))]
+	return ring[sort.Search(len(ring), func(index int) bool { return hashNames(ring[index].node.Name) >= hash })%len(ring)]
 }
 
 // integrateTrapezoid returns P(X+Y <= limit) for X uniform on [0, first] and Y uniform on [0, second].

@@ -15,6 +15,8 @@ type Topology struct {
 	nodes  map[string]cluster.Node
 	byRole map[cluster.Role][]cluster.Node // in ring order, without removed nodes
 	rings  map[cluster.Role][]arc          // available nodes only
+	// writableDomainCount is the number of failure domains of ListWritableNodes.
+	writableDomainCount int
 }
 
 // NewTopology indexes nodes, which the caller must not modify afterwards.
@@ -31,6 +33,7 @@ func NewTopology(nodes map[string]cluster.Node) *Topology {
 		})
 		t.rings[role] = buildRing(excludeFullNodes(members))
 	}
+	t.writableDomainCount = CountDomains(t.ListWritableNodes())
 	return t
 }
 
