@@ -33,7 +33,7 @@ What remains is 4 heartbeats a second for each pair of a publisher and a gateway
 | --- | --- | --- | --- | --- | --- |
 | 2, 2, 1 | before | 502 | 447 | 0.9, 17 s | 0 |
 | 1, 1, 1 | before | 1,950 | 1,714, of which 1,637 as `owner_dead` | 7.7, 50 s | 32 |
-| 1, 1, 1 | after | 282 | 122, none as `owner_dead` | 2.0, 26 s | none among the first violations |
+| 1, 1, 1 | after | 282 | 122, none as `owner_dead` | 2.0, 26 s | 0 |
 
 A starved node reads the replies to its heartbeats after their timeout, so it never echoes one. It was declared dead while the leader heard it, and its cameras
 starved the next node. Dead nodes do not count toward the percentile of gaps, so the comparison with peers did not stop that.
@@ -46,3 +46,10 @@ that sends nothing is dead. In the planner's simulation, with every node at 50 t
 - Hedges stayed within their budget of a tenth of the segments, and probes were fewer, so neither was changed.
 - A retried heartbeat took the first control node to answer as its route, which cancelled the watch and every call. It now keeps a route that answers within
   one more round trip. That was not measured by itself.
+
+## A node's change
+
+With the changes above, 24,000 cameras ran for 5 minutes without a checker. When a machine was killed, the leader had a burst of 44% system time and lost its
+leadership. Each change of a node wakes every watcher, which computes its subsets over all nodes. `BenchmarkSubsetsAtDesignLimit` showed 341 ms and 315 MB for one
+change, mostly to count failure domains. The topology now counts them once, for 78 ms and 48 MB, and at most half of the cores build updates. That this was the
+burst is a guess: the lost leadership was not reproduced, and that size was not run again.

@@ -146,3 +146,29 @@ The shipped scenarios afterwards, on 10 cores of one host, every run:
   for more than 3 s is no longer rebalanced.
 - With two record nodes down, healthy capture nodes were evacuated. A trial tests reception and not storage, and the successor could not
   even seal. A wait no longer counts while the members that are down, or that most capture nodes cannot reach, prevent a write or a seal.
+
+## Why a starved node learned of its moves late
+
+On separate machines, a converged machine with a fifth of a core stored its earlier video only after the slowdown. Logging each view update showed why. Every
+session of a starved node is runnable, so each wakeup of the control client or the supervisor waits for a round of all of them, and an update takes many wakeups.
+The view arrived 11 s late, and the supervisor applied it 8 s after that. Meanwhile the node received, encoded and spooled video that its successors had.
+
+Go has no priorities, so sessions and encoder now wait while the supervisor's tick is more than 250 ms old, for at most 1.5 s. The three processes of one machine,
+with about 38 cameras, share 0.17 cores. Each row is one run.
+
+| version | cores | pipelines learn of the move after | earlier video | RSS growth |
+| --- | --- | --- | --- | --- |
+| Before, 5 machines | reserved | about 12 s, by the profile | 15.9 s | 102 MiB |
+| Before, 4 machines | overloaded | 21 s | 21.0 s | 195 MiB |
+| Sessions wait | overloaded | 4 s | 10.9 s | 46 MiB |
+| Sessions wait | reserved | 11 s | 14.7 s | 99 MiB |
+| The encoder waits too | reserved | 3 s | 6.2 s | 57 MiB |
+
+The third run failed P3, while every camera's frame age was up to 2.6 s on that host. In the fourth, a change of the control route restarted the watch twice. A slow
+node can still change its route. Keeping it longer was rejected, because a healthy node could then miss a new leader and be declared dead.
+
+`slow-cpu.yaml` then met every target with seeds 1 and 2702: earlier video after 4.5 to 9.5 s, and later video within 2.5 s.
+
+**`slow-link.yaml` still misses**, with 15.8 s in one run. The node was heard again 8 s after the fault, once its sessions had received what the successors lack.
+By arithmetic, reading both neighbors of 40 gaps then takes 3 s of its link and sending the video 4 s. Only a join that needs no whole segments would shorten that.
+`probePauseFactor` stays, because the wait for the supervisor does nothing for a link.

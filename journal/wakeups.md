@@ -40,3 +40,20 @@ somewhat, so differences under 10% are not resolved.
 - Verification first began 2 s after the measurement, and failed 6 of 9 faircam runs at 1,000 cameras on their last
   frames. It now waits up to 10 s for acknowledgements. The next series was 2 s shorter and on another VM, and needed no
   more than 2 s, so it does not prove that those frames were only late.
+
+## At low bitrate
+
+800 cameras of `design-limit.yaml` on 20 converged machines with `GOMAXPROCS=1`, on 10 cores. The figures are per process, from one run each.
+
+| version | capture: cores, context switches/s | record | detect |
+| --- | --- | --- | --- |
+| `cff4a10` | 0.126, 1,932 | 0.062, 882 | 0.053, 886 |
+| Raw system calls on sockets | 0.115, 1,062 | 0.059, 537 | 0.047, 528 |
+| And the 16 ms tick, on 48 machines and 20 cores | 0.088, 1,211 | 0.046, 538 | 0.036, 455 |
+
+- An ordinary system call after an idle period wakes the runtime's monitor thread, which then polls. A non-blocking socket does not need it, so `base/rawsocket`
+  bypasses the scheduler. Race builds do not, because the detector orders a write and its read only through the ordinary calls.
+- Sampled frames were read on 4 ms ticks, and each tick is a wakeup, a request and a reply. A node now has at most 62 ticks a second for each core. That delays
+  an alert by up to 12 ms more on one core, and not at all from four. A long tick for every node was rejected, because it would add that to the main number.
+- **The last row is no controlled comparison.** Record nodes, which the tick does not affect, also fell by 22%, so most of its gain is the set-up. The writes of a
+  detect node fell from 193 to 160 a second, less than I had expected.
