@@ -57,3 +57,6 @@ somewhat, so differences under 10% are not resolved.
   an alert by up to 12 ms more on one core, and not at all from four. A long tick for every node was rejected, because it would add that to the main number.
 - **The last row is no controlled comparison.** Record nodes, which the tick does not affect, also fell by 22%, so most of its gain is the set-up. The writes of a
   detect node fell from 193 to 160 a second, less than I had expected.
+
+At 4 Mbit/s these changes gain nothing that three alternating rounds resolve. With 300 cameras on 10 cores of a busy host, cameras per core were 332, 372 and 373
+at the first release, 268, 267 and 331 at `cff4a10`, and 278, 286 and 325 at `7f33d43`. The rest of the loss since the release was not profiled.
