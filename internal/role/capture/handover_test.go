@@ -122,6 +122,21 @@ func TestOwnerThatRecoversBeforeItsMoveConfirmsTheCamerasGap(t *testing.T) {
 	}
 }
 
+func TestFailoverToAStandbyIsNotALostTrial(t *testing.T) {
+	for _, reason := range []cluster.MoveReason{cluster.MoveOwnerDead, cluster.MoveReceiveLate} {
+		clocktest.Run(t, func(t *testing.T) {
+			c, nodes := startNodes(t, cluster.PriorityCritical, cameraModel{gopLength: 25})
+			c.assignCamera("capture-0", "capture-1")
+			time.Sleep(5200 * time.Millisecond)
+			former := nodes[0].getPipeline(testCameraID)
+			nodes[0].receiveDelay.Store(int64(3 * time.Second))
+			c.moveCamera("capture-1", "", cluster.Move{Reason: reason, FirstKeyframe: c.clock.Now()})
+			time.Sleep(2 * time.Second)
+			require.Equal(t, reason == cluster.MoveReceiveLate, former.hasLostTrial(), reason)
+		})
+	}
+}
+
 func TestSlowOwnerReleasesItsSessionAndImportsWhatItHolds(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})

@@ -227,7 +227,9 @@ func (p *pipeline) openGap(gap cluster.Gap, videoEnd clock.Time) {
 // also wins when a stalled camera resumes, so the move counts only if this node has stayed late after it.
 func (p *pipeline) hasLostTrial() bool {
 	move, hasMoved := p.getLostMove()
-	return hasMoved && !move.Reason.IsPlanned() && move.FirstKeyframe != 0 && !p.isAssigned() &&
+	// A dead owner's standby takes over however late it is, so that move compares no sessions.
+	isPromotion := move.Reason == cluster.MoveOwnerDead && p.camera.Load().Spec.Priority == cluster.PriorityCritical
+	return hasMoved && !move.Reason.IsPlanned() && !isPromotion && move.FirstKeyframe != 0 && !p.isAssigned() &&
 		(p.lateUntil.load().Sub(move.Time) > redialInterval || p.isStorageLate.Load())
 }
 
