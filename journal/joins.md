@@ -73,7 +73,55 @@ and no bound. An alert states its frame's error. `stale` ignores it, or every al
 | A seal ended the log at a segment whose acknowledgement the slow writer never saw, so its next keyframe was unreported: a gap of 1 ms. | `slow-uplink.yaml` | The status covers unacknowledged segments, with their checksums. |
 | A draining owner lost its storage while the candidate waited for a GOP of 10 s: 7.3 s of lag. | `handover-faults.yaml` | The trial moves to the standby: 3.7 s. |
 
-Open: on half of its uplink, a node's video of the first second lagged up to 5.2 s in 2 of 4 runs of `slow-uplink.yaml`.
+## Found by more seeds of the scenarios
 
-`joins.yaml` passed 15 of 20 new seeds, run concurrently on a saturated host. Seeds 303, 313 and 316 had duplicate alerts around moves, 306 a gap
-of 1 ms after two quick moves, and 314 blamed the camera for a killed owner's gap, possibly through 9b90af5. `congestion.yaml` passed 1 of 3.
+At first `joins.yaml` passed 15 of 20 new seeds. Three failures were [second alerts](alert-identity.md). The rest, and those of later seeds, were
+traced with a build that logs every move, fence, fit and gap event.
+
+| finding | found by | change |
+| --- | --- | --- |
+| A node that lost a camera during its own takeover answered as if it had stopped. The next owner fenced it at once: a gap of 1 ms. | seed 306 | It stays responsible until its writer closes. |
+| A node that took a camera over for the second time still reported the end of its first epoch, and looked stuck: a gap of 1 ms. | seed 5008 of `TestPlannedMovesInQuickSuccessionListNoGap` | The times of a node without a writer are ignored. |
+| A successor's slow first handshake made a killed owner's gap the camera's. | seed 314 | That takes a second observation: the successor's own video stopped, or the predecessor ran without video. |
+| A successor confirmed a frozen camera's gap with the ID of its own unconfirmed event, so the event log dropped it: `capture_failover`. | seed 403 | The ID says whether the event is confirmed. |
+| A one-session camera was late at its new owner from the start, because that node's delay included the refusals. A second trial took the session, the camera moved three times, and 22 frames were lost. | seed 412 | It is not late for 3 s after such a move. In the planner's simulation, a drain of 40 such cameras starts 40 trials instead of 52. |
+| A successor that connected during a freeze had no gap of its own to confirm: `capture_failover`. | seed 434 | An owner that was timely again before the move confirms its own gap. |
+
+Rejected for seed 434: counting the successor's silent session as an observation, because a camera that waits for its next keyframe is silent
+too. Trusting every gap that its owner has closed was rejected as well, because a node with a slow link closes its gaps too.
+
+**`slow-uplink.yaml`** had lagged up to 5.2 s in 2 of 4 runs. The suspect was the planner's detection, but the first trial starts 1.2 s after the
+slowdown. A successor fenced a late predecessor at once, which cancelled the writes in flight, and an import sent the same bytes over the slow link
+again. It now waits while the predecessor's acknowledgements continue, for at most 2.4 s after its own first keyframe or the log's end. With both
+builds side by side, seeds 3 and 4 lagged 4.0 and 4.3 s before, and 3.1 and 3.3 s after. The 5.2 s did not recur in the old build.
+
+**`congestion.yaml`** had passed 1 of 3 runs. A stalled connection that resumed waited, unread, for a setup slot, and no longer does. A run needs
+4.5 cores: three at once on 10 cores all failed with `frame_age` and missed intrusions, and one blamed two gaps on a capture node. With two at
+once, seed 6 had `frame_age` up to 3.7 s in the older build, and a second alert in a drain in the newer one.
+
+A slow answer to PLAY left a session's time error as wide as that delay for the session's life. It now takes the lower bound of another session
+with the same clock offset, after two sender reports. In a test, that turns 6.1 s into less than 0.2 s. The scenario rarely has the case:
+side by side, the widest error of 274 alerts was 0.55 s before and 0.25 s after. Without RTCP, a session that starts during a freeze still
+keeps the length of that wait in its error (5.6 s in seed 434).
+
+Seed 15 listed a congested `critical` camera's gaps as `capture_stalled`. Its partitioned owner took the standby's promotion for a lost trial,
+although the standby was as late. That move no longer counts as one. Only a unit test covers the change.
+
+New seeds, several at once on 10 cores:
+
+| scenario | at once | passed |
+| --- | --- | --- |
+| `joins.yaml`, while the faults above were being fixed | 10 or 11 | 37 of 40 |
+| `joins.yaml`, afterwards | 11 | 44 of 44 |
+| `congestion.yaml` | 2 | 9 of 11: seeds 6 and 15 failed |
+| `slow-uplink.yaml` | 2 to 4 | 9 of 9, with 3.0 to 3.5 s of lag, and 4.8 s in seed 8 |
+| `fairness.yaml` | 3 | 6 of 6 |
+
+Only `joins.yaml` has had the 20 seeds that were planned for each. In seed 8 of `slow-uplink.yaml`, one camera had no acknowledgement for 2.4 s, so it
+was fenced and its video imported. The four randomized tests of owner changes pass seeds 0 to 1,999.
+
+## Size
+
+The goal of a smaller capture package is missed. With its matcher it had 2,997 lines, and with `join` it has 4,704. Replication went from 5,710 to
+5,705. `deadcode` finds nothing in either. The three matchers are gone. Added since are proofs and the imports that wait for them, the memory
+budget, the remote spool, trials, and pending credentials.
