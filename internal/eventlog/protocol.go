@@ -29,6 +29,8 @@ const (
 	GetMethod      rpc.Method[GetRequest, ReadResponse]      = "eventlog.v1/Get"
 	ReplayMethod   rpc.Method[ReplayRequest, ReadResponse]   = "eventlog.v1/Replay"
 	GetGroupMethod rpc.Method[rpc.Empty, cluster.EventGroup] = "eventlog.v1/GetGroup"
+	// ListAlertsMethod is ListMethod for alerts only, which capture nodes may call.
+	ListAlertsMethod rpc.Method[ListRequest, ReadResponse] = "eventlog.v1/ListAlerts"
 )
 
 // ErrOldGroup is a store's reply to a request whose GroupVersion is lower than one that it has seen.

@@ -1,6 +1,7 @@
 package tracking
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -26,6 +27,19 @@ type Stay struct {
 	IsOngoing bool `cbor:"4,keyasint,omitempty"`
 	// TimeError is how much earlier than their times the frames may have been captured.
 	TimeError time.Duration `cbor:"5,keyasint,omitempty"`
+}
+
+// MakeStay returns the stay of an alert's object as of the frame that raised it.
+func MakeStay(event *cluster.Event) Stay {
+	alert := event.Alert
+	stay := Stay{
+		First: Position{cmp.Or(alert.Onset, event.Time), cmp.Or(alert.OnsetBox, alert.Box)},
+		Last:  Position{event.Time, alert.Box}, IsOngoing: true, TimeError: alert.TimeError,
+	}
+	if alert.Onset != 0 {
+		stay.EarliestEntry = alert.Onset.Add(-alert.OnsetUncertainty)
+	}
+	return stay
 }
 
 // GetObservedInterval returns the capture times at which the tracker has noticed any entry. It can take an object

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/eventlog"
 	"github.com/faircam/faircam/internal/eventlog/publisher"
@@ -299,4 +300,19 @@ func TestRemovedPublishersLeaveTheCursor(t *testing.T) {
 		return err == nil && source.isRetired && parsed.getPosition("capture-1", 0) == parsed.shared
 	})
 	c.receiveUntil(c.subscribeAlerts(feed, firstCursor), expected[1])
+}
+
+func TestCaptureNodeListsAnotherNodesAlerts(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3)
+	early, late := makeAlert("early", 100), makeAlert("late", 200)
+	owner := c.StartPublisher("capture-0")
+	for _, alert := range []cluster.Event{early, late} {
+		require.NoError(t, owner.Store(t.Context(), alert))
+	}
+	alerts, err := c.StartPublisher("capture-1").ListStoredAlerts(t.Context(), late.Camera,
+		clock.Interval{Start: late.Time, End: late.Time + 1})
+	require.NoError(t, err)
+	require.Len(t, alerts, 1)
+	require.Equal(t, late.ID, alerts[0].ID)
 }

@@ -139,6 +139,11 @@ func (s *Store) registerHandlers() {
 		func(_ context.Context, request eventlog.ListRequest) (eventlog.ReadResponse, error) {
 			return readEvents(s, request.GroupVersion, request, (*reader).listRecords)
 		})
+	eventlog.ListAlertsMethod.Handle(server, rpc.FromCapture,
+		func(_ context.Context, request eventlog.ListRequest) (eventlog.ReadResponse, error) {
+			request.Type = cluster.EventAlert
+			return readEvents(s, request.GroupVersion, request, (*reader).listRecords)
+		})
 	eventlog.ReplayMethod.Handle(server, rpc.FromGateway,
 		func(_ context.Context, request eventlog.ReplayRequest) (eventlog.ReadResponse, error) {
 			return readEvents(s, request.GroupVersion, request, (*reader).replayRecords)

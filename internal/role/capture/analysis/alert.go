@@ -31,6 +31,8 @@ type alert struct {
 	trackedUntil clock.Time
 	frame        analysisFrame // for the snapshot, until the event is sent or stored
 	waited       time.Duration // running time
+	// isChecked is true if the stored alerts were read after this held one became overdue.
+	isChecked bool
 	// isSent is true once this lane has published the event. position is then the publisher's position of it, or
 	// zero while its snapshot is encoded.
 	isSent, isStored bool

@@ -41,6 +41,7 @@ type Publisher interface {
 	HasSubscriber(eventType cluster.EventType) bool
 	GetPosition() clock.Time
 	GetStoredPosition() clock.Time
+	ListStoredAlerts(ctx context.Context, cameraID string, interval clock.Interval) ([]cluster.Event, error)
 }
 
 // Config holds the parts of its node that a Dispatcher uses.

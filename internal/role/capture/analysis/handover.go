@@ -19,9 +19,10 @@ import (
 //     and keeps the claim until it hears a later claimant that analyzes. It starts when each peer has answered without
 //     an earlier claim, or has been silent for maxPeerLag.
 //  3. Every other lane holds its alerts. It drops one when a publisher has analyzed confirmationMargin past it.
-//  4. It raises one when the publisher has fallen maxPeerLag behind it, or has been silent for that long.
+//  4. It raises one when the publisher has fallen maxPeerLag behind it. Without a current report, the fault can be in
+//     its own link, so it first reads the camera's stored alerts. It holds its own for as long as that read fails.
 //
-// Doubt therefore ends in a second alert, never in none. Waits count running time: one refreshInterval for each timer
+// Waits count running time: one refreshInterval for each timer
 // tick, however late. A process that was paused or lacks CPU does not take its own delay for its peer's.
 //
 // The methods of Lane in this file run under the dispatcher's mutex.
@@ -31,7 +32,8 @@ const (
 	confirmationMargin = 2 * cluster.MaxOnsetDifference
 	// maxPeerLag is above the frame age of a camera at the lowest sampling rate.
 	maxPeerLag = floorDueAfter + 2*detector.SlotDuration
-	// suspicionDelay is the silence of its peers after which a lane samples even under overload.
+	// suspicionDelay is the age above which a report is not current. A lane whose peers have been silent for that long
+	// samples even under overload.
 	suspicionDelay = 2 * detector.SlotDuration
 )
 
@@ -68,6 +70,8 @@ type retainedReport struct {
 type peerState struct {
 	report  alertReport   // the latest, without its alerts
 	silence time.Duration // running time since that report
+	// pollAge and answerAge are the running times since the start of the latest poll, and of the latest answered one.
+	pollAge, answerAge time.Duration
 	// hasAnswered is true if the peer has answered a poll with this lane's current claim.
 	hasAnswered bool
 }
@@ -75,6 +79,7 @@ type peerState struct {
 // alertState is a lane's part in the protocol.
 type alertState struct {
 	isOwner, hasClaim, isPublisher, isPeerLate bool
+	isReadingAlerts                            bool
 	term                                       clock.Time
 	openedAt                                   clock.Time
 	published                                  clock.Interval // see alertReport
@@ -180,6 +185,7 @@ func (l *Lane) applyPoll(name string, report alertReport) {
 // applyAnswer takes the report with which the node name has answered this lane's report sent.
 func (l *Lane) applyAnswer(name string, sent, report alertReport) {
 	if peer := l.alerts.peers[name]; peer != nil {
+		peer.answerAge = peer.pollAge
 		peer.hasAnswered = sent.HasClaim == l.alerts.hasClaim && sent.Term == l.alerts.term
 	}
 	for _, other := range report.ActivePeers {
@@ -210,6 +216,7 @@ func (l *Lane) advanceRunningTime(wasPaused bool) {
 	state, progress := &l.alerts, l.alerts.openedAt
 	for _, peer := range state.peers {
 		advance(&peer.silence)
+		peer.pollAge, peer.answerAge = peer.pollAge+refreshInterval, peer.answerAge+refreshInterval
 		progress = max(progress, peer.report.Published.End)
 	}
 	for _, next := range slices.Concat(state.held, state.known) {
@@ -279,9 +286,12 @@ func (l *Lane) canStartPublishing() bool {
 // decideHeldAlerts applies rules 3 and 4.
 func (l *Lane) decideHeldAlerts() {
 	state := &l.alerts
+	var uncheckedAlerts []*alert
 	state.held = slices.DeleteFunc(state.held, func(held *alert) bool {
+		areReportsCurrent := true
 		var peerLead time.Duration // how far a publisher that saw the entry has analyzed past the alert
 		for _, peer := range state.peers {
+			areReportsCurrent = areReportsCurrent && peer.answerAge <= suspicionDelay
 			if published := peer.report.Published; published.Start <= held.stay.First.Time {
 				lead := published.End.Sub(held.event.Time)
 				if lead-peer.report.TimeError >= confirmationMargin {
@@ -294,11 +304,46 @@ func (l *Lane) decideHeldAlerts() {
 				peerLead = max(peerLead, min(peer.report.Progress.Sub(held.event.Time), cluster.MaxOnsetDifference))
 			}
 		}
-		isOverdue := len(state.peers) > 0 && held.waited-peerLead >= maxPeerLag || state.arePeersSilent(maxPeerLag)
-		if isOverdue {
+		switch {
+		case len(state.peers) == 0 || held.waited-peerLead < maxPeerLag:
+		case areReportsCurrent || held.isChecked:
 			l.raiseAlert(held)
+			return true
+		default:
+			uncheckedAlerts = append(uncheckedAlerts, held)
 		}
-		return isOverdue
+		return false
+	})
+	if len(uncheckedAlerts) > 0 && !state.isReadingAlerts {
+		l.readStoredAlerts(uncheckedAlerts)
+	}
+}
+
+// readStoredAlerts makes the stored alerts around heldAlerts known, in the background. The next decision repeats a
+// read that has failed.
+func (l *Lane) readStoredAlerts(heldAlerts []*alert) {
+	d, state, cameraID := l.dispatcher, &l.alerts, l.camera.ID
+	interval := clock.Interval{
+		Start: heldAlerts[0].event.Time.Add(-alertRetention), End: heldAlerts[len(heldAlerts)-1].event.Time.Add(alertRetention),
+	}
+	state.isReadingAlerts = true
+	d.group.Go(func() {
+		events, err := d.publisher.ListStoredAlerts(d.ctx, cameraID, interval)
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		if state.isReadingAlerts = false; err != nil || l.closed {
+			return
+		}
+		for _, event := range events {
+			isKnown := slices.ContainsFunc(state.known, func(known *alert) bool { return known.event.ID == event.ID })
+			if !isKnown && event.Alert != nil {
+				state.known = append(state.known, &alert{event: event, stay: tracking.MakeStay(&event), isStored: true})
+			}
+		}
+		for _, held := range heldAlerts {
+			held.isChecked = true
+		}
+		l.decideAlerts()
 	})
 }
 

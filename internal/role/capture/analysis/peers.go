@@ -66,12 +66,13 @@ func (d *Dispatcher) preparePolls(elapsed time.Duration) map[string]*outgoingPol
 	polls := map[string]*outgoingPoll{}
 	for lane := range d.lanes {
 		lane.advanceRunningTime(elapsed > maxPeerLag)
-		for name := range lane.alerts.peers {
+		for name, peer := range lane.alerts.peers {
 			if !d.activePolls[name] {
 				d.activePolls[name] = true
 				polls[name] = &outgoingPoll{alertPoll: alertPoll{d.config.NodeName, map[string]alertReport{}}}
 			}
 			if poll := polls[name]; poll != nil {
+				peer.pollAge = 0
 				poll.Reports[lane.camera.ID], poll.lanes = lane.makeAlertReport(), append(poll.lanes, lane)
 			}
 		}

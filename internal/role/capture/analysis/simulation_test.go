@@ -2,6 +2,8 @@ package analysis
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -40,6 +42,13 @@ type memoryPublisher struct {
 	mutex       sync.Mutex
 	events      []cluster.Event
 	storedCount int
+	listStored  func() ([]cluster.Event, error)
+}
+
+func (p *memoryPublisher) ListStoredAlerts(_ context.Context, _ string,
+	interval clock.Interval) ([]cluster.Event, error) {
+	events, err := p.listStored()
+	return slices.DeleteFunc(events, func(event cluster.Event) bool { return !interval.Contains(event.Time) }), err
 }
 
 func (p *memoryPublisher) Publish(event cluster.Event) {
@@ -93,8 +102,9 @@ type simulation struct {
 	camera  cluster.Camera
 	nodes   []*simulatedNode
 	persons []*simulatedPerson
-	// storageOutage is an interval of steps in which the event group stores nothing.
+	// storageOutage is an interval of steps in which the event group neither stores nor lists anything.
 	storageOutage [2]int
+	storedAlerts  []cluster.Event
 	history       map[int][]string // by step
 }
 
@@ -112,6 +122,10 @@ func (s *simulation) getNode(name string) *simulatedNode {
 	return s.nodes[slices.IndexFunc(s.nodes, func(node *simulatedNode) bool { return node.name == name })]
 }
 
+func (s *simulation) hasStorageOutage() bool {
+	return s.storageOutage[0] <= s.step && s.step <= s.storageOutage[1]
+}
+
 func newSimulation(seed int) *simulation {
 	clusterClock, control := clock.New(), &eventlogtest.Control{}
 	s := &simulation{random: rand.New(rand.NewPCG(uint64(seed), 0)), start: clusterClock.Now(), history: map[int][]string{}}
@@ -123,6 +137,13 @@ func newSimulation(seed int) *simulation {
 			pools: map[cluster.Detector]*pool{}, lanes: map[*Lane]struct{}{},
 			closedReports: map[string]retainedReport{}, activePolls: map[string]bool{},
 		}})
+		node := s.getNode(name)
+		publisher.listStored = func() ([]cluster.Event, error) {
+			if s.hasStorageOutage() || s.step < node.partitionEnd {
+				return nil, errors.New("the event group is unreachable")
+			}
+			return slices.Clone(s.storedAlerts), nil
+		}
 		control.Update(func(state *eventlogtest.State) { state.Nodes = append(state.Nodes, cluster.Node{Name: name}) })
 	}
 	// Persons follow each other on three paths, with just enough time between them to be different objects.
@@ -291,6 +312,7 @@ func (s *simulation) runNode(node *simulatedNode) {
 				if message := node.inbox[index]; message.step <= s.step {
 					node.inbox, index = slices.Delete(node.inbox, index, index+1), index-1
 					message.receive()
+					node.dispatcher.group.Wait()
 				}
 			}
 		},
@@ -319,9 +341,10 @@ func (s *simulation) runNode(node *simulatedNode) {
 		s.logf("%s sends %s's alert for person %d", node.name, event.Alert.Node, *event.Alert.Class)
 	}
 	node.deliveredCount = len(publisher.events)
-	if (s.step < s.storageOutage[0] || s.step > s.storageOutage[1]) && s.random.IntN(2) == 0 {
+	if !s.hasStorageOutage() && s.random.IntN(2) == 0 {
 		for _, event := range publisher.events[publisher.storedCount:] {
 			s.persons[*event.Alert.Class].isStored = true
+			s.storedAlerts = append(s.storedAlerts, event)
 		}
 		publisher.storedCount = len(publisher.events)
 	}
@@ -432,5 +455,21 @@ func TestOwnerWaitsForPublisherThatOnlyItsPredecessorKnows(t *testing.T) {
 			s.failTest(t, seed, slices.Index(s.persons, person))
 		}
 		require.True(t, third.lane.alerts.isPublisher, "seed %d", seed)
+	})
+}
+
+// The standby's link passes video and its own alerts, but no answer, for up to 15 s.
+func TestStandbyThatHearsNothingRepeatsNoAlert(t *testing.T) {
+	runSeeds(t, func(t *testing.T, s *simulation, seed int) {
+		s.camera.Standby, s.storageOutage = "b", [2]int{}
+		faultStep := s.drawSteps(20, 200)
+		for _, person := range s.run(t, seed, func() {
+			if s.step == faultStep {
+				s.nodes[1].partitionEnd = faultStep + s.drawSteps(5, 150)
+				s.logf("b is cut off until step %d", s.nodes[1].partitionEnd)
+			}
+		}) {
+			s.failTest(t, seed, slices.Index(s.persons, person))
+		}
 	})
 }
