@@ -39,6 +39,6 @@ lint: tools web-lint web-check-bundle
 # The race detector makes the single-threaded simulations 20 times slower and has nothing to find in them.
 test-simulation:
 	go test ./internal/videolog/protocol -seeds 2000
-	go test ./internal/role/capture/analysis -run 'HealthyOwners|StandbyAlertsWhen' -seeds 2000
+	go test ./internal/role/capture/analysis -run 'HealthyOwners|StandbyAlertsWhen|StandbyOnSlow' -seeds 2000
 	scripts/run-seeds internal/role/control DeletionSimulationKeeps 2000
 	scripts/run-seeds internal/role/capture 'DrainsOfAnOrdinary|OwnerChangesBetween|StackedFaults' 2000

@@ -221,3 +221,20 @@ still score 0.5, and in parentheses the detections that daylight lacks.
 | Gain on luma only (chosen; the same for gray pictures) | 947 (0) | 930 (0) | 931 (1) |
 
 The gain makes the 99th percentile of the luma white, and is at most 4. Neither constant was tuned, and `min_confidence` is unchanged.
+
+`make benchmark-footage` at 0172f20, four runs: the model alerts on all 36 entries within 0.55 to 0.63 s, with no false alert. The slowest is still that entry.
+
+## A standby on a slow machine
+
+`slow-standby.yaml` gives one machine 0.12 cores, and another a link of 40 Mbit/s. The rules above passed it in two runs, and failed a third with
+5 second alerts. With 90 Mbit/s both runs failed, with 4 and 8. The traced standby heard nothing for seconds, while its own alerts got out.
+The wrong guess was that counting timer ticks protects a slow node: its ticks are on time when only its link is slow.
+
+| option | result |
+| --- | --- |
+| Suspect the own link when most peers are silent | Not built. The loss of a rack looks the same. |
+| Raise only after reading the stored alerts from the event group | The commit before the chosen one. A standby is then mute if its owner, control and the event group fail together: seed 280 of the simulation. |
+| The same, but only if a lane of this node has been over 600 ms late, and for at most 30 s (chosen) | Both simulations pass 3,000 seeds. The two failed scenario seeds that were repeated pass. |
+
+A node that keeps up and hears nothing cannot tell a partition from a crash, and still raises a linked second alert. A late node
+whose owner, control leader and event group are all unreachable alerts up to 30 s late.

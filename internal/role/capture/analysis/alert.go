@@ -31,8 +31,9 @@ type alert struct {
 	trackedUntil clock.Time
 	frame        analysisFrame // for the snapshot, until the event is sent or stored
 	waited       time.Duration // running time
-	// isChecked is true if the stored alerts were read after this held one became overdue.
-	isChecked bool
+	// wasNodeLate is true if any lane of this node has been late since the alert was held. isChecked is true if the stored
+	// alerts were read after it became overdue.
+	wasNodeLate, isChecked bool
 	// isSent is true once this lane has published the event. position is then the publisher's position of it, or
 	// zero while its snapshot is encoded.
 	isSent, isStored bool

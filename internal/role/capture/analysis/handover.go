@@ -19,10 +19,10 @@ import (
 //     and keeps the claim until it hears a later claimant that analyzes. It starts when each peer has answered without
 //     an earlier claim, or has been silent for maxPeerLag.
 //  3. Every other lane holds its alerts. It drops one when a publisher has analyzed confirmationMargin past it.
-//  4. It raises one when the publisher has fallen maxPeerLag behind it. Without a current report, the fault can be in
-//     its own link, so it first reads the camera's stored alerts. It holds its own for as long as that read fails.
+//  4. It raises one when the publisher has fallen maxPeerLag behind it. If its own node has been late meanwhile, the
+//     fault can be in that node's link or CPU, so it first reads the camera's stored alerts.
 //
-// Waits count running time: one refreshInterval for each timer
+// Doubt therefore ends in a second alert, never in none. Waits count running time: one refreshInterval for each timer
 // tick, however late. A process that was paused or lacks CPU does not take its own delay for its peer's.
 //
 // The methods of Lane in this file run under the dispatcher's mutex.
@@ -32,8 +32,9 @@ const (
 	confirmationMargin = 2 * cluster.MaxOnsetDifference
 	// maxPeerLag is above the frame age of a camera at the lowest sampling rate.
 	maxPeerLag = floorDueAfter + 2*detector.SlotDuration
-	// suspicionDelay is the age above which a report is not current. A lane whose peers have been silent for that long
-	// samples even under overload.
+	// maxCheckDuration is how long a late node holds an alert while the event group does not answer it.
+	maxCheckDuration = 30 * time.Second
+	// suspicionDelay is the silence of its peers after which a lane samples even under overload.
 	suspicionDelay = 2 * detector.SlotDuration
 )
 
@@ -70,8 +71,6 @@ type retainedReport struct {
 type peerState struct {
 	report  alertReport   // the latest, without its alerts
 	silence time.Duration // running time since that report
-	// pollAge and answerAge are the running times since the start of the latest poll, and of the latest answered one.
-	pollAge, answerAge time.Duration
 	// hasAnswered is true if the peer has answered a poll with this lane's current claim.
 	hasAnswered bool
 }
@@ -185,7 +184,6 @@ func (l *Lane) applyPoll(name string, report alertReport) {
 // applyAnswer takes the report with which the node name has answered this lane's report sent.
 func (l *Lane) applyAnswer(name string, sent, report alertReport) {
 	if peer := l.alerts.peers[name]; peer != nil {
-		peer.answerAge = peer.pollAge
 		peer.hasAnswered = sent.HasClaim == l.alerts.hasClaim && sent.Term == l.alerts.term
 	}
 	for _, other := range report.ActivePeers {
@@ -206,7 +204,7 @@ func (l *Lane) applyReport(name string, report alertReport) {
 }
 
 // advanceRunningTime runs at each timer tick. After a pause of this process, which fails its polls, the waits restart.
-func (l *Lane) advanceRunningTime(wasPaused bool) {
+func (l *Lane) advanceRunningTime(wasPaused, isNodeLate bool) {
 	advance := func(wait *time.Duration) {
 		if wasPaused {
 			*wait = 0
@@ -216,11 +214,11 @@ func (l *Lane) advanceRunningTime(wasPaused bool) {
 	state, progress := &l.alerts, l.alerts.openedAt
 	for _, peer := range state.peers {
 		advance(&peer.silence)
-		peer.pollAge, peer.answerAge = peer.pollAge+refreshInterval, peer.answerAge+refreshInterval
 		progress = max(progress, peer.report.Published.End)
 	}
 	for _, next := range slices.Concat(state.held, state.known) {
 		advance(&next.waited)
+		next.wasNodeLate = next.wasNodeLate || isNodeLate
 	}
 	state.isPeerLate = state.arePeersSilent(suspicionDelay) ||
 		len(state.peers) > 0 && l.dispatcher.config.Clock.Now().Sub(progress) > maxPeerLag
@@ -288,10 +286,8 @@ func (l *Lane) decideHeldAlerts() {
 	state := &l.alerts
 	var uncheckedAlerts []*alert
 	state.held = slices.DeleteFunc(state.held, func(held *alert) bool {
-		areReportsCurrent := true
 		var peerLead time.Duration // how far a publisher that saw the entry has analyzed past the alert
 		for _, peer := range state.peers {
-			areReportsCurrent = areReportsCurrent && peer.answerAge <= suspicionDelay
 			if published := peer.report.Published; published.Start <= held.stay.First.Time {
 				lead := published.End.Sub(held.event.Time)
 				if lead-peer.report.TimeError >= confirmationMargin {
@@ -306,7 +302,7 @@ func (l *Lane) decideHeldAlerts() {
 		}
 		switch {
 		case len(state.peers) == 0 || held.waited-peerLead < maxPeerLag:
-		case areReportsCurrent || held.isChecked:
+		case !held.wasNodeLate || held.isChecked || held.waited >= maxCheckDuration:
 			l.raiseAlert(held)
 			return true
 		default:

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/captureapi"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 )
@@ -63,21 +64,31 @@ func (d *Dispatcher) preparePolls(elapsed time.Duration) map[string]*outgoingPol
 	maps.DeleteFunc(d.closedReports, func(_ string, report retainedReport) bool {
 		return time.Now().After(report.expiresAt)
 	})
-	polls := map[string]*outgoingPoll{}
+	polls, isNodeLate := map[string]*outgoingPoll{}, d.hasLateLane()
 	for lane := range d.lanes {
-		lane.advanceRunningTime(elapsed > maxPeerLag)
-		for name, peer := range lane.alerts.peers {
+		lane.advanceRunningTime(elapsed > maxPeerLag, isNodeLate)
+		for name := range lane.alerts.peers {
 			if !d.activePolls[name] {
 				d.activePolls[name] = true
 				polls[name] = &outgoingPoll{alertPoll: alertPoll{d.config.NodeName, map[string]alertReport{}}}
 			}
 			if poll := polls[name]; poll != nil {
-				peer.pollAge = 0
 				poll.Reports[lane.camera.ID], poll.lanes = lane.makeAlertReport(), append(poll.lanes, lane)
 			}
 		}
 	}
 	return polls
+}
+
+// hasLateLane disregards a lane that has stopped. It runs under the mutex.
+func (d *Dispatcher) hasLateLane() bool {
+	now := d.config.Clock.Now()
+	for lane := range d.lanes {
+		if age := now.Sub(lane.newestAnalyzed); age > cluster.MaxOnsetDifference && age < maxCheckDuration {
+			return true
+		}
+	}
+	return false
 }
 
 func (d *Dispatcher) finishPoll(name string, poll *outgoingPoll, reports map[string]alertReport, err error) {

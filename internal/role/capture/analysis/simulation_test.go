@@ -458,14 +458,14 @@ func TestOwnerWaitsForPublisherThatOnlyItsPredecessorKnows(t *testing.T) {
 	})
 }
 
-// The standby's link passes video and its own alerts, but no answer, for up to 15 s.
-func TestStandbyThatHearsNothingRepeatsNoAlert(t *testing.T) {
+// The standby's link passes its own alerts and late video, but no answer, for up to 15 s.
+func TestStandbyOnSlowLinkRepeatsNoAlert(t *testing.T) {
 	runSeeds(t, func(t *testing.T, s *simulation, seed int) {
 		s.camera.Standby, s.storageOutage = "b", [2]int{}
 		faultStep := s.drawSteps(20, 200)
 		for _, person := range s.run(t, seed, func() {
 			if s.step == faultStep {
-				s.nodes[1].partitionEnd = faultStep + s.drawSteps(5, 150)
+				s.nodes[1].partitionEnd, s.nodes[1].lagSteps = faultStep+s.drawSteps(5, 150), s.drawSteps(7, 20)
 				s.logf("b is cut off until step %d", s.nodes[1].partitionEnd)
 			}
 		}) {
