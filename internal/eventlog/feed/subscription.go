@@ -13,6 +13,8 @@ const (
 	// maxQueuedEvents bounds each of a subscription's two queues. Events are shared, so a full queue
 	// costs 24 bytes an entry.
 	maxQueuedEvents = 2 * maxRecentEvents
+	// maxQueuedDataSize bounds the Data of the queued transient events, which grows with a capture node's cameras.
+	maxQueuedDataSize = 16 << 20
 	// maxDrainCount bounds one Drain, so that an alert waits behind few segment events.
 	maxDrainCount = 256
 )
@@ -31,12 +33,13 @@ type Subscription struct {
 	ready   chan struct{}
 
 	// The feed's mutex protects the rest.
-	resumable    []Delivery
-	transient    []*cluster.Event
-	replayed     <-chan Delivery // non-nil while events are replayed from the record nodes
-	cancelReplay context.CancelFunc
-	cursor       string
-	err          error
+	resumable         []Delivery
+	transient         []*cluster.Event
+	transientDataSize int
+	replayed          <-chan Delivery // non-nil while events are replayed from the record nodes
+	cancelReplay      context.CancelFunc
+	cursor            string
+	err               error
 }
 
 func newSubscription(feed *Feed, filter Filter, cursor string) *Subscription {
@@ -78,6 +81,7 @@ func (s *Subscription) Drain(buffer []Delivery) ([]Delivery, error) {
 		buffer = append(buffer, Delivery{delivery.Event, s.cursor})
 	}
 	for _, event := range takeFirst(&s.transient) {
+		s.transientDataSize -= len(event.Data)
 		buffer = append(buffer, Delivery{event, s.cursor})
 	}
 	if len(s.resumable)+len(s.transient)+len(s.replayed) > 0 {
@@ -140,6 +144,9 @@ func (s *Subscription) offerTransient(event *cluster.Event) {
 	if s.err == nil && s.matchesEvent(event) {
 		s.transient = append(s.transient, event)
 		s.announceQueue(len(s.transient))
+		if s.transientDataSize += len(event.Data); s.transientDataSize > maxQueuedDataSize {
+			s.terminate(eventlog.ErrOverflow)
+		}
 	}
 }
 
