@@ -75,6 +75,33 @@ tunnels. The numbering continues [separate-machines.md](separate-machines.md). R
 
 `TCP_RTO_MIN_US` by itself, on `impaired-links.yaml`, alternated: the worst alert was 457 and 511 ms without it, and 319 and 341 ms with it.
 
+## When a link's rate falls
+
+At 6,000 cameras, an alert that began 0.1 s after the links were capped took 1.38 s. A limit grows to its maximum on a free link, and shrinks only after
+a round trip through the new queue. A capped link therefore received up to 2 MiB from **each** gateway, and a gateway 8 MiB of reads, which take 450 ms at 150 Mbit/s.
+The bytes in flight are now also bounded by those that the window delivered recently, a sum that decays over twice the target delay. It falls with the link's
+rate, and the gateways that share a client's link together send no more than that link has just carried.
+
+On a simulated link, that shortens the longest queue from 200 to 158 ms for sends and from 245 to 174 ms for reads. **On real sockets it gains little.**
+The reproduction has 160 cameras, 334 playbacks, five gateways, one of them lossy, and ten readers of every event. Its build was patched for the VMs' MTU of 60,000, and padded
+the `analysis` events to 70 KB, or 56 Mbit/s. Three runs each, alternated, with caps of 150 Mbit/s for 5 s:
+
+| window | worst alert, ms | with only a gateway's link capped | a gateway's RSS growth, MiB |
+| --- | --- | --- | --- |
+| The adaptive limit | 536, 644, 570 | 417, 644, 570 | 280, 266, 273 |
+| And the delivered bytes | 540, 602, 523 | 378, 424, 344 | 260, 268, 268 |
+
+**Bulk events matter more than video.** In longer runs with the adaptive limit and the padding, the worst alerts took 642, 1,028 and 518 ms and a gateway grew by 442 to 603 MiB.
+Without the padding, and with the new bound, they took 358, 276 and 350 ms and it grew by 134 to 158 MiB. I first credited that to the window: a rebase had silently disabled the padding.
+Two things follow. A subscription's queue was bounded only by count, and now also by size. And the events that a gateway **receives** pass no window, so on a capped
+inbound link they share a queue with alerts. That is not fixed, and is the likeliest cause of the 1.38 s; nothing here has run on separate machines.
+
+On free links with 500 playbacks, the p99 of a playback's start was 157 and 132 ms before, and 224 and 118 ms after.
+`BenchmarkVideo` exports 951, 942 and 1,119 MB/s before, and 1,035, 1,075 and 1,289 with this and the gathered writes below.
+
+**A wrong guess:** that the capped queue was short and dropped alerts, so that the limit should follow retransmissions. With a queue of 256 KiB, no alert took over 309 ms
+in any of these runs. That controller was written and discarded.
+
 ## Memory
 
 Each playback held a copy of its fragment beside the shared segment, and the cache's size did not count segments in use. Fragments
@@ -83,6 +110,19 @@ now refer to the segment. With 167 playbacks of 150 cameras on one gateway, grow
 With all 500 on one gateway it did not fall (244 before; 264 and 280 after): 145 MB are the distinct segments that paced players are in the middle of.
 Before the window, the kernel's send buffers held much of that. Dropping a waiting player's segment would bound it, at the price of reading
 the segment again for each 100 KB that the player accepts. That was not built.
+
+A gateway that takes over 250 playbacks of 240 cameras beside its own 250 held, at its peak: 111 MB of segments in use, 30 MB of idle or rounded-up buffers, 26 MB of stacks,
+35 MB of other live heap, and about 70 MB of garbage and partly used spans. Each waiting player also held a write buffer of 64 KiB, 21 MB in all. A write now gets one
+only while it is granted. The growth was 316 MiB before that (one run) and 257 to 278 MiB after it (five runs), so **the target of 128 MiB is still missed**.
+
+| further option | why not |
+| --- | --- |
+| Free the sent part of a segment that has one viewer | Two thirds of the bytes have one viewer, and half of those are sent: about 35 MB, for more reads. |
+| Read segments in parts | A segment is authenticated as a whole, so it needs a new stored format. It is the only option that bounds the video for each viewer. |
+| Let the kernel hold the rest | It lowers the RSS and uses more memory, outside the window. |
+
+Reads of single segments are a second source: each is loaded before it waits for the window. With the checker on the same gateway, the buffers grew by 90 MB within a
+second while the players' segments did not. Only `--max-video-streams` bounds that.
 
 ## A browser, and nginx
 
