@@ -22,3 +22,7 @@ for every pair among twelve.
 
 `loopback.Reservations` is now the only port allocator. Programs other than faircam can still take a
 reserved port; the node then exits with an error that names it.
+
+**Event stores in tests.** `TestWipedMemberCountsForNothingUntilItHasCopied` failed once, with a read that should have had no quorum. Its stores
+listened on port 0, and all tests share one certificate authority. Starting another test's store on the stopped member's port gives the same
+failure, although that run's own cause is not proven. `eventlogtest.Cluster` now reserves its ports.

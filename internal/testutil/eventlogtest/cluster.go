@@ -21,6 +21,7 @@ import (
 	"github.com/faircam/faircam/internal/eventlog/membership"
 	"github.com/faircam/faircam/internal/eventlog/publisher"
 	"github.com/faircam/faircam/internal/eventlog/store"
+	"github.com/faircam/faircam/internal/testutil/loopbacktest"
 	"github.com/faircam/faircam/internal/testutil/nodetest"
 )
 
@@ -108,7 +109,9 @@ func (c *Cluster) StartStore(name string, options store.Options, nodeOptions ...
 		options.Directory = c.t.TempDir() + "/events"
 	}
 	_, isKnown := c.GetNode(name)
-	env := c.AddNode(c.t, name, cluster.RoleRecord, nodeOptions...)
+	// All tests share one certificate authority, so another test's store must not get the port of a stopped one.
+	reservePort := func(config *node.Config) { config.Listen = loopbacktest.ReserveAddress(c.t) }
+	env := c.AddNode(c.t, name, cluster.RoleRecord, slices.Insert(slices.Clone(nodeOptions), 0, reservePort)...)
 	if !isKnown {
 		c.UpdateNode(name, func(added *cluster.Node) { added.JoinedAt = env.Clock.Now() })
 	}
