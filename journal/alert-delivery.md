@@ -90,8 +90,9 @@ the `analysis` events to 70 KB, or 56 Mbit/s. Three runs each, alternated, with 
 | --- | --- | --- | --- |
 | The adaptive limit | 536, 644, 570 | 417, 644, 570 | 280, 266, 273 |
 | And the delivered bytes | 540, 602, 523 | 378, 424, 344 | 260, 268, 268 |
+| And queued events bounded by size; two later runs | **995**, 445 | 510, 288 | 183, 186 |
 
-**Bulk events matter more than video.** In longer runs with the adaptive limit and the padding, the worst alerts took 642, 1,028 and 518 ms and a gateway grew by 442 to 603 MiB.
+The 995 ms was not traced. **Bulk events matter more than video.** In longer runs with the adaptive limit and the padding, the worst alerts took 642, 1,028 and 518 ms and a gateway grew by 442 to 603 MiB.
 Without the padding, and with the new bound, they took 358, 276 and 350 ms and it grew by 134 to 158 MiB. I first credited that to the window: a rebase had silently disabled the padding.
 Two things follow. A subscription's queue was bounded only by count, and now also by size. And the events that a gateway **receives** pass no window, so on a capped
 inbound link they share a queue with alerts. That is not fixed, and is the likeliest cause of the 1.38 s; nothing here has run on separate machines.
