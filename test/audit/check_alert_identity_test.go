@@ -67,11 +67,12 @@ func (a *audit) hasPartitionedStandby(cameraID string, during interval) bool {
 	})
 }
 
-// isMovedDuringUpgrade reports whether the camera changed owner around an intrusion that precedes the upgrade's end.
+// isMovedDuringUpgrade reports whether the camera changed owner in a fault around an intrusion that precedes the
+// upgrade's end.
 func (a *audit) isMovedDuringUpgrade(cameraID string, intrusion interval) bool {
-	assignments := a.listAssignments(cameraID, intrusion.addMargin(alertLatencyLimit))
-	return intrusion.Start.Before(a.upgradeEnd) && slices.ContainsFunc(assignments, func(assigned camera) bool {
-		return assigned.Owner != assignments[0].Owner
+	return intrusion.Start.Before(a.upgradeEnd) && a.hasFault(intrusion, func(fault faultRecord) bool {
+		assignments := a.listAssignments(cameraID, fault.interval)
+		return slices.ContainsFunc(assignments, func(assigned camera) bool { return assigned.Owner != assignments[0].Owner })
 	})
 }
 

@@ -13,6 +13,8 @@ const (
 	failoverGapTarget   = 2500 * time.Millisecond
 	slowNodeGapTarget   = 4 * time.Second
 	leaderLossGapTarget = 6 * time.Second
+	// releaseGapTarget replaces failoverGapTarget for nodes of the previous release.
+	releaseGapTarget = 4 * time.Second
 )
 
 var cameraCauses = []string{
@@ -42,6 +44,8 @@ func (a *audit) getGapTarget(during interval) time.Duration {
 		return fault.name == "throttle/capture" || fault.name == "starve/capture"
 	}):
 		return slowNodeGapTarget
+	case during.End.Before(a.upgradeEnd):
+		return releaseGapTarget
 	}
 	return failoverGapTarget
 }
