@@ -508,3 +508,91 @@ No run of the current product found a lost or changed segment, a silent hole or 
 After a restore, a removed user existed until a record node reconnected (0.2 and 0.4 s). eb6a2aa gave that check 15 s after it had failed twice,
 although the finding was true. 067137e [fixed it](revocation.md#credentials-after-a-restore). The check has no allowance again, and now also
 judges the restored gateway's first reply.
+
+## Sixth audit
+
+A model that wrote none of the product, and changed none of it, audited the changes since cff4a10. Data was on a memory file system,
+and the machine had other load.
+
+### Promises that the audit did not check
+
+| promise | change |
+| --- | --- |
+| P4: frame age under 3 s | The long audit follows the `analysis` events of every gateway. The age includes their delivery. |
+| An output gets every alert at least once | The long audit has a webhook receiver, which needs each stored alert or one in its `same_as`. |
+| A failover gap of 2.5 s, 4 s for a slow machine, and 6 s with the control leader | One limit of 4 s had served for all: too lax for a crash, and a false finding for a rack with the leader (5.0 s, seed 61309). Each fault now has its own. |
+| Reads of other cameras and of alerts work while a capture node fails | Any capture fault had excused every failed read. It now excuses only that node's cameras. |
+
+An executable that skipped 4 s of one camera's frames, and dropped another camera's webhooks, failed the two new checks (seed 81201).
+
+Still not checked: fsync, overload and the sampling rates, slow links and disks, MQTT and a slow webhook, access by site, real detectors,
+the counts of skipped frames, and any target at scale. Intrusions last 3 s, so no run has an object that stays through a failover for over 5 s.
+
+### Review of the fifth audit's corrections
+
+| correction | verdict |
+| --- | --- |
+| Faults wait for the event group's five members (31801b9) | Accepted. A new cluster does not survive two failures in its first seconds. |
+| Repaired copies count as a camera's location (31801b9) | Accepted. It excuses only reads of cameras with a segment on both failed nodes. |
+| An alert delivered inside a cut-off rack is listed only after the partition (31801b9) | Accepted. It must still be stored. |
+| A `discontinuity` without a missing frame, while both copies are down (31801b9) | Accepted: the design requires it for an unreadable tail. |
+| A linked second ID of a `critical` camera during any capture partition (31801b9) | **Too wide.** It now needs that camera's own standby to be cut off. The design allows a second ID only for a failed owner, but a standby cannot tell the two apart. |
+| A linked second ID of any camera before an upgrade ends (f51ae75) | **Too wide.** The changelog states it for a camera that moves, which the check now requires. |
+| 15 s for a removed user after a restore (eb6a2aa) | Not justified, and removed with the fix in 067137e. The check is now stricter than before it. |
+
+### Review of changed tests
+
+Every diff of a test, scenario or checker that removes a line was read.
+
+| change | as strict? | verdict |
+| --- | --- | --- |
+| Three handover tests replaced by a simulation (9ee6ca1) | Stricter without a failure; **not** with one | It no longer required at most two IDs, or their link, and limited an event outage before a crash to 2 s. Both are restored for crashes and partitions, and 12,000 seeds pass. Pauses: F2. |
+| Both checkers accept `possibly_same_as` as a link (9ee6ca1) | **No** | The same pairs pass, but such a pair is now two rows, two states and two messages. The design demands `same_as` after a crash, although its own rule cannot match an alert without an onset. Accepted, since one row could hide a person. The long audit now requires `same_as` for a `critical` camera, and counts the others: F3. |
+| A successor's link is tested after a stay of 1 s, not 10 s; the case "continued elsewhere" is deleted (9ee6ca1) | **No** | The tests follow a removed feature. Someone who has stayed over 5 s alerts again without any link. |
+| `TestFullDisks` judges whichever segment is evicted, not the oldest (847858a) | **No** | Changed by this audit after a failure: F1. |
+| Status 404 for an alert that only a cut-off rack has delivered (add1e0b) | **No** | Changed by this audit after a failure of `racks`. The majority cannot know that alert, and it must still be stored. The repeat of that seed did not exercise the change. |
+| `BenchmarkLimits` stops at 6,000 holds, not 100,000 (eab8089) | **No** | The step was added and removed within the hour. The documented limit is unmeasured. |
+| Browser tests: setup calls are repeated three times after 503, a test has 300 s instead of 120 s, and playback 2 minutes instead of 30 s to pass the present (9b53e1a) | **No** | Accepted: they are not measurements, and a lasting failure still fails. |
+| Browser tests: losses are acknowledged until the banner ends; a blended B-frame reads as its earlier second; the gap's player starts paused | Slightly weaker | Accepted. Frame steps now cross a segment boundary at every frame rate, which is stricter. |
+| The model's red test picture has ten bright rows (0172f20) | Yes | It keeps the gain at 1. The expected values are unchanged. |
+| Shards get the cameras of few owners (47945cb); `measureClock` repeats until its samples agree (7ce796c) | Yes | Each camera still has one shard. The checker loads the cluster less than before. |
+| The alert simulation's nodes can list stored alerts (6f2f656); test event stores reserve their ports (a939625) | Yes | No assertion changed, and a simulation and a scenario of a slow standby were added. |
+| `isAccepted` also needs a reply without an error; seals are checked for domains; outputs are checked for ETags | Stricter | |
+
+### Findings
+
+| | finding | cause | state |
+| --- | --- | --- | --- |
+| F1 | With every disk full, one of three nodes kept the run's first 36 s for as long as the test ran, while the two others evicted all later video. The loss was reported as `disk_full`. | From the logs: writers stopped offering segments to that node, and a node evicts only for an offered one. | Open. The design orders evictions only within a node. Seen in 2 of 25 runs. |
+| F2 | In 2,000 seeds of the handover simulation, a paused owner gave 435 persons a second ID: 48 matched by onset, 168 by position and 219 not at all. Seed 2169 gave one person three. | The resumed owner alerts on whoever is in the zone before it has heard its peers. | Open. Both checkers permit unlinked IDs after a pause. |
+| F3 | In two runs of `capture`, 27 of 480 intrusions had several IDs, and 25 of those lacked `same_as`. | By reading: a successor without a standby has seen no onset. | As documented. |
+
+### Runs
+
+"Short tests" is `go test -race ./test/audit`. Other rows are `test/audit/run 2m SEED JOBS 62b128f PARTS`, on 10 vCPUs.
+
+| commit | seed | parts | faults | findings |
+| --- | --- | --- | --- | --- |
+| b4f0e24, with the new checks | 81001 | `capture`, `recovery`, `pairs`, `wide` | 45 | none |
+| 742f7ab | 81101 | `control`, `gateway`, `racks`, upgrades | | **No result.** All five clusters, two of them of 62b128f, were starved from their start and timed out. Each needed over 2 vCPUs, and browser tests ran on reserved ones. |
+| 742f7ab | 81101 | `racks`, upgrades | 38 | `racks` failed with the 404 above. |
+| add1e0b | 81101 | `control`, `gateway`, `racks` | 42 | none |
+| add1e0b | 81301 | `capture`, `storage`, `minimal` | 43 | none |
+| 0571550 | 1 | short tests, twice | 38 | `TestFullDisks` failed once: F1. |
+| 847858a | 1 | `TestFullDisks`, 20 times | | none |
+| 847858a | 1 | short tests, twice | 38 | none |
+
+### Final run
+
+`test/audit/run 2m 82001 6 62b128f` ran once at 2fe2d15, on 20 vCPUs. **The run failed:** 11 of its 13 parts passed. It had 159 faults,
+and checked 367,712 frames, 1,328 intrusions, 80,581 frame ages, 1,298 webhook alerts and 3,502 writes. It found no lost or changed segment,
+silent hole, missed or late alert, or lost write. 16 intrusions had a second ID, 11 of them without `same_as`.
+
+| part | finding | cause |
+| --- | --- | --- |
+| `crash-upgrade`, `rolling-upgrade` | `late/failover`: gaps of 2.72 and 2.80 s | Both kills preceded the upgrade, so every node ran 62b128f. The new limit of 2.5 s was wrongly applied to that release. |
+| `rolling-upgrade` | `alert-duplicated`: two linked IDs, 11 ms apart, one from each release | A capture node of 62b128f was being drained. Its moves began 3.52 s before the onset, and the narrowed rule looked back 3.5 s. That this camera was among them is inferred: no log names it. |
+| `racks` | A note: 5.7 s of lag with two record nodes cut off in different racks | As documented. |
+
+All three failures come from rules that this audit had tightened, and the rules of cff4a10 accept them. **Both rules were changed after the failure, and
+not run again:** the release keeps its limit of 4 s, and a camera may move at any time of the fault. So no whole run has passed at this commit.
