@@ -48,3 +48,13 @@ leadership, and the killed record node was declared down only after 9.7 s.
 
 Failed P3: a `critical` camera alerted twice, 3 s after its owner's machine was limited to 0.2 cores. That machine's earlier video was stored after 22.1 s, when
 the limit ended, and its RSS grew by 168 MiB. It had spent its CPU on live sessions that were no longer its own. Every other target was met.
+
+## The same at `2fe2d15`, seed 2605
+
+No second alert, but it failed P2: one gap of 280 ms, between two imports of the node with the capped link, said `camera_stalled`. A node takes the blame for such
+gaps on a tick that has seen its lost trial. This node's view went straight from owning the camera to not having it, and the pipeline ended without the move.
+It now fetches the move and revises its gaps as it ends; `TestSlowOwnerWhoseViewSkipsItsMoveStillTakesTheBlame` reproduces the two imports. I rejected
+distrusting every connectivity cause next to an import in the gap index, because standbys and drains import too, beside true faults of the camera.
+
+The machine at 0.2 cores again stored its earlier video only after 22.8 s, although one host gives 6.2 s. Control heard it for 2 of the 20 s, and its record node
+went on writing up to 40 MB/s. That is the likely consumer of its CPU; it was not profiled.

@@ -160,6 +160,27 @@ func TestSlowOwnerReleasesItsSessionAndImportsWhatItHolds(t *testing.T) {
 	})
 }
 
+func TestSlowOwnerWhoseViewSkipsItsMoveStillTakesTheBlame(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
+		c.assignCamera("capture-0", "")
+		time.Sleep(5 * time.Second)
+		nodes[0].setPartitioned(true)
+		nodes[0].isStalled.Store(true)
+		time.Sleep(500 * time.Millisecond)
+		nodes[0].isStalled.Store(false)
+		time.Sleep(800 * time.Millisecond)
+		nodes[0].isStalled.Store(true)
+		c.moveCamera("capture-1", "", c.runTrial(nodes[1], cluster.MoveOwnerFailing, time.Minute))
+		time.Sleep(2 * time.Second)
+		require.True(t, c.getCamera().Epochs[0].IsFinal())
+		nodes[0].setPartitioned(false)
+		time.Sleep(15 * time.Second)
+		require.Zero(t, c.countLostFrames(c.requireValidLog(), nodes))
+		require.True(t, c.hasGapEvent(cluster.CauseCaptureStalled, 5*time.Second), "the gap between two imports")
+	})
+}
+
 func TestLateOwnerWhoseLogAdvancesFinishesItsVideoWithoutAnImport(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})

@@ -233,8 +233,7 @@ func (p *pipeline) hasLostTrial() bool {
 		(p.lateUntil.load().Sub(move.Time) > redialInterval || p.isStorageLate.Load())
 }
 
-// observeReceiveDelay runs on each tick. After a lost trial, the gaps since the session became late are this node's
-// fault and not the camera's. They are the camera's if the session had recovered before the move.
+// observeReceiveDelay runs on each tick.
 func (p *pipeline) observeReceiveDelay(now clock.Time) {
 	if p.getReceiveDelay(now) > cluster.MaxTimelyDelay {
 		if now.Sub(p.lateUntil.load()) > stallThreshold {
@@ -245,6 +244,12 @@ func (p *pipeline) observeReceiveDelay(now clock.Time) {
 	if p.isOwner() {
 		p.isStorageLate.Store(p.getRecordNodeWait(now) > nodeStallThreshold)
 	}
+	p.reviseLateGaps(now)
+}
+
+// reviseLateGaps blames this node, after a lost trial, for the gaps since its session became late. They are the
+// camera's if the session had recovered before the move.
+func (p *pipeline) reviseLateGaps(now clock.Time) {
 	move, hasMoved := p.getLostMove()
 	// A gap in the log after the successor's first keyframe was in the successor's session too.
 	interval := clock.Interval{Start: p.lateSince.load(), End: move.FirstKeyframe}

@@ -115,6 +115,7 @@ func (p *pipeline) run(ctx context.Context) {
 	close(inputEnded)
 	defer time.AfterFunc(flushTimeout, stopWriting).Stop()
 	group.Wait()
+	p.reviseFinalGaps(context.WithoutCancel(ctx))
 }
 
 func (p *pipeline) update(camera cluster.Camera) {

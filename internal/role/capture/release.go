@@ -20,6 +20,28 @@ func (p *pipeline) leaveView() {
 	}
 }
 
+// setLastMove is for a camera that left the view before its move showed.
+func (p *pipeline) setLastMove(move cluster.Move) {
+	if known := p.camera.Load(); known.LastMove != move {
+		updated := *known
+		updated.LastMove = move
+		p.camera.CompareAndSwap(known, &updated)
+	}
+}
+
+// reviseFinalGaps runs when the pipeline ends, which can be before any tick has seen the move that ended it.
+func (p *pipeline) reviseFinalGaps(ctx context.Context) {
+	now := p.env.Clock.Now()
+	if hasLeftView := p.camera.Load().Owner == ""; hasLeftView && now.Sub(p.lateUntil.load()) <= stallThreshold {
+		ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
+		defer cancel()
+		if camera, err := p.control.FetchCamera(ctx, p.id); err == nil {
+			p.setLastMove(camera.LastMove)
+		}
+	}
+	p.reviseLateGaps(now)
+}
+
 // getLostMove returns the move by which this pipeline lost the camera, if it has not had it since.
 func (p *pipeline) getLostMove() (cluster.Move, bool) {
 	move := p.camera.Load().LastMove
@@ -84,11 +106,7 @@ func (p *pipeline) isSessionNeeded(ctx context.Context) (bool, error) {
 	if err != nil {
 		return true, err
 	}
-	if known := p.camera.Load(); known.LastMove != camera.LastMove { // The camera left the view before the move showed.
-		updated := *known
-		updated.LastMove = camera.LastMove
-		p.camera.CompareAndSwap(known, &updated)
-	}
+	p.setLastMove(camera.LastMove)
 	statuses, err := p.fetchStatuses(camera.Owner, []string{p.id}, false)
 	if len(statuses) == 0 {
 		return true, err
