@@ -596,3 +596,43 @@ silent hole, missed or late alert, or lost write. 16 intrusions had a second ID,
 
 All three failures come from rules that this audit had tightened, and the rules of cff4a10 accept them. **Both rules were changed after the failure, and
 not run again:** the release keeps its limit of 4 s, and a camera may move at any time of the fault. So no whole run has passed at this commit.
+
+## Seventh audit
+
+A model that wrote none of the code or tests repeated the final run, and reviewed the sixth audit's own corrections. It changed no test or limit.
+
+### Run
+
+`test/audit/run 2m 82001 6 62b128f` ran once at da7dc36, on 20 vCPUs. **The run failed:** 12 of its 13 parts passed, both upgrades among them. It had 158 faults,
+and checked 367,168 frames, 1,320 intrusions, 80,013 frame ages, 1,293 webhook alerts and 3,385 writes. It found no lost or changed segment,
+silent hole, missed or late alert, or lost write. 21 intrusions had a second ID, 14 of them without `same_as`; the rules permit 20. No whole run has passed yet.
+
+| part | finding | state |
+| --- | --- | --- |
+| `control`, seed 82003 | `alert-duplicated`: a `critical` camera alerted twice for one intrusion as it returned from `reject_auth`. No capture node had failed. | **Open product fault**, G1. |
+| `racks` | A note: up to 7.3 s of lag in the printed examples, with two record nodes cut off | As documented. It was 5.7 s at 2fe2d15. |
+| `capture` | A note: no consumer received 18 `segment` events during `partition-outbound/capture` | As documented: these events are not replayed. |
+
+G1: the camera accepted its password again at 05.2 s, and the intrusion lasted from 09.6 to 12.6 s. The first alert's frame is from 10.1 s and was published
+1,342 ms later. The second's is from 12.0 s and was published after 2 ms. Neither has an onset or `same_as`, so they are two rows and two messages, linked only by
+`possibly_same_as`. By reading, since no log names the nodes: the standby reconnected first, found the object in the zone, and raised its held alert after
+`maxPeerLag`. The owner reconnected 1.9 s after it, and could not match an alert without an onset. The README and docs/alerts.md state a second alert
+only for a failed, slow or partitioned capture node. The same seed passed this part at 2fe2d15, and da7dc36 changes no alert code.
+
+### Review of the sixth audit's corrections
+
+| change | was the old test wrong? | as strict for today's product? |
+| --- | --- | --- |
+| A gap of 4 s before an upgrade ends (c3f5be0) | Yes. The target of 62b128f was 4 s, and it measured 2.9 to 3.5 s. | Yes, for a failover. The rule goes by time and not by a node's release, but `upgrade/capture` permits no gap, and the only single kill precedes the upgrade. |
+| A linked second ID for a move at any time of an upgrade's fault (c3f5be0) | Probably. The changelog permits it for a move between releases, but the camera's move was inferred. | **Not quite.** Only the upgrade parts are affected. There it also excuses a move between two upgraded nodes, which must repeat no alert, and an intrusion long before or after the move. |
+| `TestFullDisks` judges any evicted segment (847858a) | **Only by the design**, which orders evictions within a node. P1 to P5 give no order, but docs/operate.md says "The oldest unheld video is evicted", and the old test checked that. | **No.** Cause, problem and hold are still checked. This test would now pass if the newest video were evicted first. F1 stays open, and that sentence is wrong across nodes. |
+| Status 404 for an alert delivered in a cut-off rack (add1e0b) | Yes. Delivery never waits for storage, so the majority can lack that alert. It must still be stored. | **Not quite.** It also excuses an alert that the refusing gateway had delivered itself, since it reads only the first consumer's deliveries, and it lasts through the recovery after the partition. This run did not exercise it either. The reply, "does not exist or has expired", is untrue for such an alert. |
+
+### Review of da7dc36
+
+`TestSlowOwnerWhoseViewSkipsItsMoveStillTakesTheBlame` passes 20 of 20 runs with `-race`, and fails 10 of 10 on its last assertion without the call of
+`reviseFinalGaps`. It requires a valid log, no lost frame and a `capture_stalled` event for that gap. It does not query the gap index, so the listed cause is not asserted.
+
+The change is sound by reading: it applies the tick's own rule once more, under the same mutex, and a repeated revision publishes nothing. Two limits remain, both untested.
+The move is fetched once, so the camera keeps the blame if that call fails. The call can also take 5 s, which delays the import of pending video, and a new
+pipeline if the camera returns to that node.
