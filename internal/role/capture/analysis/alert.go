@@ -183,9 +183,11 @@ func (l *Lane) sendAlert(known *alert) {
 	})
 }
 
-// isExpired reports whether no object of this lane, or of one that keeps up with it, can still match stay.
+// isExpired reports whether no object of this lane, or of one that keeps up with it, can still match stay. The
+// lane's next frame follows its newest one or, after an outage, is current.
 func (l *Lane) isExpired(stay tracking.Stay) bool {
-	return l.newestAnalyzed != 0 && l.newestAnalyzed.Sub(stay.Last.Time).Abs() > alertRetention
+	return l.newestAnalyzed != 0 && l.newestAnalyzed.Sub(stay.Last.Time).Abs() > alertRetention &&
+		l.dispatcher.config.Clock.Now().Sub(stay.Last.Time).Abs() > alertRetention
 }
 
 // pruneKnownAlerts notes which alerts are stored, and removes the expired ones.

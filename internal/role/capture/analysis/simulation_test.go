@@ -473,3 +473,23 @@ func TestStandbyOnSlowLinkRepeatsNoAlert(t *testing.T) {
 		}
 	})
 }
+
+// The camera sends nothing for 10 s, and the standby reconnects first. Only an alert that it raises while the owner's
+// first frame is analyzed can have a second ID.
+func TestOwnerThatReconnectsLastRepeatsNoAlertOfItsStandby(t *testing.T) {
+	runSeeds(t, func(t *testing.T, s *simulation, seed int) {
+		const outageStep, standbyStep = 5 * stepsPerSecond, 15 * stepsPerSecond
+		s.camera.Standby = "b"
+		ownerStep := standbyStep + s.drawSteps(0, 60)
+		s.persons = slices.DeleteFunc(s.persons, func(person *simulatedPerson) bool { return person.entryStep < standbyStep })
+		for _, person := range s.run(t, seed, func() {
+			s.nodes[0].lacksSubstream = outageStep <= s.step && s.step < ownerStep
+			s.nodes[1].lacksSubstream = outageStep <= s.step && s.step < standbyStep
+		}) {
+			if firstStep := slices.Min(slices.Collect(maps.Values(person.alertSteps))); firstStep < ownerStep-stepsPerSecond/2 ||
+				firstStep > ownerStep+stepsPerSecond/2 {
+				s.failTest(t, seed, slices.Index(s.persons, person))
+			}
+		}
+	})
+}
