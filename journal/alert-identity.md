@@ -238,3 +238,22 @@ The wrong guess was that counting timer ticks protects a slow node: its ticks ar
 
 A node that keeps up and hears nothing cannot tell a partition from a crash, and still raises a linked second alert. A late node
 whose owner, control leader and event group are all unreachable alerts up to 30 s late.
+
+## An owner that reconnects after its standby
+
+The audit found a second ID after a camera's outage (G1). The standby had reconnected first and alerted. The owner judged that alert expired,
+because it was more than 5 s from its own newest frame, and raised another. An alert now expires only when it is also 5 s from the present.
+
+## An owner that was paused
+
+A resumed owner was still the publisher, and alerted on whoever stood in a zone before it had heard its standby (the audit's F2). It now gives up the role
+at the first decision after a pause, polls its standby and candidate, and starts again by the rule for a new owner.
+
+| 1,000 seeds with a pause of 0.5 to 6 s | persons with a second ID | not linked by onset |
+| --- | --- | --- |
+| Before | 502 | 448 |
+| The owner starts anew | 68 | 20 |
+| A standby also gives a waiting claimant its 600 ms, whatever that has analyzed | 60 | 12 |
+
+The remaining unlinked pairs are raised within one exchange of reports, as the pause ends. The simulation now permits no other, and no third ID, in 10,000 seeds.
+My first bound for that exchange, 0.5 s, forgot a lost poll and failed at seed 760. An owner without a standby has nobody to ask, and is unchanged.

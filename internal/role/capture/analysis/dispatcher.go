@@ -74,6 +74,7 @@ type Dispatcher struct {
 	lanes           map[*Lane]struct{}
 	closedReports   map[string]retainedReport // by camera
 	activePolls     map[string]bool           // by peer
+	polledAt        time.Time                 // the latest timer tick
 	lastRequestID   uint64
 	detectNodeCount int
 }
@@ -97,9 +98,9 @@ func NewDispatcher(config Config, control Control, publisher Publisher) *Dispatc
 			d.checkTimeouts()
 		}
 	})
-	d.runPeriodically(refreshInterval, func(elapsed time.Duration) {
+	d.runPeriodically(refreshInterval, func(time.Duration) {
 		d.refreshPools()
-		d.pollPeers(elapsed)
+		d.pollPeers()
 		d.publishProgress()
 	})
 	d.runPeriodically(time.Second, d.updateSamplingRates)

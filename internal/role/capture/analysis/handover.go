@@ -17,7 +17,7 @@ import (
 //     If that alert is not stored within maxPeerLag, the lane publishes it again under the same ID.
 //  2. One lane is the publisher, and raises alerts at once. A lane claims that role when its node becomes the owner,
 //     and keeps the claim until it hears a later claimant that analyzes. It starts when each peer has answered without
-//     an earlier claim, or has been silent for maxPeerLag.
+//     an earlier claim, or has been silent for maxPeerLag. After a pause of its process it starts anew.
 //  3. Every other lane holds its alerts. It drops one when a publisher has analyzed confirmationMargin past it.
 //  4. It raises one when the publisher has fallen maxPeerLag behind it. If its own node has been late meanwhile, the
 //     fault can be in that node's link or CPU, so it first reads the camera's stored alerts.
@@ -228,6 +228,9 @@ func (l *Lane) advanceRunningTime(wasPaused, isNodeLate bool) {
 // decideAlerts applies the rules after any change of the lane's state.
 func (l *Lane) decideAlerts() {
 	state := &l.alerts
+	if state.isPublisher && l.dispatcher.wasPaused() {
+		l.suspendPublishing()
+	}
 	l.matchKnownAlerts()
 	l.updateClaim()
 	if !state.isPublisher {
@@ -253,6 +256,19 @@ func (l *Lane) decideAlerts() {
 		isFinished := peer.hasAnswered && !peer.report.HasClaim || peer.silence > alertRetention
 		return isFinished && name != l.camera.Owner && !state.isAwaitingHandover()
 	})
+}
+
+// suspendPublishing makes a publisher start again by rule 2, because its followers can have raised alerts by rule 4.
+func (l *Lane) suspendPublishing() {
+	l.alerts.isPublisher = false
+	for _, name := range []string{l.camera.Standby, l.camera.Candidate} {
+		if node, found := l.dispatcher.control.GetNode(name); found && node.DownSince == 0 {
+			l.addPeer(name)
+		}
+	}
+	for _, peer := range l.alerts.peers {
+		peer.hasAnswered = false
+	}
 }
 
 // updateClaim also ends the claim of a former owner that knows no successor, because it could not hear of one.
@@ -297,7 +313,7 @@ func (l *Lane) decideHeldAlerts() {
 				peerLead = max(peerLead, lead)
 			}
 			if peer.report.HasClaim && !peer.report.IsPublisher { // Its own held alert goes first.
-				peerLead = max(peerLead, min(peer.report.Progress.Sub(held.event.Time), cluster.MaxOnsetDifference))
+				peerLead = max(peerLead, cluster.MaxOnsetDifference)
 			}
 		}
 		switch {

@@ -47,8 +47,8 @@ type outgoingPoll struct {
 	lanes []*Lane
 }
 
-func (d *Dispatcher) pollPeers(elapsed time.Duration) {
-	for name, poll := range d.preparePolls(elapsed) {
+func (d *Dispatcher) pollPeers() {
+	for name, poll := range d.preparePolls() {
 		d.group.Go(func() {
 			reports, err := d.sendPoll(name, poll.alertPoll)
 			d.finishPoll(name, poll, reports, err)
@@ -56,9 +56,8 @@ func (d *Dispatcher) pollPeers(elapsed time.Duration) {
 	}
 }
 
-// preparePolls advances the running time, and returns a poll for each peer that has none in progress. elapsed is the
-// time since the previous call.
-func (d *Dispatcher) preparePolls(elapsed time.Duration) map[string]*outgoingPoll {
+// preparePolls advances the running time, and returns a poll for each peer that has none in progress.
+func (d *Dispatcher) preparePolls() map[string]*outgoingPoll {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	maps.DeleteFunc(d.closedReports, func(_ string, report retainedReport) bool {
@@ -66,7 +65,7 @@ func (d *Dispatcher) preparePolls(elapsed time.Duration) map[string]*outgoingPol
 	})
 	polls, isNodeLate := map[string]*outgoingPoll{}, d.hasLateLane()
 	for lane := range d.lanes {
-		lane.advanceRunningTime(elapsed > maxPeerLag, isNodeLate)
+		lane.advanceRunningTime(d.wasPaused(), isNodeLate)
 		for name := range lane.alerts.peers {
 			if !d.activePolls[name] {
 				d.activePolls[name] = true
@@ -77,7 +76,13 @@ func (d *Dispatcher) preparePolls(elapsed time.Duration) map[string]*outgoingPol
 			}
 		}
 	}
+	d.polledAt = time.Now()
 	return polls
+}
+
+// wasPaused is true from the end of a pause of this process until the next timer tick. It runs under the mutex.
+func (d *Dispatcher) wasPaused() bool {
+	return !d.polledAt.IsZero() && time.Since(d.polledAt) > maxPeerLag
 }
 
 // hasLateLane disregards a lane that has stopped. It runs under the mutex.

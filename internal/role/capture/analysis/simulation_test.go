@@ -86,7 +86,7 @@ type simulatedNode struct {
 	lastFrameStep, lagSteps          int
 	timeError                        time.Duration
 	stallEnd, partitionEnd, lostStep int
-	tickStep, deliveredCount         int
+	deliveredCount                   int
 	hasCrashed, lacksSubstream       bool
 }
 
@@ -251,8 +251,7 @@ func (s *simulation) stallFollower() {
 }
 
 func (s *simulation) sendPolls(node *simulatedNode) {
-	polls := node.dispatcher.preparePolls(time.Duration(s.step-node.tickStep) * refreshInterval)
-	node.tickStep = s.step
+	polls := node.dispatcher.preparePolls()
 	for _, name := range slices.Sorted(maps.Keys(polls)) {
 		poll, peer, isFinished := polls[name], s.getNode(name), false
 		finish := func(delaySteps int, reports map[string]alertReport, err error) {
@@ -403,7 +402,7 @@ func TestHealthyOwnersGiveEachPersonOneID(t *testing.T) {
 }
 
 // The standby alerts in time whether or not control moves the camera. Only an alert that the owner raised as it failed
-// can have a second ID. After a crash or a partition, the two match by onset.
+// can have a second ID. The two match by onset, unless both were raised at once as a pause ended.
 func TestStandbyAlertsWhenItsOwnerFails(t *testing.T) {
 	runSeeds(t, func(t *testing.T, s *simulation, seed int) {
 		s.camera.Standby = "b"
@@ -424,8 +423,11 @@ func TestStandbyAlertsWhenItsOwnerFails(t *testing.T) {
 			}
 		}) {
 			lastStep := map[bool]int{false: person.entryStep, true: person.exitStep}[fault == 1] // A pause ends tracks.
+			steps := slices.Sorted(maps.Values(person.alertSteps))
+			const maxExchangeSteps = 8 // a lost poll and the next one
+			isConcurrent := fault == 1 && steps[1]-steps[0] <= maxExchangeSteps
 			if lastStep < faultStep-stepsPerSecond || person.entryStep > faultEnd+stepsPerSecond ||
-				fault != 1 && (len(person.alerts) > 2 || !cluster.MatchOnsets(&person.alerts[0], &person.alerts[1])) {
+				len(person.alerts) > 2 || !isConcurrent && !cluster.MatchOnsets(&person.alerts[0], &person.alerts[1]) {
 				s.failTest(t, seed, slices.Index(s.persons, person))
 			}
 		}
