@@ -58,3 +58,8 @@ distrusting every connectivity cause next to an import in the gap index, because
 
 The machine at 0.2 cores again stored its earlier video only after 22.8 s, although one host gives 6.2 s. Control heard it for 2 of the 20 s, and its record node
 went on writing up to 40 MB/s. That is the likely consumer of its CPU; it was not profiled.
+
+## The same at `da7dc36`, seed 2605
+
+P1 to P5 held over 2.76 million frames and 3,995 intrusions. The figures are in docs/performance.md. The machine at 0.2 cores still missed two targets,
+with 23.0 s and 165 MiB. This was the last run that the budget for machines allowed.
