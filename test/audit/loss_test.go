@@ -3,7 +3,6 @@
 package audit
 
 import (
-	"fmt"
 	"slices"
 	"syscall"
 	"testing"
@@ -49,8 +48,10 @@ func TestFullDisks(t *testing.T) {
 		}), "gaps after disks were added: %v", gaps)
 	}
 
-	evicted := waitForEviction(t, gateway, before)
-	t.Logf("evicted %s; the oldest segment was %s", evicted.ID, before[0].ID)
+	require.Eventually(t, func() bool {
+		segments, err := listItems[segment](gateway, "cameras/cam-002/segments?"+before[0].getQuery())
+		return err == nil && len(segments) == 0
+	}, processTimeout, 200*time.Millisecond, "nothing was evicted")
 	found, err := c.waitForProblem("video_lost", "")
 	require.NoError(t, err)
 	assert.True(t, found.Critical)
@@ -61,33 +62,13 @@ func TestFullDisks(t *testing.T) {
 		waitForSegments(t, gateway, id)
 	}
 	assert.EventuallyWithT(t, func(t *assert.CollectT) {
-		gaps, err := listItems[gap](gateway, "cameras/cam-002/gaps?"+evicted.getQuery())
+		gaps, err := listItems[gap](gateway, "cameras/cam-002/gaps?"+before[0].getQuery())
 		require.NoError(t, err)
 		require.NotEmpty(t, gaps)
 		for _, listed := range gaps {
 			assert.Equal(t, "disk_full", listed.Cause, "%s", listed.interval)
 		}
 	}, problemLimit, 200*time.Millisecond)
-}
-
-// waitForEviction returns the first segment of one camera that was in listed or in a later listing, and is gone.
-// That need not be the oldest: a full node keeps its video for as long as the other nodes take the writes.
-func waitForEviction(t *testing.T, gateway client, listed []segment) (evicted segment) {
-	path := "cameras/" + listed[0].Camera + "/segments?"
-	require.NoError(t, waitUntil(processTimeout, func() error {
-		current, err := listItems[segment](gateway, path)
-		if err != nil {
-			return err
-		}
-		for _, evicted = range listed {
-			if !slices.ContainsFunc(current, func(kept segment) bool { return kept.ID == evicted.ID }) {
-				return nil
-			}
-		}
-		listed = current
-		return fmt.Errorf("none of %d segments was evicted", len(listed))
-	}))
-	return evicted
 }
 
 // TestColdStartWithWrongClocks starts all nodes with clocks that are two retentions behind, and then ahead.

@@ -173,6 +173,6 @@ func (c *connection) finishWrite(write *write, response Response) {
 		if response.Status == StatusOK {
 			c.health.RecordSuccess(write.queuedAt)
 		}
-		write.applyStatus(response.Status)
+		write.applyResponse(response)
 	}
 }

@@ -158,6 +158,8 @@ type Response struct {
 	NewestEpoch *uint32 `cbor:"13,keyasint,omitzero"`
 	// ListedUntil is non-zero if Runs and Headers answer only for the requested interval before that time.
 	ListedUntil clock.Time `cbor:"14,keyasint,omitzero"`
+	// OldestEvictable is that of the segment.EvictionRequiredError with which a write failed, or zero.
+	OldestEvictable clock.Time `cbor:"15,keyasint,omitzero"`
 	// Segment travels in binary form. The reference to its body moves with the response.
 	Segment segment.Segment `cbor:"-"`
 }

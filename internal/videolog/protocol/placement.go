@@ -40,13 +40,16 @@ func (w *write) buildRequest() Request {
 	return request
 }
 
-func (w *write) applyStatus(status Status) {
+func (w *write) applyResponse(response Response) {
 	if !w.member.isCurrent() {
 		return
 	}
-	w.isDurable = status == StatusOK
+	w.isDurable = response.Status == StatusOK
 	w.isCancelled = w.isCancelled || !w.isDurable
-	w.member.applyStatus(status)
+	if !w.isDurable {
+		w.entry.recordRefusal(w.member, response.OldestEvictable)
+	}
+	w.member.applyStatus(response.Status)
 	w.member.writer.advance()
 }
 
@@ -54,7 +57,7 @@ func (e *entry) cancelWrites() {
 	for _, w := range e.writes {
 		w.isCancelled = true
 	}
-	e.writes = nil
+	e.writes, e.refusals = nil, nil
 }
 
 // countDurableDomains returns the number of copies that count toward the write quorum.
@@ -170,7 +173,7 @@ func (w *Writer) selectMember(e *entry) (selected *member) {
 func (m *member) canTake(e *entry) bool {
 	return m.connection.isReachable() &&
 		m.writer.sender.runtime.GetUptime() >= m.failedAt+min(m.backoff, retryInterval) &&
-		!slices.ContainsFunc(e.writes, func(w *write) bool { return w.member.machine == m.machine })
+		!e.hasWriteOn(m.machine) && !m.wouldEvictOutOfOrder(e)
 }
 
 func (w *Writer) probeGraylistedMembers(e *entry) {

@@ -256,5 +256,6 @@ func (r *Replica) validateSegment(request Request) error {
 }
 
 func describeFailure(err error) Response {
-	return Response{Status: StatusFailed, Message: err.Error()}
+	refusal, _ := errors.AsType[segment.EvictionRequiredError](err)
+	return Response{Status: StatusFailed, Message: err.Error(), OldestEvictable: refusal.OldestEvictable}
 }

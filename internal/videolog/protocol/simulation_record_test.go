@@ -28,6 +28,7 @@ type recordNode struct {
 	isRemoved     bool
 	hasFailedDisk bool
 	appendCount   int
+	space         *limitedSpace // nil is unlimited
 }
 
 func (n *recordNode) startReplica() {
@@ -62,6 +63,10 @@ func (n *recordNode) learnFences() {
 
 func (n *recordNode) Append(s segment.Segment, done func(error)) {
 	n.appendCount++
+	if err := n.reserveSpace(s.Header); err != nil {
+		done(err)
+		return
+	}
 	latency, writebackDelay := n.syncLatency+n.drawDuration(n.syncLatency), time.Duration(0)
 	if n.mutation == withoutFsync {
 		latency, writebackDelay = 0, 5*time.Second

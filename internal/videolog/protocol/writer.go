@@ -78,6 +78,8 @@ type entry struct {
 	isEncrypting bool
 	writes       []*write
 	commit       *commit // nil until the watermark includes the entry
+	// refusals has the Response.OldestEvictable of each member's latest failed write.
+	refusals map[*member]clock.Time
 }
 
 // OpenWriter starts the takeover of a camera. It fences this sender's previous writer of the camera.

@@ -12,6 +12,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/fairqueue"
 	"github.com/faircam/faircam/internal/base/vfs"
+	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 const (
@@ -27,7 +28,7 @@ const (
 var (
 	ErrNotFound    = errors.New("segment is not stored on this node")
 	ErrQueueFull   = errors.New("disk queue is full")
-	ErrDiskFull    = errors.New("disk has no free or expired space")
+	ErrDiskFull    = segment.ErrDiskFull
 	ErrUnavailable = errors.New("disk is failed or hung")
 	ErrClosed      = errors.New("store is closed")
 )

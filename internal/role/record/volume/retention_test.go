@@ -12,6 +12,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 func makeHolds(camera string, first, last uint64) map[string][]clock.Interval {
@@ -85,10 +86,13 @@ func TestOnlyARepeatedLiveWriteEvicts(t *testing.T) {
 		require.Less(t, f.GetStatus()[0].AvailableBytes, int64(32_000))
 		f.requireRuns("a", makeRun(1, last))
 
+		var refusal segment.EvictionRequiredError
+		require.ErrorAs(t, <-startAppend(f.Store, makeSegment("refused", 1, 32_000)), &refusal)
 		require.NoError(t, f.appendWithRetries("a", last+1, 32_000))
 		synctest.Wait()
 		require.Greater(t, f.requireWatermark("a", last+1, cluster.CauseDiskFull), int(last)*9/10)
-		require.NotZero(t, f.GetEviction("a").End)
+		require.NotZero(t, refusal.OldestEvictable)
+		require.LessOrEqual(t, refusal.OldestEvictable, f.GetEviction("a").End)
 	})
 }
 

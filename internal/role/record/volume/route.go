@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 // activeDiskBytesPerSecond is the rate that a disk takes before the next one is used: a fifth of a hard disk's
@@ -32,10 +34,10 @@ func (s *Store) routeWrite(pending *write, now time.Time) (*writer, error) {
 		return nil, ErrUnavailable
 	}
 	if !slices.ContainsFunc(writers, hasSpace) {
-		if pending.isRepair || !s.admitLiveWrite(pending, now) {
+		if pending.isRepair {
 			return nil, ErrDiskFull
 		}
-		return requestEviction(writers, size), nil
+		return s.requestEviction(writers, pending, now)
 	}
 	writers = slices.DeleteFunc(writers, func(w *writer) bool { return !hasSpace(w) })
 	selected := slices.MinFunc(writers, func(a, b *writer) int {
@@ -66,14 +68,17 @@ func (s *Store) listWorkingWriters(isRepair bool, now time.Time) (writers []*wri
 	return writers
 }
 
-// requestEviction selects the disk with the oldest unheld video, and starts a deletion there.
-func requestEviction(writers []*writer, size int64) *writer {
+// requestEviction selects the disk with the oldest unheld video, and starts a deletion there if admitLiveWrite agrees.
+func (s *Store) requestEviction(writers []*writer, pending *write, now time.Time) (*writer, error) {
 	selected := slices.MinFunc(writers, func(a, b *writer) int {
 		return cmp.Compare(a.disk.getOldestDeletableEnd(), b.disk.getOldestDeletableEnd())
 	})
-	selected.disk.evictionBytes = max(selected.disk.evictionBytes, size, 1)
+	if !s.admitLiveWrite(pending, now) {
+		return nil, segment.EvictionRequiredError{OldestEvictable: selected.disk.getOldestDeletableEnd()}
+	}
+	selected.disk.evictionBytes = max(selected.disk.evictionBytes, int64(len(pending.Body.Bytes)), 1)
 	selected.disk.reclaimSignal.notify()
-	return selected
+	return selected, nil
 }
 
 // compareLoad orders writers that are in use and below activeDiskBytesPerSecond first, then those of idle disks, and
