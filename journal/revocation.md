@@ -53,6 +53,23 @@ merge; their view has no secret. Only control enforces this, because record node
 recording. So a revoked certificate can still call a node that was installed after the restore, until the revocation returns.
 A surviving gateway with its old certificate keeps serving from its own, newer view.
 
+## A confirmed revocation that no record node has
+
+**Problem.** The API confirmed a revocation after etcd's commit. Record nodes got it some milliseconds later, or never if they were
+down or cut off. Losing all control machines then brought the credential back, although its admin had been told otherwise.
+
+| option | verdict |
+| --- | --- |
+| Refuse a revocation while record nodes are down | A stolen token would stay valid during an outage. |
+| Wait for every record node | One dead machine or slow disk would fail each revocation. |
+| 202 with a field | Existing clients take it for success. |
+| **Apply it, wait for half of the record nodes, and otherwise answer 503 that says it is in effect** | Chosen. Half intersects the majority that a restore waits for. |
+
+The gateway polls the leader, which reads the revisions in the heartbeats, so a reply takes up to one heartbeat interval of 1 s. Holds
+use a direct report instead. That call blocks a node's follower while a restore refuses its certificate, so it was not made more frequent.
+Creating a user or token and signing out do not wait. The intersection assumes the backup's record nodes: a majority of those can be
+less than half of a cluster that has grown since.
+
 ## Upgrade check
 
 One scripted run on loopback: five machines installed by dfb58a1, three of them with control, and one camera.

@@ -30,7 +30,7 @@ type Problem struct {
 	Status int          `json:"status"`
 	Detail string       `json:"detail"`
 	Errors []FieldError `json:"errors,omitempty"`
-	// Resource is set when admission refuses a camera.
+	// Resource is set when admission refuses a camera, and when too few record nodes have stored a revocation.
 	Resource          string `json:"resource,omitempty" doc:"The exhausted resource."`
 	RetryAfterSeconds int    `json:"retry_after_seconds,omitempty" doc:"The value of the Retry-After header."`
 }

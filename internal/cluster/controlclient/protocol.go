@@ -69,6 +69,8 @@ type Request struct {
 	StoredRevision     int64                `cbor:"StoredRevision,omitempty"` // see ReportStoredRevision
 	AcceptCredentials  bool                 `cbor:"AcceptCredentials,omitempty"`
 
+	// AccessRevision makes FetchRevision also return Response.AccessCopies for that revision.
+	AccessRevision int64 `cbor:"AccessRevision,omitempty"`
 	// Guards are other documents that must have the given revisions for PutDocument or DeleteDocument to apply.
 	Guards []Document `cbor:"Guards,omitempty"`
 }
@@ -86,7 +88,8 @@ type Response struct {
 	Status        *Status                `cbor:"Status,omitempty"`
 	RepairTargets []cluster.RepairTarget `cbor:"RepairTargets,omitempty"`
 	// IsMerged means that a MergeRecord may have changed the state.
-	IsMerged bool `cbor:"IsMerged,omitempty"`
+	IsMerged     bool             `cbor:"IsMerged,omitempty"`
+	AccessCopies AccessCopyCounts `cbor:"AccessCopies,omitzero"`
 }
 
 // FetchCamerasRequest reads cameras by ID.

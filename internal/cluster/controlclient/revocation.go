@@ -3,7 +3,10 @@ package controlclient
 import (
 	"context"
 	"errors"
+	"fmt"
+	"time"
 
+	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster/pki"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 )
@@ -26,6 +29,49 @@ const RestoreFileName = "restore-generation"
 func (c *Client) AcceptCredentials(ctx context.Context) error {
 	_, err := c.call(ctx, Request{AcceptCredentials: true})
 	return err
+}
+
+// AccessCopyCounts describes how far the access copies up to a revision have spread.
+type AccessCopyCounts struct {
+	// OutdatedNodeCount is the number of record nodes that may have only earlier copies on their disks.
+	OutdatedNodeCount int `cbor:"OutdatedNodeCount"`
+	RecordNodeCount   int `cbor:"RecordNodeCount"`
+}
+
+// GetRestoreMajority returns how many record nodes must merge their access copies before a restore accepts credentials.
+func GetRestoreMajority(recordNodeCount int) int { return recordNodeCount/2 + 1 }
+
+// WaitForAccessCopies returns once every majority of the record nodes includes one that has fsynced the access copies
+// in a gateway's view, so that no restore undoes a revocation among them. After a timeout it fails with ErrUnavailable.
+func (c *Client) WaitForAccessCopies(ctx context.Context) error {
+	const pollInterval = 100 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	request, cause := Request{FetchRevision: true, AccessRevision: c.getAccessRevision()}, ErrUnavailable.Message
+	for {
+		if response, err := c.call(ctx, request); err == nil {
+			counts := response.AccessCopies
+			if counts.OutdatedNodeCount < GetRestoreMajority(counts.RecordNodeCount) {
+				return nil
+			}
+			cause = fmt.Sprintf("%d of %d record nodes have not stored it", counts.OutdatedNodeCount, counts.RecordNodeCount)
+		}
+		if !concurrency.Sleep(ctx, pollInterval) {
+			return ErrUnavailable.WithMessage("the change is in effect, but restoring an earlier backup could undo it, "+
+				"because %s: start the nodes that are down, or run `faircam backup`", cause)
+		}
+	}
+}
+
+func (c *Client) getAccessRevision() (revision int64) {
+	c.view.mutex.RLock()
+	defer c.view.mutex.RUnlock()
+	for _, document := range c.view.documents {
+		if document.Kind == AccessCopyKind {
+			revision = max(revision, document.Revision)
+		}
+	}
+	return revision
 }
 
 // ApplyRevocation passes document to revocations if it revokes a node's certificates.

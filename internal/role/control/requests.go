@@ -45,6 +45,8 @@ func (c *controller) executeRequest(request *controlclient.Request) controlclien
 
 func (c *controller) executeRead(request *controlclient.Request, response *controlclient.Response) (matched bool) {
 	switch {
+	case request.FetchRevision && request.AccessRevision != 0:
+		response.AccessCopies = c.countAccessCopies(request.AccessRevision)
 	case request.FetchRevision:
 	case request.FetchNodes:
 		response.Nodes = c.listNodes()

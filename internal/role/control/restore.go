@@ -95,8 +95,23 @@ func (c *controller) requireRecordMajority(nodes []cluster.Node) {
 		}
 	}
 	c.markChanged(headerKey)
-	c.header.Restore.RequiredCount = recordCount/2 + 1
+	c.header.Restore.RequiredCount = controlclient.GetRestoreMajority(recordCount)
 	c.evaluateSuspension()
+}
+
+func (c *controller) countAccessCopies(revision int64) (counts controlclient.AccessCopyCounts) {
+	for _, node := range c.getLayout().ListNodes(cluster.RoleRecord) {
+		if node.IsLeaving() {
+			continue
+		}
+		counts.RecordNodeCount++
+		// A release that reports no Version keeps no copies, so addMergedNode never counts it.
+		report := c.monitor.getHealth(node.Name).report
+		if report.Record == nil || report.Version != "" && report.Record.StoredRevision < revision {
+			counts.OutdatedNodeCount++
+		}
+	}
+	return counts
 }
 
 // addMergedNode counts a record node whose record of the lost state is completely merged.

@@ -20,7 +20,23 @@ func (s *server) addRevocationRoutes() {
 	addRoute(s, route{
 		id: "revoke_join_tokens", method: http.MethodDelete, path: "/join-tokens", role: auth.RoleAdmin, needsAllSites: true,
 		summary: "Invalidate every join token issued so far",
-	}, func(call *request, _ *noInput) (*noContent, error) { return nil, s.control.RevokeJoinTokens(call) })
+	}, func(call *request, _ *noInput) (*noContent, error) {
+		return nil, s.confirmRevocation(call, s.control.RevokeJoinTokens(call))
+	})
+}
+
+// confirmRevocation takes the result of a change that may have ended some access. If that is nil, it waits until the
+// change would survive the loss of all control nodes.
+func (s *server) confirmRevocation(call *request, changeError error) error {
+	if changeError != nil {
+		return changeError
+	}
+	if err := s.control.WaitForAccessCopies(call); err != nil {
+		problem := convertError(err)
+		problem.Resource = "record_nodes" // The console shows the detail only of a 503 that has a Resource.
+		return problem
+	}
+	return nil
 }
 
 func (s *server) revokeNode(call *request, input *revokeNodeInput) (*noContent, error) {
@@ -40,5 +56,5 @@ func (s *server) revokeNode(call *request, input *revokeNodeInput) (*noContent, 
 		return nil, newProblem(http.StatusConflict, "control node %q is %s: run `faircam decommission %[1]s` first",
 			node.Name, node.State)
 	}
-	return nil, s.control.RevokeNode(call, input.Name)
+	return nil, s.confirmRevocation(call, s.control.RevokeNode(call, input.Name))
 }

@@ -89,7 +89,7 @@ func (s *server) changePassword(call *request, input *changePasswordInput) (*noC
 	if err == nil && call.principal.GetTokenID() == "" {
 		s.setSessionCookie(call, s.auth.CreateSession(principal))
 	}
-	return nil, err
+	return nil, s.confirmRevocation(call, err)
 }
 
 // setSessionCookie deletes the cookie when value is empty.

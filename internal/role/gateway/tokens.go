@@ -84,7 +84,7 @@ func (s *server) revokeToken(call *request, input *revokeTokenInput) (*noContent
 			"the bootstrap token cannot revoke itself: create another admin, and revoke it as that admin")
 	}
 	call.auditDetail = describeToken(token)
-	return nil, s.auth.RevokeToken(call, call.principal, token)
+	return nil, s.confirmRevocation(call, s.auth.RevokeToken(call, call.principal, token))
 }
 
 func describeToken(token auth.Token) string {

@@ -114,15 +114,21 @@ func (s *server) deleteUser(call *request, input *deleteUserInput) (*noContent, 
 // changeUser calls apply on a current view. After a concurrent write, it evaluates the preconditions again.
 func (s *server) changeUser(call *request, name string, preconditions Preconditions,
 	apply func(auth.UserChange) error) error {
+	isNew := false
 	change := auth.UserChange{Caller: call.principal, Name: name, Check: func(current auth.User) error {
+		isNew = current.ID == ""
 		return preconditions.checkETag(fmt.Sprintf("user %q", name), s.computeUserETag(current))
 	}}
 	for {
 		if err := s.control.SyncView(call); err != nil {
 			return err
 		}
-		if err := apply(change); !errors.Is(err, controlclient.ErrConflict) {
+		switch err := apply(change); {
+		case errors.Is(err, controlclient.ErrConflict):
+		case isNew:
 			return err
+		default:
+			return s.confirmRevocation(call, err)
 		}
 	}
 }
