@@ -174,7 +174,7 @@ func (a *appender) isVolumeComplete() bool {
 	if s.policy != nil && s.policy.Retention > 0 {
 		maxAge = min(maxAge, s.policy.Retention/volumesPerRetention)
 	}
-	return a.volume.segmentCount >= maxVolumeSegments || time.Since(a.openedAt) >= maxAge
+	return a.volume.segmentCount >= maxVolumeSegments || time.Since(a.openedAt) >= maxAge || a.volume.precedesEviction
 }
 
 // closeVolume hands the open volume, if any, to the indexer.

@@ -96,6 +96,20 @@ func TestOnlyARepeatedLiveWriteEvicts(t *testing.T) {
 	})
 }
 
+func TestOldVideoInAnOpenRepairVolumeIsEvictedInItsTurn(t *testing.T) {
+	runWithStore(t, Options{QuotaBytes: 4 << 20}, func(t *testing.T, f *fixture) {
+		f.SetPolicy(Policy{Retention: time.Hour})
+		f.AppendRepaired(makeSegment("repaired", 1, 32_000), func(err error) { require.NoError(t, err) })
+		last := f.fillDisks(32_000)
+		f.requireRuns("repaired", makeRun(1, 1))
+		for sequence := last + 1; sequence <= last+last/10; sequence++ {
+			require.NoError(t, f.appendWithRetries("a", sequence, 32_000))
+			time.Sleep(maintenanceInterval)
+		}
+		require.Empty(t, f.listAllRuns("repaired"))
+	})
+}
+
 func TestAddedDiskDeletesNothing(t *testing.T) {
 	const quota = 32 << 20
 	runWithStore(t, Options{QuotaBytes: quota}, func(t *testing.T, f *fixture) {

@@ -36,6 +36,13 @@ func (s *Store) recordEviction(v *volume) {
 	for _, e := range v.extents {
 		s.evictions[e.stream.camera] = Eviction{End: max(s.evictions[e.stream.camera].End, e.end), Time: now}
 	}
+	for _, d := range s.disks {
+		for _, other := range d.volumes {
+			if other.state == volumeOpen && other.segmentCount > 0 && other.interval.Start < v.interval.End {
+				other.precedesEviction = true
+			}
+		}
+	}
 	s.removalCount.Add(1)
 }
 

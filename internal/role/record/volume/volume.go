@@ -51,6 +51,8 @@ type volume struct {
 	checkpointOffset      int64
 	// pinnedBy is the set of holds under which every segment of the volume is held.
 	pinnedBy *holdSet
+	// precedesEviction means that newer video has been evicted. An open volume is then closed, to become deletable.
+	precedesEviction bool
 }
 
 func (v *volume) getCounter() uint32 { return uint32(v.id >> 32) }
