@@ -21,7 +21,8 @@ const (
 )
 
 // alertCache holds recent alerts and snapshots. Every console asks for a new alert's snapshot at the
-// same moment, and each lookup by ID would otherwise ask the event group.
+// same moment, and each lookup by ID would otherwise ask the event group. That group can lack an alert that this
+// gateway has delivered, because delivery does not wait for storage.
 type alertCache struct {
 	query         *eventlog.Client
 	clock         *clock.Clock

@@ -172,3 +172,20 @@ func TestLinkedAlertsOfTheFirstReleaseShareTheirState(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{delivered, withheld.ID}, listAlertIDs(t, f.client, "state=resolved"))
 }
+
+func TestDeliveringGatewayAcknowledgesAnAlertThatIsNotStored(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	event, other := newAlert("a", f.putCamera("a", "")), f.startGateway(t, "gateway-1")
+	event.Snapshot = nil
+	consumer := startConsumer(t, f.client, apiclient.EventOptions{Types: []string{api.EventAlert}})
+	f.server.feed.Broadcast(event)
+	receiveAlert(t, consumer, event.ID)
+
+	_, err := other.client.AcknowledgeAlert(t.Context(), event.ID, "")
+	require.Equal(t, http.StatusNotFound, apiclient.GetStatusCode(err))
+	require.ErrorContains(t, err, "is not stored")
+	_, err = f.client.AcknowledgeAlert(t.Context(), event.ID, "")
+	require.NoError(t, err)
+	require.Equal(t, []string{event.ID}, listAlertIDs(t, other.client, "state=acknowledged"))
+}

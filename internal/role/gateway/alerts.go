@@ -55,8 +55,8 @@ type AlertPath struct {
 func (s *server) findAlert(call *request, id string) (cluster.Event, error) {
 	event, err := s.alertCache.getAlert(call, id)
 	if errors.Is(err, eventlog.ErrNotFound) {
-		return event, newProblem(http.StatusNotFound, "alert %q does not exist or has expired: use an ID from GET /alerts",
-			id)
+		return event, newProblem(http.StatusNotFound, "alert %q is not stored: use an ID from GET /alerts, or, if it was "+
+			"just delivered, retry or ask the gateway that delivered it", id)
 	} else if err != nil {
 		return event, err
 	}
