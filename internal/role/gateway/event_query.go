@@ -93,14 +93,14 @@ func (s *server) addCamerasWithoutOrigin(labels []eventlog.Label, matches func(*
 
 // readEventPage returns query.Limit items, or fewer on the last page, and the key after which the next page starts.
 // convert returns an item for each event, or nil for one that does not match. Only a page that turns out to be
-// longer than unreservedEventCount waits for the list budget, so short alert lists never wait behind long replies.
+// longer than unreservedItemCount waits for the list budget, so short alert lists never wait behind long replies.
 func readEventPage[Item any](ctx context.Context, s *server, call *request, query eventQuery,
 	convert func([]cluster.Event) ([]*Item, error)) (items []Item, next *eventlog.Key, err error) {
 	items, limit := []Item{}, query.Limit
 	var lastKey eventlog.Key
 	isReserved := false
 	// One more match shows that the next page is not empty.
-	for query.Limit = min(limit, unreservedEventCount) + 1; ; {
+	for query.Limit = min(limit, unreservedItemCount) + 1; ; {
 		page, err := s.listEvents(ctx, query.ListOptions)
 		if err != nil {
 			return nil, nil, err
@@ -126,7 +126,7 @@ func readEventPage[Item any](ctx context.Context, s *server, call *request, quer
 			return items, nil, nil
 		}
 		query.Limit = min(2*query.Limit, api.MaxPageSize)
-		if !isReserved && limit > unreservedEventCount {
+		if !isReserved && limit > unreservedItemCount {
 			if err := s.reserveListItems(call, limit); err != nil {
 				return nil, nil, err
 			}

@@ -137,7 +137,7 @@ func (s *server) readCoverage(ctx context.Context, camera *cluster.Camera, inter
 			facts.Status = live.Status
 		}
 	}
-	if runCount := int64(min(len(facts.Log.Runs), maxListedItemCount)); runCount > unreservedEventCount {
+	if runCount := int64(min(len(facts.Log.Runs), maxListedItemCount)); runCount > unreservedItemCount {
 		if s.gapEventBudget.Acquire(ctx, runCount) != nil {
 			return result, newListBudgetProblem()
 		}

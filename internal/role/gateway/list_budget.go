@@ -7,11 +7,11 @@ import (
 )
 
 const (
-	// maxListedItemCount bounds the cameras, users, tokens, holds and events in all replies that are being built or
-	// sent. An item takes about 3 KB until its reply is written.
+	// maxListedItemCount bounds the cameras, users, tokens, holds, segments and events in all replies that are being
+	// built or sent. An item takes about 3 KB until its reply is written.
 	maxListedItemCount = 4 * api.MaxPageSize
-	// unreservedEventCount is the number of events that a list reads before it needs a reservation.
-	unreservedEventCount = 1000
+	// unreservedItemCount is the number of events or segments that a list reads before it needs a reservation.
+	unreservedItemCount = 1000
 )
 
 // reserveListItems waits until itemCount more items fit in maxListedItemCount. They are released after the reply.

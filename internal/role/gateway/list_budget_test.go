@@ -56,14 +56,14 @@ func TestOnlyLongAlertListsWaitForTheListBudget(t *testing.T) {
 		return err
 	}
 
-	storeAlerts(unreservedEventCount)
+	storeAlerts(unreservedItemCount)
 	release := f.exhaustListBudget()
 	require.NoError(t, listAlerts(api.MaxPageSize))
 	require.Equal(t, expected, actual)
 	release()
 
 	storeAlerts(5)
-	for _, limit := range []int{unreservedEventCount + 1, api.MaxPageSize} {
+	for _, limit := range []int{unreservedItemCount + 1, api.MaxPageSize} {
 		f.requireWaitForListBudget(func() error { return listAlerts(limit) })
 		require.Equal(t, expected, actual, "limit %d", limit)
 	}
@@ -90,4 +90,37 @@ func TestHoldsAreTheSameInPagesOfAnySizeAndWaitForTheListBudget(t *testing.T) {
 		})
 		require.Equal(t, expected, actual, "limit %d", limit)
 	}
+}
+
+func TestOnlyLongSegmentListsWaitForTheListBudget(t *testing.T) {
+	t.Parallel()
+	const segmentCount = unreservedItemCount + 5
+	f := newFixture(t)
+	start := f.putCamera("a", "")
+	f.advanceClock(time.Hour)
+	f.recordFrames("a", newOpaqueFrames(start, segmentCount*frameInterval, 10), 1)
+	var segments []api.Segment
+	listSegments := func(firstIndex, limit int) (err error) {
+		segments, err = apiclient.ListAll[api.Segment](t.Context(), f.client, "/cameras/a/segments", url.Values{
+			"start": {start.Add(time.Duration(firstIndex) * frameInterval).String()}, "limit": {fmt.Sprint(limit)},
+		})
+		return err
+	}
+
+	release := f.exhaustListBudget()
+	require.NoError(t, listSegments(segmentCount-unreservedItemCount, api.MaxPageSize))
+	require.Len(t, segments, unreservedItemCount)
+	require.NoError(t, listSegments(0, unreservedItemCount))
+	require.Len(t, segments, segmentCount)
+	release()
+
+	expected := segments
+	for _, limit := range []int{unreservedItemCount + 1, api.MaxPageSize} {
+		f.requireWaitForListBudget(func() error { return listSegments(0, limit) })
+		require.Equal(t, listSegmentIDs(expected), listSegmentIDs(segments), "limit %d", limit)
+	}
+}
+
+func listSegmentIDs(segments []api.Segment) []string {
+	return convertSlice(segments, func(listed api.Segment) string { return listed.ID })
 }

@@ -49,7 +49,15 @@ func (s *server) listSegments(call *request, input *cameraListInput) (*jsonReply
 	if err != nil {
 		return nil, err
 	}
-	segments, next, err := s.library.ListSegments(call, call.camera.ID, interval, input.Limit)
+	segments, next, err := s.library.ListSegments(call, call.camera.ID, interval, min(input.Limit, unreservedItemCount))
+	if next != 0 && input.Limit > unreservedItemCount {
+		// The short page is read again, so that a request holds no segments while it waits.
+		if err := s.reserveListItems(call, input.Limit); err != nil {
+			return nil, err
+		}
+		segments, next, err = s.library.ListSegments(call, call.camera.ID, interval, input.Limit)
+		s.releaseListItems(call, input.Limit-len(segments))
+	}
 	if err != nil {
 		return nil, err
 	}
