@@ -53,9 +53,8 @@ func unpackResponses(responses []ReadResponse, camera string) (_ []ReadResponse,
 }
 
 func unpackGaps(list []byte, camera string) ([]Record, error) {
-	const typicalPackedSize = 48
 	input := packedReader{data: list, text: string(list)}
-	records := make([]Record, 0, len(list)/typicalPackedSize)
+	var records []Record
 	for input.offset < len(list) {
 		event := cluster.Event{Type: cluster.EventGap, Camera: camera, Time: input.readTime(), ID: input.readString()}
 		header := input.readBytes(2)
@@ -66,6 +65,9 @@ func unpackGaps(list []byte, camera string) ([]Record, error) {
 			return nil, errPackedGap
 		}
 		event.Gap.IsConfirmed = header[1] != 0
+		if records == nil {
+			records = make([]Record, 0, len(list)/input.offset+1) // A camera's events have similar sizes.
+		}
 		records = append(records, Record{Event: event})
 	}
 	return records, nil

@@ -125,12 +125,14 @@ func (r *Reader) listEpoch(ctx context.Context, e visibleEpoch, request protocol
 
 // addListings merges the results of the epochs. An import's run can lie within a missing range.
 func (c *Coverage) addListings(listings []*protocol.Listing) {
-	candidates := c.Missing
+	runLists, candidates := [][]segment.Run{c.Runs}, c.Missing
 	for _, listing := range listings {
-		c.Runs, candidates = append(c.Runs, listing.ListRuns()...), append(candidates, listing.ListMissing()...)
+		runLists, candidates = append(runLists, listing.ListRuns()), append(candidates, listing.ListMissing()...)
 	}
-	c.Runs = segment.MergeRuns(c.Runs)
-	sortByStart(c.Runs, func(run segment.Run) clock.Time { return run.Start })
+	if len(listings) > 0 {
+		c.Runs = segment.MergeRuns(slices.Concat(runLists...))
+		sortByStart(c.Runs, func(run segment.Run) clock.Time { return run.Start })
+	}
 	sortByStart(candidates, func(missing MissingRange) clock.Time { return missing.Start })
 	occupied := make([]clock.Interval, len(c.Runs))
 	for index, run := range c.Runs {

@@ -12,6 +12,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/eventlog"
+	"github.com/faircam/faircam/internal/role/gateway/gapindex"
 )
 
 // maxJoinedEvents bounds the events that one request reads in order to explain or annotate others.
@@ -160,12 +161,12 @@ func (s *server) listAllEvents(ctx context.Context, options eventlog.ListOptions
 	return nil, newTooManyEventsProblem(options.Type)
 }
 
-// listEventsConcurrently is listAllEvents in ascending order, with options.Interval divided at the ascending
-// boundaries.
-func (s *server) listEventsConcurrently(ctx context.Context, options eventlog.ListOptions,
-	boundaries []clock.Time) ([]cluster.Event, error) {
+// listGapEvents is listAllEvents for gap events in ascending order. It divides options.Interval at the ascending
+// boundaries, and reads the parts concurrently.
+func (s *server) listGapEvents(ctx context.Context, options eventlog.ListOptions,
+	boundaries []clock.Time) ([]gapindex.Event, error) {
 	edges := slices.Concat([]clock.Time{options.Interval.Start}, boundaries, []clock.Time{options.Interval.End})
-	parts := make([][]cluster.Event, len(edges)-1)
+	parts := make([][]gapindex.Event, len(edges)-1)
 	var eventCount atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentEventReads)
@@ -174,9 +175,10 @@ func (s *server) listEventsConcurrently(ctx context.Context, options eventlog.Li
 		part.Interval = clock.Interval{
 			Start: max(edges[index], options.Interval.Start), End: min(edges[index+1], options.Interval.End),
 		}
-		group.Go(func() (err error) {
-			parts[index], err = s.listAllEvents(ctx, part)
-			if eventCount.Add(int64(len(parts[index]))) > maxJoinedEvents {
+		group.Go(func() error {
+			events, err := s.listAllEvents(ctx, part)
+			parts[index] = gapindex.ConvertEvents(events)
+			if eventCount.Add(int64(len(events))) > maxJoinedEvents {
 				return newTooManyEventsProblem(options.Type)
 			}
 			return err

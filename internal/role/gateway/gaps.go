@@ -155,7 +155,6 @@ func (s *server) readCoverage(ctx context.Context, camera *cluster.Camera, inter
 
 // readGapEvents sets facts.Events to those that explain the gaps in interval.
 func (s *server) readGapEvents(ctx context.Context, facts *gapindex.Facts, interval clock.Interval) error {
-	hasNoGap := func(event cluster.Event) bool { return event.Gap == nil }
 	options := eventlog.ListOptions{Type: cluster.EventGap, Cameras: []string{facts.Camera.ID}, PackGaps: true}
 	for _, held := range facts.Log.ListHeldExpiredIntervals(facts.Camera) {
 		latest := options
@@ -165,7 +164,7 @@ func (s *server) readGapEvents(ctx context.Context, facts *gapindex.Facts, inter
 			return err
 		}
 		slices.Reverse(page.Events)
-		facts.Log.ExcludeAnnouncedGaps(held, slices.DeleteFunc(page.Events, hasNoGap))
+		facts.Log.ExcludeAnnouncedGaps(held, gapindex.ConvertEvents(page.Events))
 	}
 	var isNeeded bool
 	if options.Interval, isNeeded = gapindex.FindEventInterval(*facts, interval); !isNeeded {
@@ -175,8 +174,8 @@ func (s *server) readGapEvents(ctx context.Context, facts *gapindex.Facts, inter
 	for index := runsPerEventRead; index < len(facts.Log.Runs); index += runsPerEventRead {
 		boundaries = append(boundaries, facts.Log.Runs[index].Start)
 	}
-	events, err := s.listEventsConcurrently(ctx, options, boundaries)
-	facts.Events = slices.DeleteFunc(events, hasNoGap)
+	events, err := s.listGapEvents(ctx, options, boundaries)
+	facts.Events = events
 	return err
 }
 

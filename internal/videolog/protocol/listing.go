@@ -57,8 +57,17 @@ func (l *Listing) AddResponse(node string, response Response) {
 	}
 	l.pendingCount--
 	l.lastDeletion = l.lastDeletion.Merge(response.LastDeletion)
-	l.runs = slices.Grow(l.runs, len(response.Runs))
-	for _, run := range response.Runs {
+	l.addRuns(response.Runs)
+	l.addRuns(response.PackedRuns)
+	l.addHeaders(node, response.Headers)
+}
+
+func (l *Listing) addRuns(runs []segment.Run) {
+	if len(runs) == 0 || slices.Equal(runs, l.runs) {
+		return
+	}
+	l.runs = slices.Grow(l.runs, len(runs))
+	for _, run := range runs {
 		if run.Last > l.bound.Sequence {
 			run.Last, run.End = l.bound.Sequence, l.bound.End
 		}
@@ -67,7 +76,6 @@ func (l *Listing) AddResponse(node string, response Response) {
 		}
 	}
 	l.runs = segment.MergeRuns(l.runs)
-	l.addHeaders(node, response.Headers)
 }
 
 func (l *Listing) addHeaders(node string, headers []segment.Header) {
@@ -145,7 +153,11 @@ func (l *Listing) ListSegments() []SegmentInfo { return l.segments }
 func (l *Listing) ListMissing() []MissingRange {
 	var missing []MissingRange
 	previous := segment.Run{End: l.bound.Start}
-	for _, run := range append(slices.Clip(l.runs), segment.Run{First: l.bound.Sequence + 1, Start: l.bound.End}) {
+	for index := range len(l.runs) + 1 {
+		run := segment.Run{First: l.bound.Sequence + 1, Start: l.bound.End}
+		if index < len(l.runs) {
+			run = l.runs[index]
+		}
 		if run.First > previous.Last+1 {
 			deletedUntil := min(max(previous.End, l.lastDeletion.Run.End), run.Start)
 			cause := cluster.CauseUnavailable

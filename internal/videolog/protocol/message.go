@@ -160,6 +160,8 @@ type Response struct {
 	ListedUntil clock.Time `cbor:"14,keyasint,omitzero"`
 	// OldestEvictable is that of the segment.EvictionRequiredError with which a write failed, or zero.
 	OldestEvictable clock.Time `cbor:"15,keyasint,omitzero"`
+	// PackedRuns replaces Runs in the answer to a request with a RunLimit.
+	PackedRuns PackedRuns `cbor:"16,keyasint,omitzero"`
 	// Segment travels in binary form. The reference to its body moves with the response.
 	Segment segment.Segment `cbor:"-"`
 }

@@ -120,7 +120,11 @@ func (r *Replica) listSegments(ctx context.Context, request Request) Response {
 	case len(runs) > runLimit && runs[runLimit].Start < request.Interval.End:
 		request.Interval.End, response.ListedUntil = runs[runLimit].Start, runs[runLimit].Start
 	}
-	response.Runs = runs
+	if request.RunLimit > 0 {
+		response.PackedRuns = runs
+	} else {
+		response.Runs = runs
+	}
 	if request.Limit > 0 {
 		limit := min(request.Limit, MaxListedHeaders)
 		if response.Headers, err = r.config.Store.ListHeaders(ctx, request.Camera, request.Epoch, 1, request.Interval,

@@ -193,7 +193,11 @@ func listRemovals(camera cluster.Camera) []clock.Interval {
 }
 
 // selectEvents returns the ordered events whose time lies in interval.
-func selectEvents(events []cluster.Event, interval clock.Interval) []cluster.Event {
+func selectEvents(events []Event, interval clock.Interval) []Event {
 	events = events[sort.Search(len(events), func(i int) bool { return events[i].Time >= interval.Start }):]
-	return events[:sort.Search(len(events), func(i int) bool { return events[i].Time >= interval.End })]
+	count := 0
+	for count < len(events) && events[count].Time < interval.End {
+		count++
+	}
+	return events[:count]
 }

@@ -24,7 +24,7 @@ func (l *Log) ListHeldExpiredIntervals(camera cluster.Camera) (intervals []clock
 
 // ExcludeAnnouncedGaps removes from the expired ranges the gaps that overlap held and that events announce. events
 // are the latest gap events before held.End, in time order.
-func (l *Log) ExcludeAnnouncedGaps(held clock.Interval, events []cluster.Event) {
+func (l *Log) ExcludeAnnouncedGaps(held clock.Interval, events []Event) {
 	var announced []clock.Interval
 	openStart := clock.MaxTime
 	for _, event := range events {

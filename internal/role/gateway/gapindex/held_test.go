@@ -15,7 +15,7 @@ func TestGapAtTheEdgeOfAHoldIsNotExpired(t *testing.T) {
 		{Interval: clock.Interval{End: 60}, Cause: cluster.CauseExpired},
 		{Interval: clock.Interval{Start: 80, End: 200}, Cause: cluster.CauseExpired},
 	}}
-	events := []cluster.Event{
+	events := []Event{
 		{Time: 10, Gap: &cluster.Gap{End: 15}}, {Time: 10, Gap: &cluster.Gap{}},
 		{Time: 30, Gap: &cluster.Gap{}}, {Time: 40, Gap: &cluster.Gap{End: 60}}, {Time: 80, Gap: &cluster.Gap{}},
 	}

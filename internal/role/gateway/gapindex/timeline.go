@@ -35,12 +35,29 @@ type Log struct {
 	AcknowledgedUntil clock.Time
 }
 
+// Event is the part of a stored gap event that gives a cause.
+type Event struct {
+	Time clock.Time
+	Gap  *cluster.Gap
+}
+
+// ConvertEvents returns the events that have a gap.
+func ConvertEvents(events []cluster.Event) []Event {
+	converted := make([]Event, 0, len(events))
+	for index := range events {
+		if event := &events[index]; event.Gap != nil {
+			converted = append(converted, Event{Time: event.Time, Gap: event.Gap})
+		}
+	}
+	return converted
+}
+
 // Facts is everything that is known about a camera in Log.Window.
 type Facts struct {
 	Camera cluster.Camera
 	Log    Log
 	// Events are the camera's gap events in FindEventInterval, in time order.
-	Events []cluster.Event
+	Events []Event
 	// Status is the report of the camera's capture node, or nil when that node did not answer.
 	Status *cluster.CameraStatus
 	// Now is a time before Log was read, so that a slow read does not look like missing video.

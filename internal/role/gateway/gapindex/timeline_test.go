@@ -26,8 +26,8 @@ func newRun(epoch uint32, firstSequence uint64, start, end float64) segment.Run 
 	return segment.Run{Epoch: epoch, First: firstSequence, Last: firstSequence, Start: toTime(start), End: toTime(end)}
 }
 
-func newEvent(start float64, cause cluster.GapCause, end clock.Time) cluster.Event {
-	return cluster.Event{Time: toTime(start), Gap: &cluster.Gap{Cause: cause, End: end}}
+func newEvent(start float64, cause cluster.GapCause, end clock.Time) Event {
+	return Event{Time: toTime(start), Gap: &cluster.Gap{Cause: cause, End: end}}
 }
 
 func formatGaps(gaps []Gap) []string {
@@ -79,13 +79,13 @@ func TestFindGaps(t *testing.T) {
 		}, []string{"10-open capture_failover"}},
 		"spooled video with an outage in it": {Facts{
 			Log: untilTen, Status: &cluster.CameraStatus{State: cluster.CameraSpooling, ReceivedUntil: toTime(100)},
-			Events: []cluster.Event{
+			Events: []Event{
 				newEvent(20, cluster.CauseCameraStalled, 0), newEvent(20, cluster.CauseCameraStalled, toTime(30)),
 			},
 		}, []string{"20-30 camera_stalled"}},
 		"spooled video that resumed without a loss": {Facts{
 			Log: untilTen, Status: &cluster.CameraStatus{State: cluster.CameraSpooling, ReceivedUntil: toTime(100)},
-			Events: []cluster.Event{newEvent(20, cluster.CauseStorageUnavailable, toTime(20)+1)},
+			Events: []Event{newEvent(20, cluster.CauseStorageUnavailable, toTime(20)+1)},
 		}, nil},
 		"an outage after video in flight": {Facts{Log: untilTen, Status: &cluster.CameraStatus{
 			State: cluster.CameraOffline, Cause: cluster.CauseCameraUnreachable, Since: toTime(14), ReceivedUntil: toTime(12),
@@ -98,7 +98,7 @@ func TestFindGaps(t *testing.T) {
 		"a wrong password from the start": {Facts{Now: toTime(1), Status: &cluster.CameraStatus{
 			State: cluster.CameraOffline, Cause: cluster.CauseAuthenticationFailed, Since: toTime(0.5),
 		}}, []string{"0-open authentication_failed"}},
-		"a cause that changes": {Facts{Log: oneEpoch, Events: []cluster.Event{
+		"a cause that changes": {Facts{Log: oneEpoch, Events: []Event{
 			newEvent(5, cluster.CauseOverRate, 0), newEvent(10, cluster.CauseCameraStalled, 0),
 			newEvent(20, cluster.CauseCameraUnreachable, 0),
 		}}, []string{"10-20 camera_stalled", "20-50 camera_unreachable"}},
@@ -107,34 +107,34 @@ func TestFindGaps(t *testing.T) {
 				Epochs: []cluster.Epoch{{Number: 1, Owner: "capture-0"}, {Number: 2, Owner: "capture-1", Import: true}},
 			},
 			Log:    Log{Runs: []segment.Run{newRun(1, 1, 0, 10), newRun(2, 1, 10, 12), newRun(1, 2, 13, 99)}},
-			Events: []cluster.Event{newEvent(10, cluster.CauseCameraStalled, toTime(13))},
+			Events: []Event{newEvent(10, cluster.CauseCameraStalled, toTime(13))},
 		}, []string{"12-13 camera_stalled"}},
 		"a page that ends with an import": {Facts{
 			Camera: cluster.Camera{
 				Epochs: []cluster.Epoch{{Number: 1, Owner: "capture-0"}, {Number: 2, Owner: "capture-1", Import: true}},
 			},
 			Log:    Log{Runs: []segment.Run{newRun(1, 1, 0, 10), newRun(2, 1, 12, 99)}},
-			Events: []cluster.Event{newEvent(10, cluster.CauseCameraStalled, 0)},
+			Events: []Event{newEvent(10, cluster.CauseCameraStalled, 0)},
 		}, []string{"10-12 camera_stalled"}},
 		"a stall during a drain": {Facts{
 			Camera: cluster.Camera{
 				Epochs: []cluster.Epoch{{Number: 1, Owner: "capture-0"}, {Number: 2, Owner: "capture-1", IsPlanned: true}},
 			},
-			Log: shortFailover, Events: []cluster.Event{newEvent(10, cluster.CauseCameraStalled, 0)},
+			Log: shortFailover, Events: []Event{newEvent(10, cluster.CauseCameraStalled, 0)},
 		}, []string{"10-13 camera_stalled"}},
 		"a stall one frame after a splice from an earlier session clock": {Facts{
 			Log:    Log{Runs: []segment.Run{newRun(1, 1, 0, 9.999), newRun(2, 1, 9.999, 10), newRun(2, 2, 16, 99)}},
-			Events: []cluster.Event{newEvent(9.97, cluster.CauseCameraStalled, toTime(16))},
+			Events: []Event{newEvent(9.97, cluster.CauseCameraStalled, toTime(16))},
 		}, []string{"10-16 camera_stalled"}},
 		"a lost event":    {Facts{Log: oneEpoch}, []string{"10-50 capture_stalled"}},
 		"a crashed owner": {Facts{Log: shortFailover}, []string{"10-13 capture_failover"}},
 		"an owner cut off from the cameras": {
-			Facts{Log: shortFailover, Events: []cluster.Event{newEvent(10, cluster.CauseCameraUnreachable, 0)}},
+			Facts{Log: shortFailover, Events: []Event{newEvent(10, cluster.CauseCameraUnreachable, 0)}},
 			[]string{"10-13 capture_failover"},
 		},
 		"a failover during a long camera outage": {Facts{
 			Log: Log{Runs: []segment.Run{newRun(1, 1, 0, 10), newRun(2, 1, 80, 99)}},
-			Events: []cluster.Event{
+			Events: []Event{
 				newEvent(10, cluster.CauseCameraUnreachable, 0), newEvent(10, cluster.CauseCaptureFailover, toTime(80)),
 			},
 		}, []string{"10-80 camera_unreachable"}},

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"slices"
 	"sort"
 
 	"github.com/faircam/faircam/internal/base/clock"
@@ -53,6 +54,7 @@ func (l *partLister) listPage(ctx context.Context, limit int) (parts []part, err
 
 // JoinRuns clips runs to interval and joins those that touch.
 func JoinRuns(runs []segment.Run, interval clock.Interval) (joined []clock.Interval) {
+	joined = slices.Grow(joined, len(runs))
 	for _, run := range runs {
 		joined = appendJoined(joined, run.Interval(), interval)
 	}

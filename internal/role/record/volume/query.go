@@ -74,9 +74,11 @@ func (s *Store) ListRuns(_ context.Context, camera string, epoch uint32, interva
 	if t == nil {
 		return nil, nil
 	}
-	var runs []segment.Run
+	const outerRunCount = 3 // two before interval and one after it
 	// The first step back reaches every extent that overlaps interval, and the second the nearest before.
-	for _, e := range t.extents[t.seekPredecessor(t.seekPredecessor(t.countStartingBefore(interval.Start))):] {
+	first := t.seekPredecessor(t.seekPredecessor(t.countStartingBefore(interval.Start)))
+	runs := make([]segment.Run, 0, max(min(t.countStartingBefore(interval.End)-first, limit), 0)+outerRunCount)
+	for _, e := range t.extents[first:] {
 		isPastInterval := e.start >= interval.End && (len(runs) == 0 || e.first > runs[len(runs)-1].Last)
 		runs = appendRun(runs, e.getRun())
 		if len(runs) > 1 && runs[1].End <= interval.Start {
