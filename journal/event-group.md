@@ -77,3 +77,8 @@ which the alert names. They are not repaired after a machine is lost, since the 
 
 Pebble flushes its log when it opens and repeats a failed flush for ever, which kept a record node from starting or
 stopping. The store now opens in the background, reports the error, and continues when there is space.
+
+## Members in the status
+
+The status marked all five members as soon as the group was formed. For about 2 s more, reads also need the previous quorum, which survives only one failure.
+A test that kills two marked members failed in 5 of 8 runs for that reason. A member is now marked once its change has ended, and that test passed 20 of 20 runs.

@@ -84,7 +84,7 @@ type Node struct {
 	State         string        `json:"state" doc:"active, draining, decommissioning or removed."`
 	Alive         bool          `json:"alive"`
 	Version       string        `json:"version,omitempty" doc:"Absent for a node that has not reported, or that runs the first release."`
-	EventMember   bool          `json:"event_member,omitempty" doc:"The record node is in the group that stores all events."`
+	EventMember   bool          `json:"event_member,omitempty" doc:"The record node is in the group that stores all events. A new member is marked once the group has copied them."`
 	Capture       *CaptureNode  `json:"capture,omitempty"`
 	Record        *RecordNode   `json:"record,omitempty"`
 	Detect        *DetectNode   `json:"detect,omitempty"`

@@ -126,6 +126,14 @@ func (g *EventGroup) HasMember(name string) bool {
 	return g.Current.HasMember(name) || g.Previous.HasMember(name)
 }
 
+// HasEstablishedMember reports whether the node with the given name is in Current, and the change that added it has
+// ended. Until then the group survives only the failures that Previous does.
+func (g *EventGroup) HasEstablishedMember(name string) bool {
+	source := g.GetSource()
+	isMajority := 2*source.WriteCount > len(source.Members) // The quorum of version zero has every record node.
+	return g.Current.HasMember(name) && source.HasMember(name) && isMajority
+}
+
 // ListMembers returns the members of Current, and then the other members of Previous.
 func (g *EventGroup) ListMembers() []EventMember {
 	members := slices.Clone(g.Current.Members)

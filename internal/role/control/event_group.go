@@ -63,11 +63,11 @@ func (c *controller) addEventGroupStatus(status *statusBuilder) {
 	working, domains, hasNamedDomain := map[string]bool{}, map[string]int{}, false
 	for index := range status.Nodes {
 		entry := &status.Nodes[index]
-		entry.IsEventMember = group.Current.HasMember(entry.Node.Name)
+		entry.IsEventMember = group.HasEstablishedMember(entry.Node.Name)
 		if report := entry.Report.Record; entry.Alive && (report == nil || report.Events == nil || !report.Events.HasFailed) {
 			working[entry.Node.Name] = true
 		}
-		if entry.IsEventMember {
+		if group.Current.HasMember(entry.Node.Name) {
 			domains[entry.Node.GetFailureDomain()]++
 			hasNamedDomain = hasNamedDomain || entry.Node.Domain != ""
 		}
