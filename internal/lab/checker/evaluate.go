@@ -143,7 +143,7 @@ func newEvaluation(truth *Truth, observations *Observations) *evaluation {
 		camera := &truth.Cameras[index]
 		e.cameras[camera.ID] = &cameraEvaluation{
 			CameraTruth: camera, observed: observed[camera.ID],
-			exemptions: listExemptions(truth.Faults, camera, observed[camera.ID].Tenures),
+			exemptions: listExemptions(truth.Faults, camera, observed[camera.ID].ReportingPeriods),
 		}
 	}
 	return e

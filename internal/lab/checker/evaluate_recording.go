@@ -184,7 +184,7 @@ func describeNextSegment(segments []Segment, holeEnd time.Duration) string {
 func (e *evaluation) isUnprovedJoinPermitted(camera *cameraEvaluation, gap Interval, timeError time.Duration) bool {
 	causes, isCovered := findCauses(camera.observed.Gaps, gap)
 	isOwnerFailure := func(fault Fault) bool {
-		return fault.isMachineFailure() && fault.hitsOwner(camera.ID, camera.observed.Tenures) &&
+		return fault.isMachineFailure() && fault.hitsOwner(camera.ID, camera.observed.ReportingPeriods) &&
 			gap.Overlaps(Interval{
 				fault.Start - fault.Tolerance - failoverMargin, fault.Start + fault.Tolerance + failoverMargin,
 			})

@@ -27,7 +27,7 @@ type testRun struct {
 func newTestRun() *testRun {
 	camera := CameraObservation{
 		ID: testCamera, FrameAgesMS: slices.Repeat([]uint16{150}, 600), AnalyzedCounts: slices.Repeat([]uint8{5}, 60),
-		Tenures: []Tenure{{newInterval(0, 60), "capture-0"}},
+		ReportingPeriods: []ReportingPeriod{{newInterval(0, 60), "capture-0"}},
 	}
 	for second := range uint64(60) {
 		interval, first := newInterval(float64(second), float64(second+1)), testOriginSequence+second*testFPS

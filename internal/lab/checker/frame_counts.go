@@ -49,7 +49,7 @@ func (e *evaluation) evaluateFrameCounts(camera *cameraEvaluation) {
 	counts := e.observations.FrameCounts[camera.ID]
 	if len(counts) < 2 || counts[0].Owner != counts[1].Owner ||
 		camera.exemptions.overlaps(scopeUnhealthy, Interval{0, math.MaxInt64}) ||
-		slices.ContainsFunc(camera.observed.Tenures, func(other Tenure) bool { return other.Node != counts[0].Owner }) {
+		slices.ContainsFunc(camera.observed.ReportingPeriods, func(other ReportingPeriod) bool { return other.Node != counts[0].Owner }) {
 		return
 	}
 	first, last := counts[0], counts[1]

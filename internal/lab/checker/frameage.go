@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// tenureTimeout is the silence that ends a node's tenure of a camera.
-const tenureTimeout = time.Second
+// reportingTimeout is the silence that ends a node's ReportingPeriod.
+const reportingTimeout = time.Second
 
 // analysisTracker turns the capture nodes' progress reports about one camera into frame age samples.
 // A sample is the observer's time minus the newest capture time reported so far, so a node that
@@ -19,7 +19,7 @@ type analysisTracker struct {
 	sampleCount    int // of the whole run
 	agesMS         []uint16
 	analyzedCounts []uint8
-	tenures        []Tenure
+	periods        []ReportingPeriod
 }
 
 func newAnalysisTracker(duration time.Duration) *analysisTracker {
@@ -31,7 +31,7 @@ func newAnalysisTracker(duration time.Duration) *analysisTracker {
 func (t *analysisTracker) addReport(node string, newest, receivedAt time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.extendTenure(node, receivedAt)
+	t.extendReportingPeriod(node, receivedAt)
 	index := int(receivedAt / frameAgePeriod)
 	t.fillSamples(index)
 	if second := int(receivedAt / time.Second); newest > t.newest && receivedAt >= 0 && second < len(t.analyzedCounts) {
@@ -54,12 +54,12 @@ func (t *analysisTracker) appendSample(at time.Duration) {
 	t.agesMS = append(t.agesMS, uint16(min(max((at-t.newest).Milliseconds(), 0), math.MaxUint16)))
 }
 
-func (t *analysisTracker) extendTenure(node string, at time.Duration) {
-	for index, tenure := range slices.Backward(t.tenures) {
-		if tenure.Node == node && at < tenure.End+tenureTimeout {
-			t.tenures[index].End = max(tenure.End, at+frameAgePeriod)
+func (t *analysisTracker) extendReportingPeriod(node string, at time.Duration) {
+	for index, period := range slices.Backward(t.periods) {
+		if period.Node == node && at < period.End+reportingTimeout {
+			t.periods[index].End = max(period.End, at+frameAgePeriod)
 			return
 		}
 	}
-	t.tenures = append(t.tenures, Tenure{Interval: Interval{at, at + frameAgePeriod}, Node: node})
+	t.periods = append(t.periods, ReportingPeriod{Interval: Interval{at, at + frameAgePeriod}, Node: node})
 }

@@ -147,17 +147,17 @@ var clusterCauses = []cluster.GapCause{
 // listExemptions decides when a camera is not healthy. Sharing a slow or failed disk, detector,
 // control node or gateway exempts no camera, and neither does a drain or a graceful restart. The cameras
 // that a slow machine owned get the allowance of a failed one.
-func listExemptions(faults []Fault, camera *CameraTruth, tenures []Tenure) exemptions {
+func listExemptions(faults []Fault, camera *CameraTruth, periods []ReportingPeriod) exemptions {
 	var list exemptions
 	if camera.CheckedFrom > 0 {
 		list = append(list, exemption{
 			Interval: Interval{0, camera.CheckedFrom}, scope: scopeLag | scopeAnalysis, fault: &Fault{},
 		})
 	}
-	for index := 1; camera.HasSingleSession && index < len(tenures); index++ {
-		// The tenure of a lost trial lies within the owner's.
-		previous := slices.MaxFunc(tenures[:index], func(a, b Tenure) int { return cmp.Compare(a.End, b.End) })
-		if next := tenures[index]; previous.Node != next.Node {
+	for index := 1; camera.HasSingleSession && index < len(periods); index++ {
+		// The reporting period of a lost trial lies within the owner's.
+		previous := slices.MaxFunc(periods[:index], func(a, b ReportingPeriod) int { return cmp.Compare(a.End, b.End) })
+		if next := periods[index]; previous.Node != next.Node {
 			change := Interval{min(previous.End, next.Start) - failoverMargin, next.Start + cameraRecoveryTime + camera.GOP}
 			list = append(list, exemption{Interval: change, scope: scopeUnhealthy, fault: &Fault{}, causes: clusterCauses})
 		}
@@ -184,7 +184,7 @@ func listExemptions(faults []Fault, camera *CameraTruth, tenures []Tenure) exemp
 		if !fault.isMachineFailure() && !fault.isSlowdown() {
 			continue
 		}
-		if camera.Priority != cluster.PriorityCritical && fault.hitsOwner(camera.ID, tenures) {
+		if camera.Priority != cluster.PriorityCritical && fault.hitsOwner(camera.ID, periods) {
 			addExemption(fault.Start-failoverMargin, fault.Start+failoverRecoveryTime, scopeUnhealthy, clusterCauses)
 		}
 		// Beyond one failed record machine or named failure domain, video may wait in the spool but must not be lost.
@@ -203,11 +203,11 @@ func (f *Fault) isMachineFailure() bool {
 	return false
 }
 
-func (f *Fault) hitsOwner(camera string, tenures []Tenure) bool {
-	before := Interval{f.Start - f.Tolerance - tenureTimeout, f.Start + f.Tolerance}
-	return f.OwnedCameras[camera] || slices.ContainsFunc(tenures, func(tenure Tenure) bool {
-		return tenure.Overlaps(before) && slices.ContainsFunc(f.Nodes, func(node Node) bool {
-			return node.Name == tenure.Node
+func (f *Fault) hitsOwner(camera string, periods []ReportingPeriod) bool {
+	before := Interval{f.Start - f.Tolerance - reportingTimeout, f.Start + f.Tolerance}
+	return f.OwnedCameras[camera] || slices.ContainsFunc(periods, func(period ReportingPeriod) bool {
+		return period.Overlaps(before) && slices.ContainsFunc(f.Nodes, func(node Node) bool {
+			return node.Name == period.Node
 		})
 	})
 }

@@ -77,9 +77,9 @@ type CameraObservation struct {
 	// no gap after it.
 	UnindexedSilences []Interval
 	// FrameAgesMS has one sample per frameAgePeriod, and AnalyzedCounts one count per second.
-	FrameAgesMS    []uint16
-	AnalyzedCounts []uint8
-	Tenures        []Tenure
+	FrameAgesMS      []uint16
+	AnalyzedCounts   []uint8
+	ReportingPeriods []ReportingPeriod `cbor:"Tenures"`
 }
 
 // Segment summarizes one acknowledged segment.
@@ -104,8 +104,8 @@ type Gap struct {
 	Cause cluster.GapCause
 }
 
-// Tenure is an interval in which a capture node reported on a camera.
-type Tenure struct {
+// ReportingPeriod is an interval in which a capture node reported on a camera.
+type ReportingPeriod struct {
 	Interval
 	Node string
 }

@@ -36,7 +36,7 @@ func (e *evaluation) permitsSeveralAlerts(camera *cameraEvaluation, intrusion In
 		case fault.Type == scenario.Partition && fault.countMachines(cluster.RoleCapture) > 0 &&
 			around.Overlaps(intrusion) && unlinkedCount <= 1:
 			return true // A standby or a successor that cannot reach the owner must assume that it has failed.
-		case !around.Overlaps(intrusion) || !fault.hitsOwner(camera.ID, camera.observed.Tenures):
+		case !around.Overlaps(intrusion) || !fault.hitsOwner(camera.ID, camera.observed.ReportingPeriods):
 			return false
 		case fault.isCrash():
 			return unlinkedCount <= 1 && intrusion.Start < fault.Start+fault.Tolerance+failoverRecoveryTime

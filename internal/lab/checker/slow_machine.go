@@ -19,7 +19,7 @@ func (e *evaluation) measureSlowMachine(measures Measures, fault *Fault) {
 	window := Interval{fault.Start - fault.Tolerance - failoverMargin, fault.End + fault.Tolerance}
 	boundary := fault.Start + fault.Tolerance + evacuationTime
 	for _, camera := range e.cameras {
-		if !fault.hitsOwner(camera.ID, camera.observed.Tenures) || camera.hasOwnFault(window) {
+		if !fault.hitsOwner(camera.ID, camera.observed.ReportingPeriods) || camera.hasOwnFault(window) {
 			continue
 		}
 		for _, segment := range camera.observed.Segments {

@@ -284,6 +284,7 @@ func (w *cameraWatcher) buildObservation() CameraObservation {
 	return CameraObservation{
 		ID: w.camera.ID, ShardIndex: w.observer.config.ShardIndex, Segments: segments, Gaps: w.gaps,
 		UnindexedSilences: w.silences,
-		FrameAgesMS:       w.analysis.agesMS, AnalyzedCounts: w.analysis.analyzedCounts, Tenures: w.analysis.tenures,
+		FrameAgesMS:       w.analysis.agesMS, AnalyzedCounts: w.analysis.analyzedCounts,
+		ReportingPeriods: w.analysis.periods,
 	}
 }
