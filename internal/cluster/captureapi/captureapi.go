@@ -9,6 +9,10 @@ import (
 // GetCameraStatus returns the live state of those requested cameras that the node owns or still writes.
 const GetCameraStatus rpc.Method[StatusRequest, []cluster.CameraStatus] = "capture.v1/GetCameraStatus"
 
+// ListNextKeyframes returns CameraStatus.NextKeyframes of the camera with the given ID, for as long as the node holds
+// any of its video.
+const ListNextKeyframes rpc.Method[string, []cluster.NextKeyframe] = "capture.v1/ListNextKeyframes"
+
 // Probe connects to a stream from the capture node's network position.
 const Probe rpc.Method[ProbeRequest, ProbeResult] = "capture.v1/Probe"
 

@@ -143,6 +143,7 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	workers.Go(func() { shared.waitForFormatSupport(workerContext) })
 
 	captureapi.GetCameraStatus.Handle(env.Server, rpc.FromGateway.Or(rpc.FromCapture), cameras.getCameraStatus)
+	captureapi.ListNextKeyframes.Handle(env.Server, rpc.FromCapture, cameras.listNextKeyframes)
 	captureapi.ServeLive(env.Server, cameras.findLiveFeed)
 	captureapi.Probe.Handle(env.Server, rpc.FromGateway, shared.probeStream)
 	cameras.registerMetrics()

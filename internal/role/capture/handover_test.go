@@ -77,6 +77,58 @@ func TestLogThatEndsJustBeforeTheSuccessorsFirstKeyframeIsJoined(t *testing.T) {
 	})
 }
 
+// moveAtFirstKeyframe ends the first epoch of a slow owner just before its successor's first keyframe.
+func (c *testCluster) moveAtFirstKeyframe(nodes []*testNode, replyDelay time.Duration, next latencies) {
+	c.assignCamera("capture-0", "")
+	time.Sleep(5500 * time.Millisecond)
+	nodes[0].replyDelay.Store(int64(replyDelay))
+	move := c.runTrial(nodes[1], cluster.MoveOwnerFailing, time.Minute)
+	time.Sleep(300 * time.Millisecond)
+	c.setLatencies(next)
+	nodes[0].client.isPartitioned.Store(true) // It learns of the move after the fence.
+	c.moveCamera("capture-1", "", move)
+	time.Sleep(350 * time.Millisecond)
+	nodes[0].client.isPartitioned.Store(false)
+	time.Sleep(650 * time.Millisecond)
+	require.InDelta(c.t, 0, c.getCamera().Epochs[0].Seal.End.Sub(move.FirstKeyframe), float64(100*time.Millisecond))
+}
+
+func TestPredecessorThatMissesEveryPollStillProvesTheJoin(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
+		c.moveAtFirstKeyframe(nodes, 3*writerPollTimeout, latencies{})
+		time.Sleep(10 * time.Second)
+		c.requireEveryFrame(c.getFrameIndex() - 50)
+	})
+}
+
+func TestPredecessorThatNeverAnswersKeepsTheRecordingLagBounded(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
+		c.moveAtFirstKeyframe(nodes, 30*time.Second, latencies{})
+		time.Sleep(10 * time.Second)
+		require.Zero(t, c.countLostFrames(c.requireValidLog(), nodes))
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		require.Less(t, c.maxLag, 3500*time.Millisecond)
+	})
+}
+
+func TestImportWithAnUnprovedStartWaitsForThePredecessorsProof(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
+		c.moveAtFirstKeyframe(nodes, 30*time.Second, latencies{read: tailReadTimeout + time.Second})
+		nodes[0].setPartitioned(true)
+		time.Sleep(tailReadTimeout)
+		c.setLatencies(latencies{})
+		time.Sleep(3 * time.Second)
+		nodes[0].setPartitioned(false)
+		time.Sleep(30 * time.Second)
+		require.True(t, c.getCamera().Epochs[2].Import)
+		c.requireEveryFrame(c.getFrameIndex() - 50)
+	})
+}
+
 func TestTakeoverGapIsTheCamerasOnlyIfThePredecessorLostTheVideoToo(t *testing.T) {
 	for _, isOwnerKilled := range []bool{true, false} {
 		clocktest.Run(t, func(t *testing.T) {

@@ -39,6 +39,8 @@ type importAttempt struct {
 type gapFill struct {
 	join.Placement
 	times join.TimeMap
+	// mayBeAdjacent is true if no frame need be missing before the first one.
+	mayBeAdjacent bool
 }
 
 func (a *importAttempt) importRun() error {
@@ -52,8 +54,9 @@ func (a *importAttempt) importRun() error {
 	case fill == nil:
 		a.backlog.importingSince.store(0)
 		return a.settleRun()
-	case !fill.IsStartProved && !fill.IsEndProved:
-		// A short piece in the middle of a gap may not suffice for a proof, so a node that has an edge goes first.
+	case !fill.IsStartProved && (!fill.IsEndProved || fill.mayBeAdjacent):
+		// A node that can prove the edge goes first. A short piece in the middle of a gap may not suffice for a proof, and
+		// no import can close a gap that lacks no frame.
 		first := a.run.segments[a.run.findSegment(a.run.First)]
 		first.unprovedSince = cmp.Or(first.unprovedSince, a.env.Clock.Now())
 		if a.env.Clock.Now().Sub(first.unprovedSince) < handoverTimeout {
@@ -172,7 +175,8 @@ func (a *importAttempt) fitGap(ctx context.Context, interval clock.Interval) (_ 
 	if len(gap.Right) > 0 {
 		times.EndOffset = gap.Right[0].PresentationOffset
 	}
-	return &gapFill{Placement: placement, times: times}, nil
+	mayBeAdjacent := run.Frames[placement.From].Earliest <= gap.Start
+	return &gapFill{Placement: placement, times: times, mayBeAdjacent: mayBeAdjacent}, nil
 }
 
 // appendFill stores the first maxImportSegments segments of fill. The next attempt continues after them.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/captureapi"
 	"github.com/faircam/faircam/internal/role/capture/join"
 	"github.com/faircam/faircam/internal/videolog"
 	"github.com/faircam/faircam/internal/videolog/segment"
@@ -23,6 +24,7 @@ type logWriter struct {
 	writer *videolog.Writer
 	// takeoverCause explains a gap after the predecessor's video.
 	takeoverCause cluster.GapCause
+	predecessor   cluster.Node // zero if the log had no open epoch
 
 	logEnd logEdge
 	last   *heldSegment // the segment that ends at logEnd, if this writer has appended it
@@ -32,9 +34,12 @@ type logWriter struct {
 }
 
 // writeLog moves the backlog into the log until the writer is fenced or the input has ended.
-func (p *pipeline) writeLog(ctx context.Context, writer *videolog.Writer, takeoverCause cluster.GapCause,
-	inputEnded <-chan struct{}) {
-	w := &logWriter{pipeline: p, writer: writer, takeoverCause: takeoverCause, logEnd: logEdge{time: writer.PreviousEnd()}}
+func (p *pipeline) writeLog(ctx context.Context, writer *videolog.Writer, predecessor cluster.Node,
+	takeoverCause cluster.GapCause, inputEnded <-chan struct{}) {
+	w := &logWriter{
+		pipeline: p, writer: writer, takeoverCause: takeoverCause, predecessor: predecessor,
+		logEnd: logEdge{time: writer.PreviousEnd()},
+	}
 	p.contiguousSince.store(w.logEnd.time)
 	p.acknowledgedUntil.store(w.logEnd.time)
 	p.writer.Store(writer)
@@ -127,6 +132,7 @@ func (w *logWriter) fitRun(ctx context.Context, run heldRun) (join.Placement, er
 	if w.neighbors == nil {
 		w.neighbors = newNeighborReader(w.reader.ReadSegment, w.backlog)
 	}
+	reply := w.requestNextKeyframes(ctx)
 	readContext, cancel := context.WithTimeout(ctx, tailReadTimeout)
 	defer cancel()
 	repeatAttempts(readContext, func() {
@@ -140,13 +146,45 @@ func (w *logWriter) fitRun(ctx context.Context, run heldRun) (join.Placement, er
 		}
 	})
 	if progress := w.writerProgress.Load(); progress != nil {
-		for _, next := range progress.nextKeyframes {
-			if run.leftEdge == (logEdge{next.SegmentEnd, optionalChecksum{next.SegmentChecksum, true}}) {
-				gap.Next = join.Frame{Earliest: next.Earliest, Latest: next.Latest, KeyframeHash: next.Hash}
-			}
+		gap.Next = findNextKeyframe(progress.nextKeyframes, run.leftEdge)
+	}
+	if len(gap.Left) > 0 && gap.Next.KeyframeHash == 0 && !join.Fit(gap, run.Run).IsStartProved {
+		// The wait counts from the capture, so that a predecessor that does not answer cannot exceed the recording lag.
+		timeout := run.Frames[run.First].Latest.Add(tailReadTimeout).Sub(w.env.Clock.Now())
+		select {
+		case keyframes := <-reply:
+			gap.Next = findNextKeyframe(keyframes, run.leftEdge)
+		case <-time.After(max(timeout, tickInterval)):
 		}
 	}
 	return join.Fit(gap, run.Run), ctx.Err()
+}
+
+// requestNextKeyframes asks a running predecessor once more after the seal, because a slow one misses the polls. The
+// channel receives one value, which is nil without an answer.
+func (w *logWriter) requestNextKeyframes(ctx context.Context) <-chan []cluster.NextKeyframe {
+	reply := make(chan []cluster.NextKeyframe, 1)
+	if w.last != nil || w.predecessor.Address == "" || w.predecessor.DownSince != 0 {
+		reply <- nil
+		return reply
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(ctx, tailReadTimeout)
+		defer cancel()
+		keyframes, _ := captureapi.ListNextKeyframes.Call(ctx, w.env.Client, w.predecessor.Address, w.id)
+		reply <- keyframes
+	}()
+	return reply
+}
+
+// findNextKeyframe returns the keyframe that follows the segment at edge, or zero.
+func findNextKeyframe(keyframes []cluster.NextKeyframe, edge logEdge) join.Frame {
+	for _, next := range keyframes {
+		if edge == (logEdge{next.SegmentEnd, optionalChecksum{next.SegmentChecksum, true}}) {
+			return join.Frame{Earliest: next.Earliest, Latest: next.Latest, KeyframeHash: next.Hash}
+		}
+	}
+	return join.Frame{}
 }
 
 // appendPart appends held.frames[from:]. isProved says whether they are contiguous with the log.

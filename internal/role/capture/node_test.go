@@ -25,6 +25,7 @@ type testNode struct {
 	isStalled      atomic.Bool  // makes the camera discard the frames of this node's session
 	mustReconnect  atomic.Bool  // makes the camera close this node's session
 	receiveDelay   atomic.Int64 // of the camera's packets, in nanoseconds
+	replyDelay     atomic.Int64 // of the replies to other capture nodes, in nanoseconds
 	hasCrashed     atomic.Bool
 	receivedFrames sync.Map // by index
 
@@ -54,7 +55,8 @@ func (c *testCluster) startCaptureWithSpool(name string, spoolDisk vfs.FS) *test
 	processContext, stopProcess := context.WithCancel(c.t.Context())
 	shared.spool.remote = remoteSpool{processContext, shared.sender}
 	n := &testNode{supervisor: newSupervisor(shared, recovered), cluster: c, client: client, stopProcess: stopProcess}
-	captureapi.GetCameraStatus.Handle(env.Server, rpc.FromCapture, n.getCameraStatus)
+	captureapi.GetCameraStatus.Handle(env.Server, rpc.FromCapture, delayReplies(n, n.getCameraStatus))
+	captureapi.ListNextKeyframes.Handle(env.Server, rpc.FromCapture, delayReplies(n, n.listNextKeyframes))
 
 	workerContext, stopWorkers := context.WithCancel(context.Background())
 	var group sync.WaitGroup
@@ -75,6 +77,14 @@ func (c *testCluster) startCaptureWithSpool(name string, spoolDisk vfs.FS) *test
 		time.Sleep(time.Minute) // ends the last polls
 	})
 	return n
+}
+
+func delayReplies[Request, Reply any](n *testNode,
+	handle func(context.Context, Request) (Reply, error)) func(context.Context, Request) (Reply, error) {
+	return func(ctx context.Context, request Request) (Reply, error) {
+		time.Sleep(time.Duration(n.replyDelay.Load()))
+		return handle(ctx, request)
+	}
 }
 
 // setPartitioned cuts the node off from every other node, but not from the camera.

@@ -45,10 +45,12 @@ func (p *pipeline) runWriter(ctx, writeContext context.Context, inputEnded <-cha
 	}
 	p.takeoverStart.store(p.env.Clock.Now())
 	defer p.takeoverStart.store(0)
+	name, _ := p.findPredecessor()
+	predecessor, _ := p.control.GetNode(name) // The seal can remove it from the view.
 	// The takeover has no timeout. While the seal is impossible, the backlog grows in the spool.
 	writer, err := p.sender.TakeOver(ctx, p.id, videolog.TakeoverOptions{OnAcknowledge: p.handleAcknowledgement})
 	if err == nil {
-		p.writeLog(writeContext, writer, cause, inputEnded)
+		p.writeLog(writeContext, writer, predecessor, cause, inputEnded)
 	}
 }
 

@@ -105,6 +105,16 @@ func (s *supervisor) getCameraStatus(_ context.Context, request captureapi.Statu
 	return statuses, nil
 }
 
+func (s *supervisor) listNextKeyframes(_ context.Context, id string) ([]cluster.NextKeyframe, error) {
+	s.mutex.Lock()
+	held := s.backlogs[id]
+	s.mutex.Unlock()
+	if held == nil {
+		return nil, nil
+	}
+	return held.listNextKeyframes(0), nil
+}
+
 // isSilent is false under backpressure, where the silence is this node's own.
 func (p *pipeline) isSilent(now clock.Time) bool {
 	return now.Sub(p.lastArrival.load()) > silenceThreshold && p.backlog.hasCredit()

@@ -31,11 +31,11 @@ type supervisor struct {
 	isStopping atomic.Bool
 	report     atomic.Pointer[cluster.NodeReport]
 	ingestRate rateMeter
-	// backlogs has those of the pipelines and those that wait for an import. It belongs to run's goroutine.
-	backlogs map[string]*backlog
 
+	// Only run's goroutine changes the maps.
 	mutex     sync.Mutex
-	pipelines map[string]*pipeline // changed only by run's goroutine
+	pipelines map[string]*pipeline
+	backlogs  map[string]*backlog // those of the pipelines and those that wait for an import
 }
 
 func newSupervisor(shared *services, recovered map[string]*backlog) *supervisor {
@@ -116,9 +116,11 @@ func (s *supervisor) supervisePipelines(pipelines []*pipeline, now clock.Time) {
 			running.stop()
 		}
 	}
+	s.mutex.Lock()
 	maps.DeleteFunc(s.backlogs, func(id string, b *backlog) bool {
-		return s.getPipeline(id) == nil && b.findSegment(0, hasState(statePending, stateWriting, stateOffered)) == nil
+		return s.pipelines[id] == nil && b.findSegment(0, hasState(statePending, stateWriting, stateOffered)) == nil
 	})
+	s.mutex.Unlock()
 	s.budget.updateWindow(s.ingestRate.updateRate(s.counters.ingestBytes.Load(), now), now)
 	s.writers.pollWriters(pipelines)
 }
@@ -134,12 +136,13 @@ func (s *supervisor) reconcileCamera(id string) {
 	case running != nil:
 		running.leaveView()
 	case isAdmitted && isAssignedTo(&camera, s.env.Config.Name) && !s.isStopping.Load():
-		if s.backlogs[id] == nil {
-			s.backlogs[id] = newBacklog(id, s.spool, &s.budget)
+		held := s.backlogs[id]
+		if held == nil {
+			held = newBacklog(id, s.spool, &s.budget)
 		}
-		started := startPipeline(s.services, camera, s.backlogs[id], s.finished)
+		started := startPipeline(s.services, camera, held, s.finished)
 		s.mutex.Lock()
-		s.pipelines[id] = started
+		s.pipelines[id], s.backlogs[id] = started, held
 		s.mutex.Unlock()
 	}
 }
