@@ -98,6 +98,9 @@ func (s *Sender) GetStatus() (status SenderStatus) {
 	return status
 }
 
+// SetSlowMachine calls protocol.Sender.SetSlowMachine.
+func (s *Sender) SetSlowMachine(machine string) { s.runCore(func() { s.core.SetSlowMachine(machine) }) }
+
 // Close stops the sender. It first waits up to 2 s for the seals of closed writers to be committed.
 func (s *Sender) Close() {
 	for deadline := time.Now().Add(closeTimeout); s.ctx.Err() == nil &&

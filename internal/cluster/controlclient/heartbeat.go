@@ -55,6 +55,14 @@ func (c *Client) GetSamplingShare() float64 {
 	return c.lastReply.Load().SamplingShare
 }
 
+// GetSlowMachine returns HeartbeatReply.SlowMachine, or "" while no leader answers.
+func (c *Client) GetSlowMachine() string {
+	if !c.IsConnected() {
+		return ""
+	}
+	return c.lastReply.Load().SlowMachine
+}
+
 // heartbeatSender is the state of the heartbeat loop.
 type heartbeatSender struct {
 	*Client

@@ -195,6 +195,8 @@ type HeartbeatReply struct {
 	Time          clock.Time `cbor:"Time"`
 	SamplingShare float64    `cbor:"SamplingShare,omitempty"`
 	HasSuccessor  bool       `cbor:"HasSuccessor,omitempty"`
+	// SlowMachine needs its CPU and link for its own video, so capture nodes prefer other machines' record nodes.
+	SlowMachine string `cbor:"SlowMachine,omitempty"`
 	// MeasureDisks asks a record node to measure its sustained write rate for DiskMeasurementDuration.
 	MeasureDisks bool `cbor:"MeasureDisks,omitempty"`
 }

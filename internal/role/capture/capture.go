@@ -64,6 +64,7 @@ type controlClient interface {
 	GetNode(name string) (cluster.Node, bool)
 	FetchNodes(ctx context.Context) ([]cluster.Node, error)
 	HasSuccessor() bool
+	GetSlowMachine() string
 	Subscribe() *controlclient.Subscription
 }
 

@@ -104,6 +104,7 @@ func (s *supervisor) handleTick() {
 	pipelines := s.listPipelines()
 	s.supervisePipelines(pipelines, now)
 	s.updateReport(pipelines, now)
+	s.sender.SetSlowMachine(s.control.GetSlowMachine())
 	s.gate.recordTick()
 }
 

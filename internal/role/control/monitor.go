@@ -67,6 +67,7 @@ type monitor struct {
 	successors    []string        // capture nodes that can take the cameras of one that stops
 	inactiveNodes map[string]bool // drained or leaving
 	samplingShare float64
+	slowMachine   string
 	checkedAt     time.Time
 	// resumedAt is the time of the election, or the end of the leader's latest stall.
 	resumedAt time.Time
@@ -170,6 +171,12 @@ func (m *monitor) setCaptureConditions(getCondition func(name string) planner.No
 	return isChanged
 }
 
+func (m *monitor) setSlowMachine(machine string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.slowMachine = machine
+}
+
 func (m *monitor) getSamplingShare() float64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -200,7 +207,7 @@ func (m *monitor) recordHeartbeat(heartbeat *controlclient.Heartbeat) controlcli
 	m.recordProgress(health, heartbeat)
 	reply.Time = m.recordClockSample(health, heartbeat)
 	if health.role == cluster.RoleCapture {
-		reply.SamplingShare = m.samplingShare
+		reply.SamplingShare, reply.SlowMachine = m.samplingShare, m.slowMachine
 		reply.HasSuccessor = slices.ContainsFunc(m.successors, func(name string) bool { return name != heartbeat.Name })
 	}
 	reply.MeasureDisks = health.role == cluster.RoleRecord &&

@@ -21,6 +21,7 @@ func (c *controller) runPlanner() {
 		}
 	}
 	changes := planner.Plan(c.planner, reports, now)
+	c.monitor.setSlowMachine(c.planner.FindSlowMachine())
 	if c.monitor.setCaptureConditions(c.planner.GetCondition) {
 		c.reconcileNodes()
 	}

@@ -51,6 +51,14 @@ func (s *Sender) graylistSlowConnections() {
 	}
 }
 
+// SetSlowMachine makes the record nodes of machine the last choice, and stops their probes. "" selects none. A record
+// node that answers quickly is not graylisted, although it may use the CPU that its machine's capture node lacks.
+func (s *Sender) SetSlowMachine(machine string) { s.slowMachine = machine }
+
+func (m *member) isOnSlowMachine() bool {
+	return m.machine != "" && m.machine == m.writer.sender.slowMachine
+}
+
 // isProbeDue pauses in proportion to the last latency. A probe is a whole segment, so those of all capture nodes would
 // otherwise keep the link of a slow machine full.
 func (c *connection) isProbeDue() bool {

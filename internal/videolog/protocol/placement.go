@@ -160,7 +160,7 @@ func (w *Writer) selectMember(e *entry) (selected *member) {
 	for _, m := range w.members {
 		switch {
 		case !m.canTake(e) || timelyDomains&m.domainBit != 0:
-		case !m.connection.health.IsGraylisted() && now >= m.failedAt+m.backoff:
+		case !m.connection.health.IsGraylisted() && !m.isOnSlowMachine() && now >= m.failedAt+m.backoff:
 			return m
 		case selected == nil ||
 			m.backoff+m.connection.health.EstimateDelay() < selected.backoff+selected.connection.health.EstimateDelay():
@@ -178,7 +178,7 @@ func (m *member) canTake(e *entry) bool {
 
 func (w *Writer) probeGraylistedMembers(e *entry) {
 	for _, m := range w.members {
-		if m.connection.isProbeDue() && m.canTake(e) && w.queueWrite(e, m) {
+		if m.connection.isProbeDue() && !m.isOnSlowMachine() && m.canTake(e) && w.queueWrite(e, m) {
 			m.connection.health.RecordProbe()
 			w.sender.counters.Probes++
 		}

@@ -165,3 +165,23 @@ func BenchmarkSlowDisk(b *testing.B) {
 		}
 	}
 }
+
+func TestSlowMachineIsTheLastChoice(t *testing.T) {
+	s := startRecording(3, 10)
+	sender, avoided := s.captures[0].sender, s.getMember(0)
+	countNewSegments := func() int {
+		s.runFor(time.Second)
+		before := avoided.CountSegments()
+		s.runFor(3 * time.Second)
+		return avoided.CountSegments() - before
+	}
+	sender.SetSlowMachine(avoided.name)
+	require.Zero(t, countNewSegments())
+	sender.SetSlowMachine("")
+	require.Positive(t, countNewSegments())
+
+	sender.SetSlowMachine(avoided.name)
+	s.getMember(1).syncLatency = time.Minute
+	require.Positive(t, countNewSegments())
+	require.Less(t, s.maxLag, 600*time.Millisecond)
+}

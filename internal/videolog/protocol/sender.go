@@ -83,6 +83,7 @@ type Sender struct {
 	connections     []*connection
 	sealers         []*sealer
 	saturatedUntil  time.Duration
+	slowMachine     string
 	hedgeTokens     float64
 	lastTick        time.Duration
 	nextViewPoll    time.Duration

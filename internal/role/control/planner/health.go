@@ -27,6 +27,9 @@ const (
 	lateSiteShare = 0.1
 	// minOverloadedCount keeps the separate faults of two nodes from counting as an overload of a small cluster.
 	minOverloadedCount = 3
+	// backlogReportLifetime is the time in which a slow machine should store its earlier video. Its reports may stop
+	// meanwhile.
+	backlogReportLifetime = 15 * time.Second
 )
 
 // recentMaximum is the maximum of the values from the current and the previous recentWindow.
@@ -46,7 +49,9 @@ type nodeHealth struct {
 	lateShare   float64
 	// holdsVideo is true while the node is late in storing the video of a camera that it no longer owns.
 	holdsVideo bool
-	gaps       recentMaximum // of its heartbeats
+	// backlogReportedAt is the arrival of the latest report that showed such video, even from a dead node.
+	backlogReportedAt time.Time
+	gaps              recentMaximum // of its heartbeats
 	// lastComparableAnalysis is when the node last had a usable detect node, or most of its peers had none either.
 	lastComparableAnalysis time.Time
 
@@ -90,6 +95,19 @@ func (s *State) GetCondition(name string) NodeCondition {
 		condition.IsFlapping = n.backoff.delay > 2*nodeBackoffRange.initial
 	}
 	return condition
+}
+
+// FindSlowMachine returns the machine of a node that has been evacuated and still has video to store, or "". Only that
+// node has the video, whereas other record nodes can take the writes that compete with it. Admission reserves
+// capacity for one machine, so there is one result.
+func (s *State) FindSlowMachine() string {
+	for _, n := range s.nodes {
+		if !s.isOverloaded && n.backoff.isActive(s.now) && (n.isEvacuating || len(n.cameras) == 0) &&
+			s.now.Sub(n.backlogReportedAt) < backlogReportLifetime {
+			return n.Machine
+		}
+	}
+	return ""
 }
 
 func (n *node) isAlive() bool { return !n.isDead && !n.isSilent }
@@ -182,9 +200,15 @@ func (s *State) readReport(n *node, report Report) {
 			case c.owner == n:
 				n.sessions[c], n.maxWait = session, max(n.maxWait, session.StorageWait)
 			default:
-				n.sessions[c], n.holdsVideo = session, n.holdsVideo || session.StorageWait > minLateStorageWait
+				n.sessions[c] = session
 			}
 		}
+	}
+	if report.Capture != nil && slices.ContainsFunc(report.Capture.Sessions, func(session cluster.SessionReport) bool {
+		c := s.cameras[session.Camera]
+		return session.StorageWait > minLateStorageWait && c != nil && c.owner != n
+	}) {
+		n.holdsVideo, n.backlogReportedAt = !n.isDead, report.ReceivedAt
 	}
 	for c := range previous {
 		if c.owner == n && !n.isDead && report.Capture != nil && !isReceiveLate(n.sessions[c]) {
