@@ -120,6 +120,29 @@ New seeds, several at once on 10 cores:
 Only `joins.yaml` has had the 20 seeds that were planned for each. In seed 8 of `slow-uplink.yaml`, one camera had no acknowledgement for 2.4 s, so it
 was fenced and its video imported. The four randomized tests of owner changes pass seeds 0 to 1,999.
 
+## False gaps on a starved cluster
+
+Clusters that were pinned to far too few cores showed 30 to 51 `false_gap` findings. Starving every node equally, or the simulator and the observer too,
+gave at most one in five runs: the findings need moves between nodes that are still running. 18 converged machines with 720 low-bitrate cameras, pinned for 45 s
+in two unequal groups of one core each, gave 17 in a valid run, with the observer and the simulator unpinned. So the observer was right.
+
+All were gaps of 1 to 2 ms at a change of owner. In the 11 that were traced, the log ended just before the successor's first keyframe. Only the
+predecessor can prove that join, and its own import later found both edges proved and no frame between them.
+
+| traced | cause | change |
+| --- | --- | --- |
+| 10 | The successor lacked the predecessor's next keyframe. A poll times out after 400 ms, and a fenced node no longer reports the camera. | It asks again after the seal, beside the read of the log's end, and waits until its first frame is 3 s old. The predecessor answers while it holds any of the video. |
+| 1 | The read of the log's end timed out. The successor then imported its first GOP with an unproved start, which aborted the predecessor's import with both proofs. | An import whose unproved start may lack no frame waits 5 s. |
+
+The same run then had 7, on a host so busy that it was invalid and had three times the `frame_age` findings. In five of six traced, the 3 s had passed. In the other,
+the predecessor probably had cut the segment as overdue before the keyframe arrived. That run also failed one read with a timeout, which the checker counts as `segment_lost`.
+These gaps remain by design: waiting longer would trade the recording lag for them. With `limit_cpu` instead of pinning, the checker knows of the slowdown and permits them.
+
+Storing the next keyframe's hash in the segment would need no answer at all. It was not built, because the body is a public format, and the header is in every volume.
+
+Runs that also starve the simulator report `wrong_gap_cause`, as `camera_stalled` or `camera_unreachable`. They are invalid: the simulator was up to 6.4 s behind,
+so its cameras did stall. The runs with an unpinned simulator had none.
+
 ## Size
 
 The goal of a smaller capture package is missed. With its matcher it had 2,997 lines, and with `join` it has 4,704. Replication went from 5,710 to
