@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/videolog"
 	"github.com/faircam/faircam/internal/videolog/segment"
@@ -133,5 +134,27 @@ func TestBusyDiskGetsFewHedgedReads(t *testing.T) {
 		require.NoError(t, readers.Wait())
 		time.Sleep(time.Minute) // The disks finish the abandoned reads.
 		require.Less(t, diskReadCount.Load(), int64(readerCount*readsPerReader*5/4))
+	})
+}
+
+// TestHedgedReadsReuseTheBuffersOfLateAnswers is not parallel, because it measures the process's buffer pool.
+func TestHedgedReadsReuseTheBuffersOfLateAnswers(t *testing.T) {
+	runWithStoredLog(t, func(t *testing.T, c *testCluster) {
+		var diskReadCount atomic.Int64
+		for _, record := range c.records {
+			record.beforeRead = func(uint64) {
+				diskReadCount.Add(1)
+				time.Sleep(15 * seekTime)
+			}
+		}
+		segments, initialBytes := c.listAllSegments(), bufferpool.GetNetGrowthBytes()
+		for _, info := range segments {
+			stored, err := c.reader.ReadListedSegment(t.Context(), info)
+			require.NoError(t, err)
+			stored.Body.Release()
+		}
+		require.EqualValues(t, 2*scannedCount, diskReadCount.Load())
+		require.Less(t, bufferpool.GetNetGrowthBytes()-initialBytes, int64(segments[0].Size)*scannedCount/10)
+		time.Sleep(time.Minute) // The disks finish the abandoned reads.
 	})
 }

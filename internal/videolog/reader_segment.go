@@ -155,11 +155,15 @@ func (r *Reader) orderSources(info SegmentInfo, e visibleEpoch) []string {
 func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, format cluster.EpochFormat,
 	nodes []string, hedgeBudget *rate.Limiter) (segment.Segment, error) {
 	request := protocol.NewReadRequest(id)
-	// The body of an answer that arrives after the return is left to the garbage collector.
 	answers := make(chan answer, len(nodes))
 	var lastDeletion protocol.LastDeletion
 	failure := ErrDataLost
-	askedCount, askedAt := 0, time.Now()
+	askedCount, answerCount, askedAt := 0, 0, time.Now()
+	defer func() {
+		if answerCount < askedCount {
+			go releaseAnswers(answers, askedCount-answerCount)
+		}
+	}()
 	askNextNode := func() {
 		if askedCount < len(nodes) {
 			name := nodes[askedCount]
@@ -168,7 +172,7 @@ func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, format cl
 		}
 	}
 	askNextNode()
-	for answerCount := 0; answerCount < len(nodes); {
+	for answerCount < len(nodes) {
 		select {
 		case received := <-answers:
 			answerCount++
@@ -208,6 +212,14 @@ func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, format cl
 		failure = ErrExpired
 	}
 	return segment.Segment{}, failure
+}
+
+// releaseAnswers returns the bodies of the next count answers to the pool. A node's collection pacer does not count an
+// abandoned buffer as garbage, so a burst of hedges would raise the RSS by a segment each.
+func releaseAnswers(answers <-chan answer, count int) {
+	for range count {
+		(<-answers).Segment.Body.Release()
+	}
 }
 
 // isOverdue reports whether a read that has waited for node may ask another without a budget.
