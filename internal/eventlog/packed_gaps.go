@@ -55,19 +55,23 @@ func unpackResponses(responses []ReadResponse, camera string) (_ []ReadResponse,
 func unpackGaps(list []byte, camera string) ([]Record, error) {
 	input := packedReader{data: list, text: string(list)}
 	var records []Record
+	var gaps []cluster.Gap
 	for input.offset < len(list) {
 		event := cluster.Event{Type: cluster.EventGap, Camera: camera, Time: input.readTime(), ID: input.readString()}
 		header := input.readBytes(2)
-		event.Gap = &cluster.Gap{
+		gap := cluster.Gap{
 			End: input.readTime(), Cause: cluster.GapCause(input.readString()), Message: input.readString(),
 		}
 		if input.isTruncated || header[0] != packedGapVersion {
 			return nil, errPackedGap
 		}
-		event.Gap.IsConfirmed = header[1] != 0
+		gap.IsConfirmed = header[1] != 0
 		if records == nil {
-			records = make([]Record, 0, len(list)/input.offset+1) // A camera's events have similar sizes.
+			expectedCount := len(list)/input.offset + 1 // A camera's events have similar sizes.
+			records, gaps = make([]Record, 0, expectedCount), make([]cluster.Gap, 0, expectedCount)
 		}
+		gaps = append(gaps, gap)
+		event.Gap = &gaps[len(gaps)-1]
 		records = append(records, Record{Event: event})
 	}
 	return records, nil

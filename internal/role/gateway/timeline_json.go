@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"io"
+	"strconv"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -61,6 +62,9 @@ func marshalTimeline(output io.Writer, timeline api.Timeline) error {
 type timelineEncoder struct {
 	output *bufio.Writer
 	err    error
+	// minuteText is the start of the text of every time in the minute that begins at the Unix time minuteStart.
+	minuteText  []byte
+	minuteStart int64
 }
 
 func (e *timelineEncoder) writeText(text string) { _, _ = e.output.WriteString(text) }
@@ -77,7 +81,25 @@ func (e *timelineEncoder) writeTime(prefix string, value *time.Time) {
 		e.writeText("null")
 		return
 	}
-	_, _ = e.output.Write(append(value.AppendFormat(append(e.output.AvailableBuffer(), '"'), time.RFC3339Nano), '"'))
+	_, _ = e.output.Write(append(e.appendTime(append(e.output.AvailableBuffer(), '"'), *value), '"'))
+}
+
+// appendTime is value.AppendFormat with time.RFC3339Nano. It formats the date once for consecutive times of a minute.
+func (e *timelineEncoder) appendTime(text []byte, value time.Time) []byte {
+	if value.Location() != time.UTC || value.Unix() < 0 {
+		return value.AppendFormat(text, time.RFC3339Nano)
+	}
+	second := value.Unix() % 60
+	if start := value.Unix() - second; start != e.minuteStart || e.minuteText == nil {
+		e.minuteStart, e.minuteText = start, value.AppendFormat(e.minuteText[:0], "2006-01-02T15:04:")
+	}
+	text = append(append(text, e.minuteText...), '0'+byte(second/10), '0'+byte(second%10))
+	if pointIndex := len(text); value.Nanosecond() != 0 {
+		// The leading 1 keeps the zeros after it, and becomes the point.
+		text = bytes.TrimRight(strconv.AppendInt(text, 1e9+int64(value.Nanosecond()), 10), "0")
+		text[pointIndex] = '.'
+	}
+	return append(text, 'Z')
 }
 
 func (e *timelineEncoder) writeString(prefix, value string) {

@@ -30,3 +30,15 @@ func TestTimelineHasTheBytesOfTheStandardEncoder(t *testing.T) {
 		require.Equal(t, expected.String(), actual.String())
 	})
 }
+
+func TestNearbyTimesHaveTheStandardFormat(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var encoder timelineEncoder
+		value := time.Unix(rapid.Int64Range(0, 1<<32).Draw(t, "start"), 0).UTC()
+		for range 20 {
+			unit := rapid.SampledFrom([]time.Duration{time.Nanosecond, time.Millisecond, time.Second}).Draw(t, "unit")
+			value = value.Add(unit * time.Duration(rapid.IntRange(-70, 70).Draw(t, "step")))
+			require.Equal(t, value.Format(time.RFC3339Nano), string(encoder.appendTime(nil, value)))
+		}
+	})
+}
