@@ -125,6 +125,28 @@ only while it is granted. The growth was 316 MiB before that (one run) and 257 t
 Reads of single segments are a second source: each is loaded before it waits for the window. With the checker on the same gateway, the buffers grew by 90 MB within a
 second while the players' segments did not. Only `--max-video-streams` bounds that.
 
+### A takeover on one machine
+
+240 cameras, 200 consoles and 334 playbacks on two of three gateways, over HTTPS in network namespaces, on 10 shared cores. One of the two is killed.
+The other grew by 174 to 206 MiB in four runs. At the peak of the run with 203 MiB:
+
+| part of the growth | MiB | bound |
+| --- | --- | --- |
+| Pooled buffers, mostly the segments that players are in the middle of | 103 | One segment for each of `--max-video-streams` |
+| Garbage and partly used spans | about 55 | The scannable memory, checked once a second |
+| Other live heap, mostly connections | 23 | `--api-max-connections` |
+| Stacks | 16 | The same |
+
+**A second cause appears when reads are slow.** A read that takes 100 ms asks another record node, and the late answer's buffer was left to the garbage collector.
+The collection pacer counts every pooled allocation as live, so it did not see that garbage. With a link of 150 Mbit/s and then 250 IOPS on each disk, the pool
+allocated 251 MiB, and on a saturated machine 453 MiB, where the gateway grew by 266 MiB. Late answers now return to the pool. It then allocated 75 MiB, and the growth
+fell from 179 to 158 MiB, one run each. With fast reads nothing changes: 196 before and 203 after. **The target is still missed.**
+
+| further option | why not |
+| --- | --- |
+| Allow half the garbage, and check four times a second | 182 against 206 MiB in the one valid pair, for about twice the collections. |
+| Make `--playback-cache` a hard limit, and read a waiting player's segment again | Not built. 48 MiB give each of 334 players 150 KB of a 500 KB segment, so disks and the inbound link would carry over three times the reads, just when a gateway has failed. |
+
 ## A browser, and nginx
 
 Chromium played four recorded cameras of 8 Mbit/s over HTTPS, on a link of 10 Mbit/s with a queue of 1,000 packets. The link was full in every case.

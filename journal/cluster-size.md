@@ -18,6 +18,8 @@ and 27 gateways, 24 of them the checker's. No change here was measured by itself
 
 The first two form a loop: the polls make the leader late, and a late leader multiplies the reads.
 
+The status at that size is up to 12 s old, while its `time` is the gateway's clock. It now also has `reported_at`. With three gateways, the same 1,806 nodes give 1.4 s.
+
 Rejected:
 
 - **A cached status at the leader.** It saves the building, but not the encoding and the bytes, and a gateway must read its own writes.

@@ -48,8 +48,9 @@ and anonymous callers can send thousands.
 
 Reserving the `limit` of every event list was rejected: the console and the CLI always ask for 10,000, so four slow readers would have
 blocked every short alert list. Gap lists have a budget of their own, which they hold only while they read causes. In one process with the
-record nodes, 100 lists of 10,000 gaps took 1,310 MiB of heap before and 365 MiB after, and 100 such timelines 824 and 304 MiB. Segment
-lists have no budget: 100 of 10,000 segments took 472 and 563 MiB in those two runs.
+record nodes, 100 lists of 10,000 gaps took 1,310 MiB of heap before and 365 MiB after, and 100 such timelines 824 and 304 MiB. 100 lists
+of 10,000 segments took 472 and 563 MiB in those two runs. They now take the shared budget above 1,000 segments. In three rounds each, that lowered the peak heap
+from 450, 486 and 449 MiB to 219, 203 and 213 MiB; all 100 took 3.4 to 4.1 s before and 3.5 to 4.3 s after.
 
 **The limit of 100,000 holds was not reached.** On a heavily loaded machine, about 18,000 took nine minutes, with at most 317 MiB on the
 control node and 554 MiB on a record node. A record node rewrites all its holds to confirm one, and here each of two nodes had every hold.

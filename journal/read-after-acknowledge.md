@@ -85,3 +85,15 @@ started the backoff. A gateway test showed it on a slow machine, where the backo
 
 Counting a caller's deadline as a failure was rejected: a read with 1 ms left would send the next 5 s of reads to every record node.
 The request to control now runs to its own timeout, whatever the caller does.
+
+## An unsealed import during a control outage
+
+Only the gap that such an import may fill is `unavailable`, and requests that do not overlap it work. That stays, because each other answer can be wrong:
+
+| answer | wrong when |
+| --- | --- |
+| List the gap | Control committed the seal just before it failed, and another gateway has shown the segments. The importer cannot exclude that, since its reply may have been lost. |
+| List the copies on the record nodes | The seal was not committed. Another import may then seal this one as empty, and the listed segments disappear. |
+
+Not built: an importer that confirms a leader before it proposes the seal could tell readers that it has proposed none. That narrows the case from the whole import to
+one commit, and costs each import a round trip.

@@ -21,6 +21,7 @@ type Status struct {
 	SamplingFPS float64    `json:"sampling_fps"`
 	Resources   []Resource `json:"resources"`
 	Nodes       []Node     `json:"nodes"`
+	ReportedAt  time.Time  `json:"reported_at" doc:"When this gateway last polled the leader for the nodes, problems and figures."`
 }
 
 // Resource is what admission has reserved of one resource.

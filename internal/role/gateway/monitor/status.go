@@ -13,7 +13,7 @@ import (
 // because its last report is out of date.
 func convertStatus(report controlclient.Status, now clock.Time) api.Status {
 	status := api.Status{
-		Time: now.Std(), ControlLeader: report.Leader, Resources: []api.Resource{},
+		Time: now.Std(), ReportedAt: now.Std(), ControlLeader: report.Leader, Resources: []api.Resource{},
 		Nodes:       make([]api.Node, len(report.Nodes)),
 		SamplingFPS: cluster.ComputeSamplingRate(report.SamplingShare, cluster.PriorityNormal),
 		Storage:     api.Storage{RetentionSeconds: report.Settings.Retention.Seconds()},
