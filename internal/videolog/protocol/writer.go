@@ -211,8 +211,7 @@ func (w *Writer) numberEntry(e *entry, sequence uint64) {
 	var digest segment.Digest
 	w.sender.runtime.RunConcurrently(func() {
 		// A body that no longer matches its checksum gets no authentication tag, so replicas reject it.
-		if cipher != nil && cipher.Verify(stored) == nil {
-			cipher.Encrypt(&stored)
+		if cipher != nil && cipher.VerifyAndEncrypt(&stored) == nil {
 			digest = segment.ComputeDigest(stored)
 		}
 	}, func() {

@@ -58,6 +58,20 @@ func (c *Cipher) Encrypt(s *Segment) {
 	s.Body.Bytes = append(ciphertext, nonce...)
 }
 
+// VerifyAndEncrypt is Encrypt for a body that matches the checksum in its header. Otherwise it leaves s unchanged.
+// The checksum is computed last: it then covers the time of the encryption too, and reads the body from the CPU cache.
+func (c *Cipher) VerifyAndEncrypt(s *Segment) error {
+	encrypted := Segment{Header: s.Header, Body: s.Body.Retain()}
+	c.Encrypt(&encrypted)
+	if err := verifyChecksum(*s); err != nil {
+		encrypted.Body.Release()
+		return err
+	}
+	s.Body.Release()
+	*s = encrypted
+	return nil
+}
+
 // Decrypt makes the body of s plaintext, in place, and verifies it against the header. The caller must
 // hold the only reference to an encrypted body. After an error the body's contents are unspecified.
 func (c *Cipher) Decrypt(s *Segment) error {

@@ -29,6 +29,23 @@ func buildTestSegment() (Segment, []media.Frame) {
 	return built, frames
 }
 
+func TestVerifyAndEncryptRefusesChangedBody(t *testing.T) {
+	built, _ := buildTestSegment()
+	expectedBody := bytes.Clone(built.Body.Bytes)
+	cipher, err := NewCipher(make([]byte, KeySize))
+	require.NoError(t, err)
+
+	built.Body.Bytes[100] ^= 1
+	require.ErrorIs(t, cipher.VerifyAndEncrypt(&built), ErrCorrupt)
+	require.False(t, built.Encrypted)
+
+	built.Body.Bytes[100] ^= 1
+	require.NoError(t, cipher.VerifyAndEncrypt(&built))
+	require.True(t, built.Encrypted)
+	require.NoError(t, cipher.Decrypt(&built))
+	require.Equal(t, expectedBody, built.Body.Bytes)
+}
+
 func TestSegmentRoundTrip(t *testing.T) {
 	built, frames := buildTestSegment()
 	require.Equal(t, clock.Time(110), built.FirstKeyframe)
