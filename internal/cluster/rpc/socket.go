@@ -100,7 +100,7 @@ func (s *socket) endBatch(ciphertext []byte) error {
 	s.partition.waitForUplink(len(s.batch.Bytes) + len(ciphertext))
 	err := s.waitWhileBlocked(outbound, &s.writeDeadline)
 	if err == nil {
-		err = writeFully(s.Conn, s.batch.Bytes, ciphertext)
+		err = rawsocket.WritePair(s.Conn, s.batch.Bytes, ciphertext)
 	}
 	s.batch.Release()
 	s.batch = nil

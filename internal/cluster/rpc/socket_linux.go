@@ -34,38 +34,6 @@ func setSocketOptions(conn net.Conn) {
 	}
 }
 
-// writeFully is rawsocket.WritePair with one wakeup instead of one for each maxUnsentBytes. It lifts that limit for
-// these bytes, which nothing could overtake anyway, and returns once the send queue is below the limit again.
-func writeFully(conn net.Conn, first, second []byte) error {
-	tcpConn, isTCP := conn.(syscall.Conn)
-	size := len(first) + len(second)
-	if !isTCP || size <= maxUnsentBytes {
-		return rawsocket.WritePair(conn, first, second)
-	}
-	raw, err := tcpConn.SyscallConn()
-	if err != nil {
-		return err
-	}
-	_ = raw.Control(func(descriptor uintptr) { limitUnsentBytes(descriptor, maxUnsentBytes+size) })
-	if err := rawsocket.WritePair(conn, first, second); err != nil {
-		return err
-	}
-	return raw.Write(func(descriptor uintptr) (isDone bool) {
-		limitUnsentBytes(descriptor, 2*maxUnsentBytes) // poll reports a socket as writable below half of the limit.
-		// A poll that finds the socket full makes the kernel wake the runtime's poller later.
-		readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLOUT}}, 0)
-		if readyCount == 0 && err == nil {
-			return false
-		}
-		limitUnsentBytes(descriptor, maxUnsentBytes)
-		return true
-	})
-}
-
-func limitUnsentBytes(descriptor uintptr, limit int) {
-	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, limit)
-}
-
 // readFully is io.ReadFull with one wakeup instead of one for each packet: SO_RCVLOWAT holds back the
 // poller until the remaining bytes have arrived or the receive window is full.
 func readFully(conn net.Conn, output []byte) error {
