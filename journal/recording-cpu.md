@@ -129,3 +129,50 @@ Profiles of 12 s on a converged VM with 40 cameras (`4ed5d03`). Capture used 0.4
 calls took 23% and the scheduler 22%; encryption, hash and checksum together 7%. Record used 0.18 cores: 30% in system calls, 17% in the scheduler, 6% on
 hash and checksum. So on small machines the cost is per message, not per byte. Batching control messages is the untried step.
 At 6,000 cameras capture and record used 11.8 cores per 1,000 without the calibrated work.
+
+## Where the difference from the first release is
+
+Samples at 3 kHz during 6 s of 300 cameras, one profile each on a busy machine. These runs gave 381 and 303 cameras per core.
+
+| part | `62b128f` | `ae6badd` |
+| --- | --- | --- |
+| **Capture** | 7,340 | 10,010 |
+| The kernel zeroes pages for a send and copies into them | under 150 | 1,480 |
+| Hash | 0 | 240 |
+| Copies in user space; 100 are keyframes for live view | 1,040 | 1,290 |
+| Context switches and wakeups | 600 | 810 |
+| Encryption and CRC32C; 50 are keyframe hashes for joins | 1,680 | 1,530 |
+| **Record** | 5,100 | 6,220 |
+| Pinning pages for direct I/O, which were huge pages | 90 | 360 |
+| Context switches and wakeups | 780 | 1,100 |
+| Receive copy, tag or hash, and CRC32C | 1,680 | 1,650 |
+
+**Wrong guess:** that the new features could be made cheaper. Their per-byte work is 1% of the total. The copying send, the writer's hash
+and the small pages are half of the difference, and all three follow from the removals.
+
+Each row below changes `ae6badd`. Two variants ran at a time on an idle 32-vCPU VM. The VM drifted by 10% between runs, as the unaffected
+control nodes show, so only the last row is resolved.
+
+| change | cameras per core | decision |
+| --- | --- | --- |
+| None | 361, 358, 370 | |
+| No yield before a segment is sent, to keep it in the cache | 370, 354, 346 | No gain |
+| 512 KiB unsent in the kernel instead of 128 | 412, 376, 365 | Longer queue on a slow link |
+| That, and 4 MiB in the process instead of 64 KiB | 393, 366, 391 | The same |
+| Checksum after the encryption instead of before | 422, 407, 362 | See below |
+| That, and one buffer of 9/8 of the previous segment instead of chunks | 389, 398, 363 | 45% less time in copies, yet no gain, and 160 MB more RSS |
+| `GOMAXPROCS=1` | 455, 448, 390 | 8 to 10% above the checksum row, which ran in the same minute. A node needs its other cores for bursts and alerts. |
+
+Two builds that run at the same time, and then swap CPUs, resolve about 2%:
+
+| change | without / with, eight pairs | gain |
+| --- | --- | --- |
+| Checksum after the encryption | 346/347, 355/367, 396/373, 395/411, 401/407, 373/393, 385/387, 412/403 | 0.8%, unresolved |
+| `TCP_NOTSENT_LOWAT` lifted during a segment's write | 366/358, 377/384, 409/421, 398/418, 371/374, 403/403, 394/402, 412/423 | 1.7% |
+
+The first stays: capture's CRC32C fell from 850 to 640 samples, and the check now covers a memory error during the encryption. The second (`dafb87d`,
+removed by the next commit) saved capture CPU in every pair, 3% on average. But a stalled peer then holds a whole segment in the kernel, and slow
+links were not measured with it.
+
+Untried: a `GOMAXPROCS` that follows the load (at most the 10% above, and presumably nothing on a full node), a codec without
+reflection (CBOR is 2.6%), and one CRC32C of the ciphertext by the writer instead of one by each record node (1%).
