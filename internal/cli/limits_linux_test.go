@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -95,21 +96,39 @@ func BenchmarkLimits(b *testing.B) {
 		runStep(b, "20 lists of the tokens at once", 20, 20, 200, list("/tokens"))
 	})
 	b.Run("holds", func(b *testing.B) {
-		const cameraCount = 6
+		const (
+			cameraCount    = controlclient.MaxHoldCount / controlclient.MaxHoldsPerCamera
+			remainingCount = controlclient.MaxHoldCount - 6000
+		)
 		cameraURL, start := listenWithoutReplying(b), time.Now().Add(time.Hour)
-		for index := range cameraCount {
+		for index := range cameraCount + 1 {
 			_, err := client.PutCamera(ctx, fmt.Sprint("held-", index),
 				api.CameraSpec{MainURL: fmt.Sprint(cameraURL, "/", index), BitrateMbps: 0.01})
 			require.NoError(b, err)
 		}
-		runStep(b, "6,000 holds with the longest reason on 6 cameras", cameraCount*controlclient.MaxHoldsPerCamera, 64, 200,
-			func(index int) error {
-				_, err := client.CreateHold(ctx, fmt.Sprint("held-", index%cameraCount),
-					api.HoldRequest{Start: start, End: start.Add(time.Minute), Reason: strings.Repeat("x", 1000)})
+		// createHolds spreads its calls evenly over count cameras, from the one with index first.
+		createHolds := func(first, count int64, reasonLength int) func(int) error {
+			var callCount atomic.Int64
+			return func(int) error {
+				_, err := client.CreateHold(ctx, fmt.Sprint("held-", first+callCount.Add(1)%count),
+					api.HoldRequest{Start: start, End: start.Add(time.Minute), Reason: strings.Repeat("x", reasonLength)})
 				return err
-			})
+			}
+		}
+		runStep(b, "6,000 holds with the longest reason on 6 cameras", 6000, 64, 200, createHolds(0, 6, 1000))
 		runStep(b, "100 lists of them at once", 100, 100, 200, list("/holds"))
 		runStep(b, "100 lists of their audit entries at once", 100, 100, 200, list("/audit"))
+		createShortHold := createHolds(6, cameraCount-6, (controlclient.MaxHoldReasonBytes-6000*1000)/remainingCount)
+		runStep(b, "93,995 with shorter reasons, 2,000 at once", remainingCount-5, 2000, 200, createShortHold)
+		runStep(b, "the last 5 below the limits, in turn", 5, 1, 200, createShortHold)
+		runStep(b, "one more", 1, 1, 422, createHolds(cameraCount, 1, 0))
+		runStep(b, "20 lists of them at once", 20, 20, 200, list("/holds"))
+		runStep(b, "restart each node in turn", len(nodes), 1, 200, func(index int) error {
+			node := started.Nodes[index]
+			node.Kill()
+			require.NoError(b, node.Start())
+			return node.WaitUntilReady(ctx)
+		})
 	})
 	b.Run("cameras", func(b *testing.B) {
 		cameraURL := listenWithoutReplying(b)

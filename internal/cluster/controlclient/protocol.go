@@ -205,6 +205,8 @@ type HeartbeatReply struct {
 type WatchRequest struct {
 	// AcceptsEpochDeltas allows ViewUpdate.RetainedEpochCounts.
 	AcceptsEpochDeltas bool `cbor:"AcceptsEpochDeltas,omitempty"`
+	// AcceptsHoldDeltas allows ViewUpdate.RetainedHoldCounts.
+	AcceptsHoldDeltas bool `cbor:"AcceptsHoldDeltas,omitempty"`
 	// Generation is the highest that the sender has seen.
 	Generation cluster.ControlGeneration `cbor:"Generation,omitzero"`
 	// Revision is that of the caller's view. Cameras that have not changed since are sent by ID only.
@@ -233,6 +235,8 @@ type ViewUpdate struct {
 	Subset           *Subset           `cbor:"Subset,omitempty"`           // nil when unchanged
 	// RetainedEpochCounts has, by camera ID, the number of leading epochs that Cameras omits because the view has them.
 	RetainedEpochCounts map[string]int `cbor:"RetainedEpochCounts,omitempty"`
+	// RetainedHoldCounts is the same for holds.
+	RetainedHoldCounts map[string]int `cbor:"RetainedHoldCounts,omitempty"`
 }
 
 // Subset is the bounded set of nodes to which a node sends new work.

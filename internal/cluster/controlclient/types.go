@@ -13,9 +13,12 @@ const (
 	MaxNodeCount      = 4096
 	MaxHoldsPerCamera = 1000
 	MaxHoldCount      = 100_000
-	MaxDocumentCount  = 50_000
-	MaxDocumentBytes  = 64 << 10
-	MaxKeyBytes       = 256 // a camera ID, node name, document kind or document key
+	// MaxHoldReasonBytes bounds the sum of all Hold.Reason lengths. Nodes rewrite all holds of their view for each
+	// change, and one message of at most rpc.MaxMessageSize can have them all. See journal/deletion.md.
+	MaxHoldReasonBytes = 10_000_000
+	MaxDocumentCount   = 50_000
+	MaxDocumentBytes   = 64 << 10
+	MaxKeyBytes        = 256 // a camera ID, node name, document kind or document key
 )
 
 // CameraPut admits or updates one camera.

@@ -57,7 +57,7 @@ func (c *Client) watchView(lifetime context.Context) {
 func (c *Client) receiveUpdates(ctx context.Context, address string, knownRevision *int64) error {
 	var cameras []*cluster.Camera
 	return WatchStream.Receive(ctx, c.env.Client, address, WatchRequest{
-		Revision: *knownRevision, Generation: c.getGeneration(), AcceptsEpochDeltas: true,
+		Revision: *knownRevision, Generation: c.getGeneration(), AcceptsEpochDeltas: true, AcceptsHoldDeltas: true,
 	},
 		func(update ViewUpdate) error {
 			if update.NeedsRecovery {
@@ -70,7 +70,7 @@ func (c *Client) receiveUpdates(ctx context.Context, address string, knownRevisi
 			cameras = append(cameras, update.Cameras...)
 			if !update.More {
 				update.Cameras, cameras = cameras, nil
-				if err := c.restoreRetainedEpochs(&update); err != nil {
+				if err := c.completeCameras(&update); err != nil {
 					*knownRevision = 0
 					return err
 				}
@@ -81,8 +81,8 @@ func (c *Client) receiveUpdates(ctx context.Context, address string, knownRevisi
 		})
 }
 
-// restoreRetainedEpochs completes the cameras of update from the view.
-func (c *Client) restoreRetainedEpochs(update *ViewUpdate) error {
+// completeCameras adds the retained epochs and holds of the view to the cameras of update.
+func (c *Client) completeCameras(update *ViewUpdate) error {
 	for _, camera := range update.Cameras {
 		if count := update.RetainedEpochCounts[camera.ID]; count > 0 {
 			previous, _ := c.GetCamera(camera.ID)
@@ -91,6 +91,14 @@ func (c *Client) restoreRetainedEpochs(update *ViewUpdate) error {
 					len(previous.Epochs))
 			}
 			camera.Epochs = slices.Concat(previous.Epochs[:count], camera.Epochs)
+		}
+		if count := update.RetainedHoldCounts[camera.ID]; count > 0 {
+			previous, _ := c.GetCamera(camera.ID)
+			if count > len(previous.Holds) {
+				return fmt.Errorf("an update retains %d holds of camera %q, and the view has %d", count, camera.ID,
+					len(previous.Holds))
+			}
+			camera.Holds = slices.Concat(previous.Holds[:count], camera.Holds)
 		}
 	}
 	return nil

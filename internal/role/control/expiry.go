@@ -41,7 +41,7 @@ type retentionState struct {
 // deletionState is the leader's volatile state for retention, holds and losses.
 type deletionState struct {
 	auditSchedule
-	holdCount int
+	holdCount, holdReasonBytes int
 	// heldBytes is the space that admission reserves for holds.
 	heldBytes float64
 	// pendingHoldCameras has the IDs of the cameras with a pending hold, and lossCameras those with an

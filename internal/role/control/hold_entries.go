@@ -27,6 +27,8 @@ func getCameraKeyOfHold(key string) string {
 
 func hasOwnEntry(hold cluster.Hold) bool { return hold.Revision != 0 }
 
+func isInCameraEntry(hold cluster.Hold) bool { return !hasOwnEntry(hold) }
+
 func (s *state) getCameraEntry(id string) (*cluster.Camera, bool) {
 	camera, exists := s.cameras[id]
 	if !exists || !slices.ContainsFunc(camera.Holds, hasOwnEntry) {
@@ -62,6 +64,10 @@ func (s *state) applyCameraEntry(id string, value []byte) error {
 	}
 	if camera := s.cameras[id]; camera != nil {
 		camera.Holds = deleteHold(camera.Holds, summaryHoldID)
+		if len(camera.Holds) == 0 && !slices.ContainsFunc(previous.Holds, isInCameraEntry) {
+			camera.Holds = previous.Holds // Each watcher refers to this slice, and would keep its own version alive.
+			return nil
+		}
 		for _, hold := range previous.Holds {
 			if hasOwnEntry(hold) {
 				camera.Holds = append(camera.Holds, hold)

@@ -57,24 +57,31 @@ func estimateHeldBytes(camera *cluster.Camera) float64 {
 // replaceHolds adds the changed holds of a camera to the open transaction. previous may be nil.
 func (c *controller) replaceHolds(previous, next *cluster.Camera) {
 	previous = cmp.Or(previous, &cluster.Camera{})
-	if !slices.Equal(previous.Holds, next.Holds) {
-		occurrences := map[cluster.Hold]int{}
-		for _, hold := range slices.Concat(previous.Holds, next.Holds) {
-			occurrences[hold]++
-		}
-		for hold, count := range occurrences {
-			if count == 1 && hold.Revision != 0 {
-				c.markChanged(getHoldKey(next.ID, hold.ID))
-			}
+	equalCount, occurrences := countEqualHolds(previous.Holds, next.Holds), map[cluster.Hold]int{}
+	for _, hold := range slices.Concat(previous.Holds[equalCount:], next.Holds[equalCount:]) {
+		occurrences[hold]++
+	}
+	for hold, count := range occurrences {
+		if count == 1 && hold.Revision != 0 {
+			c.markChanged(getHoldKey(next.ID, hold.ID))
 		}
 	}
 	c.indexHolds(previous, next)
+}
+
+// countEqualHolds returns the length of the longest common prefix of a and b.
+func countEqualHolds(a, b []cluster.Hold) (count int) {
+	for count < min(len(a), len(b)) && a[count] == b[count] {
+		count++
+	}
+	return count
 }
 
 // indexHolds updates the totals and the sets of cameras in deletionState.
 func (c *controller) indexHolds(previous, next *cluster.Camera) {
 	state := &c.deletion
 	state.holdCount += len(next.Holds) - len(previous.Holds)
+	state.holdReasonBytes += sumReasonBytes(next.Holds) - sumReasonBytes(previous.Holds)
 	state.heldBytes = max(state.heldBytes+estimateHeldBytes(next)-estimateHeldBytes(previous), 0)
 	delete(state.pendingHoldCameras, next.ID)
 	delete(state.lossCameras, next.ID)
@@ -84,6 +91,13 @@ func (c *controller) indexHolds(previous, next *cluster.Camera) {
 	if slices.ContainsFunc(next.Losses, isUnacknowledged) {
 		state.lossCameras[next.ID] = true
 	}
+}
+
+func sumReasonBytes(holds []cluster.Hold) (sum int) {
+	for index := range holds {
+		sum += len(holds[index].Reason)
+	}
+	return sum
 }
 
 func deleteHold(holds []cluster.Hold, id string) []cluster.Hold {
@@ -97,6 +111,8 @@ func (c *controller) putHold(request *controlclient.HoldRequest) *controlclient.
 		return err
 	}
 	previousBytes := estimateHeldBytes(&camera)
+	otherCount, otherReasonBytes := c.deletion.holdCount-len(camera.Holds),
+		c.deletion.holdReasonBytes-sumReasonBytes(camera.Holds)
 	camera.Holds = append(deleteHold(camera.Holds, hold.ID), hold)
 	switch {
 	case hold.Interval.End <= hold.Interval.Start:
@@ -107,9 +123,12 @@ func (c *controller) putHold(request *controlclient.HoldRequest) *controlclient.
 	case len(camera.Holds) > controlclient.MaxHoldsPerCamera:
 		return controlclient.ErrInvalid.WithMessage("camera %q has the limit of %d holds: release one first", camera.ID,
 			controlclient.MaxHoldsPerCamera)
-	case c.deletion.holdCount >= controlclient.MaxHoldCount:
+	case otherCount+len(camera.Holds) > controlclient.MaxHoldCount:
 		return controlclient.ErrInvalid.WithMessage("the cluster has the limit of %d holds: release one first",
 			controlclient.MaxHoldCount)
+	case hold.Reason != "" && otherReasonBytes+sumReasonBytes(camera.Holds) > controlclient.MaxHoldReasonBytes:
+		return controlclient.ErrInvalid.WithMessage("reason has %d bytes, and the reasons of all holds would exceed the "+
+			"limit of %d bytes: shorten or omit it, or release holds", len(hold.Reason), controlclient.MaxHoldReasonBytes)
 	}
 	if err := c.admitHold(camera.ID, estimateHeldBytes(&camera)-previousBytes); err != nil {
 		return err

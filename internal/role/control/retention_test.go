@@ -19,6 +19,37 @@ func (h *harness) holdLastMinute(cameraID, holdID, reason string) *controlclient
 	}})
 }
 
+func TestWatchSendsEachHoldOnce(t *testing.T) {
+	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
+		store := entryStore{map[string][]byte{}, newState()}
+		current := newWatcher("gateway-0", cluster.RoleGateway, controlclient.WatchRequest{AcceptsHoldDeltas: true})
+		released := newWatcher("gateway-1", cluster.RoleGateway, controlclient.WatchRequest{})
+		for index := range 20 {
+			require.Nil(t, h.holdLastMinute("0", fmt.Sprint(index), ""))
+			store.commit(t, h)
+			for gateway, retainedCount := range map[*watcher]int{current: index, released: 0} {
+				gateway.changedKeys[cameraPrefix+"0"] = struct{}{}
+				update := gateway.buildUpdate(&store.follower, h.getLayout().Topology, nil)
+				require.Equal(t, h.cameras["0"].Holds[retainedCount:], update.Cameras[0].Holds)
+				require.Equal(t, retainedCount, update.RetainedHoldCounts["0"])
+			}
+		}
+	})
+}
+
+func TestReasonsOfAllHoldsAreLimited(t *testing.T) {
+	runHarness(t, 1, 2, 2, func(t *testing.T, h *harness) {
+		reason := strings.Repeat("x", controlclient.MaxHoldReasonBytes/2)
+		require.Nil(t, h.holdLastMinute("0", "first", reason))
+		require.Nil(t, h.holdLastMinute("1", "second", reason))
+		require.Nil(t, h.holdLastMinute("1", "second", reason), "a repeated request adds nothing")
+		require.ErrorIs(t, h.holdLastMinute("0", "third", "x"), controlclient.ErrInvalid)
+		require.Nil(t, h.holdLastMinute("0", "without reason", ""))
+		require.Nil(t, h.releaseHold(&controlclient.HoldRequest{Camera: "1", Hold: cluster.Hold{ID: "second"}}))
+		require.Nil(t, h.holdLastMinute("0", "third", reason))
+	})
+}
+
 func TestEachHoldIsWrittenOnceAndAnOlderVersionStillKeepsItsVideo(t *testing.T) {
 	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
 		stored, writtenBytes := newState(), 0

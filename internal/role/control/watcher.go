@@ -22,6 +22,7 @@ type watcher struct {
 	referencedNodes map[string]struct{}        // by the cameras sent so far
 	sentNodes       map[string]int64           // revisions by name
 	sentEpochs      map[string][]cluster.Epoch // by camera; nil if each update has whole cameras
+	sentHolds       map[string][]cluster.Hold  // like sentEpochs
 	sentSubset      controlclient.Subset
 	sentSettings    cluster.Settings
 	sentTopology    *placement.Topology
@@ -35,6 +36,9 @@ func newWatcher(name string, role cluster.Role, request controlclient.WatchReque
 	// A record node gets only its own few epochs of each camera.
 	if request.AcceptsEpochDeltas && role != cluster.RoleRecord {
 		w.sentEpochs = map[string][]cluster.Epoch{}
+	}
+	if request.AcceptsHoldDeltas {
+		w.sentHolds = map[string][]cluster.Hold{}
 	}
 	return w
 }
@@ -100,6 +104,7 @@ func (w *watcher) addChangedObjects(update *controlclient.ViewUpdate, current *s
 			} else {
 				update.DeletedCameras = append(update.DeletedCameras, id)
 				delete(w.sentEpochs, id)
+				delete(w.sentHolds, id)
 			}
 		case documentPrefix:
 			if document, exists := current.documents[id]; exists {
@@ -115,7 +120,7 @@ func (w *watcher) addCamera(update *controlclient.ViewUpdate, camera *cluster.Ca
 	if camera.Revision <= w.knownRevision {
 		update.UnchangedCameras = append(update.UnchangedCameras, camera.ID)
 	} else {
-		update.Cameras = append(update.Cameras, w.omitSentEpochs(update, camera))
+		update.Cameras = append(update.Cameras, w.omitSentHolds(update, w.omitSentEpochs(update, camera)))
 	}
 	if w.sentEpochs != nil {
 		w.sentEpochs[camera.ID] = camera.Epochs
@@ -138,6 +143,25 @@ func (w *watcher) omitSentEpochs(update *controlclient.ViewUpdate, camera *clust
 	}
 	delta := *camera
 	delta.Epochs, update.RetainedEpochCounts[camera.ID] = camera.Epochs[count:], count
+	return &delta
+}
+
+// omitSentHolds returns camera without the leading holds that this watch has already sent. Those from an earlier watch
+// do not count, because the order of holds differs between replicas.
+func (w *watcher) omitSentHolds(update *controlclient.ViewUpdate, camera *cluster.Camera) *cluster.Camera {
+	count := countEqualHolds(w.sentHolds[camera.ID], camera.Holds)
+	delete(w.sentHolds, camera.ID)
+	if w.sentHolds != nil && len(camera.Holds) > 0 {
+		w.sentHolds[camera.ID] = camera.Holds
+	}
+	if count == 0 {
+		return camera
+	}
+	if update.RetainedHoldCounts == nil {
+		update.RetainedHoldCounts = map[string]int{}
+	}
+	delta := *camera
+	delta.Holds, update.RetainedHoldCounts[camera.ID] = camera.Holds[count:], count
 	return &delta
 }
 
