@@ -563,7 +563,7 @@ Every diff of a test, scenario or checker that removes a line was read.
 
 | | finding | cause | state |
 | --- | --- | --- | --- |
-| F1 | With every disk full, one of three nodes kept the run's first 36 s for as long as the test ran, while the two others evicted all later video. The loss was reported as `disk_full`. | From the logs: writers stopped offering segments to that node, and a node evicts only for an offered one. | Open. The design orders evictions only within a node. Seen in 2 of 25 runs. |
+| F1 | With every disk full, one of three nodes kept the run's first 36 s for as long as the test ran, while the two others evicted all later video. The loss was reported as `disk_full`. | From the logs: writers stopped offering segments to that node, and a node evicts only for an offered one. | Seen in 2 of 25 runs. [Fixed](deletion.md#the-order-between-nodes), and the test is strict again. |
 | F2 | In 2,000 seeds of the handover simulation, a paused owner gave 435 persons a second ID: 48 matched by onset, 168 by position and 219 not at all. Seed 2169 gave one person three. | The resumed owner alerts on whoever is in the zone before it has heard its peers. | Open. Both checkers permit unlinked IDs after a pause. |
 | F3 | In two runs of `capture`, 27 of 480 intrusions had several IDs, and 25 of those lacked `same_as`. | By reading: a successor without a standby has seen no onset. | As documented. |
 

@@ -39,6 +39,30 @@ for a second, never change during a control outage, and say nothing about a memb
 recording. Now a full node refuses the segment, and evicts if the writer offers the same one again 500 ms later. The repetition is the
 proof, and needs no control. It adds up to about 0.7 s of lag for each evicted volume. The flag remains as a hint for placement.
 
+### The order between nodes
+
+In 2 of 25 runs of `TestFullDisks`, one node kept the oldest video while the two others evicted everything later. The model evicts on the
+node with the oldest video, and the product had left that out: a writer repeated its offer to the member with the shortest backoff.
+Each refusal doubled a member's backoff and each success reset it, so a member that fell behind got no more offers.
+
+| option | result |
+| --- | --- |
+| No backoff after such a refusal | Not built. Nodes would evict by their share of the writes, not by age. |
+| Control commits an eviction time for all full nodes | Not built. One small node would make the others delete video whose space no write needs. |
+| A refusal carries the end of the node's oldest volume, and the writer repeats the offer by that | Chosen. It is the model's rule, within a nodeset. |
+
+| in the replication simulation, with 3 to 6 full members | before | after |
+| --- | --- | --- |
+| most members with older video than an evicted volume | 5 of 6 | 1, which takes the other copy |
+| longest wait for an acknowledgement | 0.82 s | 0.82 s |
+| the same while the oldest member's disk is slow; fails every fsync | 0.97; 0.83 s | 1.31; 1.55 s |
+
+That alone still failed 1 of 75 runs, with a single old segment left. Repair copies a segment whose other copy was just evicted, as long
+as any node has space. Its repair volume then gets no more writes, stays open, and cannot be deleted. An eviction now closes the node's
+open volumes with older video. With both changes 120 of 120 runs pass, eight at a time on 12 busy cores; 111 of them had such a volume.
+
+Open: a full node that is in no current nodeset evicts nothing, and repair's copies during an eviction are wasted work.
+
 ## Loss
 
 Repair runs only on nodes that still have a copy, so it cannot see the last one go. The leader instead unites the members' inventories.
@@ -55,10 +79,22 @@ Record nodes now keep an encrypted, authenticated copy of the latest state of ea
 ## Holds
 
 A camera's etcd entry had all its holds, so the n-th hold rewrote n reasons: 6,000 holds of 1,000 characters took a control node from
-70 MiB to 1.7 GiB. With an entry per hold, 1,000 holds on one camera write under 3 MB, and the peak for 6,000 on six cameras is 439 MiB.
-The rest is probably the whole camera being sent to each watcher for each hold; that was not traced. The camera's entry keeps one hold
+70 MiB to 1.7 GiB. With an entry per hold, 1,000 holds on one camera write under 3 MB, and the peak for 6,000 on six cameras was 439 MiB.
+The camera's entry keeps one hold
 that covers all the others, so that the previous release deletes nothing held during an upgrade. Confirming through heartbeats took up
 to 2 s a hold. A direct report after the fsync takes 8 to 23 ms on a memory file system.
+
+Adding 18,000 holds, 64 at a time, then took 9 minutes. There were two causes:
+
+- **Watches.** Each hold sent its whole camera to every watcher, twice. That was 38% of the leader's CPU and 56% of its allocations at
+  50,000 holds with reasons of 100 bytes. Its peak was 601 MiB at 60,000, and under a cap of 1 GiB it exited before 100,000. A watch now omits
+  the leading holds that it has sent, and the leader compares only the rest. The same 100,000 take 97 s, 2,000 at a time, and 284 MiB.
+- **Confirmation.** A record node rewrites its whole record for each change, and then pauses ten times as long, up to 1 s, in both the encoder
+  and the writer. So a confirmation takes 0.1 s without holds and 2.4 s at the limit, and concurrent holds share it. This is not flat. A log
+  of changes on the data disks would make it so, at the price of a second format to recover; it was not built.
+
+100,000 reasons of 1,000 characters would also, by arithmetic, exceed the 64 MiB of a watch or restore message, which are split by camera count.
+So the reasons of a cluster are limited to 10 MB. A hold without a reason is accepted beyond that.
 
 ## What the simulation found
 
