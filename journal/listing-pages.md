@@ -39,8 +39,24 @@ the replies, and 0.15 s for `encoding/json`. Each row adds to the one above.
 
 Alternated on 10 reserved cores, with the whole cluster in one process, 20 requests each: the mean fell from 621, 573 and 632 ms to 186, 221 and 266 ms, and the
 worst from 740, 768 and 755 ms to 254, 280 and 335 ms. The first page's worst fell from 78 and 93 to 53 and 66 ms. The steps were timed only at a load average
-above 100, which ranks nothing. **The day still misses 200 ms.** Of the remaining CPU time, about 130 ms is the listing of runs in seven consecutive
-pages of CBOR from two replicas, 105 ms the events, 45 ms the causes and 25 ms the JSON. Packing the runs is the next step.
+above 100, which ranks nothing. The day still missed 200 ms. Of the remaining CPU time, about 130 ms was the listing of runs in seven consecutive
+pages of CBOR from two replicas, 105 ms the events, 45 ms the causes and 25 ms the JSON.
+
+## Packed runs
+
+Runs now travel as one byte string, to readers that set `RunLimit`. A listing skips a member's answer that equals the first. Each concurrent part reduces its events
+to a time and a gap before they are joined, and the JSON encoder formats a date once for each minute. A request allocates 148 MB instead of 235.
+
+Alternated on 10 reserved cores of a machine with a load average of 25 to 95, 50 requests a run:
+
+| version | mean, ms | worst, ms |
+| --- | --- | --- |
+| Before | 210, 208; 204, 192, 220 | 303, 258; 312, 265, 342 |
+| Packed runs and smaller events | 148, 171 | 230, 222 |
+| And the dates, and one allocation for a page's gaps | 139, 131, 130 | 182, 169, **205** |
+
+The run that misses 200 ms had the highest load. The parts of the second row were not timed separately. The largest remaining cost is the events: about 57 ms of CPU in
+the three stores together, and 70 ms in the gateway.
 
 ## False `expired` in a hold
 

@@ -10,9 +10,8 @@ import (
 
 const packedRunSize = 36
 
-// PackedRuns travel as one byte string, because a lossy camera has 60,000 runs a day and CBOR maps were a third of the
-// time of its timeline (journal/listing-pages.md). Each run is big-endian: Epoch u32, First u64, Last u64, Start i64,
-// End i64.
+// PackedRuns travel as one byte string, because a lossy camera has 60,000 runs a day and CBOR maps are slow to decode
+// (journal/listing-pages.md). Each run is big-endian: Epoch u32, First u64, Last u64, Start i64, End i64.
 type PackedRuns []segment.Run
 
 // MarshalBinary implements encoding.BinaryMarshaler.
