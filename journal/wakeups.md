@@ -60,3 +60,6 @@ somewhat, so differences under 10% are not resolved.
 
 At 4 Mbit/s these changes gain nothing that three alternating rounds resolve. With 300 cameras on 10 cores of a busy host, cameras per core were 332, 372 and 373
 at the first release, 268, 267 and 331 at `cff4a10`, and 278, 286 and 325 at `7f33d43`. The rest of the loss since the release was not profiled.
+
+**The raw system calls of `4dcfe8e` were removed again.** They may stay only if they gain 5% between separate machines and the race tests run them.
+Their gain of 5 to 11% at low bitrate is from single runs on one host, and race builds cannot use them.

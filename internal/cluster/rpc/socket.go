@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/base/bufferpool"
-	"github.com/faircam/faircam/internal/base/rawsocket"
 )
 
 // MaxRetransmissionInterval is how long a connection can stay silent after a partition has healed, on
@@ -40,7 +39,6 @@ type socket struct {
 
 func newSocket(conn net.Conn) *socket {
 	setSocketOptions(conn)
-	conn = rawsocket.Wrap(conn)
 	return &socket{Conn: conn, records: recordReader{input: bufio.NewReaderSize(conn, readBufferSize)}}
 }
 
@@ -100,7 +98,7 @@ func (s *socket) endBatch(ciphertext []byte) error {
 	s.partition.waitForUplink(len(s.batch.Bytes) + len(ciphertext))
 	err := s.waitWhileBlocked(outbound, &s.writeDeadline)
 	if err == nil {
-		err = rawsocket.WritePair(s.Conn, s.batch.Bytes, ciphertext)
+		_, err = (&net.Buffers{s.batch.Bytes, ciphertext}).WriteTo(s.Conn)
 	}
 	s.batch.Release()
 	s.batch = nil

@@ -9,8 +9,6 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/faircam/faircam/internal/base/rawsocket"
 )
 
 // maxUnsentBytes bounds the FIFO in the kernel, which would otherwise grow to 4 MiB behind the link scheduler.
@@ -63,7 +61,7 @@ func readFully(conn net.Conn, output []byte) error {
 // readAvailable reads until the socket would block, and returns the unfilled part of output.
 func readAvailable(descriptor uintptr, output []byte) ([]byte, error) {
 	for len(output) > 0 {
-		switch count, err := rawsocket.Read(descriptor, output); {
+		switch count, err := unix.Read(int(descriptor), output); {
 		case count > 0:
 			output = output[count:]
 		case err == nil:

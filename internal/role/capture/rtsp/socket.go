@@ -8,8 +8,6 @@ import (
 	"os"
 	"runtime"
 	"syscall"
-
-	"github.com/faircam/faircam/internal/base/rawsocket"
 )
 
 // batchLowWatermark keeps the kernel from waking the network poller for each packet. Linux also grows
@@ -26,7 +24,7 @@ type socket interface {
 }
 
 type tcpSocket struct {
-	net.Conn
+	*net.TCPConn
 	raw               syscall.RawConn
 	nonBlocking       bool
 	wakeupsSuppressed bool
@@ -44,12 +42,13 @@ func dialTCP(ctx context.Context, address string) (socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &tcpSocket{Conn: rawsocket.Wrap(conn)}
-	if s.raw, err = conn.(*net.TCPConn).SyscallConn(); err != nil {
+	s := &tcpSocket{TCPConn: conn.(*net.TCPConn)}
+	if s.raw, err = s.SyscallConn(); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
 	s.readOnce = func(descriptor uintptr) {
-		s.readCount, s.readErr = rawsocket.Read(descriptor, s.destination)
+		s.readCount, s.readErr = syscall.Read(int(descriptor), s.destination)
+		s.readCount = max(s.readCount, 0)
 	}
 	return s, nil
 }
@@ -58,7 +57,7 @@ func (s *tcpSocket) setNonBlocking(nonBlocking bool) { s.nonBlocking = nonBlocki
 
 func (s *tcpSocket) Read(destination []byte) (int, error) {
 	if !s.nonBlocking {
-		return s.Conn.Read(destination)
+		return s.TCPConn.Read(destination)
 	}
 	s.destination = destination
 	err := s.raw.Control(s.readOnce)
