@@ -149,7 +149,9 @@ func (c *Cluster) buildCommand(node *Node) []string {
 		addFlag("disk-quota", divideQuota(RecordQuotaShare))
 	case cluster.RoleGateway:
 		addFlag("api-listen", node.roleAddress)
-		addFlag("rtsp-listen", "127.0.0.1:0")
+		if !c.options.DisableRTSP {
+			addFlag("rtsp-listen", "127.0.0.1:0")
+		}
 	}
 	if c.options.Scheduler != "" {
 		addFlag("scheduler", c.options.Scheduler)
