@@ -96,6 +96,20 @@ Adding 18,000 holds, 64 at a time, then took 9 minutes. There were two causes:
 100,000 reasons of 1,000 characters would also, by arithmetic, exceed the 64 MiB of a watch or restore message, which are split by camera count.
 So the reasons of a cluster are limited to 10 MB. A hold without a reason is accepted beyond that.
 
+`BenchmarkLimits/holds` now reaches both limits under its cap, in one run on 10 cores beside other load. The peaks are 283 MiB on the control
+node, 610 MiB after its restart, and 805 MiB on the gateway, which 100 concurrent audit lists cause. A restore at the limit was not run.
+
+## The black-box tests against 62b128f
+
+Run once, through a wrapper that drops `--rtsp-listen`, which that release lacks.
+
+| result at 62b128f | tests |
+| --- | --- |
+| Fails at an assertion about its case | `TestDetectNodeIsRefusedEveryCall...`, `TestVideoSurvivesTheLossOfItsOwner...`, `TestFullDisksWithoutARetention...`, `TestWrongClocksAndMistypedRetention...`, `TestMissingMovedAndErasedDisks`, `TestVideoOutlivesEveryDisk...` |
+| Hangs at its case | `TestClonedMachineIsRefused`, `TestNodeWithAFullDataDisk...` |
+| Fails in its setup, on a later flag, route or log line, which proves nothing | `TestFullDisks`, `TestColdStartWithWrongClocks`, `TestDeletionFaults`, `TestRecoveryFaults`, `TestFixedFaults`, `TestMinimalCluster` |
+| Passes | `TestHeldVideoIsRepairedAfterItsRetention...`, `TestSmallDiskQuota` |
+
 ## What the simulation found
 
 `internal/role/control/simulation*_test.go` runs the real controller, placement, follower, store and repair planner on a fake clock.
