@@ -209,7 +209,7 @@ func (p *pipeline) recordLoss(gap cluster.Gap) {
 	videoEnd, now := p.segmenter.finishOpenSegment(), p.env.Clock.Now()
 	switch wasStreaming := p.streamingSince.load() != 0; {
 	case wasStreaming && p.pauses.explainsLoss(videoEnd, now),
-		isConnectivityCause(gap.Cause) && p.hasLostTrial() && videoEnd < p.camera.Load().LastMove.FirstKeyframe:
+		isConnectivityCause(gap.Cause) && p.hasLostTrial() && videoEnd < p.getSuccessorStart():
 		gap = p.describeSlowNode()
 	case wasStreaming && p.lastBackpressure.load() > videoEnd:
 		gap = *p.backpressureGap.Load()
@@ -231,6 +231,17 @@ func (p *pipeline) hasLostTrial() bool {
 	isPromotion := move.Reason == cluster.MoveOwnerDead && p.camera.Load().Spec.Priority == cluster.PriorityCritical
 	return hasMoved && !move.Reason.IsPlanned() && !isPromotion && move.FirstKeyframe != 0 && !p.isAssigned() &&
 		(p.lateUntil.load().Sub(move.Time) > redialInterval || p.isStorageLate.Load())
+}
+
+// getSuccessorStart returns a time from which the winner of the last trial received the camera too. A standby's
+// FirstKeyframe is only the end of its latest gap.
+func (p *pipeline) getSuccessorStart() clock.Time {
+	start := p.camera.Load().LastMove.FirstKeyframe
+	if since := p.successorSince.load(); since != 0 {
+		_, gopDuration := p.segmenter.getTiming()
+		return min(start, since.Add(stallThreshold+gopDuration))
+	}
+	return start
 }
 
 // observeReceiveDelay runs on each tick.
@@ -257,6 +268,7 @@ func (p *pipeline) reviseLateGaps(now clock.Time) {
 	case !hasMoved || now.Sub(lateUntil) > stallThreshold:
 	case p.hasLostTrial():
 		slow := p.describeSlowNode()
+		interval.End = p.getSuccessorStart()
 		p.gaps.reviseConnectivityGaps(interval, p.publisher, func(gap *cluster.Gap) {
 			gap.Cause, gap.Message = slow.Cause, slow.Message
 		})

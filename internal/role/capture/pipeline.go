@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -41,6 +42,9 @@ type pipeline struct {
 	assignmentChanged chan struct{}
 	// wasOwner is set once this node has been the owner, and wasStandby while its latest role is the standby.
 	wasOwner, wasStandby atomic.Bool
+	// standbySince is when the view first showed the current standby. successorSince is that time for the current
+	// owner, or zero unless it was the standby before.
+	standbySince, successorSince atomicTime
 
 	// The state of the streams.
 	credentials       atomic.Pointer[credentials] // for new sessions
@@ -119,6 +123,7 @@ func (p *pipeline) run(ctx context.Context) {
 }
 
 func (p *pipeline) update(camera cluster.Camera) {
+	p.trackStandby(cmp.Or(p.camera.Load(), &cluster.Camera{}), &camera)
 	p.camera.Store(&camera)
 	if p.isOwner() || p.isStandby() {
 		p.wasOwner.CompareAndSwap(false, p.isOwner())
@@ -129,6 +134,19 @@ func (p *pipeline) update(camera cluster.Camera) {
 	p.backlog.creditLimit.Store(int64(computeBurstBytes(bytesPerSecond)))
 	concurrency.SendSignal(p.specChanged)
 	concurrency.SendSignal(p.assignmentChanged)
+}
+
+func (p *pipeline) trackStandby(previous, next *cluster.Camera) {
+	switch next.Owner {
+	case "", previous.Owner:
+	case previous.Standby:
+		p.successorSince.store(p.standbySince.load())
+	default:
+		p.successorSince.store(0)
+	}
+	if next.Standby != previous.Standby {
+		p.standbySince.store(p.env.Clock.Now())
+	}
 }
 
 func (p *pipeline) isOwner() bool   { return p.camera.Load().Owner == p.env.Config.Name }
