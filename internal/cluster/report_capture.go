@@ -88,6 +88,8 @@ type CameraStatus struct {
 	TimeError time.Duration `cbor:"TimeError,omitempty"`
 	// LastAcknowledgement is when the writer last had a segment acknowledged, or zero.
 	LastAcknowledgement clock.Time `cbor:"LastAcknowledgement,omitempty"`
+	// WaitsForUplink is true while the camera's segments queue for a full uplink that completes other writes.
+	WaitsForUplink bool `cbor:"WaitsForUplink,omitempty"`
 	// NextKeyframes follow the segments at which a seal can end the log: the last acknowledged one and later ones.
 	NextKeyframes []NextKeyframe `cbor:"NextKeyframes,omitempty"`
 	// HasPendingCredentials is true while the sessions use earlier credentials than the camera's spec has.

@@ -271,6 +271,29 @@ func TestLateOwnerWhoseLogAdvancesFinishesItsVideoWithoutAnImport(t *testing.T) 
 	})
 }
 
+func TestOwnerWhoseSegmentsQueueForItsUplinkIsAwaitedForALimitedTime(t *testing.T) {
+	for _, transferTime := range []time.Duration{2 * time.Second, 30 * time.Second} {
+		clocktest.Run(t, func(t *testing.T) {
+			c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
+			c.assignCamera("capture-0", "")
+			time.Sleep(5500 * time.Millisecond)
+			nodes[0].waitsForUplink.Store(true)
+			c.setLatencies(latencies{sync: transferTime})
+			time.Sleep(1200 * time.Millisecond)
+			move := c.runTrial(nodes[1], cluster.MoveOwnerFailing, time.Minute)
+			time.Sleep(450 * time.Millisecond)
+			c.setLatencies(latencies{})
+			c.moveCamera("capture-1", "", move)
+			time.Sleep(2500 * time.Millisecond)
+			seal := c.getCamera().Epochs[0].Seal
+			require.NotNil(t, seal)
+			require.Equal(t, transferTime < handoverTimeout, seal.End.Add(tickInterval) > move.FirstKeyframe)
+			time.Sleep(40 * time.Second)
+			c.requireEveryFrame(c.getFrameIndex() - 50)
+		})
+	}
+}
+
 func TestLosingTrialNeitherFencesNorKeepsItsSession(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})

@@ -26,6 +26,7 @@ type testNode struct {
 	mustReconnect  atomic.Bool  // makes the camera close this node's session
 	receiveDelay   atomic.Int64 // of the camera's packets, in nanoseconds
 	replyDelay     atomic.Int64 // of the replies to other capture nodes, in nanoseconds
+	waitsForUplink atomic.Bool  // the memory network cannot saturate
 	hasCrashed     atomic.Bool
 	receivedFrames sync.Map // by index
 
@@ -55,7 +56,7 @@ func (c *testCluster) startCaptureWithSpool(name string, spoolDisk vfs.FS) *test
 	processContext, stopProcess := context.WithCancel(c.t.Context())
 	shared.spool.remote = remoteSpool{processContext, shared.sender}
 	n := &testNode{supervisor: newSupervisor(shared, recovered), cluster: c, client: client, stopProcess: stopProcess}
-	captureapi.GetCameraStatus.Handle(env.Server, rpc.FromCapture, delayReplies(n, n.getCameraStatus))
+	captureapi.GetCameraStatus.Handle(env.Server, rpc.FromCapture, delayReplies(n, n.getModeledStatus))
 	captureapi.ListNextKeyframes.Handle(env.Server, rpc.FromCapture, delayReplies(n, n.listNextKeyframes))
 
 	workerContext, stopWorkers := context.WithCancel(context.Background())
@@ -77,6 +78,15 @@ func (c *testCluster) startCaptureWithSpool(name string, spoolDisk vfs.FS) *test
 		time.Sleep(time.Minute) // ends the last polls
 	})
 	return n
+}
+
+func (n *testNode) getModeledStatus(ctx context.Context, request captureapi.StatusRequest) ([]cluster.CameraStatus,
+	error) {
+	statuses, err := n.getCameraStatus(ctx, request)
+	for index := range statuses {
+		statuses[index].WaitsForUplink = statuses[index].WaitsForUplink || n.waitsForUplink.Load()
+	}
+	return statuses, err
 }
 
 func delayReplies[Request, Reply any](n *testNode,

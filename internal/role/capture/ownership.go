@@ -67,12 +67,13 @@ func (p *pipeline) waitForHandover(ctx context.Context) cluster.GapCause {
 // decideHandover returns the empty cause while a working predecessor's log has yet to pass this node's first keyframe.
 // The log must also be long enough to show that the keyframe does not repeat within its time error.
 // A fence loses no frame, but before that time it cancels the writes in flight, and leaves a gap until the
-// predecessor's import. So a predecessor that is late is awaited too, for as long as its log advances.
+// predecessor's import. So a predecessor that is late is awaited too, for as long as its log advances or its segments
+// queue for its uplink, which an import would have to cross again.
 func (p *pipeline) decideHandover(start, now clock.Time) cluster.GapCause {
 	name, found := p.findPredecessor()
 	peer, _ := p.control.GetNode(name)
 	move, progress, firstKeyframe := p.camera.Load().LastMove, p.getWriterProgress(name), p.streamingSince.load()
-	isAdvancing := !progress.isSilent && now.Sub(progress.advancedAt) <= p.getMaxWriterLag()
+	isAdvancing := !progress.isSilent && (progress.waitsForUplink || now.Sub(progress.advancedAt) <= p.getMaxWriterLag())
 	switch {
 	case !found, progress.hasStopped, peer.DownSince != 0 && progress.isSilent,
 		move.From == name && !move.Reason.IsPlanned() && (firstKeyframe == 0 || !isAdvancing):

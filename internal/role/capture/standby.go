@@ -27,6 +27,7 @@ type writerProgress struct {
 	node              string
 	acknowledgedUntil clock.Time
 	advancedAt        clock.Time // when acknowledgedUntil last increased
+	waitsForUplink    bool
 	// recorded is an interval of capture time in which the log certainly has every frame.
 	recorded      clock.Interval
 	nextKeyframes []cluster.NextKeyframe
@@ -40,7 +41,7 @@ func newWriterProgress(status cluster.CameraStatus) writerProgress {
 	}
 	return writerProgress{
 		acknowledgedUntil: status.AcknowledgedUntil, nextKeyframes: status.NextKeyframes,
-		advancedAt: max(status.LastAcknowledgement, status.AcknowledgedUntil),
+		advancedAt: max(status.LastAcknowledgement, status.AcknowledgedUntil), waitsForUplink: status.WaitsForUplink,
 		recorded: clock.Interval{
 			Start: status.ContiguousSince,
 			End:   status.AcknowledgedUntil.Add(-cmp.Or(status.TimeError, segment.AssumedTimeError)),

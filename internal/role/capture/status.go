@@ -174,6 +174,9 @@ func (p *pipeline) getStatus(now clock.Time, includeStages bool) cluster.CameraS
 	status.TimeError, status.HasPendingCredentials = time.Duration(p.timeError.Load()), p.hasPendingCredentials()
 	progress := p.getProgress()
 	status.NextKeyframes = p.backlog.listNextKeyframes(status.AcknowledgedUntil)
+	if writer := p.writer.Load(); writer != nil && wait > 0 {
+		status.WaitsForUplink = writer.GetStatus().WaitsForUplink
+	}
 	status.Warnings = append(listClockWarnings(progress.ClockHealth), progress.Defects.ListWarnings()...)
 	status.MeasuredMbps, _ = p.contract.getState()
 	switch since := p.streamingSince.load(); {

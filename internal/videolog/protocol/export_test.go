@@ -7,3 +7,6 @@ func (s *Sender) SetCopyCount(count int) { s.copyCount = count }
 func (s *Sender) StartForwarding() {
 	s.forwardingFrom, s.forwardingUntil = 0, s.runtime.GetUptime()+saturationLifetime
 }
+
+// ListWriters returns the writers that are open.
+func (s *Sender) ListWriters() []*Writer { return s.writers }

@@ -19,6 +19,25 @@ func startSlowUplink(t *testing.T) *simulation {
 	return s
 }
 
+func TestWritersReportThatTheyWaitForASaturatedUplink(t *testing.T) {
+	countWaiting := func(s *simulation) (count int) {
+		for _, writer := range s.captures[0].sender.ListWriters() {
+			if writer.GetStatus().WaitsForUplink {
+				count++
+			}
+		}
+		return count
+	}
+	require.Positive(t, countWaiting(startSlowUplink(t)))
+
+	s := startRecording(4, 40)
+	for _, record := range s.records {
+		record.syncLatency = time.Minute
+	}
+	s.runFor(2 * time.Second)
+	require.Zero(t, countWaiting(s), "the disks are slow")
+}
+
 func TestSaturatedUplinkCarriesNoThirdCopies(t *testing.T) {
 	s := startSlowUplink(t)
 	before := s.captures[0].sender.GetCounters()

@@ -44,6 +44,8 @@ type WriterStatus struct {
 	UnacknowledgedCount int
 	// Wait is the age of the oldest unacknowledged segment, or else the last one's latency.
 	Wait time.Duration
+	// WaitsForUplink is true while a segment is unacknowledged and the node's uplink is full but completes writes.
+	WaitsForUplink bool
 }
 
 // Writer appends to one camera's log, through any number of epochs.
@@ -115,6 +117,7 @@ func (w *Writer) GetStatus() WriterStatus {
 	status := WriterStatus{AcknowledgedUntil: w.acknowledgedEnd, UnacknowledgedCount: len(w.window), Wait: w.lastLatency}
 	if len(w.window) > 0 {
 		status.Wait = w.sender.runtime.GetUptime() - w.window[0].appendedAt
+		status.WaitsForUplink = w.sender.IsSaturated() || w.sender.isForwarding()
 	}
 	return status
 }
