@@ -117,8 +117,40 @@ New seeds, several at once on 10 cores:
 | `slow-uplink.yaml` | 2 to 4 | 9 of 9, with 3.0 to 3.5 s of lag, and 4.8 s in seed 8 |
 | `fairness.yaml` | 3 | 6 of 6 |
 
-Only `joins.yaml` has had the 20 seeds that were planned for each. In seed 8 of `slow-uplink.yaml`, one camera had no acknowledgement for 2.4 s, so it
+In seed 8 of `slow-uplink.yaml`, one camera had no acknowledgement for 2.4 s, so it
 was fenced and its video imported. The four randomized tests of owner changes pass seeds 0 to 1,999.
+
+## Twenty more seeds of each
+
+Several at once on 10 cores of a shared host, with builds that log each fence and fit.
+
+| scenario | seeds | at once | passed |
+| --- | --- | --- | --- |
+| `congestion.yaml` | 3001 to 3020 | 2 | 18 |
+| `slow-uplink.yaml` | 3001 to 3020 | 5 | 19 |
+| `fairness.yaml` | 3005 to 3024 | 4 | 16 |
+
+**`congestion.yaml`**, seeds 3005 and 3020, listed a gap that both sessions of a `critical` camera had as `capture_stalled`. The owner lost a trial to its standby,
+and took the blame up to that node's `FirstKeyframe`, which is only the end of its latest gap. The blame now ends 3 s and a GOP after the standby was assigned.
+Both seeds then passed; the other 18 were not repeated. Seed 3005 also had a frame age of 3.3 s, in a run whose median was 331 ms against about 190.
+
+**`slow-uplink.yaml`**, seed 3005, lagged 5.4 s. A segment queued for the uplink until its camera had no acknowledgement for 2.4 s, so it was fenced and sent again as an import.
+The predecessor now reports that wait, and is awaited until 2.4 s after the successor's first keyframe.
+
+| version | runs | worst lag |
+| --- | --- | --- |
+| Before | the 20 above | 2.4 to 5.4 s, five above 4 s |
+| Before, side by side with the next row | 4 | 2.8, 3.1, 3.4, **5.2 s** |
+| After | 4 | 2.7 to 3.1 s |
+| After, seeds 3001 to 3005 and 3016 to 3020 | 10 | 2.7 to 3.5 s |
+| After, seeds 3006 to 3015, while other runs saturated the host's disk | 10 | **all failed**, with up to 26 s and lost frames |
+| The same seeds again, beside other tests | 10 | **7 failed**: five on a host that was short of CPU, and two with 7.3 and 7.7 s |
+
+Those two were not traced. All five runs of their batch had their worst lag within the same 6 s, and both seeds passed in the side-by-side rows.
+
+**`fairness.yaml`** still fails, and the scenario is at fault. Its one encoder slot leaves the bursting cameras about 20 s behind, and the checker stops 20 s after the run.
+Three seeds reported the last 0.5 s of such a camera as a `silent_hole`, and in one a segment expired unread. With `MaxSettleTime` and the retention both at 40 s,
+all four pass, and end 29 to 33 s after the run. Neither limit was changed. Seeds 3001 to 3004 were stopped on a saturated host.
 
 ## False gaps on a starved cluster
 

@@ -172,3 +172,25 @@ node can still change its route. Keeping it longer was rejected, because a healt
 **`slow-link.yaml` still misses**, with 15.8 s in one run. The node was heard again 8 s after the fault, once its sessions had received what the successors lack.
 By arithmetic, reading both neighbors of 40 gaps then takes 3 s of its link and sending the video 4 s. Only a join that needs no whole segments would shorten that.
 `probePauseFactor` stays, because the wait for the supervisor does nothing for a link.
+
+## The record node beside a starved capture node
+
+On VMs, a converged machine with 0.2 cores needed 23 s for its earlier video while its record node wrote 40 MB/s. Writers graylist a node only above 400 ms, so one
+that answers sooner keeps its load, and the CPU for it. The planner now names one such machine in its heartbeat replies, while its evacuated capture node reports unstored
+video and for 15 s more. Writers make that record node their last choice and send it no probes.
+
+All three processes of one machine share the limit. Each figure is one run on 10 cores of a shared host.
+
+| layout | limit | earlier video before | after | RSS growth before, after |
+| --- | --- | --- | --- | --- |
+| 4 machines, 160 cameras | 0.2 cores | 7.0 s | | 55 MiB |
+| the same, unpinned, with a quota for each 100 ms | 0.2 cores | 13.4 s | | 80 MiB |
+| 4 machines, 160 cameras | 0.1 cores | 16.4, 19.9 s | 16.3 s | 93, 83; 75 MiB |
+| 4 converged and 3 capture machines, 280 cameras: 70 MB/s a record node | 0.2 cores | 17.6 s | 6.9, 8.8 s | 92; 66, 65 MiB |
+
+The last row overstates the gain: the node was declared dead in the first run and learned of its moves 3 s later. The record node's share fell only from about 0.06 to 0.04 cores,
+because it still serves reads. Neither 23 s nor 165 MiB was reproduced, and the VM run has not been repeated. Half of the capture node's CPU is the encoder's, mostly for video that only it has.
+Later video missed its 5 s in two of these runs, one of each version, with 9.8 and 5.4 s. Probably a successor's first keyframe came more than 3 s after the slowdown, so an import had to store the rest.
+
+A lower priority for the record process was rejected by reasoning, because it has no effect under a quota that spans several cores.
+`slow-link.yaml` afterwards stored its earlier video after 12.3 and 11.7 s, with seeds 3001 and 3002. It was not run without the change.
