@@ -67,12 +67,24 @@ func (a *audit) hasPartitionedStandby(cameraID string, during interval) bool {
 	})
 }
 
-// isMovedDuringUpgrade reports whether the camera changed owner in a fault around an intrusion that precedes the
-// upgrade's end.
+// isMovedDuringUpgrade reports whether the camera moved from or to a node of the release, in a fault around an
+// intrusion that precedes the upgrade's end.
 func (a *audit) isMovedDuringUpgrade(cameraID string, intrusion interval) bool {
 	return intrusion.Start.Before(a.upgradeEnd) && a.hasFault(intrusion, func(fault faultRecord) bool {
 		assignments := a.listAssignments(cameraID, fault.interval)
-		return slices.ContainsFunc(assignments, func(assigned camera) bool { return assigned.Owner != assignments[0].Owner })
+		isMoved, hasReleaseOwner := false, false
+		for _, assigned := range assignments {
+			isMoved = isMoved || assigned.Owner != assignments[0].Owner
+			hasReleaseOwner = hasReleaseOwner || assigned.Owner != "" && !a.isUpgradedBefore(assigned.Owner, fault.Start)
+		}
+		return isMoved && hasReleaseOwner
+	})
+}
+
+// isUpgradedBefore reports whether a rolling upgrade had replaced the named capture node before the given time.
+func (a *audit) isUpgradedBefore(name string, at time.Time) bool {
+	return slices.ContainsFunc(a.faults, func(fault faultRecord) bool {
+		return fault.name == "upgrade/capture" && fault.target == name && !fault.End.After(at)
 	})
 }
 

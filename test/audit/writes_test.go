@@ -125,11 +125,11 @@ func (a *audit) acknowledgeNewestAlert(gateway client) {
 		return
 	}
 	newest := events[len(events)-1]
-	path := "alerts/" + newest.value.ID
+	path, sentAt := "alerts/"+newest.value.ID, time.Now()
 	response := gateway.sendRequest("POST", path+"/acknowledge", object{})
 	if response.status == http.StatusNotFound {
 		appendLocked(&a.history, &a.unknownAlerts, observation[observation[alert]]{
-			gateway: gateway.name, call: interval{End: time.Now()}, value: newest,
+			gateway: gateway.name, call: interval{sentAt, time.Now()}, value: newest,
 		})
 		return
 	}
@@ -158,17 +158,26 @@ func (r *register) permitsValue(value string) bool {
 	return value == r.acknowledged || slices.Contains(r.uncertain, value)
 }
 
-// checkUnknownAlerts accepts status 404 for a delivered alert only from the other side of a partition.
+// checkUnknownAlerts accepts status 404 for a delivered alert only from a gateway on the other side of a partition
+// that had not delivered it.
 func (a *audit) checkUnknownAlerts() {
 	for _, refusal := range a.unknownAlerts {
 		event := refusal.value
-		if a.getStorableTime(event).After(refusal.call.End) && refusal.gateway != event.gateway {
+		if a.getStorableTime(event).After(refusal.call.End) && refusal.gateway != event.gateway &&
+			!a.hasDeliveredAlert(refusal.gateway, event.value.ID, refusal.call.Start) {
 			a.addCount("alerts_behind_partition", 1)
 			continue
 		}
 		a.addFinding("late/alert-not-found", refusal.call.End, "%s refused to acknowledge %s, which %s delivered at %s",
 			refusal.gateway, event.value.ID, event.gateway, formatTime(event.call.End))
 	}
+}
+
+// hasDeliveredAlert reports whether any consumer had received the alert from gateway before the given time.
+func (a *audit) hasDeliveredAlert(gateway, alertID string, before time.Time) bool {
+	return slices.ContainsFunc(slices.Concat(a.alertEvents...), func(event observation[alert]) bool {
+		return event.gateway == gateway && event.value.ID == alertID && event.call.End.Before(before)
+	})
 }
 
 func (a *audit) checkWrites() {
