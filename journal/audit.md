@@ -636,3 +636,78 @@ only for a failed, slow or partitioned capture node. The same seed passed this p
 The change is sound by reading: it applies the tick's own rule once more, under the same mutex, and a repeated revision publishes nothing. Two limits remain, both untested.
 The move is fetched once, so the camera keeps the blame if that call fails. The call can also take 5 s, which delays the import of pending video, and a new
 pipeline if the camera returns to that node.
+
+## Eighth audit
+
+A model that wrote none of the product, and changed none of it, reviewed da7dc36..fd78010.
+
+### Runs
+
+Each is one `test/audit/run 2m SEED 6 RELEASE`, with an executable of 62b128f, at fd78010 with the two narrowed rules below, on 20 vCPUs. Neither was repeated.
+
+| seed | result | faults | frames | intrusions | frame ages | writes | permitted second IDs |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 82001 | **Passed**, all 13 parts | 158 | 366,711 | 1,319 | 80,051 | 3,397 | 17 |
+| 83001 | **Failed:** `racks` has H1 and H2, and 12 parts passed | 158 | 364,569 | 1,304 | 80,539 | 3,218 | 24 |
+
+Neither found a lost or changed segment, silent hole, missed or late alert, or lost write. 11 and 21 second IDs lacked `same_as`. The notes are as documented:
+up to 6.0 s of lag with two record nodes down, 23 `segment` events that no consumer received, and one `discontinuity` of 1 ms.
+
+### H1 and H2: etcd's connections stay silent after a partition
+
+| | finding, seed 83009 | from the logs |
+| --- | --- | --- |
+| H1 | `alert-duplicated`: a `critical` camera raised two linked IDs, 1 ms apart. | A partition of the leader's rack, of 7.0 s, had healed 4.2 s earlier. |
+| H2 | `late/failover`: five gaps after `kill/rack`, of 4.0 to 5.0 s in the printed examples. The target is 2.5 s. | A partition of another rack, of 7.4 s, had healed 3.6 s earlier. The leader was in neither rack, yet another was elected 3.3 s after the kill. |
+
+etcd's peer sockets have no `TCP_RTO_MAX_MS` ([node-transport.md](node-transport.md)). A separate probe cut off one rack for those times in 12 new clusters. In all 12, `ss` showed
+established etcd connections whose next retransmission was due about 6 s after the partition's end.
+
+- **H1.** In 3 of 6 trials with the leader's rack, its capture node kept its former cameras for 6.3 to 6.6 s after the end, and otherwise for at most 1 s. By reading, its view comes
+  from the outdated replica beside it, so it still publishes alerts, and the new owner has stopped polling it. That this node raised the second ID is inferred: no log names it.
+- **H2.** In the 6 trials with a follower's rack, killing the other follower 3.6 s after the end caused an election each time. The first follower was reported as up, but was not yet part of a quorum.
+
+**Both are open product faults**, in code that this range does not change. The proposed fix, which is untested, sets that option on etcd's accepted and dialed sockets.
+A replica that is behind the leader should also end its watches.
+
+### Findings of the review
+
+| | finding | evidence | proposed fix |
+| --- | --- | --- | --- |
+| H3 | `WaitForAccessCopies` takes its revision from the gateway's view, and `waitForResult` ignores its own timeout. A gateway whose watch stalls for 10 s confirms a revocation that no record node need have (f96f2de). Record nodes of 62b128f also count as having stored it. | By reading | Call `SyncView` first, or use the write's revision. |
+| H4 | A successor's wait for a silent predecessor's proof counts in its own `StorageWait` (49df4af). With enough such cameras, the planner would evacuate the healthy successor. | 1.96 s in the capture simulation, where 0.75 s is late. The evacuation is by reading. | Leave that wait out of `getRecordNodeWait`. |
+
+Both are open. The review found no loss, missed alert or deadlock. Nodes of 62b128f get neither packed runs nor hold deltas, since they do not request them.
+
+### New promises
+
+| promise | does the audit check it? |
+| --- | --- |
+| Full nodes evict the oldest video first | For one camera's oldest segment |
+| A gateway knows every alert that it has delivered | Yes, but no run had a 404 |
+| An owner that reconnects after its standby repeats no alert | Yes, if an intrusion falls into that time |
+| A resumed owner first hears its standby | No: unlinked IDs after a pause are still permitted |
+| A confirmed revocation survives a restore | For one removed user. Not its 503. |
+| Views have all holds, from deltas | For a few holds a camera. Not the limits. |
+| A slow machine's record node is avoided; a predecessor with a full uplink is awaited; a gap that the standby shared keeps the camera's cause after a trial; `reported_at`; `event_member`; the budget of segment lists | No |
+
+### Review of changed tests
+
+| change | as strict? |
+| --- | --- |
+| `TestFullDisks` requires the oldest segment again; `TestOnlyARepeatedLiveWriteEvicts` checks the refusal (179d2d5) | Stricter |
+| The handover simulation permits no third ID after a pause, and unlinked ones only within 0.8 s (1455263) | Stricter |
+| `BenchmarkLimits` reaches 100,000 holds (90f116c) | Stricter |
+| Types and names in the gap index, list budget and checker tests; reply delays and a modeled uplink in the capture tests | Yes: no assertion changed |
+
+The tests added up to 5efd334 passed 10 of 10 runs with `-race` on busy cores. The three later ones use a virtual clock, and were only read. `TestFullDisks` is the likeliest
+to fail by chance: it failed 1 of 75 runs before ab10457, and none of its author's 120 or these two since.
+
+### Two narrowed rules
+
+| rule | now | still too wide |
+| --- | --- | --- |
+| Status 404 for an alert from a cut-off rack (add1e0b) | The refusing gateway must not have delivered it to any consumer before the request. | It lasts through the recovery. |
+| A linked second ID during an upgrade (c3f5be0) | One of the camera's owners in that fault must have run 62b128f. | It covers the whole fault. |
+
+No document bounds either time, so neither was shortened. On constructed histories, each rule accepted the permitted case and rejected the other.
