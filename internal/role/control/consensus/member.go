@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -92,6 +93,17 @@ func startMember(env *node.Env, config Config, start memberOptions) (*Member, er
 	if err != nil {
 		return nil, fmt.Errorf("start etcd on --peer-listen %s: %w", config.PeerListen, err)
 	}
+	peerPort := etcd.Peers[0].Addr().(*net.TCPAddr).Port
+	go func() {
+		for {
+			select {
+			case <-time.After(rpc.MaxRetransmissionInterval):
+				limitRetransmissionInterval(peerPort)
+			case <-etcd.Server.StopNotify():
+				return
+			}
+		}
+	}()
 	current, supersede := context.WithCancel(context.Background())
 	return &Member{
 		env: env, etcd: etcd, server: etcd.Server, cutPeers: map[types.ID]string{},
