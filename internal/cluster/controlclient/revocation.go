@@ -42,14 +42,15 @@ type AccessCopyCounts struct {
 func GetRestoreMajority(recordNodeCount int) int { return recordNodeCount/2 + 1 }
 
 // WaitForAccessCopies returns once every majority of the record nodes includes one that has fsynced the access copies
-// in a gateway's view, so that no restore undoes a revocation among them. After a timeout it fails with ErrUnavailable.
+// committed so far, so that no restore undoes a revocation among them. After a timeout it fails with ErrUnavailable.
 func (c *Client) WaitForAccessCopies(ctx context.Context) error {
 	const pollInterval = 100 * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	isViewCurrent := c.SyncView(ctx) == nil
 	request, cause := Request{FetchRevision: true, AccessRevision: c.getAccessRevision()}, ErrUnavailable.Message
 	for {
-		if response, err := c.call(ctx, request); err == nil {
+		if response, err := c.call(ctx, request); err == nil && isViewCurrent {
 			counts := response.AccessCopies
 			if counts.OutdatedNodeCount < GetRestoreMajority(counts.RecordNodeCount) {
 				return nil
