@@ -106,7 +106,11 @@ func TestPredecessorThatNeverAnswersKeepsTheRecordingLagBounded(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
 		c.moveAtFirstKeyframe(nodes, 30*time.Second, latencies{})
-		time.Sleep(10 * time.Second)
+		for range 100 {
+			time.Sleep(100 * time.Millisecond)
+			successor := nodes[1].listPipelines()[0]
+			require.Less(t, successor.getSessionReport(successor.env.Clock.Now()).StorageWait, 500*time.Millisecond)
+		}
 		require.Zero(t, c.countLostFrames(c.requireValidLog(), nodes))
 		c.mutex.Lock()
 		defer c.mutex.Unlock()

@@ -150,14 +150,25 @@ func (w *logWriter) fitRun(ctx context.Context, run heldRun) (join.Placement, er
 	}
 	if len(gap.Left) > 0 && gap.Next.KeyframeHash == 0 && !join.Fit(gap, run.Run).IsStartProved {
 		// The wait counts from the capture, so that a predecessor that does not answer cannot exceed the recording lag.
-		timeout := run.Frames[run.First].Latest.Add(tailReadTimeout).Sub(w.env.Clock.Now())
-		select {
-		case keyframes := <-reply:
-			gap.Next = findNextKeyframe(keyframes, run.leftEdge)
-		case <-time.After(max(timeout, tickInterval)):
-		}
+		keyframes := w.waitForNextKeyframes(reply, run.Frames[run.First].Latest.Add(tailReadTimeout))
+		gap.Next = findNextKeyframe(keyframes, run.leftEdge)
 	}
 	return join.Fit(gap, run.Run), ctx.Err()
+}
+
+// waitForNextKeyframes moves takeoverStart past the wait, which says nothing about this node's access to storage.
+func (w *logWriter) waitForNextKeyframes(reply <-chan []cluster.NextKeyframe,
+	deadline clock.Time) []cluster.NextKeyframe {
+	if len(reply) == 0 {
+		w.takeoverStart.store(deadline)
+		defer func() { w.takeoverStart.store(w.env.Clock.Now()) }()
+	}
+	select {
+	case keyframes := <-reply:
+		return keyframes
+	case <-time.After(max(deadline.Sub(w.env.Clock.Now()), tickInterval)):
+		return nil
+	}
 }
 
 // requestNextKeyframes asks a running predecessor once more after the seal, because a slow one misses the polls. The

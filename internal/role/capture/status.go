@@ -132,7 +132,7 @@ func (p *pipeline) getStorageWait(now clock.Time) time.Duration {
 // and control would mistake it for one that cannot store video.
 func (p *pipeline) getRecordNodeWait(now clock.Time) time.Duration {
 	if start := p.takeoverStart.load(); start != 0 {
-		return min(p.getStorageWait(now), now.Sub(start))
+		return min(p.getStorageWait(now), max(now.Sub(start), 0))
 	}
 	return 0
 }
