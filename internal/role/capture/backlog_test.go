@@ -151,6 +151,8 @@ func TestBackpressureNamesItsCause(t *testing.T) {
 			held.Size, held.End, held.isEncoded = test.size, held.Start.Add(time.Second), test.isEncoded
 			p.backlog.push(held)
 			require.Equal(t, expected, p.describeBackpressure().Cause)
+			held.End = held.Start.Add(100 * time.Millisecond) // little more than its keyframe
+			require.Equal(t, expected, p.describeBackpressure().Cause)
 		})
 	}
 }

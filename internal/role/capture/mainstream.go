@@ -173,15 +173,21 @@ func (p *pipeline) applyBackpressure(ctx context.Context) error {
 
 // describeBackpressure finds the cause of a lack of credit in the segments that use the credit.
 func (p *pipeline) describeBackpressure() cluster.Gap {
-	var size, seconds float64
+	var size, seconds, runCount float64
+	var previous *heldSegment
 	var waitsForEncoder bool
 	p.backlog.findSegment(0, func(held *heldSegment) bool {
 		if held.state == statePending && held.body != nil {
 			waitsForEncoder = waitsForEncoder || size == 0 && !held.isEncoded
 			size, seconds = size+float64(held.Size), seconds+held.End.Sub(held.Start).Seconds()
+			if previous == nil || !held.continues(previous) {
+				runCount++
+			}
+			previous = held
 		}
 		return false
 	})
+	seconds = max(seconds, runCount) // A run that a loss cut short is mostly its keyframe, so each counts as 1 s.
 	declaredMbps := p.camera.Load().Spec.BitrateMbps
 	measuredMbps, isOverRate := p.contract.getState()
 	switch waitingMbps := size * 8 / 1e6 / max(seconds, defaultFrameInterval.Seconds()); {
