@@ -24,3 +24,13 @@ fell behind by 264 and 401 ms.
 
 Waking a substream's socket only when a sampled frame is due (`fa93e38`), alternated with the runs
 above: 89, 92 and 91 cameras per core, and onset-to-alert p99 up by 8 ms.
+
+## `fd78010` against it
+
+Three alternating runs of `steady.yaml` on an idle 32-vCPU VM **failed for both commits**, with 18 to 21 s of lag at the baseline and 15 to 20 s now, so they compare nothing.
+Their worst alerts took 382 to 787 ms and 256 to 490 ms. The likely cause is the one virtual disk under all eight record nodes: on the host, a first run on
+the disk failed in the same way, and then one on tmpfs and a second on the disk held P1 to P5, each with a missed target.
+
+The failed host run named `over_rate` for 13 gaps of healthy cameras. By reading, the waiting video was little more than a keyframe, whose rate over its own duration is
+above any contract. Each run of waiting segments now counts as at least 1 s. A unit test shows that case; the saturated disk did not recur.
+Eight simultaneous runs of `fairness.yaml` on tmpfs then had no wrong cause. Five passed, one was invalid, and two had one lag of 6.1 and 8.1 s as the bursts began, which was not traced.

@@ -61,3 +61,15 @@ A loopback shaped to 100 Mbit/s, 60 frames of 500 KB, three alternating runs. Th
 | 512 KiB (chosen) | 567, 538, 563 | 58, 51, 58 |
 
 A segment passes that queue twice, because its watermark is published on the same connection.
+
+## etcd's connections after a partition
+
+The audit's H1 and H2 came from etcd's peer connections, which had TCP's default backoff. etcd offers no hook for a socket option.
+
+| option | result |
+| --- | --- |
+| Set `TCP_RTO_MAX_MS` once, on the listener and the connections that exist | Wrong guess. The listener is an MPTCP socket, which refuses the option, so later connections would lack it. |
+| Set it once a second on the process's connections with the peer port (chosen) | A restarted peer's connections get it too. |
+
+With the option set, 8 of 8 partitions of 7 or 27 s ended with current views within 0.9 s, and a kill 3.6 s later caused no election in 3 of 3. Before, 3 of 6 and 6 of 6 failed.
+Dialed connections keep the default, because etcd sends Raft messages on them only without a stream. A lagging replica still does not end its watches.
