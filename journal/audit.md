@@ -711,3 +711,34 @@ to fail by chance: it failed 1 of 75 runs before ab10457, and none of its author
 | A linked second ID during an upgrade (c3f5be0) | One of the camera's owners in that fault must have run 62b128f. | It covers the whole fault. |
 
 No document bounds either time, so neither was shortened. On constructed histories, each rule accepted the permitted case and rejected the other.
+
+## Ninth audit
+
+A model that wrote none of the product, and changed none of it, reviewed 04e9404..cdfe885. It ran `test/audit/run 2m 83001 6 RELEASE` once at cdfe885, with an executable of 62b128f, on 20 vCPUs.
+
+| seed | result | faults | frames | intrusions | frame ages | writes | permitted second IDs |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 83001 | **Failed:** `crash-upgrade` has I1, and 12 parts passed | 159 | 368,519 | 1,309 | 81,040 | 3,228 | 27 |
+
+It found no lost or changed segment, silent hole, missed or late alert, or lost write. 20 second IDs lacked `same_as`. The notes are up to 6.3 s of lag with two record nodes down,
+and one `segment` event that no consumer received. `racks` passed without H1 and H2, but a seed does not fix the timing, so one run does not prove their fix.
+
+### I1: `acknowledged_until` reports a provisional seal's limit
+
+Seed 83013 had one `acknowledged-until-wrong`: 2.4 s after the cluster restarted, a camera reported a time at which no segment ends. It was 2.66 s after the end of its listed video.
+Both gateways logged exactly that interval as unavailable, as they do for a provisional seal.
+
+By reading, `Writer.PreviousEnd` includes the seal's `ExtendableUntil`, and `writeLog` stores it in `acknowledgedUntil` until the first acknowledgement. The API thus reports as saved
+a time that was never acknowledged (P1). **This is an open product fault**, in lines that this range does not change. The proposed fix, which is untested, reports
+`WriterStatus.AcknowledgedUntil`, which starts at the seal's `End`. The standby and the gap index read the same field, and the effect on them was not reviewed.
+
+### Review
+
+All by reading. The three new or changed tests passed 3 of 3 runs with `-race`.
+
+| commit | result | remaining |
+| --- | --- | --- |
+| 8f2b6fa (H1, H2) | Sets the option on accepted sockets, on which etcd sends its Raft streams. | Dialed sockets and kernels before 6.15 keep the backoff, and an outdated replica still serves watches. [node-transport.md](node-transport.md) still excepts etcd. |
+| a863bc7 (H3) | A stalled watch now gives status 503. | It has no test. Record nodes of 62b128f still count as having stored the revocation, which `countAccessCopies` does on purpose. |
+| a1939da (H4) | Fixed and tested. | The storage wait before the proof's wait is discarded too. |
+| cdfe885 (`over_rate`) | A lone keyframe no longer gives that cause. | While the spool is behind, the credit is 2 s of the declared bitrate. A camera that fills it above its contract in two or more runs gets a cause on the cluster's side until its token bucket is empty. |
