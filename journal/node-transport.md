@@ -35,7 +35,7 @@ because it releases its bytes at once.
 
 | option | result |
 | --- | --- |
-| `TCP_RTO_MAX_MS` of 1 s | Chosen. It covers every node connection except etcd's, but needs Linux 6.15. |
+| `TCP_RTO_MAX_MS` of 1 s | Chosen. It covers every node connection (etcd's came later, below), but needs Linux 6.15. |
 | Resend a query once when its connection fails, and wait at least 1.5 s for a required answer | Chosen too. |
 | A user timeout of 2 s | Portable, but it would close connections to congested and paused nodes. Not built. |
 | Always wait 5 s for a required answer | Portable, but every read during a real outage would take 5 s. Not built. |

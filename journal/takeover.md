@@ -103,3 +103,9 @@ Real processes at cost scale 0.1: `failover.yaml` with 40 cameras passed, with g
 killed capture node, 4.9 s with the control leader, and none for a drain or rolling restart. 50 faults
 of `chaos.yaml` with 30 cameras (seed 102) gave no recording violation; that run failed on two late
 alerts while the control leader's machine was partitioned.
+
+## `acknowledged_until` after a provisional seal
+
+Until its first acknowledgement, a successor reported the seal's `ExtendableUntil` as saved (the audit's I1). Reporting the seal's end instead would also change what
+standbys and the gap index read, which need the time up to which the log is closed. So the status marks that value, and the API treats it as unknown: null in a list,
+and the record nodes' answer for one camera. Only the audit checks this.

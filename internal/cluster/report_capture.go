@@ -84,6 +84,8 @@ type CameraStatus struct {
 	MeasuredMbps      float64       `cbor:"MeasuredMbps"`
 	Stages            []StageStatus `cbor:"Stages"`
 	Analysis          LaneStatus    `cbor:"Analysis"`
+	// IsProvisional means that AcknowledgedUntil is only the ExtendableUntil of a seal, and no segment's end.
+	IsProvisional bool `cbor:"IsProvisional,omitempty"`
 	// TimeError is that of the segment that ends at AcknowledgedUntil, or zero if it is unknown.
 	TimeError time.Duration `cbor:"TimeError,omitempty"`
 	// LastAcknowledgement is when the writer last had a segment acknowledged, or zero.

@@ -40,6 +40,9 @@ func (p *pipeline) writeLog(ctx context.Context, writer *videolog.Writer, predec
 		pipeline: p, writer: writer, takeoverCause: takeoverCause, predecessor: predecessor,
 		logEnd: logEdge{time: writer.PreviousEnd()},
 	}
+	if writer.GetStatus().AcknowledgedUntil < w.logEnd.time {
+		p.provisionalEnd.store(w.logEnd.time)
+	}
 	p.contiguousSince.store(w.logEnd.time)
 	p.acknowledgedUntil.store(w.logEnd.time)
 	p.writer.Store(writer)

@@ -69,6 +69,7 @@ type pipeline struct {
 	takeoverStart       atomicTime // zero unless this node is fencing its predecessor or writing
 	lastAcknowledgement atomicTime
 	acknowledgedUntil   atomicTime
+	provisionalEnd      atomicTime // the ExtendableUntil of the seal that a writer continued
 	contiguousSince     atomicTime // the log has no gap from here to acknowledgedUntil
 	// recordingLag and timeError describe the last acknowledged segment, in nanoseconds.
 	recordingLag, timeError atomic.Int64

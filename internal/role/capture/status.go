@@ -173,6 +173,7 @@ func (p *pipeline) getStatus(now clock.Time, includeStages bool) cluster.CameraS
 	status.ContiguousSince = p.contiguousSince.load() // after AcknowledgedUntil, which is stored last
 	status.TimeError, status.HasPendingCredentials = time.Duration(p.timeError.Load()), p.hasPendingCredentials()
 	progress := p.getProgress()
+	status.IsProvisional = status.AcknowledgedUntil != 0 && status.AcknowledgedUntil == p.provisionalEnd.load()
 	status.NextKeyframes = p.backlog.listNextKeyframes(status.AcknowledgedUntil)
 	if writer := p.writer.Load(); writer != nil && wait > 0 {
 		status.WaitsForUplink = writer.GetStatus().WaitsForUplink

@@ -92,6 +92,9 @@ func (s *server) selectCameras(call *request, matches func(*cluster.Camera) bool
 
 func (s *server) convertCamera(live monitor.Camera) api.Camera {
 	status := live.Status
+	if status.IsProvisional {
+		status.AcknowledgedUntil = 0
+	}
 	camera := api.Camera{
 		ID: live.ID, CameraSpec: cameraspec.Format(live.Spec), Owner: live.Owner, Standby: live.Standby,
 		LastMove:   api.NewCameraMove(live.LastMove),
