@@ -742,3 +742,8 @@ All by reading. The three new or changed tests passed 3 of 3 runs with `-race`.
 | a863bc7 (H3) | A stalled watch now gives status 503. | It has no test. Record nodes of 62b128f still count as having stored the revocation, which `countAccessCopies` does on purpose. |
 | a1939da (H4) | Fixed and tested. | The storage wait before the proof's wait is discarded too. |
 | cdfe885 (`over_rate`) | A lone keyframe no longer gives that cause. | While the spool is behind, the credit is 2 s of the declared bitrate. A camera that fills it above its contract in two or more runs gets a cause on the cluster's side until its token bucket is empty. |
+
+## Repeat after the fix of I1
+
+The fix's author ran the unchanged audit once at 991dae5, with seed 83001. **All 13 parts passed,** with 157 faults, 371,915 frames and 1,318 intrusions. The notes are up to 6.0 s of lag
+with two record nodes down, and 16 `segment` events that no consumer received. A seed does not fix the timing, so this run may not have met a provisional seal. Nobody else reviewed that fix.
