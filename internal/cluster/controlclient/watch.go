@@ -82,26 +82,30 @@ func (c *Client) receiveUpdates(ctx context.Context, address string, knownRevisi
 }
 
 // completeCameras adds the retained epochs and holds of the view to the cameras of update.
-func (c *Client) completeCameras(update *ViewUpdate) error {
+func (c *Client) completeCameras(update *ViewUpdate) (err error) {
 	for _, camera := range update.Cameras {
-		if count := update.RetainedEpochCounts[camera.ID]; count > 0 {
-			previous, _ := c.GetCamera(camera.ID)
-			if count > len(previous.Epochs) {
-				return fmt.Errorf("an update retains %d epochs of camera %q, and the view has %d", count, camera.ID,
-					len(previous.Epochs))
-			}
-			camera.Epochs = slices.Concat(previous.Epochs[:count], camera.Epochs)
+		epochCount, holdCount := update.RetainedEpochCounts[camera.ID], update.RetainedHoldCounts[camera.ID]
+		previous, _ := c.GetCamera(camera.ID)
+		if camera.Epochs, err = prependRetained(camera.ID, "epochs", previous.Epochs, epochCount, camera.Epochs); err != nil {
+			return err
 		}
-		if count := update.RetainedHoldCounts[camera.ID]; count > 0 {
-			previous, _ := c.GetCamera(camera.ID)
-			if count > len(previous.Holds) {
-				return fmt.Errorf("an update retains %d holds of camera %q, and the view has %d", count, camera.ID,
-					len(previous.Holds))
-			}
-			camera.Holds = slices.Concat(previous.Holds[:count], camera.Holds)
+		if camera.Holds, err = prependRetained(camera.ID, "holds", previous.Holds, holdCount, camera.Holds); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// prependRetained returns the first count items of previous, followed by added.
+func prependRetained[Item any](cameraID, itemName string, previous []Item, count int, added []Item) ([]Item, error) {
+	switch {
+	case count <= 0:
+		return added, nil
+	case count > len(previous):
+		return nil, fmt.Errorf("an update retains %d %s of camera %q, and the view has %d", count, itemName, cameraID,
+			len(previous))
+	}
+	return slices.Concat(previous[:count], added), nil
 }
 
 // uploadView sends the objects that the control state lost. Only gateways and capture nodes have
