@@ -29,10 +29,6 @@ const (
 	NodeRemoved         NodeState = "removed"         // gone for good; it holds no data
 )
 
-// FormatVersion numbers the disk and wire formats that this build reads. Version 1 adds the segment header with
-// a time error. A node writes a format only once every node reads it.
-const FormatVersion = 1
-
 // Node is the durable registration of a process.
 type Node struct {
 	Name    string `cbor:"Name"`

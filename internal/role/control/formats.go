@@ -1,21 +1,34 @@
 package control
 
 import (
+	"maps"
+
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 )
 
+// checkFormatVersion refuses change, which needs version, while a node with one of roles is below it. Empty roles
+// selects every role.
+func (c *controller) checkFormatVersion(change string, version int, roles ...cluster.Role) *controlclient.Error {
+	names := cluster.ListOutdatedNodes(maps.Values(c.nodes), version, roles...)
+	if len(names) == 0 {
+		return nil
+	}
+	return controlclient.ErrConflict.WithMessage("%s needs format version %d, and node %q (1 of %d) has an earlier "+
+		"release: finish the upgrade, or decommission that node", change, version, names[0], len(names))
+}
+
 // addOutdatedNodeWarnings names the running nodes that cannot read what the others write. The event group is the first
-// format to be raised: it forms once every running node has cluster.FormatVersion.
+// format to be raised: it forms once every running node has cluster.FormatVersion1.
 func (c *controller) addOutdatedNodeWarnings(status *statusBuilder) {
 	if controlclient.DecodeEventGroup(c.documents[eventGroupID]).Version == 0 {
 		return
 	}
 	for _, entry := range status.Nodes {
 		if node := entry.Node; entry.Alive && node.State != cluster.NodeRemoved &&
-			node.FormatVersion < cluster.FormatVersion {
+			node.FormatVersion < cluster.FormatVersion1 {
 			status.addWarning("node_outdated", node.Name, "%s reads format version %d and the cluster writes version %d, so "+
-				"it cannot read new video and events: upgrade or stop it", node.Name, node.FormatVersion, cluster.FormatVersion)
+				"it cannot read new video and events: upgrade or stop it", node.Name, node.FormatVersion, cluster.FormatVersion1)
 		}
 	}
 }
