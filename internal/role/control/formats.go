@@ -18,6 +18,14 @@ func (c *controller) checkFormatVersion(change string, version int, roles ...clu
 		"release: finish the upgrade, or decommission that node", change, version, names[0], len(names))
 }
 
+// checkRequestFormat refuses an administrative change that a node of an earlier release would undo.
+func (c *controller) checkRequestFormat(request *controlclient.Request) *controlclient.Error {
+	if request.Retention != nil && request.Retention.Set != nil { // Such a leader takes the retention from the flags.
+		return c.checkFormatVersion("setting the retention", cluster.FormatVersion1, cluster.RoleControl)
+	}
+	return nil
+}
+
 // addOutdatedNodeWarnings names the running nodes that cannot read what the others write. The event group is the first
 // format to be raised: it forms once every running node has cluster.FormatVersion1.
 func (c *controller) addOutdatedNodeWarnings(status *statusBuilder) {

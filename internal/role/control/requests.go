@@ -93,7 +93,8 @@ func (c *controller) executeEpochChange(request *controlclient.Request,
 
 func (c *controller) executeAdministration(request *controlclient.Request,
 	response *controlclient.Response) (matched bool) {
-	switch {
+	switch response.Err = c.checkRequestFormat(request); {
+	case response.Err != nil:
 	case request.PutCameras != nil:
 		response.PutResults = c.putCameras(request.PutCameras)
 	case request.RemoveCamera != nil:
