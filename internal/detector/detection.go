@@ -38,6 +38,8 @@ type Detection struct {
 	Class      *int    `cbor:"Class,omitempty"`  // a model's class index
 	// Area is the share of the frame that the object covers. Zero means the area of Box.
 	Area float64 `cbor:"Area,omitempty"`
+	// IsStatic marks an object that the motion detector has found at rest. No other object is merged with it.
+	IsStatic bool `cbor:"-"`
 }
 
 // Result is the outcome for one Input. A frame with Err set counts as skipped, never as empty, and

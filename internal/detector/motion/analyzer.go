@@ -31,6 +31,7 @@ type Analyzer struct {
 	model         backgroundModel
 	aligner       aligner
 	staticObjects []staticObject
+	movingBounds  []image.Rectangle // of the other objects in the previous picture
 }
 
 // Analyze returns the objects in the whole picture, without their zones.
@@ -61,7 +62,7 @@ func (a *Analyzer) Analyze(picture detector.Picture, spec *cluster.CameraSpec) [
 			continue
 		}
 		detections = append(detections, detector.Detection{
-			Box: box, Area: area, Object: ObjectName,
+			Box: box, Area: area, Object: ObjectName, IsStatic: found.isStatic,
 			Confidence: float64(len(found.cells)) / float64(len(found.cells)+minCellCount),
 		})
 		if area > maxArea {
@@ -99,7 +100,7 @@ func (a *Analyzer) findObjects(maxPersonCellCount int) (objects []component) {
 	})
 	m.removeNoise()
 	for _, found := range mergeFragments(m.findObjects(minFragmentCellCount), maxPersonCellCount) {
-		if isPartOfObject(found.bounds, a.staticObjects, maxPersonCellCount) {
+		if a.isPartOfObject(&found, maxPersonCellCount) {
 			continue
 		}
 		if object, isStatic := m.makeStaticObject(found); isStatic && len(a.staticObjects) < detector.MaxDetections {
@@ -107,6 +108,10 @@ func (a *Analyzer) findObjects(maxPersonCellCount int) (objects []component) {
 		} else {
 			objects = append(objects, found)
 		}
+	}
+	a.movingBounds = a.movingBounds[:0]
+	for _, found := range objects {
+		a.movingBounds = append(a.movingBounds, found.bounds)
 	}
 	for _, object := range a.staticObjects {
 		objects = append(objects, object.component)

@@ -16,8 +16,9 @@ const maxTrimHeight = 10
 
 // component is a set of foreground cells.
 type component struct {
-	cells  []image.Point
-	bounds image.Rectangle
+	cells    []image.Point
+	bounds   image.Rectangle
+	isStatic bool
 }
 
 func (c *component) addCell(cell image.Point) {
@@ -73,6 +74,23 @@ func (c *component) computeSpans() []span {
 	return spans
 }
 
+// overlapsSpans reports whether bounds has a cell of c's spans. Most of a slanted object's bounds has none.
+func (c *component) overlapsSpans(spans []span, bounds image.Rectangle) bool {
+	shared := bounds.Intersect(c.bounds)
+	for x := shared.Min.X; x < shared.Max.X; x++ {
+		if column := spans[x-c.bounds.Min.X]; max(column.top, shared.Min.Y) < min(column.bottom, shared.Max.Y) {
+			return true
+		}
+	}
+	return false
+}
+
+// isUpright reports whether c, which has the given spans, can be one person of at most maxCellCount cells.
+func (c *component) isUpright(spans []span, maxCellCount int) bool {
+	return len(c.cells) <= maxCellCount &&
+		slices.ContainsFunc(spans, func(column span) bool { return c.bounds.Dx() < 2*(column.bottom-column.top) })
+}
+
 func (c *component) computeFilledArea() (cellCount int) {
 	for _, column := range c.computeSpans() {
 		cellCount += max(column.bottom-column.top, 0)
@@ -105,11 +123,11 @@ func mergeFragments(components []component, maxCellCount int) (merged []componen
 				continue
 			}
 			column := spans[index][center.X-bounds.Min.X]
-			gap := max(fragment.bounds.Min.Y-bounds.Max.Y, bounds.Min.Y-fragment.bounds.Max.Y)
-			isUpright := bounds.Dx() < 2*bounds.Dy() && len(merged[index].cells) <= maxCellCount
+			isLimb := merged[index].isUpright(spans[index], maxCellCount) &&
+				merged[index].overlapsSpans(spans[index], fragment.bounds.Inset(-bounds.Dy()/10-1))
 			isTrim := len(merged[index].cells) > maxCellCount && fragment.bounds.Dy() < maxTrimHeight &&
 				max(fragment.bounds.Min.Y-column.bottom, column.top-fragment.bounds.Max.Y) < maxTrimHeight
-			if column.top <= center.Y && center.Y < column.bottom || isUpright && gap <= bounds.Dy()/10 || isTrim {
+			if column.top <= center.Y && center.Y < column.bottom || isLimb || isTrim {
 				break
 			}
 		}

@@ -33,6 +33,7 @@ func (m *backgroundModel) makeStaticObject(found component) (_ staticObject, isS
 	if 10*m.countStillCells(&found, staticStillCount) < 9*len(found.cells) {
 		return staticObject{}, false
 	}
+	found.isStatic = true
 	object := staticObject{component: found}
 	for offset, column := range found.computeSpans() {
 		for y := column.top; y < column.bottom; y++ {
@@ -73,11 +74,20 @@ func (m *backgroundModel) subtractObject(object *staticObject) bool {
 	return true
 }
 
-// isPartOfObject reports whether bounds is a moving part of a static object of at most maxCellCount cells,
-// such as an arm of a standing person, or the trim of a larger one.
-func isPartOfObject(bounds image.Rectangle, objects []staticObject, maxCellCount int) bool {
-	return slices.ContainsFunc(objects, func(object staticObject) bool {
-		return (len(object.cells) <= maxCellCount || bounds.Dy() < maxTrimHeight) &&
-			2*getArea(bounds.Intersect(object.bounds.Inset(-joinDistance))) > getArea(bounds)
+// isPartOfObject reports whether found is a moving part of a static object: an arm of a standing person, or the trim of
+// any other object. Whatever was a separate object in the previous picture remains one.
+func (a *Analyzer) isPartOfObject(found *component, maxPersonCellCount int) bool {
+	bounds := found.bounds
+	if slices.ContainsFunc(a.movingBounds, bounds.Inset(-bounds.Dx()).Overlaps) {
+		return false
+	}
+	isTrim := bounds.Dy() < maxTrimHeight && bounds.Dy() < 2*bounds.Dx()
+	return slices.ContainsFunc(a.staticObjects, func(object staticObject) bool {
+		if 2*getArea(bounds.Intersect(object.bounds.Inset(-joinDistance))) <= getArea(bounds) {
+			return false
+		}
+		spans := object.computeSpans()
+		isLimb := object.isUpright(spans, maxPersonCellCount) && 3*len(found.cells) <= len(object.cells)
+		return (isTrim || isLimb) && object.overlapsSpans(spans, bounds.Inset(-joinDistance))
 	})
 }

@@ -105,6 +105,13 @@ func CompareStays(a, b Stay) (cost float64, isSameObject bool) {
 			from, to = pair[0], pair[1]
 		}
 	}
+	smaller := from.Box
+	if to.Box.GetArea() < smaller.GetArea() {
+		smaller = to.Box
+	}
+	if !haveSimilarSize(from.Box, to.Box) && !haveSimilarSize(a.Last.Box, b.Last.Box) && !smaller.TouchesFrameEdge() {
+		return 0, false
+	}
 	fromFeet, toFeet := cluster.GetFootPosition(from.Box), cluster.GetFootPosition(to.Box)
 	size := min(getSize(from.Box), getSize(to.Box))
 	distance := math.Hypot(toFeet[0]-fromFeet[0], toFeet[1]-fromFeet[1]) / size

@@ -22,6 +22,10 @@ const (
 	// An object that would exceed Config.MaxArea within growthPrediction is not reported yet. A train is
 	// small in its first frames.
 	growthPrediction = 2 * time.Second
+	// maxAreaRatio is the largest ratio between the areas of two boxes of similar size.
+	maxAreaRatio = 2.5
+	// restartCost exceeds any other cost. A moving object continues a static one only if no other track can take it.
+	restartCost = 100
 )
 
 // Track is one object. Its exported fields change with each frame.
@@ -44,6 +48,7 @@ type Track struct {
 	lastInterval time.Duration // between the last two sightings
 	velocity     [2]float64    // per second
 	entryArea    float64
+	lastStatic   Position // the last sighting at rest
 	isReported   bool
 	isOversized  bool
 	isCovered    bool // by a larger object, in the latest frame
@@ -55,11 +60,39 @@ func getArea(detection *detector.Detection) float64 {
 
 func getSize(box detector.Box) float64 { return max(math.Sqrt(box.GetArea()), minSize) }
 
-// computeCost returns how unlike the track's next sighting the given one is.
-func (t *Track) computeCost(captureTime clock.Time, sighting *Sighting) (cost float64, isPossible bool) {
+func haveSimilarSize(a, b detector.Box) bool {
+	return max(a.GetArea(), b.GetArea()) <= maxAreaRatio*min(a.GetArea(), b.GetArea())
+}
+
+// canHaveSize reports whether sighting can be this object by its size. A moving object's size varies as it merges and
+// splits, but what has another size than an object that was just at rest is someone at its position.
+func (t *Track) canHaveSize(captureTime clock.Time, sighting *detector.Detection) bool {
+	isLeaving := sighting.Box.TouchesFrameEdge() && sighting.Box.GetArea() < t.lastStatic.Box.GetArea()
+	return captureTime.Sub(t.lastStatic.Time).Abs() > clearDuration && !t.Detection.IsStatic || sighting.IsStatic ||
+		isLeaving || haveSimilarSize(t.lastStatic.Box, sighting.Box)
+}
+
+// canReappearAt reports whether box is on the path that the object has followed since its last sighting.
+func (t *Track) canReappearAt(captureTime clock.Time, box detector.Box) bool {
+	from, to := cluster.GetFootPosition(t.Detection.Box), cluster.GetFootPosition(box)
+	elapsed := captureTime.Sub(t.LastSeen).Abs().Seconds()
+	x, y, pathX, pathY := to[0]-from[0], to[1]-from[1], t.velocity[0]*elapsed, t.velocity[1]*elapsed
+	length := max(math.Hypot(pathX, pathY), minSize)
+	progress := min(max((x*pathX+y*pathY)/(length*length), 0), 1)
+	return math.Hypot(x-progress*pathX, y-progress*pathY) <= (getSize(box)+progress*length)/2 ||
+		t.Detection.Box.ComputeOverlap(box) >= minSameObjectOverlap
+}
+
+// computeCost returns how unlike the track's next sighting the given one is. previousTime is that of the previous frame.
+func (t *Track) computeCost(previousTime, captureTime clock.Time, sighting *Sighting) (cost float64, isPossible bool) {
 	last, next := t.Detection.Box, sighting.Box
 	size, nextSize := getSize(last), getSize(next)
 	if t.Detection.Object != sighting.Object || t.isOversized && !t.canBeRemainder(captureTime, next) {
+		return 0, false
+	}
+	// A wrong match with a reported track suppresses an alert, so it needs more evidence.
+	isLost := t.LastSeen != previousTime && t.LastSeen != t.firstSeen && !t.isCovered
+	if t.isReported && (!t.canHaveSize(captureTime, &sighting.Detection) || isLost && !t.canReappearAt(captureTime, next)) {
 		return 0, false
 	}
 	elapsed := min(captureTime.Sub(t.LastSeen).Abs(), maxPrediction).Seconds()
@@ -72,6 +105,9 @@ func (t *Track) computeCost(captureTime clock.Time, sighting *Sighting) (cost fl
 	}
 	// Among equally close tracks, the one that was seen last and has the same size wins.
 	cost = distance/max(size, nextSize) + math.Abs(math.Log(size/nextSize)) + elapsed/2
+	if t.isReported && t.Detection.IsStatic && !sighting.IsStatic {
+		cost += restartCost
+	}
 	return cost, distance <= radius || last.ComputeOverlap(next) >= minCoveredOverlap
 }
 
@@ -98,6 +134,9 @@ func (t *Track) addSighting(captureTime clock.Time, sighting Sighting, maxArea f
 		}
 	}
 	t.Detection, t.LastSeen = sighting.Detection, captureTime
+	if sighting.IsStatic {
+		t.lastStatic = Position{captureTime, sighting.Box}
+	}
 	t.isOversized = t.isOversized || maxArea > 0 && getArea(&t.Detection) > maxArea
 }
 
@@ -155,7 +194,7 @@ func (t *Track) followCover(captureTime clock.Time, sightings []Sighting) {
 	for _, cover := range sightings {
 		overlap := max(cover.Box.ComputeOverlap(*box), cover.Box.ComputeOverlap(predicted))
 		isInZone := cover.Zone != NoZone && t.Detection.Zone != NoZone
-		t.isCovered = cover.Box.GetArea() > box.GetArea() &&
+		t.isCovered = !cover.IsStatic && cover.Box.GetArea() > box.GetArea() &&
 			(overlap >= minCoveredOverlap || wasCovered && isInZone && overlap >= minSameObjectOverlap)
 		if !t.isCovered {
 			continue

@@ -64,11 +64,11 @@ func (t *Tracker) ObserveFrame(captureTime clock.Time, sightings []Sighting) (en
 		t.observedSince = captureTime
 	}
 	skipped := max(captureTime.Sub(t.observedUntil).Round(detector.SlotDuration)-detector.SlotDuration, 0)
-	t.observedUntil = captureTime
 	t.tracks = slices.DeleteFunc(t.tracks, func(track *Track) bool {
 		return captureTime.Sub(track.LastSeen).Abs() > maxUnobservedDuration
 	})
 	matches := t.matchSightings(captureTime, sightings)
+	t.observedUntil = captureTime
 	for index, sighting := range sightings {
 		if matches[index] == nil && (!sighting.IsUncertain || sighting.Zone == NoZone) {
 			matches[index] = &Track{firstSeen: captureTime}
@@ -107,7 +107,7 @@ func (t *Tracker) matchSightings(captureTime clock.Time, sightings []Sighting) [
 	var pairs []pair
 	for trackIndex, track := range t.tracks {
 		for sightingIndex := range sightings {
-			if cost, isPossible := track.computeCost(captureTime, &sightings[sightingIndex]); isPossible {
+			if cost, isPossible := track.computeCost(t.observedUntil, captureTime, &sightings[sightingIndex]); isPossible {
 				pairs = append(pairs, pair{trackIndex, sightingIndex, cost})
 			}
 		}
@@ -132,9 +132,7 @@ func (t *Tracker) decideEntry(captureTime clock.Time, track *Track) bool {
 			if captureTime.Sub(track.firstSeen) < splitDuration {
 				return false
 			}
-		} else if other.Detection.Zone != NoZone && track.EnteredAt.Sub(other.LastSeen).Abs() <= splitDuration+
-			track.lastInterval {
-			// The reported object has vanished where and when this one entered.
+		} else if track.canContinue(other) {
 			other.isReported, other.EnteredAt, other.successor, track.isReported = false, 0, track, true
 			return false
 		}
@@ -144,4 +142,10 @@ func (t *Tracker) decideEntry(captureTime clock.Time, track *Track) bool {
 	})
 	track.isReported = true
 	return true
+}
+
+// canContinue reports whether other has vanished inside a zone when t entered, and t was not a separate object before.
+func (t *Track) canContinue(other *Track) bool {
+	return other.Detection.Zone != NoZone && t.EnteredAt.Sub(other.LastSeen).Abs() <= splitDuration+t.lastInterval &&
+		other.LastSeen.Sub(t.firstSeen) < splitDuration && other.canHaveSize(t.LastSeen, &t.Detection)
 }

@@ -112,3 +112,48 @@ func TestPersonsWhoMergeAndPartEnterOnceEach(t *testing.T) {
 		require.Equal(t, finalCount, entryCount)
 	}
 }
+
+func TestNewcomerTakesNoReportOfDepartedObject(t *testing.T) {
+	for _, zone := range []int{0, NoZone} {
+		for absentCount := 2; absentCount < 9; absentCount++ {
+			tracker, slot, entryCount := NewTracker(Config{}), 0, 0
+			observeFrames := func(frameCount int, sightings ...Sighting) {
+				for range frameCount {
+					entryCount += len(tracker.ObserveFrame(getSlotTime(slot), sightings))
+					slot++
+				}
+			}
+			for step := range 5 {
+				observeFrames(1, Sighting{Detection: detector.Detection{Box: detector.Box{0.72 + 0.05*float64(step), 0.25, 0.08, 0.55}}})
+			}
+			observeFrames(absentCount)
+			observeFrames(1, Sighting{Detection: detector.Detection{Zone: zone, Box: detector.Box{0.7, 0.15, 0.08, 0.55}}})
+			observeFrames(2, Sighting{Detection: detector.Detection{Box: detector.Box{0.7, 0.25, 0.08, 0.55}}})
+			require.Equal(t, 2, entryCount, "zone %d, %d empty frames", zone, absentCount)
+		}
+	}
+}
+
+func TestWalkerBehindPillarEntersOnce(t *testing.T) {
+	for hiddenCount := range 9 {
+		tracker, entryCount := NewTracker(Config{}), 0
+		for slot := range 20 {
+			sightings := []Sighting{{Detection: detector.Detection{Box: detector.Box{0.1 + 0.03*float64(slot), 0.5, 0.04, 0.2}}}}
+			if slot >= 5 && slot < 5+hiddenCount {
+				sightings = nil
+			}
+			entryCount += len(tracker.ObserveFrame(getSlotTime(slot), sightings))
+		}
+		require.Equal(t, 1, entryCount, "%d hidden frames", hiddenCount)
+	}
+}
+
+func TestStaysOfDifferentSizesDoNotMatch(t *testing.T) {
+	makeStay := func(box detector.Box) Stay {
+		return Stay{First: Position{getSlotTime(0), box}, Last: Position{getSlotTime(0), box}, IsOngoing: true}
+	}
+	for _, box := range []detector.Box{{0.2, 0.3, 0.6, 0.6}, {0.31, 0.68, 0.02, 0.02}} {
+		_, isSameObject := CompareStays(makeStay(box), makeStay(detector.Box{0.3, 0.5, 0.04, 0.2}))
+		require.False(t, isSameObject, "box %v", box)
+	}
+}

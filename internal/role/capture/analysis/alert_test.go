@@ -12,6 +12,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/detector"
+	"github.com/faircam/faircam/internal/detector/tracking"
 	"github.com/faircam/faircam/internal/testutil/eventlogtest"
 	"github.com/faircam/faircam/internal/testutil/mediatest"
 )
@@ -127,4 +128,21 @@ func TestOwnerReportsBlindCamera(t *testing.T) {
 	require.Equal(t, map[string]cluster.BlindCause{"covered": cluster.BlindCovered, "silent": cluster.BlindNoSubstream},
 		dispatcher.GetReport().BlindCameras)
 	require.Equal(t, cluster.BlindCovered.GetMessage(), covered.GetStatus().Message)
+}
+
+func TestModelRunsWhileReportedObjectIsOutsideZones(t *testing.T) {
+	c := newTestCluster(t, 1)
+	lane := c.openLane(c.startDispatcher("capture-0"), "camera", cluster.DetectorInference)
+	camera := lane.camera
+	camera.Spec.Zones = []cluster.Zone{{{0, 0.81}, {0.3, 0.81}, {0.3, 1}, {0, 1}}} // Object A is at its edge.
+	lane.Update(camera)
+	lane.dispatcher.mutex.Lock()
+	inside := detector.Detection{Box: detector.Box{0.1, 0.62, 0.1, 0.2}}
+	lane.tracker.ObserveFrame(lane.captureTime, []tracking.Sighting{{Detection: inside}})
+	lane.dispatcher.mutex.Unlock()
+	lane.analyzePictures(resultsPerChange+1, occupiedScene)
+	lane.analyzePictures(11, mediatest.Scene{})
+	lane.dispatcher.mutex.Lock()
+	defer lane.dispatcher.mutex.Unlock()
+	require.Empty(t, lane.tracker.ListEnteredTracks(), "the departure changed no cell of the zone")
 }

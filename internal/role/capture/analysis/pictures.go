@@ -2,6 +2,7 @@ package analysis
 
 import (
 	"reflect"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/faircam/faircam/internal/detector/blindness"
 	"github.com/faircam/faircam/internal/detector/inference"
 	"github.com/faircam/faircam/internal/detector/motion"
+	"github.com/faircam/faircam/internal/detector/tracking"
 )
 
 const (
@@ -94,7 +96,7 @@ func (s *pictureSink) Emit(captureTime clock.Time, picture detector.Picture) {
 		l.modelResult.changedAt, l.modelResult.resultCount = captureTime, 0
 	}
 	if l.pool != nil {
-		if l.due || l.inFlight != nil || !l.modelResult.isCurrent(captureTime) {
+		if l.due || l.inFlight != nil || !l.modelResult.isCurrent(captureTime) || l.hasStayOutsideZones() {
 			l.fillMailbox(frame.retain(), time.Now())
 			return
 		}
@@ -106,6 +108,13 @@ func (s *pictureSink) Emit(captureTime clock.Time, picture detector.Picture) {
 	}
 	l.analyzedCount++
 	l.applyDetections(frame, detections)
+}
+
+// hasStayOutsideZones reports whether an object's departure would end its stay without changing a cell of the zones.
+func (l *Lane) hasStayOutsideZones() bool {
+	return slices.ContainsFunc(l.tracker.ListEnteredTracks(), func(track *tracking.Track) bool {
+		return track.Detection.Zone == tracking.NoZone
+	})
 }
 
 // Skip implements detector.Sink.

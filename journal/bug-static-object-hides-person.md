@@ -1,0 +1,18 @@
+# An object at rest hid people from `motion`
+
+Alerts 1, found by the alerts tester, a model. A person who entered within the bounding box of a slanted plank or a stopped train, or
+stepped onto litter, raised no alert on a healthy lane.
+
+**Cause.** Four places took nearness for identity. The analyzer discarded every component inside a static object's bounds. `mergeFragments`
+joined anything inside the bounds of a component that was less than twice as wide as high. The tracker matched, and passed reports between,
+boxes of any sizes if one covered the other. `CompareStays` did the same between nodes.
+
+**Fix.** A part must touch the object's cells, be trim or a third of an upright object, and not have been a separate object in the previous
+picture. A static object's track takes only a box of similar size, and only if no other track can. A track that was seen beside another
+never inherits its report.
+
+**Cost.** Replaying the 22 scored scenes in two sampling phases gives the same alerts at the same times as before. Three variants of
+`campus` with a plank (plain, mirrored and retimed, shrunk) go from 1 of 12 entries to 12 of 12. They have 25 more alerts in occupied zones,
+since the plank is drawn over the people and cuts them in two.
+
+**Tests.** `TestObjectHidesNoWalker` (eight scenes, each mirrored), `TestStaysOfDifferentSizesDoNotMatch`.
