@@ -32,10 +32,12 @@ type Analyzer struct {
 	aligner       aligner
 	staticObjects []staticObject
 	movingBounds  []image.Rectangle // of the other objects in the previous picture
+	restingBounds []image.Rectangle // of the objects in zones that have not moved since the previous picture
 }
 
 // Analyze returns the objects in the whole picture, without their zones.
-func (a *Analyzer) Analyze(picture detector.Picture, spec *cluster.CameraSpec) []detector.Detection {
+func (a *Analyzer) Analyze(picture detector.Picture, spec *cluster.CameraSpec,
+	isArmed func(zone int) bool) []detector.Detection {
 	m, size := &a.model, picture.Size.Div(2)
 	if m.current.size != size {
 		a.restart(picture)
@@ -55,6 +57,7 @@ func (a *Analyzer) Analyze(picture detector.Picture, spec *cluster.CameraSpec) [
 	objects := a.findObjects(int(min(maxArea, maxPersonArea) * cellCount))
 	minCellCount := int(math.Ceil(cmp.Or(spec.Detection.MinObjectArea, DefaultMinObjectArea) * cellCount))
 	var detections []detector.Detection
+	a.restingBounds = a.restingBounds[:0]
 	for index := 0; index < len(objects); index++ {
 		found := &objects[index]
 		box, area := found.getBox(size), float64(found.computeFilledArea())/cellCount
@@ -67,6 +70,8 @@ func (a *Analyzer) Analyze(picture detector.Picture, spec *cluster.CameraSpec) [
 		})
 		if area > maxArea {
 			objects = append(objects, found.findProtrusions(size)...)
+		} else if zones := detector.FindStandingZones(spec.Zones, box, 0); len(zones) > 0 {
+			a.retainObject(found, slices.ContainsFunc(zones, isArmed))
 		}
 	}
 	return detections
@@ -95,9 +100,15 @@ func (a *Analyzer) followCamera(shift image.Point) {
 // findObjects returns the moving objects and the static ones.
 func (a *Analyzer) findObjects(maxPersonCellCount int) (objects []component) {
 	m := &a.model
-	a.staticObjects = slices.DeleteFunc(a.staticObjects, func(object staticObject) bool {
-		return !m.subtractObject(&object)
-	})
+	remaining := a.staticObjects[:0]
+	for _, object := range a.staticObjects {
+		if m.subtractObject(&object) {
+			remaining = append(remaining, object)
+		} else {
+			m.releaseObject(&object)
+		}
+	}
+	a.staticObjects = remaining
 	m.removeNoise()
 	for _, found := range mergeFragments(m.findObjects(minFragmentCellCount), maxPersonCellCount) {
 		if a.isPartOfObject(&found, maxPersonCellCount) {

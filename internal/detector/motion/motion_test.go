@@ -18,6 +18,8 @@ import (
 
 var lowerHalf = cluster.Zone{{0, 0.5}, {1, 0.5}, {1, 1}, {0, 1}}
 
+func isArmed(int) bool { return true }
+
 // entry is a reported object, with the index of its picture and its feet in pixels.
 type entry struct {
 	index int
@@ -31,8 +33,7 @@ func listEntries(options cluster.DetectionOptions, pictureCount int, getScene fu
 	var entries []entry
 	tracker, random := tracking.NewTracker(tracking.MakeConfig(spec)), rand.New(rand.NewPCG(1, 2))
 	for index := range pictureCount {
-		sightings := tracking.LocateObjects(spec, analyzer.Analyze(getScene(index).Render(random), spec),
-			func(int) bool { return true })
+		sightings := tracking.LocateObjects(spec, analyzer.Analyze(getScene(index).Render(random), spec, isArmed), isArmed)
 		for _, track := range tracker.ObserveFrame(clock.Time(time.Hour+time.Duration(index)*detector.SlotDuration),
 			sightings) {
 			feet := cluster.GetFootPosition(track.Detection.Box)
@@ -157,9 +158,9 @@ func TestOnScreenClockCountsOnlyWithZones(t *testing.T) {
 	for expectedCount, zones := range [][]cluster.Zone{nil, {lowerHalf}} {
 		var analyzer Analyzer
 		spec := &cluster.CameraSpec{Zones: zones}
-		analyzer.Analyze(mediatest.Scene{}.Render(nil), spec)
+		analyzer.Analyze(mediatest.Scene{}.Render(nil), spec, isArmed)
 		digits := mediatest.Scene{Objects: []image.Rectangle{image.Rect(500, 336, 620, 352)}}
-		require.Len(t, analyzer.Analyze(digits.Render(nil), spec), expectedCount)
+		require.Len(t, analyzer.Analyze(digits.Render(nil), spec, isArmed), expectedCount)
 	}
 }
 
@@ -184,7 +185,7 @@ func FuzzAnalyze(f *testing.F) {
 				picture.Data[index] = pattern[index/runLength%len(pattern)]
 			}
 			spec := &cluster.CameraSpec{Detection: cluster.DetectionOptions{MaxObjectArea: 0.01}}
-			for _, found := range analyzer.Analyze(picture, spec) {
+			for _, found := range analyzer.Analyze(picture, spec, isArmed) {
 				require.LessOrEqual(t, max(found.Box[0]+found.Box[2], found.Box[1]+found.Box[3]), 1.0001)
 			}
 		}
@@ -195,6 +196,6 @@ func BenchmarkAnalyze(b *testing.B) {
 	var analyzer Analyzer
 	picture := mediatest.Scene{NoiseAmplitude: 5}.Render(rand.New(rand.NewPCG(1, 2)))
 	for b.Loop() {
-		analyzer.Analyze(picture, &cluster.CameraSpec{})
+		analyzer.Analyze(picture, &cluster.CameraSpec{}, isArmed)
 	}
 }

@@ -18,6 +18,8 @@ type staticObject struct {
 	// changes by turns with the noise. colors has their appearance.
 	indexes []int
 	colors  []color
+	// isExpired is true once half of the object's cells have rested for maxStillCount pictures.
+	isExpired bool
 }
 
 func (m *backgroundModel) countStillCells(found *component, minPictureCount uint16) (count int) {
@@ -71,6 +73,7 @@ func (m *backgroundModel) subtractObject(object *staticObject) bool {
 			m.changed.cells[index] = 0
 		}
 	}
+	object.isExpired = object.isExpired || 2*m.countStillCells(&object.component, maxStillCount) > len(object.cells)
 	return true
 }
 

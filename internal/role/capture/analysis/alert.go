@@ -45,14 +45,18 @@ func (a *alert) releaseFrame() {
 	a.frame = analysisFrame{}
 }
 
+// isArmed runs under the dispatcher's mutex or l.pictures.mutex. Update holds both.
+func (l *Lane) isArmed(zone int, captureTime clock.Time) bool {
+	spec := &l.camera.Spec
+	return zone >= 0 && captureTime >= l.camera.DisarmedUntil[zone] && (!spec.HasSchedule() ||
+		spec.GetZoneSettings(zone).IsScheduled(captureTime.Std(), l.dispatcher.control.GetSiteLocation(spec.Site)))
+}
+
 // applyDetections takes the result of the newest analyzed frame.
 func (l *Lane) applyDetections(frame analysisFrame, detections []detector.Detection) {
 	l.newestAnalyzed = frame.time
 	spec := &l.camera.Spec
-	isArmed := func(zone int) bool {
-		return zone >= 0 && frame.time >= l.camera.DisarmedUntil[zone] && (!spec.HasSchedule() ||
-			spec.GetZoneSettings(zone).IsScheduled(frame.time.Std(), l.dispatcher.control.GetSiteLocation(spec.Site)))
-	}
+	isArmed := func(zone int) bool { return l.isArmed(zone, frame.time) }
 	var sightings []tracking.Sighting
 	if frame.isPicture {
 		sightings = tracking.LocateObjects(spec, detections, isArmed)

@@ -73,6 +73,7 @@ type Dispatcher struct {
 	pools           map[cluster.Detector]*pool
 	lanes           map[*Lane]struct{}
 	closedReports   map[string]retainedReport // by camera
+	closedScenes    map[string]retainedScene  // by camera
 	activePolls     map[string]bool           // by peer
 	polledAt        time.Time                 // the latest timer tick
 	lastRequestID   uint64
@@ -87,10 +88,11 @@ func NewDispatcher(config Config, control Control, publisher Publisher) *Dispatc
 			WorkerCount: config.CoreCount, Policy: config.Scheduler, Logger: config.Logger,
 		}),
 		pools: map[cluster.Detector]*pool{}, lanes: map[*Lane]struct{}{},
-		closedReports: map[string]retainedReport{}, activePolls: map[string]bool{},
+		closedReports: map[string]retainedReport{}, closedScenes: map[string]retainedScene{}, activePolls: map[string]bool{},
 	}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	exchangeAlertReports.Handle(config.Server, rpc.FromCapture, d.answerPoll)
+	getScene.Handle(config.Server, rpc.FromCapture, d.answerSceneRequest)
 	omitted := false
 	d.runPeriodically(timeoutCheckInterval, func(elapsed time.Duration) {
 		omitted = elapsed > pauseThreshold && !omitted

@@ -6,7 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/eventlog"
+	"github.com/faircam/faircam/internal/testutil/mediatest"
 )
 
 func TestStandbyPublishesOnlyWhatItsOwnerDidNot(t *testing.T) {
@@ -52,5 +55,29 @@ func TestSuccessorOfCrashedOwnerAlertsOnEveryObjectThatItFinds(t *testing.T) {
 	for _, alert := range c.waitForEvents(cluster.EventAlert, 3)[1:] {
 		require.Equal(t, alert.Alert.Box == objectBoxes['A'], cluster.MatchPositions(&first, &alert))
 		require.False(t, cluster.MatchOnsets(&first, &alert))
+	}
+}
+
+func TestNewLaneAlertsOnStillPersonAtArming(t *testing.T) {
+	for _, isSameNode := range []bool{false, true} {
+		c := newTestCluster(t, 0)
+		owner := c.openLane(c.startDispatcher("owner"), "camera", cluster.DetectorMotion)
+		camera, dispatcher := owner.camera, owner.dispatcher
+		camera.DisarmedUntil = map[int]clock.Time{0: owner.captureTime.Add(2 * time.Second)}
+		owner.Update(camera)
+		owner.analyzePictures(2, mediatest.Scene{})
+		owner.analyzePictures(4, occupiedScene)
+		owner.Close()
+		if !isSameNode {
+			camera.Owner, camera.LastMove, dispatcher = "successor", cluster.Move{From: "owner", Time: 1},
+				c.startDispatcher("successor")
+		}
+		successor := c.openCamera(dispatcher, camera)
+		successor.captureTime = owner.captureTime
+		c.waitUntil(func() bool {
+			successor.analyzePictures(1, occupiedScene)
+			page, _ := c.query.List(t.Context(), eventlog.ListOptions{Type: cluster.EventAlert})
+			return len(page.Events) == 1
+		})
 	}
 }

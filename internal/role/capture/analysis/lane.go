@@ -158,11 +158,15 @@ func (l *Lane) Close() {
 		stream.Close()
 	}
 	d := l.dispatcher
+	lastScene, hasScene := l.pictures.exportScene()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if !l.closed {
 		l.leavePool()
 		l.closeAlerts()
+		if hasScene {
+			d.closedScenes[l.camera.ID] = retainedScene{lastScene, time.Now().Add(sceneRetention)}
+		}
 		l.closed = true
 		delete(d.lanes, l)
 	}

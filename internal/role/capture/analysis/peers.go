@@ -63,6 +63,7 @@ func (d *Dispatcher) preparePolls() map[string]*outgoingPoll {
 	maps.DeleteFunc(d.closedReports, func(_ string, report retainedReport) bool {
 		return time.Now().After(report.expiresAt)
 	})
+	maps.DeleteFunc(d.closedScenes, func(_ string, retained retainedScene) bool { return time.Now().After(retained.expiresAt) })
 	polls, isNodeLate := map[string]*outgoingPoll{}, d.hasLateLane()
 	for lane := range d.lanes {
 		lane.advanceRunningTime(d.wasPaused(), isNodeLate)

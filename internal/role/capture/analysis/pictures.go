@@ -27,11 +27,12 @@ type pictureSink struct {
 	lane *Lane
 
 	// mutex is taken before the dispatcher's.
-	mutex     sync.Mutex
-	spec      cluster.CameraSpec
-	blindness blindness.Monitor
-	motion    motion.Analyzer
-	changes   *inference.ChangeDetector
+	mutex      sync.Mutex
+	spec       cluster.CameraSpec
+	blindness  blindness.Monitor
+	motion     motion.Analyzer
+	changes    *inference.ChangeDetector
+	hasPicture bool
 }
 
 // modelResult is the last result of a detect node.
@@ -77,7 +78,7 @@ func (s *pictureSink) Emit(captureTime clock.Time, picture detector.Picture) {
 	var detections []detector.Detection
 	var isChanged bool
 	if s.spec.Detector == cluster.DetectorMotion {
-		detections = s.motion.Analyze(picture, &s.spec)
+		detections = s.motion.Analyze(picture, &s.spec, func(zone int) bool { return s.lane.isArmed(zone, captureTime) })
 	} else {
 		isChanged = s.changes.ObservePicture(picture)
 	}
@@ -92,6 +93,10 @@ func (s *pictureSink) Emit(captureTime clock.Time, picture detector.Picture) {
 		return
 	}
 	l.blindCause = blindCause
+	if !s.hasPicture {
+		s.hasPicture = true
+		l.inheritScenes()
+	}
 	if isChanged {
 		l.modelResult.changedAt, l.modelResult.resultCount = captureTime, 0
 	}

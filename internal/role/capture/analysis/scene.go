@@ -1,0 +1,91 @@
+package analysis
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+
+	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/detector/motion"
+)
+
+// getScene answers with the scene of the camera's open or recently closed lane.
+const getScene rpc.Method[string, scene] = "analysis.v1/GetScene"
+
+const (
+	// sceneRetention covers a successor's wait for its first keyframe.
+	sceneRetention    = 2 * time.Minute
+	sceneAttemptCount = 3
+)
+
+// scene is what a lane has learned about its camera's view, and a new lane cannot learn from its own pictures.
+type scene struct {
+	Patches []motion.Patch `cbor:"1,keyasint,omitempty"`
+}
+
+// retainedScene is the scene of a closed lane.
+type retainedScene struct {
+	scene
+	expiresAt time.Time
+}
+
+// exportScene returns false before the first picture.
+func (s *pictureSink) exportScene() (_ scene, found bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return scene{Patches: s.motion.ExportPatches()}, s.hasPicture
+}
+
+// importScene runs under s.mutex.
+func (s *pictureSink) importScene(imported scene) {
+	for _, patch := range imported.Patches {
+		s.motion.ImportPatch(patch)
+	}
+}
+
+func (d *Dispatcher) answerSceneRequest(_ context.Context, cameraID string) (scene, error) {
+	d.mutex.Lock()
+	retained := d.closedScenes[cameraID]
+	var lanes []*Lane
+	for lane := range d.lanes {
+		if lane.camera.ID == cameraID {
+			lanes = append(lanes, lane)
+		}
+	}
+	d.mutex.Unlock()
+	for _, lane := range lanes {
+		if current, found := lane.pictures.exportScene(); found {
+			return current, nil
+		}
+	}
+	return retained.scene, nil
+}
+
+// inheritScenes imports the scenes of the camera's earlier lanes, those of other nodes in the background. It runs at the
+// first picture, under l.pictures.mutex and the dispatcher's.
+func (l *Lane) inheritScenes() {
+	d, cameraID := l.dispatcher, l.camera.ID
+	l.pictures.importScene(d.closedScenes[cameraID].scene)
+	names := []string{l.camera.Owner, l.camera.Standby, l.camera.LastMove.From}
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		peer, found := d.control.GetNode(name)
+		if !found || name == d.config.NodeName {
+			continue
+		}
+		d.group.Go(func() {
+			imported, err := backoff.Retry(d.ctx, func() (scene, error) {
+				ctx, cancel := context.WithTimeout(d.ctx, pollTimeout)
+				defer cancel()
+				return getScene.Call(ctx, d.config.Client, peer.Address, cameraID)
+			}, backoff.WithMaxTries(sceneAttemptCount))
+			l.pictures.mutex.Lock()
+			defer l.pictures.mutex.Unlock()
+			if err == nil {
+				l.pictures.importScene(imported)
+			}
+		})
+	}
+}
