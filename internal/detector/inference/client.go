@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -56,8 +57,12 @@ func newClient(config Config) (*client, error) {
 			config.URL)
 	}
 	return &client{baseURL: baseURL, config: config, http: &http.Client{
-		Timeout:       companion.CallTimeout,
-		Transport:     &http.Transport{MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: time.Minute},
+		Timeout: companion.CallTimeout,
+		Transport: &http.Transport{
+			// A request's timeout ends neither its dial nor its handshake.
+			DialContext: (&net.Dialer{Timeout: companion.CallTimeout}).DialContext, TLSHandshakeTimeout: companion.CallTimeout,
+			MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: time.Minute,
+		},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}, nil
 }

@@ -14,6 +14,9 @@ const (
 	// A node with batches in progress that finishes none for stallThreshold has no capacity. A
 	// longer batch counts as that long, so that the estimate recovers quickly after a pause.
 	stallThreshold = time.Second
+	// A node has no capacity for failureDuration after a failed batch, unless one has succeeded in that time. That exceeds
+	// the interval of the capture nodes' probes.
+	failureDuration = 2 * stallThreshold
 )
 
 func computeReferenceCost(batchSize int) time.Duration {
@@ -36,7 +39,7 @@ type loadMeter struct {
 	frameCount, elapsedSeconds, referenceSeconds float64
 	updatedAt                                    time.Time
 	runningCount                                 int
-	progressAt                                   time.Time
+	progressAt, failedAt                         time.Time
 }
 
 func (m *loadMeter) startBatch(now time.Time) {
@@ -60,6 +63,14 @@ func (m *loadMeter) finishBatch(now time.Time, batchSize int, elapsed time.Durat
 	m.runningCount--
 }
 
+// failBatch ends a batch without any result, whose duration says nothing about the capacity.
+func (m *loadMeter) failBatch(now time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.failedAt, m.progressAt = now, now
+	m.runningCount--
+}
+
 func (m *loadMeter) computeDecay(now time.Time) float64 {
 	return math.Exp(-now.Sub(m.updatedAt).Seconds() / meterTimeConstant.Seconds())
 }
@@ -70,7 +81,8 @@ func (m *loadMeter) getReport(now time.Time) *cluster.DetectReport {
 	report := &cluster.DetectReport{
 		WorkerCount: m.workerCount, FramesPerSecond: m.frameCount * m.computeDecay(now) / meterTimeConstant.Seconds(),
 	}
-	if m.runningCount == 0 || now.Sub(m.progressAt) < stallThreshold {
+	isFailing := now.Sub(m.failedAt) < failureDuration && now.Sub(m.updatedAt) >= failureDuration
+	if !isFailing && (m.runningCount == 0 || now.Sub(m.progressAt) < stallThreshold) {
 		report.CapacityFramesPerSecond = m.capacityFPS
 	}
 	return report

@@ -122,3 +122,12 @@ func TestEveryRequestOfOneWriteIsAnswered(t *testing.T) {
 		}
 	}
 }
+
+func TestErrorsAreNoCapacity(t *testing.T) {
+	server := startServer(t)
+	conn := connectClient(t, server)
+	now := time.Now()
+	require.NoError(t, detector.WriteRequests(conn, detector.Request{Data: []byte("no marker")}))
+	require.NotEmpty(t, readReply(t, conn).Results[0].Error)
+	require.Equal(t, &cluster.DetectReport{WorkerCount: 1}, server.meter.getReport(now))
+}

@@ -115,7 +115,7 @@ func (s *stage) runBatch(ctx context.Context, batch []fairqueue.Ticket[job]) {
 	s.server.meter.startBatch(start)
 	results := s.detector.Detect(ctx, inputs)
 	s.server.applyFault(ctx, time.Since(start))
-	s.recordBatch(len(batch), start)
+	s.recordBatch(results, start)
 	if ctx.Err() != nil {
 		return // the connections are closing, and the results may be cancellation errors
 	}
@@ -131,8 +131,17 @@ func (s *stage) runBatch(ctx context.Context, batch []fairqueue.Ticket[job]) {
 	}
 }
 
-func (s *stage) recordBatch(batchSize int, start time.Time) {
-	elapsed := time.Since(start)
+func (s *stage) recordBatch(results []detector.Result, start time.Time) {
+	elapsed, batchSize := time.Since(start), 0
+	for _, result := range results {
+		if result.Err == nil {
+			batchSize++
+		}
+	}
+	if batchSize == 0 {
+		s.server.meter.failBatch(start.Add(elapsed))
+		return
+	}
 	s.server.meter.finishBatch(start.Add(elapsed), batchSize, elapsed)
 	s.server.batchSizes.Observe(float64(batchSize))
 	s.server.batchDuration.Observe(elapsed.Seconds())

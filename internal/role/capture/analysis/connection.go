@@ -56,6 +56,7 @@ type connection struct {
 	outstanding  []*request     // in the order sent
 	sentAt       time.Time
 	latency      time.Duration
+	hasError     bool // its last result was an error, of the detector or of one camera's frame
 	suspended    bool // it gets probes only
 	suspendedAt  time.Time
 	probeBackoff backoff.ExponentialBackOff
@@ -174,10 +175,14 @@ func (c *connection) handleReply(reply detector.Reply) {
 		}
 		answered := c.outstanding[index]
 		c.outstanding = slices.Delete(c.outstanding, index, index+1)
+		c.hasError = result.Error != ""
 		if latency := now.Sub(answered.sentAt); answered.lane == nil {
 			c.finishProbe(latency, now)
 		} else {
-			c.latency += (latency - c.latency) / latencySmoothing
+			if !c.hasError {
+				c.latency += (latency - c.latency) / latencySmoothing
+				c.pool.setProbe(answered)
+			}
 			answered.lane.receiveResult(c, answered, result, now)
 		}
 		answered.frame.data.Release()
@@ -233,7 +238,7 @@ func (c *connection) estimateDelay(now time.Time) float64 {
 	return max(c.latency, c.getOldestAge(now), time.Microsecond).Seconds() * (1 + backlog)
 }
 
-// suspend resends the connection's frames elsewhere and excludes it until a probe is answered in time.
+// suspend resends the connection's frames elsewhere and excludes it until a probe succeeds in time.
 func (c *connection) suspend(skipReason string, now time.Time) {
 	if !c.suspended {
 		c.suspended, c.suspendedAt = true, now
@@ -255,8 +260,10 @@ func (c *connection) postponeProbe(now time.Time) {
 
 // finishProbe demands a margin below the timeout, because a probe meets an unloaded detector.
 func (c *connection) finishProbe(latency time.Duration, now time.Time) {
-	c.latency = latency
-	if timeout, _ := c.pool.computeFrameTimeout(); latency < timeout*2/3 {
+	if !c.hasError {
+		c.latency = latency
+	}
+	if timeout, _ := c.pool.computeFrameTimeout(); !c.hasError && latency < timeout*2/3 {
 		c.suspended = false
 	} else {
 		c.postponeProbe(now)

@@ -79,9 +79,10 @@ type Lane struct {
 	lastResultID   uint64 // of the request that newestAnalyzed is from
 	rate           rateWindow
 	// detectorError is set from a failed frame until the next analyzed one.
-	detectorError    string
-	failedConnection *connection
-	failedAt         time.Time
+	detectorError string
+	// failedConnections have returned an error for this lane, the last of them at failedAt.
+	failedConnections []*connection
+	failedAt          time.Time
 }
 
 var processStart = time.Now()

@@ -1,6 +1,7 @@
 package analysis
 
 import (
+	"slices"
 	"time"
 
 	"github.com/faircam/faircam/internal/detector"
@@ -85,21 +86,46 @@ func (l *Lane) abandonRequest(reason string, now time.Time) {
 
 // receiveResult also uses the late result of an abandoned request, unless a newer one has arrived.
 func (l *Lane) receiveResult(from *connection, answered *request, result detector.FrameResult, now time.Time) {
+	if result.Error != "" {
+		if l.inFlight == answered {
+			l.receiveError(from, result.Error, now)
+		}
+		return
+	}
 	if l.inFlight == answered {
 		l.finishRequest()
-		l.detectorError = result.Error
-		if result.Error != "" {
-			l.failedConnection, l.failedAt = from, now
-			l.countSkips(skipDetectorError, 1)
-		} else {
-			l.analyzedCount++
-			l.dispatcher.metrics.latency.Observe(now.Sub(answered.sentAt).Seconds())
-		}
+		l.detectorError = ""
+		l.analyzedCount++
+		l.dispatcher.metrics.latency.Observe(now.Sub(answered.sentAt).Seconds())
 		l.scheduleMailbox(now)
 	}
-	if result.Error == "" && l.pool == from.pool && answered.header.ID > l.lastResultID {
+	// This camera's frames are valid, so the other detectors' errors were their own.
+	l.failedConnections = slices.DeleteFunc(l.failedConnections, func(failed *connection) bool {
+		if failed.hasError && !failed.suspended {
+			failed.suspend(skipDetectorError, now)
+		}
+		return failed.hasError || failed == from
+	})
+	if l.pool == from.pool && answered.header.ID > l.lastResultID {
 		l.lastResultID = answered.header.ID
 		l.modelResult.addResult(answered.frame.time, result.Detections)
 		l.applyDetections(answered.frame, result.Detections)
 	}
+}
+
+// receiveError resends the frame in flight until every usable connection has failed.
+func (l *Lane) receiveError(from *connection, message string, now time.Time) {
+	l.detectorError = message
+	if !slices.Contains(l.failedConnections, from) {
+		l.failedConnections, l.failedAt = append(l.failedConnections, from), now
+		if slices.ContainsFunc(l.pool.connections, func(other *connection) bool {
+			return other.isUsable() && !slices.Contains(l.failedConnections, other)
+		}) {
+			l.abandonRequest(skipDetectorError, now)
+			return
+		}
+	}
+	l.finishRequest()
+	l.countSkips(skipDetectorError, 1)
+	l.scheduleMailbox(now)
 }

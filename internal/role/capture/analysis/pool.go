@@ -38,7 +38,7 @@ type pool struct {
 	isOverloaded bool
 	saturatedAt  time.Time
 	demandFPS    float64 // per usable connection
-	// lastHeader and lastFrame are those of the last request, which probes repeat.
+	// lastHeader and lastFrame are what probes repeat: the last request that succeeded, or else the first one.
 	lastHeader detector.RequestHeader
 	lastFrame  analysisFrame
 
@@ -120,8 +120,11 @@ func (p *pool) dispatchFrames(now time.Time) {
 			p.scheduler.Done(ticket, 0)
 			continue
 		}
-		if target == lane.failedConnection && now.Sub(lane.failedAt) < errorAvoidance {
-			if other := p.chooseConnection(now, target); other != nil {
+		if now.Sub(lane.failedAt) >= errorAvoidance {
+			lane.failedConnections = nil
+		}
+		if slices.Contains(lane.failedConnections, target) {
+			if other := p.chooseConnection(now, lane.failedConnections); other != nil {
 				target = other
 			}
 		}
@@ -133,18 +136,24 @@ func (p *pool) dispatchFrames(now time.Time) {
 func (p *pool) takeMailbox(ticket fairqueue.Ticket[*Lane], now time.Time) *request {
 	lane := ticket.Item
 	p.dispatcher.lastRequestID++
-	p.lastHeader = detector.RequestHeader{
+	header := detector.RequestHeader{
 		ID: p.dispatcher.lastRequestID, Camera: lane.camera.ID, DemandFPS: p.demandFPS,
 		Zones: lane.camera.Spec.Zones, Options: lane.camera.Spec.Detection,
 	}
 	if lane.mailbox.isPicture { // The lane tracks objects outside the zones too.
-		p.lastHeader.Zones, p.lastHeader.Options = nil, tracking.MakeModelOptions(&lane.camera.Spec)
+		header.Zones, header.Options = nil, tracking.MakeModelOptions(&lane.camera.Spec)
 	}
-	p.lastFrame.data.Release()
-	p.lastFrame = lane.mailbox.retain()
-	lane.inFlight = &request{header: p.lastHeader, frame: lane.mailbox, sentAt: now, lane: lane, ticket: ticket}
+	lane.inFlight = &request{header: header, frame: lane.mailbox, sentAt: now, lane: lane, ticket: ticket}
 	lane.mailbox, lane.due, lane.queued, lane.dispatchedAt = analysisFrame{}, false, false, now
+	if p.lastFrame.data == nil {
+		p.setProbe(lane.inFlight)
+	}
 	return lane.inFlight
+}
+
+func (p *pool) setProbe(sent *request) {
+	p.lastFrame.data.Release()
+	p.lastHeader, p.lastFrame = sent.header, sent.frame.retain()
 }
 
 // sendProbes tests suspended connections with a duplicate of the last frame, so that no camera waits for a probe.
@@ -159,10 +168,10 @@ func (p *pool) sendProbes(now time.Time) {
 }
 
 // chooseConnection returns the connection with credit that is expected to answer first, or nil.
-func (p *pool) chooseConnection(now time.Time, excluded *connection) (best *connection) {
+func (p *pool) chooseConnection(now time.Time, excluded []*connection) (best *connection) {
 	bestScore := 0.0
 	for _, connection := range p.connections {
-		if connection == excluded || !connection.hasCredit() {
+		if slices.Contains(excluded, connection) || !connection.hasCredit() {
 			continue
 		}
 		if score := connection.estimateDelay(now); best == nil || score < bestScore {
@@ -174,21 +183,24 @@ func (p *pool) chooseConnection(now time.Time, excluded *connection) (best *conn
 
 // computeFrameTimeout also returns the number of usable connections.
 func (p *pool) computeFrameTimeout() (time.Duration, int) {
-	latencies := make([]time.Duration, 0, 32)
+	latencies, usableCount := make([]time.Duration, 0, 32), 0
 	for _, connection := range p.connections {
-		if connection.isUsable() {
+		if !connection.isUsable() {
+			continue
+		}
+		if usableCount++; !connection.hasError {
 			latencies = append(latencies, connection.latency)
 		}
 	}
 	if len(latencies) == 0 {
-		return maxFrameTimeout, 0
+		return maxFrameTimeout, usableCount
 	}
 	slices.Sort(latencies)
 	timeout := max(timeoutFactor*latencies[(len(latencies)-1)/2], minFrameTimeout)
 	if p.isOverloaded {
 		timeout = max(timeout, minOverloadTimeout)
 	}
-	return min(timeout, maxFrameTimeout), len(latencies)
+	return min(timeout, maxFrameTimeout), usableCount
 }
 
 // checkTimeouts suspends each connection that holds a frame past the timeout and resends its frames. The
@@ -204,6 +216,7 @@ func (p *pool) checkTimeouts(now time.Time) {
 			p.dispatcher.metrics.suspensions.Inc()
 			connection.suspend(skipDetectorTimeout, now)
 		case connection.suspended && connection.credit.Window > 0 && len(connection.outstanding) == 0 &&
+			(!connection.hasError || usableCount == 0) &&
 			!p.hasConnectionWithin(max(timeout, timeoutFactor*connection.latency), now):
 			connection.suspended = false
 		}
@@ -212,9 +225,9 @@ func (p *pool) checkTimeouts(now time.Time) {
 	p.sendProbes(now)
 }
 
-// hasConnectionWithin reports whether a usable connection holds no request older than maxAge.
+// hasConnectionWithin reports whether a usable connection without an error holds no request older than maxAge.
 func (p *pool) hasConnectionWithin(maxAge time.Duration, now time.Time) bool {
 	return slices.ContainsFunc(p.connections, func(c *connection) bool {
-		return c.isUsable() && c.getOldestAge(now) <= maxAge
+		return c.isUsable() && !c.hasError && c.getOldestAge(now) <= maxAge
 	})
 }
