@@ -19,7 +19,7 @@ type RecordReport struct {
 	// NewestVideo is the latest time that the node found on its disks when it started. The cluster clock is
 	// never set below it.
 	NewestVideo clock.Time `cbor:"NewestVideo,omitempty"`
-	// Usage divides the unexpired video outside HeldBytes by age, oldest first.
+	// Usage divides the video outside HeldBytes by age. No bucket has both expired and unexpired video.
 	Usage []UsageBucket `cbor:"Usage,omitempty"`
 	// StoredRevision is the revision of the control state that the node enforces and has fsynced on its disks.
 	StoredRevision int64 `cbor:"StoredRevision,omitempty"`

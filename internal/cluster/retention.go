@@ -18,8 +18,8 @@ type Settings struct {
 	Retention time.Duration `cbor:"Retention"`
 	// ExpiryTime is the capture time at or before which unheld video has expired. Zero expires nothing.
 	ExpiryTime clock.Time `cbor:"ExpiryTime,omitempty"`
-	// LostExpiryTime is the latest ExpiryTime of a control state that was lost. It deletes nothing, but video that is
-	// missing before it is not a Loss.
+	// LostExpiryTime is the latest ExpiryTime of a control state that was lost, or from before ExpiryTime was lowered.
+	// It deletes nothing, but video that is missing before it is not a Loss.
 	LostExpiryTime clock.Time `cbor:"LostExpiryTime,omitempty"`
 	// ConfirmedTime is a recent cluster time minus the clock steps that no admin has confirmed. An age that is
 	// counted from it is never overstated. Zero expires nothing.
@@ -75,6 +75,21 @@ type Loss struct {
 const MaxRetention = Retention(3660 * day)
 
 const day = 24 * time.Hour
+
+const (
+	// minEventRetention applies to alerts, their updates and gap causes however short video retention is.
+	minEventRetention = 30 * day
+	// longEventRetention applies to audit entries, and to all events when only the disks bound the video.
+	longEventRetention = 400 * day
+)
+
+// ComputeEventRetention returns how long events of a type are kept, given the video retention.
+func ComputeEventRetention(eventType EventType, videoRetention time.Duration) time.Duration {
+	if eventType == EventAudit || videoRetention == 0 {
+		return max(longEventRetention, videoRetention+day)
+	}
+	return max(minEventRetention, videoRetention+day)
+}
 
 var retentionPattern = regexp.MustCompile(`^(?:(\d{1,5}(?:\.\d+)?)d)?(\d.*)?$`)
 

@@ -14,11 +14,7 @@ import (
 )
 
 const (
-	day = 24 * time.Hour
-	// minRetention applies to alerts, their updates and gap causes however short video retention is.
-	minRetention = 30 * day
-	// longRetention applies to audit entries, and to all events when only the disks bound the video.
-	longRetention  = 400 * day
+	day            = 24 * time.Hour
 	expiryInterval = 5 * time.Minute
 	// rescanInterval is how often a pass starts again at the oldest event, for those that earlier passes had to keep.
 	rescanInterval = day
@@ -34,14 +30,6 @@ type expiry struct {
 	lastKeys     map[cluster.EventType]*eventlog.Key
 	lastSnapshot databaseKey
 	rescannedAt  clock.Time
-}
-
-// computeRetention returns how long events of a type are kept, given the video retention.
-func computeRetention(eventType cluster.EventType, videoRetention time.Duration) time.Duration {
-	if eventType == cluster.EventAudit || videoRetention == 0 {
-		return max(longRetention, videoRetention+day)
-	}
-	return max(minRetention, videoRetention+day)
 }
 
 func (s *Store) runExpiry(ctx context.Context) {
@@ -60,7 +48,7 @@ func (s *Store) ExpireEvents(ctx context.Context) (err error) {
 		s.expiry = expiry{lastKeys: map[cluster.EventType]*eventlog.Key{}, rescannedAt: now}
 	}
 	getExpiryTime := func(eventType cluster.EventType) clock.Time {
-		return max(settings.ConfirmedTime.Add(-computeRetention(eventType, settings.Retention)), 1)
+		return max(settings.ConfirmedTime.Add(-cluster.ComputeEventRetention(eventType, settings.Retention)), 1)
 	}
 	cameras := cameraCache{control: s.control, cameras: map[string]*cluster.Camera{}}
 	for _, eventType := range expiringTypes {

@@ -150,7 +150,7 @@ func (c *controller) computeExpiry(retention time.Duration, now clock.Time, step
 	if retention > 0 {
 		return subtractMeasuredTime(now, retention, steps)
 	}
-	buckets, excessBytes := c.listUsage(), -c.computeByteBudget()
+	buckets, excessBytes := c.listUsage(c.header.Settings.ExpiryTime), -c.computeByteBudget()
 	for _, bucket := range buckets {
 		excessBytes += bucket.Bytes
 	}
@@ -203,8 +203,8 @@ func (c *controller) listRecordReports() map[string]*cluster.RecordReport {
 	return reports
 }
 
-// listUsage returns the unexpired video of all record nodes that are up, oldest first.
-func (c *controller) listUsage() (buckets []cluster.UsageBucket) {
+// listUsage returns the video after start of all record nodes that are up, oldest first.
+func (c *controller) listUsage(start clock.Time) (buckets []cluster.UsageBucket) {
 	for _, report := range c.listRecordReports() {
 		if report.StoredRevision == 0 && report.Usage == nil {
 			buckets = append(buckets, estimateUsage(report, c.clock.Now())...)
@@ -212,9 +212,7 @@ func (c *controller) listUsage() (buckets []cluster.UsageBucket) {
 		buckets = append(buckets, report.Usage...)
 	}
 	slices.SortFunc(buckets, func(a, b cluster.UsageBucket) int { return cmp.Compare(a.End, b.End) })
-	return slices.DeleteFunc(buckets, func(bucket cluster.UsageBucket) bool {
-		return bucket.End <= c.header.Settings.ExpiryTime
-	})
+	return slices.DeleteFunc(buckets, func(bucket cluster.UsageBucket) bool { return bucket.End <= start })
 }
 
 // estimateUsage assumes a constant rate for a node whose version reports no Usage.
@@ -272,9 +270,17 @@ func (c *controller) computeByteBudget() int64 {
 	return budget
 }
 
-// estimateExpiringBytes returns the stored video, counting both copies, that expiryTime would newly expire.
+// getDeletionTime returns the time up to which record nodes delete unheld video without needing its space.
+func (c *controller) getDeletionTime() clock.Time {
+	if c.header.Settings.Retention == 0 {
+		return 0
+	}
+	return c.header.Settings.ExpiryTime
+}
+
+// estimateExpiringBytes returns the stored video, counting both copies, that expiryTime would newly delete.
 func (c *controller) estimateExpiringBytes(expiryTime clock.Time) (total int64) {
-	for _, bucket := range c.listUsage() {
+	for _, bucket := range c.listUsage(c.getDeletionTime()) {
 		if bucket.End <= expiryTime {
 			total += bucket.Bytes
 		}

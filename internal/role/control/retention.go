@@ -55,8 +55,13 @@ func (c *controller) describeRetention(retention time.Duration) string {
 	description := fmt.Sprintf("a retention of %s, instead of %s, expires about %s of stored video now",
 		formatRetention(retention), formatRetention(c.header.Settings.Retention),
 		humanize.Bytes(uint64(c.estimateExpiringBytes(expiryTime))))
-	if expiryTime > c.header.Settings.ExpiryTime {
+	if expiryTime > c.getDeletionTime() {
 		description += ", which is all unheld video before " + expiryTime.Std().Format(time.RFC3339)
+	}
+	current := cluster.ComputeEventRetention(cluster.EventAlert, c.header.Settings.Retention)
+	// A frozen state does not know for how long the lost one kept alerts.
+	if next := cluster.ComputeEventRetention(cluster.EventAlert, retention); next < current || c.header.Retention.IsFrozen {
+		description += fmt.Sprintf(". It also deletes the unheld alerts that are older than %s", cluster.Retention(next))
 	}
 	return description
 }
@@ -82,6 +87,11 @@ func (c *controller) setRetention(retention time.Duration, isConfirmed bool) *co
 	}
 	c.logger.Info("the retention is set", "retention", formatRetention(retention), "previous",
 		formatRetention(c.header.Settings.Retention))
+	// The byte budget has expired video that record nodes still keep, and would delete under any retention.
+	if settings := &c.header.Settings; settings.Retention == 0 && retention > 0 {
+		settings.LostExpiryTime = settings.GetLatestExpiryTime()
+		settings.ExpiryTime = min(settings.ExpiryTime, c.computeExpiry(retention, c.clock.Now(), state.ClockSteps))
+	}
 	c.header.Settings.Retention, state.Requested, c.layout = retention, nil, nil
 	return nil
 }
@@ -128,13 +138,13 @@ func (c *controller) confirmClock(trueTime clock.Time) *controlclient.Error {
 	return nil
 }
 
-// freezeExpiry stops the expiry time until an admin confirms the retention. The lost state, which began at lostSince,
-// may have had clock steps, so all time since then counts as one.
+// freezeExpiry stops the expiry of video and events until an admin confirms the retention. The lost state, which began
+// at lostSince, may have had clock steps, so all time since then counts as one.
 func (c *controller) freezeExpiry(lostSince clock.Time) {
 	if !c.header.Retention.IsFrozen {
 		c.logger.Warn("control state was restored or lost; nothing expires until the retention is confirmed")
 		c.addClockStep(clock.Interval{Start: lostSince, End: c.clock.Now()})
-		c.header.Retention.IsFrozen = true
+		c.header.Retention.IsFrozen, c.header.Settings.ConfirmedTime = true, 0
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/base/vfs"
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/cluster/rpc"
@@ -96,7 +97,7 @@ func (r *role) openStore() (err error) {
 
 func (r *role) serve(ctx context.Context, control *controlclient.Client) error {
 	eventsDirectory := filepath.Join(r.env.Config.DataDir, "events")
-	events := eventstore.Open(r.env.GetEventEnvironment(), control, eventstore.Options{
+	events := eventstore.Open(r.env.GetEventEnvironment(), eventControl{control, r.follower}, eventstore.Options{
 		Directory: eventsDirectory, BeforeSync: r.newSyncHook(eventsDirectory),
 		MaxSnapshotBytes: min(summarizeDisks(r.store.GetStatus()).CapacityBytes/100, maxSnapshotBytes),
 	})
@@ -128,6 +129,14 @@ func (r *role) serve(ctx context.Context, control *controlclient.Client) error {
 	tasks.Wait()
 	return nil
 }
+
+// eventControl makes events expire under the same settings as video.
+type eventControl struct {
+	*controlclient.Client
+	follower *retention.Follower
+}
+
+func (c eventControl) GetSettings() cluster.Settings { return c.follower.GetSettings() }
 
 // closeWithTimeout closes a store, and gives up on a hung disk: everything acknowledged is durable.
 func (r *role) closeWithTimeout(name string, store io.Closer) {

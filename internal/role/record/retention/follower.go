@@ -35,8 +35,8 @@ type Follower struct {
 	// record is what the store obeys, and policy its translation.
 	record controlclient.Record
 	policy volume.Policy
-	// latestExpiryTime is that of record, for other goroutines.
-	latestExpiryTime atomic.Int64
+	// settings are those of record, for other goroutines.
+	settings atomic.Pointer[cluster.Settings]
 	// newestVideo is the latest time that was found on the disks.
 	newestVideo clock.Time
 }
@@ -57,7 +57,7 @@ func NewFollower(store *volume.Store) (*Follower, error) {
 	f.newestVideo = max(f.newestVideo, clock.Time(stored.Revision*1000)) // A revision is a time in microseconds.
 	f.policy = buildPolicy(f.record, stored.Data)
 	store.RestorePolicy(f.policy)
-	f.latestExpiryTime.Store(int64(f.record.Settings.GetLatestExpiryTime()))
+	f.settings.Store(new(f.record.Settings))
 	return f, nil
 }
 
@@ -85,9 +85,15 @@ func (f *Follower) Update(ctx context.Context, control Control) error {
 		return fmt.Errorf("encode the control record: %w", err)
 	}
 	f.record, f.policy = view, buildPolicy(view, append([]byte{recordVersion}, data...))
-	f.latestExpiryTime.Store(int64(view.Settings.GetLatestExpiryTime()))
+	f.settings.Store(&view.Settings)
 	f.store.SetPolicy(f.policy)
 	return nil
+}
+
+// GetSettings returns the settings that the store obeys. Unlike those of the view, they are never from a restored
+// leader that has not seen this node's record. It is safe for concurrent use.
+func (f *Follower) GetSettings() cluster.Settings {
+	return *cmp.Or(f.settings.Load(), &cluster.Settings{})
 }
 
 // HasPendingHold reports whether control waits for a record node to store a hold of this node's cameras.

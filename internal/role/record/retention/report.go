@@ -17,7 +17,7 @@ const usageBucketCount = 32
 // safe for concurrent use.
 func (f *Follower) AddToReport(report *cluster.RecordReport) {
 	report.NewestVideo, report.Usage = f.newestVideo, f.store.ListUsage(usageBucketCount)
-	report.ExpiryTime = clock.Time(f.latestExpiryTime.Load())
+	report.ExpiryTime = f.GetSettings().GetLatestExpiryTime()
 	report.StoredRevision, report.RemovalCount = f.store.GetStoredRevision(), f.store.GetRemovalCount()
 }
 

@@ -101,21 +101,32 @@ func (s *Store) GetNewestVideo() clock.Time {
 	return s.newestVideo
 }
 
-// ListUsage divides the unexpired volumes of the working disks, except those that are wholly held, into at most
-// maxCount buckets of about equal size, oldest first.
+// ListUsage describes the volumes of the working disks, except those that are wholly held. It returns at most maxCount
+// buckets of expired volumes, and then at most maxCount of unexpired ones.
 func (s *Store) ListUsage(maxCount int) []cluster.UsageBucket {
-	var volumes []cluster.UsageBucket
-	var totalBytes int64
+	var expired, unexpired []cluster.UsageBucket
 	s.mutex.Lock()
 	for _, d := range s.disks {
 		for _, v := range d.volumes {
-			if d.lastError == nil && v.pinnedBy == nil && !v.isExpired() && len(v.extents) > 0 {
-				volumes = append(volumes, cluster.UsageBucket{End: v.interval.End, Bytes: v.size + v.indexSize})
-				totalBytes += v.size + v.indexSize
+			switch usage := (cluster.UsageBucket{End: v.interval.End, Bytes: v.size + v.indexSize}); {
+			case d.lastError != nil || v.pinnedBy != nil || len(v.extents) == 0:
+			case v.isExpired():
+				expired = append(expired, usage)
+			default:
+				unexpired = append(unexpired, usage)
 			}
 		}
 	}
 	s.mutex.Unlock()
+	return append(mergeUsage(expired, maxCount), mergeUsage(unexpired, maxCount)...)
+}
+
+// mergeUsage merges volumes into at most maxCount buckets of about equal size, oldest first.
+func mergeUsage(volumes []cluster.UsageBucket, maxCount int) []cluster.UsageBucket {
+	var totalBytes int64
+	for _, next := range volumes {
+		totalBytes += next.Bytes
+	}
 	slices.SortFunc(volumes, func(a, b cluster.UsageBucket) int { return cmp.Compare(a.End, b.End) })
 	var buckets []cluster.UsageBucket
 	for _, next := range volumes {

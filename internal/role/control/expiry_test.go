@@ -1,0 +1,48 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+)
+
+func TestRetentionAfterZeroExpiresOnlyWhatItsConfirmationStates(t *testing.T) {
+	runHarness(t, 1, 3, 1, func(t *testing.T, h *harness) {
+		usage := []cluster.UsageBucket{{End: h.clock.Now(), Bytes: 3e9}, {End: h.clock.Now() + 1, Bytes: 6e9}}
+		h.setRecordCapacity(cluster.Capacity{DiskBytes: 10e9}, cluster.RecordReport{Usage: usage})
+		h.advanceTime(2 * time.Minute)
+		require.Equal(t, usage[0].End, h.header.Settings.ExpiryTime, "the byte budget is 19 GB")
+
+		require.ErrorContains(t, h.setRetention(time.Minute, false), "expires about 27 GB")
+		err := h.setRetention(14*24*time.Hour, false)
+		require.ErrorContains(t, err, "expires about 0 B")
+		require.ErrorContains(t, err, "alerts that are older than 30d")
+		require.Nil(t, h.setRetention(14*24*time.Hour, true))
+		require.Less(t, h.header.Settings.ExpiryTime, usage[0].End)
+		require.Equal(t, usage[0].End, h.header.Settings.GetLatestExpiryTime(), "video that was deleted is no loss")
+	})
+}
+
+func TestRolledBackStateExpiresNoEventUntilItsRetentionIsConfirmed(t *testing.T) {
+	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
+		require.Nil(t, h.setRetention(time.Second, true))
+		h.advanceTime(10 * time.Second)
+		image := h.clone()
+		require.NotZero(t, image.header.Settings.ConfirmedTime)
+		require.Nil(t, h.setRetention(365*24*time.Hour, false))
+		h.advanceTime(time.Second)
+		record := &controlclient.Record{Revision: h.header.Revision, Settings: h.header.Settings}
+
+		h.electLeader(image)
+		require.True(t, h.mergeRecord("record-0", record))
+		h.advanceTime(time.Minute)
+		require.Zero(t, h.header.Settings.ConfirmedTime)
+		require.Nil(t, h.setRetention(time.Second, true))
+		h.advanceTime(time.Minute)
+		require.NotZero(t, h.header.Settings.ConfirmedTime)
+	})
+}

@@ -1,0 +1,18 @@
+# A change of the retention from 0 deleted unexpired video
+
+IDs: storage 2, operator 2. The storage tester and the operator tester, both models, found it independently.
+
+**Symptom.** On a default cluster with full disks, `retention set 14d` announced "0 B". Seconds after the confirmation a third of the video was gone, as `expired`.
+
+**Cause.** With a retention of 0 the expiry time follows the byte budget, and record nodes keep the video before it until they need the space. Any other
+retention deletes that video at once. The expiry time never moved back, and the usage reports left that video out.
+
+**Fix.** `setRetention` lowers the expiry time to what the new retention gives, and keeps the old one as `LostExpiryTime`, so that video which is already
+deleted is no loss. Record nodes report expired volumes in buckets of their own, and the estimate counts them. The confirmation also says when alerts would
+be kept for less time.
+
+**Not done.** Lowering the expiry time whenever the byte budget grows: the old nodes would then be full of unexpired video, and evict.
+
+**Cost.** Up to 32 more buckets in a record node's heartbeat.
+
+**Test.** `TestRetentionAfterZeroExpiresOnlyWhatItsConfirmationStates`.
