@@ -111,3 +111,33 @@ func TestDeadNodeIsRemovedOnceEveryPartnerHasReported(t *testing.T) {
 		require.Equal(t, cluster.NodeRemoved, h.nodes["record-0"].State)
 	})
 }
+
+func TestFailedDiskOfTheOnlyMachineOfADomainStopsNoCamera(t *testing.T) {
+	for _, diskBytes := range []int64{100e6, 10e12} {
+		runHarness(t, 1, 3, 8, func(t *testing.T, h *harness) {
+			register := func(loneCapacity cluster.Capacity) {
+				h.registerRecordNodes(3, func(index int, node *cluster.Node) {
+					node.Domain, node.Capacity = "rack-a", cluster.Capacity{DiskBytes: diskBytes}
+					if index == 2 {
+						node.Domain, node.Capacity = "rack-b", loneCapacity
+					}
+				})
+				h.advanceTime(scanInterval)
+			}
+			register(cluster.Capacity{DiskBytes: diskBytes})
+			h.requireQuorums(true)
+
+			register(cluster.Capacity{DiskBytes: 1, HasFailedDisk: true})
+			expectedEpoch := h.cameras["0"].LastEpoch
+			h.advanceTime(time.Minute)
+			require.Equal(t, expectedEpoch, h.cameras["0"].LastEpoch, "the nodesets have converged")
+			for _, camera := range h.cameras {
+				epoch, _ := camera.GetLatestEpoch()
+				require.True(t, epoch.HasWriteQuorum([]string{"record-0", "record-1"}), "%+v", epoch)
+			}
+
+			register(cluster.Capacity{DiskBytes: diskBytes})
+			h.requireQuorums(true)
+		})
+	}
+}

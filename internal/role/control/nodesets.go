@@ -61,11 +61,13 @@ func (c *controller) listUsableRecordNodes() map[string]cluster.Node {
 	return usable
 }
 
-// needsPlainEpoch reports whether the writer is blocked because the members that are up contain no write
-// quorum, and would not be in a new epoch. That is the case when one of two failure domains is down.
+// needsPlainEpoch reports whether the writer is blocked because the members that are up and have a working disk
+// contain no write quorum, and would not be in a new epoch. That is the case when one of two failure domains fails.
 func (c *controller) needsPlainEpoch(camera *cluster.Camera, epoch *cluster.Epoch) bool {
 	listRunning := func(nodeset []string) []string {
-		return slices.DeleteFunc(slices.Clone(nodeset), func(member string) bool { return c.nodes[member].DownSince != 0 })
+		return slices.DeleteFunc(slices.Clone(nodeset), func(member string) bool {
+			return c.nodes[member].DownSince != 0 || c.nodes[member].HasNoWorkingDisk()
+		})
 	}
 	return epoch.Domains != nil && !epoch.HasWriteQuorum(listRunning(epoch.Nodeset)) &&
 		len(listRunning(c.chooseNodeset(camera, epoch.Owner))) >= placement.CopyCount

@@ -19,7 +19,7 @@ func CountDomains(nodes []cluster.Node) int {
 }
 
 // NumberDomains returns Epoch.Domains for a new nodeset. It is nil if no two members share a domain, or if
-// the available members are all in one.
+// the members that take writes are all in one.
 func (t *Topology) NumberDomains(nodeset []string) []byte {
 	var names []string
 	var available []cluster.Node
@@ -30,7 +30,7 @@ func (t *Topology) NumberDomains(nodeset []string) []byte {
 			names = append(names, node.GetFailureDomain())
 		}
 		indexes[index] = byte(slices.Index(names, node.GetFailureDomain()))
-		if node.IsAvailable() {
+		if node.CanTakeWork() {
 			available = append(available, node)
 		}
 	}

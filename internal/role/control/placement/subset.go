@@ -39,7 +39,7 @@ func (t *Topology) GetDetectSubset(name string) []Member {
 
 // GetRecordSubset returns the record nodes of a capture node, or the peers of a record node. They are
 // on at least MaxNodesetSize machines and in SpreadDomainCount failure domains, if the cluster has that
-// many. Nodes that are down or draining are included only when too few machines are available.
+// many. Nodes that are down, draining or without a working disk are included only when too few machines remain.
 func (t *Topology) GetRecordSubset(name string) []Member {
 	members := t.computeShares(name, cluster.RoleRecord, recordWindowSize)
 	domainCount := min(SpreadDomainCount, t.writableDomainCount)
@@ -49,7 +49,7 @@ func (t *Topology) GetRecordSubset(name string) []Member {
 		members = t.computeShares(name, cluster.RoleRecord, size)
 	}
 	for _, node := range t.byRole[cluster.RoleRecord] {
-		if !node.IsAvailable() && node.State != cluster.NodeDecommissioning && countMachines(members) < MinNodesetSize {
+		if !node.CanTakeWork() && node.State != cluster.NodeDecommissioning && countMachines(members) < MinNodesetSize {
 			members = append(members, Member{Node: node})
 		}
 	}

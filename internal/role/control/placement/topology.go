@@ -14,7 +14,7 @@ import (
 type Topology struct {
 	nodes  map[string]cluster.Node
 	byRole map[cluster.Role][]cluster.Node // in ring order, without removed nodes
-	rings  map[cluster.Role][]arc          // available nodes only
+	rings  map[cluster.Role][]arc          // only nodes that can take work
 	// writableDomainCount is the number of failure domains of ListWritableNodes.
 	writableDomainCount int
 }
@@ -52,7 +52,7 @@ func excludeFullNodes(nodes []cluster.Node) []cluster.Node {
 	var remaining []cluster.Node
 	var remainingWeight, totalWeight float64
 	for _, node := range nodes {
-		if !node.IsAvailable() {
+		if !node.CanTakeWork() {
 			continue
 		}
 		totalWeight += getWeight(node)
@@ -75,12 +75,12 @@ func (t *Topology) ListWritableNodes() []cluster.Node {
 	return nodes
 }
 
-// buildRing gives each available node an arc in proportion to its weight.
+// buildRing gives each node that can take work an arc in proportion to its weight.
 func buildRing(nodes []cluster.Node) []arc {
 	var ring []arc
 	var total float64
 	for _, node := range nodes {
-		if node.IsAvailable() {
+		if node.CanTakeWork() {
 			ring = append(ring, arc{node: node, start: total, length: getWeight(node)})
 			total += getWeight(node)
 		}

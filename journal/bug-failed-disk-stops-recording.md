@@ -1,0 +1,17 @@
+# With two racks, one failed disk stopped every camera
+
+IDs: storage 1, found by the storage tester, and R3, found by the design reviewer. Both are models.
+
+**Symptom.** The only record machine of one rack lost its disk and kept running. Nothing was acknowledged any more. With large disks, each camera also opened
+60 epochs a minute.
+
+**Cause.** Placement, the numbering of domains and the renewal of epochs each asked only whether a node was up. Epochs therefore still required a copy in
+the failed machine's rack. Above 1 GB the node's share was rounded away, so new epochs lacked that rack and were outdated at once.
+
+**Fix.** `Node.CanTakeWork` excludes a node without a working disk, and all three use it. A hung disk counts as failed after 10 s, so it takes the same path.
+
+**Not done.** Trusting a writer's report that a node is unreachable: one bad link would then put both copies in one rack.
+
+**Cost.** Both copies are in one rack until the disk is replaced, as when that machine is down. Repair then adds a third.
+
+**Test.** `TestFailedDiskOfTheOnlyMachineOfADomainStopsNoCamera`.
