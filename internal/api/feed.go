@@ -4,3 +4,15 @@ import "time"
 
 // KeepaliveInterval is the longest that a working gateway leaves an event stream silent.
 const KeepaliveInterval = 250 * time.Millisecond
+
+// EventState is the type of the events that carry a FeedState. A stream has them only with the parameter state=true.
+const EventState = "state"
+
+// FeedState describes an event stream from its position onward.
+type FeedState struct {
+	// Complete is false while the gateway may lack stored events. They follow on the same stream.
+	Complete bool   `json:"complete"`
+	Role     string `json:"role"`
+	// Sites is the stream's filter. It is empty for all sites.
+	Sites []string `json:"sites"`
+}

@@ -35,6 +35,8 @@ type Membership interface {
 	GetNode(name string) (cluster.Node, bool)
 	GetCamera(id string) (cluster.Camera, bool)
 	GetEventGroup() cluster.EventGroup
+	// IsConnected is false while no leader answers, so that the view may be outdated.
+	IsConnected() bool
 }
 
 // Environment is what a publisher, store or feed needs from its node.

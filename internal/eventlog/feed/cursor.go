@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
@@ -129,4 +130,6 @@ func (c *cursor) setPosition(name string, position clock.Time) {
 		return exception.sourceHash == sourceHash
 	})
 	c.exceptions = append(c.exceptions, cursorException{sourceHash, position})
+	// The encoding must not depend on the order of the calls.
+	slices.SortFunc(c.exceptions, func(a, b cursorException) int { return cmp.Compare(a.sourceHash, b.sourceHash) })
 }

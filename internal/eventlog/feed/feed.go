@@ -32,8 +32,7 @@ type Delivery struct {
 }
 
 type recentEvent struct {
-	record *eventlog.Record
-	cursor string
+	queuedRecord
 	source *source
 }
 
@@ -56,6 +55,10 @@ type Feed struct {
 	recentIdentities map[eventlog.Identity]struct{}
 	subscriptions    map[*Subscription]struct{}
 	selection        cameraSelection
+	// isIsolated means that no path delivers the events of a capture node that may be running.
+	isIsolated bool
+	// These describe the latest read of each kind.
+	hasBackfillFailed, hasPendingReadFailed bool
 }
 
 // New starts following every capture and gateway node.
@@ -77,6 +80,7 @@ func New(env eventlog.Environment, membership eventlog.Membership) *Feed {
 		}
 	})
 	f.group.Go(f.runBackfill)
+	f.group.Go(f.runPendingReads)
 	f.group.Go(f.runWriteBack)
 	f.group.Go(f.runRelay)
 	relayMethod.Handle(env.Server, rpc.FromGateway, f.handleRelay)
@@ -143,15 +147,15 @@ func (f *Feed) deliverRecord(source *source, delivered eventlog.Record) bool {
 		return false
 	}
 	// The cursor is encoded once for all consumers.
-	delivery := Delivery{Event: &delivered.Event, Cursor: f.encodeCursor()}
-	if event := delivery.Event; event.Alert != nil {
+	queued := queuedRecord{&delivered, f.encodeCursor()}
+	if event := &delivered.Event; event.Alert != nil {
 		f.recentAlerts[event.Camera] = append(f.recentAlerts[event.Camera], event)
 	}
 	for subscription := range f.subscriptions {
-		subscription.offerResumable(delivery)
+		subscription.offerResumable(queued)
 	}
-	f.recentIdentities[eventlog.GetIdentity(delivery.Event)] = struct{}{}
-	f.recent = append(f.recent, recentEvent{&delivered, delivery.Cursor, source})
+	f.recentIdentities[eventlog.GetIdentity(&delivered.Event)] = struct{}{}
+	f.recent = append(f.recent, recentEvent{queued, source})
 	if len(f.recent) > maxRecentEvents {
 		oldest := f.recent[0]
 		oldest.source.recentStart = max(oldest.source.recentStart, oldest.record.Position)

@@ -33,22 +33,31 @@ type unconfirmedRecord struct {
 func (f *Feed) runBackfill() {
 	for concurrency.Sleep(f.ctx, pollInterval) {
 		request, streamStarts := f.planBackfill()
-		if len(request.Sources) == 0 || f.client.Replay(f.ctx, &request, f.receiveBackfill) != nil {
-			continue
+		var err error
+		if len(request.Sources) > 0 {
+			err = f.client.Replay(f.ctx, &request, f.receiveBackfill)
 		}
-		f.mutex.Lock()
-		for name := range request.Sources {
-			source := f.sources[name]
+		f.finishBackfill(request, streamStarts, err)
+	}
+}
+
+func (f *Feed) finishBackfill(request eventlog.ReplayRequest, streamStarts map[*source]clock.Time, err error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.hasBackfillFailed = err != nil; err != nil {
+		return
+	}
+	for name, positions := range request.Sources {
+		if source := f.sources[name]; positions.After < positions.Through {
 			source.coveredAt = time.Now()
 			source.isRetired = source.wasListed && !source.listed && time.Since(source.receivedAt) > idlePollDelay
 		}
-		for source, streamStart := range streamStarts {
-			source.watermark = max(source.watermark, streamStart)
-			if source.watermark >= source.streamStart {
-				source.watermark = max(source.watermark, source.streamEnd)
-			}
+	}
+	for source, streamStart := range streamStarts {
+		source.watermark = max(source.watermark, streamStart)
+		if source.watermark >= source.streamStart {
+			source.watermark = max(source.watermark, source.streamEnd)
 		}
-		f.mutex.Unlock()
 	}
 }
 
@@ -58,16 +67,24 @@ func (f *Feed) planBackfill() (eventlog.ReplayRequest, map[*source]clock.Time) {
 	defer f.mutex.Unlock()
 	now := time.Now()
 	request, streamStarts := eventlog.ReplayRequest{Sources: map[string]eventlog.PositionRange{}}, map[*source]clock.Time{}
+	isViewCurrent := f.membership.IsConnected()
+	if !isViewCurrent { // Publishers may have joined since.
+		request.Others = eventlog.PositionRange{After: f.startTime, Through: clock.MaxTime}
+	}
 	for name, source := range f.sources {
+		if !isViewCurrent {
+			request.Sources[name] = eventlog.PositionRange{} // excludes it from Others
+		}
 		if source.isRetired {
 			continue
 		}
-		idle := !source.listed || source.node.DownSince != 0 && f.env.Clock.Now().Sub(source.node.DownSince) > idlePollDelay
+		idle := !source.listed && (source.wasListed || isViewCurrent) ||
+			source.node.DownSince != 0 && f.env.Clock.Now().Sub(source.node.DownSince) > idlePollDelay
 		if source.watermark < source.streamStart || source.isSilent(now) &&
 			(!idle || now.Sub(source.polledAt) > idlePollInterval) {
 			source.polledAt = now
 			request.Sources[name] = eventlog.PositionRange{After: source.watermark, Through: clock.MaxTime}
-			if now.After(source.settledAt) {
+			if source.isSettled() {
 				streamStarts[source] = source.streamStart
 			}
 		}

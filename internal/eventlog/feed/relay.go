@@ -113,13 +113,22 @@ func (f *Feed) receiveRelay(response relayResponse) {
 func (f *Feed) shedConsumersIfIsolated() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	isolated, hasPeer := false, false
+	// An outdated view proves neither that a node is down, nor that there is no other.
+	isViewCurrent := f.membership.IsConnected()
+	hasPeer, hasCoveredSource := false, false
+	f.isIsolated = false
 	for _, source := range f.sources {
-		hasPeer = hasPeer || f.isPeer(source)
-		isolated = isolated || source.isRunning() && source.node.Role == cluster.RoleCapture &&
-			min(time.Since(source.receivedAt), time.Since(source.coveredAt)) > isolationThreshold
+		switch {
+		case !source.listed || source.node.Name == f.env.Name:
+		case source.node.Role == cluster.RoleGateway:
+			hasPeer = hasPeer || source.isRunning() || !isViewCurrent
+		case min(time.Since(source.receivedAt), time.Since(source.coveredAt)) <= isolationThreshold:
+			hasCoveredSource = true
+		case source.isRunning() || !isViewCurrent && f.hasBackfillFailed:
+			f.isIsolated = true
+		}
 	}
-	if !isolated || !hasPeer {
+	if mayHavePeer := hasPeer || !isViewCurrent && !hasCoveredSource; !f.isIsolated || !mayHavePeer {
 		return
 	}
 	for subscription := range f.subscriptions {

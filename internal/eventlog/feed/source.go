@@ -30,9 +30,9 @@ type source struct {
 	recentStart clock.Time
 	// streamStart and streamEnd bound the positions that the current stream has carried.
 	streamStart, streamEnd clock.Time
-	// settledAt is when the record nodes are expected to have all events up to streamStart.
-	settledAt  time.Time
-	receivedAt time.Time // of the last batch
+	streamStartedAt        time.Time
+	storedThrough          clock.Time // of the last batch
+	receivedAt             time.Time  // of the last batch
 	// coveredAt is the last time that a complete backfill or a relay stood in for the stream.
 	coveredAt time.Time
 	polledAt  time.Time
@@ -62,7 +62,13 @@ func (f *Feed) updateSources() {
 	}
 	for _, member := range nodes {
 		source := f.getSource(member.Name)
+		isNew := !source.wasListed
 		source.node, source.listed, source.wasListed, source.isRetired = member, true, true, false
+		if isNew {
+			for subscription := range f.subscriptions {
+				subscription.addPendingRange(source)
+			}
+		}
 	}
 	for _, source := range f.sources {
 		f.setStream(source, "", source.listed)
@@ -138,10 +144,11 @@ func (f *Feed) receiveBatch(source *source, batch eventlog.StreamBatch) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	now := time.Now()
-	if source.streamStart != batch.From && !source.receivedAt.IsZero() {
-		source.settledAt = now.Add(settleDuration)
+	if source.streamStart != batch.From {
+		source.streamStartedAt = now
 	}
 	source.connected, source.receivedAt, source.streamStart = true, now, batch.From
+	source.storedThrough = batch.StoredThrough
 	for _, received := range batch.Records {
 		source.addUnconfirmed(received, now)
 		source.advanceStream(received.Position)
@@ -161,6 +168,9 @@ func (s *source) addUnconfirmed(received eventlog.Record, now time.Time) {
 		s.unconfirmed[received.Position] = unconfirmedRecord{received, now}
 	}
 }
+
+// isSettled reports whether the record nodes are expected to have all events up to streamStart.
+func (s *source) isSettled() bool { return time.Since(s.streamStartedAt) > settleDuration }
 
 func (s *source) isSilent(now time.Time) bool {
 	return !s.connected || now.Sub(s.receivedAt) > silenceThreshold

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -23,6 +24,14 @@ const (
 type Filter struct {
 	Types   []cluster.EventType // empty selects none
 	Cameras []string            // empty selects all; events without a camera always match
+	// IsOrdered makes newer events wait for the replay of the cursor, unless the event group fails to answer.
+	IsOrdered bool
+}
+
+// queuedRecord is a resumable event that waits for Drain.
+type queuedRecord struct {
+	record *eventlog.Record
+	cursor string // before caps; empty keeps the previous one
 }
 
 // Subscription is one consumer's bounded queue.
@@ -33,19 +42,22 @@ type Subscription struct {
 	ready   chan struct{}
 
 	// The feed's mutex protects the rest.
-	resumable         []Delivery
+	resumable         []queuedRecord
 	transient         []*cluster.Event
 	transientDataSize int
-	replayed          <-chan Delivery // non-nil while events are replayed from the record nodes
+	replayed          <-chan queuedRecord // non-nil while events are replayed from the record nodes
 	cancelReplay      context.CancelFunc
-	cursor            string
+	waitsForReplay    bool
+	start             *cursor                  // nil unless it resumes events
+	pendingRanges     map[string]*pendingRange // by source name
+	cursor            string                   // before caps
 	err               error
 }
 
 func newSubscription(feed *Feed, filter Filter, cursor string) *Subscription {
 	s := &Subscription{
 		feed: feed, types: slices.Clone(filter.Types), cameras: map[string]bool{}, ready: make(chan struct{}, 1),
-		cursor: cursor,
+		cursor: cursor, waitsForReplay: filter.IsOrdered, pendingRanges: map[string]*pendingRange{},
 	}
 	for _, camera := range filter.Cameras {
 		s.cameras[camera] = true
@@ -57,10 +69,23 @@ func newSubscription(feed *Feed, filter Filter, cursor string) *Subscription {
 func (s *Subscription) GetCursor() string {
 	s.feed.mutex.Lock()
 	defer s.feed.mutex.Unlock()
-	if s.err == nil && s.replayed == nil && len(s.resumable) == 0 {
+	if s.isDrained() {
+		s.removeReadRanges()
 		s.cursor = s.feed.encodeCursor()
 	}
-	return s.cursor
+	return s.getCappedCursor()
+}
+
+// IsComplete is false while there may be stored events that the subscription lacks.
+func (s *Subscription) IsComplete() bool {
+	s.feed.mutex.Lock()
+	defer s.feed.mutex.Unlock()
+	return s.replayed == nil && !s.feed.isIsolated && !s.feed.hasBackfillFailed &&
+		(len(s.pendingRanges) == 0 || !s.feed.hasPendingReadFailed)
+}
+
+func (s *Subscription) isDrained() bool {
+	return s.err == nil && s.replayed == nil && len(s.resumable) == 0
 }
 
 // Ready receives a value when Drain may have deliveries or an error.
@@ -74,17 +99,20 @@ func (s *Subscription) Drain(buffer []Delivery) ([]Delivery, error) {
 		return buffer, s.err
 	}
 	buffer = s.drainReplayed(buffer)
-	for _, delivery := range takeFirst(&s.resumable) {
-		if s.replayed == nil { // otherwise its cursor would skip events that are yet to be replayed
-			s.cursor = delivery.Cursor
+	isWithheld := s.replayed != nil && s.waitsForReplay
+	if !isWithheld {
+		for _, queued := range takeFirst(&s.resumable) {
+			if s.replayed != nil { // Its cursor would skip events that are yet to be replayed.
+				queued.cursor = ""
+			}
+			buffer = s.appendDelivery(buffer, queued)
 		}
-		buffer = append(buffer, Delivery{delivery.Event, s.cursor})
 	}
 	for _, event := range takeFirst(&s.transient) {
 		s.transientDataSize -= len(event.Data)
-		buffer = append(buffer, Delivery{event, s.cursor})
+		buffer = append(buffer, Delivery{event, s.getCappedCursor()})
 	}
-	if len(s.resumable)+len(s.transient)+len(s.replayed) > 0 {
+	if !isWithheld && len(s.resumable) > 0 || len(s.transient)+len(s.replayed) > 0 {
 		concurrency.SendSignal(s.ready)
 	}
 	return buffer, nil
@@ -111,17 +139,25 @@ func takeFirst[T any](queue *[]T) []T {
 func (s *Subscription) drainReplayed(buffer []Delivery) []Delivery {
 	for range maxDrainCount {
 		select {
-		case delivery, open := <-s.replayed:
+		case queued, open := <-s.replayed:
 			if !open {
 				s.replayed = nil
 				return buffer
 			}
-			buffer, s.cursor = append(buffer, delivery), delivery.Cursor
+			buffer = s.appendDelivery(buffer, queued)
 		default:
 			return buffer
 		}
 	}
 	concurrency.SendSignal(s.ready)
+	return buffer
+}
+
+func (s *Subscription) appendDelivery(buffer []Delivery, queued queuedRecord) []Delivery {
+	s.cursor = cmp.Or(queued.cursor, s.cursor)
+	if event := &queued.record.Event; s.markDrained(queued.record) && s.matchesEvent(event) {
+		return append(buffer, Delivery{event, s.getCappedCursor()})
+	}
 	return buffer
 }
 
@@ -133,9 +169,15 @@ func (s *Subscription) matchesEvent(event *cluster.Event) bool {
 	return s.hasType(event.Type) && (len(s.cameras) == 0 || event.Camera == "" || s.cameras[event.Camera])
 }
 
-func (s *Subscription) offerResumable(delivery Delivery) {
-	if s.matchesEvent(delivery.Event) {
-		s.resumable = append(s.resumable, delivery)
+func (s *Subscription) offerResumable(queued queuedRecord) {
+	if s.matchesEvent(&queued.record.Event) {
+		s.queueRecord(queued)
+	}
+}
+
+func (s *Subscription) queueRecord(queued queuedRecord) {
+	if s.err == nil {
+		s.resumable = append(s.resumable, queued)
 		s.announceQueue(len(s.resumable))
 	}
 }

@@ -92,7 +92,8 @@ func New(env eventlog.Environment, membership eventlog.Membership) *Publisher {
 }
 
 // Publish sends event to the gateways and stores it in the background. It never blocks. An alert gets the site, name
-// and priority that its camera has in the node's view.
+// and priority that its camera has in the node's view, and a gap the site, so that a gateway can filter them
+// before it knows the camera.
 func (p *Publisher) Publish(event cluster.Event) {
 	if !event.Type.IsStored() {
 		p.publishTransient(event)
@@ -186,9 +187,11 @@ func (p *Publisher) advancePosition() clock.Time {
 
 // enqueueEvent streams event even when it cannot queue it for storage: gateways then store it.
 func (p *Publisher) enqueueEvent(event cluster.Event, related []cluster.Event) (*pendingEvent, error) {
-	if event.Alert != nil && event.Origin == nil {
+	if (event.Alert != nil || event.Gap != nil) && event.Origin == nil {
 		if camera, found := p.membership.GetCamera(event.Camera); found {
-			event.Origin = camera.GetOriginAt(event.Time)
+			if event.Origin = camera.GetOriginAt(event.Time); event.Gap != nil {
+				event.Origin = &cluster.EventOrigin{Site: event.Origin.Site}
+			}
 		}
 	}
 	p.mutex.Lock()

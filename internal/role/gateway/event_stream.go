@@ -1,7 +1,10 @@
 package gateway
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"time"
@@ -21,6 +24,8 @@ type eventStream struct {
 	sentCursor string
 	deliveries []feed.Delivery
 	buffer     []byte
+	sendsState bool
+	sentState  []byte
 
 	bulk *feed.Subscription
 	flow *window.Flow
@@ -82,7 +87,26 @@ func (e *eventStream) writeKeepalive() error {
 	if _, err := io.WriteString(e.call.writer, text+"\n"); err != nil {
 		return err
 	}
+	if err := e.writeState(); err != nil {
+		return err
+	}
 	return e.call.writer.FlushError()
+}
+
+// writeState writes an api.FeedState if it has changed.
+func (e *eventStream) writeState() error {
+	if !e.sendsState {
+		return nil
+	}
+	state, err := json.Marshal(api.FeedState{
+		Complete: e.urgent.IsComplete(), Role: string(e.call.principal.Role),
+		Sites: append([]string{}, e.call.principal.Sites...),
+	})
+	if err != nil || bytes.Equal(state, e.sentState) {
+		return err
+	}
+	e.sentState = state
+	return e.writeEvent(fmt.Appendf(nil, "event: %s\ndata: %s\n\n", api.EventState, state))
 }
 
 // writeUrgentEvents encodes each event just before its write, which may block, so stale is current.

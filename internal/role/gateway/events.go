@@ -29,6 +29,7 @@ type streamEventsInput struct {
 	Type        string `query:"type" doc:"Separated by commas: alert, alert_update, segment, gap, health, analysis. Default: all except analysis."`
 	LastEventID string `header:"Last-Event-ID" doc:"The id of the last event received, from any gateway."`
 	Cursor      string `query:"cursor" doc:"Last-Event-ID for clients that cannot set a header. The header has precedence."`
+	State       bool   `query:"state" doc:"Also send a state event with complete, role and sites, at the start and at each change."`
 }
 
 func (s *server) streamEvents(call *request, input *streamEventsInput) error {
@@ -64,7 +65,9 @@ func (s *server) streamEvents(call *request, input *streamEventsInput) error {
 		defer bulk.Close()
 		limitSendBuffer(call.httpRequest, eventSendBufferSize)
 		call.writer.Header().Set("X-Accel-Buffering", "no")
-		stream := &eventStream{server: s, call: call, urgent: urgent, bulk: bulk, flow: s.openFlow(call)}
+		stream := &eventStream{
+			server: s, call: call, urgent: urgent, bulk: bulk, flow: s.openFlow(call), sendsState: input.State,
+		}
 		defer stream.flow.Close()
 		return stream.run()
 	})

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"bufio"
+	"context"
 	"net/http"
 	"net/url"
 	"slices"
@@ -182,4 +184,31 @@ func TestListOfResolvedAlertsSkipsOpenOnes(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, convertSlice(alerts, getID))
 	}
+}
+
+func TestFeedReportsChangeOfItsSites(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	putUser := func(sites string) {
+		response := f.send(getAdminToken(), http.MethodPut, "/users/ana",
+			`{"role":"viewer","password":"long enough","sites":`+sites+`}`)
+		require.Equal(t, http.StatusOK, response.status, response.body)
+	}
+	putUser(`["east","west"]`)
+	token, err := f.client.CreateToken(t.Context(), api.TokenRequest{Name: "wall", Role: "viewer", User: "ana"})
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	response, err := f.newClient(token.Token).Open(ctx, "/events", url.Values{"state": {"true"}})
+	require.NoError(t, err)
+	defer response.Body.Close()
+	scanner := bufio.NewScanner(response.Body)
+	waitForSites := func(sites string) {
+		for scanner.Text() != `data: {"complete":true,"role":"viewer","sites":`+sites+`}` {
+			require.True(t, scanner.Scan())
+		}
+	}
+	waitForSites(`["east","west"]`)
+	putUser(`["east"]`)
+	waitForSites(`["east"]`)
 }

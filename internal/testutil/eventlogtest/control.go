@@ -15,12 +15,13 @@ import (
 
 // State is the content of a Control.
 type State struct {
-	Nodes         []cluster.Node
-	Cameras       []cluster.Camera
-	Settings      cluster.Settings
-	SamplingShare float64
-	SiteLocations map[string]*time.Location
-	EventGroup    cluster.EventGroup
+	Nodes          []cluster.Node
+	Cameras        []cluster.Camera
+	Settings       cluster.Settings
+	SamplingShare  float64
+	SiteLocations  map[string]*time.Location
+	EventGroup     cluster.EventGroup
+	IsDisconnected bool
 }
 
 // Control implements store.Control and analysis.Control. The zero value is an empty cluster.
@@ -112,6 +113,12 @@ func (c *Control) GetNode(name string) (node cluster.Node, found bool) {
 func (c *Control) GetEventGroup() (group cluster.EventGroup) {
 	c.Update(func(state *State) { group = state.EventGroup })
 	return group
+}
+
+// IsConnected negates State.IsDisconnected.
+func (c *Control) IsConnected() (isConnected bool) {
+	c.Update(func(state *State) { isConnected = !state.IsDisconnected })
+	return isConnected
 }
 
 // GetSiteLocation returns the site's entry in State.SiteLocations.
