@@ -43,9 +43,15 @@ type pendingMessage struct {
 type cameraQueue struct {
 	messages  []pendingMessage
 	isFailing bool
-	// suspectSince is the start of the first of the consecutive attempts that were slow or failed, and blockedSince is
-	// when another camera's prompt success was first seen after it.
-	suspectSince, blockedSince time.Time
+	// suspectSince marks the first of the consecutive attempts that were slow or failed, and failingSince the first of
+	// those that failed. Each is nil if the last attempt was not such.
+	suspectSince, failingSince *timeMark
+}
+
+// timeMark is an instant, and dispatcher.healthyDuration at that instant.
+type timeMark struct {
+	time            time.Time
+	healthyDuration time.Duration
 }
 
 // dispatcher sends one output's messages with a queue for each camera. A camera has one attempt in flight, and slots
@@ -62,8 +68,12 @@ type dispatcher struct {
 	mutex                      sync.Mutex
 	queues                     map[string]*cameraQueue
 	pendingCount, failingCount int
-	// lastPromptSuccess is the start of the latest attempt that succeeded within slowAttemptDuration.
+	// lastPromptSuccess is the end of the latest attempt that succeeded within slowAttemptDuration.
 	lastPromptSuccess time.Time
+	// healthyDuration is the time in which the receiver is known to have worked: the sum of the intervals between two
+	// prompt successes in which no camera became suspect or recovered.
+	healthyDuration time.Duration
+	hasNewSuspect   bool // since lastPromptSuccess
 }
 
 func newDispatcher(ctx context.Context, send func(context.Context, *cluster.Event) error,
@@ -85,6 +95,11 @@ func (d *dispatcher) addMessage(event *cluster.Event, finish func()) {
 	}
 	queue.messages = append(queue.messages, pendingMessage{event, finish})
 	if d.pendingCount++; len(queue.messages) == 1 {
+		for _, mark := range []*timeMark{queue.suspectSince, queue.failingSince} {
+			if mark != nil { // The time without a message does not count.
+				*mark = *d.newMark()
+			}
+		}
 		d.group.Go(func() { d.runQueue(queue) })
 	}
 }
@@ -112,7 +127,7 @@ func (d *dispatcher) wait() { d.group.Wait() }
 func (d *dispatcher) runQueue(queue *cameraQueue) {
 	for isEmpty := false; !isEmpty; {
 		d.mutex.Lock()
-		head, isOverflowing := queue.messages[0], queue.isBlocked() && len(queue.messages) > maxBlockedCount
+		head, isOverflowing := queue.messages[0], d.isBlockedSince(queue.suspectSince) && len(queue.messages) > maxBlockedCount
 		d.mutex.Unlock()
 		err := errBacklog
 		if !isOverflowing {
@@ -128,7 +143,7 @@ func (d *dispatcher) runQueue(queue *cameraQueue) {
 		queue.messages[0], queue.messages = pendingMessage{}, queue.messages[1:]
 		d.pendingCount--
 		d.setFailing(queue, false)
-		if isEmpty = len(queue.messages) == 0; isEmpty && queue.suspectSince.IsZero() {
+		if isEmpty = len(queue.messages) == 0; isEmpty && queue.suspectSince == nil {
 			delete(d.queues, head.event.Camera)
 		}
 		d.mutex.Unlock()
@@ -137,8 +152,12 @@ func (d *dispatcher) runQueue(queue *cameraQueue) {
 	}
 }
 
-func (q *cameraQueue) isBlocked() bool {
-	return !q.blockedSince.IsZero() && time.Since(q.blockedSince) >= maxBlockedDuration
+func (d *dispatcher) newMark() *timeMark { return &timeMark{time.Now(), d.healthyDuration} }
+
+// isBlockedSince reports whether the receiver has worked for maxBlockedDuration since mark, and still does.
+func (d *dispatcher) isBlockedSince(mark *timeMark) bool {
+	return mark != nil && min(time.Since(mark.time), d.healthyDuration-mark.healthyDuration) >= maxBlockedDuration &&
+		time.Since(d.lastPromptSuccess) < maxBlockedDuration
 }
 
 // deliverMessage repeats its attempts until one succeeds, or returns the error that makes event a refusal.
@@ -167,7 +186,7 @@ func (d *dispatcher) deliverMessage(queue *cameraQueue, event *cluster.Event) er
 
 // runAttempt reports isRefused for a failure of a blocked camera while the receiver still accepts other messages.
 func (d *dispatcher) runAttempt(queue *cameraQueue, event *cluster.Event) (isRefused bool, err error) {
-	if !queue.suspectSince.IsZero() { // Only this goroutine writes it.
+	if queue.suspectSince != nil { // Only this goroutine writes it.
 		if !d.acquireSlot(d.suspectSlots) {
 			return false, d.ctx.Err()
 		}
@@ -190,17 +209,20 @@ func (d *dispatcher) runAttempt(queue *cameraQueue, event *cluster.Event) (isRef
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.setFailing(queue, err != nil)
-	switch {
-	case err == nil && time.Since(start) < slowAttemptDuration:
-		queue.suspectSince, queue.blockedSince, d.lastPromptSuccess = time.Time{}, time.Time{}, start
-	case queue.suspectSince.IsZero():
-		queue.suspectSince = start
-	case time.Since(d.lastPromptSuccess) > maxBlockedDuration: // The receiver may be down for every camera.
-		queue.blockedSince = time.Time{}
-	case queue.blockedSince.IsZero() && d.lastPromptSuccess.After(queue.suspectSince):
-		queue.blockedSince = time.Now()
+	if err == nil {
+		queue.failingSince = nil
+	} else if queue.failingSince == nil {
+		queue.failingSince = d.newMark()
 	}
-	return queue.isBlocked(), err
+	if err == nil && time.Since(start) < slowAttemptDuration {
+		if queue.suspectSince == nil && !d.hasNewSuspect && !d.lastPromptSuccess.IsZero() {
+			d.healthyDuration += time.Since(d.lastPromptSuccess)
+		}
+		queue.suspectSince, d.hasNewSuspect, d.lastPromptSuccess = nil, false, time.Now()
+	} else if queue.suspectSince == nil {
+		queue.suspectSince, d.hasNewSuspect = d.newMark(), true
+	}
+	return d.isBlockedSince(queue.failingSince), err
 }
 
 func (d *dispatcher) acquireSlot(slots chan struct{}) bool {

@@ -139,3 +139,44 @@ func TestOutageOfTheReceiverRefusesNothing(t *testing.T) {
 		require.Equal(t, r.addedCount, r.finishedCount)
 	})
 }
+
+func TestOneFailureAfterSlowRepliesIsRetried(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		attemptCount := 0
+		r := startReceiver(t, func(ctx context.Context, camera string) error {
+			if camera != "0" {
+				return nil
+			}
+			if attemptCount++; attemptCount == 4 {
+				return errors.New("HTTP 503")
+			}
+			concurrency.Sleep(ctx, 1200*time.Millisecond)
+			return nil
+		})
+		r.raiseAlerts(2, 3*time.Second)
+		time.Sleep(70 * time.Second)
+		r.addMessage(&cluster.Event{Camera: "1"}, func() {})
+		time.Sleep(time.Second)
+		r.raiseAlerts(2, time.Second)
+		r.wait()
+		r.stop()
+		require.Zero(t, r.refusedCount)
+		require.Len(t, r.deliveredIDs["0"], 4)
+	})
+}
+
+func TestOutageWithShortRecoveriesRefusesNothing(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		start := time.Now()
+		r := startReceiver(t, func(context.Context, string) error {
+			if elapsed := time.Since(start); elapsed < 4*time.Minute && elapsed%(50*time.Second) > 2*time.Second {
+				return errors.New("HTTP 503")
+			}
+			return nil
+		})
+		r.raiseAlerts(50, 5*time.Minute)
+		r.wait()
+		r.stop()
+		require.Zero(t, r.refusedCount)
+	})
+}

@@ -72,6 +72,7 @@ type brokerSocket struct {
 
 func (s *brokerSocket) close() {
 	s.isClosed.Store(true)
+	setDiscardOnClose(s.socket, true)
 	_ = s.socket.Close() // It may be closed already.
 }
 

@@ -54,3 +54,8 @@ func TestBrokerWithoutVersion5StillReceivesMessages(t *testing.T) {
 			[]string{<-topics, <-topics, <-topics})
 	}
 }
+
+func TestTopicKeepsEmptySiteLevel(t *testing.T) {
+	broker := &brokerSender{topicPrefix: defaultTopicPrefix}
+	require.Equal(t, "faircam/alert//c1", broker.buildTopic(message{eventType: "alert", camera: "c1"}))
+}

@@ -3,9 +3,11 @@ package output
 import (
 	"context"
 	"crypto/sha256"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"net/url"
 	"time"
 
@@ -13,7 +15,11 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 )
 
-const attemptTimeout = 10 * time.Second
+const (
+	attemptTimeout = 10 * time.Second
+	// minAttemptTimeout lets a working receiver confirm an alert that is about to become stale.
+	minAttemptTimeout = slowAttemptDuration / 2
+)
 
 // errRejected marks a failure that is about one message, which repeating it does not cure.
 var errRejected = errors.New("the receiver rejected the message")
@@ -40,6 +46,21 @@ func newSender(spec api.OutputSpec, outputID string) sender {
 		return newBrokerSender(spec, target, outputID)
 	}
 	return newWebhookSender(spec)
+}
+
+// setDiscardOnClose sets whether closing socket drops its unsent bytes. Otherwise the kernel retransmits them for
+// minutes, and delivers a message whose attempt has ended.
+func setDiscardOnClose(socket net.Conn, discards bool) {
+	switch socket := socket.(type) {
+	case *tls.Conn:
+		setDiscardOnClose(socket.NetConn(), discards)
+	case *net.TCPConn:
+		lingerSeconds := -1
+		if discards {
+			lingerSeconds = 0
+		}
+		_ = socket.SetLinger(lingerSeconds) // fails only for a closed socket
+	}
 }
 
 func makeMessageID(event *cluster.Event) string {

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"slices"
 	"strconv"
 
 	"github.com/faircam/faircam/internal/api"
@@ -28,7 +29,8 @@ type definition struct {
 	// ID distinguishes the output from a deleted one of the same name.
 	ID   string
 	Spec api.OutputSpec
-	// FirstCursor is the feed's position when the output was created.
+	// SpecVersion counts the changes of Spec, and FirstCursor is the output's position when it got this one.
+	SpecVersion int64
 	FirstCursor string
 	// The refusals before RetryBefore are sent again, and those before DismissBefore are given up.
 	RetryBefore, DismissBefore clock.Time
@@ -36,13 +38,14 @@ type definition struct {
 	revision int64
 }
 
-// progress says that every event up to Cursor was delivered. That is true whichever gateway wrote it, so
-// it needs no lock: an old or overwritten one only repeats deliveries.
+// progress says that every event up to Cursor that one version of the spec selects was delivered. That is true
+// whichever gateway wrote it, so it needs no lock: an old or overwritten one only repeats deliveries.
 type progress struct {
-	OutputID  string           `cbor:"OutputID"`
-	Cursor    string           `cbor:"Cursor"`
-	UpdatedAt clock.Time       `cbor:"UpdatedAt"`
-	Status    api.OutputStatus `cbor:"Status"`
+	SpecVersion *int64           `cbor:"SpecVersion,omitempty"` // nil from a release without versions
+	OutputID    string           `cbor:"OutputID"`
+	Cursor      string           `cbor:"Cursor"`
+	UpdatedAt   clock.Time       `cbor:"UpdatedAt"`
+	Status      api.OutputStatus `cbor:"Status"`
 	// ClearedBefore is the time before which every refusal was retried or dismissed.
 	ClearedBefore clock.Time `cbor:"ClearedBefore,omitempty"`
 }
@@ -126,6 +129,9 @@ func (s *Service) prepareDefinition(ctx context.Context, name string, spec api.O
 		if stored, err = s.newDefinition(name); err != nil {
 			return stored, "", err
 		}
+	} else {
+		stored.FirstCursor = s.getProgress(stored).Cursor
+		stored.SpecVersion++
 	}
 	previousSecret = stored.Spec.Secret
 	stored.Spec, err = parseSpec(name, spec, stored.Spec)
@@ -185,11 +191,22 @@ func (s *Service) getProgress(stored definition) progress {
 	var checkpoint progress
 	document, _ := s.control.GetDocument(progressKind, stored.Name)
 	_ = json.Unmarshal(document.Value, &checkpoint) // an absent checkpoint matches no ID
-	newest := progress{OutputID: stored.ID, Cursor: stored.FirstCursor}
-	for _, candidate := range []progress{checkpoint, s.copyProgress()[stored.Name]} {
-		if candidate.OutputID == stored.ID && candidate.UpdatedAt >= newest.UpdatedAt {
+	return stored.selectProgress(checkpoint, s.copyProgress()[stored.Name])
+}
+
+// selectProgress returns the newest of candidates, but no cursor of an earlier spec: a gateway that has not learned of
+// a change passes the events that only the new spec selects.
+func (d *definition) selectProgress(candidates ...progress) progress {
+	slices.SortStableFunc(candidates, func(a, b progress) int { return cmp.Compare(a.UpdatedAt, b.UpdatedAt) })
+	newest := progress{OutputID: d.ID, Cursor: d.FirstCursor}
+	for _, candidate := range candidates {
+		if candidate.SpecVersion != nil && *candidate.SpecVersion < d.SpecVersion {
+			candidate.Cursor = newest.Cursor
+		}
+		if candidate.OutputID == d.ID {
 			newest = candidate
 		}
 	}
+	newest.SpecVersion = new(d.SpecVersion)
 	return newest
 }

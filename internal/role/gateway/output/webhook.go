@@ -10,9 +10,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"net/http/httptrace"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -35,7 +38,9 @@ type webhookSender struct {
 func newWebhookSender(spec api.OutputSpec) *webhookSender {
 	return &webhookSender{spec: spec, client: &http.Client{
 		Transport: &http.Transport{
-			Proxy: http.ProxyFromEnvironment, TLSClientConfig: buildTLSConfig(spec), TLSHandshakeTimeout: attemptTimeout,
+			// A dial outlives its request, and counts toward MaxConnsPerHost.
+			DialContext: (&net.Dialer{Timeout: attemptTimeout}).DialContext,
+			Proxy:       http.ProxyFromEnvironment, TLSClientConfig: buildTLSConfig(spec), TLSHandshakeTimeout: attemptTimeout,
 			MaxConnsPerHost: maxInFlightCount, MaxIdleConnsPerHost: maxInFlightCount, IdleConnTimeout: time.Minute,
 		},
 		// A redirect would turn the POST into a GET, or send the event to a server that nobody configured.
@@ -44,6 +49,14 @@ func newWebhookSender(spec api.OutputSpec) *webhookSender {
 }
 
 func (w *webhookSender) sendMessage(ctx context.Context, outgoing message) error {
+	var socket atomic.Pointer[net.Conn]
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn: func(info httptrace.GotConnInfo) {
+			socket.Store(&info.Conn)
+			setDiscardOnClose(info.Conn, true)
+		},
+		GotFirstResponseByte: func() { setDiscardOnClose(*socket.Load(), false) },
+	})
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, w.spec.URL, bytes.NewReader(outgoing.body))
 	if err != nil {
 		return err

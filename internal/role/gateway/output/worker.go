@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
@@ -99,7 +100,7 @@ func (w *worker) run() {
 	defer tasks.Wait()
 	tasks.Go(w.maintainConnection)
 	tasks.Go(w.processRefusals)
-	var filter feed.Filter
+	filter := feed.Filter{IsOrdered: true}
 	for _, eventType := range w.Spec.Types {
 		filter.Types = append(filter.Types, cluster.EventType(eventType))
 	}
@@ -173,19 +174,8 @@ func (w *worker) addUnlessLinked(event *cluster.Event) bool {
 	return true
 }
 
-// sendEvent encodes the event for each attempt, so that an alert's stale mark is judged at delivery.
 func (w *worker) sendEvent(ctx context.Context, event *cluster.Event) error {
-	var outgoing message
-	data, err := w.service.options.EncodeData(event)
-	if err == nil {
-		outgoing, err = buildMessage(event, w.service.options.GetSite(event), data)
-	}
-	if err != nil {
-		err = errors.Join(errRejected, err)
-	} else {
-		err = w.sender.sendMessage(ctx, outgoing)
-	}
-	if err != nil {
+	if err := w.encodeAndSend(ctx, event); err != nil {
 		w.recordFailure(err)
 		return err
 	}
@@ -194,6 +184,27 @@ func (w *worker) sendEvent(ctx context.Context, event *cluster.Event) error {
 		current.Status.LastDeliveredAt = new(w.service.options.Clock.Now().Std())
 	})
 	return nil
+}
+
+// encodeAndSend judges an alert's stale mark once there is a connection, and ends an attempt that outlasts the mark.
+func (w *worker) encodeAndSend(ctx context.Context, event *cluster.Event) error {
+	if err := w.sender.connect(ctx); err != nil {
+		return err
+	}
+	if age := w.service.options.Clock.Now().Sub(event.Time); event.Alert != nil && age <= api.StaleAge {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, max(api.StaleAge-age, minAttemptTimeout))
+		defer cancel()
+	}
+	var outgoing message
+	data, err := w.service.options.EncodeData(event)
+	if err == nil {
+		outgoing, err = buildMessage(event, w.service.options.GetSite(event), data)
+	}
+	if err != nil {
+		return errors.Join(errRejected, err)
+	}
+	return w.sender.sendMessage(ctx, outgoing)
 }
 
 func (w *worker) recordFailure(err error) {

@@ -1,13 +1,18 @@
 package output
 
 import (
+	"context"
+	"encoding/json"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/testutil/clocktest"
 )
 
 func TestOnlyAnAlertThatMatchesASentOneIsOmitted(t *testing.T) {
@@ -20,4 +25,40 @@ func TestOnlyAnAlertThatMatchesASentOneIsOmitted(t *testing.T) {
 		}))
 	}
 	require.Equal(t, []bool{true, false, true, true}, sent)
+}
+
+// delayedSender cannot connect until connectTime, and cannot send until sendTime.
+type delayedSender struct {
+	sender
+	connectTime, sendTime time.Time
+	body                  string
+}
+
+func (s *delayedSender) connect(ctx context.Context) error {
+	concurrency.Sleep(ctx, time.Until(s.connectTime))
+	return ctx.Err()
+}
+
+func (s *delayedSender) sendMessage(ctx context.Context, outgoing message) error {
+	concurrency.Sleep(ctx, time.Until(s.sendTime))
+	s.body = string(outgoing.body)
+	return ctx.Err()
+}
+
+func TestAlertThatAgesDuringAnAttemptIsSentAsStale(t *testing.T) {
+	for _, connectDelay := range []time.Duration{0, 8 * time.Second} {
+		clocktest.Run(t, func(t *testing.T) {
+			receiver := &delayedSender{connectTime: time.Now().Add(connectDelay), sendTime: time.Now().Add(8 * time.Second)}
+			options := Options{GetSite: func(*cluster.Event) string { return "" }}
+			options.Clock = clock.New()
+			options.EncodeData = func(event *cluster.Event) ([]byte, error) {
+				return json.Marshal(api.Alert{Stale: options.Clock.Now().Sub(event.Time) > api.StaleAge})
+			}
+			w := &worker{sender: receiver, service: &Service{options: options}}
+			queue := newDispatcher(t.Context(), w.encodeAndSend, nil)
+			queue.addMessage(&cluster.Event{Time: options.Clock.Now().Add(-5 * time.Second), Alert: &cluster.Alert{}}, func() {})
+			queue.wait()
+			require.Contains(t, receiver.body, `"stale":true`)
+		})
+	}
 }
