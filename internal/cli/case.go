@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"fmt"
@@ -9,7 +10,11 @@ import (
 	"net/http"
 	"net/url"
 	"path/filepath"
+	"strconv"
 	"strings"
+
+	"github.com/cenkalti/backoff/v5"
+	"github.com/google/renameio/v2"
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/api/apiclient"
@@ -19,23 +24,32 @@ import (
 // exportCase writes one zip file, which gets its name only after it has been verified.
 func (c *ExportCommand) exportCase(ctx context.Context, s *Session, query url.Values, key ed25519.PublicKey) error {
 	query.Set("camera", c.Camera)
-	response, err := s.Open(ctx, "/case.zip", query)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	_, parameters, _ := mime.ParseMediaType(response.Header.Get("Content-Disposition"))
+	download := resumableDownload{client: s.Client, path: "/case.zip", query: query, offsetParameter: "offset"}
 	path := strings.TrimSuffix(c.Output, ".zip") + ".zip"
-	if c.isOutputDirectory() {
-		path = filepath.Join(c.Output, filepath.Base(parameters["filename"]))
+	var file *renameio.PendingFile
+	err := download.receiveAll(ctx, func(response *http.Response) (err error) {
+		if file == nil {
+			query.Set("end", cmp.Or(response.Header.Get(api.EndTimeHeader), query.Get("end")))
+			if _, parameters, _ := mime.ParseMediaType(response.Header.Get("Content-Disposition")); c.isOutputDirectory() {
+				path = filepath.Join(c.Output, filepath.Base(parameters["filename"]))
+			}
+			if file, err = c.createFile(path); err != nil {
+				return backoff.Permanent(err)
+			}
+		}
+		download.offset, _ = strconv.ParseInt(response.Header.Get(api.OffsetHeader), 10, 64)
+		if err := file.Truncate(download.offset); err != nil {
+			return err
+		}
+		size, err := io.Copy(io.NewOffsetWriter(file, download.offset), response.Body)
+		download.offset += size
+		return err
+	})
+	if file != nil {
+		defer func() { _ = file.Cleanup() }()
 	}
-	file, err := c.createFile(path)
 	if err != nil {
 		return err
-	}
-	defer func() { _ = file.Cleanup() }()
-	if _, err := io.Copy(file, response.Body); err != nil {
-		return fmt.Errorf("the gateway could not complete the export, and no file was written: repeat the command (%w)", err)
 	}
 	verified, err := evidence.VerifyCase(file.Name(), key)
 	if err != nil {

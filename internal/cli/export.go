@@ -2,13 +2,17 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -16,6 +20,7 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"golang.org/x/term"
 
+	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/api/apiclient"
 	"github.com/faircam/faircam/internal/api/evidence"
 )
@@ -48,16 +53,8 @@ func (c *ExportCommand) Run(ctx context.Context, s *Session) error {
 	if strings.Contains(c.Camera, ",") {
 		return c.exportCase(ctx, s, query, key)
 	}
-	download := &evidenceDownload{ctx: ctx, session: s, camera: c.Camera, query: query}
-	defer download.close()
-	if err := download.openResponse(); err != nil {
-		return err
-	}
-	result, err := c.saveParts(download, key)
-	download.progress.finish(err)
-	if errors.Is(err, io.ErrUnexpectedEOF) {
-		return fmt.Errorf("the gateway could not complete the export, and no file was written: repeat the command (%w)", err)
-	} else if err != nil {
+	result, err := c.exportCamera(ctx, s, query, key)
+	if err != nil {
 		return err
 	}
 	if s.asJSON {
@@ -67,29 +64,58 @@ func (c *ExportCommand) Run(ctx context.Context, s *Session) error {
 	return printManifest(result.Manifest)
 }
 
-func (c *ExportCommand) saveParts(download *evidenceDownload, key ed25519.PublicKey) (result exportResult, err error) {
-	result.VideoFile = c.chooseVideoPath(download.part.FileName())
-	result.ManifestFile = getManifestPath(result.VideoFile)
-	var files [2]*renameio.PendingFile
-	for index, path := range []string{result.VideoFile, result.ManifestFile} {
-		if files[index], err = c.createFile(path); err != nil {
-			return result, err
+func (c *ExportCommand) exportCamera(ctx context.Context, s *Session, query url.Values,
+	key ed25519.PublicKey) (result exportResult, err error) {
+	var files []*renameio.PendingFile
+	defer func() {
+		for _, file := range files {
+			_ = file.Cleanup()
 		}
-		defer func() { _ = files[index].Cleanup() }()
+	}()
+	var video *bufio.Writer
+	digester := evidence.NewDigester()
+	openVideo := func(name string) (io.Writer, error) {
+		if video != nil {
+			return video, nil
+		}
+		result.VideoFile = c.chooseVideoPath(name)
+		result.ManifestFile = getManifestPath(result.VideoFile)
+		for _, path := range []string{result.VideoFile, result.ManifestFile} {
+			file, err := c.createFile(path)
+			if err != nil {
+				return nil, err
+			}
+			files = append(files, file)
+		}
+		video = bufio.NewWriterSize(io.MultiWriter(files[0], digester), downloadBufferSize)
+		return video, nil
 	}
-	videoFile, manifestFile, digester := files[0], files[1], evidence.NewDigester()
-	video := bufio.NewWriterSize(io.MultiWriter(videoFile, digester), downloadBufferSize)
-	if _, err := video.ReadFrom(download); err != nil {
+	download := resumableDownload{
+		client: s.Client, path: apiclient.BuildPath("cameras", c.Camera, "evidence"), query: query,
+		offsetParameter: "video_offset",
+	}
+	var progress *downloadProgress
+	var manifest []byte
+	err = download.receiveAll(ctx, func(response *http.Response) (err error) {
+		if progress == nil {
+			estimatedSize, _ := strconv.ParseInt(response.Header.Get(api.EstimatedSizeHeader), 10, 64)
+			progress = newDownloadProgress(estimatedSize)
+		}
+		manifest, err = download.receiveParts(response, progress, openVideo)
+		return err
+	})
+	if progress != nil {
+		progress.finish(err)
+	}
+	if err != nil {
 		return result, err
 	}
 	if err := video.Flush(); err != nil {
 		return result, err
 	}
-	part, err := download.parts.NextRawPart()
+	videoFile, manifestFile := files[0], files[1]
+	result.Manifest, err = evidence.ReadManifest(io.TeeReader(bytes.NewReader(manifest), manifestFile), key)
 	if err != nil {
-		return result, err
-	}
-	if result.Manifest, err = evidence.ReadManifest(io.TeeReader(part, manifestFile), key); err != nil {
 		return result, err
 	}
 	if err := result.Manifest.CheckVideo(digester.GetDigest()); err != nil {

@@ -4,72 +4,96 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"io/fs"
 	"mime"
 	"mime/multipart"
+	"net/http"
 	"net/url"
 	"strconv"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
 
-	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/api/apiclient"
+	"github.com/faircam/faircam/internal/base/concurrency"
 )
 
-// resumeTimeout is how long an interrupted export looks for a gateway that continues it.
-const resumeTimeout = time.Minute
+const (
+	// resumeTimeout is how long an interrupted export looks for a gateway that continues it.
+	resumeTimeout = time.Minute
+	// minRereadRate is the lowest expected rate, in bytes a second, at which a gateway reads the part that it omits.
+	minRereadRate = 5 << 20
+)
 
-// evidenceDownload reads an export's video, and continues it after an interruption. The manifest's hash covers the
-// whole video, so a recording that changed in between fails the verification.
-type evidenceDownload struct {
-	ctx      context.Context
-	session  *Session
-	camera   string
-	query    url.Values
-	progress *downloadProgress
-
-	body  io.Closer
-	parts *multipart.Reader
-	part  *multipart.Part
-	// The current response began at openedOffset.
-	offset, openedOffset int64
+// resumableDownload continues an export after interruptions. The manifest's hash covers the whole video, so a recording
+// that changed in between fails the verification.
+type resumableDownload struct {
+	client                *apiclient.Client
+	path, offsetParameter string
+	query                 url.Values
+	// offset is the number of bytes that the receiver has stored.
+	offset int64
 }
 
-func (d *evidenceDownload) openResponse() error {
-	d.close()
-	d.query.Set("video_offset", strconv.FormatInt(d.offset, 10))
-	//nolint:bodyclose // d.close closes it.
-	response, err := d.session.Open(d.ctx, apiclient.BuildPath("cameras", d.camera, "evidence"), d.query)
+// receiveAll passes responses to receive until it succeeds, fails to write a file or returns a backoff.PermanentError.
+func (d *resumableDownload) receiveAll(ctx context.Context, receive func(*http.Response) error) error {
+	policy, furthestOffset := backoff.NewExponentialBackOff(), int64(-1)
+	var deadline time.Time
+	for hasStarted := false; ; {
+		err := d.receiveResponse(ctx, func(response *http.Response) error {
+			hasStarted = true
+			return receive(response)
+		})
+		_, isPermanent := errors.AsType[*backoff.PermanentError](err)
+		_, isLocal := errors.AsType[*fs.PathError](err)
+		status := apiclient.GetStatusCode(err)
+		if err == nil || !hasStarted || isPermanent || isLocal || status != 0 && status < http.StatusInternalServerError {
+			return err
+		}
+		if d.offset > furthestOffset {
+			furthestOffset, deadline = d.offset, time.Now().Add(resumeTimeout)
+			policy.Reset()
+		}
+		if time.Now().After(deadline) || !concurrency.Sleep(ctx, min(policy.NextBackOff(), time.Until(deadline))) {
+			return fmt.Errorf("the gateway could not complete the export, and no file was written: repeat the command (%w)", err)
+		}
+	}
+}
+
+func (d *resumableDownload) receiveResponse(ctx context.Context, receive func(*http.Response) error) error {
+	client := d.client.WithExtraTimeout(time.Duration(d.offset/minRereadRate) * time.Second)
+	defer client.Close()
+	d.query.Set(d.offsetParameter, strconv.FormatInt(d.offset, 10))
+	response, err := client.Open(ctx, d.path, d.query)
 	if err != nil {
 		return err
 	}
-	if d.progress == nil {
-		estimatedSize, _ := strconv.ParseInt(response.Header.Get(api.EstimatedSizeHeader), 10, 64)
-		d.progress = newDownloadProgress(estimatedSize)
-	}
+	defer response.Body.Close()
+	return receive(response)
+}
+
+// receiveParts appends the video of one response to the writer that openVideo returns, and returns the manifest.
+func (d *resumableDownload) receiveParts(response *http.Response, progress io.Writer,
+	openVideo func(name string) (io.Writer, error)) ([]byte, error) {
 	_, parameters, _ := mime.ParseMediaType(response.Header.Get("Content-Type"))
-	d.body, d.openedOffset = response.Body, d.offset
-	d.parts = multipart.NewReader(bufio.NewReaderSize(io.TeeReader(response.Body, d.progress), downloadBufferSize),
+	parts := multipart.NewReader(bufio.NewReaderSize(io.TeeReader(response.Body, progress), downloadBufferSize),
 		parameters["boundary"])
-	d.part, err = d.parts.NextRawPart()
-	return err
-}
-
-func (d *evidenceDownload) Read(output []byte) (int, error) {
-	size, err := d.part.Read(output)
-	d.offset += int64(size)
-	if err == nil || errors.Is(err, io.EOF) || d.offset == d.openedOffset {
-		return size, err
+	part, err := parts.NextRawPart()
+	if err != nil {
+		return nil, err
 	}
-	_, err = backoff.Retry(d.ctx, func() (any, error) {
-		return nil, d.openResponse()
-	}, backoff.WithMaxElapsedTime(resumeTimeout))
-	return size, err
-}
-
-func (d *evidenceDownload) close() {
-	if d.body != nil {
-		_ = d.body.Close()
+	video, err := openVideo(part.FileName())
+	if err != nil {
+		return nil, backoff.Permanent(err)
 	}
+	size, err := io.Copy(video, part)
+	if d.offset += size; err != nil {
+		return nil, err
+	}
+	if part, err = parts.NextRawPart(); err != nil {
+		return nil, err
+	}
+	return io.ReadAll(part)
 }

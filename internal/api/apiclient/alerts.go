@@ -29,6 +29,7 @@ func (c *Client) ReopenAlert(ctx context.Context, id, note string) (api.Alert, e
 
 // updateAlert sends an idempotency key, so that a retry on another gateway stores no second update.
 func (c *Client) updateAlert(ctx context.Context, id, action, note string) (api.Alert, error) {
+	ctx = context.WithValue(ctx, idempotentKey{}, true)
 	return Fetch[api.Alert](ctx, c, http.MethodPost, BuildPath("alerts", id, action), nil,
 		api.AlertNote{Note: note, IdempotencyKey: rand.Text()})
 }

@@ -13,6 +13,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"os"
 	"strings"
@@ -40,7 +41,7 @@ type Options struct {
 	Token string
 	// CAFile is a PEM file with certificates to trust in addition to the system's.
 	CAFile string
-	// ResponseTimeout bounds the wait for a reply's headers. The default is 60 s.
+	// ResponseTimeout bounds the wait for a reply's headers, and for each part of its body. The default is 60 s.
 	ResponseTimeout time.Duration
 	// DialContext opens connections. The default uses TCP with a timeout of 3 s.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
@@ -50,8 +51,8 @@ type Options struct {
 type Client struct {
 	urls         []string
 	token        string
-	httpClient   *http.Client
-	gatewayIndex atomic.Int64
+	transport    *http.Transport
+	gatewayIndex *atomic.Int64
 }
 
 // New validates options and returns a client. It opens no connection.
@@ -59,7 +60,7 @@ func New(options Options) (*Client, error) {
 	if len(options.URLs) == 0 {
 		return nil, errors.New("no gateway URL: set FAIRCAM_URL, such as http://127.0.0.1:8080")
 	}
-	client := &Client{token: strings.TrimSpace(options.Token)}
+	client := &Client{token: strings.TrimSpace(options.Token), gatewayIndex: &atomic.Int64{}}
 	for _, rawURL := range options.URLs {
 		parsed, err := url.Parse(strings.TrimSpace(rawURL))
 		if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
@@ -77,15 +78,19 @@ func New(options Options) (*Client, error) {
 	if options.DialContext == nil {
 		options.DialContext = (&net.Dialer{Timeout: dialTimeout}).DialContext
 	}
-	client.httpClient = &http.Client{Transport: &http.Transport{
+	handshakeTimeout := options.ResponseTimeout
+	if len(client.urls) > 1 { // The kernel of a paused gateway still accepts connections.
+		handshakeTimeout = min(handshakeTimeout, dialTimeout)
+	}
+	client.transport = &http.Transport{
 		DialContext:           options.DialContext,
 		TLSClientConfig:       tlsConfig,
-		TLSHandshakeTimeout:   options.ResponseTimeout,
+		TLSHandshakeTimeout:   handshakeTimeout,
 		ResponseHeaderTimeout: options.ResponseTimeout,
 		MaxIdleConnsPerHost:   maxIdleConnections,
 		IdleConnTimeout:       time.Minute,
 		ReadBufferSize:        64 << 10,
-	}}
+	}
 	return client, nil
 }
 
@@ -108,7 +113,7 @@ func loadTLSConfig(caFile string) (*tls.Config, error) {
 }
 
 // Close closes the idle connections.
-func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+func (c *Client) Close() { c.transport.CloseIdleConnections() }
 
 // GetURL returns the URL of the gateway in use.
 func (c *Client) GetURL() string { return c.urls[c.gatewayIndex.Load()] }
@@ -145,10 +150,27 @@ func (c *Client) Open(ctx context.Context, path string, query url.Values) (*http
 	return c.send(ctx, http.MethodGet, appendQuery(path, query), http.Header{}, nil)
 }
 
-// send tries each gateway once. POST is not idempotent, so it moves on only when it was never sent.
+// WithExtraTimeout returns a client that waits longer for each reply. The caller closes it.
+func (c *Client) WithExtraTimeout(extra time.Duration) *Client {
+	derived := *c
+	derived.transport = c.transport.Clone()
+	derived.transport.ResponseHeaderTimeout += extra
+	return &derived
+}
+
+// idempotentKey marks the context of a POST that may be repeated.
+type idempotentKey struct{}
+
+// send tries each gateway once. A POST that is not idempotent moves on only if it had no connection.
 func (c *Client) send(ctx context.Context, method, target string, header http.Header, body []byte) (*http.Response,
 	error) {
 	var failures []error
+	var mayHaveApplied atomic.Bool
+	if method == http.MethodPost && ctx.Value(idempotentKey{}) == nil {
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+			GotConn: func(httptrace.GotConnInfo) { mayHaveApplied.Store(true) },
+		})
+	}
 	for range c.urls {
 		index := c.gatewayIndex.Load()
 		response, err := c.sendTo(ctx, index, method, target, header, body)
@@ -157,8 +179,7 @@ func (c *Client) send(ctx context.Context, method, target string, header http.He
 		}
 		c.skipGateway(index)
 		failures = append(failures, err)
-		if networkError, ok := errors.AsType[*net.OpError](err); method == http.MethodPost &&
-			(!ok || networkError.Op != "dial") {
+		if mayHaveApplied.Load() {
 			break
 		}
 	}
@@ -175,10 +196,13 @@ func (c *Client) sendTo(ctx context.Context, index int64, method, target string,
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
 	}
-	response, err := c.httpClient.Do(request)
+	ctx, cancel := context.WithCancelCause(ctx)
+	response, err := (&http.Client{Transport: c.transport}).Do(request.WithContext(ctx))
 	if err != nil {
+		cancel(nil)
 		return nil, err
 	}
+	response.Body = &timedBody{ReadCloser: response.Body, client: c, gatewayIndex: index, cancel: cancel}
 	if response.StatusCode >= http.StatusBadRequest {
 		defer response.Body.Close()
 		return nil, readProblem(response)

@@ -1,9 +1,11 @@
 package apiclient
 
 import (
+	"context"
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -128,4 +130,36 @@ func FuzzTruncatedStreamYieldsAPrefixOfItsEvents(f *testing.F) {
 		truncated := parse(stream[:length])
 		require.Equal(t, parse(stream)[:len(truncated)], truncated)
 	})
+}
+
+func TestPostMovesOnIfItWasNotSentOrIsIdempotent(t *testing.T) {
+	reply := func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "{}") }
+	_, err := startServers(t, abortConnection, reply).AcknowledgeAlert(t.Context(), "id", "")
+	require.NoError(t, err)
+
+	paused := httptest.NewUnstartedServer(nil)
+	defer paused.Close()
+	client, err := New(Options{
+		URLs: []string{"https://" + paused.Listener.Addr().String(), startServers(t, reply).GetURL()},
+	})
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), defaultResponseTimeout/2)
+	defer cancel()
+	require.NoError(t, client.DrainNode(ctx, "capture-0"))
+}
+
+func TestStalledBodyFailsAndChangesGateway(t *testing.T) {
+	client := startServers(t, func(writer http.ResponseWriter, request *http.Request) {
+		http.NewResponseController(writer).Flush()
+		<-request.Context().Done()
+	}, abortConnection)
+	ctx, cancel := context.WithTimeout(t.Context(), defaultResponseTimeout/2)
+	defer cancel()
+	response, err := client.Open(ctx, "/video", nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	client.transport.ResponseHeaderTimeout = time.Millisecond
+	_, err = io.ReadAll(response.Body)
+	require.ErrorContains(t, err, "sent nothing")
+	require.Equal(t, client.urls[1], client.GetURL())
 }

@@ -25,6 +25,7 @@ const (
 const (
 	CauseNotYetAcknowledged = "not_yet_acknowledged"
 	CauseCodecChanged       = "codec_changed"
+	CauseNotAdmitted        = "not_admitted"
 	CauseNotExported        = "not_exported"
 )
 

@@ -25,6 +25,14 @@ func (s *server) writeAlertClip(call *request, input *AlertPath) error {
 		return err
 	}
 	interval := clock.Interval{Start: event.Time, End: event.Time.Add(alertClipMargin)}
+	if !call.principal.HasAllSites() {
+		if interval, err = s.limitVideoToSites(call, interval); err != nil {
+			return err
+		} else if interval.Start != event.Time {
+			return newProblem(http.StatusForbidden,
+				"the keyframe before alert %q was recorded outside the sites of %s: use its snapshot", event.ID, call.principal.Name)
+		}
+	}
 	return s.streamVideo(call, interval, func(output *bulkWriter) error {
 		start, err := s.library.FindStart(call, event.Camera, interval.Start)
 		if err != nil {

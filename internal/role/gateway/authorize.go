@@ -98,6 +98,11 @@ func (s *server) refreshPrincipal(call *request) error {
 	if call.camera.ID != "" && !principal.HasSite(call.getSite()) {
 		return newSiteProblem(principal, call.camera.ID)
 	}
+	for _, site := range call.touchedSites {
+		if !principal.HasSite(site) {
+			return newProblem(http.StatusForbidden, "%s no longer has site %q: ask an admin for access", principal.Name, site)
+		}
+	}
 	return checkRouteAccess(principal, call.route)
 }
 

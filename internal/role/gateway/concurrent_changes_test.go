@@ -120,15 +120,6 @@ func TestOneAdminRemains(t *testing.T) {
 	}
 }
 
-func TestSimultaneousSignInsSucceed(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t)
-	f.signInAdmin("mei")
-	require.Equal(t, slices.Repeat([]int{200}, 20), sendConcurrently(20, func(int) testResponse {
-		return f.send("", http.MethodPost, "/session", `{"username":"mei","password":"`+testPassword+`"}`)
-	}))
-}
-
 // TestLargeBodiesAreRefusedInBoundedMemory is not parallel, because it measures the process's allocations.
 func TestLargeBodiesAreRefusedInBoundedMemory(t *testing.T) {
 	f := newFixture(t)

@@ -61,12 +61,13 @@ type container struct {
 }
 
 func newZipContainer(output *bulkWriter, baseName string) container {
-	output.call.writer.Header().Set("Content-Disposition", `attachment; filename="`+baseName+`.zip"`)
-	archive := zip.NewWriter(output)
+	return wrapZipWriter(output.call, zip.NewWriter(output), baseName, output.server.env.Clock.Now())
+}
+
+func wrapZipWriter(call *request, archive *zip.Writer, baseName string, modifiedAt clock.Time) container {
+	call.writer.Header().Set("Content-Disposition", `attachment; filename="`+baseName+`.zip"`)
 	return container{archive, func(name string) (io.Writer, error) {
-		return archive.CreateHeader(&zip.FileHeader{
-			Name: name, Method: zip.Store, Modified: output.server.env.Clock.Now().Std(),
-		})
+		return archive.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Store, Modified: modifiedAt.Std()})
 	}}
 }
 

@@ -143,6 +143,12 @@ func (s *server) releaseHold(call *request, input *releaseHoldInput) (*noContent
 	}
 	call.recordedSite = &camera.GetOriginAt(camera.Holds[index].Interval.Start).Site
 	call.auditDetail = describeHold(camera.Holds[index])
+	sites := listRecordedSites(&camera, camera.Holds[index].Interval)
+	if !call.principal.Includes(auth.Grant{Role: call.route.role, Sites: sites}) {
+		return nil, newProblem(http.StatusForbidden,
+			"hold %q also keeps video from outside the sites of %s: ask an admin of all its sites to release it",
+			input.HoldID, call.principal.Name)
+	}
 	return nil, s.control.ReleaseHold(call, camera.ID, input.HoldID)
 }
 

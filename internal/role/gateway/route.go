@@ -65,6 +65,8 @@ type request struct {
 	camera cluster.Camera
 	// recordedSite is the site of the recording or alert that the call reads, if it reads one.
 	recordedSite *string
+	// touchedSites has the site of every recording that the call reads, each of which it needs until it ends.
+	touchedSites []string
 	// alertTime is the capture time of the alert that the path names, if it names one.
 	alertTime clock.Time
 	// link is the scope of the signed link that authenticated the call, if one did.

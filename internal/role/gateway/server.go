@@ -9,6 +9,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
@@ -84,8 +85,9 @@ type server struct {
 	library    *video.Library
 	relays     *live.Relays
 	// rtspAddress has an empty Host without --rtsp-listen.
-	rtspAddress url.URL
-	alertCache  *alertCache
+	rtspAddress    url.URL
+	alertCache     *alertCache
+	servedVersions *lru.Cache[versionKey, string] // ETags of video.mp4
 
 	requestSlots    *slotLimit
 	videoSlots      *slotLimit
@@ -132,6 +134,7 @@ func newServer(env *node.Env, config Config, services dependencies) (*server, er
 		}, []string{"operation", "status"}),
 		errorLogThrottle: rate.Sometimes{Interval: time.Second},
 	}
+	s.servedVersions, _ = lru.New[versionKey, string](servedVersionCount) // fails only for a size below 1
 	s.monitor = monitor.NewCluster(services.control, env.Clock, s.broadcastHealth)
 	s.backgroundTasks = append(s.backgroundTasks, s.monitor.Run, s.auditRetentionFlags)
 	env.Metrics.MustRegister(monitor.NewCollector(s.monitor, s.cameras))

@@ -33,9 +33,20 @@ func (s *server) getEventSite(event *cluster.Event) string { return s.getEventOr
 // getSite returns the site of what the call reads or changes.
 func (r *request) getSite() string { return *cmp.Or(r.recordedSite, &r.camera.Spec.Site) }
 
-// mayReadHold reports whether hold starts while camera was in one of the caller's sites.
+// listRecordedSites returns the sites that camera had in interval. The time before its admission is of the first.
+func listRecordedSites(camera *cluster.Camera, interval clock.Interval) []string {
+	sites := []string{camera.GetOriginAt(interval.Start).Site}
+	for _, period := range camera.ListSitePeriods() {
+		if period.Interval.Overlaps(interval) && !slices.Contains(sites, period.Site) {
+			sites = append(sites, period.Site)
+		}
+	}
+	return sites
+}
+
+// mayReadHold reports whether camera was in one of the caller's sites during any part of hold.
 func (r *request) mayReadHold(camera *cluster.Camera, hold cluster.Hold) bool {
-	return r.principal.HasSite(camera.GetOriginAt(hold.Interval.Start).Site)
+	return r.principal.HasAllSites() || slices.ContainsFunc(listRecordedSites(camera, hold.Interval), r.principal.HasSite)
 }
 
 func (r *request) hasFormerSite(camera *cluster.Camera) bool {
@@ -77,6 +88,7 @@ func (r *request) limitToSites(interval clock.Interval) (limited, period clock.I
 		limited.End = max(min(interval.End, period.End), limited.Start)
 	}
 	r.recordedSite = &r.camera.GetOriginAt(limited.Start).Site
+	r.touchedSites = listRecordedSites(&r.camera, limited)
 	return limited, period, nil
 }
 

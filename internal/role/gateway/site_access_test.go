@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"testing"
 	"time"
@@ -115,5 +116,59 @@ func TestReusedCameraIDGivesNoAccessToTheEarlierCamerasEvents(t *testing.T) {
 	for _, id := range []string{labeled.ID, unlabeled.ID} {
 		require.NotContains(t, timeline.body, id)
 		require.Equal(t, http.StatusForbidden, f.send(west.Token, http.MethodGet, "/alerts/"+id, "").status)
+	}
+}
+
+// moveCamera admits camera a in site east, moves it to west, and returns the times of both.
+func (f *fixture) moveCamera() (admittedAt, movedAt clock.Time) {
+	admittedAt = f.putCamera("a", "east")
+	time.Sleep(3 * frameInterval)
+	f.putCamera("a", "west")
+	camera, _ := f.server.control.GetCamera("a")
+	return admittedAt, camera.SiteHistory[0].Until
+}
+
+func TestHoldAndFrameAcrossAMoveNeedBothSites(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	admittedAt, movedAt := f.moveCamera()
+	f.recordFrames("a", newOpaqueFrames(movedAt.Add(-2*frameInterval), 2*time.Second, 100), 25)
+	f.advanceClock(time.Minute)
+	hold, err := f.client.CreateHold(t.Context(), "a", api.HoldRequest{Start: admittedAt.Std(), End: f.getTime().Std()})
+	require.NoError(t, err)
+	framePath := "/alerts/" + f.storeAlert("a", movedAt.Add(frameInterval)) + "/frame.mp4"
+	for _, sites := range [][]string{{"east"}, {"west"}, {"east", "west"}} {
+		token, expected := f.createToken("admin", sites...).Token, []int{403, 403}
+		if len(sites) == 2 {
+			expected = []int{200, 204}
+		}
+		require.Contains(t, f.send(token, http.MethodGet, "/holds", "").body, hold.ID)
+		require.Equal(t, expected, []int{
+			f.send(token, http.MethodGet, framePath, "").status,
+			f.send(token, http.MethodDelete, "/cameras/a/holds/"+hold.ID, "").status,
+		}, sites)
+	}
+}
+
+func TestExportEndsWhenAnyOfItsSitesIsRemoved(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, func(config *Config) { config.VideoStreamMbps = 0.5 })
+	admittedAt, _ := f.moveCamera()
+	f.recordFrames("a", newOpaqueFrames(admittedAt, 10*time.Second, videoStreamBurst/200), 25)
+	f.advanceClock(time.Minute)
+	putUser := func(sites ...string) {
+		_, err := f.client.PutUser(t.Context(), "ana", api.UserSpec{Role: "viewer", Sites: sites})
+		require.NoError(t, err)
+	}
+	for _, path := range []string{"/case.zip?camera=a", "/cameras/a/video.mp4"} {
+		putUser("east", "west")
+		token, err := f.client.CreateToken(t.Context(), api.TokenRequest{Name: "export", User: "ana"})
+		require.NoError(t, err)
+		response, err := f.newClient(token.Token).Open(t.Context(), path, nil)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		putUser("east")
+		_, err = io.Copy(io.Discard, response.Body)
+		require.ErrorIs(t, err, io.ErrUnexpectedEOF, path)
 	}
 }

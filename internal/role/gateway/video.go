@@ -18,6 +18,7 @@ import (
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 	"github.com/faircam/faircam/internal/role/gateway/gapindex"
 	"github.com/faircam/faircam/internal/role/gateway/video"
+	"github.com/faircam/faircam/internal/videolog"
 )
 
 const (
@@ -70,6 +71,9 @@ func (s *server) parseVideoInterval(call *request, query RangeQuery) (clock.Inte
 func (s *server) parseExportInterval(call *request, query RangeQuery) (clock.Interval, error) {
 	if requested, err := query.parseInterval(); err == nil && requested.End <= s.env.Clock.Now().Add(maxExportWait) {
 		concurrency.Sleep(call, requested.End.Sub(s.env.Clock.Now()))
+		if camera, found := s.control.GetCamera(call.camera.ID); found { // It may have left the caller's sites meanwhile.
+			call.camera = camera
+		}
 	}
 	return s.parseVideoInterval(call, query)
 }
@@ -87,6 +91,20 @@ func (s *server) waitForRecorded(ctx context.Context, cameraID string, interval 
 	}
 }
 
+// checkAcknowledged fails while the camera's owner has video of interval that is not yet readable.
+func (s *server) checkAcknowledged(call *request, interval clock.Interval, coverage videolog.Coverage) error {
+	if coverage.AcknowledgedUntil >= interval.End {
+		return nil
+	}
+	start := max(coverage.AcknowledgedUntil, interval.Start)
+	if live := s.cameras.GetStatus(call, &call.camera); live.IsReported && live.Status.ReceivedUntil > start {
+		return newProblem(http.StatusServiceUnavailable,
+			"the video of camera %q from %s has not reached the record nodes yet: retry, or use that time as end",
+			call.camera.ID, start)
+	}
+	return nil
+}
+
 func (s *server) writeVideo(call *request, input *VideoQuery) error {
 	interval, err := s.parseExportInterval(call, input.RangeQuery)
 	if err != nil {
@@ -94,6 +112,17 @@ func (s *server) writeVideo(call *request, input *VideoQuery) error {
 	}
 	return s.streamVideo(call, interval, func(output *bulkWriter) error {
 		s.waitForRecorded(call, call.camera.ID, interval)
+		requested, _ := input.parseInterval()
+		isFixed := requested.Start != 0 && requested.End == interval.End
+		ctx, cancel := context.WithTimeout(call, defaultRouteTimeout)
+		defer cancel()
+		coverage, err := s.reader.ListRuns(ctx, call.camera.ID, interval)
+		if err == nil && isFixed {
+			err = s.checkAcknowledged(call, interval, coverage)
+		}
+		if err != nil {
+			return err
+		}
 		file, err := s.library.OpenFile(call, call.camera.ID, interval)
 		if errors.Is(err, video.ErrChanged) { // Its first segment has just expired.
 			file, err = s.library.OpenFile(call, call.camera.ID, interval)
@@ -103,8 +132,7 @@ func (s *server) writeVideo(call *request, input *VideoQuery) error {
 		}
 		call.writer.Header().Set("Content-Disposition",
 			`inline; filename="`+buildExportName(call.camera.ID, interval)+`.mp4"`)
-		requested, _ := input.parseInterval()
-		offset, length := writeFileHeader(call, file, requested.Start != 0 && requested.End == interval.End)
+		offset, length := writeFileHeader(call, file, isFixed && s.matchVersion(call, file, interval, coverage))
 		if length == 0 {
 			return nil
 		}
@@ -113,11 +141,11 @@ func (s *server) writeVideo(call *request, input *VideoQuery) error {
 }
 
 // writeFileHeader answers the call's conditions and range, and returns the part of file that must follow. Unless
-// hasFixedInterval, the same URL gives another file later, so a range needs If-Range.
-func writeFileHeader(call *request, file *video.File, hasFixedInterval bool) (offset, length int64) {
+// isSameVersion, the caller may have other bytes from the same URL, so a range needs If-Range.
+func writeFileHeader(call *request, file *video.File, isSameVersion bool) (offset, length int64) {
 	head := call.httpRequest.Clone(call)
 	head.Method = http.MethodHead
-	if strings.Contains(head.Header.Get("Range"), ",") || !hasFixedInterval && head.Header.Get("If-Range") == "" {
+	if strings.Contains(head.Header.Get("Range"), ",") || !isSameVersion && head.Header.Get("If-Range") == "" {
 		head.Header.Del("Range")
 	}
 	call.writer.Header().Set("ETag", file.ETag)

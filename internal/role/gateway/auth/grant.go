@@ -82,6 +82,8 @@ type Principal struct {
 	Owner string
 	Grant
 	subject subject
+	// expiresAt is that of the cookie or link, in Unix milliseconds. It is zero for other credentials.
+	expiresAt int64
 }
 
 // GetTokenID returns the ID of the API token behind the principal, or "" for a password sign-in.

@@ -3,6 +3,8 @@ package auth
 import (
 	"context"
 	"crypto/rand"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 )
@@ -13,6 +15,27 @@ const SessionLifetime = 24 * time.Hour
 // maxPrunedPerCall bounds the expired documents that a call deletes when it adds one. It exceeds one, so that their
 // number falls, and is small, so that the call is quick.
 const maxPrunedPerCall = 4
+
+// These limits keep sign-outs from taking the control state's documents from users, tokens and each other.
+const (
+	maxRevokedSessionCount          = 15000
+	maxRevokedSessionsPerCredential = 1000
+)
+
+// revokedSession is the document of a sign-out.
+type revokedSession struct {
+	Credential subject // without SessionID
+	KeepUntil  time.Time
+}
+
+// UnmarshalJSON also reads the documents of earlier releases, which are only KeepUntil.
+func (r *revokedSession) UnmarshalJSON(data []byte) error {
+	type fields revokedSession
+	if json.Unmarshal(data, &r.KeepUntil) == nil {
+		return nil
+	}
+	return json.Unmarshal(data, (*fields)(r))
+}
 
 var errInvalidSession = fmt.Errorf("%w: the session has ended: sign in again", ErrUnauthenticated)
 
@@ -37,7 +60,7 @@ func (s *Service) AuthenticateSession(cookie string) (Principal, error) {
 	if !valid {
 		return Principal{}, errInvalidSession
 	}
-	return s.resolveSubject(verified.subject)
+	return s.resolveClaims(verified)
 }
 
 // RevokeSession ends the principal's session, and the links created in it, on every gateway.
@@ -45,25 +68,39 @@ func (s *Service) RevokeSession(ctx context.Context, principal Principal) error 
 	if principal.subject.SessionID == "" {
 		return nil
 	}
-	keepUntil := s.now().Add(max(SessionLifetime, MaxLinkLifetime))
-	if err := storeDocument(ctx, s.documents, revokedSessionKind, principal.subject.SessionID, keepUntil, 0); err != nil {
-		return err
+	revoked := revokedSession{
+		Credential: subject{TokenID: principal.subject.TokenID, User: principal.subject.User},
+		KeepUntil:  s.now().Add(max(SessionLifetime, MaxLinkLifetime)),
 	}
-	s.pruneRevokedSessions(ctx)
-	return nil
+	totalCount, ownCount := s.pruneRevokedSessions(ctx, revoked.Credential)
+	if totalCount >= maxRevokedSessionCount || ownCount >= maxRevokedSessionsPerCredential {
+		return fmt.Errorf("%w: the cluster stores %d sign-outs, %d of them of this credential: change the password or "+
+			"replace the token instead", ErrLimitReached, totalCount, ownCount)
+	}
+	return storeDocument(ctx, s.documents, revokedSessionKind, principal.subject.SessionID, revoked, 0)
 }
 
-// pruneRevokedSessions stops at the first error: the next sign-out continues.
-func (s *Service) pruneRevokedSessions(ctx context.Context) {
+// pruneRevokedSessions deletes some obsolete sign-outs, and counts the others and those of credential.
+func (s *Service) pruneRevokedSessions(ctx context.Context, credential subject) (totalCount, ownCount int) {
 	prunedCount := 0
 	for _, key := range s.documents.ListKeys(revokedSessionKind) {
-		if keepUntil, _, found := loadDocument[time.Time](s.documents, revokedSessionKind, key); !found ||
-			s.now().Before(keepUntil) {
-			continue
-		}
-		prunedCount++
-		if s.deleteDocument(ctx, revokedSessionKind, key) != nil || prunedCount == maxPrunedPerCall {
-			return
+		revoked, _, found := loadDocument[revokedSession](s.documents, revokedSessionKind, key)
+		if !found || !s.isObsolete(revoked) {
+			if totalCount++; revoked.Credential == credential {
+				ownCount++
+			}
+		} else if prunedCount++; prunedCount <= maxPrunedPerCall {
+			_ = s.deleteDocument(ctx, revokedSessionKind, key) // The next sign-out repeats it.
 		}
 	}
+	return totalCount, ownCount
+}
+
+// isObsolete is false while the session's token exists, because such a session can create links that never expire.
+func (s *Service) isObsolete(revoked revokedSession) bool {
+	if s.now().Before(revoked.KeepUntil) {
+		return false
+	}
+	_, err := s.GetToken(revoked.Credential.TokenID)
+	return errors.Is(err, ErrNotFound)
 }

@@ -51,14 +51,23 @@ func (s *Service) AuthenticateLink(signature string) (Principal, LinkScope, erro
 		return Principal{}, LinkScope{}, fmt.Errorf("%w: the link is incomplete or has expired: create a new one",
 			ErrUnauthenticated)
 	}
-	principal, err := s.resolveSubject(verified.subject)
+	principal, err := s.resolveClaims(verified)
 	return principal, verified.Scope, err
 }
 
 // Refresh returns the current access of an earlier principal. Long responses call it periodically,
-// so that they end when their credential is revoked.
+// so that they end when their credential is revoked or expires.
 func (s *Service) Refresh(principal Principal) (Principal, error) {
-	return s.resolveSubject(principal.subject)
+	if principal.expiresAt != 0 && s.now().UnixMilli() >= principal.expiresAt {
+		return Principal{}, fmt.Errorf("%w: the link or the session cookie has expired", ErrUnauthenticated)
+	}
+	return s.resolveClaims(claims{subject: principal.subject, ExpiresAt: principal.expiresAt})
+}
+
+func (s *Service) resolveClaims(verified claims) (Principal, error) {
+	principal, err := s.resolveSubject(verified.subject)
+	principal.expiresAt = verified.ExpiresAt
+	return principal, err
 }
 
 // resolveSubject checks the suspension on both sides of its reads, because one update of the cache can start or end it.

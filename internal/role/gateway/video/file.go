@@ -76,6 +76,9 @@ func (l *Library) OpenFile(ctx context.Context, camera string, interval clock.In
 	return file, nil
 }
 
+// GetStart returns the time of the file's first frame.
+func (f *File) GetStart() clock.Time { return f.origin }
+
 // computeETag identifies the recorded intervals, which determine the segments, since those never change.
 func computeETag(camera string, interval clock.Interval, recorded []clock.Interval) string {
 	return fmt.Sprintf(`"%.16x"`,
