@@ -28,7 +28,7 @@ func (s *server) writeAlertClip(call *request, input *AlertPath) error {
 	if !call.principal.HasAllSites() {
 		if interval, err = s.limitVideoToSites(call, interval); err != nil {
 			return err
-		} else if interval.Start != event.Time {
+		} else if interval.Start > max(event.Time, call.camera.AdmittedAt) {
 			return newProblem(http.StatusForbidden,
 				"the keyframe before alert %q was recorded outside the sites of %s: use its snapshot", event.ID, call.principal.Name)
 		}

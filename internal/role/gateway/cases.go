@@ -30,7 +30,7 @@ func (s *server) addCaseRoutes() {
 		id: "create_case_holds", method: http.MethodPost, path: "/case-holds", role: auth.RoleOperator,
 		status:           http.StatusCreated,
 		servesRecordings: true,
-		summary:          "Keep an interval of up to 64 cameras past retention, as one hold for each that has video",
+		summary:          "Keep an interval of up to 64 cameras past retention, as one hold for each",
 	}, s.createCaseHolds)
 }
 
@@ -168,13 +168,17 @@ func (s *server) createCaseHolds(call *request, input *caseHoldInput) (*jsonRepl
 	}
 	group.Wait()
 	holds = slices.DeleteFunc(holds, func(hold api.Hold) bool { return hold.ID == "" })
+	var omittedIDs []string
 	for index, err := range errs {
-		if err != nil && (len(holds) == 0 || !s.isCertainlyEmpty(calls[index], interval)) {
-			problem := *convertError(err)
-			problem.Detail = fmt.Sprintf("%d of %d cameras are held, but not %q: %s", len(holds), len(calls),
-				calls[index].camera.ID, problem.Detail)
-			return nil, &problem
+		if err != nil {
+			omittedIDs = append(omittedIDs, calls[index].camera.ID)
 		}
+	}
+	if len(omittedIDs) > 0 {
+		problem := *convertError(cmp.Or(errs...))
+		problem.Detail = fmt.Sprintf("%d of %d cameras are held, but not %q: %s", len(holds), len(calls), omittedIDs,
+			problem.Detail)
+		return nil, &problem
 	}
 	return replyWith(api.Page[api.Hold]{Items: holds})
 }

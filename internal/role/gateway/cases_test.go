@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -55,4 +56,21 @@ func TestCaseResumesAtAnyOffset(t *testing.T) {
 		require.GreaterOrEqual(t, omittedSize, min(offset, len(whole)/2))
 		f.verifyCase(whole[:omittedSize] + rest.body)
 	}
+}
+
+func TestCaseHoldNamesEveryOmittedCameraAndCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	start := f.putCamera("a", "")
+	f.recordFrames("a", newOpaqueFrames(start, time.Second, 100), 25)
+	end := min(f.putCamera("b", ""), f.putCamera("c", "")) - 1
+	for range 2 {
+		response := f.send(getAdminToken(), http.MethodPost, "/case-holds",
+			fmt.Sprintf(`{"cameras":["a","b","c"],"start":%q,"end":%q}`, start, end))
+		require.Equal(t, http.StatusUnprocessableEntity, response.status)
+		require.Contains(t, response.body, `1 of 3 cameras are held, but not [\"b\" \"c\"]`)
+	}
+	holds, err := f.client.ListHolds(t.Context(), "")
+	require.NoError(t, err)
+	require.Len(t, holds, 1)
 }

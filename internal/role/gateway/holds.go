@@ -107,8 +107,8 @@ func (s *server) createHold(call *request, input *createHoldInput) (*jsonReply[a
 		ID: strings.ToLower(rand.Text()[:holdIDLength]), Interval: interval, Reason: input.Body.Reason,
 		CreatedBy: call.principal.Name, CreatedAt: s.env.Clock.Now(),
 	}
-	call.auditDetail = describeHold(hold)
-	if err := s.control.PutHold(call, call.camera.ID, hold); err != nil {
+	hold, err := s.putUnlessHeld(call, hold)
+	if call.auditDetail = describeHold(hold); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(call, holdConfirmationTimeout)
@@ -116,6 +116,20 @@ func (s *server) createHold(call *request, input *createHoldInput) (*jsonReply[a
 	stored, found := s.control.WaitForHold(ctx, call.camera.ID, hold.ID)
 	hold.IsPending = !found || stored.IsPending
 	return replyWith(convertHold(call.camera.ID, hold))
+}
+
+// putUnlessHeld stores hold, or returns the one that an earlier attempt of the same request has stored.
+func (s *server) putUnlessHeld(call *request, hold cluster.Hold) (cluster.Hold, error) {
+	camera, err := s.control.FetchCamera(call, call.camera.ID)
+	if err != nil {
+		return hold, err
+	}
+	for _, existing := range camera.Holds {
+		if existing.Interval == hold.Interval && existing.Reason == hold.Reason && existing.CreatedBy == hold.CreatedBy {
+			return existing, nil
+		}
+	}
+	return hold, s.control.PutHold(call, call.camera.ID, hold)
 }
 
 // isCertainlyEmpty is false when in doubt, because refusing a hold can lose evidence.

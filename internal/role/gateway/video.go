@@ -14,6 +14,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media/mp4mux"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 	"github.com/faircam/faircam/internal/role/gateway/gapindex"
@@ -85,10 +86,22 @@ func (s *server) waitForRecorded(ctx context.Context, cameraID string, interval 
 	defer cancel()
 	for s.env.Clock.Now().Sub(interval.End) <= gapindex.InFlightTimeout && interval.Start < interval.End {
 		coverage, err := s.reader.ListRuns(ctx, cameraID, clock.Interval{Start: interval.End - 1, End: interval.End})
-		if err == nil && coverage.AcknowledgedUntil >= interval.End || !concurrency.Sleep(ctx, inFlightPollInterval) {
+		if err == nil && (coverage.AcknowledgedUntil >= interval.End || s.isOffline(ctx, cameraID, coverage)) ||
+			!concurrency.Sleep(ctx, inFlightPollInterval) {
 			return
 		}
 	}
+}
+
+// isOffline reports whether the camera has an open gap, and its owner no video beyond coverage.
+func (s *server) isOffline(ctx context.Context, cameraID string, coverage videolog.Coverage) bool {
+	if s.env.Clock.Now().Sub(coverage.AcknowledgedUntil) <= gapindex.InFlightTimeout {
+		return false
+	}
+	camera, _ := s.control.GetCamera(cameraID)
+	live := s.cameras.GetStatus(ctx, &camera)
+	return live.IsReported && live.Status.State == cluster.CameraOffline &&
+		live.Status.ReceivedUntil <= coverage.AcknowledgedUntil
 }
 
 // checkAcknowledged fails while the camera's owner has video of interval that is not yet readable.

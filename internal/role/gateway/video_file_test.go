@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -17,8 +18,10 @@ import (
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/testutil/mediatest"
+	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 const h264OpenGOP = mediatest.H264BFrames + " -x264-params open-gop=1:b-pyramid=none"
@@ -166,4 +169,62 @@ func TestLinksNameTheProxy(t *testing.T) {
 				&link))
 		require.True(t, strings.HasPrefix(link.HLSURL, "https://soc.example/video/api/v1/cameras/a/live.m3u8?"), link.HLSURL)
 	}
+}
+
+func TestRangeOfAChangedFileNeedsItsVersion(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	start := f.putCamera("a", "")
+	other := f.startGateway(t, "gateway-1")
+	f.advanceClock(time.Minute)
+	other.advanceClock(time.Minute)
+	frames := newOpaqueFrames(start, 3*time.Second, 100)
+	path := fmt.Sprintf("/cameras/a/video.mp4?start=%s&end=%s", start, start.Add(3*time.Second))
+	getStatus := func(gateway *testGateway, byteRange string) int {
+		return gateway.send(getAdminToken(), http.MethodGet, path, "", http.Header{"Range": {byteRange}}).status
+	}
+	f.recordFrames("a", frames[:25], 25)
+	require.Equal(t, http.StatusPartialContent, getStatus(f.testGateway, "bytes=100-"))
+	f.recordFrames("a", frames[50:], 25)
+	require.Equal(t, http.StatusOK, getStatus(f.testGateway, "bytes=100-"))
+
+	epoch, err := f.sender.OpenImport(t.Context(), cluster.Camera{ID: "a"})
+	require.NoError(t, err)
+	var builder segment.Builder
+	for _, frame := range frames[25:50] {
+		builder.AddFrame(frame)
+	}
+	imported := builder.Finish("a", clock.Interval{Start: frames[25].Time, End: frames[50].Time})
+	require.NoError(t, epoch.Append(t.Context(), imported))
+	_, err = epoch.Commit(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, http.StatusOK, getStatus(other, "bytes=100-"))
+	require.Equal(t, http.StatusPartialContent, getStatus(other, "bytes=0-"))
+	require.Equal(t, http.StatusPartialContent, getStatus(other, "bytes=100-"), "a player seeks in its version")
+}
+
+func TestFileWhoseEndIsSpooledIsRefused(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	start := f.putCamera("a", "")
+	f.reportStatus(cluster.CameraStatus{Camera: "a", State: cluster.CameraSpooling, ReceivedUntil: start.Add(time.Minute)})
+	f.recordFrames("a", newOpaqueFrames(start, time.Second, 100), 25)
+	f.advanceClock(time.Minute)
+	for duration, expected := range map[time.Duration]int{time.Second: 200, 2 * time.Second: 503} {
+		path := fmt.Sprintf("/cameras/a/video.mp4?start=%s&end=%s", start, start.Add(duration))
+		waitUntil(t, "the gateway has the owner's status", func() bool { return f.get(path).status == expected })
+	}
+}
+
+func TestPlaybackDoesNotWaitForAnOfflineCamera(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	start := f.putCamera("a", "")
+	f.recordFrames("a", newOpaqueFrames(start, time.Second, 100), 25)
+	f.reportStatus(cluster.CameraStatus{Camera: "a", State: cluster.CameraOffline, ReceivedUntil: start.Add(time.Second)})
+	f.advanceClock(time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), defaultRouteTimeout-time.Second)
+	defer cancel()
+	f.server.waitForRecorded(ctx, "a", clock.Interval{Start: start, End: f.getTime().Add(time.Hour)})
+	require.NoError(t, ctx.Err())
 }
