@@ -98,7 +98,6 @@ func (c *RestoreCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	if err := c.prepare(append(c.Roles, cluster.RoleControl), "", parsed.Model); err != nil {
 		return err
 	}
-	c.NoStart = true
 	generation := pki.NewGeneration(time.Now()) // the machine's name may have been revoked before
 	if err := c.installFirstMachine(ctx, content.Authority, generation, content.Retention); err != nil {
 		return err

@@ -52,7 +52,7 @@ func runProgram(ctx context.Context, name string, arguments ...string) error {
 	return nil
 }
 
-// installNodes writes the files of the machine's roles and starts their nodes.
+// installNodes writes the files of the machine's roles.
 func (o *MachineOptions) installNodes(ctx context.Context, membership enrollment.Membership) error {
 	root := membership.Credentials[o.roles[0]].RootCertificate
 	if installed, err := os.ReadFile(o.getPath(caFileName)); err == nil && string(installed) != root &&
@@ -77,6 +77,10 @@ func (o *MachineOptions) installNodes(ctx context.Context, membership enrollment
 			return fmt.Errorf("install the %s node: %w", role, err)
 		}
 	}
+	return nil
+}
+
+func (o *MachineOptions) startInstalledNodes(ctx context.Context) error {
 	if o.NoStart {
 		return nil
 	}

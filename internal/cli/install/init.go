@@ -13,6 +13,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/enrollment"
 	"github.com/faircam/faircam/internal/cluster/pki"
+	"github.com/faircam/faircam/internal/role/control/consensus"
 )
 
 const adminTokenFileName = "admin-token"
@@ -45,6 +46,16 @@ func (c *InitCommand) Run(ctx context.Context, parsed *kong.Context) error {
 		return err
 	}
 	if err := c.installFirstMachine(ctx, authority, 0, time.Duration(c.Retention)); err != nil {
+		return err
+	}
+	config, _, err := c.loadControlNode()
+	if err != nil {
+		return err
+	}
+	if err := consensus.PermitBootstrap(config.getValue("data-dir")); err != nil {
+		return err
+	}
+	if err := c.startInstalledNodes(ctx); err != nil {
 		return err
 	}
 	result, err := c.buildSummary()

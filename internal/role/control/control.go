@@ -107,6 +107,10 @@ func (s *server) serveMember(ctx context.Context, member *consensus.Member) erro
 	group.Go(func() error { return member.Watch(ctx, replica.applyChanges) })
 	group.Go(func() error { return s.followElections(ctx, replica) })
 	group.Go(func() error {
+		runPeriodically(ctx, consensus.ContactInterval, func() { s.contactPeers(ctx, replica) })
+		return nil
+	})
+	group.Go(func() error {
 		client, err := controlclient.Connect(ctx, s.env.GetControlEnvironment(), controlclient.Options{
 			Capacity: s.env.GetBaseCapacity(), Settings: cluster.Settings{Retention: time.Duration(s.config.Retention)},
 		})
@@ -117,6 +121,13 @@ func (s *server) serveMember(ctx context.Context, member *consensus.Member) erro
 		return err
 	})
 	return group.Wait()
+}
+
+// contactPeers makes a survivor without a leader known to a control node that has lost its disk and its peers' addresses.
+func (s *server) contactPeers(ctx context.Context, replica *replica) {
+	if replica.member.GetLeaderName() == "" {
+		s.manager.ContactPeers(ctx, replica.listControlAddresses())
+	}
 }
 
 // followElections runs a leader while this member is the raft leader.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/role/control/consensus"
 	"github.com/faircam/faircam/internal/testutil/controltest"
 )
 
@@ -117,6 +118,7 @@ func TestControlNodesJoinAndLeave(t *testing.T) {
 func TestControlNodeAnswersBeforeAnyNodeJoins(t *testing.T) {
 	t.Parallel()
 	control := (&controltest.Cluster{}).AddNode(t)
+	require.NoError(t, consensus.PermitBootstrap(control.DataDir))
 	startAndWait(t, control)
 	waitUntil(t, "the node answers", func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)

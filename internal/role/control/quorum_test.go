@@ -139,3 +139,16 @@ func TestSurvivorWithoutALogRecoversTheStateFromViews(t *testing.T) {
 	}
 	c.requireRejoined(survivor, c.Nodes[1:], "after")
 }
+
+func TestEmptyNodeWhoseFlagsNameNoPeerLearnsOfASurvivor(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0, 0)
+	emptied, followers := c.splitControlNodes()
+	followers[0].Stop()
+	emptied.Env.Partition.SetRules(rpc.PartitionRules{BlockTo: []string{followers[1].Name}})
+	waitUntil(t, "there is no leader", func() bool { return !c.Admin.IsConnected() })
+	emptied.Stop()
+	emptied.DataDir, emptied.Control, emptied.Config.InitialCluster = t.TempDir(), []string{emptied.Address}, nil
+	emptied.Start(t)
+	require.ErrorContains(t, recoverQuorum(t, emptied), followers[1].Name+" has a more recent state")
+}

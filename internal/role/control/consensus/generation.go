@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 
 	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/rpc"
@@ -122,31 +123,53 @@ func (m *Manager) recoverQuorum(ctx context.Context, _ rpc.Empty) (rpc.Empty, er
 	return rpc.Empty{}, nil
 }
 
+var errElectionPossible = errors.New("enough control nodes are running to elect a leader: check the network between them")
+
+// checkQuorumIsLost awaits the result of an election that the running control nodes can hold.
 func (m *Manager) checkQuorumIsLost(ctx context.Context) error {
+	for startedAt := time.Now(); ; {
+		err := m.compareWithPeers(ctx)
+		if !errors.Is(err, errElectionPossible) || time.Since(startedAt) > electionTimeout ||
+			!concurrency.Sleep(ctx, pollInterval) {
+			return err
+		}
+	}
+}
+
+func (m *Manager) compareWithPeers(ctx context.Context) error {
+	if !HasCompleteLog(m.env.Config.DataDir) { // It may know only the peers that have contacted it.
+		concurrency.Sleep(ctx, ContactInterval+absenceTimeout-time.Since(m.startedAt))
+	}
 	facts := startFacts{}
-	facts.peers, _ = m.queryPeers(ctx, m.listPeerAddresses())
-	self := m.getPeerState()
+	facts.peers, _ = m.queryPeers(ctx, m.listPeerAddresses(), absenceTimeout)
 	member := m.member.Load()
+	if member != nil && member.generation < m.GetGeneration().Number {
+		member = nil
+	}
 	if member != nil && member.isVoting() && len(member.ListMembers()) == 1 {
-		return nil // A restored control node uses the new generation to stop the members that it replaces.
+		return ctx.Err() // A restore is repeated.
 	}
-	if member != nil && member.hasCaughtUp(ctx) {
-		return fmt.Errorf("the control nodes have a quorum, and %s leads: decommission the lost ones instead",
-			member.GetLeaderName())
+	// A slow read proves nothing. Raft itself gives up a leader that has no quorum.
+	for member != nil && member == m.member.Load() && member.server.Leader() != 0 && concurrency.Sleep(ctx, pollInterval) {
+		if member.hasCaughtUp(ctx) {
+			return fmt.Errorf("the control nodes have a quorum, and %s leads: decommission the lost ones instead",
+				member.GetLeaderName())
+		}
 	}
+	self := m.getPeerState()
 	for _, peer := range facts.peers {
 		if peer.IsLeader {
 			return fmt.Errorf("control node %s leads: check the network between it and this node", peer.Name)
 		}
-		if self.IsVoting && peer.AppliedIndex > self.AppliedIndex || self.IsFresh && !peer.IsFresh {
+		if peer.hasState() && (peer.IsVoting && peer.AppliedIndex > self.AppliedIndex || !self.hasState()) {
 			return fmt.Errorf("control node %s has a more recent state: run this command on its machine", peer.Name)
 		}
 	}
 	facts.peers[m.env.Config.Advertise] = self
 	if facts.hasQuorumWithoutSelf() {
-		return errors.New("enough control nodes are running to elect a leader: check the network between them")
+		return errElectionPossible
 	}
-	return nil
+	return ctx.Err()
 }
 
 // startNewGeneration keeps the state of the local log, if there is a complete one. The leader then recovers what that
@@ -181,21 +204,30 @@ func (m *Manager) labelLog(generation cluster.ControlGeneration) error {
 
 // finishStart removes the files that only an incomplete start needs.
 func (m *Manager) finishStart(member *Member) error {
-	paths := []string{filepath.Join(getDataDirectory(m.env), learnerFile), m.getDiscardedDirectory()}
+	// The previous log must outlast learnerFile in a power failure.
+	if err := removeDurably(filepath.Join(getDataDirectory(m.env), learnerFile)); err != nil {
+		return err
+	}
+	paths := []string{m.getDiscardedDirectory(), filepath.Join(m.env.Config.DataDir, bootstrapFile)}
 	if member.generation == m.GetGeneration().Number {
 		paths = append(paths, filepath.Join(m.env.Config.DataDir, recoveryFile))
 	}
 	var err error
 	for _, path := range paths {
-		err = errors.Join(err, os.RemoveAll(path))
+		err = errors.Join(err, removeDurably(path))
 	}
 	return err
+}
+
+func removeDurably(path string) error {
+	return errors.Join(os.RemoveAll(path), vfs.OS{}.SyncDirectory(filepath.Dir(path)))
 }
 
 // announceGeneration stops any member of an earlier generation at addresses.
 func (m *Manager) announceGeneration(ctx context.Context, addresses []string) {
 	if generation := m.GetGeneration(); generation.Number != 0 {
-		callPeers(ctx, slices.DeleteFunc(slices.Clone(addresses), m.isOwnAddress), func(ctx context.Context, address string) {
+		addresses = slices.DeleteFunc(slices.Clone(addresses), m.isOwnAddress)
+		callPeers(ctx, addresses, queryTimeout, func(ctx context.Context, address string) {
 			_, _ = announceMethod.Call(ctx, m.env.Client, address, generation) // The next call of Maintain repeats it.
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -30,6 +31,8 @@ const (
 	// MaintenanceInterval is the time between calls of Manager.Maintain.
 	MaintenanceInterval = 200 * time.Millisecond
 	fullQueryInterval   = 10 * time.Second
+	// ContactInterval is the time between calls of Manager.ContactPeers.
+	ContactInterval = time.Second
 )
 
 // peerState is what a control node tells another that is starting.
@@ -46,7 +49,11 @@ type peerState struct {
 	// Generation is the highest that the node has seen. The other fields are zero while its log is from an earlier one.
 	Generation   cluster.ControlGeneration `cbor:"Generation,omitzero"`
 	AppliedIndex uint64                    `cbor:"AppliedIndex,omitempty"`
+	// HasNoLog is the inverse of HasCompleteLog, in any generation. A node before cluster.FormatVersion2 omits it.
+	HasNoLog bool `cbor:"HasNoLog,omitempty"`
 }
+
+func (s peerState) hasState() bool { return !s.HasNoLog && !s.IsFresh }
 
 // Manager starts this node's etcd member safely, and lets other control nodes join.
 type Manager struct {
@@ -57,6 +64,7 @@ type Manager struct {
 	member         atomic.Pointer[Member]
 	peerAddresses  sync.Map // RPC addresses of the other control nodes, as keys
 	joinMutex      sync.Mutex
+	startedAt      time.Time
 
 	generation      atomic.Pointer[cluster.ControlGeneration]
 	generationMutex sync.Mutex // serializes the writes of generation
@@ -73,7 +81,7 @@ func NewManager(env *node.Env, config Config, mayJoin func(name string) bool) (*
 	if err != nil {
 		return nil, err
 	}
-	m := &Manager{env: env, config: config, initialMembers: initialMembers, mayJoin: mayJoin}
+	m := &Manager{env: env, config: config, initialMembers: initialMembers, mayJoin: mayJoin, startedAt: time.Now()}
 	if env.Credentials.Authority == nil {
 		return nil, errors.New("--credentials are not those of a control node")
 	}
@@ -123,6 +131,7 @@ func (m *Manager) exchangeState(_ context.Context, addresses []string) (peerStat
 
 func (m *Manager) getPeerState() peerState {
 	state := peerState{Name: m.env.Config.Name, HasPeerFlags: hasPeerFlags(m.env), Generation: m.GetGeneration()}
+	state.HasNoLog = !HasCompleteLog(m.env.Config.DataDir)
 	member := m.member.Load()
 	if member == nil || member.generation < state.Generation.Number {
 		state.IsFresh = !m.hasLog() && state.Generation.Number == 0
@@ -132,11 +141,7 @@ func (m *Manager) getPeerState() peerState {
 	// With pre-vote, the term leaves 1 only when a quorum is present.
 	state.IsVoting, state.IsLeader = member.isVoting(), member.IsLeader()
 	state.IsFresh = state.IsVoting && member.server.Term() <= 1
-	for _, isVoter := range member.ListMembers() {
-		if isVoter {
-			state.VoterCount++
-		}
-	}
+	state.VoterCount = member.countVoters()
 	return state
 }
 
@@ -178,7 +183,7 @@ func (m *Manager) addLearner(ctx context.Context, peerAddress string) (map[strin
 }
 
 // Maintain does the leader's periodic work. It promotes learners that have caught up, and contacts the
-// control nodes whose flags name no peer, so that one which loses its disk does not create a new cluster.
+// control nodes whose flags name no peer, so that one which loses its disk finds the cluster.
 func (m *Manager) Maintain(ctx context.Context, controlAddresses []string) {
 	m.addPeerAddresses(controlAddresses)
 	member := m.member.Load()
@@ -196,19 +201,28 @@ func (m *Manager) Maintain(ctx context.Context, controlAddresses []string) {
 		return m.hasPeerFlags[address]
 	})
 	m.announceGeneration(ctx, addresses)
-	states, _ := m.queryPeers(ctx, addresses)
+	states, _ := m.queryPeers(ctx, addresses, queryTimeout)
 	for address, state := range states {
 		m.hasPeerFlags[address] = state.HasPeerFlags
 	}
 }
 
+// ContactPeers exchanges the generation and the known addresses with the control nodes at addresses.
+func (m *Manager) ContactPeers(ctx context.Context, addresses []string) {
+	m.announceGeneration(ctx, addresses)
+	states, _ := m.queryPeers(ctx, addresses, queryTimeout)
+	m.addPeerAddresses(slices.Collect(maps.Keys(states)))
+}
+
 // queryPeers returns the state of each other control node that answers, by RPC address, and the errors of the rest. It
 // adopts their generations. A node of an earlier generation counts as one that is starting.
-func (m *Manager) queryPeers(ctx context.Context, addresses []string) (states map[string]peerState, failures []error) {
+func (m *Manager) queryPeers(ctx context.Context, addresses []string,
+	timeout time.Duration) (states map[string]peerState, failures []error) {
 	knownAddresses := append(m.listPeerAddresses(), m.env.Config.Advertise)
 	var mutex sync.Mutex
 	states, names := map[string]peerState{}, map[string]bool{m.env.Config.Name: true}
-	callPeers(ctx, slices.DeleteFunc(slices.Clone(addresses), m.isOwnAddress), func(ctx context.Context, address string) {
+	addresses = slices.DeleteFunc(slices.Clone(addresses), m.isOwnAddress)
+	callPeers(ctx, addresses, timeout, func(ctx context.Context, address string) {
 		state, err := exchangeStateMethod.Call(ctx, m.env.Client, address, knownAddresses)
 		if err == nil && state.Generation.Number > m.GetGeneration().Number {
 			err = m.ObserveGeneration(state.Generation)
@@ -223,7 +237,7 @@ func (m *Manager) queryPeers(ctx context.Context, addresses []string) (states ma
 	})
 	for address, state := range states {
 		if state.Generation.Number < m.GetGeneration().Number {
-			states[address] = peerState{Name: state.Name}
+			states[address] = peerState{Name: state.Name, HasNoLog: !state.hasState()}
 		}
 	}
 	return states, failures
@@ -231,9 +245,10 @@ func (m *Manager) queryPeers(ctx context.Context, addresses []string) (states ma
 
 func (m *Manager) isOwnAddress(address string) bool { return address == m.env.Config.Advertise }
 
-// callPeers runs call for all addresses at once, and returns when all have finished or queryTimeout has passed.
-func callPeers(ctx context.Context, addresses []string, call func(ctx context.Context, address string)) {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+// callPeers runs call for all addresses at once, and returns when all have finished or timeout has passed.
+func callPeers(ctx context.Context, addresses []string, timeout time.Duration,
+	call func(ctx context.Context, address string)) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var group sync.WaitGroup
 	for _, address := range addresses {

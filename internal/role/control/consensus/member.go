@@ -4,6 +4,7 @@ package consensus
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -33,6 +34,10 @@ const (
 	maxTransactionBytes = 256 << 20
 	// leaderTransferTimeout bounds the transfer of leadership when a member stops.
 	leaderTransferTimeout = time.Second
+
+	etcdDirectoryName = "etcd"
+	// discardedSuffix marks the directory of the previous log while a learner's is incomplete.
+	discardedSuffix = ".discarded"
 )
 
 // Member is a running etcd member.
@@ -69,6 +74,9 @@ func startMember(env *node.Env, config Config, start memberOptions) (*Member, er
 	options := embed.NewConfig()
 	options.Name, options.Dir = env.Config.Name, getDataDirectory(env)
 	options.InitialCluster, options.ClusterState = strings.Join(initialCluster, ","), start.clusterState
+	if len(start.peers) == 1 { // etcd derives the IDs of a new cluster and its member from this and the peer address.
+		options.InitialClusterToken = rand.Text()
+	}
 	options.ForceNewCluster = start.removesOtherMembers
 	options.ListenPeerUrls = []url.URL{{Scheme: "https", Host: config.PeerListen}}
 	options.AdvertisePeerUrls = []url.URL{{Scheme: "https", Host: config.PeerAdvertise}}
@@ -111,7 +119,9 @@ func startMember(env *node.Env, config Config, start memberOptions) (*Member, er
 	}, nil
 }
 
-func getDataDirectory(env *node.Env) string { return filepath.Join(env.Config.DataDir, "etcd") }
+func getDataDirectory(env *node.Env) string {
+	return filepath.Join(env.Config.DataDir, etcdDirectoryName)
+}
 
 // writePeerCredentials issues the certificate of the peer port, which etcd reads only from files.
 func writePeerCredentials(env *node.Env) (transport.TLSInfo, error) {
@@ -168,10 +178,22 @@ func (m *Member) ListMembers() map[string]bool {
 	return members
 }
 
-// RemoveMember removes the named member, if there is one.
+func (m *Member) countVoters() (count int) {
+	for _, isVoter := range m.ListMembers() {
+		if isVoter {
+			count++
+		}
+	}
+	return count
+}
+
+// RemoveMember removes the named member, if there is one. It refuses the last voter, whose removal makes etcd panic.
 func (m *Member) RemoveMember(ctx context.Context, name string) error {
 	for _, member := range m.server.Cluster().Members() {
 		if member.Name == name {
+			if !member.IsLearner && m.countVoters() == 1 {
+				return fmt.Errorf("etcd member %q is the last voter: undrain it, or join another control node", name)
+			}
 			if _, err := m.server.RemoveMember(ctx, uint64(member.ID)); err != nil {
 				return fmt.Errorf("remove etcd member %q: %w", name, err)
 			}

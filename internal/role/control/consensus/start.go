@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/server/v3/embed"
-	"go.etcd.io/etcd/server/v3/storage/wal"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -22,6 +21,8 @@ const (
 	queryTimeout = 400 * time.Millisecond
 	joinTimeout  = 5 * time.Second
 	pollInterval = 50 * time.Millisecond
+	// absenceTimeout is how long a control node must be silent before an operator's command treats it as lost.
+	absenceTimeout = 3 * time.Second
 	// electionTimeout is how long a starting member waits for running peers to elect a leader without it.
 	electionTimeout = 10 * time.Second
 	// pendingPeerTimeout is how long a starting member waits for slow peers before it trusts its log.
@@ -30,7 +31,11 @@ const (
 	readyTimeout = 15 * time.Second
 )
 
-const recoveryAdvice = "; if most control machines are lost for good, run `faircam recover-quorum` on this one"
+const (
+	recoveryAdvice = "; if most control machines are lost for good, run `faircam recover-quorum` on this one"
+	emptyLogAdvice = "; this node has no control state: start the other control machines or, if all have lost theirs, " +
+		"see \"Lost control machines\" in docs/operate.md"
+)
 
 // errRetry marks a failed start that a later attempt may fix.
 var errRetry = errors.New("control node cannot join yet")
@@ -137,13 +142,13 @@ func (m *Manager) Start(ctx context.Context) (*Member, error) {
 func (m *Manager) collectFacts(ctx context.Context, startedAt time.Time) startFacts {
 	timedOut := time.Since(startedAt) >= m.config.DiscoveryTimeout
 	addresses := m.listPeerAddresses()
-	peers, failures := m.queryPeers(ctx, addresses)
+	peers, failures := m.queryPeers(ctx, addresses, queryTimeout)
 	// Without any answer there is no quorum to join, so waiting delays only a sole voter.
 	isPending := func(err error) bool { return status.Code(err) == codes.DeadlineExceeded || len(peers) == 0 }
 	return startFacts{
 		generation: m.GetGeneration(), isRecoveryPending: m.isRecoveryPending(),
 		peers: peers, hasLog: m.hasCurrentLog(), hasDiscovered: timedOut || len(peers) > 0 && len(peers) == len(addresses),
-		isInitialMember: m.initialMembers[m.env.Config.Name] != "", initialMemberCount: len(m.initialMembers),
+		isInitialMember: m.mayBootstrap(), initialMemberCount: len(m.initialMembers),
 		hasPendingPeer: slices.ContainsFunc(failures, isPending) && time.Since(startedAt) < pendingPeerTimeout,
 	}
 }
@@ -169,8 +174,12 @@ func (m *Manager) executeAction(ctx context.Context, facts startFacts) (*Member,
 		}
 		return startMember(m.env, m.config, memberOptions{peers: m.initialMembers, clusterState: embed.ClusterStateFlagNew})
 	default:
+		advice := recoveryAdvice
+		if !HasCompleteLog(m.env.Config.DataDir) {
+			advice = emptyLogAdvice
+		}
 		return nil, fmt.Errorf("%w: %d other nodes of --control answer, and none is a leader%s", errRetry, len(facts.peers),
-			recoveryAdvice)
+			advice)
 	}
 }
 
@@ -207,11 +216,9 @@ func (m *Manager) isLogIncomplete() bool {
 	return err == nil
 }
 
-func (m *Manager) hasLog() bool {
-	return wal.Exist(filepath.Join(getDataDirectory(m.env), "member", "wal"))
-}
+func (m *Manager) hasLog() bool { return hasWAL(getDataDirectory(m.env)) }
 
-func (m *Manager) getDiscardedDirectory() string { return getDataDirectory(m.env) + ".discarded" }
+func (m *Manager) getDiscardedDirectory() string { return getDataDirectory(m.env) + discardedSuffix }
 
 // hasCaughtUp replaces etcd's ReadyNotify, which takes 7 s longer whenever its one proposal is dropped.
 func (m *Member) hasCaughtUp(ctx context.Context) bool {
