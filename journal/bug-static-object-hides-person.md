@@ -16,3 +16,6 @@ never inherits its report.
 since the plank is drawn over the people and cuts them in two.
 
 **Tests.** `TestObjectHidesNoWalker` (eight scenes, each mirrored), `TestStaysOfDifferentSizesDoNotMatch`.
+
+The first version gave a second alert to someone who had waited and walked on: the leading edge became a new track, which then took the whole
+body. An object now stops being static once the background reappears in a tenth of it (`TestPersonWhoWaitsAndWalksOnAlertsOnce`).

@@ -26,13 +26,7 @@ func (a *Analyzer) retainObject(found *component, isArmed bool) {
 // releaseObject takes an object that is no longer static. One that had rested for maxStillCount pictures becomes
 // background if it is covered or lit differently, and remains an object if it has moved.
 func (m *backgroundModel) releaseObject(object *staticObject) {
-	vacatedCount := 0
-	for position, index := range object.indexes {
-		if m.changed.cells[index] == 0 && m.current.cells[index].computeDistance(object.colors[position]) > m.threshold {
-			vacatedCount++
-		}
-	}
-	if !object.isExpired || 10*vacatedCount >= len(object.cells) {
+	if !object.isExpired || m.hasMoved(object) {
 		return
 	}
 	for position, index := range object.indexes {

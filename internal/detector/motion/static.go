@@ -46,6 +46,17 @@ func (m *backgroundModel) makeStaticObject(found component) (_ staticObject, isS
 	return object, true
 }
 
+// hasMoved reports whether the background has reappeared in a tenth of the object's cells.
+func (m *backgroundModel) hasMoved(object *staticObject) bool {
+	vacatedCount := 0
+	for position, index := range object.indexes {
+		if m.changed.cells[index] == 0 && m.current.cells[index].computeDistance(object.colors[position]) > m.threshold {
+			vacatedCount++
+		}
+	}
+	return 10*vacatedCount >= len(object.cells)
+}
+
 // subtractObject clears the object's unchanged cells in m.changed. It returns false, and changes nothing, once
 // the object has moved, has left or has become background.
 func (m *backgroundModel) subtractObject(object *staticObject) bool {
@@ -65,7 +76,7 @@ func (m *backgroundModel) subtractObject(object *staticObject) bool {
 			}
 		}
 	}
-	if 5*movedColumnCount > 2*len(movedCounts) || 2*foregroundCount < len(object.cells) {
+	if 5*movedColumnCount > 2*len(movedCounts) || 2*foregroundCount < len(object.cells) || m.hasMoved(object) {
 		return false
 	}
 	for position, index := range object.indexes {

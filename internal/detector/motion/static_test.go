@@ -60,3 +60,19 @@ func TestObjectHidesNoWalker(t *testing.T) {
 		}
 	}
 }
+
+func TestPersonWhoWaitsAndWalksOnAlertsOnce(t *testing.T) {
+	for _, width := range []int{24, 60} {
+		for _, step := range []image.Point{{3, 0}, {-8, 0}, {14, 0}, {0, 8}, {-4, -4}} {
+			t.Run(fmt.Sprint(width, step), func(t *testing.T) {
+				t.Parallel()
+				require.Len(t, listEntries(cluster.DetectionOptions{}, 26, func(index int) (scene mediatest.Scene) {
+					if index > 0 {
+						scene.Objects = []image.Rectangle{image.Rect(300, 280-3*width, 300+width, 280).Add(step.Mul(max(index-14, 0)))}
+					}
+					return scene
+				}), 1)
+			})
+		}
+	}
+}

@@ -125,14 +125,16 @@ func (t *Tracker) matchSightings(captureTime clock.Time, sightings []Sighting) [
 // decideEntry reports whether track is a new object, and not a part or the continuation of a reported one.
 func (t *Tracker) decideEntry(captureTime clock.Time, track *Track) bool {
 	for _, other := range t.tracks {
-		if !other.isReported || other.Detection.Box.ComputeOverlap(track.EntryBox) < minSameObjectOverlap {
-			continue
-		}
-		if other.LastSeen == captureTime {
-			if captureTime.Sub(track.firstSeen) < splitDuration {
+		box := other.Detection.Box
+		isAtEntry := box.ComputeOverlap(track.EntryBox) >= minSameObjectOverlap
+		switch {
+		case !other.isReported:
+		case other.LastSeen == captureTime:
+			if isAtEntry && captureTime.Sub(track.firstSeen) < splitDuration {
 				return false
 			}
-		} else if track.canContinue(other) {
+		case (isAtEntry || other.Detection.IsStatic && box.ComputeOverlap(track.Detection.Box) >= minSameObjectOverlap) &&
+			track.canContinue(other):
 			other.isReported, other.EnteredAt, other.successor, track.isReported = false, 0, track, true
 			return false
 		}
