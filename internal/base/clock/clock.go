@@ -1,13 +1,14 @@
 package clock
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
 const (
-	// maxSlew is the largest backward correction that is applied gradually.
+	// maxSlew is the largest correction that is not a Step. A backward one is applied gradually.
 	maxSlew = time.Second
 	// slewDivisor sets the speed of a backward correction: 1 ms for each 20 ms of elapsed time.
 	slewDivisor = 20
@@ -30,6 +31,26 @@ type adjustment struct {
 	slewAmount   time.Duration // subtracted gradually from slewStart
 	errorBound   time.Duration
 	synchronized bool
+	steps        []Step
+}
+
+// Step is a correction that moved a Clock from Before to After at once. Times from its two sides are not comparable.
+type Step struct {
+	Before, After Time
+	// IsInitial marks the first synchronization, before which the Clock did not show the cluster time.
+	IsInitial bool
+}
+
+// GetSize is negative for a backward step.
+func (s Step) GetSize() time.Duration { return s.After.Sub(s.Before) }
+
+// Reading is the state of a Clock at one instant.
+type Reading struct {
+	// Monotonic is the time on a scale that no correction moves. The cluster time is Offset later.
+	Monotonic Time
+	Offset    time.Duration
+	// Steps has every step so far, oldest first. It must not be modified.
+	Steps []Step
 }
 
 func (a *adjustment) getAppliedSlew(elapsed time.Duration) time.Duration {
@@ -45,9 +66,21 @@ func New() *Clock {
 
 // Now returns the current cluster time.
 func (c *Clock) Now() Time {
+	reading := c.GetReading()
+	return reading.Monotonic.Add(reading.Offset)
+}
+
+// GetStartTime returns the cluster time of the call to New. It follows corrections.
+func (c *Clock) GetStartTime() Time { return Time(c.origin.UnixNano()).Add(c.GetReading().Offset) }
+
+// GetReading returns the current state.
+func (c *Clock) GetReading() Reading {
 	current := c.adjustment.Load()
 	elapsed := time.Since(c.origin)
-	return Time(c.origin.UnixNano()).Add(elapsed + current.offset - current.getAppliedSlew(elapsed))
+	return Reading{
+		Monotonic: Time(c.origin.UnixNano()).Add(elapsed), Offset: current.offset - current.getAppliedSlew(elapsed),
+		Steps: current.steps,
+	}
 }
 
 // ErrorBound returns the largest possible difference between Now and the cluster clock, as of the
@@ -70,6 +103,11 @@ func (c *Clock) Adjust(correction, errorBound time.Duration) {
 	elapsed := time.Since(c.origin)
 	next := &adjustment{
 		offset: current.offset - current.getAppliedSlew(elapsed), errorBound: errorBound, synchronized: true,
+		steps: current.steps,
+	}
+	if correction.Abs() > maxSlew {
+		before := Time(c.origin.UnixNano()).Add(elapsed + next.offset)
+		next.steps = append(slices.Clip(current.steps), Step{before, before.Add(correction), !current.synchronized})
 	}
 	if current.synchronized && correction < 0 && correction >= -maxSlew {
 		next.slewStart, next.slewAmount = elapsed, -correction

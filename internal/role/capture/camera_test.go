@@ -83,11 +83,12 @@ func (m cameraModel) getPresentationIndex(index, gopIndex int) int {
 // testSession is one RTSP session of a node, with the product's clock.
 type testSession struct {
 	*testNode
-	receiver *pipeline
-	timing   *mediaclock.Session
-	id       uint32
-	identity *rtspSession
-	held     []heldFrame
+	receiver  *pipeline
+	timing    *mediaclock.Session
+	converter mediaclock.Converter
+	id        uint32
+	identity  *rtspSession
+	held      []heldFrame
 }
 
 type heldFrame struct {
@@ -182,10 +183,16 @@ func (s *testSession) getReceiveDelay() time.Duration { return time.Duration(s.r
 func (s *testSession) deliverFrames(ctx context.Context) {
 	for ; s.timing.IsAnchored() && len(s.held) > 0; s.held = s.held[1:] {
 		next := s.held[0]
-		next.Time, _ = s.timing.AssignTime(next.position)
+		monotonic, _ := s.timing.AssignTime(next.position)
+		var hasStepped bool
+		if next.Time, hasStepped = s.converter.ConvertTime(monotonic, s.env.Clock.GetReading(), next.Keyframe); hasStepped {
+			next.lossBefore = cluster.CauseDiscontinuity
+		}
 		next.PresentationOffset = s.timing.GetPresentationOffset()
 		s.noteReceived(parseIdentity(next.Frame))
-		_ = s.receiver.receiveFrame(ctx, newReceivedFrame(next.Frame, s.timing, s.identity), next.lossBefore)
+		received := newReceivedFrame(next.Frame, s.timing, s.identity)
+		received.clockStepCount = s.converter.GetStepCount()
+		_ = s.receiver.receiveFrame(ctx, received, next.lossBefore)
 	}
 }
 

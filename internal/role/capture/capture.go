@@ -92,6 +92,8 @@ type services struct {
 	counters   *counters
 	// canStoreTimeError is false during an upgrade from a version that cannot read a segment's time error.
 	canStoreTimeError atomic.Bool
+	// clusterTimeAdopted is closed once all held video is dated by the cluster clock. None is stored before.
+	clusterTimeAdopted chan struct{}
 }
 
 // Run captures the cameras that control assigns to this node, until ctx ends.

@@ -37,7 +37,9 @@ type testCluster struct {
 	model   cameraModel
 	seed    uint64
 	// isUpgrading makes the nodes that start next write no time errors.
-	isUpgrading  bool
+	isUpgrading bool
+	// initialSkew, unless zero, makes the nodes that start next unsynchronized, with a clock that is ahead by it.
+	initialSkew  time.Duration
 	sessionCount atomic.Int32
 	lastSession  atomic.Uint32
 	downNodes    sync.Map // by name, to a bool

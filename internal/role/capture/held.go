@@ -49,6 +49,12 @@ type heldSegment struct {
 	next join.Frame
 	// isRing is set for a standby's video, and isOverRate for video above the camera's rate contract.
 	isRing, isOverRate bool
+	// clockStepCount is the number of this process's clock steps that the times include.
+	clockStepCount int
+	// isUnsynchronized means that the times in the body are from a clock that had not reached control. All other
+	// times of the segment are timeShift later.
+	isUnsynchronized bool
+	timeShift        time.Duration
 	// unprovedSince is when the importer first found a gap for it without a proof at either edge, or zero.
 	unprovedSince clock.Time
 	// isEncodingDeferred is set while the segment has passed the encoder without the work, which precedes its storage.
@@ -190,7 +196,7 @@ func (r heldRun) findSegment(index int) int {
 // returns that same buffer if no frame is dropped or moved.
 func (h *heldSegment) buildPart(body *bufferpool.Buffer, part storedPart, times join.TimeMap) (segment.Segment, error) {
 	var timeError time.Duration
-	isUnchanged := part.to-part.from == len(h.frames)
+	isUnchanged := part.to-part.from == len(h.frames) && h.timeShift == 0
 	for index := part.from; index < part.to; index++ {
 		frame := h.getFrame(index)
 		mapped := times.MapTime(frame.Latest)
@@ -205,6 +211,7 @@ func (h *heldSegment) buildPart(body *bufferpool.Buffer, part storedPart, times 
 		}
 		var builder segment.Builder
 		for _, frame := range frames[part.from:part.to] {
+			frame.Time = frame.Time.Add(h.timeShift)
 			presentation := times.MapPresentationTime(frame.Time.Add(frame.PresentationOffset))
 			frame.Time = times.MapTime(frame.Time)
 			frame.PresentationOffset = presentation.Sub(frame.Time)

@@ -155,6 +155,9 @@ func (a *importAttempt) fitGap(ctx context.Context, interval clock.Interval) (_ 
 	if gap.Right, truncatedAt, err = a.neighbors.readRight(ctx, a.listing.Runs, gap.End, &run); err != nil {
 		return nil, err
 	}
+	if gap = a.removeClockSteps(gap, run); gap.Start >= gap.End {
+		return nil, nil
+	}
 	placement := join.Fit(gap, run.Run)
 	switch {
 	case placement.IsEndProved || placement.From >= run.Limit:
@@ -168,7 +171,7 @@ func (a *importAttempt) fitGap(ctx context.Context, interval clock.Interval) (_ 
 	if placement.IsEmpty() {
 		return nil, nil
 	}
-	times := join.NewTimeMap(run.Run, interval, placement)
+	times := join.NewTimeMap(run.Run, gap.Interval, placement)
 	if !times.HasRoom(minFrameInterval) {
 		return nil, nil
 	}

@@ -118,6 +118,9 @@ func (i *importer) importBacklog(b *backlog) {
 
 // importRuns makes one attempt for each run of offered segments, and returns the last reason to wait.
 func (i *importer) importRuns(b *backlog, neighbors *neighborReader) (hasProgress bool, err error) {
+	if !i.hasClusterTimes() {
+		return false, errUnsynchronized
+	}
 	i.slots <- struct{}{}
 	defer func() { <-i.slots }()
 	for first := b.findSegment(0, hasState(stateOffered)); first != nil && i.ctx.Err() == nil; {

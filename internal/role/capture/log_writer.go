@@ -27,7 +27,9 @@ type logWriter struct {
 	predecessor   cluster.Node // zero if the log had no open epoch
 
 	logEnd logEdge
-	last   *heldSegment // the segment that ends at logEnd, if this writer has appended it
+	// extendedAt is a time by which every frame of the log had been captured.
+	extendedAt time.Time
+	last       *heldSegment // the segment that ends at logEnd, if this writer has appended it
 	// lastSerial is that of the last segment that was appended or left to the importer.
 	lastSerial uint64
 	neighbors  *neighborReader // nil unless a join is in progress
@@ -38,7 +40,7 @@ func (p *pipeline) writeLog(ctx context.Context, writer *videolog.Writer, predec
 	takeoverCause cluster.GapCause, inputEnded <-chan struct{}) {
 	w := &logWriter{
 		pipeline: p, writer: writer, takeoverCause: takeoverCause, predecessor: predecessor,
-		logEnd: logEdge{time: writer.PreviousEnd()},
+		logEnd: logEdge{time: writer.PreviousEnd()}, extendedAt: time.Now(),
 	}
 	if writer.GetStatus().AcknowledgedUntil < w.logEnd.time {
 		p.provisionalEnd.store(w.logEnd.time)
@@ -126,7 +128,13 @@ func (w *logWriter) writeSegment(ctx context.Context, held *heldSegment) error {
 func (w *logWriter) fitRun(ctx context.Context, run heldRun) (join.Placement, error) {
 	gap := join.Gap{Interval: clock.Interval{Start: w.logEnd.time, End: clock.MaxTime}}
 	run.OwnStart = w.backlog.locateOwnEdge(run, w.logEnd, true)
-	if placement := join.Fit(gap, run.Run); run.OwnStart.IsKnown || placement.From == run.First {
+	// After a backward step of the clock, the times of the log say nothing about which frames it has.
+	if now := w.env.Clock.Now(); gap.Start.Sub(now) > 2*maxFrameInterval {
+		gap.Start = now.Add(-time.Since(w.extendedAt))
+		return join.Fit(gap, run.Run), nil
+	}
+	fitGap := func() join.Placement { return join.Fit(w.removeClockSteps(gap, run), run.Run) }
+	if placement := fitGap(); run.OwnStart.IsKnown || placement.From == run.First {
 		return placement, nil
 	}
 	if err := w.writer.Flush(ctx); err != nil {
@@ -151,12 +159,12 @@ func (w *logWriter) fitRun(ctx context.Context, run heldRun) (join.Placement, er
 	if progress := w.writerProgress.Load(); progress != nil {
 		gap.Next = findNextKeyframe(progress.nextKeyframes, run.leftEdge)
 	}
-	if len(gap.Left) > 0 && gap.Next.KeyframeHash == 0 && !join.Fit(gap, run.Run).IsStartProved {
+	if len(gap.Left) > 0 && gap.Next.KeyframeHash == 0 && !fitGap().IsStartProved {
 		// The wait counts from the capture, so that a predecessor that does not answer cannot exceed the recording lag.
 		keyframes := w.waitForNextKeyframes(reply, run.Frames[run.First].Latest.Add(tailReadTimeout))
 		gap.Next = findNextKeyframe(keyframes, run.leftEdge)
 	}
-	return join.Fit(gap, run.Run), ctx.Err()
+	return fitGap(), ctx.Err()
 }
 
 // waitForNextKeyframes moves takeoverStart past the wait, which says nothing about this node's access to storage.
@@ -230,6 +238,7 @@ func (w *logWriter) appendPart(ctx context.Context, held *heldSegment, from int,
 		return err
 	}
 	w.logEnd, w.last, w.neighbors = logEdge{part.End, optionalChecksum{part.checksum, true}}, held, nil
+	w.extendedAt = time.Now()
 	return nil
 }
 

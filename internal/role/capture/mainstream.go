@@ -30,7 +30,7 @@ func (p *pipeline) runMainStream(ctx context.Context, source streamSource) {
 	options := p.buildClientOptions(source)
 	// Only the frame that ends a segment affects the recording lag.
 	options.BatchReads, options.GetUrgentTime = true, p.segmenter.predictSegmentEnd
-	options.CameraClock, options.IsWatched = &p.cameraClock, p.mainFeed.HasViewers
+	options.CameraClock, options.IsWatched, options.StepsAtKeyframes = &p.cameraClock, p.mainFeed.HasViewers, true
 	m := &mainStream{pipeline: p, client: rtsp.NewClient(options)}
 	defer m.client.Close()
 	p.mainClient.Store(m.client)
@@ -119,7 +119,9 @@ func (m *mainStream) runSession(ctx context.Context) error {
 		if m.repeats.acceptFrame(frame, m.env.Clock.Now()) {
 			m.mainFeed.Offer(frame)
 		}
-		return m.receiveFrame(ctx, newReceivedFrame(frame, m.sessionClock, m.session), lossBefore)
+		received := newReceivedFrame(frame, m.sessionClock, m.session)
+		received.clockStepCount = m.client.GetClockStepCount()
+		return m.receiveFrame(ctx, received, lossBefore)
 	})
 }
 
@@ -150,10 +152,14 @@ func (p *pipeline) receiveFrame(ctx context.Context, frame receivedFrame, lossBe
 
 // describeLoss explains frames that are missing within a session.
 func describeLoss(cause cluster.GapCause) cluster.Gap {
-	if cause == cluster.CauseCorruptStream {
+	switch cause {
+	case cluster.CauseCorruptStream:
 		return cluster.Gap{Cause: cause, Message: "the camera sent a malformed or incomplete frame"}
+	case cluster.CauseDiscontinuity:
+		return cluster.Gap{Cause: cause, Message: "the cluster clock stepped"}
+	default:
+		return cluster.Gap{Cause: cause, Message: "the camera skipped frames"}
 	}
-	return cluster.Gap{Cause: cause, Message: "the camera skipped frames"}
 }
 
 // applyBackpressure stops reading this camera's socket until its backlog has credit again.

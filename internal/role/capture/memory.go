@@ -110,10 +110,13 @@ func (b *backlog) moveToSpool(held *heldSegment) {
 		b.mutex.Unlock()
 		return
 	}
-	plaintext := segment.Segment{Header: held.Header, Body: body.Retain()}
+	plaintext := segment.Segment{Header: shiftHeader(held.Header, -held.timeShift), Body: body.Retain()}
 	b.mutex.Unlock()
 
 	plaintext.Sequence = encodePreviousChecksum(held.previousChecksum)
+	if held.isUnsynchronized {
+		plaintext.Sequence |= unsynchronizedFlag
+	}
 	file, err := b.spool.writeSegment(plaintext)
 	b.mutex.Lock()
 	held.isSpooling = false
@@ -133,8 +136,12 @@ func (b *backlog) moveToSpool(held *heldSegment) {
 }
 
 // A spool file belongs to no epoch, so its Sequence holds the CRC32C of the segment that it continues, plus
-// hasPreviousChecksum. After a restart that proves the join with the log.
-const hasPreviousChecksum = math.MaxUint32 + 1
+// hasPreviousChecksum. After a restart that proves the join with the log. unsynchronizedFlag stores
+// heldSegment.isUnsynchronized.
+const (
+	hasPreviousChecksum = math.MaxUint32 + 1
+	unsynchronizedFlag  = hasPreviousChecksum << 1
+)
 
 func encodePreviousChecksum(checksum optionalChecksum) uint64 {
 	if !checksum.isKnown {

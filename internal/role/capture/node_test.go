@@ -41,6 +41,9 @@ func (c *testCluster) startCapture(name string) *testNode {
 func (c *testCluster) startCaptureWithSpool(name string, spoolDisk vfs.FS) *testNode {
 	env, client := c.network.NewEnv(c.t, name, cluster.RoleCapture), &testControl{testCluster: c, name: name}
 	client.view.Store(&cluster.Camera{})
+	if env.Clock.AssumeWallOffset(-c.initialSkew); c.initialSkew == 0 {
+		env.Clock.Adjust(0, 0)
+	}
 	shared := &services{
 		env: env, config: Config{SegmentDuration: time.Second}, control: client, publisher: c,
 		counters: newCounters(env.Metrics),

@@ -45,6 +45,11 @@ func (p *pipeline) runWriter(ctx, writeContext context.Context, inputEnded <-cha
 	}
 	p.takeoverStart.store(p.env.Clock.Now())
 	defer p.takeoverStart.store(0)
+	select {
+	case <-p.clusterTimeAdopted:
+	case <-ctx.Done():
+		return
+	}
 	name, _ := p.findPredecessor()
 	predecessor, _ := p.control.GetNode(name) // The seal can remove it from the view.
 	// The takeover has no timeout. While the seal is impossible, the backlog grows in the spool.

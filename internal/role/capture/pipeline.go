@@ -37,6 +37,8 @@ type pipeline struct {
 	gaps      gapTracker
 	stop      context.CancelFunc
 
+	wasSynchronizedAtStart bool
+
 	camera            atomic.Pointer[cluster.Camera]
 	specChanged       chan struct{}
 	assignmentChanged chan struct{}
@@ -87,7 +89,7 @@ type pipeline struct {
 func startPipeline(shared *services, camera cluster.Camera, held *backlog, finished chan<- *pipeline) *pipeline {
 	ctx, stop := context.WithCancel(context.Background())
 	p := &pipeline{
-		mainFeed: livefeed.Feed{MinRetainedGOP: minRetainedMainGOP},
+		mainFeed: livefeed.Feed{MinRetainedGOP: minRetainedMainGOP}, wasSynchronizedAtStart: shared.env.Clock.IsSynchronized(),
 		services: shared, id: camera.ID, startedAt: shared.env.Clock.Now(), backlog: held, stop: stop,
 		specChanged: make(chan struct{}, 1), assignmentChanged: make(chan struct{}, 1),
 	}
@@ -174,6 +176,7 @@ func (p *pipeline) submitSegment(held *heldSegment) {
 	p.counters.ingestBytes.Add(uint64(held.Size))
 	held.isOverRate, held.finishedAt = !p.contract.chargeSegment(held.Header), p.env.Clock.Now()
 	held.isRing = p.isAssigned() && p.takeoverStart.load() == 0
+	held.isUnsynchronized = !p.wasSynchronizedAtStart && !p.hasClusterTimes() && held.clockStepCount == 0
 	p.backlog.push(held)
 	p.encoder.submitSegment(held.Header, p.camera.Load().Spec.BitrateMbps*1e6/8, func() time.Duration {
 		defer p.backlog.markEncoded(held)

@@ -40,7 +40,7 @@ func recoverBacklogs(spool *spool, budget *memoryBudget) (map[string]*backlog, e
 func appendRecovered(runs [][]*heldSegment, file spoolFile) [][]*heldSegment {
 	held := &heldSegment{
 		Header: file.header, previousChecksum: decodePreviousChecksum(file.header.Sequence), finishedAt: file.header.End,
-		state: stateOffered, isEncoded: true, file: file,
+		state: stateOffered, isEncoded: true, file: file, isUnsynchronized: file.header.Sequence&unsynchronizedFlag != 0,
 	}
 	held.Sequence, held.Encrypted = 0, false
 	for index, run := range slices.Backward(runs) {
@@ -58,7 +58,7 @@ func appendRecovered(runs [][]*heldSegment, file spoolFile) [][]*heldSegment {
 	previous := &heldSegment{
 		Header: segment.Header{Start: held.Start - 1, End: held.Start, CRC32C: held.previousChecksum.value},
 		frames: []join.Frame{{Earliest: held.Start.Add(-held.GetTimeError() - maxFrameInterval), Latest: held.Start - 1}},
-		state:  stateSettled, isEncoded: true,
+		state:  stateSettled, isEncoded: true, isUnsynchronized: held.isUnsynchronized,
 	}
 	previous.writes = []storedPart{{Interval: previous.Interval(), checksum: previous.CRC32C, to: 1}}
 	return append(runs, []*heldSegment{previous, held})
@@ -79,7 +79,7 @@ func (b *backlog) readRecoveredFrames() {
 			continue
 		}
 		b.mutex.Lock()
-		held.frames = frames
+		held.frames = join.ShiftFrames(frames, held.timeShift)
 		held.writes = []storedPart{{Interval: held.Interval(), checksum: held.CRC32C, to: len(frames)}}
 		b.mutex.Unlock()
 	}

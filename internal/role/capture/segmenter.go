@@ -27,6 +27,8 @@ type receivedFrame struct {
 	timeError   time.Duration
 	session     *rtspSession
 	isAfterLoss bool
+	// clockStepCount is the number of the clock's steps that Time includes. It changes only after a loss.
+	clockStepCount int
 }
 
 // segmenter cuts one camera's frames into segments. They end at keyframes when the GOP permits, so that a failed
@@ -46,12 +48,13 @@ type segmenter struct {
 	// previousChecksum is the CRC32C of the segment that the open one continues.
 	previousChecksum optionalChecksum
 
-	session       *rtspSession
-	runStart      clock.Time // of the contiguous video; zero while it waits for a keyframe
-	lastFrame     join.Frame
-	lastKeyframe  clock.Time
-	frameInterval time.Duration
-	gopDuration   time.Duration // of the last complete GOP, or zero
+	session        *rtspSession
+	clockStepCount int
+	runStart       clock.Time // of the contiguous video; zero while it waits for a keyframe
+	lastFrame      join.Frame
+	lastKeyframe   clock.Time
+	frameInterval  time.Duration
+	gopDuration    time.Duration // of the last complete GOP, or zero
 }
 
 func newSegmenter(camera string, duration time.Duration, emit func(*heldSegment)) *segmenter {
@@ -77,10 +80,10 @@ func (s *segmenter) addFrame(frame receivedFrame, now clock.Time) (runStart cloc
 	case !frame.Keyframe:
 		return 0
 	default:
-		if frame.session == s.session {
+		if frame.session == s.session && frame.clockStepCount == s.clockStepCount {
 			described.Latest = max(frame.Time, s.start.Add(join.MinGap))
 		}
-		s.session, s.previousChecksum = frame.session, optionalChecksum{}
+		s.session, s.clockStepCount, s.previousChecksum = frame.session, frame.clockStepCount, optionalChecksum{}
 		s.start, s.runStart, s.lastKeyframe = described.Latest, described.Latest, described.Latest
 	}
 	frame.Time = described.Latest
@@ -181,7 +184,7 @@ func (s *segmenter) finishSegment(next join.Frame) {
 	finished := s.builder.Finish(s.camera, clock.Interval{Start: s.start, End: end})
 	held := &heldSegment{
 		Header: finished.Header, session: s.session, previousChecksum: s.previousChecksum, frames: s.frames,
-		next: next, body: finished.Body,
+		next: next, body: finished.Body, clockStepCount: s.clockStepCount,
 	}
 	var timeError time.Duration
 	for index, frame := range held.frames {

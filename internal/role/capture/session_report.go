@@ -50,7 +50,7 @@ func (p *pipeline) isSetupPending() bool {
 
 // getReceiveDelay returns SessionReport.ReceiveDelay.
 func (p *pipeline) getReceiveDelay(now clock.Time) time.Duration {
-	if delay, found := p.getProgress().GetReceiveDelay(now); found {
+	if delay, found := p.getProgress().GetReceiveDelay(p.env.Clock.GetReading().Monotonic); found {
 		return delay
 	}
 	return now.Sub(max(p.startedAt, p.lastArrival.load()))

@@ -22,11 +22,6 @@ const (
 	nodeStallThreshold = 750 * time.Millisecond
 )
 
-var processStart = time.Now()
-
-// computeProcessStart follows corrections of the cluster clock.
-func computeProcessStart(now clock.Time) clock.Time { return now.Add(-time.Since(processStart)) }
-
 // rateMeter turns a counter into its rate over a sliding window of at least one second.
 type rateMeter struct{ samples []rateSample }
 
@@ -52,7 +47,7 @@ func (s *supervisor) getReport() cluster.NodeReport {
 func (s *supervisor) updateReport(pipelines []*pipeline, now clock.Time) {
 	links := s.sender.GetStatus()
 	report := &cluster.CaptureReport{
-		StartedAt:              computeProcessStart(now),
+		StartedAt:              s.env.Clock.GetStartTime(),
 		IngestBytesPerSecond:   s.ingestRate.updateRate(s.counters.ingestBytes.Load(), now),
 		SpoolBytes:             s.spool.usedBytes.Load(),
 		Sessions:               s.listSessionReports(pipelines, now),

@@ -39,17 +39,19 @@ type supervisor struct {
 }
 
 func newSupervisor(shared *services, recovered map[string]*backlog) *supervisor {
+	shared.clusterTimeAdopted = make(chan struct{})
 	s := &supervisor{
 		services: shared, writers: &writerMonitor{services: shared},
 		backlogs: recovered, finished: make(chan *pipeline), pipelines: map[string]*pipeline{},
 	}
 	s.report.Store(&cluster.NodeReport{
-		Capture: &cluster.CaptureReport{StartedAt: computeProcessStart(shared.env.Clock.Now())},
+		Capture: &cluster.CaptureReport{StartedAt: shared.env.Clock.GetStartTime()},
 	})
 	return s
 }
 
 func (s *supervisor) run(ctx context.Context) {
+	s.adoptClusterTime(nil)
 	for _, recovered := range s.backlogs {
 		s.importer.start(recovered)
 	}
@@ -110,6 +112,7 @@ func (s *supervisor) handleTick() {
 
 func (s *supervisor) supervisePipelines(pipelines []*pipeline, now clock.Time) {
 	s.pauses.recordTick(now)
+	s.adoptClusterTime(pipelines)
 	for _, running := range pipelines {
 		running.segmenter.finishOverdueSegment(now)
 		running.observeReceiveDelay(now)

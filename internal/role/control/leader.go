@@ -51,6 +51,7 @@ func startLeader(ctx context.Context, s *server, replica *replica) *leader {
 		server: s, replica: replica, requests: make(chan *pendingRequest, maxBatchSize), stopped: ctx.Done(), cancel: cancel,
 		monitor: newMonitor(s.env.Config.Name, s.env.Config.Machine, s.env.Clock, s.env.Logger),
 	}
+	l.monitor.timekeeping.storedRecordNodes = replica.listRecordNodes()
 	l.group.Go(func() { runPeriodically(ctx, tickInterval, l.monitor.checkNodes) })
 	l.group.Go(func() {
 		runPeriodically(ctx, consensus.MaintenanceInterval, func() {

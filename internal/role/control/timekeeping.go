@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 )
 
@@ -38,6 +39,8 @@ type timekeeping struct {
 	// Delay only lowers an offset, so the highest is the best.
 	carriedOffsets []time.Duration
 	steeredAt      time.Time
+	// storedRecordNodes are those of the control state at the election.
+	storedRecordNodes []cluster.Node
 }
 
 func (t *timekeeping) postponeChoice(stallStart, stallEnd time.Time) {
@@ -88,13 +91,39 @@ func (m *monitor) tryChooseClock(now time.Time) {
 		return
 	}
 	offsets := m.listWallClockOffsets()
-	if len(state.carriedOffsets) > 0 {
+	switch offset, found := findAgreement(offsets); {
+	case len(state.carriedOffsets) > 0:
 		m.chooseClock(slices.Max(state.carriedOffsets))
-	} else if offset, found := findAgreement(offsets); found {
-		m.chooseWallClock(offset)
-	} else if now.After(state.choiceDeadline) {
-		m.chooseWallClock(offsets[(len(offsets)-1)/2]) // of two, the earlier, because a forward step can correct it
+	case now.Before(m.firstHeartbeatDue) && m.awaitsRecordNode():
+	case found:
+		m.chooseWallClock(m.limitToStoredVideo(offset))
+	case now.After(state.choiceDeadline): // of two, the earlier, because a forward step can correct it
+		m.chooseWallClock(m.limitToStoredVideo(offsets[(len(offsets)-1)/2]))
 	}
+}
+
+// awaitsRecordNode reports whether the cluster has record nodes and none has reported its newest video. One on another
+// machine is required if there is any, because it also brings a second clock.
+func (m *monitor) awaitsRecordNode() bool {
+	awaited := slices.DeleteFunc(slices.Clone(m.timekeeping.storedRecordNodes), func(node cluster.Node) bool {
+		return node.Machine == m.leaderMachine
+	})
+	if len(awaited) == 0 {
+		awaited = m.timekeeping.storedRecordNodes
+	}
+	return len(awaited) > 0 && !slices.ContainsFunc(awaited, func(node cluster.Node) bool {
+		return m.nodes[node.Name] != nil && m.nodes[node.Name].report.Record != nil
+	})
+}
+
+// limitToStoredVideo raises a correction that would set the clock before the newest video of a record node.
+func (m *monitor) limitToStoredVideo(correction time.Duration) time.Duration {
+	for _, health := range m.nodes {
+		if report := health.report.Record; report != nil {
+			correction = max(correction, report.NewestVideo.Sub(m.clock.Now()))
+		}
+	}
+	return correction
 }
 
 // chooseClock adopts a clock that has run since the last commit.
@@ -162,15 +191,28 @@ func (m *monitor) listWallClockOffsets() []time.Duration {
 	return slices.Sorted(maps.Values(offsets))
 }
 
-// findAgreement returns an offset that two machines share, which one wrong clock cannot produce. Network
-// delay only lowers an offset, so it is the higher of the two.
-func findAgreement(offsets []time.Duration) (time.Duration, bool) {
-	for index := len(offsets) - 1; index > 0; index-- {
-		if offsets[index]-offsets[index-1] <= wallClockTolerance {
-			return offsets[index], true
+// findAgreement returns the offset that the most machines share, at least two, which one wrong clock cannot produce.
+// Network delay only lowers an offset, so it is the highest of theirs. Of two equal groups, the earlier wins.
+func findAgreement(offsets []time.Duration) (agreed time.Duration, found bool) {
+	largestCount := 1
+	for index, offset := range offsets {
+		if first, _ := slices.BinarySearch(offsets, offset-wallClockTolerance); index-first+1 > largestCount {
+			agreed, largestCount = offset, index-first+1
 		}
 	}
-	return 0, false
+	return agreed, largestCount > 1
+}
+
+// listRecordNodes returns the record nodes that are not removed.
+func (r *replica) listRecordNodes() (nodes []cluster.Node) {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	for _, node := range r.topology.ListNodes(cluster.RoleRecord) {
+		if node.State != cluster.NodeRemoved {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
 }
 
 // steerClock moves the cluster clock toward the wall clocks, by as much as a strict majority of the

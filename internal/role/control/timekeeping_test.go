@@ -58,3 +58,29 @@ func TestClusterClockFollowsOnlyAMajorityOfWallClocks(t *testing.T) {
 		})
 	}
 }
+
+func TestLoneControlMachineWaitsForTheClockOfARecordMachine(t *testing.T) {
+	runWithSkewedLeader(t, func(m *monitor) {
+		m.timekeeping.storedRecordNodes = []cluster.Node{{Name: "a", Machine: "a"}}
+		m.requireClock()
+		runChecks(m, 3*clockChoiceTimeout)
+		m.recordHeartbeat(buildClockHeartbeat("a", true))
+	})
+}
+
+func TestColdClusterChoosesNoClockBeforeItsVideo(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		m := newMonitor("leader", "leader", clock.New(), slog.New(slog.DiscardHandler))
+		m.timekeeping.storedRecordNodes = []cluster.Node{{Name: "record", Machine: "record"}}
+		m.recordHeartbeat(buildClockHeartbeat("capture", false))
+		heartbeat, expected := buildClockHeartbeat("record", false), m.clock.Now().Add(time.Hour)
+		heartbeat.Report.Record = &cluster.RecordReport{NewestVideo: expected}
+		m.recordHeartbeat(heartbeat)
+		assert.Equal(t, expected, m.clock.Now())
+	})
+}
+
+func TestTwoFastClocksDoNotOutvoteThree(t *testing.T) {
+	offset, _ := findAgreement([]time.Duration{0, 0, 0, time.Hour, time.Hour})
+	assert.Zero(t, offset)
+}

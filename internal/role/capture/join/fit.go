@@ -74,6 +74,9 @@ type Gap struct {
 	// Next is the keyframe that followed Left in its writer's session, if that writer has reported one. Segments end at
 	// keyframes, so it is often the only frame that a successor has in common with that session.
 	Next Frame
+
+	// followsStep is set by RemoveClockSteps if the run cannot be contiguous with Left.
+	followsStep bool
 }
 
 // Run is contiguous video of one session.
@@ -129,7 +132,7 @@ func Fit(gap Gap, run Run) Placement {
 	}
 	if start.IsKnown {
 		placement.From = max(start.Index, run.First)
-		placement.IsStartProved = start.Index >= run.First
+		placement.IsStartProved = start.Index >= run.First && !gap.followsStep
 	}
 	for ; !placement.IsStartProved && placement.From < run.Limit; placement.From++ {
 		if first := run.Frames[placement.From]; first.isKeyframe() &&

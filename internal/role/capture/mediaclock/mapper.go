@@ -1,7 +1,8 @@
-// Package mediaclock bounds the capture times of RTP frames on the cluster clock.
+// Package mediaclock bounds the capture times of RTP frames. A Session works on clock.Reading.Monotonic, so that no
+// correction of the cluster clock looks like a change of the camera's delay. A Converter gives the cluster times.
 //
 // It works in two stages. The first turns timestamps into media time: it unwraps them, removes clock steps, orders
-// B-frames, and recognizes missing and resent frames. The second bounds the origin, which is the cluster time of
+// B-frames, and recognizes missing and resent frames. The second bounds the origin, which is the time of
 // media time zero:
 //
 //   - No packet arrives before its timestamp, so the least-delayed frame or sender report gives the upper bound.
@@ -192,17 +193,6 @@ func (s *Session) ObservePause(duration time.Duration, now clock.Time) {
 
 // ForceAnchor anchors the session on the frames observed so far, of which there must be at least one.
 func (s *Session) ForceAnchor() { s.startup.isAnchored = true }
-
-// AdjustClock accounts for a step of the clock that arrival times are read from.
-func (s *Session) AdjustClock(step time.Duration) {
-	s.origin.adjustClock(step)
-	s.startup.adjustClock(step)
-	adjustTimes(step, &s.unwrapper.lastArrival, &s.playTime, &s.previousReportBound)
-	if step.Abs() >= minTimeError {
-		s.privateClock.forgetOffset()
-		s.mapper.CameraClock.forgetOffset()
-	}
-}
 
 // GetFrameInterval returns the usual time between frames, or zero while it is unknown.
 func (s *Session) GetFrameInterval() time.Duration {

@@ -350,18 +350,6 @@ func TestStepAmongBFramesKeepsPresentationTimes(t *testing.T) {
 	}
 }
 
-func TestClusterClockCorrectionMovesCaptureTimes(t *testing.T) {
-	session := new(Mapper).StartSession(start)
-	session.ObserveFrame(buildSample(0))
-	session.ForceAnchor()
-	session.AdjustClock(time.Hour)
-	sample := buildSample(1)
-	sample.Arrival = sample.Arrival.Add(time.Hour)
-	position, _ := session.ObserveFrame(sample)
-	actual, _ := session.AssignTime(position)
-	require.Equal(t, sample.Arrival, actual)
-}
-
 func TestTimesIncreaseAndStayInThePastForAnyInput(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		mapper := Mapper{CameraClock: &CameraClock{}}

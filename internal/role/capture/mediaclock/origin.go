@@ -32,7 +32,7 @@ const (
 	minWrongRateCount = 5
 )
 
-// originBounds holds the bounds of the origin, which is the cluster time of media time zero.
+// originBounds holds the bounds of the origin, which is the time of media time zero.
 type originBounds struct {
 	// latest is the least arrival time minus media time of any frame, plus the drift since that frame. It is zero
 	// before the first frame. reportLatest is the upper bound from sender reports, or zero.
@@ -167,11 +167,6 @@ func (o *originBounds) getClockRate() float64 {
 		return 0
 	}
 	return (o.window.mediaTime - o.initial.mediaTime).Seconds() / o.window.start.Sub(o.initial.start).Seconds()
-}
-
-func (o *originBounds) adjustClock(step time.Duration) {
-	adjustTimes(step, &o.latest, &o.reportLatest, &o.earliest, &o.window.start, &o.window.bound, &o.previousBound,
-		&o.initial.start, &o.initial.bound, &o.timelyLatest, &o.timelyUntil)
 }
 
 // adjustTimes adds step to each of times that is not zero.

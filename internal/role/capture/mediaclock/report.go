@@ -18,11 +18,11 @@ type SenderReport struct {
 	Arrival    clock.Time
 }
 
-// CameraClock bounds the offset from a camera's wall clock to the cluster clock, from the sender reports of all
+// CameraClock bounds the offset from a camera's wall clock to the monotonic clock, from the sender reports of all
 // of its streams and sessions. The zero value is ready, and it is safe for concurrent use.
 type CameraClock struct {
 	mutex sync.Mutex
-	// offset is an upper bound of cluster time minus camera time at updatedAt.
+	// offset is an upper bound of monotonic time minus camera time at updatedAt.
 	offset      time.Duration
 	updatedAt   clock.Time
 	confirmedAt clock.Time // when a report last came within minTimeError of offset
@@ -30,7 +30,7 @@ type CameraClock struct {
 	tightest    offsetBounds // of any recent report
 }
 
-// offsetBounds bounds cluster time minus camera time at the arrival of a report.
+// offsetBounds bounds monotonic time minus camera time at the arrival of a report.
 type offsetBounds struct {
 	lower, upper time.Duration
 	arrival      clock.Time

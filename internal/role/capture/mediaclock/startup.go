@@ -72,7 +72,3 @@ func (e *startupEstimator) observePause(duration time.Duration, now clock.Time) 
 	e.resumedAt = now
 	adjustTimes(duration, &e.firstArrival, &e.improvedAt)
 }
-
-func (e *startupEstimator) adjustClock(step time.Duration) {
-	adjustTimes(step, &e.resumedAt, &e.firstArrival, &e.improvedAt, &e.improvedBound, &e.previousArrival)
-}

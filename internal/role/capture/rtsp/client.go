@@ -32,6 +32,9 @@ type Options struct {
 	TLSFingerprint string
 	// Clock gives capture times. The default is the machine's clock.
 	Clock *clock.Clock
+	// StepsAtKeyframes defers a step of Clock to the next keyframe, which gets cluster.CauseDiscontinuity as its
+	// lossBefore. A recording can then have a gap at the step without losing a frame.
+	StepsAtKeyframes bool
 	// CameraClock, unless nil, is shared with the camera's other stream.
 	CameraClock *mediaclock.CameraClock
 	// BatchReads reads the socket about ten times a second instead of at every packet. It saves most of
@@ -70,7 +73,7 @@ type Client struct {
 	lastCause          cluster.GapCause
 	forcesGetParameter bool
 	tracker            progressTracker
-	sessionClock       *mediaclock.Session
+	active             *pipeline // of the latest session
 }
 
 // Session is a stream that is set up and ready to play.
@@ -158,7 +161,7 @@ func (c *Client) createReceiver(negotiated *negotiation) *receiver {
 }
 
 func (c *Client) runReceiver(ctx context.Context, active *receiver, handler FrameHandler) (err error) {
-	c.sessionClock = active.pipeline.timing
+	c.active = &active.pipeline
 	defer c.tracker.markDisconnected()
 	if active.method == "" {
 		err = active.startRequest(base.Play, time.Now())

@@ -40,6 +40,10 @@ type pipeline struct {
 	handler    FrameHandler
 	handlerErr error
 
+	clock            *clock.Clock
+	converter        mediaclock.Converter
+	stepsAtKeyframes bool
+
 	held     []pendingFrame
 	heldSize int
 	brokenBy cluster.GapCause
@@ -123,13 +127,18 @@ func (p *pipeline) deliverFrame(pending *pendingFrame) {
 	if p.handlerErr != nil || !p.decodable && !frame.Keyframe {
 		return
 	}
-	var isNew bool
-	frame.Time, isNew = p.timing.AssignTime(pending.position)
+	monotonic, isNew := p.timing.AssignTime(pending.position)
 	if !isNew {
 		return
 	}
+	var hasStepped bool
+	frame.Time, hasStepped = p.converter.ConvertTime(monotonic, p.clock.GetReading(),
+		frame.Keyframe || !p.stepsAtKeyframes)
+	if hasStepped && p.stepsAtKeyframes {
+		p.lossBefore, p.decodable = cmp.Or(p.lossBefore, cluster.CauseDiscontinuity), false
+	}
 	frame.PresentationOffset = p.timing.GetPresentationOffset()
-	switch presentation := frame.Time.Add(frame.PresentationOffset); {
+	switch presentation := monotonic.Add(frame.PresentationOffset); {
 	case !p.decodable:
 		p.decodable, p.leadingUntil = true, presentation
 	case presentation < p.leadingUntil && !frame.Keyframe:

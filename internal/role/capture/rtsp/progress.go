@@ -29,7 +29,7 @@ type Progress struct {
 }
 
 // GetReceiveDelay returns for how long the next frame is overdue, apart from the session's own batching of reads.
-// It returns false before the client's first frame.
+// now is a clock.Reading.Monotonic. It returns false before the client's first frame.
 func (p Progress) GetReceiveDelay(now clock.Time) (time.Duration, bool) {
 	return max(now.Sub(p.nextArrival)-min(now.Sub(p.readAt), p.sleepDuration), 0), p.nextArrival != 0
 }
@@ -70,7 +70,10 @@ func (r *receiver) publishProgress(sleepDuration time.Duration) {
 
 // GetSessionClock returns the clock of the session whose frame a FrameHandler is handling. It differs between
 // sessions, whose frames can overlap.
-func (c *Client) GetSessionClock() *mediaclock.Session { return c.sessionClock }
+func (c *Client) GetSessionClock() *mediaclock.Session { return c.active.timing }
+
+// GetClockStepCount returns how many steps of Options.Clock the time of that frame includes.
+func (c *Client) GetClockStepCount() int { return c.active.converter.GetStepCount() }
 
 // SetCredentials replaces the credentials of later sessions.
 func (c *Client) SetCredentials(username, password string) {

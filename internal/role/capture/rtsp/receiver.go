@@ -27,10 +27,10 @@ const (
 // receiver reads one playing session on the caller's goroutine. It allocates nothing per packet or frame.
 type receiver struct {
 	sessionControl
-	clockTracker clockTracker
 	schedule     readSchedule
 	readDeadline time.Time
-	// now and arrival are the same instant, just after the latest read, on the two clocks.
+	// now and arrival are the same instant, just after the latest read, as a standard time and as a
+	// clock.Reading.Monotonic.
 	now     time.Time
 	arrival clock.Time
 
@@ -51,11 +51,14 @@ type receiver struct {
 func newReceiver(negotiated *negotiation, options Options, mapper *mediaclock.Mapper) *receiver {
 	r := &receiver{
 		sessionControl: sessionControl{negotiation: negotiated},
-		clockTracker:   clockTracker{clock: options.Clock}, schedule: newReadSchedule(options),
-		tracker: &progressTracker{},
+		schedule:       newReadSchedule(options),
+		tracker:        &progressTracker{},
 	}
-	r.now, r.arrival, _ = r.clockTracker.readClocks()
-	r.pipeline = pipeline{parameters: newParameterTracker(r.track), timing: mapper.StartSession(r.arrival)}
+	r.now, r.arrival = time.Now(), options.Clock.GetReading().Monotonic
+	r.pipeline = pipeline{
+		parameters: newParameterTracker(r.track), timing: mapper.StartSession(r.arrival), clock: options.Clock,
+		stepsAtKeyframes: options.StepsAtKeyframes,
+	}
 	r.depacketizer.assembler = assembler{
 		codec: r.track.codec, lowLatency: !options.BatchReads, handleUnit: r.pipeline.handleUnit,
 		markerProbation: initialMarkerProbation,
@@ -88,7 +91,7 @@ func (r *receiver) receiveOnce() (err error) {
 	// Reads are not batched while the clock is being anchored, so that arrival times are exact.
 	isWatched := r.isWatched != nil && r.isWatched()
 	if r.pipeline.timing.IsAnchored() && !isWatched {
-		waited = r.schedule.getSleepDuration(r.clockTracker.clock.Now(), r.pipeline.recentTimes)
+		waited = r.schedule.getSleepDuration(r.pipeline.clock.Now(), r.pipeline.recentTimes)
 	}
 	r.publishProgress(waited)
 	r.socket.suppressWakeups(waited > 0)
@@ -171,12 +174,8 @@ func (r *receiver) readSocket(readSize int) (drained bool, err error) {
 	if drained, err = r.fillBuffer(readSize); err != nil && errors.Is(err, os.ErrDeadlineExceeded) {
 		err = nil
 	}
-	var correction time.Duration
 	previousRead := r.now
-	r.now, r.arrival, correction = r.clockTracker.readClocks()
-	if correction != 0 {
-		r.pipeline.timing.AdjustClock(correction)
-	}
+	r.now, r.arrival = time.Now(), r.pipeline.clock.GetReading().Monotonic
 	if pause := r.now.Sub(previousRead) - maxCountedWait; pause > idleCheckInterval {
 		r.pipeline.timing.ObservePause(pause, r.arrival)
 	}

@@ -1,0 +1,27 @@
+# A clock step stopped, duplicated or misdated video (input 1, 2 and 3, J22)
+
+**Found by** the input tester, a model, with the `clock_step` fault.
+
+**Symptoms.** A capture machine that started 1 h ahead and before control stored nothing and raised no alert, on healthy cameras. A cold start with
+slow clocks dropped minutes of video. `clock confirm` stored 51 frames twice and left a camera 90 s behind.
+
+**Cause.** Sessions kept cluster times in a dozen fields, and a step adjusted only some. Joins compared times from both sides of a step. Video from
+before the first heartbeat kept the machine's own time. The leader chose the clock before it knew the newest video.
+
+**Fix.**
+
+- A session works on the monotonic clock alone, and one converter adds the offset at delivery. The adjustment code is gone.
+- The main stream takes a step of over 1 s at its next keyframe, so the log has a `discontinuity` as long as the step and lacks no frame.
+  A join subtracts that step from the gap, so a standby that took it one keyframe later imports nothing twice.
+- Nothing is stored before the first synchronization. If that is a step, the pipelines restart and their held video is moved by it. Spool files carry a flag.
+- A log that ends in the future no longer blocks its writer: frames follow it at half their spacing, with their time error.
+- A cold leader waits up to 4 s for a record node of another machine, and chooses no time before its video. The largest group of agreeing clocks wins.
+
+**Rejected.** Ending every session at a step loses a GOP, and a camera's cached GOP would be stored on both sides of it.
+
+**Cost.** A machine with a wrong clock reconnects once, which can cost a GOP. A cold start without record nodes waits 4 s instead of 1 s.
+
+**Still open.** An alert that is raised before the first heartbeat has the machine's own time. Wall clocks that agree on a future time at a cold start are
+indistinguishable from downtime, and a lone control machine still imposes its clock after 4 s.
+
+**Tests.** `clock_step_test.go` in `capture` and `capture/rtsp`, and `control/timekeeping_test.go`.
