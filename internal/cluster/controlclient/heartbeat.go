@@ -25,6 +25,8 @@ const (
 	fastRetryPeriod = 10 * time.Second
 	// connectedTimeout is the age of the last reply up to which the client counts as connected.
 	connectedTimeout = 3 * time.Second
+	// maxElectionDuration covers the detection of a failed leader and a split vote.
+	maxElectionDuration = 6 * time.Second
 )
 
 type receivedReply struct {
@@ -38,8 +40,12 @@ func (c *Client) IsConnected() bool {
 	return time.Since(c.lastReply.Load().receivedAt) < connectedTimeout
 }
 
-// HasSuccessor reports whether another capture node can take this node's cameras now.
-func (c *Client) HasSuccessor() bool { return c.IsConnected() && c.lastReply.Load().HasSuccessor }
+// HasSuccessor reports whether another capture node may take this node's cameras. The last leader's answer holds
+// through an election.
+func (c *Client) HasSuccessor() bool {
+	reply := c.lastReply.Load()
+	return reply.HasSuccessor && time.Since(reply.receivedAt) < maxElectionDuration
+}
 
 // IsDiskMeasurementRequested reports whether admission needs this node's sustained disk write rate.
 func (c *Client) IsDiskMeasurementRequested() bool {

@@ -65,6 +65,7 @@ type monitor struct {
 	mutex         sync.Mutex
 	nodes         map[string]*nodeHealth
 	successors    []string        // capture nodes that can take the cameras of one that stops
+	hasPlanned    bool            // successors is unknown before
 	inactiveNodes map[string]bool // drained or leaving
 	samplingShare float64
 	slowMachine   string
@@ -155,7 +156,7 @@ func (m *monitor) listCaptureReports() (checkedAt time.Time, reports map[string]
 func (m *monitor) setCaptureConditions(getCondition func(name string) planner.NodeCondition) (isChanged bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.successors = m.successors[:0]
+	m.successors, m.hasPlanned = m.successors[:0], true
 	for name, health := range m.nodes {
 		if health.role != cluster.RoleCapture {
 			continue
@@ -208,7 +209,8 @@ func (m *monitor) recordHeartbeat(heartbeat *controlclient.Heartbeat) controlcli
 	reply.Time = m.recordClockSample(health, heartbeat)
 	if health.role == cluster.RoleCapture {
 		reply.SamplingShare, reply.SlowMachine = m.samplingShare, m.slowMachine
-		reply.HasSuccessor = slices.ContainsFunc(m.successors, func(name string) bool { return name != heartbeat.Name })
+		reply.HasSuccessor = !m.hasPlanned ||
+			slices.ContainsFunc(m.successors, func(name string) bool { return name != heartbeat.Name })
 	}
 	reply.MeasureDisks = health.role == cluster.RoleRecord &&
 		time.Since(m.diskMeasurementStart) < diskMeasurementRequestPeriod
