@@ -64,7 +64,7 @@ func (c *controller) admitCamera(put controlclient.CameraPut, total *admission) 
 		}
 	}
 	proposed := *total
-	proposed.demand = proposed.demand.Add(placement.GetDemand(&put.Spec), 1)
+	proposed.demand = proposed.demand.Add(placement.GetTotalDemand(&put.Spec), 1)
 	camera, notFound := c.copyCamera(put.ID)
 	if err := checkCameraPrecondition(put, &camera); err != nil {
 		return controlclient.PutResult{Err: err}
@@ -79,7 +79,7 @@ func (c *controller) admitCamera(put controlclient.CameraPut, total *admission) 
 		camera.RemovedAt = 0
 	default:
 		result.Created = false
-		proposed.demand = proposed.demand.Add(placement.GetDemand(&camera.Spec), -1)
+		proposed.demand = proposed.demand.Add(placement.GetTotalDemand(&camera.Spec), -1)
 	}
 	if resource, reason := c.findShortage(&put.Spec, *total, proposed); resource != "" {
 		err := controlclient.ErrRefused.WithMessage("camera %q is refused: %s", put.ID, reason)

@@ -43,7 +43,9 @@ var resources = []resource{
 	{
 		"encoder_cpu", "B/s", cluster.RoleCapture, rateHeadroom,
 		func(c cluster.Capacity) float64 { return c.EncodeBytesPerSecond },
-		func(d Demand, _ time.Duration) float64 { return float64(d.MainBytesPerSecond) },
+		func(d Demand, _ time.Duration) float64 {
+			return float64(d.MainBytesPerSecond + d.StandbyBytesPerSecond)
+		},
 	},
 	{
 		"decode_cpu", "cores", cluster.RoleCapture, MaxCaptureShare,

@@ -21,9 +21,25 @@ type Demand struct {
 	SubBytesPerSecond  int64
 	LaneCount          int64 // cameras with analysis
 	DecoderCount       int64 // cameras whose substream ffmpeg decodes
+	// StandbyBytesPerSecond is the video that standbys encode and do not store.
+	StandbyBytesPerSecond int64
 }
 
-// GetDemand returns the demand of one camera.
+// GetTotalDemand returns the demand of one camera and its standby.
+func GetTotalDemand(spec *cluster.CameraSpec) Demand {
+	demand := GetDemand(spec)
+	if spec.Priority == cluster.PriorityCritical {
+		return demand.Add(demand.GetStandbyDemand(), 1)
+	}
+	return demand
+}
+
+// GetStandbyDemand returns the demand of the standby of a camera whose owner has d.
+func (d Demand) GetStandbyDemand() Demand {
+	return Demand{StandbyBytesPerSecond: d.MainBytesPerSecond, DecoderCount: d.DecoderCount}
+}
+
+// GetDemand returns the demand of one camera without its standby.
 func GetDemand(spec *cluster.CameraSpec) Demand {
 	demand := Demand{CameraCount: 1, MainBytesPerSecond: max(1, int64(math.Round(spec.BitrateMbps*1e6/8)))}
 	if spec.SubURL != "" {
@@ -41,6 +57,7 @@ func (d Demand) Add(other Demand, factor int64) Demand {
 	d.CameraCount += factor * other.CameraCount
 	d.MainBytesPerSecond += factor * other.MainBytesPerSecond
 	d.SubBytesPerSecond += factor * other.SubBytesPerSecond
+	d.StandbyBytesPerSecond += factor * other.StandbyBytesPerSecond
 	d.LaneCount += factor * other.LaneCount
 	d.DecoderCount += factor * other.DecoderCount
 	return d
@@ -120,7 +137,7 @@ func (l *Load) addCamera(camera *cluster.Camera, sign int64) {
 		l.cameraCounts.add(name, sign)
 	}
 	demand := GetDemand(&camera.Spec)
-	l.Total = l.Total.Add(demand, sign)
+	l.Total = l.Total.Add(GetTotalDemand(&camera.Spec), sign)
 	l.owned[camera.Owner] = l.owned[camera.Owner].Add(demand, sign)
 	l.addRecordLoad(camera, sign)
 }

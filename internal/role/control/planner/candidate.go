@@ -81,11 +81,12 @@ func (s *State) hasDrainBudget(n *node) bool {
 }
 
 func (s *State) hasEvacuationBudget(n *node) bool {
-	return n.maxWait <= s.waitLimit && s.hasDrainBudget(n)
+	return n.maxWait <= min(s.waitLimit, maxCandidateStorageWait) && s.hasDrainBudget(n)
 }
 
 func (s *State) hasSingleBudget(n *node) bool {
-	return n.maxWait <= s.waitLimit/2 && n.singleTrialCount < singleTrialsPerSlot*max(n.Capacity.SetupSlotCount, 1)
+	return n.maxWait <= min(s.waitLimit/2, maxCandidateStorageWait) &&
+		n.singleTrialCount < singleTrialsPerSlot*max(n.Capacity.SetupSlotCount, 1)
 }
 
 // getRankFor returns the rank of n as the next owner of c.
@@ -96,11 +97,21 @@ func (n *node) getRankFor(c *camera) rank {
 	switch saturation, _ := placement.GetSaturation(&n.Node, n.demand.Add(n.reserved, 1).Add(c.demand, 1)); {
 	case saturation > 1:
 		return rankUnusable
-	case saturation > placement.MaxCaptureShare || n == c.failedCandidate:
+	case n.computeTotalSaturation(c, c.demand) > placement.MaxCaptureShare || n == c.failedCandidate:
 		return max(n.rank, rankUnproven)
 	default:
 		return n.rank
 	}
+}
+
+// computeTotalSaturation includes the standbys on n, with added in the place of that of c.
+func (n *node) computeTotalSaturation(c *camera, added placement.Demand) float64 {
+	total := n.demand.Add(n.reserved, 1).Add(n.standbyDemand, 1).Add(added, 1)
+	if n == c.standby {
+		total = total.Add(c.demand.GetStandbyDemand(), -1)
+	}
+	saturation, _ := placement.GetSaturation(&n.Node, total)
+	return saturation
 }
 
 // chooseNode returns the next owner of c, or nil if the nodes of the best rank have no capacity or no budget.

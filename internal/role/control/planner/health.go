@@ -27,6 +27,9 @@ const (
 	lateSiteShare = 0.1
 	// minOverloadedCount keeps the separate faults of two nodes from counting as an overload of a small cluster.
 	minOverloadedCount = 3
+	// maxCandidateStorageWait is the promised recording lag minus one segment. A node that waits longer for its own
+	// cameras takes none from a running peer, however slow that is: it would fill one spool instead of two.
+	maxCandidateStorageWait = 4 * time.Second
 	// backlogReportLifetime is the time in which a slow machine should store its earlier video. Its reports may stop
 	// meanwhile.
 	backlogReportLifetime = 15 * time.Second
@@ -56,6 +59,8 @@ type nodeHealth struct {
 	lastComparableAnalysis time.Time
 
 	isDead, isSilent, isFailing, isLeaving bool
+	// isLate is true while the node is failing because of its video.
+	isLate bool
 	// lacksDetector is true while only this node has no usable detect node.
 	lacksDetector     bool
 	diedAt, revivedAt time.Time
@@ -79,7 +84,7 @@ type NodeCondition struct {
 	IsFlapping bool
 	// RefillTime is the time before which rebalancing gives the node no camera, or zero.
 	RefillTime time.Time
-	// TakesCameras is true if the node can replace one that is drained.
+	// TakesCameras is true if the node can replace one that is drained, or may once its heartbeat arrives.
 	TakesCameras bool
 }
 
@@ -89,7 +94,9 @@ func (s *State) GetCondition(name string) NodeCondition {
 	if n == nil {
 		return NodeCondition{}
 	}
-	condition := NodeCondition{IsDead: n.isDead, IsImpaired: n.isFailing, TakesCameras: n.rank <= drainSearch.maxRank}
+	condition := NodeCondition{
+		IsDead: n.isDead, IsImpaired: n.isFailing, TakesCameras: !n.isDead && !n.isLeaving,
+	}
 	if n.backoff.isActive(s.now) {
 		condition.RefillTime, condition.IsImpaired = n.backoff.until, n.isFailing || n.isLimited
 		condition.IsFlapping = n.backoff.delay > 2*nodeBackoffRange.initial
@@ -113,6 +120,8 @@ func (s *State) FindSlowMachine() string {
 func (n *node) isAlive() bool { return !n.isDead && !n.isSilent }
 
 func (n *node) needsEvacuation() bool { return n.isSilent || n.isFailing || n.isLeaving }
+
+func (c *camera) lacksAnalysis() bool { return c.usesDetectNode && c.owner.lacksDetector }
 
 func isReceiveLate(session cluster.SessionReport) bool {
 	return session.ReceiveDelay > lateReceiveDelay
@@ -336,10 +345,12 @@ func (s *State) findFailingNodes(loaded []*node) {
 		meanUtilization += n.utilization / float64(len(loaded))
 	}
 	for _, n := range s.nodes {
-		if n.isAlive() && n.report.Analysis != nil && n.report.Analysis.UsableDetectCount > 0 {
-			analyzingCount++
-		} else if n.isAlive() && n.report.Analysis != nil {
+		switch analysis := n.report.Analysis; {
+		case !n.isAlive() || analysis == nil:
+		case analysis.UsableDetectCount == 0:
 			stalledCount++
+		case len(analysis.LaneCounts) > 0: // A node that sends no frames does not know whether the detect nodes answer.
+			analyzingCount++
 		}
 	}
 	for _, n := range s.nodes {
@@ -354,8 +365,10 @@ func (s *State) findFailingNodes(loaded []*node) {
 		if n.utilization < meanUtilization/2 {
 			margin = 0
 		}
+		// One late camera is no evidence against a node that has timely ones.
+		n.isLate = n.lateShare > medianShare+margin && len(n.lateCameras) >= min(len(n.cameras), 2)
 		n.isFailing = !n.isDead && !s.isOverloaded &&
-			(n.lateShare > medianShare+margin || n.lacksDetector && n.demand.LaneCount > 0)
+			(n.isLate || n.lacksDetector && slices.ContainsFunc(n.cameras, (*camera).lacksAnalysis))
 	}
 }
 

@@ -139,6 +139,7 @@ func (s *State) evacuateNodes() {
 		}
 		s.visitCameras(n, parameters, func(c *camera) bool {
 			switch {
+			case !n.isLate && !n.isLeaving && !n.isSilent && !c.usesDetectNode:
 			case c.trial != nil && !c.trial.replacesStandby && (parameters.isPlanned || !c.hasVideoOnlyAtStandby()):
 				c.trial.purpose = purposeEvacuation
 			case c.trial != nil && !n.isFailing:

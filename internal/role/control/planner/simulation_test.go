@@ -456,13 +456,17 @@ func (s *simulation) exchangeHeartbeats(n *simulatedNode) {
 
 func (s *simulation) buildReport(n *simulatedNode) cluster.NodeReport {
 	report := cluster.NodeReport{
-		Stopping: n.isStopping, Analysis: &cluster.AnalysisReport{UsableDetectCount: 1},
-		Capture: &cluster.CaptureReport{StartedAt: clock.FromStd(toTime(n.startedAt))},
+		Stopping: n.isStopping,
+		Analysis: &cluster.AnalysisReport{UsableDetectCount: 1, LaneCounts: map[cluster.Priority]int{}},
+		Capture:  &cluster.CaptureReport{StartedAt: clock.FromStd(toTime(n.startedAt))},
 	}
 	if n.lacksDetector {
 		report.Analysis.UsableDetectCount = 0
 	}
 	for _, session := range n.sessions {
+		if spec := &session.camera.stored.Spec; spec.Detector != cluster.DetectorMotion {
+			report.Analysis.LaneCounts[spec.Priority]++
+		}
 		entry := cluster.SessionReport{
 			Camera: session.camera.stored.ID, IsConnected: session.isConnected, IsRefused: session.isRefused,
 		}

@@ -3,6 +3,8 @@ package planner
 import (
 	"cmp"
 	"slices"
+
+	"github.com/faircam/faircam/internal/role/control/placement"
 )
 
 // maintainStandbys gives each critical camera a working standby.
@@ -67,17 +69,19 @@ func (s *State) areIndependent(a, b *node) bool {
 }
 
 // chooseStandby returns a new standby for c, or nil. The standbys of one owner are spread, because they all take over
-// at once.
+// at once, among the nodes that have the capacity.
 func (s *State) chooseStandby(c *camera, parameters search) (best *node) {
-	var bestLoad float64
+	var bestLoad, bestSaturation float64
 	for _, n := range s.nodes {
 		if n.rank > parameters.maxRank || n == c.standby || !s.areIndependent(n, c.owner) ||
 			parameters.hasBudget != nil && !parameters.hasBudget(s, n) {
 			continue
 		}
 		load := float64(c.owner.standbyCounts[n]+n.standbyCount+1) / n.getWeight()
-		if best == nil || cmp.Or(cmp.Compare(n.rank, best.rank), cmp.Compare(load, bestLoad)) < 0 {
-			best, bestLoad = n, load
+		saturation := max(n.computeTotalSaturation(c, c.demand.GetStandbyDemand()), placement.MaxCaptureShare)
+		if best == nil || cmp.Or(cmp.Compare(n.rank, best.rank), cmp.Compare(saturation, bestSaturation),
+			cmp.Compare(load, bestLoad)) < 0 {
+			best, bestLoad, bestSaturation = n, load, saturation
 		}
 	}
 	return best

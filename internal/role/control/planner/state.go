@@ -50,9 +50,10 @@ type node struct {
 	cameras []*camera
 	// demand is that of cameras, and reserved that of the cameras for which the node is the candidate owner.
 	demand, reserved placement.Demand
-	utilization      float64       // of demand and reserved
-	standbyCount     int           // of the cameras for which the node stands by
-	standbyCounts    map[*node]int // of cameras, by their standby
+	utilization      float64          // of demand and reserved
+	standbyCount     int              // of the cameras for which the node stands by
+	standbyDemand    placement.Demand // of those cameras
+	standbyCounts    map[*node]int    // of cameras, by their standby
 	// evacuationTrialCount and singleTrialCount are the trials that count against the node's two budgets.
 	evacuationTrialCount, singleTrialCount int
 }
@@ -71,7 +72,7 @@ type camera struct {
 	// lackedQuorumAt is when the camera last waited for storage while no node could write or seal openEpoch.
 	lackedQuorumAt time.Time
 
-	isCritical bool
+	isCritical, usesDetectNode bool
 	// hasSoleWriter is true once the owner has opened an epoch and sealed those of other nodes.
 	hasSoleWriter bool
 	mayRebalance  bool
@@ -164,6 +165,7 @@ func (s *State) indexCamera(c *camera, stored *cluster.Camera, running *trial) {
 	}
 	c.demand, c.weight, c.site = placement.GetDemand(&stored.Spec), stored.Spec.Priority.Weight(),
 		s.sites[stored.Spec.Site]
+	c.usesDetectNode = c.demand.LaneCount > 0 && stored.Spec.Detector != cluster.DetectorMotion
 	latest, _ := stored.GetLatestEpoch()
 	_, hasPredecessor := stored.FindPredecessor(stored.Owner)
 	c.hasSoleWriter = len(stored.Epochs) == 0 || latest.Owner == stored.Owner && !hasPredecessor
@@ -225,11 +227,13 @@ func (s *State) setOwner(c *camera, owner *node) {
 func (s *State) setStandby(c *camera, standby *node) {
 	if c.standby != nil {
 		c.standby.standbyCount--
+		c.standby.standbyDemand = c.standby.standbyDemand.Add(c.demand.GetStandbyDemand(), -1)
 		addCount(c.owner.standbyCounts, c.standby, -1)
 	}
 	c.standby = standby
 	if standby != nil {
 		standby.standbyCount++
+		standby.standbyDemand = standby.standbyDemand.Add(c.demand.GetStandbyDemand(), 1)
 		addCount(c.owner.standbyCounts, standby, 1)
 	}
 	s.markChanged(c)

@@ -130,7 +130,7 @@ func (s *State) decideTrial(c *camera) {
 	case age < minTrialDuration || t.node.isSilent:
 		return
 	}
-	isUsable := !t.node.isFailing || c.owner.isLeaving
+	isUsable := !t.node.isFailing && t.node.maxWait <= maxCandidateStorageWait || c.owner.isLeaving
 	isTimely := isUsable && isReceiving && (session.FirstKeyframe != 0 || !t.node.reportsSessions())
 	// The move of a camera that nobody receives in time can lose nothing that the trial would save.
 	isUntestable := isReceiveLate(ownerSession) && !c.owner.isFailing
@@ -157,7 +157,7 @@ func (s *State) getMoveReason(c *camera) cluster.MoveReason {
 	owner, t := c.owner, c.trial
 	session := owner.sessions[c]
 	confirmedAt := t.receivingSince.Add(redialAllowance)
-	isOwnerLate := s.isStorageLate(session) || owner.lacksDetector && c.demand.LaneCount > 0 ||
+	isOwnerLate := s.isStorageLate(session) || c.lacksAnalysis() ||
 		isReceiveLate(session) && !t.receivingSince.IsZero() && owner.report.ReceivedAt.After(confirmedAt)
 	switch {
 	case isOwnerLate || owner.isEvacuating && t.purpose == purposeEvacuation || owner.isLeaving:
@@ -183,15 +183,16 @@ func (s *State) getOwnerFault(c *camera) cluster.MoveReason {
 	}
 }
 
-// mustCloseFirst reports whether a camera that refuses a second session moves although that costs a gap. If it
-// refuses the owner too, the number of sessions is not the obstacle.
+// mustCloseFirst reports whether a camera that refuses a second session moves although that costs a gap: only for its
+// own sake, or because its owner leaves. If it refuses the owner too, the number of sessions is not the obstacle.
 func (s *State) mustCloseFirst(c *camera) bool {
 	session, isReported := c.owner.sessions[c]
 	if c.trial.replacesStandby || c.trial.purpose == purposeRebalance {
 		return false
 	}
 	return c.owner.isLeaving || (session.IsConnected || !isReported) &&
-		(c.owner.isEvacuating || s.isStorageLate(session) || c.owner.isFailing && isReceiveLate(session))
+		(c.owner.isEvacuating && c.lacksAnalysis() || s.isStorageLate(session) ||
+			(c.owner.isFailing || c.owner.isEvacuating) && isReceiveLate(session))
 }
 
 func (s *State) commitTrial(c *camera, move cluster.Move) {
