@@ -99,6 +99,8 @@ type Gap struct {
 	// IsConfirmed is true when a second capture node had the same gap, or the owner's session had recovered before the
 	// camera moved. The gap is then not the owner's fault.
 	IsConfirmed bool `cbor:"IsConfirmed,omitempty"`
+	// Node is the capture node whose session had the gap, or empty if that is unknown.
+	Node string `cbor:"Node,omitempty"`
 }
 
 // SegmentEvent reports that a segment is durable on two machines.

@@ -43,6 +43,26 @@ func TestOwnerThatDiesAfterItsStandbyWasReplacedLosesNoFrame(t *testing.T) {
 	})
 }
 
+func TestOwnerThatDiesWhileItsFormerStandbyIsSuspectedLosesNoFrame(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64, random *rand.Rand) {
+		c, nodes := startNodes(t, cluster.PriorityCritical, cameraModel{gopLength: drawItem(random, 25, 100, 250)})
+		c.seed = seed
+		c.assignCamera("capture-0", "capture-1")
+		time.Sleep(12*time.Second + drawDuration(random, 10*time.Second))
+		nodes[1].setPartitioned(true)
+		time.AfterFunc(time.Second+drawDuration(random, 3*time.Second), func() { nodes[1].setPartitioned(false) })
+		time.Sleep(time.Second)
+		c.assignCamera("capture-0", "capture-2")
+		time.Sleep(200 * time.Millisecond)
+		nodes[0].crash()
+		time.Sleep(time.Second)
+		c.moveCamera("capture-2", "capture-3", cluster.Move{Reason: cluster.MoveOwnerDead})
+		time.Sleep(30 * time.Second)
+		summary := c.requireValidLog()
+		require.Equal(t, summary.last-summary.first+1, len(summary.isStored), "stored frames")
+	})
+}
+
 func TestFormerOwnerThatIsPromotedAgainContinuesWithinItsGOP(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64, random *rand.Rand) {
 		c, nodes := startNodes(t, cluster.PriorityCritical, cameraModel{gopLength: drawItem(random, 100, 250)})

@@ -232,6 +232,7 @@ func (p *pipeline) recordLoss(gap cluster.Gap) {
 func (p *pipeline) openGap(gap cluster.Gap, videoEnd clock.Time) {
 	p.streamingSince.store(0)
 	p.backlog.isReceiving.Store(false)
+	gap.Node = p.env.Config.Name
 	p.gaps.setCause(gap, videoEnd, p.env.Clock.Now())
 }
 

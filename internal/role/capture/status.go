@@ -169,6 +169,7 @@ func (p *pipeline) getStatus(now clock.Time, includeStages bool) cluster.CameraS
 	status.TimeError, status.HasPendingCredentials = time.Duration(p.timeError.Load()), p.hasPendingCredentials()
 	progress := p.getProgress()
 	status.IsProvisional = status.AcknowledgedUntil != 0 && status.AcknowledgedUntil == p.provisionalEnd.load()
+	status.UnheldIntervals = p.listUnheldIntervals()
 	status.NextKeyframes = p.backlog.listNextKeyframes(status.AcknowledgedUntil)
 	if writer := p.writer.Load(); writer != nil && wait > 0 {
 		status.WaitsForUplink = writer.GetStatus().WaitsForUplink

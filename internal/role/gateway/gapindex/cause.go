@@ -76,11 +76,12 @@ func appendMarkers(markers []marker, facts Facts, h hole) []marker {
 	if h.before != nil && h.before.First > 1 {
 		eventStart = max(eventStart, h.before.Start)
 	}
-	ownerWasReplaced := isOwnerReplacement(facts.Camera, h)
+	ownerWasReplaced, failedOwner := isOwnerReplacement(facts.Camera, h), findFailedOwner(facts.Camera, h)
 	for _, event := range selectEvents(facts.Events, clock.Interval{Start: eventStart, End: h.End}) {
 		isConnectivity := event.Gap.Cause == cluster.CauseCameraUnreachable || event.Gap.Cause == cluster.CauseCameraStalled
 		isRetraction := event.Gap.End != 0 && event.Gap.End <= h.Start
-		if !isRetraction && (!ownerWasReplaced || !isConnectivity || event.Gap.IsConfirmed) {
+		isDoubtful := ownerWasReplaced || failedOwner != "" && event.Gap.Node == failedOwner
+		if !isRetraction && (!isDoubtful || !isConnectivity || event.Gap.IsConfirmed) {
 			markers = append(markers, marker{max(event.Time, h.Start), event.Gap.Cause, event.Gap.Message, rankEvent(event.Gap)})
 		}
 	}
@@ -127,9 +128,41 @@ func isOwnerReplacement(camera cluster.Camera, h hole) bool {
 	if h.before == nil || h.after == nil || h.before.Epoch == h.after.Epoch || h.End.Sub(h.Start) > maxHandoverDuration {
 		return false
 	}
-	before, _ := camera.GetEpoch(h.before.Epoch)
-	after, _ := camera.GetEpoch(h.after.Epoch)
-	return before.Owner != after.Owner && !after.IsPlanned
+	_, successor := findUnplannedChange(camera, h)
+	return successor.Number != 0
+}
+
+// findFailedOwner returns the node that lost the camera through its own fault when a hole of any length began, or "".
+// If the camera was at fault too, its successor reports that.
+func findFailedOwner(camera cluster.Camera, h hole) string {
+	if h.before == nil || h.after != nil && h.before.Epoch == h.after.Epoch {
+		return ""
+	}
+	if owner, successor := findUnplannedChange(camera, h); successor.OpenedAt.Sub(h.Start) <= maxHandoverDuration {
+		return owner
+	}
+	return ""
+}
+
+// findUnplannedChange returns the first epoch after h.before, and up to h.after, that replaced a failed owner, and that
+// owner. The epoch can be empty. Both are zero if there is none.
+func findUnplannedChange(camera cluster.Camera, h hole) (failedOwner string, successor cluster.Epoch) {
+	previous, _ := camera.GetEpoch(h.before.Epoch)
+	for _, epoch := range camera.Epochs {
+		if epoch.Import || epoch.Number <= h.before.Epoch || h.after != nil && epoch.Number >= h.after.Epoch {
+			continue
+		}
+		if epoch.Owner != previous.Owner && !epoch.IsPlanned && epoch.OpenedAt.Sub(h.End) <= maxHandoverDuration {
+			return previous.Owner, epoch
+		}
+		previous = epoch
+	}
+	if h.after != nil {
+		if after, _ := camera.GetEpoch(h.after.Epoch); after.Owner != previous.Owner && !after.IsPlanned {
+			return previous.Owner, after
+		}
+	}
+	return "", cluster.Epoch{}
 }
 
 func rankEvent(gap *cluster.Gap) int {

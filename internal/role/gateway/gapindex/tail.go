@@ -24,29 +24,37 @@ func findTailHoles(facts Facts) []hole {
 		return nil
 	}
 	openStart := findOpenStart(facts, logEnd)
-	var holes []hole
-	previousEnd := logEnd
+	intervals := listUnannouncedHoles(facts, clock.Interval{Start: logEnd, End: openStart})
 	for _, event := range selectEvents(facts.Events, clock.Interval{Start: logEnd.Add(-eventTolerance), End: openStart}) {
-		announced := clock.Interval{Start: max(event.Time, previousEnd), End: min(event.Gap.End, openStart)}
-		if announced.End.Sub(announced.Start) >= minAnnouncedDuration {
-			holes = append(holes, hole{Interval: announced})
-			previousEnd = announced.End
+		intervals = append(intervals, clock.Interval{Start: max(event.Time, logEnd), End: min(event.Gap.End, openStart)})
+	}
+	var holes []hole
+	for _, interval := range clock.MergeIntervals(intervals) {
+		if interval.End.Sub(interval.Start) >= minAnnouncedDuration {
+			holes = append(holes, hole{Interval: interval})
 		}
 	}
 	if openStart < clock.MaxTime {
 		holes = append(holes, hole{Interval: clock.Interval{Start: openStart, End: clock.MaxTime}})
-	} else if len(holes) == 0 && hasUnannouncedHole(facts, logEnd) {
-		holes = append(holes, hole{Interval: clock.Interval{Start: logEnd, End: facts.Status.Since}})
 	}
 	return holes
 }
 
-// hasUnannouncedHole reports whether the video of a restarted owner starts after the end of the log.
-// The owner publishes that gap only with its first segment.
-func hasUnannouncedHole(facts Facts, logEnd clock.Time) bool {
+// listUnannouncedHoles returns the parts of tail that the owner's video lacks. It publishes the gap of a restart only
+// with its first stored segment.
+func listUnannouncedHoles(facts Facts, tail clock.Interval) (holes []clock.Interval) {
 	status := facts.Status
-	return status != nil && status.State == cluster.CameraConnecting && status.Since > logEnd &&
-		facts.Now.Sub(logEnd) >= InFlightTimeout
+	if status == nil || facts.Now.Sub(tail.Start) < InFlightTimeout {
+		return nil
+	}
+	unheld := status.UnheldIntervals
+	if len(unheld) == 0 && status.State == cluster.CameraConnecting {
+		unheld = []clock.Interval{{End: status.Since}}
+	}
+	for _, interval := range unheld {
+		holes = append(holes, clock.Interval{Start: max(interval.Start, tail.Start), End: min(interval.End, tail.End)})
+	}
+	return holes
 }
 
 // findOpenStart returns the start of the open gap, or clock.MaxTime when there is none.

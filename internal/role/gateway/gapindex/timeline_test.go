@@ -73,6 +73,13 @@ func TestFindGaps(t *testing.T) {
 		"restarted owner before its first segment": {Facts{Log: untilTen, Status: &cluster.CameraStatus{
 			State: cluster.CameraConnecting, Since: toTime(99), ReceivedUntil: toTime(100),
 		}}, []string{"10-99 capture_failover"}},
+		"a restarted owner that spools, with a later outage": {Facts{
+			Log: untilTen, Events: []Event{newEvent(40, cluster.CauseCameraStalled, toTime(50))},
+			Status: &cluster.CameraStatus{
+				State: cluster.CameraSpooling, ReceivedUntil: toTime(100),
+				UnheldIntervals: []clock.Interval{{End: toTime(22)}, newInterval(40, 50)},
+			},
+		}, []string{"10-22 capture_failover", "40-50 camera_stalled"}},
 		"a stalled writer whose successor has video": {Facts{
 			Camera: cluster.Camera{Owner: "capture-1", Epochs: []cluster.Epoch{{Number: 1, Owner: "capture-0"}}},
 			Log:    untilTen, Status: &cluster.CameraStatus{State: cluster.CameraConnecting, ReceivedUntil: toTime(100)},
@@ -132,6 +139,21 @@ func TestFindGaps(t *testing.T) {
 			Facts{Log: shortFailover, Events: []Event{newEvent(10, cluster.CauseCameraUnreachable, 0)}},
 			[]string{"10-13 capture_failover"},
 		},
+		"a cut-off owner of a camera with a long GOP": {Facts{
+			Camera: cluster.Camera{Epochs: []cluster.Epoch{
+				{Number: 1, Owner: "capture-0"}, {Number: 2, Owner: "capture-1", OpenedAt: toTime(12)},
+			}},
+			Log:    Log{Runs: []segment.Run{newRun(1, 1, 0, 10), newRun(2, 1, 40, 99)}},
+			Events: []Event{{toTime(10), &cluster.Gap{Cause: cluster.CauseCameraUnreachable, Node: "capture-0"}}},
+		}, []string{"10-40 capture_failover"}},
+		"a cut-off owner whose successor stored nothing before a planned move": {Facts{
+			Camera: cluster.Camera{Epochs: []cluster.Epoch{
+				{Number: 1, Owner: "capture-0"}, {Number: 2, Owner: "capture-1", OpenedAt: toTime(12)},
+				{Number: 3, Owner: "capture-2", IsPlanned: true},
+			}},
+			Log:    Log{Runs: []segment.Run{newRun(1, 1, 0, 10), newRun(3, 1, 15, 99)}},
+			Events: []Event{newEvent(10, cluster.CauseCameraUnreachable, 0)},
+		}, []string{"10-15 capture_failover"}},
 		"a failover during a long camera outage": {Facts{
 			Log: Log{Runs: []segment.Run{newRun(1, 1, 0, 10), newRun(2, 1, 80, 99)}},
 			Events: []Event{

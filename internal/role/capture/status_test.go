@@ -1,0 +1,55 @@
+package capture
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/testutil/clocktest"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+func (n *testNode) getTestStatus() cluster.CameraStatus {
+	return n.getPipeline(testCameraID).getStatus(n.env.Clock.Now(), false)
+}
+
+func TestOwnerThatCannotOpenAnEpochReportsTheVideoThatItLacks(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
+		c.assignCamera("capture-0", "")
+		time.Sleep(5 * time.Second)
+		require.Empty(t, nodes[0].getTestStatus().UnheldIntervals)
+		nodes[0].crash()
+		time.Sleep(12 * time.Second)
+		nodes[1].env.Partition.SetRules(rpc.PartitionRules{BlockTo: testNodeset})
+		c.moveCamera("capture-1", "", cluster.Move{Reason: cluster.MoveOwnerDead})
+		time.Sleep(10 * time.Second)
+		unheld := nodes[1].getTestStatus().UnheldIntervals
+		require.Len(t, unheld, 1)
+		require.Equal(t, 18*time.Second, unheld[0].End.Sub(c.origin).Round(time.Second))
+	})
+}
+
+func TestLimitOfAProvisionalSealIsNotReportedAsAcknowledged(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 250})
+		c.assignCamera("capture-0", "")
+		time.Sleep(12 * time.Second)
+		nodes[0].crash()
+		announced, _ := c.segmentEvents.Load(segment.FormatID(1, 1))
+		last := announced.(segment.Header)
+		_, err := nodes[1].client.CommitSeal(t.Context(), testCameraID, 1,
+			cluster.Seal{LastSequence: 1, Start: last.Start, End: last.End, ExtendableUntil: c.clock.Now()})
+		require.NoError(t, err)
+		c.moveCamera("capture-1", "", cluster.Move{Reason: cluster.MoveOwnerDead})
+		time.Sleep(6 * time.Second)
+		status := nodes[1].getTestStatus()
+		require.Greater(t, status.AcknowledgedUntil, last.End)
+		require.True(t, status.IsProvisional)
+		time.Sleep(6 * time.Second)
+		require.False(t, nodes[1].getTestStatus().IsProvisional)
+	})
+}
