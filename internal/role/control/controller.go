@@ -140,6 +140,7 @@ func (c *controller) runMaintenance() {
 	if c.hasPendingWork || time.Since(c.lastScan) >= scanInterval {
 		c.hasPendingWork, c.lastScan = false, time.Now()
 		c.deleteRemovedNodes()
+		c.reassignOrphanedEpochs()
 		c.markOutdatedNodesets()
 		c.metrics.publishStatus(c.buildStatus())
 	}

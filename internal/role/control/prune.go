@@ -66,7 +66,7 @@ func getEpochInterval(camera *cluster.Camera, epoch *cluster.Epoch, previousEnd 
 		return clock.Interval{Start: cmp.Or(epoch.Seal.Start, previousEnd), End: epoch.Seal.End}, epoch.Seal.SealedAt
 	case epoch.Import: // Readers ignore it, and its writer starts a new one after a restart.
 		return clock.Interval{}, epoch.OpenedAt.Add(importTimeout)
-	default: // Nobody seals the epoch of a removed camera whose writer has crashed.
+	default: // The epoch of a removed camera stays open while no capture node can seal it.
 		return clock.Interval{Start: previousEnd, End: camera.RemovedAt}, camera.RemovedAt
 	}
 }

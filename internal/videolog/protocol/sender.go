@@ -144,11 +144,17 @@ func (s *Sender) GetWatermark(request Request) Response {
 	return Response{Status: StatusNotFound}
 }
 
-// SealAbandonedEpochs seals the epochs of camera that this node opened and no longer writes, which
-// no successor does for an import or for a removed camera.
+// SealAbandonedEpochs seals the epochs of camera that no takeover will seal: the imports and the epochs of a removed
+// camera that this node owns and does not write, and those that a recovery of control has added below its writer's.
 func (s *Sender) SealAbandonedEpochs(camera cluster.Camera) {
 	for _, epoch := range camera.Epochs {
-		if epoch.Seal != nil || epoch.Owner != s.config.Name || !epoch.Import && camera.RemovedAt == 0 {
+		if epoch.IsFinal() {
+			continue
+		}
+		if w := s.writersByCamera[camera.ID]; w != nil && w.isWriting() && !epoch.Import && epoch.Number < w.epoch.Number {
+			s.sealForeignEpoch(camera.ID, epoch, w.epoch)
+		}
+		if epoch.Owner != s.config.Name || !epoch.Import && camera.RemovedAt == 0 {
 			continue
 		}
 		isInUse := slices.ContainsFunc(s.writers, func(w *Writer) bool {
