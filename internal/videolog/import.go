@@ -21,24 +21,47 @@ type GapListing struct {
 	Camera cluster.Camera
 	// Gaps are in time order, are clipped to the interval, and end by AcknowledgedUntil unless IsFinal.
 	Gaps []clock.Interval
-	// IsFinal is true if the camera is removed and no writer can extend its log.
+	// IsFinal is true if no writer can append to the log before the end of the caller's video.
 	IsFinal bool
 }
 
 // FetchGaps lists the gaps of a camera in interval. They stay valid only while the caller has an open ImportEpoch.
-func (s *Sender) FetchGaps(ctx context.Context, id string, interval clock.Interval) (listing GapListing, err error) {
+// If the camera's writer is idle, they include the time from the end of the log to videoEnd.
+func (s *Sender) FetchGaps(ctx context.Context, id string, interval clock.Interval,
+	videoEnd clock.Time) (listing GapListing, err error) {
 	if listing.Camera, err = s.control.FetchCamera(ctx, id); err != nil {
 		return listing, err
 	}
 	if listing.Coverage, err = s.reader.listCameraRuns(ctx, listing.Camera, interval); err != nil {
 		return listing, err
 	}
-	listing.IsFinal = listing.Camera.RemovedAt != 0 && listing.isSealed
-	if !listing.IsFinal {
+	switch {
+	case listing.Camera.RemovedAt != 0 && listing.isSealed:
+		listing.IsFinal = true
+	case listing.AcknowledgedUntil < videoEnd && s.raiseImportFloor(ctx, listing.Coverage, videoEnd):
+		listing.IsFinal, interval.End = true, min(interval.End, videoEnd)
+	default:
 		interval.End = min(interval.End, listing.AcknowledgedUntil)
 	}
 	listing.Gaps = listing.listGaps(interval)
 	return listing, nil
+}
+
+// raiseImportFloor reports whether the camera's writer has promised to add nothing to coverage before floor.
+func (s *Sender) raiseImportFloor(ctx context.Context, coverage Coverage, floor clock.Time) (isRaised bool) {
+	if !coverage.Exact || floor > s.env.Clock.Now() {
+		return false
+	}
+	newest := coverage.newest
+	request := protocol.Request{
+		Kind: protocol.KindGetWatermark, Camera: coverage.camera.ID, Epoch: newest.epoch.Number, ImportFloor: floor,
+	}
+	s.reader.queryNodes(ctx, []string{newest.epoch.Owner}, request, requiredAnswerTimeout,
+		func(received answer) time.Duration {
+			isRaised = received.ImportFloor >= floor && received.Committed.Sequence == newest.bound.Sequence
+			return 0
+		})
+	return isRaised
 }
 
 // ImportEpoch stores segments in gaps of a log. They become visible together, at Commit.

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/testutil/videologtest"
 	"github.com/faircam/faircam/internal/videolog"
@@ -25,7 +24,7 @@ func buildSeconds(first, last int) (segments []segment.Segment) {
 
 // Import stores those of segments that lie in a gap, as a capture node does after it has fitted them.
 func (n *captureNode) Import(ctx context.Context, id string, segments []segment.Segment) error {
-	listing, err := n.FetchGaps(ctx, id, clock.Interval{End: clock.MaxTime})
+	listing, err := n.FetchGaps(ctx, id, allTime, segments[len(segments)-1].End)
 	if err != nil {
 		return err
 	}
@@ -34,7 +33,7 @@ func (n *captureNode) Import(ctx context.Context, id string, segments []segment.
 		return err
 	}
 	defer epoch.Abandon()
-	if listing, err = n.FetchGaps(ctx, id, clock.Interval{End: clock.MaxTime}); err != nil {
+	if listing, err = n.FetchGaps(ctx, id, allTime, segments[len(segments)-1].End); err != nil {
 		return err
 	}
 	for _, s := range segments {
@@ -139,5 +138,50 @@ func TestSegmentListWaitsForTheSealOfAnImportDuringAnElection(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, page.Missing)
 		require.Len(t, page.Segments, 3)
+	})
+}
+
+func TestWriterOfAReaddedCameraStartsAfterItsImports(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		importer := c.startCapture(videolog.SenderConfig{})
+		importer.recordSeconds(0).Close()
+		time.Sleep(time.Second)
+		c.updateCamera(func(camera *cluster.Camera) { camera.RemovedAt = toTime(4) })
+		require.NoError(t, importer.Import(t.Context(), cameraID, buildSeconds(1, 2)))
+		camera, _ := c.GetCamera(cameraID)
+		unfinished, err := importer.OpenImport(t.Context(), camera)
+		require.NoError(t, err)
+		defer unfinished.Abandon()
+		appendSeconds(t, unfinished.Writer, 3)
+
+		c.updateCamera(func(camera *cluster.Camera) { camera.RemovedAt = 0 })
+		writer := c.startCapture(videolog.SenderConfig{}).recordSeconds(3)
+		require.Equal(t, toTime(3), writer.PreviousEnd())
+		_, err = unfinished.Commit(t.Context())
+		require.ErrorIs(t, err, videolog.ErrFenced)
+		c.requireSeconds(0, 1, 2, 3)
+	})
+}
+
+func TestImportPassesTheEndOfTheLogOfAnIdleWriter(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		importer, owner := c.startCapture(videolog.SenderConfig{}), c.startCapture(videolog.SenderConfig{})
+		importer.recordSeconds(0)
+		writer := owner.recordSeconds()
+		time.Sleep(time.Minute)
+		view := c.disconnectReader()
+		view.isControlDown = false
+		for range 2 {
+			require.NoError(t, importer.Import(t.Context(), cameraID, buildSeconds(1, 2)))
+			c.requireSeconds(0, 1, 2)
+		}
+		appendSeconds(t, writer, 3)
+
+		time.Sleep(time.Minute)
+		require.NoError(t, importer.Import(t.Context(), cameraID, buildSeconds(4, 5)))
+		require.ErrorIs(t, writer.Append(t.Context(), buildSecond(cameraID, 5, 40_000)), videolog.ErrFenced)
+		writer.Close()
+		require.Equal(t, toTime(6), owner.recordSeconds(6).PreviousEnd())
+		c.requireSeconds(0, 1, 2, 3, 4, 5, 6)
 	})
 }

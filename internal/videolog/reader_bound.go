@@ -17,7 +17,7 @@ func (r *Reader) fetchOpenEpoch(ctx context.Context, camera string, epoch cluste
 	request := protocol.Request{Kind: protocol.KindGetWatermark, Camera: camera, Epoch: epoch.Number}
 	r.queryNodes(ctx, []string{epoch.Owner}, request, usefulAnswerTimeout, func(received answer) time.Duration {
 		query.AddOwnerResponse(received.Response)
-		result.hasWriter = received.Status == protocol.StatusOK
+		result.hasWriter = received.Status == protocol.StatusOK && received.ImportFloor == 0
 		return 0
 	})
 	r.queryTails(ctx, members, query)

@@ -15,7 +15,8 @@ type visibleEpoch struct {
 	bound protocol.Watermark
 	// isExact means that nothing beyond bound had been acknowledged when it was obtained.
 	isExact bool
-	// hasWriter means that the owner is writing the epoch, and isFenced that it may have a seal.
+	// hasWriter means that the owner is writing the epoch and lets no import pass its end. isFenced means that the epoch
+	// may have a seal.
 	hasWriter, isFenced bool
 }
 
@@ -49,13 +50,15 @@ func (r *Reader) resolveEpochs(ctx context.Context, camera cluster.Camera, inter
 		coverage.Missing = protocol.AppendMissing(coverage.Missing, pruned, interval, cluster.CauseExpired)
 	}
 	var epochs []visibleEpoch
-	var previousEnd clock.Time
+	var previousEnd, importedUntil clock.Time
 	isPreviousEndExact, isPreviousFenced := true, false
 	for _, epoch := range camera.Epochs {
 		e := r.resolveEpoch(ctx, camera.ID, epoch, func(cached protocol.Watermark) bool {
 			return max(previousEnd, cached.End) >= interval.End
 		})
-		if !epoch.Import {
+		if epoch.Import {
+			importedUntil = max(importedUntil, e.bound.End)
+		} else {
 			unknown := clock.Interval{Start: previousEnd}
 			if e.bound.Sequence > 0 {
 				if !isPreviousEndExact || isPreviousFenced {
@@ -82,6 +85,9 @@ func (r *Reader) resolveEpochs(ctx context.Context, camera cluster.Camera, inter
 		} else if e.bound.Sequence > 0 {
 			coverage.addNeighbor(clock.Interval{Start: e.bound.Start, End: e.bound.End}, interval)
 		}
+	}
+	if isPreviousEndExact { // Otherwise a writer's unknown segments may precede the import.
+		previousEnd = max(previousEnd, importedUntil)
 	}
 	coverage.AcknowledgedUntil, coverage.Exact = max(coverage.AcknowledgedUntil, previousEnd), isPreviousEndExact
 	sortByStart(epochs, func(e visibleEpoch) clock.Time { return e.bound.Start })

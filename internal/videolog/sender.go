@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/videolog/protocol"
 	"github.com/faircam/faircam/internal/videolog/transport"
@@ -151,7 +152,7 @@ func (s *Sender) runTimers() {
 
 func (s *Sender) handleRequest(_ context.Context, peer rpc.Peer, request protocol.Request,
 	reply func(protocol.Response)) {
-	if request.Kind == protocol.KindGetWatermark {
+	if request.Kind == protocol.KindGetWatermark && (request.ImportFloor == 0 || peer.Role == cluster.RoleCapture) {
 		s.runCore(func() { reply(s.core.GetWatermark(request)) })
 	} else {
 		rejectRequest(peer, request, reply)

@@ -85,6 +85,7 @@ func (w *Writer) acknowledgeOldestEntry() {
 	w.windowBytes -= int(e.Size)
 	w.acknowledged = w.acknowledged.extendTo(e.commit.header)
 	w.acknowledgedEnd, w.lastLatency = e.End, w.sender.runtime.GetUptime()-e.appendedAt
+	w.idleSince = w.sender.runtime.GetUptime()
 	w.sender.counters.Acknowledged++
 	if w.options.OnAcknowledge != nil {
 		w.options.OnAcknowledge(e.commit.header, e.commit.machines)

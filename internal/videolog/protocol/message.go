@@ -124,6 +124,8 @@ type Request struct {
 	RunLimit int `cbor:"11,keyasint,omitzero"`
 	// Digest is that of an encrypted Segment. Without it, the replica decrypts the body to verify it.
 	Digest segment.Digest `cbor:"12,keyasint,omitempty"`
+	// ImportFloor, in KindGetWatermark, asks an idle writer to append nothing more before this time.
+	ImportFloor clock.Time `cbor:"13,keyasint,omitzero"`
 	// Segment travels in binary form. The reference to its body moves with the request.
 	Segment segment.Segment `cbor:"-"`
 }
@@ -162,6 +164,8 @@ type Response struct {
 	OldestEvictable clock.Time `cbor:"15,keyasint,omitzero"`
 	// PackedRuns replaces Runs in the answer to a request with a RunLimit.
 	PackedRuns PackedRuns `cbor:"16,keyasint,omitzero"`
+	// ImportFloor is non-zero if imports may write from the end of the owner's log up to that time.
+	ImportFloor clock.Time `cbor:"17,keyasint,omitzero"`
 	// Segment travels in binary form. The reference to its body moves with the response.
 	Segment segment.Segment `cbor:"-"`
 }

@@ -134,7 +134,10 @@ func (s *Sender) Tick() {
 func (s *Sender) GetWatermark(request Request) Response {
 	if w := s.writersByCamera[request.Camera]; w != nil && w.epoch.Number == request.Epoch {
 		if w.isWriting() {
-			return Response{Status: StatusOK, Watermark: w.acknowledged, Committed: w.watermark}
+			return Response{
+				Status: StatusOK, Watermark: w.acknowledged, Committed: w.watermark,
+				ImportFloor: w.raiseImportFloor(request.ImportFloor),
+			}
 		}
 		return Response{Status: StatusFenced, Watermark: w.acknowledged, Committed: w.watermark}
 	}

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
@@ -22,6 +23,8 @@ type transition struct {
 
 	newestEpoch   cluster.Epoch
 	earlierEpochs []cluster.Epoch // of the same kind as newestEpoch, as of its opening
+	// earlierImports are those before a newestEpoch that is no import. They can end after every other epoch.
+	earlierImports []cluster.Epoch
 }
 
 func (w *Writer) advanceTransition() {
@@ -71,10 +74,14 @@ func (w *Writer) openEpoch() {
 }
 
 func (w *Writer) beginTransition(camera cluster.Camera, next cluster.Epoch) {
-	w.newestEpoch, w.earlierEpochs = next, nil
+	w.newestEpoch, w.earlierEpochs, w.earlierImports = next, nil, nil
 	for _, epoch := range camera.Epochs {
-		if epoch.Number < next.Number && epoch.Import == next.Import {
+		switch {
+		case epoch.Number >= next.Number:
+		case epoch.Import == next.Import:
 			w.earlierEpochs = append(w.earlierEpochs, epoch)
+		case epoch.Import:
+			w.earlierImports = append(w.earlierImports, epoch)
 		}
 	}
 	for _, name := range next.Nodeset {
@@ -97,13 +104,18 @@ func (w *Writer) finishRollover() {
 	w.sender.counters.Rollovers++
 	w.sealOwnEpoch()
 	w.leaveEpoch()
-	count := len(w.earlierEpochs)
-	if isDrained && count > 0 && w.earlierEpochs[count-1].Number == w.epoch.Number {
+	if isDrained && w.followsOwnEpoch() {
 		// Any recovery would reach the same seal, so recording need not wait for control.
 		w.enterEpoch(w.newestEpoch)
 	} else {
 		w.sealEarlierEpochs()
 	}
+}
+
+// followsOwnEpoch reports whether no other writer has opened an epoch between the writer's own and newestEpoch.
+func (w *Writer) followsOwnEpoch() bool {
+	count := len(w.earlierEpochs)
+	return count > 0 && w.earlierEpochs[count-1].Number == w.epoch.Number
 }
 
 func (w *Writer) sealOwnEpoch() *sealer {
@@ -113,7 +125,11 @@ func (w *Writer) sealOwnEpoch() *sealer {
 // sealEarlierEpochs enters newestEpoch once every earlier epoch has a stored seal.
 func (w *Writer) sealEarlierEpochs() {
 	w.state = stateSealing
-	number, pendingCount := w.newestEpoch.Number, len(w.earlierEpochs)+1
+	epochs := w.earlierEpochs
+	if !w.followsOwnEpoch() { // Otherwise only importFloor lets an import pass the end of the log.
+		epochs = slices.Concat(epochs, w.earlierImports)
+	}
+	number, pendingCount := w.newestEpoch.Number, len(epochs)+1
 	var sealedEnd, closedEnd clock.Time
 	onSealed := func(seal cluster.Seal, err error) {
 		if err != nil {
@@ -125,7 +141,7 @@ func (w *Writer) sealEarlierEpochs() {
 			w.finishSealing(sealedEnd, closedEnd)
 		}
 	}
-	for _, epoch := range w.earlierEpochs {
+	for _, epoch := range epochs {
 		if epoch.Seal == nil {
 			w.sender.sealForeignEpoch(w.camera, epoch, w.newestEpoch).addWaiter(onSealed)
 			continue
@@ -145,8 +161,8 @@ func (w *Writer) finishSealing(sealedEnd, closedEnd clock.Time) {
 	switch {
 	case w.options.Import:
 	case !w.IsReady():
-		w.previousEnd, w.acknowledgedEnd = closedEnd, sealedEnd
-	case closedEnd > max(w.previousEnd, w.acknowledgedEnd):
+		w.previousEnd, w.acknowledgedEnd, w.idleSince = closedEnd, sealedEnd, w.sender.runtime.GetUptime()
+	case closedEnd > max(w.previousEnd, w.acknowledgedEnd, w.importFloor):
 		w.stop(ErrFenced) // another node has extended the log during the rollover
 		return
 	}

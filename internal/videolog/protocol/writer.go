@@ -69,6 +69,10 @@ type Writer struct {
 	acknowledgedEnd  clock.Time
 	lastLatency      time.Duration
 	hasFailedForward bool
+	// idleSince is the time of the takeover or of the last acknowledgement.
+	idleSince time.Duration
+	// importFloor is the time before which the writer has promised to append nothing more.
+	importFloor clock.Time
 }
 
 // entry is a segment in the window. Its Sequence is zero until it is numbered.
@@ -125,6 +129,9 @@ func (w *Writer) GetStatus() WriterStatus {
 // Append adds a plaintext segment to a ready writer with credit. It takes the reference to the body
 // unless it returns an error.
 func (w *Writer) Append(s segment.Segment) error {
+	if s.Start < w.importFloor {
+		w.stop(ErrFenced) // The next takeover learns where the imports have ended.
+	}
 	if w.err != nil {
 		return w.err
 	}
