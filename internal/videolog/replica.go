@@ -86,6 +86,11 @@ func (r *Replica) learnFences(ctx context.Context) error {
 // Ready is closed once the replica has relearned its fences from control.
 func (r *Replica) Ready() <-chan struct{} { return r.ready }
 
+// GetAnnouncedWatermark calls protocol.Replica.GetAnnouncedWatermark.
+func (r *Replica) GetAnnouncedWatermark(camera string, epoch uint32) protocol.Watermark {
+	return r.core.GetAnnouncedWatermark(camera, epoch)
+}
+
 // Drain refuses new writes, which moves the writers to other nodes, and waits for the pending ones.
 func (r *Replica) Drain(ctx context.Context) {
 	drained := make(chan struct{})

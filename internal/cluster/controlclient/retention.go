@@ -41,6 +41,8 @@ type EpochInventory struct {
 	// Held has, for each of InventoryQuery.Holds, its part from the first to the last stored frame, or zero. Runs
 	// cannot tell that, because they span the times in which the camera sent nothing.
 	Held []clock.Interval `cbor:"8,keyasint,omitempty"`
+	// Announced is the prefix that the writer has announced as committed. Unlike Watermark, it covers the last segment.
+	Announced segment.Run `cbor:"9,keyasint,omitzero"`
 }
 
 // Record is the part of the control state that a record node keeps on its data disks.

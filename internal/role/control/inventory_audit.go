@@ -98,6 +98,7 @@ type epochInventory struct {
 	runs                    []segment.Run
 	held                    map[clock.Interval]clock.Interval // the stored part of each queried hold
 	watermark               uint64
+	announced               segment.Run // the longest EpochInventory.Announced
 	expired                 segment.Run // the newest run of the camera that a member has expired
 	evictedUntil, evictedAt clock.Time
 }
@@ -314,6 +315,9 @@ func (i *epochInventory) addAnswer(query controlclient.InventoryQuery, answer co
 		i.held[query.Holds[index]] = uniteIntervals(i.held[query.Holds[index]], held)
 	}
 	i.watermark = max(i.watermark, answer.Watermark)
+	if answer.Announced.Last > i.announced.Last {
+		i.announced = answer.Announced
+	}
 	if answer.DeletedCause == cluster.CauseDiskFull {
 		i.evictedUntil = max(i.evictedUntil, answer.Deleted.End)
 	} else if answer.Deleted.End > i.expired.End {

@@ -47,7 +47,7 @@ func listMissingRuns(camera *cluster.Camera, inventories map[uint32]*epochInvent
 	previousEnd := camera.AdmittedAt
 	for _, epoch := range camera.Epochs {
 		inventory, seal := inventories[epoch.Number], cmp.Or(epoch.Seal, &cluster.Seal{})
-		next := segment.Run{Epoch: epoch.Number, First: 1, Start: cmp.Or(seal.Start, previousEnd)}
+		next := segment.Run{Epoch: epoch.Number, First: 1, Start: cmp.Or(seal.Start, inventory.announced.Start, previousEnd)}
 		if !epoch.Import {
 			previousEnd = max(previousEnd, seal.End)
 		}
@@ -58,6 +58,9 @@ func listMissingRuns(camera *cluster.Camera, inventories map[uint32]*epochInvent
 		if epoch.Seal != nil {
 			lastSequence = seal.LastSequence
 			runs = append(slices.Clip(runs), segment.Run{First: lastSequence + 1, Last: lastSequence, Start: seal.End})
+		} else if announced := inventory.announced; announced.Last > lastSequence {
+			lastSequence = announced.Last
+			runs = append(slices.Clip(runs), segment.Run{First: lastSequence + 1, Last: lastSequence, Start: announced.End})
 		}
 		for _, run := range runs {
 			// A run beyond lastSequence does not bound the time of the acknowledged segments before it.

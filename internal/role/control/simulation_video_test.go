@@ -165,7 +165,8 @@ func (s *simulation) buildRepairInventory(n *simulatedNode, camera *cluster.Came
 		return nil
 	}
 	inventory := &repair.EpochInventory{
-		Camera: camera.ID, Epoch: epoch, Self: n.name, LastSequence: local.Watermark, FirstUnexpired: math.MaxInt64,
+		Camera: camera.ID, Epoch: epoch, Self: n.name, LastSequence: local.Watermark,
+		RetainedSpans: repair.RetainedSpans{FirstUnexpired: math.MaxInt64},
 	}
 	if epoch.Seal != nil {
 		inventory.LastSequence = epoch.Seal.LastSequence

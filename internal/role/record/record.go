@@ -43,6 +43,7 @@ type role struct {
 	follower       *retention.Follower
 	// Heartbeats start before these exist.
 	events   atomic.Pointer[eventstore.Store]
+	replica  atomic.Pointer[videolog.Replica]
 	repairer atomic.Pointer[repair.Repairer]
 }
 
@@ -60,10 +61,7 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	if r.follower, err = retention.NewFollower(r.store); err != nil {
 		return err
 	}
-	controlclient.ListInventoriesMethod.Handle(env.Server, rpc.FromControl,
-		func(_ context.Context, queries []controlclient.InventoryQuery) ([]controlclient.EpochInventory, error) {
-			return r.follower.ListInventories(queries), nil
-		})
+	controlclient.ListInventoriesMethod.Handle(env.Server, rpc.FromControl, r.listInventories)
 	r.bytesPerSecond = r.measureBandwidth(ctx)
 	control, err := controlclient.Connect(ctx, env.GetControlEnvironment(),
 		controlclient.Options{Capacity: r.getCapacity(false), Report: r.newReporter(ctx)})
@@ -106,10 +104,12 @@ func (r *role) serve(ctx context.Context, control *controlclient.Client) error {
 	repairer := repair.New(r.env.Server, repair.Config{
 		Name: r.env.Config.Name, Control: control, Store: r.store, Client: r.env.Client, Cipher: r.env.Cipher,
 		GetTime: r.env.Clock.Now, Logger: r.env.Logger, DownTimeout: r.config.RepairDelay,
+		GetAnnouncedWatermark: replica.GetAnnouncedWatermark,
 		BytesPerSecond: cmp.Or(float64(r.config.RepairRate),
 			repair.DefaultNetworkShare*r.env.GetBaseCapacity().NetworkBytesPerSecond),
 	})
 	r.events.Store(events)
+	r.replica.Store(replica)
 	r.repairer.Store(repairer)
 
 	var tasks sync.WaitGroup

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/role/record/volume"
+	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 // newReporter returns the source of the node's heartbeat reports. ctx ends when the node is stopping.
@@ -35,6 +37,18 @@ func (r *role) getRepairReport() cluster.RepairReport {
 		return repairer.GetReport()
 	}
 	return cluster.RepairReport{}
+}
+
+func (r *role) listInventories(_ context.Context,
+	queries []controlclient.InventoryQuery) ([]controlclient.EpochInventory, error) {
+	answers := r.follower.ListInventories(queries)
+	if replica := r.replica.Load(); replica != nil {
+		for index, query := range queries {
+			announced := replica.GetAnnouncedWatermark(query.Camera, query.Epoch)
+			answers[index].Announced = segment.Run{Last: announced.Sequence, Start: announced.Start, End: announced.End}
+		}
+	}
+	return answers, nil
 }
 
 func summarizeDisks(disks []volume.DiskStatus) (report cluster.RecordReport) {

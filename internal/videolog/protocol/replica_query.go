@@ -50,6 +50,13 @@ func (r *Replica) getTail(ctx context.Context, request Request) Response {
 	}
 }
 
+// GetAnnouncedWatermark returns the highest watermark that an epoch's writer has sent to this incarnation.
+func (r *Replica) GetAnnouncedWatermark(camera string, epoch uint32) Watermark {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.getCamera(camera).epochs[epoch].watermark
+}
+
 func (r *Replica) getFence(request Request) Response {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

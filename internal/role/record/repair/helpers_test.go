@@ -21,6 +21,7 @@ import (
 	"github.com/faircam/faircam/internal/role/record/volume"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
 	"github.com/faircam/faircam/internal/testutil/nodetest"
+	"github.com/faircam/faircam/internal/videolog/protocol"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -28,10 +29,11 @@ const waitTimeout = 30 * time.Second
 
 // testCluster runs real stores and repairers on a virtual clock, and is their control plane.
 type testCluster struct {
-	t       *testing.T
-	origin  clock.Time // start of sequence 1, an hour ago
-	network *nodetest.MemoryNetwork
-	members map[string]*testMember
+	t         *testing.T
+	origin    clock.Time // start of sequence 1, an hour ago
+	network   *nodetest.MemoryNetwork
+	members   map[string]*testMember
+	announced protocol.Watermark
 
 	mutex    sync.Mutex
 	nodes    map[string]cluster.Node
@@ -70,8 +72,9 @@ func (c *testCluster) openMember(name string, memory *vfs.Memory) {
 	require.NoError(c.t, err)
 	member := &testMember{env, memory, faulty, store, New(env.Server, Config{
 		Name: name, Control: c, Store: store, Client: env.Client, Cipher: env.Cipher, GetTime: env.Clock.Now,
-		Logger:      env.Logger,
-		DownTimeout: time.Second,
+		Logger:                env.Logger,
+		DownTimeout:           time.Second,
+		GetAnnouncedWatermark: func(string, uint32) protocol.Watermark { return c.announced },
 	}), func() {
 		env.Close()
 		_ = store.Close()

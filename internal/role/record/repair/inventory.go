@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/role/record/volume"
@@ -49,6 +50,10 @@ type MemberInventory struct {
 	IsWritable     bool  `cbor:"IsWritable"`
 	AvailableBytes int64 `cbor:"AvailableBytes,omitempty"`
 	CapacityBytes  int64 `cbor:"CapacityBytes,omitempty"`
+	// LostCopiesAt is the latest time at which the node started with empty disks or had a disk fault, or zero.
+	LostCopiesAt clock.Time `cbor:"LostCopiesAt,omitempty"`
+	// Retained is what the node's last round found, or nil if that did not have to read the epoch's index.
+	Retained *RetainedSpans `cbor:"Retained,omitempty"`
 }
 
 func (r *Repairer) serveInventories(_ context.Context, queries []inventoryQuery) ([]MemberInventory, error) {
@@ -62,8 +67,13 @@ func (r *Repairer) serveRoundRequest(context.Context, rpc.Empty) (rpc.Empty, err
 
 func (r *Repairer) listLocalInventories(queries []inventoryQuery) []MemberInventory {
 	self, _ := r.Control.GetNode(r.Name)
-	common := MemberInventory{State: self.State}
+	common, retained := MemberInventory{State: self.State, LostCopiesAt: r.emptyStartTime}, *r.retainedSpans.Load()
 	for _, disk := range r.Store.GetStatus() {
+		if disk.Failure != nil {
+			common.LostCopiesAt = r.GetTime()
+		} else if !disk.LastCorruptionAt.IsZero() {
+			common.LostCopiesAt = max(common.LostCopiesAt, r.GetTime().Add(-time.Since(disk.LastCorruptionAt)))
+		}
 		if disk.Failure == nil && !disk.IsSlow {
 			common.IsWritable = true
 			common.AvailableBytes += disk.AvailableBytes
@@ -73,7 +83,9 @@ func (r *Repairer) listLocalInventories(queries []inventoryQuery) []MemberInvent
 	answers := make([]MemberInventory, len(queries))
 	for index, query := range queries {
 		answer := common
-		answer.Inventory = r.Store.GetInventory(query.Camera, query.Epoch)
+		announced := r.GetAnnouncedWatermark(query.Camera, query.Epoch)
+		answer.Inventory, answer.Retained = r.Store.GetInventory(query.Camera, query.Epoch), retained[query.epochID]
+		answer.Watermark = max(answer.Watermark, announced.Sequence)
 		runs := answer.Runs
 		runs = runs[sort.Search(len(runs), func(index int) bool { return runs[index].Last >= query.FirstSequence }):]
 		answer.Runs = runs[:min(len(runs), cmp.Or(max(query.RunLimit, 0), len(runs)))]
@@ -90,8 +102,8 @@ type epochMemory struct {
 	finalInventories map[string]volume.Inventory
 }
 
-// collectInventories returns the epochs that this node is a member of. It asks the other members only about
-// epochs of which this node holds segments.
+// collectInventories returns the epochs that this node is a member of. Unless it is decommissioning, it asks the
+// other members only about epochs of which it holds segments.
 func (r *Repairer) collectInventories(ctx context.Context, cameras []cluster.Camera) ([]*EpochInventory, error) {
 	var epochs []*EpochInventory
 	for _, camera := range cameras {
@@ -110,8 +122,9 @@ func (r *Repairer) collectInventories(ctx context.Context, cameras []cluster.Cam
 		if e.Epoch.Seal != nil {
 			e.LastSequence = e.Epoch.Seal.LastSequence
 		}
+		needsAnswers := len(local.Runs)+len(local.UnreliableRuns) > 0 || e.getSelf().Node.State == cluster.NodeDecommissioning
 		for _, member := range e.Epoch.Nodeset {
-			if member != r.Name && len(local.Runs) > 0 {
+			if member != r.Name && needsAnswers {
 				epochsByMember[member] = append(epochsByMember[member], e)
 			}
 		}

@@ -16,7 +16,10 @@ import (
 const maxJobLength = 256
 
 // Span is the range of sequences [First, End).
-type Span struct{ First, End uint64 }
+type Span struct {
+	First uint64 `cbor:"First"`
+	End   uint64 `cbor:"End"`
+}
 
 func (s Span) getLength() int64 { return int64(max(s.End, s.First) - s.First) }
 
@@ -52,6 +55,11 @@ func (m *Member) lists(sequence uint64) bool {
 	return found
 }
 
+// listSourceRuns returns the runs from which the member can make a copy. Only Self has unreliable ones.
+func (m *Member) listSourceRuns() []segment.Run {
+	return slices.Concat(m.Inventory.Runs, m.Inventory.UnreliableRuns)
+}
+
 // EpochInventory is what the node Self knows about one of its epochs.
 type EpochInventory struct {
 	Camera  string
@@ -60,9 +68,8 @@ type EpochInventory struct {
 	Members []Member // in the order of the nodeset
 	// LastSequence is the highest sequence known to be acknowledged.
 	LastSequence uint64
-	// Only HeldSpans, which are ordered by First, and the sequences from FirstUnexpired on are copied.
-	HeldSpans      []Span
-	FirstUnexpired uint64
+	// Only RetainedSpans are copied.
+	RetainedSpans
 }
 
 // Urgency orders the jobs of a node. The highest runs first.
@@ -105,19 +112,22 @@ type underReplicatedRange struct {
 	holders []*Member // that have answered
 	staying []cluster.Node
 	urgency Urgency
-	// isWaiting means that an absent member may have the missing copy.
-	isWaiting bool
+	// isWaiting means that an absent member may have the missing copy, and hasAbsentCopy that it has listed it.
+	isWaiting, hasAbsentCopy bool
 }
 
 // PlanEpoch decides what Self copies, and reserves the space in targets. It does no I/O. Each range has one
-// source: its first holder that stays in the cluster, or else its first holder.
+// source: its first holder that stays in the cluster, or else its first holder. Without a holder, every unreliable copy
+// is a source.
 func PlanEpoch(inventory *EpochInventory, targets *Targets) Plan {
 	plan := Plan{IsReplicated: true}
-	for _, missing := range slices.Backward(inventory.clipExpired(inventory.listUnderReplicated())) {
+	for _, missing := range slices.Backward(inventory.clipExpired(inventory.listUnderReplicated(inventory.getSelf()))) {
 		plan.IsReplicated = plan.IsReplicated && missing.urgency == SingleDomain
-		source := missing.holders[0].Node
+		source := inventory.getSelf().Node
 		if len(missing.staying) > 0 {
 			source = missing.staying[0]
+		} else if len(missing.holders) > 0 {
+			source = missing.holders[0].Node
 		}
 		if source.Name != inventory.Self || missing.urgency == SingleDomain && !targets.hasOtherDomain(source) {
 			continue
@@ -184,20 +194,20 @@ func findRun(runs []segment.Run, sequence uint64) (segment.Run, bool) {
 	return runs[index], true
 }
 
-// listUnderReplicated returns, in order, the acknowledged ranges of Self that need another copy unless they have
+// listUnderReplicated returns, in order, the acknowledged ranges of holder that need another copy unless they have
 // expired.
-func (e *EpochInventory) listUnderReplicated() (ranges []underReplicatedRange) {
+func (e *EpochInventory) listUnderReplicated(holder *Member) (ranges []underReplicatedRange) {
 	var boundaries []uint64
 	for _, member := range e.Members {
-		for _, run := range member.Inventory.Runs {
+		for _, run := range member.listSourceRuns() {
 			boundaries = append(boundaries, min(run.First, e.LastSequence+1), min(run.Last, e.LastSequence)+1)
 		}
 	}
 	slices.Sort(boundaries)
 	boundaries = slices.Compact(boundaries)
-	self := e.getSelf()
 	for index := 1; index < len(boundaries); index++ {
-		if !self.lists(boundaries[index-1]) {
+		_, isUnreliable := findRun(holder.Inventory.UnreliableRuns, boundaries[index-1])
+		if !isUnreliable && !holder.lists(boundaries[index-1]) {
 			continue
 		}
 		if current, needsCopy := e.classifyRange(Span{boundaries[index-1], boundaries[index]}); needsCopy {
@@ -213,8 +223,11 @@ func (e *EpochInventory) classifyRange(span Span) (current underReplicatedRange,
 	for index := range e.Members {
 		member := &e.Members[index]
 		switch isListed := member.lists(span.First); {
-		case member.Presence == AbsentUnknown, member.Presence == Absent && isListed:
-			current.isWaiting = true
+		case member.Presence == AbsentUnknown:
+			current.isWaiting = current.isWaiting || member.Node.State != cluster.NodeDraining ||
+				!e.hasLostCopiesSince(member.Node.DownSince)
+		case member.Presence == Absent && isListed:
+			current.isWaiting, current.hasAbsentCopy = true, true
 		case member.Presence == Answered && isListed:
 			current.holders = append(current.holders, member)
 			if !member.Node.IsLeaving() && !current.hasCopyOn(member.Node.Machine) {
@@ -235,6 +248,34 @@ func (e *EpochInventory) classifyRange(span Span) (current underReplicatedRange,
 	return current, true
 }
 
+// hasLostCopiesSince reports whether a fault after instant can explain a missing copy. Waiting hours for a drained node
+// that may never have had the segment would then leave one copy.
+func (e *EpochInventory) hasLostCopiesSince(instant clock.Time) bool {
+	return slices.ContainsFunc(e.Members, func(member Member) bool {
+		return instant != 0 && (member.Inventory.LostCopiesAt > instant || member.Presence == Lost && member.Node.DownSince > instant)
+	})
+}
+
+// arePartnersReplicated reports whether the other members' segments have two copies without Self. The inventory of Self
+// does not show that: it omits what a failed, missing or erased disk had.
+func (e *EpochInventory) arePartnersReplicated() bool {
+	for index := range e.Members {
+		switch member := &e.Members[index]; {
+		case member.Node.Name == e.Self || member.Node.IsDeclaredDead():
+		case member.Presence != Answered:
+			if e.getSelf().Node.Capacity.HasFailedDisk {
+				return false
+			}
+		case slices.ContainsFunc(cmp.Or(member.Inventory.Retained, &RetainedSpans{}).clipExpired(e.listUnderReplicated(member)),
+			func(missing underReplicatedRange) bool {
+				return missing.urgency != SingleDomain && !missing.hasAbsentCopy
+			}):
+			return false
+		}
+	}
+	return true
+}
+
 func (r *underReplicatedRange) hasCopyOn(machine string) bool {
 	return slices.ContainsFunc(r.staying, func(node cluster.Node) bool { return node.Machine == machine })
 }
@@ -244,7 +285,7 @@ func (r *underReplicatedRange) hasCopyIn(domain string) bool {
 }
 
 // clipExpired keeps the parts of ranges that are held or unexpired.
-func (e *EpochInventory) clipExpired(ranges []underReplicatedRange) (clipped []underReplicatedRange) {
+func (s *RetainedSpans) clipExpired(ranges []underReplicatedRange) (clipped []underReplicatedRange) {
 	for _, remaining := range ranges {
 		keepPart := func(bounds Span, isHeld bool) {
 			part := remaining
@@ -257,11 +298,11 @@ func (e *EpochInventory) clipExpired(ranges []underReplicatedRange) (clipped []u
 			}
 			clipped, remaining.First = append(clipped, part), part.End
 		}
-		for _, held := range e.HeldSpans {
-			keepPart(Span{e.FirstUnexpired, held.First}, false)
+		for _, held := range s.HeldSpans {
+			keepPart(Span{s.FirstUnexpired, held.First}, false)
 			keepPart(held, true)
 		}
-		keepPart(Span{e.FirstUnexpired, remaining.End}, false)
+		keepPart(Span{s.FirstUnexpired, remaining.End}, false)
 	}
 	return clipped
 }

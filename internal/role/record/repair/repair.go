@@ -12,6 +12,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -23,6 +24,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/role/record/volume"
+	"github.com/faircam/faircam/internal/videolog/protocol"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -63,6 +65,8 @@ type Config struct {
 	Cipher  *segment.Cipher
 	GetTime func() clock.Time
 	Logger  *slog.Logger
+	// GetAnnouncedWatermark returns what an open epoch's writer has told this node. No stored header covers the last segment.
+	GetAnnouncedWatermark func(camera string, epoch uint32) protocol.Watermark
 	// DownTimeout is how long a node must be down before its copies are replaced.
 	DownTimeout time.Duration
 	// BytesPerSecond limits what this node sends, and separately what it receives. Zero sets no limit.
@@ -78,6 +82,9 @@ type Repairer struct {
 	roundRequests  chan struct{}
 	logLimiter     rate.Sometimes
 	progress       progress
+	emptyStartTime clock.Time // zero if the disks had been used before
+	// retainedSpans has the results of findRetainedSpans in the last round.
+	retainedSpans atomic.Pointer[map[epochID]*RetainedSpans]
 	// Only rounds use these. failingSince has the members that are up and did not answer the last round.
 	memory       map[epochID]epochMemory
 	failingSince map[string]time.Time
@@ -91,6 +98,11 @@ func New(server *rpc.Server, config Config) *Repairer {
 		receiveWindow: semaphore.NewWeighted(receiveWindowBytes),
 		roundRequests: make(chan struct{}, 1), logLimiter: rate.Sometimes{Interval: maxRoundTime},
 	}
+	r.retainedSpans.Store(&map[epochID]*RetainedSpans{})
+	if r.Store.GetRecoveredRecord().Revision == 0 {
+		r.emptyStartTime = r.GetTime()
+	}
+	extendToKeyframe.Handle(server, rpc.FromRecord, r.serveKeyframeQuery)
 	getInventories.Handle(server, rpc.FromRecord, r.serveInventories)
 	requestRound.Handle(server, rpc.FromRecord, r.serveRoundRequest)
 	copyProtocol.Handle(server, rpc.FromRecord, r.receiveCopies)

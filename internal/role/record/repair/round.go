@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,7 +12,6 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 )
 
@@ -34,6 +32,7 @@ type round struct {
 	backlog       cluster.RepairReport
 	unplacedBytes int64
 	isIncomplete  bool
+	retained      map[epochID]*RetainedSpans
 
 	failureMutex sync.Mutex
 	firstFailure error
@@ -42,7 +41,7 @@ type round struct {
 
 // runRound compares inventories and copies for a limited time.
 func (r *Repairer) runRound(ctx context.Context) (isComplete, hasProgressed bool) {
-	work, cameras := &round{Repairer: r}, r.Control.ListCameras()
+	work, cameras := &round{Repairer: r, retained: map[epochID]*RetainedSpans{}}, r.Control.ListCameras()
 	slices.SortFunc(cameras, func(a, b cluster.Camera) int { return cmp.Compare(a.ID, b.ID) })
 	epochs, err := r.collectInventories(ctx, cameras)
 	work.recordFailure(err)
@@ -57,6 +56,7 @@ func (r *Repairer) runRound(ctx context.Context) (isComplete, hasProgressed bool
 			humanize.Bytes(uint64(work.unplacedBytes))))
 	}
 	r.progress.setBacklog(work.backlog)
+	r.retainedSpans.Store(new(work.retained))
 	work.leaveNodesets(ctx)
 	hasProgressed = work.runJobs(ctx)
 	if ctx.Err() == nil {
@@ -96,7 +96,7 @@ func (r *round) addEpoch(ctx context.Context, camera *cluster.Camera, inventory 
 	r.jobs = append(r.jobs, plan.Jobs...)
 
 	epoch := &inventory.Epoch
-	canGrow := !epoch.IsFinal() && !epoch.Import && camera.RemovedAt == 0
+	canGrow := !epoch.IsFinal()
 	if canGrow || err != nil {
 		pendingBytes = max(pendingBytes, 1)
 	}
@@ -111,20 +111,21 @@ func (r *round) addEpoch(ctx context.Context, camera *cluster.Camera, inventory 
 	}
 	isLeaving := inventory.getSelf().Node.State == cluster.NodeDecommissioning
 	r.isIncomplete = r.isIncomplete || !plan.IsReplicated || isLeaving
-	if isLeaving && plan.IsReplicated && epoch.IsFinal() {
+	if isLeaving && plan.IsReplicated && epoch.IsFinal() && inventory.arePartnersReplicated() {
 		r.epochsToLeave = append(r.epochsToLeave, inventory.getID())
 	}
 }
 
 // planEpoch reads the index and asks control only for an epoch that lacks a copy.
 func (r *round) planEpoch(ctx context.Context, camera *cluster.Camera, inventory *EpochInventory) (Plan, error) {
-	ranges := inventory.listUnderReplicated()
+	ranges := inventory.listUnderReplicated(inventory.getSelf())
 	if len(ranges) == 0 {
 		return Plan{IsReplicated: true}, nil
 	}
 	if err := r.findRetainedSpans(ctx, camera.Holds, inventory); err != nil {
 		return Plan{}, fmt.Errorf("read the index of epoch %d of camera %q: %w", inventory.Epoch.Number, camera.ID, err)
 	}
+	r.retained[inventory.getID()] = new(inventory.RetainedSpans)
 	if len(inventory.clipExpired(ranges)) == 0 {
 		return Plan{IsReplicated: true}, nil
 	}
@@ -138,59 +139,6 @@ func (r *round) planEpoch(ctx context.Context, camera *cluster.Camera, inventory
 		r.targets = NewTargets(nodes)
 	}
 	return PlanEpoch(inventory, r.targets), nil
-}
-
-// findRetainedSpans sets inventory.HeldSpans and inventory.FirstUnexpired.
-func (r *Repairer) findRetainedSpans(ctx context.Context, holds []cluster.Hold, inventory *EpochInventory) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	for _, hold := range holds {
-		held, err := r.findHeldSpan(ctx, inventory, hold.Interval)
-		if err != nil {
-			return err
-		}
-		if held.getLength() > 0 {
-			inventory.HeldSpans = append(inventory.HeldSpans, held)
-		}
-	}
-	slices.SortFunc(inventory.HeldSpans, func(a, b Span) int { return cmp.Compare(a.First, b.First) })
-	unexpired, err := r.findSpan(ctx, inventory.getID(),
-		clock.Interval{Start: r.Control.GetSettings().ExpiryTime, End: clock.MaxTime})
-	inventory.FirstUnexpired = unexpired.First
-	return err
-}
-
-// findHeldSpan is findSpan for a hold, with the segments back to the preceding keyframe.
-func (r *Repairer) findHeldSpan(ctx context.Context, inventory *EpochInventory, hold clock.Interval) (Span, error) {
-	for _, run := range inventory.getSelf().Inventory.Runs {
-		if run.Interval().Contains(hold.Start) {
-			extended, err := r.Store.ExtendToKeyframe(ctx, inventory.Camera, inventory.Epoch.Number, hold)
-			if err != nil {
-				return Span{}, err
-			}
-			hold.Start = max(extended.Start, run.Start)
-		}
-	}
-	return r.findSpan(ctx, inventory.getID(), hold)
-}
-
-// findSpan returns a span that contains exactly those local segments of an epoch that overlap interval.
-func (r *Repairer) findSpan(ctx context.Context, id epochID, interval clock.Interval) (Span, error) {
-	result := Span{math.MaxInt64, math.MaxInt64}
-	first, err := r.Store.ListHeaders(ctx, id.Camera, id.Epoch, 0, interval, 1)
-	if len(first) == 0 {
-		return result, err
-	}
-	result.First = first[0].Sequence
-	next, err := r.Store.ListHeaders(ctx, id.Camera, id.Epoch, 0, clock.Interval{Start: interval.End, End: clock.MaxTime},
-		1)
-	if len(next) > 0 {
-		result.End = next[0].Sequence
-		if next[0].Start < interval.End {
-			result.End++
-		}
-	}
-	return result, err
 }
 
 // runLimited calls run for each item that can start within maxRoundTime, and records the failures.

@@ -36,7 +36,9 @@ const (
 	minSegmentWeight   = 128 << 10
 )
 
-// sendCopies runs one job.
+var errUnreadable = errors.New("the local copy is unreadable")
+
+// sendCopies runs one job. An unreadable segment does not stop the later ones.
 func (r *Repairer) sendCopies(ctx context.Context, job Job) error {
 	callContext, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -51,12 +53,15 @@ func (r *Repairer) sendCopies(ctx context.Context, job Job) error {
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	var readFailure error
 	for sequence := job.First; sequence < job.End; sequence++ {
-		if err := r.sendSegment(ctx, conn, job, sequence); err != nil {
+		if err := r.sendSegment(ctx, conn, job, sequence); errors.Is(err, errUnreadable) {
+			readFailure = err
+		} else if err != nil {
 			return err
 		}
 	}
-	return finishJob(conn)
+	return errors.Join(readFailure, finishJob(conn))
 }
 
 func (r *Repairer) isMember(name, cameraID string, epochNumber uint32) bool {
@@ -69,7 +74,9 @@ func (r *Repairer) sendSegment(ctx context.Context, conn *rpc.FrameConn, job Job
 	readContext, cancel := context.WithTimeout(ctx, frameTimeout)
 	defer cancel()
 	item, err := r.Store.ReadForRepair(readContext, job.Camera, job.Epoch, sequence)
-	if err != nil {
+	if volume.IsDiskError(readContext, err) {
+		return fmt.Errorf("%w: %w", errUnreadable, err)
+	} else if err != nil {
 		return err
 	}
 	defer item.Body.Release()

@@ -126,9 +126,12 @@ func TestReadErrorKeepsTheSegmentsButDiscountsThem(t *testing.T) {
 	runWithStore(t, Options{}, func(t *testing.T, f *fixture) {
 		f.appendRange(1, 3, 1000, "a")
 		f.faulty.SetFaults(vfs.Faults{ReadError: true})
-		_, err := f.Read(t.Context(), "a", testEpoch, 2)
-		require.ErrorIs(t, err, syscall.EIO)
-		require.Empty(t, f.GetInventory("a", testEpoch).Runs, "the whole extent is copied again")
+		for sequence := range uint64(3) {
+			require.Equal(t, []segment.Run{makeRun(sequence+1, 3)}, f.GetInventory("a", testEpoch).Runs)
+			_, err := f.Read(t.Context(), "a", testEpoch, sequence+1)
+			require.ErrorIs(t, err, syscall.EIO)
+		}
+		require.Empty(t, f.GetInventory("a", testEpoch).Runs)
 		f.faulty.SetFaults(vfs.Faults{})
 		f.requireRuns("a", makeRun(1, 3))
 		require.Equal(t, []segment.Run{makeRun(1, 3)}, f.GetInventory("a", testEpoch).Runs)

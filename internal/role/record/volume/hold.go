@@ -85,7 +85,7 @@ func (s *Store) hasNewerCopy(original *extent, sequence uint64) bool {
 	defer s.mutex.Unlock()
 	t, v := original.stream, original.volume
 	return slices.ContainsFunc(t.extents[t.seekSequence(sequence):t.countStartingBy(sequence)], func(other *extent) bool {
-		return other.getLast() >= sequence && other.volume.disk == v.disk && other.volume.id > v.id && other.unreadable == 0
+		return other.getLast() >= sequence && other.volume.disk == v.disk && other.volume.id > v.id && !other.isUnreadable()
 	})
 }
 

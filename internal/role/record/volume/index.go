@@ -38,8 +38,10 @@ type extent struct {
 	start, end clock.Time
 	bytes      uint32
 	length     uint16
-	// unreadable is one more than the position of a segment whose last read gave an I/O error, or zero.
-	unreadable uint16
+	// isBodyUnreadable is set in an extent of one segment whose last read gave an I/O error.
+	isBodyUnreadable bool
+	// isIndexUnreadable is set while its entries can be neither read nor rebuilt.
+	isIndexUnreadable bool
 	// The entries are in memory until the volume has an index file, and then in a block of that file.
 	entries *[]entry
 	block   blockHandle
@@ -55,7 +57,9 @@ func (e *extent) getRun() segment.Run {
 }
 
 // isReliable reports whether the extent counts as a copy.
-func (e *extent) isReliable() bool { return e.unreadable == 0 && !e.volume.disk.hasTimedOut() }
+func (e *extent) isReliable() bool { return !e.isUnreadable() && !e.volume.disk.hasTimedOut() }
+
+func (e *extent) isUnreadable() bool { return e.isBodyUnreadable || e.isIndexUnreadable }
 
 // summarizeEntries returns an unlinked extent for contiguous entries.
 func summarizeEntries(entries []entry) *extent {
@@ -183,11 +187,14 @@ func (s *Store) addEntries(v *volume, entries []entry) {
 	v.segmentCount += len(entries)
 }
 
-// removeEntry splits the extent that now holds a segment around it.
-func (s *Store) removeEntry(located locatedSegment) {
-	v, key, sequence := located.loaded.extent.volume, located.loaded.extent.stream.streamKey, located.entry.header.Sequence
-	for _, e := range v.extents {
-		if e.stream.streamKey != key || sequence < e.first || e.getLast() < sequence {
+// findCurrentExtent returns the extent that now holds a segment, with its entries, or nil.
+func (s *Store) findCurrentExtent(located locatedSegment) (*extent, []entry) {
+	t, sequence := s.streams[located.loaded.extent.stream.streamKey], located.entry.header.Sequence
+	if t == nil {
+		return nil, nil
+	}
+	for _, e := range t.extents[t.seekSequence(sequence):t.countStartingBy(sequence)] {
+		if e.volume != located.loaded.extent.volume || e.getLast() < sequence {
 			continue
 		}
 		entries := e.selectEntries(located.loaded.entries)
@@ -195,10 +202,10 @@ func (s *Store) removeEntry(located locatedSegment) {
 			entries = *e.entries
 		}
 		if entries != nil && entries[sequence-e.first].offset == located.entry.offset {
-			s.splitExtent(e, entries, sequence)
-			return
+			return e, entries
 		}
 	}
+	return nil, nil
 }
 
 // selectEntries returns the extent's part of contiguous entries, or nil if they do not cover it.
@@ -211,16 +218,17 @@ func (e *extent) selectEntries(entries []entry) []entry {
 	return entries[e.first-first.Sequence:][:e.length]
 }
 
-func (s *Store) splitExtent(original *extent, entries []entry, sequence uint64) {
+// splitExtent splits an extent around a segment, which it drops if isCorrupt and otherwise marks as unreadable.
+func (s *Store) splitExtent(original *extent, entries []entry, sequence uint64, isCorrupt bool) {
 	v, t := original.volume, original.stream
 	s.unlinkExtent(original)
 	v.extents = slices.DeleteFunc(v.extents, func(other *extent) bool { return other == original })
 	delete(v.lastExtents, t.streamKey)
 	position := sequence - original.first
-	for _, part := range [][]entry{entries[:position], entries[position+1:]} {
-		if len(part) > 0 {
+	for index, part := range [][]entry{entries[:position], entries[position : position+1], entries[position+1:]} {
+		if isDamaged := index == 1; len(part) > 0 && (!isDamaged || !isCorrupt) {
 			remainder := summarizeEntries(part)
-			remainder.block = original.block
+			remainder.block, remainder.isBodyUnreadable = original.block, isDamaged
 			if original.entries != nil {
 				remainder.entries = &part
 			}

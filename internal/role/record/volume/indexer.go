@@ -3,6 +3,8 @@ package volume
 import (
 	"errors"
 	"io/fs"
+	"slices"
+	"time"
 
 	"github.com/faircam/faircam/internal/base/vfs"
 )
@@ -13,6 +15,9 @@ const (
 	checkpointBatchCount = 200
 	checkpointBytes      = 16 << 20
 )
+
+// scanRetryDelay keeps each read of a damaged volume from scanning it again.
+const scanRetryDelay = time.Minute
 
 // needsCheckpoint is called under Store.mutex.
 func (v *volume) needsCheckpoint() bool {
@@ -95,15 +100,38 @@ func (d *disk) releaseEntries(v *volume, blockIndexes map[*extent]int, handles [
 	v.state, v.lastExtents = volumeIndexed, nil
 }
 
-// rebuildIndex replaces the index of an extent's volume with a scan of the volume's batch headers.
+// rebuildIndex replaces the index of an extent's volume with a scan of the volume's batch headers. If that fails, the
+// extent no longer counts as a copy.
 func (d *disk) rebuildIndex(damaged *extent) error {
 	v, s := damaged.volume, d.store
 	v.fileMutex.Lock()
 	defer v.fileMutex.Unlock()
-	if !s.isLinked(damaged) {
+	s.mutex.Lock()
+	isLinked, wasUnreadable := slices.Contains(v.extents, damaged), damaged.isIndexUnreadable
+	s.mutex.Unlock()
+	if !isLinked {
 		return nil // The volume has been deleted or rebuilt since the lookup.
 	}
-	s.options.Logger.Warn("index file is missing or corrupt; rebuilding it from its volume", "path",
+	if v.scanError == nil || time.Since(v.scannedAt) >= scanRetryDelay {
+		err := d.replaceIndexWithScan(v)
+		if !IsDiskError(s.ctx, err) {
+			return err
+		}
+		v.scanError, v.scannedAt = err, time.Now()
+	}
+	if !wasUnreadable {
+		s.mutex.Lock()
+		damaged.isIndexUnreadable, damaged.stream.inventory, v.hasNewReadError = true, nil, true
+		s.mutex.Unlock()
+		d.reportCorruption("index file is unreadable and cannot be rebuilt", "error", v.scanError)
+	}
+	return v.scanError
+}
+
+// replaceIndexWithScan is called under the volume's fileMutex.
+func (d *disk) replaceIndexWithScan(v *volume) error {
+	s := d.store
+	s.options.Logger.Warn("index file is missing, corrupt or unreadable; rebuilding it from its volume", "path",
 		v.getPath(indexSuffix))
 	scanned, err := d.scanVolume(v, 0)
 	if errors.Is(err, fs.ErrNotExist) {

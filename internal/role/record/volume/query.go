@@ -15,6 +15,9 @@ type Inventory struct {
 	// Runs are the longest ranges of consecutive sequences. Unlike other runs they include gaps in time, so their
 	// number does not grow with a camera's packet loss.
 	Runs []segment.Run `cbor:"Runs"`
+	// UnreliableRuns are the segments of a failed disk that have given no read error. They do not count as a copy, but
+	// can be the source of one.
+	UnreliableRuns []segment.Run `cbor:"-"`
 	// Watermark is the highest Header.Watermark of the stored segments.
 	Watermark uint64 `cbor:"Watermark"`
 	// MeanSegmentBytes is the mean size of the stored bodies.
@@ -44,16 +47,26 @@ func (t *stream) computeInventory() Inventory {
 	var totalBytes, segmentCount int64
 	for _, e := range t.extents {
 		totalBytes, segmentCount = totalBytes+int64(e.bytes), segmentCount+int64(e.length)
-		switch last := len(result.Runs) - 1; {
-		case !e.isReliable():
-		case last < 0 || e.first > result.Runs[last].Last+1:
-			result.Runs = append(result.Runs, e.getRun())
-		case e.getLast() > result.Runs[last].Last:
-			result.Runs[last].Last, result.Runs[last].End = e.getLast(), e.end
+		if e.isReliable() {
+			result.Runs = appendSequences(result.Runs, e)
+		} else if !e.isUnreadable() {
+			result.UnreliableRuns = appendSequences(result.UnreliableRuns, e)
 		}
 	}
 	result.MeanSegmentBytes = totalBytes / segmentCount
 	return result
+}
+
+// appendSequences adds the next extent to the runs of an Inventory.
+func appendSequences(runs []segment.Run, e *extent) []segment.Run {
+	last := len(runs) - 1
+	if last < 0 || e.first > runs[last].Last+1 {
+		return append(runs, e.getRun())
+	}
+	if e.getLast() > runs[last].Last {
+		runs[last].Last, runs[last].End = e.getLast(), e.end
+	}
+	return runs
 }
 
 // appendRun adds a run that does not start before the last one, merging the two where possible.

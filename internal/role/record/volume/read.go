@@ -5,9 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"slices"
+	"syscall"
 
 	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/base/vfs"
@@ -87,8 +87,8 @@ func (s *Store) readSegment(ctx context.Context, located locatedSegment, class i
 			defer file.Close()
 			return readBody(file, stored)
 		})
-	if err != nil && (ctx.Err() != nil || errors.Is(err, ErrQueueFull)) {
-		return segment.Segment{}, err // These say nothing about the stored bytes.
+	if err != nil && !IsDiskError(ctx, err) {
+		return segment.Segment{}, err
 	}
 	if errors.Is(err, fs.ErrNotExist) && d.handleMissingVolume(e.volume) {
 		return segment.Segment{}, errStaleExtent
@@ -101,18 +101,26 @@ func (s *Store) readSegment(ctx context.Context, located locatedSegment, class i
 	return segment.Segment{Header: stored.header, Body: body}, nil
 }
 
+// IsDiskError reports whether a read has failed for another reason than cancellation or overload, which say nothing
+// about the stored bytes.
+func IsDiskError(ctx context.Context, err error) bool {
+	overloadErrors := []error{ErrQueueFull, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM}
+	return err != nil && ctx.Err() == nil &&
+		!slices.ContainsFunc(overloadErrors, func(target error) bool { return errors.Is(err, target) })
+}
+
 func (s *Store) recordRead(located locatedSegment, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	e := located.loaded.extent
-	e.volume.disk.counters.ReadBytes += int64(located.entry.size)
-	switch number := uint16(located.entry.header.Sequence-e.first) + 1; {
-	case errors.Is(err, segment.ErrCorrupt):
-		s.removeEntry(located)
-	case err != nil:
-		e.unreadable, e.stream.inventory = number, nil
-	case e.unreadable == number:
-		e.unreadable, e.stream.inventory = 0, nil
+	located.loaded.extent.volume.disk.counters.ReadBytes += int64(located.entry.size)
+	isCorrupt := errors.Is(err, segment.ErrCorrupt)
+	switch e, entries := s.findCurrentExtent(located); {
+	case e == nil:
+	case isCorrupt, err != nil && !e.isBodyUnreadable:
+		e.volume.hasNewReadError = e.volume.hasNewReadError || !isCorrupt
+		s.splitExtent(e, entries, located.entry.header.Sequence, isCorrupt)
+	case err == nil && e.isBodyUnreadable:
+		e.isBodyUnreadable, e.stream.inventory = false, nil
 	}
 }
 
@@ -145,7 +153,7 @@ func (s *Store) loadExtent(ctx context.Context, e *extent, class ioClass) (loade
 	d := e.volume.disk
 	entries, err := runScheduled(ctx, d.ioScheduler, class, e.stream.camera, int64(snapshot.block.size),
 		snapshot.readEntryBlock)
-	if errors.Is(err, errInvalidMetadata) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
+	if IsDiskError(ctx, err) {
 		_, err = runScheduled(ctx, d.ioScheduler, classRepair, e.stream.camera, 0, func() (struct{}, error) {
 			return struct{}{}, cmp.Or(d.rebuildIndex(e), errStaleExtent)
 		})
@@ -156,6 +164,9 @@ func (s *Store) loadExtent(ctx context.Context, e *extent, class ioClass) (loade
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.blockCache.Add(e, entries)
+	if e.isIndexUnreadable {
+		e.isIndexUnreadable, e.stream.inventory = false, nil
+	}
 	return loadedExtent{e, entries}, nil
 }
 
@@ -180,10 +191,4 @@ func (e *extent) readEntryBlock() ([]entry, error) {
 		return nil, errInvalidMetadata
 	}
 	return entries, nil
-}
-
-func (s *Store) isLinked(e *extent) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.Contains(e.volume.extents, e)
 }

@@ -3,6 +3,7 @@ package volume
 import (
 	"errors"
 	"io"
+	"syscall"
 
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/videolog/segment"
@@ -22,13 +23,13 @@ type scanResult struct {
 // A batch is written only after the previous one is synced. So only the last batch can be torn, and
 // only its bodies are verified; an invalid header that a valid one follows is corruption.
 func (d *disk) scanVolume(v *volume, offset int64) (scanResult, error) {
-	file, err := d.fs.Open(v.getPath(volumeSuffix), vfs.Write|vfs.Direct)
+	file, err := d.fs.Open(v.getPath(volumeSuffix), vfs.Direct)
 	if err != nil {
 		return scanResult{}, err
 	}
 	defer file.Close()
-	// A killed process can leave a complete batch that is not yet durable.
-	if err := file.Sync(); err != nil {
+	// A killed process can leave a complete batch that is not yet durable. A read-only file system has none.
+	if err := file.Sync(); err != nil && !errors.Is(err, syscall.EROFS) {
 		return scanResult{}, err
 	}
 	result := scanResult{size: offset}
@@ -52,10 +53,8 @@ func (d *disk) scanVolume(v *volume, offset int64) (scanResult, error) {
 	for _, stored := range last.entries {
 		body, err := readBody(file, stored)
 		body.Release()
-		if err == nil {
+		if !errors.Is(err, segment.ErrCorrupt) { // A later read or the scrubber discounts an unreadable body.
 			result.entries = append(result.entries, stored)
-		} else if !errors.Is(err, segment.ErrCorrupt) {
-			return scanResult{}, err
 		}
 	}
 	return result, nil

@@ -26,21 +26,31 @@ func (d *disk) runScrubber() {
 	if s.options.ScrubPeriod == 0 {
 		return
 	}
-	var lastID uint64
-	if volumes := d.listVolumes(); len(volumes) > 0 {
-		lastID = volumes[rand.IntN(len(volumes))].id
+	// A cycle has only the volumes that existed at its start, so it ends even if the disk records as fast as it scrubs.
+	cycle := d.listClosedVolumes()
+	if len(cycle) > 0 {
+		start := rand.IntN(len(cycle))
+		cycle = slices.Concat(cycle[start:], cycle[:start])
 	}
 	var budget int64
 	for d.refillScrubBudget(&budget) {
-		volumes := d.selectVolumes(func(v *volume) bool { return v.state != volumeOpen && v.id > lastID })
-		if len(volumes) == 0 {
-			lastID, budget = 0, 0
-			continue
+		switch damaged := d.selectVolumes(func(v *volume) bool { return v.hasNewReadError }); {
+		case len(damaged) > 0:
+			d.scrubVolume(damaged[0], &budget)
+		case len(cycle) > 0:
+			d.scrubVolume(cycle[0], &budget)
+			cycle = cycle[1:]
+		default:
+			cycle, budget = d.listClosedVolumes(), 0
 		}
-		next := slices.MinFunc(volumes, func(a, b *volume) int { return cmp.Compare(a.id, b.id) })
-		d.scrubVolume(next, &budget)
-		lastID = next.id
 	}
+}
+
+// listClosedVolumes returns the volumes that take no more writes, oldest first.
+func (d *disk) listClosedVolumes() []*volume {
+	volumes := d.selectVolumes(func(v *volume) bool { return v.state != volumeOpen })
+	slices.SortFunc(volumes, func(a, b *volume) int { return cmp.Compare(a.id, b.id) })
+	return volumes
 }
 
 // refillScrubBudget waits until budget is positive. It returns false once the store is closed.
@@ -61,6 +71,11 @@ func (d *disk) refillScrubBudget(budget *int64) bool {
 
 // scrubVolume reads a volume in file order, scrubReadSize at a time.
 func (d *disk) scrubVolume(v *volume, budget *int64) {
+	defer func() {
+		d.store.mutex.Lock()
+		defer d.store.mutex.Unlock()
+		v.hasNewReadError = false
+	}()
 	segments := d.store.locateSegments(v)
 	slices.SortFunc(segments, func(a, b locatedSegment) int { return cmp.Compare(a.entry.offset, b.entry.offset) })
 	for len(segments) > 0 && d.refillScrubBudget(budget) {
@@ -107,7 +122,7 @@ func (d *disk) listSuspectSegments(v *volume, segments []locatedSegment, size in
 	d.store.mutex.Lock()
 	defer d.store.mutex.Unlock()
 	for _, located := range segments {
-		if located.loaded.extent.unreadable != 0 {
+		if located.loaded.extent.isBodyUnreadable {
 			suspects = append(suspects, located)
 		}
 	}
@@ -120,7 +135,10 @@ func (s *Store) locateSegments(v *volume) (segments []locatedSegment) {
 	extents := slices.Clone(v.extents)
 	s.mutex.Unlock()
 	for _, e := range extents {
-		loaded, _ := s.loadExtent(s.ctx, e, classRepair) // A failure gives no entries.
+		loaded, err := s.loadExtent(s.ctx, e, classRepair) // It records any other failure, which gives no entries.
+		if errors.Is(err, errStaleExtent) {
+			return s.locateSegments(v)
+		}
 		for _, stored := range loaded.entries {
 			segments = append(segments, locatedSegment{loaded, stored})
 		}

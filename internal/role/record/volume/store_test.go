@@ -68,7 +68,7 @@ func TestStoredSegmentIsNotWrittenAgain(t *testing.T) {
 		f.appendRange(1, 5, 100, "a")
 		f.appendRange(3, 6, 100, "a")
 		require.EqualValues(t, 6, f.GetStatus()[0].WrittenSegments)
-		require.Equal(t, Inventory{[]segment.Run{makeRun(1, 6)}, 5, 100}, f.GetInventory("a", testEpoch))
+		require.Equal(t, Inventory{[]segment.Run{makeRun(1, 6)}, nil, 5, 100}, f.GetInventory("a", testEpoch))
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"io"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/base/clock"
@@ -34,8 +35,10 @@ const (
 type volume struct {
 	disk *disk
 	id   uint64 // a counter in the high 32 bits, random in the low 32
-	// fileMutex serializes indexing, reindexing and deletion.
+	// fileMutex serializes indexing, reindexing and deletion. It guards the result of the last failed reindexing.
 	fileMutex sync.Mutex
+	scanError error
+	scannedAt time.Time
 
 	// Store.mutex guards the remaining fields.
 	state         volumeState
@@ -53,6 +56,8 @@ type volume struct {
 	pinnedBy *holdSet
 	// precedesEviction means that newer video has been evicted. An open volume is then closed, to become deletable.
 	precedesEviction bool
+	// hasNewReadError makes the scrubber verify the volume next, because a bad sector is rarely the only one.
+	hasNewReadError bool
 }
 
 func (v *volume) getCounter() uint32 { return uint32(v.id >> 32) }

@@ -1,0 +1,93 @@
+package repair
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/base/vfs"
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+func (c *testCluster) failWrites(name string) {
+	failing := c.members[name]
+	failing.faulty.SetFaults(vfs.Faults{SyncError: true})
+	failing.store.Append(c.makeSegment(failing.env.Cipher, "other", 1), func(error) {})
+	time.Sleep(time.Second)
+}
+
+func TestLastSegmentOfAnOfflineCameraIsRepaired(t *testing.T) {
+	runCluster(t, fourNodes, func(_ *testing.T, c *testCluster) {
+		c.putCamera("camera", 0, fourNodes)
+		c.storeRange("camera", 1, 10, "a")
+		c.announced.Sequence = 10
+		c.startRepair(fourNodes...)
+		c.waitForCopies("camera", copyRange{1, 10, 2})
+	})
+}
+
+func TestNodeWithoutItsCopiesLeavesOnlyOnceItsPartnerHasReplacedThem(t *testing.T) {
+	runCluster(t, fourNodes, func(t *testing.T, c *testCluster) {
+		c.settings.ExpiryTime = c.getInterval(1, 10).End
+		c.putCamera("camera", 50, fourNodes)
+		c.storeRange("camera", 1, 50, "b")
+		c.updateNode("a", func(n *cluster.Node) { n.State = cluster.NodeDecommissioning })
+		c.startRepair("a")
+		time.Sleep(time.Minute)
+		require.Equal(t, fourNodes, c.ListCameras()[0].Epochs[0].Nodeset)
+		c.startRepair("b")
+		require.Eventually(t, func() bool { return !slices.Contains(c.ListCameras()[0].Epochs[0].Nodeset, "a") },
+			waitTimeout, time.Millisecond)
+		copies := c.countCopies("camera")
+		require.Equal(t, []int{1, 2}, []int{copies[10], copies[11]}, "expired video does not delay it")
+	})
+}
+
+func TestFailedDiskThatStillReadsIsTheSourceOfTheLastCopy(t *testing.T) {
+	runCluster(t, fourNodes, func(_ *testing.T, c *testCluster) {
+		c.putCamera("camera", 50, fourNodes)
+		c.storeRange("camera", 1, 50, "a")
+		c.failWrites("a")
+		c.startRepair(fourNodes...)
+		c.waitForCopies("camera", copyRange{1, 50, 3})
+	})
+}
+
+func TestStoppedDrainedNodeDoesNotDelayTheRepairOfAnErasedDisk(t *testing.T) {
+	runCluster(t, fourNodes, func(t *testing.T, c *testCluster) {
+		c.putCamera("camera", 50, fourNodes)
+		c.storeRange("camera", 1, 50, "a", "b")
+		c.putCamera("drained", 10, []string{"a", "c", "d"})
+		c.storeRange("drained", 1, 10, "a", "d")
+		c.updateNode("d", func(n *cluster.Node) { n.State = cluster.NodeDraining })
+		c.killMember("d")
+		c.startRepair("a", "b", "c")
+		time.Sleep(time.Minute)
+		c.killMember("b")
+		c.openMember("b", vfs.NewMemory())
+		c.startRepair("b")
+		time.Sleep(10 * time.Second)
+		require.Equal(t, []int{2, 1}, []int{c.countCopies("camera")[50], c.countCopies("drained")[10]})
+	})
+}
+
+func TestKeyframeOfAHoldIsRepairedWhereverTheHoldStarts(t *testing.T) {
+	runCluster(t, fourNodes, func(_ *testing.T, c *testCluster) {
+		c.settings.ExpiryTime = c.origin.Add(30 * time.Minute)
+		c.putCamera("next epoch", 22, fourNodes, cluster.Hold{Interval: c.getInterval(24, 30)})
+		c.putCamera("next pair", 30, fourNodes, cluster.Hold{Interval: c.getInterval(24, 30)})
+		c.putCamera("later keyframe", 30, fourNodes, cluster.Hold{Interval: c.getInterval(28, 30)})
+		for camera := range c.cameras {
+			c.storeRange(camera, 1, 22, "a")
+		}
+		c.storeRange("next pair", 23, 30, "c", "d")
+		c.storeRange("later keyframe", 23, 30, "c", "d")
+		c.startRepair(fourNodes...)
+		// The keyframes are in sequences 21 and 26.
+		c.waitForCopies("next epoch", copyRange{1, 20, 1}, copyRange{21, 22, 2})
+		c.waitForCopies("next pair", copyRange{1, 20, 1}, copyRange{21, 30, 2})
+		c.waitForCopies("later keyframe", copyRange{1, 22, 1}, copyRange{23, 30, 2})
+	})
+}
