@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/cluster/node"
@@ -152,6 +153,8 @@ func lockDisk(directory string) (io.Closer, error) {
 	lock, err := node.LockDirectory(directory)
 	if err == nil {
 		return lock, nil
+	} else if errors.Is(err, syscall.EROFS) { // No process can change the disk, and its video can still be read.
+		return io.NopCloser(nil), nil
 	}
 	if holder := node.FindLockHolder(directory); holder != 0 {
 		return nil, fmt.Errorf("it is in use by process %d: stop that process or choose another directory", holder)
