@@ -101,10 +101,13 @@ type NodeReport struct {
 	Version string `cbor:"Version,omitempty"`
 	// Stopping is true after SIGTERM: the node asks for its work to be moved.
 	Stopping bool `cbor:"Stopping"`
-	// Evacuated is true once a decommissioning record node's events have two copies elsewhere.
-	Evacuated bool            `cbor:"Evacuated,omitempty"`
-	Capture   *CaptureReport  `cbor:"Capture"`
-	Analysis  *AnalysisReport `cbor:"Analysis"` // capture nodes
-	Record    *RecordReport   `cbor:"Record"`
-	Detect    *DetectReport   `cbor:"Detect"`
+	// Evacuated is true once a decommissioning record node's events have two copies elsewhere, or a decommissioning
+	// capture node has stored all its video.
+	Evacuated bool `cbor:"Evacuated,omitempty"`
+	// UnstoredBytes is a decommissioning capture node's video, in memory and spooled, that the logs may lack.
+	UnstoredBytes int64           `cbor:"UnstoredBytes,omitempty"`
+	Capture       *CaptureReport  `cbor:"Capture"`
+	Analysis      *AnalysisReport `cbor:"Analysis"` // capture nodes
+	Record        *RecordReport   `cbor:"Record"`
+	Detect        *DetectReport   `cbor:"Detect"`
 }

@@ -49,9 +49,9 @@ func (c *controller) setNodeState(request *controlclient.NodeStateRequest) *cont
 		return controlclient.ErrNotFound.WithMessage("node %q does not exist", request.Node)
 	}
 	var err *controlclient.Error
-	isDeadRecordNode := node.Role == cluster.RoleRecord && node.DownSince != 0
+	isDownWithVideo := (node.Role == cluster.RoleRecord || node.Role == cluster.RoleCapture) && node.DownSince != 0
 	switch {
-	case node.State == cluster.NodeDecommissioning && request.State == node.State && isDeadRecordNode:
+	case node.State == cluster.NodeDecommissioning && request.State == node.State && isDownWithVideo:
 	case node.State == request.State, node.State == cluster.NodeRemoved && request.State == cluster.NodeDecommissioning:
 		return nil
 	case request.State == cluster.NodeActive:
@@ -65,7 +65,7 @@ func (c *controller) setNodeState(request *controlclient.NodeStateRequest) *cont
 	}
 	if err == nil {
 		node.State, node.DeclaredDeadSince = request.State, 0
-		if isDeadRecordNode && node.IsLeaving() {
+		if isDownWithVideo && node.IsLeaving() {
 			node.DeclaredDeadSince = node.DownSince
 		}
 		c.storeNode(node)
