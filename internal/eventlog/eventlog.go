@@ -42,6 +42,7 @@ type Membership interface {
 // Environment is what a publisher, store or feed needs from its node.
 type Environment struct {
 	Name, Machine string
+	DataDir       string
 	Logger        *slog.Logger
 	Clock         *clock.Clock
 	Metrics       prometheus.Registerer

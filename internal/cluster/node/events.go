@@ -6,6 +6,6 @@ import "github.com/faircam/faircam/internal/eventlog"
 func (e *Env) GetEventEnvironment() eventlog.Environment {
 	return eventlog.Environment{
 		Name: e.Config.Name, Machine: e.Config.Machine, Logger: e.Logger, Clock: e.Clock, Metrics: e.Metrics,
-		Server: e.Server, Client: e.Client,
+		Server: e.Server, Client: e.Client, DataDir: e.Config.DataDir,
 	}
 }

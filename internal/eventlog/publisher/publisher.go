@@ -4,6 +4,7 @@ package publisher
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,8 +27,9 @@ const maxPendingSize = 32 << 20
 type pendingEvent struct {
 	record eventlog.Record
 	// related are written in the same batch as record.
-	related []cluster.Event
-	stored  chan struct{}
+	related    []cluster.Event
+	stored     chan struct{}
+	isInOutbox bool // protected by the outbox's mutex
 }
 
 func (e *pendingEvent) isStored() bool {
@@ -53,6 +55,7 @@ type Publisher struct {
 	dropCounter         prometheus.Counter
 	dropLog             rate.Sometimes
 	pendingSnapshotSize atomic.Int64
+	outbox              outbox
 
 	mutex         sync.Mutex
 	position      clock.Time // the highest position assigned or announced
@@ -62,13 +65,15 @@ type Publisher struct {
 	pending            []*pendingEvent // in position order
 	unsent             []*pendingEvent // those of pending that are neither stored nor being written
 	pendingSize        int
+	overflow           []*pendingEvent // do not fit in pending, and wait for the outbox
+	overflowSize       int
 	resumableFollowers map[*follower[*pendingEvent]]struct{}
 	transientFollowers map[*follower[cluster.Event]]*transientFilter
 }
 
 // New starts a publisher.
 func New(env eventlog.Environment, membership eventlog.Membership) *Publisher {
-	start, metrics := env.Clock.Now(), promauto.With(env.Metrics)
+	start, metrics := loadStartPosition(env), promauto.With(env.Metrics)
 	p := &Publisher{
 		env: env, membership: membership, client: eventlog.NewClient(env.Client, membership),
 		startedAt: time.Now(), writeReady: make(chan struct{}, 1),
@@ -82,6 +87,13 @@ func New(env eventlog.Environment, membership eventlog.Membership) *Publisher {
 		transientFollowers: map[*follower[cluster.Event]]*transientFilter{},
 	}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
+	p.outbox.directory, p.outbox.changed = filepath.Join(env.DataDir, outboxDirectoryName), make(chan struct{}, 1)
+	if err := p.outbox.listFiles(); err != nil {
+		env.Logger.Error("the outbox of unstored events cannot be opened", "error", err)
+	}
+	p.advanceOutbox()
+	p.group.Go(p.runOutbox)
+	p.group.Go(p.runPositionSaver)
 	for range writerCount {
 		p.group.Go(p.runWriter)
 	}
@@ -102,7 +114,7 @@ func (p *Publisher) Publish(event cluster.Event) {
 	p.detachSnapshot(&event)
 	if _, err := p.enqueueEvent(event, nil); err != nil {
 		p.dropLog.Do(func() {
-			p.env.Logger.Error("event not stored", "type", event.Type, "camera", event.Camera, "error", err)
+			p.env.Logger.Error("event not stored yet", "type", event.Type, "camera", event.Camera, "error", err)
 		})
 	}
 }
@@ -157,7 +169,8 @@ func (p *Publisher) getStoredPosition() clock.Time {
 	return p.position
 }
 
-// Close waits up to eventlog.CloseTimeout for pending events to be stored, and stops.
+// Close waits up to eventlog.CloseTimeout for pending events to be stored, leaves the others in the outbox, and
+// stops.
 func (p *Publisher) Close() {
 	ctx, cancel := context.WithTimeout(p.ctx, eventlog.CloseTimeout)
 	defer cancel()
@@ -170,6 +183,9 @@ func (p *Publisher) Close() {
 	p.cancel()
 	p.group.Wait()
 	p.client.Close()
+	if err := p.Sync(); err != nil {
+		p.env.Logger.Error("unstored events are lost", "error", err)
+	}
 }
 
 // CountPending returns the number of published events from the oldest one that is not stored.
@@ -177,6 +193,12 @@ func (p *Publisher) CountPending() int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return len(p.pending)
+}
+
+func (p *Publisher) getPendingSize() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.pendingSize
 }
 
 // advancePosition returns a position above all earlier ones, even when the clock steps back.
@@ -196,6 +218,23 @@ func (p *Publisher) enqueueEvent(event cluster.Event, related []cluster.Event) (
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	entry := p.streamEvent(event, related)
+	concurrency.SendSignal(p.outbox.changed)
+	switch {
+	case p.pendingSize <= maxPendingSize:
+		p.addPending(entry)
+		return entry, nil
+	case p.overflowSize <= maxPendingSize:
+		p.overflow, p.overflowSize = append(p.overflow, entry), p.overflowSize+entry.record.EstimateSize()
+	default:
+		p.dropCounter.Inc()
+	}
+	return nil, fmt.Errorf("%w: %d bytes of events wait for storage, above the limit of %d: restore the event group",
+		eventlog.ErrIncomplete, p.pendingSize, maxPendingSize)
+}
+
+// streamEvent gives event a position. It requires the mutex, as does addPending.
+func (p *Publisher) streamEvent(event cluster.Event, related []cluster.Event) *pendingEvent {
 	entry := &pendingEvent{
 		record:  eventlog.Record{Event: event, Source: p.env.Name, Position: p.advancePosition(), Previous: p.lastResumable},
 		related: related, stored: make(chan struct{}),
@@ -206,14 +245,12 @@ func (p *Publisher) enqueueEvent(event cluster.Event, related []cluster.Event) (
 			follower.push(entry)
 		}
 	}
-	if p.pendingSize > maxPendingSize {
-		p.dropCounter.Inc()
-		return nil, fmt.Errorf("%d bytes of events wait for storage, above the limit of %d: restore the event group",
-			p.pendingSize, maxPendingSize)
-	}
+	return entry
+}
+
+func (p *Publisher) addPending(entry *pendingEvent) {
 	p.pending, p.unsent = append(p.pending, entry), append(p.unsent, entry)
 	p.pendingSize += entry.record.EstimateSize()
 	p.pendingGauge.Inc()
 	concurrency.SendSignal(p.writeReady)
-	return entry, nil
 }

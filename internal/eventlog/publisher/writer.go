@@ -69,6 +69,7 @@ func (p *Publisher) markStored(entries []*pendingEvent) {
 	for _, entry := range entries {
 		close(entry.stored)
 	}
+	concurrency.SendSignal(p.outbox.changed)
 	for len(p.pending) > 0 && p.pending[0].isStored() {
 		oldest := &p.pending[0].record
 		if oldest.Event.Type.IsResumable() {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,7 +57,7 @@ type database struct {
 // open renames a corrupt database and starts an empty one. On a full disk it can block until there is space.
 func (d *database) open(fileSystem vfs.FS) error {
 	if _, err := os.Stat(filepath.Join(d.directory, corruptionMarker)); err != nil {
-		if err := d.openPebble(fileSystem); !pebble.IsCorruptionError(err) {
+		if err := d.openPebble(fileSystem); !isDamaged(err) {
 			return err
 		}
 	}
@@ -67,6 +68,13 @@ func (d *database) open(fileSystem vfs.FS) error {
 	}
 	d.failure.Store(nil)
 	return d.openPebble(fileSystem)
+}
+
+// isDamaged reports whether no later attempt can open the database. Pebble does not mark a missing table or manifest as
+// corruption, and has only a message for a table of the wrong size.
+func isDamaged(openError error) bool {
+	return pebble.IsCorruptionError(openError) || errors.Is(openError, os.ErrNotExist) ||
+		openError != nil && strings.Contains(openError.Error(), "object size mismatch")
 }
 
 func (d *database) openPebble(fileSystem vfs.FS) error {

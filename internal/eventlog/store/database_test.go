@@ -1,6 +1,8 @@
 package store_test
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -80,5 +82,32 @@ func TestFullDiskBlocksNeitherOpenNorClose(t *testing.T) {
 		}
 		require.NoError(t, restarted.Close())
 		isFull.Store(false)
+	}
+}
+
+func TestDatabaseWithAMissingOrTruncatedFileIsCopiedAgain(t *testing.T) {
+	t.Parallel()
+	truncateFile := func(path string) error { return os.Truncate(path, 100) }
+	for _, test := range []struct {
+		pattern string
+		damage  func(string) error
+	}{{"*.sst", os.Remove}, {"*.sst", truncateFile}, {"MANIFEST-*", os.Remove}} {
+		t.Run(test.pattern, func(t *testing.T) {
+			t.Parallel()
+			c := eventlogtest.NewCluster(t, 2)
+			expected := c.StoreAlerts(c.StartPublisher("capture-0"), "alert", 1)
+			c.StopStore("record-0")
+			reopened := c.RestartStore("record-0") // flushes its log to a table
+			c.WaitUntil(func() bool { return reopened.GetReport().IsUsable })
+			c.StopStore("record-0")
+			paths, _ := filepath.Glob(filepath.Join(c.Directories["record-0"], test.pattern))
+			require.NotEmpty(t, paths)
+			for _, path := range paths {
+				require.NoError(t, test.damage(path))
+			}
+			c.RestartStore("record-0")
+			c.BlockTraffic("reader", "record-1")
+			c.WaitUntilListed(expected...)
+		})
 	}
 }

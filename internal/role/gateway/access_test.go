@@ -189,7 +189,9 @@ func TestAuditLogRecordsChangesViewsAndRefusals(t *testing.T) {
 	segments, err := f.client.ListSegments(t.Context(), "platform", time.Time{}, time.Time{})
 	require.NoError(t, err)
 	viewer := f.createToken("viewer").Token
-	for _, path := range []string{"segments/" + segments[0].ID, "segments/" + segments[1].ID, "video.mp4"} {
+	for _, path := range []string{
+		"segments/" + segments[0].ID, "segments/" + segments[1].ID, "segments/" + segments[1].ID, "video.mp4",
+	} {
 		require.Equal(t, http.StatusOK, f.send(viewer, http.MethodGet, "/cameras/platform/"+path, "").status)
 	}
 	f.send(viewer, http.MethodDelete, "/cameras/platform", "")
@@ -197,17 +199,17 @@ func TestAuditLogRecordsChangesViewsAndRefusals(t *testing.T) {
 	var entries []api.AuditEntry
 	waitUntil(t, "the entries are stored", func() bool {
 		entries, err = f.client.ListAuditEntries(t.Context(), time.Time{}, time.Time{})
-		return err == nil && len(entries) >= 5
+		return err == nil && len(entries) >= 6
 	})
 	require.Equal(t, []string{
 		"token:bootstrap put_camera platform 200", "token:bootstrap create_token  201",
-		"token:viewer read_segment platform 200",
+		"token:viewer read_segment platform 200", "token:viewer read_segment platform 200",
 		"token:viewer export_video platform 200", "token:viewer remove_camera platform 403",
 	}, convertSlice(entries, func(e api.AuditEntry) string {
 		return fmt.Sprintf("%s %s %s %d", e.User, e.Action, e.Camera, e.Status)
 	}))
 	require.Contains(t, entries[0].Detail, `site="east"`)
-	require.Contains(t, entries[3].Detail, start.String())
+	require.Contains(t, entries[4].Detail, start.String())
 }
 
 func TestAnotherAdminRevokesTheBootstrapToken(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 	"github.com/faircam/faircam/internal/role/gateway/cameraspec"
@@ -116,9 +117,19 @@ func (s *server) putCameras(call *request, input *putCamerasInput) (*jsonReply[a
 			puts = append(puts, put)
 		}
 	}
+	changes := convertSlice(puts, func(put controlclient.CameraPut) string {
+		stored, _ := s.control.GetCamera(put.ID)
+		return cameraspec.DescribeChange(stored.Spec, put.Spec)
+	})
 	putResults, err := s.control.PutCameras(call, puts, input.DryRun)
 	for index, putResult := range putResults {
 		results[firstIndexes[puts[index].ID]] = convertPutResult(puts[index].ID, putResult)
+		if !input.DryRun && putResult.Err == nil && (putResult.Created || putResult.Changed) {
+			cameraCall := *call
+			cameraCall.camera = cluster.Camera{ID: puts[index].ID, Spec: puts[index].Spec}
+			cameraCall.auditDetail = changes[index]
+			s.auditor.recordPart(call, &cameraCall, http.StatusOK)
+		}
 	}
 	call.auditDetail = summarizeBatch(results, input.DryRun)
 	if err != nil {

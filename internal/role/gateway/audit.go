@@ -1,15 +1,18 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/time/rate"
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/clock"
@@ -25,10 +28,12 @@ const (
 	auditRepeatInterval = 5 * time.Minute
 	recentAuditCount    = 65536
 	// auditStoreTimeout is how long the reply to a change waits for its entry to be stored.
-	// After it, the entry is stored in the background.
+	// After it, the entry waits on this gateway's disk.
 	auditStoreTimeout   = 500 * time.Millisecond
 	maxAuditDetailRunes = 8192
-	maxAuditPathRunes   = 512
+	// A client's segments and alert frames each get an entry, up to itemAuditBurst at once and itemAuditRate a second.
+	itemAuditRate, itemAuditBurst = 1, 600
+	maxAuditPathRunes             = 512
 )
 
 func (s *server) addAuditRoutes() {
@@ -73,11 +78,17 @@ func (s *server) listAuditEntries(call *request, input *listAuditInput) (*jsonRe
 	return replyWith(api.Page[api.AuditEntry]{Items: entries, NextCursor: encodeEventCursor(call, next)})
 }
 
+// namedCollections are the first parts of the paths whose second part is a name.
+var namedCollections = []string{"alerts", "cameras", "nodes", "outputs", "sites", "tokens", "users"}
+
 // describeObject names what a path addresses, such as "user alice" or "hold h1 of camera c1".
 func describeObject(path string) string {
 	parts := strings.Split(strings.TrimPrefix(path, api.BasePath+"/"), "/")
 	if len(parts) == 1 || parts[0] == "session" {
 		return parts[0]
+	}
+	if !slices.Contains(namedCollections, parts[0]) {
+		return strings.Join(parts, " ")
 	}
 	object := strings.TrimSuffix(parts[0], "s") + " " + parts[1]
 	if len(parts) > 3 && (parts[2] == "holds" || parts[2] == "segments" || parts[2] == "zones") {
@@ -88,9 +99,10 @@ func describeObject(path string) string {
 
 // auditor writes the audit log. It sees every call, so a new route cannot forget to log its changes.
 type auditor struct {
-	env       *node.Env
-	publisher *eventpublisher.Publisher
-	recent    *lru.Cache[auditKey, clock.Time]
+	env         *node.Env
+	publisher   *eventpublisher.Publisher
+	recent      *lru.Cache[auditKey, clock.Time]
+	itemBudgets *lru.Cache[clientKey, *rate.Limiter]
 }
 
 type auditKey struct {
@@ -100,31 +112,61 @@ type auditKey struct {
 
 func newAuditor(env *node.Env, publisher *eventpublisher.Publisher) *auditor {
 	recent, _ := lru.New[auditKey, clock.Time](recentAuditCount) // fails only for a size below 1
-	return &auditor{env: env, publisher: publisher, recent: recent}
+	itemBudgets, _ := lru.New[clientKey, *rate.Limiter](recentAuditCount)
+	return &auditor{env: env, publisher: publisher, recent: recent, itemBudgets: itemBudgets}
 }
 
 // recordCall logs a change, a view or a refusal, before the first byte of its reply.
 func (a *auditor) recordCall(call *request, status int) {
 	isRead, succeeded := call.route.method == http.MethodGet, status < http.StatusBadRequest
-	isRefusal := status == http.StatusForbidden || call.route.public && status == http.StatusUnauthorized
+	isRefusal := status == http.StatusForbidden || status == http.StatusTooManyRequests ||
+		status == http.StatusUnauthorized && (call.route.public || call.hasCredential)
 	switch {
+	case call.isAudited:
 	case isRefusal, isRead && succeeded && call.route.auditsView:
 		if !a.isRepeated(call, status) {
 			a.publisher.Publish(a.buildEvent(call, status))
 		}
 	// a timeout may have taken effect
 	case !isRead && (succeeded || status >= http.StatusInternalServerError && !call.route.public):
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(call), auditStoreTimeout)
-		defer cancel()
-		_ = a.publisher.Store(ctx, a.buildEvent(call, status)) // the publisher keeps trying after a timeout
+		_ = a.recordChange(call, status) // The reply confirms nothing.
 	}
+}
+
+// recordChange returns nil once the entry of a change is durable, and those of its parts.
+func (a *auditor) recordChange(call *request, status int) error {
+	call.isAudited = true
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(call), auditStoreTimeout)
+	defer cancel()
+	if a.publisher.Store(ctx, a.buildEvent(call, status)) == nil && !call.hasAuditedParts {
+		return nil
+	}
+	if err := a.publisher.Sync(); err != nil {
+		return newProblem(http.StatusServiceUnavailable,
+			"the request took effect, but neither the event group nor this gateway's disk has its audit entry: %v", err)
+	}
+	return nil
+}
+
+// recordPart logs the change of one camera by a call that changes several.
+func (a *auditor) recordPart(call, cameraCall *request, status int) {
+	call.hasAuditedParts = true
+	a.publisher.Publish(a.buildEvent(cameraCall, status))
+}
+
+// allowItemEntry reports whether a download of one item gets its own entry. A client that reads every segment of
+// thousands of cameras would otherwise fill the log.
+func (a *auditor) allowItemEntry(call *request) bool {
+	budget := rate.NewLimiter(itemAuditRate, itemAuditBurst)
+	existing, _, _ := a.itemBudgets.PeekOrAdd(clientKey{call.principal.Name, call.getClientAddress()}, budget)
+	return cmp.Or(existing, budget).Allow()
 }
 
 // isLiveThumbnail reports whether call reads the picture of a new alert, as every open console does by itself. One
 // entry for each auditRepeatInterval stands for all of those, so that they do not multiply alerts by consoles.
-func isLiveThumbnail(call *request, now clock.Time) bool {
+func (a *auditor) isLiveThumbnail(call *request, now clock.Time) bool {
 	return call.route.auditsView && call.alertTime != 0 && now.Sub(call.alertTime) < api.StaleAge &&
-		call.principal.HasSite(call.getSite())
+		call.principal.HasSite(call.getSite()) && (call.route.id == "view_snapshot" || !a.allowItemEntry(call))
 }
 
 func (a *auditor) isRepeated(call *request, status int) bool {
@@ -133,9 +175,11 @@ func (a *auditor) isRepeated(call *request, status int) bool {
 		action: call.route.id, target: call.camera.ID, detail: call.auditDetail, status: status,
 	}
 	now := a.env.Clock.Now()
-	if isLiveThumbnail(call, now) {
-		key.target, key.detail = "", ""
-	} else if key.target == "" {
+	if a.isLiveThumbnail(call, now) {
+		key.target, call.auditDetail = "", "also the pictures of other new alerts, for "+auditRepeatInterval.String()
+	} else if call.principal.Name == "" { // An anonymous caller must not choose the number of entries.
+		key.target = ""
+	} else if key.target == "" || call.alertTime != 0 {
 		key.target = describeObject(fmt.Sprintf("%.*s", maxAuditPathRunes, call.httpRequest.URL.Path))
 	}
 	if loggedAt, found := a.recent.Peek(key); found && now.Sub(loggedAt) < auditRepeatInterval {

@@ -55,6 +55,7 @@ func (s *server) checkCameraFilter(call *request) error {
 }
 
 func (s *server) authenticateCall(call *request) (err error) {
+	call.hasCredential = true
 	if header := call.httpRequest.Header.Get("Authorization"); header != "" {
 		scheme, token, _ := strings.Cut(header, " ")
 		if !strings.EqualFold(scheme, "Bearer") {
@@ -74,6 +75,7 @@ func (s *server) authenticateCall(call *request) (err error) {
 	}
 	cookie, err := call.httpRequest.Cookie(s.cookieName)
 	if err != nil {
+		call.hasCredential = false
 		return newProblem(http.StatusUnauthorized, "the request has no token: send the header Authorization: Bearer TOKEN")
 	}
 	call.principal, err = s.auth.AuthenticateSession(cookie.Value)

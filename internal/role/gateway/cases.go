@@ -161,7 +161,6 @@ func (s *server) createCaseHolds(call *request, input *caseHoldInput) (*jsonRepl
 			reply, err := s.createHold(cameraCall, &createHoldInput{Body: input.Body.HoldRequest})
 			if err == nil {
 				holds[index] = reply.Body
-				s.auditor.recordCall(cameraCall, http.StatusCreated)
 			}
 			errs[index] = err
 		})
@@ -172,6 +171,8 @@ func (s *server) createCaseHolds(call *request, input *caseHoldInput) (*jsonRepl
 	for index, err := range errs {
 		if err != nil {
 			omittedIDs = append(omittedIDs, calls[index].camera.ID)
+		} else {
+			s.auditor.recordPart(call, calls[index], http.StatusCreated)
 		}
 	}
 	if len(omittedIDs) > 0 {

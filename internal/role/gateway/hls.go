@@ -182,9 +182,14 @@ func (s *server) writeMediaSegment(call *request, input *mediaSegmentInput) erro
 	if err := call.checkLinkScope(interval); err != nil {
 		return err
 	}
-	call.auditDetail = "video near " + interval.Start.Std().Truncate(maxMediaSegmentDuration).Format(time.RFC3339)
+	call.auditDetail = describeNearbyVideo(interval.Start)
 	return s.streamVideo(call, interval, func(output *bulkWriter) error {
 		return s.library.WriteMediaSegment(call, output, call.camera.ID,
 			video.MediaSegment{Interval: interval, StartsDecoding: input.StartsDecoding}, origin)
 	})
+}
+
+// describeNearbyVideo returns an audit detail that stands for many short downloads.
+func describeNearbyVideo(start clock.Time) string {
+	return "video near " + start.Std().Truncate(maxMediaSegmentDuration).Format(time.RFC3339)
 }

@@ -73,6 +73,10 @@ type request struct {
 	link *auth.LinkScope
 	// auditDetail is what a handler adds to the call's audit entry. It must hold no secret.
 	auditDetail string
+	// isAudited means that the call has its entry, and hasAuditedParts that it also has one for each of some cameras.
+	isAudited, hasAuditedParts bool
+	// hasCredential is true if the caller sent a token, link or cookie, valid or not.
+	hasCredential bool
 	// listedItemCount is the call's share of server.listBudget.
 	listedItemCount int64
 }
@@ -99,6 +103,13 @@ func addRoute[Input, Output any](s *server, declaration route, handle func(*requ
 		defer cancel()
 		call.Context = timeoutContext
 		output, err := handle(call, input)
+		if err == nil && declaration.method != http.MethodGet {
+			status := cmp.Or(declaration.status, http.StatusOK)
+			if output == nil {
+				status = http.StatusNoContent
+			}
+			err = s.auditor.recordChange(call, status)
+		}
 		if err != nil {
 			return nil, s.reportError(call, err)
 		}

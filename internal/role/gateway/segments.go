@@ -93,6 +93,9 @@ func (s *server) readSegment(call *request, input *readSegmentInput) error {
 		if err := call.checkRecordedInSites(clock.Interval{Start: stored.Start, End: stored.End}); err != nil {
 			return err
 		}
+		if call.auditDetail = describeNearbyVideo(stored.Start); s.auditor.allowItemEntry(call) {
+			call.auditDetail = describeInterval(stored.Interval())
+		}
 		return s.writeBulk(call, stored.Body.Bytes)
 	})
 }
