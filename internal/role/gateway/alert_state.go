@@ -122,6 +122,9 @@ func (s *server) buildUpdate(call *request, set *eventlog.AlertSet, covered []cl
 		}
 		update.ReopenCount = max(update.ReopenCount, set.GetState(&covered[index]).ReopenCount)
 	}
+	if body.ReopenCount != nil && state != api.AlertOpen {
+		update.ReopenCount = min(update.ReopenCount, *body.ReopenCount)
+	}
 	if state == api.AlertOpen && current.State != api.AlertOpen {
 		update.ReopenCount++
 	}

@@ -189,3 +189,22 @@ func TestDeliveringGatewayAcknowledgesAnAlertThatIsNotStored(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{event.ID}, listAlertIDs(t, other.client, "state=acknowledged"))
 }
+
+func TestNoteWithReopenCountUndoesNoLaterReopening(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	path := "/alerts/" + f.storeAlert("a", f.putCamera("a", ""))
+	sendAction := func(action string, body api.AlertNote) api.Alert {
+		alert, err := apiclient.Fetch[api.Alert](t.Context(), f.client, http.MethodPost, path+"/"+action, nil, body)
+		require.NoError(t, err)
+		return alert
+	}
+	for reopenCount, action := range []string{"resolve", "acknowledge"} {
+		require.NotEqual(t, api.AlertOpen, sendAction(action, api.AlertNote{ReopenCount: &reopenCount}).State)
+		sendAction("reopen", api.AlertNote{})
+		alert := sendAction(action, api.AlertNote{Note: action, ReopenCount: &reopenCount})
+		require.Equal(t, api.AlertOpen, alert.State)
+		require.Contains(t, convertSlice(alert.Updates, func(update api.AlertUpdate) string { return update.Note }), action)
+		require.Equal(t, []string{alert.ID}, listAlertIDs(t, f.client, "state=open"))
+	}
+}
