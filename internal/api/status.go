@@ -159,6 +159,10 @@ type CoverageGroup struct {
 type SiteCoverage struct {
 	Site string `json:"site"`
 	CameraCounts
-	DisarmedCameras         []string `json:"disarmed_cameras,omitempty" doc:"Cameras with a zone that is disarmed now."`
-	CamerasWithoutSubstream []string `json:"cameras_without_substream,omitempty" doc:"Cameras that never raise alerts."`
+	Watched                       int      `json:"watched" doc:"Cameras that are analyzed, and whose zones are all armed now."`
+	CamerasETag                   string   `json:"cameras_etag" doc:"Changes when a camera joins or leaves the site, or gets another name, URL, bitrate, priority or detector."`
+	UnscheduledCameras            []string `json:"unscheduled_cameras,omitempty" doc:"Cameras with a zone that is outside its schedule now."`
+	CamerasWithPendingCredentials []string `json:"cameras_with_pending_credentials,omitempty" doc:"Cameras that have not accepted their new credentials."`
+	DisarmedCameras               []string `json:"disarmed_cameras,omitempty" doc:"Cameras with a zone that is disarmed now."`
+	CamerasWithoutSubstream       []string `json:"cameras_without_substream,omitempty" doc:"Cameras that never raise alerts."`
 }

@@ -108,7 +108,7 @@ func (s *server) convertCamera(live monitor.Camera) api.Camera {
 		AnalysisState: live.GetAnalysisState(), AnalysisMessage: status.Analysis.Message,
 		SamplingFPS: status.Analysis.SamplingFPS, NewestAnalyzed: api.ConvertOptionalTime(status.Analysis.NewestAnalyzed),
 		FramesAnalyzed: status.Analysis.FramesAnalyzed, FramesSkipped: status.Analysis.FramesSkipped,
-		UnscheduledZones: s.listUnscheduledZones(&live.Spec, s.env.Clock.Now()),
+		UnscheduledZones: s.cameras.ListUnscheduledZones(&live.Spec, s.env.Clock.Now()),
 		BlindCause:       string(status.Analysis.BlindCause),
 	}
 	for _, stage := range slices.Concat(status.Stages, status.Analysis.Stages) {

@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/api/apiclient"
+	"github.com/faircam/faircam/internal/cluster"
 )
 
 func TestConsoleIsServedWithoutAToken(t *testing.T) {
@@ -33,6 +35,27 @@ func TestCoverageListsDisarmedCameras(t *testing.T) {
 	waitUntil(t, "the camera is not listed", func() bool {
 		return !strings.Contains(f.get("/coverage").body, "disarmed_cameras")
 	})
+}
+
+func TestCoverageCountsEachUnwatchedCameraOnce(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	for _, id := range []string{"disarmed", "stopped", "watched"} {
+		f.putCamera(id, "east")
+		status := cluster.CameraStatus{Camera: id, State: cluster.CameraRecording, HasPendingCredentials: id == "watched"}
+		status.Analysis.Healthy = id != "stopped"
+		f.reportStatus(status)
+		if id != "watched" {
+			f.send(getAdminToken(), http.MethodPut, "/cameras/"+id+"/zones/0/disarm", `{"duration_seconds":600}`)
+		}
+	}
+	var coverage api.Coverage
+	waitUntil(t, "the cameras are reported", func() bool {
+		coverage, _ = apiclient.Fetch[api.Coverage](t.Context(), f.client, http.MethodGet, "/coverage", nil, nil)
+		return coverage.Cameras.Recording == 3
+	})
+	require.Equal(t, 1, coverage.Sites[0].Watched)
+	require.Equal(t, []string{"watched"}, coverage.Sites[0].CamerasWithPendingCredentials)
 }
 
 func TestReloadsOfAGrowingPlaylistAreAuditedOnce(t *testing.T) {

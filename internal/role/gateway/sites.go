@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/api"
-	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
@@ -109,13 +108,4 @@ func (s *server) checkSiteTimeZone(call *request, spec *cluster.CameraSpec) erro
 	return newFieldProblem("body.site", spec.Site, fmt.Sprintf(
 		"a zone schedule needs the site's time zone: set it with PUT /sites/{name} or `faircam site set %q --time-zone NAME`",
 		spec.Site))
-}
-
-func (s *server) listUnscheduledZones(spec *cluster.CameraSpec, now clock.Time) (zones []int) {
-	for zone, settings := range spec.ZoneSettings {
-		if !settings.IsScheduled(now.Std(), s.control.GetSiteLocation(spec.Site)) {
-			zones = append(zones, zone)
-		}
-	}
-	return zones
 }

@@ -30,6 +30,7 @@ type Control interface {
 	GetNode(name string) (cluster.Node, bool)
 	ListNodes(role cluster.Role) []cluster.Node
 	GetSettings() cluster.Settings
+	GetSiteLocation(site string) *time.Location
 	GetStatus(ctx context.Context) (controlclient.Status, error)
 }
 

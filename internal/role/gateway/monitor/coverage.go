@@ -3,12 +3,16 @@ package monitor
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/role/gateway/cameraspec"
 )
 
 // causeAnalysisUnhealthy is the cause of the api.NotAnalyzed groups whose cameras are not blind.
@@ -50,25 +54,19 @@ func (c *Cameras) getClusterCoverage() api.Coverage {
 			admitted = append(admitted, &all[index])
 		}
 	}
-	c.coverage = computeCoverage(c.GetStatuses(context.Background(), admitted, false), c.clock.Now())
+	c.coverage = c.computeCoverage(c.GetStatuses(context.Background(), admitted, false), c.clock.Now())
 	c.coverageTime = time.Now()
 	return c.coverage
 }
 
 // computeCoverage counts each site's cameras and groups those with a problem. A camera is in at most one group:
 // one that is not recorded is not listed again as not analyzed.
-func computeCoverage(cameras []Camera, now clock.Time) api.Coverage {
+func (c *Cameras) computeCoverage(cameras []Camera, now clock.Time) api.Coverage {
 	coverage := api.Coverage{Time: now.Std(), Groups: []api.CoverageGroup{}, Sites: []api.SiteCoverage{}}
 	siteIndexes, groupIndexes := map[string]int{}, map[groupKey]int{}
 	for _, camera := range cameras {
 		site := findOrAppend(&coverage.Sites, siteIndexes, camera.Spec.Site, api.SiteCoverage{Site: camera.Spec.Site})
-		countCamera(&site.CameraCounts, camera)
-		if hasDisarmedZone(camera, now) {
-			site.DisarmedCameras = append(site.DisarmedCameras, camera.ID)
-		}
-		if camera.Spec.SubURL == "" {
-			site.CamerasWithoutSubstream = append(site.CamerasWithoutSubstream, camera.ID)
-		}
+		c.addToSite(site, camera, now)
 		key, message, since := classifyProblem(camera)
 		if key.kind == "" {
 			continue
@@ -87,6 +85,41 @@ func computeCoverage(cameras []Camera, now clock.Time) api.Coverage {
 			cmp.Compare(a.Cause, b.Cause))
 	})
 	return coverage
+}
+
+func (c *Cameras) addToSite(site *api.SiteCoverage, camera Camera, now clock.Time) {
+	countCamera(&site.CameraCounts, camera)
+	spec, isDisarmed := &camera.Spec, hasDisarmedZone(camera, now)
+	isUnscheduled := len(c.ListUnscheduledZones(spec, now)) > 0
+	if camera.GetAnalysisState() == api.AnalysisHealthy && !isDisarmed && !isUnscheduled {
+		site.Watched++
+	}
+	if isDisarmed {
+		site.DisarmedCameras = append(site.DisarmedCameras, camera.ID)
+	}
+	if isUnscheduled {
+		site.UnscheduledCameras = append(site.UnscheduledCameras, camera.ID)
+	}
+	if spec.SubURL == "" {
+		site.CamerasWithoutSubstream = append(site.CamerasWithoutSubstream, camera.ID)
+	}
+	if camera.Status.HasPendingCredentials {
+		site.CamerasWithPendingCredentials = append(site.CamerasWithPendingCredentials, camera.ID)
+	}
+	digest := sha256.Sum256(fmt.Appendf(nil, "%s %s %q %q %q %v %s %s", site.CamerasETag, camera.ID, spec.Name,
+		cameraspec.RedactURL(spec.MainURL), cameraspec.RedactURL(spec.SubURL), spec.BitrateMbps,
+		spec.Priority, spec.Detector))
+	site.CamerasETag = hex.EncodeToString(digest[:8])
+}
+
+// ListUnscheduledZones returns the indexes of the zones whose schedules do not arm them at now.
+func (c *Cameras) ListUnscheduledZones(spec *cluster.CameraSpec, now clock.Time) (zones []int) {
+	for zone, settings := range spec.ZoneSettings {
+		if !settings.IsScheduled(now.Std(), c.control.GetSiteLocation(spec.Site)) {
+			zones = append(zones, zone)
+		}
+	}
+	return zones
 }
 
 func hasDisarmedZone(camera Camera, now clock.Time) bool {
