@@ -43,7 +43,7 @@ type User struct {
 // Layout is a named list of cameras for the console's video wall.
 type Layout struct {
 	Name    string   `json:"name" maxLength:"64"`
-	Cameras []string `json:"cameras" maxItems:"16"`
+	Cameras []string `json:"cameras" maxItems:"500"`
 }
 
 // TokenRequest is the body of POST /tokens.
@@ -67,4 +67,12 @@ type Token struct {
 	CreatedAt time.Time  `json:"created_at"`
 	ExpiresAt *time.Time `json:"expires_at"`
 	Token     string     `json:"token,omitempty" doc:"The secret. Only the reply to POST /tokens has it."`
+
+	CurrentAccess *Access `json:"current_access,omitempty" doc:"role and sites, limited to what the owner has now. Its role is none if the token does not work now."`
+}
+
+// Access is a role on a list of sites.
+type Access struct {
+	Role  string   `json:"role"`
+	Sites []string `json:"sites" doc:"An empty list means every site."`
 }

@@ -132,7 +132,8 @@ func (*tokenListCommand) Run(ctx context.Context, s *Session) error {
 		return err
 	}
 	return printList(s, tokens, "ID NAME USER OWNER ROLE EXPIRES SITES", func(token api.Token) []any {
-		return []any{token.ID, token.Name, token.User, token.Owner, token.Role, token.ExpiresAt, formatSites(token.Sites)}
+		access := cmp.Or(token.CurrentAccess, &api.Access{Role: token.Role, Sites: token.Sites})
+		return []any{token.ID, token.Name, token.User, token.Owner, access.Role, token.ExpiresAt, formatSites(access.Sites)}
 	})
 }
 

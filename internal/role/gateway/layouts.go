@@ -11,7 +11,7 @@ import (
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 )
 
-// maxLayoutCount keeps the layouts of one user within controlclient.MaxDocumentBytes.
+// maxLayoutCount applies to each user. controlclient.MaxDocumentBytes also limits the total size of a user's layouts.
 const maxLayoutCount = 40
 
 func (s *server) addLayoutRoutes() {

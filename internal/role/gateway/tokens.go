@@ -34,7 +34,7 @@ func (s *server) listTokens(call *request, input *PageQuery) (*jsonReply[api.Pag
 	if err != nil {
 		return nil, err
 	}
-	return replyWithPage(page, convertToken)
+	return replyWithPage(page, s.convertToken)
 }
 
 type createTokenInput struct {
@@ -62,7 +62,7 @@ func (s *server) createToken(call *request, input *createTokenInput) (*jsonReply
 		return nil, err
 	}
 	call.auditDetail = describeToken(token)
-	created := convertToken(token)
+	created := s.convertToken(token)
 	created.Token = secret
 	return replyWith(created)
 }
@@ -92,10 +92,15 @@ func describeToken(token auth.Token) string {
 		describeGrant(token.Grant))
 }
 
-func convertToken(token auth.Token) api.Token {
-	return api.Token{
+func (s *server) convertToken(token auth.Token) api.Token {
+	converted := api.Token{
 		ID: token.ID, Name: token.Name, User: token.User, Role: string(token.Role), Sites: formatSites(token.Grant),
 		Owner: token.GetOwner(), CreatedBy: token.CreatedBy, CreatedAt: token.CreatedAt,
-		ExpiresAt: api.ConvertOptionalTime(clock.FromStd(token.ExpiresAt)),
+		ExpiresAt:     api.ConvertOptionalTime(clock.FromStd(token.ExpiresAt)),
+		CurrentAccess: &api.Access{Role: "none", Sites: formatSites(token.Grant)},
 	}
+	if grant, isValid := s.auth.GetCurrentGrant(token.ID); isValid {
+		converted.CurrentAccess = &api.Access{Role: string(grant.Role), Sites: formatSites(grant)}
+	}
+	return converted
 }

@@ -16,17 +16,16 @@ const (
 // station holds what differs between variants.
 type station struct {
 	lineColor       vector
-	signText        string
 	cameraPosition  vector
 	cameraDirection vector
 	mirrored        bool
 }
 
 var stations = [...]station{
-	{vector{20, 100, 190}, "PLATFORM 1", vector{-0.7, 2.5, 0}, vector{0.05, -0.2, 1}, false},
-	{vector{0, 140, 110}, "PLATFORM 2", vector{-0.9, 2.6, 1.2}, vector{0.12, -0.22, 1}, true},
-	{vector{125, 70, 165}, "PLATFORM 3", vector{-0.3, 2.4, 0.8}, vector{-0.04, -0.19, 1}, false},
-	{vector{200, 60, 55}, "PLATFORM 4", vector{-0.5, 2.5, -0.4}, vector{0.02, -0.18, 1}, true},
+	{vector{20, 100, 190}, vector{-0.7, 2.5, 0}, vector{0.05, -0.2, 1}, false},
+	{vector{0, 140, 110}, vector{-0.9, 2.6, 1.2}, vector{0.12, -0.22, 1}, true},
+	{vector{125, 70, 165}, vector{-0.3, 2.4, 0.8}, vector{-0.04, -0.19, 1}, false},
+	{vector{200, 60, 55}, vector{-0.5, 2.5, -0.4}, vector{0.02, -0.18, 1}, true},
 }
 
 type ray struct{ origin, direction vector }
@@ -44,7 +43,7 @@ type box struct {
 func (s *station) listBoxes() []box {
 	steel, darkSteel, wood := vector{196, 200, 206}, vector{58, 62, 70}, vector{178, 124, 72}
 	boxes := []box{
-		{minimum: vector{-2.5, 2.75, 8}, maximum: vector{-0.4, 3.17, 8.1}, color: vector{22, 30, 48}, text: s.signText},
+		{minimum: vector{-2.5, 2.75, 8}, maximum: vector{-0.4, 3.17, 8.1}, color: vector{22, 30, 48}, text: "PLATFORM"},
 	}
 	addBox := func(minimum, size, color vector) {
 		boxes = append(boxes, box{minimum: minimum, maximum: minimum.add(size), color: color})

@@ -199,6 +199,12 @@ func (s *Service) AuthenticateToken(text string) (Principal, error) {
 	return s.resolveSubject(subject{TokenID: id})
 }
 
+// GetCurrentGrant returns the access that a token has now, or false if it has none.
+func (s *Service) GetCurrentGrant(tokenID string) (Grant, bool) {
+	principal, err := s.resolveToken(subject{TokenID: tokenID})
+	return principal.Grant, err == nil
+}
+
 func (s *Service) resolveToken(credential subject) (Principal, error) {
 	token, err := s.GetToken(credential.TokenID)
 	if err != nil || token.isExpired(s.now()) {
