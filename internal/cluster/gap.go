@@ -30,6 +30,9 @@ const (
 	CauseCameraRemoved GapCause = "camera_removed"
 )
 
+// GapNodeSeparator precedes Gap.Node in the ID of a gap event, because the index of stored gaps lacks that field.
+const GapNodeSeparator = "@"
+
 // NextKeyframe describes the keyframe that follows a written segment in its writer's session. It lets a successor
 // whose video starts with that keyframe prove the join.
 type NextKeyframe struct {

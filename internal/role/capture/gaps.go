@@ -161,5 +161,8 @@ func newGapEvent(camera string, start clock.Time, gap cluster.Gap) cluster.Event
 	if gap.IsConfirmed { // The event log would drop it as a duplicate of the node's unconfirmed event.
 		id += "-confirmed"
 	}
+	if gap.Node != "" {
+		id += cluster.GapNodeSeparator + gap.Node
+	}
 	return cluster.Event{Type: cluster.EventGap, ID: id, Camera: camera, Time: start, Gap: &gap}
 }

@@ -230,7 +230,9 @@ func (w *logWriter) appendPart(ctx context.Context, held *heldSegment, from int,
 		gap := w.gaps.explainTakeoverGap(clock.Interval{Start: w.logEnd.time, End: held.frames[from].Latest},
 			w.takeoverCause, w.writerSilentAt.load() > w.logEnd.time)
 		gap.End = part.Start
-		w.publishGap(newGapEvent(w.id, w.logEnd.time, gap))
+		for _, event := range splitAtRemovals(w.camera.Load(), w.logEnd.time, gap) {
+			w.publishGap(event)
+		}
 	}
 	w.backlog.recordWrite(held, part, appended.Body)
 	if err := w.writer.Append(ctx, appended); err != nil {

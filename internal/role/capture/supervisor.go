@@ -137,6 +137,7 @@ func (s *supervisor) reconcileCamera(id string) {
 		running.update(camera)
 	case running != nil && found:
 		running.stop()
+		running.announceRemoval(camera.RemovedAt)
 	case running != nil:
 		running.leaveView()
 	case isAdmitted && isAssignedTo(&camera, s.env.Config.Name) && !s.isStopping.Load():

@@ -80,7 +80,7 @@ func appendMarkers(markers []marker, facts Facts, h hole) []marker {
 	for _, event := range selectEvents(facts.Events, clock.Interval{Start: eventStart, End: h.End}) {
 		isConnectivity := event.Gap.Cause == cluster.CauseCameraUnreachable || event.Gap.Cause == cluster.CauseCameraStalled
 		isRetraction := event.Gap.End != 0 && event.Gap.End <= h.Start
-		isDoubtful := ownerWasReplaced || failedOwner != "" && event.Gap.Node == failedOwner
+		isDoubtful := ownerWasReplaced || failedOwner != "" && event.Node == failedOwner
 		if !isRetraction && (!isDoubtful || !isConnectivity || event.Gap.IsConfirmed) {
 			markers = append(markers, marker{max(event.Time, h.Start), event.Gap.Cause, event.Gap.Message, rankEvent(event.Gap)})
 		}

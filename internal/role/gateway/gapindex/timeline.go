@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
@@ -39,6 +40,7 @@ type Log struct {
 type Event struct {
 	Time clock.Time
 	Gap  *cluster.Gap
+	Node string // whose session had the gap, or empty
 }
 
 // ConvertEvents returns the events that have a gap.
@@ -46,7 +48,8 @@ func ConvertEvents(events []cluster.Event) []Event {
 	converted := make([]Event, 0, len(events))
 	for index := range events {
 		if event := &events[index]; event.Gap != nil {
-			converted = append(converted, Event{Time: event.Time, Gap: event.Gap})
+			_, node, _ := strings.Cut(event.ID, cluster.GapNodeSeparator)
+			converted = append(converted, Event{Time: event.Time, Gap: event.Gap, Node: node})
 		}
 	}
 	return converted

@@ -143,8 +143,10 @@ func TestFindGaps(t *testing.T) {
 			Camera: cluster.Camera{Epochs: []cluster.Epoch{
 				{Number: 1, Owner: "capture-0"}, {Number: 2, Owner: "capture-1", OpenedAt: toTime(12)},
 			}},
-			Log:    Log{Runs: []segment.Run{newRun(1, 1, 0, 10), newRun(2, 1, 40, 99)}},
-			Events: []Event{{toTime(10), &cluster.Gap{Cause: cluster.CauseCameraUnreachable, Node: "capture-0"}}},
+			Log: Log{Runs: []segment.Run{newRun(1, 1, 0, 10), newRun(2, 1, 40, 99)}},
+			Events: ConvertEvents([]cluster.Event{
+				{ID: "1@capture-0", Time: toTime(10), Gap: &cluster.Gap{Cause: cluster.CauseCameraUnreachable}},
+			}),
 		}, []string{"10-40 capture_failover"}},
 		"a cut-off owner whose successor stored nothing before a planned move": {Facts{
 			Camera: cluster.Camera{Epochs: []cluster.Epoch{
