@@ -71,6 +71,7 @@ func (n Node) GetFailureDomain() string { return cmp.Or(n.Domain, n.Machine) }
 
 // HasRegistration reports whether the fields that a node declares about itself equal those of other.
 func (n Node) HasRegistration(other Node) bool {
+	n.Capacity.UnprovenDevice = other.Capacity.UnprovenDevice // A leader of format version 1 drops it.
 	return n.Role == other.Role && n.Machine == other.Machine && n.Domain == other.Domain && n.Address == other.Address &&
 		n.Capacity == other.Capacity && n.Settings == other.Settings
 }
@@ -87,6 +88,9 @@ type Capacity struct {
 	// SetupSlotCount is the number of session setups that a capture node runs at once. It is zero for a node of the
 	// previous release, which does not report its sessions.
 	SetupSlotCount int `cbor:"SetupSlotCount,omitempty"`
+	// UnprovenDevice identifies the device of a record node whose DiskBytesPerSecond rests on a short measurement. The
+	// nodes with equal values share that rate.
+	UnprovenDevice string `cbor:"UnprovenDevice,omitempty"`
 	// IsFull is true while a record node has neither free nor expired space. It then refuses repair writes, and
 	// evicts video only for a live write that no other member of the nodeset has taken.
 	IsFull bool `cbor:"IsFull,omitempty"`

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -89,8 +90,17 @@ func (OS) GetSpace(path string) (Space, error) {
 	if err := unix.Statfs(path, &fileSystem); err != nil {
 		return Space{}, &fs.PathError{Op: "statfs", Path: path, Err: err}
 	}
+	var status unix.Stat_t
+	if err := unix.Stat(path, &status); err != nil {
+		return Space{}, &fs.PathError{Op: "stat", Path: path, Err: err}
+	}
+	var device string
+	if !isInMemory(&fileSystem) {
+		device = fmt.Sprintf("%s/%x", getBootID(), status.Dev)
+	}
 	blockSize := uint64(fileSystem.Bsize)
 	return Space{
+		Device:         device,
 		TotalBytes:     int64(fileSystem.Blocks * blockSize),
 		AvailableBytes: int64(fileSystem.Bavail * blockSize),
 	}, nil

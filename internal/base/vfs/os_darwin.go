@@ -2,6 +2,13 @@ package vfs
 
 import "golang.org/x/sys/unix"
 
+func getBootID() string {
+	id, _ := unix.Sysctl("kern.bootsessionuuid") // Without it, equal device numbers count as one device.
+	return id
+}
+
+func isInMemory(*unix.Statfs_t) bool { return false }
+
 func enableDirectIO(descriptor int) error {
 	_, err := unix.FcntlInt(uintptr(descriptor), unix.F_NOCACHE, 1)
 	return err

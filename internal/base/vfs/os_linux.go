@@ -2,12 +2,23 @@ package vfs
 
 import (
 	"io"
+	"os"
+	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
 
 // maxVectorLength is IOV_MAX.
 const maxVectorLength = 1024
+
+// getBootID is equal for all containers of a host, and differs between clones of a virtual machine.
+var getBootID = sync.OnceValue(func() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Without it, equal device numbers count as one device.
+	return strings.TrimSpace(string(id))
+})
+
+func isInMemory(fileSystem *unix.Statfs_t) bool { return fileSystem.Type == unix.TMPFS_MAGIC }
 
 func enableDirectIO(descriptor int) error {
 	_, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, unix.O_DIRECT)

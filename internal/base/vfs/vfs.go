@@ -61,6 +61,8 @@ type File interface {
 type Space struct {
 	TotalBytes     int64
 	AvailableBytes int64
+	// Device is equal for paths on one device of one host. It is empty for a file system in memory.
+	Device string
 }
 
 // AllocateAligned returns size zero bytes whose address is a multiple of BlockSize.

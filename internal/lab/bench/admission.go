@@ -80,10 +80,16 @@ func (r *coordinator) admitCameras(ctx context.Context, cameras []*simulatedCame
 	var results []api.CameraResult
 	// A batch is idempotent, and one that spans a change of control leader must be sent again.
 	err := pollUntil(ctx, cameraStartTimeout, time.Second, func() error {
-		return r.cluster.gateways.SendRequest(func(client *apiclient.Client) (err error) {
+		err := r.cluster.gateways.SendRequest(func(client *apiclient.Client) (err error) {
 			results, err = client.PutCameras(ctx, inputs)
 			return err
 		})
+		for _, result := range results {
+			if err == nil && result.Problem != nil && result.Problem.Resource == "disk_bandwidth" {
+				return result.Problem // The refusal makes the record nodes measure whether their disks sustain more.
+			}
+		}
+		return err
 	})
 	for index, result := range slices.Backward(results) {
 		cameras[index].isAdmitted = result.Problem == nil

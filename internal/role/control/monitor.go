@@ -247,7 +247,7 @@ func (m *monitor) registerNode(heartbeat *controlclient.Heartbeat) *nodeHealth {
 		}
 		m.nodes[heartbeat.Name] = health
 	}
-	if health.registration == nil || !health.registration.HasRegistration(*registration) {
+	if health.registration == nil || *health.registration != *registration {
 		health.registration, health.role, health.machine = registration, registration.Role, registration.Machine
 		concurrency.SendSignal(m.changed)
 	}

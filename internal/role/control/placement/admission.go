@@ -149,9 +149,15 @@ func (r resource) isRate() bool { return r.unit != "B" }
 // listSupplies returns, in ascending order, the supply of each group of the included nodes.
 func (t *Topology) listSupplies(resource resource, isIncluded func(cluster.Node) bool,
 	getGroup func(cluster.Node) string) []float64 {
-	supplies := map[string]float64{}
+	supplies, sharingCounts := map[string]float64{}, map[string]float64{}
+	for _, node := range t.byRole[resource.role] {
+		if node.State == cluster.NodeActive && node.Capacity.UnprovenDevice != "" {
+			sharingCounts[node.Capacity.UnprovenDevice]++
+		}
+	}
 	for _, node := range t.byRole[resource.role] {
 		if isIncluded(node) {
+			node.Capacity.DiskBytesPerSecond /= max(sharingCounts[node.Capacity.UnprovenDevice], 1)
 			supplies[getGroup(node)] += resource.getSupply(node.Capacity)
 		}
 	}

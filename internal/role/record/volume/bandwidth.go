@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -33,7 +34,7 @@ type bandwidthFile struct {
 
 // MeasureBandwidth returns the sum of the disks' synced sequential write rates, in bytes per second. It
 // writes only a burst, so each disk counts for at most its stored sustained rate, or without one for a
-// hard disk's rate. A disk that fails, or has not finished when ctx ends, counts as zero.
+// share of a hard disk's rate. A disk that fails, or has not finished when ctx ends, counts as zero.
 func (s *Store) MeasureBandwidth(ctx context.Context) float64 {
 	return s.sumDiskRates(ctx, func(d *disk) (float64, error) {
 		burstRate, err := d.writeProbe("bandwidth.probe", bandwidthProbeSize, bandwidthProbeCount)
@@ -123,15 +124,40 @@ func (d *disk) getWrittenBytes() int64 {
 	return d.counters.WrittenBytes
 }
 
-// readBandwidthLimit returns the stored sustained rate, or maxUnprovenBandwidth if none is readable.
+// readBandwidthLimit returns the stored sustained rate, or else the disk's share of maxUnprovenBandwidth.
 func (d *disk) readBandwidthLimit() float64 {
+	device, sharingCount := d.getDevice(), 0.0
+	for _, other := range d.store.disks {
+		if other == d || device != "" && other.getDevice() == device {
+			sharingCount++
+		}
+	}
+	return cmp.Or(d.readSustainedRate(), maxUnprovenBandwidth/sharingCount)
+}
+
+// FindUnprovenDevice returns the vfs.Space.Device of the first working disk without a sustained rate, or "".
+func (s *Store) FindUnprovenDevice() string {
+	for index, status := range s.GetStatus() {
+		if d := s.disks[index]; status.Failure == nil && d.readSustainedRate() == 0 {
+			return d.getDevice()
+		}
+	}
+	return ""
+}
+
+func (d *disk) getDevice() string {
+	space, _ := d.fs.GetSpace(d.directory) // A disk that fails shares no bandwidth.
+	return space.Device
+}
+
+// readSustainedRate returns zero if no rate is readable.
+func (d *disk) readSustainedRate() float64 {
 	var stored bandwidthFile
 	data, err := vfs.ReadFile(d.fs, filepath.Join(d.directory, bandwidthFileName))
-	if err != nil || json.Unmarshal(data, &stored) != nil || stored.Version != bandwidthFileVersion ||
-		stored.BytesPerSecond <= 0 {
-		return maxUnprovenBandwidth
+	if err != nil || json.Unmarshal(data, &stored) != nil || stored.Version != bandwidthFileVersion {
+		return 0
 	}
-	return stored.BytesPerSecond
+	return max(stored.BytesPerSecond, 0)
 }
 
 func (d *disk) writeBandwidthLimit(bytesPerSecond float64) error {

@@ -32,6 +32,12 @@ func (d burstDevice) Open(path string, flags vfs.OpenFlags) (vfs.File, error) {
 	return burstFile{file, d.bucket, strings.HasSuffix(path, ".probe")}, err
 }
 
+func (d burstDevice) GetSpace(path string) (vfs.Space, error) {
+	space, err := d.FS.GetSpace(path)
+	space.Device = "device"
+	return space, err
+}
+
 func (f burstFile) Preallocate(size int64) error {
 	if f.isProbe {
 		return nil
@@ -69,6 +75,19 @@ func TestBurstAllowanceDoesNotInflateTheBandwidth(t *testing.T) {
 		require.InEpsilon(t, sustainedRate, store.MeasureBandwidth(t.Context()), 0.01, "after a restart")
 		require.NoError(t, vfs.ReplaceFile(device, filepath.Join(testDirectory, bandwidthFileName), []byte("{")))
 		require.InEpsilon(t, maxUnprovenBandwidth, store.MeasureBandwidth(t.Context()), 0.01, "with a corrupt file")
+	})
+}
+
+func TestDirectoriesOnOneDeviceShareItsUnprovenBandwidth(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		device := burstDevice{vfs.NewMemory(), rate.NewLimiter(400e6, 13e9)}
+		store := openFixture(t, nil, Options{
+			FS: vfs.NewFaulty(device), Directories: []string{"/a", "/b"}, QuotaBytes: 256 << 20,
+		})
+		require.InEpsilon(t, maxUnprovenBandwidth, store.MeasureBandwidth(t.Context()), 0.01)
+		require.Equal(t, "device", store.FindUnprovenDevice())
+		require.InEpsilon(t, 400e6, store.MeasureSustainedBandwidth(t.Context(), time.Minute), 0.05)
+		require.Empty(t, store.FindUnprovenDevice())
 	})
 }
 
