@@ -85,6 +85,12 @@ func (t *NodeTransition) runTransition(ctx context.Context, s *Session, begin fu
 	if nodes, err = t.waitForNodes(ctx, s, isDone); err != nil {
 		return err
 	}
+	if slices.ContainsFunc(nodes, func(node api.Node) bool {
+		return node.State == nodeRemoved && node.Role == string(cluster.RoleCapture) && !node.Alive
+	}) {
+		outcome = "removed. Its capture node is down, and its spool may have the only copy of some video: if the machine " +
+			"still works, start it, undrain it and repeat this command before you erase it"
+	}
 	return s.printResult(nodes, "%s is %s.", t.Target, outcome)
 }
 
@@ -133,7 +139,7 @@ func (t *NodeTransition) waitForNodes(ctx context.Context, s *Session, isDone fu
 func describeTransition(node api.Node, repair api.Repair) string {
 	text := fmt.Sprintf("%s: %d cameras left", node.Name, node.CameraCount)
 	switch progress := node.Decommission; {
-	case progress == nil || node.Role != string(cluster.RoleRecord):
+	case progress == nil || node.Role != string(cluster.RoleRecord) && node.Role != string(cluster.RoleCapture):
 	case !node.Alive && !progress.DeclaredDead:
 		text += "; it has gone down: start it, or repeat this command to give up its disks"
 	case progress.RemainingBytes > 0:

@@ -26,12 +26,8 @@ type GapListing struct {
 }
 
 // FetchGaps lists the gaps of a camera in interval. They stay valid only while the caller has an open ImportEpoch.
-func (s *Sender) FetchGaps(ctx context.Context, id string, interval clock.Interval) (GapListing, error) {
-	return s.FetchGapsUntil(ctx, id, interval, 0)
-}
-
-// FetchGapsUntil is FetchGaps with the time from the end of the log to videoEnd, if the camera's writer is idle.
-func (s *Sender) FetchGapsUntil(ctx context.Context, id string, interval clock.Interval,
+// If the camera's writer is idle, they include the time from the end of the log to videoEnd.
+func (s *Sender) FetchGaps(ctx context.Context, id string, interval clock.Interval,
 	videoEnd clock.Time) (listing GapListing, err error) {
 	if listing.Camera, err = s.control.FetchCamera(ctx, id); err != nil {
 		return listing, err

@@ -24,7 +24,7 @@ func buildSeconds(first, last int) (segments []segment.Segment) {
 
 // Import stores those of segments that lie in a gap, as a capture node does after it has fitted them.
 func (n *captureNode) Import(ctx context.Context, id string, segments []segment.Segment) error {
-	listing, err := n.FetchGapsUntil(ctx, id, allTime, segments[len(segments)-1].End)
+	listing, err := n.FetchGaps(ctx, id, allTime, segments[len(segments)-1].End)
 	if err != nil {
 		return err
 	}
@@ -33,7 +33,7 @@ func (n *captureNode) Import(ctx context.Context, id string, segments []segment.
 		return err
 	}
 	defer epoch.Abandon()
-	if listing, err = n.FetchGapsUntil(ctx, id, allTime, segments[len(segments)-1].End); err != nil {
+	if listing, err = n.FetchGaps(ctx, id, allTime, segments[len(segments)-1].End); err != nil {
 		return err
 	}
 	for _, s := range segments {

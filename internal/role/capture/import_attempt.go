@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
@@ -15,6 +16,9 @@ import (
 
 // maxImportSegments is the size of one import epoch. Its segments become visible together.
 const maxImportSegments = 16
+
+// importFloorMargin leaves room after a run for the shift that joins it to the end of the log.
+const importFloorMargin = time.Second
 
 var (
 	errLogBehind      = errors.New("the camera's log has not continued past the video yet")
@@ -96,7 +100,7 @@ func (a *importAttempt) importRun() error {
 func (a *importAttempt) planFill(ctx context.Context) (_ *gapFill, err error) {
 	span := clock.Interval{Start: a.run.Frames[a.run.First].Earliest, End: a.run.GetEnd(a.run.Limit)}
 	window := clock.Interval{Start: span.Start.Add(-maxJoinDistance), End: span.End.Add(maxJoinDistance)}
-	if a.listing, err = a.sender.FetchGaps(ctx, a.backlog.camera, window); err != nil {
+	if a.listing, err = a.sender.FetchGaps(ctx, a.backlog.camera, window, span.End.Add(importFloorMargin)); err != nil {
 		return nil, err
 	}
 	if err := a.findPassedTime(ctx, span); err != nil {

@@ -25,7 +25,7 @@ const (
 )
 
 // importer offers segments to the gaps of the cameras' logs, with one goroutine for each backlog that has any. It
-// has no timeout: a segment that is after the end of the log waits in the spool until the camera records again.
+// has no timeout: a segment that is after the end of the log waits until the log has passed it or its writer is idle.
 type importer struct {
 	*services
 	slots         chan struct{}

@@ -78,7 +78,9 @@ func (s *supervisor) updateReport(pipelines []*pipeline, now clock.Time) {
 	if min(longestWait, now.Sub(lastAcknowledgement)) > nodeStallThreshold {
 		report.UnacknowledgedCount = report.CameraCount
 	}
-	s.report.Store(&cluster.NodeReport{Capture: report, Analysis: s.dispatcher.GetReport()})
+	nodeReport := &cluster.NodeReport{Capture: report, Analysis: s.dispatcher.GetReport()}
+	s.addEvacuationProgress(nodeReport)
+	s.report.Store(nodeReport)
 }
 
 func (s *supervisor) getCameraStatus(_ context.Context, request captureapi.StatusRequest) ([]cluster.CameraStatus,

@@ -45,7 +45,9 @@ func (c *controller) completeDecommissions() {
 // A running record node leaves each nodeset itself. A dead one stays in its nodesets, so that its video is
 // readable again if it is ever undrained. It is done when each node that shares an epoch with it has reported so.
 func (c *controller) getDecommissionProgress(node cluster.Node) (progress controlclient.DecommissionProgress) {
-	if node.Role != cluster.RoleRecord {
+	if node.Role == cluster.RoleCapture && !node.IsDeclaredDead() {
+		return c.getSpoolProgress(node)
+	} else if node.Role != cluster.RoleRecord {
 		return progress
 	}
 	for _, other := range c.getLayout().ListNodes(cluster.RoleRecord) {
@@ -69,6 +71,24 @@ func (c *controller) getDecommissionProgress(node cluster.Node) (progress contro
 			_, hasReported := report.Repair.EvacuationBytes[node.Name]
 			return hasReported
 		})
+	}
+	return progress
+}
+
+// getSpoolProgress returns the video that a decommissioning capture node has yet to store.
+func (c *controller) getSpoolProgress(node cluster.Node) (progress controlclient.DecommissionProgress) {
+	report := c.monitor.getHealth(node.Name).report
+	if report.Capture != nil {
+		progress.RemainingBytes = report.UnstoredBytes
+		if node.FormatVersion < cluster.FormatVersion2 { // It reports only its spool and its waits.
+			progress.RemainingBytes = report.Capture.SpoolBytes
+			report.Evacuated = !slices.ContainsFunc(report.Capture.Sessions, func(session cluster.SessionReport) bool {
+				return session.StorageWait > 0
+			})
+		}
+	}
+	if !report.Evacuated {
+		progress.WaitingFor = []string{node.Name}
 	}
 	return progress
 }

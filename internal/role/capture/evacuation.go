@@ -1,0 +1,25 @@
+package capture
+
+import "github.com/faircam/faircam/internal/cluster"
+
+// addEvacuationProgress tells control what erasing a decommissioning node would lose.
+func (s *supervisor) addEvacuationProgress(report *cluster.NodeReport) {
+	if self, _ := s.control.GetNode(s.env.Config.Name); self.State != cluster.NodeDecommissioning {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	report.Evacuated = true
+	for id, b := range s.backlogs {
+		running := s.pipelines[id]
+		// The owner of the camera receives the same frames as a standby or a candidate.
+		isSecondSession := running != nil && (running.isStandby() || running.isCandidate()) && !running.isResponsible()
+		b.findSegment(0, func(held *heldSegment) bool {
+			if held.state == stateOffered || held.state != stateSettled && !isSecondSession {
+				report.UnstoredBytes += int64(held.Size)
+			}
+			return false
+		})
+		report.Evacuated = report.Evacuated && report.UnstoredBytes == 0 && (isSecondSession || !b.isReceiving.Load())
+	}
+}
