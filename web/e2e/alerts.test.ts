@@ -1,11 +1,12 @@
 import type { Page as BrowserPage } from 'playwright-core';
 import { afterAll, beforeAll, expect, test, vi } from 'vitest';
-import type { Alert, Page } from '../src/api/types';
-import { getAlertRows, getButton, signInWithPassword, submitDialog } from './browser';
+import type { Alert, Page, Status } from '../src/api/types';
+import { DAY, encodeTime } from '../src/lib/time';
+import { getAlertRows, getButton, openScreen, signInWithPassword, submitDialog } from './browser';
 import { TestCluster } from './cluster';
 
 const CRITICAL_IDS = Array.from({ length: 9 }, (_, index) => `south-${index + 1}`);
-const NORTH_IDS = ['north-1', 'north-2', 'north-3', 'north-4', 'north-10'];
+const NORTH_IDS = ['north-1', 'north-2', 'north-3', 'north-4', 'north-5', 'north-10'];
 
 const cluster = new TestCluster();
 beforeAll(async () => {
@@ -142,4 +143,104 @@ test('after a reload an alert is old and not late, and a failed picture is retri
   await row.getByAltText('Snapshot').waitFor();
   const views = await cluster.requestJson<Page<unknown>>('GET', '/audit?action=view_recording&camera=south-4');
   expect(views.items).toEqual([]);
+});
+
+const ALERT_LIST_PATTERN = /\/alerts\?/;
+
+test('the most urgent alert is named on every screen, although a normal one is newer', async () => {
+  const page = await signIn();
+  await raiseAlerts('north-5');
+  await expect.poll(() => page.locator('.newest-alert-bar').innerText()).toContain('South · south-');
+  await openScreen(page, 'Holds');
+  await expect.poll(() => page.locator('.new-alert-notice').innerText()).toContain('South · south-');
+});
+
+test('an action that fails after another alert was selected is reported', async () => {
+  const page = await signIn();
+  await page.route('**/acknowledge', async (route) => {
+    await getRow(page, 'south-6').click();
+    await route.fulfill({ status: 403, json: { detail: 'refused' } });
+  });
+  await getRow(page, 'south-5').click();
+  await getButton(page, 'Acknowledge').click();
+  await page.getByRole('alert').getByText('Failed: Acknowledge the alert of South · south-5').waitFor();
+});
+
+test('a note undoes no reopening, and a resolve after a lost reply and a reopening resolves', async () => {
+  const page = await signIn();
+  const [alert] = await listAlerts('south-7');
+  const reopenAlert = () => cluster.requestJson('POST', `/alerts/${alert?.id ?? ''}/reopen`, {});
+  await getRow(page, 'south-7').click();
+  await page.route('**/resolve', (route) => route.fetch().then(() => route.abort()));
+  await getButton(page, 'Resolve').click();
+  await page.getByLabel('Selected alert').getByText('does not respond').waitFor();
+  await page.unrouteAll();
+  await reopenAlert();
+  await getButton(page, 'Resolve').click();
+  await expect.poll(() => listAlerts('south-7')).toMatchObject([{ state: 'resolved' }]);
+
+  await page.route('**/resolve', (route) => reopenAlert().then(() => route.continue()));
+  await page.getByLabel('Note').fill('a cleaner');
+  await getButton(page, 'Add note').click();
+  await page.getByLabel('History').getByText('a cleaner').waitFor();
+  expect(await listAlerts('south-7')).toMatchObject([{ state: 'open' }]);
+});
+
+test('an open alert is listed two days later', async () => {
+  const page = await signIn();
+  await page.clock.setSystemTime(Date.now() + 2 * DAY);
+  const status = await cluster.requestJson<Status>('GET', '/status');
+  await page.route('**/status', (route) =>
+    route.fulfill({ json: { ...status, time: encodeTime(Date.now() + 2 * DAY) } }),
+  );
+  await page.reload();
+  await getRow(page, 'south-8').waitFor();
+});
+
+test('a list that cannot be read is not called empty', async () => {
+  const page = await signIn();
+  await page.route(ALERT_LIST_PATTERN, (route) => route.fulfill({ status: 503, json: {} }));
+  await page.reload();
+  await page.getByRole('heading', { name: 'Alerts may be missing' }).waitFor();
+  expect(await page.getByText(/Feed live|No (open|unresolved) alerts/).count()).toBe(0);
+  await page.unrouteAll();
+  await page.getByText('Feed live').waitFor();
+});
+
+test('a feed that reports an incomplete replay is not called live', async () => {
+  const page = await signIn();
+  await page.addInitScript(() => {
+    window.SharedWorker = class extends SharedWorker {
+      constructor(url: string | URL, options?: string | WorkerOptions) {
+        super(url, options);
+        this.port.addEventListener('message', ({ data }: MessageEvent<{ event?: { data: string } }>) => {
+          if (data.event) data.event.data = data.event.data.replace('"complete":true', '"complete":false');
+        });
+      }
+    };
+  });
+  await page.reload();
+  await page.getByText('Feed incomplete').waitFor();
+  await page.getByRole('heading', { name: 'Alerts may be missing' }).waitFor();
+});
+
+test('a change of sites or role applies at once, and keeps the other alerts while the list cannot be read', async () => {
+  await cluster.putUser('li', 'operator');
+  const page = await signInWithPassword(cluster.readClusterFile().api_url, 'li');
+  await getRow(page, 'south-8').waitFor();
+  await getRow(page, 'north-2').click();
+  await page.route(ALERT_LIST_PATTERN, (route) => route.fulfill({ status: 503, json: {} }));
+  await cluster.requestJson('PUT', '/users/li', { role: 'viewer', sites: ['Suárez'] });
+  await getRow(page, 'south-8').waitFor({ state: 'detached' });
+  await getButton(page, 'Resolve').waitFor({ state: 'detached' });
+  expect(await getRow(page, 'north-2').count()).toBe(1);
+  await page.unrouteAll();
+  await cluster.requestJson('PUT', '/users/li', { role: 'viewer', sites: ['South', 'Suárez'] });
+  await getRow(page, 'south-8').waitFor();
+});
+
+test('a sign-in in another tab changes the name in the first', async () => {
+  const page = await signIn();
+  await (await page.context().newPage()).goto(cluster.signInLink);
+  await getButton(page, 'token:bootstrap').waitFor();
 });

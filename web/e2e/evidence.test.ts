@@ -38,7 +38,7 @@ test('an alert leads to playing video and to an export that verifies', async () 
   await expect
     .poll(() => row.getByAltText('Snapshot').evaluate((image: HTMLImageElement) => image.naturalWidth))
     .toBeGreaterThan(0);
-  expect(await row.innerText()).toMatch(new RegExp(`${alert.site} · ${alert.camera_name}\\s.* in zone 1`));
+  expect(await row.innerText()).toMatch(new RegExp(`${alert.site}\\s+· ${alert.camera_name}\\s.* in zone 1`));
 
   await row.getByRole('link', { name: 'Video' }).click();
   expect(page.url()).toContain(`ids=${alert.camera}&time=${encodeTime(captureTime - 10 * SECOND)}`);

@@ -3,7 +3,18 @@ import { writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { afterAll, beforeAll, expect, test } from 'vitest';
 import type { Camera, Hold, Page } from '../src/api/types';
-import { getAlertRows, getButton, goToFragment, openPage, openScreen, submitDialog, waitForPlayback } from './browser';
+import { MINUTE, SECOND } from '../src/lib/time';
+import { buildCameraLink } from '../src/state/router';
+import {
+  getAlertRows,
+  getButton,
+  goToFragment,
+  openPage,
+  openScreen,
+  readPlayheadTime,
+  submitDialog,
+  waitForPlayback,
+} from './browser';
 import { EXECUTABLE, TestCluster } from './cluster';
 
 const CAMERAS = [
@@ -58,6 +69,53 @@ test('a case is one hold request and one export that verifies', async () => {
   const result = spawnSync(EXECUTABLE, ['verify', casePath, '--key', keyPath], { encoding: 'utf8', env: {} });
   expect(result.status, result.stderr).toBe(0);
   expect(result.stdout).toMatch(/central-1.*central-2/s);
+});
+
+test('Hold, Export and layouts take every page of the wall, and Back keeps the page', async () => {
+  const page = await openWall('Harbor');
+  await getButton(page, 'Next page').click();
+  for (const name of ['Hold', 'Export']) {
+    await getButton(page, name).click();
+    await getButton(page.getByRole('dialog', { name: `${name} 17 cameras` }), 'Cancel').click();
+  }
+  for (const name of ['Day', 'Evening']) {
+    await getButton(page, 'Save layout').click();
+    await page.getByRole('dialog', { name: 'Save a layout of 17 cameras' }).getByLabel('Name').fill(name);
+    await submitDialog(page, 'Save');
+  }
+  await page.locator('[data-camera=harbor-17]').click();
+  await page.goBack();
+  await page.getByText('2 / 2').waitFor();
+  await getButton(page, 'Delete').click();
+  await page.getByRole('dialog', { name: 'Delete layout Evening?' }).waitFor();
+});
+
+test('a paused tile says so, and a selection does not follow to another camera', async () => {
+  const page = await openWall('Central');
+  await goToFragment(page, '#/cameras?ids=central-1');
+  await getButton(page, 'Pause (Space)').click();
+  await page
+    .locator('.video-tile')
+    .getByText(/^Paused \d{4}-/)
+    .waitFor();
+  const track = page.locator('.timeline-track');
+  await page.keyboard.down('Shift');
+  await track.dragTo(track, { sourcePosition: { x: 200, y: 10 }, targetPosition: { x: 300, y: 10 }, force: true });
+  await page.keyboard.up('Shift');
+  await getButton(page, 'Add central-2 to the view').click();
+  await page.locator('[data-camera=central-2]').first().waitFor();
+  await page.getByTitle('Clear the selection').waitFor();
+  await goToFragment(page, '#/cameras?ids=harbor-1');
+  await page.getByTitle('Clear the selection').waitFor({ state: 'detached' });
+});
+
+test("a link opens its position although the workstation's clock is slow", async () => {
+  const page = await openWall('Central');
+  const time = Date.now();
+  await page.clock.setSystemTime(time - 5 * MINUTE);
+  await page.goto('about:blank');
+  await page.goto(`${cluster.readClusterFile().api_url}/${buildCameraLink(['central-1'], time - SECOND, true)}`);
+  await expect.poll(() => readPlayheadTime(page)).toBe(time - SECOND);
 });
 
 test('a selected alert has live video beside its snapshot', async () => {

@@ -263,7 +263,7 @@ test('a sent request offers no Cancel, and its failure is reported without trans
   await getButton(page.getByRole('dialog'), 'Remove').click();
   await page.getByText('cannot be canceled').waitFor();
   await getButton(page, 'Close').click();
-  await page.getByRole('dialog', { name: 'Failed: Remove camera' }).getByText('does not respond').waitFor();
+  await page.getByRole('alert').filter({ hasText: 'Failed: Remove camera' }).getByText('does not respond').waitFor();
 });
 
 test('the cluster screen drains a node and shows a killed one', async () => {

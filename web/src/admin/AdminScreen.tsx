@@ -20,9 +20,10 @@ const PANELS = {
 type Tab = keyof typeof PANELS;
 
 export function AdminScreen() {
-  const [tab, setTab] = useState<Tab>('cameras');
+  const [requestedTab, setTab] = useState<Tab>('cameras');
   if (!hasRole('admin')) return <EmptyState title="This screen needs the admin role" />;
   const tabs: Tab[] = isClusterAdmin.value ? (Object.keys(PANELS) as Tab[]) : ['cameras', 'sites', 'audit_log'];
+  const tab = tabs.includes(requestedTab) ? requestedTab : 'cameras';
   const ActivePanel = PANELS[tab];
   return (
     <main class="screen tabbed-screen">

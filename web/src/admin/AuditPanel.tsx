@@ -19,9 +19,13 @@ interface AuditFilter {
   end?: number;
 }
 
+function describeCaller({ user, token_id, via_link }: AuditEntry): string {
+  return (via_link ? `Viewer of a link by ${user}` : user) + (token_id ? ` (token ${token_id})` : '');
+}
+
 const COLUMNS: Column<AuditEntry>[] = [
   { title: 'Time', width: '150px', render: (entry) => <time>{formatDateTime(entry.time)}</time> },
-  { title: 'User', width: '1fr', render: (entry) => entry.user },
+  { title: 'User', width: '1fr', render: describeCaller },
   { title: 'Address', width: '100px', render: (entry) => entry.address },
   { title: 'Action', width: '170px', render: (entry) => formatAction(entry.action) },
   { title: 'Camera', width: '1fr', render: (entry) => entry.camera },

@@ -32,12 +32,16 @@ export function CameraDialog({ camera }: { camera?: Camera }) {
   );
   const detection = { ...fields.detection, max_object_area: Number(maxArea) / PERCENT };
   const spec = { ...fields, detection, bitrate_mbps: Number(bitrate), password: fields.password || undefined };
+  const hasSchedule = fields.zone_settings?.some(({ schedule }) => schedule?.length);
+  const connection = Object.fromEntries(CONNECTION_FIELDS.map((name) => [name, spec[name]]));
   const bindText = (name: 'name' | 'site' | 'detector' | (typeof CONNECTION_FIELDS)[number]) => ({
     value: fields[name] ?? '',
     onChange: (value: string) => setFields((previous) => ({ ...previous, [name]: value })),
   });
 
   async function saveCamera() {
+    if (Number(maxArea) < 0 || Number(maxArea) > PERCENT)
+      throw new Error(`Largest object: ${maxArea}% is invalid: enter 0 to ${PERCENT}.`);
     const saved = await putCamera(id, spec, camera?.etag);
     storeCamera(saved);
     if (camera?.state === 'removed' || CONNECTION_FIELDS.some((name) => spec[name] !== camera?.[name]))
@@ -47,7 +51,12 @@ export function CameraDialog({ camera }: { camera?: Camera }) {
     <Dialog title={camera ? `Edit camera ${camera.id}` : 'Add camera'} submitLabel="Save" onSubmit={saveCamera}>
       <div class="columns">
         <TextField label="ID" required disabled={!!camera} value={id} onChange={(value) => setId(value.trim())} />
-        <TextField label="Site" suggestions={siteNames.value} {...bindText('site')} />
+        <TextField
+          label="Site"
+          suggestions={siteNames.value}
+          hint={hasSchedule ? 'Schedules need its time zone: add a new site under Sites first.' : undefined}
+          {...bindText('site')}
+        />
         <TextField label="Name" {...bindText('name')} />
       </div>
       <TextField label="Main stream URL" placeholder="rtsp://192.0.2.10/main" required {...bindText('main_url')} />
@@ -91,9 +100,7 @@ export function CameraDialog({ camera }: { camera?: Camera }) {
         value={maxArea}
         onChange={setMaxArea}
       />
-      <Probe
-        sendProbe={() => probeSpec(Object.fromEntries(CONNECTION_FIELDS.map((name) => [name, spec[name]])), camera?.id)}
-      />
+      <Probe key={JSON.stringify(connection)} sendProbe={() => probeSpec(connection, camera?.id)} />
     </Dialog>
   );
 }

@@ -43,7 +43,7 @@ export function CameraPanel() {
 
   const renderActions = (camera: Camera) => (
     <>
-      <Button variant="plain" onClick={() => run(() => editCamera(camera.id))}>
+      <Button variant="plain" onClick={() => run(`Load camera ${camera.id}`, () => editCamera(camera.id))}>
         {camera.state === 'removed' ? 'Restore' : 'Edit'}
       </Button>
       {camera.state !== 'removed' && (

@@ -7,23 +7,27 @@ import { getCameraTitle } from '../state/directory';
 import { useQuery } from '../state/polling';
 import { Button } from '../ui/Button';
 import { ConfirmButton, Dialog, openDialog } from '../ui/Dialog';
-import { ErrorMessage, StatusLabel } from '../ui/indicators';
+import { ErrorMessage, StatusLabel, type Severity } from '../ui/indicators';
 import { Panel } from '../ui/Panel';
 import { Table, type Column } from '../ui/Table';
+
+/** A receiver is contacted only for events, so a delivery says nothing about any later time. */
+function getOutputHealth({ failing_since, refused_count, last_delivered_at }: Output): {
+  severity: Severity;
+  title: string;
+} {
+  if (failing_since) return { severity: 'danger', title: 'Failing' };
+  if (refused_count > 0) return { severity: 'danger', title: 'Has refused events' };
+  return {
+    severity: 'neutral',
+    title: last_delivered_at ? `Delivered ${formatDateTime(last_delivered_at)}` : 'Nothing delivered yet',
+  };
+}
 
 const COLUMNS: Column<Output>[] = [
   { title: 'Name', width: '1fr', render: (output) => <strong>{output.name}</strong> },
   { title: 'URL', width: '2fr', render: (output) => output.url },
-  {
-    title: 'State',
-    width: '100px',
-    render: (output) =>
-      output.failing_since ? (
-        <StatusLabel severity="danger" title="Failing" />
-      ) : (
-        <StatusLabel severity="ok" title="Working" />
-      ),
-  },
+  { title: 'State', width: '220px', render: (output) => <StatusLabel {...getOutputHealth(output)} /> },
   { title: 'Pending', width: '60px', isRightAligned: true, render: (output) => formatCount(output.pending_count) },
   { title: 'Refused', width: '60px', isRightAligned: true, render: (output) => formatCount(output.refused_count) },
   { title: 'Last error', width: '2fr', render: (output) => formatServerMessage(output.last_error ?? '') },

@@ -1,9 +1,11 @@
+import { Plus } from 'lucide-preact';
 import { useState } from 'preact/hooks';
 import { putSite } from '../api/commands';
 import { querySites } from '../api/queries';
 import type { Site } from '../api/types';
 import { formatCount, formatSite } from '../lib/format';
 import { useQuery } from '../state/polling';
+import { isClusterAdmin } from '../state/session';
 import { Button } from '../ui/Button';
 import { Dialog, openDialog } from '../ui/Dialog';
 import { TextField } from '../ui/fields';
@@ -20,7 +22,7 @@ const COLUMNS: Column<Site>[] = [
     width: '60px',
     isRightAligned: true,
     render: (site) =>
-      site.name && (
+      isClusterAdmin.value && (
         <Button variant="plain" onClick={() => openDialog(<SiteDialog site={site} />)}>
           Edit
         </Button>
@@ -31,17 +33,32 @@ const COLUMNS: Column<Site>[] = [
 export function SitePanel() {
   const { data, error } = useQuery(querySites());
   return (
-    <Panel title="Sites">
+    <Panel
+      title="Sites"
+      toolbar={
+        isClusterAdmin.value && (
+          <Button icon={Plus} variant="primary" onClick={() => openDialog(<SiteDialog />)}>
+            Add site
+          </Button>
+        )
+      }
+    >
       <ErrorMessage error={error} />
       <Table columns={COLUMNS} items={data} getKey={(site) => site.name} emptyTitle="No sites. Give a camera one." />
     </Panel>
   );
 }
 
-function SiteDialog({ site }: { site: Site }) {
-  const [timeZone, setTimeZone] = useState(site.time_zone || Intl.DateTimeFormat().resolvedOptions().timeZone);
+function SiteDialog({ site }: { site?: Site }) {
+  const [name, setName] = useState(site?.name ?? '');
+  const [timeZone, setTimeZone] = useState(site?.time_zone || Intl.DateTimeFormat().resolvedOptions().timeZone);
   return (
-    <Dialog title={`Edit site ${site.name}`} submitLabel="Save" onSubmit={() => putSite(site.name, timeZone.trim())}>
+    <Dialog
+      title={site ? `Edit site ${site.name}` : 'Add site'}
+      submitLabel="Save"
+      onSubmit={() => putSite(name.trim(), timeZone.trim())}
+    >
+      {!site && <TextField label="Name" required value={name} onChange={setName} />}
       <TextField
         label="Time zone"
         hint="The schedules of the site's zones follow it, including daylight saving time."

@@ -19,8 +19,12 @@ const LIFETIME_DAYS = [1, 30, 90, 365, Infinity];
 const COLUMNS: Column<Token>[] = [
   { title: 'Name', width: '1fr', render: (token) => <strong>{token.name}</strong> },
   { title: 'Acts as', width: '1fr', render: (token) => token.user },
-  { title: 'Role', width: '100px', render: (token) => formatIdentifier(token.role) },
-  { title: 'Sites', width: '2fr', render: (token) => formatSiteLimit(token.sites) },
+  { title: 'Role', width: '100px', render: (token) => formatIdentifier((token.current_access ?? token).role) },
+  {
+    title: 'Sites',
+    width: '2fr',
+    render: (token) => formatSiteLimit((token.current_access ?? token).sites),
+  },
   { title: 'Created by', width: '1fr', render: (token) => token.created_by },
   { title: 'Ends with', width: '1fr', render: (token) => token.owner },
   {

@@ -1,12 +1,12 @@
 import { Plus } from 'lucide-preact';
 import { useState } from 'preact/hooks';
 import { deleteUser, putUser, type Grant } from '../api/commands';
-import { queryUsers } from '../api/queries';
+import { queryTokens, queryUsers } from '../api/queries';
 import type { User } from '../api/types';
 import { formatDateTime, formatIdentifier, formatSiteLimit } from '../lib/format';
 import { useQuery } from '../state/polling';
 import { Button } from '../ui/Button';
-import { ConfirmButton, Dialog, openDialog } from '../ui/Dialog';
+import { Dialog, openDialog } from '../ui/Dialog';
 import { TextField } from '../ui/fields';
 import { ErrorMessage } from '../ui/indicators';
 import { Panel } from '../ui/Panel';
@@ -28,12 +28,9 @@ const COLUMNS: Column<User>[] = [
         <Button variant="plain" onClick={() => openDialog(<UserDialog user={user} />)}>
           Edit
         </Button>
-        <ConfirmButton
-          label="Delete"
-          target={`user ${user.name}`}
-          consequence="The user's sessions and playback links stop working, and so does every token that the user has or created."
-          onConfirm={() => deleteUser(user)}
-        />
+        <Button variant="plain" onClick={() => openDialog(<DeleteUserDialog user={user} />)}>
+          Delete
+        </Button>
       </>
     ),
   },
@@ -58,6 +55,28 @@ export function UserPanel() {
         emptyTitle="No users. Add one for each person, so that the audit log names them."
       />
     </Panel>
+  );
+}
+
+function DeleteUserDialog({ user }: { user: User }) {
+  const { data: tokens, error } = useQuery(queryTokens());
+  const remaining = tokens?.filter(
+    ({ created_by, owner, current_access }) =>
+      current_access?.role !== 'none' && created_by === user.name && owner !== user.name,
+  );
+  return (
+    <Dialog title={`Delete user ${user.name}?`} submitLabel="Delete" onSubmit={() => deleteUser(user)} isDestructive>
+      <p>
+        The user's sessions, playback links and own tokens stop working. Tokens that the user created for other users
+        keep working until they are revoked.
+      </p>
+      <ErrorMessage error={error} />
+      {remaining?.map(({ id, name, owner }) => (
+        <p key={id} class="message" data-severity="warning">
+          Token {name} of {owner} keeps working.
+        </p>
+      ))}
+    </Dialog>
   );
 }
 

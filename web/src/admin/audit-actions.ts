@@ -11,6 +11,10 @@ const ACTION_LABELS: Record<string, string> = {
   put_layout: 'Save layout',
   probe_spec: 'Probe unsaved camera',
   read_hls_segment: 'Download recording for playback',
+  export_video: 'Export MP4 only',
+  export_evidence: 'Export manifest',
+  export_evidence_zip: 'Export signed evidence',
+  read_segment: 'Download segment',
   view_snapshot: 'View alert snapshot',
   view_snapshot_frame: 'View alert thumbnail',
 };
@@ -21,7 +25,10 @@ export const formatAction = (action: string) => ACTION_LABELS[action] ?? formatI
 export function listAuditedActions({ paths }: ApiDocument): string[] {
   return Object.values(paths)
     .flatMap((operations) => Object.entries(operations))
-    .filter(([method, { operationId }]) => method !== 'get' || /^(view|export)_/.test(operationId))
+    .filter(
+      ([method, { operationId }]) =>
+        method !== 'get' || /^(view|export)_/.test(operationId) || operationId in ACTION_LABELS,
+    )
     .map(([, { operationId }]) => operationId)
     .sort((first, second) => formatAction(first).localeCompare(formatAction(second)));
 }

@@ -1,11 +1,14 @@
 import { Check, CheckCheck, MessageSquare, Undo2 } from 'lucide-preact';
 import { useRef } from 'preact/hooks';
-import type { Alert, AlertAction } from '../api/types';
+import type { AlertAction } from '../api/types';
+import { formatIdentifier, formatTime } from '../lib/format';
 import { createDraftStore } from '../state/drafts';
 import { Button } from '../ui/Button';
 import { ErrorMessage } from '../ui/indicators';
 import { useAction } from '../ui/use-action';
 import { ANY_CHARACTER, useShortcuts } from '../ui/use-shortcuts';
+import type { TrackedAlert } from './alert-set';
+import { describeAlertSource } from './alert-text';
 import { submitAlertAction } from './store';
 
 const MAX_NOTE_LENGTH = 2000;
@@ -14,21 +17,25 @@ const MAX_NOTE_LENGTH = 2000;
 const noteDrafts = createDraftStore<string>('notes');
 
 /** Sends the note as it is now. What the operator types until the reply arrives stays in the draft. */
-async function submitDraft(id: string, action: AlertAction): Promise<void> {
+async function submitDraft(alert: TrackedAlert, action: AlertAction): Promise<void> {
+  const { id } = alert;
   const sentNote = noteDrafts.getDraft(id) ?? '';
-  await submitAlertAction(id, action, sentNote);
+  await submitAlertAction(alert, action, sentNote);
   const note = noteDrafts.getDraft(id);
   if (note?.startsWith(sentNote)) noteDrafts.setDraft(id, note.slice(sentNote.length).trimStart() || undefined);
 }
 
-export function AlertActions({ alert }: { alert: Alert }) {
+export function AlertActions({ alert }: { alert: TrackedAlert }) {
   const note = noteDrafts.getDraft(alert.id) ?? '';
   const noteRef = useRef<HTMLTextAreaElement>(null);
   const { run, isPending, error } = useAction();
   const isOpen = alert.state === 'open';
   const isResolved = alert.state === 'resolved';
 
-  const submitAction = (action: AlertAction) => run(() => submitDraft(alert.id, action));
+  const submitAction = (action: AlertAction, verb = formatIdentifier(action)) =>
+    run(`${verb} the alert of ${describeAlertSource(alert)} at ${formatTime(alert.time)}`, () =>
+      submitDraft(alert, action),
+    );
   const bindAction = (action: AlertAction, isAllowed: boolean) => (event: KeyboardEvent) => {
     if (isAllowed && !isPending && !event.repeat) submitAction(action);
   };
@@ -61,7 +68,7 @@ export function AlertActions({ alert }: { alert: Alert }) {
           <Button
             icon={MessageSquare}
             disabled={isPending || !note.trim()}
-            onClick={() => submitAction(isResolved ? 'resolve' : 'acknowledge')}
+            onClick={() => submitAction(isResolved ? 'resolve' : 'acknowledge', 'Add a note to')}
           >
             Add note
           </Button>

@@ -1,4 +1,5 @@
 import { Play } from 'lucide-preact';
+import { SourceTitle } from '../camera/CameraTitle';
 import { formatIdentifier, formatSite, formatTime } from '../lib/format';
 import { Age } from '../ui/indicators';
 import { findStateUpdate, type TrackedAlert } from './alert-set';
@@ -22,14 +23,14 @@ export function AlertRow({ alert, isSelected }: { alert: TrackedAlert; isSelecte
     >
       <Snapshot alert={alert} />
       <div>
-        <div class="row">
-          <span class="truncate alert-title">
-            <strong>{formatSite(alert.site)}</strong> · {alert.camera_name || alert.camera}
-          </span>
-          <AlertBadges alert={alert} />
+        <div class="alert-title">
+          <SourceTitle site={formatSite(alert.site)} name={alert.camera_name || alert.camera} />
         </div>
-        <div class="truncate muted">
-          {describeIntrusion(alert)} · {alert.camera}
+        <div class="row">
+          <AlertBadges alert={alert} />
+          <span class="truncate muted">
+            {describeIntrusion(alert)} · {alert.camera}
+          </span>
         </div>
       </div>
       <div class="truncate align-right">

@@ -11,7 +11,7 @@ import { VirtualList } from '../ui/VirtualList';
 import { AlertDetail } from './AlertDetail';
 import { AlertRow } from './AlertRow';
 import { AlertToolbar } from './AlertToolbar';
-import { HISTORY_DURATION_MS, historyStatus, loadAlerts } from './feed';
+import { HISTORY_DURATION_MS, isAlertListComplete, loadAlerts } from './feed';
 import { NewestAlertBar } from './NewestAlertBar';
 import { isAlertListTruncated } from './store';
 import {
@@ -31,7 +31,12 @@ const ROW_HEIGHT = 60;
 function useOlderAlerts(): string | undefined {
   const { site, camera, start, end } = alertFilter.value;
   const isCovered = !isAlertListTruncated.peek() && (start ?? end ?? Infinity) > getNow() - HISTORY_DURATION_MS;
-  const parameters = { site, camera, start: start && encodeTime(start), end: end && encodeTime(end) };
+  const parameters = {
+    site: camera ? undefined : site,
+    camera,
+    start: start && encodeTime(start),
+    end: end && encodeTime(end),
+  };
   const isNeeded = !isCovered && Object.values(parameters).some(Boolean);
   return useQuery({
     key: JSON.stringify(parameters),
@@ -59,15 +64,15 @@ export function AlertsScreen() {
             revealedKey={selected?.id}
             renderRow={(alert) => <AlertRow alert={alert} isSelected={alert === selected} />}
             placeholder={
-              historyStatus.value.isLoaded ? (
+              isAlertListComplete.value && !filterError ? (
                 <EmptyState icon={BellOff} title={`No ${alertFilter.value.state} alerts`} />
               ) : (
-                <EmptyState title="Loading…" />
+                <EmptyState title="Waiting for the list of alerts…" />
               )
             }
           />
         </div>
-        <ErrorMessage error={historyStatus.value.error ?? filterError} />
+        <ErrorMessage error={filterError} />
         <AlertListFooter />
       </section>
       <aside class="panel" aria-label="Selected alert">
@@ -81,7 +86,7 @@ function describeList(): string {
   if (isAlertListTruncated.value) return 'The list is full: use the filters to load others.';
   return isOrderFrozen.value
     ? 'Rows stay in place under the pointer.'
-    : 'The last 24 hours, by state, priority and age.';
+    : 'Every unresolved alert, and the resolved ones of 24 hours.';
 }
 
 function AlertListFooter() {

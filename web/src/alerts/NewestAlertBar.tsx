@@ -1,30 +1,42 @@
-import { formatQuantity } from '../lib/format';
+import { formatIdentifier, formatQuantity } from '../lib/format';
 import { Age } from '../ui/indicators';
+import type { TrackedAlert } from './alert-set';
 import { describeAlertSource } from './alert-text';
 import { PRIORITY_SEVERITIES } from './AlertBadges';
-import { openAlerts, recentAlerts } from './store';
+import { isAlertListComplete } from './feed';
+import { openAlerts, outrankedNewAlert, recentAlerts } from './store';
 import { changeFilter, DEFAULT_FILTER, revealAlert, stateCounts } from './view-state';
 
-/** Names the newest open alert, wherever its row is. Its height is fixed, so that the rows below never move. */
+/**
+ * Names the most urgent open alert and any newer one, wherever their rows are. Its height is fixed, so that the rows
+ * below never move.
+ */
 export function NewestAlertBar() {
-  const open = openAlerts.value;
-  const newest = open.reduce((best, alert) => (best && best.time > alert.time ? best : alert), open[0]);
-  const isRecent = newest && recentAlerts.value.includes(newest);
-  const hiddenCount = open.length - stateCounts.value.open;
+  const [[mostUrgent], [recent]] = [openAlerts.value, recentAlerts.value];
+  const hiddenCount = openAlerts.value.length - stateCounts.value.open;
   return (
-    <div class="row newest-alert-bar" data-severity={isRecent ? PRIORITY_SEVERITIES[newest.priority] : undefined}>
-      {newest ? (
-        <button class="grow truncate" onClick={() => revealAlert(newest)}>
-          {isRecent ? 'New' : 'Newest'}: <strong>{describeAlertSource(newest)}</strong>, <Age since={newest.time} /> ago
-        </button>
-      ) : (
+    <div class="row newest-alert-bar" data-severity={recent && PRIORITY_SEVERITIES[recent.priority]}>
+      {mostUrgent ? (
+        <AlertButton label={mostUrgent === recent ? 'New' : formatIdentifier(mostUrgent.priority)} alert={mostUrgent} />
+      ) : isAlertListComplete.value ? (
         'No open alerts'
+      ) : (
+        'Open alerts are unknown'
       )}
+      {outrankedNewAlert.value && <AlertButton label="New" alert={outrankedNewAlert.value} />}
       {hiddenCount > 0 && (
         <button class="badge" data-severity="warning" onClick={() => changeFilter(DEFAULT_FILTER)}>
           Filters hide {formatQuantity(hiddenCount, 'open alert')}: clear
         </button>
       )}
     </div>
+  );
+}
+
+function AlertButton({ label, alert }: { label: string; alert: TrackedAlert }) {
+  return (
+    <button class="grow truncate" title={describeAlertSource(alert)} onClick={() => revealAlert(alert)}>
+      {label}: <strong>{describeAlertSource(alert)}</strong>, <Age since={alert.time} /> ago
+    </button>
   );
 }

@@ -28,14 +28,16 @@ export function ResolveAllDialog({ alerts }: { alerts: TrackedAlert[] }) {
 
   async function resolveAlerts() {
     let hasEnded = false;
-    async function resolveAlert(id: string) {
+    async function resolveAlert(alert: TrackedAlert) {
       if (hasEnded || unmountSignal.aborted) return;
-      const current = findAlert(id);
-      if (current && isIncluded(current)) await submitAlertAction(id, 'resolve', note);
+      const current = findAlert(alert.id);
+      if (current && isIncluded(current)) await submitAlertAction(alert, 'resolve', note);
       setDoneCount((count) => count + 1);
     }
     setDoneCount(0);
-    await Promise.all(included.map(({ id }) => limitRequests(() => resolveAlert(id)))).finally(() => (hasEnded = true));
+    await Promise.all(included.map((alert) => limitRequests(() => resolveAlert(alert)))).finally(
+      () => (hasEnded = true),
+    );
   }
 
   return (

@@ -85,12 +85,16 @@ export class AlertSet {
     return this.alerts.get(this.entryIds.get(alertId) ?? alertId);
   }
 
+  deleteEntry(entry: TrackedAlert): void {
+    this.alerts.delete(entry.id);
+    for (const id of entry.same_as) this.entryIds.delete(id);
+  }
+
   /** Evicts the least urgent alerts above the capacity, and returns the others with the most urgent first. */
   sortAndTrim(): TrackedAlert[] {
     const sorted = [...this.alerts.values()].sort(compareUrgency);
     for (const evicted of sorted.splice(this.capacity)) {
-      this.alerts.delete(evicted.id);
-      for (const id of evicted.same_as) this.entryIds.delete(id);
+      this.deleteEntry(evicted);
       this.hasOverflowed ||= evicted.state !== 'resolved';
     }
     return sorted;

@@ -8,9 +8,11 @@ import { EventStream, MISSED_KEEPALIVE_MS } from '../api/event-stream';
 export type FeedMessage =
   { state: 'connected'; isResumed: boolean } | { state: 'disconnected' } | { state?: undefined; event?: ServerEvent };
 
+const FRESH_CONNECTION: FeedMessage = { state: 'connected', isResumed: false };
+
 const ports = new Set<{ postMessage: (message: FeedMessage) => void }>('postMessage' in self ? [self] : []);
 /** What a tab that connects now is told. It has missed every earlier event. */
-let initialMessage: FeedMessage | undefined;
+let initialMessages: FeedMessage[] = [];
 
 function broadcastMessage(message: FeedMessage): void {
   for (const port of ports) port.postMessage(message);
@@ -22,20 +24,23 @@ addEventListener('connect', (event) => {
   for (const port of (event as MessageEvent).ports) {
     ports.add(port);
     port.onmessage = () => ports.delete(port);
-    if (initialMessage) port.postMessage(initialMessage);
+    for (const message of initialMessages) port.postMessage(message);
   }
 });
 
 new EventStream(['alert', 'alert_update'], {
   onConnect(isResumed) {
-    initialMessage = { state: 'connected', isResumed: false };
+    initialMessages = [FRESH_CONNECTION];
     broadcastMessage({ state: 'connected', isResumed });
   },
   onDisconnect() {
-    initialMessage = { state: 'disconnected' };
-    broadcastMessage(initialMessage);
+    initialMessages = [{ state: 'disconnected' }];
+    broadcastMessage({ state: 'disconnected' });
   },
-  onEvent: (event) => broadcastMessage({ event }),
+  onEvent(event) {
+    if (event.type === 'state') initialMessages = [FRESH_CONNECTION, { event }];
+    broadcastMessage({ event });
+  },
 });
 
 // A browser can end a worker without telling its tabs, so they treat silence as a lost feed.

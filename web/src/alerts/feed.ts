@@ -1,17 +1,19 @@
 /** Fills the alert store from the event stream and from the stored history. */
-import { signal } from '@preact/signals';
+import { computed, signal } from '@preact/signals';
 import type { ServerEvent } from '../api/event-parser';
 import { SILENCE_TIMEOUT_MS } from '../api/event-stream';
 import { describeError, hasStatus, type QueryParameters } from '../api/http';
 import { queryAlert, queryNewestAlerts } from '../api/queries';
-import { PRIORITIES, type Alert, type AlertUpdate } from '../api/types';
-import { createLimiter, sleep } from '../lib/async';
+import { PRIORITIES, type Alert, type AlertUpdate, type FeedState } from '../api/types';
+import { createLimiter, sleep, startTask } from '../lib/async';
 import { DAY, encodeTime, SECOND } from '../lib/time';
-import { getNow } from '../state/clock';
+import { currentTime, getNow } from '../state/clock';
+import { applyGrant } from '../state/session';
 import type { FeedMessage } from './feed-worker';
 import { playSound } from './sound';
-import { isAlertListTruncated, MAX_ALERT_COUNT, storeAlert, storeUpdate } from './store';
+import { isAlertListTruncated, MAX_ALERT_COUNT, retainSites, storeAlert, storeUpdate } from './store';
 
+/** Older alerts are loaded only while they are unresolved. */
 export const HISTORY_DURATION_MS = DAY;
 const RETRY_DELAY_MS = 3 * SECOND;
 
@@ -23,7 +25,25 @@ interface FeedStatus {
 export const feedStatus = signal<FeedStatus>({ state: 'connecting', since: getNow() });
 export const historyStatus = signal<{ isLoaded: boolean; error?: string }>({ isLoaded: false });
 
+/** When the gateway began to report that it may lack stored events. Undefined while it has them all. */
+const incompleteSince = signal<number | undefined>(undefined);
+
+/** True if an alert that is not in the store does not exist. */
+export const isAlertListComplete = computed(
+  () => feedStatus.value.state === 'connected' && historyStatus.value.isLoaded && incompleteSince.value === undefined,
+);
+
+/** Says why alerts may be missing although the feed is connected. Every resumed feed is incomplete for a moment. */
+export const missingAlertsCause = computed(() =>
+  currentTime.value - (incompleteSince.value ?? Infinity) > SILENCE_TIMEOUT_MS
+    ? 'The gateway cannot read every stored alert.'
+    : historyStatus.value.error,
+);
+
 const limitLookups = createLimiter(1);
+let cancelHistoryLoad: (() => void) | undefined;
+/** The role and sites of the last state event. */
+let previousFilter: string | undefined;
 
 function setFeedState(state: FeedStatus['state']): void {
   if (feedStatus.value.state !== state) feedStatus.value = { state, since: getNow() };
@@ -36,21 +56,36 @@ export async function loadAlerts(parameters: QueryParameters, signal?: AbortSign
 }
 
 async function loadHistory(signal: AbortSignal): Promise<void> {
-  while (!signal.aborted) {
+  for (;;) {
     try {
       // One query for each priority, so that normal alerts never displace a critical one.
-      for (const priority of PRIORITIES.toReversed())
-        await loadAlerts({ priority, start: encodeTime(getNow() - HISTORY_DURATION_MS) }, signal);
+      for (const priority of PRIORITIES.toReversed()) await loadAlerts({ priority, state: 'unresolved' }, signal);
+      await loadAlerts({ state: 'resolved', start: encodeTime(getNow() - HISTORY_DURATION_MS) }, signal);
       historyStatus.value = { isLoaded: true };
       return;
     } catch (error) {
-      historyStatus.value = {
-        isLoaded: false,
-        error: `Earlier alerts are missing from this list: ${describeError(error)}`,
-      };
+      if (signal.aborted) return;
+      historyStatus.value = { isLoaded: false, error: `The stored alerts cannot be loaded. ${describeError(error)}` };
       await sleep(RETRY_DELAY_MS, signal);
     }
   }
+}
+
+function reloadHistory(): void {
+  cancelHistoryLoad?.();
+  historyStatus.value = { ...historyStatus.value, isLoaded: false };
+  cancelHistoryLoad = startTask(loadHistory);
+}
+
+/** The feed never replays what an earlier filter has omitted. */
+function applyFeedState({ complete, role, sites }: FeedState): void {
+  incompleteSince.value = complete ? undefined : (incompleteSince.value ?? getNow());
+  const filter = JSON.stringify([role, sites]);
+  if (filter === previousFilter) return;
+  if (previousFilter !== undefined) reloadHistory();
+  previousFilter = filter;
+  retainSites(sites);
+  applyGrant({ role, sites });
 }
 
 /** Loads an alert whose update arrived before the alert itself. */
@@ -73,6 +108,8 @@ function handleEvent({ type, data }: ServerEvent, signal: AbortSignal): void {
   } else if (type === 'alert_update') {
     const update = JSON.parse(data) as AlertUpdate;
     if (!storeUpdate(update)) void loadAlert(update.alert_id, signal);
+  } else if (type === 'state') {
+    applyFeedState(JSON.parse(data) as FeedState);
   }
 }
 
@@ -92,7 +129,7 @@ async function readWorker(name: string, signal: AbortSignal): Promise<void> {
     // The history is read after the stream connects, so that no alert falls between the two.
     if (message.state === 'connected' && !(message.isResumed && hasHistory)) {
       hasHistory = true;
-      void loadHistory(signal);
+      reloadHistory();
     }
   };
   const closePort = () => port.postMessage('close');
@@ -106,10 +143,11 @@ async function readWorker(name: string, signal: AbortSignal): Promise<void> {
   closePort();
 }
 
-/** Runs until signal aborts. Over plain HTTP, tabs with equal scope share a worker. */
-export async function runAlertFeed(scope: string, signal: AbortSignal): Promise<void> {
+/** Runs until signal aborts. Over plain HTTP, the tabs of one user share a worker. */
+export async function runAlertFeed(userName: string, signal: AbortSignal): Promise<void> {
   while (!signal.aborted) {
-    await readWorker(scope, signal);
+    await readWorker(userName, signal);
     setFeedState('disconnected');
   }
+  cancelHistoryLoad?.();
 }

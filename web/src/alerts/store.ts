@@ -14,6 +14,9 @@ const RECENT_DURATION_MS = 20 * SECOND;
 /** An action is sent once for each of these timeouts, until a reply arrives. */
 const ACTION_TIMEOUTS_MS = [3 * SECOND, 6 * SECOND, 12 * SECOND];
 
+/** The action that only adds a note to an alert in each state. */
+const NOTE_ACTIONS = { open: undefined, acknowledged: 'acknowledge', resolved: 'resolve' };
+
 /** The idempotency keys of the actions that have no reply, so that the operator's own retry is no second action. */
 const unconfirmedKeys = new Map<string, string>();
 const alertSet = new AlertSet(MAX_ALERT_COUNT);
@@ -28,6 +31,11 @@ export const openAlerts = computed(() => alerts.value.filter((alert) => alert.st
 export const recentAlerts = computed(() =>
   openAlerts.value.filter(({ time }) => time > currentTime.value - RECENT_DURATION_MS),
 );
+/** The newest of recentAlerts, unless it is also the most urgent open alert. */
+export const outrankedNewAlert = computed(() => {
+  const [newest] = recentAlerts.value.toSorted((first, second) => second.time - first.time);
+  return newest === openAlerts.value[0] ? undefined : newest;
+});
 /** True when a size limit left alerts out of the list. */
 export const isAlertListTruncated = signal(false);
 
@@ -56,12 +64,27 @@ export function storeUpdate(update: AlertUpdate): boolean {
   return alertSet.addUpdate(update);
 }
 
+/** Deletes the alerts of every other site. An empty list means all sites. */
+export function retainSites(sites: string[]): void {
+  if (sites.length === 0) return;
+  for (const alert of alertSet.sortAndTrim()) if (!sites.includes(alert.site)) alertSet.deleteEntry(alert);
+  schedulePublish();
+}
+
 export const findAlert = (id: string) => alertSet.findEntry(id);
 
 /** The state changes only after the cluster has stored the action. */
-export async function submitAlertAction(id: string, action: AlertAction, note: string): Promise<void> {
-  const description = JSON.stringify([id, action, note.trim()]);
-  const body = { note: note.trim(), idempotency_key: unconfirmedKeys.get(description) ?? crypto.randomUUID() };
+export async function submitAlertAction(alert: TrackedAlert, action: AlertAction, note: string): Promise<void> {
+  const { id } = alert;
+  const reopenCount = alert.updates.at(-1)?.reopen_count ?? 0;
+  // After a reopening, an equal action is a new one.
+  const description = JSON.stringify([id, action, note.trim(), reopenCount]);
+  const body = {
+    note: note.trim(),
+    // With reopen_count, a note undoes no reopening that the operator has not seen.
+    reopen_count: action === NOTE_ACTIONS[alert.state] ? reopenCount : undefined,
+    idempotency_key: unconfirmedKeys.get(description) ?? crypto.randomUUID(),
+  };
   unconfirmedKeys.set(description, body.idempotency_key);
   let lastError: unknown;
   for (const timeoutMs of ACTION_TIMEOUTS_MS) {

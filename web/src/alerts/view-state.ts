@@ -35,8 +35,8 @@ const matchingAlerts = computed(() => {
   return alerts.value.filter(
     (alert) =>
       priorities.includes(alert.priority) &&
-      (site ?? alert.site) === alert.site &&
-      (camera ?? alert.camera) === alert.camera &&
+      // A camera's earlier alerts keep the site that it had then.
+      (camera ? camera === alert.camera : (site ?? alert.site) === alert.site) &&
       containsTime({ start, end }, alert.time) &&
       matches(alert.site, alert.camera_name, alert.camera),
   );

@@ -23,7 +23,7 @@ export const putLayout = (body: api.Layout) => requestJson('PUT', '/session/layo
 export const updateAlert = (
   id: string,
   action: api.AlertAction,
-  body: { note: string; idempotency_key: string },
+  body: { note: string; reopen_count?: number; idempotency_key: string },
   signal: AbortSignal,
 ) => requestJson<api.Alert>('POST', encodePath`/alerts/${id}/${action}`, { body, signal });
 
@@ -44,13 +44,15 @@ export const probeCamera = (id: string) =>
 export const probeSpec = (body: Partial<api.CameraSpec>, camera?: string) =>
   requestJson<api.Page<api.ProbeResult>>('POST', '/probe', { body, parameters: { camera } });
 
-export const disarmZone = (id: string, zone: number, durationSeconds: number) =>
+/** zone is an index, so the request fails if the camera has changed since it was read. */
+export const disarmZone = ({ id, etag }: api.Camera, zone: number, durationSeconds: number) =>
   requestJson<unknown>('PUT', encodePath`/cameras/${id}/zones/${zone}/disarm`, {
     body: { duration_seconds: durationSeconds },
+    headers: requireVersion(etag),
   });
 
-export const armZone = (id: string, zone: number) =>
-  requestJson('DELETE', encodePath`/cameras/${id}/zones/${zone}/disarm`);
+export const armZone = ({ id, etag }: api.Camera, zone: number) =>
+  requestJson('DELETE', encodePath`/cameras/${id}/zones/${zone}/disarm`, { headers: requireVersion(etag) });
 
 export const createHolds = (cameras: string[], interval: Interval, reason: string) =>
   requestJson<api.Page<api.Hold>>('POST', '/case-holds', { body: { cameras, ...encodeInterval(interval), reason } });

@@ -31,7 +31,7 @@ export class EventStream {
     types: string[],
     private readonly listener: StreamListener,
   ) {
-    this.url = buildUrl('/events', { type: types.join(',') });
+    this.url = buildUrl('/events', { type: types.join(','), state: true });
     this.restartTimers();
     void this.runConnection();
   }

@@ -33,6 +33,7 @@ export interface Token {
   user?: string;
   role: Role;
   sites: string[];
+  current_access?: { role: Role | 'none'; sites: string[] };
   owner?: string;
   created_by: string;
   expires_at: string | null;
@@ -44,6 +45,7 @@ export interface Output {
   url: string;
   pending_count: number;
   refused_count: number;
+  last_delivered_at: string | null;
   failing_since: string | null;
   last_error?: string;
 }
@@ -60,6 +62,8 @@ export interface AuditEntry {
   id: string;
   time: string;
   user: string;
+  token_id?: string;
+  via_link?: boolean;
   address: string;
   action: string;
   path: string;
@@ -194,6 +198,13 @@ export interface AlertUpdate {
   time: string;
 }
 
+/** The data of the feed's state event. role and sites are its filter from that event on. */
+export interface FeedState {
+  complete: boolean;
+  role: Role;
+  sites: string[];
+}
+
 export interface Gap {
   start: string;
   end: string | null;
@@ -237,8 +248,8 @@ export interface CameraCounts {
 
 export interface CoverageGroup {
   site: string;
-  /** Only the console makes groups of kind unwatched. */
-  kind: 'not_recording' | 'not_analyzed' | 'unwatched';
+  /** Only the console makes groups of the last two kinds. */
+  kind: 'not_recording' | 'not_analyzed' | 'unwatched' | 'at_risk';
   cause: string;
   message: string;
   since: string | null;
@@ -247,11 +258,16 @@ export interface CoverageGroup {
 
 export interface SiteCoverage extends CameraCounts {
   site: string;
+  watched: number;
+  cameras_etag: string;
   disarmed_cameras?: string[];
+  unscheduled_cameras?: string[];
+  cameras_with_pending_credentials?: string[];
   cameras_without_substream?: string[];
 }
 
 export interface Coverage {
+  time: string;
   cameras: CameraCounts;
   groups: CoverageGroup[];
   sites: SiteCoverage[];

@@ -8,12 +8,10 @@ import {
   formatLatency,
   formatServerMessage,
 } from '../lib/format';
+import { PENDING_CREDENTIALS_TEXT } from '../state/cluster';
 import { hasRole } from '../state/session';
 import { PropertyList } from '../ui/indicators';
 import { Probe } from './Probe';
-
-const PENDING_CREDENTIALS_TEXT =
-  'The camera has not accepted the new credentials yet. It is still recorded through its earlier session.';
 
 function describeStage({ queue_depth, wait_ms, skips = {} }: Stage): string {
   const skipTexts = Object.entries(skips).map(

@@ -1,6 +1,8 @@
 import './camera.css';
+import { computed } from '@preact/signals';
 import { Cctv } from 'lucide-preact';
 import { useEffect, useLayoutEffect, useState } from 'preact/hooks';
+import { clusterStatus } from '../state/cluster';
 import { getCameraIds, route } from '../state/router';
 import { Timeline } from '../timeline/Timeline';
 import { TimelineFooter } from '../timeline/TimelineFooter';
@@ -16,7 +18,14 @@ import { MAX_CAMERA_COUNT, Workspace } from './workspace';
 /** Browsers limit history.replaceState to about three calls a second. */
 const ADDRESS_INTERVAL_MS = 500;
 
+/** The first status sets the cluster's clock, which decides whether a link's time is in the past. */
+const isClockKnown = computed(() => clusterStatus.value.data !== undefined);
+
 export function CameraScreen() {
+  return isClockKnown.value ? <CameraWorkspace /> : <EmptyState title="Loading…" />;
+}
+
+function CameraWorkspace() {
   const { parameters } = route.value;
   const ids = getCameraIds(route.value).slice(0, MAX_CAMERA_COUNT);
   const [workspace] = useState(() => new Workspace());
@@ -27,8 +36,7 @@ export function CameraScreen() {
 
   useEffect(() => workspace.startPlayback(), [workspace]);
   useLayoutEffect(() => {
-    workspace.jumpTo(Date.parse(parameters.get('time') ?? '') || undefined);
-    workspace.playhead.setPaused(parameters.has('paused'));
+    workspace.openLink(parameters);
     // The address follows the playhead, so that a reload, a bookmark or the Back button returns to the position.
     let address = location.hash;
     const timer = setInterval(() => {

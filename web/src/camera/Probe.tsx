@@ -30,7 +30,7 @@ export function Probe({ sendProbe }: { sendProbe: () => Promise<Page<ProbeResult
   }
   return (
     <>
-      <Button icon={Activity} disabled={isPending} onClick={() => run(probeStreams)}>
+      <Button icon={Activity} disabled={isPending} onClick={() => run('Probe streams', probeStreams)}>
         {isPending ? 'Probing…' : 'Probe streams'}
       </Button>
       <ErrorMessage error={error} />

@@ -1,9 +1,12 @@
 import { Maximize, X } from 'lucide-preact';
 import { useEffect, useRef, useState } from 'preact/hooks';
+import { formatDateTime } from '../lib/format';
+import { isLiveSocketAvailable } from '../live/live-socket';
 import type { CameraPlayer } from '../player/camera-player';
-import { getCameraTitle } from '../state/directory';
+import type { Playhead } from '../player/playhead';
 import { Button } from '../ui/Button';
 import { ZoneOverlay } from '../zones/ZoneOverlay';
+import { CameraTitle } from './CameraTitle';
 import { TileOverlay } from './TileOverlay';
 import type { Workspace } from './workspace';
 
@@ -45,12 +48,23 @@ export function VideoTile({ id, workspace, isFocused, onFocus, onClose }: VideoT
         <ZoneOverlay camera={id} />
       </div>
       {player && <TileOverlay id={id} player={player} workspace={workspace} />}
+      <PlaybackLabel playhead={workspace.playhead} />
       <header class="row">
-        <strong class="truncate">{getCameraTitle(id)}</strong>
+        <CameraTitle id={id} />
         <span class="grow" />
         <Button icon={Maximize} title="Full screen" onClick={toggleFullscreen} />
         <Button icon={X} title="Close" onClick={onClose} />
       </header>
     </div>
+  );
+}
+
+/** Marks a picture that is not live. In full screen, nothing outside the tile is visible. */
+function PlaybackLabel({ playhead: { isLive, isPaused, time } }: { playhead: Playhead }) {
+  if (isLive.value && isLiveSocketAvailable.value) return null;
+  return (
+    <time>
+      {isPaused.value ? 'Paused' : 'Recorded'} {formatDateTime(time.value)}
+    </time>
   );
 }

@@ -4,7 +4,7 @@ import type { Camera } from '../api/types';
 import { formatIdentifier } from '../lib/format';
 import { SECOND } from '../lib/time';
 import { getNow } from '../state/clock';
-import { cameraProblems, coverage } from '../state/cluster';
+import { cameraProblems, camerasWithPendingCredentials, isCoverageCurrent } from '../state/cluster';
 import type { Severity } from '../ui/indicators';
 
 /** The cameras whose connection this console has changed, and which have stored no video since. */
@@ -28,8 +28,10 @@ export async function trackFirstConnection({ id }: Camera): Promise<void> {
 /** Returns the current state of a camera from the directory, whose own state field may be minutes old. */
 export function getCameraHealth(camera: Camera): { severity: Severity; title: string } {
   if (camera.state === 'removed') return { severity: 'neutral', title: 'Removed' };
-  if (!coverage.value.data || coverage.value.error) return { severity: 'neutral', title: 'Unknown' };
+  if (!isCoverageCurrent.value) return { severity: 'neutral', title: 'Unknown' };
   const problem = cameraProblems.value.get(camera.id);
+  if (!problem && camerasWithPendingCredentials.value.has(camera.id))
+    return { severity: 'warning', title: 'Credentials pending' };
   if (!problem && unconfirmedIds.value.includes(camera.id)) return { severity: 'neutral', title: 'Connecting' };
   if (!problem) return { severity: 'ok', title: 'Recording' };
   return { severity: problem.kind === 'not_recording' ? 'danger' : 'warning', title: formatIdentifier(problem.cause) };

@@ -1,10 +1,10 @@
 import { signal } from '@preact/signals';
-import { containsTime, MINUTE, roundOutward, SECOND, type Interval } from '../lib/time';
+import { containsTime, hasOverlap, MINUTE, roundOutward, SECOND, type Interval } from '../lib/time';
 import { isLiveSocketAvailable } from '../live/live-socket';
 import { PlayerGroup } from '../player/player-group';
 import { Playhead } from '../player/playhead';
 import { getNow } from '../state/clock';
-import { buildCameraLink } from '../state/router';
+import { buildCameraLink, getCameraIds, route } from '../state/router';
 import { followTime, panViewport, revealTime, zoomViewport } from '../timeline/viewport';
 
 export const MAX_CAMERA_COUNT = 4;
@@ -23,6 +23,7 @@ export class Workspace {
   readonly selection = signal<Interval | undefined>(undefined);
   /** The camera on which the side panel and the buttons act, if it is on the screen. */
   readonly requestedFocus = signal<string | undefined>(undefined);
+  private selectionLink?: string;
 
   /** Returns the function that stops the playback. */
   startPlayback(): () => void {
@@ -36,10 +37,12 @@ export class Workspace {
     };
   }
 
-  /** Moves the playhead to time, or to live without time, and scrolls the timeline there. */
+  /** Moves the playhead and the timeline to time, or to live without time. A selection out of view is cleared. */
   jumpTo(time?: number): void {
     this.playhead.seekTo(time ?? Infinity);
     this.viewport.value = revealTime(this.viewport.value, this.playhead.time.value, getNow());
+    if (this.selection.value && !hasOverlap(this.selection.value, this.viewport.value))
+      this.selection.value = undefined;
   }
 
   setSpan(span: number): void {
@@ -49,9 +52,19 @@ export class Workspace {
     this.viewport.value = zoomViewport(viewport, span, anchorTime, getNow());
   }
 
-  /** Changes the cameras on the screen and keeps the position. */
+  /** Applies the position of the address. The selection stays only if showCameras has built that address. */
+  openLink(parameters: URLSearchParams): void {
+    if (location.hash !== this.selectionLink) this.selection.value = undefined;
+    this.selectionLink = undefined;
+    this.jumpTo(Date.parse(parameters.get('time') ?? '') || undefined);
+    this.playhead.setPaused(parameters.has('paused'));
+  }
+
+  /** Changes the cameras on the screen. It keeps the position, and the selection unless it replaces every camera. */
   showCameras(ids: string[]): void {
-    location.assign(this.buildLink(ids));
+    const link = this.buildLink(ids);
+    if (getCameraIds(route.value).some((id) => ids.includes(id))) this.selectionLink = link;
+    location.assign(link);
   }
 
   /** Returns the link to the current position. */

@@ -1,5 +1,6 @@
 import { useState } from 'preact/hooks';
 import { updateNode, type NodeAction } from '../api/commands';
+import { queryStatus } from '../api/queries';
 import type { ClusterNode, Status } from '../api/types';
 import { formatCount, formatIdentifier } from '../lib/format';
 import { isClusterAdmin } from '../state/session';
@@ -8,12 +9,11 @@ import { SegmentedControl } from '../ui/fields';
 import { StatusLabel } from '../ui/indicators';
 import { Panel } from '../ui/Panel';
 import { Table, type Column } from '../ui/Table';
-import { describeLoad, getNodeHealth, sortNodes } from './node-summary';
+import { describeLoad, getNodeHealth, listNodeActions, sortNodes } from './node-summary';
 
 const ROLE_FILTERS = ['all', 'capture', 'record', 'detect', 'control', 'gateway'];
-const DRAINABLE_ROLES = ['capture', 'record', 'detect'];
 const CONSEQUENCES: Record<NodeAction, string> = {
-  drain: 'Its work moves to the other nodes. It may be stopped once it shows Drained.',
+  drain: 'Its work moves as soon as other nodes can take it. It may be stopped once it shows Drained.',
   undrain: 'It takes work again.',
   decommission: 'Its stored video is copied to other nodes, and then it is removed from the cluster.',
 };
@@ -21,17 +21,28 @@ const CONSEQUENCES: Record<NodeAction, string> = {
 const DEAD_NODE_CONSEQUENCE =
   'It is declared dead. Its video is rebuilt from the other copies, and any that only it has is lost.';
 
-const decommissionNode = (name: string) =>
-  sendWithOverride(`Decommission ${name} anyway?`, 'Decommission anyway', (force) =>
-    updateNode(name, 'decommission', force || undefined),
-  );
+/** The effect depends on whether the node is alive, so a change of that after the confirmation's text is an error. */
+function decommissionNode({ name, alive }: ClusterNode): Promise<void> {
+  return sendWithOverride(`Decommission ${name} anyway?`, 'Decommission anyway', async (force) => {
+    const { nodes } = await queryStatus().load();
+    if (nodes.find((node) => node.name === name)?.alive !== alive)
+      throw new Error(
+        `${name} is now ${alive ? 'down' : 'up'}, which changes the effect. Cancel, and select Decommission again.`,
+      );
+    await updateNode(name, 'decommission', force || undefined);
+  });
+}
 
 export function NodePanel({ status }: { status: Status }) {
   const [role, setRole] = useState('all');
   const selectNodes = (filter: string) => status.nodes.filter((node) => filter === 'all' || node.role === filter);
   const columns: Column<ClusterNode>[] = [
     { title: 'Node', width: '1fr', render: (node) => <strong>{node.name}</strong> },
-    { title: 'State', width: '132px', render: (node) => <StatusLabel {...getNodeHealth(node)} /> },
+    {
+      title: 'State',
+      width: '132px',
+      render: (node) => <StatusLabel {...getNodeHealth(node, !!status.control_leader)} />,
+    },
     {
       title: 'Machine',
       width: '1fr',
@@ -76,20 +87,13 @@ export function NodePanel({ status }: { status: Status }) {
 }
 
 function NodeActions({ node }: { node: ClusterNode }) {
-  if (!DRAINABLE_ROLES.includes(node.role) || node.state === 'removed') return null;
-  const renderAction = (action: NodeAction) => (
+  return listNodeActions(node).map((action) => (
     <ConfirmButton
+      key={action}
       label={formatIdentifier(action)}
       target={node.name}
       consequence={action === 'decommission' && !node.alive ? DEAD_NODE_CONSEQUENCE : CONSEQUENCES[action]}
-      onConfirm={() => (action === 'decommission' ? decommissionNode(node.name) : updateNode(node.name, action))}
+      onConfirm={() => (action === 'decommission' ? decommissionNode(node) : updateNode(node.name, action))}
     />
-  );
-  const canDecommission = node.state === 'draining' || (node.state === 'active' && !node.alive);
-  return (
-    <>
-      {canDecommission && renderAction('decommission')}
-      {renderAction(node.state === 'active' ? 'drain' : 'undrain')}
-    </>
-  );
+  ));
 }

@@ -2,6 +2,7 @@ import { CircleCheck } from 'lucide-preact';
 import type { FunctionComponent } from 'preact';
 import type { Status } from '../api/types';
 import { formatIdentifier, formatServerMessage } from '../lib/format';
+import { isStatusCurrent } from '../state/cluster';
 import { isClusterAdmin } from '../state/session';
 import { Button } from '../ui/Button';
 import { openDialog } from '../ui/Dialog';
@@ -28,7 +29,11 @@ export function ProblemPanel({ status: { problems, nodes } }: { status: Status }
   return (
     <Panel title="Problems">
       {problems.length === 0 ? (
-        <EmptyState icon={CircleCheck} title="The cluster is healthy" />
+        isStatusCurrent.value ? (
+          <EmptyState icon={CircleCheck} title="The cluster is healthy" />
+        ) : (
+          <EmptyState title="The state of the cluster is unknown" />
+        )
       ) : (
         <ul class="panel-body stack">
           {downCount >= 2 && <UnreachableVideoNotice />}

@@ -1,3 +1,4 @@
+import type { NodeAction } from '../api/commands';
 import type { ClusterNode } from '../api/types';
 import {
   formatBitrate,
@@ -11,18 +12,27 @@ import {
 import { compareNames } from '../lib/search';
 import type { Severity } from '../ui/indicators';
 
+const DRAINABLE_ROLES = ['capture', 'record', 'detect'];
 const SEVERITY_ORDER: Severity[] = ['danger', 'warning', 'info', 'ok', 'neutral'];
 
-export function getNodeHealth(node: ClusterNode): { severity: Severity; title: string } {
+export function getNodeHealth(node: ClusterNode, hasLeader = true): { severity: Severity; title: string } {
   if (node.state === 'removed') return { severity: 'neutral', title: 'Removed' };
+  if (node.role === 'control' && !hasLeader) return { severity: 'danger', title: 'Unknown' };
+  if (!node.alive && !node.decommission?.declared_dead) return { severity: 'danger', title: 'Down' };
   if (node.state === 'decommissioning') return { severity: 'info', title: 'Decommissioning' };
-  if (!node.alive) return { severity: 'danger', title: 'Down' };
   if (node.record?.alarms?.length) return { severity: 'danger', title: 'Storage alarm' };
   if (node.record?.slow) return { severity: 'warning', title: 'Slow disk' };
   if (node.detect?.slow) return { severity: 'warning', title: 'Slow detector' };
   if (node.state === 'draining' && node.camera_count === 0) return { severity: 'info', title: 'Drained' };
   if (node.state !== 'active') return { severity: 'info', title: formatIdentifier(node.state) };
   return { severity: 'ok', title: 'Up' };
+}
+
+export function listNodeActions({ role, state, alive, decommission }: ClusterNode): NodeAction[] {
+  if (!DRAINABLE_ROLES.includes(role)) return [];
+  if (state === 'removed') return alive ? ['undrain'] : [];
+  const canDecommission = state === 'draining' || (!alive && !decommission?.declared_dead);
+  return [...(canDecommission ? (['decommission'] as const) : []), state === 'active' ? 'drain' : 'undrain'];
 }
 
 /** Returns the nodes that need attention first. */
@@ -35,6 +45,8 @@ export function describeLoad(
   { name, role, alive, capture, record, detect, decommission }: ClusterNode,
   controlLeader: string,
 ): string {
+  if (decommission && !alive && !decommission.declared_dead)
+    return 'The decommission waits: start the node, or repeat it to declare the node dead';
   if (decommission) {
     const { remaining_bytes, waiting_for } = decommission;
     return `${formatBytes(remaining_bytes)} left to copy${waiting_for ? ` · waiting for ${waiting_for.join(', ')}` : ''}`;

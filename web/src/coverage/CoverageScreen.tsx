@@ -3,7 +3,7 @@ import { useState } from 'preact/hooks';
 import type { CoverageGroup, SiteCoverage } from '../api/types';
 import { formatCount, formatQuantity } from '../lib/format';
 import { createMatcher } from '../lib/search';
-import { coverage } from '../state/cluster';
+import { coverage, PENDING_CREDENTIALS_TEXT } from '../state/cluster';
 import { SearchBox } from '../ui/fields';
 import { EmptyState, Statistic } from '../ui/indicators';
 import { Panel } from '../ui/Panel';
@@ -11,17 +11,27 @@ import { CameraStatistics } from './CameraStatistics';
 import { ProblemGroups } from './ProblemGroups';
 import { SiteTable } from './SiteTable';
 
-/** Returns the cameras that work and still raise no alerts. */
-function groupUnwatchedCameras({ site, disarmed_cameras, cameras_without_substream }: SiteCoverage): CoverageGroup[] {
-  const createGroup = (cause: string, message: string, cameras?: string[]): CoverageGroup[] =>
-    cameras ? [{ site, kind: 'unwatched', cause, message, since: null, cameras }] : [];
+/** Returns the cameras that work, and still raise no alerts or will fail at their next connection. */
+function groupUnwatchedCameras(site: SiteCoverage): CoverageGroup[] {
+  const createGroup = (
+    cause: string,
+    message: string,
+    cameras?: string[],
+    kind: CoverageGroup['kind'] = 'unwatched',
+  ) => (cameras ? [{ site: site.site, kind, cause, message, since: null, cameras }] : []);
   return [
+    ...createGroup('credentials_pending', PENDING_CREDENTIALS_TEXT, site.cameras_with_pending_credentials, 'at_risk'),
     ...createGroup(
       'zone_disarmed',
       "an operator suspended a zone's alerts: see the camera's Zones tab",
-      disarmed_cameras,
+      site.disarmed_cameras,
     ),
-    ...createGroup('no_substream_url', 'recorded only: an admin can add a substream URL', cameras_without_substream),
+    ...createGroup('outside_schedule', "a zone's schedule does not arm it now", site.unscheduled_cameras),
+    ...createGroup(
+      'no_substream_url',
+      'recorded only: an admin can add a substream URL',
+      site.cameras_without_substream,
+    ),
   ];
 }
 

@@ -2,6 +2,7 @@ import { ChevronDown, ChevronRight, ShieldCheck } from 'lucide-preact';
 import { useState } from 'preact/hooks';
 import type { CoverageGroup } from '../api/types';
 import { formatIdentifier, formatQuantity, formatServerMessage, formatSite, formatTime } from '../lib/format';
+import { coverage, isCoverageCurrent } from '../state/cluster';
 import { camerasById, getCameraName, getCameraTitle } from '../state/directory';
 import { buildCameraLink } from '../state/router';
 import { Age, Badge, EmptyState } from '../ui/indicators';
@@ -44,12 +45,19 @@ export function ProblemGroups({ groups }: { groups: CoverageGroup[] }) {
       rowHeight={ROW_HEIGHT}
       getKey={(row) => row.key}
       renderRow={renderRow}
-      placeholder={
-        <EmptyState icon={ShieldCheck} title="Full coverage">
-          Every camera is recorded and watched.
-        </EmptyState>
-      }
+      placeholder={<NoProblems />}
     />
+  );
+}
+
+function NoProblems() {
+  if (!isCoverageCurrent.value)
+    return <EmptyState title="The coverage is unknown">The gateway does not report it.</EmptyState>;
+  if (coverage.value.data?.cameras.total === 0) return <EmptyState title="No cameras" />;
+  return (
+    <EmptyState icon={ShieldCheck} title="Full coverage">
+      Every camera is recorded and watched.
+    </EmptyState>
   );
 }
 

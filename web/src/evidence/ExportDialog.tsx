@@ -3,7 +3,7 @@ import { buildUrl } from '../api/http';
 import { buildCaseUrl, buildMediaUrl } from '../api/queries';
 import { Dialog } from '../ui/Dialog';
 import { SegmentedControl } from '../ui/fields';
-import { CameraChoice, describeCameras } from './CameraChoice';
+import { CameraChoice, describeCameras, MAX_CASE_CAMERA_COUNT } from './CameraChoice';
 import { ClipSummary, useClipContent } from './ClipSummary';
 import { IntervalFields, type CaseProps } from './IntervalFields';
 
@@ -25,7 +25,7 @@ export function ExportDialog({ cameras, selectedCameras, interval: initialInterv
     <Dialog
       title={`Export ${describeCameras(selected)}`}
       submitLabel="Download"
-      isSubmitDisabled={!content.data?.recordedDuration}
+      isSubmitDisabled={!content.data?.recordedDuration || selected.length > MAX_CASE_CAMERA_COUNT}
       onSubmit={() =>
         startDownload(isCase ? buildCaseUrl(selected, interval) : buildMediaUrl(selected[0] ?? '', format, interval))
       }

@@ -2,7 +2,7 @@ import { useState } from 'preact/hooks';
 import { createHolds } from '../api/commands';
 import { Dialog, openDialog } from '../ui/Dialog';
 import { TextField } from '../ui/fields';
-import { CameraChoice, describeCameras } from './CameraChoice';
+import { CameraChoice, describeCameras, MAX_CASE_CAMERA_COUNT } from './CameraChoice';
 import { ClipSummary, useClipContent } from './ClipSummary';
 import { IntervalFields, type CaseProps } from './IntervalFields';
 
@@ -28,7 +28,7 @@ export function HoldDialog({ cameras, selectedCameras, interval: initialInterval
     <Dialog
       title={`Hold ${describeCameras(selected)}`}
       submitLabel="Create hold"
-      isSubmitDisabled={selected.length === 0}
+      isSubmitDisabled={selected.length === 0 || selected.length > MAX_CASE_CAMERA_COUNT}
       onSubmit={saveHolds}
     >
       <TextField label="Reason" placeholder="Case number or description" required value={reason} onChange={setReason} />

@@ -2,6 +2,7 @@ import { useState } from 'preact/hooks';
 import { releaseHold } from '../api/commands';
 import { queryHolds } from '../api/queries';
 import type { Hold } from '../api/types';
+import { CameraTitle } from '../camera/CameraTitle';
 import { formatDateTime, formatDuration } from '../lib/format';
 import { createMatcher } from '../lib/search';
 import { getDuration, parseInterval, SECOND } from '../lib/time';
@@ -23,7 +24,9 @@ const COLUMNS: Column<Hold>[] = [
     title: 'Camera',
     width: '1fr',
     render: (hold) => (
-      <a href={buildCameraLink([hold.camera], Date.parse(hold.start))}>{getCameraTitle(hold.camera)}</a>
+      <a href={buildCameraLink([hold.camera], Date.parse(hold.start))}>
+        <CameraTitle id={hold.camera} />
+      </a>
     ),
   },
   { title: 'Start', width: '150px', render: (hold) => formatDateTime(hold.start) },

@@ -1,5 +1,5 @@
 import { useState } from 'preact/hooks';
-import { formatInputTime, formatTimeZone } from '../lib/format';
+import { formatInputTime, formatTimeZone, parseInputTime } from '../lib/format';
 import type { Interval } from '../lib/time';
 import { TextField } from '../ui/fields';
 import { ErrorMessage } from '../ui/indicators';
@@ -20,6 +20,7 @@ export interface CaseProps {
 export function IntervalFields({ interval, onChange }: { interval: Interval; onChange: (interval: Interval) => void }) {
   // An incomplete input has an empty value, which is kept here and blocks the form's submission.
   const [texts, setTexts] = useState({ start: formatInputTime(interval.start), end: formatInputTime(interval.end) });
+  const [initialInterval] = useState(interval);
   const renderField = (label: string, bound: keyof Interval) => (
     <TextField
       label={`${label} (${formatTimeZone(interval[bound])})`}
@@ -28,7 +29,8 @@ export function IntervalFields({ interval, onChange }: { interval: Interval; onC
       value={texts[bound]}
       onChange={(text) => {
         setTexts({ ...texts, [bound]: text });
-        if (!Number.isNaN(Date.parse(text))) onChange({ ...interval, [bound]: Date.parse(text) });
+        const time = parseInputTime(text, initialInterval[bound]);
+        if (!Number.isNaN(time)) onChange({ ...interval, [bound]: time });
       }}
     />
   );

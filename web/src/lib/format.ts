@@ -16,6 +16,12 @@ export function formatInputTime(time: number | string): string {
   return encodeTime(milliseconds + getZoneOffset(milliseconds)).slice(0, 19);
 }
 
+/** Parses a datetime-local value. A time that occurs twice, at the end of summer time, gets the offset of nearTime. */
+export function parseInputTime(text: string, nearTime: number): number {
+  const time = Date.parse(`${text}Z`) - getZoneOffset(nearTime);
+  return getZoneOffset(time) === getZoneOffset(nearTime) ? time : Date.parse(text);
+}
+
 export const formatDateTime = (time: number | string) => formatInputTime(time).replace('T', ' ');
 export const formatTime = (time: number | string) => formatInputTime(time).slice(11);
 export const formatDay = (time: number) => dayFormat.format(time + getZoneOffset(time));

@@ -28,6 +28,7 @@ export function LivePicture({ camera }: { camera: string }) {
     return () => {
       clearInterval(timer);
       video.close();
+      setState('loading');
     };
   }, [camera, isVisible]);
 

@@ -1,15 +1,16 @@
 import './live.css';
 import { ChevronLeft, ChevronRight, Download, LayoutGrid, Lock, Maximize, X } from 'lucide-preact';
-import { useRef, useState } from 'preact/hooks';
+import { useRef } from 'preact/hooks';
 import { PRIORITY_SEVERITIES } from '../alerts/AlertBadges';
 import { recentAlerts } from '../alerts/store';
 import { CameraPicker } from '../camera/CameraPicker';
+import { CameraTitle } from '../camera/CameraTitle';
 import { ExportDialog } from '../evidence/ExportDialog';
 import { HoldDialog } from '../evidence/HoldDialog';
 import { formatQuantity } from '../lib/format';
+import { clamp } from '../lib/math';
 import { MINUTE, roundOutward } from '../lib/time';
 import { getNow } from '../state/clock';
-import { getCameraTitle } from '../state/directory';
 import { buildCameraLink, buildWallLink, getCameraIds, route } from '../state/router';
 import { hasRole } from '../state/session';
 import { Button } from '../ui/Button';
@@ -28,7 +29,7 @@ export function WallScreen() {
   return (
     <main class="screen wall-screen">
       <CameraPicker shownIds={ids} maxCount={MAX_TILE_COUNT} onChange={showCameras} />
-      <Wall key={ids[0]} ids={ids} />
+      <Wall ids={ids} />
     </main>
   );
 }
@@ -36,21 +37,24 @@ export function WallScreen() {
 /** A site can have more than MAX_TILE_COUNT cameras, which then take several pages. */
 function Wall({ ids }: { ids: string[] }) {
   const gridRef = useRef<HTMLDivElement>(null);
-  const [requestedPage, setRequestedPage] = useState(0);
+  const { parameters } = route.value;
+  const layout = parameters.get('layout') ?? '';
   const pageCount = Math.ceil(ids.length / MAX_TILE_COUNT);
-  const page = Math.min(requestedPage, pageCount - 1);
+  const page = clamp(Math.floor(Number(parameters.get('page'))) || 0, 0, Math.max(pageCount - 1, 0));
   const shownIds = ids.slice(page * MAX_TILE_COUNT, (page + 1) * MAX_TILE_COUNT);
-  const turnPage = (offset: number) => setRequestedPage((page + offset + pageCount) % pageCount);
+  const showPage = (cameras: string[], index: number) =>
+    location.assign(buildWallLink(cameras, { page: String(index), layout }));
+  const turnPage = (offset: number) => showPage(ids, (page + offset + pageCount) % pageCount);
 
   function openCaseDialog(CaseDialog: typeof ExportDialog) {
     const interval = roundOutward({ start: getNow() - DEFAULT_CASE_DURATION_MS, end: getNow() });
-    openDialog(<CaseDialog cameras={shownIds} selectedCameras={shownIds} interval={interval} />);
+    openDialog(<CaseDialog cameras={ids} selectedCameras={ids} interval={interval} />);
   }
 
   return (
     <section class="panel" aria-label="Wall">
       <header class="toolbar">
-        <LayoutControls ids={shownIds} onSelect={showCameras} />
+        <LayoutControls ids={ids} selectedName={layout} />
         <span class="grow muted align-right">{formatQuantity(ids.length, 'camera')}</span>
         {pageCount > 1 && (
           <>
@@ -80,7 +84,16 @@ function Wall({ ids }: { ids: string[] }) {
           style={{ '--column-count': String(Math.ceil(Math.sqrt(shownIds.length))) }}
         >
           {shownIds.map((id) => (
-            <WallTile key={id} id={id} onClose={() => showCameras(ids.filter((other) => other !== id))} />
+            <WallTile
+              key={id}
+              id={id}
+              onClose={() =>
+                showPage(
+                  ids.filter((other) => other !== id),
+                  page,
+                )
+              }
+            />
           ))}
         </div>
       )}
@@ -97,7 +110,7 @@ function WallTile({ id, onClose }: { id: string; onClose: () => void }) {
         <LivePicture camera={id} />
       </a>
       <header class="row">
-        <strong class="truncate">{getCameraTitle(id)}</strong>
+        <CameraTitle id={id} />
         {alert && <Badge severity={severity}>Intrusion</Badge>}
         <span class="grow" />
         <Button icon={X} title="Close" onClick={onClose} />

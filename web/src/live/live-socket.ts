@@ -4,6 +4,9 @@ import { SILENCE_TIMEOUT_MS } from '../api/event-stream';
 import { buildUrl } from '../api/http';
 
 const RECONNECT_DELAY_MS = 500;
+/** Chromium delays a connection by up to this long after earlier ones have failed. */
+const MAX_BROWSER_DELAY_MS = 5000;
+const RESUBSCRIBE_DELAY_MS = 3000;
 /** A frame's header has the subscription ID (uint32), flags (uint8) and the capture time in microseconds (int64). */
 const HEADER_OFFSETS = { id: 0, flags: 4, time: 5, data: 13 };
 const KEYFRAME_FLAG = 1;
@@ -25,6 +28,7 @@ interface ControlMessage {
   codec?: string;
   description?: string;
   error?: string;
+  status?: number;
 }
 
 /** False while connections fail before they open, as behind a proxy that does not pass WebSockets. */
@@ -57,10 +61,10 @@ function sendSubscription({ camera, stream }: LiveSubscriber, id: number): void 
 function connectSocket(): void {
   const connection = (socket = new WebSocket(location.origin.replace('http', 'ws') + buildUrl('/live')));
   connection.binaryType = 'arraybuffer';
-  let receiveTime = performance.now();
+  let deadline = performance.now() + SILENCE_TIMEOUT_MS + (isLiveSocketAvailable.peek() ? 0 : MAX_BROWSER_DELAY_MS);
   let hasOpened = false;
   const watchdog = setInterval(() => {
-    if (performance.now() - receiveTime > SILENCE_TIMEOUT_MS) replaceConnection();
+    if (performance.now() > deadline) replaceConnection();
   }, RECONNECT_DELAY_MS);
 
   function replaceConnection() {
@@ -80,15 +84,21 @@ function connectSocket(): void {
   };
   connection.onclose = replaceConnection;
   connection.onmessage = ({ data }: MessageEvent<string | ArrayBuffer>) => {
-    receiveTime = performance.now();
+    deadline = performance.now() + SILENCE_TIMEOUT_MS;
     if (typeof data === 'string') handleControlMessage(JSON.parse(data) as ControlMessage);
     else handleFrame(data);
   };
 }
 
-function handleControlMessage({ id = 0, codec, description = '', error }: ControlMessage): void {
+function handleControlMessage({ id = 0, codec, description = '', error, status }: ControlMessage): void {
   const subscriber = subscribers.get(id);
   if (error) subscriber?.onError(error);
+  // Status 503 reports silence. Any other has ended the subscription, and its cause, such as a removal, may end too.
+  if (error && subscriber && status !== 503) {
+    setTimeout(() => {
+      if (subscribers.has(id)) sendSubscription(subscriber, id);
+    }, RESUBSCRIBE_DELAY_MS);
+  }
   if (codec)
     subscriber?.onConfig({ codec, description: Uint8Array.from(atob(description), (text) => text.charCodeAt(0)) });
 }

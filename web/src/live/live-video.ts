@@ -19,7 +19,6 @@ export class LiveVideo {
   private decoder?: VideoDecoder;
   private undrawnFrame?: VideoFrame;
   private drawTime = -Infinity;
-  private hasBeenCurrent = false;
   private failureMessage?: string;
 
   constructor(
@@ -39,15 +38,16 @@ export class LiveVideo {
     });
   }
 
-  /** A picture that is older than the frame age budget is never ready. It is a still until the first current one. */
+  /**
+   * A picture is ready while both its capture and its arrival are within the frame age budget. An older one is a still
+   * only for that long after the start.
+   */
   getStatus(): PlayerStatus {
-    if (getNow() - this.picture.time < FRAME_AGE_BUDGET_MS) {
-      this.hasBeenCurrent = true;
+    if (Math.max(getNow() - this.picture.time, performance.now() - this.drawTime) < FRAME_AGE_BUDGET_MS)
       return { state: 'ready' };
-    }
     if (this.failureMessage) return { state: 'failed', message: this.failureMessage };
-    if (!this.hasBeenCurrent && !Number.isNaN(this.picture.time)) return { state: 'still' };
-    return { state: performance.now() - this.startTime < FRAME_AGE_BUDGET_MS ? 'loading' : 'no_video' };
+    if (performance.now() - this.startTime >= FRAME_AGE_BUDGET_MS) return { state: 'no_video' };
+    return { state: Number.isNaN(this.picture.time) ? 'loading' : 'still' };
   }
 
   close(): void {

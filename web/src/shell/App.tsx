@@ -4,6 +4,7 @@ import { useEffect, useErrorBoundary } from 'preact/hooks';
 import { AdminScreen } from '../admin/AdminScreen';
 import { AlertsScreen } from '../alerts/AlertsScreen';
 import { runAlertFeed } from '../alerts/feed';
+import type { Session } from '../api/types';
 import { CameraScreen } from '../camera/CameraScreen';
 import { ClusterScreen } from '../cluster/ClusterScreen';
 import { CoverageScreen } from '../coverage/CoverageScreen';
@@ -13,9 +14,10 @@ import { WallScreen } from '../live/WallScreen';
 import { pollCluster } from '../state/cluster';
 import { pollDirectory } from '../state/directory';
 import { route } from '../state/router';
-import { getScope, session } from '../state/session';
+import { session } from '../state/session';
 import { Button } from '../ui/Button';
 import { DialogOutlet } from '../ui/Dialog';
+import { FailureNotices } from '../ui/FailureNotices';
 import { EmptyState } from '../ui/indicators';
 import { ConnectionBanner } from './ConnectionBanner';
 import { SignInScreen } from './SignInScreen';
@@ -33,20 +35,21 @@ const SCREENS: Record<string, FunctionComponent> = {
 
 export function App() {
   if (session.value === undefined) return null;
-  return session.value ? <Console scope={getScope(session.value)} /> : <SignInScreen />;
+  return session.value ? <Console {...session.value} /> : <SignInScreen />;
 }
 
-function Console({ scope }: { scope: string }) {
+function Console({ name, sites }: Session) {
   useEffect(
-    () => startTask((signal) => Promise.all([runAlertFeed(scope, signal), pollCluster(signal), pollDirectory(signal)])),
-    [scope],
+    () => startTask((signal) => Promise.all([runAlertFeed(name, signal), pollCluster(signal), pollDirectory(signal)])),
+    [name],
   );
   const { path } = route.value;
   return (
     <>
       <TopBar />
       <ConnectionBanner />
-      <ScreenBoundary key={path} path={path} />
+      <FailureNotices />
+      <ScreenBoundary key={JSON.stringify([path, sites])} path={path} />
       <DialogOutlet />
     </>
   );

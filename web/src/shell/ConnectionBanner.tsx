@@ -1,7 +1,7 @@
-import { EyeOff, WifiOff, type LucideIcon } from 'lucide-preact';
+import { EyeOff, TriangleAlert, WifiOff, type LucideIcon } from 'lucide-preact';
 import type { ComponentChildren } from 'preact';
 import { useEffect } from 'preact/hooks';
-import { feedStatus } from '../alerts/feed';
+import { feedStatus, missingAlertsCause } from '../alerts/feed';
 import { playSound } from '../alerts/sound';
 import { formatIdentifier, formatTime } from '../lib/format';
 import { SECOND } from '../lib/time';
@@ -25,6 +25,13 @@ export function ConnectionBanner() {
     return (
       <OutageBanner icon={EyeOff} title="No camera is watched: intrusions raise no alerts">
         {detectionOutage.value}
+      </OutageBanner>
+    );
+  }
+  if (missingAlertsCause.value) {
+    return (
+      <OutageBanner icon={TriangleAlert} title="Alerts may be missing">
+        {missingAlertsCause.value}
       </OutageBanner>
     );
   }

@@ -22,7 +22,9 @@ export function SignInScreen() {
 
   function submitForm(event: Event) {
     event.preventDefault();
-    action.run(() => signIn(method === 'token' ? { token: token.trim() } : { username: username.trim(), password }));
+    action.run('Sign in', () =>
+      signIn(method === 'token' ? { token: token.trim() } : { username: username.trim(), password }),
+    );
   }
 
   return (

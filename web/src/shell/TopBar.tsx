@@ -1,6 +1,6 @@
 import { Bell, Cctv, LayoutGrid, Lock, Server, Settings, ShieldCheck, UserRound, type LucideIcon } from 'lucide-preact';
 import { useEffect } from 'preact/hooks';
-import { feedStatus } from '../alerts/feed';
+import { feedStatus, missingAlertsCause } from '../alerts/feed';
 import { PRIORITY_SEVERITIES } from '../alerts/AlertBadges';
 import { NewAlertNotice } from '../alerts/NewAlertNotice';
 import { SoundButton } from '../alerts/SoundButton';
@@ -21,15 +21,22 @@ const FEED_INDICATORS = {
   connected: { severity: 'ok', title: 'Feed live' },
   disconnected: { severity: 'danger', title: 'Feed down' },
   unwatched: { severity: 'danger', title: 'No detection' },
+  incomplete: { severity: 'danger', title: 'Feed incomplete' },
 } as const;
 const TITLE_PREFIXES: Record<string, string> = { disconnected: 'DISCONNECTED · ', unwatched: 'NO DETECTION · ' };
+
+function getFeedState(): keyof typeof FEED_INDICATORS {
+  const { state } = feedStatus.value;
+  if (state !== 'connected') return state;
+  if (detectionOutage.value) return 'unwatched';
+  return missingAlertsCause.value ? 'incomplete' : state;
+}
 
 export function TopBar() {
   const openCount = openAlerts.value.length;
   const highestPriority = openAlerts.value[0]?.priority ?? 'normal';
   const failureCount = clusterStatus.value.data?.problems.filter((problem) => !problem.notice).length;
-  const { state } = feedStatus.value;
-  const feedState = state === 'connected' && detectionOutage.value ? 'unwatched' : state;
+  const feedState = getFeedState();
 
   useEffect(() => {
     const prefix = TITLE_PREFIXES[feedState] ?? (openCount > 0 ? `(${openCount}) ` : '');

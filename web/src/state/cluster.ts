@@ -3,11 +3,25 @@ import { computed, signal, type Signal } from '@preact/signals';
 import { queryCoverage, queryStatus, type Query } from '../api/queries';
 import type { Coverage, CoverageGroup, Status } from '../api/types';
 import { SECOND } from '../lib/time';
-import { adjustClock } from './clock';
+import { adjustClock, currentTime } from './clock';
 import { pollQuery, type QueryState } from './polling';
+
+const MAX_STATE_AGE_MS = 5 * SECOND;
 
 export const clusterStatus = signal<QueryState<Status>>({});
 export const coverage = signal<QueryState<Coverage>>({});
+
+/** Returns false once a poll has failed, or has had no reply for MAX_STATE_AGE_MS. */
+const isCurrent = ({ data, error }: QueryState<{ time: string }>) =>
+  !!data && !error && currentTime.value - Date.parse(data.time) < MAX_STATE_AGE_MS;
+export const isStatusCurrent = computed(() => isCurrent(clusterStatus.value));
+export const isCoverageCurrent = computed(() => isCurrent(coverage.value));
+
+export const PENDING_CREDENTIALS_TEXT =
+  'The camera has not accepted the new credentials yet. It is still recorded through its earlier session.';
+export const camerasWithPendingCredentials = computed(
+  () => new Set(coverage.value.data?.sites.flatMap((site) => site.cameras_with_pending_credentials ?? [])),
+);
 
 /** Maps the ID of each camera that has a problem to its group. */
 export const cameraProblems = computed(() => {
@@ -21,14 +35,13 @@ export const cameraProblems = computed(() => {
 /** Says why no camera can raise an alert, although the feed is connected. Undefined if any can. */
 export const detectionOutage = computed(() => {
   const status = clusterStatus.value.data;
-  if (!status || status.cameras.total === 0) return undefined;
-  const { analyzable, analyzed } = status.cameras;
+  if (!status || status.cameras.total === 0 || status.cameras.analyzed > 0) return undefined;
   const isRoleDown = (role: string) => !status.nodes.some((node) => node.role === role && node.alive);
   if (isRoleDown('capture')) return 'Every capture node is down, so nothing is recorded either.';
-  if (analyzable === 0) return undefined;
-  if (isRoleDown('detect')) return 'Every detect node is down.';
+  if (status.cameras.analyzable === 0) return undefined;
   const hasFailure = coverage.value.data?.groups.some(({ cause }) => cause !== 'starting');
-  return analyzed === 0 && hasFailure ? 'The Coverage screen shows the causes.' : undefined;
+  if (!hasFailure) return undefined;
+  return isRoleDown('detect') ? 'No detect node is running.' : 'The Coverage screen shows the causes.';
 });
 
 async function loadStatus(signal?: AbortSignal): Promise<Status> {

@@ -3,11 +3,11 @@
  * state comes from the coverage instead.
  */
 import { computed, signal } from '@preact/signals';
-import { queryCameras } from '../api/queries';
+import { queryCameras, queryCoverage } from '../api/queries';
 import type { Camera } from '../api/types';
 import { compareNames, createMatcher } from '../lib/search';
 import { MINUTE, SECOND } from '../lib/time';
-import { clusterStatus } from './cluster';
+import { coverage } from './cluster';
 import { pollQuery } from './polling';
 
 const MAX_AGE_MS = 5 * MINUTE;
@@ -45,15 +45,17 @@ export function storeCamera(camera: Camera): void {
   setDirectory([...(cameraDirectory.value ?? []).filter(({ id }) => id !== camera.id), camera]);
 }
 
-/** Loads the directory when it is older than MAX_AGE_MS or its size differs from the cluster's camera count. */
+/** Loads the directory when it is older than MAX_AGE_MS, or when the coverage reports a change of any camera. */
 export async function pollDirectory(signal: AbortSignal): Promise<void> {
   let loadTime = -Infinity;
+  let loadedEtags: string | undefined;
   async function loadIfOutdated() {
-    const admittedCount = cameraDirectory.value?.filter((camera) => camera.state !== 'removed').length;
-    const expectedCount = clusterStatus.value.data?.cameras.total ?? admittedCount;
-    if (admittedCount === expectedCount && performance.now() - loadTime < MAX_AGE_MS) return;
+    // The tags are read first, so that a change during the load causes another one.
+    const { sites } = coverage.value.data ?? (await queryCoverage().load(signal));
+    const etags = sites.map((site) => site.cameras_etag).join();
+    if (etags === loadedEtags && performance.now() - loadTime < MAX_AGE_MS) return;
     setDirectory(await queryCameras().load(signal));
-    loadTime = performance.now();
+    [loadTime, loadedEtags] = [performance.now(), etags];
   }
   await pollQuery(loadIfOutdated, CHECK_INTERVAL_MS, ({ error }) => (directoryError.value = error), signal);
 }

@@ -31,7 +31,8 @@ export function startRouter(): void {
 
 const encodeIds = (ids: string[]) => ids.map(encodeURIComponent).join(',');
 
-export const buildWallLink = (ids: string[]) => `#/wall?ids=${encodeIds(ids)}`;
+export const buildWallLink = (ids: string[], parameters: { page?: string; layout?: string } = {}) =>
+  [`#/wall?ids=${encodeIds(ids)}`, new URLSearchParams(parameters).toString()].filter(Boolean).join('&');
 
 /** Returns the link that plays the cameras from time, or live without time. */
 export function buildCameraLink(ids: string[], time?: number, isPaused = false): string {

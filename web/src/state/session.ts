@@ -1,5 +1,5 @@
 import { computed, signal } from '@preact/signals';
-import { createSession, deleteSession, type Credentials } from '../api/commands';
+import { createSession, deleteSession, type Credentials, type Grant } from '../api/commands';
 import { describeError, hasStatus, httpEvents, waitForCookie } from '../api/http';
 import { querySession } from '../api/queries';
 import { ROLES, type Role, type Session } from '../api/types';
@@ -14,6 +14,8 @@ export const signInNotice = signal<string | undefined>(undefined);
 /** Users, tokens and nodes are managed by admins without a site limit. */
 export const isClusterAdmin = computed(() => hasRole('admin') && session.value?.sites.length === 0);
 
+/** All tabs share one cookie, so each tab tells the others when it has replaced or deleted it. */
+const cookieChannel = new BroadcastChannel('faircam.session');
 let hasEndedSession = false;
 
 export function hasRole(role: Role): boolean {
@@ -21,22 +23,27 @@ export function hasRole(role: Role): boolean {
 }
 
 export async function signIn(credentials: Credentials): Promise<void> {
-  setSession(await createSession(credentials));
+  const next = await createSession(credentials);
+  cookieChannel.postMessage('changed');
+  setSession(next);
 }
 
 export async function signOut(): Promise<void> {
   await deleteSession();
+  cookieChannel.postMessage('changed');
   location.reload();
 }
 
-/** Sessions with equal scopes see the same data. */
-export const getScope = ({ name, sites }: Session) => JSON.stringify([name, sites]);
-
-/** Reloads the page if it holds data of another user or of other sites. */
+/** Reloads the page if it holds data of another user. */
 function setSession(next: Session): void {
   const previous = session.value;
-  if (hasEndedSession || (previous && getScope(previous) !== getScope(next))) location.reload();
-  else if (previous?.role !== next.role) session.value = next;
+  if (hasEndedSession || (previous && previous.name !== next.name)) location.reload();
+  else if (JSON.stringify(previous) !== JSON.stringify(next)) session.value = next;
+}
+
+/** Applies a change of the user's access that the feed has reported. */
+export function applyGrant(grant: Grant): void {
+  if (session.value) setSession({ ...session.value, ...grant });
 }
 
 /** Renews the cookie and reads the current role. A network failure does not end a session. */
@@ -75,5 +82,6 @@ export function startSession(): void {
   if (!consumeLinkToken()) void renewSession();
   addEventListener('hashchange', consumeLinkToken);
   httpEvents.addEventListener('unauthorized', renewIfSignedIn);
+  cookieChannel.addEventListener('message', renewIfSignedIn);
   setInterval(renewIfSignedIn, MINUTE);
 }

@@ -9,7 +9,7 @@ interface ButtonProps {
   type?: 'button' | 'submit';
   disabled?: boolean;
   isPressed?: boolean;
-  onClick?: () => void;
+  onClick?: (event: MouseEvent) => void;
   children?: ComponentChildren;
 }
 

@@ -18,6 +18,11 @@ function closeDialog(): void {
   activeDialog.value = null;
 }
 
+/** The second click of a double click can hit the dialog that the first one has opened. */
+function ignoreRepeatedClick(event: MouseEvent): void {
+  if (event.detail > 1) event.preventDefault();
+}
+
 export const DialogOutlet = () => activeDialog.value;
 
 interface DialogProps {
@@ -50,13 +55,8 @@ export function Dialog({
   function submitForm(event: Event) {
     event.preventDefault();
     const submittedDialog = activeDialog.value;
-    action.run(async () => {
-      try {
-        await onSubmit?.();
-      } catch (error) {
-        if (activeDialog.value === null) openDialog(<FailureDialog title={title} error={describeError(error)} />);
-        throw error;
-      }
+    action.run(title.replace(/\?$/, ''), async () => {
+      await onSubmit?.();
       if (activeDialog.value === submittedDialog) closeDialog();
     });
   }
@@ -76,6 +76,7 @@ export function Dialog({
               type="submit"
               variant={isDestructive ? 'danger' : 'primary'}
               disabled={action.isPending || isSubmitDisabled}
+              onClick={ignoreRepeatedClick}
             >
               {submitLabel}
             </Button>
@@ -83,15 +84,6 @@ export function Dialog({
         </footer>
       </form>
     </dialog>
-  );
-}
-
-/** Reports the failure of a request whose dialog was closed before the reply. */
-function FailureDialog({ title, error }: { title: string; error: string }) {
-  return (
-    <Dialog title={`Failed: ${title.replace(/\?$/, '')}`}>
-      <ErrorMessage error={error} />
-    </Dialog>
   );
 }
 

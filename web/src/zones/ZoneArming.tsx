@@ -1,7 +1,7 @@
 import { useState } from 'preact/hooks';
 import { armZone, disarmZone } from '../api/commands';
 import type { Camera } from '../api/types';
-import { formatDuration, formatTime, formatZone } from '../lib/format';
+import { formatDuration, formatTime, formatTimeZone, formatZone } from '../lib/format';
 import { HOUR, MINUTE, SECOND } from '../lib/time';
 import { getCameraTitle } from '../state/directory';
 import { hasRole } from '../state/session';
@@ -20,12 +20,18 @@ interface ZoneProps {
   zone: number;
 }
 
+const describeZone = ({ camera, zone }: ZoneProps) =>
+  `${formatZone(zone, camera.zone_settings?.[zone]?.name)} of ${getCameraTitle(camera.id)}`;
+
 export function ZoneArming({ camera, zone }: ZoneProps) {
   const { run, isPending, error } = useAction();
   const disarmedUntil = camera.disarmed_zones?.find((disarmed) => disarmed.zone === zone)?.until;
   const settings = camera.zone_settings?.[zone];
   const button = disarmedUntil ? (
-    <Button disabled={isPending} onClick={() => run(() => armZone(camera.id, zone))}>
+    <Button
+      disabled={isPending}
+      onClick={() => run(`Arm ${describeZone({ camera, zone })}`, () => armZone(camera, zone))}
+    >
       Arm now
     </Button>
   ) : (
@@ -39,13 +45,15 @@ export function ZoneArming({ camera, zone }: ZoneProps) {
             {formatZone(zone, settings?.name)} {camera.zones.length === 0 && <small>whole frame</small>}
           </h2>
           {disarmedUntil ? (
-            <Badge severity="warning">Disarmed until {formatTime(disarmedUntil)}</Badge>
+            <Badge severity="warning">
+              Disarmed until {formatTime(disarmedUntil)} {formatTimeZone(Date.parse(disarmedUntil))}
+            </Badge>
           ) : (
             <small>{camera.unscheduled_zones?.includes(zone) ? 'Outside its schedule: not armed' : 'Armed'}</small>
           )}
           {settings?.schedule?.map((period, index) => (
             <div key={index} class="muted">
-              {describePeriod(period)}
+              {describePeriod(period)}, site time
             </div>
           ))}
         </div>
@@ -60,9 +68,9 @@ function DisarmDialog({ camera, zone }: ZoneProps) {
   const [duration, setDuration] = useState(15 * MINUTE);
   return (
     <Dialog
-      title={`Disarm ${formatZone(zone, camera.zone_settings?.[zone]?.name)} of ${getCameraTitle(camera.id)}?`}
+      title={`Disarm ${describeZone({ camera, zone })}?`}
       submitLabel={`Disarm for ${formatDuration(duration)}`}
-      onSubmit={() => disarmZone(camera.id, zone, duration / SECOND)}
+      onSubmit={() => disarmZone(camera, zone, duration / SECOND)}
       isDestructive
     >
       <p>The zone raises no alerts for this time, and then arms itself. Recording continues.</p>

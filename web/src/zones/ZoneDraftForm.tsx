@@ -27,6 +27,7 @@ interface ZoneDraftFormProps {
 
 export function ZoneDraftForm({ camera, draft, onChange }: ZoneDraftFormProps) {
   const { run, isPending, error } = useAction();
+  const hasChangedShapes = JSON.stringify(closePath(draft).zones) !== JSON.stringify(camera.zones);
   useShortcuts({ escape: () => onChange({ ...draft, openPath: [] }) });
 
   async function saveZones() {
@@ -39,7 +40,8 @@ export function ZoneDraftForm({ camera, draft, onChange }: ZoneDraftFormProps) {
     // Another admin's change to any other field is kept.
     const current = await queryCamera(camera.id).load();
     if (current.state === 'removed') throw new Error('The camera was removed, so its zones are not saved.');
-    if (describeZones(current) !== draft.base)
+    // After a lost reply, the camera already has the draft's zones.
+    if (![draft.base, describeZones({ zones, zone_settings: settings })].includes(describeZones(current)))
       throw new Error('Someone else changed these zones while you edited them. Cancel to see their change.');
     await putCamera(camera.id, { ...current, zones, zone_settings: settings }, current.etag);
     onChange(undefined);
@@ -49,8 +51,14 @@ export function ZoneDraftForm({ camera, draft, onChange }: ZoneDraftFormProps) {
     <>
       <p class="muted">
         Click in the picture to draw a zone, and click its first point to close it. Drag a point to move it, drag the
-        middle of an edge to add one, and right-click to delete one. Saving a change arms every zone.
+        middle of an edge to add one, and right-click to delete one.
       </p>
+      {camera.disarmed_zones?.map(({ zone }) => (
+        <p key={zone} class="message" data-severity="warning">
+          {formatZone(zone, camera.zone_settings?.[zone]?.name)} is disarmed.{' '}
+          {hasChangedShapes ? 'Saving changed shapes ends that.' : 'It stays disarmed after saving.'}
+        </p>
+      ))}
       {Array.from({ length: Math.max(draft.zones.length, 1) }, (_, index) => (
         <fieldset key={index} class="zone-fields" aria-label={formatZone(index)}>
           <div class="row">
@@ -81,7 +89,7 @@ export function ZoneDraftForm({ camera, draft, onChange }: ZoneDraftFormProps) {
       {draft.zones.length >= MAX_ZONE_COUNT && <p>A camera has at most {MAX_ZONE_COUNT} zones.</p>}
       <div class="columns">
         <Button onClick={() => onChange(undefined)}>Cancel</Button>
-        <Button variant="primary" disabled={isPending} onClick={() => run(saveZones)}>
+        <Button variant="primary" disabled={isPending} onClick={() => run(`Save the zones of ${camera.id}`, saveZones)}>
           Save zones
         </Button>
       </div>

@@ -21,7 +21,14 @@ export interface VertexIndex {
   vertex: number;
 }
 
-export const describeZones = (camera: Camera) => JSON.stringify([camera.zones, camera.zone_settings ?? []]);
+/** Returns the same text for a draft and for the camera that the gateway stores from it, which omits defaults. */
+export function describeZones({ zones, zone_settings }: Pick<Camera, 'zones' | 'zone_settings'>): string {
+  const settings = Array.from({ length: Math.max(zones.length, 1) }, (_, index) => {
+    const { name = '', schedule = [] } = zone_settings?.[index] ?? {};
+    return [name.trim(), schedule.map(({ days = [], start, end }) => [days, start, end])];
+  });
+  return JSON.stringify([zones, settings]);
+}
 
 export function createDraft(camera: Camera): ZoneDraft {
   return { base: describeZones(camera), zones: camera.zones, settings: camera.zone_settings ?? [], openPath: [] };

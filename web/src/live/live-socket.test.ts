@@ -1,0 +1,44 @@
+import { expect, onTestFinished, test, vi } from 'vitest';
+import { SECOND } from '../lib/time';
+
+/** Subscribes to a camera through a fake WebSocket, and returns the list of all connections. */
+async function startSubscription() {
+  const connections: FakeSocket[] = [];
+  class FakeSocket {
+    onopen?: () => void;
+    onclose?: () => void;
+    onmessage?: (event: { data: string }) => void;
+    send = vi.fn();
+    close = vi.fn();
+    constructor() {
+      connections.push(this);
+    }
+  }
+  vi.useFakeTimers().resetModules();
+  onTestFinished(() => void vi.clearAllTimers());
+  vi.stubGlobal('WebSocket', FakeSocket).stubGlobal('location', { origin: 'http://localhost' });
+  const { subscribeToLiveVideo } = await import('./live-socket');
+  subscribeToLiveVideo({ camera: 'north-1', stream: 'sub', onConfig: vi.fn(), onFrame: vi.fn(), onError: vi.fn() });
+  return connections;
+}
+
+test('after a failure, a connection that the browser delays is not aborted', async () => {
+  const connections = await startSubscription();
+  connections[0]?.onclose?.();
+  vi.advanceTimersByTime(6 * SECOND);
+  expect(connections.map(({ close }) => close.mock.calls.length)).toEqual([1, 0]);
+});
+
+test.each([
+  [404, 2],
+  [503, 1],
+])('after status %i, the subscription has been sent %i times', async (status, expectedCount) => {
+  const [connection] = await startSubscription();
+  connection?.onopen?.();
+  connection?.onmessage?.({ data: JSON.stringify({ id: 1, error: 'no video', status }) });
+  for (let count = 0; count < 5; count++) {
+    vi.advanceTimersByTime(SECOND);
+    connection?.onmessage?.({ data: '{}' });
+  }
+  expect(connection?.send).toHaveBeenCalledTimes(expectedCount);
+});
