@@ -32,12 +32,17 @@ groups:
         annotations:
           summary: Output {{ $labels.output }} receives no events. See faircam output list.
       - alert: FaircamOutputRejectsEvents
-        expr: max by (output) (increase(faircam_output_rejected_total[10m])) > 0
+        expr: increase(max by (output) (faircam_output_rejected_total)[10m:30s]) > 0
         labels: {severity: warning}
         annotations:
           summary: Output {{ $labels.output }} refused events. See faircam output refusals.
       - alert: FaircamCameraLosesVideo
-        expr: sum by (camera) (increase(faircam_capture_gap_seconds_total[10m])) > 60
+        # A series appears with its first gap, which increase() does not count.
+        expr: >-
+          sum by (camera) (
+          (faircam_capture_gap_seconds_total unless faircam_capture_gap_seconds_total offset 10m)
+          and on (instance) (up offset 10m == 1 or time() - process_start_time_seconds < 600)
+          or increase(faircam_capture_gap_seconds_total[10m])) > 60
         labels: {severity: critical}
         annotations:
           summary: Camera {{ $labels.camera }} lost over a tenth of the last 10 minutes. See faircam camera gaps.
@@ -114,7 +119,7 @@ groups:
         expr: >-
           max by (kind, node) (faircam_cluster_problem{notice="false"}) * on (node) group_left (machine, failure_domain)
           max by (node, machine, failure_domain) (faircam_cluster_node_info)
-          or on (kind, node) max by (kind, node) (faircam_cluster_problem{notice="false"})
+          or on (kind, node) max by (kind, node) (faircam_cluster_problem{notice="false", kind!="cameras_not_recording"})
         for: 2m
         labels: {severity: warning}
         annotations:

@@ -155,3 +155,24 @@ tests:
           - exp_labels: {severity: critical, camera: flapping}
             exp_annotations:
               summary: Camera flapping lost over a tenth of the last 10 minutes. See faircam camera gaps.
+  - interval: 1m
+    input_series:
+      - {series: 'up{instance="a"}', values: 1x20}
+      - {series: 'up{instance="b"}', values: 0x11 1x8}
+      - {series: 'faircam_capture_gap_seconds_total{instance="a", camera="first-gap"}', values: _x12 90x8}
+      - {series: 'faircam_capture_gap_seconds_total{instance="b", camera="not-scraped-before"}', values: _x12 90x8}
+      - {series: 'faircam_output_rejected_total{instance="a", output="dispatch"}', values: 2x11 stale}
+      - {series: 'faircam_output_rejected_total{instance="b", output="dispatch"}', values: _x12 3x8}
+    alert_rule_test:
+      - alertname: FaircamCameraLosesVideo
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical, camera: first-gap}
+            exp_annotations:
+              summary: Camera first-gap lost over a tenth of the last 10 minutes. See faircam camera gaps.
+      - alertname: FaircamOutputRejectsEvents
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, output: dispatch}
+            exp_annotations:
+              summary: Output dispatch refused events. See faircam output refusals.

@@ -42,6 +42,7 @@ func (d *resumableDownload) receiveAll(ctx context.Context, receive func(*http.R
 	policy, furthestOffset := backoff.NewExponentialBackOff(), int64(-1)
 	var deadline time.Time
 	for hasStarted := false; ; {
+		usedURL := d.client.GetURL()
 		err := d.receiveResponse(ctx, func(response *http.Response) error {
 			hasStarted = true
 			return receive(response)
@@ -51,6 +52,9 @@ func (d *resumableDownload) receiveAll(ctx context.Context, receive func(*http.R
 		status := apiclient.GetStatusCode(err)
 		if err == nil || !hasStarted || isPermanent || isLocal || status != 0 && status < http.StatusInternalServerError {
 			return err
+		}
+		if d.client.GetURL() == usedURL { // That gateway may be cut off from the record nodes.
+			d.client.UseNextGateway()
 		}
 		if d.offset > furthestOffset {
 			furthestOffset, deadline = d.offset, time.Now().Add(resumeTimeout)

@@ -3,12 +3,14 @@ package eventlog
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/rpc"
 )
 
 const (
@@ -132,6 +134,25 @@ func (c *Client) List(ctx context.Context, options ListOptions) (Page, error) {
 		page.Next = new(GetKey(&records[len(records)-1].Event))
 	}
 	return page, nil
+}
+
+// ConfirmPair returns ErrIncomplete if the group has two members and only one answers. That one serves reads alone, but
+// may be cut off from a group that has grown.
+func (c *Client) ConfirmPair(ctx context.Context) error {
+	group := c.getGroup()
+	if group.Version == 0 || group.Current.ReadCount > 1 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, ReadTimeout)
+	defer cancel()
+	err := c.callMembers(ctx, group.Current.Members, group.Current.HasWriteQuorum, func(address string) error {
+		_, err := GetGroupMethod.Call(ctx, c.client, address, rpc.Empty{})
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrIncomplete, err)
+	}
+	return nil
 }
 
 // addEarlierStates widens the state labels in lists, for stores that can have an alert without its updates.

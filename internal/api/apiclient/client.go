@@ -210,6 +210,9 @@ func (c *Client) sendTo(ctx context.Context, index int64, method, target string,
 	return response, nil
 }
 
+// UseNextGateway makes the following requests start at the next gateway.
+func (c *Client) UseNextGateway() { c.skipGateway(c.gatewayIndex.Load()) }
+
 func (c *Client) skipGateway(index int64) {
 	c.gatewayIndex.CompareAndSwap(index, (index+1)%int64(len(c.urls)))
 }

@@ -18,7 +18,7 @@ import (
 func signSample(t testing.TB, seed byte) ([]byte, ed25519.PublicKey) {
 	key, digester := ed25519.NewKeyFromSeed(slices.Repeat([]byte{seed}, ed25519.SeedSize)), NewDigester()
 	_, _ = digester.Write([]byte("video"))
-	signed, err := SignManifest(Manifest{Camera: "gate", Video: Video{Digest: digester.GetDigest()}}, key)
+	signed, err := SignManifest(Manifest{Camera: "gate", Video: Video{File: "a.mp4", Digest: digester.GetDigest()}}, key)
 	require.NoError(t, err)
 	return signed, key.Public().(ed25519.PublicKey)
 }
@@ -62,6 +62,7 @@ func TestArchiveWithAnAddedFileFails(t *testing.T) {
 	}
 	require.NoError(t, verifyEntries("a.mp4", "a.manifest.json"))
 	require.ErrorContains(t, verifyEntries("a.mp4", "a.manifest.json", "a.mp4"), "3 entries")
+	require.ErrorContains(t, verifyEntries("b.mp4", "a.manifest.json"), "renamed")
 }
 
 func TestGapsAreTheComplementOfTheVideo(t *testing.T) {

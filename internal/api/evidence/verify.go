@@ -90,7 +90,13 @@ func VerifyArchive(path string, key ed25519.PublicKey) (Manifest, error) {
 			fmt.Errorf("the %d entries of the archive are not one video and then its manifest: unpack it and verify the video",
 				len(files))
 	}
-	return verifyExport(files[0].Open, files[1].Open, key)
+	manifest, err := verifyExport(files[0].Open, files[1].Open, key)
+	if name := manifest.Video.File; err == nil &&
+		(files[0].Name != name || files[1].Name != strings.TrimSuffix(name, VideoSuffix)+ManifestSuffix) {
+		return Manifest{}, fmt.Errorf("the archive has %q and %q, but its manifest names %q: an entry was renamed",
+			files[0].Name, files[1].Name, name)
+	}
+	return manifest, err
 }
 
 func verifyExport(openVideo, openManifest func() (io.ReadCloser, error), key ed25519.PublicKey) (Manifest, error) {

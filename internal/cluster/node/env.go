@@ -43,6 +43,9 @@ type Env struct {
 
 // Open locks the data directory and starts the RPC server.
 func Open(config Config, credentials *pki.Credentials, logger *slog.Logger) (*Env, error) {
+	if err := config.checkCapacityFlags(); err != nil {
+		return nil, err
+	}
 	tlsConfig, err := credentials.NewTLSConfig()
 	if err != nil {
 		return nil, err

@@ -158,7 +158,7 @@ func (a *auditor) recordPart(call, cameraCall *request, status int) {
 // thousands of cameras would otherwise fill the log.
 func (a *auditor) allowItemEntry(call *request) bool {
 	budget := rate.NewLimiter(itemAuditRate, itemAuditBurst)
-	existing, _, _ := a.itemBudgets.PeekOrAdd(clientKey{call.principal.Name, call.getClientAddress()}, budget)
+	existing, _, _ := a.itemBudgets.PeekOrAdd(call.getClientKey(), budget)
 	return cmp.Or(existing, budget).Allow()
 }
 

@@ -1,11 +1,10 @@
 package gateway
 
 import (
-	"context"
+	"cmp"
 	"fmt"
 	"net/http"
 	"strings"
-	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
@@ -16,7 +15,6 @@ import (
 const (
 	cameraPathPrefix   = "/cameras/{id}"
 	signatureParameter = "signature"
-	viewSyncTimeout    = 300 * time.Millisecond
 	maxFilterCameras   = 2000
 )
 
@@ -36,7 +34,7 @@ func (s *server) authorizeCall(call *request) error {
 	if err != nil {
 		return err
 	}
-	return s.checkCameraFilter(call)
+	return cmp.Or(s.checkCameraFilter(call), s.checkView(call.route))
 }
 
 func (s *server) checkCameraFilter(call *request) error {
@@ -62,7 +60,7 @@ func (s *server) authenticateCall(call *request) (err error) {
 			return newProblem(http.StatusUnauthorized,
 				"the Authorization header has no Bearer scheme: send Authorization: Bearer TOKEN")
 		}
-		call.principal, err = s.authenticateToken(call, strings.TrimSpace(token))
+		call.principal, err = s.authenticateToken(strings.TrimSpace(token))
 		return err
 	}
 	if signature := call.httpRequest.URL.Query().Get(signatureParameter); signature != "" && call.route.acceptsLink {
@@ -82,9 +80,9 @@ func (s *server) authenticateCall(call *request) (err error) {
 	return err
 }
 
-func (s *server) authenticateToken(ctx context.Context, token string) (auth.Principal, error) {
+func (s *server) authenticateToken(token string) (auth.Principal, error) {
 	principal, err := s.auth.AuthenticateToken(token)
-	if err != nil && s.syncView(ctx) {
+	if err != nil && s.syncView() == nil {
 		return s.auth.AuthenticateToken(token)
 	}
 	return principal, err
@@ -123,7 +121,10 @@ func checkRouteAccess(principal auth.Principal, declaration *route) error {
 // findCamera returns a camera, which may be a removed one, and an error unless the caller has its site.
 func (s *server) findCamera(call *request, id string) (cluster.Camera, error) {
 	camera, found := s.control.GetCamera(id)
-	if !found && s.syncView(call) {
+	if !found {
+		if err := s.syncView(); err != nil {
+			return camera, fmt.Errorf("camera %.100q is not in this gateway's view, which may be outdated: %w", id, err)
+		}
 		camera, found = s.control.GetCamera(id)
 	}
 	if !found {
@@ -140,17 +141,6 @@ func newSiteProblem(principal auth.Principal, cameraID string) error {
 		cameraID, principal.Name, principal.Sites)
 }
 
-// syncView catches up with changes made through other gateways, and reports whether it did. It is
-// called before an ID or a token is declared unknown, at a rate that callers cannot raise.
-func (s *server) syncView(ctx context.Context) bool {
-	if !s.control.IsConnected() || !s.viewSyncLimiter.Allow() {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, viewSyncTimeout)
-	defer cancel()
-	return s.control.SyncView(ctx) == nil
-}
-
 // checkLinkScope refuses an interval that the call's signed link does not cover.
 func (r *request) checkLinkScope(interval clock.Interval) error {
 	if r.link != nil && (interval.Start < r.link.Interval.Start || interval.End > r.link.Interval.End) {
@@ -165,19 +155,21 @@ func (r *request) checkLinkScope(interval clock.Interval) error {
 func (s *server) findFilterCameras(call *request) ([]string, error) {
 	cameraIDs := call.getQueryList("camera")
 	for _, id := range cameraIDs {
-		if _, err := s.findCamera(call, id); err != nil && !s.isFormerCamera(call, id) {
-			return nil, err
+		if _, err := s.findCamera(call, id); err != nil {
+			if isFormer, listError := s.isFormerCamera(call, id); !isFormer {
+				return nil, cmp.Or(listError, err)
+			}
 		}
 	}
 	return cameraIDs, nil
 }
 
 // isFormerCamera reports whether id has audit entries in the caller's sites, which outlive a removed camera.
-func (s *server) isFormerCamera(call *request, id string) bool {
+func (s *server) isFormerCamera(call *request, id string) (bool, error) {
 	options := eventlog.ListOptions{Type: cluster.EventAudit, Cameras: []string{id}, Limit: 1}
 	if !call.principal.HasAllSites() {
 		options.Labels = append(options.Labels, makeLabels(eventlog.SiteField, call.principal.Sites...))
 	}
-	page, _ := s.events.List(call, options)
-	return len(page.Events) > 0 && call.principal.HasSite(s.getEventSite(&page.Events[0]))
+	page, err := s.events.List(call, options)
+	return len(page.Events) > 0 && call.principal.HasSite(s.getEventSite(&page.Events[0])), err
 }

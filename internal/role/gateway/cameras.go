@@ -20,7 +20,8 @@ const logEndTimeout = 500 * time.Millisecond
 func (s *server) addCameraRoutes() {
 	addRoute(s, route{
 		id: "list_cameras", method: http.MethodGet, path: "/cameras", role: auth.RoleViewer,
-		summary: "List cameras with their live state, ordered by ID",
+		readsView: true,
+		summary:   "List cameras with their live state, ordered by ID",
 	}, s.listCameras)
 	addRoute(s, route{
 		id: "get_camera", method: http.MethodGet, path: "/cameras/{id}", role: auth.RoleViewer,

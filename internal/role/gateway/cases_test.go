@@ -74,3 +74,12 @@ func TestCaseHoldNamesEveryOmittedCameraAndCanBeRepeated(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, holds, 1)
 }
+
+func TestGapThatAnImportMayFillCanBeHeld(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	start := f.putCamera("a", "")
+	f.recordFrames("a", newOpaqueFrames(start.Add(2*time.Second), time.Second, 100), 25)
+	_, err := f.client.CreateHold(t.Context(), "a", api.HoldRequest{Start: start.Std(), End: start.Add(time.Second).Std()})
+	require.NoError(t, err)
+}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/cluster/viewcheck"
 	"github.com/faircam/faircam/internal/eventlog"
 	"github.com/faircam/faircam/internal/eventlog/feed"
 	eventpublisher "github.com/faircam/faircam/internal/eventlog/publisher"
@@ -20,6 +21,7 @@ type dependencies struct {
 	events    *eventlog.Client
 	publisher *eventpublisher.Publisher
 	feed      *feed.Feed
+	viewCheck *viewcheck.Checker
 }
 
 func connectDependencies(ctx context.Context, env *node.Env) (dependencies, error) {
@@ -34,8 +36,9 @@ func connectDependencies(ctx context.Context, env *node.Env) (dependencies, erro
 			Reader: videolog.NewReader(env.GetVideoEnvironment(), control), control: control, limiter: window.NewReadLimiter(),
 		},
 		events: eventlog.NewClient(env.Client, control), publisher: eventpublisher.New(env.GetEventEnvironment(), control),
-		feed: feed.New(env.GetEventEnvironment(), control),
+		feed: feed.New(env.GetEventEnvironment(), control), viewCheck: viewcheck.NewChecker(env.Client, control),
 	}
+	viewcheck.Serve(env.Server, control)
 	return connected, nil
 }
 

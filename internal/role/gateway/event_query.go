@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -62,6 +63,9 @@ func (s *server) parseEventQuery(call *request, eventType cluster.EventType, inp
 	if query.Cameras, err = s.findFilterCameras(call); err != nil {
 		return query, err
 	}
+	if err := s.checkEventsReachable(call, query.Interval); err != nil {
+		return query, err
+	}
 	switch {
 	case input.Site != "" && !call.principal.HasSite(input.Site):
 		query.Interval.End = query.Interval.Start
@@ -79,6 +83,22 @@ func (s *server) parseEventQuery(call *request, eventType cluster.EventType, inp
 			}))
 	}
 	return query, nil
+}
+
+// checkEventsReachable refuses the time since this gateway lost control, every capture node and half of the event group.
+// The rest of the cluster may have continued.
+func (s *server) checkEventsReachable(call *request, interval clock.Interval) error {
+	if s.control.IsConnected() {
+		return nil
+	}
+	lastContact := s.feed.GetLastContact()
+	if interval.End <= lastContact || s.env.Clock.Now().Sub(lastContact) < eventlog.StreamTimeout {
+		return nil
+	}
+	if err := s.events.ConfirmPair(call); err != nil {
+		return fmt.Errorf("this gateway reaches no control or capture node: use another gateway, or an earlier end: %w", err)
+	}
+	return nil
 }
 
 // addCamerasWithoutOrigin extends labels to the matching cameras' events from the first release, which have no Origin.
@@ -100,6 +120,11 @@ func readEventPage[Item any](ctx context.Context, s *server, call *request, quer
 	items, limit := []Item{}, query.Limit
 	var lastKey eventlog.Key
 	isReserved := false
+	defer func() {
+		if err == nil && !isReserved {
+			err = s.reserveShortList(call, len(items))
+		}
+	}()
 	// One more match shows that the next page is not empty.
 	for query.Limit = min(limit, unreservedItemCount) + 1; ; {
 		page, err := s.listEvents(ctx, query.ListOptions)

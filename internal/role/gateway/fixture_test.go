@@ -55,11 +55,12 @@ type fixture struct {
 }
 
 type testGateway struct {
-	t      testing.TB
-	server *server
-	url    string
-	client *apiclient.Client
-	stop   func()
+	t         testing.TB
+	server    *server
+	url       string
+	client    *apiclient.Client
+	stop      func()
+	partition *rpc.Partition
 }
 
 func getAdminToken() string {
@@ -151,12 +152,13 @@ func (f *fixture) startGateway(t testing.TB, name string, options ...func(*Confi
 	for _, option := range options {
 		option(&config)
 	}
-	services, err := connectDependencies(t.Context(), f.control.NewEnv(t, name, cluster.RoleGateway))
+	clusterEnv := f.control.NewEnv(t, name, cluster.RoleGateway)
+	services, err := connectDependencies(t.Context(), clusterEnv)
 	require.NoError(t, err)
 	t.Cleanup(services.close)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	gateway, env := &testGateway{t: t, url: "http://" + listener.Addr().String()},
+	gateway, env := &testGateway{t: t, url: "http://" + listener.Addr().String(), partition: clusterEnv.Partition},
 		nodetest.NewEnv(t, name, cluster.RoleGateway)
 	gateway.server, err = newServer(env, config, services)
 	require.NoError(t, err)

@@ -27,6 +27,7 @@ const (
 func (s *server) addHoldRoutes() {
 	addRoute(s, route{
 		id: "list_holds", method: http.MethodGet, path: "/holds", role: auth.RoleViewer,
+		readsView:        true,
 		servesRecordings: true,
 		summary:          "List holds, ordered by camera and start",
 	}, s.listHolds)
@@ -132,8 +133,12 @@ func (s *server) putUnlessHeld(call *request, hold cluster.Hold) (cluster.Hold, 
 	return hold, s.control.PutHold(call, call.camera.ID, hold)
 }
 
-// isCertainlyEmpty is false when in doubt, because refusing a hold can lose evidence.
+// isCertainlyEmpty is false when in doubt, because refusing a hold can lose evidence. A capture node may
+// still import video into any gap, so only the time before the admission and expired time count.
 func (s *server) isCertainlyEmpty(call *request, interval clock.Interval) bool {
+	if interval.End > max(s.control.GetSettings().GetLatestExpiryTime(), call.camera.AdmittedAt) {
+		return false
+	}
 	coverage, err := s.reader.ListRuns(call, call.camera.ID, interval)
 	isUnavailable := func(missing videolog.MissingRange) bool { return missing.Cause == cluster.CauseUnavailable }
 	return err == nil && len(coverage.Runs) == 0 && !slices.ContainsFunc(coverage.Missing, isUnavailable) &&

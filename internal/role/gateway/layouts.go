@@ -17,7 +17,8 @@ const maxLayoutCount = 40
 func (s *server) addLayoutRoutes() {
 	addRoute(s, route{
 		id: "list_layouts", method: http.MethodGet, path: "/session/layouts", role: auth.RoleViewer,
-		summary: "List the caller's saved layouts of the video wall",
+		readsView: true,
+		summary:   "List the caller's saved layouts of the video wall",
 	}, func(call *request, _ *noInput) (*jsonReply[api.Page[api.Layout]], error) {
 		layouts, _ := s.auth.GetLayouts(call.principal)
 		return replyWithPage(api.Page[auth.Layout]{Items: layouts},

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"net"
 	"net/http"
 	"sync"
@@ -9,7 +10,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
-const reservedSlotsPerClient = 8
+const (
+	reservedSlotsPerClient = 8
+	// mbpsPerSlot makes a video slot stand for at most 1 MB of the segments that responses keep in memory.
+	mbpsPerSlot = 8
+)
 
 // slotLimit bounds the concurrent streams of one kind. Past the limit it refuses instead of queueing.
 // The last quarter of the slots is for clients with few streams, so one client cannot take them all.
@@ -35,10 +40,15 @@ func newSlotLimit(registry prometheus.Registerer, kind string, limit int) *slotL
 		})}
 }
 
-// runInSlot calls serve while it holds a slot.
+func (r *request) getClientKey() clientKey { return clientKey{r.principal.Name, r.getClientAddress()} }
+
+// runInSlot calls serve while it holds a slot, or several for a recording with a high bitrate.
 func (l *slotLimit) runInSlot(call *request, serve func() error) error {
-	client := clientKey{call.principal.Name, call.getClientAddress()}
-	if !l.acquireSlot(client) {
+	client, count := call.getClientKey(), 1
+	if bitrate := call.camera.Spec.BitrateMbps; bitrate > mbpsPerSlot && call.route.servesRecordings {
+		count = int(math.Ceil(bitrate / mbpsPerSlot))
+	}
+	if !l.acquireSlots(client, count) {
 		problem := newProblem(http.StatusServiceUnavailable,
 			"this gateway serves at most %d %s streams, and three quarters of them to one client: close some, use another "+
 				"gateway or raise --max-%[2]s-streams",
@@ -46,7 +56,7 @@ func (l *slotLimit) runInSlot(call *request, serve func() error) error {
 		problem.Resource = l.kind + "_streams"
 		return problem
 	}
-	defer l.releaseSlot(client)
+	defer l.releaseSlots(client, count)
 	return serve()
 }
 
@@ -71,25 +81,30 @@ func (l *slotLimit) newConnectionHook() func(net.Conn, http.ConnState) {
 	}
 }
 
-func (l *slotLimit) acquireSlot(client clientKey) bool {
+func (l *slotLimit) acquireSlot(client clientKey) bool { return l.acquireSlots(client, 1) }
+
+func (l *slotLimit) releaseSlot(client clientKey) { l.releaseSlots(client, 1) }
+
+// acquireSlots needs only one free slot, so that a count above the limit can succeed.
+func (l *slotLimit) acquireSlots(client clientKey, count int) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.totalCount >= l.limit || l.totalCount >= l.limit*3/4 && l.clientCounts[client] >= reservedSlotsPerClient {
 		return false
 	}
-	l.totalCount++
-	l.clientCounts[client]++
-	l.gauge.Inc()
+	l.totalCount += count
+	l.clientCounts[client] += count
+	l.gauge.Add(float64(count))
 	return true
 }
 
-func (l *slotLimit) releaseSlot(client clientKey) {
+func (l *slotLimit) releaseSlots(client clientKey, count int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.totalCount--
-	l.clientCounts[client]--
+	l.totalCount -= count
+	l.clientCounts[client] -= count
 	if l.clientCounts[client] == 0 {
 		delete(l.clientCounts, client)
 	}
-	l.gauge.Dec()
+	l.gauge.Sub(float64(count))
 }

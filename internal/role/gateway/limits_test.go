@@ -2,12 +2,17 @@ package gateway
 
 import (
 	"fmt"
+	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/role/gateway/auth"
 )
 
 func TestOneClientCannotTakeEverySlot(t *testing.T) {
@@ -50,4 +55,47 @@ func TestRequestsAboveTheLimitAreRefusedUntilOneEnds(t *testing.T) {
 	for range 2 {
 		require.Equal(t, http.StatusOK, f.get("/cameras").status)
 	}
+}
+
+func TestOneClientsResponsesHaveBoundedMemory(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, func(config *Config) { config.MaxVideoStreams = 10 })
+	f.recordFrames("a", newOpaqueFrames(f.putCamera("a", ""), itemsPerListSlot*frameInterval, 10), 1)
+	call := &request{
+		route: &route{servesRecordings: true}, httpRequest: &http.Request{RemoteAddr: "127.0.0.1:1"},
+		principal: auth.Principal{Name: "token:bootstrap"},
+	}
+	for f.server.reserveShortList(call, unreservedItemCount) == nil {
+		require.LessOrEqual(t, call.listSlotCount*itemsPerListSlot, maxShortListItemCount)
+	}
+	require.Equal(t, http.StatusServiceUnavailable, f.get("/cameras/a/segments").status)
+	require.Equal(t, http.StatusOK, f.send(f.createToken("viewer").Token, http.MethodGet, "/cameras/a/segments", "").status)
+	f.server.releaseLists(call)
+	require.Equal(t, http.StatusOK, f.get("/cameras/a/segments").status)
+
+	call.camera.Spec.BitrateMbps = 10 * mbpsPerSlot
+	require.NoError(t, f.server.videoSlots.runInSlot(call, func() error {
+		require.Contains(t, f.get("/cameras/a/video.mp4").body, "video_streams")
+		return nil
+	}))
+}
+
+func TestIdleHTTP2ResponseOutlastsTheWriteTimeout(t *testing.T) {
+	t.Parallel()
+	const writeTimeout = time.Second
+	listener := httptest.NewUnstartedServer(http.HandlerFunc(func(output http.ResponseWriter, _ *http.Request) {
+		writer := newResponseWriter(output, writeTimeout)
+		_ = writer.FlushError()
+		time.Sleep(2 * writeTimeout)
+		_, _ = writer.Write([]byte("frame"))
+	}))
+	listener.EnableHTTP2 = true
+	listener.StartTLS()
+	defer listener.Close()
+	response, err := listener.Client().Get(listener.URL)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Equal(t, "frame", string(body))
 }

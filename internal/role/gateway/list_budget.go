@@ -12,6 +12,9 @@ const (
 	maxListedItemCount = 4 * api.MaxPageSize
 	// unreservedItemCount is the number of events or segments that a list reads before it needs a reservation.
 	unreservedItemCount = 1000
+	// maxShortListItemCount bounds the items of the replies without a reservation, which slow readers keep in memory.
+	maxShortListItemCount = 20 * api.MaxPageSize
+	itemsPerListSlot      = unreservedItemCount / reservedSlotsPerClient
 )
 
 // reserveListItems waits until itemCount more items fit in maxListedItemCount. They are released after the reply.
@@ -27,6 +30,24 @@ func (s *server) reserveListItems(call *request, itemCount int) error {
 func (s *server) releaseListItems(call *request, itemCount int) {
 	call.listedItemCount -= int64(itemCount)
 	s.listBudget.Release(int64(itemCount))
+}
+
+// reserveShortList accounts for a list that has been read without a reservation. It never waits.
+func (s *server) reserveShortList(call *request, itemCount int) error {
+	count := itemCount / itemsPerListSlot
+	if count > 0 && !s.listSlots.acquireSlots(call.getClientKey(), count) {
+		return newListBudgetProblem()
+	}
+	call.listSlotCount += count
+	return nil
+}
+
+// releaseLists ends the call's reservations.
+func (s *server) releaseLists(call *request) {
+	s.listBudget.Release(call.listedItemCount)
+	if call.listSlotCount > 0 {
+		s.listSlots.releaseSlots(call.getClientKey(), call.listSlotCount)
+	}
 }
 
 func newListBudgetProblem() error {

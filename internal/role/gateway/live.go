@@ -50,6 +50,8 @@ type liveViewer struct {
 	call        *request
 	closeViewer func()
 	checkedAt   time.Time
+	// earliestStart is when the camera entered the caller's sites, until a later keyframe has been found.
+	earliestStart clock.Time
 }
 
 // openLiveViewer takes an authorized call for a camera. The caller calls closeViewer.
@@ -61,11 +63,27 @@ func (s *server) openLiveViewer(call *request, streamName string, wakeup chan<- 
 	if err := call.checkLinkScope(clock.Interval{Start: s.env.Clock.Now(), End: clock.MaxTime}); err != nil {
 		return nil, err
 	}
+	if periods := call.listPermittedPeriods(); periods[len(periods)-1].Start > call.camera.AdmittedAt {
+		viewer.earliestStart = periods[len(periods)-1].Start
+	}
 	stream := captureapi.LiveStream{
 		Camera: call.camera.ID, IsSub: streamName == substreamName && call.camera.Spec.SubURL != "",
 	}
 	viewer.Viewer, viewer.closeViewer = s.relays.OpenViewer(stream, wakeup)
 	return viewer, nil
+}
+
+// PopFrame omits the retained GOP if that began in another site.
+func (v *liveViewer) PopFrame() (livefeed.Frame, bool) {
+	frame, found := v.Viewer.PopFrame()
+	for ; found && v.earliestStart != 0; frame, found = v.Viewer.PopFrame() {
+		if frame.Keyframe && frame.Time >= v.earliestStart {
+			v.earliestStart = 0
+			break
+		}
+		frame.Release()
+	}
+	return frame, found
 }
 
 // checkAccess fails once the credential is revoked, or the camera is removed or leaves the caller's sites.

@@ -21,7 +21,9 @@ func (s *server) addOutputRoutes() {
 	s.monitor.AddWarningSource(routes.service.ListWarnings)
 	s.backgroundTasks = append(s.backgroundTasks, routes.service.Run)
 	declare := func(id, method, path, summary string) route {
-		return route{id: id, method: method, path: path, summary: summary, role: auth.RoleAdmin, needsAllSites: true}
+		return route{
+			id: id, method: method, path: path, summary: summary, role: auth.RoleAdmin, needsAllSites: true, readsView: true,
+		}
 	}
 	addRoute(s, declare("list_outputs", http.MethodGet, "/outputs",
 		"List webhooks and MQTT brokers with the state of their deliveries"), routes.listOutputs)

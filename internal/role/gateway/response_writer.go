@@ -44,6 +44,7 @@ func (w *responseWriter) WriteHeader(status int) {
 
 func (w *responseWriter) Write(data []byte) (int, error) {
 	w.WriteHeader(http.StatusOK)
+	defer w.clearDeadline()
 	writtenSize := 0
 	for chunk := range slices.Chunk(data, writeChunkSize) {
 		w.extendDeadline()
@@ -61,6 +62,7 @@ func (w *responseWriter) Write(data []byte) (int, error) {
 func (w *responseWriter) FlushError() error {
 	w.WriteHeader(http.StatusOK)
 	w.extendDeadline()
+	defer w.clearDeadline()
 	err := w.controller.Flush()
 	w.failed = w.failed || err != nil
 	return err
@@ -69,3 +71,6 @@ func (w *responseWriter) FlushError() error {
 func (w *responseWriter) extendDeadline() {
 	_ = w.controller.SetWriteDeadline(time.Now().Add(w.writeTimeout)) // fails only on a closed connection
 }
+
+// clearDeadline is needed for HTTP/2, which resets a stream at its deadline even if no write is waiting.
+func (w *responseWriter) clearDeadline() { _ = w.controller.SetWriteDeadline(time.Time{}) }

@@ -16,7 +16,8 @@ import (
 func (s *server) addRetentionRoutes() {
 	addRoute(s, route{
 		id: "get_retention", method: http.MethodGet, path: "/retention", role: auth.RoleViewer,
-		summary: "Get the retention, the expiry time and what waits for a confirmation",
+		readsView: true,
+		summary:   "Get the retention, the expiry time and what waits for a confirmation",
 	}, func(call *request, _ *noInput) (*jsonReply[api.Retention], error) { return s.replyWithRetention(call) })
 	addRoute(s, route{
 		id: "set_retention", method: http.MethodPut, path: "/retention", role: auth.RoleAdmin, needsAllSites: true,
@@ -28,7 +29,8 @@ func (s *server) addRetentionRoutes() {
 	}, s.confirmClock)
 	addRoute(s, route{
 		id: "list_losses", method: http.MethodGet, path: "/losses", role: auth.RoleViewer,
-		summary: "List video that was lost while held or unexpired, ordered by camera and start",
+		readsView: true,
+		summary:   "List video that was lost while held or unexpired, ordered by camera and start",
 	}, s.listLosses)
 	addRoute(s, route{
 		id: "acknowledge_losses", method: http.MethodPost, path: "/losses/acknowledge", role: auth.RoleAdmin,

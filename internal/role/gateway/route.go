@@ -43,6 +43,8 @@ type route struct {
 	// servesRecordings also admits the callers who have a former site of the camera. The handler returns only what was
 	// recorded in their sites: see request.limitToSites.
 	servesRecordings bool
+	// readsView means that the reply is from the view of the control state: see server.checkView.
+	readsView bool
 	// acceptsLink lets a signed link authenticate. The handler calls request.checkLinkScope.
 	acceptsLink bool
 	// auditsView logs a GET. The other methods are always logged.
@@ -79,6 +81,8 @@ type request struct {
 	hasCredential bool
 	// listedItemCount is the call's share of server.listBudget.
 	listedItemCount int64
+	// listSlotCount is its share of server.listSlots.
+	listSlotCount int
 }
 
 type requestKey struct{}
@@ -184,7 +188,7 @@ func (s *server) serveRoute(declaration *route, ctx huma.Context, next func(huma
 			return
 		}
 	}
-	defer func() { s.listBudget.Release(call.listedItemCount) }()
+	defer s.releaseLists(call)
 	s.bodySlots.runInSlot(call, func() { next(huma.WithValue(ctx, requestKey{}, call)) })
 }
 

@@ -57,6 +57,8 @@ func (s *server) listSegments(call *request, input *cameraListInput) (*jsonReply
 		}
 		segments, next, err = s.library.ListSegments(call, call.camera.ID, interval, input.Limit)
 		s.releaseListItems(call, input.Limit-len(segments))
+	} else if err == nil {
+		err = s.reserveShortList(call, len(segments))
 	}
 	if err != nil {
 		return nil, err

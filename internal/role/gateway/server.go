@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"github.com/faircam/faircam/internal/api"
@@ -26,9 +27,8 @@ import (
 )
 
 const (
-	openAPIPath           = "/openapi"
-	bearerSchemeName      = "bearer"
-	maxViewSyncsPerSecond = 20
+	openAPIPath      = "/openapi"
+	bearerSchemeName = "bearer"
 )
 
 // routeGroups lists the functions that register routes. Each has a file of its own.
@@ -92,8 +92,10 @@ type server struct {
 	requestSlots    *slotLimit
 	videoSlots      *slotLimit
 	eventSlots      *slotLimit
+	listSlots       *slotLimit
 	sendWindow      *window.Sender
 	viewSyncLimiter *rate.Limiter
+	viewSyncs       singleflight.Group
 	bodySlots       bodySlots
 	listBudget      *semaphore.Weighted
 	// gapEventBudget bounds the runs whose gap events are in memory. It is separate from listBudget, because a timeline
@@ -124,6 +126,7 @@ func newServer(env *node.Env, config Config, services dependencies) (*server, er
 		requestSlots:    newSlotLimit(env.Metrics, "request", config.APIMaxConnections),
 		videoSlots:      newSlotLimit(env.Metrics, "video", config.MaxVideoStreams),
 		eventSlots:      newSlotLimit(env.Metrics, "event", config.MaxEventStreams),
+		listSlots:       newSlotLimit(env.Metrics, "list", maxShortListItemCount/itemsPerListSlot),
 		sendWindow:      window.NewSender(),
 		viewSyncLimiter: rate.NewLimiter(maxViewSyncsPerSecond, maxViewSyncsPerSecond),
 		bodySlots:       newBodySlots(),
@@ -136,7 +139,8 @@ func newServer(env *node.Env, config Config, services dependencies) (*server, er
 	}
 	s.servedVersions, _ = lru.New[versionKey, string](servedVersionCount) // fails only for a size below 1
 	s.monitor = monitor.NewCluster(services.control, env.Clock, s.broadcastHealth)
-	s.backgroundTasks = append(s.backgroundTasks, s.monitor.Run, s.auditRetentionFlags)
+	s.backgroundTasks = append(s.backgroundTasks, s.monitor.Run, s.auditRetentionFlags, s.viewCheck.Run,
+		func(ctx context.Context) { s.cameras.AnnounceUnrecorded(ctx, s.broadcastHealth) })
 	env.Metrics.MustRegister(monitor.NewCollector(s.monitor, s.cameras))
 	s.api = humago.NewWithPrefix(s.mux, api.BasePath, newAPIConfig())
 	for _, addRoutes := range routeGroups {

@@ -35,7 +35,7 @@ type signInInput struct {
 func (s *server) signIn(call *request, input *signInInput) (_ *jsonReply[api.Session], err error) {
 	switch body := input.Body; {
 	case body.Token != "":
-		call.principal, err = s.authenticateToken(call, body.Token)
+		call.principal, err = s.authenticateToken(body.Token)
 	case body.Username == "":
 		return nil, newFieldProblem("body.username", "", "send username and password, or token")
 	default:

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/eventlog"
 	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/media/livefeed"
 )
 
 func TestAccessFollowsTheSiteAtTheTimeOfRecording(t *testing.T) {
@@ -170,5 +172,28 @@ func TestExportEndsWhenAnyOfItsSitesIsRemoved(t *testing.T) {
 		putUser("east")
 		_, err = io.Copy(io.Discard, response.Body)
 		require.ErrorIs(t, err, io.ErrUnexpectedEOF, path)
+	}
+}
+
+func TestLiveViewStartsAtAKeyframeOfTheCallersSite(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	admittedAt, movedAt := f.moveCamera()
+	httpRequest := httptest.NewRequest(http.MethodGet, "/", nil)
+	httpRequest.Header.Set("Authorization", "Bearer "+f.createToken("viewer", "west").Token)
+	call, err := f.server.authorizeLiveView(httpRequest, "a")
+	require.NoError(t, err)
+	viewer, err := f.server.openLiveViewer(call, "main", nil)
+	require.NoError(t, err)
+	defer viewer.closeViewer()
+	var source livefeed.Feed
+	defer source.Reset()
+	viewer.Viewer = source.OpenViewer(nil)
+	defer viewer.Close()
+	for _, frame := range []media.Frame{{Time: admittedAt, Keyframe: true}, {Time: movedAt}, {Time: movedAt + 1, Keyframe: true}} {
+		frame.Data = []byte{1}
+		source.Offer(frame)
+		_, found := viewer.PopFrame()
+		require.Equal(t, frame.Time > movedAt, found)
 	}
 }

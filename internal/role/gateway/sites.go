@@ -17,7 +17,8 @@ import (
 func (s *server) addSiteRoutes() {
 	addRoute(s, route{
 		id: "list_sites", method: http.MethodGet, path: "/sites", role: auth.RoleViewer,
-		summary: "List the sites that have cameras or a time zone, ordered by name",
+		readsView: true,
+		summary:   "List the sites that have cameras or a time zone, ordered by name",
 	}, s.listSites)
 	addRoute(s, route{
 		id: "put_site", method: http.MethodPut, path: "/sites/{name}", role: auth.RoleAdmin, needsAllSites: true,

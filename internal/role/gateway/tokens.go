@@ -13,7 +13,8 @@ import (
 func (s *server) addTokenRoutes() {
 	addRoute(s, route{
 		id: "list_tokens", method: http.MethodGet, path: "/tokens", role: auth.RoleAdmin, needsAllSites: true,
-		summary: "List API tokens without their secrets",
+		readsView: true,
+		summary:   "List API tokens without their secrets",
 	}, s.listTokens)
 	addRoute(s, route{
 		id: "create_token", method: http.MethodPost, path: "/tokens", role: auth.RoleAdmin, needsAllSites: true,

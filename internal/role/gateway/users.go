@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -23,11 +24,13 @@ var userNamePattern = regexp.MustCompile(`^[\pL\pN][\pL\pN._@+-]{0,63}$`)
 func (s *server) addUserRoutes() {
 	addRoute(s, route{
 		id: "list_users", method: http.MethodGet, path: "/users", role: auth.RoleAdmin, needsAllSites: true,
-		summary: "List users, ordered by name",
+		readsView: true,
+		summary:   "List users, ordered by name",
 	}, s.listUsers)
 	addRoute(s, route{
 		id: "get_user", method: http.MethodGet, path: "/users/{name}", role: auth.RoleAdmin, needsAllSites: true,
-		summary: "Get a user with its ETag",
+		readsView: true,
+		summary:   "Get a user with its ETag",
 	}, s.getUser)
 	addRoute(s, route{
 		id: "put_user", method: http.MethodPut, path: "/users/{name}", role: auth.RoleAdmin, needsAllSites: true,
@@ -55,11 +58,11 @@ func (s *server) listUsers(call *request, input *PageQuery) (*jsonReply[api.Page
 	return replyWithPage(page, s.convertUser)
 }
 
-func (s *server) getUser(call *request, input *UserPath) (*taggedReply[api.User], error) {
-	s.syncView(call)
+func (s *server) getUser(_ *request, input *UserPath) (*taggedReply[api.User], error) {
+	syncError := s.syncView()
 	user, err := s.auth.GetUser(normalizeUserName(input.Name))
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(syncError, err)
 	}
 	return s.replyWithUser(user)
 }

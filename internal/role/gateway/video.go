@@ -65,6 +65,12 @@ func (s *server) parseVideoInterval(call *request, query RangeQuery) (clock.Inte
 	if interval.Start == interval.End {
 		return interval, nil
 	}
+	if link := call.link; link != nil && interval.Start < link.Interval.Start && link.Interval.End != clock.MaxTime {
+		// The link's first keyframe was unknown if it was created before that was acknowledged.
+		if link.Interval.Start, err = s.library.FindPlaylistStart(call, call.camera.ID, link.Interval.Start); err != nil {
+			return interval, err
+		}
+	}
 	return interval, call.checkLinkScope(interval)
 }
 

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -227,4 +228,15 @@ func TestPlaybackDoesNotWaitForAnOfflineCamera(t *testing.T) {
 	defer cancel()
 	f.server.waitForRecorded(ctx, "a", clock.Interval{Start: start, End: f.getTime().Add(time.Hour)})
 	require.NoError(t, ctx.Err())
+}
+
+func TestLinkThatPrecedesItsVideoPlays(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	start := f.putCamera("a", "")
+	link := f.createIntervalLink(start, 1500*time.Millisecond, 3*time.Second)
+	f.advanceClock(time.Minute)
+	f.recordFrames("a", newOpaqueFrames(start, 3*time.Second, 100), 25)
+	uri := regexp.MustCompile(`hls/segment\S+`).FindString(f.getLink(link.HLSURL).body)
+	require.Equal(t, http.StatusOK, f.getLink("/cameras/a/"+uri).status)
 }

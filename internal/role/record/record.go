@@ -18,6 +18,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/cluster/viewcheck"
 	eventstore "github.com/faircam/faircam/internal/eventlog/store"
 	"github.com/faircam/faircam/internal/role/record/repair"
 	"github.com/faircam/faircam/internal/role/record/retention"
@@ -100,6 +101,7 @@ func (r *role) serve(ctx context.Context, control *controlclient.Client) error {
 		MaxSnapshotBytes: min(summarizeDisks(r.store.GetStatus()).CapacityBytes/100, maxSnapshotBytes),
 	})
 	defer r.closeWithTimeout("event store", events)
+	viewcheck.Serve(r.env.Server, control)
 	replica := videolog.NewReplica(r.env.GetVideoEnvironment(), control, r.store)
 	repairer := repair.New(r.env.Server, repair.Config{
 		Name: r.env.Config.Name, Control: control, Store: r.store, Client: r.env.Client, Cipher: r.env.Cipher,

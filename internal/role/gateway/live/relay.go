@@ -4,11 +4,9 @@ package live
 
 import (
 	"context"
-	"hash/crc32"
 	"sync"
 	"time"
 
-	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster/captureapi"
 	"github.com/faircam/faircam/internal/cluster/rpc"
@@ -64,10 +62,10 @@ func (r *Relays) OpenViewer(stream captureapi.LiveStream, wakeup chan<- struct{}
 
 func (r *Relays) runRelay(ctx context.Context, stream captureapi.LiveStream, feed *livefeed.Feed) {
 	defer feed.Reset()
-	var latestTime, keyframeTime clock.Time
-	var keyframeChecksum uint32
+	var splice splicer
 	for isRunning := true; isRunning; isRunning = concurrency.Sleep(ctx, ownerCheckInterval) {
-		address, needsKeyframe := r.getOwnerAddress(stream.Camera), true
+		splice.startConnection()
+		address := r.getOwnerAddress(stream.Camera)
 		ownerContext, cancel := context.WithCancel(ctx)
 		go func() {
 			defer cancel()
@@ -79,19 +77,7 @@ func (r *Relays) runRelay(ctx context.Context, stream captureapi.LiveStream, fee
 		}()
 		// Viewers notice a failure as silence.
 		_ = captureapi.ReceiveLive(ownerContext, r.client, address, stream, func(frame media.Frame) {
-			isRepeated := frame.Time <= latestTime
-			if frame.Keyframe {
-				// A new owner starts with its latest keyframe, to which it can give a later time than the previous owner did.
-				checksum := crc32.ChecksumIEEE(frame.Data)
-				isRepeated = isRepeated || needsKeyframe && checksum == keyframeChecksum &&
-					frame.Time.Sub(keyframeTime) < livefeed.MaxSilence
-				if !isRepeated {
-					keyframeTime, keyframeChecksum = frame.Time, checksum
-				}
-			}
-			needsKeyframe = isRepeated || needsKeyframe && !frame.Keyframe
-			if !needsKeyframe {
-				latestTime = frame.Time
+			if splice.acceptFrame(&frame) {
 				feed.Offer(frame)
 			}
 		})

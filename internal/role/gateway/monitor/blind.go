@@ -66,7 +66,7 @@ func (t *blindTracker) update(nodes []controlclient.NodeStatus, getCamera func(s
 	t.cameras = current
 	for len(t.pending) > 0 && now.Std().Sub(t.pending[0].Time).Abs() >= groupingDelay {
 		if len(t.pending[0].Cameras) > 0 {
-			due = append(due, describeGroup(t.pending[0]))
+			due = append(due, describeGroup(t.pending[0], "blind: "+cluster.BlindCause(t.pending[0].Cause).GetMessage()))
 		}
 		t.pending = t.pending[1:]
 	}
@@ -92,13 +92,13 @@ func (t *blindTracker) addChange(id string, camera blindCamera, hasEnded bool, n
 	}
 }
 
-func describeGroup(group api.Health) api.Health {
+func describeGroup(group api.Health, condition string) api.Health {
 	slices.Sort(group.Cameras)
 	subject := fmt.Sprintf("%d cameras of site %q are", len(group.Cameras), group.Site)
 	if len(group.Cameras) == 1 {
 		group.Camera, subject = group.Cameras[0], fmt.Sprintf("camera %s is", group.Cameras[0])
 	}
-	group.Message = fmt.Sprintf("%s blind: %s", subject, cluster.BlindCause(group.Cause).GetMessage())
+	group.Message = subject + " " + condition
 	if group.Healthy {
 		group.Message = "ended: " + group.Message
 	}

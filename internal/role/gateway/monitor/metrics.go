@@ -65,10 +65,12 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	for _, cause := range []cluster.GapCause{cluster.CauseDiskFull, cluster.CauseDataLost} {
 		addGauge(lossMetric, status.Storage.UnacknowledgedLossSeconds[string(cause)], string(cause))
 	}
+	coverage := c.cameras.getClusterCoverage()
+	AddCoverage(&status, coverage)
 	for _, problem := range status.Problems {
 		addGauge(problemMetric, 1, problem.Kind, problem.Node, strconv.FormatBool(problem.Notice))
 	}
-	for _, site := range c.cameras.getClusterCoverage().Sites {
+	for _, site := range coverage.Sites {
 		addGauge(camerasMetric, float64(site.Total), site.Site)
 		addGauge(notRecordingMetric, float64(site.Total-site.Recording), site.Site)
 		addGauge(notAnalyzedMetric, float64(site.Analyzable-site.Analyzed), site.Site)

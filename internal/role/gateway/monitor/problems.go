@@ -93,7 +93,7 @@ func reconcileProblems(previous, current []api.Health, now time.Time) []api.Heal
 // longer than a failover takes.
 func AddCoverage(status *api.Status, coverage api.Coverage) {
 	status.Cameras = coverage.Cameras
-	problem, count := api.Health{Time: status.Time, Kind: "cameras_not_recording"}, 0
+	problem, count := api.Health{Time: status.Time, Kind: kindNotRecording}, 0
 	for _, group := range coverage.Groups {
 		if group.Kind == api.NotRecording && (group.Since == nil || status.Time.Sub(*group.Since) > maxFailoverDuration) {
 			count += len(group.Cameras)

@@ -358,3 +358,18 @@ func TestAlertThatTheBrokerDeniesIsDeliveredOnceItIsAllowed(t *testing.T) {
 		return strings.Contains(readStatus(), `"online":false`)
 	})
 }
+
+//nolint:misspell // The broker's name has a double t.
+func TestBrokerWithoutRetainedMessagesGetsAlerts(t *testing.T) {
+	t.Parallel()
+	started, admin := clitest.StartCluster(t, launcher.Options{})
+	address, err := started.ReserveAddress("broker")
+	require.NoError(t, err)
+	host, port, _ := net.SplitHostPort(address)
+	admin.WriteFile("broker.conf",
+		fmt.Sprintf("allow_anonymous true\nretain_available false\nuser root\nlistener %s %s\n", port, host))
+	startProgram(t, admin.Directory, "mosquitto", "-c", "broker.conf")
+	admin.Run("output", "add", "bus", "mqtt://"+address)
+	admin.AddCameras("Harbor")
+	clitest.WaitUntil(t, "an alert is delivered", func() bool { return getOutput(admin, "bus").DeliveredCount > 0 })
+}

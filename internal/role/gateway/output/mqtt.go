@@ -114,7 +114,12 @@ func (b *brokerSender) openConnection() (brokerConnection, error) {
 	}
 	ctx, cancel := context.WithTimeout(b.lifetime, attemptTimeout)
 	defer cancel()
-	connection, err := connectVersion5(ctx, b.options)
+	options := b.options
+	connection, err := connectVersion5(ctx, options)
+	if errors.Is(err, errRetainUnsupported) {
+		options.omitsRetain = true
+		connection, err = connectVersion5(ctx, options)
+	}
 	if errors.Is(err, errUnsupportedVersion) {
 		connection, err = connectVersion311(ctx, b.options)
 	}
@@ -122,8 +127,10 @@ func (b *brokerSender) openConnection() (brokerConnection, error) {
 		return nil, err
 	}
 	if b.options.will != nil {
+		status := b.buildStatus(true)
+		status.isRetained = !options.omitsRetain
 		// An access list that allows only the events' topics must not stop them.
-		if err = connection.publish(ctx, b.buildStatus(true)); errors.Is(err, errDenied) {
+		if err = connection.publish(ctx, status); errors.Is(err, errDenied) {
 			err = nil
 		}
 	}

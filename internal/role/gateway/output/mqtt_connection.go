@@ -29,6 +29,7 @@ const (
 var (
 	defaultBrokerPorts    = map[string]string{"mqtt": "1883", "mqtts": "8883"}
 	errUnsupportedVersion = errors.New("the broker does not support MQTT 5")
+	errRetainUnsupported  = errors.New("the broker does not support retained messages")
 	// errDenied is the broker's refusal of one message, after which the connection still works.
 	errDenied = errors.New("the broker denied the message")
 )
@@ -40,10 +41,11 @@ type publication struct {
 }
 
 type connectOptions struct {
-	spec     api.OutputSpec
-	target   *url.URL
-	clientID string
-	will     *publication // nil for none
+	spec        api.OutputSpec
+	target      *url.URL
+	clientID    string
+	will        *publication // nil for none
+	omitsRetain bool
 }
 
 // brokerConnection is one MQTT session. It is safe for concurrent use.
@@ -92,7 +94,9 @@ func connectVersion5(ctx context.Context, options connectOptions) (brokerConnect
 		Password: []byte(getPassword(options.spec)), PasswordFlag: options.spec.Password != nil,
 	}
 	if will := options.will; will != nil {
-		request.WillMessage = &paho.WillMessage{Topic: will.topic, Payload: will.payload, Retain: true, QoS: qosAtLeastOnce}
+		request.WillMessage = &paho.WillMessage{
+			Topic: will.topic, Payload: will.payload, Retain: !options.omitsRetain, QoS: qosAtLeastOnce,
+		}
 	}
 	client := paho.NewClient(paho.ClientConfig{Conn: packets.NewThreadSafeConn(socket), PacketTimeout: attemptTimeout})
 	reply, err := client.Connect(ctx, request)
@@ -107,6 +111,8 @@ func connectVersion5(ctx context.Context, options connectOptions) (brokerConnect
 	case reply == nil, reply.ReasonCode == unacceptableVersion311,
 		reply.ReasonCode == packets.ConnackUnsupportedProtocolVersion:
 		return nil, errUnsupportedVersion
+	case reply.ReasonCode == packets.ConnackRetainNotSupported:
+		return nil, errRetainUnsupported
 	default:
 		return nil, fmt.Errorf("the broker refused the connection: %s",
 			(&packets.Connack{ReasonCode: reply.ReasonCode}).Reason())

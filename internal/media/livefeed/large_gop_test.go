@@ -1,0 +1,25 @@
+package livefeed
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/testutil/clocktest"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
+)
+
+func TestViewerThatJoinsALargeGOPGetsNewFrames(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		feed := &Feed{}
+		defer feed.Reset()
+		offerFrame(feed, 0, 100)
+		feed.Offer(media.Frame{Time: 1, Data: make([]byte, maxGOPSize+1)})
+		viewer := feed.OpenViewer(nil)
+		defer viewer.Close()
+		require.NotEmpty(t, popIndexes(viewer, 2))
+		offerFrame(feed, 2, 100)
+		knownbug.ExpectFailure(t, "live-large-gop", func(t knownbug.T) { require.Equal(t, []int{2}, popIndexes(viewer, 1)) })
+	})
+}

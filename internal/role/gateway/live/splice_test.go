@@ -1,0 +1,35 @@
+package live
+
+import (
+	"testing"
+	"time"
+	"unicode"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/media"
+)
+
+func TestNewOwnerContinuesAfterTheLastRelayedFrame(t *testing.T) {
+	// A capital letter is a keyframe. The first owner has sent Abc.
+	for second, expected := range map[string]string{"AbcdeFg": "AbcdeFg", "AbdeFg": "AbcFg", "AFg": "AbcFg"} {
+		for _, offset := range []time.Duration{-time.Second, 0, time.Second} {
+			var splice splicer
+			var times []clock.Time
+			passed := ""
+			for index, frames := range []string{"Abc", second} {
+				splice.startConnection()
+				for _, letter := range frames {
+					frame := media.Frame{Keyframe: unicode.IsUpper(letter), Data: []byte{byte(letter)}}
+					frame.Time = clock.Time(time.Duration(unicode.ToLower(letter))*time.Second/2 + time.Duration(index)*offset)
+					if splice.acceptFrame(&frame) {
+						passed, times = passed+string(letter), append(times, frame.Time)
+					}
+				}
+			}
+			require.Equal(t, expected, passed)
+			require.IsIncreasing(t, times)
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package monitor
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/base/concurrency"
+)
+
+const (
+	kindNotRecording = "cameras_not_recording"
+	// coveragePollInterval is longer than pollInterval, because each poll reads the status of every camera.
+	coveragePollInterval = maxFailoverDuration / 2
+)
+
+type siteCamera struct{ site, id string }
+
+// unrecordedTracker turns successive coverages into health events, one for the changes of each site.
+type unrecordedTracker struct {
+	firstSeen map[siteCamera]time.Time
+	announced map[siteCamera]bool
+}
+
+// AnnounceUnrecorded calls onHealth when cameras have not been recorded for longer than a failover takes, and when that
+// ends, until ctx ends.
+func (c *Cameras) AnnounceUnrecorded(ctx context.Context, onHealth func(api.Health)) {
+	var tracker unrecordedTracker
+	for concurrency.Sleep(ctx, coveragePollInterval) {
+		for _, change := range tracker.update(c.getClusterCoverage()) {
+			onHealth(change)
+		}
+	}
+}
+
+func (t *unrecordedTracker) update(coverage api.Coverage) []api.Health {
+	previous := *t
+	t.firstSeen, t.announced = map[siteCamera]time.Time{}, map[siteCamera]bool{}
+	for _, group := range coverage.Groups {
+		if group.Kind != api.NotRecording {
+			continue
+		}
+		for _, id := range group.Cameras {
+			camera := siteCamera{group.Site, id}
+			t.firstSeen[camera] = cmp.Or(previous.firstSeen[camera], coverage.Time)
+			if previous.announced[camera] || coverage.Time.Sub(t.firstSeen[camera]) >= maxFailoverDuration {
+				t.announced[camera] = true
+			}
+		}
+	}
+	return append(describeDifference(previous.announced, t.announced, api.Health{Time: coverage.Time, Healthy: true}),
+		describeDifference(t.announced, previous.announced, api.Health{Time: coverage.Time})...)
+}
+
+// describeDifference returns a copy of template for each site that has cameras which are not in excluded.
+func describeDifference(cameras, excluded map[siteCamera]bool, template api.Health) (changes []api.Health) {
+	idsBySite := map[string][]string{}
+	for camera := range cameras {
+		if !excluded[camera] {
+			idsBySite[camera.site] = append(idsBySite[camera.site], camera.id)
+		}
+	}
+	for _, site := range slices.Sorted(maps.Keys(idsBySite)) {
+		template.Kind, template.Site, template.Cameras = kindNotRecording, site, idsBySite[site]
+		changes = append(changes, describeGroup(template, "not recorded: see `faircam camera list --failing`"))
+	}
+	return changes
+}

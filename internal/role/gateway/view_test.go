@@ -1,0 +1,63 @@
+package gateway
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/cluster/rpc"
+)
+
+func (g *testGateway) blockTraffic(peers ...string) {
+	g.partition.SetRules(rpc.PartitionRules{BlockFrom: peers, BlockTo: peers})
+}
+
+func (g *testGateway) waitForStatus(path string, expected int) {
+	g.t.Helper()
+	waitUntil(g.t, path+" has status "+http.StatusText(expected), func() bool { return g.get(path).status == expected })
+}
+
+func TestGatewayWithoutControlDeniesNothingThatItCannotKnow(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.putCamera("old", "")
+	isolated := f.startGateway(t, "gateway-1")
+	isolated.blockTraffic("control-0")
+	f.putCamera("new", "")
+	for _, path := range []string{"/cameras", "/holds", "/tokens", "/cameras/new/segments", "/users/nobody"} {
+		isolated.waitForStatus(path, http.StatusServiceUnavailable)
+	}
+	isolated.waitForStatus("/cameras/old/segments", http.StatusOK)
+	f.control.Connect(t, "record-3", cluster.RoleRecord, controlclient.Options{})
+	isolated.waitForStatus("/cameras/old/segments", http.StatusServiceUnavailable)
+	isolated.blockTraffic()
+	isolated.waitForStatus("/cameras", http.StatusOK)
+}
+
+func TestAbsenceIsConfirmedAboveTheSyncRate(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	const count = 3 * maxViewSyncsPerSecond
+	require.Equal(t, slices.Repeat([]int{http.StatusNotFound}, count),
+		sendConcurrently(count, func(int) testResponse { return f.get("/cameras/unknown") }))
+}
+
+func TestGatewayThatIsCutOffWithOneOfTwoMembersListsNoNewEvents(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	require.NoError(t, f.control.Admin.Decommission(t.Context(), "record-2"))
+	waitUntil(t, "the group has two members", func() bool {
+		group := f.server.control.GetEventGroup()
+		return len(group.Current.Members) == 2 && group.Previous == nil && f.server.feed.GetLastContact() != 0
+	})
+	earlier := f.server.feed.GetLastContact().Add(-time.Second)
+	f.blockTraffic("control-0", "capture-0", "record-1")
+	defer f.blockTraffic()
+	f.waitForStatus("/alerts", http.StatusServiceUnavailable)
+	f.waitForStatus("/alerts?end="+earlier.String(), http.StatusOK)
+}
