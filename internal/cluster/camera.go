@@ -77,6 +77,9 @@ type Camera struct {
 	ID       string     `cbor:"ID"`
 	Spec     CameraSpec `cbor:"Spec"`
 	Revision int64      `cbor:"Revision"` // increases with every change
+	// DeclaredRevision is that of an admin's latest change of Spec, RemovedAt or DisarmedUntil. Unlike Revision, a restore
+	// keeps it. A node before FormatVersion2 drops it, so use GetDeclaredRevision.
+	DeclaredRevision int64 `cbor:"DeclaredRevision,omitempty"`
 	// AdmittedAt is the first admission. RemovedAt is non-zero while the camera is removed, and
 	// Removals lists the earlier intervals in which it was.
 	AdmittedAt clock.Time       `cbor:"AdmittedAt"`

@@ -51,6 +51,8 @@ type Node struct {
 	// DeclaredDeadSince is the DownSince of the outage during which an admin decommissioned the node.
 	DeclaredDeadSince clock.Time `cbor:"DeclaredDeadSince,omitempty"`
 	Revision          int64      `cbor:"Revision"` // increases with every change
+	// StateRevision is to State what Camera.DeclaredRevision is to a camera. Use GetStateRevision.
+	StateRevision int64 `cbor:"StateRevision,omitempty"`
 }
 
 // IsAvailable reports whether the node is up and takes new work.

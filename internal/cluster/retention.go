@@ -31,6 +31,13 @@ type Settings struct {
 	FlagChange RetentionFlagChange `cbor:"FlagChange,omitzero"`
 	// AreCredentialsSuspended is true while a restored state may lack revocations. Gateways then refuse every caller.
 	AreCredentialsSuspended bool `cbor:"AreCredentialsSuspended,omitempty"`
+	// RecordNodeCount is the number of record nodes that are not leaving. It tells a restore how many to wait for. It is
+	// zero before FormatVersion2.
+	RecordNodeCount int `cbor:"RecordNodeCount,omitempty"`
+	// Generation is the Number of the leader's ControlGeneration. It is zero before FormatVersion2.
+	Generation int64 `cbor:"Generation,omitempty"`
+	// RetentionRevision is when an admin last set Retention, or zero. A node before FormatVersion2 drops it.
+	RetentionRevision int64 `cbor:"RetentionRevision,omitempty"`
 }
 
 // GetLatestExpiryTime returns the time up to which control has ever allowed video to be deleted.

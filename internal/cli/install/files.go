@@ -19,6 +19,8 @@ import (
 const (
 	serviceUser = "faircam"
 	caFileName  = "ca.pem"
+	// The service's user must enter the directories that root creates. Files with secrets set their own mode.
+	installUmask = 0o022
 )
 
 // account is the owner of a node's files.
@@ -52,21 +54,33 @@ func runProgram(ctx context.Context, name string, arguments ...string) error {
 	return nil
 }
 
-// installNodes writes the files of the machine's roles.
-func (o *MachineOptions) installNodes(ctx context.Context, membership enrollment.Membership) error {
-	root := membership.Credentials[o.roles[0]].RootCertificate
+// checkCluster refuses an installation whose root certificate is not root.
+func (o *MachineOptions) checkCluster(root string) error {
 	if installed, err := os.ReadFile(o.getPath(caFileName)); err == nil && string(installed) != root &&
 		len(o.listRoles()) > 0 {
 		return fmt.Errorf("%s belongs to another cluster: stop its nodes and move their configuration and data away, or "+
 			"give another --directory", o.getPath(""))
 	}
-	// The service's user must enter the directories that root creates. Files with secrets set their own mode.
-	defer syscall.Umask(syscall.Umask(0o022))
+	return nil
+}
+
+func (l Layout) createDirectories() error {
+	defer syscall.Umask(syscall.Umask(installUmask))
+	return errors.Join(os.MkdirAll(l.getPath(""), 0o755), os.MkdirAll(l.getDataRoot(), 0o755))
+}
+
+// installNodes writes the files of the machine's roles.
+func (o *MachineOptions) installNodes(ctx context.Context, membership enrollment.Membership) error {
+	root := membership.Credentials[o.roles[0]].RootCertificate
+	if err := o.checkCluster(root); err != nil {
+		return err
+	}
+	defer syscall.Umask(syscall.Umask(installUmask))
 	owner, err := o.getAccount(ctx)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(os.MkdirAll(o.getPath(""), 0o755), os.MkdirAll(o.getDataRoot(), 0o755)); err != nil {
+	if err := o.createDirectories(); err != nil {
 		return err
 	}
 	if err := renameio.WriteFile(o.getPath(caFileName), []byte(root), 0o644); err != nil {
@@ -104,11 +118,21 @@ func (o *MachineOptions) writeNodeFiles(role cluster.Role, membership enrollment
 		if err != nil {
 			return err
 		}
-		return writeConfigFile(configPath, content, owner)
+		installed, _ := loadNodeConfig(configPath) // replaceValues has read it
+		return errors.Join(o.createNodeDirectories(owner, installed.getValue("data-dir")),
+			writeConfigFile(configPath, content, owner))
 	}
 	config := o.buildConfig(role, membership)
 	disks, _ := config["disk"].([]string)
-	for _, directory := range append([]string{config.getValue("data-dir")}, disks...) {
+	content, err := config.encode()
+	if err = errors.Join(err, o.createNodeDirectories(owner, config.getValue("data-dir"), disks...)); err != nil {
+		return err
+	}
+	return writeConfigFile(configPath, content, owner)
+}
+
+func (o *MachineOptions) createNodeDirectories(owner account, dataDirectory string, disks ...string) error {
+	for _, directory := range append([]string{dataDirectory}, disks...) {
 		if err := os.MkdirAll(directory, 0o755); err != nil {
 			return err
 		}
@@ -118,11 +142,7 @@ func (o *MachineOptions) writeNodeFiles(role cluster.Role, membership enrollment
 			}
 		}
 	}
-	content, err := config.encode()
-	if err = errors.Join(err, os.Chmod(config.getValue("data-dir"), 0o700)); err != nil {
-		return err
-	}
-	return writeConfigFile(configPath, content, owner)
+	return os.Chmod(dataDirectory, 0o700)
 }
 
 func writeConfigFile(configPath string, content []byte, owner account) error {

@@ -46,6 +46,9 @@ func (c *JoinCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	if err := c.installNodes(ctx, membership); err != nil {
 		return err
 	}
+	if err := c.endRestore(); err != nil {
+		return err
+	}
 	if err := c.startInstalledNodes(ctx); err != nil {
 		return err
 	}

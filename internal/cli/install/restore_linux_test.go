@@ -3,7 +3,9 @@ package install_test
 import (
 	"fmt"
 	"io"
+	"net"
 	"os"
+	"regexp"
 	"testing"
 	"time"
 
@@ -122,4 +124,54 @@ func (m machines) watchView(path string) (revision int64) {
 			return io.EOF
 		})
 	return revision
+}
+
+func TestRestoreIsRefusedBesideARunningControlNode(t *testing.T) {
+	t.Parallel()
+	m := newMachines(t)
+	first := clitest.RunJSON[installation](m.Shell, m.buildArguments(1, "init")...)
+	waitForAliveCount(t, m.WithGateway(first.APIURL, first.AdminToken), 2)
+	m.Run("backup", "cluster.backup", "--directory", "m1")
+	require.Contains(t, m.RunFailing(m.buildArguments(2, "restore", "cluster.backup")...), m.subnet+".1:7300 is running")
+	require.NoDirExists(t, m.GetPath("m2"))
+
+	// A sole control machine that has lost only its data disk is restored in place.
+	m.killMachine("m1")
+	require.NoError(t, os.RemoveAll(m.GetPath("m1/control")))
+	m.Run(m.buildArguments(1, "restore", "cluster.backup")...)
+	require.Contains(t, m.Run("accept-credentials", "--directory", "m1"), "revoke those again")
+}
+
+func TestRepeatedRestoreUnderADecommissionedNameSupersedesTheFormerMembers(t *testing.T) {
+	t.Parallel()
+	m := newMachines(t)
+	first := clitest.RunJSON[installation](m.Shell, m.buildArguments(1, "init")...)
+	m.Run(m.buildArguments(2, "join", first.JoinToken, "--roles", "control,gateway")...)
+	admin := m.WithGateway(first.APIURL, first.AdminToken)
+	waitForAliveCount(t, admin, 4)
+	admin.Run("decommission", "m2")
+	token := clitest.RunJSON[api.Token](admin, "token", "create", "wall", "--role", "viewer")
+	m.Run("backup", "cluster.backup", "--directory", "m1")
+	m.killMachine("m1")
+	m.killMachine("m2")
+	require.NoError(t, os.RemoveAll(m.GetPath("m2")))
+
+	restore := m.buildArguments(2, "restore", "cluster.backup", "--address", m.subnet+".3")
+	listener, err := net.Listen("tcp", m.subnet+".3:7300")
+	require.NoError(t, err)
+	require.Contains(t, m.RunFailing(restore...), "repeat the command")
+	require.NoError(t, listener.Close())
+	restored := clitest.RunJSON[installation](m.Shell, append(restore, "--merge")...)
+	m.Run("accept-credentials", "--directory", "m2")
+	admin = m.WithGateway(restored.APIURL, first.AdminToken)
+	waitForAcceptance(t, admin)
+	admin.Run("decommission", "m1")
+	admin.Run("token", "revoke", token.ID)
+
+	m.RunFailing("start", "--directory", "m1", "--timeout", "1ms")
+	clitest.WaitUntil(t, "the former gateway follows the restored leader", func() bool {
+		status, _, _ := m.WithGateway(first.APIURL, first.AdminToken).Try("status", "--json")
+		_, _, err := m.WithGateway(first.APIURL, token.Token).Try("camera", "list")
+		return regexp.MustCompile(`"control_leader": *"m2-control"`).MatchString(status) && err != nil
+	})
 }

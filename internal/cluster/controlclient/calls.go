@@ -84,9 +84,9 @@ func (c *Client) PutCameras(ctx context.Context, puts []CameraPut, dryRun bool) 
 }
 
 // RemoveCamera releases a camera's capacity and clears its Owner and Standby. The camera stays in the
-// views, with RemovedAt set, until its video has expired.
-func (c *Client) RemoveCamera(ctx context.Context, id string) error {
-	_, err := c.call(ctx, Request{RemoveCamera: &CameraRequest{Camera: id}})
+// views, with RemovedAt set, until its video has expired. expected is like CameraPut.Expected.
+func (c *Client) RemoveCamera(ctx context.Context, id string, expected *CameraDeclaration) error {
+	_, err := c.call(ctx, Request{RemoveCamera: &CameraRequest{Camera: id, Expected: expected}})
 	return err
 }
 
@@ -102,9 +102,13 @@ func (c *Client) ReleaseHold(ctx context.Context, cameraID, holdID string) error
 	return err
 }
 
-// DisarmZone sets Camera.DisarmedUntil for one zone. A zero until arms the zone.
-func (c *Client) DisarmZone(ctx context.Context, cameraID string, zone int, until clock.Time) error {
-	_, err := c.call(ctx, Request{DisarmZone: &DisarmRequest{Camera: cameraID, Zone: zone, Until: until}})
+// DisarmZone sets Camera.DisarmedUntil for one zone. A zero until arms the zone. expected is like
+// CameraPut.Expected.
+func (c *Client) DisarmZone(ctx context.Context, cameraID string, zone int, until clock.Time,
+	expected *CameraDeclaration) error {
+	_, err := c.call(ctx, Request{
+		DisarmZone: &DisarmRequest{Camera: cameraID, Zone: zone, Until: until, Expected: expected},
+	})
 	return err
 }
 

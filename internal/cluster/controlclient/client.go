@@ -28,6 +28,7 @@ import (
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient/controlenv"
+	"github.com/faircam/faircam/internal/cluster/rpc"
 )
 
 // persistedViewTimeout is how long Connect waits for a leader before it uses the persisted view.
@@ -74,6 +75,7 @@ func Connect(ctx context.Context, env controlenv.Environment, options Options) (
 	ctx, c.abortConnect = context.WithCancelCause(ctx)
 	defer c.abortConnect(nil)
 	c.lastReply.Store(&receivedReply{})
+	GetControlAddressMethod.Handle(env.Server, rpc.FromControl, c.getControlAddress)
 	c.SetCapacity(options.Capacity)
 	c.loadGeneration()
 	persistedWallOffset := c.loadView()

@@ -37,6 +37,8 @@ func GetHeartbeatInterval(role cluster.Role) time.Duration {
 
 // Request is one linearizable operation. Exactly one operation field is set.
 type Request struct {
+	// ID is equal in the attempts of one administrative request. A leader before cluster.FormatVersion2 ignores it.
+	ID string `cbor:"ID,omitempty"`
 	// The control node that receives the request sets the caller from its certificate.
 	Caller           string         `cbor:"Caller,omitempty"`
 	CallerRole       cluster.Role   `cbor:"CallerRole,omitempty"`
@@ -75,6 +77,13 @@ type Request struct {
 	Guards []Document `cbor:"Guards,omitempty"`
 }
 
+// isAdministrativeChange reports whether r changes what the API shows.
+func (r *Request) isAdministrativeChange() bool {
+	return r.PutCameras != nil && !r.PutCameras.DryRun || r.RemoveCamera != nil || r.PutHold != nil ||
+		r.ReleaseHold != nil || r.DisarmZone != nil || r.SetNodeState != nil || r.PutDocument != nil ||
+		r.DeleteDocument != nil || r.Retention != nil
+}
+
 // Response is the result of a Request.
 type Response struct {
 	Err *Error `cbor:"Err,omitempty"`
@@ -106,6 +115,8 @@ type PutCamerasRequest struct {
 // CameraRequest names a camera.
 type CameraRequest struct {
 	Camera string `cbor:"Camera"`
+	// Expected is like CameraPut.Expected. A leader before cluster.FormatVersion2 ignores it.
+	Expected *CameraDeclaration `cbor:"Expected,omitempty"`
 }
 
 // HoldRequest adds or releases a hold.
@@ -116,9 +127,10 @@ type HoldRequest struct {
 
 // DisarmRequest suspends the alerts of a zone.
 type DisarmRequest struct {
-	Camera string     `cbor:"Camera"`
-	Zone   int        `cbor:"Zone"`
-	Until  clock.Time `cbor:"Until"`
+	Camera   string             `cbor:"Camera"`
+	Zone     int                `cbor:"Zone"`
+	Until    clock.Time         `cbor:"Until"`
+	Expected *CameraDeclaration `cbor:"Expected,omitempty"` // as in CameraRequest
 }
 
 // OpenEpochRequest opens an epoch for the caller.
@@ -155,6 +167,11 @@ type NodeStateRequest struct {
 type RecoverRequest struct {
 	FromBackup bool  `cbor:"FromBackup"`
 	LostAfter  int64 `cbor:"LostAfter"` // from ViewUpdate
+	// Revision and Generation are those of the backup or view. They are zero before cluster.FormatVersion2.
+	Revision   int64 `cbor:"Revision,omitempty"`
+	Generation int64 `cbor:"Generation,omitempty"`
+	// CameraIDs lists every camera of the view if HasAllDocuments and Revision are set.
+	CameraIDs []string `cbor:"CameraIDs,omitempty"`
 	// HasAllDocuments means that a document which is absent from Documents was deleted.
 	HasAllDocuments bool              `cbor:"HasAllDocuments"`
 	Cameras         []*cluster.Camera `cbor:"Cameras"`
@@ -209,8 +226,10 @@ type WatchRequest struct {
 	AcceptsHoldDeltas bool `cbor:"AcceptsHoldDeltas,omitempty"`
 	// Generation is the highest that the sender has seen.
 	Generation cluster.ControlGeneration `cbor:"Generation,omitzero"`
-	// Revision is that of the caller's view. Cameras that have not changed since are sent by ID only.
-	Revision int64 `cbor:"Revision"`
+	// Revision is that of the caller's view. Cameras that have not changed since are sent by ID only, if the
+	// control state continues the history of the view's LeaderRevision.
+	Revision       int64 `cbor:"Revision"`
+	LeaderRevision int64 `cbor:"LeaderRevision,omitempty"`
 }
 
 // ViewUpdate is one message of a watch. A message with More carries only Cameras of the next one.

@@ -2,6 +2,7 @@ package controlclient
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"reflect"
 	"slices"
@@ -80,18 +81,25 @@ func (c *Client) listControlAddresses() []string {
 	return slices.Compact(addresses)
 }
 
-// call executes request on the leader. Every operation is idempotent, so a retry is safe.
+// call executes request on the leader. A retry is safe: an operation is idempotent, or is recognized by its ID.
 func (c *Client) call(ctx context.Context, request Request) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	if c.role == cluster.RoleGateway {
+		request.ID = rand.Text()
+	}
 	for {
 		response, err := c.callOnce(ctx, request)
 		switch {
 		case err == nil && response.Err == nil:
 			c.view.addOtherNodes(response.Nodes)
 			// The watch itself uploads a view, so it cannot deliver that result until the call returns.
-			if request.Recover == nil || request.Recover.FromBackup {
-				c.waitForResult(ctx, &response)
+			if request.Recover != nil && !request.Recover.FromBackup {
+				return response, nil
+			}
+			if err := c.waitForResult(ctx, &response); err != nil && request.isAdministrativeChange() {
+				return Response{}, ErrUnavailable.WithMessage("the change is stored, but this gateway still shows the earlier " +
+					"value: read it through another gateway, and check this one's connection to the control nodes")
 			}
 			return response, nil
 		case err == nil && !response.Err.Is(ErrUnavailable):
@@ -120,16 +128,15 @@ func (c *Client) callOnce(ctx context.Context, request Request) (Response, error
 	return ExecuteMethod.Call(ctx, c.env.Client, current.address, request)
 }
 
-// waitForResult waits until the view is at least as new as response. The call has succeeded, so a
-// timeout is not an error.
-func (c *Client) waitForResult(ctx context.Context, response *Response) {
+// waitForResult waits until the view is at least as new as response.
+func (c *Client) waitForResult(ctx context.Context, response *Response) error {
 	timeout := viewUpdateTimeout
 	if c.role == cluster.RoleGateway {
 		timeout = callTimeout // API clients must read their own writes, also while the watch restarts.
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	_ = c.waitForView(ctx, func() bool {
+	return c.waitForView(ctx, func() bool {
 		if c.role == cluster.RoleGateway {
 			return c.GetRevision() >= response.Revision
 		}

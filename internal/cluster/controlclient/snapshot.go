@@ -158,6 +158,17 @@ func (c *Client) RestoreBackup(ctx context.Context, input io.Reader) error {
 	if err != nil {
 		return ErrInvalid.WithMessage("invalid backup: %v", err)
 	}
-	return c.uploadObjects(ctx, RecoverRequest{FromBackup: true, Nodes: file.View.Nodes, Documents: file.View.Documents},
-		file.View.Cameras)
+	return c.uploadObjects(ctx, RecoverRequest{
+		FromBackup: true, Revision: file.View.Revision, Generation: file.View.Settings.Generation, Nodes: file.View.Nodes,
+		Documents: file.View.Documents,
+	}, file.View.Cameras)
+}
+
+// ListBackupNodes returns the nodes in the output of WriteBackup.
+func ListBackupNodes(data []byte) ([]cluster.Node, error) {
+	file, err := decodeSnapshot(data)
+	if err != nil {
+		return nil, ErrInvalid.WithMessage("invalid backup: %v", err)
+	}
+	return file.View.Nodes, nil
 }

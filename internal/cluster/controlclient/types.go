@@ -57,6 +57,8 @@ type Document struct {
 	Key      string `cbor:"Key"`
 	Value    []byte `cbor:"Value"`
 	Revision int64  `cbor:"Revision"`
+	// OriginRevision is non-zero if Value was recovered, and is then the Revision at which the lost state stored it.
+	OriginRevision int64 `cbor:"OriginRevision,omitempty"`
 }
 
 // AnyRevision as an expected revision makes a document write unconditional.

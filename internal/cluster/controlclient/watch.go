@@ -58,6 +58,7 @@ func (c *Client) receiveUpdates(ctx context.Context, address string, knownRevisi
 	var cameras []*cluster.Camera
 	return WatchStream.Receive(ctx, c.env.Client, address, WatchRequest{
 		Revision: *knownRevision, Generation: c.getGeneration(), AcceptsEpochDeltas: true, AcceptsHoldDeltas: true,
+		LeaderRevision: c.GetSettings().LeaderRevision,
 	},
 		func(update ViewUpdate) error {
 			if update.NeedsRecovery {
@@ -83,6 +84,11 @@ func (c *Client) receiveUpdates(ctx context.Context, address string, knownRevisi
 
 // completeCameras adds the retained epochs and holds of the view to the cameras of update.
 func (c *Client) completeCameras(update *ViewUpdate) (err error) {
+	for _, id := range update.UnchangedCameras {
+		if _, exists := c.GetCamera(id); !exists {
+			return fmt.Errorf("an update lists camera %q as unchanged, and the view lacks it", id)
+		}
+	}
 	for _, camera := range update.Cameras {
 		epochCount, holdCount := update.RetainedEpochCounts[camera.ID], update.RetainedHoldCounts[camera.ID]
 		previous, _ := c.GetCamera(camera.ID)
@@ -116,13 +122,17 @@ func (c *Client) uploadView(ctx context.Context, lostAfter int64) error {
 	}
 	c.env.Logger.Warn("the control state is older than this node's view; uploading the view")
 	snapshot := c.view.buildSnapshot()
+	request := RecoverRequest{
+		LostAfter: lostAfter, Revision: snapshot.Revision, Generation: snapshot.Settings.Generation,
+		HasAllDocuments: c.role == cluster.RoleGateway, Nodes: snapshot.Nodes, Documents: snapshot.Documents,
+	}
+	for _, camera := range snapshot.Cameras {
+		request.CameraIDs = append(request.CameraIDs, camera.ID)
+	}
 	cameras := slices.DeleteFunc(snapshot.Cameras, func(camera *cluster.Camera) bool {
 		return camera.Revision <= lostAfter
 	})
-	return c.uploadObjects(ctx, RecoverRequest{
-		LostAfter: lostAfter, HasAllDocuments: c.role == cluster.RoleGateway,
-		Nodes: snapshot.Nodes, Documents: snapshot.Documents,
-	}, cameras)
+	return c.uploadObjects(ctx, request, cameras)
 }
 
 // uploadObjects sends first, and then cameras in bounded requests.
@@ -131,7 +141,10 @@ func (c *Client) uploadObjects(ctx context.Context, first RecoverRequest, camera
 		return err
 	}
 	for chunk := range slices.Chunk(cameras, camerasPerCall) {
-		request := RecoverRequest{FromBackup: first.FromBackup, LostAfter: first.LostAfter, Cameras: chunk}
+		request := RecoverRequest{
+			FromBackup: first.FromBackup, LostAfter: first.LostAfter, Revision: first.Revision, Generation: first.Generation,
+			Cameras: chunk,
+		}
 		if _, err := c.call(ctx, Request{Recover: &request}); err != nil {
 			return err
 		}

@@ -56,7 +56,7 @@ func TestEpochsAndSeals(t *testing.T) {
 	_, imported, err := other.OpenImportEpoch(t.Context(), "camera")
 	require.NoError(t, err)
 	assert.EqualValues(t, 2, imported.Number)
-	require.ErrorIs(t, member.RemoveCamera(t.Context(), "camera"), controlclient.ErrInvalid)
+	require.ErrorIs(t, member.RemoveCamera(t.Context(), "camera", nil), controlclient.ErrInvalid)
 }
 
 func TestConcurrentAdmissionNeverExceedsTheLimit(t *testing.T) {

@@ -9,16 +9,35 @@ import (
 
 // checkCameraPrecondition also accepts a camera that equals put.Spec, since put may be the retry of a successful call.
 func checkCameraPrecondition(put controlclient.CameraPut, camera *cluster.Camera) *controlclient.Error {
-	if put.Expected == nil {
+	if put.Expected == nil ||
+		checkDeclaration(put.ID, camera, &controlclient.CameraDeclaration{Exists: true, Spec: put.Spec}) == nil {
 		return nil
 	}
-	current := controlclient.GetDeclaration(camera)
-	for _, accepted := range []controlclient.CameraDeclaration{*put.Expected, {Exists: true, Spec: put.Spec}} {
-		accepted.Spec, current.Spec = normalizeSpec(accepted.Spec), normalizeSpec(current.Spec)
-		if reflect.DeepEqual(accepted, current) {
-			return nil
-		}
+	return checkDeclaration(put.ID, camera, put.Expected)
+}
+
+// checkRequestPrecondition evaluates the Expected of a removal or a disarm.
+func (c *controller) checkRequestPrecondition(request *controlclient.Request) *controlclient.Error {
+	var target controlclient.CameraRequest
+	if request.RemoveCamera != nil {
+		target = *request.RemoveCamera
+	} else if request.DisarmZone != nil {
+		target.Camera, target.Expected = request.DisarmZone.Camera, request.DisarmZone.Expected
+	}
+	camera, _ := c.copyCamera(target.Camera) // The zero value declares that it does not exist.
+	return checkDeclaration(target.Camera, &camera, target.Expected)
+}
+
+// checkDeclaration accepts any camera if expected is nil.
+func checkDeclaration(id string, camera *cluster.Camera, expected *controlclient.CameraDeclaration) *controlclient.Error {
+	if expected == nil {
+		return nil
+	}
+	accepted, current := *expected, controlclient.GetDeclaration(camera)
+	accepted.Spec, current.Spec = normalizeSpec(accepted.Spec), normalizeSpec(current.Spec)
+	if reflect.DeepEqual(accepted, current) {
+		return nil
 	}
 	return controlclient.ErrPreconditionFailed.WithMessage(
-		"camera %q was changed during the request: read it again and repeat the change", put.ID)
+		"camera %q was changed during the request: read it again and repeat the change", id)
 }

@@ -40,6 +40,7 @@ func (c *controller) putCameras(request *controlclient.PutCamerasRequest) []cont
 		result := c.admitCamera(put, &total)
 		if result.Changed && !request.DryRun {
 			applyAssignment(result.Camera, planner.PlaceCamera(c.planner, result.Camera))
+			result.Camera.DeclaredRevision = c.markChanged(headerKey)
 			result.Camera.Revision = c.storeCamera(*result.Camera).Revision
 		}
 		if result.Camera != nil {
@@ -166,7 +167,8 @@ func (c *controller) removeCamera(id string) *controlclient.Error {
 		camera.RemovedAt, camera.Owner, camera.Standby, camera.Candidate, camera.DisarmedUntil = c.clock.Now(), "", "", "",
 			nil
 	}
-	c.storeCamera(camera) // The new revision outranks an admission that is recovered from a view later.
+	camera.DeclaredRevision = c.markChanged(headerKey) // It outranks an admission that is recovered from a view later.
+	c.storeCamera(camera)
 	return nil
 }
 
@@ -183,7 +185,7 @@ func (c *controller) disarmZone(request *controlclient.DisarmRequest) *controlcl
 	maps.Copy(disarmed, camera.DisarmedUntil)
 	disarmed[request.Zone] = request.Until
 	maps.DeleteFunc(disarmed, func(_ int, until clock.Time) bool { return until <= c.clock.Now() })
-	camera.DisarmedUntil = disarmed
+	camera.DisarmedUntil, camera.DeclaredRevision = disarmed, c.markChanged(headerKey)
 	c.storeCamera(camera)
 	return nil
 }

@@ -38,6 +38,7 @@ type Config struct {
 	NodesetSize int               `default:"4" help:"Record nodes among which each camera chooses its two copies, from 4 to 6."`
 
 	restoreGeneration pki.Generation // see readRestoreGeneration
+	controlGeneration int64          // the Number of the leader's cluster.ControlGeneration
 }
 
 func (c *Config) validate() error {
@@ -124,9 +125,12 @@ func (s *server) serveMember(ctx context.Context, member *consensus.Member) erro
 }
 
 // contactPeers makes a survivor without a leader known to a control node that has lost its disk and its peers' addresses.
+// A leader also stops the decommissioned members of earlier generations, which know none of the current addresses.
 func (s *server) contactPeers(ctx context.Context, replica *replica) {
 	if replica.member.GetLeaderName() == "" {
-		s.manager.ContactPeers(ctx, replica.listControlAddresses())
+		s.manager.ContactPeers(ctx, replica.listControlAddresses(false))
+	} else if replica.member.IsLeader() && s.manager.GetGeneration().Number != 0 {
+		s.manager.ContactPeers(ctx, replica.listControlAddresses(true))
 	}
 }
 

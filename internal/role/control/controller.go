@@ -28,11 +28,13 @@ type controller struct {
 	listMembers func() map[string]bool
 
 	changedKeys map[string]struct{} // since the last commit
+	changeCount int                 // calls of markChanged
 	load        *placement.Load
 	planner     *planner.State
 	layout      *layout // nil after a node changed
 	lastScan    time.Time
 	deletion    deletionState
+	epochGuard  lostEpochGuard
 	// hasPendingWork is set when a scan stopped at its rate limit.
 	hasPendingWork bool
 }
@@ -61,9 +63,12 @@ func newController(loaded state, config Config, monitor *monitor, metrics *metri
 	lastRevision := c.header.Revision
 	skipped := c.header.Skipped[max(0, len(c.header.Skipped)-maxSkippedRanges+1):]
 	c.header.Skipped = append(slices.Clone(skipped), revisionRange{After: lastRevision, Before: c.markChanged(headerKey)})
-	if lastRevision == 0 {
+	if lastRevision == 0 && (config.restoreGeneration != 0 || config.controlGeneration != 0) {
 		c.suspendCredentials(config.restoreGeneration)
 	}
+	c.initializeEpochGuard(lastRevision)
+	c.header.Settings.Generation = config.controlGeneration
+	c.header.Settings.RecordNodeCount = countRecordNodes(maps.Values(c.nodes))
 	c.initializeRetention(lastRevision)
 	monitor.expectNodes(c.nodes)
 	return c
@@ -76,6 +81,7 @@ func (c *controller) markChanged(key string) int64 {
 		c.changedKeys[headerKey] = struct{}{}
 	}
 	c.changedKeys[key] = struct{}{}
+	c.changeCount++
 	return c.header.Revision
 }
 
@@ -95,6 +101,7 @@ func (c *controller) takeEntries() ([]consensus.Entry, error) {
 
 // storeCamera stores a camera. The caller must have cloned any slice or map that it changed.
 func (c *controller) storeCamera(camera cluster.Camera) *cluster.Camera {
+	camera.DeclaredRevision = camera.GetDeclaredRevision()
 	camera.Revision = c.markChanged(cameraPrefix + camera.ID)
 	c.load.ReplaceCamera(c.cameras[camera.ID], &camera)
 	c.planner.SetCamera(&camera)
@@ -112,12 +119,16 @@ func (c *controller) deleteCamera(id string) {
 }
 
 func (c *controller) storeNode(node cluster.Node) {
+	node.StateRevision = node.GetStateRevision()
 	node.Revision = c.markChanged(nodePrefix + node.Name)
 	c.applyRetentionFlag(c.nodes[node.Name], node)
 	c.nodes[node.Name] = node
 	c.layout, c.hasPendingWork = nil, true
 	if node.Role == cluster.RoleCapture {
 		c.planner.SetNode(node)
+	}
+	if node.Role == cluster.RoleRecord {
+		c.header.Settings.RecordNodeCount = countRecordNodes(maps.Values(c.nodes))
 	}
 }
 
@@ -137,6 +148,7 @@ func (c *controller) runMaintenance() {
 	c.updateEventGroup()
 	c.completeDecommissions()
 	c.maintainRetention()
+	c.deleteExpiredReceipts()
 	if c.hasPendingWork || time.Since(c.lastScan) >= scanInterval {
 		c.hasPendingWork, c.lastScan = false, time.Now()
 		c.deleteRemovedNodes()

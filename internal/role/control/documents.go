@@ -67,8 +67,8 @@ func (c *controller) deleteDocument(request *controlclient.Document,
 	}
 	err := cmp.Or(checkRevision(request, stored.Revision), c.checkGuards(guards))
 	if err == nil {
-		c.markChanged(documentPrefix + id)
-		delete(c.documents, id)
+		c.removeDocument(id)
+		c.storeReceipt(getDeletionKey(id), nil, recoveryPeriod)
 	}
 	return err
 }

@@ -38,11 +38,14 @@ func (c *controller) openEpoch(caller string, request *controlclient.OpenEpochRe
 		return 0, controlclient.ErrRefused.WithMessage("camera %q needs record nodes on %d machines and the cluster has %d",
 			camera.ID, placement.CopyCount, len(nodeset))
 	}
+	if c.mayLackEpochs() {
+		return 0, errRecordsUnmerged
+	}
 	var domains []byte
 	if request.Format != cluster.FormatUndeclared {
 		domains = c.getLayout().NumberDomains(nodeset)
 	}
-	camera.LastEpoch++
+	camera.LastEpoch = max(camera.LastEpoch, c.epochGuard.floor) + 1
 	camera.Epochs = slices.Concat(camera.Epochs, []cluster.Epoch{{
 		Number: camera.LastEpoch, Owner: caller, Nodeset: nodeset, OpenedAt: c.clock.Now(), Import: request.Import,
 		RequestID: request.RequestID, Domains: domains, Format: request.Format,

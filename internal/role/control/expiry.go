@@ -293,5 +293,7 @@ func projectSettings(settings cluster.Settings, role cluster.Role) cluster.Setti
 	if role == cluster.RoleRecord || role == cluster.RoleGateway {
 		return settings
 	}
-	return cluster.Settings{Retention: settings.Retention}
+	return cluster.Settings{
+		Retention: settings.Retention, LeaderRevision: settings.LeaderRevision, Generation: settings.Generation,
+	}
 }

@@ -14,8 +14,9 @@ func (s *server) getLeaderAddress() string {
 		if name := replica.member.GetLeaderName(); name != s.env.Config.Name {
 			return replica.getNode(name).Address
 		}
+		return ""
 	}
-	return ""
+	return s.manager.GetLeaderAddress() // The other nodes of a former member's machine know no other way to the leader.
 }
 
 func (s *server) handleRequest(ctx context.Context, request controlclient.Request) (controlclient.Response, error) {

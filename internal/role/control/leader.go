@@ -55,7 +55,7 @@ func startLeader(ctx context.Context, s *server, replica *replica) *leader {
 	l.group.Go(func() { runPeriodically(ctx, tickInterval, l.monitor.checkNodes) })
 	l.group.Go(func() {
 		runPeriodically(ctx, consensus.MaintenanceInterval, func() {
-			s.manager.Maintain(ctx, replica.listControlAddresses())
+			s.manager.Maintain(ctx, replica.listControlAddresses(false))
 		})
 	})
 	l.group.Go(func() {
@@ -143,7 +143,9 @@ func (l *leader) loadState(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	l.controller = newController(loaded, l.config, l.monitor, l.metrics, l.replica.member.ListMembers)
+	config := l.config
+	config.controlGeneration = l.manager.GetGeneration().Number
+	l.controller = newController(loaded, config, l.monitor, l.metrics, l.replica.member.ListMembers)
 	l.controller.connectRecordNodes(ctx, l.env)
 	if err := l.commitChanges(ctx); err != nil {
 		return err

@@ -65,6 +65,7 @@ func (c *controller) setNodeState(request *controlclient.NodeStateRequest) *cont
 	}
 	if err == nil {
 		node.State, node.DeclaredDeadSince = request.State, 0
+		node.StateRevision = c.markChanged(headerKey)
 		if isDownWithVideo && node.IsLeaving() {
 			node.DeclaredDeadSince = node.DownSince
 		}

@@ -9,16 +9,18 @@ import (
 
 // findLostRange reports whether a record comes from a state that this one does not continue, and after which revision
 // the two diverge. Revisions are times, and a restored state can start with its clock behind, so their order alone
-// cannot tell: a record is also lost if this state does not know its leader.
+// cannot tell: a record is also lost if this state does not know its leader, or that leader has continued.
 func (c *controller) findLostRange(record *controlclient.Record) (lostAfter int64, isLost bool) {
-	isKnownLeader := record.Settings.LeaderRevision == 0 || record.Revision <= c.header.Skipped[0].After
 	for _, skipped := range c.header.Skipped {
 		if skipped.After < record.Revision && record.Revision < skipped.Before {
 			return skipped.After, true
 		}
-		isKnownLeader = isKnownLeader || skipped.Before == record.Settings.LeaderRevision
 	}
-	return c.header.Skipped[0].After, !isKnownLeader
+	if lastRevision, isKnown := c.header.findLeaderEnd(record.Settings.LeaderRevision); isKnown {
+		return lastRevision, record.Revision > lastRevision
+	}
+	oldestRevision := c.header.Skipped[0].After
+	return oldestRevision, record.Settings.LeaderRevision != 0 && record.Revision > oldestRevision
 }
 
 // isPlaceholder reports whether a camera is known only from record nodes, which do not have its address.
@@ -42,6 +44,10 @@ func (c *controller) mergeRecord(caller string, record *controlclient.Record) (i
 		c.markChanged(headerKey)
 		c.header.Settings.LostExpiryTime = c.header.Settings.GetLatestExpiryTime()
 		c.header.Settings.ExpiryTime = min(c.header.Settings.ExpiryTime, record.Settings.ExpiryTime)
+		if settings := &c.header.Settings; record.Settings.RetentionRevision > settings.RetentionRevision {
+			settings.Retention, settings.RetentionRevision = record.Settings.Retention, record.Settings.RetentionRevision
+			c.layout = nil
+		}
 	}
 	for _, camera := range record.Cameras {
 		if camera == nil || validateKey("camera id", camera.ID) != nil {
@@ -61,7 +67,10 @@ func (c *controller) mergeRecord(caller string, record *controlclient.Record) (i
 		c.mergeAccessCopies(record.AccessCopies)
 	}
 	if isLost && !record.HasMore {
-		c.addMergedNode(caller)
+		c.addMergedNode(caller, record.Settings.RecordNodeCount)
+	}
+	if c.epochGuard.mergedNodes != nil && !record.HasMore {
+		c.epochGuard.mergedNodes[caller] = true
 	}
 	return isChanged || isLost
 }
@@ -76,7 +85,10 @@ func (c *controller) mergeLostCamera(caller string, projected *cluster.Camera) {
 		})
 	}
 	recovered := *projected
-	recovered.Revision = 0 // Its other fields replace nothing.
+	recovered.Revision = 0 // Its other fields replace nothing, apart from an admin's removal.
+	if isPlaceholder(projected) {
+		recovered.RemovedAt = 0
+	}
 	for _, epoch := range recovered.Epochs {
 		recovered.LastEpoch = max(recovered.LastEpoch, epoch.Number)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 )
@@ -13,10 +14,34 @@ const (
 	// recoveryPeriod is how long after a loss the views of nodes are accepted. A view that arrives later
 	// could bring back a token that has been revoked since.
 	recoveryPeriod = time.Hour
-	// recoveryEpochGap is added to a recovered camera's LastEpoch, so that no new epoch reuses the number
-	// of one that was opened after the view or the backup was written.
+	// recoveryEpochGap is added to a recovered LastEpoch above the leader's floor, so that no new epoch reuses the
+	// number of one that was opened after the view or the backup was written.
 	recoveryEpochGap = 100_000
 )
+
+// mergedCopy identifies a complete copy of a lost state.
+type mergedCopy struct {
+	LostAfter  int64 `cbor:"LostAfter"`
+	Generation int64 `cbor:"Generation"`
+	Revision   int64 `cbor:"Revision"`
+}
+
+// advanceMergedCopy returns the revision up to which the state had the history of request, and notes request if it is a
+// later, complete copy. Only such a copy shows that an object of the state was deleted.
+func (c *controller) advanceMergedCopy(request *controlclient.RecoverRequest, isComplete bool) (knownRevision int64) {
+	merged, knownRevision := c.header.Merged, request.LostAfter
+	if merged.LostAfter != request.LostAfter {
+		merged = mergedCopy{}
+	}
+	if merged.Generation == request.Generation && request.Revision != 0 && !request.FromBackup {
+		knownRevision = max(knownRevision, merged.Revision)
+	}
+	if isComplete && request.Generation >= merged.Generation && request.Revision > merged.Revision {
+		c.markChanged(headerKey)
+		c.header.Merged = mergedCopy{LostAfter: request.LostAfter, Generation: request.Generation, Revision: request.Revision}
+	}
+	return knownRevision
+}
 
 // recoverObjects merges the objects of a backup, or of a view that has changes which the state has lost.
 func (c *controller) recoverObjects(request *controlclient.RecoverRequest, isAdministrator bool) *controlclient.Error {
@@ -28,39 +53,96 @@ func (c *controller) recoverObjects(request *controlclient.RecoverRequest, isAdm
 	if isRestore := request.FromBackup && isAdministrator; !isRestore && !isRecent {
 		return nil
 	}
+	isComplete := isAdministrator && (request.HasAllDocuments || request.FromBackup && c.header.isRestoring())
+	knownRevision := c.advanceMergedCopy(request, isComplete)
 	if request.FromBackup && isAdministrator {
 		c.freezeExpiry(c.clock.Now())
 		c.requireRecordMajority(request.Nodes)
 	}
+	isOutdated := request.Revision != 0 && request.Revision < knownRevision
 	for _, node := range request.Nodes {
-		c.recoverNode(node, request.LostAfter)
+		c.recoverNode(node)
 	}
 	c.monitor.expectNodes(c.nodes)
 	for _, camera := range request.Cameras {
-		if camera != nil && validateKey("camera id", camera.ID) == nil {
+		if camera != nil && validateKey("camera id", camera.ID) == nil && (!isOutdated || c.cameras[camera.ID] != nil) {
 			c.recoverCamera(camera)
 		}
 	}
-	if isAdministrator {
-		defer c.mergeAccessCopies(request.Documents)
-		return c.recoverDocuments(request)
+	if !isAdministrator || isOutdated {
+		return nil
 	}
-	return nil
+	if request.HasAllDocuments && request.Revision != 0 {
+		c.removeForgottenCameras(request.CameraIDs, knownRevision)
+	}
+	defer c.mergeAccessCopies(request.Documents)
+	return c.recoverDocuments(request, knownRevision)
 }
 
 // recoverNode restores what a node's new registration cannot: its administrative state and join time.
-func (c *controller) recoverNode(recovered cluster.Node, lostAfter int64) {
+func (c *controller) recoverNode(recovered cluster.Node) {
+	if recovered.Name == c.monitor.leaderName && recovered.IsLeaving() { // An operator has put it back into service.
+		recovered.State = cluster.NodeActive
+	}
 	stored, exists := c.nodes[recovered.Name]
-	switch {
-	case !exists || stored.Revision < recovered.Revision:
-		c.storeNode(recovered)
-	case recovered.Revision > lostAfter && stored.JoinedAt > recovered.JoinedAt:
-		stored.State, stored.JoinedAt = recovered.State, recovered.JoinedAt
-		c.storeNode(stored)
+	merged := stored
+	if !exists || stored.Revision < recovered.Revision {
+		merged = recovered
+	}
+	if exists {
+		newer := stored
+		// The end of a decommission has the StateRevision of its start.
+		if order := cmp.Compare(recovered.GetStateRevision(), stored.GetStateRevision()); order > 0 ||
+			order == 0 && recovered.State == cluster.NodeRemoved {
+			newer = recovered
+		}
+		merged.State, merged.DeclaredDeadSince = newer.State, newer.DeclaredDeadSince
+		merged.StateRevision, merged.JoinedAt = newer.GetStateRevision(), min(stored.JoinedAt, recovered.JoinedAt)
+		if newer.IsDeclaredDead() && c.monitor.getHealth(merged.Name).registration == nil {
+			merged.DownSince = cmp.Or(newer.DownSince, merged.DownSince)
+		}
+	}
+	if merged != stored {
+		c.storeNode(merged)
 	}
 }
 
-// recoverCamera keeps the newer of the two versions of a camera, with the epochs of both.
+// removeForgottenCameras removes the cameras that were declared up to knownRevision and that a later view lacks.
+func (c *controller) removeForgottenCameras(viewIDs []string, knownRevision int64) {
+	slices.Sort(viewIDs)
+	for id, camera := range c.cameras {
+		if _, isInView := slices.BinarySearch(viewIDs, id); !isInView && camera.RemovedAt == 0 &&
+			camera.GetDeclaredRevision() <= knownRevision {
+			_ = c.removeCamera(id) // It fails only for an unknown ID.
+		}
+	}
+}
+
+// mergeDeclarations gives merged the latest changes that admins have made to either version of a camera. It reports
+// whether they differ from those of stored.
+func mergeDeclarations(merged, stored, recovered *cluster.Camera) (isChanged bool) {
+	newer, older := stored, recovered
+	if stored.ID == "" || recovered.GetDeclaredRevision() > stored.GetDeclaredRevision() {
+		newer, older = recovered, stored
+	}
+	merged.DeclaredRevision, merged.RemovedAt = newer.GetDeclaredRevision(), newer.RemovedAt
+	// A record node has only the time of a removal.
+	if older.Revision == 0 && older.RemovedAt > getRevisionTime(max(merged.DeclaredRevision, 0)) &&
+		!slices.ContainsFunc(newer.Removals, func(removal clock.Interval) bool { return removal.End > older.RemovedAt }) {
+		merged.DeclaredRevision, merged.RemovedAt = int64(older.RemovedAt)/int64(time.Microsecond)-1, older.RemovedAt
+	}
+	if isPlaceholder(newer) && older.Revision != 0 {
+		newer = older
+	}
+	merged.Spec, merged.Removals, merged.SiteHistory = newer.Spec, newer.Removals, newer.SiteHistory
+	merged.DisarmedUntil = newer.DisarmedUntil
+	if merged.RemovedAt != 0 {
+		merged.Owner, merged.Standby, merged.Candidate, merged.DisarmedUntil = "", "", "", nil
+	}
+	return merged.DeclaredRevision != stored.GetDeclaredRevision()
+}
+
+// recoverCamera keeps the newer declaration of a camera, with the epochs, holds and losses of both versions.
 func (c *controller) recoverCamera(recovered *cluster.Camera) {
 	stored := cmp.Or(c.cameras[recovered.ID], &cluster.Camera{AdmittedAt: recovered.AdmittedAt})
 	merged := *stored
@@ -68,6 +150,7 @@ func (c *controller) recoverCamera(recovered *cluster.Camera) {
 	if isChanged {
 		merged = *recovered
 	}
+	isChanged = mergeDeclarations(&merged, stored, recovered) || isChanged
 	merged.AdmittedAt = min(stored.AdmittedAt, recovered.AdmittedAt)
 	isChanged = mergeHoldsAndLosses(&merged, stored, recovered) || isChanged
 	merged.Epochs = slices.Clone(stored.Epochs)
@@ -83,29 +166,39 @@ func (c *controller) recoverCamera(recovered *cluster.Camera) {
 		}
 	}
 	if isChanged {
-		merged.LastEpoch = max(stored.LastEpoch, recovered.LastEpoch+recoveryEpochGap)
+		merged.LastEpoch = max(stored.LastEpoch, recovered.LastEpoch)
+		if recovered.LastEpoch > max(stored.LastEpoch, c.epochGuard.floor) {
+			merged.LastEpoch += recoveryEpochGap
+		}
+		requestFence(&merged, stored)
 		c.storeCamera(merged)
 		c.hasPendingWork = true
 	}
 }
 
-func (c *controller) recoverDocuments(request *controlclient.RecoverRequest) *controlclient.Error {
+func getOriginRevision(document controlclient.Document) int64 {
+	return cmp.Or(document.OriginRevision, document.Revision)
+}
+
+func (c *controller) recoverDocuments(request *controlclient.RecoverRequest, knownRevision int64) *controlclient.Error {
 	recoveredIDs := map[string]bool{}
 	for _, document := range request.Documents {
 		id := getDocumentID(&document)
 		recoveredIDs[id] = true
-		if document.Revision > max(c.documents[id].Revision, request.LostAfter) &&
-			document.Kind != controlclient.AccessCopyKind {
-			document.Revision = controlclient.AnyRevision
+		latestChange := max(getOriginRevision(c.documents[id]), knownRevision)
+		if !request.FromBackup {
+			latestChange = max(latestChange, c.receipts[getDeletionKey(id)].Revision)
+		}
+		if getOriginRevision(document) > latestChange && document.Kind != controlclient.AccessCopyKind {
+			document.OriginRevision, document.Revision = getOriginRevision(document), controlclient.AnyRevision
 			if _, err := c.putDocument(&document); err != nil {
 				return err
 			}
 		}
 	}
 	for id, document := range c.documents {
-		if request.HasAllDocuments && !recoveredIDs[id] && document.Revision <= request.LostAfter {
-			c.markChanged(documentPrefix + id)
-			delete(c.documents, id)
+		if request.HasAllDocuments && !recoveredIDs[id] && getOriginRevision(document) <= knownRevision {
+			c.removeDocument(id)
 		}
 	}
 	return nil

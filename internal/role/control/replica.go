@@ -57,11 +57,18 @@ func (r *replica) getNode(name string) cluster.Node {
 	return r.state.nodes[name]
 }
 
-func (r *replica) listControlAddresses() (addresses []string) {
+// listControlAddresses returns the addresses of the control nodes that are removed, or of those that are not. It
+// returns none while a restore is suspended: a trial restore, which no record node joins, must stop no running cluster.
+func (r *replica) listControlAddresses(areRemoved bool) (addresses []string) {
+	if r.minGeneration.Load() != 0 {
+		return nil
+	}
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	for _, node := range r.topology.ListNodes(cluster.RoleControl) {
-		addresses = append(addresses, node.Address)
+	for _, node := range r.state.nodes {
+		if node.Role == cluster.RoleControl && (node.State == cluster.NodeRemoved) == areRemoved {
+			addresses = append(addresses, node.Address)
+		}
 	}
 	return addresses
 }

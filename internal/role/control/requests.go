@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -16,7 +17,7 @@ func (c *controller) executeRequest(request *controlclient.Request) controlclien
 	switch {
 	case c.executeRead(request, &response):
 	case role != cluster.RoleDetect && c.executeEpochChange(request, &response):
-	case isAdministrator && c.executeAdministration(request, &response):
+	case isAdministrator && c.executeAdministrationOnce(request, &response):
 	case request.StoredRevision != 0 && role == cluster.RoleRecord:
 		c.deletion.storedRevisions[request.Caller] = request.StoredRevision
 		c.confirmHolds()
@@ -93,7 +94,7 @@ func (c *controller) executeEpochChange(request *controlclient.Request,
 
 func (c *controller) executeAdministration(request *controlclient.Request,
 	response *controlclient.Response) (matched bool) {
-	switch response.Err = c.checkRequestFormat(request); {
+	switch response.Err = cmp.Or(c.checkRequestFormat(request), c.checkRequestPrecondition(request)); {
 	case response.Err != nil:
 	case request.PutCameras != nil:
 		response.PutResults = c.putCameras(request.PutCameras)
@@ -106,7 +107,7 @@ func (c *controller) executeAdministration(request *controlclient.Request,
 	case request.Retention != nil:
 		response.Err = c.executeRetentionRequest(request.Retention)
 	case request.AcceptCredentials && request.Caller == controlclient.AdministratorName:
-		c.acceptCredentials()
+		c.finishRestore()
 	case request.DisarmZone != nil:
 		response.Err = c.disarmZone(request.DisarmZone)
 	case request.SetNodeState != nil:

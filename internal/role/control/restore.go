@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,21 +12,26 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/pki"
+	"github.com/faircam/faircam/internal/role/control/placement"
 )
 
 // A backup lacks later revocations, so a restored state suspends every earlier credential from its first transaction
-// until a majority of the backup's record nodes have merged their access copies, or an admin accepts the credentials.
+// until most of the lost state's record nodes have merged their access copies, or an admin accepts the credentials.
 // Gateways refuse users and tokens meanwhile, and control refuses certificates. Earlier join tokens stay invalid.
 
-// restoreState is the committed progress of a restore. It is zero in a state that `faircam restore` did not create.
+// restoreState is the committed progress of a restore. It is zero unless the state has replaced a lost one.
 type restoreState struct {
 	// Generation is at most that of each certificate and join token that was issued by or after the restore.
+	// It is zero after a recovery without a log or a backup.
 	Generation pki.Generation `cbor:"Generation"`
 	// RequiredCount is the length of MergedNodes that ends the suspension. It is zero until the backup is merged.
 	RequiredCount int      `cbor:"RequiredCount,omitempty"`
 	MergedNodes   []string `cbor:"MergedNodes,omitempty"`
 	// AcceptedRevision is when the suspension ended.
 	AcceptedRevision int64 `cbor:"AcceptedRevision,omitempty"`
+	// RecordNodeCount is the highest that the backup or a record has. It returns to zero once every nodeset of the lost
+	// state has a member in MergedNodes.
+	RecordNodeCount int `cbor:"RecordNodeCount,omitempty"`
 }
 
 var errCertificateSuspended = controlclient.ErrUnavailable.WithMessage("the cluster was restored from a backup, and " +
@@ -56,6 +62,11 @@ func (h *header) getMinGeneration() pki.Generation {
 	return 0
 }
 
+// isRestoring reports whether the state waits for record nodes to return their revocations or epochs.
+func (h *header) isRestoring() bool {
+	return h.Settings.AreCredentialsSuspended || h.Restore.RecordNodeCount != 0
+}
+
 // isSuspended reports whether a certificate may have been revoked in the lost state. A control node has the key that
 // signs certificates, so refusing it would protect nothing.
 func (s *server) isSuspended(role cluster.Role, generation pki.Generation) bool {
@@ -80,7 +91,7 @@ func (s *server) restrictRequest(request *controlclient.Request) *controlclient.
 
 // suspendCredentials is part of the first transaction of a new state.
 func (c *controller) suspendCredentials(generation pki.Generation) {
-	c.header.Restore, c.header.Settings.AreCredentialsSuspended = restoreState{Generation: generation}, generation != 0
+	c.header.Restore, c.header.Settings.AreCredentialsSuspended = restoreState{Generation: generation}, true
 }
 
 // requireRecordMajority sets RequiredCount from the nodes of a backup. One without record nodes may predate them.
@@ -88,15 +99,20 @@ func (c *controller) requireRecordMajority(nodes []cluster.Node) {
 	if !c.header.Settings.AreCredentialsSuspended || c.header.Restore.RequiredCount != 0 {
 		return
 	}
-	recordCount := 0
-	for _, node := range nodes {
+	c.markChanged(headerKey)
+	restore := &c.header.Restore
+	restore.RecordNodeCount = max(restore.RecordNodeCount, countRecordNodes(slices.Values(nodes)))
+	restore.RequiredCount = controlclient.GetRestoreMajority(restore.RecordNodeCount)
+	c.evaluateSuspension()
+}
+
+func countRecordNodes(nodes iter.Seq[cluster.Node]) (count int) {
+	for node := range nodes {
 		if node.Role == cluster.RoleRecord && !node.IsLeaving() {
-			recordCount++
+			count++
 		}
 	}
-	c.markChanged(headerKey)
-	c.header.Restore.RequiredCount = controlclient.GetRestoreMajority(recordCount)
-	c.evaluateSuspension()
+	return count
 }
 
 func (c *controller) countAccessCopies(revision int64) (counts controlclient.AccessCopyCounts) {
@@ -115,18 +131,26 @@ func (c *controller) countAccessCopies(revision int64) (counts controlclient.Acc
 }
 
 // addMergedNode counts a record node whose record of the lost state is completely merged.
-func (c *controller) addMergedNode(name string) {
+func (c *controller) addMergedNode(name string, recordNodeCount int) {
 	restore := &c.header.Restore
-	if c.header.Settings.AreCredentialsSuspended && !slices.Contains(restore.MergedNodes, name) {
-		c.markChanged(headerKey)
-		restore.MergedNodes = append(slices.Clip(restore.MergedNodes), name)
-		c.evaluateSuspension()
+	if !c.header.isRestoring() || slices.Contains(restore.MergedNodes, name) {
+		return
 	}
+	c.markChanged(headerKey)
+	restore.MergedNodes = append(slices.Clip(restore.MergedNodes), name)
+	restore.RecordNodeCount = max(restore.RecordNodeCount, recordNodeCount)
+	if isBackupPending := restore.RequiredCount == 0 && restore.Generation != 0; !isBackupPending {
+		restore.RequiredCount = max(restore.RequiredCount, controlclient.GetRestoreMajority(restore.RecordNodeCount))
+	}
+	c.evaluateSuspension()
 }
 
 func (c *controller) evaluateSuspension() {
 	if restore := c.header.Restore; restore.RequiredCount != 0 && len(restore.MergedNodes) >= restore.RequiredCount {
 		c.acceptCredentials()
+		if restore.RecordNodeCount-len(restore.MergedNodes) < placement.MinNodesetSize {
+			c.finishRestore()
+		}
 	} else {
 		c.logger.Warn("credentials from before the restore are refused until more record nodes return their revocations",
 			"merged_count", len(restore.MergedNodes), "required_count", restore.RequiredCount)
@@ -137,8 +161,25 @@ func (c *controller) acceptCredentials() {
 	if restore := &c.header.Restore; c.header.Settings.AreCredentialsSuspended {
 		c.logger.Info("credentials from before the restore are accepted", "merged_count", len(restore.MergedNodes),
 			"required_count", restore.RequiredCount)
-		restore.MergedNodes, restore.AcceptedRevision = nil, c.markChanged(headerKey)
+		restore.AcceptedRevision = c.markChanged(headerKey)
 		c.header.Settings.AreCredentialsSuspended = false
+	}
+}
+
+// finishRestore stops waiting for record nodes.
+func (c *controller) finishRestore() {
+	if c.header.isRestoring() {
+		c.markChanged(headerKey)
+		c.acceptCredentials()
+		c.header.Restore.MergedNodes, c.header.Restore.RecordNodeCount = nil, 0
+	}
+}
+
+func (c *controller) addRestoreWarning(status *statusBuilder) {
+	if restore := c.header.Restore; c.header.isRestoring() {
+		status.addWarning("restore_incomplete", "", "only %d of %d record nodes have returned since the restore, so no "+
+			"camera gets a new writer: join the others or, if they are lost, run `faircam accept-credentials`",
+			len(restore.MergedNodes), restore.RecordNodeCount)
 	}
 }
 

@@ -93,6 +93,7 @@ func (c *controller) setRetention(retention time.Duration, isConfirmed bool) *co
 		settings.ExpiryTime = min(settings.ExpiryTime, c.computeExpiry(retention, c.clock.Now(), state.ClockSteps))
 	}
 	c.header.Settings.Retention, state.Requested, c.layout = retention, nil, nil
+	c.header.Settings.RetentionRevision = revision
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 
 	"github.com/fxamacker/cbor/v2"
@@ -39,6 +40,20 @@ type header struct {
 	LastDeletedEpoch uint32 `cbor:"LastDeletedEpoch"`
 	// Skipped has one entry for each recent leader.
 	Skipped []revisionRange `cbor:"Skipped"`
+	// Merged is the newest backup or gateway's view of a lost history that the state includes.
+	Merged mergedCopy `cbor:"Merged,omitzero"`
+}
+
+// findLeaderEnd returns the last revision that the state has from the leader whose first was leaderRevision.
+func (h *header) findLeaderEnd(leaderRevision int64) (lastRevision int64, isKnown bool) {
+	lastRevision = h.Revision
+	for _, skipped := range slices.Backward(h.Skipped) {
+		if skipped.Before == leaderRevision {
+			return lastRevision, true
+		}
+		lastRevision = skipped.After
+	}
+	return 0, false
 }
 
 // revisionRange is the open interval from the last revision that a leader found to the first that it
@@ -54,18 +69,20 @@ type state struct {
 	cameras   map[string]*cluster.Camera
 	nodes     map[string]cluster.Node
 	documents map[string]controlclient.Document // by getDocumentID
+	receipts  map[string]receipt                // by etcd key
 }
 
 func newState() state {
 	return state{
 		cameras: map[string]*cluster.Camera{}, nodes: map[string]cluster.Node{},
-		documents: map[string]controlclient.Document{},
+		documents: map[string]controlclient.Document{}, receipts: map[string]receipt{},
 	}
 }
 
 func (s *state) clone() state {
 	return state{
 		header: s.header, cameras: maps.Clone(s.cameras), nodes: maps.Clone(s.nodes), documents: maps.Clone(s.documents),
+		receipts: maps.Clone(s.receipts),
 	}
 }
 
@@ -100,6 +117,8 @@ func (s *state) encodeEntry(key string) (consensus.Entry, error) {
 		object, exists = s.nodes[id]
 	case documentPrefix:
 		object, exists = s.documents[id]
+	case receiptPrefix:
+		object, exists = s.receipts[key]
 	}
 	if !exists {
 		return consensus.Entry{Key: key}, nil
@@ -126,6 +145,8 @@ func (s *state) applyEntry(entry consensus.Entry) (err error) {
 		err = storeValue(s.nodes, id, entry.Value)
 	case documentPrefix:
 		err = storeValue(s.documents, id, entry.Value)
+	case receiptPrefix:
+		err = storeValue(s.receipts, entry.Key, entry.Value)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: key %q: %w", errUnreadableState, entry.Key, err)

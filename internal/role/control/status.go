@@ -54,6 +54,7 @@ func (c *controller) buildStatus() *controlclient.Status {
 	c.addEventGroupStatus(status)
 	c.addOutdatedNodeWarnings(status)
 	c.addResources(status)
+	c.addRestoreWarning(status)
 	c.addRetentionStatus(status)
 	c.addRedundancyWarnings(status)
 	c.addDomainWarnings(status)

@@ -14,7 +14,8 @@ import (
 type watcher struct {
 	name          string
 	role          cluster.Role
-	knownRevision int64 // of the node's view when the watch began
+	knownRevision int64 // of the node's view when the watch began; zero if it is from another history
+	knownLeader   int64 // the view's Settings.LeaderRevision
 	wake          chan struct{}
 	changedKeys   map[string]struct{}
 
@@ -30,7 +31,8 @@ type watcher struct {
 
 func newWatcher(name string, role cluster.Role, request controlclient.WatchRequest) *watcher {
 	w := &watcher{
-		name: name, role: role, knownRevision: request.Revision, wake: make(chan struct{}, 1),
+		name: name, role: role, knownRevision: request.Revision, knownLeader: request.LeaderRevision,
+		wake:        make(chan struct{}, 1),
 		changedKeys: map[string]struct{}{}, referencedNodes: map[string]struct{}{name: {}}, sentNodes: map[string]int64{},
 	}
 	// A record node gets only its own few epochs of each camera.
@@ -53,6 +55,10 @@ func (w *watcher) buildUpdate(current *state, topology *placement.Topology,
 		if skipped.After < w.knownRevision && w.knownRevision < skipped.Before {
 			return &controlclient.ViewUpdate{NeedsRecovery: true, LostAfter: skipped.After}
 		}
+	}
+	// A superseded leader may have continued, so a later revision alone does not show that the view has a change.
+	if lastRevision, _ := current.header.findLeaderEnd(w.knownLeader); w.knownRevision > lastRevision {
+		w.knownRevision = 0
 	}
 	update := &controlclient.ViewUpdate{
 		Snapshot: !w.hasSnapshot, Revision: current.header.Revision,

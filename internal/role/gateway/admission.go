@@ -42,16 +42,25 @@ type removeCameraInput struct {
 }
 
 func (s *server) removeCamera(call *request, input *removeCameraInput) (*noContent, error) {
-	if input.isConditional() {
-		if err := s.control.SyncView(call); err != nil {
-			return nil, err
-		}
-		stored, _ := s.control.GetCamera(input.ID)
-		if err := input.checkETag(fmt.Sprintf("camera %q", input.ID), s.computeCameraETag(&stored)); err != nil {
-			return nil, err
-		}
+	expected, err := s.checkCameraPreconditions(call, input.Preconditions)
+	if err != nil {
+		return nil, err
 	}
-	return nil, s.control.RemoveCamera(call, call.camera.ID)
+	return nil, s.control.RemoveCamera(call, call.camera.ID, expected)
+}
+
+// checkCameraPreconditions returns the declaration that the control leader must still find, or nil for any.
+func (s *server) checkCameraPreconditions(call *request, preconditions Preconditions) (*controlclient.CameraDeclaration,
+	error) {
+	if !preconditions.isConditional() {
+		return nil, nil
+	}
+	if err := s.control.SyncView(call); err != nil {
+		return nil, err
+	}
+	stored, _ := s.control.GetCamera(call.camera.ID)
+	return new(controlclient.GetDeclaration(&stored)),
+		preconditions.checkETag(fmt.Sprintf("camera %q", call.camera.ID), s.computeCameraETag(&stored))
 }
 
 type putCameraInput struct {

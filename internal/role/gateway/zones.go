@@ -21,8 +21,8 @@ func (s *server) addZoneRoutes() {
 	addRoute(s, route{
 		id: "arm_zone", method: http.MethodDelete, path: path, role: auth.RoleOperator,
 		summary: "Arm a disarmed zone now",
-	}, func(call *request, input *ZonePath) (*noContent, error) {
-		return nil, s.setDisarmedUntil(call, input.Zone, 0)
+	}, func(call *request, input *armInput) (*noContent, error) {
+		return nil, s.setDisarmedUntil(call, input.Zone, 0, input.Preconditions)
 	})
 }
 
@@ -32,26 +32,36 @@ type ZonePath struct {
 	Zone int `path:"zone" minimum:"0" doc:"Index in the camera's zones. A camera without zones has zone 0."`
 }
 
+type armInput struct {
+	ZonePath
+	Preconditions
+}
+
 type disarmInput struct {
 	ZonePath
+	Preconditions
 	Body api.DisarmRequest
 }
 
 func (s *server) disarmZone(call *request, input *disarmInput) (*jsonReply[api.DisarmedZone], error) {
 	until := s.env.Clock.Now().Add(time.Duration(input.Body.DurationSeconds * float64(time.Second)))
 	call.auditDetail = "until " + until.String()
-	if err := s.setDisarmedUntil(call, input.Zone, until); err != nil {
+	if err := s.setDisarmedUntil(call, input.Zone, until, input.Preconditions); err != nil {
 		return nil, err
 	}
 	return replyWith(api.DisarmedZone{Zone: input.Zone, Until: until.Std()})
 }
 
-func (s *server) setDisarmedUntil(call *request, zone int, until clock.Time) error {
+func (s *server) setDisarmedUntil(call *request, zone int, until clock.Time, preconditions Preconditions) error {
+	expected, err := s.checkCameraPreconditions(call, preconditions)
+	if err != nil {
+		return err
+	}
 	if lastIndex := max(len(call.camera.Spec.Zones)-1, 0); zone > lastIndex {
 		return newFieldProblem("path.zone", zone, fmt.Sprintf("camera %q has no such zone: use an index from 0 to %d",
 			call.camera.ID, lastIndex))
 	}
-	return s.control.DisarmZone(call, call.camera.ID, zone, until)
+	return s.control.DisarmZone(call, call.camera.ID, zone, until, expected)
 }
 
 func listDisarmedZones(camera *cluster.Camera, now clock.Time) []api.DisarmedZone {

@@ -112,10 +112,14 @@ func (w *Writer) finishRollover() {
 	}
 }
 
-// followsOwnEpoch reports whether no other writer has opened an epoch between the writer's own and newestEpoch.
+// followsOwnEpoch reports whether no other writer has opened an epoch between the writer's own and newestEpoch,
+// and control has recovered no earlier one that is open.
 func (w *Writer) followsOwnEpoch() bool {
 	count := len(w.earlierEpochs)
-	return count > 0 && w.earlierEpochs[count-1].Number == w.epoch.Number
+	return count > 0 && w.earlierEpochs[count-1].Number == w.epoch.Number &&
+		!slices.ContainsFunc(w.earlierEpochs, func(epoch cluster.Epoch) bool {
+			return epoch.Seal == nil && !epoch.Import && epoch.Owner != w.sender.config.Name
+		})
 }
 
 func (w *Writer) sealOwnEpoch() *sealer {

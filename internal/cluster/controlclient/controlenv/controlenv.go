@@ -21,4 +21,5 @@ type Environment struct {
 	Logger                       *slog.Logger
 	Clock                        *clock.Clock
 	Client                       *rpc.Client
+	Server                       *rpc.Server
 }

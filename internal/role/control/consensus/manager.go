@@ -62,7 +62,8 @@ type Manager struct {
 	initialMembers map[string]string
 	mayJoin        func(name string) bool
 	member         atomic.Pointer[Member]
-	peerAddresses  sync.Map // RPC addresses of the other control nodes, as keys
+	leaderAddress  atomic.Value // a string; see GetLeaderAddress
+	peerAddresses  sync.Map     // RPC addresses of the other control nodes, as keys
 	joinMutex      sync.Mutex
 	startedAt      time.Time
 
@@ -107,6 +108,12 @@ func NewManager(env *node.Env, config Config, mayJoin func(name string) bool) (*
 
 func hasPeerFlags(env *node.Env) bool {
 	return slices.ContainsFunc(env.Config.Control, func(address string) bool { return address != env.Config.Advertise })
+}
+
+// GetLeaderAddress returns the RPC address of the leader that Start last tried to join, or "" if it has found none.
+func (m *Manager) GetLeaderAddress() string {
+	address, _ := m.leaderAddress.Load().(string)
+	return address
 }
 
 func (m *Manager) listPeerAddresses() (addresses []string) {

@@ -154,7 +154,9 @@ func (m *Manager) collectFacts(ctx context.Context, startedAt time.Time) startFa
 }
 
 func (m *Manager) executeAction(ctx context.Context, facts startFacts) (*Member, error) {
-	switch action, leaderAddress := facts.chooseAction(); action {
+	action, leaderAddress := facts.chooseAction()
+	m.leaderAddress.Store(leaderAddress)
+	switch action {
 	case actionRejoin:
 		member, err := m.rejoinAsLearner(ctx, leaderAddress, facts.generation)
 		if err != nil {

@@ -97,6 +97,11 @@ func (s *Store) tryEnqueue(pending *write) (isQueued bool, err error) {
 	}
 	if stored := s.findExtent(streamKey{pending.Camera, pending.Epoch}, pending.Sequence); stored != nil &&
 		stored.isReliable() {
+		if pending.Start < stored.start || pending.End > stored.end {
+			return false, fmt.Errorf("%w %s of camera %q: it starts at %s, and this ID is stored between %s and %s",
+				segment.ErrCorrupt, segment.FormatID(pending.Epoch, pending.Sequence), pending.Camera, pending.Start,
+				stored.start, stored.end)
+		}
 		return false, nil
 	}
 	destination, err := s.routeWrite(pending, time.Now())

@@ -1,0 +1,80 @@
+package control
+
+import (
+	"math"
+	"time"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/role/control/placement"
+)
+
+// A state that was restored, recovered or rolled back lacks later epochs. Invariants:
+//
+//  1. No epoch reuses the number of a lost one: each leader numbers its epochs from the time of its election.
+//  2. No epoch opens beside a lost one that a running record node knows, so its writer fences that one.
+
+// maxEpochFloor leaves numbers to allocate even if the clock is a century ahead.
+const maxEpochFloor = math.MaxUint32 - 1<<28
+
+var errRecordsUnmerged = controlclient.ErrUnavailable.WithMessage("the control state may lack epochs, and opens none " +
+	"until the record nodes have returned theirs")
+
+// lostEpochGuard is the leader's volatile state for those invariants.
+type lostEpochGuard struct {
+	// floor is below the number of each epoch that this leader opens.
+	floor uint32
+	// mergedNodes has the record nodes that have merged their record. It is nil unless this leader waits for them.
+	mergedNodes map[string]bool
+}
+
+// initializeEpochGuard is part of a leader's first transaction. lastRevision is zero in a new state.
+func (c *controller) initializeEpochGuard(lastRevision int64) {
+	if lastRevision != 0 || c.header.Settings.AreCredentialsSuspended {
+		c.epochGuard.floor = uint32(min(c.header.Revision/time.Second.Microseconds(), maxEpochFloor))
+	}
+	if lastRevision != 0 && len(c.listMembers()) == 1 { // No other member vouches for its log.
+		c.epochGuard.mergedNodes = map[string]bool{}
+	}
+}
+
+// mayLackEpochs reports whether record nodes have yet to return epochs that are still written.
+func (c *controller) mayLackEpochs() bool {
+	if c.epochGuard.mergedNodes != nil && c.haveRunningRecordNodesMerged() {
+		c.epochGuard.mergedNodes = nil
+	}
+	return c.epochGuard.mergedNodes != nil || c.header.isRestoring()
+}
+
+// haveRunningRecordNodesMerged reports whether the running record nodes that have not merged are too few to store video.
+func (c *controller) haveRunningRecordNodesMerged() bool {
+	mergedCount, pendingCount := 0, 0
+	for _, node := range c.getLayout().ListNodes(cluster.RoleRecord) {
+		health := c.monitor.getHealth(node.Name)
+		// A node of the first release keeps no record, and a new node stores the leader's without a merge.
+		hasNothingToMerge := health.registration != nil && (health.registration.FormatVersion < cluster.FormatVersion1 ||
+			health.report.Record == nil || health.report.Record.StoredRevision >= c.header.Settings.LeaderRevision)
+		if c.epochGuard.mergedNodes[node.Name] || hasNothingToMerge {
+			mergedCount++
+		} else if node.DownSince == 0 {
+			pendingCount++
+		}
+	}
+	return mergedCount > 0 && pendingCount < placement.CopyCount
+}
+
+// requestFence makes the owner continue in a new epoch, which seals every earlier one, if the merge has added an open
+// epoch to stored. The caller must have cloned merged.Epochs.
+func requestFence(merged, stored *cluster.Camera) {
+	hasLostWriter := false
+	for index, epoch := range merged.Epochs {
+		if epoch.Seal != nil || epoch.Import {
+			continue
+		}
+		if _, isKnown := stored.GetEpoch(epoch.Number); !isKnown {
+			hasLostWriter = true
+		} else if hasLostWriter {
+			merged.Epochs[index].Outdated = true
+		}
+	}
+}

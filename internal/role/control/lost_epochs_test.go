@@ -1,0 +1,130 @@
+package control
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+)
+
+func (h *harness) openNextEpoch(cameraID string) (uint32, *controlclient.Error) {
+	camera := h.cameras[cameraID]
+	return h.openEpoch(camera.Owner, &controlclient.OpenEpochRequest{Camera: cameraID, RequestID: 1<<40 + uint64(camera.LastEpoch)})
+}
+
+// buildRecord returns what a record node stores of the current state.
+func (h *harness) buildRecord(name string) *controlclient.Record {
+	record := &controlclient.Record{Revision: h.header.Revision, Settings: h.header.Settings}
+	for _, camera := range h.cameras {
+		if projected := projectCamera(camera, name, cluster.RoleRecord); projected != nil {
+			record.Cameras = append(record.Cameras, projected)
+		}
+	}
+	return record
+}
+
+// electSoleLeader replaces the state as a recovery or, with restoreGeneration set in config, a restore does.
+func (h *harness) electSoleLeader(loaded state, config Config) {
+	time.Sleep(time.Second)
+	h.electLeader(newState())
+	config.NodesetSize = h.config.NodesetSize
+	h.controller = newController(loaded.clone(), config, h.monitor, h.metrics,
+		func() map[string]bool { return map[string]bool{"control-0": true} })
+}
+
+func (h *harness) restoreBackup(backup state) {
+	h.electSoleLeader(newState(), Config{restoreGeneration: 1})
+	request := buildUpload(backup)
+	request.FromBackup = true
+	require.Nil(h.t, h.recoverObjects(request, true))
+}
+
+func buildUpload(view state) *controlclient.RecoverRequest {
+	request := &controlclient.RecoverRequest{Revision: view.header.Revision, Generation: view.header.Settings.Generation}
+	for _, camera := range view.cameras {
+		request.Cameras, request.CameraIDs = append(request.Cameras, camera), append(request.CameraIDs, camera.ID)
+	}
+	for _, node := range view.nodes {
+		request.Nodes = append(request.Nodes, node)
+	}
+	for _, document := range view.documents {
+		request.Documents = append(request.Documents, document)
+	}
+	return request
+}
+
+func TestStaleStateNeitherReusesALostEpochNorLeavesItOpen(t *testing.T) {
+	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
+		image := h.clone()
+		var numbers []uint32
+		var records []*controlclient.Record
+		for range 3 {
+			number, err := h.openNextEpoch("0")
+			require.Nil(t, err)
+			require.NotContains(t, numbers, number)
+			numbers, records = append(numbers, number), append(records, h.buildRecord("record-0"))
+			h.electSoleLeader(image, Config{})
+			h.advanceTime(5 * time.Second)
+		}
+		_, err := h.openNextEpoch("0")
+		require.Nil(t, err)
+		require.True(t, h.mergeRecord("record-0", records[0]))
+		latest, _ := h.cameras["0"].GetLatestEpoch()
+		require.True(t, latest.Outdated)
+	})
+}
+
+func TestSoleVoterOpensNoEpochBeforeTheRunningRecordNodesHaveMerged(t *testing.T) {
+	runHarness(t, 1, 3, 1, func(t *testing.T, h *harness) {
+		record := h.buildRecord("record-0")
+		for index := range 3 {
+			heartbeat := h.running[fmt.Sprint("record-", index)]
+			heartbeat.Registration.FormatVersion = cluster.FormatVersion
+			heartbeat.Report.Record = &cluster.RecordReport{StoredRevision: record.Revision}
+		}
+		h.electSoleLeader(h.state, Config{})
+		h.advanceTime(5 * time.Second)
+		for index := range 2 {
+			_, err := h.openNextEpoch("0")
+			require.ErrorIs(t, err, controlclient.ErrUnavailable)
+			h.mergeRecord(fmt.Sprint("record-", index), record)
+		}
+		_, err := h.openNextEpoch("0")
+		require.Nil(t, err)
+	})
+}
+
+func TestRestoreWaitsForTheRecordNodesThatJoinedAfterTheBackup(t *testing.T) {
+	const recordCount = 12
+	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
+		backup := h.clone()
+		for index := 2; index < recordCount; index++ {
+			h.startNode(fmt.Sprint("record-", index), cluster.RoleRecord)
+		}
+		h.advanceTime(time.Second)
+		record := h.buildRecord("")
+		h.restoreBackup(backup)
+		for mergedCount := range recordCount {
+			require.Equal(t, mergedCount < 7, h.header.Settings.AreCredentialsSuspended, "%d merged", mergedCount)
+			_, err := h.openNextEpoch("0")
+			require.Equal(t, mergedCount < 9, err.Is(controlclient.ErrUnavailable), "%d merged", mergedCount)
+			h.mergeRecord(fmt.Sprint("record-", mergedCount), record)
+		}
+	})
+}
+
+func TestRecoveryWithoutALogSuspendsCredentials(t *testing.T) {
+	runHarness(t, 1, 3, 0, func(t *testing.T, h *harness) {
+		record := h.buildRecord("")
+		h.electSoleLeader(newState(), Config{controlGeneration: 1})
+		for index := range 2 {
+			require.True(t, h.header.Settings.AreCredentialsSuspended)
+			h.mergeRecord(fmt.Sprint("record-", index), record)
+		}
+		require.False(t, h.header.isRestoring())
+	})
+}

@@ -1,0 +1,138 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+)
+
+// administer executes a gateway's request in a transaction of its own.
+func (h *harness) administer(request controlclient.Request) controlclient.Response {
+	request.Caller, request.CallerRole = "gateway", cluster.RoleGateway
+	response := h.executeRequest(&request)
+	h.advanceTime(tickInterval)
+	return response
+}
+
+// setOutput deletes the document if value is empty.
+func (h *harness) setOutput(key, value string) {
+	document := &controlclient.Document{Kind: "output", Key: key, Value: []byte(value), Revision: controlclient.AnyRevision}
+	request := controlclient.Request{PutDocument: document}
+	if value == "" {
+		request = controlclient.Request{DeleteDocument: document}
+	}
+	require.Nil(h.t, h.administer(request).Err)
+}
+
+func (h *harness) listOutputs() map[string]string {
+	values := map[string]string{}
+	for _, document := range h.documents {
+		values[document.Key] = string(document.Value)
+	}
+	return values
+}
+
+func (h *harness) uploadView(view state) {
+	request := buildUpload(view)
+	request.LostAfter, request.HasAllDocuments = h.header.Skipped[len(h.header.Skipped)-1].After, true
+	require.Nil(h.t, h.administer(controlclient.Request{Recover: request}).Err)
+}
+
+func TestViewsReturnEveryLaterAdministrativeChangeInAnyOrder(t *testing.T) {
+	for _, isRestore := range []bool{false, true} {
+		for _, order := range [][]int{{0, 1, 2}, {2, 1, 0}, {1, 2, 0}} {
+			runHarness(t, 3, 2, 3, func(t *testing.T, h *harness) {
+				h.setOutput("deleted before the image", "1")
+				h.setOutput("deleted", "1")
+				h.setOutput("changed", "1")
+				views := []state{h.clone()}
+				h.setOutput("deleted before the image", "")
+				image := h.clone()
+				h.setOutput("temporary", "1")
+				h.setOutput("deleted after the loss", "1")
+				views = append(views, h.clone())
+				h.putCamera("0", cluster.CameraSpec{BitrateMbps: 4, Site: "south"})
+				require.Nil(t, h.removeCamera("1"))
+				require.Nil(t, h.removeCamera("2"))
+				h.deleteCamera("2")
+				h.changeNodeState("capture-2", cluster.NodeDraining)
+				h.setOutput("temporary", "")
+				h.setOutput("deleted", "")
+				h.setOutput("changed", "2")
+				views = append(views, h.clone())
+
+				if isRestore {
+					h.restoreBackup(image)
+					h.finishRestore()
+				} else {
+					h.electSoleLeader(image, Config{})
+					for _, camera := range h.cameras { // as a failover does
+						h.storeCamera(*camera)
+					}
+				}
+				h.advanceTime(time.Second)
+				h.setOutput("deleted after the loss", "2")
+				h.setOutput("deleted after the loss", "")
+				for _, index := range order {
+					h.uploadView(views[index])
+				}
+				assert.Equal(t, map[string]string{"changed": "2"}, h.listOutputs(), "restore %t, order %v", isRestore, order)
+				assert.Equal(t, "south", h.cameras["0"].Spec.Site)
+				assert.Zero(t, h.cameras["0"].RemovedAt)
+				assert.NotZero(t, h.cameras["1"].RemovedAt)
+				assert.NotZero(t, h.cameras["2"].RemovedAt)
+				assert.Equal(t, cluster.NodeDraining, h.nodes["capture-2"].State)
+			})
+		}
+	}
+}
+
+func TestRecordNodesReturnALostRemovalAndRetention(t *testing.T) {
+	runHarness(t, 1, 2, 2, func(t *testing.T, h *harness) {
+		backup := h.clone()
+		require.Nil(t, h.removeCamera("0"))
+		require.Nil(t, h.removeCamera("1"))
+		require.Nil(t, h.setRetention(time.Hour, true))
+		record := h.buildRecord("record-0")
+		h.restoreBackup(backup)
+		h.putCamera("1", cluster.CameraSpec{BitrateMbps: 5})
+		h.mergeRecord("record-0", record)
+		assert.NotZero(t, h.cameras["0"].RemovedAt)
+		assert.Equal(t, backup.cameras["0"].Spec, h.cameras["0"].Spec)
+		assert.Zero(t, h.cameras["1"].RemovedAt, "it was declared again later")
+		assert.Equal(t, time.Hour, h.header.Settings.Retention)
+	})
+}
+
+func TestBackupDoesNotOutrankAChangeWhoseDeclaredRevisionWasDropped(t *testing.T) {
+	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
+		request := buildUpload(h.state)
+		request.FromBackup = true
+		h.putCamera("0", cluster.CameraSpec{BitrateMbps: 4, Site: "south"})
+		h.cameras["0"].DeclaredRevision = 0
+		require.Nil(t, h.recoverObjects(request, true))
+		assert.Equal(t, "south", h.cameras["0"].Spec.Site)
+	})
+}
+
+func TestRevisionsOfASupersededLeaderThatContinuedAreAnotherHistory(t *testing.T) {
+	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
+		record, sharedRevision := h.buildRecord("record-0"), h.header.Revision
+		h.electSoleLeader(h.state, Config{})
+		h.advanceTime(time.Second)
+		h.setOutput("later", "1")
+		record.Revision = h.header.Revision
+		_, isLost := h.findLostRange(record)
+		assert.True(t, isLost)
+		for revision, expectedCount := range map[int64]int{sharedRevision: 0, record.Revision: 1} {
+			watcher := newWatcher("gateway", cluster.RoleGateway,
+				controlclient.WatchRequest{Revision: revision, LeaderRevision: record.Settings.LeaderRevision})
+			assert.Len(t, watcher.buildUpdate(&h.state, h.getLayout().Topology, nil).Cameras, expectedCount)
+		}
+	})
+}

@@ -1,0 +1,69 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+)
+
+func TestRetriedRequestDoesNotUndoALaterChangeUnderAnotherLeader(t *testing.T) {
+	runHarness(t, 1, 2, 0, func(t *testing.T, h *harness) {
+		put := controlclient.Request{ID: "put", Caller: "gateway", CallerRole: cluster.RoleGateway,
+			PutCameras: &controlclient.PutCamerasRequest{Puts: []controlclient.CameraPut{{ID: "0"}}}}
+		follower := h.clone()
+		require.Nil(t, h.executeRequest(&put).Err)
+		entries, err := h.takeEntries()
+		require.NoError(t, err)
+		for _, entry := range entries {
+			require.NoError(t, follower.applyEntry(entry))
+		}
+		h.electLeader(follower)
+
+		removal := controlclient.Request{ID: "removal", RemoveCamera: &controlclient.CameraRequest{Camera: "0"}}
+		require.Nil(t, h.administer(removal).Err)
+		require.True(t, h.administer(put).PutResults[0].Created)
+		require.NotZero(t, h.cameras["0"].RemovedAt)
+		h.putCamera("0", cluster.CameraSpec{})
+		require.Nil(t, h.administer(removal).Err)
+		require.Zero(t, h.cameras["0"].RemovedAt)
+
+		time.Sleep(2 * responseLifetime)
+		h.markChanged(headerKey)
+		h.runMaintenance()
+		require.Empty(t, h.receipts)
+	})
+}
+
+func TestLeaderEvaluatesThePreconditionOfARemovalOrDisarm(t *testing.T) {
+	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
+		expected := new(controlclient.GetDeclaration(h.cameras["0"]))
+		requests := []controlclient.Request{
+			{DisarmZone: &controlclient.DisarmRequest{Camera: "0", Until: clock.MaxTime, Expected: expected}},
+			{RemoveCamera: &controlclient.CameraRequest{Camera: "0", Expected: expected}},
+		}
+		h.putCamera("0", cluster.CameraSpec{BitrateMbps: 5})
+		for _, request := range requests {
+			require.ErrorIs(t, h.administer(request).Err, controlclient.ErrPreconditionFailed)
+		}
+		*expected = controlclient.GetDeclaration(h.cameras["0"])
+		for _, request := range requests {
+			require.Nil(t, h.administer(request).Err)
+		}
+	})
+}
+
+func TestRetentionIsNotSetWhileAControlNodeWouldRevertIt(t *testing.T) {
+	runHarness(t, 1, 2, 0, func(t *testing.T, h *harness) {
+		request := controlclient.Request{Retention: &controlclient.RetentionRequest{Set: new(time.Hour)}}
+		h.storeNode(cluster.Node{Name: "control-1", Role: cluster.RoleControl})
+		require.ErrorContains(t, h.administer(request).Err, "control-1")
+		require.Zero(t, h.header.Settings.Retention)
+		h.storeNode(cluster.Node{Name: "control-1", Role: cluster.RoleControl, FormatVersion: cluster.FormatVersion1})
+		require.Nil(t, h.administer(request).Err)
+	})
+}
