@@ -47,7 +47,7 @@ type Reply struct {
 	Window      int    `cbor:"2,keyasint"`
 	Refusal     string `cbor:"3,keyasint,omitempty"`
 	WorkerCount int    `cbor:"4,keyasint"`
-	// Saturated means that recent batches were mostly full.
+	// Saturated means that recent batches were mostly full, or that their frames waited for others.
 	Saturated bool `cbor:"5,keyasint,omitempty"`
 	// PictureBounds is a PictureDetector's width and height. The first release sends none, and takes only JPEG.
 	PictureBounds [2]int `cbor:"6,keyasint,omitzero"`

@@ -3,6 +3,7 @@ package detect
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster/rpc"
@@ -75,7 +76,7 @@ func (c *client) readRequest(conn *rpc.FrameConn) (next job, hasNext bool, err e
 	}
 	c.stage.setDemand(c, header.DemandFPS)
 	input := detector.Input{Camera: header.Camera, Data: data, Zones: header.Zones, Options: header.Options}
-	return job{header.ID, input, payload, c}, header.HasNext, nil
+	return job{header.ID, input, payload, c, time.Now()}, header.HasNext, nil
 }
 
 func (c *client) notifyWriter() {

@@ -11,6 +11,8 @@ import (
 
 const (
 	meterTimeConstant = 500 * time.Millisecond
+	// A camera has one frame in flight. It keeps its rate if that frame waits for one batch and runs in the next.
+	maxBatchDuration = detector.SlotDuration / 2
 	// A node with batches in progress that finishes none for stallThreshold has no capacity. A
 	// longer batch counts as that long, so that the estimate recovers quickly after a pause.
 	stallThreshold = time.Second
@@ -58,7 +60,12 @@ func (m *loadMeter) finishBatch(now time.Time, batchSize int, elapsed time.Durat
 	m.frameCount = m.frameCount*decay + float64(batchSize)
 	m.elapsedSeconds = m.elapsedSeconds*decay + min(max(elapsed, time.Microsecond), stallThreshold).Seconds()
 	m.referenceSeconds = m.referenceSeconds*decay + computeReferenceCost(batchSize).Seconds()
-	m.capacityFPS = computeCapacity(m.workerCount, m.elapsedSeconds/m.referenceSeconds)
+	// A batch can grow only to maxBatchDuration. Beyond that, the measured rate of a busy worker is its capacity.
+	costScale := m.elapsedSeconds / m.referenceSeconds
+	maxBatchSize := (maxBatchDuration.Seconds()/costScale - cluster.DetectionBatchCost.Seconds()) /
+		cluster.DetectionFrameCost.Seconds()
+	m.capacityFPS = min(computeCapacity(m.workerCount, costScale),
+		float64(m.workerCount)*max(maxBatchSize/maxBatchDuration.Seconds(), m.frameCount/m.elapsedSeconds))
 	m.updatedAt, m.progressAt = now, now
 	m.runningCount--
 }

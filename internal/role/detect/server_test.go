@@ -131,3 +131,18 @@ func TestErrorsAreNoCapacity(t *testing.T) {
 	require.NotEmpty(t, readReply(t, conn).Results[0].Error)
 	require.Equal(t, &cluster.DetectReport{WorkerCount: 1}, server.meter.getReport(now))
 }
+
+func TestModelWithCostPerPictureHasItsRealCapacityAndSaturates(t *testing.T) {
+	const workerCount, pictureCost = 4, 110 * time.Millisecond
+	for batchSize := 1; batchSize <= 4; batchSize++ {
+		meter, now := loadMeter{workerCount: workerCount}, time.Now()
+		loaded, elapsed := &stage{workerCount: workerCount}, time.Duration(batchSize)*pictureCost
+		meter.startBatch(now)
+		meter.finishBatch(now, batchSize, elapsed)
+		require.InDelta(t, workerCount/pictureCost.Seconds(), meter.getReport(now).CapacityFramesPerSecond, 0.001)
+		for range 2 * saturationBatchCount * workerCount {
+			loaded.recordLoad(batchSize, 0, elapsed)
+		}
+		require.Equal(t, batchSize > 1, loaded.makeReply(nil).Saturated)
+	}
+}

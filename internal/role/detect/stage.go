@@ -21,14 +21,18 @@ const (
 	// worker, is at least saturatedBatchSize. At the reference cost that is 89% of its capacity.
 	saturatedBatchSize   = 5
 	saturationBatchCount = 16
+	// Few cameras cannot fill batches, since each has one frame in flight. A stage is therefore also saturated when other
+	// frames delay a frame by saturatedDelay on average.
+	saturatedDelay = detector.SlotDuration / 3
 )
 
 // job is one queued frame.
 type job struct {
-	id      uint64
-	input   detector.Input
-	payload *bufferpool.Buffer // backs input.Data
-	client  *client
+	id         uint64
+	input      detector.Input
+	payload    *bufferpool.Buffer // backs input.Data
+	client     *client
+	receivedAt time.Time
 }
 
 // stage is the queue and the workers of one detection method.
@@ -43,6 +47,7 @@ type stage struct {
 	mutex         sync.Mutex
 	demandFPS     map[*client]float64
 	meanBatchSize float64
+	meanDelay     time.Duration
 }
 
 func newStage(server *Server, detector detector.Detector, workerCount int) *stage {
@@ -73,7 +78,8 @@ func (s *stage) makeReply(client *client) detector.Reply {
 	}
 	window := math.Round(s.demandFPS[client] / totalFPS * float64(s.workerCount*windowPerWorker))
 	reply := detector.Reply{
-		Window: max(int(window), minWindow), WorkerCount: s.workerCount, Saturated: s.meanBatchSize >= saturatedBatchSize,
+		Window: max(int(window), minWindow), WorkerCount: s.workerCount,
+		Saturated: s.meanBatchSize >= saturatedBatchSize || s.meanDelay >= saturatedDelay,
 	}
 	if pictures, takesPictures := s.detector.(detector.PictureDetector); takesPictures {
 		bounds := pictures.GetPictureBounds()
@@ -115,7 +121,7 @@ func (s *stage) runBatch(ctx context.Context, batch []fairqueue.Ticket[job]) {
 	s.server.meter.startBatch(start)
 	results := s.detector.Detect(ctx, inputs)
 	s.server.applyFault(ctx, time.Since(start))
-	s.recordBatch(results, start)
+	s.recordBatch(results, batch[0].Item.receivedAt, start)
 	if ctx.Err() != nil {
 		return // the connections are closing, and the results may be cancellation errors
 	}
@@ -131,7 +137,7 @@ func (s *stage) runBatch(ctx context.Context, batch []fairqueue.Ticket[job]) {
 	}
 }
 
-func (s *stage) recordBatch(results []detector.Result, start time.Time) {
+func (s *stage) recordBatch(results []detector.Result, receivedAt, start time.Time) {
 	elapsed, batchSize := time.Since(start), 0
 	for _, result := range results {
 		if result.Err == nil {
@@ -145,9 +151,16 @@ func (s *stage) recordBatch(results []detector.Result, start time.Time) {
 	s.server.meter.finishBatch(start.Add(elapsed), batchSize, elapsed)
 	s.server.batchSizes.Observe(float64(batchSize))
 	s.server.batchDuration.Observe(elapsed.Seconds())
+	s.recordLoad(batchSize, start.Sub(receivedAt), elapsed)
+}
+
+func (s *stage) recordLoad(batchSize int, queueingDelay, elapsed time.Duration) {
+	// The limit keeps one pause of this process from counting as saturation.
+	delay := min(queueingDelay+elapsed-elapsed/time.Duration(batchSize), 2*detector.SlotDuration)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.meanBatchSize += (float64(batchSize) - s.meanBatchSize) / float64(saturationBatchCount*s.workerCount)
+	s.meanDelay += (delay - s.meanDelay) / time.Duration(saturationBatchCount*s.workerCount)
 }
 
 func makeFrameResult(id uint64, result detector.Result) detector.FrameResult {
