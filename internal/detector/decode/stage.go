@@ -78,7 +78,8 @@ func (s *Stage) chooseWorker(load float64, now time.Time) (best *worker) {
 			best = candidate
 		}
 	}
-	if len(s.workers) < s.config.WorkerCount {
+	// One stream can hang two workers, so one more may start when all are stalled.
+	if len(s.workers) < s.config.WorkerCount || best == nil && len(s.workers) == s.config.WorkerCount {
 		best = newWorker(s)
 		s.workers = append(s.workers, best)
 		s.group.Go(best.run)

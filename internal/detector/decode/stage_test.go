@@ -164,7 +164,8 @@ func TestCrashedOrHungWorkerLosesNoLaterPicture(t *testing.T) {
 			active, other := openStream(t, stage), openStream(t, stage)
 			active.decodeFrames(frames[:7])
 			other.decodeFrames(frames[:7])
-			require.NoError(t, syscall.Kill(listCompanions(t)[0], signal))
+			failedID := listCompanions(t)[0]
+			require.NoError(t, syscall.Kill(failedID, signal))
 			active.Decode(frames[7])
 			active.waitUntil(func() bool {
 				active.mutex.Unlock()
@@ -175,6 +176,16 @@ func TestCrashedOrHungWorkerLosesNoLaterPicture(t *testing.T) {
 			})
 			other.decodeFrames(frames[7:]) // without another keyframe
 			other.requireChecksums(checksums, 5)
+			stage.mutex.Lock()
+			if signal == syscall.SIGSTOP {
+				active.calledAt = active.calledAt.Add(-time.Minute)
+			}
+			stage.mutex.Unlock()
+			active.Decode(frames[8])
+			active.waitUntil(func() bool { return active.frameCount == 9 })
+			active.decodeFrames(frames[9:])
+			active.requireChecksums(checksums, 5)
+			require.Equal(t, signal == syscall.SIGSTOP, slices.Contains(listCompanions(t), failedID), "before its timeout")
 		})
 	}
 }
@@ -221,4 +232,12 @@ func TestOverloadShedsOnlyTheExpensiveStreams(t *testing.T) {
 	}
 	require.Equal(t, 15, counts[0])
 	require.LessOrEqual(t, slices.Max(counts[1:])-slices.Min(counts[1:]), 3, counts)
+}
+
+func TestLowerFrameRateIsNoLoss(t *testing.T) {
+	mediatest.UseCompanion(t)
+	frames := mediatest.ReadFrames(t, mediatest.EncodeClip(t, "testsrc2=duration=1:size=320x180", mediatest.H264))
+	stream := openStream(t, startStage(t))
+	stream.decodeFrames(slices.Concat(frames[:5], mediatest.ShiftFrames(frames[5:], 2*time.Second)))
+	require.NotContains(t, stream.skips, detector.SkipAwaitingKeyframe)
 }

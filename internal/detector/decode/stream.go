@@ -23,6 +23,8 @@ const (
 	maxRetainedCount = 4096
 	// maxCrashCount is 2 because the first crash may have another cause. The second is that of a replay.
 	maxCrashCount = 2
+	// A request that lasts maxWait and overdueFactor times the stream's cost per frame is taken to hang.
+	overdueFactor = 20
 	// costSmoothing is the number of measurements over which a stream's cost and frame interval are averaged.
 	costSmoothing = 8
 	// initialFrameCost and initialFrameInterval describe a 640x360 stream until a stream is measured.
@@ -62,13 +64,17 @@ type Stream struct {
 	retainedSize         int
 	continuity           ffmpeg.Continuity
 	isQueued, isDecoding bool
-	parameters           *media.Parameters // of the last request
-	pictureSize          image.Point
-	lastShown            clock.Time
-	frameCost            time.Duration
-	frameInterval        time.Duration
-	crashCount           int
-	failure              error
+	// calledAt is when the unanswered request was sent, or zero. calledCount of its frames are not accounted for.
+	calledAt         time.Time
+	calledCount      int
+	hasAbandonedCall bool
+	parameters       *media.Parameters // of the last request
+	pictureSize      image.Point
+	lastShown        clock.Time
+	frameCost        time.Duration
+	frameInterval    time.Duration
+	crashCount       int
+	failure          error
 }
 
 // Open returns a stream without starting anything.
@@ -172,6 +178,8 @@ func (s *Stream) pushFrame(frame queuedFrame) (skipReason string) {
 	s.frames, s.retainedSize = append(s.frames, frame), s.retainedSize+len(frame.Data)
 	if !s.isDecoding {
 		s.selectWorker(frame.arrivedAt)
+	} else if s.isCallOverdue(frame.arrivedAt) {
+		s.abandonCall(frame.arrivedAt)
 	}
 	s.schedule()
 	return ""
@@ -207,6 +215,20 @@ func (s *Stream) selectWorker(now time.Time) {
 			s.dropFrames(s.nextIndex, detector.SkipDecoderOverloaded)
 			s.moveTo(other)
 		}
+	}
+}
+
+// isCallOverdue is false while an earlier request hangs, so a stream that causes hangs cannot stall every worker.
+func (s *Stream) isCallOverdue(now time.Time) bool {
+	return !s.calledAt.IsZero() && !s.hasAbandonedCall && now.Sub(s.calledAt) > maxWait+overdueFactor*s.frameCost
+}
+
+// abandonCall continues the stream on another worker, if one is available. The hung one discards its reply.
+func (s *Stream) abandonCall(now time.Time) {
+	if other := s.stage.chooseWorker(s.getLoad(), now); other != nil {
+		s.hasAbandonedCall, s.isDecoding, s.calledAt = true, false, time.Time{}
+		s.skipFrames(detector.SkipDecoderFailed, s.calledCount)
+		s.moveTo(other)
 	}
 }
 
@@ -272,6 +294,7 @@ func (s *Stream) takeFrames() *job {
 		Decoder: s.decoderID, Codec: s.parameters.Codec, Width: s.pictureSize.X, Height: s.pictureSize.Y,
 		SamplingPhase: s.options.SamplingPhase, LastShown: s.lastShown,
 	}}
+	s.calledAt, s.calledCount = time.Now(), 0
 	for previous := s.lastShown; s.nextIndex < len(s.frames); {
 		frame := &s.frames[s.nextIndex]
 		if len(next.frames) > 0 && (frame.Keyframe || time.Duration(len(next.frames)+1)*s.frameCost > quantum) {
@@ -280,6 +303,9 @@ func (s *Stream) takeFrames() *job {
 		frame.buffer.Retain()
 		next.frames = append(next.frames, *frame)
 		isSampled := !frame.isReplay && detector.StartsSlot(previous, frame.Time, s.options.SamplingPhase)
+		if !frame.isReplay {
+			s.calledCount++
+		}
 		frame.isReplay, previous = true, frame.Time
 		s.nextIndex++
 		if isSampled {

@@ -126,6 +126,9 @@ func (w *worker) runJob(next *job) {
 	if err != nil {
 		w.process, reply.FailedCount = nil, freshCount
 	}
+	if w.finishAbandonedJob(next, err) {
+		return
+	}
 	picture := detector.Picture{Size: image.Pt(next.request.Width, next.request.Height), Data: data}
 	if len(data) == detector.ComputeDataSize(picture.Size) && freshCount > 0 {
 		stream.options.Sink.Emit(reply.Presentation, picture)
@@ -145,6 +148,25 @@ func (w *worker) runJob(next *job) {
 		return
 	}
 	stream.recordReply(reply, len(data) > 0, elapsed/time.Duration(len(next.frames)))
+}
+
+// finishAbandonedJob notes that the job's call has returned, and reports whether its stream had abandoned it.
+func (w *worker) finishAbandonedJob(next *job, callError error) bool {
+	w.stage.mutex.Lock()
+	defer w.stage.mutex.Unlock()
+	stream := next.ticket.Item
+	if stream.decoderID == next.request.Decoder {
+		stream.calledAt = time.Time{}
+		return false
+	}
+	w.scheduler.Done(next.ticket, 0)
+	if callError != nil {
+		w.handleCrash(stream, callError)
+	} else { // The request was only slow, so the next one gets more time.
+		stream.frameCost += (time.Since(w.calledAt) - stream.frameCost) / costSmoothing
+	}
+	w.calledAt, stream.hasAbandonedCall = time.Time{}, false
+	return true
 }
 
 // handleCrash restarts every decoder of the worker from its stream's last keyframe.

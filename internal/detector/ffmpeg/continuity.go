@@ -7,11 +7,9 @@ import (
 	"github.com/faircam/faircam/internal/media"
 )
 
-// minInterruption is the shortest interval between two frames that can mean that frames are missing.
-const minInterruption = 500 * time.Millisecond
-
 // Continuity tracks whether a stream's next frame has its references. Pictures without them have decoding
-// errors that look like motion. The zero value waits for a keyframe.
+// errors that look like motion. The RTSP session continues at a keyframe after any loss, so a long interval between
+// frames is only a lower frame rate. The zero value waits for a keyframe.
 type Continuity struct {
 	isDecodable  bool
 	previousTime clock.Time
@@ -21,7 +19,7 @@ type Continuity struct {
 // AddFrame reports whether frame can be decoded.
 func (c *Continuity) AddFrame(frame media.Frame) bool {
 	interval := frame.Time.Sub(c.previousTime)
-	c.isDecodable = frame.Keyframe || c.isDecodable && interval <= max(minInterruption, 3*c.interval)
+	c.isDecodable = frame.Keyframe || c.isDecodable
 	c.previousTime, c.interval = frame.Time, min(max(interval, 0), time.Minute)
 	return c.isDecodable
 }
