@@ -50,6 +50,7 @@ type connection struct {
 	stop          context.CancelFunc
 
 	// The dispatcher's mutex protects the rest.
+	isDraining   bool
 	disconnect   context.CancelFunc // ends the current connection
 	sendQueue    chan *request
 	credit       detector.Reply // the last reply; Window is zero without a connection

@@ -64,14 +64,8 @@ func (p *pool) removeLane(cameraID string) {
 	}
 }
 
-// updateConnections keeps one connection to each node. Draining nodes are used only when there is no other.
+// updateConnections keeps one connection to each node.
 func (p *pool) updateConnections(nodes []cluster.Node) {
-	active := slices.DeleteFunc(slices.Clone(nodes), func(node cluster.Node) bool {
-		return node.State != cluster.NodeActive
-	})
-	if len(active) > 0 {
-		nodes = active
-	}
 	p.connections = slices.DeleteFunc(p.connections, func(existing *connection) bool {
 		obsolete := !slices.ContainsFunc(nodes, existing.connectsTo)
 		if obsolete {
@@ -80,9 +74,11 @@ func (p *pool) updateConnections(nodes []cluster.Node) {
 		return obsolete
 	})
 	for _, node := range nodes {
-		if !slices.ContainsFunc(p.connections, func(existing *connection) bool { return existing.connectsTo(node) }) {
-			p.connections = append(p.connections, startConnection(p, node))
+		index := slices.IndexFunc(p.connections, func(existing *connection) bool { return existing.connectsTo(node) })
+		if index < 0 {
+			index, p.connections = len(p.connections), append(p.connections, startConnection(p, node))
 		}
+		p.connections[index].isDraining = node.State != cluster.NodeActive
 	}
 }
 
@@ -167,11 +163,14 @@ func (p *pool) sendProbes(now time.Time) {
 	}
 }
 
-// chooseConnection returns the connection with credit that is expected to answer first, or nil.
+// chooseConnection returns the connection with credit that is expected to answer first, or nil. It returns a draining
+// node only if no other is usable.
 func (p *pool) chooseConnection(now time.Time, excluded []*connection) (best *connection) {
-	bestScore := 0.0
+	bestScore, hasActive := 0.0, slices.ContainsFunc(p.connections, func(c *connection) bool {
+		return !c.isDraining && c.isUsable() && !slices.Contains(excluded, c)
+	})
 	for _, connection := range p.connections {
-		if slices.Contains(excluded, connection) || !connection.hasCredit() {
+		if slices.Contains(excluded, connection) || !connection.hasCredit() || connection.isDraining && hasActive {
 			continue
 		}
 		if score := connection.estimateDelay(now); best == nil || score < bestScore {
@@ -188,7 +187,7 @@ func (p *pool) computeFrameTimeout() (time.Duration, int) {
 		if !connection.isUsable() {
 			continue
 		}
-		if usableCount++; !connection.hasError {
+		if usableCount++; !connection.hasError && (!connection.isDraining || len(connection.outstanding) > 0) {
 			latencies = append(latencies, connection.latency)
 		}
 	}

@@ -33,6 +33,13 @@ func (t *Topology) GetDetectSubset(name string) []Member {
 				members = append(members, Member{Node: node})
 			}
 		}
+		// A capture node uses a draining or decommissioning node only while no other works.
+		for _, node := range t.byRole[cluster.RoleDetect] {
+			if node.State != cluster.NodeActive && node.State != cluster.NodeRemoved && node.DownSince == 0 &&
+				len(members) < 2*fullSubsetSize {
+				members = append(members, Member{Node: node})
+			}
+		}
 	}
 	return members
 }
