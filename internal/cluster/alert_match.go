@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
@@ -28,6 +29,14 @@ func MatchPositions(a, b *Event) bool {
 	return !first.IsAdditional && !second.IsAdditional && haveSamePosition(a, b) &&
 		first.getEarliestOnset() <= cmp.Or(second.Onset, b.Time).Add(MaxOnsetDifference) &&
 		second.getEarliestOnset() <= cmp.Or(first.Onset, a.Time).Add(MaxOnsetDifference)
+}
+
+// AppendPossibleMatch adds a.PossiblySameAs to the IDs for which MatchPositions is true.
+func (a *Alert) AppendPossibleMatch(ids []string) []string {
+	if a.PossiblySameAs == "" || slices.Contains(ids, a.PossiblySameAs) {
+		return ids
+	}
+	return append(slices.Clip(ids), a.PossiblySameAs)
 }
 
 // MatchOnsets reports whether two analyzers saw the same entry happen. Such alerts share their state, and outputs send

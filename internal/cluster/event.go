@@ -88,6 +88,8 @@ type Alert struct {
 	SnapshotNodes []string `cbor:"SnapshotNodes,omitempty"`
 	// SameAs is the ID of an alert that the first release delivered instead of this one.
 	SameAs string `cbor:"SameAs,omitempty"`
+	// PossiblySameAs is the ID of an alert whose object was in a zone when analysis stopped, before this one was found.
+	PossiblySameAs string `cbor:"PossiblySameAs,omitempty"`
 }
 
 // Gap states that video missing from Event.Time onward, up to the next recorded frame or the next

@@ -71,8 +71,3 @@ func (c *Cells) Update(picture Picture) {
 		}
 	}
 }
-
-// CopyFrom makes c equal to source.
-func (c *Cells) CopyFrom(source *Cells) {
-	c.Size, c.Means = source.Size, append(c.Means[:0], source.Means...)
-}

@@ -80,7 +80,7 @@ func (raised alert) matchesIntrusion(intrusion interval) bool {
 // checkStaleFlag checks an alert whose age the gateway computed at some time in delivery.
 func (a *audit) checkStaleFlag(delivered alert, gateway string, delivery interval) {
 	delivery = delivery.addMargin(clockTolerance)
-	staleAt := delivered.CaptureTime.Add(staleAge)
+	staleAt := delivered.CaptureTime.Add(staleAge - time.Duration(delivered.TimeErrorMillis)*time.Millisecond)
 	if delivered.Stale && delivery.End.Before(staleAt) || !delivered.Stale && delivery.Start.After(staleAt) {
 		a.addFinding("alert-wrong-stale-flag", delivery.End, "%s: %s from %s has stale=%t", gateway, delivered.ID,
 			formatTime(delivered.CaptureTime), delivered.Stale)

@@ -68,6 +68,7 @@ type alert struct {
 	ID, Camera, State string
 	CaptureTime       time.Time `json:"capture_time"`
 	Stale             bool
+	TimeErrorMillis   int64 `json:"time_error_ms"`
 	// OnsetTime is zero if the object was in the zone when the analyzer started.
 	OnsetTime      time.Time `json:"onset_time"`
 	SameAs         []string  `json:"same_as"`

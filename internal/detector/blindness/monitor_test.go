@@ -3,6 +3,7 @@ package blindness
 import (
 	"image"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,37 +25,64 @@ func TestCauseBeginsAfterDelayAndEnds(t *testing.T) {
 	fill := func(level float64) mediatest.Scene {
 		return mediatest.Scene{Light: func(image.Point, float64) float64 { return level }}
 	}
-	usable, blurred := render(mediatest.Scene{}), render(mediatest.Scene{})
-	for _, picture := range blurred {
-		small := detector.NewPicture(picture.Size.Div(10))
-		picture.ScaleInto(small)
-		small.ScaleInto(picture)
+	renderBlurred := func(divisor int) [2]detector.Picture {
+		pictures := render(mediatest.Scene{})
+		for _, picture := range pictures {
+			small := detector.NewPicture(picture.Size.Div(divisor))
+			picture.ScaleInto(small)
+			small.ScaleInto(picture)
+		}
+		return pictures
 	}
+	usable, blurred, veryBlurred := render(mediatest.Scene{}), renderBlurred(10), renderBlurred(20)
+	addText := func(pictures [2]detector.Picture) [2]detector.Picture {
+		for index, picture := range pictures {
+			pictures[index].Data = slices.Clone(picture.Data)
+			for offset := 22 * 640; offset < 42*640; offset++ {
+				if offset%640 < 460 {
+					pictures[index].Data[offset] = byte(16 + 219*((offset%640/5+offset/640/7)%2))
+				}
+			}
+		}
+		return pictures
+	}
+	requantized := render(mediatest.Scene{Light: func(point image.Point, luma float64) float64 { return luma + float64(point.X/8%2*6) }})
 	for name, test := range map[string]struct {
 		pictures [2]detector.Picture
 		expected cluster.BlindCause
 	}{
-		"covered":     {render(fill(120)), cluster.BlindCovered},
-		"dark":        {render(fill(18)), cluster.BlindDark},
-		"defocused":   {blurred, cluster.BlindDefocused},
-		"frozen":      {[2]detector.Picture{usable[0], usable[0]}, cluster.BlindFrozen},
-		"turned away": {render(mediatest.Scene{Seed: 3}), cluster.BlindTurnedAway},
-		"knocked":     {render(mediatest.Scene{Shift: image.Pt(6, 4)}), ""},
-		"train":       {render(mediatest.Scene{Objects: []image.Rectangle{image.Rect(0, 240, 640, 360)}}), ""},
-		"night":       {render(mediatest.Scene{Light: func(_ image.Point, luma float64) float64 { return 16 + luma/4 }}), ""},
+		"covered":             {render(fill(120)), cluster.BlindCovered},
+		"dark":                {render(fill(18)), cluster.BlindDark},
+		"defocused":           {blurred, cluster.BlindDefocused},
+		"frozen":              {[2]detector.Picture{usable[0], usable[0]}, cluster.BlindFrozen},
+		"turned away":         {render(mediatest.Scene{Seed: 3}), cluster.BlindTurnedAway},
+		"covered with text":   {addText(render(fill(120))), cluster.BlindCovered},
+		"defocused with text": {addText(veryBlurred), cluster.BlindDefocused},
+		"frozen and encoded":  {[2]detector.Picture{usable[0], requantized[0]}, cluster.BlindFrozen},
+		"knocked":             {render(mediatest.Scene{Shift: image.Pt(6, 4)}), ""},
+		"train":               {render(mediatest.Scene{Objects: []image.Rectangle{image.Rect(0, 240, 640, 360)}}), ""},
+		"night":               {render(mediatest.Scene{Light: func(_ image.Point, luma float64) float64 { return 16 + luma/4 }}), ""},
 	} {
 		var monitor Monitor
 		now := clock.Time(time.Hour)
 		observe := func(pictures [2]detector.Picture, duration time.Duration) (cause cluster.BlindCause) {
 			for second := range duration / time.Second {
 				now = now.Add(time.Second)
-				cause = monitor.ObservePicture(now, pictures[second%2])
+				picture := detector.Picture{Size: pictures[0].Size, Data: slices.Clone(pictures[second%2].Data)}
+				if test.expected != cluster.BlindFrozen || &pictures[1].Data[0] == &usable[1].Data[0] {
+					picture.Data[4*(time.Duration(now)/time.Second%160)] ^= 64 // A sensor's noise never repeats.
+				}
+				cause = monitor.ObservePicture(now, picture)
 			}
 			return cause
 		}
 		require.Empty(t, observe(usable, 4*time.Second), name)
 		require.Empty(t, observe(test.pictures, Delay-2*time.Second), name)
 		require.Equal(t, test.expected, observe(test.pictures, frozenDelay), name)
+		if test.expected != cluster.BlindTurnedAway {
+			monitor.AcceptDirection()
+			require.Equal(t, test.expected, observe(test.pictures, 4*time.Second), name)
+		}
 		require.Empty(t, observe(usable, 4*time.Second), name)
 	}
 }

@@ -98,7 +98,7 @@ func (e *evaluation) evaluateDeliveries(consumer ConsumerObservation, staleIDs m
 		// A gateway that is paused after it marked an alert delivers an outdated mark.
 		isUnmarked := !delivery.Stale && age > api.StaleAge+staleTolerance &&
 			!result.exemptions.covers(scopeContent, delivery.ReceivedAt)
-		if isUnmarked || delivery.Stale && age < api.StaleAge-staleTolerance {
+		if isUnmarked || delivery.Stale && age+alert.TimeError < api.StaleAge-staleTolerance {
 			e.addViolation(NewViolation(WrongStaleMark, alert.Camera, delivery.ReceivedAt,
 				"alert %s was delivered at age %v with stale=%t",
 				delivery.AlertID, age.Round(time.Millisecond), delivery.Stale))

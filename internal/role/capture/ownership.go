@@ -83,7 +83,7 @@ func (p *pipeline) decideHandover(start, now clock.Time) cluster.GapCause {
 	case !found, progress.hasStopped, peer.DownSince != 0 && progress.isSilent,
 		move.From == name && !move.Reason.IsPlanned() && (firstKeyframe == 0 || !isAdvancing):
 		return cluster.CauseCaptureFailover
-	case p.hasOverlap() && !p.isProofPending(progress, now.Sub(start)):
+	case p.hasOverlap() && !p.isProofPending(progress, now.Sub(start)) && !p.isAnalysisPending(move, now.Sub(start)):
 		return cluster.CauseDiscontinuity
 	case firstKeyframe != 0:
 		if now.Sub(max(progress.acknowledgedUntil, firstKeyframe)) > p.getMaxWriterLag() {
@@ -109,6 +109,14 @@ func (p *pipeline) isProofPending(progress writerProgress, waited time.Duration)
 	}
 	required := timeError + 2*progress.acknowledgedUntil.Sub(progress.recorded.End)
 	return commonKeyframe.Sub(progress.recorded.Start) < required && waited < handoverTimeout+2*required
+}
+
+// isAnalysisPending reports whether a planned move waits for this node's first substream keyframe. The predecessor
+// analyzes meanwhile. A refused session is not awaited, because the camera may limit its sessions.
+func (p *pipeline) isAnalysisPending(move cluster.Move, waited time.Duration) bool {
+	lane := p.lane.Load()
+	return lane != nil && !lane.HasKeyframe() && p.substreamError.Load() == nil && move.Reason.IsPlanned() &&
+		waited < maxKeyframeWait
 }
 
 // hasSessionFailed is false for a session that only waits for its first keyframe.

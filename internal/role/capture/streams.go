@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/role/capture/rtsp"
@@ -105,6 +104,7 @@ func (p *pipeline) runSubstream(ctx context.Context, source streamSource) {
 	options.SamplingInterval, options.SamplingPhase = 200*time.Millisecond, lane.GetSamplingPhase()
 	options.CameraClock, options.IsWatched = &p.cameraClock, p.subFeed.HasViewers
 	options.CoreCount = max(int(p.env.Config.Cores), 1)
+	options.OnDiscard = lane.CountDiscardedFrame
 	client := rtsp.NewClient(options)
 	defer client.Close()
 	var repeats repeatFilter
@@ -118,27 +118,14 @@ func (p *pipeline) runSubstream(ctx context.Context, source streamSource) {
 					lane.ObserveTimeError(frame.Time, client.GetSessionClock().GetTimeError())
 					lane.Offer(frame)
 					p.subFeed.Offer(frame)
+				} else if !repeats.isRepeated {
+					lane.CountDiscardedFrame()
 				}
 				return nil
 			})
 		}
 		p.substreamError.Store(&err)
 	})
-}
-
-// repeatFilter drops the cached frames with which a new session repeats an earlier one, up to the next keyframe.
-type repeatFilter struct {
-	lastTime      clock.Time
-	needsKeyframe bool
-}
-
-func (f *repeatFilter) acceptFrame(frame media.Frame, now clock.Time) bool {
-	isRepeated := frame.Time <= f.lastTime && f.lastTime < now // Otherwise the cluster clock has stepped back.
-	f.needsKeyframe = isRepeated || f.needsKeyframe && !frame.Keyframe
-	if !f.needsKeyframe {
-		f.lastTime = frame.Time
-	}
-	return !f.needsKeyframe
 }
 
 // repeatAttempts calls attempt until ctx ends, about redialInterval apart at the most frequent.

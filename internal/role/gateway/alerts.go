@@ -109,7 +109,8 @@ func (s *server) writeSnapshot(call *request, input *AlertPath) error {
 func (s *server) convertAlert(event *cluster.Event) api.Alert {
 	origin := s.getEventOrigin(event)
 	alert := api.Alert{
-		ID: event.ID, Camera: event.Camera, CaptureTime: event.Time.Std(), Stale: s.isStale(event.Time), State: api.AlertOpen,
+		ID: event.ID, Camera: event.Camera, CaptureTime: event.Time.Std(), State: api.AlertOpen,
+		Stale:      s.isStale(event.Time, event.Alert.TimeError),
 		CameraName: origin.CameraName, Site: origin.Site, Priority: string(origin.Priority),
 		RaisedAt: cmp.Or(event.Alert.RaisedAt, event.Time).Std(),
 		Detector: string(event.Alert.Detector), Zone: event.Alert.Zone, Box: event.Alert.Box,
@@ -127,16 +128,19 @@ func (s *server) convertAlert(event *cluster.Event) api.Alert {
 func (s *server) convertLiveAlert(event *cluster.Event) api.Alert {
 	alert := s.convertAlert(event)
 	alert.SameAs, alert.PossiblySameAs = s.feed.ListMatches(event)
+	alert.PossiblySameAs = event.Alert.AppendPossibleMatch(alert.PossiblySameAs)
 	return alert
 }
 
-func (s *server) isStale(captureTime clock.Time) bool {
-	return s.env.Clock.Now().Sub(captureTime)+s.env.Clock.ErrorBound()+deliveryAllowance > api.StaleAge
+// isStale reports whether the frame, which is up to timeError older than captureTime, can exceed api.StaleAge.
+func (s *server) isStale(captureTime clock.Time, timeError time.Duration) bool {
+	return s.env.Clock.Now().Sub(captureTime)+timeError+s.env.Clock.ErrorBound()+deliveryAllowance > api.StaleAge
 }
 
 // markStaleAlerts judges alerts again when other work came between reading and sending them.
 func (s *server) markStaleAlerts(alerts []api.Alert) {
 	for index := range alerts {
-		alerts[index].Stale = s.isStale(clock.FromStd(alerts[index].CaptureTime))
+		alerts[index].Stale = s.isStale(clock.FromStd(alerts[index].CaptureTime),
+			time.Duration(alerts[index].TimeErrorMillis)*time.Millisecond)
 	}
 }

@@ -31,9 +31,6 @@ type alert struct {
 	trackedUntil clock.Time
 	frame        analysisFrame // for the snapshot, until the event is sent or stored
 	waited       time.Duration // running time
-	// wasNodeLate is true if any lane of this node has been late since the alert was held. isChecked is true if the stored
-	// alerts were read after it became overdue.
-	wasNodeLate, isChecked bool
 	// isSent is true once this lane has published the event. position is then the publisher's position of it, or
 	// zero while its snapshot is encoded.
 	isSent, isStored bool
@@ -164,27 +161,10 @@ func (l *Lane) matchKnownAlerts() {
 // raiseAlert publishes a held alert, which the caller removes from the held ones.
 func (l *Lane) raiseAlert(held *alert) {
 	held.event.Alert.RaisedAt, held.event.Alert.HasSnapshot = l.dispatcher.config.Clock.Now(), held.frame.isPicture
+	held.event.Alert.PossiblySameAs = l.alerts.findInterruptedAlert(held)
 	l.alerts.known = append(l.alerts.known, held)
 	l.dispatcher.metrics.alerts.Inc()
 	l.sendAlert(held)
-}
-
-// sendAlert publishes a known alert in the background. Gateways and the event group keep one event of each ID.
-func (l *Lane) sendAlert(known *alert) {
-	d, event, frame := l.dispatcher, known.event, known.frame
-	event.Alert, known.frame, known.isSent = new(*event.Alert), analysisFrame{}, true
-	d.group.Go(func() {
-		if frame.isPicture {
-			picture, _ := detector.ParsePicture(frame.data.Bytes) // Picture.Encode has made it.
-			event.Snapshot = picture.EncodeJPEG()
-		}
-		frame.data.Release()
-		d.publisher.Publish(event)
-		position := d.publisher.GetPosition()
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		known.position = position
-	})
 }
 
 // isExpired reports whether no object of this lane, or of one that keeps up with it, can still match stay. The
@@ -205,6 +185,9 @@ func (l *Lane) pruneKnownAlerts() {
 		isRemoved := excess > 0 || (known.isStored || known.isSent) && known.track == nil && l.isExpired(known.stay)
 		if excess--; isRemoved || known.isStored {
 			known.releaseFrame()
+		}
+		if isRemoved {
+			state.recordOpenStay(known.event.ID, known.stay)
 		}
 		return isRemoved
 	})

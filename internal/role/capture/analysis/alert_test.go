@@ -146,3 +146,15 @@ func TestModelRunsWhileReportedObjectIsOutsideZones(t *testing.T) {
 	defer lane.dispatcher.mutex.Unlock()
 	require.Empty(t, lane.tracker.ListEnteredTracks(), "the departure changed no cell of the zone")
 }
+
+func TestAlertsOfOnePictureShareASnapshotThatEmitEncodes(t *testing.T) {
+	node := newSimulation(0).nodes[0]
+	lane := node.dispatcher.OpenLane(cluster.Camera{Owner: node.name, Spec: cluster.CameraSpec{Detector: cluster.DetectorMotion}})
+	scene := mediatest.Scene{}
+	for slot := range 4 {
+		lane.pictures.Emit(clock.Time(time.Hour+time.Duration(slot)*slotDuration), scene.Render(nil))
+		scene.Objects = []image.Rectangle{image.Rect(100, 200, 140, 300), image.Rect(300, 200, 340, 300)}
+	}
+	require.EqualValues(t, 2, node.publisher.GetPosition())
+	require.Same(t, &node.publisher.events[0].Snapshot[0], &node.publisher.events[1].Snapshot[0])
+}

@@ -16,7 +16,10 @@ import (
 	"github.com/faircam/faircam/internal/base/fairqueue"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/detector"
 	"github.com/faircam/faircam/internal/detector/decode"
+	"github.com/faircam/faircam/internal/detector/tracking"
+	"github.com/faircam/faircam/internal/eventlog"
 )
 
 const (
@@ -41,7 +44,7 @@ type Publisher interface {
 	HasSubscriber(eventType cluster.EventType) bool
 	GetPosition() clock.Time
 	GetStoredPosition() clock.Time
-	ListStoredAlerts(ctx context.Context, cameraID string, interval clock.Interval) ([]cluster.Event, error)
+	ExchangeStays(ctx context.Context, exchange eventlog.StayExchange) (eventlog.StayReports, error)
 }
 
 // Config holds the parts of its node that a Dispatcher uses.
@@ -105,6 +108,7 @@ func NewDispatcher(config Config, control Control, publisher Publisher) *Dispatc
 		d.pollPeers()
 		d.publishProgress()
 	})
+	d.runPeriodically(detector.SlotDuration, func(time.Duration) { d.exchangeStays() })
 	d.runPeriodically(time.Second, d.updateSamplingRates)
 	return d
 }
@@ -113,7 +117,9 @@ func NewDispatcher(config Config, control Control, publisher Publisher) *Dispatc
 func (d *Dispatcher) OpenLane(camera cluster.Camera) *Lane {
 	lane := &Lane{dispatcher: d, sampler: newSampler(camera.ID), skipCounts: map[string]uint64{}}
 	lane.pictures.lane = lane
-	lane.alerts = alertState{openedAt: d.config.Clock.Now(), peers: map[string]*peerState{}}
+	lane.alerts = alertState{
+		openedAt: d.config.Clock.Now(), peers: map[string]*peerState{}, openStays: map[string]tracking.Stay{},
+	}
 	lane.receivedAt.Store(readMonotonicTime())
 	lane.Update(camera)
 	return lane

@@ -10,6 +10,7 @@ import (
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/detector"
+	"github.com/faircam/faircam/internal/testutil/clocktest"
 )
 
 func TestFailedDetectorsCostNoFrameAndAreReported(t *testing.T) {
@@ -34,4 +35,28 @@ func TestErrorSetsNoTimeoutAndSuspendsNothingByItself(t *testing.T) {
 	timeout, _ := p.computeFrameTimeout()
 	require.Equal(t, timeoutFactor*100*time.Millisecond, timeout)
 	require.False(t, slices.ContainsFunc(p.connections, func(c *connection) bool { return c.suspended }))
+}
+
+func TestLaneThatDiscardsFramesCountsThemAndIsUnhealthy(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		s := newSimulation(0)
+		lane := s.nodes[0].dispatcher.OpenLane(s.camera)
+		lane.receivedAt.Add(-1)
+		lane.CountDiscardedFrame()
+		status := lane.GetStatus()
+		require.Equal(t, []uint64{1, 1}, []uint64{status.FramesReceived, status.FramesSkipped})
+		require.Contains(t, status.Message, "until the next keyframe")
+	})
+}
+
+func TestDrainingDetectorIsUsedOnlyWhileNoOtherWorks(t *testing.T) {
+	c := newTestCluster(t, 2)
+	c.UpdateNode("detect-0", func(node *cluster.Node) { node.State = cluster.NodeDraining })
+	lane := c.openLane(c.startDispatcher("capture-0"), "camera", cluster.DetectorSynthetic)
+	lane.dispatcher.mutex.Lock()
+	preferred := lane.pool.chooseConnection(time.Now(), nil)
+	lane.dispatcher.mutex.Unlock()
+	require.Equal(t, "detect-1", preferred.name)
+	c.detectors[1].failing.Store(true)
+	lane.analyzeFrames(5, emptyPicture)
 }

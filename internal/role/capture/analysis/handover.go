@@ -19,8 +19,8 @@ import (
 //     and keeps the claim until it hears a later claimant that analyzes. It starts when each peer has answered without
 //     an earlier claim, or has been silent for maxPeerLag. After a pause of its process it starts anew.
 //  3. Every other lane holds its alerts. It drops one when a publisher has analyzed confirmationMargin past it.
-//  4. It raises one when the publisher has fallen maxPeerLag behind it. If its own node has been late meanwhile, the
-//     fault can be in that node's link or CPU, so it first reads the camera's stored alerts.
+//  4. It raises one when the publisher has fallen maxPeerLag behind it. Until then it learns a silent
+//     publisher's alerts from the event group.
 //
 // Doubt therefore ends in a second alert, never in none. Waits count running time: one refreshInterval for each timer
 // tick, however late. A process that was paused or lacks CPU does not take its own delay for its peer's.
@@ -32,8 +32,6 @@ const (
 	confirmationMargin = 2 * cluster.MaxOnsetDifference
 	// maxPeerLag is above the frame age of a camera at the lowest sampling rate.
 	maxPeerLag = floorDueAfter + 2*detector.SlotDuration
-	// maxCheckDuration is how long a late node holds an alert while the event group does not answer it.
-	maxCheckDuration = 30 * time.Second
 	// suspicionDelay is the silence of its peers after which a lane samples even under overload.
 	suspicionDelay = 2 * detector.SlotDuration
 )
@@ -78,12 +76,15 @@ type peerState struct {
 // alertState is a lane's part in the protocol.
 type alertState struct {
 	isOwner, hasClaim, isPublisher, isPeerLate bool
-	isReadingAlerts                            bool
 	term                                       clock.Time
 	openedAt                                   clock.Time
 	published                                  clock.Interval // see alertReport
 	peers                                      map[string]*peerState
 	held, known                                []*alert
+
+	hasReadStays bool
+	copiedReport []byte                   // the known alerts as the event group has them
+	openStays    map[string]tracking.Stay // of expired alerts, by ID
 }
 
 // isSilent reports whether another node is expected to publish the camera's alerts.
@@ -162,6 +163,8 @@ func (l *Lane) addKnownAlerts(alerts []reportedAlert) {
 			state.known[index].isStored = state.known[index].isStored || reported.IsStored
 		} else if reported.Event.Alert != nil && !l.isExpired(reported.Stay) {
 			state.known = append(state.known, &alert{event: reported.Event, stay: reported.Stay, isStored: reported.IsStored})
+		} else {
+			state.recordOpenStay(reported.Event.ID, reported.Stay)
 		}
 	}
 }
@@ -204,7 +207,7 @@ func (l *Lane) applyReport(name string, report alertReport) {
 }
 
 // advanceRunningTime runs at each timer tick. After a pause of this process, which fails its polls, the waits restart.
-func (l *Lane) advanceRunningTime(wasPaused, isNodeLate bool) {
+func (l *Lane) advanceRunningTime(wasPaused bool) {
 	advance := func(wait *time.Duration) {
 		if wasPaused {
 			*wait = 0
@@ -218,7 +221,6 @@ func (l *Lane) advanceRunningTime(wasPaused, isNodeLate bool) {
 	}
 	for _, next := range slices.Concat(state.held, state.known) {
 		advance(&next.waited)
-		next.wasNodeLate = next.wasNodeLate || isNodeLate
 	}
 	state.isPeerLate = state.arePeersSilent(suspicionDelay) ||
 		len(state.peers) > 0 && l.dispatcher.config.Clock.Now().Sub(progress) > maxPeerLag
@@ -260,7 +262,7 @@ func (l *Lane) decideAlerts() {
 
 // suspendPublishing makes a publisher start again by rule 2, because its followers can have raised alerts by rule 4.
 func (l *Lane) suspendPublishing() {
-	l.alerts.isPublisher = false
+	l.alerts.isPublisher, l.alerts.hasReadStays = false, false
 	for _, name := range []string{l.camera.Standby, l.camera.Candidate} {
 		if node, found := l.dispatcher.control.GetNode(name); found && node.DownSince == 0 {
 			l.addPeer(name)
@@ -300,7 +302,6 @@ func (l *Lane) canStartPublishing() bool {
 // decideHeldAlerts applies rules 3 and 4.
 func (l *Lane) decideHeldAlerts() {
 	state := &l.alerts
-	var uncheckedAlerts []*alert
 	state.held = slices.DeleteFunc(state.held, func(held *alert) bool {
 		var peerLead time.Duration // how far a publisher that saw the entry has analyzed past the alert
 		for _, peer := range state.peers {
@@ -316,46 +317,11 @@ func (l *Lane) decideHeldAlerts() {
 				peerLead = max(peerLead, cluster.MaxOnsetDifference)
 			}
 		}
-		switch {
-		case len(state.peers) == 0 || held.waited-peerLead < maxPeerLag:
-		case !held.wasNodeLate || held.isChecked || held.waited >= maxCheckDuration:
+		isOverdue := len(state.peers) > 0 && held.waited-peerLead >= maxPeerLag
+		if isOverdue {
 			l.raiseAlert(held)
-			return true
-		default:
-			uncheckedAlerts = append(uncheckedAlerts, held)
 		}
-		return false
-	})
-	if len(uncheckedAlerts) > 0 && !state.isReadingAlerts {
-		l.readStoredAlerts(uncheckedAlerts)
-	}
-}
-
-// readStoredAlerts makes the stored alerts around heldAlerts known, in the background. The next decision repeats a
-// read that has failed.
-func (l *Lane) readStoredAlerts(heldAlerts []*alert) {
-	d, state, cameraID := l.dispatcher, &l.alerts, l.camera.ID
-	interval := clock.Interval{
-		Start: heldAlerts[0].event.Time.Add(-alertRetention), End: heldAlerts[len(heldAlerts)-1].event.Time.Add(alertRetention),
-	}
-	state.isReadingAlerts = true
-	d.group.Go(func() {
-		events, err := d.publisher.ListStoredAlerts(d.ctx, cameraID, interval)
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		if state.isReadingAlerts = false; err != nil || l.closed {
-			return
-		}
-		for _, event := range events {
-			isKnown := slices.ContainsFunc(state.known, func(known *alert) bool { return known.event.ID == event.ID })
-			if !isKnown && event.Alert != nil {
-				state.known = append(state.known, &alert{event: event, stay: tracking.MakeStay(&event), isStored: true})
-			}
-		}
-		for _, held := range heldAlerts {
-			held.isChecked = true
-		}
-		l.decideAlerts()
+		return isOverdue
 	})
 }
 

@@ -81,3 +81,63 @@ func TestNewLaneAlertsOnStillPersonAtArming(t *testing.T) {
 		})
 	}
 }
+
+func TestLongStayIsOmittedOrLinkedAfterCrash(t *testing.T) {
+	for _, outage := range []time.Duration{time.Second, 20 * time.Second} {
+		c := newTestCluster(t, 1)
+		owner := c.openLane(c.startDispatcher("owner"), "camera", cluster.DetectorSynthetic)
+		owner.analyzeFrames(1, "")
+		owner.analyzeFrames(50, "A")
+		first := c.waitForEvents(cluster.EventAlert, 1)[0]
+		isExchanged := func(lane *testLane) func() bool {
+			return func() bool {
+				writerCount := len(lane.dispatcher.prepareExchange().writers)
+				lane.dispatcher.mutex.Lock()
+				defer lane.dispatcher.mutex.Unlock()
+				return writerCount == 0 && lane.alerts.copiedReport != nil
+			}
+		}
+		c.waitUntil(isExchanged(owner))
+		c.captureEnvs[0].Close()
+		camera := owner.camera
+		camera.Owner, camera.LastMove = "successor", cluster.Move{From: "owner", Reason: cluster.MoveOwnerDead, Time: 1}
+		successor := c.openCamera(c.startDispatcher("successor"), camera)
+		c.waitUntil(isExchanged(successor))
+		successor.captureTime = owner.captureTime.Add(outage)
+		successor.analyzeFrames(10, "A")
+		successor.analyzeFrames(1, "AB")
+		expectedLinks := []string{"", ""}
+		if outage > 2*time.Second {
+			expectedLinks = []string{"", first.ID, ""}
+		}
+		var links []string
+		for _, alert := range c.waitForEvents(cluster.EventAlert, len(expectedLinks)) {
+			links = append(links, alert.Alert.PossiblySameAs)
+			require.Equal(t, len(links) == len(expectedLinks), alert.Alert.Box == objectBoxes['B'])
+		}
+		require.Equal(t, expectedLinks, links)
+	}
+}
+
+func TestAlertAfterOutageOfAnalysisIsLinked(t *testing.T) {
+	c := newTestCluster(t, 1)
+	lane := c.openLane(c.startDispatcher("owner"), "camera", cluster.DetectorSynthetic)
+	lane.analyzeFrames(30, "A")
+	lane.offerFrame(8*time.Second, "A")
+	alerts := c.waitForEvents(cluster.EventAlert, 2)
+	require.Equal(t, alerts[0].ID, alerts[1].Alert.PossiblySameAs)
+}
+
+func TestNewLaneAcceptsNoTurnedAwayView(t *testing.T) {
+	c := newTestCluster(t, 0)
+	first := c.openLane(c.startDispatcher("owner"), "camera", cluster.DetectorMotion)
+	first.analyzePictures(1, mediatest.Scene{})
+	first.Close()
+	second := c.openCamera(first.dispatcher, first.camera)
+	for range 13 {
+		second.captureTime = second.captureTime.Add(time.Second)
+		second.analyzePictures(1, mediatest.Scene{Seed: 3})
+	}
+	second.receivedAt.Store(readMonotonicTime())
+	require.Equal(t, cluster.BlindTurnedAway, second.GetStatus().BlindCause)
+}

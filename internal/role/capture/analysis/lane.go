@@ -51,15 +51,19 @@ type Lane struct {
 	timeErrors    timeErrorHistory
 	receivedCount atomic.Uint64
 	receivedAt    atomic.Int64 // of the last frame, or when the lane was opened; see readMonotonicTime
-	updateMutex   sync.Mutex   // serializes Update and Close
+	discardedAt   atomic.Int64 // of the last frame that was not offered
+	hasKeyframe   atomic.Bool
+	updateMutex   sync.Mutex // serializes Update and Close
 
 	// The dispatcher's mutex protects the rest.
-	camera  cluster.Camera
-	pool    *pool // nil for a method that needs no detect node, and after Close
-	closed  bool
-	sampler sampler
-	tracker *tracking.Tracker
-	alerts  alertState
+	camera    cluster.Camera
+	pool      *pool // nil for a method that needs no detect node, and after Close
+	closed    bool
+	sampler   sampler
+	tracker   *tracking.Tracker
+	alerts    alertState
+	outbox    []outgoingAlert
+	isSending bool // one goroutine is responsible for the outbox
 	// mailbox is the newest frame, sampled or not, so that a resend carries the newest picture.
 	mailbox analysisFrame
 	// mailboxReason accounts for the mailbox frame if it is replaced while no sample is due.
@@ -92,6 +96,7 @@ func readMonotonicTime() int64 { return int64(time.Since(processStart)) }
 
 // Offer takes a substream frame. It never blocks and does not retain frame.Data.
 func (l *Lane) Offer(frame media.Frame) {
+	l.hasKeyframe.CompareAndSwap(false, frame.Keyframe)
 	l.receivedCount.Add(1)
 	l.receivedAt.Store(readMonotonicTime())
 	if stream := l.stream.Load(); stream != nil {
@@ -107,6 +112,16 @@ func (l *Lane) Offer(frame media.Frame) {
 	defer l.dispatcher.mutex.Unlock()
 	l.fillMailbox(analysisFrame{time: frame.Time, data: data}, time.Now())
 }
+
+// CountDiscardedFrame accounts for a substream frame that cannot be offered, because it or a reference of it is damaged.
+func (l *Lane) CountDiscardedFrame() {
+	l.receivedCount.Add(1)
+	l.discardedAt.Store(readMonotonicTime())
+	l.pictures.Skip(detector.SkipAwaitingKeyframe, 1)
+}
+
+// HasKeyframe reports whether analysis has had a frame to start from.
+func (l *Lane) HasKeyframe() bool { return l.hasKeyframe.Load() }
 
 // GetSamplingPhase returns the phase of detector.StartsSlot.
 func (l *Lane) GetSamplingPhase() time.Duration { return l.sampler.phase }

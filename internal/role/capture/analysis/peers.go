@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
-	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/captureapi"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 )
@@ -64,9 +63,9 @@ func (d *Dispatcher) preparePolls() map[string]*outgoingPoll {
 		return time.Now().After(report.expiresAt)
 	})
 	maps.DeleteFunc(d.closedScenes, func(_ string, retained retainedScene) bool { return time.Now().After(retained.expiresAt) })
-	polls, isNodeLate := map[string]*outgoingPoll{}, d.hasLateLane()
+	polls := map[string]*outgoingPoll{}
 	for lane := range d.lanes {
-		lane.advanceRunningTime(d.wasPaused(), isNodeLate)
+		lane.advanceRunningTime(d.wasPaused())
 		for name := range lane.alerts.peers {
 			if !d.activePolls[name] {
 				d.activePolls[name] = true
@@ -84,17 +83,6 @@ func (d *Dispatcher) preparePolls() map[string]*outgoingPoll {
 // wasPaused is true from the end of a pause of this process until the next timer tick. It runs under the mutex.
 func (d *Dispatcher) wasPaused() bool {
 	return !d.polledAt.IsZero() && time.Since(d.polledAt) > maxPeerLag
-}
-
-// hasLateLane disregards a lane that has stopped. It runs under the mutex.
-func (d *Dispatcher) hasLateLane() bool {
-	now := d.config.Clock.Now()
-	for lane := range d.lanes {
-		if age := now.Sub(lane.newestAnalyzed); age > cluster.MaxOnsetDifference && age < maxCheckDuration {
-			return true
-		}
-	}
-	return false
 }
 
 func (d *Dispatcher) finishPoll(name string, poll *outgoingPoll, reports map[string]alertReport, err error) {

@@ -56,10 +56,12 @@ func (r *modelResult) isCurrent(captureTime clock.Time) bool {
 	return r.resultCount >= resultsPerChange && captureTime.Sub(r.captureTime).Abs() < maxResultAge
 }
 
-// configure runs under s.mutex. Any change of spec accepts the camera's current view.
+// configure runs under s.mutex. New zones accept the camera's current view, and any other change its direction.
 func (s *pictureSink) configure(spec cluster.CameraSpec, restarts bool) {
-	if !reflect.DeepEqual(s.spec, spec) {
+	if !reflect.DeepEqual(s.spec.Zones, spec.Zones) {
 		s.blindness.ForgetView()
+	} else if !reflect.DeepEqual(s.spec, spec) {
+		s.blindness.AcceptDirection()
 	}
 	if s.spec.Detector != spec.Detector {
 		s.motion = motion.Analyzer{}
@@ -112,6 +114,10 @@ func (s *pictureSink) Emit(captureTime clock.Time, picture detector.Picture) {
 		l.dispatcher.metrics.unchanged.Inc()
 	}
 	l.analyzedCount++
+	if !l.isSending { // The snapshots then count toward the camera's share of decoding.
+		l.isSending = true
+		defer l.flushOutbox()
+	}
 	l.applyDetections(frame, detections)
 }
 

@@ -2,12 +2,15 @@ package analysis
 
 import (
 	"context"
+	"fmt"
+	"hash/crc32"
 	"slices"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
 
 	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/detector/blindness"
 	"github.com/faircam/faircam/internal/detector/motion"
 )
 
@@ -23,6 +26,9 @@ const (
 // scene is what a lane has learned about its camera's view, and a new lane cannot learn from its own pictures.
 type scene struct {
 	Patches []motion.Patch `cbor:"1,keyasint,omitempty"`
+	View    blindness.View `cbor:"2,keyasint"`
+	// SpecChecksum identifies the fields that the camera had with View. A change of them accepts another view.
+	SpecChecksum uint32 `cbor:"3,keyasint"`
 }
 
 // retainedScene is the scene of a closed lane.
@@ -35,11 +41,18 @@ type retainedScene struct {
 func (s *pictureSink) exportScene() (_ scene, found bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return scene{Patches: s.motion.ExportPatches()}, s.hasPicture
+	return scene{s.motion.ExportPatches(), s.blindness.GetView(), s.computeSpecChecksum()}, s.hasPicture
+}
+
+func (s *pictureSink) computeSpecChecksum() uint32 {
+	return crc32.ChecksumIEEE(fmt.Appendln(nil, s.spec.Name, s.spec.SubURL, s.spec.Zones))
 }
 
 // importScene runs under s.mutex.
 func (s *pictureSink) importScene(imported scene) {
+	if imported.SpecChecksum == s.computeSpecChecksum() {
+		s.blindness.SetView(imported.View)
+	}
 	for _, patch := range imported.Patches {
 		s.motion.ImportPatch(patch)
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/detector"
+	"github.com/faircam/faircam/internal/eventlog"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
 	"github.com/faircam/faircam/internal/testutil/eventlogtest"
 )
@@ -42,13 +43,15 @@ type memoryPublisher struct {
 	mutex       sync.Mutex
 	events      []cluster.Event
 	storedCount int
-	listStored  func() ([]cluster.Event, error)
+	stays       *eventlog.StayCache
+	isCutOff    func() bool // from the event group
 }
 
-func (p *memoryPublisher) ListStoredAlerts(_ context.Context, _ string,
-	interval clock.Interval) ([]cluster.Event, error) {
-	events, err := p.listStored()
-	return slices.DeleteFunc(events, func(event cluster.Event) bool { return !interval.Contains(event.Time) }), err
+func (p *memoryPublisher) ExchangeStays(ctx context.Context, exchange eventlog.StayExchange) (eventlog.StayReports, error) {
+	if p.isCutOff() {
+		return nil, errors.New("the event group is unreachable")
+	}
+	return p.stays.ExchangeStays(ctx, exchange)
 }
 
 func (p *memoryPublisher) Publish(event cluster.Event) {
@@ -87,6 +90,7 @@ type simulatedNode struct {
 	timeError                        time.Duration
 	stallEnd, partitionEnd, lostStep int
 	deliveredCount                   int
+	pollOutageEnd                    int // of a partition from the capture nodes only
 	hasCrashed, lacksSubstream       bool
 }
 
@@ -104,7 +108,7 @@ type simulation struct {
 	persons []*simulatedPerson
 	// storageOutage is an interval of steps in which the event group neither stores nor lists anything.
 	storageOutage [2]int
-	storedAlerts  []cluster.Event
+	stays         eventlog.StayCache
 	history       map[int][]string // by step
 }
 
@@ -130,7 +134,7 @@ func newSimulation(seed int) *simulation {
 	clusterClock, control := clock.New(), &eventlogtest.Control{}
 	s := &simulation{random: rand.New(rand.NewPCG(uint64(seed), 0)), start: clusterClock.Now(), history: map[int][]string{}}
 	for _, name := range []string{"a", "b", "c", "d"} {
-		publisher := &memoryPublisher{}
+		publisher := &memoryPublisher{stays: &s.stays}
 		s.nodes = append(s.nodes, &simulatedNode{name: name, publisher: publisher, dispatcher: &Dispatcher{
 			config:    Config{NodeName: name, Clock: clusterClock, Logger: slog.New(slog.DiscardHandler)},
 			publisher: publisher, metrics: newMetrics(prometheus.NewRegistry()), control: control,
@@ -138,12 +142,7 @@ func newSimulation(seed int) *simulation {
 			closedReports: map[string]retainedReport{}, activePolls: map[string]bool{},
 		}})
 		node := s.getNode(name)
-		publisher.listStored = func() ([]cluster.Event, error) {
-			if s.hasStorageOutage() || s.step < node.partitionEnd {
-				return nil, errors.New("the event group is unreachable")
-			}
-			return slices.Clone(s.storedAlerts), nil
-		}
+		publisher.isCutOff = func() bool { return s.hasStorageOutage() || s.step < node.partitionEnd }
 		control.Update(func(state *eventlogtest.State) { state.Nodes = append(state.Nodes, cluster.Node{Name: name}) })
 	}
 	// Persons follow each other on three paths, with just enough time between them to be different objects.
@@ -267,7 +266,8 @@ func (s *simulation) sendPolls(node *simulatedNode) {
 		if isLost {
 			node.lostStep = s.step
 		}
-		if s.step < max(node.partitionEnd, peer.partitionEnd) || isLost && s.random.IntN(2) == 0 {
+		if s.step < max(node.partitionEnd, peer.partitionEnd, node.pollOutageEnd, peer.pollOutageEnd) ||
+			isLost && s.random.IntN(2) == 0 {
 			finish(s.drawSteps(0, 3), nil, errLost)
 			continue
 		}
@@ -325,6 +325,10 @@ func (s *simulation) runNode(node *simulatedNode) {
 		tasks[index]()
 		node.dispatcher.group.Wait()
 	}
+	if s.step%stepsPerFrame == 0 {
+		node.dispatcher.exchangeStays()
+		node.dispatcher.group.Wait()
+	}
 	if node.lane != nil && node.closeStep != 0 && s.step >= node.closeStep {
 		s.logf("%s closes", node.name)
 		node.lane.Close()
@@ -343,7 +347,6 @@ func (s *simulation) runNode(node *simulatedNode) {
 	if !s.hasStorageOutage() && s.random.IntN(2) == 0 {
 		for _, event := range publisher.events[publisher.storedCount:] {
 			s.persons[*event.Alert.Class].isStored = true
-			s.storedAlerts = append(s.storedAlerts, event)
 		}
 		publisher.storedCount = len(publisher.events)
 	}
@@ -460,18 +463,37 @@ func TestOwnerWaitsForPublisherThatOnlyItsPredecessorKnows(t *testing.T) {
 	})
 }
 
-// The standby's link passes its own alerts and late video, but no answer, for up to 15 s.
+// The standby gets late video, and no answer of its owner, for up to 15 s.
 func TestStandbyOnSlowLinkRepeatsNoAlert(t *testing.T) {
 	runSeeds(t, func(t *testing.T, s *simulation, seed int) {
 		s.camera.Standby, s.storageOutage = "b", [2]int{}
 		faultStep := s.drawSteps(20, 200)
 		for _, person := range s.run(t, seed, func() {
 			if s.step == faultStep {
-				s.nodes[1].partitionEnd, s.nodes[1].lagSteps = faultStep+s.drawSteps(5, 150), s.drawSteps(7, 20)
-				s.logf("b is cut off until step %d", s.nodes[1].partitionEnd)
+				s.nodes[1].pollOutageEnd, s.nodes[1].lagSteps = faultStep+s.drawSteps(5, 150), s.drawSteps(7, 20)
+				s.logf("b is cut off until step %d", s.nodes[1].pollOutageEnd)
 			}
 		}) {
 			s.failTest(t, seed, slices.Index(s.persons, person))
+		}
+	})
+}
+
+// The standby gets late video, and no answer of its owner or the event group. It cannot know whether the owner has
+// crashed, so it alerts in time, and a second alert matches by onset.
+func TestLateStandbyWithoutAnswersAlertsInTime(t *testing.T) {
+	runSeeds(t, func(t *testing.T, s *simulation, seed int) {
+		s.camera.Standby, s.storageOutage = "b", [2]int{}
+		faultStep := s.drawSteps(20, 200)
+		for _, person := range s.run(t, seed, func() {
+			if s.step == faultStep {
+				s.nodes[0].hasCrashed = seed%2 == 0
+				s.nodes[1].partitionEnd, s.nodes[1].lagSteps = faultStep+s.drawSteps(5, 150), s.drawSteps(7, 10)
+			}
+		}) {
+			if len(person.alerts) > 2 || !cluster.MatchOnsets(&person.alerts[0], &person.alerts[1]) {
+				s.failTest(t, seed, slices.Index(s.persons, person))
+			}
 		}
 	})
 }

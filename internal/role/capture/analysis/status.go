@@ -125,6 +125,12 @@ func (l *Lane) getSilence() time.Duration {
 	return time.Duration(readMonotonicTime() - l.receivedAt.Load())
 }
 
+// isAwaitingKeyframe reports whether frames arrive, and the last one was discarded.
+func (l *Lane) isAwaitingKeyframe() bool {
+	discardedAt := l.discardedAt.Load()
+	return discardedAt > l.receivedAt.Load() && time.Duration(readMonotonicTime()-discardedAt) < receiveTimeout
+}
+
 func (l *Lane) getBlindCause() cluster.BlindCause {
 	if l.getSilence() > blindness.Delay {
 		return cluster.BlindNoSubstream
@@ -147,6 +153,9 @@ func (l *Lane) describeProblem(decoderError error) string {
 	switch {
 	case l.closed:
 		return "analysis is stopped"
+	case l.isAwaitingKeyframe():
+		return "substream frames are skipped until the next keyframe; check the camera's network, and shorten the " +
+			"substream's keyframe interval"
 	case l.getBlindCause() != "":
 		return l.getBlindCause().GetMessage()
 	case decoderError != nil:

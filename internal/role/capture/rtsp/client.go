@@ -35,6 +35,8 @@ type Options struct {
 	// StepsAtKeyframes defers a step of Clock to the next keyframe, which gets cluster.CauseDiscontinuity as its
 	// lossBefore. A recording can then have a gap at the step without losing a frame.
 	StepsAtKeyframes bool
+	// OnDiscard, unless nil, is called for each frame that is damaged or lacks its references, and so is not delivered.
+	OnDiscard func()
 	// CameraClock, unless nil, is shared with the camera's other stream.
 	CameraClock *mediaclock.CameraClock
 	// BatchReads reads the socket about ten times a second instead of at every packet. It saves most of

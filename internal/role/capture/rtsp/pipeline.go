@@ -39,6 +39,7 @@ type pipeline struct {
 	timing     *mediaclock.Session
 	handler    FrameHandler
 	handlerErr error
+	onDiscard  func()
 
 	clock            *clock.Clock
 	converter        mediaclock.Converter
@@ -63,6 +64,7 @@ type pipeline struct {
 func (p *pipeline) handleUnit(unit *accessUnit) {
 	if unit.corrupt {
 		p.corruptCount++
+		p.reportDiscard()
 		p.brokenBy = cluster.CauseCorruptStream
 		return
 	}
@@ -125,6 +127,7 @@ func (p *pipeline) deliverFrame(pending *pendingFrame) {
 		p.lossBefore = cmp.Or(p.lossBefore, cluster.CauseCameraStalled)
 	}
 	if p.handlerErr != nil || !p.decodable && !frame.Keyframe {
+		p.reportDiscard()
 		return
 	}
 	monotonic, isNew := p.timing.AssignTime(pending.position)
@@ -150,6 +153,12 @@ func (p *pipeline) deliverFrame(pending *pendingFrame) {
 	p.lossBefore = ""
 	p.recentTimes = [3]clock.Time{frame.Time, p.recentTimes[0], p.recentTimes[1]}
 	p.deliveredCount++
+}
+
+func (p *pipeline) reportDiscard() {
+	if p.onDiscard != nil {
+		p.onDiscard()
+	}
 }
 
 func computeFingerprint(data []byte) uint32 {

@@ -59,6 +59,7 @@ func newReceiver(negotiated *negotiation, options Options, mapper *mediaclock.Ma
 		parameters: newParameterTracker(r.track), timing: mapper.StartSession(r.arrival), clock: options.Clock,
 		stepsAtKeyframes: options.StepsAtKeyframes,
 	}
+	r.pipeline.onDiscard = options.OnDiscard
 	r.depacketizer.assembler = assembler{
 		codec: r.track.codec, lowLatency: !options.BatchReads, handleUnit: r.pipeline.handleUnit,
 		markerProbation: initialMarkerProbation,

@@ -1,0 +1,22 @@
+# Covered, defocused and frozen cameras were healthy
+
+Alerts 7, found by the alerts tester, a model. The view that a new owner accepted is part of J37. On-screen text hid a blur, and made a
+covered lens `turned_away`, which a rename then accepted. A frozen picture at 256 kbit/s was never found.
+
+**Cause.** The text's edges counted as detail and dominated the sharpness. Encoding noise counted as change. Each lane learned its own
+reference view.
+
+**Fix.** Detail and sharpness are also measured without the quarter of the tiles that has the most contrast, relative to the reference. A
+rename forgets only the direction. A new lane inherits the reference. A picture that equals one of its last ten renditions is unchanged.
+
+Measuring pixel edges in the remaining tiles failed: it missed a blur with sensor noise, and raised `defocused` at 15% brightness. The
+cells' second differences give 1.15 to 1.5 on both clips at any brightness, and 0.2 to 0.58 for blurs of 12 and 25 pixels.
+
+The frozen case is only partly fixed. With constant-bitrate x264 the renditions of `campus` never repeat: at 256 kbit/s, 137 to 983 cells
+change between keyframes by up to 7 levels, against about 1,350 cells and 8 levels for a live still picture, and 50 to 100 cells for a live
+one at 1 Mbit/s. Permitting a share of changed cells, as proposed, would report every empty tunnel as frozen.
+
+**Cost.** Up to 144 kB for each camera, instead of 58. With text, a blur of 4 pixels and a flipped `hazard-line` are still missed in one
+clip each.
+
+**Tests.** `TestCauseBeginsAfterDelayAndEnds`, `TestNewLaneAcceptsNoTurnedAwayView`.

@@ -1,0 +1,17 @@
+# A long stay raised a second, unlinked alert
+
+J11 and J52, from the journal; the history tester, a model, reproduced J11. Someone who had been in a zone for over 5 s alerted again
+without a link when the owner crashed. A lane that analyzed nothing for 5.5 s did the same, which is one way for a starved cluster to repeat
+alerts. J52's own runs were not traced.
+
+**Cause.** Only the dead owner knew that the person was still there. Gateways link alerts of different analyzers within 5 s.
+
+**Fix.** Lanes copy their known alerts, with each object's last position, into the memory of the event group. A new lane reads them, and the
+handover's rule omits an object that was seen there within 2 s. After a longer outage it can be someone else, so it alerts with
+`possibly_same_as`. Omitting it up to the tracker's 5.5 s was rejected for that reason. Reading the stored alerts would not do: they do not
+say whether the object has left.
+
+**Cost.** A capture node with an object in a zone calls each member five times a second. Alerts have a new optional field. If no member is
+reachable, or the outage exceeds a minute, the second alert has no link.
+
+**Tests.** `TestLongStayIsOmittedOrLinkedAfterCrash`, `TestAlertAfterOutageOfAnalysisIsLinked`.
