@@ -26,6 +26,7 @@ func (r *role) measureBandwidth(ctx context.Context) float64 {
 	}
 	ctx, cancel := context.WithTimeout(ctx, measurementTimeout)
 	defer cancel()
+	r.unprovenDevice = r.store.FindUnprovenDevice()
 	measured := r.store.MeasureBandwidth(ctx)
 	if measured == 0 {
 		measured = assumedDiskBandwidth * float64(len(r.store.GetStatus()))

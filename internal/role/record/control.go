@@ -42,7 +42,7 @@ func (r *role) followControl(ctx context.Context, control *controlclient.Client,
 				r.repairer.Load().RequestRound()
 			}
 		case r.bytesPerSecond = <-bandwidths:
-			published.DiskBytesPerSecond = r.bytesPerSecond
+			published.DiskBytesPerSecond, published.UnprovenDevice, r.unprovenDevice = r.bytesPerSecond, "", ""
 			control.SetCapacity(published)
 		case <-ticker.C:
 			current := r.getCapacity(published.IsFull)
@@ -95,7 +95,7 @@ func (r *role) followRetention(ctx context.Context, control *controlclient.Clien
 
 func (r *role) getCapacity(wasFull bool) cluster.Capacity {
 	capacity := r.env.GetBaseCapacity()
-	capacity.DiskBytesPerSecond = r.bytesPerSecond
+	capacity.DiskBytesPerSecond, capacity.UnprovenDevice = r.bytesPerSecond, r.unprovenDevice
 	var availableBytes int64
 	for _, disk := range r.store.GetStatus() {
 		capacity.HasFailedDisk = capacity.HasFailedDisk || disk.Failure != nil

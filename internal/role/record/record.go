@@ -41,6 +41,7 @@ type role struct {
 	store  *volume.Store
 	// bytesPerSecond is the disk bandwidth offered to admission.
 	bytesPerSecond float64
+	unprovenDevice string // see cluster.Capacity
 	follower       *retention.Follower
 	// Heartbeats start before these exist.
 	events   atomic.Pointer[eventstore.Store]
