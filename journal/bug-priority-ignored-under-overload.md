@@ -12,3 +12,6 @@ half a slot, and otherwise reports a busy worker's measured rate.
 **Cost.** A slow model that does gain from batches shows a lower capacity while it is lightly loaded.
 
 **Tests.** `TestModelWithCostPerPictureHasItsRealCapacityAndSaturates`.
+
+Those two changes alone gave `critical` 1.5, `high` 2.3 and `normal` 1.3 frames/s. One worker took each burst as a batch of up to 880 ms while
+the others were idle. A slow detector's queue is now divided among its workers.

@@ -34,9 +34,10 @@ func computeCapacity(workerCount int, costScale float64) float64 {
 // of a lightly loaded node, whose batches are small, so it compares each batch's wall time with the
 // reference cost of its size. With full batches the estimate is exact for any detector.
 type loadMeter struct {
-	mutex       sync.Mutex
-	workerCount int
-	capacityFPS float64
+	mutex           sync.Mutex
+	workerCount     int
+	capacityFPS     float64
+	timelyBatchSize float64 // of a batch that lasts maxBatchDuration
 	// The three sums decay exponentially from updatedAt.
 	frameCount, elapsedSeconds, referenceSeconds float64
 	updatedAt                                    time.Time
@@ -62,12 +63,20 @@ func (m *loadMeter) finishBatch(now time.Time, batchSize int, elapsed time.Durat
 	m.referenceSeconds = m.referenceSeconds*decay + computeReferenceCost(batchSize).Seconds()
 	// A batch can grow only to maxBatchDuration. Beyond that, the measured rate of a busy worker is its capacity.
 	costScale := m.elapsedSeconds / m.referenceSeconds
-	maxBatchSize := (maxBatchDuration.Seconds()/costScale - cluster.DetectionBatchCost.Seconds()) /
+	m.timelyBatchSize = (maxBatchDuration.Seconds()/costScale - cluster.DetectionBatchCost.Seconds()) /
 		cluster.DetectionFrameCost.Seconds()
 	m.capacityFPS = min(computeCapacity(m.workerCount, costScale),
-		float64(m.workerCount)*max(maxBatchSize/maxBatchDuration.Seconds(), m.frameCount/m.elapsedSeconds))
+		float64(m.workerCount)*max(m.timelyBatchSize/maxBatchDuration.Seconds(), m.frameCount/m.elapsedSeconds))
 	m.updatedAt, m.progressAt = now, now
 	m.runningCount--
+}
+
+// computeBatchSize returns how many of queuedCount frames one worker takes. A slow detector's frames are divided among
+// the workers, or a burst would wait for one of them while the others are idle.
+func (m *loadMeter) computeBatchSize(queuedCount int) int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return min(max(int(m.timelyBatchSize), (queuedCount+m.workerCount-1)/m.workerCount), detector.MaxBatchSize)
 }
 
 // failBatch ends a batch without any result, whose duration says nothing about the capacity.

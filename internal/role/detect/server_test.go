@@ -140,6 +140,7 @@ func TestModelWithCostPerPictureHasItsRealCapacityAndSaturates(t *testing.T) {
 		meter.startBatch(now)
 		meter.finishBatch(now, batchSize, elapsed)
 		require.InDelta(t, workerCount/pictureCost.Seconds(), meter.getReport(now).CapacityFramesPerSecond, 0.001)
+		require.Equal(t, 2, meter.computeBatchSize(2*workerCount))
 		for range 2 * saturationBatchCount * workerCount {
 			loaded.recordLoad(batchSize, 0, elapsed)
 		}

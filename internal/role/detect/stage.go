@@ -103,9 +103,10 @@ func (s *stage) collectBatch(ctx context.Context, batch []fairqueue.Ticket[job])
 	s.fillMutex.Lock()
 	defer s.fillMutex.Unlock()
 	ticket, err := s.queue.Pop(ctx)
+	batchSize := s.server.meter.computeBatchSize(1 + s.queue.Len())
 	for found := err == nil; found; ticket, found = s.queue.TryPop() {
 		batch = append(batch, ticket)
-		if len(batch) == detector.MaxBatchSize {
+		if len(batch) == batchSize {
 			break
 		}
 	}
