@@ -66,6 +66,7 @@ func (c *controller) addNodeStatus(status *statusBuilder, node cluster.Node, hea
 		Node: node, Alive: node.DownSince == 0, Report: health.report,
 		CameraCount: c.load.GetCameraCount(node.Name), EpochCount: c.load.GetEpochCount(node.Name),
 	}
+	entry.CameraCount += c.countStrandedLanes(node)
 	// A small cluster keeps a draining node in its nodesets, so that it survives another node's failure.
 	if node.Role == cluster.RoleRecord && node.State == cluster.NodeDraining && c.load.IsOnlySpare(node.Name) {
 		entry.CameraCount = 0
