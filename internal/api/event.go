@@ -27,7 +27,7 @@ type Alert struct {
 	ID          string        `json:"id"`
 	Camera      string        `json:"camera"`
 	CaptureTime time.Time     `json:"capture_time"`
-	Stale       bool          `json:"stale" doc:"The frame was older than 10 s at this delivery."`
+	Stale       bool          `json:"stale" doc:"The frame's age plus its time_error_ms was over 10 s at this delivery."`
 	CameraName  string        `json:"camera_name"`
 	Site        string        `json:"site"`
 	Priority    string        `json:"priority"`

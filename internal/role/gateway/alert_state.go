@@ -29,7 +29,7 @@ func (s *server) joinUpdates(ctx context.Context, events []cluster.Event) ([]api
 	return convertSlice(events, func(event cluster.Event) api.Alert {
 		alert, state := s.convertAlert(&event), set.GetState(&event)
 		alert.State, alert.ReopenCount, alert.Updates = state.State, state.ReopenCount, state.Updates
-		alert.PossiblySameAs = state.PositionMatchIDs
+		alert.PossiblySameAs = event.Alert.AppendPossibleMatch(state.PositionMatchIDs)
 		for _, match := range state.Matches {
 			alert.SameAs = append(alert.SameAs, match.ID)
 		}
