@@ -115,6 +115,8 @@ type Camera struct {
 	Losses []Loss `cbor:"Losses,omitempty"`
 	// DisarmedUntil maps a zone index to the time until which it raises no alerts.
 	DisarmedUntil map[int]clock.Time `cbor:"DisarmedUntil"`
+	// Disarms adds the start of each disarm. An entry is valid only if its end is the zone's DisarmedUntil.
+	Disarms map[int]clock.Interval `cbor:"Disarms,omitempty"`
 }
 
 // GetEpoch returns the epoch with the given number.

@@ -2,7 +2,6 @@ package control
 
 import (
 	"fmt"
-	"maps"
 	"math"
 	"reflect"
 	"slices"
@@ -181,11 +180,8 @@ func (c *controller) disarmZone(request *controlclient.DisarmRequest) *controlcl
 		return controlclient.ErrInvalid.WithMessage("camera %q has no zone %d: use 0 to %d", camera.ID, request.Zone,
 			lastZone)
 	}
-	disarmed := map[int]clock.Time{}
-	maps.Copy(disarmed, camera.DisarmedUntil)
-	disarmed[request.Zone] = request.Until
-	maps.DeleteFunc(disarmed, func(_ int, until clock.Time) bool { return until <= c.clock.Now() })
-	camera.DisarmedUntil, camera.DeclaredRevision = disarmed, c.markChanged(headerKey)
+	camera.DisarmZone(request.Zone, c.clock.Now(), request.Until)
+	camera.DeclaredRevision = c.markChanged(headerKey)
 	c.storeCamera(camera)
 	return nil
 }

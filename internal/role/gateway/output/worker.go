@@ -150,6 +150,10 @@ func (w *worker) queueDelivery(delivery feed.Delivery) {
 	event := delivery.Event
 	hasSite := event.Camera != "" || event.Origin != nil
 	isSelected := !hasSite || len(w.Spec.Sites) == 0 || slices.Contains(w.Spec.Sites, w.service.options.GetSite(event))
+	if isSelected && event.Alert != nil {
+		camera, _ := w.service.control.GetCamera(event.Camera)
+		isSelected = !isSilenced(&camera, event, w.service.options.Clock.Now())
+	}
 	isNeeded := isSelected && w.addUnlessLinked(event)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

@@ -1,0 +1,19 @@
+package output
+
+import (
+	"slices"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/detector"
+)
+
+// isSilenced reports whether every zone of an alert's object has been disarmed from its capture until now. A capture
+// node that is cut off from control raises such alerts. Once a zone is armed, the alert can be the only one for someone
+// who is still there.
+func isSilenced(camera *cluster.Camera, event *cluster.Event, now clock.Time) bool {
+	zones := append(detector.FindStandingZones(camera.Spec.Zones, event.Alert.Box, 0), event.Alert.Zone)
+	return !slices.ContainsFunc(zones, func(zone int) bool {
+		return !camera.IsDisarmedAt(zone, event.Time.Add(-event.Alert.TimeError)) || !camera.IsDisarmedAt(zone, now)
+	})
+}
