@@ -3,13 +3,29 @@ package cluster
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
 )
 
+// MaxKeyframeDistance is how far a hold reaches back for a keyframe.
+const MaxKeyframeDistance = time.Minute
+
 // IsHeld reports whether a hold overlaps interval.
 func (c *Camera) IsHeld(interval clock.Interval) bool {
 	return slices.ContainsFunc(c.Holds, func(hold Hold) bool { return hold.Interval.Overlaps(interval) })
+}
+
+// ListHeldIntervals returns, ordered and disjoint, the times whose video the holds may keep, given that each reaches
+// back by keyframeDistance. It omits what had been deleted before it was held.
+func (c *Camera) ListHeldIntervals(keyframeDistance time.Duration) []clock.Interval {
+	intervals := make([]clock.Interval, len(c.Holds))
+	for index, hold := range c.Holds {
+		intervals[index] = clock.Interval{
+			Start: max(hold.Interval.Start, hold.Stored.Start).Add(-keyframeDistance), End: hold.Interval.End,
+		}
+	}
+	return clock.MergeIntervals(intervals)
 }
 
 // ListPrunedIntervals returns, in order, the intervals whose epochs were pruned. The result is read-only.

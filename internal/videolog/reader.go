@@ -52,6 +52,8 @@ type Reader struct {
 	// AcceptsUndeclaredPlaintext trusts the unencrypted segments of epochs that the first release wrote. It is set
 	// before the first read.
 	AcceptsUndeclaredPlaintext bool
+	// GetSettings supplies the expiry time, which only some roles' views have. It is set before the first read.
+	GetSettings func() cluster.Settings
 
 	ctx             context.Context // ends at Close
 	cancel          context.CancelFunc
@@ -79,7 +81,7 @@ func NewReader(env videoenv.Environment, control Control) *Reader {
 	epochs, _ := simplelru.NewLRU[epochKey, epochState](cachedEpochCount, nil) // fails only for a size below 1
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Reader{
-		ctx: ctx, cancel: cancel,
+		ctx: ctx, cancel: cancel, GetSettings: func() cluster.Settings { return cluster.Settings{} },
 		control: control, cipher: env.Cipher, client: transport.NewClient(env.Client, control),
 		hedgeBudget: rate.NewLimiter(readHedgesPerSecond, readHedgeBurst), epochs: epochs, logger: env.Logger,
 		broadcastBudget: rate.NewLimiter(broadcastRate, broadcastBurst),

@@ -116,11 +116,17 @@ func (r *Reader) listEpoch(ctx context.Context, e visibleEpoch, request protocol
 	request.Kind, request.Epoch = protocol.KindList, e.epoch.Number
 	members := protocol.ListMembers(r.control, e.epoch)
 	listing := protocol.NewListing(request, e.epoch, e.bound, len(members))
+	listing.Retention = r.getRetention(request.Camera)
 	r.queryNodes(ctx, members, request, requiredAnswerTimeout, func(received answer) time.Duration {
 		listing.AddResponse(received.node, received.Response)
 		return listingTimeouts[listing.GetProgress()]
 	})
 	return listing
+}
+
+func (r *Reader) getRetention(cameraID string) protocol.Retention {
+	camera, _ := r.control.GetCamera(cameraID)
+	return protocol.Retention{Camera: &camera, Settings: r.GetSettings()}
 }
 
 // addListings merges the results of the epochs. An import's run can lie within a missing range.

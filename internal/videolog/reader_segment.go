@@ -64,7 +64,7 @@ func (r *Reader) readSegment(ctx context.Context, info SegmentInfo,
 	hedgeBudget *rate.Limiter) (result segment.Segment, err error) {
 	e, err := r.waitUntilVisible(ctx, info.Header)
 	if err == nil {
-		info.End = min(info.End, e.bound.End)
+		info.Start, info.End = max(info.Start, e.bound.Start), min(info.End, e.bound.End)
 		result, err = r.readFromNodes(ctx, info.Header, e.epoch.Format, r.orderSources(info, e), hedgeBudget)
 	}
 	if err != nil {
@@ -158,7 +158,7 @@ func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, format cl
 	answers := make(chan answer, len(nodes))
 	var lastDeletion protocol.LastDeletion
 	failure := ErrDataLost
-	askedCount, answerCount, askedAt := 0, 0, time.Now()
+	askedCount, answerCount, silentCount, askedAt := 0, 0, 0, time.Now()
 	defer func() {
 		if answerCount < askedCount {
 			go releaseAnswers(answers, askedCount-answerCount)
@@ -183,6 +183,9 @@ func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, format cl
 			}
 			received.Segment.Body.Release()
 			lastDeletion = lastDeletion.Merge(received.LastDeletion)
+			if received.Status != protocol.StatusOK && received.Status != protocol.StatusNotFound {
+				silentCount++
+			}
 			refusal := received.DescribeRefusal(received.node)
 			switch {
 			case refusal != "":
@@ -198,7 +201,7 @@ func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, format cl
 			}
 			askNextNode()
 		case <-time.After(readHedgeDelay):
-			if answerCount == len(nodes)-1 && lastDeletion.Covers(id.Epoch, id.Sequence, id.End) {
+			if answerCount == len(nodes)-1 && r.isDeleted(id, lastDeletion, silentCount+1) {
 				return segment.Segment{}, ErrExpired
 			}
 			if askedCount < len(nodes) && (r.isOverdue(nodes[askedCount-1], time.Since(askedAt)) || hedgeBudget.Allow()) {
@@ -208,10 +211,21 @@ func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, format cl
 			return segment.Segment{}, ctx.Err()
 		}
 	}
-	if lastDeletion.Covers(id.Epoch, id.Sequence, id.End) {
+	if r.isDeleted(id, lastDeletion, silentCount) {
 		failure = ErrExpired
 	}
 	return segment.Segment{}, failure
+}
+
+// isDeleted reports whether deletion explains why no answering member has a segment. A read by ID has no Size and only
+// its epoch's times, so with one silent member the other holder's answer decides.
+func (r *Reader) isDeleted(id segment.Header, deletion protocol.LastDeletion, silentCount int) bool {
+	if id.Size == 0 && silentCount < protocol.CopyCount {
+		silentCount = 0
+	}
+	return deletion.Covers(id.Epoch, id.Sequence, id.End) &&
+		!slices.ContainsFunc(r.getRetention(id.Camera).ListRetained(silentCount, deletion),
+			clock.Interval{Start: id.Start, End: min(id.End, deletion.Run.End)}.Overlaps)
 }
 
 // releaseAnswers returns the bodies of the next count answers to the pool. A node's collection pacer does not count an

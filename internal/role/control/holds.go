@@ -3,7 +3,6 @@ package control
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -20,8 +19,6 @@ const (
 	holdAllowance = 1.02
 	// maxHeldShare of the space may be held when there is no retention to reserve the rest.
 	maxHeldShare = 0.5
-	// holdMargin covers the video back to the keyframe before a hold.
-	holdMargin = time.Minute
 )
 
 func findDiskSpaceLimit(limits placement.Limits) *placement.Limit {
@@ -191,7 +188,7 @@ func (c *controller) confirmHolds() {
 
 func (c *controller) isHoldStored(camera *cluster.Camera, hold cluster.Hold) bool {
 	for _, epoch := range camera.Epochs {
-		if epoch.IsFinal() && (epoch.Seal.End <= hold.Interval.Start.Add(-holdMargin) ||
+		if epoch.IsFinal() && (epoch.Seal.End <= hold.Interval.Start.Add(-cluster.MaxKeyframeDistance) ||
 			epoch.Seal.Start >= hold.Interval.End) {
 			continue
 		}

@@ -206,7 +206,7 @@ func (s *simulation) checkFinalState() {
 	for _, tracked := range o.segments {
 		camera := s.etcd.cameras[tracked.Camera]
 		isHeldByControl := slices.ContainsFunc(camera.Holds, func(hold cluster.Hold) bool {
-			return hold.Interval.Overlaps(clock.Interval{Start: tracked.Start, End: tracked.End.Add(holdMargin)})
+			return hold.Interval.Overlaps(clock.Interval{Start: tracked.Start, End: tracked.End.Add(cluster.MaxKeyframeDistance)})
 		})
 		switch isStored := len(tracked.holders) > 0; {
 		case isStored && o.isProtected(tracked) && !s.isLocatable(tracked):

@@ -69,6 +69,7 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	}
 	defer services.close()
 	services.reader.AcceptsUndeclaredPlaintext = config.ReadPlaintext
+	services.reader.GetSettings = services.control.GetSettings
 	s, err := newServer(env, config, services)
 	if err != nil {
 		return err

@@ -46,9 +46,13 @@ func (s *server) listUnreachableVideo(call *request,
 		items[index] = api.UnreachableVideo{Camera: camera.ID, Nodes: listBlockingNodes(camera, isDown)}
 		group.Go(func() error {
 			coverage, err := s.reader.ListRuns(ctx, camera.ID, clock.Interval{Start: camera.AdmittedAt, End: s.env.Clock.Now()})
+			expired := clock.SubtractIntervals(clock.Interval{End: s.control.GetSettings().ExpiryTime},
+				camera.ListHeldIntervals(0))
 			for _, missing := range coverage.Missing {
-				if missing.Cause == cluster.CauseUnavailable && call.principal.HasSite(camera.GetSiteAt(missing.Start)) {
-					items[index].Intervals = append(items[index].Intervals, convertInterval(missing.Interval))
+				for _, part := range clock.SubtractIntervals(missing.Interval, expired) {
+					if missing.Cause == cluster.CauseUnavailable && call.principal.HasSite(camera.GetSiteAt(part.Start)) {
+						items[index].Intervals = append(items[index].Intervals, convertInterval(part))
+					}
 				}
 			}
 			return err

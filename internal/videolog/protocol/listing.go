@@ -30,6 +30,9 @@ type SegmentInfo struct {
 // the bound is known to exist, so the result is complete as soon as no sequence is missing,
 // whichever members have not answered.
 type Listing struct {
+	// Retention is set before the first answer.
+	Retention Retention
+
 	request      Request
 	epoch        cluster.Epoch
 	bound        Watermark
@@ -164,12 +167,17 @@ func (l *Listing) ListMissing() []MissingRange {
 			if l.pendingCount == 0 {
 				cause = cluster.CauseDataLost
 			}
-			missing = AppendMissing(missing, clock.Interval{Start: previous.End, End: deletedUntil}, l.request.Interval,
-				l.lastDeletion.Cause)
+			deleted, end := clock.Interval{Start: previous.End, End: deletedUntil}, run.Start
 			// If deletion accounts for every missing sequence, the rest was never recorded.
-			if !l.lastDeletion.Covers(l.request.Epoch, run.First-1, run.Start) {
-				missing = AppendMissing(missing, clock.Interval{Start: deletedUntil, End: run.Start}, l.request.Interval, cause)
+			if l.lastDeletion.Covers(l.request.Epoch, run.First-1, run.Start) {
+				end = deletedUntil
 			}
+			start := deleted.Start
+			for _, part := range clock.SubtractIntervals(deleted, l.Retention.ListRetained(l.pendingCount, l.lastDeletion)) {
+				missing = AppendMissing(missing, clock.Interval{Start: start, End: part.Start}, l.request.Interval, cause)
+				missing, start = AppendMissing(missing, part, l.request.Interval, l.lastDeletion.Cause), part.End
+			}
+			missing = AppendMissing(missing, clock.Interval{Start: start, End: end}, l.request.Interval, cause)
 		}
 		previous = run
 	}

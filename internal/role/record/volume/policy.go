@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
 )
 
 // Policy is what control has committed about deletion. The store deletes nothing by its own clock.
@@ -27,12 +28,9 @@ type Policy struct {
 // holdSet is one version of Policy.Holds. Its address identifies that version.
 type holdSet struct{ byCamera map[string][]clock.Interval }
 
-// maxKeyframeDistance is how far a hold reaches back for a keyframe.
-const maxKeyframeDistance = time.Minute
-
 // GetHoldBounds returns the widest interval that ExtendToKeyframe can return for a hold.
 func GetHoldBounds(hold clock.Interval) clock.Interval {
-	return clock.Interval{Start: hold.Start.Add(-maxKeyframeDistance), End: hold.End}
+	return clock.Interval{Start: hold.Start.Add(-cluster.MaxKeyframeDistance), End: hold.End}
 }
 
 // ExtendToKeyframe returns what a hold keeps of an epoch: its first frame needs the video from the

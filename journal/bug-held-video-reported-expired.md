@@ -1,0 +1,14 @@
+# Held video whose holders were down was answered as expired
+
+IDs: storage 12, found by the storage tester, and part of console 27, found by the console tester. Both are models.
+
+**Symptom.** The segment list was empty, reads gave 410 and a new hold was refused, until the nodes returned. Conversely, the list of unreachable video included expired time.
+
+**Cause.** A reader applied any member's deletion watermark to all earlier video. Holds survive that watermark, and an eviction says nothing about other members.
+
+**Fix.** While a member is silent, only unheld video before the expiry time is reported as deleted, and the rest is `unavailable`. A read by ID lacks the segment's times, so it keeps 410 while only
+one member is silent. The list of unreachable video omits unheld time before the expiry time.
+
+**Cost.** While a member is down, a list that includes evicted video of its epochs fails with 503 instead of omitting that video.
+
+**Test.** `TestSilentMembersMayHaveHeldOrUnexpiredVideoThatAnotherHasDeleted`.
