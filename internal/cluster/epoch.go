@@ -1,6 +1,10 @@
 package cluster
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/faircam/faircam/internal/base/clock"
+)
 
 // EpochFormat says how the writer of an epoch stores its segments. The values are part of the stored state.
 type EpochFormat uint8
@@ -36,6 +40,9 @@ func (e *Epoch) HasWriteQuorum(members []string) bool {
 	}
 	return false
 }
+
+// HasEndedBy reports whether the epoch is final and has no video after instant.
+func (e *Epoch) HasEndedBy(instant clock.Time) bool { return e.IsFinal() && e.Seal.End <= instant }
 
 // ListOtherMembers returns the nodeset without members.
 func (e *Epoch) ListOtherMembers(members []string) []string {

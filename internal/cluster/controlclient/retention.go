@@ -43,6 +43,8 @@ type EpochInventory struct {
 	Held []clock.Interval `cbor:"8,keyasint,omitempty"`
 	// Announced is the prefix that the writer has announced as committed. Unlike Watermark, it covers the last segment.
 	Announced segment.Run `cbor:"9,keyasint,omitzero"`
+	// ExpiredSequence is the epoch's last segment that the node knows to have expired, or zero.
+	ExpiredSequence uint64 `cbor:"10,keyasint,omitempty"`
 }
 
 // Record is the part of the control state that a record node keeps on its data disks.

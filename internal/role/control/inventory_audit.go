@@ -37,6 +37,7 @@ type storageVersion struct {
 	incarnation  string
 	removalCount int64
 	isRemoved    bool
+	isOverdue    bool // down for memberDownTimeout
 }
 
 // auditSchedule decides which cameras the next audit covers.
@@ -95,6 +96,10 @@ type inventoryAudit struct {
 type epochInventory struct {
 	// isComplete means that every member has answered or is declared dead.
 	isComplete, hasSegments bool
+	// overdueMembers have been down for memberDownTimeout. isAnswerExpected means that another member has not answered.
+	overdueMembers          []string
+	isAnswerExpected        bool
+	expiredSequence         uint64
 	runs                    []segment.Run
 	held                    map[clock.Interval]clock.Interval // the stored part of each queried hold
 	watermark               uint64
@@ -143,7 +148,9 @@ func (c *controller) listChangedStorage() map[string]storageVersion {
 		var version storageVersion // of a node that is down, so that its return is a change
 		if health := c.monitor.getHealth(name); member.IsDeclaredDead() {
 			version.isRemoved = true
-		} else if report := health.report.Record; member.DownSince == 0 && report != nil {
+		} else if member.DownSince != 0 {
+			version.isOverdue = c.clock.Now().Sub(member.DownSince) >= memberDownTimeout
+		} else if report := health.report.Record; report != nil {
 			version.incarnation, version.removalCount = health.incarnation, report.RemovalCount
 		}
 		if audited, wasAudited := c.deletion.auditedVersions[name]; !wasAudited || audited != version {
@@ -255,7 +262,8 @@ func (a *inventoryAudit) reviseCamera(stored *cluster.Camera, inventories map[ui
 	suspected []cluster.Loss) {
 	camera := *stored
 	confirmed := intersectLosses(a.findNewLosses(stored, inventories), suspected)
-	camera.Losses = addLosses(removeFoundVideo(stored, inventories), confirmed)
+	remaining := a.settleProvisionalLosses(stored, removeFoundVideo(stored, inventories), inventories)
+	camera.Losses = addLosses(remaining, confirmed)
 	camera.Holds = a.extendStoredIntervals(stored, inventories)
 	isPruned := a.prunes && a.pruneEpochs(&camera, inventories)
 	if isPruned || !slices.Equal(camera.Losses, stored.Losses) || !slices.Equal(camera.Holds, stored.Holds) {
@@ -277,8 +285,10 @@ func (a *inventoryAudit) queryMembers(cameras []*cluster.Camera) map[string]map[
 			for _, name := range epoch.Nodeset {
 				switch member, exists := a.nodes[name]; {
 				case member.IsDeclaredDead():
+				case member.DownSince != 0 && a.startTime.Sub(member.DownSince) >= memberDownTimeout:
+					inventory.isComplete, inventory.overdueMembers = false, append(inventory.overdueMembers, name)
 				case !exists || member.DownSince != 0 || a.silentNodes[name] || a.fetch == nil:
-					inventory.isComplete = false
+					inventory.isComplete, inventory.isAnswerExpected = false, true
 				default:
 					questions[name] = append(questions[name], query)
 				}
@@ -296,7 +306,7 @@ func (a *inventoryAudit) queryMembers(cameras []*cluster.Camera) map[string]map[
 				if inventory := inventories[query.Camera][query.Epoch]; len(answers) == len(queries) {
 					inventory.addAnswer(query, answers[index])
 				} else {
-					inventory.isComplete, a.silentNodes[name] = false, true
+					inventory.isComplete, inventory.isAnswerExpected, a.silentNodes[name] = false, true, true
 				}
 			}
 		})
@@ -314,7 +324,7 @@ func (i *epochInventory) addAnswer(query controlclient.InventoryQuery, answer co
 		}
 		i.held[query.Holds[index]] = uniteIntervals(i.held[query.Holds[index]], held)
 	}
-	i.watermark = max(i.watermark, answer.Watermark)
+	i.watermark, i.expiredSequence = max(i.watermark, answer.Watermark), max(i.expiredSequence, answer.ExpiredSequence)
 	if answer.Announced.Last > i.announced.Last {
 		i.announced = answer.Announced
 	}

@@ -76,37 +76,63 @@ func listMissingRuns(camera *cluster.Camera, inventories map[uint32]*epochInvent
 	return missing
 }
 
-// findNewLosses returns the missing video that is held or was unexpired when it was removed, and is not yet recorded.
-func (a *inventoryAudit) findNewLosses(camera *cluster.Camera, inventories map[uint32]*epochInventory) []cluster.Loss {
+// findLosses returns the missing video that is held or was unexpired when it was removed.
+func (a *inventoryAudit) findLosses(camera *cluster.Camera, inventories map[uint32]*epochInventory) []cluster.Loss {
 	var losses []cluster.Loss
 	for _, missing := range listMissingRuns(camera, inventories) {
 		inventory := inventories[missing.Epoch]
-		if !inventory.isComplete {
-			continue
-		}
+		epoch, _ := camera.GetEpoch(missing.Epoch)
+		// Video that may be on a silent member counts only if its other copy is known to be gone.
+		isCopyGone := !inventory.isAnswerExpected && !epoch.HasWriteQuorum(inventory.overdueMembers)
 		expiredUntil := max(a.obeyedExpiry, camera.ExpiredBefore, inventory.expired.End)
-		if inventory.expired.Epoch == missing.Epoch && inventory.expired.Last >= missing.Last {
+		if inventory.expiredSequence >= missing.Last ||
+			inventory.expired.Epoch == missing.Epoch && inventory.expired.Last >= missing.Last {
 			expiredUntil = missing.End
 		}
 		cause := cluster.CauseDataLost
 		if inventory.evictedUntil > max(missing.Start, expiredUntil) {
 			cause, expiredUntil = cluster.CauseDiskFull, max(expiredUntil, a.getExpiryAt(inventory.evictedAt))
 		}
-		if unexpired, found := intersectIntervals(missing.Interval(), clock.Interval{
-			Start: expiredUntil, End: clock.MaxTime,
-		}); found {
-			losses = addLosses(losses, []cluster.Loss{{Interval: unexpired, Cause: cause, DetectedAt: a.startTime}})
-		}
-		for _, hold := range camera.Holds {
-			if held, found := intersectIntervals(missing.Interval(), hold.Stored); found {
-				losses = addLosses(losses, []cluster.Loss{{Interval: held, Cause: cluster.CauseDataLost, DetectedAt: a.startTime}})
+		addParts := func(bounds clock.Interval, cause cluster.GapCause) {
+			if lost, found := intersectIntervals(missing.Interval(), bounds); found {
+				for _, part := range excludeImports(camera, &epoch, lost) {
+					losses = addLosses(losses, []cluster.Loss{
+						{Interval: part, Cause: cause, DetectedAt: a.startTime, IsProvisional: !inventory.isComplete},
+					})
+				}
 			}
 		}
+		if !isCopyGone {
+			addParts(clock.Interval{Start: expiredUntil, End: inventory.evictedUntil}, cause)
+			continue
+		}
+		addParts(clock.Interval{Start: expiredUntil, End: clock.MaxTime}, cause)
+		for _, hold := range camera.Holds {
+			addParts(hold.Stored, cluster.CauseDataLost)
+		}
 	}
+	return losses
+}
+
+// findNewLosses is findLosses without what is already recorded.
+func (a *inventoryAudit) findNewLosses(camera *cluster.Camera, inventories map[uint32]*epochInventory) []cluster.Loss {
+	losses := a.findLosses(camera, inventories)
 	for _, recorded := range camera.Losses {
 		losses = subtractInterval(losses, recorded.Interval)
 	}
 	return losses
+}
+
+// excludeImports returns the parts of interval that can be video of epoch. The times of a writer's runs, stored or
+// missing, span the gaps that imports have filled.
+func excludeImports(camera *cluster.Camera, epoch *cluster.Epoch, interval clock.Interval) []clock.Interval {
+	var imported []clock.Interval
+	for index := range camera.Epochs {
+		if other := &camera.Epochs[index]; !epoch.Import && other.Import && other.Seal != nil {
+			imported = append(imported, clock.Interval{Start: other.Seal.Start, End: other.Seal.End})
+		}
+	}
+	return clock.SubtractIntervals(interval, clock.MergeIntervals(imported))
 }
 
 // recordLostTail adds the time from the end of a seal with IsTailLost until the last write quorum of dead members was
@@ -177,7 +203,9 @@ func removeFoundVideo(camera *cluster.Camera, inventories map[uint32]*epochInven
 				}
 				run.Start = min(run.Start, previousEnd)
 			}
-			losses = subtractInterval(losses, run.Interval())
+			for _, part := range excludeImports(camera, &epoch, run.Interval()) {
+				losses = subtractInterval(losses, part)
+			}
 		}
 		if !epoch.Import {
 			previousEnd = max(previousEnd, cmp.Or(epoch.Seal, &cluster.Seal{End: clock.MaxTime}).End)
@@ -230,14 +258,14 @@ func addLosses(recorded, added []cluster.Loss) []cluster.Loss {
 		}
 		last := &merged[len(merged)-1]
 		isContinuation := last.Interval.End == loss.Interval.Start && last.Cause == loss.Cause &&
-			isUnacknowledged(*last) == isUnacknowledged(loss)
+			isUnacknowledged(*last) == isUnacknowledged(loss) && last.IsProvisional == loss.IsProvisional
 		if !isContinuation && index > excessCount {
 			merged = append(merged, loss)
 			continue
 		}
 		last.Interval.End, last.DetectedAt = loss.Interval.End, max(last.DetectedAt, loss.DetectedAt)
 		last.AcknowledgedAt = min(last.AcknowledgedAt, loss.AcknowledgedAt)
-		last.IsAfterSeal = last.IsAfterSeal || loss.IsAfterSeal
+		last.IsAfterSeal, last.IsProvisional = last.IsAfterSeal || loss.IsAfterSeal, last.IsProvisional && loss.IsProvisional
 	}
 	return merged
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/role/record/volume"
 )
 
 func (c *testCluster) failWrites(name string) {
@@ -89,5 +90,22 @@ func TestKeyframeOfAHoldIsRepairedWhereverTheHoldStarts(t *testing.T) {
 		c.waitForCopies("next epoch", copyRange{1, 20, 1}, copyRange{21, 22, 2})
 		c.waitForCopies("next pair", copyRange{1, 20, 1}, copyRange{21, 30, 2})
 		c.waitForCopies("later keyframe", copyRange{1, 22, 1}, copyRange{23, 30, 2})
+	})
+}
+
+func TestEveryMemberLearnsWhereTheExpiredVideoEnded(t *testing.T) {
+	runCluster(t, fourNodes, func(t *testing.T, c *testCluster) {
+		c.settings.ExpiryTime = c.getInterval(1, 15).End
+		c.putCamera("camera", 0, fourNodes)
+		c.storeRange("camera", 1, 10, "a", "b")
+		c.members["a"].store.SetPolicy(volume.Policy{ExpiryTime: c.settings.ExpiryTime})
+		c.startRepair("a")
+		time.Sleep(5 * time.Second)
+		disk := c.members["c"].memory.Crash(nil)
+		c.killMember("c")
+		c.openMember("c", disk)
+		deleted, _ := c.members["c"].store.GetLastDeletion("camera")
+		require.EqualValues(t, 10, deleted.Last)
+		require.Equal(t, deleted, c.members["c"].store.GetExpiredRun("camera", 1))
 	})
 }

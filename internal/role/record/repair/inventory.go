@@ -14,6 +14,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/role/record/volume"
+	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 const (
@@ -38,6 +39,8 @@ type inventoryQuery struct {
 	epochID
 	FirstSequence uint64 `cbor:"FirstSequence,omitempty"`
 	RunLimit      int    `cbor:"RunLimit,omitempty"`
+	// Expired is the caller's result of volume.Store.GetExpiredRun, which the receiver adopts.
+	Expired segment.Run `cbor:"Expired,omitzero"`
 }
 
 // MemberInventory is a node's answer about one epoch.
@@ -57,6 +60,9 @@ type MemberInventory struct {
 }
 
 func (r *Repairer) serveInventories(_ context.Context, queries []inventoryQuery) ([]MemberInventory, error) {
+	for _, query := range queries {
+		r.Store.AdoptExpiredRun(query.Camera, query.Expired)
+	}
 	return r.listLocalInventories(queries), nil
 }
 
@@ -114,7 +120,7 @@ func (r *Repairer) collectInventories(ctx context.Context, cameras []cluster.Cam
 		}
 	}
 	epochsByMember := map[string][]*EpochInventory{}
-	for index, local := range r.listLocalInventories(buildQueries(epochs)) {
+	for index, local := range r.listLocalInventories(r.buildQueries(epochs)) {
 		e := epochs[index]
 		e.getSelf().setAnswer(local)
 		// Only a bound known before the query proves that the answers include every second copy.
@@ -166,10 +172,13 @@ func (e *EpochInventory) summarizeAnswers() (memory epochMemory) {
 	return memory
 }
 
-func buildQueries(epochs []*EpochInventory) []inventoryQuery {
-	queries := make([]inventoryQuery, len(epochs))
+func (r *Repairer) buildQueries(epochs []*EpochInventory) []inventoryQuery {
+	queries, expiryTime := make([]inventoryQuery, len(epochs)), r.Control.GetSettings().ExpiryTime
 	for index, e := range epochs {
 		queries[index].epochID = e.getID()
+		if !e.Epoch.HasEndedBy(expiryTime) {
+			queries[index].Expired = r.Store.GetExpiredRun(e.Camera, e.Epoch.Number)
+		}
 	}
 	return queries
 }
@@ -191,7 +200,7 @@ func (r *Repairer) queryMembers(ctx context.Context, epochsByMember map[string][
 			continue
 		}
 		calls.Go(func() {
-			answers, err := fetchInventories(ctx, client, member.Address, buildQueries(epochs))
+			answers, err := fetchInventories(ctx, client, member.Address, r.buildQueries(epochs))
 			if err == nil {
 				for index, e := range epochs {
 					e.findMember(name).setAnswer(answers[index])

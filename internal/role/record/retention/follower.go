@@ -122,13 +122,18 @@ func findDifference(record, view controlclient.Record) controlclient.Record {
 }
 
 func buildPolicy(record controlclient.Record, data []byte) volume.Policy {
-	weights := map[string]int{}
+	weights, unexpiredEpochs := map[string]int{}, map[string][]uint32{}
 	for _, camera := range record.Cameras {
 		weights[camera.ID] = int(math.Ceil(camera.Spec.BitrateMbps))
+		for _, epoch := range camera.Epochs {
+			if !epoch.HasEndedBy(record.Settings.ExpiryTime) {
+				unexpiredEpochs[camera.ID] = append(unexpiredEpochs[camera.ID], epoch.Number)
+			}
+		}
 	}
 	return volume.Policy{
 		ExpiryTime: record.Settings.ExpiryTime, Retention: record.Settings.Retention, Holds: listHolds(record.Cameras),
-		Weights: weights, Record: volume.Record{Revision: record.Revision, Data: data},
+		Weights: weights, UnexpiredEpochs: unexpiredEpochs, Record: volume.Record{Revision: record.Revision, Data: data},
 	}
 }
 

@@ -31,8 +31,9 @@ func (f *Follower) ListInventories(queries []controlclient.InventoryQuery) []con
 		eviction := f.store.GetEviction(query.Camera)
 		answers[index] = controlclient.EpochInventory{
 			Runs: inventory.Runs, Watermark: inventory.Watermark,
-			HasSegments: len(inventory.Runs) > 0 || inventory.MeanSegmentBytes > 0,
-			Deleted:     deleted, DeletedCause: cause, EvictedUntil: eviction.End, EvictedAt: eviction.Time,
+			ExpiredSequence: f.store.GetExpiredRun(query.Camera, query.Epoch).Last,
+			HasSegments:     len(inventory.Runs) > 0 || inventory.MeanSegmentBytes > 0,
+			Deleted:         deleted, DeletedCause: cause, EvictedUntil: eviction.End, EvictedAt: eviction.Time,
 		}
 		for _, hold := range query.Holds {
 			answers[index].Held = append(answers[index].Held, f.findStoredPart(query, hold))

@@ -69,6 +69,8 @@ type disk struct {
 	avoidUntil    time.Time
 	lastFullAt    time.Time
 	counters      Counters
+	// hasUnstoredExpiredRuns is set from AdoptExpiredRun until the watermarks file is written.
+	hasUnstoredExpiredRuns bool
 }
 
 func newDisk(s *Store, directory string) *disk {

@@ -34,7 +34,7 @@ func (r recoveredVolume) getStart() clock.Time {
 type recoveredDisk struct {
 	*disk
 	volumes    []recoveredVolume
-	watermarks map[string]deletionWatermark
+	watermarks []storedWatermark
 	record     storedRecord
 	space      vfs.Space
 	err        error
@@ -154,7 +154,9 @@ func (s *Store) attachDisks(disks ...recoveredDisk) {
 			s.options.Logger.Error("disk is unusable until the node restarts", "error", recovered.err)
 			continue
 		}
-		mergeWatermarks(s.deletionWatermarks, recovered.watermarks)
+		for _, watermark := range recovered.watermarks {
+			s.mergeWatermark(watermark)
+		}
 		s.attachRecord(recovered.disk, recovered.record)
 		recovered.start(recovered.space)
 	}

@@ -43,6 +43,7 @@ func (d *disk) runRetention() {
 			d.probeFailedDisk()
 			d.store.expireTailCache()
 			d.store.expireRefusals()
+			d.storeExpiredRuns()
 		case <-d.store.ctx.Done():
 			return
 		}
@@ -135,6 +136,11 @@ func (d *disk) computeWatermarks(deletions []deletion) map[string]deletionWaterm
 	watermarks := maps.Clone(d.store.deletionWatermarks)
 	for _, deleted := range deletions {
 		deleted.advanceWatermarks(watermarks)
+		for _, e := range deleted.volume.extents {
+			if deleted.cause == cluster.CauseExpired {
+				d.store.raiseExpiredRun(e.stream.camera, e.getRun())
+			}
+		}
 	}
 	return watermarks
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 const (
@@ -35,6 +36,7 @@ type Store struct {
 	mutex              sync.Mutex
 	streams            map[streamKey]*stream
 	deletionWatermarks map[string]deletionWatermark
+	expiredRuns        map[streamKey]segment.Run
 	evictions          map[string]Eviction
 	// refusedAt has the time at which each live segment was first refused for lack of space.
 	refusedAt  map[segmentKey]time.Time
@@ -67,7 +69,7 @@ func Open(options Options) (*Store, error) {
 	s := &Store{
 		options: options, lossSignal: newSignal(), recordStoredSignal: newSignal(), tailCache: newTailCache(),
 		streams: map[streamKey]*stream{}, deletionWatermarks: map[string]deletionWatermark{}, routes: map[routeKey]*writer{},
-		evictions: map[string]Eviction{}, refusedAt: map[segmentKey]time.Time{},
+		evictions: map[string]Eviction{}, refusedAt: map[segmentKey]time.Time{}, expiredRuns: map[streamKey]segment.Run{},
 	}
 	s.blockCache = newBlockCache(blockCacheBytes)
 	s.ctx, s.cancel = context.WithCancel(context.Background())

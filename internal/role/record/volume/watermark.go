@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"maps"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
@@ -41,21 +42,45 @@ func (s *Store) dropUnusedWatermarks(policy *Policy) {
 		_, hasEpochs := policy.Weights[camera]
 		return policy.Weights != nil && !hasEpochs && watermark.End.Add(watermarkLifetime) <= policy.ExpiryTime
 	})
+	maps.DeleteFunc(s.expiredRuns, func(key streamKey, _ segment.Run) bool {
+		return !slices.Contains(policy.UnexpiredEpochs[key.camera], key.epoch)
+	})
 }
 
-func mergeWatermarks(destination, source map[string]deletionWatermark) {
-	for camera, candidate := range source {
-		if candidate.End > destination[camera].End {
-			destination[camera] = candidate
-		}
+// storedWatermark is an entry of the watermarks file.
+type storedWatermark struct {
+	camera string
+	deletionWatermark
+}
+
+// mergeWatermark is called under Store.mutex.
+func (s *Store) mergeWatermark(next storedWatermark) {
+	if next.End > s.deletionWatermarks[next.camera].End {
+		s.deletionWatermarks[next.camera] = next.deletionWatermark
+	}
+	if next.cause == cluster.CauseExpired {
+		s.raiseExpiredRun(next.camera, next.Run)
 	}
 }
 
+// writeWatermarks stores Store.expiredRuns and then watermarks.
 func (d *disk) writeWatermarks(watermarks map[string]deletionWatermark) error {
+	var entries []storedWatermark
+	d.store.mutex.Lock()
+	for key, run := range d.store.expiredRuns {
+		if run != watermarks[key.camera].Run {
+			entries = append(entries, storedWatermark{key.camera, deletionWatermark{run, cluster.CauseExpired}})
+		}
+	}
+	d.hasUnstoredExpiredRuns = false
+	d.store.mutex.Unlock()
+	for camera, watermark := range watermarks {
+		entries = append(entries, storedWatermark{camera, watermark})
+	}
 	return vfs.ReplaceFile(d.fs, filepath.Join(d.directory, watermarksName),
 		appendFrame(nil, kindWatermarks, func(output []byte) []byte {
-			for camera, value := range watermarks {
-				output = appendString(appendString(output, camera), string(value.cause))
+			for _, value := range entries {
+				output = appendString(appendString(output, value.camera), string(value.cause))
 				output = appendVarints(output, int64(value.Epoch), int64(value.First), int64(value.Last), int64(value.Start),
 					int64(value.End))
 			}
@@ -63,7 +88,7 @@ func (d *disk) writeWatermarks(watermarks map[string]deletionWatermark) error {
 		}))
 }
 
-func (d *disk) readWatermarks() (map[string]deletionWatermark, error) {
+func (d *disk) readWatermarks() ([]storedWatermark, error) {
 	data, err := vfs.ReadFile(d.fs, filepath.Join(d.directory, watermarksName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -78,14 +103,14 @@ func (d *disk) readWatermarks() (map[string]deletionWatermark, error) {
 	return watermarks, err
 }
 
-func parseWatermarks(data []byte) (map[string]deletionWatermark, error) {
-	input, watermarks := parseFrame(data, kindWatermarks), map[string]deletionWatermark{}
+func parseWatermarks(data []byte) (watermarks []storedWatermark, err error) {
+	input := parseFrame(data, kindWatermarks)
 	for input.hasMore() {
 		camera, cause := input.readString(), cluster.GapCause(input.readString())
-		watermarks[camera] = deletionWatermark{segment.Run{
+		watermarks = append(watermarks, storedWatermark{camera, deletionWatermark{segment.Run{
 			Epoch: uint32(input.readVarint()), First: uint64(input.readVarint()), Last: uint64(input.readVarint()),
 			Start: clock.Time(input.readVarint()), End: clock.Time(input.readVarint()),
-		}, cause}
+		}, cause}})
 	}
 	return watermarks, input.err
 }

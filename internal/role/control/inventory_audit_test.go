@@ -1,0 +1,92 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+func TestAuditFindsExactlyTheLostVideo(t *testing.T) {
+	const now, expiryTime = clock.Time(time.Hour), 25
+	type answers = map[uint32]controlclient.EpochInventory
+	open := cluster.Epoch{Number: 1}
+	imported := cluster.Epoch{Number: 2, Import: true, Seal: &cluster.Seal{LastSequence: 1, Start: 20, End: 30}}
+	laterRuns := []segment.Run{{Epoch: 1, First: 5, Last: 9, Start: 50, End: 90}}
+	for name, test := range map[string]struct {
+		epochs    []cluster.Epoch
+		holds     []cluster.Hold
+		answers   answers
+		downSince map[string]clock.Time
+		expected  []clock.Interval
+	}{
+		"last segment of an offline camera": {
+			epochs: []cluster.Epoch{open}, expected: []clock.Interval{{Start: 90, End: 100}},
+			answers: answers{1: {Runs: laterRuns, ExpiredSequence: 4, Watermark: 8, Announced: segment.Run{Last: 10, End: 100}}},
+		},
+		"expiry time in an outage": {
+			epochs: []cluster.Epoch{open}, answers: answers{1: {Runs: laterRuns, ExpiredSequence: 4, Watermark: 8}},
+		},
+		"held import before expired video": {
+			epochs: []cluster.Epoch{open, imported}, holds: []cluster.Hold{{Stored: clock.Interval{Start: 20, End: 30}}},
+			answers: answers{
+				1: {Runs: laterRuns, ExpiredSequence: 4, Watermark: 8},
+				2: {Runs: []segment.Run{{Epoch: 2, First: 1, Last: 1, Start: 20, End: 30}}},
+			},
+		},
+		"lost import within a stored run": {
+			epochs: []cluster.Epoch{open, imported}, expected: []clock.Interval{{Start: expiryTime, End: 30}},
+			answers: answers{1: {Runs: []segment.Run{{Epoch: 1, First: 1, Last: 9, Start: 10, End: 90}}}},
+		},
+		"a member is restarting": {
+			epochs: []cluster.Epoch{open}, downSince: map[string]clock.Time{"a": now},
+			answers: answers{1: {Runs: laterRuns, Watermark: 8}},
+		},
+		"a write quorum stays down": {
+			epochs: []cluster.Epoch{open}, downSince: map[string]clock.Time{"a": 1, "b": 1},
+			answers: answers{1: {Runs: laterRuns, Watermark: 8}},
+		},
+		"one member stays down": {
+			epochs: []cluster.Epoch{open}, downSince: map[string]clock.Time{"a": 1},
+			answers: answers{1: {Runs: laterRuns, Watermark: 8}}, expected: []clock.Interval{{Start: expiryTime, End: 50}},
+		},
+		"eviction while members are down": {
+			epochs: []cluster.Epoch{open}, downSince: map[string]clock.Time{"a": now, "b": now},
+			answers:  answers{1: {Runs: laterRuns, Watermark: 8, EvictedUntil: 40}},
+			expected: []clock.Interval{{Start: expiryTime, End: 40}},
+		},
+	} {
+		camera, nodes := &cluster.Camera{Epochs: test.epochs, Holds: test.holds}, map[string]cluster.Node{}
+		for _, member := range []string{"a", "b", "c"} {
+			nodes[member] = cluster.Node{DownSince: test.downSince[member]}
+			for index := range camera.Epochs {
+				camera.Epochs[index].Nodeset = append(camera.Epochs[index].Nodeset, member)
+			}
+		}
+		for range 2 {
+			audit := &inventoryAudit{
+				cameras: []*cluster.Camera{camera}, nodes: nodes, startTime: now, obeyedExpiry: expiryTime,
+				done: make(chan struct{}), getExpiryAt: func(clock.Time) clock.Time { return expiryTime },
+				fetch: func(_ cluster.Node, queries []controlclient.InventoryQuery) (list []controlclient.EpochInventory, _ error) {
+					for _, query := range queries {
+						list = append(list, test.answers[query.Epoch])
+					}
+					return list, nil
+				},
+			}
+			if audit.run(); len(audit.revised) > 0 {
+				camera = &audit.revised[0]
+			}
+			var actual []clock.Interval
+			for _, loss := range camera.Losses {
+				actual = append(actual, loss.Interval)
+			}
+			assert.Equal(t, test.expected, actual, name)
+		}
+	}
+}
