@@ -76,4 +76,6 @@ type RepairTarget struct {
 	AvailableBytes int64  `cbor:"4,keyasint"`
 	CapacityBytes  int64  `cbor:"5,keyasint"`
 	Address        string `cbor:"6,keyasint"`
+	// ReservedBytes must stay available for admitted recording. Only held video and decommissions may take it.
+	ReservedBytes int64 `cbor:"7,keyasint,omitempty"`
 }

@@ -76,8 +76,8 @@ type Loss struct {
 	AcknowledgedAt clock.Time `cbor:"4,keyasint,omitempty"`
 	// IsAfterSeal means that the loss follows a seal with IsTailLost, so no epoch accounts for its time.
 	IsAfterSeal bool `cbor:"5,keyasint,omitempty"`
-	// IsProvisional means that one copy is gone and the other may be on a member that has not answered since.
-	IsProvisional bool `cbor:"6,keyasint,omitempty"`
+	// SilentMember makes the loss provisional: one copy is gone, and this node may have the other.
+	SilentMember string `cbor:"6,keyasint,omitempty"`
 }
 
 // MaxRetention is the longest Settings.Retention.

@@ -69,6 +69,9 @@ func (c *Client) GetSlowMachine() string {
 	return c.lastReply.Load().SlowMachine
 }
 
+// IsDiskSpaceShort returns the last HeartbeatReply.IsDiskSpaceShort. No space is freed while no leader answers.
+func (c *Client) IsDiskSpaceShort() bool { return c.lastReply.Load().IsDiskSpaceShort }
+
 // heartbeatSender is the state of the heartbeat loop.
 type heartbeatSender struct {
 	*Client

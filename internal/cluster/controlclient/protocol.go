@@ -214,6 +214,8 @@ type HeartbeatReply struct {
 	HasSuccessor  bool       `cbor:"HasSuccessor,omitempty"`
 	// SlowMachine needs its CPU and link for its own video, so capture nodes prefer other machines' record nodes.
 	SlowMachine string `cbor:"SlowMachine,omitempty"`
+	// IsDiskSpaceShort tells capture nodes that no space is spare for video above the cameras' rate contracts.
+	IsDiskSpaceShort bool `cbor:"IsDiskSpaceShort,omitempty"`
 	// MeasureDisks asks a record node to measure its sustained write rate for DiskMeasurementDuration.
 	MeasureDisks bool `cbor:"MeasureDisks,omitempty"`
 }

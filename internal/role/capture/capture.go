@@ -65,6 +65,7 @@ type controlClient interface {
 	FetchNodes(ctx context.Context) ([]cluster.Node, error)
 	HasSuccessor() bool
 	GetSlowMachine() string
+	IsDiskSpaceShort() bool
 	Subscribe() *controlclient.Subscription
 }
 
@@ -76,6 +77,8 @@ type eventPublisher interface {
 
 // services are the components that all pipelines of a node share.
 type services struct {
+	isDiskSpaceShort atomic.Bool // as of the last tick
+
 	env        *node.Env
 	config     Config
 	control    controlClient

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -26,6 +27,10 @@ type rateContract struct {
 	lastEnd        clock.Time
 	lastExcess     clock.Time
 	measuredMbps   float64
+	// excessBytes is the size of the last segment if that was above the contract, and is not part of debtBytes.
+	excessBytes float64
+	// dropUntil is the capture time at which the debt is repaid, while shouldDropFrame drops frames. Otherwise it is zero.
+	dropUntil clock.Time
 }
 
 // computeBurstBytes returns the burst allowance, which is also the camera's memory credit.
@@ -36,6 +41,9 @@ func computeBurstBytes(bytesPerSecond float64) float64 {
 func (c *rateContract) setRate(bytesPerSecond float64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.bytesPerSecond < bytesPerSecond {
+		c.dropUntil = min(c.dropUntil, c.lastEnd)
+	}
 	c.bytesPerSecond = bytesPerSecond
 }
 
@@ -48,13 +56,27 @@ func (c *rateContract) chargeSegment(header segment.Header) bool {
 	c.measuredMbps += weight * (float64(header.Size)*8/1e6/seconds - c.measuredMbps)
 
 	c.debtBytes = max(c.debtBytes-max(header.End.Sub(c.lastEnd), 0).Seconds()*c.bytesPerSecond*contractRateFactor, 0)
-	c.lastEnd = header.End
+	c.lastEnd, c.excessBytes = header.End, 0
 	if c.debtBytes > computeBurstBytes(c.bytesPerSecond) {
-		c.lastExcess = header.End
+		c.lastExcess, c.excessBytes = header.End, float64(header.Size)
 		return false
 	}
 	c.debtBytes += float64(header.Size)
 	return true
+}
+
+// shouldDropFrame enforces the contract while isSpaceShort. After a segment above it, frames are dropped until the
+// debt is repaid, and then up to a keyframe.
+func (c *rateContract) shouldDropFrame(frame media.Frame, isSpaceShort bool) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isSpaceShort && c.excessBytes > 0 && c.dropUntil == 0 {
+		seconds := (c.debtBytes + c.excessBytes) / (c.bytesPerSecond * contractRateFactor)
+		c.dropUntil = c.lastEnd.Add(time.Duration(seconds * float64(time.Second)))
+	} else if c.dropUntil != 0 && frame.Keyframe && (!isSpaceShort || frame.Time >= c.dropUntil || frame.Time < c.lastEnd) {
+		c.dropUntil, c.debtBytes, c.excessBytes = 0, 0, 0
+	}
+	return c.dropUntil != 0
 }
 
 func (c *rateContract) getState() (measuredMbps float64, isOverRate bool) {

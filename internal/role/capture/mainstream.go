@@ -134,6 +134,14 @@ func newReceivedFrame(frame media.Frame, sessionClock *mediaclock.Session, sessi
 func (p *pipeline) receiveFrame(ctx context.Context, frame receivedFrame, lossBefore cluster.GapCause) error {
 	now := p.env.Clock.Now()
 	p.lastArrival.store(now)
+	if p.contract.shouldDropFrame(frame.Frame, p.isDiskSpaceShort.Load()) {
+		if p.streamingSince.load() != 0 {
+			measuredMbps, _ := p.contract.getState()
+			p.openGap(p.describeOverRate(measuredMbps), p.segmenter.endRun())
+			p.gaps.publishCause()
+		}
+		return nil
+	}
 	frame.isAfterLoss = lossBefore != ""
 	if frame.isAfterLoss && p.streamingSince.load() != 0 {
 		p.recordLoss(describeLoss(lossBefore))
@@ -198,15 +206,19 @@ func (p *pipeline) describeBackpressure() cluster.Gap {
 	measuredMbps, isOverRate := p.contract.getState()
 	switch waitingMbps := size * 8 / 1e6 / max(seconds, defaultFrameInterval.Seconds()); {
 	case isOverRate || waitingMbps > contractRateFactor*declaredMbps:
-		return cluster.Gap{Cause: cluster.CauseOverRate, Message: fmt.Sprintf(
-			"the camera sends %.1f Mbit/s but bitrate_mbps is %g: lower its rate or raise bitrate_mbps",
-			max(measuredMbps, waitingMbps), declaredMbps)}
+		return p.describeOverRate(max(measuredMbps, waitingMbps))
 	case waitsForEncoder:
 		return p.describeSlowNode()
 	}
 	return cluster.Gap{
 		Cause: cluster.CauseStorageUnavailable, Message: "neither two record nodes nor the spool accept video",
 	}
+}
+
+func (p *pipeline) describeOverRate(measuredMbps float64) cluster.Gap {
+	return cluster.Gap{Cause: cluster.CauseOverRate, Message: fmt.Sprintf(
+		"the camera sends %.1f Mbit/s but bitrate_mbps is %g: lower its rate or raise bitrate_mbps",
+		measuredMbps, p.camera.Load().Spec.BitrateMbps)}
 }
 
 func (s *services) describeSlowNode() cluster.Gap {

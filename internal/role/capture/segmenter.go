@@ -145,6 +145,15 @@ func (s *segmenter) finishOpenSegment() clock.Time {
 	return s.start
 }
 
+// endRun is finishOpenSegment before frames that are dropped, so no later frame continues the video.
+func (s *segmenter) endRun() clock.Time {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.finishSegment(join.Frame{})
+	s.runStart = 0
+	return s.start
+}
+
 // finishOverdueSegment ends the open segment when the camera has stopped or slowed down.
 func (s *segmenter) finishOverdueSegment(now clock.Time) {
 	s.mutex.Lock()

@@ -106,6 +106,7 @@ func (s *supervisor) handleTick() {
 	pipelines := s.listPipelines()
 	s.supervisePipelines(pipelines, now)
 	s.updateReport(pipelines, now)
+	s.isDiskSpaceShort.Store(s.control.IsDiskSpaceShort())
 	s.sender.SetSlowMachine(s.control.GetSlowMachine())
 	s.gate.recordTick()
 }

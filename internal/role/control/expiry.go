@@ -44,6 +44,7 @@ type deletionState struct {
 	holdCount, holdReasonBytes int
 	// heldBytes is the space that admission reserves for holds.
 	heldBytes float64
+	diskSpace diskSpaceState
 	// pendingHoldCameras has the IDs of the cameras with a pending hold, and lossCameras those with an
 	// unacknowledged loss.
 	pendingHoldCameras, lossCameras map[string]bool
@@ -89,6 +90,7 @@ func (c *controller) maintainRetention() {
 		c.deletion.storedRevisions[name] = max(c.deletion.storedRevisions[name], report.StoredRevision)
 	}
 	c.confirmHolds()
+	c.updateDiskSpace()
 	if auditedUntil, isAudited := c.runAudits(); isAudited {
 		c.advanceExpiry(auditedUntil)
 	}
@@ -150,7 +152,7 @@ func (c *controller) computeExpiry(retention time.Duration, now clock.Time, step
 	if retention > 0 {
 		return subtractMeasuredTime(now, retention, steps)
 	}
-	buckets, excessBytes := c.listUsage(c.header.Settings.ExpiryTime), -c.computeByteBudget()
+	buckets, excessBytes := c.listStayingUsage(), -c.computeByteBudget()
 	for _, bucket := range buckets {
 		excessBytes += bucket.Bytes
 	}
@@ -203,9 +205,18 @@ func (c *controller) listRecordReports() map[string]*cluster.RecordReport {
 	return reports
 }
 
-// listUsage returns the video after start of all record nodes that are up, oldest first.
-func (c *controller) listUsage(start clock.Time) (buckets []cluster.UsageBucket) {
-	for _, report := range c.listRecordReports() {
+// listStayingUsage returns the unexpired video of the record nodes that are up, oldest first. It omits decommissioning
+// nodes, whose video counts where it is copied to.
+func (c *controller) listStayingUsage() []cluster.UsageBucket {
+	reports := c.listRecordReports()
+	maps.DeleteFunc(reports, func(name string, _ *cluster.RecordReport) bool { return c.nodes[name].IsLeaving() })
+	return c.listUsage(reports, c.header.Settings.ExpiryTime)
+}
+
+// listUsage returns the video of reports after start, oldest first.
+func (c *controller) listUsage(reports map[string]*cluster.RecordReport,
+	start clock.Time) (buckets []cluster.UsageBucket) {
+	for _, report := range reports {
 		if report.StoredRevision == 0 && report.Usage == nil {
 			buckets = append(buckets, estimateUsage(report, c.clock.Now())...)
 		}
@@ -280,7 +291,7 @@ func (c *controller) getDeletionTime() clock.Time {
 
 // estimateExpiringBytes returns the stored video, counting both copies, that expiryTime would newly delete.
 func (c *controller) estimateExpiringBytes(expiryTime clock.Time) (total int64) {
-	for _, bucket := range c.listUsage(c.getDeletionTime()) {
+	for _, bucket := range c.listUsage(c.listRecordReports(), c.getDeletionTime()) {
 		if bucket.End <= expiryTime {
 			total += bucket.Bytes
 		}

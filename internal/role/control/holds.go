@@ -25,11 +25,15 @@ func findDiskSpaceLimit(limits placement.Limits) *placement.Limit {
 	return &limits[slices.IndexFunc(limits, func(limit placement.Limit) bool { return limit.Name == diskSpaceResource })]
 }
 
-// reserveHeldSpace adds the holds to the usage of disk space.
+// reserveHeldSpace adds the holds to the usage of disk space. The projection counts too where it exceeds the declared
+// bitrates by more than the limit's margin.
 func (c *controller) reserveHeldSpace(limits placement.Limits) placement.Limits {
 	limit := findDiskSpaceLimit(limits)
 	getCameraUsage := limit.GetUsage
-	limit.GetUsage = func(demand placement.Demand) float64 { return getCameraUsage(demand) + c.deletion.heldBytes }
+	limit.GetUsage = func(demand placement.Demand) float64 {
+		projectedBytes := placement.UsableDiskShare * c.deletion.diskSpace.projection.computePeakBytes(demand)
+		return max(getCameraUsage(demand), projectedBytes) + c.deletion.heldBytes
+	}
 	return limits
 }
 

@@ -99,6 +99,7 @@ type epochInventory struct {
 	// overdueMembers have been down for memberDownTimeout. isAnswerExpected means that another member has not answered.
 	overdueMembers          []string
 	isAnswerExpected        bool
+	silentMember            string // one of those that have not answered
 	expiredSequence         uint64
 	runs                    []segment.Run
 	held                    map[clock.Interval]clock.Interval // the stored part of each queried hold
@@ -286,9 +287,9 @@ func (a *inventoryAudit) queryMembers(cameras []*cluster.Camera) map[string]map[
 				switch member, exists := a.nodes[name]; {
 				case member.IsDeclaredDead():
 				case member.DownSince != 0 && a.startTime.Sub(member.DownSince) >= memberDownTimeout:
-					inventory.isComplete, inventory.overdueMembers = false, append(inventory.overdueMembers, name)
+					inventory.addSilence(name, true)
 				case !exists || member.DownSince != 0 || a.silentNodes[name] || a.fetch == nil:
-					inventory.isComplete, inventory.isAnswerExpected = false, true
+					inventory.addSilence(name, false)
 				default:
 					questions[name] = append(questions[name], query)
 				}
@@ -306,13 +307,23 @@ func (a *inventoryAudit) queryMembers(cameras []*cluster.Camera) map[string]map[
 				if inventory := inventories[query.Camera][query.Epoch]; len(answers) == len(queries) {
 					inventory.addAnswer(query, answers[index])
 				} else {
-					inventory.isComplete, inventory.isAnswerExpected, a.silentNodes[name] = false, true, true
+					inventory.addSilence(name, false)
+					a.silentNodes[name] = true
 				}
 			}
 		})
 	}
 	calls.Wait()
 	return inventories
+}
+
+func (i *epochInventory) addSilence(member string, isOverdue bool) {
+	i.isComplete, i.silentMember = false, max(i.silentMember, member)
+	if isOverdue {
+		i.overdueMembers = append(i.overdueMembers, member)
+	} else {
+		i.isAnswerExpected = true
+	}
 }
 
 func (i *epochInventory) addAnswer(query controlclient.InventoryQuery, answer controlclient.EpochInventory) {

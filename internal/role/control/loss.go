@@ -97,7 +97,7 @@ func (a *inventoryAudit) findLosses(camera *cluster.Camera, inventories map[uint
 			if lost, found := intersectIntervals(missing.Interval(), bounds); found {
 				for _, part := range excludeImports(camera, &epoch, lost) {
 					losses = addLosses(losses, []cluster.Loss{
-						{Interval: part, Cause: cause, DetectedAt: a.startTime, IsProvisional: !inventory.isComplete},
+						{Interval: part, Cause: cause, DetectedAt: a.startTime, SilentMember: inventory.silentMember},
 					})
 				}
 			}
@@ -258,14 +258,14 @@ func addLosses(recorded, added []cluster.Loss) []cluster.Loss {
 		}
 		last := &merged[len(merged)-1]
 		isContinuation := last.Interval.End == loss.Interval.Start && last.Cause == loss.Cause &&
-			isUnacknowledged(*last) == isUnacknowledged(loss) && last.IsProvisional == loss.IsProvisional
+			isUnacknowledged(*last) == isUnacknowledged(loss) && last.SilentMember == loss.SilentMember
 		if !isContinuation && index > excessCount {
 			merged = append(merged, loss)
 			continue
 		}
 		last.Interval.End, last.DetectedAt = loss.Interval.End, max(last.DetectedAt, loss.DetectedAt)
 		last.AcknowledgedAt = min(last.AcknowledgedAt, loss.AcknowledgedAt)
-		last.IsAfterSeal, last.IsProvisional = last.IsAfterSeal || loss.IsAfterSeal, last.IsProvisional && loss.IsProvisional
+		last.IsAfterSeal, last.SilentMember = last.IsAfterSeal || loss.IsAfterSeal, min(last.SilentMember, loss.SilentMember)
 	}
 	return merged
 }

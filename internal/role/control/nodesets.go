@@ -80,11 +80,12 @@ func (c *controller) needsSpanningEpoch(epoch *cluster.Epoch) bool {
 }
 
 // nodesetRating counts the usable machines of a nodeset, those among its first two members, and their failure
-// domains up to placement.SpreadDomainCount.
-type nodesetRating struct{ memberCount, pairCount, domainCount int }
+// domains up to placement.SpreadDomainCount. spaceCount counts the domains that have space, up to placement.CopyCount.
+type nodesetRating struct{ memberCount, pairCount, domainCount, spaceCount int }
 
 func rateNodeset(nodeset []string, usable map[string]cluster.Node) (rating nodesetRating) {
 	machines, domains := make([]string, 0, placement.MaxNodesetSize), make([]string, 0, placement.MaxNodesetSize)
+	var domainWithSpace string
 	for index, member := range nodeset {
 		node, isUsable := usable[member]
 		if !isUsable || slices.Contains(machines, node.Machine) {
@@ -93,6 +94,9 @@ func rateNodeset(nodeset []string, usable map[string]cluster.Node) (rating nodes
 		machines = append(machines, node.Machine)
 		if index < placement.CopyCount {
 			rating.pairCount++
+		}
+		if !node.Capacity.IsFull && node.GetFailureDomain() != domainWithSpace {
+			domainWithSpace, rating.spaceCount = node.GetFailureDomain(), min(rating.spaceCount+1, placement.CopyCount)
 		}
 		if !slices.Contains(domains, node.GetFailureDomain()) {
 			domains = append(domains, node.GetFailureDomain())
@@ -103,7 +107,8 @@ func rateNodeset(nodeset []string, usable map[string]cluster.Node) (rating nodes
 }
 
 func (r nodesetRating) exceedsInAnyCount(other nodesetRating) bool {
-	return r.memberCount > other.memberCount || r.pairCount > other.pairCount || r.domainCount > other.domainCount
+	return r.memberCount > other.memberCount || r.pairCount > other.pairCount || r.domainCount > other.domainCount ||
+		r.spaceCount > other.spaceCount
 }
 
 func (c *controller) hasBetterNodeset(camera *cluster.Camera, epoch *cluster.Epoch, usable map[string]cluster.Node,

@@ -11,21 +11,18 @@ import (
 func (a *inventoryAudit) settleProvisionalLosses(camera *cluster.Camera, losses []cluster.Loss,
 	inventories map[uint32]*epochInventory) (settled []cluster.Loss) {
 	for _, loss := range losses {
-		isDecidable, isGivenUp := loss.IsProvisional, false
-		for index := 0; index < len(camera.Epochs) && isDecidable; index++ {
-			epoch := &camera.Epochs[index]
-			if interval, closedAt := getEpochInterval(camera, epoch, 0); closedAt == 0 || interval.Overlaps(loss.Interval) {
-				isDecidable = inventories[epoch.Number].isComplete
-				isGivenUp = isGivenUp || slices.ContainsFunc(epoch.Nodeset, func(name string) bool {
-					return a.nodes[name].IsDeclaredDead() && getRevisionTime(a.nodes[name].Revision) > loss.DetectedAt
-				})
-			}
-		}
-		loss.IsProvisional = loss.IsProvisional && !isDecidable
-		if isDecidable && !isGivenUp {
-			settled = append(settled, intersectLosses([]cluster.Loss{loss}, a.findLosses(camera, inventories))...)
-		} else {
+		if loss.SilentMember == "" || slices.ContainsFunc(camera.Epochs, func(epoch cluster.Epoch) bool {
+			interval, closedAt := getEpochInterval(camera, &epoch, 0)
+			return !inventories[epoch.Number].isComplete && (closedAt == 0 || interval.Overlaps(loss.Interval))
+		}) {
 			settled = append(settled, loss)
+			continue
+		}
+		isGivenUp := a.nodes[loss.SilentMember].IsDeclaredDead()
+		if loss.SilentMember = ""; isGivenUp {
+			settled = append(settled, loss)
+		} else {
+			settled = append(settled, intersectLosses([]cluster.Loss{loss}, a.findLosses(camera, inventories))...)
 		}
 	}
 	return settled

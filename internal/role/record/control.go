@@ -15,8 +15,8 @@ const (
 	capacityTolerance     = 0.05
 	capacityCheckInterval = time.Second
 	// A node is published as full from when less than the first share of its capacity is available, until the second
-	// is. An eviction frees about 3%, so it does not end that state.
-	fullShare, notFullShare = 0.01, 0.06
+	// is. The first leaves time to renew its nodesets. An eviction frees about 3%, so it does not end that state.
+	fullShare, notFullShare = 0.03, 0.08
 	// recordDutyDivisor bounds the time spent on encoding the control record to one part in this many.
 	recordDutyDivisor = 10
 )

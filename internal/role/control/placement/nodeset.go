@@ -19,7 +19,8 @@ const partnerWeight = 8
 
 // ChooseNodeset returns up to size members of writer's record subset, on distinct machines, for a new
 // epoch of camera. Each next member is in a failure domain with the fewest members so far. The first
-// CopyCount are far below their share of writer's traffic, and share little video with each other.
+// CopyCount are far below their share of writer's traffic, and share little video with each other. If they are full,
+// the others complete a write quorum that has space.
 func (l *Load) ChooseNodeset(camera *cluster.Camera, writer string, subset []Member, size int) []string {
 	l.addRecordLoad(camera, -1) // The new epoch replaces the current one.
 	defer l.addRecordLoad(camera, 1)
@@ -31,6 +32,7 @@ func (l *Load) ChooseNodeset(camera *cluster.Camera, writer string, subset []Mem
 	var nodeset []string
 	var hasDownMember bool
 	memberCounts := map[string]int{} // by failure domain
+	domainsWithSpace := map[string]bool{}
 	for len(nodeset) < size && len(remaining) > 0 {
 		var best *cluster.Node
 		var bestRank memberRank
@@ -39,6 +41,10 @@ func (l *Load) ChooseNodeset(camera *cluster.Camera, writer string, subset []Mem
 			rank := memberRank{
 				domainMemberCount: memberCounts[node.GetFailureDomain()], lastAlive: cmp.Or(node.DownSince, clock.MaxTime),
 				load: l.computeMemberLoad(writer, nodeset, member, halfDemand), hash: hashNames(camera.ID, node.Name),
+			}
+			if len(nodeset) >= CopyCount && len(domainsWithSpace) < CopyCount &&
+				(node.Capacity.IsFull || domainsWithSpace[node.GetFailureDomain()]) {
+				rank.spacePenalty = 1
 			}
 			if member.Share == 0 {
 				rank.domainMemberCount = size
@@ -52,6 +58,9 @@ func (l *Load) ChooseNodeset(camera *cluster.Camera, writer string, subset []Mem
 		if best.DownSince == 0 || !hasDownMember || len(nodeset) < CopyCount {
 			nodeset = append(nodeset, best.Name)
 			memberCounts[best.GetFailureDomain()]++
+			if !best.Capacity.IsFull {
+				domainsWithSpace[best.GetFailureDomain()] = true
+			}
 			hasDownMember = hasDownMember || best.DownSince != 0
 		}
 	}
@@ -61,13 +70,15 @@ func (l *Load) ChooseNodeset(camera *cluster.Camera, writer string, subset []Mem
 // memberRank orders the candidates for the next member of a nodeset. The lowest is chosen.
 type memberRank struct {
 	domainMemberCount int
+	spacePenalty      int
 	load              float64
 	lastAlive         clock.Time
 	hash              uint64
 }
 
 func (r memberRank) compare(other memberRank) int {
-	return cmp.Or(cmp.Compare(r.domainMemberCount, other.domainMemberCount), cmp.Compare(r.load, other.load),
+	return cmp.Or(cmp.Compare(r.domainMemberCount, other.domainMemberCount),
+		cmp.Compare(r.spacePenalty, other.spacePenalty), cmp.Compare(r.load, other.load),
 		cmp.Compare(other.lastAlive, r.lastAlive), cmp.Compare(r.hash, other.hash))
 }
 

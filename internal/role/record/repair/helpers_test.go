@@ -29,11 +29,12 @@ const waitTimeout = 30 * time.Second
 
 // testCluster runs real stores and repairers on a virtual clock, and is their control plane.
 type testCluster struct {
-	t         *testing.T
-	origin    clock.Time // start of sequence 1, an hour ago
-	network   *nodetest.MemoryNetwork
-	members   map[string]*testMember
-	announced protocol.Watermark
+	t             *testing.T
+	origin        clock.Time // start of sequence 1, an hour ago
+	network       *nodetest.MemoryNetwork
+	members       map[string]*testMember
+	announced     protocol.Watermark
+	reservedBytes int64
 
 	mutex    sync.Mutex
 	nodes    map[string]cluster.Node
@@ -234,7 +235,7 @@ func (c *testCluster) FetchRepairTargets(context.Context) (targets []cluster.Rep
 		if node, disk := c.nodes[name], member.store.GetStatus()[0]; node.IsAvailable() {
 			targets = append(targets, cluster.RepairTarget{
 				Name: name, Machine: node.Machine, Domain: node.GetFailureDomain(), Address: node.Address,
-				AvailableBytes: disk.AvailableBytes, CapacityBytes: disk.CapacityBytes,
+				AvailableBytes: disk.AvailableBytes, CapacityBytes: disk.CapacityBytes, ReservedBytes: c.reservedBytes,
 			})
 		}
 	}

@@ -82,6 +82,7 @@ type Repairer struct {
 	roundRequests  chan struct{}
 	logLimiter     rate.Sometimes
 	progress       progress
+	reservation    reservation
 	emptyStartTime clock.Time // zero if the disks had been used before
 	// retainedSpans has the results of findRetainedSpans in the last round.
 	retainedSpans atomic.Pointer[map[epochID]*RetainedSpans]
@@ -98,6 +99,7 @@ func New(server *rpc.Server, config Config) *Repairer {
 		receiveWindow: semaphore.NewWeighted(receiveWindowBytes),
 		roundRequests: make(chan struct{}, 1), logLimiter: rate.Sometimes{Interval: maxRoundTime},
 	}
+	r.reservation.refresh.Interval = callTimeout
 	r.retainedSpans.Store(&map[epochID]*RetainedSpans{})
 	if r.Store.GetRecoveredRecord().Revision == 0 {
 		r.emptyStartTime = r.GetTime()

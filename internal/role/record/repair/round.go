@@ -52,7 +52,7 @@ func (r *Repairer) runRound(ctx context.Context) (isComplete, hasProgressed bool
 		work.addEpoch(ctx, &cameras[index], inventory)
 	}
 	if work.unplacedBytes > 0 {
-		work.recordFailure(fmt.Errorf("no other record machine has space for %s: add a machine or disks",
+		work.recordFailure(fmt.Errorf("no other record machine has spare space for %s: add a machine or disks",
 			humanize.Bytes(uint64(work.unplacedBytes))))
 	}
 	r.progress.setBacklog(work.backlog)

@@ -79,6 +79,7 @@ type selector struct {
 	candidates                  []candidate
 	segmentBytes, balancedBytes int64
 	reservedShare               float64
+	mayTakeReservedBytes        bool
 }
 
 func (t *Targets) newSelector(inventory *EpochInventory, missing *underReplicatedRange) *selector {
@@ -89,6 +90,8 @@ func (t *Targets) newSelector(inventory *EpochInventory, missing *underReplicate
 	if missing.urgency == SingleDomain {
 		s.reservedShare = reservedShareForSpread
 	}
+	s.mayTakeReservedBytes = missing.urgency == SingleCopyHeld || slices.ContainsFunc(inventory.Members,
+		func(member Member) bool { return member.Node.State == cluster.NodeDecommissioning })
 	for _, target := range t.nodes {
 		member := inventory.findMember(target.Name)
 		next := candidate{RepairTarget: target, isMember: member != nil, isInOtherDomain: !missing.hasCopyIn(target.Domain)}
@@ -142,5 +145,9 @@ func (s *selector) rankCandidate(c *candidate) (rank int) {
 }
 
 func (s *selector) countFittingSegments(c *candidate) int64 {
-	return (c.AvailableBytes - int64(s.reservedShare*float64(c.CapacityBytes))) / s.segmentBytes
+	spareBytes := c.AvailableBytes - int64(s.reservedShare*float64(c.CapacityBytes))
+	if !s.mayTakeReservedBytes {
+		spareBytes -= c.ReservedBytes
+	}
+	return spareBytes / s.segmentBytes
 }

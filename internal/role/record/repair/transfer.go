@@ -126,6 +126,7 @@ func readFrame(conn *rpc.FrameConn) (byte, *bufferpool.Buffer, error) {
 
 // receiveCopies stores the segments of one job. A refused segment does not stop the later ones.
 func (r *Repairer) receiveCopies(ctx context.Context, conn *rpc.FrameConn) {
+	r.refreshReservation(ctx)
 	var pending sync.WaitGroup
 	var firstFailure atomic.Value
 	for {
@@ -187,8 +188,12 @@ func (r *Repairer) checkPlacement(ctx context.Context, header segment.Header) er
 	isHeld := slices.ContainsFunc(camera.Holds, func(hold cluster.Hold) bool {
 		return volume.GetHoldBounds(hold.Interval).Overlaps(header.Interval())
 	})
-	if !isHeld && header.End <= r.Control.GetSettings().ExpiryTime {
+	if isHeld {
+		return nil
+	}
+	if header.End <= r.Control.GetSettings().ExpiryTime {
 		return fmt.Errorf("segment %s has expired", segment.FormatID(header.Epoch, header.Sequence))
 	}
-	return nil
+	epoch, _ := camera.GetEpoch(header.Epoch)
+	return r.checkReservation(epoch)
 }

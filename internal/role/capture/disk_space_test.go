@@ -1,0 +1,43 @@
+package capture
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/testutil/clocktest"
+)
+
+func TestVideoAboveTheContractIsRecordedOnlyWhileDiskSpaceIsSpare(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		const period = 3 * time.Minute
+		c := startTestCluster(t, cluster.PriorityNormal, cameraModel{kind: ordinaryCamera, gopLength: 25, loopLength: 100})
+		owner := c.startCapture("capture-0")
+		c.assignCamera("capture-0", "")
+		measureRecordedBytes := func() (total float64) {
+			start := c.clock.Now()
+			time.Sleep(period)
+			list, err := c.reader.ListSegments(t.Context(), testCameraID, clock.Interval{Start: start, End: c.clock.Now()}, 0)
+			require.NoError(t, err)
+			for _, info := range list.Segments {
+				total += float64(info.Size)
+			}
+			return total
+		}
+		owner.isDiskSpaceShort.Store(true)
+		sentBytes := measureRecordedBytes()
+		c.updateCamera(func(camera *cluster.Camera) { camera.Spec.BitrateMbps = sentBytes / 10 * 8 / 1e6 / period.Seconds() })
+		require.InDelta(t, sentBytes/10*contractRateFactor, measureRecordedBytes(), minBurstBytes)
+		owner.isDiskSpaceShort.Store(false)
+		require.InEpsilon(t, sentBytes, measureRecordedBytes(), 0.03)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		require.True(t, slices.ContainsFunc(c.gapEvents, func(event cluster.Event) bool {
+			return event.Gap.Cause == cluster.CauseOverRate
+		}))
+	})
+}

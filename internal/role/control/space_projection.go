@@ -1,0 +1,101 @@
+package control
+
+import (
+	"time"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/role/control/placement"
+)
+
+// spaceProjection says how the stored video will expire. Admission reserves declared bitrates, but the disks also hold
+// third copies and what cameras have sent above those rates.
+type spaceProjection struct {
+	retention time.Duration
+	// remainingBytes is what is unexpired now, and after each equal step of the retention.
+	remainingBytes [expiryStepCount + 1]float64
+}
+
+// diskSpaceState is the leader's latest estimate of the future use of disk space. It is zero without a retention.
+type diskSpaceState struct {
+	projection spaceProjection
+	// reservedBytes has the part of each record node's available space that admitted recording will need.
+	reservedBytes map[string]int64
+}
+
+func (c *controller) projectSpace(usage []cluster.UsageBucket, retention time.Duration) spaceProjection {
+	projection, expiryTime := spaceProjection{retention: retention}, c.clock.Now().Add(-retention)
+	for _, bucket := range usage {
+		if lifetime := bucket.End.Sub(expiryTime); lifetime > 0 {
+			lastStep := int(min(lifetime.Seconds()/retention.Seconds()*expiryStepCount, expiryStepCount-1))
+			projection.remainingBytes[lastStep] += float64(bucket.Bytes)
+		}
+	}
+	for step := expiryStepCount; step > 0; step-- {
+		projection.remainingBytes[step-1] += projection.remainingBytes[step]
+	}
+	return projection
+}
+
+// computePeakBytes returns the most unexpired video at any time, if the cameras of demand send their declared rates.
+func (p *spaceProjection) computePeakBytes(demand placement.Demand) (peakBytes float64) {
+	stepBytes := placement.CopyCount * float64(demand.MainBytesPerSecond) * p.retention.Seconds() / expiryStepCount
+	for step, remainingBytes := range p.remainingBytes {
+		peakBytes = max(peakBytes, remainingBytes+float64(step)*stepBytes)
+	}
+	return peakBytes
+}
+
+// updateDiskSpace decides how much space is spare for video above the rate contracts, and for repair.
+func (c *controller) updateDiskSpace() {
+	state, retention := &c.deletion.diskSpace, c.header.Settings.Retention
+	if *state = (diskSpaceState{}); retention == 0 {
+		c.monitor.isDiskSpaceShort.Store(false)
+		return
+	}
+	usage, limit := c.listStayingUsage(), findDiskSpaceLimit(c.getLayout().limits)
+	state.projection = c.projectSpace(usage, retention)
+	c.monitor.isDiskSpaceShort.Store(!limit.Unlimited &&
+		state.projection.computePeakBytes(c.load.Total)+c.deletion.heldBytes > limit.Amount)
+	reservedShare := c.computeReservedShare(usage, retention)
+	state.reservedBytes = map[string]int64{}
+	for name, report := range c.listRecordReports() {
+		state.reservedBytes[name] = int64(reservedShare * float64(report.AvailableBytes))
+	}
+}
+
+// measureDemand returns the admitted demand with the received rate, if that is lower. A capture node that is down counts
+// with its last report.
+func (c *controller) measureDemand() placement.Demand {
+	demand, receivedBytesPerSecond := c.load.Total, 0.0
+	for _, node := range c.getLayout().ListNodes(cluster.RoleCapture) {
+		if report := c.monitor.getHealth(node.Name).report.Capture; report != nil {
+			receivedBytesPerSecond += report.IngestBytesPerSecond
+		} else if c.load.GetOwnedCount(node.Name) > 0 {
+			return demand
+		}
+	}
+	demand.MainBytesPerSecond = min(demand.MainBytesPerSecond, int64(receivedBytesPerSecond))
+	return demand
+}
+
+// computeReservedShare returns the share of the available space by which the unexpired video will grow.
+func (c *controller) computeReservedShare(usage []cluster.UsageBucket, retention time.Duration) float64 {
+	// A cluster that is overcommitted without a failure evicts whatever repair does, so it keeps a shorter retention.
+	if limit := findDiskSpaceLimit(c.computePermanentLimits()); limit.GetUsage(c.load.Total) > limit.Amount {
+		retention = time.Duration(float64(retention) * limit.Amount / limit.GetUsage(c.load.Total))
+	}
+	projection := c.projectSpace(usage, retention)
+	growthBytes, availableBytes := projection.computePeakBytes(c.measureDemand())+c.deletion.heldBytes, 1.0
+	for _, bucket := range usage {
+		growthBytes -= float64(bucket.Bytes)
+	}
+	reports := c.listRecordReports()
+	for _, node := range c.getLayout().ListNodes(cluster.RoleRecord) {
+		if report := reports[node.Name]; report != nil && !node.IsLeaving() {
+			growthBytes, availableBytes = growthBytes-float64(report.HeldBytes), availableBytes+float64(report.AvailableBytes)
+		} else if node.State == cluster.NodeDraining || node.IsAvailable() { // It is about to return or to report.
+			growthBytes -= float64(node.Capacity.DiskBytes)
+		}
+	}
+	return min(max(growthBytes/availableBytes, 0), 1)
+}

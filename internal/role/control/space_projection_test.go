@@ -1,0 +1,87 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+// runWithReservedSpace has six record nodes of 10 GB, of whose limit of 47.5 GB twelve cameras reserve 43.2 GB.
+func runWithReservedSpace(t *testing.T, test func(*testing.T, *harness)) {
+	runHarness(t, 1, 6, 12, func(t *testing.T, h *harness) {
+		require.Nil(t, h.setRetention(time.Hour, true))
+		h.running["capture-0"].Report.Capture.IngestBytesPerSecond = float64(h.load.Total.MainBytesPerSecond)
+		test(t, h)
+	})
+}
+
+// reportRecentVideo makes each record node report usedBytes from the last duration.
+func (h *harness) reportRecentVideo(usedBytes int64, duration time.Duration) {
+	report := cluster.RecordReport{AvailableBytes: 10e9 - usedBytes, CapacityBytes: 10e9}
+	for index := range time.Duration(100) {
+		report.Usage = append(report.Usage,
+			cluster.UsageBucket{End: h.clock.Now().Add(-duration * index / 100), Bytes: usedBytes / 100})
+	}
+	h.setRecordCapacity(cluster.Capacity{DiskBytes: 10e9}, report)
+	h.advanceTime(time.Second)
+}
+
+func TestVideoAboveTheDeclaredRatesUsesUpTheSpareDiskSpace(t *testing.T) {
+	runWithReservedSpace(t, func(t *testing.T, h *harness) {
+		isShort := func() bool { return h.monitor.recordHeartbeat(h.running["capture-0"]).IsDiskSpaceShort }
+		h.reportRecentVideo(7.2e9, time.Hour)
+		require.False(t, isShort(), "the declared rates")
+		h.reportRecentVideo(2.2e9, 10*time.Minute)
+		require.True(t, isShort(), "an excess of 6 GB is still stored when the reserved space is full")
+		require.NotContains(t, h.listWarningCodes(), "overcommitted")
+		h.reportRecentVideo(3e9, 10*time.Minute)
+		require.Contains(t, h.listWarningCodes(), "overcommitted")
+	})
+}
+
+func TestRepairLeavesTheSpaceThatRecordingWillNeed(t *testing.T) {
+	for downCount, expectedSpareBytes := range map[int]float64{1: 6.8e9, 2: 0} {
+		runWithReservedSpace(t, func(t *testing.T, h *harness) {
+			h.reportRecentVideo(7.2e9, time.Hour)
+			for index := range downCount {
+				delete(h.running, fmt.Sprint("record-", index))
+			}
+			h.advanceTime(10 * time.Second)
+			var spareBytes int64
+			for _, target := range h.listRepairTargets() {
+				spareBytes += target.AvailableBytes - target.ReservedBytes
+			}
+			require.InDelta(t, expectedSpareBytes, spareBytes, 0.5e9)
+		})
+	}
+}
+
+func TestEveryNodesetHasAWriteQuorumWithSpace(t *testing.T) {
+	runHarness(t, 2, 11, 57, func(t *testing.T, h *harness) {
+		h.registerRecordNodes(8, func(_ int, node *cluster.Node) { node.Capacity.IsFull = true })
+		h.advanceTime(2 * time.Minute)
+		expectedCommitCount := h.commitCount
+		h.advanceTime(time.Minute)
+		require.Equal(t, expectedCommitCount, h.commitCount, "the nodesets have converged")
+		for _, camera := range h.cameras {
+			epoch, _ := camera.GetLatestEpoch()
+			require.True(t, epoch.HasWriteQuorum(slices.DeleteFunc(slices.Clone(epoch.Nodeset), func(name string) bool {
+				return h.nodes[name].Capacity.IsFull
+			})), "%v", epoch.Nodeset)
+		}
+	})
+}
+
+func TestCopiesOfADecommissioningNodeDoNotCountAgainstTheByteBudget(t *testing.T) {
+	runHarness(t, 1, 4, 1, func(t *testing.T, h *harness) {
+		h.changeNodeState("record-0", cluster.NodeDecommissioning)
+		h.reportRecentVideo(6e9, time.Second)
+		h.advanceTime(time.Minute)
+		require.Zero(t, h.header.Settings.ExpiryTime, "the three staying nodes have 18 of 19 GB")
+	})
+}

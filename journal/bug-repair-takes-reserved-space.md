@@ -1,0 +1,16 @@
+# Repair took the space that recording needed
+
+IDs: storage 8 and 18. The storage tester, a model, found both.
+
+**Symptom.** After restarts that each exceeded the repair delay, or with one of three racks down, repair filled the disks and recording then evicted unexpired video.
+
+**Cause.** Repair could use 99% of a node, although admission had reserved that space for video that was still to come.
+
+**Fix.** The leader projects how far the unexpired video on the running nodes will grow, and reserves that share of each node's available space. Sources plan with it, and destinations enforce it, because sources
+do not know of each other. The projection uses the received rate where that is below the declared one. Held video and decommissions are exempt.
+
+**Not done.** Deleting third copies: without a coordinator, two full nodes can each count the other's. They expire with their video.
+
+**Cost.** When more than one machine is lost from a nearly full cluster, some video keeps one copy, and `repair_failing` says so.
+
+**Tests.** `TestRepairLeavesTheSpaceThatRecordingWillNeed`, `TestOnlyHeldVideoIsCopiedIntoTheSpaceThatRecordingNeeds`.
