@@ -29,7 +29,8 @@ func TestCaseHasOneManifestForAllItsCameras(t *testing.T) {
 	admin.Run("export", "cam-001,cam-002,dark", "--start", "1m", "--end", "1s", "-o", "case.zip")
 	verified := clitest.RunJSON[struct{ Case evidence.Case }](admin, "verify", "case.zip").Case
 	require.Len(t, verified.Cameras, 3)
-	require.Equal(t, "camera_unreachable", verified.Cameras[2].Gaps[0].Cause)
+	require.Equal(t, evidence.CauseNotAdmitted, verified.Cameras[2].Gaps[0].Cause)
+	require.Equal(t, "camera_unreachable", verified.Cameras[2].Gaps[1].Cause)
 	archive, err := zip.OpenReader(admin.GetPath("case.zip"))
 	require.NoError(t, err)
 	defer archive.Close()

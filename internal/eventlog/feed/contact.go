@@ -37,3 +37,11 @@ func (f *Feed) GetLastContact() (latest clock.Time) {
 	}
 	return latest
 }
+
+// IsSilent reports whether the feed follows the node with the given name, and does not hear it.
+func (f *Feed) IsSilent(name string) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	source := f.sources[name]
+	return source != nil && source.listed && source.isSilent(time.Now())
+}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/eventlog"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
@@ -51,13 +53,33 @@ type AlertPath struct {
 	AlertID string `path:"alert_id" maxLength:"256"`
 }
 
+// loadAlert also considers the alerts that were delivered and are not yet stored.
+func (s *server) loadAlert(call *request, id string) (cluster.Event, error) {
+	event, err := s.alertCache.getAlert(call, id)
+	if !errors.Is(err, eventlog.ErrNotFound) {
+		return event, err
+	}
+	ctx, cancel := context.WithTimeout(call, eventlog.StreamTimeout)
+	defer cancel()
+	received, silentSource := s.feed.FindAlert(id)
+	for silentSource != "" && concurrency.Sleep(ctx, eventlog.HeartbeatInterval) {
+		received, silentSource = s.feed.FindAlert(id)
+	}
+	switch {
+	case received != nil:
+		return *received, nil
+	case silentSource != "":
+		return event, newProblem(http.StatusServiceUnavailable, "alert %q is not stored, and %s, which may have it, does "+
+			"not answer: retry, or ask the gateway that delivered it", id, silentSource)
+	default:
+		return event, newProblem(http.StatusNotFound, "alert %q is not stored: use an ID from GET /alerts", id)
+	}
+}
+
 // findAlert returns an alert that was raised in the caller's sites, and sets the call's camera and site.
 func (s *server) findAlert(call *request, id string) (cluster.Event, error) {
-	event, err := s.alertCache.getAlert(call, id)
-	if errors.Is(err, eventlog.ErrNotFound) {
-		return event, newProblem(http.StatusNotFound, "alert %q is not stored: use an ID from GET /alerts, or, if it was "+
-			"just delivered, retry or ask the gateway that delivered it", id)
-	} else if err != nil {
+	event, err := s.loadAlert(call, id)
+	if err != nil {
 		return event, err
 	}
 	call.camera, _ = s.control.GetCamera(event.Camera)

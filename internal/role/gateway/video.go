@@ -110,13 +110,14 @@ func (s *server) isOffline(ctx context.Context, cameraID string, coverage videol
 		live.Status.ReceivedUntil <= coverage.AcknowledgedUntil
 }
 
-// checkAcknowledged fails while the camera's owner has video of interval that is not yet readable.
+// checkAcknowledged fails while the camera's owner may have video of interval that is not yet readable.
 func (s *server) checkAcknowledged(call *request, interval clock.Interval, coverage videolog.Coverage) error {
-	if coverage.AcknowledgedUntil >= interval.End {
+	if coverage.AcknowledgedUntil >= interval.End || interval.Start == interval.End {
 		return nil
 	}
 	start := max(coverage.AcknowledgedUntil, interval.Start)
-	if live := s.cameras.GetStatus(call, &call.camera); live.IsReported && live.Status.ReceivedUntil > start {
+	live := s.cameras.GetStatus(call, &call.camera)
+	if live.IsReported && live.Status.ReceivedUntil > start || !live.IsReported && s.feed.IsSilent(call.camera.Owner) {
 		return newProblem(http.StatusServiceUnavailable,
 			"the video of camera %q from %s has not reached the record nodes yet: retry, or use that time as end",
 			call.camera.ID, start)

@@ -21,6 +21,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 	"github.com/faircam/faircam/internal/testutil/mediatest"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
@@ -215,6 +216,15 @@ func TestFileWhoseEndIsSpooledIsRefused(t *testing.T) {
 		path := fmt.Sprintf("/cameras/a/video.mp4?start=%s&end=%s", start, start.Add(duration))
 		waitUntil(t, "the gateway has the owner's status", func() bool { return f.get(path).status == expected })
 	}
+	isolated := f.startGateway(t, "gateway-1")
+	isolated.advanceClock(time.Minute)
+	isolated.blockTraffic("capture-0")
+	defer isolated.blockTraffic()
+	f.reportStatus(cluster.CameraStatus{Camera: "a", State: cluster.CameraOffline})
+	path := fmt.Sprintf("/cameras/a/video.mp4?start=%s&end=%s", start, start.Add(2*time.Second))
+	f.waitForStatus(path, http.StatusOK)
+	f.isPaused.Store(true)
+	isolated.waitForStatus(path, http.StatusServiceUnavailable)
 }
 
 func TestPlaybackDoesNotWaitForAnOfflineCamera(t *testing.T) {
@@ -239,4 +249,22 @@ func TestLinkThatPrecedesItsVideoPlays(t *testing.T) {
 	f.recordFrames("a", newOpaqueFrames(start, 3*time.Second, 100), 25)
 	uri := regexp.MustCompile(`hls/segment\S+`).FindString(f.getLink(link.HLSURL).body)
 	require.Equal(t, http.StatusOK, f.getLink("/cameras/a/"+uri).status)
+}
+
+func TestRangeOnAnotherGatewayAfterALateAcknowledgement(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	start := f.putCamera("a", "")
+	other := f.startGateway(t, "gateway-1")
+	f.advanceClock(time.Minute)
+	other.advanceClock(time.Minute)
+	frames := newOpaqueFrames(start, 2*time.Second, 100)
+	path := fmt.Sprintf("/cameras/a/video.mp4?start=%s&end=%s", start, start.Add(2*time.Second))
+	f.recordFrames("a", frames[:25], 25)
+	require.Equal(t, http.StatusOK, f.get(path).status)
+	f.recordFrames("a", frames[25:], 25)
+	status := other.send(getAdminToken(), http.MethodGet, path, "", http.Header{"Range": {"bytes=100-"}}).status
+	knownbug.ExpectFailure(t, "range-late-acknowledgement", func(t knownbug.T) {
+		require.NotEqual(t, http.StatusPartialContent, status)
+	})
 }

@@ -61,3 +61,12 @@ func TestGatewayThatIsCutOffWithOneOfTwoMembersListsNoNewEvents(t *testing.T) {
 	f.waitForStatus("/alerts", http.StatusServiceUnavailable)
 	f.waitForStatus("/alerts?end="+earlier.String(), http.StatusOK)
 }
+
+func TestAlertIsNotDeniedWhileACaptureNodeIsSilent(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.waitForStatus("/alerts/unknown", http.StatusNotFound)
+	f.blockTraffic("capture-0")
+	f.waitForStatus("/alerts/unknown", http.StatusServiceUnavailable)
+	f.blockTraffic()
+}

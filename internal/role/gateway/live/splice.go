@@ -33,6 +33,8 @@ type splicer struct {
 	passed, received gopPrefix
 	latestTime       clock.Time
 	isJoined         bool
+	// timeShift converts the new owner's times to the previous owner's, for the rest of the GOP in which they are joined.
+	timeShift time.Duration
 }
 
 func (s *splicer) startConnection() { s.received, s.isJoined = gopPrefix{}, false }
@@ -45,9 +47,14 @@ func (s *splicer) acceptFrame(frame *media.Frame) bool {
 			s.received.start.Sub(s.passed.start).Abs() < livefeed.MaxSilence
 		if isSameGOP || !frame.Keyframe || frame.Time <= s.latestTime {
 			s.isJoined = isSameGOP && s.received.checksum == s.passed.checksum
+			s.timeShift = s.latestTime.Sub(frame.Time)
 			return false
 		}
 	}
+	if frame.Keyframe {
+		s.timeShift = 0
+	}
+	frame.Time = frame.Time.Add(s.timeShift)
 	if frame.Time <= s.latestTime {
 		frame.Time = s.latestTime.Add(minFrameInterval)
 	}

@@ -30,6 +30,9 @@ func TestNewOwnerContinuesAfterTheLastRelayedFrame(t *testing.T) {
 			}
 			require.Equal(t, expected, passed)
 			require.IsIncreasing(t, times)
+			if passed[3] == 'd' {
+				require.Equal(t, times[2]-times[1], times[3]-times[2])
+			}
 		}
 	}
 }
