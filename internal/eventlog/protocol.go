@@ -29,7 +29,7 @@ const (
 	GetMethod      rpc.Method[GetRequest, ReadResponse]      = "eventlog.v1/Get"
 	ReplayMethod   rpc.Method[ReplayRequest, ReadResponse]   = "eventlog.v1/Replay"
 	GetGroupMethod rpc.Method[rpc.Empty, cluster.EventGroup] = "eventlog.v1/GetGroup"
-	// ListAlertsMethod is ListMethod for alerts only, which capture nodes may call.
+	// ListAlertsMethod is ListMethod for alerts only, without which a capture node of format version 1 holds alerts for 30 s.
 	ListAlertsMethod rpc.Method[ListRequest, ReadResponse] = "eventlog.v1/ListAlerts"
 )
 

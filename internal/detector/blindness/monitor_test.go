@@ -12,6 +12,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/detector"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 	"github.com/faircam/faircam/internal/testutil/mediatest"
 )
 
@@ -85,4 +86,17 @@ func TestCauseBeginsAfterDelayAndEnds(t *testing.T) {
 		}
 		require.Empty(t, observe(usable, 4*time.Second), name)
 	}
+}
+
+func TestFrozenPictureWithRunningClockIsRecognized(t *testing.T) {
+	var monitor Monitor
+	var cause cluster.BlindCause
+	for second := range 30 {
+		digit := image.Rect(20, 20, 24+4*(second%3), 36)
+		cause = monitor.ObservePicture(clock.Time(time.Hour+time.Duration(second)*time.Second),
+			mediatest.Scene{Objects: []image.Rectangle{digit}}.Render(nil))
+	}
+	knownbug.ExpectFailure(t, "frozen-picture-unrecognized", func(t knownbug.T) {
+		require.Equal(t, cluster.BlindFrozen, cause)
+	})
 }

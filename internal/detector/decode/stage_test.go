@@ -241,3 +241,14 @@ func TestLowerFrameRateIsNoLoss(t *testing.T) {
 	stream.decodeFrames(slices.Concat(frames[:5], mediatest.ShiftFrames(frames[5:], 2*time.Second)))
 	require.NotContains(t, stream.skips, detector.SkipAwaitingKeyframe)
 }
+
+func TestCompanionThatDiesWhileStartingIsStartedAgain(t *testing.T) {
+	mediatest.UseCompanion(t)
+	frames, _ := encodeClip(t, "testsrc2=duration=0.2:size=640x360", mediatest.H264)
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(directory+"/faircam-companion", []byte("#!/bin/sh\nrm \"$0\"; kill -9 $$"), 0o700))
+	t.Setenv("PATH", directory+":"+os.Getenv("PATH"))
+	stream := openStream(t, startStage(t))
+	stream.decodeFrames(frames[:1])
+	require.Nil(t, stream.isolated)
+}

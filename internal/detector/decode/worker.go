@@ -1,9 +1,12 @@
 package decode
 
 import (
+	"errors"
 	"image"
 	"slices"
 	"time"
+
+	"github.com/cenkalti/backoff/v5"
 
 	"github.com/faircam/faircam/internal/base/fairqueue"
 	"github.com/faircam/faircam/internal/base/subprocess"
@@ -72,7 +75,13 @@ func (w *worker) run() {
 
 // startProcess returns false if the worker should end.
 func (w *worker) startProcess() bool {
-	process, err := companion.Start(w.stage.ctx, Command)
+	process, err := backoff.Retry(w.stage.ctx, func() (*companion.Process, error) {
+		process, err := companion.Start(w.stage.ctx, Command)
+		if errors.Is(err, companion.ErrUnavailable) {
+			err = backoff.Permanent(err)
+		}
+		return process, err
+	}, backoff.WithBackOff(&backoff.ZeroBackOff{}), backoff.WithMaxTries(maxCrashCount+1))
 	if err == nil {
 		subprocess.LowerPriority(process.GetPID())
 		w.process = process

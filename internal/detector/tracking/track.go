@@ -100,7 +100,7 @@ func (t *Track) computeCost(previousTime, captureTime clock.Time, sighting *Sigh
 	distance := min(math.Hypot(to[0]-from[0], to[1]-from[1]),
 		math.Hypot(to[0]-from[0]-t.velocity[0]*elapsed, to[1]-from[1]-t.velocity[1]*elapsed))
 	radius := min(size, nextSize) * (1 + maxSpeedError*elapsed)
-	if t.firstSeen == t.LastSeen && !t.isReported && captureTime.Sub(t.LastSeen) <= dwellResetDuration {
+	if t.firstSeen == t.LastSeen && !t.isReported && t.LastSeen == previousTime {
 		radius = max(radius, maxInitialSpeed*elapsed)
 	}
 	// Among equally close tracks, the one that was seen last and has the same size wins.

@@ -157,3 +157,12 @@ func TestStaysOfDifferentSizesDoNotMatch(t *testing.T) {
 		require.False(t, isSameObject, "box %v", box)
 	}
 }
+
+func TestRunnerEntersAtTheLowestSamplingRate(t *testing.T) {
+	tracker, entryCount := NewTracker(MakeConfig(&cluster.CameraSpec{Detector: cluster.DetectorMotion})), 0
+	for second := range 4 {
+		box := detector.Box{0.05 + 0.28*float64(second), 0.5, 0.04, 0.2}
+		entryCount += len(tracker.ObserveFrame(getSlotTime(5*second), []Sighting{{Detection: detector.Detection{Box: box}}}))
+	}
+	require.Equal(t, 1, entryCount)
+}

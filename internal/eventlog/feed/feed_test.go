@@ -310,9 +310,15 @@ func TestCaptureNodeListsAnotherNodesAlerts(t *testing.T) {
 	for _, alert := range []cluster.Event{early, late} {
 		require.NoError(t, owner.Store(t.Context(), alert))
 	}
-	alerts, err := c.StartPublisher("capture-1").ListStoredAlerts(t.Context(), late.Camera,
-		clock.Interval{Start: late.Time, End: late.Time + 1})
-	require.NoError(t, err)
-	require.Len(t, alerts, 1)
-	require.Equal(t, late.ID, alerts[0].ID)
+	client, ids := c.AddNode(t, "capture-1", cluster.RoleCapture).Client, map[string]bool{}
+	request := eventlog.ListRequest{GroupVersion: c.GetEventGroup().Version, ListOptions: eventlog.ListOptions{
+		Cameras: []string{late.Camera}, Interval: clock.Interval{Start: late.Time, End: late.Time + 1},
+	}}
+	for _, member := range c.ListNodes(cluster.RoleRecord) {
+		response, _ := eventlog.ListAlertsMethod.Call(t.Context(), client, member.Address, request)
+		for _, record := range response.Records {
+			ids[record.Event.ID] = true
+		}
+	}
+	require.Equal(t, map[string]bool{late.ID: true}, ids)
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/api/apiclient"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 func TestAlertIsStaleByItsTimeErrorAndKeepsItsLink(t *testing.T) {
@@ -22,4 +24,16 @@ func TestAlertIsStaleByItsTimeErrorAndKeepsItsLink(t *testing.T) {
 		require.True(t, alert.Stale)
 		require.Equal(t, []string{"earlier"}, alert.PossiblySameAs)
 	}
+}
+
+func TestFormerOwnersAlertInDisarmedZoneIsNotOpen(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.putCamera("a", "")
+	_, err := apiclient.Fetch[any](t.Context(), f.client, http.MethodPut, "/cameras/a/zones/0/disarm", nil,
+		map[string]int{"duration_seconds": 3600})
+	require.NoError(t, err)
+	f.storeAlert("a", f.getTime())
+	openIDs := listAlertIDs(t, f.client, "state=open")
+	knownbug.ExpectFailure(t, "disarmed-alert-listed", func(t knownbug.T) { require.Empty(t, openIDs) })
 }

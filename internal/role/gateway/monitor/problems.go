@@ -43,8 +43,9 @@ func listProblems(warnings []controlclient.Warning, status api.Status) []api.Hea
 	}
 	for _, node := range status.Nodes {
 		if node.Detect != nil && node.Detect.Slow {
-			addProblem("slow_detector", node.Name, fmt.Sprintf("frames avoid %s because it is slow or hung: check or restart it",
-				node.Name))
+			addProblem("slow_detector", node.Name,
+				fmt.Sprintf("frames avoid %s because it is slow, hung or failing: check or restart it",
+					node.Name))
 		}
 	}
 	if status.SamplingFPS < cluster.MaxSamplingFPS {

@@ -1,0 +1,45 @@
+package motion
+
+import (
+	"image"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
+	"github.com/faircam/faircam/internal/testutil/mediatest"
+)
+
+func TestPersonWhollyInFrontOfMovingTrainAlerts(t *testing.T) {
+	t.Parallel()
+	entries := listEntries(cluster.DetectionOptions{MaxObjectArea: 0.1}, 20, func(index int) mediatest.Scene {
+		return mediatest.Scene{Light: func(point image.Point, luma float64) float64 {
+			switch {
+			case index >= 14 && point.In(image.Rect(150, 220, 174, 280)):
+				return 225
+			case point.In(image.Rect(700-56*index, 200, 2000, 310)):
+				return float64(20 + (point.X+56*index)/70%2*40)
+			}
+			return luma
+		}}
+	})
+	knownbug.ExpectFailure(t, "motion-merges-objects", func(t knownbug.T) { require.Len(t, entries, 1) })
+}
+
+func TestStillPersonInTheFirstPictureAlerts(t *testing.T) {
+	entries := listEntries(cluster.DetectionOptions{}, 15, func(int) mediatest.Scene {
+		return mediatest.Scene{Objects: []image.Rectangle{standingPerson}}
+	})
+	knownbug.ExpectFailure(t, "still-person-after-crash", func(t knownbug.T) { require.Len(t, entries, 1) })
+}
+
+func TestDistantWalkerAtTheTopIsFoundWithoutZones(t *testing.T) {
+	var analyzer Analyzer
+	detectionCount := 0
+	for index := range 6 {
+		scene := mediatest.Scene{Objects: []image.Rectangle{image.Rect(8*index-6, 20, 8*index, 36)}}
+		detectionCount += len(analyzer.Analyze(scene.Render(nil), &cluster.CameraSpec{}, isArmed))
+	}
+	knownbug.ExpectFailure(t, "distant-person-taken-for-text", func(t knownbug.T) { require.Positive(t, detectionCount) })
+}
