@@ -29,6 +29,7 @@ const (
 type Delivery struct {
 	Event  *cluster.Event // shared between consumers; read-only
 	Cursor string
+	record *eventlog.Record // nil for an event that is not replayed
 }
 
 type recentEvent struct {
@@ -108,6 +109,19 @@ func (f *Feed) Subscribe(filter Filter, cursorText string) (*Subscription, error
 		f.startReplay(subscription, start)
 	}
 	return subscription, nil
+}
+
+// HasPassed reports whether a consumer at cursorText has had the event of delivery.
+func (f *Feed) HasPassed(cursorText string, delivery Delivery) bool {
+	parsed, err := parseCursor(cursorText)
+	if err != nil || delivery.record == nil {
+		return false
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	source := f.sources[delivery.record.Source]
+	return source != nil && source.wasListed &&
+		delivery.record.Position <= parsed.getPosition(source.node.Name, source.node.JoinedAt)
 }
 
 // Broadcast delivers an event that is not stored, such as health, to this gateway's consumers.

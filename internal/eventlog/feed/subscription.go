@@ -110,7 +110,7 @@ func (s *Subscription) Drain(buffer []Delivery) ([]Delivery, error) {
 	}
 	for _, event := range takeFirst(&s.transient) {
 		s.transientDataSize -= len(event.Data)
-		buffer = append(buffer, Delivery{event, s.getCappedCursor()})
+		buffer = append(buffer, Delivery{Event: event, Cursor: s.getCappedCursor()})
 	}
 	if !isWithheld && len(s.resumable) > 0 || len(s.transient)+len(s.replayed) > 0 {
 		concurrency.SendSignal(s.ready)
@@ -156,7 +156,7 @@ func (s *Subscription) drainReplayed(buffer []Delivery) []Delivery {
 func (s *Subscription) appendDelivery(buffer []Delivery, queued queuedRecord) []Delivery {
 	s.cursor = cmp.Or(queued.cursor, s.cursor)
 	if event := &queued.record.Event; s.markDrained(queued.record) && s.matchesEvent(event) {
-		return append(buffer, Delivery{event, s.getCappedCursor()})
+		return append(buffer, Delivery{event, s.getCappedCursor(), queued.record})
 	}
 	return buffer
 }

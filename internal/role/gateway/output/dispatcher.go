@@ -37,6 +37,8 @@ var errBacklog = errors.New("the receiver accepts this camera's messages more sl
 type pendingMessage struct {
 	event  *cluster.Event
 	finish func()
+	// isDelivered, if set, reports whether another gateway has made the message unnecessary.
+	isDelivered func() bool
 }
 
 // cameraQueue has one camera's messages, which one goroutine sends in order.
@@ -86,6 +88,11 @@ func newDispatcher(ctx context.Context, send func(context.Context, *cluster.Even
 
 // addMessage queues event, and calls finish once it is delivered or refused. It does not block.
 func (d *dispatcher) addMessage(event *cluster.Event, finish func()) {
+	d.queueMessage(pendingMessage{event: event, finish: finish})
+}
+
+func (d *dispatcher) queueMessage(added pendingMessage) {
+	event := added.event
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	queue := d.queues[event.Camera]
@@ -93,7 +100,7 @@ func (d *dispatcher) addMessage(event *cluster.Event, finish func()) {
 		queue = &cameraQueue{}
 		d.queues[event.Camera] = queue
 	}
-	queue.messages = append(queue.messages, pendingMessage{event, finish})
+	queue.messages = append(queue.messages, added)
 	if d.pendingCount++; len(queue.messages) == 1 {
 		for _, mark := range []*timeMark{queue.suspectSince, queue.failingSince} {
 			if mark != nil { // The time without a message does not count.
@@ -130,7 +137,9 @@ func (d *dispatcher) runQueue(queue *cameraQueue) {
 		head, isOverflowing := queue.messages[0], d.isBlockedSince(queue.suspectSince) && len(queue.messages) > maxBlockedCount
 		d.mutex.Unlock()
 		err := errBacklog
-		if !isOverflowing {
+		if head.isDelivered != nil && head.isDelivered() {
+			err = nil
+		} else if !isOverflowing {
 			err = d.deliverMessage(queue, head.event)
 		}
 		if err != nil && d.ctx.Err() == nil {

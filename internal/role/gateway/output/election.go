@@ -20,13 +20,14 @@ type peerReport struct {
 	IsDelivering bool                `cbor:"IsDelivering"`
 	Progress     map[string]progress `cbor:"Progress"` // by output name
 	// HasOutputs is false on a gateway whose view is too old to have any, which therefore never delivers.
-	HasOutputs bool `cbor:"HasOutputs"`
+	HasOutputs  bool                `cbor:"HasOutputs"`
+	OwnProgress map[string]progress `cbor:"OwnProgress,omitempty"`
 }
 
 func (s *Service) reportProgress(context.Context, rpc.Empty) (peerReport, error) {
 	return peerReport{
 		IsDelivering: s.isDelivering.Load(), Progress: s.copyProgress(),
-		HasOutputs: len(s.control.ListDocuments(definitionKind)) > 0,
+		HasOutputs: len(s.control.ListDocuments(definitionKind)) > 0, OwnProgress: s.copyOwnProgress(),
 	}, nil
 }
 
@@ -37,7 +38,7 @@ func (s *Service) shouldDeliver(ctx context.Context) bool {
 	var peers []cluster.Node
 	for _, peer := range s.control.ListNodes(cluster.RoleGateway) {
 		switch {
-		case peer.Name == name, peer.State == cluster.NodeRemoved, isDelivering && peer.Name > name:
+		case peer.Name == name, peer.State == cluster.NodeRemoved:
 		case peer.DownSince != 0 && s.control.IsConnected(): // It may answer here and still be cut off from the cluster.
 		case peer.Name != s.followedName:
 			peers = append(peers, peer)
@@ -54,7 +55,7 @@ func (s *Service) shouldDeliver(ctx context.Context) bool {
 	s.followedName = ""
 	isFirst := true
 	for index, report := range reports {
-		if report.IsDelivering {
+		if report.IsDelivering && (!isDelivering || peers[index].Name < name) {
 			s.followedName = peers[index].Name
 			return false
 		}
@@ -71,5 +72,6 @@ func (s *Service) pollPeer(ctx context.Context, peer cluster.Node) peerReport {
 	for name, current := range report.Progress {
 		s.mergeProgress(name, current)
 	}
+	s.mergePeerProgress(report.OwnProgress)
 	return report
 }

@@ -53,11 +53,15 @@ type Service struct {
 
 	mutex    sync.Mutex
 	progress map[string]progress // by output name
+	// ownProgress is the latest of this gateway's workers, and peerProgress the latest of another's. They differ from
+	// progress after two gateways have delivered at once.
+	ownProgress, peerProgress map[string]progress
 }
 
 // NewService returns a service that delivers once Run is called.
 func NewService(options Options, control *controlclient.Client) *Service {
 	s := &Service{options: options, control: control, progress: map[string]progress{}}
+	s.ownProgress, s.peerProgress = map[string]progress{}, map[string]progress{}
 	getProgressMethod.Handle(options.Server, rpc.FromGateway, s.reportProgress)
 	options.Metrics.MustRegister(collector{s})
 	return s
@@ -73,7 +77,9 @@ func (s *Service) Run(ctx context.Context) {
 	for concurrency.Sleep(ctx, pollInterval) {
 		definitions := s.listDefinitions()
 		s.mutex.Lock()
-		pruneProgress(s.progress, definitions)
+		for _, byName := range []map[string]progress{s.progress, s.ownProgress, s.peerProgress} {
+			pruneProgress(byName, definitions)
+		}
 		s.mutex.Unlock()
 		s.isDelivering.Store(len(definitions) > 0 && s.shouldDeliver(ctx))
 		if !s.isDelivering.Load() {

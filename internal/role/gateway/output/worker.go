@@ -89,7 +89,7 @@ func (w *worker) updateProgress(change func(*progress)) {
 	} else if status.FailingSince == nil {
 		status.FailingSince = new(w.progress.UpdatedAt.Std())
 	}
-	w.service.mergeProgress(w.Name, w.progress)
+	w.service.setOwnProgress(w.Name, w.progress)
 }
 
 // run subscribes again from its cursor whenever the feed drops it for falling behind.
@@ -159,7 +159,10 @@ func (w *worker) queueDelivery(delivery feed.Delivery) {
 	defer w.mutex.Unlock()
 	if isNeeded {
 		element := w.unfinished.PushBack(w.readCursor)
-		w.dispatcher.addMessage(event, func() { w.updateProgress(func(*progress) { w.unfinished.Remove(element) }) })
+		w.dispatcher.queueMessage(pendingMessage{
+			event: event, finish: func() { w.updateProgress(func(*progress) { w.unfinished.Remove(element) }) },
+			isDelivered: func() bool { return w.service.isDeliveredByPeer(&w.definition, delivery) },
+		})
 	}
 	w.readCursor = delivery.Cursor
 }
