@@ -2,7 +2,7 @@ TOOLS := $(CURDIR)/.tools
 export PATH := $(TOOLS)/bin:$(PATH):/usr/sbin
 export FAIRCAM_ONNXRUNTIME_LIBRARY ?= $(TOOLS)/onnxruntime/lib/libonnxruntime.so
 
-.PHONY: benchmark-age benchmark-footage build tools test lint test-simulation
+.PHONY: benchmark-age benchmark-footage build reference tools test lint test-simulation
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -31,6 +31,9 @@ benchmark-age:
 benchmark-footage: tools build
 	FAIRCAM_FOOTAGE='$(abspath $(or $(FOOTAGE),$(error set FOOTAGE to the directory of the clips and the model)))' \
 		FAIRCAM_TEST_EXECUTABLE=$(CURDIR)/bin/faircam go test -count 1 -timeout 60m -v ./test/footage
+
+reference:
+	go test ./cmd/faircam -run TestReferenceListsTodaysFlags -update
 
 lint: tools web-lint web-check-bundle
 	golangci-lint run

@@ -58,8 +58,10 @@ type Hold struct {
 	Reason    string         `cbor:"Reason"`
 	CreatedBy string         `cbor:"CreatedBy"`
 	CreatedAt clock.Time     `cbor:"CreatedAt"`
-	// Revision is that of the hold's creation. It is zero for a hold that is stored inside its camera's entry.
+	// Revision is that of the hold's creation. It is zero for a hold that a leader of the first release stored.
 	Revision int64 `cbor:"Revision,omitempty"`
+	// IsInline keeps the hold inside its camera's entry, where a control node of the first release can release it.
+	IsInline bool `cbor:"IsInline,omitempty"`
 	// IsPending is true until every node that stores the hold's video has fsynced Revision.
 	IsPending bool `cbor:"IsPending,omitempty"`
 	// Stored is the part of Interval in which control has seen every acknowledged segment stored. A segment that is

@@ -95,7 +95,7 @@ func (s *server) enrollMachine(request *http.Request) (membership Membership, st
 	if err := checkNodeNames(machine, state.nodes); err != nil {
 		return membership, http.StatusConflict, err
 	}
-	membership = describeControlNodes(state.nodes)
+	membership = describeControlNodes(state.nodes, GetNodeName(machine.Name, cluster.RoleControl))
 	if len(membership.ControlAddresses) == 0 {
 		return membership, http.StatusServiceUnavailable, errors.New("no control node has registered yet")
 	}
@@ -147,12 +147,16 @@ func (s *server) executeRequest(ctx context.Context, request controlclient.Reque
 	return response, err
 }
 
-func describeControlNodes(nodes []cluster.Node) (membership Membership) {
+// describeControlNodes keeps the --retention of the node that joiningName replaces, since another value is a request.
+func describeControlNodes(nodes []cluster.Node, joiningName string) (membership Membership) {
 	for _, member := range nodes {
 		if member.Role == cluster.RoleControl && member.State != cluster.NodeRemoved {
 			membership.ControlAddresses = append(membership.ControlAddresses, member.Address)
 			membership.Retention = max(membership.Retention, member.Settings.Retention)
 		}
+	}
+	if index := slices.IndexFunc(nodes, func(member cluster.Node) bool { return member.Name == joiningName }); index >= 0 {
+		membership.Retention = nodes[index].Settings.Retention
 	}
 	return membership
 }

@@ -15,13 +15,16 @@ var eventGroupID = getDocumentID(&controlclient.Document{
 	Kind: controlclient.EventGroupKind, Key: controlclient.EventGroupKey,
 })
 
-// updateEventGroup forms the event group once every running node supports it, and then keeps its members current.
+// updateEventGroup forms the event group once every node supports it, and then keeps its members current.
 func (c *controller) updateEventGroup() {
+	if c.header.isRestoring() {
+		return // A record node that has yet to return may have a newer group.
+	}
 	current := controlclient.DecodeEventGroup(c.documents[eventGroupID])
 	var candidates []membership.Candidate
 	for _, node := range c.listNodes() {
 		isRunning := node.DownSince == 0 && node.State != cluster.NodeRemoved
-		if isRunning && node.FormatVersion == 0 && current.Version == 0 {
+		if node.State != cluster.NodeRemoved && node.FormatVersion == 0 && current.Version == 0 {
 			return
 		}
 		if node.Role != cluster.RoleRecord {

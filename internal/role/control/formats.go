@@ -10,12 +10,7 @@ import (
 // checkFormatVersion refuses change, which needs version, while a node with one of roles is below it. Empty roles
 // selects every role.
 func (c *controller) checkFormatVersion(change string, version int, roles ...cluster.Role) *controlclient.Error {
-	names := cluster.ListOutdatedNodes(maps.Values(c.nodes), version, roles...)
-	if len(names) == 0 {
-		return nil
-	}
-	return controlclient.ErrConflict.WithMessage("%s needs format version %d, and node %q (1 of %d) has an earlier "+
-		"release: finish the upgrade, or decommission that node", change, version, names[0], len(names))
+	return controlclient.CheckFormatVersion(maps.Values(c.nodes), change, version, roles...)
 }
 
 // checkRequestFormat refuses an administrative change that a node of an earlier release would undo.
@@ -27,7 +22,7 @@ func (c *controller) checkRequestFormat(request *controlclient.Request) *control
 }
 
 // addOutdatedNodeWarnings names the running nodes that cannot read what the others write. The event group is the first
-// format to be raised: it forms once every running node has cluster.FormatVersion1.
+// format to be raised: it forms once every node has cluster.FormatVersion1.
 func (c *controller) addOutdatedNodeWarnings(status *statusBuilder) {
 	if controlclient.DecodeEventGroup(c.documents[eventGroupID]).Version == 0 {
 		return

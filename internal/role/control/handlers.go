@@ -67,6 +67,9 @@ func (s *server) handleHeartbeat(ctx context.Context, heartbeat controlclient.He
 		if heartbeat.CallerRole != cluster.RoleRecord && s.isSuspended(heartbeat.CallerRole, heartbeat.CallerGeneration) {
 			return controlclient.HeartbeatReply{Err: errCertificateSuspended}, nil
 		}
+		if heartbeat.CallerRole == cluster.RoleControl {
+			s.manager.DeleteStopToken(heartbeat.Name)
+		}
 		s.metrics.heartbeats.Inc()
 		reply := leader.monitor.recordHeartbeat(&heartbeat)
 		reply.Generation = generation

@@ -9,7 +9,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 )
 
-// Each hold with a Revision is an etcd entry of its own, so that a change of a camera does not rewrite its holds. The
+// Each hold with hasOwnEntry is an etcd entry of its own, so that a change of a camera does not rewrite its holds. The
 // camera's entry has instead one hold, with summaryHoldID, that covers them all. A version that ignores holdPrefix
 // therefore keeps the held video during an upgrade.
 const summaryHoldID = "upgrade-in-progress"
@@ -25,7 +25,7 @@ func getCameraKeyOfHold(key string) string {
 	return key
 }
 
-func hasOwnEntry(hold cluster.Hold) bool { return hold.Revision != 0 }
+func hasOwnEntry(hold cluster.Hold) bool { return hold.Revision != 0 && !hold.IsInline }
 
 func isInCameraEntry(hold cluster.Hold) bool { return !hasOwnEntry(hold) }
 

@@ -63,7 +63,7 @@ func (c *controller) replaceHolds(previous, next *cluster.Camera) {
 		occurrences[hold]++
 	}
 	for hold, count := range occurrences {
-		if count == 1 && hold.Revision != 0 {
+		if count == 1 && hasOwnEntry(hold) {
 			c.markChanged(getHoldKey(next.ID, hold.ID))
 		}
 	}
@@ -136,6 +136,7 @@ func (c *controller) putHold(request *controlclient.HoldRequest) *controlclient.
 	}
 	hold.CreatedAt = cmp.Or(hold.CreatedAt, c.clock.Now())
 	hold.Revision, hold.IsPending, hold.Stored = c.markChanged(headerKey), true, clock.Interval{}
+	hold.IsInline = !c.canControlNodesReadPages()
 	camera.Holds[len(camera.Holds)-1] = hold
 	c.storeCamera(camera)
 	return nil

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -174,6 +175,10 @@ func (l *leader) executeBatch(ctx context.Context, first *pendingRequest) error 
 	} else {
 		err = l.commitChanges(ctx)
 	}
+	// Raft checks no revocation, but refuses a removed member. Only a leaving control node can be revoked.
+	if err == nil && slices.ContainsFunc(batch, isNodeRevocation) {
+		err = l.removeLeavingMembers(ctx)
+	}
 	for _, pending := range batch {
 		pending.response.Revision = l.controller.header.Revision
 		if err != nil {
@@ -182,6 +187,10 @@ func (l *leader) executeBatch(ctx context.Context, first *pendingRequest) error 
 		close(pending.done)
 	}
 	return err
+}
+
+func isNodeRevocation(pending *pendingRequest) bool {
+	return pending.request.PutDocument != nil && pending.request.PutDocument.Kind == controlclient.NodeRevocationKind
 }
 
 // commitVerdicts first proves that this leader still receives from a quorum. A leader that can send but

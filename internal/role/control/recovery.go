@@ -14,8 +14,8 @@ const (
 	// recoveryPeriod is how long after a loss the views of nodes are accepted. A view that arrives later
 	// could bring back a token that has been revoked since.
 	recoveryPeriod = time.Hour
-	// recoveryEpochGap is added to a recovered LastEpoch above the leader's floor, so that no new epoch reuses the
-	// number of one that was opened after the view or the backup was written.
+	// recoveryEpochGap is added to a recovered LastEpoch that has reached the leader's floor, so that no new epoch
+	// reuses the number of one that was opened after the view or the backup was written.
 	recoveryEpochGap = 100_000
 )
 
@@ -167,7 +167,7 @@ func (c *controller) recoverCamera(recovered *cluster.Camera) {
 	}
 	if isChanged {
 		merged.LastEpoch = max(stored.LastEpoch, recovered.LastEpoch)
-		if recovered.LastEpoch > max(stored.LastEpoch, c.epochGuard.floor) {
+		if recovered.LastEpoch > stored.LastEpoch && recovered.LastEpoch >= c.epochGuard.floor {
 			merged.LastEpoch += recoveryEpochGap
 		}
 		requestFence(&merged, stored)

@@ -47,3 +47,13 @@ func TestRevocationReachesEveryNodeAndSurvivesARestartWithoutControl(t *testing.
 	})
 	require.True(t, isRefused(restarted))
 }
+
+func TestRevokedControlNodeHasLeftRaftWhenTheRevocationIsConfirmed(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0, 0)
+	_, followers := c.splitControlNodes()
+	waitUntil(t, "the node is leaving", func() bool { return c.Admin.Decommission(t.Context(), followers[0].Name) == nil })
+	require.NoError(t, c.Admin.RevokeNode(t.Context(), followers[0].Name))
+	require.NoError(t, c.Admin.Undrain(t.Context(), followers[0].Name))
+	waitUntil(t, "its member has stopped", func() bool { return !followers[0].Env.IsReady() })
+}

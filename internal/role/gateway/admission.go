@@ -182,6 +182,9 @@ func (s *server) prepareCameraPut(call *request, input api.CameraInput, precondi
 			Message: fmt.Sprintf("use one of the sites of %s, which are %q", call.principal.Name, call.principal.Sites),
 		}})
 	}
+	if err := s.control.CheckSpecFormat(&stored.Spec, &spec); err != nil {
+		return controlclient.CameraPut{}, err
+	}
 	if err := s.checkSiteTimeZone(call, &spec); err != nil {
 		return controlclient.CameraPut{}, err
 	}

@@ -36,6 +36,7 @@ func TestRevocationIsConfirmedOnlyIfARestoreWouldKeepIt(t *testing.T) {
 		"deletion":    func() error { return sendDelete("/users/deleted") },
 		"demotion":    func() error { return putUser("demoted", "viewer") },
 		"token":       func() error { return sendDelete("/tokens/" + token.ID) },
+		"sign-out":    func() error { return sendDelete("/session") },
 		"join tokens": func() error { return f.client.RevokeJoinTokens(ctx) },
 		"node":        func() error { return f.client.RevokeNode(ctx, "stolen", true) },
 	} {

@@ -67,7 +67,7 @@ func (s *server) signOut(call *request, _ *noInput) (*noContent, error) {
 	if err := s.auth.RevokeSession(call, call.principal); err != nil {
 		return nil, fmt.Errorf("the cookie is deleted, but a copy of it stays valid until it expires: %w", err)
 	}
-	return nil, nil
+	return nil, s.confirmRevocation(call, nil)
 }
 
 type changePasswordInput struct {

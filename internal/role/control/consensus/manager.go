@@ -64,6 +64,7 @@ type Manager struct {
 	member         atomic.Pointer[Member]
 	leaderAddress  atomic.Value // a string; see GetLeaderAddress
 	peerAddresses  sync.Map     // RPC addresses of the other control nodes, as keys
+	stops          sync.Map     // a registeredStop by node name
 	joinMutex      sync.Mutex
 	startedAt      time.Time
 
@@ -103,6 +104,8 @@ func NewManager(env *node.Env, config Config, mayJoin func(name string) bool) (*
 		})
 	exchangeStateMethod.Handle(env.Server, rpc.FromControl, m.exchangeState)
 	joinMethod.Handle(env.Server, rpc.FromControl, m.addLearner)
+	registerStopMethod.Handle(env.Server, rpc.FromControl, m.storeStopToken)
+	confirmStopMethod.Handle(env.Server, rpc.FromControl, m.confirmStopToken)
 	return m, nil
 }
 
@@ -267,7 +270,11 @@ func callPeers(ctx context.Context, addresses []string, timeout time.Duration,
 // Stop stops the member, if it is running.
 func (m *Manager) Stop() {
 	if member := m.member.Swap(nil); member != nil {
+		hasLeader := member.server.Leader() != 0 && member.generation == m.GetGeneration().Number
 		member.close()
+		if hasLeader && !m.isLogIncomplete() {
+			m.registerStop()
+		}
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -106,7 +107,7 @@ func startMember(env *node.Env, config Config, start memberOptions) (*Member, er
 		for {
 			select {
 			case <-time.After(rpc.MaxRetransmissionInterval):
-				limitRetransmissionInterval(peerPort)
+				limitRetransmissionInterval(peerPort, listPeerPorts(etcd.Server))
 			case <-etcd.Server.StopNotify():
 				return
 			}
@@ -117,6 +118,15 @@ func startMember(env *node.Env, config Config, start memberOptions) (*Member, er
 		env: env, etcd: etcd, server: etcd.Server, cutPeers: map[types.ID]string{},
 		generation: start.generation, superseded: current.Done(), supersede: supersede,
 	}, nil
+}
+
+func listPeerPorts(server *etcdserver.EtcdServer) (ports []int) {
+	for _, member := range server.Cluster().Members() {
+		address := member.PeerURLs[0]
+		port, _ := strconv.Atoi(address[strings.LastIndexByte(address, ':')+1:]) // etcd has validated the URL.
+		ports = append(ports, port)
+	}
+	return ports
 }
 
 func getDataDirectory(env *node.Env) string {

@@ -2,4 +2,4 @@
 
 package consensus
 
-func limitRetransmissionInterval(int) {}
+func limitRetransmissionInterval(int, []int) {}

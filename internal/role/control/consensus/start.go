@@ -29,6 +29,8 @@ const (
 	pendingPeerTimeout = 10 * time.Second
 	// readyTimeout is how long a started member waits for a leader before it asks its peers again.
 	readyTimeout = 15 * time.Second
+	// minLogBytes is the space of a new member's two log files and a small database.
+	minLogBytes = 6 << 20
 )
 
 const (
@@ -45,7 +47,7 @@ type startAction int
 
 const (
 	actionWait      startAction = iota
-	actionRejoin                // discard the local log and catch up as a learner
+	actionRejoin                // catch up as a learner, unless the leader confirms the local log
 	actionResume                // vote with the local log
 	actionBootstrap             // create the cluster
 	actionRecover               // start a new generation
@@ -158,7 +160,7 @@ func (m *Manager) executeAction(ctx context.Context, facts startFacts) (*Member,
 	m.leaderAddress.Store(leaderAddress)
 	switch action {
 	case actionRejoin:
-		member, err := m.rejoinAsLearner(ctx, leaderAddress, facts.generation)
+		member, err := m.joinLeader(ctx, leaderAddress, facts)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", errRetry, err)
 		}
@@ -166,10 +168,7 @@ func (m *Manager) executeAction(ctx context.Context, facts startFacts) (*Member,
 	case actionRecover:
 		return m.startNewGeneration()
 	case actionResume:
-		return startMember(m.env, m.config, memberOptions{
-			peers: map[string]string{m.env.Config.Name: m.config.PeerAdvertise}, clusterState: embed.ClusterStateFlagExisting,
-			generation: facts.generation.Number,
-		})
+		return m.resumeLog(facts.generation)
 	case actionBootstrap:
 		if err := os.RemoveAll(getDataDirectory(m.env)); err != nil {
 			return nil, err
@@ -183,6 +182,25 @@ func (m *Manager) executeAction(ctx context.Context, facts startFacts) (*Member,
 		return nil, fmt.Errorf("%w: %d other nodes of --control answer, and none is a leader%s", errRetry, len(facts.peers),
 			advice)
 	}
+}
+
+func (m *Manager) resumeLog(generation cluster.ControlGeneration) (*Member, error) {
+	return startMember(m.env, m.config, memberOptions{
+		peers: map[string]string{m.env.Config.Name: m.config.PeerAdvertise}, clusterState: embed.ClusterStateFlagExisting,
+		generation: generation.Number,
+	})
+}
+
+// joinLeader gives up this node's vote only if its log is unconfirmed, and it has room for another.
+func (m *Manager) joinLeader(ctx context.Context, leaderAddress string, facts startFacts) (*Member, error) {
+	probePath := filepath.Join(m.env.Config.DataDir, "etcd-probe")
+	if err := errors.Join(os.WriteFile(probePath, make([]byte, minLogBytes), 0o600), os.Remove(probePath)); err != nil {
+		return nil, fmt.Errorf("--data-dir must be writable and have %d free bytes: %w", minLogBytes, err)
+	}
+	if facts.hasLog && m.redeemStopToken(ctx, leaderAddress) {
+		return m.resumeLog(facts.generation)
+	}
+	return m.rejoinAsLearner(ctx, leaderAddress, facts.generation)
 }
 
 func (m *Manager) rejoinAsLearner(ctx context.Context, leaderAddress string,

@@ -131,7 +131,8 @@ func buildReportFromView(control Control) controlclient.Status {
 	report := controlclient.Status{Settings: control.GetSettings(), Warnings: []controlclient.Warning{{
 		Code: "control_unavailable",
 		Message: "no control leader answers. Recording, alerts and playback continue, but changes and failover do not, " +
-			"and node states are the last known ones: restore a majority of the control nodes",
+			"and node states are the last known ones: restore a majority of the control nodes or, if those that are " +
+			"left elect no leader, run `faircam recover-quorum` on one",
 	}}}
 	cameraCounts := map[string]int{}
 	for _, camera := range control.ListCameras() {
