@@ -13,3 +13,6 @@ for members that are down, unless they are declared dead.
 **Cost.** A decommission also waits for the repair of its epochs' other copies.
 
 **Test.** `TestNodeWithoutItsCopiesLeavesOnlyOnceItsPartnerHasReplacedThem`.
+
+**Regressions, found by the second storage tester, a model.** Partners of the previous release report no retained spans, so their expired video blocked a decommission; they now count only if the leaving node has lost copies.
+A node with a hung disk tried to read the index for video that the others had expired (`TestNodeWithAHungDiskLeavesAlthoughItCannotDeleteExpiredVideo`).

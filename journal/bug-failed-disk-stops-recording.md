@@ -15,3 +15,6 @@ the failed machine's rack. Above 1 GB the node's share was rounded away, so new 
 **Cost.** Both copies are in one rack until the disk is replaced, as when that machine is down. Repair then adds a third.
 
 **Test.** `TestFailedDiskOfTheOnlyMachineOfADomainStopsNoCamera`.
+
+**Later finds of the second storage tester, a model.** A disk that other files had filled was not counted as failed; it now is, by its capacity. A disk that failed real writes but passed the small health probe
+returned every second; each such relapse now doubles the delay of the probe, up to 5 minutes (`TestDiskThatPassesOnlyTheProbeStaysFailed`).

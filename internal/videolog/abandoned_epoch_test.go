@@ -56,3 +56,17 @@ func TestWriterSealsAnOpenEpochThatARecoveryAddsBelowItsOwn(t *testing.T) {
 		c.requireSeconds(0, 1, 2, 5, 6)
 	})
 }
+
+func TestSealAfterRestartsIncludesTheExpiredSegments(t *testing.T) {
+	runCluster(t, 2, func(_ *testing.T, c *testCluster) {
+		_, epoch, _ := c.startCapture(videolog.SenderConfig{}).OpenEpoch(t.Context(), cameraID)
+		for _, record := range c.records {
+			stored := buildSecond(cameraID, 8, 100)
+			stored.Epoch, stored.Sequence = epoch.Number, 9
+			record.Insert(stored)
+			record.ExpireSegments(toTime(10))
+		}
+		c.startCapture(videolog.SenderConfig{}).recordSeconds(20)
+		c.requireFirstEpochFinal(9)
+	})
+}

@@ -86,6 +86,9 @@ func (c *controller) admitCamera(put controlclient.CameraPut, total *admission) 
 		err.Resource = resource
 		return controlclient.PutResult{Err: err}
 	}
+	if err := c.admitHoldsOfCamera(put.ID, &put.Spec, proposed.demand); err != nil {
+		return controlclient.PutResult{Err: err}
+	}
 	if put.KeepPassword {
 		put.Spec.Password = camera.Spec.Password
 	}

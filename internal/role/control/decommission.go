@@ -17,7 +17,7 @@ func (c *controller) checkRemainingCapacity(leaving cluster.Node, isForced bool)
 	}
 	nodes := maps.Clone(c.nodes)
 	delete(nodes, leaving.Name)
-	for _, limit := range placement.NewTopology(nodes).ComputeLimits(c.header.Settings.Retention) {
+	for _, limit := range c.reserveHeldSpace(placement.NewTopology(nodes).ComputeLimits(c.header.Settings.Retention)) {
 		if limit.Role == leaving.Role && !limit.Unlimited && limit.GetUsage(c.load.Total) > limit.Amount {
 			return controlclient.ErrConflict.WithMessage("without node %q, %s; or decommission it with --force", leaving.Name,
 				describeShortage(limit, c.load.Total))

@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
 )
 
 func TestCaptureNodeIsRemovedOnlyOnceItsVideoIsStoredOrGivenUp(t *testing.T) {
@@ -35,4 +37,16 @@ func TestCaptureNodeIsRemovedOnlyOnceItsVideoIsStoredOrGivenUp(t *testing.T) {
 			require.Equal(t, cluster.NodeRemoved, h.nodes["capture-0"].State, name)
 		})
 	}
+}
+
+func TestDecommissionLeavesRoomForHolds(t *testing.T) {
+	runHarness(t, 1, 4, 4, func(t *testing.T, h *harness) {
+		require.Nil(t, h.setRetention(time.Hour, true))
+		h.setRecordCapacity(cluster.Capacity{DiskBytes: 10e9}, cluster.RecordReport{}) // 7.9 camera-hours, and then 5.3
+		require.Nil(t, h.checkRemainingCapacity(h.nodes["record-0"], false))
+		require.Nil(t, h.putHold(&controlclient.HoldRequest{Camera: "0", Hold: cluster.Hold{
+			ID: "hold", Interval: clock.Interval{Start: h.clock.Now(), End: h.clock.Now().Add(3 * time.Hour)},
+		}}))
+		require.ErrorContains(t, h.checkRemainingCapacity(h.nodes["record-0"], false), "disk_space")
+	})
 }

@@ -18,7 +18,8 @@ func (a *inventoryAudit) settleProvisionalLosses(camera *cluster.Camera, losses 
 			settled = append(settled, loss)
 			continue
 		}
-		isGivenUp := a.nodes[loss.SilentMember].IsDeclaredDead()
+		member := a.nodes[loss.SilentMember]
+		isGivenUp := member.IsDeclaredDead() && member.DownSince != 0 && member.DownSince <= loss.DetectedAt
 		if loss.SilentMember = ""; isGivenUp {
 			settled = append(settled, loss)
 		} else {

@@ -8,7 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 // runWithReservedSpace has six record nodes of 10 GB, of whose limit of 47.5 GB twelve cameras reserve 43.2 GB.
@@ -83,5 +86,35 @@ func TestCopiesOfADecommissioningNodeDoNotCountAgainstTheByteBudget(t *testing.T
 		h.reportRecentVideo(6e9, time.Second)
 		h.advanceTime(time.Minute)
 		require.Zero(t, h.header.Settings.ExpiryTime, "the three staying nodes have 18 of 19 GB")
+	})
+}
+
+func TestDiskSpaceSufficesWhileARackStaysDown(t *testing.T) {
+	runWithReservedSpace(t, func(t *testing.T, h *harness) {
+		h.registerRecordNodes(6, func(index int, node *cluster.Node) {
+			node.Domain, node.Capacity.DiskBytes = fmt.Sprint("rack-", index/2), 10e9
+		})
+		require.NotContains(t, h.listWarningCodes(), "overcommitted")
+		delete(h.running, "record-0")
+		delete(h.running, "record-1")
+		h.advanceTime(10 * time.Second)
+		codes := h.listWarningCodes()
+		knownbug.ExpectFailure(t, "rack-down-fills-disks", func(t knownbug.T) { require.NotContains(t, codes, "overcommitted") })
+	})
+}
+
+func TestCameraIsAdmittedAgainOnlyIfItsFutureHoldsFit(t *testing.T) {
+	runWithReservedSpace(t, func(t *testing.T, h *harness) {
+		h.reportRecentVideo(0, 0)
+		require.Nil(t, h.removeCamera("0"))
+		hold := &controlclient.HoldRequest{Camera: "0", Hold: cluster.Hold{
+			ID: "day", Interval: clock.Interval{Start: h.clock.Now(), End: h.clock.Now().Add(24 * time.Hour)},
+		}}
+		require.Nil(t, h.putHold(hold))
+		put := controlclient.CameraPut{ID: "0", Spec: cluster.CameraSpec{BitrateMbps: 4}}
+		require.ErrorContains(t, h.putCameras(&controlclient.PutCamerasRequest{Puts: []controlclient.CameraPut{put}})[0].Err,
+			"disk_space")
+		require.Nil(t, h.releaseHold(hold))
+		h.putCamera(put.ID, put.Spec)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -39,6 +40,11 @@ func (r *Replica) getTail(ctx context.Context, request Request) Response {
 		return describeFailure(err)
 	}
 	watermark := epoch.watermark.Merge(stored)
+	// After a restart nothing else shows expired segments. A seal before them would hide the held ones among them.
+	if deleted := r.getLastDeletion(request.Camera); request.Kind == KindFence && deleted.Run.Epoch == request.Epoch &&
+		deleted.Cause == cluster.CauseExpired && !epoch.isAnnounced {
+		watermark = watermark.Merge(Watermark{Sequence: deleted.Run.Last, End: deleted.Run.End})
+	}
 	headers, err := r.config.Store.ListHeaders(ctx, request.Camera, request.Epoch, stored.Sequence, allTime,
 		MaxListedHeaders)
 	if err != nil {

@@ -109,3 +109,22 @@ func TestEveryMemberLearnsWhereTheExpiredVideoEnded(t *testing.T) {
 		require.Equal(t, deleted, c.members["c"].store.GetExpiredRun("camera", 1))
 	})
 }
+
+func TestNodeWithAHungDiskLeavesAlthoughItCannotDeleteExpiredVideo(t *testing.T) {
+	runCluster(t, fourNodes, func(t *testing.T, c *testCluster) {
+		c.settings.ExpiryTime = c.getInterval(1, 50).End
+		c.putCamera("camera", 50, fourNodes)
+		c.storeRange("camera", 1, 50, "a")
+		disk := c.members["a"].memory
+		c.killMember("a")
+		c.openMember("a", disk)
+		hung := c.members["a"]
+		hung.faulty.SetFaults(vfs.Faults{Hang: true})
+		defer hung.faulty.SetFaults(vfs.Faults{})
+		hung.store.Append(c.makeSegment(hung.env.Cipher, "other", 1), func(error) {})
+		time.Sleep(time.Minute)
+		c.updateNode("a", func(n *cluster.Node) { n.State = cluster.NodeDecommissioning })
+		hung.repairer.runRound(t.Context())
+		require.Equal(t, fourNodes[1:], c.ListCameras()[0].Epochs[0].Nodeset)
+	})
+}

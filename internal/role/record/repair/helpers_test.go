@@ -120,7 +120,7 @@ func (c *testCluster) updateNode(name string, update func(*cluster.Node)) {
 func (c *testCluster) putCamera(id string, lastSequence uint64, nodeset []string, holds ...cluster.Hold) {
 	epoch := cluster.Epoch{Number: 1, Nodeset: nodeset}
 	if lastSequence > 0 {
-		epoch.Seal = &cluster.Seal{LastSequence: lastSequence}
+		epoch.Seal = &cluster.Seal{LastSequence: lastSequence, End: c.getInterval(1, lastSequence).End}
 	}
 	c.cameras[id] = cluster.Camera{ID: id, Epochs: []cluster.Epoch{epoch}, Holds: holds}
 }

@@ -53,7 +53,7 @@ type MemberInventory struct {
 	IsWritable     bool  `cbor:"IsWritable"`
 	AvailableBytes int64 `cbor:"AvailableBytes,omitempty"`
 	CapacityBytes  int64 `cbor:"CapacityBytes,omitempty"`
-	// LostCopiesAt is the latest time at which the node started with empty disks or had a disk fault, or zero.
+	// LostCopiesAt is the latest time at which the node started with an empty disk or had a disk fault, or zero.
 	LostCopiesAt clock.Time `cbor:"LostCopiesAt,omitempty"`
 	// Retained is what the node's last round found, or nil if that did not have to read the epoch's index.
 	Retained *RetainedSpans `cbor:"Retained,omitempty"`
@@ -73,8 +73,11 @@ func (r *Repairer) serveRoundRequest(context.Context, rpc.Empty) (rpc.Empty, err
 
 func (r *Repairer) listLocalInventories(queries []inventoryQuery) []MemberInventory {
 	self, _ := r.Control.GetNode(r.Name)
-	common, retained := MemberInventory{State: self.State, LostCopiesAt: r.emptyStartTime}, *r.retainedSpans.Load()
+	common, retained := MemberInventory{State: self.State}, *r.retainedSpans.Load()
 	for _, disk := range r.Store.GetStatus() {
+		if disk.WasEmpty {
+			common.LostCopiesAt = max(common.LostCopiesAt, r.startedAt)
+		}
 		if disk.Failure != nil {
 			common.LostCopiesAt = r.GetTime()
 		} else if !disk.LastCorruptionAt.IsZero() {

@@ -83,7 +83,7 @@ type Repairer struct {
 	logLimiter     rate.Sometimes
 	progress       progress
 	reservation    reservation
-	emptyStartTime clock.Time // zero if the disks had been used before
+	startedAt      clock.Time
 	// retainedSpans has the results of findRetainedSpans in the last round.
 	retainedSpans atomic.Pointer[map[epochID]*RetainedSpans]
 	// Only rounds use these. failingSince has the members that are up and did not answer the last round.
@@ -101,9 +101,7 @@ func New(server *rpc.Server, config Config) *Repairer {
 	}
 	r.reservation.refresh.Interval = callTimeout
 	r.retainedSpans.Store(&map[epochID]*RetainedSpans{})
-	if r.Store.GetRecoveredRecord().Revision == 0 {
-		r.emptyStartTime = r.GetTime()
-	}
+	r.startedAt = r.GetTime()
 	extendToKeyframe.Handle(server, rpc.FromRecord, r.serveKeyframeQuery)
 	getInventories.Handle(server, rpc.FromRecord, r.serveInventories)
 	requestRound.Handle(server, rpc.FromRecord, r.serveRoundRequest)

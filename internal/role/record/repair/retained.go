@@ -30,6 +30,15 @@ func (r *Repairer) serveKeyframeQuery(ctx context.Context, query keyframeQuery) 
 	return r.Store.ExtendToKeyframe(ctx, query.Camera, query.Epoch, query.Hold)
 }
 
+// hasExpiredElsewhere reports whether expiry explains why no member has a reliable copy of span. Control lists held video
+// without a copy as a loss.
+func (r *Repairer) hasExpiredElsewhere(camera *cluster.Camera, inventory *EpochInventory, span Span) bool {
+	run, _ := findRun(inventory.getSelf().Inventory.UnreliableRuns, span.First)
+	return !slices.ContainsFunc(camera.Losses, func(loss cluster.Loss) bool { return loss.Interval.Overlaps(run.Interval()) }) &&
+		(inventory.Epoch.HasEndedBy(r.Control.GetSettings().ExpiryTime) ||
+			span.End <= r.Store.GetExpiredRun(camera.ID, inventory.Epoch.Number).Last+1)
+}
+
 // findRetainedSpans sets inventory.RetainedSpans.
 func (r *Repairer) findRetainedSpans(ctx context.Context, holds []cluster.Hold, inventory *EpochInventory) error {
 	for _, hold := range holds {
@@ -80,7 +89,7 @@ func (r *Repairer) findSpan(ctx context.Context, inventory *EpochInventory, inte
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	span, err := r.readSpan(ctx, inventory.getID(), interval)
-	if !volume.IsDiskError(ctx, err) {
+	if err == nil || !volume.IsDiskError(ctx, err) && len(inventory.getSelf().Inventory.UnreliableRuns) == 0 {
 		return span, err
 	}
 	span = Span{First: math.MaxInt64}

@@ -170,10 +170,7 @@ func (a *appender) isVolumeComplete() bool {
 	s := a.disk.store
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	maxAge := maxVolumeAge
-	if s.policy != nil && s.policy.Retention > 0 {
-		maxAge = min(maxAge, s.policy.Retention/volumesPerRetention)
-	}
+	maxAge := s.policy.getMaxVolumeAge()
 	return a.volume.segmentCount >= maxVolumeSegments || time.Since(a.openedAt) >= maxAge || a.volume.precedesEviction
 }
 

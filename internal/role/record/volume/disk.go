@@ -27,6 +27,7 @@ const (
 	// failureBackoff is how long a disk refuses writes after a failed commit.
 	failureBackoff      = time.Second
 	maintenanceInterval = time.Second
+	maxProbeDelay       = 5 * time.Minute
 )
 
 // disk is one directory of volumes, with its own writers, scheduler and quota.
@@ -48,8 +49,8 @@ type disk struct {
 	closeError        error
 
 	// Store.mutex guards the remaining fields.
-	started bool
-	quota   int64
+	started, wasEmpty bool
+	quota             int64
 	// spaceLimit is below quota while the file system has less space than the quota allows.
 	spaceLimit     int64
 	isShortOfSpace bool
@@ -65,10 +66,13 @@ type disk struct {
 	evictionBytes int64
 	lastError     error // of the last commit
 	failingSince  time.Time
-	refuseUntil   time.Time
-	avoidUntil    time.Time
-	lastFullAt    time.Time
-	counters      Counters
+	// probeDelay postpones the probe of a disk that has passed it and then failed again without a commit.
+	probeDelay            time.Duration
+	writtenBytesAtFailure int64
+	refuseUntil           time.Time
+	avoidUntil            time.Time
+	lastFullAt            time.Time
+	counters              Counters
 	// hasUnstoredExpiredRuns is set from AdoptExpiredRun until the watermarks file is written.
 	hasUnstoredExpiredRuns bool
 }
@@ -92,7 +96,7 @@ func (d *disk) start(space vfs.Space) {
 		d.quota = max((d.usedBytes+space.AvailableBytes)/100*defaultQuotaPercent, MinDiskQuota)
 	}
 	d.spaceLimit = min(d.quota, d.usedBytes+space.AvailableBytes)
-	d.started = true
+	d.started, d.wasEmpty = true, len(d.volumes) == 0
 	d.indexerSignal.notify()
 	d.recordSignal.notify()
 	s.goroutines.Go(func() {
@@ -195,7 +199,11 @@ func (d *disk) hasTimedOut() bool {
 // recordFailure takes the disk out of rotation. The caller holds Store.mutex.
 func (d *disk) recordFailure(err error, now time.Time) {
 	if d.lastError == nil {
-		d.failingSince = now
+		d.probeDelay = min(max(2*d.probeDelay, hungCommitTime), maxProbeDelay)
+		if d.failingSince.IsZero() || d.counters.WrittenBytes > d.writtenBytesAtFailure {
+			d.probeDelay = 0
+		}
+		d.failingSince, d.writtenBytesAtFailure = now, d.counters.WrittenBytes
 		time.AfterFunc(d.store.options.DiskFailureTimeout, d.store.reportLoss)
 	}
 	d.lastError, d.refuseUntil, d.avoidUntil = err, now.Add(failureBackoff), now.Add(slowDiskPenalty)

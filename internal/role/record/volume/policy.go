@@ -27,6 +27,22 @@ type Policy struct {
 	Record Record
 }
 
+// maxKeyframeShare is the part of the retention for which expired video may stay because of its keyframes.
+const maxKeyframeShare = 0.002
+
+// getDeletionTime precedes ExpiryTime, because the first unexpired frames depend on an expired keyframe.
+func (p *Policy) getDeletionTime() clock.Time {
+	return p.ExpiryTime.Add(-min(cluster.MaxKeyframeDistance, time.Duration(maxKeyframeShare*float64(p.Retention)).Truncate(time.Second)))
+}
+
+// getMaxVolumeAge returns how long a volume may be open. p may be nil.
+func (p *Policy) getMaxVolumeAge() time.Duration {
+	if p == nil || p.Retention == 0 {
+		return maxVolumeAge
+	}
+	return min(maxVolumeAge, p.Retention/volumesPerRetention)
+}
+
 // holdSet is one version of Policy.Holds. Its address identifies that version.
 type holdSet struct{ byCamera map[string][]clock.Interval }
 

@@ -64,8 +64,9 @@ func (d *disk) probeFailedDisk() {
 	s := d.store
 	s.mutex.Lock()
 	isIdleAndFailed, errorCount := d.lastError != nil && d.getCommitAge(time.Now()) == 0, d.counters.WriteErrors
+	isDue := time.Since(d.failingSince) >= d.probeDelay
 	s.mutex.Unlock()
-	if !isIdleAndFailed {
+	if !isIdleAndFailed || !isDue {
 		return
 	}
 	_, err := d.writeProbe("health.probe", vfs.BlockSize, 1)

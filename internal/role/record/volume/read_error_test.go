@@ -108,3 +108,22 @@ func (r readOnlyFS) Open(path string, flags vfs.OpenFlags) (vfs.File, error) {
 	}
 	return r.FS.Open(path, flags)
 }
+
+func TestDiskThatPassesOnlyTheProbeStaysFailed(t *testing.T) {
+	runWithStore(t, Options{}, func(t *testing.T, f *fixture) {
+		f = f.reopenWithHook(func(path string, operation vfs.Operation) error {
+			if operation == vfs.OperationWrite && strings.HasSuffix(path, volumeSuffix) {
+				return syscall.EFBIG
+			}
+			return nil
+		})
+		recoveryCount := 0
+		for range 300 {
+			if time.Sleep(time.Second); f.GetStatus()[0].Failure == nil {
+				recoveryCount++
+				require.Error(t, <-startAppend(f.Store, makeSegment("a", 1, 1000)))
+			}
+		}
+		require.Less(t, recoveryCount, 10)
+	})
+}

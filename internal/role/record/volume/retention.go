@@ -44,6 +44,7 @@ func (d *disk) runRetention() {
 			d.store.expireTailCache()
 			d.store.expireRefusals()
 			d.storeExpiredRuns()
+			d.dropOverdueExtents()
 		case <-d.store.ctx.Done():
 			return
 		}

@@ -56,6 +56,8 @@ type DiskStatus struct {
 	IsSaturated bool
 	// IsFull is true while the disk evicts video, or its file system has less space than the quota needs.
 	IsFull bool
+	// WasEmpty is true if the disk had no volume when it was opened.
+	WasEmpty bool
 }
 
 // GetStatus describes each disk, in the order of Options.Directories. It does no I/O.
@@ -76,6 +78,7 @@ func (d *disk) getStatus(now time.Time) DiskStatus {
 		CapacityBytes: max(d.spaceLimit-(headroomVolumes+1)*volumeSize-min(volumeSize, preallocationStep), 0),
 		QueuedBytes:   d.liveWriter.queuedBytes + d.repairWriter.queuedBytes,
 		VolumeCount:   len(d.volumes), CommitLatency: d.liveWriter.getRecentCommitTime(now), Failure: d.lastError,
+		WasEmpty: d.wasEmpty,
 	}
 	if d.lastError == nil {
 		status.AvailableBytes = max(d.getAvailableBytes(), 0)

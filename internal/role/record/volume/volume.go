@@ -68,11 +68,11 @@ func (v *volume) isDeletable() bool {
 	return holds != nil && v.state != volumeOpen && v.pinnedBy != holds
 }
 
-// isExpired reports whether the volume ends at or before the expiry time and was closed before that time was
+// isExpired reports whether the volume ends at or before the deletion time and was closed before that time was
 // received. The caller holds Store.mutex.
 func (v *volume) isExpired() bool {
 	policy := v.disk.store.policy
-	return policy != nil && v.interval.End <= policy.ExpiryTime && v.getCounter() < v.disk.expiryCounterLimit
+	return policy != nil && v.interval.End <= policy.getDeletionTime() && v.getCounter() < v.disk.expiryCounterLimit
 }
 
 func (v *volume) getPath(suffix string) string {
