@@ -161,12 +161,14 @@ func (c *Client) WithExtraTimeout(extra time.Duration) *Client {
 // idempotentKey marks the context of a POST that may be repeated.
 type idempotentKey struct{}
 
-// send tries each gateway once. A POST that is not idempotent moves on only if it had no connection.
+// send tries each gateway once. A POST that is not idempotent moves on only if it had no connection, and so does a
+// conditional change, whose repetition would get 412 for its own effect.
 func (c *Client) send(ctx context.Context, method, target string, header http.Header, body []byte) (*http.Response,
 	error) {
 	var failures []error
 	var mayHaveApplied atomic.Bool
-	if method == http.MethodPost && ctx.Value(idempotentKey{}) == nil {
+	isConditional := header.Get("If-Match") != "" || header.Get("If-None-Match") != ""
+	if isConditional || method == http.MethodPost && ctx.Value(idempotentKey{}) == nil {
 		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 			GotConn: func(httptrace.GotConnInfo) { mayHaveApplied.Store(true) },
 		})

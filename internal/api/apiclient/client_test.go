@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/api"
 )
 
 func startServers(t *testing.T, handlers ...http.HandlerFunc) *Client {
@@ -162,4 +164,10 @@ func TestStalledBodyFailsAndChangesGateway(t *testing.T) {
 	_, err = io.ReadAll(response.Body)
 	require.ErrorContains(t, err, "sent nothing")
 	require.Equal(t, client.urls[1], client.GetURL())
+}
+
+func TestConditionalChangeThatMayHaveArrivedIsNotRepeated(t *testing.T) {
+	client := startServers(t, abortConnection, func(http.ResponseWriter, *http.Request) { t.Error("PUT was repeated") })
+	_, err := client.PutUserIf(t.Context(), RequireAbsence(), "mei", api.UserSpec{})
+	require.ErrorIs(t, err, ErrNoReply)
 }
