@@ -19,3 +19,8 @@ since the plank is drawn over the people and cuts them in two.
 
 The first version gave a second alert to someone who had waited and walked on: the leading edge became a new track, which then took the whole
 body. An object now stops being static once the background reappears in a tenth of it (`TestPersonWhoWaitsAndWalksOnAlertsOnce`).
+
+600 random scenes of one walker and one resting object, of varied sizes, speeds and shapes, then showed two more causes. A compact object dissolved into
+whoever covered two fifths of its width, and a cabinet was given limbs. It now stays static under a moving object, and has a limb only if it has vacated a
+cell. Missed walkers fell from 246 to 44, and those with two alerts rose from 6 to 12. In 31 of the 44, walker and object have one color. The other 13 were not
+traced one by one; by their parameters, most first appear on top of the object.

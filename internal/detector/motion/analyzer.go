@@ -102,7 +102,7 @@ func (a *Analyzer) findObjects(maxPersonCellCount int) (objects []component) {
 	m := &a.model
 	remaining := a.staticObjects[:0]
 	for _, object := range a.staticObjects {
-		if m.subtractObject(&object) {
+		if m.subtractObject(&object, a.isCovered(&object, maxPersonCellCount)) {
 			remaining = append(remaining, object)
 		} else {
 			m.releaseObject(&object)

@@ -43,3 +43,21 @@ func TestDistantWalkerAtTheTopIsFoundWithoutZones(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "distant-person-taken-for-text", func(t knownbug.T) { require.Positive(t, detectionCount) })
 }
+
+func TestPersonWhoFirstAppearsOnTopOfSimilarObjectAlerts(t *testing.T) {
+	t.Parallel()
+	object := image.Rect(150, 220, 174, 280)
+	entries := listEntries(cluster.DetectionOptions{}, 22, func(index int) mediatest.Scene {
+		return mediatest.Scene{Light: func(point image.Point, luma float64) float64 {
+			switch {
+			case index >= 15 && point.In(object.Add(image.Pt(6, 6))):
+				return 40
+			case index > 0 && point.In(object):
+				return 232
+			}
+			return luma * 0.8
+		}}
+	})
+	require.NotEmpty(t, entries)
+	knownbug.ExpectFailure(t, "motion-merges-objects", func(t knownbug.T) { require.Len(t, entries, 2) })
+}

@@ -46,20 +46,33 @@ func (m *backgroundModel) makeStaticObject(found component) (_ staticObject, isS
 	return object, true
 }
 
-// hasMoved reports whether the background has reappeared in a tenth of the object's cells.
+// hasMoved reports whether a tenth of the object's cells are vacated.
 func (m *backgroundModel) hasMoved(object *staticObject) bool {
-	vacatedCount := 0
+	return 10*m.countVacatedCells(object) >= len(object.cells)
+}
+
+// countVacatedCells counts the object's cells in which the background has reappeared.
+func (m *backgroundModel) countVacatedCells(object *staticObject) (vacatedCount int) {
 	for position, index := range object.indexes {
 		if m.changed.cells[index] == 0 && m.current.cells[index].computeDistance(object.colors[position]) > m.threshold {
 			vacatedCount++
 		}
 	}
-	return 10*vacatedCount >= len(object.cells)
+	return vacatedCount
+}
+
+// isCovered reports whether another object is moving across a compact one, whose changed cells are then not its own
+// motion. A train is not compact: it can start to move without uncovering any background.
+func (a *Analyzer) isCovered(object *staticObject, maxPersonCellCount int) bool {
+	return getArea(object.bounds) <= maxPersonCellCount && object.bounds.Dx() < 3*object.bounds.Dy() &&
+		slices.ContainsFunc(a.movingBounds, func(moving image.Rectangle) bool {
+			return moving.Inset(-moving.Dx()).Overlaps(object.bounds)
+		})
 }
 
 // subtractObject clears the object's unchanged cells in m.changed. It returns false, and changes nothing, once
 // the object has moved, has left or has become background.
-func (m *backgroundModel) subtractObject(object *staticObject) bool {
+func (m *backgroundModel) subtractObject(object *staticObject, isCovered bool) bool {
 	// A column has moved if this many of its cells have. A passing person covers few columns of a train.
 	const minMovedCount = 3
 	isUnchanged := func(position int) bool {
@@ -76,7 +89,7 @@ func (m *backgroundModel) subtractObject(object *staticObject) bool {
 			}
 		}
 	}
-	if 5*movedColumnCount > 2*len(movedCounts) || 2*foregroundCount < len(object.cells) || m.hasMoved(object) {
+	if !isCovered && 5*movedColumnCount > 2*len(movedCounts) || 2*foregroundCount < len(object.cells) || m.hasMoved(object) {
 		return false
 	}
 	for position, index := range object.indexes {
@@ -101,7 +114,8 @@ func (a *Analyzer) isPartOfObject(found *component, maxPersonCellCount int) bool
 			return false
 		}
 		spans := object.computeSpans()
-		isLimb := object.isUpright(spans, maxPersonCellCount) && 3*len(found.cells) <= len(object.cells)
+		isLimb := object.isUpright(spans, maxPersonCellCount) && 3*len(found.cells) <= len(object.cells) &&
+			a.model.countVacatedCells(&object) > 0 // A rigid object has no limb.
 		return (isTrim || isLimb) && object.overlapsSpans(spans, bounds.Inset(-joinDistance))
 	})
 }

@@ -29,6 +29,8 @@ func TestObjectHidesNoWalker(t *testing.T) {
 			return p.X > 60 && p.Y > 90+p.X/4 && p.Y < 110+p.X/3
 		}, 1, 0},
 		"before a cabinet":  {isInside(image.Rect(120, 130, 220, 330)), 1, 0},
+		"out of a cabinet":  {isInside(image.Rect(120, 130, 220, 330)), 1, entryIndex},
+		"before a post":     {isInside(image.Rect(146, 150, 170, 230)), 1, 0},
 		"onto a newspaper":  {isInside(image.Rect(154, 176, 170, 186)), 1, 0},
 		"onto a bag":        {isInside(image.Rect(148, 160, 178, 204)), 1, 0},
 		"appears on litter": {isInside(image.Rect(154, 176, 170, 186)), 1, entryIndex},
@@ -55,7 +57,7 @@ func TestObjectHidesNoWalker(t *testing.T) {
 					}}
 				})
 				require.Len(t, entries, 2)
-				requireEntry(t, entries[1], entryIndex-1, mirrorX(162)) // Merged with the bag, the walker is in the zone earlier.
+				requireEntry(t, entries[1], entryIndex, mirrorX(162))
 			})
 		}
 	}
