@@ -86,7 +86,7 @@ func IsRecoveryPoint(codec media.Codec, nalUnit []byte) bool {
 		}
 		end := 2 + int(rest[1])
 		for index := 4; index < min(end, len(rest)); index++ {
-			if rest[index] == 3 && rest[index-1] == 0 && rest[index-2] == 0 { // The size omits emulation prevention bytes.
+			if isEmulationPrevention(rest, index) { // The size omits emulation prevention bytes.
 				end++
 			}
 		}

@@ -14,6 +14,7 @@ const maxReorderDepth = 16
 
 // Format is what a sequence parameter set declares.
 type Format struct {
+	ID            uint8
 	Width, Height int
 	// ReorderDepth is the largest number of frames that precede a frame in decode order and follow it
 	// in presentation order. It is zero when an H.264 stream does not declare it.
@@ -62,7 +63,7 @@ func ParseFormat(codec media.Codec, sps []byte) Format {
 		var parsed h265.SPS
 		_ = parsed.Unmarshal(sps)
 		format := Format{
-			Width: parsed.Width(), Height: parsed.Height(), ChromaFormat: uint8(parsed.ChromaFormatIdc),
+			ID: parsed.ID, Width: parsed.Width(), Height: parsed.Height(), ChromaFormat: uint8(parsed.ChromaFormatIdc),
 			ReorderDepth:       int(min(slices.Max(append(parsed.MaxNumReorderPics, 0)), maxReorderDepth)),
 			LumaBitDepthMinus8: uint8(parsed.BitDepthLumaMinus8), ChromaBitDepthMinus8: uint8(parsed.BitDepthChromaMinus8),
 		}
@@ -77,7 +78,7 @@ func ParseFormat(codec media.Codec, sps []byte) Format {
 	var parsed h264.SPS
 	_ = parsed.Unmarshal(sps)
 	format := Format{
-		Width: parsed.Width(), Height: parsed.Height(), ChromaFormat: uint8(parsed.ChromaFormatIdc),
+		ID: uint8(parsed.ID), Width: parsed.Width(), Height: parsed.Height(), ChromaFormat: uint8(parsed.ChromaFormatIdc),
 		LumaBitDepthMinus8: uint8(parsed.BitDepthLumaMinus8), ChromaBitDepthMinus8: uint8(parsed.BitDepthChromaMinus8),
 	}
 	vui := cmp.Or(parsed.VUI, &h264.SPS_VUI{})

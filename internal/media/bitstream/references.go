@@ -1,0 +1,214 @@
+package bitstream
+
+import (
+	"slices"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/bits"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
+
+	"github.com/faircam/faircam/internal/media"
+)
+
+// maxReferenceCount is the size of the largest decoded picture buffer.
+const maxReferenceCount = 16
+
+// ReferenceTracker finds missing reference pictures in slice headers: by frame_num in H.264 (section 7.4.3), and by
+// the reference picture set in H.265 (section 8.3.2). The zero value is ready.
+type ReferenceTracker struct {
+	h264SPS *h264.SPS
+	h265SPS *h265.SPS
+	h265PPS map[uint32]h265.PPS
+
+	isKnown bool
+	// counter is the frame_num of the last reference picture in H.264, and the last picture's order count in H.265.
+	counter uint32
+	// kept has the order counts of the H.265 pictures that the next one may refer to.
+	kept       []uint32
+	references []reference
+}
+
+// reference is an entry of a short-term reference picture set.
+type reference struct {
+	delta  int32
+	isUsed bool
+}
+
+// SetParameterSet takes a new SPS or PPS. Pictures are not checked while the SPS is malformed.
+func (t *ReferenceTracker) SetParameterSet(codec media.Codec, set []byte) {
+	switch kind := GetKind(codec, set[0]); {
+	case kind == KindSPS && codec == media.H264:
+		t.h264SPS, t.isKnown = &h264.SPS{}, false
+		if t.h264SPS.Unmarshal(set) != nil && t.h264SPS.VUI == nil {
+			t.h264SPS = nil
+		}
+	case kind == KindSPS:
+		t.h265SPS, t.isKnown = &h265.SPS{}, false
+		if t.h265SPS.Unmarshal(set) != nil && t.h265SPS.VUI == nil {
+			t.h265SPS = nil
+		}
+	case kind == KindPPS && codec == media.H265:
+		if t.h265PPS == nil {
+			t.h265PPS = map[uint32]h265.PPS{}
+		}
+		if parsed := (h265.PPS{}); parsed.Unmarshal(set) == nil {
+			t.h265PPS[parsed.ID] = parsed
+		}
+	}
+}
+
+// GetPeriod returns the number of pictures after which the counter repeats. A loss of a multiple of it does not show.
+func (t *ReferenceTracker) GetPeriod() uint32 { return 1 << t.getCounterBitCount() }
+
+func (t *ReferenceTracker) getCounterBitCount() int {
+	const maxExtraBitCount = 12
+	switch {
+	case t.h264SPS != nil:
+		return 4 + int(min(t.h264SPS.Log2MaxFrameNumMinus4, maxExtraBitCount))
+	case t.h265SPS != nil:
+		return 4 + int(min(t.h265SPS.Log2MaxPicOrderCntLsbMinus4, maxExtraBitCount))
+	default:
+		return 4 + maxExtraBitCount
+	}
+}
+
+// ObservePicture takes the first slice of each picture in decode order, and reports whether a reference picture is
+// missing since the previous call.
+func (t *ReferenceTracker) ObservePicture(slice []byte) (isMissing bool) {
+	var header headerReader
+	header.load(slice)
+	switch {
+	case t.h264SPS != nil:
+		isMissing = t.observeH264(&header)
+	case t.h265SPS != nil:
+		isMissing = t.observeH265(&header)
+	}
+	isMissing, t.isKnown = isMissing && t.isKnown && !header.isInvalid, !header.isInvalid
+	return isMissing
+}
+
+func (t *ReferenceTracker) observeH264(header *headerReader) (isMissing bool) {
+	isReference, isIDR := header.readBits(3) != 0, h264.NALUType(header.readBits(5)) == h264.NALUTypeIDR
+	for range 3 { // first_mb_in_slice, slice_type and pic_parameter_set_id
+		header.readGolomb()
+	}
+	if t.h264SPS.SeparateColourPlaneFlag {
+		header.readBits(2)
+	}
+	frameNumber := header.readBits(t.getCounterBitCount())
+	isField := !t.h264SPS.FrameMbsOnlyFlag && header.readBits(1) == 1
+	advance := (frameNumber - t.counter) % t.GetPeriod()
+	if t.counter = frameNumber; !isReference {
+		t.counter -= min(advance, 1)
+	}
+	return !isIDR && advance != 1 && (advance != 0 || !isField)
+}
+
+func (t *ReferenceTracker) observeH265(header *headerReader) (isMissing bool) {
+	unitType := h265.NALUType(header.readBits(7))
+	header.readBits(10) // the rest of the NAL unit header, and first_slice_segment_in_pic_flag
+	isRandomAccess := unitType >= h265.NALUType_BLA_W_LP
+	if isRandomAccess {
+		header.readBits(1)
+	}
+	pps, found := t.h265PPS[header.readGolomb()]
+	header.isInvalid = header.isInvalid || !found
+	header.readBits(int(pps.NumExtraSliceHeaderBits))
+	header.readGolomb() // slice_type
+	if pps.OutputFlagPresentFlag {
+		header.readBits(1)
+	}
+	if t.h265SPS.SeparateColourPlaneFlag {
+		header.readBits(2)
+	}
+	t.counter, t.references = 0, t.references[:0]
+	if unitType != h265.NALUType_IDR_W_RADL && unitType != h265.NALUType_IDR_N_LP {
+		t.counter = header.readBits(t.getCounterBitCount())
+		t.references = header.appendReferences(t.references, t.h265SPS.ShortTermRefPicSets)
+	}
+	getOrderCount := func(entry reference) uint32 { return (t.counter + uint32(entry.delta)) % t.GetPeriod() }
+	isMissing = !isRandomAccess && slices.ContainsFunc(t.references, func(entry reference) bool {
+		return entry.isUsed && !slices.Contains(t.kept, getOrderCount(entry))
+	})
+	t.kept = append(t.kept[:0], t.counter)
+	for _, entry := range t.references {
+		t.kept = append(t.kept, getOrderCount(entry))
+	}
+	return isMissing
+}
+
+// appendReferences reads a slice's short-term reference picture set (H.265 sections 7.3.6.1 and 7.3.7).
+func (r *headerReader) appendReferences(output []reference, sets []*h265.SPS_ShortTermRefPicSet) []reference {
+	if isInSPS := r.readBits(1) == 1; isInSPS {
+		bitCount := 0
+		for 1<<bitCount < len(sets) {
+			bitCount++
+		}
+		return r.appendSet(output, sets, int(r.readBits(bitCount)))
+	}
+	if isPredicted := len(sets) > 0 && r.readBits(1) == 1; isPredicted {
+		candidates := append(r.appendSet(output, sets, len(sets)-1-int(r.readGolomb())), reference{})
+		shift := (1 - 2*int32(r.readBits(1))) * int32(r.readGolomb()+1)
+		selected := candidates[:len(output)]
+		for _, entry := range candidates[len(output):] {
+			if isUsed := r.readBits(1) == 1; isUsed || r.readBits(1) == 1 {
+				selected = append(selected, reference{entry.delta + shift, isUsed})
+			}
+		}
+		return selected
+	}
+	counts := [2]uint32{r.readGolomb(), r.readGolomb()}
+	for index, sign := range [2]int32{-1, 1} {
+		var delta int32
+		for range min(counts[index], maxReferenceCount) {
+			delta += sign * int32(r.readGolomb()+1)
+			output = append(output, reference{delta, r.readBits(1) == 1})
+		}
+	}
+	return output
+}
+
+func (r *headerReader) appendSet(output []reference, sets []*h265.SPS_ShortTermRefPicSet, setIndex int) []reference {
+	if setIndex < 0 || setIndex >= len(sets) {
+		r.isInvalid = true
+		return output
+	}
+	for index, delta := range sets[setIndex].DeltaPocS0 {
+		output = append(output, reference{delta, sets[setIndex].UsedByCurrPicS0Flag[index]})
+	}
+	for index, delta := range sets[setIndex].DeltaPocS1 {
+		output = append(output, reference{delta, sets[setIndex].UsedByCurrPicS1Flag[index]})
+	}
+	return output
+}
+
+// headerReader reads the start of a NAL unit without allocating. Its results are meaningless once isInvalid is set.
+type headerReader struct {
+	data           [48]byte
+	size, position int
+	isInvalid      bool
+}
+
+func (r *headerReader) load(nalUnit []byte) {
+	for index, value := range nalUnit[:min(len(nalUnit), len(r.data))] {
+		if !isEmulationPrevention(nalUnit, index) {
+			r.data[r.size] = value
+			r.size++
+		}
+	}
+}
+
+func (r *headerReader) readBits(count int) uint32 {
+	if count == 0 {
+		return 0
+	}
+	value, err := bits.ReadBits(r.data[:r.size], &r.position, count)
+	r.isInvalid = r.isInvalid || err != nil
+	return uint32(value)
+}
+
+func (r *headerReader) readGolomb() uint32 {
+	value, err := bits.ReadGolombUnsigned(r.data[:r.size], &r.position)
+	r.isInvalid = r.isInvalid || err != nil
+	return value
+}
