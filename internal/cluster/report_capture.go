@@ -56,6 +56,8 @@ type SessionReport struct {
 	// IsRefused is true if the camera answered the latest attempt with an error or closed the connection, as one
 	// does that allows a single session. It is false after a timeout.
 	IsRefused bool `cbor:"6,keyasint,omitempty"`
+	// IsSilent is true while the camera accepts sessions and sends no video, as some do until their next keyframe.
+	IsSilent bool `cbor:"7,keyasint,omitempty"`
 }
 
 // CameraState summarizes whether a camera is being recorded.

@@ -49,3 +49,14 @@ func TestHungSpoolLowersTheCreditOfCameras(t *testing.T) {
 	}
 	require.EqualValues(t, cameraCount*(contractRateFactor+1)*segmentSize, budget.getUsedBytes())
 }
+
+func TestFormerOwnerSpoolsVideoAboveTheBudgetAtOnce(t *testing.T) {
+	var budget memoryBudget
+	b := newBacklog(testCameraID, newSpool(vfs.NewMemory(), "spool", 1<<40, nil, nil), &budget)
+	for index := range 4 {
+		held := &heldSegment{Header: segment.Header{Size: baseMemoryBudget / 2}, body: bufferpool.Get(1)}
+		b.push(held)
+		b.setState(stateOffered, hasState(statePending))
+		require.Equal(t, index >= 2, held.isSpooling)
+	}
+}

@@ -49,6 +49,9 @@ type heldSegment struct {
 	next join.Frame
 	// isRing is set for a standby's video, and isOverRate for video above the camera's rate contract.
 	isRing, isOverRate bool
+	// sourceStart is the latest admission, removal or change of URL that the node knew of, or zero if that is unknown.
+	// A spool file stores it as its Watermark.
+	sourceStart clock.Time
 	// clockStepCount is the number of this process's clock steps that the times include.
 	clockStepCount int
 	// isUnsynchronized means that the times in the body are from a clock that had not reached control. All other

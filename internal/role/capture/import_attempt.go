@@ -22,6 +22,7 @@ const importFloorMargin = time.Second
 
 var (
 	errLogBehind      = errors.New("the camera's log has not continued past the video yet")
+	errRunShortened   = errors.New("the end of the run is from after a removal or a change of main_url")
 	errProofPending   = errors.New("the video that can prove the join has not arrived yet")
 	errNextGapPending = fmt.Errorf("another import may fill the next gap: %w", errProofPending)
 )
@@ -102,6 +103,10 @@ func (a *importAttempt) planFill(ctx context.Context) (_ *gapFill, err error) {
 	window := clock.Interval{Start: span.Start.Add(-maxJoinDistance), End: span.End.Add(maxJoinDistance)}
 	if a.listing, err = a.sender.FetchGaps(ctx, a.backlog.camera, window, span.End.Add(importFloorMargin)); err != nil {
 		return nil, err
+	}
+	if a.backlog.discardFormerSource(&a.listing.Camera) {
+		a.hasProgress = true
+		return nil, errRunShortened
 	}
 	if err := a.findPassedTime(ctx, span); err != nil {
 		return nil, err

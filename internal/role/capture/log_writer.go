@@ -100,6 +100,9 @@ func (w *logWriter) writeSegment(ctx context.Context, held *heldSegment) error {
 	if err := w.writer.WaitForCredit(ctx); err != nil {
 		return err
 	}
+	if camera := w.camera.Load(); held.sourceStart < getSourceStart(camera) && w.backlog.discardFormerSource(camera) {
+		return nil
+	}
 	if w.last != nil && held.continues(w.last) {
 		return w.appendPart(ctx, held, 0, true)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/media/mp4mux"
 	"github.com/faircam/faircam/internal/role/capture/mediaclock"
 	"github.com/faircam/faircam/internal/role/capture/rtsp"
 )
@@ -24,13 +25,14 @@ type mainStream struct {
 	session      *rtspSession
 	refusedSince clock.Time
 	repeats      repeatFilter
+	liveStart    mp4mux.StartFilter
 }
 
 func (p *pipeline) runMainStream(ctx context.Context, source streamSource) {
 	options := p.buildClientOptions(source)
 	// Only the frame that ends a segment affects the recording lag.
 	options.BatchReads, options.GetUrgentTime = true, p.segmenter.predictSegmentEnd
-	options.CameraClock, options.IsWatched, options.StepsAtKeyframes = &p.cameraClock, p.mainFeed.HasViewers, true
+	options.CameraClock, options.IsWatched, options.IsRecording = &p.cameraClock, p.mainFeed.HasViewers, true
 	m := &mainStream{pipeline: p, client: rtsp.NewClient(options)}
 	defer m.client.Close()
 	p.mainClient.Store(m.client)
@@ -116,7 +118,10 @@ func (m *mainStream) runSession(ctx context.Context) error {
 			m.isRefused.Store(false)
 			m.sessionClock, m.session = sessionClock, &rtspSession{}
 		}
-		if m.repeats.acceptFrame(frame, m.env.Clock.Now()) {
+		if lossBefore != "" {
+			m.liveStart = mp4mux.StartFilter{}
+		}
+		if !m.liveStart.RejectFrame(frame) && m.repeats.acceptFrame(frame, m.env.Clock.Now()) {
 			m.mainFeed.Offer(frame)
 		}
 		received := newReceivedFrame(frame, m.sessionClock, m.session)
@@ -128,12 +133,16 @@ func (m *mainStream) runSession(ctx context.Context) error {
 // newReceivedFrame takes the last frame to which sessionClock has assigned a time.
 func newReceivedFrame(frame media.Frame, sessionClock *mediaclock.Session, session *rtspSession) receivedFrame {
 	session.lowerBoundGain.Store(int64(sessionClock.GetLowerBoundGain()))
-	return receivedFrame{Frame: frame, timeError: sessionClock.GetTimeError(), session: session}
+	return receivedFrame{
+		Frame: frame, timeError: sessionClock.GetTimeError(), usualInterval: sessionClock.GetFrameInterval(),
+		session: session,
+	}
 }
 
 func (p *pipeline) receiveFrame(ctx context.Context, frame receivedFrame, lossBefore cluster.GapCause) error {
 	now := p.env.Clock.Now()
 	p.lastArrival.store(now)
+	p.frameInterval.Store(int64(frame.usualInterval))
 	if p.contract.shouldDropFrame(frame.Frame, p.isDiskSpaceShort.Load()) {
 		if p.streamingSince.load() != 0 {
 			measuredMbps, _ := p.contract.getState()
@@ -254,8 +263,12 @@ func (p *pipeline) hasLostTrial() bool {
 	move, hasMoved := p.getLostMove()
 	// A dead owner's standby takes over however late it is, so that move compares no sessions.
 	isPromotion := move.Reason == cluster.MoveOwnerDead && p.camera.Load().Spec.Priority == cluster.PriorityCritical
+	// The winner's first keyframe was the first that it could get after this node had lost the camera.
+	_, gopDuration := p.segmenter.getTiming()
+	wasCutOff := p.lastArrival.load() < p.lateSince.load() && move.Time.Sub(p.lateUntil.load()) < redialInterval &&
+		move.FirstKeyframe.Sub(p.lateSince.load()) <= gopDuration+silenceThreshold
 	return hasMoved && !move.Reason.IsPlanned() && !isPromotion && move.FirstKeyframe != 0 && !p.isAssigned() &&
-		(p.lateUntil.load().Sub(move.Time) > redialInterval || p.isStorageLate.Load())
+		(p.lateUntil.load().Sub(move.Time) > redialInterval || p.isStorageLate.Load() || wasCutOff)
 }
 
 // getSuccessorStart returns a time from which the winner of the last trial received the camera too. A standby's
@@ -297,7 +310,7 @@ func (p *pipeline) reviseLateGaps(now clock.Time) {
 		p.gaps.reviseConnectivityGaps(interval, p.publisher, func(gap *cluster.Gap) {
 			gap.Cause, gap.Message = slow.Cause, slow.Message
 		})
-	case lateUntil < move.Time:
+	case lateUntil < move.Time && p.lastArrival.load() > p.lateSince.load():
 		p.gaps.reviseConnectivityGaps(interval, p.publisher, func(gap *cluster.Gap) { gap.IsConfirmed = true })
 	}
 }

@@ -61,16 +61,16 @@ func (b *backlog) waitForCredit(ctx context.Context) error {
 // spool. The mutex must be held.
 func (b *backlog) shouldSpool(added *heldSegment) bool {
 	index, _ := b.findSerial(added.serial)
-	pendingCount, isWriting := 0, false
+	pendingCount, isStoring := 0, false
 	for _, held := range b.segments[:index] {
-		isWriting = isWriting || held.state == stateWriting
+		isStoring = isStoring || held.state == stateWriting || held.state == stateOffered
 		if held.state == statePending {
 			pendingCount++
 		}
 	}
 	hasLongQueue := pendingCount >= maxMemorySegments || pendingCount > 0 && b.creditBytes.Load() > b.creditLimit.Load()/2
 	return !added.isOverRate && (added.isEncoded && hasLongQueue ||
-		(pendingCount > 0 || isWriting) && !added.isRing && b.budget.isExceeded())
+		(pendingCount > 0 || isStoring) && !added.isRing && b.budget.isExceeded())
 }
 
 // spoolSegments schedules the waiting segments in memory for which accept is true for the spool.
@@ -113,7 +113,7 @@ func (b *backlog) moveToSpool(held *heldSegment) {
 	plaintext := segment.Segment{Header: shiftHeader(held.Header, -held.timeShift), Body: body.Retain()}
 	b.mutex.Unlock()
 
-	plaintext.Sequence = encodePreviousChecksum(held.previousChecksum)
+	plaintext.Sequence, plaintext.Watermark = encodePreviousChecksum(held.previousChecksum), uint64(held.sourceStart)
 	if held.isUnsynchronized {
 		plaintext.Sequence |= unsynchronizedFlag
 	}

@@ -55,8 +55,9 @@ type pipeline struct {
 	mainClient        atomic.Pointer[rtsp.Client]
 	lane              atomic.Pointer[analysis.Lane] // nil without a substream
 	substreamError    atomic.Pointer[error]
-	isRefused         atomic.Bool // see cluster.SessionReport
-	lastArrival       atomicTime  // of a main-stream frame
+	isRefused         atomic.Bool  // see cluster.SessionReport
+	lastArrival       atomicTime   // of a main-stream frame
+	frameInterval     atomic.Int64 // its usual distance from the next, in nanoseconds
 	// streamingSince is the capture time of the keyframe from which the video is contiguous, or zero during a gap.
 	streamingSince   atomicTime
 	lastBackpressure atomicTime
@@ -177,6 +178,7 @@ func (p *pipeline) submitSegment(held *heldSegment) {
 	held.isOverRate, held.finishedAt = !p.contract.chargeSegment(held.Header), p.env.Clock.Now()
 	held.isRing = p.isAssigned() && p.takeoverStart.load() == 0
 	held.isUnsynchronized = !p.wasSynchronizedAtStart && !p.hasClusterTimes() && held.clockStepCount == 0
+	held.sourceStart = getSourceStart(p.camera.Load())
 	p.backlog.push(held)
 	p.encoder.submitSegment(held.Header, p.camera.Load().Spec.BitrateMbps*1e6/8, func() time.Duration {
 		defer p.backlog.markEncoded(held)

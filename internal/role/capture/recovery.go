@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/role/capture/join"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
@@ -42,7 +43,7 @@ func appendRecovered(runs [][]*heldSegment, file spoolFile) [][]*heldSegment {
 		Header: file.header, previousChecksum: decodePreviousChecksum(file.header.Sequence), finishedAt: file.header.End,
 		state: stateOffered, isEncoded: true, file: file, isUnsynchronized: file.header.Sequence&unsynchronizedFlag != 0,
 	}
-	held.Sequence, held.Encrypted = 0, false
+	held.Sequence, held.Watermark, held.Encrypted, held.sourceStart = 0, 0, false, clock.Time(file.header.Watermark)
 	for index, run := range slices.Backward(runs) {
 		// A file without a time error is from a version that stored no checksum, and had one session at a time.
 		if last := run[len(run)-1]; last.End == held.Start &&

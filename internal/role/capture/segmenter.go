@@ -24,9 +24,9 @@ const (
 // receivedFrame is a frame of the main stream.
 type receivedFrame struct {
 	media.Frame
-	timeError   time.Duration
-	session     *rtspSession
-	isAfterLoss bool
+	timeError, usualInterval time.Duration
+	session                  *rtspSession
+	isAfterLoss              bool
 	// clockStepCount is the number of the clock's steps that Time includes. It changes only after a loss.
 	clockStepCount int
 }

@@ -32,6 +32,8 @@ func (p *pipeline) getSessionReport(now clock.Time) cluster.SessionReport {
 		IsConnected: p.getProgress().IsConnected,
 	}
 	session.IsRefused = p.isRefused.Load() && !session.IsConnected
+	session.IsSilent = p.gaps.getState().Cause == cluster.CauseCameraStalled ||
+		session.IsConnected && !p.getProgress().HasFrames()
 	if !p.isAssigned() {
 		session.StorageWait = max(session.StorageWait, p.backlog.getImportWait(now))
 	}

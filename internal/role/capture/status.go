@@ -10,6 +10,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/captureapi"
 	"github.com/faircam/faircam/internal/role/capture/mediaclock"
+	"github.com/faircam/faircam/internal/role/capture/rtsp"
 )
 
 const (
@@ -140,7 +141,7 @@ func (p *pipeline) describeOpenGap(now clock.Time) gapState {
 	gap, videoEnd := p.gaps.getState(), p.segmenter.getReceivedUntil()
 	silence := now.Sub(max(p.lastArrival.load(), p.lastBackpressure.load()))
 	writer := p.writer.Load()
-	isStalled := silence >= stallThreshold || writer != nil && p.isLogStalled(now) &&
+	isStalled := silence >= p.getStallTimeout() || writer != nil && p.isLogStalled(now) &&
 		writer.GetStatus().UnacknowledgedCount == 0
 	if gap.Cause != "" || videoEnd == 0 || !isStalled || !p.backlog.hasCredit() ||
 		p.pauses.hasPausedSince(now.Add(-stallThreshold), now) {
@@ -152,12 +153,17 @@ func (p *pipeline) describeOpenGap(now clock.Time) gapState {
 	}
 }
 
-// isLogStalled reports whether the session had nothing to append to the log for stallThreshold. Its
+// getStallTimeout extends stallThreshold for a camera with a low frame rate.
+func (p *pipeline) getStallTimeout() time.Duration {
+	return max(stallThreshold, rtsp.ComputeSilenceTimeout(time.Duration(p.frameInterval.Load())))
+}
+
+// isLogStalled reports whether the session had nothing to append to the log for getStallTimeout. Its
 // frames are older than a predecessor's, or a stall has only just ended.
 func (p *pipeline) isLogStalled(now clock.Time) bool {
 	logEnd := p.acknowledgedUntil.load()
 	return p.streamingSince.load() < logEnd.Add(overdueMargin) &&
-		now.Sub(max(logEnd, p.lastAcknowledgement.load())) >= stallThreshold && p.getStorageWait(now) == 0
+		now.Sub(max(logEnd, p.lastAcknowledgement.load())) >= p.getStallTimeout() && p.getStorageWait(now) == 0
 }
 
 func (p *pipeline) getStatus(now clock.Time, includeStages bool) cluster.CameraStatus {

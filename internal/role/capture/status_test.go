@@ -2,6 +2,7 @@ package capture
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -51,5 +52,24 @@ func TestLimitOfAProvisionalSealIsNotReportedAsAcknowledged(t *testing.T) {
 		require.True(t, status.IsProvisional)
 		time.Sleep(6 * time.Second)
 		require.False(t, nodes[1].getTestStatus().IsProvisional)
+	})
+}
+
+func TestCameraWithAFrameEveryFiveSecondsIsNotOffline(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, owner := startRecording(t)
+		synctest.Wait()
+		owner.stopSession()
+		running, session := owner.getPipeline(testCameraID), &rtspSession{}
+		for range 4 {
+			frame := c.model.buildFrame(frameIdentity{Index: uint32(c.getFrameIndex())}, 0)
+			frame.Time = c.clock.Now()
+			received := receivedFrame{Frame: frame, session: session, usualInterval: 5 * time.Second}
+			require.NoError(t, running.receiveFrame(t.Context(), received, ""))
+			time.Sleep(received.usualInterval)
+			require.Empty(t, owner.getTestStatus().Cause)
+		}
+		time.Sleep(11 * time.Second)
+		require.Equal(t, cluster.CauseCameraStalled, owner.getTestStatus().Cause)
 	})
 }

@@ -17,6 +17,8 @@ const (
 	// The marker bit is trusted after this many consecutive frames had it on their last packet only.
 	initialMarkerProbation = 3
 	repeatMarkerProbation  = 4096
+	// maxSliceDelay is how many ticks after its first slice a camera may stamp a picture's last one.
+	maxSliceDelay = videoClockRate/60 - 1
 	// firstSliceFlag is first_mb_in_slice = 0 in H.264 and first_slice_segment_in_pic_flag in H.265.
 	firstSliceFlag = 0x80
 )
@@ -39,10 +41,13 @@ type assembler struct {
 	lowLatency bool
 	handleUnit func(*accessUnit)
 
-	unit          accessUnit
-	buffer        *bufferpool.Buffer
-	arrival       clock.Time // of the current packet
-	hasSlice      bool
+	unit      accessUnit
+	buffer    *bufferpool.Buffer
+	arrival   clock.Time // of the current packet
+	timestamp uint32     // of the current packet
+	hasSlice  bool
+	// isEndPending means that the timestamp has advanced a little. Only another slice of its picture continues the unit.
+	isEndPending  bool
 	inFragment    bool
 	fragmentStart int // offset of the length of the fragmented NAL unit
 	largestSize   int
@@ -55,13 +60,14 @@ type assembler struct {
 
 // beginPacket ends the current unit if the next packet cannot belong to it.
 func (a *assembler) beginPacket(timestamp uint32, arrival clock.Time, discontinuous, skipped bool) {
-	a.arrival = arrival
+	a.arrival, a.timestamp = arrival, timestamp
 	advance := int32(timestamp - a.unit.timestamp)
 	wasComplete := a.marked || a.endedAtMarker
 	if discontinuous && !a.marked && len(a.unit.data) > 0 && (skipped || advance == 0) {
 		a.markCorrupt()
 	}
-	if advance != 0 && (a.hasSlice || a.unit.corrupt) {
+	a.isEndPending = a.hasSlice && !discontinuous && advance > 0 && advance <= maxSliceDelay
+	if advance != 0 && (a.hasSlice || a.unit.corrupt) && !a.isEndPending {
 		a.finishUnit()
 	}
 	if skipped && wasComplete && advance > 0 && advance-a.lastAdvance <= a.lastAdvance/2 {
@@ -93,6 +99,7 @@ func (a *assembler) flushMarked() {
 // addFragment appends part of a NAL unit, and reports whether flags fit the preceding fragments.
 func (a *assembler) addFragment(flags byte, header, body []byte) bool {
 	if flags&fragmentStartFlag != 0 {
+		header, body = a.skipFragmentedStartCode(header, body)
 		a.beginNALUnit(header, body)
 	} else if !a.inFragment {
 		return false
@@ -100,6 +107,17 @@ func (a *assembler) addFragment(flags byte, header, body []byte) bool {
 	a.appendBytes(body)
 	a.inFragment = flags&fragmentEndFlag == 0
 	return a.inFragment || a.unit.corrupt || a.endNALUnit()
+}
+
+// skipFragmentedStartCode handles a camera that fragments a start code as if it began with a NAL unit header. No valid
+// unit has such a beginning.
+func (a *assembler) skipFragmentedStartCode(header, body []byte) (trueHeader, trueBody []byte) {
+	if header[0] == 0 {
+		if rest, found := bytes.CutPrefix(bytes.TrimLeft(body, "\x00"), []byte{1}); found && len(rest) >= len(header) {
+			return rest[:len(header)], rest[len(header):]
+		}
+	}
+	return header, body
 }
 
 func (a *assembler) addNALUnit(nalUnit []byte) bool {
@@ -110,8 +128,14 @@ func (a *assembler) addNALUnit(nalUnit []byte) bool {
 
 // addByteStream handles cameras that send NAL units with the Annex B start codes still between them.
 func (a *assembler) addByteStream(data []byte) bool {
-	for nalUnit := range splitByteStream(data) {
-		if !a.addNALUnit(nalUnit) {
+	for len(data) > 0 {
+		if rest, isStart := bitstream.CutStartCode(data); isStart {
+			data = rest
+			continue
+		}
+		var nalUnit []byte
+		nalUnit, data = bitstream.CutNALUnit(a.codec, data)
+		if nalUnit = bytes.TrimRight(nalUnit, "\x00"); len(nalUnit) > 0 && !a.addNALUnit(nalUnit) {
 			return false
 		}
 	}
@@ -119,13 +143,11 @@ func (a *assembler) addByteStream(data []byte) bool {
 }
 
 func (a *assembler) endNALUnit() bool {
-	nalUnit := a.unit.data[a.fragmentStart+nalLengthSize:]
-	if isUnitPrefix(bitstream.GetKind(a.codec, nalUnit[0])) && bytes.Contains(nalUnit, startCode) {
-		a.unit.data = a.unit.data[:a.fragmentStart]
-		return a.addByteStream(bytes.Clone(nalUnit))
-	}
+	start := a.fragmentStart + nalLengthSize
+	nalUnit, rest := bitstream.CutNALUnit(a.codec, a.unit.data[start:])
 	binary.BigEndian.PutUint32(a.unit.data[a.fragmentStart:], uint32(len(nalUnit)))
-	return true
+	a.unit.data = a.unit.data[:start+len(nalUnit)]
+	return len(nalUnit) > 0 && a.addByteStream(bytes.Clone(rest))
 }
 
 // isUnitPrefix reports whether a NAL unit of this kind always precedes the slices of its access unit.
@@ -139,7 +161,8 @@ func (a *assembler) beginNALUnit(header, body []byte) {
 	}
 	kind := bitstream.GetKind(a.codec, header[0])
 	startsPicture := kind.IsSlice() && len(body) > 0 && body[0]&firstSliceFlag != 0
-	if a.hasSlice && (startsPicture || isUnitPrefix(kind)) {
+	precedesSlices := kind == bitstream.KindSEI || kind == bitstream.KindPPS
+	if a.hasSlice && (startsPicture || isUnitPrefix(kind) || a.isEndPending && precedesSlices) {
 		a.finishUnit()
 	}
 	if kind.IsSlice() {
@@ -199,8 +222,8 @@ func (a *assembler) finishUnit() {
 	if cap(a.unit.data) > retainedFrameCapacity {
 		a.releaseBuffer()
 	}
-	a.unit = accessUnit{data: a.unit.data[:0], timestamp: a.unit.timestamp, arrival: a.arrival}
-	a.hasSlice, a.inFragment, a.marked = false, false, false
+	a.unit = accessUnit{data: a.unit.data[:0], timestamp: a.timestamp, arrival: a.arrival}
+	a.hasSlice, a.inFragment, a.marked, a.isEndPending = false, false, false, false
 }
 
 func (a *assembler) releaseBuffer() {

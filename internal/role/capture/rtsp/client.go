@@ -32,9 +32,10 @@ type Options struct {
 	TLSFingerprint string
 	// Clock gives capture times. The default is the machine's clock.
 	Clock *clock.Clock
-	// StepsAtKeyframes defers a step of Clock to the next keyframe, which gets cluster.CauseDiscontinuity as its
-	// lossBefore. A recording can then have a gap at the step without losing a frame.
-	StepsAtKeyframes bool
+	// IsRecording defers a step of Clock to the next keyframe, which gets cluster.CauseDiscontinuity as its lossBefore,
+	// so that the gap lacks no frame. It also delivers the leading frames of every open GOP, since a join can put their
+	// references before them. mp4mux.StartFilter removes them after a gap.
+	IsRecording bool
 	// OnDiscard, unless nil, is called for each frame that is damaged or lacks its references, and so is not delivered.
 	OnDiscard func()
 	// CameraClock, unless nil, is shared with the camera's other stream.
@@ -156,6 +157,8 @@ func (s *Session) Close() {
 func (c *Client) createReceiver(negotiated *negotiation) *receiver {
 	created := newReceiver(negotiated, c.options, &c.mapper)
 	created.forcesGetParameter, created.tracker = c.forcesGetParameter, &c.tracker
+	created.pipeline.parameters.refresh.hadKeyframes = c.active != nil &&
+		c.active.parameters.refresh.hasPeriodicKeyframes()
 	if c.hasFrames {
 		created.pipeline.lossBefore = c.lastCause
 	}

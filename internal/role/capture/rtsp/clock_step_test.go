@@ -25,7 +25,7 @@ func TestFrameTimesFollowEveryClockCorrection(t *testing.T) {
 		"small_forward": {900 * time.Millisecond, true, 0}, "small_backward": {-900 * time.Millisecond, true, 0},
 	}, func(t *testing.T, test testCase) {
 		_, options := startCamera(t, simulator.StreamConfig{}, simulator.Behavior{})
-		options.Clock, options.StepsAtKeyframes, options.BatchReads = clock.New(), test.stepsAtKeyframes, true
+		options.Clock, options.IsRecording, options.BatchReads = clock.New(), test.stepsAtKeyframes, true
 		time.AfterFunc(4*time.Second, func() { options.Clock.Adjust(test.correction, 0) })
 		verifier, start, gapCount := simulator.NewVerifier(testSeed), time.Now(), 0
 		var lastSequence uint64

@@ -84,6 +84,9 @@ func (c *connection) answerRequest(request *cameraRequest) error {
 // RTP or RTCP, since their first byte occurs in video too.
 func (c *connection) parseNextMessage() (parsed message, size int, err error) {
 	data := c.unread
+	if !moveEmbeddedPacketFirst(data) {
+		return message{}, 0, nil
+	}
 	if c.unknownByteCount > 0 && len(data) > interleavedHeaderSize && data[0] == interleavedMagic &&
 		(data[1] > maxChannel || data[interleavedHeaderSize]>>6 != rtpVersion) {
 		parsed, size = message{isUnknown: true}, 1

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"net/textproto"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -59,6 +60,30 @@ func parseMessage(data []byte) (parsed message, size int, err error) {
 	default:
 		return parseTextMessage(data)
 	}
+}
+
+// moveEmbeddedPacketFirst handles a camera that writes a packet in the middle of a text message. It reorders data in
+// place, and returns false while that packet is incomplete.
+func moveEmbeddedPacketFirst(data []byte) bool {
+	if len(data) == 0 || data[0] == interleavedMagic {
+		return true
+	}
+	if isStart, isCertain := matchTextStart(data); !isStart || !isCertain {
+		return true
+	}
+	for start := range min(len(data)-interleavedHeaderSize, maxHeaderSize) {
+		// Text has no control character below the tab.
+		if data[start] != interleavedMagic || data[start+1] >= '\t' || data[start+interleavedHeaderSize]>>6 != rtpVersion {
+			continue
+		}
+		if _, textSize, _ := parseTextMessage(data[:start]); textSize > 0 {
+			break
+		}
+		_, size, _ := parseMessage(data[start:])
+		copy(data, slices.Concat(data[start:start+size], data[:start]))
+		return size > 0
+	}
+	return true
 }
 
 // parseTextMessage accepts bare line feeds, any letter case and lines that are not header fields.

@@ -3,11 +3,8 @@ package rtsp
 import (
 	"bytes"
 	"cmp"
-	"maps"
 	"slices"
-	"time"
 
-	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/media/bitstream"
 )
@@ -17,114 +14,155 @@ const (
 	maxParameterSetSize = 4 << 10
 	// undeclaredReorderDepth covers a B-pyramid in an H.264 stream whose SPS gives no depth.
 	undeclaredReorderDepth = 2
-	// unmarkedRefreshInterval is the distance of the keyframes that are assumed in a stream that marks none.
-	unmarkedRefreshInterval = 4 * time.Second
 )
 
-// parameterTracker follows a stream's parameter sets. Those in the stream replace those in the SDP.
+// parameterSet is the latest VPS, SPS or PPS with one identifier.
+type parameterSet struct {
+	kind       bitstream.Kind
+	id         uint8
+	data       []byte
+	isInStream bool // rather than only in the SDP
+	isInFrame  bool // the one that inspectFrame is reading
+}
+
+// parameterTracker follows a stream's parameter sets. Each replaces the one with its kind and identifier.
 type parameterTracker struct {
-	latest  media.Parameters
-	ppsByID map[uint8][]byte
-	// ppsInStream is true once ppsByID holds sets from the stream rather than from the SDP.
-	ppsInStream bool
+	codec media.Codec
+	sets  []parameterSet // ordered by kind and identifier
 	// current holds the sets in force at the latest keyframe. It is nil until all of them are known.
 	current      *media.Parameters
 	reorderDepth int
-	// refreshedAt is the arrival of the latest frame that resets the decoder, and keyframeAt that of any keyframe or else
-	// of the first frame.
-	refreshedAt, keyframeAt clock.Time
+	refresh      refreshDetector
+	discards     discardDetector
 }
 
 func newParameterTracker(video track) parameterTracker {
-	tracker := parameterTracker{latest: media.Parameters{Codec: video.codec}, ppsByID: map[uint8][]byte{}}
+	tracker := parameterTracker{codec: video.codec}
 	for _, set := range video.parameterSets {
-		tracker.storeSet(bitstream.GetKind(video.codec, set[0]), set)
+		tracker.storeSet(bitstream.GetKind(video.codec, set[0]), set, false)
 	}
 	return tracker
 }
 
 // inspectFrame learns a frame's parameter sets. It returns the frame's data, which is a copy if it needed
-// a repair, and whether decoding can start there.
-func (t *parameterTracker) inspectFrame(data []byte, arrival clock.Time) (_ []byte, keyframe bool) {
-	codec := t.latest.Codec
-	var hasSPS, hasPPS, hasRecoveryPoint bool
-	for nalUnit := range media.NALUnits(data) {
-		switch kind := bitstream.GetKind(codec, nalUnit[0]); kind {
+// a repair, its first slice, and whether decoding can start there.
+func (t *parameterTracker) inspectFrame(unit *accessUnit, isAfterLoss bool) (data, firstSlice []byte, keyframe bool) {
+	for index := range t.sets {
+		t.sets[index].isInFrame = false
+	}
+	var hasSPS, hasRecoveryPoint bool
+	for nalUnit := range media.NALUnits(unit.data) {
+		kind := bitstream.GetKind(t.codec, nalUnit[0])
+		if kind.IsSlice() && firstSlice == nil {
+			firstSlice = nalUnit
+		}
+		switch kind {
 		case bitstream.KindVPS, bitstream.KindSPS, bitstream.KindPPS:
-			if kind == bitstream.KindPPS && !t.ppsInStream {
-				clear(t.ppsByID)
-				t.ppsInStream = true
-			}
-			t.storeSet(kind, nalUnit)
-			hasSPS, hasPPS = hasSPS || kind == bitstream.KindSPS, hasPPS || kind == bitstream.KindPPS
+			t.storeSet(kind, nalUnit, true)
+			hasSPS = hasSPS || kind == bitstream.KindSPS
 		case bitstream.KindSEI:
-			hasRecoveryPoint = hasRecoveryPoint || bitstream.IsRecoveryPoint(codec, nalUnit)
+			hasRecoveryPoint = hasRecoveryPoint || bitstream.IsRecoveryPoint(t.codec, nalUnit)
 		case bitstream.KindRefreshSlice, bitstream.KindOpenGOPSlice:
-			keyframe, t.refreshedAt = true, arrival
+			keyframe = true
 		case bitstream.KindSlice:
-			if codec == media.H264 { // Some encoders send no IDR frame after their first.
+			keyframe = hasRecoveryPoint
+			if t.codec == media.H264 { // Some encoders send no IDR frame after their first.
 				sliceType := bitstream.GetH264SliceType(nalUnit)
-				keyframe = hasRecoveryPoint || hasSPS && sliceType == bitstream.SliceI
+				keyframe = keyframe || hasSPS && sliceType == bitstream.SliceI
 				if sliceType == bitstream.SliceB && t.reorderDepth == 0 {
 					t.reorderDepth = undeclaredReorderDepth
 				}
-			} else { // With intra refresh, x265 marks each cycle only by repeating the parameter sets.
-				keyframe = hasRecoveryPoint || hasSPS && arrival.Sub(t.refreshedAt) > maxSuspension
 			}
 		}
 	}
-	// A stream that marks nothing for longer than any supported GOP can only be using intra refresh.
-	t.keyframeAt = cmp.Or(t.keyframeAt, arrival)
-	if arrival.Sub(t.keyframeAt) > maxSuspension && !keyframe {
-		keyframe, arrival = true, arrival.Add(unmarkedRefreshInterval-maxSuspension)
+	if !t.refresh.observeFrame(unit.arrival, keyframe, hasSPS && t.codec == media.H265, isAfterLoss) || !t.activateSets() {
+		return unit.data, firstSlice, false
 	}
-	if !keyframe || !t.activateSets() {
-		return data, false
+	if slices.ContainsFunc(t.sets, t.needsInsertion) {
+		return t.insertSets(unit.data), firstSlice, true
 	}
-	t.keyframeAt = arrival
-	if !hasPPS && len(t.ppsByID) > 1 {
-		data = t.insertAllSets(data)
-	}
-	return data, true
+	return unit.data, firstSlice, true
 }
 
-func (t *parameterTracker) storeSet(kind bitstream.Kind, set []byte) {
+func (t *parameterTracker) storeSet(kind bitstream.Kind, data []byte, isInStream bool) {
+	index := slices.IndexFunc(t.sets, func(set parameterSet) bool { return bytes.Equal(set.data, data) })
+	if index < 0 {
+		added, isValid := t.parseSet(kind, data)
+		if !isValid {
+			return
+		}
+		var found bool
+		index, found = slices.BinarySearchFunc(t.sets, added, func(a, b parameterSet) int {
+			return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.id, b.id))
+		})
+		if !found {
+			t.sets = slices.Insert(t.sets, index, added)
+		}
+		t.sets[index] = added
+		t.discards.references.SetParameterSet(t.codec, data)
+	}
+	t.sets[index].isInStream, t.sets[index].isInFrame = isInStream, isInStream
+}
+
+func (t *parameterTracker) parseSet(kind bitstream.Kind, data []byte) (set parameterSet, isValid bool) {
 	switch {
-	case len(set) > maxParameterSetSize:
-	case kind == bitstream.KindVPS && !bytes.Equal(set, t.latest.VPS):
-		t.latest.VPS = bytes.Clone(set)
-	case kind == bitstream.KindSPS && len(set) >= minSPSSize && !bytes.Equal(set, t.latest.SPS):
-		t.latest.SPS = bytes.Clone(set)
-		t.reorderDepth = bitstream.ParseFormat(t.latest.Codec, set).ReorderDepth
+	case len(data) > maxParameterSetSize:
+		return set, false
+	case kind == bitstream.KindVPS && len(data) > 2:
+		set.id, isValid = data[2]>>4, true
+	case kind == bitstream.KindSPS && len(data) >= minSPSSize:
+		format := bitstream.ParseFormat(t.codec, data)
+		set.id, t.reorderDepth, isValid = format.ID, format.ReorderDepth, true
 	case kind == bitstream.KindPPS:
-		if id, valid := bitstream.GetPPSID(t.latest.Codec, set); valid && !bytes.Equal(set, t.ppsByID[id]) {
-			t.ppsByID[id] = bytes.Clone(set)
-			t.latest.PPS = t.ppsByID[slices.Min(slices.Collect(maps.Keys(t.ppsByID)))]
+		set.id, isValid = bitstream.GetPPSID(t.codec, data)
+	}
+	set.kind, set.data = kind, bytes.Clone(data)
+	return set, isValid
+}
+
+// getMainSet returns the set of a kind that media.Parameters holds, or nil. The SDP's sets can be outdated.
+func (t *parameterTracker) getMainSet(kind bitstream.Kind) (data []byte) {
+	for _, set := range t.sets {
+		if set.kind == kind && set.isInStream {
+			return set.data
+		} else if set.kind == kind && data == nil {
+			data = set.data
 		}
 	}
+	return data
 }
 
 // activateSets makes the latest sets current, and reports whether they are complete.
 func (t *parameterTracker) activateSets() bool {
-	if t.latest.SPS == nil || t.latest.PPS == nil || t.latest.Codec == media.H265 && t.latest.VPS == nil {
+	latest := media.Parameters{
+		Codec: t.codec, VPS: t.getMainSet(bitstream.KindVPS), SPS: t.getMainSet(bitstream.KindSPS),
+		PPS: t.getMainSet(bitstream.KindPPS),
+	}
+	if latest.SPS == nil || latest.PPS == nil || t.codec == media.H265 && latest.VPS == nil {
 		return false
 	}
-	if !t.latest.Equal(t.current) {
-		t.current = new(t.latest)
+	if !latest.Equal(t.current) {
+		t.current = new(latest)
 	}
 	return true
 }
 
-// insertAllSets makes a keyframe self-contained when media.Parameters cannot hold every PPS.
-func (t *parameterTracker) insertAllSets(data []byte) []byte {
-	var extended []byte
-	inserted := false
+func (t *parameterTracker) needsInsertion(set parameterSet) bool {
+	return !set.isInFrame && !bytes.Equal(set.data, t.getMainSet(set.kind))
+}
+
+// insertSets makes a keyframe self-contained when media.Parameters cannot hold every set. A repeated set invalidates
+// those that refer to it, so all sets of the later kinds follow it.
+func (t *parameterTracker) insertSets(data []byte) (extended []byte) {
+	firstKind, isInserted := t.sets[slices.IndexFunc(t.sets, t.needsInsertion)].kind, false
 	for nalUnit := range media.NALUnits(data) {
-		if !inserted && bitstream.GetKind(t.latest.Codec, nalUnit[0]).IsSlice() {
-			for _, id := range slices.Sorted(maps.Keys(t.ppsByID)) {
-				extended = media.AppendNALUnit(extended, t.ppsByID[id])
+		if !isInserted && bitstream.GetKind(t.codec, nalUnit[0]).IsSlice() {
+			for _, set := range t.sets {
+				if set.kind > firstKind || set.kind == firstKind && !set.isInFrame {
+					extended = media.AppendNALUnit(extended, set.data)
+				}
 			}
-			inserted = true
+			isInserted = true
 		}
 		extended = media.AppendNALUnit(extended, nalUnit)
 	}

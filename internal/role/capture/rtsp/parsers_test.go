@@ -48,11 +48,15 @@ func newPacketFeeder(codec media.Codec, parameterSets ...[]byte) *packetFeeder {
 }
 
 func (f *packetFeeder) sendPacket(frameIndex uint32, marker bool, payload string) {
+	f.sendPacketAt(frameIndex*3600, marker, payload)
+}
+
+func (f *packetFeeder) sendPacketAt(timestamp uint32, marker bool, payload string) {
 	f.packet = append(f.packet[:0], rtpVersion<<6, 96)
 	if marker {
 		f.packet[1] |= rtpMarkerFlag
 	}
-	f.packet = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(f.packet, f.sequence), frameIndex*3600)
+	f.packet = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(f.packet, f.sequence), timestamp)
 	f.packet = append(append(f.packet, "SSRC"...), payload...)
 	f.sequence, f.arrival = f.sequence+1, f.arrival+40e6
 	f.handleVideoPacket(f.packet)

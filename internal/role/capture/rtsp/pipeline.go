@@ -41,9 +41,9 @@ type pipeline struct {
 	handlerErr error
 	onDiscard  func()
 
-	clock            *clock.Clock
-	converter        mediaclock.Converter
-	stepsAtKeyframes bool
+	clock       *clock.Clock
+	converter   mediaclock.Converter
+	isRecording bool
 
 	held     []pendingFrame
 	heldSize int
@@ -71,13 +71,17 @@ func (p *pipeline) handleUnit(unit *accessUnit) {
 	if unit.packetsSkipped {
 		p.brokenBy = cmp.Or(p.brokenBy, cluster.CauseCameraStalled)
 	}
-	data, keyframe := p.parameters.inspectFrame(unit.data, unit.arrival)
+	data, firstSlice, keyframe := p.parameters.inspectFrame(unit, p.brokenBy != "")
 	position, isNew := p.timing.ObserveFrame(mediaclock.Sample{
 		Timestamp: unit.timestamp, Arrival: unit.arrival, Fingerprint: computeFingerprint(data),
 		Keyframe: keyframe, ReorderDepth: p.parameters.reorderDepth, FramesMissing: p.brokenBy != "",
 	})
 	if !isNew {
+		p.parameters.discards.hasFrame = false // The frames before it may have been resent too.
 		return
+	}
+	if p.parameters.discards.observeFrame(firstSlice, unit.timestamp, keyframe, p.parameters.reorderDepth > 0) {
+		p.brokenBy, p.parameters.refresh.absentSince = cmp.Or(p.brokenBy, cluster.CauseCameraStalled), unit.arrival
 	}
 	pending := pendingFrame{position: position, brokenBy: p.brokenBy, frame: media.Frame{
 		Keyframe: keyframe, Data: data, Parameters: p.parameters.current,
@@ -136,15 +140,15 @@ func (p *pipeline) deliverFrame(pending *pendingFrame) {
 	}
 	var hasStepped bool
 	frame.Time, hasStepped = p.converter.ConvertTime(monotonic, p.clock.GetReading(),
-		frame.Keyframe || !p.stepsAtKeyframes)
-	if hasStepped && p.stepsAtKeyframes {
-		p.lossBefore, p.decodable = cmp.Or(p.lossBefore, cluster.CauseDiscontinuity), false
+		frame.Keyframe || !p.isRecording)
+	if hasStepped && p.isRecording {
+		p.lossBefore = cmp.Or(p.lossBefore, cluster.CauseDiscontinuity)
 	}
 	frame.PresentationOffset = p.timing.GetPresentationOffset()
 	switch presentation := monotonic.Add(frame.PresentationOffset); {
 	case !p.decodable:
 		p.decodable, p.leadingUntil = true, presentation
-	case presentation < p.leadingUntil && !frame.Keyframe:
+	case presentation < p.leadingUntil && !frame.Keyframe && !p.isRecording:
 		return // In an open GOP it refers to frames before the keyframe.
 	default:
 		p.leadingUntil = 0

@@ -31,8 +31,11 @@ type Progress struct {
 // GetReceiveDelay returns for how long the next frame is overdue, apart from the session's own batching of reads.
 // now is a clock.Reading.Monotonic. It returns false before the client's first frame.
 func (p Progress) GetReceiveDelay(now clock.Time) (time.Duration, bool) {
-	return max(now.Sub(p.nextArrival)-min(now.Sub(p.readAt), p.sleepDuration), 0), p.nextArrival != 0
+	return max(now.Sub(p.nextArrival)-min(now.Sub(p.readAt), p.sleepDuration), 0), p.HasFrames()
 }
+
+// HasFrames reports whether any frame has arrived, decodable or not.
+func (p Progress) HasFrames() bool { return p.nextArrival != 0 }
 
 // progressTracker passes a client's Progress to other goroutines.
 type progressTracker struct {

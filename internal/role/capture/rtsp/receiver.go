@@ -57,7 +57,7 @@ func newReceiver(negotiated *negotiation, options Options, mapper *mediaclock.Ma
 	r.now, r.arrival = time.Now(), options.Clock.GetReading().Monotonic
 	r.pipeline = pipeline{
 		parameters: newParameterTracker(r.track), timing: mapper.StartSession(r.arrival), clock: options.Clock,
-		stepsAtKeyframes: options.StepsAtKeyframes,
+		isRecording: options.IsRecording,
 	}
 	r.pipeline.onDiscard = options.OnDiscard
 	r.depacketizer.assembler = assembler{

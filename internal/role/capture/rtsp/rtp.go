@@ -82,29 +82,38 @@ func parseSenderReport(data []byte, arrival clock.Time) (mediaclock.SenderReport
 	}, true
 }
 
-// sequenceTracker finds skipped RTP sequence numbers. It ignores them while most packets are out of
-// sequence, since some cameras do not number packets on TCP.
+// sequenceTracker finds skipped RTP sequence numbers. Some cameras do not number packets on TCP, so it ignores the
+// numbers while most are wrong in a way that no loss explains.
 type sequenceTracker struct {
 	started  bool
 	next     uint16
 	resumeAt uint16 // where the numbers continue after resent packets
 	rewound  bool
 	penalty  int
+	lastSkip uint16
+	// runLength counts consecutive packets. It stays at numberedRunLength, which proves that the camera numbers them.
+	runLength int
 }
 
 // observeSequence reports whether sequence does not follow the previous packet, and whether that is
 // because packets were skipped rather than resent.
 func (t *sequenceTracker) observeSequence(sequence uint16) (discontinuous, skipped bool) {
-	const penaltyPerError, maxTrustedPenalty = 2, 64
+	const penaltyPerError, maxTrustedPenalty, numberedRunLength, maxPlausibleSkip = 2, 64, 32, 200
 	expected, started := t.next, t.started
 	t.next, t.started = sequence+1, true
 	if sequence == expected || !started {
-		t.penalty = max(t.penalty-1, 0)
+		t.penalty, t.lastSkip, t.runLength = max(t.penalty-1, 0), 0, min(t.runLength+1, numberedRunLength)
 		t.rewound = t.rewound && sequence != t.resumeAt
 		return false, false
 	}
-	t.penalty = min(t.penalty+penaltyPerError, 2*maxTrustedPenalty)
-	if t.penalty > maxTrustedPenalty {
+	skip := sequence - expected
+	isLoss := int16(skip) > 0
+	if t.runLength < numberedRunLength {
+		isLoss, t.runLength = skip <= maxPlausibleSkip && skip != t.lastSkip, 0
+	}
+	if t.lastSkip = skip; isLoss {
+		t.penalty = max(t.penalty-1, 0)
+	} else if t.penalty = min(t.penalty+penaltyPerError, 2*maxTrustedPenalty); t.penalty > maxTrustedPenalty {
 		return false, false
 	}
 	if int16(sequence-expected) < 0 {

@@ -104,12 +104,6 @@ func newScriptedCameras() map[string]*scriptedCamera {
 		"second_source":             {afterFrame: sendForeignFrame},
 		"misreported_source":        {transport: ";ssrc=ABCDEF01", afterFrame: sendEvery(3, sendForeignFrame)},
 		"changing_source":           {afterFrame: sendEvery(7, func(session *scriptedSession, _ int) { session.ssrc++ })},
-		"h265_intra_refresh": {encoding: "H265/90000", buildUnits: func(index int) (units [][]byte) {
-			if index%25 == 0 {
-				units = slices.Clone(scriptedH265Sets)
-			}
-			return append(units, buildSlice(index, 0x02, 1))
-		}},
 	}
 }
 
@@ -120,6 +114,20 @@ func TestScriptedCamerasLoseNoFrame(t *testing.T) {
 			setMode(&options)
 			require.Empty(t, recordScript(t, camera, memorynet.Listen(), options, 550))
 		})
+	})
+}
+
+func TestH265IntraRefreshIsRecordedFromItsFirstRepeatedParameterSets(t *testing.T) {
+	runInVirtualTime(t, readModes, func(t *testing.T, setMode func(*Options)) {
+		camera := &scriptedCamera{encoding: "H265/90000", buildUnits: func(index int) (units [][]byte) {
+			if index == 0 || index%25 == 3 {
+				units = slices.Clone(scriptedH265Sets)
+			}
+			return append(units, buildSlice(index, 0x02, 1))
+		}}
+		options := Options{dialSocket: dialMemory}
+		setMode(&options)
+		require.Equal(t, []int{0, 1, 2}, recordScript(t, camera, memorynet.Listen(), options, 550))
 	})
 }
 

@@ -20,6 +20,11 @@ const (
 	maxCountedWait = 2 * idleCheckInterval
 )
 
+// ComputeSilenceTimeout returns the time without a packet after which a camera counts as stalled.
+func ComputeSilenceTimeout(frameInterval time.Duration) time.Duration {
+	return min(max(3*frameInterval, minSilenceTimeout), maxSilenceTimeout)
+}
+
 // progressTimer measures for how long a counter has not changed.
 type progressTimer struct {
 	count   int
@@ -54,7 +59,7 @@ func (w *watchdog) checkProgress(waited time.Duration, packetCount int, frames *
 	if withoutValidFrame < minSilenceTimeout {
 		return nil
 	}
-	timeout := min(max(3*frames.timing.GetFrameInterval(), minSilenceTimeout), maxSilenceTimeout)
+	timeout := ComputeSilenceTimeout(frames.timing.GetFrameInterval())
 	if packetCount == 0 {
 		timeout = firstPacketTimeout
 	}

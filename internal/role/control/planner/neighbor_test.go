@@ -27,7 +27,7 @@ func TestLackOfADetectorMovesOnlyCamerasThatAnotherNodeCanAnalyze(t *testing.T) 
 }
 
 // listMovedCameras plans 10 s for two nodes with the cameras 0 to 2 and 3 to 5. Cameras 0 and 3 have half of their
-// node's bitrate, camera 2 allows one session, and every other candidate is timely.
+// node's bitrate, camera 2 allows one session, camera 5 sends a candidate nothing for 7 s, and the others are timely.
 func listMovedCameras(ownerSessions map[int]cluster.SessionReport) (moved []int) {
 	state, assignments := NewState(), map[string]Assignment{}
 	for _, name := range []string{"0", "1"} {
@@ -41,6 +41,7 @@ func listMovedCameras(ownerSessions map[int]cluster.SessionReport) (moved []int)
 		assignments[id] = Assignment{Owner: owner}
 		state.SetCamera(&cluster.Camera{ID: id, Owner: owner, Spec: cluster.CameraSpec{BitrateMbps: mbps}})
 	}
+	var changeStep int
 	for step := range 100 {
 		now, reports := toTime(float64(step)/10), map[string]Report{}
 		for _, name := range []string{"0", "1"} {
@@ -57,12 +58,14 @@ func listMovedCameras(ownerSessions map[int]cluster.SessionReport) (moved []int)
 			if assignment.Owner == fmt.Sprint(index/3) {
 				addSession(assignment.Owner, ownerSessions[index])
 			}
-			if assignment.Candidate != "" {
+			if assignment.Candidate != "" && index == 5 && step < changeStep+70 {
+				addSession(assignment.Candidate, cluster.SessionReport{IsSilent: true, ReceiveDelay: time.Second})
+			} else if assignment.Candidate != "" {
 				addSession(assignment.Candidate, cluster.SessionReport{FirstKeyframe: 1, IsRefused: index == 2})
 			}
 		}
 		for _, change := range Plan(state, reports, now) {
-			assignments[change.Camera] = change.Assignment
+			assignments[change.Camera], changeStep = change.Assignment, step
 		}
 	}
 	for index := range len(assignments) {
@@ -78,6 +81,11 @@ func TestLateCamerasCostTheirNeighborsNoVideo(t *testing.T) {
 	assert.Equal(t, []int{0}, listMovedCameras(map[int]cluster.SessionReport{0: late}))
 	assert.Equal(t, []int{0, 1}, listMovedCameras(map[int]cluster.SessionReport{0: late, 1: late}))
 	assert.Equal(t, []int{0, 2}, listMovedCameras(map[int]cluster.SessionReport{0: late, 2: late}))
+}
+
+func TestTrialWaitsForACameraThatSendsNothingBeforeItsKeyframe(t *testing.T) {
+	assert.Equal(t, []int{5}, listMovedCameras(map[int]cluster.SessionReport{5: {ReceiveDelay: time.Minute}}))
+	assert.Empty(t, listMovedCameras(map[int]cluster.SessionReport{5: {ReceiveDelay: time.Minute, IsSilent: true}}))
 }
 
 func TestNodeWithSlowStorageTakesNoCamerasFromOneWithAFullSpool(t *testing.T) {

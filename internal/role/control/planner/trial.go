@@ -36,6 +36,8 @@ type trial struct {
 	startedAt time.Time
 	// receivingSince is the start of the current run of reports in which node receives the camera in time, or zero.
 	receivingSince time.Time
+	// wasSilent means that the camera sent node nothing for too long to win within trialTimeout.
+	wasSilent bool
 }
 
 // startOwnerTrial returns false if no node can run a trial for c.
@@ -123,6 +125,7 @@ func (s *State) decideTrial(c *camera) {
 	}
 
 	age := s.now.Sub(t.startedAt)
+	t.wasSilent = t.wasSilent || session.IsSilent && age >= trialTimeout-2*redialAllowance
 	switch {
 	case t.node.isDead || t.node.isLeaving && (t.node != c.standby || c.owner.isLeaving):
 		s.setTrial(c, nil)
@@ -145,6 +148,8 @@ func (s *State) decideTrial(c *camera) {
 		s.commitTrial(c, cluster.Move{Reason: s.getOwnerFault(c), ClosesFirst: true})
 		c.releasedAt = s.now
 	case age < trialTimeout || c.owner.isSilent:
+	case session.IsSilent && !ownerSession.IsSilent && !t.node.isFailing && age < maxKeyframeWait:
+	case isReceiving && isReceiveLate(ownerSession) && s.now.Sub(t.receivingSince) < trialTimeout && t.wasSilent:
 	case isReceiving && !isTimely && (reason != "" || t.replacesStandby) && age < maxKeyframeWait:
 	default:
 		c.isAtFault = c.isAtFault || isReported && !isReceiving && isReceiveLate(ownerSession)

@@ -1,0 +1,25 @@
+package capture
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/testutil/clocktest"
+)
+
+func TestOwnerThatNeverRecoveredDoesNotBlameItsCamera(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, owner := startRecording(t)
+		time.Sleep(7 * time.Second)
+		owner.isStalled.Store(true)
+		time.Sleep(8050 * time.Millisecond)
+		c.moveCamera("capture-1", "", cluster.Move{Reason: cluster.MoveOwnerFailing, FirstKeyframe: c.clock.Now()})
+		former := owner.getPipeline(testCameraID)
+		former.update(c.getCamera())
+		former.reviseFinalGaps(t.Context())
+		require.Equal(t, cluster.CauseCaptureStalled, former.gaps.getState().Cause)
+	})
+}

@@ -1,0 +1,51 @@
+package rtsp
+
+import (
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+)
+
+// unmarkedRefreshInterval is the distance of the keyframes that are assumed in a stream that marks none.
+const unmarkedRefreshInterval = 4 * time.Second
+
+// refreshDetector finds the starting points of a stream that uses intra refresh without recovery points. Its evidence
+// is the absence of keyframes for longer than any supported GOP, and a loss voids that: a keyframe may have been in it.
+type refreshDetector struct {
+	// hadKeyframes is true if the stream's previous session had periodic keyframes.
+	hadKeyframes  bool
+	keyframeCount int
+	// absentSince is the arrival of the first frame, the last keyframe or the first frame after the last loss.
+	absentSince    clock.Time
+	isIntraRefresh bool
+	// nextStart is when a frame is assumed to be a starting point, unless the stream marks one before.
+	nextStart clock.Time
+}
+
+func (d *refreshDetector) hasPeriodicKeyframes() bool {
+	return !d.isIntraRefresh && (d.hadKeyframes || d.keyframeCount > 1)
+}
+
+// observeFrame reports whether decoding can start at a frame. repeatsSets says that it is an H.265 inter frame with
+// parameter sets, which is how x265 marks a refresh cycle, and how other cameras begin any session.
+func (d *refreshDetector) observeFrame(arrival clock.Time, isKeyframe, repeatsSets, isAfterLoss bool) bool {
+	isFirst := d.absentSince == 0
+	if isFirst || isKeyframe || isAfterLoss {
+		d.absentSince = arrival
+	}
+	if isKeyframe {
+		d.keyframeCount++
+		d.isIntraRefresh = false
+		return true
+	}
+	d.isIntraRefresh = d.isIntraRefresh || d.keyframeCount <= 1 && arrival.Sub(d.absentSince) > maxSuspension
+	switch {
+	case repeatsSets && !isFirst && (d.isIntraRefresh || d.keyframeCount == 0 && !d.hadKeyframes):
+		d.nextStart = arrival.Add(maxSuspension)
+	case d.isIntraRefresh && arrival >= d.nextStart:
+		d.nextStart = arrival.Add(unmarkedRefreshInterval)
+	default:
+		return false
+	}
+	return true
+}

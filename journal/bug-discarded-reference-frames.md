@@ -1,0 +1,13 @@
+# Frames that a camera discarded left no gap (video 3)
+
+**Found by** the video tester, a model. 30 missing and 170 corrupt frames were listed as video.
+
+**Cause.** With consecutive sequence numbers, a jump in time before an inter frame was taken for a lower frame rate.
+
+**Fix.** The slice header decides: `frame_num` in H.264, the reference picture set in H.265. A jump in time is required too, so an encoder with wrong
+counters loses nothing. A regular stream that skips a whole period of the counter also has a gap. The first version reported a false gap after resent
+video, which now resets it.
+
+**Cost.** 48 bytes of each frame are parsed.
+
+**Tests.** `TestDiscardedReferenceFramesAreAGapAndALowerFrameRateIsNone`, on x264 and x265 video.
