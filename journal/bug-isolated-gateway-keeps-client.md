@@ -7,5 +7,5 @@ J31's second part, scripted by the history tester, and the gateway's part of con
   no way to report a blocked replay or another filter.
 - **Fix:** without control, a node that the view calls down may be running. `state=true` adds a `state` event. It is a parameter and not a type,
   because an older gateway refuses an unknown type.
-- **Cost:** if control, the event group and a capture node are all down, consumers reconnect continually, and still get the other nodes' alerts.
+- **Cost:** if control, the event group and every capture node are down, consumers reconnect continually.
 - **Tests:** `TestIsolatedGatewayDoesNotTrustThatOtherNodesAreDown`, `TestFeedReportsChangeOfItsSites`.

@@ -5,7 +5,6 @@ package viewcheck
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -26,10 +25,17 @@ const (
 type summary struct {
 	Revision    int64    `cbor:"Revision"`
 	RecordNodes []string `cbor:"RecordNodes"`
+	// Gateways are those that are up, except the caller. Users can change nothing without one.
+	Gateways []string `cbor:"Gateways"`
+	// Digest is the result of a gateway's DigestFunction. A record node has none.
+	Digest string `cbor:"Digest,omitempty"`
 }
 
-// Serve answers the polls of gateways.
-func Serve(server *rpc.Server, control *controlclient.Client) {
+// DigestFunction identifies the part of a gateway's view that its lists show.
+type DigestFunction func(*controlclient.Client) string
+
+// Serve answers the polls of gateways. computeDigest is nil on a record node.
+func Serve(server *rpc.Server, control *controlclient.Client, computeDigest DigestFunction) {
 	summaryMethod.Handle(server, rpc.FromGateway, func(ctx context.Context, _ rpc.Empty) (summary, error) {
 		if !control.IsConnected() {
 			return summary{}, controlclient.ErrUnavailable
@@ -42,7 +48,13 @@ func Serve(server *rpc.Server, control *controlclient.Client) {
 		for _, node := range nodes {
 			if node.Role == cluster.RoleRecord {
 				current.RecordNodes = append(current.RecordNodes, node.Name)
+			} else if node.Role == cluster.RoleGateway && node.State != cluster.NodeRemoved && node.DownSince == 0 &&
+				node.Name != rpc.GetPeer(ctx).Name {
+				current.Gateways = append(current.Gateways, node.Name)
 			}
+		}
+		if computeDigest != nil {
+			current.Digest = computeDigest(control)
 		}
 		return current, err
 	})
@@ -50,15 +62,16 @@ func Serve(server *rpc.Server, control *controlclient.Client) {
 
 // Checker compares a gateway's view with what its peers report. It is safe for concurrent use.
 type Checker struct {
-	control *controlclient.Client
-	client  *rpc.Client
-	// revision is the leader's. recordRevision is one at which it had a record node that the view lacked.
+	control       *controlclient.Client
+	client        *rpc.Client
+	computeDigest DigestFunction
+	// At revision the leader may have had a listed change that the view lacked, and at recordRevision a record node.
 	revision, recordRevision atomic.Int64
 }
 
 // NewChecker returns a checker that polls once Run is called.
-func NewChecker(client *rpc.Client, control *controlclient.Client) *Checker {
-	return &Checker{control: control, client: client}
+func NewChecker(client *rpc.Client, control *controlclient.Client, computeDigest DigestFunction) *Checker {
+	return &Checker{control: control, client: client, computeDigest: computeDigest}
 }
 
 // Run polls random peers while the gateway has no leader, until ctx ends. A result applies only after pollInterval,
@@ -70,7 +83,9 @@ func (c *Checker) Run(ctx context.Context) {
 			reported = summary{}
 			continue
 		}
-		if reported.Revision != 0 {
+		if reported.Digest != "" && reported.Digest == c.computeDigest(c.control) {
+			c.revision.Store(0)
+		} else if reported.Digest != "" || len(reported.Gateways) > 0 {
 			c.revision.Store(reported.Revision)
 		}
 		for _, name := range reported.RecordNodes {
@@ -82,28 +97,31 @@ func (c *Checker) Run(ctx context.Context) {
 	}
 }
 
-// pollPeers returns the first answer, or the zero value.
-func (c *Checker) pollPeers(ctx context.Context) summary {
+// pollPeers returns a gateway's answer, or else a record node's, or the zero value.
+func (c *Checker) pollPeers(ctx context.Context) (answer summary) {
 	ctx, cancel := context.WithTimeout(ctx, pollInterval)
 	defer cancel()
-	peers := slices.Concat(c.control.ListNodes(cluster.RoleRecord), c.control.ListNodes(cluster.RoleGateway))
-	answers := make(chan summary, peersPerPoll)
-	for _, index := range rand.Perm(len(peers))[:min(len(peers), peersPerPoll)] {
-		go func() {
-			if answer, err := summaryMethod.Call(ctx, c.client, peers[index].Address, rpc.Empty{}); err == nil {
-				answers <- answer
-			}
-		}()
+	answers := make(chan summary, 2*peersPerPoll)
+	for _, role := range []cluster.Role{cluster.RoleGateway, cluster.RoleRecord} {
+		peers := c.control.ListNodes(role)
+		for _, index := range rand.Perm(len(peers))[:min(len(peers), peersPerPoll)] {
+			go func() {
+				if received, err := summaryMethod.Call(ctx, c.client, peers[index].Address, rpc.Empty{}); err == nil {
+					answers <- received
+				}
+			}()
+		}
 	}
-	select {
-	case answer := <-answers:
-		return answer
-	case <-ctx.Done():
-		return summary{}
+	for answer.Digest == "" && ctx.Err() == nil {
+		select {
+		case answer = <-answers:
+		case <-ctx.Done():
+		}
 	}
+	return answer
 }
 
-// IsOutdated reports whether the view is known to lack changes that it cannot fetch.
+// IsOutdated reports whether the view lacks listed changes, or an unreachable gateway can make them.
 func (c *Checker) IsOutdated() bool { return c.lacksRevision(c.revision.Load()) }
 
 // LacksRecordNode reports whether a record node has joined in those changes, so that video can be where no read looks.

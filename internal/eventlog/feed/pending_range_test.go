@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -122,6 +123,8 @@ func TestIsolatedGatewayDoesNotTrustThatOtherNodesAreDown(t *testing.T) {
 			c.StartPublisher("capture-0")
 			feed, _ := c.startFeed("gateway-0"), c.startFeed("gateway-1")
 			subscription := c.subscribeAlerts(feed, "")
+			pinned, err := feed.Subscribe(Filter{Types: []cluster.EventType{cluster.EventAlert}, IsPinned: true}, "")
+			require.NoError(t, err)
 			c.UpdateNode(downName, func(node *cluster.Node) { node.DownSince = 1 })
 			c.Update(func(state *eventlogtest.State) { state.IsDisconnected = true })
 			c.BlockTraffic("gateway-0", "capture-0", "record-0", "record-1", "gateway-1")
@@ -130,6 +133,22 @@ func TestIsolatedGatewayDoesNotTrustThatOtherNodesAreDown(t *testing.T) {
 				_, err := subscription.Drain(nil)
 				return errors.Is(err, errIsolated)
 			})
+			_, err = pinned.Drain(nil)
+			require.NoError(t, err)
 		})
 	}
+}
+
+func TestStoppedCaptureNodeEndsNoWorkingStreamInAnOutage(t *testing.T) {
+	feed := newOfflineFeed()
+	feed.membership, feed.hasBackfillFailed = &outdatedView{}, true
+	subscription := newSubscription(feed, Filter{Types: []cluster.EventType{cluster.EventAlert}}, "")
+	feed.subscriptions = map[*Subscription]struct{}{subscription: {}}
+	feed.sources = map[string]*source{
+		"peer":    {listed: true, node: cluster.Node{Name: "peer", Role: cluster.RoleGateway}},
+		"heard":   {listed: true, node: cluster.Node{Name: "heard", Role: cluster.RoleCapture}, receivedAt: time.Now().Add(time.Hour)},
+		"stopped": {listed: true, node: cluster.Node{Name: "stopped", Role: cluster.RoleCapture, DownSince: 1}},
+	}
+	feed.shedConsumersIfIsolated()
+	require.NoError(t, subscription.err)
 }

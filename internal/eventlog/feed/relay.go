@@ -115,7 +115,7 @@ func (f *Feed) shedConsumersIfIsolated() {
 	defer f.mutex.Unlock()
 	// An outdated view proves neither that a node is down, nor that there is no other.
 	isViewCurrent := f.membership.IsConnected()
-	hasPeer, hasCoveredSource := false, false
+	hasPeer, hasCoveredSource, hasUnknownSource := false, false, false
 	f.isIsolated = false
 	for _, source := range f.sources {
 		switch {
@@ -124,15 +124,19 @@ func (f *Feed) shedConsumersIfIsolated() {
 			hasPeer = hasPeer || source.isRunning() || !isViewCurrent
 		case min(time.Since(source.receivedAt), time.Since(source.coveredAt)) <= isolationThreshold:
 			hasCoveredSource = true
-		case source.isRunning() || !isViewCurrent && f.hasBackfillFailed:
+		case source.isRunning():
 			f.isIsolated = true
+		default:
+			hasUnknownSource = !isViewCurrent && f.hasBackfillFailed
 		}
 	}
+	// In an outage, a node that is really down would otherwise end the working streams of every gateway.
+	f.isIsolated = f.isIsolated || hasUnknownSource && !hasCoveredSource
 	if mayHavePeer := hasPeer || !isViewCurrent && !hasCoveredSource; !f.isIsolated || !mayHavePeer {
 		return
 	}
 	for subscription := range f.subscriptions {
-		if subscription.hasType(cluster.EventAlert) && len(subscription.resumable) == 0 {
+		if subscription.hasType(cluster.EventAlert) && !subscription.isPinned && len(subscription.resumable) == 0 {
 			subscription.terminate(errIsolated)
 		}
 	}

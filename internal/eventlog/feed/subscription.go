@@ -26,6 +26,8 @@ type Filter struct {
 	Cameras []string            // empty selects all; events without a camera always match
 	// IsOrdered makes newer events wait for the replay of the cursor, unless the event group fails to answer.
 	IsOrdered bool
+	// IsPinned is for a consumer that cannot move to another gateway. An isolated feed does not end it.
+	IsPinned bool
 }
 
 // queuedRecord is a resumable event that waits for Drain.
@@ -36,10 +38,11 @@ type queuedRecord struct {
 
 // Subscription is one consumer's bounded queue.
 type Subscription struct {
-	feed    *Feed
-	types   []cluster.EventType
-	cameras map[string]bool
-	ready   chan struct{}
+	feed     *Feed
+	types    []cluster.EventType
+	cameras  map[string]bool
+	ready    chan struct{}
+	isPinned bool
 
 	// The feed's mutex protects the rest.
 	resumable         []queuedRecord
@@ -57,7 +60,8 @@ type Subscription struct {
 func newSubscription(feed *Feed, filter Filter, cursor string) *Subscription {
 	s := &Subscription{
 		feed: feed, types: slices.Clone(filter.Types), cameras: map[string]bool{}, ready: make(chan struct{}, 1),
-		cursor: cursor, waitsForReplay: filter.IsOrdered, pendingRanges: map[string]*pendingRange{},
+		isPinned: filter.IsPinned, cursor: cursor,
+		waitsForReplay: filter.IsOrdered, pendingRanges: map[string]*pendingRange{},
 	}
 	for _, camera := range filter.Cameras {
 		s.cameras[camera] = true

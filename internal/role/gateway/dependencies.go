@@ -36,9 +36,10 @@ func connectDependencies(ctx context.Context, env *node.Env) (dependencies, erro
 			Reader: videolog.NewReader(env.GetVideoEnvironment(), control), control: control, limiter: window.NewReadLimiter(),
 		},
 		events: eventlog.NewClient(env.Client, control), publisher: eventpublisher.New(env.GetEventEnvironment(), control),
-		feed: feed.New(env.GetEventEnvironment(), control), viewCheck: viewcheck.NewChecker(env.Client, control),
+		feed:      feed.New(env.GetEventEnvironment(), control),
+		viewCheck: viewcheck.NewChecker(env.Client, control, computeViewDigest),
 	}
-	viewcheck.Serve(env.Server, control)
+	viewcheck.Serve(env.Server, control, computeViewDigest)
 	return connected, nil
 }
 

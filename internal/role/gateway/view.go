@@ -2,11 +2,18 @@ package gateway
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/role/gateway/auth"
+	"github.com/faircam/faircam/internal/role/gateway/output"
 )
 
 const (
@@ -40,5 +47,23 @@ func (s *server) checkView(declaration *route) error {
 
 func newOutdatedViewProblem() error {
 	return newProblem(http.StatusServiceUnavailable,
-		"this gateway is cut off from the control leader, and lacks its latest changes: use another gateway")
+		"this gateway is cut off from the control leader, and may lack its latest changes: use another gateway")
+}
+
+// computeViewDigest covers what the routes with readsView list, apart from live state such as owners.
+func computeViewDigest(control *controlclient.Client) string {
+	digest := sha256.New()
+	_, _ = fmt.Fprintln(digest, control.GetSettings().Retention)
+	for _, camera := range control.ListCameras() {
+		holdIDs := convertSlice(camera.Holds, func(hold cluster.Hold) string { return hold.ID })
+		slices.Sort(holdIDs)
+		// These hold only strings and finite numbers.
+		_ = json.NewEncoder(digest).Encode([]any{camera.ID, camera.Spec, camera.RemovedAt, holdIDs, len(camera.Losses)})
+	}
+	for _, kind := range slices.Concat(auth.ListedKinds, output.ListedKinds, []string{controlclient.SiteTimeZoneKind}) {
+		for _, document := range control.ListDocuments(kind) {
+			_, _ = fmt.Fprintln(digest, kind, document.Key, document.Revision)
+		}
+	}
+	return hex.EncodeToString(digest.Sum(nil))
 }

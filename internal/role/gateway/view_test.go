@@ -2,12 +2,14 @@ package gateway
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/rpc"
@@ -69,4 +71,38 @@ func TestAlertIsNotDeniedWhileACaptureNodeIsSilent(t *testing.T) {
 	f.blockTraffic("capture-0")
 	f.waitForStatus("/alerts/unknown", http.StatusServiceUnavailable)
 	f.blockTraffic()
+}
+
+func TestCutOffGatewayListsWhatNobodyHasChanged(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.putCamera("a", "")
+	isolated := f.startGateway(t, "gateway-1")
+	// Only the record nodes answer, and they cannot say what gateway-0 has changed.
+	isolated.blockTraffic("control-0", "gateway-0")
+	defer isolated.blockTraffic()
+	f.recordFrames("a", newOpaqueFrames(f.getTime(), time.Second, 100), 25)
+	isolated.waitForStatus("/cameras", http.StatusServiceUnavailable)
+	isolated.blockTraffic("control-0")
+	isolated.waitForStatus("/cameras", http.StatusOK)
+}
+
+func TestCutOffGatewaySendsTheAlertOfAZoneThatWasArmedAgain(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.putCamera("a", "")
+	received := make(chan struct{}, 1)
+	receiver := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		concurrency.SendSignal(received)
+	}))
+	defer receiver.Close()
+	require.Equal(t, http.StatusOK,
+		f.send(getAdminToken(), http.MethodPut, "/outputs/dispatch", `{"url":"`+receiver.URL+`"}`).status)
+	require.Less(t, f.send(getAdminToken(), http.MethodPut, "/cameras/a/zones/0/disarm", `{"duration_seconds":3600}`).status,
+		http.StatusMultipleChoices)
+	f.blockTraffic("control-0")
+	defer f.blockTraffic()
+	f.advanceClock(time.Second)
+	f.storeAlert("a", f.getTime())
+	receiveValue(t, received)
 }

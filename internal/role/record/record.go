@@ -102,7 +102,7 @@ func (r *role) serve(ctx context.Context, control *controlclient.Client) error {
 		MaxSnapshotBytes: min(summarizeDisks(r.store.GetStatus()).CapacityBytes/100, maxSnapshotBytes),
 	})
 	defer r.closeWithTimeout("event store", events)
-	viewcheck.Serve(r.env.Server, control)
+	viewcheck.Serve(r.env.Server, control, nil)
 	replica := videolog.NewReplica(r.env.GetVideoEnvironment(), control, r.store)
 	repairer := repair.New(r.env.Server, repair.Config{
 		Name: r.env.Config.Name, Control: control, Store: r.store, Client: r.env.Client, Cipher: r.env.Cipher,

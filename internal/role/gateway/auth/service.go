@@ -21,6 +21,9 @@ const (
 	revokedBootstrapKind = "revoked_bootstrap_token"
 )
 
+// ListedKinds are the kinds of the documents that the API lists.
+var ListedKinds = []string{userKind, tokenKind, layoutsKind, revokedBootstrapKind}
+
 // Documents is the replicated store of users and tokens. Reads come from a local cache.
 type Documents interface {
 	// Get returns a document and its revision, which is zero when the document does not exist.

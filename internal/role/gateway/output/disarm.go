@@ -1,6 +1,7 @@
 package output
 
 import (
+	"context"
 	"slices"
 
 	"github.com/faircam/faircam/internal/base/clock"
@@ -16,4 +17,19 @@ func isSilenced(camera *cluster.Camera, event *cluster.Event, now clock.Time) bo
 	return !slices.ContainsFunc(zones, func(zone int) bool {
 		return !camera.IsDisarmedAt(zone, event.Time.Add(-event.Alert.TimeError)) || !camera.IsDisarmedAt(zone, now)
 	})
+}
+
+func (s *Service) isSilencedInView(event *cluster.Event) bool {
+	if event.Alert == nil {
+		return false
+	}
+	camera, _ := s.control.GetCamera(event.Camera)
+	return isSilenced(&camera, event, s.options.Clock.Now())
+}
+
+// confirmSilenced is false unless the leader answers promptly, because an outdated view may lack the zone's arming.
+func (s *Service) confirmSilenced(ctx context.Context, event *cluster.Event) bool {
+	ctx, cancel := context.WithTimeout(ctx, slowAttemptDuration)
+	defer cancel()
+	return s.control.IsConnected() && s.control.SyncView(ctx) == nil && s.isSilencedInView(event)
 }

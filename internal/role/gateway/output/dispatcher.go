@@ -37,8 +37,8 @@ var errBacklog = errors.New("the receiver accepts this camera's messages more sl
 type pendingMessage struct {
 	event  *cluster.Event
 	finish func()
-	// isDelivered, if set, reports whether another gateway has made the message unnecessary.
-	isDelivered func() bool
+	// isUnneeded, if set, is asked when the message reaches the head of its queue. It may block that queue.
+	isUnneeded func() bool
 }
 
 // cameraQueue has one camera's messages, which one goroutine sends in order.
@@ -137,7 +137,7 @@ func (d *dispatcher) runQueue(queue *cameraQueue) {
 		head, isOverflowing := queue.messages[0], d.isBlockedSince(queue.suspectSince) && len(queue.messages) > maxBlockedCount
 		d.mutex.Unlock()
 		err := errBacklog
-		if head.isDelivered != nil && head.isDelivered() {
+		if head.isUnneeded != nil && head.isUnneeded() {
 			err = nil
 		} else if !isOverflowing {
 			err = d.deliverMessage(queue, head.event)

@@ -23,6 +23,9 @@ const (
 	maxOutputCount = 64
 )
 
+// ListedKinds are the kinds of the documents that the API lists.
+var ListedKinds = []string{definitionKind}
+
 // definition is the stored form of an output.
 type definition struct {
 	Name string

@@ -100,7 +100,7 @@ func (w *worker) run() {
 	defer tasks.Wait()
 	tasks.Go(w.maintainConnection)
 	tasks.Go(w.processRefusals)
-	filter := feed.Filter{IsOrdered: true}
+	filter := feed.Filter{IsOrdered: true, IsPinned: true}
 	for _, eventType := range w.Spec.Types {
 		filter.Types = append(filter.Types, cluster.EventType(eventType))
 	}
@@ -150,18 +150,18 @@ func (w *worker) queueDelivery(delivery feed.Delivery) {
 	event := delivery.Event
 	hasSite := event.Camera != "" || event.Origin != nil
 	isSelected := !hasSite || len(w.Spec.Sites) == 0 || slices.Contains(w.Spec.Sites, w.service.options.GetSite(event))
-	if isSelected && event.Alert != nil {
-		camera, _ := w.service.control.GetCamera(event.Camera)
-		isSelected = !isSilenced(&camera, event, w.service.options.Clock.Now())
-	}
-	isNeeded := isSelected && w.addUnlessLinked(event)
+	mayBeSilenced := w.service.isSilencedInView(event)
+	isNeeded := isSelected && (mayBeSilenced || w.addUnlessLinked(event))
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if isNeeded {
 		element := w.unfinished.PushBack(w.readCursor)
 		w.dispatcher.queueMessage(pendingMessage{
 			event: event, finish: func() { w.updateProgress(func(*progress) { w.unfinished.Remove(element) }) },
-			isDelivered: func() bool { return w.service.isDeliveredByPeer(&w.definition, delivery) },
+			isUnneeded: func() bool {
+				return w.service.isDeliveredByPeer(&w.definition, delivery) ||
+					mayBeSilenced && w.service.confirmSilenced(w.ctx, event)
+			},
 		})
 	}
 	w.readCursor = delivery.Cursor
