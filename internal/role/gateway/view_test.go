@@ -35,6 +35,8 @@ func TestGatewayWithoutControlDeniesNothingThatItCannotKnow(t *testing.T) {
 		isolated.waitForStatus(path, http.StatusServiceUnavailable)
 	}
 	isolated.waitForStatus("/cameras/old/segments", http.StatusOK)
+	require.Equal(t, http.StatusServiceUnavailable,
+		isolated.send(f.createToken("viewer").Token, http.MethodGet, "/status", "").status)
 	f.control.Connect(t, "record-3", cluster.RoleRecord, controlclient.Options{})
 	isolated.waitForStatus("/cameras/old/segments", http.StatusServiceUnavailable)
 	isolated.blockTraffic()
