@@ -14,3 +14,5 @@ must alert within 3 s.
 
 **Tests.** `TestLateStandbyWithoutAnswersAlertsInTime`. `TestStandbyOnSlowLinkRepeatsNoAlert` demanded no second alert from a standby
 without any answer, which only the 30 s wait could give. Its standby now reaches the event group, and the first test took over its fault.
+
+One run of `slow-standby.yaml` after the fix failed on one such alert, 0.4 s after its link was limited. `handover-faults.yaml` and `partitions.yaml` passed.

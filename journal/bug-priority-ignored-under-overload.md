@@ -15,3 +15,4 @@ half a slot, and otherwise reports a busy worker's measured rate.
 
 Those two changes alone gave `critical` 1.5, `high` 2.3 and `normal` 1.3 frames/s. One worker took each burst as a batch of up to 880 ms while
 the others were idle. A slow detector's queue is now divided among its workers.
+The rates are then 4.1, 3.5 and 1.7. A model that takes 90 ms for any batch still gives 16 cameras 5 frames/s on one worker.
