@@ -10,6 +10,7 @@ import (
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/role/record/volume"
+	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 func (c *testCluster) failWrites(name string) {
@@ -112,13 +113,15 @@ func TestEveryMemberLearnsWhereTheExpiredVideoEnded(t *testing.T) {
 
 func TestNodeWithAHungDiskLeavesAlthoughItCannotDeleteExpiredVideo(t *testing.T) {
 	runCluster(t, fourNodes, func(t *testing.T, c *testCluster) {
-		c.settings.ExpiryTime = c.getInterval(1, 50).End
+		c.settings.ExpiryTime = c.getInterval(1, 25).End
 		c.putCamera("camera", 50, fourNodes)
 		c.storeRange("camera", 1, 50, "a")
+		c.storeRange("camera", 26, 50, "b", "c")
 		disk := c.members["a"].memory
 		c.killMember("a")
 		c.openMember("a", disk)
 		hung := c.members["a"]
+		hung.store.AdoptExpiredRun("camera", segment.Run{Epoch: 1, Last: 25, End: c.settings.ExpiryTime})
 		hung.faulty.SetFaults(vfs.Faults{Hang: true})
 		defer hung.faulty.SetFaults(vfs.Faults{})
 		hung.store.Append(c.makeSegment(hung.env.Cipher, "other", 1), func(error) {})
