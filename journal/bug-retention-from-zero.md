@@ -16,3 +16,6 @@ be kept for less time.
 **Cost.** Up to 32 more buckets in a record node's heartbeat.
 
 **Test.** `TestRetentionAfterZeroExpiresOnlyWhatItsConfirmationStates`.
+
+**Regression, found by the second storage tester, a model.** `LostExpiryTime` also hid the later eviction of the video that had become unexpired. Nodes now report where their evictions of unexpired video start, the audit
+lists those whatever an earlier expiry time was, and the confirmation says when the disks will not suffice (`TestAuditFindsExactlyTheLostVideo`).

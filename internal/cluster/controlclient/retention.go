@@ -45,6 +45,8 @@ type EpochInventory struct {
 	Announced segment.Run `cbor:"9,keyasint,omitzero"`
 	// ExpiredSequence is the epoch's last segment that the node knows to have expired, or zero.
 	ExpiredSequence uint64 `cbor:"10,keyasint,omitempty"`
+	// EvictedFrom, unless zero, is the start of the evicted video that has not expired on the node since.
+	EvictedFrom clock.Time `cbor:"11,keyasint,omitempty"`
 }
 
 // Record is the part of the control state that a record node keeps on its data disks.

@@ -20,6 +20,7 @@ func TestRetentionAfterZeroExpiresOnlyWhatItsConfirmationStates(t *testing.T) {
 		require.ErrorContains(t, h.setRetention(time.Minute, false), "expires about 27 GB")
 		err := h.setRetention(14*24*time.Hour, false)
 		require.ErrorContains(t, err, "expires about 0 B")
+		require.ErrorContains(t, err, "will be evicted earlier")
 		require.ErrorContains(t, err, "alerts that are older than 30d")
 		require.Nil(t, h.setRetention(14*24*time.Hour, true))
 		require.Less(t, h.header.Settings.ExpiryTime, usage[0].End)

@@ -107,6 +107,7 @@ type epochInventory struct {
 	announced               segment.Run // the longest EpochInventory.Announced
 	expired                 segment.Run // the newest run of the camera that a member has expired
 	evictedUntil, evictedAt clock.Time
+	evictedUnexpired        clock.Interval // from EpochInventory.EvictedFrom
 }
 
 // runAudits applies a finished audit or starts a due one. If isAudited is true, every removal that was reported before
@@ -343,6 +344,9 @@ func (i *epochInventory) addAnswer(query controlclient.InventoryQuery, answer co
 		i.evictedUntil = max(i.evictedUntil, answer.Deleted.End)
 	} else if answer.Deleted.End > i.expired.End {
 		i.expired = answer.Deleted
+	}
+	if answer.EvictedFrom != 0 && answer.EvictedFrom < answer.EvictedUntil {
+		i.evictedUnexpired = uniteIntervals(i.evictedUnexpired, clock.Interval{Start: answer.EvictedFrom, End: answer.EvictedUntil})
 	}
 	i.evictedUntil, i.evictedAt = max(i.evictedUntil, answer.EvictedUntil), max(i.evictedAt, answer.EvictedAt)
 }

@@ -55,6 +55,10 @@ func TestAuditFindsExactlyTheLostVideo(t *testing.T) {
 			epochs: []cluster.Epoch{open}, downSince: map[string]clock.Time{"a": 1},
 			answers: answers{1: {Runs: laterRuns, Watermark: 8}}, expected: []clock.Interval{{Start: expiryTime, End: 50}},
 		},
+		"eviction of video that is unexpired again": {
+			epochs: []cluster.Epoch{open}, expected: []clock.Interval{{Start: 12, End: 20}},
+			answers: answers{1: {Runs: laterRuns, ExpiredSequence: 4, Watermark: 8, EvictedFrom: 12, EvictedUntil: 20}},
+		},
 		"eviction while members are down": {
 			epochs: []cluster.Epoch{open}, downSince: map[string]clock.Time{"a": now, "b": now},
 			answers:  answers{1: {Runs: laterRuns, Watermark: 8, EvictedUntil: 40}},
@@ -71,7 +75,7 @@ func TestAuditFindsExactlyTheLostVideo(t *testing.T) {
 		for range 2 {
 			audit := &inventoryAudit{
 				cameras: []*cluster.Camera{camera}, nodes: nodes, startTime: now, obeyedExpiry: expiryTime,
-				done: make(chan struct{}), getExpiryAt: func(clock.Time) clock.Time { return expiryTime },
+				done: make(chan struct{}), getExpiryAt: func(clock.Time) clock.Time { return 5 },
 				fetch: func(_ cluster.Node, queries []controlclient.InventoryQuery) (list []controlclient.EpochInventory, _ error) {
 					for _, query := range queries {
 						list = append(list, test.answers[query.Epoch])

@@ -102,6 +102,11 @@ func (a *inventoryAudit) findLosses(camera *cluster.Camera, inventories map[uint
 				}
 			}
 		}
+		// A change of the retention from 0 makes stored video before obeyedExpiry unexpired again.
+		addParts(clock.Interval{
+			Start: max(inventory.evictedUnexpired.Start, a.expiryTime, a.getExpiryAt(inventory.evictedAt)),
+			End:   min(inventory.evictedUnexpired.End, a.obeyedExpiry),
+		}, cluster.CauseDiskFull)
 		if !isCopyGone {
 			addParts(clock.Interval{Start: expiredUntil, End: inventory.evictedUntil}, cause)
 			continue

@@ -58,6 +58,10 @@ func (c *controller) describeRetention(retention time.Duration) string {
 	if expiryTime > c.getDeletionTime() {
 		description += ", which is all unheld video before " + expiryTime.Std().Format(time.RFC3339)
 	}
+	if shortageBytes := c.estimateShortage(retention); shortageBytes > 0 {
+		description += fmt.Sprintf(". The disks lack about %s for it, so the oldest video will be evicted earlier",
+			humanize.Bytes(uint64(shortageBytes)))
+	}
 	current := cluster.ComputeEventRetention(cluster.EventAlert, c.header.Settings.Retention)
 	// A frozen state does not know for how long the lost one kept alerts.
 	if next := cluster.ComputeEventRetention(cluster.EventAlert, retention); next < current || c.header.Retention.IsFrozen {

@@ -7,6 +7,10 @@ import (
 	"github.com/faircam/faircam/internal/role/control/placement"
 )
 
+// imbalanceShare of the disk space is reserved beyond the projection, because nodes do not fill evenly. With repair's own
+// reserve it stays within admission's margin, so the loss of one machine is still repaired completely.
+const imbalanceShare = 0.03
+
 // spaceProjection says how the stored video will expire. Admission reserves declared bitrates, but the disks also hold
 // third copies and what cameras have sent above those rates.
 type spaceProjection struct {
@@ -63,6 +67,19 @@ func (c *controller) updateDiskSpace() {
 	}
 }
 
+// estimateShortage returns by how much the stored video and the admitted cameras would exceed the disks under retention.
+func (c *controller) estimateShortage(retention time.Duration) float64 {
+	var capacityBytes int64
+	for _, node := range c.getLayout().ListActiveNodes(cluster.RoleRecord) {
+		capacityBytes += node.Capacity.DiskBytes
+	}
+	if retention == 0 || capacityBytes == 0 {
+		return 0
+	}
+	projection := c.projectSpace(c.listUsage(c.listRecordReports(), c.getDeletionTime()), retention)
+	return projection.computePeakBytes(c.load.Total) + c.deletion.heldBytes - float64(capacityBytes)
+}
+
 // measureDemand returns the admitted demand with the received rate, if that is lower. A capture node that is down counts
 // with its last report.
 func (c *controller) measureDemand() placement.Demand {
@@ -92,7 +109,8 @@ func (c *controller) computeReservedShare(usage []cluster.UsageBucket, retention
 	reports := c.listRecordReports()
 	for _, node := range c.getLayout().ListNodes(cluster.RoleRecord) {
 		if report := reports[node.Name]; report != nil && !node.IsLeaving() {
-			growthBytes, availableBytes = growthBytes-float64(report.HeldBytes), availableBytes+float64(report.AvailableBytes)
+			growthBytes += imbalanceShare*float64(node.Capacity.DiskBytes) - float64(report.HeldBytes)
+			availableBytes += float64(report.AvailableBytes)
 		} else if node.State == cluster.NodeDraining || node.IsAvailable() { // It is about to return or to report.
 			growthBytes -= float64(node.Capacity.DiskBytes)
 		}

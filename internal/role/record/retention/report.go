@@ -34,6 +34,7 @@ func (f *Follower) ListInventories(queries []controlclient.InventoryQuery) []con
 			ExpiredSequence: f.store.GetExpiredRun(query.Camera, query.Epoch).Last,
 			HasSegments:     len(inventory.Runs) > 0 || inventory.MeanSegmentBytes > 0,
 			Deleted:         deleted, DeletedCause: cause, EvictedUntil: eviction.End, EvictedAt: eviction.Time,
+			EvictedFrom: eviction.Start,
 		}
 		for _, hold := range query.Holds {
 			answers[index].Held = append(answers[index].Held, f.findStoredPart(query, hold))

@@ -96,6 +96,10 @@ func (s *Store) applyPolicy(policy *Policy) {
 		s.holds = &holdSet{policy.Holds}
 	}
 	s.policy = policy
+	for camera, eviction := range s.evictions {
+		eviction.Start = max(eviction.Start, policy.ExpiryTime)
+		s.evictions[camera] = eviction
+	}
 	for _, d := range s.disks {
 		d.countExpiredBytes()
 		d.reclaimSignal.notify()

@@ -19,8 +19,10 @@ const (
 
 // Eviction describes a camera's latest deletion of video that had not expired on this node.
 type Eviction struct {
-	End  clock.Time // of the newest evicted segment
-	Time clock.Time // of the deletion
+	// Start is that of the oldest evicted segment that no expiry time has passed since. Without one it is at least End.
+	Start clock.Time
+	End   clock.Time // of the newest evicted segment
+	Time  clock.Time // of the deletion
 }
 
 // GetEviction returns the camera's latest eviction since Open, or the zero value.
@@ -34,7 +36,11 @@ func (s *Store) GetEviction(camera string) Eviction {
 func (s *Store) recordEviction(v *volume) {
 	now := s.options.Now()
 	for _, e := range v.extents {
-		s.evictions[e.stream.camera] = Eviction{End: max(s.evictions[e.stream.camera].End, e.end), Time: now}
+		previous, start := s.evictions[e.stream.camera], e.start
+		if previous.Start < previous.End {
+			start = min(start, previous.Start)
+		}
+		s.evictions[e.stream.camera] = Eviction{Start: max(start, s.policy.ExpiryTime), End: max(previous.End, e.end), Time: now}
 	}
 	for _, d := range s.disks {
 		for _, other := range d.volumes {
