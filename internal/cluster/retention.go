@@ -21,6 +21,9 @@ type Settings struct {
 	// LostExpiryTime is the latest ExpiryTime of a control state that was lost, or from before ExpiryTime was lowered.
 	// It deletes nothing, but video that is missing before it is not a Loss.
 	LostExpiryTime clock.Time `cbor:"LostExpiryTime,omitempty"`
+	// BudgetExpiryTime is the ExpiryTime before the last change from a retention of 0, which made stored video before it
+	// unexpired again.
+	BudgetExpiryTime clock.Time `cbor:"BudgetExpiryTime,omitempty"`
 	// ConfirmedTime is a recent cluster time minus the clock steps that no admin has confirmed. An age that is
 	// counted from it is never overstated. Zero expires nothing.
 	ConfirmedTime clock.Time `cbor:"ConfirmedTime,omitempty"`

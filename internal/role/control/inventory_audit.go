@@ -84,7 +84,8 @@ type inventoryAudit struct {
 	expiryTime  clock.Time
 	getExpiryAt func(clock.Time) clock.Time
 	// obeyedExpiry is the latest expiry time that a record node may have obeyed, also under a lost state.
-	obeyedExpiry clock.Time
+	obeyedExpiry     clock.Time
+	budgetExpiryTime clock.Time // of the settings
 
 	silentNodes map[string]bool
 	// revised has the changed copies of cameras, each with the Revision that it was made from.
@@ -206,7 +207,7 @@ func (c *controller) newAudit(cameras []*cluster.Camera, prunes bool) *inventory
 	return &inventoryAudit{
 		cameras: cameras, nodes: maps.Clone(c.nodes), fetch: c.deletion.fetchInventories, prunes: prunes,
 		startTime: c.clock.Now(), expiryTime: settings.ExpiryTime, silentNodes: map[string]bool{},
-		done: make(chan struct{}), obeyedExpiry: obeyedExpiry,
+		done: make(chan struct{}), obeyedExpiry: obeyedExpiry, budgetExpiryTime: settings.BudgetExpiryTime,
 		getExpiryAt: func(instant clock.Time) clock.Time {
 			if state.IsFrozen {
 				return 0

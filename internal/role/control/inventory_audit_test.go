@@ -75,7 +75,8 @@ func TestAuditFindsExactlyTheLostVideo(t *testing.T) {
 		for range 2 {
 			audit := &inventoryAudit{
 				cameras: []*cluster.Camera{camera}, nodes: nodes, startTime: now, obeyedExpiry: expiryTime,
-				done: make(chan struct{}), getExpiryAt: func(clock.Time) clock.Time { return 5 },
+				budgetExpiryTime: expiryTime,
+				done:             make(chan struct{}), getExpiryAt: func(clock.Time) clock.Time { return 5 },
 				fetch: func(_ cluster.Node, queries []controlclient.InventoryQuery) (list []controlclient.EpochInventory, _ error) {
 					for _, query := range queries {
 						list = append(list, test.answers[query.Epoch])

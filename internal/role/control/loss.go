@@ -105,7 +105,7 @@ func (a *inventoryAudit) findLosses(camera *cluster.Camera, inventories map[uint
 		// A change of the retention from 0 makes stored video before obeyedExpiry unexpired again.
 		addParts(clock.Interval{
 			Start: max(inventory.evictedUnexpired.Start, a.expiryTime, a.getExpiryAt(inventory.evictedAt)),
-			End:   min(inventory.evictedUnexpired.End, a.obeyedExpiry),
+			End:   min(inventory.evictedUnexpired.End, a.budgetExpiryTime),
 		}, cluster.CauseDiskFull)
 		if !isCopyGone {
 			addParts(clock.Interval{Start: expiredUntil, End: inventory.evictedUntil}, cause)

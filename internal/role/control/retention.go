@@ -93,7 +93,7 @@ func (c *controller) setRetention(retention time.Duration, isConfirmed bool) *co
 		formatRetention(c.header.Settings.Retention))
 	// The byte budget has expired video that record nodes still keep, and would delete under any retention.
 	if settings := &c.header.Settings; settings.Retention == 0 && retention > 0 {
-		settings.LostExpiryTime = settings.GetLatestExpiryTime()
+		settings.LostExpiryTime, settings.BudgetExpiryTime = settings.GetLatestExpiryTime(), settings.ExpiryTime
 		settings.ExpiryTime = min(settings.ExpiryTime, c.computeExpiry(retention, c.clock.Now(), state.ClockSteps))
 	}
 	c.header.Settings.Retention, state.Requested, c.layout = retention, nil, nil

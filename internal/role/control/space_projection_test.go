@@ -48,7 +48,7 @@ func TestVideoAboveTheDeclaredRatesUsesUpTheSpareDiskSpace(t *testing.T) {
 }
 
 func TestRepairLeavesTheSpaceThatRecordingWillNeed(t *testing.T) {
-	for downCount, expectedSpareBytes := range map[int]float64{1: 6.8e9, 2: 0} {
+	for downCount, expectedSpareBytes := range map[int]float64{1: 50e9*(1-imbalanceShare) - 43.2e9, 2: 0} {
 		runWithReservedSpace(t, func(t *testing.T, h *harness) {
 			h.reportRecentVideo(7.2e9, time.Hour)
 			for index := range downCount {
