@@ -16,5 +16,5 @@ the failed machine's rack. Above 1 GB the node's share was rounded away, so new 
 
 **Test.** `TestFailedDiskOfTheOnlyMachineOfADomainStopsNoCamera`.
 
-**Later finds of the second storage tester, a model.** A disk that other files had filled was not counted as failed; it now is, by its capacity. A disk that failed real writes but passed the small health probe
+**Later finds of the second storage tester, a model.** A disk that other files had filled was not counted as failed; judging it by its capacity was not enough, so it now is once eviction has made no room for 10 s (`TestDiskIsOutOfSpaceWhileEvictionMakesNoRoom`). A disk that failed real writes but passed the small health probe
 returned every second; each such relapse now doubles the delay of the probe, up to 5 minutes (`TestDiskThatPassesOnlyTheProbeStaysFailed`).

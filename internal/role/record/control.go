@@ -98,8 +98,9 @@ func (r *role) getCapacity(wasFull bool) cluster.Capacity {
 	capacity.DiskBytesPerSecond, capacity.UnprovenDevice = r.bytesPerSecond, r.unprovenDevice
 	var availableBytes int64
 	for _, disk := range r.store.GetStatus() {
-		capacity.HasFailedDisk = capacity.HasFailedDisk || disk.Failure != nil
-		if disk.Failure == nil {
+		if disk.Failure != nil || disk.IsOutOfSpace {
+			capacity.HasFailedDisk = true
+		} else {
 			capacity.DiskBytes += disk.CapacityBytes
 			availableBytes += disk.AvailableBytes
 		}

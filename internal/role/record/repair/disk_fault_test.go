@@ -121,13 +121,25 @@ func TestNodeWithAHungDiskLeavesAlthoughItCannotDeleteExpiredVideo(t *testing.T)
 		c.killMember("a")
 		c.openMember("a", disk)
 		hung := c.members["a"]
-		hung.store.AdoptExpiredRun("camera", segment.Run{Epoch: 1, Last: 25, End: c.settings.ExpiryTime})
+		c.members["b"].store.AdoptExpiredRun("camera", segment.Run{Epoch: 1, Last: 25, End: c.settings.ExpiryTime})
 		hung.faulty.SetFaults(vfs.Faults{Hang: true})
 		defer hung.faulty.SetFaults(vfs.Faults{})
 		hung.store.Append(c.makeSegment(hung.env.Cipher, "other", 1), func(error) {})
 		time.Sleep(time.Minute)
 		c.updateNode("a", func(n *cluster.Node) { n.State = cluster.NodeDecommissioning })
 		hung.repairer.runRound(t.Context())
+		require.Equal(t, fourNodes[1:], c.ListCameras()[0].Epochs[0].Nodeset)
+	})
+}
+
+func TestExpiredVideoOfAPartnerOfThePreviousReleaseDelaysNoDecommission(t *testing.T) {
+	runCluster(t, fourNodes, func(t *testing.T, c *testCluster) {
+		c.settings.ExpiryTime = c.getInterval(1, 10).End
+		c.putCamera("camera", 10, fourNodes)
+		c.cameras["camera"].Epochs[0].OpenedAt = c.members["a"].env.Clock.Now()
+		c.storeRange("camera", 1, 10, "a", "b")
+		c.updateNode("a", func(n *cluster.Node) { n.State = cluster.NodeDecommissioning })
+		c.members["a"].repairer.runRound(t.Context())
 		require.Equal(t, fourNodes[1:], c.ListCameras()[0].Epochs[0].Nodeset)
 	})
 }

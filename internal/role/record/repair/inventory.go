@@ -55,6 +55,8 @@ type MemberInventory struct {
 	CapacityBytes  int64 `cbor:"CapacityBytes,omitempty"`
 	// LostCopiesAt is the latest time at which the node started with an empty disk or had a disk fault, or zero.
 	LostCopiesAt clock.Time `cbor:"LostCopiesAt,omitempty"`
+	// ExpiredSequence covers every segment that Runs omits because it has expired.
+	ExpiredSequence uint64 `cbor:"ExpiredSequence,omitempty"`
 	// Retained is what the node's last round found, or nil if that did not have to read the epoch's index.
 	Retained *RetainedSpans `cbor:"Retained,omitempty"`
 }
@@ -95,6 +97,7 @@ func (r *Repairer) listLocalInventories(queries []inventoryQuery) []MemberInvent
 		announced := r.GetAnnouncedWatermark(query.Camera, query.Epoch)
 		answer.Inventory, answer.Retained = r.Store.GetInventory(query.Camera, query.Epoch), retained[query.epochID]
 		answer.Watermark = max(answer.Watermark, announced.Sequence)
+		answer.ExpiredSequence = r.Store.GetExpiredRun(query.Camera, query.Epoch).Last
 		runs := answer.Runs
 		runs = runs[sort.Search(len(runs), func(index int) bool { return runs[index].Last >= query.FirstSequence }):]
 		answer.Runs = runs[:min(len(runs), cmp.Or(max(query.RunLimit, 0), len(runs)))]

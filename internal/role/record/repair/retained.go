@@ -36,7 +36,9 @@ func (r *Repairer) hasExpiredElsewhere(camera *cluster.Camera, inventory *EpochI
 	run, _ := findRun(inventory.getSelf().Inventory.UnreliableRuns, span.First)
 	return !slices.ContainsFunc(camera.Losses, func(loss cluster.Loss) bool { return loss.Interval.Overlaps(run.Interval()) }) &&
 		(inventory.Epoch.HasEndedBy(r.Control.GetSettings().ExpiryTime) ||
-			span.End <= r.Store.GetExpiredRun(camera.ID, inventory.Epoch.Number).Last+1)
+			slices.ContainsFunc(inventory.Members, func(member Member) bool {
+				return span.End <= member.Inventory.ExpiredSequence+1
+			}))
 }
 
 // findRetainedSpans sets inventory.RetainedSpans.

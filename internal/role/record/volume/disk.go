@@ -73,6 +73,8 @@ type disk struct {
 	avoidUntil            time.Time
 	lastFullAt            time.Time
 	counters              Counters
+	// outOfSpaceSince is when writes began to fail although they may evict, or zero.
+	outOfSpaceSince time.Time
 	// hasUnstoredExpiredRuns is set from AdoptExpiredRun until the watermarks file is written.
 	hasUnstoredExpiredRuns bool
 }

@@ -127,3 +127,16 @@ func TestDiskThatPassesOnlyTheProbeStaysFailed(t *testing.T) {
 		require.Less(t, recoveryCount, 10)
 	})
 }
+
+func TestDiskIsOutOfSpaceWhileEvictionMakesNoRoom(t *testing.T) {
+	runWithStore(t, Options{}, func(t *testing.T, f *fixture) {
+		f.SetPolicy(Policy{})
+		f.faulty.SetFaults(vfs.Faults{Full: true})
+		require.ErrorIs(t, f.appendWithRetries("a", 1, 1000), ErrDiskFull)
+		time.Sleep(time.Minute)
+		require.True(t, f.GetStatus()[0].IsOutOfSpace)
+		f.faulty.SetFaults(vfs.Faults{})
+		time.Sleep(2 * maintenanceInterval)
+		require.False(t, f.GetStatus()[0].IsOutOfSpace)
+	})
+}

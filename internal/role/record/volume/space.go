@@ -141,6 +141,9 @@ func (d *disk) refreshSpaceLimit() {
 	if err == nil && (limit > d.spaceLimit || !isShort || !d.isShortOfSpace) {
 		d.spaceLimit, d.isShortOfSpace = limit, isShort
 	}
+	if err == nil && !isShort && d.getAvailableBytes() > 0 {
+		d.outOfSpaceSince = time.Time{}
+	}
 	if err == nil && isShort && limit < d.quota { // Other files have taken space that admission counted on.
 		d.lastFullAt = time.Now()
 	}

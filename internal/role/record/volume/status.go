@@ -56,6 +56,8 @@ type DiskStatus struct {
 	IsSaturated bool
 	// IsFull is true while the disk evicts video, or its file system has less space than the quota needs.
 	IsFull bool
+	// IsOutOfSpace is true once eviction has made no room for a write for as long as a commit may hang.
+	IsOutOfSpace bool
 	// WasEmpty is true if the disk had no volume when it was opened.
 	WasEmpty bool
 }
@@ -83,6 +85,7 @@ func (d *disk) getStatus(now time.Time) DiskStatus {
 	if d.lastError == nil {
 		status.AvailableBytes = max(d.getAvailableBytes(), 0)
 	}
+	status.IsOutOfSpace = !d.outOfSpaceSince.IsZero() && now.Sub(d.outOfSpaceSince) >= hungCommitTime
 	status.IsSlow = status.CommitLatency >= slowCommitTime
 	status.IsSaturated = d.liveWriter.behindDuration >= saturationTime
 	status.IsFull = !d.lastFullAt.IsZero() &&

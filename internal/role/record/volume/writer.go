@@ -197,6 +197,11 @@ func (w *writer) recordCommit(err error) {
 	if err == nil && !w.isRepair {
 		d.store.cacheAwaitedWrites(w.inFlight, now.Sub(w.commitStart))
 	}
+	if err == nil {
+		d.outOfSpaceSince = time.Time{}
+	} else if errors.Is(err, ErrDiskFull) && mayEvict(w.inFlight) && d.outOfSpaceSince.IsZero() {
+		d.outOfSpaceSince = now
+	}
 	w.inFlight, w.lastCommitTime = nil, now.Sub(w.commitStart)
 	w.lastSyncTime = w.appender.lastSyncTime
 	w.behindDuration += w.lastCommitTime
