@@ -81,8 +81,9 @@ type Loss struct {
 	AcknowledgedAt clock.Time `cbor:"4,keyasint,omitempty"`
 	// IsAfterSeal means that the loss follows a seal with IsTailLost, so no epoch accounts for its time.
 	IsAfterSeal bool `cbor:"5,keyasint,omitempty"`
-	// SilentMember makes the loss provisional: one copy is gone, and this node may have the other.
-	SilentMember string `cbor:"6,keyasint,omitempty"`
+	// SilentMembers makes the loss provisional: one copy is gone, and these nodes may have the other. The names are
+	// separated by spaces, which keeps Loss comparable.
+	SilentMembers string `cbor:"6,keyasint,omitempty"`
 }
 
 // MaxRetention is the longest Settings.Retention.

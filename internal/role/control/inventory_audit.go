@@ -100,7 +100,7 @@ type epochInventory struct {
 	// overdueMembers have been down for memberDownTimeout. isAnswerExpected means that another member has not answered.
 	overdueMembers          []string
 	isAnswerExpected        bool
-	silentMember            string // one of those that have not answered
+	silentMembers           []string
 	expiredSequence         uint64
 	runs                    []segment.Run
 	held                    map[clock.Interval]clock.Interval // the stored part of each queried hold
@@ -320,7 +320,7 @@ func (a *inventoryAudit) queryMembers(cameras []*cluster.Camera) map[string]map[
 }
 
 func (i *epochInventory) addSilence(member string, isOverdue bool) {
-	i.isComplete, i.silentMember = false, max(i.silentMember, member)
+	i.isComplete, i.silentMembers = false, append(i.silentMembers, member)
 	if isOverdue {
 		i.overdueMembers = append(i.overdueMembers, member)
 	} else {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
@@ -93,11 +94,12 @@ func (a *inventoryAudit) findLosses(camera *cluster.Camera, inventories map[uint
 		if inventory.evictedUntil > max(missing.Start, expiredUntil) {
 			cause, expiredUntil = cluster.CauseDiskFull, max(expiredUntil, a.getExpiryAt(inventory.evictedAt))
 		}
+		silentMembers := strings.Join(slices.Sorted(slices.Values(inventory.silentMembers)), " ")
 		addParts := func(bounds clock.Interval, cause cluster.GapCause) {
 			if lost, found := intersectIntervals(missing.Interval(), bounds); found {
 				for _, part := range excludeImports(camera, &epoch, lost) {
 					losses = addLosses(losses, []cluster.Loss{
-						{Interval: part, Cause: cause, DetectedAt: a.startTime, SilentMember: inventory.silentMember},
+						{Interval: part, Cause: cause, DetectedAt: a.startTime, SilentMembers: silentMembers},
 					})
 				}
 			}
@@ -263,14 +265,14 @@ func addLosses(recorded, added []cluster.Loss) []cluster.Loss {
 		}
 		last := &merged[len(merged)-1]
 		isContinuation := last.Interval.End == loss.Interval.Start && last.Cause == loss.Cause &&
-			isUnacknowledged(*last) == isUnacknowledged(loss) && last.SilentMember == loss.SilentMember
+			isUnacknowledged(*last) == isUnacknowledged(loss) && last.SilentMembers == loss.SilentMembers
 		if !isContinuation && index > excessCount {
 			merged = append(merged, loss)
 			continue
 		}
 		last.Interval.End, last.DetectedAt = loss.Interval.End, max(last.DetectedAt, loss.DetectedAt)
 		last.AcknowledgedAt = min(last.AcknowledgedAt, loss.AcknowledgedAt)
-		last.IsAfterSeal, last.SilentMember = last.IsAfterSeal || loss.IsAfterSeal, min(last.SilentMember, loss.SilentMember)
+		last.IsAfterSeal, last.SilentMembers = last.IsAfterSeal || loss.IsAfterSeal, min(last.SilentMembers, loss.SilentMembers)
 	}
 	return merged
 }
