@@ -18,8 +18,10 @@ func TestOwnerThatNeverRecoveredDoesNotBlameItsCamera(t *testing.T) {
 		time.Sleep(8050 * time.Millisecond)
 		c.moveCamera("capture-1", "", cluster.Move{Reason: cluster.MoveOwnerFailing, FirstKeyframe: c.clock.Now()})
 		former := owner.getPipeline(testCameraID)
-		former.update(c.getCamera())
-		former.reviseFinalGaps(t.Context())
+		owner.client.isPartitioned.Store(true) // The first request for the move fails.
+		time.AfterFunc(time.Second/2, func() { owner.client.isPartitioned.Store(false) })
+		former.leaveView()
+		time.Sleep(handoverTimeout)
 		require.Equal(t, cluster.CauseCaptureStalled, former.gaps.getState().Cause)
 	})
 }

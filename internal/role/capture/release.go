@@ -35,9 +35,12 @@ func (p *pipeline) reviseFinalGaps(ctx context.Context) {
 	if hasLeftView := p.camera.Load().Owner == ""; hasLeftView && now.Sub(p.lateUntil.load()) <= stallThreshold {
 		ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
 		defer cancel()
-		if camera, err := p.control.FetchCamera(ctx, p.id); err == nil {
-			p.setLastMove(camera.LastMove)
-		}
+		repeatAttempts(ctx, func() {
+			if camera, err := p.control.FetchCamera(ctx, p.id); err == nil {
+				p.setLastMove(camera.LastMove)
+				cancel()
+			}
+		})
 	}
 	p.reviseLateGaps(now)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/media/bitstream"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 	"github.com/faircam/faircam/internal/testutil/mediatest"
 )
 
@@ -49,6 +50,23 @@ func TestH265ParameterSetsAtTheStartOfASessionAreNoKeyframe(t *testing.T) {
 		f.sendPacket(uint32(index), false, string(buildSlice(index, header, 1)))
 	}
 	require.Equal(t, [][]string{{string(buildSlice(2, 0x26, 1))}}, f.frames)
+}
+
+func TestH265ParameterSetsThatRepeatWithinAGOPAreNoKeyframe(t *testing.T) {
+	countDeliveredFrames := func(hadKeyframes bool) int {
+		f := newPacketFeeder(media.H265)
+		f.pipeline.parameters.refresh.hadKeyframes = hadKeyframes
+		for index := range 3 {
+			for _, unit := range append(slices.Clone(scriptedH265Sets), buildSlice(index, 0x02, 1)) {
+				f.sendPacket(uint32(index), false, string(unit))
+			}
+		}
+		return len(f.frames)
+	}
+	require.Zero(t, countDeliveredFrames(true))
+	knownbug.ExpectFailure(t, "h265-repeated-parameter-sets", func(t knownbug.T) {
+		require.Zero(t, countDeliveredFrames(false))
+	})
 }
 
 // feedEncodedFrames multiplies the frame interval by slowdown after 2 s.

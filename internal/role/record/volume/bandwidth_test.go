@@ -11,6 +11,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 const burstBytesPerSecond = 2450e6
@@ -88,6 +89,16 @@ func TestDirectoriesOnOneDeviceShareItsUnprovenBandwidth(t *testing.T) {
 		require.Equal(t, "device", store.FindUnprovenDevice())
 		require.InEpsilon(t, 400e6, store.MeasureSustainedBandwidth(t.Context(), time.Minute), 0.05)
 		require.Empty(t, store.FindUnprovenDevice())
+	})
+}
+
+func TestLongBurstAllowanceDoesNotInflateTheBandwidth(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		const sustainedRate = 430e6
+		store := burstDevice{vfs.NewMemory(), rate.NewLimiter(sustainedRate, 1e12)}.openStore(t, testDirectory)
+		measured := store.MeasureSustainedBandwidth(t.Context(), time.Minute)
+		require.Positive(t, measured)
+		knownbug.ExpectFailure(t, "hidden-disk-limits", func(t knownbug.T) { require.Less(t, measured, 1.1*sustainedRate) })
 	})
 }
 

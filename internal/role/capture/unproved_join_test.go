@@ -1,0 +1,35 @@
+package capture
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/testutil/clocktest"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
+)
+
+func TestHandoverWithoutAMissingFrameListsNoGap(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
+		c.moveAtFirstKeyframe(nodes, 30*time.Second, latencies{})
+		time.Sleep(30 * time.Second)
+		summary := c.requireValidLog()
+		require.Len(t, summary.isStored, summary.last-summary.first+1)
+		knownbug.ExpectFailure(t, "unproved-joins", func(t knownbug.T) { require.Zero(t, summary.gapCount) })
+	})
+}
+
+func TestDrainOfACameraThatAllowsOneSessionLosesNoFrame(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{kind: singleSessionCamera, gopLength: 100})
+		c.assignCamera("capture-0", "")
+		time.Sleep(8 * time.Second)
+		c.replaceOwner(nodes[1], c.runTrial(nodes[1], cluster.MoveDrain, time.Second))
+		time.Sleep(10 * time.Second)
+		summary := c.requireValidLog()
+		knownbug.ExpectFailure(t, "one-session-camera-moves", func(t knownbug.T) { require.Zero(t, summary.gapCount) })
+	})
+}
