@@ -25,3 +25,4 @@ rewrites that camera.
 
 `TestRetentionIsNotSetWhileAControlNodeWouldRevertIt`, `TestFieldsThatTheFirstReleaseDropsWaitForTheUpgrade`,
 `TestHoldIsInItsCameraEntryWhileAControlNodeIgnoresOtherEntries` and `TestEventGroupWaitsForAnOutdatedNodeThatIsDown`.
+Three of the tester's scripts required the refused changes to succeed. Copies that repeat them after the upgrade pass.

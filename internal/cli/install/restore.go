@@ -32,7 +32,7 @@ const unfinishedRestoreFileName = "restore-unfinished"
 type RestoreCommand struct {
 	File           *os.File       `arg:"" help:"File from 'faircam backup', or - for standard input."`
 	Roles          []cluster.Role `default:"control,gateway" enum:"control,capture,record,detect,gateway" help:"Roles of this machine, from ${enum}. It always has control."`
-	Merge          bool           `help:"Add what the cluster of this control machine lacks. This brings back outputs and time zones that were deleted after the backup, and removed cameras whose video has expired."`
+	Merge          bool           `help:"Add what the cluster of this control machine lacks. This brings back outputs that were deleted after the backup."`
 	MachineOptions `embed:""`
 	JSON           bool `help:"Print the result as JSON."`
 }

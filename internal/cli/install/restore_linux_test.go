@@ -10,10 +10,14 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/testutil/clitest"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 func TestRestoreFromAnOldBackupLosesNoHoldRevocationOrVideo(t *testing.T) {
@@ -94,6 +98,13 @@ func TestRestoreWithoutRecordMachinesRefusesCredentialsUntilTheAdminAcceptsThem(
 	require.False(t, m.isAccepted("m1/gateway.credentials.json"))
 	require.False(t, m.isAccepted("m1/record.credentials.json"))
 	require.Zero(t, m.watchView("m1/gateway.credentials.json"))
+	suspended := m.newClient("m1/gateway.credentials.json")
+	defer suspended.Close()
+	// The capture node answers PermissionDenied if it has accepted the connection.
+	_, err := controlclient.GetControlAddressMethod.Call(t.Context(), suspended, m.subnet+".3:7310", rpc.Empty{})
+	knownbug.ExpectFailure(t, "suspension-only-at-control", func(t knownbug.T) {
+		require.Equal(t, codes.Unavailable, status.Code(err))
+	})
 
 	require.Contains(t, m.Run("accept-credentials", "--directory", "m2"), "revoke those again")
 	waitForAcceptance(t, admin)

@@ -52,3 +52,12 @@ func TestConnectWithoutALeaderNeedsAPersistedView(t *testing.T) {
 		require.Len(t, client.ListCameras(), 1)
 	})
 }
+
+func TestNodeOfASuspendedRestoreContactsNoFormerControlNode(t *testing.T) {
+	client := &Client{view: newView()}
+	client.view.nodes["former"] = cluster.Node{Role: cluster.RoleControl, Address: "former", DownSince: 1}
+	client.view.nodes["restored"] = cluster.Node{Role: cluster.RoleControl, Address: "restored"}
+	require.Equal(t, []string{"former", "restored"}, client.listControlAddresses())
+	client.view.settings.AreCredentialsSuspended = true
+	require.Equal(t, []string{"restored"}, client.listControlAddresses())
+}

@@ -170,6 +170,8 @@ type RecoverRequest struct {
 	// Revision and Generation are those of the backup or view. They are zero before cluster.FormatVersion2.
 	Revision   int64 `cbor:"Revision,omitempty"`
 	Generation int64 `cbor:"Generation,omitempty"`
+	// LeaderRevision is that of a backup's settings.
+	LeaderRevision int64 `cbor:"LeaderRevision,omitempty"`
 	// CameraIDs lists every camera of the view if HasAllDocuments and Revision are set.
 	CameraIDs []string `cbor:"CameraIDs,omitempty"`
 	// HasAllDocuments means that a document which is absent from Documents was deleted.

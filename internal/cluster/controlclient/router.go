@@ -75,7 +75,10 @@ func (c *Client) listControlAddresses() []string {
 		addresses = append(addresses, c.env.Address)
 	}
 	for _, node := range c.ListNodes(cluster.RoleControl) {
-		addresses = append(addresses, node.Address)
+		// The nodes of a trial restore must not carry its generation to the cluster of the backup.
+		if node.DownSince == 0 || !c.GetSettings().AreCredentialsSuspended {
+			addresses = append(addresses, node.Address)
+		}
 	}
 	slices.Sort(addresses)
 	return slices.Compact(addresses)

@@ -143,7 +143,7 @@ func (c *Client) uploadObjects(ctx context.Context, first RecoverRequest, camera
 	for chunk := range slices.Chunk(cameras, camerasPerCall) {
 		request := RecoverRequest{
 			FromBackup: first.FromBackup, LostAfter: first.LostAfter, Revision: first.Revision, Generation: first.Generation,
-			Cameras: chunk,
+			LeaderRevision: first.LeaderRevision, Cameras: chunk,
 		}
 		if _, err := c.call(ctx, Request{Recover: &request}); err != nil {
 			return err

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 // dialStalledPeer returns a connection whose peer reads nothing, and its descriptor.
@@ -41,4 +43,20 @@ func TestRetransmissionIntervalIsBounded(t *testing.T) {
 		t.Skip("TCP_RTO_MAX_MS needs Linux 6.15")
 	}
 	require.EqualValues(t, MaxRetransmissionInterval.Milliseconds(), milliseconds)
+}
+
+// Without TCP_RTO_MAX_MS, the kernel doubles the interval from 200 ms until the user timeout ends the connection.
+func TestRetransmissionIntervalIsBoundedOnEarlierKernels(t *testing.T) {
+	_, descriptor := dialStalledPeer(t)
+	remainingMillis, err := unix.GetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)
+	require.NoError(t, err)
+	require.Positive(t, remainingMillis)
+	longestMillis := 0
+	for intervalMillis := 200; remainingMillis > 0; intervalMillis *= 2 {
+		longestMillis = max(longestMillis, min(intervalMillis, remainingMillis))
+		remainingMillis -= intervalMillis
+	}
+	knownbug.ExpectFailure(t, "slow-heal-on-old-kernels", func(t knownbug.T) {
+		require.LessOrEqual(t, time.Duration(longestMillis)*time.Millisecond, MaxRetransmissionInterval)
+	})
 }

@@ -62,7 +62,9 @@ func newController(loaded state, config Config, monitor *monitor, metrics *metri
 	}
 	lastRevision := c.header.Revision
 	skipped := c.header.Skipped[max(0, len(c.header.Skipped)-maxSkippedRanges+1):]
-	c.header.Skipped = append(slices.Clone(skipped), revisionRange{After: lastRevision, Before: c.markChanged(headerKey)})
+	c.header.Skipped = append(slices.Clone(skipped), revisionRange{
+		After: lastRevision, Before: c.markChanged(headerKey), Generation: c.header.Settings.Generation,
+	})
 	if lastRevision == 0 && (config.restoreGeneration != 0 || config.controlGeneration != 0) {
 		c.suspendCredentials(config.restoreGeneration)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 func (h *harness) openNextEpoch(cameraID string) (uint32, *controlclient.Error) {
@@ -126,5 +127,21 @@ func TestRecoveryWithoutALogSuspendsCredentials(t *testing.T) {
 			h.mergeRecord(fmt.Sprint("record-", index), record)
 		}
 		require.False(t, h.header.isRestoring())
+	})
+}
+
+func TestRecoveredStateOpensNoEpochBesideAWriterInAnUnreachableRoom(t *testing.T) {
+	runHarness(t, 1, 8, 1, func(t *testing.T, h *harness) {
+		image := h.clone()
+		_, err := h.openNextEpoch("0")
+		require.Nil(t, err)
+		lost, _ := h.cameras["0"].GetLatestEpoch()
+		for _, member := range lost.Nodeset {
+			delete(h.running, member)
+		}
+		h.electSoleLeader(image, Config{})
+		h.advanceTime(stablePeriod)
+		_, err = h.openNextEpoch("0")
+		knownbug.ExpectFailure(t, "second-writer-in-cut-off-room", func(t knownbug.T) { require.NotNil(t, err) })
 	})
 }

@@ -60,6 +60,9 @@ func (c *controller) recoverObjects(request *controlclient.RecoverRequest, isAdm
 		c.requireRecordMajority(request.Nodes)
 	}
 	isOutdated := request.Revision != 0 && request.Revision < knownRevision
+	if lastRevision, isKnown := c.header.findLeaderEnd(request.LeaderRevision); isKnown && request.Revision <= lastRevision {
+		c.omitDeletedObjects(request)
+	}
 	for _, node := range request.Nodes {
 		c.recoverNode(node)
 	}
@@ -72,11 +75,25 @@ func (c *controller) recoverObjects(request *controlclient.RecoverRequest, isAdm
 	if !isAdministrator || isOutdated {
 		return nil
 	}
-	if request.HasAllDocuments && request.Revision != 0 {
-		c.removeForgottenCameras(request.CameraIDs, knownRevision)
-	}
 	defer c.mergeAccessCopies(request.Documents)
+	// A view of another generation, such as that of a concurrent recovery, may never have had what it lacks.
+	if request.HasAllDocuments && (request.Revision == 0 || knownRevision > request.LostAfter ||
+		slices.ContainsFunc(c.header.Skipped, func(skipped revisionRange) bool {
+			return skipped.After == request.LostAfter && skipped.Generation == request.Generation
+		})) {
+		c.removeAbsentObjects(request, knownRevision)
+	}
 	return c.recoverDocuments(request, knownRevision)
+}
+
+// omitDeletedObjects keeps a backup that the state continues from recording a forgotten camera, or rescheduling zones.
+func (c *controller) omitDeletedObjects(request *controlclient.RecoverRequest) {
+	request.Cameras = slices.DeleteFunc(request.Cameras, func(camera *cluster.Camera) bool {
+		return camera == nil || c.cameras[camera.ID] == nil
+	})
+	request.Documents = slices.DeleteFunc(request.Documents, func(document controlclient.Document) bool {
+		return document.Kind == controlclient.SiteTimeZoneKind
+	})
 }
 
 // recoverNode restores what a node's new registration cannot: its administrative state and join time.
@@ -107,9 +124,21 @@ func (c *controller) recoverNode(recovered cluster.Node) {
 	}
 }
 
-// removeForgottenCameras removes the cameras that were declared up to knownRevision and that a later view lacks.
-func (c *controller) removeForgottenCameras(viewIDs []string, knownRevision int64) {
-	slices.Sort(viewIDs)
+// removeAbsentObjects removes the documents and cameras that are from up to knownRevision and that a later view lacks.
+func (c *controller) removeAbsentObjects(request *controlclient.RecoverRequest, knownRevision int64) {
+	documentIDs := map[string]bool{}
+	for _, document := range request.Documents {
+		documentIDs[getDocumentID(&document)] = true
+	}
+	for id, document := range c.documents {
+		if !documentIDs[id] && getOriginRevision(document) <= knownRevision {
+			c.removeDocument(id)
+		}
+	}
+	if request.Revision == 0 {
+		return // It has no CameraIDs.
+	}
+	viewIDs := slices.Sorted(slices.Values(request.CameraIDs))
 	for id, camera := range c.cameras {
 		if _, isInView := slices.BinarySearch(viewIDs, id); !isInView && camera.RemovedAt == 0 &&
 			camera.GetDeclaredRevision() <= knownRevision {
@@ -182,10 +211,8 @@ func getOriginRevision(document controlclient.Document) int64 {
 }
 
 func (c *controller) recoverDocuments(request *controlclient.RecoverRequest, knownRevision int64) *controlclient.Error {
-	recoveredIDs := map[string]bool{}
 	for _, document := range request.Documents {
 		id := getDocumentID(&document)
-		recoveredIDs[id] = true
 		latestChange := max(getOriginRevision(c.documents[id]), knownRevision)
 		if !request.FromBackup {
 			latestChange = max(latestChange, c.receipts[getDeletionKey(id)].Revision)
@@ -195,11 +222,6 @@ func (c *controller) recoverDocuments(request *controlclient.RecoverRequest, kno
 			if _, err := c.putDocument(&document); err != nil {
 				return err
 			}
-		}
-	}
-	for id, document := range c.documents {
-		if request.HasAllDocuments && !recoveredIDs[id] && getOriginRevision(document) <= knownRevision {
-			c.removeDocument(id)
 		}
 	}
 	return nil

@@ -136,3 +136,29 @@ func TestRevisionsOfASupersededLeaderThatContinuedAreAnotherHistory(t *testing.T
 		}
 	})
 }
+
+func TestViewOfAConcurrentRecoveryDeletesNothing(t *testing.T) {
+	runHarness(t, 1, 2, 0, func(t *testing.T, h *harness) {
+		view := h.clone()
+		h.putCamera("0", cluster.CameraSpec{BitrateMbps: 4})
+		h.setOutput("kept", "1")
+		view.header.Revision, view.header.Settings.Generation = h.header.Revision+1, 1
+		h.electSoleLeader(h.state, Config{controlGeneration: 2})
+		h.uploadView(view)
+		assert.Zero(t, h.cameras["0"].RemovedAt)
+		assert.Contains(t, h.listOutputs(), "kept")
+	})
+}
+
+func TestMergeOfAnAncestorRevivesNoCameraOrTimeZone(t *testing.T) {
+	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
+		request := buildUpload(h.state)
+		request.FromBackup, request.LeaderRevision = true, h.header.Settings.LeaderRevision
+		request.Documents = []controlclient.Document{{Kind: controlclient.SiteTimeZoneKind, Key: "north", Revision: 1}}
+		require.Nil(t, h.removeCamera("0"))
+		h.deleteCamera("0")
+		require.Nil(t, h.recoverObjects(request, true))
+		assert.Empty(t, h.cameras)
+		assert.Empty(t, h.documents)
+	})
+}

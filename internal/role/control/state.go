@@ -61,6 +61,8 @@ func (h *header) findLeaderEnd(leaderRevision int64) (lastRevision int64, isKnow
 type revisionRange struct {
 	After  int64 `cbor:"After"`
 	Before int64 `cbor:"Before"`
+	// Generation is the Settings.Generation of After.
+	Generation int64 `cbor:"Generation,omitempty"`
 }
 
 // state is the content of etcd. Stored objects are immutable: a change replaces them.
