@@ -10,3 +10,6 @@ discarded if it starts after a later one. The segment that spans the change is k
 **Cost.** If the new URL names the same device, that video is lost too.
 
 **Tests.** `TestCutOffOwnerStoresNoVideoFromAfterARemovalOrAChangeOfURL`.
+
+**Still open.** The tester's case has one capture node, so nothing fences its writer, and the segments in its window are stored after the partition: about
+100 frames, as before. Only the record nodes could refuse them, which needs a new epoch at each change of URL.

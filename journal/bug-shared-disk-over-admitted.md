@@ -12,4 +12,6 @@ seen.
 
 **Cost.** A cluster on one disk is refused for 65 s when it first exceeds about 100 cameras of 4 Mbit/s.
 
+With 150 cameras on that disk, `steady.yaml` waited 62 s, admitted all and held the five promises. It was not repeated with 600.
+
 **Tests.** `TestNodesOnOneDeviceShareItsUnprovenBandwidth` and `TestDirectoriesOnOneDeviceShareItsUnprovenBandwidth`.

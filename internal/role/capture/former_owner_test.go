@@ -11,17 +11,19 @@ import (
 )
 
 func TestOwnerThatNeverRecoveredDoesNotBlameItsCamera(t *testing.T) {
-	clocktest.Run(t, func(t *testing.T) {
-		c, owner := startRecording(t)
-		time.Sleep(7 * time.Second)
-		owner.isStalled.Store(true)
-		time.Sleep(8050 * time.Millisecond)
-		c.moveCamera("capture-1", "", cluster.Move{Reason: cluster.MoveOwnerFailing, FirstKeyframe: c.clock.Now()})
-		former := owner.getPipeline(testCameraID)
-		owner.client.isPartitioned.Store(true) // The first request for the move fails.
-		time.AfterFunc(time.Second/2, func() { owner.client.isPartitioned.Store(false) })
-		former.leaveView()
-		time.Sleep(handoverTimeout)
-		require.Equal(t, cluster.CauseCaptureStalled, former.gaps.getState().Cause)
-	})
+	for _, isFirstRequestLost := range []bool{false, true} {
+		clocktest.Run(t, func(t *testing.T) {
+			c, owner := startRecording(t)
+			time.Sleep(7 * time.Second)
+			owner.isStalled.Store(true)
+			time.Sleep(8050 * time.Millisecond)
+			c.moveCamera("capture-1", "", cluster.Move{Reason: cluster.MoveOwnerFailing, FirstKeyframe: c.clock.Now()})
+			former := owner.getPipeline(testCameraID)
+			owner.client.isPartitioned.Store(isFirstRequestLost)
+			time.AfterFunc(time.Second/2, func() { owner.client.isPartitioned.Store(false) })
+			former.leaveView()
+			time.Sleep(handoverTimeout)
+			require.Equal(t, cluster.CauseCaptureStalled, former.gaps.getState().Cause)
+		})
+	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 func TestCutOffOwnerStoresNoVideoFromAfterARemovalOrAChangeOfURL(t *testing.T) {
@@ -38,4 +39,23 @@ func TestCutOffOwnerStoresNoVideoFromAfterARemovalOrAChangeOfURL(t *testing.T) {
 			require.False(t, summary.isStored[changeIndex+50])
 		})
 	}
+}
+
+func TestCutOffWriterThatNobodyFencedStoresNoVideoFromAfterAChangeOfURL(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
+		c.updateCamera(func(camera *cluster.Camera) { camera.AdmittedAt = c.origin })
+		c.assignCamera("capture-0", "")
+		time.Sleep(5 * time.Second)
+		nodes[0].setPartitioned(true)
+		changeIndex := c.getFrameIndex()
+		c.updateCamera(func(camera *cluster.Camera) { camera.MainURLChangedAt = c.clock.Now() })
+		time.Sleep(10 * time.Second)
+		nodes[0].setPartitioned(false)
+		time.Sleep(30 * time.Second)
+		summary := c.requireValidLog()
+		knownbug.ExpectFailure(t, "unfenced-writer-keeps-old-source", func(t knownbug.T) {
+			require.False(t, summary.isStored[changeIndex+50])
+		})
+	})
 }
