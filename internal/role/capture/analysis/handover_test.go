@@ -98,6 +98,14 @@ func TestLongStayIsOmittedOrLinkedAfterCrash(t *testing.T) {
 			}
 		}
 		c.waitUntil(isExchanged(owner))
+		// The exchange returns at the first answer, and the successor can read the other member.
+		owner.dispatcher.mutex.Lock()
+		exchange := eventlog.StayExchange{Node: "owner", Reports: map[string][]byte{"camera": owner.alerts.copiedReport}}
+		owner.dispatcher.mutex.Unlock()
+		for _, member := range c.ListNodes(cluster.RoleRecord) {
+			_, err := eventlog.ExchangeStaysMethod.Call(t.Context(), owner.dispatcher.config.Client, member.Address, exchange)
+			require.NoError(t, err)
+		}
 		c.captureEnvs[0].Close()
 		camera := owner.camera
 		camera.Owner, camera.LastMove = "successor", cluster.Move{From: "owner", Reason: cluster.MoveOwnerDead, Time: 1}
