@@ -11,3 +11,6 @@ the site first. Schedules, audit actions and the largest object's range are labe
 **Test.** `web/src/state/cluster.test.ts` and `web/e2e/administration.test.ts`. The labels alone have no tests.
 
 **Cost.** None.
+
+**Regression.** The event tester, a model, showed that "Add site" with an existing name replaced that site's time zone, which moved its
+schedules. It now refuses such a name.

@@ -10,5 +10,7 @@ ranks any later reopening above it. The count is also part of the key's identity
 
 **Test.** `TestNoteWithReopenCountUndoesNoLaterReopening`, and `web/e2e/alerts.test.ts`: "a note undoes no reopening...".
 
-**Cost.** One optional request field. During an upgrade, an older gateway behind the same load balancer refuses such a note, with a visible
-error.
+**Failed attempt.** The count was first a field of the body. The event tester, a model, showed that a gateway of 050efbe refuses
+unknown fields, so no note could be added through one. It is now a query parameter.
+
+**Cost.** An older gateway ignores the parameter, so the fault remains behind one until it is upgraded.

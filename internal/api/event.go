@@ -70,7 +70,6 @@ type AlertUpdate struct {
 type AlertNote struct {
 	Note           string `json:"note,omitempty" maxLength:"2000"`
 	IdempotencyKey string `json:"idempotency_key,omitempty" maxLength:"64" doc:"A repeated request with the same key stores no second update."`
-	ReopenCount    *int   `json:"reopen_count,omitempty" minimum:"0" doc:"The alert's reopen_count as the caller read it. The update then undoes no later reopening."`
 }
 
 // Health reports that a problem of the cluster began or ended.

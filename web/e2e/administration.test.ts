@@ -75,6 +75,11 @@ test('a camera with a schedule moves to a new site, and is unwatched outside the
   await page.getByLabel('Name').fill('Depot');
   await page.getByLabel('Time zone').fill('UTC');
   await submitDialog(page, 'Save');
+  await getButton(page, 'Add site').click();
+  await page.getByLabel('Name').fill('Depot');
+  await getButton(page, 'Save').click();
+  await page.getByText('Site Depot exists').waitFor();
+  await getButton(page, 'Cancel').click();
   const otherDay = WEEKDAYS[(new Date().getUTCDay() + 3) % WEEKDAYS.length] ?? '';
   const schedule = [{ days: [otherDay], start: '01:00', end: '02:00' }];
   await changeCamera('platform', { site: 'Depot', name: 'Yard', zone_settings: [{ schedule }] });

@@ -72,7 +72,8 @@ func (s *server) readAlertSet(ctx context.Context, events []cluster.Event, hopCo
 
 type updateAlertInput struct {
 	AlertPath
-	Body *api.AlertNote
+	ReopenCount int `query:"reopen_count" default:"-1" minimum:"-1" doc:"The alert's reopen_count as the caller read it. The update then undoes no later reopening."`
+	Body        *api.AlertNote
 }
 
 func (s *server) updateAlert(call *request, input *updateAlertInput, state string) (*jsonReply[api.Alert], error) {
@@ -90,7 +91,7 @@ func (s *server) updateAlert(call *request, input *updateAlertInput, state strin
 	for _, match := range set.GetState(&alert).Matches {
 		covered = append(covered, *match)
 	}
-	if update, isNeeded := s.buildUpdate(call, set, covered, state, body); isNeeded {
+	if update, isNeeded := s.buildUpdate(call, set, covered, state, body, input.ReopenCount); isNeeded {
 		data, err := json.Marshal(update)
 		if err != nil {
 			return nil, err
@@ -108,9 +109,9 @@ func (s *server) updateAlert(call *request, input *updateAlertInput, state strin
 }
 
 // buildUpdate returns the update of covered[0], whose matches are the rest of covered. For a repeated request it
-// returns the earlier update, which may not be stored yet.
+// returns the earlier update, which may not be stored yet. A negative maxReopenCount is no limit.
 func (s *server) buildUpdate(call *request, set *eventlog.AlertSet, covered []cluster.Event, state string,
-	body api.AlertNote) (update api.AlertUpdate, isNeeded bool) {
+	body api.AlertNote, maxReopenCount int) (update api.AlertUpdate, isNeeded bool) {
 	alert, current := &covered[0], set.GetState(&covered[0])
 	update = api.AlertUpdate{
 		AlertID: alert.ID, Camera: alert.Camera, State: state, Note: body.Note, User: call.principal.Name,
@@ -122,8 +123,8 @@ func (s *server) buildUpdate(call *request, set *eventlog.AlertSet, covered []cl
 		}
 		update.ReopenCount = max(update.ReopenCount, set.GetState(&covered[index]).ReopenCount)
 	}
-	if body.ReopenCount != nil && state != api.AlertOpen {
-		update.ReopenCount = min(update.ReopenCount, *body.ReopenCount)
+	if maxReopenCount >= 0 && state != api.AlertOpen {
+		update.ReopenCount = min(update.ReopenCount, maxReopenCount)
 	}
 	if state == api.AlertOpen && current.State != api.AlertOpen {
 		update.ReopenCount++

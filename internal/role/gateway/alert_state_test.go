@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -194,15 +195,17 @@ func TestNoteWithReopenCountUndoesNoLaterReopening(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	path := "/alerts/" + f.storeAlert("a", f.putCamera("a", ""))
-	sendAction := func(action string, body api.AlertNote) api.Alert {
-		alert, err := apiclient.Fetch[api.Alert](t.Context(), f.client, http.MethodPost, path+"/"+action, nil, body)
+	sendAction := func(action, note string, query url.Values) api.Alert {
+		alert, err := apiclient.Fetch[api.Alert](t.Context(), f.client, http.MethodPost, path+"/"+action, query,
+			api.AlertNote{Note: note})
 		require.NoError(t, err)
 		return alert
 	}
 	for reopenCount, action := range []string{"resolve", "acknowledge"} {
-		require.NotEqual(t, api.AlertOpen, sendAction(action, api.AlertNote{ReopenCount: &reopenCount}).State)
-		sendAction("reopen", api.AlertNote{})
-		alert := sendAction(action, api.AlertNote{Note: action, ReopenCount: &reopenCount})
+		query := url.Values{"reopen_count": {strconv.Itoa(reopenCount)}}
+		require.NotEqual(t, api.AlertOpen, sendAction(action, "", query).State)
+		sendAction("reopen", "", nil)
+		alert := sendAction(action, action, query)
 		require.Equal(t, api.AlertOpen, alert.State)
 		require.Contains(t, convertSlice(alert.Updates, func(update api.AlertUpdate) string { return update.Note }), action)
 		require.Equal(t, []string{alert.ID}, listAlertIDs(t, f.client, "state=open"))

@@ -52,12 +52,14 @@ export function SitePanel() {
 function SiteDialog({ site }: { site?: Site }) {
   const [name, setName] = useState(site?.name ?? '');
   const [timeZone, setTimeZone] = useState(site?.time_zone || Intl.DateTimeFormat().resolvedOptions().timeZone);
+  async function saveSite() {
+    const others = site ? [] : await querySites().load();
+    const existing = others.find((other) => other.name.toLowerCase() === name.trim().toLowerCase());
+    if (existing) throw new Error(`Site ${existing.name} exists: choose another name, or edit that one.`);
+    await putSite(name.trim(), timeZone.trim());
+  }
   return (
-    <Dialog
-      title={site ? `Edit site ${site.name}` : 'Add site'}
-      submitLabel="Save"
-      onSubmit={() => putSite(name.trim(), timeZone.trim())}
-    >
+    <Dialog title={site ? `Edit site ${site.name}` : 'Add site'} submitLabel="Save" onSubmit={saveSite}>
       {!site && <TextField label="Name" required value={name} onChange={setName} />}
       <TextField
         label="Time zone"

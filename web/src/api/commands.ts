@@ -23,9 +23,10 @@ export const putLayout = (body: api.Layout) => requestJson('PUT', '/session/layo
 export const updateAlert = (
   id: string,
   action: api.AlertAction,
-  body: { note: string; reopen_count?: number; idempotency_key: string },
+  { reopen_count, ...body }: { note: string; reopen_count?: number; idempotency_key: string },
   signal: AbortSignal,
-) => requestJson<api.Alert>('POST', encodePath`/alerts/${id}/${action}`, { body, signal });
+) =>
+  requestJson<api.Alert>('POST', encodePath`/alerts/${id}/${action}`, { parameters: { reopen_count }, body, signal });
 
 /** With etag, a change requires that the resource has not changed. Without it, that the resource does not exist. */
 const requireVersion = (etag?: string): Record<string, string> =>

@@ -258,8 +258,9 @@ export interface CoverageGroup {
 
 export interface SiteCoverage extends CameraCounts {
   site: string;
-  watched: number;
-  cameras_etag: string;
+  /** A gateway of the previous release omits these two. */
+  watched?: number;
+  cameras_etag?: string;
   disarmed_cameras?: string[];
   unscheduled_cameras?: string[];
   cameras_with_pending_credentials?: string[];
