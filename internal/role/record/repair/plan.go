@@ -207,10 +207,12 @@ func (e *EpochInventory) listUnderReplicated(holder *Member) (ranges []underRepl
 	boundaries = slices.Compact(boundaries)
 	for index := 1; index < len(boundaries); index++ {
 		_, isUnreliable := findRun(holder.Inventory.UnreliableRuns, boundaries[index-1])
-		if !isUnreliable && !holder.lists(boundaries[index-1]) {
+		isReliable := holder.lists(boundaries[index-1])
+		if !isUnreliable && !isReliable {
 			continue
 		}
-		if current, needsCopy := e.classifyRange(Span{boundaries[index-1], boundaries[index]}); needsCopy {
+		current, needsCopy := e.classifyRange(Span{boundaries[index-1], boundaries[index]})
+		if needsCopy && (isReliable || len(current.holders) == 0) {
 			ranges = append(ranges, current)
 		}
 	}

@@ -30,15 +30,26 @@ func (r *Repairer) serveKeyframeQuery(ctx context.Context, query keyframeQuery) 
 	return r.Store.ExtendToKeyframe(ctx, query.Camera, query.Epoch, query.Hold)
 }
 
-// hasExpiredElsewhere reports whether expiry explains why no member has a reliable copy of span. Control lists held video
-// without a copy as a loss.
-func (r *Repairer) hasExpiredElsewhere(camera *cluster.Camera, inventory *EpochInventory, span Span) bool {
-	run, _ := findRun(inventory.getSelf().Inventory.UnreliableRuns, span.First)
-	return !slices.ContainsFunc(camera.Losses, func(loss cluster.Loss) bool { return loss.Interval.Overlaps(run.Interval()) }) &&
-		(inventory.Epoch.HasEndedBy(r.Control.GetSettings().ExpiryTime) ||
-			slices.ContainsFunc(inventory.Members, func(member Member) bool {
-				return span.End <= member.Inventory.ExpiredSequence+1
-			}))
+// dropExpiredUnreliableRuns omits from this node's unreliable runs what the members know to have expired, because a
+// failed disk may hang on reading its index. Held video without another copy stays, since control lists it as a loss.
+func (r *Repairer) dropExpiredUnreliableRuns(camera *cluster.Camera, inventory *EpochInventory) {
+	var expiredSequence uint64
+	if inventory.Epoch.HasEndedBy(r.Control.GetSettings().ExpiryTime) {
+		expiredSequence = inventory.LastSequence
+	}
+	for _, member := range inventory.Members {
+		expiredSequence = max(expiredSequence, member.Inventory.ExpiredSequence)
+	}
+	var remaining []segment.Run
+	for _, run := range inventory.getSelf().Inventory.UnreliableRuns {
+		if !slices.ContainsFunc(camera.Losses, func(loss cluster.Loss) bool { return loss.Interval.Overlaps(run.Interval()) }) {
+			run.First = max(run.First, expiredSequence+1)
+		}
+		if run.First <= run.Last {
+			remaining = append(remaining, run)
+		}
+	}
+	inventory.getSelf().Inventory.UnreliableRuns = remaining
 }
 
 // findRetainedSpans sets inventory.RetainedSpans.
@@ -91,7 +102,7 @@ func (r *Repairer) findSpan(ctx context.Context, inventory *EpochInventory, inte
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	span, err := r.readSpan(ctx, inventory.getID(), interval)
-	if err == nil || !volume.IsDiskError(ctx, err) && len(inventory.getSelf().Inventory.UnreliableRuns) == 0 {
+	if err == nil || !volume.IsDiskError(ctx, err) && !inventory.getSelf().Node.Capacity.HasFailedDisk {
 		return span, err
 	}
 	span = Span{First: math.MaxInt64}

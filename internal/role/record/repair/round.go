@@ -118,10 +118,8 @@ func (r *round) addEpoch(ctx context.Context, camera *cluster.Camera, inventory 
 
 // planEpoch reads the index and asks control only for an epoch that lacks a copy.
 func (r *round) planEpoch(ctx context.Context, camera *cluster.Camera, inventory *EpochInventory) (Plan, error) {
-	// The index of a failed disk may hang, so it is not read for what the other members have deleted as expired.
-	ranges := slices.DeleteFunc(inventory.listUnderReplicated(inventory.getSelf()), func(missing underReplicatedRange) bool {
-		return len(missing.holders) == 0 && r.hasExpiredElsewhere(camera, inventory, missing.Span)
-	})
+	r.dropExpiredUnreliableRuns(camera, inventory)
+	ranges := inventory.listUnderReplicated(inventory.getSelf())
 	if len(ranges) == 0 {
 		return Plan{IsReplicated: true}, nil
 	}
