@@ -8,6 +8,8 @@ import (
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
+	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 func TestRetentionAfterZeroExpiresOnlyWhatItsConfirmationStates(t *testing.T) {
@@ -45,5 +47,19 @@ func TestRolledBackStateExpiresNoEventUntilItsRetentionIsConfirmed(t *testing.T)
 		require.Nil(t, h.setRetention(time.Second, true))
 		h.advanceTime(time.Minute)
 		require.NotZero(t, h.header.Settings.ConfirmedTime)
+	})
+}
+
+func TestDestroyedVideoThatANewRetentionMadeUnexpiredIsALoss(t *testing.T) {
+	runHarness(t, 1, 3, 1, func(t *testing.T, h *harness) {
+		stored := segment.Run{Epoch: h.cameras["0"].LastEpoch, First: 1, Last: 9, Start: h.clock.Now() - 9, End: h.clock.Now()}
+		usage := []cluster.UsageBucket{{End: stored.End, Bytes: 9e9}}
+		h.setRecordCapacity(cluster.Capacity{DiskBytes: 10e9}, cluster.RecordReport{Usage: usage})
+		h.advanceTime(time.Minute)
+		require.Nil(t, h.setRetention(time.Hour, true))
+		require.Less(t, h.header.Settings.ExpiryTime, stored.Start)
+		losses := h.newAudit(nil, false).findLosses(h.cameras["0"],
+			map[uint32]*epochInventory{stored.Epoch: {isComplete: true, announced: stored}})
+		knownbug.ExpectFailure(t, "loss-before-budget-expiry", func(t knownbug.T) { require.NotEmpty(t, losses) })
 	})
 }

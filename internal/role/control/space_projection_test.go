@@ -118,3 +118,14 @@ func TestCameraIsAdmittedAgainOnlyIfItsFutureHoldsFit(t *testing.T) {
 		h.putCamera(put.ID, put.Spec)
 	})
 }
+
+func TestDiskSpaceSufficesForCamerasAtTheRateOfTheirContracts(t *testing.T) {
+	runWithReservedSpace(t, func(t *testing.T, h *harness) {
+		h.reportRecentVideo(0, 0)
+		require.NotContains(t, h.listWarningCodes(), "overcommitted")
+		h.reportRecentVideo(7.2e9, 30*time.Minute)
+		knownbug.ExpectFailure(t, "within-contract-fills-disks", func(t knownbug.T) {
+			require.Negative(t, h.estimateShortage(time.Hour))
+		})
+	})
+}
