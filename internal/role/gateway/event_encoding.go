@@ -62,7 +62,10 @@ func (s *server) encodeEventData(event *cluster.Event) ([]byte, error) {
 		gap := gapindex.Gap{
 			Interval: clock.Interval{Start: event.Time, End: event.Gap.End}, Cause: event.Gap.Cause, Message: event.Gap.Message,
 		}
-		return json.Marshal(convertGap(event.Camera, gap))
+		return json.Marshal(struct {
+			ID string `json:"id"`
+			api.Gap
+		}{event.Camera + "-" + event.ID, convertGap(event.Camera, gap)})
 	default:
 		return event.Data, nil
 	}
