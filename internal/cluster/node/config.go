@@ -58,6 +58,9 @@ type ByteSize int64
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (s *ByteSize) UnmarshalText(text []byte) error {
+	if strings.Contains(string(text), ",") { // ParseBytes would read 1,5GB as 15GB.
+		return fmt.Errorf("size %q has a comma: use a decimal point and no thousands separator, such as 1.5GB", text)
+	}
 	size, err := humanize.ParseBytes(string(text))
 	if err != nil || size > math.MaxInt64 {
 		return fmt.Errorf("size %q is invalid: use a number and a unit, such as 40GB", text)

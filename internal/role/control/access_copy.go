@@ -24,7 +24,8 @@ const maxDeletedAccessCopies = 10_000
 
 // accessKinds tells, for each kind that has copies, whether a deletion revokes something and so must be kept.
 var accessKinds = map[string]bool{
-	"user": true, "token": true, "revoked_session": false, "revoked_bootstrap_token": false,
+	"user": true, "token": true, cameraTombstoneKind: true,
+	"revoked_session": false, "revoked_bootstrap_token": false,
 	controlclient.NodeRevocationKind: false, controlclient.JoinRevocationKind: false,
 }
 
@@ -133,6 +134,9 @@ func (c *controller) mergeAccessCopies(documents []controlclient.Document) {
 		}
 		if original, exists := c.documents[id]; hasCopy && newest.IsDeleted {
 			c.removeDocument(id)
+			if deleted := parseDocumentID(id); deleted.Kind == cameraTombstoneKind {
+				c.applyCameraTombstone(deleted.Key)
+			}
 		} else if hasCopy && (!exists || !bytes.Equal(original.Value, newest.Value)) {
 			original = parseDocumentID(id)
 			original.Value = newest.Value

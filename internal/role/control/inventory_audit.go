@@ -123,6 +123,9 @@ func (c *controller) runAudits() (auditedUntil clock.Time, isAudited bool) {
 			return 0, false
 		}
 	}
+	if c.mayLackEpochs() {
+		return 0, false // It may also have holds that were released.
+	}
 	changedVersions := c.listChangedStorage()
 	if time.Since(schedule.lastStart) < minAuditInterval {
 		return c.clock.Now(), len(changedVersions) == 0

@@ -45,6 +45,7 @@ func (c *controller) deleteRemovedCameras() {
 		if camera.RemovedAt != 0 && c.clock.Now().Sub(camera.RemovedAt) > minEpochLifetime &&
 			len(camera.Epochs)+len(camera.Holds) == 0 && !slices.ContainsFunc(camera.Losses, isUnacknowledged) &&
 			len(c.changedKeys) < maxBatchSize {
+			c.storeCameraTombstone(camera)
 			c.deleteCamera(id)
 			c.header.LastDeletedEpoch = max(c.header.LastDeletedEpoch, camera.LastEpoch)
 		}

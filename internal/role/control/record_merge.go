@@ -56,6 +56,9 @@ func (c *controller) mergeRecord(caller string, record *controlclient.Record) (i
 		if isLost {
 			c.mergeLostCamera(caller, camera)
 		} else if stored := c.cameras[camera.ID]; stored != nil {
+			if camera.AdmittedAt < stored.AdmittedAt && getRevisionTime(record.Revision) < stored.AdmittedAt {
+				continue // The record has an earlier camera with this ID, which was forgotten once it had no hold.
+			}
 			merged := *stored
 			if mergeHoldsAndLosses(&merged, stored, &cluster.Camera{Holds: camera.Holds}) {
 				c.storeCamera(merged)

@@ -70,6 +70,7 @@ func (c *controller) recoverObjects(request *controlclient.RecoverRequest, isAdm
 	for _, camera := range request.Cameras {
 		if camera != nil && validateKey("camera id", camera.ID) == nil && (!isOutdated || c.cameras[camera.ID] != nil) {
 			c.recoverCamera(camera)
+			c.applyCameraTombstone(camera.ID)
 		}
 	}
 	if !isAdministrator || isOutdated {
@@ -139,10 +140,9 @@ func (c *controller) removeAbsentObjects(request *controlclient.RecoverRequest, 
 		return // It has no CameraIDs.
 	}
 	viewIDs := slices.Sorted(slices.Values(request.CameraIDs))
-	for id, camera := range c.cameras {
-		if _, isInView := slices.BinarySearch(viewIDs, id); !isInView && camera.RemovedAt == 0 &&
-			camera.GetDeclaredRevision() <= knownRevision {
-			_ = c.removeCamera(id) // It fails only for an unknown ID.
+	for id := range c.cameras {
+		if _, isInView := slices.BinarySearch(viewIDs, id); !isInView {
+			c.removeForgottenCamera(id, knownRevision, request.Revision)
 		}
 	}
 }
@@ -169,7 +169,7 @@ func mergeDeclarations(merged, stored, recovered *cluster.Camera) (isChanged boo
 	if merged.RemovedAt != 0 {
 		merged.Owner, merged.Standby, merged.Candidate, merged.DisarmedUntil = "", "", "", nil
 	}
-	return merged.DeclaredRevision != stored.GetDeclaredRevision()
+	return merged.DeclaredRevision != stored.GetDeclaredRevision() || merged.RemovedAt != stored.RemovedAt
 }
 
 // recoverCamera keeps the newer declaration of a camera, with the epochs, holds and losses of both versions.
@@ -201,8 +201,20 @@ func (c *controller) recoverCamera(recovered *cluster.Camera) {
 			merged.LastEpoch += recoveryEpochGap
 		}
 		requestFence(&merged, stored)
+		c.withdrawLossesOfReleasedHolds(&merged, stored, recovered)
 		c.storeCamera(merged)
 		c.hasPendingWork = true
+	}
+}
+
+// withdrawLossesOfReleasedHolds drops the losses of expired video that was missed only because stored lacked a release.
+func (c *controller) withdrawLossesOfReleasedHolds(merged, stored, recovered *cluster.Camera) {
+	for _, hold := range stored.Holds {
+		expired, isExpired := intersectIntervals(hold.Stored, clock.Interval{End: c.header.Settings.GetLatestExpiryTime()})
+		if isExpired && len(merged.Losses) > 0 && slices.Contains(merged.ReleasedHolds, hold.ID) {
+			merged.Losses = addLosses(subtractInterval(merged.Losses, expired), recovered.Losses)
+			c.deletion.requestedCameras[merged.ID] = true // Another hold may cover it.
+		}
 	}
 }
 

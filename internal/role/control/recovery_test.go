@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 )
@@ -160,5 +161,63 @@ func TestMergeOfAnAncestorRevivesNoCameraOrTimeZone(t *testing.T) {
 		require.Nil(t, h.recoverObjects(request, true))
 		assert.Empty(t, h.cameras)
 		assert.Empty(t, h.documents)
+	})
+}
+
+func TestRestoreKeepsNeitherAReleasedHoldNorItsLoss(t *testing.T) {
+	for _, isForgotten := range []bool{false, true} {
+		runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
+			camera, held := *h.cameras["0"], clock.Interval{Start: 1, End: 2}
+			camera.Holds = []cluster.Hold{{ID: "hold", Interval: held, Stored: held}}
+			h.storeCamera(camera)
+			h.advanceTime(tickInterval)
+			backup := h.clone()
+			require.Nil(t, h.releaseHold(&controlclient.HoldRequest{Camera: "0", Hold: camera.Holds[0]}))
+			if isForgotten {
+				h.deleteCamera("0")
+			}
+			view := h.clone()
+
+			h.restoreBackup(backup)
+			time.Sleep(scanInterval)
+			h.runAudits()
+			require.Nil(t, h.deletion.running)
+			h.finishRestore()
+			h.header.Settings.LostExpiryTime, camera = held.End, *h.cameras["0"]
+			camera.Losses = []cluster.Loss{{Interval: held, Cause: cluster.CauseDataLost}}
+			h.storeCamera(camera)
+			h.uploadView(view)
+			assert.Empty(t, h.cameras["0"].Holds)
+			assert.Empty(t, h.cameras["0"].Losses)
+		})
+	}
+}
+
+func TestHoldOfAForgottenCameraDoesNotReturn(t *testing.T) {
+	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
+		request := &controlclient.HoldRequest{Camera: "0", Hold: cluster.Hold{ID: "hold", Interval: clock.Interval{End: 1}}}
+		require.Nil(t, h.administer(controlclient.Request{PutHold: request}).Err)
+		backup, staleRecord := h.clone(), h.buildRecord("record-0")
+		require.Nil(t, h.releaseHold(request))
+		require.Nil(t, h.removeCamera("0"))
+		h.setAccessKey([]byte("secret"))
+		h.cameras["0"].Epochs = nil
+		time.Sleep(2 * minEpochLifetime)
+		h.deleteRemovedCameras()
+		h.advanceTime(time.Second)
+		record := h.buildRecord("record-0")
+		record.AccessCopies = buildUpload(h.state).Documents
+		h.putCamera("0", cluster.CameraSpec{BitrateMbps: 4})
+		h.mergeRecord("record-0", staleRecord)
+		require.Empty(t, h.cameras["0"].Holds)
+		view := h.clone()
+
+		h.restoreBackup(backup)
+		h.setAccessKey([]byte("secret"))
+		h.mergeRecord("record-0", record)
+		require.Empty(t, h.cameras["0"].Holds)
+		require.NotZero(t, h.cameras["0"].RemovedAt)
+		h.uploadView(view)
+		require.Zero(t, h.cameras["0"].RemovedAt, "it was added again")
 	})
 }
