@@ -72,7 +72,7 @@ func (s *server) readAlertSet(ctx context.Context, events []cluster.Event, hopCo
 
 type updateAlertInput struct {
 	AlertPath
-	ReopenCount int `query:"reopen_count" default:"-1" minimum:"-1" doc:"The alert's reopen_count as the caller read it. The update then undoes no later reopening."`
+	ReopenCount int `query:"reopen_count" minimum:"0" doc:"The alert's reopen_count as the caller read it. The update then undoes no later reopening."`
 	Body        *api.AlertNote
 }
 
@@ -109,7 +109,7 @@ func (s *server) updateAlert(call *request, input *updateAlertInput, state strin
 }
 
 // buildUpdate returns the update of covered[0], whose matches are the rest of covered. For a repeated request it
-// returns the earlier update, which may not be stored yet. A negative maxReopenCount is no limit.
+// returns the earlier update, which may not be stored yet. maxReopenCount applies if the request names it.
 func (s *server) buildUpdate(call *request, set *eventlog.AlertSet, covered []cluster.Event, state string,
 	body api.AlertNote, maxReopenCount int) (update api.AlertUpdate, isNeeded bool) {
 	alert, current := &covered[0], set.GetState(&covered[0])
@@ -123,7 +123,7 @@ func (s *server) buildUpdate(call *request, set *eventlog.AlertSet, covered []cl
 		}
 		update.ReopenCount = max(update.ReopenCount, set.GetState(&covered[index]).ReopenCount)
 	}
-	if maxReopenCount >= 0 && state != api.AlertOpen {
+	if call.httpRequest.URL.Query().Has("reopen_count") && state != api.AlertOpen {
 		update.ReopenCount = min(update.ReopenCount, maxReopenCount)
 	}
 	if state == api.AlertOpen && current.State != api.AlertOpen {
