@@ -179,7 +179,7 @@ test('a note undoes no reopening, and a resolve after a lost reply and a reopeni
   await getButton(page, 'Resolve').click();
   await expect.poll(() => listAlerts('south-7')).toMatchObject([{ state: 'resolved' }]);
 
-  await page.route('**/resolve', (route) => reopenAlert().then(() => route.continue()));
+  await page.route('**/resolve*', (route) => reopenAlert().then(() => route.continue()));
   await page.getByLabel('Note').fill('a cleaner');
   await getButton(page, 'Add note').click();
   await page.getByLabel('History').getByText('a cleaner').waitFor();

@@ -52,7 +52,7 @@ export function NodePanel({ status }: { status: Status }) {
       title: 'Cameras',
       width: '56px',
       isRightAligned: true,
-      render: (node) => (node.capture ?? node.record) && formatCount(node.camera_count),
+      render: (node) => (node.capture ?? node.record ?? node.camera_count > 0) && formatCount(node.camera_count),
     },
     { title: 'Load', width: '3fr', render: (node) => describeLoad(node, status.control_leader) },
   ];
