@@ -11,3 +11,6 @@ video, which now resets it.
 **Cost.** 48 bytes of each frame are parsed.
 
 **Tests.** `TestDiscardedReferenceFramesAreAGapAndALowerFrameRateIsNone`, on x264 and x265 video.
+
+**After a second test.** The rule for whole periods missed whole GOPs and millisecond timestamps, and now covers them. A pause of just such a length
+is indistinguishable from the loss, so the rule ends at a session's first other pause. It does not cover B-frames.

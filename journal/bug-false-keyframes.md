@@ -13,3 +13,6 @@ keyframe; waiting 65 s to find out would lose that much of real intra refresh at
 **Cost.** An H.265 intra-refresh session that happens to start at a cycle's first frame is recorded from the next cycle.
 
 **Tests.** `rtsp/decodability_test.go`.
+
+**After a second test.** Two keyframes first ruled out intra refresh for the session, which stopped a refreshing camera after a second IDR frame. Now
+65 s without a keyframe or a loss always suffice.

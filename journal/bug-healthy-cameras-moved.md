@@ -14,3 +14,6 @@ s for storage takes no camera from a running peer.
 until it is late itself.
 
 **Tests.** `planner/neighbor_test.go`.
+
+**After a second test.** The storage rule first applied to every camera, so while all nodes spooled, one that lost the cameras' network kept them. It
+now spares only those that are timely or late by backpressure.

@@ -10,3 +10,5 @@ skip is a loss.
 **Cost.** A camera whose numbers skip by small, varying amounts without a loss is no longer recorded.
 
 **Tests.** `TestHeavyPacketLossIsNeverIgnored`.
+
+**After a second test.** A plausible skip first counted even among random numbers, which gave such cameras false gaps.

@@ -58,6 +58,8 @@ type SessionReport struct {
 	IsRefused bool `cbor:"6,keyasint,omitempty"`
 	// IsSilent is true while the camera accepts sessions and sends no video, as some do until their next keyframe.
 	IsSilent bool `cbor:"7,keyasint,omitempty"`
+	// IsBackpressured is true if the node has recently stopped reading the camera because it could not store its video.
+	IsBackpressured bool `cbor:"8,keyasint,omitempty"`
 }
 
 // CameraState summarizes whether a camera is being recorded.

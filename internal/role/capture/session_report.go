@@ -34,6 +34,7 @@ func (p *pipeline) getSessionReport(now clock.Time) cluster.SessionReport {
 	session.IsRefused = p.isRefused.Load() && !session.IsConnected
 	session.IsSilent = p.gaps.getState().Cause == cluster.CauseCameraStalled ||
 		session.IsConnected && !p.getProgress().HasFrames()
+	session.IsBackpressured = !p.backlog.hasCredit() || now.Sub(p.lastBackpressure.load()) < stallThreshold
 	if !p.isAssigned() {
 		session.StorageWait = max(session.StorageWait, p.backlog.getImportWait(now))
 	}

@@ -43,6 +43,9 @@ type Position struct {
 	checkpoint           *checkpoint
 }
 
+// IsAfterStep reports whether the camera's clock has stepped since the previous frame.
+func (p Position) IsAfterStep() bool { return p.isAfterStep }
+
 // checkpoint is a session's state before a backward step. The step may be the start of resent video that
 // this session never received, which shows only when the burst reaches a frame that it did.
 type checkpoint struct {

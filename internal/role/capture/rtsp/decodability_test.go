@@ -184,3 +184,38 @@ func TestKeyframeWithOnePPSGetsTheOther(t *testing.T) {
 	f.sendPacket(1, false, testInter)
 	require.Equal(t, [][]string{{testSPS, testPPS, secondPPS, testIDR}}, f.frames)
 }
+
+func TestLossThatLeavesTheFrameCounterUnchangedIsFound(t *testing.T) {
+	// The frames have millisecond timestamps at 30 fps, a GOP of 50 and a counter with a period of 16.
+	isLossFound := func(omittedCount int64, pausesFirst bool) bool {
+		var cadence frameCadence
+		for index := range int64(70) {
+			advance := (index+1)*100/3*90 - index*100/3*90
+			if pausesFirst && index == 60 {
+				advance *= 2
+			}
+			require.False(t, cadence.observeFrame(advance, index%50 == 0, false, 16))
+		}
+		return cadence.observeFrame((omittedCount+1)*3000, false, false, 16)
+	}
+	for omittedCount, expected := range map[int64]bool{15: false, 16: true, 32: false, 34: true, 50: true} {
+		require.Equal(t, expected, isLossFound(omittedCount, false), omittedCount)
+	}
+	knownbug.ExpectFailure(t, "pause-or-discarded-frames", func(t knownbug.T) { require.True(t, isLossFound(16, true)) })
+}
+
+func TestIntraRefreshIsRecognizedAfterASecondKeyframe(t *testing.T) {
+	var detector refreshDetector
+	for second := range 100 {
+		isStart := detector.observeFrame(clock.Time(1).Add(time.Duration(second)*time.Second), second < 2, true, false)
+		require.Equal(t, second < 2 || second > 66, isStart, second)
+	}
+}
+
+func TestRandomSequenceNumbersAreIgnored(t *testing.T) {
+	random, tracker := rand.New(rand.NewPCG(1, 1)), sequenceTracker{}
+	for index := range 10000 {
+		discontinuous, _ := tracker.observeSequence(uint16(random.Uint32()))
+		require.False(t, discontinuous && index > 100, index)
+	}
+}

@@ -2,6 +2,7 @@ package rtsp
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/faircam/faircam/internal/media/bitstream"
 )
@@ -16,10 +17,11 @@ type discardDetector struct {
 	advances      [2]int64 // of the previous timestamps, newest first; zero if unknown
 	// missingHistory has a bit for each recent frame whose header showed a missing reference without a jump in time.
 	missingHistory uint32
+	cadence        frameCadence
 }
 
 // observeFrame takes the first slice of each frame, and reports whether it follows discarded frames.
-func (d *discardDetector) observeFrame(slice []byte, timestamp uint32, isKeyframe, isReordered bool) bool {
+func (d *discardDetector) observeFrame(slice []byte, timestamp uint32, isKeyframe, isReordered, isAfterStep bool) bool {
 	isMissing, previous := d.references.ObservePicture(slice), d.advances
 	var advance int64
 	if d.hasFrame {
@@ -32,12 +34,43 @@ func (d *discardDetector) observeFrame(slice []byte, timestamp uint32, isKeyfram
 	if d.missingHistory <<= 1; isMissing && !isJump {
 		d.missingHistory |= 1
 	}
-	return isMissing && isJump && d.missingHistory == 0 || !isKeyframe && d.skipsWholePeriods(advance, previous)
+	isHidden := d.cadence.observeFrame(advance, isKeyframe, isMissing, int64(d.references.GetPeriod()))
+	return isMissing && isJump && d.missingHistory == 0 || isHidden && !isReordered && !isAfterStep
 }
 
-// skipsWholePeriods reports whether regular timestamps omit just as many frames as the slice headers cannot show.
-func (d *discardDetector) skipsWholePeriods(advance int64, previous [2]int64) bool {
-	interval := previous[0]
-	return interval > 0 && interval == previous[1] && advance > interval &&
-		(advance-interval)%(interval*int64(d.references.GetPeriod())) == 0
+// frameCadence finds the losses that slice headers cannot show, because their counter repeats after a period and in
+// each GOP. Such a loss looks like a pause of the encoder, so it counts only in a stream that has had no pause.
+type frameCadence struct {
+	// runTicks is the duration of the last runLength frame intervals, which were regular.
+	runTicks, runLength    int64
+	gopIndex, gopLength    int64 // of the last frame, and of the last GOP or zero
+	hasKeyframe, hasPaused bool
+}
+
+// observeFrame reports whether advance omits a number of frames that leaves the counter unchanged.
+func (c *frameCadence) observeFrame(advance int64, isKeyframe, isMissing bool, period int64) (isHidden bool) {
+	const minRunLength, tolerance = 2, 0.2
+	intervalCount := float64(advance*c.runLength) / float64(max(c.runTicks, 1))
+	omittedCount := int64(math.Round(intervalCount)) - 1
+	isWhole := math.Abs(intervalCount-math.Round(intervalCount)) < tolerance
+	c.gopIndex++
+	if omittedCount > 0 && c.runLength >= minRunLength {
+		expectedIndex := c.gopIndex
+		if c.gopIndex += omittedCount; c.gopLength > 0 && !isKeyframe {
+			c.gopIndex %= c.gopLength
+		}
+		isHidden = !isKeyframe && !c.hasPaused && isWhole && (c.gopIndex-expectedIndex)%period == 0
+		c.hasPaused = c.hasPaused || !isKeyframe && !isMissing && !isHidden
+	}
+	if omittedCount != 0 || !isWhole {
+		c.runTicks, c.runLength = 0, 0
+	}
+	c.runTicks, c.runLength = c.runTicks+advance, c.runLength+1
+	if isKeyframe {
+		if c.hasKeyframe {
+			c.gopLength = c.gopIndex
+		}
+		c.gopIndex, c.hasKeyframe = 0, true
+	}
+	return isHidden
 }

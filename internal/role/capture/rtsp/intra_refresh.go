@@ -38,7 +38,7 @@ func (d *refreshDetector) observeFrame(arrival clock.Time, isKeyframe, repeatsSe
 		d.isIntraRefresh = false
 		return true
 	}
-	d.isIntraRefresh = d.isIntraRefresh || d.keyframeCount <= 1 && arrival.Sub(d.absentSince) > maxSuspension
+	d.isIntraRefresh = d.isIntraRefresh || arrival.Sub(d.absentSince) > maxSuspension
 	switch {
 	case repeatsSets && !isFirst && (d.isIntraRefresh || d.keyframeCount == 0 && !d.hadKeyframes):
 		d.nextStart = arrival.Add(maxSuspension)

@@ -80,7 +80,8 @@ func (p *pipeline) handleUnit(unit *accessUnit) {
 		p.parameters.discards.hasFrame = false // The frames before it may have been resent too.
 		return
 	}
-	if p.parameters.discards.observeFrame(firstSlice, unit.timestamp, keyframe, p.parameters.reorderDepth > 0) {
+	if p.parameters.discards.observeFrame(firstSlice, unit.timestamp, keyframe, p.parameters.reorderDepth > 0,
+		position.IsAfterStep()) {
 		p.brokenBy, p.parameters.refresh.absentSince = cmp.Or(p.brokenBy, cluster.CauseCameraStalled), unit.arrival
 	}
 	pending := pendingFrame{position: position, brokenBy: p.brokenBy, frame: media.Frame{

@@ -113,7 +113,10 @@ func (t *sequenceTracker) observeSequence(sequence uint16) (discontinuous, skipp
 	}
 	if t.lastSkip = skip; isLoss {
 		t.penalty = max(t.penalty-1, 0)
-	} else if t.penalty = min(t.penalty+penaltyPerError, 2*maxTrustedPenalty); t.penalty > maxTrustedPenalty {
+	} else {
+		t.penalty = min(t.penalty+penaltyPerError, 2*maxTrustedPenalty)
+	}
+	if t.penalty > maxTrustedPenalty && (!isLoss || t.runLength < numberedRunLength) {
 		return false, false
 	}
 	if int16(sequence-expected) < 0 {

@@ -81,12 +81,11 @@ func (s *State) hasDrainBudget(n *node) bool {
 }
 
 func (s *State) hasEvacuationBudget(n *node) bool {
-	return n.maxWait <= min(s.waitLimit, maxCandidateStorageWait) && s.hasDrainBudget(n)
+	return n.maxWait <= s.waitLimit && s.hasDrainBudget(n)
 }
 
 func (s *State) hasSingleBudget(n *node) bool {
-	return n.maxWait <= min(s.waitLimit/2, maxCandidateStorageWait) &&
-		n.singleTrialCount < singleTrialsPerSlot*max(n.Capacity.SetupSlotCount, 1)
+	return n.maxWait <= s.waitLimit/2 && n.singleTrialCount < singleTrialsPerSlot*max(n.Capacity.SetupSlotCount, 1)
 }
 
 // getRankFor returns the rank of n as the next owner of c.

@@ -28,7 +28,8 @@ const (
 	// minOverloadedCount keeps the separate faults of two nodes from counting as an overload of a small cluster.
 	minOverloadedCount = 3
 	// maxCandidateStorageWait is the promised recording lag minus one segment. A node that waits longer for its own
-	// cameras takes none from a running peer, however slow that is: it would fill one spool instead of two.
+	// cameras takes none that their owner can receive, however slowly it stores: it would
+	// fill one spool instead of two.
 	maxCandidateStorageWait = 4 * time.Second
 	// backlogReportLifetime is the time in which a slow machine should store its earlier video. Its reports may stop
 	// meanwhile.

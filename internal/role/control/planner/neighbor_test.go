@@ -90,8 +90,11 @@ func TestTrialWaitsForACameraThatSendsNothingBeforeItsKeyframe(t *testing.T) {
 
 func TestNodeWithSlowStorageTakesNoCamerasFromOneWithAFullSpool(t *testing.T) {
 	spooling := cluster.SessionReport{StorageWait: 15 * time.Second}
-	blocked := cluster.SessionReport{StorageWait: 20 * time.Second, ReceiveDelay: 2 * time.Second}
+	blocked := cluster.SessionReport{StorageWait: 20 * time.Second, ReceiveDelay: 2 * time.Second, IsBackpressured: true}
 	assert.Empty(t, listMovedCameras(map[int]cluster.SessionReport{0: blocked, 1: blocked, 3: spooling, 4: spooling}))
+	cutOff := cluster.SessionReport{StorageWait: 15 * time.Second, ReceiveDelay: 2 * time.Second}
+	assert.Equal(t, []int{0, 1},
+		listMovedCameras(map[int]cluster.SessionReport{0: cutOff, 1: cutOff, 3: spooling, 4: spooling}))
 }
 
 func TestRebalancingMovesNoCameraThatAllowsOneSession(t *testing.T) {

@@ -133,7 +133,9 @@ func (s *State) decideTrial(c *camera) {
 	case age < minTrialDuration || t.node.isSilent:
 		return
 	}
-	isUsable := !t.node.isFailing && t.node.maxWait <= maxCandidateStorageWait || c.owner.isLeaving
+	needsOtherNode := isReceiveLate(ownerSession) && !ownerSession.IsBackpressured || c.lacksAnalysis()
+	isUsable := !t.node.isFailing && (t.node.maxWait <= maxCandidateStorageWait || needsOtherNode || t.replacesStandby) ||
+		c.owner.isLeaving
 	isTimely := isUsable && isReceiving && (session.FirstKeyframe != 0 || !t.node.reportsSessions())
 	// The move of a camera that nobody receives in time can lose nothing that the trial would save.
 	isUntestable := isReceiveLate(ownerSession) && !c.owner.isFailing
@@ -148,7 +150,8 @@ func (s *State) decideTrial(c *camera) {
 		s.commitTrial(c, cluster.Move{Reason: s.getOwnerFault(c), ClosesFirst: true})
 		c.releasedAt = s.now
 	case age < trialTimeout || c.owner.isSilent:
-	case session.IsSilent && !ownerSession.IsSilent && !t.node.isFailing && age < maxKeyframeWait:
+	case session.IsSilent && (!ownerSession.IsSilent || t.purpose == purposeEvacuation) && !t.node.isFailing &&
+		age < maxKeyframeWait:
 	case isReceiving && isReceiveLate(ownerSession) && s.now.Sub(t.receivingSince) < trialTimeout && t.wasSilent:
 	case isReceiving && !isTimely && (reason != "" || t.replacesStandby) && age < maxKeyframeWait:
 	default:
