@@ -43,6 +43,8 @@ func (s *Sender) FetchGaps(ctx context.Context, id string, interval clock.Interv
 	default:
 		interval.End = min(interval.End, listing.AcknowledgedUntil)
 	}
+	// Earlier video is of a forgotten camera with the same ID. A session can start at the keyframe before the admission.
+	interval.Start = max(interval.Start, listing.Camera.AdmittedAt.Add(-cluster.MaxKeyframeDistance))
 	listing.Gaps = listing.listGaps(interval)
 	return listing, nil
 }

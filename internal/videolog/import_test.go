@@ -185,3 +185,13 @@ func TestImportPassesTheEndOfTheLogOfAnIdleWriter(t *testing.T) {
 		c.requireSeconds(0, 1, 2, 3, 4, 5, 6)
 	})
 }
+
+func TestVideoOfAForgottenCameraIsNotImportedIntoOneWithItsID(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		c.updateCamera(func(camera *cluster.Camera) { camera.AdmittedAt = toTime(3600) })
+		capture := c.startCapture(videolog.SenderConfig{})
+		capture.recordSeconds(3602)
+		require.NoError(t, capture.Import(t.Context(), cameraID, slices.Concat(buildSeconds(0, 1), buildSeconds(3601, 3601))))
+		c.requireSeconds(3601, 3602)
+	})
+}
