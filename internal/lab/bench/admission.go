@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -85,8 +86,8 @@ func (r *coordinator) admitCameras(ctx context.Context, cameras []*simulatedCame
 			return err
 		})
 		for _, result := range results {
-			if err == nil && result.Problem != nil && result.Problem.Resource == "disk_bandwidth" {
-				return result.Problem // The refusal makes the record nodes measure whether their disks sustain more.
+			if err == nil && result.Problem != nil && strings.Contains(result.Problem.Error(), "are measuring") {
+				return result.Problem // Admission has no verdict before the disks are measured. Any other refusal is final.
 			}
 		}
 		return err

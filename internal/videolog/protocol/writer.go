@@ -129,7 +129,9 @@ func (w *Writer) GetStatus() WriterStatus {
 // Append adds a plaintext segment to a ready writer with credit. It takes the reference to the body
 // unless it returns an error.
 func (w *Writer) Append(s segment.Segment) error {
-	if s.Start < w.importFloor {
+	// s.Start is only an upper bound, so an import can have the same frames at earlier times.
+	earliest := s.Start.Add(-time.Duration(s.TimeErrorMillis) * time.Millisecond)
+	if w.acknowledgedEnd < w.importFloor && earliest < w.importFloor {
 		w.stop(ErrFenced) // The next takeover learns where the imports have ended.
 	}
 	if w.err != nil {
