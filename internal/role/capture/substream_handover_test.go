@@ -18,7 +18,9 @@ func TestPlannedMoveWaitsForSubstreamKeyframe(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
 		env, control := nodes[1].env, &eventlogtest.Control{}
-		events := publisher.New(env.GetEventEnvironment(), control)
+		eventEnv := env.GetEventEnvironment()
+		eventEnv.DataDir = t.TempDir()
+		events := publisher.New(eventEnv, control)
 		defer events.Close()
 		dispatcher := analysis.NewDispatcher(analysis.Config{Clock: env.Clock, Server: env.Server}, control, events)
 		defer dispatcher.Close()
