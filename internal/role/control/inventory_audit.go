@@ -86,6 +86,8 @@ type inventoryAudit struct {
 	// obeyedExpiry is the latest expiry time that a record node may have obeyed, also under a lost state.
 	obeyedExpiry     clock.Time
 	budgetExpiryTime clock.Time // of the settings
+	// lostExpiryTime is the part of obeyedExpiry that is from another state.
+	lostExpiryTime clock.Time
 
 	silentNodes map[string]bool
 	// revised has the changed copies of cameras, each with the Revision that it was made from.
@@ -207,10 +209,15 @@ func (c *controller) newAudit(cameras []*cluster.Camera, prunes bool) *inventory
 	for _, report := range c.listRecordReports() {
 		obeyedExpiry = max(obeyedExpiry, report.ExpiryTime)
 	}
+	lostExpiryTime := settings.LostExpiryTime
+	if obeyedExpiry > settings.ExpiryTime {
+		lostExpiryTime = obeyedExpiry
+	}
 	return &inventoryAudit{
 		cameras: cameras, nodes: maps.Clone(c.nodes), fetch: c.deletion.fetchInventories, prunes: prunes,
 		startTime: c.clock.Now(), expiryTime: settings.ExpiryTime, silentNodes: map[string]bool{},
 		done: make(chan struct{}), obeyedExpiry: obeyedExpiry, budgetExpiryTime: settings.BudgetExpiryTime,
+		lostExpiryTime: lostExpiryTime,
 		getExpiryAt: func(instant clock.Time) clock.Time {
 			if state.IsFrozen {
 				return 0

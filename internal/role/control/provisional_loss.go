@@ -19,10 +19,12 @@ func (a *inventoryAudit) settleProvisionalLosses(camera *cluster.Camera, losses 
 			settled = append(settled, loss)
 			continue
 		}
-		isGivenUp := !slices.ContainsFunc(strings.Fields(loss.SilentMembers), func(name string) bool {
-			member := a.nodes[name]
-			return !member.IsDeclaredDead() || member.DownSince == 0 || member.DownSince > loss.DetectedAt
-		})
+		// A member may have returned with the video under a state that was lost.
+		isGivenUp := loss.Interval.Start >= a.lostExpiryTime &&
+			!slices.ContainsFunc(strings.Fields(loss.SilentMembers), func(name string) bool {
+				member := a.nodes[name]
+				return !member.IsDeclaredDead() || member.DownSince == 0 || member.DownSince > loss.DetectedAt
+			})
 		if loss.SilentMembers = ""; isGivenUp {
 			settled = append(settled, loss)
 		} else {
