@@ -12,7 +12,17 @@ must alert within 3 s.
 **Cost.** A standby that hears neither its working owner nor any record node for 1.4 s raises a second alert, linked by `same_as`.
 `slow-standby.yaml` can show that.
 
-**Tests.** `TestLateStandbyWithoutAnswersAlertsInTime`. `TestStandbyOnSlowLinkRepeatsNoAlert` demanded no second alert from a standby
-without any answer, which only the 30 s wait could give. Its standby now reaches the event group, and the first test took over its fault.
+**Why that stays.** A standby without any answer has the same input whether its owner has alerted or has crashed. It must publish within
+3 s in the second case, so it publishes in the first. Two other ways to one ID were rejected by reasoning and by the
+[earlier designs](alert-identity.md), not built again:
+
+- An ID derived from the entry. The two lanes have different frames and capture times, so every quantization has boundaries that give one
+  person two IDs, and cells that give two persons one, which suppresses a first alert.
+- A gateway that omits a matching alert. A match by onset can be a second person beside the first, whose alert the owner never sent. Two
+  gateways also keep different IDs.
+
+**Tests.** `TestLateStandbyWithoutAnswersAlertsInTime`, `TestStandbyThatReachesEventGroupRepeatsNoAlert`. The fix first weakened the fault of
+`TestStandbyOnSlowLinkRepeatsNoAlert`, which was wrong. It has its original fault, seeds and limits again, as an expected failure: 70 of its
+100 seeds have a second ID. Its 3 s limit is outside the expected failure.
 
 One run of `slow-standby.yaml` after the fix failed on one such alert, 0.4 s after its link was limited. `handover-faults.yaml` and `partitions.yaml` passed.

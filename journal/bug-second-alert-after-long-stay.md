@@ -14,4 +14,9 @@ say whether the object has left.
 **Cost.** A capture node with an object in a zone calls each member five times a second. Alerts have a new optional field. If no member is
 reachable, or the outage exceeds a minute, the second alert has no link.
 
+**An isolated machine.** A fault run on three machines with all roles had 12 intrusions with two IDs while one machine was isolated or its
+link flapped. Each side of the partition raised one and delivered it through its own gateway. In ten the isolated node was the former owner. In
+two the owner was healthy, and the isolated side alerted 1.4 s later, as a standby does. Every gateway linked each pair when it delivered its second alert: ten by
+`same_as`, two by `possibly_same_as`. Neither side can [know of the other's alert](bug-late-standby-holds-alert.md).
+
 **Tests.** `TestLongStayIsOmittedOrLinkedAfterCrash`, `TestAlertAfterOutageOfAnalysisIsLinked`.

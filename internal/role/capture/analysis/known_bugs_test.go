@@ -40,16 +40,3 @@ func TestLongStayIsLinkedWithoutEventGroup(t *testing.T) {
 		})
 	})
 }
-
-func TestStandbyWithoutAnyAnswerRepeatsNoAlert(t *testing.T) {
-	clocktest.Run(t, func(t *testing.T) {
-		s := newSimulation(0)
-		s.camera.Standby, s.storageOutage = "b", [2]int{}
-		repeated := s.run(t, 0, func() {
-			if s.step == 20 {
-				s.nodes[1].partitionEnd, s.nodes[1].lagSteps = 150, 10
-			}
-		})
-		knownbug.ExpectFailure(t, "isolated-standby-second-alert", func(t knownbug.T) { require.Empty(t, repeated) })
-	})
-}

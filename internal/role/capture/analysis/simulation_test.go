@@ -24,6 +24,7 @@ import (
 	"github.com/faircam/faircam/internal/eventlog"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
 	"github.com/faircam/faircam/internal/testutil/eventlogtest"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 var (
@@ -463,8 +464,29 @@ func TestOwnerWaitsForPublisherThatOnlyItsPredecessorKnows(t *testing.T) {
 	})
 }
 
-// The standby gets late video, and no answer of its owner, for up to 15 s.
+// The standby's link passes its own alerts and late video, but no answer, for up to 15 s. It receives the same input if
+// its owner has crashed, in which case TestLateStandbyWithoutAnswersAlertsInTime requires its alert.
 func TestStandbyOnSlowLinkRepeatsNoAlert(t *testing.T) {
+	var failedSeeds []int
+	runSeeds(t, func(t *testing.T, s *simulation, seed int) {
+		s.camera.Standby, s.storageOutage = "b", [2]int{}
+		faultStep := s.drawSteps(20, 200)
+		if repeated := s.run(t, seed, func() {
+			if s.step == faultStep {
+				s.nodes[1].partitionEnd, s.nodes[1].lagSteps = faultStep+s.drawSteps(5, 150), s.drawSteps(7, 20)
+				s.logf("b is cut off until step %d", s.nodes[1].partitionEnd)
+			}
+		}); len(repeated) > 0 {
+			failedSeeds = append(failedSeeds, seed)
+		}
+	})
+	knownbug.ExpectFailure(t, "isolated-standby-second-alert", func(t knownbug.T) {
+		require.Empty(t, failedSeeds, "%d seeds have a person with several IDs", len(failedSeeds))
+	})
+}
+
+// The standby gets late video, and answers of the event group only, for up to 15 s.
+func TestStandbyThatReachesEventGroupRepeatsNoAlert(t *testing.T) {
 	runSeeds(t, func(t *testing.T, s *simulation, seed int) {
 		s.camera.Standby, s.storageOutage = "b", [2]int{}
 		faultStep := s.drawSteps(20, 200)
