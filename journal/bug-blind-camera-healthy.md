@@ -12,6 +12,9 @@ rename forgets only the direction. A new lane inherits the reference. A picture 
 Measuring pixel edges in the remaining tiles failed: it missed a blur with sensor noise, and raised `defocused` at 15% brightness. The
 cells' second differences give 1.15 to 1.5 on both clips at any brightness, and 0.2 to 0.58 for blurs of 12 and 25 pixels.
 
+A second tester, a model, found blurs of 40 and 60 pixels healthy. Their detail of 1.2 to 1.9 was too much for `covered`, and below the 2 from
+which sharpness was judged. Both tests now meet at 1. Sharp scenes at 15% brightness still measure 1.3 or more, and those blurs at most 0.46.
+
 The frozen case is only partly fixed. With constant-bitrate x264 the renditions of `campus` never repeat: at 256 kbit/s, 137 to 983 cells
 change between keyframes by up to 7 levels, against about 1,350 cells and 8 levels for a live still picture, and 50 to 100 cells for a live
 one at 1 Mbit/s. Permitting a share of changed cells, as proposed, would report every empty tunnel as frozen.

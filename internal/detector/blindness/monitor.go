@@ -108,7 +108,7 @@ func (m *Monitor) findSymptom(current features) cluster.BlindCause {
 	case !hasDetail:
 		return cluster.BlindCovered
 	case current.Sharpness < max(minSharpness, minSharpnessShare*reference.Sharpness),
-		current.SceneDetail >= 2*minDetail && current.SceneSharpness < minSceneSharpnessShare*reference.SceneSharpness:
+		current.SceneDetail >= minDetail && current.SceneSharpness < minSceneSharpnessShare*reference.SceneSharpness:
 		return cluster.BlindDefocused
 	case len(reference.Edges) != len(current.Edges):
 		*reference = current.View

@@ -2,6 +2,7 @@ package blindness
 
 import (
 	"image"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -48,6 +49,9 @@ func TestCauseBeginsAfterDelayAndEnds(t *testing.T) {
 		return pictures
 	}
 	requantized := render(mediatest.Scene{Light: func(point image.Point, luma float64) float64 { return luma + float64(point.X/8%2*6) }})
+	smooth := mediatest.Scene{Light: func(point image.Point, _ float64) float64 {
+		return 120 + 45*math.Sin(float64(point.X)/100)
+	}}.Render(nil)
 	for name, test := range map[string]struct {
 		pictures [2]detector.Picture
 		expected cluster.BlindCause
@@ -60,6 +64,7 @@ func TestCauseBeginsAfterDelayAndEnds(t *testing.T) {
 		"covered with text":   {addText(render(fill(120))), cluster.BlindCovered},
 		"defocused with text": {addText(veryBlurred), cluster.BlindDefocused},
 		"frozen and encoded":  {[2]detector.Picture{usable[0], requantized[0]}, cluster.BlindFrozen},
+		"smooth with text":    {addText([2]detector.Picture{smooth, smooth}), cluster.BlindDefocused},
 		"knocked":             {render(mediatest.Scene{Shift: image.Pt(6, 4)}), ""},
 		"train":               {render(mediatest.Scene{Objects: []image.Rectangle{image.Rect(0, 240, 640, 360)}}), ""},
 		"night":               {render(mediatest.Scene{Light: func(_ image.Point, luma float64) float64 { return 16 + luma/4 }}), ""},
