@@ -33,6 +33,9 @@ type Analyzer struct {
 	staticObjects []staticObject
 	movingBounds  []image.Rectangle // of the other objects in the previous picture
 	restingBounds []image.Rectangle // of the objects in zones that have not moved since the previous picture
+	// hasMovingDetection is true if Analyze has last returned an object that is not static.
+	hasMovingDetection bool
+	hasImportedPatch   bool
 }
 
 // Analyze returns the objects in the whole picture, without their zones.
@@ -74,6 +77,7 @@ func (a *Analyzer) Analyze(picture detector.Picture, spec *cluster.CameraSpec,
 			a.retainObject(found, slices.ContainsFunc(zones, isArmed))
 		}
 	}
+	a.hasMovingDetection = slices.ContainsFunc(detections, func(found detector.Detection) bool { return !found.IsStatic })
 	return detections
 }
 
@@ -104,8 +108,6 @@ func (a *Analyzer) findObjects(maxPersonCellCount int) (objects []component) {
 	for _, object := range a.staticObjects {
 		if m.subtractObject(&object, a.isCovered(&object, maxPersonCellCount)) {
 			remaining = append(remaining, object)
-		} else {
-			m.releaseObject(&object)
 		}
 	}
 	a.staticObjects = remaining

@@ -9,7 +9,7 @@ const (
 	minContrast, maxContrast = 8, 14
 	// The background follows unchanged cells with a time constant of learningPeriod pictures.
 	learningPeriod = 16
-	// An object that has not moved for maxStillCount pictures becomes background, unless it is in a zone.
+	// An object that has not moved for maxStillCount pictures becomes background, unless it is in a disarmed zone.
 	maxStillCount = 5 * 60 * cluster.MaxSamplingFPS
 	// minNeighborCount of 3x3 cells must have changed, which removes noise and lines of one cell.
 	minNeighborCount = 4

@@ -61,3 +61,15 @@ func TestPersonWhoFirstAppearsOnTopOfSimilarObjectAlerts(t *testing.T) {
 	require.NotEmpty(t, entries)
 	knownbug.ExpectFailure(t, "motion-merges-objects", func(t knownbug.T) { require.Len(t, entries, 2) })
 }
+
+func TestReportedPersonIsFoundAtRearmingAfterMaxStillCount(t *testing.T) {
+	t.Parallel()
+	var analyzer Analyzer
+	standing := mediatest.Scene{Objects: []image.Rectangle{standingPerson}}
+	analyzeScene(&analyzer, 2, true, mediatest.Scene{})
+	require.Len(t, analyzeScene(&analyzer, 10, true, standing), 1)
+	analyzeScene(&analyzer, maxStillCount, true, standing)
+	analyzeScene(&analyzer, 10, false, standing)
+	detections := analyzeScene(&analyzer, 1, true, standing)
+	knownbug.ExpectFailure(t, "still-person-at-rearming", func(t knownbug.T) { require.Len(t, detections, 1) })
+}

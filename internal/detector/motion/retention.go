@@ -5,37 +5,19 @@ import (
 	"slices"
 )
 
-// retainObject keeps an object in a zone out of the background. In a disarmed zone its entry is still to be reported,
-// so its time at rest does not count. In an armed one it remains until releaseObject.
+// retainObject takes an object in a zone. In a disarmed zone its entry is still to be reported, so its time at rest does
+// not count. In an armed one it must become background, or a person on top of it is compared with the floor that it hides.
 func (a *Analyzer) retainObject(found *component, isArmed bool) {
-	m, maxCount := &a.model, uint16(staticStillCount)
+	m := &a.model
 	if 2*m.countStillCells(found, 1) > len(found.cells) {
 		a.restingBounds = append(a.restingBounds, found.bounds)
 	}
-	if isArmed && !found.isStatic {
+	if isArmed {
 		return
-	} else if isArmed {
-		maxCount = maxStillCount - 1
 	}
 	for _, cell := range found.cells {
 		count := &m.stillCounts.cells[m.changed.getIndex(cell)]
-		*count = min(*count, maxCount)
-	}
-}
-
-// releaseObject takes an object that is no longer static. One that had rested for maxStillCount pictures becomes
-// background if it is covered or lit differently, and remains an object if it has moved.
-func (m *backgroundModel) releaseObject(object *staticObject) {
-	if !object.isExpired || m.hasMoved(object) {
-		return
-	}
-	for position, index := range object.indexes {
-		if m.stillCounts.cells[index] >= staticStillCount {
-			m.absorbCell(index)
-			m.changed.cells[index] = 0
-		} else {
-			m.background.cells[index] = m.lighting.revert(object.colors[position])
-		}
+		*count = min(*count, staticStillCount)
 	}
 }
 
@@ -48,47 +30,61 @@ type Patch struct {
 
 const bytesPerColor = 3
 
-// ExportPatches returns a patch for each object at rest in a zone, up to the area of one picture.
+// ExportPatches returns a patch for each object at rest in a zone, up to the area of one picture. A moving object can be
+// anywhere in the other analyzer's first picture, so it adds a patch of the whole background.
 func (a *Analyzer) ExportPatches() (patches []Patch) {
 	background, cellCount := &a.model.background, 0
+	if a.hasMovingDetection {
+		patches = append(patches, makePatch(background, background.getBounds()))
+	}
 	for _, bounds := range a.restingBounds {
 		bounds = bounds.Inset(-joinDistance).Intersect(background.getBounds())
-		if cellCount+getArea(bounds) > len(background.cells) {
-			continue
+		if cellCount+getArea(bounds) <= len(background.cells) {
+			cellCount += getArea(bounds)
+			patches = append(patches, makePatch(background, bounds))
 		}
-		cellCount += getArea(bounds)
-		patch := Patch{Bounds: [4]int{bounds.Min.X, bounds.Min.Y, bounds.Max.X, bounds.Max.Y}}
-		for y := bounds.Min.Y; y < bounds.Max.Y; y++ {
-			for _, cell := range background.getRow(y)[bounds.Min.X:bounds.Max.X] {
-				patch.Colors = append(patch.Colors,
-					byte(cell.luma/levelScale), byte(cell.blue/levelScale+128), byte(cell.red/levelScale+128))
-			}
-		}
-		patches = append(patches, patch)
 	}
 	return patches
 }
 
-// ImportPatch replaces a part of the background, unless the patch's border shows that it is of another view.
+func makePatch(background *grid[color], bounds image.Rectangle) Patch {
+	patch := Patch{Bounds: [4]int{bounds.Min.X, bounds.Min.Y, bounds.Max.X, bounds.Max.Y}}
+	for y := bounds.Min.Y; y < bounds.Max.Y; y++ {
+		for _, cell := range background.getRow(y)[bounds.Min.X:bounds.Max.X] {
+			patch.Colors = append(patch.Colors,
+				byte(cell.luma/levelScale), byte(cell.blue/levelScale+128), byte(cell.red/levelScale+128))
+		}
+	}
+	return patch
+}
+
+// ImportPatch replaces a part of the background, unless the patch is of another view. That is judged by all cells of a
+// whole background, and otherwise by the patch's border, without the frame's edge, which the object can touch.
 func (a *Analyzer) ImportPatch(patch Patch) {
 	background, bounds := &a.model.background, image.Rect(patch.Bounds[0], patch.Bounds[1], patch.Bounds[2], patch.Bounds[3])
 	if bounds.Empty() || !bounds.In(background.getBounds()) || len(patch.Colors) != bytesPerColor*getArea(bounds) {
 		return
 	}
-	imported, borderCount, matchCount := grid[color]{size: bounds.Size()}, 0, 0
+	isWhole := bounds == background.getBounds()
+	if isWhole && a.hasImportedPatch {
+		return // Its analyzer can be new too, with a still person in its background whom the earlier patch has removed.
+	}
+	imported, comparedCount, matchCount := grid[color]{size: bounds.Size()}, 0, 0
 	for levels := range slices.Chunk(patch.Colors, bytesPerColor) {
 		cell := color{int16(levels[0]) * levelScale, (int16(levels[1]) - 128) * levelScale, (int16(levels[2]) - 128) * levelScale}
-		if point := imported.getPoint(len(imported.cells)).Add(bounds.Min); !point.In(bounds.Inset(1)) {
-			borderCount++
+		point := imported.getPoint(len(imported.cells)).Add(bounds.Min)
+		if isWhole || !point.In(bounds.Inset(1)) && point.In(background.getBounds().Inset(1)) {
+			comparedCount++
 			if cell.computeDistance(background.cells[background.getIndex(point)]) <= maxContrast*levelScale {
 				matchCount++
 			}
 		}
 		imported.cells = append(imported.cells, cell)
 	}
-	if 3*matchCount < 2*borderCount {
+	if 3*matchCount < 2*comparedCount {
 		return
 	}
+	a.hasImportedPatch = true
 	for y := range bounds.Dy() {
 		copy(background.getRow(bounds.Min.Y + y)[bounds.Min.X:], imported.getRow(y))
 	}

@@ -24,7 +24,7 @@ func analyzeScene(analyzer *Analyzer, pictureCount int, isZoneArmed bool, scene 
 	return detections
 }
 
-func TestObjectInZoneOutlastsMaxStillCount(t *testing.T) {
+func TestObjectInDisarmedZoneOutlastsMaxStillCount(t *testing.T) {
 	t.Parallel()
 	standing := mediatest.Scene{Objects: []image.Rectangle{standingPerson}}
 	covered := mediatest.Scene{Light: func(point image.Point, luma float64) float64 {
@@ -33,25 +33,11 @@ func TestObjectInZoneOutlastsMaxStillCount(t *testing.T) {
 		}
 		return luma
 	}}
-	moved := mediatest.Scene{Objects: []image.Rectangle{standingPerson.Add(image.Pt(50, 0))}}
-	for name, test := range map[string]struct {
-		isZoneArmed   bool
-		scenes        []mediatest.Scene
-		expectedCount int
-	}{
-		"covered in a disarmed zone": {false, []mediatest.Scene{covered, standing}, 1},
-		"covered in an armed zone":   {true, []mediatest.Scene{covered, standing}, 0},
-		"moved in an armed zone":     {true, []mediatest.Scene{moved, standing}, 1},
-	} {
-		var analyzer Analyzer
-		analyzeScene(&analyzer, 2, true, mediatest.Scene{})
-		detections := analyzeScene(&analyzer, maxStillCount+10, test.isZoneArmed, standing)
-		require.Len(t, detections, 1, name)
-		for _, scene := range test.scenes {
-			detections = analyzeScene(&analyzer, 1, test.isZoneArmed, scene)
-		}
-		require.Len(t, detections, test.expectedCount, name)
-	}
+	var analyzer Analyzer
+	analyzeScene(&analyzer, 2, true, mediatest.Scene{})
+	require.Len(t, analyzeScene(&analyzer, maxStillCount+10, false, standing), 1)
+	analyzeScene(&analyzer, 1, false, covered)
+	require.Len(t, analyzeScene(&analyzer, 1, false, standing), 1)
 }
 
 func TestPatchAppliesOnlyToItsView(t *testing.T) {
@@ -65,4 +51,63 @@ func TestPatchAppliesOnlyToItsView(t *testing.T) {
 		successor.ImportPatch(predecessor.ExportPatches()[0])
 		require.Len(t, analyzeScene(&successor, 1, false, scene), expectedCount)
 	}
+}
+
+func TestPatchAppliesAtTheFrameEdge(t *testing.T) {
+	for _, offset := range []image.Point{{-280, 0}, {280, 0}, {0, 40}, {-280, 40}} {
+		var predecessor, successor Analyzer
+		standing := mediatest.Scene{Objects: []image.Rectangle{standingPerson.Add(offset)}}
+		analyzeScene(&predecessor, 2, false, mediatest.Scene{})
+		analyzeScene(&predecessor, 2, false, standing)
+		analyzeScene(&successor, 1, false, standing)
+		successor.ImportPatch(predecessor.ExportPatches()[0])
+		require.Len(t, analyzeScene(&successor, 1, false, standing), 1, offset)
+	}
+}
+
+func TestPersonWithTheFloorsColorIsFoundOnOldSheet(t *testing.T) {
+	t.Parallel()
+	makeScene := func(sheet, person image.Rectangle) mediatest.Scene {
+		return mediatest.Scene{Light: func(point image.Point, luma float64) float64 {
+			if point.In(sheet) && !point.In(person) {
+				return 225
+			}
+			return luma * 0.6
+		}}
+	}
+	var analyzer Analyzer
+	sheet := image.Rect(160, 130, 480, 350)
+	analyzeScene(&analyzer, 2, true, makeScene(image.Rectangle{}, image.Rectangle{}))
+	analyzeScene(&analyzer, maxStillCount+10, true, makeScene(sheet, image.Rectangle{}))
+	detections := analyzeScene(&analyzer, 2, true, makeScene(sheet, standingPerson))
+	require.Len(t, detections, 1)
+	require.InDelta(t, standingPerson.Dx(), 640*detections[0].Box[2], 20)
+}
+
+func TestSuccessorFindsTheSameWalker(t *testing.T) {
+	var predecessor, successor Analyzer
+	makeScene := func(x int) mediatest.Scene {
+		return mediatest.Scene{Objects: []image.Rectangle{standingPerson.Add(image.Pt(x, 0))}}
+	}
+	analyzeScene(&predecessor, 2, true, mediatest.Scene{})
+	analyzeScene(&predecessor, 1, true, makeScene(0))
+	analyzeScene(&successor, 1, true, makeScene(-20))
+	for _, patch := range predecessor.ExportPatches() {
+		successor.ImportPatch(patch)
+	}
+	require.Equal(t, analyzeScene(&predecessor, 1, true, makeScene(20)), analyzeScene(&successor, 1, true, makeScene(20)))
+}
+
+func TestWholeBackgroundOfNewPeerHidesNoStillPerson(t *testing.T) {
+	var predecessor, standby, successor Analyzer
+	standing := mediatest.Scene{Objects: []image.Rectangle{standingPerson}}
+	analyzeScene(&predecessor, 2, false, mediatest.Scene{})
+	for _, analyzer := range []*Analyzer{&predecessor, &standby, &successor} {
+		analyzeScene(analyzer, staticStillCount+2, false, standing)
+	}
+	analyzeScene(&standby, 1, false, mediatest.Scene{Objects: []image.Rectangle{standingPerson, image.Rect(40, 160, 120, 320)}})
+	for _, patch := range append(predecessor.ExportPatches(), standby.ExportPatches()...) {
+		successor.ImportPatch(patch)
+	}
+	require.Len(t, analyzeScene(&successor, 1, true, standing), 1)
 }

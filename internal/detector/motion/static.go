@@ -18,8 +18,6 @@ type staticObject struct {
 	// changes by turns with the noise. colors has their appearance.
 	indexes []int
 	colors  []color
-	// isExpired is true once half of the object's cells have rested for maxStillCount pictures.
-	isExpired bool
 }
 
 func (m *backgroundModel) countStillCells(found *component, minPictureCount uint16) (count int) {
@@ -97,7 +95,6 @@ func (m *backgroundModel) subtractObject(object *staticObject, isCovered bool) b
 			m.changed.cells[index] = 0
 		}
 	}
-	object.isExpired = object.isExpired || 2*m.countStillCells(&object.component, maxStillCount) > len(object.cells)
 	return true
 }
 
@@ -114,8 +111,9 @@ func (a *Analyzer) isPartOfObject(found *component, maxPersonCellCount int) bool
 			return false
 		}
 		spans := object.computeSpans()
-		isLimb := object.isUpright(spans, maxPersonCellCount) && 3*len(found.cells) <= len(object.cells) &&
-			a.model.countVacatedCells(&object) > 0 // A rigid object has no limb.
+		// An object that is wider than a standing person, and has uncovered no background, is rigid and has no limb.
+		canHaveLimb := 9*object.bounds.Dx() <= 4*object.bounds.Dy() || a.model.countVacatedCells(&object) > 0
+		isLimb := canHaveLimb && object.isUpright(spans, maxPersonCellCount) && 3*len(found.cells) <= len(object.cells)
 		return (isTrim || isLimb) && object.overlapsSpans(spans, bounds.Inset(-joinDistance))
 	})
 }

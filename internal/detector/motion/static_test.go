@@ -78,3 +78,18 @@ func TestPersonWhoWaitsAndWalksOnAlertsOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestStandingPersonWhoMovesAnArmAlertsOnce(t *testing.T) {
+	t.Parallel()
+	require.Len(t, listEntries(cluster.DetectionOptions{}, 24, func(index int) mediatest.Scene {
+		return mediatest.Scene{Light: func(point image.Point, luma float64) float64 {
+			switch {
+			case index >= 16 && point.In(image.Rect(320, 200, 334, 236)):
+				return 200
+			case index > 0 && point.In(image.Rect(300, 150, 360, 320)):
+				return 30
+			}
+			return luma * 0.7
+		}}
+	}), 1)
+}
