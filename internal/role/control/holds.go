@@ -138,6 +138,7 @@ func (c *controller) putHold(request *controlclient.HoldRequest) *controlclient.
 	hold.Revision, hold.IsPending, hold.Stored = c.markChanged(headerKey), true, clock.Interval{}
 	hold.IsInline = !c.canControlNodesReadPages()
 	camera.Holds[len(camera.Holds)-1] = hold
+	c.deletion.requestedCameras[camera.ID] = true
 	c.storeCamera(camera)
 	return nil
 }
@@ -225,8 +226,13 @@ func mergeHoldsAndLosses(merged, stored, recovered *cluster.Camera) (isChanged b
 		excludedIDs[id] = true
 	}
 	merged.Holds = nil
+	recoveredIntervals := map[string]clock.Interval{}
+	for _, hold := range recovered.Holds {
+		recoveredIntervals[hold.ID] = hold.Stored
+	}
 	for _, hold := range slices.Concat(stored.Holds, recovered.Holds) {
 		if !excludedIDs[hold.ID] {
+			hold.Stored = uniteIntervals(hold.Stored, recoveredIntervals[hold.ID])
 			merged.Holds, excludedIDs[hold.ID] = append(merged.Holds, hold), true
 		}
 	}

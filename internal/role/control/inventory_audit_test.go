@@ -95,3 +95,16 @@ func TestAuditFindsExactlyTheLostVideo(t *testing.T) {
 		}
 	}
 }
+
+func TestStoredPartOfAHoldIsKnownBeforeItsConfirmationAndAfterAMerge(t *testing.T) {
+	interval := clock.Interval{Start: 20, End: 30}
+	pending := &cluster.Camera{
+		Epochs: []cluster.Epoch{{Number: 1}}, Holds: []cluster.Hold{{ID: "hold", Interval: interval, IsPending: true}},
+	}
+	audited := &cluster.Camera{Holds: (&inventoryAudit{obeyedExpiry: 10}).extendStoredIntervals(pending,
+		map[uint32]*epochInventory{1: {held: map[clock.Interval]clock.Interval{interval: interval}}})}
+	assert.Equal(t, interval, audited.Holds[0].Stored)
+	var merged cluster.Camera
+	mergeHoldsAndLosses(&merged, pending, audited)
+	assert.Equal(t, interval, merged.Holds[0].Stored)
+}

@@ -183,7 +183,9 @@ func (a *inventoryAudit) extendStoredIntervals(camera *cluster.Camera,
 		}
 		// A silent member may have later video of the hold, behind segments that expired before it was confirmed.
 		isEndKnown := isComplete || stored.End >= min(hold.Interval.End, a.obeyedExpiry)
-		if hold.IsPending || stored.End == 0 || hold.Stored.End == 0 && !isEndKnown {
+		// No node obeys a later expiry time without knowing the hold, so unexpired video need not wait for its confirmation.
+		mayExpire := hold.IsPending && hold.Interval.Start < a.obeyedExpiry
+		if mayExpire || stored.End == 0 || hold.Stored.End == 0 && !isEndKnown {
 			continue
 		}
 		for _, missing := range missingRuns { // These may have expired before the hold was confirmed.
