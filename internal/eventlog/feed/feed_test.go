@@ -315,7 +315,9 @@ func TestCaptureNodeListsAnotherNodesAlerts(t *testing.T) {
 		Cameras: []string{late.Camera}, Interval: clock.Interval{Start: late.Time, End: late.Time + 1},
 	}}
 	for _, member := range c.ListNodes(cluster.RoleRecord) {
-		response, _ := eventlog.ListAlertsMethod.Call(t.Context(), client, member.Address, request)
+		response, err := eventlog.ListAlertsMethod.Call(t.Context(), client, member.Address, request)
+		require.NoError(t, err, member.Name)
+		require.LessOrEqual(t, len(response.Records), 1, member.Name) // Store waits only for a quorum.
 		for _, record := range response.Records {
 			ids[record.Event.ID] = true
 		}

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -118,6 +119,20 @@ func TestOneAdminRemains(t *testing.T) {
 			require.Equal(t, 200, f.send(getAdminToken(), http.MethodPut, "/users/"+name, `{"role":"admin"}`).status)
 		}
 	}
+}
+
+func TestSimultaneousSignInsSucceed(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	// This has Argon2's latency without its CPU time, which depends on the race detector and on the host's load.
+	f.server.auth.DeriveKey = func(password, salt []byte) []byte {
+		time.Sleep(100 * time.Millisecond)
+		return slices.Concat(password, salt)
+	}
+	f.signInAdmin("mei")
+	require.Equal(t, slices.Repeat([]int{200}, 20), sendConcurrently(20, func(int) testResponse {
+		return f.send("", http.MethodPost, "/session", `{"username":"mei","password":"`+testPassword+`"}`)
+	}))
 }
 
 // TestLargeBodiesAreRefusedInBoundedMemory is not parallel, because it measures the process's allocations.

@@ -30,18 +30,22 @@ func (s *Service) hashPassword(ctx context.Context, password string) (string, er
 	defer s.hashSlots.Release(1)
 	salt := make([]byte, saltSize)
 	rand.Read(salt)
-	return hashWithSalt(password, salt), nil
+	return s.hashWithSalt(password, salt), nil
 }
 
 // verifyPassword computes a hash even when storedHash is empty or malformed, which never matches.
-func verifyPassword(storedHash, password string) bool {
+func (s *Service) verifyPassword(storedHash, password string) bool {
 	encodedSalt, _, _ := strings.Cut(strings.TrimPrefix(storedHash, hashPrefix), "$")
 	salt, _ := base64.RawStdEncoding.DecodeString(encodedSalt)
-	return subtle.ConstantTimeCompare([]byte(hashWithSalt(password, salt)), []byte(storedHash)) == 1
+	return subtle.ConstantTimeCompare([]byte(s.hashWithSalt(password, salt)), []byte(storedHash)) == 1
+}
+
+func deriveArgonKey(password, salt []byte) []byte {
+	return argon2.IDKey(password, salt, argonIterations, argonMemoryKiB, 1, hashSize)
 }
 
 // hashWithSalt normalizes password, because keyboards encode the same characters differently.
-func hashWithSalt(password string, salt []byte) string {
-	hash := argon2.IDKey(norm.NFKC.Bytes([]byte(password)), salt, argonIterations, argonMemoryKiB, 1, hashSize)
+func (s *Service) hashWithSalt(password string, salt []byte) string {
+	hash := s.DeriveKey(norm.NFKC.Bytes([]byte(password)), salt)
 	return hashPrefix + base64.RawStdEncoding.EncodeToString(salt) + "$" + base64.RawStdEncoding.EncodeToString(hash)
 }

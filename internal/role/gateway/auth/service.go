@@ -55,6 +55,9 @@ type Options struct {
 
 // Service authenticates callers and manages users and tokens. It is safe for concurrent use.
 type Service struct {
+	// DeriveKey is Argon2id. Only tests replace it, before the first use of a password.
+	DeriveKey func(password, salt []byte) []byte
+
 	documents          Documents
 	signingKey         []byte
 	bootstrapTokenHash []byte
@@ -78,6 +81,7 @@ func NewService(options Options) (*Service, error) {
 	return &Service{
 		documents: options.Documents, signingKey: signingKey, bootstrapTokenHash: options.BootstrapTokenHash,
 		now: options.Now, hashSlots: semaphore.NewWeighted(maxConcurrentHashes), throttle: newLoginThrottle(),
+		DeriveKey: deriveArgonKey,
 	}, nil
 }
 

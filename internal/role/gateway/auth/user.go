@@ -147,7 +147,7 @@ func (s *Service) AuthenticatePassword(ctx context.Context, attempt Login) (Prin
 		return Principal{}, ErrThrottled
 	}
 	user, _, _ := loadDocument[User](s.documents, userKind, attempt.User)
-	if !verifyPassword(user.PasswordHash, attempt.Password) {
+	if !s.verifyPassword(user.PasswordHash, attempt.Password) {
 		return Principal{}, fmt.Errorf("%w: the user name or the password is wrong", ErrUnauthenticated)
 	}
 	s.throttle.refund(attempt)
