@@ -268,3 +268,21 @@ func TestRangeOnAnotherGatewayAfterALateAcknowledgement(t *testing.T) {
 		require.NotEqual(t, http.StatusPartialContent, status)
 	})
 }
+
+func TestFileWhoseEndIsDelayedOnTheCameraLinkIsRefused(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	start := f.putCamera("a", "")
+	f.reportStatus(cluster.CameraStatus{Camera: "a", State: cluster.CameraRecording, ReceivedUntil: start.Add(time.Second)})
+	frames := newOpaqueFrames(start, 2*time.Second, 100)
+	f.recordFrames("a", frames[:25], 25)
+	f.advanceClock(time.Minute)
+	path := fmt.Sprintf("/cameras/a/video.mp4?start=%s&end=%s", start, start.Add(2*time.Second))
+	waitUntil(t, "the gateway has the owner's status", func() bool {
+		camera, _ := f.server.control.GetCamera("a")
+		return f.server.cameras.GetStatus(t.Context(), &camera).IsReported
+	})
+	require.Equal(t, http.StatusServiceUnavailable, f.get(path).status)
+	f.recordFrames("a", frames[25:], 25)
+	f.waitForStatus(path, http.StatusOK)
+}

@@ -1,0 +1,12 @@
+# `video.mp4` was served before a camera's delayed frames (video 5, remainder)
+
+- **Found by** the events fixer, a model, while fixing spliced downloads. A file that grows after it was served can be resumed with other bytes on a
+  gateway that never served the first version.
+- **Cause.** After 4.5 s the gateway took video that the owner had not received for absent.
+- **Fix.** While the owner reports `recording`, a fixed interval that ends beyond the log gets 503.
+- **Cost.** A client of a lagging camera retries where it got a short file.
+- **Failed attempt.** Honoring `Range` without `If-Range` only for a version that the same gateway has served closes the case. It also refuses the ranges
+  of unchanged files (`TestRangeOfAChangedFileNeedsItsVersion` fails), which players behind a load balancer and `curl -C -` after a failover need.
+- **Still open** for a camera that is reported offline or connecting and then delivers old frames. A silent session is kept for 65 s. A 503 for that long
+  would withhold the clip of a camera that an intruder has just disconnected, so that was not built.
+- **Tests.** `TestFileWhoseEndIsDelayedOnTheCameraLinkIsRefused`. `TestRangeOnAnotherGatewayAfterALateAcknowledgement` is expected to fail.
