@@ -3,7 +3,10 @@ package eventlog
 import (
 	"context"
 	"fmt"
+	"strconv"
 	"time"
+
+	"google.golang.org/grpc/metadata"
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
@@ -22,6 +25,8 @@ const (
 	CloseTimeout = 2 * time.Second
 	// StreamIDKey is the metadata key of a TransientStream's ID.
 	StreamIDKey = "faircam-stream-id"
+	// ResumePositionKey is the metadata key of the StreamPosition after which a TransientStream starts.
+	ResumePositionKey = "faircam-resume-position"
 )
 
 // Calls to a publisher. SelectCamerasMethod limits a TransientStream to some cameras.
@@ -36,8 +41,14 @@ const TransientRelayStream rpc.Stream[TransientRelayRequest, []cluster.Event] = 
 
 // TransientRelayRequest names the stream to forward.
 type TransientRelayRequest struct {
-	Source string            `cbor:"Source"`
-	Type   cluster.EventType `cbor:"Type"`
+	Source         string            `cbor:"Source"`
+	Type           cluster.EventType `cbor:"Type"`
+	ResumePosition clock.Time        `cbor:"ResumePosition,omitempty"`
+}
+
+// WithResumePosition makes a TransientStream start with the retained events after position. Zero requests none.
+func WithResumePosition(ctx context.Context, position clock.Time) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, ResumePositionKey, strconv.FormatInt(int64(position), 10))
 }
 
 // SelectRequest sets the cameras of one TransientStream.
@@ -85,7 +96,7 @@ func ServeTransientRelay(lifetime context.Context, env Environment, membership M
 			if !found || source.Role != cluster.RoleCapture {
 				return fmt.Errorf("capture node %q is not in the view of %q", request.Source, env.Name)
 			}
-			ctx, cancel := context.WithCancel(ctx)
+			ctx, cancel := context.WithCancel(WithResumePosition(ctx, request.ResumePosition))
 			defer cancel()
 			defer context.AfterFunc(lifetime, cancel)()
 			return ReceiveStream(ctx, env.Client, TransientStream, source.Address, request.Type, StreamTimeout, send)

@@ -106,7 +106,9 @@ func (f *Feed) setStream(source *source, eventType cluster.EventType, enabled bo
 		source.streams[eventType] = cancel
 		follow := func(ctx context.Context) { f.followResumable(ctx, source) }
 		if eventType != "" {
-			route := &transientRoute{feed: f, source: source, eventType: eventType, receivedAt: time.Now()}
+			route := &transientRoute{
+				feed: f, source: source, eventType: eventType, receivedAt: time.Now(), position: f.env.Clock.Now(),
+			}
 			follow = route.followSource
 			f.group.Go(func() { route.runRelay(ctx) })
 		}

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc/metadata"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/eventlog"
@@ -32,18 +34,26 @@ type transientRoute struct {
 	mutex      sync.Mutex
 	generation uint64 // of the stream that delivers
 	receivedAt time.Time
+	position   clock.Time // the StreamPosition of the latest delivered event, or the route's start time
+}
+
+func (r *transientRoute) getPosition() clock.Time {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.position
 }
 
 func (r *transientRoute) followSource(ctx context.Context) {
 	address := r.feed.getSourceNode(r.source).Address
 	streamID := strconv.FormatUint(rand.Uint64(), 16)
-	ctx, cancel := context.WithCancel(ctx)
+	position := r.getPosition()
+	ctx, cancel := context.WithCancel(eventlog.WithResumePosition(ctx, position))
 	defer cancel()
 	// The publisher refuses a selection until the stream is open.
 	startSelections := sync.OnceFunc(func() {
 		r.feed.group.Go(func() { r.feed.sendSelections(ctx, address, streamID, r.eventType) })
 	})
-	handleBatch := r.newBatchHandler(false)
+	handleBatch := r.newBatchHandler(false, position)
 	_ = eventlog.ReceiveStream(metadata.AppendToOutgoingContext(ctx, eventlog.StreamIDKey, streamID), r.feed.env.Client,
 		eventlog.TransientStream, address, r.eventType, eventlog.StreamTimeout, func(events []cluster.Event) error {
 			startSelections()
@@ -52,10 +62,12 @@ func (r *transientRoute) followSource(ctx context.Context) {
 }
 
 func (r *transientRoute) runRelay(ctx context.Context) {
-	request := eventlog.TransientRelayRequest{Source: r.feed.getSourceNode(r.source).Name, Type: r.eventType}
 	for concurrency.Sleep(ctx, pollInterval) {
 		if !r.needsRelay() || r.feed.relayAttempts.Wait(ctx) != nil || !r.needsRelay() {
 			continue
+		}
+		request := eventlog.TransientRelayRequest{
+			Source: r.feed.getSourceNode(r.source).Name, Type: r.eventType, ResumePosition: r.getPosition(),
 		}
 		_, peerAddresses := r.feed.planRelay()
 		// Silent relays are not waited for: the next poll tries further ones.
@@ -63,7 +75,7 @@ func (r *transientRoute) runRelay(ctx context.Context) {
 			r.feed.group.Go(func() {
 				_ = eventlog.ReceiveStream(ctx, r.feed.env.Client, eventlog.TransientRelayStream, address, request,
 					silenceThreshold,
-					r.newBatchHandler(true))
+					r.newBatchHandler(true, request.ResumePosition))
 			})
 		}
 	}
@@ -79,9 +91,11 @@ func (r *transientRoute) needsRelay() bool {
 }
 
 // newBatchHandler returns the handler of a new stream, which replaces the delivering one at its first
-// batch. A relayed stream replaces only a silent one.
-func (r *transientRoute) newBatchHandler(isRelayed bool) func([]cluster.Event) error {
+// batch. A relayed stream replaces only a silent one. The handler omits the events after resumePosition that
+// the replaced stream has delivered.
+func (r *transientRoute) newBatchHandler(isRelayed bool, resumePosition clock.Time) func([]cluster.Event) error {
 	var generation uint64
+	var takeoverPosition clock.Time
 	return func(events []cluster.Event) error {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -90,12 +104,18 @@ func (r *transientRoute) newBatchHandler(isRelayed bool) func([]cluster.Event) e
 				return errPathUnused
 			}
 			r.generation++
-			generation = r.generation
+			generation, takeoverPosition = r.generation, r.position
 		}
 		if generation != r.generation {
 			return errPathUnused
 		}
 		r.receivedAt = time.Now()
+		events = slices.DeleteFunc(events, func(event cluster.Event) bool {
+			return resumePosition < event.StreamPosition && event.StreamPosition <= takeoverPosition
+		})
+		if len(events) > 0 {
+			r.position = events[len(events)-1].StreamPosition
+		}
 		r.feed.deliverTransient(events)
 		return nil
 	}

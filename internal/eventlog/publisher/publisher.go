@@ -69,6 +69,7 @@ type Publisher struct {
 	overflowSize       int
 	resumableFollowers map[*follower[*pendingEvent]]struct{}
 	transientFollowers map[*follower[cluster.Event]]*transientFilter
+	recentSegments     []cluster.Event // in StreamPosition order
 }
 
 // New starts a publisher.

@@ -3,17 +3,22 @@ package publisher
 import (
 	"context"
 	"slices"
+	"strconv"
 	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/eventlog"
 )
+
+// maxRecentSegments is the number of segment events that a publisher retains for gateways that reconnect.
+const maxRecentSegments = 4096
 
 // transientFilter selects the events of one transientStream. The publisher's mutex protects it.
 type transientFilter struct {
@@ -41,6 +46,13 @@ func (p *Publisher) HasSubscriber(eventType cluster.EventType) bool {
 func (p *Publisher) publishTransient(event cluster.Event) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if event.Type == cluster.EventSegment {
+		event.StreamPosition = p.advancePosition()
+		if len(p.recentSegments) == maxRecentSegments {
+			p.recentSegments = p.recentSegments[1:]
+		}
+		p.recentSegments = append(p.recentSegments, event)
+	}
 	for follower, filter := range p.transientFollowers {
 		if filter.isMatch(&event) {
 			follower.push(event)
@@ -48,11 +60,25 @@ func (p *Publisher) publishTransient(event cluster.Event) {
 	}
 }
 
+// listMissedEvents returns the retained events after the resume position of a stream. It requires the mutex.
+func (p *Publisher) listMissedEvents(ctx context.Context, eventType cluster.EventType) []cluster.Event {
+	encoded := strings.Join(metadata.ValueFromIncomingContext(ctx, eventlog.ResumePositionKey), "")
+	position, _ := strconv.ParseInt(encoded, 10, 64) // A node of an earlier release sends none.
+	index := slices.IndexFunc(p.recentSegments, func(event cluster.Event) bool {
+		return event.StreamPosition > clock.Time(position)
+	})
+	if eventType != cluster.EventSegment || position == 0 || index < 0 {
+		return nil
+	}
+	return slices.Clone(p.recentSegments[index:])
+}
+
 func (p *Publisher) serveTransient(ctx context.Context, eventType cluster.EventType,
 	send func([]cluster.Event) error) error {
 	follower := newFollower[cluster.Event]()
 	streamID := strings.Join(metadata.ValueFromIncomingContext(ctx, eventlog.StreamIDKey), "")
 	p.mutex.Lock()
+	follower.items = p.listMissedEvents(ctx, eventType)
 	p.transientFollowers[follower] = &transientFilter{eventType, eventlog.SelectRequest{StreamID: streamID}}
 	p.mutex.Unlock()
 	defer func() {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/eventlog"
 )
@@ -15,6 +16,7 @@ func TestSelectionFiltersOneStreamAndIgnoresOlderVersions(t *testing.T) {
 		selected: {cluster.EventSegment, eventlog.SelectRequest{StreamID: "selected"}},
 		other:    {cluster.EventSegment, eventlog.SelectRequest{}},
 	}}
+	publisher.env.Clock = clock.New()
 	for _, request := range []eventlog.SelectRequest{
 		{StreamID: "selected", Version: 2, Cameras: map[string]bool{"a": true}},
 		{StreamID: "selected", Version: 1, Cameras: map[string]bool{"b": true}},
@@ -26,8 +28,9 @@ func TestSelectionFiltersOneStreamAndIgnoresOlderVersions(t *testing.T) {
 	require.ErrorContains(t, err, "unknown")
 
 	events := []cluster.Event{{Type: cluster.EventSegment, Camera: "a"}, {Type: cluster.EventSegment, Camera: "b"}}
-	for _, event := range events {
+	for index, event := range events {
 		publisher.Publish(event)
+		events[index].StreamPosition = publisher.GetPosition()
 	}
 	require.Equal(t, events[:1], selected.items)
 	require.Equal(t, events, other.items)

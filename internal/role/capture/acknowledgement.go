@@ -76,11 +76,9 @@ func (p *pipeline) isReplicated(info videolog.SegmentInfo) bool {
 }
 
 func (s *services) publishSegment(header segment.Header, machines []string, now clock.Time) {
-	if s.publisher.HasSubscriber(cluster.EventSegment) {
-		s.publisher.Publish(cluster.Event{
-			Type: cluster.EventSegment, ID: segment.FormatID(header.Epoch, header.Sequence), Camera: header.Camera,
-			Time:    header.Start,
-			Segment: &cluster.SegmentEvent{Header: header, Machines: machines, AcknowledgedAt: now},
-		})
-	}
+	s.publisher.Publish(cluster.Event{
+		Type: cluster.EventSegment, ID: segment.FormatID(header.Epoch, header.Sequence), Camera: header.Camera,
+		Time:    header.Start,
+		Segment: &cluster.SegmentEvent{Header: header, Machines: machines, AcknowledgedAt: now},
+	})
 }
