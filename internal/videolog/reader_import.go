@@ -44,6 +44,23 @@ func mayBeUnseenImport(known cluster.Camera, number uint32) bool {
 	return number > known.LastEpoch || epoch.Import && epoch.Seal == nil
 }
 
+// listUnproposedImports returns the numbers of the unsealed imports whose owners confirm that they have sent no seal.
+func (r *Reader) listUnproposedImports(ctx context.Context, known cluster.Camera) (numbers []uint32) {
+	for _, epoch := range known.Epochs {
+		if !epoch.Import || epoch.Seal != nil {
+			continue
+		}
+		request := protocol.Request{Kind: protocol.KindGetWatermark, Camera: known.ID, Epoch: epoch.Number}
+		r.queryNodes(ctx, []string{epoch.Owner}, request, requiredAnswerTimeout, func(received answer) time.Duration {
+			if received.IsImportUnproposed {
+				numbers = append(numbers, epoch.Number)
+			}
+			return 0
+		})
+	}
+	return numbers
+}
+
 // listUnseenCopies returns the parts of gaps for which a record node holds segments that may belong to an
 // import whose seal known lacks. If it may not ask them, that is all of gaps.
 func (r *Reader) listUnseenCopies(ctx context.Context, known cluster.Camera,
@@ -59,10 +76,11 @@ func (r *Reader) listUnseenCopies(ctx context.Context, known cluster.Camera,
 		Kind: protocol.KindGetFence, Camera: known.ID,
 		Interval: clock.Interval{Start: gaps[0].Start, End: gaps[len(gaps)-1].End},
 	}
+	unproposed := r.listUnproposedImports(ctx, known)
 	r.queryNodes(ctx, listNames(records), request, usefulAnswerTimeout,
 		func(received answer) time.Duration {
 			for _, run := range received.Runs {
-				if mayBeUnseenImport(known, run.Epoch) {
+				if mayBeUnseenImport(known, run.Epoch) && !slices.Contains(unproposed, run.Epoch) {
 					for _, gap := range gaps {
 						missing = protocol.AppendMissing(missing, run.Interval(), gap, cluster.CauseUnavailable)
 					}

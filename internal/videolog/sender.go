@@ -51,6 +51,8 @@ type Sender struct {
 	failureCount atomic.Uint64
 
 	remoteSpools sync.Map // *remoteSpool by camera
+	// unproposedImports has the epoch number of each camera's newest import, until startProposal.
+	unproposedImports sync.Map
 
 	mutex sync.Mutex
 	core  *protocol.Sender
@@ -153,7 +155,11 @@ func (s *Sender) runTimers() {
 func (s *Sender) handleRequest(_ context.Context, peer rpc.Peer, request protocol.Request,
 	reply func(protocol.Response)) {
 	if request.Kind == protocol.KindGetWatermark && (request.ImportFloor == 0 || peer.Role == cluster.RoleCapture) {
-		s.runCore(func() { reply(s.core.GetWatermark(request)) })
+		s.runCore(func() {
+			response := s.core.GetWatermark(request)
+			response.IsImportUnproposed = s.isImportUnproposed(request.Camera, request.Epoch)
+			reply(response)
+		})
 	} else {
 		rejectRequest(peer, request, reply)
 	}

@@ -52,6 +52,9 @@ func (r senderRuntime) OpenEpoch(id string, isImport bool, done func(cluster.Cam
 	}
 	r.startTask(func() {
 		camera, epoch, err := openEpoch(r.ctx, id)
+		if err == nil && isImport {
+			r.unproposedImports.Store(id, epoch.Number)
+		}
 		err = r.classifyError(id, err)
 		r.runCore(func() { done(camera, epoch, err) })
 	})
@@ -59,7 +62,11 @@ func (r senderRuntime) OpenEpoch(id string, isImport bool, done func(cluster.Cam
 
 func (r senderRuntime) CommitSeal(camera string, epoch uint32, seal cluster.Seal, done func(cluster.Seal, error)) {
 	r.startTask(func() {
-		stored, err := r.control.CommitSeal(r.ctx, camera, epoch, seal)
+		var stored cluster.Seal
+		err := r.startProposal(camera, epoch)
+		if err == nil {
+			stored, err = r.control.CommitSeal(r.ctx, camera, epoch, seal)
+		}
 		err = r.classifyError(camera, err)
 		r.runCore(func() { done(stored, err) })
 	})

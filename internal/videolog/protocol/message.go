@@ -166,6 +166,8 @@ type Response struct {
 	PackedRuns PackedRuns `cbor:"16,keyasint,omitzero"`
 	// ImportFloor is non-zero if imports may write from the end of the owner's log up to that time.
 	ImportFloor clock.Time `cbor:"17,keyasint,omitzero"`
+	// IsImportUnproposed states that the epoch is an import of the node, which has sent control no seal for it.
+	IsImportUnproposed bool `cbor:"18,keyasint,omitzero"`
 	// Segment travels in binary form. The reference to its body moves with the response.
 	Segment segment.Segment `cbor:"-"`
 }
