@@ -15,6 +15,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 	"github.com/faircam/faircam/internal/videolog"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
@@ -105,6 +106,9 @@ func TestStalledPlayersHoldBoundedMemory(t *testing.T) {
 		}
 		synctest.Wait()
 		require.LessOrEqual(t, library.cache.inUseSize, int64(playerCount+5)*entryCost)
+		knownbug.ExpectFailure(t, "playback-memory", func(t knownbug.T) {
+			require.LessOrEqual(t, library.cache.inUseSize, library.cache.capacity)
+		})
 		sequences, err := readSequences(t.Context(), library)
 		require.NoError(t, err)
 		require.Len(t, sequences, segmentCount)

@@ -1,0 +1,58 @@
+import { writeFileSync } from 'node:fs';
+import { join } from 'node:path';
+import { afterAll, beforeAll, expect, test, vi } from 'vitest';
+import type { Camera } from '../src/api/types';
+import { SECOND } from '../src/lib/time';
+import { buildCameraLink } from '../src/state/router';
+import { goToFragment, openPage } from './browser';
+import { findFreeAddress, TestCluster } from './cluster';
+import { expectFailure } from './known-bug';
+
+const IDS = ['closed-gop', 'open-gop'];
+
+/** With open-gop=1, only the stream's first keyframe is an IDR picture. */
+const buildEncoderCommand = (id: string, address: string) =>
+  'ffmpeg -v error -re -f lavfi -i testsrc2=size=320x180:rate=25 -c:v libx264 -threads 1 ' +
+  `-x264-params keyint=25:scenecut=0:b-adapt=0:rc-lookahead=5:open-gop=${Number(id === 'open-gop')} ` +
+  `-f rtsp -rtsp_transport tcp rtsp://${address}/${id}`;
+
+const cluster = new TestCluster();
+beforeAll(async () => {
+  await cluster.startNodes('--disk-quota=2GB', '--control=1');
+  const [address, configPath] = [await findFreeAddress(), join(cluster.directory, 'mediamtx.yml')];
+  const paths = Object.fromEntries(
+    IDS.map((id) => [id, { runOnInit: buildEncoderCommand(id, address), runOnInitRestart: true }]),
+  );
+  const protocols = { rtspTransports: ['tcp'], rtmp: false, hls: false, webrtc: false, srt: false };
+  writeFileSync(configPath, JSON.stringify({ rtspAddress: address, ...protocols, paths }));
+  cluster.startProcess('mediamtx', configPath);
+  await cluster.startSimulator(
+    IDS.map((id) => ({ id })),
+    { sub: { bitrate_mbps: 0.1 } },
+  );
+  await cluster.admitCameras(IDS.map((id) => ({ id, main_url: `rtsp://${address}/${id}` })));
+});
+afterAll(() => cluster.close());
+
+/** Returns the state of a player that is paused at time, after its decoder has finished. */
+async function readDecodeResult(id: string, time: number): Promise<string | undefined> {
+  const readEnd = async () =>
+    Date.parse((await cluster.requestJson<Camera>('GET', `/cameras/${id}`)).acknowledged_until ?? '');
+  await vi.waitUntil(async () => (await readEnd()) > time + SECOND, { timeout: 60 * SECOND, interval: 200 });
+  const page = await openPage(cluster.signInLink);
+  await page.getByText('Feed live').waitFor();
+  await goToFragment(page, buildCameraLink([id], time, true));
+  const tile = page
+    .locator('.video-tile[data-state=ready]')
+    .or(page.locator('.video-tile', { hasText: 'The browser cannot decode this part.' }));
+  return (await tile.getAttribute('data-state')) ?? undefined;
+}
+
+test('the player shows H.264 that follows a keyframe of an open GOP', async () => {
+  const time = Date.now() + 4 * SECOND; // after the media segment that can have the IDR picture
+  expect(await readDecodeResult('closed-gop', time)).toBe('ready');
+  // Whether Chromium fails depends on a keyframe's frame_num, so three media segments are read.
+  const states: (string | undefined)[] = [];
+  for (const offset of [0, 2, 4]) states.push(await readDecodeResult('open-gop', time + offset * SECOND));
+  await expectFailure('console-open-gop', () => expect(states).toEqual(['ready', 'ready', 'ready']));
+});
