@@ -19,7 +19,10 @@ The frozen case is only partly fixed. With constant-bitrate x264 the renditions 
 change between keyframes by up to 7 levels, against about 1,350 cells and 8 levels for a live still picture, and 50 to 100 cells for a live
 one at 1 Mbit/s. Permitting a share of changed cells, as proposed, would report every empty tunnel as frozen.
 
+The renditions caused a regression, which the second tester found: an empty scene with a blinking red lamp was `frozen`. A change that is
+concentrated in under 1% of the cells now discards them. A wider change of under 32 levels that repeats exactly is still taken for an encoder's.
+
 **Cost.** Up to 144 kB for each camera, instead of 58. With text, a blur of 4 pixels and a flipped `hazard-line` are still missed in one
 clip each.
 
-**Tests.** `TestCauseBeginsAfterDelayAndEnds`, `TestNewLaneAcceptsNoTurnedAwayView`.
+**Tests.** `TestCauseBeginsAfterDelayAndEnds`, `TestBlinkingLampIsNotFrozen`, `TestNewLaneAcceptsNoTurnedAwayView`.

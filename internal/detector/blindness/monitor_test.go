@@ -105,3 +105,30 @@ func TestFrozenPictureWithRunningClockIsRecognized(t *testing.T) {
 		require.Equal(t, cluster.BlindFrozen, cause)
 	})
 }
+
+func TestBlinkingLampIsNotFrozen(t *testing.T) {
+	for _, contrast := range []float64{6, 17, 30} {
+		pictures := [2]detector.Picture{mediatest.Scene{}.Render(nil), mediatest.Scene{Light: func(point image.Point, luma float64) float64 {
+			if point.In(image.Rect(500, 60, 516, 76)) || point.In(image.Rect(40, 300, 48, 308)) {
+				return luma - contrast
+			}
+			return luma
+		}}.Render(nil)}
+		var monitor Monitor
+		for second := range 25 {
+			captureTime := clock.Time(time.Hour + time.Duration(second)*time.Second)
+			require.Empty(t, monitor.ObservePicture(captureTime, pictures[second%2]), "contrast %v", contrast)
+		}
+	}
+}
+
+func TestLivePicturesThatAlternateAreNotFrozen(t *testing.T) {
+	scene, random := mediatest.Scene{NoiseAmplitude: 6}, rand.New(rand.NewPCG(1, 2))
+	pictures := [2]detector.Picture{scene.Render(random), scene.Render(random)}
+	var monitor Monitor
+	var cause cluster.BlindCause
+	for second := range 30 {
+		cause = monitor.ObservePicture(clock.Time(time.Hour+time.Duration(second)*time.Second), pictures[second%2])
+	}
+	knownbug.ExpectFailure(t, "periodic-scene-called-frozen", func(t knownbug.T) { require.Empty(t, cause) })
+}

@@ -28,7 +28,7 @@ func (d *stillnessDetector) observeCells(cells *detector.Cells) (isRepeated bool
 	if slices.ContainsFunc(d.renditions, func(rendition []uint8) bool { return isWithin(rendition, maxEqualDifference) }) {
 		return true
 	}
-	if len(d.renditions) > 0 && !isWithin(d.renditions[0], maxRenditionDifference) {
+	if len(d.renditions) > 0 && (!isWithin(d.renditions[0], maxRenditionDifference) || hasLocalChange(cells, d.renditions[0])) {
 		d.renditions = nil
 	}
 	rendition := make([]uint8, len(cells.Means))
@@ -37,4 +37,16 @@ func (d *stillnessDetector) observeCells(cells *detector.Cells) (isRepeated bool
 	}
 	d.renditions = append(d.renditions[max(len(d.renditions)+1-maxRenditionCount, 0):], rendition)
 	return false
+}
+
+// hasLocalChange reports whether a few cells differ from rendition far more than the others, as those of a blinking lamp
+// do. An encoder's differences are spread over the picture.
+func hasLocalChange(cells *detector.Cells, rendition []uint8) bool {
+	const maxPeakRatio = 6 // of the largest difference to the 99th percentile
+	differences := make([]float32, len(rendition))
+	for index, mean := range cells.Means {
+		differences[index] = max(mean-float32(rendition[index]), float32(rendition[index])-mean)
+	}
+	slices.Sort(differences)
+	return differences[len(differences)-1] > maxPeakRatio*differences[len(differences)*99/100]
 }
