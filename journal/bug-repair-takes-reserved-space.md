@@ -14,3 +14,6 @@ do not know of each other. The projection uses the received rate where that is b
 **Cost.** When more than one machine is lost from a nearly full cluster, some video keeps one copy, and `repair_failing` says so.
 
 **Tests.** `TestRepairLeavesTheSpaceThatRecordingWillNeed`, `TestOnlyHeldVideoIsCopiedIntoTheSpaceThatRecordingNeeds`.
+
+**Regressions, found by the space tester, a model.** Holds at their allowance of 102% left no space to repair one machine; they now count only up to the limit. Third copies after a restart raised `overcommitted`; the
+projection now does so only if it exceeds all disks.

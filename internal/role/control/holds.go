@@ -25,13 +25,13 @@ func findDiskSpaceLimit(limits placement.Limits) *placement.Limit {
 	return &limits[slices.IndexFunc(limits, func(limit placement.Limit) bool { return limit.Name == diskSpaceResource })]
 }
 
-// reserveHeldSpace adds the holds to the usage of disk space. The projection counts too where it exceeds the declared
-// bitrates by more than the limit's margin.
+// reserveHeldSpace adds the holds to the usage of disk space. The projection counts too, scaled so that it reaches the
+// limit when all disks would fill: third copies may use the machine that is in reserve.
 func (c *controller) reserveHeldSpace(limits placement.Limits) placement.Limits {
 	limit := findDiskSpaceLimit(limits)
 	getCameraUsage := limit.GetUsage
 	limit.GetUsage = func(demand placement.Demand) float64 {
-		projectedBytes := placement.UsableDiskShare * c.deletion.diskSpace.projection.computePeakBytes(demand)
+		projectedBytes := limit.Amount * c.deletion.diskSpace.computePeakShare(demand)
 		return max(getCameraUsage(demand), projectedBytes) + c.deletion.heldBytes
 	}
 	return limits

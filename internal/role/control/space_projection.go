@@ -21,7 +21,8 @@ type spaceProjection struct {
 
 // diskSpaceState is the leader's latest estimate of the future use of disk space. It is zero without a retention.
 type diskSpaceState struct {
-	projection spaceProjection
+	projection    spaceProjection
+	capacityBytes int64
 	// reservedBytes has the part of each record node's available space that admitted recording will need.
 	reservedBytes map[string]int64
 }
@@ -49,6 +50,21 @@ func (p *spaceProjection) computePeakBytes(demand placement.Demand) (peakBytes f
 	return peakBytes
 }
 
+// computePeakShare returns computePeakBytes as a share of all disks.
+func (s *diskSpaceState) computePeakShare(demand placement.Demand) float64 {
+	return s.projection.computePeakBytes(demand) / float64(max(s.capacityBytes, 1))
+}
+
+// sumDiskBytes returns the capacity of the record nodes that are not leaving.
+func (c *controller) sumDiskBytes() (capacityBytes int64) {
+	for _, node := range c.getLayout().ListNodes(cluster.RoleRecord) {
+		if !node.IsLeaving() {
+			capacityBytes += node.Capacity.DiskBytes
+		}
+	}
+	return capacityBytes
+}
+
 // updateDiskSpace decides how much space is spare for video above the rate contracts, and for repair.
 func (c *controller) updateDiskSpace() {
 	state, retention := &c.deletion.diskSpace, c.header.Settings.Retention
@@ -57,7 +73,7 @@ func (c *controller) updateDiskSpace() {
 		return
 	}
 	usage, limit := c.listStayingUsage(), findDiskSpaceLimit(c.getLayout().limits)
-	state.projection = c.projectSpace(usage, retention)
+	state.projection, state.capacityBytes = c.projectSpace(usage, retention), c.sumDiskBytes()
 	c.monitor.isDiskSpaceShort.Store(!limit.Unlimited &&
 		state.projection.computePeakBytes(c.load.Total)+c.deletion.heldBytes > limit.Amount)
 	reservedShare := c.computeReservedShare(usage, retention)
@@ -69,10 +85,7 @@ func (c *controller) updateDiskSpace() {
 
 // estimateShortage returns by how much the stored video and the admitted cameras would exceed the disks under retention.
 func (c *controller) estimateShortage(retention time.Duration) float64 {
-	var capacityBytes int64
-	for _, node := range c.getLayout().ListActiveNodes(cluster.RoleRecord) {
-		capacityBytes += node.Capacity.DiskBytes
-	}
+	capacityBytes := c.sumDiskBytes()
 	if retention == 0 || capacityBytes == 0 {
 		return 0
 	}
@@ -98,11 +111,14 @@ func (c *controller) measureDemand() placement.Demand {
 // computeReservedShare returns the share of the available space by which the unexpired video will grow.
 func (c *controller) computeReservedShare(usage []cluster.UsageBucket, retention time.Duration) float64 {
 	// A cluster that is overcommitted without a failure evicts whatever repair does, so it keeps a shorter retention.
-	if limit := findDiskSpaceLimit(c.computePermanentLimits()); limit.GetUsage(c.load.Total) > limit.Amount {
+	limit := findDiskSpaceLimit(c.computePermanentLimits())
+	if limit.GetUsage(c.load.Total) > limit.Amount {
 		retention = time.Duration(float64(retention) * limit.Amount / limit.GetUsage(c.load.Total))
 	}
 	projection := c.projectSpace(usage, retention)
-	growthBytes, availableBytes := projection.computePeakBytes(c.measureDemand())+c.deletion.heldBytes, 1.0
+	// Holds may exceed the limit by holdAllowance, which must not take the space of the machine in reserve.
+	heldBytes := min(c.deletion.heldBytes, max(limit.Amount-limit.GetUsage(c.load.Total), 0))
+	growthBytes, availableBytes := projection.computePeakBytes(c.measureDemand())+heldBytes, 1.0
 	for _, bucket := range usage {
 		growthBytes -= float64(bucket.Bytes)
 	}

@@ -43,6 +43,8 @@ func TestVideoAboveTheDeclaredRatesUsesUpTheSpareDiskSpace(t *testing.T) {
 		require.True(t, isShort(), "an excess of 6 GB is still stored when the reserved space is full")
 		require.NotContains(t, h.listWarningCodes(), "overcommitted")
 		h.reportRecentVideo(3e9, 10*time.Minute)
+		require.NotContains(t, h.listWarningCodes(), "overcommitted", "third copies may use the machine in reserve")
+		h.reportRecentVideo(4.5e9, 10*time.Minute)
 		require.Contains(t, h.listWarningCodes(), "overcommitted")
 	})
 }
@@ -127,5 +129,19 @@ func TestDiskSpaceSufficesForCamerasAtTheRateOfTheirContracts(t *testing.T) {
 		knownbug.ExpectFailure(t, "within-contract-fills-disks", func(t knownbug.T) {
 			require.Negative(t, h.estimateShortage(time.Hour))
 		})
+	})
+}
+
+func TestHoldsAtTheirAllowanceLeaveSpaceToRepairOneMachine(t *testing.T) {
+	runWithReservedSpace(t, func(t *testing.T, h *harness) {
+		h.reportRecentVideo(7.2e9, time.Hour)
+		require.Nil(t, h.putHold(&controlclient.HoldRequest{Camera: "0", Hold: cluster.Hold{
+			ID: "hold", Interval: clock.Interval{Start: h.clock.Now(), End: h.clock.Now().Add(87 * time.Minute)},
+		}}))
+		delete(h.running, "record-0")
+		h.advanceTime(10 * time.Second)
+		for _, target := range h.listRepairTargets() {
+			require.Greater(t, target.AvailableBytes-target.ReservedBytes, target.CapacityBytes/100)
+		}
 	})
 }

@@ -13,8 +13,6 @@ const (
 	decodeCoresPerCamera = 0.06
 	// rateHeadroom lets every camera exceed its declared bitrate by half.
 	rateHeadroom = 2.0 / 3
-	// UsableDiskShare is the share of the disk space that admission reserves.
-	UsableDiskShare = 0.95
 	// MaxCaptureShare is the largest share of any capture resource that admission reserves.
 	MaxCaptureShare = 0.75
 )
@@ -60,7 +58,7 @@ var resources = []resource{
 		func(c cluster.Capacity) float64 { return c.DiskBytesPerSecond }, getReplicatedRate,
 	},
 	{
-		"disk_space", "B", cluster.RoleRecord, UsableDiskShare,
+		"disk_space", "B", cluster.RoleRecord, 0.95,
 		func(c cluster.Capacity) float64 { return float64(c.DiskBytes) },
 		func(d Demand, retention time.Duration) float64 { return getReplicatedRate(d, 0) * retention.Seconds() },
 	},
