@@ -13,7 +13,8 @@ Requests were retried as idempotent, which they are only without a write in betw
 
 ## Fix
 
-A gateway's request has an ID. The leader commits the response with the change, and keeps it for a minute. A removal and a disarm carry the expected
+A gateway's request has an ID. The leader commits the response with the change, and keeps it for five minutes. A tester of this fix showed the same fault when the
+command line tries its next gateway, so the ID now derives from a header that it sends. A removal and a disarm carry the expected
 declaration to the leader. A change that the view does not show in time gets 503.
 
 ## Cost

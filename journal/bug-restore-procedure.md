@@ -18,7 +18,8 @@ announced only to nodes that were not removed, and a former gateway knew no new 
 
 - Before it writes a file, the restore asks every node of the backup for a control node with state. The first version trusted a data node's last heartbeat,
   and refused a restore within 3 s of the loss; the node now awaits its next one.
-- The generation is announced only once the suspension has ended, so a trial restore that is connected later stops nobody.
+- The generation is announced only once a record node of the lost state has joined, so a trial restore that is connected later stops nobody.
+  The first version waited for the end of the suspension, which a trial reaches with `accept-credentials`.
 - A file marks an unfinished restore, which any repetition continues. Otherwise `--merge` changes no file and starts no generation. If the state continues the
   backup, which it can tell for its last 32 leaders, it revives no time zone or forgotten camera.
 - The restored machine's nodes become active, and the last voter is never removed.

@@ -15,8 +15,9 @@ passed as proof that a view had every change.
 ## Fix
 
 - Cameras, nodes and documents keep the revision of their last administrative change, and merges use it. Where an earlier release has dropped it, `Revision` stands in.
-- A gateway's view also shows what was deleted, but only against the backup or view of the same generation that was merged last. A document that is deleted
+- A gateway's view also shows what was deleted, but only against the backup or view that was merged last, if it is of the view's generation or its parent. A document that is deleted
   after the loss leaves a receipt for an hour.
+- A restore on a machine with a slow clock takes the time from the record nodes, to tell which views precede it.
 - Record nodes return removals of cameras, and the retention, which still needs its confirmation.
 - A watch and a record name their leader. They are ancestors only if the state has that leader up to their revision. Otherwise the watch sends whole
   cameras and the record is merged. Such a view is not uploaded: a revoked token may have changed it.

@@ -39,6 +39,12 @@ type Settings struct {
 	RecordNodeCount int `cbor:"RecordNodeCount,omitempty"`
 	// Generation is the Number of the leader's ControlGeneration. It is zero before FormatVersion2.
 	Generation int64 `cbor:"Generation,omitempty"`
+	// ParentGeneration and ParentRevision identify the state or backup from which Generation began.
+	ParentGeneration int64 `cbor:"ParentGeneration,omitempty"`
+	ParentRevision   int64 `cbor:"ParentRevision,omitempty"`
+	// MayBeTrialRestore is true from a restore until a record node of the lost state has joined. No node contacts the
+	// backup's control nodes meanwhile, unless an admin decommissions them, because they would be superseded.
+	MayBeTrialRestore bool `cbor:"MayBeTrialRestore,omitempty"`
 	// RetentionRevision is when an admin last set Retention, or zero. A node before FormatVersion2 drops it.
 	RetentionRevision int64 `cbor:"RetentionRevision,omitempty"`
 }

@@ -5,6 +5,7 @@ package apiclient
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -167,6 +168,9 @@ func (c *Client) send(ctx context.Context, method, target string, header http.He
 	error) {
 	var failures []error
 	var mayHaveApplied atomic.Bool
+	if method != http.MethodGet {
+		header.Set(api.CallIDHeader, rand.Text())
+	}
 	isConditional := header.Get("If-Match") != "" || header.Get("If-None-Match") != ""
 	if isConditional || method == http.MethodPost && ctx.Value(idempotentKey{}) == nil {
 		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{

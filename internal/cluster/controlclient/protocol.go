@@ -77,13 +77,6 @@ type Request struct {
 	Guards []Document `cbor:"Guards,omitempty"`
 }
 
-// isAdministrativeChange reports whether r changes what the API shows.
-func (r *Request) isAdministrativeChange() bool {
-	return r.PutCameras != nil && !r.PutCameras.DryRun || r.RemoveCamera != nil || r.PutHold != nil ||
-		r.ReleaseHold != nil || r.DisarmZone != nil || r.SetNodeState != nil || r.PutDocument != nil ||
-		r.DeleteDocument != nil || r.Retention != nil
-}
-
 // Response is the result of a Request.
 type Response struct {
 	Err *Error `cbor:"Err,omitempty"`
@@ -172,6 +165,9 @@ type RecoverRequest struct {
 	Generation int64 `cbor:"Generation,omitempty"`
 	// LeaderRevision is that of a backup's settings.
 	LeaderRevision int64 `cbor:"LeaderRevision,omitempty"`
+	// ParentGeneration and ParentRevision are those of a view's settings.
+	ParentGeneration int64 `cbor:"ParentGeneration,omitempty"`
+	ParentRevision   int64 `cbor:"ParentRevision,omitempty"`
 	// CameraIDs lists every camera of the view if HasAllDocuments and Revision are set.
 	CameraIDs []string `cbor:"CameraIDs,omitempty"`
 	// HasAllDocuments means that a document which is absent from Documents was deleted.
@@ -234,6 +230,7 @@ type WatchRequest struct {
 	// control state continues the history of the view's LeaderRevision.
 	Revision       int64 `cbor:"Revision"`
 	LeaderRevision int64 `cbor:"LeaderRevision,omitempty"`
+	ViewGeneration int64 `cbor:"ViewGeneration,omitempty"` // its Settings.Generation
 }
 
 // ViewUpdate is one message of a watch. A message with More carries only Cameras of the next one.

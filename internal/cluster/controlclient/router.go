@@ -2,7 +2,6 @@ package controlclient
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"reflect"
 	"slices"
@@ -75,8 +74,7 @@ func (c *Client) listControlAddresses() []string {
 		addresses = append(addresses, c.env.Address)
 	}
 	for _, node := range c.ListNodes(cluster.RoleControl) {
-		// The nodes of a trial restore must not carry its generation to the cluster of the backup.
-		if node.DownSince == 0 || !c.GetSettings().AreCredentialsSuspended {
+		if node.DownSince == 0 || !c.GetSettings().MayBeTrialRestore {
 			addresses = append(addresses, node.Address)
 		}
 	}
@@ -88,19 +86,21 @@ func (c *Client) listControlAddresses() []string {
 func (c *Client) call(ctx context.Context, request Request) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	markIDUsed := func() {}
 	if c.role == cluster.RoleGateway {
-		request.ID = rand.Text()
+		request.ID, markIDUsed = chooseRequestID(ctx, &request)
 	}
 	for {
 		response, err := c.callOnce(ctx, request)
 		switch {
 		case err == nil && response.Err == nil:
+			markIDUsed()
 			c.view.addOtherNodes(response.Nodes)
 			// The watch itself uploads a view, so it cannot deliver that result until the call returns.
 			if request.Recover != nil && !request.Recover.FromBackup {
 				return response, nil
 			}
-			if err := c.waitForResult(ctx, &response); err != nil && request.isAdministrativeChange() {
+			if err := c.waitForResult(ctx, &response); err != nil && request.getChangeTarget() != "" {
 				return Response{}, ErrUnavailable.WithMessage("the change is stored, but this gateway still shows the earlier " +
 					"value: read it through another gateway, and check this one's connection to the control nodes")
 			}

@@ -58,7 +58,7 @@ func (c *Client) receiveUpdates(ctx context.Context, address string, knownRevisi
 	var cameras []*cluster.Camera
 	return WatchStream.Receive(ctx, c.env.Client, address, WatchRequest{
 		Revision: *knownRevision, Generation: c.getGeneration(), AcceptsEpochDeltas: true, AcceptsHoldDeltas: true,
-		LeaderRevision: c.GetSettings().LeaderRevision,
+		LeaderRevision: c.GetSettings().LeaderRevision, ViewGeneration: c.GetSettings().Generation,
 	},
 		func(update ViewUpdate) error {
 			if update.NeedsRecovery {
@@ -124,6 +124,7 @@ func (c *Client) uploadView(ctx context.Context, lostAfter int64) error {
 	snapshot := c.view.buildSnapshot()
 	request := RecoverRequest{
 		LostAfter: lostAfter, Revision: snapshot.Revision, Generation: snapshot.Settings.Generation,
+		ParentGeneration: snapshot.Settings.ParentGeneration, ParentRevision: snapshot.Settings.ParentRevision,
 		HasAllDocuments: c.role == cluster.RoleGateway, Nodes: snapshot.Nodes, Documents: snapshot.Documents,
 	}
 	for _, camera := range snapshot.Cameras {

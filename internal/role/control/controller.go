@@ -69,6 +69,9 @@ func newController(loaded state, config Config, monitor *monitor, metrics *metri
 		c.suspendCredentials(config.restoreGeneration)
 	}
 	c.initializeEpochGuard(lastRevision)
+	if settings := &c.header.Settings; settings.Generation != config.controlGeneration {
+		settings.ParentGeneration, settings.ParentRevision = settings.Generation, lastRevision
+	}
 	c.header.Settings.Generation = config.controlGeneration
 	c.header.Settings.RecordNodeCount = countRecordNodes(maps.Values(c.nodes))
 	c.initializeRetention(lastRevision)

@@ -306,6 +306,6 @@ func projectSettings(settings cluster.Settings, role cluster.Role) cluster.Setti
 	}
 	return cluster.Settings{
 		Retention: settings.Retention, LeaderRevision: settings.LeaderRevision, Generation: settings.Generation,
-		AreCredentialsSuspended: settings.AreCredentialsSuspended,
+		MayBeTrialRestore: settings.MayBeTrialRestore,
 	}
 }

@@ -124,6 +124,7 @@ func TestRecoveryWithoutALogSuspendsCredentials(t *testing.T) {
 		h.electSoleLeader(newState(), Config{controlGeneration: 1})
 		for index := range 2 {
 			require.True(t, h.header.Settings.AreCredentialsSuspended)
+			require.NotZero(t, h.header.getMinGeneration())
 			h.mergeRecord(fmt.Sprint("record-", index), record)
 		}
 		require.False(t, h.header.isRestoring())

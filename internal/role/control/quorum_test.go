@@ -125,10 +125,13 @@ func TestSurvivorWithoutALogRecoversTheStateFromViews(t *testing.T) {
 	for _, control := range c.Nodes {
 		control.Stop()
 	}
-	survivor := c.Nodes[0]
+	survivor, record := c.Nodes[0], c.clients["record-1"].GetRecord()
 	survivor.DataDir = t.TempDir()
 	survivor.Start(t)
 	waitUntilRecovered(t, survivor)
+	for _, name := range []string{"record-0", "record-1"} { // as the record role does
+		waitUntil(t, name+" has merged", func() bool { return c.clients[name].MergeRecord(t.Context(), record) == nil })
+	}
 	waitUntil(t, "the cameras are recovered", func() bool {
 		status, err := c.Admin.GetStatus(t.Context())
 		return err == nil && status.CameraCount == 2

@@ -10,8 +10,8 @@ import (
 const (
 	// A node before cluster.FormatVersion2 ignores the entries with receiptPrefix, and leaves them in place.
 	receiptPrefix = "receipt/"
-	// responseLifetime is far longer than a client repeats a request.
-	responseLifetime = time.Minute
+	// responseLifetime is longer than the command line takes to try several silent gateways.
+	responseLifetime = 5 * time.Minute
 )
 
 // receipt is committed with a change, so that the change is neither repeated by a retry nor undone by an older view.
@@ -22,7 +22,7 @@ type receipt struct {
 }
 
 func getRequestKey(request *controlclient.Request) string {
-	return receiptPrefix + "request/" + request.Caller + "/" + request.ID
+	return receiptPrefix + "request/" + request.ID
 }
 
 func getDeletionKey(documentID string) string { return receiptPrefix + "deletion/" + documentID }

@@ -70,6 +70,7 @@ func (c *controller) mergeRecord(caller string, record *controlclient.Record) (i
 		c.mergeAccessCopies(record.AccessCopies)
 	}
 	if isLost && !record.HasMore {
+		c.noteLostRecord(caller)
 		c.addMergedNode(caller, record.Settings.RecordNodeCount)
 	}
 	if c.epochGuard.mergedNodes != nil && !record.HasMore {

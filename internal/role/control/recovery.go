@@ -33,12 +33,17 @@ func (c *controller) advanceMergedCopy(request *controlclient.RecoverRequest, is
 	if merged.LostAfter != request.LostAfter {
 		merged = mergedCopy{}
 	}
-	if merged.Generation == request.Generation && request.Revision != 0 && !request.FromBackup {
+	isSameHistory := merged.Generation == request.Generation ||
+		merged.Generation == request.ParentGeneration && merged.Revision <= request.ParentRevision
+	if isSameHistory && request.Revision != 0 && !request.FromBackup {
 		knownRevision = max(knownRevision, merged.Revision)
 	}
 	if isComplete && request.Generation >= merged.Generation && request.Revision > merged.Revision {
 		c.markChanged(headerKey)
 		c.header.Merged = mergedCopy{LostAfter: request.LostAfter, Generation: request.Generation, Revision: request.Revision}
+		if request.FromBackup {
+			c.header.Settings.ParentGeneration, c.header.Settings.ParentRevision = request.Generation, request.Revision
+		}
 	}
 	return knownRevision
 }
@@ -165,7 +170,7 @@ func mergeDeclarations(merged, stored, recovered *cluster.Camera) (isChanged boo
 	}
 	merged.Spec, merged.Removals, merged.SiteHistory = newer.Spec, newer.Removals, newer.SiteHistory
 	merged.MainURLChangedAt = newer.MainURLChangedAt
-	merged.DisarmedUntil = newer.DisarmedUntil
+	merged.DisarmedUntil, merged.Disarms = newer.DisarmedUntil, newer.Disarms
 	if merged.RemovedAt != 0 {
 		merged.Owner, merged.Standby, merged.Candidate, merged.DisarmedUntil = "", "", "", nil
 	}

@@ -41,6 +41,8 @@ func (h *harness) listOutputs() map[string]string {
 func (h *harness) uploadView(view state) {
 	request := buildUpload(view)
 	request.LostAfter, request.HasAllDocuments = h.header.Skipped[len(h.header.Skipped)-1].After, true
+	request.ParentGeneration, request.ParentRevision = view.header.Settings.ParentGeneration,
+		view.header.Settings.ParentRevision
 	require.Nil(h.t, h.administer(controlclient.Request{Recover: request}).Err)
 }
 
@@ -219,5 +221,44 @@ func TestHoldOfAForgottenCameraDoesNotReturn(t *testing.T) {
 		require.NotZero(t, h.cameras["0"].RemovedAt)
 		h.uploadView(view)
 		require.Zero(t, h.cameras["0"].RemovedAt, "it was added again")
+	})
+}
+
+func TestRestoreWithASlowClockRequestsTheViews(t *testing.T) {
+	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
+		record := h.buildRecord("record-0")
+		h.restoreBackup(h.clone())
+		h.running["record-0"].WallClockOffset = time.Minute
+		h.advanceTime(time.Second)
+		h.mergeRecord("record-0", record)
+		h.header.Settings.Generation = 1
+		watcher := newWatcher("gateway", cluster.RoleGateway, controlclient.WatchRequest{
+			Revision: record.Revision + time.Minute.Microseconds(), LeaderRevision: record.Settings.LeaderRevision,
+		})
+		require.Equal(t, &controlclient.ViewUpdate{NeedsRecovery: true}, watcher.buildUpdate(&h.state, nil, nil))
+	})
+}
+
+func TestRestoreMayBeATrialUntilARecordNodeReturns(t *testing.T) {
+	runHarness(t, 1, 2, 0, func(t *testing.T, h *harness) {
+		record := h.buildRecord("record-0")
+		h.restoreBackup(h.clone())
+		h.finishRestore()
+		require.True(t, h.header.Settings.MayBeTrialRestore)
+		h.mergeRecord("record-0", record)
+		require.False(t, h.header.Settings.MayBeTrialRestore)
+	})
+}
+
+func TestViewOfARecoveryAfterTheBackupReturnsDeletions(t *testing.T) {
+	runHarness(t, 1, 2, 0, func(t *testing.T, h *harness) {
+		h.setOutput("deleted", "1")
+		backup := h.clone()
+		h.electSoleLeader(h.state, Config{controlGeneration: 1})
+		h.setOutput("deleted", "")
+		view := h.clone()
+		h.restoreBackup(backup)
+		h.uploadView(view)
+		require.Empty(t, h.listOutputs())
 	})
 }

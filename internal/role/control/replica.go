@@ -57,16 +57,16 @@ func (r *replica) getNode(name string) cluster.Node {
 	return r.state.nodes[name]
 }
 
-// listControlAddresses returns the addresses of the control nodes that are removed, or of those that are not. It
-// returns none while a restore is suspended: a trial restore, which no record node joins, must stop no running cluster.
+// listControlAddresses returns the addresses of the control nodes that are removed, or of those that are not.
 func (r *replica) listControlAddresses(areRemoved bool) (addresses []string) {
-	if r.minGeneration.Load() != 0 {
-		return nil
-	}
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	for _, node := range r.state.nodes {
-		if node.Role == cluster.RoleControl && (node.State == cluster.NodeRemoved) == areRemoved {
+		if node.Role != cluster.RoleControl || (node.State == cluster.NodeRemoved) != areRemoved {
+			continue
+		}
+		if _, isMember := r.member.ListMembers()[node.Name]; isMember || areRemoved ||
+			!r.state.header.Settings.MayBeTrialRestore {
 			addresses = append(addresses, node.Address)
 		}
 	}

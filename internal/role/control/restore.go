@@ -22,7 +22,6 @@ import (
 // restoreState is the committed progress of a restore. It is zero unless the state has replaced a lost one.
 type restoreState struct {
 	// Generation is at most that of each certificate and join token that was issued by or after the restore.
-	// It is zero after a recovery without a log or a backup.
 	Generation pki.Generation `cbor:"Generation"`
 	// RequiredCount is the length of MergedNodes that ends the suspension. It is zero until the backup is merged.
 	RequiredCount int      `cbor:"RequiredCount,omitempty"`
@@ -32,6 +31,10 @@ type restoreState struct {
 	// RecordNodeCount is the highest that the backup or a record has. It returns to zero once every nodeset of the lost
 	// state has a member in MergedNodes.
 	RecordNodeCount int `cbor:"RecordNodeCount,omitempty"`
+	// HasNoBackup marks a quorum recovery without a log.
+	HasNoBackup bool `cbor:"HasNoBackup,omitempty"`
+	// LostBefore exceeds the revisions of the lost state, also if this state began with its clock behind.
+	LostBefore int64 `cbor:"LostBefore,omitempty"`
 }
 
 var errCertificateSuspended = controlclient.ErrUnavailable.WithMessage("the cluster was restored from a backup, and " +
@@ -89,9 +92,13 @@ func (s *server) restrictRequest(request *controlclient.Request) *controlclient.
 	return nil
 }
 
-// suspendCredentials is part of the first transaction of a new state.
+// suspendCredentials is part of the first transaction of a new state. generation is zero without a backup.
 func (c *controller) suspendCredentials(generation pki.Generation) {
 	c.header.Restore, c.header.Settings.AreCredentialsSuspended = restoreState{Generation: generation}, true
+	c.header.Settings.MayBeTrialRestore = generation != 0
+	if generation == 0 {
+		c.header.Restore = restoreState{Generation: pki.NewGeneration(c.clock.Now().Std()), HasNoBackup: true}
+	}
 }
 
 // requireRecordMajority sets RequiredCount from the nodes of a backup. One without record nodes may predate them.
@@ -139,10 +146,22 @@ func (c *controller) addMergedNode(name string, recordNodeCount int) {
 	c.markChanged(headerKey)
 	restore.MergedNodes = append(slices.Clip(restore.MergedNodes), name)
 	restore.RecordNodeCount = max(restore.RecordNodeCount, recordNodeCount)
-	if isBackupPending := restore.RequiredCount == 0 && restore.Generation != 0; !isBackupPending {
+	if isBackupPending := restore.RequiredCount == 0 && !restore.HasNoBackup; !isBackupPending {
 		restore.RequiredCount = max(restore.RequiredCount, controlclient.GetRestoreMajority(restore.RecordNodeCount))
 	}
 	c.evaluateSuspension()
+}
+
+// noteLostRecord takes from a record node of the lost state that the restore is no trial, and what time it is.
+func (c *controller) noteLostRecord(name string) {
+	if c.header.Settings.MayBeTrialRestore {
+		c.markChanged(headerKey)
+		c.header.Settings.MayBeTrialRestore = false
+	}
+	if c.header.Settings.AreCredentialsSuspended {
+		revision := c.markChanged(headerKey) + max(c.monitor.getHealth(name).wallClockOffset.Microseconds(), 0)
+		c.header.Restore.LostBefore = max(c.header.Restore.LostBefore, revision)
+	}
 }
 
 func (c *controller) evaluateSuspension() {

@@ -12,12 +12,13 @@ import (
 // watcher computes the updates of one node's view. The replica changes it under its write lock, and the
 // watch's own goroutine under the read lock.
 type watcher struct {
-	name          string
-	role          cluster.Role
-	knownRevision int64 // of the node's view when the watch began; zero if it is from another history
-	knownLeader   int64 // the view's Settings.LeaderRevision
-	wake          chan struct{}
-	changedKeys   map[string]struct{}
+	name            string
+	role            cluster.Role
+	knownRevision   int64 // of the node's view when the watch began; zero if it is from another history
+	knownLeader     int64 // the view's Settings.LeaderRevision
+	knownGeneration int64 // the view's Settings.Generation
+	wake            chan struct{}
+	changedKeys     map[string]struct{}
 
 	hasSnapshot     bool
 	referencedNodes map[string]struct{}        // by the cameras sent so far
@@ -32,7 +33,7 @@ type watcher struct {
 func newWatcher(name string, role cluster.Role, request controlclient.WatchRequest) *watcher {
 	w := &watcher{
 		name: name, role: role, knownRevision: request.Revision, knownLeader: request.LeaderRevision,
-		wake:        make(chan struct{}, 1),
+		knownGeneration: request.ViewGeneration, wake: make(chan struct{}, 1),
 		changedKeys: map[string]struct{}{}, referencedNodes: map[string]struct{}{name: {}}, sentNodes: map[string]int64{},
 	}
 	// A record node gets only its own few epochs of each camera.
@@ -48,6 +49,11 @@ func newWatcher(name string, role cluster.Role, request controlclient.WatchReque
 // buildUpdate returns the next update, or nil if there is none.
 func (w *watcher) buildUpdate(current *state, topology *placement.Topology,
 	index cameraIndex) *controlclient.ViewUpdate {
+	if _, isKnown := current.header.findLeaderEnd(w.knownLeader); !isKnown && w.knownLeader != 0 && !w.hasSnapshot &&
+		w.knownGeneration < current.header.Settings.Generation && w.knownRevision != 0 &&
+		w.knownRevision < current.header.Restore.LostBefore {
+		return &controlclient.ViewUpdate{NeedsRecovery: true}
+	}
 	if current.header.Revision < max(w.knownRevision, 1) {
 		return nil // This replica is behind the node's view.
 	}

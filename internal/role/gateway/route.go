@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 )
 
@@ -171,6 +173,10 @@ func (s *server) serveRoute(declaration *route, ctx huma.Context, next func(huma
 	httpRequest, writer := humago.Unwrap(ctx)
 	call := &request{
 		Context: httpRequest.Context(), route: declaration, httpRequest: httpRequest, writer: writer.(*responseWriter),
+	}
+	if id := httpRequest.Header.Get(api.CallIDHeader); id != "" { // The credentials keep other callers' responses private.
+		call.Context = controlclient.WithCallID(call.Context, fmt.Sprintf("%q %q %q", id,
+			httpRequest.Header.Get("Authorization"), httpRequest.Header.Get("Cookie")))
 	}
 	startTime := time.Now()
 	call.writer.beforeHeader = func(status int) {

@@ -14,7 +14,7 @@ const maxMemberCount = 7
 type Config struct {
 	PeerListen       string        `default:"127.0.0.1:7380" help:"Address for traffic between control nodes."`
 	PeerAdvertise    string        `help:"Address at which other control nodes reach --peer-listen. Default: this node's entry in --initial-cluster, or --peer-listen."`
-	InitialCluster   []string      `placeholder:"NAME=HOST:PORT" help:"Peer addresses of the control nodes that create the cluster. A node that is not listed joins through --control. Default: this node alone, unless --control names another."`
+	InitialCluster   []string      `placeholder:"NAME=HOST:PORT" help:"Peer addresses of the control nodes that create the cluster. A node that is not listed joins through --control. Default: this node alone, without --control or at its first start after 'faircam init'."`
 	DiscoveryTimeout time.Duration `default:"1s" hidden:"" help:"How long a starting control node that knows no peers waits for one to contact it."`
 }
 
