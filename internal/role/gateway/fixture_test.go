@@ -47,6 +47,7 @@ type fixture struct {
 	*testGateway
 	control     *controltest.Cluster
 	stopRecord  map[string]func()
+	captureView *controlclient.Client
 	sender      *videolog.Sender
 	publisher   *eventpublisher.Publisher
 	statuses    sync.Map // camera ID to cluster.CameraStatus
@@ -119,6 +120,7 @@ func newFixture(t testing.TB, options ...func(*Config)) *fixture {
 
 func (f *fixture) startCaptureNode(t testing.TB) {
 	env, control := f.control.Connect(t, "capture-0", cluster.RoleCapture, controlclient.Options{})
+	f.captureView = control
 	f.sender, f.publisher = videolog.NewSender(env.GetVideoEnvironment(), control, videolog.SenderConfig{}),
 		eventpublisher.New(env.GetEventEnvironment(), control)
 	t.Cleanup(f.sender.Close)
@@ -190,6 +192,17 @@ func (g *testGateway) putCamera(id, site string) clock.Time {
 	camera, err := g.client.PutCamera(g.t.Context(), id, api.CameraSpec{MainURL: cameraURL, SubURL: cameraURL, Site: site})
 	require.NoError(g.t, err)
 	return clock.FromStd(camera.AdmittedAt)
+}
+
+// putCamera also waits until the capture node's view assigns it the camera, as a real one does before it records or
+// publishes: admission can precede the assignment, and the publisher takes an event's Origin from that view.
+func (f *fixture) putCamera(id, site string) clock.Time {
+	admittedAt := f.testGateway.putCamera(id, site)
+	waitUntil(f.t, "the capture node's view has the camera", func() bool {
+		camera, found := f.captureView.GetCamera(id)
+		return found && camera.Owner == "capture-0" && camera.Spec.Site == site
+	})
+	return admittedAt
 }
 
 type testResponse struct {
