@@ -1,6 +1,6 @@
 # `video.mp4` was served before a camera's delayed frames (video 5, remainder)
 
-- **Found by** the events fixer, a model, while fixing spliced downloads. A file that grows after it was served can be resumed with other bytes on a
+- **Found by** the gateway developer, a model, while fixing spliced downloads. A file that grows after it was served can be resumed with other bytes on a
   gateway that never served the first version.
 - **Cause.** After 4.5 s the gateway took video that the owner had not received for absent.
 - **Fix.** While the owner reports `recording`, a fixed interval that ends beyond the log gets 503.

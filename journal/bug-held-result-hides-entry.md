@@ -15,5 +15,5 @@ continues only on its own path.
 **Tests.** `TestModelRunsWhileReportedObjectIsOutsideZones`, `TestNewcomerTakesNoReportOfDepartedObject`. `TestWalkerBehindPillarEntersOnce`
 guards the other side.
 
-After all of this round's tracking changes, the footage benchmark finds 36 of 36 entries with each detector. The model has 17 further alerts in occupied
+With the other changes to tracking since 050efbe, the footage benchmark finds 36 of 36 entries with each detector. The model has 17 further alerts in occupied
 zones in two runs, against 14 in one run before. `motion` has 18 against 19, and 4 false alerts against 3, within its earlier range.
