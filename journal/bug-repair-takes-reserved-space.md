@@ -17,3 +17,6 @@ do not know of each other. The projection uses the received rate where that is b
 
 **Regressions, found by the space tester, a model.** Holds at their allowance of 102% left no space to repair one machine; they now count only up to the limit. Third copies after a restart raised `overcommitted`; the
 projection now does so only if it exceeds all disks.
+
+**Regression.** Scaling the projection by a cached capacity refused a new cluster's first cameras, as needing petabytes, until the next update. A rerun of the
+testers' scripts showed it. The capacity is now read at each admission: `TestAdmissionCountsDisksThatJoinedAfterTheLastProjection`.

@@ -31,7 +31,7 @@ func (c *controller) reserveHeldSpace(limits placement.Limits) placement.Limits 
 	limit := findDiskSpaceLimit(limits)
 	getCameraUsage := limit.GetUsage
 	limit.GetUsage = func(demand placement.Demand) float64 {
-		projectedBytes := limit.Amount * c.deletion.diskSpace.computePeakShare(demand)
+		projectedBytes := limit.Amount * c.computePeakShare(demand)
 		return max(getCameraUsage(demand), projectedBytes) + c.deletion.heldBytes
 	}
 	return limits

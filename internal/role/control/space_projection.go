@@ -21,8 +21,7 @@ type spaceProjection struct {
 
 // diskSpaceState is the leader's latest estimate of the future use of disk space. It is zero without a retention.
 type diskSpaceState struct {
-	projection    spaceProjection
-	capacityBytes int64
+	projection spaceProjection
 	// reservedBytes has the part of each record node's available space that admitted recording will need.
 	reservedBytes map[string]int64
 }
@@ -50,9 +49,9 @@ func (p *spaceProjection) computePeakBytes(demand placement.Demand) (peakBytes f
 	return peakBytes
 }
 
-// computePeakShare returns computePeakBytes as a share of all disks.
-func (s *diskSpaceState) computePeakShare(demand placement.Demand) float64 {
-	return s.projection.computePeakBytes(demand) / float64(max(s.capacityBytes, 1))
+// computePeakShare returns computePeakBytes as a share of all current disks.
+func (c *controller) computePeakShare(demand placement.Demand) float64 {
+	return c.deletion.diskSpace.projection.computePeakBytes(demand) / float64(max(c.sumDiskBytes(), 1))
 }
 
 // sumDiskBytes returns the capacity of the record nodes that are not leaving.
@@ -73,7 +72,7 @@ func (c *controller) updateDiskSpace() {
 		return
 	}
 	usage, limit := c.listStayingUsage(), findDiskSpaceLimit(c.getLayout().limits)
-	state.projection, state.capacityBytes = c.projectSpace(usage, retention), c.sumDiskBytes()
+	state.projection = c.projectSpace(usage, retention)
 	c.monitor.isDiskSpaceShort.Store(!limit.Unlimited &&
 		state.projection.computePeakBytes(c.load.Total)+c.deletion.heldBytes > limit.Amount)
 	reservedShare := c.computeReservedShare(usage, retention)

@@ -145,3 +145,15 @@ func TestHoldsAtTheirAllowanceLeaveSpaceToRepairOneMachine(t *testing.T) {
 		}
 	})
 }
+
+func TestAdmissionCountsDisksThatJoinedAfterTheLastProjection(t *testing.T) {
+	runWithReservedSpace(t, func(t *testing.T, h *harness) {
+		h.reportRecentVideo(1e9, 10*time.Minute)
+		nodes := h.nodes
+		h.nodes, h.layout = nil, nil
+		h.updateDiskSpace()
+		h.nodes, h.layout = nodes, nil
+		limit := findDiskSpaceLimit(h.getLayout().limits)
+		require.LessOrEqual(t, limit.GetUsage(h.load.Total), limit.Amount)
+	})
+}
