@@ -14,3 +14,6 @@ video, which now resets it.
 
 **After a second test.** The rule for whole periods missed whole GOPs and millisecond timestamps, and now covers them. A pause of just such a length
 is indistinguishable from the loss, so the rule ends at a session's first other pause. It does not cover B-frames.
+
+**Regression.** The review tester, a model, showed that one skipped picture cost the rest of a GOP that was longer than its predecessor: the index wrapped at
+the predecessor's length. It now wraps only within that length: `TestSkippedPictureInAGOPLongerThanTheLastIsNoDiscard`.

@@ -56,7 +56,8 @@ func (c *frameCadence) observeFrame(advance int64, isKeyframe, isMissing bool, p
 	c.gopIndex++
 	if omittedCount > 0 && c.runLength >= minRunLength {
 		expectedIndex := c.gopIndex
-		if c.gopIndex += omittedCount; c.gopLength > 0 && !isKeyframe {
+		// gopLength predicts an omitted keyframe only in a GOP that has not exceeded it.
+		if c.gopIndex += omittedCount; expectedIndex <= c.gopLength && !isKeyframe {
 			c.gopIndex %= c.gopLength
 		}
 		isHidden = !isKeyframe && !c.hasPaused && isWhole && (c.gopIndex-expectedIndex)%period == 0
