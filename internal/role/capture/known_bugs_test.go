@@ -1,0 +1,55 @@
+package capture
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/base/bufferpool"
+	"github.com/faircam/faircam/internal/base/vfs"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/testutil/clocktest"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+// A node that has lost its cameras during a pause reads their buffered video before its spool writes any.
+func TestResumedNodeBoundsItsMemory(t *testing.T) {
+	const cameraCount, pauseSeconds, segmentSize, maxGrowthBytes = 50, 8, 500_000, int64(128 << 20)
+	slowSpool := newSpool(vfs.NewMemory(), "spool", 1<<40, nil, nil) // No worker runs.
+	var budget memoryBudget
+	for range cameraCount {
+		b := newBacklog(testCameraID, slowSpool, &budget)
+		b.creditLimit.Store(int64(computeBurstBytes(segmentSize)))
+		for second := 0; second < pauseSeconds && b.hasCredit(); second++ {
+			b.push(&heldSegment{Header: segment.Header{Size: segmentSize}, body: bufferpool.Get(1)})
+			b.setState(stateOffered, hasState(statePending))
+		}
+	}
+	knownbug.ExpectFailure(t, "resumed-capture-memory", func(t knownbug.T) {
+		require.LessOrEqual(t, budget.getUsedBytes(), maxGrowthBytes)
+	})
+}
+
+// The camera declares 4 Mbit/s and sends 16 Mbit/s, in runs of 250 ms.
+func TestBackpressureBlamesAnOverRateCameraWithShortRuns(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		_, owner := startRecording(t)
+		p := &pipeline{services: owner.services, backlog: newBacklog("other", owner.spool, &memoryBudget{})}
+		p.camera.Store(&cluster.Camera{Spec: cluster.CameraSpec{BitrateMbps: 4}})
+		s, segments := newTestSegmenter()
+		for index := range 3 {
+			s.addFrame(newTestFrame(&rtspSession{}, 7*index, 7), 0)
+			s.finishOpenSegment()
+			held := (*segments)[index]
+			held.Size, held.End, held.isEncoded = 500_000, held.Start.Add(250*time.Millisecond), true
+			p.backlog.creditLimit.Store(int64(computeBurstBytes(500_000)))
+			p.backlog.push(held)
+		}
+		actual := p.describeBackpressure().Cause
+		knownbug.ExpectFailure(t, "camera-fault-blamed-on-cluster", func(t knownbug.T) {
+			require.Equal(t, cluster.CauseOverRate, actual)
+		})
+	})
+}
