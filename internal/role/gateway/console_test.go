@@ -77,3 +77,12 @@ func TestReloadsOfAGrowingPlaylistAreAuditedOnce(t *testing.T) {
 	})
 	require.Equal(t, []string{"put_camera", "view_recording", "create_token"}, actions)
 }
+
+func TestCoverageShowsAConfirmedRemovalAtOnce(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.putCamera("platform", "east")
+	waitUntil(t, "the camera is counted", func() bool { return strings.Contains(f.get("/coverage").body, `"total":1`) })
+	require.Equal(t, http.StatusNoContent, f.send(getAdminToken(), http.MethodDelete, "/cameras/platform", "").status)
+	require.NotContains(t, f.get("/coverage").body, `"total":1`)
+}

@@ -60,9 +60,10 @@ type Cameras struct {
 	revision int64
 	sorted   []cluster.Camera
 
-	coverageMutex sync.Mutex
-	coverage      api.Coverage
-	coverageTime  time.Time
+	coverageMutex    sync.Mutex
+	coverage         api.Coverage
+	coverageTime     time.Time
+	coverageRevision int64
 }
 
 // NewCameras returns a reader that asks capture nodes through client.

@@ -23,7 +23,7 @@ type groupKey struct {
 }
 
 // GetCoverage returns the coverage of the sites that includesSite accepts. All callers within
-// reuseAge share one pass over the cameras.
+// reuseAge share one pass over the cameras, unless the view has changed.
 func (c *Cameras) GetCoverage(includesSite func(string) bool) api.Coverage {
 	coverage := c.getClusterCoverage()
 	coverage.Groups = slices.DeleteFunc(slices.Clone(coverage.Groups), func(group api.CoverageGroup) bool {
@@ -44,7 +44,8 @@ func (c *Cameras) GetCoverage(includesSite func(string) bool) api.Coverage {
 func (c *Cameras) getClusterCoverage() api.Coverage {
 	c.coverageMutex.Lock()
 	defer c.coverageMutex.Unlock()
-	if time.Since(c.coverageTime) < reuseAge {
+	revision := c.control.GetRevision()
+	if revision == c.coverageRevision && time.Since(c.coverageTime) < reuseAge {
 		return c.coverage
 	}
 	all := c.List()
@@ -55,7 +56,7 @@ func (c *Cameras) getClusterCoverage() api.Coverage {
 		}
 	}
 	c.coverage = c.computeCoverage(c.GetStatuses(context.Background(), admitted, false), c.clock.Now())
-	c.coverageTime = time.Now()
+	c.coverageTime, c.coverageRevision = time.Now(), revision
 	return c.coverage
 }
 
