@@ -8,6 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const autogroupPath = "/proc/self/autogroup"
+
 // lowerPriority adds increment to the nice value of every thread. On Linux the value belongs to a
 // thread and new threads inherit it, so it repeats until a pass changes nothing.
 func lowerPriority(increment int) error {
@@ -36,7 +38,19 @@ func lowerPriority(increment int) error {
 			}
 		}
 	}
-	return nil
+	return lowerSessionPriority(increment)
+}
+
+// lowerSessionPriority sets the nice value of the autogroup if this process leads its session, as an installed node
+// does. With autogroup scheduling, a thread's nice value counts only against threads of the same session.
+func lowerSessionPriority(nice int) error {
+	if sessionID, err := unix.Getsid(0); err != nil || sessionID != os.Getpid() {
+		return err
+	}
+	if err := os.WriteFile(autogroupPath, []byte(strconv.Itoa(nice)), 0); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil // The kernel has no autogroups.
 }
 
 func getNice(threadID int) (int, error) {

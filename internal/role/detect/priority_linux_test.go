@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,5 +33,32 @@ func TestLowerPriorityAppliesToEveryThread(t *testing.T) {
 		priority, err := unix.Getpriority(unix.PRIO_PROCESS, threadID)
 		require.NoError(t, err)
 		require.Equal(t, expectedNice, 20-priority)
+	}
+}
+
+func TestLowerPriorityAppliesOnlyToTheNodesOwnAutogroup(t *testing.T) {
+	const childVariable = "FAIRCAM_TEST_AUTOGROUP_CHILD"
+	before, err := os.ReadFile(autogroupPath)
+	if os.IsNotExist(err) {
+		t.Skip("the kernel was built without CONFIG_SCHED_AUTOGROUP")
+	}
+	require.NoError(t, err)
+	if os.Getenv(childVariable) != "" {
+		require.NoError(t, lowerPriority(3))
+		after, err := os.ReadFile(autogroupPath)
+		require.NoError(t, err)
+		if os.Getenv(childVariable) == "true" {
+			require.Contains(t, string(after), " nice 3\n")
+		} else {
+			require.Equal(t, string(before), string(after), "the session is shared with other processes")
+		}
+		return
+	}
+	for _, hasOwnSession := range []bool{true, false} {
+		command := exec.Command(os.Args[0], "-test.run="+t.Name())
+		command.Env = append(os.Environ(), childVariable+"="+strconv.FormatBool(hasOwnSession))
+		command.SysProcAttr = &syscall.SysProcAttr{Setsid: hasOwnSession}
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, string(output))
 	}
 }
