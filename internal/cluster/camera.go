@@ -85,8 +85,8 @@ type Camera struct {
 	AdmittedAt clock.Time       `cbor:"AdmittedAt"`
 	RemovedAt  clock.Time       `cbor:"RemovedAt"`
 	Removals   []clock.Interval `cbor:"Removals"`
-	// MainURLChangedAt is the time of the latest change of Spec.MainURL, or zero if none is known.
-	MainURLChangedAt clock.Time `cbor:"MainURLChangedAt,omitempty"`
+	// MainURLChanges has the times of the latest changes of Spec.MainURL, oldest first.
+	MainURLChanges []clock.Time `cbor:"MainURLChanges,omitempty"`
 	// SiteHistory lists the sites before Spec.Site, oldest first.
 	SiteHistory []FormerSite `cbor:"SiteHistory,omitempty"`
 	// Owner is the capture node that should record the camera. It becomes the writer by opening an

@@ -179,6 +179,7 @@ func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, format cl
 			err := r.openSegment(&received.Segment, id, format)
 			if err == nil {
 				r.mergeEpochState(epochKey{id.Camera, id.Epoch}, epochState{source: received.node})
+				received.Segment.Provenance = received.Provenance
 				return received.Segment, nil
 			}
 			received.Segment.Body.Release()

@@ -37,7 +37,7 @@ func NewReplica(env videoenv.Environment, control Control, store Store) *Replica
 	r := &Replica{env: env, control: control, client: client, ready: make(chan struct{}),
 		core: protocol.NewReplica(protocol.ReplicaConfig{
 			Store: store, Cipher: env.Cipher, Incarnation: rand.Uint64() | 1, Call: client.Call,
-			GetUptime: func() time.Duration { return time.Since(startedAt) },
+			GetUptime: func() time.Duration { return time.Since(startedAt) }, GetCamera: control.GetCamera,
 		})}
 	transport.Serve(env.Server, r.handleRequest)
 	return r

@@ -39,12 +39,13 @@ type testCluster struct {
 	// isUpgrading makes the nodes that start next write no time errors.
 	isUpgrading bool
 	// initialSkew, unless zero, makes the nodes that start next unsynchronized, with a clock that is ahead by it.
-	initialSkew  time.Duration
-	sessionCount atomic.Int32
-	lastSession  atomic.Uint32
-	downNodes    sync.Map // by name, to a bool
-	reader       *videolog.Reader
-	latencies    atomic.Pointer[latencies]
+	initialSkew     time.Duration
+	sessionCount    atomic.Int32
+	lastSession     atomic.Uint32
+	downNodes       sync.Map // by name, to a bool
+	reader          *videolog.Reader
+	latencies       atomic.Pointer[latencies]
+	replicaControls []*testControl
 	// segmentEvents has the header of each published segment event, by ID.
 	segmentEvents sync.Map
 
@@ -72,8 +73,9 @@ func startTestCluster(t *testing.T, priority cluster.Priority, model cameraModel
 }
 
 func (c *testCluster) startReplica(name string) {
-	replica := videolog.NewReplica(c.network.NewEnv(c.t, name, cluster.RoleRecord).GetVideoEnvironment(),
-		&testControl{testCluster: c},
+	control := &testControl{testCluster: c}
+	c.replicaControls = append(c.replicaControls, control)
+	replica := videolog.NewReplica(c.network.NewEnv(c.t, name, cluster.RoleRecord).GetVideoEnvironment(), control,
 		&testStore{cluster: c})
 	go replica.Run(c.t.Context())
 	<-replica.Ready()
@@ -196,7 +198,7 @@ func (c *testControl) GetCamera(string) (cluster.Camera, bool) {
 	hasOpenEpoch := slices.ContainsFunc(camera.Epochs, func(epoch cluster.Epoch) bool {
 		return epoch.Owner == c.name && !epoch.IsFinal()
 	})
-	if !isAssignedTo(camera, c.name) && !hasOpenEpoch {
+	if c.name != "" && !isAssignedTo(camera, c.name) && !hasOpenEpoch {
 		return cluster.Camera{}, false
 	}
 	return *camera, true

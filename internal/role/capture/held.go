@@ -49,7 +49,7 @@ type heldSegment struct {
 	next join.Frame
 	// isRing is set for a standby's video, and isOverRate for video above the camera's rate contract.
 	isRing, isOverRate bool
-	// sourceStart is the latest admission, removal or change of URL that the node knew of, or zero if that is unknown.
+	// sourceStart is Camera.GetSourceStart as of the latest view in which the session had the current URL, or zero.
 	// A spool file stores it as its Watermark.
 	sourceStart clock.Time
 	// clockStepCount is the number of this process's clock steps that the times include.
@@ -114,7 +114,10 @@ type heldRun struct {
 	offsets  []int // of each segment's first frame in Frames, followed by len(Frames)
 	// isGrowing is true if the session may deliver the next frame, or a segment still waits for the encoder.
 	isGrowing bool
-	leftEdge  logEdge // the start of the gap, once neighborReader.readLeft has read the segment before it
+	// leftEdge is the start of the gap, once neighborReader.readLeft has read the segment before it. leftNext is the
+	// keyframe that followed that segment, if its record node knows it.
+	leftEdge logEdge
+	leftNext join.Frame
 }
 
 // getRun returns the run that contains first. Its writable part is the longest one around first.
@@ -224,6 +227,10 @@ func (h *heldSegment) buildPart(body *bufferpool.Buffer, part storedPart, times 
 	}
 	result.Start, result.End = part.Start, part.End
 	result.SetTimeError(timeError)
+	result.Provenance.SourceStart = h.sourceStart
+	if p := &result.Provenance; part.to == len(h.frames) && h.next.KeyframeHash != 0 {
+		p.NextHash, p.NextEarliest, p.NextLatest = h.next.KeyframeHash, h.next.Earliest, h.next.Latest
+	}
 	return result, nil
 }
 

@@ -161,6 +161,7 @@ func (a *importAttempt) fitGap(ctx context.Context, interval clock.Interval) (_ 
 	if gap.Left, err = a.neighbors.readLeft(ctx, a.listing.Runs, gap.Start, &run); err != nil {
 		return nil, err
 	}
+	gap.Next = run.leftNext
 	if gap.Right, truncatedAt, err = a.neighbors.readRight(ctx, a.listing.Runs, gap.End, &run); err != nil {
 		return nil, err
 	}

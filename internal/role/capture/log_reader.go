@@ -32,6 +32,7 @@ type segmentID struct {
 type storedSegment struct {
 	checksum uint32
 	frames   []join.Frame
+	next     join.Frame // the keyframe that followed it in its writer's session, or zero
 }
 
 func newNeighborReader(fetchSegment segmentFetcher, b *backlog) *neighborReader {
@@ -57,7 +58,7 @@ func (r *neighborReader) readLeft(ctx context.Context, logRuns []segment.Run, ga
 				return left, ignoreDeletion(err)
 			}
 			if len(left) == 0 {
-				run.leftEdge = logEdge{gapStart, optionalChecksum{stored.checksum, true}}
+				run.leftEdge, run.leftNext = logEdge{gapStart, optionalChecksum{stored.checksum, true}}, stored.next
 				run.OwnStart = r.backlog.locateOwnEdge(*run, run.leftEdge, true)
 			}
 			left = slices.Concat(stored.frames, left)
@@ -109,7 +110,11 @@ func (r *neighborReader) readSegment(ctx context.Context, id segmentID) (storedS
 	if err != nil {
 		return storedSegment{}, err
 	}
-	r.cache[id] = storedSegment{checksum: plaintext.CRC32C, frames: frames}
+	provenance := plaintext.Provenance
+	r.cache[id] = storedSegment{
+		checksum: plaintext.CRC32C, frames: frames,
+		next: join.Frame{Earliest: provenance.NextEarliest, Latest: provenance.NextLatest, KeyframeHash: provenance.NextHash},
+	}
 	return r.cache[id], nil
 }
 

@@ -100,7 +100,7 @@ func (w *logWriter) writeSegment(ctx context.Context, held *heldSegment) error {
 	if err := w.writer.WaitForCredit(ctx); err != nil {
 		return err
 	}
-	if camera := w.camera.Load(); held.sourceStart < getSourceStart(camera) && w.backlog.discardFormerSource(camera) {
+	if camera := w.camera.Load(); held.sourceStart < camera.GetSourceStart() && w.backlog.discardFormerSource(camera) {
 		return nil
 	}
 	if w.last != nil && held.continues(w.last) {
@@ -159,7 +159,9 @@ func (w *logWriter) fitRun(ctx context.Context, run heldRun) (join.Placement, er
 			cancel()
 		}
 	})
-	if progress := w.writerProgress.Load(); progress != nil {
+	// The predecessor is the only source of the next keyframe if it or the record node is of an earlier release.
+	gap.Next = run.leftNext
+	if progress := w.writerProgress.Load(); progress != nil && gap.Next.KeyframeHash == 0 {
 		gap.Next = findNextKeyframe(progress.nextKeyframes, run.leftEdge)
 	}
 	if len(gap.Left) > 0 && gap.Next.KeyframeHash == 0 && !fitGap().IsStartProved {

@@ -50,6 +50,7 @@ type pipeline struct {
 
 	// The state of the streams.
 	credentials       atomic.Pointer[credentials] // for new sessions
+	sourceStart       atomicTime                  // see heldSegment; it changes only after a former URL's last segment
 	mainFeed, subFeed livefeed.Feed
 	cameraClock       mediaclock.CameraClock
 	mainClient        atomic.Pointer[rtsp.Client]
@@ -178,7 +179,7 @@ func (p *pipeline) submitSegment(held *heldSegment) {
 	held.isOverRate, held.finishedAt = !p.contract.chargeSegment(held.Header), p.env.Clock.Now()
 	held.isRing = p.isAssigned() && p.takeoverStart.load() == 0
 	held.isUnsynchronized = !p.wasSynchronizedAtStart && !p.hasClusterTimes() && held.clockStepCount == 0
-	held.sourceStart = getSourceStart(p.camera.Load())
+	held.sourceStart = p.sourceStart.load()
 	p.backlog.push(held)
 	p.encoder.submitSegment(held.Header, p.camera.Load().Spec.BitrateMbps*1e6/8, func() time.Duration {
 		defer p.backlog.markEncoded(held)

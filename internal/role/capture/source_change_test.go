@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
 	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
@@ -27,7 +28,7 @@ func TestCutOffOwnerStoresNoVideoFromAfterARemovalOrAChangeOfURL(t *testing.T) {
 				if isRemoved {
 					camera.RemovedAt = c.clock.Now()
 				} else {
-					camera.MainURLChangedAt = c.clock.Now()
+					c.changeMainURL(camera)
 				}
 			})
 			time.Sleep(10 * time.Second)
@@ -41,21 +42,94 @@ func TestCutOffOwnerStoresNoVideoFromAfterARemovalOrAChangeOfURL(t *testing.T) {
 	}
 }
 
-func TestCutOffWriterThatNobodyFencedStoresNoVideoFromAfterAChangeOfURL(t *testing.T) {
+// changeSourceDuringPartition calls change while capture-0, which no node replaces, misses 10 s of its view. It returns
+// the index of the frame at that time and the final log.
+func (c *testCluster) changeSourceDuringPartition(setPartitioned func(bool), change func(*cluster.Camera)) (int,
+	logSummary) {
+	c.updateCamera(func(camera *cluster.Camera) { camera.AdmittedAt = c.origin })
+	c.assignCamera("capture-0", "")
+	time.Sleep(5 * time.Second)
+	setPartitioned(true)
+	time.Sleep(2 * time.Second)
+	changeIndex := c.getFrameIndex()
+	c.updateCamera(change)
+	time.Sleep(10 * time.Second)
+	setPartitioned(false)
+	time.Sleep(30 * time.Second)
+	return changeIndex, c.requireValidLog()
+}
+
+func (c *testCluster) changeMainURL(camera *cluster.Camera) {
+	camera.MainURLChanges = camera.ExtendMainURLChanges(c.clock.Now())
+}
+
+// countStoredFrames counts the frames from first to before limit.
+func (s logSummary) countStoredFrames(first, limit int) (count int) {
+	for index := first; index < limit; index++ {
+		if s.isStored[index] {
+			count++
+		}
+	}
+	return count
+}
+
+func TestCutOffWriterThatNobodyFencedStoresNoVideoOfAFormerSource(t *testing.T) {
+	for _, partition := range []string{"everything", "control", "all but one stale record node"} {
+		for _, change := range []string{"main_url", "two changes of main_url", "removal"} {
+			t.Run(partition+"/"+change, func(t *testing.T) {
+				clocktest.Run(t, func(t *testing.T) {
+					c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
+					changeIndex, summary := c.changeSourceDuringPartition(func(isPartitioned bool) {
+						nodes[0].client.isPartitioned.Store(isPartitioned)
+						var rules rpc.PartitionRules
+						if isPartitioned && partition == "everything" {
+							rules.BlockTo = testNodeset
+						} else if isPartitioned && partition != "control" {
+							rules.BlockTo = testNodeset[1:]
+							c.replicaControls[0].view.Store(new(c.getCamera()))
+						}
+						nodes[0].env.Partition.SetRules(rules)
+					}, func(camera *cluster.Camera) {
+						if change == "removal" {
+							camera.RemovedAt = c.clock.Now()
+							return
+						}
+						c.changeMainURL(camera)
+						if change != "main_url" {
+							time.AfterFunc(5*time.Second, func() { c.updateCamera(c.changeMainURL) })
+						}
+					})
+					require.Equal(t, 100, summary.countStoredFrames(changeIndex-100, changeIndex))
+					require.Zero(t, summary.countStoredFrames(changeIndex+26, changeIndex+225))
+					require.Equal(t, change != "removal", summary.last > c.getFrameIndex()-50, "recording has resumed")
+				})
+			})
+		}
+	}
+}
+
+func TestChangeOfURLThatTheOwnerSeesKeepsItsEpoch(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, _ := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
+		c.changeSourceDuringPartition(func(bool) {}, c.changeMainURL)
+		c.requireEveryFrame(c.getFrameIndex() - 50)
+		require.Len(t, c.getCamera().Epochs, 1)
+	})
+}
+
+func TestWriteQuorumThatIsCutOffFromControlStoresNoVideoOfAFormerSource(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
-		c.updateCamera(func(camera *cluster.Camera) { camera.AdmittedAt = c.origin })
-		c.assignCamera("capture-0", "")
-		time.Sleep(5 * time.Second)
-		nodes[0].setPartitioned(true)
-		changeIndex := c.getFrameIndex()
-		c.updateCamera(func(camera *cluster.Camera) { camera.MainURLChangedAt = c.clock.Now() })
-		time.Sleep(10 * time.Second)
-		nodes[0].setPartitioned(false)
-		time.Sleep(30 * time.Second)
-		summary := c.requireValidLog()
+		changeIndex, summary := c.changeSourceDuringPartition(func(isPartitioned bool) {
+			nodes[0].client.isPartitioned.Store(isPartitioned)
+			for _, control := range c.replicaControls {
+				if control.view.Store(nil); isPartitioned {
+					control.view.Store(new(c.getCamera()))
+				}
+			}
+		}, c.changeMainURL)
 		knownbug.ExpectFailure(t, "unfenced-writer-keeps-old-source", func(t knownbug.T) {
-			require.False(t, summary.isStored[changeIndex+50])
+			require.Zero(t, summary.countStoredFrames(changeIndex+26, changeIndex+225))
 		})
 	})
 }

@@ -75,8 +75,10 @@ func (p *pipeline) superviseStreams(ctx context.Context) {
 		source := streamSource{url: camera.Spec.MainURL, tlsFingerprint: camera.Spec.TLSFingerprint}
 		if source != main.source {
 			verifier.setSource(ctx, streamSource{})
+			main.setSource(ctx, streamSource{})
 			p.useConfiguredCredentials()
 		}
+		p.sourceStart.store(camera.GetSourceStart())
 		main.setSource(ctx, source)
 		verifier.setSource(ctx, streamSource{source.url, source.tlsFingerprint, p.getConfiguredCredentials()})
 		source.url = camera.Spec.SubURL

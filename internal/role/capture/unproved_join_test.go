@@ -16,9 +16,23 @@ func TestHandoverWithoutAMissingFrameListsNoGap(t *testing.T) {
 		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
 		c.moveAtFirstKeyframe(nodes, 30*time.Second, latencies{})
 		time.Sleep(30 * time.Second)
-		summary := c.requireValidLog()
-		require.Len(t, summary.isStored, summary.last-summary.first+1)
-		knownbug.ExpectFailure(t, "unproved-joins", func(t knownbug.T) { require.Zero(t, summary.gapCount) })
+		c.requireEveryFrame(c.getFrameIndex() - 50)
+	})
+}
+
+// The two sessions have no frame in common, and the successor's frames before its next keyframe depend on a keyframe
+// whose time the log already covers.
+func TestFailoverOfACameraWithAnEncoderPerSessionStoresEveryReceivedFrame(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, nodes := startNodes(t, cluster.PriorityCritical, cameraModel{kind: perSessionEncoder, gopLength: 100})
+		c.assignCamera("capture-0", "capture-1")
+		time.Sleep(14 * time.Second)
+		nodes[0].crash()
+		time.Sleep(time.Second)
+		c.moveCamera("capture-1", "", cluster.Move{Reason: cluster.MoveOwnerDead})
+		time.Sleep(30 * time.Second)
+		lostCount := c.countLostFrames(c.requireValidLog(), nodes)
+		knownbug.ExpectFailure(t, "unproved-joins", func(t knownbug.T) { require.Zero(t, lostCount) })
 	})
 }
 

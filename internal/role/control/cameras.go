@@ -101,7 +101,7 @@ func (c *controller) admitCamera(put controlclient.CameraPut, total *admission) 
 		camera.SiteHistory = camera.ExtendSiteHistory(put.Spec.Site, c.clock.Now())
 	}
 	if notFound == nil && camera.Spec.MainURL != put.Spec.MainURL {
-		camera.MainURLChangedAt = c.clock.Now()
+		camera.MainURLChanges = camera.ExtendMainURLChanges(c.clock.Now())
 	}
 	camera.Spec, *total = put.Spec, proposed
 	return result

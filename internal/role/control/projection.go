@@ -87,6 +87,7 @@ func projectCamera(camera *cluster.Camera, name string, role cluster.Role) *clus
 		ID: camera.ID, Revision: camera.Revision, AdmittedAt: camera.AdmittedAt, RemovedAt: camera.RemovedAt,
 		ExpiredBefore: camera.ExpiredBefore, Holds: camera.Holds, ReleasedHolds: camera.ReleasedHolds,
 		Losses: camera.Losses, Epochs: epochs, Spec: cluster.CameraSpec{BitrateMbps: camera.Spec.BitrateMbps},
+		Removals: camera.Removals, MainURLChanges: camera.MainURLChanges,
 	}
 }
 
@@ -109,7 +110,7 @@ func listAffectedNodes(previous, next *cluster.Camera) []string {
 	names := append(listCaptureNodes(previous), listCaptureNodes(next)...)
 	affectsAllEpochs := previous.RemovedAt != next.RemovedAt || !slices.Equal(previous.Holds, next.Holds) ||
 		!slices.Equal(previous.ReleasedHolds, next.ReleasedHolds) || !slices.Equal(previous.Losses, next.Losses) ||
-		previous.Spec.BitrateMbps != next.Spec.BitrateMbps
+		previous.Spec.BitrateMbps != next.Spec.BitrateMbps || !slices.Equal(previous.MainURLChanges, next.MainURLChanges)
 	for before, after := previous.Epochs, next.Epochs; len(before)+len(after) > 0; {
 		switch {
 		case len(before) > 0 && len(after) > 0 && !affectsAllEpochs && areEpochsEqual(&before[0], &after[0]):

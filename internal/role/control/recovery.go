@@ -169,7 +169,7 @@ func mergeDeclarations(merged, stored, recovered *cluster.Camera) (isChanged boo
 		newer = older
 	}
 	merged.Spec, merged.Removals, merged.SiteHistory = newer.Spec, newer.Removals, newer.SiteHistory
-	merged.MainURLChangedAt = newer.MainURLChangedAt
+	merged.MainURLChanges = newer.MainURLChanges
 	merged.DisarmedUntil, merged.Disarms = newer.DisarmedUntil, newer.Disarms
 	if merged.RemovedAt != 0 {
 		merged.Owner, merged.Standby, merged.Candidate, merged.DisarmedUntil = "", "", "", nil

@@ -61,7 +61,7 @@ func (c *connection) sendForward(write *write, source string) {
 	if write.member.writer.options.Import {
 		request.Kind = KindForwardCopy
 	}
-	request.Source, request.Sequence = source, write.entry.Sequence
+	request.Source, request.Sequence, request.Provenance = source, write.entry.Sequence, write.entry.Provenance
 	c.sender.runtime.Call(c.node, request, func(response Response) {
 		if response.Status != StatusOK && response.Status != StatusFenced {
 			write.member.writer.suspendForwarding()

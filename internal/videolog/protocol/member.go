@@ -111,6 +111,8 @@ func (m *member) applyStatus(status Status) {
 		m.backoffPolicy.Reset()
 	case StatusFenced:
 		m.writer.stop(ErrFenced)
+	case StatusFormerSource:
+		m.writer.abandonFormerSource()
 	default:
 		m.failedAt = m.writer.sender.runtime.GetUptime()
 		m.backoff = m.backoffPolicy.NextBackOff()

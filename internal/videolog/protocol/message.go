@@ -68,6 +68,8 @@ const (
 	StatusFailed
 	// StatusNotFound means that the node holds no valid copy, or does not write the epoch.
 	StatusNotFound
+	// StatusFormerSource means that the segment of a write with a Provenance is from after the end of its source.
+	StatusFormerSource
 )
 
 // Watermark is a committed prefix of an epoch: the sequences 1 to Sequence.
@@ -126,6 +128,8 @@ type Request struct {
 	Digest segment.Digest `cbor:"12,keyasint,omitempty"`
 	// ImportFloor, in KindGetWatermark, asks an idle writer to append nothing more before this time.
 	ImportFloor clock.Time `cbor:"13,keyasint,omitzero"`
+	// Provenance is that of the segment to store.
+	Provenance segment.Provenance `cbor:"14,keyasint,omitzero"`
 	// Segment travels in binary form. The reference to its body moves with the request.
 	Segment segment.Segment `cbor:"-"`
 }
@@ -168,6 +172,8 @@ type Response struct {
 	ImportFloor clock.Time `cbor:"17,keyasint,omitzero"`
 	// IsImportUnproposed states that the epoch is an import of the node, which has sent control no seal for it.
 	IsImportUnproposed bool `cbor:"18,keyasint,omitzero"`
+	// Provenance is that of Segment.
+	Provenance segment.Provenance `cbor:"19,keyasint,omitzero"`
 	// Segment travels in binary form. The reference to its body moves with the response.
 	Segment segment.Segment `cbor:"-"`
 }

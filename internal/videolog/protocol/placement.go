@@ -31,7 +31,7 @@ func (w *write) isObsolete() bool {
 
 func (w *write) buildRequest() Request {
 	request := w.member.buildRequest(KindWrite)
-	request.Digest = w.entry.digest
+	request.Digest, request.Provenance = w.entry.digest, w.entry.Provenance
 	if w.member.writer.options.Import {
 		request.Kind = KindCopy
 	}

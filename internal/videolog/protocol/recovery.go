@@ -255,7 +255,7 @@ func (r *recovery) copySegment(sequence uint64, holders []string, requiredLevel 
 		func(response Response) {
 			if response.Status == StatusOK {
 				runtime.Call(destination, Request{Kind: KindCopy, Camera: r.camera, Epoch: r.epoch.Number,
-					Segment: response.Segment}, onCopied)
+					Segment: response.Segment, Provenance: response.Provenance}, onCopied)
 				return
 			}
 			progress.pendingCount--

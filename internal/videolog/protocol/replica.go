@@ -40,6 +40,8 @@ type ReplicaConfig struct {
 	// Incarnation is non-zero and differs for each start of the process.
 	Incarnation uint64
 	GetUptime   func() time.Duration
+	// GetCamera is that of Directory.
+	GetCamera func(id string) (cluster.Camera, bool)
 	// Call sends a request to another record node without blocking, and calls done once.
 	Call func(node string, request Request, done func(Response))
 }
@@ -66,6 +68,7 @@ type replicaCamera struct {
 	epochs        map[uint32]replicaEpoch
 	// copiedSpans has the Start and End of what KindCopy has stored of each of the newest epochs.
 	copiedSpans []segment.Run
+	provenances []retainedProvenance // in order of arrival
 }
 
 type replicaEpoch struct {
@@ -178,6 +181,7 @@ func (r *Replica) isProvedUnfenced(camera *replicaCamera, epoch uint32) bool {
 
 // admitRequest decides whether the sender may write. It counts an admitted segment as pending.
 func (r *Replica) admitRequest(request Request) Status {
+	isFormerSource := r.isFormerSource(request)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	status := StatusOK
@@ -185,6 +189,9 @@ func (r *Replica) admitRequest(request Request) Status {
 		status = StatusUnavailable
 	} else if request.Kind == KindAnnounce || request.Kind == KindWrite {
 		status = r.applyAnnouncement(request)
+	}
+	if status == StatusOK && isFormerSource {
+		status = StatusFormerSource
 	}
 	if status == StatusOK && (request.Kind == KindWrite || request.Kind == KindCopy) {
 		r.pendingWrites.Add(1)
@@ -222,6 +229,7 @@ func (r *Replica) storeSegment(request Request, respond func(Response)) {
 		respond(Response{Status: status})
 		return
 	}
+	r.retainProvenance(request)
 	if request.Kind == KindCopy {
 		r.recordCopy(request.Segment.Header)
 	}

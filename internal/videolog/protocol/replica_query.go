@@ -152,7 +152,7 @@ func (r *Replica) listSegments(ctx context.Context, request Request) Response {
 func (r *Replica) readSegment(ctx context.Context, request Request) Response {
 	stored, err := r.config.Store.Read(ctx, request.Camera, request.Epoch, request.Sequence)
 	if err == nil {
-		return Response{Status: StatusOK, Segment: stored}
+		return Response{Status: StatusOK, Segment: stored, Provenance: r.findProvenance(request)}
 	}
 	if !errors.Is(err, segment.ErrCorrupt) && !r.isAbsent(ctx, request) {
 		return describeFailure(err)

@@ -61,7 +61,7 @@ func (c *Cipher) Encrypt(s *Segment) {
 // VerifyAndEncrypt is Encrypt for a body that matches the checksum in its header. Otherwise it leaves s unchanged.
 // The checksum is computed last: it then covers the time of the encryption too, and reads the body from the CPU cache.
 func (c *Cipher) VerifyAndEncrypt(s *Segment) error {
-	encrypted := Segment{Header: s.Header, Body: s.Body.Retain()}
+	encrypted := Segment{Header: s.Header, Body: s.Body.Retain(), Provenance: s.Provenance}
 	c.Encrypt(&encrypted)
 	if err := verifyChecksum(*s); err != nil {
 		encrypted.Body.Release()

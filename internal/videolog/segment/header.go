@@ -78,7 +78,8 @@ func (h *Header) SetTimeError(timeError time.Duration) {
 // Segment is a header with its body. Whoever holds a Segment owns one reference to Body.
 type Segment struct {
 	Header
-	Body *bufferpool.Buffer
+	Body       *bufferpool.Buffer
+	Provenance Provenance
 }
 
 // Interval returns [Start, End).
