@@ -80,6 +80,27 @@ type Page struct {
 	Next   *Key // nil on the last page
 }
 
+// ListCameraAlerts returns the first page of a camera's alerts to a capture node. It returns none until the group
+// exists, because a store of the first release has no such call.
+func (c *Client) ListCameraAlerts(ctx context.Context, cameraID string,
+	interval clock.Interval) (alerts []cluster.Event, err error) {
+	if c.getGroup().Version == 0 {
+		return nil, nil
+	}
+	options := ListOptions{Type: cluster.EventAlert, Cameras: []string{cameraID}, Interval: interval}
+	responses, err := readQuorum(ctx, c, ListAlertsMethod, func(group *cluster.EventGroup) ListRequest {
+		return ListRequest{ListOptions: options, GroupVersion: group.Version}
+	})
+	if err != nil {
+		return nil, err
+	}
+	records, _ := mergeResponses(responses, options.compareRecords)
+	for _, record := range records {
+		alerts = append(alerts, record.Event)
+	}
+	return alerts, nil
+}
+
 // List returns one page, or an error that wraps ErrIncomplete. A page of large events can be shorter than the limit.
 func (c *Client) List(ctx context.Context, options ListOptions) (Page, error) {
 	responses, err := readQuorum(ctx, c, ListMethod, func(group *cluster.EventGroup) ListRequest {

@@ -310,7 +310,13 @@ func TestCaptureNodeListsAnotherNodesAlerts(t *testing.T) {
 	for _, alert := range []cluster.Event{early, late} {
 		require.NoError(t, owner.Store(t.Context(), alert))
 	}
-	client, ids := c.AddNode(t, "capture-1", cluster.RoleCapture).Client, map[string]bool{}
+	alerts, err := c.StartPublisher("capture-1").ListStoredAlerts(t.Context(), late.Camera,
+		clock.Interval{Start: late.Time, End: late.Time + 1})
+	require.NoError(t, err)
+	require.Len(t, alerts, 1)
+	require.Equal(t, late.ID, alerts[0].ID)
+
+	client, ids := c.AddNode(t, "capture-2", cluster.RoleCapture).Client, map[string]bool{}
 	request := eventlog.ListRequest{GroupVersion: c.GetEventGroup().Version, ListOptions: eventlog.ListOptions{
 		Cameras: []string{late.Camera}, Interval: clock.Interval{Start: late.Time, End: late.Time + 1},
 	}}
