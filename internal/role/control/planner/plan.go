@@ -57,6 +57,7 @@ func Plan(state *State, reports map[string]Report, now time.Time) []Change {
 	state.assessNodes(reports)
 	state.replaceLostOwners()
 	state.decideTrials()
+	state.returnRefusedCameras()
 	state.maintainStandbys()
 	state.evacuateNodes()
 	if !state.isOverloaded {
@@ -125,6 +126,24 @@ func (s *State) promoteOlderStandbys(owner *node) {
 	}
 }
 
+// returnRefusedCameras offers a camera back to the node that released its session, if it still refuses its new owner. A
+// firewall's refusal looks like a limit of sessions until that move has been tried.
+func (s *State) returnRefusedCameras() {
+	for _, n := range s.nodes {
+		for _, c := range n.lateCameras {
+			former := c.releasedBy
+			if c.owner != n || former == nil || s.now.Sub(c.releasedAt) < trialTimeout {
+				continue
+			}
+			c.releasedBy = nil
+			if former != n && former.rank != rankUnusable && n.sessions[c].IsRefused &&
+				s.now.Sub(c.releasedAt) < 2*trialTimeout {
+				s.startTrial(c, &trial{node: former, purpose: purposeReturn})
+			}
+		}
+	}
+}
+
 // evacuateNodes starts trials for all cameras of each node that is silent, failing or leaving.
 func (s *State) evacuateNodes() {
 	for _, n := range s.nodes {
@@ -140,6 +159,7 @@ func (s *State) evacuateNodes() {
 		s.visitCameras(n, parameters, func(c *camera) bool {
 			switch {
 			case !n.isLate && !n.isLeaving && !n.isSilent && !c.usesDetectNode:
+			case c.trial != nil && c.trial.purpose == purposeReturn:
 			case c.trial != nil && !c.trial.replacesStandby && (parameters.isPlanned || !c.hasVideoOnlyAtStandby()):
 				c.trial.purpose = purposeEvacuation
 			case c.trial != nil && !n.isFailing:

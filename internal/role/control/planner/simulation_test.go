@@ -82,6 +82,7 @@ type simulatedNode struct {
 	mutedUntil, startedAt            float64
 	// The node cannot reach the sites below cutSiteCount, nor store the cameras of those below blockedSiteCount.
 	cutSiteCount, blockedSiteCount int
+	isRejected                     bool // by a firewall that refuses its connections to the cameras
 
 	sessions    []*simulatedSession
 	queue       []*simulatedSegment
@@ -315,7 +316,7 @@ func (s *simulation) updateConnection(session *simulatedSession) {
 			session.dialAt = s.now + redialInterval
 		}
 	case session.isConnected || session.isReleased || s.now < session.dialAt:
-	case c.allowsOneSession && (len(c.sessions) > 0 || s.now < c.halfOpenUntil):
+	case n.isRejected || c.allowsOneSession && (len(c.sessions) > 0 || s.now < c.halfOpenUntil):
 		session.isRefused, session.dialAt = true, s.now+0.1
 	default:
 		session.connect(s.now)

@@ -85,6 +85,10 @@ type camera struct {
 	// releasedAt is the latest move with ClosesFirst. For trialTimeout after it the camera is not late, because the
 	// owner's delay includes the refusals, and a candidate could take the only session before the owner does.
 	releasedAt time.Time
+	// releasedBy is the owner before that move, until the camera is next late.
+	releasedBy *node
+	// releaseBackoff delays a drain's next such move after one that was reversed.
+	releaseBackoff retryBackoff
 
 	isChanged, isListedAsCritical, isListedInTrial bool
 	move                                           *cluster.Move // since the last takeChanges

@@ -25,6 +25,8 @@ const (
 	purposeLateCamera purpose = iota
 	purposeEvacuation
 	purposeRebalance
+	// purposeReturn reverses a move with ClosesFirst, even to a node that is drained.
+	purposeReturn
 )
 
 // trial is a second session of a camera, at a node that may replace its owner or its standby.
@@ -127,7 +129,7 @@ func (s *State) decideTrial(c *camera) {
 	age := s.now.Sub(t.startedAt)
 	t.wasSilent = t.wasSilent || session.IsSilent && age >= trialTimeout-2*redialAllowance
 	switch {
-	case t.node.isDead || t.node.isLeaving && (t.node != c.standby || c.owner.isLeaving):
+	case t.node.isDead || t.node.isLeaving && t.purpose != purposeReturn && (t.node != c.standby || c.owner.isLeaving):
 		s.setTrial(c, nil)
 		return
 	case age < minTrialDuration || t.node.isSilent:
@@ -147,8 +149,8 @@ func (s *State) decideTrial(c *camera) {
 	case !t.replacesStandby && reason != "" && (isTimely || reason == cluster.MoveDrain && isUntestable):
 		s.commitTrial(c, cluster.Move{Reason: reason})
 	case isUsable && session.IsRefused && s.mustCloseFirst(c):
+		c.releasedAt, c.releasedBy = s.now, c.owner
 		s.commitTrial(c, cluster.Move{Reason: s.getOwnerFault(c), ClosesFirst: true})
-		c.releasedAt = s.now
 	case age < trialTimeout || c.owner.isSilent:
 	case session.IsSilent && (!ownerSession.IsSilent || t.purpose == purposeEvacuation) && !t.node.isFailing &&
 		age < maxKeyframeWait:
@@ -198,7 +200,8 @@ func (s *State) mustCloseFirst(c *camera) bool {
 	if c.trial.replacesStandby || c.trial.purpose == purposeRebalance {
 		return false
 	}
-	return c.owner.isLeaving || (session.IsConnected || !isReported) &&
+	mustLeave := c.owner.report.Stopping || c.owner.isLeaving && !c.releaseBackoff.isActive(s.now)
+	return mustLeave || (session.IsConnected || !isReported) &&
 		(c.owner.isEvacuating && c.lacksAnalysis() || s.isStorageLate(session) ||
 			(c.owner.isFailing || c.owner.isEvacuating) && isReceiveLate(session))
 }
@@ -214,6 +217,10 @@ func (s *State) commitTrial(c *camera, move cluster.Move) {
 		owner.rank = s.computeRank(owner)
 	}
 	c.failedCandidate, c.isAtFault = nil, c.isAtFault && move.Reason.IsPlanned()
+	if c.trial.purpose == purposeReturn {
+		c.failedCandidate = c.owner
+		c.releaseBackoff.extend(s.now, nodeBackoffRange)
+	}
 	s.moveCamera(c, c.trial.node, move)
 }
 

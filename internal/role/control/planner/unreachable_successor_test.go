@@ -1,0 +1,50 @@
+package planner
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+func TestDrainWhoseOnlySuccessorCannotReachTheCamerasKeepsRecording(t *testing.T) {
+	const duration = 300
+	for name, test := range map[string]struct {
+		isRejected   bool
+		maxLostShare float64
+	}{"packets are dropped": {false, 0}, "connections are refused": {true, 0.1}} {
+		t.Run(name, func(t *testing.T) {
+			s := newSimulation(layout{nodeCount: 2, cameraCount: 20, slotCount: 2, cores: 5, linkMbps: 1500}, 1, duration, 0, false)
+			drained, successor := s.nodes[0], s.nodes[1]
+			for _, c := range s.cameras {
+				s.storeAssignment(c, Assignment{Owner: drained.stored.Name})
+			}
+			s.killNode(successor)
+			s.runUntil(faultTime)
+			if successor.isRejected = test.isRejected; !test.isRejected {
+				successor.cutSiteCount = len(s.siteMbps)
+			}
+			s.startNode(successor)
+			drained.stored.State = cluster.NodeDraining
+			s.state.SetNode(drained.stored)
+			s.runUntil(duration)
+			for _, c := range s.cameras {
+				samples, lostCount := c.storedAt[getSampleIndex(faultTime):getSampleIndex(duration-5)], 0
+				for _, storedAt := range samples {
+					if storedAt == 0 {
+						lostCount++
+					}
+				}
+				require.LessOrEqual(t, float64(lostCount)/float64(len(samples)), test.maxLostShare, "camera %s", c.stored.ID)
+			}
+
+			successor.isRejected, successor.cutSiteCount = false, 0
+			for _, c := range s.cameras {
+				c.storedAt = append(c.storedAt, make([]float32, 2*duration*samplesPerSecond)...)
+			}
+			s.runUntil(3 * duration)
+			require.Zero(t, s.countOwned(drained))
+		})
+	}
+}
