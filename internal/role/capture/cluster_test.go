@@ -42,7 +42,7 @@ type testCluster struct {
 	initialSkew     time.Duration
 	sessionCount    atomic.Int32
 	lastSession     atomic.Uint32
-	downNodes       sync.Map // by name, to a bool
+	downNodes       sync.Map // by name, to its DownSince
 	reader          *videolog.Reader
 	latencies       atomic.Pointer[latencies]
 	replicaControls []*testControl
@@ -211,8 +211,8 @@ func (c *testControl) ListCameras() []cluster.Camera {
 
 func (c *testControl) GetNode(name string) (cluster.Node, bool) {
 	peer := cluster.Node{Name: name, Machine: name, Address: name}
-	if isDown, _ := c.downNodes.Load(name); isDown == true && name != c.name {
-		peer.DownSince = c.origin
+	if downSince, isDown := c.downNodes.Load(name); isDown && name != c.name {
+		peer.DownSince = downSince.(clock.Time)
 	}
 	return peer, true
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -27,9 +26,7 @@ func TestResumedNodeBoundsItsMemory(t *testing.T) {
 			b.setState(stateOffered, hasState(statePending))
 		}
 	}
-	knownbug.ExpectFailure(t, "resumed-capture-memory", func(t knownbug.T) {
-		require.LessOrEqual(t, budget.getUsedBytes(), maxGrowthBytes)
-	})
+	require.LessOrEqual(t, budget.getUsedBytes(), maxGrowthBytes)
 }
 
 // The camera declares 4 Mbit/s and sends 16 Mbit/s, in runs of 250 ms.
@@ -47,9 +44,6 @@ func TestBackpressureBlamesAnOverRateCameraWithShortRuns(t *testing.T) {
 			p.backlog.creditLimit.Store(int64(computeBurstBytes(500_000)))
 			p.backlog.push(held)
 		}
-		actual := p.describeBackpressure().Cause
-		knownbug.ExpectFailure(t, "camera-fault-blamed-on-cluster", func(t knownbug.T) {
-			require.Equal(t, cluster.CauseOverRate, actual)
-		})
+		require.Equal(t, cluster.CauseOverRate, p.describeBackpressure().Cause)
 	})
 }

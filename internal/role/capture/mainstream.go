@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -197,7 +198,7 @@ func (p *pipeline) applyBackpressure(ctx context.Context) error {
 // describeBackpressure finds the cause of a lack of credit in the segments that use the credit.
 func (p *pipeline) describeBackpressure() cluster.Gap {
 	var size, seconds, runCount float64
-	var previous *heldSegment
+	var first, previous *heldSegment
 	var waitsForEncoder bool
 	p.backlog.findSegment(0, func(held *heldSegment) bool {
 		if held.state == statePending && held.body != nil {
@@ -206,11 +207,13 @@ func (p *pipeline) describeBackpressure() cluster.Gap {
 			if previous == nil || !held.continues(previous) {
 				runCount++
 			}
-			previous = held
+			first, previous = cmp.Or(first, held), held
 		}
 		return false
 	})
-	seconds = max(seconds, runCount) // A run that a loss cut short is mostly its keyframe, so each counts as 1 s.
+	if first != nil { // A run that a loss cut short is mostly its keyframe, so it counts as 1 s if that much has passed.
+		seconds = max(seconds, min(runCount, previous.End.Sub(first.Start).Seconds()), 1)
+	}
 	declaredMbps := p.camera.Load().Spec.BitrateMbps
 	measuredMbps, isOverRate := p.contract.getState()
 	switch waitingMbps := size * 8 / 1e6 / max(seconds, defaultFrameInterval.Seconds()); {

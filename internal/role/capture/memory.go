@@ -26,19 +26,32 @@ func (b *backlog) chargeMemory(held *heldSegment, sign int64) {
 	if !held.isRing || held.state != statePending {
 		b.budget.waitingBytes.Add(size)
 	}
-	if held.state == statePending {
+	switch {
+	case held.state == statePending:
 		b.creditBytes.Add(size)
-		if sign < 0 {
-			concurrency.SendSignal(b.creditReturned)
-		}
+	case held.isSpooling:
+		b.spoolingBytes.Add(size)
+	default:
+		return
+	}
+	if sign < 0 {
+		concurrency.SendSignal(b.creditReturned)
 	}
 }
 
+// setSpooling requires the mutex.
+func (b *backlog) setSpooling(held *heldSegment, isSpooling bool) {
+	b.chargeMemory(held, -1)
+	held.isSpooling = isSpooling
+	b.chargeMemory(held, 1)
+}
+
 // hasCredit reports whether the camera may be read. While the spool is behind, the credit is one second at
-// the rate of the camera's contract.
+// the rate of the camera's contract, and offered segments use it until the spool has tried to write them. They cannot
+// use it for longer, because their import may wait for this session's next frames.
 func (b *backlog) hasCredit() bool {
 	usedBytes, limit := b.creditBytes.Load(), b.creditLimit.Load()
-	if usedBytes > limit/contractBurstSeconds*contractRateFactor && b.budget.isSpoolBehind() {
+	if usedBytes+b.spoolingBytes.Load() > limit/contractBurstSeconds*contractRateFactor && b.budget.isSpoolBehind() {
 		return false
 	}
 	return usedBytes <= limit
@@ -87,7 +100,7 @@ func (b *backlog) spoolSegments(accept func(*heldSegment) bool) {
 // scheduleSpooling requires the mutex.
 func (b *backlog) scheduleSpooling(held *heldSegment) {
 	if held.state != stateWriting && held.body != nil && !held.isSpooling {
-		held.isSpooling = b.spool.queue.TryPush(b.camera, func() { b.moveToSpool(held) }, int64(held.Size))
+		b.setSpooling(held, b.spool.queue.TryPush(b.camera, func() { b.moveToSpool(held) }, int64(held.Size)))
 	}
 }
 
@@ -106,7 +119,7 @@ func (b *backlog) moveToSpool(held *heldSegment) {
 	b.mutex.Lock()
 	body := held.body
 	if body == nil || held.state == stateWriting {
-		held.isSpooling = false
+		b.setSpooling(held, false)
 		b.mutex.Unlock()
 		return
 	}
@@ -119,7 +132,7 @@ func (b *backlog) moveToSpool(held *heldSegment) {
 	}
 	file, err := b.spool.writeSegment(plaintext)
 	b.mutex.Lock()
-	held.isSpooling = false
+	b.setSpooling(held, false)
 	isUsed := err == nil && held.state != stateSettled && !held.file.exists()
 	if isUsed {
 		b.chargeMemory(held, -1)

@@ -109,7 +109,11 @@ func (n *testNode) setPartitioned(isPartitioned bool) {
 	}
 	n.env.Partition.SetRules(rules)
 	n.client.isPartitioned.Store(isPartitioned)
-	n.cluster.downNodes.Store(n.env.Config.Name, isPartitioned)
+	if isPartitioned {
+		n.cluster.downNodes.LoadOrStore(n.env.Config.Name, n.cluster.clock.Now())
+	} else {
+		n.cluster.downNodes.Delete(n.env.Config.Name)
+	}
 }
 
 // crash stops the node for good, and returns its spool as a new process would find it.

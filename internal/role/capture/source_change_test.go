@@ -87,6 +87,8 @@ func TestCutOffWriterThatNobodyFencedStoresNoVideoOfAFormerSource(t *testing.T) 
 						} else if isPartitioned && partition != "control" {
 							rules.BlockTo = testNodeset[1:]
 							c.replicaControls[0].view.Store(new(c.getCamera()))
+						} else if partition == "all but one stale record node" {
+							rules.BlockTo = testNodeset[2:] // A recovery must then assume that it has the second copies.
 						}
 						nodes[0].env.Partition.SetRules(rules)
 					}, func(camera *cluster.Camera) {

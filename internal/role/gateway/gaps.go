@@ -117,7 +117,8 @@ type coverage struct {
 // readCoverage returns the coverage of interval up to the end of its first runLimit runs.
 func (s *server) readCoverage(ctx context.Context, camera *cluster.Camera, interval clock.Interval,
 	runLimit int) (result coverage, err error) {
-	facts := gapindex.Facts{Camera: *camera, Now: s.env.Clock.Now()}
+	owner, _ := s.control.GetNode(camera.Owner)
+	facts := gapindex.Facts{Camera: *camera, OwnerDownSince: owner.DownSince, Now: s.env.Clock.Now()}
 	interval.Start = max(interval.Start, camera.AdmittedAt)
 	if interval.Start >= min(interval.End, facts.Now) {
 		return result, nil

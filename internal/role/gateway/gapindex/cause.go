@@ -77,11 +77,13 @@ func appendMarkers(markers []marker, facts Facts, h hole) []marker {
 		eventStart = max(eventStart, h.before.Start)
 	}
 	ownerWasReplaced, failedOwner := isOwnerReplacement(facts.Camera, h), findFailedOwner(facts.Camera, h)
-	for _, event := range selectEvents(facts.Events, clock.Interval{Start: eventStart, End: h.End}) {
-		isConnectivity := event.Gap.Cause == cluster.CauseCameraUnreachable || event.Gap.Cause == cluster.CauseCameraStalled
-		isRetraction := event.Gap.End != 0 && event.Gap.End <= h.Start
+	events := selectEvents(facts.Events, clock.Interval{Start: eventStart, End: h.End})
+	if isOutageObservedTwice(facts.Camera, h, failedOwner, events) {
+		ownerWasReplaced, failedOwner = false, ""
+	}
+	for _, event := range events {
 		isDoubtful := ownerWasReplaced || failedOwner != "" && event.Node == failedOwner
-		if !isRetraction && (!isDoubtful || !isConnectivity || event.Gap.IsConfirmed) {
+		if !h.isRetraction(event) && (!isDoubtful || !blamesConnection(event) || event.Gap.IsConfirmed) {
 			markers = append(markers, marker{max(event.Time, h.Start), event.Gap.Cause, event.Gap.Message, rankEvent(event.Gap)})
 		}
 	}
@@ -89,7 +91,31 @@ func appendMarkers(markers []marker, facts Facts, h hole) []marker {
 		status.Cause != cluster.CauseStarting {
 		markers = append(markers, buildCurrentMarker(status, markers))
 	}
+	if h.End == clock.MaxTime && facts.Status == nil && facts.OwnerDownSince > h.Start {
+		markers = append(markers, marker{time: facts.OwnerDownSince, cause: cluster.CauseCaptureFailover, rank: rankCurrent})
+	}
 	return markers
+}
+
+func (h hole) isRetraction(event Event) bool { return event.Gap.End != 0 && event.Gap.End <= h.Start }
+
+func blamesConnection(event Event) bool {
+	return event.Gap.Cause == cluster.CauseCameraUnreachable || event.Gap.Cause == cluster.CauseCameraStalled
+}
+
+// isOutageObservedTwice reports whether both failedOwner and the node that recorded after h failed to receive the
+// camera in h. That node's connection works, so the outage was the camera's.
+func isOutageObservedTwice(camera cluster.Camera, h hole, failedOwner string, events []Event) bool {
+	if failedOwner == "" || h.after == nil {
+		return false
+	}
+	hasObserved := func(node string) bool {
+		return slices.ContainsFunc(events, func(event Event) bool {
+			return event.Node == node && blamesConnection(event) && !h.isRetraction(event)
+		})
+	}
+	successor, found := camera.GetEpoch(h.after.Epoch)
+	return found && successor.Owner != failedOwner && hasObserved(failedOwner) && hasObserved(successor.Owner)
 }
 
 // buildCurrentMarker makes the reported cause the last one, also when its event is not stored yet.

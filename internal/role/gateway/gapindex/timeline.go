@@ -63,6 +63,8 @@ type Facts struct {
 	Events []Event
 	// Status is the report of the camera's capture node, or nil when that node did not answer.
 	Status *cluster.CameraStatus
+	// OwnerDownSince is the DownSince of that node.
+	OwnerDownSince clock.Time
 	// Now is a time before Log was read, so that a slow read does not look like missing video.
 	Now clock.Time
 }

@@ -30,6 +30,12 @@ func newEvent(start float64, cause cluster.GapCause, end clock.Time) Event {
 	return Event{Time: toTime(start), Gap: &cluster.Gap{Cause: cause, End: end}}
 }
 
+func newNodeEvent(node string, start float64, cause cluster.GapCause) Event {
+	event := newEvent(start, cause, 0)
+	event.Node = node
+	return event
+}
+
 func formatGaps(gaps []Gap) []string {
 	var lines []string
 	for _, gap := range gaps {
@@ -139,6 +145,20 @@ func TestFindGaps(t *testing.T) {
 			Facts{Log: shortFailover, Events: []Event{newEvent(10, cluster.CauseCameraUnreachable, 0)}},
 			[]string{"10-13 capture_failover"},
 		},
+		"an owner that dies in a short outage, which its successor sees too": {Facts{Log: shortFailover, Events: []Event{
+			newNodeEvent("capture-0", 10, cluster.CauseCameraUnreachable), newEvent(10, cluster.CauseCaptureFailover, toTime(13)),
+			newNodeEvent("capture-1", 12, cluster.CauseCameraUnreachable),
+		}}, []string{"10-13 camera_unreachable"}},
+		"a crashed owner whose successor's first attempt fails": {Facts{
+			Log: shortFailover, Events: []Event{newNodeEvent("capture-1", 12, cluster.CauseCameraUnreachable)},
+		}, []string{"10-13 capture_failover"}},
+		"two nodes that are cut off from the cameras": {Facts{Log: shortFailover, Events: []Event{
+			newNodeEvent("capture-0", 10, cluster.CauseCameraUnreachable),
+			newNodeEvent("capture-2", 12, cluster.CauseCameraUnreachable),
+		}}, []string{"10-13 capture_failover"}},
+		"an owner that dies in an outage and has no successor": {Facts{
+			Log: untilTen, OwnerDownSince: toTime(40), Events: []Event{newEvent(10, cluster.CauseCameraUnreachable, 0)},
+		}, []string{"10-40 camera_unreachable", "40-open capture_failover"}},
 		"a cut-off owner of a camera with a long GOP": {Facts{
 			Camera: cluster.Camera{Epochs: []cluster.Epoch{
 				{Number: 1, Owner: "capture-0"}, {Number: 2, Owner: "capture-1", OpenedAt: toTime(12)},
