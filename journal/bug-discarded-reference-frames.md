@@ -17,3 +17,14 @@ is indistinguishable from the loss, so the rule ends at a session's first other 
 
 **Regression.** The review tester, a model, showed that one skipped picture cost the rest of a GOP that was longer than its predecessor: the index wrapped at
 the predecessor's length. It now wraps only within that length: `TestSkippedPictureInAGOPLongerThanTheLastIsNoDiscard`.
+
+**Regression: a pause cost the rest of its GOP.** A pause of 16 frames has the same slice headers and timestamps as their discard, and was taken for one.
+Deleting the rule would have made those discards silent holes again. Lateness was considered as evidence, and dropped: a camera can discard without being
+behind. The GOP's length differs, because an encoder counts discarded frames and not paused ones. The recording now holds its frames until the keyframe that a
+discard predicts, and keeps them unless it comes exactly there. A jump of whole GOPs predicts the same keyframe, so it also needs a break in `idr_pic_id`.
+That costs a delay of the rest of the GOP, at most 10 s, once in a session. An encoder that times its keyframes by the clock still loses the rest of that GOP, in a
+listed gap. Tests: `TestPauseOfAnyLengthCostsNoFrame` and `TestDiscardOfAnyLengthIsAGap`. On real processes, pauses of 16, 32 and 48 frames lost
+nothing, and discards of 16 and 34 were gaps without a corrupt picture.
+
+**Open.** An even number of x264's GOPs leaves no trace at all, and is kept as a pause. So is a jump after the session's first pause, or one whose keyframe is
+over 10 s away: `TestDiscardThatEqualsAPauseIsAGap`.

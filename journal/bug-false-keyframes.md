@@ -10,9 +10,17 @@ session.
 nor do later ones if the previous session had periodic keyframes. A node's first session cannot tell repeated sets from intra refresh before its first
 keyframe; waiting 65 s to find out would lose that much of real intra refresh at every failover.
 
-**Cost.** An H.265 intra-refresh session that happens to start at a cycle's first frame is recorded from the next cycle.
-
 **Tests.** `rtsp/decodability_test.go`.
 
 **After a second test.** Two keyframes first ruled out intra refresh for the session, which stopped a refreshing camera after a second IDR frame. Now
 65 s without a keyframe or a loss always suffice.
+
+**Repeated sets, and the first cycle.** The first fix lost the first cycle of a session that began with one, and a first session still took any later sets
+for a cycle. No header tells the two apart, but the picture does: a cycle begins with intra blocks at the left or the top. The first coding unit's prediction
+mode is now decoded for H.265 inter frames that have sets. In two clips of real footage with noise, it was intra in 18 of 18 starts of x265's cycles, and in none
+of about 1,400 other inter frames. Sets before a predicted block also show that the stream's sets mark no cycles. A session's first frame needs more evidence,
+so it and its successors are held until the next sets confirm it. Tests: `rtsp/ambiguity_test.go`.
+
+**Cost.** A refreshing encoder whose cycles begin elsewhere is recognized only after 65 s in a node's first session.
+
+**Open.** An ordinary picture can begin with an intra block, and slices with scaling lists in the PPS or long-term references are not parsed. Both count as a cycle.

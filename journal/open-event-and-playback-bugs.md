@@ -17,6 +17,9 @@ and for one more camera with a 4 s GOP.
 On a virtual clock, a viewer that joined after 28 s caught up at 1,000 Mbit/s. At 20 and 100 Mbit/s it exceeded the queue's 1 s and waited for the keyframe
 anyway. The change harms other cameras and helps few viewers, so it was dropped. Test: `TestViewerThatJoinsALargeGOPGetsNewFrames`.
 
+The false report is fixed. A capture node's keepalive has a byte of payload while it omits frames, which an older gateway ignores. The notice then says that the
+camera is sending and the view waits for a keyframe, and changes if the camera does stop: `TestStalledLiveStreamIsCalledSilentOnlyWhenItsCameraIs`.
+
 ## J30, each player holds a segment beyond the cache's capacity
 
 The attempt made a read wait until its segment fits. Seven stalled players then filled a cache of ten segments with their read-ahead, and the eighth got

@@ -18,6 +18,7 @@ import (
 const liveProtocol rpc.Protocol = "live/1"
 
 // Kinds of liveProtocol's frames. A video frame is time:i64 presentation_offset:i64 data, in big-endian.
+// A keepalive has a byte of payload if the camera has sent frames that the stream omits until the next keyframe.
 const (
 	kindRequest byte = iota
 	kindKeepalive
@@ -79,7 +80,11 @@ func sendFeed(conn *rpc.FrameConn, feed *livefeed.Feed, isCurrent func() bool) (
 			if !isCurrent() {
 				return nil
 			}
-			err = conn.WriteFrame(kindKeepalive)
+			var payload []byte
+			if viewer.TakeOmission() {
+				payload = []byte{1}
+			}
+			err = conn.WriteFrame(kindKeepalive, payload)
 		}
 	}
 	return err
@@ -100,9 +105,9 @@ func sendFrame(conn *rpc.FrameConn, frame media.Frame, sent *media.Parameters) e
 }
 
 // ReceiveLive calls handle with each frame of a stream, whose data is valid during the call, until ctx ends
-// or the connection fails.
+// or the connection fails. It calls observeOmission while the camera sends frames that the stream omits.
 func ReceiveLive(ctx context.Context, client *rpc.Client, address string, stream LiveStream,
-	handle func(media.Frame)) error {
+	handle func(media.Frame), observeOmission func()) error {
 	dialContext, cancel := context.WithTimeout(ctx, liveTimeout)
 	defer cancel()
 	conn, err := liveProtocol.Dial(dialContext, client, address)
@@ -120,6 +125,9 @@ func ReceiveLive(ctx context.Context, client *rpc.Client, address string, stream
 		case readErr != nil:
 			return readErr
 		case kind == kindKeepalive:
+			if len(payload.Bytes) > 0 {
+				observeOmission()
+			}
 		case kind == kindParameters:
 			var decoded liveParameters
 			err = cbor.Unmarshal(payload.Bytes, &decoded)

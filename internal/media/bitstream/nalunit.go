@@ -95,11 +95,31 @@ func IsRecoveryPoint(codec media.Codec, nalUnit []byte) bool {
 	return false
 }
 
-// GetPPSID returns the identifier of a picture parameter set, or false if it is malformed.
-func GetPPSID(codec media.Codec, nalUnit []byte) (uint8, bool) {
-	position := 0
-	id, err := bits.ReadGolombUnsigned(nalUnit[min(GetHeaderSize(codec), len(nalUnit)):], &position)
-	return uint8(id), err == nil && id <= 255
+// GetPPSID returns the identifiers of a picture parameter set and of its SPS, or false if the first is malformed.
+func GetPPSID(codec media.Codec, nalUnit []byte) (id, spsID uint8, isValid bool) {
+	var r headerReader
+	r.load(nalUnit, referenceFieldsSize)
+	r.readBits(8 * GetHeaderSize(codec))
+	value := r.readGolomb()
+	isValid = !r.isInvalid && value <= 255
+	return uint8(value), uint8(r.readGolomb()), isValid
+}
+
+// GetSlicePPSID returns the identifier of the PPS of a picture's first slice, or false if it is malformed.
+func GetSlicePPSID(codec media.Codec, slice []byte) (uint8, bool) {
+	var r headerReader
+	r.load(slice, referenceFieldsSize)
+	r.readBits(8 * GetHeaderSize(codec))
+	switch {
+	case codec == media.H264:
+		r.skipGolombs(2) // first_mb_in_slice and slice_type
+	case r.isInvalid || GetKind(codec, slice[0]) == KindSlice:
+		r.readBits(1) // first_slice_segment_in_pic_flag
+	default:
+		r.readBits(2) // and no_output_of_prior_pics_flag
+	}
+	id := r.readGolomb()
+	return uint8(id), !r.isInvalid && id <= 255
 }
 
 // AppendSelfContained appends both results of SplitSelfContained to output.

@@ -3,7 +3,6 @@ package bitstream
 import (
 	"slices"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/bits"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 
@@ -18,7 +17,7 @@ const maxReferenceCount = 16
 type ReferenceTracker struct {
 	h264SPS *h264.SPS
 	h265SPS *h265.SPS
-	h265PPS map[uint32]h265.PPS
+	h265PPS map[uint32]h265PPS
 
 	isKnown bool
 	// counter is the frame_num of the last reference picture in H.264, and the last picture's order count in H.265.
@@ -26,6 +25,7 @@ type ReferenceTracker struct {
 	// kept has the order counts of the H.265 pictures that the next one may refer to.
 	kept       []uint32
 	references []reference
+	idrIDs     [3]uint32 // idr_pic_id of the latest H.264 IDR pictures, newest first
 }
 
 // reference is an entry of a short-term reference picture set.
@@ -49,10 +49,10 @@ func (t *ReferenceTracker) SetParameterSet(codec media.Codec, set []byte) {
 		}
 	case kind == KindPPS && codec == media.H265:
 		if t.h265PPS == nil {
-			t.h265PPS = map[uint32]h265.PPS{}
+			t.h265PPS = map[uint32]h265PPS{}
 		}
-		if parsed := (h265.PPS{}); parsed.Unmarshal(set) == nil {
-			t.h265PPS[parsed.ID] = parsed
+		if id, parsed, isValid := parseH265PPS(set); isValid {
+			t.h265PPS[id] = parsed
 		}
 	}
 }
@@ -76,7 +76,7 @@ func (t *ReferenceTracker) getCounterBitCount() int {
 // missing since the previous call.
 func (t *ReferenceTracker) ObservePicture(slice []byte) (isMissing bool) {
 	var header headerReader
-	header.load(slice)
+	header.load(slice, referenceFieldsSize)
 	switch {
 	case t.h264SPS != nil:
 		isMissing = t.observeH264(&header)
@@ -85,6 +85,13 @@ func (t *ReferenceTracker) ObservePicture(slice []byte) (isMissing bool) {
 	}
 	isMissing, t.isKnown = isMissing && t.isKnown && !header.isInvalid, !header.isInvalid
 	return isMissing
+}
+
+// HasSkippedIDR reports whether the latest IDR picture breaks the sequence of idr_pic_id, which H.264 encoders
+// alternate or increment.
+func (t *ReferenceTracker) HasSkippedIDR() bool {
+	latest, previous, earlier := t.idrIDs[0], t.idrIDs[1], t.idrIDs[2]
+	return previous != earlier && latest == previous || previous == earlier+1 && latest > previous+1
 }
 
 func (t *ReferenceTracker) observeH264(header *headerReader) (isMissing bool) {
@@ -97,6 +104,9 @@ func (t *ReferenceTracker) observeH264(header *headerReader) (isMissing bool) {
 	}
 	frameNumber := header.readBits(t.getCounterBitCount())
 	isField := !t.h264SPS.FrameMbsOnlyFlag && header.readBits(1) == 1
+	if isIDR && !isField {
+		t.idrIDs = [3]uint32{header.readGolomb(), t.idrIDs[0], t.idrIDs[1]}
+	}
 	advance := (frameNumber - t.counter) % t.GetPeriod()
 	if t.counter = frameNumber; !isReference {
 		t.counter -= min(advance, 1)
@@ -104,28 +114,35 @@ func (t *ReferenceTracker) observeH264(header *headerReader) (isMissing bool) {
 	return !isIDR && advance != 1 && (advance != 0 || !isField)
 }
 
-func (t *ReferenceTracker) observeH265(header *headerReader) (isMissing bool) {
-	unitType := h265.NALUType(header.readBits(7))
+// readH265Header reads a picture's first slice header up to its short-term references, which it appends to references.
+func (t *ReferenceTracker) readH265Header(header *headerReader, references []reference) h265Slice {
+	slice := h265Slice{sps: t.h265SPS, unitType: h265.NALUType(header.readBits(7)), references: references}
 	header.readBits(10) // the rest of the NAL unit header, and first_slice_segment_in_pic_flag
-	isRandomAccess := unitType >= h265.NALUType_BLA_W_LP
-	if isRandomAccess {
+	if slice.unitType >= h265.NALUType_BLA_W_LP {
 		header.readBits(1)
 	}
-	pps, found := t.h265PPS[header.readGolomb()]
+	var found bool
+	slice.pps, found = t.h265PPS[header.readGolomb()]
 	header.isInvalid = header.isInvalid || !found
-	header.readBits(int(pps.NumExtraSliceHeaderBits))
-	header.readGolomb() // slice_type
-	if pps.OutputFlagPresentFlag {
+	header.readBits(slice.pps.extraHeaderBitCount)
+	slice.sliceType = header.readGolomb()
+	if slice.pps.hasOutputFlag {
 		header.readBits(1)
 	}
 	if t.h265SPS.SeparateColourPlaneFlag {
 		header.readBits(2)
 	}
-	t.counter, t.references = 0, t.references[:0]
-	if unitType != h265.NALUType_IDR_W_RADL && unitType != h265.NALUType_IDR_N_LP {
-		t.counter = header.readBits(t.getCounterBitCount())
-		t.references = header.appendReferences(t.references, t.h265SPS.ShortTermRefPicSets)
+	if slice.unitType != h265.NALUType_IDR_W_RADL && slice.unitType != h265.NALUType_IDR_N_LP {
+		slice.orderCount = header.readBits(t.getCounterBitCount())
+		slice.references = header.appendReferences(references, t.h265SPS.ShortTermRefPicSets)
 	}
+	return slice
+}
+
+func (t *ReferenceTracker) observeH265(header *headerReader) (isMissing bool) {
+	slice := t.readH265Header(header, t.references[:0])
+	t.counter, t.references = slice.orderCount, slice.references
+	isRandomAccess := slice.unitType >= h265.NALUType_BLA_W_LP
 	getOrderCount := func(entry reference) uint32 { return (t.counter + uint32(entry.delta)) % t.GetPeriod() }
 	isMissing = !isRandomAccess && slices.ContainsFunc(t.references, func(entry reference) bool {
 		return entry.isUsed && !slices.Contains(t.kept, getOrderCount(entry))
@@ -180,35 +197,4 @@ func (r *headerReader) appendSet(output []reference, sets []*h265.SPS_ShortTermR
 		output = append(output, reference{delta, sets[setIndex].UsedByCurrPicS1Flag[index]})
 	}
 	return output
-}
-
-// headerReader reads the start of a NAL unit without allocating. Its results are meaningless once isInvalid is set.
-type headerReader struct {
-	data           [48]byte
-	size, position int
-	isInvalid      bool
-}
-
-func (r *headerReader) load(nalUnit []byte) {
-	for index, value := range nalUnit[:min(len(nalUnit), len(r.data))] {
-		if !isEmulationPrevention(nalUnit, index) {
-			r.data[r.size] = value
-			r.size++
-		}
-	}
-}
-
-func (r *headerReader) readBits(count int) uint32 {
-	if count == 0 {
-		return 0
-	}
-	value, err := bits.ReadBits(r.data[:r.size], &r.position, count)
-	r.isInvalid = r.isInvalid || err != nil
-	return uint32(value)
-}
-
-func (r *headerReader) readGolomb() uint32 {
-	value, err := bits.ReadGolombUnsigned(r.data[:r.size], &r.position)
-	r.isInvalid = r.isInvalid || err != nil
-	return value
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/media/mp4mux"
 )
 
 const (
@@ -82,6 +83,23 @@ func (f *Feed) Offer(frame media.Frame) {
 	}
 }
 
+// ObserveOmission says that the source has a frame that it cannot offer, so that it is not silent.
+func (f *Feed) ObserveOmission() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.offeredAt = time.Now()
+}
+
+// MarkGap says that frames are missing before the next one, so that each viewer restarts at a keyframe.
+func (f *Feed) MarkGap() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.isGOPComplete = false
+	for viewer := range f.viewers {
+		viewer.filter = mp4mux.StartFilter{}
+	}
+}
+
 // Reset releases the retained frames. The source calls it when it ends.
 func (f *Feed) Reset() {
 	f.mutex.Lock()
@@ -102,12 +120,14 @@ func (f *Feed) releaseGOP() {
 func (f *Feed) OpenViewer(wakeup chan<- struct{}) *Viewer {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	viewer, now := &Viewer{feed: f, wakeup: wakeup, needsKeyframe: true}, time.Now()
+	viewer, now := &Viewer{feed: f, wakeup: wakeup}, time.Now()
 	if now.Sub(f.offeredAt) < MaxSilence {
 		for _, frame := range f.gop {
 			viewer.pushFrame(frame, now)
 		}
-		viewer.needsKeyframe = !f.isGOPComplete
+	}
+	if !f.isGOPComplete {
+		viewer.filter = mp4mux.StartFilter{}
 	}
 	if f.viewers == nil {
 		f.viewers = map[*Viewer]struct{}{}

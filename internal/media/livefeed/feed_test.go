@@ -16,6 +16,7 @@ const frameInterval = 40 * time.Millisecond
 func offerFrame(feed *Feed, index, gopLength int) {
 	feed.Offer(media.Frame{
 		Time: clock.Time(index) * clock.Time(frameInterval), Keyframe: index%gopLength == 0, Data: make([]byte, 2000),
+		Parameters: &media.Parameters{},
 	})
 	time.Sleep(frameInterval)
 }

@@ -60,7 +60,7 @@ func encodeFragment(fragment Fragment) (parts [][]byte, err error) {
 		if first := &builder.samples[0]; index == 0 && fragment.FollowsGap && frame.Keyframe &&
 			frame.Parameters.Codec == media.H265 {
 			first.data = slices.Clone(first.data)
-			markBrokenLink(frame.Parameters.Codec, first.data)
+			MarkBrokenLink(frame.Parameters.Codec, first.data)
 		}
 	}
 	return builder.encodeParts(fragment.Sequence, builder.getDecodeTicks(fragment.End)), nil

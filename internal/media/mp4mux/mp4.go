@@ -35,6 +35,7 @@ type MP4Writer struct {
 	parameters        *media.Parameters // of the initialization section; nil before the first keyframe
 	parametersChanged bool
 	filter            StartFilter
+	followsGap        bool // the next frame
 	previousTime      clock.Time
 	frameInterval     time.Duration
 }
@@ -55,6 +56,9 @@ func (w *MP4Writer) copyLastSample() {
 		w.builder.samples[count-1].copyData()
 	}
 }
+
+// MarkGap says that video is missing before the next frame, which is a keyframe.
+func (w *MP4Writer) MarkGap() { w.followsGap = w.parameters != nil }
 
 // ReturnFrames ends the writer's use of borrowed frames. It writes all but the last, whose duration is
 // still unknown, and copies that one.
@@ -90,11 +94,11 @@ func (w *MP4Writer) BorrowFrame(frame media.Frame) error {
 	}
 	w.parametersChanged = w.parametersChanged || frame.Keyframe && !frame.Parameters.Equal(w.parameters)
 	w.builder.addFrame(frame, w.parametersChanged)
-	if frame.Keyframe && interval > 3*w.frameInterval {
+	if frame.Keyframe && w.followsGap {
 		w.copyLastSample()
-		markBrokenLink(frame.Parameters.Codec, w.builder.samples[0].data)
+		MarkBrokenLink(frame.Parameters.Codec, w.builder.samples[0].data)
 	}
-	w.previousTime, w.frameInterval = frame.Time, min(interval, time.Second)
+	w.previousTime, w.frameInterval, w.followsGap = frame.Time, min(interval, time.Second), false
 	return nil
 }
 
@@ -135,9 +139,9 @@ func (w *MP4Writer) flushFragment(endTicks int64) error {
 	return w.builder.flush(&w.output, w.sequence, endTicks)
 }
 
-// markBrokenLink relabels an H.265 CRA picture after a gap as BLA, the standard's type for a splice point.
+// MarkBrokenLink relabels an H.265 CRA picture after a gap as BLA, the standard's type for a splice point.
 // Otherwise a decoder derives its picture order count from the frames before the gap.
-func markBrokenLink(codec media.Codec, data []byte) {
+func MarkBrokenLink(codec media.Codec, data []byte) {
 	const typeBLA = 16
 	for nalUnit := range media.NALUnits(data) {
 		if bitstream.GetKind(codec, nalUnit[0]) == bitstream.KindOpenGOPSlice {

@@ -28,11 +28,15 @@ func encodeFrames(t *testing.T, size, encoder string) (frames []media.Frame, che
 	return mediatest.ReadFrames(t, path), checksums
 }
 
-func exportFrames(t *testing.T, frames []media.Frame) []byte {
+// exportFrames writes runs of frames with a gap between each two.
+func exportFrames(t *testing.T, runs ...[]media.Frame) []byte {
 	var output bytes.Buffer
 	writer := NewMP4Writer(&output)
-	for _, frame := range frames {
-		require.NoError(t, writer.WriteFrame(frame))
+	for _, frames := range runs {
+		writer.MarkGap()
+		for _, frame := range frames {
+			require.NoError(t, writer.WriteFrame(frame))
+		}
 	}
 	require.NoError(t, writer.Close())
 	return output.Bytes()
@@ -67,13 +71,24 @@ func TestExportKeepsTimesAcrossGap(t *testing.T) {
 	runForEachEncoder(t, func(t *testing.T, _ string, frames []media.Frame, expected []string) {
 		for _, extra := range []time.Duration{0, 20 * time.Hour} {
 			later := mediatest.ShiftFrames(selectFrames(frames, 3*time.Second, time.Minute), extra)
-			actual, times := mediatest.DecodeBytes(t, exportFrames(t, slices.Concat(frames[:21], later)))
+			actual, times := mediatest.DecodeBytes(t, exportFrames(t, frames[:21], later))
 			require.Equal(t, slices.Concat(expected[:21], expected[75:]), actual)
 			require.Equal(t, 800*time.Millisecond, times[20]-times[0])
 			require.Equal(t, 3*time.Second+extra, times[21]-times[0])
 			require.IsIncreasing(t, times)
 		}
 	})
+}
+
+func TestExportKeepsLeadingFramesAfterAPauseBeforeAKeyframe(t *testing.T) {
+	frames, expected := encodeFrames(t, "192x108", mediatest.H265OpenGOP)
+	for index, frame := range frames {
+		if frame.Keyframe {
+			paused := slices.Concat(frames[:index], mediatest.ShiftFrames(frames[index:], time.Second))
+			actual, _ := mediatest.DecodeBytes(t, exportFrames(t, paused))
+			require.Equal(t, expected, actual)
+		}
+	}
 }
 
 func TestExportFollowsResolutionChanges(t *testing.T) {

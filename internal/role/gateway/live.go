@@ -99,7 +99,12 @@ func (v *liveViewer) checkAccess() error {
 	return v.server.refreshPrincipal(v.call)
 }
 
-func newSilenceProblem(cameraID string) error {
+// newStallProblem explains why a viewer has had no frame for livefeed.MaxSilence.
+func newStallProblem(cameraID string, isSourceSilent bool) error {
+	if !isSourceSilent {
+		return newProblem(http.StatusServiceUnavailable, "camera %q is sending video, and this view continues at its "+
+			"next keyframe: shorten its keyframe interval to wait less", cameraID)
+	}
 	return newProblem(http.StatusServiceUnavailable, "no decodable frame of camera %q has arrived for %s: "+
 		"check its state and its keyframe interval, and retry", cameraID, livefeed.MaxSilence)
 }
@@ -124,7 +129,7 @@ func (s *server) sendFrames(ctx context.Context, call *request, streamName strin
 		case <-wakeup:
 		case <-checks:
 		case <-firstFrameTimeout:
-			return newSilenceProblem(call.camera.ID)
+			return newStallProblem(call.camera.ID, viewer.IsSourceSilent())
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-s.stopping:

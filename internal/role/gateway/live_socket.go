@@ -45,8 +45,19 @@ type socketStream struct {
 	*liveViewer
 	filter     mp4mux.StartFilter
 	parameters *media.Parameters // the latest that were sent
-	// frameAt is when the latest frame was sent, or zero after a notice of silence.
-	frameAt time.Time
+	frameAt    time.Time         // when the latest frame was sent, or else the subscription
+	// isStallReported is true after a notice that frames have stopped, which said wasSourceSilent.
+	isStallReported, wasSourceSilent bool
+}
+
+// checkStall returns a problem when frames have stopped, and again when the reason changes.
+func (s *socketStream) checkStall() error {
+	isSourceSilent := s.IsSourceSilent()
+	if time.Since(s.frameAt) <= livefeed.MaxSilence || s.isStallReported && isSourceSilent == s.wasSourceSilent {
+		return nil
+	}
+	s.isStallReported, s.wasSourceSilent = true, isSourceSilent
+	return newStallProblem(s.call.camera.ID, isSourceSilent)
 }
 
 // liveSocket sends its streams in turn, one frame each, on the handler's goroutine.
@@ -154,8 +165,8 @@ func (l *liveSocket) checkStreams(ctx context.Context) error {
 		problem := stream.checkAccess()
 		if problem != nil {
 			l.closeStream(id)
-		} else if !stream.frameAt.IsZero() && time.Since(stream.frameAt) > livefeed.MaxSilence {
-			problem, stream.frameAt = newSilenceProblem(stream.call.camera.ID), time.Time{}
+		} else {
+			problem = stream.checkStall()
 		}
 		if problem != nil {
 			if err := l.sendError(ctx, id, problem); err != nil {
@@ -199,7 +210,7 @@ func (l *liveSocket) sendFrame(ctx context.Context, id uint32, stream *socketStr
 			return err
 		}
 	}
-	stream.frameAt = time.Now()
+	stream.frameAt, stream.isStallReported = time.Now(), false
 	var flags byte
 	if frame.Keyframe {
 		flags = 1

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 // linkPhase gives a connection rateFactor times the stream's bitrate until end.
@@ -150,5 +151,25 @@ func TestCaptureTimesOfACongestedStartAreWithinTheirBounds(t *testing.T) {
 		}
 		slices.Sort(maxErrors)
 		t.Logf("%s: median error %v, p99 %v", name, maxErrors[len(maxErrors)/2], maxErrors[len(maxErrors)*99/100])
+	}
+}
+
+// The limits do not depend on the time error that the session states.
+func TestCongestedReconnectHasABoundedError(t *testing.T) {
+	const gopDuration = gopSize * interval
+	for name, limit := range map[string]time.Duration{
+		"next_frame": interval + time.Millisecond, "next_frame_slow_play": interval + time.Millisecond,
+		"next_keyframe": gopDuration, "last_keyframe": gopDuration + interval,
+	} {
+		random := rand.New(rand.NewPCG(1, 1))
+		var maxError time.Duration
+		for range 50 {
+			var mapper Mapper
+			sessionStarts[name](0).run(&mapper, start.Add(-time.Minute))
+			session := sessionStarts[name](time.Duration(random.Int64N(int64(time.Second))))
+			session.link = generateLink(random)
+			maxError = max(maxError, session.run(&mapper, start).maxError)
+		}
+		knownbug.ExpectFailure(t, "congested-session-start", func(t knownbug.T) { require.LessOrEqual(t, maxError, limit, name) })
 	}
 }

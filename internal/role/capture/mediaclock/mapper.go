@@ -34,7 +34,11 @@ type Sample struct {
 // Position locates a frame in its session's media time.
 type Position struct {
 	// LossBefore is true when the timestamps show that frames are missing before this one.
-	LossBefore           bool
+	LossBefore bool
+	// MayLowerRate is true if the only evidence of that loss is a long interval before a keyframe. ConfirmsLowerRate
+	// is true for the next frame if its interval is as long, so that there was no loss.
+	MayLowerRate, ConfirmsLowerRate bool
+
 	sample               Sample
 	decode, presentation time.Duration
 	latestOrigin         clock.Time // the upper bound of the origin when the frame arrived

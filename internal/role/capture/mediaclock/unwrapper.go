@@ -28,6 +28,7 @@ type unwrapper struct {
 	newestTimestamp uint32
 	newestTicks     int64
 	lastArrival     clock.Time
+	jumpTicks       int64 // the advance of the last frame, if it had Position.MayLowerRate
 	// interAdvances has the advances before frames that are not keyframes, which no loss can lengthen.
 	advances, interAdvances advanceHistory
 	pattern                 reorderPattern
@@ -71,6 +72,7 @@ func (u *unwrapper) locateFrame(sample Sample, mediaTimeLimit time.Duration) Pos
 		advanceTicks, position.LossBefore = u.classifyAdvance(sample, mediaTimeLimit)
 		position.isAfterStep = u.getAdvanceTicks(sample.Timestamp) != advanceTicks
 		position.steppedBack = u.getAdvanceTicks(sample.Timestamp) < min(advanceTicks, 0)
+		u.compareWithJump(&position, advanceTicks)
 	}
 	position.presentation = convertToDuration(u.newestTicks + advanceTicks)
 	u.newestTimestamp, u.newestTicks = sample.Timestamp-uint32(min(advanceTicks, 0)), u.newestTicks+max(advanceTicks, 0)
@@ -89,6 +91,15 @@ func (u *unwrapper) locateFrame(sample Sample, mediaTimeLimit time.Duration) Pos
 	u.frameCount++
 	u.lastArrival = sample.Arrival
 	return position
+}
+
+// compareWithJump sets position's MayLowerRate and ConfirmsLowerRate.
+func (u *unwrapper) compareWithJump(position *Position, advanceTicks int64) {
+	isIntact := !position.sample.FramesMissing && !position.isAfterStep
+	position.ConfirmsLowerRate = isIntact && !position.sample.Keyframe && u.jumpTicks > 0 && advanceTicks >= u.jumpTicks*9/10
+	if position.MayLowerRate, u.jumpTicks = isIntact && position.LossBefore, 0; position.MayLowerRate {
+		u.jumpTicks = advanceTicks
+	}
 }
 
 // classifyAdvance returns the frame's distance from the newest one with any clock step removed.
@@ -145,8 +156,8 @@ func (h *advanceHistory) getUsual() (usual time.Duration, regular bool) {
 }
 
 // isJump reports whether advance is unusually long. Before a keyframe that shows a loss, because a camera that
-// discards encoded frames resumes at one, possibly without skipping sequence numbers. Before any other frame it is a
-// change of the frame rate.
+// discards encoded frames resumes at one, possibly without skipping sequence numbers, unless the next advance is as
+// long. Before any other frame it is a change of the frame rate.
 func (u *unwrapper) isJump(advance time.Duration) bool {
 	const maxFirstAdvance = 2500 * time.Millisecond
 	h := &u.interAdvances

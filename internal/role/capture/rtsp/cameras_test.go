@@ -31,7 +31,9 @@ type cameraCase struct {
 	fault    fault // starts 1 s after the first frame
 	// expectedCauses lists the allowed gap causes. Without any, no frame may be lost.
 	expectedCauses []cluster.GapCause
-	check          func(*testing.T, recording)
+	// startError may end sessions before the first frame. Without it, the first session must deliver that frame.
+	startError error
+	check      func(*testing.T, recording)
 }
 
 func (c cameraCase) injectFault(t *testing.T, server *simulator.Simulator) {
@@ -58,6 +60,9 @@ func runCameraCases(t *testing.T, cases map[string]cameraCase) {
 			result := recordFrames(t, options, 5*time.Second+test.fault.Duration+test.behavior.SessionTimeout, func() {
 				test.injectFault(t, server)
 			})
+			for _, failure := range result.startFailures {
+				require.ErrorIs(t, failure, test.startError)
+			}
 			require.Less(t, result.timeError, maxTimeError+test.getReorderDelay())
 			require.Equal(t, len(test.expectedCauses) > 0, len(result.losses) > 0, "losses %v, errors %v", result.losses,
 				result.failures)
@@ -161,6 +166,7 @@ var codecCases = map[string]cameraCase{
 	"b_frames": {stream: stream{BFrames: true}, check: expectDecodableExport},
 	"long_gop": {
 		stream: stream{GOP: 15 * time.Second}, behavior: behavior{SessionStart: simulator.StartAtNextKeyframe},
+		startError: errSilent,
 	},
 	"many_slices": {
 		stream: stream{Height: 180, SliceCount: 200, BitrateMbps: 1}, behavior: behavior{AggregateNALUnits: true},

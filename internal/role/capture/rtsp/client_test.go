@@ -96,7 +96,10 @@ func TestCameraSlowerThanDialTimeoutConnects(t *testing.T) {
 		server, options := startCamera(t, stream{}, behavior{})
 		options.URL = strings.Replace(options.URL, server.GetAddress(),
 			startProxy(t, server.GetAddress(), 3*DialTimeout, func() {}), 1)
-		require.NotEmpty(t, recordCamera(t, options, 0, func() {}).frames)
+		result := recordFrames(t, options, 0, func() {})
+		require.NotEmpty(t, result.frames)
+		require.NotEmpty(t, result.startFailures)
+		require.Less(t, result.timeError, maxTimeError)
 	})
 }
 

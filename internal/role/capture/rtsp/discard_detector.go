@@ -18,9 +18,10 @@ type discardDetector struct {
 	// missingHistory has a bit for each recent frame whose header showed a missing reference without a jump in time.
 	missingHistory uint32
 	cadence        frameCadence
+	suspicion      discardSuspicion
 }
 
-// observeFrame takes the first slice of each frame, and reports whether it follows discarded frames.
+// observeFrame takes the first slice of each frame, and reports whether it certainly follows discarded frames.
 func (d *discardDetector) observeFrame(slice []byte, timestamp uint32, isKeyframe, isReordered, isAfterStep bool) bool {
 	isMissing, previous := d.references.ObservePicture(slice), d.advances
 	var advance int64
@@ -34,11 +35,49 @@ func (d *discardDetector) observeFrame(slice []byte, timestamp uint32, isKeyfram
 	if d.missingHistory <<= 1; isMissing && !isJump {
 		d.missingHistory |= 1
 	}
-	isHidden := d.cadence.observeFrame(advance, isKeyframe, isMissing, int64(d.references.GetPeriod()))
-	return isMissing && isJump && d.missingHistory == 0 || isHidden && !isReordered && !isAfterStep
+	hiddenCount := d.cadence.observeFrame(advance, isKeyframe, isMissing, int64(d.references.GetPeriod()))
+	if isReordered || isAfterStep {
+		hiddenCount = 0
+	}
+	d.suspicion.observeFrame(&d.cadence, hiddenCount, advance, d.references.HasSkippedIDR())
+	return isMissing && isJump && d.missingHistory == 0
 }
 
-// frameCadence finds the losses that slice headers cannot show, because their counter repeats after a period and in
+// maxSuspicionTicks is how long a recording may wait for the keyframe that decides a discardSuspicion.
+const maxSuspicionTicks = 10 * videoClockRate
+
+// discardSuspicion tells a pause of the encoder from a discard that left the counter unchanged. The frames up to the
+// next keyframe are the same in both cases, but an encoder counts only discarded frames toward the length of its GOP.
+// Without that evidence the verdict is a pause, which keeps the frames.
+type discardSuspicion struct {
+	verdict verdict
+	isNew   bool // the latest frame is the one after the jump
+	// gopLength is that of the preceding GOP. If that is unknown, the GOP with the jump is compared with the next one.
+	gopLength, omittedCount, waitedTicks int64
+}
+
+// observeFrame follows frameCadence.observeFrame, whose result is hiddenCount.
+func (s *discardSuspicion) observeFrame(cadence *frameCadence, hiddenCount, advance int64, hasSkippedIDR bool) {
+	if s.isNew = s.verdict != undecided && hiddenCount > 0 && cadence.hasKeyframe; s.isNew {
+		s.verdict, s.gopLength, s.omittedCount, s.waitedTicks = undecided, cadence.gopLength, hiddenCount, 0
+		return
+	} else if s.verdict != undecided {
+		return
+	}
+	s.waitedTicks += advance
+	isKeyframe, remainingCount := cadence.gopIndex == 0, s.gopLength-cadence.gopIndex
+	switch {
+	case isKeyframe && s.gopLength == 0:
+		s.gopLength = cadence.gopLength
+	case isKeyframe:
+		s.verdict = getVerdict(cadence.gopLength == s.gopLength && (s.omittedCount%s.gopLength != 0 || hasSkippedIDR))
+	case s.gopLength > 0 && remainingCount <= 0, s.waitedTicks+max(remainingCount, 0)*advance > maxSuspicionTicks:
+		s.verdict = refuted
+	}
+	cadence.hasPaused = cadence.hasPaused || s.verdict == refuted
+}
+
+// frameCadence finds the possible losses that slice headers cannot show, because their counter repeats after a period and in
 // each GOP. Such a loss looks like a pause of the encoder, so it counts only in a stream that has had no pause.
 type frameCadence struct {
 	// runTicks is the duration of the last runLength frame intervals, which were regular.
@@ -47,8 +86,8 @@ type frameCadence struct {
 	hasKeyframe, hasPaused bool
 }
 
-// observeFrame reports whether advance omits a number of frames that leaves the counter unchanged.
-func (c *frameCadence) observeFrame(advance int64, isKeyframe, isMissing bool, period int64) (isHidden bool) {
+// observeFrame returns the number of frames that advance omits, if their loss would leave the counter unchanged.
+func (c *frameCadence) observeFrame(advance int64, isKeyframe, isMissing bool, period int64) (hiddenCount int64) {
 	const minRunLength, tolerance = 2, 0.2
 	intervalCount := float64(advance*c.runLength) / float64(max(c.runTicks, 1))
 	omittedCount := int64(math.Round(intervalCount)) - 1
@@ -60,8 +99,11 @@ func (c *frameCadence) observeFrame(advance int64, isKeyframe, isMissing bool, p
 		if c.gopIndex += omittedCount; expectedIndex <= c.gopLength && !isKeyframe {
 			c.gopIndex %= c.gopLength
 		}
-		isHidden = !isKeyframe && !c.hasPaused && isWhole && (c.gopIndex-expectedIndex)%period == 0
+		isHidden := !isKeyframe && !c.hasPaused && isWhole && (c.gopIndex-expectedIndex)%period == 0
 		c.hasPaused = c.hasPaused || !isKeyframe && !isMissing && !isHidden
+		if isHidden {
+			hiddenCount = omittedCount
+		}
 	}
 	if omittedCount != 0 || !isWhole {
 		c.runTicks, c.runLength = 0, 0
@@ -73,5 +115,5 @@ func (c *frameCadence) observeFrame(advance int64, isKeyframe, isMissing bool, p
 		}
 		c.gopIndex, c.hasKeyframe = 0, true
 	}
-	return isHidden
+	return hiddenCount
 }

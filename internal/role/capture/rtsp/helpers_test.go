@@ -151,9 +151,11 @@ func serveCamera(t testing.TB, listener net.Listener, stream simulator.StreamCon
 
 // recording is a stream whose every frame was verified against the simulator.
 type recording struct {
-	frames    []media.Frame
-	losses    []cluster.GapCause
-	failures  []error // after the first frame
+	frames []media.Frame
+	losses []cluster.GapCause
+	// startFailures precede the first frame, and failures follow it.
+	startFailures, failures []error
+
 	maxAge    time.Duration
 	timeError time.Duration // the largest of any frame
 }
@@ -162,6 +164,7 @@ type recording struct {
 func recordCamera(t *testing.T, options Options, duration time.Duration, atFirstFrame func()) recording {
 	result := recordFrames(t, options, duration, atFirstFrame)
 	require.Less(t, result.timeError, maxTimeError)
+	require.Empty(t, result.startFailures)
 	return result
 }
 
@@ -180,7 +183,7 @@ func recordFrames(t *testing.T, options Options, duration time.Duration, atFirst
 			result.timeError = max(result.timeError, -lateness, lateness-time.Since(startedAt)/2000)
 			if count := len(result.frames); count == 0 {
 				require.True(t, frame.Keyframe)
-				result.failures = nil
+				result.startFailures, result.failures = result.failures, nil
 				atFirstFrame()
 			} else {
 				require.Greater(t, frame.Time, result.frames[count-1].Time)

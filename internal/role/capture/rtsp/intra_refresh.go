@@ -20,27 +20,47 @@ type refreshDetector struct {
 	isIntraRefresh bool
 	// nextStart is when a frame is assumed to be a starting point, unless the stream marks one before.
 	nextStart clock.Time
+	// hasSetsWithinCycle is true once parameter sets have preceded a frame that cannot begin a cycle.
+	hasSetsWithinCycle bool
+	// firstFrameVerdict says whether the session's first frame, an inter frame with parameter sets, began a cycle.
+	firstFrameVerdict verdict
 }
+
+// setRepetition says whether a frame is an H.265 inter frame with parameter sets. That is how x265 marks a refresh
+// cycle, how other cameras begin any session, and what some do at any frame.
+type setRepetition uint8
+
+const (
+	noRepeatedSets setRepetition = iota
+	setsBeforePredictedBlock
+	setsBeforeIntraBlock
+)
 
 func (d *refreshDetector) hasPeriodicKeyframes() bool {
 	return !d.isIntraRefresh && (d.hadKeyframes || d.keyframeCount > 1)
 }
 
-// observeFrame reports whether decoding can start at a frame. repeatsSets says that it is an H.265 inter frame with
-// parameter sets, which is how x265 marks a refresh cycle, and how other cameras begin any session.
-func (d *refreshDetector) observeFrame(arrival clock.Time, isKeyframe, repeatsSets, isAfterLoss bool) bool {
+// observeFrame reports whether decoding can start at a frame.
+func (d *refreshDetector) observeFrame(arrival clock.Time, isKeyframe bool, sets setRepetition, isAfterLoss bool) bool {
 	isFirst := d.absentSince == 0
 	if isFirst || isKeyframe || isAfterLoss {
 		d.absentSince = arrival
 	}
 	if isKeyframe {
 		d.keyframeCount++
-		d.isIntraRefresh = false
+		d.isIntraRefresh, d.firstFrameVerdict = false, refuted
 		return true
 	}
 	d.isIntraRefresh = d.isIntraRefresh || arrival.Sub(d.absentSince) > maxSuspension
+	d.hasSetsWithinCycle = d.hasSetsWithinCycle || sets == setsBeforePredictedBlock && !isFirst
+	isMarked := sets == setsBeforeIntraBlock && d.keyframeCount == 0 && !d.hadKeyframes && !d.hasSetsWithinCycle
+	if isFirst && isMarked {
+		d.firstFrameVerdict = undecided
+	} else if d.firstFrameVerdict == undecided && sets != noRepeatedSets {
+		d.firstFrameVerdict = getVerdict(isMarked)
+	}
 	switch {
-	case repeatsSets && !isFirst && (d.isIntraRefresh || d.keyframeCount == 0 && !d.hadKeyframes):
+	case !isFirst && (isMarked || d.isIntraRefresh && sets != noRepeatedSets):
 		d.nextStart = arrival.Add(maxSuspension)
 	case d.isIntraRefresh && arrival >= d.nextStart:
 		d.nextStart = arrival.Add(unmarkedRefreshInterval)

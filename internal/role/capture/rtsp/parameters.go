@@ -20,6 +20,7 @@ const (
 type parameterSet struct {
 	kind       bitstream.Kind
 	id         uint8
+	spsID      uint8 // its own in an SPS, and zero in a VPS
 	data       []byte
 	isInStream bool // rather than only in the SDP
 	isInFrame  bool // the one that inspectFrame is reading
@@ -29,6 +30,9 @@ type parameterSet struct {
 type parameterTracker struct {
 	codec media.Codec
 	sets  []parameterSet // ordered by kind and identifier
+	// activeSPS is the SPS that the pictures refer to, and activeSPSID the identifier by which they do.
+	activeSPS   []byte
+	activeSPSID uint8
 	// current holds the sets in force at the latest keyframe. It is nil until all of them are known.
 	current      *media.Parameters
 	reorderDepth int
@@ -50,7 +54,7 @@ func (t *parameterTracker) inspectFrame(unit *accessUnit, isAfterLoss bool) (dat
 	for index := range t.sets {
 		t.sets[index].isInFrame = false
 	}
-	var hasSPS, hasRecoveryPoint bool
+	var hasSPS, hasRecoveryPoint, hasBSlice bool
 	for nalUnit := range media.NALUnits(unit.data) {
 		kind := bitstream.GetKind(t.codec, nalUnit[0])
 		if kind.IsSlice() && firstSlice == nil {
@@ -69,19 +73,41 @@ func (t *parameterTracker) inspectFrame(unit *accessUnit, isAfterLoss bool) (dat
 			if t.codec == media.H264 { // Some encoders send no IDR frame after their first.
 				sliceType := bitstream.GetH264SliceType(nalUnit)
 				keyframe = keyframe || hasSPS && sliceType == bitstream.SliceI
-				if sliceType == bitstream.SliceB && t.reorderDepth == 0 {
-					t.reorderDepth = undeclaredReorderDepth
-				}
+				hasBSlice = hasBSlice || sliceType == bitstream.SliceB
 			}
 		}
 	}
-	if !t.refresh.observeFrame(unit.arrival, keyframe, hasSPS && t.codec == media.H265, isAfterLoss) || !t.activateSets() {
+	if keyframe || hasSPS || t.activeSPS == nil {
+		t.selectSPS(firstSlice)
+	}
+	if hasBSlice && t.reorderDepth == 0 {
+		t.reorderDepth = undeclaredReorderDepth
+	}
+	sets := t.classifyRepetition(hasSPS && !keyframe, firstSlice)
+	keyframe = t.refresh.observeFrame(unit.arrival, keyframe, sets, isAfterLoss)
+	mayBeKeyframe := sets != noRepeatedSets && t.refresh.firstFrameVerdict == undecided
+	if !keyframe && !mayBeKeyframe {
+		return unit.data, firstSlice, false
+	}
+	if !t.activateSets() {
+		t.refresh.firstFrameVerdict = refuted
 		return unit.data, firstSlice, false
 	}
 	if slices.ContainsFunc(t.sets, t.needsInsertion) {
-		return t.insertSets(unit.data), firstSlice, true
+		return t.insertSets(unit.data), firstSlice, keyframe
 	}
-	return unit.data, firstSlice, true
+	return unit.data, firstSlice, keyframe
+}
+
+func (t *parameterTracker) classifyRepetition(isInterFrameWithSPS bool, firstSlice []byte) setRepetition {
+	switch {
+	case !isInterFrameWithSPS || t.codec != media.H265:
+		return noRepeatedSets
+	case t.discards.references.IsFirstBlockPredicted(firstSlice):
+		return setsBeforePredictedBlock
+	default:
+		return setsBeforeIntraBlock
+	}
 }
 
 func (t *parameterTracker) storeSet(kind bitstream.Kind, data []byte, isInStream bool) {
@@ -99,7 +125,9 @@ func (t *parameterTracker) storeSet(kind bitstream.Kind, data []byte, isInStream
 			t.sets = slices.Insert(t.sets, index, added)
 		}
 		t.sets[index] = added
-		t.discards.references.SetParameterSet(t.codec, data)
+		if kind == bitstream.KindPPS {
+			t.discards.references.SetParameterSet(t.codec, data)
+		}
 	}
 	t.sets[index].isInStream, t.sets[index].isInFrame = isInStream, isInStream
 }
@@ -111,22 +139,43 @@ func (t *parameterTracker) parseSet(kind bitstream.Kind, data []byte) (set param
 	case kind == bitstream.KindVPS && len(data) > 2:
 		set.id, isValid = data[2]>>4, true
 	case kind == bitstream.KindSPS && len(data) >= minSPSSize:
-		format := bitstream.ParseFormat(t.codec, data)
-		set.id, t.reorderDepth, isValid = format.ID, format.ReorderDepth, true
+		id := bitstream.ParseFormat(t.codec, data).ID
+		set.id, set.spsID, isValid = id, id, true
 	case kind == bitstream.KindPPS:
-		set.id, isValid = bitstream.GetPPSID(t.codec, data)
+		set.id, set.spsID, isValid = bitstream.GetPPSID(t.codec, data)
 	}
 	set.kind, set.data = kind, bytes.Clone(data)
 	return set, isValid
 }
 
-// getMainSet returns the set of a kind that media.Parameters holds, or nil. The SDP's sets can be outdated.
-func (t *parameterTracker) getMainSet(kind bitstream.Kind) (data []byte) {
+// selectSPS follows a picture's first slice to its SPS. A camera can keep several, and switch between them.
+func (t *parameterTracker) selectSPS(firstSlice []byte) {
+	ppsID, isValid := bitstream.GetSlicePPSID(t.codec, firstSlice)
 	for _, set := range t.sets {
-		if set.kind == kind && set.isInStream {
-			return set.data
-		} else if set.kind == kind && data == nil {
-			data = set.data
+		if isValid && set.kind == bitstream.KindPPS && set.id == ppsID {
+			t.activeSPSID = set.spsID
+		}
+	}
+	if sps := t.getMainSet(bitstream.KindSPS); !bytes.Equal(sps, t.activeSPS) {
+		t.activeSPS, t.reorderDepth = sps, bitstream.ParseFormat(t.codec, sps).ReorderDepth
+		t.discards.references.SetParameterSet(t.codec, sps)
+	}
+}
+
+// getMainSet returns the set of a kind that media.Parameters holds, or nil. It prefers those of the active SPS, and
+// then those in the stream, because the SDP's can be outdated.
+func (t *parameterTracker) getMainSet(kind bitstream.Kind) (data []byte) {
+	bestRank := -1
+	for _, set := range t.sets {
+		rank := 0
+		if set.spsID == t.activeSPSID {
+			rank += 2
+		}
+		if set.isInStream {
+			rank++
+		}
+		if set.kind == kind && rank > bestRank {
+			data, bestRank = set.data, rank
 		}
 	}
 	return data

@@ -60,7 +60,9 @@ func (f *packetFeeder) sendPacketAt(timestamp uint32, marker bool, payload strin
 	f.packet = append(append(f.packet, "SSRC"...), payload...)
 	f.sequence, f.arrival = f.sequence+1, f.arrival+40e6
 	f.handleVideoPacket(f.packet)
-	f.pipeline.deliverHeldFrames()
+	if f.pipeline.ambiguity == unambiguous {
+		f.pipeline.deliverHeldFrames()
+	}
 }
 
 func TestParameterSetsWithStartCodesAreSeparated(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// These bound the frames that wait for the session's clock to be anchored.
+	// These bound the frames that wait for the session's clock to be anchored, or for an ambiguity to be resolved.
 	maxHeldSize       = 16 << 20
 	maxHeldFrameCount = 4096
 	// fingerprintSize is how many bytes at each end of a frame identify it.
@@ -47,7 +47,10 @@ type pipeline struct {
 
 	held     []pendingFrame
 	heldSize int
-	brokenBy cluster.GapCause
+	// ambiguity is that of held[ambiguousIndex].
+	ambiguity      ambiguity
+	ambiguousIndex int
+	brokenBy       cluster.GapCause
 
 	lossBefore cluster.GapCause
 	decodable  bool
@@ -72,9 +75,10 @@ func (p *pipeline) handleUnit(unit *accessUnit) {
 		p.brokenBy = cmp.Or(p.brokenBy, cluster.CauseCameraStalled)
 	}
 	data, firstSlice, keyframe := p.parameters.inspectFrame(unit, p.brokenBy != "")
+	mayBeKeyframe := p.validCount == 0 && p.parameters.refresh.firstFrameVerdict == undecided
 	position, isNew := p.timing.ObserveFrame(mediaclock.Sample{
 		Timestamp: unit.timestamp, Arrival: unit.arrival, Fingerprint: computeFingerprint(data),
-		Keyframe: keyframe, ReorderDepth: p.parameters.reorderDepth, FramesMissing: p.brokenBy != "",
+		Keyframe: keyframe || mayBeKeyframe, ReorderDepth: p.parameters.reorderDepth, FramesMissing: p.brokenBy != "",
 	})
 	if !isNew {
 		p.parameters.discards.hasFrame = false // The frames before it may have been resent too.
@@ -89,13 +93,21 @@ func (p *pipeline) handleUnit(unit *accessUnit) {
 	}}
 	p.brokenBy = ""
 	p.validCount++
-	if p.timing.IsAnchored() {
+	p.resolveAmbiguity(&pending)
+	if p.canDeliver() {
 		p.deliverHeldFrames()
+	}
+	if p.ambiguity == unambiguous {
+		p.ambiguity, p.ambiguousIndex = p.findAmbiguity(&pending), len(p.held)
+	}
+	if p.canDeliver() {
 		p.deliverFrame(&pending)
 	} else {
 		p.holdFrame(pending)
 	}
 }
+
+func (p *pipeline) canDeliver() bool { return p.timing.IsAnchored() && p.ambiguity == unambiguous }
 
 func (p *pipeline) holdFrame(pending pendingFrame) {
 	pending.buffer = bufferpool.Copy(pending.frame.Data)
@@ -110,7 +122,7 @@ func (p *pipeline) holdFrame(pending pendingFrame) {
 // observeIdle is called when everything that had arrived by now has been processed.
 func (p *pipeline) observeIdle(now clock.Time) {
 	p.timing.ObserveIdle(now)
-	if p.timing.IsAnchored() {
+	if p.canDeliver() {
 		p.deliverHeldFrames()
 	}
 }
@@ -121,7 +133,7 @@ func (p *pipeline) deliverHeldFrames() {
 		p.deliverFrame(&p.held[index])
 		p.held[index].buffer.Release()
 	}
-	p.held, p.heldSize = nil, 0
+	p.held, p.heldSize, p.ambiguity = nil, 0, unambiguous
 }
 
 func (p *pipeline) deliverFrame(pending *pendingFrame) {

@@ -19,7 +19,6 @@ import (
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
 	"github.com/faircam/faircam/internal/testutil/memorynet"
 )
 
@@ -37,8 +36,9 @@ func recordScript(t *testing.T, camera *scriptedCamera, listener net.Listener, o
 	options.URL = cmp.Or(options.URL, "rtsp://"+listener.Addr().String()+"/video")
 	options.Username, options.Password = "user", "secret"
 	var previous media.Frame
+	var failures []error
 	next := 0
-	require.NoError(t, receiveUntilCanceled(t.Context(), NewClient(options), nil,
+	require.NoError(t, receiveUntilCanceled(t.Context(), NewClient(options), &failures,
 		func(frame media.Frame, lossBefore cluster.GapCause) error {
 			index := int(binary.BigEndian.Uint32(frame.Data[len(frame.Data)-4:]))
 			require.True(t, index >= next && index < 2*endIndex, "frame %d follows %d", index, next-1)
@@ -56,6 +56,9 @@ func recordScript(t *testing.T, camera *scriptedCamera, listener net.Listener, o
 			}
 			return nil
 		}))
+	if options.dialSocket != nil { // A busy host can delay a real socket's handshake past its timeout.
+		require.Equal(t, camera.describeDelay > 0, len(failures) > 0, "%v", failures)
+	}
 	require.EqualValues(t, 1, camera.sessionCount.Load())
 	return missing
 }
@@ -126,11 +129,9 @@ func TestH265IntraRefreshIsRecordedFromItsFirstRepeatedParameterSets(t *testing.
 			}
 			return append(units, buildSlice(index, 0x02, 1))
 		}}
-		options := Options{dialSocket: dialMemory}
+		options := Options{dialSocket: dialMemory, IsRecording: true}
 		setMode(&options)
-		missing := recordScript(t, camera, memorynet.Listen(), options, 550)
-		require.Less(t, slices.Max(append(missing, 0)), 25)
-		knownbug.ExpectFailure(t, "h265-refresh-first-cycle", func(t knownbug.T) { require.Empty(t, missing) })
+		require.Empty(t, recordScript(t, camera, memorynet.Listen(), options, 550))
 	})
 }
 

@@ -77,10 +77,16 @@ func (r *Relays) runRelay(ctx context.Context, stream captureapi.LiveStream, fee
 		}()
 		// Viewers notice a failure as silence.
 		_ = captureapi.ReceiveLive(ownerContext, r.client, address, stream, func(frame media.Frame) {
-			if splice.acceptFrame(&frame) {
-				feed.Offer(frame)
+			isAccepted, followsGap := splice.acceptFrame(&frame)
+			if followsGap {
+				feed.MarkGap()
 			}
-		})
+			if isAccepted {
+				feed.Offer(frame)
+			} else {
+				feed.ObserveOmission()
+			}
+		}, feed.ObserveOmission)
 		cancel()
 	}
 }

@@ -23,7 +23,7 @@ func TestNewOwnerContinuesAfterTheLastRelayedFrame(t *testing.T) {
 				for _, letter := range frames {
 					frame := media.Frame{Keyframe: unicode.IsUpper(letter), Data: []byte{byte(letter)}}
 					frame.Time = clock.Time(time.Duration(unicode.ToLower(letter))*time.Second/2 + time.Duration(index)*offset)
-					if splice.acceptFrame(&frame) {
+					if isAccepted, _ := splice.acceptFrame(&frame); isAccepted {
 						passed, times = passed+string(letter), append(times, frame.Time)
 					}
 				}
@@ -34,5 +34,31 @@ func TestNewOwnerContinuesAfterTheLastRelayedFrame(t *testing.T) {
 				require.Equal(t, times[2]-times[1], times[3]-times[2])
 			}
 		}
+	}
+}
+
+func TestNewOwnerContinuesAnOpenGOPWithOrWithoutItsLeadingFrames(t *testing.T) {
+	// A capital letter is a keyframe, and b is a leading frame. A hyphen is a gap.
+	for second, expected := range map[string]string{"AbcdE": "-AbcdE", "AcdE": "-AbcdE", "Ef": "-Abc-Ef"} {
+		var splice splicer
+		passed := ""
+		for _, frames := range []string{"Abc", second} {
+			splice.startConnection()
+			for _, letter := range frames {
+				frame := media.Frame{Keyframe: unicode.IsUpper(letter), Data: []byte{byte(letter)}}
+				frame.Time = clock.Time(time.Duration(unicode.ToLower(letter)) * time.Second / 2)
+				if letter != 'b' {
+					frame.PresentationOffset = time.Second
+				}
+				isAccepted, followsGap := splice.acceptFrame(&frame)
+				if followsGap {
+					passed += "-"
+				}
+				if isAccepted {
+					passed += string(letter)
+				}
+			}
+		}
+		require.Equal(t, expected, passed)
 	}
 }

@@ -36,6 +36,9 @@ func (l *Library) WriteMP4(ctx context.Context, output io.Writer, camera string,
 	writer := mp4mux.NewMP4Writer(output)
 	defer writer.Release()
 	err = l.ReadChunks(ctx, camera, interval, func(chunk Chunk) error {
+		if chunk.startsDecoding {
+			writer.MarkGap()
+		}
 		for _, frame := range chunk.Frames {
 			if err := writer.BorrowFrame(frame); err != nil {
 				return cmp.Or(writer.ReturnFrames(), err)

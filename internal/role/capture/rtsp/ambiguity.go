@@ -1,0 +1,75 @@
+package rtsp
+
+import (
+	"cmp"
+
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+// ambiguity is a property of a frame that only later frames can establish. A recording holds its frames meanwhile. If
+// the session ends or the held frames reach their limit first, the frame is delivered without the property.
+type ambiguity uint8
+
+const (
+	unambiguous ambiguity = iota
+	// mayStartCycle is a session's first frame that may begin a cycle of intra refresh.
+	mayStartCycle
+	// mayFollowDiscard is an inter frame after a jump in time that its slice header cannot explain.
+	mayFollowDiscard
+	// mayLowerRate is a keyframe after a jump in time that may be the first interval of a lower frame rate.
+	mayLowerRate
+)
+
+// verdict is what the frames so far say about an ambiguity.
+type verdict uint8
+
+const (
+	refuted verdict = iota
+	undecided
+	confirmed
+)
+
+func getVerdict(isConfirmed bool) verdict {
+	if isConfirmed {
+		return confirmed
+	}
+	return refuted
+}
+
+// findAmbiguity takes the latest frame.
+func (p *pipeline) findAmbiguity(latest *pendingFrame) ambiguity {
+	switch {
+	case !p.isRecording || latest.brokenBy != "":
+		return unambiguous
+	case p.validCount == 1 && p.parameters.refresh.firstFrameVerdict == undecided:
+		return mayStartCycle
+	case p.parameters.discards.suspicion.isNew:
+		return mayFollowDiscard
+	case latest.position.MayLowerRate:
+		return mayLowerRate
+	default:
+		return unambiguous
+	}
+}
+
+// resolveAmbiguity corrects the ambiguous held frame, if the latest frame decides about it.
+func (p *pipeline) resolveAmbiguity(latest *pendingFrame) {
+	if p.ambiguity == unambiguous {
+		return
+	}
+	var result verdict
+	switch held := &p.held[p.ambiguousIndex]; p.ambiguity {
+	case mayStartCycle:
+		result = p.parameters.refresh.firstFrameVerdict
+		held.frame.Keyframe = result == confirmed
+	case mayFollowDiscard:
+		if result = p.parameters.discards.suspicion.verdict; result == confirmed {
+			held.brokenBy = cmp.Or(held.brokenBy, cluster.CauseCameraStalled)
+		}
+	default:
+		held.position.LossBefore = !latest.position.ConfirmsLowerRate || latest.brokenBy != ""
+	}
+	if result != undecided {
+		p.ambiguity = unambiguous
+	}
+}

@@ -1,0 +1,147 @@
+package rtsp
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
+	"github.com/faircam/faircam/internal/testutil/mediatest"
+)
+
+const encodedGOPLength = 25
+
+func encodeFrames(t *testing.T, encoder string) []media.Frame {
+	return mediatest.ReadFrames(t, mediatest.EncodeClip(t, "testsrc2=duration=6:size=320x180", encoder))
+}
+
+// delayFrames returns a copy of frames in which those from index on are later by intervalCount frame intervals.
+func delayFrames(frames []media.Frame, index, intervalCount int) []media.Frame {
+	frames = slices.Clone(frames)
+	for ; index < len(frames); index++ {
+		frames[index].Time = frames[index].Time.Add(time.Duration(intervalCount) * scriptedFrameInterval)
+	}
+	return frames
+}
+
+func TestPauseOfAnyLengthCostsNoFrame(t *testing.T) {
+	frames := encodeFrames(t, mediatest.H264)
+	for _, index := range []int{5, 24, 30, 55, 60, 74, 140} {
+		for pauseLength := 1; pauseLength <= 2*encodedGOPLength; pauseLength++ {
+			require.Equal(t, make([]cluster.GapCause, len(frames)),
+				feedEncodedFrames(delayFrames(frames, index, pauseLength), 1).losses, "%d intervals at %d", pauseLength, index)
+		}
+	}
+}
+
+// isDiscardListed reports whether the recording of frames lacks everything from index to the next keyframe, with a gap.
+func isDiscardListed(frames []media.Frame, index, discardedCount int) bool {
+	rest := frames[index+discardedCount:]
+	keyframeIndex := slices.IndexFunc(rest, func(frame media.Frame) bool { return frame.Keyframe })
+	expected := make([]cluster.GapCause, index+len(rest)-keyframeIndex)
+	expected[index] = cluster.CauseCameraStalled
+	return slices.Equal(expected, feedEncodedFrames(slices.Concat(frames[:index], rest), 1).losses)
+}
+
+func TestDiscardOfAnyLengthIsAGap(t *testing.T) {
+	frames := encodeFrames(t, mediatest.H264)
+	for _, index := range []int{30, 55, 60, 74} {
+		for discardedCount := 1; discardedCount < 2*encodedGOPLength; discardedCount++ {
+			require.True(t, isDiscardListed(frames, index, discardedCount), "%d frames at %d", discardedCount, index)
+		}
+	}
+}
+
+func TestDiscardThatEqualsAPauseIsAGap(t *testing.T) {
+	frames := encodeFrames(t, mediatest.H264)
+	knownbug.ExpectFailure(t, "pause-or-discarded-frames", func(t knownbug.T) {
+		require.True(t, isDiscardListed(frames, 55, 2*encodedGOPLength))
+	})
+	knownbug.ExpectFailure(t, "pause-or-discarded-frames", func(t knownbug.T) {
+		require.True(t, isDiscardListed(delayFrames(frames, 40, 1), 55, 16))
+	})
+}
+
+func TestSuspectedDiscardInALongGOPDelaysFramesOnlyUpToItsLimit(t *testing.T) {
+	for _, gopLength := range []int64{0, 1500} {
+		cadence, suspicion := frameCadence{hasKeyframe: true, gopLength: gopLength}, discardSuspicion{}
+		suspicion.observeFrame(&cadence, 16, 17*3600, false)
+		for suspicion.verdict == undecided {
+			cadence.gopIndex++
+			suspicion.observeFrame(&cadence, 0, 3600, false)
+		}
+		require.Equal(t, refuted, suspicion.verdict)
+		require.LessOrEqual(t, cadence.gopIndex*3600, int64(maxSuspicionTicks+3600))
+	}
+}
+
+func TestFrameRateDropAtAKeyframeIsNoLoss(t *testing.T) {
+	for _, encoder := range []string{mediatest.H264, mediatest.H265} {
+		frames := encodeFrames(t, encoder)
+		for _, slowdown := range []int{2, 5, 25} {
+			slower := frames
+			for index := 2 * encodedGOPLength; index < len(frames); index++ {
+				slower = delayFrames(slower, index, slowdown-1)
+			}
+			require.Equal(t, make([]cluster.GapCause, len(frames)), feedEncodedFrames(slower, 1).losses, encoder)
+			// The session ends before a second slow frame.
+			require.NotEmpty(t, feedEncodedFrames(slower[:2*encodedGOPLength+1], 1).losses[2*encodedGOPLength], encoder)
+		}
+	}
+}
+
+// repeatParameterSets puts the sets before each frame whose index is a multiple of period.
+func repeatParameterSets(frames []media.Frame, period int) []media.Frame {
+	frames = slices.Clone(frames)
+	for index := 0; index < len(frames); index += period {
+		var sets []byte
+		for _, set := range [][]byte{frames[0].Parameters.VPS, frames[0].Parameters.SPS, frames[0].Parameters.PPS} {
+			sets = media.AppendNALUnit(sets, set)
+		}
+		frames[index].Data = append(sets, frames[index].Data...)
+	}
+	return frames
+}
+
+// h265Variants differ in the syntax that precedes a picture's first prediction mode.
+var h265Variants = []string{
+	"", ":sao=1:weightp=1:ref=3:wpp=1:pools=2:ctu=64", ":sao=1:ctu=16:crf=15:deblock=1,1", ":sao=1:cu-lossless=1:rd=3:slices=2:pools=2",
+}
+
+func TestH265ParameterSetsThatRepeatWithinAGOPAreNoKeyframe(t *testing.T) {
+	for _, variant := range append(h265Variants, ":bframes=3:weightb=1:sao=1") {
+		frames := encodeFrames(t, mediatest.H265+variant)
+		for _, period := range []int{1, 5} {
+			for start := 1; start < encodedGOPLength; start++ {
+				require.Len(t, feedEncodedFrames(repeatParameterSets(frames[start:], period), 1).losses,
+					len(frames)-encodedGOPLength, "%s: every %d frames from %d", variant, period, start)
+			}
+		}
+	}
+}
+
+func TestH265IntraRefreshIsRecordedFromTheFirstStartOfACycle(t *testing.T) {
+	for _, variant := range h265Variants {
+		frames := repeatParameterSets(encodeFrames(t, mediatest.H265+variant+":intra-refresh=1"), encodedGOPLength)
+		for index := range frames {
+			frames[index].Keyframe = false
+		}
+		for start := encodedGOPLength; start < 4*encodedGOPLength; start += 5 {
+			expectedCount := (len(frames) - start) / encodedGOPLength * encodedGOPLength
+			require.Len(t, feedEncodedFrames(frames[start:], 1).losses, expectedCount, "%s from %d", variant, start)
+		}
+	}
+}
+
+func TestH265ParameterSetsBeforeAnIntraBlockWithinAGOPAreNoKeyframe(t *testing.T) {
+	// The stream has a keyframe later, so the refreshed columns of its first frames are a coincidence.
+	refreshed, rest := encodeFrames(t, mediatest.H265+":intra-refresh=1")[20:30], encodeFrames(t, mediatest.H265)[50:]
+	frames := slices.Concat(repeatParameterSets(refreshed, 5), rest)
+	knownbug.ExpectFailure(t, "h265-repeated-parameter-sets", func(t knownbug.T) {
+		require.Len(t, feedEncodedFrames(frames, 1).losses, len(rest))
+	})
+}
