@@ -10,4 +10,4 @@ sheet that had covered a gray floor for 5 minutes raised no alert. Old litter al
 **Cost.** Someone who has alerted and then stays motionless for 5 minutes in an armed zone becomes background. They alert again on moving, and
 not when the zone is disarmed and armed. That is less harmful than no alert at all.
 
-**Tests.** `TestPersonWithTheFloorsColorIsFoundOnOldSheet`; the cost is the expected failure `TestReportedPersonIsFoundAtRearmingAfterMaxStillCount`.
+**Tests.** `TestPersonWithTheFloorsColorIsFoundOnOldSheet`; the cost has [its own entry](bug-still-person-at-rearming.md).

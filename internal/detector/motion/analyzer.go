@@ -28,11 +28,13 @@ const (
 
 // Analyzer holds one camera's background. The zero value is ready to use.
 type Analyzer struct {
-	model         backgroundModel
-	aligner       aligner
-	staticObjects []staticObject
-	movingBounds  []image.Rectangle // of the other objects in the previous picture
-	restingBounds []image.Rectangle // of the objects in zones that have not moved since the previous picture
+	model           backgroundModel
+	aligner         aligner
+	staticObjects   []staticObject
+	absorbedObjects []absorbedObject
+	text            textFilter
+	movingBounds    []image.Rectangle // of the other objects in the previous picture
+	restingBounds   []image.Rectangle // of the objects in zones that have not moved since the previous picture
 	// hasMovingDetection is true if Analyze has last returned an object that is not static.
 	hasMovingDetection bool
 	hasImportedPatch   bool
@@ -59,12 +61,17 @@ func (a *Analyzer) Analyze(picture detector.Picture, spec *cluster.CameraSpec,
 	maxArea := cmp.Or(spec.Detection.MaxObjectArea, 1)
 	objects := a.findObjects(int(min(maxArea, maxPersonArea) * cellCount))
 	minCellCount := int(math.Ceil(cmp.Or(spec.Detection.MinObjectArea, DefaultMinObjectArea) * cellCount))
+	objects = append(objects, a.listAbsorbedObjects(spec.Zones, isArmed)...)
+	objects = slices.DeleteFunc(objects, func(found component) bool { return len(found.cells) < minCellCount })
+	if len(spec.Zones) == 0 {
+		objects = a.text.removeText(objects, size)
+	}
 	var detections []detector.Detection
 	a.restingBounds = a.restingBounds[:0]
 	for index := 0; index < len(objects); index++ {
 		found := &objects[index]
 		box, area := found.getBox(size), float64(found.computeFilledArea())/cellCount
-		if len(found.cells) < minCellCount || len(spec.Zones) == 0 && isTextOverlay(box) {
+		if len(found.cells) < minCellCount {
 			continue
 		}
 		detections = append(detections, detector.Detection{
@@ -72,7 +79,11 @@ func (a *Analyzer) Analyze(picture detector.Picture, spec *cluster.CameraSpec,
 			Confidence: float64(len(found.cells)) / float64(len(found.cells)+minCellCount),
 		})
 		if area > maxArea {
-			objects = append(objects, found.findProtrusions(size)...)
+			parts := found.findProtrusions(size)
+			occluders := slices.DeleteFunc(m.findOccluders(found, int(maxArea*cellCount)), func(occluder component) bool {
+				return slices.ContainsFunc(parts, func(part component) bool { return part.bounds.Inset(-joinDistance).Overlaps(occluder.bounds) })
+			})
+			objects = slices.Concat(objects, parts, occluders)
 		} else if zones := detector.FindStandingZones(spec.Zones, box, 0); len(zones) > 0 {
 			a.retainObject(found, slices.ContainsFunc(zones, isArmed))
 		}
@@ -99,6 +110,13 @@ func (a *Analyzer) followCamera(shift image.Point) {
 	m.previous.shiftCells(shift, &m.current)
 	m.stillCounts.shiftCells(shift, nil)
 	a.staticObjects = nil // The shifted stillCounts make them static again.
+	remaining := a.absorbedObjects[:0]
+	for _, object := range a.absorbedObjects {
+		if object.shiftCells(shift, &m.background) {
+			remaining = append(remaining, object)
+		}
+	}
+	a.absorbedObjects = remaining
 }
 
 // findObjects returns the moving objects and the static ones.
@@ -106,8 +124,11 @@ func (a *Analyzer) findObjects(maxPersonCellCount int) (objects []component) {
 	m := &a.model
 	remaining := a.staticObjects[:0]
 	for _, object := range a.staticObjects {
+		object.hasExpired = object.hasExpired || m.countStillCells(&object.component, maxStillCount-1) > 0
 		if m.subtractObject(&object, a.isCovered(&object, maxPersonCellCount)) {
 			remaining = append(remaining, object)
+		} else {
+			a.absorbObject(&object)
 		}
 	}
 	a.staticObjects = remaining
@@ -131,11 +152,4 @@ func (a *Analyzer) findObjects(maxPersonCellCount int) (objects []component) {
 	}
 	m.markCoveredCells(objects)
 	return objects
-}
-
-// isTextOverlay reports whether box is one line of text at the top or bottom, such as the camera's clock.
-func isTextOverlay(box detector.Box) bool {
-	const maxLineHeight, margin = 0.07, 0.12
-	top, height := box[1], box[3]
-	return height <= maxLineHeight && (top+height <= margin || top >= 1-margin)
 }

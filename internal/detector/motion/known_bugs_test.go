@@ -3,29 +3,17 @@ package motion
 import (
 	"image"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/detector"
+	"github.com/faircam/faircam/internal/detector/tracking"
 	"github.com/faircam/faircam/internal/testutil/knownbug"
 	"github.com/faircam/faircam/internal/testutil/mediatest"
 )
-
-func TestPersonWhollyInFrontOfMovingTrainAlerts(t *testing.T) {
-	t.Parallel()
-	entries := listEntries(cluster.DetectionOptions{MaxObjectArea: 0.1}, 20, func(index int) mediatest.Scene {
-		return mediatest.Scene{Light: func(point image.Point, luma float64) float64 {
-			switch {
-			case index >= 14 && point.In(image.Rect(150, 220, 174, 280)):
-				return 225
-			case point.In(image.Rect(700-56*index, 200, 2000, 310)):
-				return float64(20 + (point.X+56*index)/70%2*40)
-			}
-			return luma
-		}}
-	})
-	knownbug.ExpectFailure(t, "motion-merges-objects", func(t knownbug.T) { require.Len(t, entries, 1) })
-}
 
 func TestStillPersonInTheFirstPictureAlerts(t *testing.T) {
 	entries := listEntries(cluster.DetectionOptions{}, 15, func(int) mediatest.Scene {
@@ -34,42 +22,28 @@ func TestStillPersonInTheFirstPictureAlerts(t *testing.T) {
 	knownbug.ExpectFailure(t, "still-person-after-crash", func(t knownbug.T) { require.Len(t, entries, 1) })
 }
 
-func TestDistantWalkerAtTheTopIsFoundWithoutZones(t *testing.T) {
+func TestPersonWhoWalksInFrontOfMovingTrainAlerts(t *testing.T) {
+	t.Parallel()
+	entries := listTrainEntries(56, false, 225, func(index int) image.Rectangle { return image.Rect(0, 220, 24, 280).Add(image.Pt(10*index, 0)) })
+	knownbug.ExpectFailure(t, "motion-merges-objects", func(t knownbug.T) { require.Len(t, entries, 1) })
+}
+
+func TestPersonWhoMovesAfterMaxStillCountAlertsOnce(t *testing.T) {
+	t.Parallel()
+	spec := &cluster.CameraSpec{Detector: cluster.DetectorMotion}
 	var analyzer Analyzer
-	detectionCount := 0
-	for index := range 6 {
-		scene := mediatest.Scene{Objects: []image.Rectangle{image.Rect(8*index-6, 20, 8*index, 36)}}
-		detectionCount += len(analyzer.Analyze(scene.Render(nil), &cluster.CameraSpec{}, isArmed))
+	tracker, captureTime, entryCount := tracking.NewTracker(tracking.MakeConfig(spec)), clock.Time(time.Hour), 0
+	observeScene := func(pictureCount int, objects ...image.Rectangle) {
+		picture := detector.NewPicture(image.Pt(128, 72))
+		mediatest.Scene{Objects: objects}.Render(nil).ScaleInto(picture)
+		for range pictureCount {
+			captureTime = captureTime.Add(detector.SlotDuration)
+			entryCount += len(tracker.ObserveFrame(captureTime, tracking.LocateObjects(spec, analyzer.Analyze(picture, spec, isArmed), isArmed)))
+		}
 	}
-	knownbug.ExpectFailure(t, "distant-person-taken-for-text", func(t knownbug.T) { require.Positive(t, detectionCount) })
-}
-
-func TestPersonWhoFirstAppearsOnTopOfSimilarObjectAlerts(t *testing.T) {
-	t.Parallel()
-	object := image.Rect(150, 220, 174, 280)
-	entries := listEntries(cluster.DetectionOptions{}, 22, func(index int) mediatest.Scene {
-		return mediatest.Scene{Light: func(point image.Point, luma float64) float64 {
-			switch {
-			case index >= 15 && point.In(object.Add(image.Pt(6, 6))):
-				return 40
-			case index > 0 && point.In(object):
-				return 232
-			}
-			return luma * 0.8
-		}}
-	})
-	require.NotEmpty(t, entries)
-	knownbug.ExpectFailure(t, "motion-merges-objects", func(t knownbug.T) { require.Len(t, entries, 2) })
-}
-
-func TestReportedPersonIsFoundAtRearmingAfterMaxStillCount(t *testing.T) {
-	t.Parallel()
-	var analyzer Analyzer
-	standing := mediatest.Scene{Objects: []image.Rectangle{standingPerson}}
-	analyzeScene(&analyzer, 2, true, mediatest.Scene{})
-	require.Len(t, analyzeScene(&analyzer, 10, true, standing), 1)
-	analyzeScene(&analyzer, maxStillCount, true, standing)
-	analyzeScene(&analyzer, 10, false, standing)
-	detections := analyzeScene(&analyzer, 1, true, standing)
-	knownbug.ExpectFailure(t, "still-person-at-rearming", func(t knownbug.T) { require.Len(t, detections, 1) })
+	observeScene(2)
+	observeScene(maxStillCount+20, standingPerson)
+	require.Equal(t, 1, entryCount)
+	observeScene(5, standingPerson.Add(image.Pt(60, 0)))
+	knownbug.ExpectFailure(t, "still-person-at-rearming", func(t knownbug.T) { require.Equal(t, 1, entryCount) })
 }

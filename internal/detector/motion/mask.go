@@ -41,7 +41,7 @@ func detectInMask(input detector.Input) (detections []detector.Detection, err er
 	minCellCount := cmp.Or(input.Options.MinObjectArea, maskMinObjectArea) * float64(len(mask.cells))
 	for _, found := range extractComponents(&mask) {
 		box, cellCount := found.getBox(mask.size), float64(len(found.cells))
-		if cellCount < minCellCount || len(input.Zones) == 0 && isTextOverlay(box) {
+		if cellCount < minCellCount || len(input.Zones) == 0 && canBeText(box) {
 			continue
 		}
 		for _, zone := range detector.FindStandingZones(input.Zones, box, 0) {

@@ -1,7 +1,9 @@
 package motion
 
 import (
+	"bytes"
 	"image"
+	"image/jpeg"
 	"slices"
 )
 
@@ -88,4 +90,38 @@ func (a *Analyzer) ImportPatch(patch Patch) {
 	for y := range bounds.Dy() {
 		copy(background.getRow(bounds.Min.Y + y)[bounds.Min.X:], imported.getRow(y))
 	}
+}
+
+// ExportBackground returns the whole background as a JPEG image of one pixel per cell, or nil before the first picture.
+func (a *Analyzer) ExportBackground() []byte {
+	const quality = 85 // Its errors are below minContrast, except at edges, where the neighbors explain them.
+	background := &a.model.background
+	if len(background.cells) == 0 {
+		return nil
+	}
+	colors, planes := makePatch(background, background.getBounds()).Colors,
+		image.NewYCbCr(background.getBounds(), image.YCbCrSubsampleRatio444)
+	for index := range background.cells {
+		levels := colors[index*bytesPerColor:]
+		planes.Y[index], planes.Cb[index], planes.Cr[index] = levels[0], levels[1], levels[2]
+	}
+	var output bytes.Buffer
+	_ = jpeg.Encode(&output, planes, &jpeg.Options{Quality: quality}) // It fails only for a side above 65,535 pixels.
+	return output.Bytes()
+}
+
+// ImportBackground is ImportPatch for a result of ExportBackground.
+func (a *Analyzer) ImportBackground(data []byte) {
+	decoded, _ := jpeg.Decode(bytes.NewReader(data))
+	planes, isColor := decoded.(*image.YCbCr)
+	if !isColor || planes.Rect != a.model.background.getBounds() {
+		return
+	}
+	patch := Patch{Bounds: [4]int{0, 0, planes.Rect.Dx(), planes.Rect.Dy()}}
+	for index := range a.model.background.cells {
+		point := a.model.background.getPoint(index)
+		levels := planes.YCbCrAt(point.X, point.Y)
+		patch.Colors = append(patch.Colors, levels.Y, levels.Cb, levels.Cr)
+	}
+	a.ImportPatch(patch)
 }

@@ -111,3 +111,35 @@ func TestWholeBackgroundOfNewPeerHidesNoStillPerson(t *testing.T) {
 	}
 	require.Len(t, analyzeScene(&successor, 1, true, standing), 1)
 }
+
+func TestReportedPersonIsFoundAtRearmingAfterMaxStillCount(t *testing.T) {
+	t.Parallel()
+	var analyzer Analyzer
+	standing := mediatest.Scene{Objects: []image.Rectangle{standingPerson}}
+	analyzeScene(&analyzer, 2, true, mediatest.Scene{})
+	require.Len(t, analyzeScene(&analyzer, 10, true, standing), 1)
+	analyzeScene(&analyzer, maxStillCount, true, standing)
+	analyzeScene(&analyzer, 10, false, standing)
+	require.Len(t, analyzeScene(&analyzer, 1, true, standing), 1)
+	require.Empty(t, analyzeScene(&analyzer, maxStillCount, true, standing))
+	require.Len(t, analyzeScene(&analyzer, 1, false, standing), 1, "at the second disarm")
+	analyzeScene(&analyzer, 1, true, standing)
+	require.Empty(t, analyzeScene(&analyzer, 10, true, mediatest.Scene{}))
+	require.Empty(t, analyzeScene(&analyzer, 10, false, mediatest.Scene{}), "the person has left")
+}
+
+func TestAbsorbedPersonIsFoundAfterChangesOfLightingAndDirection(t *testing.T) {
+	t.Parallel()
+	var analyzer Analyzer
+	standing := mediatest.Scene{Objects: []image.Rectangle{standingPerson}}
+	analyzeScene(&analyzer, 2, true, mediatest.Scene{})
+	require.Empty(t, analyzeScene(&analyzer, maxStillCount+10, true, standing))
+	standing.Light = func(_ image.Point, luma float64) float64 { return luma * 0.6 }
+	require.Empty(t, analyzeScene(&analyzer, 100, true, standing))
+	standing.Shift, standing.Objects = image.Pt(20, 0), []image.Rectangle{standingPerson.Add(image.Pt(20, 0))}
+	analyzer.followCamera(image.Pt(2, 0)) // These pictures are too small for the aligner.
+	require.Empty(t, analyzeScene(&analyzer, maxStillCount+10, true, standing))
+	detections := analyzeScene(&analyzer, 1, false, standing)
+	require.NotEmpty(t, detections)
+	require.InDelta(t, standingPerson.Min.X+20, 640*detections[0].Box[0], 10)
+}

@@ -18,6 +18,8 @@ type staticObject struct {
 	// changes by turns with the noise. colors has their appearance.
 	indexes []int
 	colors  []color
+	// hasExpired is true once any of its cells has been at rest for maxStillCount pictures.
+	hasExpired bool
 }
 
 func (m *backgroundModel) countStillCells(found *component, minPictureCount uint16) (count int) {
@@ -63,9 +65,9 @@ func (m *backgroundModel) countVacatedCells(object *staticObject) (vacatedCount 
 // motion. A train is not compact: it can start to move without uncovering any background.
 func (a *Analyzer) isCovered(object *staticObject, maxPersonCellCount int) bool {
 	return getArea(object.bounds) <= maxPersonCellCount && object.bounds.Dx() < 3*object.bounds.Dy() &&
-		slices.ContainsFunc(a.movingBounds, func(moving image.Rectangle) bool {
+		(slices.ContainsFunc(a.movingBounds, func(moving image.Rectangle) bool {
 			return moving.Inset(-moving.Dx()).Overlaps(object.bounds)
-		})
+		}) || a.model.isOccluded(object))
 }
 
 // subtractObject clears the object's unchanged cells in m.changed. It returns false, and changes nothing, once

@@ -1,0 +1,64 @@
+package motion
+
+import (
+	"fmt"
+	"image"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/testutil/mediatest"
+)
+
+func TestDistantWalkerAtTheTopIsFoundWithoutZones(t *testing.T) {
+	var analyzer Analyzer
+	detectionCount := 0
+	for index := range 6 {
+		scene := mediatest.Scene{Objects: []image.Rectangle{image.Rect(8*index-6, 20, 8*index, 36)}}
+		detectionCount += len(analyzer.Analyze(scene.Render(nil), &cluster.CameraSpec{}, isArmed))
+	}
+	require.Positive(t, detectionCount)
+}
+
+// drawClock returns the strokes of six digits of 10x16 pixels, each with an arbitrary shape for each value.
+func drawClock(seconds int) (strokes []image.Rectangle) {
+	for index, digit := range fmt.Sprintf("%02d%02d%02d", seconds/3600, seconds/60%60, seconds%60) {
+		shape := rand.New(rand.NewPCG(uint64(digit), 0)).Perm(8)
+		for _, part := range shape[:5] {
+			strokes = append(strokes, image.Rect(0, 0, 5, 4).Add(image.Pt(500+14*index+5*(part%2), 12+4*(part/2))))
+		}
+	}
+	return strokes
+}
+
+func TestWalkerInTheMarginIsFoundAndClockIsNot(t *testing.T) {
+	const startIndex, stepCount = 20, 10
+	for name, test := range map[string]struct {
+		first image.Rectangle
+		step  image.Point
+	}{
+		"slow":     {image.Rect(100, 20, 108, 38), image.Pt(3, 0)},
+		"mirrored": {image.Rect(400, 14, 410, 38), image.Pt(-5, 0)},
+		"at 1 fps": {image.Rect(20, 330, 28, 350), image.Pt(30, 0)},
+		"downward": {image.Rect(300, 2, 308, 20), image.Pt(0, 2)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var analyzer Analyzer
+			for index := range startIndex + 2*stepCount {
+				scene := mediatest.Scene{Objects: drawClock(3590 + index)}
+				if index >= startIndex {
+					scene.Objects = append(scene.Objects, test.first.Add(test.step.Mul(min(index-startIndex, stepCount))))
+				}
+				detections := analyzer.Analyze(scene.Render(nil), &cluster.CameraSpec{}, isArmed)
+				if index < startIndex {
+					require.Empty(t, detections, "picture %d", index)
+				} else if index >= startIndex+stepCount {
+					require.Len(t, detections, 1, "picture %d", index)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,20 @@
+# A distant person was taken for on-screen text
+
+A lead of the alerts tester, a model, from reading. Without zones, `motion` discarded every object under 7% of the frame's height in its top or
+bottom 12%, which is where the far end of a platform is.
+
+**Cause.** Size and position alone defined text.
+
+**Fix.** Such a component is withheld only until it has traveled: by its height, in similar steps, with both edges moving and its origin vacated.
+An object that was larger or elsewhere before stays one.
+
+The first version counted three advances of any length. A 10 Hz frame counter then alerted once in 400 s, because a carry jumps to the next digit.
+Requiring a vacated origin did not remove that alert; limiting one step to two fifths of the distance did.
+
+**Measured.** Six drawn clocks (16 to 24 pixels; proportional, boxed, with milliseconds) of 400 s each raise no alert at 5 and 2 fps. Two strips of
+`campus` at a third of its size give 23 and 31 alerts at the top, 24 and 30 mirrored at the bottom, and 27 and 35 in the middle of the frame.
+
+**Cost.** Such a person alerts about a second later than a larger one. Scrolling text alerts. Someone who appears there and never moves by their
+height stays text. Zones avoid all three.
+
+**Tests.** `TestDistantWalkerAtTheTopIsFoundWithoutZones`, `TestWalkerInTheMarginIsFoundAndClockIsNot`.
