@@ -1,6 +1,7 @@
 package eventlog
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -26,6 +27,10 @@ type StayExchange struct {
 	Node    string            `cbor:"1,keyasint"`
 	Reports map[string][]byte `cbor:"2,keyasint,omitempty"` // by camera; members do not decode them
 	Cameras []string          `cbor:"3,keyasint,omitempty"`
+	// Retention replaces StayRetention for Reports, unless it is zero or the member is of release 050efbe or earlier.
+	Retention time.Duration `cbor:"4,keyasint,omitempty"`
+	// PrefersReports makes the client wait for further members while all answers are empty, as a restarted member's is.
+	PrefersReports bool `cbor:"-"`
 }
 
 // StayReports has the latest report of each node, by camera.
@@ -37,7 +42,12 @@ func (c *Client) ExchangeStays(ctx context.Context, exchange StayExchange) (Stay
 	members := group.ListMembers()
 	members = members[:min(len(members), 2*cluster.MaxEventGroupSize)]
 	answers := make(chan StayReports, len(members))
-	if err := c.callMembers(ctx, members, func(map[string]bool) bool { return true }, func(address string) error {
+	var answer StayReports
+	isComplete := func(succeeded map[string]bool) bool {
+		answer = <-answers
+		return len(answer) > 0 || !exchange.PrefersReports || len(succeeded) == len(members)
+	}
+	err := c.callMembers(ctx, members, isComplete, func(address string) error {
 		callContext, cancel := context.WithTimeout(ctx, stayTimeout)
 		defer cancel()
 		reports, err := ExchangeStaysMethod.Call(callContext, c.client, address, exchange)
@@ -45,15 +55,13 @@ func (c *Client) ExchangeStays(ctx context.Context, exchange StayExchange) (Stay
 			answers <- reports
 		}
 		return err
-	}); err != nil {
-		return nil, err
-	}
-	return <-answers, nil
+	})
+	return answer, err
 }
 
 type cachedReport struct {
-	data       []byte
-	receivedAt time.Time
+	data      []byte
+	expiresAt time.Time
 }
 
 // StayCache answers ExchangeStaysMethod. The zero value is ready to use.
@@ -75,7 +83,7 @@ func (c *StayCache) ExchangeStays(_ context.Context, exchange StayExchange) (Sta
 		if c.reports[cameraID] == nil {
 			c.reports[cameraID] = map[string]cachedReport{}
 		}
-		c.reports[cameraID][exchange.Node] = cachedReport{data, now}
+		c.reports[cameraID][exchange.Node] = cachedReport{data, now.Add(cmp.Or(exchange.Retention, StayRetention))}
 	}
 	answer := StayReports{}
 	for _, cameraID := range exchange.Cameras {
@@ -89,7 +97,7 @@ func (c *StayCache) ExchangeStays(_ context.Context, exchange StayExchange) (Sta
 func (c *StayCache) pruneReports(now time.Time) {
 	remaining := map[string]map[string]cachedReport{}
 	for cameraID, byNode := range c.reports {
-		maps.DeleteFunc(byNode, func(_ string, report cachedReport) bool { return now.Sub(report.receivedAt) > StayRetention })
+		maps.DeleteFunc(byNode, func(_ string, report cachedReport) bool { return now.After(report.expiresAt) })
 		if len(byNode) > 0 {
 			remaining[cameraID] = byNode
 		}

@@ -58,6 +58,17 @@ type Tracker struct {
 // NewTracker returns a tracker without tracks.
 func NewTracker(config Config) *Tracker { return &Tracker{config: config} }
 
+// Clone returns an independent tracker with copies of the tracks.
+func (t *Tracker) Clone() *Tracker {
+	clone := *t
+	clone.tracks = make([]*Track, len(t.tracks))
+	for index, track := range t.tracks {
+		clone.tracks[index] = new(*track)
+		clone.tracks[index].successor = nil
+	}
+	return &clone
+}
+
 // ObserveFrame returns the tracks whose entry this frame confirms.
 func (t *Tracker) ObserveFrame(captureTime clock.Time, sightings []Sighting) (entered []*Track) {
 	if captureTime.Sub(t.observedUntil).Abs() > interruptionThreshold {

@@ -51,28 +51,35 @@ func (l *Lane) isArmed(zone int, captureTime clock.Time) bool {
 
 // applyDetections takes the result of the newest analyzed frame.
 func (l *Lane) applyDetections(frame analysisFrame, detections []detector.Detection) {
-	l.newestAnalyzed = frame.time
-	spec := &l.camera.Spec
-	isArmed := func(zone int) bool { return l.isArmed(zone, frame.time) }
-	var sightings []tracking.Sighting
-	if frame.isPicture {
-		sightings = tracking.LocateObjects(spec, detections, isArmed)
-	} else {
-		sightings = tracking.MergeZones(detections, isArmed)
+	observedSince := l.tracker.GetObservedInterval().Start
+	entered := l.tracker.ObserveFrame(frame.time, l.locateObjects(frame, detections))
+	if l.tracker.GetObservedInterval().Start != observedSince {
+		l.alerts.interruptedAt = l.newestAnalyzed
 	}
-	entered := l.tracker.ObserveFrame(frame.time, sightings)
+	l.newestAnalyzed = frame.time
 	l.extendStays()
 	for _, track := range entered {
-		held := l.makeAlert(track)
+		held := l.makeAlert(l.tracker, track)
 		held.event, held.frame = l.makeAlertEvent(track), frame.retain()
 		l.alerts.held = append(l.alerts.held, held)
+	}
+	if l.backlog != nil {
+		l.addAnalyzedSample(frame, detections)
 	}
 	l.decideAlerts()
 }
 
+func (l *Lane) locateObjects(frame analysisFrame, detections []detector.Detection) []tracking.Sighting {
+	isArmed := func(zone int) bool { return l.isArmed(zone, frame.time) }
+	if frame.isPicture {
+		return tracking.LocateObjects(&l.camera.Spec, detections, isArmed)
+	}
+	return tracking.MergeZones(detections, isArmed)
+}
+
 // makeAlert leaves the event empty.
-func (l *Lane) makeAlert(track *tracking.Track) *alert {
-	stay := l.tracker.GetStay(track)
+func (l *Lane) makeAlert(tracker *tracking.Tracker, track *tracking.Track) *alert {
+	stay := tracker.GetStay(track)
 	stay.TimeError = l.timeErrors.getTimeError(stay.First.Time)
 	return &alert{stay: stay, track: track, trackedUntil: stay.Last.Time}
 }
@@ -120,7 +127,7 @@ func (l *Lane) matchKnownAlerts() {
 	for _, track := range l.tracker.ListEnteredTracks() {
 		hasTrack := func(other *alert) bool { return other.track == track }
 		if !slices.ContainsFunc(state.held, hasTrack) && !slices.ContainsFunc(state.known, hasTrack) {
-			objects = append(objects, l.makeAlert(track))
+			objects = append(objects, l.makeAlert(l.tracker, track))
 		}
 	}
 	type pair struct {
@@ -161,17 +168,21 @@ func (l *Lane) matchKnownAlerts() {
 // raiseAlert publishes a held alert, which the caller removes from the held ones.
 func (l *Lane) raiseAlert(held *alert) {
 	held.event.Alert.RaisedAt, held.event.Alert.HasSnapshot = l.dispatcher.config.Clock.Now(), held.frame.isPicture
-	held.event.Alert.PossiblySameAs = l.alerts.findInterruptedAlert(held)
+	held.event.Alert.PossiblySameAs = l.findInterruptedAlert(held)
 	l.alerts.known = append(l.alerts.known, held)
 	l.dispatcher.metrics.alerts.Inc()
 	l.sendAlert(held)
 }
 
 // isExpired reports whether no object of this lane, or of one that keeps up with it, can still match stay. The
-// lane's next frame follows its newest one or, after an outage, is current.
+// lane's next frame follows its newest one or, after an outage, is current or begins a burst of the frames in between.
 func (l *Lane) isExpired(stay tracking.Stay) bool {
-	return l.newestAnalyzed != 0 && l.newestAnalyzed.Sub(stay.Last.Time).Abs() > alertRetention &&
-		l.dispatcher.config.Clock.Now().Sub(stay.Last.Time).Abs() > alertRetention
+	age, analyzedUntil := l.dispatcher.config.Clock.Now().Sub(stay.Last.Time).Abs(), l.newestAnalyzed
+	if l.backlog != nil {
+		analyzedUntil = min(analyzedUntil, l.backlog.startTime)
+	}
+	return l.newestAnalyzed != 0 && l.newestAnalyzed.Sub(stay.Last.Time).Abs() > alertRetention && age > alertRetention &&
+		(analyzedUntil.Sub(stay.Last.Time) > alertRetention || age > maxBacklogAge)
 }
 
 // pruneKnownAlerts notes which alerts are stored, and removes the expired ones.

@@ -109,7 +109,7 @@ func TestPictureIsConvertedForEachDetectNode(t *testing.T) {
 	for bounds, expected := range map[[2]int]image.Point{
 		{}: {640, 360}, {416, 416}: {416, 234}, {1280, 1280}: {640, 360},
 	} {
-		data := (&request{frame: analysisFrame{0, picture.Encode(picture.Size), true}, pictureBounds: bounds}).convertFrame()
+		data := (&request{frame: analysisFrame{data: picture.Encode(picture.Size), isPicture: true}, pictureBounds: bounds}).convertFrame()
 		converted, err := detector.ParsePicture(data.Bytes)
 		require.NoError(t, err)
 		require.Equal(t, expected, converted.Size)

@@ -38,7 +38,9 @@ type request struct {
 	header        detector.RequestHeader
 	frame         analysisFrame
 	sentAt        time.Time
-	lane          *Lane // nil for a probe
+	lane          *Lane // nil for a probe and for a sample of a backlog
+	backlog       *backlog
+	sample        *backlogSample
 	ticket        fairqueue.Ticket[*Lane]
 	pictureBounds [2]int // of the connection's last reply
 }
@@ -177,7 +179,9 @@ func (c *connection) handleReply(reply detector.Reply) {
 		answered := c.outstanding[index]
 		c.outstanding = slices.Delete(c.outstanding, index, index+1)
 		c.hasError = result.Error != ""
-		if latency := now.Sub(answered.sentAt); answered.lane == nil {
+		if latency := now.Sub(answered.sentAt); answered.backlog != nil {
+			answered.backlog.receiveResult(answered.sample, result, now)
+		} else if answered.lane == nil {
 			c.finishProbe(latency, now)
 		} else {
 			if !c.hasError {

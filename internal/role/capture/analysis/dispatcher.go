@@ -110,6 +110,7 @@ func NewDispatcher(config Config, control Control, publisher Publisher) *Dispatc
 	})
 	d.runPeriodically(detector.SlotDuration, func(time.Duration) { d.exchangeStays() })
 	d.runPeriodically(time.Second, d.updateSamplingRates)
+	d.runPeriodically(time.Second, func(time.Duration) { d.copyScenes() })
 	return d
 }
 

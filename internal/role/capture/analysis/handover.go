@@ -50,6 +50,8 @@ type alertReport struct {
 	Alerts    []reportedAlert `cbor:"7,keyasint,omitempty"`
 	// ActivePeers may still publish. After moves in quick succession, the new owner's view does not name them all.
 	ActivePeers []string `cbor:"8,keyasint,omitempty"`
+	// IsResuming is true from a pause of the publisher until it starts again.
+	IsResuming bool `cbor:"9,keyasint,omitempty"`
 }
 
 // reportedAlert is a known alert.
@@ -76,15 +78,17 @@ type peerState struct {
 // alertState is a lane's part in the protocol.
 type alertState struct {
 	isOwner, hasClaim, isPublisher, isPeerLate bool
+	isResuming                                 bool // see alertReport
 	term                                       clock.Time
 	openedAt                                   clock.Time
 	published                                  clock.Interval // see alertReport
 	peers                                      map[string]*peerState
 	held, known                                []*alert
 
-	hasReadStays bool
-	copiedReport []byte                   // the known alerts as the event group has them
-	openStays    map[string]tracking.Stay // of expired alerts, by ID
+	interruptedAt clock.Time // the last frame before the current run of frames, or zero
+	hasReadStays  bool
+	copiedReport  []byte                   // the known alerts as the event group has them
+	openStays     map[string]tracking.Stay // of expired alerts, by ID
 }
 
 // isSilent reports whether another node is expected to publish the camera's alerts.
@@ -127,20 +131,25 @@ func (l *Lane) applyMove() {
 	}
 	for name, peer := range state.peers {
 		peer.hasAnswered = false
-		node, found := d.control.GetNode(name)
-		isDead := !found || node.DownSince != 0 || name == move.From && move.Reason == cluster.MoveOwnerDead
-		if isDead && state.isOwner {
+		if l.isDead(name) && state.isOwner {
 			peer.silence = max(peer.silence, maxPeerLag)
 		}
 	}
 	l.decideAlerts()
 }
 
+// isDead reports whether control takes the capture node name for dead.
+func (l *Lane) isDead(name string) bool {
+	node, found := l.dispatcher.control.GetNode(name)
+	move := l.camera.LastMove
+	return !found || node.DownSince != 0 || name == move.From && move.Reason == cluster.MoveOwnerDead
+}
+
 func (l *Lane) makeAlertReport() alertReport {
 	l.pruneKnownAlerts()
 	state := &l.alerts
 	report := alertReport{
-		IsPublisher: state.isPublisher, HasClaim: state.hasClaim, Term: state.term,
+		IsPublisher: state.isPublisher, HasClaim: state.hasClaim, Term: state.term, IsResuming: state.isResuming,
 		Progress: l.newestAnalyzed, Published: state.published, TimeError: l.timeErrors.getTimeError(state.published.End),
 	}
 	for name, peer := range state.peers {
@@ -182,6 +191,14 @@ func (l *Lane) applyPoll(name string, report alertReport) {
 		l.addPeer(name)
 	}
 	l.applyReport(name, report)
+	// A resumed publisher raises nothing until it has this lane's answer. It finds the objects without their onsets, so
+	// this lane's alerts for them belong in that answer.
+	if state := &l.alerts; report.IsResuming && len(state.peers) == 1 && state.peers[name] != nil {
+		for _, held := range state.held {
+			l.raiseAlert(held)
+		}
+		state.held = nil
+	}
 }
 
 // applyAnswer takes the report with which the node name has answered this lane's report sent.
@@ -230,7 +247,7 @@ func (l *Lane) advanceRunningTime(wasPaused bool) {
 // decideAlerts applies the rules after any change of the lane's state.
 func (l *Lane) decideAlerts() {
 	state := &l.alerts
-	if state.isPublisher && l.dispatcher.wasPaused() {
+	if state.isPublisher && l.dispatcher.wasPausedFor(cluster.MaxOnsetDifference) {
 		l.suspendPublishing()
 	}
 	l.matchKnownAlerts()
@@ -239,6 +256,7 @@ func (l *Lane) decideAlerts() {
 		l.decideHeldAlerts()
 		state.isPublisher = l.canStartPublishing()
 	}
+	state.isResuming = state.isResuming && state.isAwaitingHandover()
 	if state.isPublisher {
 		state.published = l.tracker.GetObservedInterval()
 	}
@@ -262,7 +280,7 @@ func (l *Lane) decideAlerts() {
 
 // suspendPublishing makes a publisher start again by rule 2, because its followers can have raised alerts by rule 4.
 func (l *Lane) suspendPublishing() {
-	l.alerts.isPublisher, l.alerts.hasReadStays = false, false
+	l.alerts.isPublisher, l.alerts.isResuming, l.alerts.hasReadStays = false, true, false
 	for _, name := range []string{l.camera.Standby, l.camera.Candidate} {
 		if node, found := l.dispatcher.control.GetNode(name); found && node.DownSince == 0 {
 			l.addPeer(name)

@@ -40,21 +40,54 @@ func TestStandbyPublishesOnlyWhatItsOwnerDidNot(t *testing.T) {
 	}
 }
 
-func TestSuccessorOfCrashedOwnerAlertsOnEveryObjectThatItFinds(t *testing.T) {
+func TestSuccessorOfCrashedOwnerLinksOnlyTheReportedObject(t *testing.T) {
 	c := newTestCluster(t, 1)
 	owner := c.openLane(c.startDispatcher("owner"), "camera", cluster.DetectorSynthetic)
 	owner.analyzeFrames(1, "")
-	owner.analyzeFrames(5, "A")
+	owner.analyzeFrames(int(2*cluster.MaxMatchDistance/slotDuration), "A")
 	first := c.waitForEvents(cluster.EventAlert, 1)[0]
+	c.waitUntilStaysAreCopied(owner)
 	c.captureEnvs[0].Close()
 	camera := owner.camera
 	camera.Owner, camera.LastMove = "successor", cluster.Move{From: "owner", Reason: cluster.MoveOwnerDead, Time: 1}
 	successor := c.openCamera(c.startDispatcher("successor"), camera)
+	c.waitUntil(successor.hasExchangedStays)
 	successor.captureTime = owner.captureTime.Add(2 * time.Second)
-	successor.analyzeFrames(1, "AB")
+	successor.analyzeFrames(1, "BA")
 	for _, alert := range c.waitForEvents(cluster.EventAlert, 3)[1:] {
-		require.Equal(t, alert.Alert.Box == objectBoxes['A'], cluster.MatchPositions(&first, &alert))
+		isLinked := cluster.MatchPositions(&first, &alert) || alert.Alert.PossiblySameAs == first.ID
+		require.Equal(t, alert.Alert.Box == objectBoxes['A'], isLinked)
 		require.False(t, cluster.MatchOnsets(&first, &alert))
+	}
+}
+
+func (l *testLane) hasExchangedStays() bool {
+	writerCount := len(l.dispatcher.prepareExchange().writers)
+	l.dispatcher.mutex.Lock()
+	defer l.dispatcher.mutex.Unlock()
+	return writerCount == 0 && l.alerts.copiedReport != nil
+}
+
+func (c *testCluster) waitUntilStaysAreCopied(owner *testLane) {
+	c.waitUntil(owner.hasExchangedStays)
+	// The exchange returns at the first answer, and the successor can read the other member.
+	owner.dispatcher.mutex.Lock()
+	exchange := eventlog.StayExchange{Node: "owner", Reports: map[string][]byte{"camera": owner.alerts.copiedReport}}
+	owner.dispatcher.mutex.Unlock()
+	for _, member := range c.ListNodes(cluster.RoleRecord) {
+		_, err := eventlog.ExchangeStaysMethod.Call(c.t.Context(), owner.dispatcher.config.Client, member.Address, exchange)
+		require.NoError(c.t, err)
+	}
+}
+
+func TestObjectThatContinuesElsewhereAfterOutageIsLinked(t *testing.T) {
+	for _, outage := range []time.Duration{20 * time.Second, time.Hour} {
+		c := newTestCluster(t, 1)
+		lane := c.openLane(c.startDispatcher("owner"), "camera", cluster.DetectorSynthetic)
+		lane.analyzeFrames(5, "A")
+		lane.offerFrame(outage, "B")
+		alerts := c.waitForEvents(cluster.EventAlert, 2)
+		require.Equal(t, alerts[0].ID, alerts[1].Alert.PossiblySameAs, outage)
 	}
 }
 
@@ -89,28 +122,12 @@ func TestLongStayIsOmittedOrLinkedAfterCrash(t *testing.T) {
 		owner.analyzeFrames(1, "")
 		owner.analyzeFrames(50, "A")
 		first := c.waitForEvents(cluster.EventAlert, 1)[0]
-		isExchanged := func(lane *testLane) func() bool {
-			return func() bool {
-				writerCount := len(lane.dispatcher.prepareExchange().writers)
-				lane.dispatcher.mutex.Lock()
-				defer lane.dispatcher.mutex.Unlock()
-				return writerCount == 0 && lane.alerts.copiedReport != nil
-			}
-		}
-		c.waitUntil(isExchanged(owner))
-		// The exchange returns at the first answer, and the successor can read the other member.
-		owner.dispatcher.mutex.Lock()
-		exchange := eventlog.StayExchange{Node: "owner", Reports: map[string][]byte{"camera": owner.alerts.copiedReport}}
-		owner.dispatcher.mutex.Unlock()
-		for _, member := range c.ListNodes(cluster.RoleRecord) {
-			_, err := eventlog.ExchangeStaysMethod.Call(t.Context(), owner.dispatcher.config.Client, member.Address, exchange)
-			require.NoError(t, err)
-		}
+		c.waitUntilStaysAreCopied(owner)
 		c.captureEnvs[0].Close()
 		camera := owner.camera
 		camera.Owner, camera.LastMove = "successor", cluster.Move{From: "owner", Reason: cluster.MoveOwnerDead, Time: 1}
 		successor := c.openCamera(c.startDispatcher("successor"), camera)
-		c.waitUntil(isExchanged(successor))
+		c.waitUntil(successor.hasExchangedStays)
 		successor.captureTime = owner.captureTime.Add(outage)
 		successor.analyzeFrames(10, "A")
 		successor.analyzeFrames(1, "AB")
@@ -148,4 +165,32 @@ func TestNewLaneAcceptsNoTurnedAwayView(t *testing.T) {
 	}
 	second.receivedAt.Store(readMonotonicTime())
 	require.Equal(t, cluster.BlindTurnedAway, second.GetStatus().BlindCause)
+}
+
+func TestSuccessorOfCrashedOwnerInheritsItsScene(t *testing.T) {
+	for _, isTurnedAway := range []bool{false, true} {
+		c := newTestCluster(t, 0)
+		owner := c.openLane(c.startDispatcher("owner"), "camera", cluster.DetectorMotion)
+		owner.analyzePictures(2, mediatest.Scene{})
+		dispatcher := c.startDispatcher("successor")
+		c.waitUntil(func() bool {
+			copied, _ := dispatcher.readSceneCopy(t.Context(), "camera")
+			return copied.Background != nil
+		})
+		c.captureEnvs[0].Close()
+		camera := owner.camera
+		camera.Owner, camera.LastMove = "successor", cluster.Move{From: "owner", Reason: cluster.MoveOwnerDead, Time: 1}
+		successor := c.openCamera(dispatcher, camera)
+		c.waitUntil(func() bool {
+			if isTurnedAway {
+				successor.captureTime = successor.captureTime.Add(time.Second)
+				successor.analyzePictures(1, mediatest.Scene{Seed: 3})
+				successor.receivedAt.Store(readMonotonicTime())
+				return successor.GetStatus().BlindCause == cluster.BlindTurnedAway
+			}
+			successor.analyzePictures(1, occupiedScene)
+			page, _ := c.query.List(t.Context(), eventlog.ListOptions{Type: cluster.EventAlert})
+			return len(page.Events) == 1
+		})
+	}
 }

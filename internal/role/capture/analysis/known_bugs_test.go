@@ -10,21 +10,6 @@ import (
 	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
-func TestIntrusionInsideBurstAlerts(t *testing.T) {
-	c := newTestCluster(t, 1)
-	lane := c.openLane(c.startDispatcher("capture-0"), "camera", cluster.DetectorSynthetic)
-	c.detectors[0].gate.Lock()
-	for _, picture := range []string{emptyPicture, intrusionPicture, intrusionPicture, emptyPicture} {
-		lane.offerFrame(slotDuration, picture)
-	}
-	c.detectors[0].gate.Unlock()
-	lane.waitUntilAnalyzed()
-	lane.dispatcher.mutex.Lock()
-	defer lane.dispatcher.mutex.Unlock()
-	alertCount := len(lane.alerts.known) + len(lane.alerts.held)
-	knownbug.ExpectFailure(t, "intrusion-inside-burst", func(t knownbug.T) { require.Equal(t, 1, alertCount) })
-}
-
 func TestLongStayIsLinkedWithoutEventGroup(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		s, person := newSimulation(0), &simulatedPerson{entryStep: 30, exitStep: 250, x: 0.3, alertSteps: map[string]int{}}

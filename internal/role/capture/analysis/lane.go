@@ -35,6 +35,8 @@ type analysisFrame struct {
 	time      clock.Time
 	data      *bufferpool.Buffer
 	isPicture bool // data is an encoded detector.Picture, not a compressed frame
+	// isUnchanged is true if the zones look as in the resultsPerChange pictures before.
+	isUnchanged bool
 }
 
 func (f analysisFrame) retain() analysisFrame {
@@ -68,13 +70,16 @@ type Lane struct {
 	mailbox analysisFrame
 	// mailboxReason accounts for the mailbox frame if it is replaced while no sample is due.
 	mailboxReason string
-	due           bool // the mailbox is to be analyzed
-	queued        bool // in the pool's scheduler
+	due           bool      // the mailbox is to be analyzed
+	queued        bool      // in the pool's scheduler
+	sampledAt     time.Time // when the latest sample arrived
+	backlog       *backlog  // or nil
 	inFlight      *request
 	emittedAt     time.Time
 	resumedAt     time.Time // when the first frame after the last outage arrived
 	dispatchedAt  time.Time
 	modelResult   modelResult
+	sceneCopy     sceneCopyState
 	blindCause    cluster.BlindCause // as of the last picture
 
 	analyzedCount  uint64
@@ -157,6 +162,9 @@ func (l *Lane) Update(camera cluster.Camera) {
 		l.blindCause = ""
 	}
 	hasMoved := l.camera.Owner != camera.Owner || l.camera.LastMove != camera.LastMove
+	if !reflect.DeepEqual(previous, next) { // It can accept another view.
+		l.sceneCopy.copiedAt = time.Time{}
+	}
 	l.camera = camera
 	if l.pool != nil {
 		l.pool.configureFlow(camera)
@@ -218,6 +226,7 @@ func (l *Lane) leavePool() {
 		l.countSkips(skipReconfigured, 1)
 	}
 	l.discardMailbox(skipReconfigured)
+	l.closeBacklog()
 	l.pool.removeLane(l.camera.ID)
 	l.pool, l.due, l.queued, l.detectorError = nil, false, false, ""
 }

@@ -26,6 +26,12 @@ func (l *Lane) fillMailbox(frame analysisFrame, now time.Time) {
 		decision = betweenSamples
 	}
 	reason := [...]string{betweenSamples: detector.NotSampled, aboveShare: skipOverload, sampled: skipSuperseded}[decision]
+	if decision == sampled {
+		if l.due && now.Sub(l.sampledAt) < maxBurstInterval {
+			l.deferSample(l.mailbox, now)
+		}
+		l.sampledAt = now
+	}
 	if l.due {
 		l.discardMailbox(reason) // the new frame takes over the waiting sample, and the two swap roles
 	} else {

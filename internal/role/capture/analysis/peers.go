@@ -65,7 +65,7 @@ func (d *Dispatcher) preparePolls() map[string]*outgoingPoll {
 	maps.DeleteFunc(d.closedScenes, func(_ string, retained retainedScene) bool { return time.Now().After(retained.expiresAt) })
 	polls := map[string]*outgoingPoll{}
 	for lane := range d.lanes {
-		lane.advanceRunningTime(d.wasPaused())
+		lane.advanceRunningTime(d.wasPausedFor(maxPeerLag))
 		for name := range lane.alerts.peers {
 			if !d.activePolls[name] {
 				d.activePolls[name] = true
@@ -80,9 +80,9 @@ func (d *Dispatcher) preparePolls() map[string]*outgoingPoll {
 	return polls
 }
 
-// wasPaused is true from the end of a pause of this process until the next timer tick. It runs under the mutex.
-func (d *Dispatcher) wasPaused() bool {
-	return !d.polledAt.IsZero() && time.Since(d.polledAt) > maxPeerLag
+// wasPausedFor is true from the end of a longer pause of this process until the next timer tick. It runs under the mutex.
+func (d *Dispatcher) wasPausedFor(duration time.Duration) bool {
+	return !d.polledAt.IsZero() && time.Since(d.polledAt) > duration
 }
 
 func (d *Dispatcher) finishPoll(name string, poll *outgoingPoll, reports map[string]alertReport, err error) {

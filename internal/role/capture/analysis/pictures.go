@@ -27,12 +27,13 @@ type pictureSink struct {
 	lane *Lane
 
 	// mutex is taken before the dispatcher's.
-	mutex      sync.Mutex
-	spec       cluster.CameraSpec
-	blindness  blindness.Monitor
-	motion     motion.Analyzer
-	changes    *inference.ChangeDetector
-	hasPicture bool
+	mutex          sync.Mutex
+	spec           cluster.CameraSpec
+	blindness      blindness.Monitor
+	motion         motion.Analyzer
+	changes        *inference.ChangeDetector
+	unchangedCount int // pictures since the last change
+	hasPicture     bool
 }
 
 // modelResult is the last result of a detect node.
@@ -84,7 +85,12 @@ func (s *pictureSink) Emit(captureTime clock.Time, picture detector.Picture) {
 	} else {
 		isChanged = s.changes.ObservePicture(picture)
 	}
-	frame := analysisFrame{captureTime, picture.Encode(picture.Size), true}
+	if s.unchangedCount++; isChanged {
+		s.unchangedCount = 0
+	}
+	frame := analysisFrame{
+		time: captureTime, data: picture.Encode(picture.Size), isPicture: true, isUnchanged: s.unchangedCount >= resultsPerChange,
+	}
 	defer frame.data.Release()
 
 	l := s.lane

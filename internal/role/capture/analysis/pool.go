@@ -34,6 +34,7 @@ type pool struct {
 	scheduler    *fairqueue.Scheduler[*Lane]
 	laneCounts   map[string]int // by camera, which can have two lanes while one is closing
 	connections  []*connection
+	backlogs     []*backlog // in the order in which they are served
 	shares       samplingShares
 	isOverloaded bool
 	saturatedAt  time.Time
@@ -126,25 +127,30 @@ func (p *pool) dispatchFrames(now time.Time) {
 		}
 		target.sendRequest(p.takeMailbox(ticket, now))
 	}
+	p.dispatchBacklog(now)
 }
 
 // takeMailbox makes the mailbox of the ticket's lane its request in flight.
 func (p *pool) takeMailbox(ticket fairqueue.Ticket[*Lane], now time.Time) *request {
 	lane := ticket.Item
-	p.dispatcher.lastRequestID++
-	header := detector.RequestHeader{
-		ID: p.dispatcher.lastRequestID, Camera: lane.camera.ID, DemandFPS: p.demandFPS,
-		Zones: lane.camera.Spec.Zones, Options: lane.camera.Spec.Detection,
-	}
-	if lane.mailbox.isPicture { // The lane tracks objects outside the zones too.
-		header.Zones, header.Options = nil, tracking.MakeModelOptions(&lane.camera.Spec)
-	}
-	lane.inFlight = &request{header: header, frame: lane.mailbox, sentAt: now, lane: lane, ticket: ticket}
+	lane.inFlight = &request{header: p.makeHeader(lane, lane.mailbox), frame: lane.mailbox, sentAt: now, lane: lane, ticket: ticket}
 	lane.mailbox, lane.due, lane.queued, lane.dispatchedAt = analysisFrame{}, false, false, now
 	if p.lastFrame.data == nil {
 		p.setProbe(lane.inFlight)
 	}
 	return lane.inFlight
+}
+
+func (p *pool) makeHeader(lane *Lane, frame analysisFrame) detector.RequestHeader {
+	p.dispatcher.lastRequestID++
+	header := detector.RequestHeader{
+		ID: p.dispatcher.lastRequestID, Camera: lane.camera.ID, DemandFPS: p.demandFPS,
+		Zones: lane.camera.Spec.Zones, Options: lane.camera.Spec.Detection,
+	}
+	if frame.isPicture { // The lane tracks objects outside the zones too.
+		header.Zones, header.Options = nil, tracking.MakeModelOptions(&lane.camera.Spec)
+	}
+	return header
 }
 
 func (p *pool) setProbe(sent *request) {

@@ -29,6 +29,8 @@ type scene struct {
 	View    blindness.View `cbor:"2,keyasint"`
 	// SpecChecksum identifies the fields that the camera had with View. A change of them accepts another view.
 	SpecChecksum uint32 `cbor:"3,keyasint"`
+	// Background replaces Patches in the event group's copy. See motion.Analyzer.ExportBackground.
+	Background []byte `cbor:"4,keyasint,omitempty"`
 }
 
 // retainedScene is the scene of a closed lane.
@@ -41,7 +43,9 @@ type retainedScene struct {
 func (s *pictureSink) exportScene() (_ scene, found bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return scene{s.motion.ExportPatches(), s.blindness.GetView(), s.computeSpecChecksum()}, s.hasPicture
+	return scene{
+		Patches: s.motion.ExportPatches(), View: s.blindness.GetView(), SpecChecksum: s.computeSpecChecksum(),
+	}, s.hasPicture
 }
 
 func (s *pictureSink) computeSpecChecksum() uint32 {
@@ -56,6 +60,7 @@ func (s *pictureSink) importScene(imported scene) {
 	for _, patch := range imported.Patches {
 		s.motion.ImportPatch(patch)
 	}
+	s.motion.ImportBackground(imported.Background)
 }
 
 func (d *Dispatcher) answerSceneRequest(_ context.Context, cameraID string) (scene, error) {
@@ -76,11 +81,30 @@ func (d *Dispatcher) answerSceneRequest(_ context.Context, cameraID string) (sce
 	return retained.scene, nil
 }
 
-// inheritScenes imports the scenes of the camera's earlier lanes, those of other nodes in the background. It runs at the
-// first picture, under l.pictures.mutex and the dispatcher's.
+// inheritScenes imports the scenes of the camera's earlier lanes, those of other nodes in the background. The event
+// group's copy stands in for a predecessor that has none. It runs at the first picture, under l.pictures.mutex and the
+// dispatcher's.
 func (l *Lane) inheritScenes() {
-	d, cameraID := l.dispatcher, l.camera.ID
-	l.pictures.importScene(d.closedScenes[cameraID].scene)
+	d, cameraID, predecessor := l.dispatcher, l.camera.ID, l.camera.Owner
+	if predecessor == d.config.NodeName {
+		predecessor = l.camera.LastMove.From
+	}
+	retained, isReopened := d.closedScenes[cameraID]
+	l.pictures.importScene(retained.scene)
+	importScene := func(fetch func(context.Context) (scene, error)) (found bool) {
+		imported, err := backoff.Retry(d.ctx, func() (scene, error) {
+			ctx, cancel := context.WithTimeout(d.ctx, pollTimeout)
+			defer cancel()
+			return fetch(ctx)
+		}, backoff.WithMaxTries(sceneAttemptCount))
+		l.pictures.mutex.Lock()
+		defer l.pictures.mutex.Unlock()
+		if err == nil {
+			l.pictures.importScene(imported)
+		}
+		return imported.SpecChecksum != 0
+	}
+	askPredecessor := func() bool { return isReopened }
 	names := []string{l.camera.Owner, l.camera.Standby, l.camera.LastMove.From}
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
@@ -88,17 +112,23 @@ func (l *Lane) inheritScenes() {
 		if !found || name == d.config.NodeName {
 			continue
 		}
-		d.group.Go(func() {
-			imported, err := backoff.Retry(d.ctx, func() (scene, error) {
-				ctx, cancel := context.WithTimeout(d.ctx, pollTimeout)
-				defer cancel()
+		askPeer := func() bool {
+			return importScene(func(ctx context.Context) (scene, error) {
 				return getScene.Call(ctx, d.config.Client, peer.Address, cameraID)
-			}, backoff.WithMaxTries(sceneAttemptCount))
-			l.pictures.mutex.Lock()
-			defer l.pictures.mutex.Unlock()
-			if err == nil {
-				l.pictures.importScene(imported)
-			}
-		})
+			})
+		}
+		if name == predecessor && !l.isDead(name) {
+			askPredecessor = askPeer
+		} else {
+			d.group.Go(func() { askPeer() })
+		}
 	}
+	d.group.Go(func() {
+		if !askPredecessor() {
+			importScene(func(ctx context.Context) (scene, error) { return d.readSceneCopy(ctx, cameraID) })
+		}
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		l.sceneCopy.isInherited = true
+	})
 }

@@ -138,7 +138,7 @@ func newSimulation(seed int) *simulation {
 		publisher := &memoryPublisher{stays: &s.stays}
 		s.nodes = append(s.nodes, &simulatedNode{name: name, publisher: publisher, dispatcher: &Dispatcher{
 			config:    Config{NodeName: name, Clock: clusterClock, Logger: slog.New(slog.DiscardHandler)},
-			publisher: publisher, metrics: newMetrics(prometheus.NewRegistry()), control: control,
+			publisher: publisher, metrics: newMetrics(prometheus.NewRegistry()), control: control, ctx: context.Background(),
 			pools: map[cluster.Detector]*pool{}, lanes: map[*Lane]struct{}{},
 			closedReports: map[string]retainedReport{}, activePolls: map[string]bool{},
 		}})
@@ -406,7 +406,7 @@ func TestHealthyOwnersGiveEachPersonOneID(t *testing.T) {
 }
 
 // The standby alerts in time whether or not control moves the camera. Only an alert that the owner raised as it failed
-// can have a second ID. The two match by onset, unless both were raised at once as a pause ended.
+// can have a second ID. The two match by onset.
 func TestStandbyAlertsWhenItsOwnerFails(t *testing.T) {
 	runSeeds(t, func(t *testing.T, s *simulation, seed int) {
 		s.camera.Standby = "b"
@@ -427,11 +427,8 @@ func TestStandbyAlertsWhenItsOwnerFails(t *testing.T) {
 			}
 		}) {
 			lastStep := map[bool]int{false: person.entryStep, true: person.exitStep}[fault == 1] // A pause ends tracks.
-			steps := slices.Sorted(maps.Values(person.alertSteps))
-			const maxExchangeSteps = 8 // a lost poll and the next one
-			isConcurrent := fault == 1 && steps[1]-steps[0] <= maxExchangeSteps
 			if lastStep < faultStep-stepsPerSecond || person.entryStep > faultEnd+stepsPerSecond ||
-				len(person.alerts) > 2 || !isConcurrent && !cluster.MatchOnsets(&person.alerts[0], &person.alerts[1]) {
+				len(person.alerts) > 2 || !cluster.MatchOnsets(&person.alerts[0], &person.alerts[1]) {
 				s.failTest(t, seed, slices.Index(s.persons, person))
 			}
 		}

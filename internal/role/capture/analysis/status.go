@@ -101,6 +101,9 @@ func (l *Lane) GetStatus() cluster.LaneStatus {
 	if l.due {
 		stage.QueueDepth = 1
 	}
+	if l.backlog != nil {
+		stage.QueueDepth += l.backlog.countFrames()
+	}
 	if l.inFlight != nil {
 		stage.InFlight = 1
 	}

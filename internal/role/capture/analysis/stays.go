@@ -1,6 +1,7 @@
 package analysis
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -92,25 +93,53 @@ func (s *alertState) recordOpenStay(id string, stay tracking.Stay) {
 	s.openStays[id] = stay
 }
 
-// findInterruptedAlert returns the ID of the nearest alert whose object was in a zone when its analysis stopped, if
-// held's object was found in a zone afterwards. The two can be different objects.
-func (s *alertState) findInterruptedAlert(held *alert) (nearestID string) {
+// listInterruptedStays returns, by alert ID, the stays whose objects were in a zone when analysis stopped, if stay began
+// right after that. A lane that has had no earlier frames knows only that its predecessor stopped within StayRetention.
+func (s *alertState) listInterruptedStays(stay tracking.Stay) map[string]tracking.Stay {
+	stays := maps.Clone(s.openStays)
+	for _, known := range s.known {
+		if stays[known.event.ID] = known.stay; known.track != nil {
+			delete(stays, known.event.ID)
+		}
+	}
+	maps.DeleteFunc(stays, func(_ string, other tracking.Stay) bool {
+		return !other.IsOngoing || cmp.Or(s.interruptedAt, stay.First.Time).Sub(other.Last.Time) >= eventlog.StayRetention
+	})
+	return stays
+}
+
+// findInterruptedAlert returns the ID of an alert whose object was in a zone when its analysis stopped, if held's object
+// was found in a zone afterwards. The two can be different objects. Each such alert goes to one of the objects that were
+// found, the nearest pairs first.
+func (l *Lane) findInterruptedAlert(held *alert) string {
 	if held.stay.EarliestEntry != 0 {
 		return ""
 	}
-	candidates := maps.Clone(s.openStays)
-	for _, known := range s.known {
-		if candidates[known.event.ID] = known.stay; known.track != nil {
-			delete(candidates, known.event.ID)
+	stays, positions := l.alerts.listInterruptedStays(held.stay), []tracking.Position{held.stay.First}
+	for _, track := range l.tracker.ListEnteredTracks() {
+		hasOtherAlert := slices.ContainsFunc(l.alerts.known, func(known *alert) bool {
+			_, isLinked := stays[known.event.Alert.PossiblySameAs]
+			return known.track == track && !isLinked
+		})
+		if stay := l.tracker.GetStay(track); track != held.track && stay.EarliestEntry == 0 && !hasOtherAlert {
+			positions = append(positions, stay.First)
 		}
 	}
-	minDistance, to := math.Inf(1), cluster.GetFootPosition(held.stay.First.Box)
-	for id, stay := range candidates {
-		from := cluster.GetFootPosition(stay.Last.Box)
-		if distance := math.Hypot(to[0]-from[0], to[1]-from[1]); stay.IsOngoing && distance < minDistance &&
-			held.stay.First.Time.Sub(stay.Last.Time) < eventlog.StayRetention {
-			nearestID, minDistance = id, distance
+	for len(stays) > 0 {
+		nearestID, nearestIndex, minDistance := "", 0, math.Inf(1)
+		for id, stay := range stays {
+			for index, position := range positions {
+				from, to := cluster.GetFootPosition(stay.Last.Box), cluster.GetFootPosition(position.Box)
+				if distance := math.Hypot(to[0]-from[0], to[1]-from[1]); distance < minDistance {
+					nearestID, nearestIndex, minDistance = id, index, distance
+				}
+			}
 		}
+		if nearestIndex == 0 {
+			return nearestID
+		}
+		delete(stays, nearestID)
+		positions = slices.Delete(positions, nearestIndex, nearestIndex+1)
 	}
-	return nearestID
+	return ""
 }

@@ -1,0 +1,131 @@
+package analysis
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/base/bufferpool"
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/detector"
+	"github.com/faircam/faircam/internal/testutil/clocktest"
+	"github.com/faircam/faircam/internal/testutil/mediatest"
+)
+
+// burstLane is a lane on a virtual clock, whose detector answers when the test calls answerRequests.
+type burstLane struct {
+	*Lane
+	publisher   *memoryPublisher
+	connection  *connection
+	captureTime clock.Time
+	requestedAt []clock.Time // the capture times of the answered requests
+}
+
+func openBurstLane(spec cluster.CameraSpec) *burstLane {
+	node := newSimulation(0).nodes[0]
+	l := &burstLane{
+		Lane: node.dispatcher.OpenLane(cluster.Camera{Owner: node.name, Spec: spec}), publisher: node.publisher,
+		captureTime: clock.Time(time.Hour),
+	}
+	l.connection = &connection{pool: l.pool, credit: detector.Reply{Window: 2}, sendQueue: make(chan *request, 2)}
+	l.pool.connections = []*connection{l.connection}
+	return l
+}
+
+// offerFrames takes one character for each sample: "." is empty, "2" has both objects, and a letter has that one.
+func (l *burstLane) offerFrames(frames string) {
+	for _, key := range frames {
+		l.captureTime = l.captureTime.Add(slotDuration)
+		if l.camera.Spec.Detector == cluster.DetectorInference {
+			l.pictures.Emit(l.captureTime, map[rune]mediatest.Scene{'A': occupiedScene}[key].Render(nil))
+		}
+		l.dispatcher.mutex.Lock()
+		if l.camera.Spec.Detector == cluster.DetectorSynthetic {
+			data := bufferpool.Copy([]byte(strings.ReplaceAll(string(key), "2", "AB")))
+			l.fillMailbox(analysisFrame{time: l.captureTime, data: data}, time.Now())
+		}
+		l.pool.dispatchFrames(time.Now())
+		l.dispatcher.mutex.Unlock()
+	}
+}
+
+func (l *burstLane) answerRequests(t *testing.T) {
+	for len(l.connection.sendQueue) > 0 {
+		sent := <-l.connection.sendQueue
+		l.requestedAt = append(l.requestedAt, sent.frame.time)
+		result := new(testDetector).Detect(t.Context(), []detector.Input{{Data: sent.frame.data.Bytes}})[0]
+		sent.frame.data.Release()
+		l.connection.handleReply(detector.Reply{Window: 2, Results: []detector.FrameResult{{ID: sent.header.ID, Detections: result.Detections}}})
+		l.dispatcher.group.Wait()
+	}
+}
+
+func TestEachIntrusionInsideBurstAlertsOnce(t *testing.T) {
+	pause := strings.Repeat(".", 12)
+	for name, test := range map[string]struct {
+		bursts      []string
+		dwellMillis int
+		alertCount  int
+	}{
+		"inside":                  {[]string{".AA."}, 0, 1},
+		"twice inside":            {[]string{".", ".AA" + pause + "AAB."}, 0, 3},
+		"from before":             {[]string{"A", "AAA..."}, 0, 1},
+		"from before, unseen":     {[]string{"A", ".AA..."}, 0, 1},
+		"until after":             {[]string{"..AAA", "A"}, 0, 1},
+		"until after, unseen":     {[]string{"..AA.", "A"}, 0, 1},
+		"beside a reported one":   {[]string{"A", "AA22AA", "A"}, 0, 2},
+		"replaced by another":     {[]string{"A", "AA" + pause + "AA", "A"}, 0, 2},
+		"in two bursts":           {[]string{"..AAA", "AAA.."}, 0, 1},
+		"below the dwell time":    {[]string{"..AAA.."}, 1000, 0},
+		"above the dwell time":    {[]string{"..AAAAAAA.."}, 1000, 1},
+		"dwell time ends after":   {strings.Fields("..AAA A A A A A A A"), 1000, 1},
+		"dwell time ends in both": {strings.Fields("..AAAAAAAA A A A A A A A"), 1000, 1},
+		"above the limit":         {[]string{strings.Repeat(".", 500) + "AAAAA" + strings.Repeat(".", 1500)}, 0, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			clocktest.Run(t, func(t *testing.T) {
+				spec := cluster.CameraSpec{Detector: cluster.DetectorSynthetic}
+				spec.Detection.DwellMillis = test.dwellMillis
+				lane := openBurstLane(spec)
+				for _, frames := range test.bursts {
+					lane.offerFrames(frames)
+					lane.answerRequests(t)
+				}
+				require.Len(t, lane.publisher.events, test.alertCount)
+				require.Nil(t, lane.backlog)
+				require.LessOrEqual(t, len(lane.requestedAt), maxBacklogCount+3)
+			})
+		})
+	}
+}
+
+func TestBurstSendsNewestPictureFirstAndNoUnchangedOne(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		lane := openBurstLane(cluster.CameraSpec{Detector: cluster.DetectorInference})
+		lane.offerFrames("........AAAAAAAA........")
+		lane.answerRequests(t)
+		require.Contains(t, lane.requestedAt[:3], lane.captureTime)
+		require.Len(t, lane.requestedAt, 3*resultsPerChange+1)
+		require.Len(t, lane.publisher.events, 1)
+		require.NotEmpty(t, lane.publisher.events[0].Snapshot)
+	})
+}
+
+func TestBacklogWaitsWhileDetectorIsSaturatedAndExpires(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		lane := openBurstLane(cluster.CameraSpec{Detector: cluster.DetectorSynthetic})
+		for _, frames := range []string{"..AA..", "."} {
+			lane.dispatcher.mutex.Lock()
+			lane.pool.saturatedAt = time.Now()
+			lane.dispatcher.mutex.Unlock()
+			lane.offerFrames(frames)
+			lane.answerRequests(t)
+			time.Sleep(maxBacklogAge + time.Second)
+		}
+		require.Len(t, lane.requestedAt, 3)
+		require.Nil(t, lane.backlog)
+	})
+}

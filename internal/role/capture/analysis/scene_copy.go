@@ -1,0 +1,78 @@
+package analysis
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/faircam/faircam/internal/eventlog"
+)
+
+// An owner keeps a copy of its scene in the event group's memory, for a successor that cannot ask it. The copy is a stay
+// report under a key of its own and without a node, so each camera has one.
+
+const (
+	// sceneCopyInterval is below eventlog.StayRetention, which older members apply instead of sceneCopyRetention.
+	sceneCopyInterval  = 30 * time.Second
+	sceneCopyRetention = time.Hour
+	// maxSceneCopyCount bounds the copies that a node sends in one second.
+	maxSceneCopyCount = 16
+)
+
+type sceneCopyState struct {
+	isInherited bool // the lane has finished asking for its predecessor's scene, and can replace the copy
+	copiedAt    time.Time
+}
+
+func getSceneKey(cameraID string) string { return "scene/" + cameraID }
+
+// readSceneCopy returns the zero value if no member has a copy.
+func (d *Dispatcher) readSceneCopy(ctx context.Context, cameraID string) (copied scene, err error) {
+	key := getSceneKey(cameraID)
+	reports, err := d.publisher.ExchangeStays(ctx, eventlog.StayExchange{Cameras: []string{key}, PrefersReports: true})
+	if len(reports[key]) > 0 {
+		err = cbor.Unmarshal(reports[key][0], &copied)
+	}
+	return copied, err
+}
+
+// copyScenes replaces the oldest copies that are due.
+func (d *Dispatcher) copyScenes() {
+	var lanes []*Lane
+	d.mutex.Lock()
+	for lane := range d.lanes {
+		if lane.alerts.isOwner && lane.sceneCopy.isInherited && time.Since(lane.sceneCopy.copiedAt) >= sceneCopyInterval {
+			lanes = append(lanes, lane)
+		}
+	}
+	slices.SortFunc(lanes, func(a, b *Lane) int { return a.sceneCopy.copiedAt.Compare(b.sceneCopy.copiedAt) })
+	lanes = lanes[:min(len(lanes), maxSceneCopyCount)]
+	for _, lane := range lanes {
+		lane.sceneCopy.copiedAt = time.Now()
+	}
+	d.mutex.Unlock()
+	if len(lanes) == 0 {
+		return
+	}
+	exchange := eventlog.StayExchange{Reports: map[string][]byte{}, Retention: sceneCopyRetention}
+	for _, lane := range lanes {
+		s := &lane.pictures
+		s.mutex.Lock()
+		key, copied := getSceneKey(lane.camera.ID), scene{
+			View: s.blindness.GetView(), SpecChecksum: s.computeSpecChecksum(), Background: s.motion.ExportBackground(),
+		}
+		s.mutex.Unlock()
+		if data, err := cbor.Marshal(copied); err == nil {
+			exchange.Reports[key] = data
+		}
+	}
+	if _, err := d.publisher.ExchangeStays(d.ctx, exchange); err != nil {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		for _, lane := range lanes {
+			lane.sceneCopy.copiedAt = time.Time{}
+		}
+	}
+}

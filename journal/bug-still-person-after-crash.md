@@ -1,0 +1,18 @@
+# A crash hid a still person, and accepted a turned-away view
+
+The remainder of [alerts 6](bug-still-person-at-arming.md), found by the alerts tester, a model.
+
+**Cause.** Only the crashed owner had the background and the reference view, so its successor took its own first picture for both.
+
+**Fix.** An owner copies both to the event group's memory every 30 s, as a JPEG of 10 to 15 kB. A lane whose predecessor is dead or has no scene reads
+that copy. Patches of resting objects would be smaller, but would miss someone who arrives during the failover.
+
+**Measured.** Six cameras on two nodes, one killed as four people arrived: `050efbe` missed both people of that node. Now each alerts once, and the two
+empty cameras do not. Replacing the analyzer through the copy every 12 s leaves the three alerts of `campus` unchanged, and adds none to the drifting `hazard-line`.
+
+**Cost.** For 6,000 cameras, about 90 MB of memory and 3 MB/s at each member. A member of `050efbe` keeps a copy for a minute instead of an hour.
+
+**What remains.** Without any earlier picture, a still person is a part of the scene to background subtraction. That is the case at a camera's first
+start, and when its capture node and all record nodes restart, since the copy is not on disk.
+
+**Tests.** `TestSuccessorOfCrashedOwnerInheritsItsScene`; the remainder is the expected failure `TestStillPersonInTheFirstPictureAlerts`.
