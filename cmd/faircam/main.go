@@ -55,7 +55,7 @@ type commandLine struct {
 	Stop              install.StopCommand              `cmd:"" group:"Machines" help:"Stop this machine's nodes, which first hand over their work."`
 	Drain             cli.DrainCommand                 `cmd:"" group:"Machines" help:"Move the work of a node or a machine away, and wait for it."`
 	Undrain           cli.UndrainCommand               `cmd:"" group:"Machines" help:"Let a node or a machine take work again."`
-	Decommission      cli.DecommissionCommand          `cmd:"" group:"Machines" help:"Remove a node or a machine for good, and wait until its video is copied away."`
+	Decommission      cli.DecommissionCommand          `cmd:"" group:"Machines" help:"Remove a node or a machine, and wait until its video is copied away. Only undrain takes it back."`
 	Revoke            cli.RevokeCommand                `cmd:"" group:"Machines" help:"Invalidate the join tokens, or the certificates of a machine."`
 	Backup            install.BackupCommand            `cmd:"" group:"Machines" help:"Write the keys and the control state to a file, on a control machine."`
 	Restore           install.RestoreCommand           `cmd:"" group:"Machines" help:"Create a new first control machine from a backup."`

@@ -42,7 +42,7 @@ async function startGateway(name: string): Promise<void> {
 async function startNginx(): Promise<void> {
   const address = await findFreeAddress();
   const site = readFileSync(join(import.meta.dirname, '../../deploy/nginx/faircam.conf'), 'utf8')
-    .replace(/gateway-(\d)\.example\.net:8080/g, (_, index) => getApiAddress(GATEWAYS[Number(index)] ?? ''))
+    .replace(/gateway-(\d)\.example\.net:7343/g, (_, index) => getApiAddress(GATEWAYS[Number(index)] ?? ''))
     .replace('listen 443', `listen ${address}`)
     .replace('gateway-ca.pem', 'certificate.pem')
     .replaceAll('/etc/ssl/faircam', cluster.directory);

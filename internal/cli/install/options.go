@@ -40,7 +40,7 @@ var rpcPortOffsets = map[cluster.Role]int{
 type MachineOptions struct {
 	Layout        `embed:""`
 	Machine       string             `placeholder:"NAME" help:"Name of this machine, unique in the cluster. Its nodes are named NAME-ROLE. Default: the host name."`
-	FailureDomain node.FailureDomain `placeholder:"NAME" help:"Rack or room of this machine. The two copies of a segment go to different ones. Default: the installed value, or else the machine is its own."`
+	FailureDomain node.FailureDomain `placeholder:"NAME" help:"Rack or room of this machine. The two copies of a segment go to different ones while two work. Default: the installed value, or else the machine is its own."`
 	Address       string             `placeholder:"HOST" help:"IP address or DNS name at which the other machines reach this one. Default: the address on the route to the control node, or this machine's only one."`
 	APIHost       []string           `name:"api-host" placeholder:"HOST" help:"Further DNS name or IP address for the gateway's HTTPS certificate. Default: those of the installed certificate."`
 	Disk          []string           `type:"path" placeholder:"DIR" help:"Directory for a record node's video. Repeat it for each disk. Default: in the data directory."`

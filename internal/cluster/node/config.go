@@ -18,7 +18,7 @@ type Config struct {
 	Role          cluster.Role  `required:"" enum:"control,capture,record,detect,gateway" help:"Role of this node: ${enum}."`
 	Name          string        `required:"" help:"Node name, as in its credentials."`
 	Machine       string        `help:"Name of this machine. Two copies never share one. Default: the host name."`
-	FailureDomain FailureDomain `placeholder:"NAME" help:"Rack or room of this machine. The two copies of a segment go to different ones. Default: the machine is its own."`
+	FailureDomain FailureDomain `placeholder:"NAME" help:"Rack or room of this machine. The two copies of a segment go to different ones while two work. Default: the machine is its own."`
 	DataDir       string        `required:"" type:"path" help:"Directory for this node's state."`
 	Credentials   string        `required:"" type:"path" help:"Credentials file of this node."`
 	Listen        string        `default:"127.0.0.1:0" help:"Address for traffic between nodes."`
