@@ -93,6 +93,7 @@ type services struct {
 	gate       tickGate
 	budget     memoryBudget
 	counters   *counters
+	runTime    runTimeFile
 	// canStoreTimeError is false during an upgrade from a version that cannot read a segment's time error.
 	canStoreTimeError atomic.Bool
 	// clusterTimeAdopted is closed once all held video is dated by the cluster clock. None is stored before.
@@ -111,6 +112,7 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 		spool: newSpool(vfs.OS{}, filepath.Join(env.Config.DataDir, "spool"), int64(config.SpoolQuota), env.Cipher,
 			env.Logger),
 	}
+	shared.runTime = openRunTimeFile(vfs.OS{}, filepath.Join(env.Config.DataDir, "run-time"))
 	shared.importer = newImporter(shared)
 	recovered, err := recoverBacklogs(shared.spool, &shared.budget)
 	if err != nil {
@@ -146,6 +148,7 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	defer stopWorkers()
 	workers.Go(func() { shared.encoder.run(workerContext) })
 	workers.Go(func() { shared.spool.run(workerContext) })
+	workers.Go(func() { shared.saveRunTime(workerContext) })
 	workers.Go(func() { shared.waitForFormatSupport(workerContext) })
 
 	captureapi.GetCameraStatus.Handle(env.Server, rpc.FromGateway.Or(rpc.FromCapture), cameras.getCameraStatus)

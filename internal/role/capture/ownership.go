@@ -52,9 +52,11 @@ func (p *pipeline) runWriter(ctx, writeContext context.Context, inputEnded <-cha
 	}
 	name, _ := p.findPredecessor()
 	predecessor, _ := p.control.GetNode(name) // The seal can remove it from the view.
+	ownerlessStart := p.findOwnerlessStart()
 	// The takeover has no timeout. While the seal is impossible, the backlog grows in the spool.
 	writer, err := p.sender.TakeOver(ctx, p.id, videolog.TakeoverOptions{OnAcknowledge: p.handleAcknowledgement})
 	if err == nil {
+		p.publishOwnerlessGap(ownerlessStart, writer.PreviousEnd())
 		p.writeLog(writeContext, writer, predecessor, cause, inputEnded)
 	}
 }

@@ -57,7 +57,7 @@ func Plan(state *State, reports map[string]Report, now time.Time) []Change {
 	state.assessNodes(reports)
 	state.replaceLostOwners()
 	state.decideTrials()
-	state.returnRefusedCameras()
+	state.returnUntestedCameras()
 	state.maintainStandbys()
 	state.evacuateNodes()
 	if !state.isOverloaded {
@@ -122,24 +122,6 @@ func (s *State) promoteOlderStandbys(owner *node) {
 		keyframe := c.standby.sessions[c].FirstKeyframe
 		if keyframe != 0 && keyframe < owner.report.Capture.StartedAt {
 			s.moveCamera(c, c.standby, cluster.Move{Reason: cluster.MoveOwnerRestarted})
-		}
-	}
-}
-
-// returnRefusedCameras offers a camera back to the node that released its session, if it still refuses its new owner. A
-// firewall's refusal looks like a limit of sessions until that move has been tried.
-func (s *State) returnRefusedCameras() {
-	for _, n := range s.nodes {
-		for _, c := range n.lateCameras {
-			former := c.releasedBy
-			if c.owner != n || former == nil || s.now.Sub(c.releasedAt) < trialTimeout {
-				continue
-			}
-			c.releasedBy = nil
-			if former != n && former.rank != rankUnusable && n.sessions[c].IsRefused &&
-				s.now.Sub(c.releasedAt) < 2*trialTimeout {
-				s.startTrial(c, &trial{node: former, purpose: purposeReturn})
-			}
 		}
 	}
 }
@@ -218,6 +200,7 @@ func (s *State) visitCameras(n *node, parameters search, place func(*camera) boo
 // moveCamera makes successor the owner of c and records why.
 func (s *State) moveCamera(c *camera, successor *node, move cluster.Move) {
 	predecessor := c.owner
+	c.untestedFrom = nil
 	s.setTrial(c, nil)
 	s.setOwner(c, successor)
 	if predecessor != s.unassigned {

@@ -21,8 +21,9 @@ type State struct {
 	unassigned  *node // owns the cameras that have no owner
 	cameras     map[string]*camera
 	sites       map[string]*site
-	// criticalCameras and trialCameras may have stale entries, which their readers remove.
+	// criticalCameras, trialCameras and untestedCameras may have stale entries, which their readers remove.
 	criticalCameras, trialCameras []*camera
+	untestedCameras               []*camera
 	changedCameras                []*camera
 	eligibleNodes                 []*node // reused by chooseNode
 
@@ -85,10 +86,11 @@ type camera struct {
 	// releasedAt is the latest move with ClosesFirst. For trialTimeout after it the camera is not late, because the
 	// owner's delay includes the refusals, and a candidate could take the only session before the owner does.
 	releasedAt time.Time
-	// releasedBy is the owner before that move, until the camera is next late.
-	releasedBy *node
-	// releaseBackoff delays a drain's next such move after one that was reversed.
-	releaseBackoff retryBackoff
+	// untestedFrom is the owner before a move without a won trial, until the new owner receives the camera.
+	untestedFrom  *node
+	returnBackoff retryBackoff // of the trials at that node
+	// untestedBackoff delays a drain's next such move after one that was reversed.
+	untestedBackoff retryBackoff
 
 	isChanged, isListedAsCritical, isListedInTrial bool
 	move                                           *cluster.Move // since the last takeChanges

@@ -25,7 +25,7 @@ const (
 	purposeLateCamera purpose = iota
 	purposeEvacuation
 	purposeRebalance
-	// purposeReturn reverses a move with ClosesFirst, even to a node that is drained.
+	// purposeReturn reverses a move without a won trial, even to a node that is drained.
 	purposeReturn
 )
 
@@ -146,11 +146,14 @@ func (s *State) decideTrial(c *camera) {
 	case t.replacesStandby && (isTimely || c.standby != nil && c.standby.isLeaving && (isUntestable || session.IsRefused)):
 		s.setTrial(c, nil)
 		s.setStandby(c, t.node)
-	case !t.replacesStandby && reason != "" && (isTimely || reason == cluster.MoveDrain && isUntestable):
+	case !t.replacesStandby && reason != "" && isTimely:
 		s.commitTrial(c, cluster.Move{Reason: reason})
+	case !t.replacesStandby && reason == cluster.MoveDrain && isUntestable && s.mayLeaveUntested(c) &&
+		(c.failedCandidate != t.node || c.isAtFault || c.owner.report.Stopping):
+		s.commitUntestedMove(c, cluster.Move{Reason: reason})
 	case isUsable && session.IsRefused && s.mustCloseFirst(c):
-		c.releasedAt, c.releasedBy = s.now, c.owner
-		s.commitTrial(c, cluster.Move{Reason: s.getOwnerFault(c), ClosesFirst: true})
+		s.commitUntestedMove(c, cluster.Move{Reason: s.getOwnerFault(c), ClosesFirst: true})
+		c.releasedAt = s.now
 	case age < trialTimeout || c.owner.isSilent:
 	case session.IsSilent && (!ownerSession.IsSilent || t.purpose == purposeEvacuation) && !t.node.isFailing &&
 		age < maxKeyframeWait:
@@ -197,13 +200,17 @@ func (s *State) getOwnerFault(c *camera) cluster.MoveReason {
 // own sake, or because its owner leaves. If it refuses the owner too, the number of sessions is not the obstacle.
 func (s *State) mustCloseFirst(c *camera) bool {
 	session, isReported := c.owner.sessions[c]
-	if c.trial.replacesStandby || c.trial.purpose == purposeRebalance {
+	if c.trial.replacesStandby || c.trial.purpose == purposeRebalance || c.trial.purpose == purposeReturn {
 		return false
 	}
-	mustLeave := c.owner.report.Stopping || c.owner.isLeaving && !c.releaseBackoff.isActive(s.now)
-	return mustLeave || (session.IsConnected || !isReported) &&
+	return s.mayLeaveUntested(c) || (session.IsConnected || !isReported) &&
 		(c.owner.isEvacuating && c.lacksAnalysis() || s.isStorageLate(session) ||
 			(c.owner.isFailing || c.owner.isEvacuating) && isReceiveLate(session))
+}
+
+// mayLeaveUntested reports whether the owner of c leaves, and may give it to a node that has not received it.
+func (s *State) mayLeaveUntested(c *camera) bool {
+	return c.owner.report.Stopping || c.owner.isLeaving && !c.untestedBackoff.isActive(s.now)
 }
 
 func (s *State) commitTrial(c *camera, move cluster.Move) {
@@ -219,7 +226,7 @@ func (s *State) commitTrial(c *camera, move cluster.Move) {
 	c.failedCandidate, c.isAtFault = nil, c.isAtFault && move.Reason.IsPlanned()
 	if c.trial.purpose == purposeReturn {
 		c.failedCandidate = c.owner
-		c.releaseBackoff.extend(s.now, nodeBackoffRange)
+		c.untestedBackoff.extend(s.now, nodeBackoffRange)
 	}
 	s.moveCamera(c, c.trial.node, move)
 }
@@ -227,6 +234,9 @@ func (s *State) commitTrial(c *camera, move cluster.Move) {
 // abortTrial ends a trial that has not won. wasReceiving is true if only the owner's recovery prevented the move.
 func (s *State) abortTrial(c *camera, wasReceiving bool) {
 	c.backoff.extend(s.now, cameraBackoffRange)
+	if c.trial.purpose == purposeReturn {
+		c.returnBackoff.extend(s.now, cameraBackoffRange)
+	}
 	if !wasReceiving {
 		c.failedCandidate = c.trial.node
 		if c.trial.purpose == purposeEvacuation {

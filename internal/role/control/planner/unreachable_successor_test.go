@@ -11,9 +11,15 @@ import (
 func TestDrainWhoseOnlySuccessorCannotReachTheCamerasKeepsRecording(t *testing.T) {
 	const duration = 300
 	for name, test := range map[string]struct {
-		isRejected   bool
-		maxLostShare float64
-	}{"packets are dropped": {false, 0}, "connections are refused": {true, 0.1}} {
+		isRejected bool
+		// Every camera is offline for outageDuration from outageStart.
+		outageStart, outageDuration float64
+		maxLostDuration             float64
+	}{
+		"packets are dropped": {false, 0, 0, 0}, "connections are refused": {true, 0, 0, 30},
+		"an outage in the first trial": {false, faultTime, 2, 10}, "a short outage in a later trial": {false, faultTime + 6, 2, 4},
+		"a long outage": {false, faultTime + 6, 30, 70},
+	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSimulation(layout{nodeCount: 2, cameraCount: 20, slotCount: 2, cores: 5, linkMbps: 1500}, 1, duration, 0, false)
 			drained, successor := s.nodes[0], s.nodes[1]
@@ -28,7 +34,14 @@ func TestDrainWhoseOnlySuccessorCannotReachTheCamerasKeepsRecording(t *testing.T
 			s.startNode(successor)
 			drained.stored.State = cluster.NodeDraining
 			s.state.SetNode(drained.stored)
-			s.runUntil(duration)
+			for _, c := range s.cameras {
+				s.schedule(test.outageStart, func() { c.offlineUntil = test.outageStart + test.outageDuration })
+			}
+			for s.now < duration {
+				s.runUntil(s.now + 0.1)
+				remainingCount := s.countOwned(drained) + s.state.CountUntestedMoves(drained.stored.Name)
+				require.True(t, remainingCount > 0 || test.outageDuration > 2, "the drain looks finished at %.1f s", s.now)
+			}
 			for _, c := range s.cameras {
 				samples, lostCount := c.storedAt[getSampleIndex(faultTime):getSampleIndex(duration-5)], 0
 				for _, storedAt := range samples {
@@ -36,7 +49,7 @@ func TestDrainWhoseOnlySuccessorCannotReachTheCamerasKeepsRecording(t *testing.T
 						lostCount++
 					}
 				}
-				require.LessOrEqual(t, float64(lostCount)/float64(len(samples)), test.maxLostShare, "camera %s", c.stored.ID)
+				require.LessOrEqual(t, float64(lostCount)/samplesPerSecond, test.maxLostDuration, "camera %s", c.stored.ID)
 			}
 
 			successor.isRejected, successor.cutSiteCount = false, 0

@@ -1,0 +1,62 @@
+package capture
+
+import (
+	"context"
+	"strconv"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/base/vfs"
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+const runTimeSaveInterval = time.Second
+
+// runTimeFile holds the latest cluster time at which a process of this node ran. Control cannot know that if it stopped
+// too.
+type runTimeFile struct {
+	fileSystem vfs.FS
+	path       string
+	// previousEnd is the time that an earlier process saved, or zero.
+	previousEnd clock.Time
+}
+
+func openRunTimeFile(fileSystem vfs.FS, path string) runTimeFile {
+	text, _ := vfs.ReadFile(fileSystem, path) // Without a valid file, the time is zero.
+	saved, _ := strconv.ParseInt(string(text), 10, 64)
+	return runTimeFile{fileSystem: fileSystem, path: path, previousEnd: clock.Time(saved)}
+}
+
+// saveRunTime updates the runTimeFile until ctx ends.
+func (s *services) saveRunTime(ctx context.Context) {
+	for concurrency.Sleep(ctx, runTimeSaveInterval) {
+		if s.env.Clock.IsSynchronized() {
+			text := strconv.AppendInt(nil, int64(s.env.Clock.Now()), 10)
+			_ = vfs.ReplaceFile(s.runTime.fileSystem, s.runTime.path, text) // The next interval repeats it.
+		}
+	}
+}
+
+// findOwnerlessStart returns when the camera's last writer stopped running, or zero if it still runs or that is unknown.
+func (p *pipeline) findOwnerlessStart() clock.Time {
+	latest, _ := p.camera.Load().GetLatestEpoch()
+	if latest.Owner != p.env.Config.Name {
+		writer, _ := p.control.GetNode(latest.Owner)
+		return writer.DownSince
+	}
+	if latest.OpenedAt < p.env.Clock.GetStartTime() {
+		return p.runTime.previousEnd
+	}
+	return 0
+}
+
+// publishOwnerlessGap ends any earlier cause at start, if no node received the camera from then until this pipeline
+// started. The camera may have returned meanwhile. An ordinary failover is too short to count.
+func (p *pipeline) publishOwnerlessGap(start, logEnd clock.Time) {
+	if start != 0 && p.startedAt.Sub(max(start, logEnd)) > handoverTimeout {
+		p.publisher.Publish(newGapEvent(p.id, max(start, logEnd), cluster.Gap{
+			Cause: cluster.CauseCaptureFailover, Message: "no capture node was running for the camera", End: p.startedAt,
+		}))
+	}
+}
