@@ -66,6 +66,7 @@ type controlClient interface {
 	HasSuccessor() bool
 	GetSlowMachine() string
 	IsDiskSpaceShort() bool
+	IsDiskSpaceExhausted() bool
 	Subscribe() *controlclient.Subscription
 }
 

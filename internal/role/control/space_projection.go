@@ -69,17 +69,33 @@ func (c *controller) updateDiskSpace() {
 	state, retention := &c.deletion.diskSpace, c.header.Settings.Retention
 	if *state = (diskSpaceState{}); retention == 0 {
 		c.monitor.isDiskSpaceShort.Store(false)
+		c.monitor.isDiskSpaceExhausted.Store(false)
 		return
 	}
 	usage, limit := c.listStayingUsage(), findDiskSpaceLimit(c.getLayout().limits)
 	state.projection = c.projectSpace(usage, retention)
 	c.monitor.isDiskSpaceShort.Store(!limit.Unlimited &&
 		state.projection.computePeakBytes(c.load.Total)+c.deletion.heldBytes > limit.Amount)
+	c.monitor.isDiskSpaceExhausted.Store(!limit.Unlimited && c.isDiskSpaceExhausted())
 	reservedShare := c.computeReservedShare(usage, retention)
 	state.reservedBytes = map[string]int64{}
 	for name, report := range c.listRecordReports() {
 		state.reservedBytes[name] = int64(reservedShare * float64(report.AvailableBytes))
 	}
+}
+
+// isDiskSpaceExhausted reports whether further video above the declared rates would evict unexpired video. It is false
+// if the declared rates alone would, because dropping video then prevents no eviction.
+func (c *controller) isDiskSpaceExhausted() bool {
+	usableBytes := -c.deletion.heldBytes
+	for _, node := range c.getLayout().ListNodes(cluster.RoleRecord) {
+		if node.DownSince == 0 && !node.IsLeaving() {
+			usableBytes += placement.UsableDiskShare * float64(node.Capacity.DiskBytes)
+		}
+	}
+	projection := &c.deletion.diskSpace.projection
+	declaredBytes := (&spaceProjection{retention: projection.retention}).computePeakBytes(c.load.Total)
+	return declaredBytes <= usableBytes && projection.computePeakBytes(c.load.Total) > usableBytes
 }
 
 // estimateShortage returns by how much the stored video and the admitted cameras would exceed the disks under retention.

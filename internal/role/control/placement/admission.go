@@ -15,6 +15,8 @@ const (
 	rateHeadroom = 2.0 / 3
 	// MaxCaptureShare is the largest share of any capture resource that admission reserves.
 	MaxCaptureShare = 0.75
+	// UsableDiskShare leaves space for uneven nodes, and for video that has expired and is not yet deleted.
+	UsableDiskShare = 0.95
 )
 
 // DiskBandwidth is the Name of the Limit on the record nodes' disk write rate.
@@ -58,7 +60,7 @@ var resources = []resource{
 		func(c cluster.Capacity) float64 { return c.DiskBytesPerSecond }, getReplicatedRate,
 	},
 	{
-		"disk_space", "B", cluster.RoleRecord, 0.95,
+		"disk_space", "B", cluster.RoleRecord, UsableDiskShare,
 		func(c cluster.Capacity) float64 { return float64(c.DiskBytes) },
 		func(d Demand, retention time.Duration) float64 { return getReplicatedRate(d, 0) * retention.Seconds() },
 	},
