@@ -90,6 +90,8 @@ type CameraStatus struct {
 	Analysis          LaneStatus    `cbor:"Analysis"`
 	// IsProvisional means that AcknowledgedUntil is only the ExtendableUntil of a seal, and no segment's end.
 	IsProvisional bool `cbor:"IsProvisional,omitempty"`
+	// IsGapTentative means that Cause has no gap event, because the session is late and still receives data.
+	IsGapTentative bool `cbor:"IsGapTentative,omitempty"`
 	// TimeError is that of the segment that ends at AcknowledgedUntil, or zero if it is unknown.
 	TimeError time.Duration `cbor:"TimeError,omitempty"`
 	// LastAcknowledgement is when the writer last had a segment acknowledged, or zero.

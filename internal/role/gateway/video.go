@@ -117,8 +117,8 @@ func (s *server) checkAcknowledged(call *request, interval clock.Interval, cover
 	}
 	start := max(coverage.AcknowledgedUntil, interval.Start)
 	live := s.cameras.GetStatus(call, &call.camera)
-	// Without an open gap, the rest of interval is still on the camera's link.
-	isPending := live.Status.ReceivedUntil > start || live.Status.State == cluster.CameraRecording
+	// Without a published gap, the rest of interval is still on the camera's link.
+	isPending := live.Status.ReceivedUntil > start || live.Status.State == cluster.CameraRecording || live.Status.IsGapTentative
 	if live.IsReported && isPending || !live.IsReported && s.feed.IsSilent(call.camera.Owner) {
 		return newProblem(http.StatusServiceUnavailable,
 			"the video of camera %q from %s has not reached the record nodes yet: retry, or use that time as end",

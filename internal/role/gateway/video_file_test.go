@@ -21,7 +21,6 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
 	"github.com/faircam/faircam/internal/testutil/mediatest"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
@@ -258,15 +257,44 @@ func TestRangeOnAnotherGatewayAfterALateAcknowledgement(t *testing.T) {
 	other := f.startGateway(t, "gateway-1")
 	f.advanceClock(time.Minute)
 	other.advanceClock(time.Minute)
-	frames := newOpaqueFrames(start, 2*time.Second, 100)
-	path := fmt.Sprintf("/cameras/a/video.mp4?start=%s&end=%s", start, start.Add(2*time.Second))
+	frames, stallTime := newOpaqueFrames(start, 2*time.Second, 100), start.Add(time.Second)
+	buildPath := func(end time.Duration) string {
+		return fmt.Sprintf("/cameras/a/video.mp4?start=%s&end=%s", start, start.Add(end))
+	}
+	resumeOnOther := func(end time.Duration) int {
+		return other.send(getAdminToken(), http.MethodGet, buildPath(end), "", http.Header{"Range": {"bytes=100-"}}).status
+	}
 	f.recordFrames("a", frames[:25], 25)
-	require.Equal(t, http.StatusOK, f.get(path).status)
+	stalled := cluster.CameraStatus{
+		Camera: "a", State: cluster.CameraOffline, Cause: cluster.CauseCameraStalled, ReceivedUntil: stallTime,
+		IsGapTentative: true,
+	}
+	f.reportStatus(stalled)
+	f.waitForStatus(buildPath(2*time.Second), http.StatusServiceUnavailable)
+	f.storeGap("a", stallTime, stalled.Cause)
+	stalled.IsGapTentative = false
+	f.reportStatus(stalled)
+	f.waitForStatus(buildPath(2*time.Second), http.StatusOK)
+	require.Equal(t, http.StatusPartialContent, resumeOnOther(3*time.Second), "the gap is real")
 	f.recordFrames("a", frames[25:], 25)
-	status := other.send(getAdminToken(), http.MethodGet, path, "", http.Header{"Range": {"bytes=100-"}}).status
-	knownbug.ExpectFailure(t, "range-late-acknowledgement", func(t knownbug.T) {
-		require.NotEqual(t, http.StatusPartialContent, status)
-	})
+	require.Equal(t, http.StatusOK, resumeOnOther(2*time.Second))
+	require.Equal(t, http.StatusPartialContent, resumeOnOther(time.Second), "the file ends before the stall")
+}
+
+func TestRangeOfAFileThatWasServedBeforeItsEnd(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	start := f.putCamera("a", "")
+	frames := newOpaqueFrames(start, 2*time.Second, 100)
+	path := fmt.Sprintf("/cameras/a/video.mp4?start=%s&end=%s", start, start.Add(5*time.Minute))
+	f.recordFrames("a", frames[:25], 25)
+	f.reportStatus(cluster.CameraStatus{Camera: "a", State: cluster.CameraOffline})
+	f.advanceClock(time.Minute)
+	require.Equal(t, http.StatusOK, f.get(path).status)
+	waitUntil(t, "the export has an audit entry", func() bool { return strings.Contains(f.get("/audit").body, "export_video") })
+	f.recordFrames("a", frames[25:], 25)
+	f.advanceClock(5 * time.Minute)
+	require.Equal(t, http.StatusOK, f.send(getAdminToken(), http.MethodGet, path, "", http.Header{"Range": {"bytes=100-"}}).status)
 }
 
 func TestFileWhoseEndIsDelayedOnTheCameraLinkIsRefused(t *testing.T) {

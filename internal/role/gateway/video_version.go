@@ -1,17 +1,27 @@
 package gateway
 
 import (
+	"context"
+	"encoding/json"
 	"hash/maphash"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/eventlog"
 	"github.com/faircam/faircam/internal/role/gateway/video"
 	"github.com/faircam/faircam/internal/videolog"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
-const servedVersionCount = 1 << 16
+const (
+	servedVersionCount = 1 << 16
+	// maxFrameDelay exceeds the time for which a capture node accepts the frames of a silent connection.
+	maxFrameDelay = 2 * time.Minute
+)
 
 var playerSeed = maphash.MakeSeed()
 
@@ -40,14 +50,48 @@ func (s *server) matchVersion(call *request, file *video.File, interval clock.In
 	return (!wasServed || firstETag == file.ETag) && !s.mayHaveChanged(call, file, interval, coverage)
 }
 
-// mayHaveChanged reports whether video was added to interval or removed from it after its end, when another gateway may
-// already have served it.
+// mayHaveChanged reports whether another gateway may have served other bytes for interval: before its end, or before
+// video was added to it or removed from it.
 func (s *server) mayHaveChanged(call *request, file *video.File, interval clock.Interval,
 	coverage videolog.Coverage) bool {
 	expiryTime := s.control.GetSettings().GetLatestExpiryTime()
 	mayLackKeyframe := file.GetStart() > interval.Start && interval.Start.Add(-maxLiveAge) < expiryTime
-	return mayLackKeyframe || len(coverage.Missing) > 0 || slices.ContainsFunc(coverage.Runs, func(run segment.Run) bool {
+	if mayLackKeyframe || len(coverage.Missing) > 0 || slices.ContainsFunc(coverage.Runs, func(run segment.Run) bool {
 		epoch, found := call.camera.GetEpoch(run.Epoch)
 		return !found || epoch.Import
+	}) {
+		return true
+	}
+	if header := call.httpRequest.Header; header.Get("Range") == "" || header.Get("If-Range") != "" {
+		return false // The result has no effect.
+	}
+	ctx, cancel := context.WithTimeout(call, defaultRouteTimeout)
+	defer cancel()
+	return s.mayHaveLateFrames(ctx, call.camera.ID, interval, coverage) || s.mayHaveEarlyExport(ctx, call, interval)
+}
+
+// mayHaveLateFrames reports whether the camera had an open gap near the end of interval, whose frames arrived afterwards.
+func (s *server) mayHaveLateFrames(ctx context.Context, cameraID string, interval clock.Interval,
+	coverage videolog.Coverage) bool {
+	events, err := s.listAllEvents(ctx, eventlog.ListOptions{
+		Type: cluster.EventGap, Cameras: []string{cameraID},
+		Interval: clock.Interval{Start: max(interval.Start+1, interval.End.Add(-maxFrameDelay)), End: interval.End},
+	})
+	return err != nil || slices.ContainsFunc(events, func(event cluster.Event) bool {
+		return slices.ContainsFunc(coverage.Runs, func(run segment.Run) bool { return run.Interval().Contains(event.Time) })
+	})
+}
+
+// mayHaveEarlyExport reports whether an export from the start of interval was answered before its end, and so may have
+// been this URL with the meaning "until now".
+func (s *server) mayHaveEarlyExport(ctx context.Context, call *request, interval clock.Interval) bool {
+	events, err := s.listAllEvents(ctx, eventlog.ListOptions{
+		Type: cluster.EventAudit, Cameras: []string{call.camera.ID}, Interval: interval,
+		Labels: [][]eventlog.Label{makeLabels(eventlog.ActionField, call.route.id)},
+	})
+	return err != nil || slices.ContainsFunc(events, func(event cluster.Event) bool {
+		var entry api.AuditEntry
+		return json.Unmarshal(event.Data, &entry) != nil ||
+			entry.Action == call.route.id && strings.HasPrefix(entry.Detail, interval.Start.String())
 	})
 }
