@@ -13,7 +13,7 @@ func (c *controller) chooseNodeset(camera *cluster.Camera, writer string) []stri
 	if layout.recordSubsets[writer] == nil {
 		layout.recordSubsets[writer] = layout.GetRecordSubset(writer)
 	}
-	return c.load.ChooseNodeset(camera, writer, layout.recordSubsets[writer], c.config.NodesetSize)
+	return c.load.ChooseNodeset(camera, writer, c.preferOldestVideo(layout.recordSubsets[writer]), c.config.NodesetSize)
 }
 
 func (c *controller) openEpoch(caller string, request *controlclient.OpenEpochRequest) (uint32, *controlclient.Error) {

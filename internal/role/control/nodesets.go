@@ -23,6 +23,11 @@ const (
 // the load of the record nodes.
 func (c *controller) markOutdatedNodesets() {
 	usable := c.listUsableRecordNodes()
+	for _, name := range c.findIdleNodesWithOldestVideo() {
+		node := usable[name]
+		node.Capacity.IsFull = false
+		usable[name] = node
+	}
 	best := rateNodeset(slices.Collect(maps.Keys(usable)), usable)
 	best.memberCount, best.pairCount = min(best.memberCount, c.config.NodesetSize),
 		min(best.memberCount, placement.CopyCount)

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/base/clock"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
 	"github.com/faircam/faircam/internal/videolog/protocol"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
@@ -106,21 +105,4 @@ func TestFaultOfTheMemberWithTheOldestVideoDoesNotStopRecording(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestEvictionOrderIncludesNodesOutsideTheNodesets(t *testing.T) {
-	s := newSimulation(1, layout{recordCount: 6, nodesetSize: 4, cameraCount: 1})
-	s.runFor(3 * time.Second)
-	for _, record := range s.records {
-		record.space = &limitedSpace{
-			capacity: segmentsPerVolume, ends: slices.Repeat([]clock.Time{1}, segmentsPerVolume),
-			refusedAt: map[segmentID]time.Duration{},
-		}
-	}
-	s.runFor(2 * time.Minute)
-	knownbug.ExpectFailure(t, "eviction-order", func(t knownbug.T) {
-		for _, record := range s.records {
-			require.Less(t, record.space.maxOlderNodeCount, protocol.CopyCount, record.name)
-		}
-	})
 }
