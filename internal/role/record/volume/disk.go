@@ -38,6 +38,7 @@ type disk struct {
 	liveWriter, repairWriter                   *writer
 	ioScheduler                                *ioScheduler
 	indexerSignal, reclaimSignal, recordSignal signal
+	trimSignal                                 signal
 	logLimiter                                 rate.Sometimes
 	// reclaimMutex serializes retention passes.
 	reclaimMutex sync.Mutex
@@ -82,7 +83,7 @@ type disk struct {
 func newDisk(s *Store, directory string) *disk {
 	d := &disk{
 		store: s, fs: s.options.FS, directory: directory, lastError: ErrUnavailable,
-		indexerSignal: newSignal(), reclaimSignal: newSignal(), recordSignal: newSignal(),
+		indexerSignal: newSignal(), reclaimSignal: newSignal(), recordSignal: newSignal(), trimSignal: newSignal(),
 		logLimiter: rate.Sometimes{Interval: time.Second},
 	}
 	d.liveWriter, d.repairWriter = newWriter(d, false), newWriter(d, true)
@@ -104,7 +105,7 @@ func (d *disk) start(space vfs.Space) {
 	s.goroutines.Go(func() {
 		var tasks sync.WaitGroup
 		for _, task := range []func(){
-			d.liveWriter.run, d.repairWriter.run, d.runIndexer, d.runRetention, d.runScrubber, d.runRecordWriter,
+			d.liveWriter.run, d.repairWriter.run, d.runIndexer, d.runRetention, d.runTrimming, d.runScrubber, d.runRecordWriter,
 		} {
 			tasks.Go(task)
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -15,7 +16,14 @@ func (d *disk) copyHeldSegments(v *volume, holdSet *holdSet) (copiedBytes int64,
 	if err != nil || len(held) == 0 {
 		return 0, err == nil, err
 	}
-	if len(held) == segmentCount {
+	var maxPinnedSize int64 // A larger volume has the bytes of segments that have left the index.
+	for _, located := range held {
+		maxPinnedSize += int64(located.entry.size) + 2*vfs.BlockSize
+	}
+	d.store.mutex.Lock()
+	isPinned := len(held) == segmentCount && v.size <= maxPinnedSize
+	d.store.mutex.Unlock()
+	if isPinned {
 		d.store.mutex.Lock()
 		v.pinnedBy = holdSet
 		d.countExpiredBytes()

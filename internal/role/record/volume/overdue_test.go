@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/base/clock"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 func TestExpiredVideoIsUnreadableAlthoughNewerVideoKeepsItsVolume(t *testing.T) {
@@ -27,20 +26,69 @@ func TestExpiredVideoIsUnreadableAlthoughNewerVideoKeepsItsVolume(t *testing.T) 
 	})
 }
 
-func TestExpiryKeepsTheKeyframeOfUnexpiredVideo(t *testing.T) {
+func TestExpiredVideoIsUnreadableUpToItsLastKeyframe(t *testing.T) {
 	runWithStore(t, Options{}, func(t *testing.T, f *fixture) {
-		f.appendRange(1, 10, 1000, "a") // Sequence 10 has the keyframe of 11.
+		f.appendRange(1, 200, 30_000, "a", "held") // Every third sequence from 1 has a keyframe.
 		f = f.reopenWithHook(nil)
-		f.appendRange(11, 12, 1000, "a")
-		readKeyframe := func(retention time.Duration) error {
-			f.SetPolicy(Policy{Retention: retention, ExpiryTime: getInterval(1, 10).End})
-			time.Sleep(2 * maintenanceInterval)
-			item, err := f.Read(t.Context(), "a", testEpoch, 10)
-			item.Body.Release()
-			return err
+		policy := Policy{
+			Retention: 14 * 24 * time.Hour, ExpiryTime: getInterval(1, 101).End,
+			Holds: map[string][]clock.Interval{"held": {getInterval(11, 20)}},
 		}
-		require.NoError(t, readKeyframe(24*time.Hour))
-		err := readKeyframe(time.Minute)
-		knownbug.ExpectFailure(t, "keyframe-at-expiry", func(t knownbug.T) { require.NoError(t, err) })
+		f.SetPolicy(policy)
+		time.Sleep(2 * maintenanceInterval)
+		for _, opened := range []*fixture{f, f.reopenAfterCrash()} {
+			deleted, _ := opened.GetLastDeletion("a")
+			require.EqualValues(t, 99, deleted.Last)
+		}
+		f = f.reopenWithHook(nil)
+		f.requireRuns("a", makeRun(100, 200))
+		f.requireRuns("held", makeRun(10, 20), makeRun(100, 200))
+
+		for _, last := range []uint64{250, 300} {
+			policy.ExpiryTime = getInterval(1, last).End
+			f.SetPolicy(policy)
+			time.Sleep(2 * maintenanceInterval)
+		}
+		f.requireRuns("held", makeRun(10, 20))
+		require.Less(t, f.GetStatus()[0].HeldBytes, int64(12*30_000), "the dropped segments take no space")
 	})
+}
+
+func TestVolumeOfWhichOnlyHeldSegmentsRemainIsNotPinned(t *testing.T) {
+	runWithStore(t, Options{}, func(t *testing.T, f *fixture) {
+		f.appendRange(1, 200, 30_000, "a")
+		f = f.reopenWithHook(nil)
+		for _, last := range []uint64{195, 300} {
+			f.SetPolicy(Policy{
+				Retention: time.Hour, ExpiryTime: getInterval(1, last).End,
+				Holds: map[string][]clock.Interval{"a": {getInterval(190, 200)}},
+			})
+			time.Sleep(2 * maintenanceInterval)
+		}
+		f.requireRuns("a", makeRun(190, 200))
+		require.Less(t, f.GetStatus()[0].UsedBytes, int64(12*30_000))
+	})
+}
+
+func TestExpiryKeepsTheKeyframeOfUnexpiredVideo(t *testing.T) {
+	for _, retention := range []time.Duration{time.Minute, 24 * time.Hour} {
+		runWithStore(t, Options{}, func(t *testing.T, f *fixture) {
+			f.appendRange(1, 10, 1000, "a", "moved") // Sequence 10 has the keyframe of 11 and 12.
+			f = f.reopenWithHook(nil)
+			f.appendRange(11, 20, 1000, "a")
+			f = f.reopenWithHook(nil)
+			expireUntil := func(last uint64) {
+				f.SetPolicy(Policy{Retention: retention, ExpiryTime: getInterval(1, last).End})
+				time.Sleep(2 * maintenanceInterval)
+			}
+			expireUntil(11)
+			f.requireRuns("a", makeRun(10, 20))
+			f.requireRuns("moved", makeRun(10, 10))
+			expireUntil(15)
+			f.requireRuns("a", makeRun(16, 20))
+			if retention == time.Minute {
+				require.Equal(t, 1, f.GetStatus()[0].VolumeCount)
+			}
+		})
+	}
 }

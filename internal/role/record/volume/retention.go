@@ -28,6 +28,8 @@ type deletion struct {
 	cause  cluster.GapCause
 	end    clock.Time
 	size   int64
+	// mayHaveNeededKeyframe keeps an expired volume unless its space is needed.
+	mayHaveNeededKeyframe bool
 }
 
 func (d *disk) runRetention() {
@@ -44,11 +46,11 @@ func (d *disk) runRetention() {
 			d.store.expireTailCache()
 			d.store.expireRefusals()
 			d.storeExpiredRuns()
-			d.dropOverdueExtents()
 		case <-d.store.ctx.Done():
 			return
 		}
 		d.reclaimSpace(0, false)
+		d.trimSignal.notify()
 	}
 }
 
@@ -62,6 +64,8 @@ func (d *disk) reclaimSpace(requiredBytes int64, mayEvict bool) {
 	for _, candidate := range pass.candidates {
 		if pass.excessBytes <= 0 && (pass.keepsExpired || candidate.cause != cluster.CauseExpired) {
 			break
+		} else if pass.excessBytes <= 0 && candidate.mayHaveNeededKeyframe {
+			continue
 		}
 		copiedBytes, isDeletable, err := d.copyHeldSegments(candidate.volume, pass.holds)
 		if err != nil && d.store.ctx.Err() == nil {
@@ -93,9 +97,9 @@ func (d *disk) beginPass(requiredBytes int64, mayEvict bool) retentionPass {
 		switch size := v.allocatedSize + v.indexSize; {
 		case !v.isDeletable():
 		case v.isExpired():
-			expired = append(expired, deletion{v, cluster.CauseExpired, v.interval.End, size})
+			expired = append(expired, deletion{v, cluster.CauseExpired, v.interval.End, size, v.mayHaveNeededKeyframe()})
 		case mayEvict:
-			unexpired = append(unexpired, deletion{v, cluster.CauseDiskFull, v.interval.End, size})
+			unexpired = append(unexpired, deletion{v, cluster.CauseDiskFull, v.interval.End, size, false})
 		}
 	}
 	compareEnds := func(a, b deletion) int { return cmp.Compare(a.end, b.end) }

@@ -194,8 +194,8 @@ func TestHoldPlacedDuringADeletionIsHonored(t *testing.T) {
 			}
 			return nil
 		}
-		f.faulty.SetFaults(vfs.Faults{}) // Its mutex publishes the hook.
-		time.Sleep(time.Minute)
+		f.faulty.SetFaults(vfs.Faults{})                      // Its mutex publishes the hook.
+		time.Sleep(time.Minute + cluster.MaxKeyframeDistance) // The only GOP may continue on another node.
 		f.requireRuns("a", makeRun(1, 2))
 	})
 }

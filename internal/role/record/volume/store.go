@@ -38,6 +38,8 @@ type Store struct {
 	deletionWatermarks map[string]deletionWatermark
 	expiredRuns        map[streamKey]segment.Run
 	evictions          map[string]Eviction
+	// keyframeDistances has the longest GOP that findKeptTime has seen of each camera.
+	keyframeDistances map[string]time.Duration
 	// refusedAt has the time at which each live segment was first refused for lack of space.
 	refusedAt  map[segmentKey]time.Time
 	routes     map[routeKey]*writer
@@ -70,6 +72,7 @@ func Open(options Options) (*Store, error) {
 		options: options, lossSignal: newSignal(), recordStoredSignal: newSignal(), tailCache: newTailCache(),
 		streams: map[streamKey]*stream{}, deletionWatermarks: map[string]deletionWatermark{}, routes: map[routeKey]*writer{},
 		evictions: map[string]Eviction{}, refusedAt: map[segmentKey]time.Time{}, expiredRuns: map[streamKey]segment.Run{},
+		keyframeDistances: map[string]time.Duration{},
 	}
 	s.blockCache = newBlockCache(blockCacheBytes)
 	s.ctx, s.cancel = context.WithCancel(context.Background())

@@ -54,6 +54,10 @@ type volume struct {
 	checkpointOffset      int64
 	// pinnedBy is the set of holds under which every segment of the volume is held.
 	pinnedBy *holdSet
+	// trimmedBy is the policy of the last dropOverdueExtents. isKeyframeObsolete means that it found no segment that is
+	// unexpired, or on which an unexpired one depends.
+	trimmedBy          policyVersion
+	isKeyframeObsolete bool
 	// precedesEviction means that newer video has been evicted. An open volume is then closed, to become deletable.
 	precedesEviction bool
 	// hasNewReadError makes the scrubber verify the volume next, because a bad sector is rarely the only one.

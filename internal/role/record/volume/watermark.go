@@ -42,6 +42,9 @@ func (s *Store) dropUnusedWatermarks(policy *Policy) {
 		_, hasEpochs := policy.Weights[camera]
 		return policy.Weights != nil && !hasEpochs && watermark.End.Add(watermarkLifetime) <= policy.ExpiryTime
 	})
+	maps.DeleteFunc(s.keyframeDistances, func(camera string, _ time.Duration) bool {
+		return policy.Weights != nil && policy.Weights[camera] == 0
+	})
 	maps.DeleteFunc(s.expiredRuns, func(key streamKey, _ segment.Run) bool {
 		return !slices.Contains(policy.UnexpiredEpochs[key.camera], key.epoch)
 	})

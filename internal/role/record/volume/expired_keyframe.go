@@ -1,0 +1,50 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"math"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+// findKeptTime returns the time of the keyframe on which the first unexpired frames of a stream depend, or an earlier
+// one if it is unknown. If no unexpired frame can depend on the stream, it returns policy.ExpiryTime.
+func (s *Store) findKeptTime(ctx context.Context, key streamKey, policy *Policy) clock.Time {
+	lookback := clock.Interval{Start: policy.ExpiryTime.Add(-cluster.MaxKeyframeDistance), End: policy.ExpiryTime + 1}
+	headers, err := s.ListHeaders(ctx, key.camera, key.epoch, 0, lookback, math.MaxInt)
+	if err != nil {
+		return lookback.Start
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	keptTime := lookback.Start
+	var end, contiguousKeyframe clock.Time
+	for _, header := range headers {
+		if header.Start != end {
+			contiguousKeyframe = 0
+		}
+		if end = header.End; header.FirstKeyframe == 0 {
+			continue
+		}
+		if contiguousKeyframe != 0 {
+			s.keyframeDistances[key.camera] = max(s.keyframeDistances[key.camera], header.FirstKeyframe.Sub(contiguousKeyframe))
+		}
+		if contiguousKeyframe = header.FirstKeyframe; header.FirstKeyframe <= policy.ExpiryTime {
+			keptTime = max(keptTime, header.FirstKeyframe)
+		}
+	}
+	// The last GOP of the stream can continue on other nodes, or in another epoch.
+	distance := cmp.Or(s.keyframeDistances[key.camera], cluster.MaxKeyframeDistance)
+	if end.Add(distance) <= policy.ExpiryTime && end <= policy.getDeletionTime() {
+		return policy.ExpiryTime
+	}
+	return keptTime
+}
+
+// mayHaveNeededKeyframe reports whether unexpired frames may depend on an expired volume, which is then deleted only for
+// its space. The caller holds Store.mutex.
+func (v *volume) mayHaveNeededKeyframe() bool {
+	return !v.isKeyframeObsolete && v.interval.End.Add(cluster.MaxKeyframeDistance) > v.disk.store.policy.ExpiryTime
+}
