@@ -63,7 +63,7 @@ func openWithHook(t *testing.T, fileSystem vfs.FS, hook func(string, vfs.Operati
 // runWorkload records for long enough to rotate, index and expire volumes and to copy held video.
 func (r *crashRecorder) runWorkload(f *fixture) {
 	f.followPolicy(crashPolicy)
-	for sequence := uint64(1); sequence <= 20; sequence++ {
+	for sequence := uint64(1); sequence <= 23; sequence++ {
 		time.Sleep(time.Second)
 		for index, camera := range crashCameras {
 			size := []int{30, 5000, 50, 100, 9000, 20, 70}[(int(sequence)+3*index)%7]
@@ -112,7 +112,7 @@ func TestPowerLossAtEveryOperationLosesNothingAcknowledged(t *testing.T) {
 		recorder := newCrashRecorder(vfs.NewMemory(), 1)
 		f := openWithHook(t, recorder.memory, recorder.takeImages)
 		recorder.runWorkload(f)
-		require.Len(t, recorder.acknowledged, 60)
+		require.Len(t, recorder.acknowledged, 69)
 		deleted, _ := f.GetLastDeletion("held")
 		require.Greater(t, deleted.Last, uint64(5), "the workload expires video past the hold")
 		nestedCount := 0

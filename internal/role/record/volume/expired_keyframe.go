@@ -4,10 +4,15 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 )
+
+// maxPresentationDelay is how much later than its time a keyframe can be shown. The frames shown until then depend on
+// the previous keyframe.
+const maxPresentationDelay = time.Second
 
 // findKeptTime returns the time of the keyframe on which the first unexpired frames of a stream depend, or an earlier
 // one if it is unknown. If no unexpired frame can depend on the stream, it returns policy.ExpiryTime.
@@ -19,7 +24,7 @@ func (s *Store) findKeptTime(ctx context.Context, key streamKey, policy *Policy)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	keptTime := lookback.Start
+	keptTime, latestKeyframe := lookback.Start, policy.ExpiryTime.Add(-maxPresentationDelay)
 	var end, contiguousKeyframe clock.Time
 	for _, header := range headers {
 		if header.Start != end {
@@ -31,13 +36,13 @@ func (s *Store) findKeptTime(ctx context.Context, key streamKey, policy *Policy)
 		if contiguousKeyframe != 0 {
 			s.keyframeDistances[key.camera] = max(s.keyframeDistances[key.camera], header.FirstKeyframe.Sub(contiguousKeyframe))
 		}
-		if contiguousKeyframe = header.FirstKeyframe; header.FirstKeyframe <= policy.ExpiryTime {
+		if contiguousKeyframe = header.FirstKeyframe; header.FirstKeyframe <= latestKeyframe {
 			keptTime = max(keptTime, header.FirstKeyframe)
 		}
 	}
 	// The last GOP of the stream can continue on other nodes, or in another epoch.
 	distance := cmp.Or(s.keyframeDistances[key.camera], cluster.MaxKeyframeDistance)
-	if end.Add(distance) <= policy.ExpiryTime && end <= policy.getDeletionTime() {
+	if end.Add(distance) <= latestKeyframe && end <= policy.getDeletionTime() {
 		return policy.ExpiryTime
 	}
 	return keptTime

@@ -84,7 +84,7 @@ func TestExpiryKeepsTheKeyframeOfUnexpiredVideo(t *testing.T) {
 			expireUntil(11)
 			f.requireRuns("a", makeRun(10, 20))
 			f.requireRuns("moved", makeRun(10, 10))
-			expireUntil(15)
+			expireUntil(17)
 			f.requireRuns("a", makeRun(16, 20))
 			if retention == time.Minute {
 				require.Equal(t, 1, f.GetStatus()[0].VolumeCount)
