@@ -115,6 +115,8 @@ type Camera struct {
 	ReleasedHolds []string `cbor:"ReleasedHolds,omitempty"`
 	// Losses is ordered and disjoint, and outlives the epochs of the lost video.
 	Losses []Loss `cbor:"Losses,omitempty"`
+	// Revived is used only by control, which notes it again if it is dropped.
+	Revived RevivedVideo `cbor:"Revived,omitzero"`
 	// DisarmedUntil maps a zone index to the time until which it raises no alerts.
 	DisarmedUntil map[int]clock.Time `cbor:"DisarmedUntil"`
 	// Disarms adds the start of each disarm. An entry is valid only if its end is the zone's DisarmedUntil.

@@ -24,6 +24,8 @@ type InventoryQuery struct {
 	Camera string           `cbor:"1,keyasint"`
 	Epoch  uint32           `cbor:"2,keyasint"`
 	Holds  []clock.Interval `cbor:"3,keyasint,omitempty"`
+	// Revived bounds EpochInventory.Revived.
+	Revived clock.Interval `cbor:"4,keyasint,omitzero"`
 }
 
 // EpochInventory is what one record node stores of an epoch, and what it has deleted of the epoch's camera.
@@ -47,6 +49,8 @@ type EpochInventory struct {
 	ExpiredSequence uint64 `cbor:"10,keyasint,omitempty"`
 	// EvictedFrom, unless zero, is the start of the evicted video that has not expired on the node since.
 	EvictedFrom clock.Time `cbor:"11,keyasint,omitempty"`
+	// Revived has the times within InventoryQuery.Revived of which the node stores every frame.
+	Revived []clock.Interval `cbor:"12,keyasint,omitempty"`
 }
 
 // Record is the part of the control state that a record node keeps on its data disks.

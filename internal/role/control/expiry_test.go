@@ -1,14 +1,15 @@
 package control
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -58,8 +59,29 @@ func TestDestroyedVideoThatANewRetentionMadeUnexpiredIsALoss(t *testing.T) {
 		h.advanceTime(time.Minute)
 		require.Nil(t, h.setRetention(time.Hour, true))
 		require.Less(t, h.header.Settings.ExpiryTime, stored.Start)
-		losses := h.newAudit(nil, false).findLosses(h.cameras["0"],
-			map[uint32]*epochInventory{stored.Epoch: {isComplete: true, announced: stored}})
-		knownbug.ExpectFailure(t, "loss-before-budget-expiry", func(t knownbug.T) { require.NotEmpty(t, losses) })
+		// The first segment was deleted under the byte budget, and the camera sent nothing before the last.
+		parts := []clock.Interval{{Start: stored.Start + 1, End: stored.Start + 5}, {Start: stored.End - 1, End: stored.End}}
+		answer := controlclient.EpochInventory{
+			Runs:      []segment.Run{{Epoch: stored.Epoch, First: 2, Last: 9, Start: parts[0].Start, End: stored.End}},
+			Announced: stored, ExpiredSequence: stored.Last, Revived: parts,
+		}
+		camera := h.cameras["0"]
+		listLosses := func() (intervals []clock.Interval) {
+			audit := h.newAudit([]*cluster.Camera{camera}, false)
+			audit.fetch = func(_ cluster.Node, queries []controlclient.InventoryQuery) ([]controlclient.EpochInventory, error) {
+				require.True(t, queries[0].Revived.Contains(stored.Start))
+				return slices.Repeat([]controlclient.EpochInventory{answer}, len(queries)), nil
+			}
+			if audit.run(); len(audit.revised) > 0 {
+				camera = &audit.revised[0]
+			}
+			for _, loss := range camera.Losses {
+				intervals = append(intervals, loss.Interval)
+			}
+			return intervals
+		}
+		require.Empty(t, listLosses())
+		answer.Runs, answer.Revived = nil, nil
+		require.Equal(t, parts, listLosses())
 	})
 }

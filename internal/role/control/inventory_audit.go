@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"maps"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -86,6 +87,8 @@ type inventoryAudit struct {
 	// obeyedExpiry is the latest expiry time that a record node may have obeyed, also under a lost state.
 	obeyedExpiry     clock.Time
 	budgetExpiryTime clock.Time // of the settings
+	// retentionRevision is that of the settings, or zero without a confirmed retention.
+	retentionRevision int64
 	// lostExpiryTime is the part of obeyedExpiry that is from another state.
 	lostExpiryTime clock.Time
 
@@ -111,6 +114,7 @@ type epochInventory struct {
 	expired                 segment.Run // the newest run of the camera that a member has expired
 	evictedUntil, evictedAt clock.Time
 	evictedUnexpired        clock.Interval // from EpochInventory.EvictedFrom
+	revived                 []clock.Interval
 }
 
 // runAudits applies a finished audit or starts a due one. If isAudited is true, every removal that was reported before
@@ -213,11 +217,15 @@ func (c *controller) newAudit(cameras []*cluster.Camera, prunes bool) *inventory
 	if obeyedExpiry > settings.ExpiryTime {
 		lostExpiryTime = obeyedExpiry
 	}
+	var retentionRevision int64
+	if settings.Retention > 0 && !state.IsFrozen {
+		retentionRevision = settings.RetentionRevision
+	}
 	return &inventoryAudit{
 		cameras: cameras, nodes: maps.Clone(c.nodes), fetch: c.deletion.fetchInventories, prunes: prunes,
 		startTime: c.clock.Now(), expiryTime: settings.ExpiryTime, silentNodes: map[string]bool{},
 		done: make(chan struct{}), obeyedExpiry: obeyedExpiry, budgetExpiryTime: settings.BudgetExpiryTime,
-		lostExpiryTime: lostExpiryTime,
+		lostExpiryTime: lostExpiryTime, retentionRevision: retentionRevision,
 		getExpiryAt: func(instant clock.Time) clock.Time {
 			if state.IsFrozen {
 				return 0
@@ -278,8 +286,10 @@ func (a *inventoryAudit) reviseCamera(stored *cluster.Camera, inventories map[ui
 	remaining := a.settleProvisionalLosses(stored, removeFoundVideo(stored, inventories), inventories)
 	camera.Losses = addLosses(remaining, confirmed)
 	camera.Holds = a.extendStoredIntervals(stored, inventories)
+	camera.Revived = a.extendRevivedVideo(stored, inventories)
 	isPruned := a.prunes && a.pruneEpochs(&camera, inventories)
-	if isPruned || !slices.Equal(camera.Losses, stored.Losses) || !slices.Equal(camera.Holds, stored.Holds) {
+	if isPruned || !slices.Equal(camera.Losses, stored.Losses) || !slices.Equal(camera.Holds, stored.Holds) ||
+		!reflect.DeepEqual(camera.Revived, stored.Revived) {
 		a.revised = append(a.revised, camera)
 	}
 }
@@ -292,7 +302,7 @@ func (a *inventoryAudit) queryMembers(cameras []*cluster.Camera) map[string]map[
 		for _, epoch := range camera.Epochs {
 			inventory := &epochInventory{isComplete: true}
 			query := controlclient.InventoryQuery{
-				Camera: camera.ID, Epoch: epoch.Number, Holds: listGrowingHolds(camera, &epoch),
+				Camera: camera.ID, Epoch: epoch.Number, Holds: listGrowingHolds(camera, &epoch), Revived: a.getRevivedBounds(),
 			}
 			inventories[camera.ID][epoch.Number] = inventory
 			for _, name := range epoch.Nodeset {
@@ -340,6 +350,7 @@ func (i *epochInventory) addSilence(member string, isOverdue bool) {
 
 func (i *epochInventory) addAnswer(query controlclient.InventoryQuery, answer controlclient.EpochInventory) {
 	i.hasSegments = i.hasSegments || answer.HasSegments
+	i.revived = append(i.revived, answer.Revived...)
 	i.runs = segment.MergeRuns(slices.Concat(i.runs, answer.Runs))
 	for index, held := range answer.Held[:min(len(answer.Held), len(query.Holds))] {
 		if i.held == nil {

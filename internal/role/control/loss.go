@@ -117,6 +117,10 @@ func (a *inventoryAudit) findLosses(camera *cluster.Camera, inventories map[uint
 		for _, hold := range camera.Holds {
 			addParts(hold.Stored, cluster.CauseDataLost)
 		}
+		for _, revived := range a.listRevivedIntervals(camera) {
+			addParts(clock.Interval{Start: max(revived.Start, a.expiryTime, a.getExpiryAt(inventory.evictedAt)), End: revived.End},
+				cluster.CauseDataLost)
+		}
 	}
 	return losses
 }

@@ -96,7 +96,11 @@ func (c *controller) setRetention(retention time.Duration, isConfirmed bool) *co
 		settings.LostExpiryTime, settings.BudgetExpiryTime = settings.GetLatestExpiryTime(), settings.ExpiryTime
 		settings.ExpiryTime = min(settings.ExpiryTime, c.computeExpiry(retention, c.clock.Now(), state.ClockSteps))
 	}
+	if c.header.Settings.ExpiryTime < c.header.Settings.BudgetExpiryTime {
+		c.deletion.nextFullAudit = time.Time{} // It notes the revived video.
+	}
 	c.header.Settings.Retention, state.Requested, c.layout = retention, nil, nil
+	state.CommittedAt = 0 // What the confirmation has stated expires with the next maintenance.
 	c.header.Settings.RetentionRevision = revision
 	return nil
 }

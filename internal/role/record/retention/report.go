@@ -13,6 +13,9 @@ import (
 // usageBucketCount makes a bucket about as large as a volume of a node with one disk.
 const usageBucketCount = 32
 
+// maxRevivedRunCount bounds the answer for a camera with packet loss.
+const maxRevivedRunCount = 1000
+
 // AddToReport sets the fields from which control computes the expiry time, confirms holds and starts audits. It is
 // safe for concurrent use.
 func (f *Follower) AddToReport(report *cluster.RecordReport) {
@@ -36,11 +39,26 @@ func (f *Follower) ListInventories(queries []controlclient.InventoryQuery) []con
 			Deleted:         deleted, DeletedCause: cause, EvictedUntil: eviction.End, EvictedAt: eviction.Time,
 			EvictedFrom: eviction.Start,
 		}
+		answers[index].Revived = f.listRevivedParts(query)
 		for _, hold := range query.Holds {
 			answers[index].Held = append(answers[index].Held, f.findStoredPart(query, hold))
 		}
 	}
 	return answers
+}
+
+func (f *Follower) listRevivedParts(query controlclient.InventoryQuery) (parts []clock.Interval) {
+	bounds := query.Revived
+	if bounds.End == 0 {
+		return nil
+	}
+	runs, _ := f.store.ListRuns(context.Background(), query.Camera, query.Epoch, bounds, maxRevivedRunCount) // It never fails.
+	for _, run := range runs {
+		if run.Interval().Overlaps(bounds) {
+			parts = append(parts, clock.Interval{Start: max(run.Start, bounds.Start), End: min(run.End, bounds.End)})
+		}
+	}
+	return parts
 }
 
 func (f *Follower) findStoredPart(query controlclient.InventoryQuery, hold clock.Interval) (stored clock.Interval) {
