@@ -19,3 +19,7 @@ be kept for less time.
 
 **Regression, found by the second storage tester, a model.** `LostExpiryTime` also hid the later eviction of the video that had become unexpired. Nodes now report where their evictions of unexpired video start, the audit
 lists those whatever an earlier expiry time was, and the confirmation says when the disks will not suffice (`TestAuditFindsExactlyTheLostVideo`).
+
+**Destroyed video.** `LostExpiryTime` also hid the destruction of that video. The watermarks cannot tell it from deleted video, because members adopt the expired runs of video that is still stored. The audit now
+notes with each camera which intervals were stored after the change, and a missing part of those is a loss. The inventory's runs would not do: they span outages, which would become losses as the video before
+them expires. It costs one write for each camera, and keeps a camera's 256 longest intervals (`TestDestroyedVideoThatANewRetentionMadeUnexpiredIsALoss`).

@@ -7,7 +7,10 @@ Video 5 and a lead about a short 200, found by the video tester, a model.
 - **Fix:** `Range` without `If-Range` is ignored if the interval has an import or missing video, or the gateway has served another version. A player,
   which starts with `bytes=0-`, may seek within the version that it opened. A file whose end may be spooled gets 503.
 - **Rejected:** a redirect to a versioned URL, which breaks `curl` without `-L`; and always requiring `If-Range`, which ffmpeg does not send.
-- **Remaining:** no stored field says when a segment was acknowledged. If a camera's frames arrive over 4.5 s late, a gateway that has not
-  served the shorter file cannot know of it.
-- **Cost:** one more listing for each request. A player whose requests alternate between gateways cannot seek in a changed file.
-- **Tests:** `TestRangeOfAChangedFileNeedsItsVersion`, `TestFileWhoseEndIsSpooledIsRefused`.
+- **Late frames:** no stored field says when a segment was acknowledged, but a stall leaves a gap event. If video now covers such an event in the
+  last two minutes of the interval, the file may have been served shorter. A stall that has no event yet gets 503. Answering 503 for all of the 65 s in
+  which a silent connection can resume was rejected: it withholds the last video of a destroyed camera.
+- **An `end` over 30 s ahead** means "until now", so the same URL later named a longer file. The audit log shows such an export.
+- **Cost:** one more listing for each request, and two event queries for a range whose version the gateway does not know. Without the event group that range is ignored. A player whose requests alternate between gateways cannot seek in a changed file.
+- **Tests:** `TestRangeOfAChangedFileNeedsItsVersion`, `TestFileWhoseEndIsSpooledIsRefused`,
+  `TestRangeOnAnotherGatewayAfterALateAcknowledgement`, `TestRangeOfAFileThatWasServedBeforeItsEnd`.

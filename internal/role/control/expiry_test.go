@@ -85,3 +85,15 @@ func TestDestroyedVideoThatANewRetentionMadeUnexpiredIsALoss(t *testing.T) {
 		require.Equal(t, parts, listLosses())
 	})
 }
+
+func TestShorterRetentionExpiresAtOnce(t *testing.T) {
+	runHarness(t, 1, 3, 1, func(t *testing.T, h *harness) {
+		require.Nil(t, h.setRetention(14*24*time.Hour, true))
+		require.Nil(t, h.confirmClock(h.clock.Now()))
+		h.advanceTime(time.Minute)
+		expected := h.clock.Now().Add(-7 * 24 * time.Hour)
+		require.Nil(t, h.setRetention(7*24*time.Hour, true))
+		h.advanceTime(5 * time.Second)
+		require.GreaterOrEqual(t, h.header.Settings.ExpiryTime, expected)
+	})
+}

@@ -11,6 +11,10 @@ import (
 // reserve it stays within admission's margin, so the loss of one machine is still repaired completely.
 const imbalanceShare = 0.03
 
+// exhaustionHysteresis is the share by which the projection must fall to end an exhaustion, which it otherwise would with
+// each dropped GOP.
+const exhaustionHysteresis = 0.01
+
 // spaceProjection says how the stored video will expire. Admission reserves declared bitrates, but the disks also hold
 // third copies and what cameras have sent above those rates.
 type spaceProjection struct {
@@ -95,7 +99,11 @@ func (c *controller) isDiskSpaceExhausted() bool {
 	}
 	projection := &c.deletion.diskSpace.projection
 	declaredBytes := (&spaceProjection{retention: projection.retention}).computePeakBytes(c.load.Total)
-	return declaredBytes <= usableBytes && projection.computePeakBytes(c.load.Total) > usableBytes
+	thresholdBytes := usableBytes
+	if c.monitor.isDiskSpaceExhausted.Load() {
+		thresholdBytes = max(usableBytes*(1-exhaustionHysteresis), declaredBytes*(1+exhaustionHysteresis))
+	}
+	return declaredBytes <= usableBytes && projection.computePeakBytes(c.load.Total) > min(thresholdBytes, usableBytes)
 }
 
 // estimateShortage returns by how much the stored video and the admitted cameras would exceed the disks under retention.
