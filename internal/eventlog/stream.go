@@ -70,6 +70,8 @@ type StreamBatch struct {
 	Through clock.Time `cbor:"Through"`
 	// StoredThrough is the position up to which every event is stored.
 	StoredThrough clock.Time `cbor:"StoredThrough"`
+	// IsFinal means that the publisher has stopped with every event stored. Earlier releases never set it.
+	IsFinal bool `cbor:"IsFinal,omitempty"`
 }
 
 // ReceiveStream receives until the stream fails, handle fails, or timeout passes without an item. Each

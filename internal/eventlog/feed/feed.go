@@ -85,6 +85,7 @@ func New(env eventlog.Environment, membership eventlog.Membership) *Feed {
 	f.group.Go(f.runWriteBack)
 	f.group.Go(f.runRelay)
 	relayMethod.Handle(env.Server, rpc.FromGateway, f.handleRelay)
+	findAlertMethod.Handle(env.Server, rpc.FromGateway, f.handleFindAlert)
 	eventlog.ServeTransientRelay(f.ctx, env, membership)
 	return f
 }

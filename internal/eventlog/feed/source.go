@@ -37,6 +37,7 @@ type source struct {
 	coveredAt time.Time
 	polledAt  time.Time
 	connected bool
+	isFinal   bool // of the last batch
 	listed    bool // in the membership
 	// wasListed and isRetired describe a publisher that has been removed. It is retired once the record nodes have been
 	// read for its last events, and is then neither polled nor named in cursors.
@@ -150,7 +151,7 @@ func (f *Feed) receiveBatch(source *source, batch eventlog.StreamBatch) {
 		source.streamStartedAt = now
 	}
 	source.connected, source.receivedAt, source.streamStart = true, now, batch.From
-	source.storedThrough = batch.StoredThrough
+	source.storedThrough, source.isFinal = batch.StoredThrough, batch.IsFinal
 	for _, received := range batch.Records {
 		source.addUnconfirmed(received, now)
 		source.advanceStream(received.Position)

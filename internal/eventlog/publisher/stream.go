@@ -2,6 +2,7 @@ package publisher
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
@@ -77,7 +78,7 @@ func (p *Publisher) serveResumable(ctx context.Context, request eventlog.Resumab
 		defer p.mutex.Unlock()
 		delete(p.resumableFollowers, follower)
 	}()
-	return p.runStream(ctx, follower.ready, eventlog.HeartbeatInterval, func() error {
+	sendBatch := func() error {
 		entries, batch, err := p.takeStreamBatch(follower)
 		if err != nil {
 			return err
@@ -90,7 +91,12 @@ func (p *Publisher) serveResumable(ctx context.Context, request eventlog.Resumab
 			batch.Records = append(batch.Records, entry.record)
 		}
 		return send(batch)
-	})
+	}
+	err := p.runStream(ctx, follower.ready, eventlog.HeartbeatInterval, sendBatch)
+	if errors.Is(err, eventlog.ErrClosed) {
+		_ = sendBatch() // Without it, the gateway takes the stop for a failure.
+	}
+	return err
 }
 
 func (p *Publisher) addResumableFollower() (*follower[*pendingEvent], clock.Time) {
@@ -111,6 +117,7 @@ func (p *Publisher) takeStreamBatch(follower *follower[*pendingEvent]) ([]*pendi
 	defer p.mutex.Unlock()
 	through := p.advancePosition()
 	batch := eventlog.StreamBatch{Through: through, StoredThrough: p.getStoredPosition()}
+	batch.IsFinal = p.ctx.Err() != nil && len(p.pending)+len(p.overflow) == 0
 	entries, err := follower.takeItems()
 	return entries, batch, err
 }

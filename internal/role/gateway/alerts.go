@@ -61,9 +61,9 @@ func (s *server) loadAlert(call *request, id string) (cluster.Event, error) {
 	}
 	ctx, cancel := context.WithTimeout(call, eventlog.StreamTimeout)
 	defer cancel()
-	received, silentSource := s.feed.FindAlert(id)
+	received, silentSource := s.feed.FindAlert(ctx, id)
 	for silentSource != "" && concurrency.Sleep(ctx, eventlog.HeartbeatInterval) {
-		received, silentSource = s.feed.FindAlert(id)
+		received, silentSource = s.feed.FindAlert(ctx, id)
 	}
 	switch {
 	case received != nil:
