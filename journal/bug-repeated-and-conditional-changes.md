@@ -17,6 +17,9 @@ A gateway's request has an ID. The leader commits the response with the change, 
 command line tries its next gateway, so the ID now derives from a header that it sends. A removal and a disarm carry the expected
 declaration to the leader. A change that the view does not show in time gets 503.
 
+The retry of a PUT that created a webhook returned no secret, or one that the second gateway had generated and nobody stored. The response now comes from the stored
+document (`TestRetriedCreationOfAnOutputReturnsTheStoredSecret`). Tokens are not affected: their POST is not retried, and each attempt has another key.
+
 ## Cost
 
 One more etcd key for each change, with a copy of the camera or document. A leader of an earlier release ignores the ID and the declaration, so the first two

@@ -79,13 +79,12 @@ func (s *Service) getDefinition(name string) (definition, error) {
 }
 
 func (s *Service) storeDocument(ctx context.Context, kind, name string, value any,
-	expectedRevision int64) (revision int64, err error) {
+	expectedRevision int64) (controlclient.Document, error) {
 	data, err := json.Marshal(value)
 	if err != nil {
-		return 0, err
+		return controlclient.Document{}, err
 	}
-	document, err := s.control.PutDocument(ctx, kind, name, data, expectedRevision)
-	return document.Revision, err
+	return s.control.PutDocument(ctx, kind, name, data, expectedRevision)
 }
 
 // getETag returns the entity tag of an output, which is empty until it is stored.
@@ -106,15 +105,19 @@ func (s *Service) PutOutput(ctx context.Context, name string, spec api.OutputSpe
 		if err != nil {
 			return api.Output{}, err
 		}
-		stored.revision, err = s.storeDocument(ctx, definitionKind, name, stored, stored.revision)
+		document, err := s.storeDocument(ctx, definitionKind, name, stored, stored.revision)
 		if errors.Is(err, controlclient.ErrConflict) {
 			continue
+		} else if err != nil {
+			return api.Output{}, err
 		}
+		// The retry of a call gets the document of its first attempt, which may have created the output and its secret.
+		stored, _ = decodeDefinition(document)
 		result := s.describeOutput(stored)
-		if stored.Spec.Secret != previousSecret {
+		if stored.Spec.Secret != previousSecret || stored.SpecVersion == 0 {
 			result.Secret = stored.Spec.Secret
 		}
-		return result, err
+		return result, nil
 	}
 }
 
