@@ -35,4 +35,5 @@ each second, reaches its machine.
 ## Tests
 
 `TestRestoreIsRefusedBesideARunningControlNode`, `TestRepeatedRestoreUnderADecommissionedNameSupersedesTheFormerMembers` and
-`TestReplacedControlNodeKeepsItsRetentionFlag`.
+`TestReplacedControlNodeKeepsItsRetentionFlag`. The tests named `...SurviveAPowerFailure` watch the directory fsyncs with inotify, which shows the
+open but not the fsync itself. They showed that `init` and `join` did not sync the directory of the keys; both do now.

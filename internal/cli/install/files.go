@@ -12,6 +12,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/enrollment"
 )
@@ -91,7 +92,7 @@ func (o *MachineOptions) installNodes(ctx context.Context, membership enrollment
 			return fmt.Errorf("install the %s node: %w", role, err)
 		}
 	}
-	return nil
+	return errors.Join(vfs.OS{}.SyncDirectory(o.getPath("")), vfs.OS{}.SyncDirectory(o.getDataRoot()))
 }
 
 func (o *MachineOptions) startInstalledNodes(ctx context.Context) error {

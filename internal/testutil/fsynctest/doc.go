@@ -1,0 +1,2 @@
+// Package fsynctest checks, on Linux, that a change of a directory's entries is followed by its fsync.
+package fsynctest
