@@ -17,11 +17,17 @@ before the first heartbeat kept the machine's own time. The leader chose the clo
 - A log that ends in the future no longer blocks its writer: frames follow it at half their spacing, with their time error.
 - A cold leader waits up to 4 s for a record node of another machine, and chooses no time before its video. The largest group of agreeing clocks wins.
 
+- A lone control machine still imposed its clock after 4 s. It now waits for a second machine, or for a command on its own. No video can be stored without one anyway.
+  The first version passed its unit test and failed on real processes: the leader listed the record nodes before its replica had loaded, and found none to wait for.
+- Of two clocks that disagree the earlier wins, so one slow clock could leave the cluster behind with `clock_step_unconfirmed`. Until a majority has agreed with such a choice,
+  the leader now steps forward to the majority by itself. The step ages no video.
+
 **Rejected.** Ending every session at a step loses a GOP, and a camera's cached GOP would be stored on both sides of it.
 
-**Cost.** A machine with a wrong clock reconnects once, which can cost a GOP. A cold start without record nodes waits 4 s instead of 1 s.
+**Cost.** A machine with a wrong clock reconnects once, which can cost a GOP. A cold start without record nodes waits 4 s instead of 1 s. While a sole control machine is the only one running, it
+moves no camera and accepts no change.
 
 **Still open.** An alert that is raised before the first heartbeat has the machine's own time. Wall clocks that agree on a future time at a cold start are
-indistinguishable from downtime, and a lone control machine still imposes its clock after 4 s.
+indistinguishable from downtime. Stepping back later would put revisions, epoch numbers and stored video in the future.
 
-**Tests.** `clock_step_test.go` in `capture` and `capture/rtsp`, and `control/timekeeping_test.go`.
+**Tests.** `clock_step_test.go` in `capture` and `capture/rtsp`, `control/timekeeping_test.go` and `TestControlNodeThatStartsAloneWithAFastClockDoesNotImposeIt`.

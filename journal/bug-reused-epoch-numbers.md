@@ -19,13 +19,15 @@ Numbers continued from the stale `LastEpoch`, and nothing waited for the record 
   they store, so a backup from before an expansion no longer lowers it. The majority for revocations uses the same number.
 - A sole voter opens none until its running, unmerged record nodes are too few to store video. Nodes that are down are not awaited, or a lost room would
   stop every failover. If one returns an open epoch later, the owner rolls over and seals it.
+- That left two writers if a whole nodeset was cut off with its writer. After `recover-quorum`, nodes that are down are now awaited too, by later leaders as well, until
+  fewer than two remain or an admin decommissions them. Silence cannot tell a lost room from one that is cut off, and a takeover waits in the same way for a write quorum.
 - A recovery without any log suspends credentials as a restore does.
 - A record node refuses a segment whose ID it has at another time. It compares with the extent's interval, which is in memory.
 
 ## Cost
 
 Epoch numbers have ten digits after the first change of leader. A restore with four or more lost record nodes needs `accept-credentials`; the status reports
-`restore_incomplete`. If every member of a lost epoch's nodeset is cut off from the survivor together with its writer, the two epochs can still overlap.
+`restore_incomplete`. After `recover-quorum` with two or more record nodes missing, cameras that need a new epoch spool until the decommission.
 
 ## Tests
 

@@ -16,7 +16,14 @@ and not at all after a quick `undrain`.
 A sign-out waits like any revocation. The leader removes leaving members before it confirms a node's revocation. [Another entry](bug-reused-epoch-numbers.md) covers
 a cluster that grew after the backup. Record nodes of the first release need no change: they never merge, so they do not count toward a restore's majority either.
 
-Still open: only control refuses earlier certificates during a restore.
+During a restore, only control refused earlier certificates. Views now have the generation below which they are suspended, and a node that starts in that state refuses
+them on every connection. A process that has had a view from before enforces that view's revocations instead. Otherwise a restore at the old address would cut
+every capture node off from its record nodes.
+
+A decommissioned record node counted toward the restore's majority, although no revocation waits for it. The control fixer reproduced that lead on the controller. Such a node
+now has a document with an access copy, so it is left out if the backup or any merged record knows that it left.
+
+The peer port's TLS still checks no revocation, and a check would protect nothing: a control node issues that certificate itself with the root key, under any name.
 
 ## Cost
 
@@ -24,4 +31,5 @@ A sign-out takes as long as other revocations, and gets 503 while most record no
 
 ## Tests
 
+`TestRestoreWithoutRecordMachinesRefusesCredentialsUntilTheAdminAcceptsThem`, `TestDecommissionedRecordNodeDoesNotCountTowardTheMajorityOfARestore`,
 `TestRevocationIsConfirmedOnlyIfARestoreWouldKeepIt` and `TestRevokedControlNodeHasLeftRaftWhenTheRevocationIsConfirmed`.

@@ -1,18 +1,32 @@
 # A 62b128f leader loses state that later releases rely on
 
-Two open bugs of the upgrade from 62b128f. No fix was tried. Their tests, in `internal/role/control/known_bugs_upgrade_test.go`, are expected to fail.
-They model the old leader and do not run its binary.
+Two bugs of the upgrade from 62b128f. Their tests, in `internal/role/control/known_bugs_upgrade_test.go`, model the old leader.
 
 ## A restore revives a revoked token
 
-The control tester, a model, found it (its find 6): take a backup, revoke a token under a 62b128f leader, upgrade every machine, lose the control state
+The control tester, a model, found it: take a backup, revoke a token under a 62b128f leader, upgrade every machine, lose the control state
 and restore the backup. The token works again.
 
-That leader writes no access copy of the deletion, and its successor cannot know that the token existed, so record nodes have nothing to merge.
-A new backup after the upgrade avoids it. `TestRestoreKeepsARevocationByALeaderOfTheFirstRelease` shows it, and passes with a leader that writes copies.
+**Cause.** That leader writes no access copies, and its successor cannot know what it deleted. Its demotions, new passwords and revocations of the
+bootstrap token had no copy either.
+
+**Fix.** The successor cannot list what is gone, but it can list what is left. It gives every user, token and revocation a copy, dated at its last change, and stores
+a baseline with them. A merge then drops each user or token that is older than the baseline and has no copy. The baseline waits until the record nodes have merged, or a
+restored state would vouch for its own backup. A view's documents get copies instead, because they may come from a history without a baseline.
+
+**Cost.** One transaction with a copy of each such document. A revocation is safe only once an upgraded leader has led upgraded record nodes.
+
+**Tests.** `TestRestoreKeepsARevocationByALeaderOfTheFirstRelease` and the two after it. On real processes with the 62b128f binary, the revoked token got 401 after the restore, and another 200.
 
 ## A camera loses its `Losses` and `ReleasedHolds`
 
-The control fixer, a model, found it by reading, while fixing input 5 and 6. Both fields are in the camera's etcd entry. A 62b128f node that leads after
-an upgraded one decodes the entry without them, and drops them with its next change of the camera. Listed losses disappear, and an older copy of the state
-can revive a released hold. Separate entries, as holds have, would survive that leader. `TestLossesAndReleasedHoldsSurviveALeaderOfTheFirstRelease` shows it.
+The control fixer, a model, found it by reading.
+
+**Cause.** A 62b128f node that leads after an upgraded one rewrites a camera's entry without the fields that it does not know.
+
+**Fix.** While a control node has that release, those two fields, the site history, the changes of `main_url` and the disarms also have an entry under another prefix, which it
+ignores. A replica completes from it each camera that lacks `DeclaredRevision`. The entry lists the inline holds too, so a release by the old leader is remembered.
+
+**Cost.** A second key in each change of a camera, until the control nodes are upgraded.
+
+**Test.** `TestLossesAndReleasedHoldsSurviveALeaderOfTheFirstRelease`.

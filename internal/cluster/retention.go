@@ -34,6 +34,9 @@ type Settings struct {
 	FlagChange RetentionFlagChange `cbor:"FlagChange,omitzero"`
 	// AreCredentialsSuspended is true while a restored state may lack revocations. Gateways then refuse every caller.
 	AreCredentialsSuspended bool `cbor:"AreCredentialsSuspended,omitempty"`
+	// MinGeneration is, while AreCredentialsSuspended, the pki.Generation below which certificates may be revoked. Only
+	// views have it. A node before FormatVersion2 ignores it.
+	MinGeneration int64 `cbor:"MinGeneration,omitempty"`
 	// RecordNodeCount is the number of record nodes that are not leaving. It tells a restore how many to wait for. It is
 	// zero before FormatVersion2.
 	RecordNodeCount int `cbor:"RecordNodeCount,omitempty"`

@@ -17,7 +17,6 @@ import (
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/testutil/clitest"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 func TestRestoreFromAnOldBackupLosesNoHoldRevocationOrVideo(t *testing.T) {
@@ -98,18 +97,23 @@ func TestRestoreWithoutRecordMachinesRefusesCredentialsUntilTheAdminAcceptsThem(
 	require.False(t, m.isAccepted("m1/gateway.credentials.json"))
 	require.False(t, m.isAccepted("m1/record.credentials.json"))
 	require.Zero(t, m.watchView("m1/gateway.credentials.json"))
-	suspended := m.newClient("m1/gateway.credentials.json")
-	defer suspended.Close()
 	// The capture node answers PermissionDenied if it has accepted the connection.
-	_, err := controlclient.GetControlAddressMethod.Call(t.Context(), suspended, m.subnet+".3:7310", rpc.Empty{})
-	knownbug.ExpectFailure(t, "suspension-only-at-control", func(t knownbug.T) {
-		require.Equal(t, codes.Unavailable, status.Code(err))
-	})
+	callCaptureNode := func(credentialsPath string) codes.Code {
+		client := m.newClient(credentialsPath)
+		defer client.Close()
+		_, err := controlclient.GetControlAddressMethod.Call(t.Context(), client, m.subnet+".3:7310", rpc.Empty{})
+		return status.Code(err)
+	}
+	require.Equal(t, codes.Unavailable, callCaptureNode("m1/gateway.credentials.json"))
+	require.Equal(t, codes.PermissionDenied, callCaptureNode("m2/gateway.credentials.json"))
 
 	require.Contains(t, m.Run("accept-credentials", "--directory", "m2"), "revoke those again")
 	waitForAcceptance(t, admin)
 	require.True(t, m.isAccepted("m1/gateway.credentials.json"))
 	require.NotZero(t, m.watchView("m1/gateway.credentials.json"))
+	clitest.WaitUntil(t, "the capture node accepts the certificate", func() bool {
+		return callCaptureNode("m1/gateway.credentials.json") == codes.PermissionDenied
+	})
 	require.Contains(t, m.RunFailing(m.buildArguments(4, "join", first.JoinToken, "--roles", "detect")...),
 		"token is revoked")
 	m.Run(m.buildArguments(2, "restore", "cluster.backup", "--merge", "--address", m.subnet+".1")...)

@@ -51,6 +51,8 @@ type Client struct {
 	options Options
 	view    *view
 	router  *router
+	// hasHadRevocations means that this process has applied a view without a suspension. Only applyUpdate uses it.
+	hasHadRevocations bool
 
 	registration atomic.Pointer[cluster.Node]
 	lastReply    atomic.Pointer[receivedReply]

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/pki"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 )
@@ -130,6 +131,12 @@ func (c *Client) advanceGeneration(ctx context.Context, kind, key string) error 
 func (c *Client) applyUpdate(update *ViewUpdate, fromWatch bool) {
 	for _, document := range update.Documents {
 		ApplyRevocation(c.env.Client.Revocations, document)
+	}
+	// A node that has enforced the revocations of the lost state still does, and its video keeps flowing. A control node
+	// must hear the suspended record nodes, so its handlers check each call.
+	c.hasHadRevocations = c.hasHadRevocations || update.Settings.MinGeneration == 0
+	if !c.hasHadRevocations && c.role != cluster.RoleControl || update.Settings.MinGeneration == 0 {
+		c.env.Client.Revocations.Suspend(pki.Generation(update.Settings.MinGeneration))
 	}
 	c.view.applyUpdate(update, fromWatch)
 }

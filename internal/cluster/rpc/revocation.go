@@ -4,17 +4,22 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/pki"
 )
 
 // ErrRevoked means that the certificate of the other end of a connection is revoked.
 var ErrRevoked = errors.New("its certificate is revoked: run `faircam join` on that machine")
 
+var errSuspended = errors.New("its certificate is from before a restore, and is refused until most record machines " +
+	"have returned their revocations")
+
 // Revocations refuses the peers whose certificates are revoked. The zero value refuses none.
 type Revocations struct {
 	mutex          sync.Mutex
 	minGenerations map[string]pki.Generation // by node name
-	conns          sync.Map                  // each open *peerConn, as a key
+	suspendedBelow pki.Generation
+	conns          sync.Map // each open *peerConn, as a key
 }
 
 // Revoke refuses the certificates of a node below minGeneration and closes their connections. A lower
@@ -29,24 +34,45 @@ func (r *Revocations) Revoke(nodeName string, minGeneration pki.Generation) {
 		r.minGenerations = map[string]pki.Generation{}
 	}
 	r.minGenerations[nodeName] = minGeneration
+	r.closeRefusedConnections()
+}
+
+// Suspend refuses every certificate below minGeneration until the next call, and closes its connections. It exempts
+// control nodes, which have the key that signs certificates.
+func (r *Revocations) Suspend(minGeneration pki.Generation) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if minGeneration != r.suspendedBelow {
+		r.suspendedBelow = minGeneration
+		r.closeRefusedConnections()
+	}
+}
+
+func (r *Revocations) closeRefusedConnections() {
 	for key := range r.conns.Range {
-		if conn := key.(*peerConn); r.isRevoked(conn) {
+		if conn := key.(*peerConn); r.checkPeer(conn.peer) != nil {
 			_ = conn.Close()
 		}
 	}
 }
 
-func (r *Revocations) isRevoked(conn *peerConn) bool {
-	return conn.peer.Generation < r.minGenerations[conn.peer.Name]
+func (r *Revocations) checkPeer(peer Peer) error {
+	switch {
+	case peer.Generation < r.minGenerations[peer.Name]:
+		return ErrRevoked
+	case peer.Generation < r.suspendedBelow && peer.Role != cluster.RoleControl:
+		return errSuspended
+	}
+	return nil
 }
 
-// admitConnection tracks conn until it is closed, or returns ErrRevoked.
+// admitConnection tracks conn until it is closed, unless it refuses the peer.
 func (r *Revocations) admitConnection(conn *peerConn) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.isRevoked(conn) {
-		return ErrRevoked
+	err := r.checkPeer(conn.peer)
+	if err == nil {
+		r.conns.Store(conn, nil)
 	}
-	r.conns.Store(conn, nil)
-	return nil
+	return err
 }

@@ -24,7 +24,7 @@ const maxDeletedAccessCopies = 10_000
 
 // accessKinds tells, for each kind that has copies, whether a deletion revokes something and so must be kept.
 var accessKinds = map[string]bool{
-	"user": true, "token": true, cameraTombstoneKind: true,
+	"user": true, "token": true, cameraTombstoneKind: true, accessBaselineKind: true, formerRecordNodeKind: true,
 	"revoked_session": false, "revoked_bootstrap_token": false,
 	controlclient.NodeRevocationKind: false, controlclient.JoinRevocationKind: false,
 }
@@ -87,17 +87,19 @@ func (c *controller) updateAccessCopy(request *controlclient.Document) {
 	case !exists && !keepsDeletion:
 		c.removeDocument(getAccessCopyID(id))
 	default:
-		// The encoding of these field types cannot fail.
-		plaintext, _ := cbor.Marshal(accessCopy{
-			Revision: c.markChanged(headerKey), Value: original.Value, IsDeleted: !exists,
-		})
-		c.storeDocument(controlclient.Document{
-			Kind: controlclient.AccessCopyKind, Key: id, Value: c.deletion.accessCipher.Seal(nil, nil, plaintext, []byte(id)),
-		})
+		c.storeAccessCopy(id, accessCopy{Revision: c.markChanged(headerKey), Value: original.Value, IsDeleted: !exists})
 		if !exists && len(c.documents) > maxDeletedAccessCopies {
 			c.trimDeletedAccessCopies()
 		}
 	}
+}
+
+func (c *controller) storeAccessCopy(originalID string, content accessCopy) {
+	plaintext, _ := cbor.Marshal(content) // The encoding of its field types cannot fail.
+	c.storeDocument(controlclient.Document{
+		Kind: controlclient.AccessCopyKind, Key: originalID,
+		Value: c.deletion.accessCipher.Seal(nil, nil, plaintext, []byte(originalID)),
+	})
 }
 
 func (c *controller) trimDeletedAccessCopies() {

@@ -1,8 +1,6 @@
 package control_test
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/node"
@@ -107,27 +104,6 @@ func (c *testCluster) splitControlNodes() (leader *controltest.Node, followers [
 		}
 	}
 	return leader, followers
-}
-
-// requireCall requires that a control plane call succeeds within the client's timeout of 10 s. That is
-// counted in polls, because elections make no progress while the host stalls.
-func requireCall(t testing.TB, call func(context.Context) error) {
-	t.Helper()
-	const callTimeout = 10 * time.Second
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	go func() {
-		defer cancel()
-		for remaining := callTimeout; remaining > 0 && concurrency.Sleep(ctx, pollInterval); {
-			remaining -= pollInterval
-		}
-	}()
-	startedAt := time.Now()
-	err := call(ctx)
-	for errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil && time.Since(startedAt) >= callTimeout {
-		err = call(ctx)
-	}
-	require.NoError(t, err)
 }
 
 // waitUntil polls condition for 40 s, not counting the time by which the host delays a poll.

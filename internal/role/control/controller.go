@@ -68,6 +68,9 @@ func newController(loaded state, config Config, monitor *monitor, metrics *metri
 	if lastRevision == 0 && (config.restoreGeneration != 0 || config.controlGeneration != 0) {
 		c.suspendCredentials(config.restoreGeneration)
 	}
+	if c.header.Settings.LeaderRevision == 0 { // The previous leader wrote no access copies.
+		c.removeDocument(accessBaselineCopyID)
+	}
 	c.initializeEpochGuard(lastRevision)
 	if settings := &c.header.Settings; settings.Generation != config.controlGeneration {
 		settings.ParentGeneration, settings.ParentRevision = settings.Generation, lastRevision
@@ -113,6 +116,7 @@ func (c *controller) storeCamera(camera cluster.Camera) *cluster.Camera {
 	c.updatePages(c.cameras[camera.ID], &camera)
 	c.replaceHolds(c.cameras[camera.ID], &camera)
 	c.cameras[camera.ID] = &camera
+	c.updateAddedFields(camera.ID)
 	return &camera
 }
 
@@ -121,6 +125,7 @@ func (c *controller) deleteCamera(id string) {
 	c.load.ReplaceCamera(c.cameras[id], nil)
 	c.updatePages(c.cameras[id], nil)
 	delete(c.cameras, id)
+	c.updateAddedFields(id)
 }
 
 func (c *controller) storeNode(node cluster.Node) {
@@ -151,6 +156,9 @@ func (c *controller) getLayout() *layout {
 // runMaintenance does the periodic work. An idle cluster costs one pass over its cameras per scanInterval.
 func (c *controller) runMaintenance() {
 	c.updateEventGroup()
+	if !c.mayLackEpochs() { // The record nodes have also returned the access copies that the state may have lacked.
+		c.storeAccessBaseline()
+	}
 	c.completeDecommissions()
 	c.maintainRetention()
 	c.deleteExpiredReceipts()

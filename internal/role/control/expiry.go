@@ -102,6 +102,10 @@ func (c *controller) enforceClockFloor() {
 	if steps := c.header.Retention.ClockSteps; len(steps) > 0 {
 		c.monitor.raiseClock(steps[len(steps)-1].End)
 	}
+	if step := c.monitor.getCorrectingStep(); step > 0 {
+		c.logger.Warn("stepping the cluster clock forward to the clock of most machines", "step", step)
+		c.addClockStep(clock.Interval{Start: c.clock.Now(), End: c.clock.Now().Add(step + maintenanceInterval)})
+	}
 	var newest clock.Time
 	for _, report := range c.listRecordReports() {
 		newest = max(newest, report.NewestVideo)

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 )
@@ -35,17 +36,15 @@ func TestPartitionsOfTheLeaderMoveNoCamera(t *testing.T) {
 			defer leader.Env.Partition.SetRules(rpc.PartitionRules{})
 			time.Sleep(6 * time.Second)
 
-			requireCall(t, c.Admin.SyncView)
+			require.NoError(t, c.Admin.SyncView(t.Context()))
 			for index, camera := range c.Admin.ListCameras() { // A trial changes only Candidate and Revision.
 				assert.Equal(t, expected[index].Owner, camera.Owner)
 				assert.Zero(t, camera.LastMove)
 			}
 			capture := c.clients["capture-0"]
 			index := slices.IndexFunc(expected, func(camera cluster.Camera) bool { return camera.Owner == "capture-0" })
-			requireCall(t, func(ctx context.Context) error {
-				_, _, err := capture.OpenEpoch(ctx, expected[index].ID)
-				return err
-			})
+			_, _, err := capture.OpenEpoch(t.Context(), expected[index].ID)
+			require.NoError(t, err)
 		})
 	}
 }
@@ -101,4 +100,26 @@ func TestClusterClockIgnoresTheSkewOfTheOnlyControlNode(t *testing.T) {
 			checkClocks()
 		})
 	}
+}
+
+func TestControlNodeThatStartsAloneWithAFastClockDoesNotImposeIt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 0, 2)
+	control := c.Nodes[0]
+	require.NoError(t, node.InjectFault(t.Context(), control.Env.Client, control.Address, node.ClockFault,
+		node.ClockFaultParameters{Skew: time.Hour}))
+	control.Stop()
+	c.Admin.Close()
+	c.stopNode("record-0")
+	c.stopNode("record-1")
+	control.Start(t)
+	waitUntil(t, "the control node leads", control.Env.IsReady)
+	// A node on its own machine is the only one for longer than the cold start's grace period.
+	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
+	defer cancel()
+	local := c.NewEnv(t, "local", cluster.RoleDetect, func(config *node.Config) { config.Machine = control.Env.Config.Machine })
+	_, err := controlclient.Connect(ctx, local.GetControlEnvironment(), controlclient.Options{})
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	c.addNode("record-2", cluster.RoleRecord, controlclient.Options{})
+	assert.WithinDuration(t, time.Now(), c.envs["record-2"].Clock.Now().Std(), time.Minute)
 }

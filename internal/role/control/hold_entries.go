@@ -63,6 +63,7 @@ func (s *state) applyCameraEntry(id string, value []byte) error {
 		return err
 	}
 	if camera := s.cameras[id]; camera != nil {
+		s.restoreAddedFields(camera)
 		camera.Holds = deleteHold(camera.Holds, summaryHoldID)
 		if len(camera.Holds) == 0 && !slices.ContainsFunc(previous.Holds, isInCameraEntry) {
 			camera.Holds = previous.Holds // Each watcher refers to this slice, and would keep its own version alive.

@@ -8,23 +8,26 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/base/clock"
-	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
 	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
-func TestClockThatALoneControlMachineChoseYieldsToTheOtherMachines(t *testing.T) {
+func TestClockThatMostMachinesHadAtAColdStartYieldsToTheirCorrectedClocks(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		leaderClock := clock.New()
-		leaderClock.SetWallSkew(time.Hour)
-		leaderClock.AssumeWallOffset(0)
 		m := newMonitor("leader", "leader", leaderClock, slog.New(slog.DiscardHandler))
-		m.timekeeping.storedRecordNodes = []cluster.Node{{Name: "a", Machine: "a"}}
-		m.requireClock()
-		runChecks(m, 2*coldStartGracePeriod)
+		sendHeartbeats := func(skew time.Duration) {
+			for _, name := range []string{"a", "b"} {
+				heartbeat := buildClockHeartbeat(name, false)
+				heartbeat.WallClockOffset = skew
+				m.recordHeartbeat(heartbeat)
+			}
+		}
+		sendHeartbeats(time.Hour)
+		require.True(t, m.timekeeping.isChosen)
+		m.publishClock()
 		for range 10 {
-			m.recordHeartbeat(buildClockHeartbeat("a", true))
-			m.recordHeartbeat(buildClockHeartbeat("b", true))
+			sendHeartbeats(0)
 			runChecks(m, time.Second)
 		}
 		knownbug.ExpectFailure(t, "wrong-clock-at-cold-start", func(t knownbug.T) {

@@ -52,7 +52,7 @@ func startLeader(ctx context.Context, s *server, replica *replica) *leader {
 		server: s, replica: replica, requests: make(chan *pendingRequest, maxBatchSize), stopped: ctx.Done(), cancel: cancel,
 		monitor: newMonitor(s.env.Config.Name, s.env.Config.Machine, s.env.Clock, s.env.Logger),
 	}
-	l.monitor.timekeeping.storedRecordNodes = replica.listRecordNodes()
+	l.monitor.timekeeping.isStateLoading = true
 	l.group.Go(func() { runPeriodically(ctx, tickInterval, l.monitor.checkNodes) })
 	l.group.Go(func() {
 		runPeriodically(ctx, consensus.MaintenanceInterval, func() {
@@ -102,10 +102,8 @@ func (l *leader) submitRequest(ctx context.Context, request *controlclient.Reque
 // runWriter loads the state and commits changes to it until a commit fails. The controller's copy then
 // differs from etcd, so the caller starts again.
 func (l *leader) runWriter(ctx context.Context) error {
-	select {
-	case <-l.monitor.clockChosen:
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := l.waitForClock(ctx); err != nil {
+		return err
 	}
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
@@ -133,14 +131,35 @@ func (l *leader) runWriter(ctx context.Context) error {
 	return err
 }
 
-func (l *leader) loadState(ctx context.Context) error {
-	loadContext, cancel := context.WithTimeout(ctx, commitTimeout)
-	defer cancel()
-	var err error
-	if l.headerRevision, err = l.replica.member.GetModRevision(loadContext, headerKey); err != nil {
-		return err
+// waitForClock first tells the monitor which machines to wait for. A replica that has just started may still be empty.
+func (l *leader) waitForClock(ctx context.Context) error {
+	if !l.monitor.isClockMeasured() {
+		loaded, err := l.readState(ctx)
+		if err != nil {
+			return err
+		}
+		l.monitor.setStoredNodes(loaded.nodes)
 	}
-	loaded, err := l.replica.cloneState(loadContext, l.headerRevision)
+	select {
+	case <-l.monitor.clockChosen:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// readState returns a copy of the committed state, and sets headerRevision.
+func (l *leader) readState(ctx context.Context) (loaded state, err error) {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	if l.headerRevision, err = l.replica.member.GetModRevision(ctx, headerKey); err != nil {
+		return loaded, err
+	}
+	return l.replica.cloneState(ctx, l.headerRevision)
+}
+
+func (l *leader) loadState(ctx context.Context) error {
+	loaded, err := l.readState(ctx)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,8 @@ package control
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,7 +11,6 @@ import (
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 func (h *harness) openNextEpoch(cameraID string) (uint32, *controlclient.Error) {
@@ -132,17 +133,40 @@ func TestRecoveryWithoutALogSuspendsCredentials(t *testing.T) {
 }
 
 func TestRecoveredStateOpensNoEpochBesideAWriterInAnUnreachableRoom(t *testing.T) {
-	runHarness(t, 1, 8, 1, func(t *testing.T, h *harness) {
-		image := h.clone()
-		_, err := h.openNextEpoch("0")
-		require.Nil(t, err)
-		lost, _ := h.cameras["0"].GetLatestEpoch()
-		for _, member := range lost.Nodeset {
-			delete(h.running, member)
-		}
-		h.electSoleLeader(image, Config{})
-		h.advanceTime(stablePeriod)
-		_, err = h.openNextEpoch("0")
-		knownbug.ExpectFailure(t, "second-writer-in-cut-off-room", func(t knownbug.T) { require.NotNil(t, err) })
-	})
+	for name, resolve := range map[string]func(h *harness, member string, heartbeat *controlclient.Heartbeat){
+		"the room returns": func(h *harness, member string, heartbeat *controlclient.Heartbeat) {
+			h.running[member] = heartbeat
+		},
+		"the room is decommissioned": func(h *harness, member string, _ *controlclient.Heartbeat) {
+			h.changeNodeState(member, cluster.NodeDecommissioning)
+		},
+	} {
+		runHarness(t, 1, 8, 1, func(t *testing.T, h *harness) {
+			image, heartbeats := h.clone(), maps.Clone(h.running)
+			_, err := h.openNextEpoch("0")
+			require.Nil(t, err)
+			lost, _ := h.cameras["0"].GetLatestEpoch()
+			for _, member := range lost.Nodeset {
+				delete(h.running, member)
+			}
+			h.electSoleLeader(image, Config{controlGeneration: 1})
+			h.advanceTime(stablePeriod)
+			_, err = h.openNextEpoch("0")
+			require.ErrorIs(t, err, controlclient.ErrUnavailable)
+
+			h.controller = newController(h.state, h.config, h.monitor, h.metrics, func() map[string]bool { return nil })
+			for _, member := range lost.Nodeset[1:] {
+				_, err = h.openNextEpoch("0")
+				require.ErrorIs(t, err, controlclient.ErrUnavailable, "a later leader waits too")
+				require.True(t, slices.ContainsFunc(h.buildStatus().Warnings, func(warning controlclient.Warning) bool {
+					return warning.Code == "restore_incomplete"
+				}))
+				resolve(h, member, heartbeats[member])
+				h.advanceTime(tickInterval)
+			}
+			_, err = h.openNextEpoch("0")
+			require.Nil(t, err, name)
+			require.False(t, h.header.IsRecoveryUnmerged)
+		})
+	}
 }

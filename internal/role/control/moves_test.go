@@ -2,7 +2,6 @@ package control_test
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -12,59 +11,56 @@ import (
 
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/cluster/controlclient"
 )
 
 const (
-	// maxHeartbeatGap is exceeded only if the host stalls a node. A running one starts a heartbeat at
-	// least every 400 ms, whatever the control nodes do.
-	maxHeartbeatGap = 700 * time.Millisecond
-	// maxMoveDelay is how long after such a gap the leader may still act on it.
+	// minHostStall is the shortest stall of the test process that can make its capture nodes look dead.
+	minHostStall = 300 * time.Millisecond
+	// maxMoveDelay is how long after such a stall the leader may still act on it.
 	maxMoveDelay = 2 * time.Second
 )
 
-// heartbeatLog records when a node starts its heartbeats.
-type heartbeatLog struct {
-	mutex      sync.Mutex
-	startTimes []time.Time
+// stallLog records when a goroutine that only sleeps has woken, so no product code can cause a gap in it.
+type stallLog struct {
+	mutex     sync.Mutex
+	wakeTimes []time.Time
 }
 
-func (l *heartbeatLog) recordHeartbeat() cluster.NodeReport {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.startTimes = append(l.startTimes, time.Now())
-	return cluster.NodeReport{}
+func (l *stallLog) run(ctx context.Context) {
+	for isRunning := true; isRunning; isRunning = concurrency.Sleep(ctx, pollInterval) {
+		l.mutex.Lock()
+		l.wakeTimes = append(l.wakeTimes, time.Now())
+		l.mutex.Unlock()
+	}
 }
 
-// hasGap reports whether a gap above maxHeartbeatGap overlaps the interval from start to end.
-func (l *heartbeatLog) hasGap(start, end time.Time) bool {
+// hasStall reports whether a stall of over minHostStall overlaps the interval from start to end.
+func (l *stallLog) hasStall(start, end time.Time) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	times := append(slices.Clone(l.startTimes), time.Now())
+	times := append(slices.Clone(l.wakeTimes), time.Now())
 	for index, next := range times[1:] {
-		if previous := times[index]; next.Sub(previous) > maxHeartbeatGap && previous.Before(end) && next.After(start) {
+		if previous := times[index]; next.Sub(previous) > minHostStall && previous.Before(end) && next.After(start) {
 			return true
 		}
 	}
 	return false
 }
 
-// moveChecker fails a test when a camera changes other than by a trial, unless a gap in a capture node's
-// heartbeats explains it.
+// moveChecker fails a test when a camera changes other than by a trial, unless the host has stalled the capture nodes.
 type moveChecker struct {
 	*testCluster
-	logs    map[string]*heartbeatLog // by capture node
-	cameras []cluster.Camera         // as last checked
+	stalls  stallLog
+	cameras []cluster.Camera // as last checked
 }
 
 // startMoveChecker adds capture nodes and cameras, and checks the cameras until stop is called.
 func (c *testCluster) startMoveChecker(captureCount, cameraCount int) (stop func()) {
-	checker := &moveChecker{testCluster: c, logs: map[string]*heartbeatLog{}}
-	for index := range captureCount {
-		name := fmt.Sprint("capture-", index)
-		checker.logs[name] = &heartbeatLog{}
-		c.addNode(name, cluster.RoleCapture, controlclient.Options{Report: checker.logs[name].recordHeartbeat})
-	}
+	checker := &moveChecker{testCluster: c}
+	var stallGroup sync.WaitGroup
+	c.t.Cleanup(stallGroup.Wait)
+	stallGroup.Go(func() { checker.stalls.run(c.t.Context()) })
+	c.addDataNodes(captureCount, 0)
 	c.putCameras(cameraCount)
 	require.NoError(c.t, c.Admin.SyncView(c.t.Context()))
 	checker.cameras = c.Admin.ListCameras()
@@ -81,7 +77,7 @@ func (c *testCluster) startMoveChecker(captureCount, cameraCount int) (stop func
 	return func() {
 		cancel()
 		group.Wait()
-		requireCall(c.t, c.Admin.SyncView)
+		require.NoError(c.t, c.Admin.SyncView(c.t.Context()))
 		require.Len(c.t, c.Admin.ListCameras(), cameraCount)
 		checker.checkCameras()
 	}
@@ -91,9 +87,8 @@ func (m *moveChecker) checkCameras() {
 	for index, expected := range m.cameras {
 		actual, _ := m.Admin.GetCamera(expected.ID)
 		// A revision is the cluster time of the change in microseconds.
-		if actual.Revision > expected.Revision && m.isMoveExplained(expected.Owner, actual.Owner,
-			time.UnixMicro(actual.Revision)) {
-			m.t.Logf("a heartbeat gap explains the move of %s from %s to %s", actual.ID, expected.Owner, actual.Owner)
+		if actual.Revision > expected.Revision && m.isMoveExplained(expected.Owner, time.UnixMicro(actual.Revision)) {
+			m.t.Logf("a stall of the host explains the move of %s from %s to %s", actual.ID, expected.Owner, actual.Owner)
 			expected.Owner, expected.Revision = actual.Owner, actual.Revision
 		}
 		expected.Candidate, expected.Revision, expected.LastMove = actual.Candidate, actual.Revision, actual.LastMove
@@ -102,11 +97,11 @@ func (m *moveChecker) checkCameras() {
 	}
 }
 
-// isMoveExplained reports whether source was silent at movedAt, or rebalancing may be refilling a
-// destination that was silent earlier.
-func (m *moveChecker) isMoveExplained(source, destination string, movedAt time.Time) bool {
+// isMoveExplained reports whether the host stalled just before movedAt, or rebalancing may be refilling a node that lost
+// its cameras in an earlier stall.
+func (m *moveChecker) isMoveExplained(source string, movedAt time.Time) bool {
 	const stablePeriod = 10 * time.Second
 	sourceNode, _ := m.Admin.GetNode(source)
-	return m.logs[source].hasGap(movedAt.Add(-maxMoveDelay), movedAt) ||
-		sourceNode.DownSince == 0 && m.logs[destination].hasGap(time.Time{}, movedAt.Add(-stablePeriod))
+	return m.stalls.hasStall(movedAt.Add(-maxMoveDelay), movedAt) ||
+		sourceNode.DownSince == 0 && m.stalls.hasStall(time.Time{}, movedAt.Add(-stablePeriod))
 }

@@ -70,6 +70,7 @@ func (c *controller) setNodeState(request *controlclient.NodeStateRequest) *cont
 			node.DeclaredDeadSince = node.DownSince
 		}
 		c.storeNode(node)
+		c.updateFormerRecordNode(node)
 		c.monitor.expectNodes(c.nodes)
 	}
 	return err
@@ -79,7 +80,10 @@ func (c *controller) setNodeState(request *controlclient.NodeStateRequest) *cont
 func (c *controller) checkRemainingMachines(leaving cluster.Node) *controlclient.Error {
 	machines, availableCount, remainingCount := map[string]bool{}, 0, 0
 	for _, node := range c.getLayout().ListNodes(leaving.Role) {
-		if node.Name != leaving.Name && !isLeaving(node) {
+		// A quorum recovery has removed the lost control nodes from Raft.
+		_, isMember := c.listMembers()[node.Name]
+		isFormerMember := node.Role == cluster.RoleControl && node.DownSince != 0 && !isMember
+		if node.Name != leaving.Name && !isLeaving(node) && !isFormerMember {
 			machines[node.Machine] = true
 			remainingCount++
 			if node.DownSince == 0 {

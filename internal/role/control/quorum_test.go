@@ -117,6 +117,26 @@ func TestFormerLeaderThatWasOnlyCutOffStepsDown(t *testing.T) {
 	c.requireRejoined(survivor, lost, "before", "after")
 }
 
+func TestBothLostControlNodesCanBeDecommissionedAfterARecovery(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0, 0)
+	survivor, lost := c.splitControlNodes()
+	for _, control := range lost {
+		control.Stop()
+	}
+	waitUntilRecovered(t, survivor)
+	waitUntil(t, "both are down", func() bool {
+		return !slices.ContainsFunc(lost, func(control *controltest.Node) bool {
+			node, _ := c.Admin.GetNode(control.Name)
+			return node.DownSince == 0
+		})
+	})
+	require.ErrorIs(t, c.Admin.Decommission(t.Context(), survivor.Name), controlclient.ErrConflict)
+	for _, control := range lost {
+		require.NoError(t, c.Admin.Decommission(t.Context(), control.Name))
+	}
+}
+
 func TestSurvivorWithoutALogRecoversTheStateFromViews(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 1, 2)

@@ -1,8 +1,10 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 )
@@ -44,8 +46,12 @@ func (c *controller) mergeRecord(caller string, record *controlclient.Record) (i
 		c.markChanged(headerKey)
 		c.header.Settings.LostExpiryTime = c.header.Settings.GetLatestExpiryTime()
 		c.header.Settings.ExpiryTime = min(c.header.Settings.ExpiryTime, record.Settings.ExpiryTime)
-		if settings := &c.header.Settings; record.Settings.RetentionRevision > settings.RetentionRevision {
-			settings.Retention, settings.RetentionRevision = record.Settings.Retention, record.Settings.RetentionRevision
+		revision := record.Settings.RetentionRevision
+		if revision == 0 && record.Revision > c.header.Merged.Revision { // An earlier release may have dropped it.
+			revision = record.Revision
+		}
+		if settings := &c.header.Settings; revision > settings.RetentionRevision {
+			settings.Retention, settings.RetentionRevision = record.Settings.Retention, revision
 			c.layout = nil
 		}
 	}
@@ -70,6 +76,7 @@ func (c *controller) mergeRecord(caller string, record *controlclient.Record) (i
 		c.mergeAccessCopies(record.AccessCopies)
 	}
 	if isLost && !record.HasMore {
+		c.applyAccessBaseline()
 		c.noteLostRecord(caller)
 		c.addMergedNode(caller, record.Settings.RecordNodeCount)
 	}
@@ -77,6 +84,22 @@ func (c *controller) mergeRecord(caller string, record *controlclient.Record) (i
 		c.epochGuard.mergedNodes[caller] = true
 	}
 	return isChanged || isLost
+}
+
+// mergeReadmissions takes the ended removals of a projection, so that an earlier record cannot leave the camera removed.
+func (c *controller) mergeReadmissions(projected *cluster.Camera) {
+	for _, removal := range projected.Removals {
+		camera := *c.cameras[projected.ID]
+		if isPlaceholder(&camera) || slices.ContainsFunc(camera.Removals, removal.Overlaps) {
+			continue
+		}
+		camera.Removals = append(slices.Clone(camera.Removals), removal)
+		slices.SortFunc(camera.Removals, func(a, b clock.Interval) int { return cmp.Compare(a.Start, b.Start) })
+		if camera.RemovedAt < removal.End {
+			camera.RemovedAt = 0
+		}
+		c.storeCamera(camera)
+	}
 }
 
 // mergeLostCamera merges the holds, losses and epochs of a record node's projection of a camera.
@@ -88,6 +111,7 @@ func (c *controller) mergeLostCamera(caller string, projected *cluster.Camera) {
 			RemovedAt: c.clock.Now(),
 		})
 	}
+	c.mergeReadmissions(projected)
 	recovered := *projected
 	recovered.Revision = 0 // Its other fields replace nothing, apart from an admin's removal.
 	if isPlaceholder(projected) {

@@ -81,7 +81,7 @@ func (c *controller) recoverObjects(request *controlclient.RecoverRequest, isAdm
 	if !isAdministrator || isOutdated {
 		return nil
 	}
-	defer c.mergeAccessCopies(request.Documents)
+	defer c.mergeUploadedAccess(request)
 	// A view of another generation, such as that of a concurrent recovery, may never have had what it lacks.
 	if request.HasAllDocuments && (request.Revision == 0 || knownRevision > request.LostAfter ||
 		slices.ContainsFunc(c.header.Skipped, func(skipped revisionRange) bool {

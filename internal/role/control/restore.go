@@ -23,7 +23,7 @@ import (
 type restoreState struct {
 	// Generation is at most that of each certificate and join token that was issued by or after the restore.
 	Generation pki.Generation `cbor:"Generation"`
-	// RequiredCount is the length of MergedNodes that ends the suspension. It is zero until the backup is merged.
+	// RequiredCount is the result of countMergedNodes that ends the suspension. It is zero until the backup is merged.
 	RequiredCount int      `cbor:"RequiredCount,omitempty"`
 	MergedNodes   []string `cbor:"MergedNodes,omitempty"`
 	// AcceptedRevision is when the suspension ended.
@@ -165,14 +165,15 @@ func (c *controller) noteLostRecord(name string) {
 }
 
 func (c *controller) evaluateSuspension() {
-	if restore := c.header.Restore; restore.RequiredCount != 0 && len(restore.MergedNodes) >= restore.RequiredCount {
+	restore, mergedCount := c.header.Restore, c.countMergedNodes()
+	if restore.RequiredCount != 0 && mergedCount >= restore.RequiredCount {
 		c.acceptCredentials()
-		if restore.RecordNodeCount-len(restore.MergedNodes) < placement.MinNodesetSize {
+		if restore.RecordNodeCount-mergedCount < placement.MinNodesetSize {
 			c.finishRestore()
 		}
 	} else {
 		c.logger.Warn("credentials from before the restore are refused until more record nodes return their revocations",
-			"merged_count", len(restore.MergedNodes), "required_count", restore.RequiredCount)
+			"merged_count", mergedCount, "required_count", restore.RequiredCount)
 	}
 }
 
@@ -188,6 +189,7 @@ func (c *controller) acceptCredentials() {
 // finishRestore stops waiting for record nodes.
 func (c *controller) finishRestore() {
 	if c.header.isRestoring() {
+		c.finishRecovery()
 		c.markChanged(headerKey)
 		c.acceptCredentials()
 		c.header.Restore.MergedNodes, c.header.Restore.RecordNodeCount = nil, 0
@@ -198,7 +200,9 @@ func (c *controller) addRestoreWarning(status *statusBuilder) {
 	if restore := c.header.Restore; c.header.isRestoring() {
 		status.addWarning("restore_incomplete", "", "only %d of %d record nodes have returned since the restore, so no "+
 			"camera gets a new writer: join the others or, if they are lost, run `faircam accept-credentials`",
-			len(restore.MergedNodes), restore.RecordNodeCount)
+			c.countMergedNodes(), restore.RecordNodeCount)
+	} else {
+		c.addRecoveryWarning(status)
 	}
 }
 

@@ -42,6 +42,8 @@ type header struct {
 	Skipped []revisionRange `cbor:"Skipped"`
 	// Merged is the newest backup or gateway's view of a lost history that the state includes.
 	Merged mergedCopy `cbor:"Merged,omitzero"`
+	// IsRecoveryUnmerged is true from a quorum recovery until enough record nodes have merged; see lostEpochGuard.
+	IsRecoveryUnmerged bool `cbor:"IsRecoveryUnmerged,omitempty"`
 }
 
 // findLeaderEnd returns the last revision that the state has from the leader whose first was leaderRevision.
@@ -67,24 +69,25 @@ type revisionRange struct {
 
 // state is the content of etcd. Stored objects are immutable: a change replaces them.
 type state struct {
-	header    header
-	cameras   map[string]*cluster.Camera
-	nodes     map[string]cluster.Node
-	documents map[string]controlclient.Document // by getDocumentID
-	receipts  map[string]receipt                // by etcd key
+	header      header
+	cameras     map[string]*cluster.Camera
+	nodes       map[string]cluster.Node
+	documents   map[string]controlclient.Document // by getDocumentID
+	receipts    map[string]receipt                // by etcd key
+	addedFields map[string]addedFields            // by camera ID
 }
 
 func newState() state {
 	return state{
 		cameras: map[string]*cluster.Camera{}, nodes: map[string]cluster.Node{},
-		documents: map[string]controlclient.Document{}, receipts: map[string]receipt{},
+		documents: map[string]controlclient.Document{}, receipts: map[string]receipt{}, addedFields: map[string]addedFields{},
 	}
 }
 
 func (s *state) clone() state {
 	return state{
 		header: s.header, cameras: maps.Clone(s.cameras), nodes: maps.Clone(s.nodes), documents: maps.Clone(s.documents),
-		receipts: maps.Clone(s.receipts),
+		receipts: maps.Clone(s.receipts), addedFields: maps.Clone(s.addedFields),
 	}
 }
 
@@ -121,6 +124,8 @@ func (s *state) encodeEntry(key string) (consensus.Entry, error) {
 		object, exists = s.documents[id]
 	case receiptPrefix:
 		object, exists = s.receipts[key]
+	case addedFieldsPrefix:
+		object, exists = s.addedFields[id]
 	}
 	if !exists {
 		return consensus.Entry{Key: key}, nil
@@ -149,6 +154,8 @@ func (s *state) applyEntry(entry consensus.Entry) (err error) {
 		err = storeValue(s.documents, id, entry.Value)
 	case receiptPrefix:
 		err = storeValue(s.receipts, entry.Key, entry.Value)
+	case addedFieldsPrefix:
+		err = storeValue(s.addedFields, id, entry.Value)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: key %q: %w", errUnreadableState, entry.Key, err)

@@ -3,11 +3,13 @@ package control
 import (
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/role/control/placement"
 )
 
 const (
@@ -33,13 +35,19 @@ type timekeeping struct {
 	// pendingStep is by how much most wall clocks are ahead, if that exceeds maxSteeredOffset.
 	pendingStep    time.Duration
 	choiceDeadline time.Time // zero until something needs the clock
+	// isRequired means that a command on a control machine waits, so the clock of a single machine must do.
+	isRequired bool
+	// isDisputed means that no two machines agreed on the chosen clock, and no majority has since.
+	isDisputed bool
 	// earliestChoice follows a stall of the leader, which makes the samples too old by its duration.
 	earliestChoice time.Time
 	// carriedOffsets has the cluster clock minus the leader's, from each heartbeat of a synchronized node.
 	// Delay only lowers an offset, so the highest is the best.
 	carriedOffsets []time.Duration
 	steeredAt      time.Time
-	// storedRecordNodes are those of the control state at the election.
+	waitLog        sync.Once
+	// storedRecordNodes are those of the control state at the election. They are unknown while isStateLoading.
+	isStateLoading    bool
 	storedRecordNodes []cluster.Node
 }
 
@@ -61,6 +69,7 @@ func (m *monitor) requireClock() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.timekeeping.setChoiceDeadline()
+	m.timekeeping.isRequired = true
 }
 
 // recordClockSample notes a node's wall clock, and returns the cluster time or zero if it is not chosen.
@@ -94,10 +103,17 @@ func (m *monitor) tryChooseClock(now time.Time) {
 	switch offset, found := findAgreement(offsets); {
 	case len(state.carriedOffsets) > 0:
 		m.chooseClock(slices.Max(state.carriedOffsets))
-	case now.Before(m.firstHeartbeatDue) && m.awaitsRecordNode():
+	case state.isStateLoading, now.Before(m.firstHeartbeatDue) && m.awaitsRecordNode():
 	case found:
 		m.chooseWallClock(m.limitToStoredVideo(offset))
+	case len(offsets) == 1 && !state.isRequired && len(m.listRemoteRecordNodes()) > 0:
+		// A clock that is ahead cannot be corrected, and no video can be stored until another machine runs.
+		state.waitLog.Do(func() {
+			m.logger.Warn("no other machine runs, so this one's clock is unverified and it answers no request: start " +
+				"another, or run `faircam backup` here to accept its clock")
+		})
 	case now.After(state.choiceDeadline): // of two, the earlier, because a forward step can correct it
+		state.isDisputed = len(offsets) > 1 || len(m.listRemoteRecordNodes()) > 0
 		m.chooseWallClock(m.limitToStoredVideo(offsets[(len(offsets)-1)/2]))
 	}
 }
@@ -105,14 +121,18 @@ func (m *monitor) tryChooseClock(now time.Time) {
 // awaitsRecordNode reports whether the cluster has record nodes and none has reported its newest video. One on another
 // machine is required if there is any, because it also brings a second clock.
 func (m *monitor) awaitsRecordNode() bool {
-	awaited := slices.DeleteFunc(slices.Clone(m.timekeeping.storedRecordNodes), func(node cluster.Node) bool {
-		return node.Machine == m.leaderMachine
-	})
+	awaited := m.listRemoteRecordNodes()
 	if len(awaited) == 0 {
 		awaited = m.timekeeping.storedRecordNodes
 	}
 	return len(awaited) > 0 && !slices.ContainsFunc(awaited, func(node cluster.Node) bool {
 		return m.nodes[node.Name] != nil && m.nodes[node.Name].report.Record != nil
+	})
+}
+
+func (m *monitor) listRemoteRecordNodes() []cluster.Node {
+	return slices.DeleteFunc(slices.Clone(m.timekeeping.storedRecordNodes), func(node cluster.Node) bool {
+		return node.Machine == m.leaderMachine
 	})
 }
 
@@ -155,6 +175,17 @@ func (m *monitor) isClockMeasured() bool {
 func (m *monitor) getPendingClockStep() time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	return m.timekeeping.pendingStep
+}
+
+// getCorrectingStep returns the pending step if it corrects a disputed choice, and otherwise zero. It needs no
+// confirmation, since the machines that agree on it would have won the choice had they started earlier.
+func (m *monitor) getCorrectingStep() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !m.timekeeping.isDisputed {
+		return 0
+	}
 	return m.timekeeping.pendingStep
 }
 
@@ -203,16 +234,11 @@ func findAgreement(offsets []time.Duration) (agreed time.Duration, found bool) {
 	return agreed, largestCount > 1
 }
 
-// listRecordNodes returns the record nodes that are not removed.
-func (r *replica) listRecordNodes() (nodes []cluster.Node) {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	for _, node := range r.topology.ListNodes(cluster.RoleRecord) {
-		if node.State != cluster.NodeRemoved {
-			nodes = append(nodes, node)
-		}
-	}
-	return nodes
+func (m *monitor) setStoredNodes(nodes map[string]cluster.Node) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.timekeeping.storedRecordNodes = placement.NewTopology(nodes).ListNodes(cluster.RoleRecord)
+	m.timekeeping.isStateLoading = false
 }
 
 // steerClock moves the cluster clock toward the wall clocks, by as much as a strict majority of the
@@ -241,6 +267,9 @@ func (m *monitor) steerClock(now time.Time) {
 	}
 	lower, upper := offsets[(len(offsets)-1)/2], offsets[len(offsets)/2]
 	state.pendingStep = 0
+	if max(lower.Abs(), upper.Abs()) <= maxSteeredOffset {
+		state.isDisputed = false
+	}
 	switch {
 	case lower > maxSteeredOffset:
 		state.pendingStep = lower

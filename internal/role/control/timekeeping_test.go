@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
@@ -83,4 +84,52 @@ func TestColdClusterChoosesNoClockBeforeItsVideo(t *testing.T) {
 func TestTwoFastClocksDoNotOutvoteThree(t *testing.T) {
 	offset, _ := findAgreement([]time.Duration{0, 0, 0, time.Hour, time.Hour})
 	assert.Zero(t, offset)
+}
+
+func TestLoneControlMachineImposesNoClockHoweverLongItRunsAlone(t *testing.T) {
+	runWithSkewedLeader(t, func(m *monitor) {
+		m.timekeeping.storedRecordNodes = []cluster.Node{{Name: "a", Machine: "a"}}
+		local := buildClockHeartbeat("gateway", false)
+		local.Registration.Machine, local.WallClockOffset = "leader", time.Hour
+		m.recordHeartbeat(local)
+		runChecks(m, time.Hour)
+		require.False(t, m.timekeeping.isChosen)
+		m.recordHeartbeat(buildClockHeartbeat("a", false))
+	})
+}
+
+func TestLoneControlMachineChoosesItsClockForALocalCommand(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		m := newMonitor("leader", "leader", clock.New(), slog.New(slog.DiscardHandler))
+		m.timekeeping.storedRecordNodes = []cluster.Node{{Name: "a", Machine: "a"}}
+		m.requireClock()
+		runChecks(m, coldStartGracePeriod+tickInterval)
+		require.True(t, m.timekeeping.isChosen)
+	})
+}
+
+func TestSlowClockThatWasChosenWithoutAgreementYieldsToTheLaterMachines(t *testing.T) {
+	runHarness(t, 1, 2, 0, func(t *testing.T, h *harness) {
+		time.Sleep(2 * time.Hour)
+		m := newMonitor("control-0", "control-0", clock.New(), slog.New(slog.DiscardHandler))
+		slow := h.running["capture-0"]
+		slow.Time, slow.WallClockOffset = clock.FromStd(time.Now()), -time.Hour
+		m.recordHeartbeat(slow)
+		runChecks(m, clockChoiceTimeout+tickInterval)
+		h.controller = newController(h.state, h.config, m, h.metrics, h.listMembers)
+		m.publishClock()
+		require.WithinDuration(t, time.Now().Add(-time.Hour), h.clock.Now().Std(), time.Second)
+
+		h.advanceTime(10 * time.Second)
+		require.WithinDuration(t, time.Now(), h.clock.Now().Std(), wallClockTolerance)
+		require.Zero(t, m.getPendingClockStep())
+		require.GreaterOrEqual(t, sumClockSteps(h.header.Retention.ClockSteps, getCreationTime(h.header.Retention.ClockSteps)),
+			2*time.Hour, "the step ages no video")
+
+		for _, heartbeat := range h.running {
+			heartbeat.WallClockOffset = time.Hour
+		}
+		h.advanceTime(10 * time.Second)
+		require.WithinDuration(t, time.Now(), h.clock.Now().Std(), wallClockTolerance, "a later step needs a confirmation")
+	})
 }

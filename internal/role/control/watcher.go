@@ -70,6 +70,7 @@ func (w *watcher) buildUpdate(current *state, topology *placement.Topology,
 		Snapshot: !w.hasSnapshot, Revision: current.header.Revision,
 		Settings: projectSettings(current.header.Settings, w.role),
 	}
+	update.Settings.MinGeneration = int64(current.header.getMinGeneration())
 	referencedCount := len(w.referencedNodes)
 	if update.Snapshot {
 		w.addAllObjects(update, current, index)

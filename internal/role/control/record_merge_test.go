@@ -1,0 +1,81 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+)
+
+func TestStaleRecordDoesNotRemoveACameraThatWasAddedAgain(t *testing.T) {
+	for _, order := range [][]int{{0, 1}, {1, 0}} {
+		runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
+			backup := h.clone()
+			require.Nil(t, h.removeCamera("0"))
+			records := []*controlclient.Record{h.buildRecord("record-0")}
+			h.advanceTime(time.Second)
+			h.putCamera("0", cluster.CameraSpec{BitrateMbps: 4})
+			records = append(records, h.buildRecord("record-1"))
+			expected := h.cameras["0"].Removals
+			h.restoreBackup(backup)
+			for _, index := range order {
+				h.mergeRecord([]string{"record-0", "record-1"}[index], records[index])
+			}
+			require.Zero(t, h.cameras["0"].RemovedAt, "order %v", order)
+			require.Equal(t, expected, h.cameras["0"].Removals)
+			h.advanceTime(stablePeriod)
+			require.Equal(t, "capture-0", h.cameras["0"].Owner)
+		})
+	}
+}
+
+func TestRecordOfAnEarlierReleaseReturnsARetentionThatIsNewerThanTheBackup(t *testing.T) {
+	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
+		setRetention := func(retention time.Duration) *controlclient.Record {
+			require.Nil(t, h.setRetention(retention, true))
+			h.header.Settings.RetentionRevision = 0
+			h.advanceTime(time.Second)
+			return h.buildRecord("record-0")
+		}
+		beforeBackup := setRetention(time.Minute)
+		setRetention(time.Hour)
+		backup := h.clone()
+		earlier, latest := setRetention(2*time.Hour), setRetention(3*time.Hour)
+		h.restoreBackup(backup)
+		h.header.Settings.Retention = time.Hour
+		h.mergeRecord("record-0", beforeBackup)
+		require.Equal(t, time.Hour, h.header.Settings.Retention)
+		h.mergeRecord("record-1", latest)
+		h.mergeRecord("record-2", earlier)
+		require.Equal(t, 3*time.Hour, h.header.Settings.Retention)
+	})
+}
+
+func TestDecommissionedRecordNodeDoesNotCountTowardTheMajorityOfARestore(t *testing.T) {
+	for _, isInBackup := range []bool{false, true} {
+		runHarness(t, 1, 3, 0, func(t *testing.T, h *harness) {
+			h.setAccessKey([]byte("secret"))
+			backup, staleRecord := h.clone(), h.buildRecord("")
+			h.startNode("record-3", cluster.RoleRecord)
+			h.advanceTime(time.Second)
+			h.changeNodeState("record-0", cluster.NodeDecommissioning)
+			h.advanceTime(time.Second)
+			record := h.buildRecord("")
+			if isInBackup {
+				backup = h.clone()
+			} else {
+				record.AccessCopies = buildUpload(h.state).Documents
+			}
+			h.restoreBackup(backup)
+			h.setAccessKey([]byte("secret"))
+			h.mergeRecord("record-0", staleRecord)
+			h.mergeRecord("record-1", record)
+			require.True(t, h.header.Settings.AreCredentialsSuspended, "record-2 and record-3 may have confirmed a revocation")
+			h.mergeRecord("record-2", record)
+			require.False(t, h.header.isRestoring())
+		})
+	}
+}
