@@ -122,6 +122,9 @@ func (c *Client) List(ctx context.Context, options ListOptions) (Page, error) {
 	}
 	// Two analyzers of the first release can store one ID with different times, until the members have exchanged them.
 	page, isListed := Page{Events: make([]cluster.Event, 0, len(records))}, map[Identity]bool{}
+	if options.After != nil {
+		isListed[Identity{options.Type, options.After.Camera, options.After.ID}] = true
+	}
 	for index := range records {
 		if event := &records[index].Event; event.Type == cluster.EventGap { // Its ID includes its time.
 			page.Events = append(page.Events, *event)
