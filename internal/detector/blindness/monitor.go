@@ -58,7 +58,7 @@ func (m *Monitor) ObservePicture(captureTime clock.Time, picture detector.Pictur
 	}
 	m.checkedAt = captureTime
 	m.cells.Update(picture)
-	if !m.stillness.observeCells(&m.cells) || elapsed < 0 {
+	if !m.stillness.observeCells(captureTime, &m.cells) || elapsed < 0 {
 		m.changedAt = captureTime
 	}
 	symptom := m.findSymptom(measureFeatures(picture, &m.cells))

@@ -48,7 +48,6 @@ func TestCauseBeginsAfterDelayAndEnds(t *testing.T) {
 		}
 		return pictures
 	}
-	requantized := render(mediatest.Scene{Light: func(point image.Point, luma float64) float64 { return luma + float64(point.X/8%2*6) }})
 	smooth := mediatest.Scene{Light: func(point image.Point, _ float64) float64 {
 		return 120 + 45*math.Sin(float64(point.X)/100)
 	}}.Render(nil)
@@ -63,7 +62,6 @@ func TestCauseBeginsAfterDelayAndEnds(t *testing.T) {
 		"turned away":         {render(mediatest.Scene{Seed: 3}), cluster.BlindTurnedAway},
 		"covered with text":   {addText(render(fill(120))), cluster.BlindCovered},
 		"defocused with text": {addText(veryBlurred), cluster.BlindDefocused},
-		"frozen and encoded":  {[2]detector.Picture{usable[0], requantized[0]}, cluster.BlindFrozen},
 		"smooth with text":    {addText([2]detector.Picture{smooth, smooth}), cluster.BlindDefocused},
 		"knocked":             {render(mediatest.Scene{Shift: image.Pt(6, 4)}), ""},
 		"train":               {render(mediatest.Scene{Objects: []image.Rectangle{image.Rect(0, 240, 640, 360)}}), ""},
@@ -93,7 +91,7 @@ func TestCauseBeginsAfterDelayAndEnds(t *testing.T) {
 	}
 }
 
-func TestFrozenPictureWithRunningClockIsRecognized(t *testing.T) {
+func TestPictureThatIsFrozenFromTheStartBehindClockIsRecognized(t *testing.T) {
 	var monitor Monitor
 	var cause cluster.BlindCause
 	for second := range 30 {
@@ -130,5 +128,55 @@ func TestLivePicturesThatAlternateAreNotFrozen(t *testing.T) {
 	for second := range 30 {
 		cause = monitor.ObservePicture(clock.Time(time.Hour+time.Duration(second)*time.Second), pictures[second%2])
 	}
-	knownbug.ExpectFailure(t, "periodic-scene-called-frozen", func(t knownbug.T) { require.Empty(t, cause) })
+	require.Empty(t, cause)
+}
+
+func TestOnlyEndOfNoiseMakesClockOrCycleFrozen(t *testing.T) {
+	addClock := func(second int) mediatest.Scene {
+		return mediatest.Scene{Objects: []image.Rectangle{image.Rect(20, 22, 24+4*second, 40)}}
+	}
+	requantize := func(second int) mediatest.Scene {
+		return mediatest.Scene{Light: func(point image.Point, luma float64) float64 {
+			return luma + float64(second%2*(point.X/8%2*12-6))
+		}}
+	}
+	flash := func(second int) mediatest.Scene {
+		return mediatest.Scene{Light: func(point image.Point, luma float64) float64 {
+			if second%2 == 1 && point.In(image.Rect(200, 100, 400, 250)) {
+				return luma + 6
+			}
+			return luma
+		}}
+	}
+	for name, test := range map[string]struct {
+		cleanSeconds, noisySeconds int
+		getScene                   func(second int) mediatest.Scene
+		expected                   cluster.BlindCause
+	}{
+		"frozen behind a clock":       {0, 12, addClock, cluster.BlindFrozen},
+		"frozen and encoded":          {0, 12, requantize, cluster.BlindFrozen},
+		"clean with a clock":          {0, 0, addClock, ""},
+		"clean again after a train":   {15, 12, addClock, ""},
+		"faint flash":                 {0, 0, flash, ""},
+		"faint flash after the noise": {0, 12, flash, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var monitor Monitor
+			random, frozenSecond := rand.New(rand.NewPCG(1, 2)), test.cleanSeconds+test.noisySeconds
+			for second := range frozenSecond + 25 {
+				scene := test.getScene(second)
+				if second >= test.cleanSeconds && second < frozenSecond {
+					scene = addClock(second)
+					scene.NoiseAmplitude = 6
+				}
+				cause := monitor.ObservePicture(clock.Time(time.Hour+time.Duration(second)*time.Second), scene.Render(random))
+				if second < frozenSecond+18 {
+					require.Empty(t, cause, "second %d", second)
+				} else if second > frozenSecond+22 {
+					require.Equal(t, test.expected, cause, "second %d", second)
+				}
+			}
+		})
+	}
 }

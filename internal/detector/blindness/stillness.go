@@ -3,6 +3,7 @@ package blindness
 import (
 	"slices"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/detector"
 )
 
@@ -13,23 +14,47 @@ const (
 	// by up to maxRenditionDifference. A live picture's noise makes each cycle different.
 	maxRenditionDifference = 32
 	maxRenditionCount      = 10
+	// On-screen text is within 1/textMarginDivisor of the height from the top or the bottom.
+	textMarginDivisor = 6
 )
 
-// stillnessDetector holds the recent renditions of one picture, oldest first. The zero value is ready to use.
-type stillnessDetector struct{ renditions [][]uint8 }
+// stillnessDetector recognizes a picture that does not change. A clean camera's live picture can repeat, or change only in
+// its clock. Those count as unchanged only for a camera whose noise has just stopped. The zero value is ready to use.
+type stillnessDetector struct {
+	// renditions are the recent ones of one picture, oldest first.
+	renditions [][]uint8
+	noise      noiseHistory
+}
 
-// observeCells reports whether the picture equals a recent one, with nothing but encoding noise since.
-func (d *stillnessDetector) observeCells(cells *detector.Cells) (isRepeated bool) {
-	isWithin := func(rendition []uint8, maxDifference float32) bool {
-		return slices.EqualFunc(cells.Means, rendition, func(a float32, b uint8) bool {
+// observeCells reports whether the picture shows nothing new.
+func (d *stillnessDetector) observeCells(captureTime clock.Time, cells *detector.Cells) (isUnchanged bool) {
+	if len(d.renditions) > 0 && len(d.renditions[0]) != len(cells.Means) {
+		d.renditions = nil
+	}
+	margin := cells.Size.Y / textMarginDivisor * cells.Size.X
+	isWithin := func(rendition []uint8, margin int, maxDifference float32) bool {
+		end := len(rendition) - margin
+		return slices.EqualFunc(cells.Means[margin:end], rendition[margin:end], func(a float32, b uint8) bool {
 			return max(a-float32(b), float32(b)-a) <= maxDifference
 		})
 	}
-	if slices.ContainsFunc(d.renditions, func(rendition []uint8) bool { return isWithin(rendition, maxEqualDifference) }) {
-		return true
-	}
-	if len(d.renditions) > 0 && (!isWithin(d.renditions[0], maxRenditionDifference) || hasLocalChange(cells, d.renditions[0])) {
-		d.renditions = nil
+	if len(d.renditions) > 0 {
+		last := d.renditions[len(d.renditions)-1]
+		if isWithin(last, 0, maxEqualDifference) {
+			return true
+		}
+		isRepeated := slices.ContainsFunc(d.renditions, func(rendition []uint8) bool {
+			return isWithin(rendition, margin, maxEqualDifference)
+		})
+		if isRepeated && d.noise.isSustained() {
+			return true
+		}
+		isNoisy, hasCoherentChange := compareTiles(cells, last)
+		d.noise.addChange(captureTime, isNoisy && !isRepeated)
+		if first := d.renditions[0]; hasCoherentChange || !isWithin(first, margin, maxRenditionDifference) ||
+			hasLocalChange(cells.Means[margin:len(first)-margin], first[margin:len(first)-margin]) {
+			d.renditions = nil
+		}
 	}
 	rendition := make([]uint8, len(cells.Means))
 	for index, mean := range cells.Means {
@@ -41,10 +66,10 @@ func (d *stillnessDetector) observeCells(cells *detector.Cells) (isRepeated bool
 
 // hasLocalChange reports whether a few cells differ from rendition far more than the others, as those of a blinking lamp
 // do. An encoder's differences are spread over the picture.
-func hasLocalChange(cells *detector.Cells, rendition []uint8) bool {
+func hasLocalChange(means []float32, rendition []uint8) bool {
 	const maxPeakRatio = 6 // of the largest difference to the 99th percentile
 	differences := make([]float32, len(rendition))
-	for index, mean := range cells.Means {
+	for index, mean := range means {
 		differences[index] = max(mean-float32(rendition[index]), float32(rendition[index])-mean)
 	}
 	slices.Sort(differences)
