@@ -10,7 +10,8 @@ resumes this way after 600 ms, the tolerance of onsets, instead of 1.4 s. 6,000 
 It costs a starved owner one poll after each such pause. A standby of `050efbe` ignores the new field.
 
 **The link after a crash.** With a stay of 10 s again, a second person whom the successor found was linked to the first person's alert too. Each
-interrupted alert now goes to one object, the nearest pairs first.
+interrupted alert now goes to one object, the nearest pairs first. The first version paired every open stay with every object, and [snow](bug-alert-flood.md)
+on 24 cameras then cost a 25th 4 to 6 of its 10 alerts. A lane now keeps 64 open stays and pairs 8 objects, and all 10 arrive in time.
 
 **The deleted case**, an object that continues elsewhere 20 s later, tested a field that `possibly_same_as` has replaced. It is a test of the lane now. It
 also showed that a lane linked nothing after its own outage of over a minute. That minute now ends at the lane's last frame before the outage.

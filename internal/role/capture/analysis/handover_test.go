@@ -1,6 +1,7 @@
 package analysis
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/detector/tracking"
 	"github.com/faircam/faircam/internal/eventlog"
 	"github.com/faircam/faircam/internal/testutil/mediatest"
 )
@@ -193,4 +195,13 @@ func TestSuccessorOfCrashedOwnerInheritsItsScene(t *testing.T) {
 			return len(page.Events) == 1
 		})
 	}
+}
+
+func TestOpenStaysAreBoundedAndKeepTheLatest(t *testing.T) {
+	state := alertState{openStays: map[string]tracking.Stay{}}
+	for index := range 1000 {
+		state.recordOpenStay(strconv.Itoa(index), tracking.Stay{Last: tracking.Position{Time: clock.Time(index + 1)}, IsOngoing: true})
+	}
+	require.Len(t, state.openStays, maxAlertCount)
+	require.Contains(t, state.openStays, strconv.Itoa(1000-maxAlertCount))
 }

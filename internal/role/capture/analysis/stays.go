@@ -16,6 +16,9 @@ import (
 // A lane that has sent alerts copies its known ones to the event group whenever they change. A lane reads those copies
 // when it starts, and while a peer is silent. No alert waits for a read.
 
+// maxLinkedCount bounds the objects that compete for the interrupted alerts. Snow can be hundreds, and each raises an alert.
+const maxLinkedCount = 8
+
 // outgoingExchange is an exchange with the lanes that it is from.
 type outgoingExchange struct {
 	eventlog.StayExchange
@@ -80,17 +83,19 @@ func (s *alertState) hasSilentPeer() bool {
 	return false
 }
 
-// recordOpenStay remembers the stay of the alert id for as long as no lane has seen its end.
+// recordOpenStay remembers the stay of the alert id for as long as no lane has seen its end, up to maxAlertCount stays.
 func (s *alertState) recordOpenStay(id string, stay tracking.Stay) {
 	recorded, found := s.openStays[id]
 	if !found && !stay.IsOngoing {
 		return
 	}
 	stay.Extend(recorded)
-	maps.DeleteFunc(s.openStays, func(_ string, other tracking.Stay) bool {
-		return stay.Last.Time.Sub(other.Last.Time) > eventlog.StayRetention
-	})
 	s.openStays[id] = stay
+	if len(s.openStays) > maxAlertCount {
+		delete(s.openStays, slices.MinFunc(slices.Collect(maps.Keys(s.openStays)), func(a, b string) int {
+			return cmp.Compare(s.openStays[a].Last.Time, s.openStays[b].Last.Time)
+		}))
+	}
 }
 
 // listInterruptedStays returns, by alert ID, the stays whose objects were in a zone when analysis stopped, if stay began
@@ -115,21 +120,24 @@ func (l *Lane) findInterruptedAlert(held *alert) string {
 	if held.stay.EarliestEntry != 0 {
 		return ""
 	}
-	stays, positions := l.alerts.listInterruptedStays(held.stay), []tracking.Position{held.stay.First}
+	stays, hasOtherAlert := l.alerts.listInterruptedStays(held.stay), map[*tracking.Track]bool{held.track: true}
+	for _, known := range l.alerts.known {
+		if _, isLinked := stays[known.event.Alert.PossiblySameAs]; !isLinked {
+			hasOtherAlert[known.track] = true
+		}
+	}
+	positions := []tracking.Position{held.stay.First}
 	for _, track := range l.tracker.ListEnteredTracks() {
-		hasOtherAlert := slices.ContainsFunc(l.alerts.known, func(known *alert) bool {
-			_, isLinked := stays[known.event.Alert.PossiblySameAs]
-			return known.track == track && !isLinked
-		})
-		if stay := l.tracker.GetStay(track); track != held.track && stay.EarliestEntry == 0 && !hasOtherAlert {
+		if stay := l.tracker.GetStay(track); stay.EarliestEntry == 0 && !hasOtherAlert[track] && len(positions) < maxLinkedCount {
 			positions = append(positions, stay.First)
 		}
 	}
 	for len(stays) > 0 {
 		nearestID, nearestIndex, minDistance := "", 0, math.Inf(1)
 		for id, stay := range stays {
+			from := cluster.GetFootPosition(stay.Last.Box)
 			for index, position := range positions {
-				from, to := cluster.GetFootPosition(stay.Last.Box), cluster.GetFootPosition(position.Box)
+				to := cluster.GetFootPosition(position.Box)
 				if distance := math.Hypot(to[0]-from[0], to[1]-from[1]); distance < minDistance {
 					nearestID, nearestIndex, minDistance = id, index, distance
 				}
