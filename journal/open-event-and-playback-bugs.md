@@ -24,8 +24,3 @@ camera is sending and the view waits for a keyframe, and changes if the camera d
 
 The attempt made a read wait until its segment fits. Seven stalled players then filled a cache of ten segments with their read-ahead, and the eighth got
 nothing for a minute. It was dropped: a bound needs to take segments from stalled players and read them again. Test: `TestStalledPlayersHoldBoundedMemory`.
-
-## J35, the console and open GOPs
-
-No fix was attempted; seekable-exports.md has the cause and what a fix needs. `web/e2e/open-gop.test.ts` records two x264 streams that differ only in
-`open-gop`. Chromium shows the closed one, and failed in all three media segments of the open one.

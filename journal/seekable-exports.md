@@ -61,4 +61,4 @@ ffmpeg's command line reports `mmco: unref short failure` and decodes every fram
 only when ffmpeg's filling of the gap in `frame_num` happens to create those pictures: the failure without a pyramid that I traced had `frame_num` 0.
 The WebCodecs registration asks for an IDR picture at a start, and allowing recovery points is an open proposal (w3c/webcodecs pull request 910).
 An earlier start does not help, since x264 writes no second IDR picture. A cure that holds for hardware decoders too must make the keyframe an IDR
-picture and renumber every later slice. It was not built, and the docs tell users to choose closed GOPs.
+picture and renumber every later slice. The console does that; see bug-console-open-gop.md.

@@ -4,9 +4,8 @@ import { afterAll, beforeAll, expect, test, vi } from 'vitest';
 import type { Camera } from '../src/api/types';
 import { SECOND } from '../src/lib/time';
 import { buildCameraLink } from '../src/state/router';
-import { goToFragment, openPage } from './browser';
+import { goToFragment, openPage, readPictureTimes } from './browser';
 import { findFreeAddress, TestCluster } from './cluster';
-import { expectFailure } from './known-bug';
 
 const IDS = ['closed-gop', 'open-gop'];
 
@@ -51,8 +50,19 @@ async function readDecodeResult(id: string, time: number): Promise<string | unde
 test('the player shows H.264 that follows a keyframe of an open GOP', async () => {
   const time = Date.now() + 4 * SECOND; // after the media segment that can have the IDR picture
   expect(await readDecodeResult('closed-gop', time)).toBe('ready');
-  // Whether Chromium fails depends on a keyframe's frame_num, so three media segments are read.
+  // Whether Chromium needs the conversion depends on a keyframe's frame_num, so three media segments are read.
   const states: (string | undefined)[] = [];
   for (const offset of [0, 2, 4]) states.push(await readDecodeResult('open-gop', time + offset * SECOND));
-  await expectFailure('console-open-gop', () => expect(states).toEqual(['ready', 'ready', 'ready']));
+  expect(states).toEqual(['ready', 'ready', 'ready']);
+});
+
+test('live view shows H.264 with open GOPs', async () => {
+  const page = await openPage(cluster.signInLink);
+  await page.getByText('Feed live').waitFor();
+  await goToFragment(page, buildCameraLink(['open-gop']));
+  await page.locator('.video-tile[data-state=ready]').waitFor();
+  const times = new Set<number | undefined>();
+  await expect
+    .poll(async () => times.add((await readPictureTimes(page))[0]).size, { interval: 20 })
+    .toBeGreaterThan(50);
 });

@@ -2,6 +2,7 @@
 import { signal } from '@preact/signals';
 import { SILENCE_TIMEOUT_MS } from '../api/event-stream';
 import { buildUrl } from '../api/http';
+import type { CodedFrame } from '../player/open-gop';
 
 const RECONNECT_DELAY_MS = 500;
 /** Chromium delays a connection by up to this long after earlier ones have failed. */
@@ -13,13 +14,17 @@ const KEYFRAME_FLAG = 1;
 
 export type StreamName = 'main' | 'sub';
 
+export interface LiveFrame extends CodedFrame {
+  type: EncodedVideoChunkType;
+}
+
 export interface LiveSubscriber {
   camera: string;
   stream: StreamName;
   /** Called before the first frame, and whenever the camera's parameters change. */
   onConfig: (config: VideoDecoderConfig) => void;
   /** Frames come in decode order, and their timestamps are capture times. */
-  onFrame: (chunk: EncodedVideoChunk) => void;
+  onFrame: (frame: LiveFrame) => void;
   onError: (message: string) => void;
 }
 
@@ -105,11 +110,9 @@ function handleControlMessage({ id = 0, codec, description = '', error, status }
 
 function handleFrame(message: ArrayBuffer): void {
   const header = new DataView(message);
-  subscribers.get(header.getUint32(HEADER_OFFSETS.id))?.onFrame(
-    new EncodedVideoChunk({
-      type: header.getUint8(HEADER_OFFSETS.flags) & KEYFRAME_FLAG ? 'key' : 'delta',
-      timestamp: Number(header.getBigInt64(HEADER_OFFSETS.time)),
-      data: new Uint8Array(message, HEADER_OFFSETS.data),
-    }),
-  );
+  subscribers.get(header.getUint32(HEADER_OFFSETS.id))?.onFrame({
+    type: header.getUint8(HEADER_OFFSETS.flags) & KEYFRAME_FLAG ? 'key' : 'delta',
+    timestamp: Number(header.getBigInt64(HEADER_OFFSETS.time)),
+    data: new Uint8Array(message, HEADER_OFFSETS.data),
+  });
 }

@@ -2,9 +2,10 @@ import { FRAME_AGE_BUDGET_MS } from '../cluster/budgets';
 import { formatServerMessage } from '../lib/format';
 import type { PlayerStatus } from '../player/camera-player';
 import { UNSUPPORTED_CODEC_MESSAGE } from '../player/clip';
+import { OpenGopConverter } from '../player/open-gop';
 import type { Picture } from '../player/picture';
 import { getNow } from '../state/clock';
-import { subscribeToLiveVideo, type StreamName } from './live-socket';
+import { subscribeToLiveVideo, type LiveFrame, type StreamName } from './live-socket';
 
 /** A decoder that has this many frames waiting when a keyframe arrives drops them. */
 const MAX_WAITING_FRAME_COUNT = 10;
@@ -17,6 +18,7 @@ export class LiveVideo {
   private readonly unsubscribe: () => void;
   private config?: VideoDecoderConfig;
   private decoder?: VideoDecoder;
+  private converter?: OpenGopConverter;
   private undrawnFrame?: VideoFrame;
   private drawTime = -Infinity;
   private failureMessage?: string;
@@ -33,7 +35,7 @@ export class LiveVideo {
         this.closeDecoder();
         this.config = { ...config, optimizeForLatency: true };
       },
-      onFrame: (chunk) => this.decodeChunk(chunk),
+      onFrame: (frame) => this.decodeFrame(frame),
       onError: (message) => (this.failureMessage = formatServerMessage(message)),
     });
   }
@@ -57,19 +59,22 @@ export class LiveVideo {
     this.undrawnFrame = undefined;
   }
 
-  private decodeChunk(chunk: EncodedVideoChunk): void {
+  private decodeFrame(frame: LiveFrame): void {
     const isUsable = this.decoder?.state === 'configured' && this.decoder.decodeQueueSize < MAX_WAITING_FRAME_COUNT;
-    if (chunk.type === 'key' && this.config && !isUsable) {
+    if (frame.type === 'key' && this.config && (!isUsable || this.converter?.followsGap(frame))) {
       this.closeDecoder();
       this.decoder = new VideoDecoder({
-        output: (frame) => this.scheduleDraw(frame),
+        output: (decoded) => this.scheduleDraw(decoded),
         error: ({ name }) =>
           (this.failureMessage =
             name === 'NotSupportedError' ? UNSUPPORTED_CODEC_MESSAGE : 'The live video cannot be decoded.'),
       });
       this.decoder.configure(this.config);
+      this.converter = OpenGopConverter.createFor(this.config, frame);
     }
-    if (this.decoder?.state === 'configured') this.decoder.decode(chunk);
+    if (this.decoder?.state !== 'configured') return;
+    const data = this.converter ? this.converter.convertFrame(frame) : frame.data;
+    if (data) this.decoder.decode(new EncodedVideoChunk({ ...frame, data }));
   }
 
   private scheduleDraw(frame: VideoFrame): void {

@@ -1,5 +1,6 @@
-import { BufferSource, EncodedPacketSink, Input, MP4, VideoSampleSink, type VideoSample } from 'mediabunny';
+import { EncodedPacketSink, VideoSampleSink, type VideoSample } from 'mediabunny';
 import { SECOND } from '../lib/time';
+import { convertOpenGopTrack, openVideoTrack } from './open-gop-track';
 
 export const UNSUPPORTED_CODEC_MESSAGE = "This browser cannot decode the camera's codec. Use a link for VLC.";
 /** Far below a frame's duration, and above the rounding of MP4 ticks to microseconds. */
@@ -28,8 +29,9 @@ export class Clip {
 
   /** start is the capture time of the file's time zero. */
   static async parseFile(file: ArrayBuffer, start: number): Promise<Clip> {
-    const track = await new Input({ source: new BufferSource(file), formats: [MP4] }).getPrimaryVideoTrack();
-    if (!track || !(await track.canDecode())) throw new Error(UNSUPPORTED_CODEC_MESSAGE);
+    const original = await openVideoTrack(file);
+    if (!original || !(await original.canDecode())) throw new Error(UNSUPPORTED_CODEC_MESSAGE);
+    const track = await convertOpenGopTrack(original);
     const frames: ClipFrame[] = [];
     let end = start;
     for await (const packet of new EncodedPacketSink(track).packets(undefined, undefined, { metadataOnly: true })) {

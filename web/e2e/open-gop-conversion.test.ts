@@ -1,0 +1,60 @@
+import { execFileSync } from 'node:child_process';
+import { EncodedPacketSink, type EncodedPacket } from 'mediabunny';
+import { expect, test } from 'vitest';
+import { OpenGopConverter } from '../src/player/open-gop';
+import { convertOpenGopTrack, openVideoTrack } from '../src/player/open-gop-track';
+
+const runFfmpeg = (options: string, input?: Uint8Array) => execFileSync('ffmpeg', options.split(' '), { input });
+
+/** Like Chromium, this fails at any error in the stream. The frames have their parameter sets. */
+function decodeChecksums(frames: Uint8Array[]): string[] {
+  const stream = Buffer.concat(frames);
+  for (let offset = 0, size; offset < stream.length; offset += 4 + size) {
+    size = stream.readUInt32BE(offset);
+    stream.writeUInt32BE(1, offset);
+  }
+  const options = '-v error -xerror -err_detect explode -threads 1 -f h264 -i - -fps_mode passthrough -f framemd5 -';
+  return (
+    runFfmpeg(options, stream)
+      .toString()
+      .match(/\b[0-9a-f]{32}$/gm) ?? []
+  );
+}
+
+async function readPackets(sink: EncodedPacketSink): Promise<EncodedPacket[]> {
+  const packets: EncodedPacket[] = [];
+  for await (const packet of sink.packets()) packets.push(packet);
+  return packets;
+}
+
+test.each([
+  'b-adapt=0',
+  'b-adapt=1',
+  'b-pyramid=none',
+  'b-adapt=0:cabac=0:slices=3',
+  'b-adapt=0:ref=6:bframes=5:b-pyramid=strict:cqm=jvt:deblock=1,1',
+])('H.264 with open GOPs and %s has the same pictures from each converted keyframe', async (settings) => {
+  const file = runFfmpeg(
+    '-v error -f lavfi -i testsrc2=size=160x90:duration=8 -c:v libx264 -threads 1 -x264-params ' +
+      `keyint=25:scenecut=0:open-gop=1:repeat-headers=1:${settings} -movflags frag_keyframe -f mp4 -`,
+  );
+  const track = await openVideoTrack(Uint8Array.from(file).buffer);
+  const config = await track?.getDecoderConfig();
+  if (!track || !config) throw new Error('The encoded file has no video track.');
+  expect(await convertOpenGopTrack(track)).toBe(track);
+  const packets = await readPackets(new EncodedPacketSink(track));
+  const expected = decodeChecksums(packets.map(({ data }) => data));
+  const keyframes = packets.slice(1).filter(({ type }) => type === 'key');
+  expect(keyframes).toHaveLength(7);
+  for (const keyframe of keyframes) {
+    const converter = OpenGopConverter.createFor(config, keyframe);
+    const frames = packets.slice(packets.indexOf(keyframe)).flatMap((packet) => {
+      if (packet.type === 'key' && packet !== keyframe) expect(converter?.followsGap(packet)).toBe(false);
+      const converted = converter?.convertFrame(packet);
+      if (packet === keyframe) expect(converter?.followsGap(keyframes[0] ?? keyframe)).toBe(true);
+      return converted ?? [];
+    });
+    const earlierCount = packets.filter(({ timestamp }) => timestamp < keyframe.timestamp).length;
+    expect(decodeChecksums(frames)).toEqual(expected.slice(earlierCount));
+  }
+});
