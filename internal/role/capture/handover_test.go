@@ -227,7 +227,7 @@ func TestGapThatTheStandbySharedStaysTheCamerasAfterALostTrial(t *testing.T) {
 		time.Sleep(900 * time.Millisecond)
 		nodes[0].receiveDelay.Store(int64(3 * time.Second))
 		time.Sleep(550 * time.Millisecond)
-		c.moveCamera("capture-1", "", cluster.Move{Reason: cluster.MoveReceiveLate, FirstKeyframe: c.clock.Now()})
+		c.moveCamera("capture-1", "", cluster.Move{Reason: cluster.MoveOwnerFailing, FirstKeyframe: c.clock.Now()})
 		time.Sleep(5 * time.Second)
 		require.True(t, former.hasLostTrial())
 		require.True(t, c.hasGapEvent(cluster.CauseCameraStalled, 8*time.Second))

@@ -114,6 +114,8 @@ type heldRun struct {
 	offsets  []int // of each segment's first frame in Frames, followed by len(Frames)
 	// isGrowing is true if the session may deliver the next frame, or a segment still waits for the encoder.
 	isGrowing bool
+	// isOpen is true if the session may extend Frames, even beyond segments that are not writable.
+	isOpen bool
 	// leftEdge is the start of the gap, once neighborReader.readLeft has read the segment before it. leftNext is the
 	// keyframe that followed that segment, if its record node knows it.
 	leftEdge logEdge
@@ -154,6 +156,7 @@ func (b *backlog) getRun(first *heldSegment) (heldRun, bool) {
 		limit++
 	}
 	run.First, run.Limit = run.offsets[index-start], run.offsets[limit-start]
+	run.isOpen = end == len(b.segments) && b.isReceiving.Load()
 	run.isGrowing = limit == len(b.segments) && b.isReceiving.Load() || limit < end && !b.segments[limit].isEncoded
 	return run, true
 }

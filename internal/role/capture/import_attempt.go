@@ -170,6 +170,8 @@ func (a *importAttempt) fitGap(ctx context.Context, interval clock.Interval) (_ 
 	}
 	placement := join.Fit(gap, run.Run)
 	switch {
+	case !placement.IsStartProved && run.isOpen && run.MayProveLater(gap.Left):
+		return nil, errProofPending
 	case placement.IsEndProved || placement.From >= run.Limit:
 	case truncatedAt == a.listing.AcknowledgedUntil && !a.listing.IsFinal:
 		return nil, errProofPending

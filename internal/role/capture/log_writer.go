@@ -233,7 +233,7 @@ func (w *logWriter) appendPart(ctx context.Context, held *heldSegment, from int,
 	}
 	if !isProved && w.last == nil && w.logEnd.time != 0 { // The predecessor could not announce this gap.
 		gap := w.gaps.explainTakeoverGap(clock.Interval{Start: w.logEnd.time, End: held.frames[from].Latest},
-			w.takeoverCause, w.writerSilentAt.load() > w.logEnd.time)
+			w.getTakeoverCause(), w.writerSilentAt.load() > w.logEnd.time)
 		gap.End = part.Start
 		for _, event := range splitAtRemovals(w.camera.Load(), w.logEnd.time, gap) {
 			w.publishGap(event)
@@ -247,6 +247,17 @@ func (w *logWriter) appendPart(ctx context.Context, held *heldSegment, from int,
 	w.logEnd, w.last, w.neighbors = logEdge{part.End, optionalChecksum{part.checksum, true}}, held, nil
 	w.extendedAt = time.Now()
 	return nil
+}
+
+// getTakeoverCause returns the cause of a gap after the predecessor's video. One that left by a planned move, and was
+// running without video, has not failed.
+func (w *logWriter) getTakeoverCause() cluster.GapCause {
+	move, cause := w.camera.Load().LastMove, w.writerSilenceCause.Load()
+	if move.From == w.predecessor.Name && move.Reason.IsPlanned() && !move.ClosesFirst && cause != nil &&
+		w.writerSilentAt.load() > w.logEnd.time && isConnectivityCause(*cause) {
+		return *cause
+	}
+	return w.takeoverCause
 }
 
 // buildSegment returns the segment that stores part of held, and sets part's checksum. It discards a held segment

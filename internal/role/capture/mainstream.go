@@ -271,7 +271,16 @@ func (p *pipeline) hasLostTrial() bool {
 	wasCutOff := p.lastArrival.load() < p.lateSince.load() && move.Time.Sub(p.lateUntil.load()) < redialInterval &&
 		move.FirstKeyframe.Sub(p.lateSince.load()) <= gopDuration+silenceThreshold
 	return hasMoved && !move.Reason.IsPlanned() && !isPromotion && move.FirstKeyframe != 0 && !p.isAssigned() &&
-		(p.lateUntil.load().Sub(move.Time) > redialInterval || p.isStorageLate.Load() || wasCutOff)
+		(p.lateUntil.load().Sub(move.Time) > redialInterval || p.isStorageLate.Load() || wasCutOff) &&
+		!p.wasCameraLinkSlow(move)
+}
+
+// wasCameraLinkSlow reports whether move left a session that was slow but not cut off, on a node that control found no
+// later than its peers. A node whose own link or CPU is short loses its cameras with MoveOwnerFailing.
+func (p *pipeline) wasCameraLinkSlow(move cluster.Move) bool {
+	arrival := p.lateArrival.load()
+	return move.Reason == cluster.MoveReceiveLate && p.lateSince.load() < arrival && arrival < move.Time &&
+		!p.isStorageLate.Load()
 }
 
 // getSuccessorStart returns a time from which the winner of the last trial received the camera too. A standby's
@@ -291,6 +300,9 @@ func (p *pipeline) observeReceiveDelay(now clock.Time) {
 		if now.Sub(p.lateUntil.load()) > stallThreshold {
 			p.lateSince.store(now)
 		}
+		if since := p.lateSince.load(); p.lateArrival.load() < since && p.lastArrival.load() > since {
+			p.lateArrival.store(now)
+		}
 		p.lateUntil.store(now)
 	}
 	if p.isOwner() {
@@ -300,7 +312,7 @@ func (p *pipeline) observeReceiveDelay(now clock.Time) {
 }
 
 // reviseLateGaps blames this node, after a lost trial, for the gaps since its session became late. They are the
-// camera's if the session had recovered before the move.
+// camera's if the session had recovered before the move, or only its link was slow.
 func (p *pipeline) reviseLateGaps(now clock.Time) {
 	move, hasMoved := p.getLostMove()
 	// A gap in the log after the successor's first keyframe was in the successor's session too.
@@ -313,7 +325,7 @@ func (p *pipeline) reviseLateGaps(now clock.Time) {
 		p.gaps.reviseConnectivityGaps(interval, p.publisher, func(gap *cluster.Gap) {
 			gap.Cause, gap.Message = slow.Cause, slow.Message
 		})
-	case lateUntil < move.Time && p.lastArrival.load() > p.lateSince.load():
+	case lateUntil < move.Time && p.lastArrival.load() > p.lateSince.load(), p.wasCameraLinkSlow(move):
 		p.gaps.reviseConnectivityGaps(interval, p.publisher, func(gap *cluster.Gap) { gap.IsConfirmed = true })
 	}
 }

@@ -65,7 +65,9 @@ type pipeline struct {
 	backpressureGap  atomic.Pointer[cluster.Gap] // explains the latest backpressure
 	// lateSince and lateUntil bound the latest interval in which the main stream was late.
 	lateSince, lateUntil atomicTime
-	isStorageLate        atomic.Bool // as of the last tick at which this node was the owner
+	// lateArrival is the first time in that interval at which the stream was still late although frames had arrived.
+	lateArrival   atomicTime
+	isStorageLate atomic.Bool // as of the last tick at which this node was the owner
 
 	// The state of this node's writer.
 	writer              atomic.Pointer[videolog.Writer] // nil unless this node writes the log
@@ -84,6 +86,8 @@ type pipeline struct {
 	passedUntil     atomicTime // a capture time that the log has certainly passed
 	// writerSilentAt is the latest time at which a running writer had received no frame for silenceThreshold.
 	writerSilentAt atomicTime
+	// writerSilenceCause is that writer's cause for it.
+	writerSilenceCause atomic.Pointer[cluster.GapCause]
 }
 
 // startPipeline sends the pipeline to finished once it has stopped. held then has the video that was not

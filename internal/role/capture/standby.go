@@ -88,6 +88,7 @@ func (m *writerMonitor) pollWriter(name string, followers map[string]*pipeline) 
 			follower.followWriter(name, newWriterProgress(status))
 			if now := m.env.Clock.Now(); now.Sub(status.ReceivedUntil) > silenceThreshold {
 				follower.writerSilentAt.store(now)
+				follower.writerSilenceCause.Store(new(cmp.Or(status.Cause, cluster.CauseCameraStalled)))
 			}
 			delete(followers, status.Camera)
 		}

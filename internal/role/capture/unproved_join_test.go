@@ -47,3 +47,22 @@ func TestDrainOfACameraThatAllowsOneSessionLosesNoFrame(t *testing.T) {
 		knownbug.ExpectFailure(t, "one-session-camera-moves", func(t knownbug.T) { require.Zero(t, summary.gapCount) })
 	})
 }
+
+// Without sender reports, the successor's session needs 6 s of video to show that its cached keyframe does not repeat.
+// The log is too short for that, because it has a gap before that keyframe.
+func TestImportWaitsUntilItsSessionIsLongEnoughForTheProof(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 100, omitsReports: true, cachesGOP: true})
+		c.assignCamera("capture-0", "")
+		time.Sleep(15 * time.Second)
+		nodes[0].isStalled.Store(true)
+		time.Sleep(4 * time.Second)
+		nodes[0].isStalled.Store(false)
+		time.Sleep(2 * time.Second)
+		nodes[0].receiveDelay.Store(int64(3 * time.Second))
+		c.replaceOwner(nodes[1], c.runTrial(nodes[1], cluster.MoveOwnerFailing, 3*time.Second))
+		time.Sleep(time.Minute)
+		require.Zero(t, c.countLostFrames(c.requireValidLog(), nodes))
+		c.requireIdleNodes(nodes)
+	})
+}

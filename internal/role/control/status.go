@@ -67,6 +67,9 @@ func (c *controller) addNodeStatus(status *statusBuilder, node cluster.Node, hea
 		CameraCount: c.load.GetCameraCount(node.Name), EpochCount: c.load.GetEpochCount(node.Name),
 	}
 	entry.CameraCount += c.countStrandedLanes(node)
+	if node.State != cluster.NodeActive {
+		entry.CameraCount += c.planner.CountUntestedMoves(node.Name)
+	}
 	// A small cluster keeps a draining node in its nodesets, so that it survives another node's failure.
 	if node.Role == cluster.RoleRecord && node.State == cluster.NodeDraining && c.load.IsOnlySpare(node.Name) {
 		entry.CameraCount = 0

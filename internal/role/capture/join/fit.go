@@ -61,6 +61,11 @@ func (f Frame) mayCoincide(other Frame) bool {
 	return f.Earliest <= other.Latest && other.Earliest <= f.Latest
 }
 
+// getCombinedWidth returns the largest possible distance between the capture times of f and other.
+func (f Frame) getCombinedWidth(other Frame) time.Duration {
+	return max(f.Latest.Sub(other.Earliest), other.Latest.Sub(f.Earliest))
+}
+
 func (f Frame) mayBeSameKeyframe(other Frame) bool {
 	return f.isKeyframe() && f.KeyframeHash == other.KeyframeHash && f.mayCoincide(other)
 }
@@ -172,7 +177,7 @@ func alignFrames(stored, held []Frame, candidates func(yield func(int, Frame) bo
 			if !keyframe.mayBeSameKeyframe(other) {
 				continue
 			}
-			width := max(keyframe.Latest.Sub(other.Earliest), other.Latest.Sub(keyframe.Earliest))
+			width := keyframe.getCombinedWidth(other)
 			if isUnique(stored, storedIndex, width) || isUnique(held, heldIndex, width) {
 				return KnownIndex{Index: heldIndex - storedIndex, IsKnown: true}
 			}
@@ -205,6 +210,17 @@ func (g Gap) isAfterLeft(keyframe Frame) bool {
 func (g Gap) isBeforeRight(keyframe Frame) bool {
 	return len(g.Right) == 0 || keyframe.Latest < g.Right[0].Earliest ||
 		keyframe.Latest <= g.Right[len(g.Right)-1].Earliest
+}
+
+// MayProveLater reports whether r has a keyframe in common with stored, and is still too short to show that it does
+// not repeat.
+func (r Run) MayProveLater(stored []Frame) bool {
+	last := r.Frames[len(r.Frames)-1]
+	return slices.ContainsFunc(stored, func(keyframe Frame) bool {
+		return keyframe.isKeyframe() && slices.ContainsFunc(r.Frames[:r.Limit], func(held Frame) bool {
+			return keyframe.mayBeSameKeyframe(held) && last.Earliest < held.Latest.Add(keyframe.getCombinedWidth(held))
+		})
+	})
 }
 
 // NeedsEarlierFrames reports whether stored frames before left, which is not empty, could change Fit's result.

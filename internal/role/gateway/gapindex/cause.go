@@ -78,7 +78,7 @@ func appendMarkers(markers []marker, facts Facts, h hole) []marker {
 	}
 	ownerWasReplaced, failedOwner := isOwnerReplacement(facts.Camera, h), findFailedOwner(facts.Camera, h)
 	events := selectEvents(facts.Events, clock.Interval{Start: eventStart, End: h.End})
-	if isOutageObservedTwice(facts.Camera, h, failedOwner, events) {
+	if isOutageObservedTwice(facts.Camera, h, failedOwner, events) || endsBeforeOwnerFailed(facts.Camera, h) {
 		ownerWasReplaced, failedOwner = false, ""
 	}
 	for _, event := range events {
@@ -101,6 +101,19 @@ func (h hole) isRetraction(event Event) bool { return event.Gap.End != 0 && even
 
 func blamesConnection(event Event) bool {
 	return event.Gap.Cause == cluster.CauseCameraUnreachable || event.Gap.Cause == cluster.CauseCameraStalled
+}
+
+// endsBeforeOwnerFailed reports whether the owner received video after h before it was replaced, and has imported that.
+func endsBeforeOwnerFailed(camera cluster.Camera, h hole) bool {
+	if h.before == nil || h.after == nil {
+		return false
+	}
+	after, _ := camera.GetEpoch(h.after.Epoch)
+	if !after.Import {
+		return false
+	}
+	failedOwner, successor := findUnplannedChange(camera, h)
+	return after.Owner == failedOwner && h.End < successor.OpenedAt && !successor.Import
 }
 
 // isOutageObservedTwice reports whether both failedOwner and the node that recorded after h failed to receive the

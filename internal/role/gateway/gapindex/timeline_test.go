@@ -152,6 +152,16 @@ func TestFindGaps(t *testing.T) {
 		"a crashed owner whose successor's first attempt fails": {Facts{
 			Log: shortFailover, Events: []Event{newNodeEvent("capture-1", 12, cluster.CauseCameraUnreachable)},
 		}, []string{"10-13 capture_failover"}},
+		"a stall that ended before its owner was cut off, and one that ended afterwards": {Facts{
+			Camera: cluster.Camera{Epochs: []cluster.Epoch{
+				{Number: 1, Owner: "capture-0"}, {Number: 2, Owner: "capture-1", OpenedAt: toTime(15)},
+				{Number: 3, Owner: "capture-0", Import: true},
+			}},
+			Log: Log{Runs: []segment.Run{newRun(1, 1, 0, 10), newRun(3, 1, 12, 14), newRun(2, 1, 17, 99)}},
+			Events: []Event{
+				newNodeEvent("capture-0", 10, cluster.CauseCameraStalled), newNodeEvent("capture-0", 14, cluster.CauseCameraStalled),
+			},
+		}, []string{"10-12 camera_stalled", "14-17 capture_failover"}},
 		"two nodes that are cut off from the cameras": {Facts{Log: shortFailover, Events: []Event{
 			newNodeEvent("capture-0", 10, cluster.CauseCameraUnreachable),
 			newNodeEvent("capture-2", 12, cluster.CauseCameraUnreachable),
