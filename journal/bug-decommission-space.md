@@ -11,3 +11,9 @@ The second operator tester, a model, showed both cases. The first storage tester
 **Cost.** Such a decommission needs `--force`.
 
 **Tests.** `TestDecommissionLeavesRoomForHolds`, `TestCopiesOfADecommissioningNodeDoNotCountAgainstTheByteBudget`.
+
+## Stored video above the reservations
+
+The operator tester, a model, removed cameras and then decommissioned two machines without `--force`. The others evicted unexpired video. The check scaled the projection by all current disks, the leaving one
+included, and omitted the video of a node that was already leaving. It now compares all stored video with the remaining disks. Video that a running decommission has copied counts twice until that ends, so a
+second one can be refused meanwhile (`TestDecommissionLeavesRoomForTheVideoOfRemovedCameras`).

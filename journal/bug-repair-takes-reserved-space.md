@@ -20,3 +20,18 @@ projection now does so only if it exceeds all disks.
 
 **Regression.** Scaling the projection by a cached capacity refused a new cluster's first cameras, as needing petabytes, until the next update. A rerun of the
 testers' scripts showed it. The capacity is now read at each admission: `TestAdmissionCountsDisksThatJoinedAfterTheLastProjection`.
+
+## A rack that stays down
+
+**Symptom.** After about half of the retention the other racks of a nearly full cluster evicted their oldest video.
+
+**Cause.** Admission reserved the disk space of one machine. New video needs two copies, and three racks of three machines were admitted to 84% of their disks while two racks have 67%.
+
+**Fix.** With a retention, admission reserves the largest failure domain, as it does for rates. Holds, repair and the byte budget still reserve a machine, so that an upgraded cluster above the new limit can hold evidence.
+
+**Not done.** Deleting one copy of new video to make room, which gives up acknowledged durability and needs a coordinator.
+
+**Cost.** Three racks of three machines admit 25% fewer cameras, and two equal racks up to half. An upgraded cluster above the limit shows `overcommitted`, and can still evict in that failure. The tester's script admits
+120% of the new limit, so a copy with 90% of it, and a rack that is down for longer than the retention, replaces it.
+
+**Tests.** `TestDiskSpaceSufficesWhileARackStaysDown`, `TestClusterThatReservesOnlyAMachineIsWarnedAndCanStillHold`.

@@ -157,7 +157,7 @@ func describeLimit(limit placement.Limit, demand placement.Demand) string {
 	}
 	slack := ""
 	if limit.HasSlack {
-		slack = " with one machine in reserve"
+		slack = " with one machine or failure domain in reserve"
 	}
 	return fmt.Sprintf("%s is exhausted: the cameras need %s and the limit is %s%s",
 		limit.Name, format(limit.GetUsage(demand)), format(limit.Amount), slack)

@@ -50,3 +50,16 @@ func TestDecommissionLeavesRoomForHolds(t *testing.T) {
 		require.ErrorContains(t, h.checkRemainingCapacity(h.nodes["record-0"], false), "disk_space")
 	})
 }
+
+func TestDecommissionLeavesRoomForTheVideoOfRemovedCameras(t *testing.T) {
+	runHarness(t, 1, 5, 1, func(t *testing.T, h *harness) {
+		require.Nil(t, h.setRetention(time.Hour, true))
+		h.reportRecentVideo(6e9, time.Hour) // 30 GB, of which the camera's reservation explains 3.6 GB
+		request := &controlclient.NodeStateRequest{Node: "record-0", State: cluster.NodeDecommissioning}
+		require.Nil(t, h.setNodeState(request))
+		request.Node = "record-1"
+		require.ErrorContains(t, h.setNodeState(request), "disk_space")
+		request.IsForced = true
+		require.Nil(t, h.setNodeState(request))
+	})
+}

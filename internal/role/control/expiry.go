@@ -242,7 +242,7 @@ func estimateUsage(report *cluster.RecordReport, now clock.Time) (buckets []clus
 }
 
 // computePermanentLimits returns the admission limits, without holds, as if the nodes that are down or draining had
-// returned.
+// returned. They reserve no failure domain, so that a cluster above its admission limit can still hold and repair video.
 func (c *controller) computePermanentLimits() placement.Limits {
 	nodes := maps.Clone(c.nodes)
 	for name, node := range nodes {
@@ -252,7 +252,11 @@ func (c *controller) computePermanentLimits() placement.Limits {
 		}
 		nodes[name] = node
 	}
-	return placement.NewTopology(nodes).ComputeLimits(c.header.Settings.Retention)
+	limits := placement.NewTopology(nodes).ComputeLimits(c.header.Settings.Retention)
+	for index := range limits {
+		limits[index].Amount = limits[index].MachineAmount
+	}
+	return limits
 }
 
 // computeDiskSpaceLimit returns the space that admission allows. Like a node that is down, a failed or missing disk

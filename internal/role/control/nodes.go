@@ -58,7 +58,8 @@ func (c *controller) setNodeState(request *controlclient.NodeStateRequest) *cont
 	case request.State == cluster.NodeDraining && !isLeaving(node):
 	case request.State == cluster.NodeDecommissioning,
 		request.State == cluster.NodeRemoved && (node.DownSince != 0 || isLeaving(node)):
-		err = cmp.Or(c.checkRemainingMachines(node), c.checkRemainingCapacity(node, request.IsForced))
+		err = cmp.Or(c.checkRemainingMachines(node), c.checkRemainingCapacity(node, request.IsForced),
+			c.checkRemainingDiskSpace(node, request.IsForced))
 	default:
 		err = controlclient.ErrConflict.WithMessage("node %q is %s and cannot become %s", node.Name, node.State,
 			request.State)

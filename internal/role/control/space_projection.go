@@ -1,9 +1,13 @@
 package control
 
 import (
+	"maps"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/role/control/placement"
 )
 
@@ -112,8 +116,34 @@ func (c *controller) estimateShortage(retention time.Duration) float64 {
 	if retention == 0 || capacityBytes == 0 {
 		return 0
 	}
+	return c.estimatePeakBytes(retention) - float64(capacityBytes)
+}
+
+// estimatePeakBytes returns the most held and unexpired video under retention, including that of the nodes which are
+// being decommissioned. It is zero without a retention.
+func (c *controller) estimatePeakBytes(retention time.Duration) float64 {
+	if retention == 0 {
+		return 0
+	}
 	projection := c.projectSpace(c.listUsage(c.listRecordReports(), c.getDeletionTime()), retention)
-	return projection.computePeakBytes(c.load.Total) + c.deletion.heldBytes - float64(capacityBytes)
+	return projection.computePeakBytes(c.load.Total) + c.deletion.heldBytes
+}
+
+// checkRemainingDiskSpace refuses to take away a running record node without which the stored video would be evicted.
+// That can exceed the reservations, as after the removal of cameras.
+func (c *controller) checkRemainingDiskSpace(leaving cluster.Node, isForced bool) *controlclient.Error {
+	if isForced || leaving.Role != cluster.RoleRecord || leaving.DownSince != 0 || leaving.IsLeaving() {
+		return nil
+	}
+	nodes, retention := maps.Clone(c.nodes), c.header.Settings.Retention
+	delete(nodes, leaving.Name)
+	limit, peakBytes := findDiskSpaceLimit(placement.NewTopology(nodes).ComputeLimits(retention)), c.estimatePeakBytes(retention)
+	if limit.Unlimited || peakBytes <= limit.TotalAmount {
+		return nil
+	}
+	return controlclient.ErrConflict.WithMessage("without node %q, %s is exhausted: the stored video and the cameras need %s "+
+		"and the other nodes have %s; wait for video to expire, add record machines, or decommission it with --force",
+		leaving.Name, limit.Name, humanize.Bytes(uint64(peakBytes)), humanize.Bytes(uint64(limit.TotalAmount)))
 }
 
 // measureDemand returns the admitted demand with the received rate, if that is lower. A capture node that is down counts

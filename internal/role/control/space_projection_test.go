@@ -11,7 +11,6 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 // runWithReservedSpace has six record nodes of 10 GB, of whose limit of 47.5 GB twelve cameras reserve 43.2 GB.
@@ -91,17 +90,36 @@ func TestCopiesOfADecommissioningNodeDoNotCountAgainstTheByteBudget(t *testing.T
 	})
 }
 
+func (h *harness) assignThreeRacks() {
+	h.registerRecordNodes(6, func(index int, node *cluster.Node) {
+		node.Domain, node.Capacity.DiskBytes = fmt.Sprint("rack-", index/2), 10e9
+	})
+}
+
 func TestDiskSpaceSufficesWhileARackStaysDown(t *testing.T) {
-	runWithReservedSpace(t, func(t *testing.T, h *harness) {
-		h.registerRecordNodes(6, func(index int, node *cluster.Node) {
-			node.Domain, node.Capacity.DiskBytes = fmt.Sprint("rack-", index/2), 10e9
-		})
-		require.NotContains(t, h.listWarningCodes(), "overcommitted")
+	runHarness(t, 1, 6, 0, func(t *testing.T, h *harness) {
+		require.Nil(t, h.setRetention(time.Hour, true))
+		h.assignThreeRacks()
+		for index := range 20 {
+			h.putCameras(&controlclient.PutCamerasRequest{Puts: []controlclient.CameraPut{
+				{ID: fmt.Sprint(index), Spec: cluster.CameraSpec{BitrateMbps: 4}},
+			}})
+		}
+		require.Len(t, h.cameras, 10, "each reserves 3.6 GB of the 38 GB of two racks")
 		delete(h.running, "record-0")
 		delete(h.running, "record-1")
 		h.advanceTime(10 * time.Second)
-		codes := h.listWarningCodes()
-		knownbug.ExpectFailure(t, "rack-down-fills-disks", func(t knownbug.T) { require.NotContains(t, codes, "overcommitted") })
+		require.NotContains(t, h.listWarningCodes(), "overcommitted")
+	})
+}
+
+func TestClusterThatReservesOnlyAMachineIsWarnedAndCanStillHold(t *testing.T) {
+	runWithReservedSpace(t, func(t *testing.T, h *harness) {
+		h.assignThreeRacks()
+		require.Contains(t, h.listWarningCodes(), "overcommitted")
+		require.Nil(t, h.putHold(&controlclient.HoldRequest{Camera: "0", Hold: cluster.Hold{
+			ID: "hold", Interval: clock.Interval{Start: h.clock.Now(), End: h.clock.Now().Add(time.Hour)},
+		}}))
 	})
 }
 

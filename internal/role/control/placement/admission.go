@@ -76,6 +76,8 @@ type Limit struct {
 	Name, Unit string
 	Role       cluster.Role
 	Amount     float64
+	// MachineAmount is Amount with only a machine in reserve, and TotalAmount without a reserve.
+	MachineAmount, TotalAmount float64
 	// Unlimited is true when no node declares a capacity for the resource.
 	Unlimited bool
 	// HasSlack is true when Amount remains after the failure of any one machine that is up.
@@ -107,8 +109,8 @@ func GetMinMachineCount(role cluster.Role) int {
 }
 
 // ComputeLimits returns the limits of admission. Each is the capacity of the active nodes without the
-// largest failure domain, or without the machines that are down if that is less. Disk space, and a role
-// that cannot survive a domain, reserve only the largest machine. A role that has only its minimum number
+// largest failure domain, or without the machines that are down if that is less. Disk space without a retention,
+// and a role that cannot survive a domain, reserve only the largest machine. A role that has only its minimum number
 // of machines is admitted without slack.
 func (t *Topology) ComputeLimits(retention time.Duration) Limits {
 	limits := make(Limits, len(resources))
@@ -124,14 +126,17 @@ func (t *Topology) ComputeLimits(retention time.Duration) Limits {
 			Unlimited: len(available) >= minMachineCount && slices.Max(machines) == 0,
 			GetUsage:  func(demand Demand) float64 { return resource.getUsage(demand, retention) },
 		}
-		if len(machines) > minMachineCount {
-			machines = machines[:len(machines)-1]
-		}
-		supply := min(sumSupplies(machines, resource.role), sumSupplies(available, resource.role))
+		supply := sumSupplies(available, resource.role)
 		if len(domains) > 1 {
 			supply = min(supply, sumSupplies(domains, resource.role))
 		}
-		if resource.isRate() && len(domains) > 1 && t.canSurviveDomain(resource.role) {
+		limit.TotalAmount = resource.usableShare * supply
+		if len(machines) > minMachineCount {
+			machines = machines[:len(machines)-1]
+		}
+		supply = min(supply, sumSupplies(machines, resource.role))
+		limit.MachineAmount = resource.usableShare * supply
+		if (resource.isRate() || retention > 0) && len(domains) > 1 && t.canSurviveDomain(resource.role) {
 			// With one domain left, both copies are in it.
 			remaining := domains[:len(domains)-1]
 			if len(remaining) == 1 {
