@@ -15,3 +15,9 @@ an import. That also stops a stored run from withdrawing the real loss of an imp
 **Cost.** The watermarks file has more entries of the same format, and is written up to once a second while members compare.
 
 **Tests.** `TestAuditFindsExactlyTheLostVideo`, `TestEveryMemberLearnsWhereTheExpiredVideoEnded`.
+
+## Without a retention
+
+The history tester, a model, got `video_lost` on a cluster with a retention of 0 by adding two machines to one rack, and by stopping one node. The byte budget assumes that copies can be placed evenly, so nodes
+evicted their oldest video before it had expired. That is still what the disks hold. Video is now no loss where two members have evicted it, or one while another is silent. Its gap is `disk_full` until the expiry
+time passes it. Advancing the expiry time instead was rejected: one small node would stop the repair of every camera (`TestEvictionIsNoLossWithoutARetention`).

@@ -89,6 +89,8 @@ type inventoryAudit struct {
 	budgetExpiryTime clock.Time // of the settings
 	// retentionRevision is that of the settings, or zero without a confirmed retention.
 	retentionRevision int64
+	// keepsWhatFits means that the confirmed retention is 0.
+	keepsWhatFits bool
 	// lostExpiryTime is the part of obeyedExpiry that is from another state.
 	lostExpiryTime clock.Time
 
@@ -114,6 +116,7 @@ type epochInventory struct {
 	expired                 segment.Run // the newest run of the camera that a member has expired
 	evictedUntil, evictedAt clock.Time
 	evictedUnexpired        clock.Interval // from EpochInventory.EvictedFrom
+	evictedRuns             []segment.Run  // the last of each member whose last deletion was an eviction
 	revived                 []clock.Interval
 }
 
@@ -226,6 +229,7 @@ func (c *controller) newAudit(cameras []*cluster.Camera, prunes bool) *inventory
 		startTime: c.clock.Now(), expiryTime: settings.ExpiryTime, silentNodes: map[string]bool{},
 		done: make(chan struct{}), obeyedExpiry: obeyedExpiry, budgetExpiryTime: settings.BudgetExpiryTime,
 		lostExpiryTime: lostExpiryTime, retentionRevision: retentionRevision,
+		keepsWhatFits: settings.Retention == 0 && !state.IsFrozen,
 		getExpiryAt: func(instant clock.Time) clock.Time {
 			if state.IsFrozen {
 				return 0
@@ -363,7 +367,7 @@ func (i *epochInventory) addAnswer(query controlclient.InventoryQuery, answer co
 		i.announced = answer.Announced
 	}
 	if answer.DeletedCause == cluster.CauseDiskFull {
-		i.evictedUntil = max(i.evictedUntil, answer.Deleted.End)
+		i.evictedUntil, i.evictedRuns = max(i.evictedUntil, answer.Deleted.End), append(i.evictedRuns, answer.Deleted)
 	} else if answer.Deleted.End > i.expired.End {
 		i.expired = answer.Deleted
 	}

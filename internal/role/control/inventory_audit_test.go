@@ -108,3 +108,30 @@ func TestStoredPartOfAHoldIsKnownBeforeItsConfirmationAndAfterAMerge(t *testing.
 	mergeHoldsAndLosses(&merged, pending, audited)
 	assert.Equal(t, interval, merged.Holds[0].Stored)
 }
+
+func TestEvictionIsNoLossWithoutARetention(t *testing.T) {
+	camera := &cluster.Camera{Epochs: []cluster.Epoch{{Number: 1, Nodeset: []string{"a", "b", "c"}}}}
+	remaining := controlclient.EpochInventory{Runs: []segment.Run{{Epoch: 1, First: 5, Last: 9, Start: 50, End: 90}}, Watermark: 8}
+	evicted := remaining // The camera sent nothing from 40 to 50.
+	evicted.Deleted, evicted.DeletedCause = segment.Run{Epoch: 1, First: 1, Last: 4, End: 40}, cluster.CauseDiskFull
+	for name, test := range map[string]struct {
+		answers                []controlclient.EpochInventory
+		hasRetention, isListed bool
+	}{
+		"both copies are evicted":     {answers: []controlclient.EpochInventory{evicted, evicted, remaining}},
+		"the other holder is down":    {answers: []controlclient.EpochInventory{evicted, remaining}},
+		"the other copy is destroyed": {answers: []controlclient.EpochInventory{evicted, remaining, remaining}, isListed: true},
+		"the cluster has a retention": {answers: []controlclient.EpochInventory{evicted, evicted, remaining}, hasRetention: true, isListed: true},
+	} {
+		inventory := &epochInventory{isComplete: true}
+		for _, answer := range test.answers {
+			inventory.addAnswer(controlclient.InventoryQuery{}, answer)
+		}
+		if len(test.answers) < len(camera.Epochs[0].Nodeset) {
+			inventory.addSilence("c", true)
+		}
+		audit := &inventoryAudit{keepsWhatFits: !test.hasRetention, getExpiryAt: func(clock.Time) clock.Time { return 5 }}
+		losses := audit.findLosses(camera, map[uint32]*epochInventory{1: inventory})
+		assert.Equal(t, test.isListed, len(losses) > 0, name)
+	}
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/role/control/placement"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -90,6 +91,9 @@ func (a *inventoryAudit) findLosses(camera *cluster.Camera, inventories map[uint
 			inventory.expired.Epoch == missing.Epoch && inventory.expired.Last >= missing.Last {
 			expiredUntil = missing.End
 		}
+		if a.keepsWhatFits {
+			expiredUntil = max(expiredUntil, inventory.findDisplacedUntil(missing))
+		}
 		cause := cluster.CauseDataLost
 		if inventory.evictedUntil > max(missing.Start, expiredUntil) {
 			cause, expiredUntil = cluster.CauseDiskFull, max(expiredUntil, a.getExpiryAt(inventory.evictedAt))
@@ -123,6 +127,24 @@ func (a *inventoryAudit) findLosses(camera *cluster.Camera, inventories map[uint
 		}
 	}
 	return losses
+}
+
+// findDisplacedUntil returns the time up to which evictions explain both copies of missing, or one if a silent member may
+// have the other. Without a retention that is the end of what the disks hold, which the byte budget only estimates.
+func (i *epochInventory) findDisplacedUntil(missing segment.Run) clock.Time {
+	copyCount := placement.CopyCount - min(len(i.silentMembers), 1)
+	if len(i.evictedRuns) < copyCount {
+		return 0
+	}
+	var ends []clock.Time
+	for _, run := range i.evictedRuns {
+		if run.Epoch == missing.Epoch && run.Last >= missing.Last {
+			run.End = missing.End
+		}
+		ends = append(ends, run.End)
+	}
+	slices.Sort(ends)
+	return ends[len(ends)-copyCount]
 }
 
 // findNewLosses is findLosses without what is already recorded.
