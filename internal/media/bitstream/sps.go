@@ -23,6 +23,7 @@ type Format struct {
 	LumaBitDepthMinus8, ChromaBitDepthMinus8 uint8
 	// PixelWidth : PixelHeight is the sample aspect ratio. It is 1 : 1 unless declared.
 	PixelWidth, PixelHeight int
+	HasAspectRatio          bool
 	Color                   *Color // nil unless declared
 }
 
@@ -69,6 +70,7 @@ func ParseFormat(codec media.Codec, sps []byte) Format {
 		}
 		vui := cmp.Or(parsed.VUI, &h265.SPS_VUI{})
 		format.PixelWidth, format.PixelHeight = getSampleAspectRatio(vui.AspectRatioIdc, vui.SarWidth, vui.SarHeight)
+		format.HasAspectRatio = vui.AspectRatioIdc != 0
 		if vui.VideoSignalTypePresentFlag {
 			format.Color = newColor(Color{vui.ColourPrimaries, vui.TransferCharacteristics, vui.MatrixCoefficients,
 				vui.VideoFullRangeFlag}, vui.ColourDescriptionPresentFlag)
@@ -83,6 +85,7 @@ func ParseFormat(codec media.Codec, sps []byte) Format {
 	}
 	vui := cmp.Or(parsed.VUI, &h264.SPS_VUI{})
 	format.PixelWidth, format.PixelHeight = getSampleAspectRatio(vui.AspectRatioIdc, vui.SarWidth, vui.SarHeight)
+	format.HasAspectRatio = vui.AspectRatioIdc != 0
 	if vui.VideoSignalTypePresentFlag {
 		format.Color = newColor(Color{vui.ColourPrimaries, vui.TransferCharacteristics, vui.MatrixCoefficients,
 			vui.VideoFullRangeFlag}, vui.ColourDescriptionPresentFlag)

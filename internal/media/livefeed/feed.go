@@ -83,6 +83,16 @@ func (f *Feed) Offer(frame media.Frame) {
 	}
 }
 
+// GetParameters returns the parameters of the latest keyframe, or nil.
+func (f *Feed) GetParameters() *media.Parameters {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if len(f.gop) == 0 {
+		return nil
+	}
+	return f.gop[0].Parameters
+}
+
 // ObserveOmission says that the source has a frame that it cannot offer, so that it is not silent.
 func (f *Feed) ObserveOmission() {
 	f.mutex.Lock()

@@ -113,12 +113,16 @@ func (p *pipeline) runSubstream(ctx context.Context, source streamSource) {
 	repeatAttempts(ctx, func() {
 		session, err := p.dialCamera(ctx, client)
 		if err == nil {
-			err = session.Run(ctx, func(frame media.Frame, _ cluster.GapCause) error {
+			err = session.Run(ctx, func(frame media.Frame, lossBefore cluster.GapCause) error {
 				p.gate.waitIfOverdue()
 				p.substreamError.Store(nil)
 				if repeats.acceptFrame(frame, p.env.Clock.Now()) {
 					lane.ObserveTimeError(frame.Time, client.GetSessionClock().GetTimeError())
+					lane.SetMainParameters(p.mainFeed.GetParameters())
 					lane.Offer(frame)
+					if lossBefore != "" && frame.Keyframe {
+						p.subFeed.MarkGap()
+					}
 					p.subFeed.Offer(frame)
 				} else if !repeats.isRepeated {
 					lane.CountDiscardedFrame()

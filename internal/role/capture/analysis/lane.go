@@ -55,7 +55,10 @@ type Lane struct {
 	receivedAt    atomic.Int64 // of the last frame, or when the lane was opened; see readMonotonicTime
 	discardedAt   atomic.Int64 // of the last frame that was not offered
 	hasKeyframe   atomic.Bool
-	updateMutex   sync.Mutex // serializes Update and Close
+	// These are the latest of the camera's streams, or nil. They give a snapshot its colors and shape.
+	subParameters, mainParameters atomic.Pointer[media.Parameters]
+
+	updateMutex sync.Mutex // serializes Update and Close
 
 	// The dispatcher's mutex protects the rest.
 	camera    cluster.Camera
@@ -102,6 +105,7 @@ func readMonotonicTime() int64 { return int64(time.Since(processStart)) }
 // Offer takes a substream frame. It never blocks and does not retain frame.Data.
 func (l *Lane) Offer(frame media.Frame) {
 	l.hasKeyframe.CompareAndSwap(false, frame.Keyframe)
+	l.subParameters.Store(frame.Parameters)
 	l.receivedCount.Add(1)
 	l.receivedAt.Store(readMonotonicTime())
 	if stream := l.stream.Load(); stream != nil {
@@ -117,6 +121,9 @@ func (l *Lane) Offer(frame media.Frame) {
 	defer l.dispatcher.mutex.Unlock()
 	l.fillMailbox(analysisFrame{time: frame.Time, data: data}, time.Now())
 }
+
+// SetMainParameters takes the parameters of the camera's main stream, or nil while they are unknown.
+func (l *Lane) SetMainParameters(parameters *media.Parameters) { l.mainParameters.Store(parameters) }
 
 // CountDiscardedFrame accounts for a substream frame that cannot be offered, because it or a reference of it is damaged.
 func (l *Lane) CountDiscardedFrame() {

@@ -4,6 +4,7 @@ import (
 	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/detector"
+	"github.com/faircam/faircam/internal/media"
 )
 
 // outgoingAlert is an alert that waits for its snapshot.
@@ -36,7 +37,7 @@ func (l *Lane) flushOutbox() {
 		batch := l.outbox
 		l.outbox = nil
 		d.mutex.Unlock()
-		d.publishAlerts(batch)
+		d.publishAlerts(batch, l.subParameters.Load(), l.mainParameters.Load())
 		position := d.publisher.GetPosition()
 		d.mutex.Lock()
 		for _, sent := range batch {
@@ -47,13 +48,13 @@ func (l *Lane) flushOutbox() {
 }
 
 // publishAlerts encodes one snapshot for all alerts of a frame.
-func (d *Dispatcher) publishAlerts(batch []outgoingAlert) {
+func (d *Dispatcher) publishAlerts(batch []outgoingAlert, sub, main *media.Parameters) {
 	snapshots := map[*bufferpool.Buffer][]byte{}
 	for _, next := range batch {
 		data := next.frame.data
 		if next.frame.isPicture && snapshots[data] == nil {
 			picture, _ := detector.ParsePicture(data.Bytes) // Picture.Encode has made it.
-			snapshots[data] = picture.EncodeJPEG()
+			snapshots[data] = picture.EncodeSnapshot(sub, main)
 		}
 		next.event.Snapshot = snapshots[data]
 		data.Release()
