@@ -123,6 +123,9 @@ func (m *mainStream) runSession(ctx context.Context) error {
 			m.liveStart = mp4mux.StartFilter{}
 		}
 		if !m.liveStart.RejectFrame(frame) && m.repeats.acceptFrame(frame, m.env.Clock.Now()) {
+			if lossBefore != "" {
+				m.mainFeed.MarkGap()
+			}
 			m.mainFeed.Offer(frame)
 		}
 		received := newReceivedFrame(frame, m.sessionClock, m.session)
