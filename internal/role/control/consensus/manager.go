@@ -51,6 +51,8 @@ type peerState struct {
 	AppliedIndex uint64                    `cbor:"AppliedIndex,omitempty"`
 	// HasNoLog is the inverse of HasCompleteLog, in any generation. A node before cluster.FormatVersion2 omits it.
 	HasNoLog bool `cbor:"HasNoLog,omitempty"`
+	// ExcludesCaller means that the node leads, and the caller is none of its voters. Earlier releases omit it.
+	ExcludesCaller bool `cbor:"ExcludesCaller,omitempty"`
 }
 
 func (s peerState) hasState() bool { return !s.HasNoLog && !s.IsFresh }
@@ -65,6 +67,7 @@ type Manager struct {
 	leaderAddress  atomic.Value // a string; see GetLeaderAddress
 	peerAddresses  sync.Map     // RPC addresses of the other control nodes, as keys
 	stops          sync.Map     // a registeredStop by node name
+	confirmedTerms sync.Map     // by RPC address, the latest leaderTerm that the node has received
 	joinMutex      sync.Mutex
 	startedAt      time.Time
 
@@ -102,6 +105,7 @@ func NewManager(env *node.Env, config Config, mayJoin func(name string) bool) (*
 		func(_ context.Context, generation cluster.ControlGeneration) (rpc.Empty, error) {
 			return rpc.Empty{}, m.ObserveGeneration(generation)
 		})
+	announceTermMethod.Handle(env.Server, rpc.FromControl, m.observeTerm)
 	exchangeStateMethod.Handle(env.Server, rpc.FromControl, m.exchangeState)
 	joinMethod.Handle(env.Server, rpc.FromControl, m.addLearner)
 	registerStopMethod.Handle(env.Server, rpc.FromControl, m.storeStopToken)
@@ -134,9 +138,13 @@ func (m *Manager) addPeerAddresses(addresses []string) {
 	}
 }
 
-func (m *Manager) exchangeState(_ context.Context, addresses []string) (peerState, error) {
+func (m *Manager) exchangeState(ctx context.Context, addresses []string) (peerState, error) {
 	m.addPeerAddresses(addresses)
-	return m.getPeerState(), nil
+	state := m.getPeerState()
+	if member := m.member.Load(); member != nil && state.IsLeader {
+		state.ExcludesCaller = !member.ListMembers()[rpc.GetPeer(ctx).Name]
+	}
+	return state, nil
 }
 
 func (m *Manager) getPeerState() peerState {
@@ -197,6 +205,9 @@ func (m *Manager) addLearner(ctx context.Context, peerAddress string) (map[strin
 func (m *Manager) Maintain(ctx context.Context, controlAddresses []string) {
 	m.addPeerAddresses(controlAddresses)
 	member := m.member.Load()
+	var announcement sync.WaitGroup
+	defer announcement.Wait()
+	announcement.Go(func() { m.announceTerm(ctx, member, controlAddresses) })
 	for _, learner := range member.server.Cluster().Members() {
 		if learner.IsLearner {
 			attempt, cancel := context.WithTimeout(ctx, joinTimeout)

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -49,9 +50,10 @@ type Member struct {
 	// cutPeers maps the members that the partition fault has cut off to their names.
 	cutPeers map[types.ID]string
 
-	generation int64 // of its log
-	superseded <-chan struct{}
-	supersede  func()
+	generation    int64         // of its log
+	announcedTerm atomic.Uint64 // the highest that another leader has announced
+	superseded    <-chan struct{}
+	supersede     func()
 }
 
 // memberOptions says how a member starts.
@@ -169,7 +171,9 @@ func (m *Member) Superseded() <-chan struct{} { return m.superseded }
 func (m *Member) LeaderChanged() <-chan struct{} { return m.server.LeaderChangedNotify() }
 
 // IsLeader reports whether this member believes that it is the leader.
-func (m *Member) IsLeader() bool { return m.server.Leader() == m.server.MemberID() }
+func (m *Member) IsLeader() bool {
+	return m.server.Leader() == m.server.MemberID() && m.server.Term() >= m.announcedTerm.Load()
+}
 
 // GetLeaderName returns the node name of the leader, or "" if none is known.
 func (m *Member) GetLeaderName() string {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/testutil/knownbug"
+	"github.com/faircam/faircam/internal/testutil/loopbacktest"
 	"github.com/faircam/faircam/internal/testutil/nodetest"
 )
 
@@ -89,4 +90,16 @@ func TestQuorumSurvivesAFailureWhileACrashedMemberRejoins(t *testing.T) {
 	knownbug.ExpectFailure(t, "quorum-lost-during-rejoin", func(t knownbug.T) {
 		require.Eventually(t, func() bool { return survivor.hasCaughtUp(context.Background()) }, electionTimeout, pollInterval)
 	})
+}
+
+func TestThirdNodeJoinsAlthoughItKnowsOnlyTheLeader(t *testing.T) {
+	t.Parallel()
+	nodes := startNodes(t, 2)
+	sortLeaderFirst(t, nodes)
+	third := &testNode{
+		name: "control-2", address: loopbacktest.ReserveAddress(t), dataDirectory: t.TempDir(),
+		config: Config{PeerListen: loopbacktest.ReserveAddress(t)}, controlAddresses: []string{nodes[0].address},
+	}
+	third.start(t)
+	require.Len(t, third.waitUntilVoting(t).ListMembers(), 3)
 }

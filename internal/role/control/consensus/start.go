@@ -89,7 +89,8 @@ func (f startFacts) chooseAction() (startAction, string) {
 	freshCount := 1
 	for address, peer := range f.peers {
 		// A leader of two voters may depend on this node's vote, and has then not yet stepped down.
-		if peer.IsLeader && peer.Generation == f.generation && (peer.VoterCount != 2 || f.hasQuorumWithoutSelf()) {
+		mayNeedVote := peer.VoterCount == 2 && !peer.ExcludesCaller && !f.hasQuorumWithoutSelf()
+		if peer.IsLeader && peer.Generation == f.generation && !mayNeedVote {
 			return actionRejoin, address
 		}
 		if peer.IsFresh {
