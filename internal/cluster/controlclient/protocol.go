@@ -165,6 +165,8 @@ type RecoverRequest struct {
 	Generation int64 `cbor:"Generation,omitempty"`
 	// LeaderRevision is that of a backup's settings.
 	LeaderRevision int64 `cbor:"LeaderRevision,omitempty"`
+	// Retention is that of a backup's settings. It is nil before cluster.FormatVersion2.
+	Retention *time.Duration `cbor:"Retention,omitempty"`
 	// ParentGeneration and ParentRevision are those of a view's settings.
 	ParentGeneration int64 `cbor:"ParentGeneration,omitempty"`
 	ParentRevision   int64 `cbor:"ParentRevision,omitempty"`

@@ -41,7 +41,7 @@ func (h *harness) electSoleLeader(loaded state, config Config) {
 func (h *harness) restoreBackup(backup state) {
 	h.electSoleLeader(newState(), Config{restoreGeneration: 1})
 	request := buildUpload(backup)
-	request.FromBackup = true
+	request.FromBackup, request.Retention = true, &backup.header.Settings.Retention
 	require.Nil(h.t, h.recoverObjects(request, true))
 }
 

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
@@ -46,14 +47,8 @@ func (c *controller) mergeRecord(caller string, record *controlclient.Record) (i
 		c.markChanged(headerKey)
 		c.header.Settings.LostExpiryTime = c.header.Settings.GetLatestExpiryTime()
 		c.header.Settings.ExpiryTime = min(c.header.Settings.ExpiryTime, record.Settings.ExpiryTime)
-		revision := record.Settings.RetentionRevision
-		if revision == 0 && record.Revision > c.header.Merged.Revision { // An earlier release may have dropped it.
-			revision = record.Revision
-		}
-		if settings := &c.header.Settings; revision > settings.RetentionRevision {
-			settings.Retention, settings.RetentionRevision = record.Settings.Retention, revision
-			c.layout = nil
-		}
+		// An earlier release drops RetentionRevision.
+		c.mergeRetention(record.Settings.Retention, cmp.Or(record.Settings.RetentionRevision, record.Revision))
 	}
 	for _, camera := range record.Cameras {
 		if camera == nil || validateKey("camera id", camera.ID) != nil {
@@ -84,6 +79,14 @@ func (c *controller) mergeRecord(caller string, record *controlclient.Record) (i
 		c.epochGuard.mergedNodes[caller] = true
 	}
 	return isChanged || isLost
+}
+
+// mergeRetention takes the retention that a lost state had at revision, unless a later one is known.
+func (c *controller) mergeRetention(retention time.Duration, revision int64) {
+	if settings := &c.header.Settings; revision > settings.RetentionRevision {
+		c.markChanged(headerKey)
+		settings.Retention, settings.RetentionRevision, c.layout = retention, revision, nil
+	}
 }
 
 // mergeReadmissions takes the ended removals of a projection, so that an earlier record cannot leave the camera removed.

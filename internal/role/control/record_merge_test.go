@@ -45,7 +45,7 @@ func TestRecordOfAnEarlierReleaseReturnsARetentionThatIsNewerThanTheBackup(t *te
 		backup := h.clone()
 		earlier, latest := setRetention(2*time.Hour), setRetention(3*time.Hour)
 		h.restoreBackup(backup)
-		h.header.Settings.Retention = time.Hour
+		require.Equal(t, time.Hour, h.header.Settings.Retention, "the restored node's flag is not the backup's retention")
 		h.mergeRecord("record-0", beforeBackup)
 		require.Equal(t, time.Hour, h.header.Settings.Retention)
 		h.mergeRecord("record-1", latest)

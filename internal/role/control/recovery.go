@@ -62,6 +62,9 @@ func (c *controller) recoverObjects(request *controlclient.RecoverRequest, isAdm
 	knownRevision := c.advanceMergedCopy(request, isComplete)
 	if request.FromBackup && isAdministrator {
 		c.freezeExpiry(c.clock.Now())
+		if request.Retention != nil && c.header.isRestoring() { // The restored node's --retention can be any earlier one.
+			c.mergeRetention(*request.Retention, request.Revision)
+		}
 		c.requireRecordMajority(request.Nodes)
 	}
 	isOutdated := request.Revision != 0 && request.Revision < knownRevision
