@@ -157,6 +157,30 @@ func TestBackpressureNamesItsCause(t *testing.T) {
 	}
 }
 
+func TestBackpressureBlamesAnOverRateCameraWhileItsExcessWaitsForTheEncoder(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		_, owner := startRecording(t)
+		p := &pipeline{services: owner.services, backlog: newBacklog("other", owner.spool, &memoryBudget{})}
+		p.camera.Store(&cluster.Camera{Spec: cluster.CameraSpec{BitrateMbps: 4}})
+		p.backlog.creditLimit.Store(1 << 30)
+		s, segments := newTestSegmenter()
+		// Backpressure leaves one keyframe of every third GOP, which alone is within the contract.
+		for index, size := range []uint32{3_000_000, 900_000, 900_000} {
+			s.addFrame(newTestFrame(&rtspSession{}, 75*index, 25), 0)
+			s.finishOpenSegment()
+			(*segments)[index].Size = size
+			p.backlog.push((*segments)[index])
+			if index == 1 {
+				require.Equal(t, cluster.CauseOverRate, p.describeBackpressure().Cause)
+			}
+		}
+		(*segments)[0].state = stateOffered
+		require.Equal(t, cluster.CauseOverRate, p.describeBackpressure().Cause)
+		(*segments)[1].state = stateOffered
+		require.Equal(t, cluster.CauseCaptureStalled, p.describeBackpressure().Cause)
+	})
+}
+
 func TestContractAllowsBurstsButNotASustainedExcess(t *testing.T) {
 	countExcess := func(megabytesPerSecond float64, seconds int) (excessCount int) {
 		contract := rateContract{bytesPerSecond: 0.5e6}

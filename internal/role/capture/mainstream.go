@@ -221,7 +221,12 @@ func (p *pipeline) describeBackpressure() cluster.Gap {
 	measuredMbps, isOverRate := p.contract.getState()
 	switch waitingMbps := size * 8 / 1e6 / max(seconds, defaultFrameInterval.Seconds()); {
 	case isOverRate || waitingMbps > contractRateFactor*declaredMbps:
+		if previous != nil {
+			p.excessUntil.store(previous.End)
+		}
 		return p.describeOverRate(max(measuredMbps, waitingMbps))
+	case waitsForEncoder && first.Start < p.excessUntil.load(): // The losses hide the rate of what still waits.
+		return p.describeOverRate(measuredMbps)
 	case waitsForEncoder:
 		return p.describeSlowNode()
 	}

@@ -63,6 +63,8 @@ type pipeline struct {
 	streamingSince   atomicTime
 	lastBackpressure atomicTime
 	backpressureGap  atomic.Pointer[cluster.Gap] // explains the latest backpressure
+	// excessUntil is the end of the latest video that used the credit while the camera was over its rate.
+	excessUntil atomicTime
 	// lateSince and lateUntil bound the latest interval in which the main stream was late.
 	lateSince, lateUntil atomicTime
 	// lateArrival is the first time in that interval at which the stream was still late although frames had arrived.
