@@ -10,4 +10,11 @@ An unknown start omits nothing.
 
 **Cost.** Cameras have a new optional field. The feed and the list still have the alert, because they promise every stored event.
 
-**Tests.** `TestOnlyAlertsWithinALastingDisarmAreSilenced`, `TestExtendedDisarmKeepsItsStart`.
+**The open alert.** It also stayed open in the console. A gateway that delivers such an alert now resolves it with a note, if another node owns the camera.
+Omitting it from the feed and the list was rejected: a disarm's interval is deleted after its end, so the alert would reappear.
+
+A cut-off node that is still the owner keeps its alert open. It does not know of the arming either, so that alert is the only one for someone who
+stays. Control stores no time for a change of the zones or a camera's removal, so a real alert from before those cannot be told from a false one.
+
+**Tests.** `TestFormerOwnersAlertInDisarmedZoneIsNotOpen`, the expected failure `TestCutOffOwnersAlertInDisarmedZoneIsNotOpen`,
+`TestOnlyAlertsWithinALastingDisarmAreSilenced`, `TestExtendedDisarmKeepsItsStart`.

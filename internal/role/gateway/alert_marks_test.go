@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -26,14 +27,33 @@ func TestAlertIsStaleByItsTimeErrorAndKeepsItsLink(t *testing.T) {
 	}
 }
 
+func (f *fixture) disarmCamera(id string) {
+	_, err := apiclient.Fetch[any](f.t.Context(), f.client, http.MethodPut, "/cameras/"+id+"/zones/0/disarm", nil,
+		map[string]int{"duration_seconds": 3600})
+	require.NoError(f.t, err)
+}
+
 func TestFormerOwnersAlertInDisarmedZoneIsNotOpen(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
+	armedAt := f.putCamera("a", "")
+	f.disarmCamera("a")
+	earlier := f.storeAlertOfNode("a", "former", armedAt.Add(-time.Second))
+	silenced := f.storeAlertOfNode("a", "former", f.getTime())
+	waitUntil(t, "the alert is resolved", func() bool { return slices.Contains(listAlertIDs(t, f.client, "state=resolved"), silenced) })
+	require.Equal(t, []string{earlier}, listAlertIDs(t, f.client, "state=open"))
+}
+
+func TestCutOffOwnersAlertInDisarmedZoneIsNotOpen(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
 	f.putCamera("a", "")
-	_, err := apiclient.Fetch[any](t.Context(), f.client, http.MethodPut, "/cameras/a/zones/0/disarm", nil,
-		map[string]int{"duration_seconds": 3600})
-	require.NoError(t, err)
-	f.storeAlert("a", f.getTime())
+	f.putCamera("b", "")
+	f.disarmCamera("a")
+	f.disarmCamera("b")
+	f.storeAlertOfNode("a", "capture-0", f.getTime())
+	later := f.storeAlertOfNode("b", "former", f.getTime())
+	waitUntil(t, "the later alert is resolved", func() bool { return slices.Contains(listAlertIDs(t, f.client, "state=resolved"), later) })
 	openIDs := listAlertIDs(t, f.client, "state=open")
 	knownbug.ExpectFailure(t, "disarmed-alert-listed", func(t knownbug.T) { require.Empty(t, openIDs) })
 }

@@ -92,13 +92,9 @@ func (s *server) updateAlert(call *request, input *updateAlertInput, state strin
 		covered = append(covered, *match)
 	}
 	if update, isNeeded := s.buildUpdate(call, set, covered, state, body, input.ReopenCount); isNeeded {
-		data, err := json.Marshal(update)
+		event, err := makeUpdateEvent(&alert, call.getSite(), update)
 		if err != nil {
 			return nil, err
-		}
-		event := cluster.Event{
-			Type: cluster.EventAlertUpdate, ID: update.ID, Camera: alert.Camera, Time: alert.Time, Data: data,
-			Origin: &cluster.EventOrigin{Site: call.getSite()},
 		}
 		if err := s.publisher.Store(call, event, covered...); err != nil {
 			return nil, newProblem(http.StatusServiceUnavailable, "the update of alert %q is not stored yet; retry: %v",
@@ -106,6 +102,14 @@ func (s *server) updateAlert(call *request, input *updateAlertInput, state strin
 		}
 	}
 	return s.getAlert(call, &input.AlertPath)
+}
+
+func makeUpdateEvent(alert *cluster.Event, site string, update api.AlertUpdate) (cluster.Event, error) {
+	data, err := json.Marshal(update)
+	return cluster.Event{
+		Type: cluster.EventAlertUpdate, ID: update.ID, Camera: alert.Camera, Time: alert.Time, Data: data,
+		Origin: &cluster.EventOrigin{Site: site},
+	}, err
 }
 
 // buildUpdate returns the update of covered[0], whose matches are the rest of covered. For a repeated request it

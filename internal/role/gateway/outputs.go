@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -19,7 +20,8 @@ func (s *server) addOutputRoutes() {
 		EncodeData: s.encodeEventData, GetSite: s.getEventSite,
 	}, s.control)}
 	s.monitor.AddWarningSource(routes.service.ListWarnings)
-	s.backgroundTasks = append(s.backgroundTasks, routes.service.Run)
+	s.backgroundTasks = append(s.backgroundTasks, routes.service.Run,
+		func(ctx context.Context) { s.resolveSilencedAlerts(ctx, routes.service) })
 	declare := func(id, method, path, summary string) route {
 		return route{
 			id: id, method: method, path: path, summary: summary, role: auth.RoleAdmin, needsAllSites: true, readsView: true,

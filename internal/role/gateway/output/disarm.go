@@ -33,3 +33,8 @@ func (s *Service) confirmSilenced(ctx context.Context, event *cluster.Event) boo
 	defer cancel()
 	return s.control.IsConnected() && s.control.SyncView(ctx) == nil && s.isSilencedInView(event)
 }
+
+// IsSilenced reports whether outputs omit event, because the leader confirms that its zones are disarmed.
+func (s *Service) IsSilenced(ctx context.Context, event *cluster.Event) bool {
+	return s.isSilencedInView(event) && s.confirmSilenced(ctx, event)
+}
