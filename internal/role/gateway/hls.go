@@ -87,7 +87,7 @@ func (s *server) writeLivePlaylist(call *request, input *livePlaylistInput) erro
 	return s.streamVideo(call, recent, func(output *bulkWriter) error {
 		if input.Origin != 0 {
 			playlist, err := s.library.BuildLivePlaylist(call, &call.camera,
-				video.LiveAnchor{Origin: recent.Start, Epoch: input.Epoch})
+				video.LiveAnchor{Origin: recent.Start, Epoch: input.Epoch}, now)
 			if err != nil {
 				return err
 			}

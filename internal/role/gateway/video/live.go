@@ -19,6 +19,9 @@ const (
 	// liveStartOffset gives a player three media segments at once, which it needs in order to start.
 	liveStartOffset = 3 * time.Second
 	liveWindow      = 30 * time.Second
+	// maxUncertainDelay is how far a live playlist may be behind while newer video may exist. It outlasts a failover,
+	// because some players stop at the first error.
+	maxUncertainDelay = 7 * time.Second
 )
 
 // LiveAnchor is where a live view began. It is part of the view's URL, so that every gateway numbers
@@ -42,7 +45,7 @@ func (l *Library) FindLiveAnchor(ctx context.Context, camera string, earliest cl
 }
 
 // ErrLiveViewExpired means that the segments from which a live playlist is numbered no longer exist.
-var ErrLiveViewExpired = errors.New("this gateway cannot continue a live playlist that began before the retention: " +
+var ErrLiveViewExpired = errors.New("this gateway cannot continue a live playlist whose beginning has expired or is lost: " +
 	"open live.m3u8 again without origin and epoch")
 
 type liveKey struct {
@@ -61,11 +64,13 @@ type livePosition struct {
 	gapCount       int
 	gapEnds        []clock.Time
 	targetDuration time.Duration
+	countedUntil   clock.Time // the end of the runs whose gaps are known
 }
 
 // BuildLivePlaylist returns the newest acknowledged video. Each stored segment is one media segment,
 // so the delay does not depend on the camera's GOP. A viewer causes no connection to the camera.
-func (l *Library) BuildLivePlaylist(ctx context.Context, camera *cluster.Camera, anchor LiveAnchor) (Playlist, error) {
+func (l *Library) BuildLivePlaylist(ctx context.Context, camera *cluster.Camera, anchor LiveAnchor,
+	now clock.Time) (Playlist, error) {
 	key := liveKey{camera.ID, anchor}
 	position, isKnown := l.livePositions.Get(key)
 	if !isKnown {
@@ -76,11 +81,11 @@ func (l *Library) BuildLivePlaylist(ctx context.Context, camera *cluster.Camera,
 		return Playlist{}, err
 	}
 	position.sequenceOffsets = computeSequenceOffsets(camera, position.sequenceOffsets)
-	hasExpired := slices.ContainsFunc(coverage.Missing, func(missing videolog.MissingRange) bool {
-		return missing.Cause == cluster.CauseExpired
-	})
-	if len(position.sequenceOffsets) == 0 || hasExpired && !isKnown {
+	if len(position.sequenceOffsets) == 0 {
 		return Playlist{}, ErrLiveViewExpired
+	}
+	if err := checkLiveCoverage(coverage, isKnown, now); err != nil {
+		return Playlist{}, err
 	}
 	window := clock.Interval{
 		Start: max(position.start, coverage.AcknowledgedUntil.Add(-liveWindow)), End: coverage.AcknowledgedUntil,
@@ -110,6 +115,22 @@ func (l *Library) BuildLivePlaylist(ctx context.Context, camera *cluster.Camera,
 	return playlist, nil
 }
 
+// checkLiveCoverage fails if a playlist would be stale, or if a gateway that has not followed the view cannot count its gaps.
+func checkLiveCoverage(coverage videolog.Coverage, isPositionKnown bool, now clock.Time) error {
+	for _, missing := range coverage.Missing {
+		isTail := missing.Start >= coverage.AcknowledgedUntil
+		switch {
+		case missing.Cause == cluster.CauseUnavailable:
+			if !isTail && !isPositionKnown || isTail && now.Sub(coverage.AcknowledgedUntil) > maxUncertainDelay {
+				return checkAvailable([]videolog.MissingRange{missing})
+			}
+		case !isPositionKnown:
+			return ErrLiveViewExpired
+		}
+	}
+	return nil
+}
+
 func (l *Library) buildLiveSegments(ctx context.Context, segments []videolog.SegmentInfo, origin clock.Time,
 	position livePosition) (parts []MediaSegment, _ error) {
 	for _, info := range segments {
@@ -131,16 +152,15 @@ func (p *livePosition) isNumbered(epoch uint32) bool {
 	return found
 }
 
-// advanceStart adds the gaps between runs, and counts those that end at or before start.
+// advanceStart adds the gaps before new runs, and counts those that end at or before start.
 func (p *livePosition) advanceStart(start clock.Time, runs []segment.Run) {
 	gapEnds := slices.Clone(p.gapEnds)
-	var previousEnd clock.Time
 	for _, run := range runs {
 		if p.isNumbered(run.Epoch) {
-			if previousEnd != 0 && previousEnd != run.Start && !slices.Contains(gapEnds, run.Start) {
+			if p.countedUntil != 0 && run.Start > p.countedUntil {
 				gapEnds = append(gapEnds, run.Start)
 			}
-			previousEnd = run.End
+			p.countedUntil = max(p.countedUntil, run.End)
 		}
 	}
 	for len(gapEnds) > 0 && gapEnds[0] <= start {

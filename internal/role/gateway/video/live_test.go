@@ -19,12 +19,13 @@ type logReader struct {
 	Reader
 	headers      []segment.Header
 	expiredUntil clock.Time
+	missing      videolog.MissingRange // hides its segments
 }
 
 func (r *logReader) ListSegments(_ context.Context, _ string, interval clock.Interval,
 	_ int) (list videolog.SegmentList, _ error) {
 	for _, header := range r.headers {
-		if header.Start >= r.expiredUntil && header.Interval().Overlaps(interval) {
+		if header.Start >= r.expiredUntil && header.Interval().Overlaps(interval) && !r.missing.Contains(header.Start) {
 			list.Segments = append(list.Segments, videolog.SegmentInfo{Header: header})
 		}
 	}
@@ -41,6 +42,9 @@ func (r *logReader) ListRuns(ctx context.Context, camera string, interval clock.
 		coverage.Missing = []videolog.MissingRange{
 			{Interval: clock.Interval{Start: interval.Start, End: r.expiredUntil}, Cause: cluster.CauseExpired},
 		}
+	}
+	if r.missing.Overlaps(interval) {
+		coverage.Missing = append(coverage.Missing, r.missing)
 	}
 	return coverage, err
 }
@@ -81,14 +85,70 @@ func TestLiveNumbersStayFixedWhileEpochsAndGapsExpire(t *testing.T) {
 		if seal := camera.Epochs[0].Seal; seal != nil && seal.End <= reader.expiredUntil {
 			camera.Epochs = camera.Epochs[1:]
 		}
-		playlist, err := library.BuildLivePlaylist(t.Context(), camera, anchor)
+		playlist, err := library.BuildLivePlaylist(t.Context(), camera, anchor, now)
 		require.NoError(t, err)
 		firstIndex := index + 1 - len(playlist.MediaSegments)
 		require.EqualValues(t, firstIndex+1, playlist.MediaSequence)
 		require.Equal(t, firstIndex/segmentsPerEpoch, playlist.DiscontinuitySequence)
 	}
-	_, err := NewLibrary(reader, 1<<20, nil).BuildLivePlaylist(t.Context(), camera, anchor)
+	_, err := NewLibrary(reader, 1<<20, nil).BuildLivePlaylist(t.Context(), camera, anchor, now)
 	require.ErrorIs(t, err, ErrLiveViewExpired, "a gateway that did not follow the view cannot number it")
+}
+
+func (r *logReader) appendSegments(start clock.Time, count int) (end clock.Time) {
+	for end = start; end < start+clock.Time(count)*second; end += second {
+		r.headers = append(r.headers, segment.Header{
+			Epoch: 1, Sequence: uint64(len(r.headers) + 1), Start: end, End: end + second, FirstKeyframe: end,
+		})
+	}
+	return end
+}
+
+// buildLivePlaylist returns the playlist of a view that began at 100 s, in the camera's only epoch.
+func buildLivePlaylist(t *testing.T, library *Library, now clock.Time) (Playlist, error) {
+	camera := &cluster.Camera{Epochs: []cluster.Epoch{{Number: 1}}}
+	return library.BuildLivePlaylist(t.Context(), camera, LiveAnchor{Origin: 100 * second, Epoch: 1}, now)
+}
+
+func TestGatewayThatCannotSeeALiveViewsPastDoesNotCountItAsAGap(t *testing.T) {
+	for cause, expected := range map[cluster.GapCause]error{
+		cluster.CauseUnavailable: videolog.ErrUnavailable, cluster.CauseDataLost: ErrLiveViewExpired,
+	} {
+		reader := &logReader{}
+		now, follower := reader.appendSegments(100*second, 100), NewLibrary(reader, 1<<20, nil)
+		_, err := buildLivePlaylist(t, follower, now)
+		require.NoError(t, err)
+		reader.missing = videolog.MissingRange{Interval: clock.Interval{Start: 110 * second, End: 120 * second}, Cause: cause}
+		playlist, err := buildLivePlaylist(t, follower, now)
+		require.NoError(t, err)
+		require.Zero(t, playlist.DiscontinuitySequence)
+		_, err = buildLivePlaylist(t, NewLibrary(reader, 1<<20, nil), now)
+		require.ErrorIs(t, err, expected)
+	}
+}
+
+func TestLiveViewCountsAGapThatOutlastsTheRetention(t *testing.T) {
+	reader := &logReader{}
+	library := NewLibrary(reader, 1<<20, nil)
+	_, err := buildLivePlaylist(t, library, reader.appendSegments(100*second, 5))
+	require.NoError(t, err)
+	reader.expiredUntil = 150 * second
+	playlist, err := buildLivePlaylist(t, library, reader.appendSegments(200*second, 5))
+	require.NoError(t, err)
+	require.Equal(t, 1, playlist.DiscontinuitySequence)
+	require.True(t, playlist.MediaSegments[0].StartsDecoding)
+}
+
+func TestStaleLivePlaylistFailsOnlyWhileNewerVideoMayExist(t *testing.T) {
+	reader := &logReader{}
+	end, library := reader.appendSegments(100*second, 5), NewLibrary(reader, 1<<20, nil)
+	_, err := buildLivePlaylist(t, library, end+60*second)
+	require.NoError(t, err, "the camera is offline")
+	reader.missing = videolog.MissingRange{Interval: clock.Interval{Start: end, End: clock.MaxTime}, Cause: cluster.CauseUnavailable}
+	_, err = buildLivePlaylist(t, library, end.Add(maxUncertainDelay))
+	require.NoError(t, err)
+	_, err = buildLivePlaylist(t, library, end.Add(maxUncertainDelay)+1)
+	require.ErrorIs(t, err, videolog.ErrUnavailable)
 }
 
 func TestContentIncludesTheTimeInWhichASlowCameraShowsItsLastFrame(t *testing.T) {
