@@ -19,6 +19,10 @@ A crash leaves no token, and its disk cannot be told from an older image, so its
 window: etcd changes one member at a time, and both intermediate configurations, with two voters or with four, need the machine that fails. The status names
 `recover-quorum`.
 
+A second model checked that argument. It holds until the restarted node C has heard from both others. A leader A and C cannot tell "B has failed" from "B and C committed an entry without A, and
+C's disk was rolled back", so continuing could lose a confirmed change. No fix closes the window. It is too strong for the time after C has become a learner: A and B then each have every committed
+entry, so the survivor could continue with C as the witness that the other has not. That needs a forced reconfiguration outside Raft, and would save only C's catch-up time. It was not built.
+
 ## Cost
 
 A stop makes one more call, which takes up to 3 s if no leader answers. A start writes 6 MiB to test the disk.

@@ -23,6 +23,21 @@ Raft's senders give up a connection after 2 s. Its receivers send a keepalive ea
 on every kernel. Other node connections keep it: the same timeout would close those to congested and paused nodes. Without it they can be silent for 3.8 s,
 which probably explains the 2.6 s.
 
+## Failed attempts for the other connections
+
+A socket filter dropped every packet of one loopback connection with the product's user timeout. The table has the seconds from the heal until a pending byte arrived, in one run on a recent kernel.
+
+| partition, s | 1.7 | 2.3 | 3.5 | 5 | 7 |
+| --- | --- | --- | --- | --- | --- |
+| no option | 1.6 | 1.1 | 3.1 | 1.6 | closed |
+| `TCP_RTO_MAX_MS` | 1.0 | 0.4 | 0.2 | 0.8 | 0.8 |
+| `TCP_THIN_LINEAR_TIMEOUTS` | 1.6 | 1.0 | 3.1 | 1.6 | closed |
+| moving user timeout | 0.7 | 0.1 | 0.4 | 0.4 | 0.7 |
+| the same, with its poller stalled for 1.2 s | closed | closed | closed | closed | closed |
+
+The kernel shortens a retransmission timer to the rest of `TCP_USER_TIMEOUT`, so a poller that keeps that timeout 1 s ahead bounds the interval. It was not adopted: it polls every socket four
+times a second, a stall of the process closes the connection, and it depends on kernel details that could not be tested on the kernels that would run it.
+
 ## Cost
 
 Raft's streams reconnect after an outage of 2 s.

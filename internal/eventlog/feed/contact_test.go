@@ -41,6 +41,11 @@ func TestSourceThatStoppedWithEverythingStoredHasNoUnknownAlert(t *testing.T) {
 	source, feed := c.StartPublisher("capture-0"), c.startFeed("gateway-0")
 	c.waitUntilFollowing(feed)
 	source.Close()
+	c.WaitUntil(func() bool {
+		search, _ := feed.handleFindAlert(t.Context(), "unknown")
+		return len(search.FinalSources) == 1
+	})
+	c.Envs["capture-0"].Close()
 	c.reportDown(feed, cluster.NodeActive)
 	restarted := c.startFeed("gateway-1")
 	for _, asked := range []*Feed{feed, restarted} {

@@ -108,7 +108,8 @@ func (f *Feed) setStream(source *source, eventType cluster.EventType, enabled bo
 		follow := func(ctx context.Context) { f.followResumable(ctx, source) }
 		if eventType != "" {
 			route := &transientRoute{
-				feed: f, source: source, eventType: eventType, receivedAt: time.Now(), position: f.env.Clock.Now(),
+				feed: f, source: source, eventType: eventType, receivedAt: time.Now(),
+				position: source.estimatePosition(f.env.Clock.Now()),
 			}
 			follow = route.followSource
 			f.group.Go(func() { route.runRelay(ctx) })
@@ -170,6 +171,14 @@ func (s *source) addUnconfirmed(received eventlog.Record, now time.Time) {
 	if len(s.unconfirmed) < maxUnconfirmedCount {
 		s.unconfirmed[received.Position] = unconfirmedRecord{received, now}
 	}
+}
+
+// estimatePosition returns the gateway's time now, unless the source's last batch shows that its positions are behind it.
+func (s *source) estimatePosition(now clock.Time) clock.Time {
+	if reported := s.streamEnd.Add(time.Since(s.receivedAt)); s.streamEnd != 0 && now.Sub(reported) > silenceThreshold {
+		return reported
+	}
+	return now
 }
 
 // isSettled reports whether the record nodes are expected to have all events up to streamStart.

@@ -30,6 +30,23 @@ func TestSegmentEventOfAPartitionedPublisherIsDelivered(t *testing.T) {
 	require.Equal(t, "during", deliveries[0].Event.ID)
 }
 
+func TestGatewayWithAFastClockGetsTheSegmentEventOfAPartitionedPublisher(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 0)
+	source, feed := c.StartPublisher("capture-0"), c.startFeed("gateway-0")
+	c.waitUntilFollowing(feed)
+	feed.env.Clock.Adjust(time.Hour, 0)
+	c.BlockTraffic("capture-0", "gateway-0")
+	subscription, err := feed.Subscribe(Filter{Types: []cluster.EventType{cluster.EventSegment}}, "")
+	require.NoError(t, err)
+	source.Publish(cluster.Event{Type: cluster.EventSegment, ID: "during"})
+	c.BlockTraffic("capture-0")
+	c.WaitUntil(func() bool { return source.HasSubscriber(cluster.EventSegment) })
+	source.Publish(cluster.Event{Type: cluster.EventSegment, ID: "after"})
+	ids, _ := c.receiveUntil(&consumer{subscription}, "after")
+	require.Equal(t, []string{"during", "after"}, ids)
+}
+
 func TestSegmentEventsArriveOnceAndInOrderAcrossPartitions(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 0)

@@ -152,12 +152,12 @@ func TestRecoveredStateOpensNoEpochBesideAWriterInAnUnreachableRoom(t *testing.T
 			h.electSoleLeader(image, Config{controlGeneration: 1})
 			h.advanceTime(stablePeriod)
 			_, err = h.openNextEpoch("0")
-			require.ErrorIs(t, err, controlclient.ErrUnavailable)
+			require.Equal(t, errRecordsUnmerged, err)
 
 			h.controller = newController(h.state, h.config, h.monitor, h.metrics, func() map[string]bool { return nil })
 			for _, member := range lost.Nodeset[1:] {
 				_, err = h.openNextEpoch("0")
-				require.ErrorIs(t, err, controlclient.ErrUnavailable, "a later leader waits too")
+				require.Equal(t, errRecordsUnmerged, err, "a later leader waits too")
 				require.True(t, slices.ContainsFunc(h.buildStatus().Warnings, func(warning controlclient.Warning) bool {
 					return warning.Code == "restore_incomplete"
 				}))

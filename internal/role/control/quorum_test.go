@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"context"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -139,6 +140,29 @@ func TestBothLostControlNodesCanBeDecommissionedAfterARecovery(t *testing.T) {
 
 func TestSurvivorWithoutALogRecoversTheStateFromViews(t *testing.T) {
 	t.Parallel()
+	testRecoveryFromViews(t, func(c *testCluster, record controlclient.Record) {
+		for _, name := range []string{"record-0", "record-1"} { // as the record role does
+			waitUntil(t, name+" has merged", func() bool { return c.clients[name].MergeRecord(t.Context(), record) == nil })
+		}
+	})
+}
+
+// No record node contributes anything, so the admin must accept the credentials.
+func TestSurvivorWithoutALogRecoversTheStateFromViewsAlone(t *testing.T) {
+	t.Parallel()
+	testRecoveryFromViews(t, func(c *testCluster, _ controlclient.Record) {
+		request := controlclient.Request{
+			AcceptCredentials: true, Forwarded: true, Caller: controlclient.AdministratorName, CallerRole: cluster.RoleGateway,
+			CallerGeneration: math.MaxInt64,
+		}
+		waitUntil(t, "the credentials are accepted", func() bool {
+			response, err := controlclient.ExecuteMethod.Call(t.Context(), c.Nodes[0].Env.Client, c.Nodes[0].Address, request)
+			return err == nil && response.Err == nil
+		})
+	})
+}
+
+func testRecoveryFromViews(t *testing.T, endSuspension func(*testCluster, controlclient.Record)) {
 	c := startCluster(t, 3, 1, 2)
 	c.putCameras(2)
 	require.NoError(t, c.Admin.SyncView(t.Context()))
@@ -149,9 +173,7 @@ func TestSurvivorWithoutALogRecoversTheStateFromViews(t *testing.T) {
 	survivor.DataDir = t.TempDir()
 	survivor.Start(t)
 	waitUntilRecovered(t, survivor)
-	for _, name := range []string{"record-0", "record-1"} { // as the record role does
-		waitUntil(t, name+" has merged", func() bool { return c.clients[name].MergeRecord(t.Context(), record) == nil })
-	}
+	endSuspension(c, record)
 	waitUntil(t, "the cameras are recovered", func() bool {
 		status, err := c.Admin.GetStatus(t.Context())
 		return err == nil && status.CameraCount == 2
