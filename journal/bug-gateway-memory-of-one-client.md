@@ -7,3 +7,6 @@ J30, from the journal; the bounds are from reading the source.
 - **Remaining:** the growth at a takeover of playbacks, which is a performance target, is unchanged.
 - **Cost:** beyond 150 simultaneous full pages a client gets 503.
 - **Test:** `TestOneClientsResponsesHaveBoundedMemory`.
+- **Failed attempt at the takeover:** a read waited while the segments in use filled the cache. Memory stayed at the capacity, but 10 stalled players
+  kept it all, and another playback failed after 15 s (`TestStalledPlayersHoldBoundedMemory`). A player would have to give up its segment in the
+  middle of a write, and read it again.

@@ -15,3 +15,6 @@ seen.
 With 150 cameras on that disk, `steady.yaml` waited 62 s, admitted all and held the five promises. It was not repeated with 600.
 
 **Tests.** `TestNodesOnOneDeviceShareItsUnprovenBandwidth` and `TestDirectoriesOnOneDeviceShareItsUnprovenBandwidth`.
+
+No measurement can close the rest. For any duration, a device whose credit outlasts it completes the same writes at the same times as a device that
+sustains that rate. Once the credit ends, the nodes report saturation and admission stops.

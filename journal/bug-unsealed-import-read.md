@@ -9,3 +9,5 @@
 - **Still 503** if the importer is down, restarted or of an earlier release, if the reader's view lacks the epoch, or if control fails between that read
   and the seal's arrival in the view.
 - **Tests.** `TestImportIsOmittedOnlyUntilItsSealIsSent`, and `TestReadAcrossAnUnsealedImportNeedsNoControl`, whose last assertion is expected to fail.
+- **No complete fix exists.** If the importer dies as it sends the seal, a gateway without control cannot tell a stored seal, whose video another
+  gateway may have shown, from a lost one. A durable mark on the members before that would narrow the 503 to this moment; it was not built.
