@@ -11,3 +11,9 @@ whatever the state.
 **Cost.** One more pass over the backlog for each status.
 
 **Tests.** `TestOwnerThatCannotOpenAnEpochReportsTheVideoThatItLacks` and `TestFindGaps`.
+
+**A second case,** found by reading. The intervals ended with the newest held video. If the owner had discarded its last video, as after a change of `main_url`, and the
+camera was offline, nothing listed the time before the open gap. They now end with the newest received frame: `TestDiscardedVideoBeforeAnOutageIsReportedAsUnheld`.
+
+**A third case,** found by the history tester after a staggered restart. The intervals began at the limit of a provisional seal, and the final seal ended the log before the outage.
+Until the writer's first acknowledgement they now begin at the end of the log: `TestOutageBeforeTheLimitOfAProvisionalSealIsReportedAsUnheld`.

@@ -42,6 +42,4 @@ grows from 1 minute to 1 hour, 60 hours and everything, and only on a side that 
 
 ## Known imprecision
 
-If the owner dies while control is down, the open gap starts at the stored watermark and so covers up to one
-acknowledged segment until the epoch is sealed. If a camera returns while its dead owner has no successor, the
-whole gap keeps the camera's cause.
+[bug-wrong-gap-causes.md](bug-wrong-gap-causes.md) has what was fixed since, and what remains.

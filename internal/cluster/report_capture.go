@@ -100,7 +100,7 @@ type CameraStatus struct {
 	WaitsForUplink bool `cbor:"WaitsForUplink,omitempty"`
 	// NextKeyframes follow the segments at which a seal can end the log: the last acknowledged one and later ones.
 	NextKeyframes []NextKeyframe `cbor:"NextKeyframes,omitempty"`
-	// UnheldIntervals are between AcknowledgedUntil and the newest video that the node holds, and it has none of them.
+	// UnheldIntervals are between AcknowledgedUntil and ReceivedUntil, and the node has no video of them.
 	// The first starts at zero if the node does not know the end of the log.
 	UnheldIntervals []clock.Interval `cbor:"UnheldIntervals,omitempty"`
 	// HasPendingCredentials is true while the sessions use earlier credentials than the camera's spec has.

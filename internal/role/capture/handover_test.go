@@ -354,6 +354,23 @@ func TestSingleSessionCameraIsReleasedFirst(t *testing.T) {
 	})
 }
 
+func TestSingleSessionCamerasLastSegmentIsStoredBeforeTheFence(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{kind: singleSessionCamera, gopLength: 250})
+		c.setLatencies(latencies{sync: 200 * time.Millisecond})
+		c.assignCamera("capture-0", "")
+		time.Sleep(21500 * time.Millisecond)
+		c.moveCamera("capture-1", "", c.runTrial(nodes[1], cluster.MoveDrain, time.Second))
+		time.Sleep(30 * time.Second)
+		require.Zero(t, c.countLostFrames(c.requireValidLog(), nodes))
+		require.True(t, c.hasGapEvent(cluster.CauseDiscontinuity, 23*time.Second))
+		require.Len(t, c.getCamera().Epochs, 2)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		require.Less(t, c.maxLag, 2*time.Second)
+	})
+}
+
 func TestReconnectWithACachedGOPRepeatsAndLosesNothing(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 100, cachesGOP: true})

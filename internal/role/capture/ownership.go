@@ -81,7 +81,12 @@ func (p *pipeline) decideHandover(start, now clock.Time) cluster.GapCause {
 	peer, _ := p.control.GetNode(name)
 	move, progress, firstKeyframe := p.camera.Load().LastMove, p.getWriterProgress(name), p.streamingSince.load()
 	isAdvancing := !progress.isSilent && (progress.waitsForUplink || now.Sub(progress.advancedAt) <= p.getMaxWriterLag())
+	// A predecessor that closes its session for a planned move is storing its last segment, which a fence would cancel.
+	isClosing := move.ClosesFirst && move.Reason.IsPlanned() && now.Sub(move.Time) < handoverTimeout
 	switch {
+	case isClosing && (!found || progress.hasStopped || now.Sub(start) > maxWriterDelay):
+		return cluster.CauseDiscontinuity
+	case isClosing:
 	case !found, progress.hasStopped, peer.DownSince != 0 && progress.isSilent,
 		move.From == name && !move.Reason.IsPlanned() && (firstKeyframe == 0 || !isAdvancing):
 		return cluster.CauseCaptureFailover

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
@@ -133,5 +134,22 @@ func TestWriteQuorumThatIsCutOffFromControlStoresNoVideoOfAFormerSource(t *testi
 		knownbug.ExpectFailure(t, "unfenced-writer-keeps-old-source", func(t knownbug.T) {
 			require.Zero(t, summary.countStoredFrames(changeIndex+26, changeIndex+225))
 		})
+	})
+}
+
+// Nothing follows the log, so only the status can show the hole before the open gap.
+func TestDiscardedVideoBeforeAnOutageIsReportedAsUnheld(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
+		c.changeSourceDuringPartition(func(isPartitioned bool) {
+			if !isPartitioned {
+				nodes[0].isStalled.Store(true)
+				time.Sleep(time.Second)
+			}
+			nodes[0].setPartitioned(isPartitioned)
+		}, c.changeMainURL)
+		status := nodes[0].getPipeline(testCameraID).getStatus(c.clock.Now(), false)
+		require.Greater(t, status.ReceivedUntil.Sub(status.AcknowledgedUntil), 5*time.Second)
+		require.Equal(t, []clock.Interval{{Start: status.AcknowledgedUntil, End: status.ReceivedUntil}}, status.UnheldIntervals)
 	})
 }

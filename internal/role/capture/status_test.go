@@ -55,6 +55,28 @@ func TestLimitOfAProvisionalSealIsNotReportedAsAcknowledged(t *testing.T) {
 	})
 }
 
+func TestOutageBeforeTheLimitOfAProvisionalSealIsReportedAsUnheld(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
+		c.assignCamera("capture-0", "")
+		time.Sleep(2500 * time.Millisecond)
+		nodes[0].crash()
+		announced, _ := c.segmentEvents.Load(segment.FormatID(1, 1))
+		last := announced.(segment.Header)
+		time.Sleep(10 * time.Second)
+		_, err := nodes[1].client.CommitSeal(t.Context(), testCameraID, 1,
+			cluster.Seal{LastSequence: 1, Start: last.Start, End: last.End, ExtendableUntil: c.clock.Now()})
+		require.NoError(t, err)
+		c.setLatencies(latencies{sync: time.Minute})
+		c.moveCamera("capture-1", "", cluster.Move{Reason: cluster.MoveOwnerDead})
+		time.Sleep(3 * time.Second)
+		status := nodes[1].getTestStatus()
+		require.True(t, status.IsProvisional)
+		require.NotEmpty(t, status.UnheldIntervals)
+		require.True(t, status.UnheldIntervals[0].Contains(last.End.Add(5*time.Second)), status.UnheldIntervals)
+	})
+}
+
 func TestCameraWithAFrameEveryFiveSecondsIsNotOffline(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		c, owner := startRecording(t)

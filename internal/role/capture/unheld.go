@@ -5,6 +5,7 @@ import "github.com/faircam/faircam/internal/base/clock"
 // listUnheldIntervals returns CameraStatus.UnheldIntervals. It visits the stages in the order in which video passes
 // them, so that it misses no segment. Gap events announce any further intervals.
 func (p *pipeline) listUnheldIntervals() []clock.Interval {
+	receivedUntil := p.segmenter.getReceivedUntil() // Video before it that is neither held nor stored was discarded.
 	held := []clock.Interval{p.segmenter.getOpenInterval()}
 	p.backlog.findSegment(0, func(next *heldSegment) bool {
 		if next.state != stateSettled {
@@ -12,11 +13,16 @@ func (p *pipeline) listUnheldIntervals() []clock.Interval {
 		}
 		return false
 	})
-	if held = clock.MergeIntervals(held); len(held) == 0 {
-		return nil
+	if held = clock.MergeIntervals(held); len(held) > 0 {
+		receivedUntil = max(receivedUntil, held[len(held)-1].End)
 	}
-	storedUntil := max(p.acknowledgedUntil.load(), p.writerWatermark.load())
-	unheld := clock.SubtractIntervals(clock.Interval{Start: storedUntil, End: held[len(held)-1].End}, held)
+	storedUntil := p.acknowledgedUntil.load()
+	if storedUntil != 0 && storedUntil == p.provisionalEnd.load() { // The final seal can end the log much earlier.
+		storedUntil = 0
+	} else {
+		storedUntil = max(storedUntil, p.writerWatermark.load())
+	}
+	unheld := clock.SubtractIntervals(clock.Interval{Start: storedUntil, End: receivedUntil}, held)
 	return unheld[:min(len(unheld), maxClosedGapCount)]
 }
 
