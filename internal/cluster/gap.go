@@ -33,6 +33,9 @@ const (
 // GapNodeSeparator precedes Gap.Node in the ID of a gap event, because the index of stored gaps lacks that field.
 const GapNodeSeparator = "@"
 
+// GatewayGapNode follows GapNodeSeparator in an event of a gateway, which has no session. No node has that name.
+const GatewayGapNode = "*"
+
 // NextKeyframe describes the keyframe that follows a written segment in its writer's session. It lets a successor
 // whose video starts with that keyframe prove the join.
 type NextKeyframe struct {

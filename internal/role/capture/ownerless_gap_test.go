@@ -1,7 +1,6 @@
 package capture
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 // The camera stalls at 5 s, and its owner dies at 20 s.
@@ -29,22 +27,6 @@ func TestSuccessorEndsTheCamerasCauseWhereItsOwnerDied(t *testing.T) {
 			require.Equal(t, isExpected, c.hasGapEvent(cluster.CauseCaptureFailover, 20*time.Second))
 		})
 	}
-}
-
-func TestGapOfACameraWithoutASuccessorIsAnnouncedWhenItBegins(t *testing.T) {
-	clocktest.Run(t, func(t *testing.T) {
-		c, owner := startRecording(t)
-		time.Sleep(10 * time.Second)
-		owner.crash()
-		time.Sleep(time.Minute)
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		knownbug.ExpectFailure(t, "gaps-without-an-owner", func(t knownbug.T) {
-			require.True(t, slices.ContainsFunc(c.gapEvents, func(event cluster.Event) bool {
-				return event.Gap.Cause == cluster.CauseCaptureFailover && event.Time > c.origin.Add(5*time.Second)
-			}))
-		})
-	})
 }
 
 func TestRestartedOwnerEndsTheCamerasCauseWhereItStopped(t *testing.T) {

@@ -140,7 +140,7 @@ func newServer(env *node.Env, config Config, services dependencies) (*server, er
 	s.servedVersions, _ = lru.New[versionKey, string](servedVersionCount) // fails only for a size below 1
 	s.monitor = monitor.NewCluster(services.control, env.Clock, s.broadcastHealth)
 	s.backgroundTasks = append(s.backgroundTasks, s.monitor.Run, s.auditRetentionFlags, s.viewCheck.Run,
-		func(ctx context.Context) { s.cameras.AnnounceUnrecorded(ctx, s.broadcastHealth) })
+		s.announceUnrecorded)
 	env.Metrics.MustRegister(monitor.NewCollector(s.monitor, s.cameras))
 	s.api = humago.NewWithPrefix(s.mux, api.BasePath, newAPIConfig())
 	for _, addRoutes := range routeGroups {

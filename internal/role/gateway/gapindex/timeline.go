@@ -43,12 +43,12 @@ type Event struct {
 	Node string // whose session had the gap, or empty
 }
 
-// ConvertEvents returns the events that have a gap.
+// ConvertEvents returns the gap events of capture nodes. A gateway cannot tell a dead owner from a cut-off one.
 func ConvertEvents(events []cluster.Event) []Event {
 	converted := make([]Event, 0, len(events))
 	for index := range events {
-		if event := &events[index]; event.Gap != nil {
-			_, node, _ := strings.Cut(event.ID, cluster.GapNodeSeparator)
+		event := &events[index]
+		if _, node, _ := strings.Cut(event.ID, cluster.GapNodeSeparator); event.Gap != nil && node != cluster.GatewayGapNode {
 			converted = append(converted, Event{Time: event.Time, Gap: event.Gap, Node: node})
 		}
 	}
