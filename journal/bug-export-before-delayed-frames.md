@@ -10,3 +10,6 @@
 - **Still open** for a camera that is reported offline or connecting and then delivers old frames. A silent session is kept for 65 s. A 503 for that long
   would withhold the clip of a camera that an intruder has just disconnected, so that was not built.
 - **Tests.** `TestFileWhoseEndIsDelayedOnTheCameraLinkIsRefused`. `TestRangeOnAnotherGatewayAfterALateAcknowledgement` is expected to fail.
+
+**Regression.** After a lost packet in a long GOP, the gap stayed tentative until the next keyframe, so exports got 503 for up to a minute. A session that is
+timely and discards its frames has nothing earlier to deliver, so its gap is no longer tentative: `TestProgressTellsDiscardedFramesFromLateOnes`.

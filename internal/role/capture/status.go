@@ -173,7 +173,8 @@ func (p *pipeline) getStatus(now clock.Time, includeStages bool) cluster.CameraS
 		AcknowledgedUntil: p.acknowledgedUntil.load(), ReceivedUntil: p.segmenter.getReceivedUntil(),
 		RecordingLag: max(wait, time.Duration(p.recordingLag.Load())), LastAcknowledgement: p.lastAcknowledgement.load(),
 	}
-	status.IsGapTentative = gap.Cause != "" && p.gaps.getState().Cause == ""
+	status.IsGapTentative = gap.Cause != "" && p.gaps.getState().Cause == "" &&
+		!p.getProgress().HasDiscardedUntil(p.env.Clock.GetReading().Monotonic.Add(-stallThreshold))
 	status.ContiguousSince = p.contiguousSince.load() // after AcknowledgedUntil, which is stored last
 	status.TimeError, status.HasPendingCredentials = time.Duration(p.timeError.Load()), p.hasPendingCredentials()
 	progress := p.getProgress()

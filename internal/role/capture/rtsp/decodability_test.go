@@ -232,3 +232,21 @@ func TestParametersFollowACameraThatAlternatesBetweenTwoSPSIdentifiers(t *testin
 	}
 	require.Equal(t, expected[:len(expected)-1], actual)
 }
+
+func TestProgressTellsDiscardedFramesFromLateOnes(t *testing.T) {
+	f := newH264Feeder()
+	f.tracker = &progressTracker{}
+	for index, payload := range []string{testIDR, testInter, testInter, "", testInter, testInter, testIDR, testInter} {
+		if payload == "" {
+			f.sequence, f.arrival = f.sequence+1, f.arrival.Add(scriptedFrameInterval)
+			continue
+		}
+		f.sendPacket(uint32(index), true, payload)
+		f.depacketizer.markerProbation = 0
+		f.depacketizer.flushMarked()
+		f.pipeline.deliverHeldFrames()
+		f.publishProgress(0)
+		require.Equal(t, index == 4 || index == 5, f.tracker.progress.HasDiscardedUntil(f.arrival-clock.Time(time.Second/10)), index)
+		require.False(t, f.tracker.progress.HasDiscardedUntil(f.arrival.Add(time.Second)), index)
+	}
+}

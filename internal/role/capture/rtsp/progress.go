@@ -21,6 +21,8 @@ type Progress struct {
 	ClockHealth mediaclock.Health
 	Defects     Defects // of the latest session
 
+	// isDiscarding is true from a loss until the next keyframe.
+	isDiscarding bool
 	// nextArrival is when the next frame is due. It is zero before the client's first frame.
 	nextArrival clock.Time
 	// The session leaves its socket unread for sleepDuration from readAt.
@@ -33,6 +35,10 @@ type Progress struct {
 func (p Progress) GetReceiveDelay(now clock.Time) (time.Duration, bool) {
 	return max(now.Sub(p.nextArrival)-min(now.Sub(p.readAt), p.sleepDuration), 0), p.HasFrames()
 }
+
+// HasDiscardedUntil reports whether the session has received frames up to t, a clock.Reading.Monotonic, and discards them
+// because of a loss. Nothing from before t can then follow.
+func (p Progress) HasDiscardedUntil(t clock.Time) bool { return p.isDiscarding && p.nextArrival > t }
 
 // HasFrames reports whether any frame has arrived, decodable or not.
 func (p Progress) HasFrames() bool { return p.nextArrival != 0 }
@@ -68,6 +74,7 @@ func (r *receiver) publishProgress(sleepDuration time.Duration) {
 	r.tracker.progress = Progress{
 		IsConnected: r.method != base.Play || !r.unanswered, ClockHealth: timing.GetHealth(), Defects: r.defects,
 		nextArrival: max(nextArrival, r.tracker.progress.nextArrival), readAt: r.arrival, sleepDuration: sleepDuration,
+		isDiscarding: !r.pipeline.decodable && len(r.pipeline.held) == 0,
 	}
 }
 
