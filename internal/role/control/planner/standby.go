@@ -43,8 +43,7 @@ func (s *State) assignStandby(c *camera) {
 // another has video.
 func (s *State) replaceImpairedStandby(c *camera) {
 	session := c.standby.sessions[c]
-	isLate := isReceiveLate(session) && !session.IsRefused && !isReceiveLate(c.owner.sessions[c]) &&
-		c.site.lateBitrate == 0
+	isLate := isReceiveLate(session) && !isReceiveLate(c.owner.sessions[c]) && c.site.lateBitrate == 0
 	isSlow := c.standby.isLimited && c.standby.backoff.isActive(s.now)
 	switch {
 	case c.standby.isLeaving:
@@ -54,7 +53,7 @@ func (s *State) replaceImpairedStandby(c *camera) {
 		} else if candidate != nil && s.hasDrainBudget(candidate) {
 			s.startTrial(c, &trial{node: candidate, purpose: purposeEvacuation, replacesStandby: true})
 		}
-	case c.backoff.isActive(s.now) || c.owner.needsEvacuation():
+	case c.backoff.isActive(s.now) || session.IsRefused && c.refusalBackoff.isActive(s.now) || c.owner.needsEvacuation():
 	case isLate || isSlow || !s.areIndependent(c.standby, c.owner):
 		if candidate := s.chooseStandby(c, lateCameraSearch); candidate != nil {
 			s.startTrial(c, &trial{node: candidate, replacesStandby: true})

@@ -89,6 +89,9 @@ type camera struct {
 	// untestedFrom is the owner before a move without a won trial, until the new owner receives the camera.
 	untestedFrom  *node
 	returnBackoff retryBackoff // of the trials at that node
+	// refusalBackoff delays the trials that replace a refused standby. A camera that allows one session fails them all, so
+	// they do not extend backoff, which also delays the trials of a late owner.
+	refusalBackoff retryBackoff
 	// untestedBackoff delays a drain's next such move after one that was reversed.
 	untestedBackoff retryBackoff
 

@@ -233,6 +233,11 @@ func (s *State) commitTrial(c *camera, move cluster.Move) {
 
 // abortTrial ends a trial that has not won. wasReceiving is true if only the owner's recovery prevented the move.
 func (s *State) abortTrial(c *camera, wasReceiving bool) {
+	if c.trial.replacesStandby && c.standby != nil && c.standby.sessions[c].IsRefused {
+		c.refusalBackoff.extend(s.now, cameraBackoffRange)
+		s.setTrial(c, nil)
+		return
+	}
 	c.backoff.extend(s.now, cameraBackoffRange)
 	if c.trial.purpose == purposeReturn {
 		c.returnBackoff.extend(s.now, cameraBackoffRange)

@@ -61,3 +61,19 @@ func TestDrainWhoseOnlySuccessorCannotReachTheCamerasKeepsRecording(t *testing.T
 		})
 	}
 }
+
+func TestRefusedStandbyIsReplacedUnlessTheCameraAllowsOneSession(t *testing.T) {
+	const duration = 120
+	for _, allowsOneSession := range []bool{false, true} {
+		s := newSimulation(layout{nodeCount: 3, cameraCount: 1, slotCount: 2, cores: 5, linkMbps: 1500}, 1, duration, 1, false)
+		c := s.cameras[0]
+		owner, standby := c.stored.Owner, s.byName[c.stored.Standby]
+		c.allowsOneSession, standby.isRejected = allowsOneSession, true
+		standby.sessions[0].disconnect(0)
+		s.runUntil(duration)
+		require.Equal(t, owner, c.stored.Owner)
+		require.Equal(t, allowsOneSession, c.stored.Standby == standby.stored.Name)
+		require.LessOrEqual(t, s.trialCount, 6)
+		require.False(t, s.state.cameras[c.stored.ID].backoff.isActive(s.state.now))
+	}
+}
