@@ -92,6 +92,13 @@ func (c *Client) completeCameras(update *ViewUpdate) (err error) {
 	for _, camera := range update.Cameras {
 		epochCount, holdCount := update.RetainedEpochCounts[camera.ID], update.RetainedHoldCounts[camera.ID]
 		previous, _ := c.GetCamera(camera.ID)
+		// A control node of the first release sends neither LeaderRevision nor these fields, although the state keeps them.
+		if update.Settings.LeaderRevision == 0 && camera.AdmittedAt == previous.AdmittedAt {
+			keepIfEmpty(&camera.Losses, previous.Losses)
+			keepIfEmpty(&camera.ReleasedHolds, previous.ReleasedHolds)
+			keepIfEmpty(&camera.SiteHistory, previous.SiteHistory)
+			keepIfEmpty(&camera.MainURLChanges, previous.MainURLChanges)
+		}
 		if camera.Epochs, err = prependRetained(camera.ID, "epochs", previous.Epochs, epochCount, camera.Epochs); err != nil {
 			return err
 		}
@@ -100,6 +107,12 @@ func (c *Client) completeCameras(update *ViewUpdate) (err error) {
 		}
 	}
 	return nil
+}
+
+func keepIfEmpty[Item any](items *[]Item, previous []Item) {
+	if len(*items) == 0 {
+		*items = previous
+	}
 }
 
 // prependRetained returns the first count items of previous, followed by added.

@@ -45,6 +45,22 @@ func (c *controller) updateAddedFields(id string) {
 	}
 }
 
+// republishAddedFields gives a new revision to each camera that an earlier release has written, and to all when the last
+// such control node is gone, because views may have got them from it. That also deletes their second entries.
+func (c *controller) republishAddedFields() {
+	isUpgraded := c.canControlNodesReadPages()
+	for id := range c.addedFields {
+		switch camera := c.cameras[id]; {
+		case len(c.changedKeys) >= maxBatchSize:
+			return
+		case camera == nil:
+			c.updateAddedFields(id)
+		case isUpgraded || camera.DeclaredRevision == 0:
+			c.storeCamera(*camera)
+		}
+	}
+}
+
 // restoreAddedFields completes a camera that has just been decoded, if an earlier release has written it.
 func (s *state) restoreAddedFields(camera *cluster.Camera) {
 	fields, exists := s.addedFields[camera.ID]

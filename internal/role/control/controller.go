@@ -159,6 +159,7 @@ func (c *controller) runMaintenance() {
 	if !c.mayLackEpochs() { // The record nodes have also returned the access copies that the state may have lacked.
 		c.storeAccessBaseline()
 	}
+	c.republishAddedFields()
 	c.completeDecommissions()
 	c.maintainRetention()
 	c.deleteExpiredReceipts()

@@ -170,8 +170,10 @@ func TestLossesAndReleasedHoldsSurviveALeaderOfTheFirstRelease(t *testing.T) {
 		require.Empty(t, rewritten.Losses, "it is another camera with the same ID")
 
 		h.storeNode(cluster.Node{Name: "control-1", Role: cluster.RoleControl, FormatVersion: cluster.FormatVersion})
-		h.storeCamera(*h.cameras["0"])
+		revision := h.cameras["0"].Revision
+		h.runMaintenance()
 		store.commit(t, h)
+		require.Greater(t, h.cameras["0"].Revision, revision, "a view may have the camera from the old node")
 		require.NotContains(t, store.values, addedFieldsPrefix+"0")
 	})
 }
