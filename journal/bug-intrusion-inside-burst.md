@@ -12,10 +12,14 @@ the stall is not repeated.
 Sending the burst in order was rejected: 10 s of it would hold a current intrusion for 5.5 s behind a model of 110 ms. The first way of thinning a full
 backlog always removed its oldest sample, and lost the first half of a long burst. It now removes the sample whose neighbors are closest.
 
+The first version discarded the second tracker at the end. Random bursts then gave 290 of 1,000 seeds a wrong count, 10 of them a missed person: each
+tracker had seen only a part of a dwell time. The lane now continues with the tracker that has seen every sample. Handing over its alerts by their boxes
+still missed people in 4 seeds, where the lane had taken a second person for the first, so each alert follows the object that it was first attributed to.
+
 **Measured.** Ten cameras stalled for 2.5 to 4.5 s at once, with a model of 40 ms. `050efbe` missed 5 of their 10 intrusions. Now each has one alert,
-at most 5.4 s after its frame, of which 3 s were the stall.
+at most 6.3 s after its frame in two runs on a busy host, of which 3 s were the stall.
 
 **Cost.** Up to 32 MiB on a capture node for each method, and one more frame in flight. Under saturation the backlog waits, and is dropped after 30 s.
 Its samples still count as `superseded`.
 
-**Tests.** `TestEachIntrusionInsideBurstAlertsOnce`, `TestBurstSendsNewestPictureFirstAndNoUnchangedOne`, `TestBacklogWaitsWhileDetectorIsSaturatedAndExpires`.
+**Tests.** `TestRandomBurstsGiveEachIntrusionOneAlert`, `TestEachIntrusionInsideBurstAlertsOnce`, `TestBurstSendsNewestPictureFirstAndNoUnchangedOne`, `TestBacklogWaitsWhileDetectorIsSaturatedAndExpires`.

@@ -26,3 +26,7 @@ must alert within 3 s.
 100 seeds have a second ID. Its 3 s limit is outside the expected failure.
 
 One run of `slow-standby.yaml` after the fix failed on one such alert, 0.4 s after its link was limited. `handover-faults.yaml` and `partitions.yaml` passed.
+
+**A longer wait.** Holding the alert until its frame is 2.5 s old, the most that the 3 s allow, was built and run. It left 69 of the 100 seeds with a second
+ID, and would delay every alert of a crashed owner's standby, so it was dropped. In a further failing run of `slow-standby.yaml`, the standby's machine lost
+its heartbeats too, and control declared it dead 2 s after its link was limited.

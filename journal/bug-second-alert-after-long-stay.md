@@ -20,3 +20,7 @@ two the owner was healthy, and the isolated side alerted 1.4 s later, as a stand
 `same_as`, two by `possibly_same_as`. Neither side can [know of the other's alert](bug-late-standby-holds-alert.md).
 
 **Tests.** `TestLongStayIsOmittedOrLinkedAfterCrash`, `TestAlertAfterOutageOfAnalysisIsLinked`.
+
+**Longer outages.** A lane now [links across its own outage of any length](bug-weakened-link-tests.md). A new owner that reaches neither its predecessor nor a
+record node has no way to know the first alert's ID when it must raise its own. Keeping the reports for more than a minute was not built: a dead owner's
+report never learns that its person has left, so later moves would link strangers to it.

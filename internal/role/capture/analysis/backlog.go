@@ -13,6 +13,7 @@ import (
 // In a burst of old frames the newest one wins the mailbox, as always. The samples that it supersedes count as skipped,
 // but can show a whole intrusion. They form a backlog, which gets the detectors' spare capacity. A second tracker
 // follows them together with the analyzed ones, in capture order, and alerts on the objects for which the lane has not.
+// Once it has caught up, it becomes the lane's tracker.
 //
 // The methods in this file run under the dispatcher's mutex.
 
@@ -52,8 +53,8 @@ type backlog struct {
 	tracker   *tracking.Tracker
 	samples   []*backlogSample // in capture order
 	objects   []*backlogObject
-	// attributedIDs are the lane's alerts that stand for one of the objects. None stands for two.
-	attributedIDs map[string]bool
+	// alertObjects has the object for which each of the lane's alerts stands, by its ID. None stands for two.
+	alertObjects map[string]*backlogObject
 	// lastFrame and lastDetections stand for the samples that have no data and no result.
 	lastFrame      analysisFrame
 	lastDetections []detector.Detection
@@ -63,11 +64,18 @@ type backlog struct {
 func (l *Lane) deferSample(frame analysisFrame, now time.Time) {
 	if l.backlog == nil {
 		l.backlog = &backlog{
-			lane: l, startTime: frame.time, tracker: l.tracker.Clone(), attributedIDs: map[string]bool{},
+			lane: l, startTime: frame.time, tracker: l.tracker.Clone(), alertObjects: map[string]*backlogObject{},
 			lastDetections: l.modelResult.detections,
 		}
-		for _, known := range slices.Concat(l.alerts.held, l.alerts.known) {
-			l.backlog.attributedIDs[known.event.ID] = known.track != nil
+		originals := l.tracker.ListEnteredTracks()
+		for index, track := range l.backlog.tracker.ListEnteredTracks() {
+			object := &backlogObject{track: track}
+			l.backlog.objects = append(l.backlog.objects, object)
+			for _, next := range slices.Concat(l.alerts.held, l.alerts.known) {
+				if next.track == originals[index] {
+					l.backlog.alertObjects[next.event.ID], object.hasLaneAlert = object, true
+				}
+			}
 		}
 		l.pool.backlogs = append(l.pool.backlogs, l.backlog)
 	}
@@ -146,7 +154,29 @@ func (b *backlog) trackSamples(now time.Time) {
 			return
 		}
 	}
+	b.replaceLaneTracker()
 	b.lane.closeBacklog()
+}
+
+// replaceLaneTracker continues the lane with the tracker that has seen every sample, so that a dwell time spans the burst.
+func (b *backlog) replaceLaneTracker() {
+	l := b.lane
+	if b.tracker.GetObservedInterval().End != l.tracker.GetObservedInterval().End {
+		return
+	}
+	for _, next := range slices.Concat(l.alerts.held, l.alerts.known) {
+		if object := b.alertObjects[next.event.ID]; object != nil {
+			next.track = object.track
+		} else if next.track != nil { // Its object is matched anew.
+			next.track, next.trackedUntil = nil, 0
+		}
+	}
+	for _, object := range b.objects {
+		if object.alert != nil {
+			object.alert.track = object.track
+		}
+	}
+	l.tracker = b.tracker
 }
 
 func (b *backlog) trackSample(sample *backlogSample) {
@@ -180,8 +210,8 @@ func (b *backlog) trackSample(sample *backlogSample) {
 			}
 		}
 		for id, box := range sample.alertBoxes {
-			if !b.attributedIDs[id] && track.LastSeen == sample.frame.time && track.Detection.Box == box {
-				b.attributedIDs[id], object.hasLaneAlert = true, true
+			if b.alertObjects[id] == nil && track.LastSeen == sample.frame.time && track.Detection.Box == box {
+				b.alertObjects[id], object.hasLaneAlert = object, true
 			}
 		}
 	}

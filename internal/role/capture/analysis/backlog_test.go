@@ -1,6 +1,9 @@
 package analysis
 
 import (
+	"math"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -52,8 +55,10 @@ func (l *burstLane) offerFrames(frames string) {
 	}
 }
 
-func (l *burstLane) answerRequests(t *testing.T) {
-	for len(l.connection.sendQueue) > 0 {
+func (l *burstLane) answerRequests(t *testing.T) { l.answerSomeRequests(t, math.MaxInt) }
+
+func (l *burstLane) answerSomeRequests(t *testing.T, maxCount int) {
+	for ; len(l.connection.sendQueue) > 0 && maxCount > 0; maxCount-- {
 		sent := <-l.connection.sendQueue
 		l.requestedAt = append(l.requestedAt, sent.frame.time)
 		result := new(testDetector).Detect(t.Context(), []detector.Input{{Data: sent.frame.data.Bytes}})[0]
@@ -127,5 +132,33 @@ func TestBacklogWaitsWhileDetectorIsSaturatedAndExpires(t *testing.T) {
 		}
 		require.Len(t, lane.requestedAt, 3)
 		require.Nil(t, lane.backlog)
+	})
+}
+
+// Results of current frames and of the backlog arrive at random points of further bursts.
+func TestRandomBurstsGiveEachIntrusionOneAlert(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+			const intrusionCount = 5
+			random, frames := rand.New(rand.NewPCG(uint64(seed), 0)), ""
+			spec := cluster.CameraSpec{Detector: cluster.DetectorSynthetic}
+			spec.Detection.DwellMillis = 400 * random.IntN(2)
+			for range intrusionCount {
+				frames += strings.Repeat(".", 12+random.IntN(20)) + strings.Repeat("AB"[random.IntN(2):][:1], 3+random.IntN(40))
+			}
+			lane, maxLength := openBurstLane(spec), 2+random.IntN(40)
+			for frames += "."; frames != ""; {
+				length := min(1+random.IntN(maxLength), len(frames))
+				lane.offerFrames(frames[:length])
+				lane.answerSomeRequests(t, random.IntN(2*maxLength))
+				frames = frames[length:]
+			}
+			lane.answerRequests(t)
+			events := lane.publisher.events
+			require.GreaterOrEqual(t, len(events), intrusionCount, "seed %d", seed)
+			// A current frame after 5.5 s without one alerts at once, with a link.
+			events = slices.DeleteFunc(events, func(event cluster.Event) bool { return event.Alert.PossiblySameAs != "" })
+			require.LessOrEqual(t, len(events), intrusionCount, "seed %d", seed)
+		}
 	})
 }
