@@ -55,6 +55,7 @@ func (r *Reader) resolveCurrentEpochs(ctx context.Context, id string, interval c
 	}
 	epochs, coverage := r.resolveEpochs(ctx, camera, interval, false)
 	if coverage.AcknowledgedUntil >= interval.End && !coverage.mayLackSeal {
+		r.addLostEpochs(&coverage, interval)
 		return epochs, coverage, nil
 	}
 	newest := coverage.newest
@@ -69,5 +70,22 @@ func (r *Reader) resolveCurrentEpochs(ctx context.Context, id string, interval c
 		coverage.Missing = protocol.AppendMissing(coverage.Missing, uncertain, interval, cluster.CauseUnavailable)
 		coverage.mayLackSeal = coverage.mayLackSeal || uncertain.Overlaps(interval)
 	}
+	r.addLostEpochs(&coverage, interval)
 	return epochs, coverage, nil
+}
+
+// addLostEpochs reports the unexpired part of interval as unavailable while control may lack epochs. addListings
+// subtracts the runs that are found. Only a writer that is not fenced shows that no epoch follows its own.
+func (r *Reader) addLostEpochs(coverage *Coverage, interval clock.Interval) {
+	settings := r.GetSettings()
+	if !settings.MayLackEpochs {
+		return
+	}
+	unknown := clock.Interval{
+		Start: max(coverage.camera.AdmittedAt, coverage.camera.ExpiredBefore, settings.ExpiryTime), End: clock.MaxTime,
+	}
+	if coverage.newest.hasWriter && !coverage.isFenced {
+		unknown.End = coverage.AcknowledgedUntil
+	}
+	coverage.Missing = protocol.AppendMissing(coverage.Missing, unknown, interval, cluster.CauseUnavailable)
 }

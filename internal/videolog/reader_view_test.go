@@ -151,3 +151,18 @@ func TestReadsWithAShortTimeoutStopWaitingForControl(t *testing.T) {
 		require.Equal(t, toTime(2), coverage.AcknowledgedUntil)
 	})
 }
+
+func TestGapsAreUnavailableWhileControlMayLackEpochs(t *testing.T) {
+	runCluster(t, 3, func(_ *testing.T, c *testCluster) {
+		owner := c.startCapture(videolog.SenderConfig{})
+		owner.recordSeconds(0, 1, 4, 5)
+		c.requireMissing(toInterval(0, 9))
+		c.reader.GetSettings = func() cluster.Settings { return cluster.Settings{MayLackEpochs: true} }
+		gap := videolog.MissingRange{Interval: toInterval(2, 4), Cause: cluster.CauseUnavailable}
+		c.requireMissing(toInterval(0, 9), gap) // The writer shows that no epoch follows its own.
+		owner.crash()
+		c.requireMissing(toInterval(0, 9), gap, videolog.MissingRange{
+			Interval: toInterval(6, 9), Cause: cluster.CauseUnavailable,
+		})
+	})
+}

@@ -11,8 +11,8 @@
 //	gateway  all, and the documents                       all
 //
 // Every view also has the node itself, the control nodes, the gateways and the revocations of node
-// certificates. In a record node's view a camera has only ID, Revision, AdmittedAt, RemovedAt,
-// ExpiredBefore, Holds and the epochs whose nodeset includes the node.
+// certificates. In a record node's view a camera has only the epochs whose nodeset includes the
+// node, and the fields that the node or a restore needs, such as its holds, removals and sites.
 //
 // Methods that take a context are linearizable calls to the leader. They retry across leader changes
 // for at most 10 s and then fail with ErrUnavailable. A call waits briefly for the view to include its

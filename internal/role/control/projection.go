@@ -86,8 +86,8 @@ func projectCamera(camera *cluster.Camera, name string, role cluster.Role) *clus
 	return &cluster.Camera{
 		ID: camera.ID, Revision: camera.Revision, AdmittedAt: camera.AdmittedAt, RemovedAt: camera.RemovedAt,
 		ExpiredBefore: camera.ExpiredBefore, Holds: camera.Holds, ReleasedHolds: camera.ReleasedHolds,
-		Losses: camera.Losses, Epochs: epochs, Spec: cluster.CameraSpec{BitrateMbps: camera.Spec.BitrateMbps},
-		Removals: camera.Removals, MainURLChanges: camera.MainURLChanges,
+		Losses: camera.Losses, Epochs: epochs, Removals: camera.Removals, MainURLChanges: camera.MainURLChanges,
+		Spec: cluster.CameraSpec{BitrateMbps: camera.Spec.BitrateMbps, Site: camera.Spec.Site}, SiteHistory: camera.SiteHistory,
 	}
 }
 
@@ -110,7 +110,8 @@ func listAffectedNodes(previous, next *cluster.Camera) []string {
 	names := append(listCaptureNodes(previous), listCaptureNodes(next)...)
 	affectsAllEpochs := previous.RemovedAt != next.RemovedAt || !slices.Equal(previous.Holds, next.Holds) ||
 		!slices.Equal(previous.ReleasedHolds, next.ReleasedHolds) || !slices.Equal(previous.Losses, next.Losses) ||
-		previous.Spec.BitrateMbps != next.Spec.BitrateMbps || !slices.Equal(previous.MainURLChanges, next.MainURLChanges)
+		previous.Spec.BitrateMbps != next.Spec.BitrateMbps || !slices.Equal(previous.MainURLChanges, next.MainURLChanges) ||
+		previous.Spec.Site != next.Spec.Site
 	for before, after := previous.Epochs, next.Epochs; len(before)+len(after) > 0; {
 		switch {
 		case len(before) > 0 && len(after) > 0 && !affectsAllEpochs && areEpochsEqual(&before[0], &after[0]):

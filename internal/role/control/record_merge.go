@@ -111,7 +111,7 @@ func (c *controller) mergeLostCamera(caller string, projected *cluster.Camera) {
 		c.logger.Warn("a camera is known only from record nodes: add it again to record it", "camera", projected.ID)
 		c.storeCamera(cluster.Camera{
 			ID: projected.ID, AdmittedAt: projected.AdmittedAt, ExpiredBefore: projected.ExpiredBefore,
-			RemovedAt: c.clock.Now(),
+			RemovedAt: c.clock.Now(), Spec: cluster.CameraSpec{Site: projected.Spec.Site}, SiteHistory: projected.SiteHistory,
 		})
 	}
 	c.mergeReadmissions(projected)

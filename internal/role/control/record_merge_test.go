@@ -79,3 +79,45 @@ func TestDecommissionedRecordNodeDoesNotCountTowardTheMajorityOfARestore(t *test
 		})
 	}
 }
+
+func TestRecordReturnsAnOpenEpochThatOpenedBeforeTheEndOfAPrunedImport(t *testing.T) {
+	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
+		camera := *h.cameras["0"]
+		epoch := cluster.Epoch{
+			Number: 2, Owner: "capture-0", Nodeset: []string{"record-0", "record-1"}, OpenedAt: h.clock.Now(),
+		}
+		camera.Epochs, camera.LastEpoch, camera.ExpiredBefore = []cluster.Epoch{epoch}, 3, epoch.OpenedAt.Add(time.Second)
+		h.storeCamera(camera)
+		record := h.buildRecord("record-0")
+		h.electSoleLeader(newState(), Config{restoreGeneration: 1})
+		h.mergeRecord("record-0", record)
+		require.Equal(t, []cluster.Epoch{epoch}, h.cameras["0"].Epochs)
+	})
+}
+
+func TestRecordReturnsAChangeOfSiteThatTheBackupLacks(t *testing.T) {
+	for _, isBackupFirst := range []bool{true, false} {
+		runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
+			camera := *h.putCamera("0", cluster.CameraSpec{BitrateMbps: 4, Site: "north"}).Camera
+			camera.Epochs, camera.LastEpoch = []cluster.Epoch{{Number: 1, Nodeset: []string{"record-0"}}}, 1
+			h.storeCamera(camera)
+			backup := h.clone()
+			h.advanceTime(time.Second)
+			h.putCamera("0", cluster.CameraSpec{BitrateMbps: 4, Site: "south"})
+			require.Contains(t, listAffectedNodes(backup.cameras["0"], h.cameras["0"]), "record-0")
+			expected, record := h.cameras["0"].ListSitePeriods(), h.buildRecord("record-0")
+			h.electSoleLeader(newState(), Config{restoreGeneration: 1})
+			if !isBackupFirst {
+				h.mergeRecord("record-0", record)
+				require.Equal(t, expected, h.cameras["0"].ListSitePeriods())
+			}
+			request := buildUpload(backup)
+			request.FromBackup = true
+			require.Nil(t, h.recoverObjects(request, true))
+			if isBackupFirst {
+				h.mergeRecord("record-0", record)
+			}
+			require.Equal(t, expected, h.cameras["0"].ListSitePeriods())
+		})
+	}
+}

@@ -169,15 +169,27 @@ func mergeDeclarations(merged, stored, recovered *cluster.Camera) (isChanged boo
 		merged.DeclaredRevision, merged.RemovedAt = int64(older.RemovedAt)/int64(time.Microsecond)-1, older.RemovedAt
 	}
 	if isPlaceholder(newer) && older.Revision != 0 {
-		newer = older
+		newer, older = older, newer
 	}
 	merged.Spec, merged.Removals, merged.SiteHistory = newer.Spec, newer.Removals, newer.SiteHistory
+	if getSiteChangeTime(older) > getSiteChangeTime(newer) { // A record node has the site, but no DeclaredRevision.
+		merged.Spec.Site, merged.SiteHistory = older.Spec.Site, older.SiteHistory
+	}
 	merged.MainURLChanges = newer.MainURLChanges
 	merged.DisarmedUntil, merged.Disarms = newer.DisarmedUntil, newer.Disarms
 	if merged.RemovedAt != 0 {
 		merged.Owner, merged.Standby, merged.Candidate, merged.DisarmedUntil = "", "", "", nil
 	}
-	return merged.DeclaredRevision != stored.GetDeclaredRevision() || merged.RemovedAt != stored.RemovedAt
+	return merged.DeclaredRevision != stored.GetDeclaredRevision() || merged.RemovedAt != stored.RemovedAt ||
+		getSiteChangeTime(merged) != getSiteChangeTime(stored)
+}
+
+// getSiteChangeTime returns the time of the camera's latest change of site, or zero.
+func getSiteChangeTime(camera *cluster.Camera) clock.Time {
+	if len(camera.SiteHistory) == 0 {
+		return 0
+	}
+	return camera.SiteHistory[len(camera.SiteHistory)-1].Until
 }
 
 // recoverCamera keeps the newer declaration of a camera, with the epochs, holds and losses of both versions.
@@ -197,7 +209,7 @@ func (c *controller) recoverCamera(recovered *cluster.Camera) {
 			return cmp.Compare(a.Number, b.Number)
 		})
 		// A sealed epoch that opened before ExpiredBefore can be held. If it is not, it is pruned again.
-		if !found && (epoch.Seal != nil || epoch.OpenedAt >= stored.ExpiredBefore || mayBeHeld(&merged, &epoch)) {
+		if !found && (epoch.Seal != nil || !hasPrunedEpoch(stored, &epoch) || mayBeHeld(&merged, &epoch)) {
 			merged.Epochs, isChanged = slices.Insert(merged.Epochs, index, epoch), true
 		} else if found && epoch.Seal.CanReplace(merged.Epochs[index].Seal) {
 			merged.Epochs[index], isChanged = epoch, true
@@ -213,6 +225,12 @@ func (c *controller) recoverCamera(recovered *cluster.Camera) {
 		c.storeCamera(merged)
 		c.hasPendingWork = true
 	}
+}
+
+// hasPrunedEpoch takes an epoch that stored lacks. OpenedAt alone does not show that it was pruned, because its
+// predecessor or an import can end later. A placeholder has only the epochs of some record nodes.
+func hasPrunedEpoch(stored *cluster.Camera, epoch *cluster.Epoch) bool {
+	return !isPlaceholder(stored) && epoch.Number <= stored.LastEpoch && epoch.OpenedAt < stored.ExpiredBefore
 }
 
 // withdrawLossesOfReleasedHolds drops the losses of expired video that was missed only because stored lacked a release.
