@@ -11,6 +11,8 @@ import (
 
 	"github.com/alecthomas/kong"
 	"go.yaml.in/yaml/v4"
+
+	"github.com/faircam/faircam/internal/base/yamlfile"
 )
 
 // configFile resolves flags from a YAML mapping. Values stay text, so each flag parses its own type.
@@ -20,7 +22,7 @@ type configFile map[string]yaml.Node
 // case, with hyphens or underscores.
 func LoadConfigFile(input io.Reader) (kong.Resolver, error) {
 	var document map[string]yaml.Node
-	if err := yaml.NewDecoder(input).Decode(&document); err != nil && !errors.Is(err, io.EOF) {
+	if err := yamlfile.DecodeOnlyDocument(yaml.NewDecoder(input), &document); err != nil && !errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("--config is not a YAML mapping of flag names to values: %w", err)
 	}
 	file := configFile{}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/google/renameio/v2"
 	"go.yaml.in/yaml/v4"
+
+	"github.com/faircam/faircam/internal/base/yamlfile"
 )
 
 // TokenVariable is the environment variable that holds the control API's token. It is not a flag,
@@ -81,7 +83,7 @@ func (c *Command) loadCameras() ([]CameraConfig, error) {
 	var configs []CameraConfig
 	decoder := yaml.NewDecoder(file)
 	decoder.KnownFields(true)
-	if err := decoder.Decode(&configs); err != nil {
+	if err := yamlfile.DecodeOnlyDocument(decoder, &configs); err != nil {
 		return nil, fmt.Errorf("--camera-file %q must be a YAML list of cameras: %w", c.CameraFile, err)
 	}
 	return configs, nil
