@@ -212,6 +212,7 @@ func (s *server) readLogAround(ctx context.Context, facts gapindex.Facts, interv
 				log.Unreadable = append(log.Unreadable, gapindex.Gap(missing))
 			}
 		}
+		s.excludeFailedVideo(&facts.Camera, &log)
 		log.Unreadable = gapindex.ApplyLosses(log.Unreadable, facts.Camera.Losses,
 			s.control.GetSettings().GetLatestExpiryTime())
 		startIsCut, endIsCut := log.FindCutEdges(facts.Camera, clock.Interval{

@@ -60,6 +60,9 @@ func (s *server) listSegments(call *request, input *cameraListInput) (*jsonReply
 	} else if err == nil {
 		err = s.reserveShortList(call, len(segments))
 	}
+	if err == nil {
+		err = s.checkNoneIsOnFailedDisks(&call.camera, segments)
+	}
 	if err != nil {
 		return nil, err
 	}
