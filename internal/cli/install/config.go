@@ -1,6 +1,7 @@
 package install
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"reflect"
@@ -10,6 +11,7 @@ import (
 	"github.com/alecthomas/kong"
 	"go.yaml.in/yaml/v4"
 
+	"github.com/faircam/faircam/internal/base/yamlfile"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/enrollment"
 )
@@ -59,7 +61,7 @@ func replaceValues(path string, values nodeConfig) ([]byte, error) {
 		return nil, err
 	}
 	var document yaml.Node
-	if err := yaml.Unmarshal(data, &document); err != nil {
+	if err := yamlfile.DecodeOnlyDocument(yaml.NewDecoder(bytes.NewReader(data)), &document); err != nil {
 		return nil, fmt.Errorf("parse %s: %w", path, err)
 	}
 	for _, mapping := range document.Content {

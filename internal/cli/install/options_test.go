@@ -1,6 +1,8 @@
 package install
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,4 +26,11 @@ func TestHostNameIsAdvertisedAndEveryListenerHasAnIPAddress(t *testing.T) {
 func TestUnitRunsAnExecutableOutsideThePackage(t *testing.T) {
 	require.Contains(t, buildUnitFiles("/opt/100% video/faircam")[unitTemplateName],
 		`ExecStart="/opt/100%% video/faircam" node --config /etc/faircam/%i.yaml`)
+}
+
+func TestRepeatedJoinDropsNoSecondDocumentOfAConfiguration(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "record.yaml")
+	require.NoError(t, os.WriteFile(path, []byte("name: a\n---\nfailure-domain: b\n"), 0o600))
+	_, err := replaceValues(path, nodeConfig{"name": "b"})
+	require.ErrorContains(t, err, "second document")
 }
