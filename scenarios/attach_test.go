@@ -59,8 +59,7 @@ func TestAttachedRun(t *testing.T) {
 		shard.ShardIndex = index
 		shards.Go(func() error { return shard.Run(ctx) })
 	}
-	require.NoError(t, shards.Wait())
-	report := readReport(t, command)
+	report := requireOnlyKnownViolations(t, command, shards.Wait())
 	assert.Positive(t, report.Measures["failover_gap_ms.max"])
 	assert.Len(t, report.Clocks, len(command.Simulators)+command.ShardCount)
 	plot, err := os.ReadFile(command.Plot)

@@ -5,7 +5,7 @@ seed: 1
 duration: 75s
 cluster:
   retention: 30s
-  disk_quota: 20GB # of which the spools get a tenth
+  disk_quota: 20GB # The spools get a tenth, which holds 15 s of video. A default spool has 10 GB.
   cost_scale: 0.1
   machines:
     - {count: 1, roles: [control, gateway]}

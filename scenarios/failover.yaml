@@ -20,7 +20,7 @@ readers:
   playbacks: 10
 timeline:
   - {name: record-power-loss, at: 5s, duration: 8s, fault: power_loss, nodes: {select: busiest_disk}}
-  - {name: detect-pause, at: 19s, duration: 8s, fault: pause, nodes: {role: detect}}
+  - {name: detect-pause, at: 20s, duration: 8s, fault: pause, nodes: {role: detect}}
   - {name: capture-kill, at: 35s, duration: 8s, fault: kill, nodes: {name: capture-3}}
   - {name: capture-pause, at: 55s, duration: 8s, fault: pause, nodes: {select: busiest_writer}}
   - {name: capture-partition, at: 75s, duration: 8s, fault: partition, nodes: {name: capture-4}}

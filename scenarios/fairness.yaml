@@ -5,7 +5,7 @@ description: >
 seed: 1
 duration: 30s
 cluster:
-  retention: 20s
+  retention: 40s # above the lag of the bursting cameras, so that all their video is verified
   disk_quota: 3GB
   cost_scale: 2.5
   machines:

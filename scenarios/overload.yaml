@@ -1,5 +1,5 @@
 description: >
-  Five of seven detectors fail, which leaves demand at twice the capacity. At the same time every
+  Three of five detectors fail, which leaves demand at twice the capacity. At the same time every
   camera's bitrate rises by half, and more cameras are offered.
 seed: 1
 duration: 60s
@@ -9,7 +9,7 @@ cluster:
     - {count: 3, roles: [control, gateway]}
     - {count: 3, roles: [capture]}
     - {count: 6, roles: [record]}
-    - {count: 7, roles: [detect]}
+    - {count: 5, roles: [detect]}
   arguments:
     capture: [--encoder-slots=4]
     detect: [--workers=1]
@@ -18,7 +18,7 @@ cameras:
 readers:
   alert_consumers: 20
 timeline:
-  - {name: detection-overload, at: 10s, duration: 30s, fault: pause, nodes: {role: detect, count: 5}}
+  - {name: detection-overload, at: 10s, duration: 30s, fault: pause, nodes: {role: detect, count: 3}}
   - {at: 15s, duration: 25s, fault: bitrate_increase, factor: 1.5}
   - {name: offer, at: 20s, duration: 15s, fault: offer_cameras, count: 150}
 targets:

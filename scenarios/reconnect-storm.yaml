@@ -7,7 +7,7 @@ cluster:
   retention: 15s
   machines:
     - {count: 3, roles: [control, gateway]}
-    - {count: 6, roles: [capture]}
+    - {count: 5, roles: [capture]}
     - {count: 12, roles: [record]}
     - {count: 4, roles: [detect]}
   arguments:

@@ -16,7 +16,7 @@ timeline:
   - {name: cpu, at: 45s, duration: 20s, fault: limit_cpu, cores: 0.2, nodes: {name: capture-2}, external: true, tolerance: 1s}
   - {name: stations, at: 78s, duration: 15s, fault: shared_uplink, factor: 0.9, cameras: {sites: 2}}
   - {name: all-disks, at: 105s, duration: 20s, fault: slow_disk, sync_delay: 400ms, nodes: {role: record, select: all}}
-  - {name: cannot-send, at: 140s, duration: 15s, fault: partition, direction: outbound, peers: {role: record}, nodes: {select: busiest_writer}}
+  - {name: cannot-send, at: 140s, duration: 15s, fault: partition, direction: outbound, nodes: {select: busiest_writer}}
   - {name: capture-kill, at: 178s, duration: 12s, fault: kill, nodes: {name: capture-4, whole_machine: true}, external: true}
 targets:
   - {measure: slow_machine.later_lag_ms.max, during: link, max: 5000}

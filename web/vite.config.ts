@@ -23,7 +23,7 @@ export default defineConfig({
     include: ['**/*.{test,benchmark}.ts'],
     expect: { poll: { timeout: 30_000 } },
     env: { TZ: 'UTC' },
-    testTimeout: 300_000,
+    testTimeout: 120_000,
     hookTimeout: 300_000,
   },
 });

@@ -41,7 +41,7 @@ type audit struct {
 	restoredAt time.Time
 }
 
-// TestFixedFaults is the short audit. Late answers are logged and do not fail it.
+// TestFixedFaults is the short audit.
 func TestFixedFaults(t *testing.T) {
 	t.Parallel()
 	a := startAudit(startCluster(t, getExecutable(), layout{3, 2, 3, 2, 2}), 6)
@@ -86,7 +86,7 @@ func TestRandomFaults(t *testing.T) {
 	a.finishLongAudit()
 }
 
-// finishLongAudit adds the checks that the short audit omits, and also fails for late answers.
+// finishLongAudit adds the checks that the short audit omits, and also fails for late answers on a stalled host.
 func (a *audit) finishLongAudit() {
 	a.checkAcknowledgedAlertLists()
 	a.checkOpenAlertLists()
@@ -132,9 +132,6 @@ func startAudit(c *cluster, cameraCount int) *audit {
 	a.simulator.admitCameras(t, a.gateways[0])
 	admittedAt := time.Now()
 	require.NoError(t, waitUntil(processTimeout, func() error { return a.checkRecovery(admittedAt) }))
-	if !a.hasReleaseNode.Load() {
-		a.waitForEventGroup()
-	}
 	return a
 }
 

@@ -81,15 +81,22 @@ func (a *audit) isMovedDuringUpgrade(cameraID string, intrusion interval) bool {
 	})
 }
 
-// isUpgradedBefore reports whether a rolling upgrade had replaced the named capture node before the given time.
+// isUpgradedBefore reports whether a rolling upgrade had replaced the named node before the given time.
 func (a *audit) isUpgradedBefore(name string, at time.Time) bool {
 	return slices.ContainsFunc(a.faults, func(fault faultRecord) bool {
-		return fault.name == "upgrade/capture" && fault.target == name && !fault.End.After(at)
+		return strings.HasPrefix(fault.name, "upgrade/") && fault.target == name && !fault.End.After(at)
 	})
 }
 
-// checkSecondAlerts accepts several IDs for one intrusion only around a failure of the camera's owner, and after a
-// crash only if they are linked. A standby that is cut off must assume such a failure.
+// hasNodeOfRelease reports whether a node of role still ran the release at the given time.
+func (a *audit) hasNodeOfRelease(role string, at time.Time) bool {
+	return at.Before(a.upgradeEnd) && slices.ContainsFunc(a.getNodes(role), func(member *node) bool {
+		return !a.isUpgradedBefore(member.Name, at)
+	})
+}
+
+// checkSecondAlerts accepts several IDs for one intrusion only if they are linked, and only around a failure of the
+// camera's owner. A standby that is cut off must assume such a failure.
 func (a *audit) checkSecondAlerts(cameraID string, intrusion interval, alerts []alert) {
 	isLinked := true
 	for index, later := range alerts[1:] {
@@ -102,26 +109,19 @@ func (a *audit) checkSecondAlerts(cameraID string, intrusion interval, alerts []
 	}
 	var kind string
 	switch {
-	case isLinked && a.hasPartitionedStandby(cameraID, intrusion),
-		isLinked && a.isMovedDuringUpgrade(cameraID, intrusion): // The changelog states this for a move between releases.
-		a.addCount("second_alerts", 1)
-		return
+	case !isLinked:
+		kind = "alert-not-linked"
+	case a.hasPartitionedStandby(cameraID, intrusion):
+	case a.isMovedDuringUpgrade(cameraID, intrusion): // A node of 62b128f does not hand over its alerts.
 	case !a.hasFault(intrusion, func(fault faultRecord) bool { return a.hasFailedOwner(fault, cameraID) }):
 		kind = "alert-duplicated"
-		if a.hasMachineStall(intrusion) {
-			kind = "late/alert-duplicated" // The owner was paused, although not by a fault of the audit.
-		}
-	case isLinked && a.simulator.isCritical(cameraID) && len(alerts[1].SameAs) == 0 &&
+	case a.simulator.isCritical(cameraID) && len(alerts[1].SameAs) == 0 &&
 		!a.hasFault(intrusion, func(fault faultRecord) bool { return !fault.isCrash || fault.stopsService }):
 		kind = "late/alert-linked-by-position" // A standby that keeps up sees the onset too.
-	case isLinked || a.hasFault(intrusion, func(fault faultRecord) bool {
-		// After a restart of all nodes, no report of the first alert exists.
-		return a.hasFailedOwner(fault, cameraID) && (!fault.isCrash || fault.name == "kill/cluster")
-	}):
+	}
+	if kind == "" {
 		a.addCount("second_alerts", 1)
 		return
-	default:
-		kind = "alert-not-linked"
 	}
 	a.addFinding(kind, intrusion.End, "%s (%s) %s has %v", cameraID, a.simulator.specs[cameraID]["priority"], intrusion,
 		alerts)
@@ -134,11 +134,4 @@ func (a *audit) checkAlertUnchanged(seen alert, stored []alert) {
 		(!stored[index].CaptureTime.Equal(seen.CaptureTime) || !stored[index].OnsetTime.Equal(seen.OnsetTime)) {
 		a.addFinding("alert-changed", seen.CaptureTime, "%s is finally %s", seen, stored[index])
 	}
-}
-
-// hasMachineStall reports whether the audit's own process was stalled during an interval.
-func (h *history) hasMachineStall(during interval) bool {
-	return slices.ContainsFunc(h.findings, func(found finding) bool {
-		return found.kind == "note/machine-stalled" && during.addMargin(time.Second).contains(found.time)
-	})
 }

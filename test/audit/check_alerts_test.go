@@ -56,12 +56,12 @@ func (a *audit) checkAlerts(gateway client, cameraID string, intrusions []interv
 	return nil
 }
 
-// getStorableTime returns the time of a delivery, or the end of the partition for one inside a rack that is cut off
-// from the event group's majority.
+// getStorableTime returns the time of a delivery, or the time at which the links healed for one inside a rack that
+// was cut off from the event group's majority.
 func (a *audit) getStorableTime(event observation[alert]) time.Time {
-	if fault := a.getLatestFault(event.call.End); fault.name == "partition/rack" && fault.contains(event.call.End) &&
+	if fault := a.getLatestFault(event.call.End); fault.name == "partition/rack" && event.call.End.Before(fault.undoneAt) &&
 		strings.Contains(fault.target, event.gateway) {
-		return fault.End
+		return fault.undoneAt
 	}
 	return event.call.End
 }
@@ -104,9 +104,9 @@ func (a *audit) checkIntrusion(cameraID string, intrusion interval, stored []ale
 	for consumerIndex, events := range eventsByConsumer {
 		for _, kept := range alerts {
 			if !slices.ContainsFunc(events, func(event observation[alert]) bool {
-				// A gateway of the release delivers only one of the linked alerts.
+				// A gateway of 62b128f delivers only one of the linked alerts.
 				return event.value.ID == kept.ID ||
-					kept.CaptureTime.Before(a.upgradeEnd) && slices.Contains(kept.listLinkedIDs(), event.value.ID)
+					slices.Contains(kept.listLinkedIDs(), event.value.ID) && a.hasNodeOfRelease("gateway", kept.CaptureTime)
 			}) {
 				a.addFinding("alert-not-delivered", kept.CaptureTime, "consumer %d never received %s of %s", consumerIndex, kept.ID,
 					cameraID)

@@ -13,7 +13,7 @@ const (
 	failoverGapTarget   = 2500 * time.Millisecond
 	slowNodeGapTarget   = 4 * time.Second
 	leaderLossGapTarget = 6 * time.Second
-	// releaseGapTarget replaces failoverGapTarget for nodes of the previous release.
+	// releaseGapTarget replaces failoverGapTarget while capture nodes run the previous release.
 	releaseGapTarget = 4 * time.Second
 )
 
@@ -44,20 +44,10 @@ func (a *audit) getGapTarget(during interval) time.Duration {
 		return fault.name == "throttle/capture" || fault.name == "starve/capture"
 	}):
 		return slowNodeGapTarget
-	case during.End.Before(a.upgradeEnd):
+	case a.hasNodeOfRelease("capture", during.End):
 		return releaseGapTarget
 	}
 	return failoverGapTarget
-}
-
-// isJoinWithoutTail reports whether a discontinuity lacks no frame, and lies where both copies of the camera's video
-// were down. A successor then cannot read the frames that prove its join.
-func (a *audit) isJoinWithoutTail(final *recording, listed gap) bool {
-	next := slices.IndexFunc(final.frames, func(stored frame) bool { return !stored.recordedTime.Before(listed.End) })
-	return listed.Cause == "discontinuity" && next > 0 && final.frames[next].sequence == final.frames[next-1].sequence+1 &&
-		a.hasFault(listed.interval, func(fault faultRecord) bool {
-			return slices.Contains(fault.unavailableCameras, final.ID)
-		})
 }
 
 // checkCoverage requires segments and gaps to cover each instant once, and a fault to explain each gap.
@@ -74,8 +64,6 @@ func (a *audit) checkCoverage(final *recording) {
 		a.addCount("gaps", 1)
 		kind := ""
 		switch {
-		case a.isJoinWithoutTail(final, listed):
-			kind = "note/join-unproved"
 		case !a.isLossPermitted(final.ID, listed.interval):
 			kind = "frames-lost"
 		case !a.isCausePermitted(final.ID, listed.Cause, listed.interval):

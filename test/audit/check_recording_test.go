@@ -177,13 +177,8 @@ func (a *audit) checkSegmentEvents(final *recording) {
 			a.hasFault(kept.interval, func(fault faultRecord) bool { return fault.stopsService || isGatewayFault(fault) }) {
 			continue
 		}
-		kind := "late/segment-event"
-		if a.hasFault(kept.interval, func(fault faultRecord) bool {
-			return fault.target != "" && len(fault.lossyCameras) > 0
-		}) {
-			kind = "note/segment-event"
-		}
-		a.addFinding(kind, kept.End.Add(time.Second), "no consumer received %s %s %s", final.ID, kept.ID, kept.interval)
+		a.addFinding("late/segment-event", kept.End.Add(time.Second), "no consumer received %s %s %s", final.ID, kept.ID,
+			kept.interval)
 	}
 }
 

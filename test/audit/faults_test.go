@@ -94,10 +94,11 @@ func (a *audit) runFault(name string, duration time.Duration) error {
 		a.runNodeFault(&fault, action, target, duration)
 	}
 	undoneAt := time.Now()
+	fault.undoneAt = undoneAt
 	err := waitUntil(processTimeout, func() error { return a.checkRecovery(undoneAt) })
 	fault.End = time.Now()
 	if elapsed := fault.End.Sub(undoneAt); elapsed > recoveryLimit {
-		a.addFinding("note/slow-recovery", fault.End, "%s after the fault was undone", elapsed)
+		a.addFinding("late/recovery", fault.End, "%s after the fault was undone", elapsed)
 	}
 	if role != "camera" && !fault.stopsService {
 		fault.lossyCameras = slices.DeleteFunc(slices.Clone(fault.lossyCameras), func(id string) bool {

@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -35,19 +33,6 @@ func (a *audit) listGroupFaultNames() (names []string) {
 		}
 	}
 	return names
-}
-
-// waitForEventGroup returns once the event group has its full size, and so survives the promised failures.
-// Only the control nodes' logs show the end of a membership change.
-func (c *cluster) waitForEventGroup() {
-	memberCount := min(len(c.getNodes("record")), minRecordCountForPair)
-	pattern := regexp.MustCompile(fmt.Sprintf(`"members":\[("[^"]+",?){%d}\],"is_copying":false`, memberCount))
-	require.Eventually(c.t, func() bool {
-		return slices.ContainsFunc(c.getNodes("control"), func(member *node) bool {
-			log, _ := os.ReadFile(member.LogFile)
-			return pattern.Match(log)
-		})
-	}, processTimeout, 100*time.Millisecond, "no control node has logged an event group of %d members", memberCount)
 }
 
 // countFailureDomains counts a machine without a named domain as its own.

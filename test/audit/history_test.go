@@ -24,6 +24,7 @@ type observation[Value any] struct {
 type faultRecord struct {
 	interval
 	name, target string
+	undoneAt     time.Time
 	// failedNodes crashed, or were paused, slow or cut off. A drained node has not failed.
 	failedNodes []*node
 	isCrash     bool
@@ -104,14 +105,26 @@ func (h *history) getLatestFault(at time.Time) faultRecord {
 	return faultRecord{name: "start"}
 }
 
-// reportFindings prints the first findings of each kind after each fault.
-func (h *history) reportFindings(t *testing.T, requireTiming bool) {
+// followsHostStall reports whether the audit's own probes found the host's CPU or disk stalled shortly before a time.
+func (h *history) followsHostStall(at time.Time) bool {
+	return slices.ContainsFunc(h.findings, func(found finding) bool {
+		return (found.kind == "note/machine-stalled" || found.kind == "note/disk-stalled") &&
+			interval{at.Add(-recordingLagLimit), at}.addMargin(time.Second).contains(found.time)
+	})
+}
+
+// reportFindings prints the first findings of each kind after each fault. Unless requireIdleHost, a late answer that
+// follows a stall of the host is a note.
+func (h *history) reportFindings(t *testing.T, requireIdleHost bool) {
 	const examplesPerGroup = 3
 	groups := map[string][]finding{}
 	for _, found := range h.findings {
 		fault := h.getLatestFault(found.time)
 		if strings.HasPrefix(found.kind, "late/") && fault.stopsService {
 			continue
+		}
+		if strings.HasPrefix(found.kind, "late/") && !requireIdleHost && h.followsHostStall(found.time) {
+			found.kind = "note/" + found.kind
 		}
 		key := fmt.Sprintf("%s after %s %s %s", found.kind, formatTime(fault.Start), fault.name, fault.target)
 		groups[key] = append(groups[key], found)
@@ -122,7 +135,7 @@ func (h *history) reportFindings(t *testing.T, requireTiming bool) {
 			text += "\n" + formatTime(found.time) + " " + strings.TrimSpace(found.detail)
 		}
 		t.Log(text)
-		if !strings.HasPrefix(key, "note/") && (requireTiming || !strings.HasPrefix(key, "late/")) {
+		if !strings.HasPrefix(key, "note/") {
 			t.Fail()
 		}
 	}

@@ -39,7 +39,6 @@ func runUpgradeAudit(t *testing.T, planUpgrade func(*audit) []string) {
 			yieldFaults(yield, planUpgrade(a)...) {
 			a.upgradeEnd = time.Now()
 			a.hasReleaseNode.Store(false)
-			a.waitForEventGroup()
 			yieldFaults(yield, "wipe/record", "kill/pair")
 		}
 	})

@@ -158,26 +158,13 @@ func (r *register) permitsValue(value string) bool {
 	return value == r.acknowledged || slices.Contains(r.uncertain, value)
 }
 
-// checkUnknownAlerts accepts status 404 for a delivered alert only from a gateway on the other side of a partition
-// that had not delivered it.
+// checkUnknownAlerts rejects status 404 for a delivered alert.
 func (a *audit) checkUnknownAlerts() {
 	for _, refusal := range a.unknownAlerts {
 		event := refusal.value
-		if a.getStorableTime(event).After(refusal.call.End) && refusal.gateway != event.gateway &&
-			!a.hasDeliveredAlert(refusal.gateway, event.value.ID, refusal.call.Start) {
-			a.addCount("alerts_behind_partition", 1)
-			continue
-		}
-		a.addFinding("late/alert-not-found", refusal.call.End, "%s refused to acknowledge %s, which %s delivered at %s",
+		a.addFinding("alert-not-found", refusal.call.End, "%s refused to acknowledge %s, which %s delivered at %s",
 			refusal.gateway, event.value.ID, event.gateway, formatTime(event.call.End))
 	}
-}
-
-// hasDeliveredAlert reports whether any consumer had received the alert from gateway before the given time.
-func (a *audit) hasDeliveredAlert(gateway, alertID string, before time.Time) bool {
-	return slices.ContainsFunc(slices.Concat(a.alertEvents...), func(event observation[alert]) bool {
-		return event.gateway == gateway && event.value.ID == alertID && event.call.End.Before(before)
-	})
 }
 
 func (a *audit) checkWrites() {

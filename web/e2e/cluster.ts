@@ -5,15 +5,12 @@ import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from 'no
 import { createServer, type AddressInfo } from 'node:net';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
-import { setTimeout as sleep } from 'node:timers/promises';
 import { expect, vi } from 'vitest';
 import type { CameraSpec, Coverage, Page, Role } from '../src/api/types';
 
 export const EXECUTABLE = process.env.FAIRCAM_TEST_EXECUTABLE ?? join(import.meta.dirname, '../../bin/faircam');
 export const PASSWORD = 'correct horse';
 const STARTUP_TIMEOUT = { timeout: 60_000, interval: 500 };
-const MAX_RETRY_COUNT = 3;
-const RETRY_DELAY_MS = 1000;
 const SIGN_IN_LINK_PATTERN = /http\S+#token=\S+(?=\s)/;
 
 interface ClusterFile {
@@ -113,20 +110,14 @@ export class TestCluster {
     expect(response.ok, await response.text()).toBe(true);
   }
 
-  /** Calls the API with the admin token. It repeats the call after status 503, as during an election. */
+  /** Calls the API with the admin token. */
   async requestJson<Reply>(method: string, path: string, body?: unknown): Promise<Reply> {
     const { api_url, admin_token } = this.readClusterFile();
-    const sendRequest = () =>
-      fetch(`${api_url}/api/v1${path}`, {
-        method,
-        headers: { Authorization: `Bearer ${admin_token}`, 'Content-Type': 'application/json' },
-        body: JSON.stringify(body),
-      });
-    let response = await sendRequest();
-    for (let count = 0; count < MAX_RETRY_COUNT && response.status === 503; count++) {
-      await sleep(RETRY_DELAY_MS);
-      response = await sendRequest();
-    }
+    const response = await fetch(`${api_url}/api/v1${path}`, {
+      method,
+      headers: { Authorization: `Bearer ${admin_token}`, 'Content-Type': 'application/json' },
+      body: JSON.stringify(body),
+    });
     const text = await response.text();
     expect(response.ok, text).toBe(true);
     return JSON.parse(text || 'null') as Reply;

@@ -46,7 +46,7 @@ test('an alert leads to playing video and to an export that verifies', async () 
   await waitForPlayback(page, 1);
   expect(await readPlayheadTime(page)).toBeLessThan(captureTime);
   // Playback continues into video that was not recorded when it began.
-  await expect.poll(() => readPlayheadTime(page), { timeout: 2 * MINUTE }).toBeGreaterThan(clickTime);
+  await expect.poll(() => readPlayheadTime(page)).toBeGreaterThan(clickTime);
   await waitForPlayback(page, 1);
 
   await getButton(page, 'Export').click();

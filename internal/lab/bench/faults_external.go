@@ -49,7 +49,8 @@ func (c *Command) parseExternalFaults(plan *scenario.Plan) (map[string]externalF
 // shows the start of every fault except a slowdown.
 func (t *timeline) observeExternalFault(ctx context.Context, step scenario.Step, nodes []*launcher.Node,
 	fault *checker.Fault) {
-	fault.IsExternal, fault.Tolerance, fault.OwnedCameras = true, step.Tolerance, t.listOwnedCameras(ctx, nodes)
+	fault.IsExternal, fault.Tolerance = true, step.Tolerance
+	fault.OwnedCameras, fault.StandbyCameras = t.listAssignedCameras(ctx, nodes)
 	isVisible := step.Fault.Category() != scenario.CategoryMachine
 	for at := t.schedule.getElapsed(); isVisible && at < step.End() && t.schedule.sleepUntil(ctx, at); {
 		if !isAnswering(nodes[0]) {
@@ -90,7 +91,7 @@ func (r *runRecord) applyExternalFaults(actual map[string]externalFault) {
 		if external.machine == "" || len(fault.Nodes) > 0 && fault.Nodes[0].Machine == external.machine {
 			continue
 		}
-		fault.Nodes, fault.OwnedCameras = nil, nil
+		fault.Nodes, fault.OwnedCameras, fault.StandbyCameras = nil, nil, nil
 		for _, process := range r.Processes {
 			if process.Node.Machine == external.machine {
 				fault.Nodes = append(fault.Nodes, process.Node)

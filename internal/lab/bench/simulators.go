@@ -306,7 +306,7 @@ func (p *simulatorPool) buildTruth(start time.Time) []checker.CameraTruth {
 			ID: camera.ID, Priority: camera.Class.Priority, Analyzed: !camera.Class.RecordOnly, CheckedFrom: camera.checkedFrom,
 			OriginSequence: originSequence, Origin: camera.link.convertToRunTime(frames.GetCaptureTime(originSequence), start),
 			FPS: frames.FPS, GOP: camera.Class.GOP, Intrusions: intrusions[camera.ID],
-			HasSingleSession: camera.Class.Behavior.SingleSession,
+			HasSingleSession: camera.Class.Behavior.SingleSession, LacksSenderReports: camera.Class.Behavior.NoSenderReports,
 		})
 	}
 	return truths

@@ -140,7 +140,7 @@ func (t *timeline) performStep(ctx context.Context, step scenario.Step, nodes []
 		step.At, step.Duration = step.At+step.Duration/2, step.Duration/2
 		t.schedule.sleepUntil(ctx, step.At-preparationTime)
 	}
-	fault.OwnedCameras = t.listOwnedCameras(ctx, nodes)
+	fault.OwnedCameras, fault.StandbyCameras = t.listAssignedCameras(ctx, nodes)
 	if !t.schedule.sleepUntil(ctx, step.At) {
 		return ctx.Err()
 	}
@@ -165,22 +165,27 @@ func describeNode(member *launcher.Node) checker.Node {
 	}
 }
 
-// listOwnedCameras returns the cameras assigned to nodes. It never delays the fault: without a reply
-// in time, the checker still knows the owners from the nodes' analysis reports.
-func (t *timeline) listOwnedCameras(ctx context.Context, nodes []*launcher.Node) map[string]bool {
+// listAssignedCameras returns the cameras that nodes own, and those whose standbys they are. It never delays the
+// fault: without a reply in time, the checker still knows the owners from the nodes' analysis reports.
+func (t *timeline) listAssignedCameras(ctx context.Context, nodes []*launcher.Node) (owned, standby map[string]bool) {
 	if !slices.ContainsFunc(nodes, func(member *launcher.Node) bool { return member.Role == cluster.RoleCapture }) {
-		return nil
+		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, preparationTime)
 	defer cancel()
 	cameras, _ := t.cluster.fetchCameras(ctx)
-	owned := map[string]bool{}
+	owned, standby = map[string]bool{}, map[string]bool{}
 	for _, camera := range cameras {
-		if slices.ContainsFunc(nodes, func(member *launcher.Node) bool { return member.Name == camera.Owner }) {
-			owned[camera.ID] = true
+		for _, member := range nodes {
+			switch member.Name {
+			case camera.Owner:
+				owned[camera.ID] = true
+			case camera.Standby:
+				standby[camera.ID] = true
+			}
 		}
 	}
-	return owned
+	return owned, standby
 }
 
 func (t *timeline) addMeasure(step scenario.Step, name string, value float64) {

@@ -24,7 +24,7 @@ const (
 // Every segment is still listed.
 func (o *Observer) getAuditPeriod() time.Duration {
 	return max(auditPeriod, min(time.Duration(len(o.config.Cameras))*time.Second/maxAuditsPerSecond, o.config.Retention/3,
-		MaxSettleTime*2/3))
+		MaxSettleTime/3))
 }
 
 // startAudit reports whether an audit is due, and from when it must list. The range starts with a

@@ -96,7 +96,7 @@ func (o *Observer) addAlert(alert api.Alert, stored bool) {
 	defer o.mutex.Unlock()
 	o.result.Alerts[alert.ID] = Alert{
 		Camera: alert.Camera, CaptureTime: o.convertClusterTime(alert.CaptureTime), Stored: stored,
-		SameAs:     slices.Concat(alert.SameAs, alert.PossiblySameAs),
-		LacksOnset: alert.OnsetTime == nil, TimeError: time.Duration(alert.TimeErrorMillis) * time.Millisecond,
+		SameAs:    slices.Concat(alert.SameAs, alert.PossiblySameAs),
+		TimeError: time.Duration(alert.TimeErrorMillis) * time.Millisecond,
 	}.merge(o.result.Alerts[alert.ID])
 }

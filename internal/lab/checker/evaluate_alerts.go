@@ -55,8 +55,8 @@ func (e *evaluation) matchAlerts() map[intrusionKey][]string {
 		}
 		bestIndex, bestDistance := -1, maxTimestampError
 		bounds := Interval{alert.CaptureTime - alert.TimeError - clockTolerance, alert.CaptureTime + camera.getMaxEarliness()}
-		// As for a segment, only the stated error limits it during a fault. Intrusions after the run are unknown.
-		if e.run.Contains(alert.CaptureTime) && camera.exemptions.overlaps(scopeLoss, bounds) {
+		// As for a segment, only the stated error limits it then. Intrusions after the run are unknown.
+		if e.run.Contains(alert.CaptureTime) && camera.hasUnobservableDelay(bounds) {
 			bestDistance = max(bestDistance, alert.TimeError+clockTolerance)
 		}
 		for index, intrusion := range camera.Intrusions {
@@ -94,11 +94,11 @@ func (e *evaluation) evaluateDeliveries(consumer ConsumerObservation, staleIDs m
 			}
 		}
 		alert := e.observations.Alerts[delivery.AlertID]
-		age := delivery.ReceivedAt - alert.CaptureTime
+		age := delivery.ReceivedAt - alert.CaptureTime + alert.TimeError // The frame can be that old.
 		// A gateway that is paused after it marked an alert delivers an outdated mark.
 		isUnmarked := !delivery.Stale && age > api.StaleAge+staleTolerance &&
 			!result.exemptions.covers(scopeContent, delivery.ReceivedAt)
-		if isUnmarked || delivery.Stale && age+alert.TimeError < api.StaleAge-staleTolerance {
+		if isUnmarked || delivery.Stale && age < api.StaleAge-staleTolerance {
 			e.addViolation(NewViolation(WrongStaleMark, alert.Camera, delivery.ReceivedAt,
 				"alert %s was delivered at age %v with stale=%t",
 				delivery.AlertID, age.Round(time.Millisecond), delivery.Stale))

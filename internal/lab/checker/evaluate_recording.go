@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -55,9 +56,12 @@ func (e *evaluation) evaluateRecording(camera *cameraEvaluation) {
 			e.addViolation(NewViolation(DuplicateFrame, camera.ID, current.Start,
 				"segment %s starts at frame %d, but frame %d was already recorded",
 				current.ID, current.FirstSequence, nextSequence-1))
-		case current.Start > previous.End && !e.isUnprovedJoinPermitted(camera, Interval{previous.End, current.Start},
-			current.TimeError):
-			e.addViolation(NewViolation(FalseGap, camera.ID, previous.End,
+		case current.Start > previous.End:
+			kind := FalseGap
+			if e.isUnprovedJoin(camera, Interval{previous.End, current.Start}, current.TimeError) {
+				kind = UnprovedJoin
+			}
+			e.addViolation(NewViolation(kind, camera.ID, previous.End,
 				"no frame is missing between segments %s and %s, but they are %v apart",
 				previous.ID, current.ID, current.Start-previous.End))
 		}
@@ -102,11 +106,17 @@ func (c *cameraEvaluation) getMaxEarliness() time.Duration {
 	return min(clockTolerance+5*time.Second/time.Duration(c.FPS), maxTimestampError)
 }
 
+// hasUnobservableDelay reports whether the camera had a fault during interval and sends no RTCP. A session that starts
+// then has no evidence of how long its frames were queued.
+func (c *cameraEvaluation) hasUnobservableDelay(interval Interval) bool {
+	return c.LacksSenderReports && c.hasOwnFault(interval)
+}
+
 func (e *evaluation) evaluateSegmentTimes(camera *cameraEvaluation, segment *Segment, excess *excessTracker) {
 	firstTime := camera.getCaptureTime(segment.FirstSequence)
 	timestampError := segment.FirstFrameTime - firstTime
 	minError, maxError := -camera.getMaxEarliness(), segment.TimeError+clockTolerance
-	if !camera.exemptions.covers(scopeLoss, firstTime) {
+	if !camera.hasUnobservableDelay(Interval{firstTime, firstTime + 1}) {
 		maxError = min(maxError, maxTimestampError)
 	}
 	if timestampError < minError || timestampError > maxError {
@@ -118,6 +128,9 @@ func (e *evaluation) evaluateSegmentTimes(camera *cameraEvaluation, segment *Seg
 		e.timestampError.AddSample(camera.ID, firstTime, timestampError.Abs())
 	} else if timestampError > maxTimestampError {
 		return // the camera sent these frames a second time
+	}
+	if camera.hasOwnBurst(segment.Interval) {
+		return // Frames from before the burst are acknowledged with those of the burst.
 	}
 	for sequence := segment.FirstSequence; sequence <= segment.LastSequence; sequence++ {
 		e.addLagSample(camera, camera.getCaptureTime(sequence), segment, excess)
@@ -178,10 +191,9 @@ func describeNextSegment(segments []Segment, holeEnd time.Duration) string {
 	return fmt.Sprintf("the next segment was first seen at %.3f s", segments[index].AcknowledgedAt.Seconds())
 }
 
-// isUnprovedJoinPermitted reports whether a gap without a missing frame is listed and within the next segment's
-// timeError. It must lie where a fault may cost the camera frames, or be a discontinuity at a failure of its owner.
-// At any other time every join must be proved.
-func (e *evaluation) isUnprovedJoinPermitted(camera *cameraEvaluation, gap Interval, timeError time.Duration) bool {
+// isUnprovedJoin reports whether a gap without a missing frame is listed and within the next segment's
+// timeError, and either lies where a fault may cost the camera frames or is a discontinuity at a failure of its owner.
+func (e *evaluation) isUnprovedJoin(camera *cameraEvaluation, gap Interval, timeError time.Duration) bool {
 	causes, isCovered := findCauses(camera.observed.Gaps, gap)
 	isOwnerFailure := func(fault Fault) bool {
 		return fault.isMachineFailure() && fault.hitsOwner(camera.ID, camera.observed.ReportingPeriods) &&
@@ -206,6 +218,12 @@ func (c *cameraEvaluation) changesOwner(interval Interval) bool {
 func (c *cameraEvaluation) hasOwnFault(interval Interval) bool {
 	return slices.ContainsFunc(c.exemptions, func(e exemption) bool {
 		return e.fault.Cameras != nil && e.Overlaps(interval)
+	})
+}
+
+func (c *cameraEvaluation) hasOwnBurst(interval Interval) bool {
+	return slices.ContainsFunc(c.exemptions, func(e exemption) bool {
+		return e.fault.Type == scenario.Burst && e.fault.Cameras[c.ID].Overlaps(interval)
 	})
 }
 
@@ -236,7 +254,7 @@ func (e *evaluation) countLostFrames(camera *cameraEvaluation, h hole, causes []
 // camera-side cause when the camera had no fault.
 func (e *evaluation) evaluateCauses(camera *cameraEvaluation, missing Interval, causes []cluster.GapCause,
 	isBetweenEpochs bool) {
-	var expected []cluster.GapCause
+	var expected, causesOfMove []cluster.GapCause
 	if isBetweenEpochs {
 		expected = append(expected, cluster.CauseDiscontinuity)
 	}
@@ -250,21 +268,29 @@ func (e *evaluation) evaluateCauses(camera *cameraEvaluation, missing Interval, 
 			if exempt.fault.Type != scenario.Congest && exempt.fault.Type != scenario.SharedUplink {
 				continue
 			}
-			// A change of owner abandons the frames that a congested connection has not delivered yet.
 			if isBetweenEpochs {
-				expected = append(expected, cluster.CauseCaptureFailover)
+				causesOfMove = append(causesOfMove, cluster.CauseCaptureFailover)
 			}
-			// Another node that then received the camera sooner has shown that the congestion was the owner's.
 			if camera.changesOwner(Interval{missing.Start, exempt.End}) {
-				expected = append(expected, cluster.CauseCaptureStalled)
+				causesOfMove = append(causesOfMove, cluster.CauseCaptureStalled)
 			}
 		}
 	}
 	if !camera.hasOwnFault(missing) {
 		expected = clusterCauses
 	}
-	if slices.ContainsFunc(causes, func(cause cluster.GapCause) bool { return !slices.Contains(expected, cause) }) {
-		e.addViolation(NewViolation(WrongGapCause, camera.ID, missing.Start, "gap %s has causes %v, expected only %v",
+	var kind Kind
+	for _, cause := range causes {
+		switch {
+		case slices.Contains(expected, cause):
+		case slices.Contains(causesOfMove, cause):
+			kind = cmp.Or(kind, CongestionBlamedOnMove)
+		default:
+			kind = WrongGapCause
+		}
+	}
+	if kind != "" {
+		e.addViolation(NewViolation(kind, camera.ID, missing.Start, "gap %s has causes %v, expected only %v",
 			formatInterval(missing), causes, expected))
 	}
 }

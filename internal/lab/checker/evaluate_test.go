@@ -96,6 +96,28 @@ func TestHealthFollowsFromInjectedFaults(t *testing.T) {
 			r.observations.Alerts["second"] = second
 		}
 	}
+	raiseAlertInPartition := func(standbyCameras map[string]bool) func(*testRun) {
+		return func(r *testRun) {
+			raiseSecondAlert(scenario.Partition, Alert{SameAs: []string{"alert"}})(r)
+			r.Faults[0].Nodes = []Node{{Name: "capture-1", Role: cluster.RoleCapture}}
+			r.Faults[0].StandbyCameras = standbyCameras
+		}
+	}
+	delaySegmentNearBurst := func(index int) func(*testRun) {
+		return func(r *testRun) {
+			r.addCameraFault(scenario.Burst)
+			r.Faults[0].Cameras[testCamera] = newInterval(10.8, 20)
+			r.camera.Segments[index].AcknowledgedAt = 17 * time.Second
+		}
+	}
+	dateLateInCongestion := func(lacksSenderReports bool) func(*testRun) {
+		return func(r *testRun) {
+			r.addCameraFault(scenario.Congest)
+			r.Cameras[0].LacksSenderReports = lacksSenderReports
+			r.camera.Segments[12].FirstFrameTime += 800 * time.Millisecond
+			r.camera.Segments[12].TimeError = time.Second
+		}
+	}
 	countFrames := func(count int64) func(*testRun) {
 		return func(r *testRun) {
 			r.observations.FrameCounts = map[string][]FrameCount{
@@ -127,7 +149,15 @@ func TestHealthFollowsFromInjectedFaults(t *testing.T) {
 			loseFrames(scenario.Congest, 12, cluster.CauseCaptureFailover)(r)
 			r.setEpoch(10, 58, 1)
 			r.setEpoch(9, 11, 2)
-		}, nil},
+		}, []Kind{CongestionBlamedOnMove}},
+		{"congested camera with RTCP is dated late", dateLateInCongestion(false), []Kind{WrongTimestamp}},
+		{"congested camera without RTCP is dated late", dateLateInCongestion(true), nil},
+		{"gap without a missing frame at a fault", func(r *testRun) {
+			r.addCameraFault(scenario.Congest)
+			r.camera.Segments[11].End -= time.Millisecond
+			r.camera.Segments[12].TimeError = 100 * time.Millisecond
+			r.camera.Gaps = []Gap{{Interval{r.camera.Segments[11].End, 12 * time.Second}, cluster.CauseDiscontinuity}}
+		}, []Kind{UnprovedJoin}},
 		{"import in a congested epoch blamed on a failover", func(r *testRun) {
 			loseFrames(scenario.Congest, 12, cluster.CauseCaptureFailover)(r)
 			r.setEpoch(9, 10, 2)
@@ -158,6 +188,8 @@ func TestHealthFollowsFromInjectedFaults(t *testing.T) {
 			r.addNodeFault(scenario.SlowDisk, 10, recordNodes[0])
 			r.camera.Segments[12].AcknowledgedAt = 17 * time.Second
 		}, []Kind{RecordingLag}},
+		{"lag of the segment in which the camera's burst begins", delaySegmentNearBurst(10), nil},
+		{"lag of the segment before the camera's burst", delaySegmentNearBurst(9), []Kind{RecordingLag}},
 		{"lag while two record machines are down", func(r *testRun) {
 			r.addNodeFault(scenario.Kill, 10, recordNodes...)
 			r.camera.Segments[12].AcknowledgedAt = 27 * time.Second
@@ -207,8 +239,14 @@ func TestHealthFollowsFromInjectedFaults(t *testing.T) {
 		},
 		{"linked second alert after a crash", raiseSecondAlert(scenario.Kill, Alert{SameAs: []string{"alert"}}), nil},
 		{"unlinked second alert after a crash", raiseSecondAlert(scenario.Kill, Alert{}), []Kind{DuplicateAlert}},
-		{"second alert without an onset after a crash", raiseSecondAlert(scenario.Kill, Alert{LacksOnset: true}), nil},
-		{"unlinked second alert in a pause", raiseSecondAlert(scenario.Pause, Alert{}), nil},
+		{"unlinked second alert in a pause", raiseSecondAlert(scenario.Pause, Alert{}), []Kind{DuplicateAlert}},
+		{"linked second alert of a partitioned standby", raiseAlertInPartition(map[string]bool{testCamera: true}), nil},
+		{"linked second alert in another node's partition", raiseAlertInPartition(nil), []Kind{DuplicateAlert}},
+		{"time error does not make an alert stale", func(r *testRun) {
+			r.observations.Alerts["alert"] = Alert{
+				Camera: testCamera, CaptureTime: 30100 * time.Millisecond, TimeError: 11 * time.Second, Stored: true,
+			}
+		}, []Kind{WrongStaleMark}},
 		{"all samples are counted", countFrames(300), nil},
 		{"skipped samples are not counted", countFrames(200), []Kind{UncountedSkips}},
 		{"consumer of a failed gateway misses an alert", func(r *testRun) {

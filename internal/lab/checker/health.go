@@ -22,7 +22,8 @@ type CameraTruth struct {
 	Priority cluster.Priority
 	Analyzed bool
 	// HasSingleSession is true for a camera that refuses a second session, and so has a gap at each change of owner.
-	HasSingleSession bool
+	HasSingleSession   bool
+	LacksSenderReports bool
 	// CheckedFrom is zero unless the camera was admitted during the run.
 	CheckedFrom time.Duration
 	// The main-stream frame with sequence OriginSequence+n was captured at Origin + n/FPS. Origin is
@@ -56,8 +57,8 @@ type Fault struct {
 	Nodes         []Node
 	// Cameras gives each camera's own interval of a camera fault.
 	Cameras map[string]Interval
-	// OwnedCameras were assigned to Nodes just before the fault.
-	OwnedCameras map[string]bool
+	// Just before the fault, Nodes owned OwnedCameras and were the standbys of StandbyCameras.
+	OwnedCameras, StandbyCameras map[string]bool
 }
 
 // Node is a target of a fault.
@@ -119,12 +120,11 @@ func (list exemptions) overlaps(s scope, interval Interval) bool {
 
 // cameraFaultCauses has an entry for each fault that makes its cameras unhealthy.
 var cameraFaultCauses = map[scenario.Fault][]cluster.GapCause{
-	scenario.Vanish:      {cluster.CauseCameraUnreachable, cluster.CauseCameraStalled},
-	scenario.Disconnect:  {cluster.CauseCameraUnreachable},
-	scenario.Reboot:      {cluster.CauseCameraUnreachable},
-	scenario.FreezeVideo: {cluster.CauseCameraStalled},
-	// a one-packet frame is skipped whole
-	scenario.PacketLoss:      {cluster.CauseCorruptStream, cluster.CauseCameraStalled},
+	scenario.Vanish:          {cluster.CauseCameraUnreachable, cluster.CauseCameraStalled},
+	scenario.Disconnect:      {cluster.CauseCameraUnreachable},
+	scenario.Reboot:          {cluster.CauseCameraUnreachable},
+	scenario.FreezeVideo:     {cluster.CauseCameraStalled},
+	scenario.PacketLoss:      {cluster.CauseCorruptStream},
 	scenario.EndlessFrame:    {cluster.CauseCorruptStream, cluster.CauseCameraStalled},
 	scenario.Flap:            {cluster.CauseCameraUnreachable},
 	scenario.HangHandshake:   {cluster.CauseCameraUnreachable, cluster.CauseCameraStalled},
@@ -159,7 +159,7 @@ func listExemptions(faults []Fault, camera *CameraTruth, periods []ReportingPeri
 		previous := slices.MaxFunc(periods[:index], func(a, b ReportingPeriod) int { return cmp.Compare(a.End, b.End) })
 		if next := periods[index]; previous.Node != next.Node {
 			change := Interval{min(previous.End, next.Start) - failoverMargin, next.Start + cameraRecoveryTime + camera.GOP}
-			list = append(list, exemption{Interval: change, scope: scopeUnhealthy, fault: &Fault{}, causes: clusterCauses})
+			list = append(list, exemption{Interval: change, scope: scopeLoss, fault: &Fault{}, causes: clusterCauses})
 		}
 	}
 	for index := range faults {

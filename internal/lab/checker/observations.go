@@ -117,7 +117,6 @@ type Alert struct {
 	TimeError   time.Duration // zero if the alert states none
 	Stored      bool          // GET /alerts returned it
 	SameAs      []string      // with possibly_same_as
-	LacksOnset  bool          // its analyzer started when the object was already in the zone
 }
 
 func (a Alert) merge(other Alert) Alert {

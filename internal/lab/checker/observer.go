@@ -22,8 +22,9 @@ const (
 	// After the run, the observer waits at least minSettleTime for the last alerts and at most
 	// MaxSettleTime for the last segments.
 	minSettleTime = 5 * time.Second
-	// MaxSettleTime is the longest that Observer.Run continues after the end of the run.
-	MaxSettleTime = 20 * time.Second
+	// MaxSettleTime is the longest that Observer.Run continues after the end of the run. A camera above its rate
+	// contract has no limit on its lag, and its queue can hold over 20 s of video.
+	MaxSettleTime = 40 * time.Second
 
 	// Segment and analysis events are not replayed, so they are taken from this many gateways.
 	liveGatewayCount    = 2

@@ -23,6 +23,9 @@ const (
 	WrongGapCause  Kind = "wrong_gap_cause"
 	GapShownLate   Kind = "gap_shown_late"
 	WrongTimestamp Kind = "wrong_timestamp"
+	// UnprovedJoin is a FalseGap at a fault, and CongestionBlamedOnMove a WrongGapCause at a congested camera's move.
+	UnprovedJoin           Kind = "unproved_join"
+	CongestionBlamedOnMove Kind = "congestion_blamed_on_move"
 
 	MissedIntrusion   Kind = "missed_intrusion"
 	LateAlert         Kind = "late_alert"
@@ -44,7 +47,7 @@ const (
 var promises = map[Kind]string{
 	SegmentLost: "P1", SegmentChanged: "P1", FrameChanged: "P1", SingleCopy: "P1", ExpiredEarly: "P1",
 	OutOfOrder: "P2", DuplicateFrame: "P2", SilentHole: "P2", FalseGap: "P2", WrongGapCause: "P2",
-	GapShownLate: "P2", WrongTimestamp: "P2",
+	GapShownLate: "P2", WrongTimestamp: "P2", UnprovedJoin: "P2", CongestionBlamedOnMove: "P2",
 	MissedIntrusion: "P3", LateAlert: "P3", AlertNotDelivered: "P3", AlertNotStored: "P3",
 	DuplicateAlert: "P3", FalseAlert: "P3", WrongStaleMark: "P3", UncountedSkips: "P3",
 	RecordingLag: "P4", FrameAge: "P4", MemoryGrowth: "P4",

@@ -103,11 +103,7 @@ func TestBadRequestsGetProblemDetails(t *testing.T) {
 		{"GET /camera", "", 404, "openapi.json"},
 	} {
 		method, path, _ := strings.Cut(test.request, " ")
-		var response testResponse
-		waitUntil(t, test.request+" gets a final answer", func() bool {
-			response = f.send(getAdminToken(), method, path, test.body)
-			return test.status != 404 || response.status != 503 // Proving an absence needs a timely answer from control.
-		})
+		response := f.send(getAdminToken(), method, path, test.body)
 		var problem api.Problem
 		assert.NoError(t, json.Unmarshal([]byte(response.body), &problem), test.request)
 		assert.Equal(t, []any{test.status, test.status, "application/problem+json"},
