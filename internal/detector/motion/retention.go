@@ -62,7 +62,11 @@ func makePatch(background *grid[color], bounds image.Rectangle) Patch {
 
 // ImportPatch replaces a part of the background, unless the patch is of another view. That is judged by all cells of a
 // whole background, and otherwise by the patch's border, without the frame's edge, which the object can touch.
-func (a *Analyzer) ImportPatch(patch Patch) {
+// A whole background is used only behind objects. Elsewhere this analyzer's own is newer: the other one has learned nothing
+// under a person who stood there while the camera drifted.
+func (a *Analyzer) ImportPatch(patch Patch) { a.importPatch(patch, true) }
+
+func (a *Analyzer) importPatch(patch Patch, selectsObjects bool) {
 	background, bounds := &a.model.background, image.Rect(patch.Bounds[0], patch.Bounds[1], patch.Bounds[2], patch.Bounds[3])
 	if bounds.Empty() || !bounds.In(background.getBounds()) || len(patch.Colors) != bytesPerColor*getArea(bounds) {
 		return
@@ -87,9 +91,36 @@ func (a *Analyzer) ImportPatch(patch Patch) {
 		return
 	}
 	a.hasImportedPatch = true
-	for y := range bounds.Dy() {
-		copy(background.getRow(bounds.Min.Y + y)[bounds.Min.X:], imported.getRow(y))
+	areas := []image.Rectangle{bounds}
+	if isWhole && selectsObjects {
+		areas = findObjectAreas(background, &imported)
 	}
+	for _, area := range areas {
+		for y := area.Min.Y; y < area.Max.Y; y++ {
+			copy(background.getRow(y)[area.Min.X:area.Max.X], imported.getRow(y - bounds.Min.Y)[area.Min.X-bounds.Min.X:])
+		}
+	}
+}
+
+// findObjectAreas returns the surroundings of the differences between two backgrounds that are upright or large.
+func findObjectAreas(own, imported *grid[color]) (areas []image.Rectangle) {
+	m := backgroundModel{
+		background: *imported, current: *own, changed: newGrid[uint8](own.size), foreground: newGrid[uint8](own.size),
+		threshold: minContrast * levelScale,
+	}
+	m.lighting.update(lighting{gain: 1})
+	for index, cell := range own.cells {
+		if cell.computeDistance(imported.cells[index]) > m.threshold && !m.isExplainedByNeighbors(index) {
+			m.changed.cells[index] = 1
+		}
+	}
+	m.removeNoise()
+	for _, found := range mergeFragments(extractComponents(&m.foreground), int(maxPersonArea*float64(len(own.cells)))) {
+		if bounds := found.bounds; 2*bounds.Dy() >= 3*bounds.Dx() || len(found.cells) >= minLargeCellCount {
+			areas = append(areas, bounds.Inset(-joinDistance-bounds.Dy()/10).Intersect(own.getBounds()))
+		}
+	}
+	return areas
 }
 
 // ExportBackground returns the whole background as a JPEG image of one pixel per cell, or nil before the first picture.
@@ -110,7 +141,8 @@ func (a *Analyzer) ExportBackground() []byte {
 	return output.Bytes()
 }
 
-// ImportBackground is ImportPatch for a result of ExportBackground.
+// ImportBackground is ImportPatch for a result of ExportBackground. It uses every cell, since no patch of a resting object
+// comes with it.
 func (a *Analyzer) ImportBackground(data []byte) {
 	decoded, _ := jpeg.Decode(bytes.NewReader(data))
 	planes, isColor := decoded.(*image.YCbCr)
@@ -123,5 +155,5 @@ func (a *Analyzer) ImportBackground(data []byte) {
 		levels := planes.YCbCrAt(point.X, point.Y)
 		patch.Colors = append(patch.Colors, levels.Y, levels.Cb, levels.Cr)
 	}
-	a.ImportPatch(patch)
+	a.importPatch(patch, false)
 }

@@ -143,3 +143,16 @@ func TestAbsorbedPersonIsFoundAfterChangesOfLightingAndDirection(t *testing.T) {
 	require.NotEmpty(t, detections)
 	require.InDelta(t, standingPerson.Min.X+20, 640*detections[0].Box[0], 10)
 }
+
+func TestSuccessorInheritsNoOutdatedFloor(t *testing.T) {
+	var predecessor, successor Analyzer
+	spec := &cluster.CameraSpec{Zones: []cluster.Zone{lowerHalf}}
+	outdated, walker := image.Rect(100, 300, 124, 316), image.Rect(500, 40, 524, 100)
+	predecessor.Analyze(mediatest.Scene{Objects: []image.Rectangle{outdated}}.Render(nil), spec, isArmed)
+	predecessor.Analyze(mediatest.Scene{Objects: []image.Rectangle{outdated, walker}}.Render(nil), spec, isArmed)
+	current := mediatest.Scene{Objects: []image.Rectangle{walker}}.Render(nil)
+	successor.Analyze(current, spec, isArmed)
+	successor.ImportPatch(predecessor.ExportPatches()[0])
+	require.Equal(t, successor.model.current.getRow(154), successor.model.background.getRow(154))
+	require.Len(t, successor.Analyze(current, spec, isArmed), 1)
+}

@@ -81,8 +81,8 @@ func (d *Dispatcher) answerSceneRequest(_ context.Context, cameraID string) (sce
 	return retained.scene, nil
 }
 
-// inheritScenes imports the scenes of the camera's earlier lanes, those of other nodes in the background. The event
-// group's copy stands in for a predecessor that has none. It runs at the first picture, under l.pictures.mutex and the
+// inheritScenes imports the scenes of the camera's earlier lanes, those of other nodes in the background. This node's
+// closed lane, or else the event group's copy, stands in for a predecessor that has none. It runs at the first picture, under l.pictures.mutex and the
 // dispatcher's.
 func (l *Lane) inheritScenes() {
 	d, cameraID, predecessor := l.dispatcher, l.camera.ID, l.camera.Owner
@@ -90,7 +90,6 @@ func (l *Lane) inheritScenes() {
 		predecessor = l.camera.LastMove.From
 	}
 	retained, isReopened := d.closedScenes[cameraID]
-	l.pictures.importScene(retained.scene)
 	importScene := func(fetch func(context.Context) (scene, error)) (found bool) {
 		imported, err := backoff.Retry(d.ctx, func() (scene, error) {
 			ctx, cancel := context.WithTimeout(d.ctx, pollTimeout)
@@ -104,7 +103,7 @@ func (l *Lane) inheritScenes() {
 		}
 		return imported.SpecChecksum != 0
 	}
-	askPredecessor := func() bool { return isReopened }
+	var askPredecessor func() bool
 	names := []string{l.camera.Owner, l.camera.Standby, l.camera.LastMove.From}
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
@@ -123,8 +122,15 @@ func (l *Lane) inheritScenes() {
 			d.group.Go(func() { askPeer() })
 		}
 	}
+	if askPredecessor == nil {
+		l.pictures.importScene(retained.scene)
+	}
 	d.group.Go(func() {
-		if !askPredecessor() {
+		switch {
+		case askPredecessor == nil && isReopened, askPredecessor != nil && askPredecessor():
+		case isReopened:
+			importScene(func(context.Context) (scene, error) { return retained.scene, nil })
+		default:
 			importScene(func(ctx context.Context) (scene, error) { return d.readSceneCopy(ctx, cameraID) })
 		}
 		d.mutex.Lock()
