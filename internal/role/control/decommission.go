@@ -29,7 +29,8 @@ func (c *controller) checkRemainingCapacity(leaving cluster.Node, isForced bool)
 // completeDecommissions marks the decommissioning nodes on which nothing depends as removed.
 func (c *controller) completeDecommissions() {
 	for name, node := range c.nodes {
-		if node.State != cluster.NodeDecommissioning || c.load.GetCameraCount(name)+c.countStrandedLanes(node) > 0 {
+		if node.State != cluster.NodeDecommissioning || c.load.GetCameraCount(name)+c.countStrandedLanes(node) > 0 ||
+			c.planner.CountUntestedMoves(name) > 0 {
 			continue
 		}
 		if progress := c.getDecommissionProgress(node); progress.RemainingBytes == 0 && len(progress.WaitingFor) == 0 {
