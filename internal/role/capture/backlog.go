@@ -36,7 +36,7 @@ type backlog struct {
 	writable, creditReturned, offered chan struct{}
 	// creditBytes is the memory of the segments that are not offered. The camera has credit up to creditLimit.
 	creditBytes, creditLimit atomic.Int64
-	// spoolingBytes is the memory of the other segments that are queued for the spool.
+	// spoolingBytes is the memory of the segments that are queued for the spool and are offered or a former writer's.
 	spoolingBytes atomic.Int64
 
 	// The segments with a serial up to recoveredCount are from an earlier process.

@@ -49,6 +49,8 @@ type heldSegment struct {
 	next join.Frame
 	// isRing is set for a standby's video, and isOverRate for video above the camera's rate contract.
 	isRing, isOverRate bool
+	// isAfterFence is set for the video that a former writer receives.
+	isAfterFence bool
 	// sourceStart is Camera.GetSourceStart as of the latest view in which the session had the current URL, or zero.
 	// A spool file stores it as its Watermark.
 	sourceStart clock.Time

@@ -29,6 +29,24 @@ func TestResumedNodeBoundsItsMemory(t *testing.T) {
 	require.LessOrEqual(t, budget.getUsedBytes(), maxGrowthBytes)
 }
 
+func TestFencedOwnerWithAStaleViewHoldsOneSegmentWhileTheSpoolIsBehind(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		_, owner := startRecording(t)
+		hungSpool, budget := newSpool(vfs.NewMemory(), "spool", 1<<40, nil, nil), &memoryBudget{}
+		budget.waitingBytes.Store(2 * baseMemoryBudget)
+		p := &pipeline{services: owner.services, backlog: newBacklog("other", hungSpool, budget)}
+		p.update(cluster.Camera{Owner: owner.getName(), Spec: cluster.CameraSpec{BitrateMbps: 4}})
+		p.acknowledgedUntil.store(testOrigin)
+		s, segments := newTestSegmenter()
+		s.addFrame(newTestFrame(&rtspSession{}, 0, 7), 0)
+		s.finishOpenSegment()
+		require.True(t, p.backlog.hasCredit())
+		p.submitSegment((*segments)[0])
+		require.False(t, p.backlog.hasCredit())
+		require.Greater(t, budget.waitingBytes.Load(), int64(2*baseMemoryBudget))
+	})
+}
+
 // The camera declares 4 Mbit/s and sends 16 Mbit/s, in runs of 250 ms.
 func TestBackpressureBlamesAnOverRateCameraWithShortRuns(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {

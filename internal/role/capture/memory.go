@@ -26,13 +26,11 @@ func (b *backlog) chargeMemory(held *heldSegment, sign int64) {
 	if !held.isRing || held.state != statePending {
 		b.budget.waitingBytes.Add(size)
 	}
-	switch {
-	case held.state == statePending:
+	if held.state == statePending {
 		b.creditBytes.Add(size)
-	case held.isSpooling:
+	}
+	if held.isSpooling && (held.state == stateOffered || held.isAfterFence) {
 		b.spoolingBytes.Add(size)
-	default:
-		return
 	}
 	if sign < 0 {
 		concurrency.SendSignal(b.creditReturned)
@@ -47,11 +45,12 @@ func (b *backlog) setSpooling(held *heldSegment, isSpooling bool) {
 }
 
 // hasCredit reports whether the camera may be read. While the spool is behind, the credit is one second at
-// the rate of the camera's contract, and offered segments use it until the spool has tried to write them. They cannot
-// use it for longer, because their import may wait for this session's next frames.
+// the rate of the camera's contract, and there is none until the spool has tried to write the segments that no writer
+// will take. They cannot block it for longer, because their import may wait for this session's next frames.
 func (b *backlog) hasCredit() bool {
 	usedBytes, limit := b.creditBytes.Load(), b.creditLimit.Load()
-	if usedBytes+b.spoolingBytes.Load() > limit/contractBurstSeconds*contractRateFactor && b.budget.isSpoolBehind() {
+	if (usedBytes > limit/contractBurstSeconds*contractRateFactor || b.spoolingBytes.Load() > 0) &&
+		b.budget.isSpoolBehind() {
 		return false
 	}
 	return usedBytes <= limit
@@ -83,7 +82,7 @@ func (b *backlog) shouldSpool(added *heldSegment) bool {
 	}
 	hasLongQueue := pendingCount >= maxMemorySegments || pendingCount > 0 && b.creditBytes.Load() > b.creditLimit.Load()/2
 	return !added.isOverRate && (added.isEncoded && hasLongQueue ||
-		(pendingCount > 0 || isStoring) && !added.isRing && b.budget.isExceeded())
+		(pendingCount > 0 || isStoring || added.isAfterFence) && !added.isRing && b.budget.isExceeded())
 }
 
 // spoolSegments schedules the waiting segments in memory for which accept is true for the spool.

@@ -183,7 +183,9 @@ func (p *pipeline) findPredecessor() (name string, found bool) {
 func (p *pipeline) submitSegment(held *heldSegment) {
 	p.counters.ingestBytes.Add(uint64(held.Size))
 	held.isOverRate, held.finishedAt = !p.contract.chargeSegment(held.Header), p.env.Clock.Now()
-	held.isRing = p.isAssigned() && p.takeoverStart.load() == 0
+	// A fenced owner's view can still show it as the owner.
+	held.isAfterFence = p.takeoverStart.load() == 0 && p.acknowledgedUntil.load() != 0 && !p.isStandby()
+	held.isRing = p.isAssigned() && p.takeoverStart.load() == 0 && !held.isAfterFence
 	held.isUnsynchronized = !p.wasSynchronizedAtStart && !p.hasClusterTimes() && held.clockStepCount == 0
 	held.sourceStart = p.sourceStart.load()
 	p.backlog.push(held)
