@@ -9,6 +9,7 @@
 | A gap that had ended before its owner was cut off became `capture_failover`. | An import of that owner after the gap shows that it had recovered. | `TestFindGaps` |
 | A stall during a drain was `capture_failover`. | The successor takes the cause from a predecessor that answers. | `TestStallDuringADrainIsNoFailover` |
 | A congested camera that lost a trial was `capture_stalled`. | If its session still delivered and its node was no later than its peers, the gaps stay the camera's. In the planner's simulation, a node with 10% to 97% of the link that it needs never lost a camera for that reason. | `TestGapsOfASlowSessionAreTheCamerasUnlessItsNodeWasFailing` |
+| A slow former owner's `capture_stalled` labelled a gap within its successor's epoch. Inferred from a run of `joins.yaml` without logs. | There, only the writer's own slowness counts. | `TestFindGaps` |
 | Short runs counted as 1 s each, which hid an excess rate while the spool was behind. | Together they count for at most the time that has passed. | `TestBackpressureBlamesAnOverRateCameraWithShortRuns` |
 | An open gap covered an acknowledged segment if the owner died without control. | It does not reproduce: an acknowledgement waits until a write quorum knows the watermark. | `TestOpenGapOfAnOwnerThatDiesWithoutControlCoversNoAcknowledgedSegment` |
 

@@ -83,7 +83,7 @@ func appendMarkers(markers []marker, facts Facts, h hole) []marker {
 	}
 	for _, event := range events {
 		isDoubtful := ownerWasReplaced || failedOwner != "" && event.Node == failedOwner
-		if !h.isRetraction(event) && (!isDoubtful || !blamesConnection(event) || event.Gap.IsConfirmed) {
+		if !h.isRetraction(event) && !blamesOtherNode(facts.Camera, h, event) && (!isDoubtful || !blamesConnection(event) || event.Gap.IsConfirmed) {
 			markers = append(markers, marker{max(event.Time, h.Start), event.Gap.Cause, event.Gap.Message, rankEvent(event.Gap)})
 		}
 	}
@@ -98,6 +98,17 @@ func appendMarkers(markers []marker, facts Facts, h hole) []marker {
 }
 
 func (h hole) isRetraction(event Event) bool { return event.Gap.End != 0 && event.Gap.End <= h.Start }
+
+// blamesOtherNode reports whether h is within one writer's epoch, and event says that another node was too slow. That
+// does not explain why the writer's session lacks the frames too.
+func blamesOtherNode(camera cluster.Camera, h hole, event Event) bool {
+	if event.Gap.Cause != cluster.CauseCaptureStalled || event.Node == "" || h.before == nil || h.after == nil ||
+		h.before.Epoch != h.after.Epoch {
+		return false
+	}
+	epoch, found := camera.GetEpoch(h.after.Epoch)
+	return found && epoch.Owner != event.Node
+}
 
 func blamesConnection(event Event) bool {
 	return event.Gap.Cause == cluster.CauseCameraUnreachable || event.Gap.Cause == cluster.CauseCameraStalled

@@ -162,6 +162,12 @@ func TestFindGaps(t *testing.T) {
 				newNodeEvent("capture-0", 10, cluster.CauseCameraStalled), newNodeEvent("capture-0", 14, cluster.CauseCameraStalled),
 			},
 		}, []string{"10-12 camera_stalled", "14-17 capture_failover"}},
+		"a stall of the writer's session while a former owner was slow": {Facts{Log: oneEpoch, Events: []Event{
+			newNodeEvent("capture-0", 10, cluster.CauseCameraStalled), newNodeEvent("capture-1", 10, cluster.CauseCaptureStalled),
+		}}, []string{"10-50 camera_stalled"}},
+		"a slow writer": {Facts{Log: oneEpoch, Events: []Event{
+			newNodeEvent("capture-0", 10, cluster.CauseCameraStalled), newNodeEvent("capture-0", 10, cluster.CauseCaptureStalled),
+		}}, []string{"10-50 capture_stalled"}},
 		"two nodes that are cut off from the cameras": {Facts{Log: shortFailover, Events: []Event{
 			newNodeEvent("capture-0", 10, cluster.CauseCameraUnreachable),
 			newNodeEvent("capture-2", 12, cluster.CauseCameraUnreachable),
