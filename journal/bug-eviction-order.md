@@ -6,7 +6,7 @@ ID: J25, from this journal.
 
 **Cause.** Only a write evicts, and placement saw no difference between full nodes.
 
-**Fix.** While every writable node is full, up to two idle nodes with older video than all active ones count as having space. The existing renewal then puts them into a nodeset, where the writer's order
+**Fix.** While every writable node is full, the two nodes with the oldest video count as having space if one of them is idle. The existing renewal then puts them into a nodeset, where the writer's order
 applies. The displaced nodes have newer video, so only an eviction causes the next renewal.
 
 **Not done.** Letting idle nodes delete by a time from control, which would delete video whose space no write needs yet.

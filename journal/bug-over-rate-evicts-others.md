@@ -21,11 +21,8 @@ make capture nodes enforce the contracts. A camera above its contract then loses
 
 **Options.** Reserving twice the rate halves every cluster. Evicting only those cameras' video means rewriting each volume once. Neither was built.
 
-**Fix.** A second token bucket at 1.02 times the declared rate is enforced while the projection exceeds 95% of the running disks, and the declared rates alone fit. Acknowledged video is then never evicted, and
-a camera within its declared rate loses nothing. A segment that does not raise the debt always passes: the media fixer, a model, saw that one large keyframe could cost its GOP.
+**Failed attempt.** A second token bucket at 1.02 times the declared rate was enforced while the projection exceeded 95% of the running disks. With 24 of 30 cameras at 1.9 times their rate, nothing was lost
+and the other six had no gap. But in `overload.yaml`, where every camera sends half as much again for 25 s, it dropped 7 s of live video of all 320 admitted cameras, and the build before it evicted nothing.
+Dropping live video within the contract is worse than the bug, so it was removed. The bug is open.
 
-**Failed attempt.** The bucket was emptied whenever enforcement paused. Each pause then allowed a new burst, and on real processes the disks filled although the limit was on.
-
-**Cost.** In that state a camera at 1.9 times its rate records about half of its GOPs, where it used to shorten everybody's retention. `overcommitted` says so.
-
-**Tests.** `TestDiskSpaceSufficesForCamerasAtTheRateOfTheirContracts`, `TestVideoAboveTheDeclaredRateIsDroppedOnlyWhileDiskSpaceIsExhausted`, `TestKeyframeAboveTheBurstIsWithinTheDeclaredRate`.
+**Kept.** A segment that does not raise the debt always passes. The media fixer, a model, saw that one large keyframe could cost its GOP (`TestKeyframeAboveTheBurstIsWithinTheDeclaredRate`).

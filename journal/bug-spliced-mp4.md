@@ -10,6 +10,7 @@ Video 5 and a lead about a short 200, found by the video tester, a model.
 - **Late frames:** no stored field says when a segment was acknowledged, but a stall leaves a gap event. If video now covers such an event in the
   last two minutes of the interval, the file may have been served shorter. A stall that has no event yet gets 503. Answering 503 for all of the 65 s in
   which a silent connection can resume was rejected: it withholds the last video of a destroyed camera.
+- **Open:** if the capture node loses that event, or has not stored it yet, the range is still served.
 - **An `end` over 30 s ahead** means "until now", so the same URL later named a longer file. The audit log shows such an export.
 - **Cost:** one more listing for each request, and two event queries for a range whose version the gateway does not know. Without the event group that range is ignored. A player whose requests alternate between gateways cannot seek in a changed file.
 - **Tests:** `TestRangeOfAChangedFileNeedsItsVersion`, `TestFileWhoseEndIsSpooledIsRefused`,

@@ -72,9 +72,6 @@ func (c *Client) GetSlowMachine() string {
 // IsDiskSpaceShort returns the last HeartbeatReply.IsDiskSpaceShort. No space is freed while no leader answers.
 func (c *Client) IsDiskSpaceShort() bool { return c.lastReply.Load().IsDiskSpaceShort }
 
-// IsDiskSpaceExhausted returns the last HeartbeatReply.IsDiskSpaceExhausted.
-func (c *Client) IsDiskSpaceExhausted() bool { return c.lastReply.Load().IsDiskSpaceExhausted }
-
 // heartbeatSender is the state of the heartbeat loop.
 type heartbeatSender struct {
 	*Client

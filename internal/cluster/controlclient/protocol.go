@@ -216,8 +216,6 @@ type HeartbeatReply struct {
 	SlowMachine string `cbor:"SlowMachine,omitempty"`
 	// IsDiskSpaceShort tells capture nodes that no space is spare for video above the cameras' rate contracts.
 	IsDiskSpaceShort bool `cbor:"IsDiskSpaceShort,omitempty"`
-	// IsDiskSpaceExhausted means that none is spare for video above the declared bitrates either.
-	IsDiskSpaceExhausted bool `cbor:"IsDiskSpaceExhausted,omitempty"`
 	// MeasureDisks asks a record node to measure its sustained write rate for DiskMeasurementDuration.
 	MeasureDisks bool `cbor:"MeasureDisks,omitempty"`
 }

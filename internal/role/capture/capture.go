@@ -66,7 +66,6 @@ type controlClient interface {
 	HasSuccessor() bool
 	GetSlowMachine() string
 	IsDiskSpaceShort() bool
-	IsDiskSpaceExhausted() bool
 	Subscribe() *controlclient.Subscription
 }
 

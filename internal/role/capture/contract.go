@@ -2,7 +2,6 @@ package capture
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
@@ -15,9 +14,6 @@ const (
 	contractRateFactor   = 2 // sustained rate, as a multiple of the declared bitrate
 	contractBurstSeconds = 8 // bucket size, in seconds of the declared bitrate
 	minBurstBytes        = 1 << 20
-	// reservedRateFactor is the multiple of the declared bitrate for which disk space is reserved. It allows for the
-	// frame headers.
-	reservedRateFactor = 1.02
 	// overRatePeriod is how long after an excess a camera counts as over its rate.
 	overRatePeriod    = 5 * time.Second
 	rateAveragePeriod = 5 * time.Second
@@ -25,24 +21,15 @@ const (
 
 // rateContract measures a camera's bitrate against the declared one.
 type rateContract struct {
-	// isSpaceExhausted is the last HeartbeatReply.IsDiskSpaceExhausted.
-	isSpaceExhausted atomic.Bool
-
 	mutex          sync.Mutex
 	bytesPerSecond float64
+	debtBytes      float64
 	lastEnd        clock.Time
 	lastExcess     clock.Time
 	measuredMbps   float64
-	// sustained is refilled at contractRateFactor, and reserved at reservedRateFactor.
-	sustained, reserved rateBucket
-}
-
-// rateBucket is a token bucket over capture time.
-type rateBucket struct {
-	debtBytes float64
-	// excessBytes is the size of the last segment if that exceeded the bucket, and is not part of debtBytes.
+	// excessBytes is the size of the last segment if that was above the contract, and is not part of debtBytes.
 	excessBytes float64
-	// dropUntil is the capture time at which the debt is repaid, while frames are dropped. Otherwise it is zero.
+	// dropUntil is the capture time at which the debt is repaid, while shouldDropFrame drops frames. Otherwise it is zero.
 	dropUntil clock.Time
 }
 
@@ -55,7 +42,7 @@ func (c *rateContract) setRate(bytesPerSecond float64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.bytesPerSecond < bytesPerSecond {
-		c.sustained.dropUntil, c.reserved.dropUntil = min(c.sustained.dropUntil, c.lastEnd), min(c.reserved.dropUntil, c.lastEnd)
+		c.dropUntil = min(c.dropUntil, c.lastEnd)
 	}
 	c.bytesPerSecond = bytesPerSecond
 }
@@ -68,44 +55,30 @@ func (c *rateContract) chargeSegment(header segment.Header) bool {
 	weight := min(seconds/rateAveragePeriod.Seconds(), 1)
 	c.measuredMbps += weight * (float64(header.Size)*8/1e6/seconds - c.measuredMbps)
 
-	declaredBytes := max(header.End.Sub(c.lastEnd), 0).Seconds() * c.bytesPerSecond
-	size, burstBytes := float64(header.Size), computeBurstBytes(c.bytesPerSecond)
-	c.reserved.chargeBytes(size, declaredBytes*reservedRateFactor, burstBytes)
-	c.sustained.chargeBytes(size, declaredBytes*contractRateFactor, burstBytes)
-	if c.lastEnd = header.End; c.sustained.excessBytes > 0 {
-		c.lastExcess = header.End
+	refillBytes := max(header.End.Sub(c.lastEnd), 0).Seconds() * c.bytesPerSecond * contractRateFactor
+	c.debtBytes = max(c.debtBytes-refillBytes, 0)
+	c.lastEnd, c.excessBytes = header.End, 0
+	// A segment that does not raise the debt is accepted, because one keyframe can exceed the burst.
+	if c.debtBytes > computeBurstBytes(c.bytesPerSecond) && float64(header.Size) > refillBytes {
+		c.lastExcess, c.excessBytes = header.End, float64(header.Size)
+		return false
 	}
-	return c.sustained.excessBytes == 0
+	c.debtBytes += float64(header.Size)
+	return true
 }
 
-// chargeBytes accepts a segment that does not raise the debt, because one keyframe can exceed burstBytes.
-func (b *rateBucket) chargeBytes(size, refillBytes, burstBytes float64) {
-	if b.debtBytes, b.excessBytes = max(b.debtBytes-refillBytes, 0), 0; b.debtBytes > burstBytes && size > refillBytes {
-		b.excessBytes = size
-	} else {
-		b.debtBytes += size
-	}
-}
-
-// shouldDropFrame enforces the contract while isSpaceShort, and the reserved rate while isSpaceExhausted.
+// shouldDropFrame enforces the contract while isSpaceShort. After a segment above it, frames are dropped until the
+// debt is repaid, and then up to a keyframe.
 func (c *rateContract) shouldDropFrame(frame media.Frame, isSpaceShort bool) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.sustained.updateDropUntil(frame, c.lastEnd, c.bytesPerSecond*contractRateFactor, isSpaceShort)
-	c.reserved.updateDropUntil(frame, c.lastEnd, c.bytesPerSecond*reservedRateFactor, c.isSpaceExhausted.Load())
-	return c.sustained.dropUntil != 0 || c.reserved.dropUntil != 0
-}
-
-// updateDropUntil starts to drop frames after a segment that exceeded the bucket, and stops at the first keyframe after
-// the debt is repaid.
-func (b *rateBucket) updateDropUntil(frame media.Frame, lastEnd clock.Time, bytesPerSecond float64, isEnforced bool) {
-	if isEnforced && b.excessBytes > 0 && b.dropUntil == 0 {
-		b.dropUntil = lastEnd.Add(time.Duration((b.debtBytes + b.excessBytes) / bytesPerSecond * float64(time.Second)))
-	} else if b.dropUntil != 0 && frame.Keyframe && (!isEnforced || frame.Time >= b.dropUntil || frame.Time < lastEnd) {
-		if b.dropUntil, b.excessBytes = 0, 0; isEnforced { // Otherwise each pause of the enforcement would allow a burst.
-			b.debtBytes = 0
-		}
+	if isSpaceShort && c.excessBytes > 0 && c.dropUntil == 0 {
+		seconds := (c.debtBytes + c.excessBytes) / (c.bytesPerSecond * contractRateFactor)
+		c.dropUntil = c.lastEnd.Add(time.Duration(seconds * float64(time.Second)))
+	} else if c.dropUntil != 0 && frame.Keyframe && (!isSpaceShort || frame.Time >= c.dropUntil || frame.Time < c.lastEnd) {
+		c.dropUntil, c.debtBytes, c.excessBytes = 0, 0, 0
 	}
+	return c.dropUntil != 0
 }
 
 func (c *rateContract) getState() (measuredMbps float64, isOverRate bool) {

@@ -44,33 +44,14 @@ func TestVideoAboveTheContractIsRecordedOnlyWhileDiskSpaceIsSpare(t *testing.T) 
 	})
 }
 
-// measureRecordedShare returns the part of an hour of one-second segments that a camera declared as 0.5 Mbit/s records.
-func measureRecordedShare(isSpaceExhausted bool, gopSeconds int, getSize func(second int) float64) float64 {
-	const secondCount = 3600
-	contract, recordedCount := rateContract{bytesPerSecond: 62_500}, 0.0
-	contract.isSpaceExhausted.Store(isSpaceExhausted)
-	for second := range secondCount {
-		start := testOrigin.Add(time.Duration(second) * time.Second)
-		if !contract.shouldDropFrame(media.Frame{Time: start, Keyframe: second%gopSeconds == 0}, true) {
-			contract.chargeSegment(segment.Header{Start: start, End: start.Add(time.Second), Size: uint32(getSize(second))})
-			recordedCount++
-		}
-	}
-	return recordedCount / secondCount
-}
-
-func TestVideoAboveTheDeclaredRateIsDroppedOnlyWhileDiskSpaceIsExhausted(t *testing.T) {
-	getHighSize := func(int) float64 { return 1.9 * 62_500 }
-	require.EqualValues(t, 1, measureRecordedShare(false, 1, getHighSize))
-	require.InDelta(t, 1/1.9, measureRecordedShare(true, 1, getHighSize), 0.02)
-	require.EqualValues(t, 1, measureRecordedShare(true, 1, func(int) float64 { return 1.01 * 62_500 }))
-}
-
 func TestKeyframeAboveTheBurstIsWithinTheDeclaredRate(t *testing.T) {
-	require.EqualValues(t, 1, measureRecordedShare(true, 60, func(second int) float64 {
-		if second%60 == 0 {
-			return 1.5e6
+	contract := rateContract{bytesPerSecond: 62_500}
+	for second := range 600 {
+		start, isKeyframe, size := testOrigin.Add(time.Duration(second)*time.Second), second%60 == 0, uint32(35_000)
+		if isKeyframe {
+			size = 1.5e6
 		}
-		return 35_000
-	}))
+		require.False(t, contract.shouldDropFrame(media.Frame{Time: start, Keyframe: isKeyframe}, true), second)
+		contract.chargeSegment(segment.Header{Start: start, End: start.Add(time.Second), Size: size})
+	}
 }

@@ -107,9 +107,6 @@ func (s *supervisor) handleTick() {
 	s.supervisePipelines(pipelines, now)
 	s.updateReport(pipelines, now)
 	s.isDiskSpaceShort.Store(s.control.IsDiskSpaceShort())
-	for _, p := range pipelines {
-		p.contract.isSpaceExhausted.Store(s.control.IsDiskSpaceExhausted())
-	}
 	s.sender.SetSlowMachine(s.control.GetSlowMachine())
 	s.gate.recordTick()
 }

@@ -9,37 +9,34 @@ import (
 	"github.com/faircam/faircam/internal/role/control/placement"
 )
 
-// findIdleNodesWithOldestVideo returns, if every writable record node is full, up to a write quorum of those that are in
-// no current nodeset and have older video than all that are. A writer evicts only within its nodeset, so placement counts
-// them as having space.
-func (c *controller) findIdleNodesWithOldestVideo() []string {
-	idleEnds, oldestActiveEnd := map[string]clock.Time{}, clock.MaxTime
+// findNodesWithOldestVideo returns the write quorum of record nodes with the oldest video, if every writable node is
+// full and one of them is in no current nodeset. A writer evicts only within its nodeset, so placement counts them as
+// having space.
+func (c *controller) findNodesWithOldestVideo() []string {
+	oldestEnds := map[string]clock.Time{}
 	for _, node := range c.getLayout().ListWritableNodes() {
 		if !node.Capacity.IsFull {
 			return nil
 		}
-		report := c.monitor.getHealth(node.Name).report.Record
-		if report == nil {
+		if report := c.monitor.getHealth(node.Name).report.Record; report == nil {
 			return nil
-		} else if len(report.Usage) == 0 {
-			continue // All its video is held.
-		}
-		if c.load.GetCameraCount(node.Name) == 0 {
-			idleEnds[node.Name] = report.Usage[0].End
-		} else {
-			oldestActiveEnd = min(oldestActiveEnd, report.Usage[0].End)
+		} else if len(report.Usage) > 0 { // Otherwise all its video is held.
+			oldestEnds[node.Name] = report.Usage[0].End
 		}
 	}
-	names := slices.DeleteFunc(slices.Collect(maps.Keys(idleEnds)), func(name string) bool {
-		return idleEnds[name] >= oldestActiveEnd
+	names := slices.SortedFunc(maps.Keys(oldestEnds), func(a, b string) int {
+		return cmp.Or(cmp.Compare(oldestEnds[a], oldestEnds[b]), cmp.Compare(a, b))
 	})
-	slices.SortFunc(names, func(a, b string) int { return cmp.Or(cmp.Compare(idleEnds[a], idleEnds[b]), cmp.Compare(a, b)) })
-	return names[:min(len(names), placement.CopyCount)]
+	names = names[:min(len(names), placement.CopyCount)]
+	if !slices.ContainsFunc(names, func(name string) bool { return c.load.GetCameraCount(name) == 0 }) {
+		return nil
+	}
+	return names
 }
 
-// preferOldestVideo returns subset with the nodes of findIdleNodesWithOldestVideo marked as having space.
+// preferOldestVideo returns subset with the nodes of findNodesWithOldestVideo marked as having space.
 func (c *controller) preferOldestVideo(subset []placement.Member) []placement.Member {
-	names := c.findIdleNodesWithOldestVideo()
+	names := c.findNodesWithOldestVideo()
 	if len(names) == 0 {
 		return subset
 	}

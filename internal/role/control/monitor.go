@@ -61,8 +61,8 @@ type monitor struct {
 	// checked is signaled after each check at which the reports are complete.
 	checked chan struct{}
 	// clockChosen is closed once the leader's clock is the cluster clock.
-	clockChosen                            chan struct{}
-	isDiskSpaceShort, isDiskSpaceExhausted atomic.Bool
+	clockChosen      chan struct{}
+	isDiskSpaceShort atomic.Bool
 
 	mutex         sync.Mutex
 	nodes         map[string]*nodeHealth
@@ -211,7 +211,7 @@ func (m *monitor) recordHeartbeat(heartbeat *controlclient.Heartbeat) controlcli
 	reply.Time = m.recordClockSample(health, heartbeat)
 	if health.role == cluster.RoleCapture {
 		reply.SamplingShare, reply.SlowMachine = m.samplingShare, m.slowMachine
-		reply.IsDiskSpaceShort, reply.IsDiskSpaceExhausted = m.isDiskSpaceShort.Load(), m.isDiskSpaceExhausted.Load()
+		reply.IsDiskSpaceShort = m.isDiskSpaceShort.Load()
 		reply.HasSuccessor = !m.hasPlanned ||
 			slices.ContainsFunc(m.successors, func(name string) bool { return name != heartbeat.Name })
 	}

@@ -23,7 +23,7 @@ const (
 // the load of the record nodes.
 func (c *controller) markOutdatedNodesets() {
 	usable := c.listUsableRecordNodes()
-	for _, name := range c.findIdleNodesWithOldestVideo() {
+	for _, name := range c.findNodesWithOldestVideo() {
 		node := usable[name]
 		node.Capacity.IsFull = false
 		usable[name] = node

@@ -15,10 +15,6 @@ import (
 // reserve it stays within admission's margin, so the loss of one machine is still repaired completely.
 const imbalanceShare = 0.03
 
-// exhaustionHysteresis is the share by which the projection must fall to end an exhaustion, which it otherwise would with
-// each dropped GOP.
-const exhaustionHysteresis = 0.01
-
 // spaceProjection says how the stored video will expire. Admission reserves declared bitrates, but the disks also hold
 // third copies and what cameras have sent above those rates.
 type spaceProjection struct {
@@ -77,37 +73,17 @@ func (c *controller) updateDiskSpace() {
 	state, retention := &c.deletion.diskSpace, c.header.Settings.Retention
 	if *state = (diskSpaceState{}); retention == 0 {
 		c.monitor.isDiskSpaceShort.Store(false)
-		c.monitor.isDiskSpaceExhausted.Store(false)
 		return
 	}
 	usage, limit := c.listStayingUsage(), findDiskSpaceLimit(c.getLayout().limits)
 	state.projection = c.projectSpace(usage, retention)
 	c.monitor.isDiskSpaceShort.Store(!limit.Unlimited &&
 		state.projection.computePeakBytes(c.load.Total)+c.deletion.heldBytes > limit.Amount)
-	c.monitor.isDiskSpaceExhausted.Store(!limit.Unlimited && c.isDiskSpaceExhausted())
 	reservedShare := c.computeReservedShare(usage, retention)
 	state.reservedBytes = map[string]int64{}
 	for name, report := range c.listRecordReports() {
 		state.reservedBytes[name] = int64(reservedShare * float64(report.AvailableBytes))
 	}
-}
-
-// isDiskSpaceExhausted reports whether further video above the declared rates would evict unexpired video. It is false
-// if the declared rates alone would, because dropping video then prevents no eviction.
-func (c *controller) isDiskSpaceExhausted() bool {
-	usableBytes := -c.deletion.heldBytes
-	for _, node := range c.getLayout().ListNodes(cluster.RoleRecord) {
-		if node.DownSince == 0 && !node.IsLeaving() {
-			usableBytes += placement.UsableDiskShare * float64(node.Capacity.DiskBytes)
-		}
-	}
-	projection := &c.deletion.diskSpace.projection
-	declaredBytes := (&spaceProjection{retention: projection.retention}).computePeakBytes(c.load.Total)
-	thresholdBytes := usableBytes
-	if c.monitor.isDiskSpaceExhausted.Load() {
-		thresholdBytes = max(usableBytes*(1-exhaustionHysteresis), declaredBytes*(1+exhaustionHysteresis))
-	}
-	return declaredBytes <= usableBytes && projection.computePeakBytes(c.load.Total) > min(thresholdBytes, usableBytes)
 }
 
 // estimateShortage returns by how much the stored video and the admitted cameras would exceed the disks under retention.

@@ -132,11 +132,6 @@ func (c *controller) addResources(status *statusBuilder) {
 			status.addWarning("overcommitted", "", "%s", describeShortage(limit, c.load.Total))
 		}
 	}
-	if c.monitor.isDiskSpaceExhausted.Load() {
-		status.addWarning("overcommitted", "", "%s is exhausted by video beyond the cameras' reservations, so cameras "+
-			"that exceed their bitrate_mbps get over_rate gaps: lower their rates, shorten the retention or add record machines",
-			diskSpaceResource)
-	}
 }
 
 func (c *controller) addRedundancyWarnings(status *statusBuilder) {

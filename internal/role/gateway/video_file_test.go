@@ -21,6 +21,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 	"github.com/faircam/faircam/internal/testutil/mediatest"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
@@ -279,6 +280,24 @@ func TestRangeOnAnotherGatewayAfterALateAcknowledgement(t *testing.T) {
 	f.recordFrames("a", frames[25:], 25)
 	require.Equal(t, http.StatusOK, resumeOnOther(2*time.Second))
 	require.Equal(t, http.StatusPartialContent, resumeOnOther(time.Second), "the file ends before the stall")
+}
+
+func TestRangeOnAnotherGatewayAfterAStallWithoutAGapEvent(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	start := f.putCamera("a", "")
+	other := f.startGateway(t, "gateway-1")
+	f.advanceClock(time.Minute)
+	other.advanceClock(time.Minute)
+	frames := newOpaqueFrames(start, 2*time.Second, 100)
+	path := fmt.Sprintf("/cameras/a/video.mp4?start=%s&end=%s", start, start.Add(2*time.Second))
+	f.recordFrames("a", frames[:25], 25)
+	require.Equal(t, http.StatusOK, f.get(path).status)
+	f.recordFrames("a", frames[25:], 25)
+	status := other.send(getAdminToken(), http.MethodGet, path, "", http.Header{"Range": {"bytes=100-"}}).status
+	knownbug.ExpectFailure(t, "range-late-acknowledgement", func(t knownbug.T) {
+		require.NotEqual(t, http.StatusPartialContent, status)
+	})
 }
 
 func TestRangeOfAFileThatWasServedBeforeItsEnd(t *testing.T) {
