@@ -9,6 +9,7 @@ import (
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 func TestStallDuringADrainIsNoFailover(t *testing.T) {
@@ -52,4 +53,22 @@ func TestGapsOfASlowSessionAreTheCamerasUnlessItsNodeWasFailing(t *testing.T) {
 			}), reason)
 		})
 	}
+}
+
+// Congestion delays the owner's session from 8 s until after the move, and its node is later than its peers.
+func TestCongestedCameraOfALateNodeKeepsItsCauseAtALostTrial(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
+		c.assignCamera("capture-0", "")
+		time.Sleep(8200 * time.Millisecond)
+		for _, duration := range []time.Duration{1500 * time.Millisecond, 700 * time.Millisecond, time.Second} {
+			nodes[0].isStalled.Store(!nodes[0].isStalled.Load())
+			time.Sleep(duration)
+		}
+		c.moveCamera("capture-1", "", c.runTrial(nodes[1], cluster.MoveOwnerFailing, time.Minute))
+		time.Sleep(10 * time.Second)
+		knownbug.ExpectFailure(t, "camera-fault-blamed-on-cluster", func(t knownbug.T) {
+			require.False(t, c.hasGapEvent(cluster.CauseCaptureStalled, 8*time.Second))
+		})
+	})
 }

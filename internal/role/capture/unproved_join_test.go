@@ -66,3 +66,18 @@ func TestImportWaitsUntilItsSessionIsLongEnoughForTheProof(t *testing.T) {
 		c.requireIdleNodes(nodes)
 	})
 }
+
+// The owner's session stalls just before frame 200, the keyframe at which its successor starts.
+func TestHandoverAfterAStallJustBeforeAKeyframeListsNoGap(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
+		c.assignCamera("capture-0", "")
+		time.Sleep(7500 * time.Millisecond)
+		time.AfterFunc(490*time.Millisecond, func() { nodes[0].isStalled.Store(true) })
+		c.moveCamera("capture-1", "", c.runTrial(nodes[1], cluster.MoveDrain, time.Minute))
+		time.Sleep(30 * time.Second)
+		summary := c.requireValidLog()
+		require.Len(t, summary.isStored, summary.last-summary.first+1)
+		knownbug.ExpectFailure(t, "unproved-joins", func(t knownbug.T) { require.Zero(t, summary.gapCount) })
+	})
+}
