@@ -56,7 +56,7 @@ func startLeader(ctx context.Context, s *server, replica *replica) *leader {
 	l.group.Go(func() { runPeriodically(ctx, tickInterval, l.monitor.checkNodes) })
 	l.group.Go(func() {
 		runPeriodically(ctx, consensus.MaintenanceInterval, func() {
-			s.manager.Maintain(ctx, replica.listControlAddresses(false))
+			l.monitor.stalledVoters.Store(s.manager.Maintain(ctx, replica.listControlAddresses(false)))
 		})
 	})
 	l.group.Go(func() {

@@ -63,6 +63,7 @@ type monitor struct {
 	// clockChosen is closed once the leader's clock is the cluster clock.
 	clockChosen      chan struct{}
 	isDiskSpaceShort atomic.Bool
+	stalledVoters    atomic.Value // a []string from consensus.Manager.Maintain
 
 	mutex         sync.Mutex
 	nodes         map[string]*nodeHealth

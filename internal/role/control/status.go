@@ -108,6 +108,10 @@ func (c *controller) addNodeWarnings(status *statusBuilder, node cluster.Node, h
 			"the wall clock of %s differs from the cluster clock by %s: check NTP on machine %s", name,
 			health.wallClockOffset.Round(time.Second), node.Machine)
 	}
+	if stalledVoters, _ := c.monitor.stalledVoters.Load().([]string); slices.Contains(stalledVoters, name) {
+		status.addWarning("control_stalled", name, "%s runs but does not apply the control log, so the quorum may not "+
+			"survive another failure: check its disk and its --peer-listen port", name)
+	}
 	if node.Role == cluster.RoleCapture {
 		c.addCaptureWarnings(status, name, &health.report)
 	}

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,6 +29,7 @@ const guardKey = "guard"
 
 // testNode runs a Manager as the control role does: it restarts a member that stops, and maintains one that leads.
 type testNode struct {
+	stalledVoters atomic.Value // the latest result of Maintain
 	*Manager
 	name, address, dataDirectory string
 	config                       Config
@@ -70,7 +72,7 @@ func (n *testNode) start(t *testing.T) {
 			for err == nil && !isClosed(member.Stopped()) && !isClosed(member.Superseded()) &&
 				concurrency.Sleep(ctx, pollInterval) {
 				if member.IsLeader() {
-					manager.Maintain(ctx, n.controlAddresses)
+					n.stalledVoters.Store(manager.Maintain(ctx, n.controlAddresses))
 				}
 			}
 			manager.Stop()

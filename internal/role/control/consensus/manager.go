@@ -77,6 +77,7 @@ type Manager struct {
 	// Only Maintain uses these.
 	hasPeerFlags  map[string]bool // by RPC address
 	lastFullQuery time.Time
+	progress      logProgress
 }
 
 // NewManager validates config and starts answering the other control nodes. mayJoin reports whether the
@@ -201,8 +202,9 @@ func (m *Manager) addLearner(ctx context.Context, peerAddress string) (map[strin
 }
 
 // Maintain does the leader's periodic work. It promotes learners that have caught up, and contacts the
-// control nodes whose flags name no peer, so that one which loses its disk finds the cluster.
-func (m *Manager) Maintain(ctx context.Context, controlAddresses []string) {
+// control nodes whose flags name no peer, so that one which loses its disk finds the cluster. It returns the names of
+// the running voters that do not apply the log.
+func (m *Manager) Maintain(ctx context.Context, controlAddresses []string) (stalledVoters []string) {
 	m.addPeerAddresses(controlAddresses)
 	member := m.member.Load()
 	var announcement sync.WaitGroup
@@ -215,7 +217,8 @@ func (m *Manager) Maintain(ctx context.Context, controlAddresses []string) {
 			cancel()
 		}
 	}
-	if time.Since(m.lastFullQuery) > fullQueryInterval {
+	isFullQuery := time.Since(m.lastFullQuery) > fullQueryInterval
+	if isFullQuery {
 		m.lastFullQuery, m.hasPeerFlags = time.Now(), map[string]bool{}
 	}
 	addresses := slices.DeleteFunc(slices.Clone(controlAddresses), func(address string) bool {
@@ -226,6 +229,10 @@ func (m *Manager) Maintain(ctx context.Context, controlAddresses []string) {
 	for address, state := range states {
 		m.hasPeerFlags[address] = state.HasPeerFlags
 	}
+	if isFullQuery {
+		m.progress.observeStates(member.server.AppliedIndex(), states)
+	}
+	return m.progress.stalledVoters
 }
 
 // ContactPeers exchanges the generation and the known addresses with the control nodes at addresses.

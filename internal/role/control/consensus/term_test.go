@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"reflect"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -28,4 +29,9 @@ func TestLeaderWhoseDiskHangsLearnsOfItsSuccessor(t *testing.T) {
 	}, time.Minute, pollInterval, "another member leads")
 	require.Eventually(t, func() bool { return !hung.IsLeader() }, time.Minute, pollInterval, "the hung member has stepped down")
 	nodes[1].putKey(t, "during the hang")
+	require.Eventually(t, func() bool {
+		return slices.ContainsFunc(nodes[1:], func(n *testNode) bool {
+			return reflect.DeepEqual(n.stalledVoters.Load(), []string{nodes[0].name})
+		})
+	}, time.Minute, pollInterval, "the new leader reports the hung member")
 }

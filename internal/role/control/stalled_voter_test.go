@@ -1,0 +1,25 @@
+package control
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+)
+
+func TestStatusNamesAStalledVoter(t *testing.T) {
+	runHarness(t, 1, 2, 0, func(t *testing.T, h *harness) {
+		h.startNode("control-1", cluster.RoleControl)
+		h.advanceTime(time.Second)
+		for _, names := range [][]string{{"control-1"}, nil} {
+			h.monitor.stalledVoters.Store(names)
+			require.Equal(t, names != nil, slices.ContainsFunc(h.buildStatus().Warnings, func(warning controlclient.Warning) bool {
+				return warning.Code == "control_stalled" && warning.Node == "control-1"
+			}))
+		}
+	})
+}
