@@ -52,11 +52,13 @@ type moveChecker struct {
 	*testCluster
 	stalls  stallLog
 	cameras []cluster.Camera // as last checked
+	// lostCounts is, by node name, how many fewer cameras it owns than at the start.
+	lostCounts map[string]int
 }
 
 // startMoveChecker adds capture nodes and cameras, and checks the cameras until stop is called.
 func (c *testCluster) startMoveChecker(captureCount, cameraCount int) (stop func()) {
-	checker := &moveChecker{testCluster: c}
+	checker := &moveChecker{testCluster: c, lostCounts: map[string]int{}}
 	var stallGroup sync.WaitGroup
 	c.t.Cleanup(stallGroup.Wait)
 	stallGroup.Go(func() { checker.stalls.run(c.t.Context()) })
@@ -87,7 +89,8 @@ func (m *moveChecker) checkCameras() {
 	for index, expected := range m.cameras {
 		actual, _ := m.Admin.GetCamera(expected.ID)
 		// A revision is the cluster time of the change in microseconds.
-		if actual.Revision > expected.Revision && m.isMoveExplained(expected.Owner, time.UnixMicro(actual.Revision)) {
+		if actual.Revision > expected.Revision && actual.Owner != expected.Owner &&
+			m.explainMove(expected.Owner, actual.Owner, time.UnixMicro(actual.Revision)) {
 			m.t.Logf("a stall of the host explains the move of %s from %s to %s", actual.ID, expected.Owner, actual.Owner)
 			expected.Owner, expected.Revision = actual.Owner, actual.Revision
 		}
@@ -97,11 +100,17 @@ func (m *moveChecker) checkCameras() {
 	}
 }
 
-// isMoveExplained reports whether the host stalled just before movedAt, or rebalancing may be refilling a node that lost
-// its cameras in an earlier stall.
-func (m *moveChecker) isMoveExplained(source string, movedAt time.Time) bool {
+// explainMove reports whether the host stalled just before movedAt, or rebalancing replaces a camera that destination
+// lost in an earlier stall.
+func (m *moveChecker) explainMove(source, destination string, movedAt time.Time) bool {
 	const stablePeriod = 10 * time.Second
 	sourceNode, _ := m.Admin.GetNode(source)
-	return m.stalls.hasStall(movedAt.Add(-maxMoveDelay), movedAt) ||
-		sourceNode.DownSince == 0 && m.stalls.hasStall(time.Time{}, movedAt.Add(-stablePeriod))
+	isRefill := m.lostCounts[destination] > 0 && sourceNode.DownSince == 0 &&
+		m.stalls.hasStall(time.Time{}, movedAt.Add(-stablePeriod))
+	if !isRefill && !m.stalls.hasStall(movedAt.Add(-maxMoveDelay), movedAt) {
+		return false
+	}
+	m.lostCounts[source]++
+	m.lostCounts[destination]--
+	return true
 }
