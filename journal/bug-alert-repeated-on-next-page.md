@@ -7,3 +7,4 @@ first version, but the next page began after that version's key, and so with the
 
 A page now omits the event that its cursor names. `TestPageOmitsAnotherVersionOfThePreviousPagesLastEvent` fails without that. It costs nothing.
 A repeat remains possible where another event lies between the two versions, which are some tens of milliseconds apart, and the page ends at it.
+That is the expected failure `first-release-upgrade`. A cursor would have to carry the IDs near its end; omitting them by a second read could hide an alert that no page has listed.

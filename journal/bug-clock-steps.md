@@ -27,7 +27,7 @@ before the first heartbeat kept the machine's own time. The leader chose the clo
 **Cost.** A machine with a wrong clock reconnects once, which can cost a GOP. A cold start without record nodes waits 4 s instead of 1 s. While a sole control machine is the only one running, it
 moves no camera and accepts no change.
 
-**Still open.** An alert that is raised before the first heartbeat has the machine's own time. Wall clocks that agree on a future time at a cold start are
+**Still open.** An alert that is raised before the first heartbeat has the machine's own time (`TestAlertBeforeTheFirstHeartbeatGetsTheClusterTime`); holding it until control answers would stop alerts in an outage of control. Wall clocks that agree on a future time at a cold start are
 indistinguishable from downtime. Stepping back later would put revisions, epoch numbers and stored video in the future.
 
 **Tests.** `clock_step_test.go` in `capture` and `capture/rtsp`, `control/timekeeping_test.go` and `TestControlNodeThatStartsAloneWithAFastClockDoesNotImposeIt`.

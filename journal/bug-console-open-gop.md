@@ -9,6 +9,6 @@
 older pictures are removed. Stored video and exports keep the camera's bytes. The first version still had one decoder error in each live view, which begins with a lone
 keyframe and a gap; a gap in `frame_num` now restarts the decoder.
 
-**Cost.** Such a clip is muxed again in the browser, for which the bundle grew by 103 kB. Interlaced video is not rewritten, and leading frames are still omitted.
+**Cost.** Such a clip is muxed again in the browser, for which the bundle grew by 103 kB. Interlaced video is not rewritten, and leading frames are still omitted (`console-open-gop`).
 
 **Tests.** `web/e2e/open-gop-conversion.test.ts` compares every picture for five encoder settings, and `open-gop.test.ts` runs Chromium.

@@ -28,3 +28,5 @@ nothing, and discards of 16 and 34 were gaps without a corrupt picture.
 
 **Open.** An even number of x264's GOPs leaves no trace at all, and is kept as a pause. So is a jump after the session's first pause, or one whose keyframe is
 over 10 s away: `TestDiscardThatEqualsAPauseIsAGap`.
+The last case, which was a listed gap before the wait existed, has `TestDiscardLongBeforeAKeyframeIsAGap`. The wait can also exceed the lag limit of 5 s
+(`TestFramesAfterAPauseWaitForLessThanTheLagLimit`); a shorter one would leave more discards without a gap.

@@ -12,6 +12,8 @@ the failed machine's rack. Above 1 GB the node's share was rounded away, so new 
 
 **Not done.** Trusting a writer's report that a node is unreachable: one bad link would then put both copies in one rack.
 
+**Still open** (`hung-disk-in-lone-rack`). Those 10 s are lag for every camera. A shorter limit would fail disks that are only slow.
+
 **Cost.** Both copies are in one rack until the disk is replaced, as when that machine is down. Repair then adds a third.
 
 **Test.** `TestFailedDiskOfTheOnlyMachineOfADomainStopsNoCamera`.

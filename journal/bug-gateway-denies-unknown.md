@@ -12,6 +12,6 @@ History 9, J23 and J33, from the audits and the history tester, all models.
   `internal/eventlog/feed/contact_test.go` has each case. It costs one call to each gateway for an unknown ID while a capture node is silent.
 - **The same mistake:** such a gateway answers 503 for an unknown token, since clients take 401 as final.
 - **Rejected:** comparing the peers' cached revisions, since one higher revision would fail lists throughout a real outage of control.
-- **Remaining:** detection takes about 5 s, and a gateway whose reachable peers are all cut off too cannot tell a partition from an outage.
+- **Remaining:** detection takes about 5 s, and a gateway whose reachable peers are all cut off too cannot tell a partition from an outage (`cut-off-gateway-lists`).
 - **Cost:** those 503s, and three calls a second for each gateway without a leader.
 - **Tests:** those of `role/gateway/view_test.go`.

@@ -14,4 +14,9 @@ drains repeat, 12 such runs have every entry.
 **Cost.** A small, wide object that moves during the handover can alert again. After a move while the worker stands there, 3 or 4 of 12 cameras still
 alert once more as he leaves; 3 did before.
 
+**Still open** (`alert-on-uncovered-floor`). An offline replay from 10 s, at each of the five sampling phases, gave that alert in 1 of 5 runs without a move, and in 14 of 30
+with a move between 17 and 25 s. Its box is a small part of the floor that he had hidden. No analyzer can learn the floor behind him while the camera drifts, and a successor inherits
+that floor. No fix was tried: ignoring what appears where an object has just been would also hide a second person or an item that is left behind.
+`TestPersonWhoUncoversADriftedFloorAlertsOnce` draws the case without a move.
+
 **Test.** `TestSuccessorInheritsNoOutdatedFloor`.

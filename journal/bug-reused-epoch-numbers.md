@@ -33,3 +33,8 @@ Epoch numbers have ten digits after the first change of leader. A restore with f
 ## Tests
 
 `internal/role/control/lost_epochs_test.go` and `TestAnotherSegmentWithAStoredIDIsRefused`.
+
+## Still open
+
+`second-writer-in-cut-off-room` has two expected failures. A sole control node cannot tell an old disk from a plain restart, and waiting for every node that is down would stop
+failovers after each restart. A restore stops waiting with up to three record nodes missing, which can be all of a nodeset that was opened while the others were down.

@@ -7,6 +7,7 @@
 **Fix.** A snapshot converts a declared BT.709, and takes the main stream's shape if the substream declares no aspect ratio. Converting each decoded picture would cost
 CPU for every sample and change what the detectors see.
 
-**Cost.** A substream that is a crop of another shape, and declares no aspect ratio, is stretched.
+**Cost.** A substream that is a crop of another shape, and declares no aspect ratio, is stretched (`cropped-substream-snapshot`). Its parameter sets equal those of a squeezed one,
+so only a comparison with a decoded picture of the main stream could tell them apart.
 
 **Tests.** `decode/color_test.go`.

@@ -3,6 +3,7 @@ import { EncodedPacketSink, type EncodedPacket } from 'mediabunny';
 import { expect, test } from 'vitest';
 import { OpenGopConverter } from '../src/player/open-gop';
 import { convertOpenGopTrack, openVideoTrack } from '../src/player/open-gop-track';
+import { expectFailure } from './known-bug';
 
 const runFfmpeg = (options: string, input?: Uint8Array) => execFileSync('ffmpeg', options.split(' '), { input });
 
@@ -27,13 +28,7 @@ async function readPackets(sink: EncodedPacketSink): Promise<EncodedPacket[]> {
   return packets;
 }
 
-test.each([
-  'b-adapt=0',
-  'b-adapt=1',
-  'b-pyramid=none',
-  'b-adapt=0:cabac=0:slices=3',
-  'b-adapt=0:ref=6:bframes=5:b-pyramid=strict:cqm=jvt:deblock=1,1',
-])('H.264 with open GOPs and %s has the same pictures from each converted keyframe', async (settings) => {
+async function encodeOpenGopTrack(settings: string) {
   const file = runFfmpeg(
     '-v error -f lavfi -i testsrc2=size=160x90:duration=8 -c:v libx264 -threads 1 -x264-params ' +
       `keyint=25:scenecut=0:open-gop=1:repeat-headers=1:${settings} -movflags frag_keyframe -f mp4 -`,
@@ -41,6 +36,17 @@ test.each([
   const track = await openVideoTrack(Uint8Array.from(file).buffer);
   const config = await track?.getDecoderConfig();
   if (!track || !config) throw new Error('The encoded file has no video track.');
+  return { track, config };
+}
+
+test.each([
+  'b-adapt=0',
+  'b-adapt=1',
+  'b-pyramid=none',
+  'b-adapt=0:cabac=0:slices=3',
+  'b-adapt=0:ref=6:bframes=5:b-pyramid=strict:cqm=jvt:deblock=1,1',
+])('H.264 with open GOPs and %s has the same pictures from each converted keyframe', async (settings) => {
+  const { track, config } = await encodeOpenGopTrack(settings);
   expect(await convertOpenGopTrack(track)).toBe(track);
   const packets = await readPackets(new EncodedPacketSink(track));
   const expected = decodeChecksums(packets.map(({ data }) => data));
@@ -57,4 +63,15 @@ test.each([
     const earlierCount = packets.filter(({ timestamp }) => timestamp < keyframe.timestamp).length;
     expect(decodeChecksums(frames)).toEqual(expected.slice(earlierCount));
   }
+});
+
+test('a clip that continues another at a keyframe of an open GOP has every frame', async () => {
+  const { track, config } = await encodeOpenGopTrack('b-adapt=0:keyint=26');
+  const packets = await readPackets(new EncodedPacketSink(track));
+  const keyframe = packets.slice(1).find(({ type }) => type === 'key');
+  const converter = keyframe && OpenGopConverter.createFor(config, keyframe);
+  if (!converter) throw new Error('The encoded file has no keyframe of an open GOP.');
+  const clip = packets.slice(packets.indexOf(keyframe));
+  const frameCount = clip.flatMap((packet) => converter.convertFrame(packet) ?? []).length;
+  await expectFailure('console-open-gop', () => expect(frameCount).toBe(clip.length));
 });

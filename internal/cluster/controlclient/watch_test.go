@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 func TestViewKeepsTheFieldsThatAControlNodeOfTheFirstReleaseDoesNotSend(t *testing.T) {
@@ -28,4 +29,12 @@ func TestViewKeepsTheFieldsThatAControlNodeOfTheFirstReleaseDoesNotSend(t *testi
 		}))
 		require.Equal(t, test.expected, test.received, name)
 	}
+}
+
+func TestCameraThatIsFirstReceivedFromAControlNodeOfTheFirstReleaseHasItsSiteHistory(t *testing.T) {
+	client := &Client{view: newView()}
+	client.view.applyUpdate(&ViewUpdate{Cameras: []*cluster.Camera{{ID: "a", AdmittedAt: 1, Spec: cluster.CameraSpec{Site: "old"}}}}, true)
+	moved := cluster.Camera{ID: "a", AdmittedAt: 1, Spec: cluster.CameraSpec{Site: "new"}}
+	require.NoError(t, client.completeCameras(&ViewUpdate{Cameras: []*cluster.Camera{&moved}}))
+	knownbug.ExpectFailure(t, "first-release-upgrade", func(t knownbug.T) { require.Len(t, moved.SiteHistory, 1) })
 }

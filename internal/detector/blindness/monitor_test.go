@@ -104,6 +104,27 @@ func TestPictureThatIsFrozenFromTheStartBehindClockIsRecognized(t *testing.T) {
 	})
 }
 
+func TestPictureThatIsFrozenAndEncodedAgainIsRecognized(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	live := mediatest.Scene{NoiseAmplitude: 6}
+	requantized := mediatest.Scene{NoiseAmplitude: 6, Light: func(point image.Point, luma float64) float64 {
+		return luma + float64(point.X/8%2*6)
+	}}
+	pictures := [2]detector.Picture{live.Render(random), requantized.Render(random)}
+	var monitor Monitor
+	var cause cluster.BlindCause
+	for second := range 34 {
+		picture := pictures[second%2]
+		if second < 4 {
+			picture = live.Render(random)
+		}
+		cause = monitor.ObservePicture(clock.Time(time.Hour+time.Duration(second)*time.Second), picture)
+	}
+	knownbug.ExpectFailure(t, "frozen-picture-unrecognized", func(t knownbug.T) {
+		require.Equal(t, cluster.BlindFrozen, cause)
+	})
+}
+
 func TestBlinkingLampIsNotFrozen(t *testing.T) {
 	for _, contrast := range []float64{6, 17, 30} {
 		pictures := [2]detector.Picture{mediatest.Scene{}.Render(nil), mediatest.Scene{Light: func(point image.Point, luma float64) float64 {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 	"github.com/faircam/faircam/internal/testutil/mediatest"
 )
 
@@ -46,4 +47,9 @@ func TestSnapshotOfASubstreamWithoutAnAspectRatioHasTheMainStreamsShape(t *testi
 		snapshot := takeSnapshot(t, "color=duration=0.2:size=320x240,setsar="+ratio, "")
 		require.Equal(t, expected, snapshot.Bounds().Size(), "setsar=%s", ratio)
 	}
+}
+
+func TestSnapshotOfACroppedSubstreamKeepsItsShape(t *testing.T) {
+	size := takeSnapshot(t, "testsrc2=duration=0.2:size=640x360,crop=480:360,setsar=0", "").Bounds().Size()
+	knownbug.ExpectFailure(t, "cropped-substream-snapshot", func(t knownbug.T) { require.Equal(t, image.Pt(640, 480), size) })
 }

@@ -47,3 +47,52 @@ func TestPersonWhoMovesAfterMaxStillCountAlertsOnce(t *testing.T) {
 	observeScene(5, standingPerson.Add(image.Pt(60, 0)))
 	knownbug.ExpectFailure(t, "still-person-at-rearming", func(t knownbug.T) { require.Equal(t, 1, entryCount) })
 }
+
+func TestMarginWithoutZonesTellsPeopleFromText(t *testing.T) {
+	t.Parallel()
+	countDetections := func(zones []cluster.Zone, getObjects func(index int) []image.Rectangle) (count int) {
+		var analyzer Analyzer
+		for index := range 30 {
+			picture := mediatest.Scene{Objects: getObjects(index)}.Render(nil)
+			count += len(analyzer.Analyze(picture, &cluster.CameraSpec{Zones: zones}, isArmed))
+		}
+		return count
+	}
+	getStillPerson := func(index int) []image.Rectangle {
+		return []image.Rectangle{image.Rect(130, 20, 138, 38)}[:min(index/5, 1)]
+	}
+	require.Positive(t, countDetections([]cluster.Zone{{{0, 0}, {1, 0}, {1, 1}, {0, 1}}}, getStillPerson))
+	personCount := countDetections(nil, getStillPerson)
+	knownbug.ExpectFailure(t, "distant-person-taken-for-text", func(t knownbug.T) { require.Positive(t, personCount) })
+	textCount := countDetections(nil, func(index int) (strokes []image.Rectangle) {
+		for _, stroke := range drawClock(123456) {
+			strokes = append(strokes, stroke.Add(image.Pt(140-8*index, 0)))
+		}
+		return strokes
+	})
+	knownbug.ExpectFailure(t, "distant-person-taken-for-text", func(t knownbug.T) { require.Zero(t, textCount) })
+}
+
+// A floor marking behind the person drifts in the picture, while the rest of the view stays aligned.
+func TestPersonWhoUncoversADriftedFloorAlertsOnce(t *testing.T) {
+	t.Parallel()
+	const entryIndex, exitIndex = 3, 40
+	countEntries := func(drift int) int {
+		return len(listEntries(cluster.DetectionOptions{}, exitIndex+20, func(index int) (scene mediatest.Scene) {
+			marking := image.Rect(300, 260, 320, 276).Add(image.Pt(drift*min(index/(exitIndex/2), 1), 0))
+			person := standingPerson.Add(image.Pt(20*max(index-exitIndex, 0), 0))
+			scene.Light = func(point image.Point, luma float64) float64 {
+				if index >= entryIndex && point.In(person) {
+					return 40
+				} else if point.In(marking) {
+					return 235
+				}
+				return luma
+			}
+			return scene
+		}))
+	}
+	require.Equal(t, 1, countEntries(0))
+	entryCount := countEntries(8)
+	knownbug.ExpectFailure(t, "alert-on-uncovered-floor", func(t knownbug.T) { require.Equal(t, 1, entryCount) })
+}

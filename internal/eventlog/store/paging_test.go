@@ -7,6 +7,7 @@ import (
 
 	"github.com/faircam/faircam/internal/eventlog"
 	"github.com/faircam/faircam/internal/testutil/eventlogtest"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 func TestPageOmitsAnotherVersionOfThePreviousPagesLastEvent(t *testing.T) {
@@ -19,4 +20,23 @@ func TestPageOmitsAnotherVersionOfThePreviousPagesLastEvent(t *testing.T) {
 	options := allAlerts
 	options.After = new(eventlog.GetKey(new(eventlogtest.MakeAlert("first", 1))))
 	require.Equal(t, []string{"second"}, c.ListIDs(t, options))
+}
+
+func TestPageOmitsAnotherVersionOfAnyEventOfThePreviousPage(t *testing.T) {
+	t.Parallel()
+	c := eventlogtest.NewCluster(t, 2)
+	source := c.StartPublisher("capture-0")
+	source.Publish(eventlogtest.MakeAlert("oldest", 1))
+	source.Publish(eventlogtest.MakeAlert("between", 3))
+	source.Publish(eventlogtest.MakeAlert("repeated", 4))
+	c.WaitUntilListed("oldest", "between", "repeated")
+	options := allAlerts
+	options.Descending, options.Limit = true, 2
+	page, err := c.Client.List(t.Context(), options)
+	require.NoError(t, err)
+	c.StartPublisher("capture-1").Publish(eventlogtest.MakeAlert("repeated", 2))
+	c.WaitUntilListed("oldest", "repeated", "between")
+	options.After = page.Next
+	ids := c.ListIDs(t, options)
+	knownbug.ExpectFailure(t, "first-release-upgrade", func(t knownbug.T) { require.Equal(t, []string{"oldest"}, ids) })
 }

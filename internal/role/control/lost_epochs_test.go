@@ -11,6 +11,7 @@ import (
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 func (h *harness) openNextEpoch(cameraID string) (uint32, *controlclient.Error) {
@@ -169,4 +170,48 @@ func TestRecoveredStateOpensNoEpochBesideAWriterInAnUnreachableRoom(t *testing.T
 			require.False(t, h.header.IsRecoveryUnmerged)
 		})
 	}
+}
+
+func TestSoleVoterOnAnOldDiskOpensNoEpochBesideAWriterInAnUnreachableRoom(t *testing.T) {
+	runHarness(t, 1, 8, 1, func(t *testing.T, h *harness) {
+		image := h.clone()
+		_, err := h.openNextEpoch("0")
+		require.Nil(t, err)
+		lost, _ := h.cameras["0"].GetLatestEpoch()
+		for _, member := range lost.Nodeset {
+			delete(h.running, member)
+		}
+		h.electSoleLeader(image, Config{})
+		h.advanceTime(stablePeriod)
+		_, err = h.openNextEpoch("0")
+		knownbug.ExpectFailure(t, "second-writer-in-cut-off-room", func(t knownbug.T) { require.NotNil(t, err) })
+	})
+}
+
+func TestRestoreOpensNoEpochBesideASmallNodesetInAnUnreachableRoom(t *testing.T) {
+	runHarness(t, 1, 7, 1, func(t *testing.T, h *harness) {
+		backup, record, heartbeats := h.clone(), h.buildRecord(""), maps.Clone(h.running)
+		others := []string{"record-2", "record-3", "record-4", "record-5", "record-6"}
+		for _, name := range others {
+			delete(h.running, name)
+		}
+		h.advanceTime(stablePeriod)
+		_, err := h.openNextEpoch("0")
+		require.Nil(t, err)
+		lost, _ := h.cameras["0"].GetLatestEpoch()
+		require.Len(t, lost.Nodeset, 3)
+		h.running = heartbeats
+		for _, member := range lost.Nodeset {
+			delete(h.running, member)
+		}
+		h.restoreBackup(backup)
+		h.advanceTime(stablePeriod)
+		for _, name := range others {
+			if !slices.Contains(lost.Nodeset, name) {
+				h.mergeRecord(name, record)
+			}
+		}
+		_, err = h.openNextEpoch("0")
+		knownbug.ExpectFailure(t, "second-writer-in-cut-off-room", func(t knownbug.T) { require.NotNil(t, err) })
+	})
 }

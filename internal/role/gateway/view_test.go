@@ -13,6 +13,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 func (g *testGateway) blockTraffic(peers ...string) {
@@ -107,4 +108,18 @@ func TestCutOffGatewaySendsTheAlertOfAZoneThatWasArmedAgain(t *testing.T) {
 	f.advanceClock(time.Second)
 	f.storeAlert("a", f.getTime())
 	receiveValue(t, received)
+}
+
+func TestGatewayThatIsCutOffFromEveryNodeListsNoOutdatedCameras(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	isolated := f.startGateway(t, "gateway-1")
+	isolated.blockTraffic("control-0", "gateway-0", "capture-0", "record-0", "record-1", "record-2")
+	defer isolated.blockTraffic()
+	f.putCamera("new", "")
+	waitUntil(t, "the gateway has lost the leader", func() bool { return !isolated.server.control.IsConnected() })
+	status := isolated.get("/cameras").status
+	knownbug.ExpectFailure(t, "cut-off-gateway-lists", func(t knownbug.T) {
+		require.Equal(t, http.StatusServiceUnavailable, status)
+	})
 }

@@ -2,6 +2,7 @@ package analysis
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,5 +24,20 @@ func TestLongStayIsLinkedWithoutEventGroup(t *testing.T) {
 		knownbug.ExpectFailure(t, "unlinked-second-alert", func(t knownbug.T) {
 			require.True(t, len(person.alerts) == 1 || person.alerts[1].Alert.PossiblySameAs == person.alerts[0].ID)
 		})
+	})
+}
+
+func TestAlertBeforeTheFirstHeartbeatGetsTheClusterTime(t *testing.T) {
+	c := newTestCluster(t, 1)
+	lane := c.openLane(c.startDispatcher("owner"), "camera", cluster.DetectorSynthetic)
+	ownerClock := c.captureEnvs[0].Clock
+	require.False(t, ownerClock.IsSynchronized())
+	ownerClock.AssumeWallOffset(-time.Hour)
+	lane.captureTime = ownerClock.Now()
+	lane.analyzeFrames(3, "A")
+	ownerClock.Adjust(-time.Hour, 0)
+	alert := c.waitForEvents(cluster.EventAlert, 1)[0]
+	knownbug.ExpectFailure(t, "wrong-clock-at-cold-start", func(t knownbug.T) {
+		require.Less(t, alert.Time.Sub(ownerClock.Now()), time.Minute)
 	})
 }

@@ -66,6 +66,28 @@ func TestDiscardThatEqualsAPauseIsAGap(t *testing.T) {
 	})
 }
 
+func TestDiscardLongBeforeAKeyframeIsAGap(t *testing.T) {
+	const gopLength = 300
+	frames := mediatest.ReadFrames(t, mediatest.EncodeClip(t, "testsrc2=duration=25:size=128x72", mediatest.H264+" -g 300"))
+	require.True(t, isDiscardListed(frames, gopLength+100, 16), "7 s before the keyframe")
+	knownbug.ExpectFailure(t, "pause-or-discarded-frames", func(t knownbug.T) {
+		require.True(t, isDiscardListed(frames, gopLength+5, 16))
+	})
+}
+
+func TestFramesAfterAPauseWaitForLessThanTheLagLimit(t *testing.T) {
+	const maxLagTicks = 5 * videoClockRate
+	cadence, suspicion := frameCadence{hasKeyframe: true, gopLength: 200}, discardSuspicion{}
+	suspicion.observeFrame(&cadence, 16, 17*3600, false)
+	for suspicion.verdict == undecided {
+		cadence.gopIndex++
+		suspicion.observeFrame(&cadence, 0, 3600, false)
+	}
+	knownbug.ExpectFailure(t, "pause-or-discarded-frames", func(t knownbug.T) {
+		require.Less(t, suspicion.waitedTicks, int64(maxLagTicks))
+	})
+}
+
 func TestSuspectedDiscardInALongGOPDelaysFramesOnlyUpToItsLimit(t *testing.T) {
 	for _, gopLength := range []int64{0, 1500} {
 		cadence, suspicion := frameCadence{hasKeyframe: true, gopLength: gopLength}, discardSuspicion{}
