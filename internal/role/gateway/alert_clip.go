@@ -34,12 +34,12 @@ func (s *server) writeAlertClip(call *request, input *AlertPath) error {
 		}
 	}
 	return s.streamVideo(call, interval, func(output *bulkWriter) error {
-		start, err := s.library.FindStart(call, event.Camera, interval.Start)
+		start, err := s.library.FindStart(call, event.Camera, interval.Start, call.earliestVideoTime)
 		if err != nil {
 			return err
 		}
 		call.writer.Header().Set("Faircam-Start-Time", start.String())
-		_, err = s.library.WriteMP4(call, output, event.Camera, interval)
+		_, err = s.library.WriteMP4(call, output, event.Camera, interval, call.earliestVideoTime)
 		return err
 	})
 }

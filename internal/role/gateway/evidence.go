@@ -135,7 +135,7 @@ func (s *server) exportCamera(call *request, interval clock.Interval, files cont
 		}
 	}
 	content, err := s.library.WriteMP4(call, io.MultiWriter(video.SkipBytes(videoFile, videoOffset), digester),
-		call.camera.ID, interval)
+		call.camera.ID, interval, call.earliestVideoTime)
 	tailCause := evidence.CauseNotYetAcknowledged
 	if errors.Is(err, mp4mux.ErrCodecChanged) {
 		tailCause = evidence.CauseCodecChanged

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
@@ -59,7 +60,7 @@ func (s *server) writePlaylist(call *request, input *VideoQuery) error {
 	}
 	return s.streamVideo(call, interval, func(output *bulkWriter) error {
 		s.waitForRecorded(call, call.camera.ID, interval)
-		playlist, err := s.library.BuildPlaylist(call, call.camera.ID, interval)
+		playlist, err := s.library.BuildPlaylist(call, call.camera.ID, interval, call.earliestVideoTime)
 		if err != nil {
 			return err
 		}
@@ -93,7 +94,11 @@ func (s *server) writeLivePlaylist(call *request, input *livePlaylistInput) erro
 			}
 			return encodePlaylist(output, playlist, input.LinkQuery)
 		}
-		anchor, err := s.library.FindLiveAnchor(call, call.camera.ID, recent.Start)
+		permitted, err := s.limitLiveVideoToSites(call, recent)
+		if err != nil || permitted.Start == permitted.End {
+			return cmp.Or(err, mp4mux.ErrNoFrames)
+		}
+		anchor, err := s.library.FindLiveAnchor(call, call.camera.ID, permitted.Start)
 		if err == nil {
 			_, err = fmt.Fprintf(output, "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=%.0f\nlive.m3u8?origin=%d&epoch=%d%s\n",
 				call.camera.Spec.BitrateMbps*1e6, anchor.Origin, anchor.Epoch, input.formatSuffix())

@@ -70,7 +70,7 @@ func (s *server) createPlaybackLink(call *request, input *playbackLinkInput) (*j
 		return nil, err
 	}
 	call.auditDetail = fmt.Sprintf("%s, valid for %s", describeInterval(interval), lifetime)
-	keyframeTime, err := s.library.FindPlaylistStart(call, call.camera.ID, interval.Start)
+	keyframeTime, err := s.library.FindPlaylistStart(call, call.camera.ID, interval.Start, call.earliestVideoTime)
 	if err != nil {
 		return nil, err
 	}

@@ -71,6 +71,8 @@ type request struct {
 	recordedSite *string
 	// touchedSites has the site of every recording that the call reads, each of which it needs until it ends.
 	touchedSites []string
+	// earliestVideoTime is when camera entered the caller's sites. No search for a keyframe goes back before it.
+	earliestVideoTime clock.Time
 	// alertTime is the capture time of the alert that the path names, if it names one.
 	alertTime clock.Time
 	// link is the scope of the signed link that authenticated the call, if one did.

@@ -125,11 +125,15 @@ func (r *request) checkRecordedInSites(interval clock.Interval) error {
 }
 
 // limitVideoToSites is limitToSites for video, which starts at the keyframe before its interval. It moves the start
-// to the first keyframe of the permitted period.
+// to the first keyframe of the permitted period, and sets call.earliestVideoTime.
 func (s *server) limitVideoToSites(call *request, interval clock.Interval) (clock.Interval, error) {
 	interval, period, err := call.limitToSites(interval)
-	if err != nil || period.Start <= call.camera.AdmittedAt || interval.Start.Sub(period.Start) > maxLiveAge {
+	if err != nil || period.Start <= call.camera.AdmittedAt {
 		return interval, err
+	}
+	call.earliestVideoTime = period.Start
+	if interval.Start.Sub(period.Start) > maxLiveAge {
+		return interval, nil
 	}
 	segments, _,
 		err := s.library.ListSegments(call, call.camera.ID, clock.Interval{Start: period.Start, End: interval.End},
@@ -141,4 +145,14 @@ func (s *server) limitVideoToSites(call *request, interval clock.Interval) (cloc
 		}
 	}
 	return clock.Interval{Start: interval.End, End: interval.End}, err
+}
+
+// limitLiveVideoToSites is limitVideoToSites for the period in which the call's camera is now.
+func (s *server) limitLiveVideoToSites(call *request, recent clock.Interval) (clock.Interval, error) {
+	permitted := call.listPermittedPeriods()
+	if len(permitted) == 0 || permitted[len(permitted)-1].Start <= call.camera.AdmittedAt {
+		return recent, nil
+	}
+	recent.Start = max(recent.Start, permitted[len(permitted)-1].Start)
+	return s.limitVideoToSites(call, recent)
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -196,4 +197,35 @@ func TestLiveViewStartsAtAKeyframeOfTheCallersSite(t *testing.T) {
 		_, found := viewer.PopFrame()
 		require.Equal(t, frame.Time > movedAt, found)
 	}
+}
+
+func TestNewSiteGetsNoGOPOfTheFormerSiteWithBFrames(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	admittedAt, movedAt := f.moveCamera()
+	firstKeyframeTime := movedAt.Add(23 * frameInterval)
+	frames := newOpaqueFrames(firstKeyframeTime.Add(-time.Second), 3*time.Second, 100)
+	eastPicture := bytes.Repeat([]byte{0x41, 0x77}, 50)
+	frames[0].Data = media.AppendNALUnit(nil, eastPicture)
+	for index := range frames {
+		frames[index].PresentationOffset = 2 * frameInterval
+	}
+	f.recordFrames("a", frames, 25)
+	f.advanceClock(4 * time.Second)
+	west := f.createToken("viewer", "west").Token
+	getBody := func(path string) string {
+		response := f.send(west, http.MethodGet, path, "")
+		require.Equal(t, http.StatusOK, response.status, path)
+		require.False(t, strings.Contains(response.body, string(eastPicture)), path)
+		return response.body
+	}
+	for _, start := range []clock.Time{admittedAt, firstKeyframeTime.Add(frameInterval)} {
+		query := fmt.Sprintf("start=%s&end=%s", start, firstKeyframeTime.Add(time.Second))
+		for _, path := range []string{"/cameras/a/video.mp4?", "/cameras/a/evidence.zip?", "/case.zip?camera=a&"} {
+			getBody(path + query)
+		}
+		require.Contains(t, getBody("/cameras/a/video.m3u8?"+query), fmt.Sprintf("origin=%d", firstKeyframeTime))
+	}
+	getBody("/alerts/" + f.storeAlert("a", firstKeyframeTime.Add(frameInterval)) + "/frame.mp4")
+	require.Contains(t, getBody("/cameras/a/live.m3u8"), fmt.Sprintf("origin=%d", firstKeyframeTime))
 }

@@ -67,7 +67,9 @@ func (s *server) parseVideoInterval(call *request, query RangeQuery) (clock.Inte
 	}
 	if link := call.link; link != nil && interval.Start < link.Interval.Start && link.Interval.End != clock.MaxTime {
 		// The link's first keyframe was unknown if it was created before that was acknowledged.
-		if link.Interval.Start, err = s.library.FindPlaylistStart(call, call.camera.ID, link.Interval.Start); err != nil {
+		link.Interval.Start, err = s.library.FindPlaylistStart(call, call.camera.ID, link.Interval.Start,
+			call.earliestVideoTime)
+		if err != nil {
 			return interval, err
 		}
 	}
@@ -145,9 +147,9 @@ func (s *server) writeVideo(call *request, input *VideoQuery) error {
 		if err != nil {
 			return err
 		}
-		file, err := s.library.OpenFile(call, call.camera.ID, interval)
+		file, err := s.library.OpenFile(call, call.camera.ID, interval, call.earliestVideoTime)
 		if errors.Is(err, video.ErrChanged) { // Its first segment has just expired.
-			file, err = s.library.OpenFile(call, call.camera.ID, interval)
+			file, err = s.library.OpenFile(call, call.camera.ID, interval, call.earliestVideoTime)
 		}
 		if err != nil {
 			return err

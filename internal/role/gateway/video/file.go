@@ -50,13 +50,14 @@ type part struct {
 	offset     int64 // from the end of the file's header
 }
 
-// OpenFile lays out the video from the keyframe at or before interval.Start. It returns mp4mux.ErrNoFrames when
+// OpenFile lays out the video from the result of FindStart. It returns mp4mux.ErrNoFrames when
 // interval has no video, and mp4mux.ErrCodecChanged when it starts and ends with different codecs.
-func (l *Library) OpenFile(ctx context.Context, camera string, interval clock.Interval) (file *File, err error) {
+func (l *Library) OpenFile(ctx context.Context, camera string, interval clock.Interval,
+	earliest clock.Time) (file *File, err error) {
 	if interval.Start >= interval.End {
 		return nil, mp4mux.ErrNoFrames
 	}
-	if interval.Start, err = l.FindStart(ctx, camera, interval.Start); err != nil {
+	if interval.Start, err = l.FindStart(ctx, camera, interval.Start, earliest); err != nil {
 		return nil, err
 	}
 	coverage, err := l.listRuns(ctx, camera, interval)

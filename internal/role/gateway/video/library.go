@@ -103,14 +103,14 @@ func checkAvailable(missingRanges []videolog.MissingRange) error {
 }
 
 // FindStart returns the time of the last keyframe that is shown at or before start and from which video is
-// contiguous up to start. Without one, such as in a gap, it returns start.
-func (l *Library) FindStart(ctx context.Context, camera string, start clock.Time) (clock.Time, error) {
-	keyframeTime, _, err := l.findKeyframe(ctx, camera, start)
+// contiguous up to start. Without one, such as in a gap, it returns start. The search does not go back before earliest.
+func (l *Library) FindStart(ctx context.Context, camera string, start, earliest clock.Time) (clock.Time, error) {
+	keyframeTime, _, err := l.findKeyframe(ctx, camera, start, earliest)
 	return keyframeTime, err
 }
 
 // findKeyframe returns the result of FindStart and the first keyframe of its segment.
-func (l *Library) findKeyframe(ctx context.Context, camera string, start clock.Time) (keyframeTime,
+func (l *Library) findKeyframe(ctx context.Context, camera string, start, earliest clock.Time) (keyframeTime,
 	segmentKeyframeTime clock.Time, err error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
@@ -119,7 +119,7 @@ func (l *Library) findKeyframe(ctx context.Context, camera string, start clock.T
 	// With B-frames, a keyframe is shown later than its Time, and the frames before it belong to the previous GOP.
 	for latest, isShown := start, false; !isShown; latest = segmentKeyframeTime - 1 {
 		info, found, err := l.reader.FindKeyframe(ctx, camera, latest)
-		if err != nil || !found {
+		if err != nil || !found || info.FirstKeyframe < earliest {
 			return keyframeTime, segmentKeyframeTime, err
 		}
 		keyframeTime, segmentKeyframeTime = info.FirstKeyframe, info.FirstKeyframe

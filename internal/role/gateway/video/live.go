@@ -40,7 +40,7 @@ func (l *Library) FindLiveAnchor(ctx context.Context, camera string, earliest cl
 		return LiveAnchor{}, cmp.Or(checkAvailable(coverage.Missing), mp4mux.ErrNoFrames)
 	}
 	run := coverage.Runs[len(coverage.Runs)-1]
-	origin, err := l.FindPlaylistStart(ctx, camera, max(run.Start, run.End.Add(-liveStartOffset)))
+	origin, err := l.FindPlaylistStart(ctx, camera, max(run.Start, run.End.Add(-liveStartOffset)), earliest)
 	return LiveAnchor{Origin: max(origin, run.Start, earliest), Epoch: run.Epoch}, err
 }
 

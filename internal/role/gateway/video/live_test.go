@@ -157,7 +157,7 @@ func TestContentIncludesTheTimeInWhichASlowCameraShowsItsLastFrame(t *testing.T)
 		{Sequence: 2, Start: 11 * second, End: 13 * second, FirstKeyframe: 12 * second},
 	}}
 	interval := clock.Interval{Start: 10 * second, End: 11*second + second/2}
-	content, err := NewLibrary(reader, 1<<20, nil).WriteMP4(t.Context(), io.Discard, "a", interval)
+	content, err := NewLibrary(reader, 1<<20, nil).WriteMP4(t.Context(), io.Discard, "a", interval, 0)
 	require.NoError(t, err)
 	require.Equal(t, Content{interval}, content)
 }

@@ -22,15 +22,15 @@ func (c *Content) addChunk(chunk Chunk) {
 	(*c)[len(*c)-1].End = chunk.End
 }
 
-// WriteMP4 writes the video from the keyframe at or before interval.Start as one file of unknown length. It returns
+// WriteMP4 writes the video from the result of FindStart as one file of unknown length. It returns
 // mp4mux.ErrNoFrames, and writes nothing, when interval has no video. After mp4mux.ErrCodecChanged
 // the file is valid and has the returned content.
 func (l *Library) WriteMP4(ctx context.Context, output io.Writer, camera string,
-	interval clock.Interval) (content Content, err error) {
+	interval clock.Interval, earliest clock.Time) (content Content, err error) {
 	if interval.Start >= interval.End {
 		return nil, mp4mux.ErrNoFrames
 	}
-	if interval.Start, err = l.FindStart(ctx, camera, interval.Start); err != nil {
+	if interval.Start, err = l.FindStart(ctx, camera, interval.Start, earliest); err != nil {
 		return nil, err
 	}
 	writer := mp4mux.NewMP4Writer(output)

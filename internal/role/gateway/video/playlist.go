@@ -41,14 +41,14 @@ type MediaSegment struct {
 	Parameters *media.Parameters
 }
 
-// BuildPlaylist divides the video from the keyframe at or before interval.Start into media segments
+// BuildPlaylist divides the video from the result of FindPlaylistStart into media segments
 // that start with keyframes. It returns mp4mux.ErrNoFrames when interval has no video.
-func (l *Library) BuildPlaylist(ctx context.Context, camera string, interval clock.Interval) (playlist Playlist,
-	err error) {
+func (l *Library) BuildPlaylist(ctx context.Context, camera string, interval clock.Interval,
+	earliest clock.Time) (playlist Playlist, err error) {
 	if interval.Start >= interval.End {
 		return playlist, mp4mux.ErrNoFrames
 	}
-	if interval.Start, err = l.FindPlaylistStart(ctx, camera, interval.Start); err != nil {
+	if interval.Start, err = l.FindPlaylistStart(ctx, camera, interval.Start, earliest); err != nil {
 		return playlist, err
 	}
 	var segments []videolog.SegmentInfo
@@ -101,8 +101,9 @@ func (l *Library) findParameterChanges(ctx context.Context, segments []videolog.
 }
 
 // FindPlaylistStart returns where the playlist for start begins. It is not after FindStart's result.
-func (l *Library) FindPlaylistStart(ctx context.Context, camera string, start clock.Time) (clock.Time, error) {
-	_, segmentKeyframeTime, err := l.findKeyframe(ctx, camera, start)
+func (l *Library) FindPlaylistStart(ctx context.Context, camera string, start, earliest clock.Time) (clock.Time,
+	error) {
+	_, segmentKeyframeTime, err := l.findKeyframe(ctx, camera, start, earliest)
 	return segmentKeyframeTime, err
 }
 
