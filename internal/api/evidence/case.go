@@ -73,5 +73,5 @@ func VerifyCase(path string, key ed25519.PublicKey) (verified Case, err error) {
 			return Case{}, fmt.Errorf("%s: %w", camera.Video.File, err)
 		}
 	}
-	return verified, nil
+	return verified, checkArchiveLayout(path, archive.File)
 }

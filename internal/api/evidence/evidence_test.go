@@ -52,7 +52,7 @@ func TestArchiveWithAnAddedFileFails(t *testing.T) {
 		defer file.Close()
 		archive := zip.NewWriter(file)
 		for index, name := range names {
-			entry, err := archive.Create(name)
+			entry, err := CreateEntry(archive, name, sampleTime)
 			require.NoError(t, err)
 			_, _ = entry.Write([][]byte{[]byte("video"), signed, []byte("other video")}[index])
 		}

@@ -96,7 +96,10 @@ func VerifyArchive(path string, key ed25519.PublicKey) (Manifest, error) {
 		return Manifest{}, fmt.Errorf("the archive has %q and %q, but its manifest names %q: an entry was renamed",
 			files[0].Name, files[1].Name, name)
 	}
-	return manifest, err
+	if err != nil {
+		return manifest, err
+	}
+	return manifest, checkArchiveLayout(path, files)
 }
 
 func verifyExport(openVideo, openManifest func() (io.ReadCloser, error), key ed25519.PublicKey) (Manifest, error) {
