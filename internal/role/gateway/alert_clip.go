@@ -6,6 +6,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
+	"github.com/faircam/faircam/internal/videolog"
 )
 
 // alertClipMargin covers the offset between a camera's two streams, and the frames that a B-frame refers to.
@@ -33,7 +34,7 @@ func (s *server) writeAlertClip(call *request, input *AlertPath) error {
 				"the keyframe before alert %q was recorded outside the sites of %s: use its snapshot", event.ID, call.principal.Name)
 		}
 	}
-	return s.streamVideo(call, interval, func(output *bulkWriter) error {
+	return s.streamCompleteVideo(call, interval, func(output *bulkWriter, _ videolog.Coverage) error {
 		start, err := s.library.FindStart(call, event.Camera, interval.Start, call.earliestVideoTime)
 		if err != nil {
 			return err

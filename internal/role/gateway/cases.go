@@ -88,10 +88,17 @@ func (s *server) writeCase(call *request, input *caseInput) error {
 		exported := evidence.Case{Interval: convertInterval(whole)}
 		for index, cameraCall := range calls {
 			s.auditor.recordCall(cameraCall, http.StatusOK)
-			s.waitForRecorded(call, cameraCall.camera.ID, intervals[index])
-			manifest, err := s.exportCamera(cameraCall, intervals[index], files, 0)
+			stored, err := s.findStoredVideo(cameraCall, intervals[index])
+			if err != nil {
+				return err
+			}
+			manifest, err := s.exportCamera(cameraCall, intervals[index], stored, files, 0)
 			if errors.Is(err, mp4mux.ErrNoFrames) {
-				manifest, err = s.buildManifest(cameraCall, intervals[index], nil, evidence.CauseNotExported)
+				cause := evidence.CauseNotExported
+				if stored.pendingError != nil {
+					cause = evidence.CauseNotYetAcknowledged
+				}
+				manifest, err = s.buildManifest(cameraCall, intervals[index], stored, nil, cause)
 			}
 			if err != nil {
 				return err

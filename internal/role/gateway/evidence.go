@@ -2,22 +2,27 @@ package gateway
 
 import (
 	"archive/zip"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"mime/multipart"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/api/evidence"
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media/mp4mux"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 	"github.com/faircam/faircam/internal/role/gateway/gapindex"
 	"github.com/faircam/faircam/internal/role/gateway/video"
+	"github.com/faircam/faircam/internal/videolog"
 )
 
 const sizeSampleCount = 60
@@ -67,7 +72,7 @@ func newZipContainer(output *bulkWriter, baseName string) container {
 func wrapZipWriter(call *request, archive *zip.Writer, baseName string, modifiedAt clock.Time) container {
 	call.writer.Header().Set("Content-Disposition", `attachment; filename="`+baseName+`.zip"`)
 	return container{archive, func(name string) (io.Writer, error) {
-		return archive.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Store, Modified: modifiedAt.Std()})
+		return evidence.CreateEntry(archive, name, modifiedAt.Std())
 	}}
 }
 
@@ -101,12 +106,16 @@ func (s *server) writeEvidence(call *request, input *evidenceInput,
 	}
 	baseName := buildExportName(call.camera.ID, interval)
 	return s.streamVideo(call, interval, func(output *bulkWriter) error {
-		s.waitForRecorded(call, call.camera.ID, interval)
-		call.writer.Header().Set(api.EstimatedSizeHeader, strconv.FormatInt(s.estimateSize(call, interval), 10))
-		files := newContainer(output, baseName)
-		manifest, err := s.exportCamera(call, interval, files, input.VideoOffset)
+		stored, err := s.findStoredVideo(call, interval)
 		if err != nil {
 			return err
+		}
+		call.writer.Header().Set(api.EstimatedSizeHeader,
+			strconv.FormatInt(s.estimateSize(call, interval, stored.Coverage), 10))
+		files := newContainer(output, baseName)
+		manifest, err := s.exportCamera(call, interval, stored, files, input.VideoOffset)
+		if err != nil {
+			return stored.convertAbsence(err)
 		}
 		signed, err := evidence.SignManifest(manifest, s.env.Credentials.SigningKey)
 		if err != nil {
@@ -125,7 +134,7 @@ func (c container) closeWithFile(name string, content []byte) error {
 
 // exportCamera adds the video of the call's camera to files, without its first videoOffset bytes, and returns
 // the manifest of the whole video.
-func (s *server) exportCamera(call *request, interval clock.Interval, files container,
+func (s *server) exportCamera(call *request, interval clock.Interval, stored storedVideo, files container,
 	videoOffset int64) (evidence.Manifest, error) {
 	videoFile, digester := &lazyFile{container: files,
 		name: buildExportName(call.camera.ID, interval) + evidence.VideoSuffix}, evidence.NewDigester()
@@ -142,7 +151,7 @@ func (s *server) exportCamera(call *request, interval clock.Interval, files cont
 	} else if err != nil {
 		return evidence.Manifest{}, err
 	}
-	manifest, err := s.buildManifest(call, interval, content, tailCause)
+	manifest, err := s.buildManifest(call, interval, stored, content, tailCause)
 	manifest.Video = evidence.Video{
 		File: videoFile.name, Digest: digester.GetDigest(), FirstFrameTime: content[0].Start.Std(),
 	}
@@ -150,11 +159,10 @@ func (s *server) exportCamera(call *request, interval clock.Interval, files cont
 }
 
 // estimateSize extrapolates the rate of the first segments of interval to all that is recorded of it.
-func (s *server) estimateSize(call *request, interval clock.Interval) int64 {
+func (s *server) estimateSize(call *request, interval clock.Interval, coverage videolog.Coverage) int64 {
 	ctx, cancel := context.WithTimeout(call, defaultRouteTimeout)
 	defer cancel()
 	var recordedDuration, sampleDuration, sampleSize float64
-	coverage, _ := s.reader.ListRuns(ctx, call.camera.ID, interval)
 	for _, recorded := range video.JoinRuns(coverage.Runs, interval) {
 		recordedDuration += float64(recorded.End - recorded.Start)
 	}
@@ -166,7 +174,7 @@ func (s *server) estimateSize(call *request, interval clock.Interval) int64 {
 }
 
 // buildManifest reads the gaps after the video was written, so it also explains video that expired meanwhile.
-func (s *server) buildManifest(call *request, interval clock.Interval, content video.Content,
+func (s *server) buildManifest(call *request, interval clock.Interval, stored storedVideo, content video.Content,
 	tailCause string) (evidence.Manifest, error) {
 	ctx, cancel := context.WithTimeout(call, defaultRouteTimeout)
 	defer cancel()
@@ -175,13 +183,34 @@ func (s *server) buildManifest(call *request, interval clock.Interval, content v
 	}
 	covered, err := s.readCoverage(ctx, &call.camera, interval, math.MaxInt32)
 	gaps := covered.gaps
+	if stored.pendingError != nil { // An owner that does not reply may still be recording.
+		gaps = slices.DeleteFunc(gaps, func(gap gapindex.Gap) bool {
+			return gap.Cause == cluster.CauseCaptureFailover && gap.End > stored.AcknowledgedUntil
+		})
+	}
 	manifest := evidence.Manifest{
 		Camera: call.camera.ID, CameraName: call.camera.Spec.Name, Site: call.getSite(),
 		Interval: convertInterval(interval), Recorded: convertSlice(content, convertInterval),
 		ExportedAt: s.env.Clock.Now().Std(), ExportedBy: call.principal.Name, Gateway: s.env.Config.Name,
 	}
 	manifest.SetGaps(convertSlice(gaps, func(gap gapindex.Gap) evidence.Gap {
-		return evidence.Gap{Interval: convertInterval(gap.Interval), Cause: string(gap.Cause), Message: gap.Message}
+		return evidence.Gap{Interval: convertInterval(gap.Interval), Cause: string(gap.Cause),
+			Message: cmp.Or(s.describePendingImport(&call.camera, gap), gap.Message)}
 	}), tailCause)
 	return manifest, err
+}
+
+// describePendingImport returns "" unless gap began on a capture node that is unreachable, whose spool may fill it.
+func (s *server) describePendingImport(camera *cluster.Camera, gap gapindex.Gap) string {
+	var owner string
+	for _, epoch := range camera.Epochs {
+		if !epoch.Import && epoch.OpenedAt <= gap.Start {
+			owner = epoch.Owner
+		}
+	}
+	if gap.Cause != cluster.CauseCaptureFailover || !s.feed.IsSilent(owner) {
+		return ""
+	}
+	return fmt.Sprintf("capture node %q is unreachable and may still hold this video: export again after it has returned",
+		owner)
 }

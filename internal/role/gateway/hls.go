@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -14,6 +15,7 @@ import (
 	"github.com/faircam/faircam/internal/media/mp4mux"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 	"github.com/faircam/faircam/internal/role/gateway/video"
+	"github.com/faircam/faircam/internal/videolog"
 )
 
 const (
@@ -58,8 +60,7 @@ func (s *server) writePlaylist(call *request, input *VideoQuery) error {
 	if requested, err := input.parseInterval(); err == nil && requested.End != clock.MaxTime {
 		call.auditDetail = describeInterval(clock.Interval{Start: interval.Start, End: requested.End})
 	}
-	return s.streamVideo(call, interval, func(output *bulkWriter) error {
-		s.waitForRecorded(call, call.camera.ID, interval)
+	return s.streamCompleteVideo(call, interval, func(output *bulkWriter, _ videolog.Coverage) error {
 		playlist, err := s.library.BuildPlaylist(call, call.camera.ID, interval, call.earliestVideoTime)
 		if err != nil {
 			return err
@@ -94,17 +95,26 @@ func (s *server) writeLivePlaylist(call *request, input *livePlaylistInput) erro
 			}
 			return encodePlaylist(output, playlist, input.LinkQuery)
 		}
-		permitted, err := s.limitLiveVideoToSites(call, recent)
-		if err != nil || permitted.Start == permitted.End {
-			return cmp.Or(err, mp4mux.ErrNoFrames)
-		}
-		anchor, err := s.library.FindLiveAnchor(call, call.camera.ID, permitted.Start)
+		anchor, err := s.findLiveAnchor(call, recent)
 		if err == nil {
 			_, err = fmt.Fprintf(output, "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=%.0f\nlive.m3u8?origin=%d&epoch=%d%s\n",
 				call.camera.Spec.BitrateMbps*1e6, anchor.Origin, anchor.Epoch, input.formatSuffix())
 		}
 		return err
 	})
+}
+
+// findLiveAnchor returns mp4mux.ErrNoFrames only if the camera's owner has no video of recent either.
+func (s *server) findLiveAnchor(call *request, recent clock.Interval) (video.LiveAnchor, error) {
+	permitted, err := s.limitLiveVideoToSites(call, recent)
+	if err != nil || permitted.Start == permitted.End {
+		return video.LiveAnchor{}, cmp.Or(err, mp4mux.ErrNoFrames)
+	}
+	anchor, err := s.library.FindLiveAnchor(call, call.camera.ID, permitted.Start)
+	if errors.Is(err, mp4mux.ErrNoFrames) {
+		err = cmp.Or(s.checkAcknowledged(call, permitted, videolog.Coverage{}), err)
+	}
+	return anchor, err
 }
 
 func encodePlaylist(output *bulkWriter, playlist video.Playlist, link LinkQuery) error {

@@ -73,6 +73,8 @@ type request struct {
 	touchedSites []string
 	// earliestVideoTime is when camera entered the caller's sites. No search for a keyframe goes back before it.
 	earliestVideoTime clock.Time
+	// isUntilNow means that the requested end of the call's video was in the future, and was replaced with the present.
+	isUntilNow bool
 	// alertTime is the capture time of the alert that the path names, if it names one.
 	alertTime clock.Time
 	// link is the scope of the signed link that authenticated the call, if one did.

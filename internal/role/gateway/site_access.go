@@ -8,6 +8,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/videolog"
 )
 
 // keyframeSearchLimit segments cover the longest GOP.
@@ -135,13 +136,18 @@ func (s *server) limitVideoToSites(call *request, interval clock.Interval) (cloc
 	if interval.Start.Sub(period.Start) > maxLiveAge {
 		return interval, nil
 	}
-	segments, _,
-		err := s.library.ListSegments(call, call.camera.ID, clock.Interval{Start: period.Start, End: interval.End},
-		keyframeSearchLimit)
+	searched := clock.Interval{Start: period.Start, End: interval.End}
+	segments, _, err := s.library.ListSegments(call, call.camera.ID, searched, keyframeSearchLimit)
 	for _, info := range segments {
 		if info.FirstKeyframe >= period.Start {
 			interval.Start = min(max(interval.Start, info.FirstKeyframe), interval.End)
 			return interval, err
+		}
+	}
+	if err == nil { // The keyframe may be pending.
+		var coverage videolog.Coverage
+		if coverage, err = s.reader.ListRuns(call, call.camera.ID, searched); err == nil {
+			err = s.checkAcknowledged(call, interval, coverage)
 		}
 	}
 	return clock.Interval{Start: interval.End, End: interval.End}, err

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -60,7 +61,9 @@ func (s *server) parseVideoInterval(call *request, query RangeQuery) (clock.Inte
 		return interval, err
 	}
 	interval.Start = max(interval.Start, call.camera.AdmittedAt)
-	interval.End = max(min(interval.End, s.env.Clock.Now()), interval.Start)
+	now := s.env.Clock.Now()
+	call.isUntilNow = interval.End > now
+	interval.End = max(min(interval.End, now), interval.Start)
 	call.auditDetail = describeInterval(interval)
 	if interval.Start == interval.End {
 		return interval, nil
@@ -129,24 +132,53 @@ func (s *server) checkAcknowledged(call *request, interval clock.Interval, cover
 	return nil
 }
 
+// storedVideo is what the record nodes have of an interval.
+type storedVideo struct {
+	videolog.Coverage
+	// pendingError is the result of checkAcknowledged.
+	pendingError error
+}
+
+// findStoredVideo must precede the read of interval, because video can be acknowledged between the two.
+func (s *server) findStoredVideo(call *request, interval clock.Interval) (stored storedVideo, err error) {
+	s.waitForRecorded(call, call.camera.ID, interval)
+	ctx, cancel := context.WithTimeout(call, defaultRouteTimeout)
+	defer cancel()
+	if stored.Coverage, err = s.reader.ListRuns(ctx, call.camera.ID, interval); err == nil {
+		stored.pendingError = s.checkAcknowledged(call, interval, stored.Coverage)
+	}
+	return stored, err
+}
+
+// convertAbsence replaces mp4mux.ErrNoFrames while video of the interval may be pending.
+func (v storedVideo) convertAbsence(err error) error {
+	if errors.Is(err, mp4mux.ErrNoFrames) {
+		return cmp.Or(v.pendingError, err)
+	}
+	return err
+}
+
+// streamCompleteVideo is streamVideo for a response that cannot state what it lacks. It fails while video before a
+// past end may be pending.
+func (s *server) streamCompleteVideo(call *request, interval clock.Interval,
+	write func(*bulkWriter, videolog.Coverage) error) error {
+	return s.streamVideo(call, interval, func(output *bulkWriter) error {
+		stored, err := s.findStoredVideo(call, interval)
+		if err != nil || stored.pendingError != nil && !call.isUntilNow {
+			return cmp.Or(err, stored.pendingError)
+		}
+		return stored.convertAbsence(write(output, stored.Coverage))
+	})
+}
+
 func (s *server) writeVideo(call *request, input *VideoQuery) error {
 	interval, err := s.parseExportInterval(call, input.RangeQuery)
 	if err != nil {
 		return err
 	}
-	return s.streamVideo(call, interval, func(output *bulkWriter) error {
-		s.waitForRecorded(call, call.camera.ID, interval)
+	return s.streamCompleteVideo(call, interval, func(output *bulkWriter, coverage videolog.Coverage) error {
 		requested, _ := input.parseInterval()
 		isFixed := requested.Start != 0 && requested.End == interval.End
-		ctx, cancel := context.WithTimeout(call, defaultRouteTimeout)
-		defer cancel()
-		coverage, err := s.reader.ListRuns(ctx, call.camera.ID, interval)
-		if err == nil && isFixed {
-			err = s.checkAcknowledged(call, interval, coverage)
-		}
-		if err != nil {
-			return err
-		}
 		file, err := s.library.OpenFile(call, call.camera.ID, interval, call.earliestVideoTime)
 		if errors.Is(err, video.ErrChanged) { // Its first segment has just expired.
 			file, err = s.library.OpenFile(call, call.camera.ID, interval, call.earliestVideoTime)
