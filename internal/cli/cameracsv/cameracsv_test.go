@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
@@ -113,4 +114,48 @@ func TestInvisibleDifferencesDoNotChangeASite(t *testing.T) {
 	entries, _ := table.BuildEntries([]api.Camera{{ID: "b", CameraSpec: api.CameraSpec{Site: "Sua\u0301rez Sur"}}})
 	require.Equal(t, []string{"Su\u00e1rez Norte", "Sua\u0301rez Sur"},
 		[]string{entries[0].Camera.Site, entries[1].Camera.Site})
+}
+
+func TestCameraAboveTheHeaderIsAnError(t *testing.T) {
+	for text, expected := range map[string]string{
+		"id,main_url\na,rtsp://a\nid,main_url,site\nb,rtsp://b,x": "row 1: it is a header with other columns than row 3",
+		"id,name,site\na,A,x\nid,site,name\nb,x,B":                "row 3: it is a header with other columns than row 1",
+		"Cameras\ncam1,rtsp://a\nid,main_url\nk,rtsp://b":         "row 2: it is a camera above the header",
+		"cam1;rtsp://a\nid,main_url\nk,rtsp://b":                  "row 1: it is a camera above the header",
+		"stored,North\nid,site\nk,South":                          "row 1: it is a camera above the header",
+	} {
+		_, err := parseCameras(text, "utf-8", api.Camera{ID: "stored"})
+		assert.ErrorContains(t, err, expected, "%q", text)
+	}
+	cameras, err := parseCameras("Use rtsp://HOST/1\n# a,rtsp://a\nExported,2027\nid,site\na,x\nID,Site\nb,x", "utf-8")
+	require.NoError(t, err)
+	require.Len(t, cameras, 2)
+}
+
+func TestOmittedCellKeepsItsValue(t *testing.T) {
+	stored := api.Camera{ID: "a", CameraSpec: api.CameraSpec{SubURL: "rtsp://a/2"}}
+	for text, expected := range map[string]string{"id,name,sub_url\na,A": stored.SubURL, "id,name,sub_url\na,A,": ""} {
+		cameras, err := parseCameras(text, "utf-8", stored)
+		require.NoError(t, err)
+		require.Equal(t, expected, cameras[0].SubURL)
+	}
+}
+
+func TestExportChangesNoStoredCamera(t *testing.T) {
+	for _, name := range []string{"a\rb", "a\r\nb", "a\uFFFDb", "\u200Ba", " a "} {
+		stored := api.Camera{ID: "a", CameraSpec: api.CameraSpec{
+			Name: name, Site: name, Username: name, Detection: &api.DetectionOptions{},
+		}}
+		var text strings.Builder
+		require.NoError(t, Write(&text, []api.Camera{stored}))
+		cameras, err := parseCameras(text.String(), "utf-8", stored)
+		require.NoError(t, err)
+		require.Equal(t, stored.CameraSpec, cameras[0].CameraSpec)
+	}
+	stored := api.Camera{ID: "a", CameraSpec: api.CameraSpec{Username: "admin "}}
+	cameras, err := parseCameras("id,username,password\na,admin,secret", "utf-8", stored)
+	require.NoError(t, err)
+	require.Equal(t, "admin", cameras[0].Username)
+	_, err = parseCameras("id,name\na,Caf\uFFFD", "utf-8", stored)
+	require.ErrorContains(t, err, "row 2, column B")
 }

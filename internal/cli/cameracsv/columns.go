@@ -19,6 +19,7 @@ import (
 const (
 	idColumn       = "id"
 	mainURLColumn  = "main_url"
+	usernameColumn = "username"
 	passwordColumn = "password"
 	maxClassCount  = 256
 )
@@ -44,7 +45,7 @@ var columns = []column{
 	newLabelColumn("site", func(c *fields) *string { return &c.Site }, "sitename"),
 	newTextColumn(mainURLColumn, func(c *fields) *string { return &c.MainURL }, "mainstream", "mainstreamurl"),
 	newTextColumn("sub_url", func(c *fields) *string { return &c.SubURL }, "substream", "substreamurl"),
-	newTextColumn("username", func(c *fields) *string { return &c.Username }, "user"),
+	newTextColumn(usernameColumn, func(c *fields) *string { return &c.Username }, "user"),
 	{name: passwordColumn, parse: parsePassword},
 	newNumberColumn("bitrate_mbps", math.SmallestNonzeroFloat64, 100_000,
 		func(c *fields) *float64 { return &c.BitrateMbps }, "bitrate", "bitratembits"),

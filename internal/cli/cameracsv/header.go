@@ -43,6 +43,15 @@ func newHeader(names row) header {
 	return parsed
 }
 
+// isHeader reports whether data names the id column and another one, and has no stream URL.
+func isHeader(data row) bool {
+	if data.hasStreamURL() {
+		return false
+	}
+	names := newHeader(data)
+	return names.findIndex(idColumn) >= 0 && names.countKnownColumns() >= 2
+}
+
 // findIndex returns -1 for an absent column.
 func (h header) findIndex(name string) int {
 	return slices.IndexFunc(h.columns, func(candidate *column) bool { return candidate != nil && candidate.name == name })

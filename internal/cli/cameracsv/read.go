@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -20,13 +21,20 @@ import (
 const (
 	maxFileSize = 32 << 20
 	// maxHeaderRow is the last row in which the header is searched.
-	maxHeaderRow = 100
-	delimiters   = ",;\t|"
+	maxHeaderRow         = 100
+	delimiters           = ",;\t|"
+	replacementCharacter = "\uFFFD"
 )
+
+var lineBreakReplacer = strings.NewReplacer("\r\r\n", "\n", "\r\n", "\n", "\r", "\n")
+
+func trimCell(cell string) string { return strings.Trim(strings.TrimSpace(cell), "\u200B\uFEFF") }
 
 type row struct {
 	number int
 	cells  []string
+	// fieldCount includes the empty cells at the end.
+	fieldCount int
 }
 
 func (r row) getCell(index int) string {
@@ -35,6 +43,11 @@ func (r row) getCell(index int) string {
 	}
 	return r.cells[index]
 }
+
+// streamURLCell also matches a cell of a row with another delimiter.
+var streamURLCell = regexp.MustCompile(`(?i)(^|[` + delimiters + `])[ "]*rtsps?://`)
+
+func (r row) hasStreamURL() bool { return slices.ContainsFunc(r.cells, streamURLCell.MatchString) }
 
 // Read parses a file in the named encoding, which a byte order mark overrides.
 func Read(input io.Reader, encodingName string) (*Table, error) {
@@ -49,12 +62,18 @@ func Read(input io.Reader, encodingName string) (*Table, error) {
 	}
 	table := &Table{header: names}
 	for data, err := range iterateRows(text, delimiter) {
+		isComment := strings.HasPrefix(data.getCell(0), "#") && (len(data.cells) == 1 || data.number < names.number)
 		switch {
-		case data.number <= names.number:
-		case err != nil:
+		case err != nil && data.number > names.number:
 			return nil, err
-		case len(data.cells) == 0, slices.Equal(data.cells, names.cells), len(data.cells) == 1 &&
-			strings.HasPrefix(data.cells[0], "#"):
+		case len(data.cells) == 0, isComment, slices.Equal(data.cells, names.cells):
+		case isHeader(data):
+			if !slices.Equal(newHeader(data).columns, names.columns) {
+				return nil, &CellError{Row: data.number, Message: fmt.Sprintf(
+					"it is a header with other columns than row %d: import each list separately", names.number)}
+			}
+		case data.number < names.number:
+			table.titleRows = append(table.titleRows, data)
 		case len(table.rows) == api.MaxBatchSize:
 			return nil, fmt.Errorf("the file has more than %d cameras: split it", api.MaxBatchSize)
 		default:
@@ -80,8 +99,12 @@ func decodeText(input io.Reader, encodingName string) (string, error) {
 		return "", errors.New("the file is a workbook or an archive: save the sheet as CSV UTF-8")
 	}
 	decoded, _, err := transform.Bytes(unicode.BOMOverride(encoding.NewDecoder()), data)
-	text := strings.NewReplacer("\r\r\n", "\n", "\r\n", "\n", "\r", "\n").Replace(string(decoded))
-	if index := strings.IndexAny(text, "\uFFFD\x00"); index >= 0 {
+	text, invalidCharacters := lineBreakReplacer.Replace(string(decoded)), "\x00"
+	// Unless the decoder has added one, a replacement character may be part of a stored value.
+	if strings.Count(text, replacementCharacter) > bytes.Count(data, []byte(replacementCharacter)) {
+		invalidCharacters += replacementCharacter
+	}
+	if index := strings.IndexAny(text, invalidCharacters); index >= 0 {
 		return "", fmt.Errorf(
 			"line %d is not %s text: save the sheet as CSV UTF-8, or give --encoding, such as windows-1252 or gbk",
 			strings.Count(text[:index], "\n")+1, encodingName)
@@ -126,12 +149,12 @@ func iterateRows(text string, delimiter rune) iter.Seq2[row, error] {
 			number, cellCount := line-innerLineCount, 0
 			for index, cell := range cells {
 				innerLineCount += strings.Count(cell, "\n")
-				cells[index] = strings.Trim(strings.TrimSpace(cell), "\u200B\uFEFF")
+				cells[index] = trimCell(cell)
 				if cells[index] != "" {
 					cellCount = index + 1
 				}
 			}
-			proceed = yield(row{number, cells[:cellCount]}, nil)
+			proceed = yield(row{number, cells[:cellCount], len(cells)}, nil)
 		}
 	}
 }

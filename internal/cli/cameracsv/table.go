@@ -2,6 +2,7 @@ package cameracsv
 
 import (
 	"encoding/csv"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -15,7 +16,8 @@ type Table struct {
 	IgnoredColumns []string
 
 	header header
-	rows   []row
+	// titleRows precede the header, and rows follow it.
+	titleRows, rows []row
 }
 
 // Entry is the camera of one row.
@@ -41,6 +43,12 @@ func (t *Table) BuildEntries(existing []api.Camera) (entries []Entry, cellErrors
 		existingByID[camera.ID] = camera
 	}
 	idIndex, firstRows := t.header.findIndex(idColumn), map[string]int{}
+	for _, data := range t.titleRows {
+		if _, exists := existingByID[data.getCell(idIndex)]; exists || data.hasStreamURL() {
+			cellErrors = append(cellErrors, &CellError{Row: data.number, Message: fmt.Sprintf(
+				"it is a camera above the header in row %d: move the header up, or start a title with #", t.header.number)})
+		}
+	}
 	for _, data := range t.rows {
 		camera := newFields(existingByID[data.getCell(idIndex)])
 		rowErrors := t.parseRow(data, camera)
@@ -68,14 +76,32 @@ func (t *Table) parseRow(data row, camera *fields) (cellErrors []*CellError) {
 		}
 	}
 	for index, known := range t.header.columns {
-		if known == nil {
+		if known == nil || index >= data.fieldCount || t.isStoredValue(data, index, camera) {
 			continue
 		}
-		if err := known.parse(camera, data.getCell(index)); err != nil {
-			cellErrors = append(cellErrors, t.NewError(data.number, known.name, data.getCell(index), err.Error()))
+		text := data.getCell(index)
+		err := known.parse(camera, text)
+		if strings.Contains(text, replacementCharacter) {
+			err = errors.New("it has U+FFFD, which replaces a character that was saved in the wrong encoding: type it again")
+		}
+		if err != nil {
+			if known.name == passwordColumn {
+				text = ""
+			}
+			cellErrors = append(cellErrors, t.NewError(data.number, known.name, text, err.Error()))
 		}
 	}
 	return cellErrors
+}
+
+// isStoredValue reports whether a cell is the export of camera's value, which reading may have trimmed. A username that
+// comes with a password is taken as read.
+func (t *Table) isStoredValue(data row, index int, camera *fields) bool {
+	known, passwordIndex := t.header.columns[index], t.header.findIndex(passwordColumn)
+	if known.format == nil || known.name == usernameColumn && passwordIndex >= 0 && data.getCell(passwordIndex) != "" {
+		return false
+	}
+	return data.getCell(index) == trimCell(lineBreakReplacer.Replace(known.format(camera)))
 }
 
 // NewError locates a problem with a camera's field.
