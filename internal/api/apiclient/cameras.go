@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"slices"
 
 	"github.com/faircam/faircam/internal/api"
 )
@@ -16,6 +17,9 @@ func (c *Client) PutCamera(ctx context.Context, id string, spec api.CameraSpec) 
 // PutCameras admits or updates up to api.MaxBatchSize cameras. Each camera succeeds or fails by
 // itself: check the Problem of every result.
 func (c *Client) PutCameras(ctx context.Context, cameras []api.CameraInput) ([]api.CameraResult, error) {
+	if slices.ContainsFunc(cameras, func(camera api.CameraInput) bool { return camera.IfMatch != "" }) {
+		ctx = context.WithValue(ctx, conditionalKey{}, true)
+	}
 	return c.putBatch(ctx, cameras, nil)
 }
 

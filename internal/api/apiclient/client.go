@@ -162,6 +162,11 @@ func (c *Client) WithExtraTimeout(extra time.Duration) *Client {
 // idempotentKey marks the context of a POST that may be repeated.
 type idempotentKey struct{}
 
+// conditionalKey marks the context of a change whose preconditions are in its body.
+type conditionalKey struct{}
+
+const lostReplyNote = "an attempt without a reply may have been applied: check the present state"
+
 // send tries each gateway once. A POST that is not idempotent moves on only if it had no connection, and so does a
 // conditional change, whose repetition would get 412 for its own effect.
 func (c *Client) send(ctx context.Context, method, target string, header http.Header, body []byte) (*http.Response,
@@ -170,23 +175,25 @@ func (c *Client) send(ctx context.Context, method, target string, header http.He
 	var mayHaveApplied atomic.Bool
 	if method != http.MethodGet {
 		header.Set(api.CallIDHeader, rand.Text())
-	}
-	isConditional := header.Get("If-Match") != "" || header.Get("If-None-Match") != ""
-	if isConditional || method == http.MethodPost && ctx.Value(idempotentKey{}) == nil {
 		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 			GotConn: func(httptrace.GotConnInfo) { mayHaveApplied.Store(true) },
 		})
 	}
+	isConditional := header.Get("If-Match") != "" || header.Get("If-None-Match") != "" || ctx.Value(conditionalKey{}) != nil
+	isRepeatable := !isConditional && (method != http.MethodPost || ctx.Value(idempotentKey{}) != nil)
 	for range c.urls {
-		index := c.gatewayIndex.Load()
+		index, followsLostReply := c.gatewayIndex.Load(), mayHaveApplied.Load()
 		response, err := c.sendTo(ctx, index, method, target, header, body)
+		if problem, isProblem := errors.AsType[*api.Problem](err); isProblem && followsLostReply {
+			problem.Detail += "; " + lostReplyNote
+		}
 		if err == nil || GetStatusCode(err) != 0 || ctx.Err() != nil {
 			return response, err
 		}
 		c.skipGateway(index)
 		failures = append(failures, err)
-		if mayHaveApplied.Load() {
-			break
+		if !isRepeatable && mayHaveApplied.Load() {
+			return nil, fmt.Errorf("%w: %w; %s", ErrNoReply, errors.Join(failures...), lostReplyNote)
 		}
 	}
 	return nil, fmt.Errorf("%w: %w", ErrNoReply, errors.Join(failures...))

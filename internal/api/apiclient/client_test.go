@@ -171,3 +171,22 @@ func TestConditionalChangeThatMayHaveArrivedIsNotRepeated(t *testing.T) {
 	_, err := client.PutUserIf(t.Context(), RequireAbsence(), "mei", api.UserSpec{})
 	require.ErrorIs(t, err, ErrNoReply)
 }
+
+func TestConditionalBatchThatMayHaveArrivedIsNotRepeated(t *testing.T) {
+	cameras := []api.CameraInput{{ID: "a"}, {ID: "b", IfMatch: `"1"`}}
+	replyWithPage := func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "{}") }
+	_, err := startServers(t, abortConnection, replyWithPage).PutCameras(t.Context(), cameras)
+	require.ErrorIs(t, err, ErrNoReply)
+	require.ErrorContains(t, err, "may have been applied")
+	_, err = startServers(t, abortConnection, replyWithPage).ValidateCameras(t.Context(), cameras)
+	require.NoError(t, err)
+	_, err = startServers(t, abortConnection, replyWithPage).PutCameras(t.Context(), cameras[:1])
+	require.NoError(t, err)
+}
+
+func TestRefusalOfARepeatedChangeMentionsTheEarlierAttempt(t *testing.T) {
+	err := startServers(t, abortConnection, http.NotFound).DeleteUser(t.Context(), "mei")
+	require.Equal(t, http.StatusNotFound, GetStatusCode(err))
+	require.ErrorContains(t, err, "may have been applied")
+	require.NotContains(t, startServers(t, http.NotFound).DeleteUser(t.Context(), "mei").Error(), "applied")
+}
