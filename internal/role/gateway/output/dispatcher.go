@@ -181,13 +181,13 @@ func (d *dispatcher) deliverMessage(queue *cameraQueue, event *cluster.Event) er
 		if errors.Is(err, errRejected) {
 			rejectionCount++
 		}
-		delay := policy.NextBackOff()
+		delay, isFinal := policy.NextBackOff(), isRefused || rejectionCount == maxRejectionCount
 		if requested, ok := errors.AsType[*backoff.RetryAfterError](err); ok {
 			delay = max(delay, min(requested.Duration, maxRetryAfter))
-		} else if isRefused || rejectionCount == maxRejectionCount {
+		} else if isFinal {
 			return err
 		}
-		if !concurrency.Sleep(d.ctx, delay) || isRefused {
+		if !concurrency.Sleep(d.ctx, delay) || isFinal { // The camera's next message obeys Retry-After too.
 			return err
 		}
 	}

@@ -25,10 +25,16 @@ type refusal struct {
 
 // storeRefusal keeps event in the event group until an operator retries or dismisses it.
 func (w *worker) storeRefusal(event *cluster.Event, cause error) {
-	now := w.service.options.Clock.Now()
+	now, messageID := w.service.options.Clock.Now(), makeMessageID(event)
+	w.mutex.Lock()
+	isStored := w.refusedIDs[messageID]
+	w.mutex.Unlock()
+	if isStored {
+		return
+	}
 	encoded, _ := cbor.Marshal(event) // An event is plain data.
 	data, _ := json.Marshal(refusal{OutputID: w.ID, Event: encoded, OutputRefusal: api.OutputRefusal{
-		ID: makeMessageID(event), Type: string(event.Type), Camera: event.Camera, EventTime: event.Time.Std(),
+		ID: messageID, Type: string(event.Type), Camera: event.Camera, EventTime: event.Time.Std(),
 		RefusedAt: now.Std(), Error: cause.Error(),
 	}})
 	stored := cluster.Event{Type: cluster.EventRefusal, ID: rand.Text(), Time: now, Data: data}
@@ -38,7 +44,7 @@ func (w *worker) storeRefusal(event *cluster.Event, cause error) {
 	w.updateProgress(func(current *progress) {
 		current.Status.RejectedCount++
 		current.Status.RefusedCount++
-		w.newRefusalCount++
+		w.refusedIDs[messageID] = true
 	})
 }
 
@@ -84,16 +90,33 @@ func (w *worker) processRefusals() {
 	w.mutex.Lock()
 	start := w.progress.ClearedBefore
 	w.mutex.Unlock()
-	if !w.visitRefusals(clock.Interval{Start: start, End: w.RetryBefore}, w.retryRefusals) {
+	retriedIDs := map[string]bool{}
+	if !w.visitRefusals(clock.Interval{Start: start, End: w.RetryBefore}, func(page []refusal) {
+		w.retryRefusals(removeDuplicates(page, retriedIDs))
+	}) {
 		return
 	}
-	start, remainingCount := max(start, w.RetryBefore), uint64(0)
+	start = max(start, w.RetryBefore)
 	w.updateProgress(func(current *progress) { current.ClearedBefore = start })
 	if w.visitRefusals(clock.Interval{Start: start, End: w.startedAt}, func(page []refusal) {
-		remainingCount += uint64(len(page))
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		for _, refused := range page {
+			w.refusedIDs[refused.ID] = true
+		}
 	}) {
-		w.updateProgress(func(current *progress) { current.Status.RefusedCount = remainingCount + w.newRefusalCount })
+		w.updateProgress(func(current *progress) { current.Status.RefusedCount = uint64(len(w.refusedIDs)) })
 	}
+}
+
+// removeDuplicates keeps the first refusal of each message that is not in seenIDs, and adds it to them.
+func removeDuplicates(refusals []refusal, seenIDs map[string]bool) (distinct []refusal) {
+	for _, refused := range refusals {
+		if !seenIDs[refused.ID] {
+			seenIDs[refused.ID], distinct = true, append(distinct, refused)
+		}
+	}
+	return distinct
 }
 
 // retryRefusals returns when each of refusals is delivered, or has become a new refusal.
@@ -127,6 +150,7 @@ func (s *Service) ListRefusals(ctx context.Context, name string, after *eventlog
 	start := max(s.getProgress(stored).ClearedBefore, stored.DismissBefore)
 	refusals, next, err := s.readRefusals(ctx, stored.ID,
 		eventlog.ListOptions{Interval: clock.Interval{Start: start}, After: after, Limit: limit})
+	refusals = removeDuplicates(refusals, map[string]bool{})
 	items := make([]api.OutputRefusal, len(refusals))
 	for index := range refusals {
 		items[index] = refusals[index].OutputRefusal

@@ -76,18 +76,19 @@ func (w *webhookSender) sendMessage(ctx context.Context, outgoing message) error
 	}
 	defer response.Body.Close()
 	_, _ = io.Copy(io.Discard, io.LimitReader(response.Body, maxReplySize)) // lets the connection be reused
-	retryAfter := parseRetryAfter(response.Header.Get("Retry-After"))
 	switch status := response.StatusCode; {
 	case status >= http.StatusOK && status < http.StatusMultipleChoices:
 		return nil
-	case retryAfter > 0:
-		return fmt.Errorf("the receiver replied with HTTP %d: %w", status, &backoff.RetryAfterError{Duration: retryAfter})
 	case status == http.StatusBadRequest, status == http.StatusRequestEntityTooLarge,
 		status == http.StatusUnprocessableEntity:
-		return fmt.Errorf("%w with HTTP %d", errRejected, status)
+		err = fmt.Errorf("%w with HTTP %d", errRejected, status)
 	default:
-		return fmt.Errorf("the receiver replied with HTTP %d", status)
+		err = fmt.Errorf("the receiver replied with HTTP %d", status)
 	}
+	if retryAfter := parseRetryAfter(response.Header.Get("Retry-After")); retryAfter > 0 {
+		return fmt.Errorf("%w: %w", err, &backoff.RetryAfterError{Duration: retryAfter})
+	}
+	return err
 }
 
 // parseRetryAfter reads seconds or an HTTP date. It returns at most zero for anything else.

@@ -47,15 +47,16 @@ type worker struct {
 	// readCursor is the cursor after everything that was read from the feed.
 	readCursor      string
 	connectionError error
-	// newRefusalCount counts the refusals since startedAt.
-	newRefusalCount uint64
+	// refusedIDs has the messages that wait for an operator. One that is read again from the cursor can have
+	// several refusals.
+	refusedIDs map[string]bool
 }
 
 func newWorker(ctx context.Context, service *Service, stored definition) *worker {
 	w := &worker{
 		definition: stored, service: service, sender: newSender(stored.Spec, stored.ID),
 		progress: service.getProgress(stored), recentAlerts: map[string][]*cluster.Event{},
-		startedAt: service.options.Clock.Now(),
+		startedAt: service.options.Clock.Now(), refusedIDs: map[string]bool{},
 	}
 	w.ctx, w.cancel = context.WithCancel(ctx)
 	w.logThrottle.Interval, w.readCursor = errorLogInterval, w.progress.Cursor
