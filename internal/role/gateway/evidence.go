@@ -2,11 +2,9 @@ package gateway
 
 import (
 	"archive/zip"
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"fmt"
 	"io"
 	"math"
 	"mime/multipart"
@@ -194,23 +192,7 @@ func (s *server) buildManifest(call *request, interval clock.Interval, stored st
 		ExportedAt: s.env.Clock.Now().Std(), ExportedBy: call.principal.Name, Gateway: s.env.Config.Name,
 	}
 	manifest.SetGaps(convertSlice(gaps, func(gap gapindex.Gap) evidence.Gap {
-		return evidence.Gap{Interval: convertInterval(gap.Interval), Cause: string(gap.Cause),
-			Message: cmp.Or(s.describePendingImport(&call.camera, gap), gap.Message)}
+		return evidence.Gap{Interval: convertInterval(gap.Interval), Cause: string(gap.Cause), Message: gap.Message}
 	}), tailCause)
 	return manifest, err
-}
-
-// describePendingImport returns "" unless gap began on a capture node that is unreachable, whose spool may fill it.
-func (s *server) describePendingImport(camera *cluster.Camera, gap gapindex.Gap) string {
-	var owner string
-	for _, epoch := range camera.Epochs {
-		if !epoch.Import && epoch.OpenedAt <= gap.Start {
-			owner = epoch.Owner
-		}
-	}
-	if gap.Cause != cluster.CauseCaptureFailover || !s.feed.IsSilent(owner) {
-		return ""
-	}
-	return fmt.Sprintf("capture node %q is unreachable and may still hold this video: export again after it has returned",
-		owner)
 }

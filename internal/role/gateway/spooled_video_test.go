@@ -82,5 +82,4 @@ func TestManifestDoesNotCallTheVideoOfASilentOwnerLost(t *testing.T) {
 	gaps := isolated.readManifestGaps("/cameras/a/evidence.zip" + query)
 	require.Equal(t, []string{string(cluster.CauseCaptureFailover), evidence.CauseNotYetAcknowledged},
 		convertSlice(gaps, func(gap evidence.Gap) string { return gap.Cause }))
-	require.Contains(t, gaps[0].Message, "may still hold this video")
 }
