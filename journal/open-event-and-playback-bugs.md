@@ -24,9 +24,3 @@ camera is sending and the view waits for a keyframe, and changes if the camera d
 
 The attempt made a read wait until its segment fits. Seven stalled players then filled a cache of ten segments with their read-ahead, and the eighth got
 nothing for a minute. It was dropped: a bound needs to take segments from stalled players and read them again. Test: `TestStalledPlayersHoldBoundedMemory`.
-
-## A live playlist's target duration
-
-No fix was run. A stored segment lasts as long as the camera's pause or frame interval, up to 30 s, and is one media segment. A fixed target of that length makes players
-wait as long between reloads. Splitting a long segment needs a count of the extra parts since the view began, which another gateway cannot get from the runs. Understating
-`EXTINF` would replace the violation with a wrong duration. Test: `TestLivePlaylistKeepsItsTargetDurationWhenTheGOPGrows`.

@@ -47,8 +47,8 @@ type Library struct {
 	reader        Reader
 	cache         *cache
 	scannerSlots  scannerSlots
-	files         *lru.Cache[string, *File] // by ETag
-	parameters    *lru.Cache[segmentKey, *media.Parameters]
+	files         *lru.Cache[string, *File]           // by ETag
+	firstFrames   *lru.Cache[segmentKey, media.Frame] // without Data
 	livePositions *lru.Cache[liveKey, livePosition]
 }
 
@@ -56,10 +56,10 @@ type Library struct {
 func NewLibrary(reader Reader, cacheSize int64, registry prometheus.Registerer) *Library {
 	// The constructors fail only for a size below 1.
 	files, _ := lru.New[string, *File](cachedFileCount)
-	parameters, _ := lru.New[segmentKey, *media.Parameters](cachedPlaylistItemCount)
+	firstFrames, _ := lru.New[segmentKey, media.Frame](cachedPlaylistItemCount)
 	livePositions, _ := lru.New[liveKey, livePosition](cachedPlaylistItemCount)
 	return &Library{
-		files: files, parameters: parameters, livePositions: livePositions,
+		files: files, firstFrames: firstFrames, livePositions: livePositions,
 		reader: reader, cache: newCache(reader, cacheSize, registry), scannerSlots: scannerSlots{cameras: map[string]bool{}},
 	}
 }

@@ -134,15 +134,20 @@ func checkLiveCoverage(coverage videolog.Coverage, isPositionKnown bool, now clo
 func (l *Library) buildLiveSegments(ctx context.Context, segments []videolog.SegmentInfo, origin clock.Time,
 	position livePosition) (parts []MediaSegment, _ error) {
 	for _, info := range segments {
-		parameters, err := l.readParameters(ctx, info)
+		first, err := l.readFirstFrame(ctx, info)
 		if err != nil && !errors.Is(err, videolog.ErrExpired) {
 			return nil, err
 		}
 		start := max(info.Start, origin)
-		parts = append(parts, MediaSegment{
-			Interval: clock.Interval{Start: start, End: info.End}, Parameters: parameters,
+		part := MediaSegment{
+			Interval: clock.Interval{Start: start, End: info.End}, Parameters: first.Parameters,
 			StartsDecoding: start == origin || start == position.lastGapEnd || slices.Contains(position.gapEnds, start),
-		})
+		}
+		// The segment after a camera's pause includes that time. Its media does not, and so need not raise the target.
+		if part.End.Sub(start).Round(time.Second) > minTargetDuration {
+			part.Start = max(start, first.Time)
+		}
+		parts = append(parts, part)
 	}
 	return parts, nil
 }

@@ -65,22 +65,28 @@ func (l *Library) FindParameters(ctx context.Context, camera string, interval cl
 
 // readParameters returns videolog.ErrExpired for a segment that has expired since it was listed.
 func (l *Library) readParameters(ctx context.Context, info videolog.SegmentInfo) (*media.Parameters, error) {
+	first, err := l.readFirstFrame(ctx, info)
+	return first.Parameters, err
+}
+
+// readFirstFrame is readParameters with the frame's Time.
+func (l *Library) readFirstFrame(ctx context.Context, info videolog.SegmentInfo) (media.Frame, error) {
 	key := segmentKey{info.Camera, info.Epoch, info.Sequence}
-	parameters, found := l.parameters.Get(key)
+	first, found := l.firstFrames.Get(key)
 	if found {
-		return parameters, nil
+		return first, nil
 	}
 	err := l.readSegments(ctx, []videolog.SegmentInfo{info}, info.Interval(), func(chunk Chunk) error {
 		if len(chunk.Frames) > 0 {
-			parameters = chunk.Frames[0].Parameters
-			l.parameters.Add(key, parameters)
+			first = media.Frame{Time: chunk.Frames[0].Time, Parameters: chunk.Frames[0].Parameters}
+			l.firstFrames.Add(key, first)
 		}
 		return nil
 	})
-	if parameters == nil {
-		return nil, cmp.Or(err, videolog.ErrExpired)
+	if first.Parameters == nil {
+		return first, cmp.Or(err, videolog.ErrExpired)
 	}
-	return parameters, nil
+	return first, nil
 }
 
 // WriteMediaSegment writes an HLS media segment whose media time zero is origin. Each stored segment

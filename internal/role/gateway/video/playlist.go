@@ -19,11 +19,14 @@ import (
 // minMediaSegmentDuration is below 2 s so that jitter does not turn two 1 s GOPs into three.
 const minMediaSegmentDuration = 1800 * time.Millisecond
 
+const minTargetDuration = time.Second
+
 // Playlist is an HLS media playlist (RFC 8216).
 type Playlist struct {
 	// Origin is the capture time of media time zero.
 	Origin clock.Time
-	// MediaSegments is not empty. Where one does not start at the previous one's end, there is a gap.
+	// MediaSegments is not empty. Where one does not start at the previous one's end, there is a gap
+	// or, in a live playlist, a pause.
 	MediaSegments         []MediaSegment
 	MediaSequence         uint64
 	DiscontinuitySequence int
@@ -128,7 +131,7 @@ func (p *Playlist) appendSegment(info videolog.SegmentInfo, interval clock.Inter
 
 func (p *Playlist) raiseTargetDuration() {
 	for _, part := range p.MediaSegments {
-		p.TargetDuration = max(p.TargetDuration, part.End.Sub(part.Start), time.Second)
+		p.TargetDuration = max(p.TargetDuration, part.End.Sub(part.Start), minTargetDuration)
 	}
 }
 
@@ -151,8 +154,10 @@ func (p Playlist) Encode(output io.Writer, buildInitURI, buildURI func(MediaSegm
 			text = append(text, "#EXT-X-DISCONTINUITY\n"...)
 		}
 		if index == 0 || part.StartsDecoding || hasChanged {
-			text = fmt.Appendf(text, "#EXT-X-MAP:URI=%q\n#EXT-X-PROGRAM-DATE-TIME:%s\n", buildInitURI(part),
-				part.Start.Std().Format("2006-01-02T15:04:05.000Z"))
+			text = fmt.Appendf(text, "#EXT-X-MAP:URI=%q\n", buildInitURI(part))
+		}
+		if index == 0 || part.StartsDecoding || hasChanged || part.Start != p.MediaSegments[index-1].End {
+			text = fmt.Appendf(text, "#EXT-X-PROGRAM-DATE-TIME:%s\n", part.Start.Std().Format("2006-01-02T15:04:05.000Z"))
 		}
 		text = fmt.Appendf(text, "#EXTINF:%.6f,\n%s\n", part.End.Sub(part.Start).Seconds(), buildURI(part))
 	}

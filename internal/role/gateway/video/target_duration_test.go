@@ -1,6 +1,7 @@
 package video
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -21,4 +22,19 @@ func TestLivePlaylistKeepsItsTargetDurationWhenTheGOPGrows(t *testing.T) {
 	}
 	expected, actual := appendSegment(time.Second), appendSegment(2*time.Second)
 	knownbug.ExpectFailure(t, "hls-target-duration-grows", func(t knownbug.T) { require.Equal(t, expected, actual) })
+}
+
+func TestLivePlaylistKeepsItsTargetDurationAcrossAPause(t *testing.T) {
+	reader := &logReader{}
+	pauseStart := reader.appendSegments(100*second, 3)
+	end := reader.appendSegments(pauseStart+10*second, 2)
+	reader.headers[3].Start = pauseStart
+	playlist, err := buildLivePlaylist(t, NewLibrary(reader, 1<<20, nil), end)
+	require.NoError(t, err)
+	var text strings.Builder
+	buildURI := func(MediaSegment) string { return "uri" }
+	require.NoError(t, playlist.Encode(&text, buildURI, buildURI))
+	require.Contains(t, text.String(), "#EXT-X-TARGETDURATION:1\n")
+	require.Contains(t, text.String(), "#EXT-X-PROGRAM-DATE-TIME:1970-01-01T00:01:53.000Z\n#EXTINF:1.000000,\n")
+	require.Equal(t, 5, strings.Count(text.String(), "#EXTINF:1.000000,"))
 }
