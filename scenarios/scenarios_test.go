@@ -27,9 +27,12 @@ const (
 	concurrentRunCount = 3
 )
 
-// knownViolationKinds occur in some runs only, so no scenario can be their expected-to-fail test. Those are the unit
-// tests of the known issues unproved-joins and camera-fault-blamed-on-cluster.
-var knownViolationKinds = []checker.Kind{checker.UnprovedJoin, checker.CongestionBlamedOnMove}
+// knownViolationKinds are the README's known issues, which have unit tests as their expected failures. Each kind is
+// confined to the fault that triggers it, and most occur in only some runs.
+var knownViolationKinds = []checker.Kind{
+	checker.UnprovedJoin, checker.CongestionBlamedOnMove, checker.LateWithoutRTCP, checker.StandbySecondAlert,
+	checker.OneSessionMove, checker.LoginBackoff,
+}
 
 // loadSmallScenario reduces a shipped scenario to a few light cameras, and multiplies its times by
 // timeScale. The promises keep their limits.

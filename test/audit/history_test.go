@@ -120,7 +120,7 @@ func (h *history) reportFindings(t *testing.T, requireIdleHost bool) {
 	groups := map[string][]finding{}
 	for _, found := range h.findings {
 		fault := h.getLatestFault(found.time)
-		if strings.HasPrefix(found.kind, "late/") && fault.stopsService {
+		if strings.HasPrefix(found.kind, "late/") && found.kind != "late/recovery" && fault.stopsService {
 			continue
 		}
 		if strings.HasPrefix(found.kind, "late/") && !requireIdleHost && h.followsHostStall(found.time) {

@@ -25,8 +25,6 @@ const CAMERAS = [
 const IDS = CAMERAS.map(({ id }) => id);
 /** The drawn time changes at a P-frame, and a frame shows for up to 100 ms. */
 const CLOCK_TOLERANCE_MS = 300;
-/** For up to 250 steps, each of which also has its own timeout. */
-const STEP_TEST_TIMEOUT_MS = 600 * SECOND;
 
 const cluster = new TestCluster();
 let startTime = 0;
@@ -75,7 +73,7 @@ test.each([
   ['fps-10', 100],
   ['fps-50', 20],
   ['b-frames', 40],
-])('a step on %s is one frame of %i ms', { timeout: STEP_TEST_TIMEOUT_MS }, async (id, frameDuration) => {
+])('a step on %s is one frame of %i ms', async (id, frameDuration) => {
   await waitForVideo(id, startTime + 4 * SECOND);
   const page = await openPlayer([id], startTime, true);
   // The steps of 2.5 s cross a boundary between media segments, wherever they start.

@@ -112,8 +112,8 @@ func (e *evaluation) evaluateIntrusion(camera *cameraEvaluation, intrusion Inter
 	onset := intrusion.Start
 	if len(alertIDs) > 1 {
 		e.addCount(measureDuplicateAlerts, onset)
-		if !e.permitsSeveralAlerts(camera, intrusion, alertIDs) {
-			e.addViolation(NewViolation(DuplicateAlert, camera.ID, onset, "intrusion %s on a %s camera raised alerts %v",
+		if kind := e.classifySeveralAlerts(camera, intrusion, alertIDs); kind != "" {
+			e.addViolation(NewViolation(kind, camera.ID, onset, "intrusion %s on a %s camera raised alerts %v",
 				formatInterval(intrusion), camera.Priority, alertIDs))
 		}
 	}

@@ -3,6 +3,7 @@ package checker
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -15,6 +16,9 @@ import (
 
 // clockTolerance bounds the difference between the observer's estimates of the cluster's and the simulator's clocks.
 const clockTolerance = 50 * time.Millisecond
+
+// maxSegmentDuration is the limit of --segment-duration.
+const maxSegmentDuration = 1500 * time.Millisecond
 
 // hole is a run of captured frames that no segment holds.
 type hole struct {
@@ -116,11 +120,12 @@ func (e *evaluation) evaluateSegmentTimes(camera *cameraEvaluation, segment *Seg
 	firstTime := camera.getCaptureTime(segment.FirstSequence)
 	timestampError := segment.FirstFrameTime - firstTime
 	minError, maxError := -camera.getMaxEarliness(), segment.TimeError+clockTolerance
-	if !camera.hasUnobservableDelay(Interval{firstTime, firstTime + 1}) {
-		maxError = min(maxError, maxTimestampError)
-	}
-	if timestampError < minError || timestampError > maxError {
-		e.addViolation(NewViolation(WrongTimestamp, camera.ID, segment.FirstFrameTime,
+	if timestampError < minError || timestampError > min(maxError, maxTimestampError) {
+		kind := WrongTimestamp
+		if 0 < timestampError && timestampError <= maxError && camera.hasUnobservableDelay(Interval{firstTime, firstTime + 1}) {
+			kind = LateWithoutRTCP
+		}
+		e.addViolation(NewViolation(kind, camera.ID, segment.FirstFrameTime,
 			"frame %d in segment %s is stamped %v after its capture, with a time error of %v",
 			segment.FirstSequence, segment.ID, timestampError, segment.TimeError))
 	}
@@ -129,11 +134,11 @@ func (e *evaluation) evaluateSegmentTimes(camera *cameraEvaluation, segment *Seg
 	} else if timestampError > maxTimestampError {
 		return // the camera sent these frames a second time
 	}
-	if camera.hasOwnBurst(segment.Interval) {
-		return // Frames from before the burst are acknowledged with those of the burst.
-	}
 	for sequence := segment.FirstSequence; sequence <= segment.LastSequence; sequence++ {
-		e.addLagSample(camera, camera.getCaptureTime(sequence), segment, excess)
+		// A frame that shares its segment with the camera's own burst is acknowledged with that.
+		if at := camera.getCaptureTime(sequence); !camera.hasOwnBurst(Interval{at, min(segment.End, at+maxSegmentDuration)}) {
+			e.addLagSample(camera, at, segment, excess)
+		}
 	}
 }
 
@@ -221,6 +226,13 @@ func (c *cameraEvaluation) hasOwnFault(interval Interval) bool {
 	})
 }
 
+// hasCauseBefore reports whether a gap with cause overlaps interval and begins before deadline.
+func (c *cameraEvaluation) hasCauseBefore(cause cluster.GapCause, interval Interval, deadline time.Duration) bool {
+	return slices.ContainsFunc(c.observed.Gaps, func(gap Gap) bool {
+		return gap.Cause == cause && gap.Overlaps(interval) && gap.Start < deadline
+	})
+}
+
 func (c *cameraEvaluation) hasOwnBurst(interval Interval) bool {
 	return slices.ContainsFunc(c.exemptions, func(e exemption) bool {
 		return e.fault.Type == scenario.Burst && e.fault.Cameras[c.ID].Overlaps(interval)
@@ -228,25 +240,25 @@ func (c *cameraEvaluation) hasOwnBurst(interval Interval) bool {
 }
 
 func (e *evaluation) countLostFrames(camera *cameraEvaluation, h hole, causes []cluster.GapCause) {
-	var lost Interval
-	lostCount := 0
+	intervals, counts := map[Kind]Interval{}, map[Kind]int{}
 	for sequence := h.firstSequence; sequence < h.endSequence; sequence++ {
 		at := camera.getCaptureTime(sequence)
 		e.addCount(measureUnrecordedFrames, at)
-		if !e.run.Contains(at) || camera.exemptions.covers(scopeLoss, at) {
+		kind := camera.exemptions.classifyLoss(at)
+		if !e.run.Contains(at) || kind == "" {
 			continue
 		}
 		e.addCount(measureLostFrames, at)
-		lostCount++
-		if lostCount == 1 {
+		lost := intervals[kind]
+		if counts[kind]++; counts[kind] == 1 {
 			lost.Start = at
 		}
-		lost.End = camera.getCaptureTime(sequence + 1)
+		intervals[kind] = Interval{lost.Start, camera.getCaptureTime(sequence + 1)}
 	}
-	if lostCount > 0 {
-		e.addViolation(NewViolation(FramesLost, camera.ID, lost.Start,
+	for _, kind := range slices.Sorted(maps.Keys(intervals)) {
+		e.addViolation(NewViolation(kind, camera.ID, intervals[kind].Start,
 			"%d frames of a healthy %s camera in %s were not recorded; gap %s has causes %v",
-			lostCount, camera.Priority, formatInterval(lost), formatInterval(h.recorded), causes))
+			counts[kind], camera.Priority, formatInterval(intervals[kind]), formatInterval(h.recorded), causes))
 	}
 }
 
@@ -262,7 +274,8 @@ func (e *evaluation) evaluateCauses(camera *cameraEvaluation, missing Interval, 
 		if exempt.Overlaps(missing) {
 			expected = append(expected, exempt.causes...)
 			// The camera closes its sessions first. The rejection is known only from the next handshake.
-			if exempt.fault.Type == scenario.RejectAuth && len(causes) > 1 && causes[0] == cluster.CauseCameraUnreachable {
+			if exempt.fault.Type == scenario.RejectAuth && len(causes) > 1 && causes[0] == cluster.CauseCameraUnreachable &&
+				camera.hasCauseBefore(cluster.CauseAuthenticationFailed, missing, exempt.fault.Cameras[camera.ID].Start+cameraRecoveryTime) {
 				causes = causes[1:]
 			}
 			if exempt.fault.Type != scenario.Congest && exempt.fault.Type != scenario.SharedUplink {

@@ -151,7 +151,7 @@ func TestHealthFollowsFromInjectedFaults(t *testing.T) {
 			r.setEpoch(9, 11, 2)
 		}, []Kind{CongestionBlamedOnMove}},
 		{"congested camera with RTCP is dated late", dateLateInCongestion(false), []Kind{WrongTimestamp}},
-		{"congested camera without RTCP is dated late", dateLateInCongestion(true), nil},
+		{"congested camera without RTCP is dated late", dateLateInCongestion(true), []Kind{LateWithoutRTCP}},
 		{"gap without a missing frame at a fault", func(r *testRun) {
 			r.addCameraFault(scenario.Congest)
 			r.camera.Segments[11].End -= time.Millisecond
@@ -223,6 +223,12 @@ func TestHealthFollowsFromInjectedFaults(t *testing.T) {
 			r.camera.Gaps[0].End = 11 * time.Second
 			r.camera.Gaps = append(r.camera.Gaps, Gap{newInterval(11, 22), cluster.CauseAuthenticationFailed})
 		}, nil},
+		{"late login after a rejection", loseFrames(scenario.RejectAuth, 26, cluster.CauseAuthenticationFailed), []Kind{LoginBackoff}},
+		{"move of a camera with one session", func(r *testRun) {
+			r.Cameras[0].HasSingleSession = true
+			r.camera.ReportingPeriods = []ReportingPeriod{{newInterval(0, 10), "capture-0"}, {newInterval(11, 60), "capture-1"}}
+			r.addGap(10, 11, cluster.CauseCaptureFailover)
+		}, []Kind{OneSessionMove}},
 		{"wrong cause beside a right one", func(r *testRun) {
 			loseFrames(scenario.Vanish, 22, cluster.CauseCameraUnreachable)(r)
 			r.camera.Gaps[0].End = 20 * time.Second
@@ -240,7 +246,7 @@ func TestHealthFollowsFromInjectedFaults(t *testing.T) {
 		{"linked second alert after a crash", raiseSecondAlert(scenario.Kill, Alert{SameAs: []string{"alert"}}), nil},
 		{"unlinked second alert after a crash", raiseSecondAlert(scenario.Kill, Alert{}), []Kind{DuplicateAlert}},
 		{"unlinked second alert in a pause", raiseSecondAlert(scenario.Pause, Alert{}), []Kind{DuplicateAlert}},
-		{"linked second alert of a partitioned standby", raiseAlertInPartition(map[string]bool{testCamera: true}), nil},
+		{"linked second alert of a partitioned standby", raiseAlertInPartition(map[string]bool{testCamera: true}), []Kind{StandbySecondAlert}},
 		{"linked second alert in another node's partition", raiseAlertInPartition(nil), []Kind{DuplicateAlert}},
 		{"time error does not make an alert stale", func(r *testRun) {
 			r.observations.Alerts["alert"] = Alert{

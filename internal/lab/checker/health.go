@@ -106,6 +106,8 @@ type exemption struct {
 	fault *Fault
 	// causes are the right explanations of a gap in the interval.
 	causes []cluster.GapCause
+	// lossKind is set where a known issue loses the frames of a healthy camera. They are then a violation of that kind.
+	lossKind Kind
 }
 
 type exemptions []exemption
@@ -116,6 +118,19 @@ func (list exemptions) covers(s scope, t time.Duration) bool {
 
 func (list exemptions) overlaps(s scope, interval Interval) bool {
 	return slices.ContainsFunc(list, func(e exemption) bool { return e.scope&s != 0 && e.Overlaps(interval) })
+}
+
+// classifyLoss returns the kind of violation for a missing frame that was captured at t, or "".
+func (list exemptions) classifyLoss(t time.Duration) Kind {
+	kind := FramesLost
+	for _, exempt := range list {
+		if exempt.scope&scopeLoss != 0 && exempt.Contains(t) {
+			if kind = exempt.lossKind; kind == "" {
+				break
+			}
+		}
+	}
+	return kind
 }
 
 // cameraFaultCauses has an entry for each fault that makes its cameras unhealthy.
@@ -159,7 +174,9 @@ func listExemptions(faults []Fault, camera *CameraTruth, periods []ReportingPeri
 		previous := slices.MaxFunc(periods[:index], func(a, b ReportingPeriod) int { return cmp.Compare(a.End, b.End) })
 		if next := periods[index]; previous.Node != next.Node {
 			change := Interval{min(previous.End, next.Start) - failoverMargin, next.Start + cameraRecoveryTime + camera.GOP}
-			list = append(list, exemption{Interval: change, scope: scopeLoss, fault: &Fault{}, causes: clusterCauses})
+			list = append(list, exemption{
+				Interval: change, scope: scopeLoss, fault: &Fault{}, causes: clusterCauses, lossKind: OneSessionMove,
+			})
 		}
 	}
 	for index := range faults {
@@ -173,10 +190,12 @@ func listExemptions(faults []Fault, camera *CameraTruth, periods []ReportingPeri
 			if fault.Type == scenario.Malformed || fault.Type == scenario.ResendOld {
 				s |= scopeContent
 			}
-			if fault.Type == scenario.RejectAuth {
-				own.End += min(own.Length()+minLoginBackoff, maxLoginBackoff)
-			}
 			addExemption(own.Start-cameraFaultMargin, own.End+cameraRecoveryTime, s, cameraFaultCauses[fault.Type])
+			if fault.Type == scenario.RejectAuth {
+				nextLogin := own.End + min(own.Length()+minLoginBackoff, maxLoginBackoff)
+				addExemption(own.End+cameraRecoveryTime, nextLogin+cameraRecoveryTime, s, cameraFaultCauses[fault.Type])
+				list[len(list)-1].lossKind = LoginBackoff
+			}
 		}
 		if fault.Type == scenario.ColdRestart {
 			addExemption(fault.Start-failoverMargin, fault.End+outageRecoveryTime, scopeUnhealthy, clusterCauses)

@@ -6,26 +6,36 @@ import (
 	"github.com/faircam/faircam/internal/lab/scenario"
 )
 
-// permitsSeveralAlerts reports whether one intrusion may have all of alertIDs. That needs a fault of the camera,
-// which can hide the object, or else linked alerts and a failure or slowdown of one of the camera's capture nodes.
-func (e *evaluation) permitsSeveralAlerts(camera *cameraEvaluation, intrusion Interval, alertIDs []string) bool {
-	if camera.hasOwnFault(intrusion) {
-		return true
+// classifySeveralAlerts returns the kind of violation for an intrusion that has all of alertIDs, or "". A fault of the
+// camera can hide the object. Otherwise each further alert must be linked, and needs a failure or slowdown of the owner.
+func (e *evaluation) classifySeveralAlerts(camera *cameraEvaluation, intrusion Interval, alertIDs []string) Kind {
+	if slices.ContainsFunc(camera.exemptions, func(exempt exemption) bool {
+		return exempt.fault.Cameras != nil && exempt.fault.Type != scenario.Burst && exempt.Overlaps(intrusion)
+	}) {
+		return ""
 	}
-	return e.areAlertsLinked(alertIDs) && slices.ContainsFunc(e.truth.Faults, func(fault Fault) bool {
-		hitsOwner := fault.hitsOwner(camera.ID, camera.observed.ReportingPeriods)
+	ownerFaultCount, standbyFaultCount := 0, 0
+	for _, fault := range e.truth.Faults {
 		affected := Interval{fault.Start - fault.Tolerance - failoverMargin, fault.End + fault.Tolerance + failoverRecoveryTime}
-		switch {
-		case fault.Type == scenario.ColdRestart:
-			return affected.Overlaps(intrusion)
-		case fault.isCrash():
+		if fault.isCrash() {
 			affected.End = fault.Start + fault.Tolerance + failoverRecoveryTime
-			return hitsOwner && affected.Overlaps(intrusion)
-		case fault.Type == scenario.Partition && fault.StandbyCameras[camera.ID]:
-			return affected.Overlaps(intrusion) // A standby that cannot reach the owner must assume that it has failed.
 		}
-		return hitsOwner && affected.Overlaps(intrusion) && (fault.isMachineFailure() || fault.isSlowdown())
-	})
+		switch {
+		case !affected.Overlaps(intrusion):
+		case fault.Type == scenario.ColdRestart,
+			(fault.isMachineFailure() || fault.isSlowdown()) && fault.hitsOwner(camera.ID, camera.observed.ReportingPeriods):
+			ownerFaultCount++
+		case fault.Type == scenario.Partition && fault.StandbyCameras[camera.ID]:
+			standbyFaultCount++
+		}
+	}
+	switch furtherCount := len(alertIDs) - 1; {
+	case !e.areAlertsLinked(alertIDs) || furtherCount > ownerFaultCount+standbyFaultCount:
+		return DuplicateAlert
+	case furtherCount > ownerFaultCount:
+		return StandbySecondAlert
+	}
+	return ""
 }
 
 // areAlertsLinked reports whether each of alertIDs after the first is linked to an earlier one.

@@ -23,9 +23,6 @@ const (
 	WrongGapCause  Kind = "wrong_gap_cause"
 	GapShownLate   Kind = "gap_shown_late"
 	WrongTimestamp Kind = "wrong_timestamp"
-	// UnprovedJoin is a FalseGap at a fault, and CongestionBlamedOnMove a WrongGapCause at a congested camera's move.
-	UnprovedJoin           Kind = "unproved_join"
-	CongestionBlamedOnMove Kind = "congestion_blamed_on_move"
 
 	MissedIntrusion   Kind = "missed_intrusion"
 	LateAlert         Kind = "late_alert"
@@ -44,14 +41,26 @@ const (
 	UnclearRefusal Kind = "unclear_refusal"
 )
 
+// Kinds that single out the README's known issues.
+const (
+	UnprovedJoin           Kind = "unproved_join"             // a FalseGap at a fault
+	CongestionBlamedOnMove Kind = "congestion_blamed_on_move" // a WrongGapCause at a congested camera's move
+	LateWithoutRTCP        Kind = "late_without_rtcp"         // a WrongTimestamp within the stated error, during a fault
+	StandbySecondAlert     Kind = "standby_second_alert"      // a linked DuplicateAlert while the standby is cut off
+	OneSessionMove         Kind = "one_session_move"          // FramesLost at a move of a camera that allows one session
+	LoginBackoff           Kind = "login_backoff"             // FramesLost until the next login after rejected ones
+)
+
 var promises = map[Kind]string{
 	SegmentLost: "P1", SegmentChanged: "P1", FrameChanged: "P1", SingleCopy: "P1", ExpiredEarly: "P1",
 	OutOfOrder: "P2", DuplicateFrame: "P2", SilentHole: "P2", FalseGap: "P2", WrongGapCause: "P2",
-	GapShownLate: "P2", WrongTimestamp: "P2", UnprovedJoin: "P2", CongestionBlamedOnMove: "P2",
+	GapShownLate: "P2", WrongTimestamp: "P2",
 	MissedIntrusion: "P3", LateAlert: "P3", AlertNotDelivered: "P3", AlertNotStored: "P3",
 	DuplicateAlert: "P3", FalseAlert: "P3", WrongStaleMark: "P3", UncountedSkips: "P3",
 	RecordingLag: "P4", FrameAge: "P4", MemoryGrowth: "P4",
 	FramesLost: "P5", UnclearRefusal: "P5",
+	UnprovedJoin: "P2", CongestionBlamedOnMove: "P2", LateWithoutRTCP: "P2", StandbySecondAlert: "P3",
+	OneSessionMove: "P5", LoginBackoff: "P5",
 }
 
 // Violation is one broken promise.

@@ -140,8 +140,9 @@ func (w *cameraWatcher) finishIteration() bool {
 		case !tracked.needsRead && !tracked.needsList:
 		case !timedOut && now < tracked.End+config.Retention:
 			continue
-		case tracked.readError == nil && tracked.AcknowledgedAt > tracked.Start+config.Retention-expiryTolerance-auditPeriod:
-			// For a healthy camera, so late an acknowledgement is a violation of its own.
+		case tracked.readError == nil && tracked.FrameCount > 0 &&
+			tracked.AcknowledgedAt > tracked.Start+config.Retention-expiryTolerance-auditPeriod:
+			// It was verified once. For a healthy camera, so late an acknowledgement is a violation of its own.
 			w.observer.updateCounters(func(c *Counters) { c.LateSegmentCount++ })
 		case tracked.needsRead && tracked.readError == nil && tracked.FrameCount > 0 && !timedOut:
 			// It was verified once, and expired while its second read waited behind first reads.

@@ -14,6 +14,7 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
+	"github.com/faircam/faircam/internal/base/yamlfile"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/simulation/simulator"
 )
@@ -141,7 +142,7 @@ func Parse(data []byte) (Scenario, error) {
 	}
 	decoder := yaml.NewDecoder(bytes.NewReader(data))
 	decoder.KnownFields(true)
-	if err := decoder.Decode(&s); errors.Is(err, io.EOF) {
+	if err := yamlfile.DecodeOnlyDocument(decoder, &s); errors.Is(err, io.EOF) {
 		return Scenario{}, errors.New("scenario is empty: set at least duration and cameras.count")
 	} else if err != nil {
 		return Scenario{}, err

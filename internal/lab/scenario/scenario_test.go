@@ -97,6 +97,7 @@ func TestByteOrderMarkAndCRLFAreAccepted(t *testing.T) {
 func TestErrorsNameTheField(t *testing.T) {
 	for _, test := range []struct{ text, expected string }{
 		{"", "scenario is empty"},
+		{minimalScenario + "---\nseed: 2", "is in a second document"},
 		{"duration: 10s", "cameras.count is 0"},
 		{"cameras: {count: 1}", "duration is 0s"},
 		{minimalScenario + "camera: 3", "camera"},
