@@ -93,7 +93,8 @@ func (c *controller) mergeRetention(retention time.Duration, revision int64) {
 func (c *controller) mergeReadmissions(projected *cluster.Camera) {
 	for _, removal := range projected.Removals {
 		camera := *c.cameras[projected.ID]
-		if isPlaceholder(&camera) || slices.ContainsFunc(camera.Removals, removal.Overlaps) {
+		if isPlaceholder(&camera) || hasFormerAddress(&camera, projected) ||
+			slices.ContainsFunc(camera.Removals, removal.Overlaps) {
 			continue
 		}
 		camera.Removals = append(slices.Clone(camera.Removals), removal)
@@ -112,6 +113,7 @@ func (c *controller) mergeLostCamera(caller string, projected *cluster.Camera) {
 		c.storeCamera(cluster.Camera{
 			ID: projected.ID, AdmittedAt: projected.AdmittedAt, ExpiredBefore: projected.ExpiredBefore,
 			RemovedAt: c.clock.Now(), Spec: cluster.CameraSpec{Site: projected.Spec.Site}, SiteHistory: projected.SiteHistory,
+			MainURLChanges: projected.MainURLChanges,
 		})
 	}
 	c.mergeReadmissions(projected)

@@ -121,3 +121,35 @@ func TestRecordReturnsAChangeOfSiteThatTheBackupLacks(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoreRecordsNoFormerAddressForANewSiteOrAfterItsRemoval(t *testing.T) {
+	for _, test := range []struct {
+		site                     string
+		isRemoved, isBackupFirst bool
+	}{{"south", false, true}, {"south", false, false}, {"north", true, true}, {"south", true, true}} {
+		runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
+			camera := *h.putCamera("0", cluster.CameraSpec{BitrateMbps: 4, Site: "north", MainURL: "rtsp://old"}).Camera
+			camera.Epochs, camera.LastEpoch = []cluster.Epoch{{Number: 1, Nodeset: []string{"record-0"}}}, 1
+			h.storeCamera(camera)
+			if test.isRemoved {
+				require.Nil(t, h.removeCamera("0"))
+			}
+			backup := buildUpload(h.clone())
+			backup.FromBackup = true
+			h.advanceTime(time.Second)
+			expected := cluster.CameraSpec{BitrateMbps: 4, Site: test.site, MainURL: "rtsp://new"}
+			h.putCamera("0", expected)
+			record, view := h.buildRecord("record-0"), buildUpload(h.clone())
+			h.electSoleLeader(newState(), Config{restoreGeneration: 1})
+			if !test.isBackupFirst {
+				h.mergeRecord("record-0", record)
+			}
+			require.Nil(t, h.recoverObjects(backup, true))
+			h.mergeRecord("record-0", record)
+			require.NotZero(t, h.cameras["0"].RemovedAt, "%+v", test)
+			require.Nil(t, h.recoverObjects(view, false))
+			require.Zero(t, h.cameras["0"].RemovedAt, "%+v", test)
+			require.Equal(t, expected, h.cameras["0"].Spec)
+		})
+	}
+}

@@ -157,7 +157,7 @@ func (c *controller) removeAbsentObjects(request *controlclient.RecoverRequest, 
 
 // mergeDeclarations gives merged the latest changes that admins have made to either version of a camera. It reports
 // whether they differ from those of stored.
-func mergeDeclarations(merged, stored, recovered *cluster.Camera) (isChanged bool) {
+func mergeDeclarations(merged, stored, recovered *cluster.Camera, now clock.Time) (isChanged bool) {
 	newer, older := stored, recovered
 	if stored.ID == "" || recovered.GetDeclaredRevision() > stored.GetDeclaredRevision() {
 		newer, older = recovered, stored
@@ -174,6 +174,9 @@ func mergeDeclarations(merged, stored, recovered *cluster.Camera) (isChanged boo
 	merged.Spec, merged.Removals, merged.SiteHistory = newer.Spec, newer.Removals, newer.SiteHistory
 	if getSiteChangeTime(older) > getSiteChangeTime(newer) { // A record node has the site, but no DeclaredRevision.
 		merged.Spec.Site, merged.SiteHistory = older.Spec.Site, older.SiteHistory
+		if hasFormerAddress(newer, older) { // It may be another camera, which the new site must not see.
+			merged.RemovedAt = cmp.Or(merged.RemovedAt, now)
+		}
 	}
 	merged.MainURLChanges = newer.MainURLChanges
 	merged.DisarmedUntil, merged.Disarms = newer.DisarmedUntil, newer.Disarms
@@ -182,6 +185,12 @@ func mergeDeclarations(merged, stored, recovered *cluster.Camera) (isChanged boo
 	}
 	return merged.DeclaredRevision != stored.GetDeclaredRevision() || merged.RemovedAt != stored.RemovedAt ||
 		getSiteChangeTime(merged) != getSiteChangeTime(stored)
+}
+
+// hasFormerAddress reports whether other knows of a later change of main_url than camera does.
+func hasFormerAddress(camera, other *cluster.Camera) bool {
+	return len(other.MainURLChanges) > 0 &&
+		(len(camera.MainURLChanges) == 0 || slices.Max(camera.MainURLChanges) < slices.Max(other.MainURLChanges))
 }
 
 // getSiteChangeTime returns the time of the camera's latest change of site, or zero.
@@ -200,7 +209,7 @@ func (c *controller) recoverCamera(recovered *cluster.Camera) {
 	if isChanged {
 		merged = *recovered
 	}
-	isChanged = mergeDeclarations(&merged, stored, recovered) || isChanged
+	isChanged = mergeDeclarations(&merged, stored, recovered, c.clock.Now()) || isChanged
 	merged.AdmittedAt = min(stored.AdmittedAt, recovered.AdmittedAt)
 	isChanged = mergeHoldsAndLosses(&merged, stored, recovered) || isChanged
 	merged.Epochs = slices.Clone(stored.Epochs)
