@@ -11,3 +11,6 @@ the owner was only cut off. The gap index ignores those events, since they would
 **Cost.** A capture node replaces a small file each second. The beginning is announced 6 to 9 s late. An owner that is missing for under 5 s changes no cause.
 
 **Tests.** `TestSuccessorEndsTheCamerasCauseWhereItsOwnerDied`, `TestRestartedOwnerEndsTheCamerasCauseWhereItStopped`, `TestGapOfACameraWhoseOwnerIsDownIsAnnounced`, `TestFindGaps`.
+
+The capture tester, a model, found that the announcement is never withdrawn if the owner was only cut off and the gateway restarts before it returns, because the gateway keeps
+its announcements in memory. That is the known issue `gap-event-never-ends`. No fix was tried. The announcement stays, since a missing one needs only a crash.

@@ -24,8 +24,12 @@ func (c *Camera) listSourceChanges() []clock.Time {
 	return changes
 }
 
-// GetSourceStart returns the time of the latest admission, removal or change of Spec.MainURL.
+// GetSourceStart returns the time of the latest admission, removal or change of Spec.MainURL. It returns zero for
+// a camera that has passed through an earlier release, which drops MainURLChanges together with DeclaredRevision.
 func (c *Camera) GetSourceStart() clock.Time {
+	if c.DeclaredRevision == 0 {
+		return 0
+	}
 	return max(slices.Max(c.listSourceChanges()), c.AdmittedAt)
 }
 

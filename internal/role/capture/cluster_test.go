@@ -59,7 +59,9 @@ type testCluster struct {
 func startTestCluster(t *testing.T, priority cluster.Priority, model cameraModel) *testCluster {
 	c := &testCluster{
 		t: t, network: nodetest.NewMemoryNetwork(t), clock: clock.New(), model: model, nodeset: testNodeset,
-		camera: cluster.Camera{ID: testCameraID, Spec: cluster.CameraSpec{BitrateMbps: 0.2, Priority: priority}},
+		camera: cluster.Camera{
+			ID: testCameraID, Spec: cluster.CameraSpec{BitrateMbps: 0.2, Priority: priority}, DeclaredRevision: 1,
+		},
 	}
 	c.origin = c.clock.Now()
 	c.latencies.Store(&latencies{})

@@ -120,6 +120,22 @@ func TestChangeOfURLThatTheOwnerSeesKeepsItsEpoch(t *testing.T) {
 	})
 }
 
+func TestViewFromAnEarlierReleaseLosesNoVideoAfterAChangeOfURL(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, _ := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
+		c.updateCamera(func(camera *cluster.Camera) { camera.AdmittedAt, camera.DeclaredRevision = c.origin, 0 })
+		c.assignCamera("capture-0", "")
+		time.Sleep(5 * time.Second)
+		completeView := c.getCamera()
+		c.changeMainURL(&completeView) // Only the record nodes' control node keeps that field.
+		for _, control := range c.replicaControls {
+			control.view.Store(&completeView)
+		}
+		time.Sleep(20 * time.Second)
+		c.requireEveryFrame(c.getFrameIndex() - 50)
+	})
+}
+
 func TestWriteQuorumThatIsCutOffFromControlStoresNoVideoOfAFormerSource(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})

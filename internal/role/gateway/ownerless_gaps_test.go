@@ -9,6 +9,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/role/gateway/gapindex"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 func TestGapOfACameraWhoseOwnerIsDownIsAnnounced(t *testing.T) {
@@ -40,4 +41,21 @@ func TestGapOfACameraWhoseOwnerIsDownIsAnnounced(t *testing.T) {
 		require.Equal(t, test.expectedEnds, ends, name)
 		require.Empty(t, gapindex.ConvertEvents(events), name)
 	}
+}
+
+// The owner was only cut off, so it has no gap whose end it could announce. The gateway restarts meanwhile.
+func TestAnnouncedGapThatDidNotExistIsWithdrawn(t *testing.T) {
+	camera := cluster.Camera{Owner: "capture-0", Epochs: []cluster.Epoch{{Number: 1}}}
+	var events []cluster.Event
+	newAnnouncer := func() *ownerlessGapAnnouncer {
+		return &ownerlessGapAnnouncer{
+			getCamera: func(string) (cluster.Camera, bool) { return camera, true },
+			getNode:   func(string) (cluster.Node, bool) { return cluster.Node{DownSince: 100}, true },
+			publish:   func(event cluster.Event) { events = append(events, event) }, gaps: map[string]ownerlessGap{},
+		}
+	}
+	newAnnouncer().handleChange(api.Health{Cameras: []string{"gate"}})
+	require.Len(t, events, 1)
+	newAnnouncer().handleChange(api.Health{Cameras: []string{"gate"}, Healthy: true})
+	knownbug.ExpectFailure(t, "gap-event-never-ends", func(t knownbug.T) { require.Len(t, events, 2) })
 }
