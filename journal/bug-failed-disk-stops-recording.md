@@ -12,7 +12,9 @@ the failed machine's rack. Above 1 GB the node's share was rounded away, so new 
 
 **Not done.** Trusting a writer's report that a node is unreachable: one bad link would then put both copies in one rack.
 
-**Still open** (`hung-disk-in-lone-rack`). Those 10 s are lag for every camera. A shorter limit would fail disks that are only slow.
+**Still open** (`hung-disk-in-lone-rack`). Those 10 s are lag for every camera. A limit of 3 s, which leaves time to renew the epochs, was tried. It passes
+that test, but a store whose fsync takes 4 s then acknowledged 0 of 20 segments instead of all, so one stall of shared storage would fail every disk. Telling the two apart needs
+control to compare the racks' commit times, which was not built.
 
 **Cost.** Both copies are in one rack until the disk is replaced, as when that machine is down. Repair then adds a third.
 

@@ -23,6 +23,7 @@ type Entry struct {
 
 // GetModRevision linearizably reads the etcd revision of the last change of key, or zero if it is absent.
 func (m *Member) GetModRevision(ctx context.Context, key string) (int64, error) {
+	defer m.startLogProbes()()
 	response, err := m.server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(key)})
 	if err != nil || len(response.Kvs) == 0 {
 		return 0, err
@@ -57,6 +58,7 @@ func (m *Member) Commit(ctx context.Context, guardKey string, guardRevision int6
 		}
 		request.Success = append(request.Success, operation)
 	}
+	defer m.startLogProbes()()
 	response, err := m.server.Txn(ctx, request)
 	if err != nil {
 		return 0, fmt.Errorf("commit %d keys: %w", len(entries), err)
