@@ -21,6 +21,8 @@ before the first heartbeat kept the machine's own time. The leader chose the clo
   The first version passed its unit test and failed on real processes: the leader listed the record nodes before its replica had loaded, and found none to wait for.
 - Of two clocks that disagree the earlier wins, so one slow clock could leave the cluster behind with `clock_step_unconfirmed`. Until a majority has agreed with such a choice,
   the leader now steps forward to the majority by itself. The step ages no video.
+  That first took the median, so with clocks of +0, +1 and +2 h it stepped by an hour, as the control tester, a model, found. It now steps only if the median is also the clock
+  of the largest agreeing group (`TestDisputedClockStepsOnlyToAClockOnWhichMachinesAgree`).
 
 **Rejected.** Ending every session at a step loses a GOP, and a camera's cached GOP would be stored on both sides of it.
 

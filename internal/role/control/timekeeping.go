@@ -178,12 +178,16 @@ func (m *monitor) getPendingClockStep() time.Duration {
 	return m.timekeeping.pendingStep
 }
 
-// getCorrectingStep returns the pending step if it corrects a disputed choice, and otherwise zero. It needs no
-// confirmation, since the machines that agree on it would have won the choice had they started earlier.
+// getCorrectingStep returns the pending step if it corrects a disputed choice to the offset of findAgreement, and
+// otherwise zero. It needs no confirmation, since those machines would have won the choice had they started earlier.
 func (m *monitor) getCorrectingStep() time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if !m.timekeeping.isDisputed {
+		return 0
+	}
+	agreed, found := findAgreement(m.listWallClockOffsets())
+	if !found || (agreed-m.timekeeping.pendingStep).Abs() > wallClockTolerance {
 		return 0
 	}
 	return m.timekeeping.pendingStep

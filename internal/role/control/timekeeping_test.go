@@ -133,3 +133,27 @@ func TestSlowClockThatWasChosenWithoutAgreementYieldsToTheLaterMachines(t *testi
 		require.WithinDuration(t, time.Now(), h.clock.Now().Std(), wallClockTolerance, "a later step needs a confirmation")
 	})
 }
+
+func TestDisputedClockStepsOnlyToAClockOnWhichMachinesAgree(t *testing.T) {
+	for lateOffset, expectedStep := range map[time.Duration]time.Duration{time.Hour: time.Hour, 2 * time.Hour: 0} {
+		clocktest.Run(t, func(t *testing.T) {
+			m := newMonitor("leader", "leader", clock.New(), slog.New(slog.DiscardHandler))
+			sendHeartbeats := func(offsets map[string]time.Duration) {
+				for range 100 {
+					for name, offset := range offsets {
+						heartbeat := buildClockHeartbeat(name, false)
+						heartbeat.WallClockOffset = offset
+						m.recordHeartbeat(heartbeat)
+					}
+					runChecks(m, tickInterval)
+				}
+			}
+			sendHeartbeats(map[string]time.Duration{"a": time.Hour})
+			require.True(t, m.timekeeping.isDisputed)
+			m.publishClock()
+			sendHeartbeats(map[string]time.Duration{"a": time.Hour, "b": lateOffset})
+			require.Equal(t, time.Hour, m.getPendingClockStep())
+			require.Equal(t, expectedStep, m.getCorrectingStep())
+		})
+	}
+}
