@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -19,6 +20,9 @@ const (
 	holdAllowance = 1.02
 	// maxHeldShare of the space may be held when there is no retention to reserve the rest.
 	maxHeldShare = 0.5
+	// holdMargin estimates what a hold keeps outside its interval: whole segments, from the preceding keyframe. It covers
+	// the average for a GOP of up to 4 s. Control does not know a camera's GOP.
+	holdMargin = 3 * time.Second
 )
 
 func findDiskSpaceLimit(limits placement.Limits) *placement.Limit {
@@ -40,17 +44,10 @@ func (c *controller) reserveHeldSpace(limits placement.Limits) placement.Limits 
 // estimateHeldBytes returns the size of both copies of a camera's held intervals at its declared bitrate. It omits
 // the time in which the camera was not admitted and the video that was deleted before it was held.
 func estimateHeldBytes(camera *cluster.Camera) float64 {
-	intervals := make([]clock.Interval, len(camera.Holds))
-	for index, hold := range camera.Holds {
-		intervals[index] = clock.Interval{Start: max(hold.Interval.Start, hold.Stored.Start), End: hold.Interval.End}
-	}
-	slices.SortFunc(intervals, func(a, b clock.Interval) int { return cmp.Compare(a.Start, b.Start) })
 	var seconds float64
-	countedUntil := camera.AdmittedAt
-	for _, interval := range intervals {
+	for _, interval := range camera.ListHeldIntervals(holdMargin) {
 		end := min(interval.End, cmp.Or(camera.RemovedAt, clock.MaxTime))
-		seconds += max(end.Sub(max(interval.Start, countedUntil)), 0).Seconds()
-		countedUntil = max(countedUntil, end)
+		seconds += max(end.Sub(max(interval.Start, camera.AdmittedAt)), 0).Seconds()
 	}
 	return placement.CopyCount * seconds * float64(placement.GetDemand(&camera.Spec).MainBytesPerSecond)
 }

@@ -147,18 +147,20 @@ func (c *controller) computeReservedShare(usage []cluster.UsageBucket, retention
 	projection := c.projectSpace(usage, retention)
 	// Holds may exceed the limit by holdAllowance, which must not take the space of the machine in reserve.
 	heldBytes := min(c.deletion.heldBytes, max(limit.Amount-limit.GetUsage(c.load.Total), 0))
-	growthBytes, availableBytes := projection.computePeakBytes(c.measureDemand())+heldBytes, 1.0
+	growthBytes, availableBytes := projection.computePeakBytes(c.measureDemand()), 1.0
 	for _, bucket := range usage {
 		growthBytes -= float64(bucket.Bytes)
 	}
 	reports := c.listRecordReports()
 	for _, node := range c.getLayout().ListNodes(cluster.RoleRecord) {
 		if report := reports[node.Name]; report != nil && !node.IsLeaving() {
-			growthBytes += imbalanceShare*float64(node.Capacity.DiskBytes) - float64(report.HeldBytes)
+			growthBytes += imbalanceShare * float64(node.Capacity.DiskBytes)
+			heldBytes -= float64(report.HeldBytes)
 			availableBytes += float64(report.AvailableBytes)
 		} else if node.State == cluster.NodeDraining || node.IsAvailable() { // It is about to return or to report.
 			growthBytes -= float64(node.Capacity.DiskBytes)
 		}
 	}
+	growthBytes += max(heldBytes, 0) // Held video above its estimate does not reduce what recording needs.
 	return min(max(growthBytes/availableBytes, 0), 1)
 }

@@ -1,0 +1,47 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
+)
+
+func TestShortHoldsReserveTheVideoFromTheirKeyframes(t *testing.T) {
+	camera := cluster.Camera{Spec: cluster.CameraSpec{BitrateMbps: 4}}
+	for index := range time.Duration(100) {
+		start := clock.Time(0).Add((index + 1) * time.Minute)
+		camera.Holds = append(camera.Holds, cluster.Hold{Interval: clock.Interval{Start: start, End: start.Add(time.Second)}})
+	}
+	// With a GOP of 4 s, each hold keeps 3 s on average, in two copies of 0.5 MB/s.
+	require.GreaterOrEqual(t, estimateHeldBytes(&camera), 300e6)
+}
+
+func TestHeldVideoAboveItsEstimateDoesNotReduceTheSpaceReservedForRecording(t *testing.T) {
+	runWithReservedSpace(t, func(t *testing.T, h *harness) {
+		h.reportRecentVideo(3.6e9, 30*time.Minute)
+		expected := h.computeReservedShare(h.listStayingUsage(), time.Hour)
+		require.Positive(t, expected)
+		for _, report := range h.listRecordReports() {
+			report.HeldBytes = 1e9
+		}
+		require.InDelta(t, expected, h.computeReservedShare(h.listStayingUsage(), time.Hour), 1e-9)
+	})
+}
+
+func TestAdmittedHoldsFitBesidePaddedVideoWithoutOneMachine(t *testing.T) {
+	runWithReservedSpace(t, func(t *testing.T, h *harness) {
+		h.reportRecentVideo(7.7e9, time.Hour)                                     // 7% above the cameras' rates
+		_ = h.putHold(&controlclient.HoldRequest{Camera: "0", Hold: cluster.Hold{ // A refusal keeps the promise too.
+			ID: "hold", Interval: clock.Interval{Start: h.clock.Now(), End: h.clock.Now().Add(87 * time.Minute)},
+		}})
+		knownbug.ExpectFailure(t, "padding-exceeds-margin", func(t knownbug.T) {
+			require.LessOrEqual(t, h.estimatePeakBytes(time.Hour), 50e9, "the disks of five record nodes")
+		})
+	})
+}
