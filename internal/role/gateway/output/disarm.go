@@ -2,21 +2,21 @@ package output
 
 import (
 	"context"
-	"slices"
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/detector"
 )
 
-// isSilenced reports whether every zone of an alert's object has been disarmed from its capture until now. A capture
-// node that is cut off from control raises such alerts. Once a zone is armed, the alert can be the only one for someone
-// who is still there.
+// isSilenced reports whether every zone of an alert's camera has been disarmed from its capture until now. A capture
+// node that is cut off from control raises such alerts. An object alerts once, so the alert can be the only one for
+// someone who walks on into an armed zone, or who is still there at the arming.
 func isSilenced(camera *cluster.Camera, event *cluster.Event, now clock.Time) bool {
-	zones := append(detector.FindStandingZones(camera.Spec.Zones, event.Alert.Box, 0), event.Alert.Zone)
-	return !slices.ContainsFunc(zones, func(zone int) bool {
-		return !camera.IsDisarmedAt(zone, event.Time.Add(-event.Alert.TimeError)) || !camera.IsDisarmedAt(zone, now)
-	})
+	for zone := range max(len(camera.Spec.Zones), event.Alert.Zone+1, 1) {
+		if !camera.IsDisarmedAt(zone, event.Time.Add(-event.Alert.TimeError)) || !camera.IsDisarmedAt(zone, now) {
+			return false
+		}
+	}
+	return true
 }
 
 func (s *Service) isSilencedInView(event *cluster.Event) bool {
@@ -34,7 +34,7 @@ func (s *Service) confirmSilenced(ctx context.Context, event *cluster.Event) boo
 	return s.control.IsConnected() && s.control.SyncView(ctx) == nil && s.isSilencedInView(event)
 }
 
-// IsSilenced reports whether outputs omit event, because the leader confirms that its zones are disarmed.
+// IsSilenced reports whether outputs omit event, because the leader confirms that its camera's zones are disarmed.
 func (s *Service) IsSilenced(ctx context.Context, event *cluster.Event) bool {
 	return s.isSilencedInView(event) && s.confirmSilenced(ctx, event)
 }
