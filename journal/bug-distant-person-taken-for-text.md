@@ -14,7 +14,7 @@ Requiring a vacated origin did not remove that alert; limiting one step to two f
 **Measured.** Six drawn clocks (16 to 24 pixels; proportional, boxed, with milliseconds) of 400 s each raise no alert at 5 and 2 fps. Two strips of
 `campus` at a third of its size give 23 and 31 alerts at the top, 24 and 30 mirrored at the bottom, and 27 and 35 in the middle of the frame.
 
-**Cost.** Such a person alerts about a second later than a larger one. Scrolling text alerts. Someone who appears there and never moves by their
+**Cost.** Such a person alerts about a second later than a larger one. [Scrolling text](bug-scrolling-text-alerts.md) can alert. Someone who appears there and never moves by their
 height stays text. Zones avoid all three. The last two are expected failures in `TestMarginWithoutZonesTellsPeopleFromText`.
 
 **Tests.** `TestDistantWalkerAtTheTopIsFoundWithoutZones`, `TestWalkerInTheMarginIsFoundAndClockIsNot`.

@@ -71,6 +71,10 @@ func TestMarginWithoutZonesTellsPeopleFromText(t *testing.T) {
 		return strokes
 	})
 	knownbug.ExpectFailure(t, "distant-person-taken-for-text", func(t knownbug.T) { require.Zero(t, textCount) })
+	walkerCount := countDetections(nil, func(index int) []image.Rectangle {
+		return append(drawTicker(index+10), image.Rect(20, 334, 26, 348).Add(image.Pt(4*index, 0)))[:3*min(index, 1)+min(index/20, 1)]
+	})
+	knownbug.ExpectFailure(t, "distant-person-taken-for-text", func(t knownbug.T) { require.Positive(t, walkerCount) })
 }
 
 // A floor marking behind the person drifts in the picture, while the rest of the view stays aligned.

@@ -14,6 +14,12 @@ const (
 	maxMissedCount = cluster.MaxSamplingFPS
 	// maxStepLength is the distance between two positions of a trajectory, in heights. It is a runner's at 1 fps.
 	maxStepLength = 3
+	// minWordWidth is the width, in heights, from which a component that travels along its rows is scrolling text.
+	minWordWidth = 2.5
+	// Each picture with such a word marks its rows for scrollingRetention more pictures, up to maxScrollingCount. That covers
+	// the pause between two messages, while a vehicle that passes once hides its rows only briefly.
+	scrollingRetention = 3
+	maxScrollingCount  = 5 * 60 * cluster.MaxSamplingFPS
 )
 
 // trajectory follows one component through consecutive pictures.
@@ -22,25 +28,41 @@ type trajectory struct {
 	maxDistance    int // from origin
 	maxAdvance     int // the largest increase of maxDistance in one picture
 	missedCount    int
-	isObject       bool
+	isObject       bool // it has been larger than text, or outside the margins
+	isTraveler     bool // hasTraveled has been true
 }
 
 // textFilter tells on-screen text, such as the camera's clock, from a distant person of the same size and position:
-// text does not travel. The zero value is ready to use.
-type textFilter struct{ trajectories []trajectory }
+// text does not travel, or scrolls along rows that also have whole words. The zero value is ready to use.
+type textFilter struct {
+	trajectories []trajectory
+	// scrollingCounts has, for each row of cells, the number of pictures for which it still counts as scrolling text.
+	scrollingCounts []int
+}
 
 // removeText takes the components of each picture, and returns those that are not text.
 func (f *textFilter) removeText(components []component, gridSize image.Point) (objects []component) {
-	for index, trajectoryIndex := range f.matchComponents(components) {
+	matches, hasWord := f.matchComponents(components), make([]bool, gridSize.Y)
+	for index := range components {
 		found := &components[index]
-		if trajectoryIndex < 0 {
-			trajectoryIndex, f.trajectories = len(f.trajectories), append(f.trajectories, trajectory{origin: found.bounds})
+		if matches[index] < 0 {
+			matches[index], f.trajectories = len(f.trajectories), append(f.trajectories, trajectory{origin: found.bounds})
 		}
-		matched := &f.trajectories[trajectoryIndex]
+		matched := &f.trajectories[matches[index]]
 		matched.addPosition(found.bounds)
-		matched.isObject = matched.isObject || !canBeText(found.getBox(gridSize)) || matched.hasTraveled(components)
-		if matched.isObject {
-			objects = append(objects, *found)
+		matched.isObject = matched.isObject || !canBeText(found.getBox(gridSize))
+		matched.isTraveler = matched.isTraveler || matched.hasTraveled(components)
+		if matched.isScrollingWord() {
+			for y := max(found.bounds.Min.Y-1, 0); y < min(found.bounds.Max.Y+2, gridSize.Y); y++ {
+				hasWord[y] = true // with the rows of accents and descenders
+			}
+		}
+	}
+	f.updateScrollingRows(hasWord)
+	for index, found := range components {
+		isScrolling := !slices.Contains(f.scrollingCounts[found.bounds.Min.Y:found.bounds.Max.Y], 0)
+		if matched := &f.trajectories[matches[index]]; matched.isObject || matched.isTraveler && !isScrolling {
+			objects = append(objects, found)
 		}
 	}
 	for index := range f.trajectories {
@@ -48,6 +70,17 @@ func (f *textFilter) removeText(components []component, gridSize image.Point) (o
 	}
 	f.trajectories = slices.DeleteFunc(f.trajectories, func(next trajectory) bool { return next.missedCount > maxMissedCount })
 	return objects
+}
+
+func (f *textFilter) updateScrollingRows(hasWord []bool) {
+	if f.scrollingCounts == nil {
+		f.scrollingCounts = make([]int, len(hasWord))
+	}
+	for y, count := range f.scrollingCounts {
+		if f.scrollingCounts[y] = max(count-1, 0); hasWord[y] {
+			f.scrollingCounts[y] = min(count+scrollingRetention, maxScrollingCount)
+		}
+	}
 }
 
 // matchComponents returns the index of each component's trajectory, or -1. It takes the closest pairs first.
@@ -96,6 +129,12 @@ func (t *trajectory) hasTraveled(components []component) bool {
 	isOriginCovered := slices.ContainsFunc(components, func(other component) bool { return other.bounds.Overlaps(t.origin) })
 	return t.maxDistance >= t.bounds.Dy() && 2*t.maxDistance >= 5*t.maxAdvance &&
 		(!isOriginCovered || t.maxDistance > maxStepLength*t.bounds.Dy())
+}
+
+// isScrollingWord reports whether the component is far wider than a person, and has moved without leaving its rows.
+func (t *trajectory) isScrollingWord() bool {
+	return !t.isObject && t.isTraveler && float64(t.bounds.Dx()) >= minWordWidth*float64(t.bounds.Dy()) &&
+		getMagnitude(t.bounds.Min.Y+t.bounds.Max.Y-t.origin.Min.Y-t.origin.Max.Y) <= 2
 }
 
 // canBeText reports whether box fits one line of text at the top or bottom.

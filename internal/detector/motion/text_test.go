@@ -62,3 +62,31 @@ func TestWalkerInTheMarginIsFoundAndClockIsNot(t *testing.T) {
 		})
 	}
 }
+
+// drawTicker returns two words and a letter between them, which scroll to the left.
+func drawTicker(index int) (parts []image.Rectangle) {
+	for _, part := range []image.Rectangle{image.Rect(0, 334, 80, 348), image.Rect(100, 334, 110, 348), image.Rect(130, 334, 200, 348)} {
+		parts = append(parts, part.Add(image.Pt(640-8*index, 0)))
+	}
+	return parts
+}
+
+func TestScrollingWordsAreTextAndWalkerInOtherRowsIsNot(t *testing.T) {
+	t.Parallel()
+	const startIndex, stepCount = 40, 10
+	for _, walker := range []image.Rectangle{image.Rect(100, 20, 108, 38), image.Rect(20, 320, 28, 342)} {
+		var analyzer Analyzer
+		for index := range startIndex + 2*stepCount {
+			scene := mediatest.Scene{Objects: drawTicker(index)}
+			if index >= startIndex {
+				scene.Objects = append(scene.Objects, walker.Add(image.Pt(4*(index-startIndex), 0)))
+			}
+			detections := analyzer.Analyze(scene.Render(nil), &cluster.CameraSpec{}, isArmed)
+			if index < startIndex {
+				require.Empty(t, detections, "picture %d", index)
+			} else if index >= startIndex+stepCount {
+				require.Len(t, detections, 1, "picture %d", index)
+			}
+		}
+	}
+}
