@@ -38,6 +38,7 @@ type Analyzer struct {
 	// hasMovingDetection is true if Analyze has last returned an object that is not static.
 	hasMovingDetection bool
 	hasImportedPatch   bool
+	importedAreas      []image.Rectangle // of the background that other analyzers have supplied
 }
 
 // Analyze returns the objects in the whole picture, without their zones.

@@ -1,9 +1,7 @@
 package motion
 
 import (
-	"bytes"
 	"image"
-	"image/jpeg"
 	"slices"
 )
 
@@ -64,17 +62,38 @@ func makePatch(background *grid[color], bounds image.Rectangle) Patch {
 // whole background, and otherwise by the patch's border, without the frame's edge, which the object can touch.
 // A whole background is used only behind objects. Elsewhere this analyzer's own is newer: the other one has learned nothing
 // under a person who stood there while the camera drifted.
-func (a *Analyzer) ImportPatch(patch Patch) { a.importPatch(patch, true) }
+func (a *Analyzer) ImportPatch(patch Patch) {
+	background := &a.model.background
+	imported, bounds, isSameView := a.decodePatch(patch)
+	isWhole := bounds == background.getBounds()
+	if !isSameView || isWhole && a.hasImportedPatch {
+		return // The other analyzer can be new too, with a still person in its background whom an earlier patch has removed.
+	}
+	a.hasImportedPatch = true
+	areas := []image.Rectangle{bounds}
+	if isWhole {
+		_, differences := compareBackgrounds(background, &imported)
+		areas = nil
+		for _, found := range differences {
+			if isUprightOrLarge(&found) {
+				areas = append(areas, getSurroundings(&found, background))
+			}
+		}
+	}
+	for _, area := range areas {
+		for y := area.Min.Y; y < area.Max.Y; y++ {
+			copy(background.getRow(y)[area.Min.X:area.Max.X], imported.getRow(y - bounds.Min.Y)[area.Min.X-bounds.Min.X:])
+		}
+	}
+	a.importedAreas = append(a.importedAreas, areas...)
+}
 
-func (a *Analyzer) importPatch(patch Patch, selectsObjects bool) {
+func (a *Analyzer) decodePatch(patch Patch) (imported grid[color], bounds image.Rectangle, isSameView bool) {
 	background, bounds := &a.model.background, image.Rect(patch.Bounds[0], patch.Bounds[1], patch.Bounds[2], patch.Bounds[3])
 	if bounds.Empty() || !bounds.In(background.getBounds()) || len(patch.Colors) != bytesPerColor*getArea(bounds) {
-		return
+		return imported, bounds, false
 	}
 	isWhole := bounds == background.getBounds()
-	if isWhole && a.hasImportedPatch {
-		return // Its analyzer can be new too, with a still person in its background whom the earlier patch has removed.
-	}
 	imported, comparedCount, matchCount := grid[color]{size: bounds.Size()}, 0, 0
 	for levels := range slices.Chunk(patch.Colors, bytesPerColor) {
 		cell := color{int16(levels[0]) * levelScale, (int16(levels[1]) - 128) * levelScale, (int16(levels[2]) - 128) * levelScale}
@@ -87,23 +106,11 @@ func (a *Analyzer) importPatch(patch Patch, selectsObjects bool) {
 		}
 		imported.cells = append(imported.cells, cell)
 	}
-	if 3*matchCount < 2*comparedCount {
-		return
-	}
-	a.hasImportedPatch = true
-	areas := []image.Rectangle{bounds}
-	if isWhole && selectsObjects {
-		areas = findObjectAreas(background, &imported)
-	}
-	for _, area := range areas {
-		for y := area.Min.Y; y < area.Max.Y; y++ {
-			copy(background.getRow(y)[area.Min.X:area.Max.X], imported.getRow(y - bounds.Min.Y)[area.Min.X-bounds.Min.X:])
-		}
-	}
+	return imported, bounds, 3*matchCount >= 2*comparedCount
 }
 
-// findObjectAreas returns the surroundings of the differences between two backgrounds that are upright or large.
-func findObjectAreas(own, imported *grid[color]) (areas []image.Rectangle) {
+// compareBackgrounds returns the differences, and a model with imported as its background and own as its picture.
+func compareBackgrounds(own, imported *grid[color]) (*backgroundModel, []component) {
 	m := backgroundModel{
 		background: *imported, current: *own, changed: newGrid[uint8](own.size), foreground: newGrid[uint8](own.size),
 		threshold: minContrast * levelScale,
@@ -115,45 +122,13 @@ func findObjectAreas(own, imported *grid[color]) (areas []image.Rectangle) {
 		}
 	}
 	m.removeNoise()
-	for _, found := range mergeFragments(extractComponents(&m.foreground), int(maxPersonArea*float64(len(own.cells)))) {
-		if bounds := found.bounds; 2*bounds.Dy() >= 3*bounds.Dx() || len(found.cells) >= minLargeCellCount {
-			areas = append(areas, bounds.Inset(-joinDistance-bounds.Dy()/10).Intersect(own.getBounds()))
-		}
-	}
-	return areas
+	return &m, mergeFragments(extractComponents(&m.foreground), int(maxPersonArea*float64(len(own.cells))))
 }
 
-// ExportBackground returns the whole background as a JPEG image of one pixel per cell, or nil before the first picture.
-func (a *Analyzer) ExportBackground() []byte {
-	const quality = 85 // Its errors are below minContrast, except at edges, where the neighbors explain them.
-	background := &a.model.background
-	if len(background.cells) == 0 {
-		return nil
-	}
-	colors, planes := makePatch(background, background.getBounds()).Colors,
-		image.NewYCbCr(background.getBounds(), image.YCbCrSubsampleRatio444)
-	for index := range background.cells {
-		levels := colors[index*bytesPerColor:]
-		planes.Y[index], planes.Cb[index], planes.Cr[index] = levels[0], levels[1], levels[2]
-	}
-	var output bytes.Buffer
-	_ = jpeg.Encode(&output, planes, &jpeg.Options{Quality: quality}) // It fails only for a side above 65,535 pixels.
-	return output.Bytes()
+func getSurroundings(found *component, background *grid[color]) image.Rectangle {
+	return found.bounds.Inset(-joinDistance - found.bounds.Dy()/10).Intersect(background.getBounds())
 }
 
-// ImportBackground is ImportPatch for a result of ExportBackground. It uses every cell, since no patch of a resting object
-// comes with it.
-func (a *Analyzer) ImportBackground(data []byte) {
-	decoded, _ := jpeg.Decode(bytes.NewReader(data))
-	planes, isColor := decoded.(*image.YCbCr)
-	if !isColor || planes.Rect != a.model.background.getBounds() {
-		return
-	}
-	patch := Patch{Bounds: [4]int{0, 0, planes.Rect.Dx(), planes.Rect.Dy()}}
-	for index := range a.model.background.cells {
-		point := a.model.background.getPoint(index)
-		levels := planes.YCbCrAt(point.X, point.Y)
-		patch.Colors = append(patch.Colors, levels.Y, levels.Cb, levels.Cr)
-	}
-	a.importPatch(patch, false)
+func isUprightOrLarge(found *component) bool {
+	return 2*found.bounds.Dy() >= 3*found.bounds.Dx() || len(found.cells) >= minLargeCellCount
 }

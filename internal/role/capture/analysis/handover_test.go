@@ -1,6 +1,8 @@
 package analysis
 
 import (
+	"image"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -193,6 +195,35 @@ func TestSuccessorOfCrashedOwnerInheritsItsScene(t *testing.T) {
 			successor.analyzePictures(1, occupiedScene)
 			page, _ := c.query.List(t.Context(), eventlog.ListOptions{Type: cluster.EventAlert})
 			return len(page.Events) == 1
+		})
+	}
+}
+
+func TestNodeThatGetsItsCameraBackInheritsTheCrashedOwnersScene(t *testing.T) {
+	litter := image.Rect(40, 300, 70, 320)
+	for _, objects := range [][]image.Rectangle{nil, {litter}} {
+		c := newTestCluster(t, 0)
+		owner := c.openLane(c.startDispatcher("owner"), "camera", cluster.DetectorMotion)
+		owner.analyzePictures(2, mediatest.Scene{})
+		dispatcher := c.startDispatcher("successor")
+		c.waitUntil(func() bool {
+			copied, _ := dispatcher.readSceneCopy(t.Context(), "camera")
+			return copied.Background != nil
+		})
+		camera := owner.camera
+		camera.DisarmedUntil = map[int]clock.Time{0: owner.captureTime.Add(time.Hour)}
+		closed := c.openCamera(dispatcher, camera)
+		closed.analyzePictures(2, mediatest.Scene{})
+		closed.analyzePictures(4, mediatest.Scene{Objects: objects})
+		closed.Close()
+		c.captureEnvs[0].Close()
+		camera.Owner, camera.LastMove = "successor", cluster.Move{From: "owner", Reason: cluster.MoveOwnerDead, Time: 1}
+		camera.DisarmedUntil = nil
+		successor := c.openCamera(dispatcher, camera)
+		c.waitUntil(func() bool {
+			successor.analyzePictures(1, mediatest.Scene{Objects: slices.Concat(objects, occupiedScene.Objects)})
+			page, _ := c.query.List(t.Context(), eventlog.ListOptions{Type: cluster.EventAlert})
+			return len(page.Events) == 1+len(objects)
 		})
 	}
 }

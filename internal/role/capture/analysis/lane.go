@@ -196,7 +196,7 @@ func (l *Lane) Close() {
 		l.leavePool()
 		l.closeAlerts()
 		if hasScene {
-			d.closedScenes[l.camera.ID] = retainedScene{lastScene, time.Now().Add(sceneRetention)}
+			d.closedScenes[l.camera.ID] = retainedScene{lastScene, l.camera.LastMove, time.Now().Add(sceneRetention)}
 		}
 		l.closed = true
 		delete(d.lanes, l)

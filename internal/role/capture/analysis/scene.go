@@ -9,6 +9,7 @@ import (
 
 	"github.com/cenkalti/backoff/v5"
 
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/detector/blindness"
 	"github.com/faircam/faircam/internal/detector/motion"
@@ -36,6 +37,7 @@ type scene struct {
 // retainedScene is the scene of a closed lane.
 type retainedScene struct {
 	scene
+	lastMove  cluster.Move // the camera's, as the lane knew it
 	expiresAt time.Time
 }
 
@@ -82,14 +84,16 @@ func (d *Dispatcher) answerSceneRequest(_ context.Context, cameraID string) (sce
 }
 
 // inheritScenes imports the scenes of the camera's earlier lanes, those of other nodes in the background. This node's
-// closed lane, or else the event group's copy, stands in for a predecessor that has none. It runs at the first picture, under l.pictures.mutex and the
-// dispatcher's.
+// closed lane and the event group's copy stand in for a predecessor that has none. It runs at the first picture, under
+// l.pictures.mutex and the dispatcher's.
 func (l *Lane) inheritScenes() {
 	d, cameraID, predecessor := l.dispatcher, l.camera.ID, l.camera.Owner
 	if predecessor == d.config.NodeName {
 		predecessor = l.camera.LastMove.From
 	}
 	retained, isReopened := d.closedScenes[cameraID]
+	// If another node has had the camera since, the closed lane lacks whoever has arrived meanwhile.
+	isRetainedCurrent := isReopened && predecessor == l.camera.LastMove.From && retained.lastMove == l.camera.LastMove
 	importScene := func(fetch func(context.Context) (scene, error)) (found bool) {
 		imported, err := backoff.Retry(d.ctx, func() (scene, error) {
 			ctx, cancel := context.WithTimeout(d.ctx, pollTimeout)
@@ -126,12 +130,13 @@ func (l *Lane) inheritScenes() {
 		l.pictures.importScene(retained.scene)
 	}
 	d.group.Go(func() {
-		switch {
-		case askPredecessor == nil && isReopened, askPredecessor != nil && askPredecessor():
-		case isReopened:
-			importScene(func(context.Context) (scene, error) { return retained.scene, nil })
-		default:
-			importScene(func(ctx context.Context) (scene, error) { return d.readSceneCopy(ctx, cameraID) })
+		if askPredecessor == nil || !askPredecessor() {
+			if askPredecessor != nil && isReopened {
+				importScene(func(context.Context) (scene, error) { return retained.scene, nil })
+			}
+			if !isRetainedCurrent {
+				importScene(func(ctx context.Context) (scene, error) { return d.readSceneCopy(ctx, cameraID) })
+			}
 		}
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
