@@ -22,7 +22,7 @@ const (
 	maxHeldShare = 0.5
 	// holdMargin estimates what a hold keeps outside its interval: whole segments, from the preceding keyframe. It covers
 	// the average for a GOP of up to 4 s. Control does not know a camera's GOP.
-	holdMargin = 3 * time.Second
+	holdMargin = 4 * time.Second
 )
 
 func findDiskSpaceLimit(limits placement.Limits) *placement.Limit {
