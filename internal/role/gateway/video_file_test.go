@@ -205,6 +205,27 @@ func TestRangeOfAChangedFileNeedsItsVersion(t *testing.T) {
 	require.Equal(t, http.StatusPartialContent, getStatus(other, "bytes=100-"), "a player seeks in its version")
 }
 
+func TestRangeIsIgnoredIfTheGOPBeforeALateKeyframeMayHaveExpired(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	start := f.putCamera("a", "")
+	frames := newOpaqueFrames(start, 2*time.Second, 100)
+	for index := range frames {
+		frames[index].PresentationOffset = 2 * frameInterval
+	}
+	f.recordFrames("a", frames, 25)
+	f.advanceClock(time.Minute)
+	_, err := f.client.CreateHold(t.Context(), "a", api.HoldRequest{Start: frames[1].Time.Std(), End: frames[40].Time.Std()})
+	require.NoError(t, err)
+	response := f.send(getAdminToken(), http.MethodPut, "/retention", `{"retention": "1s", "confirm": true}`)
+	require.Less(t, response.status, http.StatusMultipleChoices, response.body)
+	waitUntil(t, "the time before the hold has expired", func() bool { return f.server.control.GetSettings().ExpiryTime > start })
+	for index, expected := range map[int]int{1: http.StatusOK, 2: http.StatusPartialContent} {
+		path := fmt.Sprintf("/cameras/a/video.mp4?start=%s&end=%s", frames[index].Time, frames[40].Time)
+		require.Equal(t, expected, f.send(getAdminToken(), http.MethodGet, path, "", http.Header{"Range": {"bytes=100-"}}).status)
+	}
+}
+
 func TestFileWhoseEndIsSpooledIsRefused(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)

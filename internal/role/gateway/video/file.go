@@ -32,6 +32,7 @@ type File struct {
 	camera   string
 	interval clock.Interval
 	origin   clock.Time
+	shownAt  clock.Time // of the first keyframe
 	codec    media.Codec
 	header   []byte
 	// index has the parts from which writing can start. The first and last part are clipped to interval,
@@ -77,8 +78,8 @@ func (l *Library) OpenFile(ctx context.Context, camera string, interval clock.In
 	return file, nil
 }
 
-// GetStart returns the time of the file's first frame.
-func (f *File) GetStart() clock.Time { return f.origin }
+// GetStart returns when the file's first frame is shown.
+func (f *File) GetStart() clock.Time { return f.shownAt }
 
 // computeETag identifies the recorded intervals, which determine the segments, since those never change.
 func computeETag(camera string, interval clock.Interval, recorded []clock.Interval) string {
@@ -160,6 +161,9 @@ func (f *File) measurePart(ctx context.Context, current part) (size int64, param
 		if current.offset == 0 && len(chunk.Frames) > 0 {
 			parameters = chunk.Frames[0].Parameters
 			f.codec = parameters.Codec
+			if index := slices.IndexFunc(chunk.Frames, func(frame media.Frame) bool { return frame.Keyframe }); index >= 0 {
+				f.shownAt = chunk.Frames[index].GetPresentationTime()
+			}
 		}
 		filter := mp4mux.NewOpenFilter()
 		fragment, err := f.buildFragment(current, chunk, &filter)

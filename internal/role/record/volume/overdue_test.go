@@ -61,12 +61,28 @@ func TestVolumeOfWhichOnlyHeldSegmentsRemainIsNotPinned(t *testing.T) {
 		for _, last := range []uint64{195, 300} {
 			f.SetPolicy(Policy{
 				Retention: time.Hour, ExpiryTime: getInterval(1, last).End,
-				Holds: map[string][]clock.Interval{"a": {getInterval(190, 200)}},
+				Holds: map[string][]clock.Interval{"a": {getInterval(191, 200)}},
 			})
 			time.Sleep(2 * maintenanceInterval)
 		}
 		f.requireRuns("a", makeRun(190, 200))
 		require.Less(t, f.GetStatus()[0].UsedBytes, int64(12*30_000))
+	})
+}
+
+func TestHoldThatStartsBeforeAKeyframeIsShownKeepsThePreviousGOP(t *testing.T) {
+	runWithStore(t, Options{}, func(_ *testing.T, f *fixture) {
+		f.appendRange(1, 30, 1000, "a") // Sequences 7 and 10 have keyframes.
+		f = f.reopenWithHook(nil)
+		hold := getInterval(10, 20)
+		hold.Start = hold.Start.Add(40 * time.Millisecond)
+		for _, last := range []uint64{25, 300} { // The first trims the volume, and the second deletes it.
+			f.SetPolicy(Policy{
+				Retention: time.Hour, ExpiryTime: getInterval(1, last).End, Holds: map[string][]clock.Interval{"a": {hold}},
+			})
+			time.Sleep(2 * maintenanceInterval)
+		}
+		f.requireRuns("a", makeRun(7, 20))
 	})
 }
 

@@ -51,15 +51,15 @@ func GetHoldBounds(hold clock.Interval) clock.Interval {
 	return clock.Interval{Start: hold.Start.Add(-cluster.MaxKeyframeDistance), End: hold.End}
 }
 
-// ExtendToKeyframe returns what a hold keeps of an epoch: its first frame needs the video from the
-// preceding keyframe on. When this node has no such keyframe, it keeps the preceding minute.
+// ExtendToKeyframe returns what a hold keeps of an epoch: its first frame needs the video from the last keyframe
+// that is shown by then. When this node has no such keyframe, it keeps the preceding minute.
 func (s *Store) ExtendToKeyframe(ctx context.Context, camera string, epoch uint32, hold clock.Interval) (clock.Interval,
 	error) {
 	extended := GetHoldBounds(hold)
 	headers, err := s.ListHeaders(ctx, camera, epoch, 0, clock.Interval{Start: extended.Start, End: hold.Start + 1},
 		math.MaxInt)
 	for _, header := range headers {
-		if header.FirstKeyframe <= hold.Start {
+		if header.FirstKeyframe <= hold.Start.Add(-maxPresentationDelay) {
 			extended.Start = max(extended.Start, header.FirstKeyframe)
 		}
 	}
