@@ -85,3 +85,8 @@ failures, and one of three runs on starved cores failed. One run on ten cores ha
 Five further copies shared their cores with a benchmark and were stopped after 8 minutes, with nine failures. In four, control had no leader; the
 tests' own API calls now repeat after 503. In three, playback was slower than a third of real time, and that wait is now longer. Two clicks that timed out
 were not traced. With much less than a core for each browser and cluster, these tests are not reliable.
+
+## The outbox's overflow test
+
+`TestEventsBeyondTheMemoryLimitAreStoredLater` failed once on a busy host. It stored 33 MiB on two members under the race detector, which took 15 to 17 s of its 20 s.
+Its 33 filler events now have one ID. They fill the publisher's memory as before, and each store keeps one.

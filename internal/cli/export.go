@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -98,6 +99,7 @@ func (c *ExportCommand) exportCamera(ctx context.Context, s *Session, query url.
 	var manifest []byte
 	err = download.receiveAll(ctx, func(response *http.Response) (err error) {
 		if progress == nil {
+			query.Set("end", cmp.Or(response.Header.Get(api.EndTimeHeader), query.Get("end")))
 			estimatedSize, _ := strconv.ParseInt(response.Header.Get(api.EstimatedSizeHeader), 10, 64)
 			progress = newDownloadProgress(estimatedSize)
 		}

@@ -122,6 +122,8 @@ func TestCameraAboveTheHeaderIsAnError(t *testing.T) {
 		"id,name,site\na,A,x\nid,site,name\nb,x,B":                "row 3: it is a header with other columns than row 1",
 		"Cameras\ncam1,rtsp://a\nid,main_url\nk,rtsp://b":         "row 2: it is a camera above the header",
 		"cam1;rtsp://a\nid,main_url\nk,rtsp://b":                  "row 1: it is a camera above the header",
+		"#1 gate,a,rtsp://a\nname,id,main_url\nK,k,rtsp://b":      "row 1: it is a camera above the header",
+		"5\" dome,a,rtsp://a\nname,id,main_url\nK,k,rtsp://b":     "row 1: it is a camera above the header",
 		"stored,North\nid,site\nk,South":                          "row 1: it is a camera above the header",
 	} {
 		_, err := parseCameras(text, "utf-8", api.Camera{ID: "stored"})
@@ -130,6 +132,12 @@ func TestCameraAboveTheHeaderIsAnError(t *testing.T) {
 	cameras, err := parseCameras("Use rtsp://HOST/1\n# a,rtsp://a\nExported,2027\nid,site\na,x\nID,Site\nb,x", "utf-8")
 	require.NoError(t, err)
 	require.Len(t, cameras, 2)
+}
+
+func TestRowOfLabelsAboveTheHeaderIsATitle(t *testing.T) {
+	cameras, err := parseCameras("The 5\" domes\nCamera ID,Camera name,Station,Video address\n\nid,name,site,main_url\na,A,x,rtsp://a", "utf-8")
+	require.NoError(t, err)
+	require.Len(t, cameras, 1)
 }
 
 func TestOmittedCellKeepsItsValue(t *testing.T) {

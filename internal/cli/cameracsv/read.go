@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
@@ -49,6 +50,13 @@ var streamURLCell = regexp.MustCompile(`(?i)(^|[` + delimiters + `])[ "]*rtsps?:
 
 func (r row) hasStreamURL() bool { return slices.ContainsFunc(r.cells, streamURLCell.MatchString) }
 
+// isComment does not take a camera whose name starts with # for a comment, although sorting puts it above the header.
+func (r row) isComment(isAboveHeader bool) bool {
+	first := r.getCell(0)
+	return strings.HasPrefix(first, "#") &&
+		(len(r.cells) == 1 || isAboveHeader && (strings.HasPrefix(first, "# ") || !r.hasStreamURL()))
+}
+
 // Read parses a file in the named encoding, which a byte order mark overrides.
 func Read(input io.Reader, encodingName string) (*Table, error) {
 	text, err := decodeText(input, encodingName)
@@ -61,18 +69,20 @@ func Read(input io.Reader, encodingName string) (*Table, error) {
 			"id,main_url,sub_url,site, separated by commas, semicolons or tabs", maxHeaderRow)
 	}
 	table := &Table{header: names}
+	var earlierHeader row // It only labels the columns, unless rows follow it.
 	for data, err := range iterateRows(text, delimiter) {
-		isComment := strings.HasPrefix(data.getCell(0), "#") && (len(data.cells) == 1 || data.number < names.number)
-		switch {
-		case err != nil && data.number > names.number:
+		switch isAboveHeader := data.number < names.number; {
+		case err != nil && !isAboveHeader:
 			return nil, err
-		case len(data.cells) == 0, isComment, slices.Equal(data.cells, names.cells):
+		case len(data.cells) == 0, data.isComment(isAboveHeader), slices.Equal(data.cells, names.cells):
+		case isHeader(data) && slices.Equal(newHeader(data).columns, names.columns):
+		case isHeader(data) && isAboveHeader:
+			earlierHeader = data
 		case isHeader(data):
-			if !slices.Equal(newHeader(data).columns, names.columns) {
-				return nil, &CellError{Row: data.number, Message: fmt.Sprintf(
-					"it is a header with other columns than row %d: import each list separately", names.number)}
-			}
-		case data.number < names.number:
+			return nil, newSecondHeaderError(data, names)
+		case isAboveHeader && earlierHeader.number != 0:
+			return nil, newSecondHeaderError(earlierHeader, names)
+		case isAboveHeader:
 			table.titleRows = append(table.titleRows, data)
 		case len(table.rows) == api.MaxBatchSize:
 			return nil, fmt.Errorf("the file has more than %d cameras: split it", api.MaxBatchSize)
@@ -82,6 +92,11 @@ func Read(input io.Reader, encodingName string) (*Table, error) {
 	}
 	table.IgnoredColumns, err = names.checkColumns(table.rows)
 	return table, err
+}
+
+func newSecondHeaderError(second row, names header) error {
+	return &CellError{Row: second.number, Message: fmt.Sprintf(
+		"it is a header with other columns than row %d: import each list separately", names.number)}
 }
 
 func decodeText(input io.Reader, encodingName string) (string, error) {
@@ -128,16 +143,18 @@ func findHeader(text string) (best header, bestDelimiter rune) {
 }
 
 // iterateRows yields trimmed cells, without the empty ones at the end of a row. It numbers the rows as a
-// spreadsheet does, where a line break inside a cell starts no row.
+// spreadsheet does, where a line break inside a cell starts no row. A row with an error has its first line as its
+// only cell.
 func iterateRows(text string, delimiter rune) iter.Seq2[row, error] {
 	return func(yield func(row, error) bool) {
 		reader := csv.NewReader(strings.NewReader(text))
 		reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = delimiter, -1, delimiter != '\t'
+		getLines := sync.OnceValue(func() []string { return strings.Split(text, "\n") })
 		for innerLineCount, proceed := 0, true; proceed; {
 			cells, err := reader.Read()
 			if parseError, ok := errors.AsType[*csv.ParseError](err); ok {
 				number := parseError.StartLine - innerLineCount
-				proceed = yield(row{number: number}, &CellError{
+				proceed = yield(row{number: number, cells: getLines()[parseError.StartLine-1:][:1]}, &CellError{
 					Row: number, Column: len(cells) + 1,
 					Message: `a quotation mark is unmatched: enclose the whole cell in " and write each inner one as ""`,
 				})

@@ -46,7 +46,8 @@ func (t *Table) BuildEntries(existing []api.Camera) (entries []Entry, cellErrors
 	for _, data := range t.titleRows {
 		if _, exists := existingByID[data.getCell(idIndex)]; exists || data.hasStreamURL() {
 			cellErrors = append(cellErrors, &CellError{Row: data.number, Message: fmt.Sprintf(
-				"it is a camera above the header in row %d: move the header up, or start a title with #", t.header.number)})
+				"it is a camera above the header in row %d: move the header up, or start a title with # and a space",
+				t.header.number)})
 		}
 	}
 	for _, data := range t.rows {

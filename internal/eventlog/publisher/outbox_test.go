@@ -3,13 +3,11 @@ package publisher_test
 import (
 	"os"
 	"path/filepath"
-	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/eventlog/publisher"
 	"github.com/faircam/faircam/internal/testutil/eventlogtest"
@@ -53,10 +51,8 @@ func TestEventsBeyondTheMemoryLimitAreStoredLater(t *testing.T) {
 	c := eventlogtest.NewCluster(t, 2)
 	source := c.StartPublisher("capture-0")
 	c.BlockTraffic("capture-0", "record-0", "record-1")
-	for index := range 33 {
-		source.Publish(cluster.Event{
-			Type: cluster.EventGap, ID: strconv.Itoa(index), Time: clock.Time(index), Data: make([]byte, 1<<20),
-		})
+	for range 33 { // Each counts toward the limit, but a store keeps one, which saves seconds under the race detector.
+		source.Publish(cluster.Event{Type: cluster.EventGap, ID: "filler", Time: 1, Data: make([]byte, 1<<20)})
 	}
 	source.Publish(eventlogtest.MakeAlert("overflow", 1))
 	require.NoError(t, source.Sync())

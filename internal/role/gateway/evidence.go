@@ -102,6 +102,9 @@ func (s *server) writeEvidence(call *request, input *evidenceInput,
 	if err != nil {
 		return err
 	}
+	if call.isUntilNow {
+		call.writer.Header().Set(api.EndTimeHeader, interval.End.String())
+	}
 	baseName := buildExportName(call.camera.ID, interval)
 	return s.streamVideo(call, interval, func(output *bulkWriter) error {
 		stored, err := s.findStoredVideo(call, interval)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/api/evidence"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
@@ -43,4 +44,18 @@ func TestManifestListsEveryIntervalThatItsVideoLacks(t *testing.T) {
 			return fmt.Sprintf("%s %s %s", gap.Start.Sub(start.Std()), gap.End.Sub(start.Std()), gap.Cause)
 		}))
 	require.Equal(t, http.StatusNotFound, download(2200*time.Millisecond, 3*time.Second).status)
+}
+
+func TestExportUntilNowStatesTheEndThatSelectsItAgain(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	start := f.putCamera("platform", "east")
+	f.recordFrames("platform", newOpaqueFrames(start, 2*time.Second, 100), 25)
+	f.advanceClock(time.Minute)
+	earliest := f.getTime()
+	response := f.get(fmt.Sprintf("/cameras/platform/evidence?start=%s&end=%s", start, start.Add(time.Hour)))
+	require.Equal(t, http.StatusOK, response.status, response.body)
+	end, err := time.Parse(time.RFC3339Nano, response.header.Get(api.EndTimeHeader))
+	require.NoError(t, err)
+	require.WithinRange(t, end, earliest.Std(), f.getTime().Std())
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/faircam/faircam/internal/api/evidence"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 // readManifestGaps returns the gaps in the manifest of an evidence.zip, or of the first camera of a case.zip.
@@ -82,4 +83,20 @@ func TestManifestDoesNotCallTheVideoOfASilentOwnerLost(t *testing.T) {
 	gaps := isolated.readManifestGaps("/cameras/a/evidence.zip" + query)
 	require.Equal(t, []string{string(cluster.CauseCaptureFailover), evidence.CauseNotYetAcknowledged},
 		convertSlice(gaps, func(gap evidence.Gap) string { return gap.Cause }))
+}
+
+// The capture node reports what a former owner has: spooled video that ends where the next epoch begins.
+func TestVideoThatAFormerOwnerHasSpooledIsNotOmitted(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	start := f.putCamera("a", "")
+	f.reportStatus(cluster.CameraStatus{Camera: "a", State: cluster.CameraSpooling, ReceivedUntil: start.Add(2 * time.Second)})
+	f.recordFrames("a", newOpaqueFrames(start, time.Second, 100), 25)
+	f.recordFrames("a", newOpaqueFrames(start.Add(2*time.Second), time.Second, 100), 25)
+	f.advanceClock(time.Minute)
+	f.waitForStatus(fmt.Sprintf("/cameras/a/video.mp4?end=%s", start.Add(time.Second)), http.StatusOK)
+	response := f.get(fmt.Sprintf("/cameras/a/video.mp4?end=%s", start.Add(3*time.Second)))
+	knownbug.ExpectFailure(t, "former-owner-spool", func(t knownbug.T) {
+		require.Equal(t, http.StatusServiceUnavailable, response.status)
+	})
 }
