@@ -45,12 +45,12 @@ func (a *Analyzer) absorbObject(object *staticObject) {
 }
 
 // listAbsorbedObjects returns the absorbed objects that are detections in this picture, and forgets those that are gone.
+// A covered one is listed too. Otherwise whoever covers it would continue its reported track.
 func (a *Analyzer) listAbsorbedObjects(zones []cluster.Zone, isArmed func(zone int) bool) (objects []component) {
 	m, remaining := &a.model, a.absorbedObjects[:0]
 	for _, object := range a.absorbedObjects {
-		replacedCount, coveredCount := 0, 0
+		replacedCount := 0
 		for position, index := range object.indexes {
-			coveredCount += int(m.changed.cells[index])
 			if background := m.background.cells[index]; background.computeDistance(object.colors[position]) > m.threshold {
 				replacedCount++
 			} else {
@@ -68,7 +68,7 @@ func (a *Analyzer) listAbsorbedObjects(zones []cluster.Zone, isArmed func(zone i
 			continue
 		}
 		remaining = append(remaining, object)
-		if object.remainingCount > 0 && 2*coveredCount < len(object.cells) {
+		if object.remainingCount > 0 {
 			objects = append(objects, object.component)
 		}
 	}

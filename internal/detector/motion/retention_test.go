@@ -3,11 +3,14 @@ package motion
 import (
 	"image"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/detector"
+	"github.com/faircam/faircam/internal/detector/tracking"
 	"github.com/faircam/faircam/internal/testutil/mediatest"
 )
 
@@ -155,4 +158,40 @@ func TestSuccessorInheritsNoOutdatedFloor(t *testing.T) {
 	successor.ImportPatch(predecessor.ExportPatches()[0])
 	require.Equal(t, successor.model.current.getRow(154), successor.model.background.getRow(154))
 	require.Len(t, successor.Analyze(current, spec, isArmed), 1)
+}
+
+func TestPersonInFrontOfRearmedLitterAlertsAndLitterDoesNotAgain(t *testing.T) {
+	t.Parallel()
+	spec := &cluster.CameraSpec{Detector: cluster.DetectorMotion, Zones: []cluster.Zone{lowerHalf}}
+	var analyzer Analyzer
+	tracker, captureTime := tracking.NewTracker(tracking.MakeConfig(spec)), clock.Time(time.Hour)
+	bin := image.Rect(270, 200, 370, 320)
+	listBoxes := func(pictureCount int, isZoneArmed bool, bin, person image.Rectangle) (boxes []detector.Box) {
+		picture, isArmed := detector.NewPicture(image.Pt(128, 72)), func(int) bool { return isZoneArmed }
+		mediatest.Scene{Light: func(point image.Point, luma float64) float64 {
+			if point.In(person) {
+				return 20
+			} else if point.In(bin) {
+				return 230
+			}
+			return luma
+		}}.Render(nil).ScaleInto(picture)
+		for range pictureCount {
+			captureTime = captureTime.Add(detector.SlotDuration)
+			for _, track := range tracker.ObserveFrame(captureTime, tracking.LocateObjects(spec, analyzer.Analyze(picture, spec, isArmed), isArmed)) {
+				boxes = append(boxes, track.Detection.Box)
+			}
+		}
+		return boxes
+	}
+	var none image.Rectangle
+	listBoxes(2, true, none, none)
+	listBoxes(maxStillCount+30, true, bin, none)
+	listBoxes(20, false, bin, none)
+	require.Len(t, listBoxes(20, true, bin, none), 1)
+	boxes := listBoxes(40, true, bin, standingPerson)
+	require.Len(t, boxes, 1)
+	require.InDelta(t, standingPerson.Min.Y, 360*boxes[0][1], 10)
+	require.Empty(t, listBoxes(40, true, bin, none))
+	require.Len(t, listBoxes(40, true, bin, standingPerson), 1, "the next person")
 }
