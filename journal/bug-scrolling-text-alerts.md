@@ -7,7 +7,7 @@ A regression of [finding distant people](bug-distant-person-taken-for-text.md), 
 **Fix.** A component that is 2.5 times as wide as high and travels along its rows is a word. It marks those rows for three times as long as it is seen, up
 to 5 minutes. Travel wholly inside marked rows does not count. Joining nearby letters into words was rejected, since people who walk in a group look the same.
 
-**Measured.** 36 drawn tickers of 80 s (two texts, two fonts, three sizes, three speeds) raised 1 to 81 alerts each. Now 18 raise none, 12 raise 1 to 8, and 6 raise
+**Measured.** 36 drawn tickers of 80 s (two texts, two fonts, three sizes, three speeds) raised 1 to 81 alerts each. Now 16 raise none, 14 raise 1 to 8, and 6 raise
 13 to 50. Five of those six have a monospaced font, whose words fall into narrow parts.
 
 **Cost.** A small person, or a wide and flat group, wholly within such rows is missed. A flat vehicle in the margin marks its rows for a short time too.

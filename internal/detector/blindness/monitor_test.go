@@ -201,3 +201,18 @@ func TestOnlyEndOfNoiseMakesClockOrCycleFrozen(t *testing.T) {
 		})
 	}
 }
+
+func TestLivePictureWithClockIsNotFrozenWhenItsNoiseFalls(t *testing.T) {
+	t.Parallel()
+	var monitor Monitor
+	var cause cluster.BlindCause
+	random := rand.New(rand.NewPCG(1, 2))
+	for second := range 40 {
+		scene := mediatest.Scene{NoiseAmplitude: 6, Objects: []image.Rectangle{image.Rect(20, 22, 24+4*second, 40)}}
+		if second >= 12 {
+			scene.NoiseAmplitude = 1
+		}
+		cause = monitor.ObservePicture(clock.Time(time.Hour+time.Duration(second)*time.Second), scene.Render(random))
+	}
+	knownbug.ExpectFailure(t, "live-picture-called-frozen", func(t knownbug.T) { require.Empty(t, cause) })
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/detector"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 	"github.com/faircam/faircam/internal/testutil/mediatest"
 )
 
@@ -22,6 +23,28 @@ func detectWithCopy(copied, current detector.Picture, patches ...Patch) []detect
 	}
 	successor.ImportBackground(predecessor.ExportBackground())
 	return successor.Analyze(current, spec, isArmed)
+}
+
+func TestOldCopyFindsStillPeopleAndNoDriftedMarking(t *testing.T) {
+	// The lower left of the view drifts against the rest, as it does when the camera rotates.
+	makePicture := func(drift int, objects ...image.Rectangle) detector.Picture {
+		marking := image.Rect(100, 260, 130, 280).Add(image.Pt(drift, 0))
+		picture := mediatest.Scene{Objects: objects}.Render(nil)
+		drifted := mediatest.Scene{Shift: image.Pt(drift, 0), Objects: []image.Rectangle{marking}}.Render(nil)
+		for index, plane := range picture.GetPlanes() {
+			for y := plane.Size.Y / 2; y < plane.Size.Y; y++ {
+				copy(plane.Data[y*plane.Size.X:][:plane.Size.X/3], drifted.GetPlanes()[index].Data[y*plane.Size.X:])
+			}
+		}
+		return picture
+	}
+	for name, person := range map[string]image.Rectangle{
+		"standing": standingPerson, "distant": image.Rect(400, 200, 408, 224), "distant and lying": image.Rect(400, 200, 430, 212),
+	} {
+		require.Len(t, detectWithCopy(makePicture(0), makePicture(0, person)), 1, name)
+	}
+	detections := detectWithCopy(makePicture(0), makePicture(8))
+	knownbug.ExpectFailure(t, "alert-after-crash-with-drift", func(t knownbug.T) { require.Empty(t, detections) })
 }
 
 func TestCopyThatShowsStillPersonKeepsTheirEarlierPatch(t *testing.T) {
