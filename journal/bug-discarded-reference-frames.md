@@ -30,3 +30,17 @@ nothing, and discards of 16 and 34 were gaps without a corrupt picture.
 over 10 s away: `TestDiscardThatEqualsAPauseIsAGap`.
 The last case, which was a listed gap before the wait existed, has `TestDiscardLongBeforeAKeyframeIsAGap`. The wait can also exceed the lag limit of 5 s
 (`TestFramesAfterAPauseWaitForLessThanTheLagLimit`); a shorter one would leave more discards without a gap.
+
+**Regression: a discard in a session's first long GOP had no gap.** Found by the capture tester, a model. That GOP has no predecessor to be compared with, and
+the wait ended before its successor did. The verdict now comes at its end: a pause if only the received frames make whole seconds, and otherwise a discard
+(`TestFirstGOPOfALongGOPTellsADiscardFromAPause`). So a pause costs the rest of a first GOP that is not whole seconds, in a listed gap:
+`TestPauseOrRateDropInAFirstGOPIsNoGap`.
+
+**Open: a crash during the wait.** The same tester killed the owner 8 s after a pause, and lost 240 frames instead of 87, in a listed gap:
+`TestCrashAfterAPauseLosesAtMostASecond`. Up to the keyframe a pause and a discard are the same bytes, and a stored segment cannot be retracted. Two attempts failed:
+
+- A limit of 3 s met the lag limit, but a discard 7 s before a keyframe became a silent hole, with its undecodable frames listed as recorded.
+- Storing every frame at once, with a gap over the jump alone, ran on real processes. Playback resumes at a keyframe after a gap, so `video.mp4` lacked 224 frames that
+  were listed as recorded, after a pause as after a discard. Decoding across that gap would give corrupt pictures after a discard instead.
+
+The wait stays, because it loses frames only together with a crash, and never silently.

@@ -11,3 +11,10 @@
 **Cost.** The keyframe after a jump is delayed by one frame. If the session ends first, the gap is listed.
 
 **Tests.** `TestFrameRateDropAtAKeyframeIsNoLoss`.
+
+**Regression: a discard before the lower rate was a silent hole.** The capture tester, a model, discarded 4 frames before a keyframe and then went from 25 to
+5 frames/s, as a congested camera does. One equally long interval had counted as proof. A complete GOP is not sufficient, but it is necessary: the rate
+has fallen only if the GOP also has as many frames as the last one without a loss (`TestDiscardBeforeAKeyframeIsAGapIfTheFrameRateThenFalls`).
+
+**Open.** A session's first GOP has nothing to be compared with, so a rate that falls at its end has a gap that lacks no frame:
+`TestPauseOrRateDropInAFirstGOPIsNoGap`.

@@ -144,8 +144,10 @@ func (t *ReferenceTracker) observeH265(header *headerReader) (isMissing bool) {
 	t.counter, t.references = slice.orderCount, slice.references
 	isRandomAccess := slice.unitType >= h265.NALUType_BLA_W_LP
 	getOrderCount := func(entry reference) uint32 { return (t.counter + uint32(entry.delta)) % t.GetPeriod() }
-	isMissing = !isRandomAccess && slices.ContainsFunc(t.references, func(entry reference) bool {
-		return entry.isUsed && !slices.Contains(t.kept, getOrderCount(entry))
+	// A CRA picture uses none of its references, but its leading pictures do.
+	isMissing = slices.ContainsFunc(t.references, func(entry reference) bool {
+		isRequired := entry.isUsed && !isRandomAccess || slice.unitType == h265.NALUType_CRA_NUT
+		return isRequired && !slices.Contains(t.kept, getOrderCount(entry))
 	})
 	t.kept = append(t.kept[:0], t.counter)
 	for _, entry := range t.references {

@@ -27,6 +27,7 @@ type Sample struct {
 	Arrival       clock.Time // when its first packet was read
 	Fingerprint   uint32     // hash of its contents
 	Keyframe      bool
+	IsIDR         bool
 	ReorderDepth  int  // see bitstream.Format
 	FramesMissing bool // packets before it are known to be lost or malformed
 }
@@ -35,8 +36,8 @@ type Sample struct {
 type Position struct {
 	// LossBefore is true when the timestamps show that frames are missing before this one.
 	LossBefore bool
-	// MayLowerRate is true if the only evidence of that loss is a long interval before a keyframe. ConfirmsLowerRate
-	// is true for the next frame if its interval is as long, so that there was no loss.
+	// MayLowerRate is true if the only evidence of that loss is a long interval after a complete GOP.
+	// ConfirmsLowerRate is true for the next frame if its interval is as long, so that there was no loss.
 	MayLowerRate, ConfirmsLowerRate bool
 
 	sample               Sample

@@ -18,6 +18,9 @@ type decodeOrder struct {
 	lastDecode   time.Duration
 	interval     time.Duration
 	started      bool
+	// intervals has those since the last loss or step whose start is not an estimate, as lastDecode is if isEstimated.
+	intervals   advanceHistory
+	isEstimated bool
 }
 
 func (o *decodeOrder) getInterval() time.Duration {
@@ -32,6 +35,9 @@ func (o *decodeOrder) assignDecodeTime(position Position) time.Duration {
 	if isAfterLoss {
 		o.pendingCount = 0
 	}
+	if isAfterLoss || position.isAfterStep {
+		o.intervals, o.isEstimated = advanceHistory{}, true
+	}
 	pending := append(o.pending[:o.pendingCount], position.presentation)
 	slices.Sort(pending)
 	o.pendingCount++
@@ -42,7 +48,12 @@ func (o *decodeOrder) assignDecodeTime(position Position) time.Duration {
 		if o.started && !isAfterLoss {
 			o.interval = decode - o.lastDecode
 		}
+		if !o.isEstimated && o.started {
+			o.intervals.addAdvance(decode - o.lastDecode)
+		}
+		o.isEstimated = false
 	} else {
+		o.isEstimated = true
 		missingCount := time.Duration(1 - surplus)
 		decode = o.pending[0] - missingCount*o.getInterval()
 		if o.started {
@@ -51,6 +62,15 @@ func (o *decodeOrder) assignDecodeTime(position Position) time.Duration {
 	}
 	o.lastDecode, o.started = decode, true
 	return decode
+}
+
+// getLargestPendingSpacing returns the longest decode interval that the pending times imply.
+func (o *decodeOrder) getLargestPendingSpacing() (spacing time.Duration) {
+	previous := o.lastDecode
+	for _, presentation := range o.pending[:o.pendingCount] {
+		spacing, previous = max(spacing, presentation-previous), presentation
+	}
+	return spacing
 }
 
 // reorderPattern holds the latest advances in ticks, including the negative ones of B-frames. It locates a

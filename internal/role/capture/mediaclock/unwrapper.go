@@ -33,6 +33,7 @@ type unwrapper struct {
 	advances, interAdvances advanceHistory
 	pattern                 reorderPattern
 	order                   decodeOrder
+	gop                     gopTracker
 	history                 *[historySize]uint64
 }
 
@@ -73,7 +74,9 @@ func (u *unwrapper) locateFrame(sample Sample, mediaTimeLimit time.Duration) Pos
 		position.isAfterStep = u.getAdvanceTicks(sample.Timestamp) != advanceTicks
 		position.steppedBack = u.getAdvanceTicks(sample.Timestamp) < min(advanceTicks, 0)
 		u.compareWithJump(&position, advanceTicks)
+		position.LossBefore = position.LossBefore || u.hasReorderedLoss(position, advanceTicks)
 	}
+	u.gop.addFrame(position, advanceTicks)
 	position.presentation = convertToDuration(u.newestTicks + advanceTicks)
 	u.newestTimestamp, u.newestTicks = sample.Timestamp-uint32(min(advanceTicks, 0)), u.newestTicks+max(advanceTicks, 0)
 	// The keyframe of a closed GOP interrupts the pattern, which continues after it.
@@ -97,9 +100,26 @@ func (u *unwrapper) locateFrame(sample Sample, mediaTimeLimit time.Duration) Pos
 func (u *unwrapper) compareWithJump(position *Position, advanceTicks int64) {
 	isIntact := !position.sample.FramesMissing && !position.isAfterStep
 	position.ConfirmsLowerRate = isIntact && !position.sample.Keyframe && u.jumpTicks > 0 && advanceTicks >= u.jumpTicks*9/10
-	if position.MayLowerRate, u.jumpTicks = isIntact && position.LossBefore, 0; position.MayLowerRate {
+	position.MayLowerRate, u.jumpTicks = isIntact && position.LossBefore && u.gop.isComplete(), 0
+	if position.MayLowerRate {
 		u.jumpTicks = advanceTicks
 	}
+}
+
+// hasReorderedLoss reports whether the GOP before a keyframe lacks its last frames in decode order. With B-frames they
+// leave a hole in the sorted presentation times, which need not be next to the keyframe.
+func (u *unwrapper) hasReorderedLoss(position Position, advanceTicks int64) bool {
+	sample := position.sample
+	hasEstimatedTimes := position.isAfterStep || u.gop.hasStep
+	if !sample.Keyframe || sample.ReorderDepth == 0 || hasEstimatedTimes || u.gop.frameCount == 0 || u.gop.isComplete() {
+		return false
+	}
+	spacing := u.order.getLargestPendingSpacing()
+	if sample.IsIDR && !u.gop.hasIDRLeadingFrames { // Otherwise later frames can fill the interval before the keyframe.
+		spacing = max(spacing, convertToDuration(advanceTicks))
+	}
+	const minIntervalCount = 3
+	return u.order.intervals.count >= minIntervalCount && u.order.intervals.isUnusual(spacing)
 }
 
 // classifyAdvance returns the frame's distance from the newest one with any clock step removed.
@@ -156,8 +176,8 @@ func (h *advanceHistory) getUsual() (usual time.Duration, regular bool) {
 }
 
 // isJump reports whether advance is unusually long. Before a keyframe that shows a loss, because a camera that
-// discards encoded frames resumes at one, possibly without skipping sequence numbers, unless the next advance is as
-// long. Before any other frame it is a change of the frame rate.
+// discards encoded frames resumes at one, possibly without skipping sequence numbers, unless the GOP is complete and
+// the next advance is as long. Before any other frame it is a change of the frame rate.
 func (u *unwrapper) isJump(advance time.Duration) bool {
 	const maxFirstAdvance = 2500 * time.Millisecond
 	h := &u.interAdvances
@@ -167,6 +187,11 @@ func (u *unwrapper) isJump(advance time.Duration) bool {
 	if advance <= h.latest*3/2 || h.count == 0 && advance <= maxFirstAdvance {
 		return false
 	}
+	return h.isUnusual(advance)
+}
+
+// isUnusual reports whether advance is long enough to omit a frame.
+func (h *advanceHistory) isUnusual(advance time.Duration) bool {
 	usual, isRegular := h.getUsual()
 	if isRegular {
 		return advance > usual*7/4

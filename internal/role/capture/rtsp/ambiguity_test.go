@@ -167,3 +167,97 @@ func TestH265ParameterSetsBeforeAnIntraBlockWithinAGOPAreNoKeyframe(t *testing.T
 		require.Len(t, feedEncodedFrames(frames, 1).losses, len(rest))
 	})
 }
+
+func TestDiscardBeforeAKeyframeIsAGapIfTheFrameRateThenFalls(t *testing.T) {
+	for _, encoder := range []string{mediatest.H264, mediatest.H265} {
+		frames := encodeFrames(t, encoder)
+		for _, keyframeIndex := range []int{encodedGOPLength, 3 * encodedGOPLength} {
+			for _, discardedCount := range []int{1, 4, 10} {
+				slower := frames
+				for index := keyframeIndex + 1; index < len(frames); index++ {
+					slower = delayFrames(slower, index, discardedCount)
+				}
+				require.True(t, isDiscardListed(slower, keyframeIndex-discardedCount, discardedCount),
+					"%s: %d frames before %d", encoder, discardedCount, keyframeIndex)
+			}
+		}
+	}
+}
+
+var reorderingEncoders = []string{
+	mediatest.H264BFrames, mediatest.H264 + " -bf 3 -x264-params open-gop=1:b-adapt=0", mediatest.H265OpenGOP,
+	mediatest.H265 + ":bframes=3:open-gop=0", mediatest.H265 + ":bframes=7:rc-lookahead=10:b-adapt=0:open-gop=1",
+}
+
+func TestDiscardBeforeAKeyframeIsAGapWithBFrames(t *testing.T) {
+	for _, encoder := range reorderingEncoders {
+		frames := encodeFrames(t, encoder)
+		for keyframeIndex, frame := range frames {
+			for count := 1; frame.Keyframe && keyframeIndex > 0 && count <= 16; count++ {
+				require.True(t, isDiscardListed(frames, keyframeIndex-count, count),
+					"%s: %d frames before %d", encoder, count, keyframeIndex)
+			}
+		}
+	}
+}
+
+func TestIntactVideoWithBFramesHasNoGapFromAnyFirstFrame(t *testing.T) {
+	for _, encoder := range append(reorderingEncoders, mediatest.H265+":bframes=3:open-gop=0:radl=2",
+		mediatest.H264BFrames+" -b_strategy 1 -force_key_frames 0.3,1.1,1.5,2.7,2.8,4.3") {
+		frames := encodeFrames(t, encoder)
+		for start := range 2 * encodedGOPLength {
+			losses := feedEncodedFrames(frames[start:], 1).losses[1:]
+			require.Equal(t, make([]cluster.GapCause, len(losses)), losses, "%s from %d", encoder, start)
+		}
+	}
+}
+
+func TestShortPauseBeforeAKeyframeIsNoGapWithBFrames(t *testing.T) {
+	frames := encodeFrames(t, mediatest.H264BFrames)
+	require.Equal(t, make([]cluster.GapCause, len(frames)),
+		feedEncodedFrames(delayFrames(frames, 3*encodedGOPLength, 3), 1).losses)
+}
+
+func TestFirstGOPOfALongGOPTellsADiscardFromAPause(t *testing.T) {
+	frames := mediatest.ReadFrames(t, mediatest.EncodeClip(t, "testsrc2=duration=25:size=128x72", mediatest.H264+" -g 250"))
+	for _, index := range []int{20, 170} {
+		for _, count := range []int{16, 32, 48} {
+			require.True(t, isDiscardListed(frames, index, count), "%d frames at %d", count, index)
+			require.Equal(t, make([]cluster.GapCause, len(frames)),
+				feedEncodedFrames(delayFrames(frames, index, count), 1).losses, "%d intervals at %d", count, index)
+		}
+	}
+}
+
+func TestBFramesAtALowFrameRateHaveNoGapOnceTheirIntervalIsKnown(t *testing.T) {
+	const startupCount = 6
+	for _, gopLength := range []string{"2", "3", "4", "5", "6", "10", "15", "30"} {
+		frames := encodeFrames(t, mediatest.H264BFrames+" -g "+gopLength)[60:]
+		for _, slowdown := range []uint32{2, 5, 12, 25} {
+			require.Equal(t, make([]cluster.GapCause, len(frames)-startupCount),
+				feedEncodedFrames(frames, slowdown).losses[startupCount:], "GOP of %s, slowdown %d", gopLength, slowdown)
+		}
+	}
+}
+
+func TestPauseOrRateDropInAFirstGOPIsNoGap(t *testing.T) {
+	frames := mediatest.ReadFrames(t, mediatest.EncodeClip(t, "testsrc2=duration=22:size=128x72", mediatest.H264+" -g 260"))
+	knownbug.ExpectFailure(t, "pause-or-discarded-frames", func(t knownbug.T) {
+		require.Len(t, feedEncodedFrames(delayFrames(frames, 170, 16), 1).losses, len(frames))
+	})
+	frames = encodeFrames(t, mediatest.H264)
+	for index := encodedGOPLength; index < len(frames); index++ {
+		frames = delayFrames(frames, index, 1)
+	}
+	knownbug.ExpectFailure(t, "pause-or-discarded-frames", func(t knownbug.T) {
+		require.NotContains(t, feedEncodedFrames(frames, 1).losses, cluster.CauseCameraStalled)
+	})
+}
+
+func TestCrashAfterAPauseLosesAtMostASecond(t *testing.T) {
+	frames := mediatest.ReadFrames(t, mediatest.EncodeClip(t, "testsrc2=duration=18:size=128x72", mediatest.H264+" -g 250"))
+	deliveredCount := len(sendEncodedFrames(delayFrames(frames, 260, 16), 1).losses)
+	knownbug.ExpectFailure(t, "pause-or-discarded-frames", func(t knownbug.T) {
+		require.GreaterOrEqual(t, deliveredCount, len(frames)-25)
+	})
+}

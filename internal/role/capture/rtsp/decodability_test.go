@@ -63,8 +63,16 @@ func TestH265ParameterSetsAreNoKeyframeAfterASessionWithKeyframes(t *testing.T) 
 	require.Empty(t, f.frames)
 }
 
-// feedEncodedFrames multiplies the frame interval by slowdown after 2 s.
+// feedEncodedFrames is sendEncodedFrames and the end of the session.
 func feedEncodedFrames(frames []media.Frame, slowdown uint32) *packetFeeder {
+	f := sendEncodedFrames(frames, slowdown)
+	f.depacketizer.finishUnit()
+	f.pipeline.deliverHeldFrames()
+	return f
+}
+
+// sendEncodedFrames multiplies the frame interval by slowdown after 2 s.
+func sendEncodedFrames(frames []media.Frame, slowdown uint32) *packetFeeder {
 	f := newPacketFeeder(frames[0].Parameters.Codec)
 	f.pipeline.isRecording = true
 	start := f.arrival
@@ -78,8 +86,6 @@ func feedEncodedFrames(frames []media.Frame, slowdown uint32) *packetFeeder {
 			f.sendPacket(getIndex(frame.GetPresentationTime()), false, string(nalUnit))
 		}
 	}
-	f.depacketizer.finishUnit()
-	f.pipeline.deliverHeldFrames()
 	return f
 }
 

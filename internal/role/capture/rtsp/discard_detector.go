@@ -48,7 +48,7 @@ const maxSuspicionTicks = 10 * videoClockRate
 
 // discardSuspicion tells a pause of the encoder from a discard that left the counter unchanged. The frames up to the
 // next keyframe are the same in both cases, but an encoder counts only discarded frames toward the length of its GOP.
-// Without that evidence the verdict is a pause, which keeps the frames.
+// If that keyframe is too far away, the verdict is a pause, which keeps the frames.
 type discardSuspicion struct {
 	verdict verdict
 	isNew   bool // the latest frame is the one after the jump
@@ -69,6 +69,11 @@ func (s *discardSuspicion) observeFrame(cadence *frameCadence, hiddenCount, adva
 	switch {
 	case isKeyframe && s.gopLength == 0:
 		s.gopLength = cadence.gopLength
+		if s.waitedTicks+s.gopLength*advance > maxSuspicionTicks {
+			// The next GOP ends too late to compare. The only evidence of a pause is a GOP of whole seconds without it.
+			s.verdict = getVerdict(cadence.lastsWholeSeconds(s.gopLength) ||
+				!cadence.lastsWholeSeconds(s.gopLength-s.omittedCount))
+		}
 	case isKeyframe:
 		s.verdict = getVerdict(cadence.gopLength == s.gopLength && (s.omittedCount%s.gopLength != 0 || hasSkippedIDR))
 	case s.gopLength > 0 && remainingCount <= 0, s.waitedTicks+max(remainingCount, 0)*advance > maxSuspicionTicks:
@@ -84,6 +89,12 @@ type frameCadence struct {
 	runTicks, runLength    int64
 	gopIndex, gopLength    int64 // of the last frame, and of the last GOP or zero
 	hasKeyframe, hasPaused bool
+}
+
+// lastsWholeSeconds reports whether frameCount is a multiple of the nominal frame rate, such as 30 for 29.97 frames/s.
+func (c *frameCadence) lastsWholeSeconds(frameCount int64) bool {
+	frameRate := math.Round(float64(videoClockRate*c.runLength) / float64(max(c.runTicks, 1)))
+	return frameCount%max(int64(frameRate), 1) == 0
 }
 
 // observeFrame returns the number of frames that advance omits, if their loss would leave the counter unchanged.

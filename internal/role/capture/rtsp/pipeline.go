@@ -8,6 +8,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/media/bitstream"
 	"github.com/faircam/faircam/internal/role/capture/mediaclock"
 )
 
@@ -79,6 +80,7 @@ func (p *pipeline) handleUnit(unit *accessUnit) {
 	position, isNew := p.timing.ObserveFrame(mediaclock.Sample{
 		Timestamp: unit.timestamp, Arrival: unit.arrival, Fingerprint: computeFingerprint(data),
 		Keyframe: keyframe || mayBeKeyframe, ReorderDepth: p.parameters.reorderDepth, FramesMissing: p.brokenBy != "",
+		IsIDR: len(firstSlice) > 0 && bitstream.GetKind(p.parameters.codec, firstSlice[0]) == bitstream.KindRefreshSlice,
 	})
 	if !isNew {
 		p.parameters.discards.hasFrame = false // The frames before it may have been resent too.

@@ -1,0 +1,15 @@
+# With B-frames, a short discard before a keyframe had no gap
+
+**Found by** the capture tester, a model. Up to 8 frames were missing from contiguous segments.
+
+**Cause.** Any advance within 9 frame intervals was taken for reordering, and a keyframe resets the slice headers' counter.
+
+**Fix.** At a keyframe, the sorted presentation times of the preceding GOP must have no hole, and before an IDR picture they must reach it. A hole is a gap unless
+the GOP has its usual number of frames. An open GOP's last group leaves its hole among later frames, so a CRA picture's reference set is checked too.
+
+**Failed attempt.** The first version listed false gaps at 5 frames/s and less. There a session's first reordered timestamps look like clock steps, and the estimated
+times have holes. A GOP with a step is no longer checked.
+
+**Cost.** A pause within the last frames of a session's first GOP, or of one with an unusual length, has a gap that lacks no frame.
+
+**Tests.** `TestDiscardBeforeAKeyframeIsAGapWithBFrames`, for 1 to 16 frames of five encodings, and `TestIntactVideoWithBFramesHasNoGapFromAnyFirstFrame`.
