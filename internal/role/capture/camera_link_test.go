@@ -72,3 +72,56 @@ func TestCongestedCameraOfALateNodeKeepsItsCauseAtALostTrial(t *testing.T) {
 		})
 	})
 }
+
+func TestRefusedStandbyDoesNotBlameTheCameraForItsTakeover(t *testing.T) {
+	for _, move := range []cluster.Move{{Reason: cluster.MoveDrain, ClosesFirst: true}, {Reason: cluster.MoveOwnerDead}} {
+		// The standby's first keyframe follows the takeover after the shorter detectionDelay, and precedes it otherwise.
+		for _, variant := range []struct {
+			hadFailed      bool
+			detectionDelay time.Duration
+		}{{false, time.Second / 4}, {true, time.Second / 4}, {false, time.Second}, {true, time.Second}} {
+			clocktest.Run(t, func(t *testing.T) {
+				c, nodes := startNodes(t, cluster.PriorityCritical, cameraModel{kind: singleSessionCamera, gopLength: 25})
+				c.assignCamera("capture-0", "")
+				time.Sleep(2 * time.Second)
+				c.assignCamera("capture-0", "capture-1")
+				time.Sleep(time.Second)
+				if variant.hadFailed {
+					nodes[1].getPipeline(testCameraID).recordLoss(cluster.Gap{Cause: cluster.CauseCameraUnreachable})
+				}
+				time.Sleep(7200 * time.Millisecond)
+				expected := cluster.CauseDiscontinuity
+				if move.Reason == cluster.MoveOwnerDead {
+					nodes[0].crash()
+					time.Sleep(variant.detectionDelay)
+					expected = cluster.CauseCaptureFailover
+				}
+				c.moveCamera("capture-1", "", move)
+				time.Sleep(10 * time.Second)
+				require.Equal(t, 1, c.requireValidLog().gapCount)
+				require.True(t, c.hasGapEvent(expected, 10*time.Second), move.Reason)
+				require.False(t, c.hasGapEvent(cluster.CauseCameraUnreachable, 10*time.Second), move.Reason)
+				require.Equal(t, move.ClosesFirst, c.hasGapEvent(cluster.CauseDiscontinuity, 10*time.Second), move.Reason)
+			})
+		}
+	}
+}
+
+func TestStandbyContinuesAnOwnerThatDidNotMarkItsRefreshCycles(t *testing.T) {
+	for _, reason := range []cluster.MoveReason{cluster.MoveDrain, cluster.MoveOwnerDead} {
+		clocktest.Run(t, func(t *testing.T) {
+			c, nodes := startNodes(t, cluster.PriorityCritical, cameraModel{kind: intraRefreshCamera, gopLength: 50})
+			c.assignCamera("capture-0", "")
+			time.Sleep(10 * time.Second)
+			c.assignCamera("capture-0", "capture-1")
+			time.Sleep(11500 * time.Millisecond)
+			if reason == cluster.MoveOwnerDead {
+				nodes[0].crash()
+				time.Sleep(time.Second)
+			}
+			c.moveCamera("capture-1", "", cluster.Move{Reason: reason})
+			time.Sleep(10 * time.Second)
+			c.requireEveryFrame(c.getFrameIndex() - 50)
+		})
+	}
+}

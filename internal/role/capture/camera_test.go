@@ -3,6 +3,7 @@ package capture
 import (
 	"context"
 	"encoding/binary"
+	"io"
 	"math/rand/v2"
 	"time"
 
@@ -26,6 +27,8 @@ const (
 	stillScene          cameraKind = "still"
 	loopedVideo         cameraKind = "loop"
 	singleSessionCamera cameraKind = "single_session"
+	// intraRefreshCamera sends an SPS at each cycle. Its first session takes only the first cycle for a keyframe.
+	intraRefreshCamera cameraKind = "intra_refresh"
 )
 
 // cameraModel describes a camera of 25 fps.
@@ -55,10 +58,13 @@ func (m cameraModel) buildFrame(identity frameIdentity, gopIndex int) media.Fram
 	}
 	delimiter, _ := binary.Append([]byte{9}, binary.BigEndian, identity)
 	slice := binary.BigEndian.AppendUint64(append(make([]byte, 0, testFrameSize), 1), content)
-	return media.Frame{
-		Keyframe: gopIndex == 0, Parameters: testParameters,
-		Data: media.AppendNALUnit(media.AppendNALUnit(nil, delimiter), slice[:testFrameSize]),
+	frame := media.Frame{Keyframe: gopIndex == 0, Parameters: testParameters, Data: media.AppendNALUnit(nil, delimiter)}
+	if m.kind == intraRefreshCamera && frame.Keyframe {
+		frame.Data = media.AppendNALUnit(frame.Data, testParameters.SPS)
+		frame.Keyframe = identity.Session > 1 || int(identity.Index) <= m.gopLength
 	}
+	frame.Data = media.AppendNALUnit(frame.Data, slice[:testFrameSize])
+	return frame
 }
 
 func parseIdentity(frame media.Frame) (identity frameIdentity) {
@@ -102,19 +108,24 @@ func (n *testNode) receiveCamera(ctx context.Context, receiver *pipeline) {
 	defer receiver.backlog.isReceiving.Store(false)
 	defer receiver.segmenter.finishOpenSegment()
 	var mapper mediaclock.Mapper
+	stream := mainStream{pipeline: receiver}
 	for c := n.cluster; concurrency.Sleep(ctx, c.latencies.Load().connect+time.Millisecond); {
-		gap := cluster.Gap{Cause: cluster.CauseDiscontinuity}
-		if c.sessionCount.Add(1) == 1 || c.model.kind != singleSessionCamera {
+		isAccepted := c.sessionCount.Add(1) == 1 || c.model.kind != singleSessionCamera
+		if isAccepted {
 			session := &testSession{
 				testNode: n, receiver: receiver, timing: mapper.StartSession(c.clock.Now()), id: c.lastSession.Add(1),
 				identity: &rtspSession{},
 			}
 			session.receiveFrames(ctx)
-			gap.Cause = cluster.CauseCameraUnreachable
 		}
 		c.sessionCount.Add(-1)
 		if ctx.Err() == nil {
-			receiver.recordLoss(gap)
+			if isAccepted {
+				receiver.isRefused.Store(false)
+				receiver.recordLoss(cluster.Gap{Cause: cluster.CauseCameraUnreachable})
+			} else {
+				stream.recordFailure(io.EOF, true)
+			}
 			concurrency.Sleep(ctx, tickInterval)
 		}
 	}

@@ -83,6 +83,15 @@ func (g *gapTracker) publishClosedGaps(logEnd clock.Time) {
 	}
 }
 
+// attributeRefusal gives takeoverCause to an open gap in which the camera refused this node for its predecessor's session.
+func (g *gapTracker) attributeRefusal(takeoverCause cluster.GapCause) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.state.Cause == cluster.CauseDiscontinuity && !g.state.isPublished && takeoverCause != g.state.Cause {
+		g.state.Cause, g.state.Message = takeoverCause, ""
+	}
+}
+
 // publishFollowingGaps publishes the gaps that follow imported video, which need not be the writer's.
 func (g *gapTracker) publishFollowingGaps(importedEnd clock.Time, publisher eventPublisher) {
 	g.mutex.Lock()
@@ -110,6 +119,8 @@ func (g *gapTracker) explainTakeoverGap(interval clock.Interval, takeoverCause c
 		isSameGap := own.since.Sub(interval.Start) <= maxFrameInterval
 		if isConnectivityCause(own.Cause) {
 			isSameGap = isSameGap && own.followsVideo || wasPredecessorSilent
+		} else if own.Cause == cluster.CauseDiscontinuity { // A refused session does not say why the predecessor stopped.
+			isSameGap = own.followsVideo && own.since.Sub(interval.Start).Abs() <= maxFrameInterval
 		}
 		if isSameGap && own.End == interval.End {
 			own.IsConfirmed = true

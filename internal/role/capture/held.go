@@ -7,6 +7,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/role/capture/join"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
@@ -240,11 +241,12 @@ func (h *heldSegment) buildPart(body *bufferpool.Buffer, part storedPart, times 
 }
 
 // describeFrames returns the frames of a plaintext segment, each with the segment's time error.
-func describeFrames(plaintext segment.Segment) ([]join.Frame, error) {
+func describeFrames(plaintext segment.Segment,
+	describe func(media.Frame, time.Duration) join.Frame) ([]join.Frame, error) {
 	frames, err := segment.ParseFrames(plaintext.Body.Bytes)
 	described := make([]join.Frame, len(frames))
 	for index, frame := range frames {
-		described[index] = join.DescribeFrame(frame, plaintext.GetTimeError())
+		described[index] = describe(frame, plaintext.GetTimeError())
 	}
 	return described, err
 }

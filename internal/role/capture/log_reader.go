@@ -106,7 +106,7 @@ func (r *neighborReader) readSegment(ctx context.Context, id segmentID) (storedS
 		return storedSegment{}, err
 	}
 	defer plaintext.Body.Release()
-	frames, err := describeFrames(plaintext)
+	frames, err := describeFrames(plaintext, join.DescribeStoredFrame)
 	if err != nil {
 		return storedSegment{}, err
 	}

@@ -48,6 +48,7 @@ func (p *pipeline) writeLog(ctx context.Context, writer *videolog.Writer, predec
 	p.contiguousSince.store(w.logEnd.time)
 	p.acknowledgedUntil.store(w.logEnd.time)
 	p.writer.Store(writer)
+	p.gaps.attributeRefusal(takeoverCause)
 	p.gaps.publishClosedGaps(w.logEnd.time)
 	defer w.close()
 	go p.publishRecoveredSegments(context.WithoutCancel(ctx), w.logEnd.time)

@@ -64,6 +64,11 @@ func (m *mainStream) runAttempt(ctx context.Context) (isReleaseImminent bool) {
 	if ctx.Err() != nil {
 		return false
 	}
+	return m.recordFailure(err, isResuming)
+}
+
+// recordFailure explains the gap after an attempt that ended with err, and returns the result of runAttempt.
+func (m *mainStream) recordFailure(err error, isResuming bool) (isReleaseImminent bool) {
 	now, move := m.env.Clock.Now(), m.camera.Load().LastMove
 	isRefused := m.streamingSince.load() == 0 && rtsp.IsRefusal(err)
 	if wasRefused := m.isRefused.Swap(isRefused); isRefused && (!wasRefused || m.mayOtherNodeHaveSession(err)) {
@@ -73,7 +78,9 @@ func (m *mainStream) runAttempt(ctx context.Context) (isReleaseImminent bool) {
 	isAfterMove := m.isOwner() && now.Sub(move.Time) < stallThreshold
 	if isRefused && now.Sub(m.refusedSince) < stallThreshold &&
 		(rtsp.IsSessionLimit(err) || isAfterMove && move.ClosesFirst || m.mayOtherNodeHaveSession(err)) {
-		if m.gaps.getState().Cause == "" {
+		// An earlier fault of the camera has ended if another node has stored later video.
+		gap := m.gaps.getState()
+		if gap.Cause == "" || !gap.isPublished && m.writerWatermark.load().Sub(gap.since) > stallThreshold {
 			m.recordLoss(cluster.Gap{Cause: cluster.CauseDiscontinuity, Message: fmt.Sprint("no second session: ", err)})
 		}
 		return isAfterMove
@@ -90,7 +97,7 @@ func (m *mainStream) runAttempt(ctx context.Context) (isReleaseImminent bool) {
 // of the camera.
 func (m *mainStream) mayOtherNodeHaveSession(refusal error) bool {
 	if _, isActiveElsewhere := m.findActiveNode(); isActiveElsewhere {
-		return !m.isStandby()
+		return true
 	}
 	return m.camera.Load().Candidate != "" && rtsp.IsSessionLimit(refusal)
 }

@@ -72,7 +72,7 @@ func (b *backlog) readRecoveredFrames() {
 		var frames []join.Frame
 		body, err := b.loadBody(held)
 		if err == nil {
-			frames, err = describeFrames(segment.Segment{Header: held.Header, Body: body})
+			frames, err = describeFrames(segment.Segment{Header: held.Header, Body: body}, join.DescribeFrame)
 			body.Release()
 		}
 		if err != nil {

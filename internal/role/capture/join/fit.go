@@ -53,6 +53,15 @@ func DescribeFrame(frame media.Frame, timeError time.Duration) Frame {
 	return described
 }
 
+// DescribeStoredFrame is DescribeFrame for Gap.Left and Gap.Right, whose keyframes serve only as proof. It also hashes
+// an inter frame with an SPS, which another session may have taken for the start of a cycle of intra refresh.
+func DescribeStoredFrame(frame media.Frame, timeError time.Duration) Frame {
+	for nalUnit := range media.NALUnits(frame.Data) {
+		frame.Keyframe = frame.Keyframe || bitstream.GetKind(frame.Parameters.Codec, nalUnit[0]) == bitstream.KindSPS
+	}
+	return DescribeFrame(frame, timeError)
+}
+
 func (f Frame) isKeyframe() bool { return f.KeyframeHash != 0 }
 
 func (f Frame) getTimeError() time.Duration { return f.Latest.Sub(f.Earliest) }
