@@ -45,6 +45,8 @@ type deletionState struct {
 	// heldBytes is the space that admission reserves for holds.
 	heldBytes float64
 	diskSpace diskSpaceState
+	// receivedRates has the latest samples of the capture nodes' total bytes per second, oldest first.
+	receivedRates []int64
 	// pendingHoldCameras has the IDs of the cameras with a pending hold, and lossCameras those with an
 	// unacknowledged loss.
 	pendingHoldCameras, lossCameras map[string]bool

@@ -2,6 +2,7 @@ package control
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -14,6 +15,10 @@ import (
 // imbalanceShare of the disk space is reserved beyond the projection, because nodes do not fill evenly. With repair's own
 // reserve it stays within admission's margin, so the loss of one machine is still repaired completely.
 const imbalanceShare = 0.03
+
+// rateSampleCount bounds deletionState.receivedRates. One sample covers only a second, and repair cannot return the
+// space that it takes during a dip.
+const rateSampleCount = int(time.Minute / maintenanceInterval)
 
 // spaceProjection says how the stored video will expire. Admission reserves declared bitrates, but the disks also hold
 // third copies and what cameras have sent above those rates.
@@ -122,8 +127,8 @@ func (c *controller) checkRemainingDiskSpace(leaving cluster.Node, isForced bool
 		leaving.Name, limit.Name, humanize.Bytes(uint64(peakBytes)), humanize.Bytes(uint64(limit.TotalAmount)))
 }
 
-// measureDemand returns the admitted demand with the received rate, if that is lower. A capture node that is down counts
-// with its last report.
+// measureDemand returns the admitted demand with the highest recent sample of the received rate, if that is lower. Each
+// call adds a sample, in which a capture node that is down counts with its last report.
 func (c *controller) measureDemand() placement.Demand {
 	demand, receivedBytesPerSecond := c.load.Total, 0.0
 	for _, node := range c.getLayout().ListNodes(cluster.RoleCapture) {
@@ -133,7 +138,9 @@ func (c *controller) measureDemand() placement.Demand {
 			return demand
 		}
 	}
-	demand.MainBytesPerSecond = min(demand.MainBytesPerSecond, int64(receivedBytesPerSecond))
+	rates := &c.deletion.receivedRates
+	*rates = append((*rates)[max(len(*rates)+1-rateSampleCount, 0):], int64(receivedBytesPerSecond))
+	demand.MainBytesPerSecond = min(demand.MainBytesPerSecond, slices.Max(*rates))
 	return demand
 }
 
