@@ -37,9 +37,9 @@ type Settings struct {
 	// MinGeneration is, while AreCredentialsSuspended, the pki.Generation below which certificates may be revoked. Only
 	// views have it. A node before FormatVersion2 ignores it.
 	MinGeneration int64 `cbor:"MinGeneration,omitempty"`
-	// MayLackEpochs is true from a restore or quorum recovery until enough record nodes have returned their epochs. Only
-	// gateways' views have it.
-	MayLackEpochs bool `cbor:"MayLackEpochs,omitempty"`
+	// EpochsLostSince is the time from which the state may lack epochs. It is zero except from a restore or quorum
+	// recovery until enough record nodes have returned theirs. Only gateways' views have it.
+	EpochsLostSince clock.Time `cbor:"EpochsLostSince,omitempty"`
 	// RecordNodeCount is the number of record nodes that are not leaving. It tells a restore how many to wait for. It is
 	// zero before FormatVersion2.
 	RecordNodeCount int `cbor:"RecordNodeCount,omitempty"`

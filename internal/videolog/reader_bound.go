@@ -74,15 +74,16 @@ func (r *Reader) resolveCurrentEpochs(ctx context.Context, id string, interval c
 	return epochs, coverage, nil
 }
 
-// addLostEpochs reports the unexpired part of interval as unavailable while control may lack epochs. addListings
+// addLostEpochs reports the unexpired part of interval for which control may lack epochs as unavailable. addListings
 // subtracts the runs that are found. Only a writer that is not fenced shows that no epoch follows its own.
 func (r *Reader) addLostEpochs(coverage *Coverage, interval clock.Interval) {
 	settings := r.GetSettings()
-	if !settings.MayLackEpochs {
+	if settings.EpochsLostSince == 0 {
 		return
 	}
 	unknown := clock.Interval{
-		Start: max(coverage.camera.AdmittedAt, coverage.camera.ExpiredBefore, settings.ExpiryTime), End: clock.MaxTime,
+		Start: max(coverage.camera.AdmittedAt, coverage.camera.ExpiredBefore, settings.ExpiryTime, settings.EpochsLostSince),
+		End:   clock.MaxTime,
 	}
 	if coverage.newest.hasWriter && !coverage.isFenced {
 		unknown.End = coverage.AcknowledgedUntil

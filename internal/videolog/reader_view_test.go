@@ -157,7 +157,9 @@ func TestGapsAreUnavailableWhileControlMayLackEpochs(t *testing.T) {
 		owner := c.startCapture(videolog.SenderConfig{})
 		owner.recordSeconds(0, 1, 4, 5)
 		c.requireMissing(toInterval(0, 9))
-		c.reader.GetSettings = func() cluster.Settings { return cluster.Settings{MayLackEpochs: true} }
+		c.reader.GetSettings = func() cluster.Settings { return cluster.Settings{EpochsLostSince: toTime(5)} }
+		c.requireMissing(toInterval(0, 9))
+		c.reader.GetSettings = func() cluster.Settings { return cluster.Settings{EpochsLostSince: toTime(1)} }
 		gap := videolog.MissingRange{Interval: toInterval(2, 4), Cause: cluster.CauseUnavailable}
 		c.requireMissing(toInterval(0, 9), gap) // The writer shows that no epoch follows its own.
 		owner.crash()

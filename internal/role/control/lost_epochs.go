@@ -1,9 +1,11 @@
 package control
 
 import (
+	"cmp"
 	"math"
 	"time"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/role/control/placement"
@@ -36,7 +38,7 @@ func (c *controller) initializeEpochGuard(lastRevision int64) {
 		c.epochGuard.floor = uint32(min(c.header.Revision/time.Second.Microseconds(), maxEpochFloor))
 	}
 	if lastRevision != 0 && c.header.Settings.Generation != c.config.controlGeneration {
-		c.header.IsRecoveryUnmerged = true
+		c.header.IsRecoveryUnmerged, c.header.RecoveredRevision = true, cmp.Or(c.header.RecoveredRevision, lastRevision)
 	}
 	// No other member vouches for the log of a sole voter.
 	if lastRevision != 0 && len(c.listMembers()) == 1 || c.header.IsRecoveryUnmerged {
@@ -56,11 +58,19 @@ func (c *controller) mayLackEpochs() bool {
 	return c.epochGuard.mergedNodes != nil || c.header.isRestoring()
 }
 
+// getEpochsLostSince returns cluster.Settings.EpochsLostSince.
+func (h *header) getEpochsLostSince() clock.Time {
+	if h.isRestoring() {
+		return 1
+	}
+	return getRevisionTime(h.RecoveredRevision)
+}
+
 // finishRecovery stops waiting for the record nodes that are down.
 func (c *controller) finishRecovery() {
 	if c.header.IsRecoveryUnmerged {
 		c.markChanged(headerKey)
-		c.header.IsRecoveryUnmerged = false
+		c.header.IsRecoveryUnmerged, c.header.RecoveredRevision = false, 0
 	}
 }
 

@@ -44,6 +44,8 @@ type header struct {
 	Merged mergedCopy `cbor:"Merged,omitzero"`
 	// IsRecoveryUnmerged is true from a quorum recovery until enough record nodes have merged; see lostEpochGuard.
 	IsRecoveryUnmerged bool `cbor:"IsRecoveryUnmerged,omitempty"`
+	// RecoveredRevision is, while IsRecoveryUnmerged, the last revision of the log from which the quorum was recovered.
+	RecoveredRevision int64 `cbor:"RecoveredRevision,omitempty"`
 }
 
 // findLeaderEnd returns the last revision that the state has from the leader whose first was leaderRevision.

@@ -71,8 +71,9 @@ func (w *watcher) buildUpdate(current *state, topology *placement.Topology,
 		Settings: projectSettings(current.header.Settings, w.role),
 	}
 	update.Settings.MinGeneration = int64(current.header.getMinGeneration())
-	update.Settings.MayLackEpochs = w.role == cluster.RoleGateway &&
-		(current.header.isRestoring() || current.header.IsRecoveryUnmerged)
+	if w.role == cluster.RoleGateway {
+		update.Settings.EpochsLostSince = current.header.getEpochsLostSince()
+	}
 	referencedCount := len(w.referencedNodes)
 	if update.Snapshot {
 		w.addAllObjects(update, current, index)
