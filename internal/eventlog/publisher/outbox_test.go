@@ -56,6 +56,7 @@ func TestEventsBeyondTheMemoryLimitAreStoredLater(t *testing.T) {
 	}
 	source.Publish(eventlogtest.MakeAlert("overflow", 1))
 	require.NoError(t, source.Sync())
+	require.Less(t, source.CountPending(), 34, "the last events are only in the outbox")
 	c.BlockTraffic("capture-0")
 	c.WaitUntilListed("overflow")
 }

@@ -105,7 +105,7 @@ func (m *moveChecker) checkCameras() {
 func (m *moveChecker) explainMove(source, destination string, movedAt time.Time) bool {
 	const stablePeriod = 10 * time.Second
 	sourceNode, _ := m.Admin.GetNode(source)
-	isRefill := m.lostCounts[destination] > 0 && sourceNode.DownSince == 0 &&
+	isRefill := m.lostCounts[destination] > 0 && m.lostCounts[source] < 0 && sourceNode.DownSince == 0 &&
 		m.stalls.hasStall(time.Time{}, movedAt.Add(-stablePeriod))
 	if !isRefill && !m.stalls.hasStall(movedAt.Add(-maxMoveDelay), movedAt) {
 		return false
