@@ -33,6 +33,7 @@ func (a *Analyzer) absorbObject(object *staticObject) {
 	if !object.hasExpired || 2*absorbedCount <= len(object.indexes) {
 		return
 	}
+	m.hasCurrentCopy = false
 	for _, index := range unchangedIndexes {
 		m.absorbCell(index)
 		m.changed.cells[index] = 0

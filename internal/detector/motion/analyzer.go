@@ -107,6 +107,7 @@ func (a *Analyzer) restart(picture detector.Picture) {
 // followCamera shifts everything that the analyzer has learned by whole cells, which loses no detail.
 func (a *Analyzer) followCamera(shift image.Point) {
 	m := &a.model
+	m.hasCurrentCopy = false
 	m.background.shiftCells(shift, &m.current)
 	m.previous.shiftCells(shift, &m.current)
 	m.stillCounts.shiftCells(shift, nil)

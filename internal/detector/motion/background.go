@@ -28,6 +28,8 @@ type backgroundModel struct {
 	covered   grid[uint8]
 	lighting  lightingTable
 	threshold int32
+	// hasCurrentCopy is true from ExportBackground until the background is shifted, or loses or gains an object.
+	hasCurrentCopy bool
 }
 
 // getExpected returns the background's color under the current lighting.

@@ -14,6 +14,7 @@ func (a *Analyzer) ExportBackground() []byte {
 	if len(background.cells) == 0 {
 		return nil
 	}
+	a.model.hasCurrentCopy = true
 	colors, planes := makePatch(background, background.getBounds()).Colors,
 		image.NewYCbCr(background.getBounds(), image.YCbCrSubsampleRatio444)
 	for index := range background.cells {
@@ -23,6 +24,12 @@ func (a *Analyzer) ExportBackground() []byte {
 	var output bytes.Buffer
 	_ = jpeg.Encode(&output, planes, &jpeg.Options{Quality: quality}) // It fails only for a side above 65,535 pixels.
 	return output.Bytes()
+}
+
+// IsCopyOutdated reports whether the last result of ExportBackground would mislead another analyzer: the camera has moved
+// since, or someone in it has left, whose ghost would merge with a person beside it.
+func (a *Analyzer) IsCopyOutdated() bool {
+	return len(a.model.background.cells) > 0 && !a.model.hasCurrentCopy
 }
 
 // ImportBackground is ImportPatch for a result of ExportBackground. It uses every cell outside the areas of earlier

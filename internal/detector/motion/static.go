@@ -35,15 +35,20 @@ func (m *backgroundModel) makeStaticObject(found component) (_ staticObject, isS
 	if 10*m.countStillCells(&found, staticStillCount) < 9*len(found.cells) {
 		return staticObject{}, false
 	}
+	return newStaticObject(found, &m.current), true
+}
+
+// newStaticObject takes the object's appearance from colors.
+func newStaticObject(found component, colors *grid[color]) staticObject {
 	found.isStatic = true
 	object := staticObject{component: found}
 	for offset, column := range found.computeSpans() {
 		for y := column.top; y < column.bottom; y++ {
-			index := m.changed.getIndex(image.Pt(found.bounds.Min.X+offset, y))
-			object.indexes, object.colors = append(object.indexes, index), append(object.colors, m.current.cells[index])
+			index := colors.getIndex(image.Pt(found.bounds.Min.X+offset, y))
+			object.indexes, object.colors = append(object.indexes, index), append(object.colors, colors.cells[index])
 		}
 	}
-	return object, true
+	return object
 }
 
 // hasMoved reports whether a tenth of the object's cells are vacated.

@@ -100,7 +100,7 @@ func (s *pictureSink) Emit(captureTime clock.Time, picture detector.Picture) {
 		l.countSkips(skipReconfigured, 1)
 		return
 	}
-	l.blindCause = blindCause
+	l.blindCause, l.sceneCopy.isOutdated = blindCause, s.motion.IsCopyOutdated()
 	if !s.hasPicture {
 		s.hasPicture = true
 		l.inheritScenes()

@@ -31,7 +31,8 @@ type scene struct {
 	// SpecChecksum identifies the fields that the camera had with View. A change of them accepts another view.
 	SpecChecksum uint32 `cbor:"3,keyasint"`
 	// Background replaces Patches in the event group's copy. See motion.Analyzer.ExportBackground.
-	Background []byte `cbor:"4,keyasint,omitempty"`
+	Background      []byte              `cbor:"4,keyasint,omitempty"`
+	AbsorbedObjects []motion.Silhouette `cbor:"5,keyasint,omitempty"`
 }
 
 // retainedScene is the scene of a closed lane.
@@ -47,6 +48,7 @@ func (s *pictureSink) exportScene() (_ scene, found bool) {
 	defer s.mutex.Unlock()
 	return scene{
 		Patches: s.motion.ExportPatches(), View: s.blindness.GetView(), SpecChecksum: s.computeSpecChecksum(),
+		AbsorbedObjects: s.motion.ExportAbsorbedObjects(),
 	}, s.hasPicture
 }
 
@@ -63,6 +65,7 @@ func (s *pictureSink) importScene(imported scene) {
 		s.motion.ImportPatch(patch)
 	}
 	s.motion.ImportBackground(imported.Background)
+	s.motion.ImportAbsorbedObjects(imported.AbsorbedObjects)
 }
 
 func (d *Dispatcher) answerSceneRequest(_ context.Context, cameraID string) (scene, error) {

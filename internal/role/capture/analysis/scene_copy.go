@@ -24,6 +24,7 @@ const (
 type sceneCopyState struct {
 	isInherited bool // the lane has finished asking for its predecessor's scene, and can replace the copy
 	copiedAt    time.Time
+	isOutdated  bool // see motion.Analyzer.IsCopyOutdated
 }
 
 func getSceneKey(cameraID string) string { return "scene/" + cameraID }
@@ -43,14 +44,15 @@ func (d *Dispatcher) copyScenes() {
 	var lanes []*Lane
 	d.mutex.Lock()
 	for lane := range d.lanes {
-		if lane.alerts.isOwner && lane.sceneCopy.isInherited && time.Since(lane.sceneCopy.copiedAt) >= sceneCopyInterval {
+		state := &lane.sceneCopy
+		if lane.alerts.isOwner && state.isInherited && (state.isOutdated || time.Since(state.copiedAt) >= sceneCopyInterval) {
 			lanes = append(lanes, lane)
 		}
 	}
 	slices.SortFunc(lanes, func(a, b *Lane) int { return a.sceneCopy.copiedAt.Compare(b.sceneCopy.copiedAt) })
 	lanes = lanes[:min(len(lanes), maxSceneCopyCount)]
 	for _, lane := range lanes {
-		lane.sceneCopy.copiedAt = time.Now()
+		lane.sceneCopy.copiedAt, lane.sceneCopy.isOutdated = time.Now(), false
 	}
 	d.mutex.Unlock()
 	if len(lanes) == 0 {
@@ -62,6 +64,7 @@ func (d *Dispatcher) copyScenes() {
 		s.mutex.Lock()
 		key, copied := getSceneKey(lane.camera.ID), scene{
 			View: s.blindness.GetView(), SpecChecksum: s.computeSpecChecksum(), Background: s.motion.ExportBackground(),
+			AbsorbedObjects: s.motion.ExportAbsorbedObjects(),
 		}
 		s.mutex.Unlock()
 		if data, err := cbor.Marshal(copied); err == nil {

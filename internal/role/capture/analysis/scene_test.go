@@ -1,0 +1,109 @@
+package analysis
+
+import (
+	"bytes"
+	"image"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/detector"
+	"github.com/faircam/faircam/internal/eventlog"
+	"github.com/faircam/faircam/internal/testutil/mediatest"
+)
+
+// waitForCurrentCopy returns once the event group has the lane's background, which takes less than sceneCopyInterval.
+func (l *testLane) waitForCurrentCopy() {
+	l.cluster.t.Helper()
+	l.cluster.waitUntil(func() bool {
+		copied, _ := l.dispatcher.readSceneCopy(l.cluster.t.Context(), l.camera.ID)
+		l.pictures.mutex.Lock()
+		defer l.pictures.mutex.Unlock()
+		analyzer := l.pictures.motion // An export would mark the lane's own analyzer as copied.
+		return bytes.Equal(copied.Background, analyzer.ExportBackground()) &&
+			len(copied.AbsorbedObjects) == len(analyzer.ExportAbsorbedObjects())
+	})
+}
+
+// openSuccessor moves the camera of l to a new node, after a crash of the first node or a planned close of l.
+func (l *testLane) openSuccessor(hasCrashed bool) *testLane {
+	camera, dispatcher := l.camera, l.cluster.startDispatcher("successor")
+	camera.Owner, camera.LastMove = "successor", cluster.Move{From: l.camera.Owner, Time: 1}
+	if hasCrashed {
+		camera.LastMove.Reason = cluster.MoveOwnerDead
+		l.cluster.captureEnvs[0].Close()
+	} else {
+		l.Close()
+	}
+	successor := l.cluster.openCamera(dispatcher, camera)
+	successor.captureTime = l.captureTime
+	return successor
+}
+
+func (c *testCluster) hasAlertOfNode(name string) bool {
+	page, _ := c.query.List(c.t.Context(), eventlog.ListOptions{Type: cluster.EventAlert})
+	return slices.ContainsFunc(page.Events, func(event cluster.Event) bool { return event.Alert.Node == name })
+}
+
+func TestWalkerInTheFirstCopyHidesNoStillPersonAfterCrash(t *testing.T) {
+	t.Parallel()
+	c, walker := newTestCluster(t, 0), image.Rect(280, 260, 304, 320)
+	owner := c.openLane(c.startDispatcher("owner"), "camera", cluster.DetectorMotion)
+	owner.analyzePictures(1, mediatest.Scene{Objects: []image.Rectangle{walker}})
+	owner.waitForCurrentCopy()
+	owner.analyzePictures(3, mediatest.Scene{})
+	owner.waitForCurrentCopy()
+	successor := owner.openSuccessor(true)
+	c.waitUntil(func() bool {
+		successor.analyzePictures(1, mediatest.Scene{Objects: []image.Rectangle{walker.Add(image.Pt(8, 0))}})
+		return c.hasAlertOfNode("successor")
+	})
+}
+
+func TestCopyFollowsADriftingCamera(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 0)
+	owner := c.openLane(c.startDispatcher("owner"), "camera", cluster.DetectorMotion)
+	for _, drift := range []int{0, 4} {
+		owner.analyzePictures(1, mediatest.Scene{Shift: image.Pt(drift, 0)})
+		owner.waitForCurrentCopy()
+	}
+}
+
+func TestNewOwnerAlertsOnAbsorbedPersonAtRearming(t *testing.T) {
+	t.Parallel()
+	emitPictures := func(lane *testLane, duration time.Duration, scene mediatest.Scene) {
+		picture := detector.NewPicture(image.Pt(128, 72))
+		scene.Render(nil).ScaleInto(picture)
+		for range duration / slotDuration {
+			lane.captureTime = lane.captureTime.Add(slotDuration)
+			lane.pictures.Emit(lane.captureTime, picture)
+		}
+	}
+	for _, hasCrashed := range []bool{false, true} {
+		c := newTestCluster(t, 0)
+		owner := c.openLane(c.startDispatcher("owner"), "camera", cluster.DetectorMotion)
+		emitPictures(owner, time.Second, mediatest.Scene{})
+		emitPictures(owner, 5*time.Minute+10*time.Second, occupiedScene)
+		owner.waitForCurrentCopy()
+		successor := owner.openSuccessor(hasCrashed)
+		emitPictures(successor, slotDuration, occupiedScene)
+		c.waitUntil(func() bool {
+			successor.dispatcher.mutex.Lock()
+			defer successor.dispatcher.mutex.Unlock()
+			return successor.sceneCopy.isInherited && successor.alerts.isPublisher
+		})
+		emitPictures(successor, 5*time.Second, occupiedScene)
+		require.Empty(t, successor.tracker.ListEnteredTracks(), "the move alone repeats no alert")
+
+		camera := successor.camera
+		camera.DisarmedUntil = map[int]clock.Time{0: successor.captureTime.Add(3 * time.Second)}
+		successor.Update(camera)
+		emitPictures(successor, 5*time.Second, occupiedScene)
+		c.waitUntil(func() bool { return c.hasAlertOfNode("successor") })
+	}
+}
