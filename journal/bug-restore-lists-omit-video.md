@@ -6,8 +6,16 @@ Gateways serve once a majority has returned the revocations, but the epochs are 
 recovery until control stops waiting. Every unexpired gap is then `unavailable`, and so is the time after the log unless its writer answers and is not fenced.
 `TestGapsAreUnavailableWhileControlMayLackEpochs` fails without that, and the tester's script passes.
 
-The first version also marked every gap after a quorum recovery, and the audit's `TestRecoveryFaults` failed on 503 for a gap from before the loss. A recovery now marks only the
-time after the survivor's last revision, so an import of earlier video that it lacks is omitted until its record nodes have merged.
+The first version also marked every gap after a quorum recovery, and the audit's `TestRecoveryFaults` failed on 503 for a gap from before the loss. A recovery marks only the
+time after the survivor's last revision while its record nodes are up and about to merge. With two or more absent it marks every gap, since a lost import can fill any.
 
 Cost: 503 for lists and playback across any gap during that time. An older gateway ignores the field, and an older leader does not set it.
-Not covered: a restore stops waiting with three machines missing, and a sealed epoch that decommissions have left with fewer members can be known only to those.
+
+## Video that did not come back
+
+The control fixer, a model, found two cases by reading, in which a record node that returned late left its acknowledged video unlisted for good.
+
+- The header keeps 32 elections, and a record from before the oldest was not taken as lost. `LostRanges` now keeps those with a loss apart.
+  `TestLostImportOnMissingNodesIsUnavailableAndReturnsAfterManyElections` shows it.
+- A lost open epoch was taken as pruned once its predecessor, which ends just after it opens, had been. It was still open at the record's revision, so that time counts.
+  `TestLostOpenEpochReturnsAfterItsPredecessorWasPruned` shows it.

@@ -34,7 +34,21 @@ Epoch numbers have ten digits after the first change of leader. A restore with f
 
 `internal/role/control/lost_epochs_test.go` and `TestAnotherSegmentWithAStoredIDIsRefused`.
 
+## Small nodesets and old disks
+
+A restore stopped waiting with three record nodes missing, because a nodeset has four members. One that was opened during an outage, or shrunk, has fewer. It now waits until
+fewer than two are missing, the number of copies; a node that is declared dead or runs with empty disks is not missing. The count is that of the newest record, not the
+highest, so a cluster that has shrunk waits for no removed node. A recovery uses it too, for nodes that joined after the survivor's log ends.
+
+A sole control node cannot tell an old disk from a restart, but a record node can: a record of the same generation with a revision that the state lacks proves a rollback.
+The leader then waits as after `recover-quorum`. A plain restart has no such record, and still waits for no node that is down.
+
+Cost: a restore with two or three lost record machines gives no camera a new writer until they are decommissioned. The tests are in `lost_membership_test.go`.
+
 ## Still open
 
-`second-writer-in-cut-off-room` has two expected failures. A sole control node cannot tell an old disk from a plain restart, and waiting for every node that is down would stop
-failovers after each restart. A restore stops waiting with up to three record nodes missing, which can be all of a nodeset that was opened while the others were down.
+`second-writer-in-cut-off-room`: if every reachable record node is as old as the control disk, control gets the same inputs as after a restart with one room lost, in which
+it must fail cameras over. No rule can serve both.
+
+`restore-from-stale-majority`: if most of the backup's record nodes missed a change of membership, their records and the backup are those of a history without that change,
+in which the restore must end. Only a refusal to decommission or add record nodes while most are down would prevent it, and that is when they must be replaced.

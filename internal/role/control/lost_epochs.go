@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
@@ -15,8 +16,9 @@ import (
 //
 //  1. No epoch reuses the number of a lost one: each leader numbers its epochs from the time of its election.
 //  2. No epoch opens beside a lost one that a running record node knows, so its writer fences that one.
-//  3. After a quorum recovery, no epoch opens while the unmerged record nodes could acknowledge the writes of a lost
-//     one. Their silence does not show whether they are lost or cut off, so an admin must decommission them.
+//  3. After a restore, a quorum recovery or a rollback that a record proves, no epoch opens while the unmerged record
+//     nodes could acknowledge the writes of a lost one. Their silence does not show whether they are lost or cut off, so
+//     an admin must decommission them.
 
 // maxEpochFloor leaves numbers to allocate even if the clock is a century ahead.
 const maxEpochFloor = math.MaxUint32 - 1<<28
@@ -38,7 +40,9 @@ func (c *controller) initializeEpochGuard(lastRevision int64) {
 		c.epochGuard.floor = uint32(min(c.header.Revision/time.Second.Microseconds(), maxEpochFloor))
 	}
 	if lastRevision != 0 && c.header.Settings.Generation != c.config.controlGeneration {
-		c.header.IsRecoveryUnmerged, c.header.RecoveredRevision = true, cmp.Or(c.header.RecoveredRevision, lastRevision)
+		c.startRecovery(c.header.Skipped[len(c.header.Skipped)-1])
+	} else if lastRevision == 0 && c.header.Settings.AreCredentialsSuspended {
+		c.header.LostRanges = slices.Clone(c.header.Skipped)
 	}
 	// No other member vouches for the log of a sole voter.
 	if lastRevision != 0 && len(c.listMembers()) == 1 || c.header.IsRecoveryUnmerged {
@@ -46,11 +50,33 @@ func (c *controller) initializeEpochGuard(lastRevision int64) {
 	}
 }
 
+// startRecovery makes this and later leaders wait for the record nodes that may know of the revisions in lost.
+func (c *controller) startRecovery(lost revisionRange) {
+	c.markChanged(headerKey)
+	c.header.IsRecoveryUnmerged = true
+	c.header.RecoveredRevision = min(cmp.Or(c.header.RecoveredRevision, lost.After), lost.After)
+	retained := c.header.LostRanges[max(0, len(c.header.LostRanges)-maxSkippedRanges+1):]
+	c.header.LostRanges = append(slices.Clone(retained), lost)
+	if c.epochGuard.mergedNodes == nil {
+		c.epochGuard.mergedNodes = map[string]bool{}
+	}
+}
+
+// noteRollback takes from a record that this generation has lost its revisions after lostAfter, as on an old disk.
+func (c *controller) noteRollback(lostAfter int64) {
+	hasStart := func(skipped revisionRange) bool { return skipped.After == lostAfter }
+	if index := slices.IndexFunc(c.header.Skipped, hasStart); index >= 0 && lostAfter != 0 &&
+		!slices.ContainsFunc(c.header.LostRanges, hasStart) {
+		c.startRecovery(c.header.Skipped[index])
+	}
+}
+
 // mayLackEpochs reports whether record nodes have yet to return epochs that are still written.
 func (c *controller) mayLackEpochs() bool {
+	c.finishCompleteRestore()
 	if c.epochGuard.mergedNodes != nil {
 		mergedCount, awaited := c.listAwaitedRecordNodes()
-		if mergedCount > 0 && len(awaited) < placement.CopyCount {
+		if mergedCount > 0 && c.countAwaited(awaited) < placement.CopyCount {
 			c.epochGuard.mergedNodes = nil
 			c.finishRecovery()
 		}
@@ -58,12 +84,13 @@ func (c *controller) mayLackEpochs() bool {
 	return c.epochGuard.mergedNodes != nil || c.header.isRestoring()
 }
 
-// getEpochsLostSince returns cluster.Settings.EpochsLostSince.
-func (h *header) getEpochsLostSince() clock.Time {
-	if h.isRestoring() {
+// getEpochsLostSince returns cluster.Settings.EpochsLostSince. A lost import can fill a gap of any age, which counts
+// after a recovery once its record nodes can be absent for longer than a merge takes.
+func (s *state) getEpochsLostSince() clock.Time {
+	if s.header.isRestoring() || s.header.IsRecoveryUnmerged && s.countAbsentRecordNodes() >= placement.CopyCount {
 		return 1
 	}
-	return getRevisionTime(h.RecoveredRevision)
+	return getRevisionTime(s.header.RecoveredRevision)
 }
 
 // finishRecovery stops waiting for the record nodes that are down.
@@ -71,6 +98,9 @@ func (c *controller) finishRecovery() {
 	if c.header.IsRecoveryUnmerged {
 		c.markChanged(headerKey)
 		c.header.IsRecoveryUnmerged, c.header.RecoveredRevision = false, 0
+		if !c.header.isRestoring() {
+			c.header.LostMembership = lostMembership{}
+		}
 	}
 }
 
@@ -80,7 +110,7 @@ func (c *controller) listAwaitedRecordNodes() (mergedCount int, awaited []string
 		health := c.monitor.getHealth(node.Name)
 		// A node of the first release keeps no record, and a new node stores the leader's without a merge.
 		hasNothingToMerge := health.registration != nil && (health.registration.FormatVersion < cluster.FormatVersion1 ||
-			health.report.Record == nil || health.report.Record.StoredRevision >= c.header.Settings.LeaderRevision)
+			health.report.Record == nil || c.hasCurrentRecord(node.Name))
 		if c.epochGuard.mergedNodes[node.Name] || hasNothingToMerge {
 			mergedCount++
 		} else if node.DownSince == 0 || c.header.IsRecoveryUnmerged && !node.IsDeclaredDead() {
@@ -90,12 +120,23 @@ func (c *controller) listAwaitedRecordNodes() (mergedCount int, awaited []string
 	return mergedCount, awaited
 }
 
+// countAwaited adds to the result of listAwaitedRecordNodes the nodes that only the lost state knew.
+func (c *controller) countAwaited(awaited []string) int {
+	return max(len(awaited), c.countMissingRecordNodes())
+}
+
 func (c *controller) addRecoveryWarning(status *statusBuilder) {
-	if _, awaited := c.listAwaitedRecordNodes(); c.header.IsRecoveryUnmerged && len(awaited) >= placement.CopyCount {
-		status.addWarning("restore_incomplete", "", "%d record nodes, among them %s, have not returned since the quorum "+
-			"recovery and may still be recording, so no camera gets a new writer: reconnect them or, if they are lost, "+
-			"decommission them", len(awaited), awaited[0])
+	_, awaited := c.listAwaitedRecordNodes()
+	count := c.countAwaited(awaited)
+	if !c.header.IsRecoveryUnmerged || count < placement.CopyCount {
+		return
 	}
+	remedy := "run `faircam accept-credentials`"
+	if count == len(awaited) {
+		remedy = "decommission them, starting with " + awaited[0]
+	}
+	status.addWarning("restore_incomplete", "", "%d record nodes have not returned since the control state was recovered "+
+		"and may still be recording, so no camera gets a new writer: reconnect them or, if they are lost, %s", count, remedy)
 }
 
 // requestFence makes the owner continue in a new epoch, which seals every earlier one, if the merge has added an open

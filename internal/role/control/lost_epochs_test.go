@@ -114,7 +114,7 @@ func TestRestoreWaitsForTheRecordNodesThatJoinedAfterTheBackup(t *testing.T) {
 		for mergedCount := range recordCount {
 			require.Equal(t, mergedCount < 7, h.header.Settings.AreCredentialsSuspended, "%d merged", mergedCount)
 			_, err := h.openNextEpoch("0")
-			require.Equal(t, mergedCount < 9, err.Is(controlclient.ErrUnavailable), "%d merged", mergedCount)
+			require.Equal(t, mergedCount < 11, err.Is(controlclient.ErrUnavailable), "%d merged", mergedCount)
 			h.mergeRecord(fmt.Sprint("record-", mergedCount), record)
 		}
 	})
@@ -184,6 +184,7 @@ func TestSoleVoterOnAnOldDiskOpensNoEpochBesideAWriterInAnUnreachableRoom(t *tes
 		h.electSoleLeader(image, Config{})
 		h.advanceTime(stablePeriod)
 		_, err = h.openNextEpoch("0")
+		// No reachable node has a later record, so this is also what a plain restart with those nodes down looks like.
 		knownbug.ExpectFailure(t, "second-writer-in-cut-off-room", func(t knownbug.T) { require.NotNil(t, err) })
 	})
 }
@@ -212,6 +213,14 @@ func TestRestoreOpensNoEpochBesideASmallNodesetInAnUnreachableRoom(t *testing.T)
 			}
 		}
 		_, err = h.openNextEpoch("0")
-		knownbug.ExpectFailure(t, "second-writer-in-cut-off-room", func(t knownbug.T) { require.NotNil(t, err) })
+		require.Equal(t, errRecordsUnmerged, err)
+
+		for _, member := range lost.Nodeset[1:] {
+			require.NotZero(t, h.getEpochsLostSince())
+			h.changeNodeState(member, cluster.NodeDecommissioning)
+		}
+		_, err = h.openNextEpoch("0")
+		require.Nil(t, err)
+		require.Zero(t, h.getEpochsLostSince())
 	})
 }

@@ -14,7 +14,7 @@ import (
 // the two diverge. Revisions are times, and a restored state can start with its clock behind, so their order alone
 // cannot tell: a record is also lost if this state does not know its leader, or that leader has continued.
 func (c *controller) findLostRange(record *controlclient.Record) (lostAfter int64, isLost bool) {
-	for _, skipped := range c.header.Skipped {
+	for _, skipped := range slices.Concat(c.header.Skipped, c.header.LostRanges) {
 		if skipped.After < record.Revision && record.Revision < skipped.Before {
 			return skipped.After, true
 		}
@@ -35,6 +35,9 @@ func isPlaceholder(camera *cluster.Camera) bool {
 // are always merged. The rest is merged only from a lost revision, since the state may have dropped it on purpose.
 func (c *controller) mergeRecord(caller string, record *controlclient.Record) (isChanged bool) {
 	lostAfter, isLost := c.findLostRange(record)
+	if isLost && record.Settings.Generation == c.header.Settings.Generation {
+		c.noteRollback(lostAfter)
+	}
 	if latest := record.Settings.GetLatestExpiryTime(); isLost && latest > c.header.Settings.LostExpiryTime {
 		c.markChanged(headerKey)
 		c.header.Settings.LostExpiryTime = latest
@@ -55,7 +58,7 @@ func (c *controller) mergeRecord(caller string, record *controlclient.Record) (i
 			continue
 		}
 		if isLost {
-			c.mergeLostCamera(caller, camera)
+			c.mergeLostCamera(caller, camera, record.Revision)
 		} else if stored := c.cameras[camera.ID]; stored != nil {
 			if camera.AdmittedAt < stored.AdmittedAt && getRevisionTime(record.Revision) < stored.AdmittedAt {
 				continue // The record has an earlier camera with this ID, which was forgotten once it had no hold.
@@ -73,6 +76,7 @@ func (c *controller) mergeRecord(caller string, record *controlclient.Record) (i
 	if isLost && !record.HasMore {
 		c.applyAccessBaseline()
 		c.noteLostRecord(caller)
+		c.noteLostMembership(record.Revision, record.Settings.RecordNodeCount, caller)
 		c.addMergedNode(caller, record.Settings.RecordNodeCount)
 	}
 	if c.epochGuard.mergedNodes != nil && !record.HasMore {
@@ -106,8 +110,8 @@ func (c *controller) mergeReadmissions(projected *cluster.Camera) {
 	}
 }
 
-// mergeLostCamera merges the holds, losses and epochs of a record node's projection of a camera.
-func (c *controller) mergeLostCamera(caller string, projected *cluster.Camera) {
+// mergeLostCamera merges the holds, losses and epochs of a record node's projection of a camera at revision.
+func (c *controller) mergeLostCamera(caller string, projected *cluster.Camera, revision int64) {
 	if c.cameras[projected.ID] == nil {
 		c.logger.Warn("a camera is known only from record nodes: add it again to record it", "camera", projected.ID)
 		c.storeCamera(cluster.Camera{
@@ -125,7 +129,7 @@ func (c *controller) mergeLostCamera(caller string, projected *cluster.Camera) {
 	for _, epoch := range recovered.Epochs {
 		recovered.LastEpoch = max(recovered.LastEpoch, epoch.Number)
 	}
-	c.recoverCamera(&recovered)
+	c.recoverCameraAt(&recovered, getRevisionTime(revision))
 	c.deletion.requestedCameras[projected.ID] = true
 
 	// Repair may have added the caller to a nodeset after the backup.

@@ -65,6 +65,7 @@ func (c *controller) recoverObjects(request *controlclient.RecoverRequest, isAdm
 		if request.Retention != nil && c.header.isRestoring() { // The restored node's --retention can be any earlier one.
 			c.mergeRetention(*request.Retention, request.Revision)
 		}
+		c.noteLostMembership(request.Revision, countRecordNodes(slices.Values(request.Nodes)), "")
 		c.requireRecordMajority(request.Nodes)
 	}
 	isOutdated := request.Revision != 0 && request.Revision < knownRevision
@@ -202,7 +203,10 @@ func getSiteChangeTime(camera *cluster.Camera) clock.Time {
 }
 
 // recoverCamera keeps the newer declaration of a camera, with the epochs, holds and losses of both versions.
-func (c *controller) recoverCamera(recovered *cluster.Camera) {
+func (c *controller) recoverCamera(recovered *cluster.Camera) { c.recoverCameraAt(recovered, 0) }
+
+// recoverCameraAt is recoverCamera for a version whose open epochs were still open at openAt.
+func (c *controller) recoverCameraAt(recovered *cluster.Camera, openAt clock.Time) {
 	stored := cmp.Or(c.cameras[recovered.ID], &cluster.Camera{AdmittedAt: recovered.AdmittedAt})
 	merged := *stored
 	isChanged := stored.Revision < recovered.Revision || isPlaceholder(stored) && recovered.Revision != 0
@@ -218,7 +222,7 @@ func (c *controller) recoverCamera(recovered *cluster.Camera) {
 			return cmp.Compare(a.Number, b.Number)
 		})
 		// A sealed epoch that opened before ExpiredBefore can be held. If it is not, it is pruned again.
-		if !found && (epoch.Seal != nil || !hasPrunedEpoch(stored, &epoch) || mayBeHeld(&merged, &epoch)) {
+		if !found && (epoch.Seal != nil || !hasPrunedEpoch(stored, &epoch, openAt) || mayBeHeld(&merged, &epoch)) {
 			merged.Epochs, isChanged = slices.Insert(merged.Epochs, index, epoch), true
 		} else if found && epoch.Seal.CanReplace(merged.Epochs[index].Seal) {
 			merged.Epochs[index], isChanged = epoch, true
@@ -238,8 +242,8 @@ func (c *controller) recoverCamera(recovered *cluster.Camera) {
 
 // hasPrunedEpoch takes an epoch that stored lacks. OpenedAt alone does not show that it was pruned, because its
 // predecessor or an import can end later. A placeholder has only the epochs of some record nodes.
-func hasPrunedEpoch(stored *cluster.Camera, epoch *cluster.Epoch) bool {
-	return !isPlaceholder(stored) && epoch.Number <= stored.LastEpoch && epoch.OpenedAt < stored.ExpiredBefore
+func hasPrunedEpoch(stored *cluster.Camera, epoch *cluster.Epoch, openAt clock.Time) bool {
+	return !isPlaceholder(stored) && epoch.Number <= stored.LastEpoch && max(epoch.OpenedAt, openAt) < stored.ExpiredBefore
 }
 
 // withdrawLossesOfReleasedHolds drops the losses of expired video that was missed only because stored lacked a release.

@@ -28,8 +28,8 @@ type restoreState struct {
 	MergedNodes   []string `cbor:"MergedNodes,omitempty"`
 	// AcceptedRevision is when the suspension ended.
 	AcceptedRevision int64 `cbor:"AcceptedRevision,omitempty"`
-	// RecordNodeCount is the highest that the backup or a record has. It returns to zero once every nodeset of the lost
-	// state has a member in MergedNodes.
+	// RecordNodeCount is the highest that the backup or a record has. It returns to zero once the state has every
+	// lost epoch; see lostMembership.
 	RecordNodeCount int `cbor:"RecordNodeCount,omitempty"`
 	// HasNoBackup marks a quorum recovery without a log.
 	HasNoBackup bool `cbor:"HasNoBackup,omitempty"`
@@ -168,9 +168,7 @@ func (c *controller) evaluateSuspension() {
 	restore, mergedCount := c.header.Restore, c.countMergedNodes()
 	if restore.RequiredCount != 0 && mergedCount >= restore.RequiredCount {
 		c.acceptCredentials()
-		if restore.RecordNodeCount-mergedCount < placement.MinNodesetSize {
-			c.finishRestore()
-		}
+		c.finishCompleteRestore()
 	} else {
 		c.logger.Warn("credentials from before the restore are refused until more record nodes return their revocations",
 			"merged_count", mergedCount, "required_count", restore.RequiredCount)
@@ -186,6 +184,14 @@ func (c *controller) acceptCredentials() {
 	}
 }
 
+// finishCompleteRestore ends a restore whose missing record nodes are too few to be the only ones that know an epoch.
+func (c *controller) finishCompleteRestore() {
+	if c.header.isRestoring() && !c.header.Settings.AreCredentialsSuspended &&
+		c.countMissingRecordNodes() < placement.CopyCount {
+		c.finishRestore()
+	}
+}
+
 // finishRestore stops waiting for record nodes.
 func (c *controller) finishRestore() {
 	if c.header.isRestoring() {
@@ -193,6 +199,10 @@ func (c *controller) finishRestore() {
 		c.markChanged(headerKey)
 		c.acceptCredentials()
 		c.header.Restore.MergedNodes, c.header.Restore.RecordNodeCount = nil, 0
+	}
+	if c.header.LostMembership.NodeCount != 0 { // No decommission can name a node that only the lost state knew.
+		c.markChanged(headerKey)
+		c.header.LostMembership = lostMembership{}
 	}
 }
 

@@ -45,7 +45,11 @@ type header struct {
 	// IsRecoveryUnmerged is true from a quorum recovery until enough record nodes have merged; see lostEpochGuard.
 	IsRecoveryUnmerged bool `cbor:"IsRecoveryUnmerged,omitempty"`
 	// RecoveredRevision is, while IsRecoveryUnmerged, the last revision of the log from which the quorum was recovered.
-	RecoveredRevision int64 `cbor:"RecoveredRevision,omitempty"`
+	RecoveredRevision int64          `cbor:"RecoveredRevision,omitempty"`
+	LostMembership    lostMembership `cbor:"LostMembership,omitzero"`
+	// LostRanges keeps the entries of Skipped at which transactions may have been lost, because a record node can return
+	// after any number of elections.
+	LostRanges []revisionRange `cbor:"LostRanges,omitempty"`
 }
 
 // findLeaderEnd returns the last revision that the state has from the leader whose first was leaderRevision.

@@ -72,7 +72,7 @@ func (w *watcher) buildUpdate(current *state, topology *placement.Topology,
 	}
 	update.Settings.MinGeneration = int64(current.header.getMinGeneration())
 	if w.role == cluster.RoleGateway {
-		update.Settings.EpochsLostSince = current.header.getEpochsLostSince()
+		update.Settings.EpochsLostSince = current.getEpochsLostSince()
 	}
 	referencedCount := len(w.referencedNodes)
 	if update.Snapshot {

@@ -1,0 +1,158 @@
+package control
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
+)
+
+// buildRecords returns the record of each record node by name.
+func (h *harness) buildRecords() map[string]*controlclient.Record {
+	records := map[string]*controlclient.Record{}
+	for _, node := range h.getLayout().ListNodes(cluster.RoleRecord) {
+		records[node.Name] = h.buildRecord(node.Name)
+	}
+	return records
+}
+
+// stopAndMerge stops the missing nodes, and merges the records of the others.
+func (h *harness) stopAndMerge(records map[string]*controlclient.Record, missing []string) {
+	for name, record := range records {
+		if slices.Contains(missing, name) {
+			delete(h.running, name)
+		} else {
+			h.mergeRecord(name, record)
+		}
+	}
+}
+
+// addImport stores a sealed import of camera 0 that fills a gap from a minute ago, on two record nodes.
+func (h *harness) addImport() cluster.Epoch {
+	number, err := h.openEpoch("capture-0", &controlclient.OpenEpochRequest{Camera: "0", Import: true, RequestID: 1 << 50})
+	require.Nil(h.t, err)
+	camera, epoch, _ := h.copyEpoch("0", number)
+	start := h.clock.Now().Add(-time.Minute)
+	epoch.Nodeset, epoch.Seal = epoch.Nodeset[:2], &cluster.Seal{LastSequence: 1, Start: start, End: start.Add(time.Second)}
+	h.storeCamera(camera)
+	return *epoch
+}
+
+var stateLosses = map[string]func(*harness, state){
+	"restore":  (*harness).restoreBackup,
+	"recovery": func(h *harness, image state) { h.electSoleLeader(image, Config{controlGeneration: 1}) },
+	"old disk": func(h *harness, image state) { h.electSoleLeader(image, Config{}) },
+}
+
+func TestLostImportOnMissingNodesIsUnavailableAndReturnsAfterManyElections(t *testing.T) {
+	for name, loseState := range stateLosses {
+		t.Run(name, func(t *testing.T) {
+			runHarness(t, 1, 7, 1, func(t *testing.T, h *harness) {
+				image := h.clone()
+				lost := h.addImport()
+				records := h.buildRecords()
+				loseState(h, image)
+				h.stopAndMerge(records, lost.Nodeset)
+				h.advanceTime(stablePeriod)
+				_, err := h.openNextEpoch("0")
+				require.Equal(t, errRecordsUnmerged, err)
+				require.NotZero(t, h.getEpochsLostSince())
+				require.LessOrEqual(t, h.getEpochsLostSince(), lost.Seal.Start)
+
+				for range 2 * maxSkippedRanges {
+					_, _ = h.takeEntries()
+					h.electSoleLeader(h.state, h.config)
+				}
+				h.mergeRecord(lost.Nodeset[0], records[lost.Nodeset[0]])
+				returned, _ := h.cameras["0"].GetEpoch(lost.Number)
+				require.Equal(t, lost, returned)
+			})
+		})
+	}
+}
+
+func TestRecoveryWaitsForTheRecordNodesThatOnlyTheLostStateKnew(t *testing.T) {
+	runHarness(t, 1, 3, 1, func(t *testing.T, h *harness) {
+		image, added := h.clone(), []string{"record-3", "record-4"}
+		for _, name := range added {
+			h.startNode(name, cluster.RoleRecord)
+		}
+		h.advanceTime(time.Second)
+		records := h.buildRecords()
+		stateLosses["recovery"](h, image)
+		h.stopAndMerge(records, added)
+		_, err := h.openNextEpoch("0")
+		require.Equal(t, errRecordsUnmerged, err)
+		require.Equal(t, clock.Time(1), h.getEpochsLostSince())
+		for _, resolve := range []func(){h.finishRestore, func() { h.mergeRecord(added[0], records[added[0]]) }} {
+			waiting, mergedNodes := h.clone(), maps.Clone(h.epochGuard.mergedNodes)
+			resolve()
+			require.False(t, h.mayLackEpochs())
+			h.state, h.epochGuard.mergedNodes = waiting, mergedNodes
+		}
+	})
+}
+
+func TestRestoreWaitsForNoRecordNodeThatWasRemovedOrEmptied(t *testing.T) {
+	runHarness(t, 1, 9, 1, func(t *testing.T, h *harness) {
+		backup := h.clone()
+		for _, name := range []string{"record-7", "record-8"} {
+			h.changeNodeState(name, cluster.NodeDecommissioning)
+		}
+		records := h.buildRecords()
+		h.restoreBackup(backup)
+		h.stopAndMerge(records, []string{"record-5", "record-6", "record-7", "record-8"})
+		require.True(t, h.mayLackEpochs())
+		h.startNode("record-5", cluster.RoleRecord).Report.Record = &cluster.RecordReport{StoredRevision: h.header.Revision}
+		h.advanceTime(time.Second)
+		require.False(t, h.mayLackEpochs())
+	})
+}
+
+func TestLostOpenEpochReturnsAfterItsPredecessorWasPruned(t *testing.T) {
+	runHarness(t, 1, 3, 1, func(t *testing.T, h *harness) {
+		backup := h.clone()
+		number, _ := h.openNextEpoch("0")
+		predecessorEnd := h.clock.Now().Add(time.Second)
+		h.advanceTime(time.Minute)
+		h.markChanged(headerKey)
+		record := h.buildRecord("record-0")
+		record.Cameras[0].Epochs = record.Cameras[0].Epochs[1:]
+		h.restoreBackup(backup)
+		h.finishRestore()
+		_, err := h.openNextEpoch("0")
+		require.Nil(t, err)
+		camera := *h.cameras["0"]
+		camera.Epochs, camera.ExpiredBefore = camera.Epochs[1:], predecessorEnd
+		h.storeCamera(camera)
+		h.mergeRecord("record-0", record)
+		_, isFound := h.cameras["0"].GetEpoch(number)
+		require.True(t, isFound)
+	})
+}
+
+// The restored state gets the same backup and records as if the removal had never happened and record-2 were lost.
+func TestRestoreCountsNoNodeThatWasRemovedWhileMostRecordNodesWereDown(t *testing.T) {
+	runHarness(t, 1, 3, 0, func(t *testing.T, h *harness) {
+		backup, records := h.clone(), h.buildRecords()
+		for index := range 2 {
+			delete(h.running, fmt.Sprint("record-", index))
+			h.startNode(fmt.Sprint("record-", index+3), cluster.RoleRecord)
+		}
+		h.advanceTime(stablePeriod)
+		h.changeNodeState("record-0", cluster.NodeDecommissioning)
+		h.restoreBackup(backup)
+		h.stopAndMerge(records, []string{"record-2"})
+		knownbug.ExpectFailure(t, "restore-from-stale-majority", func(t knownbug.T) {
+			require.True(t, h.header.Settings.AreCredentialsSuspended)
+		})
+	})
+}
