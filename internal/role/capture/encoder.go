@@ -22,8 +22,8 @@ const (
 )
 
 // encoder shares a fixed number of CPU slots by DRR on two levels: between segments and session setups by their CPU
-// time, and within each class between cameras. Setups take at most half of the slots, and no slot is held while waiting
-// on the network.
+// time, and within each class between cameras. Each class gets half of the time, and what the other leaves. No slot is
+// held while waiting on the network.
 type encoder struct {
 	work      node.Work
 	slotCount int
@@ -47,7 +47,7 @@ type pendingSetup struct {
 
 func newEncoder(slotCount int, policy fairqueue.Policy, work node.Work) *encoder {
 	oneSlot := fairqueue.FlowConfig{MaxInFlight: 1}
-	e := &encoder{
+	return &encoder{
 		work: work, slotCount: slotCount, pendingSetups: map[string]*pendingSetup{},
 		classes: fairqueue.NewQueue[*fairqueue.Queue[encoderJob]](fairqueue.Config{
 			Policy: policy, Quantum: int64(cluster.SessionSetupCost),
@@ -57,8 +57,6 @@ func newEncoder(slotCount int, policy fairqueue.Policy, work node.Work) *encoder
 		}),
 		setupQueue: fairqueue.NewQueue[encoderJob](fairqueue.Config{Policy: policy, Flow: oneSlot}),
 	}
-	e.classes.Configure(setupClass, fairqueue.FlowConfig{MaxInFlight: max(slotCount/2, 1)})
-	return e
 }
 
 func (e *encoder) run(ctx context.Context) {

@@ -1,11 +1,15 @@
 package capture
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/base/fairqueue"
@@ -93,4 +97,49 @@ func TestSegmentsWaitForTheirOwnSessionSetupOnly(t *testing.T) {
 	e.runJob(setup)
 	runQueuedJobs(e)
 	require.Equal(t, []string{"healthy", "returning"}, encoded)
+}
+
+// sleepingWork occupies a slot on the virtual clock for 1.5 times the cost of each job, as on shared cores.
+type sleepingWork struct{ workload.Runner }
+
+func (*sleepingWork) Run(_ []byte, cost time.Duration) { time.Sleep(cost * 3 / 2) }
+
+// The node is one of reconnect-storm.yaml.
+func TestStormDelaysNeitherReturningNorHealthyCameras(t *testing.T) {
+	const (
+		slotCount, healthyCount, returningCount = 4, 40, 160
+		bytesPerSecond, segmentCount            = 500_000, 8
+		stormDuration                           = 2 * time.Second
+	)
+	synctest.Test(t, func(t *testing.T) {
+		e := newEncoder(slotCount, fairqueue.DRR, &sleepingWork{})
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go e.run(ctx)
+		body := make([]byte, bytesPerSecond)
+		delays := make([]time.Duration, healthyCount+returningCount) // the longest of each camera
+		var group sync.WaitGroup
+		for index := range delays {
+			group.Go(func() {
+				camera := fmt.Sprint("camera-", index)
+				if index < healthyCount {
+					time.Sleep(time.Second * time.Duration(index) / healthyCount)
+				} else {
+					time.Sleep(stormDuration * time.Duration(index-healthyCount) / returningCount)
+					assert.NoError(t, e.scheduleSetup(ctx, camera))
+				}
+				start := time.Now()
+				for second := range segmentCount {
+					due := start.Add(time.Duration(second+1) * time.Second)
+					time.Sleep(time.Until(due))
+					e.encodeAndWait(segment.Header{Camera: camera, Size: bytesPerSecond}, bytesPerSecond, body)
+					delays[index] = max(delays[index], time.Since(due))
+				}
+			})
+		}
+		group.Wait()
+		assert.LessOrEqual(t, slices.Max(delays[:healthyCount]), 4*cluster.SessionSetupCost)
+		// Of the 5 s of recording lag, the segment's duration takes 1 s, and replication needs the rest.
+		assert.LessOrEqual(t, slices.Max(delays[healthyCount:]), 2*time.Second)
+	})
 }
