@@ -69,6 +69,17 @@ export function readPictureTimes(page: Page): Promise<number[]> {
     .evaluateAll((canvases) => canvases.map((canvas) => Number(canvas.dataset.captureTime)));
 }
 
+/** Presses key, and returns by how much the picture's time changes. */
+export async function stepFrame(page: Page, key: string): Promise<number> {
+  const [before = NaN] = await readPictureTimes(page);
+  await page.keyboard.press(key);
+  let after = before;
+  await expect
+    .poll(async () => (after = (await readPictureTimes(page))[0] ?? before), { interval: 10 })
+    .not.toBe(before);
+  return after - before;
+}
+
 /** Waits until each of expectedCount pictures has advanced by another second. */
 export async function waitForPlayback(page: Page, expectedCount: number): Promise<void> {
   let initialTimes: number[] = [];

@@ -1,9 +1,8 @@
 import { execFileSync } from 'node:child_process';
 import { EncodedPacketSink, type EncodedPacket } from 'mediabunny';
 import { expect, test } from 'vitest';
-import { OpenGopConverter } from '../src/player/open-gop';
-import { convertOpenGopTrack, openVideoTrack } from '../src/player/open-gop-track';
-import { expectFailure } from './known-bug';
+import { isIdrPicture, OpenGopConverter } from '../src/player/open-gop';
+import { convertOpenGopTrack, openVideoTrack, startsInOpenGop } from '../src/player/open-gop-track';
 
 const runFfmpeg = (options: string, input?: Uint8Array) => execFileSync('ffmpeg', options.split(' '), { input });
 
@@ -65,13 +64,19 @@ test.each([
   }
 });
 
-test('a clip that continues another at a keyframe of an open GOP has every frame', async () => {
-  const { track, config } = await encodeOpenGopTrack('b-adapt=0:keyint=26');
-  const packets = await readPackets(new EncodedPacketSink(track));
-  const keyframe = packets.slice(1).find(({ type }) => type === 'key');
-  const converter = keyframe && OpenGopConverter.createFor(config, keyframe);
-  if (!converter) throw new Error('The encoded file has no keyframe of an open GOP.');
-  const clip = packets.slice(packets.indexOf(keyframe));
-  const frameCount = clip.flatMap((packet) => converter.convertFrame(packet) ?? []).length;
-  await expectFailure('console-open-gop', () => expect(frameCount).toBe(clip.length));
+test.each([
+  ['libx264 -x264-params ', 0],
+  ['libx264 -x264-params ', 1],
+  ['libx265 -x265-params log-level=error:', 0],
+  ['libx265 -x265-params log-level=error:', 1],
+])('the keyframes of %s open-gop=%i are recognized', async (encoder, openGop) => {
+  const file = runFfmpeg(
+    `-v error -f lavfi -i testsrc2=size=160x90:duration=2 -c:v ${encoder}keyint=26:scenecut=0:open-gop=${openGop} ` +
+      '-movflags frag_keyframe -f mp4 -',
+  );
+  const track = await openVideoTrack(Uint8Array.from(file).buffer);
+  if (!track) throw new Error('The encoded file has no video track.');
+  expect(await startsInOpenGop(track)).toBe(false);
+  const keyframes = (await readPackets(new EncodedPacketSink(track))).filter(({ type }) => type === 'key');
+  expect(keyframes.map(({ data }) => isIdrPicture(data, encoder.includes('265')))).toEqual([true, !openGop]);
 });

@@ -4,15 +4,20 @@ import { afterAll, beforeAll, expect, test, vi } from 'vitest';
 import type { Camera } from '../src/api/types';
 import { SECOND } from '../src/lib/time';
 import { buildCameraLink } from '../src/state/router';
-import { goToFragment, openPage, readPictureTimes } from './browser';
+import { goToFragment, openPage, readPictureTimes, stepFrame } from './browser';
 import { findFreeAddress, TestCluster } from './cluster';
 
-const IDS = ['closed-gop', 'open-gop'];
+/** With open-gop=1, only the stream's first keyframe is an IDR picture. With keyint=26, the others have a leading frame. */
+const ENCODER_SETTINGS: Record<string, string> = {
+  'closed-gop': 'keyint=25:open-gop=0',
+  'open-gop': 'keyint=25:open-gop=1',
+  'leading-frames': 'keyint=26:open-gop=1',
+};
+const IDS = Object.keys(ENCODER_SETTINGS);
 
-/** With open-gop=1, only the stream's first keyframe is an IDR picture. */
 const buildEncoderCommand = (id: string, address: string) =>
   'ffmpeg -v error -re -f lavfi -i testsrc2=size=320x180:rate=25 -c:v libx264 -threads 1 ' +
-  `-x264-params keyint=25:scenecut=0:b-adapt=0:rc-lookahead=5:open-gop=${Number(id === 'open-gop')} ` +
+  `-x264-params scenecut=0:b-adapt=0:rc-lookahead=5:${ENCODER_SETTINGS[id] ?? ''} ` +
   `-f rtsp -rtsp_transport tcp rtsp://${address}/${id}`;
 
 const cluster = new TestCluster();
@@ -33,14 +38,20 @@ beforeAll(async () => {
 });
 afterAll(() => cluster.close());
 
-/** Returns the state of a player that is paused at time, after its decoder has finished. */
-async function readDecodeResult(id: string, time: number): Promise<string | undefined> {
+/** Opens a player that is paused at time, once durationMs of video follow that. */
+async function openPausedPlayer(id: string, time: number, durationMs: number) {
   const readEnd = async () =>
     Date.parse((await cluster.requestJson<Camera>('GET', `/cameras/${id}`)).acknowledged_until ?? '');
-  await vi.waitUntil(async () => (await readEnd()) > time + SECOND, { timeout: 60 * SECOND, interval: 200 });
+  await vi.waitUntil(async () => (await readEnd()) > time + durationMs, { timeout: 60 * SECOND, interval: 200 });
   const page = await openPage(cluster.signInLink);
   await page.getByText('Feed live').waitFor();
   await goToFragment(page, buildCameraLink([id], time, true));
+  return page;
+}
+
+/** Returns the state of a player that is paused at time, after its decoder has finished. */
+async function readDecodeResult(id: string, time: number): Promise<string | undefined> {
+  const page = await openPausedPlayer(id, time, SECOND);
   const tile = page
     .locator('.video-tile[data-state=ready]')
     .or(page.locator('.video-tile', { hasText: 'The browser cannot decode this part.' }));
@@ -54,6 +65,19 @@ test('the player shows H.264 that follows a keyframe of an open GOP', async () =
   const states: (string | undefined)[] = [];
   for (const offset of [0, 2, 4]) states.push(await readDecodeResult('open-gop', time + offset * SECOND));
   expect(states).toEqual(['ready', 'ready', 'ready']);
+});
+
+test('a step through open GOPs is one frame, also between media segments', async () => {
+  const [frameDuration, stepCount] = [40, 110];
+  const page = await openPausedPlayer('leading-frames', Date.now() + 4 * SECOND, 8 * SECOND);
+  await expect.poll(() => readPictureTimes(page)).toHaveLength(1);
+  for (const [key, direction] of [
+    ['.', 1],
+    [',', -1],
+  ] as const) {
+    for (let index = 0; index < stepCount; index++)
+      expect(Math.abs((await stepFrame(page, key)) - direction * frameDuration)).toBeLessThan(frameDuration / 4);
+  }
 });
 
 test('live view shows H.264 with open GOPs', async () => {

@@ -10,6 +10,7 @@ import {
   openPage,
   readPictureTimes,
   readPlayheadTime,
+  stepFrame,
   waitForPlayback,
 } from './browser';
 import { TestCluster } from './cluster';
@@ -56,17 +57,6 @@ async function expectPicturesAtPlayhead(page: BrowserPage): Promise<void> {
     expect(offset).toBeGreaterThan(-CLOCK_TOLERANCE_MS);
     expect(offset).toBeLessThan(SECOND + CLOCK_TOLERANCE_MS);
   }
-}
-
-/** Presses key, and returns by how much the picture's time changes. */
-async function stepFrame(page: BrowserPage, key: string): Promise<number> {
-  const [before = NaN] = await readPictureTimes(page);
-  await page.keyboard.press(key);
-  let after = before;
-  await expect
-    .poll(async () => (after = (await readPictureTimes(page))[0] ?? before), { interval: 10 })
-    .not.toBe(before);
-  return after - before;
 }
 
 test.each([

@@ -1,6 +1,6 @@
-import { EncodedPacketSink, VideoSampleSink, type VideoSample } from 'mediabunny';
+import { EncodedPacketSink, VideoSampleSink, type InputVideoTrack, type VideoSample } from 'mediabunny';
 import { SECOND } from '../lib/time';
-import { convertOpenGopTrack, openVideoTrack } from './open-gop-track';
+import { convertOpenGopTrack, openVideoTrack, startsInOpenGop } from './open-gop-track';
 
 export const UNSUPPORTED_CODEC_MESSAGE = "This browser cannot decode the camera's codec. Use a link for VLC.";
 /** Far below a frame's duration, and above the rounding of MP4 ticks to microseconds. */
@@ -14,6 +14,17 @@ interface ClipFrame {
   isKeyframe: boolean;
 }
 
+/** Returns the timestamp of the first keyframe from minimum on, other than the track's first frame, or Infinity. */
+async function findKeyframeTimestamp(track: InputVideoTrack, minimum: number): Promise<number> {
+  let isFirst = true;
+  for await (const packet of new EncodedPacketSink(track).packets(undefined, undefined, { metadataOnly: true })) {
+    if (!isFirst && packet.type === 'key' && packet.timestamp > minimum - TIMESTAMP_TOLERANCE_SECONDS)
+      return packet.timestamp;
+    isFirst = false;
+  }
+  return Infinity;
+}
+
 /** A downloaded MP4 file that starts with a keyframe. */
 export class Clip {
   private decoding?: { samples: AsyncGenerator<VideoSample, void>; index: number };
@@ -25,22 +36,25 @@ export class Clip {
     readonly start: number,
     /** When the last frame stops showing. */
     readonly end: number,
+    readonly startsInOpenGop: boolean,
   ) {}
 
-  /** start is the capture time of the file's time zero. */
-  static async parseFile(file: ArrayBuffer, start: number): Promise<Clip> {
+  /** start is the capture time of the file's time zero. The clip ends before the first keyframe from overlapStart on. */
+  static async parseFile(file: ArrayBuffer, start: number, overlapStart = Infinity): Promise<Clip> {
     const original = await openVideoTrack(file);
     if (!original || !(await original.canDecode())) throw new Error(UNSUPPORTED_CODEC_MESSAGE);
     const track = await convertOpenGopTrack(original);
+    const endTimestamp = await findKeyframeTimestamp(original, (overlapStart - start) / SECOND);
     const frames: ClipFrame[] = [];
     let end = start;
     for await (const packet of new EncodedPacketSink(track).packets(undefined, undefined, { metadataOnly: true })) {
       const { timestamp, duration, type } = packet;
+      if (timestamp > endTimestamp - TIMESTAMP_TOLERANCE_SECONDS) continue;
       frames.push({ time: Math.ceil(start + timestamp * SECOND), timestamp, isKeyframe: type === 'key' });
       end = Math.max(end, start + (timestamp + duration) * SECOND);
     }
     frames.sort((first, second) => first.timestamp - second.timestamp);
-    return new Clip(new VideoSampleSink(track), frames, start, end);
+    return new Clip(new VideoSampleSink(track), frames, start, end, await startsInOpenGop(original));
   }
 
   /** With B-frames it is after start. */

@@ -9,10 +9,15 @@ import {
   Output,
   type InputVideoTrack,
 } from 'mediabunny';
-import { OpenGopConverter } from './open-gop';
+import { isIdrPicture, OpenGopConverter } from './open-gop';
 
 export const openVideoTrack = (file: ArrayBuffer) =>
   new Input({ source: new BufferSource(file), formats: [MP4] }).getPrimaryVideoTrack();
+
+export async function startsInOpenGop(track: InputVideoTrack): Promise<boolean> {
+  const first = await new EncodedPacketSink(track).getFirstPacket();
+  return !!first && !isIdrPicture(first.data, (await track.getCodec()) === 'hevc');
+}
 
 /** Returns track, or a copy with the same timestamps that starts with an IDR picture and has no other keyframe. */
 export async function convertOpenGopTrack(track: InputVideoTrack): Promise<InputVideoTrack> {

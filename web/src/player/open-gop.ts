@@ -20,6 +20,14 @@ export interface CodedFrame {
 const getType = (nalUnit: Uint8Array) => (nalUnit[0] ?? 0) & 0x1f;
 const findSlice = (nalUnits: Uint8Array[]) => nalUnits.find((nalUnit) => getType(nalUnit) === NAL_TYPES.slice);
 
+/** IDR_W_RADL and IDR_N_LP. */
+const H265_IDR_TYPES = [19, 20];
+
+export const isIdrPicture = (data: Uint8Array, isH265: boolean) =>
+  splitNalUnits(data).some((nalUnit) =>
+    isH265 ? H265_IDR_TYPES.includes(((nalUnit[0] ?? 0) >> 1) & 0x3f) : getType(nalUnit) === NAL_TYPES.idr,
+  );
+
 export class OpenGopConverter {
   private frameNumber: number;
   /** The advance of frame_num since the keyframe, which does not wrap. */

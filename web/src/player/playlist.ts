@@ -6,6 +6,22 @@ export interface MediaSegment extends Interval {
   /** Its media time zero is start. */
   url: URL;
   initUrl: URL;
+  /** Is set if url has video of the next segment, which starts at this time. */
+  overlapStart?: number;
+}
+
+/**
+ * Adds the first overlapMs of its successor to the URL of each segment. The leading frames of an open GOP follow its
+ * keyframe in decode order, and only a decoder that has the previous GOP can show them.
+ */
+export function addOverlap(segments: MediaSegment[], overlapMs: number): MediaSegment[] {
+  return segments.map((segment, index) => {
+    const successor = segments[index + 1];
+    if (successor?.start !== segment.end) return segment;
+    const url = new URL(segment.url);
+    url.searchParams.set('end', new Date(Math.min(segment.end + overlapMs, successor.end)).toISOString());
+    return { ...segment, url, overlapStart: segment.end };
+  });
 }
 
 export function parsePlaylist(text: string, playlistUrl: string): MediaSegment[] {

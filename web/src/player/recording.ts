@@ -5,7 +5,7 @@ import { createLimiter } from '../lib/async';
 import { containsTime, hasOverlap, MINUTE, SECOND, type Interval } from '../lib/time';
 import { getNow } from '../state/clock';
 import { Clip } from './clip';
-import { parsePlaylist, type MediaSegment } from './playlist';
+import { addOverlap, parsePlaylist, type MediaSegment } from './playlist';
 
 /** The playlist's extent around the playhead. */
 const PLAYLIST_EXTENT = { before: 30 * SECOND, after: 5 * MINUTE };
@@ -45,6 +45,7 @@ export class Recording {
   private listing?: Listing;
   private listingFailure?: Absence;
   private nextListingTime = 0;
+  private hasOpenGops = false;
   private readonly downloads = new Map<string, Download>();
   private readonly lifetime = new AbortController();
   /** Over HTTP/1.1 a browser has six connections, and four cameras must leave one for an operator's action. */
@@ -164,7 +165,8 @@ export class Recording {
         return '';
       },
     );
-    const segments = parsePlaylist(text, url.href);
+    const listed = parsePlaylist(text, url.href);
+    const segments = this.hasOpenGops ? addOverlap(listed, MAX_REORDER_MS) : listed;
     return { window, segments, completeUntil: Math.min(window.end, Math.max(settledUntil, segments.at(-1)?.end ?? 0)) };
   }
 
@@ -179,11 +181,20 @@ export class Recording {
         await this.fetchBlob(segment.initUrl, signal),
         await this.fetchBlob(segment.url, signal),
       ]);
-      download.result = await Clip.parseFile(await new Blob(parts).arrayBuffer(), segment.start);
+      const clip = await Clip.parseFile(await new Blob(parts).arrayBuffer(), segment.start, segment.overlapStart);
+      if (clip.startsInOpenGop && !this.hasOpenGops) this.reloadWithOverlap();
+      else download.result = clip;
     } catch (error) {
       download.result = convertError(error);
       download.retryTime = performance.now() + RETRY_DELAY_MS;
     }
+  }
+
+  private reloadWithOverlap(): void {
+    this.hasOpenGops = true;
+    if (this.listing) this.listing = { ...this.listing, segments: addOverlap(this.listing.segments, MAX_REORDER_MS) };
+    for (const { controller } of this.downloads.values()) controller.abort();
+    this.downloads.clear();
   }
 
   private async fetchBlob(url: URL, ...cancellations: AbortSignal[]): Promise<Blob> {
