@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -15,6 +14,7 @@ import (
 	"github.com/faircam/faircam/internal/base/fairqueue"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/simulation/workload"
+	"github.com/faircam/faircam/internal/testutil/clocktest"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -111,7 +111,7 @@ func TestStormDelaysNeitherReturningNorHealthyCameras(t *testing.T) {
 		bytesPerSecond, segmentCount            = 500_000, 8
 		stormDuration                           = 2 * time.Second
 	)
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
 		e := newEncoder(slotCount, fairqueue.DRR, &sleepingWork{})
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
