@@ -21,5 +21,15 @@ have an optional field, which earlier releases ignore. The segment that spans th
 
 **Tests.** `TestCutOffOwnerStoresNoVideoFromAfterARemovalOrAChangeOfURL`, `TestCutOffWriterThatNobodyFencedStoresNoVideoOfAFormerSource`.
 
-**Still open** (`unfenced-writer-keeps-old-source`). If a write quorum is cut off from control too, no node involved can know of the change, and recording must
-continue without control. The video is then acknowledged, and so kept. Only readers could hide it from the new site.
+## A write quorum that is cut off too
+
+No node involved can then know of the change, and recording must continue without control. The video is acknowledged, and so kept; only readers can hide it.
+
+Such video is always in an epoch that opened before the change, since a record node that knows a later epoch knows the change too. So when the site changes after the source,
+control asks for a new epoch, and the new site's period starts at the end of the earlier ones. While one is open that end is unknown, and its users get 503, also for live video.
+A user who also has the former site is not limited. A filter for each segment would have hidden less, but in every read path instead of one function.
+
+**Cost.** One rollover at such a move, and under a second of 503 and of unreadable video for the new site. A gateway of an earlier release does not apply the rule.
+
+**Tests.** `TestNewSiteReadsNoVideoOfAWriterThatMissedTheChangeOfURL` and `TestChangeOfSiteSealsOnlyAnEpochOfAFormerSource`. The former expected failure demanded that the video
+not be stored, which no node could decide; `TestVideoOfAFormerSourceFromACutOffWriteQuorumPrecedesTheEndThatReadersUse` replaces it.

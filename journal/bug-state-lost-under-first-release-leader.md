@@ -29,7 +29,9 @@ ignores. A replica completes from it each camera that lacks `DeclaredRevision`. 
 
 The first version stopped there. On real processes, a gateway that watched the old node got the camera without those fields, and a later watch would have reported it as unchanged. The leader now
 stores such cameras again, and a view keeps the fields that it had when the old node updates it. A node that first hears of a camera's change from the old node
-lacks them until then (`first-release-upgrade`), so the changelog's advice to change no site during that step stands. A viewer of a camera's new site got 200 for earlier video with 050efbe, and now 403.
+lacks them until then. For a site that was a leak, so gateways and the leader now refuse a change of site while a control node has that release, and no history
+can be missing (`TestChangeOfSiteIsRefusedWhileAControlNodeHasTheFirstRelease`). A loss cannot be refused, so a gateway can still lack a new one while the old node leads
+(`first-release-upgrade`).
 
 **Cost.** A second key in each change of a camera, until the control nodes are upgraded.
 

@@ -40,3 +40,25 @@ func (c *Camera) IsFormerSource(sourceStart, videoStart clock.Time) bool {
 		return sourceStart < change && change <= videoStart
 	})
 }
+
+// FindFormerSourceEnd returns until when the log can show a source that ended by instant, and whose site isExcluded
+// accepts. A write quorum that is cut off from control acknowledges such video, but only in an epoch that opened before
+// the change: a record node that knows a later epoch refuses it. The result is clock.MaxTime while one is open.
+func (c *Camera) FindFormerSourceEnd(instant clock.Time, isExcluded func(site string) bool) (end clock.Time) {
+	var latestChange clock.Time
+	for _, change := range c.listSourceChanges() {
+		if latestChange < change && change <= instant && isExcluded(c.GetSiteAt(change-1)) {
+			latestChange = change
+		}
+	}
+	for index := range c.Epochs {
+		switch epoch := &c.Epochs[index]; {
+		case latestChange == 0 || epoch.OpenedAt >= latestChange:
+		case epoch.Seal != nil:
+			end = max(end, epoch.Seal.End, epoch.Seal.ExtendableUntil)
+		case !epoch.Import: // Readers ignore an open import.
+			return clock.MaxTime
+		}
+	}
+	return end
+}

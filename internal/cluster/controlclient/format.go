@@ -18,9 +18,23 @@ func CheckFormatVersion(nodes iter.Seq[cluster.Node], change string, version int
 		"upgrade, or decommission that node", change, version, names[0], len(names))
 }
 
+// CheckSiteFormat refuses to move an existing camera while a control node of the first release could record no former
+// site, or send the camera without it.
+func CheckSiteFormat(nodes iter.Seq[cluster.Node], stored, requested *cluster.CameraSpec) *Error {
+	if stored.Site == requested.Site {
+		return nil
+	}
+	return CheckFormatVersion(nodes, "a change of site", cluster.FormatVersion1, cluster.RoleControl)
+}
+
 // CheckSpecFormat refuses a new value in a field that a node of the first release would drop or ignore. A gateway must
 // call it, because such a node may be the leader.
 func (c *Client) CheckSpecFormat(stored, requested *cluster.CameraSpec) *Error {
+	c.view.mutex.RLock()
+	defer c.view.mutex.RUnlock()
+	if err := CheckSiteFormat(maps.Values(c.view.nodes), stored, requested); err != nil && stored.MainURL != "" {
+		return err
+	}
 	var field string
 	switch {
 	case len(requested.ZoneSettings) > 0 && !reflect.DeepEqual(requested.ZoneSettings, stored.ZoneSettings):
@@ -30,8 +44,6 @@ func (c *Client) CheckSpecFormat(stored, requested *cluster.CameraSpec) *Error {
 	default:
 		return nil
 	}
-	c.view.mutex.RLock()
-	defer c.view.mutex.RUnlock()
 	return CheckFormatVersion(maps.Values(c.view.nodes), field, cluster.FormatVersion1, cluster.RoleControl,
 		cluster.RoleCapture, cluster.RoleGateway)
 }

@@ -23,3 +23,13 @@ func TestFieldsThatTheFirstReleaseDropsWaitForTheUpgrade(t *testing.T) {
 		}
 	}
 }
+
+func TestChangeOfSiteWaitsForTheUpgradeOfTheControlNodes(t *testing.T) {
+	stored, moved := cluster.CameraSpec{MainURL: "url", Site: "east"}, cluster.CameraSpec{MainURL: "url", Site: "west"}
+	client := &Client{view: newView()}
+	client.view.nodes["capture"] = cluster.Node{Name: "capture", Role: cluster.RoleCapture}
+	require.Nil(t, client.CheckSpecFormat(&stored, &moved))
+	client.view.nodes["control"] = cluster.Node{Name: "control", Role: cluster.RoleControl}
+	require.ErrorIs(t, client.CheckSpecFormat(&stored, &moved), ErrConflict)
+	require.Nil(t, client.CheckSpecFormat(&cluster.CameraSpec{}, &moved), "a new camera has no former site")
+}

@@ -31,10 +31,10 @@ func TestViewKeepsTheFieldsThatAControlNodeOfTheFirstReleaseDoesNotSend(t *testi
 	}
 }
 
-func TestCameraThatIsFirstReceivedFromAControlNodeOfTheFirstReleaseHasItsSiteHistory(t *testing.T) {
+func TestCameraThatIsFirstReceivedFromAControlNodeOfTheFirstReleaseHasItsLosses(t *testing.T) {
 	client := &Client{view: newView()}
-	client.view.applyUpdate(&ViewUpdate{Cameras: []*cluster.Camera{{ID: "a", AdmittedAt: 1, Spec: cluster.CameraSpec{Site: "old"}}}}, true)
-	moved := cluster.Camera{ID: "a", AdmittedAt: 1, Spec: cluster.CameraSpec{Site: "new"}}
-	require.NoError(t, client.completeCameras(&ViewUpdate{Cameras: []*cluster.Camera{&moved}}))
-	knownbug.ExpectFailure(t, "first-release-upgrade", func(t knownbug.T) { require.Len(t, moved.SiteHistory, 1) })
+	client.view.applyUpdate(&ViewUpdate{Cameras: []*cluster.Camera{{ID: "a", AdmittedAt: 1}}}, true)
+	received := cluster.Camera{ID: "a", AdmittedAt: 1, Revision: 1} // The state has a loss, which that node cannot send.
+	require.NoError(t, client.completeCameras(&ViewUpdate{Cameras: []*cluster.Camera{&received}}))
+	knownbug.ExpectFailure(t, "first-release-upgrade", func(t knownbug.T) { require.Len(t, received.Losses, 1) })
 }

@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +11,6 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 func TestCutOffOwnerStoresNoVideoFromAfterARemovalOrAChangeOfURL(t *testing.T) {
@@ -136,7 +136,7 @@ func TestViewFromAnEarlierReleaseLosesNoVideoAfterAChangeOfURL(t *testing.T) {
 	})
 }
 
-func TestWriteQuorumThatIsCutOffFromControlStoresNoVideoOfAFormerSource(t *testing.T) {
+func TestVideoOfAFormerSourceFromACutOffWriteQuorumPrecedesTheEndThatReadersUse(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
 		changeIndex, summary := c.changeSourceDuringPartition(func(isPartitioned bool) {
@@ -146,10 +146,16 @@ func TestWriteQuorumThatIsCutOffFromControlStoresNoVideoOfAFormerSource(t *testi
 					control.view.Store(new(c.getCamera()))
 				}
 			}
-		}, c.changeMainURL)
-		knownbug.ExpectFailure(t, "unfenced-writer-keeps-old-source", func(t knownbug.T) {
-			require.Zero(t, summary.countStoredFrames(changeIndex+26, changeIndex+225))
+		}, func(camera *cluster.Camera) { // as control does for a change of the site too
+			c.changeMainURL(camera)
+			camera.Epochs = slices.Clone(camera.Epochs)
+			camera.Epochs[0].Outdated = true
 		})
+		camera := c.getCamera()
+		end := camera.FindFormerSourceEnd(c.clock.Now(), func(string) bool { return true })
+		require.Equal(t, 199, summary.countStoredFrames(changeIndex+26, changeIndex+225), "acknowledged video is kept")
+		require.InDelta(t, 10, end.Sub(camera.MainURLChanges[0]).Seconds(), 1.5)
+		require.Greater(t, summary.last, c.getFrameIndex()-50, "recording continues")
 	})
 }
 

@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"reflect"
 	"slices"
@@ -69,6 +70,11 @@ func (c *controller) admitCamera(put controlclient.CameraPut, total *admission) 
 	if err := checkCameraPrecondition(put, &camera); err != nil {
 		return controlclient.PutResult{Err: err}
 	}
+	if notFound == nil {
+		if err := controlclient.CheckSiteFormat(maps.Values(c.nodes), &camera.Spec, &put.Spec); err != nil {
+			return controlclient.PutResult{Err: err}
+		}
+	}
 	result := controlclient.PutResult{Camera: &camera, Created: true}
 	switch {
 	case notFound != nil:
@@ -97,11 +103,12 @@ func (c *controller) admitCamera(put controlclient.CameraPut, total *admission) 
 	if !reflect.DeepEqual(normalizeSpec(camera.Spec).Zones, normalizeSpec(put.Spec).Zones) {
 		camera.DisarmedUntil = nil
 	}
+	now := c.clock.Now() // The source ends no later than the site, as FindFormerSourceEnd requires.
 	if notFound == nil {
-		camera.SiteHistory = camera.ExtendSiteHistory(put.Spec.Site, c.clock.Now())
+		camera.SiteHistory = camera.ExtendSiteHistory(put.Spec.Site, now)
 	}
 	if notFound == nil && camera.Spec.MainURL != put.Spec.MainURL {
-		camera.MainURLChanges = camera.ExtendMainURLChanges(c.clock.Now())
+		camera.MainURLChanges = camera.ExtendMainURLChanges(now)
 	}
 	camera.Spec, *total = put.Spec, proposed
 	return result

@@ -111,6 +111,7 @@ func (c *controller) takeEntries() ([]consensus.Entry, error) {
 func (c *controller) storeCamera(camera cluster.Camera) *cluster.Camera {
 	camera.DeclaredRevision = camera.GetDeclaredRevision()
 	camera.Revision = c.markChanged(cameraPrefix + camera.ID)
+	requestSourceSeal(&camera, c.cameras[camera.ID])
 	c.load.ReplaceCamera(c.cameras[camera.ID], &camera)
 	c.planner.SetCamera(&camera)
 	c.updatePages(c.cameras[camera.ID], &camera)

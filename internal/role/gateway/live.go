@@ -63,7 +63,11 @@ func (s *server) openLiveViewer(call *request, streamName string, wakeup chan<- 
 	if err := call.checkLinkScope(clock.Interval{Start: s.env.Clock.Now(), End: clock.MaxTime}); err != nil {
 		return nil, err
 	}
-	if periods := call.listPermittedPeriods(); periods[len(periods)-1].Start > call.camera.AdmittedAt {
+	periods, err := call.listReadablePeriods(clock.Interval{Start: clock.MaxTime - 1, End: clock.MaxTime})
+	if err != nil {
+		return nil, err
+	}
+	if periods[len(periods)-1].Start > call.camera.AdmittedAt {
 		viewer.earliestStart = periods[len(periods)-1].Start
 	}
 	stream := captureapi.LiveStream{

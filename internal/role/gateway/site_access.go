@@ -70,6 +70,22 @@ func (r *request) listPermittedPeriods() (permitted []clock.Interval) {
 	return permitted
 }
 
+// listReadablePeriods returns the permitted periods without their start in which the log can still show the device of
+// another site. It fails if that applies to a part of interval, and the end is not known yet.
+func (r *request) listReadablePeriods(interval clock.Interval) (readable []clock.Interval, err error) {
+	for _, period := range r.listPermittedPeriods() {
+		end := r.camera.FindFormerSourceEnd(period.Start, func(site string) bool { return !r.principal.HasSite(site) })
+		if end == clock.MaxTime && period.Overlaps(interval) {
+			return nil, newProblem(http.StatusServiceUnavailable, "camera %q has changed its site and its main_url, and its "+
+				"capture node has not confirmed that it has stopped recording the former device: retry", r.camera.ID)
+		}
+		if period.Start = max(period.Start, end); period.Start < period.End {
+			readable = append(readable, period)
+		}
+	}
+	return readable, nil
+}
+
 // limitToSites returns the part of interval that the call's camera recorded in the caller's sites, and the permitted
 // period that contains it. It sets the call's site.
 func (r *request) limitToSites(interval clock.Interval) (limited, period clock.Interval, err error) {
@@ -78,7 +94,10 @@ func (r *request) limitToSites(interval clock.Interval) (limited, period clock.I
 		// An interval before the admission has no video, and is in the first period.
 		clamped := clock.Interval{Start: max(interval.Start, r.camera.AdmittedAt)}
 		clamped.End = max(interval.End, clamped.Start+1)
-		permitted := r.listPermittedPeriods()
+		permitted, err := r.listReadablePeriods(clamped)
+		if err != nil {
+			return limited, period, err
+		}
 		overlapping := slices.DeleteFunc(slices.Clone(permitted), func(candidate clock.Interval) bool {
 			return !candidate.Overlaps(clamped)
 		})
@@ -120,7 +139,8 @@ func (r *request) checkRecordedInSites(interval clock.Interval) error {
 	interval.End = max(interval.End, interval.Start)
 	limited, _, err := r.limitToSites(interval)
 	if err == nil && limited != interval {
-		return r.newPeriodProblem(r.listPermittedPeriods())
+		readable, _ := r.listReadablePeriods(interval) // limitToSites has made the same call.
+		return r.newPeriodProblem(readable)
 	}
 	return err
 }
