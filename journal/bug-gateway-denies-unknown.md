@@ -12,6 +12,11 @@ History 9, J23 and J33, from the audits and the history tester, all models.
   `internal/eventlog/feed/contact_test.go` has each case. It costs one call to each gateway for an unknown ID while a capture node is silent.
 - **The same mistake:** such a gateway answers 503 for an unknown token, since clients take 401 as final.
 - **Rejected:** comparing the peers' cached revisions, since one higher revision would fail lists throughout a real outage of control.
-- **Remaining:** detection takes about 5 s, and a gateway whose reachable peers are all cut off too cannot tell a partition from an outage (`cut-off-gateway-lists`).
-- **Cost:** those 503s, and three calls a second for each gateway without a leader.
+- **Lists need evidence:** that detection took 5 s, and a gateway without any peer never got it. A list now waits for the shared sync. After 0.5 s, or without a leader, it polls the
+  peers, and needs one whose leader has no listed change, or half of the record nodes without a leader. An unknown token needs the same for its 401. On real processes, lists kept
+  answering through a leader's pause and the loss of all control machines, in at most 1.02 s, and an isolated gateway answered 503 from its first request.
+- **Remaining (`cut-off-gateway-lists`):** a room with half of the record nodes gets the same messages whether the other room is lost or cut off. In the first case the console must
+  keep its camera list, so no rule serves both. Two tests share that setup.
+- **Cost:** those 503s, also after the loss of control with most record nodes; up to 20 reads a second at the leader for each gateway, which limits a
+  sequential client to that rate; and three calls a second for each gateway without a leader.
 - **Tests:** those of `role/gateway/view_test.go`.

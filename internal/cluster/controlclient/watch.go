@@ -5,10 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
 )
+
+// watchDelayLimit is how long a gateway waits for a committed revision before it restarts its watch.
+const watchDelayLimit = 100 * time.Millisecond
 
 var errViewRecovered = errors.New("the view was merged into the control state")
 
@@ -21,6 +25,11 @@ func (c *Client) SyncView(ctx context.Context) error {
 		return err
 	}
 	isCurrent := func() bool { return c.GetRevision() >= response.Revision }
+	if c.role == cluster.RoleGateway { // Its watch omits few revisions, and a new one lists every camera.
+		attempt, cancelAttempt := context.WithTimeout(ctx, watchDelayLimit)
+		_ = c.waitForView(attempt, isCurrent)
+		cancelAttempt()
+	}
 	for timeout := viewUpdateTimeout / 2; !isCurrent(); timeout *= 2 {
 		if ctx.Err() != nil {
 			return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())

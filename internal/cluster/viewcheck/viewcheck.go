@@ -5,8 +5,12 @@ package viewcheck
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
@@ -19,9 +23,11 @@ const (
 
 	pollInterval = time.Second
 	peersPerPoll = 3
+	// LeaderTimeout is how long a node waits for the leader before it counts as having none.
+	LeaderTimeout = pollInterval / 2
 )
 
-// summary describes the leader's state.
+// summary describes the leader's state. It is zero if the node reaches no leader.
 type summary struct {
 	Revision    int64    `cbor:"Revision"`
 	RecordNodes []string `cbor:"RecordNodes"`
@@ -38,11 +44,16 @@ type DigestFunction func(*controlclient.Client) string
 func Serve(server *rpc.Server, control *controlclient.Client, computeDigest DigestFunction) {
 	summaryMethod.Handle(server, rpc.FromGateway, func(ctx context.Context, _ rpc.Empty) (summary, error) {
 		if !control.IsConnected() {
-			return summary{}, controlclient.ErrUnavailable
+			return summary{}, nil
 		}
+		ctx, cancel := context.WithTimeout(ctx, LeaderTimeout)
+		defer cancel()
 		nodes, err := control.FetchNodes(ctx)
 		if err == nil {
 			err = control.SyncView(ctx)
+		}
+		if err != nil {
+			return summary{}, nil //nolint:nilerr // The zero summary reports it.
 		}
 		current := summary{Revision: control.GetRevision()}
 		for _, node := range nodes {
@@ -56,7 +67,7 @@ func Serve(server *rpc.Server, control *controlclient.Client, computeDigest Dige
 		if computeDigest != nil {
 			current.Digest = computeDigest(control)
 		}
-		return current, err
+		return current, nil
 	})
 }
 
@@ -67,11 +78,16 @@ type Checker struct {
 	computeDigest DigestFunction
 	// At revision the leader may have had a listed change that the view lacked, and at recordRevision a record node.
 	revision, recordRevision atomic.Int64
+	confirmations            singleflight.Group
+	confirmationLimiter      *rate.Limiter
 }
 
 // NewChecker returns a checker that polls once Run is called.
 func NewChecker(client *rpc.Client, control *controlclient.Client, computeDigest DigestFunction) *Checker {
-	return &Checker{control: control, client: client, computeDigest: computeDigest}
+	return &Checker{
+		control: control, client: client, computeDigest: computeDigest,
+		confirmationLimiter: rate.NewLimiter(maxConfirmationsPerSecond, maxConfirmationsPerSecond),
+	}
 }
 
 // Run polls random peers while the gateway has no leader, until ctx ends. A result applies only after pollInterval,
@@ -101,28 +117,44 @@ func (c *Checker) Run(ctx context.Context) {
 func (c *Checker) pollPeers(ctx context.Context) (answer summary) {
 	ctx, cancel := context.WithTimeout(ctx, pollInterval)
 	defer cancel()
-	answers := make(chan summary, 2*peersPerPoll)
-	for _, role := range []cluster.Role{cluster.RoleGateway, cluster.RoleRecord} {
-		peers := c.control.ListNodes(role)
-		for _, index := range rand.Perm(len(peers))[:min(len(peers), peersPerPoll)] {
-			go func() {
-				if received, err := summaryMethod.Call(ctx, c.client, peers[index].Address, rpc.Empty{}); err == nil {
-					answers <- received
-				}
-			}()
-		}
-	}
-	for answer.Digest == "" && ctx.Err() == nil {
-		select {
-		case answer = <-answers:
-		case <-ctx.Done():
+	peers := slices.Concat(c.choosePeers(cluster.RoleGateway), c.choosePeers(cluster.RoleRecord))
+	answers := c.callPeers(ctx, peers)
+	for range peers {
+		if received := <-answers; received.Digest != "" {
+			return received.summary
+		} else if received.Revision != 0 {
+			answer = received.summary
 		}
 	}
 	return answer
 }
 
-// IsOutdated reports whether the view lacks listed changes, or an unreachable gateway can make them.
-func (c *Checker) IsOutdated() bool { return c.lacksRevision(c.revision.Load()) }
+func (c *Checker) choosePeers(role cluster.Role) []cluster.Node {
+	peers := c.control.ListNodes(role)
+	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	return peers[:min(len(peers), peersPerPoll)]
+}
+
+type peerAnswer struct {
+	summary
+	role cluster.Role
+	err  error
+}
+
+// callPeers returns a channel that gets one item for each of peers by the end of ctx.
+func (c *Checker) callPeers(ctx context.Context, peers []cluster.Node) <-chan peerAnswer {
+	answers := make(chan peerAnswer, len(peers))
+	for _, peer := range peers {
+		go func() {
+			received, err := summaryMethod.Call(ctx, c.client, peer.Address, rpc.Empty{})
+			answers <- peerAnswer{received, peer.Role, err}
+		}()
+	}
+	return answers
+}
+
+// isOutdated reports whether the view lacks listed changes, or an unreachable gateway can make them.
+func (c *Checker) isOutdated() bool { return c.lacksRevision(c.revision.Load()) }
 
 // LacksRecordNode reports whether a record node has joined in those changes, so that video can be where no read looks.
 func (c *Checker) LacksRecordNode() bool { return c.lacksRevision(c.recordRevision.Load()) }

@@ -84,7 +84,7 @@ func (s *server) authenticateToken(token string) (auth.Principal, error) {
 	principal, err := s.auth.AuthenticateToken(token)
 	if err != nil && s.syncView() == nil {
 		return s.auth.AuthenticateToken(token)
-	} else if err != nil && s.viewCheck.IsOutdated() {
+	} else if err != nil && !s.viewCheck.ConfirmWithPeers() {
 		return principal, newOutdatedViewProblem()
 	}
 	return principal, err

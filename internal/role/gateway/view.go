@@ -12,6 +12,7 @@ import (
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/cluster/viewcheck"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 	"github.com/faircam/faircam/internal/role/gateway/output"
 )
@@ -37,9 +38,29 @@ func (s *server) syncView() error {
 	return err
 }
 
-// checkView refuses a read whose answer depends on changes that this gateway is known to lack.
+// confirmView reports whether the view has the listed changes from before the call, as the leader or else peers show.
+func (s *server) confirmView() bool {
+	var syncErr error
+	isDone := make(chan struct{})
+	go func() {
+		defer close(isDone)
+		syncErr = s.syncView()
+	}()
+	select {
+	case <-isDone:
+		return syncErr == nil || s.viewCheck.ConfirmWithPeers()
+	case <-time.After(viewcheck.LeaderTimeout):
+		if s.viewCheck.ConfirmWithPeers() {
+			return true
+		}
+		<-isDone
+		return syncErr == nil
+	}
+}
+
+// checkView refuses a read whose answer depends on changes that this gateway may lack.
 func (s *server) checkView(declaration *route) error {
-	if declaration.readsView && s.viewCheck.IsOutdated() || declaration.servesRecordings && s.viewCheck.LacksRecordNode() {
+	if declaration.readsView && !s.confirmView() || declaration.servesRecordings && s.viewCheck.LacksRecordNode() {
 		return newOutdatedViewProblem()
 	}
 	return nil

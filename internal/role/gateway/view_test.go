@@ -13,6 +13,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/cluster/viewcheck"
 	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
@@ -110,12 +111,56 @@ func TestCutOffGatewaySendsTheAlertOfAZoneThatWasArmedAgain(t *testing.T) {
 	receiveValue(t, received)
 }
 
-func TestGatewayThatIsCutOffFromEveryNodeListsNoOutdatedCameras(t *testing.T) {
+func TestCutOffGatewayListsNoOutdatedCameras(t *testing.T) {
+	t.Parallel()
+	for name, blocked := range map[string][]string{
+		"from control":           {"control-0"},
+		"from every node":        {"control-0", "gateway-0", "capture-0", "record-0", "record-1", "record-2"},
+		"from most record nodes": {"control-0", "gateway-0", "record-0", "record-1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			isolated := f.startGateway(t, "gateway-1")
+			isolated.blockTraffic(blocked...)
+			defer isolated.blockTraffic()
+			f.putCamera("new", "")
+			token := f.createToken("viewer").Token
+			require.Equal(t, http.StatusServiceUnavailable, isolated.get("/cameras").status)
+			waitUntil(t, "the gateway has lost the leader", func() bool { return !isolated.server.control.IsConnected() })
+			require.Equal(t, http.StatusServiceUnavailable, isolated.get("/cameras").status)
+			require.Equal(t, http.StatusServiceUnavailable, isolated.send(token, http.MethodGet, "/status", "").status)
+		})
+	}
+}
+
+// cutOffRoom adds a gateway and as many record nodes as the fixture has, and separates them from the others.
+func (f *fixture) cutOffRoom(t *testing.T) *testGateway {
+	others := []string{"control-0", "gateway-0", "record-0", "record-1", "record-2"}
+	var partitions []*rpc.Partition
+	for _, name := range []string{"record-3", "record-4", "record-5"} {
+		env, control := f.control.Connect(t, name, cluster.RoleRecord, controlclient.Options{})
+		viewcheck.Serve(env.Server, control, nil)
+		partitions = append(partitions, env.Partition)
+	}
+	isolated := f.startGateway(t, "gateway-1")
+	for _, partition := range append([]*rpc.Partition{isolated.partition}, partitions...) {
+		partition.SetRules(rpc.PartitionRules{BlockFrom: others, BlockTo: others})
+		t.Cleanup(func() { partition.SetRules(rpc.PartitionRules{}) })
+	}
+	return isolated
+}
+
+func TestGatewayListsCamerasAfterTheLossOfTheControlNodesRoom(t *testing.T) {
+	t.Parallel()
+	newFixture(t).cutOffRoom(t).waitForStatus("/cameras", http.StatusOK)
+}
+
+// The gateway receives what it does in the previous test.
+func TestGatewayThatIsCutOffWithHalfOfTheRecordNodesListsNoOutdatedCameras(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	isolated := f.startGateway(t, "gateway-1")
-	isolated.blockTraffic("control-0", "gateway-0", "capture-0", "record-0", "record-1", "record-2")
-	defer isolated.blockTraffic()
+	isolated := f.cutOffRoom(t)
 	f.putCamera("new", "")
 	waitUntil(t, "the gateway has lost the leader", func() bool { return !isolated.server.control.IsConnected() })
 	status := isolated.get("/cameras").status

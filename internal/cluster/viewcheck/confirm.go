@@ -1,0 +1,54 @@
+package viewcheck
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+const maxConfirmationsPerSecond = 10
+
+// ConfirmWithPeers reports whether a gateway that has got no answer from the leader may serve its view. That needs a peer
+// whose leader has no listed change that the view lacks, or half of the record nodes without a leader. No more can be
+// required, because the other half may be lost with the control nodes. Concurrent calls share one poll that starts
+// after them.
+func (c *Checker) ConfirmWithPeers() bool {
+	result, _, _ := c.confirmations.Do("", func() (any, error) {
+		time.Sleep(c.confirmationLimiter.Reserve().Delay())
+		c.confirmations.Forget("")
+		return c.collectConfirmation(), nil
+	})
+	return result.(bool)
+}
+
+func (c *Checker) collectConfirmation() bool {
+	ctx, cancel := context.WithTimeout(context.Background(), pollInterval)
+	defer cancel()
+	// An earlier release does not answer.
+	recordNodes := slices.DeleteFunc(c.control.ListNodes(cluster.RoleRecord), func(node cluster.Node) bool {
+		return node.DownSince != 0 || node.FormatVersion < cluster.FormatVersion2
+	})
+	peers := slices.Concat(recordNodes, c.choosePeers(cluster.RoleGateway))
+	answers, leaderlessCount, hasLeader := c.callPeers(ctx, peers), 0, false
+	isOutage := func() bool { return !hasLeader && 2*leaderlessCount >= len(recordNodes) && !c.isOutdated() }
+	for range peers {
+		if isOutage() {
+			return true
+		}
+		switch answer := <-answers; {
+		case answer.err != nil:
+		case answer.Revision == 0 && answer.role == cluster.RoleRecord:
+			leaderlessCount++
+		case answer.Revision == 0:
+		case answer.Revision <= c.control.GetRevision(), answer.Digest == "" && len(answer.Gateways) == 0:
+			return true
+		case answer.Digest != "":
+			return answer.Digest == c.computeDigest(c.control)
+		default:
+			hasLeader = true
+		}
+	}
+	return isOutage()
+}
