@@ -6,5 +6,6 @@ Two analyzers of that release can store one ID with different times, and members
 first version, but the next page began after that version's key, and so with the second. That cause is from the code; the audit does not record page limits.
 
 A page now omits the event that its cursor names. `TestPageOmitsAnotherVersionOfThePreviousPagesLastEvent` fails without that. It costs nothing.
-A repeat remains possible where another event lies between the two versions, which are some tens of milliseconds apart, and the page ends at it.
-That is the expected failure `first-release-upgrade`. A cursor would have to carry the IDs near its end; omitting them by a second read could hide an alert that no page has listed.
+That left a repeat where another event lies between the two versions, which are some tens of milliseconds apart. A cursor now also has hashes of the last 32 listed alerts
+without an origin, which only that release writes (`TestPageOmitsAnotherVersionOfAnyEventOfThePreviousPage`). Such a cursor is up to 740 bytes longer. Omitting them by a second
+read instead could have hidden an alert that no page has listed.

@@ -25,10 +25,12 @@ type Key struct {
 	Time   clock.Time `cbor:"Time"`
 	Camera string     `cbor:"Camera"`
 	ID     string     `cbor:"ID"`
+	// Listed is set only in a cursor; see AdvanceCursor.
+	Listed string `cbor:"-" json:",omitempty"`
 }
 
 // GetKey returns the key of event.
-func GetKey(event *cluster.Event) Key { return Key{event.Time, event.Camera, event.ID} }
+func GetKey(event *cluster.Event) Key { return Key{Time: event.Time, Camera: event.Camera, ID: event.ID} }
 
 // ListOptions selects a page of events.
 type ListOptions struct {
@@ -120,21 +122,20 @@ func (c *Client) List(ctx context.Context, options ListOptions) (Page, error) {
 	if limit := options.GetLimit(); len(records) > limit {
 		records, more = records[:limit], true
 	}
-	// Two analyzers of the first release can store one ID with different times, until the members have exchanged them.
 	page, isListed := Page{Events: make([]cluster.Event, 0, len(records))}, map[Identity]bool{}
-	if options.After != nil {
-		isListed[Identity{options.Type, options.After.Camera, options.After.ID}] = true
-	}
 	for index := range records {
 		if event := &records[index].Event; event.Type == cluster.EventGap { // Its ID includes its time.
 			page.Events = append(page.Events, *event)
-		} else if !isListed[GetIdentity(event)] {
+		} else if !isListed[GetIdentity(event)] && !hasListed(options.After, event) {
 			isListed[GetIdentity(event)] = true
 			page.Events = append(page.Events, *event)
 		}
 	}
 	if more {
-		page.Next = new(GetKey(&records[len(records)-1].Event))
+		page.Next = options.After
+		for index := max(len(records)-maxListedCount, 0); index < len(records); index++ {
+			page.Next = AdvanceCursor(page.Next, &records[index].Event)
+		}
 	}
 	return page, nil
 }

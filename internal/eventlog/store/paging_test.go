@@ -7,7 +7,6 @@ import (
 
 	"github.com/faircam/faircam/internal/eventlog"
 	"github.com/faircam/faircam/internal/testutil/eventlogtest"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 func TestPageOmitsAnotherVersionOfThePreviousPagesLastEvent(t *testing.T) {
@@ -38,5 +37,5 @@ func TestPageOmitsAnotherVersionOfAnyEventOfThePreviousPage(t *testing.T) {
 	c.WaitUntilListed("oldest", "repeated", "between")
 	options.After = page.Next
 	ids := c.ListIDs(t, options)
-	knownbug.ExpectFailure(t, "first-release-upgrade", func(t knownbug.T) { require.Equal(t, []string{"oldest"}, ids) })
+	require.Equal(t, []string{"oldest"}, ids)
 }

@@ -118,7 +118,7 @@ func (s *server) addCamerasWithoutOrigin(labels []eventlog.Label, matches func(*
 func readEventPage[Item any](ctx context.Context, s *server, call *request, query eventQuery,
 	convert func([]cluster.Event) ([]*Item, error)) (items []Item, next *eventlog.Key, err error) {
 	items, limit := []Item{}, query.Limit
-	var lastKey eventlog.Key
+	cursor := query.After
 	isReserved := false
 	defer func() {
 		if err == nil && !isReserved {
@@ -140,9 +140,9 @@ func readEventPage[Item any](ctx context.Context, s *server, call *request, quer
 		}
 		for index, item := range converted {
 			if item != nil && len(items) == limit {
-				return items, &lastKey, nil
+				return items, cursor, nil
 			} else if item != nil {
-				items, lastKey = append(items, *item), eventlog.GetKey(&events[index])
+				items, cursor = append(items, *item), eventlog.AdvanceCursor(cursor, &events[index])
 			}
 		}
 		if query.After = page.Next; page.Next == nil {
