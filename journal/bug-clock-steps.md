@@ -23,6 +23,7 @@ before the first heartbeat kept the machine's own time. The leader chose the clo
   the leader now steps forward to the majority by itself. The step ages no video.
   That first took the median, so with clocks of +0, +1 and +2 h it stepped by an hour, as the control tester, a model, found. It now steps only if the median is also the clock
   of the largest agreeing group (`TestDisputedClockStepsOnlyToAClockOnWhichMachinesAgree`).
+  While half of the clocks stayed wrong the dispute never ended, so a wrong time server could step the cluster weeks later. It now ends after 15 minutes.
 
 **Rejected.** Ending every session at a step loses a GOP, and a camera's cached GOP would be stored on both sides of it.
 

@@ -11,3 +11,12 @@
 - **Not covered.** A database file that hangs while the log on the same disk still works. No fault tool here produces that.
 - **Tests.** `TestLeaderWhoseReadWaitsForAHungDiskIsDeposed`, `TestLogProbeChangesNoRevision`. A first version of the former passed once without the fix,
   probably through a write of the cluster's start, so it now waits for those.
+
+## Only the database hangs
+
+The control fixer, a model, found by reading that the probes do nothing if the log works and only etcd's database file hangs: the leader keeps its heartbeats and applies nothing.
+A leader that has committed entries and applied none for 3 s now hands over to a voter that has applied more. Without that comparison, a commit that is slow on every
+member would move the leadership at each retry. `TestLeaderWhoseDatabaseAloneHangsHandsOver` holds the database's lock. It costs nothing while entries are applied.
+
+A follower with a hung disk was named by `control_stalled`, but was still `alive`, and counted when `decommission` checked the remaining quorum. Removing a healthy one of three then
+left no quorum. `TestStalledVoterIsNotAliveAndCountsTowardNoQuorum` shows both.

@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
@@ -77,6 +78,16 @@ func (c *controller) setNodeState(request *controlclient.NodeStateRequest) *cont
 	return err
 }
 
+func (c *controller) isStalledVoter(name string) bool {
+	stalledVoters, _ := c.monitor.stalledVoters.Load().([]string)
+	return slices.Contains(stalledVoters, name)
+}
+
+// isNodeWorking is false for a node that is down, and for a control node that sends heartbeats from a hung disk.
+func (c *controller) isNodeWorking(node cluster.Node) bool {
+	return node.DownSince == 0 && (node.IsLeaving() || !c.isStalledVoter(node.Name))
+}
+
 // checkRemainingMachines refuses to take away a node without which the cluster could not work.
 func (c *controller) checkRemainingMachines(leaving cluster.Node) *controlclient.Error {
 	machines, availableCount, remainingCount := map[string]bool{}, 0, 0
@@ -87,7 +98,7 @@ func (c *controller) checkRemainingMachines(leaving cluster.Node) *controlclient
 		if node.Name != leaving.Name && !isLeaving(node) && !isFormerMember {
 			machines[node.Machine] = true
 			remainingCount++
-			if node.DownSince == 0 {
+			if c.isNodeWorking(node) {
 				availableCount++
 			}
 		}

@@ -23,3 +23,19 @@ func TestStatusNamesAStalledVoter(t *testing.T) {
 		}
 	})
 }
+
+func TestStalledVoterIsNotAliveAndCountsTowardNoQuorum(t *testing.T) {
+	runHarness(t, 1, 2, 0, func(t *testing.T, h *harness) {
+		for _, name := range []string{"control-0", "control-1", "control-2"} {
+			h.startNode(name, cluster.RoleControl)
+		}
+		h.advanceTime(time.Second)
+		h.monitor.stalledVoters.Store([]string{"control-1"})
+		for _, entry := range h.buildStatus().Nodes {
+			require.Equal(t, entry.Node.Name != "control-1", entry.Alive, entry.Node.Name)
+		}
+		require.ErrorIs(t, h.setNodeState(&controlclient.NodeStateRequest{Node: "control-2", State: cluster.NodeDecommissioning}),
+			controlclient.ErrConflict)
+		h.changeNodeState("control-1", cluster.NodeDecommissioning)
+	})
+}

@@ -63,7 +63,7 @@ func (c *controller) buildStatus() *controlclient.Status {
 
 func (c *controller) addNodeStatus(status *statusBuilder, node cluster.Node, health *nodeHealth) {
 	entry := controlclient.NodeStatus{
-		Node: node, Alive: node.DownSince == 0, Report: health.report,
+		Node: node, Alive: c.isNodeWorking(node), Report: health.report,
 		CameraCount: c.load.GetCameraCount(node.Name), EpochCount: c.load.GetEpochCount(node.Name),
 	}
 	entry.CameraCount += c.countStrandedLanes(node)
@@ -108,7 +108,7 @@ func (c *controller) addNodeWarnings(status *statusBuilder, node cluster.Node, h
 			"the wall clock of %s differs from the cluster clock by %s: check NTP on machine %s", name,
 			health.wallClockOffset.Round(time.Second), node.Machine)
 	}
-	if stalledVoters, _ := c.monitor.stalledVoters.Load().([]string); slices.Contains(stalledVoters, name) {
+	if c.isStalledVoter(name) {
 		status.addWarning("control_stalled", name, "%s runs but does not apply the control log, so the quorum may not "+
 			"survive another failure: check its disk and its --peer-listen port", name)
 	}

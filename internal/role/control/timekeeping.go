@@ -17,6 +17,9 @@ const (
 	wallClockTolerance = 250 * time.Millisecond
 	// clockChoiceTimeout is how long a cold cluster waits for two machines that agree.
 	clockChoiceTimeout = time.Second
+	// maxDisputeDuration covers the start of the other machines and of their NTP clients. Clocks that agree on another
+	// time only later may have been stepped by a wrong time server.
+	maxDisputeDuration = 15 * time.Minute
 	// The cluster clock follows the wall clocks by maxSteeringStep per steeringInterval, which is 500 ppm.
 	steeringInterval = time.Second
 	maxSteeringStep  = 500 * time.Microsecond
@@ -37,8 +40,9 @@ type timekeeping struct {
 	choiceDeadline time.Time // zero until something needs the clock
 	// isRequired means that a command on a control machine waits, so the clock of a single machine must do.
 	isRequired bool
-	// isDisputed means that no two machines agreed on the chosen clock, and no majority has since.
+	// isDisputed means that no two machines agreed on the chosen clock, and no majority has since. It ends at disputeEnd.
 	isDisputed bool
+	disputeEnd time.Time
 	// earliestChoice follows a stall of the leader, which makes the samples too old by its duration.
 	earliestChoice time.Time
 	// carriedOffsets has the cluster clock minus the leader's, from each heartbeat of a synchronized node.
@@ -114,6 +118,7 @@ func (m *monitor) tryChooseClock(now time.Time) {
 		})
 	case now.After(state.choiceDeadline): // of two, the earlier, because a forward step can correct it
 		state.isDisputed = len(offsets) > 1 || len(m.listRemoteRecordNodes()) > 0
+		state.disputeEnd = now.Add(maxDisputeDuration)
 		m.chooseWallClock(m.limitToStoredVideo(offsets[(len(offsets)-1)/2]))
 	}
 }
@@ -183,7 +188,7 @@ func (m *monitor) getPendingClockStep() time.Duration {
 func (m *monitor) getCorrectingStep() time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if !m.timekeeping.isDisputed {
+	if !m.timekeeping.isDisputed || time.Now().After(m.timekeeping.disputeEnd) {
 		return 0
 	}
 	agreed, found := findAgreement(m.listWallClockOffsets())

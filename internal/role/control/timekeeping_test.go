@@ -154,6 +154,12 @@ func TestDisputedClockStepsOnlyToAClockOnWhichMachinesAgree(t *testing.T) {
 			sendHeartbeats(map[string]time.Duration{"a": time.Hour, "b": lateOffset})
 			require.Equal(t, time.Hour, m.getPendingClockStep())
 			require.Equal(t, expectedStep, m.getCorrectingStep())
+			for start := time.Now(); time.Since(start) < maxDisputeDuration; {
+				sendHeartbeats(map[string]time.Duration{"a": time.Hour, "b": 2 * time.Hour})
+			}
+			sendHeartbeats(map[string]time.Duration{"a": time.Hour, "b": time.Hour})
+			require.Equal(t, time.Hour, m.getPendingClockStep())
+			require.Zero(t, m.getCorrectingStep(), "a step long after the start needs a confirmation")
 		})
 	}
 }

@@ -56,6 +56,37 @@ func TestLeaderWhoseReadWaitsForAHungDiskIsDeposed(t *testing.T) {
 	}
 }
 
+func TestLeaderWhoseDatabaseAloneHangsHandsOver(t *testing.T) {
+	t.Parallel()
+	nodes := startNodes(t, 3)
+	sortLeaderFirst(t, nodes)
+	hung, first, second := nodes[0].waitUntilVoting(t), nodes[1].waitUntilVoting(t), nodes[2].waitUntilVoting(t)
+	var writer sync.WaitGroup
+	t.Cleanup(writer.Wait)
+	blockDatabase(t, hung)
+	writer.Go(func() { _, _ = hung.Commit(t.Context(), guardKey, 0, []Entry{{"key", []byte("1")}}) })
+	require.Eventually(t, func() bool { return first.IsLeader() || second.IsLeader() }, 45*time.Second, pollInterval)
+	nodes[1].putKey(t, "during the hang")
+}
+
+func TestOnlyAnObservedWaitForCommittedEntriesIsAStall(t *testing.T) {
+	for name, test := range map[string]struct {
+		appliedStep, backlog uint64
+		interval             time.Duration
+		isStalled            bool
+	}{
+		"idle": {0, 0, time.Second, false}, "busy": {1, 5, time.Second, false},
+		"paused": {0, 1, applyTimeout, false}, "hung": {0, 1, time.Second, true},
+	} {
+		watchdog, start, isStalled := applyWatchdog{}, time.Now(), false
+		for step := range uint64(10) {
+			index := 1 + step*test.appliedStep
+			isStalled = watchdog.observeIndexes(index, index+test.backlog, start.Add(time.Duration(step)*test.interval))
+		}
+		require.Equal(t, test.isStalled, isStalled, name)
+	}
+}
+
 func TestLogProbeChangesNoRevision(t *testing.T) {
 	t.Parallel()
 	member := startNodes(t, 1)[0].waitUntilVoting(t)

@@ -78,6 +78,7 @@ type Manager struct {
 	hasPeerFlags  map[string]bool // by RPC address
 	lastFullQuery time.Time
 	progress      logProgress
+	watchdog      applyWatchdog
 }
 
 // NewManager validates config and starts answering the other control nodes. mayJoin reports whether the
@@ -210,6 +211,7 @@ func (m *Manager) Maintain(ctx context.Context, controlAddresses []string) (stal
 	var announcement sync.WaitGroup
 	defer announcement.Wait()
 	announcement.Go(func() { m.announceTerm(ctx, member, controlAddresses) })
+	m.transferIfStalled(ctx, member, controlAddresses)
 	for _, learner := range member.server.Cluster().Members() {
 		if learner.IsLearner {
 			attempt, cancel := context.WithTimeout(ctx, joinTimeout)
