@@ -8,7 +8,6 @@
 - **Rejected.** A transfer of leadership after a timeout, which would also depose a leader that is only short of CPU. Periodic writes, which cost an idle cluster fsyncs and
   turn every disk stall into an election.
 - **Cost.** One small log entry a second during a slow call. With the tester's script, another node led 2.9 s after the hang, and the lag was 1 s.
-- **Not covered.** A database file that hangs while the log on the same disk still works. No fault tool here produces that.
 - **Tests.** `TestLeaderWhoseReadWaitsForAHungDiskIsDeposed`, `TestLogProbeChangesNoRevision`. A first version of the former passed once without the fix,
   probably through a write of the cluster's start, so it now waits for those.
 

@@ -30,7 +30,9 @@ type Key struct {
 }
 
 // GetKey returns the key of event.
-func GetKey(event *cluster.Event) Key { return Key{Time: event.Time, Camera: event.Camera, ID: event.ID} }
+func GetKey(event *cluster.Event) Key {
+	return Key{Time: event.Time, Camera: event.Camera, ID: event.ID}
+}
 
 // ListOptions selects a page of events.
 type ListOptions struct {
