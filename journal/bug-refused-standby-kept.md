@@ -6,6 +6,6 @@
 
 **Fix.** It tries another node, as for a late standby. These trials have their own backoff, so that a camera with one session does not delay the trials of its owner.
 
-**Cost.** Such a camera refuses a third node for 3 s, at intervals that grow to 5 minutes. No warning names a standby without video.
+**Cost.** Such a camera refuses a third node for 3 s, at intervals that grow to 5 minutes. [A notice](bug-standby-without-video.md) names a standby without video.
 
 **Test.** `TestRefusedStandbyIsReplacedUnlessTheCameraAllowsOneSession`.

@@ -78,6 +78,11 @@ func (c *controller) addCaptureWarnings(status *statusBuilder, name string, repo
 			"%s has failed repeatedly and is not refilled for %s: check its log, then drain and undrain it to refill it now",
 			name, time.Until(condition.RefillTime).Round(time.Second))
 	}
+	if cameraIDs := c.planner.ListSilentStandbys(name); len(cameraIDs) > 0 {
+		status.addWarning("standby_without_video", name, "%s gets no video as the standby of %d critical cameras, such as %q, so "+
+			"a failure of their owner loses video and alerts: let it reach the cameras, and allow them more sessions",
+			name, len(cameraIDs), cameraIDs[0])
+	}
 	if report.Capture != nil && report.Capture.UnacknowledgedCount > 0 {
 		status.addWarning("storage_unavailable", name,
 			"%s gets no replies from the record nodes: check them and the network", name)

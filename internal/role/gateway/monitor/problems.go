@@ -21,7 +21,7 @@ type problemKey struct {
 // noticeKinds describe how the cluster is built, not something that has failed.
 var noticeKinds = []string{
 	"no_slack", "no_disk_isolation", "no_control_redundancy", "event_group_in_one_domain",
-	"failure_domain_critical", "failure_domain_unnamed", "downtime_unconfirmed",
+	"failure_domain_critical", "failure_domain_unnamed", "downtime_unconfirmed", "standby_without_video",
 }
 
 // criticalKinds need an operator at once.
