@@ -216,3 +216,25 @@ func TestLivePictureWithClockIsNotFrozenWhenItsNoiseFalls(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "live-picture-called-frozen", func(t knownbug.T) { require.Empty(t, cause) })
 }
+
+func TestFaintNoiseIsLiveUntilItEnds(t *testing.T) {
+	t.Parallel()
+	for _, clockStep := range []int{0, 4} {
+		var monitor Monitor
+		random := rand.New(rand.NewPCG(1, 2))
+		for second := range 62 {
+			scene := mediatest.Scene{Objects: []image.Rectangle{image.Rect(20, 22, 24+clockStep*second, 40)}}
+			if second < 12 {
+				scene.NoiseAmplitude = 6
+			} else if second < 40 {
+				scene.NoiseAmplitude = 2.2
+			}
+			cause := monitor.ObservePicture(clock.Time(time.Hour+time.Duration(second)*time.Second), scene.Render(random))
+			if second < 58 {
+				require.Empty(t, cause, "second %d", second)
+			} else if second == 61 {
+				require.Equal(t, cluster.BlindFrozen, cause, "clockStep %d", clockStep)
+			}
+		}
+	}
+}

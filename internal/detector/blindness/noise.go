@@ -65,3 +65,20 @@ func compareTiles(cells *detector.Cells, rendition []uint8) (isNoisy, hasCoheren
 	}
 	return noisyCount > 0 && noisyTileDivisor*noisyCount >= tileCount, hasCoherentChange
 }
+
+// hasFaintNoise reports whether three quarters of the cells have changed by more than one level of one pixel, and at most by
+// maxEqualDifference. A sensor's noise reaches every cell, whereas an encoder that refines a frozen picture skips more of them.
+func hasFaintNoise(means, previousMeans []float32) bool {
+	const minDifference = 1.5 / (detector.CellSize * detector.CellSize)
+	if len(means) != len(previousMeans) {
+		return false
+	}
+	changedCount := 0
+	for index, mean := range means {
+		if difference := max(mean-previousMeans[index], previousMeans[index]-mean); difference > minDifference &&
+			difference <= maxEqualDifference {
+			changedCount++
+		}
+	}
+	return 4*changedCount >= 3*len(means)
+}

@@ -22,8 +22,9 @@ const (
 // its clock. Those count as unchanged only for a camera whose noise has just stopped. The zero value is ready to use.
 type stillnessDetector struct {
 	// renditions are the recent ones of one picture, oldest first.
-	renditions [][]uint8
-	noise      noiseHistory
+	renditions    [][]uint8
+	noise         noiseHistory
+	previousMeans []float32 // of the last picture, between the text margins
 }
 
 // observeCells reports whether the picture shows nothing new.
@@ -38,16 +39,19 @@ func (d *stillnessDetector) observeCells(captureTime clock.Time, cells *detector
 			return max(a-float32(b), float32(b)-a) <= maxDifference
 		})
 	}
+	means := cells.Means[margin : len(cells.Means)-margin]
+	hasNoise := hasFaintNoise(means, d.previousMeans)
+	d.previousMeans = append(d.previousMeans[:0], means...)
 	if len(d.renditions) > 0 {
 		last := d.renditions[len(d.renditions)-1]
 		if isWithin(last, 0, maxEqualDifference) {
-			return true
+			return !hasNoise
 		}
 		isRepeated := slices.ContainsFunc(d.renditions, func(rendition []uint8) bool {
 			return isWithin(rendition, margin, maxEqualDifference)
 		})
 		if isRepeated && d.noise.isSustained() {
-			return true
+			return !hasNoise
 		}
 		isNoisy, hasCoherentChange := compareTiles(cells, last)
 		d.noise.addChange(captureTime, isNoisy && !isRepeated)
