@@ -14,7 +14,13 @@ Requiring a vacated origin did not remove that alert; limiting one step to two f
 **Measured.** Six drawn clocks (16 to 24 pixels; proportional, boxed, with milliseconds) of 400 s each raise no alert at 5 and 2 fps. Two strips of
 `campus` at a third of its size give 23 and 31 alerts at the top, 24 and 30 mirrored at the bottom, and 27 and 35 in the middle of the frame.
 
-**Cost.** Such a person alerts about a second later than a larger one. [Scrolling text](bug-scrolling-text-alerts.md) can alert. Someone who appears there and never moves by their
-height stays text. Zones avoid all three. The last two are expected failures in `TestMarginWithoutZonesTellsPeopleFromText`.
+**Cost.** Such a person alerts about a second later than a larger one. [Scrolling text](bug-scrolling-text-alerts.md) can alert.
 
-**Tests.** `TestDistantWalkerAtTheTopIsFoundWithoutZones`, `TestWalkerInTheMarginIsFoundAndClockIsNot`.
+**A still person.** Someone who appeared there and never moved by their height stayed text. A character has others beside it or has replaced one, so an upright
+component without such strokes is now an object after a second at rest. Of 36 figures of 8x20 pixels drawn into the margins of both clips, 32 alert instead of
+none. 48 clocks and counters (three fonts, two sizes, with and without seconds) still raise no alert. Four strips of `campus` in the margins give 88 alerts, as before.
+
+**What remains.** A flat shape, or one beside high-contrast detail, looks like a changed character. Zones avoid that.
+
+**Tests.** `TestDistantWalkerAtTheTopIsFoundWithoutZones`, `TestWalkerInTheMarginIsFoundAndClockIsNot`, `TestNarrowDigitThatStaysBesideOthersIsText`, and
+`TestMarginWithoutZonesTellsPeopleFromText`, in which the lying person is an expected failure.

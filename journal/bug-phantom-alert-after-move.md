@@ -16,7 +16,18 @@ alert once more as he leaves; 3 did before.
 
 **Still open** (`alert-on-uncovered-floor`). An offline replay from 10 s, at each of the five sampling phases, gave that alert in 1 of 5 runs without a move, and in 14 of 30
 with a move between 17 and 25 s. Its box is a small part of the floor that he had hidden. No analyzer can learn the floor behind him while the camera drifts, and a successor inherits
-that floor. No fix was tried: ignoring what appears where an object has just been would also hide a second person or an item that is left behind.
-`TestPersonWhoUncoversADriftedFloorAlertsOnce` draws the case without a move.
+that floor. `TestPersonWhoUncoversADriftedFloorAlertsOnce` draws the case without a move.
+
+**Failed attempt.** A small, flat component at rest, where an object of eight times its area had just been, was learned as floor if the background has it within
+four cells. False alerts are those of 54 offline replays of `hazard-line`: plain, mirrored and resized, with moves at 17 times.
+
+| variant | false alerts | a faint object that the person leaves behind |
+| --- | --- | --- |
+| without the rule | 21 | found |
+| matching within the threshold of change | 20 | not run |
+| matching within 1.5 thresholds | 0 | missed |
+| the same, unless it also matches without an offset | 21 | found |
+
+The false components are barely above the threshold, so the variant that removes them hides any faint object, such as a distant person who lies there. It was dropped.
 
 **Test.** `TestSuccessorInheritsNoOutdatedFloor`.

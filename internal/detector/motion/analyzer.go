@@ -65,7 +65,7 @@ func (a *Analyzer) Analyze(picture detector.Picture, spec *cluster.CameraSpec,
 	objects = append(objects, a.listAbsorbedObjects(spec.Zones, isArmed)...)
 	objects = slices.DeleteFunc(objects, func(found component) bool { return len(found.cells) < minCellCount })
 	if len(spec.Zones) == 0 {
-		objects = a.text.removeText(objects, size)
+		objects = a.text.removeText(objects, m)
 	}
 	var detections []detector.Detection
 	a.restingBounds = a.restingBounds[:0]

@@ -62,8 +62,11 @@ func TestMarginWithoutZonesTellsPeopleFromText(t *testing.T) {
 		return []image.Rectangle{image.Rect(130, 20, 138, 38)}[:min(index/5, 1)]
 	}
 	require.Positive(t, countDetections([]cluster.Zone{{{0, 0}, {1, 0}, {1, 1}, {0, 1}}}, getStillPerson))
-	personCount := countDetections(nil, getStillPerson)
-	knownbug.ExpectFailure(t, "distant-person-taken-for-text", func(t knownbug.T) { require.Positive(t, personCount) })
+	require.Positive(t, countDetections(nil, getStillPerson))
+	lyingCount := countDetections(nil, func(index int) []image.Rectangle {
+		return []image.Rectangle{image.Rect(130, 28, 150, 38)}[:min(index/5, 1)]
+	})
+	knownbug.ExpectFailure(t, "distant-person-taken-for-text", func(t knownbug.T) { require.Positive(t, lyingCount) })
 	textCount := countDetections(nil, func(index int) (strokes []image.Rectangle) {
 		for _, stroke := range drawClock(123456) {
 			strokes = append(strokes, stroke.Add(image.Pt(140-8*index, 0)))
@@ -74,7 +77,7 @@ func TestMarginWithoutZonesTellsPeopleFromText(t *testing.T) {
 	walkerCount := countDetections(nil, func(index int) []image.Rectangle {
 		return append(drawTicker(index+10), image.Rect(20, 334, 26, 348).Add(image.Pt(4*index, 0)))[:3*min(index, 1)+min(index/20, 1)]
 	})
-	knownbug.ExpectFailure(t, "distant-person-taken-for-text", func(t knownbug.T) { require.Positive(t, walkerCount) })
+	require.Positive(t, walkerCount)
 }
 
 // A floor marking behind the person drifts in the picture, while the rest of the view stays aligned.

@@ -20,6 +20,8 @@ const (
 	// the pause between two messages, while a vehicle that passes once hides its rows only briefly.
 	scrollingRetention = 3
 	maxScrollingCount  = 5 * 60 * cluster.MaxSamplingFPS
+	// A component is no character once it has been unlike one for minEvidenceCount consecutive pictures.
+	minEvidenceCount = cluster.MaxSamplingFPS
 )
 
 // trajectory follows one component through consecutive pictures.
@@ -28,20 +30,30 @@ type trajectory struct {
 	maxDistance    int // from origin
 	maxAdvance     int // the largest increase of maxDistance in one picture
 	missedCount    int
-	isObject       bool // it has been larger than text, or outside the margins
-	isTraveler     bool // hasTraveled has been true
+	step           int // the last horizontal displacement, or zero if the two edges disagree
+	// isolatedCount counts the consecutive pictures at rest without characters beside it, and divergentCount those in which it
+	// has not moved with the scrolling text of its rows.
+	isolatedCount, divergentCount int
+	isObject                      bool // it has been larger than text, outside the margins, or isolated
+	isTraveler                    bool // hasTraveled has been true
 }
 
 // textFilter tells on-screen text, such as the camera's clock, from a distant person of the same size and position:
-// text does not travel, or scrolls along rows that also have whole words. The zero value is ready to use.
+// a character stays beside others, or scrolls with the whole words in its rows. The zero value is ready to use.
 type textFilter struct {
 	trajectories []trajectory
 	// scrollingCounts has, for each row of cells, the number of pictures for which it still counts as scrolling text.
 	scrollingCounts []int
+	scrollingSteps  []int // for each row, the last step of a word
+	previousBounds  []image.Rectangle
 }
 
 // removeText takes the components of each picture, and returns those that are not text.
-func (f *textFilter) removeText(components []component, gridSize image.Point) (objects []component) {
+func (f *textFilter) removeText(components []component, m *backgroundModel) (objects []component) {
+	gridSize := m.current.size
+	if f.scrollingCounts == nil {
+		f.scrollingCounts, f.scrollingSteps = make([]int, gridSize.Y), make([]int, gridSize.Y)
+	}
 	matches, hasWord := f.matchComponents(components), make([]bool, gridSize.Y)
 	for index := range components {
 		found := &components[index]
@@ -51,19 +63,31 @@ func (f *textFilter) removeText(components []component, gridSize image.Point) (o
 		matched := &f.trajectories[matches[index]]
 		matched.addPosition(found.bounds)
 		matched.isObject = matched.isObject || !canBeText(found.getBox(gridSize))
+		if !matched.isObject {
+			isAtRest := 2*matched.maxDistance < found.bounds.Dy()
+			matched.isolatedCount = countConsecutive(matched.isolatedCount, isAtRest && m.isIsolatedAndUpright(found.bounds))
+			matched.isObject = matched.isolatedCount >= minEvidenceCount
+		}
 		matched.isTraveler = matched.isTraveler || matched.hasTraveled(components)
-		if matched.isScrollingWord() {
+		if matched.isScrollingWord(f.measureWordWidth(matched)) {
 			for y := max(found.bounds.Min.Y-1, 0); y < min(found.bounds.Max.Y+2, gridSize.Y); y++ {
 				hasWord[y] = true // with the rows of accents and descenders
+				f.scrollingSteps[y] = cmp.Or(matched.step, f.scrollingSteps[y])
 			}
 		}
 	}
 	f.updateScrollingRows(hasWord)
 	for index, found := range components {
 		isScrolling := !slices.Contains(f.scrollingCounts[found.bounds.Min.Y:found.bounds.Max.Y], 0)
-		if matched := &f.trajectories[matches[index]]; matched.isObject || matched.isTraveler && !isScrolling {
+		matched := &f.trajectories[matches[index]]
+		matched.divergentCount = countConsecutive(matched.divergentCount, isScrolling && f.isDivergent(found.bounds, gridSize.X))
+		if matched.isObject || matched.isTraveler && (!isScrolling || matched.divergentCount >= minEvidenceCount) {
 			objects = append(objects, found)
 		}
+	}
+	f.previousBounds = f.previousBounds[:0]
+	for _, found := range components {
+		f.previousBounds = append(f.previousBounds, found.bounds)
 	}
 	for index := range f.trajectories {
 		f.trajectories[index].missedCount++
@@ -72,10 +96,40 @@ func (f *textFilter) removeText(components []component, gridSize image.Point) (o
 	return objects
 }
 
-func (f *textFilter) updateScrollingRows(hasWord []bool) {
-	if f.scrollingCounts == nil {
-		f.scrollingCounts = make([]int, len(hasWord))
+// measureWordWidth returns the width of part, or of all flat components that move with it on one baseline, as the parts of a
+// monospaced word do. People who walk in single file are upright.
+func (f *textFilter) measureWordWidth(part *trajectory) (width int) {
+	const minPartCount = 3
+	partCount := 0
+	for _, other := range f.trajectories {
+		if other.step != 0 && getMagnitude(other.step-part.step) <= 1 && other.bounds.Dx() >= other.bounds.Dy() &&
+			getMagnitude(other.bounds.Max.Y-part.bounds.Max.Y) <= 1 {
+			partCount, width = partCount+1, width+other.bounds.Dx()
+		}
 	}
+	if partCount < minPartCount {
+		return part.bounds.Dx()
+	}
+	return max(width, part.bounds.Dx())
+}
+
+func countConsecutive(count int, isContinued bool) int {
+	if isContinued {
+		return count + 1
+	}
+	return 0
+}
+
+// isDivergent reports whether an upright component cannot have scrolled to bounds with the words of its rows.
+func (f *textFilter) isDivergent(bounds image.Rectangle, gridWidth int) bool {
+	center := bounds.Min.Add(bounds.Max).Div(2)
+	step := f.scrollingSteps[center.Y]
+	source, tolerance := center.Sub(image.Pt(step, 0)), 1+getMagnitude(step)/3
+	return bounds.Dy() > bounds.Dx() && step != 0 && source.X >= tolerance && source.X < gridWidth-tolerance &&
+		!slices.ContainsFunc(f.previousBounds, image.Rect(source.X-tolerance, bounds.Min.Y, source.X+tolerance+1, bounds.Max.Y).Overlaps)
+}
+
+func (f *textFilter) updateScrollingRows(hasWord []bool) {
 	for y, count := range f.scrollingCounts {
 		if f.scrollingCounts[y] = max(count-1, 0); hasWord[y] {
 			f.scrollingCounts[y] = min(count+scrollingRetention, maxScrollingCount)
@@ -119,6 +173,10 @@ func (t *trajectory) addPosition(bounds image.Rectangle) {
 	case 2*distance < t.maxDistance:
 		t.origin, t.maxDistance, t.maxAdvance = bounds, 0, 0
 	}
+	t.step = bounds.Min.X - t.bounds.Min.X
+	if t.missedCount != 1 || getMagnitude(bounds.Dx()-t.bounds.Dx()) > 1 {
+		t.step = 0
+	}
 	t.bounds, t.missedCount = bounds, 0
 }
 
@@ -131,9 +189,9 @@ func (t *trajectory) hasTraveled(components []component) bool {
 		(!isOriginCovered || t.maxDistance > maxStepLength*t.bounds.Dy())
 }
 
-// isScrollingWord reports whether the component is far wider than a person, and has moved without leaving its rows.
-func (t *trajectory) isScrollingWord() bool {
-	return !t.isObject && t.isTraveler && float64(t.bounds.Dx()) >= minWordWidth*float64(t.bounds.Dy()) &&
+// isScrollingWord reports whether the component has a width far above a person's, and has moved without leaving its rows.
+func (t *trajectory) isScrollingWord(width int) bool {
+	return !t.isObject && t.isTraveler && float64(width) >= minWordWidth*float64(t.bounds.Dy()) &&
 		getMagnitude(t.bounds.Min.Y+t.bounds.Max.Y-t.origin.Min.Y-t.origin.Max.Y) <= 2
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/detector"
 	"github.com/faircam/faircam/internal/testutil/mediatest"
 )
 
@@ -88,5 +89,30 @@ func TestScrollingWordsAreTextAndWalkerInOtherRowsIsNot(t *testing.T) {
 				require.Len(t, detections, 1, "picture %d", index)
 			}
 		}
+	}
+}
+
+func TestScrollingPartsOfWordsAreTextAndPeopleInSingleFileAreNot(t *testing.T) {
+	t.Parallel()
+	for width, expectedCount := range map[int]int{22: 0, 6: 5} {
+		var analyzer Analyzer
+		var detections []detector.Detection
+		for index := range 40 {
+			var scene mediatest.Scene
+			for part := range 5 {
+				scene.Objects = append(scene.Objects, image.Rect(0, 334, width, 350).Add(image.Pt(640+40*part-6*index, 0)))
+			}
+			detections = analyzer.Analyze(scene.Render(nil), &cluster.CameraSpec{}, isArmed)
+		}
+		require.Len(t, detections, expectedCount, "width %d", width)
+	}
+}
+
+func TestNarrowDigitThatStaysBesideOthersIsText(t *testing.T) {
+	t.Parallel()
+	var analyzer Analyzer
+	for index := range 20 {
+		scene := mediatest.Scene{Objects: append(drawClock(123456), image.Rect(586, 12, 586+6*min(index, 1), 28))}
+		require.Empty(t, analyzer.Analyze(scene.Render(nil), &cluster.CameraSpec{}, isArmed), "picture %d", index)
 	}
 }

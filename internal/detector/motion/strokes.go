@@ -1,0 +1,42 @@
+package motion
+
+import (
+	"image"
+	"math"
+)
+
+// isIsolatedAndUpright reports whether bounds has a standing person's shape, and no strokes of characters are beside it or
+// were in its place. A stroke has a third of the contrast that the picture has at bounds, and a character has two edges in each row.
+func (m *backgroundModel) isIsolatedAndUpright(bounds image.Rectangle) bool {
+	height := bounds.Dy()
+	if 2*height < 3*bounds.Dx() {
+		return false
+	}
+	outer := bounds.Inset(-1).Intersect(m.current.getBounds())
+	low, high := int16(math.MaxInt16), int16(0)
+	for y := outer.Min.Y; y < outer.Max.Y; y++ {
+		for _, cell := range m.current.getRow(y)[outer.Min.X:outer.Max.X] {
+			low, high = min(low, cell.luma), max(high, cell.luma)
+		}
+	}
+	hasStrokes := func(colors *grid[color], left, right int) bool {
+		return countEdges(colors, image.Rect(left, bounds.Min.Y, right, bounds.Max.Y), int32(high-low)/3) >= 2*height
+	}
+	reach := 3 * height / 2
+	return !hasStrokes(&m.current, outer.Min.X-reach, outer.Min.X) && !hasStrokes(&m.current, outer.Max.X, outer.Max.X+reach) &&
+		!hasStrokes(&m.background, outer.Min.X, outer.Max.X)
+}
+
+// countEdges counts the cells of area whose luma differs from their left neighbor's by more than threshold.
+func countEdges(colors *grid[color], area image.Rectangle, threshold int32) (count int) {
+	area = area.Intersect(colors.getBounds())
+	for y := area.Min.Y; y < area.Max.Y; y++ {
+		row := colors.getRow(y)
+		for x := area.Min.X + 1; x < area.Max.X; x++ {
+			if getMagnitude(int32(row[x].luma-row[x-1].luma)) > threshold {
+				count++
+			}
+		}
+	}
+	return count
+}
