@@ -13,11 +13,8 @@ import (
 )
 
 const (
-	// The expiry time is committed expiryStepCount times per retention, within these bounds. Each commit makes every
-	// record node and gateway write its view.
-	expiryStepCount   = 32
-	minExpiryInterval = time.Second
-	maxExpiryInterval = 10 * time.Minute
+	expiryStepCount   = placement.ExpiryStepCount
+	maxExpiryInterval = placement.MaxExpiryInterval
 	// maxClockStepCount bounds retentionState.ClockSteps. Beyond it, the two oldest steps become one.
 	maxClockStepCount = 32
 )
@@ -178,8 +175,7 @@ func (c *controller) advanceExpiry(now clock.Time) {
 	expiryTime := max(settings.ExpiryTime, c.computeExpiry(settings.Retention, now, state.ClockSteps))
 	interval := maxExpiryInterval
 	if expiryTime > settings.ExpiryTime {
-		keptDuration := cmp.Or(settings.Retention, now.Sub(expiryTime))
-		interval = min(max(keptDuration/expiryStepCount, minExpiryInterval), maxExpiryInterval)
+		interval = placement.ComputeExpiryInterval(cmp.Or(settings.Retention, now.Sub(expiryTime)))
 	}
 	if now.Sub(state.CommittedAt) < interval {
 		return
@@ -244,7 +240,7 @@ func estimateUsage(report *cluster.RecordReport, now clock.Time) (buckets []clus
 }
 
 // computePermanentLimits returns the admission limits, without holds, as if the nodes that are down or draining had
-// returned. They reserve no failure domain, so that a cluster above its admission limit can still hold and repair video.
+// returned.
 func (c *controller) computePermanentLimits() placement.Limits {
 	nodes := maps.Clone(c.nodes)
 	for name, node := range nodes {
@@ -254,11 +250,7 @@ func (c *controller) computePermanentLimits() placement.Limits {
 		}
 		nodes[name] = node
 	}
-	limits := placement.NewTopology(nodes).ComputeLimits(c.header.Settings.Retention)
-	for index := range limits {
-		limits[index].Amount = limits[index].MachineAmount
-	}
-	return limits
+	return placement.NewTopology(nodes).ComputeLimits(c.header.Settings.Retention)
 }
 
 // computeDiskSpaceLimit returns the space that admission allows. Like a node that is down, a failed or missing disk
@@ -272,7 +264,7 @@ func (c *controller) computeDiskSpaceLimit() float64 {
 			hasFailedDisk = hasFailedDisk || node.Capacity.HasFailedDisk
 		}
 	}
-	limit := findDiskSpaceLimit(c.computePermanentLimits()).Amount
+	limit := findDiskSpaceLimit(c.computePermanentLimits()).MachineAmount
 	if hasFailedDisk {
 		return max(limit, min(c.header.Retention.DiskSpaceLimit, workingBytes))
 	}

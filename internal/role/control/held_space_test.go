@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 func TestShortHoldsReserveTheVideoFromTheirKeyframes(t *testing.T) {
@@ -25,12 +25,12 @@ func TestShortHoldsReserveTheVideoFromTheirKeyframes(t *testing.T) {
 func TestHeldVideoAboveItsEstimateDoesNotReduceTheSpaceReservedForRecording(t *testing.T) {
 	runWithReservedSpace(t, func(t *testing.T, h *harness) {
 		h.reportRecentVideo(3.6e9, 30*time.Minute)
-		expected := h.computeReservedShare(h.listStayingUsage(), time.Hour)
+		expected := h.computeReservedBytes(time.Hour)["record-0"]
 		require.Positive(t, expected)
 		for _, report := range h.listRecordReports() {
 			report.HeldBytes = 1e9
 		}
-		require.InDelta(t, expected, h.computeReservedShare(h.listStayingUsage(), time.Hour), 1e-9)
+		require.GreaterOrEqual(t, h.computeReservedBytes(time.Hour)["record-0"], expected)
 	})
 }
 
@@ -40,8 +40,23 @@ func TestAdmittedHoldsFitBesidePaddedVideoWithoutOneMachine(t *testing.T) {
 		_ = h.putHold(&controlclient.HoldRequest{Camera: "0", Hold: cluster.Hold{ // A refusal keeps the promise too.
 			ID: "hold", Interval: clock.Interval{Start: h.clock.Now(), End: h.clock.Now().Add(87 * time.Minute)},
 		}})
-		knownbug.ExpectFailure(t, "padding-exceeds-margin", func(t knownbug.T) {
-			require.LessOrEqual(t, h.estimatePeakBytes(time.Hour), 50e9, "the disks of five record nodes")
-		})
+		require.LessOrEqual(t, h.estimatePeakBytes(time.Hour), 50e9, "the disks of five record nodes")
+	})
+}
+
+func TestAdmittedHoldsFitWhileARackStaysDown(t *testing.T) {
+	runHarness(t, 1, 6, 8, func(t *testing.T, h *harness) {
+		require.Nil(t, h.setRetention(time.Hour, true))
+		h.assignThreeRacks()
+		var heldBytes float64
+		for index := range 8 {
+			if h.putHold(&controlclient.HoldRequest{Camera: fmt.Sprint(index), Hold: cluster.Hold{
+				ID: "hold", Interval: clock.Interval{Start: h.clock.Now(), End: h.clock.Now().Add(time.Hour)},
+			}}) == nil {
+				heldBytes += 3.6e9
+			}
+		}
+		require.Positive(t, heldBytes)
+		require.LessOrEqual(t, 8*3.6e9+heldBytes, 40e9, "the disks of two racks")
 	})
 }

@@ -49,7 +49,7 @@ func estimateHeldBytes(camera *cluster.Camera) float64 {
 		end := min(interval.End, cmp.Or(camera.RemovedAt, clock.MaxTime))
 		seconds += max(end.Sub(max(interval.Start, camera.AdmittedAt)), 0).Seconds()
 	}
-	return placement.CopyCount * seconds * float64(placement.GetDemand(&camera.Spec).MainBytesPerSecond)
+	return placement.CopyCount * seconds * placement.GetDemand(&camera.Spec).GetStoredBytesPerSecond()
 }
 
 // replaceHolds adds the changed holds of a camera to the open transaction. previous may be nil.
@@ -143,11 +143,15 @@ func (c *controller) putHold(request *controlclient.HoldRequest) *controlclient.
 // admitHold refuses a hold whose video would take the space that recording needs.
 func (c *controller) admitHold(cameraID string, addedBytes float64) *controlclient.Error {
 	limit := findDiskSpaceLimit(c.computePermanentLimits())
-	allowedBytes := limit.Amount * holdAllowance
-	if c.header.Settings.Retention == 0 {
+	cameraBytes, allowedBytes := limit.GetUsage(c.load.Total), limit.Amount*holdAllowance
+	switch {
+	case c.header.Settings.Retention == 0:
 		allowedBytes = limit.Amount * maxHeldShare
+	case cameraBytes > limit.Amount || cameraBytes+c.deletion.heldBytes > allowedBytes:
+		// The cluster is overcommitted, as after an upgrade. It has no failure domain in reserve, and still keeps evidence.
+		allowedBytes = max(limit.MachineAmount, cameraBytes) + limit.MachineAmount*(holdAllowance-1)
 	}
-	freeBytes := max(allowedBytes-limit.GetUsage(c.load.Total)-c.deletion.heldBytes, 0)
+	freeBytes := max(allowedBytes-cameraBytes-c.deletion.heldBytes, 0)
 	if limit.Amount == 0 || addedBytes <= freeBytes {
 		return nil
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 func (h *harness) sumReservedBytes() (reservedBytes int64) {
@@ -51,8 +50,48 @@ func TestLowBitrateCamerasAtTheLimitFitWhileARackStaysDown(t *testing.T) {
 		require.Less(t, maxAge, 2*time.Hour)
 		// A commit of one segment has half a block of padding on average.
 		storedRate := h.load.Total.MainBytesPerSecond + h.load.Total.CameraCount*vfs.BlockSize/2
-		knownbug.ExpectFailure(t, "rack-down-at-limit", func(t knownbug.T) {
-			require.LessOrEqual(t, 2*float64(storedRate)*maxAge.Seconds(), 40e9, "the disks of two racks")
+		require.LessOrEqual(t, 2*float64(storedRate)*maxAge.Seconds(), 40e9, "the disks of two racks")
+	})
+}
+
+func (h *harness) sumSpareBytes(domain string) (spareBytes int64) {
+	for _, target := range h.listRepairTargets() {
+		if target.Domain == domain {
+			spareBytes += target.AvailableBytes - target.ReservedBytes
+		}
+	}
+	return spareBytes
+}
+
+func TestRepairLeavesEachOfTwoRacksTheSpaceForOneCopy(t *testing.T) {
+	runHarness(t, 1, 6, 10, func(t *testing.T, h *harness) {
+		require.Nil(t, h.setRetention(time.Hour, true))
+		h.running["capture-0"].Report.Capture.IngestBytesPerSecond = float64(h.load.Total.MainBytesPerSecond)
+		h.registerRecordNodes(6, func(index int, node *cluster.Node) {
+			node.Domain, node.Capacity.DiskBytes = fmt.Sprint("rack-", index/2), []int64{10e9, 10e9, 30e9}[index/2]
 		})
+		for index := range 6 {
+			heartbeat := h.running[fmt.Sprint("record-", index)]
+			diskBytes := heartbeat.Registration.Capacity.DiskBytes
+			heartbeat.Report.Record = &cluster.RecordReport{AvailableBytes: diskBytes, CapacityBytes: diskBytes}
+		}
+		delete(h.running, "record-0")
+		delete(h.running, "record-1")
+		h.advanceTime(10 * time.Second)
+		require.LessOrEqual(t, float64(h.sumSpareBytes("rack-1")), 20e9-18e9, "one copy of ten cameras takes 18 GB")
+		require.Positive(t, h.sumSpareBytes("rack-1"))
+		require.Greater(t, float64(h.sumSpareBytes("rack-2")), 18e9)
+	})
+}
+
+func TestRepairLeavesTheSpaceOfPreallocatedVolumes(t *testing.T) {
+	runWithReservedSpace(t, func(t *testing.T, h *harness) {
+		h.reportRecentVideo(7.2e9, time.Hour)
+		expectedBytes := h.sumReservedBytes() + 6*0.5e9
+		for _, report := range h.listRecordReports() {
+			*report = cluster.RecordReport{AvailableBytes: 3.3e9, CapacityBytes: 11e9, Usage: report.Usage}
+		}
+		h.updateDiskSpace()
+		require.InEpsilon(t, expectedBytes, h.sumReservedBytes(), 0.01)
 	})
 }

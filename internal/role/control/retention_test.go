@@ -90,7 +90,7 @@ func TestHoldsAndCamerasShareTheDiskSpace(t *testing.T) {
 				ID: id, Interval: clock.Interval{Start: h.clock.Now(), End: h.clock.Now().Add(duration)},
 			}})
 		}
-		require.ErrorContains(t, holdNext("day", 24*time.Hour), "need 86 GB")
+		require.ErrorContains(t, holdNext("day", 24*time.Hour), "need 87 GB")
 		require.Nil(t, holdNext("hour", time.Hour))
 		require.Nil(t, holdNext("the same hour", time.Hour))
 		put := controlclient.CameraPut{ID: "e", Spec: cluster.CameraSpec{BitrateMbps: 4}}

@@ -14,7 +14,7 @@ import (
 	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
-// runWithReservedSpace has six record nodes of 10 GB, of whose limit of 47.5 GB twelve cameras reserve 43.2 GB.
+// runWithReservedSpace has six record nodes of 10 GB, of whose limit of 47.5 GB twelve cameras reserve 45.1 GB.
 func runWithReservedSpace(t *testing.T, test func(*testing.T, *harness)) {
 	runHarness(t, 1, 6, 12, func(t *testing.T, h *harness) {
 		require.Nil(t, h.setRetention(time.Hour, true))
@@ -50,7 +50,7 @@ func TestVideoAboveTheDeclaredRatesUsesUpTheSpareDiskSpace(t *testing.T) {
 }
 
 func TestRepairLeavesTheSpaceThatRecordingWillNeed(t *testing.T) {
-	for downCount, expectedSpareBytes := range map[int]float64{1: 5.3e9, 2: 0} {
+	for downCount, expectedSpareBytes := range map[int]float64{1: 3.4e9, 2: 0} {
 		runWithReservedSpace(t, func(t *testing.T, h *harness) {
 			h.reportRecentVideo(7.2e9, time.Hour)
 			for index := range downCount {
@@ -106,7 +106,7 @@ func TestDiskSpaceSufficesWhileARackStaysDown(t *testing.T) {
 				{ID: fmt.Sprint(index), Spec: cluster.CameraSpec{BitrateMbps: 4}},
 			}})
 		}
-		require.Len(t, h.cameras, 10, "each reserves 3.6 GB of the 38 GB of two racks")
+		require.Len(t, h.cameras, 10, "each reserves 3.8 GB of the 38 GB of two racks")
 		delete(h.running, "record-0")
 		delete(h.running, "record-1")
 		h.advanceTime(10 * time.Second)
@@ -119,7 +119,7 @@ func TestClusterThatReservesOnlyAMachineIsWarnedAndCanStillHold(t *testing.T) {
 		h.assignThreeRacks()
 		require.Contains(t, h.listWarningCodes(), "overcommitted")
 		require.Nil(t, h.putHold(&controlclient.HoldRequest{Camera: "0", Hold: cluster.Hold{
-			ID: "hold", Interval: clock.Interval{Start: h.clock.Now(), End: h.clock.Now().Add(time.Hour)},
+			ID: "hold", Interval: clock.Interval{Start: h.clock.Now(), End: h.clock.Now().Add(54 * time.Minute)},
 		}}))
 	})
 }
@@ -155,7 +155,7 @@ func TestHoldsAtTheirAllowanceLeaveSpaceToRepairOneMachine(t *testing.T) {
 	runWithReservedSpace(t, func(t *testing.T, h *harness) {
 		h.reportRecentVideo(7.2e9, time.Hour)
 		require.Nil(t, h.putHold(&controlclient.HoldRequest{Camera: "0", Hold: cluster.Hold{
-			ID: "hold", Interval: clock.Interval{Start: h.clock.Now(), End: h.clock.Now().Add(87 * time.Minute)},
+			ID: "hold", Interval: clock.Interval{Start: h.clock.Now(), End: h.clock.Now().Add(54 * time.Minute)},
 		}}))
 		delete(h.running, "record-0")
 		h.advanceTime(10 * time.Second)

@@ -15,7 +15,7 @@ const (
 	rateHeadroom = 2.0 / 3
 	// MaxCaptureShare is the largest share of any capture resource that admission reserves.
 	MaxCaptureShare = 0.75
-	// UsableDiskShare leaves space for uneven nodes, and for video that has expired and is not yet deleted.
+	// UsableDiskShare leaves space for uneven nodes, for holds and for repair.
 	UsableDiskShare = 0.95
 )
 
@@ -62,7 +62,9 @@ var resources = []resource{
 	{
 		"disk_space", "B", cluster.RoleRecord, UsableDiskShare,
 		func(c cluster.Capacity) float64 { return float64(c.DiskBytes) },
-		func(d Demand, retention time.Duration) float64 { return getReplicatedRate(d, 0) * retention.Seconds() },
+		func(d Demand, retention time.Duration) float64 {
+			return CopyCount * d.GetStoredBytesPerSecond() * ComputeStoredDuration(retention).Seconds()
+		},
 	},
 	{
 		"detection", "frames/s", cluster.RoleDetect, 0.9,

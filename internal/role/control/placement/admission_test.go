@@ -44,7 +44,7 @@ func TestEachResourceKeepsOneMachineInReserve(t *testing.T) {
 		"decode_cpu":      {cluster.RoleCapture, cluster.Capacity{Cores: 6}, 150},
 		"record_network":  {cluster.RoleRecord, cluster.Capacity{NetworkBytesPerSecond: 1e8}, 133},
 		"disk_bandwidth":  {cluster.RoleRecord, cluster.Capacity{DiskBytesPerSecond: 1e8}, 200},
-		"disk_space":      {cluster.RoleRecord, cluster.Capacity{DiskBytes: 101e9}, 191},
+		"disk_space":      {cluster.RoleRecord, cluster.Capacity{DiskBytes: 101e9}, 183},
 		"detection":       {cluster.RoleDetect, cluster.Capacity{FramesPerSecond: 101}, 181},
 		"":                {cluster.RoleDetect, cluster.Capacity{}, 10_000},
 	} {

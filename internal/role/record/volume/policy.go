@@ -27,12 +27,9 @@ type Policy struct {
 	Record Record
 }
 
-// maxKeyframeShare is the part of the retention for which expired video may stay because of its keyframes.
-const maxKeyframeShare = 0.002
-
 // getDeletionTime precedes ExpiryTime, because the first unexpired frames depend on an expired keyframe.
 func (p *Policy) getDeletionTime() clock.Time {
-	return p.ExpiryTime.Add(-min(cluster.MaxKeyframeDistance, time.Duration(maxKeyframeShare*float64(p.Retention)).Truncate(time.Second)))
+	return p.ExpiryTime.Add(-cluster.ComputeDeletionDelay(p.Retention))
 }
 
 // getMaxVolumeAge returns how long a volume may be open. p may be nil.

@@ -1,0 +1,39 @@
+package placement
+
+import (
+	"time"
+
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+const (
+	// segmentOverheadBytes is what a stored segment adds to its video: a block of padding, which is the mean for a
+	// large segment in a commit of its own, and its headers, frame headers and index entry.
+	segmentOverheadBytes = 5 << 10
+	// The expiry time is committed ExpiryStepCount times per retention, within these bounds. Each commit makes every
+	// record node and gateway write its view.
+	ExpiryStepCount   = 32
+	minExpiryInterval = time.Second
+	MaxExpiryInterval = 10 * time.Minute
+	// expiryDeliveryTime is how long a due expiry time waits for the leader's next maintenance.
+	expiryDeliveryTime = time.Second
+)
+
+// GetStoredBytesPerSecond returns the rate at which one copy of the video fills disks, at one segment a second.
+func (d Demand) GetStoredBytesPerSecond() float64 {
+	return float64(d.MainBytesPerSecond + d.CameraCount*segmentOverheadBytes)
+}
+
+// ComputeExpiryInterval returns the time between two commits of the expiry time.
+func ComputeExpiryInterval(retention time.Duration) time.Duration {
+	return min(max(retention/ExpiryStepCount, minExpiryInterval), MaxExpiryInterval)
+}
+
+// ComputeStoredDuration returns the age up to which video occupies disks, or zero without a retention. A record node's
+// capacity already leaves out the volume that is partly expired.
+func ComputeStoredDuration(retention time.Duration) time.Duration {
+	if retention == 0 {
+		return 0
+	}
+	return retention + ComputeExpiryInterval(retention) + expiryDeliveryTime + cluster.ComputeDeletionDelay(retention)
+}

@@ -1,0 +1,118 @@
+package control
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/role/control/placement"
+)
+
+// imbalanceShare of the disk space is reserved beyond the projection, because nodes do not fill evenly. With repair's own
+// reserve it stays within admission's margin.
+const imbalanceShare = 0.03
+
+// rateSampleCount bounds deletionState.receivedRates. One sample covers only a second, and repair cannot return the
+// space that it takes during a dip.
+const rateSampleCount = int(time.Minute / maintenanceInterval)
+
+// measureDemand returns the admitted demand with the highest recent sample of the received rate, if that is lower. Each
+// call adds a sample, in which a capture node that is down counts with its last report.
+func (c *controller) measureDemand() placement.Demand {
+	demand, receivedBytesPerSecond := c.load.Total, 0.0
+	for _, node := range c.getLayout().ListNodes(cluster.RoleCapture) {
+		if report := c.monitor.getHealth(node.Name).report.Capture; report != nil {
+			receivedBytesPerSecond += report.IngestBytesPerSecond
+		} else if c.load.GetOwnedCount(node.Name) > 0 {
+			return demand
+		}
+	}
+	rates := &c.deletion.receivedRates
+	*rates = append((*rates)[max(len(*rates)+1-rateSampleCount, 0):], int64(receivedBytesPerSecond))
+	demand.MainBytesPerSecond = min(demand.MainBytesPerSecond, slices.Max(*rates))
+	return demand
+}
+
+// spaceNeed is what one copy of the admitted video needs.
+type spaceNeed struct {
+	retention                 time.Duration
+	bytesPerSecond, heldBytes float64
+}
+
+// computeReservedBytes returns the part of each record node's available space that admitted recording will need. All
+// nodes together take two copies of new video. A failure domain takes at most one, so the nodes outside it take the other.
+func (c *controller) computeReservedBytes(retention time.Duration) map[string]int64 {
+	// A cluster that is overcommitted without a failure evicts whatever repair does, so it keeps a shorter retention.
+	limit := findDiskSpaceLimit(c.computePermanentLimits())
+	cameraBytes := limit.GetUsage(c.load.Total)
+	if cameraBytes > limit.MachineAmount {
+		retention = time.Duration(float64(retention) * limit.MachineAmount / cameraBytes)
+	}
+	need := spaceNeed{
+		retention: retention, bytesPerSecond: c.measureDemand().GetStoredBytesPerSecond(),
+		// Holds may exceed the limit by holdAllowance, which must not take the space of the machine in reserve.
+		heldBytes: min(c.deletion.heldBytes, max(limit.MachineAmount-cameraBytes, 0)) / placement.CopyCount,
+	}
+	nodes, reports := c.getLayout().ListNodes(cluster.RoleRecord), c.listRecordReports()
+	reservedBytes := map[string]int64{}
+	reserveSpace := func(nodes []cluster.Node, copyCount float64) {
+		share := c.computeReservedShare(nodes, reports, need, copyCount)
+		for _, node := range nodes {
+			if report := reports[node.Name]; report != nil {
+				reservedBytes[node.Name] = max(reservedBytes[node.Name], int64(share*float64(report.AvailableBytes)))
+			}
+		}
+	}
+	reserveSpace(nodes, placement.CopyCount)
+	for _, domain := range c.listDomainsWithMostSpace(reports) {
+		reserveSpace(slices.DeleteFunc(slices.Clone(nodes), func(node cluster.Node) bool {
+			return node.GetFailureDomain() == domain
+		}), 1)
+	}
+	return reservedBytes
+}
+
+// listDomainsWithMostSpace returns the CopyCount failure domains with the most available space, which are those that
+// can have more than one copy needs. It returns none if only one domain takes writes, because both copies go there.
+func (c *controller) listDomainsWithMostSpace(reports map[string]*cluster.RecordReport) []string {
+	availableBytes := map[string]int64{}
+	for name, report := range reports {
+		if node := c.nodes[name]; node.CanTakeWork() {
+			availableBytes[node.GetFailureDomain()] += report.AvailableBytes
+		}
+	}
+	if len(availableBytes) < placement.CopyCount {
+		return nil
+	}
+	return slices.SortedFunc(maps.Keys(availableBytes), func(a, b string) int {
+		return cmp.Or(cmp.Compare(availableBytes[b], availableBytes[a]), cmp.Compare(a, b))
+	})[:placement.CopyCount]
+}
+
+// computeReservedShare returns the share of the available space of nodes that copyCount copies of need will take.
+func (c *controller) computeReservedShare(nodes []cluster.Node, reports map[string]*cluster.RecordReport, need spaceNeed,
+	copyCount float64) float64 {
+	var usage []cluster.UsageBucket
+	growthBytes, availableBytes, heldBytes := 0.0, 1.0, copyCount*need.heldBytes
+	for _, node := range nodes {
+		if report := reports[node.Name]; report != nil && !node.IsLeaving() {
+			var storedBytes int64
+			for _, bucket := range c.listUsage(map[string]*cluster.RecordReport{node.Name: report}, c.header.Settings.ExpiryTime) {
+				usage, storedBytes = append(usage, bucket), storedBytes+bucket.Bytes
+			}
+			// The space beyond the node's capacity is available only until its next volumes are preallocated or partly expired.
+			volumeBytes := max(report.AvailableBytes+storedBytes+report.HeldBytes-node.Capacity.DiskBytes, 0)
+			growthBytes += imbalanceShare*float64(node.Capacity.DiskBytes) + float64(volumeBytes-storedBytes)
+			heldBytes -= float64(report.HeldBytes)
+			availableBytes += float64(report.AvailableBytes)
+		} else if node.State == cluster.NodeDraining || node.IsAvailable() { // It is about to return or to report.
+			growthBytes -= float64(node.Capacity.DiskBytes)
+		}
+	}
+	projection := c.projectSpace(usage, need.retention)
+	growthBytes += projection.computePeakBytesAtRate(copyCount * need.bytesPerSecond)
+	growthBytes += max(heldBytes, 0) // Held video above its estimate does not reduce what recording needs.
+	return min(max(growthBytes/availableBytes, 0), 1)
+}
