@@ -215,6 +215,7 @@ type HeartbeatReply struct {
 	// SlowMachine needs its CPU and link for its own video, so capture nodes prefer other machines' record nodes.
 	SlowMachine string `cbor:"SlowMachine,omitempty"`
 	// IsDiskSpaceShort tells capture nodes that no space is spare for video above the cameras' rate contracts.
+	// It tells record nodes that the disks will fill, so that they evict video above the declared bitrates.
 	IsDiskSpaceShort bool `cbor:"IsDiskSpaceShort,omitempty"`
 	// MeasureDisks asks a record node to measure its sustained write rate for DiskMeasurementDuration.
 	MeasureDisks bool `cbor:"MeasureDisks,omitempty"`

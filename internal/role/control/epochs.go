@@ -97,7 +97,7 @@ func (c *controller) listRepairTargets() (targets []cluster.RepairTarget) {
 			targets = append(targets, cluster.RepairTarget{
 				Name: node.Name, Machine: node.Machine, Domain: node.GetFailureDomain(), Address: node.Address,
 				AvailableBytes: report.AvailableBytes, CapacityBytes: report.CapacityBytes,
-				ReservedBytes: c.deletion.diskSpace.reservedBytes[node.Name],
+				ReservedBytes: c.deletion.diskSpace.getReservedBytes(node.Name, report.AvailableBytes),
 			})
 		}
 	}

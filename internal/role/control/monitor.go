@@ -61,9 +61,11 @@ type monitor struct {
 	// checked is signaled after each check at which the reports are complete.
 	checked chan struct{}
 	// clockChosen is closed once the leader's clock is the cluster clock.
-	clockChosen      chan struct{}
-	isDiskSpaceShort atomic.Bool
-	stalledVoters    atomic.Value // a []string from consensus.Manager.Maintain
+	clockChosen chan struct{}
+	// isDiskSpaceShort is set while the projected video exceeds the admission limit, and willDisksFill while it also
+	// exceeds the machines in reserve.
+	isDiskSpaceShort, willDisksFill atomic.Bool
+	stalledVoters                   atomic.Value // a []string from consensus.Manager.Maintain
 
 	mutex         sync.Mutex
 	nodes         map[string]*nodeHealth
@@ -215,6 +217,9 @@ func (m *monitor) recordHeartbeat(heartbeat *controlclient.Heartbeat) controlcli
 		reply.IsDiskSpaceShort = m.isDiskSpaceShort.Load()
 		reply.HasSuccessor = !m.hasPlanned ||
 			slices.ContainsFunc(m.successors, func(name string) bool { return name != heartbeat.Name })
+	}
+	if health.role == cluster.RoleRecord {
+		reply.IsDiskSpaceShort = m.willDisksFill.Load()
 	}
 	reply.MeasureDisks = health.role == cluster.RoleRecord &&
 		time.Since(m.diskMeasurementStart) < diskMeasurementRequestPeriod

@@ -43,6 +43,7 @@ type spaceNeed struct {
 
 // computeReservedBytes returns the part of each record node's available space that admitted recording will need. All
 // nodes together take two copies of new video. A failure domain takes at most one, so the nodes outside it take the other.
+// Each node takes its share by capacity, since a nodeset may have no other member in its domain.
 func (c *controller) computeReservedBytes(retention time.Duration) map[string]int64 {
 	// A cluster that is overcommitted without a failure evicts whatever repair does, so it keeps a shorter retention.
 	limit := findDiskSpaceLimit(c.computePermanentLimits())
@@ -71,7 +72,27 @@ func (c *controller) computeReservedBytes(retention time.Duration) map[string]in
 			return node.GetFailureDomain() == domain
 		}), 1)
 	}
+	var writableBytes float64
+	for _, node := range nodes {
+		if node.CanTakeWork() {
+			writableBytes += float64(node.Capacity.DiskBytes)
+		}
+	}
+	for _, node := range nodes {
+		if node.CanTakeWork() && node.Capacity.DiskBytes > 0 {
+			reserveSpace([]cluster.Node{node}, min(placement.CopyCount*float64(node.Capacity.DiskBytes)/writableBytes, 1))
+		}
+	}
 	return reservedBytes
+}
+
+// getReservedBytes returns the RepairTarget.ReservedBytes of a node. Space that has expired since the last projection is
+// reserved too, because that projection already counts on it.
+func (s *diskSpaceState) getReservedBytes(name string, availableBytes int64) int64 {
+	if s.reservedBytes[name] == 0 {
+		return 0
+	}
+	return s.reservedBytes[name] + max(availableBytes-s.availableBytes[name], 0)
 }
 
 // listDomainsWithMostSpace returns the CopyCount failure domains with the most available space, which are those that

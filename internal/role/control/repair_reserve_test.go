@@ -95,3 +95,25 @@ func TestRepairLeavesTheSpaceOfPreallocatedVolumes(t *testing.T) {
 		require.InEpsilon(t, expectedBytes, h.sumReservedBytes(), 0.01)
 	})
 }
+
+func TestSpaceThatExpiresBetweenProjectionsIsNotSpare(t *testing.T) {
+	runWithReservedSpace(t, func(t *testing.T, h *harness) {
+		h.reportRecentVideo(7.2e9, time.Hour)
+		expectedBytes := h.sumSpareBytes(h.nodes["record-0"].GetFailureDomain())
+		require.Positive(t, expectedBytes)
+		h.listRecordReports()["record-0"].AvailableBytes += 0.3e9
+		require.Equal(t, expectedBytes, h.sumSpareBytes(h.nodes["record-0"].GetFailureDomain()))
+	})
+}
+
+func TestRepairLeavesEachNodeTheSpaceForItsShare(t *testing.T) {
+	runWithReservedSpace(t, func(t *testing.T, h *harness) {
+		h.reportRecentVideo(0, 0)
+		h.running["record-0"].Report.Record = &cluster.RecordReport{
+			AvailableBytes: 7e9, CapacityBytes: 10e9, Usage: []cluster.UsageBucket{{End: h.clock.Now(), Bytes: 3e9}},
+		}
+		h.advanceTime(2 * time.Second)
+		require.Zero(t, h.sumSpareBytes(h.nodes["record-0"].GetFailureDomain()), "it records 7.2 GB before its 3 GB expire")
+		require.Positive(t, h.sumSpareBytes(h.nodes["record-1"].GetFailureDomain()))
+	})
+}

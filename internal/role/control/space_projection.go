@@ -22,8 +22,8 @@ type spaceProjection struct {
 // diskSpaceState is the leader's latest estimate of the future use of disk space. It is zero without a retention.
 type diskSpaceState struct {
 	projection spaceProjection
-	// reservedBytes has the part of each record node's available space that admitted recording will need.
-	reservedBytes map[string]int64
+	// reservedBytes has the part of each record node's availableBytes that admitted recording will need.
+	reservedBytes, availableBytes map[string]int64
 }
 
 func (c *controller) projectSpace(usage []cluster.UsageBucket, retention time.Duration) spaceProjection {
@@ -74,13 +74,18 @@ func (c *controller) updateDiskSpace() {
 	state, retention := &c.deletion.diskSpace, c.header.Settings.Retention
 	if *state = (diskSpaceState{}); retention == 0 {
 		c.monitor.isDiskSpaceShort.Store(false)
+		c.monitor.willDisksFill.Store(false)
 		return
 	}
 	usage, limit := c.listStayingUsage(), findDiskSpaceLimit(c.getLayout().limits)
 	state.projection = c.projectSpace(usage, retention)
-	c.monitor.isDiskSpaceShort.Store(!limit.Unlimited &&
-		state.projection.computePeakBytes(c.load.Total)+c.deletion.heldBytes > limit.Amount)
-	state.reservedBytes = c.computeReservedBytes(retention)
+	peakBytes := state.projection.computePeakBytes(c.load.Total) + c.deletion.heldBytes
+	c.monitor.isDiskSpaceShort.Store(!limit.Unlimited && peakBytes > limit.Amount)
+	c.monitor.willDisksFill.Store(!limit.Unlimited && peakBytes > limit.TotalAmount)
+	state.reservedBytes, state.availableBytes = c.computeReservedBytes(retention), map[string]int64{}
+	for name, report := range c.listRecordReports() {
+		state.availableBytes[name] = report.AvailableBytes
+	}
 }
 
 // estimateShortage returns by how much the stored video and the admitted cameras would exceed the disks under retention.

@@ -11,7 +11,6 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 // runWithReservedSpace has six record nodes of 10 GB, of whose limit of 47.5 GB twelve cameras reserve 45.1 GB.
@@ -140,14 +139,13 @@ func TestCameraIsAdmittedAgainOnlyIfItsFutureHoldsFit(t *testing.T) {
 	})
 }
 
-func TestDiskSpaceSufficesForCamerasAtTheRateOfTheirContracts(t *testing.T) {
+func TestRecordNodesEvictExcessOnlyIfTheDisksWillFill(t *testing.T) {
 	runWithReservedSpace(t, func(t *testing.T, h *harness) {
-		h.reportRecentVideo(0, 0)
-		require.NotContains(t, h.listWarningCodes(), "overcommitted")
+		isShort := func() bool { return h.monitor.recordHeartbeat(h.running["record-0"]).IsDiskSpaceShort }
+		h.reportRecentVideo(2.2e9, 10*time.Minute)
+		require.False(t, isShort(), "the excess fits on the machine in reserve")
 		h.reportRecentVideo(7.2e9, 30*time.Minute)
-		knownbug.ExpectFailure(t, "within-contract-fills-disks", func(t knownbug.T) {
-			require.Negative(t, h.estimateShortage(time.Hour))
-		})
+		require.True(t, isShort())
 	})
 }
 

@@ -16,8 +16,10 @@ var errSpaceReserved = errors.New("the remaining space is reserved for admitted 
 // reservation is this node's cluster.RepairTarget.ReservedBytes. Sources plan independently, so only their destination
 // can enforce it.
 type reservation struct {
-	bytes   atomic.Int64
-	refresh rate.Sometimes
+	bytes atomic.Int64
+	// spareBytes is what repair may still write. Unlike the available space it does not rise when video expires.
+	spareBytes atomic.Int64
+	refresh    rate.Sometimes
 }
 
 // refreshReservation keeps the previous value if control does not answer.
@@ -28,14 +30,16 @@ func (r *Repairer) refreshReservation(ctx context.Context) {
 		targets, _ := r.Control.FetchRepairTargets(ctx)
 		for _, target := range targets {
 			if target.Name == r.Name {
+				r.reservation.spareBytes.Store(target.AvailableBytes - target.ReservedBytes)
 				r.reservation.bytes.Store(target.ReservedBytes)
 			}
 		}
 	})
 }
 
-// checkReservation decides on an unheld segment of epoch.
-func (r *Repairer) checkReservation(epoch cluster.Epoch) error {
+// checkReservation decides on an unheld segment of epoch, which has size bytes.
+func (r *Repairer) checkReservation(ctx context.Context, epoch cluster.Epoch, size int64) error {
+	r.refreshReservation(ctx)
 	reservedBytes := r.reservation.bytes.Load()
 	if reservedBytes == 0 || slices.ContainsFunc(epoch.Nodeset, func(name string) bool {
 		member, _ := r.Control.GetNode(name)
@@ -47,7 +51,7 @@ func (r *Repairer) checkReservation(epoch cluster.Epoch) error {
 	for _, disk := range r.Store.GetStatus() {
 		availableBytes += disk.AvailableBytes - disk.QueuedBytes
 	}
-	if availableBytes <= reservedBytes {
+	if availableBytes <= reservedBytes || r.reservation.spareBytes.Add(-size) < 0 {
 		return errSpaceReserved
 	}
 	return nil

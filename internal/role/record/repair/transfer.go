@@ -126,7 +126,6 @@ func readFrame(conn *rpc.FrameConn) (byte, *bufferpool.Buffer, error) {
 
 // receiveCopies stores the segments of one job. A refused segment does not stop the later ones.
 func (r *Repairer) receiveCopies(ctx context.Context, conn *rpc.FrameConn) {
-	r.refreshReservation(ctx)
 	var pending sync.WaitGroup
 	var firstFailure atomic.Value
 	for {
@@ -195,5 +194,5 @@ func (r *Repairer) checkPlacement(ctx context.Context, header segment.Header) er
 		return fmt.Errorf("segment %s has expired", segment.FormatID(header.Epoch, header.Sequence))
 	}
 	epoch, _ := camera.GetEpoch(header.Epoch)
-	return r.checkReservation(epoch)
+	return r.checkReservation(ctx, epoch, int64(header.Size))
 }

@@ -122,9 +122,10 @@ func findDifference(record, view controlclient.Record) controlclient.Record {
 }
 
 func buildPolicy(record controlclient.Record, data []byte) volume.Policy {
-	weights, unexpiredEpochs := map[string]int{}, map[string][]uint32{}
+	weights, rates, unexpiredEpochs := map[string]int{}, map[string]float64{}, map[string][]uint32{}
 	for _, camera := range record.Cameras {
 		weights[camera.ID] = int(math.Ceil(camera.Spec.BitrateMbps))
+		rates[camera.ID] = camera.Spec.BitrateMbps * 1e6 / 8
 		for _, epoch := range camera.Epochs {
 			if !epoch.HasEndedBy(record.Settings.ExpiryTime) {
 				unexpiredEpochs[camera.ID] = append(unexpiredEpochs[camera.ID], epoch.Number)
@@ -133,7 +134,8 @@ func buildPolicy(record controlclient.Record, data []byte) volume.Policy {
 	}
 	return volume.Policy{
 		ExpiryTime: record.Settings.ExpiryTime, Retention: record.Settings.Retention, Holds: listHolds(record.Cameras),
-		Weights: weights, UnexpiredEpochs: unexpiredEpochs, Record: volume.Record{Revision: record.Revision, Data: data},
+		Weights: weights, BytesPerSecond: rates, UnexpiredEpochs: unexpiredEpochs,
+		Record: volume.Record{Revision: record.Revision, Data: data},
 	}
 }
 

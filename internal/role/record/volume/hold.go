@@ -30,20 +30,26 @@ func (d *disk) copyHeldSegments(v *volume, holdSet *holdSet) (copiedBytes int64,
 		d.store.mutex.Unlock()
 		return 0, false, nil
 	}
+	copiedBytes, err = d.copySegments(held)
+	return copiedBytes, err == nil, err
+}
+
+// copySegments syncs segments in a new volume, which may use the headroom.
+func (d *disk) copySegments(segments []locatedSegment) (copiedBytes int64, err error) {
 	destination := appender{disk: d, ignoresQuota: true}
 	defer destination.closeVolume()
-	for len(held) > 0 {
+	for len(segments) > 0 {
 		var size int64
 		count := 0
-		for ; count < min(len(held), maxBatchSegments) && size < maxRepairBatchBytes; count++ {
-			size += int64(held[count].entry.size)
+		for ; count < min(len(segments), maxBatchSegments) && size < maxRepairBatchBytes; count++ {
+			size += int64(segments[count].entry.size)
 		}
-		if err := d.copyBatch(held[:count], &destination); err != nil {
-			return 0, false, err
+		if err := d.copyBatch(segments[:count], &destination); err != nil {
+			return 0, err
 		}
-		held, copiedBytes = held[count:], copiedBytes+size
+		segments, copiedBytes = segments[count:], copiedBytes+size
 	}
-	return copiedBytes, true, nil
+	return copiedBytes, nil
 }
 
 func (d *disk) listHeldSegments(v *volume, holdSet *holdSet) (held []locatedSegment, segmentCount int, err error) {

@@ -21,6 +21,8 @@ type Policy struct {
 	Holds map[string][]clock.Interval
 	// Weights has each camera's share of a backlogged disk, which is its declared bitrate in Mbit/s.
 	Weights map[string]int
+	// BytesPerSecond has each camera's declared bitrate. A camera without one has no excess.
+	BytesPerSecond map[string]float64
 	// UnexpiredEpochs lists, by camera, the epochs that may have video after ExpiryTime.
 	UnexpiredEpochs map[string][]uint32
 	// Record is written to every disk, and returned by GetRecoveredRecord after a restart.

@@ -30,6 +30,29 @@ type deletion struct {
 	size   int64
 	// mayHaveNeededKeyframe keeps an expired volume unless its space is needed.
 	mayHaveNeededKeyframe bool
+	// excess, if set, has the only extents that were not copied to another volume.
+	excess *excessSet
+}
+
+// listRemovedExtents is called under Store.mutex.
+func (deleted deletion) listRemovedExtents() []*extent {
+	if deleted.excess == nil {
+		return deleted.volume.extents
+	}
+	return slices.DeleteFunc(slices.Clone(deleted.volume.extents), func(e *extent) bool {
+		return !deleted.excess.containsExtent(e)
+	})
+}
+
+// sumRemovedBytes is called under Store.mutex.
+func (deleted deletion) sumRemovedBytes() (removedBytes int64) {
+	if deleted.excess == nil {
+		return deleted.volume.size
+	}
+	for _, e := range deleted.listRemovedExtents() {
+		removedBytes += int64(e.bytes)
+	}
+	return removedBytes
 }
 
 func (d *disk) runRetention() {
@@ -97,9 +120,9 @@ func (d *disk) beginPass(requiredBytes int64, mayEvict bool) retentionPass {
 		switch size := v.allocatedSize + v.indexSize; {
 		case !v.isDeletable():
 		case v.isExpired():
-			expired = append(expired, deletion{v, cluster.CauseExpired, v.interval.End, size, v.mayHaveNeededKeyframe()})
+			expired = append(expired, deletion{v, cluster.CauseExpired, v.interval.End, size, v.mayHaveNeededKeyframe(), nil})
 		case mayEvict:
-			unexpired = append(unexpired, deletion{v, cluster.CauseDiskFull, v.interval.End, size, false})
+			unexpired = append(unexpired, deletion{v, cluster.CauseDiskFull, v.interval.End, size, false, nil})
 		}
 	}
 	compareEnds := func(a, b deletion) int { return cmp.Compare(a.end, b.end) }
@@ -152,7 +175,7 @@ func (d *disk) computeWatermarks(deletions []deletion) map[string]deletionWaterm
 
 // advanceWatermarks is called under Store.mutex.
 func (deleted deletion) advanceWatermarks(watermarks map[string]deletionWatermark) {
-	for _, e := range deleted.volume.extents {
+	for _, e := range deleted.listRemovedExtents() {
 		if e.end > watermarks[e.stream.camera].End {
 			watermarks[e.stream.camera] = deletionWatermark{e.getRun(), deleted.cause}
 		}
@@ -164,15 +187,15 @@ func (d *disk) deleteVolume(deleted deletion, holds *holdSet) error {
 	v.fileMutex.Lock()
 	defer v.fileMutex.Unlock()
 	s.mutex.Lock()
-	if s.hasNewHold(v, holds) || deleted.cause == cluster.CauseExpired && !v.isExpired() {
+	if v.state == volumeDeleted || s.hasNewHold(v, holds) || deleted.cause == cluster.CauseExpired && !v.isExpired() {
 		s.mutex.Unlock()
 		return nil // SetPolicy has requested another pass.
 	}
 	deleted.advanceWatermarks(s.deletionWatermarks)
 	if deleted.cause == cluster.CauseDiskFull {
 		d.lastFullAt = time.Now()
-		d.counters.EvictedBytes += v.size
-		s.recordEviction(v)
+		d.counters.EvictedBytes += deleted.sumRemovedBytes()
+		s.recordEviction(deleted)
 	} else {
 		if time.Since(d.lastFullAt) >= fullAlarmDuration {
 			d.lastFullAt = time.Time{} // Retention fits again.

@@ -33,9 +33,9 @@ func (s *Store) GetEviction(camera string) Eviction {
 }
 
 // recordEviction is called under Store.mutex.
-func (s *Store) recordEviction(v *volume) {
-	now := s.options.Now()
-	for _, e := range v.extents {
+func (s *Store) recordEviction(deleted deletion) {
+	v, now := deleted.volume, s.options.Now()
+	for _, e := range deleted.listRemovedExtents() {
 		previous, start := s.evictions[e.stream.camera], e.start
 		if previous.Start < previous.End {
 			start = min(start, previous.Start)

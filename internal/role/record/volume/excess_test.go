@@ -1,0 +1,105 @@
+package volume
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/vfs"
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+const declaredSegmentSize = 50_000
+
+// runWithBudgets has a disk of which cameras a, b and c reserve 90% for a retention of 100 s.
+func runWithBudgets(t *testing.T, holds map[string][]clock.Interval, test func(*testing.T, *fixture)) {
+	runWithStore(t, Options{QuotaBytes: 20 << 20}, func(t *testing.T, f *fixture) {
+		f.followPolicy(Policy{Retention: 100 * time.Second, Holds: holds, BytesPerSecond: map[string]float64{
+			"a": declaredSegmentSize, "b": declaredSegmentSize, "c": declaredSegmentSize,
+		}})
+		f.SetSpaceShort(true)
+		test(t, f)
+	})
+}
+
+// recordWithExcess records a and b at their declared rate, and c at factor times that.
+func (f *fixture) recordWithExcess(first, last uint64, factor int) {
+	for sequence := first; sequence <= last; sequence++ {
+		f.recordRange(sequence, sequence, declaredSegmentSize, "a", "b")
+		f.appendRange(sequence, sequence, factor*declaredSegmentSize, "c")
+	}
+}
+
+func (f *fixture) requireStored(camera string, first, last uint64) {
+	f.t.Helper()
+	runs := f.listAllRuns(camera)
+	require.NotEmpty(f.t, runs)
+	require.LessOrEqual(f.t, runs[len(runs)-1].First, first, "camera %s has %v", camera, runs)
+	require.GreaterOrEqual(f.t, runs[len(runs)-1].Last, last)
+}
+
+func TestCameraAboveItsBitrateCostsOtherCamerasNoVideo(t *testing.T) {
+	for _, declaredCount := range []uint64{0, 120} {
+		runWithBudgets(t, map[string][]clock.Interval{"c": {getInterval(3, 4)}}, func(t *testing.T, f *fixture) {
+			f.recordWithExcess(1, declaredCount, 1)
+			f.recordWithExcess(declaredCount+1, 300, 2)
+			for _, camera := range []string{"a", "b"} {
+				require.Zero(t, f.GetEviction(camera))
+				_, cause := f.GetLastDeletion(camera)
+				require.Equal(t, cluster.CauseExpired, cause)
+			}
+			_, cause := f.GetLastDeletion("c")
+			require.Equal(t, cluster.CauseDiskFull, cause)
+			for _, store := range []*fixture{f, f.reopenAfterCrash()} {
+				store.requireStored("a", 201, 300)
+				store.requireStored("b", 201, 300)
+				store.requireStored("c", 251, 300)
+				store.verifySegments("a")
+				require.Subset(t, store.verifySegments("c"), []uint64{3, 4}, "held")
+			}
+		})
+	}
+}
+
+func TestExcessStaysWhileSpaceIsSpare(t *testing.T) {
+	runWithBudgets(t, nil, func(t *testing.T, f *fixture) {
+		f.recordRange(1, 150, 2*declaredSegmentSize, "c")
+		require.Zero(t, f.GetEviction("c"), "the disk has space")
+	})
+	runWithBudgets(t, nil, func(t *testing.T, f *fixture) {
+		f.SetSpaceShort(false)
+		f.recordWithExcess(1, 85, 2)
+		for sequence := uint64(86); f.GetStatus()[0].AvailableBytes > 400_000; sequence++ {
+			f.recordWithExcess(sequence, sequence, 2)
+		}
+		time.Sleep(2 * maintenanceInterval)
+		require.Zero(t, f.GetEviction("c"), "other nodes have space")
+	})
+}
+
+func TestPowerLossDuringTheEvictionOfExcessKeepsOtherVideo(t *testing.T) {
+	runWithBudgets(t, nil, func(t *testing.T, f *fixture) {
+		f.SetSpaceShort(false)
+		f.recordWithExcess(1, 88, 2)
+		var images []*vfs.Memory
+		random := rand.New(rand.NewPCG(1, 2))
+		f.faulty.SetFaults(vfs.Faults{SyncDelay: 10 * time.Millisecond})
+		f.SetSpaceShort(true)
+		for range 300 {
+			time.Sleep(5 * time.Millisecond)
+			if len(f.listFiles(volumeSuffix)) != len(f.listFiles(indexSuffix))+1 { // Only the live volume has no index.
+				images = append(images, f.memory.Crash(random))
+			}
+		}
+		require.NotZero(t, f.GetEviction("c"))
+		require.NotEmpty(t, images)
+		for _, image := range images {
+			store := f.openOn(image)
+			store.requireRuns("a", makeRun(1, 88))
+			require.NoError(t, store.Close())
+		}
+	})
+}
