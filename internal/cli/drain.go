@@ -125,7 +125,7 @@ func (t *NodeTransition) waitForNodes(ctx context.Context, s *Session, isDone fu
 		pending := slices.DeleteFunc(selectNodes(status, t.Target), isDone)
 		progress := "a control leader" // without one, the camera counts are unknown
 		if len(pending) > 0 {
-			progress = describeTransition(pending[0], status.Storage.Repair)
+			progress = describeTransition(pending[0], status)
 		} else if status.ControlLeader != "" {
 			return selectNodes(status, t.Target), nil
 		}
@@ -136,8 +136,12 @@ func (t *NodeTransition) waitForNodes(ctx context.Context, s *Session, isDone fu
 	}
 }
 
-func describeTransition(node api.Node, repair api.Repair) string {
+func describeTransition(node api.Node, status api.Status) string {
 	text := fmt.Sprintf("%s: %d cameras left", node.Name, node.CameraCount)
+	if node.Role == string(cluster.RoleRecord) && node.CameraCount > 0 && countOtherRecordMachines(status, node.Machine) < 2 {
+		text += "; their two copies need two other active record machines: add or start one, or stop this one without a " +
+			"drain, and capture nodes spool until it returns"
+	}
 	switch progress := node.Decommission; {
 	case progress == nil || node.Role != string(cluster.RoleRecord) && node.Role != string(cluster.RoleCapture):
 	case !node.Alive && !progress.DeclaredDead:
@@ -147,5 +151,16 @@ func describeTransition(node api.Node, repair api.Repair) string {
 	case len(progress.WaitingFor) > 0:
 		text += ", not confirmed by " + strings.Join(progress.WaitingFor, ", ")
 	}
-	return text + "; repair: " + describeRepair(repair)
+	return text + "; repair: " + describeRepair(status.Storage.Repair)
+}
+
+// countOtherRecordMachines returns the number of machines other than machine with a record node that takes writes.
+func countOtherRecordMachines(status api.Status, machine string) int {
+	machines := map[string]bool{}
+	for _, node := range status.Nodes {
+		if node.Role == string(cluster.RoleRecord) && node.State == nodeActive && node.Alive && node.Machine != machine {
+			machines[node.Machine] = true
+		}
+	}
+	return len(machines)
 }

@@ -18,8 +18,8 @@ func TestShortHoldsReserveTheVideoFromTheirKeyframes(t *testing.T) {
 		start := clock.Time(0).Add((index + 1) * time.Minute)
 		camera.Holds = append(camera.Holds, cluster.Hold{Interval: clock.Interval{Start: start, End: start.Add(time.Second)}})
 	}
-	// With a GOP of 4 s, each hold keeps 3 s on average, in two copies of 0.5 MB/s.
-	require.GreaterOrEqual(t, estimateHeldBytes(&camera), 300e6)
+	// With a GOP of 4 s, each hold keeps 7 s on average, in two copies of 0.5 MB/s.
+	require.GreaterOrEqual(t, estimateHeldBytes(&camera), 700e6)
 }
 
 func TestHeldVideoAboveItsEstimateDoesNotReduceTheSpaceReservedForRecording(t *testing.T) {

@@ -20,9 +20,9 @@ const (
 	holdAllowance = 1.02
 	// maxHeldShare of the space may be held when there is no retention to reserve the rest.
 	maxHeldShare = 0.5
-	// holdMargin estimates what a hold keeps outside its interval: whole segments, from the preceding keyframe. It covers
-	// the average for a GOP of up to 4 s. Control does not know a camera's GOP.
-	holdMargin = 4 * time.Second
+	// holdMargin estimates what a hold keeps outside its interval: whole segments, from the last keyframe that precedes
+	// it by four segments. It covers the average for a GOP of up to 4 s. Control does not know a camera's GOP.
+	holdMargin = 7 * time.Second
 )
 
 func findDiskSpaceLimit(limits placement.Limits) *placement.Limit {

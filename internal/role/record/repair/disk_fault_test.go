@@ -78,9 +78,9 @@ func TestStoppedDrainedNodeDoesNotDelayTheRepairOfAnErasedDisk(t *testing.T) {
 func TestKeyframeOfAHoldIsRepairedWhereverTheHoldStarts(t *testing.T) {
 	runCluster(t, fourNodes, func(_ *testing.T, c *testCluster) {
 		c.settings.ExpiryTime = c.origin.Add(30 * time.Minute)
-		c.putCamera("next epoch", 22, fourNodes, cluster.Hold{Interval: c.getInterval(24, 30)})
-		c.putCamera("next pair", 30, fourNodes, cluster.Hold{Interval: c.getInterval(24, 30)})
-		c.putCamera("later keyframe", 30, fourNodes, cluster.Hold{Interval: c.getInterval(28, 30)})
+		c.putCamera("next epoch", 22, fourNodes, cluster.Hold{Interval: c.getInterval(27, 30)})
+		c.putCamera("next pair", 30, fourNodes, cluster.Hold{Interval: c.getInterval(27, 30)})
+		c.putCamera("later keyframe", 30, fourNodes, cluster.Hold{Interval: c.getInterval(31, 33)})
 		for camera := range c.cameras {
 			c.storeRange(camera, 1, 22, "a")
 		}

@@ -81,9 +81,11 @@ type Repairer struct {
 	receiveWindow  *semaphore.Weighted
 	roundRequests  chan struct{}
 	logLimiter     rate.Sometimes
-	progress       progress
-	reservation    reservation
-	startedAt      clock.Time
+	// evacuationLimiter bounds the rounds that received copies start. The round that follows a requested one covers the rest.
+	evacuationLimiter rate.Sometimes
+	progress          progress
+	reservation       reservation
+	startedAt         clock.Time
 	// retainedSpans has the results of findRetainedSpans in the last round.
 	retainedSpans atomic.Pointer[map[epochID]*RetainedSpans]
 	// Only rounds use these. failingSince has the members that are up and did not answer the last round.
@@ -99,7 +101,7 @@ func New(server *rpc.Server, config Config) *Repairer {
 		receiveWindow: semaphore.NewWeighted(receiveWindowBytes),
 		roundRequests: make(chan struct{}, 1), logLimiter: rate.Sometimes{Interval: maxRoundTime},
 	}
-	r.reservation.refresh.Interval = callTimeout
+	r.reservation.refresh.Interval, r.evacuationLimiter.Interval = callTimeout, maxRetryInterval
 	r.retainedSpans.Store(&map[epochID]*RetainedSpans{})
 	r.startedAt = r.GetTime()
 	extendToKeyframe.Handle(server, rpc.FromRecord, r.serveKeyframeQuery)

@@ -108,6 +108,22 @@ func TestBothHoldersCanBeDecommissionedAtOnce(t *testing.T) {
 	})
 }
 
+func TestReceiverOfAnEvacuatedCopyMakesTheSecondAtOnce(t *testing.T) {
+	runCluster(t, fourNodes, func(_ *testing.T, c *testCluster) {
+		c.putCamera("camera", 20, []string{"a", "b"})
+		c.storeRange("camera", 1, 20, "a", "b")
+		for _, name := range []string{"a", "b"} {
+			c.updateNode(name, func(n *cluster.Node) { n.State = cluster.NodeDecommissioning })
+		}
+		c.startRepair("c", "d")
+		time.Sleep(3 * maxRetryInterval) // They are idle before the first copy arrives.
+		c.members["a"].repairer.runRound(c.t.Context())
+		time.Sleep(3 * maxRetryInterval)
+		c.members["a"].repairer.runRound(c.t.Context()) // It reports that nothing remains.
+		c.waitForCopies("camera", copyRange{1, 20, 4})
+	})
+}
+
 func TestDecommissioningNodeStaysWhileItsPartnerHasTheOnlyOtherCopy(t *testing.T) {
 	runCluster(t, fourNodes, func(t *testing.T, c *testCluster) {
 		c.putCamera("camera", 10, fourNodes)
@@ -124,7 +140,7 @@ func TestDecommissioningNodeStaysWhileItsPartnerHasTheOnlyOtherCopy(t *testing.T
 func TestOnlyHeldVideoIsCopiedPastItsRetention(t *testing.T) {
 	runCluster(t, fourNodes, func(_ *testing.T, c *testCluster) {
 		c.settings.ExpiryTime = c.origin.Add(30 * time.Minute)
-		c.putCamera("camera", 3100, fourNodes, cluster.Hold{Interval: c.getInterval(23, 30)},
+		c.putCamera("camera", 3100, fourNodes, cluster.Hold{Interval: c.getInterval(26, 30)},
 			cluster.Hold{Interval: c.getInterval(28, 40)})
 		c.storeRange("camera", 1, 100, "a")
 		c.storeRange("camera", 3001, 3100, "a")

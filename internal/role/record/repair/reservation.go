@@ -3,12 +3,9 @@ package repair
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 
 	"golang.org/x/time/rate"
-
-	"github.com/faircam/faircam/internal/cluster"
 )
 
 var errSpaceReserved = errors.New("the remaining space is reserved for admitted recording: add a machine or disks")
@@ -37,14 +34,11 @@ func (r *Repairer) refreshReservation(ctx context.Context) {
 	})
 }
 
-// checkReservation decides on an unheld segment of epoch, which has size bytes.
-func (r *Repairer) checkReservation(ctx context.Context, epoch cluster.Epoch, size int64) error {
+// checkReservation decides on an unheld segment of size bytes.
+func (r *Repairer) checkReservation(ctx context.Context, size int64) error {
 	r.refreshReservation(ctx)
 	reservedBytes := r.reservation.bytes.Load()
-	if reservedBytes == 0 || slices.ContainsFunc(epoch.Nodeset, func(name string) bool {
-		member, _ := r.Control.GetNode(name)
-		return member.State == cluster.NodeDecommissioning
-	}) {
+	if reservedBytes == 0 {
 		return nil
 	}
 	var availableBytes int64

@@ -26,3 +26,13 @@ func TestOnlyHeldVideoIsCopiedIntoTheSpaceThatRecordingNeeds(t *testing.T) {
 		require.Contains(t, source.GetReport().Failure, "spare space")
 	})
 }
+
+func TestSpaceThatExpiresDuringAJobIsNotSpare(t *testing.T) {
+	runCluster(t, fourNodes, func(t *testing.T, c *testCluster) {
+		c.reservedBytes = c.members["b"].store.GetStatus()[0].AvailableBytes - 1000
+		destination := c.members["b"].repairer
+		require.NoError(t, destination.checkReservation(t.Context(), 600))
+		require.ErrorIs(t, destination.checkReservation(t.Context(), 600), errSpaceReserved,
+			"the available space has not fallen")
+	})
+}

@@ -167,8 +167,12 @@ func (r *Repairer) storeCopy(ctx context.Context, payload *bufferpool.Buffer, do
 		done(err)
 		return
 	}
+	isEvacuated := r.hasDecommissioningMember(header)
 	r.Store.AppendRepaired(item, func(err error) {
 		r.receiveWindow.Release(weight)
+		if isEvacuated { // If both holders leave, this node is the source of the second copy.
+			r.evacuationLimiter.Do(r.RequestRound)
+		}
 		done(err)
 	})
 }
@@ -193,6 +197,17 @@ func (r *Repairer) checkPlacement(ctx context.Context, header segment.Header) er
 	if header.End <= r.Control.GetSettings().ExpiryTime {
 		return fmt.Errorf("segment %s has expired", segment.FormatID(header.Epoch, header.Sequence))
 	}
+	if r.hasDecommissioningMember(header) {
+		return nil
+	}
+	return r.checkReservation(ctx, int64(header.Size))
+}
+
+func (r *Repairer) hasDecommissioningMember(header segment.Header) bool {
+	camera, _ := r.Control.GetCamera(header.Camera)
 	epoch, _ := camera.GetEpoch(header.Epoch)
-	return r.checkReservation(ctx, epoch, int64(header.Size))
+	return slices.ContainsFunc(epoch.Nodeset, func(name string) bool {
+		member, _ := r.Control.GetNode(name)
+		return member.State == cluster.NodeDecommissioning
+	})
 }

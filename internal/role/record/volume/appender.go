@@ -31,6 +31,8 @@ type appender struct {
 	disk *disk
 	// ignoresQuota is set for the copying of held video, which runs inside a retention pass.
 	ignoresQuota bool
+	// isForOneAge is set for the repaired copies of an age class. All classes together preallocate one volume.
+	isForOneAge bool
 	// isOutOfSpace is set from an ENOSPC until the next success. It prevents further deletions on a
 	// file system where deleting frees no space.
 	isOutOfSpace bool
@@ -137,7 +139,11 @@ func (a *appender) preallocate(requiredSize int64, mayEvict bool) error {
 	if requiredSize <= a.allocatedSize {
 		return nil
 	}
-	newSize := max(requiredSize, min(a.allocatedSize+preallocationStep, a.targetSize))
+	step := int64(preallocationStep)
+	if a.isForOneAge {
+		step = vfs.RoundUp(min(step, a.targetSize) / ageClassCount)
+	}
+	newSize := max(requiredSize, min(a.allocatedSize+step, a.targetSize))
 	if !a.reserveSpace(newSize) {
 		a.disk.reclaimSpace(newSize-a.allocatedSize, mayEvict)
 		if !a.reserveSpace(newSize) {
@@ -170,7 +176,7 @@ func (a *appender) isVolumeComplete() bool {
 	s := a.disk.store
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	maxAge := s.policy.getMaxVolumeAge()
+	maxAge := a.getMaxAge()
 	return a.volume.segmentCount >= maxVolumeSegments || time.Since(a.openedAt) >= maxAge || a.volume.precedesEviction
 }
 

@@ -32,7 +32,7 @@ func TestExpiredVideoIsUnreadableUpToItsLastKeyframe(t *testing.T) {
 		f = f.reopenWithHook(nil)
 		policy := Policy{
 			Retention: 14 * 24 * time.Hour, ExpiryTime: getInterval(1, 101).End,
-			Holds: map[string][]clock.Interval{"held": {getInterval(11, 20)}},
+			Holds: map[string][]clock.Interval{"held": {getInterval(14, 20)}},
 		}
 		f.SetPolicy(policy)
 		time.Sleep(2 * maintenanceInterval)
@@ -61,7 +61,7 @@ func TestVolumeOfWhichOnlyHeldSegmentsRemainIsNotPinned(t *testing.T) {
 		for _, last := range []uint64{195, 300} {
 			f.SetPolicy(Policy{
 				Retention: time.Hour, ExpiryTime: getInterval(1, last).End,
-				Holds: map[string][]clock.Interval{"a": {getInterval(191, 200)}},
+				Holds: map[string][]clock.Interval{"a": {getInterval(194, 200)}},
 			})
 			time.Sleep(2 * maintenanceInterval)
 		}
@@ -71,19 +71,23 @@ func TestVolumeOfWhichOnlyHeldSegmentsRemainIsNotPinned(t *testing.T) {
 }
 
 func TestHoldThatStartsBeforeAKeyframeIsShownKeepsThePreviousGOP(t *testing.T) {
-	runWithStore(t, Options{}, func(_ *testing.T, f *fixture) {
-		f.appendRange(1, 30, 1000, "a") // Sequences 7 and 10 have keyframes.
-		f = f.reopenWithHook(nil)
-		hold := getInterval(10, 20)
-		hold.Start = hold.Start.Add(40 * time.Millisecond)
-		for _, last := range []uint64{25, 300} { // The first trims the volume, and the second deletes it.
-			f.SetPolicy(Policy{
-				Retention: time.Hour, ExpiryTime: getInterval(1, last).End, Holds: map[string][]clock.Interval{"a": {hold}},
-			})
-			time.Sleep(2 * maintenanceInterval)
-		}
-		f.requireRuns("a", makeRun(7, 20))
-	})
+	// At 1 frame/s with a reorder depth of 4, the keyframe of sequence 10 is shown as sequence 14 starts.
+	for _, delay := range []time.Duration{40 * time.Millisecond, 3900 * time.Millisecond} {
+		runWithStore(t, Options{}, func(t *testing.T, f *fixture) {
+			f.appendRange(1, 30, 1000, "a") // Sequences 7 and 10 have keyframes.
+			f = f.reopenWithHook(nil)
+			hold := getInterval(10, 20)
+			hold.Start = hold.Start.Add(delay)
+			for _, last := range []uint64{25, 300} { // The first trims the volume, and the second deletes it.
+				f.SetPolicy(Policy{
+					Retention: time.Hour, ExpiryTime: getInterval(1, last).End, Holds: map[string][]clock.Interval{"a": {hold}},
+				})
+				time.Sleep(2 * maintenanceInterval)
+			}
+			f.requireStored("a", 7, 20)
+			require.NotContains(t, f.verifySegments("a"), uint64(1))
+		})
+	}
 }
 
 func TestExpiryKeepsTheKeyframeOfUnexpiredVideo(t *testing.T) {

@@ -50,6 +50,10 @@ func GetHoldBounds(hold clock.Interval) clock.Interval {
 	return clock.Interval{Start: hold.Start.Add(-cluster.MaxKeyframeDistance), End: hold.End}
 }
 
+// maxDelayedFrameCount is the reorder depth that a hold allows for at low frame rates. Headers have no frame rate, but a
+// segment lasts at least one frame.
+const maxDelayedFrameCount = 4
+
 // ExtendToKeyframe returns what a hold keeps of an epoch: its first frame needs the video from the last keyframe
 // that is shown by then. When this node has no such keyframe, it keeps the preceding minute.
 func (s *Store) ExtendToKeyframe(ctx context.Context, camera string, epoch uint32, hold clock.Interval) (clock.Interval,
@@ -58,7 +62,8 @@ func (s *Store) ExtendToKeyframe(ctx context.Context, camera string, epoch uint3
 	headers, err := s.ListHeaders(ctx, camera, epoch, 0, clock.Interval{Start: extended.Start, End: hold.Start + 1},
 		math.MaxInt)
 	for _, header := range headers {
-		if header.FirstKeyframe <= hold.Start.Add(-maxPresentationDelay) {
+		delay := max(maxPresentationDelay, maxDelayedFrameCount*header.End.Sub(header.Start))
+		if header.FirstKeyframe <= hold.Start.Add(-delay) {
 			extended.Start = max(extended.Start, header.FirstKeyframe)
 		}
 	}

@@ -160,7 +160,7 @@ func TestNothingIsDeletedBeforeThePolicyIsKnown(t *testing.T) {
 
 func TestHeldVideoOutlivesRetentionUntilItIsReleased(t *testing.T) {
 	runWithStore(t, Options{}, func(t *testing.T, f *fixture) {
-		policy := Policy{Retention: 20 * time.Second, Holds: makeHolds("a", 5, 14)}
+		policy := Policy{Retention: 20 * time.Second, Holds: makeHolds("a", 8, 14)}
 		f.followPolicy(policy)
 		f.recordRange(1, 30, 70_000, "a", "b")
 		time.Sleep(time.Minute)

@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/fairqueue"
 )
 
@@ -41,7 +42,9 @@ type writer struct {
 	disk     *disk
 	isRepair bool
 	appender appender
-	watchdog *time.Timer // runs handleSlowCommit
+	// ageAppenders has the open volumes of the repair writer by age class, except that appender has class zero.
+	ageAppenders map[clock.Time]*appender
+	watchdog     *time.Timer // runs handleSlowCommit
 	// queuedSignal reports a first queued write or an overdue volume, and fullSignal a full batch.
 	queuedSignal, fullSignal signal
 
@@ -64,7 +67,7 @@ func newWriter(d *disk, isRepair bool) *writer {
 		disk: d, isRepair: isRepair, queuedSignal: newSignal(), fullSignal: newSignal(), weights: map[string]int{},
 		queue: fairqueue.NewScheduler[*write](fairqueue.Config{Policy: d.store.options.Scheduler, Quantum: writeQuantum}),
 	}
-	w.appender = appender{disk: d, onClose: w.clearRoutes}
+	w.appender, w.ageAppenders = appender{disk: d, onClose: w.clearRoutes}, map[clock.Time]*appender{}
 	return w
 }
 
@@ -127,7 +130,7 @@ func (w *writer) popWrites(maxBytes int64, maxCount int) (writes []*write, size 
 
 func (w *writer) run() {
 	s := w.disk.store
-	defer w.appender.closeVolume()
+	defer w.closeVolumes(func(*appender) bool { return true })
 	intervalTimer := time.NewTimer(0)
 	w.watchdog = time.AfterFunc(math.MaxInt64, w.handleSlowCommit)
 	defer w.watchdog.Stop()
@@ -139,9 +142,7 @@ func (w *writer) run() {
 			w.behindDuration = 0
 		}
 		s.mutex.Unlock()
-		if w.appender.isVolumeComplete() {
-			w.appender.closeVolume()
-		}
+		w.closeVolumes((*appender).isVolumeComplete)
 		switch {
 		case len(writes) > 0:
 			intervalTimer.Reset(s.options.CommitInterval)
@@ -167,7 +168,9 @@ func (w *writer) waitForSignal(awaited signal, timeout <-chan time.Time) {
 
 func (w *writer) commitWrites(writes []*write, size int64) {
 	d, s := w.disk, w.disk.store
+	commit := w.appender.commit
 	if w.isRepair {
+		commit = w.commitByAge
 		// This cannot fail: the context never ends, and the empty key has no other waiter.
 		release, _ := d.ioScheduler.acquire(context.Background(), classRepair, "", size)
 		defer release()
@@ -177,7 +180,7 @@ func (w *writer) commitWrites(writes []*write, size int64) {
 	s.mutex.Unlock()
 
 	w.watchdog.Reset(slowCommitTime)
-	err := w.appender.commit(writes)
+	err := commit(writes)
 	w.watchdog.Stop()
 
 	w.recordCommit(err)
