@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"time"
+
 	"cmp"
 
 	"github.com/faircam/faircam/internal/base/clock"
@@ -90,6 +92,8 @@ type Capacity struct {
 	// SetupSlotCount is the number of session setups that a capture node runs at once. It is zero for a node of the
 	// previous release, which does not report its sessions.
 	SetupSlotCount int `cbor:"SetupSlotCount,omitempty"`
+	// SegmentDuration is a capture node's. Each segment has padding on disk, so shorter ones need more space.
+	SegmentDuration time.Duration `cbor:"SegmentDuration,omitempty"`
 	// UnprovenDevice identifies the device of a record node whose DiskBytesPerSecond rests on a short measurement. The
 	// nodes with equal values share that rate.
 	UnprovenDevice string `cbor:"UnprovenDevice,omitempty"`

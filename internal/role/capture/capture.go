@@ -120,7 +120,8 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	}
 	cameras := newSupervisor(shared, recovered)
 	control, err := controlclient.Connect(ctx, env.GetControlEnvironment(), controlclient.Options{
-		Capacity: computeCapacity(env, slotCount), Report: cameras.getReport, StoresPlaintext: config.StorePlaintext,
+		Capacity: computeCapacity(env, slotCount, config.SegmentDuration), Report: cameras.getReport,
+		StoresPlaintext: config.StorePlaintext,
 	})
 	if err != nil {
 		return err
@@ -163,9 +164,9 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 
 // computeCapacity offers three quarters of the slots. Admission reserves 1.5 times each declared
 // bitrate, so the declared bitrates fit in the half that session setups cannot take.
-func computeCapacity(env *node.Env, slotCount int) cluster.Capacity {
+func computeCapacity(env *node.Env, slotCount int, segmentDuration time.Duration) cluster.Capacity {
 	capacity := env.GetBaseCapacity()
-	capacity.SetupSlotCount = max(slotCount/2, 1)
+	capacity.SetupSlotCount, capacity.SegmentDuration = max(slotCount/2, 1), segmentDuration
 	if cost := env.Work.ScaleCost(cluster.EncodeCostPerMegabyte); cost > 0 {
 		capacity.EncodeBytesPerSecond = float64(slotCount) * 0.75 * 1e6 / cost.Seconds()
 	}

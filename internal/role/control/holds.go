@@ -49,7 +49,8 @@ func estimateHeldBytes(camera *cluster.Camera) float64 {
 		end := min(interval.End, cmp.Or(camera.RemovedAt, clock.MaxTime))
 		seconds += max(end.Sub(max(interval.Start, camera.AdmittedAt)), 0).Seconds()
 	}
-	return placement.CopyCount * seconds * placement.GetDemand(&camera.Spec).GetStoredBytesPerSecond()
+	return placement.CopyCount * seconds *
+		placement.GetDemand(&camera.Spec).GetStoredBytesPerSecond(placement.DefaultSegmentDuration)
 }
 
 // replaceHolds adds the changed holds of a camera to the open transaction. previous may be nil.

@@ -52,7 +52,7 @@ func (c *controller) computeReservedBytes(retention time.Duration) map[string]in
 		retention = time.Duration(float64(retention) * limit.MachineAmount / cameraBytes)
 	}
 	need := spaceNeed{
-		retention: retention, bytesPerSecond: c.measureDemand().GetStoredBytesPerSecond(),
+		retention: retention, bytesPerSecond: c.measureDemand().GetStoredBytesPerSecond(c.getLayout().GetSegmentDuration()),
 		// Holds may exceed the limit by holdAllowance, which must not take the space of the machine in reserve.
 		heldBytes: min(c.deletion.heldBytes, max(limit.MachineAmount-cameraBytes, 0)) / placement.CopyCount,
 	}

@@ -117,3 +117,19 @@ func TestRepairLeavesEachNodeTheSpaceForItsShare(t *testing.T) {
 		require.Positive(t, h.sumSpareBytes(h.nodes["record-1"].GetFailureDomain()))
 	})
 }
+
+func TestAdmissionCountsThePaddingOfShortSegments(t *testing.T) {
+	runHarness(t, 1, 6, 0, func(t *testing.T, h *harness) {
+		require.Nil(t, h.setRetention(time.Hour, true))
+		h.startNode("capture-0", cluster.RoleCapture).Registration.Capacity.SegmentDuration = 100 * time.Millisecond
+		h.assignThreeRacks()
+		for index := range 100 {
+			h.putCameras(&controlclient.PutCamerasRequest{Puts: []controlclient.CameraPut{
+				{ID: fmt.Sprint(index), Spec: cluster.CameraSpec{BitrateMbps: 0.5}},
+			}})
+		}
+		require.NotEmpty(t, h.cameras)
+		storedRate := h.load.Total.MainBytesPerSecond + 10*h.load.Total.CameraCount*vfs.BlockSize/2
+		require.LessOrEqual(t, 2*float64(storedRate)*time.Hour.Seconds(), 40e9, "the disks of two racks")
+	})
+}

@@ -21,7 +21,7 @@ import (
 const (
 	// A segment and its batch header fill 8 KiB, so a disk of 1 MiB has volumes of 4 segments.
 	simulatedSegmentBytes = 7900
-	simulatedBitrateMbps  = 8192 * 8 / 60e6
+	simulatedBitrateMbps  = 4096 * 8 / 60e6 // Admission doubles so low a rate for padding, to 8 KiB a minute.
 	stepsPerEpoch         = 15
 	repairedPerStep       = 12
 )

@@ -14,7 +14,7 @@ import (
 // spaceProjection says how the stored video will expire. Admission reserves declared bitrates, but the disks also hold
 // third copies and what cameras have sent above those rates.
 type spaceProjection struct {
-	storedDuration time.Duration
+	storedDuration, segmentDuration time.Duration
 	// remainingBytes is what is stored now, and after each equal step of storedDuration.
 	remainingBytes [expiryStepCount + 1]float64
 }
@@ -28,7 +28,8 @@ type diskSpaceState struct {
 
 func (c *controller) projectSpace(usage []cluster.UsageBucket, retention time.Duration) spaceProjection {
 	storedDuration := placement.ComputeStoredDuration(retention)
-	projection, expiryTime := spaceProjection{storedDuration: storedDuration}, c.clock.Now().Add(-storedDuration)
+	projection := spaceProjection{storedDuration: storedDuration, segmentDuration: c.getLayout().GetSegmentDuration()}
+	expiryTime := c.clock.Now().Add(-storedDuration)
 	for _, bucket := range usage {
 		if lifetime := bucket.End.Sub(expiryTime); lifetime > 0 {
 			lastStep := int(min(lifetime.Seconds()/storedDuration.Seconds()*expiryStepCount, expiryStepCount-1))
@@ -43,7 +44,10 @@ func (c *controller) projectSpace(usage []cluster.UsageBucket, retention time.Du
 
 // computePeakBytes returns the most unexpired video at any time, if the cameras of demand send their declared rates.
 func (p *spaceProjection) computePeakBytes(demand placement.Demand) float64 {
-	return p.computePeakBytesAtRate(placement.CopyCount * demand.GetStoredBytesPerSecond())
+	if p.storedDuration == 0 {
+		return 0
+	}
+	return p.computePeakBytesAtRate(placement.CopyCount * demand.GetStoredBytesPerSecond(p.segmentDuration))
 }
 
 func (p *spaceProjection) computePeakBytesAtRate(bytesPerSecond float64) (peakBytes float64) {

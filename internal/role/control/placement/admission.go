@@ -28,31 +28,36 @@ type resource struct {
 	role        cluster.Role
 	usableShare float64
 	getSupply   func(cluster.Capacity) float64
-	getUsage    func(demand Demand, retention time.Duration) float64
+	getUsage    func(demand Demand, storage storageSettings) float64
 }
+
+// storageSettings has what the use of disk space depends on, besides the cameras.
+type storageSettings struct{ retention, segmentDuration time.Duration }
 
 func getNetworkSupply(c cluster.Capacity) float64 { return c.NetworkBytesPerSecond }
 
-func getReplicatedRate(d Demand, _ time.Duration) float64 {
+func getReplicatedRate(d Demand, _ storageSettings) float64 {
 	return CopyCount * float64(d.MainBytesPerSecond)
 }
 
 var resources = []resource{
 	{
 		"capture_network", "B/s", cluster.RoleCapture, rateHeadroom, getNetworkSupply,
-		func(d Demand, _ time.Duration) float64 { return getReplicatedRate(d, 0) + float64(d.SubBytesPerSecond) },
+		func(d Demand, s storageSettings) float64 {
+			return getReplicatedRate(d, s) + float64(d.SubBytesPerSecond)
+		},
 	},
 	{
 		"encoder_cpu", "B/s", cluster.RoleCapture, rateHeadroom,
 		func(c cluster.Capacity) float64 { return c.EncodeBytesPerSecond },
-		func(d Demand, _ time.Duration) float64 {
+		func(d Demand, _ storageSettings) float64 {
 			return float64(d.MainBytesPerSecond + d.StandbyBytesPerSecond)
 		},
 	},
 	{
 		"decode_cpu", "cores", cluster.RoleCapture, MaxCaptureShare,
 		func(c cluster.Capacity) float64 { return c.Cores },
-		func(d Demand, _ time.Duration) float64 { return float64(d.DecoderCount) * decodeCoresPerCamera },
+		func(d Demand, _ storageSettings) float64 { return float64(d.DecoderCount) * decodeCoresPerCamera },
 	},
 	{"record_network", "B/s", cluster.RoleRecord, rateHeadroom, getNetworkSupply, getReplicatedRate},
 	{
@@ -62,14 +67,14 @@ var resources = []resource{
 	{
 		"disk_space", "B", cluster.RoleRecord, UsableDiskShare,
 		func(c cluster.Capacity) float64 { return float64(c.DiskBytes) },
-		func(d Demand, retention time.Duration) float64 {
-			return CopyCount * d.GetStoredBytesPerSecond() * ComputeStoredDuration(retention).Seconds()
+		func(d Demand, s storageSettings) float64 {
+			return CopyCount * d.GetStoredBytesPerSecond(s.segmentDuration) * ComputeStoredDuration(s.retention).Seconds()
 		},
 	},
 	{
 		"detection", "frames/s", cluster.RoleDetect, 0.9,
 		func(c cluster.Capacity) float64 { return c.FramesPerSecond },
-		func(d Demand, _ time.Duration) float64 { return float64(d.LaneCount) }, // the 1 fps floor
+		func(d Demand, _ storageSettings) float64 { return float64(d.LaneCount) }, // the 1 fps floor
 	},
 }
 
@@ -115,7 +120,7 @@ func GetMinMachineCount(role cluster.Role) int {
 // and a role that cannot survive a domain, reserve only the largest machine. A role that has only its minimum number
 // of machines is admitted without slack.
 func (t *Topology) ComputeLimits(retention time.Duration) Limits {
-	limits := make(Limits, len(resources))
+	limits, storage := make(Limits, len(resources)), storageSettings{retention, t.GetSegmentDuration()}
 	for index, resource := range resources {
 		getMachine := func(node cluster.Node) string { return node.Machine }
 		isActive := func(node cluster.Node) bool { return node.State == cluster.NodeActive }
@@ -126,7 +131,7 @@ func (t *Topology) ComputeLimits(retention time.Duration) Limits {
 		limit := Limit{
 			Name: resource.name, Unit: resource.unit, Role: resource.role, HasSlack: len(available) > minMachineCount,
 			Unlimited: len(available) >= minMachineCount && slices.Max(machines) == 0,
-			GetUsage:  func(demand Demand) float64 { return resource.getUsage(demand, retention) },
+			GetUsage:  func(demand Demand) float64 { return resource.getUsage(demand, storage) },
 		}
 		supply := sumSupplies(available, resource.role)
 		if len(domains) > 1 {

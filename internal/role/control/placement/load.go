@@ -23,6 +23,8 @@ type Demand struct {
 	DecoderCount       int64 // cameras whose substream ffmpeg decodes
 	// StandbyBytesPerSecond is the video that standbys encode and do not store.
 	StandbyBytesPerSecond int64
+	// SegmentOverheadBytes is what one segment of each camera adds to its video on a disk.
+	SegmentOverheadBytes int64
 }
 
 // GetTotalDemand returns the demand of one camera and its standby.
@@ -42,6 +44,7 @@ func (d Demand) GetStandbyDemand() Demand {
 // GetDemand returns the demand of one camera without its standby.
 func GetDemand(spec *cluster.CameraSpec) Demand {
 	demand := Demand{CameraCount: 1, MainBytesPerSecond: max(1, int64(math.Round(spec.BitrateMbps*1e6/8)))}
+	demand.SegmentOverheadBytes = min(segmentOverheadBytes, demand.MainBytesPerSecond)
 	if spec.SubURL != "" {
 		demand.LaneCount = 1
 		demand.SubBytesPerSecond = min(demand.MainBytesPerSecond/substreamDivisor, maxSubstreamBytesPerSecond)
@@ -58,6 +61,7 @@ func (d Demand) Add(other Demand, factor int64) Demand {
 	d.MainBytesPerSecond += factor * other.MainBytesPerSecond
 	d.SubBytesPerSecond += factor * other.SubBytesPerSecond
 	d.StandbyBytesPerSecond += factor * other.StandbyBytesPerSecond
+	d.SegmentOverheadBytes += factor * other.SegmentOverheadBytes
 	d.LaneCount += factor * other.LaneCount
 	d.DecoderCount += factor * other.DecoderCount
 	return d

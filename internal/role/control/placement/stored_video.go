@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/faircam/faircam/internal/cluster"
@@ -8,8 +9,11 @@ import (
 
 const (
 	// segmentOverheadBytes is what a stored segment adds to its video: a block of padding, which is the mean for a
-	// large segment in a commit of its own, and its headers, frame headers and index entry.
+	// large segment in a commit of its own, and its headers, frame headers and index entry. A camera reserves at most
+	// a second of its video for it.
 	segmentOverheadBytes = 5 << 10
+	// DefaultSegmentDuration is assumed for a capture node that declares none.
+	DefaultSegmentDuration = time.Second
 	// The expiry time is committed ExpiryStepCount times per retention, within these bounds. Each commit makes every
 	// record node and gateway write its view.
 	ExpiryStepCount   = 32
@@ -19,9 +23,20 @@ const (
 	expiryDeliveryTime = time.Second
 )
 
-// GetStoredBytesPerSecond returns the rate at which one copy of the video fills disks, at one segment a second.
-func (d Demand) GetStoredBytesPerSecond() float64 {
-	return float64(d.MainBytesPerSecond + d.CameraCount*segmentOverheadBytes)
+// GetStoredBytesPerSecond returns the rate at which one copy of the video fills disks.
+func (d Demand) GetStoredBytesPerSecond(segmentDuration time.Duration) float64 {
+	return float64(d.MainBytesPerSecond) + float64(d.SegmentOverheadBytes)/segmentDuration.Seconds()
+}
+
+// GetSegmentDuration returns the shortest segment duration of the capture nodes, and at most DefaultSegmentDuration.
+func (t *Topology) GetSegmentDuration() time.Duration { return t.segmentDuration }
+
+func findShortestSegmentDuration(nodes []cluster.Node) time.Duration {
+	shortest := DefaultSegmentDuration
+	for _, node := range nodes {
+		shortest = min(shortest, cmp.Or(node.Capacity.SegmentDuration, shortest))
+	}
+	return shortest
 }
 
 // ComputeExpiryInterval returns the time between two commits of the expiry time.

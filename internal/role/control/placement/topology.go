@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"hash/fnv"
 	"slices"
+	"time"
 
 	"github.com/faircam/faircam/internal/cluster"
 )
@@ -17,6 +18,7 @@ type Topology struct {
 	rings  map[cluster.Role][]arc          // only nodes that can take work
 	// writableDomainCount is the number of failure domains of ListWritableNodes.
 	writableDomainCount int
+	segmentDuration     time.Duration
 }
 
 // NewTopology indexes nodes, which the caller must not modify afterwards.
@@ -34,6 +36,7 @@ func NewTopology(nodes map[string]cluster.Node) *Topology {
 		t.rings[role] = buildRing(excludeFullNodes(members))
 	}
 	t.writableDomainCount = CountDomains(t.ListWritableNodes())
+	t.segmentDuration = findShortestSegmentDuration(t.byRole[cluster.RoleCapture])
 	return t
 }
 
