@@ -8,8 +8,11 @@ The storage tester, a model, found it. `050efbe` has it too.
 The gateway compared the same decoding time when it judged whether expiry may have changed the file.
 
 **Fix.** A hold keeps video from the last keyframe that precedes it by `maxPresentationDelay`, as expiry does. The gateway uses the time at which the file's first keyframe is shown. So it also ignores the range
-if an earlier release has deleted the GOP, or if the keyframe is shown more than 1 s late. In that case, which needs B-frames at about 2 fps or less, the hold can still lack the frames shown before the keyframe.
+if an earlier release has deleted the GOP, or if the keyframe is shown more than 1 s late.
 
-**Cost.** A hold that starts within 1 s after a keyframe keeps one more GOP. `TestVolumeOfWhichOnlyHeldSegmentsRemainIsNotPinned` starts its hold 1 s later to keep the same segments.
+At about 2 fps or less a keyframe is shown later than that. Headers have neither the delay nor the frame rate, but a segment lasts at least a frame, so a hold allows four times the duration of the keyframe's segment.
+That covers a reorder depth of 4 at any frame rate, and with segments of 1 s any depth from 4 fps. Reading the exact delay would decrypt a segment for each hold in each repair round.
+
+**Cost.** A hold keeps about 4 s more. Five tests that assert exactly which segments remain start their holds later, to keep the same ones.
 
 **Tests.** `TestHoldThatStartsBeforeAKeyframeIsShownKeepsThePreviousGOP`, `TestRangeIsIgnoredIfTheGOPBeforeALateKeyframeMayHaveExpired`.

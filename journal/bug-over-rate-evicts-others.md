@@ -19,10 +19,20 @@ make capture nodes enforce the contracts. A camera above its contract then loses
 
 **Symptom.** The contract allows twice the declared rate and admission reserves it once, so cameras that kept the contract could fill the disks, and every camera lost its oldest video.
 
-**Options.** Reserving twice the rate halves every cluster. Evicting only those cameras' video means rewriting each volume once. Neither was built.
+**Options.** Reserving twice the rate halves every cluster. Evicting only those cameras' video means rewriting each volume once. Separate volumes for a camera from when it exceeds its
+rate would need no rewriting, but would evict its newest video, which may show the incident that raised the rate.
 
 **Failed attempt.** A second token bucket at 1.02 times the declared rate was enforced while the projection exceeded 95% of the running disks. With 24 of 30 cameras at 1.9 times their rate, nothing was lost
 and the other six had no gap. But in `overload.yaml`, where every camera sends half as much again for 25 s, it dropped 7 s of live video of all 320 admitted cameras, and the build before it evicted nothing.
-Dropping live video within the contract is worse than the bug, so it was removed. The bug is open.
+Dropping live video within the contract is worse than the bug, so it was removed.
+
+**Fix.** Rewriting. While the leader projects that the running disks will fill, a disk with under 5% available rewrites its oldest volumes without the video that exceeds a camera's budget. It reuses the copying
+of held video, so the other segments are synced before the volume goes. A node judges by the mean rate of what it stores, with a tolerance of 2% and 1% of the budget. No live video is dropped.
+
+**Cost.** Such a camera keeps the retention times its declared rate over its real one, and its losses are listed. Until its rate is corrected, the disks read and write other video again. If a disk cannot keep up with
+that, a write still evicts a whole volume. After `bitrate_mbps` is lowered, older video is judged by the new value.
+
+**Tests.** `TestCameraAboveItsBitrateCostsOtherCamerasNoVideo`, `TestExcessStaysWhileSpaceIsSpare`, `TestPowerLossDuringTheEvictionOfExcessKeepsOtherVideo`, `TestRecordNodesEvictExcessOnlyIfTheDisksWillFill`.
+They replace an expected failure that asserted the projection, not which video remains.
 
 **Kept.** A segment that does not raise the debt always passes. The media fixer, a model, saw that one large keyframe could cost its GOP (`TestKeyframeAboveTheBurstIsWithinTheDeclaredRate`).

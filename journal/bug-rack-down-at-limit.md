@@ -1,6 +1,6 @@
-# A rack that stays down near the admission limit still causes evictions
+# A rack that stays down near the admission limit caused evictions
 
-The storage tester, a model, found it. It is open as `rack-down-at-limit`.
+The storage tester, a model, found it.
 
 **Symptom.** Nine record nodes of 127.5 MB in three racks, a retention of 100 s, and 50 cameras of 0.5 Mbit/s that reserve 625 of 636 MB. About a minute after one rack was killed, the others evicted their oldest video.
 The losses were withdrawn when the rack returned. With 45 cameras there were none.
@@ -25,6 +25,20 @@ So most of the overhead comes from the small scale, but not all.
 1. Committing the expiry time 128 times per retention, and reserving the remaining lag: 70 losses, about 20 s later.
 2. Also reserving a block per camera and second, with 2% instead of 3% for imbalance: 37 losses. The deletion simulation then no longer detected a missing report of evictions.
 
-**Left to try.** Reserve space for each failure domain, and count padding and the expiry lag at admission, which `padding-exceeds-margin` needs too.
+**Fix.** Five parts, all in what is counted:
 
-**Test.** `TestLowBitrateCamerasAtTheLimitFitWhileARackStaysDown` is expected to fail. It models only the lag and the padding, with a retention of an hour, at which they exceed the margin without repair.
+1. Admission reserves 5 KiB for each segment, at the shortest `--segment-duration` that a capture node declares, and the delay of expiry. The projection uses the same model.
+2. Holds leave a failure domain in reserve, as cameras do. An overcommitted cluster still gets a machine's limit, and at least 2%.
+3. Repair's reservation is the largest of three projections: the cluster with two copies, the nodes outside a domain with one, and each node with its share. It includes the volumes that a node's capacity leaves out.
+4. Space that expires between two projections is not spare. The projection had already counted on it, and repair took a step of 3% at each commit of the expiry time. The destination also counts what it accepts.
+5. Repaired copies go to one volume for each sixteenth of the retention.
+
+**Runs** with 45 cameras at 99.7% of the limit, one each. With parts 1 and 2, and part 3 without the nodes' shares, no video was lost, but one retention after the failure a node raised its alarm for evicting.
+With parts 1 to 4 none evicted, but repair copied almost nothing, because each copy extended the life of a volume of mixed ages. That led to part 5.
+
+**Cost.** At 4 Mbit/s and 14 days a cluster admits 1% fewer cameras, and at 0.5 Mbit/s and 100 s 11% fewer. A repair batch takes one fsync for each age class, concurrently. Near the limit, more video keeps one copy.
+Holds are estimated with segments of 1 s.
+
+**Tests.** `TestLowBitrateCamerasAtTheLimitFitWhileARackStaysDown`, `TestAdmissionCountsThePaddingOfShortSegments`, `TestAdmittedHoldsFitWhileARackStaysDown`, `TestRepairLeavesEachOfTwoRacksTheSpaceForOneCopy`,
+`TestRepairLeavesEachNodeTheSpaceForItsShare`, `TestRepairLeavesTheSpaceOfPreallocatedVolumes`, `TestSpaceThatExpiresBetweenProjectionsIsNotSpare`, `TestSpaceThatExpiresDuringAJobIsNotSpare`,
+`TestRepairedCopiesOfMixedAgesFreeTheirSpaceAsTheyExpire`. Tests with literal reservations were recomputed. The deletion simulation declares half its former bitrate, which reserves the same bytes a second.

@@ -33,7 +33,7 @@ testers' scripts showed it. The capacity is now read at each admission: `TestAdm
 
 **Cost.** Three racks of three machines admit 25% fewer cameras, and two equal racks up to half. An upgraded cluster above the limit shows `overcommitted`, and can still evict in that failure. The tester's script admits
 120% of the new limit, so a copy replaces it, with a rack that is down for longer than the retention. A first copy had 45 cameras, and the storage tester showed that it passed on `050efbe`. The copy now admits
-as many of the original's 60 cameras as the reported limit allows, and looks for gaps every 10 s: it reports the bug on `050efbe`, which it did not with one look after 130 s. The current build fails at that
-load too (`bug-rack-down-at-limit.md`).
+as many of the original's 60 cameras as the reported limit allows, and looks for gaps every 10 s: it reports the bug on `050efbe`, which it did not with one look after 130 s. That load needed further
+fixes (`bug-rack-down-at-limit.md`).
 
 **Tests.** `TestDiskSpaceSufficesWhileARackStaysDown`, `TestClusterThatReservesOnlyAMachineIsWarnedAndCanStillHold`.

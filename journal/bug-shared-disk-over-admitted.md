@@ -17,4 +17,4 @@ With 150 cameras on that disk, `steady.yaml` waited 62 s, admitted all and held 
 **Tests.** `TestNodesOnOneDeviceShareItsUnprovenBandwidth` and `TestDirectoriesOnOneDeviceShareItsUnprovenBandwidth`.
 
 No measurement can close the rest. For any duration, a device whose credit outlasts it completes the same writes at the same times as a device that
-sustains that rate. Once the credit ends, the nodes report saturation and admission stops.
+sustains that rate. `TestMeasurementCannotTellBurstCreditFromSustainedRate` runs both: the results are equal, and the next ones differ more than tenfold. Once the credit ends, the nodes report saturation and admission stops.

@@ -14,8 +14,8 @@ const balanceTolerance = 0.1
 func GetSaturation(node *cluster.Node, demand Demand) (saturation float64, resourceName string) {
 	for index := range resources {
 		if resource := &resources[index]; resource.role == cluster.RoleCapture {
-			if supply := resource.getSupply(node.Capacity); supply > 0 && resource.getUsage(demand, 0) > saturation*supply {
-				saturation, resourceName = resource.getUsage(demand, 0)/supply, resource.name
+			if supply := resource.getSupply(node.Capacity); supply > 0 && resource.getUsage(demand, storageSettings{}) > saturation*supply {
+				saturation, resourceName = resource.getUsage(demand, storageSettings{})/supply, resource.name
 			}
 		}
 	}

@@ -102,6 +102,25 @@ func TestLongBurstAllowanceDoesNotInflateTheBandwidth(t *testing.T) {
 	})
 }
 
+// For any duration of the measurement, a device whose credit outlasts it gives the result of one that sustains its
+// burst rate. So no measurement is right for both, which is why hidden-disk-limits needs --disk-bandwidth.
+func TestMeasurementCannotTellBurstCreditFromSustainedRate(t *testing.T) {
+	for _, duration := range []time.Duration{10 * time.Second, time.Minute} {
+		var results [2][2]float64 // by device, for duration and for the time after its credit
+		for index, refillRate := range []rate.Limit{burstBytesPerSecond, burstBytesPerSecond / 100} {
+			clocktest.Run(t, func(t *testing.T) {
+				creditBytes := int(1.1 * burstBytesPerSecond * duration.Seconds())
+				store := burstDevice{vfs.NewMemory(), rate.NewLimiter(refillRate, creditBytes)}.openStore(t, testDirectory)
+				for attempt := range results[index] {
+					results[index][attempt] = store.MeasureSustainedBandwidth(t.Context(), duration)
+				}
+			})
+		}
+		require.Equal(t, results[0][0], results[1][0])
+		require.Less(t, results[1][1], results[0][1]/10)
+	}
+}
+
 func TestStoresOnOneDeviceMeasureTheirShare(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		device := burstDevice{vfs.NewMemory(), rate.NewLimiter(400e6, 13e9)}
