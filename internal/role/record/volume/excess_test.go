@@ -72,7 +72,7 @@ func TestExcessStaysWhileSpaceIsSpare(t *testing.T) {
 	runWithBudgets(t, nil, func(t *testing.T, f *fixture) {
 		f.SetSpaceShort(false)
 		f.recordWithExcess(1, 85, 2)
-		for sequence := uint64(86); f.GetStatus()[0].AvailableBytes > 400_000; sequence++ {
+		for sequence := uint64(86); sequence < 100 && f.GetStatus()[0].AvailableBytes > 400_000; sequence++ {
 			f.recordWithExcess(sequence, sequence, 2)
 		}
 		time.Sleep(2 * maintenanceInterval)
@@ -99,6 +99,8 @@ func TestPowerLossDuringTheEvictionOfExcessKeepsOtherVideo(t *testing.T) {
 		for _, image := range images {
 			store := f.openOn(image)
 			store.requireRuns("a", makeRun(1, 88))
+			store.requireRuns("b", makeRun(1, 88))
+			store.requireStored("c", 60, 88)
 			require.NoError(t, store.Close())
 		}
 	})
