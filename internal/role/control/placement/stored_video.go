@@ -14,11 +14,12 @@ const (
 	segmentOverheadBytes = 5 << 10
 	// DefaultSegmentDuration is assumed for a capture node that declares none.
 	DefaultSegmentDuration = time.Second
-	// The expiry time is committed ExpiryStepCount times per retention, within these bounds. Each commit makes every
-	// record node and gateway write its view.
-	ExpiryStepCount   = 32
-	minExpiryInterval = time.Second
+	// ExpiryStepCount is how often the expiry time is committed per retention. Each commit makes every record node and
+	// gateway write its view.
+	ExpiryStepCount = 32
+	// MaxExpiryInterval and minExpiryInterval bound the time between those commits.
 	MaxExpiryInterval = 10 * time.Minute
+	minExpiryInterval = time.Second
 	// expiryDeliveryTime is how long a due expiry time waits for the leader's next maintenance.
 	expiryDeliveryTime = time.Second
 )

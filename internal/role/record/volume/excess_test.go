@@ -96,7 +96,7 @@ func TestPowerLossDuringTheEvictionOfExcessKeepsOtherVideo(t *testing.T) {
 		}
 		require.NotZero(t, f.GetEviction("c"))
 		require.NotEmpty(t, images)
-		for _, image := range images {
+		for _, image := range append(images, f.memory.Crash(random)) {
 			store := f.openOn(image)
 			store.requireRuns("a", makeRun(1, 88))
 			store.requireRuns("b", makeRun(1, 88))
