@@ -6,8 +6,10 @@
 - **Fix.** Only the node that opened an import seals it with segments. The reader asks that node, and omits the import if it has sent no seal.
   The node sends one only after control has answered a read, so an import that finishes during an outage stays omitted.
 - **Cost.** One more linearizable read for each import. In an outage, one more call for each read across a gap of a camera with an unsealed import.
-- **Still 503** if the importer is down, restarted or of an earlier release, if the reader's view lacks the epoch, or if control fails between that read
-  and the seal's arrival in the view.
-- **Tests.** `TestImportIsOmittedOnlyUntilItsSealIsSent`, and `TestReadAcrossAnUnsealedImportNeedsNoControl`, whose last assertion is expected to fail.
-- **No complete fix exists.** If the importer dies as it sends the seal, a gateway without control cannot tell a stored seal, whose video another
-  gateway may have shown, from a lost one. A durable mark on the members before that would narrow the 503 to this moment; it was not built.
+- **Second fix,** for an importer that is down or an import that the reader's view lacks. The importer marks the import as unproposed on its members, which then hide its
+  copies from readers without control. Before it sends the seal, a write quorum must take the opposite mark, with the import's interval. Marks are in memory, like the
+  list of copies. An earlier release ignores them and reports its own copies, so the importer also proceeds once every member has answered.
+  It costs one more round trip for each import.
+- **Tests.** `TestImportIsOmittedOnlyUntilItsSealIsSent`, `TestReadAcrossAnUnsealedImportNeedsNoControl`. `TestReadAcrossAnImportWhoseSealIsUnknown` is expected to fail.
+- **No complete fix exists.** From that mark until the seal reaches its view, a gateway without control cannot tell a stored seal, whose video another
+  gateway may have shown, from a lost one.

@@ -106,7 +106,7 @@ func (r *Replica) Drain(ctx context.Context) {
 
 func (r *Replica) handleRequest(ctx context.Context, peer rpc.Peer, request protocol.Request,
 	reply func(protocol.Response)) {
-	if isPermitted(peer.Role, request.Kind) {
+	if isPermitted(peer.Role, request.Kind) && (request.ImportMark == 0 || peer.Role == cluster.RoleCapture) {
 		r.core.Handle(ctx, request, reply)
 	} else {
 		rejectRequest(peer, request, reply)

@@ -53,7 +53,7 @@ func (r senderRuntime) OpenEpoch(id string, isImport bool, done func(cluster.Cam
 	r.startTask(func() {
 		camera, epoch, err := openEpoch(r.ctx, id)
 		if err == nil && isImport {
-			r.unproposedImports.Store(id, epoch.Number)
+			r.markUnproposed(id, epoch)
 		}
 		err = r.classifyError(id, err)
 		r.runCore(func() { done(camera, epoch, err) })
@@ -63,7 +63,7 @@ func (r senderRuntime) OpenEpoch(id string, isImport bool, done func(cluster.Cam
 func (r senderRuntime) CommitSeal(camera string, epoch uint32, seal cluster.Seal, done func(cluster.Seal, error)) {
 	r.startTask(func() {
 		var stored cluster.Seal
-		err := r.startProposal(camera, epoch)
+		err := r.startProposal(camera, epoch, seal)
 		if err == nil {
 			stored, err = r.control.CommitSeal(r.ctx, camera, epoch, seal)
 		}

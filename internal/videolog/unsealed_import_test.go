@@ -33,7 +33,7 @@ func TestReadAcrossAnUnsealedImportNeedsNoControl(t *testing.T) {
 		capture.crash()
 		page, err = c.reader.ListSegments(t.Context(), cameraID, toInterval(0, 3), 0)
 		require.NoError(t, err)
-		knownbug.ExpectFailure(t, "unsealed-import", func(t knownbug.T) { require.Empty(t, page.Missing) })
+		require.Empty(t, page.Missing)
 	})
 }
 
@@ -94,5 +94,25 @@ func TestImportIsOmittedOnlyUntilItsSealIsSent(t *testing.T) {
 		require.NoError(t, <-committed)
 		view.isControlDown = false
 		c.requireSeconds(0, 1, 2, 4)
+	})
+}
+
+// The members cannot tell whether control has stored the seal.
+func TestReadAcrossAnImportWhoseSealIsUnknown(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		capture := c.startCapture(videolog.SenderConfig{})
+		capture.recordSeconds(0, 2, 4)
+		camera, _ := c.GetCamera(cameraID)
+		epoch, err := capture.OpenImport(t.Context(), camera)
+		require.NoError(t, err)
+		require.NoError(t, epoch.Append(t.Context(), buildSeconds(1, 1)[0]))
+		c.disconnectReader()
+		_, err = epoch.Commit(t.Context())
+		require.NoError(t, err)
+		capture.crash()
+		page, err := c.reader.ListSegments(t.Context(), cameraID, toInterval(0, 3), 0)
+		require.NoError(t, err)
+		require.Equal(t, 3, len(page.Segments)+len(page.Missing), "the sealed import is not omitted")
+		knownbug.ExpectFailure(t, "unsealed-import", func(t knownbug.T) { require.Empty(t, page.Missing) })
 	})
 }

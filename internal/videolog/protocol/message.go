@@ -51,6 +51,17 @@ const (
 	KindForwardCopy
 )
 
+// ImportMark tells a replica whether an import can have a seal with segments. The values are part of the wire format.
+type ImportMark uint8
+
+// Marks.
+const (
+	// MarkUnproposed promises MarkProposed before such a seal. Until then KindGetFence omits the import's copies.
+	MarkUnproposed ImportMark = iota + 1
+	// MarkProposed makes KindGetFence report the request's Interval as copies of the import.
+	MarkProposed
+)
+
 // Status is the outcome of a Request. The values are part of the wire format.
 type Status uint8
 
@@ -130,6 +141,8 @@ type Request struct {
 	ImportFloor clock.Time `cbor:"13,keyasint,omitzero"`
 	// Provenance is that of the segment to store.
 	Provenance segment.Provenance `cbor:"14,keyasint,omitzero"`
+	// ImportMark, in KindGetFence, is the state of the import Epoch, from its writer.
+	ImportMark ImportMark `cbor:"15,keyasint,omitzero"`
 	// Segment travels in binary form. The reference to its body moves with the request.
 	Segment segment.Segment `cbor:"-"`
 }
@@ -174,6 +187,8 @@ type Response struct {
 	IsImportUnproposed bool `cbor:"18,keyasint,omitzero"`
 	// Provenance is that of Segment.
 	Provenance segment.Provenance `cbor:"19,keyasint,omitzero"`
+	// HasImportMark states that the replica has taken the request's ImportMark.
+	HasImportMark bool `cbor:"20,keyasint,omitzero"`
 	// Segment travels in binary form. The reference to its body moves with the response.
 	Segment segment.Segment `cbor:"-"`
 }

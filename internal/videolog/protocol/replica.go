@@ -68,7 +68,10 @@ type replicaCamera struct {
 	epochs        map[uint32]replicaEpoch
 	// copiedSpans has the Start and End of what KindCopy has stored of each of the newest epochs.
 	copiedSpans []segment.Run
-	provenances []retainedProvenance // in order of arrival
+	// markedImport is the newest import with an ImportMark, and importMark its highest.
+	markedImport uint32
+	importMark   ImportMark
+	provenances  []retainedProvenance // in order of arrival
 }
 
 type replicaEpoch struct {

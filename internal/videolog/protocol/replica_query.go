@@ -79,8 +79,12 @@ func (r *Replica) getFence(request Request) Response {
 		}
 		response.NewestEpoch = &newest
 	}
+	if response.HasImportMark = request.ImportMark != 0; response.HasImportMark {
+		camera.applyImportMark(request)
+	}
 	for _, span := range camera.copiedSpans {
-		if span.Interval().Overlaps(request.Interval) {
+		isUnproposed := span.Epoch == camera.markedImport && camera.importMark == MarkUnproposed
+		if span.Interval().Overlaps(request.Interval) && !isUnproposed {
 			response.Runs = append(response.Runs, span)
 		}
 	}
@@ -91,16 +95,29 @@ func (r *Replica) getFence(request Request) Response {
 func (r *Replica) recordCopy(header segment.Header) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	camera := r.getCamera(header.Camera)
-	spans := camera.copiedSpans
-	index, found := slices.BinarySearchFunc(spans, header.Epoch, func(span segment.Run, epoch uint32) int {
+	r.getCamera(header.Camera).addCopiedSpan(header.Epoch, header.Interval())
+}
+
+func (c *replicaCamera) addCopiedSpan(epoch uint32, interval clock.Interval) {
+	spans := c.copiedSpans
+	index, found := slices.BinarySearchFunc(spans, epoch, func(span segment.Run, epoch uint32) int {
 		return cmp.Compare(span.Epoch, epoch)
 	})
 	if !found {
-		spans = slices.Insert(spans, index, segment.Run{Epoch: header.Epoch, Start: header.Start})
+		spans = slices.Insert(spans, index, segment.Run{Epoch: epoch, Start: interval.Start})
 	}
-	spans[index].Start, spans[index].End = min(spans[index].Start, header.Start), max(spans[index].End, header.End)
-	camera.copiedSpans = spans[max(len(spans)-retainedEpochCount, 0):]
+	spans[index].Start, spans[index].End = min(spans[index].Start, interval.Start), max(spans[index].End, interval.End)
+	c.copiedSpans = spans[max(len(spans)-retainedEpochCount, 0):]
+}
+
+// applyImportMark takes the marks in any order.
+func (c *replicaCamera) applyImportMark(request Request) {
+	if request.Epoch > c.markedImport || request.Epoch == c.markedImport && request.ImportMark > c.importMark {
+		c.markedImport, c.importMark = request.Epoch, request.ImportMark
+	}
+	if request.ImportMark == MarkProposed {
+		c.addCopiedSpan(request.Epoch, request.Interval)
+	}
 }
 
 // readStoredWatermark returns the watermark in the header of the epoch's last local segment.
