@@ -13,8 +13,9 @@ with hls.js in Chromium gave these targets, and these delays at the end. ffmpeg 
 | 12 s at 0.5 fps | 1, 2 | 1 | 13.6 s | 12.9 s |
 | a pause of 8 s | 1, 8 | 1 | 16.5 s | 9.4 s |
 
-**Still open** where the frames of one segment span 1.5 s: with `--segment-duration` above 1.4 s, or when frames from both sides of a pause arrive together.
-A fixed target of 2 s would make players of every camera start 6 s behind. Splitting the segment needs a count of the extra parts since the view began, for which
-another gateway would have to list all of the view's segments. Neither was run.
+**Second fix,** for a segment whose frames span 1.5 s: with `--segment-duration` above 1.4 s, or when frames from both sides of a pause arrive together. A view's target
+is chosen when it opens, and is in its URL, so every gateway states the same. A longer entry states the longest duration that rounds to the target, and the next has its own date.
+The cost is an `EXTINF` that is shorter than its media. A fixed target of 2 s would make players of every camera start 6 s behind. Splitting the segment needs a count of
+the extra parts since the view began, for which another gateway would have to list all of the view's segments. Safari was not tried.
 
-**Tests.** `TestLivePlaylistKeepsItsTargetDurationAcrossAPause`. `TestLivePlaylistKeepsItsTargetDurationWhenTheGOPGrows` is expected to fail.
+**Tests.** `TestLivePlaylistKeepsItsTargetDurationAcrossAPause`, `TestLivePlaylistKeepsItsTargetDurationWhenTheGOPGrows`, `TestEveryGatewayKeepsTheTargetDurationOfALiveView`.

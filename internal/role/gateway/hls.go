@@ -74,6 +74,7 @@ type livePlaylistInput struct {
 	LinkQuery
 	Origin int64  `query:"origin" minimum:"0" doc:"Set by the gateway in the playlist's own URL."`
 	Epoch  uint32 `query:"epoch" doc:"Set by the gateway in the playlist's own URL."`
+	Target uint16 `query:"target" doc:"Set by the gateway in the playlist's own URL."`
 }
 
 // writeLivePlaylist first replies with a master playlist, whose one variant carries the anchor.
@@ -88,8 +89,9 @@ func (s *server) writeLivePlaylist(call *request, input *livePlaylistInput) erro
 	}
 	return s.streamVideo(call, recent, func(output *bulkWriter) error {
 		if input.Origin != 0 {
-			playlist, err := s.library.BuildLivePlaylist(call, &call.camera,
-				video.LiveAnchor{Origin: recent.Start, Epoch: input.Epoch}, now)
+			playlist, err := s.library.BuildLivePlaylist(call, &call.camera, video.LiveAnchor{
+				Origin: recent.Start, Epoch: input.Epoch, TargetDuration: time.Duration(input.Target) * time.Second,
+			}, now)
 			if err != nil {
 				return err
 			}
@@ -97,8 +99,8 @@ func (s *server) writeLivePlaylist(call *request, input *livePlaylistInput) erro
 		}
 		anchor, err := s.findLiveAnchor(call, recent)
 		if err == nil {
-			_, err = fmt.Fprintf(output, "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=%.0f\nlive.m3u8?origin=%d&epoch=%d%s\n",
-				call.camera.Spec.BitrateMbps*1e6, anchor.Origin, anchor.Epoch, input.formatSuffix())
+			_, err = fmt.Fprintf(output, "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=%.0f\nlive.m3u8?origin=%d&epoch=%d&target=%d%s\n",
+				call.camera.Spec.BitrateMbps*1e6, anchor.Origin, anchor.Epoch, anchor.TargetDuration/time.Second, input.formatSuffix())
 		}
 		return err
 	})

@@ -29,6 +29,8 @@ const (
 type LiveAnchor struct {
 	Origin clock.Time
 	Epoch  uint32
+	// TargetDuration is zero in a URL from an earlier release. Each gateway's first playlist then sets it.
+	TargetDuration time.Duration
 }
 
 // FindLiveAnchor returns the anchor of a live view that starts now and shows nothing before earliest.
@@ -41,7 +43,21 @@ func (l *Library) FindLiveAnchor(ctx context.Context, camera string, earliest cl
 	}
 	run := coverage.Runs[len(coverage.Runs)-1]
 	origin, err := l.FindPlaylistStart(ctx, camera, max(run.Start, run.End.Add(-liveStartOffset)), earliest)
-	return LiveAnchor{Origin: max(origin, run.Start, earliest), Epoch: run.Epoch}, err
+	if err != nil {
+		return LiveAnchor{}, err
+	}
+	anchor := LiveAnchor{Origin: max(origin, run.Start, earliest), Epoch: run.Epoch}
+	// The latest segments show the usual duration. Those back to the origin's keyframe can be many.
+	recent := clock.Interval{Start: max(anchor.Origin, run.End.Add(-liveStartOffset)), End: run.End}
+	segments, _, err := l.ListSegments(ctx, camera, recent, api.MaxPageSize)
+	if err != nil {
+		return LiveAnchor{}, err
+	}
+	first := Playlist{IsLive: true}
+	first.MediaSegments, err = l.buildLiveSegments(ctx, segments, anchor.Origin, livePosition{})
+	first.raiseTargetDuration()
+	anchor.TargetDuration = first.TargetDuration.Round(time.Second)
+	return anchor, err
 }
 
 // ErrLiveViewExpired means that the segments from which a live playlist is numbered no longer exist.
@@ -74,7 +90,9 @@ func (l *Library) BuildLivePlaylist(ctx context.Context, camera *cluster.Camera,
 	key := liveKey{camera.ID, anchor}
 	position, isKnown := l.livePositions.Get(key)
 	if !isKnown {
-		position = livePosition{start: anchor.Origin, sequenceOffsets: map[uint32]uint64{anchor.Epoch: 0}}
+		position = livePosition{
+			start: anchor.Origin, sequenceOffsets: map[uint32]uint64{anchor.Epoch: 0}, targetDuration: anchor.TargetDuration,
+		}
 	}
 	coverage, err := l.listRuns(ctx, camera.ID, clock.Interval{Start: position.start, End: clock.MaxTime})
 	if err != nil {
@@ -143,7 +161,7 @@ func (l *Library) buildLiveSegments(ctx context.Context, segments []videolog.Seg
 			Interval: clock.Interval{Start: start, End: info.End}, Parameters: first.Parameters,
 			StartsDecoding: start == origin || start == position.lastGapEnd || slices.Contains(position.gapEnds, start),
 		}
-		// The segment after a camera's pause includes that time. Its media does not, and so need not raise the target.
+		// The segment after a camera's pause includes that time. Its media does not, and so need not exceed the target.
 		if part.End.Sub(start).Round(time.Second) > minTargetDuration {
 			part.Start = max(start, first.Time)
 		}

@@ -30,7 +30,7 @@ type Playlist struct {
 	MediaSegments         []MediaSegment
 	MediaSequence         uint64
 	DiscontinuitySequence int
-	// TargetDuration is the longest media segment so far.
+	// TargetDuration is that of the longest media segment. In a live playlist it is fixed by the first one of its view.
 	TargetDuration time.Duration
 	IsLive         bool
 }
@@ -130,6 +130,9 @@ func (p *Playlist) appendSegment(info videolog.SegmentInfo, interval clock.Inter
 }
 
 func (p *Playlist) raiseTargetDuration() {
+	if p.IsLive && p.TargetDuration != 0 { // RFC 8216 section 6.2.1 forbids a change.
+		return
+	}
 	for _, part := range p.MediaSegments {
 		p.TargetDuration = max(p.TargetDuration, part.End.Sub(part.Start), minTargetDuration)
 	}
@@ -145,7 +148,11 @@ func (p Playlist) Encode(output io.Writer, buildInitURI, buildURI func(MediaSegm
 	} else if p.MediaSegments[0].Start == p.Origin { // Only there is a live playlist certain to have a keyframe.
 		text = append(text, "#EXT-X-START:TIME-OFFSET=0\n"...)
 	}
+	// A longer entry would round to more than the target. Players take the times of its frames from the media, and the
+	// next entry's date corrects the sum of the durations.
+	maxDuration := p.TargetDuration.Round(time.Second) + time.Second/2 - time.Microsecond
 	var parameters *media.Parameters
+	var statedEnd clock.Time
 	for index, part := range p.MediaSegments {
 		hasChanged := part.Parameters != nil && !part.Parameters.Equal(parameters)
 		parameters = part.Parameters
@@ -156,10 +163,11 @@ func (p Playlist) Encode(output io.Writer, buildInitURI, buildURI func(MediaSegm
 		if index == 0 || part.StartsDecoding || hasChanged {
 			text = fmt.Appendf(text, "#EXT-X-MAP:URI=%q\n", buildInitURI(part))
 		}
-		if index == 0 || part.StartsDecoding || hasChanged || part.Start != p.MediaSegments[index-1].End {
+		if index == 0 || part.StartsDecoding || hasChanged || part.Start != statedEnd {
 			text = fmt.Appendf(text, "#EXT-X-PROGRAM-DATE-TIME:%s\n", part.Start.Std().Format("2006-01-02T15:04:05.000Z"))
 		}
-		text = fmt.Appendf(text, "#EXTINF:%.6f,\n%s\n", part.End.Sub(part.Start).Seconds(), buildURI(part))
+		statedEnd = min(part.End, part.Start.Add(maxDuration))
+		text = fmt.Appendf(text, "#EXTINF:%.6f,\n%s\n", statedEnd.Sub(part.Start).Seconds(), buildURI(part))
 	}
 	if !p.IsLive {
 		text = append(text, "#EXT-X-ENDLIST\n"...)

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/base/clock"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
+	"github.com/faircam/faircam/internal/cluster"
 )
 
 // RFC 8216 section 6.2.1 forbids a change.
@@ -21,7 +21,24 @@ func TestLivePlaylistKeepsItsTargetDurationWhenTheGOPGrows(t *testing.T) {
 		return playlist.TargetDuration
 	}
 	expected, actual := appendSegment(time.Second), appendSegment(2*time.Second)
-	knownbug.ExpectFailure(t, "hls-target-duration-grows", func(t knownbug.T) { require.Equal(t, expected, actual) })
+	require.Equal(t, expected, actual)
+}
+
+func TestEveryGatewayKeepsTheTargetDurationOfALiveView(t *testing.T) {
+	reader, camera := &logReader{}, &cluster.Camera{Epochs: []cluster.Epoch{{Number: 1}}}
+	end := reader.appendSegments(100*second, 3)
+	anchor, err := NewLibrary(reader, 1<<20, nil).FindLiveAnchor(t.Context(), "", 0)
+	require.NoError(t, err)
+	require.Equal(t, time.Second, anchor.TargetDuration)
+	reader.appendSegments(end, 1)
+	reader.headers[3].End += second
+	playlist, err := NewLibrary(reader, 1<<20, nil).BuildLivePlaylist(t.Context(), camera, anchor, reader.appendSegments(end+2*second, 1))
+	require.NoError(t, err)
+	var text strings.Builder
+	buildURI := func(MediaSegment) string { return "uri" }
+	require.NoError(t, playlist.Encode(&text, buildURI, buildURI))
+	require.Contains(t, text.String(), "#EXT-X-TARGETDURATION:1\n")
+	require.Contains(t, text.String(), "#EXTINF:1.499999,\nuri\n#EXT-X-PROGRAM-DATE-TIME:1970-01-01T00:01:45.000Z\n")
 }
 
 func TestLivePlaylistKeepsItsTargetDurationAcrossAPause(t *testing.T) {
