@@ -7,6 +7,6 @@ Found by the client tester, a model: two joined lists with three cameras gave "1
 - **Fix:** a header with other columns is an error, and so is a row above the header with a stream URL or a stored camera's ID. A row with neither could not be
   imported anyway. A missing cell keeps its value, as a missing column does; an error would refuse hand-typed lists. A cell that reads as the stored value's export
   keeps that value.
-- **Cost:** a title with a cell that is a stream URL needs a `#`. Outer spaces of a stored username are removed only together with a password. Another cluster gets
+- **Cost:** a title with a cell that is a stream URL needs a `#`. Another cluster gets
   the trimmed values, and refuses a cell with U+FFFD.
 - **Tests:** `TestCameraAboveTheHeaderIsAnError`, `TestOmittedCellKeepsItsValue`, `TestExportChangesNoStoredCamera`.

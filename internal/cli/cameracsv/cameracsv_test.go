@@ -161,9 +161,11 @@ func TestExportChangesNoStoredCamera(t *testing.T) {
 		require.Equal(t, stored.CameraSpec, cameras[0].CameraSpec)
 	}
 	stored := api.Camera{ID: "a", CameraSpec: api.CameraSpec{Username: "admin "}}
-	cameras, err := parseCameras("id,username,password\na,admin,secret", "utf-8", stored)
-	require.NoError(t, err)
-	require.Equal(t, "admin", cameras[0].Username)
-	_, err = parseCameras("id,name\na,Caf\uFFFD", "utf-8", stored)
+	for _, text := range []string{"id,username,password\na,admin,secret", "id,username\na,admin"} {
+		cameras, err := parseCameras(text, "utf-8", stored)
+		require.NoError(t, err)
+		require.Equal(t, "admin", cameras[0].Username, text)
+	}
+	_, err := parseCameras("id,name\na,Caf\uFFFD", "utf-8", stored)
 	require.ErrorContains(t, err, "row 2, column B")
 }

@@ -36,6 +36,8 @@ type row struct {
 	cells  []string
 	// fieldCount includes the empty cells at the end.
 	fieldCount int
+	// rawCells are the fieldCount cells before trimming.
+	rawCells []string
 }
 
 func (r row) getCell(index int) string {
@@ -163,7 +165,7 @@ func iterateRows(text string, delimiter rune) iter.Seq2[row, error] {
 				return
 			}
 			line, _ := reader.FieldPos(0)
-			number, cellCount := line-innerLineCount, 0
+			number, cellCount, rawCells := line-innerLineCount, 0, slices.Clone(cells)
 			for index, cell := range cells {
 				innerLineCount += strings.Count(cell, "\n")
 				cells[index] = trimCell(cell)
@@ -171,7 +173,7 @@ func iterateRows(text string, delimiter rune) iter.Seq2[row, error] {
 					cellCount = index + 1
 				}
 			}
-			proceed = yield(row{number, cells[:cellCount], len(cells)}, nil)
+			proceed = yield(row{number, cells[:cellCount], len(cells), rawCells}, nil)
 		}
 	}
 }

@@ -95,14 +95,14 @@ func (t *Table) parseRow(data row, camera *fields) (cellErrors []*CellError) {
 	return cellErrors
 }
 
-// isStoredValue reports whether a cell is the export of camera's value, which reading may have trimmed. A username that
+// isStoredValue reports whether a cell is the export of camera's value, which must not be trimmed. A username that
 // comes with a password is taken as read.
 func (t *Table) isStoredValue(data row, index int, camera *fields) bool {
 	known, passwordIndex := t.header.columns[index], t.header.findIndex(passwordColumn)
 	if known.format == nil || known.name == usernameColumn && passwordIndex >= 0 && data.getCell(passwordIndex) != "" {
 		return false
 	}
-	return data.getCell(index) == trimCell(lineBreakReplacer.Replace(known.format(camera)))
+	return data.rawCells[index] == lineBreakReplacer.Replace(known.format(camera))
 }
 
 // NewError locates a problem with a camera's field.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/node"
@@ -69,6 +70,10 @@ func (d controlDocuments) ListKeys(kind string) []string {
 }
 
 func (d controlDocuments) Put(ctx context.Context, expected auth.Version, value []byte, guards []auth.Version) error {
+	if len(value) > controlclient.MaxDocumentBytes { // The other fields of a user or a token are short.
+		return newFieldProblem("body.sites", nil, fmt.Sprintf("the %s has %d bytes with the names of its sites, and the limit is %d: "+
+			"give fewer sites, or sites with shorter names", expected.Kind, len(value), controlclient.MaxDocumentBytes))
+	}
 	_, err := d.control.PutDocument(ctx, expected.Kind, expected.Key, value, expected.Revision,
 		convertSlice(guards, convertVersion)...)
 	return err

@@ -12,6 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/eventlog"
 )
 
 func TestRetriedCreationOfAnOutputReturnsTheStoredSecret(t *testing.T) {
@@ -71,6 +74,17 @@ func TestEventThatIsRefusedTwiceIsListedAndRetriedOnce(t *testing.T) {
 	refusals, err := f.client.ListOutputRefusals(t.Context(), "dispatch")
 	require.NoError(t, err)
 	require.Len(t, refusals, 1)
+	stored, err := f.server.listAllEvents(t.Context(),
+		eventlog.ListOptions{Type: cluster.EventRefusal, Interval: clock.Interval{End: clock.MaxTime}})
+	require.NoError(t, err)
+	stored[0].ID, stored[0].Time = "from another gateway", stored[0].Time+1
+	require.NoError(t, f.server.publisher.Store(t.Context(), stored[0]))
+	var page api.Page[api.OutputRefusal]
+	require.NoError(t, json.Unmarshal([]byte(f.get("/outputs/dispatch/refusals?limit=1").body), &page))
+	require.Len(t, page.Items, 1)
+	require.NotEmpty(t, page.NextCursor)
+	require.NoError(t, json.Unmarshal([]byte(f.get("/outputs/dispatch/refusals?limit=1&cursor="+page.NextCursor).body), &page))
+	require.Empty(t, page.Items, "the second refusal is on the next page")
 	waitUntil(t, "one refusal is counted", func() bool { return getOutput().RefusedCount == 1 })
 	isAccepting.Store(true)
 	require.NoError(t, f.client.RetryOutputRefusals(t.Context(), "dispatch"))

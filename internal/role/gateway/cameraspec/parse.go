@@ -131,7 +131,7 @@ func (p *parser) keepStoredPassword() {
 		return
 	}
 	storedHosts := []string{"", getHostname(p.stored.MainURL), getHostname(p.stored.SubURL)}
-	if p.spec.Username != p.stored.Username ||
+	if strings.TrimSpace(p.spec.Username) != strings.TrimSpace(p.stored.Username) ||
 		!slices.Contains(storedHosts, getHostname(p.spec.MainURL)) ||
 		!slices.Contains(storedHosts, getHostname(p.spec.SubURL)) {
 		p.addError("body.password", nil,

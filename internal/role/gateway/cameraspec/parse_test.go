@@ -100,3 +100,10 @@ func FuzzPasswordInURLIsNeverShown(f *testing.F) {
 		}
 	})
 }
+
+func TestRemovingASpaceFromTheUsernameKeepsThePassword(t *testing.T) {
+	spec, fieldErrors := parseSpec(api.CameraSpec{MainURL: plainURL, Username: "admin"},
+		cluster.CameraSpec{MainURL: plainURL, Username: "admin ", Password: "hunter2"})
+	require.Empty(t, fieldErrors)
+	require.Equal(t, []string{"admin", "hunter2"}, []string{spec.Username, spec.Password})
+}

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -16,11 +17,15 @@ import (
 	"github.com/faircam/faircam/internal/eventlog"
 )
 
+// maxClockError is how much earlier than its event a gateway's clock can date a refusal.
+const maxClockError = time.Minute
+
 // refusal is the Data of a cluster.EventRefusal.
 type refusal struct {
 	api.OutputRefusal
 	OutputID string `json:"output_id"`
 	Event    []byte `json:"event"` // a cluster.Event in CBOR
+	key      eventlog.Key
 }
 
 // storeRefusal keeps event in the event group until an operator retries or dismisses it.
@@ -60,7 +65,7 @@ func (s *Service) readRefusals(ctx context.Context, outputID string, options eve
 		if err := json.Unmarshal(event.Data, &decoded); err != nil {
 			return nil, nil, fmt.Errorf("decode refusal %q: %w", event.ID, err)
 		}
-		if decoded.OutputID == outputID {
+		if decoded.key = eventlog.GetKey(&event); decoded.OutputID == outputID {
 			refusals = append(refusals, decoded)
 		}
 	}
@@ -150,12 +155,48 @@ func (s *Service) ListRefusals(ctx context.Context, name string, after *eventlog
 	start := max(s.getProgress(stored).ClearedBefore, stored.DismissBefore)
 	refusals, next, err := s.readRefusals(ctx, stored.ID,
 		eventlog.ListOptions{Interval: clock.Interval{Start: start}, After: after, Limit: limit})
-	refusals = removeDuplicates(refusals, map[string]bool{})
+	if err != nil {
+		return nil, nil, err
+	}
+	listedIDs, err := s.findListedIDs(ctx, stored.ID, start, after, refusals)
+	refusals = removeDuplicates(refusals, listedIDs)
 	items := make([]api.OutputRefusal, len(refusals))
 	for index := range refusals {
 		items[index] = refusals[index].OutputRefusal
 	}
 	return items, next, err
+}
+
+// findListedIDs returns the messages of page that have another refusal from start up to after, on an earlier page.
+func (s *Service) findListedIDs(ctx context.Context, outputID string, start clock.Time, after *eventlog.Key,
+	page []refusal) (map[string]bool, error) {
+	isListed := map[string]bool{}
+	if after == nil || len(page) == 0 {
+		return isListed, nil
+	}
+	oldestEventTime, pageKeys := clock.MaxTime, map[eventlog.Key]bool{}
+	for _, refused := range page {
+		oldestEventTime, pageKeys[refused.key] = min(oldestEventTime, clock.FromStd(refused.EventTime)), true
+		isListed[refused.ID] = false
+	}
+	options := eventlog.ListOptions{
+		Interval: clock.Interval{Start: max(start, oldestEventTime.Add(-maxClockError)), End: after.Time + 1},
+		Limit:    api.MaxPageSize,
+	}
+	for options.Interval.Start < options.Interval.End {
+		earlier, next, err := s.readRefusals(ctx, outputID, options)
+		for _, refused := range earlier {
+			if pageKeys[refused.key] {
+				return isListed, nil
+			} else if _, isOnPage := isListed[refused.ID]; isOnPage {
+				isListed[refused.ID] = true
+			}
+		}
+		if options.After = next; err != nil || next == nil {
+			return isListed, err
+		}
+	}
+	return isListed, nil
 }
 
 // RetryRefusals sends an output's refused events again, in the background.

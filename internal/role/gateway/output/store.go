@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 
@@ -83,6 +84,11 @@ func (s *Service) storeDocument(ctx context.Context, kind, name string, value an
 	data, err := json.Marshal(value)
 	if err != nil {
 		return controlclient.Document{}, err
+	}
+	if kind == definitionKind && len(data) > controlclient.MaxDocumentBytes {
+		return controlclient.Document{}, &api.FieldError{Location: "body.sites", Message: fmt.Sprintf(
+			"the output has %d bytes with the names of its sites, and the limit is %d: divide the sites among several outputs",
+			len(data), controlclient.MaxDocumentBytes)}
 	}
 	return s.control.PutDocument(ctx, kind, name, data, expectedRevision)
 }
