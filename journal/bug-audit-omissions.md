@@ -8,4 +8,6 @@ Connectors 10, found by the connectors tester, a model, and the object's name in
   new alerts still share an entry, which now says so.
 - **Cost:** more entries. Beyond 600 at once or one a second for a client, an entry covers 10 minutes of a camera, because a client that copies all
   segments would add thousands a second.
+- **Rejected:** an entry for each snapshot of a new alert, which every open console loads by itself. At the 9 or more false alerts an hour of `motion`, 6,000 cameras
+  would keep each console at the limit of one entry a second: 35 million entries for each console in 400 days, in the databases that store the alerts.
 - **Test:** `TestAuditLogHasEachDownloadImportedChangeAndRefusedToken`.

@@ -7,9 +7,8 @@
 - **Cost.** A client of a lagging camera retries where it got a short file.
 - **Failed attempt.** Honoring `Range` without `If-Range` only for a version that the same gateway has served closes the case. It also refuses the ranges
   of unchanged files (`TestRangeOfAChangedFileNeedsItsVersion` fails), which players behind a load balancer and `curl -C -` after a failover need.
-- **Still open** for a camera that is reported offline or connecting and then delivers old frames. A silent session is kept for 65 s. A 503 for that long
-  would withhold the clip of a camera that an intruder has just disconnected, so that was not built.
-- **Tests.** `TestFileWhoseEndIsDelayedOnTheCameraLinkIsRefused`. `TestRangeOnAnotherGatewayAfterALateAcknowledgement` is expected to fail.
+- A camera that is reported offline or connecting can still deliver old frames. [The stored version](bug-spliced-mp4.md) covers that.
+- **Tests.** `TestFileWhoseEndIsDelayedOnTheCameraLinkIsRefused`.
 
 **Regression.** After a lost packet in a long GOP, the gap stayed tentative until the next keyframe, so exports got 503 for up to a minute. A session that is
 timely and discards its frames has nothing earlier to deliver, so its gap is no longer tentative: `TestProgressTellsDiscardedFramesFromLateOnes`.

@@ -12,5 +12,12 @@ the owner was only cut off. The gap index ignores those events, since they would
 
 **Tests.** `TestSuccessorEndsTheCamerasCauseWhereItsOwnerDied`, `TestRestartedOwnerEndsTheCamerasCauseWhereItStopped`, `TestGapOfACameraWhoseOwnerIsDownIsAnnounced`, `TestFindGaps`.
 
-The capture tester, a model, found that the announcement is never withdrawn if the owner was only cut off and the gateway restarts before it returns, because the gateway keeps
-its announcements in memory. That is the known issue `gap-event-never-ends`. No fix was tried. The announcement stays, since a missing one needs only a crash.
+## An announcement that never ended
+
+- **Found by** the capture tester, a model: the owner was only cut off, and the gateway restarted before it returned.
+- **Cause.** Only the gateway's memory had the announcement. It was also left open if the owner continued in a new epoch.
+- **Fix.** A gateway reads a camera's latest 64 gap events when it starts, when the camera is recorded again, and every 10 minutes. For an announcement without an end
+  it reads the log. Video at that time, or an epoch that continues across it, withdraws it; otherwise it ends at the next video, once no import is pending.
+- **Rejected.** A file in the gateway's data directory, which a replaced gateway lacks.
+- **Cost.** One small event query for each camera and gateway every 10 minutes. A real gap can get an end from both its writer and the gateways.
+- **Test.** `TestAnnouncedGapIsEndedByAnyGateway`.

@@ -103,6 +103,8 @@ type CameraStatus struct {
 	// UnheldIntervals are between AcknowledgedUntil and ReceivedUntil, and the node has no video of them.
 	// The first starts at zero if the node does not know the end of the log.
 	UnheldIntervals []clock.Interval `cbor:"UnheldIntervals,omitempty"`
+	// UnstoredIntervals are the times of the video that the node may still add to the log. See StatusRequest.OnlyUnstored.
+	UnstoredIntervals []clock.Interval `cbor:"UnstoredIntervals,omitempty"`
 	// HasPendingCredentials is true while the sessions use earlier credentials than the camera's spec has.
 	HasPendingCredentials bool `cbor:"HasPendingCredentials,omitempty"`
 	// Warnings describe faults of the camera that cost no video.

@@ -22,6 +22,9 @@ type StatusRequest struct {
 	// IncludeStandbys also selects the cameras that the node receives without owning or writing them.
 	IncludeStandbys bool `cbor:"IncludeStandbys,omitempty"`
 	IncludeStages   bool `cbor:"IncludeStages"`
+	// OnlyUnstored asks only for UnstoredIntervals, of the Cameras of which the node has video in any role. A node of an
+	// earlier release ignores it, and reports none.
+	OnlyUnstored bool `cbor:"OnlyUnstored,omitempty"`
 }
 
 // ProbeRequest names a stream.

@@ -240,6 +240,7 @@ func (a *importAttempt) settleRun() (err error) {
 		}
 		if held.End > a.passedUntil {
 			err = errLogBehind
+			held.isRedundant = held.getFrame(len(held.frames)-1).Earliest < a.listing.AcknowledgedUntil
 			return held.state
 		}
 		a.hasProgress = true

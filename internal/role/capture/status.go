@@ -86,6 +86,9 @@ func (s *supervisor) updateReport(pipelines []*pipeline, now clock.Time) {
 
 func (s *supervisor) getCameraStatus(_ context.Context, request captureapi.StatusRequest) ([]cluster.CameraStatus,
 	error) {
+	if request.OnlyUnstored {
+		return s.listUnstoredVideo(request.Cameras), nil
+	}
 	var selected []*pipeline
 	if len(request.Cameras) == 0 {
 		selected = s.listPipelines()

@@ -30,6 +30,7 @@ const (
 	// auditStoreTimeout is how long the reply to a change waits for its entry to be stored.
 	// After it, the entry waits on this gateway's disk.
 	auditStoreTimeout   = 500 * time.Millisecond
+	viewStoreTimeout    = 3 * time.Second
 	maxAuditDetailRunes = 8192
 	// A client's segments and alert frames each get an entry, up to itemAuditBurst at once and itemAuditRate a second.
 	itemAuditRate, itemAuditBurst = 1, 600
@@ -148,6 +149,21 @@ func (a *auditor) recordChange(call *request, status int) error {
 	return nil
 }
 
+// storeView logs a view, and returns nil once the event group has its entry or that of an identical one.
+func (a *auditor) storeView(call *request) error {
+	key := a.buildKey(call, http.StatusOK)
+	if !a.isRecent(key) {
+		ctx, cancel := context.WithTimeout(call, viewStoreTimeout)
+		defer cancel()
+		if err := a.publisher.Store(ctx, a.buildEvent(call, http.StatusOK)); err != nil {
+			return err
+		}
+		a.recent.Add(key, a.env.Clock.Now())
+	}
+	call.isAudited = true
+	return nil
+}
+
 // recordPart logs the change of one camera by a call that changes several.
 func (a *auditor) recordPart(call, cameraCall *request, status int) {
 	call.hasAuditedParts = true
@@ -170,6 +186,20 @@ func (a *auditor) isLiveThumbnail(call *request, now clock.Time) bool {
 }
 
 func (a *auditor) isRepeated(call *request, status int) bool {
+	key := a.buildKey(call, status)
+	if a.isRecent(key) {
+		return true
+	}
+	a.recent.Add(key, a.env.Clock.Now())
+	return false
+}
+
+func (a *auditor) isRecent(key auditKey) bool {
+	loggedAt, found := a.recent.Peek(key)
+	return found && a.env.Clock.Now().Sub(loggedAt) < auditRepeatInterval
+}
+
+func (a *auditor) buildKey(call *request, status int) auditKey {
 	key := auditKey{
 		user: call.principal.Name, tokenID: call.principal.GetTokenID(), address: call.getClientAddress(),
 		action: call.route.id, target: call.camera.ID, detail: call.auditDetail, status: status,
@@ -182,11 +212,7 @@ func (a *auditor) isRepeated(call *request, status int) bool {
 	} else if key.target == "" || call.alertTime != 0 {
 		key.target = describeObject(fmt.Sprintf("%.*s", maxAuditPathRunes, call.httpRequest.URL.Path))
 	}
-	if loggedAt, found := a.recent.Peek(key); found && now.Sub(loggedAt) < auditRepeatInterval {
-		return true
-	}
-	a.recent.Add(key, now)
-	return false
+	return key
 }
 
 func (a *auditor) buildEvent(call *request, status int) cluster.Event {

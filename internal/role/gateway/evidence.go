@@ -183,18 +183,15 @@ func (s *server) buildManifest(call *request, interval clock.Interval, stored st
 		interval.Start = min(interval.Start, content[0].Start)
 	}
 	covered, err := s.readCoverage(ctx, &call.camera, interval, math.MaxInt32)
-	gaps := covered.gaps
-	if stored.pendingError != nil { // An owner that does not reply may still be recording.
-		gaps = slices.DeleteFunc(gaps, func(gap gapindex.Gap) bool {
-			return gap.Cause == cluster.CauseCaptureFailover && gap.End > stored.AcknowledgedUntil
-		})
-	}
 	manifest := evidence.Manifest{
 		Camera: call.camera.ID, CameraName: call.camera.Spec.Name, Site: call.getSite(),
 		Interval: convertInterval(interval), Recorded: convertSlice(content, convertInterval),
 		ExportedAt: s.env.Clock.Now().Std(), ExportedBy: call.principal.Name, Gateway: s.env.Config.Name,
 	}
-	manifest.SetGaps(convertSlice(gaps, func(gap gapindex.Gap) evidence.Gap {
+	manifest.SetGaps(convertSlice(covered.gaps, func(gap gapindex.Gap) evidence.Gap {
+		if gap.Cause == cluster.CauseCaptureFailover && slices.ContainsFunc(stored.pendingHoles, gap.Overlaps) {
+			return evidence.Gap{Interval: convertInterval(gap.Interval), Cause: evidence.CauseNotYetAcknowledged}
+		}
 		return evidence.Gap{Interval: convertInterval(gap.Interval), Cause: string(gap.Cause), Message: gap.Message}
 	}), tailCause)
 	return manifest, err

@@ -45,8 +45,12 @@ const (
 // fixture is an in-process cluster with real control and record nodes. The test plays the capture node.
 type fixture struct {
 	*testGateway
-	control     *controltest.Cluster
-	stopRecord  map[string]func()
+	*testCaptureNode
+	control    *controltest.Cluster
+	stopRecord map[string]func()
+}
+
+type testCaptureNode struct {
 	captureView *controlclient.Client
 	sender      *videolog.Sender
 	publisher   *eventpublisher.Publisher
@@ -113,14 +117,14 @@ func newFixture(t testing.TB, options ...func(*Config)) *fixture {
 	f.control.Connect(t, "detect-0", cluster.RoleDetect, controlclient.Options{Report: func() cluster.NodeReport {
 		return cluster.NodeReport{Detect: &cluster.DetectReport{WorkerCount: 1}}
 	}})
-	f.startCaptureNode(t)
+	f.testCaptureNode = startCaptureNode(t, f.control, "capture-0")
 	f.testGateway = f.startGateway(t, "gateway-0", options...)
 	return f
 }
 
-func (f *fixture) startCaptureNode(t testing.TB) {
-	env, control := f.control.Connect(t, "capture-0", cluster.RoleCapture, controlclient.Options{})
-	f.captureView = control
+func startCaptureNode(t testing.TB, controlCluster *controltest.Cluster, name string) *testCaptureNode {
+	env, control := controlCluster.Connect(t, name, cluster.RoleCapture, controlclient.Options{})
+	f := &testCaptureNode{captureView: control}
 	f.sender, f.publisher = videolog.NewSender(env.GetVideoEnvironment(), control, videolog.SenderConfig{}),
 		eventpublisher.New(env.GetEventEnvironment(), control)
 	t.Cleanup(f.sender.Close)
@@ -146,6 +150,7 @@ func (f *fixture) startCaptureNode(t testing.TB) {
 			}
 			return captureapi.ProbeResult{OK: true, Codec: "H.264"}, nil
 		})
+	return f
 }
 
 // startGateway gives the server an environment of its own, whose clock only the test moves.
@@ -297,4 +302,6 @@ func (f *fixture) storeGap(camera string, start clock.Time, cause cluster.GapCau
 	require.NoError(f.t, f.publisher.Store(f.t.Context(), event))
 }
 
-func (f *fixture) reportStatus(status cluster.CameraStatus) { f.statuses.Store(status.Camera, status) }
+func (f *testCaptureNode) reportStatus(status cluster.CameraStatus) {
+	f.statuses.Store(status.Camera, status)
+}

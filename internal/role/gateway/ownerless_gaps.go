@@ -3,33 +3,51 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/eventlog"
 )
 
-// ownerlessGap is the beginning of a gap that a gateway has announced because the camera's owner was down.
-type ownerlessGap struct {
-	start clock.Time
-	epoch uint32 // the camera's latest at that time
+const (
+	gapCheckInterval = 3 * time.Second
+	// gapSweepInterval is how often every camera is checked, for the announcements of gateways that have failed since.
+	gapSweepInterval = 10 * time.Minute
+	// checkedGapEventCount is the number of a camera's latest gap events that a check reads.
+	checkedGapEventCount = 64
+)
+
+// ownerlessGapAnnouncer publishes the beginnings of the gaps that no capture node can announce, and the ends that no
+// capture node has announced. It derives those from the stored events and the log, so any gateway ends an announcement
+// of any other. All gateways give an event the same ID.
+type ownerlessGapAnnouncer struct {
+	server *server
+
+	mutex sync.Mutex
+	// unrecorded cameras are checked once they are recorded again, and unchecked ones in the next pass.
+	unrecorded, unchecked map[string]bool
+	// announcedStarts are this gateway's announcements by camera, which may not be stored yet.
+	announcedStarts map[string][]clock.Time
 }
 
-// ownerlessGapAnnouncer publishes the beginnings of the gaps that no capture node can announce. The next writer
-// announces their ends. All gateways give an event the same ID.
-type ownerlessGapAnnouncer struct {
-	getCamera func(id string) (cluster.Camera, bool)
-	getNode   func(name string) (cluster.Node, bool)
-	publish   func(cluster.Event)
-	gaps      map[string]ownerlessGap // by camera
+func newOwnerlessGapAnnouncer(s *server) *ownerlessGapAnnouncer {
+	return &ownerlessGapAnnouncer{
+		server: s, unrecorded: map[string]bool{}, unchecked: map[string]bool{}, announcedStarts: map[string][]clock.Time{},
+	}
 }
 
 // announceUnrecorded publishes the events of the cameras that are not recorded, until ctx ends.
 func (s *server) announceUnrecorded(ctx context.Context) {
-	gaps := ownerlessGapAnnouncer{
-		getCamera: s.control.GetCamera, getNode: s.control.GetNode, publish: s.publisher.Publish,
-		gaps: map[string]ownerlessGap{},
-	}
+	gaps := newOwnerlessGapAnnouncer(s)
+	var checks sync.WaitGroup
+	defer checks.Wait()
+	checks.Go(func() { gaps.runChecks(ctx) })
 	s.cameras.AnnounceUnrecorded(ctx, func(change api.Health) {
 		s.broadcastHealth(change)
 		gaps.handleChange(change)
@@ -38,26 +56,128 @@ func (s *server) announceUnrecorded(ctx context.Context) {
 
 // handleChange takes the cameras that have stopped or resumed being recorded.
 func (a *ownerlessGapAnnouncer) handleChange(change api.Health) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	for _, id := range change.Cameras {
-		camera, _ := a.getCamera(id)
-		owner, _ := a.getNode(camera.Owner)
-		epoch, _ := camera.GetLatestEpoch()
-		gap, isAnnounced := a.gaps[id]
-		delete(a.gaps, id)
-		switch {
-		case !change.Healthy && owner.DownSince != 0:
-			a.gaps[id] = ownerlessGap{start: owner.DownSince, epoch: epoch.Number}
-			a.publishGap(id, owner.DownSince, 0)
-		case change.Healthy && isAnnounced && epoch.Number == gap.epoch:
-			a.publishGap(id, gap.start, gap.start) // The owner was only cut off, and announces any frames that it lacks.
+		if change.Healthy {
+			delete(a.unrecorded, id)
+			a.unchecked[id] = true
+			continue
+		}
+		a.unrecorded[id] = true
+		camera, _ := a.server.control.GetCamera(id)
+		if owner, _ := a.server.control.GetNode(camera.Owner); owner.DownSince != 0 {
+			a.announcedStarts[id] = append(a.announcedStarts[id], owner.DownSince)
+			a.server.publisher.Publish(newOwnerlessGapEvent(id, owner.DownSince, 0))
 		}
 	}
 }
 
-func (a *ownerlessGapAnnouncer) publishGap(camera string, start, end clock.Time) {
-	a.publish(cluster.Event{
+func (a *ownerlessGapAnnouncer) runChecks(ctx context.Context) {
+	for lastSweep := (time.Time{}); concurrency.Sleep(ctx, gapCheckInterval); {
+		isSweep := time.Since(lastSweep) >= gapSweepInterval
+		if isSweep {
+			lastSweep = time.Now()
+		}
+		a.checkCameras(ctx, isSweep)
+	}
+}
+
+// checkCameras ends the announcements of the unchecked cameras or, if isSweep, of all.
+func (a *ownerlessGapAnnouncer) checkCameras(ctx context.Context, isSweep bool) {
+	var ids []string
+	a.mutex.Lock()
+	if isSweep {
+		for _, camera := range a.server.cameras.List() {
+			a.unchecked[camera.ID] = true
+		}
+	}
+	for id := range a.unchecked {
+		if !a.unrecorded[id] {
+			ids = append(ids, id)
+		}
+	}
+	a.mutex.Unlock()
+	for _, id := range ids {
+		a.mutex.Lock()
+		starts := a.announcedStarts[id]
+		delete(a.announcedStarts, id)
+		delete(a.unchecked, id)
+		a.mutex.Unlock()
+		openStarts, err := a.endAnnouncements(ctx, id, starts)
+		if err != nil || len(openStarts) > 0 {
+			a.mutex.Lock()
+			a.unchecked[id], a.announcedStarts[id] = true, append(a.announcedStarts[id], openStarts...)
+			a.mutex.Unlock()
+		}
+		if err != nil {
+			return // The event group is down, so the other cameras would fail too.
+		}
+	}
+}
+
+// endAnnouncements ends those at starts and the stored ones that have no end, and returns the starts that remain open.
+func (a *ownerlessGapAnnouncer) endAnnouncements(ctx context.Context, id string,
+	starts []clock.Time) (openStarts []clock.Time, _ error) {
+	camera, found := a.server.control.GetCamera(id)
+	if !found {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, defaultRouteTimeout)
+	defer cancel()
+	page, err := a.server.listEvents(ctx, eventlog.ListOptions{
+		Type: cluster.EventGap, Cameras: []string{id}, Interval: clock.Interval{End: clock.MaxTime}, Descending: true,
+		Limit: checkedGapEventCount,
+	})
+	if err != nil {
+		return starts, err
+	}
+	hasEnd := map[clock.Time]bool{}
+	for _, event := range page.Events {
+		if event.Gap != nil && event.Gap.End != 0 {
+			hasEnd[event.Time] = true
+		} else if strings.HasSuffix(event.ID, cluster.GapNodeSeparator+cluster.GatewayGapNode) {
+			starts = append(starts, event.Time)
+		}
+	}
+	slices.Sort(starts)
+	for _, start := range slices.Compact(starts) {
+		if hasEnd[start] {
+			continue
+		}
+		if end, isOpen := a.findGapEnd(ctx, &camera, start); isOpen {
+			openStarts = append(openStarts, start)
+		} else if end != 0 {
+			a.server.publisher.Publish(newOwnerlessGapEvent(id, start, end))
+		}
+	}
+	return openStarts, nil
+}
+
+// findGapEnd returns start if the owner was only cut off: it announces any frames that it lacks. The end is zero if the
+// log cannot show it, because that video is gone or the camera was removed.
+func (a *ownerlessGapAnnouncer) findGapEnd(ctx context.Context, camera *cluster.Camera,
+	start clock.Time) (end clock.Time, isOpen bool) {
+	coverage, err := a.server.reader.ListFirstRuns(ctx, camera.ID, clock.Interval{Start: start, End: clock.MaxTime}, 1)
+	switch {
+	case err != nil:
+		return 0, true
+	case len(coverage.Missing) > 0 && (len(coverage.Runs) == 0 || coverage.Missing[0].Start < coverage.Runs[0].Start):
+		return 0, coverage.Missing[0].Cause == cluster.CauseUnavailable
+	case len(coverage.Runs) == 0:
+		return 0, camera.RemovedAt == 0
+	}
+	next := coverage.Runs[0]
+	if epoch, found := camera.GetEpoch(next.Epoch); next.Start <= start || found && epoch.OpenedAt < start {
+		return start, false
+	}
+	return next.Start, len(a.server.listPendingHoles(ctx, camera.ID, clock.Interval{Start: start, End: next.Start}, coverage)) > 0
+}
+
+func newOwnerlessGapEvent(camera string, start, end clock.Time) cluster.Event {
+	return cluster.Event{
 		Type: cluster.EventGap, Camera: camera, Time: start,
 		ID:  fmt.Sprintf("%x-%x%s%s", int64(start), int64(end), cluster.GapNodeSeparator, cluster.GatewayGapNode),
 		Gap: &cluster.Gap{Cause: cluster.CauseCaptureFailover, Message: "the camera's capture node is down", End: end},
-	})
+	}
 }

@@ -2,60 +2,80 @@ package gateway
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/eventlog"
 	"github.com/faircam/faircam/internal/role/gateway/gapindex"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
-func TestGapOfACameraWhoseOwnerIsDownIsAnnounced(t *testing.T) {
-	const downSince = clock.Time(100)
-	for name, test := range map[string]struct {
-		downSince    clock.Time
-		nextEpoch    uint32
-		expectedEnds []clock.Time
-	}{
-		"a running owner announces its own gaps": {0, 1, nil},
-		"the next writer announces the end":      {downSince, 2, []clock.Time{0}},
-		"a cut-off owner continues its epoch":    {downSince, 1, []clock.Time{0, downSince}},
-	} {
-		camera := cluster.Camera{Owner: "capture-0", Epochs: []cluster.Epoch{{Number: 1}}}
-		var events []cluster.Event
-		announcer := ownerlessGapAnnouncer{
-			getCamera: func(string) (cluster.Camera, bool) { return camera, true },
-			getNode:   func(string) (cluster.Node, bool) { return cluster.Node{DownSince: test.downSince}, true },
-			publish:   func(event cluster.Event) { events = append(events, event) }, gaps: map[string]ownerlessGap{},
-		}
-		announcer.handleChange(api.Health{Cameras: []string{"gate"}})
-		camera.Epochs[0].Number = test.nextEpoch
-		announcer.handleChange(api.Health{Cameras: []string{"gate"}, Healthy: true})
-		var ends []clock.Time
-		for _, event := range events {
-			require.Equal(t, downSince, event.Time, name)
-			ends = append(ends, event.Gap.End)
-		}
-		require.Equal(t, test.expectedEnds, ends, name)
-		require.Empty(t, gapindex.ConvertEvents(events), name)
-	}
+// waitForGapEvents returns the stored gap events of a camera, once there are count of them.
+func (g *testGateway) waitForGapEvents(cameraID string, count int) (events []cluster.Event) {
+	waitUntil(g.t, "the gap events are stored", func() bool {
+		events, _ = g.server.listAllEvents(g.t.Context(), eventlog.ListOptions{
+			Type: cluster.EventGap, Cameras: []string{cameraID}, Interval: clock.Interval{End: clock.MaxTime},
+		})
+		return len(events) >= count
+	})
+	require.Len(g.t, events, count)
+	return events
 }
 
-// The owner was only cut off, so it has no gap whose end it could announce. The gateway restarts meanwhile.
-func TestAnnouncedGapThatDidNotExistIsWithdrawn(t *testing.T) {
-	camera := cluster.Camera{Owner: "capture-0", Epochs: []cluster.Epoch{{Number: 1}}}
-	var events []cluster.Event
-	newAnnouncer := func() *ownerlessGapAnnouncer {
-		return &ownerlessGapAnnouncer{
-			getCamera: func(string) (cluster.Camera, bool) { return camera, true },
-			getNode:   func(string) (cluster.Node, bool) { return cluster.Node{DownSince: 100}, true },
-			publish:   func(event cluster.Event) { events = append(events, event) }, gaps: map[string]ownerlessGap{},
+func TestGapOfACameraWhoseOwnerIsDownIsAnnounced(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.putCamera("a", "")
+	announcer := newOwnerlessGapAnnouncer(f.server)
+	announcer.handleChange(api.Health{Cameras: []string{"a"}})
+	require.Empty(t, announcer.announcedStarts, "a running owner announces its own gaps")
+	f.captureView.Close()
+	var owner cluster.Node
+	waitUntil(t, "the owner is down", func() bool {
+		owner, _ = f.server.control.GetNode("capture-0")
+		return owner.DownSince != 0
+	})
+	announcer.handleChange(api.Health{Cameras: []string{"a"}})
+	events := f.waitForGapEvents("a", 1)
+	require.Equal(t, owner.DownSince, events[0].Time)
+	require.Zero(t, events[0].Gap.End)
+	require.Empty(t, gapindex.ConvertEvents(events))
+}
+
+// The announcements are those of a gateway that has stopped since.
+func TestAnnouncedGapIsEndedByAnyGateway(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	expectedEnds := map[string]clock.Time{}
+	for _, id := range []string{"cut-off", "crashed", "ended", "down"} {
+		admittedAt := f.putCamera(id, "")
+		frames := newOpaqueFrames(admittedAt.Add(-3*time.Second), 3*time.Second, 100)
+		start := frames[25].Time
+		require.NoError(t, f.publisher.Store(t.Context(), newOwnerlessGapEvent(id, start, 0)))
+		f.recordFrames(id, frames[:25], 25)
+		switch id {
+		case "cut-off":
+			f.recordFrames(id, frames[25:], 25)
+			expectedEnds[id] = start
+		case "ended":
+			require.NoError(t, f.publisher.Store(t.Context(), cluster.Event{
+				Type: cluster.EventGap, Camera: id, ID: "writer", Time: start, Gap: &cluster.Gap{End: frames[50].Time},
+			}))
+			fallthrough
+		case "crashed":
+			f.recordFrames(id, frames[50:], 25)
+			expectedEnds[id] = frames[50].Time
 		}
 	}
-	newAnnouncer().handleChange(api.Health{Cameras: []string{"gate"}})
-	require.Len(t, events, 1)
-	newAnnouncer().handleChange(api.Health{Cameras: []string{"gate"}, Healthy: true})
-	knownbug.ExpectFailure(t, "gap-event-never-ends", func(t knownbug.T) { require.Len(t, events, 2) })
+	f.stop()
+	other := f.startGateway(t, "gateway-1")
+	for id, expectedEnd := range expectedEnds {
+		events := other.waitForGapEvents(id, 2)
+		require.Equal(t, events[0].Time, events[1].Time, id)
+		require.ElementsMatch(t, []clock.Time{0, expectedEnd}, []clock.Time{events[0].Gap.End, events[1].Gap.End}, id)
+	}
+	other.waitForGapEvents("down", 1)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/api/evidence"
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
@@ -85,18 +86,56 @@ func TestManifestDoesNotCallTheVideoOfASilentOwnerLost(t *testing.T) {
 		convertSlice(gaps, func(gap evidence.Gap) string { return gap.Cause }))
 }
 
-// The capture node reports what a former owner has: spooled video that ends where the next epoch begins.
+// replaceOwner cuts the owner of a camera off from control, and makes the fixture play its successor.
+func (f *fixture) replaceOwner(cameraID string) (former *testCaptureNode) {
+	former, f.testCaptureNode = f.testCaptureNode, startCaptureNode(f.t, f.control, "capture-1")
+	former.captureView.Close()
+	waitUntil(f.t, "capture-1 owns the camera", func() bool {
+		camera, _ := f.captureView.GetCamera(cameraID)
+		return camera.Owner == "capture-1"
+	})
+	return former
+}
+
 func TestVideoThatAFormerOwnerHasSpooledIsNotOmitted(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	start := f.putCamera("a", "")
-	f.reportStatus(cluster.CameraStatus{Camera: "a", State: cluster.CameraSpooling, ReceivedUntil: start.Add(2 * time.Second)})
 	f.recordFrames("a", newOpaqueFrames(start, time.Second, 100), 25)
-	f.recordFrames("a", newOpaqueFrames(start.Add(2*time.Second), time.Second, 100), 25)
-	f.advanceClock(time.Minute)
-	f.waitForStatus(fmt.Sprintf("/cameras/a/video.mp4?end=%s", start.Add(time.Second)), http.StatusOK)
-	response := f.get(fmt.Sprintf("/cameras/a/video.mp4?end=%s", start.Add(3*time.Second)))
-	knownbug.ExpectFailure(t, "former-owner-spool", func(t knownbug.T) {
-		require.Equal(t, http.StatusServiceUnavailable, response.status)
+	former := f.replaceOwner("a")
+	f.recordFrames("a", newOpaqueFrames(start.Add(2*time.Second), 2*time.Second, 100), 25)
+	former.reportStatus(cluster.CameraStatus{
+		Camera: "a", UnstoredIntervals: []clock.Interval{{Start: start.Add(time.Second), End: start.Add(4 * time.Second)}},
 	})
+	f.advanceClock(time.Minute)
+	buildQuery := func(from, to time.Duration) string {
+		return fmt.Sprintf("?start=%s&end=%s", start.Add(from*time.Second), start.Add(to*time.Second))
+	}
+	for _, route := range []string{"/cameras/a/video.mp4", "/cameras/a/video.m3u8"} {
+		f.waitForStatus(route+buildQuery(0, 1), http.StatusOK)
+		f.waitForStatus(route+buildQuery(2, 4), http.StatusOK)
+		require.Equal(t, http.StatusServiceUnavailable, f.get(route+buildQuery(0, 3)).status, route)
+		require.Equal(t, http.StatusServiceUnavailable, f.get(route+buildQuery(1, 2)).status, route)
+	}
+	for _, route := range []string{"/cameras/a/evidence.zip" + buildQuery(0, 3), "/case.zip" + buildQuery(0, 3) + "&camera=a"} {
+		require.Equal(t, evidence.CauseNotYetAcknowledged, f.readManifestGaps(route)[0].Cause, route)
+	}
+
+	former.isPaused.Store(true)
+	require.Equal(t, http.StatusServiceUnavailable, f.get("/cameras/a/video.mp4"+buildQuery(0, 3)).status,
+		"the former owner runs, but does not reply")
+	former.isPaused.Store(false)
+
+	isolated := f.startGateway(t, "gateway-1")
+	isolated.advanceClock(time.Minute)
+	former.publisher.Close()
+	isolated.blockTraffic("capture-0")
+	defer isolated.blockTraffic()
+	waitUntil(t, "no node hears the former owner", func() bool { return isolated.server.feed.IsSilent("capture-0") })
+	status := isolated.get("/cameras/a/video.mp4" + buildQuery(0, 3)).status
+	knownbug.ExpectFailure(t, "former-owner-spool", func(t knownbug.T) { require.Equal(t, http.StatusServiceUnavailable, status) })
+
+	former.reportStatus(cluster.CameraStatus{Camera: "a"})
+	f.waitForStatus("/cameras/a/video.mp4"+buildQuery(0, 3), http.StatusOK)
+	require.Equal(t, string(cluster.CauseCaptureFailover), f.readManifestGaps("/cameras/a/evidence.zip" + buildQuery(0, 3))[0].Cause)
 }

@@ -25,6 +25,8 @@ import (
 
 const (
 	inFlightPollInterval = 100 * time.Millisecond
+	// importWait is the age up to which a request waits for a gap to be filled.
+	importWait = 2 * gapindex.InFlightTimeout
 	// maxExportWait lets a script that an alert starts ask for the seconds after it. A later end means "until now".
 	maxExportWait = 30 * time.Second
 )
@@ -125,9 +127,7 @@ func (s *server) checkAcknowledged(call *request, interval clock.Interval, cover
 	// Without a published gap, the rest of interval is still on the camera's link.
 	isPending := live.Status.ReceivedUntil > start || live.Status.State == cluster.CameraRecording || live.Status.IsGapTentative
 	if live.IsReported && isPending || !live.IsReported && s.feed.IsSilent(call.camera.Owner) {
-		return newProblem(http.StatusServiceUnavailable,
-			"the video of camera %q from %s has not reached the record nodes yet: retry, or use that time as end",
-			call.camera.ID, start)
+		return newPendingVideoProblem(call.camera.ID, start)
 	}
 	return nil
 }
@@ -135,19 +135,40 @@ func (s *server) checkAcknowledged(call *request, interval clock.Interval, cover
 // storedVideo is what the record nodes have of an interval.
 type storedVideo struct {
 	videolog.Coverage
-	// pendingError is the result of checkAcknowledged.
+	// pendingHoles are the parts of the interval that a capture node may still fill.
+	pendingHoles []clock.Interval
+	// pendingError is nil if there are none.
 	pendingError error
 }
 
-// findStoredVideo must precede the read of interval, because video can be acknowledged between the two.
-func (s *server) findStoredVideo(call *request, interval clock.Interval) (stored storedVideo, err error) {
+// findStoredVideo must precede the read of interval, because video can be acknowledged between the two. It waits for
+// the import that follows a recent change of owner.
+func (s *server) findStoredVideo(call *request, interval clock.Interval) (storedVideo, error) {
 	s.waitForRecorded(call, call.camera.ID, interval)
+	for {
+		stored, isImporting, err := s.readStoredVideo(call, interval)
+		if !isImporting || !concurrency.Sleep(call, inFlightPollInterval) {
+			return stored, err
+		}
+	}
+}
+
+func (s *server) readStoredVideo(call *request, interval clock.Interval) (stored storedVideo, isImporting bool, err error) {
 	ctx, cancel := context.WithTimeout(call, defaultRouteTimeout)
 	defer cancel()
-	if stored.Coverage, err = s.reader.ListRuns(ctx, call.camera.ID, interval); err == nil {
-		stored.pendingError = s.checkAcknowledged(call, interval, stored.Coverage)
+	if stored.Coverage, err = s.reader.ListRuns(ctx, call.camera.ID, interval); err != nil {
+		return stored, false, err
 	}
-	return stored, err
+	if stored.pendingError = s.checkAcknowledged(call, interval, stored.Coverage); stored.pendingError != nil {
+		tailStart := max(stored.AcknowledgedUntil, interval.Start)
+		stored.pendingHoles, interval.End = []clock.Interval{{Start: tailStart, End: interval.End}}, tailStart
+	}
+	if holes := s.listPendingHoles(ctx, call.camera.ID, interval, stored.Coverage); len(holes) > 0 {
+		stored.pendingHoles = append(holes, stored.pendingHoles...)
+		stored.pendingError = newPendingVideoProblem(call.camera.ID, holes[0].Start)
+		isImporting = s.env.Clock.Now().Sub(holes[0].End) < importWait
+	}
+	return stored, isImporting, nil
 }
 
 // convertAbsence replaces mp4mux.ErrNoFrames while video of the interval may be pending.
@@ -185,6 +206,11 @@ func (s *server) writeVideo(call *request, input *VideoQuery) error {
 		}
 		if err != nil {
 			return err
+		}
+		if isFixed && coverage.AcknowledgedUntil < interval.End {
+			if err := s.storeProvisionalVersion(call, file, interval); err != nil {
+				return err
+			}
 		}
 		call.writer.Header().Set("Content-Disposition",
 			`inline; filename="`+buildExportName(call.camera.ID, interval)+`.mp4"`)

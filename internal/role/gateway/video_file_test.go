@@ -21,7 +21,6 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
 	"github.com/faircam/faircam/internal/testutil/mediatest"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
@@ -316,9 +315,7 @@ func TestRangeOnAnotherGatewayAfterAStallWithoutAGapEvent(t *testing.T) {
 	require.Equal(t, http.StatusOK, f.get(path).status)
 	f.recordFrames("a", frames[25:], 25)
 	status := other.send(getAdminToken(), http.MethodGet, path, "", http.Header{"Range": {"bytes=100-"}}).status
-	knownbug.ExpectFailure(t, "range-late-acknowledgement", func(t knownbug.T) {
-		require.NotEqual(t, http.StatusPartialContent, status)
-	})
+	require.Equal(t, http.StatusOK, status)
 }
 
 func TestRangeOfAFileThatWasServedBeforeItsEnd(t *testing.T) {

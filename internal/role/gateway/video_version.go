@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"hash/maphash"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -21,6 +22,8 @@ const (
 	servedVersionCount = 1 << 16
 	// maxFrameDelay exceeds the time for which a capture node accepts the frames of a silent connection.
 	maxFrameDelay = 2 * time.Minute
+	// provisionalVersionPrefix is between the interval and the ETag in the detail of an audit entry.
+	provisionalVersionPrefix = ", provisional version "
 )
 
 var playerSeed = maphash.MakeSeed()
@@ -67,31 +70,38 @@ func (s *server) mayHaveChanged(call *request, file *video.File, interval clock.
 	}
 	ctx, cancel := context.WithTimeout(call, defaultRouteTimeout)
 	defer cancel()
-	return s.mayHaveLateFrames(ctx, call.camera.ID, interval, coverage) || s.mayHaveEarlyExport(ctx, call, interval)
+	return s.mayHaveOtherExport(ctx, call, file, interval)
 }
 
-// mayHaveLateFrames reports whether the camera had an open gap near the end of interval, whose frames arrived afterwards.
-func (s *server) mayHaveLateFrames(ctx context.Context, cameraID string, interval clock.Interval,
-	coverage videolog.Coverage) bool {
-	events, err := s.listAllEvents(ctx, eventlog.ListOptions{
-		Type: cluster.EventGap, Cameras: []string{cameraID},
-		Interval: clock.Interval{Start: max(interval.Start+1, interval.End.Add(-maxFrameDelay)), End: interval.End},
-	})
-	return err != nil || slices.ContainsFunc(events, func(event cluster.Event) bool {
-		return slices.ContainsFunc(coverage.Runs, func(run segment.Run) bool { return run.Interval().Contains(event.Time) })
-	})
+// storeProvisionalVersion precedes a file that ends before interval does. While the camera's connection can still deliver
+// the rest, it stores the version in the call's audit entry, where every gateway finds it.
+func (s *server) storeProvisionalVersion(call *request, file *video.File, interval clock.Interval) error {
+	if s.env.Clock.Now().Sub(interval.End) > maxFrameDelay {
+		return nil
+	}
+	call.auditDetail = describeInterval(interval) + provisionalVersionPrefix + file.ETag
+	if err := s.auditor.storeView(call); err != nil {
+		return newProblem(http.StatusServiceUnavailable, "late frames of camera %q can change this file until %s, and the "+
+			"event group has not stored its version: retry, or omit end: %v", call.camera.ID, interval.End.Add(maxFrameDelay), err)
+	}
+	return nil
 }
 
-// mayHaveEarlyExport reports whether an export from the start of interval was answered before its end, and so may have
-// been this URL with the meaning "until now".
-func (s *server) mayHaveEarlyExport(ctx context.Context, call *request, interval clock.Interval) bool {
+// mayHaveOtherExport reports whether an export from the start of interval was answered before its end, and so may have
+// been this URL with the meaning "until now", or whether interval had another provisional version than file.
+func (s *server) mayHaveOtherExport(ctx context.Context, call *request, file *video.File, interval clock.Interval) bool {
 	events, err := s.listAllEvents(ctx, eventlog.ListOptions{
-		Type: cluster.EventAudit, Cameras: []string{call.camera.ID}, Interval: interval,
-		Labels: [][]eventlog.Label{makeLabels(eventlog.ActionField, call.route.id)},
+		Type: cluster.EventAudit, Cameras: []string{call.camera.ID},
+		Interval: clock.Interval{Start: interval.Start, End: interval.End.Add(2 * maxFrameDelay)},
+		Labels:   [][]eventlog.Label{makeLabels(eventlog.ActionField, call.route.id)},
 	})
 	return err != nil || slices.ContainsFunc(events, func(event cluster.Event) bool {
 		var entry api.AuditEntry
-		return json.Unmarshal(event.Data, &entry) != nil ||
-			entry.Action == call.route.id && strings.HasPrefix(entry.Detail, interval.Start.String())
+		if json.Unmarshal(event.Data, &entry) != nil {
+			return true
+		}
+		etag, isProvisional := strings.CutPrefix(entry.Detail, describeInterval(interval)+provisionalVersionPrefix)
+		return entry.Action == call.route.id && (isProvisional && etag != file.ETag ||
+			event.Time < interval.End && strings.HasPrefix(entry.Detail, interval.Start.String()))
 	})
 }

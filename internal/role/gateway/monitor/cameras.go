@@ -9,6 +9,7 @@ import (
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/captureapi"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 )
 
@@ -84,6 +85,17 @@ func (c *Cameras) List() []cluster.Camera {
 // GetStatus returns one camera's current state with its stage statistics.
 func (c *Cameras) GetStatus(ctx context.Context, camera *cluster.Camera) Camera {
 	return c.collectStatuses(ctx, []*cluster.Camera{camera}, reportKey{camera: camera.ID, includeStages: true})[0]
+}
+
+// FetchUnstoredIntervals returns the times of the video of a camera that the named capture node may still add to the log.
+func (c *Cameras) FetchUnstoredIntervals(ctx context.Context, cameraID, nodeName string) ([]clock.Interval, error) {
+	node, _ := c.control.GetNode(nodeName)
+	statuses, err := captureapi.GetCameraStatus.Call(ctx, c.reports.client, node.Address,
+		captureapi.StatusRequest{Cameras: []string{cameraID}, OnlyUnstored: true})
+	if len(statuses) == 0 {
+		return nil, err
+	}
+	return statuses[0].UnstoredIntervals, err
 }
 
 // GetStatuses returns the state of many cameras, with at most one call to each capture node.
