@@ -31,6 +31,7 @@ before the first heartbeat kept the machine's own time. The leader chose the clo
 moves no camera and accepts no change.
 
 **Still open.** An alert that is raised before the first heartbeat has the machine's own time (`TestAlertBeforeTheFirstHeartbeatGetsTheClusterTime`); holding it until control answers would stop alerts in an outage of control. Wall clocks that agree on a future time at a cold start are
-indistinguishable from downtime. Stepping back later would put revisions, epoch numbers and stored video in the future.
+indistinguishable from downtime. The control fixer, a model, tried stepping back once most clocks are corrected, on real processes that had started 10 minutes ahead.
+Revisions and the log's end stay in the future, so new video was still 583 s ahead instead of 599 s. It was also compressed to half its duration, with 32 false gaps. It was not kept.
 
 **Tests.** `clock_step_test.go` in `capture` and `capture/rtsp`, `control/timekeeping_test.go` and `TestControlNodeThatStartsAloneWithAFastClockDoesNotImposeIt`.
