@@ -29,8 +29,10 @@ Dropping live video within the contract is worse than the bug, so it was removed
 **Fix.** Rewriting. While the leader projects that the running disks will fill, a disk with under 5% available rewrites its oldest volumes without the video that exceeds a camera's budget. It reuses the copying
 of held video, so the other segments are synced before the volume goes. A node judges by the mean rate of what it stores, with a tolerance of 2% and 1% of the budget. No live video is dropped.
 
-**Cost.** Such a camera keeps the retention times its declared rate over its real one, and its losses are listed. Until its rate is corrected, the disks read and write other video again. If a disk cannot keep up with
-that, a write still evicts a whole volume. After `bitrate_mbps` is lowered, older video is judged by the new value.
+**Cost.** Such a camera keeps the retention times its declared rate over its real one, and its losses are listed. Until its rate is corrected, the disks read and write other video again. After `bitrate_mbps` is lowered, older video is judged by the new value.
+
+**Still open** (`within-contract-fills-disks`). Live writes go first, so on a disk that they nearly saturate the rewriting falls behind, and a write evicts a whole volume.
+`TestCameraAboveItsBitrateCostsOtherCamerasNoVideoOnABusyDisk` is expected to fail.
 
 **Tests.** `TestCameraAboveItsBitrateCostsOtherCamerasNoVideo`, `TestExcessStaysWhileSpaceIsSpare`, `TestPowerLossDuringTheEvictionOfExcessKeepsOtherVideo`, `TestRecordNodesEvictExcessOnlyIfTheDisksWillFill`.
 They replace an expected failure that asserted the projection, not which video remains.

@@ -35,6 +35,8 @@ type controller struct {
 	lastScan    time.Time
 	deletion    deletionState
 	epochGuard  lostEpochGuard
+	// oneDomainUntil is set by checkStalledDomain.
+	oneDomainUntil time.Time
 	// hasPendingWork is set when a scan stopped at its rate limit.
 	hasPendingWork bool
 }

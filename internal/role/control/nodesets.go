@@ -32,7 +32,7 @@ func (c *controller) markOutdatedNodesets() {
 	best.memberCount, best.pairCount = min(best.memberCount, c.config.NodesetSize),
 		min(best.memberCount, placement.CopyCount)
 	isStable := c.areRecordNodesStable()
-	canSpan := isStable && placement.CountDomains(c.getLayout().ListWritableNodes()) > 1
+	canSpan := isStable && !c.isOneDomainAllowed() && placement.CountDomains(c.getLayout().ListWritableNodes()) > 1
 	markedCount, pendingCount := 0, 0
 	for _, camera := range c.cameras {
 		epoch, exists := camera.GetLatestEpoch()
@@ -40,7 +40,7 @@ func (c *controller) markOutdatedNodesets() {
 		case !exists || epoch.Seal != nil || camera.RemovedAt != 0:
 		case epoch.Outdated:
 			pendingCount++
-		case c.needsPlainEpoch(camera, &epoch),
+		case c.needsPlainEpoch(camera, &epoch), epoch.Domains != nil && c.isOneDomainAllowed(),
 			markedCount < maxRenewals && (c.hasBetterNodeset(camera, &epoch, usable, best) ||
 				canSpan && c.needsSpanningEpoch(&epoch)):
 			c.markOutdated(camera.ID, epoch.Number)

@@ -10,6 +10,7 @@ import (
 
 // runPlanner stores the planner's verdicts on the capture nodes and its changes to the cameras.
 func (c *controller) runPlanner() {
+	c.checkStalledDomain()
 	now, reports := c.monitor.listCaptureReports()
 	for name, report := range reports {
 		if report.Capture != nil {

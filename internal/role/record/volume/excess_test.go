@@ -2,6 +2,7 @@ package volume
 
 import (
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,13 +11,15 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 const declaredSegmentSize = 50_000
 
 // runWithBudgets has a disk of which cameras a, b and c reserve 90% for a retention of 100 s.
-func runWithBudgets(t *testing.T, holds map[string][]clock.Interval, test func(*testing.T, *fixture)) {
-	runWithStore(t, Options{QuotaBytes: 20 << 20}, func(t *testing.T, f *fixture) {
+func runWithBudgets(t *testing.T, options Options, holds map[string][]clock.Interval, test func(*testing.T, *fixture)) {
+	options.QuotaBytes = 20 << 20
+	runWithStore(t, options, func(t *testing.T, f *fixture) {
 		f.followPolicy(Policy{Retention: 100 * time.Second, Holds: holds, BytesPerSecond: map[string]float64{
 			"a": declaredSegmentSize, "b": declaredSegmentSize, "c": declaredSegmentSize,
 		}})
@@ -43,7 +46,7 @@ func (f *fixture) requireStored(camera string, first, last uint64) {
 
 func TestCameraAboveItsBitrateCostsOtherCamerasNoVideo(t *testing.T) {
 	for _, declaredCount := range []uint64{0, 120} {
-		runWithBudgets(t, map[string][]clock.Interval{"c": {getInterval(3, 4)}}, func(t *testing.T, f *fixture) {
+		runWithBudgets(t, Options{}, map[string][]clock.Interval{"c": {getInterval(3, 4)}}, func(t *testing.T, f *fixture) {
 			f.recordWithExcess(1, declaredCount, 1)
 			f.recordWithExcess(declaredCount+1, 300, 2)
 			for _, camera := range []string{"a", "b"} {
@@ -64,12 +67,39 @@ func TestCameraAboveItsBitrateCostsOtherCamerasNoVideo(t *testing.T) {
 	}
 }
 
+// busyDevice has time for one read of video a second beside its live writes.
+type busyDevice struct{ vfs.FS }
+
+type busyFile struct{ vfs.File }
+
+func (d busyDevice) Open(path string, flags vfs.OpenFlags) (vfs.File, error) {
+	file, err := d.FS.Open(path, flags)
+	if err == nil && strings.HasSuffix(path, volumeSuffix) {
+		file = busyFile{file}
+	}
+	return file, err
+}
+
+func (f busyFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	time.Sleep(time.Second)
+	return f.File.ReadAt(buffer, offset)
+}
+
+func TestCameraAboveItsBitrateCostsOtherCamerasNoVideoOnABusyDisk(t *testing.T) {
+	runWithBudgets(t, Options{FS: vfs.NewFaulty(busyDevice{vfs.NewMemory()})}, nil, func(t *testing.T, f *fixture) {
+		f.recordWithExcess(1, 300, 2)
+		knownbug.ExpectFailure(t, "within-contract-fills-disks", func(t knownbug.T) { require.Zero(t, f.GetEviction("a")) })
+		require.NoError(t, f.Close())
+		time.Sleep(time.Second) // A canceled read ends.
+	})
+}
+
 func TestExcessStaysWhileSpaceIsSpare(t *testing.T) {
-	runWithBudgets(t, nil, func(t *testing.T, f *fixture) {
+	runWithBudgets(t, Options{}, nil, func(t *testing.T, f *fixture) {
 		f.recordRange(1, 150, 2*declaredSegmentSize, "c")
 		require.Zero(t, f.GetEviction("c"), "the disk has space")
 	})
-	runWithBudgets(t, nil, func(t *testing.T, f *fixture) {
+	runWithBudgets(t, Options{}, nil, func(t *testing.T, f *fixture) {
 		f.SetSpaceShort(false)
 		f.recordWithExcess(1, 85, 2)
 		for sequence := uint64(86); sequence < 100 && f.GetStatus()[0].AvailableBytes > 400_000; sequence++ {
@@ -81,7 +111,7 @@ func TestExcessStaysWhileSpaceIsSpare(t *testing.T) {
 }
 
 func TestPowerLossDuringTheEvictionOfExcessKeepsOtherVideo(t *testing.T) {
-	runWithBudgets(t, nil, func(t *testing.T, f *fixture) {
+	runWithBudgets(t, Options{}, nil, func(t *testing.T, f *fixture) {
 		f.SetSpaceShort(false)
 		f.recordWithExcess(1, 88, 2)
 		var images []*vfs.Memory

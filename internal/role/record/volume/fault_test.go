@@ -14,7 +14,6 @@ import (
 
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -75,18 +74,17 @@ func TestFaultyDiskIsAvoidedAndUsedAgainAfterRecovery(t *testing.T) {
 	}
 }
 
-// Until the only disk of one of two failure domains has a Failure, every epoch needs a copy on it.
-func TestHungDiskIsReportedWithinTheLagLimit(t *testing.T) {
+// Control compares the commit times of the failure domains, so a stall of 5 s is reported and fails no write.
+func TestStalledCommitIsReportedWhileItRuns(t *testing.T) {
 	runWithStore(t, Options{}, func(t *testing.T, f *fixture) {
-		const maxLag = 5 * time.Second
+		const stall = 5 * time.Second
 		f.appendRange(1, 3, 1000, "a")
 		f.faulty.SetFaults(vfs.Faults{Hang: true})
 		inFlight := startAppend(f.Store, makeSegment("a", 4, 1000))
-		time.Sleep(maxLag)
-		failure := f.GetStatus()[0].Failure
+		time.Sleep(stall)
+		require.GreaterOrEqual(t, f.GetStatus()[0].CommitLatency, stall-DefaultCommitInterval)
 		f.faulty.SetFaults(vfs.Faults{})
-		require.Equal(t, failure == nil, <-inFlight == nil)
-		knownbug.ExpectFailure(t, "hung-disk-in-lone-rack", func(t knownbug.T) { require.Error(t, failure) })
+		require.NoError(t, <-inFlight)
 	})
 }
 
