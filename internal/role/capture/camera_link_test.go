@@ -55,18 +55,26 @@ func TestGapsOfASlowSessionAreTheCamerasUnlessItsNodeWasFailing(t *testing.T) {
 	}
 }
 
-// Congestion delays the owner's session from 8 s until after the move, and its node is later than its peers.
+// The camera's link stalls every session at 8 s and at 10 s. The candidate sees the second stall, and the owner's session
+// does not recover until after the move. A node that alone is slow differs in that its candidate is timely.
 func TestCongestedCameraOfALateNodeKeepsItsCauseAtALostTrial(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
 		c.assignCamera("capture-0", "")
-		time.Sleep(8200 * time.Millisecond)
-		for _, duration := range []time.Duration{1500 * time.Millisecond, 700 * time.Millisecond, time.Second} {
-			nodes[0].isStalled.Store(!nodes[0].isStalled.Load())
-			time.Sleep(duration)
+		stallSessions := func(duration time.Duration, receivers []*testNode) {
+			for _, node := range receivers {
+				node.isStalled.Store(true)
+				time.AfterFunc(duration, func() { node.isStalled.Store(false) })
+			}
 		}
+		time.Sleep(8200 * time.Millisecond)
+		stallSessions(1500*time.Millisecond, nodes)
+		time.Sleep(2200 * time.Millisecond)
+		stallSessions(time.Second, nodes[1:])
+		stallSessions(time.Minute, nodes[:1])
 		c.moveCamera("capture-1", "", c.runTrial(nodes[1], cluster.MoveOwnerFailing, time.Minute))
 		time.Sleep(10 * time.Second)
+		require.NotZero(t, c.requireValidLog().gapCount)
 		knownbug.ExpectFailure(t, "camera-fault-blamed-on-cluster", func(t knownbug.T) {
 			require.False(t, c.hasGapEvent(cluster.CauseCaptureStalled, 8*time.Second))
 		})

@@ -214,25 +214,27 @@ func TestFailoverToAStandbyIsNotALostTrial(t *testing.T) {
 }
 
 func TestGapThatTheStandbySharedStaysTheCamerasAfterALostTrial(t *testing.T) {
-	clocktest.Run(t, func(t *testing.T) {
-		c, nodes := startNodes(t, cluster.PriorityCritical, cameraModel{gopLength: 25})
-		c.assignCamera("capture-0", "capture-1")
-		time.Sleep(8200 * time.Millisecond)
-		former := nodes[0].getPipeline(testCameraID)
-		nodes[0].isStalled.Store(true)
-		nodes[1].isStalled.Store(true)
-		time.Sleep(2 * time.Second)
-		nodes[0].isStalled.Store(false)
-		nodes[1].isStalled.Store(false)
-		time.Sleep(900 * time.Millisecond)
-		nodes[0].receiveDelay.Store(int64(3 * time.Second))
-		time.Sleep(550 * time.Millisecond)
-		c.moveCamera("capture-1", "", cluster.Move{Reason: cluster.MoveOwnerFailing, FirstKeyframe: c.clock.Now()})
-		time.Sleep(5 * time.Second)
-		require.True(t, former.hasLostTrial())
-		require.True(t, c.hasGapEvent(cluster.CauseCameraStalled, 8*time.Second))
-		require.False(t, c.hasGapEvent(cluster.CauseCaptureStalled, 8*time.Second))
-	})
+	for _, reason := range []cluster.MoveReason{cluster.MoveReceiveLate, cluster.MoveOwnerFailing} {
+		clocktest.Run(t, func(t *testing.T) {
+			c, nodes := startNodes(t, cluster.PriorityCritical, cameraModel{gopLength: 25})
+			c.assignCamera("capture-0", "capture-1")
+			time.Sleep(8200 * time.Millisecond)
+			former := nodes[0].getPipeline(testCameraID)
+			nodes[0].isStalled.Store(true)
+			nodes[1].isStalled.Store(true)
+			time.Sleep(2 * time.Second)
+			nodes[0].isStalled.Store(false)
+			nodes[1].isStalled.Store(false)
+			time.Sleep(900 * time.Millisecond)
+			nodes[0].receiveDelay.Store(int64(3 * time.Second))
+			time.Sleep(550 * time.Millisecond)
+			c.moveCamera("capture-1", "", cluster.Move{Reason: reason, FirstKeyframe: c.clock.Now()})
+			time.Sleep(5 * time.Second)
+			require.Equal(t, reason == cluster.MoveOwnerFailing, former.hasLostTrial(), "only the link was slow otherwise")
+			require.True(t, c.hasGapEvent(cluster.CauseCameraStalled, 8*time.Second), reason)
+			require.False(t, c.hasGapEvent(cluster.CauseCaptureStalled, 8*time.Second), reason)
+		})
+	}
 }
 
 func TestSlowOwnerReleasesItsSessionAndImportsWhatItHolds(t *testing.T) {
