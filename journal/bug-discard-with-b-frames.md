@@ -10,6 +10,10 @@ the GOP has its usual number of frames. An open GOP's last group leaves its hole
 **Failed attempt.** The first version listed false gaps at 5 frames/s and less. There a session's first reordered timestamps look like clock steps, and the estimated
 times have holes. A GOP with a step is no longer checked.
 
-**Cost.** A pause within the last frames of a session's first GOP, or of one with an unusual length, has a gap that lacks no frame.
+**Cost.** A pause within the last frames of a session's first GOP, or of one with an unusual length, has a gap that lacks no frame (`TestPauseWithBFramesIsNoGap`).
 
 **Tests.** `TestDiscardBeforeAKeyframeIsAGapWithBFrames`, for 1 to 16 frames of five encodings, and `TestIntactVideoWithBFramesHasNoGapFromAnyFirstFrame`.
+
+**A session's start at 5 frames/s or less,** found by a model in a test, had up to 61 false clock steps, and with a GOP of up to 5 frames a false gap. Reordering was limited to 9 intervals of an assumed
+25 frames/s. Until three intervals are measured, the limit now allows for 1 frame/s, so a real step of under 9 s in those frames is not removed:
+`TestSessionThatStartsWithBFramesAtALowFrameRateHasNoGapOrClockStep`.

@@ -22,14 +22,9 @@ the predecessor's length. It now wraps only within that length: `TestSkippedPict
 Deleting the rule would have made those discards silent holes again. Lateness was considered as evidence, and dropped: a camera can discard without being
 behind. The GOP's length differs, because an encoder counts discarded frames and not paused ones. The recording now holds its frames until the keyframe that a
 discard predicts, and keeps them unless it comes exactly there. A jump of whole GOPs predicts the same keyframe, so it also needs a break in `idr_pic_id`.
-That costs a delay of the rest of the GOP, at most 10 s, once in a session. An encoder that times its keyframes by the clock still loses the rest of that GOP, in a
+That costs a delay of the rest of the GOP. An encoder that times its keyframes by the clock still loses the rest of that GOP, in a
 listed gap. Tests: `TestPauseOfAnyLengthCostsNoFrame` and `TestDiscardOfAnyLengthIsAGap`. On real processes, pauses of 16, 32 and 48 frames lost
 nothing, and discards of 16 and 34 were gaps without a corrupt picture.
-
-**Open.** An even number of x264's GOPs leaves no trace at all, and is kept as a pause. So is a jump after the session's first pause, or one whose keyframe is
-over 10 s away: `TestDiscardThatEqualsAPauseIsAGap`.
-The last case, which was a listed gap before the wait existed, has `TestDiscardLongBeforeAKeyframeIsAGap`. The wait can also exceed the lag limit of 5 s
-(`TestFramesAfterAPauseWaitForLessThanTheLagLimit`); a shorter one would leave more discards without a gap.
 
 **Regression: a discard in a session's first long GOP had no gap.** Found by the capture tester, a model. That GOP has no predecessor to be compared with, and
 the wait ended before its successor did. The verdict now comes at its end: a pause if only the received frames make whole seconds, and otherwise a discard
@@ -44,3 +39,20 @@ the wait ended before its successor did. The verdict now comes at its end: a pau
   were listed as recorded, after a pause as after a discard. Decoding across that gap would give corrupt pictures after a discard instead.
 
 The wait stays, because it loses frames only together with a crash, and never silently.
+
+**Regression: discards that had a gap became silent holes.** Found by a reviewer, a model. Wherever the wait had no evidence, its verdict was a pause: for a keyframe
+over 10 s away, an even number of x264's GOPs or any number of H.265's, a forced keyframe, and the end of the session. One pause also ended all checks.
+
+- Deleting the wait, so that each such jump is a gap at once, was run. A pause of 16 frames then lost 240 of a GOP of 250: what the wait loses only with a
+  crash. The camera is in a gap for just as long. It was not kept.
+- The default is now reversed. Frames are kept only with evidence of a pause, which is a GOP with as many received frames as its predecessor or successor, and the wait
+  lasts until the keyframe. Without evidence the jump is a gap, unless the camera has certainly paused before. Checks continue after a pause while the GOP's length stays fixed.
+
+Tests: `TestDiscardOfWholeGOPsIsAGap`, `TestDiscardAfterAPauseIsAGap`, `TestJumpLongBeforeAKeyframeIsAGapOnlyIfItIsADiscard` and
+`TestDiscardBeforeAForcedKeyframeOrTheEndOfASessionIsAGap`. On real processes, 52 cameras with pauses, rate changes and discards had no silent hole or duplicate, also in a drain.
+
+**Cost.** The wait is no longer limited to 10 s: 20 s of lag were measured at a 20 s GOP. A first pause of exactly two of x264's GOPs, or of any number of
+closed H.265 GOPs, has the same headers and timestamps as their discard, and now costs the rest of its GOP (`TestPauseOfWholeGOPsCostsNoFrame`).
+
+**Open.** No rule can keep every paused frame at once and list no damaged one, because both cases are the same up to the keyframe. With B-frames the number of omitted
+frames is unknown at the jump, and no check was written (`TestDiscardOfAWholeGOPIsAGapWithBFrames`).

@@ -23,4 +23,9 @@ so it and its successors are held until the next sets confirm it. Tests: `rtsp/a
 
 **Cost.** A refreshing encoder whose cycles begin elsewhere is recognized only after 65 s in a node's first session.
 
-**Open.** An ordinary picture can begin with an intra block, and slices with scaling lists in the PPS or long-term references are not parsed. Both count as a cycle.
+**One intra block is no cycle.** An ordinary picture can begin with one too. A recording now holds its first candidate wherever it is in the session, and stores it only if
+the next sets also precede an intra block and most frames between them do not. A keyframe, or sets before a predicted block, refute it
+(`TestH265ParameterSetsInAStreamWithFrequentIntraBlocksAreNoKeyframe`). A real refreshing camera's first cycle is stored one cycle later, and none is lost. The substream does not wait.
+
+**Open.** A corner that changes exactly with the sets still passes for a cycle. So do slices with scaling lists in the PPS or long-term references, which are not parsed. Only 65 s
+without a keyframe would exclude those, and a real refreshing camera would exceed the 16 MiB that a session may hold at 2 Mbit/s.

@@ -3,7 +3,7 @@
 **Found by** the simulation of owner changes. Rebalancing never moves such a camera; a drain and a restart must.
 
 **Cause.** Nobody receives the frames between the two sessions, and the new one is decodable only from a keyframe. Unless the camera sends its last GOP again, no
-move can be without loss.
+move can be without loss: a session ends with its connection, and a frame that is captured during the successor's handshake is sent to nobody.
 
 **Failed attempt.** The owner closed its session 250 to 400 ms before the predicted keyframe. These are the mean lost frames of 8 drains with a GOP of 100 frames:
 

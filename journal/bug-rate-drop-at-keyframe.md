@@ -18,3 +18,6 @@ has fallen only if the GOP also has as many frames as the last one without a los
 
 **Open.** A session's first GOP has nothing to be compared with, so a rate that falls at its end has a gap that lacks no frame:
 `TestPauseOrRateDropInAFirstGOPIsNoGap`.
+
+**All-intra streams,** a lead of the capture tester, kept the false gap, because only an inter frame could confirm the rate. With a GOP of one frame a keyframe now does:
+`TestFrameRateDropOfAnAllIntraStreamIsNoLossAndADiscardIs`.

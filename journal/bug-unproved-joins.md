@@ -22,3 +22,6 @@ other kinds did not improve. Keeping the descriptions of settled segments for th
 - With an encoder for each session, the successor's frames depend on a keyframe whose time the log already covers.
 
 The camera's own time from RTCP could prove the first case, if its sender reports are exact to a frame. That was not tried.
+
+**Failed attempt.** A keyframe within 1.5 frame intervals of the log's last frame counted as its successor, if its session had sender reports. In 40 simulated drains after a stall,
+with up to 60 ms of transit, that removed 5 of 12 false gaps and hid a missing frame in 3 of the other 28. Two sessions' upper bounds differ by their transit times.

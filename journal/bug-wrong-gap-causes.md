@@ -21,3 +21,6 @@
 or slow node gives the same observations. The cause then stays on the cluster's side. The rule for lost trials alone took `congestion.yaml`, seed 3005, only from 26 to 23
 such gaps, in one run each on a busy host. A run of `reconnect-storm.yaml` that blamed the cluster left no trace, and is probably this case.
 `TestShortCameraOutageAtAMoveKeepsItsCause` is expected to fail.
+
+**Failed attempt.** The former owner kept the camera's cause if the candidate had needed over 1.25 GOPs for its first keyframe. That passed
+`TestCongestedCameraOfALateNodeKeepsItsCauseAtALostTrial`, but blamed the camera for a slow owner whose trial began with another candidate. A candidate can be slow for its own reasons.

@@ -32,7 +32,7 @@ These now fail `bench`, each under a kind of its own:
 | `login_backoff` | `login-backoff` |
 
 Most occur in only some of CI's small runs, and an expected failure must fail every time. CI's scenarios therefore tolerate exactly these kinds, and unit tests are their expected failures.
-The audit still accepts the cut-off standby's linked alert. No fix of the login backoff was tried: cameras lock an account after repeated failed logins, and a node cannot see that it would now succeed.
+The audit still accepts the cut-off standby's linked alert. [bug-login-backoff.md](bug-login-backoff.md) has the login backoff.
 
 ## Kept
 

@@ -29,18 +29,19 @@ type h265Slice struct {
 
 // IsFirstBlockPredicted reports whether the top left coding unit of an H.265 picture certainly refers to an earlier
 // picture. A cycle of intra refresh begins at the top or the left edge, so its first picture has an intra unit there.
-// slice is the picture's first. The result is false if it cannot be parsed.
-func (t *ReferenceTracker) IsFirstBlockPredicted(slice []byte) bool {
+// slice is the picture's first. Both results are false if it cannot be parsed.
+func (t *ReferenceTracker) IsFirstBlockPredicted(slice []byte) (isPredicted, isParsed bool) {
 	if t.h265SPS == nil {
-		return false
+		return false, false
 	}
 	var r headerReader
 	r.load(slice, maxHeaderSize)
 	header := t.readH265Header(&r, nil)
 	if !header.pps.isComplete || header.sliceType >= h265SliceI || !header.readRemainingHeader(&r) {
-		return false
+		return false, false
 	}
-	return header.decodeFirstPredictionMode(newCABACDecoder(&r, header.qp)) && !r.isInvalid
+	isPredicted = header.decodeFirstPredictionMode(newCABACDecoder(&r, header.qp))
+	return isPredicted && !r.isInvalid, !r.isInvalid
 }
 
 func (s *h265Slice) hasChroma() bool {

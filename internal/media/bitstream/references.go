@@ -94,6 +94,12 @@ func (t *ReferenceTracker) HasSkippedIDR() bool {
 	return previous != earlier && latest == previous || previous == earlier+1 && latest > previous+1
 }
 
+// ExcludesSkippedIDRs reports whether idr_pic_id shows that count IDR pictures were not lost before the latest one.
+func (t *ReferenceTracker) ExcludesSkippedIDRs(count int64) bool {
+	latest, previous, earlier := t.idrIDs[0], t.idrIDs[1], t.idrIDs[2]
+	return latest == earlier && latest != previous && count%2 == 1 || previous == earlier+1 && latest == previous+1
+}
+
 func (t *ReferenceTracker) observeH264(header *headerReader) (isMissing bool) {
 	isReference, isIDR := header.readBits(3) != 0, h264.NALUType(header.readBits(5)) == h264.NALUTypeIDR
 	for range 3 { // first_mb_in_slice, slice_type and pic_parameter_set_id

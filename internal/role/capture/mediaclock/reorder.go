@@ -21,6 +21,17 @@ type decodeOrder struct {
 	// intervals has those since the last loss or step whose start is not an estimate, as lastDecode is if isEstimated.
 	intervals   advanceHistory
 	isEstimated bool
+	// measuredCount is the number of intervals that were ever added to intervals.
+	measuredCount int
+}
+
+// getReorderLimit returns how far reordering can move a timestamp. Until the frame interval is measured, it allows for
+// the lowest frame rate.
+func (o *decodeOrder) getReorderLimit() time.Duration {
+	if o.measuredCount < minIntervalCount {
+		return maxReorderRun * max(o.getInterval(), maxReorderedInterval)
+	}
+	return maxReorderRun * o.getInterval()
 }
 
 func (o *decodeOrder) getInterval() time.Duration {
@@ -50,6 +61,7 @@ func (o *decodeOrder) assignDecodeTime(position Position) time.Duration {
 		}
 		if !o.isEstimated && o.started {
 			o.intervals.addAdvance(decode - o.lastDecode)
+			o.measuredCount++
 		}
 		o.isEstimated = false
 	} else {

@@ -14,6 +14,10 @@ const (
 	maxReorderDepth       = 8
 	// maxReorderRun bounds, in frame intervals, how far reordering moves a timestamp.
 	maxReorderRun = 9
+	// maxReorderedInterval is the longest frame interval that is expected with B-frames, and minIntervalCount the number of
+	// measurements that establish the actual one.
+	maxReorderedInterval = time.Second
+	minIntervalCount     = 3
 	// maxTimestampJitter applies to cameras whose timestamps are irregular.
 	maxTimestampJitter = 150 * time.Millisecond
 	minForwardStep     = 100 * time.Millisecond
@@ -99,7 +103,8 @@ func (u *unwrapper) locateFrame(sample Sample, mediaTimeLimit time.Duration) Pos
 // compareWithJump sets position's MayLowerRate and ConfirmsLowerRate.
 func (u *unwrapper) compareWithJump(position *Position, advanceTicks int64) {
 	isIntact := !position.sample.FramesMissing && !position.isAfterStep
-	position.ConfirmsLowerRate = isIntact && !position.sample.Keyframe && u.jumpTicks > 0 && advanceTicks >= u.jumpTicks*9/10
+	mayLackInterFrames := position.sample.Keyframe && u.gop.expectedLength != 1
+	position.ConfirmsLowerRate = isIntact && !mayLackInterFrames && u.jumpTicks > 0 && advanceTicks >= u.jumpTicks*9/10
 	position.MayLowerRate, u.jumpTicks = isIntact && position.LossBefore && u.gop.isComplete(), 0
 	if position.MayLowerRate {
 		u.jumpTicks = advanceTicks
@@ -118,7 +123,6 @@ func (u *unwrapper) hasReorderedLoss(position Position, advanceTicks int64) bool
 	if sample.IsIDR && !u.gop.hasIDRLeadingFrames { // Otherwise later frames can fill the interval before the keyframe.
 		spacing = max(spacing, convertToDuration(advanceTicks))
 	}
-	const minIntervalCount = 3
 	return u.order.intervals.count >= minIntervalCount && u.order.intervals.isUnusual(spacing)
 }
 
@@ -127,7 +131,7 @@ func (u *unwrapper) classifyAdvance(sample Sample, mediaTimeLimit time.Duration)
 	advanceTicks = u.getAdvanceTicks(sample.Timestamp)
 	mediaTime, advance := u.locateTimestamp(sample.Timestamp)
 	if sample.ReorderDepth > 0 && advance != 0 {
-		withinRun := advance.Abs() <= maxReorderRun*u.order.getInterval()
+		withinRun := advance.Abs() <= u.order.getReorderLimit()
 		if advance > 0 && withinRun || advance < 0 && !sample.Keyframe && (withinRun || mediaTime > u.order.lastDecode) {
 			return advanceTicks, false
 		}

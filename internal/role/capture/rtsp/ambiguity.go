@@ -7,12 +7,13 @@ import (
 )
 
 // ambiguity is a property of a frame that only later frames can establish. A recording holds its frames meanwhile. If
-// the session ends or the held frames reach their limit first, the frame is delivered without the property.
+// the session ends or the held frames reach their limit first, the frame is delivered without the property, except that
+// a suspected discard gets frameCadence.getDefaultVerdict.
 type ambiguity uint8
 
 const (
 	unambiguous ambiguity = iota
-	// mayStartCycle is a session's first frame that may begin a cycle of intra refresh.
+	// mayStartCycle is the first frame of a session that may begin a cycle of intra refresh.
 	mayStartCycle
 	// mayFollowDiscard is an inter frame after a jump in time that its slice header cannot explain.
 	mayFollowDiscard
@@ -41,7 +42,7 @@ func (p *pipeline) findAmbiguity(latest *pendingFrame) ambiguity {
 	switch {
 	case !p.isRecording || latest.brokenBy != "":
 		return unambiguous
-	case p.validCount == 1 && p.parameters.refresh.firstFrameVerdict == undecided:
+	case p.parameters.refresh.isCandidate:
 		return mayStartCycle
 	case p.parameters.discards.suspicion.isNew:
 		return mayFollowDiscard
@@ -63,13 +64,18 @@ func (p *pipeline) resolveAmbiguity(latest *pendingFrame) {
 		result = p.parameters.refresh.firstFrameVerdict
 		held.frame.Keyframe = result == confirmed
 	case mayFollowDiscard:
-		if result = p.parameters.discards.suspicion.verdict; result == confirmed {
-			held.brokenBy = cmp.Or(held.brokenBy, cluster.CauseCameraStalled)
-		}
+		result = p.parameters.discards.suspicion.verdict
+		p.applyDiscardVerdict(result)
 	default:
 		held.position.LossBefore = !latest.position.ConfirmsLowerRate || latest.brokenBy != ""
 	}
 	if result != undecided {
 		p.ambiguity = unambiguous
+	}
+}
+
+func (p *pipeline) applyDiscardVerdict(result verdict) {
+	if held := &p.held[p.ambiguousIndex]; result == confirmed {
+		held.brokenBy = cmp.Or(held.brokenBy, cluster.CauseCameraStalled)
 	}
 }

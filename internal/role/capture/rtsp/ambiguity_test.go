@@ -1,12 +1,15 @@
 package rtsp
 
 import (
+	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/testutil/knownbug"
@@ -30,8 +33,8 @@ func delayFrames(frames []media.Frame, index, intervalCount int) []media.Frame {
 
 func TestPauseOfAnyLengthCostsNoFrame(t *testing.T) {
 	frames := encodeFrames(t, mediatest.H264)
-	for _, index := range []int{5, 24, 30, 55, 60, 74, 140} {
-		for pauseLength := 1; pauseLength <= 2*encodedGOPLength; pauseLength++ {
+	for _, index := range []int{5, 24, 30, 55, 60, 74, 115} {
+		for pauseLength := 1; pauseLength < 2*encodedGOPLength; pauseLength++ {
 			require.Equal(t, make([]cluster.GapCause, len(frames)),
 				feedEncodedFrames(delayFrames(frames, index, pauseLength), 1).losses, "%d intervals at %d", pauseLength, index)
 		}
@@ -56,49 +59,93 @@ func TestDiscardOfAnyLengthIsAGap(t *testing.T) {
 	}
 }
 
-func TestDiscardThatEqualsAPauseIsAGap(t *testing.T) {
-	frames := encodeFrames(t, mediatest.H264)
+func TestDiscardOfWholeGOPsIsAGap(t *testing.T) {
+	for _, encoder := range []string{mediatest.H264, mediatest.H265, mediatest.H265 + ":open-gop=1"} {
+		frames := encodeFrames(t, encoder)
+		for gopCount := 1; gopCount <= 2; gopCount++ {
+			require.True(t, isDiscardListed(frames, 55, gopCount*encodedGOPLength), "%s: %d GOPs", encoder, gopCount)
+		}
+	}
+}
+
+func TestDiscardOfAWholeGOPIsAGapWithBFrames(t *testing.T) {
+	frames := encodeFrames(t, mediatest.H264BFrames)
 	knownbug.ExpectFailure(t, "pause-or-discarded-frames", func(t knownbug.T) {
-		require.True(t, isDiscardListed(frames, 55, 2*encodedGOPLength))
-	})
-	knownbug.ExpectFailure(t, "pause-or-discarded-frames", func(t knownbug.T) {
-		require.True(t, isDiscardListed(delayFrames(frames, 40, 1), 55, 16))
+		require.True(t, isDiscardListed(frames, 52, encodedGOPLength))
 	})
 }
 
-func TestDiscardLongBeforeAKeyframeIsAGap(t *testing.T) {
+func TestPauseOfWholeGOPsCostsNoFrame(t *testing.T) {
+	isIntact := func(frames []media.Frame) bool {
+		paused := delayFrames(frames, 80, 2*encodedGOPLength)
+		return slices.Equal(make([]cluster.GapCause, len(frames)), feedEncodedFrames(paused, 1).losses)
+	}
+	require.True(t, isIntact(encodeFrames(t, mediatest.H265+":open-gop=1")), "the counter continues across keyframes")
+	frames := encodeFrames(t, mediatest.H264)
+	require.True(t, isIntact(delayFrames(frames, 40, 1)), "the camera has paused before")
+	knownbug.ExpectFailure(t, "pause-or-discarded-frames", func(t knownbug.T) { require.True(t, isIntact(frames)) })
+}
+
+func TestDiscardAfterAPauseIsAGap(t *testing.T) {
+	frames := encodeFrames(t, mediatest.H264)
+	for _, pauseLength := range []int{1, 7, 16} {
+		for _, pauseIndex := range []int{30, 40, 51} {
+			// With two suspected jumps in a GOP, the gap begins at the first.
+			index := 55 + encodedGOPLength*min(pauseLength/16, pauseIndex/50)
+			require.True(t, isDiscardListed(delayFrames(frames, pauseIndex, pauseLength), index, 16),
+				"%d intervals at %d", pauseLength, pauseIndex)
+		}
+	}
+	require.True(t, isDiscardListed(delayFrames(frames, 30, 16), 55, 2*encodedGOPLength))
+	knownbug.ExpectFailure(t, "pause-or-discarded-frames", func(t knownbug.T) {
+		require.True(t, isDiscardListed(delayFrames(frames, 40, 1), 55, 2*encodedGOPLength))
+	})
+}
+
+func TestJumpLongBeforeAKeyframeIsAGapOnlyIfItIsADiscard(t *testing.T) {
 	const gopLength = 300
 	frames := mediatest.ReadFrames(t, mediatest.EncodeClip(t, "testsrc2=duration=25:size=128x72", mediatest.H264+" -g 300"))
-	require.True(t, isDiscardListed(frames, gopLength+100, 16), "7 s before the keyframe")
-	knownbug.ExpectFailure(t, "pause-or-discarded-frames", func(t knownbug.T) {
-		require.True(t, isDiscardListed(frames, gopLength+5, 16))
-	})
+	for _, index := range []int{5, gopLength + 5, gopLength + 100} {
+		require.True(t, isDiscardListed(frames, index, 16), index)
+		require.Equal(t, make([]cluster.GapCause, len(frames)), feedEncodedFrames(delayFrames(frames, index, 16), 1).losses, index)
+	}
 }
 
-func TestFramesAfterAPauseWaitForLessThanTheLagLimit(t *testing.T) {
-	const maxLagTicks = 5 * videoClockRate
-	cadence, suspicion := frameCadence{hasKeyframe: true, gopLength: 200}, discardSuspicion{}
-	suspicion.observeFrame(&cadence, 16, 17*3600, false)
-	for suspicion.verdict == undecided {
-		cadence.gopIndex++
-		suspicion.observeFrame(&cadence, 0, 3600, false)
-	}
-	knownbug.ExpectFailure(t, "pause-or-discarded-frames", func(t knownbug.T) {
-		require.Less(t, suspicion.waitedTicks, int64(maxLagTicks))
-	})
+func TestDiscardBeforeAForcedKeyframeOrTheEndOfASessionIsAGap(t *testing.T) {
+	require.True(t, isDiscardListed(encodeFrames(t, mediatest.H264+" -force_key_frames 2.8"), 52, 16))
+	frames := encodeFrames(t, mediatest.H264)
+	require.Len(t, feedEncodedFrames(slices.Concat(frames[:52], frames[68:73]), 1).losses, 52)
 }
 
-func TestSuspectedDiscardInALongGOPDelaysFramesOnlyUpToItsLimit(t *testing.T) {
-	for _, gopLength := range []int64{0, 1500} {
-		cadence, suspicion := frameCadence{hasKeyframe: true, gopLength: gopLength}, discardSuspicion{}
-		suspicion.observeFrame(&cadence, 16, 17*3600, false)
-		for suspicion.verdict == undecided {
-			cadence.gopIndex++
-			suspicion.observeFrame(&cadence, 0, 3600, false)
-		}
-		require.Equal(t, refuted, suspicion.verdict)
-		require.LessOrEqual(t, cadence.gopIndex*3600, int64(maxSuspicionTicks+3600))
+func TestPauseAfterAShortGOPCostsNoFrame(t *testing.T) {
+	frames := encodeFrames(t, mediatest.H264+" -force_key_frames 1.4")
+	require.Equal(t, make([]cluster.GapCause, len(frames)), feedEncodedFrames(delayFrames(frames, 48, 16), 1).losses)
+}
+
+// Each pause shortens its GOP, as a discard does.
+func TestCameraThatTimesKeyframesByTheClockLosesNoFrameOnceItHasPaused(t *testing.T) {
+	frames := encodeFrames(t, mediatest.H264+" -force_key_frames expr:eq(n,47)+eq(n,81)")
+	paused := delayFrames(delayFrames(frames, 30, 3), 76, 16)
+	require.Equal(t, make([]cluster.GapCause, len(frames)), feedEncodedFrames(paused, 1).losses)
+}
+
+func TestLowerFrameRateWhoseIntervalEqualsADiscardIsDeliveredAtOnce(t *testing.T) {
+	frames := encodeFrames(t, mediatest.H264)[:60]
+	for index := 55; index < len(frames); index++ {
+		frames = delayFrames(frames, index, 16)
 	}
+	require.Equal(t, make([]cluster.GapCause, len(frames)-1), sendEncodedFrames(frames, 1).losses)
+}
+
+func TestHoldThatReachesItsLimitEndsInAGap(t *testing.T) {
+	frames := encodeFrames(t, mediatest.H264+" -g 150")
+	filler := append([]byte{0x0c}, bytes.Repeat([]byte{0xff}, maxHeldSize/64)...)
+	for index := range frames {
+		frames[index].Data = media.AppendNALUnit(slices.Clip(frames[index].Data), filler)
+	}
+	f := sendEncodedFrames(slices.Concat(frames[:5], frames[21:]), 1)
+	require.Empty(t, f.pipeline.held)
+	require.Len(t, f.losses, 5)
 }
 
 func TestFrameRateDropAtAKeyframeIsNoLoss(t *testing.T) {
@@ -163,9 +210,32 @@ func TestH265ParameterSetsBeforeAnIntraBlockWithinAGOPAreNoKeyframe(t *testing.T
 	// The stream has a keyframe later, so the refreshed columns of its first frames are a coincidence.
 	refreshed, rest := encodeFrames(t, mediatest.H265+":intra-refresh=1")[20:30], encodeFrames(t, mediatest.H265)[50:]
 	frames := slices.Concat(repeatParameterSets(refreshed, 5), rest)
-	knownbug.ExpectFailure(t, "h265-repeated-parameter-sets", func(t knownbug.T) {
-		require.Len(t, feedEncodedFrames(frames, 1).losses, len(rest))
-	})
+	require.Len(t, feedEncodedFrames(frames, 1).losses, len(rest))
+}
+
+// encodeFlashingCorner returns H.265 frames whose top left corner has another brightness in each period of frames.
+func encodeFlashingCorner(t *testing.T, period int) []media.Frame {
+	source := fmt.Sprintf("testsrc2=duration=4:size=320x180,geq=lum='if(lt(X,64)*lt(Y,64),"+
+		"mod(floor(N/%d)*97,256),lum(X,Y))':cb=128:cr=128", period)
+	return mediatest.ReadFrames(t, mediatest.EncodeClip(t, source, mediatest.H265+":keyint=50"))
+}
+
+func TestH265ParameterSetsInAStreamWithFrequentIntraBlocksAreNoKeyframe(t *testing.T) {
+	requireStartAtKeyframe := func(t knownbug.T, frames []media.Frame, period int) {
+		for start := 5; start < 50; start += 5 {
+			require.Len(t, feedEncodedFrames(repeatParameterSets(frames[start:], period), 1).losses, 50,
+				"every %d frames from %d", period, start)
+		}
+	}
+	frames := encodeFlashingCorner(t, 1)
+	for _, period := range []int{1, 2, 5, 25} {
+		requireStartAtKeyframe(t, frames, period)
+	}
+	frames = encodeFlashingCorner(t, 5)
+	for _, period := range []int{1, 2, 3, 7} {
+		requireStartAtKeyframe(t, frames, period)
+	}
+	knownbug.ExpectFailure(t, "h265-repeated-parameter-sets", func(t knownbug.T) { requireStartAtKeyframe(t, frames, 5) })
 }
 
 func TestDiscardBeforeAKeyframeIsAGapIfTheFrameRateThenFalls(t *testing.T) {
@@ -229,6 +299,48 @@ func TestFirstGOPOfALongGOPTellsADiscardFromAPause(t *testing.T) {
 	}
 }
 
+// retimeFrames moves each decode and presentation time to the frame interval whose index convertIndex returns.
+func retimeFrames(frames []media.Frame, convertIndex func(int) int) []media.Frame {
+	convertTime := func(t clock.Time) clock.Time {
+		index := t.Sub(mediatest.Origin).Round(scriptedFrameInterval) / scriptedFrameInterval
+		return mediatest.Origin.Add(time.Duration(convertIndex(int(index))) * scriptedFrameInterval)
+	}
+	frames = slices.Clone(frames)
+	for index, frame := range frames {
+		frames[index].Time = convertTime(frame.Time)
+		frames[index].PresentationOffset = convertTime(frame.GetPresentationTime()).Sub(frames[index].Time)
+	}
+	return frames
+}
+
+func TestSessionThatStartsWithBFramesAtALowFrameRateHasNoGapOrClockStep(t *testing.T) {
+	for _, gopLength := range []string{"2", "3", "4", "5", "10", "25"} {
+		frames := encodeFrames(t, mediatest.H264BFrames+" -g "+gopLength)
+		for _, slowdown := range []int{2, 3, 5, 12, 25} {
+			f := feedEncodedFrames(retimeFrames(frames, func(index int) int { return index * slowdown }), 1)
+			require.Equal(t, make([]cluster.GapCause, len(frames)), f.losses, "GOP of %s, slowdown %d", gopLength, slowdown)
+			require.Zero(t, f.pipeline.timing.GetHealth().StepCount, "GOP of %s, slowdown %d", gopLength, slowdown)
+		}
+	}
+}
+
+func TestPauseWithBFramesIsNoGap(t *testing.T) {
+	for _, encoder := range reorderingEncoders {
+		frames := encodeFrames(t, encoder)
+		requireNoGap := func(t knownbug.T, start, end int) {
+			for pauseIndex := start; pauseIndex < end; pauseIndex++ {
+				for _, pauseLength := range []int{1, 3, 16, 40} {
+					paused := retimeFrames(frames, func(index int) int { return index + pauseLength*min(index/pauseIndex, 1) })
+					require.Equal(t, make([]cluster.GapCause, len(frames)), feedEncodedFrames(paused, 1).losses,
+						"%s: %d intervals at %d", encoder, pauseLength, pauseIndex)
+				}
+			}
+		}
+		requireNoGap(t, 60, 60+encodedGOPLength)
+		knownbug.ExpectFailure(t, "pause-or-discarded-frames", func(t knownbug.T) { requireNoGap(t, 20, 28) })
+	}
+}
+
 func TestBFramesAtALowFrameRateHaveNoGapOnceTheirIntervalIsKnown(t *testing.T) {
 	const startupCount = 6
 	for _, gopLength := range []string{"2", "3", "4", "5", "6", "10", "15", "30"} {
@@ -243,14 +355,14 @@ func TestBFramesAtALowFrameRateHaveNoGapOnceTheirIntervalIsKnown(t *testing.T) {
 func TestPauseOrRateDropInAFirstGOPIsNoGap(t *testing.T) {
 	frames := mediatest.ReadFrames(t, mediatest.EncodeClip(t, "testsrc2=duration=22:size=128x72", mediatest.H264+" -g 260"))
 	knownbug.ExpectFailure(t, "pause-or-discarded-frames", func(t knownbug.T) {
-		require.Len(t, feedEncodedFrames(delayFrames(frames, 170, 16), 1).losses, len(frames))
+		require.Equal(t, make([]cluster.GapCause, len(frames)), feedEncodedFrames(delayFrames(frames, 170, 16), 1).losses)
 	})
 	frames = encodeFrames(t, mediatest.H264)
 	for index := encodedGOPLength; index < len(frames); index++ {
 		frames = delayFrames(frames, index, 1)
 	}
 	knownbug.ExpectFailure(t, "pause-or-discarded-frames", func(t knownbug.T) {
-		require.NotContains(t, feedEncodedFrames(frames, 1).losses, cluster.CauseCameraStalled)
+		require.Equal(t, make([]cluster.GapCause, len(frames)), feedEncodedFrames(frames, 1).losses)
 	})
 }
 
@@ -260,4 +372,10 @@ func TestCrashAfterAPauseLosesAtMostASecond(t *testing.T) {
 	knownbug.ExpectFailure(t, "pause-or-discarded-frames", func(t knownbug.T) {
 		require.GreaterOrEqual(t, deliveredCount, len(frames)-25)
 	})
+}
+
+func TestFrameRateDropOfAnAllIntraStreamIsNoLossAndADiscardIs(t *testing.T) {
+	frames := encodeFrames(t, mediatest.H264+" -g 1")
+	require.True(t, isDiscardListed(frames, 60, 4))
+	require.Equal(t, make([]cluster.GapCause, len(frames)), feedEncodedFrames(frames, 5).losses)
 }

@@ -42,7 +42,7 @@ func TestLostKeyframeOfALongGOPIsNotTakenForIntraRefresh(t *testing.T) {
 
 func TestH265ParameterSetsAtTheStartOfASessionAreNoKeyframe(t *testing.T) {
 	f := newPacketFeeder(media.H265)
-	f.pipeline.isRecording = true
+	f.pipeline.isRecording, f.pipeline.parameters.refresh.needsConfirmation = true, true
 	for _, set := range scriptedH265Sets {
 		f.sendPacket(0, false, string(set))
 	}
@@ -74,7 +74,7 @@ func feedEncodedFrames(frames []media.Frame, slowdown uint32) *packetFeeder {
 // sendEncodedFrames multiplies the frame interval by slowdown after 2 s.
 func sendEncodedFrames(frames []media.Frame, slowdown uint32) *packetFeeder {
 	f := newPacketFeeder(frames[0].Parameters.Codec)
-	f.pipeline.isRecording = true
+	f.pipeline.isRecording, f.pipeline.parameters.refresh.needsConfirmation = true, true
 	start := f.arrival
 	getIndex := func(t clock.Time) uint32 {
 		index := uint32(t.Sub(mediatest.Origin).Round(scriptedFrameInterval) / scriptedFrameInterval)

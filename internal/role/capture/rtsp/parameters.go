@@ -85,12 +85,15 @@ func (t *parameterTracker) inspectFrame(unit *accessUnit, isAfterLoss bool) (dat
 	}
 	sets := t.classifyRepetition(hasSPS && !keyframe, firstSlice)
 	keyframe = t.refresh.observeFrame(unit.arrival, keyframe, sets, isAfterLoss)
-	mayBeKeyframe := sets != noRepeatedSets && t.refresh.firstFrameVerdict == undecided
-	if !keyframe && !mayBeKeyframe {
+	if sets == noRepeatedSets && t.refresh.firstFrameVerdict == undecided {
+		isPredicted, isParsed := t.discards.references.IsFirstBlockPredicted(firstSlice)
+		t.refresh.observeFirstBlock(isParsed && !isPredicted)
+	}
+	if !keyframe && !t.refresh.isCandidate {
 		return unit.data, firstSlice, false
 	}
 	if !t.activateSets() {
-		t.refresh.firstFrameVerdict = refuted
+		t.refresh.firstFrameVerdict, t.refresh.isCandidate = refuted, false
 		return unit.data, firstSlice, false
 	}
 	if slices.ContainsFunc(t.sets, t.needsInsertion) {
@@ -100,14 +103,13 @@ func (t *parameterTracker) inspectFrame(unit *accessUnit, isAfterLoss bool) (dat
 }
 
 func (t *parameterTracker) classifyRepetition(isInterFrameWithSPS bool, firstSlice []byte) setRepetition {
-	switch {
-	case !isInterFrameWithSPS || t.codec != media.H265:
+	if !isInterFrameWithSPS || t.codec != media.H265 {
 		return noRepeatedSets
-	case t.discards.references.IsFirstBlockPredicted(firstSlice):
-		return setsBeforePredictedBlock
-	default:
-		return setsBeforeIntraBlock
 	}
+	if isPredicted, _ := t.discards.references.IsFirstBlockPredicted(firstSlice); isPredicted {
+		return setsBeforePredictedBlock
+	}
+	return setsBeforeIntraBlock
 }
 
 func (t *parameterTracker) storeSet(kind bitstream.Kind, data []byte, isInStream bool) {

@@ -76,18 +76,18 @@ func (p *pipeline) handleUnit(unit *accessUnit) {
 		p.brokenBy = cmp.Or(p.brokenBy, cluster.CauseCameraStalled)
 	}
 	data, firstSlice, keyframe := p.parameters.inspectFrame(unit, p.brokenBy != "")
-	mayBeKeyframe := p.validCount == 0 && p.parameters.refresh.firstFrameVerdict == undecided
-	position, isNew := p.timing.ObserveFrame(mediaclock.Sample{
+	mayBeKeyframe := p.parameters.refresh.isCandidate
+	sample := mediaclock.Sample{
 		Timestamp: unit.timestamp, Arrival: unit.arrival, Fingerprint: computeFingerprint(data),
 		Keyframe: keyframe || mayBeKeyframe, ReorderDepth: p.parameters.reorderDepth, FramesMissing: p.brokenBy != "",
 		IsIDR: len(firstSlice) > 0 && bitstream.GetKind(p.parameters.codec, firstSlice[0]) == bitstream.KindRefreshSlice,
-	})
+	}
+	position, isNew := p.timing.ObserveFrame(sample)
 	if !isNew {
 		p.parameters.discards.hasFrame = false // The frames before it may have been resent too.
 		return
 	}
-	if p.parameters.discards.observeFrame(firstSlice, unit.timestamp, keyframe, p.parameters.reorderDepth > 0,
-		position.IsAfterStep()) {
+	if sample.Keyframe = keyframe; p.parameters.discards.observeFrame(firstSlice, sample, position.IsAfterStep()) {
 		p.brokenBy, p.parameters.refresh.absentSince = cmp.Or(p.brokenBy, cluster.CauseCameraStalled), unit.arrival
 	}
 	pending := pendingFrame{position: position, brokenBy: p.brokenBy, frame: media.Frame{
@@ -130,6 +130,10 @@ func (p *pipeline) observeIdle(now clock.Time) {
 }
 
 func (p *pipeline) deliverHeldFrames() {
+	if p.ambiguity == mayFollowDiscard {
+		p.applyDiscardVerdict(p.parameters.discards.cadence.getDefaultVerdict())
+		p.parameters.discards.suspicion = discardSuspicion{}
+	}
 	for index := range p.held {
 		p.timing.ForceAnchor()
 		p.deliverFrame(&p.held[index])

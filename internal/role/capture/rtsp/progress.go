@@ -85,10 +85,11 @@ func (c *Client) GetSessionClock() *mediaclock.Session { return c.active.timing 
 // GetClockStepCount returns how many steps of Options.Clock the time of that frame includes.
 func (c *Client) GetClockStepCount() int { return c.active.converter.GetStepCount() }
 
-// SetCredentials replaces the credentials of later sessions.
+// SetCredentials replaces the credentials of later sessions. New ones restart the backoff after rejected logins.
 func (c *Client) SetCredentials(username, password string) {
 	if username != c.options.Username || password != c.options.Password {
-		c.options.Username, c.options.Password, c.dialer.retryAt = username, password, time.Time{}
+		c.options.Username, c.options.Password = username, password
+		c.dialer.retryAt, c.dialer.delays = time.Time{}, nil
 	}
 }
 

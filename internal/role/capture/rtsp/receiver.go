@@ -59,7 +59,7 @@ func newReceiver(negotiated *negotiation, options Options, mapper *mediaclock.Ma
 		parameters: newParameterTracker(r.track), timing: mapper.StartSession(r.arrival), clock: options.Clock,
 		isRecording: options.IsRecording,
 	}
-	r.pipeline.onDiscard = options.OnDiscard
+	r.pipeline.onDiscard, r.pipeline.parameters.refresh.needsConfirmation = options.OnDiscard, options.IsRecording
 	r.depacketizer.assembler = assembler{
 		codec: r.track.codec, lowLatency: !options.BatchReads, handleUnit: r.pipeline.handleUnit,
 		markerProbation: initialMarkerProbation,
