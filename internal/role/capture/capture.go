@@ -133,6 +133,7 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	shared.dispatcher = analysis.NewDispatcher(analysis.Config{
 		NodeName: env.Config.Name, Clock: env.Clock, Client: env.Client, Server: env.Server, Metrics: env.Metrics,
 		Logger: env.Logger, Scheduler: env.Config.Scheduler, CoreCount: int(env.Config.Cores),
+		ScenePath: filepath.Join(env.Config.DataDir, "scenes"),
 	}, control, publisher)
 	defer shared.dispatcher.Close()
 	shared.reader = videolog.NewReader(env.GetVideoEnvironment(), control)

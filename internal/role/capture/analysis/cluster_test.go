@@ -68,6 +68,7 @@ type testCluster struct {
 	detectors   []*testDetector
 	captureEnvs []*node.Env
 	query       *eventlog.Client
+	scenePath   string // of the dispatchers that start from now on
 }
 
 func newTestCluster(t testing.TB, detectorCount int) *testCluster {
@@ -100,7 +101,7 @@ func (c *testCluster) startDispatcher(name string, options ...func(*node.Config)
 	c.t.Cleanup(publisher.Close)
 	dispatcher := NewDispatcher(Config{
 		NodeName: name, Clock: env.Clock, Client: env.Client, Server: env.Server, Metrics: env.Metrics, Logger: env.Logger,
-		Scheduler: env.Config.Scheduler,
+		Scheduler: env.Config.Scheduler, ScenePath: c.scenePath,
 	}, c, publisher)
 	c.captureEnvs = append(c.captureEnvs, env)
 	c.t.Cleanup(dispatcher.Close)

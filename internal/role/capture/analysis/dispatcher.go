@@ -57,6 +57,8 @@ type Config struct {
 	Logger    *slog.Logger
 	Scheduler fairqueue.Policy
 	CoreCount int // for decoding
+	// ScenePath is the file of the scene copies, or "".
+	ScenePath string
 }
 
 // Dispatcher shares the decoders and the detect nodes among the lanes of one capture node.
@@ -69,6 +71,8 @@ type Dispatcher struct {
 	ctx       context.Context
 	cancel    context.CancelFunc
 	group     sync.WaitGroup
+
+	savedScenes sceneFile
 
 	// mutex protects the fields below and those of every pool, connection and lane. No I/O, frame copy or
 	// call to a decode.Stream happens under it.
@@ -93,6 +97,9 @@ func NewDispatcher(config Config, control Control, publisher Publisher) *Dispatc
 		pools: map[cluster.Detector]*pool{}, lanes: map[*Lane]struct{}{},
 		closedReports: map[string]retainedReport{}, closedScenes: map[string]retainedScene{}, activePolls: map[string]bool{},
 	}
+	if err := d.savedScenes.load(config.ScenePath); err != nil {
+		config.Logger.Warn("ignoring the cameras' saved backgrounds", "error", err)
+	}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	exchangeAlertReports.Handle(config.Server, rpc.FromCapture, d.answerPoll)
 	getScene.Handle(config.Server, rpc.FromCapture, d.answerSceneRequest)
@@ -111,6 +118,7 @@ func NewDispatcher(config Config, control Control, publisher Publisher) *Dispatc
 	d.runPeriodically(detector.SlotDuration, func(time.Duration) { d.exchangeStays() })
 	d.runPeriodically(time.Second, d.updateSamplingRates)
 	d.runPeriodically(time.Second, func(time.Duration) { d.copyScenes() })
+	d.runPeriodically(sceneCopyInterval, func(time.Duration) { d.saveScenes() })
 	return d
 }
 

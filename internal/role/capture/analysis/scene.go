@@ -87,7 +87,7 @@ func (d *Dispatcher) answerSceneRequest(_ context.Context, cameraID string) (sce
 }
 
 // inheritScenes imports the scenes of the camera's earlier lanes, those of other nodes in the background. This node's
-// closed lane and the event group's copy stand in for a predecessor that has none. It runs at the first picture, under
+// closed lane, the event group's copy and the saved one stand in for a predecessor that has none. It runs at the first picture, under
 // l.pictures.mutex and the dispatcher's.
 func (l *Lane) inheritScenes() {
 	d, cameraID, predecessor := l.dispatcher, l.camera.ID, l.camera.Owner
@@ -137,8 +137,10 @@ func (l *Lane) inheritScenes() {
 			if askPredecessor != nil && isReopened {
 				importScene(func(context.Context) (scene, error) { return retained.scene, nil })
 			}
-			if !isRetainedCurrent {
-				importScene(func(ctx context.Context) (scene, error) { return d.readSceneCopy(ctx, cameraID) })
+			if !isRetainedCurrent && !importScene(func(ctx context.Context) (scene, error) { return d.readSceneCopy(ctx, cameraID) }) {
+				importScene(func(context.Context) (scene, error) {
+					return d.savedScenes.getScene(cameraID, d.config.Clock.Now()), nil
+				})
 			}
 		}
 		d.mutex.Lock()

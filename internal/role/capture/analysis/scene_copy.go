@@ -67,6 +67,7 @@ func (d *Dispatcher) copyScenes() {
 			AbsorbedObjects: s.motion.ExportAbsorbedObjects(),
 		}
 		s.mutex.Unlock()
+		d.savedScenes.setScene(lane.camera.ID, savedScene{copied, d.config.Clock.Now()})
 		if data, err := cbor.Marshal(copied); err == nil {
 			exchange.Reports[key] = data
 		}

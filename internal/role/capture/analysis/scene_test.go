@@ -3,6 +3,8 @@ package analysis
 import (
 	"bytes"
 	"image"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -106,4 +108,39 @@ func TestNewOwnerAlertsOnAbsorbedPersonAtRearming(t *testing.T) {
 		emitPictures(successor, 5*time.Second, occupiedScene)
 		c.waitUntil(func() bool { return c.hasAlertOfNode("successor") })
 	}
+}
+
+func TestStillPersonAlertsAfterRestartOfAllNodes(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "scenes")
+	require.NoError(t, os.WriteFile(path, []byte("damaged"), 0o600))
+	startLane := func() *testLane {
+		c := newTestCluster(t, 0)
+		c.scenePath = path
+		return c.openLane(c.startDispatcher("owner"), "camera", cluster.DetectorMotion)
+	}
+	first := startLane()
+	first.analyzePictures(2, mediatest.Scene{})
+	first.waitForCurrentCopy()
+	first.dispatcher.saveScenes()
+
+	second := startLane()
+	second.cluster.waitUntil(func() bool {
+		second.analyzePictures(1, occupiedScene)
+		return second.cluster.hasAlertOfNode("owner")
+	})
+}
+
+func TestSavedSceneExpires(t *testing.T) {
+	var saved, loaded sceneFile
+	path, start := filepath.Join(t.TempDir(), "scenes"), clock.Time(1000*time.Hour)
+	require.NoError(t, saved.load(path))
+	saved.setScene("camera", savedScene{scene{SpecChecksum: 1}, start})
+	require.NoError(t, saved.save(start))
+	require.NoError(t, loaded.load(path))
+	require.NotZero(t, loaded.getScene("camera", start.Add(sceneCopyRetention)))
+	require.Zero(t, loaded.getScene("camera", start.Add(2*sceneCopyRetention)))
+	require.NoError(t, saved.save(start.Add(2*sceneCopyRetention)))
+	require.NoError(t, loaded.load(path))
+	require.Empty(t, loaded.scenes)
 }
