@@ -28,6 +28,8 @@ each shift of the aligner causes. False alerts in 72 offline takeovers of `hazar
 | 5, 15 and 25 s old | 5, 11 and 15 | 156 of 156 |
 | when outdated | 0 | 156 of 156 |
 
+On real processes, the tester's case now has no extra alert on its 12 cameras.
+
 **What remains.** A node sends at most 16 copies a second, and drift during the failover is in no copy.
 
 **Tests.** `TestCopyFollowsADriftingCamera`; `TestOldCopyFindsStillPeopleAndNoDriftedMarking`, whose last assertion is expected to fail.

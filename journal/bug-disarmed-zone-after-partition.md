@@ -16,5 +16,8 @@ Omitting it from the feed and the list was rejected: a disarm's interval is dele
 A cut-off node that is still the owner keeps its alert open. It does not know of the arming either, so that alert is the only one for someone who
 stays. Control stores no time for a change of the zones or a camera's removal, so a real alert from before those cannot be told from a false one.
 
+**Failed attempt.** Resolving the current owner's alerts too makes the expected failure pass. But a lane that learned of the disarm 1 s before its end, or not at all, raised no
+new alert for a person who stayed; one that learned 5 s before did. That person would be in an armed zone with only a resolved alert, so the change was dropped.
+
 **Tests.** `TestFormerOwnersAlertInDisarmedZoneIsNotOpen`, the expected failure `TestCutOffOwnersAlertInDisarmedZoneIsNotOpen`,
 `TestOnlyAlertsWithinALastingDisarmAreSilenced`, `TestExtendedDisarmKeepsItsStart`.

@@ -12,7 +12,8 @@ must alert within 3 s.
 **Cost.** A standby that hears neither its working owner nor any record node for 1.4 s raises a second alert, linked by `same_as`.
 `slow-standby.yaml` can show that.
 
-**Why that stays.** A standby without any answer has the same input whether its owner has alerted or has crashed. It must publish within
+**Why that stays.** Undoing the fix would again hold a first alert for 30 s, which is worse than a linked second one.
+A standby without any answer has the same input whether its owner has alerted or has crashed. It must publish within
 3 s in the second case, so it publishes in the first. Two other ways to one ID were rejected by reasoning and by the
 [earlier designs](alert-identity.md), not built again:
 

@@ -13,7 +13,7 @@ extent does. Weak noise changes at least 80% of the cells between two checks, an
 A picture in which three quarters of the cells have changed slightly is now live, with or without a clock.
 
 **Measured.** x264 clips of two scenes at 128 kbit/s to 1 Mbit/s and two constant qualities. Of 24 live ones whose noise falls from 10 to 2, 7 were `frozen`, and now none.
-The same 16 of 32 freezes are recognized, one of them 3 s later.
+The same 16 of 32 freezes are recognized, one of them 3 s later. On real processes, none of the tester's 12 settings is `frozen`.
 
 **Cost.** 38 kB for each camera.
 

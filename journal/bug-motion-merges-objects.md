@@ -12,5 +12,11 @@ edges, and a window that its neighbor replaces in each picture has no motion bes
 
 **What remains.** A person who walks in front of a moving train is one moving region among the doors. A person with the object's color changes no cell of it.
 
+People who enter touching each other are one component (`TestPeopleWhoEnterTogetherAlertEach`), and share its alert.
+
+**Failed attempt.** For each 16 columns of a train, its displacement since the previous picture was estimated, and an upright region that it did not explain became an
+object. That found a drawn walker at five speeds, with and without perspective. But windows that show the background gave 2 to 5 false alerts in 6 s for each train,
+and a person who stood still alerted more than once. Without footage of real trains to tune it on, it would probably alert at every train, so it was dropped.
+
 **Tests.** `TestPersonWhollyInFrontOfMovingTrainAlerts` (ten speeds, each mirrored), `TestPersonWhoFirstAppearsOnTopOfSimilarObjectAlerts`,
 `TestShadowAcrossStaticObjectRaisesNoSecondAlert`; the expected failure `TestPersonWhoWalksInFrontOfMovingTrainAlerts`.

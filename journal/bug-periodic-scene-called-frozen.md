@@ -16,6 +16,9 @@ found in none of 6, and now in 4, after 20 s. No live clip (clean, noisy, or wit
 **What remains.** The other two clips have a constant 256 kbit/s. Their encoder never repeats a rendition, so the noise history sees no end of noise, with or
 without a clock. A picture that is already frozen at a lane's start has no history.
 
+**Failed attempt.** On 32 other frozen clips, of which 16 are recognized, a rendition was allowed to repeat within 5 levels instead of 2.5. Only 13 were recognized then.
+At 256 kbit/s a frozen picture's keyframes differ by 0.4 to 0.8 levels (root mean square) and a live one's by 0.45 to 0.65, so no threshold separates them.
+
 **Tests.** `TestOnlyEndOfNoiseMakesClockOrCycleFrozen`, `TestLivePicturesThatAlternateAreNotFrozen`; the expected failure
 `TestPictureThatIsFrozenFromTheStartBehindClockIsRecognized`. The case "frozen and encoded" moved to the first. Its fake encoder raised the mean by 3 levels,
 which is a flash, and its live phase had no fresh noise.

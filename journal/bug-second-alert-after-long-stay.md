@@ -24,3 +24,6 @@ two the owner was healthy, and the isolated side alerted 1.4 s later, as a stand
 **Longer outages.** A lane now [links across its own outage of any length](bug-weakened-link-tests.md). A new owner that reaches neither its predecessor nor a
 record node has no way to know the first alert's ID when it must raise its own. Keeping the reports for more than a minute was not built: a dead owner's
 report never learns that its person has left, so later moves would link strangers to it.
+
+**Failed attempt.** With reports kept for an hour, an alert after an outage of 10 minutes had its link. So had a stranger's at a planned move 10 minutes after the crash,
+although the owner in between had seen the zone empty. A link that tells an operator of a false identity is worse than a missing one, so the minute stays.

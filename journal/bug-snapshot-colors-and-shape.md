@@ -10,4 +10,7 @@ CPU for every sample and change what the detectors see.
 **Cost.** A substream that is a crop of another shape, and declares no aspect ratio, is stretched (`cropped-substream-snapshot`). Its parameter sets equal those of a squeezed one,
 so only a comparison with a decoded picture of the main stream could tell them apart.
 
+**Failed attempt.** Taking the main stream's shape only for the widths of analog video (multiples of 176 or 360) kept the crop's shape, but squeezed the 4:3 substream
+of the original bug again. Decoding the main stream for the comparison was not built: capture nodes do not decode it, and admission reserves nothing for that.
+
 **Tests.** `decode/color_test.go`.

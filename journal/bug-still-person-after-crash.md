@@ -12,7 +12,10 @@ empty cameras do not. Replacing the analyzer through the copy every 12 s leaves 
 
 **Cost.** For 6,000 cameras, about 90 MB of memory and 3 MB/s at each member. A member of `050efbe` keeps a copy for a minute instead of an hour.
 
-**What remains.** Without any earlier picture, a still person is a part of the scene to background subtraction. That is the case at a camera's first
-start, and when its capture node and all record nodes restart, since the copy is not on disk.
+**A restart of all nodes** lost the copies, which were only in memory. Each capture node now also writes its own to one file every 30 s, and uses that if the event group
+has none. It costs 3 MB and two fsyncs in 30 s for 200 cameras. Writing them at the members would serve any owner, but puts 3 MB/s on record disks at 6,000 cameras.
 
-**Tests.** `TestSuccessorOfCrashedOwnerInheritsItsScene`; the remainder is the expected failure `TestStillPersonInTheFirstPictureAlerts`.
+**What remains.** Without any earlier picture, a still person is a part of the scene to background subtraction. No fix is possible at a camera's first
+start: the pictures of a still person equal those of a statue. A copy is also missing after an hour, and when all record nodes restart and the camera gets another owner.
+
+**Tests.** `TestStillPersonAlertsAfterRestartOfAllNodes`, `TestSuccessorOfCrashedOwnerInheritsItsScene`; the remainder is the expected failure `TestStillPersonInTheFirstPictureAlerts`.

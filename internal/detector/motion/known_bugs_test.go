@@ -103,3 +103,39 @@ func TestPersonWhoUncoversADriftedFloorAlertsOnce(t *testing.T) {
 	entryCount := countEntries(8)
 	knownbug.ExpectFailure(t, "alert-on-uncovered-floor", func(t knownbug.T) { require.Equal(t, 1, entryCount) })
 }
+
+func TestPersonInFrontOfStripesAlertsOnce(t *testing.T) {
+	t.Parallel()
+	countEntries := func(stripeLuma float64) int {
+		return len(listEntries(cluster.DetectionOptions{}, 15, func(index int) mediatest.Scene {
+			person := image.Rect(100, 190, 150, 340).Add(image.Pt(10*index, 0))
+			return mediatest.Scene{Light: func(point image.Point, _ float64) float64 {
+				if index >= 3 && point.In(person) {
+					return 40
+				} else if point.Y/30%2 == 0 {
+					return stripeLuma
+				}
+				return 220
+			}}
+		}))
+	}
+	require.Equal(t, 1, countEntries(150))
+	entryCount := countEntries(40)
+	require.Positive(t, entryCount)
+	knownbug.ExpectFailure(t, "stripes-split-person", func(t knownbug.T) { require.Equal(t, 1, entryCount) })
+}
+
+func TestPeopleWhoEnterTogetherAlertEach(t *testing.T) {
+	t.Parallel()
+	countEntries := func(distance int) int {
+		return len(listEntries(cluster.DetectionOptions{}, 15, func(index int) mediatest.Scene {
+			return mediatest.Scene{Objects: []image.Rectangle{
+				getWalker(index, 7, 150, personSize), getWalker(index, 7, 150+distance, personSize),
+			}}
+		}))
+	}
+	require.Equal(t, 2, countEntries(100))
+	entryCount := countEntries(personSize.X)
+	require.Positive(t, entryCount)
+	knownbug.ExpectFailure(t, "motion-merges-objects", func(t knownbug.T) { require.Equal(t, 2, entryCount) })
+}
