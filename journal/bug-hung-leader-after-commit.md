@@ -19,3 +19,5 @@ member would move the leadership at each retry. `TestLeaderWhoseDatabaseAloneHan
 
 A follower with a hung disk was named by `control_stalled`, but was still `alive`, and counted when `decommission` checked the remaining quorum. Removing a healthy one of three then
 left no quorum. `TestStalledVoterIsNotAliveAndCountsTowardNoQuorum` shows both.
+
+The first version checked only in the leader's maintenance, and its test failed in 7 of 12 loaded runs: a member can be elected while it is still starting. The start now checks too, and 70 runs passed.

@@ -61,6 +61,8 @@ func TestLeaderWhoseDatabaseAloneHangsHandsOver(t *testing.T) {
 	nodes := startNodes(t, 3)
 	sortLeaderFirst(t, nodes)
 	hung, first, second := nodes[0].waitUntilVoting(t), nodes[1].waitUntilVoting(t), nodes[2].waitUntilVoting(t)
+	// The write of the cluster's first version holds the lock of its member list, without which etcd transfers nothing.
+	require.Eventually(t, func() bool { return hung.server.ClusterVersion() != nil }, time.Minute, pollInterval)
 	var writer sync.WaitGroup
 	t.Cleanup(writer.Wait)
 	blockDatabase(t, hung)

@@ -78,7 +78,8 @@ type Manager struct {
 	hasPeerFlags  map[string]bool // by RPC address
 	lastFullQuery time.Time
 	progress      logProgress
-	watchdog      applyWatchdog
+
+	watchdog applyWatchdog // of Start, and then of Maintain
 }
 
 // NewManager validates config and starts answering the other control nodes. mayJoin reports whether the

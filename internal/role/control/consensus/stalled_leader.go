@@ -28,7 +28,7 @@ func (w *applyWatchdog) observeIndexes(appliedIndex, committedIndex uint64, now 
 // transferIfStalled gives a stalled leader's role to a voter that has applied more. A delay that all share moves nothing.
 func (m *Manager) transferIfStalled(ctx context.Context, member *Member, controlAddresses []string) {
 	appliedIndex := member.server.AppliedIndex()
-	if !m.watchdog.observeIndexes(appliedIndex, member.server.CommittedIndex(), time.Now()) {
+	if !member.IsLeader() || !m.watchdog.observeIndexes(appliedIndex, member.server.CommittedIndex(), time.Now()) {
 		return
 	}
 	states, _ := m.queryPeers(ctx, controlAddresses, queryTimeout)

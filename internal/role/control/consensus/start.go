@@ -123,7 +123,7 @@ func (m *Manager) Start(ctx context.Context) (*Member, error) {
 		if err == nil {
 			m.member.Store(member)
 			_ = m.ObserveGeneration(cluster.ControlGeneration{}) // One that arrived during the start supersedes the member.
-			if err = member.waitUntilVoting(ctx); err == nil {
+			if err = m.waitUntilVoting(ctx, member); err == nil {
 				return member, m.finishStart(member)
 			}
 			m.Stop()
@@ -248,22 +248,23 @@ func (m *Member) hasCaughtUp(ctx context.Context) bool {
 	return m.server.Leader() != 0 && m.server.LinearizableReadNotify(ctx) == nil
 }
 
-func (m *Member) waitUntilVoting(ctx context.Context) error {
+func (m *Manager) waitUntilVoting(ctx context.Context, member *Member) error {
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
 	lastWithLeader := time.Now()
-	for !m.hasCaughtUp(ctx) || !m.isVoting() {
+	for !member.hasCaughtUp(ctx) || !member.isVoting() {
 		select {
 		case <-ticker.C:
-			m.ApplyPartition()
-		case <-m.Superseded():
+			member.ApplyPartition()
+			m.transferIfStalled(ctx, member, m.listPeerAddresses()) // It can be elected before it has applied its log.
+		case <-member.Superseded():
 			return fmt.Errorf("%w: %w", errRetry, ErrSuperseded)
-		case <-m.Stopped():
+		case <-member.Stopped():
 			return fmt.Errorf("%w: its peers have removed its etcd member", errRetry)
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if m.server.Leader() != 0 {
+		if member.server.Leader() != 0 {
 			lastWithLeader = time.Now()
 		} else if time.Since(lastWithLeader) > readyTimeout {
 			return fmt.Errorf("%w: no quorum for %s%s", errRetry, readyTimeout, recoveryAdvice)
