@@ -41,4 +41,5 @@ Holds are estimated with segments of 1 s.
 
 **Tests.** `TestLowBitrateCamerasAtTheLimitFitWhileARackStaysDown`, `TestAdmissionCountsThePaddingOfShortSegments`, `TestAdmittedHoldsFitWhileARackStaysDown`, `TestRepairLeavesEachOfTwoRacksTheSpaceForOneCopy`,
 `TestRepairLeavesEachNodeTheSpaceForItsShare`, `TestRepairLeavesTheSpaceOfPreallocatedVolumes`, `TestSpaceThatExpiresBetweenProjectionsIsNotSpare`, `TestSpaceThatExpiresDuringAJobIsNotSpare`,
-`TestRepairedCopiesOfMixedAgesFreeTheirSpaceAsTheyExpire`. Tests with literal reservations were recomputed. The deletion simulation declares half its former bitrate, which reserves the same bytes a second.
+`TestRepairedCopiesOfMixedAgesFreeTheirSpaceAsTheyExpire`. Tests with literal reservations were recomputed. The deletion simulation declares half its former bitrate, which reserves the same bytes a second. It now shows a missing
+report of evictions in 8 of 150 runs, not always for the same seeds, so that search has 200 seeds instead of 30.

@@ -263,7 +263,8 @@ func TestDeletionSimulationDetectsEachMissingMechanism(t *testing.T) {
 	} {
 		t.Run(string(disabled), func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(30) {
+			// About one run in 20 evicts video that expires before a periodic audit, and goroutine order varies a seed's run.
+			for seed := range uint64(200) {
 				if violations := runSimulation(t, seed, disabled).violations; len(violations) > 0 {
 					t.Logf("seed %d: %v", seed, violations)
 					return
