@@ -10,6 +10,7 @@ import (
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/videolog"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
@@ -22,6 +23,8 @@ func TestNewSiteReadsNoVideoOfAWriterThatMissedTheChangeOfURL(t *testing.T) {
 	f.putCamera("a", "east")
 	writer, err := f.sender.TakeOver(t.Context(), "a", videolog.TakeoverOptions{})
 	require.NoError(t, err)
+	partition, cutOff := f.control.Nodes[0].Env.Partition, []string{"capture-0"}
+	partition.SetRules(rpc.PartitionRules{BlockFrom: cutOff, BlockTo: cutOff})
 	_, err = f.client.PutCamera(t.Context(), "a", api.CameraSpec{MainURL: cameraURL + "2", SubURL: cameraURL, Site: "west"})
 	require.NoError(t, err)
 	start := f.getTime()
@@ -52,6 +55,7 @@ func TestNewSiteReadsNoVideoOfAWriterThatMissedTheChangeOfURL(t *testing.T) {
 	requireStatuses(both, http.StatusOK)
 
 	writer.Close()
+	partition.SetRules(rpc.PartitionRules{})
 	f.recordFrames("a", newOpaqueFrames(former.End, time.Second, 100), 25)
 	requireStatuses(west, http.StatusForbidden)
 	requireStatuses(both, http.StatusOK)
