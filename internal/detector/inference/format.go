@@ -21,25 +21,21 @@ type format struct {
 	placement    placement
 	isBGR        bool
 	pixelMaximum float64
-	// hasCOCOLabels applies to an output that does not show its number of classes.
-	hasCOCOLabels bool
-	rank          int // of the one output that decode reads; zero for the outputs in tensorFlowOutputs
-	decode        func(output decoderInput) ([]object, error)
+	rank         int // of the one output that decode reads; zero for the outputs in tensorFlowOutputs
+	decode       func(output decoderInput) ([]object, error)
 }
 
 var (
-	formatYOLOX  = &format{letterboxedTopLeft, true, 255, false, 3, decodeYOLOX}
-	formatYOLOv5 = &format{letterboxedCenter, false, 1, false, 3, decodeYOLOv5}
-	formatYOLOv8 = &format{letterboxedCenter, false, 1, false, 3, decodeYOLOv8}
-	// formatYOLOv10 is formatYOLONMS for a stock model.
-	formatYOLOv10    = &format{letterboxedCenter, false, 1, true, 3, decodeSuppressedYOLO}
-	formatYOLONMS    = &format{letterboxedCenter, false, 1, false, 3, decodeSuppressedYOLO}
-	formatSSD        = &format{stretched, true, 255, false, 4, decodeSSD}
-	formatTensorFlow = &format{stretched, false, 255, false, 0, decodeTensorFlow}
+	formatYOLOX      = &format{letterboxedTopLeft, true, 255, 3, decodeYOLOX}
+	formatYOLOv5     = &format{letterboxedCenter, false, 1, 3, decodeYOLOv5}
+	formatYOLOv8     = &format{letterboxedCenter, false, 1, 3, decodeYOLOv8}
+	formatYOLONMS    = &format{letterboxedCenter, false, 1, 3, decodeSuppressedYOLO}
+	formatSSD        = &format{stretched, true, 255, 4, decodeSSD}
+	formatTensorFlow = &format{stretched, false, 255, 0, decodeTensorFlow}
 
 	formats = map[string]*format{
 		"yolox": formatYOLOX, "yolov5": formatYOLOv5, "yolov8": formatYOLOv8, "yolov9": formatYOLOv8,
-		"yolo11": formatYOLOv8, "yolov10": formatYOLOv10, "yolo26": formatYOLOv10, "yolo-nms": formatYOLONMS,
+		"yolo11": formatYOLOv8, "yolov10": formatYOLONMS, "yolo26": formatYOLONMS, "yolo-nms": formatYOLONMS,
 		"ssd": formatSSD, "tensorflow": formatTensorFlow,
 	}
 

@@ -189,7 +189,7 @@ func (m *Model) getLabels(state *modelState, classCount int) []string {
 	switch {
 	case len(m.layout.Labels) > 0:
 		return m.layout.Labels
-	case len(state.Labels) == 0 && (classCount == len(cocoLabels) || state.format.Load().hasCOCOLabels):
+	case len(state.Labels) == 0 && classCount == len(cocoLabels):
 		return cocoLabels
 	default:
 		return state.Labels

@@ -187,7 +187,7 @@ func TestEachFormatGetsItsInputAndFindsThePerson(t *testing.T) {
 			&fakeServer{outputs: []Tensor{yolov8Output}}, "", "person", []float32{gray, gray, gray}, []float32{1, 0, 0},
 		},
 		"yolov10": {
-			&fakeServer{outputs: []Tensor{suppressedOutput}}, "yolov10", "person", []float32{gray, gray, gray},
+			&fakeServer{outputs: []Tensor{suppressedOutput}}, "yolov10", "class 0", []float32{gray, gray, gray},
 			[]float32{1, 0, 0},
 		},
 		"yolo-nms": {
@@ -299,4 +299,16 @@ func FuzzDecodeOutputs(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestEveryClassOfAModelWithoutLabelsOrClassCountAlerts(t *testing.T) {
+	output := makeRows(300, 6, map[int][]float32{0: {64, 28, 96, 64, 0.8, 1}})
+	for _, format := range []string{"yolov10", "yolo26", "yolo-nms"} {
+		for expectedCount, labels := range [][]string{{personLabel}, nil} {
+			model := (&fakeServer{outputs: []Tensor{output}}).start(t, Layout{Format: format, Labels: labels})
+			result := model.Detect(t.Context(), []detector.Input{makeRedInput()})[0]
+			require.NoError(t, result.Err)
+			require.Len(t, result.Detections, expectedCount, format)
+		}
+	}
 }
