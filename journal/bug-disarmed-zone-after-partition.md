@@ -6,7 +6,7 @@ its alert.
 **Cause.** Only the capture node's own view was checked, and a disarm had no start by which a gateway could judge.
 
 **Fix.** Control stores each disarm's start. Outputs omit an alert if all [zones of its camera](bug-armed-zone-alert-omitted.md) have been disarmed from its earliest capture time until now.
-An unknown start omits nothing.
+An unknown start omits nothing, and the camera must have [another owner](bug-output-omits-alert-at-arming.md).
 
 **Cost.** Cameras have a new optional field. The feed and the list still have the alert, because they promise every stored event.
 

@@ -95,6 +95,8 @@ type LaneStatus struct {
 	NewestAnalyzed   clock.Time    `cbor:"NewestAnalyzed"` // capture time
 	Stages           []StageStatus `cbor:"Stages"`
 	BlindCause       BlindCause    `cbor:"BlindCause,omitempty"`
+	// DisarmedUntil is that of the camera in the view of the lane's node.
+	DisarmedUntil map[int]clock.Time `cbor:"DisarmedUntil,omitempty"`
 }
 
 // BlindCause says why a camera cannot see an intrusion. It is empty for a camera that can.

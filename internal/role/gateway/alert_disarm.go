@@ -45,9 +45,6 @@ func (s *server) resolveIfSilenced(ctx context.Context, outputs *output.Service,
 	if !outputs.IsSilenced(ctx, alert) {
 		return
 	}
-	if camera, _ := s.control.GetCamera(alert.Camera); camera.Owner == "" || camera.Owner == alert.Alert.Node {
-		return
-	}
 	digest := sha256.Sum256(fmt.Appendf(nil, "%q disarmed", alert.ID))
 	event, err := makeUpdateEvent(alert, s.getEventSite(alert), api.AlertUpdate{
 		ID: fmt.Sprintf("%x", digest[:16]), AlertID: alert.ID, Camera: alert.Camera, State: api.AlertResolved, User: disarmUser,

@@ -1,8 +1,11 @@
 package gateway
 
 import (
+	"io"
 	"net/http"
+	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -56,4 +59,22 @@ func TestCutOffOwnersAlertInDisarmedZoneIsNotOpen(t *testing.T) {
 	waitUntil(t, "the later alert is resolved", func() bool { return slices.Contains(listAlertIDs(t, f.client, "state=resolved"), later) })
 	openIDs := listAlertIDs(t, f.client, "state=open")
 	knownbug.ExpectFailure(t, "disarmed-alert-listed", func(t knownbug.T) { require.Empty(t, openIDs) })
+}
+
+// A cut-off owner that misses the whole disarm raises no second alert at the arming.
+func TestOutputSendsOwnersAlertInDisarmedZone(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.putCamera("a", "")
+	f.disarmCamera("a")
+	bodies := make(chan string, 100)
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		bodies <- string(body)
+	}))
+	defer receiver.Close()
+	response := f.send(getAdminToken(), http.MethodPut, "/outputs/dispatch", `{"types":["alert"],"url":"`+receiver.URL+`"}`)
+	require.Equal(t, http.StatusOK, response.status, response.body)
+	expectedID := f.storeAlertOfNode("a", "capture-0", f.getTime())
+	waitUntil(t, "the owner's alert is sent", func() bool { return len(bodies) > 0 && strings.Contains(<-bodies, expectedID) })
 }

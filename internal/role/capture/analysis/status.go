@@ -114,7 +114,7 @@ func (l *Lane) GetStatus() cluster.LaneStatus {
 		Message: l.describeProblem(decoderError), SamplingFPS: l.rate.getRate(), NewestAnalyzed: l.newestAnalyzed,
 		FramesReceived: l.receivedCount.Load(), FramesNotSampled: l.skipCounts[detector.NotSampled],
 		FramesAnalyzed: l.analyzedCount,
-		Stages:         append(stages, stage), BlindCause: l.getBlindCause(),
+		Stages:         append(stages, stage), BlindCause: l.getBlindCause(), DisarmedUntil: l.camera.DisarmedUntil,
 	}
 	status.Healthy = status.Message == ""
 	for _, count := range stage.Skips {

@@ -24,7 +24,13 @@ func (s *Service) isSilencedInView(event *cluster.Event) bool {
 		return false
 	}
 	camera, _ := s.control.GetCamera(event.Camera)
-	return isSilenced(&camera, event, s.options.Clock.Now())
+	return hasOtherOwner(&camera, event) && isSilenced(&camera, event, s.options.Clock.Now())
+}
+
+// hasOtherOwner reports whether another node will alert at the arming for someone who stays. The alert's own node raises no
+// second one unless it learns of the disarm in time.
+func hasOtherOwner(camera *cluster.Camera, event *cluster.Event) bool {
+	return camera.Owner != "" && camera.Owner != event.Alert.Node
 }
 
 // confirmSilenced is false unless the leader answers promptly, because an outdated view may lack the zone's arming.
@@ -34,7 +40,8 @@ func (s *Service) confirmSilenced(ctx context.Context, event *cluster.Event) boo
 	return s.control.IsConnected() && s.control.SyncView(ctx) == nil && s.isSilencedInView(event)
 }
 
-// IsSilenced reports whether outputs omit event, because the leader confirms that its camera's zones are disarmed.
+// IsSilenced reports whether outputs omit event, because the leader confirms that its camera's zones are disarmed
+// and that another node owns it.
 func (s *Service) IsSilenced(ctx context.Context, event *cluster.Event) bool {
 	return s.isSilencedInView(event) && s.confirmSilenced(ctx, event)
 }
