@@ -1,0 +1,112 @@
+package motion
+
+import (
+	"fmt"
+	"image"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/detector"
+	"github.com/faircam/faircam/internal/detector/tracking"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
+	"github.com/faircam/faircam/internal/testutil/mediatest"
+)
+
+// platform shows an analyzer and its tracker a train with windows, in small pictures.
+type platform struct {
+	analyzer    Analyzer
+	tracker     *tracking.Tracker
+	captureTime clock.Time
+	isMirrored  bool
+	entryCount  int
+}
+
+var platformSpec = &cluster.CameraSpec{
+	Detector: cluster.DetectorMotion, Zones: []cluster.Zone{lowerHalf}, Detection: cluster.DetectionOptions{MaxObjectArea: 0.1},
+}
+
+func newPlatform(isMirrored bool) *platform {
+	return &platform{tracker: tracking.NewTracker(tracking.MakeConfig(platformSpec)), captureTime: clock.Time(time.Hour), isMirrored: isMirrored}
+}
+
+// observeTrain shows the train with its front at x. It is 1,400 pixels long.
+func (p *platform) observeTrain(pictureCount, x int, person image.Rectangle) {
+	picture := detector.NewPicture(image.Pt(256, 144))
+	mediatest.Scene{Light: func(point image.Point, luma float64) float64 {
+		switch point = mirrorPoint(point, p.isMirrored); {
+		case point.In(person):
+			return 235
+		case !point.In(image.Rect(x, 200, x+1400, 300)):
+			return luma
+		case point.In(image.Rect(x, 215, x+1400, 270)) && (point.X-x)%100 >= 50:
+			return 70
+		}
+		return 20
+	}}.Render(nil).ScaleInto(picture)
+	for range pictureCount {
+		p.captureTime = p.captureTime.Add(detector.SlotDuration)
+		detections := p.analyzer.Analyze(picture, platformSpec, isArmed)
+		p.entryCount += len(p.tracker.ObserveFrame(p.captureTime, tracking.LocateObjects(platformSpec, detections, isArmed)))
+	}
+}
+
+// countDepartureEntries lets a train leave that has waited with its front at 0, and shows a person who appears meanwhile.
+func (p *platform) countDepartureEntries() int {
+	p.entryCount = 0
+	for index := range 30 {
+		p.observeTrain(1, -60*(index+1), image.Rect(300, 310, 300+24*min(index/10, 1), 355))
+	}
+	return p.entryCount
+}
+
+func TestOnlyThePersonAlertsAtTheDepartureOfAWaitingTrain(t *testing.T) {
+	for index, test := range []struct {
+		waitCount int
+		isMoved   bool
+	}{{20, false}, {20, true}, {maxStillCount + 20, false}, {maxStillCount + 20, true}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			t.Parallel()
+			p := newPlatform(index%3 == 0)
+			p.observeTrain(2, 640, image.Rectangle{})
+			p.observeTrain(test.waitCount, 0, image.Rectangle{})
+			require.Equal(t, test.waitCount > maxStillCount, len(p.analyzer.oversizedBounds) == 0, "whether the train is absorbed")
+			if test.isMoved {
+				patches := p.analyzer.ExportPatches()
+				p = newPlatform(p.isMirrored)
+				p.observeTrain(1, 0, image.Rectangle{})
+				for _, patch := range patches {
+					p.analyzer.ImportPatch(patch)
+				}
+				p.observeTrain(20, 0, image.Rectangle{})
+			}
+			require.Zero(t, p.entryCount)
+			require.Equal(t, 1, p.countDepartureEntries())
+		})
+	}
+}
+
+func TestOnlyThePersonAlertsAtTheDepartureOfATrainInTheFirstPicture(t *testing.T) {
+	t.Parallel()
+	p := newPlatform(false)
+	p.observeTrain(20, 0, image.Rectangle{})
+	entryCount := p.countDepartureEntries()
+	knownbug.ExpectFailure(t, "train-in-background", func(t knownbug.T) { require.Equal(t, 1, entryCount) })
+}
+
+func TestSuccessorFindsAStillPersonInFrontOfAnAbsorbedTrain(t *testing.T) {
+	t.Parallel()
+	predecessor, successor, person := newPlatform(false), newPlatform(false), image.Rect(300, 220, 324, 290)
+	predecessor.observeTrain(2, 640, image.Rectangle{})
+	predecessor.observeTrain(maxStillCount+20, 0, image.Rectangle{})
+	predecessor.observeTrain(20, 0, person)
+	successor.observeTrain(1, 0, person)
+	for _, patch := range predecessor.analyzer.ExportPatches() {
+		successor.analyzer.ImportPatch(patch)
+	}
+	successor.observeTrain(20, 0, person)
+	require.Equal(t, 1, successor.entryCount)
+}
