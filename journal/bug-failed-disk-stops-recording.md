@@ -14,7 +14,7 @@ the failed machine's rack. Above 1 GB the node's share was rounded away, so new 
 
 **A hung disk.** Those 10 s were lag for every camera. A limit of 3 s in the store was tried first, but a store whose fsync takes 4 s then acknowledged 0 of 20 segments instead of all, so one stall of shared
 storage would fail every disk. Control now compares the racks: if every node of one of two has a commit of 2.5 s and the other's are below 0.5 s, epochs accept any two machines for a minute. No write fails.
-With a frozen file system and eight cameras, the highest lag was 4.3 s in one run. A stall of 2.5 s costs each camera two epochs. Tests: `TestHungDiskOfTheOnlyMachineOfADomainIsBypassedWithinTheLagLimit`,
+With a frozen file system and eight cameras, the highest lag was 4.3 s, against 12.6 s before, in one run each. A stall of 2.5 s costs each camera two epochs. Tests: `TestHungDiskOfTheOnlyMachineOfADomainIsBypassedWithinTheLagLimit`,
 `TestOtherStallsKeepTheCopiesInTwoDomains`, `TestStalledCommitIsReportedWhileItRuns`. The former expected failure required that the store fails the disk, which is only one way to keep the lag.
 
 **Cost.** Both copies are in one rack until the disk is replaced, as when that machine is down. Repair then adds a third.

@@ -63,6 +63,10 @@ type RepairReport struct {
 	// CopiedBytes counts from the time when PendingBytes last rose above zero.
 	CopiedBytes    int64   `cbor:"CopiedBytes"`
 	BytesPerSecond float64 `cbor:"BytesPerSecond"`
+	// RoundStartedAt is the start of the comparison that found this backlog. LossAnnouncedAt is when the node last started
+	// or lost copies, which a comparison that began earlier on any node can have missed.
+	RoundStartedAt  clock.Time `cbor:"RoundStartedAt,omitempty"`
+	LossAnnouncedAt clock.Time `cbor:"LossAnnouncedAt,omitempty"`
 	// TimeLeft is zero when nothing is pending or nothing is being copied.
 	TimeLeft time.Duration `cbor:"TimeLeft"`
 }

@@ -58,6 +58,7 @@ func (c *controller) buildStatus() *controlclient.Status {
 	c.addRetentionStatus(status)
 	c.addRedundancyWarnings(status)
 	c.addDomainWarnings(status)
+	markStaleRepairReports(&status.Status)
 	return &status.Status
 }
 

@@ -36,7 +36,7 @@ func (r *role) getRepairReport() cluster.RepairReport {
 	if repairer := r.repairer.Load(); repairer != nil {
 		return repairer.GetReport()
 	}
-	return cluster.RepairReport{}
+	return cluster.RepairReport{PendingBytes: 1} // The backlog is unknown.
 }
 
 func (r *role) listInventories(_ context.Context,

@@ -268,3 +268,8 @@ func (c *testCluster) replaceNodeset(id string, compute func([]string) []string)
 	c.cameras[id] = camera
 	return epoch, nil
 }
+
+func omitTimes(report cluster.RepairReport) cluster.RepairReport {
+	report.RoundStartedAt, report.LossAnnouncedAt = 0, 0
+	return report
+}

@@ -292,6 +292,8 @@ func (r *Repairer) getDownTimeout(member cluster.Node) time.Duration {
 // old or empty disk, and again whenever the store loses segments.
 func (r *Repairer) announceLosses(ctx context.Context) {
 	for {
+		r.lossAnnouncedAt.Store(int64(r.GetTime()))
+		r.RequestRound()
 		r.requestPeerRounds(ctx)
 		select {
 		case <-r.Store.Losses():

@@ -27,3 +27,21 @@ func TestTimeLeftFollowsTheCopyRate(t *testing.T) {
 		require.Equal(t, expected, p.getReport(), "a stalled repair has no estimate")
 	})
 }
+
+func TestReportSaysWhetherItsRoundFollowsARestart(t *testing.T) {
+	runCluster(t, []string{"a", "b"}, func(t *testing.T, c *testCluster) {
+		c.startRepair("a")
+		time.Sleep(10 * time.Second)
+		partner, restarted := c.members["a"].repairer, c.members["b"].repairer
+		require.Positive(t, restarted.GetReport().PendingBytes, "before its first round")
+		c.startRepair("b")
+		time.Sleep(time.Millisecond)
+		lossTime := restarted.GetReport().LossAnnouncedAt
+		require.Less(t, partner.GetReport().RoundStartedAt, lossTime)
+		time.Sleep(time.Second)
+		for _, report := range []cluster.RepairReport{partner.GetReport(), restarted.GetReport()} {
+			require.GreaterOrEqual(t, report.RoundStartedAt, lossTime)
+			require.Zero(t, report.PendingBytes)
+		}
+	})
+}

@@ -86,6 +86,8 @@ type Repairer struct {
 	progress          progress
 	reservation       reservation
 	startedAt         clock.Time
+	// lossAnnouncedAt is the clock.Time of cluster.RepairReport.LossAnnouncedAt.
+	lossAnnouncedAt atomic.Int64
 	// retainedSpans has the results of findRetainedSpans in the last round.
 	retainedSpans atomic.Pointer[map[epochID]*RetainedSpans]
 	// Only rounds use these. failingSince has the members that are up and did not answer the last round.
@@ -104,6 +106,7 @@ func New(server *rpc.Server, config Config) *Repairer {
 	r.reservation.refresh.Interval, r.evacuationLimiter.Interval = callTimeout, maxRetryInterval
 	r.retainedSpans.Store(&map[epochID]*RetainedSpans{})
 	r.startedAt = r.GetTime()
+	r.lossAnnouncedAt.Store(int64(r.startedAt))
 	extendToKeyframe.Handle(server, rpc.FromRecord, r.serveKeyframeQuery)
 	getInventories.Handle(server, rpc.FromRecord, r.serveInventories)
 	requestRound.Handle(server, rpc.FromRecord, r.serveRoundRequest)
@@ -156,4 +159,11 @@ func (r *Repairer) waitForRequest(ctx context.Context, timeout time.Duration) (w
 }
 
 // GetReport returns the node's progress. It never blocks.
-func (r *Repairer) GetReport() cluster.RepairReport { return r.progress.getReport() }
+func (r *Repairer) GetReport() cluster.RepairReport {
+	report := r.progress.getReport()
+	report.LossAnnouncedAt = clock.Time(r.lossAnnouncedAt.Load())
+	if report.RoundStartedAt == 0 { // The backlog is unknown until the first round.
+		report.PendingBytes = 1
+	}
+	return report
+}

@@ -70,7 +70,7 @@ func TestBrieflyAbsentNodeIsReportedButNotReplaced(t *testing.T) {
 		isComplete, hasProgressed := repairer.runRound(t.Context())
 		require.False(t, isComplete || hasProgressed)
 		require.Equal(t, cluster.RepairReport{SingleCopyBytes: 100 * storedSegmentBytes,
-			PendingBytes: 100 * storedSegmentBytes}, repairer.GetReport())
+			PendingBytes: 100 * storedSegmentBytes}, omitTimes(repairer.GetReport()))
 	})
 }
 
@@ -119,7 +119,8 @@ func TestReceiverOfAnEvacuatedCopyMakesTheSecondAtOnce(t *testing.T) {
 		time.Sleep(3 * maxRetryInterval) // They are idle before the first copy arrives.
 		c.members["a"].repairer.runRound(c.t.Context())
 		time.Sleep(3 * maxRetryInterval)
-		c.members["a"].repairer.runRound(c.t.Context()) // It reports that nothing remains.
+		c.members["b"].repairer.runRound(c.t.Context())
+		c.members["a"].repairer.runRound(c.t.Context()) // These rounds report that nothing remains.
 		c.waitForCopies("camera", copyRange{1, 20, 4})
 	})
 }
@@ -208,7 +209,7 @@ func TestDrainedNodeIsNotRebuiltDuringAReboot(t *testing.T) {
 		require.Equal(t, cluster.RepairReport{
 			SingleCopyBytes: 100 * storedSegmentBytes, PendingBytes: 100 * storedSegmentBytes,
 		},
-			c.members["b"].repairer.GetReport())
+			omitTimes(c.members["b"].repairer.GetReport()))
 
 		c.killMember("c")
 		time.Sleep(time.Minute)

@@ -41,7 +41,8 @@ type round struct {
 
 // runRound compares inventories and copies for a limited time.
 func (r *Repairer) runRound(ctx context.Context) (isComplete, hasProgressed bool) {
-	work, cameras := &round{Repairer: r, retained: map[epochID]*RetainedSpans{}}, r.Control.ListCameras()
+	work := &round{Repairer: r, retained: map[epochID]*RetainedSpans{}, backlog: cluster.RepairReport{RoundStartedAt: r.GetTime()}}
+	cameras := r.Control.ListCameras()
 	slices.SortFunc(cameras, func(a, b cluster.Camera) int { return cmp.Compare(a.ID, b.ID) })
 	epochs, err := r.collectInventories(ctx, cameras)
 	work.recordFailure(err)
