@@ -17,3 +17,9 @@ times have holes. A GOP with a step is no longer checked.
 **A session's start at 5 frames/s or less,** found by a model in a test, had up to 61 false clock steps, and with a GOP of up to 5 frames a false gap. Reordering was limited to 9 intervals of an assumed
 25 frames/s. Until three intervals are measured, the limit now allows for 1 frame/s, so a real step of under 9 s in those frames is not removed:
 `TestSessionThatStartsWithBFramesAtALowFrameRateHasNoGapOrClockStep`.
+
+**Leading pictures of an IDR picture.** The history tester, a model, discarded 5 frames before one, without a gap: once a stream had such pictures, that interval was not checked. It may now exceed a frame
+interval only by as many as the stream has had: `TestDiscardBeforeAnIDRPictureWithLeadingPicturesIsAGap`.
+
+**Open.** B-frames that nothing received refers to can be discarded within a GOP without a gap (`TestDiscardOfAnUnreferencedBFrameIsAGap`). The video stays decodable, and a gap would cost the rest of
+the GOP, since playback resumes only at a keyframe. No fix was tried.

@@ -54,5 +54,8 @@ Tests: `TestDiscardOfWholeGOPsIsAGap`, `TestDiscardAfterAPauseIsAGap`, `TestJump
 **Cost.** The wait is no longer limited to 10 s: 20 s of lag were measured at a 20 s GOP. A first pause of exactly two of x264's GOPs, or of any number of
 closed H.265 GOPs, has the same headers and timestamps as their discard, and now costs the rest of its GOP (`TestPauseOfWholeGOPsCostsNoFrame`).
 
-**Open.** No rule can keep every paused frame at once and list no damaged one, because both cases are the same up to the keyframe. With B-frames the number of omitted
-frames is unknown at the jump, and no check was written (`TestDiscardOfAWholeGOPIsAGapWithBFrames`).
+**Open.** No rule can keep every paused frame at once and list no damaged one, because both cases are the same up to the keyframe.
+
+**B-frames and intra refresh.** The history tester, a model, found silent holes of 32 frames with B-frames, and of 16 and 48 across a recovery point. The check was off for reordered
+timestamps, and assumed that every keyframe resets the counter. Only an IDR picture now does. With B-frames, the picture order count gives each timestamp's expected advance, and the rest is
+judged as without them, at the same cost: `TestLongDiscardIsAGapWithBFramesOrIntraRefresh`.

@@ -12,6 +12,9 @@ import (
 // maxReferenceCount is the size of the largest decoded picture buffer.
 const maxReferenceCount = 16
 
+// maxExtraBitCount is the largest value of the log2_max_*_minus4 fields.
+const maxExtraBitCount = 12
+
 // ReferenceTracker finds missing reference pictures in slice headers: by frame_num in H.264 (section 7.4.3), and by
 // the reference picture set in H.265 (section 8.3.2). The zero value is ready.
 type ReferenceTracker struct {
@@ -26,6 +29,8 @@ type ReferenceTracker struct {
 	kept       []uint32
 	references []reference
 	idrIDs     [3]uint32 // idr_pic_id of the latest H.264 IDR pictures, newest first
+	// h264OrderCount is the last picture's pic_order_cnt_lsb.
+	h264OrderCount uint32
 }
 
 // reference is an entry of a short-term reference picture set.
@@ -60,8 +65,24 @@ func (t *ReferenceTracker) SetParameterSet(codec media.Codec, set []byte) {
 // GetPeriod returns the number of pictures after which the counter repeats. A loss of a multiple of it does not show.
 func (t *ReferenceTracker) GetPeriod() uint32 { return 1 << t.getCounterBitCount() }
 
+// GetDisplayIndex returns the last picture's index in display order, in frames modulo period. It restarts at each IDR
+// picture. period is zero if the stream does not state that order.
+func (t *ReferenceTracker) GetDisplayIndex() (index, period int64) {
+	switch {
+	case !t.isKnown:
+	case t.h264SPS != nil && t.h264SPS.PicOrderCntType == 0 && t.h264SPS.FrameMbsOnlyFlag: // It counts fields.
+		return int64(t.h264OrderCount / 2), 1 << (t.getH264OrderBitCount() - 1)
+	case t.h265SPS != nil:
+		return int64(t.counter), int64(t.GetPeriod())
+	}
+	return 0, 0
+}
+
+func (t *ReferenceTracker) getH264OrderBitCount() int {
+	return 4 + int(min(t.h264SPS.Log2MaxPicOrderCntLsbMinus4, maxExtraBitCount))
+}
+
 func (t *ReferenceTracker) getCounterBitCount() int {
-	const maxExtraBitCount = 12
 	switch {
 	case t.h264SPS != nil:
 		return 4 + int(min(t.h264SPS.Log2MaxFrameNumMinus4, maxExtraBitCount))
@@ -112,6 +133,9 @@ func (t *ReferenceTracker) observeH264(header *headerReader) (isMissing bool) {
 	isField := !t.h264SPS.FrameMbsOnlyFlag && header.readBits(1) == 1
 	if isIDR && !isField {
 		t.idrIDs = [3]uint32{header.readGolomb(), t.idrIDs[0], t.idrIDs[1]}
+	}
+	if t.h264SPS.PicOrderCntType == 0 && t.h264SPS.FrameMbsOnlyFlag {
+		t.h264OrderCount = header.readBits(t.getH264OrderBitCount())
 	}
 	advance := (frameNumber - t.counter) % t.GetPeriod()
 	if t.counter = frameNumber; !isReference {

@@ -31,6 +31,26 @@ func TestStallDuringADrainIsNoFailover(t *testing.T) {
 	}
 }
 
+func TestCrashBeforeADrainIsNotBlamedOnTheCamera(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 250})
+		c.assignCamera("capture-0", "")
+		time.Sleep(12200 * time.Millisecond)
+		spoolDisk := nodes[0].crash()
+		time.Sleep(time.Second)
+		c.startCaptureWithSpool("capture-0", spoolDisk)
+		time.Sleep(2 * time.Second)
+		c.moveCamera("capture-1", "", c.runTrial(nodes[1], cluster.MoveDrain, time.Minute))
+		time.Sleep(10 * time.Second)
+		require.Equal(t, 1, c.requireValidLog().gapCount)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		for _, event := range c.gapEvents {
+			require.False(t, isConnectivityCause(event.Gap.Cause), event.ID)
+		}
+	})
+}
+
 // The session stalls at 8 s and at 10 s, delivers frames in between, and is still late after the move.
 func TestGapsOfASlowSessionAreTheCamerasUnlessItsNodeWasFailing(t *testing.T) {
 	for _, reason := range []cluster.MoveReason{cluster.MoveReceiveLate, cluster.MoveOwnerFailing} {

@@ -86,7 +86,9 @@ func (m *writerMonitor) pollWriter(name string, followers map[string]*pipeline) 
 	for _, status := range statuses {
 		if follower := followers[status.Camera]; follower != nil {
 			follower.followWriter(name, newWriterProgress(status))
-			if now := m.env.Clock.Now(); now.Sub(status.ReceivedUntil) > silenceThreshold {
+			// A node that has just started and waits for its first keyframe has observed no silence.
+			hasObserved := status.ReceivedUntil != 0 || status.Cause != ""
+			if now := m.env.Clock.Now(); hasObserved && now.Sub(status.ReceivedUntil) > silenceThreshold {
 				follower.writerSilentAt.store(now)
 				follower.writerSilenceCause.Store(new(cmp.Or(status.Cause, cluster.CauseCameraStalled)))
 			}

@@ -120,8 +120,8 @@ func (u *unwrapper) hasReorderedLoss(position Position, advanceTicks int64) bool
 		return false
 	}
 	spacing := u.order.getLargestPendingSpacing()
-	if sample.IsIDR && !u.gop.hasIDRLeadingFrames { // Otherwise later frames can fill the interval before the keyframe.
-		spacing = max(spacing, convertToDuration(advanceTicks))
+	if sample.IsIDR { // Of later frames, only its leading ones can fill the interval before it.
+		spacing = max(spacing, convertToDuration(advanceTicks)-time.Duration(u.gop.maxLeadingCount)*u.order.getInterval())
 	}
 	return u.order.intervals.count >= minIntervalCount && u.order.intervals.isUnusual(spacing)
 }

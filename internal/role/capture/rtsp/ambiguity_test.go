@@ -68,11 +68,45 @@ func TestDiscardOfWholeGOPsIsAGap(t *testing.T) {
 	}
 }
 
-func TestDiscardOfAWholeGOPIsAGapWithBFrames(t *testing.T) {
+func TestLongDiscardIsAGapWithBFramesOrIntraRefresh(t *testing.T) {
+	const minCount = 8 // Fewer frames can all be unreferenced.
+	for _, encoder := range append(reorderingEncoders, mediatest.H264+" -intra-refresh 1 -refs 1") {
+		frames := encodeFrames(t, encoder)
+		for index := 53; index < 57; index++ {
+			for count := minCount; count <= 2*encodedGOPLength; count++ {
+				require.True(t, isDiscardListed(frames, index, count), "%s: %d frames at %d", encoder, count, index)
+			}
+		}
+	}
+}
+
+func TestDiscardOfAnUnreferencedBFrameIsAGap(t *testing.T) {
 	frames := encodeFrames(t, mediatest.H264BFrames)
+	losses := feedEncodedFrames(slices.Concat(frames[:53], frames[54:]), 1).losses
 	knownbug.ExpectFailure(t, "pause-or-discarded-frames", func(t knownbug.T) {
-		require.True(t, isDiscardListed(frames, 52, encodedGOPLength))
+		require.Contains(t, losses, cluster.CauseCameraStalled)
 	})
+}
+
+func TestDiscardBeforeAnIDRPictureWithLeadingPicturesIsAGap(t *testing.T) {
+	frames := encodeFrames(t, mediatest.H265+":keyint=48:min-keyint=48:bframes=3:b-adapt=0:radl=2")
+	requireNoGap := func(t knownbug.T, start int) {
+		losses := feedEncodedFrames(frames[start:], 1).losses[1:]
+		require.Equal(t, make([]cluster.GapCause, len(losses)), losses, "from %d", start)
+	}
+	for start := 1; start < 50; start++ {
+		requireNoGap(t, start)
+	}
+	// The encoder's first IDR picture has no leading pictures, so those of the second are unexpected.
+	knownbug.ExpectFailure(t, "pause-or-discarded-frames", func(t knownbug.T) { requireNoGap(t, 0) })
+	findNextKeyframe := func() int {
+		return 1 + slices.IndexFunc(frames[1:], func(frame media.Frame) bool { return frame.Keyframe })
+	}
+	frames = frames[findNextKeyframe():]
+	keyframeIndex := findNextKeyframe()
+	for count := 1; count <= 16; count++ {
+		require.True(t, isDiscardListed(frames, keyframeIndex-count, count), count)
+	}
 }
 
 func TestPauseOfWholeGOPsCostsNoFrame(t *testing.T) {
@@ -299,16 +333,19 @@ func TestFirstGOPOfALongGOPTellsADiscardFromAPause(t *testing.T) {
 	}
 }
 
-// retimeFrames moves each decode and presentation time to the frame interval whose index convertIndex returns.
+// retimeFrames moves each presentation time to the frame interval whose index convertIndex returns. A frame is sent once
+// it and all before it in decode order are captured.
 func retimeFrames(frames []media.Frame, convertIndex func(int) int) []media.Frame {
 	convertTime := func(t clock.Time) clock.Time {
 		index := t.Sub(mediatest.Origin).Round(scriptedFrameInterval) / scriptedFrameInterval
 		return mediatest.Origin.Add(time.Duration(convertIndex(int(index))) * scriptedFrameInterval)
 	}
 	frames = slices.Clone(frames)
+	var newest clock.Time
 	for index, frame := range frames {
-		frames[index].Time = convertTime(frame.Time)
-		frames[index].PresentationOffset = convertTime(frame.GetPresentationTime()).Sub(frames[index].Time)
+		presentation := convertTime(frame.GetPresentationTime())
+		newest = max(newest, presentation)
+		frames[index].Time, frames[index].PresentationOffset = newest, presentation.Sub(newest)
 	}
 	return frames
 }
@@ -327,17 +364,22 @@ func TestSessionThatStartsWithBFramesAtALowFrameRateHasNoGapOrClockStep(t *testi
 func TestPauseWithBFramesIsNoGap(t *testing.T) {
 	for _, encoder := range reorderingEncoders {
 		frames := encodeFrames(t, encoder)
-		requireNoGap := func(t knownbug.T, start, end int) {
+		requireNoGap := func(t knownbug.T, start, end int, pauseLengths ...int) {
 			for pauseIndex := start; pauseIndex < end; pauseIndex++ {
-				for _, pauseLength := range []int{1, 3, 16, 40} {
+				for _, pauseLength := range pauseLengths {
 					paused := retimeFrames(frames, func(index int) int { return index + pauseLength*min(index/pauseIndex, 1) })
 					require.Equal(t, make([]cluster.GapCause, len(frames)), feedEncodedFrames(paused, 1).losses,
 						"%s: %d intervals at %d", encoder, pauseLength, pauseIndex)
 				}
 			}
 		}
-		requireNoGap(t, 60, 60+encodedGOPLength)
-		knownbug.ExpectFailure(t, "pause-or-discarded-frames", func(t knownbug.T) { requireNoGap(t, 20, 28) })
+		requireNoGap(t, 60, 60+encodedGOPLength, 1, 3)
+		requireNoGap(t, 53, 73, 16, 32, 40)
+		if encoder == mediatest.H264BFrames { // idr_pic_id excludes the loss of one GOP.
+			requireNoGap(t, 53, 73, encodedGOPLength)
+		}
+		knownbug.ExpectFailure(t, "pause-or-discarded-frames", func(t knownbug.T) { requireNoGap(t, 20, 28, 1) })
+		knownbug.ExpectFailure(t, "pause-or-discarded-frames", func(t knownbug.T) { requireNoGap(t, 73, 78, 16) })
 	}
 }
 

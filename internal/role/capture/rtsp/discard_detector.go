@@ -18,6 +18,7 @@ type discardDetector struct {
 	advances      [2]int64 // of the previous timestamps, newest first; zero if unknown
 	// missingHistory has a bit for each recent frame whose header showed a missing reference without a jump in time.
 	missingHistory uint32
+	display        displayOrder
 	cadence        frameCadence
 	suspicion      discardSuspicion
 }
@@ -40,11 +41,15 @@ func (d *discardDetector) observeFrame(slice []byte, sample mediaclock.Sample, i
 	if sample.Keyframe {
 		d.cadence.countsAcrossKeyframes = !sample.IsIDR
 	}
-	if isAfterStep || isReordered {
-		d.cadence.runTicks, d.cadence.runLength, advance = 0, 0, 0
+	period := int64(d.references.GetPeriod())
+	if isReordered {
+		displayIndex, displayPeriod := d.references.GetDisplayIndex()
+		advance, period = d.display.removeReordering(advance, displayIndex, displayPeriod, sample), max(period, displayPeriod)
 	}
-	hiddenCount := d.cadence.observeFrame(advance, sample.Keyframe, isDiscard || sample.FramesMissing,
-		int64(d.references.GetPeriod()))
+	if isAfterStep {
+		advance = 0
+	}
+	hiddenCount := d.cadence.observeFrame(advance, sample.Keyframe, isDiscard || sample.FramesMissing, period)
 	d.suspicion.observeFrame(&d.cadence, &d.references, hiddenCount, advance)
 	return isDiscard
 }
