@@ -45,6 +45,9 @@ type pendingMessage struct {
 type cameraQueue struct {
 	messages  []pendingMessage
 	isFailing bool
+	// timeoutCount is the number of attempts since the last success that failed after slowAttemptDuration or more, as
+	// they do at a proxy's timeout too.
+	timeoutCount int
 	// suspectSince marks the first of the consecutive attempts that were slow or failed, and failingSince the first of
 	// those that failed. Each is nil if the last attempt was not such.
 	suspectSince, failingSince *timeMark
@@ -64,6 +67,7 @@ type dispatcher struct {
 	// refuse keeps an event for an operator. It returns when that is durable or ctx has ended.
 	refuse              func(*cluster.Event, error)
 	slots, suspectSlots chan struct{}
+	retryWindow         *retryWindow
 	finished            chan struct{}
 	group               sync.WaitGroup
 
@@ -83,6 +87,7 @@ func newDispatcher(ctx context.Context, send func(context.Context, *cluster.Even
 	return &dispatcher{
 		ctx: ctx, send: send, refuse: refuse, queues: map[string]*cameraQueue{}, finished: make(chan struct{}, 1),
 		slots: make(chan struct{}, maxInFlightCount), suspectSlots: make(chan struct{}, maxSuspectCount),
+		retryWindow: newRetryWindow(),
 	}
 }
 
@@ -195,6 +200,12 @@ func (d *dispatcher) deliverMessage(queue *cameraQueue, event *cluster.Event) er
 
 // runAttempt reports isRefused for a failure of a blocked camera while the receiver still accepts other messages.
 func (d *dispatcher) runAttempt(queue *cameraQueue, event *cluster.Event) (isRefused bool, err error) {
+	if queue.timeoutCount > 1 { // The first retry does not wait for cameras whose attempts always hang.
+		if !d.retryWindow.acquireSlot(d.ctx) {
+			return false, d.ctx.Err()
+		}
+		defer d.retryWindow.releaseSlot()
+	}
 	if queue.suspectSince != nil { // Only this goroutine writes it.
 		if !d.acquireSlot(d.suspectSlots) {
 			return false, d.ctx.Err()
@@ -214,6 +225,13 @@ func (d *dispatcher) runAttempt(queue *cameraQueue, event *cluster.Event) (isRef
 	err = d.send(ctx, event)
 	cancel()
 	<-d.slots
+	if err == nil {
+		queue.timeoutCount = 0
+		d.retryWindow.recordSuccess()
+	} else if time.Since(start) >= slowAttemptDuration {
+		queue.timeoutCount++
+		d.retryWindow.recordTimeout()
+	}
 
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

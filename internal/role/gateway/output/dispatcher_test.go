@@ -180,3 +180,80 @@ func TestOutageWithShortRecoveriesRefusesNothing(t *testing.T) {
 		require.Zero(t, r.refusedCount)
 	})
 }
+
+// The receiver handles one request at a time, including those whose attempts have ended.
+func TestSerialReceiverConfirmsEveryMessageOfABurst(t *testing.T) {
+	for _, test := range []struct {
+		cameraCount, messagesPerCamera int
+		serviceDuration, proxyTimeout  time.Duration
+	}{
+		{40, 2, 400 * time.Millisecond, time.Hour},
+		{40, 20, 900 * time.Millisecond, time.Hour},
+		{500, 2, 400 * time.Millisecond, time.Hour},
+		{20, 3, 3 * time.Second, time.Hour},
+		{100, 2, 400 * time.Millisecond, 3 * time.Second},
+	} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			clocktest.Run(t, func(t *testing.T) {
+				var mutex sync.Mutex
+				start, busyUntil := time.Now(), time.Now()
+				r := startReceiver(t, func(ctx context.Context, _ string) error {
+					mutex.Lock()
+					delay := max(time.Until(busyUntil), 0) + test.serviceDuration
+					busyUntil = time.Now().Add(delay)
+					mutex.Unlock()
+					if !concurrency.Sleep(ctx, min(delay, test.proxyTimeout)) || delay > test.proxyTimeout {
+						return context.DeadlineExceeded
+					}
+					return nil
+				})
+				defer r.stop()
+				r.raiseAlerts(test.cameraCount, time.Duration(test.messagesPerCamera)*time.Second)
+				minDuration := time.Duration(r.addedCount) * test.serviceDuration
+				for count, _ := r.getState(); count > 0; count, _ = r.getState() {
+					require.Less(t, time.Since(start), 10*minDuration, "%d messages are pending", count)
+					time.Sleep(time.Second)
+				}
+				t.Log(time.Since(start), "for", minDuration, "of work")
+				require.Zero(t, r.refusedCount)
+			})
+		})
+	}
+}
+
+func TestDeliveryResumesPromptlyAfterTheReceiverHung(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		recoveryTime := time.Now().Add(3 * time.Minute)
+		r := startReceiver(t, func(ctx context.Context, _ string) error {
+			if time.Now().Before(recoveryTime) {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		})
+		r.raiseAlerts(200, 2*time.Second)
+		r.wait()
+		r.stop()
+		require.Zero(t, r.refusedCount)
+		require.Less(t, time.Since(recoveryTime), attemptTimeout+2*maxRetryInterval)
+	})
+}
+
+func TestHungCamerasDoNotDelayTheRetryAfterOneTimeout(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		attemptCount := 0
+		r := startReceiver(t, func(ctx context.Context, camera string) error {
+			if camera == "healthy" {
+				if attemptCount++; attemptCount > 1 {
+					return nil
+				}
+			}
+			<-ctx.Done()
+			return ctx.Err()
+		})
+		r.raiseAlerts(20, time.Minute)
+		r.addMessage(&cluster.Event{Camera: "healthy"}, func() {})
+		time.Sleep(attemptTimeout + time.Second)
+		r.stop()
+		require.Len(t, r.deliveredIDs["healthy"], 1)
+	})
+}
